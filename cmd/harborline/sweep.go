@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -81,7 +80,7 @@ func (s *sweeper) run(cmd *cobra.Command, args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(400) // a call's heap is small and short-lived
+	sweep.TuneHeap(s.workers)
 	s.w = cmd.OutOrStdout()
 	sweep.PrintHeading(s.w)
 	var all sweep.Results

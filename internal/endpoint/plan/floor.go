@@ -22,7 +22,7 @@ const (
 )
 
 // atFloor chooses between the smallest frame and none.
-func (o Outlook) atFloor(f Frame, repair float64) Choice {
+func (o *Outlook) atFloor(f Frame, repair float64) Choice {
 	least := frame.MinKbps * 125 * Interval.Seconds() * f.Cost * (1 + repair)
 	takes := scale(time.Second, least/max(o.Rate, o.Train/2))
 	hopeful := o.QueueAtBest + scale(min(o.Queue-o.QueueAtBest, frame.Deadline), 1-floorHope)

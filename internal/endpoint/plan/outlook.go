@@ -36,22 +36,22 @@ type Outlook struct {
 }
 
 // IsLate reports whether feedback is too old to steer by.
-func (o Outlook) IsLate() bool { return o.Late > lateAfter }
+func (o *Outlook) IsLate() bool { return o.Late > lateAfter }
 
 // Arrival is how old a packet sent now will be when it arrives, beyond its age now.
-func (o Outlook) Arrival() time.Duration { return o.Delay + o.Queue }
+func (o *Outlook) Arrival() time.Duration { return o.Delay + o.Queue }
 
 // Slack is how long a frame may wait and queue, and still be played.
-func (o Outlook) Slack() time.Duration { return max(frame.Deadline-o.Delay-o.Jitter-handOver, 0) }
+func (o *Outlook) Slack() time.Duration { return max(frame.Deadline-o.Delay-o.Jitter-handOver, 0) }
 
 // Round is how long it takes to hear of a loss.
-func (o Outlook) Round() time.Duration { return max(o.RoundTrip+margin, o.Age) }
+func (o *Outlook) Round() time.Duration { return max(o.RoundTrip+margin, o.Age) }
 
 // Blind reports whether a fresh frame's losses would be heard of too late to resend them.
-func (o Outlook) Blind() bool { return o.Round()+target+margin > o.Slack() }
+func (o *Outlook) Blind() bool { return o.Round()+target+margin > o.Slack() }
 
 // Risk is the chance to assume that a packet is lost.
-func (o Outlook) Risk() float64 {
+func (o *Outlook) Risk() float64 {
 	if o.Blind() && o.Rate > roomy {
 		return max(o.Loss, blindLoss)
 	}
@@ -59,4 +59,4 @@ func (o Outlook) Risk() float64 {
 }
 
 // room is what a rate leaves for video, in kbit/s.
-func (o Outlook) room(rate float64) float64 { return rate*(1-o.Loss)/125 - overheadKbps }
+func (o *Outlook) room(rate float64) float64 { return rate*(1-o.Loss)/125 - overheadKbps }

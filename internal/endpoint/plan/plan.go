@@ -134,7 +134,7 @@ func (c *Choice) limit(kbps float64, why string) {
 	}
 }
 
-func (o Outlook) why() string {
+func (o *Outlook) why() string {
 	if o.Loss > notableLoss {
 		return "random loss"
 	}
@@ -142,17 +142,17 @@ func (o Outlook) why() string {
 }
 
 // aim is how long after capture the frame should have left the bottleneck.
-func (o Outlook) aim() time.Duration {
+func (o *Outlook) aim() time.Duration {
 	return min(scale(target, 1/(1+lossHaste*o.Loss))+o.Jitter, scale(o.Slack(), slackShare))
 }
 
 // share is the most of the link that one frame may take.
-func (o Outlook) share() float64 {
+func (o *Outlook) share() float64 {
 	return leastShare + (mostShare-leastShare)*math.Exp(-float64(o.Ambient)/float64(ambientScale))
 }
 
 // sharp is the target that keeps this second from being mush.
-func (o Outlook) sharp() float64 {
+func (o *Outlook) sharp() float64 {
 	if o.IsLate() {
 		return min(lateKbps, o.room(o.Rate))
 	}
@@ -160,7 +160,7 @@ func (o Outlook) sharp() float64 {
 	return sharp + catchUp*max(sharp-o.Recent, 0)
 }
 
-func (o Outlook) expectedRepair() float64 {
+func (o *Outlook) expectedRepair() float64 {
 	p := o.Risk()
 	if o.Blind() {
 		p += repairSpread * math.Sqrt(p*o.Run)

@@ -32,7 +32,7 @@ const (
 // Tolerance is the chance of failing that a frame of the given age may be left with, for now.
 // Spending late is cheaper: feedback may yet say that nothing is needed, and
 // repair for later frames covers this one too.
-func (o Outlook) Tolerance(age time.Duration) float64 {
+func (o *Outlook) Tolerance(age time.Duration) float64 {
 	left := frame.Deadline - margin - age - o.Arrival()
 	switch {
 	case o.PastSaving(age):
@@ -47,13 +47,13 @@ func (o Outlook) Tolerance(age time.Duration) float64 {
 }
 
 // PastSaving reports whether a frame of the given age is too old for repair to be worth sending.
-func (o Outlook) PastSaving(age time.Duration) bool {
+func (o *Outlook) PastSaving(age time.Duration) bool {
 	return age+o.Arrival() > frame.Deadline-margin+overtime
 }
 
 // crowded runs from 0 to 1 as our own queue grows. Protection that may not be
 // needed gives way as it does, since it would only delay the frames that it protects.
-func (o Outlook) crowded() float64 {
+func (o *Outlook) crowded() float64 {
 	return ramp(o.Queue+o.Debt, crowdedFrom, crowdedFrom+crowdedSpan)
 }
 
@@ -63,7 +63,7 @@ func ramp(d, from, to time.Duration) float64 {
 
 // WantsAudio reports whether to send another copy of an audio frame. Missing is the
 // chance that no copy so far arrives, and sinceCopy how long ago the last was sent.
-func (o Outlook) WantsAudio(age, sinceCopy time.Duration, missing float64) bool {
+func (o *Outlook) WantsAudio(age, sinceCopy time.Duration, missing float64) bool {
 	left := frame.Deadline - age - o.Delay
 	switch {
 	case missing == 1:
