@@ -24,20 +24,26 @@ const (
 
 // fleetFlags are sim's flags for fleet scenarios.
 type fleetFlags struct {
-	whole  int
+	fleet.Options
 	policy string
 	calm   bool
 }
 
 func (f *fleetFlags) add(flags *pflag.FlagSet) {
-	flags.IntVar(&f.whole, "whole", -1, "how many of a fleet's calls are whole endpoints; by default 200 times the square root of --scale")
+	flags.IntVar(&f.Whole, "whole", -1, "how many of a fleet's calls are whole endpoints; by default 200 times the square root of --scale")
 	flags.StringVar(&f.policy, "policy", "rendezvous", "how a fleet's calls rank relays: rendezvous, or least-loaded as a control")
 	flags.BoolVar(&f.calm, "no-events", false, "run a fleet's calls without its events and late feedback, as a control")
+	flags.StringVar(&f.WholeIn, "whole-in", "", "leave only those of a fleet's --whole calls whole that are in this `region`")
+	flags.BoolVar(&f.Thin, "thin", false, "play a fleet's other calls as the load command does")
+	flags.Float64Var(&f.RelayPackets, "relay-packets", 0, "how many packets a second each relay's machine in a fleet can take, before --scale")
+	flags.StringSliceVar(&f.Follow, "follow", nil, "print all that these `calls` of a fleet decide, send and receive")
 }
 
 // run plays a fleet scenario, and prints what only the simulator knows.
 func (f *fleetFlags) run(cmd *cobra.Command, s *scenario.Scenario, scale float64, reactive bool) (record.Run, error) {
-	o := fleet.Options{Scale: scale, Whole: f.whole, Reactive: reactive, LeastLoaded: f.policy == "least-loaded"}
+	o := f.Options
+	o.Scale, o.Reactive, o.LeastLoaded = scale, reactive, f.policy == "least-loaded"
+	o.RelayPackets, o.Story = scale*o.RelayPackets, cmd.OutOrStdout()
 	if !o.LeastLoaded && f.policy != "rendezvous" {
 		return nil, errors.New("--policy must be rendezvous or least-loaded")
 	}
@@ -54,6 +60,9 @@ func (f *fleetFlags) run(cmd *cobra.Command, s *scenario.Scenario, scale float64
 	if err == nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "messages a second: %.0f for the table, %.0f probes, %.0f pings, %.0f joins\n",
 			rates.Table, rates.Probes, rates.Pings, rates.Joins)
+	}
+	if rates.Storm[0] != nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "packets that a call sent after it was hit:\n%v", rates.Storm)
 	}
 	return run, err
 }

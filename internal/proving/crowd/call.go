@@ -36,6 +36,8 @@ type Stage struct {
 	// Reactive and Rank, if set, swap in the controls for the forecast and for table.Rank.
 	Reactive bool
 	Rank     func(seat uint32, relays []table.Entry, p table.Purpose) []table.Entry
+	// Follow, if set, is told the stories of the calls that it names.
+	Follow *Follower
 
 	buf []byte
 }
@@ -48,6 +50,8 @@ type Call struct {
 	streams []stream // by sender, then receiver
 	gears
 	records *record.Memory // a whole call's
+	// follower is nil unless the call is followed.
+	follower *Follower
 
 	ended, finished, hit, dropped bool
 	refusals                      int
@@ -59,6 +63,9 @@ func NewCall(stage *Stage, b *Booking) *Call {
 	c := &Call{Booking: b, stage: stage, parties: make([]Party, n), streams: make([]stream, n*(n-1))}
 	for slot := range c.parties {
 		c.parties[slot].Call, c.parties[slot].Slot = c, wire.Slot(slot)
+	}
+	if stage.Follow != nil && slices.Contains(stage.Follow.Calls, c.Name()) {
+		c.follower = stage.Follow
 	}
 	return c
 }
@@ -124,6 +131,16 @@ func (c *Call) refused(now time.Duration) {
 	if c.Dial >= 0 || now >= c.stage.Start {
 		c.refusals++
 	}
+}
+
+// Struck returns when a fault last hit the call, or 0.
+func (c *Call) Struck() (at time.Duration) {
+	if c.hit {
+		for i := range c.streams {
+			at = max(at, c.streams[i].struck)
+		}
+	}
+	return at
 }
 
 // Uses reports whether any of the call's video last came through one of the relays.

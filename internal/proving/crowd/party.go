@@ -69,7 +69,10 @@ func (p *Party) dial(now time.Duration) {
 	p.source.Seed(c.stage.Scenario.Seed, spread(c.Index*wire.MaxParties+int(p.Slot)+1)+1)
 	p.random = rand.New(&p.source)
 	p.timer.Fire, p.standings = p.poll, make([]standing, len(c.stage.Mirrors))
-	p.send = func(d wire.Datagram) { c.stage.World.Send(p, d) }
+	p.send = func(d wire.Datagram) {
+		c.follower.packet(p, "to", d)
+		c.stage.World.Send(p, d)
+	}
 	networks := []route.Network{{Name: NetworkName, Addr: c.stage.World.Addr(p)}}
 	if c.Whole {
 		p.terminal = newWhole(now, p, networks)
@@ -91,6 +94,7 @@ func (p *Party) region() string { return p.Call.stage.Scenario.Fleet.Regions[p.C
 func (p *Party) Receive(d wire.Datagram) {
 	if p.terminal != nil && len(d.Data) > 0 {
 		d.Network = NetworkName
+		p.Call.follower.packet(p, "from", d)
 		p.terminal.Receive(p.Call.now(), d)
 		if l, ok := p.terminal.(*light); !ok || !l.canWait(wire.Type(d.Data[0])) {
 			p.poll()
@@ -168,6 +172,7 @@ func (p *Party) ask(coordinator int, h meet.Hello) {
 // event counts what calls.jsonl wants to know of.
 func (p *Party) event(_ time.Duration, e event.Event) {
 	now := p.Call.now()
+	p.Call.follower.event(p, e)
 	switch e := e.(type) {
 	case event.Refused:
 		p.Call.refused(now)

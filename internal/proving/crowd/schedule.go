@@ -53,6 +53,8 @@ type Draw struct {
 	Ramp, Settle time.Duration
 	// Whole is how many calls are whole endpoints, spread evenly over the schedule.
 	Whole int
+	// WholeIn, if set, leaves only those of them whole that are in this region.
+	WholeIn string
 }
 
 // Schedule books every call of a fleet scenario. A call's draws depend only on
@@ -78,7 +80,8 @@ func Schedule(s *scenario.Scenario, d Draw) []Booking {
 	for i := range b.calls {
 		call := &b.calls[i]
 		call.End = min(call.End, s.Duration)
-		if call.Whole = i*d.Whole/len(b.calls) != (i+1)*d.Whole/len(b.calls); call.Whole && call.Dial < 0 {
+		eligible := d.WholeIn == "" || d.WholeIn == s.Fleet.Regions[call.Callers[0].Region].Name
+		if call.Whole = eligible && i*d.Whole/len(b.calls) != (i+1)*d.Whole/len(b.calls); call.Whole && call.Dial < 0 {
 			call.Dial = -wholeLead - share(time.Second, i, len(b.calls))
 		}
 	}

@@ -59,6 +59,7 @@ func (s *stream) play(now time.Duration, c *Call, captured, gap time.Duration, r
 			s.failover = max(s.failover, now-s.struck)
 		}
 	}
+	c.follower.played(c, s, gap, relay)
 	s.last, s.relay = now, relay
 }
 

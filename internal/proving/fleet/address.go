@@ -48,3 +48,11 @@ func (w *world) handset(addr netip.AddrPort) *handset {
 	}
 	return nil
 }
+
+// nameOf is the id of the relay at an address, or else the address.
+func (w *world) nameOf(a netip.AddrPort) string {
+	if n := w.relayAt(a); n != nil {
+		return n.spec.ID
+	}
+	return a.String()
+}

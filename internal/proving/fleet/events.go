@@ -87,7 +87,7 @@ func (n *relayNode) suffer(e scenario.Event) {
 func (w *world) alertSwamped() {
 	var swamped []string
 	for _, n := range w.relays {
-		if n.swamped {
+		if n.swamped && !w.Thin {
 			n.swamped, swamped = false, append(swamped, n.spec.ID)
 		}
 	}
@@ -113,7 +113,7 @@ const (
 
 // dialsIntoTrouble reports that a call dials too shortly before an event to be woken for it.
 func (w *world) dialsIntoTrouble(b *crowd.Booking) bool {
-	return slices.ContainsFunc(w.scenario.Events, func(e scenario.Event) bool {
+	return !w.Thin && slices.ContainsFunc(w.scenario.Events, func(e scenario.Event) bool {
 		return b.Dial <= e.At && e.At < b.Dial+3*speeding && len(crowd.Targets(w.scenario, e)) > 0
 	})
 }
@@ -129,7 +129,7 @@ type cue struct {
 func (w *world) cues() (cues []cue) {
 	for _, e := range w.scenario.Events {
 		at, relays := start+e.At, crowd.Targets(w.scenario, e)
-		if e.Do == scenario.Heal || e.Do == scenario.Resume {
+		if e.Do == scenario.Heal || e.Do == scenario.Resume || w.Thin {
 			relays = nil
 		}
 		cues = append(cues,

@@ -8,6 +8,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/crowd"
@@ -42,13 +43,26 @@ type Options struct {
 	Scale float64
 	// Whole is how many calls are whole endpoints.
 	Whole int
+	// WholeIn, if set, leaves only those of them whole that are in this region.
+	WholeIn string
+	// Thin plays the other calls as `harborline load` does: nothing wakes them before a fault.
+	Thin bool
+	// RelayPackets, if set, is how many packets of any kind a relay's machine can take in a second.
+	RelayPackets float64
+	// Follow names the calls whose stories are written to Story.
+	Follow []string
+	Story  io.Writer
 	// Reactive and LeastLoaded swap in the controls for the forecast and for the choice of relay.
 	Reactive, LeastLoaded bool
 }
 
 // Rates are the control messages that the whole fleet's relays handle in a second.
 // Those that parties send are counted on the whole calls, and scaled up to all.
-type Rates struct{ Table, Probes, Pings, Joins float64 }
+type Rates struct {
+	Table, Probes, Pings, Joins float64
+	// Storm is what a light call that was hit sent to relays, in each of the first seconds after.
+	Storm Storm
+}
 
 type accessSpec struct {
 	up, down   link.Spec
@@ -90,7 +104,7 @@ type world struct {
 
 // Run plays a fleet scenario that has already been scaled and seeded.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (record.Run, Rates, error) {
-	bookings := crowd.Schedule(s, crowd.Draw{Ramp: ramp, Settle: settle, Whole: o.Whole})
+	bookings := crowd.Schedule(s, crowd.Draw{Ramp: ramp, Settle: settle, Whole: o.Whole, WholeIn: o.WholeIn})
 	if len(bookings) > maxIndex {
 		return nil, Rates{}, fmt.Errorf("%d calls are more than the simulator has addresses for: lower --scale", len(bookings))
 	}
@@ -181,6 +195,12 @@ func (w *world) addShard() {
 		Media: crowd.Fluid, Reactive: w.Reactive, LinksBegan: origin,
 		Untouched: func(relay string) bool { return !w.targeted[relay] },
 	}
+	if w.Thin {
+		s.stage.Media, s.stage.Untouched, s.stage.Slack = crowd.Thin, nil, step
+	}
+	if w.Follow != nil {
+		s.stage.Follow = &crowd.Follower{Calls: w.Follow, To: w.Story, Name: w.nameOf}
+	}
 	if w.LeastLoaded {
 		s.stage.Rank = w.rankLeastLoaded
 	}
@@ -222,6 +242,7 @@ func (w *world) finish() record.Run {
 	for i, line := range w.lines {
 		if c := w.calls[i]; c != nil {
 			line = c.Line()
+			w.lines[i] = line
 		}
 		if line != nil {
 			log.Write(w.sea.now, *line)
@@ -251,5 +272,5 @@ func (w *world) rates(bookings []crowd.Booking) Rates {
 	for _, s := range w.shards {
 		add(s.counts, all/max(whole, 1))
 	}
-	return Rates{Table: total[tableMessages], Probes: total[probes], Pings: total[pings], Joins: total[joins]}
+	return Rates{Table: total[tableMessages], Probes: total[probes], Pings: total[pings], Joins: total[joins], Storm: w.storm()}
 }

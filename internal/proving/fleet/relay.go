@@ -130,7 +130,9 @@ func (n *relayNode) receive(p *packet) {
 		n.overflowed, n.swamped = n.overflowed+1, true
 		return
 	}
-	if !wire.Type(p.data[0]).Sealed() {
+	if limit := n.world.RelayPackets; limit > 0 && now >= start {
+		n.free += time.Duration(float64(time.Second) / limit)
+	} else if !wire.Type(p.data[0]).Sealed() {
 		n.free += n.requestTime()
 	}
 	n.taken, n.leaves = n.taken+1, n.free

@@ -24,6 +24,7 @@ type shard struct {
 	open int
 	// counts are of whole calls, which never rest.
 	counts traffic
+	storm  Storm
 }
 
 // book sets a call to dial.
@@ -71,6 +72,7 @@ func (s *shard) Send(p *crowd.Party, d wire.Datagram) {
 		return
 	}
 	if n := w.relayAt(d.Addr); n != nil {
+		s.storm.count(s.Now(), p.Call, wire.Type(d.Data[0]))
 		out := newPacket(toRelay, s.Addr(p), d.TLS, d.Data)
 		out.relay = n
 		s.post(n.island, arrives+w.oneWay[h.region][n.region], &out.timer)
