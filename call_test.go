@@ -27,6 +27,7 @@ func TestCalls(t *testing.T) {
 		"ReportEvenIfAPeerVanishes":       reportEvenIfAPeerVanishes,
 		"NeedTheSameSecret":               needTheSameSecret,
 		"AreRefusedForAnExpiredToken":     areRefusedForAnExpiredToken,
+		"SayWhenTheyHaveNoNetwork":        sayWhenTheyHaveNoNetwork,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -161,6 +162,15 @@ func areRefusedForAnExpiredToken(t *testing.T, cluster localtest.Cluster) {
 		if !errors.Is(err, harborline.ErrRefused) || !strings.Contains(err.Error(), "expired") {
 			t.Errorf("got %v, want a refusal that says why", err)
 		}
+	}
+}
+
+func sayWhenTheyHaveNoNetwork(t *testing.T, cluster localtest.Cluster) {
+	call := caller{name: "tech", options: harborline.Options{Networks: []string{"absent0"}}}.join(t, cluster)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if err := call.Accepted(ctx); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "no network") {
+		t.Errorf("Accepted gave %v", err)
 	}
 }
 

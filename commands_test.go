@@ -139,6 +139,23 @@ func startUp(t *testing.T, up *exec.Cmd) (pids []int, calls []string) {
 	return pids, calls
 }
 
+func TestACallerWhoIsAloneIsToldWhatTheOthersNeed(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	call := exec.CommandContext(limited(t), localtest.Binary(t), "call", "--url", cluster.URL(), "--outbox", t.TempDir(), cluster.Token("c1", "tech", 0))
+	out, _ := call.StdoutPipe()
+	if err := call.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer call.Wait()
+	defer call.Process.Kill()
+	for lines := bufio.NewScanner(out); !strings.Contains(lines.Text(), "--slot"); {
+		if !lines.Scan() {
+			t.Fatal("it never mentioned slots")
+		}
+	}
+}
+
 func TestUpSaysWhatToDoAboutAPortInUse(t *testing.T) {
 	t.Parallel()
 	taken, err := net.Listen("tcp", "127.0.0.1:0")

@@ -55,7 +55,7 @@ func benchHistoryCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	url := cmd.Flags().String("url", "", "all of the coordinators, separated by commas (required)")
-	keys := cmd.Flags().String("keys", defaultKeys, "the cluster's key `folder`")
+	keys := keysFlag(cmd.Flags(), new(string))
 	rate := cmd.Flags().Int("rate", 2000, "requests a second")
 	length := cmd.Flags().Duration("for", time.Minute, "how long; the cluster must be whole again within a minute of the end")
 	cmd.MarkFlagRequired("url")

@@ -27,11 +27,8 @@ func init() {
 	}
 	s := party.Script{Linger: 30 * time.Second, Seed: rand.Uint64()}
 	f := cmd.Flags()
-	f.StringVar(&s.URL, "url", localURL, "the coordinators, separated by commas")
-	f.StringVar(&s.Options.Region, "region", "", "where this machine is")
-	f.StringVar(&s.Options.Outbox, "outbox", "", "the `folder` for reports that are not acknowledged yet")
-	f.StringSliceVar(&s.Options.Networks, "networks", nil, "the only interfaces to use")
-	f.StringSliceVar(&s.Options.Metered, "metered", nil, "interfaces to use only when they help")
+	urlFlag(f, &s.URL)
+	optionFlags(f, &s.Options)
 	f.BoolVar(&s.Options.ReceiveOnly, "receive-only", false, "send no media")
 	f.BoolVar(&s.Vouch, "good-clock", false, "vouch that this machine's clock is within 5 ms")
 	f.DurationVar(&s.Duration, "duration", 0, "hang up after this long")
@@ -81,6 +78,9 @@ func playLive(ctx context.Context, screen live.Screen, s party.Script) error {
 	return nil
 }
 
+// lonelyAfter is well past the time that two parties take to meet.
+const lonelyAfter = 3 * time.Second
+
 func showLive(ctx context.Context, screen live.Screen, call *harborline.Call, view *live.Party, start time.Time) {
 	for accepted := false; !accepted; {
 		asking, cancel := context.WithTimeout(ctx, 3*time.Second)
@@ -97,10 +97,15 @@ func showLive(ctx context.Context, screen live.Screen, call *harborline.Call, vi
 	screen.Head("played here", false)
 	second := time.NewTicker(time.Second)
 	defer second.Stop()
+	alone := time.After(lonelyAfter)
 	for {
 		select {
 		case <-second.C:
 			view.Show(screen, time.Since(start))
+		case <-alone:
+			if !view.HasCompany() {
+				screen.Announce("nobody else is here yet. The others need tokens for call %s, each with a --slot of its own", call.ID())
+			}
 		case <-ctx.Done():
 			return
 		}

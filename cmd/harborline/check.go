@@ -15,9 +15,10 @@ func init() {
 	var asJSON bool
 	var peersFile string
 	cmd := &cobra.Command{
-		Use:   "check SCENARIO DIR",
-		Short: "Check a run's records against the promises, and score it",
-		Args:  cobra.ExactArgs(2),
+		Use:    "check SCENARIO DIR",
+		Short:  "Check a run's records against the promises, and score it",
+		Args:   cobra.ExactArgs(2),
+		PreRun: dieOnSignal,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			verdict, err := checkFolder(args[0], args[1], peersFile)
 			if err != nil {

@@ -45,7 +45,7 @@ func init() {
 	flags.StringVar(&f.Listen, "listen", "", "the `host:port` to serve on, TCP and UDP (default: its own among --peers)")
 	flags.StringVar(&f.Metrics, "metrics", "", "also serve /metrics, /healthz, /readyz and /fleet on this `host:port`, without TLS")
 	flags.IntVar(&f.MaxConnections, "max-connections", coordinator.DefaultMaxConnections, "how many to keep open, at about 70 kB each")
-	flags.StringVar(&f.keys, "keys", defaultKeys, "the cluster's key `folder`")
+	keysFlag(flags, &f.keys)
 	flags.StringVar(&f.Store.Dir, "data", "", "the `folder` for reports (required)")
 	flags.BoolVar(&f.Store.Bootstrap, "bootstrap", false, "form a new cluster if every coordinator is empty")
 	flags.IntSliceVar(&f.Store.Absent, "absent", nil, "start without hearing from these coordinators; loses reports if this disk is old")
@@ -83,6 +83,9 @@ func (f *coordinatorFlags) complete() (err error) {
 	return err
 }
 
+// longestTripMs is far beyond any two places on Earth.
+const longestTripMs = 1_000_000
+
 func readDistances(path string) (table.Distances, error) {
 	b, err := os.ReadFile(path)
 	if err != nil {
@@ -96,6 +99,9 @@ func readDistances(path string) (table.Distances, error) {
 	for from, row := range ms {
 		distances[from] = map[string]time.Duration{}
 		for to, rtt := range row {
+			if !(0 <= rtt && rtt <= longestTripMs) {
+				return nil, fmt.Errorf("%s: %s to %s is %g, want 0 to %d ms", path, from, to, rtt, longestTripMs)
+			}
 			distances[from][to] = time.Duration(rtt * float64(time.Millisecond))
 		}
 	}

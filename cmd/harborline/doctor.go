@@ -24,9 +24,9 @@ func init() {
 		Example: "  harborline doctor\n  harborline doctor --url c0:7400,c1:7400,c2:7400 --region eu --token TOKEN",
 		Args:    cobra.NoArgs,
 	}
-	url := cmd.Flags().String("url", localURL, "the coordinators, separated by commas")
+	url := urlFlag(cmd.Flags(), new(string))
 	token := cmd.Flags().String("token", "", "a join token (default: one made from --keys)")
-	keys := cmd.Flags().String("keys", defaultKeys, "the cluster's key `folder`")
+	keys := keysFlag(cmd.Flags(), new(string))
 	region := cmd.Flags().String("region", "", "where this machine is")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

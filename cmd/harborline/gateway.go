@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/gateway"
 )
 
@@ -27,12 +28,12 @@ func init() {
 	var options harborline.Options
 	f := cmd.Flags()
 	listen := f.String("listen", "127.0.0.1:7480", "the `address` for the page over TCP, and for WebRTC over UDP")
-	url := f.String("url", localURL, "the coordinators, separated by commas")
-	f.StringVar(&options.Region, "region", "", "where this machine is")
-	f.StringVar(&options.Outbox, "outbox", "", "the `folder` for reports that are not acknowledged yet")
-	f.StringSliceVar(&options.Networks, "networks", nil, "the only interfaces to use")
-	f.StringSliceVar(&options.Metered, "metered", nil, "interfaces to use only when they help")
+	url := urlFlag(f, new(string))
+	optionFlags(f, &options)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if _, err := client.ParseURL(*url); err != nil {
+			return err
+		}
 		options.Secret = []byte(os.Getenv("HARBORLINE_SECRET"))
 		return serveGateway(cmd, *listen, gateway.Dial(*url, options))
 	}

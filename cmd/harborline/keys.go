@@ -8,12 +8,9 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 )
 
-// defaultKeys is where commands look for a cluster's keys.
-const defaultKeys = ".harborline/keys"
-
 func init() {
 	keys := &cobra.Command{Use: "keys", Short: "Make and rotate a cluster's keys"}
-	dir := keys.PersistentFlags().String("keys", defaultKeys, "the cluster's key `folder`")
+	dir := keysFlag(keys.PersistentFlags(), new(string))
 	keys.AddCommand(&cobra.Command{
 		Use:   "new",
 		Short: "Make the keys of a new cluster",

@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -15,9 +14,8 @@ import (
 
 func init() {
 	var (
-		controller string
-		seed       uint64
-		options    lab.Options
+		seed    uint64
+		options lab.Options
 	)
 	cmd := &cobra.Command{
 		Use:   "lab SCENARIO --out DIR",
@@ -26,9 +24,6 @@ func init() {
 			"It needs Linux and root. It changes nothing on the host, and several can run at once.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if options.Reactive = controller == "reactive"; !options.Reactive && controller != "predictive" {
-				return fmt.Errorf("--controller is %q: want predictive or reactive", controller)
-			}
 			if which := options.Peer + options.Encoder; which != "" && which != "chromium" {
 				return errors.New("give one of --peer chromium and --encoder chromium")
 			}
@@ -47,10 +42,10 @@ func init() {
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&options.Out, "out", "", "the folder for the records")
+	flags.StringVar(&options.Out, "out", "", "the `folder` for the records, in place of any earlier ones (required)")
 	flags.Uint64Var(&seed, "seed", 0, "replaces the scenario's seed")
 	flags.Float64Var(&options.Scale, "scale", 1, "multiplies a fleet's calls, surges and capacities")
-	flags.StringVar(&controller, "controller", "predictive", "predictive, or reactive for the same stack with no forecast")
+	controllerFlag(flags, &options.Reactive)
 	flags.StringVar(&options.Peer, "peer", "", "chromium, to score its own WebRTC on the same link")
 	flags.StringVar(&options.Encoder, "encoder", "", "chromium, to carry its VP8 and Opus in place of synthetic media")
 	cmd.MarkFlagRequired("out")

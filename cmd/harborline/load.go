@@ -19,11 +19,11 @@ import (
 // loadFlags are what the command reads into a load.Config.
 type loadFlags struct {
 	load.Config
-	url, keys, out, part, controller string
-	startMicros                      int64
-	seed                             uint64
-	scale                            float64
-	quiet, conclude                  bool
+	url, keys, out, part string
+	startMicros          int64
+	seed                 uint64
+	scale                float64
+	quiet, conclude      bool
 }
 
 func init() {
@@ -50,7 +50,7 @@ and run "harborline check" on it.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.url, "url", "", "the coordinators, separated by commas")
-	flags.StringVar(&f.keys, "keys", defaultKeys, "the cluster's key `folder`")
+	keysFlag(flags, &f.keys)
 	flags.StringVar(&f.out, "out", "", "the `folder` for the records")
 	flags.Int64Var(&f.startMicros, "start-us", 0, "the scenario's 0 s, in Unix microseconds, at least --ramp and 7 s away (default: as soon as that allows)")
 	flags.DurationVar(&f.Ramp, "ramp", 10*time.Second, "over how long the calls that are up at 0 s dial")
@@ -64,7 +64,7 @@ and run "harborline check" on it.`,
 	flags.StringVar(&f.Prefix, "prefix", "", "start each call's name with this, to run again on the same cluster")
 	flags.Uint64Var(&f.seed, "seed", 0, "replaces the scenario's seed")
 	flags.Float64Var(&f.scale, "scale", 1, "multiplies the calls and surges")
-	flags.StringVar(&f.controller, "controller", "predictive", "predictive or reactive, for the whole calls")
+	controllerFlag(flags, &f.Reactive)
 	flags.BoolVarP(&f.quiet, "quiet", "q", false, "print no progress")
 	flags.BoolVar(&f.conclude, "conclude", false, "play nothing: write run.jsonl from the scenario, and store.jsonl from the coordinators")
 	cmd.MarkFlagRequired("url")
@@ -88,7 +88,7 @@ func (f *loadFlags) complete(cmd *cobra.Command, path string) error {
 		f.Start = soonest.Add(time.Second)
 	}
 	_, err = fmt.Sscanf(f.part, "%d/%d", &f.Part, &f.Parts)
-	switch f.Reactive = f.controller == "reactive"; {
+	switch {
 	case s.Fleet == nil:
 		return fmt.Errorf("%s has no fleet", path)
 	case err != nil || f.Part < 0 || f.Part >= f.Parts:
@@ -97,8 +97,6 @@ func (f *loadFlags) complete(cmd *cobra.Command, path string) error {
 		return fmt.Errorf("%s has no region %q", path, f.Region)
 	case !(f.scale > 0) || f.Ramp < 0 || f.Slack < 0 || f.Whole < 0:
 		return errors.New("--scale must be above 0, and --ramp, --slack and --whole not below")
-	case !f.Reactive && f.controller != "predictive":
-		return fmt.Errorf("--controller is %q: want predictive or reactive", f.controller)
 	case f.conclude && f.startMicros == 0:
 		return errors.New("--conclude needs the run's --start-us")
 	case !f.conclude && f.Start.Before(soonest):

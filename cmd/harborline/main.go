@@ -19,7 +19,7 @@ var (
 	root = &cobra.Command{
 		Use:   "harborline",
 		Short: "Video calls for bad networks",
-		Long: "Video calls for bad networks.\n\n" +
+		Long: "Video calls for bad networks. To see one, run: harborline demo\n\n" +
 			"Any flag can also be set in the environment, as HARBORLINE_MAX_CONNECTIONS sets --max-connections,\n" +
 			"or in the file named by --config. A flag beats the environment, which beats the file.",
 		SilenceUsage:  true,
@@ -34,6 +34,7 @@ type failure struct{ error }
 
 func main() {
 	root.AddCommand(bench)
+	arrangeHelp(root)
 	var applied settings.Applied
 	root.PersistentFlags().String(settings.FileFlag, "", "a YAML `file` of settings, named as the flags are")
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -54,3 +55,6 @@ func main() {
 	fmt.Fprintln(os.Stderr, "harborline:", applied.Blame(err))
 	os.Exit(2)
 }
+
+// dieOnSignal is the PreRun of a command that has nothing to wind down, and so does not watch its context.
+func dieOnSignal(*cobra.Command, []string) { signal.Reset(os.Interrupt, syscall.SIGTERM) }

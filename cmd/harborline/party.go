@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -40,7 +39,7 @@ func init() {
 	f.DurationVar(&s.Rig.Skew.Offset, "clock-offset", 0, "how wrong its clock is")
 	f.Float64Var(&s.Rig.Skew.DriftPPM, "clock-drift-ppm", 0, "how fast its clock drifts")
 	start := f.Int64("start-us", 0, "when it dials, in microseconds since the Unix epoch")
-	controller := f.String("controller", "predictive", "predictive or reactive")
+	controllerFlag(f, &s.Rig.Reactive)
 	path := f.String("record", "", "the PARTY.jsonl `file` to append to")
 	shape := f.String("shape", "", "a scenario `file` whose access link to model in this process, as the demo does")
 	peer := f.String("peer-in", "", "be Chromium on its own WebRTC, and meet the other end in this `folder`")
@@ -49,9 +48,6 @@ func init() {
 		cmd.MarkFlagRequired(name)
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if s.Rig.Reactive = *controller == "reactive"; !s.Rig.Reactive && *controller != "predictive" {
-			return fmt.Errorf("--controller %q: want predictive or reactive", *controller)
-		}
 		s.Start = time.UnixMicro(*start)
 		if *peer != "" {
 			return browser.PlayPeer(cmd.Context(), *peer, !s.Options.ReceiveOnly, s.Start, s.Duration)

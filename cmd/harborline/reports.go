@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/durable"
+	"github.com/harborline/harborline/internal/report"
 )
 
 // askTimeout is a little more than a coordinator holds a read during an election.
@@ -34,8 +35,8 @@ type reportReader struct {
 func init() {
 	var r reportReader
 	cmd := &cobra.Command{Use: "reports", Short: "Read, back up and restore end-of-call reports"}
-	add := func(use, short string, args int, run func(context.Context, []string) error) {
-		sub := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(args)}
+	add := func(use, short string, args cobra.PositionalArgs, run func(context.Context, []string) error) {
+		sub := &cobra.Command{Use: use, Short: short, Args: args}
 		r.addFlags(sub)
 		sub.RunE = func(sub *cobra.Command, args []string) error {
 			if err := r.connect(sub.OutOrStdout()); err != nil {
@@ -48,19 +49,19 @@ func init() {
 		}
 		cmd.AddCommand(sub)
 	}
-	add("get CALL[/PARTY]", "Show a call's reports and whether its ledgers reconcile, or one report", 1, r.get)
-	add("list", "List every report's id, oldest first", 0, r.list)
-	add("export", "Write every report as a line of JSON, oldest first", 0, r.export)
-	add("backup FILE", "Copy all reports to a file", 1, r.backup)
-	add("status", "Show how each coordinator is", 0, r.status)
+	add("get CALL[/PARTY]", "Show a call's reports and whether its ledgers reconcile, or one report", cobra.MatchAll(cobra.ExactArgs(1), checkReportID), r.get)
+	add("list", "List every report's id, oldest first", cobra.NoArgs, r.list)
+	add("export", "Write every report as a line of JSON, oldest first", cobra.NoArgs, r.export)
+	add("backup FILE", "Copy all reports to a file", cobra.ExactArgs(1), r.backup)
+	add("status", "Show how each coordinator is", cobra.NoArgs, r.status)
 	cmd.AddCommand(restoreCommand())
 	root.AddCommand(cmd)
 }
 
 func (r *reportReader) addFlags(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&r.url, "url", localURL, "the coordinators, separated by commas")
+	urlFlag(cmd.Flags(), &r.url)
 	cmd.Flags().StringVar(&r.token, "token", "", "an operator's token (default: $HARBORLINE_TOKEN, or one made from --keys)")
-	cmd.Flags().StringVar(&r.keys, "keys", defaultKeys, "the cluster's key `folder`")
+	keysFlag(cmd.Flags(), &r.keys)
 }
 
 func (r *reportReader) connect(out io.Writer) (err error) {
@@ -93,6 +94,15 @@ func (r *reportReader) ask(ctx context.Context, question func(context.Context, s
 		all, r.addrs = errors.Join(all, err), append(r.addrs[1:], r.addrs[0])
 	}
 	return all
+}
+
+// checkReportID keeps out what would change the request's URL, and so fetch something else.
+func checkReportID(_ *cobra.Command, args []string) error {
+	call, party, hasParty := strings.Cut(args[0], "/")
+	if err := report.CheckName("call", call); err != nil || !hasParty {
+		return err
+	}
+	return report.CheckName("party", party)
 }
 
 func (r *reportReader) get(ctx context.Context, args []string) error {
@@ -179,7 +189,12 @@ func (r *reportReader) status(ctx context.Context, _ []string) (trouble error) {
 }
 
 func restoreCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "restore FILE", Short: "Make the first coordinator of a new cluster from a backup", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{
+		Use:    "restore FILE",
+		Short:  "Make the first coordinator of a new cluster from a backup",
+		Args:   cobra.ExactArgs(1),
+		PreRun: dieOnSignal,
+	}
 	dir := cmd.Flags().String("data", "", "that coordinator's empty data `folder` (required)")
 	size := cmd.Flags().Int("coordinators", 3, "how many the new cluster has")
 	cmd.MarkFlagRequired("data")

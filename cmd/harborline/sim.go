@@ -1,7 +1,7 @@
 package main
 
 import (
-	"fmt"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -13,21 +13,20 @@ import (
 
 func init() {
 	var (
-		out, controller string
-		scale           float64
-		options         sim.Options
-		fleets          fleetFlags
+		out     string
+		scale   float64
+		options sim.Options
+		fleets  fleetFlags
 	)
 	cmd := &cobra.Command{
-		Use:   "sim SCENARIO --out DIR",
-		Short: "Run a scenario in virtual time, write its records and judge them",
-		Args:  cobra.ExactArgs(1),
+		Use:     "sim SCENARIO --out DIR",
+		Short:   "Run a scenario in virtual time, write its records and judge them",
+		Example: "  harborline sim scenarios/calls/relay-fails.yaml --out out/run",
+		Args:    cobra.ExactArgs(1),
+		PreRun:  dieOnSignal,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if options.Reactive = controller == "reactive"; !options.Reactive && controller != "predictive" {
-				return fmt.Errorf("--controller is %q: want predictive or reactive", controller)
-			}
 			if !(scale > 0) || options.BucketBytes < 0 {
-				return fmt.Errorf("--scale must be above 0, and --bucket-bytes not below")
+				return errors.New("--scale must be above 0, and --bucket-bytes not below")
 			}
 			s, err := scenario.Load(args[0])
 			if err != nil {
@@ -56,10 +55,10 @@ func init() {
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&out, "out", "", "the folder for the records")
+	flags.StringVar(&out, "out", "", "the `folder` for the records, in place of any earlier ones (required)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "replaces the scenario's seed")
 	flags.Float64Var(&scale, "scale", 1, "multiplies a fleet's calls, surges and capacities")
-	flags.StringVar(&controller, "controller", "predictive", "predictive, or reactive for the same stack with no forecast")
+	controllerFlag(flags, &options.Reactive)
 	flags.IntVar(&options.BucketBytes, "bucket-bytes", 0, "lets this much leave an idle link at once, as the lab's shaper does with 1500")
 	fleets.add(flags)
 	cmd.MarkFlagRequired("out")

@@ -24,8 +24,8 @@ import (
 type sweeper struct {
 	seeds, draw, pairs, chaos, faults, groups, workers, bucketBytes int
 	firstSeed                                                       uint64
-	controller, peersFile, out                                      string
-	verbose                                                         bool
+	peersFile, out                                                  string
+	reactive, verbose                                               bool
 
 	w     io.Writer
 	peers check.Peers
@@ -49,7 +49,7 @@ func init() {
 	flags.IntVar(&s.faults, "faults", 0, "run `N` calls whose relay fails once, at a random moment")
 	flags.IntVar(&s.pairs, "pairs", 0, "run `N` calls from a phone with two networks, each over one of the given traces")
 	flags.IntVar(&s.groups, "groups", 0, "run `N` calls of three or four parties on uneven links")
-	flags.StringVar(&s.controller, "controller", "predictive", "predictive or reactive")
+	controllerFlag(flags, &s.reactive)
 	flags.IntVar(&s.bucketBytes, "bucket-bytes", 0, "the burst that an idle link lets through, as the kernel's tbf does")
 	flags.StringVar(&s.peersFile, "peers", "", "a `TSV` of Chromium's figures, to check the guards against")
 	flags.IntVar(&s.workers, "jobs", runtime.GOMAXPROCS(0), "how many calls to simulate at once")
@@ -67,9 +67,6 @@ type callSet struct {
 }
 
 func (s *sweeper) run(cmd *cobra.Command, args []string) (err error) {
-	if s.controller != "predictive" && s.controller != "reactive" {
-		return fmt.Errorf("--controller is %q, want predictive or reactive", s.controller)
-	}
 	if s.seeds < 1 || s.workers < 1 {
 		return errors.New("--seeds and --jobs must be at least 1")
 	}
@@ -106,7 +103,11 @@ func (s *sweeper) run(cmd *cobra.Command, args []string) (err error) {
 // sets loads the scenarios and traces named by the arguments, and adds the random calls asked for.
 func (s *sweeper) sets(args []string) (sets []callSet, err error) {
 	var traces []*scenario.Trace
-	for _, file := range s.files(args) {
+	files, err := s.files(args)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
 		if s.draw+s.pairs > 0 && strings.HasSuffix(file, ".csv") {
 			trace, err := scenario.LoadTrace(file)
 			if err != nil {
@@ -143,7 +144,7 @@ func (s *sweeper) sets(args []string) (sets []callSet, err error) {
 }
 
 // files replaces each folder with its scenarios or, if it has none, its traces.
-func (s *sweeper) files(args []string) (files []string) {
+func (s *sweeper) files(args []string) (files []string, err error) {
 	for _, arg := range args {
 		if info, err := os.Stat(arg); err != nil || !info.IsDir() {
 			files = append(files, arg)
@@ -153,9 +154,12 @@ func (s *sweeper) files(args []string) (files []string) {
 		if len(found) == 0 && s.draw+s.pairs > 0 {
 			found, _ = filepath.Glob(filepath.Join(arg, "*.csv"))
 		}
+		if len(found) == 0 {
+			return nil, fmt.Errorf("%s holds no scenario, nor a trace for --draw or --pairs", arg)
+		}
 		files = append(files, found...)
 	}
-	return files
+	return files, nil
 }
 
 func (s *sweeper) sweep(cmd *cobra.Command, set callSet) (results sweep.Results, err error) {
@@ -181,7 +185,7 @@ func (s *sweeper) sweep(cmd *cobra.Command, set callSet) (results sweep.Results,
 
 func (s *sweeper) jobs(set callSet) func(func(sweep.Job) bool) {
 	job := func(call *scenario.Scenario, seed uint64) sweep.Job {
-		return sweep.Job{Scenario: call, Options: sim.Options{Seed: seed, Reactive: s.controller == "reactive", BucketBytes: s.bucketBytes}}
+		return sweep.Job{Scenario: call, Options: sim.Options{Seed: seed, Reactive: s.reactive, BucketBytes: s.bucketBytes}}
 	}
 	return func(yield func(sweep.Job) bool) {
 		for i := range len(set.given) * s.seeds {

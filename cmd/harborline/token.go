@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func init() {
 		Long: "Make a join token for each party of a call. The parties get slots in the order named,\n" +
 			"and no two may share one: to add a third party later, give it --slot 2.",
 	}
-	dir := cmd.Flags().String("keys", defaultKeys, "the cluster's key `folder`")
+	dir := keysFlag(cmd.Flags(), new(string))
 	life := cmd.Flags().Duration("ttl", 12*time.Hour, "how long the tokens last")
 	slot := cmd.Flags().Uint8("slot", 0, "the first party's slot")
 	operator := cmd.Flags().Bool("operator", false, "make a token that reads reports")
@@ -41,10 +42,14 @@ func init() {
 		} else {
 			tokens, err = joinTokenLines(keys, args[0], args[1:], wire.Slot(*slot), *life)
 		}
-		if err == nil {
-			fmt.Fprintln(cmd.OutOrStdout(), tokens)
+		if err != nil {
+			return err
 		}
-		return err
+		if !*operator && *life > reports.DefaultRetention {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: once a token is older than the coordinators' --retention, it still joins its call, but its report is refused.")
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), tokens)
+		return nil
 	}
 	root.AddCommand(cmd)
 }

@@ -24,9 +24,10 @@ func generateTrace() *cobra.Command {
 	var length time.Duration
 	styles := strings.Join(traces.StyleNames(), ", ")
 	cmd := &cobra.Command{
-		Use:   "generate STYLE",
-		Short: "Make up a trace in the style of a recording: " + styles,
-		Args:  cobra.ExactArgs(1),
+		Use:    "generate STYLE",
+		Short:  "Make up a trace in the style of a recording: " + styles,
+		Args:   cobra.ExactArgs(1),
+		PreRun: dieOnSignal,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			style, ok := traces.Styles[args[0]]
 			if !ok {
@@ -48,9 +49,10 @@ func generateTrace() *cobra.Command {
 func importTrace() *cobra.Command {
 	var delay time.Duration
 	cmd := &cobra.Command{
-		Use:   "import FILE",
-		Short: "Convert a mahimahi trace",
-		Args:  cobra.ExactArgs(1),
+		Use:    "import FILE",
+		Short:  "Convert a mahimahi trace",
+		Args:   cobra.ExactArgs(1),
+		PreRun: dieOnSignal,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if delay < 0 {
 				return errors.New("--delay cannot be negative")

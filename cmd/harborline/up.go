@@ -12,12 +12,6 @@ import (
 	"github.com/harborline/harborline/internal/local"
 )
 
-// defaultPort is the first coordinator's, and localURL the cluster that `up` starts there.
-const (
-	defaultPort = 7400
-	localURL    = "https://127.0.0.1:7400,https://127.0.0.1:7401,https://127.0.0.1:7402"
-)
-
 func init() {
 	cmd := &cobra.Command{
 		Use:   "up",

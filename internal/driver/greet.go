@@ -159,6 +159,9 @@ func (d *Driver) Welcomed(ctx context.Context) error {
 	if err == nil || d.ctx.Err() != nil {
 		return err
 	}
+	if len(*d.sockets.Load()) == 0 {
+		return fmt.Errorf("no network that may be used is up: %w", err)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var why error

@@ -59,6 +59,13 @@ func (p *Party) Forget(name string) {
 	delete(p.peers, name)
 }
 
+// HasCompany reports whether any other party is being shown.
+func (p *Party) HasCompany() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.peers) > 0
+}
+
 // Show ends a second, with a line for each of the other parties.
 func (p *Party) Show(s Screen, at time.Duration) {
 	news, seconds := p.close(at) // first, so that a stalled terminal holds up nobody

@@ -6,15 +6,20 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
 
-const extension = ".jsonl"
+const (
+	extension = ".jsonl"
+	lineStart = `{"t_us":`
+)
 
 // A Log is one file of a run. It is safe for concurrent use. A nil Log discards its lines.
 type Log struct {
@@ -120,15 +125,32 @@ func (m *Memory) Run() Run {
 }
 
 // Clear makes dir ready for a new run, removing the records of any earlier one.
+// It refuses a folder that has JSON Lines of any other kind.
 func Clear(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	names, err := fileNames(dir)
 	for _, name := range names {
+		if path := filepath.Join(dir, name+extension); !isRecord(path) {
+			return fmt.Errorf("%s is not the record of a run, and would be lost: choose another folder", path)
+		}
+	}
+	for _, name := range names {
 		err = errors.Join(err, os.Remove(filepath.Join(dir, name+extension)))
 	}
 	return err
+}
+
+// isRecord reports whether a file is empty, or starts as every line that this package writes does.
+func isRecord(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	start, err := io.ReadAll(io.LimitReader(file, int64(len(lineStart))))
+	return err == nil && strings.HasPrefix(lineStart, string(start))
 }
 
 // Save writes the run to dir, in place of any earlier one.
@@ -165,7 +187,7 @@ func (e Entry) appendJSON(out []byte) ([]byte, error) {
 	if err != nil {
 		return out, err
 	}
-	out = strconv.AppendInt(append(out, `{"t_us":`...), e.Micros, 10)
+	out = strconv.AppendInt(append(out, lineStart...), e.Micros, 10)
 	if ev := e.Line.ev(); ev != "" {
 		out = append(out, `,"ev":"`+ev+`"`...)
 	}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+)
+
+// chapters sort the commands by who needs them.
+var chapters = []struct {
+	title    string
+	commands []string
+}{
+	{"Try it on this machine:", []string{"demo", "up"}},
+	{"Make calls:", []string{"call", "doctor", "gateway", "token"}},
+	{"Run a cluster:", []string{"coordinator", "drain", "keys", "relay", "reports", "status"}},
+	{"Test and measure:", []string{"bench", "check", "lab", "load", "sim", "sweep", "trace", "view"}},
+}
+
+// arrangeHelp groups the commands, and has every mistake in calling one say where help is.
+func arrangeHelp(root *cobra.Command) {
+	for _, chapter := range chapters {
+		root.AddGroup(&cobra.Group{ID: chapter.title, Title: chapter.title})
+		for _, cmd := range root.Commands() {
+			if slices.Contains(chapter.commands, cmd.Name()) {
+				cmd.GroupID = chapter.title
+			}
+		}
+	}
+	root.SetFlagErrorFunc(withUsage)
+	for _, cmd := range root.Commands() {
+		checkArguments(cmd)
+	}
+}
+
+func checkArguments(cmd *cobra.Command) {
+	// Left alone, cobra answers a mistyped subcommand with help and success, which a script takes for a job done.
+	if !cmd.Runnable() {
+		cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	}
+	if check := cmd.Args; check != nil {
+		cmd.Args = func(cmd *cobra.Command, args []string) error { return withUsage(cmd, check(cmd, args)) }
+	}
+	for _, sub := range cmd.Commands() {
+		checkArguments(sub)
+	}
+}
+
+func withUsage(cmd *cobra.Command, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w\nUsage: %s\nSee `%s --help`", err, cmd.UseLine(), cmd.CommandPath())
+}
