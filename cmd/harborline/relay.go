@@ -98,12 +98,12 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	if f.records != "" {
-		log, err := record.Append(f.records, "relay-"+f.Relay.ID)
+		log, err := record.Append(f.records, record.RelayFile(f.Relay.ID))
 		if err != nil {
 			return err
 		}
 		defer log.Close()
-		f.Relay.Events = func(_ time.Duration, e relay.Event) { log.Seat(time.Duration(time.Now().UnixNano()), e) }
+		f.Relay.Events = func(_ time.Duration, e relay.Event) { log.Seat(record.TrueTime(time.Now()), e) }
 	}
 	// Workers wait in system calls. With none to spare, Go would keep handing their
 	// places from thread to thread, and timers and TLS lanes would wait for that.

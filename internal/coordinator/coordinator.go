@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"syscall"
 	"time"
 
@@ -149,7 +148,7 @@ func (s *server) mirror(conn *net.UDPConn) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if reply, ok := wire.Mirror(room, packet[:n], netip.AddrPortFrom(from.Addr().Unmap(), from.Port())); ok {
+		if reply, ok := wire.Mirror(room, packet[:n], wire.Unmapped(from)); ok {
 			conn.WriteToUDPAddrPort(reply, from) // a lost reply is asked for again
 			s.metrics.knocks.WithLabelValues("answered").Inc()
 		} else {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/wait"
 )
 
 // Coordinators is the fewest whose store survives the loss of one.
@@ -140,9 +141,7 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 		if why == nil {
 			return nil
 		}
-		select {
-		case <-time.After(50 * time.Millisecond):
-		case <-ctx.Done():
+		if !wait.For(ctx, 50*time.Millisecond) {
 			return fmt.Errorf("the cluster did not start: %w", why)
 		}
 	}

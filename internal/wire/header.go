@@ -118,6 +118,9 @@ func ParseHeader(b []byte) (Header, error) {
 	}, nil
 }
 
+// Unmapped returns an IPv4 address that a socket gave in IPv6's form as plain IPv4, so that the two compare equal.
+func Unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
+
 // A Datagram is a packet as a party's driver sees it.
 type Datagram struct {
 	// Network names the local interface that it leaves by or came in on.

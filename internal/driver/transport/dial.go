@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/harborline/harborline/internal/wait"
 )
 
 const (
@@ -56,10 +58,7 @@ func (names AnyOf) Dial(ctx context.Context, network, addr string) (net.Conn, er
 	won, failed := make(chan net.Conn), make(chan error, len(all))
 	for i, in := range all {
 		go func() {
-			select {
-			case <-time.After(time.Duration(i) * HeadStart):
-			case <-ctx.Done():
-			}
+			wait.For(ctx, time.Duration(i)*HeadStart)
 			conn, err := in.Dial(ctx, network, addr)
 			if err != nil {
 				failed <- err

@@ -1,16 +1,15 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"time"
 
+	"github.com/harborline/harborline/internal/wait"
 	"github.com/harborline/harborline/internal/wire"
 )
 
@@ -67,17 +66,13 @@ func (l *lane) add(packet []byte) {
 		default:
 		}
 	}
-	framed := binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(packet)), uint16(len(packet)))
-	l.waiting <- parcel{time.Now(), append(framed, packet...)}
+	l.waiting <- parcel{time.Now(), wire.Framed(packet)}
 }
 
 // keep runs a lane and then forgets it, so that the next packet dials again.
 func (s *Socket) keep(l *lane) {
 	s.carry(l)
-	select {
-	case <-time.After(redialAfter/2 + rand.N(redialAfter)):
-	case <-s.ctx.Done():
-	}
+	wait.For(s.ctx, redialAfter/2+rand.N(redialAfter))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.lanes, l.to)
@@ -131,19 +126,11 @@ func (l *lane) write(ctx context.Context, w io.Writer) {
 
 // unframe passes on each packet of a stream, until it ends or names an impossible length.
 func unframe(stream io.Reader, each func(packet []byte)) {
-	r := bufio.NewReader(stream)
-	buf := make([]byte, wire.MaxDatagram)
-	for {
-		if _, err := io.ReadFull(r, buf[:2]); err != nil {
+	for in := wire.NewStream(stream); ; {
+		packet, err := in.Next()
+		if err != nil {
 			return
 		}
-		n := int(binary.BigEndian.Uint16(buf))
-		if n > len(buf) {
-			return
-		}
-		if _, err := io.ReadFull(r, buf[:n]); err != nil {
-			return
-		}
-		each(buf[:n])
+		each(packet)
 	}
 }

@@ -52,7 +52,9 @@ func Open(on Interface, trust *tls.Config, receive func(wire.Datagram)) (*Socket
 }
 
 // Local returns the UDP socket's own address.
-func (s *Socket) Local() netip.AddrPort { return unmap(s.udp.LocalAddr().(*net.UDPAddr).AddrPort()) }
+func (s *Socket) Local() netip.AddrPort {
+	return wire.Unmapped(s.udp.LocalAddr().(*net.UDPAddr).AddrPort())
+}
 
 // Send never waits and never fails: a packet that cannot leave now is lost, as
 // it would be further along. It does not keep the data.
@@ -62,7 +64,7 @@ func (s *Socket) Send(d wire.Datagram) {
 	case d.TLS:
 		s.sendTLS(d)
 	default:
-		s.sendUDP(unmap(d.Addr), d.Data)
+		s.sendUDP(wire.Unmapped(d.Addr), d.Data)
 	}
 }
 
@@ -83,9 +85,7 @@ func (s *Socket) read() {
 			return
 		}
 		if err == nil { // others are echoes of ICMP, which anyone can forge
-			s.receive(wire.Datagram{Network: s.Name, Addr: unmap(from), Data: buf[:n]})
+			s.receive(wire.Datagram{Network: s.Name, Addr: wire.Unmapped(from), Data: buf[:n]})
 		}
 	}
 }
-
-func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

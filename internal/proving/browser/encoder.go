@@ -92,7 +92,7 @@ func (f *feed) WriteVideo(captured time.Time, made ...harborline.Encoding) error
 			made[i].Ref -= f.early
 		}
 	}
-	f.log.Video(time.Duration(captured.UnixNano()), f.pictures, made)
+	f.log.Video(record.TrueTime(captured), f.pictures, made)
 	f.pictures++
 	return f.call.WriteVideo(captured, made...)
 }
@@ -103,7 +103,7 @@ func (f *feed) WriteAudio(captured time.Time, data []byte) error {
 	if f.heard = f.heard || len(data) > 0; f.call == nil {
 		return nil
 	}
-	f.log.Audio(time.Duration(captured.UnixNano()), f.sounds, data)
+	f.log.Audio(record.TrueTime(captured), f.sounds, data)
 	f.sounds++
 	return f.call.WriteAudio(captured, data)
 }

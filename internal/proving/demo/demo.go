@@ -92,7 +92,7 @@ func (s *show) startCluster(ctx context.Context, binary string) (err error) {
 
 func (s *show) dial(context.Context) error {
 	s.start = time.Now().Add(warmUp)
-	s.log.Write(sinceEpoch(s.start), record.Start{})
+	s.log.Write(record.TrueTime(s.start), record.Start{})
 	for slot, p := range s.scenario.Parties {
 		token, err := s.cluster.Keys.JoinToken(callName, p.ID, wire.Slot(slot), time.Now(), time.Hour)
 		if err != nil {
@@ -148,7 +148,7 @@ func (s *show) showListings(ctx context.Context, token string) error {
 		if err != nil {
 			return errors.Join(err, log.Close())
 		}
-		log.Write(sinceEpoch(time.Now()), record.Listing{Coordinator: i, IDs: ids})
+		log.Write(record.TrueTime(time.Now()), record.Listing{Coordinator: i, IDs: ids})
 		s.screen.Say("  %s lists %v", c.Name, ids)
 	}
 	return log.Close()

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/live"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/wait"
 )
 
 // follow shows the first party's sending and the second's playing, and applies the faults.
@@ -31,9 +32,7 @@ func (s *show) follow(ctx context.Context) error {
 		if err := s.applyFaults(at, tally.Path()); err != nil {
 			return err
 		}
-		select {
-		case <-time.After(time.Until(s.start.Add(at + time.Second))):
-		case <-ctx.Done():
+		if !wait.For(ctx, time.Until(s.start.Add(at+time.Second))) {
 			return ctx.Err()
 		}
 		if err := errors.Join(sent.read(tally.NoteSent), played.read(tally.NotePlayed)); err != nil {
@@ -77,7 +76,7 @@ func (s *show) applyFaults(at time.Duration, path string) error {
 		if relay == nil {
 			return errors.New("the call is on no relay, so there is none to kill")
 		}
-		s.log.Write(sinceEpoch(time.Now()), record.Event{Do: e.Do, Hit: []string{id}})
+		s.log.Write(record.TrueTime(time.Now()), record.Event{Do: e.Do, Hit: []string{id}})
 		relay.Kill()
 		s.screen.Announce("relay %s, which carries the call, is killed (kill -9 %d)", id, relay.Pid())
 	}

@@ -113,14 +113,8 @@ func (w *way) close(log *record.Log) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for t := time.Duration(0); t < time.Since(w.start); t += time.Second {
-		c := w.link.At(t)
-		log.Write(sinceEpoch(w.start)+t+time.Second, record.Link{
-			Link: w.name, OfferedBytes: int64(c.OfferedBytes), OfferedPackets: int64(c.OfferedPackets),
-			DeliveredBytes: int64(c.DeliveredBytes), OverflowDrops: int64(c.OverflowDrops), RandomDrops: int64(c.RandomDrops),
-		})
+		log.Write(record.TrueTime(w.start)+t+time.Second, w.link.At(t).Line(w.name))
 	}
 	w.link = nil
 	close(w.flying)
 }
-
-func sinceEpoch(t time.Time) time.Duration { return time.Duration(t.UnixNano()) }

@@ -170,7 +170,7 @@ func (l *lab) writeListings(ctx context.Context) error {
 				} else {
 					listing.IDs = ids
 				}
-				log.Write(trueTime(time.Now()), listing)
+				log.Write(record.TrueTime(time.Now()), listing)
 			})
 		}
 	}

@@ -5,14 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/harborline/harborline/internal/proving/link"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
-	"golang.org/x/sys/unix"
 )
 
 func (l *lab) eventSteps(ctx context.Context) (steps []step) {
@@ -40,14 +40,13 @@ func (l *lab) apply(ctx context.Context, e scenario.Event) (err error) {
 	if e.Do == scenario.Surge || e.Do == scenario.Hangup {
 		hit = []string{string(e.Target)}
 	}
-	l.log.Write(trueTime(at), record.Event{Do: e.Do, Hit: hit})
+	l.log.Write(record.TrueTime(at), record.Event{Do: e.Do, Hit: hit})
 	fmt.Fprintf(l.Progress, "%5.1f s: %s %s\n", at.Sub(l.start).Seconds(), e.Do, strings.Join(hit, " "))
 	return err
 }
 
 func (l *lab) targets(ctx context.Context, e scenario.Event) (nodes []*node) {
-	undoes := slices.Contains([]string{scenario.Resume, scenario.Heal}, e.Do) || strings.HasPrefix(e.Do, scenario.Restart)
-	if last, ok := l.lastHit[e.Target]; ok && undoes {
+	if last, ok := l.lastHit[e.Target]; ok && e.Undoes() {
 		return last
 	}
 	switch kind, name := e.Target.Split(); {
@@ -64,7 +63,7 @@ func (l *lab) targets(ctx context.Context, e scenario.Event) (nodes []*node) {
 	default:
 		nodes = []*node{l.nodes[string(e.Target)]}
 	}
-	if !undoes {
+	if !e.Undoes() {
 		l.lastHit[e.Target] = nodes
 	}
 	return nodes

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/lab/plumb"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/wait"
 )
 
 // linger is how long a run may go on after its duration, by the scenario format.
@@ -99,7 +100,7 @@ func (l *lab) play(ctx context.Context) error {
 
 	l.start = time.Now().Add(l.warmUp())
 	l.fabric.Start(l.start)
-	l.log.Write(trueTime(l.start), record.Start{Peer: l.Peer, Encoder: l.Encoder})
+	l.log.Write(record.TrueTime(l.start), record.Start{Peer: l.Peer, Encoder: l.Encoder})
 
 	steps := slices.Concat(l.networkSteps(), l.partySteps(), l.eventSteps(ctx))
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
@@ -157,12 +158,8 @@ const poll = 50 * time.Millisecond
 var errInterrupted = errors.New("interrupted; the records are incomplete")
 
 func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
+	if !wait.For(ctx, d) {
 		return errInterrupted
 	}
+	return nil
 }
-
-func trueTime(t time.Time) time.Duration { return time.Duration(t.UnixNano()) }

@@ -8,11 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/harborline/harborline/internal/proving/lab/fabric"
 	"github.com/harborline/harborline/internal/proving/link"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
-	"golang.org/x/sys/unix"
 )
 
 func (l *lab) fabricConfig() fabric.Config {
@@ -144,9 +145,7 @@ func (l *lab) writeLinks() error {
 	}
 	for t, end := time.Duration(0), l.now(); t < end; t += time.Second {
 		write := func(name string, c link.Counts) {
-			log.Write(trueTime(l.start)+t+time.Second, record.Link{Link: name,
-				OfferedBytes: int64(c.OfferedBytes), OfferedPackets: int64(c.OfferedPackets), DeliveredBytes: int64(c.DeliveredBytes),
-				OverflowDrops: int64(c.OverflowDrops), RandomDrops: int64(c.RandomDrops), CrossBytes: int64(c.CrossBytes)})
+			log.Write(record.TrueTime(l.start)+t+time.Second, c.Line(name))
 		}
 		l.eachNetwork(func(party string, network scenario.Network, port *fabric.Port) {
 			write(party+"/"+network.Name+"/up", port.Up.Counts(t))

@@ -41,7 +41,7 @@ func (s Script) hear(source *media.Source, n uint32, late bool, recorded ticks) 
 	if !late {
 		data = source.Audio(n)
 	}
-	s.Log.Audio(sinceEpoch(s.Start)+media.AudioTick(n), n, data)
+	s.Log.Audio(record.TrueTime(s.Start)+media.AudioTick(n), n, data)
 	return data
 }
 
@@ -52,7 +52,7 @@ func (s Script) see(call *harborline.Call, source *media.Source, n uint32, late 
 	if !late {
 		made = source.Video(n, call.Orders())
 	}
-	s.Log.Video(sinceEpoch(s.Start)+media.VideoTick(n), n, made)
+	s.Log.Video(record.TrueTime(s.Start)+media.VideoTick(n), n, made)
 	return made
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/proving/media"
 	"github.com/harborline/harborline/internal/proving/record"
+	"github.com/harborline/harborline/internal/wait"
 )
 
 const (
@@ -73,7 +74,7 @@ func Dial(ctx context.Context, s Script) (*harborline.Call, error) {
 	sleepUntil(ctx, s.Start)
 	call, err := harborline.Join(driver.WithRig(ctx, s.Rig), s.URL, s.Token, s.Options)
 	if err == nil {
-		s.Log.Write(sinceEpoch(time.Now()), record.Join{Call: call.ID(), Party: call.Party()})
+		s.Log.Write(record.TrueTime(time.Now()), record.Join{Call: call.ID(), Party: call.Party()})
 	}
 	return call, err
 }
@@ -129,7 +130,7 @@ func (s Script) watch(call *harborline.Call) {
 		if err != nil {
 			return
 		}
-		s.Log.Played(sinceEpoch(f.At), frame.Played{
+		s.Log.Played(record.TrueTime(f.At), frame.Played{
 			From: f.From, Kind: f.Kind, Number: f.Number, Encoding: f.Encoding, Path: f.Path, DecodeOnly: f.DecodeOnly,
 		})
 	}
@@ -143,7 +144,7 @@ func (s Script) listen(call *harborline.Call) {
 		if r, ok := e.(harborline.Reported); ok {
 			s.logReport(at, r.ID, r.Acked)
 		} else {
-			s.Log.Event(sinceEpoch(at), e)
+			s.Log.Event(record.TrueTime(at), e)
 		}
 	}
 }
@@ -153,7 +154,7 @@ func (s Script) logReport(at time.Time, id string, acked bool) {
 	if acked {
 		line.State = record.Acked
 	}
-	s.Log.Write(sinceEpoch(at), line)
+	s.Log.Write(record.TrueTime(at), line)
 }
 
 // resubmit is all that is left to do for a party that comes back after the call.
@@ -177,11 +178,5 @@ func keepVouching(ctx context.Context, call *harborline.Call) {
 
 // sleepUntil reports false if ctx has ended.
 func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-time.After(time.Until(t)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return wait.For(ctx, time.Until(t)) && ctx.Err() == nil
 }
-
-func sinceEpoch(t time.Time) time.Duration { return time.Duration(t.UnixNano()) }

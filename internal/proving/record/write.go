@@ -59,6 +59,9 @@ func dropHalfLine(file *os.File) error {
 	return err
 }
 
+// TrueTime returns a time as Write takes it.
+func TrueTime(t time.Time) time.Duration { return time.Duration(t.UnixNano()) }
+
 // Write adds a line at true time t, since the Unix epoch. Close reports any error.
 func (l *Log) Write(t time.Duration, line Line) {
 	if l == nil {

@@ -40,6 +40,11 @@ type Event struct {
 	Share  float64       `yaml:"share,omitempty"`  // hangup
 }
 
+// Undoes reports whether the event ends a fault, and so hits whatever its target last stood for.
+func (e Event) Undoes() bool {
+	return e.Do == Resume || e.Do == Heal || strings.HasPrefix(e.Do, Restart)
+}
+
 // A Target names what an event hits.
 type Target string
 

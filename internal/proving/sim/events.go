@@ -82,8 +82,7 @@ func (w *World) resolve(e scenario.Event) (nodes []node) {
 		n, _ := strconv.Atoi(name) // the scenario was validated
 		return []node{w.coordinators[n]}
 	}
-	undoes := e.Do == scenario.Resume || e.Do == scenario.Heal || strings.HasPrefix(e.Do, scenario.Restart)
-	if last, ok := w.lastHit[e.Target]; ok && undoes {
+	if last, ok := w.lastHit[e.Target]; ok && e.Undoes() {
 		return last
 	}
 	if kind == scenario.RelayOf {

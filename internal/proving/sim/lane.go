@@ -15,7 +15,6 @@ const (
 	handshakeLimit = 5 * time.Second
 	silenceLimit   = 5 * time.Second
 	redialAfter    = 300 * time.Millisecond
-	lengthPrefix   = 2
 )
 
 // A lane is one end of a connection that carries packets. It gives the kernel
@@ -53,7 +52,7 @@ func (l *lane) flush() {
 	for s.ready && len(l.waiting) > 0 && s.conn.Unsent() < maxUnsent {
 		p := l.waiting[0]
 		if l.waiting = l.waiting[1:]; l.now()-p.queued <= staleAfter {
-			s.write(lengthPrefix+len(p.data), func() { s.peer.lane.arrive(p.data) })
+			s.write(wire.PrefixSize+len(p.data), func() { s.peer.lane.arrive(p.data) })
 		}
 	}
 }

@@ -122,12 +122,9 @@ func (w *World) recordLinks() {
 		for _, d := range links {
 			for _, l := range []*way{d.up, d.down} {
 				l.Advance(w.Now())
-				c, cross := l.own.At(w.Now()-time.Second), l.At(w.Now()-time.Second).CrossBytes
-				w.write(record.LinksFile, record.Link{
-					Link: l.name, OfferedBytes: int64(c.OfferedBytes), OfferedPackets: int64(c.OfferedPackets),
-					DeliveredBytes: int64(c.DeliveredBytes), CrossBytes: int64(cross),
-					OverflowDrops: int64(c.OverflowDrops), RandomDrops: int64(c.RandomDrops),
-				})
+				c := *l.own.At(w.Now() - time.Second)
+				c.CrossBytes = l.At(w.Now() - time.Second).CrossBytes // which only the bottleneck counts
+				w.write(record.LinksFile, c.Line(l.name))
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"encoding/binary"
 	"sync"
 	"time"
 
@@ -33,7 +32,7 @@ func newBacklog() *backlog { return &backlog{ready: make(chan struct{}, 1)} }
 
 // push copies a packet in, and reports false if that pushed the oldest out.
 func (b *backlog) push(now time.Duration, packet []byte) bool {
-	framed := append(binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(packet)), uint16(len(packet))), packet...)
+	framed := wire.Framed(packet)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	queue := &b.signals

@@ -46,7 +46,7 @@ func (p plainPort) serve(s *Server) {
 			continue
 		}
 		s.meter.received(1, waited)
-		s.relay.Receive(s.clock.now(), relay.Peer{Addr: unmapped(from)}, packet[:n], s.send)
+		s.relay.Receive(s.clock.now(), relay.Peer{Addr: wire.Unmapped(from)}, packet[:n], s.send)
 	}
 }
 
@@ -69,5 +69,3 @@ func waitedUntil(now time.Time, control []byte) time.Duration {
 	came := (*unix.Timeval)(unsafe.Pointer(&control[unix.CmsgLen(0)]))
 	return time.Duration(max(now.UnixNano()-came.Nano(), 0))
 }
-
-func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -167,7 +166,7 @@ func (c *caller) dial(network string, to netip.AddrPort) *caller {
 }
 
 func (c *caller) listen(conn net.Conn) {
-	in := bufio.NewReader(conn)
+	in := wire.NewStream(conn)
 	for {
 		packet, err := readPacket(conn, in)
 		if err != nil {
@@ -185,11 +184,9 @@ func (c *caller) listen(conn net.Conn) {
 	}
 }
 
-func readPacket(conn net.Conn, in *bufio.Reader) (packet []byte, err error) {
+func readPacket(conn net.Conn, in wire.Stream) (packet []byte, err error) {
 	if _, framed := conn.(*tls.Conn); framed {
-		packet, err = peekPacket(in)
-		in.Discard(2 + len(packet))
-		return packet, err
+		return in.Next()
 	}
 	packet = make([]byte, 2048)
 	n, err := conn.Read(packet)

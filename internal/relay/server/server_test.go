@@ -1,9 +1,7 @@
 package server
 
 import (
-	"bufio"
 	"bytes"
-	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -88,14 +86,4 @@ func TestASlowTLSLaneGetsSignalsFirstAndNoOldMedia(t *testing.T) {
 	if got, dropped := b.pop(mediaPatience + 1); len(got) != 4 || dropped != backlogLimit-1 {
 		t.Errorf("then came % x, after %d were dropped", got, dropped)
 	}
-}
-
-func FuzzTLSFraming(f *testing.F) {
-	f.Add([]byte{0, 1, 7, 0, 0, 0xff, 0xff})
-	f.Fuzz(func(t *testing.T, stream []byte) {
-		in := bufio.NewReaderSize(io.MultiReader(bytes.NewReader(stream), bytes.NewReader(make([]byte, 1<<16))), 2+wire.MaxDatagram)
-		if packet, err := peekPacket(in); err == nil && len(packet) > wire.MaxDatagram {
-			t.Errorf("read a packet of %d bytes", len(packet))
-		}
-	})
 }

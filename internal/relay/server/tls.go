@@ -1,10 +1,8 @@
 package server
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -89,7 +87,7 @@ func (t *streams) receiveStranger(conn net.Conn) (known func()) {
 
 func (t *streams) carry(tcp *net.TCPConn, known func()) {
 	_ = setOption(tcp, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) // without it, only slower
-	from := unmapped(tcp.RemoteAddr().(*net.TCPAddr).AddrPort())
+	from := wire.Unmapped(tcp.RemoteAddr().(*net.TCPAddr).AddrPort())
 	raw := &wakefulConn{Conn: tcp, clock: &t.server.clock, stops: t.server.clock.pulse()}
 	conn, queue := tls.Server(raw, t.config), newBacklog()
 	t.mu.Lock()
@@ -114,15 +112,14 @@ func (t *streams) carry(tcp *net.TCPConn, known func()) {
 }
 
 func (t *streams) read(conn *tls.Conn, raw *wakefulConn, from netip.AddrPort, known func()) {
-	s, in := t.server, bufio.NewReaderSize(conn, 2+wire.MaxDatagram)
+	s, in := t.server, wire.NewStream(conn)
 	extended := s.clock.now()
 	conn.SetDeadline(time.Now().Add(idleLimit))
 	for {
-		packet, err := peekPacket(in)
+		packet, err := in.Next()
 		if err != nil {
 			return
 		}
-		in.Discard(2 + len(packet)) // which stays in the buffer until the next Peek
 		if raw.stale {
 			s.meter.drop(stale, 1)
 			continue
@@ -141,19 +138,6 @@ func (t *streams) read(conn *tls.Conn, raw *wakefulConn, from netip.AddrPort, kn
 			conn.SetDeadline(time.Now().Add(idleLimit))
 		}
 	}
-}
-
-// peekPacket fails on a length that no packet has, as the buffer holds no more than the longest.
-func peekPacket(in *bufio.Reader) ([]byte, error) {
-	prefix, err := in.Peek(2)
-	if err != nil {
-		return nil, err
-	}
-	framed, err := in.Peek(2 + int(binary.BigEndian.Uint16(prefix)))
-	if err != nil {
-		return nil, err
-	}
-	return framed[2:], nil
 }
 
 // write makes a TLS record of each packet, so that none waits for the segments of a later one.
