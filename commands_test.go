@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/local"
 	"github.com/harborline/harborline/internal/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/wire"
 )
@@ -169,9 +170,7 @@ func TestUpSaysWhatToDoAboutAPortInUse(t *testing.T) {
 }
 
 func TestTheDemoRunsToItsScore(t *testing.T) {
-	if os.Getenv("HARBORLINE_LONG") != "1" {
-		t.Skip("takes 40 s; set HARBORLINE_LONG=1")
-	}
+	need.Time(t)
 	out, err := exec.CommandContext(t.Context(), localtest.Binary(t), "demo", "--out", t.ArtifactDir()).CombinedOutput()
 	wantAll(t, fmt.Sprint(string(out), "error: ", err),
 		"user space", "400 kbit/s", "12%", "is killed", " confirmed", "demo/clinic", " 0 promises broken", "error: <nil>")

@@ -2,7 +2,6 @@ package harborline_test
 
 import (
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -11,15 +10,15 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/local/localtest"
-	"github.com/harborline/harborline/internal/proving/lab/labtest"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/wire"
 )
 
 // The test runs alone, so that it can count the goroutines that are left.
 func TestManyCallsInOneProcessOutliveTheirRelayAndLeaveNothingBehind(t *testing.T) {
-	labtest.Slow(t)
+	need.TimeOrCI(t)
 	calls := 4
-	if os.Getenv("HARBORLINE_LONG") == "1" {
+	if need.Long() {
 		calls = 25
 	}
 	cluster := localtest.Start(t, "a", "b")

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/wire"
 )
 
@@ -136,17 +137,6 @@ func TestTheDashboardAndAlertsNameOnlyMetricsThatNodesExport(t *testing.T) {
 	}
 }
 
-// need returns a program's path.
-func need(t *testing.T, program string) string {
-	path, err := exec.LookPath(program)
-	if err != nil && os.Getenv("CI") == "true" {
-		t.Fatal(err)
-	} else if err != nil {
-		t.Skip(err)
-	}
-	return path
-}
-
 func TestTheFleetPageNeedsAnOperatorsTokenAndShowsNamesAsText(t *testing.T) {
 	t.Parallel()
 	const hostile = "<img src=x onerror=alert(1)>"
@@ -156,11 +146,9 @@ func TestTheFleetPageNeedsAnOperatorsTokenAndShowsNamesAsText(t *testing.T) {
 	wantAll(t, fetch(base+"/v1/fleet", ""), "401")
 	wantAll(t, fetch(base+"/v1/fleet", cluster.Token("c1", "tech", 0)), "403")
 	wantAll(t, fetch(base+"/v1/fleet", operator), "200 OK", "onerror")
-	if os.Getenv("HARBORLINE_LONG") != "1" {
-		t.Skip("the rest starts a browser; set HARBORLINE_LONG=1")
-	}
+	need.Time(t)
 	for token, want := range map[string]string{operator: "&lt;img src=x", "forged": "malformed token"} {
-		page := run(t, nil, need(t, "chromium"), "--headless", "--no-sandbox", "--disable-background-networking", "--ignore-certificate-errors",
+		page := run(t, nil, need.Program(t, "chromium"), "--headless", "--no-sandbox", "--disable-background-networking", "--ignore-certificate-errors",
 			"--user-data-dir="+t.TempDir(), "--virtual-time-budget=1000", "--dump-dom", base+"/fleet#"+token)
 		wantAll(t, page, want)
 		if strings.Contains(page, "<img") || token != operator && strings.Contains(page, "onerror") {
@@ -171,9 +159,7 @@ func TestTheFleetPageNeedsAnOperatorsTokenAndShowsNamesAsText(t *testing.T) {
 
 func TestTheExamplesMakeACall(t *testing.T) {
 	t.Parallel()
-	if os.Getenv("HARBORLINE_LONG") != "1" {
-		t.Skip("takes 15 s; set HARBORLINE_LONG=1")
-	}
+	need.Time(t)
 	cluster, dir := localtest.Start(t, "a"), t.TempDir()
 	wantAll(t, run(t, nil, "go", "build", "-buildvcs=false", "-o", dir, "./examples/..."), "error: <nil>")
 	for example, want := range map[string]string{"call": " bytes by ", "mjpeg": "decoded (320,180) from"} {

@@ -9,8 +9,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -24,17 +22,13 @@ import (
 	"github.com/harborline/harborline/internal/gateway"
 	"github.com/harborline/harborline/internal/local/localtest"
 	"github.com/harborline/harborline/internal/proving/browser"
-	"github.com/harborline/harborline/internal/proving/lab/labtest"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/wire"
 )
 
 func TestBrowsersSeeAndHearThroughACliffAndADeadRelay(t *testing.T) {
-	labtest.NeedTime(t)
-	if _, err := exec.LookPath(browser.Program); err != nil && os.Getenv("CI") == "true" {
-		t.Fatal(err)
-	} else if err != nil {
-		t.Skip(err)
-	}
+	need.Time(t)
+	need.Program(t, browser.Program)
 	film := filepath.Join(t.TempDir(), "film.y4m")
 	if err := browser.WriteFilm(film); err != nil {
 		t.Fatal(err)

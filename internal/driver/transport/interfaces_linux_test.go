@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/proving/lab/labtest"
 	"github.com/harborline/harborline/internal/proving/lab/plumb"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/wire"
 )
 
@@ -22,7 +22,7 @@ type phone struct {
 var faraway = netip.MustParseAddrPort("198.18.0.1:7400")
 
 func newPhone(t *testing.T) phone {
-	labtest.NeedRoot(t)
+	need.Root(t)
 	p := phone{t: t, routers: map[string]*plumb.Router{}}
 	var err error
 	p.space, err = plumb.NewSpace()

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
@@ -27,12 +28,7 @@ func needJudge(t *testing.T) {
 	if _, err := os.Stat(judge); err != nil {
 		t.Skip("the outside judge is not beside this checkout")
 	}
-	if err := exec.Command("python3", "-c", "import yaml").Run(); err != nil {
-		if os.Getenv("CI") == "true" {
-			t.Fatal("the judge needs python3 with PyYAML")
-		}
-		t.Skip("the judge needs python3 with PyYAML")
-	}
+	need.That(t, exec.Command("python3", "-c", "import yaml").Run() == nil, "python3 with PyYAML, for the judge")
 }
 
 // agree has both judges rule on the same files.
@@ -95,7 +91,7 @@ func TestTheJudgeAgreesToTheDigitOnRaggedCalls(t *testing.T) {
 	needJudge(t)
 	files, _ := filepath.Glob(outside + "/scenarios/[clr]*/*.yaml")
 	for i, file := range files {
-		if i%6 != 0 && os.Getenv("HARBORLINE_LONG") == "" {
+		if i%6 != 0 && !need.Long() {
 			continue
 		}
 		t.Run(filepath.Base(file), func(t *testing.T) {

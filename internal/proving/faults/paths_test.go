@@ -2,12 +2,12 @@ package faults_test
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/faults"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
@@ -70,7 +70,7 @@ func expectGaps(t *testing.T, c *simtest.Call, limit time.Duration) {
 func TestNoFaultStopsThePictureForLong(t *testing.T) {
 	t.Parallel()
 	count := 12
-	if os.Getenv("HARBORLINE_LONG") != "" {
+	if need.Long() {
 		count = 200
 	}
 	var gaps []int

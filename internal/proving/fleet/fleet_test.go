@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/check"
-	"github.com/harborline/harborline/internal/proving/lab/labtest"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
@@ -66,7 +66,7 @@ func TestSameSeedGivesTheSameRecordsOnAnyNumberOfCores(t *testing.T) {
 }
 
 func TestLeastLoadedStampedesWhereRendezvousSpreads(t *testing.T) {
-	labtest.Slow(t)
+	need.TimeOrCI(t)
 	s := only(small(t), scenario.Event{At: time.Second, Do: scenario.Degrade, Target: "region:warsaw", LossPct: 20, Delay: 150 * time.Millisecond}, 5*time.Second)
 	// A stampede needs many more calls on the move than one relay can take, as in a real region.
 	const larger = 3

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/proving/lab/labtest"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 )
 
@@ -39,7 +39,7 @@ var binary = sync.OnceValues(func() (_ string, err error) {
 // command prepares `harborline lab`, and returns the folder that it will write.
 func command(t *testing.T, name string) (*exec.Cmd, string) {
 	t.Helper()
-	labtest.NeedRoot(t)
+	need.Root(t)
 	path, err := binary()
 	if err != nil {
 		t.Fatal(err)
@@ -89,7 +89,7 @@ func TestCallOutlivesItsRelay(t *testing.T) {
 }
 
 func TestDirectCallFollowsAPartyThroughNATs(t *testing.T) {
-	labtest.NeedTime(t)
+	need.Time(t)
 	t.Parallel()
 	run := keepsPromises(t, "direct")
 	playedLast(t, run, "tech", 14*time.Second)
@@ -97,19 +97,19 @@ func TestDirectCallFollowsAPartyThroughNATs(t *testing.T) {
 }
 
 func TestCallFailsOverOnTLS(t *testing.T) {
-	labtest.NeedTime(t)
+	need.Time(t)
 	t.Parallel()
 	playedLast(t, keepsPromises(t, "hotel"), "clinic", 14*time.Second)
 }
 
 func TestEveryEventIsAppliedAndBreaksNoPromise(t *testing.T) {
-	labtest.NeedTime(t)
+	need.Time(t)
 	t.Parallel()
 	playedLast(t, keepsPromises(t, "every-event"), "clinic", 30*time.Second)
 }
 
 func TestFleetOutlivesARegion(t *testing.T) {
-	labtest.NeedTime(t)
+	need.Time(t)
 	hit := 0
 	for _, call := range record.All[record.Call](keepsPromises(t, "fleet")[record.CallsFile]) {
 		if call.Hit {

@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/local"
 	"github.com/harborline/harborline/internal/local/localtest"
 	"github.com/harborline/harborline/internal/proving/check"
-	"github.com/harborline/harborline/internal/proving/lab/labtest"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
@@ -28,7 +28,7 @@ fleet:
 `
 
 func TestPartsTogetherPlayEveryCallOnceOnARealCluster(t *testing.T) {
-	labtest.Slow(t)
+	need.TimeOrCI(t)
 	s, err := scenario.Parse("two-relays.yaml", []byte(twoRelays))
 	if err != nil {
 		t.Fatal(err)

@@ -1,11 +1,11 @@
 package promises
 
 import (
-	"os"
 	"runtime"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/sim"
 )
 
@@ -37,7 +37,7 @@ func liveMB() float64 {
 // This is not parallel, so that the heap is its own.
 func TestAPartysHeapIsSmallAndFlat(t *testing.T) {
 	length := 4 * time.Minute
-	if os.Getenv("HARBORLINE_LONG") != "" {
+	if need.Long() {
 		length = time.Hour
 	}
 	const rough = "{kbps: 6000, delay: 25ms, loss_pct: 2, reorder_pct: 1}"

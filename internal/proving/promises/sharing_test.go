@@ -2,12 +2,12 @@ package promises
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/check"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
@@ -62,9 +62,7 @@ func TestTwoCallsShareABottleneckFairly(t *testing.T) {
 }
 
 func TestTheCasesOfRFC8867(t *testing.T) {
-	if os.Getenv("HARBORLINE_LONG") == "" {
-		t.Skip("these are 15 minutes of calls: set HARBORLINE_LONG=1")
-	}
+	need.Time(t)
 	t.Parallel()
 	for name, mostBadPct := range map[string]float64{
 		"variable-capacity": 5, "variable-capacity-shared": 10, "congested-feedback": 10,

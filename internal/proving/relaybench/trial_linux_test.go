@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/proving/lab/labtest"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/ticket"
 	"github.com/harborline/harborline/internal/wire"
 )
@@ -46,8 +46,8 @@ func TestASinkCatchesAPacketThatIsAlteredDoubledOrMisdelivered(t *testing.T) {
 
 // This asks nothing of speed: only that under attack the answers are right.
 func TestUnderAFloodTwiceTheCapacityGetsExactlyTheCapacityAndNoPacketGoesAstray(t *testing.T) {
-	labtest.NeedRoot(t)
-	labtest.NeedTime(t)
+	need.Root(t)
+	need.Time(t)
 	if runtime.NumCPU() < 2 {
 		t.Skip("the benchmark needs two cores")
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // outage is long enough for an election and for the survivors to answer.
@@ -206,8 +207,6 @@ func build(t *testing.T, without string) string {
 }
 
 func long(t *testing.T) {
-	if os.Getenv("HARBORLINE_LONG") == "" {
-		t.Skip("takes up to a minute: set HARBORLINE_LONG=1")
-	}
+	need.Time(t)
 	t.Parallel()
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/meet"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/wait"
 )
 
@@ -114,7 +115,7 @@ func TestReportsAreStoredAndListedDuringAFloodOfHellos(t *testing.T) {
 	if orders := strings.Split(os.Getenv("HARBORLINE_FLOOD"), "\n"); len(orders) > 2 {
 		pour(t, orders[0], orders[1], orders[2:])
 		return
-	} else if os.Getenv("HARBORLINE_LONG") == "" {
+	} else if !need.Long() {
 		t.Skip("takes every core for a minute: set HARBORLINE_LONG=1")
 	}
 	binary := build(t, "")

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
@@ -218,11 +219,7 @@ document.title = ["saw", first, shown(), document.images.length, tip.hidden, tip
 }</script>`
 
 func TestABrowserShowsTheReasonOnHoverAndChangesStream(t *testing.T) {
-	browser, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip("needs chromium")
-	}
-	must(t, err)
+	browser := need.Program(t, "chromium")
 	dir := t.TempDir()
 	page := write(t, dir, "view.html", render(t, Page, hostile(t))+pointer)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

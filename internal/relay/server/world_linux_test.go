@@ -11,8 +11,8 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/harborline/harborline/internal/proving/lab/labtest"
 	"github.com/harborline/harborline/internal/proving/lab/plumb"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // routedWorld is a relay with two interfaces that does not route, and on each a
@@ -21,7 +21,7 @@ import (
 // Checksums are computed and verified in software, except that side 1 leaves
 // its own unfinished, as a container on the relay's host would.
 func routedWorld(t *testing.T) world {
-	labtest.NeedRoot(t)
+	need.Root(t)
 	space := func() *plumb.Space {
 		s, err := plumb.NewSpace()
 		if err != nil {

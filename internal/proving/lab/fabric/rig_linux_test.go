@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/proving/lab/labtest"
 	"github.com/harborline/harborline/internal/proving/link"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/wire"
 )
 
@@ -24,7 +24,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB, c Config) *rig {
-	labtest.NeedRoot(t)
+	need.Root(t)
 	if t, ok := t.(*testing.T); ok {
 		t.Parallel()
 	}

@@ -1,5 +1,5 @@
 //go:build !linux
 
-package labtest
+package need
 
 func mayMakeNetworks() bool { return false }

@@ -1,4 +1,4 @@
-package labtest
+package need
 
 import "github.com/harborline/harborline/internal/proving/lab/plumb"
 
