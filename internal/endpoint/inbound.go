@@ -46,6 +46,9 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 	default:
 		if err = e.media.Parse(b); err == nil {
 			p.receiver.Media(now, h.Counter, &e.media, by.Name())
+			if e.media.Tail == body.Source {
+				e.router.Piece(now+e.dialled, by, e.media.Layer, e.media.Seq)
+			}
 			if e.media.Tail != body.Padding || len(e.media.Audio) > 0 {
 				p.mediaAt, p.mediaBy = now, by
 			}

@@ -98,6 +98,9 @@ func (r *Router) list(p *peer) {
 				}
 			}
 			c.Stranded = w.stranded() || w.state == Open && w.checked != 0
+			if r.fleesFrom(p, w) {
+				c.State, c.Stranded = Doubted, true
+			}
 			p.listed = append(p.listed, c)
 		}
 	}

@@ -95,7 +95,7 @@ func (r *Router) moveHome(to *relay, why cause) {
 		}
 	}
 	if r.move.why == worsenedHome {
-		r.fled = r.now
+		r.flee(to)
 	}
 	r.home, r.move, r.movedAt = to, plannedMove{}, r.now
 	r.sort()
@@ -162,6 +162,7 @@ func (r *Router) follow(lead *peer) {
 	}
 	r.appendRest(func(y *relay) bool { return r.now >= y.poorUntil })
 	r.appendRest(func(*relay) bool { return true })
+	r.followFlight(lead, r.order[0])
 	r.home = r.order[0]
 }
 

@@ -137,9 +137,6 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 		}
 	}
 	w.hear(r.now)
-	if h.Type == wire.Media && w.intake.take(r.now, h.Counter) {
-		r.due = 0
-	}
 	if w.state != Open && !w.deaf || w.checked != 0 || w.said&hearsYou == 0 {
 		w.checked, r.due = 0, 0
 	}
@@ -230,7 +227,7 @@ func (r *Router) doubt(p *peer, w *path) {
 	}
 	r.checkIdlePaths(p)
 	if w.relay != nil {
-		w.intake.stall(r.now)
+		w.intake.stalled = r.now
 		r.suspect()
 	}
 	if w.relay != nil && w.stranded() {

@@ -67,11 +67,12 @@ type Router struct {
 	rerank, underWay bool
 	home             *relay
 	move             plannedMove
-	fled             time.Duration
-	refuge           *relay
-	movedAt          time.Duration
-	probed           time.Duration
-	rounds           int
+	// At fled, the call gave up the spoiled relay for the refuge.
+	fled            time.Duration
+	spoiled, refuge *relay
+	movedAt         time.Duration
+	probed          time.Duration
+	rounds          int
 	// burst is how many rounds of probes are left of those that a stall began, at suspected.
 	burst     int
 	suspected time.Duration

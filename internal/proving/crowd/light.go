@@ -126,6 +126,8 @@ func (l *light) Receive(now time.Duration, d wire.Datagram) {
 	if l.router != nil {
 		if by = l.router.Heard(c.clock(now), d, h); h.Type == wire.Presence {
 			l.router.Present(c.clock(now), by, h.Counter, body[wire.TagSize:])
+		} else {
+			l.router.Piece(c.clock(now), by, 0, binary.BigEndian.Uint32(body))
 		}
 	}
 	if h.Type == wire.Media {
