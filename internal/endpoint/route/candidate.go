@@ -88,7 +88,7 @@ func (r *Router) Candidates(slot wire.Slot) []Candidate {
 func (r *Router) list(p *peer) {
 	p.listed = p.listed[:0]
 	for _, w := range p.paths {
-		if r.worthListing(p, w) {
+		if r.worthListing(p, w) && !r.fleesFrom(p, w) {
 			c := r.describe(p, w.near, w.Far.Lane, w.relay)
 			c.State, c.Heard = w.state, w.said&hearsYou != 0
 			if w.relay != nil {
@@ -98,9 +98,6 @@ func (r *Router) list(p *peer) {
 				}
 			}
 			c.Stranded = w.stranded() || w.state == Open && w.checked != 0
-			if r.fleesFrom(p, w) {
-				c.State, c.Stranded = Doubted, true
-			}
 			p.listed = append(p.listed, c)
 		}
 	}
