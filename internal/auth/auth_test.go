@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -105,6 +107,18 @@ func TestRotationNeverRefusesATokenFromTheStepBefore(t *testing.T) {
 	}
 	if err := Generate(dir); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("making keys over old ones: %v", err)
+	}
+}
+
+func TestNewKeysNeverReplaceARelaysOwn(t *testing.T) {
+	dir, _ := newKeys(t)
+	if err := os.RemoveAll(filepath.Join(dir, "coordinator")); err != nil {
+		t.Fatal(err)
+	}
+	for _, dir := range []string{dir, filepath.Join(dir, "relay")} {
+		if err := Generate(dir); !errors.Is(err, fs.ErrExist) {
+			t.Errorf("in %s: %v", dir, err)
+		}
 	}
 }
 

@@ -87,8 +87,10 @@ type Keys struct {
 // Generate makes a new cluster's keys in dir. If dir already has some, it
 // leaves them alone and returns an error that wraps fs.ErrExist.
 func Generate(dir string) error {
-	if _, err := os.Stat(filepath.Join(dir, string(Coordinator), ringFile)); err == nil {
-		return fmt.Errorf("keys in %s: %w", dir, fs.ErrExist)
+	for _, folder := range []Role{Coordinator, Relay, ""} { // dir may itself be a role's folder
+		if _, err := os.Stat(filepath.Join(dir, string(folder), ringFile)); err == nil {
+			return fmt.Errorf("keys in %s: %w", dir, fs.ErrExist)
+		}
 	}
 	if err := writeCertificates(dir); err != nil {
 		return err
@@ -144,7 +146,7 @@ func readRing(dir string, role Role) (Ring, error) {
 	return r, nil
 }
 
-// writeRing writes the coordinators' ring last, since it marks the folder as complete.
+// writeRing writes the relays' ring first, so that a crash never leaves coordinators signing with a key that relays lack.
 func writeRing(dir string, full Ring) error {
 	write := func(role Role, r Ring) error {
 		b, err := json.MarshalIndent(r, "", "  ")

@@ -21,7 +21,7 @@ const (
 	pendingSuffix = ".report"
 	// refusedSuffix marks what will never be acknowledged. It is kept for a person to look at.
 	refusedSuffix = ".refused"
-	// flushers bounds the requests of a device that comes back with many reports.
+	// flushers bounds the requests to one cluster from a device that comes back with many reports.
 	flushers = 8
 )
 
@@ -93,29 +93,43 @@ func (o Outbox) Pending() ([]Letter, error) {
 }
 
 // Flush sends what earlier runs left behind. It calls acked, if given, for one report at a time.
+// Each cluster's letters wait only for each other, since a cluster that is gone never answers.
 func (o Outbox) Flush(ctx context.Context, dial Dialer, acked func(report.Report)) error {
 	letters, all := o.Pending()
-	var (
-		mu    sync.Mutex
-		wg    sync.WaitGroup
-		slots = make(chan struct{}, flushers)
-	)
-	for _, l := range letters {
-		slots <- struct{}{}
-		wg.Go(func() {
-			defer func() { <-slots }()
-			err := o.resend(ctx, dial, l)
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				all = errors.Join(all, fmt.Errorf("report %s: %w", l.Report.ID(), err))
-			} else if acked != nil {
-				acked(l.Report)
-			}
-		})
+	var mu sync.Mutex
+	done := func(l Letter, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			all = errors.Join(all, fmt.Errorf("report %s: %w", l.Report.ID(), err))
+		} else if acked != nil {
+			acked(l.Report)
+		}
 	}
-	wg.Wait()
+	var sending sync.WaitGroup
+	for _, letters := range byCluster(letters) {
+		slots := make(chan struct{}, flushers)
+		for _, l := range letters {
+			sending.Go(func() {
+				slots <- struct{}{}
+				done(l, o.resend(ctx, dial, l))
+				<-slots
+			})
+		}
+	}
+	sending.Wait()
 	return all
+}
+
+// byCluster tells clusters apart by their keys too, since a new one may have an old one's addresses.
+func byCluster(letters []Letter) map[string][]Letter {
+	clusters := map[string][]Letter{}
+	for _, l := range letters {
+		claims, _ := auth.Peek(l.Token) // resend reports a bad one
+		name := fmt.Sprint(l.Coordinators, claims.Pin)
+		clusters[name] = append(clusters[name], l)
+	}
+	return clusters
 }
 
 func (o Outbox) resend(ctx context.Context, dial Dialer, l Letter) error {

@@ -3,10 +3,12 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -219,6 +221,48 @@ func TestAReportLeftInTheOutboxArrivesAfterARestart(t *testing.T) {
 	call, err := f.Call(t.Context(), f.addr, f.operator, "c1")
 	if left, _ := box.Pending(); err != nil || len(call.Reports) != 1 || len(left) > 0 {
 		t.Errorf("stored %+v, %v; %d left in the outbox", call, err, len(left))
+	}
+}
+
+func TestReportsForAClusterThatIsGoneHoldUpNoOthers(t *testing.T) {
+	f, box := start(t, 1), client.Outbox{Dir: t.TempDir()}
+	for i := range 100 {
+		_, err := box.Put([]string{"gone.invalid:7400"}, f.token("tech", 0, 0), report.Report{Call: "c1", Party: "tech", Seconds: i})
+		must(t, err)
+	}
+	for _, party := range []string{"a", "b", "c"} { // letters are read in no useful order
+		_, err := box.Put([]string{f.addr}, f.token(party, 0, 0), report.Report{Call: "c1", Party: party})
+		must(t, err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	waiting := 3
+	box.Flush(ctx, func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if addr != f.addr {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}, func(report.Report) {
+		if waiting--; waiting == 0 {
+			cancel()
+		}
+	})
+	if left, _ := box.Pending(); waiting > 0 || len(left) != 100 {
+		t.Errorf("%d reports were never sent, and %d are left", waiting, len(left))
+	}
+}
+
+func TestATokenThatLastsForEverBringsATicketThatDoes(t *testing.T) {
+	f := start(t, 1)
+	const year = 365 * 24 * time.Hour
+	for _, life := range []time.Duration{100 * year, math.MaxInt64} {
+		token, err := f.keys.JoinToken("c1", "tech", 0, time.Now(), life)
+		must(t, err)
+		w, err := f.Hello(t.Context(), f.addr, token, meet.Hello{})
+		must(t, err)
+		if expiry := binary.BigEndian.Uint32(w.Ticket[1:]); expiry != math.MaxUint32 {
+			t.Errorf("with a token for %d years, the ticket expires on %v", life/year, time.Unix(int64(expiry), 0))
+		}
 	}
 }
 

@@ -115,7 +115,7 @@ func (s *server) hello(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	signer, _ := s.keys.Generation(claims.KeyID)
 	who := desk.Caller{
 		Call: claims.Call, Party: claims.Party, Slot: claims.Slot,
-		Expires: time.Duration(claims.Expires.UnixNano()), Secret: signer.Call,
+		Expires: min(claims.Expires.Sub(time.Unix(0, 0)), ticket.LastExpiry), Secret: signer.Call,
 	}
 	held, err := s.lobby.enter(who, h)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/harborline/harborline/internal/wire"
@@ -17,6 +18,9 @@ import (
 
 // MaxCall bounds the name of a call, in bytes.
 const MaxCall = 255
+
+// LastExpiry is the latest that a ticket can say: early in 2106.
+const LastExpiry = math.MaxUint32 * time.Second
 
 // A ticket is: key id(1) expiry(4) seat(4) slot(1) call name, tag(8).
 const (
@@ -64,7 +68,7 @@ func NewFleetKey(secret []byte) FleetKey {
 
 // Issue returns what a meet.Welcome carries. The call's name must fit MaxCall.
 func (k FleetKey) Issue(t Ticket) (ticket, secret []byte) {
-	pass := wire.Pass{KeyID: k.id, Expiry: uint32(t.Expiry / time.Second)}
+	pass := wire.Pass{KeyID: k.id, Expiry: uint32(min(t.Expiry, LastExpiry) / time.Second)}
 	ticket = append(appendFixed(nil, pass, t.Seat, t.Slot), t.Call...)
 	ticket = binary.BigEndian.AppendUint64(ticket, k.key.Derive(forTag, ticket)[0])
 	secret = k.key.Derive(forPass, ticket[:fixedSize]).Append(nil)
