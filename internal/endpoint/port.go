@@ -72,6 +72,9 @@ func (o *port) Presence(p route.Path, state []byte) {
 	o.seal(o.now, wire.Presence, p, p.Far.Lane.Mask(), o.body)
 }
 
+// Beat sends a bare sign of life.
+func (o *port) Beat(p route.Path, to wire.Mask) { o.seal(o.now, wire.Presence, p, to, nil) }
+
 // Send sends a Media body.
 func (o *port) Send(now time.Duration, p route.Path, to wire.Mask, body []byte) (uint32, bool) {
 	return o.seal(now, wire.Media, p, to, body)

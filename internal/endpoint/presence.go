@@ -40,6 +40,9 @@ func (e *Endpoint) introduction() *body.Introduction {
 
 // takePresence accepts a run once it echoes a recent time of ours, which no recording of an old one can.
 func (e *Endpoint) takePresence(now time.Duration, p *peer, r *run, by route.Path, counter uint32, b []byte) error {
+	if len(b) == 0 {
+		return nil // a beat
+	}
 	in, err := body.ParsePresence(b)
 	if err != nil {
 		return err

@@ -108,7 +108,9 @@ func (r *Router) fleesFrom(p *peer, w *path) bool {
 	if w.relay == nil || w.relay != r.spoiled || w.relay.RTTMs == 0 || r.reached(r.fled+wideFor) && r.now >= w.relay.poorUntil {
 		return false
 	}
-	return p.has(func(o *path) bool { return o.relay != nil && o.relay != w.relay && o.link().seat == seated && r.worthListing(p, o) })
+	return p.has(func(o *path) bool {
+		return o.relay != nil && o.relay != w.relay && o.link().seat == seated && r.worthListing(p, o)
+	})
 }
 
 // followFlight lets a party whose leader has moved the call see that for a flight, if it has seen holes too.

@@ -36,6 +36,8 @@ type nowhere struct{}
 func (nowhere) Control(wire.Datagram) {}
 func (nowhere) Presence(Path, []byte) {}
 
+func (nowhere) Beat(Path, wire.Mask) {}
+
 func FuzzNothingThatAPeerSaysCrashesARouter(f *testing.F) {
 	f.Add(someWhere(), presence{flags: asks | echoes | hearsYou, life: 2, where: someWhere()}.append(nil), byte(5))
 	f.Fuzz(func(t *testing.T, note, body []byte, from byte) {

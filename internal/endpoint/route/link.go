@@ -257,7 +257,7 @@ func (k *link) nextRequest(hold, urgent bool) time.Duration {
 	case k.lane.tls: // TCP does its own retrying
 		return k.sent + backoff(k.misses, 300*time.Millisecond, seatedPing)
 	case urgent && k.misses < 30:
-		return k.sent + backoff(k.misses, firstRetry, 250*time.Millisecond)
+		return k.sent + backoff(k.misses, max(firstRetry, k.rtt/3), 250*time.Millisecond)
 	case hold || urgent:
 		return k.sent + backoff(k.misses, k.answerTime(), seatedPing/2)
 	}

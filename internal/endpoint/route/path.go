@@ -37,8 +37,9 @@ type path struct {
 	wanted, peerWants time.Duration
 	// heard and sent cover media too. presented is our last Presence.
 	heard, sent, presented time.Duration
-	// toldAt is when it last carried our whereabouts.
-	toldAt time.Duration
+	// toldAt is when it last carried our whereabouts, and toldVersion which.
+	toldAt      time.Duration
+	toldVersion uint32
 	// promised is the longest silence that the peer says it will leave, and gap a fading peak of those seen.
 	promised, gap, gapAt time.Duration
 	// farSeatedAt is from when what we sent found the peer seated, if that is known.
@@ -50,7 +51,6 @@ type path struct {
 	// counter is the peer's newest Presence, and said the flags of our last.
 	counter uint32
 	said    flags
-	version uint32
 	tries   uint8
 
 	// A path is proven when challenge comes back. owed says that the peer's echo has yet to.
@@ -244,7 +244,7 @@ func (r *Router) checkIdlePaths(p *peer) {
 		if w.state == Open && r.now > w.heard+beat/2 && w.checked == 0 {
 			w.checked = r.now
 		}
-		if w.proven || w.relay != nil {
+		if w.proven || w.relay != nil && r.now > w.presented+busyEvery {
 			w.tries = 0
 		}
 	}

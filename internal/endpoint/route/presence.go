@@ -140,6 +140,7 @@ func (w *path) challengeFor(a netip.AddrPort) uint32 {
 func (r *Router) announce(p *peer, w *path, out Output) {
 	m := r.compose(p, w)
 	if !r.reached(r.nextPresence(p, w, m)) {
+		r.keepBeat(w, m, out)
 		return
 	}
 	if w.owed {
@@ -147,7 +148,7 @@ func (r *Router) announce(p *peer, w *path, out Output) {
 	}
 	// Whereabouts ride on the paths in use, and on any while the peer is hard to reach.
 	if r.shouldTell(p, w) {
-		m.where, w.toldAt = r.told.bytes, r.now
+		m.where, w.toldAt, w.toldVersion = r.told.bytes, r.now, r.told.version
 	}
 	if w.relay != nil || w.proven && (w.state == Open || r.now < w.heard+slowest && w.heardAt == w.addr) {
 		m.challenge = w.challenge
@@ -165,29 +166,9 @@ func (r *Router) announce(p *peer, w *path, out Output) {
 	if w.tries = oneMore(w.tries); m.flags&asks == 0 {
 		w.tries = 0
 	}
-	w.said, w.owed, w.presented, w.sent, w.version = m.flags, false, r.now, r.now, r.told.version
+	w.said, w.owed, w.presented, w.sent = m.flags, false, r.now, r.now
 	r.reached(r.nextPresence(p, w, m))
-}
-
-func (r *Router) shouldTell(p *peer, w *path) bool {
-	if p.acked == r.told.version || r.crowded(p, w) {
-		return false
-	}
-	if p.lost != 0 {
-		// A search needs no word, and on a thin link every byte delays the new path.
-		return !p.everOpen || r.now > p.lost+slowest || r.now < w.heard+quickest || w.state == Doubted && !w.stranded()
-	}
-	return w.state == Open && (w.busy(r.now) || !p.has(func(w *path) bool { return w.state == Open && w.busy(r.now) }))
-}
-
-// crowded holds whereabouts back in a group. They ask for an answer, which carries the peer's
-// and asks again; on every path to three peers, that alone would fill a thin link.
-func (r *Router) crowded(p *peer, w *path) bool {
-	if !r.inGroup(p) {
-		return false
-	}
-	return w.toldAt != 0 && r.now < w.toldAt+2*busyEvery ||
-		w.relay == nil && !w.busy(r.now) && p.has(func(w *path) bool { return w.relay != nil && r.hears(w) })
+	r.keepBeat(w, m, out)
 }
 
 func (r *Router) compose(p *peer, w *path) presence {
@@ -208,43 +189,4 @@ func (r *Router) compose(p *peer, w *path) presence {
 		}
 	}
 	return m
-}
-
-func (r *Router) nextPresence(p *peer, w *path, m presence) time.Duration {
-	const steady = hearsYou | wantsPath | beats
-	changed := (m.flags^w.said)&steady != 0 && w.proven
-	switch {
-	case w.owed || changed || w.presented == 0:
-		return 0
-	case w.proven && m.flags&hearsYou != 0 && w.checked == 0: // if the peer does not hear us, it does the asking
-		next := min(w.presented+max(m.every, busyEvery), w.sent+m.every)
-		if m.flags&asks != 0 && w.version != r.told.version {
-			next = min(next, w.presented+beat)
-		}
-		return next
-	}
-	first := firstRetry
-	if w.relay == nil && r.groupFailingOver(p) {
-		return w.presented + 2*busyEvery // the group will not use it yet
-	}
-	if w.relay != nil && p.everOpen && !w.meetsPeer() {
-		first = busyEvery / 2
-	}
-	return w.presented + backoff(w.tries, first, r.longestRetry(p, w))
-}
-
-// longestRetry is how often a path that does not work is tried in the end.
-func (r *Router) longestRetry(p *peer, w *path) time.Duration {
-	switch {
-	case p.lost != 0 && r.now < p.lost+believeFor && !r.weary(p):
-		if w.proven || !p.everOpen || w.relay != nil {
-			return busyEvery / 2
-		}
-		return idleEvery
-	case p.lost != 0 || w.proven:
-		return 2 * busyEvery
-	case w.relay != nil:
-		return idleEvery
-	}
-	return mirrorEvery / 4 // both NATs must still hold the mappings of the last try
 }

@@ -36,13 +36,15 @@ type Config struct {
 	Rank func(seat uint32, relays []table.Entry, p table.Purpose) []table.Entry
 }
 
-// Output is where a Router's packets go. Neither method keeps its bytes.
+// Output is where a Router's packets go. No method keeps its bytes.
 type Output interface {
 	// Control sends a packet to a relay or a mirror as it is.
 	Control(d wire.Datagram)
 	// Presence seals body, adds the clock exchange, and sends it along p.
 	// The peer's Router gets it in Present.
 	Presence(p Path, body []byte)
+	// Beat sends a Presence with no body, by p's near leg and relay, to the given lanes. It is only a sign of life.
+	Beat(p Path, to wire.Mask)
 }
 
 // A Router is one party's view of its paths. It is not safe for concurrent use.

@@ -223,6 +223,8 @@ func (p *party) Presence(by route.Path, body []byte) {
 	p.overhead += p.seal(wire.Presence, by, body)
 }
 
+func (p *party) Beat(by route.Path, _ wire.Mask) { p.Presence(by, nil) }
+
 func (p *party) Control(d wire.Datagram) {
 	p.overhead += len(d.Data) + wire.IPOverhead
 	p.send(d)

@@ -234,6 +234,12 @@ func (l *light) Presence(p route.Path, body []byte) {
 	l.send(wire.Presence, p, p.Far.Lane.Mask(), tag[:], body)
 }
 
+// Beat implements route.Output.
+func (l *light) Beat(p route.Path, to wire.Mask) {
+	var tag [wire.TagSize]byte
+	l.send(wire.Presence, p, to, tag[:], nil)
+}
+
 func (l *light) Hangup(now time.Duration) {
 	c := l.party.Call
 	for slot := range wire.Slot(len(c.parties)) {
