@@ -122,7 +122,10 @@ func New(reactive bool) *Path {
 
 // Sibling returns a new path that shares both access links with p, and so starts from its capacity and loss.
 func (p *Path) Sibling() *Path {
-	return &Path{reactive: p.reactive, capacity: p.capacity, loss: p.loss, accuracy: p.accuracy, stalls: p.stalls}
+	s := &Path{reactive: p.reactive, capacity: p.capacity, loss: p.loss, accuracy: p.accuracy, stalls: p.stalls}
+	// The new path does not know how old the last swing is, and would take it for news.
+	s.capacity.fast.bytes = min(s.capacity.fast.bytes, s.capacity.fast.seconds*s.capacity.slow)
+	return s
 }
 
 // Sent adds a packet to those in flight.
