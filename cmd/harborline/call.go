@@ -78,12 +78,12 @@ func playLive(ctx context.Context, screen live.Screen, s party.Script) error {
 	return nil
 }
 
-// lonelyAfter is well past the time that two parties take to meet.
+// lonelyAfter is well past the time that it takes to reach a coordinator, or another party.
 const lonelyAfter = 3 * time.Second
 
 func showLive(ctx context.Context, screen live.Screen, call *harborline.Call, view *live.Party, start time.Time) {
 	for accepted := false; !accepted; {
-		asking, cancel := context.WithTimeout(ctx, 3*time.Second)
+		asking, cancel := context.WithTimeout(ctx, lonelyAfter)
 		err := call.Accepted(asking)
 		cancel()
 		if ctx.Err() != nil || err != nil && !errors.Is(err, context.DeadlineExceeded) {

@@ -58,7 +58,7 @@ func awaitDrained(cmd *cobra.Command, base string, load table.Load, wait time.Du
 }
 
 func askRelay(ctx context.Context, method, url string) (load table.Load, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {

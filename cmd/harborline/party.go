@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -16,14 +17,26 @@ import (
 	"github.com/harborline/harborline/internal/proving/record"
 )
 
+// partyFlags are what the command reads into a party.Script.
+type partyFlags struct {
+	party.Script
+	startMicros                  int64
+	record, shape, peer, encoder string
+}
+
 func init() {
+	var s partyFlags
 	cmd := &cobra.Command{
 		Use:    "party",
 		Short:  "Play one scripted party; lab and demo start one of these for each",
 		Hidden: true,
 		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			s.Start, s.Options.KeyFramesOnly = time.UnixMicro(s.startMicros), s.Encoder.KeyFramesOnly
+			s.Vouch = !cmd.Flags().Changed("clock-offset") && !cmd.Flags().Changed("clock-drift-ppm")
+			return s.run(cmd.Context())
+		},
 	}
-	var s party.Script
 	f := cmd.Flags()
 	f.StringVar(&s.URL, "url", "", "the coordinators, separated by commas")
 	f.StringVar(&s.Token, "token", "", "the join token")
@@ -38,40 +51,39 @@ func init() {
 	f.Uint64Var(&s.Seed, "seed", 1, "the scenario's seed")
 	f.DurationVar(&s.Rig.Skew.Offset, "clock-offset", 0, "how wrong its clock is")
 	f.Float64Var(&s.Rig.Skew.DriftPPM, "clock-drift-ppm", 0, "how fast its clock drifts")
-	start := f.Int64("start-us", 0, "when it dials, in microseconds since the Unix epoch")
+	f.Int64Var(&s.startMicros, "start-us", 0, "when it dials, in microseconds since the Unix epoch")
 	controllerFlag(f, &s.Rig.Reactive)
-	path := f.String("record", "", "the PARTY.jsonl `file` to append to")
-	shape := f.String("shape", "", "a scenario `file` whose access link to model in this process, as the demo does")
-	peer := f.String("peer-in", "", "be Chromium on its own WebRTC, and meet the other end in this `folder`")
-	encoder := f.String("encoder-in", "", "send Chromium's encoding of the film in this `folder`")
+	f.StringVar(&s.record, "record", "", "the PARTY.jsonl `file` to append to")
+	f.StringVar(&s.shape, "shape", "", "a scenario `file` whose access link to model in this process, as the demo does")
+	f.StringVar(&s.peer, "peer-in", "", "be Chromium on its own WebRTC, and meet the other end in this `folder`")
+	f.StringVar(&s.encoder, "encoder-in", "", "send Chromium's encoding of the film in this `folder`")
 	for _, name := range []string{"url", "token", "state", "start-us", "record"} {
 		cmd.MarkFlagRequired(name)
 	}
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		s.Start = time.UnixMicro(*start)
-		if *peer != "" {
-			return browser.PlayPeer(cmd.Context(), *peer, !s.Options.ReceiveOnly, s.Start, s.Duration)
-		}
-		s.Vouch = !f.Changed("clock-offset") && !f.Changed("clock-drift-ppm")
-		s.Options.KeyFramesOnly = s.Encoder.KeyFramesOnly
-		if s.Log, s.Past, err = resumeRecord(*path); err != nil {
+	root.AddCommand(cmd)
+}
+
+func (s *partyFlags) run(ctx context.Context) (err error) {
+	if s.peer != "" {
+		return browser.PlayPeer(ctx, s.peer, !s.Options.ReceiveOnly, s.Start, s.Duration)
+	}
+	if s.Log, s.Past, err = resumeRecord(s.record); err != nil {
+		return err
+	}
+	switch {
+	case s.encoder != "":
+		if err = browser.PlayEncoder(ctx, s.encoder, s.Script); errors.Is(err, browser.ErrUnfair) {
 			return err
 		}
-		if *encoder != "" {
-			if err = browser.PlayEncoder(cmd.Context(), *encoder, s); errors.Is(err, browser.ErrUnfair) {
-				return err
-			}
-		} else if *shape == "" {
-			err = party.Play(cmd.Context(), s)
-		} else {
-			err = demo.PlayShaped(cmd.Context(), s, *shape, filepath.Dir(*path))
-		}
-		if err = errors.Join(err, s.Log.Close()); err != nil {
-			return failure{err}
-		}
-		return nil
+	case s.shape != "":
+		err = demo.PlayShaped(ctx, s.Script, s.shape, filepath.Dir(s.record))
+	default:
+		err = party.Play(ctx, s.Script)
 	}
-	root.AddCommand(cmd)
+	if err = errors.Join(err, s.Log.Close()); err != nil {
+		return failure{err}
+	}
+	return nil
 }
 
 // resumeRecord opens a party's record, and returns what is in it already.

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// The wait after a failure doubles from firstBackoff. It stays short until an
-	// election must have ended, and then grows to lastBackoff for a real outage.
+	// The wait after a failure doubles from firstBackoff to electionBackoff. After electionTries,
+	// about 5 s, an election must have ended, so it is a real outage and the wait is lastBackoff.
 	firstBackoff    = 100 * time.Millisecond
 	electionBackoff = 800 * time.Millisecond
 	electionTries   = 12

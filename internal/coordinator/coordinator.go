@@ -28,6 +28,8 @@ const (
 	idleTimeout = 10 * time.Second
 	// maxStreams lets a gateway or a load generator speak for many parties on one connection.
 	maxStreams = 4096
+	// maxHeaderBytes is several times the longest token.
+	maxHeaderBytes = 8 << 10
 	// stopGrace lets reports that are being written be acknowledged.
 	stopGrace = 500 * time.Millisecond
 )
@@ -124,7 +126,7 @@ func (s *server) newAPI(log *slog.Logger) *http.Server {
 		ConnState:      s.door.track,
 		ReadTimeout:    requestTimeout,
 		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: 8 << 10,
+		MaxHeaderBytes: maxHeaderBytes,
 		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxStreams, WriteByteTimeout: requestTimeout},
 		// Failed handshakes are routine on bad networks.
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),

@@ -18,6 +18,8 @@ const (
 	reservedFiles = 2560
 	// loiterAfter is how long a connection may have no request before it can be closed to make room.
 	loiterAfter = 2 * time.Second
+	// lookAgain is how often a full door looks for room: little beside a handshake.
+	lookAgain = 5 * time.Millisecond
 )
 
 // A door bounds a listener's connections. When it is full it closes the one that
@@ -48,7 +50,7 @@ func newDoor(l net.Listener, limit int) *door {
 
 func (d *door) Accept() (net.Conn, error) {
 	for !d.makeRoom() && !d.closed.Load() {
-		time.Sleep(5 * time.Millisecond)
+		time.Sleep(lookAgain)
 	}
 	return d.Listener.Accept()
 }

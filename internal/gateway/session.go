@@ -60,7 +60,9 @@ func newAPI(socket net.PacketConn) (*webrtc.API, io.Closer, error) {
 	settings.SetLite(true)
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled) // the gateway never calls the browser
-	settings.SetICETimeouts(5*time.Second, 10*time.Second, 2*time.Second)
+	// Pion's own but for failing, which takes it 25 s: over loopback, silence means that the page has gone.
+	const disconnected, failed, keepAlive = 5 * time.Second, 10 * time.Second, 2 * time.Second
+	settings.SetICETimeouts(disconnected, failed, keepAlive)
 	return webrtc.NewAPI(webrtc.WithMediaEngine(&media), webrtc.WithInterceptorRegistry(&helpers), webrtc.WithSettingEngine(settings)), mux, err
 }
 

@@ -29,7 +29,7 @@ type Fleet struct {
 	Troubles     []string      `json:"troubles"`
 }
 
-// A Coordinator's State is "leader", "ready", "not ready" or "unreachable". Why explains the last two.
+// A Coordinator is one coordinator's answer. Its State is "leader", "ready", "not ready" or "unreachable". Why explains the last two.
 type Coordinator struct {
 	Addr  string `json:"addr"`
 	State string `json:"state"`
@@ -49,7 +49,8 @@ type Region struct {
 	Relays   []Relay `json:"relays"`
 }
 
-// A Relay's State is "ok", "full", "draining", "unhealthy" or "silent". The table
+// A Relay is a line of the table.
+// Its State is "ok", "full", "draining", "unhealthy" or "silent". The table
 // gives no health both to a silent relay and to one that loses 5%, so "silent" is either.
 type Relay struct {
 	table.Entry

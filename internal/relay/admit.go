@@ -17,7 +17,7 @@ const (
 )
 
 // A refusal's hint is the least wait for its priority, and a random part as
-// long again, which grows until the retries come at about retriesPerSecond.
+// long again, which grows until the retries come at about retriesPerSecond, up to longestSpread.
 var leastWait = [...]time.Duration{wire.NewCall: 500 * time.Millisecond, wire.Move: time.Second, wire.Failover: 100 * time.Millisecond}
 
 const (

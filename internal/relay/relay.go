@@ -99,7 +99,7 @@ func New(now time.Duration, c Config) *Relay {
 		gate:    ticket.NewGate(c.ID, c.Keys...),
 		seats:   newSeatTable(c.Capacity),
 		boot:    uint64(now.Milliseconds()),
-		retired: retiredSeats{limit: 2*c.Capacity + 16},
+		retired: retiredSeats{limit: 2*c.Capacity + spareRetirements},
 		gauge:   gauge{health: 1, observed: now},
 	}
 	r.news.Store(new(news))

@@ -93,6 +93,9 @@ func (t seatTable) all(yield func(*seat) bool) {
 	}
 }
 
+// spareRetirements let even a relay of a seat or two remember some that it released.
+const spareRetirements = 16
+
 // retiredSeats remembers released seats for as long as their Joins' cookies
 // are good, so that replaying a Join cannot take a seat again.
 type retiredSeats struct {

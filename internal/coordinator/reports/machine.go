@@ -23,6 +23,10 @@ const (
 	trailingEntries = 4096
 	// Snapshots cost two fsyncs, and a restart replays the log since the last one.
 	snapshotEvery = 2 * time.Second
+	// snapshotAfter entries are enough for one: an idle cluster makes one a second, to expire reports.
+	snapshotAfter = 8
+	// entriesAtOnce, each of up to batchBytes, bound a message to a follower at 2 MB.
+	entriesAtOnce = 16
 )
 
 // nobody is the id of no node.
@@ -34,8 +38,8 @@ func (s *Store) startRaft() (*raft.Raft, error) {
 	c.LocalID, c.Logger = raft.ServerID(strconv.Itoa(s.config.ID)), logger
 	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
 	c.CommitTimeout = 20 * time.Millisecond // how late an idle follower may hear of a commit
-	c.BatchApplyCh, c.MaxAppendEntries = true, 16
-	c.TrailingLogs, c.SnapshotInterval, c.SnapshotThreshold = trailingEntries, snapshotEvery, 8
+	c.BatchApplyCh, c.MaxAppendEntries = true, entriesAtOnce
+	c.TrailingLogs, c.SnapshotInterval, c.SnapshotThreshold = trailingEntries, snapshotEvery, snapshotAfter
 	c.NoSnapshotRestoreOnStart = true
 
 	if marks, _ := s.disk.log.List(); len(marks) > 0 && len(marks[0].Configuration.Servers) != len(s.config.Peers) {

@@ -26,7 +26,8 @@ const (
 	// silenceLimit closes a connection that is unused, or dead. After an outage,
 	// a new connection is quicker than the old one's backed-off retransmission.
 	silenceLimit = 5 * time.Second
-	redialAfter  = 300 * time.Millisecond
+	// redialAfter, give or take half, keeps a relay that refuses connections from being dialled for each packet.
+	redialAfter = 300 * time.Millisecond
 	// maxLanes is well above the relays that one call considers.
 	maxLanes = 32
 )
