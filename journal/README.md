@@ -1,7 +1,8 @@
 # The journal
 
 One entry for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way.
-Start with [the main job](main-job.md). The last column names the commits that hold designs that lost. Where it is empty,
+Start with [the main job](main-job.md), and keep the [glossary](../docs/glossary.md) at hand.
+The last column names the commits that hold designs that lost. Where it is empty,
 they were rejected on paper, differed only in a setting, or were tried and never committed.
 
 ## The goal
@@ -56,8 +57,9 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [lab-agreement](lab-agreement.md) | Trust the simulator only as far as the lab agrees. It found that token buckets fool trains. | `8404672` |
 | [relay-benchmark](relay-benchmark.md) | Confine the relay and its interrupts to some cores, and make a veth behave like a card. | |
 | [fleet-real](fleet-real.md) | Run the fleet on separate machines. It recovered from a lost site at 75,000 calls, and not at 300,000. | |
-| [random-calls](random-calls.md) | Keep the random calls harsh, although the failover promise does not hold in all of them. | |
+| [random-calls](random-calls.md) | Keep the random calls harsh, although the failover promise does not hold in all of them. | `3c5f3d1` |
 | [audit](audit.md) | Check the promises again from outside, with no code in common. | |
+| [reading](reading.md) | Have a newcomer read the tree and misuse the commands. It found reports stuck in the outbox. | |
 | [view](view.md) | Draw runs in Go, and compare with Chromium on the same encoder. | |
 
 ## Reading the figures

@@ -1,9 +1,13 @@
 # Forecast and plan
 
-**Problem.** This is the main job: on one path, neither freeze nor turn to mush. The control study gave a design that scored
-4.8% on `recorded/` with perfect clocks and no neighbours, and named its weakness: it took delay jitter for congestion.
+**Problem.** This is the main job: on one path, neither freeze nor turn to mush. A study made before the project gave a design that scored
+4.8% on `recorded/` with perfect clocks and no other traffic, and named its weakness: it took delay jitter for congestion.
 
-Cells are avoidable bad seconds % / frozen % / kbit/s, in `sim`. *Fitting* used the AT&T, Lagos, Orange, Norway, OpenNetLab and
+**The idea.** Each frame leaves as a train of packets, and their spacing on arrival measures the link. The forecast is a *level*, the link's
+usual rate, plus a *swing* from it that is expected to pass. The sender plays the packets that are still unreported through a model of the
+link's queue, which we call a *replay*, and makes the next frame as large as will still arrive in time.
+
+Each cell below has three figures from `sim`: avoidable bad seconds in % / time frozen in % / kbit/s played. *Fitting* used the AT&T, Lagos, Orange, Norway, OpenNetLab and
 walk-out recordings. *Held out* is 40 calls on the other ten files, at other offsets and with varied queues, delays and loss.
 *Two-way* is 15 relayed calls with trouble in both directions. Seeds alone move a mean by about 0.3 points.
 
@@ -40,7 +44,7 @@ All are in commit 54bb04e. Four seeds, with the detector of neighbours (`sharing
 | Level and swing; search | 1.53 / 0.79 / 1979 | 2.98 / 8.03 / 1373 | 2.54 / 6.40 / 1431 | 11.0 / 11.2 / 1260 | |
 | `--controller reactive` | 1.72 / 1.00 / 1899 | 3.95 / 8.73 / 1299 | 2.90 / 6.12 / 1368 | 12.1 / 11.1 / 1179 | 218 |
 
-- *Limits* takes the largest frame that keeps each of a few chance constraints. *Search* tries 44 bitrates, held until feedback
+- *Limits* takes the largest frame that passes each of a few tests, such as arriving in time if the link falls to its 5th percentile. *Search* tries 44 bitrates, held until feedback
   could come, through three scenarios, and maximises log rate less the cost of queue, lateness and mush. It was tuned by hand, in
   about fifteen trials. It ties on one-way calls and loses on two-way ones, and its choices cannot be given a one-word reason.
 - *Regression* learns four weights online by normalised least mean squares. It is the better forecaster and no better a
@@ -67,7 +71,7 @@ the few that helped on thin and late links. The plateau is wide, which is some c
   froze. So did a jitter allowance, and so did allowing 1 ms a second for drift. The base now rises only on evidence.
 - **Stopping audio in a stall.** With a 300 ms round trip the stall is usually over by the time we hear of it. Audio loss on the two
   worst traces fell by 6 points in the step that cured it.
-- **Anchoring every sixth frame** to an acknowledged one while feedback is late, as the study did. The search pushed it to 22,
+- **Anchoring every sixth frame** to an acknowledged one while feedback is late, as the study did. The search pushed that to every 22nd,
   and without it nothing got worse. Removed in 6697562.
 - **Faster trains, a time-weighted mean, and a longer queue on noisy links**, all meant to cure mush on `nyc-walk`, whose mean we
   underestimate by a third: none moved the means beyond noise.

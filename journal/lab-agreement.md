@@ -38,7 +38,7 @@ bucket showed the same, so the lab was right and the product wrong: real shapers
 | If the packet kept its sending pace | 16.1% | 4.09% |
 | **If feedback takes over 500 ms** | 8.1% | 3.96% |
 
-I took prompt feedback to make the error harmless, and was wrong. One of the first 30 relay faults took 4.5 s to recover:
+We took prompt feedback to make the error harmless, and were wrong. One of the first 30 relay faults took 4.5 s to recover:
 at the floor *every* frame fits the bucket, so nothing corrects the forecast, which reached 2,081 kbit/s on a link of 600.
 Now bytes that fit the bucket prove at most 600 kbit/s, the rate at which frames outgrow it. With a bucket, links of 300 to
 400 kbit/s went from 8.8 to 1.9% and `link/` from 2.3 to 1.5%; without one, the sets moved by 0.3 points or less. A cap of

@@ -1,12 +1,14 @@
 # The lab: real processes behind the kernel's queue
 
-A result from the simulator counts only as far as a run with real processes, sockets and disks agrees with it.
+**Problem.** A result from the simulator counts only as far as a run with real processes, sockets and disks agrees with it.
 The lab is that run. It must work on a kernel with `tbf` and no `netem`, beside other labs, and leave nothing behind.
 
 ## Design
 
 Every node has a network namespace of its own, whose only interface is a TAP device that the lab reads. The lab is
 the whole internet: it looks at a packet's destination and takes it through the links on its way.
+
+In this sketch `tbf` is the kernel's rate limit and queue, and a *line* is loss and delay, added in user space:
 
     party - veth - NAT - TAP - [tbf - line] - core - feedback hold - [tbf - line] - TAP - NAT - veth - party
 
@@ -67,14 +69,14 @@ says so if it was late. Six four-party labs at once on 20 cores, three of each k
 | **Every thread of the process real-time**, in that trial | 4, 4, 10 | under 0.01% |
 
 Nice is in `136d9ca`, real-time threads in `caa2636`, and the real-time process in `8228a05`.
-Nice did little because Linux shares processors between sessions first. I then blamed the virtual machine's host, and
-was wrong. The likely cause is that Go preempts even a locked thread's goroutine, and needs another, ordinary, thread to
+Nice did little because Linux shares processors between sessions first. We then blamed the virtual machine's host, and
+were wrong. The likely cause is that Go preempts even a locked thread's goroutine, and needs another, ordinary, thread to
 hand it back.
 
 This protects the network and not the nodes. With 15 labs at once at a load of 145, `calls/satellite` scored 66% bad
 seconds against 3.5%. Four-party calls broke the failover promise (1.8 to 4.7 s) when the network stalled for 400 ms or
 more, or when six of them shared six cores. Such runs say nothing of the links in the scenario; they do say that a
-device with no CPU to spare fails over slowly. I tried giving the forecast the kernel's receive timestamps, so that a
+device with no CPU to spare fails over slowly. We tried giving the forecast the kernel's receive timestamps, so that a
 late reader would not look like a wavering link. It made no clear difference, starved (25 against 18% bad seconds, medians of
 four) or on two cores, and was not kept.
 

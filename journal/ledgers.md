@@ -7,7 +7,7 @@ outage, with every relay dead, or with the parties never having reached each oth
 |---|---|
 | The sender counts acknowledgements | It cannot know what played: a frame can arrive and still miss its deadline. |
 | A closing handshake of request and reply | Needs its own retries and ordering, and a second version for the coordinators. |
-| Each side repeats its whole state until the other is content | Chosen. Copies may be lost, repeated or reordered, and the same bytes go over a path or in a note at the coordinators. |
+| Each side repeats its whole state until the other says that it needs no more | Chosen. Copies may be lost, repeated or reordered, and the same bytes go over a path or in a note at the coordinators. |
 | Settle only in the report store | Needs a quorum, and the parties would never see a confirmed ledger. Kept as the last resort, when a call is read. |
 
 The receiver rules on every frame number, and also decides where its ledger begins. A party that joins late answers for the

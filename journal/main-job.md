@@ -40,7 +40,7 @@ The second number is calls for each relay core, since that is what the service c
 
 ## How we keep the number honest
 
-- **Two judges.** `harborline check` and an outside judge share no code. Where the judge is beside the checkout, tests
+- **Two judges.** `harborline check` and an [outside judge](README.md#reading-the-figures) share no code. Where that program is at hand, tests
   make the two agree to the last printed digit, on 51 scenarios with ragged made-up calls and on 24 spoiled records.
   That forced one choice: the checker computes in floating-point seconds and not in `time.Duration`, because a path
   of exactly 360 ms or a room of exactly 150 kbit/s must fall on the same side for both.

@@ -1,6 +1,6 @@
 # Operating it
 
-Nodes already had metrics, health checks, logs and key rotation. Missing were one view of the whole cluster, a way to test a
+**Problem.** Nodes already had metrics, health checks, logs and key rotation. Missing were one view of the whole cluster, a way to test a
 user's network, settings outside flags, and any evidence that an upgrade works. [docs/deploy.md](../docs/deploy.md) is the result.
 
 ## Decisions

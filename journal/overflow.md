@@ -7,7 +7,7 @@ look like random loss, to which the answer is more repair, which makes them wors
 ## A policer (`forecast/policer.go`)
 
 A token bucket drops a packet only if too little time has passed since the last one that it let through. Chance does not
-care. So the sender compares the loss of *crowded* packets with that of *spaced* ones. The bucket is empty at each drop, so
+care. So the sender compares the loss of *crowded* packets, sent soon after another, with that of *spaced* ones. The bucket is empty at each drop, so
 the bytes that passed between two drops give its rate exactly, with none of its burst.
 
 | Attempt, on a 1,000 kbit/s policer with a 20 kB bucket | Bad seconds % | Wire bytes over played |

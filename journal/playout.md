@@ -3,10 +3,10 @@
 **Problem.** Playing each frame when it is ready is quickest, and turns every 200 ms stall into a freeze. A deep buffer hides
 stalls and makes conversation slow.
 
-**Design.** Frames play at a steady delay: a running median of when they are ready, which moves under 2 ms a frame, plus a reserve.
-When the network stalls, the reserve is spread 192 ms apart, as far as each frame's deadline allows. Late frames catch up 8 ms apart.
+**Design.** Frames play at a steady delay: a running median of when they are ready, which moves under 2 ms a frame, plus a *reserve* of a frame or two.
+When the network stalls, those frames are shown 192 ms apart, which is just short of a freeze, as far as each frame's deadline allows. Late frames catch up 8 ms apart.
 
-Two seeds at 5f3dc32. Avoidable bad seconds % / frozen % / median delay in ms.
+Two seeds at 5f3dc32. Each cell is avoidable bad seconds in % / time frozen in % / median delay in ms.
 
 | Reserve | `link/` | `recorded/` | 40 held-out calls |
 |---|---|---|---|
@@ -18,7 +18,7 @@ Two seeds at 5f3dc32. Avoidable bad seconds % / frozen % / median delay in ms.
 
 Always two misses the delay guard on clean links. The second frame buys 0.3 points of frozen time for 25 ms, on troubled links only.
 
-**Be clear about what this buys.** The first frame of reserve is worth more than all of forecasting, and it leans on the
+**What this really buys.** The first frame of reserve is worth more than all of forecasting, and it leans on the
 definition: a 390 ms stall is shown as two pauses of under 200 ms. A viewer sees a stutter and not a frozen picture, but does see
 something. `peers.tsv` gives Chromium the better of no buffer and an ideal one, so the comparison allows it the same.
 

@@ -1,6 +1,6 @@
 # Measuring a relay without measuring the benchmark
 
-A full relay moves 7.8 million packets a second for 11,650 addresses. Sockets cannot generate that on one machine, and
+**Problem.** A full relay moves 7.8 million packets a second for 11,650 addresses. Sockets cannot generate that on one machine, and
 `/proc/stat` misses the softirq time in which the kernel path does all its work. So `harborline bench relay` confines the
 relay and its receive interrupts to some cores, writes and reads raw frames on the far end of a veth pair, and searches
 for the most calls that are held. Whatever fits on those cores has had all its kernel time counted.

@@ -1,6 +1,6 @@
 # Forwarding 5,000 calls
 
-At `baseline` a relay read and wrote one packet at a time on one socket, and held about 110 calls however many cores it
+**Problem.** At `baseline` a relay read and wrote one packet at a time on one socket, and held about 110 calls however many cores it
 had. The target was 5,000 on 12 cores. [relay-benchmark.md](relay-benchmark.md) says how this was measured and on what.
 A load is *held* with under 0.1% loss and 99% forwarded within 5 ms. Where there are three figures, they are three
 alternating runs, in order. Trials were short: 1 to 2 s after half a second's warming up.

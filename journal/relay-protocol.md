@@ -1,6 +1,6 @@
 # What a party says to a relay
 
-Failover must need no coordinator and as few round trips as can be, a standby must hold no state, and a relay must check
+**Problem.** Failover must need no coordinator and as few round trips as can be, a standby must hold no state, and a relay must check
 millions of packets a second without reading them. [docs/protocol.md](../docs/protocol.md) has the result. These choices
 were made by counting bytes and round trips, not by experiment.
 

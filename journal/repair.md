@@ -3,13 +3,14 @@
 **Problem.** At 12% loss most frames lose a packet. Resends are cheap but need a round trip. Parity is quick but is mostly
 wasted, and on a full link it causes the loss that it is meant to cure.
 
-**Design.** One rule does both. Every mix of the sliding-window code starts at the oldest frame not yet usable, so what a receiver
+**Design.** One rule does both. A frame is cut into *symbols*, and parity is a *mix* of a run of them, which can stand in for any one that
+is lost. Every mix starts at the oldest frame not yet usable, so what a receiver
 lacks is a single number, its deficit. `repair.Odds` carries the distribution of that number through the packets sent, each known to
 have arrived, known lost, or still in doubt, and gives every frame's exact chance of failing. After each frame and each report, the
-sender tops up the oldest frame whose chance is above what the plan tolerates. That is 0.6 to 0.96 while a resend could still
+sender tops up the oldest frame whose chance is above what the plan tolerates. That chance is 0.6 to 0.96 while a resend could still
 follow, and falls to 0.02 at the deadline. A symbol known to be lacking is resent as it is; otherwise a mix goes.
 
-Two seeds at 5f3dc32. Avoidable bad seconds % / frozen % / kbit/s.
+Two seeds at 5f3dc32. Each cell is avoidable bad seconds in % / time frozen in % / kbit/s played.
 
 | Tolerance | `loss-step`, `loss-far`, `severe` | 40 held-out calls |
 |---|---|---|
@@ -31,5 +32,5 @@ The first two are `plan.Outlook.Tolerance` made constant, so no other code was n
   pieces are now kept alike in size: on thin two-way links, 28% bad seconds became 17%.
 - Giving up repair when the picture nears mush sounded right, and measured as nothing. Removed in 6697562.
 
-**A wrong guess.** We expected to hear of a loss when the next packet arrived. At the floor that is 33 ms later, a third of a round.
+**A wrong guess.** We expected to hear of a loss when the next packet arrived. At the floor that is 33 ms later, a third of a round trip.
 An overdue packet is now taken for lost as far as that is likelier than a stall.

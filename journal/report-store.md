@@ -1,7 +1,7 @@
 # The report store
 
 **Problem.** An acknowledged report must survive any one machine being lost, wiped or rolled back, and be stored once. An
-earlier study had found that embedded NATS, etcd and plain hashicorp/raft all lose some 20,000 reports to one trap: C is
+earlier study had found that embedded NATS, etcd and plain hashicorp/raft all lose some 20,000 reports to one sequence of faults, *the trap*. Of three nodes, C is
 paused, A and B acknowledge, B comes back with an old disk, A is paused, C wakes. It recommended hashicorp/raft over Pebble
 behind a start-up gate, and we built that. Below is where we went beyond it or against it.
 [report-speed.md](report-speed.md) has the speed, and the sums for 30 days.
@@ -9,7 +9,7 @@ behind a start-up gate, and we built that. Below is where we went beyond it or a
 ## The gate asks every peer
 
 Whatever a node acknowledged or voted for, some peer stored first. So a starting node asks its peers, and votes as if it
-had the highest term and the longest log among them.
+had the highest term and the longest log among them. We call that its *floor*.
 
 | Whom to wait for | Verdict |
 |---|---|
@@ -38,9 +38,9 @@ keeping them in log order, 785 bytes and 34 µs.
 
 ## Smaller choices
 
-- **A miss goes through the log.** A hit is answered locally, since reports never change. A miss or a listing first puts an
+- **"Not found" goes through the log.** A report that a node has is returned at once, since reports never change. A lookup that finds none, or a listing, first puts an
   empty entry in the next batch and waits to apply it. That trusts neither leases nor clocks.
-- **Time is the middle node's.** With the leader's clock, one `date` command would expire everything. With the leader set a
+- **Time is the median of the nodes' clocks.** With the leader's clock, one `date` command would expire everything. With the leader set a
   year ahead for 8 s, all 148,630 reports stayed.
 - **"Too old" is judged by the token too**, and an expired token may still submit: a phone can be offline for days.
 - **A failed disk stops the store, not the process.** Raft panics and Pebble exits on a write error, which would also end call
@@ -77,5 +77,5 @@ a write-once register, and the listings are checked for loss, doubles and order.
   stopping node answered a skipped entry with index 0, which a reader would have taken for "caught up".
 - **Settling guessed.** An independent review found that when a party died and rejoined, its second ledger replaced the first,
   and the call was called reconciled with 622 frames played where there had been 818. Ledgers now name their meeting.
-- **The horizon only rose.** The same review saw that two clocks, once wrong, would refuse every new report until that date. It now
+- **The date before which reports are too old only rose.** The same review saw that two clocks, once wrong, would refuse every new report until that date. It now
   rises only past what was really deleted. Two clocks weeks ahead can still expire reports early.

@@ -1,6 +1,6 @@
 # The SDK and its driver
 
-The endpoint is a state machine, and in the simulator it keeps every promise. The SDK must not lose them on the way to a
+**Problem.** The endpoint is a state machine, and in the simulator it keeps every promise. The SDK must not lose them on the way to a
 real application, which has a clock that sleeps, a reader that stalls and networks that come and go.
 
 ## Frames are pulled, so the deadline is checked last

@@ -12,8 +12,8 @@ call half, and against TCP we must stand firm, since it takes whatever we give u
 ## The design (`forecast/watch.go`, `neighbours.go`, `budget.go`)
 
 1. **Notice.** Between our trains, the link spends time on neither our last packet nor our next. Five or six spans of
-   100 ms with enough of that mean neighbours.
-2. **Yield.** An allowance climbs in equal steps and is cut in proportion while the queue stands. Audio, at 50 Hz against
+   100 ms with enough of that mean *neighbours*: other traffic on the same link.
+2. **Yield.** We keep under an *allowance*, a rate that climbs in equal steps and is cut by a fraction while the queue stands. Audio, at 50 Hz against
    the camera's 30, samples the queue at five phases, so all calls see the same signal. Every byte is charged to it.
 3. **Test.** If the others kept their rates, a cut of a known size must drain the queue at a known speed. If it does not,
    they took up the room: compete, at 48% of the link. Two calls that both get this wrong still leave 4%, so the queue
@@ -77,7 +77,7 @@ to save delay, and so became invisible to it: 635 kbit/s against 1,963. It now d
 ## Not solved
 
 - TCP that keeps the queue longer than the deadline. No frame can cross it, and the score does not call such seconds dark.
-- TCP's arrival costs up to two soft seconds while we test it, most on links of 2 Mbit/s or less.
+- TCP's arrival costs up to two seconds of mush while we test it, most on links of 2 Mbit/s or less.
 - TCP kept only 17% and 22% on two links whose queue holds a third of a round trip, where the queue never stands and we
   never see it as TCP. On a third, 2% loss held it to 13%.
 - Two calls on a queue of 30 ms still overflow it, by about 9% of packets.

@@ -1,6 +1,6 @@
 # The simulator: the product's own code in virtual time
 
-Tuning a controller takes thousands of calls, and a broken promise must be repeatable. So `harborline sim` has to be
+**Problem.** Tuning a controller takes thousands of calls, and a broken promise must be repeatable. So `harborline sim` has to be
 fast, give the same bytes for the same seed, and flatter the product in nothing.
 
 ## Choices
@@ -59,3 +59,4 @@ Three runs each at 69cb38b, on one core of a busy shared machine. The call is re
 | A party's heap, over an hour at 2% loss | under 8 MB, flat | 1.27 to 1.36 MB at every tenth of the hour (one run, at an earlier commit) |
 
 A simulated minute allocates 223 MB, nearly all of it copies of frames. Pooling them was not worth the risk at these figures.
+[Huge pages](reading.md#a-cheaper-sweep) later made that garbage cheaper.

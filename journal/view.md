@@ -1,5 +1,7 @@
 # Drawing a run, and the README's picture
 
+**Problem.** A score says that a call was bad, and not why. And the README needs one honest picture.
+
 ## Where the true capacity comes from
 
 The records say what the sender believed, but only the scenario says what the link could carry, and `view DIR` gets no other argument.

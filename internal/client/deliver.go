@@ -12,7 +12,7 @@ import (
 
 const (
 	// The wait after a failure doubles from firstBackoff to electionBackoff. After electionTries,
-	// about 5 s, an election must have ended, so it is a real outage and the wait is lastBackoff.
+	// about 6 s, an election must have ended, so it is a real outage and the wait is lastBackoff.
 	firstBackoff    = 100 * time.Millisecond
 	electionBackoff = 800 * time.Millisecond
 	electionTries   = 12
