@@ -6,14 +6,6 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/body"
 )
 
-const (
-	// Reports go every reportEvery, but take at most reportShare of a thin uplink.
-	reportEvery    = 30 * time.Millisecond
-	slowestReports = 60 * time.Millisecond
-	reportShare    = 0.05
-	reportSize     = 90.0
-)
-
 func (e *Endpoint) takeFeedback(now time.Duration, p *peer, b []byte) error {
 	if len(b) > 0 && b[0] == body.TagTally {
 		t, _, err := body.ParseTally(b)
@@ -31,10 +23,7 @@ func (e *Endpoint) takeFeedback(now time.Duration, p *peer, b []byte) error {
 
 // sendReport tells a peer what has arrived, if that is due, and returns when it next is.
 func (e *Endpoint) sendReport(now time.Duration, p *peer) time.Duration {
-	every := reportEvery
-	if room := e.sender.Room(p.slot); room > 0 {
-		every = min(max(time.Duration(reportSize/(reportShare*room)*float64(time.Second)), every), slowestReports)
-	}
+	every := e.sender.ReportEvery(p.slot)
 	if p.receiver.ReportDue(every) <= now {
 		p.receiver.Report(now, &e.report)
 		e.report.Crowd = e.meter.Crowd(now, p.slot)

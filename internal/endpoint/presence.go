@@ -23,6 +23,7 @@ func (e *Endpoint) presence(now time.Duration, path route.Path) body.Presence {
 		out.Vouched, out.Ahead, out.Within = true, v.Ahead, v.ErrorAt(now)
 	}
 	p := e.peer(path.Far.Lane.Slot())
+	out.Ask = e.sender.Ask(p.slot)
 	for _, r := range []*run{p.run, p.claimant} {
 		if r != nil && r.echo.Run != 0 {
 			out.Echoes = append(out.Echoes, r.echo)
@@ -72,6 +73,9 @@ func (e *Endpoint) takePresence(now time.Duration, p *peer, r *run, by route.Pat
 	}
 	if r == p.run && now-p.since > unreachable {
 		p.claimant = nil
+	}
+	if r == p.run {
+		e.meter.Asks(p.slot, in.Ask)
 	}
 	if (r != p.run || !knewUs) && !p.greeting {
 		p.greeting, p.greetBy = true, by

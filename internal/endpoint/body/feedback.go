@@ -38,12 +38,17 @@ type Crowd struct {
 	Rivals int // other senders
 	// Own and Others are the bytes a second that arrive from the reader, and from everyone else.
 	Own, Others float64
-	// Burst is the fastest that they have lately arrived together.
-	Burst float64
+	// Line is the rate at which packets arrive when they follow each other closely.
+	Line float64
+	// Asked is the sum of what the other senders have asked for.
+	Asked float64
 }
 
-// crowdUnit, in bytes a second, lets a rate of up to 16 Mbit/s fit two bytes.
-const crowdUnit = 125
+// rateUnit, in bytes a second, lets a rate of up to 16 Mbit/s fit two bytes.
+const rateUnit = 125
+
+func appendRate(b []byte, rate float64) []byte { return appendNumber(b, uint32(rate/rateUnit)) }
+func (r *reader) rate() float64                { return float64(r.number()) * rateUnit }
 
 // An Arrival is one Media packet.
 type Arrival struct {
@@ -62,8 +67,8 @@ func (f *Report) Append(b []byte) []byte {
 	b = append(b, TagReport, flags(f.Layers[0].Usable != 0, f.Layers[1].Usable != 0, f.Layers[2].Usable != 0, f.NeedKey)|flags(f.Crowd != Crowd{})<<5|byte(f.Crowd.Rivals)<<6)
 	b = appendNumber(appendOffset(appendTime(b, f.At, Tick), f.Lead), f.Before)
 	if f.Crowd != (Crowd{}) {
-		for _, rate := range [...]float64{f.Crowd.Own, f.Crowd.Others, f.Crowd.Burst} {
-			b = appendNumber(b, uint32(rate/crowdUnit))
+		for _, rate := range [...]float64{f.Crowd.Own, f.Crowd.Others, f.Crowd.Line, f.Crowd.Asked} {
+			b = appendRate(b, rate)
 		}
 	}
 	for _, l := range f.Layers {
@@ -92,7 +97,7 @@ func (f *Report) Parse(b []byte) error {
 	has := r.byte()
 	*f = Report{At: r.time(Tick), Lead: r.offset(), Before: r.number(), NeedKey: has&8 != 0, Arrivals: f.Arrivals[:0]}
 	if has&32 != 0 {
-		f.Crowd = Crowd{int(has >> 6), float64(r.number()) * crowdUnit, float64(r.number()) * crowdUnit, float64(r.number()) * crowdUnit}
+		f.Crowd = Crowd{int(has >> 6), r.rate(), r.rate(), r.rate(), r.rate()}
 	}
 	for i := range f.Layers {
 		if has>>i&1 != 0 {

@@ -19,6 +19,8 @@ type Presence struct {
 	OwnLink time.Duration
 	// Even says that the application has declared that link long, and about as slow each way.
 	Even bool
+	// Ask is the bytes a second that the writer needs of the reader's downlink. It is 0 in a call of two.
+	Ask float64
 	// Introduction is left out once the reader is known to have it.
 	*Introduction
 	// Acquainted says that the writer has accepted the reader's run.
@@ -60,13 +62,16 @@ func ParseIntroduction(b []byte) (*Introduction, []byte, error) {
 
 // Append appends the presence.
 func (p *Presence) Append(b []byte) []byte {
-	b = append(b, flags(p.Vouched, p.Introduction != nil, p.Acquainted, p.Even)|byte(len(p.Echoes))<<6)
+	b = append(b, flags(p.Vouched, p.Introduction != nil, p.Acquainted, p.Even, p.Ask > 0)|byte(len(p.Echoes))<<6)
 	b = appendTime(appendTime(b, p.Sent, Tick), p.OwnLink, time.Millisecond)
 	for _, e := range p.Echoes {
 		b = appendTime(appendTime(binary.BigEndian.AppendUint32(b, e.Run), e.Sent, Tick), e.Arrived, Tick)
 	}
 	if p.Vouched {
 		b = appendTime(appendOffset(b, p.Ahead), p.Within, Tick)
+	}
+	if p.Ask > 0 {
+		b = appendRate(b, max(p.Ask, rateUnit))
 	}
 	if p.Introduction != nil {
 		b = p.Introduction.Append(b)
@@ -84,6 +89,9 @@ func ParsePresence(b []byte) (Presence, error) {
 	}
 	if p.Vouched {
 		p.Ahead, p.Within = r.offset(), r.time(Tick)
+	}
+	if has&16 != 0 {
+		p.Ask = r.rate()
 	}
 	if has&2 != 0 {
 		p.Introduction = r.introduction()

@@ -2,11 +2,11 @@ package plan
 
 import "github.com/harborline/harborline/internal/endpoint/frame"
 
-// Budgeted chooses the next frame's size so that it and its repair take the given bytes on the wire.
+// Budgeted chooses the next frame's size so that it takes the given bytes on the wire, before repair.
 // It is for a path whose links are shared with other paths, and are budgeted as a whole.
 func Budgeted(o Outlook, bytes, cost float64) Choice {
 	c := Choice{Repair: o.expectedRepair(), Why: "shared link"}
-	if c.Kbps = max(kbpsFor(bytes/(1+c.Repair))/cost, frame.MinKbps); c.Kbps >= frame.MaxKbps {
+	if c.Kbps = max(kbpsFor(bytes)/cost, frame.MinKbps); c.Kbps >= frame.MaxKbps {
 		c.Kbps, c.Why = frame.MaxKbps, "full rate"
 	}
 	return c

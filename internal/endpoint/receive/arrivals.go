@@ -29,6 +29,8 @@ type arrivals struct {
 	reported   [repeats]uint32
 	lastReport time.Duration
 	lastPacket time.Duration
+	// holeAt is when a symbol last came before the one that was due. That is worth an early report.
+	holeAt time.Duration
 	// usualGap is about the longest between packets over the last second.
 	usualGap time.Duration
 }
@@ -61,6 +63,8 @@ func (a *arrivals) due(every time.Duration) time.Duration {
 		return a.lastPacket
 	case a.lastReport-a.lastPacket > idleAfter:
 		return a.lastReport + max(every, idleEvery)
+	case every > eager && a.holeAt > a.lastReport:
+		return min(usual, max(a.holeAt, a.lastReport+eager))
 	case every > eager:
 		return usual
 	case a.lastPacket > a.lastReport: // a lull is the end of a train or the start of a stall

@@ -82,6 +82,9 @@ func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path 
 		if r.layers[m.Layer] == nil {
 			r.layers[m.Layer] = &layer{index: m.Layer}
 		}
+		if r.layers[m.Layer].skips(m) {
+			r.log.holeAt = now
+		}
 		r.layers[m.Layer].take(m, func(n uint32) bool { return r.Plausible(now, event.Video, n) },
 			func(f playout.Frame) {
 				r.needKey = r.needKey && !f.Key

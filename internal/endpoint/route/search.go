@@ -182,8 +182,8 @@ func (r *Router) search(p *peer) {
 			abroad := rank < watched && y.Region != r.home.Region
 			if y.heardSince(p.lost) || blind && rank < watched && r.roomToSpare(y) || abroad && overdue {
 				r.claimSeat(y, own, priority)
-				// Over a satellite, there is no time to learn that the first is dead before trying the second.
-				hurried := y.anyLink(func(k *link) bool { return k.lane.least > widenEvery && k.heard < p.lost })
+				// Over a satellite or behind a long queue, there is no time to learn that the first is dead before trying the second.
+				hurried := y.anyLink(func(k *link) bool { return max(k.lane.least, k.lane.rtt) > widenEvery && k.heard < p.lost })
 				if picks--; !hurried && (!r.fruitless(y, p, blameless) || r.lookInstead(y, p)) || picks == 0 {
 					return
 				}

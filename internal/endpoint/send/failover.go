@@ -31,6 +31,10 @@ func (s *Sender) successor(p *peer) *path {
 // outages of an access link, so it keeps the old path until a new one has proved itself.
 func (s *Sender) escape(now time.Duration, p *peer, also *path) {
 	from := p.active
+	if s.group.Shared() && from.Relay != "" && from.State == route.Doubted && !from.Stranded && now-from.survey.since < frame.Deadline &&
+		p.best(func(c *path) bool { return c.State == route.Open && !c.sameLinks(from) }) == nil {
+		return // the relay answers, so this is an access link's doing, and another relay would need an upload of its own
+	}
 	// With several peers, a direct path would need an upload of its own: give the relays time first.
 	allowed := func(c *path) bool {
 		return c != from && (c.Relay != "" || len(s.peers) == 1 || now-from.survey.since > 2*frame.Deadline)

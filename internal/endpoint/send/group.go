@@ -1,8 +1,10 @@
 package send
 
 import (
+	"slices"
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/plan"
 	"github.com/harborline/harborline/internal/endpoint/share"
 	"github.com/harborline/harborline/internal/wire"
@@ -17,15 +19,19 @@ const repairBacklog = 150 * time.Millisecond
 // Spend counts a packet of any kind, of the given size on the wire, that the endpoint sent.
 func (s *Sender) Spend(now time.Duration, size int) { s.group.Spend(now, size) }
 
-// spendVideo counts a piece of video or of repair against its receivers' budgets.
-func (s *Sender) spendVideo(now time.Duration, to slots, size int) {
-	if !s.group.Shared() {
-		return
+// Ask is the rate, in bytes a second, that we need of a party's downlink, or 0 if it is not shared.
+func (s *Sender) Ask(slot wire.Slot) float64 {
+	if p := s.peer(slot); p != nil && s.group.Shared() {
+		return p.Ask()
 	}
-	s.group.SpendVideo(now, size)
+	return 0
+}
+
+// charge counts a piece of video or of repair against its receivers' budgets.
+func (s *Sender) charge(o outgoing) {
 	for _, p := range s.peers {
-		if to.has(p.slot) {
-			p.Charge(size)
+		if o.to.has(p.slot) && s.group.Shared() {
+			p.Charge(o.size(), o.tail.Tail == body.Repair || len(o.cargo.copies) > 0)
 		}
 	}
 }
@@ -35,6 +41,7 @@ func (s *Sender) divide(now time.Duration, peers []*peer) {
 	claims := make([]share.Claim, 0, wire.MaxParties)
 	for _, p := range peers {
 		p.Stream = p.active.TLS
+		p.Upload = slices.IndexFunc(peers, func(other *peer) bool { return other == p || s.carrier(other).shares(s.carrier(p)) })
 		claims = append(claims, share.Claim{Member: &p.Member, Outlook: &p.outlook})
 	}
 	s.group.Divide(now, claims, s.KeyFramesOnly)

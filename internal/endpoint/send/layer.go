@@ -32,6 +32,8 @@ type layer struct {
 	// skipped is how many frames were skipped since head.
 	skipped int
 	keyAt   time.Duration
+	// anchor is the last frame that did not lean on the one before it.
+	anchor uint32
 	// recent is the bitrate of the last frames, net of their cost.
 	recent float64
 	// audience is who the frame on order is for.
@@ -67,25 +69,29 @@ type sentFrame struct {
 	expired [wire.MaxParties]*forecast.Packet
 }
 
-// On a new path that no report has spoken of, one frame in anchorEvery leans only on what is known to have arrived.
-const anchorEvery = 6
+// While no report says what arrives, a frame in every anchorEvery leans only on what is known to
+// have. If nothing is, there is a key frame every blindKeyEvery.
+const (
+	anchorEvery   = 6
+	blindKeyEvery = 600 * time.Millisecond
+)
 
 // reference chooses what the next frame is predicted from, and returns how much larger that makes it.
 func (l *layer) reference(now time.Duration, number uint32, audience []*peer, keyFramesOnly bool) (order frame.Order, cost float64) {
 	safe := l.safest(number, audience)
-	intact, needKey, unsure := l.head != nil, false, false
+	intact, needKey, unsure, unheard := l.head != nil, false, false, false
 	for _, p := range audience {
 		intact = intact && l.intact(p)
 		needKey = needKey || p.needKey && !l.keyOnItsWay(p)
-		unsure = unsure || p.unsure(now)
+		unsure, unheard = unsure || p.unsure(now), unheard || p.unreported(now)
 	}
 	var ref *sentFrame
 	switch {
-	case needKey:
+	case needKey, safe == nil && unheard && now-l.keyAt > blindKeyEvery:
 	case intact && (keyFramesOnly || safe == nil):
 		ref = l.head
 	case keyFramesOnly:
-	case !intact, costOf(number-l.head.number) == costOf(number-safe.number), unsure && number%anchorEvery == 0:
+	case !intact, costOf(number-l.head.number) == costOf(number-safe.number), (unsure || unheard) && number-l.anchor >= anchorEvery:
 		ref = safe
 	default:
 		ref = l.head
@@ -174,6 +180,9 @@ func (l *layer) add(_ time.Duration, number uint32, captured time.Duration, e fr
 		l.keyAt = captured
 	} else {
 		f.parent = l.find(e.Ref)
+	}
+	if e.Key || f.parent != l.head {
+		l.anchor = number
 	}
 	l.kept = slices.DeleteFunc(l.kept, func(old *sentFrame) bool { return !slices.Contains(l.keep, old.number) })
 	l.frames, l.kept, l.head = append(l.frames, f), append(l.kept, f), f

@@ -132,7 +132,8 @@ var lies = []struct {
 		f.Before, f.Layers[r.IntN(frame.MaxLayers)] = r.Uint32(), body.Layer{Newest: uint32(wild(r)), Usable: r.Uint32()}
 	}},
 	{"any crowd", func(r *rand.Rand, f *body.Report) {
-		f.Crowd = body.Crowd{Rivals: r.IntN(4), Own: float64(wild(r).Abs()), Others: float64(wild(r).Abs())}
+		f.Crowd = body.Crowd{Rivals: r.IntN(4), Own: float64(wild(r).Abs()), Others: float64(wild(r).Abs()),
+			Line: float64(wild(r).Abs()), Asked: float64(wild(r).Abs())}
 	}},
 }
 

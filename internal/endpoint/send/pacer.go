@@ -37,6 +37,8 @@ type outgoing struct {
 	held  bool
 }
 
+func (o outgoing) size() int { return len(o.tail.Data) + body.Overhead }
+
 func (q *pacer) add(o outgoing) {
 	if o.cargo != nil {
 		o.cargo.queued |= o.to
@@ -109,14 +111,15 @@ func (s *Sender) pace() float64 {
 func (s *Sender) emit(now time.Duration, o outgoing) (bytes int) {
 	if o.cargo != nil {
 		o.cargo.queued &^= o.to
-	}
-	if o.cargo != nil {
-		s.spendVideo(now, o.to, len(o.tail.Data)+body.Overhead)
+		s.charge(o)
 	}
 	left := o.to
 	for _, p := range s.peers {
 		if left.has(p.slot) && p.active != nil {
 			bytes += s.emitTo(now, o, s.sharers(p, &left, s.carrier))
+			if o.cargo != nil {
+				s.group.SpendVideo(now, o.size())
+			}
 		}
 	}
 	return bytes

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/forecast"
+	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/plan"
 	"github.com/harborline/harborline/internal/endpoint/share"
 	"github.com/harborline/harborline/internal/wire"
@@ -42,6 +43,8 @@ type peer struct {
 	reportAt time.Duration
 	listed   uint32
 	patience time.Duration
+	// reportCame is when it came, by our clock.
+	reportCame time.Duration
 	// theirLead is what it adds to its clock to check our frames' deadlines, and likelyLead our best guess at minus that.
 	theirLead, likelyLead time.Duration
 }
@@ -69,7 +72,7 @@ func (p *peer) report(now time.Duration, f *body.Report, likelyLead time.Duratio
 	}
 	missed := f.Before > p.listed
 	p.reportAt, p.listed = f.At, f.Before+uint32(len(f.Arrivals))
-	p.theirLead, p.likelyLead = f.Lead, likelyLead
+	p.theirLead, p.likelyLead, p.reportCame = f.Lead, likelyLead, now
 	p.needKey = p.needKey || f.NeedKey
 	for _, a := range f.Arrivals {
 		i, ok := slices.BinarySearchFunc(p.sent, a.Counter, func(s sentPacket, c uint32) int { return cmp.Compare(s.counter, c) })
@@ -93,6 +96,11 @@ func (p *peer) report(now time.Duration, f *body.Report, likelyLead time.Duratio
 		path.forecast.Report(now, f.At, p.patience)
 	}
 	return true
+}
+
+// unreported reports that the peer's reports have stopped, for longer than any frame can wait for one.
+func (p *peer) unreported(now time.Duration) bool {
+	return p.reportCame != 0 && now-p.reportCame > frame.Deadline
 }
 
 // settledAt reports whether the packet after the ith arrived just before at, so that the ith was merely overtaken.

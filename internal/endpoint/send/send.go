@@ -152,13 +152,21 @@ func (s *Sender) Poll(now time.Duration) time.Duration {
 	return s.transmit(now)
 }
 
-// Room is the rate, in bytes a second, that the path to a party is expected to carry, or 0 if unknown.
-func (s *Sender) Room(slot wire.Slot) float64 {
-	if p := s.peer(slot); p != nil && p.outlook.Measured {
-		if s.group.Shared() {
-			return s.group.Room(&p.Member)
-		}
-		return p.outlook.Train
+// Reports go every reportEvery, but take at most reportShare of a thin uplink.
+const (
+	reportEvery    = 30 * time.Millisecond
+	slowestReports = 60 * time.Millisecond
+	reportShare    = 0.05
+	reportSize     = 90.0
+)
+
+// ReportEvery is how far apart our reports to a party should be, since they share the uplink with our media.
+func (s *Sender) ReportEvery(slot wire.Slot) time.Duration {
+	switch p := s.peer(slot); {
+	case s.group.Shared():
+		return s.group.ReportEvery()
+	case p != nil && p.outlook.Measured:
+		return min(max(time.Duration(reportSize/(reportShare*p.outlook.Train)*float64(time.Second)), reportEvery), slowestReports)
 	}
-	return 0
+	return reportEvery
 }

@@ -1,69 +1,68 @@
 package share
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/plan"
 )
 
+// Like most of this package's constants, these were set by trial on random groups: see journal/groups.md.
 const (
-	// A sender is assured of nearly an equal share of a downlink, and of more by lossWeight
-	// times its uplink's loss, since its repair earns no picture.
-	assured, lossWeight = 0.85, 6.0
-	// Loss costs a picture lossWaste times its share beyond the planned repair, in frames that lean on old references.
-	lossWaste = 1.5
-	// A demand follows its path by calmStep each frame, but by stallStep in a stall, to leave its layer in time.
-	calmStep, stallStep = 0.04, 0.12
-	// A path has stalled if a packet is overdue this long. Less may only be other senders' frames.
-	overdue = 70 * time.Millisecond
-	// firstShare of a path's first guess is used, since every sender makes the same guess at once.
-	firstShare = 0.6
 	// Each frame repays this much of what earlier ones overspent.
 	repay = 0.1
-	// Overspending holds back uncertain repair as a queue would, up to one of mostThrift.
-	mostThrift = 70 * time.Millisecond
-	// That fades out over plentySpan, as the budget nears plenty times the need: then a freeze is the greater risk.
-	plenty, plentySpan = 1.4, 0.25
+	// While a layer has under plenty times its need, uncertain repair is held back as if by a queue,
+	// which grows by up to thriftStep of mostThrift each frame. With more, a freeze is the greater risk.
+	plenty, thriftStep = 1.12, 0.04
+	mostThrift         = 80 * time.Millisecond
 	// Frames are skipped while the uplink is skipBacklog behind.
 	skipBacklog = 70 * time.Millisecond
 	// No more than mostSkips are skipped in a row, unless the path is thinner than audioOnly.
 	mostSkips = 4
 	audioOnly = 170_000.0 / 8
-	// All our reports together may use reportRoom times what a lone path's would. Any slower, and resends come too late.
-	reportRoom = 1.5
-	// Where the uplink has less than easeSpan to spare beyond the layers' needs, they fall toward leastReports of that.
-	easeSpan, leastReports = 0.35, 0.25
+	// leastFrame is about how many bytes the smallest frame takes on the wire.
+	leastFrame = 760
 	// Trains leave at paceTimes the video's rate. Faster ones would only collide with other senders'.
 	paceTimes = 2.0
 )
 
+// Reports slow from quickReports to slowReports as the uplink goes from roomy to tight, in multiples of what the layers need.
 const (
-	// gathering is how long every other party is expected to send, before it is heard to.
-	gathering = 2 * time.Second
-	// feedbackRate is about what our reports take of a downlink.
-	feedbackRate = 2500
-	// leastFrame is about how many bytes the smallest frame takes on the wire.
-	leastFrame = 760
+	quickReports, slowReports = 40 * time.Millisecond, 65 * time.Millisecond
+	roomy, tight              = 1.7, 1.1
 )
 
 // A portion is what one member has been given.
 type portion struct {
+	demand
 	// equal is an even share of its downlink, allowance our actual one, and audio what audio takes of that.
 	equal, allowance, audio float64
-	demand
+	// asked is what we ask it for.
+	asked float64
 	// budget is its video's rate, and owed the bytes that its video has taken beyond it.
 	budget, owed float64
+	// thrift, from 0 to 1, is how far repair is held back.
+	thrift float64
+	// fresh and repair are the bytes of each that it was lately sent.
+	fresh, repair float64
 }
 
-func (p *portion) forVideo() float64 { return max(p.allowance-p.audio-feedbackRate, 0) }
+// Ask is the rate that we need of the member's downlink.
+func (m *Member) Ask() float64 { return m.asked }
 
 // Charge counts bytes of video or of repair against a member's budget.
-func (m *Member) Charge(size int) { m.owed += float64(size) }
+func (m *Member) Charge(size int, repair bool) {
+	if m.owed += float64(size); repair {
+		m.repair += float64(size)
+	} else {
+		m.fresh += float64(size)
+	}
+}
 
-// Room is the rate that the spacing of reports to a member should go by.
-func (g *Group) Room(m *Member) float64 {
-	return reportRoom * min(max((g.ease-1)/easeSpan, leastReports), 1) * min(m.allowance, g.usable/float64(len(g.members)))
+// ReportEvery is how far apart our reports should be. Each goes to one sender, and all compete with the picture.
+func (g *Group) ReportEvery() time.Duration {
+	return quickReports + time.Duration(min(max((roomy-g.ease)/(roomy-tight), 0), 1)*float64(slowReports-quickReports))
 }
 
 // Pace is the rate at which trains should leave.
@@ -74,8 +73,6 @@ func (g *Group) RoomForTwo(now time.Duration) bool {
 	return g.usable > 2.2*g.video.rateAt(now) && g.Backlog(now) < plan.Interval
 }
 
-func (m *Member) stalled() bool { return m.outlook.Stalled > overdue || m.outlook.Silent > fresh }
-
 // Temper takes a member's outlook, and corrects it: on its own, a path's forecast takes other
 // flows' packets for a slow link, and their queue for distance. Lead is what the member
 // adds to its clock to check deadlines, and audio the rate that audio to it takes.
@@ -84,8 +81,7 @@ func (g *Group) Temper(now time.Duration, m *Member, o *plan.Outlook, lead time.
 		return
 	}
 	o.Train, o.Allowance = min(m.equal, g.rate), 0
-	o.Debt = min(time.Duration(max(m.owed, 0)/max(m.budget, 1)*float64(time.Second)), mostThrift)
-	o.Debt = time.Duration(float64(o.Debt) * min(max((plenty-m.budget/max(m.need, 1))/plentySpan, 0), 1))
+	o.Debt = time.Duration(m.thrift * float64(mostThrift))
 	if m.queue.primed {
 		o.Delay = max(m.queue.base+lead, 0)
 	}
@@ -104,81 +100,49 @@ type Claim struct {
 
 // Divide puts each member in a layer for the next frame, and gives it a budget.
 func (g *Group) Divide(now time.Duration, claims []Claim, oneLayer bool) {
-	var train float64
-	for _, c := range claims {
-		train = max(train, c.train(now))
-	}
-	g.rate = g.uplink.rate(train)
+	g.rate = g.uplink.rate(g.line())
 	g.usable = g.uplink.usable(g.rate)
 	forVideo := max(g.usable-(g.all.rateAt(now)-g.video.rateAt(now)), 0)
 
-	var layers grouping
-	demands := make([]demand, 0, len(layers))
+	var current grouping
+	demands := make([]demand, 0, len(current))
 	for i, c := range claims {
-		g.allow(now, c.Member)
-		g.reckon(c)
-		layers[i], demands = c.Layer, append(demands, demand{min(c.want, forVideo), c.need})
+		g.reckon(now, c)
+		current[i], demands = c.Layer, append(demands, c.demand)
 	}
-	if !oneLayer {
-		layers = g.layering.regroup(now, layers, demands, forVideo)
+	// When every path has stalled, the fault is the relay's or the uplink's, and other layers would not help.
+	if !oneLayer && slices.ContainsFunc(claims, func(c Claim) bool { return !c.stalled() && now-c.reportedAt < fresh }) {
+		current = g.layering.regroup(current, demands, forVideo)
 	}
-	rates := divide(layers, demands, forVideo)
-	spare := forVideo - rates[0] - rates[1] - rates[2]
-	var needs layerRates
+	ease := roomy
+	layers := divide(current, demands, forVideo)
 	for i, c := range claims {
-		needs[layers[i]] = max(needs[layers[i]], c.need)
-		if c.Layer, c.budget = layers[i], rates[layers[i]]+spare; !c.Stream {
-			c.budget = min(c.budget, c.forVideo())
+		l := layers[current[i]]
+		c.Layer, c.budget = current[i], l.rate*c.cost
+		c.thrift = min(max(c.thrift+thriftStep*min(max(5*(plenty-l.rate/l.need), -1), 1), 0), 1)
+		ease = min(ease, l.rate/l.need)
+		c.allowance = c.gross(c.room(l.need))
+		c.asked += needStep * (c.gross(c.ask(l.need)) - c.asked)
+	}
+	g.ease += calmStep * (ease - g.ease)
+}
+
+// line is the uplink's rate by the spacing of trains. A busy downlink spaces them anew, so the one with most to spare is believed.
+func (g *Group) line() float64 {
+	var newest time.Duration
+	for _, m := range g.members {
+		newest = max(newest, m.reportedAt)
+	}
+	var line, spare float64
+	for _, m := range g.members {
+		if rate := m.spacing.rate(trainShare); newest-m.reportedAt < fresh && rate > 0 && (line == 0 || m.spare > spare) {
+			line, spare = rate, m.spare
 		}
 	}
-	g.ease += calmStep * (min(forVideo/max(needs[0]+needs[1]+needs[2], 1), 2) - g.ease)
-}
-
-// train is the rate that a member's trains get, less losses that may be overflow.
-func (m *Member) train(now time.Duration) float64 {
-	if m.since == 0 || now-m.since < fresh {
-		return firstShare * m.outlook.Train
+	if line == 0 || g.uplink.queue > rise {
+		return line
 	}
-	return m.outlook.Train * (1 - max(m.outlook.Loss-mostSpared, 0))
-}
-
-// allow works out our part of a member's downlink: an equal share, or more if the others leave it.
-func (g *Group) allow(now time.Duration, m *Member) {
-	senders := m.crowd.Rivals + 1
-	if m.since == 0 || now-m.since < gathering {
-		senders = max(senders, len(g.members))
-	}
-	l := &m.downlink
-	rate := l.rate(max(m.crowd.Burst, m.train(now)))
-	usable := l.usable(rate)
-	m.equal, m.allowance = rate/float64(senders), usable/float64(senders)
-	if l.ceiling.onTrial {
-		return
-	}
-	if m.allowance *= assured; rate < l.ceiling.limit(l.at) {
-		// If the others are lossy too, a queue grows, and nobody gets more.
-		m.allowance *= 1 + lossWeight*min(g.loss, 0.1)*max(1-float64(l.queue)/float64(deepQueue), 0)
-	}
-	if left := usable - m.crowd.Others; senders == m.crowd.Rivals+1 {
-		// Half of what is unclaimed, since a rival may reach for it at the same moment.
-		m.allowance = max(m.allowance, min(left, (m.crowd.Own+left)/2))
-	}
-}
-
-// reckon updates a member's demand on the uplink.
-func (g *Group) reckon(c Claim) {
-	o, step := *c.Outlook, calmStep
-	want := plan.Budgeted(o, c.forVideo()*plan.Interval.Seconds(), 1).Wire()
-	if c.Stream {
-		want = plan.Next(o, plan.Frame{Cost: 1, Audio: c.audio}).Wire()
-	} else if c.stalled() {
-		want, step = min(want, plan.Next(o, plan.Frame{Cost: 1, Audio: c.audio}).Wire()), stallStep
-	}
-	if c.want == 0 {
-		c.want = want
-	}
-	c.want += step * (want - c.want)
-	c.need += calmStep * (plan.Sharp(o, min(g.rate, c.equal)).Wire()*(1+lossWaste*o.Loss) - c.need)
+	return max(line, g.uplink.load)
 }
 
 // Next chooses the size of a member's next frame.
@@ -186,8 +150,8 @@ func (g *Group) Next(now time.Duration, m *Member, o plan.Outlook, f plan.Frame)
 	// Frames come out larger or smaller than asked, and repair is never quite what was expected.
 	bytes := m.budget * plan.Interval.Seconds()
 	m.owed = min(max(m.owed-bytes, -bytes), 6*max(bytes, leastFrame))
-	c := plan.Budgeted(o, bytes-repay*m.owed, f.Cost)
-	if m.stalled() || m.Stream { // the path's own forecast sees a stall sooner than any budget
+	c := plan.Budgeted(o, (bytes-repay*m.owed)/m.cost, f.Cost)
+	if m.stalled() || m.Stream && o.Queue >= streamQueue { // the path's own forecast sees a stall sooner than any budget
 		if alone := plan.Next(o, f); alone.Kbps < c.Kbps {
 			return alone
 		}

@@ -7,7 +7,9 @@ import (
 
 const (
 	// Loss that is leastExcess above the link's own, and sure deviations above it, may be overflow.
-	leastExcess, sure = 0.07, 2.5
+	leastExcess, sure = 0.1, 3.0
+	// The bar is unsureBar times as high unless the path's forecast sees overflow too. If it does, at a recent ceiling, it is sureAgain times as low.
+	unsureBar, sureAgain = 1.6, 2.0
 	// A trial holds back to holdBack of what was getting through, for as many packets as chance would lose trialLosses of.
 	holdBack, trialLosses = 0.92, 14.0
 	// It was overflow if that took the excess under cured of what it was.
@@ -29,7 +31,7 @@ const (
 	barelyUsed = time.Second
 	mostChance = 0.35
 	// usualRun is how many packets are taken to be lost together, when judging what chance can do.
-	usualRun = 2.5
+	usualRun = 4
 	// leastRate is audio, the smallest video and their feedback. There is no point in holding back further.
 	leastRate = 300_000 / 8
 	// A ceiling that is met again within again is real.
@@ -52,6 +54,7 @@ func (t tally) plus(fade float64, more tally) tally {
 type ceiling struct {
 	began, at time.Duration
 	recent    tally
+	delivered float64
 	// chance is the loss that holding back does not cure, and proven what that was last shown to be.
 	chance, proven float64
 
@@ -66,7 +69,8 @@ type ceiling struct {
 
 // observe takes the fate of packets that were sent from the given time on, and what the link delivered meanwhile.
 // Elsewhere is the loss on other links that was taken out of the tally, but whose noise is still in it.
-func (c *ceiling) observe(now, sent time.Duration, t tally, delivered, elsewhere float64) {
+// Pressed says that the losses fall where an overflow's would.
+func (c *ceiling) observe(now, sent time.Duration, t tally, delivered, elsewhere float64, pressed bool) {
 	if c.began == 0 {
 		c.began = now
 	}
@@ -74,6 +78,14 @@ func (c *ceiling) observe(now, sent time.Duration, t tally, delivered, elsewhere
 	c.recent, c.at = c.recent.plus(math.Exp(-passed/float64(lossMemory)), t), now
 	loss := c.recent.share()
 	deviation := math.Sqrt(usualRun * max(c.chance+elsewhere, 0.01) / max(c.recent.packets, 1))
+	c.delivered += (delivered - c.delivered) * -math.Expm1(-passed/float64(lossMemory/2))
+	delivered = c.delivered
+	bar := max(leastExcess, sure*deviation)
+	if !pressed {
+		bar *= unsureBar
+	} else if c.rate > 0 && now-c.setAt < again {
+		bar /= sureAgain
+	}
 	switch {
 	case c.onTrial:
 		if c.onTrial = now-c.setAt < longestTrial; sent > c.setAt {
@@ -82,7 +94,7 @@ func (c *ceiling) observe(now, sent time.Duration, t tally, delivered, elsewhere
 	case now-c.began < barelyUsed && loss < mostChance:
 		c.chance = min(loss, leastExcess)
 		c.proven = c.chance
-	case loss-c.chance > max(leastExcess, sure*deviation):
+	case loss-c.chance > bar:
 		c.repeated = c.rate > 0 && now-c.setAt < again
 		c.rate, c.setAt = max(holdBack*delivered, leastRate), now
 		c.onTrial, c.before, c.trial = true, loss, tally{}

@@ -12,6 +12,10 @@ const (
 	loadSpan = 120 * time.Millisecond
 	// A run of losses that lasts for blackout is an outage or a dead relay, and says nothing about load.
 	blackout = 120 * time.Millisecond
+	// Packets that leave within inTrain of each other are one train: a full one takes 2 ms at the least pace.
+	inTrain = 3 * time.Millisecond
+	// Loss is counted in packets of usualPacket bytes.
+	usualPacket = 600.0
 	// keptReadings cover the longest that one path's reports trail another's.
 	keptReadings = 8
 	// lossFade is what is left of a path's losses after each span.
@@ -32,6 +36,9 @@ type gauge struct {
 	// sent stamps the newest packet, and newest the newest that arrived, which left at newestSent.
 	sent, newest Stamp
 	newestSent   time.Duration
+
+	// spacing is that of packets which left one straight after the other.
+	spacing spacing
 
 	arrived  int64 // bytes
 	marks    []mark
@@ -58,13 +65,20 @@ type reading struct {
 func (g *gauge) arrive(stamp Stamp, size int, sent, at time.Duration) {
 	g.queue.add(at - sent)
 	if ahead := float64(stamp.number - g.newest.number); ahead > 0 {
+		if n := len(g.marks); ahead == 1 && n > 0 && sent-g.newestSent < inTrain {
+			g.spacing.add(at, float64(stamp.all-g.newest.all), at-g.marks[n-1].at)
+		}
 		if sent-g.newestSent > blackout {
 			ahead = 1
 		}
-		g.span = g.span.plus(1, tally{ahead, ahead - 1})
+		lost := 0.0 // in packets of the usual size, since a policer spares small ones
+		if ahead > 1 {
+			lost = float64(stamp.own-g.newest.own-int64(size)) / usualPacket
+		}
+		g.span = g.span.plus(1, tally{lost + float64(size)/usualPacket, lost})
 		g.newest, g.newestSent = stamp, sent
 	} else {
-		g.span.lost-- // it was only overtaken
+		g.span.lost -= float64(size) / usualPacket // it was only overtaken
 	}
 	if len(g.marks) > 0 && at-g.marks[len(g.marks)-1].at > blackout {
 		g.brokenAt = at

@@ -14,6 +14,8 @@ const (
 	deepQueue = 60 * time.Millisecond
 	// Loss of up to mostSpared is taken to come after a downlink's queue, and so to be part of its load.
 	mostSpared = 0.06
+	// A downlink with room for boundless full videos is as wide as any.
+	boundless = 12
 	// skew more of the uplink's queue is discounted from a downlink's, since layers wait in it one behind another.
 	skew = 0.5
 )
@@ -55,14 +57,18 @@ type Member struct {
 	// Stream says that its path has a TCP leg. What stands in that queue is TCP's doing, not
 	// the link's, so such a member goes by its path's own plan, within its part of the uplink.
 	Stream bool
+	// Upload is the same for members that one packet on the uplink can reach, and under frame.MaxLayers.
+	Upload int
 
 	gauge
 	downlink link
 	crowd    body.Crowd
 	// outlook is its path's own, uncorrected.
 	outlook plan.Outlook
-	// since is when its first report came, weighedAt when its last span ended, and movedAt when its path last changed.
-	since, weighedAt, movedAt time.Duration
+	// since and reportedAt are when its first and last reports came, weighedAt when its last span ended, and movedAt when its path last changed.
+	since, reportedAt, weighedAt, movedAt time.Duration
+	// spare is what its downlink could carry besides.
+	spare float64
 	portion
 }
 
@@ -121,7 +127,11 @@ func (g *Group) Report(now time.Duration, m *Member, r *body.Report) {
 	if m.since == 0 {
 		m.since = now
 	}
-	m.crowd = r.Crowd
+	m.crowd, m.reportedAt = r.Crowd, now
+	m.spare += needStep * (min(r.Crowd.Line, boundless*mostVideo) - r.Crowd.Own - r.Crowd.Others - m.spare)
+	if m.Stream {
+		m.spare = -mostVideo // TCP spaces packets in its own way
+	}
 	if m.queue.length <= deepQueue {
 		spared := 1 - min(m.outlook.Loss, mostSpared)
 		m.crowd.Own, m.crowd.Others = m.crowd.Own/spared, m.crowd.Others/spared
@@ -147,7 +157,7 @@ func (g *Group) reporting(now time.Duration) func(func(*Member) bool) {
 
 func (g *Group) weighLoss(now time.Duration, m *Member, delivered float64) {
 	t, from := m.endSpan(m.crowd.Own + m.crowd.Others)
-	if from < m.movedAt+seating || !m.steady() {
+	if from < m.movedAt+seating || !m.steady() || m.Stream {
 		return
 	}
 	var best *Member
@@ -158,13 +168,15 @@ func (g *Group) weighLoss(now time.Duration, m *Member, delivered float64) {
 	}
 	if best == m {
 		g.loss = m.outlook.Loss
-		g.uplink.ceiling.observe(now, from, t, m.uplinkLoad(true), 0)
+		g.uplink.ceiling.observe(now, from, t, m.uplinkLoad(true), 0, m.pressed())
 	}
 	if t.lost > 0 {
 		t.lost *= 1 - best.losses.share()/m.losses.share()
 	}
-	m.downlink.ceiling.observe(now, from, t, delivered, best.losses.share())
+	m.downlink.ceiling.observe(now, from, t, delivered, best.losses.share(), m.pressed())
 }
+
+func (m *Member) pressed() bool { return m.outlook.Overflow > 0 }
 
 func (g *Group) weighQueue(now time.Duration, m *Member) {
 	queue, overflow := m.queue.length, m.outlook.Overflow
@@ -178,7 +190,9 @@ func (g *Group) weighQueue(now time.Duration, m *Member) {
 	if own.queue <= deepQueue {
 		own, ok = g.apart(now, m)
 	}
-	if ok {
+	if m.Stream {
+		m.downlink.observe(now, 0, m.crowd.Own+m.crowd.Others, false, false)
+	} else if ok {
 		m.downlink.observe(now, own.queue, own.load, m.outlook.Overflow > 2*overflow, m.slowNews())
 	}
 }

@@ -1,99 +1,111 @@
 package share
 
 import (
-	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/endpoint/plan"
+)
+
+// The wire rates of the smallest and the largest video, with no repair.
+var (
+	leastVideo = plan.Choice{Kbps: frame.MinKbps}.Wire()
+	mostVideo  = plan.Choice{Kbps: frame.MaxKbps}.Wire()
 )
 
 const (
-	// layerCost is the least gain that is worth another encoding and another upload.
-	layerCost = 0.25
-	// changeCost is the least gain that is worth the key frames of regrouping. It is doubled for settle after a change.
-	changeCost = 0.15
-	settle     = time.Second
-	// mushCost is the loss, in natural logs of rate, from having only just what is needed.
-	mushCost = 1.5
+	// layerCost is the least gain, in natural logs of rate, that is worth another encoding and another upload.
+	layerCost = 0.3
+	// A gain beyond changeCost, which pays for the key frames, must add up to decisive, in seconds
+	// times itself. It counts as at most mostLead, so that no single frame decides.
+	changeCost, decisive, mostLead = 0.2, 0.4, 4
+	// A receiver with under ample times its need risks mush. That costs mushCost times the square of what it lacks.
+	ample, mushCost = 1.3, 30
 )
-
-// A demand is one receiver's claim on the uplink.
-type demand struct {
-	// want is what its video would take if it were the only receiver, and need the least that is not mush.
-	want, need float64
-}
 
 // A grouping gives the layer of each of up to three receivers.
 type grouping [frame.MaxLayers]int
 
-// layerRates has one rate for each layer.
-type layerRates [frame.MaxLayers]float64
-
 // groupings are all the ways to divide three receivers, whatever the layers are called.
-var groupings = []grouping{{0, 0, 0}, {0, 0, 1}, {0, 1, 0}, {0, 1, 1}, {0, 1, 2}}
+var groupings = [...]grouping{{0, 0, 0}, {0, 0, 1}, {0, 1, 0}, {0, 1, 1}, {0, 1, 2}}
 
 // layering decides which receivers get the same encoding.
-type layering struct{ changedAt time.Duration }
-
-// regroup returns the grouping to use from now on. Each receiver wants the rate that
-// its path would carry if it were the only one, and all layers must fit the uplink.
-func (l *layering) regroup(now time.Duration, current grouping, demands []demand, uplink float64) grouping {
-	best, top := current, worth(current, demands, uplink)+changeCost
-	if now-l.changedAt < settle {
-		top += changeCost
-	}
-	for _, g := range groupings {
-		if w := worth(g, demands, uplink); w > top {
-			best, top, l.changedAt = rename(g, current, demands), w, now
-		}
-	}
-	return best
+type layering struct {
+	// leads sums by how much, and for how long, each grouping has been better than the one in use.
+	leads [len(groupings)]float64
 }
 
+// regroup returns the grouping for the next frame. A change costs key frames, so a small gain must last.
+func (l *layering) regroup(current grouping, demands []demand, uplink float64) grouping {
+	now := worth(current, demands, uplink) + changeCost
+	for i, g := range groupings {
+		l.leads[i] = max(l.leads[i]+min(worth(g, demands, uplink)-now, mostLead)*plan.Interval.Seconds(), 0)
+	}
+	top := slices.Max(l.leads[:])
+	if top < decisive {
+		return current
+	}
+	best := groupings[slices.Index(l.leads[:], top)]
+	*l = layering{}
+	return rename(best, current, demands)
+}
+
+// An encoding is one layer's part of the uplink: the greatest need and cost of its receivers, their least room, and its rate.
+type encoding struct{ need, cost, room, rate float64 }
+
 // divide shares the uplink among the layers. Each gets the same multiple of what its
-// receivers need, but no more than the thinnest of them wants.
-func divide(g grouping, demands []demand, uplink float64) (rates layerRates) {
-	var layers [frame.MaxLayers]demand
+// receivers need, but no more than the thinnest of them has room for.
+func divide(g grouping, demands []demand, uplink float64) (layers [frame.MaxLayers]encoding) {
+	var costs [frame.MaxLayers][frame.MaxLayers]float64 // by layer and upload
 	for i, d := range demands {
-		if l := &layers[g[i]]; l.need == 0 {
-			*l = demand{d.want, max(d.need, 1)}
+		l, cost := &layers[g[i]], &costs[g[i]][d.upload]
+		l.need, l.cost, l.room, *cost = max(l.need, d.need), l.cost+max(d.cost-*cost, 0), mostVideo, max(*cost, d.cost)
+	}
+	for i, d := range demands {
+		l := &layers[g[i]]
+		l.room = min(l.room, max(d.room(l.need), leastVideo))
+	}
+	fillTo := func(multiple float64) (sum float64) {
+		for i := range layers {
+			l := &layers[i]
+			l.rate = min(l.room, multiple*l.need)
+			sum += l.rate * l.cost
+		}
+		return sum
+	}
+	if needed := fillTo(ample); needed < uplink {
+		uplink = needed + surplus*(uplink-needed)
+	}
+	low, high := 0.0, mostVideo/leastVideo
+	for range 12 {
+		if middle := (low + high) / 2; fillTo(middle) > uplink {
+			high = middle
 		} else {
-			*l = demand{min(l.want, d.want), max(l.need, d.need)}
+			low = middle
 		}
 	}
-	// Whatever a layer cannot use goes to the others, so settle the most easily satisfied first.
-	order := [...]int{0, 1, 2}
-	var needs float64
-	for i := range layers {
-		layers[i].need = min(layers[i].need, max(layers[i].want, 1))
-		needs += layers[i].need
-	}
-	slices.SortStableFunc(order[:], func(a, b int) int {
-		return cmp.Compare(layers[a].want*max(layers[b].need, 1), layers[b].want*max(layers[a].need, 1))
-	})
-	for _, i := range order {
-		if l := layers[i]; l.need > 0 {
-			rates[i] = min(l.want, uplink*l.need/max(needs, l.need))
-			uplink, needs = uplink-rates[i], needs-l.need
-		}
-	}
-	return rates
+	fillTo(low)
+	return layers
 }
 
 // worth is the sum of the logs of the receivers' rates, less a penalty that grows
-// steeply below each one's need: two small gains do not pay for another's mush.
+// steeply as each nears its need: two small gains do not pay for another's mush.
 func worth(g grouping, demands []demand, uplink float64) (sum float64) {
-	const nothing = 2000 // keeps the ratios finite
-	rates := divide(g, demands, uplink)
-	var used [frame.MaxLayers]bool
+	layers := divide(g, demands, uplink)
 	for i, d := range demands {
-		rate := rates[g[i]] + nothing
-		sum += math.Log(rate) - mushCost*math.Pow(min(d.need, d.want)/rate, 3)
-		if !used[g[i]] {
-			sum, used[g[i]] = sum-layerCost, true
+		rate := layers[g[i]].rate
+		short := max(min(ample, d.most/d.need)-rate/d.need, 0)
+		sum += math.Log(rate+leastVideo/4) - mushCost*short*short
+	}
+	var floors, used float64
+	for _, l := range layers {
+		if l.need > 0 {
+			sum, floors, used = sum-layerCost, floors+leastVideo*l.cost, used+1
 		}
+	}
+	if used > 1 && floors > uplink {
+		return -1000 * used // not even the smallest frames fit
 	}
 	return sum
 }
@@ -106,7 +118,7 @@ func rename(g, current grouping, demands []demand) (renamed grouping) {
 	for range demands {
 		next := -1
 		for i, d := range demands {
-			if !named[g[i]] && !taken[current[i]] && (next < 0 || d.want > demands[next].want) {
+			if !named[g[i]] && !taken[current[i]] && (next < 0 || d.need > demands[next].need) {
 				next = i
 			}
 		}

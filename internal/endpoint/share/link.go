@@ -1,41 +1,53 @@
 package share
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
-	// fill of a link is shared out; the rest absorbs frames that come out large.
-	fill = 0.93
-	// Enough more is held back to empty a standing queue in drain, but leastFill is always shared out.
-	drain     = 700 * time.Millisecond
-	leastFill = 0.45
-	// After the link was full, its estimate grows by growth a second, and ever faster, until it is full again.
-	growth, haste = 0.03, 0.01
-	// While feedback is late, it grows lateGrowth as fast: an overshoot would go on for seconds.
-	lateGrowth = 0.15
-	// Until it first fills, a link is taken to have headroom times what it has carried, and it never has more than reach times.
-	headroom, reach = 1.5, 3.0
-	// A train can be squeezed together further on, and does not see foreign traffic. So after
-	// the link was full, trains are believed again only gradually, over trust, and up to trainShare.
-	trust      = 1500 * time.Millisecond
-	trainShare = 0.9
-	// ownShare of what trains get is the call's, whoever else fills the queue: a TCP flow has no right to more.
-	ownShare = 0.6
+	// Only fill of a link is shared out. Enough more is held back to empty a standing queue in drain, but never all but leastFill.
+	fill, leastFill = 0.96, 0.45
+	drain           = 700 * time.Millisecond
+	// After the link was full, the log of its estimate grows by growth a second, and ever faster, until it is full again.
+	growth, haste = 0.05, 0.4
+	// Time runs lateGrowth as fast while feedback is late, since an overshoot would go on for
+	// seconds, and crossedGrowth as fast where the line rate has proved to be out of reach.
+	lateGrowth, crossedGrowth = 0.15, 0.35
+	// A link never has more than reach times what it has carried, or than firstReach.
+	reach, firstReach = 2.5, 1_500_000.0 / 8
 	// A link that delivers busyShare of its rate is busy enough to explain a queue.
 	busyShare = 0.88
+	// firstRate is taken for a link that nothing is known of: room for the floor and a key frame.
+	firstRate = 600_000.0 / 8
+)
+
+const (
+	// Foreign traffic shows as a queue that has stood this long while the line rate is crossedBy times what we get.
+	stood, crossedBy = 300 * time.Millisecond, 1.3
+	// The call has a right to ownShare of the line beside a TCP flow, and holds on to floorShare
+	// of it. Behind a queue of hopelessQueue that would gain nothing.
+	ownShare, floorShare = 0.5, 0.33
+	hopelessQueue        = 300 * time.Millisecond
 )
 
 // A link is an access link that several of the call's flows cross.
 //
-// No one flow can measure it: a train sees all of it when it travels alone, and a
-// part when it meets another. But while its queue grows the link is busy, and
-// then its rate is simply the sum of what it delivers.
+// The spacing of packets gives its line rate, which is the most that the call can have. It may be able to
+// have less, and that shows as a queue: while the queue grows, the call's rate is the sum of what is delivered.
 type link struct {
 	full, load   float64       // its rate when it was last full, and what it delivers now
+	proved       float64       // the most that it has delivered since
 	queue, level time.Duration // level is where a rise is measured from
 	filled       bool          // whether it has ever been seen full
 	at           time.Duration
 	calm         float64 // seconds since it was full, slowed while feedback was late
+	emptyAt      time.Duration
 	ceiling      ceiling
+
+	line, lineWhenFull float64
+	// crossed says that it last filled well below its line rate, and contested that it still holds that queue.
+	crossed, contested bool
 }
 
 // observe takes the link's standing queue, and the load that it was delivering.
@@ -45,30 +57,55 @@ func (l *link) observe(now, queue time.Duration, load float64, overflowing, late
 	if late {
 		passed *= lateGrowth
 	}
+	if l.crossed {
+		passed *= crossedGrowth
+	}
 	l.calm += passed
-	l.load, l.queue, l.level, l.at = load, queue, min(l.level, queue), now
+	l.load, l.queue, l.level, l.at, l.proved = load, queue, min(l.level, queue), now, max(l.proved, load)
 	switch {
 	case queue > l.level+rise || overflowing:
-		l.full, l.level, l.filled, l.calm = load, queue, true, 0
+		l.full, l.proved, l.level, l.filled, l.calm = load, load, queue, true, 0
 	case queue > rise:
 		l.full, l.calm = max(l.full, load), 0
-	case !l.filled:
-		l.full = max(l.full, headroom*load)
+	default:
+		l.emptyAt, l.contested = now, false
+		return
+	}
+	l.lineWhenFull = l.line
+	if now-l.emptyAt > stood {
+		l.crossed = l.line > crossedBy*l.full
+		if l.contested = l.crossed && queue < hopelessQueue; l.contested {
+			l.full = max(l.full, floorShare*l.line)
+		}
 	}
 }
 
 func (l *link) busy() bool { return l.queue > rise && l.load > busyShare*l.full }
 
-// rate is what the call can have of the link, given the rate that trains seem to get.
-func (l *link) rate(train float64) float64 {
-	rate, least := l.full, max(l.load, ownShare*train)
-	if t := l.calm; l.filled {
-		rate, train = rate*(1+growth*t+haste*t*t*t), train*min(t/trust.Seconds(), trainShare)
+// rate is what the call can have of the link, given its line rate, or 0 for that if it is unknown.
+func (l *link) rate(line float64) float64 {
+	if l.line = line; line == 0 {
+		line = max(firstRate, l.full)
 	}
-	return min(max(min(rate, reach*max(l.load, train)), train, least), l.ceiling.limit(l.at))
+	rate := max(reach*l.proved, firstReach)
+	if t := l.calm; l.filled {
+		full := l.full
+		if l.queue <= rise {
+			full = max(full, floorShare*l.lineWhenFull)
+		}
+		rate = min(rate, full*math.Exp(min(growth*t+haste*t*t, 10)))
+	}
+	if l.contested {
+		rate = max(rate, ownShare*line)
+	}
+	return min(rate, line, l.ceiling.limit(l.at))
 }
 
 // usable is the part of its rate to share out.
 func (l *link) usable(rate float64) float64 {
-	return rate * max(fill-float64(l.queue)/float64(drain), leastFill)
+	usable := rate * max(fill-float64(l.queue)/float64(drain), leastFill)
+	if l.contested {
+		return max(min(usable, l.full), min(floorShare*l.line, rate))
+	}
+	return usable
 }

@@ -13,8 +13,22 @@ const (
 	kbps = 125.0
 )
 
+// wants is the demand of a receiver with room for so many kbit/s, of which it needs so many.
+func wants(room, need float64) demand {
+	return demand{need: need * kbps, cost: 1, free: math.MaxUint32, senders: 1, most: room * kbps}
+}
+
+// settle returns the grouping that holds after two seconds.
+func settle(g grouping, demands []demand, uplink float64) grouping {
+	var l layering
+	for range 60 {
+		g = l.regroup(g, demands, uplink)
+	}
+	return g
+}
+
 func TestReceiversShareALayerUnlessOneWouldSpoilIt(t *testing.T) {
-	wide, near, thin := demand{2600 * kbps, 1100 * kbps}, demand{2400 * kbps, 1100 * kbps}, demand{400 * kbps, 250 * kbps}
+	wide, near, thin := wants(2600, 1100), wants(2400, 1100), wants(400, 250)
 	for name, c := range map[string]struct {
 		demands  []demand
 		uplink   float64
@@ -22,25 +36,35 @@ func TestReceiversShareALayerUnlessOneWouldSpoilIt(t *testing.T) {
 	}{
 		"alike":                        {[]demand{wide, near, wide}, 10000 * kbps, grouping{}, grouping{}},
 		"the thin one leaves":          {[]demand{wide, thin, wide}, 10000 * kbps, grouping{}, grouping{0, 1, 0}},
-		"even on a tight uplink":       {[]demand{thin, {1800 * kbps, 1000 * kbps}}, 1800 * kbps, grouping{}, grouping{1, 0}},
-		"a recovered one comes back":   {[]demand{near, wide}, 2800 * kbps, grouping{1, 2}, grouping{2, 2}},
-		"one that wants nothing, goes": {[]demand{wide, {}}, 3000 * kbps, grouping{}, grouping{0, 1}},
+		"even on a tight uplink":       {[]demand{thin, wants(1800, 1000)}, 1800 * kbps, grouping{}, grouping{1, 0}},
+		"a recovered one comes back":   {[]demand{near, wide}, 2800 * kbps, grouping{1, 2}, grouping{1, 1}},
+		"one that wants nothing, goes": {[]demand{wide, wants(0, 200)}, 3000 * kbps, grouping{}, grouping{0, 1}},
 	} {
-		if got := new(layering).regroup(time.Minute, c.from, c.demands, c.uplink); got != c.to {
+		if got := settle(c.from, c.demands, c.uplink); got != c.to {
 			t.Errorf("%s: layers %v, want %v", name, got, c.to)
 		}
 	}
 }
 
+func TestASenderGetsWhatItNeedsOfADownlinkBeforeTheRestIsShared(t *testing.T) {
+	d := demand{need: 400 * kbps, cost: 1, free: 900 * kbps, senders: 3, least: 300 * kbps, most: mostVideo}
+	if got := d.room(700 * kbps); got < 700*kbps || got > d.free {
+		t.Errorf("with 900 kbit/s that no other needs, a layer that needs 700 got %.0f", got/kbps)
+	}
+	if d.free = 100 * kbps; d.room(700*kbps) != d.least {
+		t.Errorf("on an overbooked downlink it got %.0f kbit/s, not its share", d.room(700*kbps)/kbps)
+	}
+}
+
 func FuzzLayersNeverExceedTheUplinkOrAReceiver(f *testing.F) {
-	f.Add(uint32(300_000), uint32(130_000), uint32(50_000), uint32(30_000), uint32(0), uint32(9), uint32(200_000), uint8(3))
-	f.Fuzz(func(t *testing.T, w0, n0, w1, n1, w2, n2, uplink uint32, which uint8) {
-		demands := []demand{{float64(w0), float64(n0)}, {float64(w1), float64(n1)}, {float64(w2), float64(n2)}}
-		g := new(layering).regroup(0, groupings[int(which)%len(groupings)], demands, float64(uplink))
-		rates := divide(g, demands, float64(uplink))
+	f.Add(uint16(2400), uint16(1040), uint16(400), uint16(240), uint16(0), uint16(9), uint16(1600), uint8(3))
+	f.Fuzz(func(t *testing.T, r0, n0, r1, n1, r2, n2, uplink uint16, which uint8) {
+		demands := []demand{wants(float64(r0), float64(n0)+1), wants(float64(r1), float64(n1)+1), wants(float64(r2), float64(n2)+1)}
+		g := settle(groupings[int(which)%len(groupings)], demands, float64(uplink)*kbps)
+		layers := divide(g, demands, float64(uplink)*kbps)
 		for i, d := range demands {
-			if rate := rates[g[i]]; !(rate <= d.want) || rates[0]+rates[1]+rates[2] > float64(uplink)+1 {
-				t.Errorf("%v gives %v", g, rates)
+			if rate := layers[g[i]].rate; !(rate <= max(d.most, leastVideo)) || layers[0].rate+layers[1].rate+layers[2].rate > float64(uplink)*kbps+1 {
+				t.Errorf("%v gives %v", g, layers)
 			}
 		}
 	})
@@ -54,7 +78,7 @@ func pass(most, policer, chance float64) (offered, delivered float64) {
 		sent := min(most, fill*c.limit(now))
 		through := min(sent, policer) * (1 - chance)
 		packets := sent * step.Seconds() / packet
-		c.observe(now, now-step, tally{packets, packets * (1 - through/sent)}, through, 0)
+		c.observe(now, now-step, tally{packets, packets * (1 - through/sent)}, through, 0, sent > policer)
 		if now > 10*time.Second {
 			offered, delivered = offered+sent*step.Seconds()/10, delivered+through*step.Seconds()/10
 		}
@@ -79,8 +103,10 @@ func TestAMeterTellsEachSenderOfTheOthers(t *testing.T) {
 		m.Add(now, 1, 2000, true)
 		m.Add(now, 2, 100, false) // it only reports
 	}
+	m.Asks(0, 50_000)
+	m.Asks(1, 70_000)
 	got := m.Crowd(now-5*ms, wire.Slot(0))
-	if got.Rivals != 1 || math.Abs(got.Own/100_000-1) > 0.05 || math.Abs(got.Others/210_000-1) > 0.05 {
+	if got.Rivals != 1 || got.Asked != 70_000 || math.Abs(got.Own/100_000-1) > 0.05 || math.Abs(got.Others/210_000-1) > 0.05 {
 		t.Errorf("got %+v", got)
 	}
 	if got := m.Crowd(now+3*time.Second, 0); got.Rivals != 0 {
