@@ -22,10 +22,11 @@ import (
 
 // A sweeper is the sweep command's flags, and what it has seen so far.
 type sweeper struct {
-	seeds, draw, pairs, chaos, faults, groups, workers, bucketBytes int
-	firstSeed                                                       uint64
-	peersFile, out                                                  string
-	reactive, verbose                                               bool
+	draw, pairs, chaos, faults, groups, jams, satellites int
+	seeds, workers, bucketBytes                          int
+	firstSeed                                            uint64
+	peersFile, out                                       string
+	reactive, verbose                                    bool
 
 	w     io.Writer
 	peers check.Peers
@@ -49,6 +50,8 @@ func init() {
 	flags.IntVar(&s.faults, "faults", 0, "run `N` calls whose relay fails once, at a random moment")
 	flags.IntVar(&s.pairs, "pairs", 0, "run `N` calls from a phone with two networks, each over one of the given traces")
 	flags.IntVar(&s.groups, "groups", 0, "run `N` calls of three or four parties on uneven links")
+	flags.IntVar(&s.jams, "jams", 0, "run `N` calls from a short link whose queue others have filled, so that it looks long")
+	flags.IntVar(&s.satellites, "satellites", 0, "run `N` calls from a link that really is long")
 	controllerFlag(flags, &s.reactive)
 	flags.IntVar(&s.bucketBytes, "bucket-bytes", 0, "the burst that an idle link lets through, as the kernel's tbf does")
 	flags.StringVar(&s.peersFile, "peers", "", "a `TSV` of Chromium's figures, to check the guards against")
@@ -135,10 +138,12 @@ func (s *sweeper) sets(args []string) (sets []callSet, err error) {
 		callSet{name: "faults", count: s.faults, random: invent.Fault},
 		callSet{name: "pairs", count: s.pairs, random: func(seed uint64) *scenario.Scenario { return invent.Pair(seed, traces) }},
 		callSet{name: "groups", count: s.groups, random: invent.Group},
+		callSet{name: "jams", count: s.jams, random: invent.Jam},
+		callSet{name: "satellites", count: s.satellites, random: invent.Satellite},
 		callSet{name: "chaos", count: s.chaos, random: invent.Chaos},
 	), func(set callSet) bool { return set.given == nil && set.count <= 0 })
 	if len(sets) == 0 {
-		return nil, errors.New("nothing to run: name scenarios, or give --draw, --pairs, --faults, --groups or --chaos")
+		return nil, errors.New("nothing to run: name scenarios, or give --draw, --pairs, --faults, --groups, --jams, --satellites or --chaos")
 	}
 	return sets, nil
 }

@@ -12,7 +12,7 @@ import (
 func TestInventedScenariosAreValidAndSeeded(t *testing.T) {
 	trace := traces.Styles["3g"].Generate(1, time.Minute)
 	draw := func(seed uint64) *scenario.Scenario { return Draw(seed, []*scenario.Trace{trace}) }
-	for _, kind := range []func(uint64) *scenario.Scenario{draw, Fault, Group, Chaos} {
+	for _, kind := range []func(uint64) *scenario.Scenario{draw, Fault, Group, Jam, Satellite, Chaos} {
 		for seed := range uint64(500) {
 			s := kind(seed)
 			if err := s.Validate(s.Name); err != nil {
