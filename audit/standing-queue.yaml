@@ -1,4 +1,4 @@
-# This BREAKS the deadline, and is kept so that anyone can see it: docs/promises.md says why.
+# Others only just overfill a fast link, so its queue holds still and drops few of our small packets.
 #   harborline sim audit/standing-queue.yaml --out out/run
 name: standing-queue
 duration: 28s

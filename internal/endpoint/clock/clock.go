@@ -55,19 +55,16 @@ type Lead struct {
 
 	leastTrip time.Duration
 	steady    int
-	calm      calm
-	crowded   bool
 	declared  bool
+	// proof, if set, must hold before the guess is used.
+	proof *Proof
 }
 
 // Arrived notes that what the peer stamped sent reached us at now.
-func (l *Lead) Arrived(now, sent time.Duration) {
-	l.least.tighten(now, now-sent, now)
-	l.calm.add(sent, now-sent)
-}
+func (l *Lead) Arrived(now, sent time.Duration) { l.least.tighten(now, now-sent, now) }
 
-// Crowded says whether the way here may be a full queue, which can hold as still as an idle link but drops trains.
-func (l *Lead) Crowded(crowded bool) { l.crowded = crowded }
+// Require makes Assume wait for proof that the way here is not a standing queue.
+func (l *Lead) Require(p *Proof) { l.proof = p }
 
 // Echoed notes that what we stamped sent reached the peer at arrived, by its clock.
 func (l *Lead) Echoed(now, sent, arrived time.Duration) { l.most.tighten(now, arrived-sent, sent) }
@@ -95,6 +92,9 @@ type Trip struct {
 // Half the trip is then taken for each direction, give or take the asymmetry allowed.
 func (l *Lead) Assume(t Trip) {
 	trip := t.Returned - t.Sent - (t.Answered - t.Arrived)
+	if l.most.known && l.least.known { // a queue may have moved from one direction to the other
+		trip = min(trip, l.most.valueAt(t.Returned)+l.least.valueAt(t.Returned))
+	}
 	switch {
 	case l.leastTrip == 0 || trip < l.leastTrip-steadyMargin:
 		l.leastTrip, l.steady, l.guess = trip, 0, limit{}
@@ -135,8 +135,24 @@ func (l *Lead) Most(now time.Duration) (time.Duration, bool) {
 
 // Assumed reports whether Most rests on Assume.
 func (l *Lead) Assumed(now time.Duration) bool {
-	return l.guess.known && !l.vouched && l.steady >= steadyTrips && (l.calm.proved && !l.crowded || l.declared) &&
-		l.guess.valueAt(now) < l.most.valueAt(now)
+	if l.proof != nil && !l.declared {
+		return l.helps(now) && l.proof.Holds()
+	}
+	return l.helps(now) && l.steady >= steadyTrips
+}
+
+func (l *Lead) helps(now time.Duration) bool {
+	return l.guess.known && !l.vouched && l.guess.valueAt(now) < l.most.valueAt(now)
+}
+
+// Hoped returns what Most will be if the link proves long, and whether that is still in doubt.
+// It is for the sender to plan by, so that its video is the load that the proof needs. It must not decide a deadline.
+func (l *Lead) Hoped(now time.Duration) (lead time.Duration, doubted bool) {
+	if l.helps(now) && l.proof != nil && !l.declared && !l.proof.Holds() {
+		return l.guess.valueAt(now) + rounding, true
+	}
+	lead, _ = l.Most(now)
+	return lead, false
 }
 
 // Least returns the least that the lead can be.

@@ -24,23 +24,23 @@ const (
 
 // A Receiver takes all that one sender sends. It is not safe for concurrent use.
 type Receiver struct {
-	from    string
-	lead    *clock.Lead
-	streams [event.Kinds]*playout.Stream
-	layers  [frame.MaxLayers]*layer
-	log     arrivals
-	seconds seconds
-	trains  trains
-	jam     jam
-	needKey bool
-	closed  bool
-	now     time.Duration
+	from     string
+	lead     *clock.Lead
+	streams  [event.Kinds]*playout.Stream
+	layers   [frame.MaxLayers]*layer
+	log      arrivals
+	seconds  seconds
+	evidence evidence
+	jam      jam
+	needKey  bool
+	closed   bool
+	now      time.Duration
 }
 
 // New returns a receiver that rules on a party's frames from first on.
 func New(now time.Duration, from string, first body.Counts, lead *clock.Lead, events event.Sink) *Receiver {
 	r := &Receiver{from: from, lead: lead, seconds: seconds{start: now}}
-	lead.Crowded(true)
+	lead.Require(&r.evidence.Proof)
 	for kind := range event.Kinds {
 		r.streams[kind] = playout.New(kind, first[kind], func(number uint32, why string) {
 			if kind == event.Audio {
@@ -65,7 +65,7 @@ func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path 
 	}
 	r.now = now
 	r.log.add(now, counter)
-	r.lead.Crowded(r.trains.crowded(now, m))
+	r.evidence.take(now, m, path)
 	lead, _ = r.lead.Most(now)
 	offer := func(f playout.Frame) {
 		f.From, f.Path = r.from, path
@@ -182,7 +182,7 @@ func (r *Receiver) ReportDue(every time.Duration) time.Duration {
 func (r *Receiver) Report(now time.Duration, f *body.Report) {
 	before, arrivals := r.log.report(now)
 	*f = body.Report{At: now, NeedKey: r.needKey, Before: before, Arrivals: append(f.Arrivals[:0], arrivals...)}
-	f.Lead, _ = r.lead.Most(now)
+	f.Lead, f.Doubts = r.lead.Hoped(now)
 	for i, l := range r.layers {
 		if l != nil {
 			f.Layers[i] = l.recent

@@ -57,7 +57,7 @@ func (s *Sender) order(now time.Duration, l *layer, audience []*peer) {
 	var takers []*peer
 	for _, p := range audience {
 		choice := s.choose(now, p, plan.Frame{Cost: cost, Skipped: l.skipped, Audio: s.audio.rate(p) + s.chatter.rate})
-		if s.overspent(now, p) {
+		if choice = p.whileMarking(choice); s.overspent(now, p) {
 			choice = plan.Choice{Why: "most rate"}
 		}
 		s.tell(now, p, choice)
@@ -94,6 +94,10 @@ func (s *Sender) WriteVideo(now, captured time.Duration, encodings []frame.Encod
 	number := s.captured[event.Video]
 	s.captured[event.Video]++
 	s.dither(now)
+	for _, p := range s.peers {
+		p.markers.filmed = now
+		s.mark(now, p)
+	}
 	for _, e := range encodings {
 		if e.Layer >= 0 && e.Layer < frame.MaxLayers && len(e.Data) > 0 && (e.Key || e.Ref < number) {
 			s.write(now, &s.layers[e.Layer], number, captured, e)
@@ -104,6 +108,7 @@ func (s *Sender) WriteVideo(now, captured time.Duration, encodings []frame.Encod
 	}
 	for _, p := range s.peers {
 		s.look(now, p)
+		s.ballast(now, p)
 	}
 	s.repair(now)
 }

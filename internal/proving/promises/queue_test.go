@@ -3,6 +3,9 @@ package promises_test
 import (
 	"testing"
 
+	"github.com/harborline/harborline/internal/proving/invent"
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
@@ -42,4 +45,23 @@ parties:
     networks: [{name: dsl, up: {kbps: 5000, delay: 10ms}, down: {kbps: 5000, delay: 10ms}}]
 
 `).Finish()
+}
+
+func TestALinkThatIsOnlyJustOverfilledIsNotTakenForALongOne(t *testing.T) {
+	simtest.Start(t, "../../../audit/standing-queue.yaml").Finish()
+}
+
+// Some of these links are too full for a call to be set up at all, so only the deadline is asked of them.
+func TestNothingPlaysLateBehindRandomJams(t *testing.T) {
+	calls := uint64(12)
+	if need.Long() {
+		calls = 100
+	}
+	for seed := uint64(1); seed <= calls; seed++ {
+		for _, broken := range simtest.StartWith(t, invent.Jam(seed), sim.Options{}).Verdict().Broken {
+			if broken.Name == "deadline" {
+				t.Errorf("jam %d: %s", seed, broken.What)
+			}
+		}
+	}
 }
