@@ -29,6 +29,8 @@ type flood struct {
 	// afresh closes a connection after each Hello, as new parties would.
 	afresh           bool
 	welcomed, failed atomic.Int64
+	// waiting is how many Hellos have no answer yet.
+	waiting atomic.Int64
 }
 
 func (f *flood) run(ctx context.Context, t Target) {
@@ -53,8 +55,9 @@ func (f *flood) nag(ctx context.Context, c *client.Client, addr, token string, b
 	<-begin
 	var backoff client.Pause
 	for version, pause := uint64(1), rand.N(time.Second); wait.For(ctx, pause); version++ {
+		f.waiting.Add(1)
 		_, err := c.Hello(ctx, addr, token, meet.Hello{Note: meet.Note{Version: version, Where: make([]byte, 200)}})
-		if err == nil {
+		if f.waiting.Add(-1); err == nil {
 			f.welcomed.Add(1)
 			backoff, pause = client.Pause{}, 20*time.Millisecond
 		} else if ctx.Err() == nil {
@@ -82,11 +85,11 @@ func pour(t *testing.T, name, keys string, addrs []string) {
 	f.run(t.Context(), Target{addrs, k})
 	fmt.Println("pouring")
 	io.Copy(io.Discard, os.Stdin)
-	fmt.Println(f.welcomed.Load(), f.failed.Load())
+	fmt.Println(f.welcomed.Load(), f.failed.Load(), f.waiting.Load())
 }
 
 // startFlood returns a function that ends the flood, and says how its Hellos fared.
-func startFlood(t *testing.T, c *Cluster, name string) (stop func() (welcomed, failed int)) {
+func startFlood(t *testing.T, c *Cluster, name string) (stop func() (welcomed, failed, waiting int)) {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=FloodOfHellos")
 	orders := append([]string{name, filepath.Join(c.dir, "keys")}, c.Addrs...)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=", "HARBORLINE_FLOOD="+strings.Join(orders, "\n"))
@@ -97,10 +100,10 @@ func startFlood(t *testing.T, c *Cluster, name string) (stop func() (welcomed, f
 	}
 	t.Cleanup(func() { cmd.Wait() })
 	fmt.Fscanln(out, new(string))
-	return func() (welcomed, failed int) {
+	return func() (welcomed, failed, waiting int) {
 		in.Close()
-		fmt.Fscanln(out, &welcomed, &failed)
-		return welcomed, failed
+		fmt.Fscanln(out, &welcomed, &failed, &waiting)
+		return welcomed, failed, waiting
 	}
 }
 
@@ -131,6 +134,10 @@ func withstand(t *testing.T, binary, flood string) {
 		t.Fatal(err)
 	}
 	defer cluster.Close()
+	leader, err := cluster.Leader(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
 	ctx, stop := t.Context(), startFlood(t, cluster, flood)
 	time.Sleep(floodRises)
 
@@ -150,12 +157,18 @@ func withstand(t *testing.T, binary, flood string) {
 			t.Errorf("coordinator %d listed %d reports of %d: %v", i, len(listed), len(acked), err)
 		}
 	}
-	welcomed, failed := stop()
+	welcomed, failed, waiting := stop()
 	if welcomed == 0 {
 		t.Error("no Hello was answered")
 	}
-	t.Logf("%d Hellos answered and %d not; a report took %v at the median and %v at worst",
-		welcomed, failed, took[reports/2], took[reports-1])
+	if parties := floods[flood].parties; welcomed+failed < parties || waiting < parties/10 {
+		t.Errorf("%d parties made too thin a flood to show anything", parties)
+	}
+	if after, err := cluster.Leader(ctx); err != nil || after != leader {
+		t.Errorf("coordinator %d led before the flood, and %d after it: %v", leader, after, err)
+	}
+	t.Logf("%d Hellos answered, %d not, and %d still waiting; a report took %v at the median and %v at worst",
+		welcomed, failed, waiting, took[reports/2], took[reports-1])
 }
 
 // deliverEach submits 40 reports a second, each on its own connections. Both results are sorted.
