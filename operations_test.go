@@ -78,6 +78,7 @@ func TestStatusAndDoctorTellAWorkingClusterFromABrokenOne(t *testing.T) {
 	wantAll(t, harborline("status"), "leader", cluster.Relay("b").Addr, "0/100")
 	wantAll(t, harborline("status", "--token", cluster.Token("c1", "tech", 0)), "operator's token", "exit status 2")
 	wantAll(t, harborline("doctor", "--token", "nonsense"), "malformed token", "exit status 2")
+	wantAll(t, harborline("doctor", "--token", localtest.ForeignToken(t)), "not the cluster that made the token", "exit status 1")
 
 	cluster.Relay("a").Kill()
 	cluster.Coordinators[2].Kill()

@@ -33,8 +33,8 @@ Reading found four of the seven, and the black box would have missed two of thos
 
 The second review also attacked the newer parts by hand, at 2dccf9f. `/v1/fleet` refused missing, join, foreign and spliced tokens.
 The gateway refused malformed, operator's, spliced and expired ones, gave no file or status away, and survived 300 spoiled offers. Six bad
-settings each exited with 2. Two small things are open. Tokens of another cluster can fill a gateway for 25 s. And given such a token,
-`doctor` names the cause in its table, but concludes that no coordinator answers.
+settings each exited with 2. Two small things were found, and have been fixed since. Tokens of another cluster could fill a gateway for 25 s: the party
+that has dialled longest without an answer now makes room. And given such a token, `doctor` concluded that no coordinator answers.
 
 ## Every run
 

@@ -5,6 +5,7 @@ import (
 	"crypto/elliptic"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -18,6 +19,9 @@ type Pin []byte
 var curves = []tls.CurveID{tls.X25519, tls.CurveP256}
 
 func (r Role) serverName() string { return string(r) + ".harborline" }
+
+// ErrForeign says that a node answered, but was not signed by the pinned CA.
+var ErrForeign = errors.New("belongs to another cluster")
 
 // ClientTLS trusts only the pinned cluster's nodes of one role, at any address.
 // It ignores dates, as a phone's clock may be wrong.
@@ -38,7 +42,7 @@ func (p Pin) verify(leaf *x509.Certificate, role Role) error {
 	}
 	ca := x509.Certificate{PublicKey: key}
 	if ca.CheckSignature(x509.ECDSAWithSHA256, leaf.RawTBSCertificate, leaf.Signature) != nil {
-		return fmt.Errorf("this %s belongs to another cluster", role)
+		return fmt.Errorf("this %s %w", role, ErrForeign)
 	}
 	if !slices.Contains(leaf.DNSNames, role.serverName()) {
 		return fmt.Errorf("this node is not a %s", role)

@@ -38,6 +38,8 @@ type Coordinator struct {
 	Addr  string `json:"addr"`
 	Ms    int64  `json:"ms"`
 	Error string `json:"error,omitempty"`
+	// Foreign says that it answered, but is not of the token's cluster.
+	Foreign bool `json:"foreign,omitempty"`
 }
 
 // A Network is one of this machine's interfaces.
@@ -100,7 +102,7 @@ func greet(ctx context.Context, pin auth.Pin, addrs []string, token, region stri
 		greeting.Go(func() {
 			began := time.Now()
 			welcomes[i], errs[i] = c.Hello(ctx, addr, token, meet.Hello{Region: region})
-			found[i] = Coordinator{Addr: addr, Ms: time.Since(began).Milliseconds()}
+			found[i] = Coordinator{Addr: addr, Ms: time.Since(began).Milliseconds(), Foreign: errors.Is(errs[i], auth.ErrForeign)}
 			if errors.Is(errs[i], context.DeadlineExceeded) {
 				found[i].Error = "no answer"
 			} else if errs[i] != nil {

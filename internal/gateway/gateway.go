@@ -189,6 +189,8 @@ func (g *Gateway) enter(ctx context.Context, token string) (*party, error) {
 	switch {
 	case errors.Is(err, harborline.ErrRefused):
 		return nil, refusal{http.StatusUnauthorized, err}
+	case errors.Is(err, harborline.ErrEnded):
+		return nil, refuse(http.StatusServiceUnavailable, "no coordinator had answered when the gateway needed the place: %w", err)
 	case errors.Is(err, context.DeadlineExceeded):
 		return nil, refuse(http.StatusGatewayTimeout, "no coordinator answered; is the cluster up, and the token one of its own? %w", err)
 	}
@@ -201,7 +203,7 @@ func (g *Gateway) findOrDial(ctx context.Context, token string) (*party, error) 
 	if p := g.parties[token]; p != nil {
 		return p, nil
 	}
-	if g.parties == nil || len(g.parties) >= mostParties {
+	if g.parties == nil || len(g.parties) >= mostParties && !g.makeRoom() {
 		return nil, refuse(http.StatusServiceUnavailable, "this gateway is closing, or has its %d parties", mostParties)
 	}
 	call, err := g.dial(ctx, token)
@@ -214,9 +216,27 @@ func (g *Gateway) findOrDial(ctx context.Context, token string) (*party, error) 
 		p.run()
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		delete(g.parties, token)
+		if g.parties[token] == p {
+			delete(g.parties, token)
+		}
 	})
 	return p, nil
+}
+
+// makeRoom gives up on the party that has dialled for longest without being accepted.
+// Anyone can make tokens of another cluster, and no coordinator ever answers those.
+func (g *Gateway) makeRoom() bool {
+	var oldest string
+	for token, p := range g.parties {
+		if !p.admitted.Load() && (oldest == "" || p.dialled.Before(g.parties[oldest].dialled)) {
+			oldest = token
+		}
+	}
+	if oldest != "" {
+		g.parties[oldest].leave()
+		delete(g.parties, oldest)
+	}
+	return oldest != ""
 }
 
 // find returns the party of a request that may not dial.

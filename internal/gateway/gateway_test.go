@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -47,19 +48,42 @@ func publishersOffer(t *testing.T) string {
 	return offer.SDP
 }
 
+func ask(g *gateway.Gateway, request, token, body string) *httptest.ResponseRecorder {
+	method, path, _ := strings.Cut(request, " ")
+	r, w := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
+	r.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/sdp"}}
+	g.ServeHTTP(w, r)
+	return w
+}
+
+func TestTokensOfAnotherClusterCannotFillTheGateway(t *testing.T) {
+	const places = 32
+	cluster, offer, dialled := localtest.Start(t, "a"), publishersOffer(t), make(chan struct{}, 2*places)
+	dial := gateway.Dial(cluster.URL(), harborline.Options{Outbox: t.TempDir()})
+	g := start(t, func(ctx context.Context, token string) (gateway.Call, error) {
+		dialled <- struct{}{}
+		return dial(ctx, token)
+	})
+	answers := make(chan int, places)
+	for range places {
+		token := localtest.ForeignToken(t)
+		go func() { answers <- ask(g, "POST /whip", token, offer).Code }()
+		<-dialled
+	}
+	if w := ask(g, "POST /whip", cluster.Token("c1", "tech", 0), offer); w.Code != http.StatusCreated {
+		t.Fatalf("a good token got %d: %s", w.Code, w.Body)
+	}
+	if got := <-answers; got != http.StatusServiceUnavailable {
+		t.Errorf("the stranger who made room got %d", got)
+	}
+}
+
 func TestBadRequestsGetClearErrorsAndHarmNoCall(t *testing.T) {
 	cluster := localtest.Start(t, "a")
 	g := start(t, gateway.Dial(cluster.URL(), harborline.Options{Outbox: t.TempDir()}))
-	ask := func(request, token, body string) *httptest.ResponseRecorder {
-		method, path, _ := strings.Cut(request, " ")
-		r, w := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
-		r.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/sdp"}}
-		g.ServeHTTP(w, r)
-		return w
-	}
 	offer, token, other := publishersOffer(t), cluster.Token("c1", "tech", 0), cluster.Token("c2", "tech", 0)
 	forged := token[:strings.LastIndex(token, ".")] + other[strings.LastIndex(other, "."):]
-	first := ask("POST /whip", token, offer)
+	first := ask(g, "POST /whip", token, offer)
 	if first.Code != http.StatusCreated {
 		t.Fatalf("a good offer got %d: %s", first.Code, first.Body)
 	}
@@ -83,11 +107,11 @@ func TestBadRequestsGetClearErrorsAndHarmNoCall(t *testing.T) {
 		{"POST /whip", token, strings.ReplaceAll(offer, "opus/", "speex/"), 422, "must include opus"},
 		{"POST /whep", token, offer, 422, "send to /whip"},
 	} {
-		if w := ask(c.request, c.token, c.body); w.Code != c.status || !strings.Contains(w.Body.String(), c.says) {
+		if w := ask(g, c.request, c.token, c.body); w.Code != c.status || !strings.Contains(w.Body.String(), c.says) {
 			t.Errorf("%s got %d %q, want %d and %q", c.request, w.Code, w.Body, c.status, c.says)
 		}
 	}
-	if w := ask("DELETE "+session, token, ""); w.Code != http.StatusOK {
+	if w := ask(g, "DELETE "+session, token, ""); w.Code != http.StatusOK {
 		t.Errorf("the first session did not survive: %d %s", w.Code, w.Body)
 	}
 }

@@ -23,6 +23,7 @@ const (
 // A party is one token's place in a call, and the browser's sessions with it.
 type party struct {
 	call    Call
+	dialled time.Time
 	board   board
 	studio  *studio
 	leaving context.Context
@@ -39,7 +40,7 @@ type party struct {
 const mostSessions = 8
 
 func newParty(call Call) *party {
-	p := &party{call: call, sessions: map[string]*session{}}
+	p := &party{call: call, dialled: time.Now(), sessions: map[string]*session{}}
 	p.leaving, p.leave = context.WithCancel(context.Background())
 	p.empty = time.AfterFunc(emptyLimit, p.leave)
 	p.studio = newStudio(call, &p.board)

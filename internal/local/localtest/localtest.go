@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/local"
 	"github.com/harborline/harborline/internal/wire"
 
@@ -78,6 +79,19 @@ func Start(t testing.TB, relays ...string) Cluster {
 		}
 	})
 	return Cluster{c, t}
+}
+
+// ForeignToken is a token of a cluster that runs nowhere.
+func ForeignToken(t testing.TB) string {
+	dir := filepath.Join(t.TempDir(), "keys")
+	if err := auth.Generate(dir); err != nil {
+		t.Fatal(err)
+	}
+	keys, err := auth.Load(dir, auth.Coordinator)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Cluster{&local.Cluster{Keys: keys}, t}.Token("c1", "stranger", 0)
 }
 
 // Token lets a party into a call for an hour.
