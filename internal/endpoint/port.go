@@ -56,6 +56,9 @@ func (o *port) end() { o.send = nil }
 // Control sends a packet as it is.
 func (o *port) Control(d wire.Datagram) {
 	o.e.sender.Spend(o.now, len(d.Data)+wire.IPOverhead)
+	if wire.Type(d.Data[0]) != wire.Media {
+		o.e.sender.Chatter(d.Network, len(d.Data)+wire.IPOverhead)
+	}
 	if o.send != nil {
 		o.send(d)
 		return
@@ -101,9 +104,6 @@ func (o *port) seal(now time.Duration, t wire.Type, p route.Path, to wire.Mask, 
 	d, ok := o.e.router.Address(now+o.e.dialled, p, o.packet)
 	if ok {
 		o.Control(d)
-	}
-	if ok && t != wire.Media {
-		o.e.sender.Chatter(p, len(d.Data)+wire.IPOverhead)
 	}
 	return *counter, ok
 }

@@ -60,8 +60,10 @@ type delay struct {
 // add takes a packet's delay. Alone says that it cannot have waited behind one of ours.
 func (d *delay) add(sent, took time.Duration, alone bool) {
 	if !d.floor.started {
-		d.ambient, d.ambientAt = took, sent
+		d.ambient, d.ambientAt, d.floor.least = took, sent, took
 	}
+	// A new floor shows that the old one hid a queue, and so did all that was measured from it.
+	d.ambient -= max(d.floor.least-took, 0)
 	// A queue of ours can stand for longer than the floor's memory, so the floor rises only
 	// with the ambient delay. Drift looks like a queue until we send less, and a packet is alone.
 	d.floor.add(sent, min(took, d.ambient))

@@ -111,6 +111,8 @@ type Path struct {
 	stalls   stalls
 	bucket   bucket
 
+	suspicion suspicion
+
 	neighbours neighbours
 	budget     budget
 }
@@ -126,6 +128,16 @@ func (p *Path) Sibling() *Path {
 	// The new path does not know how old the last swing is, and would take it for news.
 	s.capacity.fast.bytes = min(s.capacity.fast.bytes, s.capacity.fast.seconds*s.capacity.slow)
 	return s
+}
+
+// Spare is the rate that the path has lately had room for.
+func (p *Path) Spare() float64 { return min(p.capacity.slowRate(), p.limit()) }
+
+// Cap starts afresh from a rate, if that is less than the path is thought to carry.
+func (p *Path) Cap(rate float64) {
+	if rate < p.capacity.slowRate() {
+		p.capacity, p.accuracy = newCapacity(rate), newAccuracy()
+	}
 }
 
 // Sent adds a packet to those in flight.
@@ -156,7 +168,7 @@ func (p *Path) Report(now, at, patience time.Duration) {
 	settled := 0
 	for i, packet := range p.flight {
 		if packet.Fate == Arrived && (i == settled || at-packet.Arrival >= patience) {
-			p.learn(p.flight[settled:i], packet)
+			p.learn(now, p.flight[settled:i], packet)
 			p.neighbours.add(setting{now, p.delay.floor.least, p.delay.quickestTrip, p.capacity.slowRate(), p.capacity.noise, p.loss.calmLong.share()}, p.flight[settled:i], packet)
 			settled = i + 1
 		}
@@ -180,7 +192,7 @@ const (
 )
 
 // learn takes a packet that arrived, and those before it that did not.
-func (p *Path) learn(skipped []*Packet, packet *Packet) {
+func (p *Path) learn(now time.Duration, skipped []*Packet, packet *Packet) {
 	took := packet.Arrival - packet.Sent
 	if !p.heard {
 		p.heard, p.last = true, Packet{Sent: packet.Sent - time.Second, Arrival: packet.Arrival - time.Second}
@@ -201,6 +213,8 @@ func (p *Path) learn(skipped []*Packet, packet *Packet) {
 	proven := p.bucket.doubt(gap, ready-p.last.Arrival, bytes, rate, p.delay.roundTrip)
 	switch {
 	case gap < 0 || !known || alone:
+	case p.neighbours.shared && packet.Place <= len(skipped):
+		// Others' bytes lie between our trains. Counting them would measure our own rate, and lower it for ever.
 	case packet.Place > len(skipped), p.last.Arrival-ready > gate+time.Millisecond:
 		p.capacity.add(packet.Arrival, bytes, proven)
 	case stalled:
@@ -210,6 +224,7 @@ func (p *Path) learn(skipped []*Packet, packet *Packet) {
 		p.idleAt = packet.Sent
 	}
 	p.stalls.add(stalled)
+	p.suspicion.add(now, packet, alone)
 	if alone {
 		took = max(took-timeFor(float64(packet.Size), rate), min(took, p.delay.floor.least))
 	}
@@ -251,7 +266,8 @@ func (p *Path) Forecast(now time.Duration) Forecast {
 	}
 	var owed float64
 	if p.heard {
-		f.Base, f.Ambient, f.Jitter = p.delay.ambient, p.delay.ambient-p.delay.floor.least, p.delay.jitter
+		f.Base = p.delay.ambient - p.suspicion.hidden(p.delay.ambient)
+		f.Ambient, f.Jitter = max(f.Base-p.delay.floor.least, 0), p.delay.jitter
 		f.Busy = p.last.Sent - p.idleAt
 		f.RoundTrip = p.delay.roundTrip
 		f.Age = max(now-(p.reportAt-f.Base), 0)

@@ -14,6 +14,9 @@ const (
 	jamShare = 0.7
 	// hedgeFor bounds the cost of being wrong, and of a peer that has muted.
 	hedgeFor = 2 * time.Second
+	// After silenceFor the queue is taken to be at most floorQueue, so that a mere guess never stops the video for long.
+	silenceFor = 500 * time.Millisecond
+	floorQueue = 100 * time.Millisecond
 	// A jam struck us too if feedback about its first moments shows a queue of struckQueue.
 	struckQueue = 200 * time.Millisecond
 )
@@ -47,6 +50,9 @@ func (h *Hedge) Apply(now, jam time.Duration, o Outlook) Outlook {
 	}
 	if jammed && h.belief > 0 && now-h.began < hedgeFor {
 		queue := time.Duration(jamShare * float64(jam))
+		if now-h.began > silenceFor {
+			queue = min(queue, floorQueue)
+		}
 		o.Queue, o.QueueAtLow, o.QueueAtBest = max(o.Queue, queue), max(o.QueueAtLow, queue), max(o.QueueAtBest, queue)
 	}
 	return o

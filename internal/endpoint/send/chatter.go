@@ -2,7 +2,6 @@ package send
 
 import (
 	"github.com/harborline/harborline/internal/endpoint/plan"
-	"github.com/harborline/harborline/internal/endpoint/route"
 )
 
 // chatter is the feedback and presence that share our media's path. On a thin
@@ -13,9 +12,9 @@ type chatter struct {
 	rate         float64 // bytes a second
 }
 
-// Chatter counts a packet other than media that left on a path.
-func (s *Sender) Chatter(by route.Path, size int) {
-	if len(s.peers) == 1 && s.peers[0].active != nil && s.peers[0].active.Near == by.Near {
+// Chatter counts a packet other than media that left on a network.
+func (s *Sender) Chatter(network string, size int) {
+	if len(s.peers) == 1 && s.peers[0].active != nil && s.peers[0].active.Network == network {
 		s.chatter.bytes += size
 		s.chatter.frame += size
 	}

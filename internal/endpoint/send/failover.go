@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/forecast"
@@ -15,6 +16,8 @@ const (
 	recovering = 150 * time.Millisecond
 	// together is how far apart two relays are first heard when it was our own link that came back.
 	together = 45 * time.Millisecond
+	// untriedDirect is the most, in bytes a second, that a direct path starts from before a train has crossed it.
+	untriedDirect = 800_000.0 / 8
 )
 
 // successor returns the path to take when there is none. In a group a relay that is
@@ -60,6 +63,7 @@ func (s *Sender) escape(now time.Duration, p *peer, also *path) {
 	}
 	if to != also {
 		to.inherit(from)
+		p.lengths.expect(to, from)
 	}
 	if replaces(now, to, from) {
 		s.move(now, p, to, whySilent)
@@ -92,13 +96,21 @@ func (p *path) gaveUpOn(packet *forecast.Packet) bool {
 }
 
 // inherit starts a path from what is known of the same access links, unless it has just been
-// measured to be faster. Nothing passes from one network to another.
+// measured to be faster. A path with only one link in common starts from no more than the old one had room for.
 func (p *path) inherit(from *path) {
 	v := &p.survey
 	faster := v.trains > 0 && v.edge >= nearEqual || v.trains == 0 && v.last.twin != nil
 	relayDied := p.Relay != "" && from.Relay != "" && from.Stranded
-	if p.sameLinks(from) && (!faster || relayDied) {
-		p.forecast = from.forecast.Sibling()
+	if p.sameLinks(from) && (!faster || relayDied) || !p.sameLinks(from) && p.sharesBottleneck(from) {
+		least, known := p.forecast.Least()
+		if p.forecast = from.forecast.Sibling(); known {
+			p.forecast.Expect(least + lengthError)
+		}
+		if p.Relay == "" || !p.sameLinks(from) { // it may have a bottleneck of its own
+			p.forecast.Cap(cmp.Or(v.trainRate, untriedDirect))
+		}
+	} else if _, known := p.forecast.Least(); !known && (p.Near == from.Near || p.Far == from.Far) {
+		p.forecast.Cap(from.forecast.Spare())
 	}
 }
 
@@ -138,15 +150,21 @@ func (p *peer) complete(now time.Duration, c *path, o *plan.Outlook) {
 	if c != p.planned() {
 		return
 	}
-	if o.Measured && (p.also == nil || !p.also.sameLinks(p.active)) && now-p.movedAt > o.Age {
+	if o.Measured && (p.also == nil || !p.also.sharesBottleneck(p.active)) && now-p.movedAt > o.Age {
 		p.busyUntil = now + min(o.Queue, stallQueue)
 	}
-	o.Queue = max(o.Queue, p.busyUntil-now)
+	// Reports that list nothing from a new path show for how long its first packets have been held up.
+	if least, ok := c.forecast.Least(); ok && !o.Measured {
+		held := p.reportAt - least - max(p.movedAt, c.survey.since, c.Seated) - plan.Interval
+		o.Queue, o.QueueAtBest = max(o.Queue, held), max(o.QueueAtBest, held)
+	}
+	o.Queue, o.QueueAtBest = max(o.Queue, p.busyUntil-now), max(o.QueueAtBest, p.busyUntil-now)
+	o.QueueAtLow = max(o.QueueAtLow, o.Queue)
 }
 
 // occupy counts bytes against our own link: a packet, and the reports and signs of life that went before it.
 func (p *peer) occupy(now time.Duration, by *path, size int) {
-	if c := p.planned(); c != nil && c.sameLinks(by) && p.outlook.Rate > 0 {
+	if c := p.planned(); c != nil && c.sharesBottleneck(by) && p.outlook.Rate > 0 {
 		p.busyUntil = max(p.busyUntil, now) + time.Duration(float64(size)/max(p.outlook.Rate, p.outlook.Train/2)*float64(time.Second))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/plan"
 	"github.com/harborline/harborline/internal/endpoint/share"
 	"github.com/harborline/harborline/internal/wire"
@@ -15,6 +16,9 @@ import (
 
 // Repair waits while the uplink is repairBacklog behind.
 const repairBacklog = 150 * time.Millisecond
+
+// twoCopies is the rate, in bytes a second, that carries the best video twice.
+const twoCopies = 2 * frame.MaxKbps * 125
 
 // Spend counts a packet of any kind, of the given size on the wire, that the endpoint sent.
 func (s *Sender) Spend(now time.Duration, size int) { s.group.Spend(now, size) }
@@ -67,6 +71,9 @@ func (s *Sender) carrier(p *peer) *path {
 
 func (s *Sender) second(p *peer) *path {
 	if s.group.Shared() && !s.roomForTwo && p.also != nil && p.also.Near == p.active.Near {
+		return nil
+	}
+	if !s.group.Shared() && p.also != nil && p.also.sharesBottleneck(p.active) && p.outlook.Train < twoCopies {
 		return nil
 	}
 	return p.also

@@ -27,7 +27,7 @@ type hedging struct {
 
 // spareFor reports whether a path is on other links than the given one, free to use, and flowing.
 func (p *path) spareFor(other *path) bool {
-	return p.State == route.Open && !p.Stranded && !p.Metered && !p.TLS && !p.sameLinks(other) &&
+	return p.State == route.Open && !p.Stranded && !p.Metered && !p.TLS && !p.sharesBottleneck(other) &&
 		p.Relay == other.Relay && p.survey.wait < ownQueue
 }
 
@@ -72,7 +72,7 @@ func (s *Sender) FeedbackPaths(slot wire.Slot, by route.Path, quiet bool, to []r
 	if second == nil && first.State != route.Open {
 		second = p.best(func(c *path) bool { return c != first && (c.State == route.Open || c.State == route.Opening) })
 	} else if second == nil && quiet {
-		second = p.best(func(c *path) bool { return c.State == route.Open && !c.sameLinks(first) })
+		second = p.best(func(c *path) bool { return c.State == route.Open && !c.sharesBottleneck(first) })
 	}
 	// On a thin link our reports queue behind our own media. Each repeats the last, so two networks can take turns.
 	if p.turn = !p.turn; second == nil && p.turn && p.scout.inNeed && p.chosenAt < p.shakyUntil {

@@ -30,7 +30,9 @@ type routes struct {
 	// busyUntil is when our own link will have sent what it holds, for when no one path's forecast knows.
 	busyUntil time.Duration
 	// promptest is the least time that a report has taken to come, on any path.
-	promptest time.Duration
+	promptest   time.Duration
+	lengths     lengths
+	bottlenecks bottlenecks
 }
 
 // A path is a candidate, with what sending on it has shown.
@@ -42,6 +44,7 @@ type path struct {
 	lastSize, lastPlace int
 	newest              *forecast.Packet
 	toldAt              time.Duration
+	bottlenecks         bottlenecks // the peer's
 
 	// lead sums by how much, and for how long, it has looked better than the active path.
 	lead   float64
@@ -81,7 +84,7 @@ func (s *Sender) followRoutes(now time.Duration, p *peer) bool {
 		} else if p.active != nil && p.active.Path == c.Path {
 			p.paths[i] = p.active
 		} else {
-			p.paths[i] = &path{forecast: forecast.New(s.Reactive)}
+			p.paths[i] = &path{forecast: forecast.New(s.Reactive), bottlenecks: p.bottlenecks}
 		}
 		p.paths[i].update(now, c)
 	}
@@ -108,6 +111,7 @@ func (s *Sender) choosePath(now time.Duration, p *peer) {
 		return
 	}
 	for _, c := range p.paths {
+		p.lengths.note(c)
 		s.weigh(now, p, c)
 	}
 	also := p.also
@@ -170,7 +174,8 @@ func (s *Sender) move(now time.Duration, p *peer, to *path, why string) {
 		if why != whySilent {
 			to.inherit(from)
 		}
-		if !to.sameLinks(from) {
+		p.lengths.expect(to, from)
+		if !to.sharesBottleneck(from) {
 			p.busyUntil = now
 		}
 		if from.survey.leftAt = now; from.State != route.Open {

@@ -131,7 +131,7 @@ func (s *Sender) look(now time.Duration, p *peer) {
 }
 
 func (p *peer) outlookOf(now time.Duration, path *path) plan.Outlook {
-	o := plan.Outlook{Forecast: path.forecast.Forecast(now), Delay: path.Delay, Silent: now - p.heard}
+	o := plan.Outlook{Forecast: path.forecast.Forecast(now), Delay: p.lengths[path.Path], Silent: now - p.heard}
 	if o.Measured {
 		o.Delay = max(o.Base+p.theirLead, 0)
 	}
