@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/clock"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/endpoint/plan"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/endpoint/send"
 	"github.com/harborline/harborline/internal/endpoint/share"
@@ -140,7 +141,8 @@ func (e *Endpoint) Orders(now time.Duration) []frame.Order {
 	now -= e.dialled
 	for _, p := range e.peers {
 		if p != nil && p.receiver != nil {
-			e.sender.Jammed(p.slot, p.receiver.Jam(now))
+			age, quiet := p.receiver.Jam(now)
+			e.sender.Jammed(p.slot, plan.Jam{Age: age, Quiet: quiet})
 		}
 	}
 	return e.sender.Orders(now)

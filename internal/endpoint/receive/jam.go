@@ -7,6 +7,7 @@ type jam struct {
 	// newest is its capture, by the sender's clock, and usual a low quantile of our clock minus that on arrival.
 	newest, usual time.Duration
 	started       bool
+	heard         time.Duration
 }
 
 func (j *jam) add(now, captured time.Duration) {
@@ -19,10 +20,10 @@ func (j *jam) add(now, captured time.Duration) {
 	j.usual += min(now-captured-j.usual, 500*time.Microsecond) // 25 ms a second, so a longer path soon becomes usual
 }
 
-// Jam is how much older than usual the newest audio is.
-func (r *Receiver) Jam(now time.Duration) time.Duration {
+// Jam is how much older than usual the newest audio is, and how long ago any packet came.
+func (r *Receiver) Jam(now time.Duration) (age, quiet time.Duration) {
 	if !r.jam.started {
-		return 0
+		return 0, 0
 	}
-	return now - r.jam.newest - r.jam.usual
+	return now - r.jam.newest - r.jam.usual, now - r.jam.heard
 }

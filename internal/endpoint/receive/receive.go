@@ -63,7 +63,7 @@ func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path 
 	if r.closed || !known {
 		return
 	}
-	r.now = now
+	r.now, r.jam.heard = now, now
 	r.log.add(now, counter)
 	r.evidence.take(now, m, path)
 	lead, _ = r.lead.Most(now)

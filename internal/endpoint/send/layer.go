@@ -34,8 +34,8 @@ type layer struct {
 	keyAt   time.Duration
 	// anchor is the last frame that did not lean on the one before it.
 	anchor uint32
-	// recent is the bitrate of the last frames, net of their cost.
-	recent float64
+	// recent is the bitrate of the last frames, net of their cost, and orderedKbps the last target.
+	recent, orderedKbps float64
 	// audience is who the frame on order is for.
 	audience slots
 }
@@ -81,7 +81,7 @@ func (l *layer) reference(now time.Duration, number uint32, audience []*peer, ke
 	safe := l.safest(number, audience)
 	intact, needKey, unsure, unheard := l.head != nil, false, false, false
 	for _, p := range audience {
-		intact = intact && l.intact(p)
+		intact = intact && l.intact(p) && (keyFramesOnly || safe == nil || !p.cliff.Deaf(now, &p.outlook))
 		needKey = needKey || p.needKey && !l.keyOnItsWay(p)
 		unsure, unheard = unsure || p.unsure(now), unheard || p.unreported(now)
 	}

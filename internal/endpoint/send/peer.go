@@ -31,8 +31,9 @@ type peer struct {
 	routes
 	share.Member
 	outlook  plan.Outlook // of the active path
-	jam      time.Duration
+	jam      plan.Jam
 	hedge    plan.Hedge
+	cliff    plan.Cliff
 	told     told
 	spending spending
 

@@ -101,7 +101,7 @@ func (s *Sender) giveUp(now time.Duration, window []*sentFrame, p *peer) bool {
 	// After a failover, resending would hold up the new path just when time is shortest.
 	if p.failingOver(now) {
 		limit /= 2 * hopeless
-	} else if s.KeyFramesOnly || s.layers[p.Layer].safest(s.captured[event.Video], []*peer{p}) == nil {
+	} else if !s.KeyFramesOnly && s.layers[p.Layer].safest(s.captured[event.Video], []*peer{p}) == nil {
 		limit *= keyCost
 	}
 	if float64(lost) <= limit {

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/endpoint/plan"
 	"github.com/harborline/harborline/internal/endpoint/repair"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/endpoint/share"
@@ -118,7 +119,7 @@ func (s *Sender) Heard(now time.Duration, slot wire.Slot) {
 }
 
 // Jammed notes by how much a party's own media is being held up on its way here.
-func (s *Sender) Jammed(slot wire.Slot, by time.Duration) {
+func (s *Sender) Jammed(slot wire.Slot, by plan.Jam) {
 	if p := s.peer(slot); p != nil {
 		p.jam = by
 	}

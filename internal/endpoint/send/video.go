@@ -77,7 +77,10 @@ func (s *Sender) order(now time.Duration, l *layer, audience []*peer) {
 		order.Key, order.Ref, order.Keep, l.keep = theirs.Key, theirs.Ref, keep, keep
 	}
 	if order.Kbps > 0 {
-		s.orders = append(s.orders, order)
+		l.orderedKbps = order.Kbps
+		if s.orders = append(s.orders, order); order.Key {
+			l.keyAt = now // an encoder that is slow to obey would make one for each order meanwhile
+		}
 	}
 }
 
@@ -123,7 +126,19 @@ func (l *layer) pieceSize(peers []*peer) int {
 	return body.MaxPiece
 }
 
+// worthSending reports whether a peer should get a frame from an encoder that may be slow to obey. One that
+// it cannot decode would only delay the key frame. So would one that is too late to play, and larger than that.
+func (l *layer) worthSending(p *peer, bytes int) bool {
+	o, key := &p.outlook, keyCost*l.orderedKbps*125*plan.Interval.Seconds()
+	late := o.QueueAtBest.Seconds()+float64(bytes)/o.Rate > o.Slack().Seconds()
+	return l.intact(p) && !(late && float64(bytes) > key)
+}
+
 func (s *Sender) write(now time.Duration, l *layer, number uint32, captured time.Duration, e frame.Encoding) {
+	if s.KeyFramesOnly && !e.Key && !slices.ContainsFunc(s.peers, func(p *peer) bool { return l.worthSending(p, len(e.Data)) }) {
+		l.add(now, number, captured, e, 0)
+		return
+	}
 	v := body.Video{Captured: captured, Skipped: uint32(l.skipped), Data: e.Data}
 	if !e.Key {
 		v.Back = number - e.Ref

@@ -146,3 +146,32 @@ func TestProtectionOnTopOfTheBudgetMakesAnOverflowWorse(t *testing.T) {
 	atMost(t, "the share of its drops", drops/moreDrops, 0.9)
 	atLeast(t, "the share of its picture", kbps/lessKbps, 1.2)
 }
+
+// gapsAtSevereLoss counts the calls, of 20, whose picture stops for over a second as severe loss sets in.
+func gapsAtSevereLoss(t *testing.T, change func(*scenario.Scenario)) (long float64) {
+	for n := range 20 {
+		s := stepped(t, 9*second, 75000, step{0, 3000, 0}, step{5*second + time.Duration(n)*7*time.Millisecond, 500, 30})
+		change(s)
+		call := simtest.StartWith(t, s, sim.Options{Seed: uint64(n + 1)})
+		if call.Finish(); call.Played("sender", "receiver").LongestGap() > second {
+			long++
+		}
+	}
+	return long
+}
+
+// Feedback then waits behind the other party's media. About one call in thirty still has such a gap.
+func TestSevereLossThatStartsBothWaysSeldomStopsThePictureForASecond(t *testing.T) {
+	t.Parallel()
+	atMost(t, "calls with a long gap", gapsAtSevereLoss(t, func(s *scenario.Scenario) {
+		network := &s.Parties[0].Networks[0]
+		network.Down, s.Parties[1].Send = network.Up, true
+	}), 2)
+}
+
+func TestSevereLossSeldomStopsASlowEncoderForASecond(t *testing.T) {
+	t.Parallel()
+	atMost(t, "calls with a long gap", gapsAtSevereLoss(t, func(s *scenario.Scenario) {
+		s.Parties[0].Encoder = scenario.Encoder{KeyFramesOnly: true, Lag: 100 * time.Millisecond}
+	}), 4)
+}
