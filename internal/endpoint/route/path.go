@@ -33,8 +33,8 @@ type path struct {
 	state State
 	since time.Duration
 
-	// wanted is when our plan last asked for it, and peerWants when the peer last said that its own does.
-	wanted, peerWants time.Duration
+	// wanted is when our plan last asked for it, wantedFrom when it began to, and peerWants when the peer last said that its own does.
+	wanted, wantedFrom, peerWants time.Duration
 	// heard and sent cover media too. presented is our last Presence.
 	heard, sent, presented time.Duration
 	// toldAt is when it last carried our whereabouts, and toldVersion which.
@@ -169,6 +169,11 @@ func (r *Router) sentOn(by *path, to wire.Mask, now time.Duration) {
 
 func (r *Router) hears(w *path) bool {
 	if w.checked != 0 && r.reached(w.checked+w.answerTime()) {
+		return false
+	}
+	// Once the peer has had time to learn that we use a path, it owes us beats.
+	if w.relay != nil && r.now < w.wanted+wantLasts && w.promised > r.config.Beat && w.peerWants == 0 &&
+		r.reached(max(w.heard, w.wantedFrom)+2*w.link().rtt+slowest+busyEvery) {
 		return false
 	}
 	return w.heard != 0 && !r.reached(w.heard+w.patience())

@@ -182,7 +182,7 @@ func (r *Router) Want(now time.Duration, p Path) {
 	r.now = now - r.epoch
 	if w := r.find(p); w != nil {
 		if r.now > w.wanted+wantLasts {
-			r.due = 0
+			w.wantedFrom, r.due = r.now, 0
 		}
 		w.wanted = r.now
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/plan"
+	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/endpoint/share"
 	"github.com/harborline/harborline/internal/wire"
 )
@@ -44,7 +45,7 @@ func (s *Sender) charge(o outgoing) {
 func (s *Sender) divide(now time.Duration, peers []*peer) {
 	claims := make([]share.Claim, 0, wire.MaxParties)
 	for _, p := range peers {
-		p.Stream = p.active.TLS
+		p.Stream, p.Unproved = p.active.TLS, s.carrier(p).State != route.Open && (p.moved || p.active.State != route.Opening)
 		p.Upload = slices.IndexFunc(peers, func(other *peer) bool { return other == p || s.carrier(other).shares(s.carrier(p)) })
 		claims = append(claims, share.Claim{Member: &p.Member, Outlook: &p.outlook})
 	}
@@ -79,9 +80,25 @@ func (s *Sender) second(p *peer) *path {
 	return p.also
 }
 
-// moved keeps what is known of the access links that a peer's new path shares with its old one.
-func (s *Sender) moved(now time.Duration, p *peer, to *path) {
-	if from := p.active; from != nil && to != nil {
-		s.group.Moved(now, &p.Member, to.Delay-from.Delay, to.Near != from.Near, to.Far != from.Far)
+// stamp marks the first copy of a packet, so that its arrival can measure the access links.
+func (s *Sender) stamp(now time.Duration, p *peer, by *path, size int) share.Stamp {
+	if last := p.stamped; last != nil && last != by {
+		s.group.Moved(&p.Member, by.Near != last.Near, by.Far != last.Far)
 	}
+	p.stamped, by.baseline.Probed = by, by.Delay
+	return s.group.Stamp(now, &p.Member, size, &by.baseline)
+}
+
+// together corrects another path's lead over the one in use. Each relay needs an upload of its own,
+// so a group stays on the one that the router has chosen for it, whatever a few trains say of another.
+func (s *Sender) together(p *peer, c *path, lead float64) float64 {
+	switch from := p.active; {
+	case !s.group.Shared() || !c.sameLinks(from) || c.Relay == "" || from.Leaving:
+		return lead
+	case c.Home && !c.Stranded:
+		return max(lead, 4*nearEqual)
+	case from.Home:
+		return 0
+	}
+	return lead
 }

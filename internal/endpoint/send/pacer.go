@@ -206,8 +206,8 @@ func (s *Sender) launched(now time.Duration, p *peer, path *path, counter uint32
 	path.newest = packet
 	p.occupy(now, path, packet.Size+packet.Ahead)
 	record := sentPacket{counter: counter, on: path, Packet: packet}
-	if path == p.active && s.group.Shared() {
-		record.stamp, record.by = s.group.Stamp(&p.Member, packet.Size), path
+	if s.group.Shared() && path == s.carrier(p) {
+		record.stamp = s.stamp(now, p, path, packet.Size)
 	}
 	p.record(now, record)
 	for _, c := range aboard {

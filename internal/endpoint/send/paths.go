@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/endpoint/share"
 	"github.com/harborline/harborline/internal/report"
 )
 
@@ -39,6 +40,7 @@ type routes struct {
 type path struct {
 	route.Candidate
 	forecast *forecast.Path
+	baseline share.Baseline // only in a group
 
 	lastSent, lastTrain time.Duration
 	lastSize, lastPlace int
@@ -166,7 +168,6 @@ func (s *Sender) move(now time.Duration, p *peer, to *path, why string) {
 	} else if why == whyClosed || why == whyStall || why == whySilent && from.State != route.Doubted {
 		from.writtenOff = now
 	}
-	s.moved(now, p, to)
 	if p.active = to; to == nil {
 		return
 	}

@@ -38,6 +38,8 @@ type peer struct {
 	spending spending
 
 	needKey bool
+	// stamped is the path of the last packet that was stamped for the group.
+	stamped *path
 	markers markers
 
 	sent []sentPacket // in order of counter
@@ -55,9 +57,7 @@ type sentPacket struct {
 	on      *path
 	counter uint32
 	*forecast.Packet
-	// In a group, a packet on the path in use has these too.
-	by    *path
-	stamp share.Stamp
+	stamp share.Stamp // only in a group
 }
 
 func (p *peer) record(now time.Duration, packet sentPacket) {
@@ -89,7 +89,7 @@ func (p *peer) report(now time.Duration, f *body.Report, likelyLead time.Duratio
 		if packet.Fate == forecast.Lost && p.settledAt(i, a.At) {
 			p.patience = reorderPatience
 		}
-		if packet.Fate != forecast.Arrived && packet.by != nil && packet.by == p.active {
+		if packet.Fate != forecast.Arrived && packet.stamp != (share.Stamp{}) {
 			p.Arrived(packet.stamp, packet.Size, packet.Sent, a.At)
 		}
 		packet.Fate, packet.Arrival = forecast.Arrived, a.At

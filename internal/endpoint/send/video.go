@@ -1,6 +1,7 @@
 package send
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/plan"
 	"github.com/harborline/harborline/internal/endpoint/repair"
+	"github.com/harborline/harborline/internal/endpoint/share"
 )
 
 const (
@@ -55,19 +57,21 @@ func (s *Sender) order(now time.Duration, l *layer, audience []*peer) {
 	number := s.captured[event.Video]
 	order, cost := l.reference(now, number, audience, s.KeyFramesOnly)
 	var takers []*peer
+	least := math.Inf(1)
 	for _, p := range audience {
 		choice := s.choose(now, p, plan.Frame{Cost: cost, Skipped: l.skipped, Audio: s.audio.rate(p) + s.chatter.rate})
-		if choice = p.whileMarking(choice); s.overspent(now, p) {
+		if s.overspent(now, p) {
 			choice = plan.Choice{Why: "most rate"}
 		}
 		s.tell(now, p, choice)
-		if choice.Kbps > 0 {
-			l.audience, takers = l.audience|only(p.slot), append(takers, p)
-		} else {
+		// If the frame is made for others anyway, to go without it would cost more: the next could not lean on it.
+		if choice.Kbps == 0 && choice.Why != share.OverBudget {
 			s.probe(now, p)
+			continue
 		}
-		if choice.Kbps > 0 && (order.Kbps == 0 || choice.Kbps < order.Kbps) {
-			order.Kbps = choice.Kbps
+		l.audience, takers = l.audience|only(p.slot), append(takers, p)
+		if least = min(least, max(choice.Kbps, frame.MinKbps)); choice.Kbps > 0 || order.Kbps > 0 {
+			order.Kbps = least
 		}
 	}
 	if len(takers) > 0 && len(takers) < len(audience) {

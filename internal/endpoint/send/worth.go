@@ -133,7 +133,7 @@ func (s *Sender) better(now time.Duration, p *peer) (*path, string) {
 			c.lead = 0
 			continue
 		}
-		lead := p.leadOf(c)
+		lead := s.together(p, c, p.leadOf(c))
 		if c.sameLinks(from) && c.survey.leftAt != 0 && now-c.survey.leftAt < returnAfter {
 			lead -= nearEqual
 		}

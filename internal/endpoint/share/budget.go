@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/plan"
 )
 
@@ -14,13 +13,14 @@ const (
 	repay = 0.1
 	// While a layer has under plenty times its need, uncertain repair is held back as if by a queue,
 	// which grows by up to thriftStep of mostThrift each frame. With more, a freeze is the greater risk.
-	plenty, thriftStep = 1.12, 0.04
+	plenty, thriftStep = 1.2, 0.04
 	mostThrift         = 80 * time.Millisecond
-	// Frames are skipped while the uplink is skipBacklog behind.
-	skipBacklog = 70 * time.Millisecond
-	// No more than mostSkips are skipped in a row, unless the path is thinner than audioOnly.
-	mostSkips = 4
-	audioOnly = 170_000.0 / 8
+	// A budget covers at least leastFrames of the smallest frames: under 15 a second is a freeze.
+	leastFrames = 0.6
+	// Layers stay as they are for settling after a move, when key frames would hold up the new path.
+	settling = 1200 * time.Millisecond
+	// Trains that are spaced alike to their downlink's line rate show only that the uplink has more. It is given beyond times that.
+	alike, beyond = 0.7, 1.6
 	// leastFrame is about how many bytes the smallest frame takes on the wire.
 	leastFrame = 760
 	// Trains leave at paceTimes the video's rate. Faster ones would only collide with other senders'.
@@ -46,6 +46,10 @@ type portion struct {
 	thrift float64
 	// fresh and repair are the bytes of each that it was lately sent.
 	fresh, repair float64
+	// skipped counts the frames in a row that it has gone without.
+	skipped int
+	// choked is when its TCP leg last fell behind.
+	choked time.Duration
 }
 
 // Ask is the rate that we need of the member's downlink.
@@ -82,10 +86,11 @@ func (g *Group) Temper(now time.Duration, m *Member, o *plan.Outlook, lead time.
 	}
 	o.Train, o.Allowance = min(m.equal, g.rate), 0
 	o.Debt = time.Duration(m.thrift * float64(mostThrift))
-	if m.queue.primed {
-		o.Delay = max(m.queue.base+lead, 0)
+	if b := m.sent.by; b != nil && b.known {
+		o.Delay = max(b.least+lead, 0)
 	}
-	if queue := max(m.queue.length, g.Backlog(now)); m.stalled() {
+	queue := g.queue(now, m)
+	if o.QueueAtBest = max(queue-skipBacklog, 0); m.stalled() {
 		o.Queue = max(o.Queue, queue)
 	} else {
 		o.Rate, o.Queue = max(min(m.allowance, g.usable, m.budget+audio+10*leastFrame), leastFrame), queue
@@ -102,23 +107,27 @@ type Claim struct {
 func (g *Group) Divide(now time.Duration, claims []Claim, oneLayer bool) {
 	g.rate = g.uplink.rate(g.line())
 	g.usable = g.uplink.usable(g.rate)
-	forVideo := max(g.usable-(g.all.rateAt(now)-g.video.rateAt(now)), 0)
+	forVideo := supply{max(g.usable-(g.all.rateAt(now)-g.video.rateAt(now)), 0), g.uplink.surplus()}
 
 	var current grouping
 	demands := make([]demand, 0, len(current))
 	for i, c := range claims {
-		g.reckon(now, c)
+		if g.reckon(now, c); !c.Unproved {
+			g.workedAt = now
+		}
 		current[i], demands = c.Layer, append(demands, c.demand)
 	}
 	// When every path has stalled, the fault is the relay's or the uplink's, and other layers would not help.
-	if !oneLayer && slices.ContainsFunc(claims, func(c Claim) bool { return !c.stalled() && now-c.reportedAt < fresh }) {
+	flowing := slices.ContainsFunc(claims, func(c Claim) bool { return !c.stalled() && now-c.reportedAt < fresh })
+	moving := slices.ContainsFunc(claims, func(c Claim) bool { return c.movedAt > settling && now-c.movedAt < settling })
+	if !oneLayer && flowing && !moving {
 		current = g.layering.regroup(current, demands, forVideo)
 	}
 	ease := roomy
 	layers := divide(current, demands, forVideo)
 	for i, c := range claims {
 		l := layers[current[i]]
-		c.Layer, c.budget = current[i], l.rate*c.cost
+		c.Layer, c.budget = current[i], min(l.rate, max(c.room(l.need), leastFrames*leastVideo))*c.cost
 		c.thrift = min(max(c.thrift+thriftStep*min(max(5*(plenty-l.rate/l.need), -1), 1), 0), 1)
 		ease = min(ease, l.rate/l.need)
 		c.allowance = c.gross(c.room(l.need))
@@ -136,33 +145,14 @@ func (g *Group) line() float64 {
 	var line, spare float64
 	for _, m := range g.members {
 		if rate := m.spacing.rate(trainShare); newest-m.reportedAt < fresh && rate > 0 && (line == 0 || m.spare > spare) {
-			line, spare = rate, m.spare
+			// If the downlink is no faster than the trains, it may be what spaced them.
+			if line, spare = rate, m.spare; rate > alike*m.crowd.Line && g.uplink.queue <= rise {
+				line *= beyond
+			}
 		}
 	}
 	if line == 0 || g.uplink.queue > rise {
 		return line
 	}
 	return max(line, g.uplink.load)
-}
-
-// Next chooses the size of a member's next frame.
-func (g *Group) Next(now time.Duration, m *Member, o plan.Outlook, f plan.Frame) plan.Choice {
-	// Frames come out larger or smaller than asked, and repair is never quite what was expected.
-	bytes := m.budget * plan.Interval.Seconds()
-	m.owed = min(max(m.owed-bytes, -bytes), 6*max(bytes, leastFrame))
-	c := plan.Budgeted(o, (bytes-repay*m.owed)/m.cost, f.Cost)
-	if m.stalled() || m.Stream && o.Queue >= streamQueue { // the path's own forecast sees a stall sooner than any budget
-		if alone := plan.Next(o, f); alone.Kbps < c.Kbps {
-			return alone
-		}
-	}
-	switch {
-	case f.Skipped >= mostSkips && o.Arrival() < frame.Deadline && min(g.rate, m.equal) > audioOnly:
-		return c // a poor picture, but not a frozen one
-	case g.Backlog(now) > skipBacklog, o.Arrival() > frame.Deadline && o.Queue > skipBacklog:
-		return plan.Choice{Why: "draining"}
-	case c.Kbps == frame.MinKbps && m.owed > 3*leastFrame:
-		return plan.Choice{Why: "shared link"} // below the encoder's least rate, only skipping keeps the budget
-	}
-	return c
 }

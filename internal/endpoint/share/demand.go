@@ -12,8 +12,6 @@ import (
 const (
 	// A sender asks for margin times its need, since frames come out larger or smaller than ordered.
 	margin = 1.15
-	// Only surplus of what nobody needs is used. The rest keeps the queue short, and is there for repair.
-	surplus = 0.8
 	// gathering is how long every other party is expected to send, before it is heard to.
 	gathering = 2 * time.Second
 	// feedbackRate is about what our reports take of a downlink.
@@ -22,7 +20,7 @@ const (
 
 const (
 	// A need moves by needStep each frame. A path's limit moves by calmStep, but by stallStep in a stall, to leave its layer in time.
-	needStep, calmStep, stallStep = 0.1, 0.04, 0.12
+	needStep, calmStep, stallStep = 0.18, 0.04, 0.12
 	// Repair costs what it lately did, over a memory that fades by costFade each frame, but at least leastRepair of what is planned.
 	costFade, leastRepair = 0.98, 0.7
 	// A path has stalled if a packet is overdue this long. Less may only be other senders' frames.
@@ -35,8 +33,8 @@ const (
 type demand struct {
 	// need is the least that is not mush, and cost the bytes that each byte takes with its repair.
 	need, cost float64
-	// free is what the other senders do not need of its downlink, and senders how many share what nobody needs.
-	free, senders float64
+	// free is what the other senders do not need of its downlink, and extra our part of what nobody needs.
+	free, extra float64
 	// least is its share if the senders need more than there is, and most what its path is thought to pass.
 	least, most float64
 	upload      int
@@ -52,7 +50,7 @@ func (d demand) room(need float64) float64 {
 	if ask > d.free {
 		return min(max(d.free, d.least), d.most)
 	}
-	return min(ask+surplus*(d.free-ask)/d.senders, d.most)
+	return min(ask+d.extra*(d.free-ask), d.most)
 }
 
 // gross is what video at the given rate takes of the downlink, with all that goes with it. Net is the reverse.
@@ -69,8 +67,14 @@ func (g *Group) reckon(now time.Duration, c Claim) {
 	if all := float64(len(g.members)); (c.since == 0 || now-c.since < gathering) && all > senders {
 		asked, senders = asked+usable*(all-senders)/all, all
 	}
-	c.equal, c.senders, c.upload = rate/senders, senders, c.Upload
+	c.equal, c.extra, c.upload = rate/senders, c.downlink.surplus()/senders, c.Upload
 
+	if c.Stream && o.Queue >= streamQueue {
+		c.choked = now
+	}
+	if c.choked != 0 && now-c.choked < shakyFor*time.Second {
+		c.extra = 0 // TCP stalls the more often, the nearer it runs to its limit
+	}
 	sharp := plan.Sharp(o, min(g.rate, c.equal))
 	c.cost, sharp.Repair = 1+min(max(leastRepair*sharp.Repair, c.repair/max(c.fresh, 1)), 2*sharp.Repair+0.1), 0
 	c.fresh, c.repair = c.fresh*costFade, c.repair*costFade

@@ -26,8 +26,9 @@ const (
 
 // A Stamp is what had been sent when a packet left, the packet included.
 type Stamp struct {
-	all, own int64 // bytes: on the uplink, and by this path
-	number   int64 // of packets by this path
+	all, own int64 // bytes: on the uplink, and to this receiver
+	number   int64 // of packets to this receiver
+	by       *Baseline
 }
 
 // A gauge measures the path to one receiver, from the packets that it reports.
@@ -63,12 +64,12 @@ type reading struct {
 }
 
 func (g *gauge) arrive(stamp Stamp, size int, sent, at time.Duration) {
-	g.queue.add(at - sent)
+	g.queue.add(at-sent, stamp.by)
 	if ahead := float64(stamp.number - g.newest.number); ahead > 0 {
-		if n := len(g.marks); ahead == 1 && n > 0 && sent-g.newestSent < inTrain {
+		if n := len(g.marks); ahead == 1 && n > 0 && stamp.by == g.newest.by && sent-g.newestSent < inTrain {
 			g.spacing.add(at, float64(stamp.all-g.newest.all), at-g.marks[n-1].at)
 		}
-		if sent-g.newestSent > blackout {
+		if sent-g.newestSent > blackout || stamp.by != g.newest.by {
 			ahead = 1
 		}
 		lost := 0.0 // in packets of the usual size, since a policer spares small ones
@@ -77,7 +78,7 @@ func (g *gauge) arrive(stamp Stamp, size int, sent, at time.Duration) {
 		}
 		g.span = g.span.plus(1, tally{lost + float64(size)/usualPacket, lost})
 		g.newest, g.newestSent = stamp, sent
-	} else {
+	} else if stamp.by == g.newest.by {
 		g.span.lost -= float64(size) / usualPacket // it was only overtaken
 	}
 	if len(g.marks) > 0 && at-g.marks[len(g.marks)-1].at > blackout {

@@ -14,8 +14,8 @@ const (
 	deepQueue = 60 * time.Millisecond
 	// Loss of up to mostSpared is taken to come after a downlink's queue, and so to be part of its load.
 	mostSpared = 0.06
-	// A downlink with room for boundless full videos is as wide as any.
-	boundless = 12
+	// A downlink with room for boundless full videos is as wide as any. What it has to spare moves by spareStep with each report.
+	boundless, spareStep = 12, 0.1
 	// skew more of the uplink's queue is discounted from a downlink's, since layers wait in it one behind another.
 	skew = 0.5
 )
@@ -27,6 +27,8 @@ const (
 	seating = 400 * time.Millisecond
 	// Our own account of the uplink's queue may run ahead of the measured one by at most unseen.
 	unseen = 150 * time.Millisecond
+	// A measured queue is taken to have drained by fading seconds a second since.
+	fading = 0.3
 	// sameQueue is how far two paths' queues may differ and still be one.
 	sameQueue = 5 * time.Millisecond
 )
@@ -46,6 +48,8 @@ type Group struct {
 	rate, usable, loss float64
 	// ease is how many times over the uplink can meet the layers' needs.
 	ease float64
+	// workedAt is when some path was last known to work.
+	workedAt time.Duration
 	// free is when it will have sent all that it was given.
 	free time.Duration
 }
@@ -59,6 +63,8 @@ type Member struct {
 	Stream bool
 	// Upload is the same for members that one packet on the uplink can reach, and under frame.MaxLayers.
 	Upload int
+	// Unproved says that its path is not known to work.
+	Unproved bool
 
 	gauge
 	downlink link
@@ -69,6 +75,8 @@ type Member struct {
 	since, reportedAt, weighedAt, movedAt time.Duration
 	// spare is what its downlink could carry besides.
 	spare float64
+	// forgotten is the number of the last packet that crossed other access links.
+	forgotten int64
 	portion
 }
 
@@ -98,27 +106,33 @@ func (g *Group) SpendVideo(now time.Duration, size int) { g.video.add(now, size)
 // Backlog is how long a packet sent now would wait for the uplink.
 func (g *Group) Backlog(now time.Duration) time.Duration { return max(g.free-now, 0) }
 
-// Stamp counts a packet that has just left for a member, by the path in use.
-func (g *Group) Stamp(m *Member, size int) Stamp {
-	m.sent = Stamp{g.spent, m.sent.own + int64(size), m.sent.number + 1}
+// Stamp counts a packet that has just left for a member, by the path with the given baseline.
+func (g *Group) Stamp(now time.Duration, m *Member, size int, by *Baseline) Stamp {
+	if m.sent.by != nil && by != m.sent.by {
+		m.movedAt = now
+	}
+	m.queue.adopt(by)
+	m.sent = Stamp{g.spent, m.sent.own + int64(size), m.sent.number + 1, by}
 	return m.sent
 }
 
 // Arrived takes the news that a stamped packet arrived, at a time of the receiver's clock.
 func (m *Member) Arrived(stamp Stamp, size int, sent, at time.Duration) {
-	m.arrive(stamp, size, sent, at)
+	if stamp.number > m.forgotten {
+		m.arrive(stamp, size, sent, at)
+	}
 }
 
-// Moved says that a member has a new path, which is about so much longer than the old, and may use other access links.
-func (g *Group) Moved(now time.Duration, m *Member, longer time.Duration, newUplink, newDownlink bool) {
-	const unexplained, farthest = 10 * time.Millisecond, 150 * time.Millisecond
-	m.newest, m.movedAt = m.sent, now
-	m.queue.moved(min(max(longer, 0)+unexplained, farthest))
+// Moved says that a member's packets now cross other access links.
+func (g *Group) Moved(m *Member, newUplink, newDownlink bool) {
+	if newUplink || newDownlink {
+		m.queue, m.forgotten = standing{}, m.sent.number
+	}
 	if newDownlink {
-		m.queue, m.downlink = standing{}, link{}
+		m.downlink = link{}
 	}
 	if newUplink {
-		m.queue, g.uplink, g.free = standing{}, link{}, 0
+		g.uplink, g.free, m.spacing = link{}, 0, spacing{}
 	}
 }
 
@@ -128,7 +142,7 @@ func (g *Group) Report(now time.Duration, m *Member, r *body.Report) {
 		m.since = now
 	}
 	m.crowd, m.reportedAt = r.Crowd, now
-	m.spare += needStep * (min(r.Crowd.Line, boundless*mostVideo) - r.Crowd.Own - r.Crowd.Others - m.spare)
+	m.spare += spareStep * (min(r.Crowd.Line, boundless*mostVideo) - r.Crowd.Own - r.Crowd.Others - m.spare)
 	if m.Stream {
 		m.spare = -mostVideo // TCP spaces packets in its own way
 	}
@@ -136,7 +150,7 @@ func (g *Group) Report(now time.Duration, m *Member, r *body.Report) {
 		spared := 1 - min(m.outlook.Loss, mostSpared)
 		m.crowd.Own, m.crowd.Others = m.crowd.Own/spared, m.crowd.Others/spared
 	}
-	if !m.queue.update(r.At, m.downlink.busy() || g.uplink.busy()) {
+	if !m.queue.update(r.At, m.downlink.busy() || g.uplink.busy(), m.newest.by) {
 		return
 	}
 	m.weighedAt = now
@@ -185,6 +199,7 @@ func (g *Group) weighQueue(now time.Duration, m *Member) {
 	}
 	if m.queue.length <= queue+sameQueue && m.steady() {
 		g.uplink.observe(now, queue, m.uplinkLoad(queue > deepQueue || overflow > 0), overflow > 0, m.slowNews())
+		g.replay(now, m, queue)
 	}
 	own, ok := reading{queue: m.queue.length - queue, load: m.crowd.Own + m.crowd.Others}, true
 	if own.queue <= deepQueue {
@@ -195,6 +210,21 @@ func (g *Group) weighQueue(now time.Duration, m *Member) {
 	} else if ok {
 		m.downlink.observe(now, own.queue, own.load, m.outlook.Overflow > 2*overflow, m.slowNews())
 	}
+}
+
+// replay raises our account of the uplink's queue to what a report shows: the queue that
+// its newest packet met, and all that has been sent behind that one.
+func (g *Group) replay(now time.Duration, m *Member, queue time.Duration) {
+	if g.rate > 0 && queue > deepQueue && !g.uplink.contested {
+		behind := time.Duration(float64(g.spent-m.newest.all) / g.rate * float64(time.Second))
+		g.free = max(g.free, min(m.newestSent+queue+behind, now+queue+unseen))
+	}
+}
+
+// queue is how long a packet sent to a member now would wait. What was measured fades with its age,
+// since every sender has been holding back: a frozen picture must not wait for news that is seconds late.
+func (g *Group) queue(now time.Duration, m *Member) time.Duration {
+	return max(m.queue.length-time.Duration(fading*float64(max(now-m.newestSent-m.outlook.RoundTrip, 0))), g.Backlog(now))
 }
 
 // apart returns a member's newest reading that the other paths have caught up with, less the queue

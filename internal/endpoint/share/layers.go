@@ -21,8 +21,11 @@ const (
 	// times itself. It counts as at most mostLead, so that no single frame decides.
 	changeCost, decisive, mostLead = 0.2, 0.4, 4
 	// A receiver with under ample times its need risks mush. That costs mushCost times the square of what it lacks.
-	ample, mushCost = 1.3, 30
+	ample, mushCost = 1.45, 30
 )
+
+// A supply is what the uplink has for video, and the share to use of what no layer needs.
+type supply struct{ rate, surplus float64 }
 
 // A grouping gives the layer of each of up to three receivers.
 type grouping [frame.MaxLayers]int
@@ -37,7 +40,7 @@ type layering struct {
 }
 
 // regroup returns the grouping for the next frame. A change costs key frames, so a small gain must last.
-func (l *layering) regroup(current grouping, demands []demand, uplink float64) grouping {
+func (l *layering) regroup(current grouping, demands []demand, uplink supply) grouping {
 	now := worth(current, demands, uplink) + changeCost
 	for i, g := range groupings {
 		l.leads[i] = max(l.leads[i]+min(worth(g, demands, uplink)-now, mostLead)*plan.Interval.Seconds(), 0)
@@ -56,7 +59,7 @@ type encoding struct{ need, cost, room, rate float64 }
 
 // divide shares the uplink among the layers. Each gets the same multiple of what its
 // receivers need, but no more than the thinnest of them has room for.
-func divide(g grouping, demands []demand, uplink float64) (layers [frame.MaxLayers]encoding) {
+func divide(g grouping, demands []demand, uplink supply) (layers [frame.MaxLayers]encoding) {
 	var costs [frame.MaxLayers][frame.MaxLayers]float64 // by layer and upload
 	for i, d := range demands {
 		l, cost := &layers[g[i]], &costs[g[i]][d.upload]
@@ -74,12 +77,12 @@ func divide(g grouping, demands []demand, uplink float64) (layers [frame.MaxLaye
 		}
 		return sum
 	}
-	if needed := fillTo(ample); needed < uplink {
-		uplink = needed + surplus*(uplink-needed)
+	if needed := fillTo(ample); needed < uplink.rate {
+		uplink.rate = needed + uplink.surplus*(uplink.rate-needed)
 	}
 	low, high := 0.0, mostVideo/leastVideo
 	for range 12 {
-		if middle := (low + high) / 2; fillTo(middle) > uplink {
+		if middle := (low + high) / 2; fillTo(middle) > uplink.rate {
 			high = middle
 		} else {
 			low = middle
@@ -91,7 +94,7 @@ func divide(g grouping, demands []demand, uplink float64) (layers [frame.MaxLaye
 
 // worth is the sum of the logs of the receivers' rates, less a penalty that grows
 // steeply as each nears its need: two small gains do not pay for another's mush.
-func worth(g grouping, demands []demand, uplink float64) (sum float64) {
+func worth(g grouping, demands []demand, uplink supply) (sum float64) {
 	layers := divide(g, demands, uplink)
 	for i, d := range demands {
 		rate := layers[g[i]].rate
@@ -104,7 +107,7 @@ func worth(g grouping, demands []demand, uplink float64) (sum float64) {
 			sum, floors, used = sum-layerCost, floors+leastVideo*l.cost, used+1
 		}
 	}
-	if used > 1 && floors > uplink {
+	if used > 1 && floors > uplink.rate {
 		return -1000 * used // not even the smallest frames fit
 	}
 	return sum

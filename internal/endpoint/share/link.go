@@ -7,15 +7,16 @@ import (
 
 const (
 	// Only fill of a link is shared out. Enough more is held back to empty a standing queue in drain, but never all but leastFill.
-	fill, leastFill = 0.96, 0.45
-	drain           = 700 * time.Millisecond
+	fill, leastFill = 0.985, 0.45
+	drain           = 600 * time.Millisecond
 	// After the link was full, the log of its estimate grows by growth a second, and ever faster, until it is full again.
-	growth, haste = 0.05, 0.4
-	// Time runs lateGrowth as fast while feedback is late, since an overshoot would go on for
-	// seconds, and crossedGrowth as fast where the line rate has proved to be out of reach.
-	lateGrowth, crossedGrowth = 0.15, 0.35
+	growth, haste = 0.05, 0.55
+	// Time runs lateGrowth as fast while feedback is late, since an overshoot would go on for seconds.
+	lateGrowth = 0.15
+	// A radio holds packets for a moment whatever its load. So under farBelow of the line rate, only a queue of radioRise is news.
+	farBelow, radioRise = 0.7, 45 * time.Millisecond
 	// A link never has more than reach times what it has carried, or than firstReach.
-	reach, firstReach = 2.5, 1_500_000.0 / 8
+	reach, firstReach = 3.0, 1_500_000.0 / 8
 	// A link that delivers busyShare of its rate is busy enough to explain a queue.
 	busyShare = 0.88
 	// firstRate is taken for a link that nothing is known of: room for the floor and a key frame.
@@ -23,11 +24,18 @@ const (
 )
 
 const (
+	// Only steadySurplus of what nobody needs is used. The rest keeps the queue short, and is there for repair.
+	// That falls to shakySurplus as a queue goes from shakyFrom to twice that, and recovers over shakyFor seconds.
+	steadySurplus, shakySurplus = 0.8, 0.3
+	shakyFrom, shakyFor         = 110 * time.Millisecond, 10
+)
+
+const (
 	// Foreign traffic shows as a queue that has stood this long while the line rate is crossedBy times what we get.
 	stood, crossedBy = 300 * time.Millisecond, 1.3
 	// The call has a right to ownShare of the line beside a TCP flow, and holds on to floorShare
 	// of it. Behind a queue of hopelessQueue that would gain nothing.
-	ownShare, floorShare = 0.5, 0.33
+	ownShare, floorShare = 0.5, 0.42
 	hopelessQueue        = 300 * time.Millisecond
 )
 
@@ -42,11 +50,12 @@ type link struct {
 	filled       bool          // whether it has ever been seen full
 	at           time.Duration
 	calm         float64 // seconds since it was full, slowed while feedback was late
+	shaky        float64 // from 0 to 1
 	emptyAt      time.Duration
 	ceiling      ceiling
 
 	line, lineWhenFull float64
-	// crossed says that it last filled well below its line rate, and contested that it still holds that queue.
+	// crossed says that it lately filled well below its line rate, and contested that it still holds that queue.
 	crossed, contested bool
 }
 
@@ -54,21 +63,23 @@ type link struct {
 // Overflowing says that the queue is full, and so can grow no more.
 func (l *link) observe(now, queue time.Duration, load float64, overflowing, late bool) {
 	passed := min(now-l.at, time.Second).Seconds()
+	l.shaky = max(l.shaky*math.Exp(-passed/shakyFor), min(float64(queue-shakyFrom)/float64(shakyFrom), 1))
 	if late {
 		passed *= lateGrowth
 	}
-	if l.crossed {
-		passed *= crossedGrowth
-	}
 	l.calm += passed
 	l.load, l.queue, l.level, l.at, l.proved = load, queue, min(l.level, queue), now, max(l.proved, load)
+	notable := rise
+	if load < farBelow*l.line && !l.crossed {
+		notable = radioRise
+	}
 	switch {
-	case queue > l.level+rise || overflowing:
+	case queue > l.level+notable || overflowing:
 		l.full, l.proved, l.level, l.filled, l.calm = load, load, queue, true, 0
-	case queue > rise:
+	case queue > notable:
 		l.full, l.calm = max(l.full, load), 0
 	default:
-		l.emptyAt, l.contested = now, false
+		l.emptyAt, l.contested, l.crossed = now, false, l.crossed && l.calm < 1
 		return
 	}
 	l.lineWhenFull = l.line
@@ -80,7 +91,10 @@ func (l *link) observe(now, queue time.Duration, load float64, overflowing, late
 	}
 }
 
-func (l *link) busy() bool { return l.queue > rise && l.load > busyShare*l.full }
+// surplus is the share to use of what nobody needs. The more is in flight when a link falls, the longer the freeze.
+func (l *link) surplus() float64 { return steadySurplus + l.shaky*(shakySurplus-steadySurplus) }
+
+func (l *link) busy() bool { return l.queue > rise && l.load > busyShare*min(l.full, l.line/crossedBy) }
 
 // rate is what the call can have of the link, given its line rate, or 0 for that if it is unknown.
 func (l *link) rate(line float64) float64 {
@@ -93,7 +107,7 @@ func (l *link) rate(line float64) float64 {
 		if l.queue <= rise {
 			full = max(full, floorShare*l.lineWhenFull)
 		}
-		rate = min(rate, full*math.Exp(min(growth*t+haste*t*t, 10)))
+		rate = min(rate, max(l.proved, full*math.Exp(min(growth*t+haste*t*t, 10))))
 	}
 	if l.contested {
 		rate = max(rate, ownShare*line)

@@ -15,14 +15,14 @@ const (
 
 // wants is the demand of a receiver with room for so many kbit/s, of which it needs so many.
 func wants(room, need float64) demand {
-	return demand{need: need * kbps, cost: 1, free: math.MaxUint32, senders: 1, most: room * kbps}
+	return demand{need: need * kbps, cost: 1, free: math.MaxUint32, extra: 1, most: room * kbps}
 }
 
 // settle returns the grouping that holds after two seconds.
 func settle(g grouping, demands []demand, uplink float64) grouping {
 	var l layering
 	for range 60 {
-		g = l.regroup(g, demands, uplink)
+		g = l.regroup(g, demands, supply{uplink, steadySurplus})
 	}
 	return g
 }
@@ -47,7 +47,7 @@ func TestReceiversShareALayerUnlessOneWouldSpoilIt(t *testing.T) {
 }
 
 func TestASenderGetsWhatItNeedsOfADownlinkBeforeTheRestIsShared(t *testing.T) {
-	d := demand{need: 400 * kbps, cost: 1, free: 900 * kbps, senders: 3, least: 300 * kbps, most: mostVideo}
+	d := demand{need: 400 * kbps, cost: 1, free: 900 * kbps, extra: 0.3, least: 300 * kbps, most: mostVideo}
 	if got := d.room(700 * kbps); got < 700*kbps || got > d.free {
 		t.Errorf("with 900 kbit/s that no other needs, a layer that needs 700 got %.0f", got/kbps)
 	}
@@ -61,7 +61,7 @@ func FuzzLayersNeverExceedTheUplinkOrAReceiver(f *testing.F) {
 	f.Fuzz(func(t *testing.T, r0, n0, r1, n1, r2, n2, uplink uint16, which uint8) {
 		demands := []demand{wants(float64(r0), float64(n0)+1), wants(float64(r1), float64(n1)+1), wants(float64(r2), float64(n2)+1)}
 		g := settle(groupings[int(which)%len(groupings)], demands, float64(uplink)*kbps)
-		layers := divide(g, demands, float64(uplink)*kbps)
+		layers := divide(g, demands, supply{float64(uplink) * kbps, 1})
 		for i, d := range demands {
 			if rate := layers[g[i]].rate; !(rate <= max(d.most, leastVideo)) || layers[0].rate+layers[1].rate+layers[2].rate > float64(uplink)*kbps+1 {
 				t.Errorf("%v gives %v", g, layers)
@@ -117,12 +117,26 @@ func TestAMeterTellsEachSenderOfTheOthers(t *testing.T) {
 func TestAQueueThatWeCauseIsNeverTakenForDistance(t *testing.T) {
 	for _, busy := range []bool{true, false} {
 		var q standing
+		var b Baseline
 		for now := span; now < 5*time.Second; now += span {
-			q.add(30*ms + min(now-span, 80*ms))
-			q.update(now, busy)
+			q.add(30*ms+min(now-span, 80*ms), &b)
+			q.update(now, busy, &b)
 		}
 		if forgiven := q.length <= rise; forgiven == busy {
 			t.Errorf("with the link busy: %v, 80 ms of delay counts as %v", busy, q.length)
+		}
+	}
+}
+
+func TestAQueueThatStandsThroughManyMovesIsStillSeen(t *testing.T) {
+	var q standing
+	q.add(30*ms, &Baseline{Probed: 30 * ms})
+	for move := range time.Duration(10) {
+		b := Baseline{Probed: 30*ms + move%2*900*ms} // probes wait in the queue too
+		q.sampled = false
+		q.add(930*ms, &b)
+		if q.update((move+1)*span, true, &b); q.length < 900*ms-farthest-span {
+			t.Fatalf("after %d moves, a queue of 900 ms counts as %v", move+1, q.length)
 		}
 	}
 }

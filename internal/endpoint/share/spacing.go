@@ -7,11 +7,12 @@ import (
 )
 
 const (
-	// A link's rate is read from the packets of the last spacingSpan, and from at least fewestGaps.
+	// A link's rate is read from the packets of the last spacingSpan, and from at least fewestGaps that are not stale.
+	staleAfter  = 500 * time.Millisecond
 	spacingSpan = 200 * time.Millisecond
 	fewestGaps  = 8
 	// A downlink's rate is that of its closest closeShare of bytes. All of a train's packets are close, so its rate is their median.
-	closeShare, trainShare = 0.15, 0.5
+	closeShare, trainShare = 0.15, 0.55
 	// leastGap is the wire's unit of time.
 	leastGap = 50 * time.Microsecond
 )
@@ -44,7 +45,7 @@ func (s *spacing) rate(share float64) float64 {
 	recent := space[:0]
 	for i := s.count - 1; i >= max(s.count-len(s.gaps), 0); i-- {
 		g := s.gaps[i%len(s.gaps)]
-		if len(recent) >= fewestGaps && recent[0].at-g.at > spacingSpan {
+		if len(recent) >= fewestGaps && recent[0].at-g.at > spacingSpan || len(recent) > 0 && recent[0].at-g.at > staleAfter {
 			break
 		}
 		recent, bytes = append(recent, g), bytes+g.bytes

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
@@ -53,5 +55,36 @@ func TestOneBadPartyDoesNotLowerTheOthers(t *testing.T) {
 		if got := settledKbps(call, "doctor", "surgeon"); got < 2250 {
 			t.Errorf("beside a %s downlink, the others saw %.0f kbit/s of each other", trouble, got)
 		}
+	}
+}
+
+func TestAGroupIsHeardThroughAFailoverWithLateFeedback(t *testing.T) {
+	// On the new relay nothing is acknowledged for seconds, which one path's forecast takes for a queue.
+	for seed := range uint64(6) {
+		s := simtest.Load(t, groupOf("{name: dsl, up: {kbps: 6900, delay: 36ms}, down: {kbps: 3400, loss_pct: 5, delay: 36ms}}"))
+		s.Relays = append(s.Relays, scenario.Relay{ID: "b", Region: "eu", Capacity: 10})
+		s.FeedbackDelay = []scenario.FeedbackDelay{{During: scenario.Window{3 * time.Second, s.Duration}, Min: time.Second, Max: 2 * time.Second}}
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(10 * time.Second)
+		call.Kill("relay-of:doctor")
+		call.Finish()
+		for _, pair := range [][2]string{{"doctor", "patient"}, {"patient", "doctor"}, {"surgeon", "doctor"}} {
+			if gap := call.Heard(pair[0], pair[1]).Between(9*time.Second, 15*time.Second).LongestGap(); gap > 500*time.Millisecond {
+				t.Errorf("seed %d: %s did not hear %s for %v", seed+1, pair[1], pair[0], gap)
+			}
+		}
+	}
+}
+
+func TestAGroupStaysSharpOverARadioThatHoldsPackets(t *testing.T) {
+	s := simtest.Load(t, groupOf("{name: lte, up: {kbps: 4000, delay: 25ms}, down: {delay: 25ms}}"))
+	// It passes 3,000 kbit/s on average, but nothing for 100 ms in every 600.
+	s.Parties[2].Networks[0].Down.Trace = &scenario.Trace{Rows: []scenario.Row{
+		{Conditions: scenario.Conditions{Kbps: 3600}}, {At: 500 * time.Millisecond}, {At: 600 * time.Millisecond},
+	}}
+	call := simtest.StartWith(t, s, sim.Options{})
+	call.Finish()
+	if got := settledKbps(call, "doctor", "patient"); got < 800 {
+		t.Errorf("of its half of 3,000 kbit/s, the patient saw %.0f", got)
 	}
 }

@@ -1,0 +1,60 @@
+package share
+
+import (
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/endpoint/plan"
+)
+
+const (
+	// Frames are skipped while the uplink is skipBacklog behind.
+	skipBacklog = 70 * time.Millisecond
+	// No more than mostSkips are skipped in a row if the next would be in time, and no more than
+	// starving if we only believe that it would not. A path that is thinner than audioOnly gets none.
+	mostSkips, starving = 4, 10
+	audioOnly           = 170_000.0 / 8
+	// After adrift with no path known to work, the picture drops to the floor: nothing would tell us of a queue.
+	adrift = 150 * time.Millisecond
+	// A receiver that has been silent for gone is sent nothing, as in a call of two.
+	gone = 3 * time.Second
+)
+
+// OverBudget is the reason for skipping a frame that would do no harm, but is not paid for.
+const OverBudget = "over budget"
+
+// Next chooses the size of a member's next frame.
+func (g *Group) Next(now time.Duration, m *Member, o plan.Outlook, f plan.Frame) plan.Choice {
+	c := g.budgeted(now, m, o, f)
+	starved := m.skipped >= starving && o.Silent < gone && g.Backlog(now) < frame.Deadline/2 && g.fitsVideo(m)
+	if c.Kbps == 0 && starved || c.Kbps > 0 && now-g.workedAt > adrift {
+		c.Kbps, c.Why = frame.MinKbps, "floor"
+	}
+	if m.skipped++; c.Kbps > 0 {
+		m.skipped = 0
+	}
+	return c
+}
+
+func (g *Group) fitsVideo(m *Member) bool { return min(g.rate, m.equal) > audioOnly }
+
+func (g *Group) budgeted(now time.Duration, m *Member, o plan.Outlook, f plan.Frame) plan.Choice {
+	// Frames come out larger or smaller than asked, and repair is never quite what was expected.
+	bytes := m.budget * plan.Interval.Seconds()
+	m.owed = min(max(m.owed-bytes, -bytes), 6*max(bytes, leastFrame))
+	c := plan.Budgeted(o, (bytes-repay*m.owed)/m.cost, f.Cost)
+	if m.stalled() || m.Stream && o.Queue >= streamQueue { // the path's own forecast sees a stall sooner than any budget
+		if alone := plan.Next(o, f); alone.Kbps < c.Kbps {
+			return alone
+		}
+	}
+	switch {
+	case f.Skipped >= mostSkips && o.Arrival() < frame.Deadline && g.fitsVideo(m):
+		return c // a poor picture, but not a frozen one
+	case g.Backlog(now) > skipBacklog, o.Arrival() > frame.Deadline && o.Queue > skipBacklog:
+		return plan.Choice{Why: "draining"}
+	case c.Kbps == frame.MinKbps && m.owed > 3*leastFrame:
+		return plan.Choice{Why: OverBudget} // below the encoder's least rate, only skipping keeps the budget
+	}
+	return c
+}
