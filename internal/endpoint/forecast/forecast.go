@@ -74,6 +74,8 @@ type Forecast struct {
 	Busy time.Duration
 	// Stalled is for how long the path is known to have delivered nothing that it owed.
 	Stalled time.Duration
+	// Restless runs from 0, on a link that never wavers, toward 1.
+	Restless float64
 	// Measured is false while all this is a first guess.
 	Measured bool
 	// Reactive marks the control for all claims about prediction: rate and queue are just the last measurements.
@@ -258,6 +260,7 @@ func (p *Path) learnLoss(skipped []*Packet, packet *Packet, rate float64) (bytes
 // Forecast says what to expect from now on.
 func (p *Path) Forecast(now time.Duration) Forecast {
 	f := Forecast{Measured: p.heard, Reactive: p.reactive, RoundTrip: firstTrip, Train: p.capacity.slowRate()}
+	f.Restless = p.capacity.restless()
 	f.Yielding = p.neighbours.mayBeCalls()
 	f.Allowance, f.Debt = p.budget.left(now, p.limit())
 	f.Loss, f.Run, f.Overflow = p.loss.predict(p.reactive)

@@ -25,6 +25,9 @@ const (
 	swingMemory = 4 * time.Second
 	// Delay of up to swingWeight times the largest recent swing is put down to the path.
 	swingWeight = 2.0
+	// So is roughWeight times the roughness beyond smooth. See journal/two-way.md.
+	roughWeight, roughnessStep = 5.0, 0.05
+	smooth                     = 3 * time.Millisecond
 )
 
 // A setting is what the rest of the forecast knows of the path.
@@ -56,6 +59,7 @@ type watch struct {
 	span      span
 	last      Packet
 	swing     swing
+	roughness roughness
 }
 
 // A span is what became of the packets sent in about spanLength.
@@ -66,7 +70,7 @@ type span struct {
 
 // add takes a packet that arrived and those just before it that did not, and reports whether there is a new sight.
 func (w *watch) add(in setting, skipped []*Packet, p *Packet) (ended bool) {
-	in.floor += scale(w.swing.add(p, w.last), swingWeight)
+	in.floor += max(scale(w.swing.add(p, w.last), swingWeight), w.roughness.most())
 	s := &w.span
 	if length := p.Sent - s.start; length >= spanLength || s.bytes == 0 {
 		if ended = s.bytes > 0; ended {
@@ -101,6 +105,7 @@ func (w *watch) endSpan(in setting, length time.Duration) {
 	w.sending += (s.bytes/length.Seconds() - w.sending) * sendingStep
 	w.lossy += (s.lostBytes/s.bytes - in.loss - w.lossy) * lossyStep
 	if w.total > 0 {
+		w.roughness.add(s.least - w.least)
 		w.growth += (float64(s.least-w.least)/float64(length) - w.growth) * growthStep
 	}
 	w.sent, w.least, w.queue, w.total = s.start, s.least, s.least-in.floor, w.total+s.bytes
@@ -122,6 +127,19 @@ func (s *swing) add(p *Packet, last Packet) time.Duration {
 	s.most = max(s.fall, scale(s.most, 1-min(float64(apart)/float64(swingMemory), 1)))
 	return s.most
 }
+
+// roughness is how far each span's least delay strays from a straight line through the last two.
+// A queue fills and drains smoothly, but a satellite's delay jumps about, and no cut of ours would calm it.
+type roughness struct{ step, mean time.Duration }
+
+func (r *roughness) add(step time.Duration) {
+	const jump = 10 * time.Millisecond // one outage counts for little more
+	r.mean += scale(min((step-r.step).Abs(), 2*r.mean+jump)-r.mean, roughnessStep)
+	r.step = step
+}
+
+// most is how much delay to put down to the path.
+func (r *roughness) most() time.Duration { return scale(r.mean-smooth, roughWeight) }
 
 // since returns how fast the queue has grown since an earlier sight, and how fast we have sent.
 func (s sight) since(then sight) (growth, sending float64) {

@@ -21,7 +21,7 @@ const (
 	struckQueue = 200 * time.Millisecond
 )
 
-// mostBelief is how many jams of one kind it takes to undo a long run of the other.
+// mostBelief is how many jams must strike both ways before the next is expected to. One may be chance.
 const mostBelief = 2
 
 // A Hedge reads trouble in the other direction as a warning about ours. When a radio fades,
@@ -48,7 +48,7 @@ func (h *Hedge) Apply(now, jam time.Duration, o Outlook) Outlook {
 	case now-o.Age > h.began+frame.Deadline/4:
 		h.judged, h.belief = true, max(h.belief-1, -1)
 	}
-	if jammed && h.belief > 0 && now-h.began < hedgeFor {
+	if jammed && h.belief == mostBelief && now-h.began < hedgeFor {
 		queue := time.Duration(jamShare * float64(jam))
 		if now-h.began > silenceFor {
 			queue = min(queue, floorQueue)

@@ -14,7 +14,9 @@ const (
 	// at probeQuickly: if replies are 2 s late, there is no time to ask twice.
 	burstRounds = 4
 	burstGap    = 50 * time.Millisecond
+	// The rest between bursts grows from burstAgain to longestRest.
 	burstAgain  = 2 * time.Second
+	longestRest = 15 * time.Second
 )
 
 // A lag compares the way out to the home with the way out to one standby, by
@@ -75,7 +77,12 @@ func (r *Router) worsened(y *relay) bool {
 
 // suspect starts a burst of probes, to learn whether a stall was the relay's doing.
 func (r *Router) suspect() {
-	if len(r.order) > 1 && r.now > r.suspected+burstAgain {
-		r.suspected, r.burst, r.probed = r.now, 2*burstRounds, 0
+	if len(r.order) < 2 || r.now <= r.suspected+r.burstRest {
+		return
 	}
+	// Where stalls are a habit of the link, each burst only lengthens the next one.
+	if r.burstRest = min(3*r.burstRest, longestRest); r.now > r.suspected+2*longestRest {
+		r.burstRest = burstAgain
+	}
+	r.suspected, r.burst, r.probed = r.now, 2*burstRounds, 0
 }

@@ -239,7 +239,7 @@ func (r *Router) doubt(p *peer, w *path) {
 		r.checkPathsThrough(w.relay)
 	}
 	if p.lost == 0 && (w.deaf || w.relay != nil && w.link().heard > w.heard+beat) {
-		p.grace = benefitOfDoubt
+		p.grace = stallOutlasted
 	}
 }
 

@@ -76,8 +76,8 @@ type Router struct {
 	probed          time.Duration
 	rounds          int
 	// burst is how many rounds of probes are left of those that a stall began, at suspected.
-	burst     int
-	suspected time.Duration
+	burst                int
+	suspected, burstRest time.Duration
 	// canvass asks this Poll to probe every relay, as it last did at canvassed.
 	canvass   bool
 	canvassed time.Duration

@@ -12,7 +12,9 @@ const (
 	wantLasts = 300 * time.Millisecond
 	// linger keeps a seat that nobody claims, for the packets that are still on their way to it.
 	linger = 600 * time.Millisecond
-	// benefitOfDoubt delays a search when the relay in use is known to be alive.
+	// stallOutlasted delays a search when the relay in use still answers: it is then an access link that has stalled.
+	stallOutlasted = 600 * time.Millisecond
+	// benefitOfDoubt delays it further where seats are short.
 	benefitOfDoubt = 250 * time.Millisecond
 	// widenEvery adds a relay to a search whose parties may have picked differently.
 	widenEvery = 300 * time.Millisecond

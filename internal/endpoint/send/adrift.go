@@ -1,15 +1,9 @@
 package send
 
-import (
-	"time"
+import "github.com/harborline/harborline/internal/endpoint/route"
 
-	"github.com/harborline/harborline/internal/endpoint/route"
-)
-
-// adriftAfter is how long the peer must be silent before a doubted relay is taken to have gone.
-const adriftAfter = 250 * time.Millisecond
-
-// adrift reports that a path is by a relay that has fallen silent, or by its successor, which has yet to open.
-func (r *routes) adrift(by *path, silent time.Duration) bool {
-	return by.Relay != "" && (by.State == route.Opening && r.moved || by.State == route.Doubted && silent > adriftAfter)
+// adrift reports that the media has left a relay for one that has yet to open. Silence alone
+// is no reason to send less: it is far more often the way back that has stalled.
+func (r *routes) adrift(by *path) bool {
+	return by.Relay != "" && by.State == route.Opening && r.moved
 }

@@ -17,6 +17,9 @@ const (
 	// A leg holds the queue if more than blamed of its last tellingPackets matched.
 	tellingPackets = 5
 	blamed         = 0.4
+	// What a leg has carried fades over widestMemory. It has room for a copy if that is nearlyTwo times the rate now.
+	widestMemory = 100 * time.Second
+	nearlyTwo    = 1.8
 )
 
 // bottlenecks says which legs hold the queue. When only one party has two networks, its
@@ -27,6 +30,8 @@ type bottlenecks map[route.Leg]blame
 type blame struct {
 	share   float64
 	packets int
+	// widest is the most, in natural logs, that any path through the leg has lately carried.
+	widest float64
 }
 
 func (b bottlenecks) holds(leg route.Leg) bool { return b[leg].share > blamed }
@@ -34,6 +39,22 @@ func (b bottlenecks) holds(leg route.Leg) bool { return b[leg].share > blamed }
 // sharesBottleneck reports whether what one path sends would hold up the other.
 func (p *path) sharesBottleneck(other *path) bool {
 	return p.sameLinks(other) || p.Near == other.Near && p.bottlenecks.holds(p.Near) || p.Far == other.Far && p.bottlenecks.holds(p.Far)
+}
+
+// widen takes what a path has shown of both its legs.
+func (b bottlenecks) widen(c *path, passed time.Duration) {
+	for _, leg := range [...]route.Leg{c.Near, c.Far} {
+		known := b[leg]
+		known.widest = max(known.widest-float64(passed)/float64(widestMemory), logRate(c.survey.rate))
+		b[leg] = known
+	}
+}
+
+// roomBeside reports whether any leg that two paths have in common has been seen to carry nearly two copies
+// of what the other does. Without that proof a copy may halve the other's rate, which would call for more copies.
+func (p *path) roomBeside(other *path) bool {
+	need := logRate(nearlyTwo * other.survey.rate)
+	return (p.Near != other.Near || p.bottlenecks[p.Near].widest >= need) && (p.Far != other.Far || p.bottlenecks[p.Far].widest >= need)
 }
 
 // locate takes one of the scout's packets that arrived on a path with one leg in common with the active one.
@@ -56,7 +77,7 @@ func (p *peer) locate(c *path, s *forecast.Packet) {
 	b, waited := p.bottlenecks[leg], s.Arrival-s.Sent-c.survey.quickest
 	switch expected := ahead.Arrival - due; {
 	case ahead.Fate == forecast.InFlight && p.reportAt-due > waited+ownQueue, ahead.Fate == forecast.Arrived && expected > 2*waited+ownQueue:
-		b = blame{packets: 1} // it went straight past a long queue
+		b.share, b.packets = 0, 1 // it went straight past a long queue
 	case ahead.Fate == forecast.Arrived && expected > tellingWait:
 		matched := 0.0
 		if (waited - expected).Abs() < matchWithin+expected/5 {

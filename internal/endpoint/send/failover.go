@@ -158,6 +158,9 @@ func (p *peer) complete(now time.Duration, c *path, o *plan.Outlook) {
 		held := p.reportAt - least - max(p.movedAt, c.survey.since, c.Seated) - plan.Interval
 		o.Queue, o.QueueAtBest = max(o.Queue, held), max(o.QueueAtBest, held)
 	}
+	if left := p.leftBehind(now, c, o); left > 0 {
+		o.Queue, o.QueueAtBest = max(o.Queue, left), max(o.QueueAtBest, left/2)
+	}
 	o.Queue, o.QueueAtBest = max(o.Queue, p.busyUntil-now), max(o.QueueAtBest, p.busyUntil-now)
 	o.QueueAtLow = max(o.QueueAtLow, o.Queue)
 }
@@ -167,4 +170,23 @@ func (p *peer) occupy(now time.Duration, by *path, size int) {
 	if c := p.planned(); c != nil && c.sharesBottleneck(by) && p.outlook.Rate > 0 {
 		p.busyUntil = max(p.busyUntil, now) + time.Duration(float64(size)/max(p.outlook.Rate, p.outlook.Train/2)*float64(time.Second))
 	}
+}
+
+// leftBehind is what remains of a long queue that the last packet to arrive met on another path, through the same bottleneck.
+func (p *peer) leftBehind(now time.Duration, c *path, o *plan.Outlook) time.Duration {
+	last := p.latest
+	if last.Packet == nil || last.on == c || !last.on.sharesBottleneck(c) {
+		return 0
+	}
+	least, known := last.on.forecast.Least()
+	free := last.Arrival - least
+	if !known || free-last.Sent < stallQueue {
+		return 0
+	}
+	for _, s := range p.sent {
+		if s.counter > last.counter && s.on.sharesBottleneck(c) {
+			free = max(free, s.Sent) + time.Duration(float64(s.Size+s.Ahead)/o.Train*float64(time.Second))
+		}
+	}
+	return free - now
 }

@@ -47,7 +47,7 @@ func (s *Sender) hedge(now time.Duration, p *peer, was *path) *path {
 	}
 	return p.best(func(c *path) bool {
 		// Two paths that share one link and run equally fast are both held back by that one.
-		return c.spareFor(from) && c.survey.measured && math.Abs(logRate(c.survey.rate)-logRate(from.survey.rate)) > nearEqual/2
+		return c.spareFor(from) && c.survey.measured && c.roomBeside(from) && math.Abs(logRate(c.survey.rate)-logRate(from.survey.rate)) > nearEqual/2
 	})
 }
 

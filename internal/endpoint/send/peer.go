@@ -47,6 +47,8 @@ type peer struct {
 	reportAt time.Duration
 	listed   uint32
 	patience time.Duration
+	// latest is the last packet known to have arrived, by any path.
+	latest sentPacket
 	// reportCame is when it came, by our clock.
 	reportCame time.Duration
 	// theirLead is what it adds to its clock to check our frames' deadlines, and likelyLead our best guess at minus that.
@@ -93,6 +95,9 @@ func (p *peer) report(now time.Duration, f *body.Report, likelyLead time.Duratio
 			p.Arrived(packet.stamp, packet.Size, packet.Sent, a.At)
 		}
 		packet.Fate, packet.Arrival = forecast.Arrived, a.At
+		if p.latest.Packet == nil || a.At >= p.latest.Arrival {
+			p.latest = packet
+		}
 	}
 	for _, path := range p.paths {
 		path.forecast.Report(now, f.At, p.patience)
@@ -136,7 +141,7 @@ func (p *peer) outlookOf(now time.Duration, path *path) plan.Outlook {
 	if o.Measured {
 		o.Delay = max(o.Base+p.theirLead, 0)
 	}
-	o.Adrift = p.adrift(path, o.Silent)
+	o.Adrift = p.adrift(path)
 	p.complete(now, path, &o)
 	return o
 }

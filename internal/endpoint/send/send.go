@@ -157,8 +157,8 @@ func (s *Sender) Poll(now time.Duration) time.Duration {
 // Reports go every reportEvery, but take at most reportShare of a thin uplink.
 const (
 	reportEvery    = 30 * time.Millisecond
-	slowestReports = 60 * time.Millisecond
-	reportShare    = 0.05
+	slowestReports = 90 * time.Millisecond
+	reportShare    = 0.03
 	reportSize     = 90.0
 )
 

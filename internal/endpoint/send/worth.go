@@ -62,6 +62,9 @@ func (s *Sender) weigh(now time.Duration, p *peer, c *path) {
 		delay = frame.Deadline / 4
 	}
 	v.rate = v.expect(now, v.rate)
+	if v.measured {
+		p.bottlenecks.widen(c, min(now-p.chosenAt, plan.Interval))
+	}
 	v.bias = s.bias(c) - delayCost*delay.Seconds()
 	timely := 1 - float64(max(v.wait-ownQueue, 0))/float64(frame.Deadline/2)
 	timely = max(min(timely, float64(o.Slack()-v.wait)/float64(frame.Deadline/4)), 0.05)

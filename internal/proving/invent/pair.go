@@ -26,3 +26,31 @@ func Pair(seed uint64, from []*scenario.Trace) *scenario.Scenario {
 	block(s, "tech", "clinic")
 	return s
 }
+
+// TwoWay is a relayed call in which one party's link, or both, follows a trace in each direction.
+// Feedback then stalls as media does: at the same moments on a third of the links, and otherwise at others.
+func TwoWay(seed uint64, from []*scenario.Trace) *scenario.Scenario {
+	s, d := begin("two-way", seed, 30*time.Second)
+	traced := func(queueBytes int) scenario.Link {
+		link := scenario.Clean()
+		link.Trace, link.QueueBytes = pick(d, from...), queueBytes
+		link.From = d.between(0, link.Trace.Length())
+		return link
+	}
+	for i, id := range partyNames[:2] {
+		up, down := d.access(700)
+		if i == 0 || d.chance(0.3) {
+			if up, down = traced(150000), traced(300000); d.chance(1.0 / 3) {
+				down = up
+			}
+		}
+		p := party(id, up, down)
+		if d.chance(0.5) {
+			p.Clock = d.clock()
+		}
+		s.Parties = append(s.Parties, p)
+	}
+	addRelays(s, d)
+	block(s, "tech", "clinic")
+	return s
+}
