@@ -22,11 +22,11 @@ import (
 
 // A sweeper is the sweep command's flags, and what it has seen so far.
 type sweeper struct {
-	draw, pairs, chaos, faults, groups, jams, satellites int
-	seeds, workers, bucketBytes                          int
-	firstSeed                                            uint64
-	peersFile, out                                       string
-	reactive, verbose                                    bool
+	draw, pairs, twoWay, chaos, faults, groups, jams, satellites int
+	seeds, workers, bucketBytes                                  int
+	firstSeed                                                    uint64
+	peersFile, out                                               string
+	reactive, verbose                                            bool
 
 	w     io.Writer
 	peers check.Peers
@@ -49,6 +49,7 @@ func init() {
 	flags.IntVar(&s.chaos, "chaos", 0, "run `N` calls with random scenarios and faults")
 	flags.IntVar(&s.faults, "faults", 0, "run `N` calls whose relay fails once, at a random moment")
 	flags.IntVar(&s.pairs, "pairs", 0, "run `N` calls from a phone with two networks, each over one of the given traces")
+	flags.IntVar(&s.twoWay, "two-way", 0, "run `N` relayed calls with one of the given traces in each direction")
 	flags.IntVar(&s.groups, "groups", 0, "run `N` calls of three or four parties on uneven links")
 	flags.IntVar(&s.jams, "jams", 0, "run `N` calls from a short link whose queue others have filled, so that it looks long")
 	flags.IntVar(&s.satellites, "satellites", 0, "run `N` calls from a link that really is long")
@@ -103,6 +104,8 @@ func (s *sweeper) run(cmd *cobra.Command, args []string) (err error) {
 	return cmd.Context().Err()
 }
 
+func (s *sweeper) needsTraces() bool { return s.draw+s.pairs+s.twoWay > 0 }
+
 // sets loads the scenarios and traces named by the arguments, and adds the random calls asked for.
 func (s *sweeper) sets(args []string) (sets []callSet, err error) {
 	var traces []*scenario.Trace
@@ -111,7 +114,7 @@ func (s *sweeper) sets(args []string) (sets []callSet, err error) {
 		return nil, err
 	}
 	for _, file := range files {
-		if s.draw+s.pairs > 0 && strings.HasSuffix(file, ".csv") {
+		if s.needsTraces() && strings.HasSuffix(file, ".csv") {
 			trace, err := scenario.LoadTrace(file)
 			if err != nil {
 				return nil, err
@@ -130,20 +133,21 @@ func (s *sweeper) sets(args []string) (sets []callSet, err error) {
 		}
 		sets[len(sets)-1].given = append(sets[len(sets)-1].given, given)
 	}
-	if s.draw+s.pairs > 0 && len(traces) == 0 {
-		return nil, errors.New("--draw and --pairs need traces: name .csv files or a folder of them")
+	if s.needsTraces() && len(traces) == 0 {
+		return nil, errors.New("--draw, --pairs and --two-way need traces: name .csv files or a folder of them")
 	}
 	sets = slices.DeleteFunc(append(sets,
 		callSet{name: "draw", count: s.draw, random: func(seed uint64) *scenario.Scenario { return invent.Draw(seed, traces) }},
 		callSet{name: "faults", count: s.faults, random: invent.Fault},
 		callSet{name: "pairs", count: s.pairs, random: func(seed uint64) *scenario.Scenario { return invent.Pair(seed, traces) }},
+		callSet{name: "two-way", count: s.twoWay, random: func(seed uint64) *scenario.Scenario { return invent.TwoWay(seed, traces) }},
 		callSet{name: "groups", count: s.groups, random: invent.Group},
 		callSet{name: "jams", count: s.jams, random: invent.Jam},
 		callSet{name: "satellites", count: s.satellites, random: invent.Satellite},
 		callSet{name: "chaos", count: s.chaos, random: invent.Chaos},
 	), func(set callSet) bool { return set.given == nil && set.count <= 0 })
 	if len(sets) == 0 {
-		return nil, errors.New("nothing to run: name scenarios, or give --draw, --pairs, --faults, --groups, --jams, --satellites or --chaos")
+		return nil, errors.New("nothing to run: name scenarios, or give --draw, --pairs, --two-way, --faults, --groups, --jams, --satellites or --chaos")
 	}
 	return sets, nil
 }
@@ -156,11 +160,11 @@ func (s *sweeper) files(args []string) (files []string, err error) {
 			continue
 		}
 		found, _ := filepath.Glob(filepath.Join(arg, "*.yaml"))
-		if len(found) == 0 && s.draw+s.pairs > 0 {
+		if len(found) == 0 && s.needsTraces() {
 			found, _ = filepath.Glob(filepath.Join(arg, "*.csv"))
 		}
 		if len(found) == 0 {
-			return nil, fmt.Errorf("%s holds no scenario, nor a trace for --draw or --pairs", arg)
+			return nil, fmt.Errorf("%s holds no scenario, nor a trace for --draw, --pairs or --two-way", arg)
 		}
 		files = append(files, found...)
 	}

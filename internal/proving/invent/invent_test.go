@@ -12,7 +12,8 @@ import (
 func TestInventedScenariosAreValidAndSeeded(t *testing.T) {
 	trace := traces.Styles["3g"].Generate(1, time.Minute)
 	draw := func(seed uint64) *scenario.Scenario { return Draw(seed, []*scenario.Trace{trace}) }
-	for _, kind := range []func(uint64) *scenario.Scenario{draw, Fault, Group, Jam, Satellite, Chaos} {
+	twoWay := func(seed uint64) *scenario.Scenario { return TwoWay(seed, []*scenario.Trace{trace}) }
+	for _, kind := range []func(uint64) *scenario.Scenario{draw, twoWay, Fault, Group, Jam, Satellite, Chaos} {
 		for seed := range uint64(500) {
 			s := kind(seed)
 			if err := s.Validate(s.Name); err != nil {
