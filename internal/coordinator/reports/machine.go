@@ -25,8 +25,8 @@ const (
 	snapshotEvery = 2 * time.Second
 	// snapshotAfter entries are enough for one: an idle cluster makes one a second, to expire reports.
 	snapshotAfter = 8
-	// entriesAtOnce, each of up to batchBytes, bound a message to a follower at 2 MB.
-	entriesAtOnce = 16
+	// entriesAtOnce lets one message to a follower take all that three nodes have on their way: about 1 MB, packed.
+	entriesAtOnce = 3 * mostBatches
 )
 
 // nobody is the id of no node.

@@ -103,7 +103,7 @@ func newPeers(c Config) *peers {
 		DialContext:         (&net.Dialer{Timeout: peerTimeout}).DialContext,
 		TLSClientConfig:     c.TLS,
 		TLSHandshakeTimeout: peerTimeout,
-		MaxIdleConnsPerHost: 2 * proposers,
+		MaxIdleConnsPerHost: 2 * mostBatches,
 		DisableCompression:  true,
 	}}
 }

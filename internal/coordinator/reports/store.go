@@ -131,9 +131,7 @@ func (s *Store) run() {
 	s.workers.Go(s.watchPeers)
 	s.workers.Go(s.refillOnRequest)
 	s.workers.Go(s.expire)
-	for range proposers {
-		s.workers.Go(s.proposeBatches)
-	}
+	s.workers.Go(s.proposeBatches)
 	s.wait("catching up with the other coordinators")
 	for s.catchUp(s.ctx) != nil && s.ctx.Err() == nil {
 	}

@@ -13,13 +13,19 @@ import (
 const (
 	// queueLength is about a second of work. Beyond it, a report is better off waiting on its sender's disk.
 	queueLength = 16384
-	// proposers is how many batches a node may have on their way. Whatever
-	// arrives while all are busy goes into the next one, so batches grow with load.
-	proposers = 2
+	// A node sends eagerBatches as soon as it has a report for them. Whatever arrives while they are on
+	// their way goes into the next, so batches grow with load. Between continents a batch takes half
+	// a second, so one more then leaves every batchGap, up to mostBatches.
+	eagerBatches = 2
+	mostBatches  = 10
+	batchGap     = 50 * time.Millisecond
 	// batchBytes, with Raft's own queues, bounds the memory of a node that is catching up.
-	batchBytes = 128 << 10
+	batchBytes = 256 << 10
 	// patience is how long a request is held, which is enough for an election.
 	patience = 3 * time.Second
+	// leastLeft is the patience that a request must have left to be worth a place in a batch. Without
+	// it a long queue stays long: each report is stored just after its sender gave up, and is sent again.
+	leastLeft = time.Second
 	// pollEvery is how often a held request looks for a new leader.
 	pollEvery = 10 * time.Millisecond
 )
@@ -94,22 +100,36 @@ func (s *Store) whyLate() error {
 }
 
 func (s *Store) proposeBatches() {
-	for {
+	landed := make(chan struct{}, mostBatches)
+	gap := time.NewTimer(0)
+	for away, overdue := 0, false; ; {
+		queue := s.queue
+		if away == mostBatches || away >= eagerBatches && !overdue {
+			queue = nil
+		}
 		select {
-		case first := <-s.queue:
+		case first := <-queue:
 			if batch := s.gather(first); len(batch) > 0 {
-				s.proposeBatch(batch)
+				away, overdue = away+1, false
+				gap.Reset(batchGap)
+				s.workers.Go(func() { s.proposeBatch(batch); landed <- struct{}{} })
 			}
+		case <-landed:
+			away--
+		case <-gap.C:
+			overdue = true
 		case <-s.ctx.Done():
 			return
 		}
 	}
 }
 
-// gather takes what is waiting, less what has been given up on.
+// gather takes what is waiting, less what has been given up on or soon will be.
 func (s *Store) gather(req *request) (batch []*request) {
 	for size := 0; ; {
-		if req.ctx.Err() == nil {
+		if deadline, _ := req.ctx.Deadline(); req.report != nil && time.Until(deadline) < leastLeft {
+			req.done <- result{err: ErrBusy}
+		} else if req.ctx.Err() == nil {
 			batch = append(batch, req)
 			if size++; req.report != nil {
 				size += len(req.report.Body)

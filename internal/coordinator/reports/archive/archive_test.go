@@ -140,6 +140,7 @@ func randomLog(random *rand.Rand, length int) (log []Command) {
 
 func FuzzCommand(f *testing.F) {
 	f.Add(Command{Now: 5, Horizon: -1, Expire: true, Reports: []Submission{{"c/a", 1, []byte("{}")}}}.Encode())
+	f.Add(Command{Reports: []Submission{{"c/a", 1, make([]byte, packAbove)}}}.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if c, err := ParseCommand(b); err == nil {
 			if again, err := ParseCommand(c.Encode()); err != nil || !reflect.DeepEqual(c, again) {

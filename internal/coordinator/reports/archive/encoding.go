@@ -6,6 +6,9 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 // ErrCorrupt is returned for bytes that this package did not write.
@@ -13,6 +16,28 @@ var ErrCorrupt = errors.New("corrupt report data")
 
 // format starts every command and page, so that it can be changed one day.
 const format = 1
+
+const (
+	// packedFormat starts a command that is compressed. Reports repeat each other's words, and
+	// between continents TCP needs seconds to get up to the 2 MB a second that they would take.
+	packedFormat = 2
+	// packAbove leaves alone what TCP sends in its first flight.
+	packAbove = 8 << 10
+	// maxUnpacked is far above any batch.
+	maxUnpacked = 64 << 20
+)
+
+// Their options are constant, so they cannot fail.
+var (
+	packer = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
+		return e
+	})
+	unpacker = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxUnpacked))
+		return d
+	})
+)
 
 // Numbers are varints, and byte strings follow their length.
 
@@ -86,11 +111,19 @@ func (c Command) Encode() []byte {
 	for _, s := range c.Reports {
 		b = appendBytes(appendBytes(appendNumbers(b, uint64(s.Born)), s.ID), s.Body)
 	}
+	if len(b) > packAbove {
+		return packer().EncodeAll(b, []byte{packedFormat})
+	}
 	return b
 }
 
-// ParseCommand undoes Encode. The bodies point into b.
-func ParseCommand(b []byte) (Command, error) {
+// ParseCommand undoes Encode. The bodies may point into b.
+func ParseCommand(b []byte) (_ Command, err error) {
+	if len(b) > 0 && b[0] == packedFormat {
+		if b, err = unpacker().DecodeAll(b[1:], nil); err != nil {
+			return Command{}, ErrCorrupt
+		}
+	}
 	d := decoder{rest: b}
 	version := d.number()
 	c := Command{Now: int64(d.number()), Horizon: int64(d.number()), Expire: d.number() == 1}

@@ -1,0 +1,79 @@
+package reports
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// farAway returns an address that leads to addr, with a delay each way.
+func farAway(t *testing.T, addr string, delay time.Duration) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			if far, err := net.Dial("tcp", addr); err == nil {
+				go copyLate(far, near, delay)
+				go copyLate(near, far, delay)
+			}
+		}
+	}()
+	return l.Addr().String()
+}
+
+func copyLate(to io.WriteCloser, from io.Reader, delay time.Duration) {
+	type flight struct {
+		data []byte
+		due  time.Time
+	}
+	flights := make(chan flight, 1024)
+	defer close(flights)
+	go func() {
+		defer to.Close()
+		for f := range flights {
+			time.Sleep(time.Until(f.due))
+			to.Write(f.data)
+		}
+	}()
+	buf := make([]byte, 64<<10)
+	for n, err := from.Read(buf); err == nil; n, err = from.Read(buf) {
+		flights <- flight{bytes.Clone(buf[:n]), time.Now().Add(delay)}
+	}
+}
+
+func TestCoordinatorsOnDifferentContinentsKeepUpWithAFleet(t *testing.T) {
+	const oneWay, perSecond, seconds, size = 80 * time.Millisecond, 1000, 6, 2000
+	r := newRig(t, 3)
+	peers := r.configs[0].Peers // shared by all
+	for i, addr := range peers {
+		peers[i] = farAway(t, addr, oneWay)
+	}
+	r.start(0, 1, 2)
+	follower := (r.leader() + 1) % 3
+	r.submit(follower, 1)
+
+	var failed atomic.Int32
+	var wg sync.WaitGroup
+	began := time.Now()
+	for i := range perSecond * seconds {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / perSecond)))
+		wg.Go(func() {
+			report := submission(fmt.Sprint("far/", i))
+			report.Body = bytes.Repeat(report.Body, size/len(report.Body))
+			if _, err := r.node(follower).Submit(t.Context(), report); err != nil {
+				failed.Add(1)
+			}
+		})
+	}
+	if wg.Wait(); failed.Load() > 0 {
+		t.Errorf("%d of %d reports were not acknowledged at the first try", failed.Load(), perSecond*seconds)
+	}
+}
