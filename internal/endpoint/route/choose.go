@@ -16,6 +16,8 @@ const (
 	lossNoise = 0.15
 	// poorFor is the least time that a relay stays at the back of the order once it has measured badly.
 	poorFor = 15 * time.Second
+	// shakenFor outlasts the patience with which a path is doubted again.
+	shakenFor = 2 * slowest
 	// moveSpread jitters a move that the plan asks for, as many calls may ask at once.
 	moveSpread = 400 * time.Millisecond
 )
@@ -56,11 +58,16 @@ func (r *Router) choose() {
 		return
 	}
 	// While a peer is lost, it cannot be told of a new order, and is searching by the old one.
-	if (r.rerank || r.underWay != r.everOpen()) && !r.searching() {
+	if (r.rerank && !r.shaken() || r.underWay != r.begun()) && !r.searching() {
 		r.rank()
 	}
 	if r.home == nil {
-		r.home = r.firstHome()
+		if r.home = r.firstHome(); r.underWay != r.begun() {
+			r.rank()
+		}
+	}
+	if r.keepSeat() {
+		return
 	}
 	if lead := r.leader(); lead != nil {
 		r.follow(lead)
@@ -71,13 +78,30 @@ func (r *Router) choose() {
 		r.appendRest(func(*relay) bool { return true })
 		return
 	}
-	r.markPoor()
+	if !r.shaken() {
+		r.markPoor()
+	}
 	r.sort()
 	r.moveHome(r.betterHome())
 }
 
+// begun reports that the call has its seat, or expects it, so that the rest of the order is for a failover.
+// In a mapped fleet that is another order than a new call's, and the parties must share it from their first word.
+func (r *Router) begun() bool {
+	if r.everOpen() || r.home == nil || !r.home.mapped() {
+		return r.everOpen()
+	}
+	return r.home.seated() || !r.turnedAway()
+}
+
 func (r *Router) searching() bool {
 	return slices.ContainsFunc(r.peers[:], func(p *peer) bool { return p != nil && p.everOpen && p.lost != 0 && r.now < p.lost+wideFor })
+}
+
+// shaken reports that a peer in a mapped fleet was lost a moment ago. What has been heard of it since may
+// have waited in a queue while its relay died, and the standbys' loads are then changing fast.
+func (r *Router) shaken() bool {
+	return r.home != nil && r.home.mapped() && r.now < r.lastLost+shakenFor
 }
 
 func (r *Router) moveHome(to *relay, why cause) {
@@ -90,7 +114,7 @@ func (r *Router) moveHome(to *relay, why cause) {
 	if r.move.why == poorHome || r.move.why == worsenedHome {
 		until := r.now + r.jitter(poorFor, 2*poorFor)
 		// If the way out leads to another region, the trouble is probably the whole region's.
-		if r.home.poorUntil = until; to.Region != r.home.Region && to.RTTMs != 0 {
+		if r.home.poorUntil = until; to.Region != r.home.Region && to.mapped() {
 			r.shunRegion(r.home, until)
 		}
 	}
@@ -120,7 +144,7 @@ func (r *Router) rank() {
 		entries = append(entries, e)
 	}
 	purpose := table.Failover
-	if r.underWay = r.everOpen(); !r.underWay {
+	if r.underWay = r.begun(); !r.underWay {
 		purpose = table.NewCall
 	}
 	for i, e := range r.config.Rank(r.seat, entries, purpose) {

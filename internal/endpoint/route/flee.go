@@ -36,7 +36,7 @@ type intake struct {
 // Piece takes note of a piece of video, numbered within its layer, after Heard.
 func (r *Router) Piece(now time.Duration, by Path, layer int, number uint32) {
 	w := r.find(by)
-	if w == nil || w.relay == nil || w.relay.RTTMs == 0 {
+	if w == nil || w.relay == nil || !w.relay.mapped() {
 		return
 	}
 	r.now = now - r.epoch
@@ -72,7 +72,7 @@ func (in *intake) ragged(now time.Duration) bool {
 // blindlyBetter reports that y, in another region of a mapped fleet, is worth going to unmeasured:
 // media through the home is ragged, and the probes that would say why are being held back.
 func (r *Router) blindlyBetter(y *relay) bool {
-	if y.Region == r.home.Region || y.RTTMs == 0 || r.now < y.poorUntil || r.now < r.fled+poorFor {
+	if y.Region == r.home.Region || !y.mapped() || r.now < y.poorUntil || r.now < r.fled+poorFor {
 		return false
 	}
 	for p := range r.eachPeer {
@@ -105,7 +105,7 @@ func (r *Router) flee(to *relay) { r.fled, r.spoiled, r.refuge = r.now, r.home, 
 // fleesFrom reports that a path is as good as dead, though it still passes signs of life. With late
 // feedback the sender would otherwise go on believing in it, and predict from frames that it had lost.
 func (r *Router) fleesFrom(p *peer, w *path) bool {
-	if w.relay == nil || w.relay != r.spoiled || w.relay.RTTMs == 0 || r.reached(r.fled+wideFor) && r.now >= w.relay.poorUntil {
+	if w.relay == nil || w.relay != r.spoiled || !w.relay.mapped() || r.reached(r.fled+wideFor) && r.now >= w.relay.poorUntil {
 		return false
 	}
 	return p.has(func(o *path) bool {

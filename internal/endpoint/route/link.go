@@ -46,6 +46,10 @@ type relay struct {
 
 func (y *relay) link(l *lane) *link { return y.links[l.index()] }
 
+// mapped reports that the relay is in a fleet large enough to have a map. Whatever
+// a party does when such a relay fails, tens of thousands may be doing at once.
+func (y *relay) mapped() bool { return y.RTTMs != 0 }
+
 func (y *relay) refuses(now time.Duration, p wire.Priority) bool {
 	return now < y.retryAt && p <= y.refused
 }
@@ -219,7 +223,7 @@ func (r *Router) tendLink(y *relay, k *link, hold, urgent bool, out Output) {
 	if hold && k.seat == unseated && k.hasCookie(r.now) {
 		k.seat, k.sent = joining, 0
 	}
-	if r.reached(k.nextRequest(hold, urgent)) {
+	if r.reached(r.nextRequest(y, k, hold, urgent)) {
 		switch {
 		case k.seat == joining:
 			r.request(y, k, wire.Join{Priority: y.priority, Cookie: k.cookie}, out)
@@ -235,14 +239,14 @@ func (r *Router) tendLink(y *relay, k *link, hold, urgent bool, out Output) {
 		if k.lane.asked == 0 {
 			k.lane.asked = r.now
 		}
-		r.reached(k.nextRequest(hold, urgent))
+		r.reached(r.nextRequest(y, k, hold, urgent))
 	}
 	if urgent && k.asked != 0 {
 		r.reached(k.asked + k.answerTime())
 	}
 }
 
-func (k *link) nextRequest(hold, urgent bool) time.Duration {
+func (r *Router) nextRequest(y *relay, k *link, hold, urgent bool) time.Duration {
 	switch {
 	case k.sent == 0:
 		return 0
@@ -256,12 +260,28 @@ func (k *link) nextRequest(hold, urgent bool) time.Duration {
 		return max(k.sent, k.heard) + standbyPing
 	case k.lane.tls: // TCP does its own retrying
 		return k.sent + backoff(k.misses, 300*time.Millisecond, seatedPing)
+	case y.mapped() && y.down(r.now):
+		return k.sent + seatedPing
+	case urgent && k.misses < 30 && y.mapped():
+		return k.sent + backoff(k.misses, r.firstRetryAt(y, k), widenEvery)
 	case urgent && k.misses < 30:
 		return k.sent + backoff(k.misses, max(firstRetry, k.rtt/3), 250*time.Millisecond)
 	case hold || urgent:
 		return k.sent + backoff(k.misses, k.answerTime(), seatedPing/2)
 	}
 	return k.sent + backoff(k.misses, k.answerTime(), 2*time.Second)
+}
+
+// firstRetryAt is for a mapped fleet. A request is not repeated until its answer is due, except a Join that should succeed.
+func (r *Router) firstRetryAt(y *relay, k *link) time.Duration {
+	due := k.answerTime()
+	if k.rtt == 0 {
+		due = k.lane.least + time.Duration(y.RTTMs)*time.Millisecond + firstRetry/2
+	}
+	if k.seat == joining && !r.turnedAway() {
+		due /= 3
+	}
+	return max(due, firstRetry)
 }
 
 func (r *Router) request(y *relay, k *link, m wire.Message, out Output) {

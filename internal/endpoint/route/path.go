@@ -136,6 +136,9 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 			return by
 		}
 	}
+	if y != nil && y.mapped() && w.state == Doubted && w.busy(r.now) && r.now < w.intake.stalled+raggedFor {
+		r.suspect()
+	}
 	w.hear(r.now)
 	if w.state != Open && !w.deaf || w.checked != 0 || w.said&hearsYou == 0 {
 		w.checked, r.due = 0, 0
@@ -203,6 +206,9 @@ func (r *Router) judge(p *peer) {
 	case p.has(func(w *path) bool {
 		return w.state == Open && (w.checked == 0 || w.promised <= beat) && (w.relay != nil || !r.groupFailingOver(p))
 	}):
+		if p.lost != 0 && p.has(func(w *path) bool { return w.intake.stalled != 0 }) {
+			r.lastLost = r.now
+		}
 		p.lost, p.grace = 0, 0
 	case p.lost == 0:
 		p.lost = r.now
@@ -232,8 +238,10 @@ func (r *Router) doubt(p *peer, w *path) {
 	}
 	r.checkIdlePaths(p)
 	if w.relay != nil {
-		w.intake.stalled = r.now
-		r.suspect()
+		// In a mapped fleet the probes wait for the stall to end: a dead region needs no measuring.
+		if w.intake.stalled = r.now; !w.relay.mapped() {
+			r.suspect()
+		}
 	}
 	if w.relay != nil && w.stranded() {
 		r.checkPathsThrough(w.relay)

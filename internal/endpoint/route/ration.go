@@ -56,7 +56,7 @@ func (r *Router) nextPresence(p *peer, w *path, m presence) time.Duration {
 	case w.works(m) && m.flags&asks != 0 && w.toldVersion != r.told.version:
 		return w.presented + beat
 	case w.works(m):
-		return w.presented + max(m.every, busyEvery)
+		return w.presented + max(m.every, min(r.config.Beat/beat*busyEvery, idleEvery)) // thin media thins these alike
 	case w.relay == nil && r.groupFailingOver(p):
 		return w.presented + 2*busyEvery // the group will not use it yet
 	case w.relay != nil && w.link().silent(r.now) && w.link().misses > 1:

@@ -50,7 +50,7 @@ func (r *Router) reply(y *relay, k *link, packet []byte) (dropped string) {
 	}
 	switch m := m.(type) {
 	case wire.Notice:
-		return r.notice(k, m)
+		return r.notice(y, k, m)
 	case wire.ProbeReply:
 		return r.probeReply(y, k, h.Counter, m)
 	}
@@ -69,7 +69,9 @@ func (r *Router) reply(y *relay, k *link, packet []byte) (dropped string) {
 			k.seat, k.sent = joining, 0
 		}
 	case wire.Admit:
-		if cookie, k.lanes, y.Draining = m.Cookie, m.Lanes, m.Draining; k.seat == joining {
+		// A repeated Join may be admitted after the first was refused. That seat is ours to use or give back.
+		if cookie, k.lanes, y.Draining = m.Cookie, m.Lanes, m.Draining; k.seat != seated {
+			y.retryAt = min(y.retryAt, r.now)
 			r.admitted(y, k, time.Duration(h.Counter)*counterStep)
 		}
 	case wire.Refuse:
@@ -129,9 +131,12 @@ func (r *Router) alive(k *link) {
 }
 
 // notice cannot be authenticated, so it only ever prompts a Join, and seldom.
-func (r *Router) notice(k *link, m wire.Notice) (dropped string) {
+func (r *Router) notice(y *relay, k *link, m wire.Notice) (dropped string) {
 	if k.seat == unseated || r.now < k.noticed+firstRetry {
 		return dropStale
+	}
+	if y.mapped() && k.seat == joining && r.now < k.sent+k.rtt && m.Why != wire.Moved {
+		return dropStale // it answers what went before our last Join
 	}
 	if m.Why == wire.Moved {
 		k.lane.unsure = !k.lane.tls
@@ -158,7 +163,7 @@ func (r *Router) refusal(y *relay, k *link, m wire.Refuse) {
 	r.news(m.Better)
 	// Parties that have yet to meet must keep to the order that they share.
 	r.rerank = rerank || r.everOpen()
-	if m.Why == wire.Full && y.priority == wire.NewCall && y.RTTMs != 0 {
+	if m.Why == wire.Full && y.priority == wire.NewCall && y.mapped() {
 		r.shunRegion(y, r.now+poorFor) // calls spread by free seats, so its neighbours filled at the same moment
 	}
 	r.emit(event.Refused{Relay: y.ID, RetryAfter: retry})

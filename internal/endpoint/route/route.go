@@ -81,6 +81,8 @@ type Router struct {
 	// canvass asks this Poll to probe every relay, as it last did at canvassed.
 	canvass   bool
 	canvassed time.Duration
+	// lastLost is when a peer that had been lost was last heard again.
+	lastLost time.Duration
 	// relayed is when a path through some relay was last wanted.
 	relayed time.Duration
 

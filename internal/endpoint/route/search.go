@@ -109,7 +109,7 @@ func (r *Router) urgent() bool {
 			return false
 		}
 	}
-	return r.home != nil && r.home.claim != unclaimed && !r.home.anyLink(func(k *link) bool { return k.seat == seated })
+	return r.home != nil && r.home.claim != unclaimed && !r.home.seated()
 }
 
 // weary reports that a search in a packed fleet has long missed its time. Most likely the
@@ -178,10 +178,10 @@ func (r *Router) search(p *peer) {
 			if failed(y) || y.refuses(r.now, priority) || y.down(r.now) || again != (y.retryAt > p.lost || y.seatless()) {
 				continue
 			}
-			if y.silent(r.now) {
+			abroad := rank < watched && y.Region != r.home.Region
+			if y.silent(r.now) && !((abroad || y.heardSince(p.lost)) && r.awaits(y)) {
 				continue
 			}
-			abroad := rank < watched && y.Region != r.home.Region
 			if y.heardSince(p.lost) || blind && rank < watched && r.roomToSpare(y) || abroad && overdue {
 				r.claimSeat(y, own, priority)
 				// Over a satellite or behind a long queue, there is no time to learn that the first is dead before trying the second.
@@ -199,6 +199,17 @@ func (r *Router) search(p *peer) {
 	}
 }
 
+// awaits reports that a silent relay in a mapped fleet is still worth waiting for. The peer has probably
+// gone there, so one lost packet, or an outage of our own link, must not send us to another.
+func (r *Router) awaits(y *relay) bool {
+	return y.mapped() && y.anyLink(func(k *link) bool {
+		if k.asked == 0 {
+			return false
+		}
+		return k.outdone == 0 && !r.reached(k.asked+wideFor/2) || !r.reached(max(k.asked+k.answerTime(), k.outdone)+k.answerTime())
+	})
+}
+
 // roomToSpare reports that a standby could seat all the home's calls. In a
 // busier fleet, seats taken on a false alarm would be missed by calls that need them.
 func (r *Router) roomToSpare(y *relay) bool {
@@ -207,7 +218,7 @@ func (r *Router) roomToSpare(y *relay) bool {
 
 // packed reports that the call is in a mapped fleet that has no seats to waste.
 func (r *Router) packed() bool {
-	return len(r.order) >= watched && r.home.RTTMs != 0 && !r.roomToSpare(r.order[watched-1])
+	return len(r.order) >= watched && r.home.mapped() && !r.roomToSpare(r.order[watched-1])
 }
 
 // lookInstead keeps a search in a packed fleet from taking a second seat. If the

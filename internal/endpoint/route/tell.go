@@ -27,7 +27,7 @@ type told struct {
 // rises when the coordinators should hear it again, and whether to keep asking them for news.
 func (r *Router) Note() (where []byte, version uint64, wait bool) {
 	// A party with a seat needs no news: whoever joins later will find it there.
-	wait = r.home == nil || !r.home.held() || r.stranded()
+	wait = r.home == nil || !r.home.held() && !(r.home.mapped() && r.everOpen()) || r.stranded()
 	return r.told.note, r.told.noteVersion, wait && !r.left
 }
 
@@ -42,11 +42,11 @@ func (r *Router) stranded() bool {
 	return alone
 }
 
-// askAfter is how long a peer is lost before the coordinators are asked. In a busy
-// fleet it outlasts an ordinary failover, or a region's calls would all ask at once.
+// askAfter is how long a peer is lost before the coordinators are asked. In a mapped fleet it
+// outlasts a search, and differs from call to call, or a region's calls would all ask at once.
 func (r *Router) askAfter() time.Duration {
-	if r.packed() {
-		return 4 * widenEvery
+	if r.home != nil && r.home.mapped() {
+		return 2*wideFor/3 + time.Duration(r.seat%1024)*wideFor/1024
 	}
 	return 2 * widenEvery
 }
@@ -70,7 +70,7 @@ func (r *Router) tell() {
 	if !stranded {
 		t.urgent = 0
 	}
-	if t.noteAt == 0 {
+	if t.noteAt == 0 || t.note != nil && r.stillLooking() {
 		return
 	}
 	if stranded {
@@ -85,11 +85,15 @@ func (r *Router) tell() {
 }
 
 // noteSpread is wide where the relays are many enough to have a map: three coordinators take about 13,000 Hellos a second each.
+// A late joiner goes by the leader's note, so the others' can wait longer still.
 func (r *Router) noteSpread() time.Duration {
-	if r.everOpen() && r.home != nil && r.home.RTTMs != 0 {
-		return 30 * time.Second
+	switch {
+	case !r.everOpen() || r.home == nil || !r.home.mapped():
+		return 3 * time.Second
+	case r.leader() == nil:
+		return time.Minute
 	}
-	return 3 * time.Second
+	return 5 * time.Minute
 }
 
 // noteGap is the least time between a stranded party's notes. It doubles while that lasts:
