@@ -58,8 +58,8 @@ func (f *fleetFlags) run(cmd *cobra.Command, s *scenario.Scenario, scale float64
 	}
 	run, rates, err := fleet.Run(cmd.Context(), s, o)
 	if err == nil {
-		fmt.Fprintf(cmd.OutOrStdout(), "messages a second: %.0f for the table, %.0f probes, %.0f pings, %.0f joins\n",
-			rates.Table, rates.Probes, rates.Pings, rates.Joins)
+		fmt.Fprintf(cmd.OutOrStdout(), "messages a second: %.0f for the table, %.0f probes, %.0f pings, %.0f joins, %.0f hellos\n",
+			rates.Table, rates.Probes, rates.Pings, rates.Joins, rates.Hellos)
 	}
 	if rates.Storm[0] != nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "packets that a call sent after it was hit:\n%v", rates.Storm)

@@ -39,7 +39,12 @@ type Stage struct {
 	// Follow, if set, is told the stories of the calls that it names.
 	Follow *Follower
 
-	buf []byte
+	// MostAwake, if set, is how many light calls the machine can run at once. Beyond it, one that misses
+	// its beats waits its turn to wake, and all of the wait counts against it. Kept counts those waits.
+	MostAwake, Kept int
+
+	awake int
+	buf   []byte
 }
 
 // A Call is a Booking being played, with all of its parties.
@@ -155,7 +160,7 @@ func (c *Call) Uses(relays []string) bool {
 
 // Strike tells the call's scorekeeper, and not its parties, that an event is hitting these relays now.
 func (c *Call) Strike(e scenario.Event, relays []string) {
-	if c.ended {
+	if c.ended || len(relays) == 0 {
 		return
 	}
 	if c.hit && !Harms(e) {

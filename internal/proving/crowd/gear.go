@@ -65,6 +65,8 @@ type gears struct {
 	// owed is how many receivers have yet to get it.
 	owed    int
 	retried bool
+	// kept is set while it has missed beats and has not been let wake.
+	kept bool
 	// troubled is when the call last stopped flowing, or 0 while it flows.
 	troubled time.Duration
 }
@@ -81,6 +83,7 @@ func (c *Call) engage(now time.Duration) {
 	if c.Dial >= 0 {
 		c.awakeUntil = now + settling
 	}
+	c.stage.awake++
 	c.timer.Fire = c.review
 	c.stage.Timeline.Set(&c.timer, now+reviewEvery)
 }
@@ -89,6 +92,8 @@ func (c *Call) disengage(now time.Duration) {
 	c.stage.Timeline.Stop(&c.timer)
 	if c.gear == resting {
 		c.gear, c.behind = idle, c.behind+now-c.stopped
+	} else if !c.Whole {
+		c.stage.awake--
 	}
 }
 
@@ -126,7 +131,8 @@ func (c *Call) shift(now time.Duration, to gear) {
 		return
 	}
 	if c.gear == resting {
-		c.behind += now - c.stopped
+		c.behind, c.kept = c.behind+now-c.stopped, false
+		c.stage.awake++
 		c.stage.Timeline.Set(&c.timer, now+reviewEvery)
 	}
 	c.gear = to
@@ -162,6 +168,7 @@ func (c *Call) review() {
 	case now < c.alertUntil:
 	case now >= c.awakeUntil && c.quiet(now):
 		c.gear, c.stopped, c.owed = resting, now, 0
+		c.stage.awake--
 		c.park()
 		c.stage.Timeline.Set(&c.timer, now+time.Duration(c.parties[0].random.Int64N(int64(c.stage.Media.rest))))
 		return
@@ -202,6 +209,11 @@ func (c *Call) pulse(now time.Duration) {
 	if c.parked && c.owed > 0 && c.retried && now >= c.pulsed+patience {
 		c.missPulse(now)
 	}
+	if s := c.stage; c.owed > 0 && c.retried && now >= c.pulsed+patience && s.MostAwake > 0 && s.awake >= s.MostAwake {
+		if c.retried = false; !c.kept {
+			c.kept, s.Kept = true, s.Kept+1
+		}
+	}
 	switch {
 	case c.owed > 0 && now >= c.pulsed+patience && c.retried:
 		// The routers learn of the silence that they slept through.
@@ -232,7 +244,11 @@ func (c *Call) pulseHeard(now, captured time.Duration) {
 	}
 	for i := range c.streams {
 		s := &c.streams[i]
+		if c.kept {
+			s.endure(now, c, now-s.last)
+		}
 		s.last, s.captured = now, s.captured+now-s.last
 	}
+	c.kept = false
 	c.stage.Timeline.Set(&c.timer, c.pulsed+c.stage.Media.rest)
 }

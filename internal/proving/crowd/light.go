@@ -144,21 +144,28 @@ func (l *light) Poll(now time.Duration, _ func(wire.Datagram)) time.Duration {
 	if clock >= l.wanted+wantEvery*3/4 {
 		l.want(clock)
 	}
+	l.keepPace(now) // first, or the router would fill the silence that this is about to end
 	next := l.router.Poll(clock, l)
 	if l.steer(now) {
 		l.want(clock)
 		next, l.nextBeat = l.router.Poll(clock, l), now
-	}
-	if now >= l.nextBeat {
-		l.beat(now)
-		if l.nextBeat = now + c.pace(now); !l.heardByAll() {
-			l.nextBeat = now + c.stage.Media.alert
-		}
-		if !l.content {
-			l.nextBeat += (c.slowdown(now) - 1) * c.stage.Media.alert
-		}
+		l.keepPace(now)
 	}
 	return min(next+c.behind, l.nextBeat, l.wanted+c.behind+wantEvery)
+}
+
+func (l *light) keepPace(now time.Duration) {
+	c := l.party.Call
+	if now < l.nextBeat {
+		return
+	}
+	l.beat(now)
+	if l.nextBeat = now + c.pace(now); !l.heardByAll() {
+		l.nextBeat = now + c.stage.Media.alert
+	}
+	if !l.content {
+		l.nextBeat += (c.slowdown(now) - 1) * c.stage.Media.alert
+	}
 }
 
 // heardByAll is false while a receiver waits for its first frame, and there is a path to try.
@@ -298,7 +305,9 @@ func (s *stream) hear(now time.Duration, c *Call, number uint32, captured time.D
 	age := now - captured
 	c.transit = max(age, c.transit-c.transit/16)
 	if c.gear == resting {
-		c.pulseHeard(now, captured)
+		if c.pulseHeard(now, captured); c.kept {
+			s.endure(now, c, now-s.last)
+		}
 		s.number, s.last, s.captured = number, now, captured
 		return
 	}

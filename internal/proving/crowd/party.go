@@ -16,9 +16,6 @@ import (
 // NetworkName is the name of each party's one interface.
 const NetworkName = "net"
 
-// helloRetry is the least pause after a Hello that failed. Up to as much again is added at random.
-const helloRetry = 500 * time.Millisecond
-
 // A World carries a party's traffic. It answers through the party's methods,
 // later, from the goroutine that runs the timeline.
 type World interface {
@@ -28,7 +25,8 @@ type World interface {
 	Addr(p *Party) netip.AddrPort
 	// Send must not keep d.Data.
 	Send(p *Party, d wire.Datagram)
-	// Hello calls answer once, with nil if the coordinator could not be reached.
+	// Hello calls answer once, or not at all if a later Hello replaces it. If the
+	// coordinator could not be reached, that is with nil, once it is time to try again.
 	Hello(p *Party, coordinator int, h meet.Hello, answer func(*meet.Welcome))
 	// Submit offers a report until it is acknowledged, and then calls acked.
 	Submit(p *Party, r report.Report, acked func())
@@ -159,7 +157,7 @@ func (p *Party) ask(coordinator int, h meet.Hello) {
 	}
 	stage.World.Hello(p, coordinator, h, func(w *meet.Welcome) {
 		if w == nil {
-			stage.Timeline.At(p.Call.now()+helloRetry+time.Duration(p.random.Int64N(int64(helloRetry))), free)
+			free()
 		} else if p.terminal != nil {
 			s.answered, s.version = true, max(s.version, version)
 			p.terminal.Welcome(p.Call.now(), *w)

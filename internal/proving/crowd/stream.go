@@ -83,7 +83,7 @@ func (s *stream) close(now time.Duration, c *Call) {
 	case s.first == 0:
 		s.longestGap = now - c.dialled()
 		s.spoil(c, c.dialled(), now)
-	case c.Whole || c.gear == alert:
+	case c.Whole || c.gear == alert || c.kept:
 		s.endure(now, c, now-s.last)
 	}
 }

@@ -67,7 +67,7 @@ func (c *coordinatorNode) takeEntry(e table.Entry) (_ []table.Entry, answered bo
 		return nil, false
 	}
 	now := c.Now()
-	if now < start {
+	if now < start && !c.world.Thin {
 		// The calls that are up at 0 s stand for ones that dialled into a fleet as busy as that.
 		e.Calls = max(e.Calls, c.world.usual[e.Region])
 	}

@@ -19,13 +19,13 @@ import (
 )
 
 const (
-	// origin is when the machines start, and start is the scenario's 0 s. In
-	// between, the calls that are up at 0 s dial over ramp, and then settle.
-	origin = 1_800_000_000*time.Second - lead
-	lead   = time.Second + ramp + settle
-	start  = origin + lead
+	// start is the scenario's 0 s. Before it the machines boot, the calls that are up at 0 s dial over a ramp, and they settle.
+	start  = 1_800_000_000 * time.Second
+	boot   = time.Second
 	ramp   = 8 * time.Second
 	settle = 4 * time.Second
+	// thinRamp is as long as real coordinators take to set up a full fleet. A thin call's news of the relays is that old.
+	thinRamp = 180 * time.Second
 	// linger is how long after its duration a run waits for reports.
 	linger = 30 * time.Second
 	// glance is how often the world stops to look at its relays.
@@ -56,10 +56,22 @@ type Options struct {
 	Reactive, LeastLoaded bool
 }
 
+func (o Options) ramp() time.Duration {
+	if o.Thin {
+		return thinRamp
+	}
+	return ramp
+}
+
+// origin is when the machines start.
+func (o Options) origin() time.Duration { return start - settle - o.ramp() - boot }
+
 // Rates are the control messages that the whole fleet's relays handle in a second.
 // Those that parties send are counted on the whole calls, and scaled up to all.
 type Rates struct {
 	Table, Probes, Pings, Joins float64
+	// Hellos are those of all calls, to all coordinators.
+	Hellos float64
 	// Storm is what a light call that was hit sent to relays, in each of the first seconds after.
 	Storm Storm
 }
@@ -104,7 +116,7 @@ type world struct {
 
 // Run plays a fleet scenario that has already been scaled and seeded.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (record.Run, Rates, error) {
-	bookings := crowd.Schedule(s, crowd.Draw{Ramp: ramp, Settle: settle, Whole: o.Whole, WholeIn: o.WholeIn})
+	bookings := crowd.Schedule(s, crowd.Draw{Ramp: o.ramp(), Settle: settle, Whole: o.Whole, WholeIn: o.WholeIn})
 	if len(bookings) > maxIndex {
 		return nil, Rates{}, fmt.Errorf("%d calls are more than the simulator has addresses for: lower --scale", len(bookings))
 	}
@@ -126,7 +138,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (record.Run, Rate
 
 func newWorld(s *scenario.Scenario, o Options, bookings []crowd.Booking) *world {
 	w := &world{
-		Options: o, scenario: s, sea: sea{seed: s.Seed, now: origin}, deposed: -1,
+		Options: o, scenario: s, sea: sea{seed: s.Seed, now: o.origin()}, deposed: -1,
 		handsets: make([][]handset, len(bookings)), calls: make([]*crowd.Call, len(bookings)), lines: make([]*record.Call, len(bookings)),
 	}
 	w.survey()
@@ -192,7 +204,7 @@ func (w *world) addShard() {
 	s := &shard{island: w.sea.add(), world: w, counts: traffic{from: start, to: start + w.scenario.Duration}}
 	s.stage = crowd.Stage{
 		Scenario: w.scenario, Start: start, World: s, Timeline: &s.Timeline,
-		Media: crowd.Fluid, Reactive: w.Reactive, LinksBegan: origin,
+		Media: crowd.Fluid, Reactive: w.Reactive, LinksBegan: w.origin(),
 		Untouched: func(relay string) bool { return !w.targeted[relay] },
 	}
 	if w.Thin {
@@ -269,8 +281,10 @@ func (w *world) rates(bookings []crowd.Booking) Rates {
 	for _, n := range w.relays {
 		add(n.counts, 1)
 	}
+	hellos := 0.0
 	for _, s := range w.shards {
 		add(s.counts, all/max(whole, 1))
+		hellos += float64(s.hellos) / w.scenario.Duration.Seconds()
 	}
-	return Rates{Table: total[tableMessages], Probes: total[probes], Pings: total[pings], Joins: total[joins], Storm: w.storm()}
+	return Rates{Hellos: hellos, Table: total[tableMessages], Probes: total[probes], Pings: total[pings], Joins: total[joins], Storm: w.storm()}
 }

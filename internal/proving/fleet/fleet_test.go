@@ -12,9 +12,11 @@ import (
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
 
-func small(t *testing.T) *scenario.Scenario {
+func small(t *testing.T) *scenario.Scenario { return load(t, "small") }
+
+func load(t *testing.T, name string) *scenario.Scenario {
 	t.Helper()
-	s, err := scenario.Load("../../../scenarios/fleet/small.yaml")
+	s, err := scenario.Load("../../../scenarios/fleet/" + name + ".yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -95,5 +97,21 @@ func TestOverloadRefusesNewCallsAndSparesSeatedOnes(t *testing.T) {
 		if early := call.Seated && call.SetupMs == nil; early && call.BadPct > 0 || !call.Seated && call.Refusals == 0 {
 			t.Errorf("a seated call was harmed, or one without a seat was not told: %+v", call)
 		}
+	}
+}
+
+func TestNewCallsGetGoingInAFleetThatHasOnlyTheSeatsGivenBack(t *testing.T) {
+	if _, score := play(t, load(t, "brimful"), Options{}); score.Unseated > 0 || score.SetupP99Ms > 4000 {
+		t.Errorf("%d calls found no seat, and set-up took %d ms at p99", score.Unseated, score.SetupP99Ms)
+	}
+}
+
+func TestLostRequestsDoNotScatterTheFailingOverOfAFullFleet(t *testing.T) {
+	s := load(t, "brimful")
+	s.Duration, s.Fleet.Calls = 7*time.Second, 800
+	s.Fleet.CallLength.Median, s.Fleet.CallLength.P99 = 5*time.Minute, time.Hour
+	s.Fleet.Access[0].Up.LossPct, s.Fleet.Access[0].Down.LossPct = 10, 10
+	if _, score := play(t, s, Options{}); score.HitRefusedPct > 2 {
+		t.Errorf("%v%% of hit calls were refused", score.HitRefusedPct)
 	}
 }

@@ -42,6 +42,7 @@ func (s *shard) newAccess(spec *link.Spec, from time.Duration, whole bool) acces
 // carry returns when a packet comes out, and whether it does. Repair is taken
 // to make up for a link's own loss, so fluid media passes where other packets would not.
 func (s *shard) carry(a *access, size int, fluid bool) (time.Duration, bool) {
+	origin := s.world.origin()
 	now := s.Now() - origin
 	if a.whole != nil {
 		arrives, fate := a.whole.Send(now, size+wire.IPOverhead)
@@ -100,6 +101,7 @@ const (
 
 // flight returns when a TCP flight that is sent at the given time gets across, losses included.
 func (h *handset) flight(a *access, at, timeout time.Duration) time.Duration {
+	origin := h.shard.world.origin()
 	for range 6 {
 		arrives, loss := a.sample(at - origin)
 		if h.shard.random.Float64() >= loss {

@@ -15,6 +15,9 @@ import (
 // submitRetry is the mean pause before a report goes to the next coordinator.
 const submitRetry = time.Second
 
+// helloRetry is the least pause after a Hello that failed. Up to as much again is added at random.
+const helloRetry = 500 * time.Millisecond
+
 // A shard is a share of the calls, and their crowd.World.
 type shard struct {
 	*island
@@ -25,6 +28,7 @@ type shard struct {
 	// counts are of whole calls, which never rest.
 	counts traffic
 	storm  Storm
+	hellos int
 }
 
 // book sets a call to dial.
@@ -98,6 +102,10 @@ func (s *shard) Hello(p *crowd.Party, coordinator int, hello meet.Hello, answer 
 	if s.Now() < start && !p.Call.Whole && coordinator != p.Call.Index%len(s.world.coordinators) {
 		return // one coordinator is enough to set the scene, at a third of the cost
 	}
+	s.storm.count(s.Now(), p.Call, hellos)
+	if now := s.Now(); now >= s.counts.from && now < s.counts.to {
+		s.hellos++
+	}
 	who := desk.Caller{Call: p.Call.Name(), Party: p.Name(), Slot: p.Slot, Expires: start + time.Hour}
 	arrives, fresh := h.request(coordinator)
 	work := requestTime
@@ -106,7 +114,11 @@ func (s *shard) Hello(p *crowd.Party, coordinator int, hello meet.Hello, answer 
 	}
 	s.call(c.island, arrives, func() {
 		c.hello(who, hello, work, func(w *meet.Welcome) {
-			c.call(s.island, c.Now()+coreDelay, func() { h.respond(func() { answer(w) }) })
+			back := c.Now() + coreDelay
+			if w == nil {
+				back += helloRetry + time.Duration(c.random.Int64N(int64(helloRetry)))
+			}
+			c.call(s.island, back, func() { h.respond(func() { answer(w) }) })
 		})
 	})
 }

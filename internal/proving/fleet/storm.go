@@ -12,6 +12,9 @@ import (
 // stormSeconds is for how long after a fault its calls' packets are counted.
 const stormSeconds = 8
 
+// hellos stands for requests to coordinators, among the types of packet.
+const hellos wire.Type = 0
+
 // A Storm counts packets by the second in which they were sent, and by their type.
 type Storm [stormSeconds]map[wire.Type]float64
 
@@ -31,7 +34,7 @@ func (s *Storm) add(second int, kind wire.Type, n float64) {
 // Control is how many packets of one second were not media.
 func (s Storm) Control(second int) (n float64) {
 	for kind := range wire.Type(255) {
-		if kind != wire.Media {
+		if kind != wire.Media && kind != hellos {
 			n += s[second][kind]
 		}
 	}
@@ -42,8 +45,8 @@ func (s Storm) Control(second int) (n float64) {
 func (s Storm) String() string {
 	var b strings.Builder
 	for second, sent := range s {
-		fmt.Fprintf(&b, "  second %d: %5.1f besides %.1f beats: %.1f presences, %.1f pings, %.1f probes, %.1f joins\n", second+1,
-			s.Control(second), sent[wire.Media], sent[wire.Presence], sent[wire.TypePing], sent[wire.TypeProbe], sent[wire.TypeJoin])
+		fmt.Fprintf(&b, "  second %d: %5.1f besides %.1f beats: %.1f presences, %.1f pings, %.1f probes, %.1f joins; %.2f hellos\n", second+1,
+			s.Control(second), sent[wire.Media], sent[wire.Presence], sent[wire.TypePing], sent[wire.TypeProbe], sent[wire.TypeJoin], sent[hellos])
 	}
 	return b.String()
 }

@@ -5,11 +5,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/harborline/harborline/internal/client"
-	"github.com/harborline/harborline/internal/meet"
 	"github.com/harborline/harborline/internal/proving/crowd"
 	"github.com/harborline/harborline/internal/proving/timeline"
-	"github.com/harborline/harborline/internal/report"
 	"github.com/harborline/harborline/internal/wire"
 )
 
@@ -18,8 +15,6 @@ const (
 	tick = time.Millisecond
 	// backlog is how many batches and answers may wait for a worker.
 	backlog = 4096
-	// connectionLife is how long a party keeps connections of its own that it is not using.
-	connectionLife = 15 * time.Second
 )
 
 // A worker is one goroutine's share of the calls, and their crowd.World. The
@@ -32,26 +27,20 @@ type worker struct {
 	sockets  [wire.MaxParties]*socket
 	// inbox is how other goroutines get something done on the worker's.
 	inbox  chan func()
-	shared *client.Client
+	shared clients
 
 	calls  []*crowd.Call
 	open   int
 	bySeat map[uint32]*crowd.Call
 	// knocks are to mirrors, whose answers carry no seat, by counter.
 	knocks map[uint32]*crowd.Party
-	passes map[*crowd.Party]pass
-}
-
-// A pass is how one party talks to the coordinators.
-type pass struct {
-	token string
-	api   *client.Client
+	passes map[*crowd.Party]*pass
 }
 
 func newWorker(ctx context.Context, r *run, bookings []crowd.Booking) (*worker, error) {
 	w := &worker{
-		run: r, ctx: ctx, inbox: make(chan func(), backlog), shared: client.New(r.Keys.Pin, nil), open: len(bookings),
-		bySeat: map[uint32]*crowd.Call{}, knocks: map[uint32]*crowd.Party{}, passes: map[*crowd.Party]pass{},
+		run: r, ctx: ctx, inbox: make(chan func(), backlog), shared: newClients(r.Keys.Pin), open: len(bookings),
+		bySeat: map[uint32]*crowd.Call{}, knocks: map[uint32]*crowd.Party{}, passes: map[*crowd.Party]*pass{},
 	}
 	start := time.Duration(r.Start.UnixNano())
 	w.stage = crowd.Stage{
@@ -91,7 +80,7 @@ func newWorker(ctx context.Context, r *run, bookings []crowd.Booking) (*worker, 
 }
 
 func (w *worker) close() {
-	w.shared.Close()
+	w.shared.close()
 	for _, s := range w.sockets {
 		if s != nil {
 			s.close()
@@ -129,6 +118,8 @@ func (w *worker) play() {
 		for _, s := range w.sockets {
 			w.sent.Add(int64(s.flush()))
 		}
+		w.kept.Add(int64(w.stage.Kept))
+		w.stage.Kept = 0
 		if took := int64(w.now() - woke); took > w.behind.Load() {
 			w.behind.Store(took)
 		}
@@ -169,67 +160,4 @@ func (w *worker) Send(p *crowd.Party, d wire.Datagram) {
 		w.knocks[h.Counter] = p
 	}
 	w.sent.Add(int64(w.sockets[p.Slot].write(d)))
-}
-
-func (w *worker) pass(p *crowd.Party) pass {
-	have, ok := w.passes[p]
-	if ok {
-		return have
-	}
-	// Signing fails only for a bad name, and then the coordinators' refusals will show in the counts.
-	have.token, _ = w.Keys.JoinToken(p.Call.Name(), p.Name(), p.Slot, time.Now(), w.Ramp+w.Scenario.Duration+time.Hour)
-	if have.api = w.shared; w.OwnConnections {
-		have.api = client.New(w.Keys.Pin, nil)
-		time.AfterFunc(connectionLife, have.api.Close)
-	}
-	w.passes[p] = have
-	return have
-}
-
-// Hello implements crowd.World.
-func (w *worker) Hello(p *crowd.Party, coordinator int, h meet.Hello, answer func(*meet.Welcome)) {
-	pass := w.pass(p)
-	w.hellos.Add(1)
-	go func() {
-		welcome, err := pass.api.Hello(w.ctx, w.Coordinators[coordinator], pass.token, h)
-		w.later(func() {
-			if err != nil {
-				w.failedHellos.Add(1)
-				answer(nil)
-				return
-			}
-			w.bySeat[welcome.Seat] = p.Call
-			answer(&welcome)
-		})
-	}()
-}
-
-// Submit implements crowd.World.
-func (w *worker) Submit(p *crowd.Party, r report.Report, acked func()) {
-	if w.NoFinalReports && p.Call.End == w.Scenario.Duration && !p.Call.Whole {
-		if p.Slot == 0 {
-			w.Finished(p.Call)
-		}
-		return
-	}
-	pass := w.pass(p)
-	go func() {
-		err := pass.api.Deliver(w.ctx, w.Coordinators, pass.token, r)
-		if w.OwnConnections {
-			pass.api.Close()
-		}
-		if err == nil {
-			w.acked.Add(1)
-			w.later(acked)
-		}
-	}()
-}
-
-// Finished implements crowd.World.
-func (w *worker) Finished(c *crowd.Call) {
-	for slot := range c.Callers {
-		delete(w.passes, c.Party(slot))
-	}
-	w.finished.Add(1)
-	w.open--
 }

@@ -1,0 +1,123 @@
+package load
+
+import (
+	"context"
+	"time"
+
+	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/meet"
+	"github.com/harborline/harborline/internal/proving/crowd"
+	"github.com/harborline/harborline/internal/report"
+)
+
+// connectionLife is how long a party keeps connections of its own that it is not using.
+const connectionLife = 15 * time.Second
+
+// clients are two, as the SDK's are: a busy coordinator lets the connections for Hellos wait.
+type clients struct{ hellos, reports *client.Client }
+
+func newClients(pin auth.Pin) clients {
+	return clients{client.ForHellos(pin, nil), client.New(pin, nil)}
+}
+
+func (c clients) close() {
+	c.hellos.Close()
+	c.reports.Close()
+}
+
+// A pass is how one party talks to the coordinators.
+type pass struct {
+	clients
+	token string
+	with  []greeting // by coordinator
+}
+
+// A greeting is a party's Hellos to one coordinator.
+type greeting struct {
+	pause client.Pause
+	// cutShort gives up on the one that is under way.
+	cutShort context.CancelFunc
+}
+
+func (g *greeting) stop() {
+	if g.cutShort != nil {
+		g.cutShort()
+		g.cutShort = nil
+	}
+}
+
+func (w *worker) pass(p *crowd.Party) *pass {
+	if have := w.passes[p]; have != nil {
+		return have
+	}
+	fresh := &pass{clients: w.shared, with: make([]greeting, len(w.Coordinators))}
+	// Signing fails only for a bad name, and then the coordinators' refusals will show in the counts.
+	fresh.token, _ = w.Keys.JoinToken(p.Call.Name(), p.Name(), p.Slot, time.Now(), w.Ramp+w.Scenario.Duration+time.Hour)
+	if w.OwnConnections {
+		fresh.clients = newClients(w.Keys.Pin)
+		time.AfterFunc(connectionLife, fresh.hellos.Close)
+	}
+	w.passes[p] = fresh
+	return fresh
+}
+
+// Hello implements crowd.World. Like the SDK, it waits as long as a busy coordinator asks.
+func (w *worker) Hello(p *crowd.Party, coordinator int, h meet.Hello, answer func(*meet.Welcome)) {
+	pass := w.pass(p)
+	g := &pass.with[coordinator]
+	g.stop()
+	ctx, cancel := context.WithCancel(w.ctx)
+	g.cutShort = cancel
+	w.hellos.Add(1)
+	go func() {
+		welcome, err := pass.hellos.Hello(ctx, w.Coordinators[coordinator], pass.token, h)
+		w.later(func() {
+			if ctx.Err() != nil {
+				return
+			}
+			if g.stop(); err != nil {
+				w.failedHellos.Add(1)
+				w.timeline.At(w.now()+g.pause.After(err), func() { answer(nil) })
+				return
+			}
+			g.pause, w.bySeat[welcome.Seat] = client.Pause{}, p.Call
+			answer(&welcome)
+		})
+	}()
+}
+
+// Submit implements crowd.World.
+func (w *worker) Submit(p *crowd.Party, r report.Report, acked func()) {
+	if w.NoFinalReports && p.Call.End == w.Scenario.Duration && !p.Call.Whole {
+		if p.Slot == 0 {
+			w.Finished(p.Call)
+		}
+		return
+	}
+	pass := w.pass(p)
+	go func() {
+		err := pass.reports.Deliver(w.ctx, w.Coordinators, pass.token, r)
+		if w.OwnConnections {
+			pass.close()
+		}
+		if err == nil {
+			w.acked.Add(1)
+			w.later(acked)
+		}
+	}()
+}
+
+// Finished implements crowd.World.
+func (w *worker) Finished(c *crowd.Call) {
+	for slot := range c.Callers {
+		if pass := w.passes[c.Party(slot)]; pass != nil {
+			for i := range pass.with {
+				pass.with[i].stop()
+			}
+		}
+		delete(w.passes, c.Party(slot))
+	}
+	w.finished.Add(1)
+	w.open--
+}
