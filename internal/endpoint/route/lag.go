@@ -84,5 +84,5 @@ func (r *Router) suspect() {
 	if r.burstRest = min(3*r.burstRest, longestRest); r.now > r.suspected+2*longestRest {
 		r.burstRest = burstAgain
 	}
-	r.suspected, r.burst, r.probed, r.due = r.now, 2*burstRounds, 0, 0
+	r.suspected, r.burst, r.probed = r.now, 2*burstRounds, 0
 }
