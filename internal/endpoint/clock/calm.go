@@ -9,11 +9,12 @@ const (
 	exactMargin = 100 * time.Microsecond
 	// calmShare of the markers since the floor was found must be on it.
 	calmShare = 0.3
-	// A link is still if stillShare of them are exactly on it.
-	stillShare = 0.75
-	// The floor must have stood for stillFor to restlessFor, and for patience times as long as it took to find.
+	// A link is still if stillShare of them are, as on a busy host, or if exactShare of those
+	// are exactly on it, as on a thin link where the others wait behind our own packets.
+	stillShare, exactShare = 0.8, 0.85
+	// The floor must have stood for stillFor or else restlessFor, and for patience times as long as it took to find.
 	stillFor, restlessFor = 700 * time.Millisecond, 2500 * time.Millisecond
-	patience              = 4
+	patience              = 2
 	// calmLoad is the bytes that must have passed meanwhile. They would raise a standing queue by 3 ms at 100 Mbit/s.
 	calmLoad = 40_000
 	// The counts are halved at calmFresh markers, so that a bad start is not held against a link for ever.
@@ -54,9 +55,11 @@ func (c *calm) add(sent, took time.Duration, load int) bool {
 	if c.near++; took <= c.least+exactMargin {
 		c.exact++
 	}
-	enough := max(stillFor+time.Duration(c.unrest()*float64(restlessFor-stillFor)), patience*(c.since-c.began))
-	return c.near >= calmShare*c.markers && sent-c.since >= enough && load-c.loadSince >= calmLoad
+	enough := restlessFor
+	if c.still() {
+		enough = stillFor
+	}
+	return c.near >= calmShare*c.markers && sent-c.since >= max(enough, patience*(c.since-c.began)) && load-c.loadSince >= calmLoad
 }
 
-// unrest runs from 0, on a still link, to 1 where no marker was exactly on the floor.
-func (c *calm) unrest() float64 { return max(1-c.exact/c.markers/stillShare, 0) }
+func (c *calm) still() bool { return c.near >= stillShare*c.markers || c.exact >= exactShare*c.near }

@@ -5,22 +5,31 @@ import (
 	"time"
 )
 
-// The losses are weighed by Wald's sequential test, in logarithms of the odds that the link has room.
 const (
-	// A link with room loses about idleLoss. A full queue loses fullLoss of packets of fullSize, and
-	// less of smaller ones. That is the least for 1 Mbit/s of ours at 100 Mbit/s: see journal/deadline.md.
-	idleLoss, fullLoss = 0.02, 0.14
-	fullSize           = 1200
-	// A packet under leastSize slips into a full queue too easily to show anything.
-	leastSize = 800
-	// A full queue holds still only if it is so overfilled that it drops far more than fullLoss. So the odds that
-	// are enough run from stillOdds, 100 to 1, on a still link, up to restlessOdds.
-	stillOdds, restlessOdds = 4.6, 24
-	// worstOdds lets a long link get over a spell of loss at its start.
-	worstOdds = -15
+	// A full queue drops packets of fullSize most. One under leastSize slips in too easily to show anything.
+	fullSize, leastSize = 1200, 800
+	// enoughOdds is 100 to 1, as a logarithm.
+	enoughOdds = 4.6
 	// mostPaths bounds memory.
 	mostPaths = 16
 )
+
+// A trial is Wald's sequential test between the loss of a link with room and that of a full queue.
+// Its odds fall no lower than worst, so that a long link can get over a spell of loss at its start.
+type trial struct{ idle, full, worst float64 }
+
+// A full queue holds still only if it is so overfilled that it drops a seventh of our load. One that is
+// only just overfilled drops little, but wanders. Both were measured at 100 Mbit/s: see journal/deadline.md.
+var (
+	stillTrial    = trial{idle: 0.04, full: 0.14, worst: -15}
+	restlessTrial = trial{idle: 0.01, full: 0.04, worst: -5}
+)
+
+// weigh returns the logarithm of the odds that the link has room, after one more packet and the losses before it.
+func (t trial) weigh(odds float64, bytes, lost int) float64 {
+	full := t.full * min(float64(bytes)/fullSize, 1)
+	return max(odds+math.Log((1-t.idle)/(1-full))-float64(lost)*math.Log(full/t.idle), t.worst)
+}
 
 // A Proof tells a long link from a short one behind somebody's standing queue, which round trips cannot.
 // Such a queue has no room for us: what we add is either dropped, or makes it longer. So a link has
@@ -29,8 +38,9 @@ const (
 type Proof struct {
 	calms map[string]*calm
 	load  int
-	odds  float64
-	holds bool
+	// The odds that the link has room, by each trial.
+	still, restless float64
+	holds           bool
 }
 
 // Marked takes a small packet that the peer stamped sent, and that came by the named path.
@@ -39,7 +49,7 @@ func (p *Proof) Marked(now, sent time.Duration, path string) {
 		p.calms = map[string]*calm{}
 	}
 	if c := p.calms[path]; c != nil {
-		p.holds = c.add(sent, now-sent, p.load) && p.odds >= stillOdds+c.unrest()*(restlessOdds-stillOdds) || p.holds
+		p.holds = c.add(sent, now-sent, p.load) && p.still >= enoughOdds && (c.still() || p.restless >= enoughOdds) || p.holds
 	} else if len(p.calms) < mostPaths {
 		p.calms[path] = newCalm(sent, now-sent, p.load)
 	}
@@ -47,12 +57,9 @@ func (p *Proof) Marked(now, sent time.Duration, path string) {
 
 // Carried takes a packet of the load, and how many like it were lost just before.
 func (p *Proof) Carried(bytes, lost int) {
-	if p.load += bytes; bytes < leastSize {
-		return
+	if p.load += bytes; bytes >= leastSize {
+		p.still, p.restless = stillTrial.weigh(p.still, bytes, lost), restlessTrial.weigh(p.restless, bytes, lost)
 	}
-	full := fullLoss * min(float64(bytes)/fullSize, 1)
-	p.odds += math.Log((1-idleLoss)/(1-full)) - float64(lost)*math.Log(full/idleLoss)
-	p.odds = max(p.odds, worstOdds)
 }
 
 // Holds reports whether the way here has shown that it has no standing queue. It then does so for

@@ -42,7 +42,10 @@ func TestOnlyALinkWithRoomProvesLong(t *testing.T) {
 			return 300*ms + time.Duration(r.IntN(2)*r.IntN(5000))*time.Microsecond
 		}, 2 * time.Second},
 
-		"a full queue":        {fullLoss, still, 0},
+		"a full queue": {stillTrial.full, still, 0},
+		"a queue that is only just full": {0.035, func(r *rand.Rand, _ time.Duration, _ int) time.Duration {
+			return 450*ms + time.Duration(r.IntN(1000))*time.Microsecond // half on the floor, as in jam 493
+		}, 0},
 		"a queue that drains": {0, func(_ *rand.Rand, at time.Duration, _ int) time.Duration { return 600*ms - at/200 }, 0},
 		"a queue that keeps what we add, at 100 Mbit/s": {0, func(_ *rand.Rand, _ time.Duration, load int) time.Duration {
 			return 600*ms + time.Duration(load)*80

@@ -34,7 +34,17 @@ type markers struct {
 // wantsMarkers guesses until the first report, which takes long on just the links that need them.
 func (p *peer) wantsMarkers() bool {
 	return p.active != nil && p.outlook.Silent < time.Second &&
-		(p.markers.asked || p.reportAt == 0 && p.active.Delay > clock.LongLink/2)
+		(p.markers.asked || p.reportAt == 0 && p.probedDelay() > clock.LongLink/2)
+}
+
+// probedDelay is the least that probes have found on the active path's links. They do not measure a direct path.
+func (p *peer) probedDelay() (least time.Duration) {
+	for _, c := range p.paths {
+		if c.Delay != 0 && c.sameLinks(p.active) && (least == 0 || c.Delay < least) {
+			least = c.Delay
+		}
+	}
+	return least
 }
 
 // mark times the path just before a frame. It goes alone, so that all are the same size.

@@ -19,6 +19,12 @@ const (
 	// From evenFrom loss on, no piece is larger than pieceShare of a usual frame. Found by search (journal/control.md).
 	evenFrom   = 0.03
 	pieceShare = 0.7
+	// Where every frame takes a packet of repair, that is as long as a piece, and each piece costs about pieceCost
+	// in headers and risk. The sum is least with the square root of their ratio, up to mostSmallPieces. Both searched.
+	pieceCost       = 120
+	mostSmallPieces = 8
+	// That is so on a lossy path longer than farDelay.
+	farDelay, someLoss = 250 * time.Millisecond, 0.005
 )
 
 var padding = make([]byte, 200)
@@ -138,6 +144,11 @@ func (l *layer) worthSending(p *peer, bytes int) bool {
 	return l.intact(p) && !(late && float64(bytes) > key)
 }
 
+// repairsEveryFrame is false while a long link is being tested, which takes full packets.
+func (p *peer) repairsEveryFrame() bool {
+	return p.outlook.Delay > farDelay && p.outlook.Risk() > someLoss && !p.wantsMarkers()
+}
+
 func (s *Sender) write(now time.Duration, l *layer, number uint32, captured time.Duration, e frame.Encoding) {
 	if s.KeyFramesOnly && !e.Key && !slices.ContainsFunc(s.peers, func(p *peer) bool { return l.worthSending(p, len(e.Data)) }) {
 		l.add(now, number, captured, e, 0)
@@ -151,6 +162,9 @@ func (s *Sender) write(now time.Duration, l *layer, number uint32, captured time
 	// At least two pieces, so that even the smallest frame is a train.
 	size := l.pieceSize(s.peers)
 	count := max((len(whole)+size-1)/size, 2)
+	if slices.ContainsFunc(s.peers, func(p *peer) bool { return p.Layer == l.index && p.repairsEveryFrame() }) {
+		count = max(count, min(int(math.Round(math.Sqrt(float64(len(whole))/pieceCost))), mostSmallPieces))
+	}
 	if count > body.MaxPieces {
 		count = (len(whole) + body.MaxPiece - 1) / body.MaxPiece
 	}

@@ -1,6 +1,7 @@
 package promises_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/harborline/harborline/internal/proving/invent"
@@ -53,15 +54,36 @@ func TestALinkThatIsOnlyJustOverfilledIsNotTakenForALongOne(t *testing.T) {
 
 // Some of these links are too full for a call to be set up at all, so only the deadline is asked of them.
 func TestNothingPlaysLateBehindRandomJams(t *testing.T) {
-	calls := uint64(12)
+	// These are fast links that are only just overfilled, and each has passed for a satellite under some rule.
+	seeds, calls := []uint64{441, 493, 502, 1989, 2917}, uint64(12)
 	if need.Long() {
 		calls = 100
 	}
-	for seed := uint64(1); seed <= calls; seed++ {
+	for n := range calls {
+		seeds = append(seeds, n+1)
+	}
+	for _, seed := range seeds {
 		for _, broken := range simtest.StartWith(t, invent.Jam(seed), sim.Options{}).Verdict().Broken {
 			if broken.Name == "deadline" {
 				t.Errorf("jam %d: %s", seed, broken.What)
 			}
 		}
+	}
+}
+
+// The first three lost frames to dithering, and the thin ones lost sharpness to repair.
+func TestASatelliteLinkPlaysWellOnceItIsBelieved(t *testing.T) {
+	bad := 0
+	for _, seed := range []uint64{54, 143, 146, 21, 68} {
+		for _, stream := range simtest.StartWith(t, invent.Satellite(seed), sim.Options{}).Verdict().Streams {
+			for second := 10; second < len(stream.Seconds.Kbps); second++ {
+				if slices.Contains(stream.Seconds.Frozen, second) || slices.Contains(stream.Seconds.Mush, second) {
+					bad++
+				}
+			}
+		}
+	}
+	if bad > 30 {
+		t.Errorf("%d seconds are bad in the last 20 of five calls, want at most 30", bad)
 	}
 }
