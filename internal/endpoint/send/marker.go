@@ -47,6 +47,18 @@ func (p *peer) probedDelay() (least time.Duration) {
 	return least
 }
 
+// whileMarking leaves the link idle between frames, or no marker would find its floor. Nothing is being played yet.
+func (p *peer) whileMarking(c plan.Choice) plan.Choice {
+	switch {
+	case !p.markers.asked:
+	case p.outlook.Rate < thinLink:
+		return plan.Choice{Why: "testing a long link"}
+	case c.Kbps > videoShare*p.outlook.Rate/125:
+		c.Kbps, c.Why = videoShare*p.outlook.Rate/125, "testing a long link"
+	}
+	return c
+}
+
 // mark times the path just before a frame. It goes alone, so that all are the same size.
 func (s *Sender) mark(now time.Duration, p *peer) {
 	g := &p.markers

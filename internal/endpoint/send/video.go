@@ -66,7 +66,7 @@ func (s *Sender) order(now time.Duration, l *layer, audience []*peer) {
 	least := math.Inf(1)
 	for _, p := range audience {
 		choice := s.choose(now, p, plan.Frame{Cost: cost, Skipped: l.skipped, Audio: s.audio.rate(p) + s.chatter.rate})
-		if s.overspent(now, p) {
+		if choice = p.whileMarking(choice); s.overspent(now, p) {
 			choice = plan.Choice{Why: "most rate"}
 		}
 		s.tell(now, p, choice)
