@@ -37,7 +37,7 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 		return "replayed"
 	}
 	p, by := e.peer(h.From.Slot()), e.router.Heard(now+e.dialled, d, h)
-	e.meter.Add(now, p.slot, len(d.Data)+wire.IPOverhead, h.Type == wire.Media)
+	e.meter.Add(now, p.slot, by.Near.Lane, len(d.Data)+wire.IPOverhead, h.Type == wire.Media)
 	switch h.Type {
 	case wire.Presence:
 		err = e.takePresence(now, p, r, by, h.Counter, b)

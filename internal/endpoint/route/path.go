@@ -174,12 +174,22 @@ func (r *Router) hears(w *path) bool {
 	if w.checked != 0 && r.reached(w.checked+w.answerTime()) {
 		return false
 	}
+	if w.relay != nil && w.relay.anyLink(func(k *link) bool { return w.condemnedBy(k, r.now) }) {
+		return false
+	}
 	// Once the peer has had time to learn that we use a path, it owes us beats.
 	if w.relay != nil && r.now < w.wanted+wantLasts && w.promised > r.config.Beat && w.peerWants == 0 &&
 		r.reached(max(w.heard, w.wantedFrom)+2*w.link().rtt+slowest+busyEvery) {
 		return false
 	}
 	return w.heard != 0 && !r.reached(w.heard+w.patience())
+}
+
+// condemnedBy reports that the path's relay has gone, as another of our lanes has found: it is
+// silent there while other relays answer, and nothing that it sent since has come by this path's lane.
+func (w *path) condemnedBy(k *link, now time.Duration) bool {
+	own := w.link()
+	return k != own && k.silent(now) && k.outdone != 0 && k.misses >= downAfter/2 && max(w.heard, own.heard) < k.asked+own.rtt/2
 }
 
 // judge moves each path between open and doubted, and says whether the peer is lost.

@@ -5,6 +5,9 @@ import "time"
 // This file decides when a Presence is worth its bytes. On a thin link they compete with the
 // picture, and the queue that they build puts more paths in doubt: see journal/groups.md.
 
+// In a group, a peer's idle paths together are tried no more often than fewPaths would be.
+const fewPaths = 3
+
 // works reports that a path has nothing to prove. If the peer does not hear us, it does the asking.
 func (w *path) works(m presence) bool { return w.proven && m.flags&hearsYou != 0 && w.checked == 0 }
 
@@ -66,7 +69,12 @@ func (r *Router) nextPresence(p *peer, w *path, m presence) time.Duration {
 	if w.relay != nil && p.everOpen && !w.meetsPeer() || w.relay == nil && r.inGroup(p) && len(r.ranked) > 0 {
 		first = busyEvery / 2
 	}
-	return w.presented + backoff(w.tries, first, r.longestRetry(p, w))
+	wait := backoff(w.tries, first, r.longestRetry(p, w))
+	if r.inGroup(p) && !w.busy(r.now) && w.tries > 0 {
+		wait *= time.Duration(max(len(p.paths), fewPaths))
+		wait /= fewPaths
+	}
+	return w.presented + wait
 }
 
 // longestRetry is how often a path that does not work is tried in the end.

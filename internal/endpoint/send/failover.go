@@ -44,8 +44,9 @@ func (s *Sender) escape(now time.Duration, p *peer, also *path) {
 	}
 	to := p.best(func(c *path) bool { return allowed(c) && c.State == route.Open && !c.Stranded })
 	if other := p.best(func(c *path) bool { return allowed(c) && c.State == route.Open && !c.sameLinks(from) }); to == nil &&
-		other != nil && from.State == route.Doubted && now-from.survey.since > together {
+		other != nil && (!s.group.Shared() || other.Relay != from.Relay) && from.State == route.Doubted && now-from.survey.since > together {
 		// It is either the network or the relay that has failed. Change the one, and try the other too.
+		// A group, whose relay is the likelier culprit once so many have fallen silent, waits for proof.
 		s.move(now, p, other, whyStall)
 		s.escape(now, p, also)
 		return

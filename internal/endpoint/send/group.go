@@ -15,6 +15,9 @@ import (
 // This file is how a call of three or four parties differs. There each path shares both of
 // its access links with others, so package share budgets the links, in place of each path's plan.
 
+// company is what it is worth, in natural logs of rate, to leave by the same network as all the other peers' media.
+const company = 0.3
+
 // Repair waits while the uplink is repairBacklog behind.
 const repairBacklog = 150 * time.Millisecond
 
@@ -81,18 +84,17 @@ func (s *Sender) second(p *peer) *path {
 }
 
 // stamp marks the first copy of a packet, so that its arrival can measure the access links.
-func (s *Sender) stamp(now time.Duration, p *peer, by *path, size int) share.Stamp {
-	if last := p.stamped; last != nil && last != by {
-		s.group.Moved(&p.Member, by.Near != last.Near, by.Far != last.Far)
-	}
-	p.stamped, by.baseline.Probed = by, by.Delay
-	return s.group.Stamp(now, &p.Member, size, &by.baseline)
+func (s *Sender) stamp(p *peer, by *path, size int) share.Stamp {
+	by.baseline.Probed = by.Delay
+	return s.group.Stamp(&p.Member, size, by.Path, &by.baseline)
 }
 
-// together corrects another path's lead over the one in use. Each relay needs an upload of its own,
-// so a group stays on the one that the router has chosen for it, whatever a few trains say of another.
+// together corrects another path's lead over the one in use. Each relay and each network needs an upload of its own,
+// so a group leans to one network, and stays on the one that the router has chosen for it, whatever a few trains say of another.
 func (s *Sender) together(p *peer, c *path, lead float64) float64 {
 	switch from := p.active; {
+	case s.group.Shared() && c.Near != from.Near:
+		return lead + company*(s.othersOn(p, c.Near)-s.othersOn(p, from.Near))
 	case !s.group.Shared() || !c.sameLinks(from) || c.Relay == "" || from.Leaving:
 		return lead
 	case c.Home && !c.Stranded:
@@ -101,4 +103,14 @@ func (s *Sender) together(p *peer, c *path, lead float64) float64 {
 		return 0
 	}
 	return lead
+}
+
+// othersOn is the share of the other peers whose media leaves by a leg.
+func (s *Sender) othersOn(p *peer, near route.Leg) (share float64) {
+	for _, other := range s.peers {
+		if other != p && other.active != nil && other.active.Near == near {
+			share += 1 / float64(len(s.peers)-1)
+		}
+	}
+	return share
 }

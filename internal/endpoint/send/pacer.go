@@ -18,10 +18,18 @@ const (
 	leastPace  = 4_800_000.0 / 8
 )
 
+// In a group, packets are held back for one part in holdOneIn of the time, which can be saved up over mostHeld.
+const (
+	holdOneIn = 3
+	mostHeld  = 60 * time.Millisecond
+)
+
 // A pacer spaces packets out into trains.
 type pacer struct {
 	queue []outgoing
 	free  time.Duration // when the next may leave
+	// heldUntil is up to when the time allowed for holding packets back has been spent.
+	heldUntil time.Duration
 
 	// Scratch space.
 	body   []byte
@@ -92,7 +100,12 @@ func (s *Sender) hold(now time.Duration, o *outgoing) (wait time.Duration) {
 			wait = max(wait, p.active.forecast.Room(now, len(o.tail.Data)+body.Overhead))
 		}
 	}
-	o.held = true
+	if o.held = true; s.group.Shared() && wait > 0 { // the others' packets wait behind it
+		q := &s.pacer
+		q.heldUntil = max(q.heldUntil, now-mostHeld)
+		wait = min(wait, max(now-q.heldUntil, 0)/holdOneIn)
+		q.heldUntil += wait * holdOneIn
+	}
 	return wait
 }
 
@@ -207,7 +220,7 @@ func (s *Sender) launched(now time.Duration, p *peer, path *path, counter uint32
 	p.occupy(now, path, packet.Size+packet.Ahead)
 	record := sentPacket{counter: counter, on: path, Packet: packet}
 	if s.group.Shared() && path == s.carrier(p) {
-		record.stamp = s.stamp(now, p, path, packet.Size)
+		record.stamp = s.stamp(p, path, packet.Size)
 	}
 	p.record(now, record)
 	for _, c := range aboard {

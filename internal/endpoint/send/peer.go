@@ -38,8 +38,6 @@ type peer struct {
 	spending spending
 
 	needKey bool
-	// stamped is the path of the last packet that was stamped for the group.
-	stamped *path
 	markers markers
 
 	sent []sentPacket // in order of counter

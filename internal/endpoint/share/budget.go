@@ -17,7 +17,7 @@ const (
 	mostThrift         = 80 * time.Millisecond
 	// A budget covers at least leastFrames of the smallest frames: under 15 a second is a freeze.
 	leastFrames = 0.6
-	// Layers stay as they are for settling after a move, when key frames would hold up the new path.
+	// Layers stay as they are for settling after a failover, when key frames would hold up the new path.
 	settling = 1200 * time.Millisecond
 	// Trains that are spaced alike to their downlink's line rate show only that the uplink has more. It is given beyond times that.
 	alike, beyond = 0.7, 1.6
@@ -119,8 +119,10 @@ func (g *Group) Divide(now time.Duration, claims []Claim, oneLayer bool) {
 	}
 	// When every path has stalled, the fault is the relay's or the uplink's, and other layers would not help.
 	flowing := slices.ContainsFunc(claims, func(c Claim) bool { return !c.stalled() && now-c.reportedAt < fresh })
-	moving := slices.ContainsFunc(claims, func(c Claim) bool { return c.movedAt > settling && now-c.movedAt < settling })
-	if !oneLayer && flowing && !moving {
+	if g.workedAt != now && g.workedAt != 0 {
+		g.strayedAt = now
+	}
+	if !oneLayer && flowing && (g.strayedAt == 0 || now-g.strayedAt > settling) {
 		current = g.layering.regroup(current, demands, forVideo)
 	}
 	ease := roomy

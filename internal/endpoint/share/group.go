@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/plan"
+	"github.com/harborline/harborline/internal/endpoint/route"
 )
 
 const (
@@ -23,12 +24,10 @@ const (
 const (
 	// A path whose reports are older than fresh says nothing about the uplink.
 	fresh = 300 * time.Millisecond
-	// A new path may lose all that is sent in its first seating, until both ends are admitted.
-	seating = 400 * time.Millisecond
 	// Our own account of the uplink's queue may run ahead of the measured one by at most unseen.
 	unseen = 150 * time.Millisecond
 	// A measured queue is taken to have drained by fading seconds a second since.
-	fading = 0.3
+	fading = 0.25
 	// sameQueue is how far two paths' queues may differ and still be one.
 	sameQueue = 5 * time.Millisecond
 )
@@ -39,7 +38,7 @@ const (
 // uplink, and what one suffers beyond that to its receiver's downlink.
 type Group struct {
 	members  []*Member
-	uplink   link
+	uplink   links
 	layering layering
 	// spent counts all that went on the uplink. Of the flow of it, video is one copy of each layer.
 	spent      int64
@@ -48,8 +47,8 @@ type Group struct {
 	rate, usable, loss float64
 	// ease is how many times over the uplink can meet the layers' needs.
 	ease float64
-	// workedAt is when some path was last known to work.
-	workedAt time.Duration
+	// workedAt is when some path was last known to work, and strayedAt when none was.
+	workedAt, strayedAt time.Duration
 	// free is when it will have sent all that it was given.
 	free time.Duration
 }
@@ -67,15 +66,16 @@ type Member struct {
 	Unproved bool
 
 	gauge
-	downlink link
+	downlink links
 	crowd    body.Crowd
 	// outlook is its path's own, uncorrected.
 	outlook plan.Outlook
-	// since and reportedAt are when its first and last reports came, weighedAt when its last span ended, and movedAt when its path last changed.
-	since, reportedAt, weighedAt, movedAt time.Duration
+	// since and reportedAt are when its first and last reports came, and weighedAt when its last span ended.
+	since, reportedAt, weighedAt time.Duration
 	// spare is what its downlink could carry besides.
 	spare float64
-	// forgotten is the number of the last packet that crossed other access links.
+	// near is the leg that it is sent by, and forgotten the number of the last packet that crossed other access links.
+	near      route.Leg
 	forgotten int64
 	portion
 }
@@ -106,13 +106,19 @@ func (g *Group) SpendVideo(now time.Duration, size int) { g.video.add(now, size)
 // Backlog is how long a packet sent now would wait for the uplink.
 func (g *Group) Backlog(now time.Duration) time.Duration { return max(g.free-now, 0) }
 
-// Stamp counts a packet that has just left for a member, by the path with the given baseline.
-func (g *Group) Stamp(now time.Duration, m *Member, size int, by *Baseline) Stamp {
-	if m.sent.by != nil && by != m.sent.by {
-		m.movedAt = now
+// Stamp counts a packet that has just left for a member, by a path with the given baseline.
+func (g *Group) Stamp(m *Member, size int, by route.Path, b *Baseline) Stamp {
+	if m.sent.by != nil && (by.Near != m.near || by.Far != m.downlink.leg) {
+		m.queue, m.spacing, m.forgotten = standing{}, spacing{}, m.sent.number
 	}
-	m.queue.adopt(by)
-	m.sent = Stamp{g.spent, m.sent.own + int64(size), m.sent.number + 1, by}
+	// Members may leave by different networks. There is one budget all the same, which follows the latest move.
+	if (m.sent.by == nil || by.Near != m.near) && g.uplink.use(by.Near) {
+		g.free = 0
+	}
+	m.near = by.Near
+	m.downlink.use(by.Far)
+	m.queue.adopt(b)
+	m.sent = Stamp{g.spent, m.sent.own + int64(size), m.sent.number + 1, b}
 	return m.sent
 }
 
@@ -120,19 +126,6 @@ func (g *Group) Stamp(now time.Duration, m *Member, size int, by *Baseline) Stam
 func (m *Member) Arrived(stamp Stamp, size int, sent, at time.Duration) {
 	if stamp.number > m.forgotten {
 		m.arrive(stamp, size, sent, at)
-	}
-}
-
-// Moved says that a member's packets now cross other access links.
-func (g *Group) Moved(m *Member, newUplink, newDownlink bool) {
-	if newUplink || newDownlink {
-		m.queue, m.forgotten = standing{}, m.sent.number
-	}
-	if newDownlink {
-		m.downlink = link{}
-	}
-	if newUplink {
-		g.uplink, g.free, m.spacing = link{}, 0, spacing{}
 	}
 }
 
@@ -171,7 +164,7 @@ func (g *Group) reporting(now time.Duration) func(func(*Member) bool) {
 
 func (g *Group) weighLoss(now time.Duration, m *Member, delivered float64) {
 	t, from := m.endSpan(m.crowd.Own + m.crowd.Others)
-	if from < m.movedAt+seating || !m.steady() || m.Stream {
+	if !m.steady() || m.Stream {
 		return
 	}
 	var best *Member
@@ -224,7 +217,11 @@ func (g *Group) replay(now time.Duration, m *Member, queue time.Duration) {
 // queue is how long a packet sent to a member now would wait. What was measured fades with its age,
 // since every sender has been holding back: a frozen picture must not wait for news that is seconds late.
 func (g *Group) queue(now time.Duration, m *Member) time.Duration {
-	return max(m.queue.length-time.Duration(fading*float64(max(now-m.newestSent-m.outlook.RoundTrip, 0))), g.Backlog(now))
+	measured, backlog := m.queue.length-time.Duration(fading*float64(max(now-m.newestSent-m.outlook.RoundTrip, 0))), g.Backlog(now)
+	if g.uplink.contested {
+		return max(measured, backlog)
+	}
+	return max(measured-g.uplink.queue, 0) + backlog
 }
 
 // apart returns a member's newest reading that the other paths have caught up with, less the queue

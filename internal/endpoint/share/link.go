@@ -1,8 +1,12 @@
 package share
 
 import (
+	"cmp"
 	"math"
 	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/wire"
 )
 
 const (
@@ -26,7 +30,7 @@ const (
 const (
 	// Only steadySurplus of what nobody needs is used. The rest keeps the queue short, and is there for repair.
 	// That falls to shakySurplus as a queue goes from shakyFrom to twice that, and recovers over shakyFor seconds.
-	steadySurplus, shakySurplus = 0.8, 0.3
+	steadySurplus, shakySurplus = 0.8, 0.25
 	shakyFrom, shakyFor         = 110 * time.Millisecond, 10
 )
 
@@ -86,7 +90,7 @@ func (l *link) observe(now, queue time.Duration, load float64, overflowing, late
 	if now-l.emptyAt > stood {
 		l.crossed = l.line > crossedBy*l.full
 		if l.contested = l.crossed && queue < hopelessQueue; l.contested {
-			l.full = max(l.full, floorShare*l.line)
+			l.full = max(l.full, min(floorShare*l.line, reach*load))
 		}
 	}
 }
@@ -98,19 +102,20 @@ func (l *link) busy() bool { return l.queue > rise && l.load > busyShare*min(l.f
 
 // rate is what the call can have of the link, given its line rate, or 0 for that if it is unknown.
 func (l *link) rate(line float64) float64 {
-	if l.line = line; line == 0 {
+	l.line = cmp.Or(line, l.line)
+	if line = l.line; line == 0 {
 		line = max(firstRate, l.full)
 	}
 	rate := max(reach*l.proved, firstReach)
 	if t := l.calm; l.filled {
 		full := l.full
 		if l.queue <= rise {
-			full = max(full, floorShare*l.lineWhenFull)
+			full = max(full, min(floorShare*l.lineWhenFull, reach*l.full))
 		}
 		rate = min(rate, max(l.proved, full*math.Exp(min(growth*t+haste*t*t, 10))))
 	}
 	if l.contested {
-		rate = max(rate, ownShare*line)
+		rate = max(rate, min(ownShare*line, reach*l.load))
 	}
 	return min(rate, line, l.ceiling.limit(l.at))
 }
@@ -122,4 +127,27 @@ func (l *link) usable(rate float64) float64 {
 		return max(min(usable, l.full), min(floorShare*l.line, rate))
 	}
 	return usable
+}
+
+// links are one party's access links in one direction: the one in use, and what was known of the others.
+type links struct {
+	link
+	leg  route.Leg
+	idle [wire.LanesPerParty]struct {
+		link
+		leg route.Leg
+	}
+}
+
+// use changes to a leg's link, and reports whether that is another.
+func (l *links) use(leg route.Leg) bool {
+	if leg == l.leg {
+		return false
+	}
+	old := &l.idle[l.leg.Lane%wire.LanesPerParty]
+	old.link, old.leg = l.link, l.leg
+	if l.link, l.leg = (link{}), leg; l.idle[leg.Lane%wire.LanesPerParty].leg == leg {
+		l.link = l.idle[leg.Lane%wire.LanesPerParty].link
+	}
+	return true
 }

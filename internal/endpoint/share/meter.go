@@ -38,20 +38,26 @@ func (f *flow) rateAt(now time.Duration) float64 {
 	return f.rate * math.Exp(-float64(max(now-f.at, 0))/float64(meterMemory))
 }
 
-// A Meter is the receiver's part: it measures what each party puts on its downlink, and passes on what each asks for.
+// A Meter is the receiver's part: it measures what each party puts on its downlinks, and passes on what each asks for.
 type Meter struct {
-	flows   [wire.MaxParties]flow
+	lanes   [wire.LanesPerParty]downlink
 	asks    [wire.MaxParties]float64
 	sending [wire.MaxParties]time.Duration // until when each counts as a sender
+}
+
+// A downlink is what arrives on one lane.
+type downlink struct {
+	flows   [wire.MaxParties]flow
 	spacing spacing
 	lastAt  time.Duration
 }
 
-// Add counts a packet of the given size on the wire.
-func (m *Meter) Add(now time.Duration, from wire.Slot, size int, media bool) {
-	m.spacing.add(now, float64(size), now-m.lastAt)
-	m.lastAt = now
-	if m.flows[from].add(now, size); media {
+// Add counts a packet of the given size on the wire, which came in on one of our lanes.
+func (m *Meter) Add(now time.Duration, from wire.Slot, on wire.Lane, size int, media bool) {
+	d := &m.lanes[on%wire.LanesPerParty]
+	d.spacing.add(now, float64(size), now-d.lastAt)
+	d.lastAt = now
+	if d.flows[from].add(now, size); media {
 		m.sending[from] = now + absentAfter
 	}
 }
@@ -59,18 +65,34 @@ func (m *Meter) Add(now time.Duration, from wire.Slot, size int, media bool) {
 // Asks notes the rate that a sender says it needs.
 func (m *Meter) Asks(from wire.Slot, rate float64) { m.asks[from] = min(rate, mostAsk) }
 
-// Crowd returns what to tell one sender: nothing if nobody else uses the downlink.
+// mostly returns the downlink that most of a party's bytes come by.
+func (m *Meter) mostly(now time.Duration, from wire.Slot) *downlink {
+	most := &m.lanes[0]
+	for i := range m.lanes {
+		if d := &m.lanes[i]; d.flows[from].rate > 0 && d.flows[from].rateAt(now) > most.flows[from].rateAt(now) {
+			most = d
+		}
+	}
+	return most
+}
+
+// Crowd returns what to tell one sender of the downlink that it uses: nothing if it is the only other party.
 func (m *Meter) Crowd(now time.Duration, sender wire.Slot) (c body.Crowd) {
-	for slot := range m.flows {
-		if rate := m.flows[slot].rateAt(now); wire.Slot(slot) == sender {
-			c.Own = rate
-		} else if c.Others += rate; now < m.sending[slot] {
+	d, alone := m.mostly(now, sender), true
+	for slot := range wire.Slot(wire.MaxParties) {
+		if slot == sender {
+			c.Own = d.flows[slot].rateAt(now)
+			continue
+		}
+		theirs := m.mostly(now, slot)
+		alone = alone && theirs.flows[slot].rateAt(now) < 1
+		if c.Others += d.flows[slot].rateAt(now); theirs == d && now < m.sending[slot] {
 			c.Rivals, c.Asked = c.Rivals+1, c.Asked+m.asks[slot]
 		}
 	}
-	if c.Others < 1 {
+	if alone {
 		return body.Crowd{}
 	}
-	c.Line = m.spacing.rate(closeShare)
+	c.Line = d.spacing.rate(closeShare)
 	return c
 }

@@ -99,9 +99,9 @@ func TestAMeterTellsEachSenderOfTheOthers(t *testing.T) {
 	var m Meter
 	var now time.Duration
 	for ; now < time.Second; now += 10 * ms {
-		m.Add(now, 0, 1000, true)
-		m.Add(now, 1, 2000, true)
-		m.Add(now, 2, 100, false) // it only reports
+		m.Add(now, 0, 0, 1000, true)
+		m.Add(now, 1, 0, 2000, true)
+		m.Add(now, 2, 0, 100, false) // it only reports
 	}
 	m.Asks(0, 50_000)
 	m.Asks(1, 70_000)
@@ -138,5 +138,17 @@ func TestAQueueThatStandsThroughManyMovesIsStillSeen(t *testing.T) {
 		if q.update((move+1)*span, true, &b); q.length < 900*ms-farthest-span {
 			t.Fatalf("after %d moves, a queue of 900 ms counts as %v", move+1, q.length)
 		}
+	}
+}
+
+func TestAMeterKeepsTwoNetworksApart(t *testing.T) {
+	var m Meter
+	var now time.Duration
+	for ; now < time.Second; now += 10 * ms {
+		m.Add(now, 0, 0, 1000, true)
+		m.Add(now+ms, 1, 1, 1000, true)
+	}
+	if got := m.Crowd(now, 0); got.Rivals != 0 || got.Others != 0 || math.Abs(got.Line/100_000-1) > 0.01 {
+		t.Errorf("alone on a network that passes 100,000 bytes a second, a sender was told %+v", got)
 	}
 }
