@@ -82,8 +82,10 @@ func replaces(now time.Duration, to, from *path) bool {
 		return from.Stranded && to.Heard && now-to.heardFrom > together
 	case to.Stranded:
 		return false
+	case now-from.survey.since <= together: // on a thin link, one train on the other path is silence enough
+		return false
 	case !to.sameLinks(from):
-		return now-from.survey.since > together
+		return true
 	case from.Stranded:
 		return now-to.heardFrom > together
 	}
