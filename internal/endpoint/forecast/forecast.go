@@ -132,6 +132,14 @@ func (p *Path) Sibling() *Path {
 	return s
 }
 
+// Oldest is when the oldest packet in flight left.
+func (p *Path) Oldest(now time.Duration) time.Duration {
+	if len(p.flight) > 0 {
+		return p.flight[0].Sent
+	}
+	return now
+}
+
 // Spare is the rate that the path has lately had room for.
 func (p *Path) Spare() float64 { return min(p.capacity.slowRate(), p.limit()) }
 
@@ -199,6 +207,13 @@ func (p *Path) learn(now time.Duration, skipped []*Packet, packet *Packet) {
 	if !p.heard {
 		p.heard, p.last = true, Packet{Sent: packet.Sent - time.Second, Arrival: packet.Arrival - time.Second}
 		p.delay.add(packet.Sent, took, false)
+		// What went before the first arrival was most likely lost because the path was not yet whole.
+		for _, s := range skipped {
+			if s.Fate == InFlight {
+				s.Fate = Lost
+			}
+		}
+		skipped = nil
 	}
 	rate := p.capacity.fast.rate()
 	bytes, known := p.learnLoss(skipped, packet, min(rate, p.capacity.slowRate()))

@@ -152,6 +152,9 @@ func (r *Router) search(p *peer) {
 			blameless = blameless || y.heardSince(p.lost)
 		}
 	}
+	if p.grace != 0 && r.now < start && p.has(func(w *path) bool { return w.relay != nil && w.state == Doubted && w.link().silent(r.now) }) {
+		p.grace, start = r.now-p.lost, r.now // the relay has stopped answering after all
+	}
 	if !r.reached(start) {
 		return
 	}

@@ -16,6 +16,9 @@ const (
 	recovering = 150 * time.Millisecond
 	// together is how far apart two relays are first heard when it was our own link that came back.
 	together = 45 * time.Millisecond
+	// A path that carried the media within stillKnown keeps its own forecast. A new one's is trusted alone after settleFor.
+	stillKnown = 1500 * time.Millisecond
+	settleFor  = 2 * time.Second
 	// untriedDirect is the most, in bytes a second, that a direct path starts from before a train has crossed it.
 	untriedDirect = 800_000.0 / 8
 )
@@ -102,6 +105,9 @@ func (p *path) gaveUpOn(packet *forecast.Packet) bool {
 // measured to be faster. A path with only one link in common starts from no more than the old one had room for.
 func (p *path) inherit(from *path) {
 	v := &p.survey
+	if idle := from.survey.usedAt - v.usedAt; p.Relay != "" && v.usedAt != 0 && idle > 0 && idle < stillKnown {
+		return
+	}
 	faster := v.trains > 0 && v.edge >= nearEqual || v.trains == 0 && v.last.twin != nil
 	relayDied := p.Relay != "" && from.Relay != "" && from.Stranded
 	if p.sameLinks(from) && (!faster || relayDied) || !p.sameLinks(from) && p.sharesBottleneck(from) {
@@ -124,7 +130,7 @@ func (r *routes) failingOver(now time.Duration) bool {
 
 // unsure reports that the media has moved, and no report has yet shown it arriving.
 func (p *peer) unsure(now time.Duration) bool {
-	return p.failingOver(now) && p.also != nil || p.moved && !p.outlook.Measured
+	return p.failingOver(now) && p.also != nil || p.moved && (!p.outlook.Measured || p.backlog.at < p.movedAt)
 }
 
 // planned is the path whose forecast sets the rate. A stranded one says nothing of the access links.
@@ -158,11 +164,15 @@ func (p *peer) complete(now time.Duration, c *path, o *plan.Outlook) {
 	}
 	// Reports that list nothing from a new path show for how long its first packets have been held up.
 	if least, ok := c.forecast.Least(); ok && !o.Measured {
-		held := p.reportAt - least - max(p.movedAt, c.survey.since, c.Seated) - plan.Interval
+		whole := max(p.movedAt, c.survey.since)
+		if c.Seated != 0 {
+			whole = max(c.forecast.Oldest(now), c.Seated)
+		}
+		held := p.reportAt - least - whole - plan.Interval
 		o.Queue, o.QueueAtBest = max(o.Queue, held), max(o.QueueAtBest, held)
 	}
-	if left := p.leftBehind(now, c, o); left > 0 {
-		o.Queue, o.QueueAtBest = max(o.Queue, left), max(o.QueueAtBest, left/2)
+	if p.backlog.on != c || now-p.movedAt < settleFor {
+		p.backlog.temper(now, c, o)
 	}
 	o.Queue, o.QueueAtBest = max(o.Queue, p.busyUntil-now), max(o.QueueAtBest, p.busyUntil-now)
 	o.QueueAtLow = max(o.QueueAtLow, o.Queue)
@@ -173,23 +183,4 @@ func (p *peer) occupy(now time.Duration, by *path, size int) {
 	if c := p.planned(); c != nil && c.sharesBottleneck(by) && p.outlook.Rate > 0 {
 		p.busyUntil = max(p.busyUntil, now) + time.Duration(float64(size)/max(p.outlook.Rate, p.outlook.Train/2)*float64(time.Second))
 	}
-}
-
-// leftBehind is what remains of a long queue that the last packet to arrive met on another path, through the same bottleneck.
-func (p *peer) leftBehind(now time.Duration, c *path, o *plan.Outlook) time.Duration {
-	last := p.latest
-	if last.Packet == nil || last.on == c || !last.on.sharesBottleneck(c) {
-		return 0
-	}
-	least, known := last.on.forecast.Least()
-	free := last.Arrival - least
-	if !known || free-last.Sent < stallQueue {
-		return 0
-	}
-	for _, s := range p.sent {
-		if s.counter > last.counter && s.on.sharesBottleneck(c) {
-			free = max(free, s.Sent) + time.Duration(float64(s.Size+s.Ahead)/o.Train*float64(time.Second))
-		}
-	}
-	return free - now
 }

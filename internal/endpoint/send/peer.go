@@ -45,8 +45,7 @@ type peer struct {
 	reportAt time.Duration
 	listed   uint32
 	patience time.Duration
-	// latest is the last packet known to have arrived, by any path.
-	latest sentPacket
+	backlog  backlog
 	// reportCame is when it came, by our clock.
 	reportCame time.Duration
 	// theirLead is what it adds to its clock to check our frames' deadlines, and likelyLead our best guess at minus that.
@@ -56,6 +55,7 @@ type peer struct {
 type sentPacket struct {
 	on      *path
 	counter uint32
+	total   float64 // the backlog's
 	*forecast.Packet
 	stamp share.Stamp // only in a group
 }
@@ -93,9 +93,7 @@ func (p *peer) report(now time.Duration, f *body.Report, likelyLead time.Duratio
 			p.Arrived(packet.stamp, packet.Size, packet.Sent, a.At)
 		}
 		packet.Fate, packet.Arrival = forecast.Arrived, a.At
-		if p.latest.Packet == nil || a.At >= p.latest.Arrival {
-			p.latest = packet
-		}
+		p.backlog.arrived(packet)
 	}
 	for _, path := range p.paths {
 		path.forecast.Report(now, f.At, p.patience)
