@@ -71,7 +71,7 @@ const (
 // A link that wavers is sent little more than a sharp picture once its news is unseenAfter late,
 // since all that is sent into a dip must drain afterwards. See journal/two-way.md.
 const (
-	wavers      = 0.3
+	Wavers      = 0.3
 	unseenAfter = 100 * time.Millisecond
 	unseenShare = 0.7
 )
@@ -120,7 +120,7 @@ func Next(o Outlook, f Frame) Choice {
 	if o.Allowance > 0 {
 		c.limit(max(within(o.Allowance, Interval), frame.MinKbps), "sharing")
 	}
-	if o.Late > unseenAfter && o.Restless > wavers {
+	if o.Late > unseenAfter && o.Restless > Wavers {
 		c.limit(max(min(sharpKbps, unseenShare*o.room(o.Train)), frame.MinKbps*f.Cost), "late feedback")
 	}
 	c.Kbps /= f.Cost

@@ -81,6 +81,8 @@ func replaces(now time.Duration, to, from *path) bool {
 	switch {
 	case from.State == route.Opening:
 		return to.State == route.Open || to.Heard || to.Met && !from.Met
+	case from.State == route.Doubted && now-from.survey.since <= together:
+		return false // one queue hands over the packets of two paths in bursts, so each falls silent in turn
 	case to.State == route.Opening:
 		return from.Stranded && to.Heard && now-to.heardFrom > together
 	case to.Stranded:
@@ -92,7 +94,7 @@ func replaces(now time.Duration, to, from *path) bool {
 	case from.Stranded:
 		return now-to.heardFrom > together
 	}
-	return now-to.survey.since > recovering && (!from.TLS || now-from.survey.since > frame.Deadline)
+	return now-max(to.survey.since, from.survey.since) > recovering && (!from.TLS || now-from.survey.since > frame.Deadline)
 }
 
 // gaveUpOn reports whether a packet should be sent again without waiting for news of it.

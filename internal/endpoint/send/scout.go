@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/endpoint/plan"
 	"github.com/harborline/harborline/internal/endpoint/route"
 )
 
@@ -100,8 +101,8 @@ func (s *Sender) tryStandby(now time.Duration, p *peer, shortfall float64) {
 		return
 	}
 	if c := p.best(func(c *path) bool {
-		// A bottleneck at our relay would show in the router's probes. Nothing probes a direct path.
-		suspect := p.active.Relay == "" || c.Delay != 0 && (p.active.Delay > c.Delay+hint || p.active.Loss > c.Loss+hintLoss)
+		// A bottleneck at our relay would show in the router's probes, unless the link wavers. Nothing probes a direct path.
+		suspect := p.active.Relay == "" || p.outlook.Restless < plan.Wavers && c.Delay != 0 && (p.active.Delay > c.Delay+hint || p.active.Loss > c.Loss+hintLoss)
 		return suspect && c != p.active && c.Relay != "" && c.State != route.Doubted && c.sameLinks(p.active) && !c.Leaving
 	}); c != nil {
 		sc.rest = min(max(2*sc.rest, firstRest), longestRest)
