@@ -74,7 +74,7 @@ type Forecast struct {
 	Busy time.Duration
 	// Stalled is for how long the path is known to have delivered nothing that it owed.
 	Stalled time.Duration
-	// Restless runs from 0, on a link that never wavers, toward 1.
+	// Restless runs from 0, on a link that never wavers or is too new to tell, toward 1.
 	Restless float64
 	// Measured is false while all this is a first guess.
 	Measured bool
@@ -130,14 +130,6 @@ func (p *Path) Sibling() *Path {
 	// The new path does not know how old the last swing is, and would take it for news.
 	s.capacity.fast.bytes = min(s.capacity.fast.bytes, s.capacity.fast.seconds*s.capacity.slow)
 	return s
-}
-
-// Oldest is when the oldest packet in flight left.
-func (p *Path) Oldest(now time.Duration) time.Duration {
-	if len(p.flight) > 0 {
-		return p.flight[0].Sent
-	}
-	return now
 }
 
 // Spare is the rate that the path has lately had room for.
@@ -275,7 +267,9 @@ func (p *Path) learnLoss(skipped []*Packet, packet *Packet, rate float64) (bytes
 // Forecast says what to expect from now on.
 func (p *Path) Forecast(now time.Duration) Forecast {
 	f := Forecast{Measured: p.heard, Reactive: p.reactive, RoundTrip: firstTrip, Train: p.capacity.slowRate()}
-	f.Restless = p.capacity.restless()
+	if p.capacity.age > noiseMemory {
+		f.Restless = p.capacity.restless()
+	}
 	f.Yielding = p.neighbours.mayBeCalls()
 	f.Allowance, f.Debt = p.budget.left(now, p.limit())
 	f.Loss, f.Run, f.Overflow = p.loss.predict(p.reactive)

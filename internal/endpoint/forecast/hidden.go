@@ -56,5 +56,9 @@ func (p *Path) Least() (time.Duration, bool) {
 	if !p.heard {
 		return p.suspicion.expected, p.suspicion.informed
 	}
-	return p.delay.floor.least - p.suspicion.hidden(p.delay.floor.least), true
+	least := p.delay.floor.least
+	if p.suspicion.informed { // a bare suspicion must not be passed on as knowledge
+		least -= p.suspicion.hidden(least)
+	}
+	return least, true
 }

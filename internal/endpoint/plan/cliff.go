@@ -9,6 +9,8 @@ const (
 	cliffAfter = 60 * time.Millisecond
 	trickle    = 20 * time.Millisecond
 	calmFor    = 3 * time.Second
+	// Silence for longer than outage is no cliff.
+	outage = 70 * time.Millisecond
 	// Under harmlessKbps, our own queue would stay short of a second until feedback told of it.
 	harmlessKbps = 1200
 	// We hold back until feedback speaks of what we sent cliffNews after it, or for holdFor.
@@ -35,6 +37,9 @@ type Cliff struct {
 
 // Apply returns the outlook to plan by.
 func (c *Cliff) Apply(now time.Duration, jam Jam, o Outlook) Outlook {
+	if jam.Quiet > outage {
+		c.calmSince = now // what follows a silence is old too, but no sign of a slower link
+	}
 	if jam.Age < cliffAfter || jam.Age-jam.Quiet < trickle {
 		return o
 	}

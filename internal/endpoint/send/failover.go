@@ -81,8 +81,6 @@ func replaces(now time.Duration, to, from *path) bool {
 	switch {
 	case from.State == route.Opening:
 		return to.State == route.Open || to.Heard || to.Met && !from.Met
-	case from.State == route.Doubted && now-from.survey.since <= together:
-		return false // one queue hands over the packets of two paths in bursts, so each falls silent in turn
 	case to.State == route.Opening:
 		return from.Stranded && to.Heard && now-to.heardFrom > together
 	case to.Stranded:
@@ -152,7 +150,7 @@ func (p *peer) complete(now time.Duration, c *path, o *plan.Outlook) {
 			p.promptest = max(lag, 1)
 		}
 		if late := lag - p.promptest - longerPath; late > o.Late {
-			o.Late, o.Age = late, max(o.Age, late+o.RoundTrip)
+			o.Late, o.Age = late, max(o.Age, late+min(o.RoundTrip, frame.Deadline))
 		}
 	}
 	if !o.Measured {
@@ -166,11 +164,7 @@ func (p *peer) complete(now time.Duration, c *path, o *plan.Outlook) {
 	}
 	// Reports that list nothing from a new path show for how long its first packets have been held up.
 	if least, ok := c.forecast.Least(); ok && !o.Measured {
-		whole := max(p.movedAt, c.survey.since)
-		if c.Seated != 0 {
-			whole = max(c.forecast.Oldest(now), c.Seated)
-		}
-		held := p.reportAt - least - whole - plan.Interval
+		held := p.reportAt - least - max(c.survey.usedFrom, cmp.Or(c.Seated, c.survey.since)) - plan.Interval
 		o.Queue, o.QueueAtBest = max(o.Queue, held), max(o.QueueAtBest, held)
 	}
 	if p.backlog.on != c || now-p.movedAt < settleFor {

@@ -184,6 +184,7 @@ func (s *Sender) move(now time.Duration, p *peer, to *path, why string) {
 		}
 	}
 	p.movedAt, p.moved = now, from != nil
+	to.survey.use(now)
 	for _, c := range p.paths {
 		c.lead, c.survey.trains, c.survey.last = 0, 0, sounding{}
 	}

@@ -17,6 +17,8 @@ const mostSoundings = 64
 type survey struct {
 	// since is when it took its state, leftAt when the media left it for a better one, and usedAt when it last carried any.
 	since, leftAt, usedAt time.Duration
+	// usedFrom is when it began to, not counting short breaks.
+	usedFrom time.Duration
 	// These are as last weighed. Wait is its queue, or its stall.
 	worth, bias, rate, loss float64
 	wait                    time.Duration
@@ -46,6 +48,14 @@ type sounding struct {
 	twin *forecast.Packet
 	// first begins the train that it ends, if it does.
 	first *forecast.Packet
+}
+
+// use notes that the path carries media.
+func (v *survey) use(now time.Duration) {
+	if v.usedAt == 0 || now-v.usedAt > stillKnown {
+		v.usedFrom = now
+	}
+	v.usedAt = now
 }
 
 // settle learns from the scout's packets that reports have reached.

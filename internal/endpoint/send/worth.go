@@ -41,7 +41,7 @@ func (s *Sender) weigh(now time.Duration, p *peer, c *path) {
 	v.settle(now, p, c, o)
 	v.rate, v.loss, v.wait = o.Rate, o.Loss, max(o.Queue, o.Stalled)
 	if c == p.active || c == p.also {
-		v.usedAt = now
+		v.use(now)
 	} else if v.usedAt == 0 || now-v.usedAt > frame.Deadline+o.Late {
 		// An idle path's own forecast has only a train now and then to go by.
 		if c.forecast.Forget(now - frame.Deadline - o.Age); v.trainHeard > v.usedAt {
