@@ -97,7 +97,7 @@ func (s *Sender) together(p *peer, c *path, lead float64) float64 {
 		return lead + company*(s.othersOn(p, c.Near)-s.othersOn(p, from.Near))
 	case !s.group.Shared() || !c.sameLinks(from) || c.Relay == "" || from.Leaving:
 		return lead
-	case c.Home && !c.Stranded:
+	case c.Home && !c.Stranded && slices.ContainsFunc(s.peers, func(o *peer) bool { return o.active != nil && o.active.shares(c) }):
 		return max(lead, 4*nearEqual)
 	case from.Home:
 		return 0

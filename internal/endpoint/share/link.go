@@ -58,7 +58,9 @@ type link struct {
 	emptyAt      time.Duration
 	ceiling      ceiling
 
-	line, lineWhenFull float64
+	bucket bucket
+	// spaced is the rate that spacing shows, and line what we believe of that.
+	spaced, line, lineWhenFull float64
 	// crossed says that it lately filled well below its line rate, and contested that it still holds that queue.
 	crossed, contested bool
 }
@@ -73,6 +75,7 @@ func (l *link) observe(now, queue time.Duration, load float64, overflowing, late
 	}
 	l.calm += passed
 	l.load, l.queue, l.level, l.at, l.proved = load, queue, min(l.level, queue), now, max(l.proved, load)
+	l.bucket.observe(now, l.spaced, load, queue > rise)
 	notable := rise
 	if load < farBelow*l.line && !l.crossed {
 		notable = radioRise
@@ -102,7 +105,8 @@ func (l *link) busy() bool { return l.queue > rise && l.load > busyShare*min(l.f
 
 // rate is what the call can have of the link, given its line rate, or 0 for that if it is unknown.
 func (l *link) rate(line float64) float64 {
-	l.line = cmp.Or(line, l.line)
+	l.spaced = cmp.Or(line, l.spaced)
+	l.line = min(l.spaced, l.bucket.limit(l.at))
 	if line = l.line; line == 0 {
 		line = max(firstRate, l.full)
 	}

@@ -88,3 +88,12 @@ func TestAGroupStaysSharpOverARadioThatHoldsPackets(t *testing.T) {
 		t.Errorf("of its half of 3,000 kbit/s, the patient saw %.0f", got)
 	}
 }
+
+func TestAGroupDoesNotOverrunATokenBucket(t *testing.T) {
+	s := simtest.Load(t, groupOf("{name: dsl, up: {kbps: 2000, delay: 20ms}, down: {kbps: 1600, delay: 20ms}}")+
+		"  - {id: nurse, region: eu, networks: [{name: lte, up: {kbps: 3000, loss_pct: 7, delay: 30ms}, down: {delay: 30ms}}]}\n")
+	s.Duration = 30 * time.Second
+	if v := simtest.StartWith(t, s, sim.Options{BucketBytes: 3000}).Finish(); v.AvoidablePct > 15 {
+		t.Errorf("%s had %.0f%% bad seconds", v.Worst, v.AvoidablePct)
+	}
+}
