@@ -39,6 +39,8 @@ type Packet struct {
 	Arrival time.Duration
 	// Doubt is the chance that it was lost, if it is overdue and nothing after it has arrived to say so.
 	Doubt float64
+
+	overtaken bool
 }
 
 // A Forecast is what a path is expected to do over the Horizon.
@@ -106,12 +108,13 @@ type Path struct {
 	// reportAt is the newest report's time by the receiver's clock.
 	reportAt time.Duration
 
-	delay    delay
-	capacity capacity
-	loss     loss
-	accuracy accuracy
-	stalls   stalls
-	bucket   bucket
+	delay      delay
+	capacity   capacity
+	loss       loss
+	accuracy   accuracy
+	stalls     stalls
+	bucket     bucket
+	stragglers stragglers
 
 	suspicion suspicion
 
@@ -168,8 +171,9 @@ func (p *Path) Forget(before time.Duration) {
 // been marked. A packet that another overtook by more than patience is lost.
 func (p *Path) Report(now, at, patience time.Duration) {
 	settled := 0
+	markOvertaken(p.flight)
 	for i, packet := range p.flight {
-		if packet.Fate == Arrived && (i == settled || at-packet.Arrival >= patience) {
+		if packet.Fate == Arrived && !packet.overtaken && (i == settled || at-packet.Arrival >= patience) {
 			p.learn(now, p.flight[settled:i], packet)
 			p.neighbours.add(setting{now, p.delay.floor.least, p.delay.quickestTrip, p.capacity.slowRate(), p.capacity.noise, p.loss.calmLong.share()}, p.flight[settled:i], packet)
 			settled = i + 1
@@ -261,6 +265,7 @@ func (p *Path) learnLoss(skipped []*Packet, packet *Packet, rate float64) (bytes
 		}
 	}
 	p.loss.add(packet, waited(packet), rate)
+	p.stragglers.add(skipped, packet.Sent)
 	return bytes, known
 }
 
@@ -273,6 +278,7 @@ func (p *Path) Forecast(now time.Duration) Forecast {
 	f.Yielding = p.neighbours.mayBeCalls()
 	f.Allowance, f.Debt = p.budget.left(now, p.limit())
 	f.Loss, f.Run, f.Overflow = p.loss.predict(p.reactive)
+	f.Loss *= p.stragglers.gone()
 	if p.neighbours.stance == competing { // see contestLoss
 		f.Loss = max(f.Loss, contestLoss)
 	}
