@@ -36,3 +36,26 @@ func (s Stream) Next() ([]byte, error) {
 	s.in.Discard(len(framed)) // which leaves the bytes in place
 	return framed[PrefixSize:], nil
 }
+
+// TCP takes every loss for congestion, and holds up all that follows it. So a busy lane
+// is spread over several connections: see journal/tls.md.
+const (
+	// Strands is the most connections that one lane has.
+	Strands = 8
+	// WidenAfter is the bytes after which a lane is taken to carry media, and opens the rest.
+	WidenAfter = 30_000
+)
+
+// A Tie is a secret that the connections of one lane share. Each begins with it, and the relay echoes it.
+type Tie [16]byte
+
+// Framed returns it behind a zero, which is no packet's Type.
+func (t Tie) Framed() []byte { return Framed(append([]byte{0}, t[:]...)) }
+
+// ParseTie reports whether what a Stream read is a Tie, and not a packet.
+func ParseTie(b []byte) (Tie, bool) {
+	if len(b) != 1+len(Tie{}) || b[0] != 0 {
+		return Tie{}, false
+	}
+	return Tie(b[1:]), true
+}

@@ -2,11 +2,14 @@ package transport
 
 import (
 	"context"
+	secret "crypto/rand"
 	"crypto/tls"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/harborline/internal/wait"
@@ -32,10 +35,27 @@ const (
 	maxLanes = 32
 )
 
-// A lane is one TLS connection to a relay, from the first packet for it until it fails.
+// A lane is a TLS connection to a relay, from the first packet for it until it fails.
+// Once it is busy it has several more, and whichever has room takes the next packet.
 type lane struct {
 	to      netip.AddrPort
 	waiting chan parcel
+	tie     wire.Tie
+	// carried counts bytes each way, and busy is closed as they pass wire.WidenAfter.
+	carried atomic.Int64
+	busy    chan struct{}
+}
+
+func newLane(to netip.AddrPort) *lane {
+	l := &lane{to: to, waiting: make(chan parcel, maxWaiting), busy: make(chan struct{})}
+	secret.Read(l.tie[:])
+	return l
+}
+
+func (l *lane) count(bytes int) {
+	if total := l.carried.Add(int64(bytes)); total > wire.WidenAfter && total-int64(bytes) <= wire.WidenAfter {
+		close(l.busy)
+	}
 }
 
 // A parcel is a packet behind its two-byte length.
@@ -52,7 +72,7 @@ func (s *Socket) sendTLS(d wire.Datagram) {
 		if s.ctx.Err() != nil || len(s.lanes) >= maxLanes {
 			return
 		}
-		l = &lane{to: d.Addr, waiting: make(chan parcel, maxWaiting)}
+		l = newLane(d.Addr)
 		s.lanes[d.Addr] = l
 		s.running.Go(func() { s.keep(l) })
 	}
@@ -80,32 +100,72 @@ func (s *Socket) keep(l *lane) {
 }
 
 func (s *Socket) carry(l *lane) {
-	dialling, stop := context.WithTimeout(s.ctx, handshakeLimit)
-	defer stop()
-	tcp, err := s.Dial(dialling, "tcp", l.to.String())
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	first, err := s.connect(ctx, l)
 	if err != nil {
 		return
 	}
-	defer tcp.Close()
+	heard := func(packet []byte) {
+		first.SetReadDeadline(time.Now().Add(silenceLimit))
+		if _, isTie := wire.ParseTie(packet); !isTie {
+			l.count(len(packet))
+			s.receive(wire.Datagram{Network: s.Name, Addr: l.to, TLS: true, Data: packet})
+		}
+	}
+	s.running.Go(func() {
+		defer cancel()
+		l.write(ctx, first)
+	})
+	s.running.Go(func() {
+		select {
+		case <-ctx.Done():
+		case <-l.busy:
+			for range wire.Strands - 1 {
+				s.running.Go(func() { s.strand(ctx, l, heard) })
+			}
+		}
+	})
+	first.SetReadDeadline(time.Now().Add(silenceLimit))
+	unframe(first, heard)
+}
+
+// strand is one more connection of a lane. It carries nothing until the relay has echoed the tie, as an old one would not.
+func (s *Socket) strand(ctx context.Context, l *lane, heard func(packet []byte)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn, err := s.connect(ctx, l)
+	if err != nil {
+		return
+	}
+	tied := sync.OnceFunc(func() {
+		conn.SetReadDeadline(time.Time{})
+		s.running.Go(func() { l.write(ctx, conn) })
+	})
+	conn.SetReadDeadline(time.Now().Add(handshakeLimit))
+	unframe(conn, func(packet []byte) {
+		tied()
+		heard(packet)
+	})
+}
+
+// connect opens a connection that lasts until ctx ends, and sends the lane's tie.
+func (s *Socket) connect(ctx context.Context, l *lane) (*tls.Conn, error) {
+	dialling, stop := context.WithTimeout(ctx, handshakeLimit)
+	defer stop()
+	tcp, err := s.Dial(dialling, "tcp", l.to.String())
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { tcp.Close() })
 	if raw, err := tcp.(*net.TCPConn).SyscallConn(); err == nil {
 		raw.Control(limitUnsent)
 	}
 	conn := tls.Client(tcp, s.trust)
-	if conn.HandshakeContext(dialling) != nil {
-		return
+	if err = conn.HandshakeContext(dialling); err == nil {
+		_, err = conn.Write(l.tie.Framed())
 	}
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
-	s.running.Go(func() {
-		defer cancel()
-		l.write(ctx, conn)
-	})
-	context.AfterFunc(ctx, func() { tcp.Close() })
-	conn.SetReadDeadline(time.Now().Add(silenceLimit))
-	unframe(conn, func(packet []byte) {
-		conn.SetReadDeadline(time.Now().Add(silenceLimit))
-		s.receive(wire.Datagram{Network: s.Name, Addr: l.to, TLS: true, Data: packet})
-	})
+	return conn, err
 }
 
 // write sends the packets that are still fresh when the connection has room for them.
@@ -121,6 +181,7 @@ func (l *lane) write(ctx context.Context, w io.Writer) {
 			if _, err := w.Write(p.framed); err != nil {
 				return
 			}
+			l.count(len(p.framed))
 		}
 	}
 }

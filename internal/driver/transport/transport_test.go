@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,16 +80,49 @@ func serve(t *testing.T, k *auth.Keys, each func(*tls.Conn)) netip.AddrPort {
 	t.Cleanup(func() { l.Close() })
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
-			each(conn.(*tls.Conn))
-			conn.Close()
+			go func() {
+				defer conn.Close()
+				each(conn.(*tls.Conn))
+			}()
 		}
 	}()
 	return l.Addr().(*net.TCPAddr).AddrPort()
 }
 
+var tieSize = int64(len(wire.Tie{}.Framed()))
+
+func TestABusyLaneSpreadsOverSeveralConnectionsUnlessTheRelayIsOld(t *testing.T) {
+	k := keys(t, t.TempDir(), auth.Relay)
+	for echoes, want := range map[bool]int32{true: wire.Strands, false: 1} {
+		var dialled, used atomic.Int32
+		relay := serve(t, k, func(c *tls.Conn) {
+			dialled.Add(1)
+			use := sync.OnceFunc(func() { used.Add(1) })
+			unframe(c, func(packet []byte) {
+				if _, isTie := wire.ParseTie(packet); !isTie {
+					use()
+				} else if !echoes {
+					return
+				}
+				c.Write(wire.Framed(packet))
+			})
+		})
+		s, arrived := open(t, k.Pin.ClientTLS(auth.Relay))
+		for left := 2000; left > 0 && (left > 1800 || used.Load() < want || dialled.Load() < wire.Strands); left-- {
+			if got := insist(t, s, wire.Datagram{Addr: relay, TLS: true, Data: make([]byte, 1000)}, arrived); len(got.Data) != 1000 {
+				t.Fatalf("got %x", got.Data)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if got := used.Load(); got != want {
+			t.Errorf("%d connections carried packets, want %d", got, want)
+		}
+	}
+}
+
 func TestALaneIsDialledAgainAfterItBreaks(t *testing.T) {
 	k := keys(t, t.TempDir(), auth.Relay)
-	relay := serve(t, k, func(c *tls.Conn) { io.CopyN(c, c, 2+1) }) // echoes one packet, and hangs up
+	relay := serve(t, k, func(c *tls.Conn) { io.CopyN(c, c, tieSize+2+1) }) // echoes the tie and one packet, and hangs up
 	s, arrived := open(t, k.Pin.ClientTLS(auth.Relay))
 	for i := range byte(3) {
 		got := insist(t, s, wire.Datagram{Addr: relay, TLS: true, Data: []byte{i}}, arrived)

@@ -175,3 +175,21 @@ func TestSevereLossSeldomStopsASlowEncoderForASecond(t *testing.T) {
 		s.Parties[0].Encoder = scenario.Encoder{KeyFramesOnly: true, Lag: 100 * time.Millisecond}
 	}), 4)
 }
+
+// One connection would be held to about 900 kbit/s by that loss.
+func TestAPictureOverTLSStaysSharpUnderLoss(t *testing.T) {
+	t.Parallel()
+	call := simtest.Start(t, `
+name: hotel
+duration: 20s
+seed: 1
+relays: [{id: a, region: eu, capacity: 10}]
+parties:
+  - {id: tech, region: eu, networks: [{name: hotel, up: {kbps: 3000, loss_pct: 2, delay: 20ms, udp: blocked}, down: {kbps: 6000, loss_pct: 2, delay: 20ms, udp: blocked}}]}
+  - {id: clinic, region: eu, networks: [{name: fibre, up: {kbps: 20000, delay: 5ms}, down: {kbps: 50000, delay: 5ms}}]}
+core: [{between: [tech, clinic], blocked: true}]
+`)
+	call.Finish()
+	atLeast(t, "kbit/s from the hotel", call.Played("tech", "clinic").Kbps(), 1500)
+	atLeast(t, "kbit/s to the hotel", call.Played("clinic", "tech").Kbps(), 1500)
+}

@@ -17,10 +17,15 @@ const (
 	redialAfter    = 300 * time.Millisecond
 )
 
-// A lane is one end of a connection that carries packets. It gives the kernel
-// little at a time, so that what waits too long can still be dropped.
+// A lane is one end of the connections that carry a party's packets. It gives the
+// kernel little at a time, so that what waits too long can still be dropped.
 type lane struct {
+	// stream is the first of the strands, and the lane ends with it. They take turns.
 	stream  *stream
+	strands []*stream
+	turn    int
+	// carried counts bytes each way, until a party's end has opened the other strands.
+	carried int
 	waiting []parcel
 	heard   time.Duration
 	receive func(data []byte)
@@ -33,8 +38,51 @@ type parcel struct {
 
 func newLane(s *stream, receive func(data []byte)) *lane {
 	l := &lane{stream: s, receive: receive}
-	s.lane, s.onReady, s.onWritable = l, l.flush, l.flush
+	l.tie(s)
 	return l
+}
+
+func (l *lane) tie(s *stream) {
+	l.strands = append(l.strands, s)
+	s.lane, s.onReady, s.onWritable = l, l.flush, l.flush
+}
+
+// count opens the other strands once the lane is busy.
+func (l *lane) count(bytes int) {
+	if l.stream.server || l.stream.closed || l.carried > wire.WidenAfter {
+		return
+	}
+	if l.carried += bytes; l.carried <= wire.WidenAfter {
+		return
+	}
+	tie := len(wire.Tie{}.Framed())
+	for range wire.Strands - 1 {
+		s := l.stream.port.host.world.dial(l.stream.port, l.stream.remote)
+		l.strands = append(l.strands, s)
+		s.onReady = func() {
+			s.write(tie, func() {
+				s.peer.write(tie, func() { s.lane, s.onWritable = l, l.flush })
+				l.stream.peer.lane.tie(s.peer)
+			})
+		}
+	}
+}
+
+// next returns the strand whose turn it is, of those with room.
+func (l *lane) next() *stream {
+	for range l.strands {
+		l.turn = (l.turn + 1) % len(l.strands)
+		if s := l.strands[l.turn]; s.lane == l && s.ready && !s.closed && s.conn.Unsent() < maxUnsent {
+			return s
+		}
+	}
+	return nil
+}
+
+func (l *lane) close() {
+	for _, s := range l.strands {
+		s.close()
+	}
 }
 
 func (l *lane) now() time.Duration { return l.stream.port.host.world.Now() }
@@ -48,11 +96,14 @@ func (l *lane) send(data []byte) {
 }
 
 func (l *lane) flush() {
-	s := l.stream
-	for s.ready && len(l.waiting) > 0 && s.conn.Unsent() < maxUnsent {
-		p := l.waiting[0]
+	for len(l.waiting) > 0 {
+		p, s := l.waiting[0], l.next()
+		if s == nil {
+			return
+		}
 		if l.waiting = l.waiting[1:]; l.now()-p.queued <= staleAfter {
 			s.write(wire.PrefixSize+len(p.data), func() { s.peer.lane.arrive(p.data) })
+			l.count(len(p.data))
 		}
 	}
 }
@@ -60,6 +111,7 @@ func (l *lane) flush() {
 // arrive applies feedback_delay after the stream, so that held feedback does not hold the media behind it.
 func (l *lane) arrive(data []byte) {
 	l.heard = l.now()
+	l.count(len(data))
 	if port := l.stream.port; late(data) {
 		if release := port.hold.Release(l.now()); release > l.now() {
 			port.host.after(release-l.now(), func() { l.receive(data) })

@@ -125,6 +125,7 @@ func (n *nic) lane(to netip.AddrPort) *lane {
 			p.receive(wire.Datagram{Network: n.spec.Name, Addr: to, TLS: true, Data: data})
 		})
 		l.stream.onClose = func() {
+			l.close()
 			p.after(redialAfter/2+time.Duration(p.rand.Int64N(int64(redialAfter))), func() { delete(lanes, to) })
 		}
 		l.watch(handshakeLimit)

@@ -15,9 +15,9 @@ const (
 	backlogLimit = 256
 )
 
-// A backlog holds what waits for one TLS connection. Media goes last, and not at all once it is old.
+// A backlog holds what waits for one party's TLS connections. Media goes last, and not at all once it is old.
 type backlog struct {
-	ready chan struct{} // signalled after a push
+	ready chan struct{} // signalled while anything waits
 
 	mu             sync.Mutex
 	signals, media []waiting
@@ -44,11 +44,15 @@ func (b *backlog) push(now time.Duration, packet []byte) bool {
 		*queue = (*queue)[1:]
 	}
 	*queue = append(*queue, waiting{now, framed})
+	b.signal()
+	return fits
+}
+
+func (b *backlog) signal() {
 	select {
 	case b.ready <- struct{}{}:
 	default:
 	}
-	return fits
 }
 
 // pop returns the next packet to write, if any, and how many it dropped as too old.
@@ -65,8 +69,8 @@ func (b *backlog) pop(now time.Duration) (framed []byte, dropped int) {
 			break
 		}
 	}
+	if len(b.signals)+len(b.media) > 0 {
+		b.signal() // the next may go by another connection
+	}
 	return framed, dropped
 }
-
-// close ends the writer. Nothing may be pushed afterwards.
-func (b *backlog) close() { close(b.ready) }

@@ -87,3 +87,43 @@ func TestASlowTLSLaneGetsSignalsFirstAndNoOldMedia(t *testing.T) {
 		t.Errorf("then came % x, after %d were dropped", got, dropped)
 	}
 }
+
+func TestTheConnectionsOfATiedLaneAreOneParty(t *testing.T) {
+	r := loopbackRig(t)
+	tie, a, b := wire.Tie{1}, r.caller(1, wire.NewLane(0, 0), 1), r.seated(1, 1)
+	// tied gives a another connection, and reports whether the relay echoed its tie.
+	tied := func() bool {
+		a.dial("tcp", r.addr).conn.Write(tie.Framed())
+		for timeout := time.After(10 * retry); ; {
+			select {
+			case reply := <-a.replies:
+				if got, isTie := wire.ParseTie(reply); isTie && got == tie {
+					return true
+				}
+			case <-timeout:
+				return false
+			}
+		}
+	}
+	r.eventually("the first connection", tied)
+	first := a.conn
+	if tied() {
+		t.Error("a lane that has not joined got a second connection")
+	}
+	a.conn = first
+	a.join()
+	for range wire.Strands - 1 {
+		r.eventually("another connection", tied)
+		a.reach(wire.Media, 1000, b)
+		b.reach(wire.Media, 1000, a)
+	}
+	if tied() {
+		t.Errorf("a lane got more than %d connections", wire.Strands)
+	}
+	first.Close()
+	r.eventually("the others to end with the first", func() bool {
+		r.server.tls.mu.Lock()
+		defer r.server.tls.mu.Unlock()
+		return r.server.tls.strands+len(r.server.tls.open)+len(r.server.tls.tied) == 0
+	})
+}

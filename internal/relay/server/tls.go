@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +29,8 @@ const (
 	// strangerLimit bounds the connections that hold no seat, and connectionsPerSeat the others.
 	strangerLimit      = 1024
 	connectionsPerSeat = 2 * wire.MaxParties
+	// Besides a lane's first, there is one more connection for each seat, and spareStrands. Past that, lanes keep to one.
+	spareStrands = 64
 )
 
 // streams carries packets over TLS, each after its length in two bytes, for networks that block UDP.
@@ -36,14 +40,27 @@ type streams struct {
 	config   *tls.Config
 
 	mu   sync.RWMutex
-	open map[netip.AddrPort]*backlog
+	open map[netip.AddrPort]*lane
+	tied map[wire.Tie]*lane
+	// strands counts the connections that are not their lane's first.
+	strands int
 	// strangers is a ring in which each new connection displaces the oldest that is still unknown.
 	strangers [strangerLimit]net.Conn
 	accepted  int
 }
 
 func newStreams(s *Server, l *net.TCPListener) *streams {
-	return &streams{server: s, listener: l, config: s.config.Keys.ServerTLS(), open: map[netip.AddrPort]*backlog{}}
+	return &streams{server: s, listener: l, config: s.config.Keys.ServerTLS(), open: map[netip.AddrPort]*lane{}, tied: map[wire.Tie]*lane{}}
+}
+
+// A lane is one party's connections. The relay knows it by the address of the first, and it ends with that one.
+type lane struct {
+	from   netip.AddrPort
+	first  net.Conn
+	queue  *backlog
+	life   context.Context
+	proved atomic.Bool // it has sent something that only a party could
+	others int
 }
 
 func (t *streams) serve(ctx context.Context) {
@@ -86,75 +103,120 @@ func (t *streams) receiveStranger(conn net.Conn) (known func()) {
 }
 
 func (t *streams) carry(tcp *net.TCPConn, known func()) {
+	defer tcp.Close()
 	_ = setOption(tcp, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) // without it, only slower
-	from := wire.Unmapped(tcp.RemoteAddr().(*net.TCPAddr).AddrPort())
 	raw := &wakefulConn{Conn: tcp, clock: &t.server.clock, stops: t.server.clock.pulse()}
-	conn, queue := tls.Server(raw, t.config), newBacklog()
-	t.mu.Lock()
-	t.open[from] = queue
-	t.mu.Unlock()
-
+	conn := tls.Server(raw, t.config)
+	in := wire.NewStream(conn)
+	conn.SetDeadline(time.Now().Add(idleLimit))
+	packet, err := in.Next()
+	if err != nil {
+		return
+	}
+	life, end := context.WithCancel(context.Background())
+	defer end()
+	own := &lane{from: wire.Unmapped(tcp.RemoteAddr().(*net.TCPAddr).AddrPort()), first: conn, queue: newBacklog(), life: life}
+	tie, isTie := wire.ParseTie(packet)
+	l, leave := t.enter(own, tie, isTie)
+	if l == nil {
+		return
+	} else if l != own {
+		known()
+		conn.SetDeadline(time.Time{})
+		defer context.AfterFunc(l.life, func() { tcp.Close() })()
+	}
 	var writer sync.WaitGroup
 	writer.Go(func() {
-		t.write(conn, queue)
-		tcp.Close()
+		defer tcp.Close()
+		if isTie {
+			conn.Write(tie.Framed()) // if this fails, so does the next
+		}
+		t.write(life, conn, l)
 	})
-	t.read(conn, raw, from, known)
-
-	t.mu.Lock()
-	if t.open[from] == queue {
-		delete(t.open, from)
+	if isTie {
+		packet, err = in.Next()
 	}
-	t.mu.Unlock()
+	for extended := t.server.clock.now(); err == nil; packet, err = in.Next() {
+		if now := t.server.clock.now(); t.take(now, l, packet, raw.stale, known) && now-extended > time.Second {
+			extended = now
+			l.first.SetDeadline(time.Now().Add(idleLimit))
+		}
+	}
+	leave()
 	tcp.Close()
-	queue.close()
+	end()
 	writer.Wait()
 }
 
-func (t *streams) read(conn *tls.Conn, raw *wakefulConn, from netip.AddrPort, known func()) {
-	s, in := t.server, wire.NewStream(conn)
-	extended := s.clock.now()
-	conn.SetDeadline(time.Now().Add(idleLimit))
-	for {
-		packet, err := in.Next()
-		if err != nil {
+// enter returns the lane that a new connection belongs to, which is its own unless another has its tie, or nil to refuse it.
+func (t *streams) enter(own *lane, tie wire.Tie, isTie bool) (_ *lane, leave func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := own
+	if isTie {
+		l = cmp.Or(t.tied[tie], own)
+		t.tied[tie] = l
+	}
+	switch {
+	case l == own:
+		t.open[l.from] = l
+	case !l.proved.Load() || l.others+1 >= wire.Strands || t.strands >= t.server.config.Relay.Capacity+spareStrands:
+		return nil, nil
+	default:
+		l.others, t.strands = l.others+1, t.strands+1
+	}
+	return l, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if l != own {
+			l.others, t.strands = l.others-1, t.strands-1
 			return
 		}
-		if raw.stale {
-			s.meter.drop(stale, 1)
-			continue
+		if t.open[l.from] == l {
+			delete(t.open, l.from)
 		}
-		s.meter.received(1, 0)
-		now := s.clock.now()
-		if s.relay.Receive(now, relay.Peer{Addr: from, TLS: true}, packet, s.send) != relay.Kept {
-			continue
-		}
-		// Anyone who has seen a Ping can repeat it.
-		if t := wire.Type(packet[0]); t.Sealed() || t == wire.TypeJoin {
-			known()
-		}
-		if now-extended > time.Second {
-			extended = now
-			conn.SetDeadline(time.Now().Add(idleLimit))
+		if isTie {
+			delete(t.tied, tie)
 		}
 	}
 }
 
-// write makes a TLS record of each packet, so that none waits for the segments of a later one.
-func (t *streams) write(conn io.Writer, queue *backlog) {
+// take hands a packet to the relay, and reports whether it was kept.
+func (t *streams) take(now time.Duration, l *lane, packet []byte, old bool, known func()) bool {
 	s := t.server
-	for range queue.ready {
-		for {
-			framed, dropped := queue.pop(s.clock.now())
-			s.meter.drop(tlsBacklog, dropped)
-			if framed == nil {
-				break
-			}
-			if _, err := conn.Write(framed); err != nil {
-				return
-			}
-			s.meter.sent(1, len(framed))
+	if old {
+		s.meter.drop(stale, 1)
+		return false
+	}
+	s.meter.received(1, 0)
+	// Anyone who has seen a Ping can repeat it.
+	proves := len(packet) > 0 && (wire.Type(packet[0]).Sealed() || wire.Type(packet[0]) == wire.TypeJoin)
+	if s.relay.Receive(now, relay.Peer{Addr: l.from, TLS: true}, packet, s.send) != relay.Kept {
+		return false
+	}
+	if proves {
+		l.proved.Store(true)
+		known()
+	}
+	return true
+}
+
+// write makes a TLS record of each packet, so that none waits for the segments of a later one.
+func (t *streams) write(ctx context.Context, conn io.Writer, l *lane) {
+	for s := t.server; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.queue.ready:
 		}
+		framed, dropped := l.queue.pop(s.clock.now())
+		if s.meter.drop(tlsBacklog, dropped); framed == nil {
+			continue
+		}
+		if _, err := conn.Write(framed); err != nil {
+			return
+		}
+		s.meter.sent(1, len(framed))
 	}
 }
 
@@ -162,7 +224,7 @@ func (t *streams) write(conn io.Writer, queue *backlog) {
 func (t *streams) send(to netip.AddrPort, packet []byte) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	if queue := t.open[to]; queue == nil || !queue.push(t.server.clock.now(), packet) {
+	if l := t.open[to]; l == nil || !l.queue.push(t.server.clock.now(), packet) {
 		t.server.meter.drop(tlsBacklog, 1)
 	}
 }
