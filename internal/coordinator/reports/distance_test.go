@@ -11,8 +11,17 @@ import (
 	"time"
 )
 
-// farAway returns an address that leads to addr, with a delay each way.
-func farAway(t *testing.T, addr string, delay time.Duration) string {
+// spreadOut puts a delay each way between the nodes. While the result is set, they get no new connections through.
+func (r *rig) spreadOut(delay time.Duration) (swamped *atomic.Bool) {
+	swamped = new(atomic.Bool)
+	peers := r.configs[0].Peers // shared by all
+	for i, addr := range peers {
+		peers[i] = farAway(r.t, addr, delay, swamped)
+	}
+	return swamped
+}
+
+func farAway(t *testing.T, addr string, delay time.Duration, swamped *atomic.Bool) string {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -20,7 +29,9 @@ func farAway(t *testing.T, addr string, delay time.Duration) string {
 	t.Cleanup(func() { l.Close() })
 	go func() {
 		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
-			if far, err := net.Dial("tcp", addr); err == nil {
+			if swamped.Load() {
+				near.Close()
+			} else if far, err := net.Dial("tcp", addr); err == nil {
 				go copyLate(far, near, delay)
 				go copyLate(near, far, delay)
 			}
@@ -52,10 +63,7 @@ func copyLate(to io.WriteCloser, from io.Reader, delay time.Duration) {
 func TestCoordinatorsOnDifferentContinentsKeepUpWithAFleet(t *testing.T) {
 	const oneWay, perSecond, seconds, size = 80 * time.Millisecond, 1000, 6, 2000
 	r := newRig(t, 3)
-	peers := r.configs[0].Peers // shared by all
-	for i, addr := range peers {
-		peers[i] = farAway(t, addr, oneWay)
-	}
+	r.spreadOut(oneWay)
 	r.start(0, 1, 2)
 	follower := (r.leader() + 1) % 3
 	r.submit(follower, 1)
@@ -76,4 +84,18 @@ func TestCoordinatorsOnDifferentContinentsKeepUpWithAFleet(t *testing.T) {
 	if wg.Wait(); failed.Load() > 0 {
 		t.Errorf("%d of %d reports were not acknowledged at the first try", failed.Load(), perSecond*seconds)
 	}
+}
+
+func TestALeaderIsReplacedThoughPartiesHaveTakenEveryConnection(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	swamped := r.spreadOut(time.Millisecond)
+	r.start(0, 1, 2)
+	for i := range 3 {
+		r.submit(i, 1)
+	}
+	time.Sleep(2 * watchEvery)
+	swamped.Store(true)
+	r.stop(r.leader())
+	r.submit(r.leader(), 1)
 }

@@ -129,6 +129,11 @@ func (s *Store) run() {
 		return
 	}
 	s.workers.Go(s.watchPeers)
+	for id := range s.config.Peers {
+		if id != s.config.ID {
+			s.workers.Go(func() { s.streams.keepSpare(id) })
+		}
+	}
 	s.workers.Go(s.refillOnRequest)
 	s.workers.Go(s.expire)
 	s.workers.Go(s.proposeBatches)

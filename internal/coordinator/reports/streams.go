@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/harborline/harborline/internal/wait"
 )
 
 // streams carries Raft's connections as upgraded HTTPS requests, so that a coordinator needs one port.
@@ -19,14 +21,43 @@ type streams struct {
 	ctx      context.Context
 	config   Config
 	accepted chan net.Conn
+	// spares offer a connection to each peer that is already made.
+	spares []chan net.Conn
 }
+
+// spareLife bounds how long a spare may have been dead unnoticed.
+const spareLife = 5 * time.Second
 
 const (
 	upgradeRequest = "GET " + PeerPrefix + "raft HTTP/1.1\r\nHost: coordinator\r\nConnection: Upgrade\r\nUpgrade: raft\r\n\r\n"
 	upgradeAnswer  = "HTTP/1.1 101 Switching Protocols\r\n\r\n"
 )
 
-func newStreams(ctx context.Context, c Config) *streams { return &streams{ctx, c, make(chan net.Conn)} }
+func newStreams(ctx context.Context, c Config) *streams {
+	s := &streams{ctx: ctx, config: c, accepted: make(chan net.Conn)}
+	for range c.Peers {
+		s.spares = append(s.spares, make(chan net.Conn, 1))
+	}
+	return s
+}
+
+// keepSpare keeps a connection to a peer ready for an election. Followers do not otherwise talk Raft, and when
+// their leader dies a new connection takes three round trips, behind all the parties that have lost it too.
+func (s *streams) keepSpare(id int) {
+	for pause := time.Duration(0); wait.For(s.ctx, pause); {
+		conn, err := s.dial(id, peerTimeout)
+		if pause = watchEvery; err != nil {
+			continue
+		}
+		select {
+		case old := <-s.spares[id]:
+			old.Close()
+		default:
+		}
+		s.spares[id] <- conn
+		pause = spareLife
+	}
+}
 
 // Dial implements raft.StreamLayer. The address is a peer's number.
 func (s *streams) Dial(address raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
@@ -34,6 +65,15 @@ func (s *streams) Dial(address raft.ServerAddress, timeout time.Duration) (net.C
 	if err != nil || id < 0 || id >= len(s.config.Peers) {
 		return nil, fmt.Errorf("no coordinator %q", address)
 	}
+	select {
+	case conn := <-s.spares[id]:
+		return conn, nil
+	default:
+		return s.dial(id, timeout)
+	}
+}
+
+func (s *streams) dial(id int, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	conn, err := (&tls.Dialer{Config: s.config.TLS}).DialContext(ctx, "tcp", s.config.Peers[id])
@@ -52,6 +92,7 @@ func (s *streams) Dial(address raft.ServerAddress, timeout time.Duration) (net.C
 		conn.Close()
 		return nil, err
 	}
+	conn.SetDeadline(time.Time{})
 	return s.own(conn), nil
 }
 
