@@ -34,7 +34,7 @@ func (b *backlog) arrived(s sentPacket) {
 	if !known || s.Sent < b.at {
 		return
 	}
-	if b.on == nil || !b.on.sharesBottleneck(s.on) {
+	if b.on == nil || !b.on.sameLinks(s.on) {
 		b.clear = mark{s.Sent, s.total}
 	}
 	b.mark, b.on, b.waited, b.rate = mark{s.Sent, s.total}, s.on, s.Arrival-s.Sent-least, 0
@@ -47,7 +47,7 @@ func (b *backlog) arrived(s sentPacket) {
 
 // temper holds a path's outlook to what the queue has shown, if the path goes through it.
 func (b *backlog) temper(now time.Duration, c *path, o *plan.Outlook) {
-	if b.rate == 0 || now-b.at > backlogMemory || !b.on.sharesBottleneck(c) {
+	if b.rate == 0 || now-b.at > backlogMemory || !b.on.sameLinks(c) {
 		return
 	}
 	left := b.waited + time.Duration((b.total-b.bytes)/b.rate*float64(time.Second)) - (now - b.at)

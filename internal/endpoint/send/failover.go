@@ -110,12 +110,12 @@ func (p *path) inherit(from *path) {
 	}
 	faster := v.trains > 0 && v.edge >= nearEqual || v.trains == 0 && v.last.twin != nil
 	relayDied := p.Relay != "" && from.Relay != "" && from.Stranded
-	if p.sameLinks(from) && (!faster || relayDied) || !p.sameLinks(from) && p.sharesBottleneck(from) {
+	if p.sameLinks(from) && (!faster || relayDied) {
 		least, known := p.forecast.Least()
 		if p.forecast = from.forecast.Sibling(); known {
 			p.forecast.Expect(least + lengthError)
 		}
-		if p.Relay == "" || !p.sameLinks(from) { // it may have a bottleneck of its own
+		if p.Relay == "" { // it may have a bottleneck of its own
 			p.forecast.Cap(cmp.Or(v.trainRate, untriedDirect))
 		}
 	} else if _, known := p.forecast.Least(); !known && (p.Near == from.Near || p.Far == from.Far) {
@@ -159,7 +159,7 @@ func (p *peer) complete(now time.Duration, c *path, o *plan.Outlook) {
 	if c != p.planned() {
 		return
 	}
-	if o.Measured && (p.also == nil || !p.also.sharesBottleneck(p.active)) && now-p.movedAt > o.Age {
+	if o.Measured && (p.also == nil || !p.also.sameLinks(p.active)) && now-p.movedAt > o.Age {
 		p.busyUntil = now + min(o.Queue, stallQueue)
 	}
 	// Reports that list nothing from a new path show for how long its first packets have been held up.
@@ -176,7 +176,7 @@ func (p *peer) complete(now time.Duration, c *path, o *plan.Outlook) {
 
 // occupy counts bytes against our own link: a packet, and the reports and signs of life that went before it.
 func (p *peer) occupy(now time.Duration, by *path, size int) {
-	if c := p.planned(); c != nil && c.sharesBottleneck(by) && p.outlook.Rate > 0 {
+	if c := p.planned(); c != nil && c.sameLinks(by) && p.outlook.Rate > 0 {
 		p.busyUntil = max(p.busyUntil, now) + time.Duration(float64(size)/max(p.outlook.Rate, p.outlook.Train/2)*float64(time.Second))
 	}
 }

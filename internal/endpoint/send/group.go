@@ -77,7 +77,7 @@ func (s *Sender) second(p *peer) *path {
 	if s.group.Shared() && !s.roomForTwo && p.also != nil && p.also.Near == p.active.Near {
 		return nil
 	}
-	if !s.group.Shared() && p.also != nil && p.also.sharesBottleneck(p.active) && p.outlook.Train < twoCopies {
+	if !s.group.Shared() && p.also != nil && p.also.sameLinks(p.active) && p.outlook.Train < twoCopies {
 		return nil
 	}
 	return p.also

@@ -27,7 +27,7 @@ type hedging struct {
 
 // spareFor reports whether a path is on other links than the given one, free to use, and flowing.
 func (p *path) spareFor(other *path) bool {
-	return p.State == route.Open && !p.Stranded && !p.Metered && !p.TLS && !p.sharesBottleneck(other) &&
+	return p.State == route.Open && !p.Stranded && !p.Metered && !p.TLS && !p.sameLinks(other) &&
 		p.Relay == other.Relay && p.survey.wait < ownQueue
 }
 
@@ -47,7 +47,7 @@ func (s *Sender) hedge(now time.Duration, p *peer, was *path) *path {
 	}
 	return p.best(func(c *path) bool {
 		// Two paths that share one link and run equally fast are both held back by that one.
-		return c.spareFor(from) && c.survey.measured && c.roomBeside(from) && math.Abs(logRate(c.survey.rate)-logRate(from.survey.rate)) > nearEqual/2
+		return c.spareFor(from) && c.survey.measured && p.widths.roomForCopy(c, from) && math.Abs(logRate(c.survey.rate)-logRate(from.survey.rate)) > nearEqual/2
 	})
 }
 
@@ -72,7 +72,7 @@ func (s *Sender) FeedbackPaths(slot wire.Slot, by route.Path, quiet bool, to []r
 	if second == nil && first.State != route.Open {
 		second = p.best(func(c *path) bool { return c != first && (c.State == route.Open || c.State == route.Opening) })
 	} else if second == nil && quiet {
-		second = p.best(func(c *path) bool { return c.State == route.Open && !c.sharesBottleneck(first) })
+		second = p.best(func(c *path) bool { return c.State == route.Open && !c.sameLinks(first) })
 	}
 	// On a thin link our reports queue behind our own media. Each repeats the last, so two networks can take turns.
 	if p.turn = !p.turn; second == nil && p.turn && p.scout.inNeed && p.chosenAt < p.shakyUntil {

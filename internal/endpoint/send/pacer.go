@@ -218,7 +218,7 @@ func (s *Sender) launched(now time.Duration, p *peer, path *path, counter uint32
 	}
 	path.newest = packet
 	p.occupy(now, path, packet.Size+packet.Ahead)
-	if p.active == nil || path.sharesBottleneck(p.active) {
+	if p.active == nil || path.sameLinks(p.active) {
 		p.backlog.total += float64(packet.Size + packet.Ahead)
 	}
 	record := sentPacket{total: p.backlog.total, counter: counter, on: path, Packet: packet}

@@ -31,9 +31,9 @@ type routes struct {
 	// busyUntil is when our own link will have sent what it holds, for when no one path's forecast knows.
 	busyUntil time.Duration
 	// promptest is the least time that a report has taken to come, on any path.
-	promptest   time.Duration
-	lengths     lengths
-	bottlenecks bottlenecks
+	promptest time.Duration
+	lengths   lengths
+	widths    widths
 }
 
 // A path is a candidate, with what sending on it has shown.
@@ -46,7 +46,6 @@ type path struct {
 	lastSize, lastPlace int
 	newest              *forecast.Packet
 	toldAt              time.Duration
-	bottlenecks         bottlenecks // the peer's
 
 	// lead sums by how much, and for how long, it has looked better than the active path.
 	lead   float64
@@ -86,7 +85,7 @@ func (s *Sender) followRoutes(now time.Duration, p *peer) bool {
 		} else if p.active != nil && p.active.Path == c.Path {
 			p.paths[i] = p.active
 		} else {
-			p.paths[i] = &path{forecast: forecast.New(s.Reactive), bottlenecks: p.bottlenecks}
+			p.paths[i] = &path{forecast: forecast.New(s.Reactive)}
 		}
 		p.paths[i].update(now, c)
 	}
@@ -176,7 +175,7 @@ func (s *Sender) move(now time.Duration, p *peer, to *path, why string) {
 			to.inherit(from)
 		}
 		p.lengths.expect(to, from)
-		if !to.sharesBottleneck(from) {
+		if !to.sameLinks(from) {
 			p.busyUntil = now
 		}
 		if from.survey.leftAt = now; from.State != route.Open {

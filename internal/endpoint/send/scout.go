@@ -121,9 +121,6 @@ func (s *Sender) sound(now time.Duration, p *peer, c *path, quickly bool) {
 			trainEvery = trainApart
 		}
 	}
-	if !c.sameLinks(p.active) && c.sharesBottleneck(p.active) {
-		trainEvery = 2 * trainSeldom
-	}
 	trainSize := float64(trainLength * (len(trainPadding) + body.Overhead))
 	// Trains thin out as the credit runs down, so that some is left for a surprise.
 	trainEvery = max(trainEvery, time.Duration(-sc.credit/overdraft*float64(trainSeldom)/2))
@@ -132,7 +129,7 @@ func (s *Sender) sound(now time.Duration, p *peer, c *path, quickly bool) {
 	count, size := 0, 1
 	switch {
 	case now-v.trainAt >= trainEvery && sc.credit-trainSize > -overdraft && v.wait < ownQueue && !awaited &&
-		(!c.sharesBottleneck(p.active) || p.outlook.Queue+time.Duration(trainSize/p.outlook.Rate*float64(time.Second)) < stallQueue/2):
+		(!c.sameLinks(p.active) || p.outlook.Queue+time.Duration(trainSize/p.outlook.Rate*float64(time.Second)) < stallQueue/2):
 		count, size, v.trainAt = trainLength, len(trainPadding), now
 	case now-c.lastSent >= tickEvery && sc.credit > -overdraft:
 		count = 1

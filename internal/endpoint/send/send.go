@@ -70,7 +70,6 @@ func New(c Config) *Sender {
 func (s *Sender) Add(now time.Duration, slot wire.Slot, name string) {
 	s.Remove(slot)
 	p := &peer{slot: slot, name: name, heard: now, needKey: true, markers: markers{filmed: now}}
-	p.bottlenecks = bottlenecks{}
 	s.peers = append(s.peers, p)
 	s.group.Join(&p.Member)
 }

@@ -86,9 +86,6 @@ func (v *survey) settle(now time.Duration, p *peer, c *path, o plan.Outlook) {
 		} else {
 			v.quickest += min(took-v.quickest, time.Millisecond/2)
 		}
-		if s.Size < len(trainPadding) {
-			p.locate(c, s.Packet)
-		}
 		if s.first != nil && s.first.Fate == forecast.Arrived {
 			rate := float64((trainLength-1)*s.Size) / max(s.Arrival-s.first.Arrival, time.Millisecond).Seconds()
 			v.trainRate, v.measured, v.trainHeard = rate, true, now

@@ -63,7 +63,7 @@ func (s *Sender) weigh(now time.Duration, p *peer, c *path) {
 	}
 	v.rate = v.expect(now, v.rate)
 	if v.measured {
-		p.bottlenecks.widen(c, min(now-p.chosenAt, plan.Interval))
+		p.widths.note(c, min(now-p.chosenAt, plan.Interval))
 	}
 	v.bias = s.bias(c) - delayCost*delay.Seconds()
 	timely := 1 - float64(max(v.wait-ownQueue, 0))/float64(frame.Deadline/2)
@@ -120,7 +120,7 @@ func (s *Sender) better(now time.Duration, p *peer) (*path, string) {
 	from, passed := p.active, min(now-p.chosenAt, plan.Interval).Seconds()
 	if from.survey.wait > stallQueue {
 		if to := p.best(func(c *path) bool {
-			return c.State == route.Open && !c.sharesBottleneck(from) && c.survey.wait < ownQueue && c.survey.worth > from.survey.worth+stallLead
+			return c.State == route.Open && !c.sameLinks(from) && c.survey.wait < ownQueue && c.survey.worth > from.survey.worth+stallLead
 		}); to != nil {
 			return to, whyStall
 		}
@@ -142,7 +142,7 @@ func (s *Sender) better(now time.Duration, p *peer) (*path, string) {
 		}
 		c.lead = max(c.lead+(lead-nearEqual)*passed, 0)
 	}
-	to := p.best(func(c *path) bool { return c.lead > decisiveInCore || c.lead > decisive && !c.sharesBottleneck(from) })
+	to := p.best(func(c *path) bool { return c.lead > decisiveInCore || c.lead > decisive && !c.sameLinks(from) })
 	switch {
 	case to == nil:
 		return nil, ""
@@ -156,9 +156,6 @@ func (s *Sender) better(now time.Duration, p *peer) (*path, string) {
 func (p *peer) leadOf(c *path) float64 {
 	from := p.active
 	ours, theirs := &from.survey, &c.survey
-	if !c.sameLinks(from) && c.sharesBottleneck(from) && !from.TLS {
-		return theirs.bias - ours.bias + min(theirs.edge, 0) + lossCost*theirs.lossAvoided(ours.loss)
-	}
 	if !c.sameLinks(from) {
 		if theirs.measured || from.TLS {
 			return theirs.worth - ours.worth
