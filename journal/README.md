@@ -21,7 +21,8 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [repair](repair.md) | Choose between resending and parity by the time that a frame has left. | |
 | [playout](playout.md) | Keep one frame in reserve, and two after a spike. | |
 | [deadline](deadline.md) | Bound a frame's age by the tightest of several rules, one of which rests on an assumption. | |
-| [two-way](two-way.md) | Budget for feedback, and take a jam the other way as a warning only once one has struck both ways. | `6697562` |
+| [two-way](two-way.md) | Budget for feedback, and take a jam the other way as a warning only once two have struck both ways. | `6697562` |
+| [way-back](way-back.md) | Keep a sharp picture going when only feedback stalls, and do not probe a link for wavering. | |
 | [sharing](sharing.md) | Yield to other traffic until yielding proves futile, and then hold 48% of the link. | `9c00e98` |
 | [overflow](overflow.md) | Find policers and shallow queues by where losses fall, and cap what a receiver can ask for. | |
 
@@ -31,6 +32,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 |---|---|---|
 | [paths](paths.md) | Move to a better path at once, and copy onto a second network while the first is shaky. | `8afdeda` |
 | [failover](failover.md) | Join an agreed standby at the first silence, with media behind the Join, and hold no seat there. | `c36a465` |
+| [hidden-queues](hidden-queues.md) | Follow an access link's queue across changes of path, and copy onto a second network only with proof of room. | `2f4f261` |
 | [groups](groups.md) | Send layers, and budget each access link as a whole. | `73cb313` |
 | [ledgers](ledgers.md) | Each side repeats its whole count until the other is content. | |
 | [wire-format](wire-format.md) | The sender names the receivers' lanes, and the ticket names the seat. | |

@@ -20,6 +20,7 @@ was when to believe it.
 | From the first jam, if packets still arrive | `calls/` 2.5% to 3.6%, and no gain on the cliff. |
 | **Only after a jam that struck both ways** | 9.5% to 8.9%, frozen time 11.2% to 10.1%. |
 
+It has since been made to wait for a second such jam: see [the way back](way-back.md).
 An earlier form, which kept to the smallest frames during a jam, is in `6697562`; `1139e8f` replaced it.
 
 **What is left.** The first cliff that strikes both ways still costs three seconds. At 50 ms each way, both queues hold over a

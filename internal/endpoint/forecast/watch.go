@@ -25,7 +25,7 @@ const (
 	swingMemory = 4 * time.Second
 	// Delay of up to swingWeight times the largest recent swing is put down to the path.
 	swingWeight = 2.0
-	// So is roughWeight times the roughness beyond smooth. See journal/two-way.md.
+	// So is roughWeight times the roughness beyond smooth. See journal/way-back.md.
 	roughWeight, roughnessStep = 5.0, 0.05
 	smooth                     = 3 * time.Millisecond
 )

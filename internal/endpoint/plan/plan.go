@@ -69,7 +69,7 @@ const (
 )
 
 // A link that wavers is sent little more than a sharp picture once its news is unseenAfter late,
-// since all that is sent into a dip must drain afterwards. See journal/two-way.md.
+// since all that is sent into a dip must drain afterwards. See journal/way-back.md.
 const (
 	Wavers      = 0.3
 	unseenAfter = 100 * time.Millisecond

@@ -1,0 +1,40 @@
+# When the way back stalls
+
+**Problem.** On the recordings, one way, a call has 3% bad seconds. We had never put a recording on *both* directions of a
+relayed call at independent moments, which is what a phone on 4G really has. There it had **27%**.
+
+The control was the same call with a clean way back: each stream then had 8.5%, where it had 20.1%. So more than half of the
+damage came from how we behaved when *feedback* stalled, on a link that was itself still good. We sorted every bad second by what
+else was true in it, read a dozen from each large class, and measured what each cause was worth by removing it outright.
+
+| Cause | Worth, at most | Cure |
+|---|---|---|
+| A satellite's delay jumps about, and passed for [neighbours](sharing.md). We yielded to nobody, down to a third of the link. | 2.1 points | A real queue fills and drains smoothly. Delay of up to five times its own roughness is put down to the path. |
+| Reports took a tenth of a thin link. | 1.9 | They take 3% and come at least every 90 ms, where it was 5% and 60 ms. This won only 0.4. |
+| Each stall set off probes, and trials of other relays, which lengthened it. | 2.0 | Bursts of probes back off. A link that wavers is no reason to try another relay. A relay that still answers gets 600 ms. |
+| [The hedge](two-way.md) believed in a common fade after one coincidence. | 1.4 | It waits for two, and never stops the video for more than 500 ms. |
+| After 250 ms of silence we fell to the floor, in case the relay had died. | 0.8 | Only once the media has really left the relay. |
+| With late news, we sent all that the forecast allowed into a link that wavers. | | At most 0.7 of its recent rate, or 1,400 kbit/s: 0.5 points here, and 0.9 with feedback 1 to 2 s late. |
+
+Together, on those 600 calls: 20.1% to 14.7% for a stream, and 27.1% to 20.1% for a call. They were our tuning set;
+[results](../docs/results.md) has fresh ones, from
+
+    harborline sweep --two-way 500 TRACES
+
+**What it costs.** Time frozen rose from 13.6% to 14.6% and audio lost from 11.7% to 12.6%, dark seconds included. Sending less for a
+wrong reason had sometimes kept the queue short when a real outage came. Where both directions fade together, the warier
+hedge costs about as much as it gains elsewhere. We chose by the number.
+
+## What failed
+
+- **Slowing reports while our own queue is long, or while nothing arrives, or taking turns between two relays.** The reports were visibly a large part
+  of what drained, and none of the three changed anything.
+- **Sending less on every long and wavering path**, late or not: 3.27% to 3.21% one way, and worse both ways.
+- **Leaving a direct path sooner** for a relay, by shorter rests between trials or a lower bar: no gain in 800 calls.
+- **Ten times the probes on a second network** would gain 0.5 points of 5.1 on `--pairs`. The budget is 2% of the bytes, so we left it.
+
+## Found on the way
+
+Against TCP, our own packets arrive spaced by TCP's. We counted those gaps as the link's rate, so the less we sent, the slower the link
+looked. Only trains now measure a shared link. On 2 Mbit/s with a queue of 200 ms, bad seconds fell from 11.5% to 0.3% (10 seeds).
+Its test had passed on a lucky seed; it failed after an unrelated change, and 60 seeds showed that the fault was old.
