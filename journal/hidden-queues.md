@@ -33,8 +33,8 @@ Single faults (`sweep --faults`) went from 4.7% to 3.5% bad seconds.
 ## Two networks behind one thin link
 
 When only the receiver has two networks, both paths still cross the sender's uplink. A copy on the second network then halves
-the rate that the first measures, which makes it look shaky, which calls for more copies. Such calls had 18 points more
-bad seconds than the same calls with one network. We built two cures.
+the rate that the first measures, which makes it look shaky, which calls for more copies. Among otherwise plain random calls, a second
+network *added* 18 points of bad seconds. We built two cures.
 
 | | 700 random calls with two networks | `--pairs 400`, where copies help |
 |---|---|---|
