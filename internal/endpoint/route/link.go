@@ -73,6 +73,11 @@ func (y *relay) silent(now time.Duration) bool {
 		!y.anyLink(func(k *link) bool { return k.heard != 0 && !k.silent(now) })
 }
 
+// lapsed is silent twice over, while another relay has answered.
+func (y *relay) lapsed(now time.Duration) bool {
+	return y.silent(now) && y.anyLink(func(k *link) bool { return k.misses >= 2 && k.outdone != 0 })
+}
+
 // down is silent with proof that the fault is the relay's, and not our own link's.
 func (y *relay) down(now time.Duration) bool {
 	return y.silent(now) && y.anyLink(func(k *link) bool {
@@ -251,8 +256,8 @@ func (r *Router) nextRequest(y *relay, k *link, hold, urgent bool) time.Duration
 	case k.sent == 0:
 		return 0
 	case k.asked == 0 && k.seat != joining:
-		if urgent && !hold {
-			return k.sent + widenEvery // each Pong says whether the peer has gone there
+		if urgent && (!hold || y == r.home && y.mapped() && r.everOpen()) {
+			return k.sent + widenEvery // each Pong says whether the peer has gone there, or that the home still lives
 		}
 		if hold {
 			return k.sent + seatedPing

@@ -149,7 +149,15 @@ func (r *Router) search(p *peer) {
 	for _, y := range r.order {
 		if failed(y) && !y.down(r.now) {
 			r.claimSeat(y, following, priority) // the fault may be brief, or elsewhere
-			blameless = blameless || y.heardSince(p.lost)
+			if y.mapped() && y.heardSince(p.lost-p.grace) && y.lapsed(r.now) {
+				start = min(start, r.now) // its last answer was on its way when it died
+			} else {
+				blameless = blameless || y.heardSince(p.lost)
+			}
+		}
+		// A peer that is yet to be met may have got media of ours, and so have failed over before us.
+		if !p.everOpen && y.mapped() && y.anyLink(func(k *link) bool { return k.lanes&p.slot.Lanes() != 0 }) {
+			r.claimSeat(y, following, priority)
 		}
 	}
 	if p.grace != 0 && r.now < start && p.has(func(w *path) bool { return w.relay != nil && w.state == Doubted && w.link().silent(r.now) }) {
