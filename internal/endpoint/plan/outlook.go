@@ -31,6 +31,8 @@ type Outlook struct {
 	Silent time.Duration
 	// Adrift says that the call is between relays. A queue built now would hold up the very packets that find the next.
 	Adrift bool
+	// Thrift, from 0 to 1, is how far a group's budget holds back repair that may not be needed.
+	Thrift float64
 	// Recent is the video sent over the last half second or so, in kbit/s net of cost.
 	Recent float64
 }

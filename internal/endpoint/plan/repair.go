@@ -27,6 +27,9 @@ const (
 	// Our queue begins to crowd out protection at crowdedFrom, and has done so crowdedSpan later.
 	crowdedFrom = 40 * time.Millisecond
 	crowdedSpan = 80 * time.Millisecond
+	// Thrift counts as a queue of up to mostThrift. But where no resend can be in time, each loss is a freeze, so it stops at blindFail.
+	mostThrift = 72 * time.Millisecond
+	blindFail  = 0.45
 )
 
 // Tolerance is the chance of failing that a frame of the given age may be left with, for now.
@@ -43,6 +46,9 @@ func (o *Outlook) Tolerance(age time.Duration) float64 {
 		return thriftyFail
 	}
 	fail := lastFail + (firstFail-lastFail)*ramp(left, 0, lastSpan)
+	if o.Thrift > 0 && o.Round()+o.Arrival()+margin > frame.Deadline && o.Queue < crowdedFrom+crowdedSpan {
+		return fail + (blindFail-fail)*o.crowded()
+	}
 	return fail + (thriftyFail-fail)*o.crowded()
 }
 
@@ -54,7 +60,7 @@ func (o *Outlook) PastSaving(age time.Duration) bool {
 // crowded runs from 0 to 1 as our own queue grows. Protection that may not be
 // needed gives way as it does, since it would only delay the frames that it protects.
 func (o *Outlook) crowded() float64 {
-	return ramp(o.Queue+o.Debt, crowdedFrom, crowdedFrom+crowdedSpan)
+	return ramp(o.Queue+o.Debt+scale(mostThrift, o.Thrift), crowdedFrom, crowdedFrom+crowdedSpan)
 }
 
 func ramp(d, from, to time.Duration) float64 {

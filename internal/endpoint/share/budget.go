@@ -11,10 +11,9 @@ import (
 const (
 	// Each frame repays this much of what earlier ones overspent.
 	repay = 0.1
-	// While a layer has under plenty times its need, uncertain repair is held back as if by a queue,
-	// which grows by up to thriftStep of mostThrift each frame. With more, a freeze is the greater risk.
-	plenty, thriftStep = 1.2, 0.04
-	mostThrift         = 80 * time.Millisecond
+	// While a layer has under plenty times its need, uncertain repair is held back, by up to
+	// thriftStep more each frame. With more, a freeze is the greater risk.
+	plenty, thriftStep = 1.14, 0.04
 	// A budget covers at least leastFrames of the smallest frames: under 15 a second is a freeze.
 	leastFrames = 0.6
 	// Layers stay as they are for settling after a failover, when key frames would hold up the new path.
@@ -29,7 +28,7 @@ const (
 
 // Reports slow from quickReports to slowReports as the uplink goes from roomy to tight, in multiples of what the layers need.
 const (
-	quickReports, slowReports = 40 * time.Millisecond, 65 * time.Millisecond
+	quickReports, slowReports = 40 * time.Millisecond, 62 * time.Millisecond
 	roomy, tight              = 1.7, 1.1
 )
 
@@ -85,7 +84,7 @@ func (g *Group) Temper(now time.Duration, m *Member, o *plan.Outlook, lead time.
 		return
 	}
 	o.Train, o.Allowance = min(m.equal, g.rate), 0
-	o.Debt = time.Duration(m.thrift * float64(mostThrift))
+	o.Debt, o.Thrift = 0, m.thrift
 	if b := m.sent.by; b != nil && b.known {
 		o.Delay = max(b.least+lead, 0)
 	}

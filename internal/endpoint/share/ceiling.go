@@ -7,7 +7,7 @@ import (
 
 const (
 	// Loss that is leastExcess above the link's own, and sure deviations above it, may be overflow.
-	leastExcess, sure = 0.12, 3.0
+	leastExcess, sure = 0.14, 3.0
 	// The bar is unsureBar times as high unless the path's forecast sees overflow too. If it does, at a recent ceiling, it is sureAgain times as low.
 	unsureBar, sureAgain = 1.6, 2.0
 	// A trial holds back to holdBack of what was getting through, for as many packets as chance would lose trialLosses of.
@@ -30,6 +30,8 @@ const (
 	// For its first barelyUsed a link is not full, so any loss up to mostChance is its own.
 	barelyUsed = time.Second
 	mostChance = 0.35
+	// A trial that still loses neverChance has met a limit far below us.
+	neverChance = 0.45
 	// usualRun is how many packets are taken to be lost together, when judging what chance can do.
 	usualRun = 4
 	// leastRate is audio, the smallest video and their feedback. There is no point in holding back further.
@@ -89,7 +91,7 @@ func (c *ceiling) observe(now, sent time.Duration, t tally, delivered, elsewhere
 	switch {
 	case c.onTrial:
 		if c.onTrial = now-c.setAt < longestTrial; sent > c.setAt {
-			c.judge(now, c.trial.plus(1, t), delivered)
+			c.judge(c.trial.plus(1, t), delivered)
 		}
 	case now-c.began < barelyUsed && loss < mostChance:
 		c.chance = min(loss, leastExcess)
@@ -103,18 +105,13 @@ func (c *ceiling) observe(now, sent time.Duration, t tally, delivered, elsewhere
 	}
 }
 
-func (c *ceiling) judge(now time.Duration, trial tally, delivered float64) {
+func (c *ceiling) judge(trial tally, delivered float64) {
 	if c.trial = trial; trial.packets*c.before < trialLosses {
 		return
 	}
 	c.onTrial, c.recent = false, trial
-	if loss := trial.share(); loss > mostChance && c.rate > leastRate { // a policer far below us: try lower still
-		c.rate, c.setAt, c.repeated = max(holdBack*min(delivered, c.rate*(1-loss/2)), leastRate), now, true
-		c.onTrial, c.before, c.trial = true, loss, tally{}
-		return
-	}
 	// Chance takes its share of any load. If as much gets through as before, the limit is still being met.
-	if loss := trial.share(); loss-c.chance > cured*(c.before-c.chance) && delivered < stillFull*c.rate {
+	if loss := trial.share(); loss-c.chance > cured*(c.before-c.chance) && delivered < stillFull*c.rate && (loss < neverChance || c.rate <= leastRate) {
 		c.rate, c.chance = 0, min(loss, c.before, mostChance)
 		c.proven = c.chance
 	}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A sender asks for margin times its need, since frames come out larger or smaller than ordered.
-	margin = 1.15
+	margin = 1.2
 	// gathering is how long every other party is expected to send, before it is heard to.
 	gathering = 2 * time.Second
 	// feedbackRate is about what our reports take of a downlink.
@@ -20,9 +20,9 @@ const (
 
 const (
 	// A need moves by needStep each frame. A path's limit moves by calmStep, but by stallStep in a stall, to leave its layer in time.
-	needStep, calmStep, stallStep = 0.18, 0.04, 0.12
+	needStep, calmStep, stallStep = 0.3, 0.04, 0.18
 	// Repair costs what it lately did, over a memory that fades by costFade each frame, but at least leastRepair of what is planned.
-	costFade, leastRepair = 0.98, 0.7
+	costFade, leastRepair = 0.985, 0.7
 	// A path has stalled if a packet is overdue this long. Less may only be other senders' frames.
 	overdue = 70 * time.Millisecond
 	// A TCP leg that holds less than streamQueue is keeping up.

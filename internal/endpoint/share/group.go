@@ -12,7 +12,7 @@ import (
 
 const (
 	// A queue of deepQueue may be overflowing, and is acted on without waiting for the other paths' reports.
-	deepQueue = 60 * time.Millisecond
+	deepQueue = 70 * time.Millisecond
 	// Loss of up to mostSpared is taken to come after a downlink's queue, and so to be part of its load.
 	mostSpared = 0.06
 	// A downlink with room for boundless full videos is as wide as any. What it has to spare moves by spareStep with each report.
@@ -24,6 +24,8 @@ const (
 const (
 	// A path whose reports are older than fresh says nothing about the uplink.
 	fresh = 300 * time.Millisecond
+	// A receiver drops what comes in the first seating, until it knows our clock.
+	seating = 300 * time.Millisecond
 	// Our own account of the uplink's queue may run ahead of the measured one by at most unseen.
 	unseen = 150 * time.Millisecond
 	// A measured queue is taken to have drained by fading seconds a second since.
@@ -164,7 +166,7 @@ func (g *Group) reporting(now time.Duration) func(func(*Member) bool) {
 
 func (g *Group) weighLoss(now time.Duration, m *Member, delivered float64) {
 	t, from := m.endSpan(m.crowd.Own + m.crowd.Others)
-	if !m.steady() || m.Stream {
+	if from < m.since+seating || !m.steady() || m.Stream {
 		return
 	}
 	var best *Member

@@ -21,7 +21,7 @@ const (
 	// times itself. It counts as at most mostLead, so that no single frame decides.
 	changeCost, decisive, mostLead = 0.2, 0.4, 4
 	// A receiver with under ample times its need risks mush. That costs mushCost times the square of what it lacks.
-	ample, mushCost = 1.45, 30
+	ample, mushCost = 1.45, 45
 )
 
 // A supply is what the uplink has for video, and the share to use of what no layer needs.

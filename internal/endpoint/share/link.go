@@ -15,12 +15,12 @@ const (
 	drain           = 600 * time.Millisecond
 	// After the link was full, the log of its estimate grows by growth a second, and ever faster, until it is full again.
 	growth, haste = 0.05, 0.55
-	// Time runs lateGrowth as fast while feedback is late, since an overshoot would go on for seconds.
-	lateGrowth = 0.15
+	// Time runs lateGrowth as fast while feedback is late, since an overshoot would go on for seconds, and rigidGrowth as fast beside traffic that does not yield.
+	lateGrowth, rigidGrowth = 0.08, 0.4
 	// A radio holds packets for a moment whatever its load. So under farBelow of the line rate, only a queue of radioRise is news.
 	farBelow, radioRise = 0.7, 45 * time.Millisecond
 	// A link never has more than reach times what it has carried, or than firstReach.
-	reach, firstReach = 3.0, 1_500_000.0 / 8
+	reach, firstReach = 2.6, 1_800_000.0 / 8
 	// A link that delivers busyShare of its rate is busy enough to explain a queue.
 	busyShare = 0.88
 	// firstRate is taken for a link that nothing is known of: room for the floor and a key frame.
@@ -31,16 +31,7 @@ const (
 	// Only steadySurplus of what nobody needs is used. The rest keeps the queue short, and is there for repair.
 	// That falls to shakySurplus as a queue goes from shakyFrom to twice that, and recovers over shakyFor seconds.
 	steadySurplus, shakySurplus = 0.8, 0.25
-	shakyFrom, shakyFor         = 110 * time.Millisecond, 10
-)
-
-const (
-	// Foreign traffic shows as a queue that has stood this long while the line rate is crossedBy times what we get.
-	stood, crossedBy = 300 * time.Millisecond, 1.3
-	// The call has a right to ownShare of the line beside a TCP flow, and holds on to floorShare
-	// of it. Behind a queue of hopelessQueue that would gain nothing.
-	ownShare, floorShare = 0.5, 0.42
-	hopelessQueue        = 300 * time.Millisecond
+	shakyFrom, shakyFor         = 140 * time.Millisecond, 10
 )
 
 // A link is an access link that several of the call's flows cross.
@@ -55,14 +46,14 @@ type link struct {
 	at           time.Duration
 	calm         float64 // seconds since it was full, slowed while feedback was late
 	shaky        float64 // from 0 to 1
-	emptyAt      time.Duration
-	ceiling      ceiling
-
-	bucket bucket
 	// spaced is the rate that spacing shows, and line what we believe of that.
 	spaced, line, lineWhenFull float64
-	// crossed says that it lately filled well below its line rate, and contested that it still holds that queue.
-	crossed, contested bool
+	// checked is how long a standing queue was at checkedAt.
+	checked, checkedAt time.Duration
+
+	bucket  bucket
+	ceiling ceiling
+	foreign
 }
 
 // observe takes the link's standing queue, and the load that it was delivering.
@@ -72,6 +63,8 @@ func (l *link) observe(now, queue time.Duration, load float64, overflowing, late
 	l.shaky = max(l.shaky*math.Exp(-passed/shakyFor), min(float64(queue-shakyFrom)/float64(shakyFrom), 1))
 	if late {
 		passed *= lateGrowth
+	} else if l.rigid {
+		passed *= rigidGrowth
 	}
 	l.calm += passed
 	l.load, l.queue, l.level, l.at, l.proved = load, queue, min(l.level, queue), now, max(l.proved, load)
@@ -86,22 +79,37 @@ func (l *link) observe(now, queue time.Duration, load float64, overflowing, late
 	case queue > notable:
 		l.full, l.calm = max(l.full, load), 0
 	default:
-		l.emptyAt, l.contested, l.crossed = now, false, l.crossed && l.calm < 1
+		l.empty(now, l.ceiling.recent.share(), l.calm)
 		return
 	}
 	l.lineWhenFull = l.line
-	if now-l.emptyAt > stood {
-		l.crossed = l.line > crossedBy*l.full
-		if l.contested = l.crossed && queue < hopelessQueue; l.contested {
-			l.full = max(l.full, min(floorShare*l.line, reach*load))
+	l.checkFall(now)
+	if l.queued(now, queue, l.ceiling.recent.share(), l.line > crossedBy*l.full); l.contested {
+		l.full = max(l.full, min(floorShare*l.line, reach*load))
+	}
+}
+
+// checkFall lowers the rate of a link whose queue does not fall. Beside foreign
+// traffic, we get more while we fill the queue than we can keep.
+func (l *link) checkFall(now time.Duration) {
+	if l.checkedAt > l.emptyAt {
+		if now-l.checkedAt < stood {
+			return
+		}
+		if l.queue > l.checked-rise/2 {
+			l.full, l.proved = min(l.full, l.load), min(l.proved, l.load)
 		}
 	}
+	l.checked, l.checkedAt = l.queue, now
 }
 
 // surplus is the share to use of what nobody needs. The more is in flight when a link falls, the longer the freeze.
 func (l *link) surplus() float64 { return steadySurplus + l.shaky*(shakySurplus-steadySurplus) }
 
-func (l *link) busy() bool { return l.queue > rise && l.load > busyShare*min(l.full, l.line/crossedBy) }
+// busy reports whether the link's load, or others', can explain its queue.
+func (l *link) busy() bool {
+	return l.queue > rise && (l.crossed || l.load > busyShare*min(l.full, l.line/crossedBy))
+}
 
 // rate is what the call can have of the link, given its line rate, or 0 for that if it is unknown.
 func (l *link) rate(line float64) float64 {
@@ -113,7 +121,7 @@ func (l *link) rate(line float64) float64 {
 	rate := max(reach*l.proved, firstReach)
 	if t := l.calm; l.filled {
 		full := l.full
-		if l.queue <= rise {
+		if l.queue <= rise && !l.rigid {
 			full = max(full, min(floorShare*l.lineWhenFull, reach*l.full))
 		}
 		rate = min(rate, max(l.proved, full*math.Exp(min(growth*t+haste*t*t, 10))))

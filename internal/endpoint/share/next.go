@@ -9,7 +9,7 @@ import (
 
 const (
 	// Frames are skipped while the uplink is skipBacklog behind.
-	skipBacklog = 70 * time.Millisecond
+	skipBacklog = 55 * time.Millisecond
 	// No more than mostSkips are skipped in a row if the next would be in time, and no more than
 	// starving if we only believe that it would not. A path that is thinner than audioOnly gets none.
 	mostSkips, starving = 4, 10

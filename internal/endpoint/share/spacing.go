@@ -12,7 +12,7 @@ const (
 	spacingSpan = 200 * time.Millisecond
 	fewestGaps  = 8
 	// A downlink's rate is that of its closest closeShare of bytes. All of a train's packets are close, so its rate is their median.
-	closeShare, trainShare = 0.15, 0.55
+	closeShare, trainShare = 0.22, 0.62
 	// leastGap is the wire's unit of time.
 	leastGap = 50 * time.Microsecond
 )

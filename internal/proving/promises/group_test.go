@@ -90,10 +90,18 @@ func TestAGroupStaysSharpOverARadioThatHoldsPackets(t *testing.T) {
 }
 
 func TestAGroupDoesNotOverrunATokenBucket(t *testing.T) {
-	s := simtest.Load(t, groupOf("{name: dsl, up: {kbps: 2000, delay: 20ms}, down: {kbps: 1600, delay: 20ms}}")+
-		"  - {id: nurse, region: eu, networks: [{name: lte, up: {kbps: 3000, loss_pct: 7, delay: 30ms}, down: {delay: 30ms}}]}\n")
+	s := simtest.Load(t, groupOf("{name: dsl, up: {kbps: 2000, delay: 20ms}, down: {kbps: 1500, delay: 20ms}}")+
+		"  - {id: nurse, region: eu, networks: [{name: lte, up: {kbps: 2500, loss_pct: 8, delay: 35ms}, down: {delay: 35ms}}]}\n")
 	s.Duration = 30 * time.Second
 	if v := simtest.StartWith(t, s, sim.Options{BucketBytes: 3000}).Finish(); v.AvoidablePct > 15 {
+		t.Errorf("%s had %.0f%% bad seconds", v.Worst, v.AvoidablePct)
+	}
+}
+
+func TestAGroupYieldsToTrafficThatDoesNot(t *testing.T) {
+	s := simtest.Load(t, groupOf("{name: dsl, up: {kbps: 2000, delay: 20ms}, down: {kbps: 6000, cross_kbps: 4400, delay: 20ms}}"))
+	s.Duration = 30 * time.Second
+	if v := simtest.StartWith(t, s, sim.Options{}).Finish(); v.AvoidablePct > 30 {
 		t.Errorf("%s had %.0f%% bad seconds", v.Worst, v.AvoidablePct)
 	}
 }
