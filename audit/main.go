@@ -24,7 +24,7 @@ import (
 
 const usage = `usage: audit COMMAND [flags]
 
-On one machine, by way of scripts/audit:  faults, peak, attack, soak
+On one machine, by way of scripts/audit:  faults, walled, peak, attack, soak
 On separate machines:                     time, callers, clerk, note, conclude
 Afterwards, on the gathered records:      check
 `
@@ -65,6 +65,8 @@ func run(command string) error {
 	switch command {
 	case "faults":
 		return onStage(peakSeats, faults)
+	case "walled":
+		return onStage(peakSeats, walled)
 	case "peak":
 		return onStage(peakSeats, peak)
 	case "soak":

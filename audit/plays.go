@@ -34,6 +34,7 @@ type workload struct {
 	reports    int // a second
 	background int // calls with thin media, from `harborline load`
 	events     string
+	walled     []int // the slots whose parties have no UDP
 }
 
 // A play is a workload in progress.
@@ -50,7 +51,11 @@ func perform(s *stage.Stage, c *clerk.Clerk, w workload, harm func(*play)) {
 	p := &play{Stage: s, clerk: c, Plan: caller.Plan{Name: w.name, Lines: w.lines, From: from, Until: from + w.length, Length: w.callLength}}
 	load := p.background(w)
 	for slot := range caller.Slots {
-		p.callers = append(p.callers, s.Guest(caller.Name(slot), os.Args[0], "callers", "-binary", s.Binary, "-out", s.Dir,
+		guest := s.Guest
+		if slices.Contains(w.walled, slot) {
+			guest = s.WalledGuest
+		}
+		p.callers = append(p.callers, guest(caller.Name(slot), os.Args[0], "callers", "-binary", s.Binary, "-out", s.Dir,
 			"-keys", s.Keys, "-url", s.URL(), "-name", w.name, "-slot", fmt.Sprint(slot), "-lines", fmt.Sprint(w.lines),
 			"-from", from.String(), "-length", w.length.String(), "-call-length", w.callLength.String()))
 	}
@@ -142,6 +147,18 @@ func (p *play) harmCoordinators() {
 	wakeC()
 	time.Sleep(2 * settle)
 	wakeA()
+}
+
+// walled harms the relays of calls in which some parties have only TLS, and then suspends one of those.
+func walled(s *stage.Stage, c *clerk.Clerk) {
+	w := workload{name: "walled", length: 115 * time.Second, lines: 6, callLength: 30 * time.Second, reports: 20, background: 20, walled: []int{1, 2}}
+	perform(s, c, w, func(p *play) {
+		p.harmRelays()
+		for _, d := range []time.Duration{450 * time.Millisecond, 2 * time.Second, 8 * time.Second} {
+			p.HitFor(d, stage.Pause, p.callers[1])
+			time.Sleep(settle)
+		}
+	})
 }
 
 // peakCalls would fill six relays of peakSeats to 72%, and the five that survive to 87%.

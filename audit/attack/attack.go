@@ -44,6 +44,8 @@ func Run(s *stage.Stage) {
 		a.try(on+"send ten times a party's rate", a.hog)
 		a.try(on+"replay a Join after many calls have come and gone", a.replayAfterChurn)
 	}
+	a.try("tie connections to another party's lane, or to one with no seat", a.trespassByTie)
+	a.try("take all the connections that lanes may add, with one ticket", a.hogStrands)
 	a.try("use bad tokens and bad reports", a.misuseAPI)
 	a.try("copy, alter and spoof the honest calls' packets", a.meddle)
 	a.try("flood the honest calls' relays", a.floodRelays)

@@ -57,7 +57,7 @@ type party struct {
 	Ticket, Secret []byte
 
 	a            *attacker
-	conn         *net.UDPConn
+	conn         net.Conn
 	lane         byte
 	counter      uint32
 	cookie       []byte

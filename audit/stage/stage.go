@@ -26,18 +26,24 @@ const (
 	metricsAbove = 1000
 )
 
+// walledGroup is the id of the group whose processes have no UDP.
+const walledGroup = "7443"
+
 // firewall leaves parties no direct path, and cuts off the ports in its sets.
+// It drops the walled group's UDP on the way in, so that the sender sees no error.
 const firewall = `table inet audit {
 	set mute { type inet_service; }
 	set deaf { type inet_service; }
 	chain in {
 		type filter hook input priority 0;
 		udp sport > 20000 udp dport > 20000 drop
+		meta mark 1 drop
 		meta l4proto { tcp, udp } th sport @mute drop
 	}
 	chain out {
 		type filter hook output priority 0;
 		meta l4proto { tcp, udp } th dport @deaf drop
+		meta l4proto udp meta skgid ` + walledGroup + ` meta mark set 1
 	}
 }`
 
@@ -131,6 +137,11 @@ func (s *Stage) relayCommand(n *Node) []string {
 
 // Guest starts any other program, which is stopped with the stage.
 func (s *Stage) Guest(name string, args ...string) *Node { return s.launch(&Node{Name: name}, args...) }
+
+// WalledGuest is a Guest on a network that blocks UDP.
+func (s *Stage) WalledGuest(name string, args ...string) *Node {
+	return s.Guest(name, append([]string{"setpriv", "--regid", walledGroup, "--clear-groups"}, args...)...)
+}
 
 func (s *Stage) launch(n *Node, args ...string) *Node {
 	n.args = args
