@@ -18,6 +18,8 @@ const (
 	// So is one that has been dropping packets for longDrop. After sureDrop, that replaces what was known.
 	sureDrop = 300 * time.Millisecond
 	longDrop = 70 * time.Millisecond
+	// A bucket that drops a packet holds less than leftOver bytes, allowing for one that chance took.
+	leftOver = 2400
 )
 
 // spacedMemory is longer than shortMemory, since few packets are spaced.
@@ -30,6 +32,8 @@ type policer struct {
 	confirmed bool
 	// passed is the bytes delivered since the drops began, and before the rate until then.
 	passed, before float64
+	// least is the highest rate that has passed since then. The bucket was empty, so the limit is no lower.
+	least float64
 
 	// spaced and crowded count packets by how long a bucket would have had to refill since the last that passed.
 	spaced, crowded   tally
@@ -54,7 +58,10 @@ func (p *policer) add(packet *Packet, delivered, run float64) {
 		needs /= 2
 	}
 	if !lost {
-		p.passed, p.passedAt = p.passed+float64(packet.Size), packet.Sent
+		p.passed, p.passedAt = p.passed+float64(packet.Size+packet.Ahead), packet.Sent
+		if lasted := packet.Sent - p.since; lasted > longDrop && packet.Sent-p.at < limitHold {
+			p.least = max(p.least, (p.passed-leftOver)/lasted.Seconds())
+		}
 	} else if refill <= 1 && p.crowded.share()-p.spaced.share() > needs*deviation(p.crowded, p.spaced, run) {
 		p.dropped(packet.Sent, delivered, p.spaced.share())
 	}
@@ -78,7 +85,7 @@ func (p *policer) chance(lost float64, now time.Duration) float64 {
 func (p *policer) dropped(at time.Duration, delivered, chance float64) {
 	if at-p.at > limitHold {
 		p.confirmed = p.rate > 0 && delivered < sameLimit*p.rate && p.rate < sameLimit*delivered
-		p.since, p.passed, p.before = at, 0, p.rate
+		p.since, p.passed, p.before, p.least = at, 0, p.rate, 0
 	}
 	// Its bucket is empty at every drop, so what passed between two is its rate exactly, with none of its burst.
 	rate, lasted := delivered/(1-chance), at-p.since
@@ -88,7 +95,7 @@ func (p *policer) dropped(at time.Duration, delivered, chance float64) {
 	case p.confirmed && p.before > 0: // a few drops say little, so they move a known limit little
 		rate = min(max(rate, underLimit*p.before), p.before)
 	}
-	p.rate, p.at = rate, at
+	p.rate, p.at = max(rate, p.least), at // if we paused meanwhile, less passed than could have
 }
 
 // ceiling is the most that it is thought to pass.
