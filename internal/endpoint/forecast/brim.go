@@ -24,6 +24,8 @@ const (
 	fill = 0.4
 	// A packet waits for at most longestHold times its own time in the bottleneck.
 	longestHold = 4.0
+	// In a stall the forecast puts that at seconds, and nothing would be sent to show the stall's end.
+	holdLimit = 50 * time.Millisecond
 )
 
 // brim finds how much a drop-tail queue holds, even under random loss. Chance does not
@@ -74,5 +76,5 @@ func (p *Path) Room(now time.Duration, size int) (wait time.Duration) {
 	f := p.Forecast(now)
 	free := max(fill*p.loss.brim.bytes-float64(size), float64(size))
 	f.Base, f.Rate = f.Base-f.Ambient, min(f.Rate, f.Train)
-	return min(max(p.queue(now, f, f.Rate)-timeFor(free, f.Rate), 0), scale(timeFor(float64(size), f.Rate), longestHold))
+	return min(max(p.queue(now, f, f.Rate)-timeFor(free, f.Rate), 0), scale(timeFor(float64(size), f.Rate), longestHold), holdLimit)
 }

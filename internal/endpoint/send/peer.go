@@ -45,6 +45,8 @@ type peer struct {
 	reportAt time.Duration
 	listed   uint32
 	patience time.Duration
+	// arrivedUpTo is when the newest packet to arrive, by any path, was sent.
+	arrivedUpTo time.Duration
 	backlog  backlog
 	// reportCame is when it came, by our clock.
 	reportCame time.Duration
@@ -93,6 +95,7 @@ func (p *peer) report(now time.Duration, f *body.Report, likelyLead time.Duratio
 			p.Arrived(packet.stamp, packet.Size, packet.Sent, a.At)
 		}
 		packet.Fate, packet.Arrival = forecast.Arrived, a.At
+		p.arrivedUpTo = max(p.arrivedUpTo, packet.Sent)
 		p.backlog.arrived(packet)
 	}
 	for _, path := range p.paths {
@@ -166,11 +169,17 @@ func (c *cargo) missing(p *peer) float64 {
 		case sent.to != p.slot:
 		case sent.Fate == forecast.Arrived:
 			return 0
-		case sent.Fate != forecast.Lost && !sent.by.gaveUpOn(sent.Packet):
+		case sent.Fate != forecast.Lost && !sent.by.gaveUpOn(sent.Packet) && !p.leftBehind(sent):
 			chance *= max(risk, sent.Doubt)
 		}
 	}
 	return chance
+}
+
+// leftBehind reports that a copy took a path that the media has left, and was overtaken long ago.
+// Nothing follows it on that path to show that it was lost.
+func (p *peer) leftBehind(c sentCopy) bool {
+	return c.Fate == forecast.InFlight && c.by != p.active && c.by != p.also && p.arrivedUpTo-c.Sent > frame.Deadline/2
 }
 
 // slots is a set of parties.

@@ -41,6 +41,9 @@ func (s *Sender) repair(now time.Duration) {
 		if s.giveUp(now, window, p) {
 			continue
 		}
+		if f, i := unsolved(window, p); f != nil && !s.overspent(now, p) {
+			s.pacer.add(l.source(f, i, only(p.slot)))
+		}
 		for range mostRepairs {
 			i := s.neediest(now, window, p)
 			if i >= 0 && !s.KeyFramesOnly && p.outlook.PastSaving(now-window[i].captured) {
@@ -146,6 +149,34 @@ func (s *Sender) neediest(now time.Duration, window []*sentFrame, p *peer) int {
 		}
 	}
 	return -1
+}
+
+// unsolved returns a lost symbol to send again, if enough has arrived to make up for it and yet the receiver has not.
+// One mix in 256 adds nothing to the others. The count would not show that, and all later frames would wait.
+func unsolved(window []*sentFrame, p *peer) (lacking *sentFrame, symbol int) {
+	short := 0
+	for _, f := range window {
+		for i := range f.sources {
+			switch missing := f.sources[i].missing(p); {
+			case missing == 0:
+				continue
+			case missing < 1:
+				return nil, 0
+			case lacking == nil:
+				lacking, symbol = f, i
+			}
+			short++
+		}
+		for _, m := range f.mixes {
+			if m.missing(p) == 0 {
+				short--
+			}
+		}
+		if short <= 0 {
+			return lacking, symbol
+		}
+	}
+	return nil, 0
 }
 
 // abandon gives up on a window's frames up to the ith and on all that lean on them, and returns the rest.
