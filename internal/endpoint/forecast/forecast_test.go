@@ -121,3 +121,25 @@ func TestLateFeedbackWidensTheForecastAndIsNoStall(t *testing.T) {
 	}
 	near(t, "kbit/s", stale.Rate/kbps, 3000, 150)
 }
+
+func TestAPauseDoesNotLowerAPolicersLimit(t *testing.T) {
+	const limit = 1200 / 0.015
+	var p policer
+	p.dropped(time.Second, limit, 0)
+	for at := time.Second + 15*ms; at < 1300*ms; at += 15 * ms {
+		p.add(&Packet{Sent: at, Size: 1200, Fate: Arrived}, limit, 1)
+	}
+	p.dropped(1550*ms, limit/2, 0)
+	near(t, "the limit, as a share of the truth", p.rate/limit, 1, 0.15)
+}
+
+func TestAPacketIsNotHeldForLongBecauseTheLinkHasStalled(t *testing.T) {
+	b := newBench()
+	b.limit, b.packets = 6000, 12
+	b.run(3 * time.Second)
+	b.rate = 20 * kbps
+	b.run(time.Second)
+	if wait := b.Room(b.now, 1200); wait == 0 || wait > holdLimit {
+		t.Errorf("it waits %v, want some and at most %v", wait, holdLimit)
+	}
+}

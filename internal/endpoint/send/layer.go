@@ -76,12 +76,28 @@ const (
 	blindKeyEvery = 600 * time.Millisecond
 )
 
+// Where a thin link has delivered no usable frame for stuckAfter frames, though its feedback is prompt,
+// repair is falling behind a loss that has just begun. One frame in retryEvery then starts again.
+const (
+	stuckAfter, retryEvery = 18, 3
+	promptNews             = 150 * time.Millisecond
+	// Under the first rate, in bytes a second, there is no room for that. Over the second, repair catches up.
+	stuckFrom, stuckBelow = 300_000.0 / 8, 800_000.0 / 8
+)
+
+// futile reports whether a frame would do better to lean on the safe one than on those in flight to a peer.
+func (l *layer) futile(now time.Duration, number uint32, safe *sentFrame, p *peer) bool {
+	o := &p.outlook
+	return p.cliff.Deaf(now, o) ||
+		number-safe.number > stuckAfter && number-l.anchor >= retryEvery && o.Age < promptNews && stuckFrom < o.Rate && o.Rate < stuckBelow
+}
+
 // reference chooses what the next frame is predicted from, and returns how much larger that makes it.
 func (l *layer) reference(now time.Duration, number uint32, audience []*peer, keyFramesOnly bool) (order frame.Order, cost float64) {
 	safe := l.safest(number, audience)
 	intact, needKey, unsure, unheard := l.head != nil, false, false, false
 	for _, p := range audience {
-		intact = intact && l.intact(p) && (keyFramesOnly || safe == nil || !p.cliff.Deaf(now, &p.outlook))
+		intact = intact && l.intact(p) && (keyFramesOnly || safe == nil || !l.futile(now, number, safe, p))
 		needKey = needKey || p.needKey && !l.keyOnItsWay(p)
 		unsure, unheard = unsure || p.unsure(now), unheard || p.unreported(now)
 	}

@@ -47,7 +47,7 @@ type peer struct {
 	patience time.Duration
 	// arrivedUpTo is when the newest packet to arrive, by any path, was sent.
 	arrivedUpTo time.Duration
-	backlog  backlog
+	backlog     backlog
 	// reportCame is when it came, by our clock.
 	reportCame time.Duration
 	// theirLead is what it adds to its clock to check our frames' deadlines, and likelyLead our best guess at minus that.
@@ -156,6 +156,10 @@ type sentCopy struct {
 	to wire.Slot
 	by *path
 	*forecast.Packet
+}
+
+func (c *cargo) arrived(p *peer) bool {
+	return slices.ContainsFunc(c.copies, func(sent sentCopy) bool { return sent.to == p.slot && sent.Fate == forecast.Arrived })
 }
 
 // missing is the chance that a peer gets no copy.

@@ -157,10 +157,10 @@ func unsolved(window []*sentFrame, p *peer) (lacking *sentFrame, symbol int) {
 	short := 0
 	for _, f := range window {
 		for i := range f.sources {
-			switch missing := f.sources[i].missing(p); {
-			case missing == 0:
+			switch c := &f.sources[i]; {
+			case c.arrived(p):
 				continue
-			case missing < 1:
+			case c.missing(p) < 1:
 				return nil, 0
 			case lacking == nil:
 				lacking, symbol = f, i
@@ -168,7 +168,7 @@ func unsolved(window []*sentFrame, p *peer) (lacking *sentFrame, symbol int) {
 			short++
 		}
 		for _, m := range f.mixes {
-			if m.missing(p) == 0 {
+			if m.arrived(p) {
 				short--
 			}
 		}

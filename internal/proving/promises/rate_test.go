@@ -193,18 +193,3 @@ core: [{between: [tech, clinic], blocked: true}]
 	atLeast(t, "kbit/s from the hotel", call.Played("tech", "clinic").Kbps(), 1500)
 	atLeast(t, "kbit/s to the hotel", call.Played("clinic", "tech").Kbps(), 1500)
 }
-
-// The sender pauses as it finds the limit, and once took what passed meanwhile for all that could.
-func TestAPolicerIsNotTakenForLowerThanItIs(t *testing.T) {
-	t.Parallel()
-	var kbps float64
-	const calls = 20
-	for seed := range uint64(calls) {
-		s := simtest.OneWay(t, 10*second, "{kbps: 2000, delay: 70ms, loss_pct: 2, policer: {kbps: 650, burst_bytes: 11500}}")
-		s.Parties[0].Networks[0].Down.Delay = 70 * time.Millisecond
-		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
-		call.Finish()
-		kbps += call.Played("sender", "receiver").Between(4*second, s.Duration).Kbps() / calls
-	}
-	atLeast(t, "kbit/s", kbps, 9999)
-}
