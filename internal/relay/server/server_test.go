@@ -107,11 +107,11 @@ func TestTheConnectionsOfATiedLaneAreOneParty(t *testing.T) {
 	}
 	r.eventually("the first connection", tied)
 	first := a.conn
-	if tied() {
-		t.Error("a lane that has not joined got a second connection")
+	if a.join(); tied() {
+		t.Error("a lane that has sent nothing from its seat got a second connection")
 	}
 	a.conn = first
-	a.join()
+	a.reach(wire.Media, 1000, b)
 	for range wire.Strands - 1 {
 		r.eventually("another connection", tied)
 		a.reach(wire.Media, 1000, b)
@@ -120,10 +120,18 @@ func TestTheConnectionsOfATiedLaneAreOneParty(t *testing.T) {
 	if tied() {
 		t.Errorf("a lane got more than %d connections", wire.Strands)
 	}
-	first.Close()
-	r.eventually("the others to end with the first", func() bool {
-		r.server.tls.mu.Lock()
-		defer r.server.tls.mu.Unlock()
-		return r.server.tls.strands+len(r.server.tls.open)+len(r.server.tls.tied) == 0
-	})
+	holds := func(lanes int) func() bool {
+		return func() bool {
+			s := r.server.tls
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.strands == 0 && len(s.open) == lanes && len(s.tied) == lanes && len(s.holders) == lanes
+		}
+	}
+	tie = wire.Tie{2}
+	r.eventually("a new lane", tied)
+	a.join().reach(wire.Media, 1000, b)
+	r.eventually("the old lane to end once the party has moved", holds(1))
+	a.conn.Close()
+	r.eventually("the new one to leave nothing behind", holds(0))
 }

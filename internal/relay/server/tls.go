@@ -42,6 +42,8 @@ type streams struct {
 	mu   sync.RWMutex
 	open map[netip.AddrPort]*lane
 	tied map[wire.Tie]*lane
+	// holders are the tied lanes that may have more connections, so that one ticket cannot take them all.
+	holders map[berth]*lane
 	// strands counts the connections that are not their lane's first.
 	strands int
 	// strangers is a ring in which each new connection displaces the oldest that is still unknown.
@@ -50,17 +52,25 @@ type streams struct {
 }
 
 func newStreams(s *Server, l *net.TCPListener) *streams {
-	return &streams{server: s, listener: l, config: s.config.Keys.ServerTLS(), open: map[netip.AddrPort]*lane{}, tied: map[wire.Tie]*lane{}}
+	return &streams{server: s, listener: l, config: s.config.Keys.ServerTLS(), open: map[netip.AddrPort]*lane{}, tied: map[wire.Tie]*lane{}, holders: map[berth]*lane{}}
 }
 
 // A lane is one party's connections. The relay knows it by the address of the first, and it ends with that one.
 type lane struct {
-	from   netip.AddrPort
-	first  net.Conn
-	queue  *backlog
-	life   context.Context
-	proved atomic.Bool // it has sent something that only a party could
-	others int
+	from  netip.AddrPort
+	first net.Conn
+	queue *backlog
+	life  context.Context
+	// seeking is set from its tie until it has sent a sealed packet from its berth.
+	seeking atomic.Bool
+	berth   berth
+	others  int
+}
+
+// A berth is a lane of a seat.
+type berth struct {
+	seat uint32
+	lane wire.Lane
 }
 
 func (t *streams) serve(ctx context.Context) {
@@ -115,7 +125,7 @@ func (t *streams) carry(tcp *net.TCPConn, known func()) {
 	}
 	life, end := context.WithCancel(context.Background())
 	defer end()
-	own := &lane{from: wire.Unmapped(tcp.RemoteAddr().(*net.TCPAddr).AddrPort()), first: conn, queue: newBacklog(), life: life}
+	own := &lane{from: wire.Unmapped(tcp.RemoteAddr().(*net.TCPAddr).AddrPort()), first: tcp, queue: newBacklog(), life: life}
 	tie, isTie := wire.ParseTie(packet)
 	l, leave := t.enter(own, tie, isTie)
 	if l == nil {
@@ -156,11 +166,12 @@ func (t *streams) enter(own *lane, tie wire.Tie, isTie bool) (_ *lane, leave fun
 	if isTie {
 		l = cmp.Or(t.tied[tie], own)
 		t.tied[tie] = l
+		own.seeking.Store(true)
 	}
 	switch {
 	case l == own:
 		t.open[l.from] = l
-	case !l.proved.Load() || l.others+1 >= wire.Strands || t.strands >= t.server.config.Relay.Capacity+spareStrands:
+	case t.holders[l.berth] != l || l.others+1 >= wire.Strands || t.strands >= t.server.config.Relay.Capacity+spareStrands:
 		return nil, nil
 	default:
 		l.others, t.strands = l.others+1, t.strands+1
@@ -175,10 +186,23 @@ func (t *streams) enter(own *lane, tie wire.Tie, isTie bool) (_ *lane, leave fun
 		if t.open[l.from] == l {
 			delete(t.open, l.from)
 		}
+		if t.holders[l.berth] == l {
+			delete(t.holders, l.berth)
+		}
 		if isTie {
 			delete(t.tied, tie)
 		}
 	}
+}
+
+// hold gives a lane its berth, and ends any other that had it: the relay now sends nothing there.
+func (t *streams) hold(l *lane, p berth) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if old := t.holders[p]; old != nil {
+		old.first.Close()
+	}
+	l.berth, t.holders[p] = p, l
 }
 
 // take hands a packet to the relay, and reports whether it was kept.
@@ -189,14 +213,16 @@ func (t *streams) take(now time.Duration, l *lane, packet []byte, old bool, know
 		return false
 	}
 	s.meter.received(1, 0)
-	// Anyone who has seen a Ping can repeat it.
-	proves := len(packet) > 0 && (wire.Type(packet[0]).Sealed() || wire.Type(packet[0]) == wire.TypeJoin)
+	h, _ := wire.ParseHeader(packet) // or the relay does not keep it
 	if s.relay.Receive(now, relay.Peer{Addr: l.from, TLS: true}, packet, s.send) != relay.Kept {
 		return false
 	}
-	if proves {
-		l.proved.Store(true)
+	// Anyone who has seen a Ping can repeat it.
+	if h.Type.Sealed() || h.Type == wire.TypeJoin {
 		known()
+	}
+	if h.Type.Sealed() && l.seeking.CompareAndSwap(true, false) {
+		t.hold(l, berth{h.Seat, h.From})
 	}
 	return true
 }
