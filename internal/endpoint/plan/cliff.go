@@ -29,7 +29,7 @@ type Jam struct {
 // A Cliff is a sudden fall of the other direction's rate. If ours fell with it, the feedback that
 // says so is stuck behind the peer's media, and every frame at the old rate adds several frames' wait.
 // Cliffs are rare, and a few small frames freeze nothing, so it takes no evidence to hold back.
-// The zero value is ready to use.
+// A satellite has no slack even for those. The zero value is ready to use.
 type Cliff struct {
 	at, calmSince time.Duration
 	before        float64 // our own rate
@@ -43,7 +43,7 @@ func (c *Cliff) Apply(now time.Duration, jam Jam, o Outlook) Outlook {
 	if jam.Age < cliffAfter || jam.Age-jam.Quiet < trickle {
 		return o
 	}
-	if now-c.calmSince > calmFor && o.Recent > harmlessKbps {
+	if now-c.calmSince > calmFor && o.Recent > harmlessKbps && o.Slack() > floorPatience {
 		c.at, c.before = now-jam.Age, o.Train
 	}
 	c.calmSince = now

@@ -36,7 +36,7 @@ type Hedge struct {
 
 // Apply returns the outlook to plan by. Jam is how much older than usual the peer's newest audio is.
 func (h *Hedge) Apply(now, jam time.Duration, o Outlook) Outlook {
-	jammed := jam > jamAfter && o.Late > jamAfter/2
+	jammed := jam > jamAfter && o.Late > jamAfter/2 && o.Slack() > floorQueue // with less, any hedge would stop the video
 	if jammed && !h.jammed && (h.judged || h.began == 0) {
 		h.began, h.judged = now, false
 	}
