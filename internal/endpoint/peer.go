@@ -53,6 +53,7 @@ type run struct {
 	windows [3]replayWindow
 	lead    clock.Lead
 	echo    body.Echo
+	echoBy  clock.Way
 	// acquainted says that it has accepted our run.
 	acquainted bool
 }

@@ -27,6 +27,7 @@ func (e *Endpoint) presence(now time.Duration, path route.Path) body.Presence {
 	for _, r := range []*run{p.run, p.claimant} {
 		if r != nil && r.echo.Run != 0 {
 			out.Echoes = append(out.Echoes, r.echo)
+			out.Mirrored = len(out.Echoes) == 1 && r.echoBy == wayOf(path)
 		}
 	}
 	if out.Acquainted = p.run != nil && p.claimant == nil; !out.Acquainted || !p.run.acquainted {
@@ -55,7 +56,7 @@ func (e *Endpoint) takePresence(now time.Duration, p *peer, r *run, by route.Pat
 		p.claimant = r
 	}
 	if in.Sent >= r.echo.Sent {
-		r.echo = body.Echo{Run: uint32(r.id), Sent: in.Sent, Arrived: now}
+		r.echo, r.echoBy = body.Echo{Run: uint32(r.id), Sent: in.Sent, Arrived: now}, wayOf(by)
 	}
 	r.lead.Arrived(now, in.Sent)
 	knewUs := r.acquainted

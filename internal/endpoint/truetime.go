@@ -37,10 +37,17 @@ func (e *Endpoint) learnClock(now time.Duration, r *run, in body.Presence, echo 
 	if v, ok := e.trueTime(now, by); ok && in.Vouched {
 		r.lead.Vouched(now, now-min(now-echo.Sent, time.Second), v, in.Ahead, in.Within+(now-echo.Sent)/1000)
 	}
+	if !in.Mirrored {
+		return // two networks are not even with each other
+	}
 	r.lead.Assume(clock.Trip{
-		Sent: echo.Sent, Arrived: echo.Arrived, Answered: in.Sent, Returned: now,
+		Way: wayOf(by), Sent: echo.Sent, Arrived: echo.Arrived, Answered: in.Sent, Returned: now,
 		Links: [2]time.Duration{e.ownLink(by), in.OwnLink}, Direct: by.Relay == "",
 		Declared: in.Even || e.c.LongLink == LongLinkAssumed,
 	})
 	e.ending.assumed = e.ending.assumed || r.lead.Assumed(now)
+}
+
+func wayOf(p route.Path) clock.Way {
+	return clock.Way{byte(p.Near.Lane), p.Near.Life, byte(p.Far.Lane), p.Far.Life}
 }

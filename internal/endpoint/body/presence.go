@@ -19,6 +19,8 @@ type Presence struct {
 	OwnLink time.Duration
 	// Even says that the application has declared that link long, and about as slow each way.
 	Even bool
+	// Mirrored says that what is echoed came by the same two networks as this goes back by.
+	Mirrored bool
 	// Ask is the bytes a second that the writer needs of the reader's downlink. It is 0 in a call of two.
 	Ask float64
 	// Introduction is left out once the reader is known to have it.
@@ -62,7 +64,7 @@ func ParseIntroduction(b []byte) (*Introduction, []byte, error) {
 
 // Append appends the presence.
 func (p *Presence) Append(b []byte) []byte {
-	b = append(b, flags(p.Vouched, p.Introduction != nil, p.Acquainted, p.Even, p.Ask > 0)|byte(len(p.Echoes))<<6)
+	b = append(b, flags(p.Vouched, p.Introduction != nil, p.Acquainted, p.Even, p.Ask > 0, p.Mirrored)|byte(len(p.Echoes))<<6)
 	b = appendTime(appendTime(b, p.Sent, Tick), p.OwnLink, time.Millisecond)
 	for _, e := range p.Echoes {
 		b = appendTime(appendTime(binary.BigEndian.AppendUint32(b, e.Run), e.Sent, Tick), e.Arrived, Tick)
@@ -83,7 +85,7 @@ func (p *Presence) Append(b []byte) []byte {
 func ParsePresence(b []byte) (Presence, error) {
 	r := reader{rest: b}
 	has := r.byte()
-	p := Presence{Vouched: has&1 != 0, Acquainted: has&4 != 0, Even: has&8 != 0, Sent: r.time(Tick), OwnLink: r.time(time.Millisecond)}
+	p := Presence{Vouched: has&1 != 0, Acquainted: has&4 != 0, Even: has&8 != 0, Mirrored: has&32 != 0, Sent: r.time(Tick), OwnLink: r.time(time.Millisecond)}
 	for range has >> 6 {
 		p.Echoes = append(p.Echoes, Echo{Run: r.uint32(), Sent: r.time(Tick), Arrived: r.time(Tick)})
 	}

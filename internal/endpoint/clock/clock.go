@@ -2,7 +2,10 @@
 // frame's age can be bounded from above without trusting either clock.
 package clock
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// driftDivisor allows each clock to be 500 ppm off, the most that a scenario may ask for.
@@ -50,21 +53,50 @@ func (l *limit) tighten(now, value, at time.Duration) {
 type Lead struct {
 	most    limit // of the lead
 	least   limit // of its negative
-	guess   limit // of the lead, if a long link is nearly symmetric
 	vouched bool
 
+	// guesses are the newest few, and current the one for the way that media last came by.
+	guesses  []*guess
+	current  *guess
+	required bool
+}
+
+// A Way names one network of each party. What one way shows of itself says nothing of another.
+type Way [4]byte
+
+// mostWays bounds memory. It is more than two parties have at once.
+const mostWays = 24
+
+// A guess bounds the lead, if a way is long and nearly symmetric.
+type guess struct {
+	limit
+	way       Way
 	leastTrip time.Duration
 	steady    int
 	declared  bool
-	// proof, if set, must hold before the guess is used.
-	proof *Proof
+	proof     Proof
+}
+
+func (l *Lead) guessFor(way Way) *guess {
+	if i := slices.IndexFunc(l.guesses, func(g *guess) bool { return g.way == way }); i >= 0 {
+		return l.guesses[i]
+	}
+	return nil
 }
 
 // Arrived notes that what the peer stamped sent reached us at now.
 func (l *Lead) Arrived(now, sent time.Duration) { l.least.tighten(now, now-sent, now) }
 
-// Require makes Assume wait for proof that the way here is not a standing queue.
-func (l *Lead) Require(p *Proof) { l.proof = p }
+// RequireProof makes each guess wait for proof that its way here is not a standing queue.
+func (l *Lead) RequireProof() { l.required = true }
+
+// Proof notes that media came by a way, and returns its proof, or nil if no trip has gone by it.
+func (l *Lead) Proof(way Way) *Proof {
+	if l.current = l.guessFor(way); l.current == nil {
+		return nil
+	}
+	return &l.current.proof
+}
 
 // Echoed notes that what we stamped sent reached the peer at arrived, by its clock.
 func (l *Lead) Echoed(now, sent, arrived time.Duration) { l.most.tighten(now, arrived-sent, sent) }
@@ -79,6 +111,8 @@ func (l *Lead) Vouched(now, since time.Duration, ours Vouch, theirAhead, theirEr
 
 // A Trip is one exchange: out at Sent and back at Returned by our clock, in at Arrived and out at Answered by the peer's.
 type Trip struct {
+	// Way is how it went, both out and back.
+	Way                               Way
 	Sent, Arrived, Answered, Returned time.Duration
 	// Links are the least round trips of the two parties' access links, 0 if unknown.
 	Links [2]time.Duration
@@ -91,19 +125,24 @@ type Trip struct {
 // Assume uses a trip over a long link, where round trips alone would let nothing play.
 // Half the trip is then taken for each direction, give or take the asymmetry allowed.
 func (l *Lead) Assume(t Trip) {
+	g := l.guessFor(t.Way)
+	if g == nil {
+		g = &guess{way: t.Way}
+		l.guesses = append(l.guesses[max(len(l.guesses)+1-mostWays, 0):], g)
+	}
 	trip := t.Returned - t.Sent - (t.Answered - t.Arrived)
 	if l.most.known && l.least.known { // a queue may have moved from one direction to the other
 		trip = min(trip, l.most.valueAt(t.Returned)+l.least.valueAt(t.Returned))
 	}
 	switch {
-	case l.leastTrip == 0 || trip < l.leastTrip-steadyMargin:
-		l.leastTrip, l.steady, l.guess = trip, 0, limit{}
-	case trip < l.leastTrip+steadyMargin:
-		l.steady++
+	case g.leastTrip == 0 || trip < g.leastTrip-steadyMargin:
+		g.leastTrip, g.steady, g.limit = trip, 0, limit{}
+	case trip < g.leastTrip+steadyMargin:
+		g.steady++
 	}
-	l.leastTrip, l.declared = min(l.leastTrip, trip), t.Declared
+	g.leastTrip, g.declared = min(g.leastTrip, trip), t.Declared
 	if l.vouched || max(t.Links[0], t.Links[1]) <= LongLink || min(t.Links[0], t.Links[1]) == 0 ||
-		l.leastTrip <= LongLink-steadyMargin {
+		g.leastTrip <= LongLink-steadyMargin {
 		return
 	}
 	// Only the long links are taken to be even. The rest of the trip may be a queue on one side.
@@ -121,37 +160,44 @@ func (l *Lead) Assume(t Trip) {
 	if min(t.Links[0], t.Links[1]) > LongLink {
 		even -= asymmetry + toCoordinator
 	}
-	l.guess.tighten(t.Returned, t.Arrived-t.Sent-max(min(even, l.leastTrip-uneven), 0)/2, t.Sent)
+	g.tighten(t.Returned, t.Arrived-t.Sent-max(min(even, g.leastTrip-uneven), 0)/2, t.Sent)
 }
 
 // Most returns the most that the lead can be, if anything bounds it yet.
 // A frame stamped captured by the peer is at most now+Most-captured old.
 func (l *Lead) Most(now time.Duration) (time.Duration, bool) {
-	if l.Assumed(now) {
-		return l.guess.valueAt(now) + rounding, true
+	most := l.most.valueAt(now)
+	for _, g := range l.guesses {
+		if l.believes(g) {
+			most = min(most, g.valueAt(now))
+		}
 	}
-	return l.most.valueAt(now) + rounding, l.most.known
+	return most + rounding, l.most.known
+}
+
+func (l *Lead) believes(g *guess) bool {
+	switch {
+	case !g.known || l.vouched:
+		return false
+	case l.required && !g.declared:
+		return g.proof.Holds()
+	}
+	return g.steady >= steadyTrips
 }
 
 // Assumed reports whether Most rests on Assume.
 func (l *Lead) Assumed(now time.Duration) bool {
-	if l.proof != nil && !l.declared {
-		return l.helps(now) && l.proof.Holds()
-	}
-	return l.helps(now) && l.steady >= steadyTrips
+	most, _ := l.Most(now)
+	return most < l.most.valueAt(now)+rounding
 }
 
-func (l *Lead) helps(now time.Duration) bool {
-	return l.guess.known && !l.vouched && l.guess.valueAt(now) < l.most.valueAt(now)
-}
-
-// Hoped returns what Most will be if the link proves long, and whether that is still in doubt.
+// Hoped returns what Most will be if the way in use proves long, and whether that is still in doubt and matters.
 // It is for the sender to plan by, so that its video is the load that the proof needs. It must not decide a deadline.
 func (l *Lead) Hoped(now time.Duration) (lead time.Duration, doubted bool) {
-	if l.helps(now) && l.proof != nil && !l.declared && !l.proof.Holds() {
-		return l.guess.valueAt(now) + rounding, true
-	}
 	lead, _ = l.Most(now)
+	if g := l.current; g != nil && g.known && !l.vouched && !g.declared && !g.proof.Holds() && g.valueAt(now)+asymmetry < lead {
+		return g.valueAt(now) + rounding, true
+	}
 	return lead, false
 }
 

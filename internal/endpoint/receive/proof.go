@@ -13,30 +13,29 @@ const longestRun = 12
 
 // evidence picks out of a sender's packets what shows that a long link is not a short one behind a queue.
 type evidence struct {
-	clock.Proof
 	// next numbers the symbol that is expected of each layer, and then the ballast.
 	next [frame.MaxLayers + 1]uint32
 }
 
-func (e *evidence) take(now time.Duration, m *body.Media, path string) {
-	if e.Holds() {
+func (e *evidence) take(now time.Duration, proof *clock.Proof, m *body.Media, path string) {
+	if proof == nil || proof.Holds() {
 		return
 	}
 	if m.Tail == body.Source {
-		e.carried(&e.next[m.Layer], m.Seq, len(m.Data))
+		carried(proof, &e.next[m.Layer], m.Seq, len(m.Data))
 	} else if s, ok := m.Marker(); ok && s.Ballast != 0 {
-		e.carried(&e.next[frame.MaxLayers], s.Ballast, len(m.Data))
+		carried(proof, &e.next[frame.MaxLayers], s.Ballast, len(m.Data))
 	} else if ok {
-		e.Marked(now, s.Sent, path)
+		proof.Marked(now, s.Sent, path)
 	}
 }
 
-func (e *evidence) carried(next *uint32, number uint32, bytes int) {
+func carried(proof *clock.Proof, next *uint32, number uint32, bytes int) {
 	if *next == 0 {
 		*next = number // a party may join a layer at any point
 	}
 	if number >= *next {
-		e.Carried(bytes+body.Overhead, int(min(number-*next, longestRun)))
+		proof.Carried(bytes+body.Overhead, int(min(number-*next, longestRun)))
 		*next = number + 1
 	}
 }

@@ -40,7 +40,7 @@ type Receiver struct {
 // New returns a receiver that rules on a party's frames from first on.
 func New(now time.Duration, from string, first body.Counts, lead *clock.Lead, events event.Sink) *Receiver {
 	r := &Receiver{from: from, lead: lead, seconds: seconds{start: now}}
-	lead.Require(&r.evidence.Proof)
+	lead.RequireProof()
 	for kind := range event.Kinds {
 		r.streams[kind] = playout.New(kind, first[kind], func(number uint32, why string) {
 			if kind == event.Audio {
@@ -57,15 +57,15 @@ func (r *Receiver) Plausible(now time.Duration, kind event.Kind, n uint32) bool 
 	return float64(n) <= float64(r.streams[kind].First)+maxRate*(now.Seconds()+10)
 }
 
-// Media takes a packet's body, which came by the named path.
-func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path string) {
+// Media takes a packet's body, which came by a way and the named path.
+func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, way clock.Way, path string) {
 	lead, known := r.lead.Most(now)
 	if r.closed || !known {
 		return
 	}
 	r.now, r.jam.heard = now, now
 	r.log.add(now, counter)
-	r.evidence.take(now, m, path)
+	r.evidence.take(now, r.lead.Proof(way), m, path)
 	lead, _ = r.lead.Most(now)
 	offer := func(f playout.Frame) {
 		f.From, f.Path = r.from, path

@@ -1,6 +1,7 @@
 package promises_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -85,5 +86,31 @@ func TestASatelliteLinkPlaysWellOnceItIsBelieved(t *testing.T) {
 	}
 	if bad > 30 {
 		t.Errorf("%d seconds are bad in the last 20 of five calls, want at most 30", bad)
+	}
+}
+
+func TestASatellitesProofDoesNotVouchForAnotherNetwork(t *testing.T) {
+	const (
+		jam   = "{kbps: 10000, delay: 20ms, queue_bytes: 562500, cross_kbps: 13000}"
+		clear = "{kbps: 5000, delay: 20ms}"
+	)
+	for _, lte := range [][2]string{{clear, jam}, {jam, clear}} {
+		for _, during := range [][2]string{{"0s, 12s", "10s, 24s"}, {"10s, 24s", "0s, 12s"}} {
+			simtest.Start(t, fmt.Sprintf(`name: satellite-and-jam
+duration: 24s
+seed: 15
+relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}]
+parties:
+  - id: tech
+    region: eu
+    clock: {offset: 3s, drift_ppm: 80}
+    join: 3s
+    networks:
+      - {name: geo, up: {kbps: 1500, delay: 280ms}, down: {kbps: 6000, delay: 280ms}, available: [[%s]]}
+      - {name: lte, up: %s, down: %s, available: [[%s]]}
+  - {id: clinic, region: eu, networks: [{name: dsl, up: {kbps: 5000, delay: 10ms}, down: {kbps: 5000, delay: 10ms}}]}
+core: [{between: [tech, clinic], blocked: true}]
+`, during[0], lte[0], lte[1], during[1])).Finish()
+		}
 	}
 }
