@@ -38,6 +38,9 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 	}
 	p, by := e.peer(h.From.Slot()), e.router.Heard(now+e.dialled, d, h)
 	e.meter.Add(now, p.slot, by.Near.Lane, len(d.Data)+wire.IPOverhead, h.Type == wire.Media)
+	if d.TLS {
+		e.sender.HeardOverTLS(now)
+	}
 	switch h.Type {
 	case wire.Presence:
 		err = e.takePresence(now, p, r, by, h.Counter, b)

@@ -55,7 +55,7 @@ func (o *port) end() { o.send = nil }
 
 // Control sends a packet as it is.
 func (o *port) Control(d wire.Datagram) {
-	o.e.sender.Spend(o.now, len(d.Data)+wire.IPOverhead)
+	o.e.sender.Spend(o.now, len(d.Data)+wire.IPOverhead, d.TLS)
 	if wire.Type(d.Data[0]) != wire.Media {
 		o.e.sender.Chatter(d.Network, len(d.Data)+wire.IPOverhead)
 	}

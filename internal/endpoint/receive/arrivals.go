@@ -13,6 +13,8 @@ const (
 	repeats = 3
 	// Reports come early only where they are cheap enough to come every eager anyway.
 	eager = 36 * time.Millisecond
+	// A loss is still worth an early one, unless they are sparing apart.
+	sparing = 70 * time.Millisecond
 	// After idleAfter with nothing arriving, reports slow to idleEvery.
 	idleAfter = time.Second
 	idleEvery = 100 * time.Millisecond
@@ -63,7 +65,7 @@ func (a *arrivals) due(every time.Duration) time.Duration {
 		return a.lastPacket
 	case a.lastReport-a.lastPacket > idleAfter:
 		return a.lastReport + max(every, idleEvery)
-	case every > eager && a.holeAt > a.lastReport:
+	case every > eager && every < sparing && a.holeAt > a.lastReport:
 		return min(usual, max(a.holeAt, a.lastReport+eager))
 	case every > eager:
 		return usual

@@ -18,14 +18,25 @@ import (
 // company is what it is worth, in natural logs of rate, to leave by the same network as all the other peers' media.
 const company = 0.3
 
-// Repair waits while the uplink is repairBacklog behind.
-const repairBacklog = 150 * time.Millisecond
+// A packet over TLS takes tlsOverhead bytes more than over UDP. TCP acknowledges about every second one, with twice ackShare.
+const tlsOverhead, ackShare = 48, 30
+
+// Repair waits while the uplink is repairBacklog behind. In a failover it would hold up the packets that open the next path.
+const repairBacklog, failoverBacklog = 150 * time.Millisecond, 30 * time.Millisecond
 
 // twoCopies is the rate, in bytes a second, that carries the best video twice.
 const twoCopies = 2 * frame.MaxKbps * 125
 
 // Spend counts a packet of any kind, of the given size on the wire, that the endpoint sent.
-func (s *Sender) Spend(now time.Duration, size int) { s.group.Spend(now, size) }
+func (s *Sender) Spend(now time.Duration, size int, tls bool) {
+	if tls {
+		size += tlsOverhead
+	}
+	s.group.Spend(now, size)
+}
+
+// HeardOverTLS counts the acknowledgement that a packet which came over TLS takes of the uplink.
+func (s *Sender) HeardOverTLS(now time.Duration) { s.group.Spend(now, ackShare) }
 
 // Ask is the rate, in bytes a second, that we need of a party's downlink, or 0 if it is not shared.
 func (s *Sender) Ask(slot wire.Slot) float64 {
@@ -42,6 +53,18 @@ func (s *Sender) charge(o outgoing) {
 			p.Charge(o.size(), o.tail.Tail == body.Repair || len(o.cargo.copies) > 0)
 		}
 	}
+}
+
+// noRoomForRepair reports that a group's uplink is too far behind, counting what waits in the pacer.
+func (s *Sender) noRoomForRepair(now time.Duration, p *peer) bool {
+	if !s.group.Shared() {
+		return false
+	}
+	most := repairBacklog
+	if p.failingOver(now) || s.carrier(p).State != route.Open {
+		most = failoverBacklog
+	}
+	return s.group.BacklogAfter(now, s.pacer.waiting(p.slot)) > most
 }
 
 // divide gives each peer that has a path its layer and its budget for the next frame.
@@ -97,6 +120,8 @@ func (s *Sender) together(p *peer, c *path, lead float64) float64 {
 		return lead + company*(s.othersOn(p, c.Near)-s.othersOn(p, from.Near))
 	case !s.group.Shared() || !c.sameLinks(from) || c.Relay == "" || from.Leaving:
 		return lead
+	case p.outlook.Slack() < ownQueue && c.Delay != 0 && from.Delay != 0 && (from.Delay-c.Delay).Abs() > ownQueue/2:
+		return float64(from.Delay-c.Delay) / float64(ownQueue) // but a frame that has no time to spare needs the nearest
 	case c.Home && !c.Stranded && slices.ContainsFunc(s.peers, func(o *peer) bool { return o.active != nil && o.active.shares(c) }):
 		return max(lead, 4*nearEqual)
 	case from.Home:

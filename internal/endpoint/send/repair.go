@@ -50,7 +50,7 @@ func (s *Sender) repair(now time.Duration) {
 				window = abandon(window, i, p)
 				continue
 			}
-			if i < 0 || s.group.Backlog(now) > repairBacklog || s.overspent(now, p) {
+			if i < 0 || s.noRoomForRepair(now, p) || s.overspent(now, p) {
 				break
 			}
 			o := l.repairFor(window[:i+1], s.odds.Frames[i].Fail > certain, p, s.peers)

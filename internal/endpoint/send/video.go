@@ -70,8 +70,9 @@ func (s *Sender) order(now time.Duration, l *layer, audience []*peer) {
 			choice = plan.Choice{Why: "most rate"}
 		}
 		s.tell(now, p, choice)
-		// If the frame is made for others anyway, to go without it would cost more: the next could not lean on it.
-		if choice.Kbps == 0 && choice.Why != share.OverBudget {
+		// If the frame is made for others anyway, to go without it would cost more: the next could not lean on it,
+		// and an encoder that cannot go back would need a key frame.
+		if choice.Kbps == 0 && choice.Why != share.OverBudget && !(s.KeyFramesOnly && s.group.CanTake(&p.Member)) {
 			s.probe(now, p)
 			continue
 		}

@@ -26,10 +26,12 @@ const (
 	paceTimes = 2.0
 )
 
-// Reports slow from quickReports to slowReports as the uplink goes from roomy to tight, in multiples of what the layers need.
 const (
+	// Reports slow from quickReports to slowReports as the uplink goes from roomy to tight, in multiples of what the layers need.
 	quickReports, slowReports = 40 * time.Millisecond, 62 * time.Millisecond
 	roomy, tight              = 1.7, 1.1
+	// On a thinUplink even those, with the early ones that losses call for, would take a sixth of it.
+	thinReports, thinUplink = 80 * time.Millisecond, 650_000.0 / 8
 )
 
 // A portion is what one member has been given.
@@ -47,8 +49,8 @@ type portion struct {
 	fresh, repair float64
 	// skipped counts the frames in a row that it has gone without.
 	skipped int
-	// choked is when its TCP leg last fell behind.
-	choked time.Duration
+	// choked is when its TCP leg last fell behind, and coldUntil when a new one will have opened its window.
+	choked, coldUntil time.Duration
 }
 
 // Ask is the rate that we need of the member's downlink.
@@ -65,6 +67,9 @@ func (m *Member) Charge(size int, repair bool) {
 
 // ReportEvery is how far apart our reports should be. Each goes to one sender, and all compete with the picture.
 func (g *Group) ReportEvery() time.Duration {
+	if g.rate > 0 && g.rate < thinUplink {
+		return thinReports
+	}
 	return quickReports + time.Duration(min(max((roomy-g.ease)/(roomy-tight), 0), 1)*float64(slowReports-quickReports))
 }
 

@@ -108,6 +108,11 @@ func (g *Group) SpendVideo(now time.Duration, size int) { g.video.add(now, size)
 // Backlog is how long a packet sent now would wait for the uplink.
 func (g *Group) Backlog(now time.Duration) time.Duration { return max(g.free-now, 0) }
 
+// BacklogAfter is the same, behind so many more bytes.
+func (g *Group) BacklogAfter(now time.Duration, bytes int) time.Duration {
+	return g.Backlog(now) + time.Duration(float64(bytes)/max(g.rate, 1)*float64(time.Second))
+}
+
 // Stamp counts a packet that has just left for a member, by a path with the given baseline.
 func (g *Group) Stamp(m *Member, size int, by route.Path, b *Baseline) Stamp {
 	if m.sent.by != nil && (by.Near != m.near || by.Far != m.downlink.leg) {

@@ -16,6 +16,8 @@ const (
 	audioOnly           = 170_000.0 / 8
 	// After adrift with no path known to work, the picture drops to the floor: nothing would tell us of a queue.
 	adrift = 150 * time.Millisecond
+	// A TCP leg starts with a small window, so it stays at the floor for warming after it opens.
+	warming = 300 * time.Millisecond
 	// A receiver that has been silent for gone is sent nothing, as in a call of two.
 	gone = 3 * time.Second
 )
@@ -25,15 +27,23 @@ const OverBudget = "over budget"
 
 // Next chooses the size of a member's next frame.
 func (g *Group) Next(now time.Duration, m *Member, o plan.Outlook, f plan.Frame) plan.Choice {
+	if m.Unproved && m.Stream {
+		m.coldUntil = now + warming
+	}
 	c := g.budgeted(now, m, o, f)
 	starved := m.skipped >= starving && o.Silent < gone && g.Backlog(now) < frame.Deadline/2 && g.fitsVideo(m)
-	if c.Kbps == 0 && starved || c.Kbps > 0 && now-g.workedAt > adrift {
+	if c.Kbps == 0 && starved || c.Kbps > 0 && (now-g.workedAt > adrift || m.Stream && now < m.coldUntil) {
 		c.Kbps, c.Why = frame.MinKbps, "floor"
 	}
 	if m.skipped++; c.Kbps > 0 {
 		m.skipped = 0
 	}
 	return c
+}
+
+// CanTake reports that a member's downlink is no reason to keep the smallest frame from it.
+func (g *Group) CanTake(m *Member) bool {
+	return g.Shared() && g.fitsVideo(m) && m.outlook.Silent < fresh && m.downlink.queue < frame.Deadline/2
 }
 
 func (g *Group) fitsVideo(m *Member) bool { return min(g.rate, m.equal) > audioOnly }

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -103,5 +104,30 @@ func TestAGroupYieldsToTrafficThatDoesNot(t *testing.T) {
 	s.Duration = 30 * time.Second
 	if v := simtest.StartWith(t, s, sim.Options{}).Finish(); v.AvoidablePct > 30 {
 		t.Errorf("%s had %.0f%% bad seconds", v.Worst, v.AvoidablePct)
+	}
+}
+
+func TestAGroupOutlivesItsRegionWithAThinUplinkOverTLS(t *testing.T) {
+	s := simtest.Load(t, groupOf("{name: hotel, up: {kbps: 470, delay: 40ms, udp: blocked}, down: {kbps: 6000, delay: 40ms, udp: blocked}}")+
+		"  - {id: nurse, region: eu, networks: [{name: lte, up: {kbps: 3000, delay: 30ms}, down: {delay: 30ms}}]}\n")
+	s.Relays = append(s.Relays, scenario.Relay{ID: "b", Region: "eu", Capacity: 10}, scenario.Relay{ID: "c", Region: "us", Capacity: 10})
+	far := scenario.Clean()
+	far.Delay = 50 * time.Millisecond
+	for i, p := range s.Parties {
+		s.Core = append(s.Core, scenario.Core{Between: [2]string{p.ID, "c"}, Link: far})
+		for _, other := range s.Parties[:i] {
+			s.Core = append(s.Core, scenario.Core{Between: [2]string{p.ID, other.ID}, Blocked: true, Link: far})
+		}
+	}
+	const seeds = 4
+	sum := 0
+	for seed := range uint64(seeds) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(9 * time.Second)
+		call.Kill("region:eu")
+		sum += slices.Max(call.Finish().FailoverMs)
+	}
+	if sum/seeds > 1000 {
+		t.Errorf("the slowest stream took %d ms on average, which leaves the promise too little slack", sum/seeds)
 	}
 }
