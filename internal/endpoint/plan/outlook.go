@@ -18,6 +18,8 @@ const (
 	// heard of too late. A path under roomy bytes a second cannot afford that. Both searched.
 	blindLoss = 0.02
 	roomy     = 500_000.0 / 8
+	// One that wavers needs ample: there the spare bytes deepen each dip. See journal/way-back.md.
+	ample = 2_000_000.0 / 8
 	// overheadKbps is what the score, in proving/check, takes off a link for audio and headers.
 	overheadKbps = 90
 )
@@ -54,7 +56,7 @@ func (o *Outlook) Blind() bool { return o.Round()+target+margin > o.Slack() }
 
 // Risk is the chance to assume that a packet is lost.
 func (o *Outlook) Risk() float64 {
-	if o.Blind() && o.Rate > roomy {
+	if o.Blind() && o.Rate > roomy && (o.Restless < Wavers || o.Rate > ample) {
 		return max(o.Loss, blindLoss)
 	}
 	return o.Loss
