@@ -228,8 +228,11 @@ func await[M wire.Message](c *caller, send func()) (reply M) {
 
 func (c *caller) join() *caller {
 	c.Helper()
-	cookie := await[wire.KnockReply](c, func() { c.request(wire.Knock{}) }).Cookie
-	await[wire.Admit](c, func() { c.request(wire.Join{Priority: wire.Failover, Cookie: cookie}) })
+	// A new run needs a cookie from a later tick of the relay's clock than the last run's, so each try knocks again.
+	await[wire.Admit](c, func() {
+		cookie := await[wire.KnockReply](c, func() { c.request(wire.Knock{}) }).Cookie
+		c.request(wire.Join{Priority: wire.Failover, Cookie: cookie})
+	})
 	return c
 }
 
