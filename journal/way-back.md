@@ -15,8 +15,9 @@ else was true in it, read a dozen from each large class, and measured what each 
 | [The hedge](two-way.md) believed in a common fade after one coincidence. | 1.4 | It waits for two, and never stops the video for more than 500 ms. |
 | After 250 ms of silence we fell to the floor, in case the relay had died. | 0.8 | Only once the media has really left the relay. |
 | With late news, we sent all that the forecast allowed into a link that wavers. | | At most 0.7 of its recent rate, or 1,400 kbit/s: 0.5 points here, and 0.9 with feedback 1 to 2 s late. |
+| While feedback was too slow for a resend, we protected against 2% loss that had not happened. | | A link that wavers must now have 2 Mbit/s to afford it: 1.2 points, on 400 other calls. It was the only one of 17 constants that two-way calls wanted changed. |
 
-Together, on those 600 calls: 20.1% to 14.7% for a stream, and 27.1% to 20.1% for a call. They were our tuning set;
+Without the last row, on those 600 calls: 20.1% to 14.7% for a stream, and 27.1% to 20.1% for a call. They were our tuning set;
 [results](../docs/results.md) has fresh ones, from
 
     harborline sweep --two-way 500 TRACES
@@ -27,6 +28,9 @@ hedge costs about as much as it gains elsewhere. We chose by the number.
 
 ## What failed
 
+- **Putting all roughness down to the path.** Three calls on one link make each other's delay just as rough as a satellite's, and went from 0.2% to 4.2% bad
+  seconds. We had checked TCP and forgotten this, and a long test caught it. Calls also break up each other's trains, which a satellite
+  does not, so the bar is higher where trains are noisy. That gave back 0.6 points of the gain above.
 - **Slowing reports while our own queue is long, or while nothing arrives, or taking turns between two relays.** The reports were visibly a large part
   of what drained, and none of the three changed anything.
 - **Sending less on every long and wavering path**, late or not: 3.27% to 3.21% one way, and worse both ways.

@@ -25,9 +25,11 @@ const (
 	swingMemory = 4 * time.Second
 	// Delay of up to swingWeight times the largest recent swing is put down to the path.
 	swingWeight = 2.0
-	// So is roughWeight times the roughness beyond smooth. See journal/way-back.md.
+	// So is roughWeight times the roughness beyond smooth, or beyond smoothInCompany where the noise is over wholeTrains. See journal/way-back.md.
 	roughWeight, roughnessStep = 5.0, 0.05
 	smooth                     = 3 * time.Millisecond
+	smoothInCompany            = 12 * time.Millisecond
+	wholeTrains                = 0.08
 )
 
 // A setting is what the rest of the forecast knows of the path.
@@ -70,7 +72,7 @@ type span struct {
 
 // add takes a packet that arrived and those just before it that did not, and reports whether there is a new sight.
 func (w *watch) add(in setting, skipped []*Packet, p *Packet) (ended bool) {
-	in.floor += max(scale(w.swing.add(p, w.last), swingWeight), w.roughness.most())
+	in.floor += max(scale(w.swing.add(p, w.last), swingWeight), w.roughness.most(in.noise))
 	s := &w.span
 	if length := p.Sent - s.start; length >= spanLength || s.bytes == 0 {
 		if ended = s.bytes > 0; ended {
@@ -138,8 +140,13 @@ func (r *roughness) add(step time.Duration) {
 	r.step = step
 }
 
-// most is how much delay to put down to the path.
-func (r *roughness) most() time.Duration { return scale(r.mean-smooth, roughWeight) }
+// most is how much delay to put down to the path. Other calls make it rough too, but they also break up our trains.
+func (r *roughness) most(noise float64) time.Duration {
+	if noise > wholeTrains {
+		return scale(r.mean-smoothInCompany, roughWeight)
+	}
+	return scale(r.mean-smooth, roughWeight)
+}
 
 // since returns how fast the queue has grown since an earlier sight, and how fast we have sent.
 func (s sight) since(then sight) (growth, sending float64) {
