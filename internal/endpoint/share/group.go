@@ -24,6 +24,8 @@ const (
 const (
 	// A path whose reports are older than fresh says nothing about the uplink.
 	fresh = 300 * time.Millisecond
+	// Up to tcpWait of a TCP leg's delay is its own doing. More shows a downlink that is full.
+	tcpWait = 25 * time.Millisecond
 	// A receiver drops what comes in the first seating, until it knows our clock.
 	seating = 300 * time.Millisecond
 	// Our own account of the uplink's queue may run ahead of the measured one by at most unseen.
@@ -59,8 +61,8 @@ type Group struct {
 type Member struct {
 	// Layer is the encoding that it is sent.
 	Layer int
-	// Stream says that its path has a TCP leg. What stands in that queue is TCP's doing, not
-	// the link's, so such a member goes by its path's own plan, within its part of the uplink.
+	// Stream says that its path has a TCP leg. Its stalls are TCP's doing, not
+	// the link's, so such a member is also held to its path's own plan.
 	Stream bool
 	// Upload is the same for members that one packet on the uplink can reach, and under frame.MaxLayers.
 	Upload int
@@ -206,7 +208,7 @@ func (g *Group) weighQueue(now time.Duration, m *Member) {
 		own, ok = g.apart(now, m)
 	}
 	if m.Stream {
-		m.downlink.observe(now, 0, m.crowd.Own+m.crowd.Others, false, false)
+		m.downlink.observe(now, max(own.queue-tcpWait, 0), m.crowd.Own+m.crowd.Others, false, false)
 	} else if ok {
 		m.downlink.observe(now, own.queue, own.load, m.outlook.Overflow > 2*overflow, m.slowNews())
 	}
