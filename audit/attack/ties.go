@@ -99,9 +99,11 @@ func (a *attacker) trespassByTie() (err error) {
 	thief := *q
 	own := k.move(&thief)
 	thief.send(tie) // too late: only a connection's first packet ties it
+	thief.send(q.media())
 	err = errors.Join(err,
 		unless(!thief.admitted(join) && p.reachesOnly(q, &thief), "a copied Join or a second tie redirected the call"),
-		unless(k.widen(own) == 0, "a copied Join got a lane more connections"))
+		unless(k.widen(own) == 0, "a copied Join or packet got a lane more connections"))
+	q.reaches(p, q.media())
 	n := k.widen(tie)
 	err = errors.Join(err, unless(n == strands-1, "a seated lane got %d more connections", n))
 	k.close()
@@ -112,19 +114,24 @@ func (a *attacker) trespassByTie() (err error) {
 	return errors.Join(err, unless(after <= before+2, "the relay's files went from %.0f to %.0f", before, after)) // two for our own requests
 }
 
-// hogStrands moves one lane from connection to connection, and widens each. Another call must still be given its own.
+// settle moves a party to a new lane, sends media from there, and returns how many more connections that lane is given.
+func (k *knot) settle(p, listener *party) int {
+	tie := k.move(p)
+	p.admitted(p.join(failover))
+	p.reaches(listener, p.media())
+	return k.widen(tie)
+}
+
+// hogStrands moves a party's four lanes from connection to connection, and widens each. Another call must still be given its own.
 func (a *attacker) hogStrands() error {
 	k := &knot{attacker: a}
 	defer k.close()
-	hog, taken := a.party(a.newCall(), 0), 0
-	for range seats {
-		tie := k.move(hog)
-		hog.admitted(hog.join(failover))
-		taken += k.widen(tie)
+	hog, listener := a.pair()
+	taken := 0
+	for n := range seats {
+		hog.lane = byte(n % 4)
+		taken += k.settle(hog, listener)
 	}
-	other := a.party(a.newCall(), 0)
-	tie := k.move(other)
-	other.admitted(other.join(failover))
-	n := k.widen(tie)
+	n := k.settle(a.pair())
 	return unless(n == strands-1, "one ticket was given %d connections more, and then another call got %d", taken, n)
 }
