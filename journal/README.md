@@ -21,6 +21,9 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [repair](repair.md) | Choose between resending and parity by the time that a frame has left. | |
 | [playout](playout.md) | Keep one frame in reserve, and two after a spike. | |
 | [deadline](deadline.md) | Bound a frame's age by the tightest of several rules, one of which rests on an assumption. | |
+| [long-links](long-links.md) | Believe in a satellite only once it has carried a load. One jam in thousands still passes. | `32f5c77`, `7fa4fcc` |
+| [floor](floor.md) | Hold back at the other direction's cliff, and send nothing that a slow encoder made in vain. | |
+| [tls](tls.md) | Spread a busy TLS lane over eight connections, and do not take its stragglers for loss. | |
 | [two-way](two-way.md) | Budget for feedback, and take a jam the other way as a warning only once two have struck both ways. | `6697562` |
 | [way-back](way-back.md) | Keep a sharp picture going when only feedback stalls, and do not probe a link for wavering. | |
 | [sharing](sharing.md) | Yield to other traffic until yielding proves futile, and then hold 48% of the link. | `9c00e98` |
@@ -36,7 +39,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [groups](groups.md) | Send layers, and budget each access link as a whole. | `73cb313` |
 | [ledgers](ledgers.md) | Each side repeats its whole count until the other is content. | |
 | [wire-format](wire-format.md) | The sender names the receivers' lanes, and the ticket names the seat. | |
-| [gateway](gateway.md) | Steer a browser's encoder from the page, and halve its picture at low rates. It does not always keep the floor. | |
+| [gateway](gateway.md) | Steer a browser's encoder from the page, and halve its picture at low rates. | |
 | [sdk](sdk.md) | Frames are pulled, so that the deadline is checked last; hello goes to every coordinator over every network. | |
 
 ## Relays and coordinators

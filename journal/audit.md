@@ -73,7 +73,12 @@ and went from about 5.5 to 7 MB of live heap. Their resident memory went from 40
 At 113dd09 the soak **failed**, and was not repeated. The coordinators' heap goal went from 67 MB to between 138 and 157 MB, and their resident memory from
 about 62 to between 155 and 174 MB. All else came back. The audit takes the goal to be twice the live heap, which `paceCollector` makes untrue
 of a coordinator. One of them was at 133 MB within three minutes, so pacing probably explains most of the rise. But it then crept to 157 MB,
-and the live heap was not recorded, so a slow leak is not ruled out. Next: gauge the live heap itself, against the same 8 MB.
+and the live heap was not recorded, so a slow leak is not ruled out.
+
+The audit was left as it was, and the coordinator mended: it kept 128 MB of garbage even at rest, and now keeps two seconds' worth, up to that.
+At `1da6477` the soak **passed**, in its one run: 275 calls, 1,307,180 frames, 123 faults and 36,843 reports. The coordinators' heap goal went from
+between 8.7 and 10.7 MB to between 12.5 and 13.2, and their resident memory from 51 to 82 MB. In a second run of 9 minutes, one coordinator's live heap was profiled.
+It grew by 0.7 MB: 0.3 MB of calls' notes, which are kept for 12 hours by design, and the rest in buffers of connections and of the store.
 
 ## The audit's own mistakes
 
@@ -116,4 +121,4 @@ A second independent review checked the rest, and the audit's own corrections ab
 | `TestRepairDisplacesVideo` at two different queues | Yes. It kept 57% of the video, not 60%, behind a queue that a lossy plan never holds. | **No**, the queues were picked by hand. It now compares at no queue, and where each plan settles. |
 | `TestALongLinkCanPlayAndIsStillSafe`, with 12 exchanges 70 ms apart | No. The rule changed, and the test followed it twice. | **No.** Its first workload passes again, and is back beside the new one. |
 | `TestReportsSurviveFaultsAtRandom` has a fixed seed | Not known: it was fixed before the first commit. | Yes, as far as was tried. Two fresh seeds pass too, with 27 faults. |
-| `TestReportsAreStoredAndListedDuringAFloodOfHellos`, with the flood in its own process | Not known: the first form was never committed. | It was only read, not run. It wants all 200 reports acknowledged within 10 s each, and listed exactly by every coordinator. It does not check that the flood was heavy. |
+| `TestReportsAreStoredAndListedDuringAFloodOfHellos`, with the flood in its own process | Not known: the first form was never committed. | It was only read, not run. It wants all 200 reports acknowledged within 10 s each, and listed exactly by every coordinator. It did not check that the flood was heavy. It now does, and that the leader stays. But on 3 or 5 cores it also passes with the turnstile switched off (the slowest report 1.5 s, against 0.3), so it needs a larger machine to show much. |

@@ -31,7 +31,7 @@ What is not met:
 
 - **The floor.** On `severe`, three of five runs broke it, each first with a gap of 1.2 to 1.5 s where 1 s is
   promised. The first gateway broke it in all 13 runs. We suspect the frames that the encoder still makes at the old rate
-  after the cliff, which must all be repaired through 30% loss since each leans on the last. We have not traced it.
+  after the cliff, which must all be repaired through 30% loss since each leans on the last. It was later [traced and mended](floor.md).
 - **Bitrate on a good link** is under 98% of Chromium's on `steady` (83%), `sat-up-starlink-drive` (86%) and
   `wifi-dining-hall` (94%). The plan answers each large frame with a low order, and the encoder undershoots a moving target.
 - **Audio loss** is over 2 points above Chromium's on `3g-down-evdo-drive` and `lossy-starlink-down`.

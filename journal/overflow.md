@@ -23,6 +23,17 @@ switched the test off; with that fixed, and so no longer unseen, 0.7%.
 A policer that is lifted is noticed only by creeping, in about 20 s. The overflow guard is still missed in 6 of the 30;
 in the runs that we read, for a second in which the limit is found or tried again.
 
+The limit was then found to be set up to half too low: the sender pauses as it finds one, and the pause counted. It is now no lower than what has passed since
+the first drop, feedback included. On 200 fresh two-way calls, 7.3% became 5.8%. These did not help, on 150 calls at 5.2%:
+
+| Attempt | Bad seconds % | Why not |
+|---|---|---|
+| Try a higher rate after 10 s, not 22 | 7.6 | A large bucket hides the overshoot until it is large too. |
+| Space packets by when they leave the bottleneck, to see a policer behind one | 7.0 | Other policers were found later. |
+| Take any loss of 45% for a policer | 4.7, and half the overflows | It cost 0.5 to 0.8 points on recorded links. |
+
+So a policer behind a link that is not much faster can still pass for 25 to 60% of random loss, and be fed with repair.
+
 ## A shallow queue (`forecast/brim.go`)
 
 A drop-tail queue has a hard edge: losses fall on its fullest moments, and nothing fuller ever arrives. A sequential test

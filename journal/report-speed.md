@@ -36,7 +36,7 @@ small, so Go collected it all the time. Run alternately:
 | Go's rule, generator paced (`69e16cf`) | 190.7, 83.0, 73.0 | 1,188, 1,107, 1,076 | 1,041, 813, 749 |
 | Collect after 128 MB, or half the live heap | 109.9, 44.5, 48.5 | 1,053, 965, 911 | 693, 752, 849 |
 
-It costs 160 MB in steady running. The next gain would be to send the report over the connection that a party already has.
+It cost 160 MB in steady running, until [the soak](audit.md#the-last-soak) led us to keep that garbage only while busy. The next gain would be to send the report over the connection that a party already has.
 
 **Connections cost more than reports.** A held Hello takes 67 kB (8,000 measured). Worse, Pebble takes running out of files for a
 failed disk, so one burst could have stopped all three stores at once. We saw that on paper, before it happened. A coordinator

@@ -23,7 +23,5 @@ was when to believe it.
 It has since been made to wait for a second such jam: see [the way back](way-back.md).
 An earlier form, which kept to the smallest frames during a jam, is in `6697562`; `1139e8f` replaced it.
 
-**What is left.** The first cliff that strikes both ways still costs three seconds. At 50 ms each way, both queues hold over a
-second before either end can know, and that is a longer gap than the floor allows on one-way `link/severe`. `harborline check`
-applies that limit to two-way calls too, and reports it as broken on a two-way copy of `link/severe`. Only sending less on every
-good link would avoid it.
+**What is left.** The first cliff that strikes both ways still costs three seconds. We thought that only sending less on every good link could
+keep its gap under the floor's second. That was wrong: see [the floor's first second](floor.md).

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A marker is on the floor if it comes within calmMargin of the quickest, and exactly so within exactMargin.
-	// A queue at 100 Mbit/s wanders by more, and a busy host often by less: see journal/deadline.md.
+	// A queue at 100 Mbit/s wanders by more, and a busy host often by less: see journal/long-links.md.
 	calmMargin  = 300 * time.Microsecond
 	exactMargin = 100 * time.Microsecond
 	// calmShare of the markers since the floor was found must be on it.

@@ -19,7 +19,7 @@ const (
 type trial struct{ idle, full, worst float64 }
 
 // A full queue holds still only if it is so overfilled that it drops a seventh of our load. One that is
-// only just overfilled drops little, but wanders. Both were measured at 100 Mbit/s: see journal/deadline.md.
+// only just overfilled drops little, but wanders. Both were measured at 100 Mbit/s: see journal/long-links.md.
 var (
 	stillTrial    = trial{idle: 0.04, full: 0.14, worst: -15}
 	restlessTrial = trial{idle: 0.01, full: 0.04, worst: -5}

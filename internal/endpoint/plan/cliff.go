@@ -2,7 +2,7 @@ package plan
 
 import "time"
 
-// Chosen on a link that falls from 3,000 to 500 kbit/s both ways: see journal/two-way.md.
+// Chosen on a link that falls from 3,000 to 500 kbit/s both ways: see journal/floor.md.
 const (
 	// The other direction has hit a cliff if its newest audio is cliffAfter older than usual
 	// though packets came for trickle of that time, and it had been calm for calmFor.
