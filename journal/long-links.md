@@ -28,6 +28,7 @@ A full queue holds still only when it is so overfilled that it drops a seventh o
 - Counting only markers exactly on the floor cost a busy host in the lab a second, and a thin link several: there they wait behind our own audio.
 - One proof served all of a party's networks. An independent review gave a phone a satellite and a jammed radio, and 23 of 24 calls played
   late. Each pair of networks now has its own guess and proof, from echoes that came and went by it. None of the 24 does.
+  The review then swapped the two behind one interface (2 of 6 late), so a proof also lapses when the round trip falls by over 50 ms.
 - Sending only ballast until the first report gained nothing, at 350, 500 or 700 kbit/s. The time goes on counting packets.
 
 **Still open.** A queue that an outage left on a fast link, and that drains just as fast as we fill it, is still and loses nothing:

@@ -136,6 +136,9 @@ func (l *Lead) Assume(t Trip) {
 	}
 	switch {
 	case g.leastTrip == 0 || trip < g.leastTrip-steadyMargin:
+		if g.proof.Holds() && trip < g.leastTrip-asymmetry {
+			g.proof = Proof{} // something else now lies behind the same interface
+		}
 		g.leastTrip, g.steady, g.limit = trip, 0, limit{}
 	case trip < g.leastTrip+steadyMargin:
 		g.steady++

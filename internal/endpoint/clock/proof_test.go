@@ -70,3 +70,19 @@ func TestAQueueThatChangesDirectionIsNotTakenForALongLink(t *testing.T) {
 		t.Errorf("frames are taken to be %v younger than they are", -most)
 	}
 }
+
+func TestALinkThatBecomesMuchShorterMustProveItselfAgain(t *testing.T) {
+	var l Lead
+	l.RequireProof()
+	links := [2]time.Duration{580 * ms, 30 * ms}
+	pair{}.exchange(&l, 0, 290*ms, 290*ms, links)
+	if l.Proof(Way{}).holds = true; !l.Assumed(time.Second) {
+		t.Fatal("a satellite is not believed")
+	}
+	for i := range time.Duration(5) {
+		pair{}.exchange(&l, (i+1)*time.Second, 150*ms, 400*ms, links)
+	}
+	if l.Assumed(6 * time.Second) {
+		t.Error("the jam that took its place is believed too")
+	}
+}
