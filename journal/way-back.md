@@ -39,6 +39,10 @@ hedge costs about as much as it gains elsewhere. We chose by the number.
 
 ## Found on the way
 
+A receiver's clock that ran 60 ppm fast was enough to make an empty link look shared, all call long: the least delay of the last
+ten seconds was a millisecond out of date, and every packet seemed to have waited for it. The limit that followed was seldom
+reached, so no figure showed it; we saw it in a column of a trace that we were reading for something else. That floor now rises as fast as clocks can drift.
+
 Against TCP, our own packets arrive spaced by TCP's. We counted those gaps as the link's rate, so the less we sent, the slower the link
 looked. Only trains now measure a shared link. On 2 Mbit/s with a queue of 200 ms, bad seconds fell from 11.5% to 0.3% (10 seeds).
 Its test had passed on a lucky seed; it failed after an unrelated change, and 60 seeds showed that the fault was old.

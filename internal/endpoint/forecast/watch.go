@@ -18,6 +18,10 @@ const (
 	// The other means move by these shares of the way.
 	sendingStep, growthStep, lossyStep = 0.4, 0.25, 0.2
 
+	// Clocks drift apart by up to one part in driftDivisor. Over the floor's ten seconds that is mostDrifted, and looks like others' bytes.
+	driftDivisor = 1000
+	mostDrifted  = 10 * time.Second / driftDivisor
+
 	widestMemory = 2 * time.Minute
 
 	// Packets that arrive within together of each other did not leave a bottleneck in turn.
@@ -58,6 +62,8 @@ type watch struct {
 	// clear is the last sight with no queue.
 	clear     sight
 	suspicion float64
+	// low is the least delay, allowed to rise as fast as two clocks drift apart.
+	low       time.Duration
 	span      span
 	last      Packet
 	swing     swing
@@ -72,7 +78,11 @@ type span struct {
 
 // add takes a packet that arrived and those just before it that did not, and reports whether there is a new sight.
 func (w *watch) add(in setting, skipped []*Packet, p *Packet) (ended bool) {
-	in.floor += max(scale(w.swing.add(p, w.last), swingWeight), w.roughness.most(in.noise))
+	if w.total == 0 {
+		w.low = in.floor
+	}
+	w.low = min(max(min(w.low, p.Arrival-p.Sent), in.floor), in.floor+mostDrifted)
+	in.floor = w.low + max(scale(w.swing.add(p, w.last), swingWeight), w.roughness.most(in.noise))
 	s := &w.span
 	if length := p.Sent - s.start; length >= spanLength || s.bytes == 0 {
 		if ended = s.bytes > 0; ended {
@@ -106,6 +116,7 @@ func (w *watch) endSpan(in setting, length time.Duration) {
 	w.widest = max(in.rate, w.widest*(1-share(length, widestMemory)))
 	w.sending += (s.bytes/length.Seconds() - w.sending) * sendingStep
 	w.lossy += (s.lostBytes/s.bytes - in.loss - w.lossy) * lossyStep
+	w.low += length / driftDivisor
 	if w.total > 0 {
 		w.roughness.add(s.least - w.least)
 		w.growth += (float64(s.least-w.least)/float64(length) - w.growth) * growthStep
