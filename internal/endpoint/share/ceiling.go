@@ -10,6 +10,8 @@ const (
 	leastExcess, sure = 0.14, 3.0
 	// The bar is unsureBar times as high unless the path's forecast sees overflow too. If it does, at a recent ceiling, it is sureAgain times as low.
 	unsureBar, sureAgain = 1.6, 2.0
+	// So it is near a ceiling that took heavy loss to under clean, on a link that loses no more by itself: bursts can look the same.
+	heavy, clean = 0.2, 0.015
 	// A trial holds back to holdBack of what was getting through, for as many packets as chance would lose trialLosses of.
 	holdBack, trialLosses = 0.92, 14.0
 	// It was overflow if that took the excess under cured of what it was.
@@ -63,6 +65,8 @@ type ceiling struct {
 	rate     float64 // or 0 if there is none
 	setAt    time.Duration
 	repeated bool
+	// cured says that holding back has ended heavy loss.
+	cured bool
 	// While on trial, before is the loss that began it and trial what has been lost since.
 	onTrial bool
 	before  float64
@@ -83,10 +87,11 @@ func (c *ceiling) observe(now, sent time.Duration, t tally, delivered, elsewhere
 	c.delivered += (delivered - c.delivered) * -math.Expm1(-passed/float64(lossMemory/2))
 	delivered = c.delivered
 	bar := max(leastExcess, sure*deviation)
-	if !pressed {
-		bar *= unsureBar
-	} else if c.rate > 0 && now-c.setAt < again {
+	nearing := c.cured && c.chance < clean && delivered > stillFull*c.rate && now-c.setAt < 2*again
+	if c.rate > 0 && (nearing || pressed && now-c.setAt < again) {
 		bar /= sureAgain
+	} else if !pressed {
+		bar *= unsureBar
 	}
 	switch {
 	case c.onTrial:
@@ -115,6 +120,7 @@ func (c *ceiling) judge(trial tally, delivered float64) {
 		c.rate, c.chance = 0, min(loss, c.before, mostChance)
 		c.proven = c.chance
 	}
+	c.cured = c.rate > 0 && (c.cured || c.before > heavy && trial.share() < clean)
 }
 
 func (c *ceiling) limit(now time.Duration) float64 {

@@ -11,9 +11,9 @@ const (
 	// Frames are skipped while the uplink is skipBacklog behind.
 	skipBacklog = 55 * time.Millisecond
 	// No more than mostSkips are skipped in a row if the next would be in time, and no more than
-	// starving if we only believe that it would not. A path that is thinner than audioOnly gets none.
+	// starving if we only believe that it would not. A share under audioOnly, which is the floor with its overheads, gets video only while no queue stands.
 	mostSkips, starving = 4, 10
-	audioOnly           = 170_000.0 / 8
+	audioOnly           = 238_000.0 / 8
 	// After adrift with no path known to work, the picture drops to the floor: nothing would tell us of a queue.
 	adrift = 150 * time.Millisecond
 	// A TCP leg starts with a small window, so it stays at the floor for warming after it opens.
@@ -61,6 +61,8 @@ func (g *Group) budgeted(now time.Duration, m *Member, o plan.Outlook, f plan.Fr
 	switch {
 	case f.Skipped >= mostSkips && o.Arrival() < frame.Deadline && g.fitsVideo(m):
 		return c // a poor picture, but not a frozen one
+	case !g.fitsVideo(m) && o.Queue > rise:
+		return plan.Choice{Why: "audio only"}
 	case g.Backlog(now) > skipBacklog, o.Arrival() > frame.Deadline && o.Queue > skipBacklog:
 		return plan.Choice{Why: "draining"}
 	case c.Kbps == frame.MinKbps && m.owed > 3*leastFrame:
