@@ -50,6 +50,7 @@ copies have begun. The second asks for proof beforehand, and is a third of the c
 - **Comparing the two waits by their ratio.** Jitter passed for a shared queue, and `--pairs` went from 5.5% to 8.0%.
 - **Passing on what was known of [neighbours](sharing.md) to the new path.** It cured the one call that we had read, and cost 0.3 points overall: false alarms were passed on too.
 - **Taking any silence in the reports for a queue**, and **forbidding optional moves while there is one.** No gain.
+- **A standing seat on the standby for satellite calls.** The median failover went from 1,066 to 977 ms, and as many were too slow.
 - **Passing on a suspicion as knowledge.** A path that was merely suspected of hiding 80 ms told its successor so, and after a few moves paths had no length at all.
 - **Counting lost probes as packets held up.** `handover-stale` went from 6.8% to 9.1%, and we saw it only because we ran the fixed scenarios again.
 

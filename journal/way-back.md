@@ -31,6 +31,8 @@ hedge costs about as much as it gains elsewhere. We chose by the number.
 - **Putting all roughness down to the path.** Three calls on one link make each other's delay just as rough as a satellite's, and went from 0.2% to 4.2% bad
   seconds. We had checked TCP and forgotten this, and a long test caught it. Calls also break up each other's trains, which a satellite
   does not, so the bar is higher where trains are noisy. That gave back 0.6 points of the gain above.
+- **Holding every wavering link to 1,400 kbit/s under late feedback.** The simulator was content. With real processes, timing alone makes a fast link
+  seem to waver, and `relay-faults-stale` lost a quarter of its bitrate. A quarter of the room is now always allowed.
 - **Slowing reports while our own queue is long, or while nothing arrives, or taking turns between two relays.** The reports were visibly a large part
   of what drained, and none of the three changed anything.
 - **Sending less on every long and wavering path**, late or not: 3.27% to 3.21% one way, and worse both ways.

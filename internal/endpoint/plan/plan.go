@@ -74,6 +74,8 @@ const (
 	Wavers      = 0.3
 	unseenAfter = 100 * time.Millisecond
 	unseenShare = 0.7
+	// A harmlessShare of the room is always allowed: on a fast link, mere timing looks like wavering.
+	harmlessShare = 0.25
 )
 
 // The reactive control has no replay to warn it, and was tuned apart.
@@ -121,7 +123,7 @@ func Next(o Outlook, f Frame) Choice {
 		c.limit(max(within(o.Allowance, Interval), frame.MinKbps), "sharing")
 	}
 	if o.Late > unseenAfter && o.Restless > Wavers {
-		c.limit(max(min(sharpKbps, unseenShare*o.room(o.Train)), frame.MinKbps*f.Cost), "late feedback")
+		c.limit(max(min(sharpKbps, unseenShare*o.room(o.Train)), harmlessShare*o.room(o.Train), frame.MinKbps*f.Cost), "late feedback")
 	}
 	c.Kbps /= f.Cost
 	c.limit(frame.MaxKbps, "full rate")
