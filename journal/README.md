@@ -37,6 +37,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [failover](failover.md) | Join an agreed standby at the first silence, with media behind the Join, and hold no seat there. | `c36a465` |
 | [hidden-queues](hidden-queues.md) | Follow an access link's queue across changes of path, and copy onto a second network only with proof of room. | `2f4f261` |
 | [groups](groups.md) | Send layers, and budget each access link as a whole. | `73cb313` |
+| [group-needs](group-needs.md) | Split a downlink by need, and read a link's rate from the spacing of packets. Failover in harsh groups still breaks. | `0c66eeb` |
 | [ledgers](ledgers.md) | Each side repeats its whole count until the other is content. | |
 | [wire-format](wire-format.md) | The sender names the receivers' lanes, and the ticket names the seat. | |
 | [gateway](gateway.md) | Steer a browser's encoder from the page, and halve its picture at low rates. | |

@@ -1,5 +1,7 @@
 # Three and four parties: budget the links, not the paths
 
+How a downlink is split, and how a link is measured, have since changed: see [group-needs](group-needs.md).
+
 **The problem.** The first sender made one encoding for everyone, and planned each path as if it were alone. On
 `four-uneven` it collapsed: the party on a 1,500 kbit/s downlink played 10 kbit/s. Three senders each measured the whole
 of that link with their trains, and each tried to fill it. Each then took the others' packets for a slow link and the

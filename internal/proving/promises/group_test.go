@@ -91,11 +91,16 @@ func TestAGroupStaysSharpOverARadioThatHoldsPackets(t *testing.T) {
 }
 
 func TestAGroupDoesNotOverrunATokenBucket(t *testing.T) {
-	s := simtest.Load(t, groupOf("{name: dsl, up: {kbps: 2000, delay: 20ms}, down: {kbps: 1500, delay: 20ms}}")+
-		"  - {id: nurse, region: eu, networks: [{name: lte, up: {kbps: 2500, loss_pct: 8, delay: 35ms}, down: {delay: 35ms}}]}\n")
-	s.Duration = 30 * time.Second
-	if v := simtest.StartWith(t, s, sim.Options{BucketBytes: 3000}).Finish(); v.AvoidablePct > 15 {
-		t.Errorf("%s had %.0f%% bad seconds", v.Worst, v.AvoidablePct)
+	for down, nurse := range map[string]string{
+		"1600": "up: {kbps: 3000, loss_pct: 7, delay: 30ms}, down: {delay: 30ms}",
+		"1500": "up: {kbps: 2500, loss_pct: 8, delay: 35ms}, down: {delay: 35ms}",
+	} {
+		s := simtest.Load(t, groupOf("{name: dsl, up: {kbps: 2000, delay: 20ms}, down: {kbps: "+down+", delay: 20ms}}")+
+			"  - {id: nurse, region: eu, networks: [{name: lte, "+nurse+"}]}\n")
+		s.Duration = 30 * time.Second
+		if v := simtest.StartWith(t, s, sim.Options{BucketBytes: 3000}).Finish(); v.AvoidablePct > 15 {
+			t.Errorf("behind %s kbit/s, %s had %.0f%% bad seconds", down, v.Worst, v.AvoidablePct)
+		}
 	}
 }
 
