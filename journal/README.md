@@ -50,8 +50,10 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [relay-protocol](relay-protocol.md) | A standby holds no state, and the MAC covers 22 bytes of any packet. | |
 | [relay-forwarding](relay-forwarding.md) | Forward in eBPF where we may, and otherwise in batches with sockets for each worker. | `09188aa` |
 | [fleet-policy](fleet-policy.md) | Rank relays by a rendezvous hash weighted by free seats, and hold one standby seat at a time. | `9abbd59` |
+| [fleet-storm](fleet-storm.md) | Keep a call's parties on the same standby through lost packets, and let a new call keep any seat that it gets. | |
 | [report-store](report-store.md) | Raft over Pebble, behind a gate that keeps an old or empty disk from voting. | `d8b0069` |
 | [report-speed](report-speed.md) | Pace the collector and bound connections. We do not claim that one cluster holds 30 days. | `69e16cf` |
+| [store-distance](store-distance.md) | Keep more batches on their way, compress them, and shed what has waited. Between continents the store had stopped altogether. | |
 | [operations](operations.md) | Flags are the only list of settings, and `status` asks every coordinator. Versions do not yet mix freely. | |
 
 ## How we know
