@@ -330,9 +330,9 @@ func (r *Router) howLost() cause {
 	return failingHome
 }
 
-// nearer reports that y is a way home from another region.
+// nearer reports that y is a way home from another region. Half the way would be one more move for thousands of calls.
 func (r *Router) nearer(y *relay) bool {
-	if y.Ring >= r.home.Ring || y.Free(table.NewCall) == 0 || r.now < y.poorUntil {
+	if y.Ring >= r.home.Ring || y.mapped() && y.Ring != table.Home || y.Free(table.NewCall) == 0 || r.now < y.poorUntil {
 		return false
 	}
 	there, knownThere := r.cost(y)
