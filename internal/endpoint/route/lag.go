@@ -45,6 +45,8 @@ func (r *Router) compareLags(y *relay, k *link, t trip) {
 	if r.home == nil || r.home.link(k.lane) == nil {
 		return
 	}
+	// How the home once compared with the relay that we left for it says nothing when we go back there.
+	r.home.link(k.lane).gauge.lag = lag{}
 	home, ok := r.home.link(k.lane).gauge.trip(t.sent)
 	for _, z := range r.order[:min(len(r.order), watched)] {
 		if other := z.link(k.lane); ok && other != nil && z != r.home && (y == z || y == r.home) {
