@@ -177,6 +177,10 @@ func (r *Router) hears(w *path) bool {
 	if w.relay != nil && w.relay.anyLink(func(k *link) bool { return w.condemnedBy(k, r.now) }) {
 		return false
 	}
+	// The peer's promise of beats may have been lost, but our own Pings show that its relay has gone.
+	if w.relay != nil && w.relay.mapped() && r.now < w.wanted+wantLasts && w.link().misses > downAfter/2 && w.heard < w.link().asked {
+		return false
+	}
 	// Once the peer has had time to learn that we use a path, it owes us beats.
 	if w.relay != nil && r.now < w.wanted+wantLasts && w.promised > r.config.Beat && w.peerWants == 0 &&
 		r.reached(max(w.heard, w.wantedFrom)+2*w.link().rtt+slowest+busyEvery) {
