@@ -64,7 +64,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [lab](lab.md) | Give each node a namespace, route in user space, and queue in the kernel. | `136d9ca`, `caa2636` |
 | [lab-agreement](lab-agreement.md) | Trust the simulator only as far as the lab agrees. It found that token buckets fool trains. | `8404672` |
 | [relay-benchmark](relay-benchmark.md) | Confine the relay and its interrupts to some cores, and make a veth behave like a card. | |
-| [fleet-real](fleet-real.md) | Run the fleet on separate machines. It recovered from a lost site at 75,000 calls, and not at 300,000. | |
+| [fleet-real](fleet-real.md) | Run the fleet on separate machines. It keeps every promise through a lost site at 100,000 calls. At 300,000 it recovers, with 1.1% of the hit calls late. | |
 | [random-calls](random-calls.md) | Keep the random calls harsh, although the failover promise does not hold in all of them. | `3c5f3d1` |
 | [audit](audit.md) | Check the promises again from outside, with no code in common. | |
 | [reading](reading.md) | Have a newcomer read the tree and misuse the commands. It found reports stuck in the outbox. | |

@@ -6,6 +6,50 @@ coordinator loses power. One run each. Traffic between machines went through use
 
 ## Results
 
+At `8414b32`, on 153 machines with 624 cores. Each relay that is not cut off has a machine of 4 cores to itself.
+
+| | 100,000 calls | 300,000 calls |
+|---|---|---|
+| Set-ups and reports a second; whole calls | 355 and 830; 120 | 1,070 and 2,500; 120 |
+| A relay over its capacity, or a call dropped untold | never | never |
+| Calls hit, and refused | 20,849, 0.22% | 63,025, 0.03% |
+| Failover of thin calls, p50/p99/max | 797 / 1,109 / 1,185 ms | 911 / 1,511 / **2,094** ms |
+| Thin calls over 1.5 s | 0 | **679** |
+| Failover of whole calls, slowest | 294 ms, of 24 | 527 ms, of 18 |
+| Bad seconds: hit calls; the rest | 1.93%; 0.00% | 2.15%; 0.02% |
+| Never seated; set-up p99 | 0; 1,370 ms | 0; 1,550 ms |
+| Reports acknowledged, and listed once by each coordinator | 50,777, all | 150,822, all |
+| `harborline check` | no promise broken | **failover broken** |
+
+**100,000 calls keep every promise. 300,000 recover, with 1.1% of the hit calls late.** Reports paused for about a second when the coordinator lost power.
+
+What limited it was most likely the 48 machines that played the cut site's calls, 1,313 each. In the first second each tried to send 100,000 packets and some
+dropped thousands; a worker was busy for up to 163 ms at a stretch. Nineteen of them had no late call and eight had 430, while the late
+calls were spread over all 64 relays. A thin call's figure also includes up to 0.64 s of waiting for a beat, which a whole call does not have.
+**This is not proved.** We added 36 load machines to test it, started that run 3 s too late for its ramp, and had no budget for another.
+
+At 300,000 the load machines of the other sites ran with `--most-awake 300` (step 3 below), which held back 41 calls. At 100,000 there was no such bound.
+
+## Steps from the first collapse
+
+1. **The store stopped before any fault** (300,000 calls, 185 machines): 4,643 reports acknowledged, 31,485 calls silent, 3,470 late.
+   See [store-distance](store-distance.md).
+2. **New calls in the full fleet doubled the Hellos** (30,000 calls a tenth as long, 31 machines): 6,725 were never seated. One call was late and one
+   fell silent, on swamped load machines. See [fleet-storm](fleet-storm.md).
+3. **The calls that were not hit swamped their own load machines** (300,000 calls, 197 machines): 8,949 silent, 5,534 late, 28,681 never seated, though every
+   acknowledged report was listed. The relays' tunnels were full for a moment, which woke resting calls. A thin call then sends 80 packets a second in place of 3, and
+   6,000 of them share four cores. They took second seats, filled every relay, and sent 169,000 Hellos a second, through which the coordinators
+   could not elect. `--most-awake` makes a call wait its turn to wake, and counts the wait against it; 1,200 was too many.
+
+The host took up to two cores from some machines in runs 1 and 3, and far less in the last. So the last run's success is **not all our doing**, and since
+only 41 calls were held back, it does not show that the fleet would ride out relays that are slow for longer. Whole calls slow down under delay where thin
+ones speed up, but they too may take a second seat.
+
+The load generator changed in three more ways between the first results and these. It greets as the SDK does. A coordinator's restart no longer wakes every hit call, which was
+a bug. And a thin party no longer sends a bare beat beside each of its own, and exchanges clocks a third as often. The scenario, its seed and the checker are the same.
+
+## The first results
+
 | | 75,000 calls | 300,000 calls |
 |---|---|---|
 | Machines | 160, with 960 cores | the same |
@@ -40,7 +84,7 @@ One load machine also had dead links at the start, and one cut-off relay's did n
 
 ## Hellos go last
 
-This came after the runs above, which have **not been repeated** with it.
+This came after the first results.
 
 About 13,000 Hellos a second fill 8 cores, and a set-up costs 16 over the three coordinators. Go runs goroutines in the order that they
 became ready, so every step of Raft waited behind every Hello that had arrived. A limit on the rate would need a figure for each
@@ -72,13 +116,12 @@ The test's first form ran the flood and the reports' clients in one process, whe
 (That form did cost the old code its leader over shared connections, in its one run, with the machine busier still.)
 
 **Not shown:** no test reaches the limit on held Hellos, or measures the slower searches. A flood that does not mark its
-connections is not held back at the handshake, so this is no defence against an attacker. `harborline load` neither marks its connections nor
-follows the hints: it asks again within a second, which is harsher than the SDK.
+connections is not held back at the handshake, so this is no defence against an attacker.
 
 ## Not covered
 
 Parties shared TLS connections: the machines allowed 20,000 open files, too few for `--own-connections`. All of a call's parties sat
-on one machine, with no access links. Calls still up at the end submitted no reports.
+on one machine, with no access links and, in the later runs, no added delay within a site. Only the site's relays were cut off, not its callers. Calls still up at the end submitted no reports.
 
 ## To repeat
 
@@ -86,6 +129,8 @@ Start the coordinators with `--distances` (the scenario's `rtt_ms`), and the rel
 less with the scale. Then, on load machine I of N in region R, with T at least 190 s ahead:
 
     harborline load scenarios/fleet/six-sites.yaml --url URLS --keys KEYS --out DIR --start-us T --ramp 180s \
-        --region R --part I/N --whole 120 --slack 1s --no-final-reports    # for 75,000: --scale 0.25 --ramp 50s
+        --region R --part I/N --whole 120 --slack 1s --no-final-reports
+
+For 100,000 add `--scale 0.333 --ramp 60s`. For 300,000 add `--most-awake 300` outside virginia, and give a machine at most 1,000 of virginia's calls.
 
 Apply the four events on time, run `harborline load ... --conclude` once, gather the folders, and run `harborline check`.

@@ -14,6 +14,7 @@ their parties had gone to *different* standbys.
 | A packet that had waited in a queue ended the leader's search for a moment. It ranked again, by loads that the herd had just changed. | The order stands still for 800 ms after a stall (`shaken`). |
 | The relay's last Pong was on its way when it died, so it had the benefit of the doubt for 850 ms. | Keep asking it, and stop waiting when it has missed two (`lapsed`). |
 | The call was so new that only one party knew it had begun. | The other goes wherever a relay says that its peer is. |
+| Four Presences in a row were lost, so a party did not know that it was owed beats. | Three unanswered Pings put the path in doubt too. |
 | A repeated Join was admitted after the first was refused, and the seat stood empty for 4 s. | Use it or give it back. |
 
 | The short copy, fluid calls only | over 900 ms | over 1,200 | slowest |
@@ -21,7 +22,7 @@ their parties had gone to *different* standbys.
 | `--scale 0.15`, before | 84 | 10 | 1,643 ms |
 | with the first two | 45 | 4 | 1,442 ms |
 | `--scale 0.2`, later, after the benefit of the doubt had been lengthened for other reasons | 79 | 24 | 1,554 ms |
-| with all five | 21 | 1 | 1,216 ms |
+| with all but the Pings' doubt | 21 | 1 | 1,216 ms |
 
 ## Fewer packets
 
@@ -44,6 +45,11 @@ Now a call that has been turned away keeps the first seat that it gets, and leav
 | Set-up, p99 | 141 ms | 9,363 ms | 2,767 ms |
 
 `scenarios/fleet/brimful.yaml` is a small copy. A call that dials into a region in the 2 s before the table drops it still takes about 2 s.
+
+## The way home
+
+In `herd`, 2.4% of hit calls moved three times or more. Some went home by way of a nearer region; now only the call's own region draws it back. Others
+came home and fled again at once, on a comparison of the two relays that was a minute old; that is now forgotten. At `--scale 0.03` the 22 such calls fell to 15, and then 12.
 
 ## Whole calls that stall are not lost in the fleet
 
