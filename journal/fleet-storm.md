@@ -50,6 +50,8 @@ Now a call that has been turned away keeps the first seat that it gets, and leav
 
 In `herd`, 2.4% of hit calls moved three times or more. Some went home by way of a nearer region; now only the call's own region draws it back. Others
 came home and fled again at once, on a comparison of the two relays that was a minute old; that is now forgotten. At `--scale 0.03` the 22 such calls fell to 15, and then 12.
+At full scale the share fell only to 1.9%, so p99 is still 3, where it was 2 at `113dd09`. The rest are second moves among the refuges, and a sender
+going to and fro between two seats during the flight. We did not find which change made them commoner.
 
 ## Whole calls that stall are not lost in the fleet
 
@@ -67,3 +69,8 @@ within 1.5 s of a fault against the failover, and was left as it is.
 
 In the short copy of `region-loss`, 5 of 205 whole calls are over. Four had a gap of under 600 ms at the failover, or were stalled already;
 then one party's 4G downlink fell to about 100 to 500 kbit/s. In the fifth an uplink had room only for audio when the relay died.
+
+## At full scale
+
+At `28b0475`, `region-loss` has no call over 1.5 s in 66,004 (slowest 1,294 ms), and `herd` has 2 in 47,774, both whole. Hit whole calls in `herd` have
+20.6% bad seconds against 14.9% for the rest. [results.md](../docs/results.md#the-fleet) has the table. The two fixes for the way home have no test of their own.
