@@ -59,7 +59,7 @@ func (c *Call) submit(ctx context.Context) error {
 	c.driver.Events.Add(Reported{ID: c.report.ID()})
 
 	to := client.New(c.claims.Pin, transport.AnyOf(c.options.Networks).Dial)
-	defer to.Close()
+	defer to.End()
 	switch err := outbox.Send(ctx, to, letter); {
 	case err == nil:
 		c.driver.Events.Add(Reported{ID: c.report.ID(), Acked: true})

@@ -35,7 +35,10 @@ type Dialer func(ctx context.Context, network, addr string) (net.Conn, error)
 
 // A Client keeps a connection to each coordinator that it is pointed at. Its
 // methods name a coordinator by its host:port. It is safe for concurrent use.
-type Client struct{ transport *http.Transport }
+type Client struct {
+	transport *http.Transport
+	end       context.CancelFunc
+}
 
 // New returns a client for a party or an operator, whose token has the pin.
 func New(pin auth.Pin, dial Dialer) *Client { return newClient(pin.ClientTLS(auth.Coordinator), dial) }
@@ -59,11 +62,17 @@ func newClient(config *tls.Config, dial Dialer) *Client {
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
-	return &Client{&http.Transport{
+	life, end := context.WithCancel(context.Background())
+	return &Client{end: end, transport: &http.Transport{
 		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 			defer cancel()
-			return dial(ctx, network, addr)
+			defer context.AfterFunc(life, cancel)()
+			conn, err := dial(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return mortalConn{conn, context.AfterFunc(life, func() { conn.Close() })}, nil
 		},
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: connectTimeout,
@@ -77,6 +86,23 @@ func newClient(config *tls.Config, dial Dialer) *Client {
 
 // Close closes the connections that no request is using. The client can still be used.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// End closes every connection for good. Close would miss one whose request has only just been given up.
+func (c *Client) End() {
+	c.Close()
+	c.end()
+}
+
+// A mortalConn is closed when its client ends, unless it was closed before.
+type mortalConn struct {
+	net.Conn
+	release func() bool
+}
+
+func (c mortalConn) Close() error {
+	c.release()
+	return c.Conn.Close()
+}
 
 // ParseURL returns the host:port of each coordinator in a comma-separated
 // list such as "https://a:7400,https://b:7400". The scheme may be left out.

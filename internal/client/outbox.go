@@ -138,6 +138,6 @@ func (o Outbox) resend(ctx context.Context, dial Dialer, l Letter) error {
 		return err
 	}
 	c := New(claims.Pin, dial)
-	defer c.Close()
+	defer c.End()
 	return o.Send(ctx, c, l)
 }

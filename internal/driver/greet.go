@@ -59,7 +59,7 @@ func (d *Driver) newGreeter(index int, on transport.Interface) greeter {
 }
 
 func (g greeter) run(ctx context.Context) {
-	defer g.client.Close()
+	defer g.client.End()
 	var backoff client.Pause
 	for g.awaitTurn(ctx) {
 		hello, news, due := g.next()

@@ -55,6 +55,6 @@ func (g greeter) tryOnce(ctx context.Context) {
 	if hello, _, _ := g.next(); g.say(attempt, hello, nil) == nil {
 		g.run(ctx)
 	} else {
-		g.client.Close()
+		g.client.End()
 	}
 }
