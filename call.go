@@ -228,7 +228,7 @@ type LongLink = endpoint.LongLink
 
 const (
 	// LongLinkIfIdle, the default, assumes it only of a link that has carried a load
-	// with little loss and no rise in its delay, as one behind a standing queue cannot.
+	// with little loss and no rise in its delay, as one behind a standing queue seldom can.
 	// That takes a second or two, and a satellite that jitters or loses over 8% may never pass.
 	LongLinkIfIdle = endpoint.LongLinkIfIdle
 	// LongLinkAssumed is for a party that knows it is behind a satellite, whose delay may jitter.

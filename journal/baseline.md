@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `3b7ce7a54fa84e4978dc7c8d07d4c5f1ab5611e6`, tagged `baseline`, is the first at which the whole system worked. Later
+Commit `3b7ce7a54fa84e4978dc7c8d07d4c5f1ab5611e6`, which we call `baseline`, is the first at which the whole system worked. Later
 entries measure against it. It is no straw man: it already has the forecast, repair, failover and layers in a first form.
 
 All figures are simulated and scored by `harborline check`. Each call counts as its worst stream.

@@ -32,7 +32,7 @@ A full queue holds still only when it is so overfilled that it drops a seventh o
 - Sending only ballast until the first report gained nothing, at 350, 500 or 700 kbit/s. The time goes on counting packets.
 
 **Still open.** A queue that an outage left on a fast link, and that drains just as fast as we fill it, is still and loses nothing:
-`sweep --jams 1 --seed 31415205`. A load that varied on purpose should show it, and is not built.
+`sweep --jams 1 --seed 31415205` showed it then, and `--seed 16191593` plays late at `28b0475`. A load that varied on purpose should show it, and is not built.
 After the last change, none of 1,500 more played late (`--seed 880001`). About 3 jams in 2,000 break the promises on ledgers and reports, as they did before;
 in the one that we read, the link was too full for the parties ever to meet.
 

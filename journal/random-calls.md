@@ -4,7 +4,7 @@ The goal was 10,000 calls with random scenarios and faults, and no promise broke
 
 `harborline sweep --chaos N` draws two to four parties, gives about half of all links a trouble of their own (a trace, a
 policer, TCP, a tiny queue), and adds handovers, wrong clocks, late feedback and faults of relays, parties and
-coordinators. The calls are much harsher than any that we wrote by hand: they average 55% avoidable bad seconds.
+coordinators. The calls are much harsher than any that we wrote by hand: they average 46% avoidable bad seconds (54% at `846885b`).
 
 | Simulated | Calls | Broke failover | Of those, also stall with no relay fault | Broke anything else |
 |---|---|---|---|---|
@@ -12,6 +12,8 @@ coordinators. The calls are much harsher than any that we wrote by hand: they av
 | About `79b0994`, seeds from 1,001 | 5,751 | 535 (9.3%) | 222 | 3 |
 | About `83c0bd8`, seeds from 20,001 | 1,475 | 144 (9.8%) | 60 | 0 |
 | `113dd09`, seeds from 50,001 | 700 | 56 (8.0%) | 23 | 0 |
+| `846885b`, seeds from 4,000,001 | 10,000 | 753 (7.5%) | 327 | 0 |
+| `28b0475`, the same seeds | 10,000 | **397 (4.0%)** | 237 | 0 |
 
 Order, deadline, real frames and capacity held in all of them.
 
@@ -19,20 +21,36 @@ Order, deadline, real frames and capacity held in all of them.
 
 The judge takes a path to have room whenever its rate and delay say so, even if TCP holds a second of queue in it or
 the only relay left is too far away. So each slow failover gets a control: the same call with no relay fault, on the
-relays that were left. In about four of ten, the stream stalls for 750 ms or more there too. The other six are ours to fix.
+relays that were left. In six of ten, the stream stalls for 750 ms or more there too. The other four are ours to fix.
 Most of those that we read were calls of three or four in which the fault met another trouble: a handover to TCP, an uplink
 of 400 kbit/s, a policer or a satellite. Often the stream was barely playing before the fault.
 
 We did not make the calls gentler, and `sweep` counts both kinds as broken. The test in `internal/proving/sweep` covers
 every promise but the length of a failover. A stricter form, which excuses only what the control excuses, still fails:
-at `113dd09`, on seeds 2, 5, 14, 80 and 90 of the first 100. An independent review did not accept the narrower test
+at `ee204a5`, on seed 2 of the first 100 (at `113dd09`, on five). Which seeds fail changes from commit to commit. An independent review did not accept the narrower test
 in its place, so the strict one is kept unchanged, as the measure of what is left to fix:
 
     go test -tags failing ./internal/proving/sweep
 
-## One more round, which gained nothing
+## What nearly halved it, and what is left
 
-We traced about 35 failures, counting each party's bytes by packet type. These causes are all still there:
+The gain came from [the queues that a failover builds](hidden-queues.md), from [groups](group-needs.md) and from [TLS](tls.md). Of the 397,
+122 have two parties, 106 three and 169 four, so a call of four is over five times as likely to break. What we read falls into these kinds:
+
+| | Example | Could any sender keep the promise? |
+|---|---|---|
+| The only relay left is too far for the deadline. The judge works out dark seconds with the dead relays still counted. | seed 713: 381 ms | No |
+| The party is suspended just after the 1.5 s, and the gap that begins then is counted. | seed 849,943: resumed in 0.6 s, counted as 6.07 | No |
+| The link falls to a fifth in the same instant, with feedback late: its queue holds 1.5 s before anyone can know. | seed 834,993 | Only by always sending little |
+| The sender's own downlink is dark, so it cannot learn that its relay died. | seed 830,435 | Yes, by sending blind to every standby |
+| Handshakes and signs of life fill a thin uplink, above all over TLS. | seed 2 | Yes |
+| Repair feeds a policer that passes for random loss. | seed 900,190, at `64cce38` | Yes |
+
+The examples were read at commits between `9c1a964` and `28b0475`. So the goal cannot be met with these calls as they are judged, but the last three kinds are plain bugs.
+
+## An earlier round, which gained nothing
+
+We traced about 35 failures at `113dd09`, counting each party's bytes by packet type, and found these causes:
 
 - **Signs of life crowd a thin link.** In one call of four, Presence took about 145 kbit/s of a 450 kbit/s uplink. The queue
   puts more paths in doubt, which calls for more Presence.
