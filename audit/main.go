@@ -11,6 +11,7 @@ import (
 	"log"
 	"os"
 	"runtime"
+	"runtime/pprof"
 	"strings"
 	"time"
 
@@ -121,6 +122,7 @@ func asClient(command string) error {
 		caller.Plan{Name: *name, Lines: *lines, From: *from, Until: *from + *length, Length: *callLength}.Play(cluster, *out, *slot)
 		time.Sleep(2 * time.Second) // for connections that are closing
 		gaugeSelf(d, "after", who)
+		pprof.Lookup("goroutine").WriteTo(os.Stdout, 1) // so that the log names any that are left
 	case "clerk":
 		diary.SleepUntil(context.Background(), *from)
 		ctx, cancel := context.WithTimeout(context.Background(), *length)
