@@ -23,10 +23,10 @@ them, and built `audit/`, which imports nothing under `internal/`.
 |---|---|---|---|
 | 1 | The router panicked, taking the application with it, when a party stalled or slept during a failover. | The first run, in 13 s | Fixed in b9cbdc3. |
 | 2 | After a party died and came back, the coordinators called the call reconciled without its first stay: 622 frames played, of 818. | Reading, then `faults` | Fixed in be36dc5. |
-| 3 | A queue that was full before dialling was taken for a satellite, and frames played at 400 to 600 ms. | Reading, then `sim`: 7 of 9 variants | Narrowed in 9d69347 and since, and **still open**: 3 of 120 fresh variants break it at 113dd09, and 2 did before ce9bd09. It is a stated assumption. |
+| 3 | A queue that was full before dialling was taken for a satellite, and frames played at 400 to 600 ms. | Reading, then `sim`: 7 of 9 variants | Narrowed in 9d69347 and since, and **still open**: 3 of 120 fresh variants broke it at 113dd09, and 3 of 12,000 of a wider kind at 28b0475. It is a stated assumption. |
 | 4 | A relay forgets freed seats early when calls come and go fast, so a replayed Join takes one. | Reading, then `attack` | Fixed in 086dfe6. |
 | 5 | A sender that came back was read as frame 209 and then frame 3, with nothing to say why. | `faults` | `Frame.Stay`, in 9d69347. |
-| 6 | Failover takes over 1.5 s in 21 of 200 random calls on bad links. | `sweep` | **Open**: 17 of the same 200 at 113dd09. See [random calls](random-calls.md). |
+| 6 | Failover takes over 1.5 s in 21 of 200 random calls on bad links. | `sweep` | **Open**: 17 of the same 200 at 113dd09, and 48 of 1,000 others at 28b0475. See [random calls](random-calls.md). |
 | 7 | Two clocks that were once a month ahead had every later report refused until that date. | Reading | Fixed in 3540bdd. |
 
 Reading found four of the seven, and the black box would have missed two of those.
@@ -35,6 +35,24 @@ The second review also attacked the newer parts by hand, at 2dccf9f. `/v1/fleet`
 The gateway refused malformed, operator's, spliced and expired ones, gave no file or status away, and survived 300 spoiled offers. Six bad
 settings each exited with 2. Two small things were found, and have been fixed since. Tokens of another cluster could fill a gateway for 25 s: the party
 that has dialled longest without an answer now makes room. And given such a token, `doctor` concluded that no coordinator answers.
+
+### The third review
+
+It read what had changed since the second: TLS lanes of several connections, the proof that a link is long, bare beats, the store's batches,
+the collector's pace and the gateway's places. It added the `walled` run, since no audited party had ever used TLS, and two attacks on ties.
+
+| | Finding | By | Now |
+|---|---|---|---|
+| 8 | One ticket took all 164 of a relay's spare TLS connections, by joining from one connection after another. The next call got none. | Reading, then `attack` | Fixed in ccf5867. |
+| 9 | A satellite's proof vouched for the party's other network, which was jammed. Frames played late in 23 of 24 such calls, and in 15 at 113dd09. | Reading, then `sweep` | Fixed in 02ea6fb. |
+| 10 | The same on one interface, when the router behind it left the satellite for a jammed link: 2 of 6. | Reading that fix | Fixed in e4b30c4. |
+| 11 | Connections for held Hellos outlived `Hangup`, until a coordinator closed them 10 s later: 7 in one process, and then 12. | 10 virtual machines | Fixed in ee204a5. The audit now logs the goroutines that are left. |
+| 12 | An older coordinator cannot read a compressed batch. | Reading | Stated in [deploy.md](../docs/deploy.md#upgrade). |
+
+Only separate machines showed 11, though 30 lone calls that hang up repeat it on one. Findings 9 and 10 lay outside what `--jams` draws,
+which is one network that never changes its kind.
+
+From a clean clone, the README's demo and `go test ./...` pass at 28b0475 and ee204a5. At d4bfb5a one fleet test failed, and the system was mended.
 
 ## Every run
 
@@ -59,6 +77,14 @@ The machine had 32 cores and was shared. "Stalls" are the times that one of the 
 | 10 virtual machines, with the old binaries by mistake | 6697562 | none | none | Listings and accounts, by the review's mistake: see below |
 | 10 virtual machines | 113dd09 | none | none | |
 | `soak`, on two cores | 113dd09 | 14, 139 ms | none | **No leak**: see [below](#the-last-soak) |
+| `faults`, `peak`, `attack` and a `soak` of 150 s, on shared cores | 64cce38 | 2, 121 ms | none | |
+| `attack` with the ties, twice, and `walled` | f07d78b | none | none | 8, and once the review's own mistake |
+| `attack` | 47987ea | none | none | |
+| `faults`, `walled`, `peak` and `attack`, on their own cores | d4bfb5a, 28b0475 and ee204a5 | none | none | |
+| 10 virtual machines | d4bfb5a and 28b0475 | none | none | 11, both times |
+| 10 virtual machines | ee204a5 | none | none | |
+| `soak`, on three cores | d4bfb5a and 28b0475 | none | none | |
+| `soak` of 18 minutes, on three cores | ee204a5 | none | none | |
 
 Every run with a long gap had stalls, with a load average of 150 or more. At 095321b three separate clusters, in separate namespaces,
 froze in the same seconds, and most of the soak's gaps fall in those two minutes. So the cause is the machine. But gaps were up
@@ -95,6 +121,9 @@ Each was found by a run that failed. The checker's tests show that it still catc
 - The second review first sent the first one's binaries to its machines, which again read no account. It also listed the reports 8 s
   before the clerk had stopped, so up to 1,436 seemed lost. Every one of those was acknowledged after its listing's last page was asked for.
   The run on 113dd09 read all 72 accounts, and each reconciled.
+- The third review's attack on ties took a Pong to show that no media was on its way, but over TLS a Pong may overtake media. So 17 of 128 tries
+  looked like theft. The owner must now get that very packet, and the thief none. After finding 8 was fixed, a lane had to send media to be
+  widened. So both the honest lane and the attacker's now do, and the attacker uses all four of its lanes. Nobody else has checked these two changes.
 
 ## Replaced fault tests, checked
 
@@ -122,3 +151,20 @@ A second independent review checked the rest, and the audit's own corrections ab
 | `TestALongLinkCanPlayAndIsStillSafe`, with 12 exchanges 70 ms apart | No. The rule changed, and the test followed it twice. | **No.** Its first workload passes again, and is back beside the new one. |
 | `TestReportsSurviveFaultsAtRandom` has a fixed seed | Not known: it was fixed before the first commit. | Yes, as far as was tried. Two fresh seeds pass too, with 27 faults. |
 | `TestReportsAreStoredAndListedDuringAFloodOfHellos`, with the flood in its own process | Not known: the first form was never committed. | It was only read, not run. It wants all 200 reports acknowledged within 10 s each, and listed exactly by every coordinator. It did not check that the flood was heavy. It now does, and that the leader stays. But on 3 or 5 cores it also passes with the turnstile switched off (the slowest report 1.5 s, against 0.3), so it needs a larger machine to show much. |
+
+The third review read every test that changed from 846885b to ee204a5. The checker, the sweep's control and the random generators that were there before
+are unchanged. So is `TestRandomCallsBreakNoPromise`, which now fails on one of its 100 seeds, where it failed on five.
+
+| Change | Limits, timing, workload or seed? | As strict? |
+|---|---|---|
+| The flood of Hellos must be heavy, and the leader must stay | None | Stricter. |
+| The transport's stand-in relay echoes a tie, and serves several connections | None | Yes. |
+| The relay tests' client knocks again on each try | None. It reused a cookie that the relay was right to refuse. | Yes. |
+| `FuzzTLSFraming` became `FuzzStream` | None | Stricter: what is read must frame back to the same bytes. |
+| `TestAGroupDoesNotOverrunATokenBucket` | Its workload, which was changed unannounced. The first still passed. | Yes, now that it runs both. |
+| `share`'s tests, for a new interface | The fuzzer's inputs are 16 bits, not 32, and a layer may have the least video though its receiver has no room. | **Slightly less.** They are not fault tests. |
+| `harborline load` greets as the SDK does | Workload: fewer Hellos when coordinators are busy | Yes. The old one was harsher than any real party. |
+| A coordinator's restart wakes no thin call; a thin party sends no bare beat beside its own, and fewer clocks | Workload: fewer packets | Each call is judged alike, and what went was not real traffic. But the fleet's runs before and after **differ in load as well as in code**. |
+| `--most-awake`, in the run of 300,000 calls | Workload. The bound was lowered after a run had failed. | **No.** A call's wait counts against it, so the scoring is as strict. But the bound damps the very storm that the fleet must survive. It held back only 41 calls, and the run of 100,000 had none. |
+| New tests of the floor both ways, and with a slow encoder | They allow a gap of over 1 s in 2 and 4 calls of 20. | They replace nothing, and **do not hold the promise**. |
+| The new test of random jams | It asks only for the deadline, on 105 seeds. | It replaces nothing. It passes, while 3 in 12,000 are late. |
