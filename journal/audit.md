@@ -85,6 +85,7 @@ The machine had 32 cores and was shared. "Stalls" are the times that one of the 
 | 10 virtual machines | ee204a5 | none | none | |
 | `soak`, on three cores | d4bfb5a and 28b0475 | none | none | |
 | `soak` of 18 minutes, on three cores | ee204a5 | none | none | |
+| `soak`, on two cores, started by us | ee204a5 | not counted | not counted | |
 
 Every run with a long gap had stalls, with a load average of 150 or more. At 095321b three separate clusters, in separate namespaces,
 froze in the same seconds, and most of the soak's gaps fall in those two minutes. So the cause is the machine. But gaps were up
