@@ -33,6 +33,8 @@ type Outlook struct {
 	Silent time.Duration
 	// Adrift says that the call is between relays. A queue built now would hold up the very packets that find the next.
 	Adrift bool
+	// Shaken says that the relay failed a moment ago, or is failing, and that feedback is late.
+	Shaken bool
 	// Thrift, from 0 to 1, is how far a group's budget holds back repair that may not be needed.
 	Thrift float64
 	// Recent is the video sent over the last half second or so, in kbit/s net of cost.

@@ -127,6 +127,7 @@ func Next(o Outlook, f Frame) Choice {
 	}
 	c.Kbps /= f.Cost
 	c.limit(frame.MaxKbps, "full rate")
+	c.limit(o.Wary(o.Train, f.Cost), "late feedback")
 	if o.Adrift {
 		c.limit(frame.MinKbps, "floor")
 	}

@@ -65,6 +65,8 @@ type Candidate struct {
 	Home bool
 	// Leaving marks a relay that asked its calls to go.
 	Leaving bool
+	// Ragged marks a relay whose incoming media has suddenly got holes, and Refuge any other while the call flees that one.
+	Ragged, Refuge bool
 	// Stranded marks a Doubted path whose relay has not answered since. Without
 	// it, the fault lies at the peer's end or in our own uplink. It also marks an idle
 	// Open path that has not been heard since another failed.
@@ -92,7 +94,7 @@ func (r *Router) list(p *peer) {
 			c := r.describe(p, w.near, w.Far.Lane, w.relay)
 			c.State, c.Heard = w.state, w.said&hearsYou != 0
 			if w.relay != nil {
-				c.Met = w.meetsPeer()
+				c.Met, c.Ragged, c.Refuge = w.meetsPeer(), w.intake.ragged(r.now), w.relay != r.spoiled && r.fleeing()
 				if seated := max(w.link().seatedAt, w.farSeatedAt); seated != 0 {
 					c.Seated = seated - dialled
 				}

@@ -31,7 +31,7 @@ type mark struct {
 
 func (b *backlog) arrived(s sentPacket) {
 	least, known := s.on.forecast.Least()
-	if !known || s.Sent < b.at {
+	if !known || s.on.spoiled || s.Sent < b.at {
 		return
 	}
 	if b.on == nil || !b.on.sameLinks(s.on) {
@@ -50,7 +50,11 @@ func (b *backlog) temper(now time.Duration, c *path, o *plan.Outlook) {
 	if b.rate == 0 || now-b.at > backlogMemory || !b.on.sameLinks(c) {
 		return
 	}
-	left := b.waited + time.Duration((b.total-b.bytes)/b.rate*float64(time.Second)) - (now - b.at)
+	rate := b.rate
+	if o.Held() {
+		rate = max(rate, (rate+o.Train)/2) // few dips last as long as that news has taken
+	}
+	left := b.waited + time.Duration((b.total-b.bytes)/rate*float64(time.Second)) - (now - b.at)
 	o.Queue, o.QueueAtBest = max(o.Queue, left), max(o.QueueAtBest, left/2)
-	o.Rate, o.Low, o.Train = min(o.Rate, b.rate), min(o.Low, b.rate), min(o.Train, b.rate)
+	o.Rate, o.Low, o.Train = min(o.Rate, rate), min(o.Low, rate), min(o.Train, rate)
 }

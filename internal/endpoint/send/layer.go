@@ -76,6 +76,13 @@ const (
 	blindKeyEvery = 600 * time.Millisecond
 )
 
+// While feedback is held back, one loss beyond repair would freeze the picture until we heard of it. So on
+// a path that loses more than lossy, one frame in heldAnchorEvery starts again. See journal/late-feedback.md.
+const (
+	heldAnchorEvery = 8
+	lossy           = 0.003
+)
+
 // Where a thin link has delivered no usable frame for stuckAfter frames, though its feedback is prompt,
 // repair is falling behind a loss that has just begun. One frame in retryEvery then starts again.
 const (
@@ -88,7 +95,7 @@ const (
 // futile reports whether a frame would do better to lean on the safe one than on those in flight to a peer.
 func (l *layer) futile(now time.Duration, number uint32, safe *sentFrame, p *peer) bool {
 	o := &p.outlook
-	return p.cliff.Deaf(now, o) ||
+	return p.cliff.Deaf(now, o) || o.Held() && o.Loss > lossy && number-l.anchor >= heldAnchorEvery ||
 		number-safe.number > stuckAfter && number-l.anchor >= retryEvery && o.Age < promptNews && stuckFrom < o.Rate && o.Rate < stuckBelow
 }
 

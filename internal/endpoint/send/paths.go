@@ -27,6 +27,7 @@ type routes struct {
 	// flowedAt is when the active path was last not stalled.
 	flowedAt time.Duration
 	scout    scout
+	shake    shake
 	hedging
 	// busyUntil is when our own link will have sent what it holds, for when no one path's forecast knows.
 	busyUntil time.Duration
@@ -54,6 +55,8 @@ type path struct {
 	writtenOff time.Duration
 	// heardFrom is when the peer last began to be heard by it.
 	heardFrom time.Duration
+	// spoiled says that the call has fled its relay. What was delayed or lost there is no news of the access links.
+	spoiled bool
 }
 
 // shares reports whether one upload can serve both paths.
@@ -128,6 +131,7 @@ func (s *Sender) choosePath(now time.Duration, p *peer) {
 		also.writtenOff = now
 	}
 	p.chosenAt = now
+	p.shake.watch(now, p.active != nil && p.active.Ragged && p.outlook.IsLate())
 	for _, c := range p.paths {
 		if s.tellForecast(now, p, c); c == p.active || c == p.also {
 			s.Network.Want(now, c.Path)
@@ -174,6 +178,7 @@ func (s *Sender) move(now time.Duration, p *peer, to *path, why string) {
 		if why != whySilent {
 			to.inherit(from)
 		}
+		p.leave(now, from, to, why)
 		p.lengths.expect(to, from)
 		if !to.sameLinks(from) {
 			p.busyUntil = now

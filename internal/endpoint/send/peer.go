@@ -142,6 +142,7 @@ func (p *peer) outlookOf(now time.Duration, path *path) plan.Outlook {
 	}
 	o.Adrift = p.adrift(path)
 	p.complete(now, path, &o)
+	o.Shaken = p.shake.lasts(now, &o)
 	return o
 }
 

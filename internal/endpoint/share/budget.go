@@ -112,6 +112,9 @@ func (g *Group) Divide(now time.Duration, claims []Claim, oneLayer bool) {
 	g.rate = g.uplink.rate(g.line())
 	g.usable = g.uplink.usable(g.rate)
 	forVideo := supply{max(g.usable-(g.all.rateAt(now)-g.video.rateAt(now)), 0), g.uplink.surplus()}
+	if !slices.ContainsFunc(claims, func(c Claim) bool { return !c.Outlook.Unseen() }) {
+		forVideo.surplus = min(forVideo.surplus, unseenSurplus)
+	}
 
 	var current grouping
 	demands := make([]demand, 0, len(current))

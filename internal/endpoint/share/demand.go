@@ -72,6 +72,9 @@ func (g *Group) reckon(now time.Duration, c Claim) {
 	if c.Stream && o.Queue >= streamQueue {
 		c.choked = now
 	}
+	if o.Unseen() {
+		c.extra = min(c.extra, unseenSurplus/senders)
+	}
 	if c.choked != 0 && now-c.choked < shakyFor*time.Second {
 		c.extra = 0 // TCP stalls the more often, the nearer it runs to its limit
 	}

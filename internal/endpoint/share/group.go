@@ -131,6 +131,9 @@ func (g *Group) Stamp(m *Member, size int, by route.Path, b *Baseline) Stamp {
 	return m.sent
 }
 
+// Forget learns nothing from the packets sent so far: their relay delayed and lost them, and no access link did.
+func (m *Member) Forget() { m.forgotten = m.sent.number }
+
 // Arrived takes the news that a stamped packet arrived, at a time of the receiver's clock.
 func (m *Member) Arrived(stamp Stamp, size int, sent, at time.Duration) {
 	if stamp.number > m.forgotten {

@@ -32,6 +32,8 @@ const (
 	// That falls to shakySurplus as a queue goes from shakyFrom to twice that, and recovers over shakyFor seconds.
 	steadySurplus, shakySurplus = 0.8, 0.25
 	shakyFrom, shakyFor         = 140 * time.Millisecond, 10
+	// It is at most unseenSurplus while a fall would go unseen for seconds. See journal/late-feedback.md.
+	unseenSurplus = 0.35
 )
 
 // A link is an access link that several of the call's flows cross.

@@ -53,6 +53,7 @@ func (g *Group) budgeted(now time.Duration, m *Member, o plan.Outlook, f plan.Fr
 	bytes := m.budget * plan.Interval.Seconds()
 	m.owed = min(max(m.owed-bytes, -bytes), 6*max(bytes, leastFrame))
 	c := plan.Budgeted(o, (bytes-repay*m.owed)/m.cost, f.Cost)
+	c.Kbps = min(c.Kbps, o.Wary(min(g.rate/float64(len(g.members)), m.equal), f.Cost))
 	if m.stalled() || m.Stream && o.Queue >= streamQueue { // the path's own forecast sees a stall sooner than any budget
 		if alone := plan.Next(o, f); alone.Kbps < c.Kbps {
 			return alone

@@ -115,3 +115,19 @@ func TestLostRequestsDoNotScatterTheFailingOverOfAFullFleet(t *testing.T) {
 		t.Errorf("%v%% of hit calls were refused", score.HitRefusedPct)
 	}
 }
+
+func TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext(t *testing.T) {
+	s := only(small(t).Scaled(0.3), scenario.Event{At: time.Second, Do: scenario.Degrade, Target: "region:warsaw", LossPct: 20, Delay: 150 * time.Millisecond}, 6*time.Second)
+	s.FeedbackDelay = []scenario.FeedbackDelay{{During: scenario.Window{time.Second, s.Duration}, Min: time.Second, Max: 2 * time.Second}}
+	s.Fleet.Access, s.Fleet.PartyMix = s.Fleet.Access[1:], map[int]float64{2: 1}
+	run, _ := play(t, s, Options{Whole: 60, WholeIn: "warsaw"})
+	var bad, calls float64
+	for _, call := range record.All[record.Call](run[record.CallsFile]) {
+		if call.Hit && call.Media == "packets" {
+			bad, calls = bad+call.BadPct, calls+1
+		}
+	}
+	if calls < 5 || bad/calls > 10.5 { // about the one second in which the relay went bad
+		t.Errorf("%v whole calls were hit, and had %.1f%% bad seconds", calls, bad/calls)
+	}
+}

@@ -1,0 +1,48 @@
+package promises
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/sim"
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+func withLateFeedback(s *scenario.Scenario) *scenario.Scenario {
+	s.FeedbackDelay = []scenario.FeedbackDelay{{During: scenario.Window{3 * second, s.Duration}, Min: second, Max: 2 * second}}
+	return s
+}
+
+func TestALossDoesNotFreezeThePictureUntilLateFeedbackTellsOfIt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := withLateFeedback(nearAndFar(t, "{name: dsl, up: {kbps: 1500, delay: 25ms, loss_pct: 2, loss_burst: 3}, down: {kbps: 5000, delay: 25ms}}", fibre))
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Finish()
+		atMost(t, "the longest gap, in seconds", call.Played("tech", "clinic").Between(5*second, s.Duration).LongestGap().Seconds(), 0.8)
+	}
+}
+
+func TestMediaResumesWhenItsRelayDiesAndItsLinkFallsUnseen(t *testing.T) {
+	t.Parallel()
+	const dies, falls, recovers = 10 * second, 10500 * time.Millisecond, 11700 * time.Millisecond
+	for seed := range uint64(4) {
+		s := withLateFeedback(nearAndFar(t, "{name: lte, up: {queue_bytes: 150000}, down: {kbps: 8000, delay: 25ms}}", fibre))
+		trace, r := &scenario.Trace{}, rand.New(rand.NewPCG(seed, 1))
+		for at := time.Duration(0); at <= s.Duration; at += 50 * time.Millisecond {
+			kbps := 1400 + 1400*r.Float64()
+			if falls <= at && at < recovers {
+				kbps /= 3.5
+			}
+			trace.Rows = append(trace.Rows, scenario.Row{At: at, Conditions: scenario.Conditions{Kbps: kbps, Delay: 25 * time.Millisecond}})
+		}
+		s.Parties[0].Networks[0].Up.Trace = trace
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(dies)
+		call.Kill("relay-of:tech")
+		call.Finish()
+		atMost(t, "the longest gap, in seconds", call.Played("tech", "clinic").Between(dies, recovers+2*second).LongestGap().Seconds(), 1.5)
+	}
+}
