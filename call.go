@@ -227,11 +227,12 @@ func (c *Call) Close() {
 type LongLink = endpoint.LongLink
 
 const (
-	// LongLinkIfIdle, the default, assumes it only of a link that has carried a load
-	// with little loss and no rise in its delay, as one behind a standing queue seldom can.
-	// That takes a second or two, and a satellite that jitters or loses over 8% may never pass.
+	// LongLinkIfIdle, the default, assumes it only of a link that has taken bursts each way and
+	// was then as quick as before, as one behind a standing queue is not. The test runs while the call is set up,
+	// and needs UDP to a coordinator. A satellite that jitters by over 5 ms, or loses over 10%, may never pass.
 	LongLinkIfIdle = endpoint.LongLinkIfIdle
 	// LongLinkAssumed is for a party that knows it is behind a satellite, whose delay may jitter.
+	// It speaks only for this party's own link.
 	LongLinkAssumed = endpoint.LongLinkAssumed
 	// LongLinkNever assumes nothing, in either direction of this party's streams.
 	LongLinkNever = endpoint.LongLinkNever

@@ -28,7 +28,7 @@ const (
 var layers = map[string]int{
 	"internal/meet": terms, "internal/report": terms, "internal/table": terms, "internal/ticket": terms, "internal/wire": terms,
 
-	"internal/endpoint": logic, "internal/relay": logic, "internal/coordinator/desk": logic,
+	"internal/endpoint": logic, "internal/relay": logic, "internal/coordinator/desk": logic, "internal/coordinator/mirror": logic,
 
 	"internal/driver": drivers, "internal/relay/server": drivers, "internal/relay/kernel": drivers, "internal/coordinator": drivers,
 	"internal/auth": drivers, "internal/client": drivers, "internal/doctor": drivers, "internal/overview": drivers,

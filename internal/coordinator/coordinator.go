@@ -16,8 +16,10 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/mirror"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/table"
+	"github.com/harborline/harborline/internal/ticket"
 	"github.com/harborline/harborline/internal/wire"
 )
 
@@ -142,16 +144,16 @@ func explainListen(err error, flag string) error {
 	return err
 }
 
-// mirror tells each party that knocks what its address looks like from outside.
+// mirror answers the parties' UDP packets.
 func (s *server) mirror(conn *net.UDPConn) {
-	packet, room := make([]byte, wire.MaxDatagram), make([]byte, 0, wire.MaxDatagram)
+	packet, m := make([]byte, wire.MaxDatagram), mirror.New(ticket.NewFleetKey(s.keys.Current().Fleet))
 	for {
 		n, from, err := conn.ReadFromUDPAddrPort(packet)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if reply, ok := wire.Mirror(room, packet[:n], wire.Unmapped(from)); ok {
-			conn.WriteToUDPAddrPort(reply, from) // a lost reply is asked for again
+		send := func(reply []byte) { conn.WriteToUDPAddrPort(reply, from) } // a lost reply is asked for again
+		if m.Answer(s.lobby.now(), wire.Unmapped(from), packet[:n], send) {
 			s.metrics.knocks.WithLabelValues("answered").Inc()
 		} else {
 			s.metrics.knocks.WithLabelValues("malformed").Inc()

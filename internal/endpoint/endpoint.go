@@ -59,7 +59,7 @@ const (
 type LongLink uint8
 
 const (
-	// LongLinkIfIdle takes it so once the delay has held still, as a queue's would not.
+	// LongLinkIfIdle takes it so once a sounding has found no queue on it.
 	LongLinkIfIdle LongLink = iota
 	// LongLinkAssumed is for a party that knows it is behind a satellite.
 	LongLinkAssumed
@@ -180,6 +180,7 @@ func (e *Endpoint) Poll(now time.Duration, send func(wire.Datagram)) (next time.
 	if e.ending.left {
 		return now + e.dialled + time.Hour
 	}
+	e.router.Sound(e.needsSounding())
 	next = e.router.Poll(now+e.dialled, &e.port) - e.dialled
 	for _, p := range e.peers {
 		if p != nil {

@@ -48,7 +48,7 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 		err = e.takeFeedback(now, p, b)
 	default:
 		if err = e.media.Parse(b); err == nil {
-			p.receiver.Media(now, h.Counter, &e.media, wayOf(by), by.Name())
+			p.receiver.Media(now, h.Counter, &e.media, by.Name())
 			if e.media.Tail == body.Source {
 				e.router.Piece(now+e.dialled, by, e.media.Layer, e.media.Seq)
 			}

@@ -18,7 +18,7 @@ const (
 
 // presence is what to tell the peer at the far end of a path, besides the router's state.
 func (e *Endpoint) presence(now time.Duration, path route.Path) body.Presence {
-	out := body.Presence{Sent: now, OwnLink: e.ownLink(path), Even: e.c.LongLink == LongLinkAssumed}
+	out := body.Presence{Sent: now, OwnLink: e.ownLink(path), Even: e.even(path)}
 	if v, ok := e.trueTime(now, path); ok {
 		out.Vouched, out.Ahead, out.Within = true, v.Ahead, v.ErrorAt(now)
 	}

@@ -31,6 +31,30 @@ func (e *Endpoint) ownLink(p route.Path) time.Duration {
 	return e.router.OwnRoundTrip(p.Near.Lane)
 }
 
+// even reports whether the link of a path's near leg may be taken to be about as slow each way, if it is long.
+func (e *Endpoint) even(p route.Path) bool {
+	if e.c.LongLink == LongLinkAssumed {
+		return e.router.Steady(p.Near.Lane)
+	}
+	return e.router.ProvedLong(p.Near.Lane)
+}
+
+// needsSounding reports whether any deadline may have to rest on a long link of ours being even.
+func (e *Endpoint) needsSounding() bool {
+	if e.c.LongLink != LongLinkIfIdle || e.ending.hungUp {
+		return false
+	}
+	met := false
+	for _, p := range e.peers {
+		if p != nil && p.run != nil {
+			if met = true; !p.run.lead.IsVouched() {
+				return true
+			}
+		}
+	}
+	return !met && e.vouch == nil
+}
+
 // learnClock narrows the bounds on a run's clock with one echo of ours, by every rule that applies.
 func (e *Endpoint) learnClock(now time.Duration, r *run, in body.Presence, echo body.Echo, by route.Path) {
 	r.lead.Echoed(now, echo.Sent, echo.Arrived)
@@ -43,7 +67,7 @@ func (e *Endpoint) learnClock(now time.Duration, r *run, in body.Presence, echo 
 	r.lead.Assume(clock.Trip{
 		Way: wayOf(by), Sent: echo.Sent, Arrived: echo.Arrived, Answered: in.Sent, Returned: now,
 		Links: [2]time.Duration{e.ownLink(by), in.OwnLink}, Direct: by.Relay == "",
-		Declared: in.Even || e.c.LongLink == LongLinkAssumed,
+		Even: [2]bool{e.even(by), in.Even},
 	})
 	e.ending.assumed = e.ending.assumed || r.lead.Assumed(now)
 }

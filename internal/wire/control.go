@@ -23,6 +23,9 @@ const (
 	TypeRefuse
 	TypeLeave
 	TypeNotice
+	// These two go between a party and a mirror.
+	TypeSound
+	TypeEcho
 )
 
 // What a party may count on from a relay.
@@ -109,7 +112,7 @@ func TopicOf(id string) Topic { return Topic(crc32.ChecksumIEEE([]byte(id))%0xff
 type (
 	// Knock asks a relay or a mirror for the sender's public address. A mirror needs no Pass.
 	Knock struct{ Pass Pass }
-	// KnockReply answers it. A mirror's has no MAC and no Cookie.
+	// KnockReply answers it. A mirror's has no MAC.
 	KnockReply struct {
 		Addr   netip.AddrPort
 		Cookie Cookie
@@ -187,13 +190,3 @@ func (Admit) Type() Type      { return TypeAdmit }
 func (Refuse) Type() Type     { return TypeRefuse }
 func (Leave) Type() Type      { return TypeLeave }
 func (Notice) Type() Type     { return TypeNotice }
-
-// Mirror appends the answer to a Knock that came from an address, and reports
-// false for any other packet. The answer is never longer than the question.
-func Mirror(b, packet []byte, from netip.AddrPort) ([]byte, bool) {
-	h, m, err := ParseControl(packet)
-	if _, ok := m.(Knock); err != nil || !ok {
-		return b, false
-	}
-	return AppendControl(b, h, KnockReply{Addr: from}), true
-}

@@ -23,6 +23,7 @@ var (
 		Join{Failover, 42, someCookie, []byte("ticket")}, Admit{someCookie, 0x11, true},
 		Refuse{Draining, someCookie, 250 * time.Millisecond, someLoad, someNews},
 		Leave{}, Notice{Moved, someCookie},
+		Sound{someCookie, LongestTrain}, Echo{someCookie, 3},
 	}
 )
 
@@ -77,9 +78,6 @@ func FuzzParseControl(f *testing.F) {
 		f.Add(AppendControl(nil, Header{}, m))
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		if reply, ok := Mirror(nil, packet, longAddr); ok && len(reply) > len(packet) {
-			t.Errorf("a mirror answered %d bytes with %d", len(packet), len(reply))
-		}
 		h, m, err := ParseControl(packet)
 		if err != nil {
 			return

@@ -77,7 +77,6 @@ func FuzzParsers(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		new(Media).Parse(b)
-		(&Media{Data: b}).Marker()
 		ParsePiece(b)
 		ParseVideo(b)
 		ParsePresence(b)

@@ -30,9 +30,7 @@ type Report struct {
 	Layers   [frame.MaxLayers]Layer
 	// NeedKey says that the receiver has lost its references.
 	NeedKey bool
-	// Doubts asks for markers. Lead is then only what the receiver will use once they have convinced it.
-	Doubts bool
-	Crowd  Crowd
+	Crowd   Crowd
 }
 
 // A Crowd is who else uses the receiver's downlink. It is zero unless a third party does.
@@ -66,7 +64,7 @@ func (l Layer) Has(n uint32) bool { return n <= l.Newest && l.Usable>>(l.Newest-
 
 // Append appends the report.
 func (f *Report) Append(b []byte) []byte {
-	b = append(b, TagReport, flags(f.Layers[0].Usable != 0, f.Layers[1].Usable != 0, f.Layers[2].Usable != 0, f.NeedKey, f.Doubts)|flags(f.Crowd != Crowd{})<<5|byte(f.Crowd.Rivals)<<6)
+	b = append(b, TagReport, flags(f.Layers[0].Usable != 0, f.Layers[1].Usable != 0, f.Layers[2].Usable != 0, f.NeedKey)|flags(f.Crowd != Crowd{})<<5|byte(f.Crowd.Rivals)<<6)
 	b = appendNumber(appendOffset(appendTime(b, f.At, Tick), f.Lead), f.Before)
 	if f.Crowd != (Crowd{}) {
 		for _, rate := range [...]float64{f.Crowd.Own, f.Crowd.Others, f.Crowd.Line, f.Crowd.Asked} {
@@ -97,7 +95,7 @@ func (f *Report) Parse(b []byte) error {
 	r := reader{rest: b}
 	r.byte()
 	has := r.byte()
-	*f = Report{At: r.time(Tick), Lead: r.offset(), Before: r.number(), NeedKey: has&8 != 0, Doubts: has&16 != 0, Arrivals: f.Arrivals[:0]}
+	*f = Report{At: r.time(Tick), Lead: r.offset(), Before: r.number(), NeedKey: has&8 != 0, Arrivals: f.Arrivals[:0]}
 	if has&32 != 0 {
 		f.Crowd = Crowd{int(has >> 6), r.rate(), r.rate(), r.rate(), r.rate()}
 	}

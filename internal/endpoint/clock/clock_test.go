@@ -12,6 +12,7 @@ const ms = time.Millisecond
 type pair struct {
 	offset       time.Duration
 	ours, theirs float64 // drift
+	doubted      bool    // our link has not proved long
 }
 
 func (p pair) our(t time.Duration) time.Duration { return t + time.Duration(float64(t)*p.ours) }
@@ -23,14 +24,14 @@ func (p pair) exchange(l *Lead, at, out, back time.Duration, links [2]time.Durat
 	now := p.our(at + out + back)
 	l.Arrived(now, p.their(at+out))
 	l.Echoed(now, p.our(at), p.their(at+out))
-	l.Assume(Trip{Sent: p.our(at), Arrived: p.their(at + out), Answered: p.their(at + out), Returned: now, Links: links})
+	l.Assume(Trip{Sent: p.our(at), Arrived: p.their(at + out), Answered: p.their(at + out), Returned: now, Links: links, Even: [2]bool{!p.doubted}})
 }
 
 func TestTheLeadIsNeverUnderstated(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		drift := func() float64 { return []float64{-500e-6, 0, 500e-6}[random.IntN(3)] }
-		p := pair{time.Duration(random.IntN(100_000)-50_000) * ms, drift(), drift()}
+		p := pair{offset: time.Duration(random.IntN(100_000)-50_000) * ms, ours: drift(), theirs: drift()}
 		var l Lead
 		for at := time.Duration(0); at < 10*time.Minute; {
 			out, back := time.Duration(random.IntN(500))*ms, time.Duration(random.IntN(500))*ms
@@ -61,10 +62,10 @@ func TestALongLinkCanPlayAndIsStillSafe(t *testing.T) {
 	}
 }
 
-func TestAQueueAtTheStartIsNotTakenForALongLink(t *testing.T) {
+func TestALinkThatOnlyLooksLongIsNotTakenToBeEven(t *testing.T) {
 	var l Lead
 	for i := range time.Duration(6) {
-		pair{}.exchange(&l, i*250*ms, 25*ms, 2*time.Second-i*250*ms, [2]time.Duration{2 * time.Second, 30 * ms})
+		pair{doubted: true}.exchange(&l, i*250*ms, 25*ms, 2*time.Second-i*250*ms, [2]time.Duration{2 * time.Second, 30 * ms})
 		if l.Assumed(2 * time.Second) {
 			t.Fatalf("symmetry was assumed after %d trips", i+1)
 		}
@@ -78,5 +79,32 @@ func TestAQueueBeyondALongLinkIsNotTakenToBeEven(t *testing.T) {
 	}
 	if most, _ := l.Most(2 * time.Second); most < 0 {
 		t.Errorf("frames are taken to be %v younger than they are", -most)
+	}
+}
+
+func TestAQueueThatChangesDirectionIsNotTakenForALongLink(t *testing.T) {
+	var l Lead
+	for i := range time.Duration(12) {
+		out, back := 520*ms, 20*ms
+		if i >= 6 {
+			out, back = back, out
+		}
+		pair{}.exchange(&l, i*600*ms, out, back, [2]time.Duration{540 * ms, 30 * ms})
+	}
+	if most, _ := l.Most(8 * time.Second); most < 0 {
+		t.Errorf("frames are taken to be %v younger than they are", -most)
+	}
+}
+
+func TestAJamThatTakesASatellitesPlaceIsNeverBelieved(t *testing.T) {
+	var l Lead
+	links := [2]time.Duration{580 * ms, 30 * ms}
+	if (pair{}).exchange(&l, 0, 290*ms, 290*ms, links); !l.Assumed(time.Second) {
+		t.Fatal("a satellite is not believed")
+	}
+	for i := range time.Duration(600) {
+		if (pair{}).exchange(&l, (i+1)*time.Second, 150*ms, 400*ms, links); l.Assumed((i + 2) * time.Second) {
+			t.Fatalf("the jam is believed after %d trips", i+1)
+		}
 	}
 }

@@ -24,23 +24,21 @@ const (
 
 // A Receiver takes all that one sender sends. It is not safe for concurrent use.
 type Receiver struct {
-	from     string
-	lead     *clock.Lead
-	streams  [event.Kinds]*playout.Stream
-	layers   [frame.MaxLayers]*layer
-	log      arrivals
-	seconds  seconds
-	evidence evidence
-	jam      jam
-	needKey  bool
-	closed   bool
-	now      time.Duration
+	from    string
+	lead    *clock.Lead
+	streams [event.Kinds]*playout.Stream
+	layers  [frame.MaxLayers]*layer
+	log     arrivals
+	seconds seconds
+	jam     jam
+	needKey bool
+	closed  bool
+	now     time.Duration
 }
 
 // New returns a receiver that rules on a party's frames from first on.
 func New(now time.Duration, from string, first body.Counts, lead *clock.Lead, events event.Sink) *Receiver {
 	r := &Receiver{from: from, lead: lead, seconds: seconds{start: now}}
-	lead.RequireProof()
 	for kind := range event.Kinds {
 		r.streams[kind] = playout.New(kind, first[kind], func(number uint32, why string) {
 			if kind == event.Audio {
@@ -57,16 +55,14 @@ func (r *Receiver) Plausible(now time.Duration, kind event.Kind, n uint32) bool 
 	return float64(n) <= float64(r.streams[kind].First)+maxRate*(now.Seconds()+10)
 }
 
-// Media takes a packet's body, which came by a way and the named path.
-func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, way clock.Way, path string) {
+// Media takes a packet's body, which came by the named path.
+func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path string) {
 	lead, known := r.lead.Most(now)
 	if r.closed || !known {
 		return
 	}
 	r.now, r.jam.heard = now, now
 	r.log.add(now, counter)
-	r.evidence.take(now, r.lead.Proof(way), m, path)
-	lead, _ = r.lead.Most(now)
 	offer := func(f playout.Frame) {
 		f.From, f.Path = r.from, path
 		r.streams[f.Kind].Offer(now+lead, f)
@@ -182,7 +178,7 @@ func (r *Receiver) ReportDue(every time.Duration) time.Duration {
 func (r *Receiver) Report(now time.Duration, f *body.Report) {
 	before, arrivals := r.log.report(now)
 	*f = body.Report{At: now, NeedKey: r.needKey, Before: before, Arrivals: append(f.Arrivals[:0], arrivals...)}
-	f.Lead, f.Doubts = r.lead.Hoped(now)
+	f.Lead, _ = r.lead.Most(now)
 	for i, l := range r.layers {
 		if l != nil {
 			f.Layers[i] = l.recent

@@ -46,6 +46,8 @@ type lane struct {
 	mirror  uint8
 	// nonce is added to a Knock's counter, in place of the MAC that a mirror's answer lacks.
 	nonce uint32
+
+	length
 }
 
 func (l *lane) index() int { return int(l.Lane % wire.LanesPerParty) }
@@ -53,7 +55,8 @@ func (l *lane) index() int { return int(l.Lane % wire.LanesPerParty) }
 func (l *lane) ignored(now time.Duration) bool { return l.asked != 0 && now >= l.asked+laneSilence }
 
 func (l *lane) timed(took time.Duration) {
-	if took = max(took, counterStep); l.least == 0 || took < l.least {
+	took = max(took, counterStep)
+	if l.steadied(took); l.least == 0 || took < l.least {
 		l.least = took
 	}
 	if l.rtt == 0 {
@@ -191,6 +194,7 @@ func (r *Router) tendLanes(out Output) {
 	r.layLanes()
 	for l := range r.eachLane {
 		if !l.tls && len(r.config.Mirrors) > 0 {
+			r.sound(l, out)
 			r.knockAtMirror(l, out)
 		}
 	}
@@ -199,8 +203,10 @@ func (r *Router) tendLanes(out Output) {
 // knockAtMirror stays with a mirror that answers, since some NATs show each one another address.
 func (r *Router) knockAtMirror(l *lane, out Output) {
 	wait := mirrorEvery
-	if l.unsure {
+	if l.unsure || l.seeking {
 		wait = backoff(l.knocks, 100*time.Millisecond, 2*time.Second)
+	} else if l.proved != 0 {
+		wait = recheckEvery
 	}
 	if !r.reached(l.knocked + wait) {
 		return
@@ -216,6 +222,9 @@ func (r *Router) knockAtMirror(l *lane, out Output) {
 
 func (r *Router) mirrored(l *lane, mirror int, packet []byte) (dropped string) {
 	h, m, err := wire.ParseControl(packet)
+	if echo, ok := m.(wire.Echo); ok {
+		return r.echoed(l, h.Counter, echo)
+	}
 	reply, ok := m.(wire.KnockReply)
 	if err != nil || !ok {
 		return dropMalformed
@@ -225,6 +234,7 @@ func (r *Router) mirrored(l *lane, mirror int, packet []byte) (dropped string) {
 		return dropStale
 	}
 	l.timed(took)
+	l.rechecked(r.now, took, r.config.Mirrors[mirror], reply.Cookie)
 	l.heard, l.mirror, l.knocks, l.nonce = r.now, uint8(mirror), 0, r.config.Rand.Uint32()
 	r.seenAt(l, reply.Addr)
 	return ""

@@ -62,6 +62,8 @@ type Router struct {
 	lanes    [wire.LanesPerParty]*lane
 	lives    [wire.LanesPerParty]uint8
 	lastLane int
+	// sounds says that links which look long are to be sounded.
+	sounds bool
 
 	// ranked holds every known relay as the table ranks them, and order as the call will try them.
 	ranked, order []*relay
@@ -116,6 +118,11 @@ func (r *Router) SetBeat(now, beat time.Duration) {
 		return
 	}
 	r.config.Beat = beat
+	r.presentSoon()
+}
+
+// presentSoon makes a Presence due on every open path.
+func (r *Router) presentSoon() {
 	for p := range r.eachPeer {
 		for _, w := range p.paths {
 			if w.state == Open {

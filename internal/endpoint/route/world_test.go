@@ -262,7 +262,8 @@ func (p *party) send(d wire.Datagram) {
 			return
 		}
 	}
-	if reply, ok := wire.Mirror(nil, data, from); ok && d.Addr == mirror && !w.noDesk {
+	if h, m, _ := wire.ParseControl(data); d.Addr == mirror && m == (wire.Knock{}) && !w.noDesk {
+		reply := wire.AppendControl(nil, h, wire.KnockReply{Addr: from})
 		w.deliver(n.delay+2*core, mirror, relay.Peer{Addr: from}, reply)
 	} else if w.direct {
 		w.deliver(n.delay+core, from, relay.Peer{Addr: d.Addr}, data)

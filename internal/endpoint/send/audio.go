@@ -50,7 +50,6 @@ func (s *Sender) WriteAudio(now, captured time.Duration, data []byte) {
 	a.sounds, a.skipped = append(a.sounds, &sound{captured: captured, chunk: chunk}), 0
 	for _, p := range s.peers {
 		s.look(now, p)
-		s.markAudio(now, p)
 	}
 	a.review()
 }

@@ -214,7 +214,6 @@ func (s *Sender) launched(now time.Duration, p *peer, path *path, counter uint32
 	path.forecast.Sent(packet)
 	if path == p.active {
 		p.spending.add(now, packet.Size)
-		p.markers.owed -= float64(packet.Size + packet.Ahead)
 	}
 	path.newest = packet
 	p.occupy(now, path, packet.Size+packet.Ahead)

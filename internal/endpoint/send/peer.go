@@ -38,7 +38,6 @@ type peer struct {
 	spending spending
 
 	needKey bool
-	markers markers
 
 	sent []sentPacket // in order of counter
 	// reportAt and listed are the newest report's time and count of arrivals.
@@ -77,7 +76,7 @@ func (p *peer) report(now time.Duration, f *body.Report, likelyLead time.Duratio
 	missed := f.Before > p.listed
 	p.reportAt, p.listed = f.At, f.Before+uint32(len(f.Arrivals))
 	p.theirLead, p.likelyLead, p.reportCame = f.Lead, likelyLead, now
-	p.needKey, p.markers.asked = p.needKey || f.NeedKey, f.Doubts
+	p.needKey = p.needKey || f.NeedKey
 	for _, a := range f.Arrivals {
 		i, ok := slices.BinarySearchFunc(p.sent, a.Counter, func(s sentPacket, c uint32) int { return cmp.Compare(s.counter, c) })
 		if !ok || f.At-a.At > absurd {

@@ -69,7 +69,7 @@ func New(c Config) *Sender {
 // Add starts sending to a party.
 func (s *Sender) Add(now time.Duration, slot wire.Slot, name string) {
 	s.Remove(slot)
-	p := &peer{slot: slot, name: name, heard: now, needKey: true, markers: markers{filmed: now}}
+	p := &peer{slot: slot, name: name, heard: now, needKey: true}
 	s.peers = append(s.peers, p)
 	s.group.Join(&p.Member)
 }

@@ -66,7 +66,7 @@ func (s *Sender) order(now time.Duration, l *layer, audience []*peer) {
 	least := math.Inf(1)
 	for _, p := range audience {
 		choice := s.choose(now, p, plan.Frame{Cost: cost, Skipped: l.skipped, Audio: s.audio.rate(p) + s.chatter.rate})
-		if choice = p.whileMarking(choice); s.overspent(now, p) {
+		if s.overspent(now, p) {
 			choice = plan.Choice{Why: "most rate"}
 		}
 		s.tell(now, p, choice)
@@ -108,10 +108,6 @@ func (s *Sender) WriteVideo(now, captured time.Duration, encodings []frame.Encod
 	number := s.captured[event.Video]
 	s.captured[event.Video]++
 	s.dither(now)
-	for _, p := range s.peers {
-		p.markers.filmed = now
-		s.mark(now, p)
-	}
 	for _, e := range encodings {
 		if e.Layer >= 0 && e.Layer < frame.MaxLayers && len(e.Data) > 0 && (e.Key || e.Ref < number) {
 			s.write(now, &s.layers[e.Layer], number, captured, e)
@@ -122,7 +118,6 @@ func (s *Sender) WriteVideo(now, captured time.Duration, encodings []frame.Encod
 	}
 	for _, p := range s.peers {
 		s.look(now, p)
-		s.ballast(now, p)
 	}
 	s.repair(now)
 }
@@ -145,9 +140,9 @@ func (l *layer) worthSending(p *peer, bytes int) bool {
 	return l.intact(p) && !(late && float64(bytes) > key)
 }
 
-// repairsEveryFrame is false while a long link is being tested, which takes full packets.
+// repairsEveryFrame is true where there is loss, and no time to resend.
 func (p *peer) repairsEveryFrame() bool {
-	return p.outlook.Delay > farDelay && p.outlook.Risk() > someLoss && !p.wantsMarkers()
+	return p.outlook.Delay > farDelay && p.outlook.Risk() > someLoss
 }
 
 func (s *Sender) write(now time.Duration, l *layer, number uint32, captured time.Duration, e frame.Encoding) {

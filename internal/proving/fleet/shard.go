@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/mirror"
 	"github.com/harborline/harborline/internal/meet"
 	"github.com/harborline/harborline/internal/proving/crowd"
 	"github.com/harborline/harborline/internal/proving/link"
@@ -29,6 +30,8 @@ type shard struct {
 	counts traffic
 	storm  Storm
 	hellos int
+	// mirror stands for every coordinator's. It keeps nothing about a party, so it can answer from here.
+	mirror *mirror.Mirror
 }
 
 // book sets a call to dial.
@@ -83,10 +86,7 @@ func (s *shard) Send(p *crowd.Party, d wire.Datagram) {
 	} else if peer := w.handset(d.Addr); peer != nil && p.Call.Direct && peer.shard == s {
 		s.deliver(peer, arrives+w.oneWay[h.region][peer.region], s.Addr(p), d.Data)
 	} else if c := w.coordinatorAt(d.Addr); c != nil && c.hears() && c.speaks() {
-		// A mirror keeps no state, so it can answer from here.
-		if reply, ok := wire.Mirror(nil, d.Data, s.Addr(p)); ok {
-			s.deliver(h, arrives+2*coreDelay, d.Addr, reply)
-		}
+		s.mirror.Answer(s.Now(), s.Addr(p), d.Data, func(reply []byte) { s.deliver(h, arrives+2*coreDelay, d.Addr, reply) })
 	}
 }
 

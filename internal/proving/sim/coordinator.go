@@ -6,17 +6,18 @@ import (
 	"slices"
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/mirror"
 	"github.com/harborline/harborline/internal/meet"
 	"github.com/harborline/harborline/internal/proving/scenario"
-	"github.com/harborline/harborline/internal/wire"
 )
 
 // A coordinator drives one desk, and is one member of the store.
 type coordinator struct {
 	host
-	port port
-	desk *desk.Desk
-	held []*heldHello
+	port   port
+	desk   *desk.Desk
+	mirror *mirror.Mirror
+	held   []*heldHello
 
 	reports []string // its disk
 	gated   bool
@@ -31,7 +32,7 @@ func (w *World) startCoordinators() {
 	for i := range w.scenario.Coordinators {
 		id := fmt.Sprint(scenario.Coordinator, ":", i)
 		c := &coordinator{host: host{world: w, id: id, site: len(w.core) - 1, clock: w.newGoodClock(id)}}
-		c.port = port{host: &c.host, accept: func(*stream) {}, receive: c.mirror}
+		c.port = port{host: &c.host, accept: func(*stream) {}, receive: c.receive}
 		w.publish(&c.port)
 		c.start(scenario.Restart)
 		c.gated = false
@@ -44,15 +45,14 @@ func (w *World) startCoordinators() {
 func (c *coordinator) start(how string) {
 	c.state, c.held, c.gated = running, nil, true
 	c.desk = desk.New(desk.Config{Secret: fmt.Append(nil, "simulated ", c.world.options.Seed), Fleet: c.world.fleetKey})
+	c.mirror = mirror.New(c.world.fleetKey)
 	if how != scenario.Restart {
 		c.reports = nil // as it was when the run started, too
 	}
 }
 
-func (c *coordinator) mirror(from netip.AddrPort, data []byte) {
-	if reply, ok := wire.Mirror(nil, data, from); ok {
-		c.world.sendUDP(&c.port, from, reply)
-	}
+func (c *coordinator) receive(from netip.AddrPort, data []byte) {
+	c.mirror.Answer(c.now(), from, data, func(reply []byte) { c.world.sendUDP(&c.port, from, reply) })
 }
 
 // hello answers at once, or when there is news.
