@@ -38,6 +38,8 @@ type Dialer func(ctx context.Context, network, addr string) (net.Conn, error)
 type Client struct {
 	transport *http.Transport
 	end       context.CancelFunc
+	config    *tls.Config
+	dial      Dialer
 }
 
 // New returns a client for a party or an operator, whose token has the pin.
@@ -48,7 +50,11 @@ const HelloProtocol = "harborline-hello"
 
 // ForHellos returns a client for a party's Hellos alone, which a busy coordinator can turn away before the handshake.
 func ForHellos(pin auth.Pin, dial Dialer) *Client {
-	config := pin.ClientTLS(auth.Coordinator)
+	return yielding(pin.ClientTLS(auth.Coordinator), dial)
+}
+
+func yielding(config *tls.Config, dial Dialer) *Client {
+	config = config.Clone()
 	config.NextProtos = []string{HelloProtocol}
 	return newClient(config, dial)
 }
@@ -63,7 +69,7 @@ func newClient(config *tls.Config, dial Dialer) *Client {
 		dial = new(net.Dialer).DialContext
 	}
 	life, end := context.WithCancel(context.Background())
-	return &Client{end: end, transport: &http.Transport{
+	return &Client{end: end, config: config.Clone(), dial: dial, transport: &http.Transport{
 		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 			defer cancel()

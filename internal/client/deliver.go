@@ -26,7 +26,19 @@ const (
 // Deliver submits a report to one coordinator after another, until it is
 // acknowledged, every coordinator has refused it for good, or ctx ends.
 func (c *Client) Deliver(ctx context.Context, addrs []string, token string, r report.Report) error {
-	return deliver(ctx, addrs, func(ctx context.Context, addr string) error { return c.Submit(ctx, addr, token, r) })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var extra insistence
+	go extra.run(ctx, addrs, func(ctx context.Context, addr string) error {
+		fresh := yielding(c.config, c.dial)
+		defer fresh.End()
+		return fresh.Submit(ctx, addr, token, r)
+	}, cancel)
+	err := deliver(ctx, addrs, func(ctx context.Context, addr string) error { return extra.heed(c.Submit(ctx, addr, token, r)) })
+	if extra.acked.Load() {
+		return nil
+	}
+	return err
 }
 
 // A turn is one coordinator's answer.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -25,9 +26,19 @@ type Interface struct {
 	Addr  netip.Addr
 }
 
-// Dial opens a TCP connection that leaves by this interface.
+// smallSegment is TCP's own default, which every path must carry. A queue that others keep full
+// can have room for a packet that small when it never has any for a large one: see journal/jammed-reports.md.
+const smallSegment = 536
+
+// Dial opens a TCP connection to a coordinator that leaves by this interface. Both ends keep to small segments.
 func (i Interface) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	d := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(i.Addr, 0)), Control: i.bind}
+	return i.dial(ctx, network, addr, func(network, addr string, c syscall.RawConn) error {
+		return errors.Join(i.bind(network, addr, c), c.Control(limitSegments))
+	})
+}
+
+func (i Interface) dial(ctx context.Context, network, addr string, control func(string, string, syscall.RawConn) error) (net.Conn, error) {
+	d := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(i.Addr, 0)), Control: control}
 	return d.DialContext(ctx, network, addr)
 }
 

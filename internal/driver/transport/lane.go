@@ -153,7 +153,7 @@ func (s *Socket) strand(ctx context.Context, l *lane, heard func(packet []byte))
 func (s *Socket) connect(ctx context.Context, l *lane) (*tls.Conn, error) {
 	dialling, stop := context.WithTimeout(ctx, handshakeLimit)
 	defer stop()
-	tcp, err := s.Dial(dialling, "tcp", l.to.String())
+	tcp, err := s.dial(dialling, "tcp", l.to.String(), s.bind)
 	if err != nil {
 		return nil, err
 	}

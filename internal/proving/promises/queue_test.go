@@ -53,10 +53,11 @@ func TestALinkThatIsOnlyJustOverfilledIsNotTakenForALongOne(t *testing.T) {
 	simtest.Start(t, "../../../audit/standing-queue.yaml").Finish()
 }
 
-// Some of these links are too full for a call to be set up at all, so only the deadline is asked of them.
-func TestNothingPlaysLateBehindRandomJams(t *testing.T) {
-	// These are fast links that are only just overfilled, and each has passed for a satellite under some rule.
-	seeds, calls := []uint64{441, 493, 502, 1989, 2917}, uint64(12)
+func TestEveryPromiseHoldsBehindRandomJams(t *testing.T) {
+	// These are fast links that are only just overfilled, or just drain, and each has passed for a satellite under some rule.
+	seeds, calls := []uint64{441, 493, 502, 1989, 2917, 16191593, 16197142, 16199392}, uint64(12)
+	// These are so overfilled that a large packet never fits. They have held up a Welcome or a report for good.
+	seeds = append(seeds, 16180452, 16180504, 16191994, 16194860, 16195956, 16197565, 16197739, 16198857, 16199974, 136, 780, 1656)
 	if need.Long() {
 		calls = 100
 	}
@@ -65,9 +66,7 @@ func TestNothingPlaysLateBehindRandomJams(t *testing.T) {
 	}
 	for _, seed := range seeds {
 		for _, broken := range simtest.StartWith(t, invent.Jam(seed), sim.Options{}).Verdict().Broken {
-			if broken.Name == "deadline" {
-				t.Errorf("jam %d: %s", seed, broken.What)
-			}
+			t.Errorf("jam %d: %s: %s", seed, broken.Name, broken.What)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/meet"
-	"github.com/harborline/harborline/internal/proving/record"
 )
 
 // What the coordinators' client does; see internal/client.
@@ -19,6 +18,11 @@ const (
 	hedgeLimit = 5 * time.Second
 	// reportHedge is how long one coordinator has before the next is asked as well.
 	reportHedge = time.Second
+	// From insistAfter on, a report that has had no answer also goes by fresh connections, each given attemptTimeout.
+	insistAfter, insistEvery = 3 * time.Second, time.Second
+	attemptTimeout           = 20 * time.Second
+	// segmentBytes is transport's smallSegment, less TCP's timestamps.
+	segmentBytes = 524
 
 	// HTTP/2's framing and headers. The first request spells out its token, and later ones refer to it.
 	firstRequestBytes = 600
@@ -34,7 +38,8 @@ type client struct {
 	queued  []func() // requests that wait for the handshake
 	headers int
 
-	asked *meet.Hello // the one whose answer is awaited
+	asked      *meet.Hello // the one whose answer is awaited
+	submitting bool        // a report's is
 }
 
 func (n *nic) newClient(to *coordinator) *client { return &client{nic: n, to: to, life: n.life} }
@@ -69,7 +74,7 @@ func jsonSize(body any) int {
 
 func (c *client) connect() {
 	p := c.nic.party
-	s := p.world.dial(&c.nic.port, c.to.port.public)
+	s := p.world.dial(&c.nic.port, c.to.port.public, segmentBytes)
 	c.stream, c.queued, c.headers = s, nil, firstRequestBytes
 	s.onReady = func() {
 		for _, write := range c.queued {
@@ -185,39 +190,4 @@ func (c *client) abandon() {
 			c.stream.close()
 		}
 	}
-}
-
-// submit sends the report in the outbox to one coordinator after another, until one has stored it.
-func (p *party) submit() {
-	id := p.outbox.ID()
-	p.log.Write(p.world.trueTime(), record.Report{ID: id, State: record.Submitted})
-	turn := p.rand.IntN(len(p.world.coordinators))
-	var try func()
-	try = func() {
-		if p.acked {
-			return
-		}
-		turn++
-		for _, n := range p.nics {
-			if c := n.clients[turn%len(n.clients)]; !n.off && (c.stream == nil || c.stream.conn.Stalled() == 0) {
-				c.submit(id)
-			}
-		}
-		p.after(reportHedge, try)
-	}
-	try()
-}
-
-func (c *client) submit(id string) {
-	p := c.nic.party
-	c.request(p.outbox, func(server *stream) {
-		p.world.store.put(c.to, id, func(stored bool) {
-			server.write(headerBytes, func() {
-				if stored && !p.acked {
-					p.acked = true
-					p.log.Write(p.world.trueTime(), record.Report{ID: id, State: record.Acked})
-				}
-			})
-		})
-	})
 }

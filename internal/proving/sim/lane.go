@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/harborline/harborline/internal/proving/tcp"
 	"github.com/harborline/harborline/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func (l *lane) count(bytes int) {
 	}
 	tie := len(wire.Tie{}.Framed())
 	for range wire.Strands - 1 {
-		s := l.stream.port.host.world.dial(l.stream.port, l.stream.remote)
+		s := l.stream.port.host.world.dial(l.stream.port, l.stream.remote, tcp.MSS)
 		l.strands = append(l.strands, s)
 		s.onReady = func() {
 			s.write(tie, func() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/tcp"
 	"github.com/harborline/harborline/internal/wire"
 )
 
@@ -66,7 +67,7 @@ func TestANATLetsInOnlyWhatWasAskedForUntilItRebinds(t *testing.T) {
 func TestOnlyFeedbackIsHeldOverUDPAndTLS(t *testing.T) {
 	w, a, _ := idleWorld(t, "feedback_delay: [{during: [0s, 9s], min: 1s, max: 1s}]")
 	r, heard := w.relays[0], listen(w, &a.port)
-	l := newLane(w.dial(&a.port, r.port.public), func([]byte) { a.receive(netip.AddrPort{}, nil) })
+	l := newLane(w.dial(&a.port, r.port.public, tcp.MSS), func([]byte) { a.receive(netip.AddrPort{}, nil) })
 	w.sendUDP(&a.port, r.port.public, nil)
 	for _, packet := range [][]byte{feedbackPacket, mediaPacket} {
 		w.At(2*time.Second, func() { w.sendUDP(&r.port, a.public, packet) })
@@ -80,9 +81,9 @@ func TestTLSTakesTwoRoundTripsAndEndsWithItsRelay(t *testing.T) {
 	w, a, _ := idleWorld(t, "events: [{at: 1s, do: pause, target: r}, {at: 2s, do: kill, target: r}]")
 	var times []time.Duration
 	note := func() { times = append(times, w.Now().Truncate(10*ms)) }
-	s := w.dial(&a.port, w.relays[0].port.public)
+	s := w.dial(&a.port, w.relays[0].port.public, tcp.MSS)
 	s.onReady, s.onClose = note, note
-	w.At(3*time.Second, func() { w.dial(&a.port, w.relays[0].port.public).onClose = note })
+	w.At(3*time.Second, func() { w.dial(&a.port, w.relays[0].port.public, tcp.MSS).onClose = note })
 	w.Run(5 * time.Second)
 	wantTimes(t, &times, 140*ms, 2030*ms, 3070*ms)
 }

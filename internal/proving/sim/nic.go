@@ -8,19 +8,21 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/proving/link"
 	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/tcp"
 	"github.com/harborline/harborline/internal/wire"
 )
 
 // A nic is one of a party's network interfaces, with the sockets that are open on it.
 type nic struct {
 	port
-	party   *party
-	spec    *scenario.Network
-	private netip.AddrPort
-	lanes   map[netip.AddrPort]*lane
-	life    int       // rises when its sockets are replaced
-	clients []*client // one for each coordinator
-	hedges  []*client
+	party    *party
+	spec     *scenario.Network
+	private  netip.AddrPort
+	lanes    map[netip.AddrPort]*lane
+	life     int       // rises when its sockets are replaced
+	clients  []*client // one for each coordinator
+	hedges   []*client
+	couriers []*client // and one each for the report
 }
 
 func (p *party) newNIC(spec *scenario.Network, links duplex) *nic {
@@ -64,12 +66,12 @@ func (n *nic) open() {
 			s.close()
 		}
 	}
-	n.private, n.lanes, n.clients = w.newAddress(10, 0), map[netip.AddrPort]*lane{}, nil
+	n.private, n.lanes, n.clients, n.couriers = w.newAddress(10, 0), map[netip.AddrPort]*lane{}, nil, nil
 	if w.publish(&n.port); n.nat == nil {
 		n.private = n.public
 	}
 	for _, c := range w.coordinators {
-		n.clients = append(n.clients, n.newClient(c))
+		n.clients, n.couriers = append(n.clients, n.newClient(c)), append(n.couriers, n.newClient(c))
 	}
 }
 
@@ -121,7 +123,7 @@ func (p *party) route(d wire.Datagram) {
 func (n *nic) lane(to netip.AddrPort) *lane {
 	p, lanes := n.party, n.lanes
 	if lanes[to] == nil {
-		l := newLane(p.world.dial(&n.port, to), func(data []byte) {
+		l := newLane(p.world.dial(&n.port, to, tcp.MSS), func(data []byte) {
 			p.receive(wire.Datagram{Network: n.spec.Name, Addr: to, TLS: true, Data: data})
 		})
 		l.stream.onClose = func() {

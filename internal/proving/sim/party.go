@@ -48,6 +48,8 @@ type party struct {
 
 	outbox *report.Report // on its disk
 	acked  bool
+	// toldToWait says that a coordinator could not store it, so loss is not the trouble.
+	toldToWait bool
 
 	// What events need to know: how video last came from each sender, and how this party chose to send.
 	seen    map[string][]sighting

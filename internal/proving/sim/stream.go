@@ -40,10 +40,11 @@ type message struct {
 }
 
 // dial opens a connection. One to an address that nobody has just never gets ready.
-func (w *World) dial(from *port, to netip.AddrPort) *stream {
+func (w *World) dial(from *port, to netip.AddrPort, mss int) *stream {
 	client, server := w.newStream(), w.newStream()
 	client.port, client.remote, client.peer = from, to, server
 	server.peer, server.server = client, true
+	client.conn.MSS, server.conn.MSS = mss, mss
 	from.host.streams = append(from.host.streams, client)
 	client.conn.Dial()
 	client.write(clientHelloBytes, func() {

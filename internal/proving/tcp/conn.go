@@ -48,6 +48,8 @@ type Conn struct {
 	Readable func(total int)
 	// Writable, if set, is called when an acknowledgement may have made room.
 	Writable func()
+	// MSS is the most bytes in a segment. Lower it at both ends, as TCP_MAXSEG at either does.
+	MSS int
 
 	line         *timeline.Timeline
 	open, closed bool
@@ -60,7 +62,7 @@ type Conn struct {
 
 // New returns an end that accepts a connection, or opens one with Dial.
 func New(line *timeline.Timeline) *Conn {
-	c := &Conn{line: line, sender: sender{window: newCubic()}}
+	c := &Conn{MSS: MSS, line: line, sender: sender{window: newCubic()}}
 	c.retry.Fire = c.timeout
 	c.delayedAck.Fire = func() { c.emit(Segment{}) }
 	return c
@@ -113,7 +115,7 @@ func (c *Conn) Receive(s Segment) {
 	}
 	c.acknowledged(s)
 	before := c.total
-	urgent := s.synAck || s.bytes > 0 && c.arrived(s)
+	urgent := s.synAck || s.bytes > 0 && c.arrived(s, c.MSS)
 	c.owesAck = c.owesAck || s.synAck || s.bytes > 0
 	if c.total > before && c.Readable != nil {
 		c.Readable(c.total)
@@ -156,7 +158,7 @@ type receiver struct {
 }
 
 // arrived takes a data segment and reports whether to acknowledge it at once.
-func (r *receiver) arrived(s Segment) bool {
+func (r *receiver) arrived(s Segment, mss int) bool {
 	if s.number < r.next {
 		return true
 	}
@@ -170,7 +172,7 @@ func (r *receiver) arrived(s Segment) bool {
 		r.next, r.ahead = r.next+1, r.ahead[1:]
 	}
 	r.unacked += s.bytes
-	return disorder || r.unacked > MSS || r.next <= quickAcks
+	return disorder || r.unacked > mss || r.next <= quickAcks
 }
 
 // sacks lists the run that holds the newest arrival, and the highest other runs.

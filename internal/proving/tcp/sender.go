@@ -78,7 +78,7 @@ func (c *Conn) transmit() {
 }
 
 func (c *Conn) sendNew() {
-	bytes := min(c.unsent, MSS)
+	bytes := min(c.unsent, c.MSS)
 	c.unsent -= bytes
 	c.flight = append(c.flight, sent{bytes: bytes})
 	c.put(len(c.flight) - 1)

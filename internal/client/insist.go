@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/harborline/internal/wait"
+)
+
+// By insistAfter every coordinator has been asked. A fresh connection is then tried every insistEvery,
+// or a share of the time waited, so that they are few if the silence goes on. See journal/jammed-reports.md.
+const (
+	insistAfter, insistEvery = 3 * time.Second, time.Second
+	insistShare              = 5
+)
+
+// insistence submits a report on one fresh connection after another while no coordinator is heard.
+// TCP doubles its wait with each loss, so on a link that drops half of all packets a new connection is often quicker.
+type insistence struct {
+	// answered says that a coordinator has refused, or turned a handshake away. Loss is then not the trouble.
+	answered, acked atomic.Bool
+}
+
+// run calls done if the report is acknowledged.
+func (in *insistence) run(ctx context.Context, addrs []string, submit func(context.Context, string) error, done func()) {
+	for turn, waited, gap := rand.Uint(), time.Duration(0), insistAfter; len(addrs) > 0; turn++ {
+		if wait.For(ctx, gap); ctx.Err() != nil || in.answered.Load() {
+			return
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+			defer cancel()
+			if in.heed(submit(ctx, addrs[turn%uint(len(addrs))])) == nil {
+				in.acked.Store(true)
+				done()
+			}
+		}()
+		waited += gap
+		gap = max(insistEvery, waited/insistShare)
+	}
+}
+
+// heed takes the outcome of any attempt, and returns it.
+func (in *insistence) heed(err error) error {
+	if _, refused := errors.AsType[*Error](err); refused || Hint(err) > 0 {
+		in.answered.Store(true)
+	}
+	return err
+}

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/harborline/harborline/internal/proving/record"
+)
+
+// submit sends the report in the outbox to one coordinator after another, until one has stored it.
+// As in hangup.go, it has connections of its own.
+func (p *party) submit() {
+	p.log.Write(p.world.trueTime(), record.Report{ID: p.outbox.ID(), State: record.Submitted})
+	turn := p.rand.IntN(len(p.world.coordinators))
+	var try func()
+	try = func() {
+		if p.acked {
+			return
+		}
+		turn++
+		for _, n := range p.nics {
+			if c := n.couriers[turn%len(n.couriers)]; !n.off && (c.stream == nil || !c.submitting) {
+				c.submit()
+			}
+		}
+		p.after(reportHedge, try)
+	}
+	try()
+	p.toldToWait = false
+	p.after(insistAfter, func() { p.insist(turn, insistAfter) })
+}
+
+// insist opens one more connection now and then, as client/insist.go does.
+func (p *party) insist(turn int, waited time.Duration) {
+	if p.acked || p.toldToWait {
+		return
+	}
+	for _, n := range p.nics {
+		if !n.off {
+			c := n.newClient(p.world.coordinators[turn%len(p.world.coordinators)])
+			c.submit()
+			p.after(attemptTimeout, c.stream.close)
+		}
+	}
+	gap := max(insistEvery, waited/5)
+	p.after(gap, func() { p.insist(turn+1, waited+gap) })
+}
+
+func (c *client) submit() {
+	p := c.nic.party
+	id := p.outbox.ID()
+	c.submitting = true
+	c.request(p.outbox, func(server *stream) {
+		p.world.store.put(c.to, id, func(stored bool) {
+			server.write(headerBytes, func() {
+				if c.submitting, p.toldToWait = false, p.toldToWait || !stored; stored && !p.acked {
+					p.acked = true
+					p.log.Write(p.world.trueTime(), record.Report{ID: id, State: record.Acked})
+				}
+			})
+		})
+	})
+}
