@@ -211,6 +211,9 @@ func (p *Path) learn(now time.Duration, skipped []*Packet, packet *Packet) {
 		}
 		skipped = nil
 	}
+	if packet.Place > len(skipped) || p.last.Arrival > packet.Sent+p.delay.ambient {
+		p.loss.turns.add(skipped, packet, packet.Arrival-p.last.Arrival)
+	}
 	rate := p.capacity.fast.rate()
 	bytes, known := p.learnLoss(skipped, packet, min(rate, p.capacity.slowRate()))
 
@@ -278,7 +281,7 @@ func (p *Path) Forecast(now time.Duration) Forecast {
 	f.Yielding = p.neighbours.mayBeCalls()
 	f.Allowance, f.Debt = p.budget.left(now, p.limit())
 	f.Loss, f.Run, f.Overflow = p.loss.predict(p.reactive)
-	f.Loss *= p.stragglers.gone()
+	f.Loss = p.capacity.fall.loss(p.capacity.at, f.Loss*p.stragglers.gone())
 	if p.neighbours.stance == competing { // see contestLoss
 		f.Loss = max(f.Loss, contestLoss)
 	}

@@ -8,9 +8,6 @@ import (
 const (
 	// usualQueue is how many bytes a queue is taken to hold until it has held more, or overflowed: 250 ms at 3 Mbit/s, and a little more.
 	usualQueue = 100_000.0
-	// riseDoubt and fallDoubt are the squared deviations at which a change in loss is half believed. Found by search (journal/control.md).
-	riseDoubt = 3.0
-	fallDoubt = 8.0
 	// How long loss is remembered: briefly to see it begin, and longer to measure it. Found by search (journal/control.md).
 	shortMemory = 400 * time.Millisecond
 	longMemory  = 2500 * time.Millisecond
@@ -23,6 +20,8 @@ const (
 	// Of a run of losses that lasts longer than blackout and blackoutPackets, the rest says nothing about chance.
 	blackout        = 80 * time.Millisecond
 	blackoutPackets = 10
+	// Losses come in runs if those are inRuns long on average. Only the first runCounts of one speak of the level of loss.
+	inRuns, runCounts = 1.8, 2
 	// A queue whose size is known does not drop as much as drowning, so that was not the limit.
 	drowning = 0.35
 	// significant is how many deviations of extra loss under pressure show an overflow.
@@ -62,6 +61,8 @@ type loss struct {
 	// full is how many bytes the queue held when it last overflowed, and deepest the most that it has held.
 	full, deepest float64
 
+	chance    chance
+	turns     turns
 	delivered mean
 	brim      brim
 	policer   policer
@@ -78,7 +79,11 @@ func (l *loss) add(p *Packet, waited time.Duration, rate float64) {
 		return
 	}
 	l.age(p.Sent)
-	l.brim.add(p, waited.Seconds()*rate, max(l.calm.share(), l.calmLong.share()))
+	explained, innocent := max(l.calm.share(), l.calmLong.share()), l.turns.innocent(p.Sent)
+	if innocent {
+		explained = 1
+	}
+	l.brim.add(p, waited.Seconds()*rate, explained)
 	if !lost {
 		l.delivered.bytes += float64(p.Size)
 		if l.deepest = max(l.deepest, waited.Seconds()*rate); waited.Seconds()*rate > 2*l.full {
@@ -87,11 +92,11 @@ func (l *loss) add(p *Packet, waited time.Duration, rate float64) {
 	}
 	l.peak = max(l.peak, waited.Seconds())
 	// A policer drops the tails of trains too, and can pass for a shallow queue.
-	if waited < standing && (!l.brim.spills(p, waited.Seconds()*rate) || l.short.share() > drowning) {
+	if waited < standing && rate > leastPoliced && (!l.brim.spills(p, waited.Seconds()*rate) || l.short.share() > drowning) {
 		l.policer.add(p, l.delivered.rate(), min(l.run(), 2))
 	}
 
-	queued := waited > standing && waited.Seconds() > nearPeak*l.peak || l.brim.spills(p, waited.Seconds()*rate)
+	queued := !innocent && (waited > standing && waited.Seconds() > nearPeak*l.peak || l.brim.spills(p, waited.Seconds()*rate))
 	if queued || p.Place > 1 {
 		l.pressed.add(lost)
 	} else {
@@ -99,13 +104,21 @@ func (l *loss) add(p *Packet, waited time.Duration, rate float64) {
 		l.calmLong.add(lost)
 	}
 	if !queued && (l.overflow == 0 || p.Place <= 1) {
-		l.short.add(lost)
-		l.long.add(lost)
-		if wasInRun {
-			l.afterLoss.add(lost)
-		}
+		l.count(p.Sent, lost, wasInRun)
 	}
 	l.judge(p, waited, rate)
+}
+
+// count takes a packet that only chance could have lost.
+func (l *loss) count(sent time.Duration, lost, inRun bool) {
+	l.short.add(lost)
+	l.long.add(lost)
+	if !inRun || l.runLength <= runCounts {
+		l.chance.add(sent, lost)
+	}
+	if inRun {
+		l.afterLoss.add(lost)
+	}
 }
 
 func (l *loss) age(now time.Duration) {
@@ -144,26 +157,23 @@ func (l *loss) judge(p *Packet, waited time.Duration, rate float64) {
 func (l *loss) run() float64 { return 1 / (1 - min(l.afterLoss.share(), 0.85)) }
 
 func (l *loss) predict(reactive bool) (random, run, overflow float64) {
-	random = l.short.share()
-	if !reactive {
-		// The short mean takes over as far as chance cannot explain its distance from the long one.
-		long := l.long.share()
-		surprise := (random - long) * (random - long) * (l.short.packets + 1) / ((long + 0.01) * l.run())
-		doubt := riseDoubt
-		if random < long {
-			doubt = fallDoubt
-		}
-		random = long + (random-long)*surprise/(surprise+doubt)
+	switch {
+	case reactive:
+		random = l.short.share()
+	case l.run() > inRuns, l.long.lost < 1: // each run would look like a new level, and no belief is ever quite zero
+		random = l.long.share()
+	default:
+		random = l.chance.mean()
 	}
 	return min(l.policer.chance(random, l.at), 0.6), l.run(), l.overflow
 }
 
 // randomShare is the share of lost packets that crossed the bottleneck first.
 func (l *loss) randomShare() float64 {
-	if l.pressed.lost < 1 {
+	if l.pressed.lost < 1 || l.turns.innocent(l.at) {
 		return 1
 	}
-	return min(max(l.short.share(), l.long.share())/l.pressed.share(), 1)
+	return min(max(l.short.share(), l.long.share(), l.chance.mean())/l.pressed.share(), 1)
 }
 
 // queueLimit is the backlog, in bytes, beyond which a packet is expected to be dropped.

@@ -20,6 +20,8 @@ const (
 	longDrop = 70 * time.Millisecond
 	// A bucket that drops a packet holds less than leftOver bytes, allowing for one that chance took.
 	leftOver = 2400
+	// None is looked for on a link under leastPoliced, in bytes a second: to be wrong there would cost the floor.
+	leastPoliced = 600_000.0 / 8
 )
 
 // spacedMemory is longer than shortMemory, since few packets are spaced.
@@ -38,6 +40,8 @@ type policer struct {
 	// spaced and crowded count packets by how long a bucket would have had to refill since the last that passed.
 	spaced, crowded   tally
 	passedAt, fadedAt time.Duration
+
+	trickle trickle
 }
 
 // add takes a packet that met no queue, and the recent rate of delivery.
@@ -52,6 +56,10 @@ func (p *policer) add(packet *Packet, delivered, run float64) {
 		p.spaced.add(lost)
 	} else {
 		p.crowded.add(lost)
+	}
+	if rate := p.trickle.add(packet); rate > 0 {
+		p.rate, p.before, p.least, p.confirmed = rate, rate, 0, true
+		p.at, p.since, p.passed, p.spaced = packet.Sent, packet.Sent, 0, tally{}
 	}
 	needs := significant
 	if p.confirmed {

@@ -1,6 +1,9 @@
 package forecast
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // All searched.
 const (
@@ -11,6 +14,9 @@ const (
 	leastStalls = 0.002
 	// leastLoss is the share expected to be lost on a path where none has been.
 	leastLoss = 0.0003
+	// Where much is lost, to take a run of losses for a stall gives up on frames that repair would save. So the
+	// expected share of stalls falls by a factor of e for each lossPerDoubt of loss.
+	lossPerDoubt = 0.06
 )
 
 // stalls is the share of recent packets that were stalled.
@@ -44,7 +50,7 @@ func (p *Path) overdue(f Forecast) (wait time.Duration, bytes float64) {
 	if allLost == 1 {
 		return 0, 0
 	}
-	first, stall := p.flight[0], max(p.stalls.share, leastStalls)
+	first, stall := p.flight[0], max(p.stalls.share, leastStalls)*math.Exp(-f.Loss/lossPerDoubt)
 	for _, packet := range p.flight[:clearly] {
 		packet.Doubt = allLost / (stall + allLost)
 	}

@@ -4,20 +4,23 @@ import "time"
 
 // Chosen on a link that falls from 3,000 to 500 kbit/s both ways: see journal/floor.md.
 const (
-	// The other direction has hit a cliff if its newest audio is cliffAfter older than usual
-	// though packets came for trickle of that time, and it had been calm for calmFor.
+	// The other direction has hit a cliff if its newest audio is cliffAfter older than usual, and it had been calm for calmFor.
 	cliffAfter = 60 * time.Millisecond
-	trickle    = 20 * time.Millisecond
 	calmFor    = 3 * time.Second
-	// Silence for longer than outage is no cliff.
-	outage = 70 * time.Millisecond
+	// It is over, and holds up no feedback, once that is under cliffOver.
+	cliffOver = 50 * time.Millisecond
+	// Silence for longer than outage is no cliff. At 30% loss, a shorter one may be chance.
+	outage = 200 * time.Millisecond
+	// It may as well be a relay that has died, so with less than ampleSlack, packets must have come for trickle of that time.
+	ampleSlack = 280 * time.Millisecond
+	trickle    = 20 * time.Millisecond
 	// Under harmlessKbps, our own queue would stay short of a second until feedback told of it.
 	harmlessKbps = 1200
 	// We hold back until feedback speaks of what we sent cliffNews after it, or for holdFor.
 	cliffNews = 50 * time.Millisecond
-	holdFor   = 600 * time.Millisecond
-	// If our rate has halved too, losses go unheard of for up to deafFor.
-	deafFor = 1500 * time.Millisecond
+	holdFor   = 800 * time.Millisecond
+	// Our queue is meanwhile taken to be bracedQueue, which leaves no repair, the smallest frames, and only one in four.
+	bracedQueue = 2 * floorPatience
 )
 
 // A Jam is how the peer's own media fares on its way here.
@@ -30,30 +33,25 @@ type Jam struct {
 // says so is stuck behind the peer's media, and every frame at the old rate adds several frames' wait.
 // Cliffs are rare, and a few small frames freeze nothing, so it takes no evidence to hold back.
 // A satellite has no slack even for those. The zero value is ready to use.
-type Cliff struct {
-	at, calmSince time.Duration
-	before        float64 // our own rate
-}
+type Cliff struct{ at, calmSince time.Duration }
 
-// Apply returns the outlook to plan by.
-func (c *Cliff) Apply(now time.Duration, jam Jam, o Outlook) Outlook {
-	if jam.Quiet > outage {
-		c.calmSince = now // what follows a silence is old too, but no sign of a slower link
+// Watch takes the state of both directions, once for each frame.
+func (c *Cliff) Watch(now time.Duration, jam Jam, o *Outlook) {
+	if jam.Quiet > outage || jam.Age < cliffOver {
+		c.at = 0
 	}
-	if jam.Age < cliffAfter || jam.Age-jam.Quiet < trickle {
-		return o
+	if jam.Age < cliffAfter {
+		return
 	}
-	if now-c.calmSince > calmFor && o.Recent > harmlessKbps && o.Slack() > floorPatience {
-		c.at, c.before = now-jam.Age, o.Train
+	if sign := jam.Age-jam.Quiet > trickle || o.Slack() > ampleSlack; sign && now-c.calmSince > calmFor && o.Recent > harmlessKbps && o.Slack() > floorPatience {
+		c.at = now - jam.Age
 	}
 	c.calmSince = now
-	if c.at > 0 && now-c.at < holdFor && now-o.Age < c.at+cliffNews && o.Late > cliffAfter/2 {
-		o.Queue = max(o.Queue, 2*floorPatience) // which leaves the smallest frames, and only one in four
-	}
-	return o
 }
 
-// Deaf reports that the cliff struck us too, and that feedback is still stuck. Frames should then not lean on each other.
-func (c *Cliff) Deaf(now time.Duration, o *Outlook) bool {
-	return c.at > 0 && now-c.at < deafFor && o.IsLate() && o.Rate < c.before/2
+// Hold allows in an outlook for a cliff that feedback has yet to speak of.
+func (c *Cliff) Hold(now time.Duration, o *Outlook) {
+	if o.Braced = c.at > 0 && now-c.at < holdFor && now-o.Age < c.at+cliffNews && o.Late > cliffAfter/2; o.Braced {
+		o.Queue = max(o.Queue, bracedQueue)
+	}
 }

@@ -28,7 +28,9 @@ func (o *Outlook) atFloor(f Frame, repair float64) Choice {
 	hopeful := o.QueueAtBest + scale(min(o.Queue-o.QueueAtBest, frame.Deadline), 1-floorHope)
 	limit := patience
 	if min(o.Rate, o.Train)*(1-o.Loss) > floorRoom {
-		limit = floorPatience
+		if limit = floorPatience; o.Severe() {
+			limit = severePatience
+		}
 	}
 	switch {
 	case o.Queue > margin && (o.Train < audioRoom || hopeful+takes > o.Slack()):

@@ -35,6 +35,8 @@ type Outlook struct {
 	Adrift bool
 	// Shaken says that the relay failed a moment ago, or is failing, and that feedback is late.
 	Shaken bool
+	// Braced says that a cliff is feared, and that Queue allows for it.
+	Braced bool
 	// Thrift, from 0 to 1, is how far a group's budget holds back repair that may not be needed.
 	Thrift float64
 	// Recent is the video sent over the last half second or so, in kbit/s net of cost.

@@ -116,6 +116,9 @@ func Next(o Outlook, f Frame) Choice {
 	}
 	c.limit(within(o.Rate*o.share(), Interval), "shared queue")
 	c.Kbps = max(c.Kbps, min(sharp, within(o.Rate, min(sharpQueue, o.Slack())-o.Queue)))
+	if o.Severe() && !o.Reactive {
+		c.Kbps, c.Why = o.underSevereLoss(within), o.why()
+	}
 	if o.Busy > drainAfter {
 		c.limit(within(o.Rate*drainShare, Interval), "draining")
 	}
@@ -180,6 +183,9 @@ func (o *Outlook) expectedRepair() float64 {
 		p += repairSpread * math.Sqrt(p*o.Run)
 	}
 	p = min(p, 0.5)
+	if o.Severe() {
+		return severeWeight * p / (1 - p)
+	}
 	return repairWeight * p / (1 - p)
 }
 

@@ -40,6 +40,8 @@ func (o *Outlook) Tolerance(age time.Duration) float64 {
 	switch {
 	case o.PastSaving(age):
 		return 1
+	case o.Severe():
+		return o.severeTolerance(left)
 	case left > o.Round() && o.Rate > spare:
 		return easyFail
 	case left > o.Round():
@@ -54,14 +56,20 @@ func (o *Outlook) Tolerance(age time.Duration) float64 {
 
 // PastSaving reports whether a frame of the given age is too old for repair to be worth sending.
 func (o *Outlook) PastSaving(age time.Duration) bool {
+	if o.Severe() {
+		return age+o.Arrival() > frame.Deadline-margin+severeOvertime
+	}
 	return age+o.Arrival() > frame.Deadline-margin+overtime
 }
 
 // crowded runs from 0 to 1 as our own queue grows. Protection that may not be
 // needed gives way as it does, since it would only delay the frames that it protects.
 func (o *Outlook) crowded() float64 {
-	return ramp(o.Queue+o.Debt+scale(mostThrift, o.Thrift), crowdedFrom, crowdedFrom+crowdedSpan)
+	return ramp(o.pressure(), crowdedFrom, crowdedFrom+crowdedSpan)
 }
+
+// pressure is our queue, with all else that counts as one.
+func (o *Outlook) pressure() time.Duration { return o.Queue + o.Debt + scale(mostThrift, o.Thrift) }
 
 func ramp(d, from, to time.Duration) float64 {
 	return min(max(float64(d-from)/float64(to-from), 0), 1)
@@ -71,10 +79,14 @@ func ramp(d, from, to time.Duration) float64 {
 // chance that no copy so far arrives, and sinceCopy how long ago the last was sent.
 func (o *Outlook) WantsAudio(age, sinceCopy time.Duration, missing float64) bool {
 	left := frame.Deadline - age - o.Delay
+	allowed := audioFail + (crowdedAudioFail-audioFail)*o.crowded()
+	if o.Severe() {
+		allowed = severeAudioFail
+	}
 	switch {
 	case missing == 1:
 		return left+audioHope > o.QueueAtBest
-	case missing < audioFail+(crowdedAudioFail-audioFail)*o.crowded() || left < o.QueueAtBest:
+	case missing < allowed || left < o.QueueAtBest:
 		return false
 	}
 	return left-o.Queue-margin < o.Round()-sinceCopy

@@ -11,6 +11,8 @@ import (
 const (
 	// repeats is how many reports list each arrival. At 12% loss, all three go once in 600 times.
 	repeats = 3
+	// The newest leastListed are listed in any case: where so few arrive, they cost little, and more reports are lost.
+	leastListed = 16
 	// Reports come early only where they are cheap enough to come every eager anyway.
 	eager = 36 * time.Millisecond
 	// A loss is still worth an early one, unless they are sparing apart.
@@ -79,7 +81,7 @@ func (a *arrivals) due(every time.Duration) time.Duration {
 
 // report returns the arrivals to list, valid until the next call.
 func (a *arrivals) report(now time.Duration) (before uint32, list []body.Arrival) {
-	a.forget(a.reported[0])
+	a.forget(min(a.reported[0], a.total()-min(a.total(), leastListed)))
 	copy(a.reported[:], a.reported[1:])
 	a.reported[repeats-1], a.lastReport = a.total(), now
 	return a.before, a.list

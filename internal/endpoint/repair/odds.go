@@ -20,6 +20,7 @@ type Step struct {
 // before a point is known once the deficit there, or anywhere later, is zero.
 type Odds struct {
 	after  []spread
+	trial  []Step
 	Frames []FrameOdds
 }
 

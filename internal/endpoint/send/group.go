@@ -84,7 +84,10 @@ func (s *Sender) choose(now time.Duration, p *peer, f plan.Frame) plan.Choice {
 	if s.group.Shared() {
 		return s.group.Next(now, &p.Member, p.outlook, f)
 	}
-	return plan.Next(p.cliff.Apply(now, p.jam, p.hedge.Apply(now, p.jam.Age, p.outlook)), f)
+	o := p.hedge.Apply(now, p.jam.Age, p.outlook)
+	p.cliff.Watch(now, p.jam, &o)
+	p.cliff.Hold(now, &o)
+	return plan.Next(o, f)
 }
 
 // carrier is the path that a peer's media takes, and second the one that takes a copy of it, if any.

@@ -32,8 +32,8 @@ type layer struct {
 	// skipped is how many frames were skipped since head.
 	skipped int
 	keyAt   time.Duration
-	// anchor is the last frame that did not lean on the one before it.
-	anchor uint32
+	// anchor is the last frame that did not lean on the one before it, and restart the last such that was protected for it.
+	anchor, restart uint32
 	// recent is the bitrate of the last frames, net of their cost, and orderedKbps the last target.
 	recent, orderedKbps float64
 	// audience is who the frame on order is for.
@@ -76,35 +76,12 @@ const (
 	blindKeyEvery = 600 * time.Millisecond
 )
 
-// While feedback is held back, one loss beyond repair would freeze the picture until we heard of it. So on
-// a path that loses more than lossy, one frame in heldAnchorEvery starts again. See journal/late-feedback.md.
-const (
-	heldAnchorEvery = 8
-	lossy           = 0.003
-)
-
-// Where a thin link has delivered no usable frame for stuckAfter frames, though its feedback is prompt,
-// repair is falling behind a loss that has just begun. One frame in retryEvery then starts again.
-const (
-	stuckAfter, retryEvery = 18, 3
-	promptNews             = 150 * time.Millisecond
-	// Under the first rate, in bytes a second, there is no room for that. Over the second, repair catches up.
-	stuckFrom, stuckBelow = 300_000.0 / 8, 800_000.0 / 8
-)
-
-// futile reports whether a frame would do better to lean on the safe one than on those in flight to a peer.
-func (l *layer) futile(now time.Duration, number uint32, safe *sentFrame, p *peer) bool {
-	o := &p.outlook
-	return p.cliff.Deaf(now, o) || o.Held() && o.Loss > lossy && number-l.anchor >= heldAnchorEvery ||
-		number-safe.number > stuckAfter && number-l.anchor >= retryEvery && o.Age < promptNews && stuckFrom < o.Rate && o.Rate < stuckBelow
-}
-
 // reference chooses what the next frame is predicted from, and returns how much larger that makes it.
 func (l *layer) reference(now time.Duration, number uint32, audience []*peer, keyFramesOnly bool) (order frame.Order, cost float64) {
 	safe := l.safest(number, audience)
 	intact, needKey, unsure, unheard := l.head != nil, false, false, false
 	for _, p := range audience {
-		intact = intact && l.intact(p) && (keyFramesOnly || safe == nil || !l.futile(now, number, safe, p))
+		intact = intact && l.intact(p) && (keyFramesOnly || safe == nil || !l.futile(number, safe, p))
 		needKey = needKey || p.needKey && !l.keyOnItsWay(p)
 		unsure, unheard = unsure || p.unsure(now), unheard || p.unreported(now)
 	}

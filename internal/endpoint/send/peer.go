@@ -37,6 +37,8 @@ type peer struct {
 	told     told
 	spending spending
 
+	// failing is the chance that the newest frame, with the repair sent so far, never becomes usable.
+	failing float64
 	needKey bool
 
 	sent []sentPacket // in order of counter
@@ -129,6 +131,7 @@ func (s *Sender) look(now time.Duration, p *peer) {
 		if s.group.Shared() {
 			s.group.Temper(now, &p.Member, &p.outlook, p.theirLead, s.audio.rate(p))
 		}
+		p.cliff.Hold(now, &p.outlook)
 		p.outlook.Recent = s.layers[p.Layer].recent
 		p.outlook.Queue += time.Duration(float64(s.pacer.waiting(p.slot)) / p.outlook.Rate * float64(time.Second))
 	}
@@ -180,10 +183,17 @@ func (c *cargo) missing(p *peer) float64 {
 	return chance
 }
 
-// leftBehind reports that a copy took a path that the media has left, and was overtaken long ago.
-// Nothing follows it on that path to show that it was lost.
+// leftBehind reports that a copy was overtaken long ago, and that no forecast will rule it lost: it took a
+// path that the media has left, or went before its path was whole.
 func (p *peer) leftBehind(c sentCopy) bool {
-	return c.Fate == forecast.InFlight && c.by != p.active && c.by != p.also && p.arrivedUpTo-c.Sent > frame.Deadline/2
+	patience := frame.Deadline / 2
+	switch {
+	case c.Fate != forecast.InFlight || c.by == p.also || c.by == p.active && p.also != nil:
+		return false
+	case c.by == p.active:
+		patience = 2 * reorderPatience
+	}
+	return p.arrivedUpTo-c.Sent > patience
 }
 
 // slots is a set of parties.

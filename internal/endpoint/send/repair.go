@@ -16,7 +16,7 @@ const (
 	// repairFor is how long after capture a frame stays in the window of the code.
 	repairFor = 700 * time.Millisecond
 	// Starting again from a safe reference is cheaper than making up for more than hopeless frames' worth of losses.
-	hopeless = 3.0
+	hopeless = 2.0
 	// A frame that is past saving, and fails with more than this chance, is not built on.
 	doomed = 0.4
 )
@@ -26,6 +26,8 @@ const (
 	keyFramesOnlyFactor = 3
 	// A frame that fails with more than this chance is known to lack a symbol.
 	certain = 1 - 1e-4
+	// A largeSymbol holds more than a frame at the floor.
+	largeSymbol = 800
 	// mostRepairs bounds what one event can send.
 	mostRepairs = 40
 )
@@ -38,6 +40,9 @@ func (s *Sender) repair(now time.Duration) {
 		}
 		l := &s.layers[p.Layer]
 		window := s.window(now, l, p)
+		if p.outlook.Severe() {
+			window = l.sinceRestart(window, p)
+		}
 		if s.giveUp(now, window, p) {
 			continue
 		}
@@ -53,7 +58,11 @@ func (s *Sender) repair(now time.Duration) {
 			if i < 0 || s.noRoomForRepair(now, p) || s.overspent(now, p) {
 				break
 			}
-			o := l.repairFor(window[:i+1], s.odds.Frames[i].Fail > certain, p, s.peers)
+			short := s.odds.Frames[i].Fail > certain
+			if !short {
+				i = s.odds.Reach(s.steps, i, p.outlook.Risk())
+			}
+			o := l.repairFor(window[:i+1], short, p, s.peers)
 			s.pacer.add(o)
 			p.outlook.Queue += time.Duration(float64(len(o.tail.Data)+body.Overhead) / p.outlook.Rate * float64(time.Second))
 		}
@@ -90,8 +99,9 @@ func (s *Sender) giveUp(now time.Duration, window []*sentFrame, p *peer) bool {
 	lost := 0
 	for _, f := range window {
 		for i := range f.sources {
-			if f.sources[i].missing(p) == 1 {
-				lost += len(f.symbols[i])
+			// Large symbols under severe loss were sent before a cliff. Their losses need not be waited for.
+			if missing := f.sources[i].missing(p); missing == 1 || p.outlook.Severe() && len(f.symbols[i]) > largeSymbol {
+				lost += int(missing * float64(len(f.symbols[i])))
 			}
 		}
 		for _, m := range f.mixes {
@@ -103,7 +113,7 @@ func (s *Sender) giveUp(now time.Duration, window []*sentFrame, p *peer) bool {
 	limit := hopeless * p.outlook.Rate * plan.Interval.Seconds()
 	// After a failover, resending would hold up the new path just when time is shortest.
 	if p.failingOver(now) {
-		limit /= 2 * hopeless
+		limit /= 2 * hopeless // to half a frame
 	} else if !s.KeyFramesOnly && s.layers[p.Layer].safest(s.captured[event.Video], []*peer{p}) == nil {
 		limit *= keyCost
 	}
@@ -132,17 +142,20 @@ func (s *Sender) neediest(now time.Duration, window []*sentFrame, p *peer) int {
 		}
 		s.steps[len(s.steps)-1].EndsFrame = true
 	}
-	if !doubt {
+	if p.failing = 0; !doubt {
 		return -1
 	}
 	s.odds.Compute(s.steps)
+	p.failing = s.odds.Frames[len(window)-1].Fail
 	for i, f := range window {
 		age, tolerance := now-f.captured, doomed
 		if s.KeyFramesOnly { // however late, a reference is worth more than a key frame costs
 			age = min(age, frame.Deadline/2)
 		}
 		if s.KeyFramesOnly || !p.outlook.PastSaving(age) {
-			tolerance = p.outlook.Tolerance(age)
+			if tolerance = p.outlook.Tolerance(age); f.number == s.layers[p.Layer].restart && p.outlook.Severe() {
+				tolerance = min(tolerance, restartFail)
+			}
 		}
 		if s.odds.Frames[i].Fail > tolerance {
 			return i

@@ -166,6 +166,8 @@ func (s *Sender) ReportEvery(slot wire.Slot) time.Duration {
 	switch p := s.peer(slot); {
 	case s.group.Shared():
 		return s.group.ReportEvery()
+	case p != nil && p.outlook.Braced:
+		return 2 * reportEvery // they may all be waiting in a queue
 	case p != nil && p.outlook.Measured:
 		return min(max(time.Duration(reportSize/(reportShare*p.outlook.Train)*float64(time.Second)), reportEvery), slowestReports)
 	}

@@ -19,6 +19,8 @@ const (
 	// From evenFrom loss on, no piece is larger than pieceShare of a usual frame. Found by search (journal/control.md).
 	evenFrom   = 0.03
 	pieceShare = 0.7
+	// Under severe loss, more and smaller pieces spread the risk (journal/floor.md).
+	severePieceShare = 0.47
 	// Where every frame takes a packet of repair, that is as long as a piece, and each piece costs about pieceCost
 	// in headers and risk. The sum is least with the square root of their ratio, up to mostSmallPieces. Both searched.
 	pieceCost       = 120
@@ -126,7 +128,11 @@ func (s *Sender) WriteVideo(now, captured time.Duration, encodings []frame.Encod
 func (l *layer) pieceSize(peers []*peer) int {
 	for _, p := range peers {
 		if p.Layer == l.index && p.outlook.Loss > evenFrom {
-			return min(int(max(l.recent, frame.MinKbps)*125*plan.Interval.Seconds()*pieceShare), body.MaxPiece)
+			share, usual := pieceShare, l.recent
+			if p.outlook.Severe() {
+				share, usual = severePieceShare, min(usual, p.outlook.Rate/125/2) // recent may be from before a cliff
+			}
+			return min(int(max(usual, frame.MinKbps)*125*plan.Interval.Seconds()*share), body.MaxPiece)
 		}
 	}
 	return body.MaxPiece
@@ -178,6 +184,7 @@ func (s *Sender) write(now time.Duration, l *layer, number uint32, captured time
 			f.to |= only(p.slot)
 			f.state[p.slot] = open
 			p.needKey = p.needKey && !e.Key
+			l.noteRestart(p)
 		}
 	}
 	for i := range count {

@@ -160,20 +160,50 @@ func gapsAtSevereLoss(t *testing.T, change func(*scenario.Scenario)) (long float
 	return long
 }
 
-// Feedback then waits behind the other party's media. About one call in thirty still has such a gap.
-func TestSevereLossThatStartsBothWaysSeldomStopsThePictureForASecond(t *testing.T) {
-	t.Parallel()
-	atMost(t, "calls with a long gap", gapsAtSevereLoss(t, func(s *scenario.Scenario) {
-		network := &s.Parties[0].Networks[0]
-		network.Down, s.Parties[1].Send = network.Up, true
-	}), 2)
+// bothWays makes the receiver send too, over a link like the sender's. Feedback then waits behind its media.
+func bothWays(s *scenario.Scenario) {
+	network := &s.Parties[0].Networks[0]
+	network.Down, s.Parties[1].Send = network.Up, true
 }
 
-func TestSevereLossSeldomStopsASlowEncoderForASecond(t *testing.T) {
+func TestSevereLossThatStartsBothWaysNeverStopsThePictureForASecond(t *testing.T) {
+	t.Parallel()
+	atMost(t, "calls with a long gap", gapsAtSevereLoss(t, bothWays), 0)
+}
+
+func TestSevereLossNeverStopsASlowEncoderForASecond(t *testing.T) {
 	t.Parallel()
 	atMost(t, "calls with a long gap", gapsAtSevereLoss(t, func(s *scenario.Scenario) {
 		s.Parties[0].Encoder = scenario.Encoder{KeyFramesOnly: true, Lag: 100 * time.Millisecond}
-	}), 4)
+	}), 0)
+}
+
+// The spell is long enough for Finish to hold each stream to the whole promise.
+func TestTheFloorHoldsWheneverSevereLossStarts(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*scenario.Scenario){"one way": func(*scenario.Scenario) {}, "both ways": bothWays} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for n := range 20 {
+				s := stepped(t, 36*second, 75000, step{0, 3000, 0}, step{5*second + time.Duration(n)*49*ms, 500, 30})
+				change(s)
+				simtest.StartWith(t, s, sim.Options{Seed: uint64(n + 1)}).Finish()
+			}
+		})
+	}
+}
+
+// The bottleneck spaces the packets out before the policer sees them.
+func TestRepairDoesNotFeedAPolicerBehindABottleneck(t *testing.T) {
+	t.Parallel()
+	s := simtest.OneWay(t, 20*second, "{kbps: 1400, delay: 30ms}")
+	s.Parties[1].Networks[0].Down.Policer = &scenario.Policer{Kbps: 630, BurstBytes: 50000}
+	for seed := range uint64(5) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Finish()
+		offered := call.Link("receiver/net/down", 5*second, s.Duration).OfferedBytes
+		atMost(t, "the load", float64(offered)/125/15/630, 1.15)
+	}
 }
 
 // One connection would be held to about 900 kbit/s by that loss.
