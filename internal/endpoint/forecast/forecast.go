@@ -155,6 +155,11 @@ func (p *Path) Sent(packet *Packet) {
 	p.budget.spend(packet, p.limit())
 }
 
+// Awaits reports whether a packet that was Sent, and has no fate, will yet be given one.
+func (p *Path) Awaits(packet *Packet) bool {
+	return len(p.flight) > 0 && packet.Sent >= p.flight[0].Sent
+}
+
 // Unsend takes back the packet that was last Sent.
 func (p *Path) Unsend(packet *Packet) {
 	if n := len(p.flight) - 1; n >= 0 && p.flight[n] == packet {

@@ -184,11 +184,13 @@ func (c *cargo) missing(p *peer) float64 {
 }
 
 // leftBehind reports that a copy was overtaken long ago, and that no forecast will rule it lost: it took a
-// path that the media has left, or went before its path was whole.
+// path that the media has left, or one whose forecast has since begun afresh.
 func (p *peer) leftBehind(c sentCopy) bool {
 	patience := frame.Deadline / 2
 	switch {
 	case c.Fate != forecast.InFlight || c.by == p.also || c.by == p.active && p.also != nil:
+		return false
+	case c.by == p.active && (c.by.forecast == nil || c.by.forecast.Awaits(c.Packet)):
 		return false
 	case c.by == p.active:
 		patience = 2 * reorderPatience

@@ -36,3 +36,10 @@ func TestWhatAPathThatWasLeftNeverDeliveredIsMissing(t *testing.T) {
 		t.Errorf("300 ms on, it is missing with a chance of %g, and %g on the path in use", old.missing(p), current.missing(p))
 	}
 }
+
+func TestWhatAFreshForecastNeverHeardOfIsMissingOnceOvertaken(t *testing.T) {
+	p := &peer{routes: routes{active: &path{forecast: forecast.New(false)}}, arrivedUpTo: 1100 * time.Millisecond}
+	if c := sentOnce(p.active, forecast.InFlight); c.missing(p) != 1 {
+		t.Errorf("it is missing with a chance of %g", c.missing(p))
+	}
+}
