@@ -227,7 +227,7 @@ func (c *Call) Close() {
 type LongLink = endpoint.LongLink
 
 const (
-	// LongLinkIfIdle, the default, assumes it only of a link that has taken bursts each way and
+	// LongLinkIfIdle, the default, assumes it only where the media's direction has taken bursts and
 	// was then as quick as before, as one behind a standing queue is not. The test runs while the call is set up,
 	// and needs UDP to a coordinator. A satellite that jitters by over 5 ms, or loses over 10%, may never pass.
 	LongLinkIfIdle = endpoint.LongLinkIfIdle

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/receive"
 	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/endpoint/sounding"
 )
 
 const (
@@ -18,12 +19,12 @@ const (
 
 // presence is what to tell the peer at the far end of a path, besides the router's state.
 func (e *Endpoint) presence(now time.Duration, path route.Path) body.Presence {
-	out := body.Presence{Sent: now, OwnLink: e.ownLink(path), Even: e.even(path)}
+	out := body.Presence{Sent: now, OwnLink: e.ownLink(path)}
 	if v, ok := e.trueTime(now, path); ok {
 		out.Vouched, out.Ahead, out.Within = true, v.Ahead, v.ErrorAt(now)
 	}
 	p := e.peer(path.Far.Lane.Slot())
-	out.Ask = e.sender.Ask(p.slot)
+	out.Ask, out.Even = e.sender.Ask(p.slot), e.even(now, p.run, path, sounding.Up)
 	for _, r := range []*run{p.run, p.claimant} {
 		if r != nil && r.echo.Run != 0 {
 			out.Echoes = append(out.Echoes, r.echo)

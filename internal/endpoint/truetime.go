@@ -7,6 +7,14 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/clock"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/endpoint/sounding"
+)
+
+const (
+	// clearFor is how long a direction counts as clear after it was last seen so.
+	clearFor = 5 * time.Second
+	// bothTiming after our first round trip with a peer, we have sent it a Presence that completes its own.
+	bothTiming = 250 * time.Millisecond
 )
 
 // trueTime is the application's word on the time, or else the relays'. Theirs is taken only where
@@ -31,12 +39,23 @@ func (e *Endpoint) ownLink(p route.Path) time.Duration {
 	return e.router.OwnRoundTrip(p.Near.Lane)
 }
 
-// even reports whether the link of a path's near leg may be taken to be about as slow each way, if it is long.
-func (e *Endpoint) even(p route.Path) bool {
+// even reports whether a direction of our link on a path, if that link is long, may be taken to be no slower than the other.
+func (e *Endpoint) even(now time.Duration, r *run, path route.Path, d sounding.Direction) bool {
 	if e.c.LongLink == LongLinkAssumed {
-		return e.router.Steady(p.Near.Lane)
+		return e.router.Steady(path.Near.Lane)
 	}
-	return e.router.ProvedLong(p.Near.Lane)
+	proof := e.router.Proof(path.Near.Lane, d)
+	if proof.Long() {
+		return true
+	}
+	// The other direction may be jammed, and that jam may come over to this one. The clocks' bounds
+	// give that away, but only if the parties were timing each other while this direction was clear.
+	at, clear := proof.ClearAt(d)
+	if !clear || r == nil || now+e.dialled-at > clearFor {
+		return false
+	}
+	began, timed := r.lead.Began(wayOf(path))
+	return timed && at-e.dialled > began+bothTiming
 }
 
 // needsSounding reports whether any deadline may have to rest on a long link of ours being even.
@@ -67,7 +86,7 @@ func (e *Endpoint) learnClock(now time.Duration, r *run, in body.Presence, echo 
 	r.lead.Assume(clock.Trip{
 		Way: wayOf(by), Sent: echo.Sent, Arrived: echo.Arrived, Answered: in.Sent, Returned: now,
 		Links: [2]time.Duration{e.ownLink(by), in.OwnLink}, Direct: by.Relay == "",
-		Even: [2]bool{e.even(by), in.Even},
+		Even: [2]bool{e.even(now, r, by, sounding.Down), in.Even},
 	})
 	e.ending.assumed = e.ending.assumed || r.lead.Assumed(now)
 }

@@ -17,7 +17,7 @@ type Presence struct {
 	Ahead, Within time.Duration
 	// OwnLink is the least round trip over the writer's access link, or 0 if unknown.
 	OwnLink time.Duration
-	// Even says that this link may be taken to be about as slow each way: it has proved long, or the application says so.
+	// Even says that the way up this link is not much slower than the way down: it has no standing queue, or the application says so.
 	Even bool
 	// Mirrored says that what is echoed came by the same two networks as this goes back by.
 	Mirrored bool

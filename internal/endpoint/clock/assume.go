@@ -26,7 +26,7 @@ type Trip struct {
 	Sent, Arrived, Answered, Returned time.Duration
 	// Links are the least round trips of the two parties' access links, 0 if unknown.
 	Links [2]time.Duration
-	// Even says of each that its delay is distance, if it is long: it has proved so, or its application says so.
+	// Even says of each that, if it is long, the direction that leads to us is not much the slower.
 	Even [2]bool
 	// Direct says that the trip did not go by a relay, so it may be shorter than the links were measured to be.
 	Direct bool
@@ -58,7 +58,8 @@ func (t Trip) parts() (even, uneven time.Duration) {
 // A guess bounds the lead, if a way is long and nearly symmetric.
 type guess struct {
 	limit
-	way Way
+	way   Way
+	began time.Duration
 	// out and back are the quickest that each direction has been, with the lead added and taken away.
 	out, back limit
 	direct    bool // either may have been so
@@ -66,19 +67,34 @@ type guess struct {
 	even, refuted time.Duration
 }
 
-func (l *Lead) guessFor(way Way) *guess {
+func (l *Lead) find(way Way) *guess {
 	if i := slices.IndexFunc(l.guesses, func(g *guess) bool { return g.way == way }); i >= 0 {
 		return l.guesses[i]
 	}
-	g := &guess{way: way}
+	return nil
+}
+
+func (l *Lead) guessFor(now time.Duration, way Way) *guess {
+	if g := l.find(way); g != nil {
+		return g
+	}
+	g := &guess{way: way, began: now}
 	l.guesses = append(l.guesses[max(len(l.guesses)+1-mostWays, 0):], g)
 	return g
+}
+
+// Began returns when the first trip by a way ended, if one has.
+func (l *Lead) Began(way Way) (time.Duration, bool) {
+	if g := l.find(way); g != nil {
+		return g.began, true
+	}
+	return 0, false
 }
 
 // Assume uses a trip over a long link, where round trips alone would let nothing play.
 // Half the trip is then taken for each direction, give or take the asymmetry allowed.
 func (l *Lead) Assume(t Trip) {
-	g, now := l.guessFor(t.Way), t.Returned
+	g, now := l.guessFor(t.Returned, t.Way), t.Returned
 	g.out.tighten(now, t.Arrived-t.Sent, t.Sent)
 	g.back.tighten(now, t.Returned-t.Answered, now)
 	g.direct = g.direct || t.Direct

@@ -205,8 +205,6 @@ func (r *Router) knockAtMirror(l *lane, out Output) {
 	wait := mirrorEvery
 	if l.unsure || l.seeking {
 		wait = backoff(l.knocks, 100*time.Millisecond, 2*time.Second)
-	} else if l.proved != 0 {
-		wait = recheckEvery
 	}
 	if !r.reached(l.knocked + wait) {
 		return
@@ -234,7 +232,7 @@ func (r *Router) mirrored(l *lane, mirror int, packet []byte) (dropped string) {
 		return dropStale
 	}
 	l.timed(took)
-	l.rechecked(r.now, took, r.config.Mirrors[mirror], reply.Cookie)
+	l.cookie, l.cookieBy, l.seeking = reply.Cookie, r.config.Mirrors[mirror], false
 	l.heard, l.mirror, l.knocks, l.nonce = r.now, uint8(mirror), 0, r.config.Rand.Uint32()
 	r.seenAt(l, reply.Addr)
 	return ""

@@ -10,13 +10,11 @@ import (
 )
 
 const (
-	// A link that has proved long is timed every recheckEvery. The proof is set aside while it is not as quick
-	// as it was then, to within recheckMargin: something else may now lie behind the same interface.
-	recheckEvery  = time.Second
-	recheckMargin = 40 * time.Millisecond
 	// The rest between soundings doubles from firstRest to lastRest, as each costs a jammed link over 100 kB.
 	firstRest, lastRest = 50 * time.Millisecond, 30 * time.Second
-	// resoundAfter is how long a proof is set aside before the link is sounded again.
+	// It is at least jamRest if one direction is clear and the other plainly is not: the call is then playing one way.
+	jamRest = 10 * time.Second
+	// resoundAfter is how long a direction has not been seen clear before the link is sounded again.
 	resoundAfter = 20 * time.Second
 	// A round trip is steady once steadyTrips others have come within steadyMargin of the least.
 	steadyTrips  = 2
@@ -34,10 +32,15 @@ type length struct {
 	sounded           netip.AddrPort
 	// soundAt is the earliest time for the next sounding, and rest what to leave after it.
 	soundAt, rest time.Duration
-	// proved is the round trip at which the link last proved long, and aside says that it is no longer that.
-	proved time.Duration
-	aside  bool
+	// proofs are the newest to find each direction clear. They may be the same.
+	proofs [sounding.Directions]proof
 	steady int
+}
+
+// A proof is rechecked against the mirror that it was made with.
+type proof struct {
+	*sounding.Proof
+	by netip.AddrPort
 }
 
 // Sound says whether the deadline needs to know which links are really long.
@@ -47,13 +50,17 @@ func (r *Router) Sound(needed bool) {
 	}
 }
 
-// ProvedLong reports whether a lane's link has shown that its delay is distance, and not a queue.
-func (r *Router) ProvedLong(lane wire.Lane) bool {
+// Proof returns the newest to find a direction of a lane's link clear of any standing queue, or nil.
+// Its times are those of the Router's callers.
+func (r *Router) Proof(lane wire.Lane, d sounding.Direction) *sounding.Proof {
 	l := r.lanes[lane%wire.LanesPerParty]
 	if l != nil && l.tls {
 		l = r.laneOn(l.Name, false)
 	}
-	return l != nil && l.proved != 0 && !l.aside
+	if l == nil {
+		return nil
+	}
+	return l.proofs[d].Proof
 }
 
 // Steady reports whether a lane's OwnRoundTrip is more than what a passing queue has left.
@@ -71,38 +78,55 @@ func (l *lane) steadied(took time.Duration) {
 	}
 }
 
-// rechecked takes a mirror's answer to a Knock.
-func (l *lane) rechecked(now, took time.Duration, by netip.AddrPort, cookie wire.Cookie) {
-	l.cookie, l.cookieBy, l.seeking = cookie, by, false
-	if l.aside = (took - l.proved).Abs() > recheckMargin; !l.aside {
-		l.soundAt, l.rest = now+resoundAfter, 0
-	}
-}
-
+// sound tests a link that looks long, until both its directions are known to be clear.
 func (r *Router) sound(l *lane, out Output) {
 	if !r.sounds || l.least <= clock.LongLink {
 		l.sounding = nil
 		return
 	}
-	if l.sounding == nil {
-		if !l.aside || l.cookie == (wire.Cookie{}) || !r.reached(l.soundAt) { // an older mirror gives no cookie
-			return
+	to := func(mirror netip.AddrPort) func([]byte) {
+		return func(packet []byte) { out.Control(wire.Datagram{Network: l.Name, Addr: mirror, Data: packet}) }
+	}
+	now := r.now + r.epoch
+	// An older mirror gives no cookie.
+	if l.sounding == nil && l.inDoubt(now) && l.cookie != (wire.Cookie{}) && r.reached(l.soundAt) {
+		l.sounding, l.sounded = sounding.New(now, l.cookie, r.config.Rand.Uint32(), l.earlier), l.cookieBy
+	}
+	if l.sounding != nil {
+		if next, over := l.sounding.Poll(now, to(l.sounded)); over {
+			r.sounded(l)
+		} else {
+			r.reached(next - r.epoch)
 		}
-		l.sounding, l.sounded = sounding.New(r.now, l.cookie, r.config.Rand.Uint32(), l.earlier), l.cookieBy
 	}
-	next, over := l.sounding.Poll(r.now, func(packet []byte) {
-		out.Control(wire.Datagram{Network: l.Name, Addr: l.sounded, Data: packet})
-	})
-	if !over {
-		r.reached(next)
-		return
+	for _, p := range l.proofs {
+		if p.Proof != nil {
+			r.reached(p.Poll(now, to(p.by)) - r.epoch)
+		}
 	}
-	if l.sounding, l.earlier = nil, l.sounding; l.earlier.Long() {
-		l.proved, l.aside, l.soundAt = l.earlier.Floor(), false, r.now+resoundAfter
-		r.presentSoon()
-		return
+}
+
+func (l *lane) inDoubt(now time.Duration) bool {
+	for d, p := range l.proofs {
+		if at, ok := p.ClearAt(sounding.Direction(d)); !p.Long() && (!ok || now-at > resoundAfter) {
+			return true
+		}
 	}
+	return false
+}
+
+func (r *Router) sounded(l *lane) {
+	l.sounding, l.earlier = nil, l.sounding
 	l.rest = min(max(2*l.rest, firstRest), lastRest)
+	p := l.earlier.Proof(r.now + r.epoch)
+	for d := range sounding.Directions {
+		if p.Clear(d) {
+			l.proofs[d] = proof{p, l.sounded}
+			r.presentSoon()
+		} else if p != nil && l.earlier.Jammed(d) {
+			l.rest = max(l.rest, jamRest)
+		}
+	}
 	l.soundAt = r.now + l.rest
 	if r.reached(l.soundAt); l.earlier.Deserted() {
 		l.cookie, l.seeking, l.knocks = wire.Cookie{}, true, 1 // as if this mirror had ignored a Knock
@@ -110,7 +134,13 @@ func (r *Router) sound(l *lane, out Output) {
 }
 
 func (r *Router) echoed(l *lane, counter uint32, e wire.Echo) (dropped string) {
-	if l.sounding == nil || !l.sounding.Echoed(r.now, counter, e) {
+	now := r.now + r.epoch
+	for _, p := range l.proofs {
+		if p.Proof != nil && p.Echoed(now, counter, e) {
+			return ""
+		}
+	}
+	if l.sounding == nil || !l.sounding.Echoed(now, counter, e) {
 		return dropStale
 	}
 	if floor := l.sounding.Floor(); floor != 0 {

@@ -2,7 +2,7 @@
 // cannot. A party tests its own link against a coordinator's mirror, while it waits for its Welcome.
 //
 // It sends a train of large packets each way in each of several rounds, rests before and after them, and times
-// small packets throughout. A link with no queue takes every train whole, and is soon as quick as ever. A queue can do
+// small packets throughout. A direction with no queue takes every train whole, and is soon as quick as ever. A queue can do
 // no such thing. If it is full, it cuts the trains. If it is not, it is longer by each train, unless it drains that much
 // in a round; and then it goes on draining in the last rest, and so is quicker there than before. See journal/long-links.md.
 //
@@ -30,7 +30,7 @@ const (
 	// A later sounding leaves more room, as the call may have begun. Its trains last longer, in case the link jitters.
 	laterRoundTrains = 4
 	laterTrain       = 50 * time.Millisecond
-	// lastEcho is how much longer than the quickest the last echo is waited for.
+	// lastEcho is how much longer than the latest the last echo is waited for.
 	lastEcho = 30 * time.Millisecond
 )
 
@@ -40,23 +40,26 @@ type Sounding struct {
 	// first is the counter of the first request.
 	first    uint32
 	requests []request
-	trains   [directions][rounds]train
+	trains   [Directions][rounds]train
 
 	// These are what an earlier sounding has taught: its packet times, and whether its trains were cut.
-	before      [directions]time.Duration
-	cramped     bool
+	before      [Directions]time.Duration
+	cramped     [Directions]bool
 	roundTrains float64
 	leastTrain  time.Duration
 
 	step          int
 	due, interval time.Duration
-	floor         time.Duration // the quickest echo of a small packet, or 0
+	floor, latest time.Duration // the quickest and the last round trip of a small packet, or 0
 }
 
-// A request is a Sound that was sent. Its place is 0 unless it was in a train.
+const asksForTrain = -1
+
+// A request is a Sound that was sent. Its place is 0 unless it was in a train, and asksForTrain if it was to bring one down.
 type request struct {
 	round, place int
 	sent, took   time.Duration
+	legs         [Directions]time.Duration
 }
 
 // New begins a sounding with a mirror's cookie. The first counter must be hard to guess, since an echo has no MAC.
@@ -64,8 +67,8 @@ type request struct {
 func New(now time.Duration, cookie wire.Cookie, first uint32, earlier *Sounding) *Sounding {
 	s := &Sounding{cookie: cookie, first: first, due: now, roundTrains: roundTrains}
 	if earlier != nil {
-		s.before = [...]time.Duration{earlier.packetTime(up), earlier.packetTime(down)}
-		s.cramped = earlier.cut(up) || earlier.cut(down)
+		s.before = [...]time.Duration{earlier.packetTime(Up), earlier.packetTime(Down)}
+		s.cramped = [...]bool{earlier.cut(Up), earlier.cut(Down)}
 		s.roundTrains, s.leastTrain = laterRoundTrains, laterTrain
 	}
 	return s
@@ -83,7 +86,7 @@ func (s *Sounding) Poll(now time.Duration, send func(packet []byte)) (next time.
 		s.sendTrains(now, round, send)
 	}
 	if s.step, s.due = s.step+1, now+s.interval; s.step == rounds*steps {
-		s.due = now + max(s.floor, s.interval) + lastEcho
+		s.due = now + max(s.latest, s.interval) + lastEcho
 	}
 	return s.due, false
 }
@@ -91,22 +94,19 @@ func (s *Sounding) Poll(now time.Duration, send func(packet []byte)) (next time.
 func loaded(round int) bool { return 1 <= round && round <= loadedRounds }
 
 func (s *Sounding) roundLength() time.Duration {
-	slower := max(s.packetTime(up)*time.Duration(s.trainLength(up)), s.packetTime(down)*time.Duration(s.trainLength(down)))
+	slower := max(s.packetTime(Up)*time.Duration(s.trainLength(Up)), s.packetTime(Down)*time.Duration(s.trainLength(Down)))
 	if slower == 0 {
 		return firstRound
 	}
 	return min(max(time.Duration(s.roundTrains*float64(slower)), leastRound), longestRound)
 }
 
-// sendTrains sends one up, whose first packet asks for one down.
+// sendTrains asks for one down, in a packet that is small enough to pass a jam, and sends one up.
 func (s *Sounding) sendTrains(now time.Duration, round int, send func([]byte)) {
-	for d := range directions {
-		s.trains[d][round].length = s.trainLength(d)
-	}
-	back := s.trains[down][round].length
-	for i := range s.trains[up][round].length {
-		send(wire.InTrain(s.ask(request{round: round, place: i + 1, sent: now}, back), i+1))
-		back = 0
+	s.trains[Up][round], s.trains[Down][round] = train{length: s.trainLength(Up), asked: true}, train{length: s.trainLength(Down)}
+	send(s.ask(request{round: round, place: asksForTrain, sent: now}, s.trains[Down][round].length))
+	for i := range s.trains[Up][round].length {
+		send(wire.InTrain(s.ask(request{round: round, place: i + 1, sent: now}, 0), i+1))
 	}
 }
 
@@ -124,10 +124,13 @@ func (s *Sounding) Echoed(now time.Duration, counter uint32, e wire.Echo) bool {
 	s.cookie = e.Cookie // our address may have changed
 	switch q := &s.requests[counter-s.first]; {
 	case e.Place > 0:
-		s.trains[down][q.round].arrived(int(e.Place), now)
+		s.trains[Down][q.round].arrived(int(e.Place), now)
 	case q.place > 0:
-		s.trains[up][q.round].arrived(q.place, e.Cookie.Clock)
+		s.trains[Up][q.round].arrived(q.place, e.Cookie.Clock)
+	case q.place == asksForTrain:
+		s.trains[Down][q.round].asked = true
 	case q.took == 0:
+		q.legs, s.latest = legs(q.sent, now, e), now-q.sent
 		if q.took = max(now-q.sent, 1); s.floor == 0 || q.took < s.floor {
 			s.floor = q.took
 		}

@@ -31,15 +31,16 @@ func (w way) send(line *timeline.Timeline, packet []byte, arrive func([]byte)) {
 	}
 }
 
-// passes sounds an access link from a time on, up to so many times, and reports whether it proved long.
+// passes sounds an access link from a time on, up to so many times, and reports whether it gave the proof that is wanted.
 // A busy host is up to late with each echo.
-func passes(r *rand.Rand, upLink, downLink link.Spec, from, late time.Duration, tries int) bool {
+func passes(r *rand.Rand, upLink, downLink link.Spec, from, late time.Duration, tries int, wanted func(*Proof) bool) bool {
 	var line timeline.Timeline
 	core := link.Spec{Kbps: 100_000, Delay: 10 * ms, QueueBytes: 75_000}
 	out, back := way{link.New(upLink, r), link.New(core, r)}, way{link.New(core, r), link.New(downLink, r)}
 	m, addr := mirror.New(ticket.NewFleetKey(nil)), netip.MustParseAddrPort("192.0.2.1:1")
 	var s *Sounding
 	var cookie wire.Cookie
+	drift := (2*r.Float64() - 1) * 900e-6
 	m.Answer(0, addr, wire.AppendControl(nil, wire.Header{}, wire.Knock{}), func(reply []byte) {
 		_, welcome, _ := wire.ParseControl(reply)
 		cookie = welcome.(wire.KnockReply).Cookie
@@ -49,7 +50,7 @@ func passes(r *rand.Rand, upLink, downLink link.Spec, from, late time.Duration, 
 		s.Echoed(line.Now()+time.Duration(r.Float64()*r.Float64()*float64(late)), h.Counter, echo.(wire.Echo))
 	}
 	answer := func(packet []byte) {
-		m.Answer(line.Now(), addr, packet, func(reply []byte) { back.send(&line, reply, hear) })
+		m.Answer(line.Now()+time.Duration(drift*float64(line.Now())), addr, packet, func(reply []byte) { back.send(&line, reply, hear) })
 	}
 	for line.Run(from); tries > 0; tries-- {
 		s = New(line.Now(), cookie, r.Uint32(), s)
@@ -60,7 +61,7 @@ func passes(r *rand.Rand, upLink, downLink link.Spec, from, late time.Duration, 
 		if s.Floor() < 100*ms {
 			return false // the queue has gone
 		}
-		if s.Long() {
+		if wanted(s.Proof(line.Now())) {
 			return true
 		}
 	}
@@ -82,7 +83,7 @@ func TestALinkThatIsReallyLongNearlyAlwaysPassesAtOnce(t *testing.T) {
 		for range 100 {
 			up := link.Spec{Kbps: c.upKbps, LossPct: c.lossPct, Delay: 280 * ms, QueueBytes: 75_000}
 			down := up
-			if down.Kbps = c.downKbps; passes(r, up, down, 0, c.late, 1) {
+			if down.Kbps = c.downKbps; passes(r, up, down, 0, c.late, 1, (*Proof).Long) {
 				passed++
 			}
 		}
@@ -112,10 +113,11 @@ func TestNoStandingQueuePasses(t *testing.T) {
 					jam.QueueBytes, jam.CrossKbps = 4*jam.QueueBytes, kbps-min(spread(r, 10, 3000), kbps/4)
 				}
 				up, down := jam, link.Spec{Kbps: spread(r, 400, 100_000), Delay: 10 * ms, QueueBytes: 75_000}
-				if r.IntN(2) == 0 {
+				jammed := Direction(r.IntN(2))
+				if jammed == Down {
 					up, down = down, up
 				}
-				if passes(r, up, down, held+200*ms, time.Duration(r.IntN(2))*ms, 2) {
+				if passes(r, up, down, held+200*ms, time.Duration(r.IntN(2))*ms, 2, func(p *Proof) bool { return p.Clear(jammed) }) {
 					t.Errorf("seed %d: a jam passed: up %+v, down %+v", seed, up, down)
 				}
 			}

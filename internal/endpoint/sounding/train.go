@@ -1,8 +1,8 @@
 package sounding
 
 import (
-	"cmp"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/wire"
@@ -11,25 +11,27 @@ import (
 const (
 	// shortTrain is 5.5 kB, which a link of 400 kbit/s can take beside a call's handshakes.
 	shortTrain = 5
-	// Once the rates are known, the faster direction's trains grow until they last as long as the slower's, since the
-	// briefer sets how still the link must be. They stop at longTrain, which fits a buffer of 20 kB.
+	// A later sounding lengthens them, up to longTrain, which fits a buffer of 20 kB.
 	longTrain = 16
 	// A link that takes under fastPacket for a packet, 22 Mbit/s, gets the longest trains of all. They may reach it
 	// no faster than it can send, and a full queue then drops only every other packet.
 	fastPacket = 400 * time.Microsecond
 )
 
-type direction int
+// A Direction is Up from the party or Down to it.
+type Direction int
 
+// The directions, and their number.
 const (
-	up direction = iota
-	down
-	directions
+	Up Direction = iota
+	Down
+	Directions
 )
 
 // A train is packets that were sent all at once, and when each reached the far end, by the clock there.
 type train struct {
 	length int
+	asked  bool   // it surely set out, even if none of it came
 	got    uint32 // a bit for each place
 	// first and last are the times of the first and last to arrive, and bytes what came after the first.
 	first, last time.Duration
@@ -52,28 +54,29 @@ func (t *train) has(place int) bool { return t.got>>place&1 != 0 }
 func (t *train) count() int         { return bits.OnesCount32(t.got) }
 
 // packetTime is how long the link needs for a packet of a train, or 0 if that is unknown.
-// It goes by the quickest train, since a busy host or other traffic can spread any one.
-func (s *Sounding) packetTime(d direction) (least time.Duration) {
+// It goes by the median train, since a busy host can spread any one, or bunch it.
+func (s *Sounding) packetTime(d Direction) time.Duration {
+	times := make([]time.Duration, 0, rounds)
 	for _, t := range s.trains[d] {
 		if t.count() > shortTrain/2 {
-			took := max((t.last-t.first)*time.Duration(wire.TrainSize(2))/time.Duration(t.bytes), 1)
-			if least == 0 || took < least {
-				least = took
-			}
+			times = append(times, max((t.last-t.first)*time.Duration(wire.TrainSize(2))/time.Duration(t.bytes), 1))
 		}
 	}
-	return cmp.Or(least, s.before[d])
+	if len(times) == 0 {
+		return s.before[d]
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
 }
 
-func (s *Sounding) fast(d direction) bool { return 0 < s.packetTime(d) && s.packetTime(d) < fastPacket }
+func (s *Sounding) fast(d Direction) bool { return 0 < s.packetTime(d) && s.packetTime(d) < fastPacket }
 
-func (s *Sounding) trainLength(d direction) int {
+func (s *Sounding) trainLength(d Direction) int {
 	switch {
 	case s.fast(d):
 		return wire.LongestTrain
-	case s.packetTime(d) == 0 || s.cramped:
+	case s.packetTime(d) == 0 || s.cramped[d]:
 		return shortTrain
 	}
-	lasts := max(shortTrain*max(s.packetTime(up), s.packetTime(down)), s.leastTrain)
-	return min(int(lasts/s.packetTime(d)), longTrain)
+	return min(max(int(s.leastTrain/s.packetTime(d)), shortTrain), longTrain)
 }

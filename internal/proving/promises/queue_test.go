@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborline/harborline/internal/proving/invent"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
@@ -67,6 +69,56 @@ func TestEveryPromiseHoldsBehindRandomJams(t *testing.T) {
 	for _, seed := range seeds {
 		for _, broken := range simtest.StartWith(t, invent.Jam(seed), sim.Options{}).Verdict().Broken {
 			t.Errorf("jam %d: %s: %s", seed, broken.Name, broken.What)
+		}
+	}
+}
+
+// One direction is found clear, and the jam then comes over to it: before the parties meet, as they do, or after.
+func TestAJamThatChangesDirectionAsTheCallBeginsPlaysNothingLate(t *testing.T) {
+	const swap, held = 12 * time.Second, 500 * time.Millisecond
+	step := 500 * time.Millisecond
+	if need.Long() {
+		step /= 10
+	}
+	slow, fast := scenario.Conditions{Kbps: 8000}, scenario.Conditions{Kbps: 32000}
+	first := []scenario.Row{{}, {At: held, Conditions: slow}, {At: swap, Conditions: fast}, {At: time.Hour}}
+	second := []scenario.Row{{Conditions: fast}, {At: swap - held}, {At: swap, Conditions: slow}, {At: time.Hour}}
+	for before := time.Second; before < 6*time.Second; before += step {
+		for _, rows := range [][2][]scenario.Row{{first, second}, {second, first}} {
+			s := simtest.Load(t, fmt.Sprintf(`name: swap
+duration: 18s
+relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}]
+parties:
+  - id: tech
+    region: eu
+    clock: {offset: 3s, drift_ppm: 80}
+    join: %v
+    networks: [{name: lte, up: &jam {kbps: 8000, delay: 20ms, queue_bytes: 500000, cross_kbps: 8100}, down: *jam}]
+  - {id: clinic, region: eu, networks: [{name: dsl, up: {kbps: 5000, delay: 10ms}, down: {kbps: 5000, delay: 10ms}}]}
+`, swap-before))
+			lte := &s.Parties[0].Networks[0]
+			lte.Up.Trace, lte.Down.Trace = &scenario.Trace{Rows: rows[0]}, &scenario.Trace{Rows: rows[1]}
+			simtest.StartWith(t, s, sim.Options{}).Finish()
+		}
+	}
+}
+
+func TestTheClearDirectionOfAJammedLinkPlays(t *testing.T) {
+	const (
+		jam   = "{kbps: 10000, delay: 20ms, queue_bytes: 562500, cross_kbps: 10500}"
+		clear = "{kbps: 5000, delay: 20ms}"
+	)
+	for _, c := range []struct{ up, down, from, to string }{{clear, jam, "tech", "clinic"}, {jam, clear, "clinic", "tech"}} {
+		call := simtest.Start(t, fmt.Sprintf(`name: one-way-jam
+duration: 26s
+relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}]
+parties:
+  - {id: tech, region: eu, clock: {offset: 3s, drift_ppm: 80}, join: 10s, networks: [{name: lte, up: %s, down: %s}]}
+  - {id: clinic, region: eu, networks: [{name: dsl, up: {kbps: 5000, delay: 10ms}, down: {kbps: 5000, delay: 10ms}}]}
+`, c.up, c.down))
+		call.Finish()
+		if got := call.Played(c.from, c.to).Between(16*time.Second, 26*time.Second).PerSecond(); got < 25 {
+			t.Errorf("%s sees %.0f frames a second, want 25", c.to, got)
 		}
 	}
 }

@@ -1,0 +1,77 @@
+package sounding
+
+import (
+	"time"
+
+	"github.com/harborline/harborline/internal/wire"
+)
+
+const (
+	// recheckEvery costs under 1 kbit/s.
+	recheckEvery = 500 * time.Millisecond
+	// recheckMargin allows for waiting behind a frame of the call's own.
+	recheckMargin = 40 * time.Millisecond
+	// outstanding rechecks are remembered: those of 4 s.
+	outstanding = 8
+)
+
+// A Proof says which directions of a link a sounding found clear of any standing queue. It goes on timing
+// them against the same mirror, since a queue may come, or something else lie behind the same interface.
+type Proof struct {
+	clear [Directions]bool
+	// floor is each direction's delay, by two clocks, and clearAt when a packet last took about that long.
+	floor, clearAt [Directions]time.Duration
+	changed        bool // the last recheck differed in either
+
+	first, count uint32
+	sent         [outstanding]time.Duration
+	due          time.Duration
+}
+
+// Clear reports whether the sounding found a direction so. A nil Proof says nothing.
+func (p *Proof) Clear(d Direction) bool { return p != nil && p.clear[d] }
+
+// Long reports whether the link was clear both ways at once, so that its delay is distance, and has not been seen to change.
+func (p *Proof) Long() bool { return p.Clear(Up) && p.Clear(Down) && !p.changed }
+
+// ClearAt returns when a direction was last seen to be clear, if ever.
+func (p *Proof) ClearAt(d Direction) (time.Duration, bool) {
+	if !p.Clear(d) {
+		return 0, false
+	}
+	return p.clearAt[d], true
+}
+
+// Poll passes a recheck to send if one is due, and returns when the next is.
+func (p *Proof) Poll(now time.Duration, send func(packet []byte)) time.Duration {
+	if now >= p.due {
+		h := wire.Header{Counter: p.first + p.count}
+		p.sent[p.count%outstanding], p.count, p.due = now, p.count+1, now+recheckEvery
+		send(wire.AppendControl(nil, h, wire.Sound{}))
+	}
+	return p.due
+}
+
+// Echoed takes an answer, and reports whether it was to a recheck.
+func (p *Proof) Echoed(now time.Duration, counter uint32, e wire.Echo) bool {
+	n := counter - p.first
+	if n >= p.count || p.count-n > outstanding {
+		return false
+	}
+	sent := p.sent[n%outstanding]
+	p.changed = false
+	for d, took := range legs(sent, now, e) {
+		drift := max(sent-p.clearAt[d], 0) / driftDivisor
+		if (took - p.floor[d]).Abs() > recheckMargin+min(drift, recheckMargin) {
+			p.changed = true
+		} else if sent > p.clearAt[d] {
+			p.floor[d], p.clearAt[d] = min(took, p.floor[d]+drift), sent
+		}
+	}
+	return true
+}
+
+// legs splits a round trip at the mirror's clock. Each is wrong by as much as that clock is from ours.
+func legs(sent, now time.Duration, e wire.Echo) [Directions]time.Duration {
+	return [...]time.Duration{Up: e.Cookie.Clock - sent, Down: now - e.Cookie.Clock}
+}
