@@ -3,6 +3,7 @@
 package mirror
 
 import (
+	"hash/crc32"
 	"net/netip"
 	"time"
 
@@ -12,17 +13,21 @@ import (
 
 const (
 	// trainPacketEvery holds all trains together to about 90 Mbit/s, which is 200 soundings at once,
-	// so that a party cannot have us flood our own link. They may run ahead of that by trainBurst.
+	// so that nobody can have us flood our own link.
 	trainPacketEvery = 100 * time.Microsecond
-	trainBurst       = 100 * time.Millisecond
+	// One address gets a hostShare of that, so that it cannot keep the rest from their soundings. Addresses share hostSlots.
+	hostShare, hostSlots = 10, 1024
+	// Trains may run ahead of either by trainBurst.
+	trainBurst = 100 * time.Millisecond
 )
 
-// A Mirror keeps nothing about any party. It is not safe for concurrent use.
+// A Mirror keeps no state for a party. It is not safe for concurrent use.
 type Mirror struct {
 	gate *ticket.Gate
-	// spent is when the trains so far will have been paid for.
-	spent time.Duration
-	buf   []byte
+	// spent is when the trains so far will have been paid for, and spentBy those to each address.
+	spent   time.Duration
+	spentBy [hostSlots]time.Duration
+	buf     []byte
 }
 
 // New returns a mirror whose cookies rest on a key.
@@ -47,8 +52,7 @@ func (m *Mirror) Answer(now time.Duration, from netip.AddrPort, packet []byte, s
 		send(write(wire.KnockReply{Addr: from, Cookie: cookie}))
 	case wire.Sound:
 		send(write(wire.Echo{Cookie: cookie}))
-		if m.spent < now+trainBurst && q.Train > 0 && m.gate.Proves(now, q.Cookie, from, false) {
-			m.spent = max(m.spent, now) + time.Duration(q.Train)*trainPacketEvery
+		if q.Train > 0 && m.gate.Proves(now, q.Cookie, from, false) && m.afford(now, from.Addr(), q.Train) {
 			for i := range q.Train {
 				m.buf = wire.InTrain(write(wire.Echo{Cookie: cookie, Place: i + 1}), int(i+1))
 				send(m.buf)
@@ -57,5 +61,15 @@ func (m *Mirror) Answer(now time.Duration, from netip.AddrPort, packet []byte, s
 	default:
 		return false
 	}
+	return true
+}
+
+func (m *Mirror) afford(now time.Duration, host netip.Addr, packets uint8) bool {
+	own := &m.spentBy[crc32.ChecksumIEEE(host.AsSlice())%hostSlots]
+	if max(m.spent, *own) >= now+trainBurst {
+		return false
+	}
+	cost := time.Duration(packets) * trainPacketEvery
+	m.spent, *own = max(m.spent, now)+cost, max(*own, now)+hostShare*cost
 	return true
 }
