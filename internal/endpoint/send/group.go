@@ -16,13 +16,13 @@ import (
 // its access links with others, so package share budgets the links, in place of each path's plan.
 
 // company is what it is worth, in natural logs of rate, to leave by the same network as all the other peers' media.
-const company = 0.3
+const company = 0.45
 
 // A packet over TLS takes tlsOverhead bytes more than over UDP. TCP acknowledges about every second one, with twice ackShare.
 const tlsOverhead, ackShare = 48, 30
 
 // Repair waits while the uplink is repairBacklog behind. In a failover it would hold up the packets that open the next path.
-const repairBacklog, failoverBacklog = 150 * time.Millisecond, 30 * time.Millisecond
+const repairBacklog, failoverBacklog = 90 * time.Millisecond, 30 * time.Millisecond
 
 // twoCopies is the rate, in bytes a second, that carries the best video twice.
 const twoCopies = 2 * frame.MaxKbps * 125
@@ -111,7 +111,7 @@ func (s *Sender) second(p *peer) *path {
 
 // stamp marks the first copy of a packet, so that its arrival can measure the access links.
 func (s *Sender) stamp(p *peer, by *path, size int) share.Stamp {
-	by.baseline.Probed = by.Delay
+	by.baseline.Probed = p.lengths[by.Path]
 	return s.group.Stamp(&p.Member, size, by.Path, &by.baseline)
 }
 
@@ -120,6 +120,9 @@ func (s *Sender) stamp(p *peer, by *path, size int) share.Stamp {
 func (s *Sender) together(p *peer, c *path, lead float64) float64 {
 	switch from := p.active; {
 	case s.group.Shared() && c.Near != from.Near:
+		if s.blameless(p, c) {
+			lead = min(lead, 0)
+		}
 		return lead + company*(s.othersOn(p, c.Near)-s.othersOn(p, from.Near))
 	case !s.group.Shared() || !c.sameLinks(from) || c.Relay == "" || from.Leaving:
 		return lead
@@ -131,6 +134,15 @@ func (s *Sender) together(p *peer, c *path, lead float64) float64 {
 		return 0
 	}
 	return lead
+}
+
+// blameless reports that a path would change only our own network, though the wait is at the peer's end:
+// another peer's media gets through by the same one. An idle path does not see that queue, and would always look better.
+func (s *Sender) blameless(p *peer, c *path) bool {
+	from := p.active
+	return c.Far == from.Far && c.Near != from.Near && from.survey.wait > ownQueue && slices.ContainsFunc(s.peers, func(o *peer) bool {
+		return o.active != nil && o.active.Near == from.Near && o.active.survey.wait < from.survey.wait/2
+	})
 }
 
 // othersOn is the share of the other peers whose media leaves by a leg.

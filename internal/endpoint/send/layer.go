@@ -91,6 +91,8 @@ func (l *layer) reference(now time.Duration, number uint32, audience []*peer, ke
 	case intact && (keyFramesOnly || safe == nil):
 		ref = l.head
 	case keyFramesOnly:
+	case safe == nil:
+		ref = l.soundest(audience)
 	case !intact, costOf(number-l.head.number) == costOf(number-safe.number), (unsure || unheard) && number-l.anchor >= anchorEvery:
 		ref = safe
 	default:
@@ -140,8 +142,22 @@ func (l *layer) safest(number uint32, audience []*peer) *sentFrame {
 }
 
 // intact reports whether, for all that is known, a peer can still decode the newest frame.
-func (l *layer) intact(p *peer) bool {
-	for f := l.head; f != nil; f = f.parent {
+func (l *layer) intact(p *peer) bool { return l.head.sound(p) }
+
+// soundest returns the newest reference that the whole audience may yet decode, or nil. While none is
+// known to have arrived, it saves a key frame for each frame that a thin link makes us give up on.
+func (l *layer) soundest(audience []*peer) *sentFrame {
+	for _, f := range slices.Backward(l.kept) {
+		if !slices.ContainsFunc(audience, func(p *peer) bool { return !f.sound(p) }) {
+			return f
+		}
+	}
+	return nil
+}
+
+// sound reports that neither the frame nor any that it leans on is known to be of no use to a peer.
+func (f *sentFrame) sound(p *peer) bool {
+	for ; f != nil; f = f.parent {
 		if f.state[p.slot] != open || f.key {
 			return f.state[p.slot] == usable || f.state[p.slot] == open
 		}
@@ -153,6 +169,9 @@ func (l *layer) intact(p *peer) bool {
 // an even spread of those that may be acknowledged next.
 func (l *layer) keepers(keep []uint32, number uint32, safe *sentFrame) []uint32 {
 	for _, f := range l.kept {
+		if safe == nil && f.key {
+			keep = keep[:0] // the last key frame stands in for it
+		}
 		if safe == nil || f.number >= safe.number {
 			keep = append(keep, f.number)
 		}
@@ -224,6 +243,11 @@ func (l *layer) tick(now time.Duration, number uint32) {
 
 // report takes a peer's word on which frames it can use.
 func (l *layer) report(p *peer, r body.Layer) {
+	for _, f := range l.kept { // one that was given up on may have got there after all
+		if f.state[p.slot] == dead && r.Has(f.number) {
+			f.state[p.slot] = usable
+		}
+	}
 	for _, f := range l.frames {
 		switch last := f.expired[p.slot]; {
 		case f.state[p.slot] == unsent || f.state[p.slot] == usable:

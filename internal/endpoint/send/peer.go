@@ -93,6 +93,7 @@ func (p *peer) report(now time.Duration, f *body.Report, likelyLead time.Duratio
 			p.patience = reorderPatience
 		}
 		if packet.Fate != forecast.Arrived && packet.stamp != (share.Stamp{}) {
+			packet.on.baseline.Lead = likelyLead
 			p.Arrived(packet.stamp, packet.Size, packet.Sent, a.At)
 		}
 		packet.Fate, packet.Arrival = forecast.Arrived, a.At

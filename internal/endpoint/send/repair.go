@@ -51,7 +51,7 @@ func (s *Sender) repair(now time.Duration) {
 		}
 		for range mostRepairs {
 			i := s.neediest(now, window, p)
-			if i >= 0 && !s.KeyFramesOnly && p.outlook.PastSaving(now-window[i].captured) {
+			if i >= 0 && !s.precious(window[i]) && p.outlook.PastSaving(now-window[i].captured) {
 				window = abandon(window, i, p)
 				continue
 			}
@@ -149,10 +149,10 @@ func (s *Sender) neediest(now time.Duration, window []*sentFrame, p *peer) int {
 	p.failing = s.odds.Frames[len(window)-1].Fail
 	for i, f := range window {
 		age, tolerance := now-f.captured, doomed
-		if s.KeyFramesOnly { // however late, a reference is worth more than a key frame costs
+		if s.precious(f) {
 			age = min(age, frame.Deadline/2)
 		}
-		if s.KeyFramesOnly || !p.outlook.PastSaving(age) {
+		if s.precious(f) || !p.outlook.PastSaving(age) {
 			if tolerance = p.outlook.Tolerance(age); f.number == s.layers[p.Layer].restart && p.outlook.Severe() {
 				tolerance = min(tolerance, restartFail)
 			}
@@ -163,6 +163,10 @@ func (s *Sender) neediest(now time.Duration, window []*sentFrame, p *peer) int {
 	}
 	return -1
 }
+
+// precious reports that a frame is worth repairing however late, since only a key frame could replace it as a reference.
+// In a group all the layer's receivers would pay for that.
+func (s *Sender) precious(f *sentFrame) bool { return s.KeyFramesOnly || f.key && s.group.Shared() }
 
 // unsolved returns a lost symbol to send again, if enough has arrived to make up for it and yet the receiver has not.
 // One mix in 256 adds nothing to the others. The count would not show that, and all later frames would wait.

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -57,6 +58,8 @@ func (s *Sender) Orders(now time.Duration) []frame.Order {
 			s.order(now, &s.layers[i], members)
 		}
 	}
+	// The thinnest layer leaves first. It then waits least, and a policer drops from the one that has most to give up.
+	slices.SortStableFunc(s.orders, func(a, b frame.Order) int { return cmp.Compare(a.Kbps, b.Kbps) })
 	return s.orders
 }
 
@@ -86,8 +89,11 @@ func (s *Sender) order(now time.Duration, l *layer, audience []*peer) {
 	if len(takers) > 0 && len(takers) < len(audience) {
 		// A peer that sits this frame out must not cost the others a key frame. Its references are still kept.
 		keep := slices.Clone(order.Keep)
-		theirs, _ := l.reference(now, number, takers, s.KeyFramesOnly)
+		theirs, theirCost := l.reference(now, number, takers, s.KeyFramesOnly)
 		order.Key, order.Ref, order.Keep, l.keep = theirs.Key, theirs.Ref, keep, keep
+		if order.Kbps > frame.MinKbps { // it was sized for the costlier reference
+			order.Kbps = min(max(order.Kbps*cost/theirCost, frame.MinKbps), frame.MaxKbps)
+		}
 	}
 	if order.Kbps > 0 {
 		l.orderedKbps = order.Kbps

@@ -120,7 +120,8 @@ func (s *Sender) better(now time.Duration, p *peer) (*path, string) {
 	from, passed := p.active, min(now-p.chosenAt, plan.Interval).Seconds()
 	if from.survey.wait > stallQueue {
 		if to := p.best(func(c *path) bool {
-			return c.State == route.Open && !c.sameLinks(from) && c.survey.wait < ownQueue && c.survey.worth > from.survey.worth+stallLead
+			return c.State == route.Open && !c.sameLinks(from) && c.survey.wait < ownQueue && c.survey.worth > from.survey.worth+stallLead &&
+				!s.blameless(p, c)
 		}); to != nil {
 			return to, whyStall
 		}

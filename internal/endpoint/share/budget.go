@@ -15,7 +15,7 @@ const (
 	// thriftStep more each frame. With more, a freeze is the greater risk.
 	plenty, thriftStep = 1.14, 0.04
 	// A budget covers at least leastFrames of the smallest frames: under 15 a second is a freeze.
-	leastFrames = 0.6
+	leastFrames = 0.68
 	// Layers stay as they are for settling after a failover, when key frames would hold up the new path.
 	settling = 1200 * time.Millisecond
 	// Trains that are spaced alike to their downlink's line rate show only that the uplink has more. It is given beyond times that.
@@ -89,7 +89,7 @@ func (g *Group) Temper(now time.Duration, m *Member, o *plan.Outlook, lead time.
 		return
 	}
 	o.Train, o.Allowance = min(m.equal, g.rate), 0
-	o.Debt, o.Thrift = 0, m.thrift
+	o.Debt, o.Thrift, o.Loss = 0, m.thrift, min(o.Loss, g.mostRepaired(now, m))
 	if b := m.sent.by; b != nil && b.known {
 		o.Delay = max(b.least+lead, 0)
 	}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A sender asks for margin times its need, since frames come out larger or smaller than ordered.
-	margin = 1.2
+	margin = 1.15
 	// gathering is how long every other party is expected to send, before it is heard to.
 	gathering = 2 * time.Second
 	// feedbackRate is about what our reports take of a downlink.
@@ -25,6 +25,8 @@ const (
 	costFade, leastRepair = 0.985, 0.7
 	// A path has stalled if a packet is overdue this long. Less may only be other senders' frames.
 	overdue = 70 * time.Millisecond
+	// One of its links has fallen if packets wait over fallWait and ever longer, and its forecast foresees fallQueue.
+	fallWait, fallQueue = 100 * time.Millisecond, 250 * time.Millisecond
 	// A TCP leg that holds less than streamQueue is keeping up.
 	streamQueue = 100 * time.Millisecond
 )
@@ -57,7 +59,11 @@ func (d demand) room(need float64) float64 {
 func (p *portion) gross(video float64) float64 { return video*p.cost + p.audio + feedbackRate }
 func (p *portion) net(rate float64) float64    { return max(rate-p.audio-feedbackRate, 0) / p.cost }
 
-func (m *Member) stalled() bool { return m.outlook.Stalled > overdue || m.outlook.Silent > fresh }
+// stalled reports that the path's own forecast knows of trouble that spans and spacing are yet to show.
+func (m *Member) stalled() bool {
+	fallen := m.queue.last > max(fallWait, m.queue.length) && m.outlook.Queue > fallQueue
+	return m.outlook.Stalled > overdue || m.outlook.Silent > fresh || fallen
+}
 
 // reckon updates a member's demand.
 func (g *Group) reckon(now time.Duration, c Claim) {

@@ -127,3 +127,9 @@ func (g *gauge) uplinkLoad(overflowing bool) float64 {
 	}
 	return max(bytes, 0) / max(last.at-first.at, loadSpan/2).Seconds()
 }
+
+// offered is the rate at which we were sending, when the packets that last arrived left.
+func (g *gauge) offered() float64 {
+	first, last := g.marks[0], g.marks[len(g.marks)-1]
+	return max(float64(last.all-first.all), 0) / max(last.at-first.at, loadSpan/2).Seconds()
+}

@@ -47,8 +47,10 @@ type Group struct {
 	// spent counts all that went on the uplink. Of the flow of it, video is one copy of each layer.
 	spent      int64
 	all, video flow
-	// rate is the uplink's, usable the part to plan with, and loss its random loss.
-	rate, usable, loss float64
+	// rate is the uplink's, and usable the part to plan with.
+	rate, usable float64
+	// lost is the loss that was lately put down to the uplink.
+	lost tally
 	// ease is how many times over the uplink can meet the layers' needs.
 	ease float64
 	// workedAt is when some path was last known to work, and strayedAt when none was.
@@ -70,6 +72,7 @@ type Member struct {
 	Unproved bool
 
 	gauge
+	blame    blame
 	downlink links
 	crowd    body.Crowd
 	// outlook is its path's own, uncorrected.
@@ -118,7 +121,8 @@ func (g *Group) BacklogAfter(now time.Duration, bytes int) time.Duration {
 // Stamp counts a packet that has just left for a member, by a path with the given baseline.
 func (g *Group) Stamp(m *Member, size int, by route.Path, b *Baseline) Stamp {
 	if m.sent.by != nil && (by.Near != m.near || by.Far != m.downlink.leg) {
-		m.queue, m.spacing, m.forgotten = standing{}, spacing{}, m.sent.number
+		m.queue.cross(b)
+		m.spacing, m.forgotten = spacing{}, m.sent.number
 	}
 	// Members may leave by different networks. There is one budget all the same, which follows the latest move.
 	if (m.sent.by == nil || by.Near != m.near) && g.uplink.use(by.Near) {
@@ -174,29 +178,6 @@ func (g *Group) reporting(now time.Duration) func(func(*Member) bool) {
 	}
 }
 
-func (g *Group) weighLoss(now time.Duration, m *Member, delivered float64) {
-	t, from := m.endSpan(m.crowd.Own + m.crowd.Others)
-	if from < m.since+seating || !m.steady() || m.Stream {
-		return
-	}
-	var best *Member
-	for other := range g.reporting(now) {
-		if best == nil || other.losses.share() < best.losses.share() {
-			best = other
-		}
-	}
-	if best == m {
-		g.loss = m.outlook.Loss
-		g.uplink.ceiling.observe(now, from, t, m.uplinkLoad(true), 0, m.pressed())
-	}
-	if t.lost > 0 {
-		t.lost *= 1 - best.losses.share()/m.losses.share()
-	}
-	m.downlink.ceiling.observe(now, from, t, delivered, best.losses.share(), m.pressed())
-}
-
-func (m *Member) pressed() bool { return m.outlook.Overflow > 0 }
-
 func (g *Group) weighQueue(now time.Duration, m *Member) {
 	queue, overflow := m.queue.length, m.outlook.Overflow
 	for other := range g.reporting(now) {
@@ -217,11 +198,16 @@ func (g *Group) weighQueue(now time.Duration, m *Member) {
 	}
 }
 
-// replay raises our account of the uplink's queue to what a report shows: the queue that
+// replay sets our account of the uplink's queue by what a report shows: the queue that
 // its newest packet met, and all that has been sent behind that one.
 func (g *Group) replay(now time.Duration, m *Member, queue time.Duration) {
-	if g.rate > 0 && queue > deepQueue && !g.uplink.contested {
-		behind := time.Duration(float64(g.spent-m.newest.all) / g.rate * float64(time.Second))
+	if g.rate == 0 || g.uplink.contested {
+		return
+	}
+	behind := time.Duration(float64(g.spent-m.newest.all) / g.rate * float64(time.Second))
+	// The account runs high if the link has recovered, or dropped some of what it was given.
+	g.free = min(g.free, max(m.newestSent+max(queue, m.queue.last)+behind, now+skipBacklog))
+	if queue > deepQueue {
 		g.free = max(g.free, min(m.newestSent+queue+behind, now+queue+unseen))
 	}
 }

@@ -19,9 +19,9 @@ const (
 	layerCost = 0.3
 	// A gain beyond changeCost, which pays for the key frames, must add up to decisive, in seconds
 	// times itself. It counts as at most mostLead, so that no single frame decides.
-	changeCost, decisive, mostLead = 0.2, 0.4, 4
+	changeCost, decisive, mostLead = 0.4, 0.4, 4
 	// A receiver with under ample times its need risks mush. That costs mushCost times the square of what it lacks.
-	ample, mushCost = 1.45, 45
+	ample, mushCost = 1.32, 45
 )
 
 // A supply is what the uplink has for video, and the share to use of what no layer needs.
@@ -67,7 +67,7 @@ func divide(g grouping, demands []demand, uplink supply) (layers [frame.MaxLayer
 	}
 	for i, d := range demands {
 		l := &layers[g[i]]
-		l.room = min(l.room, max(d.room(l.need), leastVideo))
+		l.room = min(l.room, max(d.room(l.need), leastFrames*leastVideo))
 	}
 	fillTo := func(multiple float64) (sum float64) {
 		for i := range layers {

@@ -12,7 +12,7 @@ import (
 const (
 	// Only fill of a link is shared out. Enough more is held back to empty a standing queue in drain, but never all but leastFill.
 	fill, leastFill = 0.985, 0.45
-	drain           = 600 * time.Millisecond
+	drain           = 700 * time.Millisecond
 	// After the link was full, the log of its estimate grows by growth a second, and ever faster, until it is full again.
 	growth, haste = 0.05, 0.55
 	// Time runs lateGrowth as fast while feedback is late, since an overshoot would go on for seconds, and rigidGrowth as fast beside traffic that does not yield.
@@ -30,7 +30,7 @@ const (
 const (
 	// Only steadySurplus of what nobody needs is used. The rest keeps the queue short, and is there for repair.
 	// That falls to shakySurplus as a queue goes from shakyFrom to twice that, and recovers over shakyFor seconds.
-	steadySurplus, shakySurplus = 0.8, 0.25
+	steadySurplus, shakySurplus = 0.65, 0.25
 	shakyFrom, shakyFor         = 140 * time.Millisecond, 10
 	// It is at most unseenSurplus while a fall would go unseen for seconds. See journal/late-feedback.md.
 	unseenSurplus = 0.35

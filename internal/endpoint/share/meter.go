@@ -17,6 +17,8 @@ const (
 	meterMemory = 150 * time.Millisecond
 	// A sender keeps its share for absentAfter without media, so that it can return from a short outage.
 	absentAfter = 2 * time.Second
+	// Packets that are spaced to less than leastLine show only that little was sent. A link that slow is known by its queue.
+	leastLine = 250_000.0 / 8
 	// mostAsk is a sharp picture with as much repair again.
 	mostAsk = 2_500_000.0 / 8
 )
@@ -55,7 +57,9 @@ type downlink struct {
 // Add counts a packet of the given size on the wire, which came in on one of our lanes.
 func (m *Meter) Add(now time.Duration, from wire.Slot, on wire.Lane, size int, media bool) {
 	d := &m.lanes[on%wire.LanesPerParty]
-	d.spacing.add(now, float64(size), now-d.lastAt)
+	if gap := now - d.lastAt; float64(size) > leastLine*gap.Seconds() {
+		d.spacing.add(now, float64(size), gap)
+	}
 	d.lastAt = now
 	if d.flows[from].add(now, size); media {
 		m.sending[from] = now + absentAfter

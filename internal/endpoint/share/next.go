@@ -14,6 +14,8 @@ const (
 	// starving if we only believe that it would not. A share under audioOnly, which is the floor with its overheads, gets video only while no queue stands.
 	mostSkips, starving = 4, 10
 	audioOnly           = 238_000.0 / 8
+	// The uplink is held to leastUplink instead: its estimate dips while it drains, and its backlog guards the audio anyway.
+	leastUplink = 186_000.0 / 8
 	// After adrift with no path known to work, the picture drops to the floor: nothing would tell us of a queue.
 	adrift = 150 * time.Millisecond
 	// A TCP leg starts with a small window, so it stays at the floor for warming after it opens.
@@ -32,7 +34,8 @@ func (g *Group) Next(now time.Duration, m *Member, o plan.Outlook, f plan.Frame)
 	}
 	c := g.budgeted(now, m, o, f)
 	starved := m.skipped >= starving && o.Silent < gone && g.Backlog(now) < frame.Deadline/2 && g.fitsVideo(m)
-	if c.Kbps == 0 && starved || c.Kbps > 0 && (now-g.workedAt > adrift || m.Stream && now < m.coldUntil) {
+	unmeasured := g.uplink.at == 0
+	if c.Kbps == 0 && starved || c.Kbps > 0 && (unmeasured || now-g.workedAt > adrift || m.Stream && now < m.coldUntil) {
 		c.Kbps, c.Why = frame.MinKbps, "floor"
 	}
 	if m.skipped++; c.Kbps > 0 {
@@ -46,7 +49,20 @@ func (g *Group) CanTake(m *Member) bool {
 	return g.Shared() && g.fitsVideo(m) && m.outlook.Silent < fresh && m.downlink.queue < frame.Deadline/2
 }
 
-func (g *Group) fitsVideo(m *Member) bool { return min(g.rate, m.equal) > audioOnly }
+func (g *Group) fitsVideo(m *Member) bool {
+	return g.rate/g.uploads() > leastUplink && m.equal > audioOnly
+}
+
+// uploads is how many times a packet for all the members goes on the uplink.
+func (g *Group) uploads() (n float64) {
+	var seen [frame.MaxLayers]bool
+	for _, m := range g.members {
+		if !seen[m.Upload] {
+			seen[m.Upload], n = true, n+1
+		}
+	}
+	return n
+}
 
 func (g *Group) budgeted(now time.Duration, m *Member, o plan.Outlook, f plan.Frame) plan.Choice {
 	// Frames come out larger or smaller than asked, and repair is never quite what was expected.

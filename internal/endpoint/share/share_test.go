@@ -152,3 +152,17 @@ func TestAMeterKeepsTwoNetworksApart(t *testing.T) {
 		t.Errorf("alone on a network that passes 100,000 bytes a second, a sender was told %+v", got)
 	}
 }
+
+func TestALullDoesNotPassForASlowDownlink(t *testing.T) {
+	var m Meter
+	var now time.Duration
+	for ; now < time.Second; now += 4 * ms {
+		m.Add(now, wire.Slot(now/(4*ms)%2), 0, 1000, true)
+	}
+	for ; now < 2*time.Second; now += 20 * ms { // only audio
+		m.Add(now, wire.Slot(now/(20*ms)%2), 0, 140, true)
+	}
+	if got := m.Crowd(now, 0).Line; got < 1900*kbps {
+		t.Errorf("a line of 2,000 kbit/s was taken for %.0f", got/kbps)
+	}
+}

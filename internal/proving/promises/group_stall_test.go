@@ -1,0 +1,73 @@
+package promises
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/proving/record"
+	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/sim"
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+// withNurse adds a fourth party to a group, on the given networks.
+func withNurse(group, networks string) string {
+	return group + "  - {id: nurse, region: eu, networks: [" + networks + "]}\n"
+}
+
+func TestAGroupKeepsToAPolicerThatSparesItsThinnestLayer(t *testing.T) {
+	for seed := range uint64(3) {
+		s := simtest.Load(t, withNurse(groupOf("{name: dsl, up: {kbps: 6000, delay: 20ms, policer: {kbps: 1300, burst_bytes: 15000}}, down: {delay: 20ms}}"),
+			"{name: lte, up: {kbps: 2000, delay: 20ms}, down: {kbps: 1100, delay: 20ms}}"))
+		s.Duration = 25 * time.Second
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Finish()
+		if seen := call.Played("patient", "doctor").Between(4*time.Second, s.Duration); seen.LongestGap() > time.Second || seen.PerSecond() < 24 {
+			t.Errorf("seed %d: %.0f frames a second, with a gap of %v", seed+1, seen.PerSecond(), seen.LongestGap())
+		}
+	}
+}
+
+func TestAGroupDrainsTheQueueThatItsSetUpBuilt(t *testing.T) {
+	for seed := range uint64(3) {
+		s := simtest.Load(t, withNurse(groupOf("{name: dsl, up: {kbps: 450, cross_kbps: 90, delay: 35ms, queue_bytes: 140000}, down: {kbps: 1600, delay: 35ms}}"),
+			"{name: lte, up: {kbps: 3000, delay: 40ms}, down: {delay: 40ms}}"))
+		s.Parties[2].Clock = &scenario.Clock{Offset: time.Minute}
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Finish()
+		if gap := call.Played("patient", "nurse").Between(4*time.Second, s.Duration).LongestGap(); gap > 700*time.Millisecond {
+			t.Errorf("seed %d: the picture froze for %v", seed+1, gap)
+		}
+	}
+}
+
+func TestASenderKeepsItsNetworkWhenTheQueueIsAReceivers(t *testing.T) {
+	s := simtest.Load(t, withNurse(groupOf("{name: dsl, up: {kbps: 600, delay: 15ms}, down: {kbps: 1000, cross_kbps: 170, delay: 15ms, queue_bytes: 150000}}"),
+		"{name: lte, up: {kbps: 2700, delay: 40ms}, down: {delay: 40ms}}, {name: wifi, up: {kbps: 2500, delay: 15ms}, down: {delay: 15ms}}"))
+	moves := 0
+	for seed := range uint64(3) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Finish()
+		for at, path := range record.All[record.Path](call.Records()["nurse"]) {
+			if t := sim.SinceStart(at); path.State == "active" && t > 2*time.Second && t < s.Duration {
+				moves++
+			}
+		}
+	}
+	if moves > 3 {
+		t.Errorf("in three calls, the nurse's media moved %d times", moves)
+	}
+}
+
+func TestAGroupIsSharpSoonAfterADownlinkRecovers(t *testing.T) {
+	s := simtest.Load(t, groupOf("{name: dsl, up: {kbps: 4000, delay: 25ms}, down: {delay: 25ms}}"))
+	high, low := scenario.Conditions{Kbps: 8000}, scenario.Conditions{Kbps: 700}
+	s.Parties[2].Networks[0].Down.Trace = &scenario.Trace{Rows: []scenario.Row{
+		{Conditions: high}, {At: 4 * time.Second, Conditions: low}, {At: 10 * time.Second, Conditions: high}, {At: time.Minute, Conditions: high},
+	}}
+	call := simtest.StartWith(t, s, sim.Options{})
+	call.Finish()
+	if got := call.Played("doctor", "patient").Between(12*time.Second, 13*time.Second).Kbps(); got < 1000 {
+		t.Errorf("two seconds after, the patient saw %.0f kbit/s", got)
+	}
+}
