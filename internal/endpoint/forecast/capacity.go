@@ -116,7 +116,7 @@ func (c *capacity) add(at time.Duration, bytes float64, gap time.Duration) {
 	c.fast.add(bytes, gap, min(passed, gap+memory)+scale(memory, bytes/byteMemory), memory)
 	follow := func(v *float64, to float64, memory time.Duration) { *v += (to - *v) * share(passed, memory) }
 	now := c.fast.rate()
-	if level := c.fall.add(at, bytes, gap, now/c.slow, c.roaming); level > 0 {
+	if level := c.fall.add(at, bytes, gap, now/c.slow, c.roaming < settled && c.noise < settledNoise); level > 0 {
 		c.slow = max(now, level)
 		c.middle, c.usual, c.trend = math.Log(c.slow), math.Log(c.slow), 0
 	}

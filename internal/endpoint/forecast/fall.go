@@ -4,12 +4,13 @@ import "time"
 
 // Chosen on a link that falls from 3,000 to 500 kbit/s: see journal/floor.md.
 const (
-	// A link that roams by less than settled has fallen for good once it has carried
+	// A link that roams by less than settled, with noise under settledNoise, has fallen for good once it has carried
 	// fallBytes, over fallFor, at under fallTo of its level.
-	settled   = 0.05
-	fallTo    = 0.45
-	fallBytes = 4000
-	fallFor   = 80 * time.Millisecond
+	settled      = 0.05
+	settledNoise = 0.13
+	fallTo       = 0.45
+	fallBytes    = 4000
+	fallFor      = 80 * time.Millisecond
 	// For unsureFor after that, too few packets have crossed to measure loss by. Any over unsureFrom is taken to be unsureLoss.
 	unsureFor              = 700 * time.Millisecond
 	unsureFrom, unsureLoss = 0.04, 0.28
@@ -23,8 +24,8 @@ type fall struct {
 }
 
 // add takes a measurement, and how the fast mean compares with the level. It returns the new level once there is one, or else 0.
-func (f *fall) add(at time.Duration, bytes float64, gap time.Duration, ratio, roaming float64) (level float64) {
-	if ratio > fallTo || roaming > settled && f.since == (mean{}) {
+func (f *fall) add(at time.Duration, bytes float64, gap time.Duration, ratio float64, steady bool) (level float64) {
+	if ratio > fallTo || !steady && f.since == (mean{}) {
 		f.since = mean{}
 		return 0
 	}

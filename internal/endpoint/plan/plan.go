@@ -73,7 +73,7 @@ const (
 const (
 	Wavers      = 0.3
 	unseenAfter = 100 * time.Millisecond
-	unseenShare = 0.7
+	unseenShare = 0.65
 	// A harmlessShare of the room is always allowed: on a fast link, mere timing looks like wavering.
 	harmlessShare = 0.25
 )
@@ -115,7 +115,10 @@ func Next(o Outlook, f Frame) Choice {
 		c.limit(within(o.Low, scale(o.Slack(), lowShare)-o.QueueAtLow), "uncertain")
 	}
 	c.limit(within(o.Rate*o.share(), Interval), "shared queue")
-	c.Kbps = max(c.Kbps, min(sharp, within(o.Rate, min(sharpQueue, o.Slack())-o.Queue)))
+	c.Kbps = max(c.Kbps, min(sharp, within(o.Rate, min(sharpQueue-o.haste(), o.Slack())-o.Queue)))
+	if o.distant() {
+		c.limit(max(distantShare*o.room(o.Train), frame.MinKbps*f.Cost), "uncertain")
+	}
 	if o.Severe() && !o.Reactive {
 		c.Kbps, c.Why = o.underSevereLoss(within), o.why()
 	}
@@ -160,7 +163,7 @@ func (o *Outlook) why() string {
 
 // aim is how long after capture the frame should have left the bottleneck.
 func (o *Outlook) aim() time.Duration {
-	return min(scale(target, 1/(1+lossHaste*o.Loss))+o.Jitter, scale(o.Slack(), slackShare))
+	return min(scale(target, 1/(1+lossHaste*o.Loss))+o.Jitter-o.haste(), scale(o.Slack(), slackShare))
 }
 
 // share is the most of the link that one frame may take.

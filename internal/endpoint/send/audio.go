@@ -17,8 +17,8 @@ const (
 	audioWait = plan.Interval + 2*time.Millisecond
 	// Copies of one frame are sent copySpacing apart, so that one burst does not take both.
 	copySpacing = 15 * time.Millisecond
-	// keepAlive is the longest that a stalled path goes without the newest audio, which will show its return. Found by search (journal/control.md).
-	keepAlive = 70 * time.Millisecond
+	// keepAlive is the longest that a stalled path goes without the newest audio, which will show its return. Each one waits in the queue: see journal/way-back.md.
+	keepAlive = 110 * time.Millisecond
 )
 
 // audio holds the frames that can still meet their deadline. It is protected by plain copies:

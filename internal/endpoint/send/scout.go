@@ -15,6 +15,8 @@ const (
 	// A call may overdraw by a few trains, and saves up for its bad spells.
 	overdraft  = 25_000.0
 	mostCredit = 150_000.0
+	// On a thin link, ticks take all that is earned. So a network that was never measured may overdraw further.
+	unknownOverdraft = 40_000.0
 	// A train is three full packets: a token bucket lets the first through unmeasured.
 	trainLength = 3
 	// Trains follow each other quickly while a better path is needed, less so on another network once it is known, and otherwise seldom.
@@ -126,9 +128,13 @@ func (s *Sender) sound(now time.Duration, p *peer, c *path, quickly bool) {
 	trainEvery = max(trainEvery, time.Duration(-sc.credit/overdraft*float64(trainSeldom)/2))
 	awaited := !v.measured && (len(v.sent) > 2*trainLength || c.Metered && len(v.sent) >= trainLength)
 
+	limit := overdraft
+	if !v.measured && !c.sameLinks(p.active) && sc.inNeed {
+		limit = unknownOverdraft
+	}
 	count, size := 0, 1
 	switch {
-	case now-v.trainAt >= trainEvery && sc.credit-trainSize > -overdraft && v.wait < ownQueue && !awaited &&
+	case now-v.trainAt >= trainEvery && sc.credit-trainSize > -limit && v.wait < ownQueue && !awaited &&
 		(!c.sameLinks(p.active) || p.outlook.Queue+time.Duration(trainSize/p.outlook.Rate*float64(time.Second)) < stallQueue/2):
 		count, size, v.trainAt = trainLength, len(trainPadding), now
 	case now-c.lastSent >= tickEvery && sc.credit > -overdraft:

@@ -64,3 +64,14 @@ func TestAPeersSecondNetworkDoesNotHalveAThinUplink(t *testing.T) {
 	}
 	atMost(t, "the mean percentage of bad seconds", bad, 20)
 }
+
+// The thin network earns too little for any train, once ticks have used up the overdraft.
+func TestAThinLinkStillMeasuresANetworkThatComesLater(t *testing.T) {
+	t.Parallel()
+	s := nearAndFar(t, `{name: lte, up: {kbps: 500, delay: 25ms}, down: {kbps: 1000, delay: 25ms}},
+      {name: wifi, up: {kbps: 450, delay: 10ms}, down: {kbps: 1000, delay: 10ms}},
+      {name: cable, up: {kbps: 6000, delay: 25ms}, down: {kbps: 12000, delay: 25ms}, available: [[12s, 20s]]}`, fibre)
+	call := simtest.StartWith(t, s, sim.Options{})
+	call.Finish()
+	atLeast(t, "kbit/s", call.Played("tech", "clinic").Between(15*second, s.Duration).Kbps(), 1500)
+}
