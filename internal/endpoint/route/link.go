@@ -80,9 +80,9 @@ func (y *relay) lapsed(now time.Duration) bool {
 
 // down is silent with proof that the fault is the relay's, and not our own link's.
 func (y *relay) down(now time.Duration) bool {
-	return y.silent(now) && y.anyLink(func(k *link) bool {
+	return y.anyLink(func(k *link) bool {
 		return k.misses >= downAfter && k.outdone != 0 && now > k.outdone+2*k.answerTime()
-	})
+	}) && y.silent(now)
 }
 
 type seat uint8

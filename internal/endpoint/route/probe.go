@@ -68,6 +68,10 @@ func (r *Router) probe(out Output) {
 	if len(r.order) == 0 || !r.reached(r.probed+r.probeGap()) {
 		return
 	}
+	// A round that is only routine can wait: if a region has died, all its calls are searching at this moment.
+	if r.burst == 0 && !r.canvass && r.home.mapped() && r.searching() {
+		return
+	}
 	r.probed, r.rounds, r.burst = r.now, r.rounds+1, max(r.burst-1, 0)
 	r.reached(r.now + r.probeGap())
 	for rank, y := range r.order {
