@@ -245,13 +245,13 @@ func (r *Router) cost(y *relay) (time.Duration, bool) {
 	return (excess+theirs)/2 + time.Duration(max(loss-lossNoise, 0)*float64(lossCost)), ok
 }
 
-// outclasses reports that y is clearly better than z, beyond what the distance of z's region explains.
+// outclasses reports that y is better than z by a margin, beyond what the distance of z's region explains.
 // Without that allowance, every call would end up in the one nearest region.
-func (r *Router) outclasses(y, z *relay) bool {
+func (r *Router) outclasses(y, z *relay, by time.Duration) bool {
 	cy, knownY := r.cost(y)
 	cz, knownZ := r.cost(z)
 	further := time.Duration(max(z.RTTMs-y.RTTMs, 0)) * time.Millisecond
-	return knownY && knownZ && y.Ring >= z.Ring && r.usable(y) && cz > cy+margin+further
+	return knownY && knownZ && y.Ring >= z.Ring && r.usable(y) && cz > cy+by+further
 }
 
 // markPoor gives a standby's place to another if it measures badly.
@@ -262,7 +262,7 @@ func (r *Router) markPoor() {
 			continue
 		}
 		_, known := r.cost(z)
-		switch poor := slices.ContainsFunc(front, func(y *relay) bool { return y != z && r.outclasses(y, z) }); {
+		switch poor := slices.ContainsFunc(front, func(y *relay) bool { return y != z && r.outclasses(y, z, margin) }); {
 		case poor && r.now >= z.poorUntil:
 			z.poorUntil = r.now + r.jitter(poorFor, 2*poorFor)
 		case !poor && known && len(r.order) <= watched && r.now > z.keep+poorFor/3:
@@ -313,7 +313,7 @@ func (r *Router) betterHome() (*relay, cause) {
 		return y, worsenedHome
 	}
 	if y := first(front, func(y *relay) bool {
-		return answers(y) && (r.outclasses(y, home) || home.Health < y.Health/2)
+		return answers(y) && (r.outclasses(y, home, r.marginAtHome()) || home.Health < y.Health/2)
 	}); y != nil {
 		return y, poorHome
 	}

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/harborline/harborline/internal/table"
 )
 
 // This file is how a call leaves a relay that has turned lossy while feedback is late. All that
@@ -21,6 +23,11 @@ const (
 	raggedOdds  = 12
 	stalledOdds = 5.5
 	raggedFor   = 1500 * time.Millisecond
+	// A peer is followed on no evidence of our own only after leftFor, when it tells us nothing sooner than late feedback could.
+	leftFor = 2 * time.Second
+	// For refugeFor after a flight, a further move must gain refugeMargin. See journal/fleet-storm.md.
+	refugeFor    = 90 * time.Second
+	refugeMargin = 75 * time.Millisecond
 )
 
 // An intake is Page's cumulative sum test for a rise in the loss on a path.
@@ -82,13 +89,23 @@ func (r *Router) blindlyBetter(y *relay) bool {
 		if p.has(func(w *path) bool {
 			return w.relay == r.home && (w.intake.ragged(r.now) || gone && w.intake.odds > 0 && r.now < w.intake.stalled+raggedFor)
 		}) {
-			return y.anyLink(func(k *link) bool {
-				waiting := k.gauge.waiting
-				return len(waiting) >= 2 && r.reached(time.Duration(waiting[1])*counterStep+k.answerTime())
-			})
+			return r.probesHeld(y, 2)
+		}
+		// A peer that fled at once has left us no media to see holes in. If we stayed, it would have to come back.
+		if gone && !p.has(func(w *path) bool { return w.relay == r.home && w.peerWants != 0 }) &&
+			y.anyLink(func(k *link) bool { return k.seat == seated && r.reached(k.seatedAt+leftFor) }) {
+			return r.probesHeld(y, 1)
 		}
 	}
 	return false
+}
+
+// probesHeld reports that at least n probes of a relay are overdue.
+func (r *Router) probesHeld(y *relay, n int) bool {
+	return y.anyLink(func(k *link) bool {
+		waiting := k.gauge.waiting
+		return len(waiting) >= n && r.reached(time.Duration(waiting[n-1])*counterStep+k.answerTime())
+	})
 }
 
 // forerun lets a party that does not lead take its seat at the way out, without waiting to be told.
@@ -96,11 +113,21 @@ func (r *Router) forerun() {
 	front := r.order[1:min(len(r.order), watched)]
 	if i := slices.IndexFunc(front, func(y *relay) bool { return r.usable(y) && r.blindlyBetter(y) }); i >= 0 {
 		r.flee(front[i])
+		r.home.poorUntil = max(r.home.poorUntil, r.now+wideFor+leftFor) // the leader may take that long to follow
 	}
 }
 
 // flee gives up the home, which has suddenly got worse, for another relay.
 func (r *Router) flee(to *relay) { r.fled, r.spoiled, r.refuge = r.now, r.home, to }
+
+// marginAtHome is how much better another relay must be for the call to move there. A call that has fled will soon
+// move home anyway, and three lost probes are enough for the usual margin.
+func (r *Router) marginAtHome() time.Duration {
+	if r.home.mapped() && r.home.Ring != table.Home && r.now < r.fled+refugeFor {
+		return refugeMargin
+	}
+	return margin
+}
 
 // fleesFrom reports that a path is as good as dead, though it still passes signs of life. With late
 // feedback the sender would otherwise go on believing in it, and predict from frames that it had lost.
