@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -21,8 +22,10 @@ type FleetScore struct {
 	// Failover is by how the hit calls' media was carried.
 	Failover    map[string]Spread `json:"failover"`
 	HitMovesP99 int               `json:"hit_moves_p99"`
-	SetupP99Ms  int               `json:"setup_p99_ms"`
-	Reports     int               `json:"reports"` // acknowledged
+	// EventMovesP99 counts only the moves that a hit call made for its costliest event.
+	EventMovesP99 int `json:"event_moves_p99"`
+	SetupP99Ms    int `json:"setup_p99_ms"`
+	Reports       int `json:"reports"` // acknowledged
 	// FullestPct is the greatest share of its capacity that any relay held.
 	FullestPct float64 `json:"fullest_pct"`
 	// SeatsRanShort is set if a fault left fewer seats than there were calls.
@@ -98,7 +101,7 @@ func (c *checker) fleetSeats() {
 // sumUp fills in the figures about calls, and returns their mean bad seconds.
 func (f *FleetScore) sumUp(calls []record.Call) float64 {
 	var hitBad, otherBad []float64
-	var moves, setups []int
+	var moves, eventMoves, setups []int
 	failovers := map[string][]int{}
 	refused := 0
 	for _, call := range calls {
@@ -114,6 +117,7 @@ func (f *FleetScore) sumUp(calls []record.Call) float64 {
 			continue
 		}
 		hitBad, moves = append(hitBad, call.BadPct), append(moves, call.Moves)
+		eventMoves = append(eventMoves, cmp.Or(call.EventMoves, call.Moves))
 		failovers[call.Media] = append(failovers[call.Media], call.FailoverMs)
 		refused += min(1, call.Refusals)
 	}
@@ -121,9 +125,10 @@ func (f *FleetScore) sumUp(calls []record.Call) float64 {
 		f.Failover[media] = spreadOf(ms)
 	}
 	slices.Sort(moves)
+	slices.Sort(eventMoves)
 	slices.Sort(setups)
 	f.Calls, f.Hit, f.HitRefusedPct = len(calls), len(hitBad), percent(refused, len(hitBad))
 	f.HitBadPct, f.OtherBadPct = hundredths(mean(hitBad)), hundredths(mean(otherBad))
-	f.HitMovesP99, f.SetupP99Ms = Percentile(moves, 99), Percentile(setups, 99)
+	f.HitMovesP99, f.EventMovesP99, f.SetupP99Ms = Percentile(moves, 99), Percentile(eventMoves, 99), Percentile(setups, 99)
 	return hundredths(mean(append(hitBad, otherBad...)))
 }

@@ -39,8 +39,8 @@ func PrintFindings(w io.Writer, prefix string, findings []Finding) {
 func (f *FleetScore) print(w io.Writer) {
 	fmt.Fprintf(w, "%d calls (%d packets, %d fluid, %d thin), %d never seated; set-up p99 %d ms; fullest relay %g%%; %d reports acknowledged\n",
 		f.Calls, f.Media["packets"], f.Media["fluid"], f.Media["thin"], f.Unseated, f.SetupP99Ms, f.FullestPct, f.Reports)
-	fmt.Fprintf(w, "%d hit: %g%% refused, moves p99 %d, bad seconds %g%% against %g%% for the rest\n",
-		f.Hit, f.HitRefusedPct, f.HitMovesP99, f.HitBadPct, f.OtherBadPct)
+	fmt.Fprintf(w, "%d hit: %g%% refused, moves p99 %d (%d for one event), bad seconds %g%% against %g%% for the rest\n",
+		f.Hit, f.HitRefusedPct, f.HitMovesP99, f.EventMovesP99, f.HitBadPct, f.OtherBadPct)
 	for _, media := range slices.Sorted(maps.Keys(f.Failover)) {
 		s := f.Failover[media]
 		fmt.Fprintf(w, "failover of %d %s calls: p50/p99/max %d/%d/%d ms\n", s.Count, media, s.P50Ms, s.P99Ms, s.MaxMs)

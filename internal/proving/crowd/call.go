@@ -195,7 +195,7 @@ func (c *Call) Line() *record.Call {
 		s := &c.streams[i]
 		line.Seated = line.Seated && s.first != 0
 		lastFirst = max(lastFirst, s.first)
-		line.Moves = max(line.Moves, int(s.moves))
+		line.Moves, line.EventMoves = max(line.Moves, int(s.moves)), max(line.EventMoves, int(s.eventMoves))
 		line.FailoverMs = max(line.FailoverMs, int(s.failover.Milliseconds()))
 		line.LongestGapMs = max(line.LongestGapMs, int(s.longestGap.Milliseconds()))
 		line.BadPct = max(line.BadPct, math.Round(10000*s.badShare(c))/100)

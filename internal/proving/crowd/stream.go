@@ -19,9 +19,9 @@ type stream struct {
 	relay       string
 	longestGap  time.Duration
 
-	// path is the sender's choice.
-	path  string
-	moves int32
+	// path is the sender's choice. Of its moves, recent were made since the scenario's given event, and at most eventMoves for any one.
+	path                             string
+	moves, recent, event, eventMoves int32
 
 	// struck is when a fault last hit its relay, and silenced that no later frame has played since.
 	silenced         bool
@@ -38,9 +38,23 @@ func (s *stream) chose(now time.Duration, c *Call, path string) {
 		return
 	}
 	if s.path != "" && s.first != 0 && now >= c.stage.Start && !c.ended {
-		s.moves++
+		if event := c.stage.lastRelayEvent(now); event != s.event {
+			s.event, s.recent = event, 0
+		}
+		s.moves, s.recent = s.moves+1, s.recent+1
+		s.eventMoves = max(s.eventMoves, s.recent)
 	}
 	s.path = path
+}
+
+// lastRelayEvent numbers the latest event that acted on relays. Moves before the first count as its own.
+func (st *Stage) lastRelayEvent(now time.Duration) (number int32) {
+	for _, e := range st.Scenario.Events {
+		if st.Start+e.At-st.Slack <= now && len(Targets(st.Scenario, e)) > 0 {
+			number++
+		}
+	}
+	return max(number, 1)
 }
 
 // play takes a frame that was shown on time, after a gap of the given length.

@@ -188,6 +188,8 @@ type Call struct {
 	// The rest are additions to the format.
 	Broken  []string `json:"broken,omitempty"`  // the promises that a whole call broke
 	Dropped bool     `json:"dropped,omitempty"` // it lost its seat without being told
+	// EventMoves is the most of its Moves that fell between one event on relays and the next.
+	EventMoves int `json:"event_moves,omitempty"`
 }
 
 func (Join) ev() string     { return "join" }
