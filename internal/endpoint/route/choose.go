@@ -312,6 +312,9 @@ func (r *Router) betterHome() (*relay, cause) {
 	if y := first(front, func(y *relay) bool { return answers(y) && (r.worsened(y) || r.blindlyBetter(y)) }); y != nil {
 		return y, worsenedHome
 	}
+	if y := first(others, r.desertedFor); y != nil {
+		return y, worsenedHome
+	}
 	if y := first(front, func(y *relay) bool {
 		return answers(y) && (r.outclasses(y, home, r.marginAtHome()) || home.Health < y.Health/2)
 	}); y != nil {

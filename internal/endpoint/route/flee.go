@@ -91,10 +91,21 @@ func (r *Router) blindlyBetter(y *relay) bool {
 		}) {
 			return r.probesHeld(y, 2)
 		}
-		// A peer that fled at once has left us no media to see holes in. If we stayed, it would have to come back.
-		if gone && !p.has(func(w *path) bool { return w.relay == r.home && w.peerWants != 0 }) &&
-			y.anyLink(func(k *link) bool { return k.seat == seated && r.reached(k.seatedAt+leftFor) }) {
-			return r.probesHeld(y, 1)
+	}
+	return false
+}
+
+// desertedFor reports that a peer's media left the home for y, in another region, a while ago, and that probes are
+// being held back. A peer that fled at once has left us no media to see holes in. If we stayed, it would have to come back.
+func (r *Router) desertedFor(y *relay) bool {
+	if !y.mapped() || y.Region == r.home.Region || r.now < r.fled+poorFor || !r.usable(y) {
+		return false
+	}
+	for p := range r.eachPeer {
+		if !p.has(func(w *path) bool { return w.relay == r.home && w.peerWants != 0 }) && p.has(func(w *path) bool {
+			return w.relay == y && w.state == Open && w.peerWants != 0 && r.reached(w.link().seatedAt+leftFor)
+		}) {
+			return r.probesHeld(r.home, 1)
 		}
 	}
 	return false

@@ -131,3 +131,15 @@ func TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext(t *testing.T) {
 		t.Errorf("%v whole calls were hit, and had %.1f%% bad seconds", calls, bad/calls)
 	}
 }
+
+func TestCallsThatFleeASpoiledRegionDoNotGoBackToIt(t *testing.T) {
+	s := only(small(t).Scaled(4), scenario.Event{At: time.Second, Do: scenario.Degrade, Target: "region:warsaw", LossPct: 12, Delay: 150 * time.Millisecond}, 9*time.Second)
+	s.FeedbackDelay = []scenario.FeedbackDelay{{During: scenario.Window{time.Second, s.Duration}, Min: time.Second, Max: 2 * time.Second}}
+	s.Fleet.PartyMix = map[int]float64{2: 1}
+	run, score := play(t, s, Options{})
+	n := 0
+	for _, call := range record.All[record.Call](run[record.CallsFile]) {
+		if call.Hit && call.Moves > 2 { n++ }
+	}
+	t.Error(n, score.Hit, score.HitMovesP99, score.HitBadPct)
+}
