@@ -29,6 +29,16 @@ func only(s *scenario.Scenario, e scenario.Event, lasting time.Duration) *scenar
 	return s
 }
 
+// spoil makes a region's relays lossy and slow, from 1 s on.
+func spoil(region string) scenario.Event {
+	return scenario.Event{At: time.Second, Do: scenario.Degrade, Target: scenario.Target("region:" + region), LossPct: 20, Delay: 150 * time.Millisecond}
+}
+
+func withLateFeedback(s *scenario.Scenario) *scenario.Scenario {
+	s.FeedbackDelay = []scenario.FeedbackDelay{{During: scenario.Window{time.Second, s.Duration}, Min: time.Second, Max: 2 * time.Second}}
+	return s
+}
+
 func play(t *testing.T, s *scenario.Scenario, o Options) (record.Run, *check.FleetScore) {
 	t.Helper()
 	o.Scale = 1
@@ -117,8 +127,7 @@ func TestLostRequestsDoNotScatterTheFailingOverOfAFullFleet(t *testing.T) {
 }
 
 func TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext(t *testing.T) {
-	s := only(small(t).Scaled(0.3), scenario.Event{At: time.Second, Do: scenario.Degrade, Target: "region:warsaw", LossPct: 20, Delay: 150 * time.Millisecond}, 6*time.Second)
-	s.FeedbackDelay = []scenario.FeedbackDelay{{During: scenario.Window{time.Second, s.Duration}, Min: time.Second, Max: 2 * time.Second}}
+	s := withLateFeedback(only(small(t).Scaled(0.3), spoil("warsaw"), 6*time.Second))
 	s.Fleet.Access, s.Fleet.PartyMix = s.Fleet.Access[1:], map[int]float64{2: 1}
 	run, _ := play(t, s, Options{Whole: 60, WholeIn: "warsaw"})
 	var bad, calls float64
@@ -133,13 +142,17 @@ func TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext(t *testing.T) {
 }
 
 func TestCallsThatFleeASpoiledRegionDoNotGoBackToIt(t *testing.T) {
-	s := only(small(t).Scaled(4), scenario.Event{At: time.Second, Do: scenario.Degrade, Target: "region:warsaw", LossPct: 12, Delay: 150 * time.Millisecond}, 9*time.Second)
-	s.FeedbackDelay = []scenario.FeedbackDelay{{During: scenario.Window{time.Second, s.Duration}, Min: time.Second, Max: 2 * time.Second}}
+	need.TimeOrCI(t)
+	s := withLateFeedback(only(load(t, "six-sites").Scaled(0.04), spoil("mumbai"), 12*time.Second))
 	s.Fleet.PartyMix = map[int]float64{2: 1}
 	run, score := play(t, s, Options{})
-	n := 0
+	restless := 0
 	for _, call := range record.All[record.Call](run[record.CallsFile]) {
-		if call.Hit && call.Moves > 2 { n++ }
+		if call.Moves > 2 {
+			restless++
+		}
 	}
-	t.Error(n, score.Hit, score.HitMovesP99, score.HitBadPct)
+	if restless > score.Hit/400 {
+		t.Errorf("%d of %d calls moved three times or more", restless, score.Hit)
+	}
 }
