@@ -85,6 +85,9 @@ func (o *port) Send(now time.Duration, p route.Path, to wire.Mask, body []byte) 
 
 func (o *port) Candidates(peer wire.Slot) []route.Candidate { return o.e.router.Candidates(peer) }
 func (o *port) Want(now time.Duration, p route.Path)        { o.e.router.Want(now+o.e.dialled, p) }
+func (o *port) Insure(now time.Duration)                    { o.e.router.Insure(now + o.e.dialled) }
+func (o *port) Detours(p route.Path) []route.Path           { return o.e.router.Detours(p) }
+func (o *port) SetThin(thin bool)                           { o.e.router.SetThin(thin) }
 
 func (o *port) seal(now time.Duration, t wire.Type, p route.Path, to wire.Mask, b []byte) (uint32, bool) {
 	counter := &o.counters[t-wire.Media]

@@ -34,6 +34,7 @@ const (
 	poorHome
 	unusedHome
 	farHome
+	slowHome
 )
 
 // waits says for how long a cause must last, drawn evenly between two times. The less the need, the wider the spread.
@@ -45,6 +46,7 @@ var waits = [...][2]time.Duration{
 	poorHome:     {time.Second, 2500 * time.Millisecond},
 	unusedHome:   {2 * time.Second, 2 * time.Second},
 	farHome:      {5 * time.Second, 25 * time.Second},
+	slowHome:     {0, 100 * time.Millisecond},
 }
 
 type plannedMove struct {
@@ -199,6 +201,9 @@ func (r *Router) sort() {
 	r.appendRest(r.usable)
 	r.appendRest(func(*relay) bool { return true })
 
+	if o := r.order; len(o) >= watched && r.shortens(o[2], o[1]) {
+		o[1], o[2] = o[2], o[1]
+	}
 	// The last watched place goes to another region, in case all of this one fails.
 	if i := slices.IndexFunc(r.order[:good], func(y *relay) bool { return y.Region != r.home.Region }); i >= watched {
 		y := r.order[i]
@@ -314,6 +319,9 @@ func (r *Router) betterHome() (*relay, cause) {
 	}
 	if y := first(others, r.desertedFor); y != nil {
 		return y, worsenedHome
+	}
+	if y := first(front, func(y *relay) bool { return answers(y) && r.shortens(y, home) }); y != nil {
+		return y, slowHome
 	}
 	if y := first(front, func(y *relay) bool {
 		return answers(y) && (r.outclasses(y, home, r.marginAtHome()) || home.Health < y.Health/2)

@@ -166,6 +166,7 @@ func (r *Router) announce(p *peer, w *path, out Output) {
 	if w.tries = oneMore(w.tries); m.flags&asks == 0 {
 		w.tries = 0
 	}
+	r.talkedUntil = min(max(r.talkedUntil, r.now)+thinGap, r.now+2*thinBurst)
 	w.said, w.owed, w.presented, w.sent = m.flags, false, r.now, r.now
 	r.reached(r.nextPresence(p, w, m))
 	r.keepBeat(w, m, out)

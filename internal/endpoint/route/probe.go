@@ -130,7 +130,8 @@ func (r *Router) probeReply(y *relay, k *link, counter uint32, m wire.ProbeReply
 	} else if g.loss = 0; least != 0 {
 		g.rtt = min(g.rtt, least) // a probe waits behind its own connection's media, which is no fault of the relay
 	}
-	if r.now-sent < heldBack && k.seat != joining {
+	// A reply that was held back, however briefly, may have outlived its relay. It does not answer for a later request.
+	if r.now-sent < heldBack && sent >= k.asked-counterStep && k.seat != joining {
 		r.answered(k, m.Cookie, r.now-sent)
 	} else if k.heard > sent {
 		m.Load.Draining = y.Draining // a Pong has said since

@@ -8,6 +8,9 @@ import "time"
 // In a group, a peer's idle paths together are tried no more often than fewPaths would be.
 const fewPaths = 3
 
+// thinGap holds Presence to about 30 kbit/s, once it has run thinBurst ahead of that. A plain failover stays within the burst.
+const thinGap, thinBurst = 40 * time.Millisecond, 300 * time.Millisecond
+
 // works reports that a path has nothing to prove. If the peer does not hear us, it does the asking.
 func (w *path) works(m presence) bool { return w.proven && m.flags&hearsYou != 0 && w.checked == 0 }
 
@@ -50,7 +53,27 @@ func (r *Router) justTold(p *peer, w *path) bool {
 		w.relay == nil && !w.busy(r.now) && p.has(func(w *path) bool { return w.relay != nil && r.hears(w) })
 }
 
+// SetThin says whether the uplink is so thin that Presence and notes would crowd out the picture.
+func (r *Router) SetThin(thin bool) { r.thin = thin }
+
+// nextPresence is when a path's next Presence is due. On a thin uplink all paths
+// share one every thinGap, those in use counting double. Media need not wait for it, so that delays little.
 func (r *Router) nextPresence(p *peer, w *path, m presence) time.Duration {
+	due := r.presenceWanted(p, w, m)
+	if !r.thin || !p.everOpen || w.presented == 0 || r.talkedUntil < r.now+thinBurst {
+		return due
+	}
+	var gap time.Duration
+	for p := range r.eachPeer {
+		gap += thinGap * time.Duration(len(p.paths))
+	}
+	if w.relay != nil && w.busy(r.now) {
+		gap /= 2
+	}
+	return max(due, w.presented+min(gap, idleEvery))
+}
+
+func (r *Router) presenceWanted(p *peer, w *path, m presence) time.Duration {
 	const steady = hearsYou | wantsPath | beats
 	changed := (m.flags^w.said)&steady != 0 && w.proven
 	switch {

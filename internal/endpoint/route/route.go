@@ -87,6 +87,11 @@ type Router struct {
 	lastLost time.Duration
 	// relayed is when a path through some relay was last wanted.
 	relayed time.Duration
+	// insured is when Insure was last called, and thin what SetThin last said.
+	insured time.Duration
+	thin    bool
+	// talkedUntil is when the Presence sent so far would have been, at one every thinGap.
+	talkedUntil time.Duration
 
 	peers     [wire.MaxParties]*peer
 	seen      [wire.MaxParties]noteSeen

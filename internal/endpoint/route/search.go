@@ -76,6 +76,7 @@ func (r *Router) claimSeats() {
 			r.search(p)
 		}
 	}
+	r.claimInsurance()
 	// A call with no seat yet must not wait for its home to be proved dead before it meets others.
 	if r.home.claim != unclaimed && !r.home.held() && (r.barred(r.home) || r.home.silent(r.now)) {
 		r.seek(r.order[1:], priority)

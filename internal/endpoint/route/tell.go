@@ -48,6 +48,9 @@ func (r *Router) askAfter() time.Duration {
 	if r.home != nil && r.home.mapped() {
 		return 2*wideFor/3 + time.Duration(r.seat%1024)*wideFor/1024
 	}
+	if r.thin {
+		return wideFor / 2 // a Hello to each coordinator takes as long as several frames
+	}
 	return 2 * widenEvery
 }
 

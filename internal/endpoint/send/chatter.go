@@ -1,6 +1,8 @@
 package send
 
 import (
+	"time"
+
 	"github.com/harborline/harborline/internal/endpoint/plan"
 )
 
@@ -18,6 +20,25 @@ func (s *Sender) Chatter(network string, size int) {
 		s.chatter.bytes += size
 		s.chatter.frame += size
 	}
+}
+
+// On an uplink under thinUplink, in bytes a second, a failover's own chatter would make the frames late.
+// Every call starts from a low guess, so that must have lasted for thinAfter.
+const thinUplink, thinAfter = 1_000_000.0 / 8, 500 * time.Millisecond
+
+// noteThin tells the router whether to spare its words.
+func (s *Sender) noteThin(now time.Duration, audience []*peer) {
+	rate := s.group.Rate()
+	if len(audience) == 1 && !s.group.Shared() {
+		if rate = 0; audience[0].outlook.Measured || audience[0].moved {
+			rate = audience[0].outlook.Train
+		}
+	}
+	if rate == 0 || rate >= thinUplink {
+		s.roomyAt = now
+	}
+	s.thin = now-s.roomyAt > thinAfter
+	s.Network.SetThin(s.thin)
 }
 
 // tick ends a frame.

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/forecast"
@@ -14,16 +15,33 @@ const (
 	recovering = 150 * time.Millisecond
 	// together is how far apart two relays are first heard when it was our own link that came back.
 	together = 45 * time.Millisecond
+	// relaysFirst is how long a group looks for another relay before it sends to each peer directly.
+	relaysFirst = 500 * time.Millisecond
 )
 
 // successor returns the path to take when there is none. In a group a relay that is
 // still opening comes before direct paths, which would each need an upload of their own.
-func (s *Sender) successor(p *peer) *path {
+func (s *Sender) successor(now time.Duration, p *peer) *path {
 	relayed := p.best(func(c *path) bool { return c.Relay != "" && (c.State == route.Open || c.State == route.Opening) })
+	if relayed == nil && now-p.relayedAt <= relaysFirst {
+		relayed = p.best(func(c *path) bool { return c.Relay != "" && c.State == route.Doubted })
+	}
 	if relayed != nil && s.group.Shared() && p.active != nil {
 		return relayed
 	}
 	return p.best(func(c *path) bool { return c.State != route.Standby })
+}
+
+// lastResort returns a direct path, once no relay has brought word of the peer for too long.
+// Relays that are dead or full keep offering new paths to try, so their number is no sign of hope.
+func (r *routes) lastResort(now time.Duration) *path {
+	if slices.ContainsFunc(r.paths, func(c *path) bool { return c.Relay != "" && c.Heard && !c.Stranded }) {
+		r.relayedAt = now
+	}
+	if r.active == nil || r.active.Relay == "" || now-r.relayedAt <= relaysFirst {
+		return nil
+	}
+	return r.best(func(c *path) bool { return c.Relay == "" && c.State == route.Open && !c.Stranded })
 }
 
 // escape looks for a way off a path that is not known to work. Most silences are
@@ -34,10 +52,8 @@ func (s *Sender) escape(now time.Duration, p *peer, also *path) {
 		p.best(func(c *path) bool { return c.State == route.Open && !c.sameLinks(from) }) == nil {
 		return // the relay answers, so this is an access link's doing, and another relay would need an upload of its own
 	}
-	// With several peers, a direct path would need an upload of its own: give the relays time first.
-	allowed := func(c *path) bool {
-		return c != from && (c.Relay != "" || len(s.peers) == 1 || now-from.survey.since > 2*frame.Deadline)
-	}
+	// With several peers, a direct path would need an upload of its own: it is only a last resort.
+	allowed := func(c *path) bool { return c != from && (c.Relay != "" || len(s.peers) == 1 || from.Relay == "") }
 	to := p.best(func(c *path) bool { return allowed(c) && c.State == route.Open && !c.Stranded })
 	if other := p.best(func(c *path) bool { return allowed(c) && c.State == route.Open && !c.sameLinks(from) }); to == nil &&
 		other != nil && (!s.group.Shared() || other.Relay != from.Relay) && from.State == route.Doubted && now-from.survey.since > together {

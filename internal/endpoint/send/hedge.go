@@ -15,12 +15,17 @@ const (
 	shakyFor   = 10 * time.Second
 	// hedgeShare is the most of a call's time that is spent sending twice, which keeps it under twice its played bytes.
 	hedgeShare = 0.4
+	// A stall within stallsAgain of leaving another network for one is probably in a link that both paths
+	// cross, and a copy would halve what is left of it. That is believed until commonFor after the last.
+	stallsAgain, commonFor = 1500 * time.Millisecond, 4 * time.Second
 )
 
 // hedging is the use of a second network while the first still works.
 type hedging struct {
 	// hedgeCredit is for how long the media may yet be sent twice.
 	hedgeCredit, shakyUntil time.Duration
+	// fledAt is when the media last left a network that had stalled.
+	fledAt, commonUntil time.Duration
 	// turn says which network the next report takes.
 	turn bool
 }
@@ -41,11 +46,17 @@ func (s *Sender) hedge(now time.Duration, p *peer, was *path) *path {
 	if v := &from.survey; v.measured && (v.wait > stallQueue || logRate(v.rate) < v.usual-nearEqual) {
 		p.shakyUntil = now + shakyFor
 	}
+	if from.survey.wait > stallQueue && (now < p.commonUntil || p.fledAt != 0 && now-p.fledAt < stallsAgain) {
+		p.commonUntil = now + commonFor
+	}
 	affordable := p.hedgeCredit >= time.Second/2 || was != nil && p.hedgeCredit >= 0
 	if len(s.peers) > 1 || now > p.shakyUntil || from.survey.rate > hedgeBelow || !affordable {
 		return nil
 	}
 	return p.best(func(c *path) bool {
+		if now < p.commonUntil && (c.Near == from.Near || c.Far == from.Far) {
+			return false
+		}
 		// Two paths that share one link and run equally fast are both held back by that one.
 		return c.spareFor(from) && c.survey.measured && p.widths.roomForCopy(c, from) && math.Abs(logRate(c.survey.rate)-logRate(from.survey.rate)) > nearEqual/2
 	})
@@ -73,6 +84,9 @@ func (s *Sender) FeedbackPaths(slot wire.Slot, by route.Path, quiet bool, to []r
 		second = p.best(func(c *path) bool { return c != first && (c.State == route.Open || c.State == route.Opening) })
 	} else if second == nil && quiet {
 		second = p.best(func(c *path) bool { return c.State == route.Open && !c.sameLinks(first) })
+	}
+	if second == nil && first.Relay == "" && max(p.jam.Age, p.outlook.Queue) > stallQueue {
+		second = p.best(func(c *path) bool { return c.State == route.Open && c.Relay != "" })
 	}
 	// On a thin link our reports queue behind our own media. Each repeats the last, so two networks can take turns.
 	if p.turn = !p.turn; second == nil && p.turn && p.scout.inNeed && p.chosenAt < p.shakyUntil {

@@ -81,7 +81,7 @@ func (l *layer) reference(now time.Duration, number uint32, audience []*peer, ke
 	safe := l.safest(number, audience)
 	intact, needKey, unsure, unheard := l.head != nil, false, false, false
 	for _, p := range audience {
-		intact = intact && l.intact(p) && (keyFramesOnly || safe == nil || !l.futile(number, safe, p))
+		intact = intact && !p.beacon.due && l.intact(p) && (keyFramesOnly || safe == nil || !l.futile(number, safe, p))
 		needKey = needKey || p.needKey && !l.keyOnItsWay(p)
 		unsure, unheard = unsure || p.unsure(now), unheard || p.unreported(now)
 	}
@@ -252,7 +252,7 @@ func (l *layer) report(p *peer, r body.Layer) {
 		switch last := f.expired[p.slot]; {
 		case f.state[p.slot] == unsent || f.state[p.slot] == usable:
 		case r.Has(f.number):
-			f.state[p.slot] = usable
+			f.state[p.slot], p.beacon.flowing = usable, 0
 		case r.Usable != 0 && f.number < r.Newest, last != nil && last.Fate != forecast.InFlight:
 			f.state[p.slot] = dead
 		}

@@ -41,6 +41,9 @@ func newWitness(seed uint64, keyFramesOnly bool) *witness {
 type witnessNetwork witness
 
 func (w *witnessNetwork) Candidates(wire.Slot) []route.Candidate { return w.paths }
+func (w *witnessNetwork) Insure(time.Duration)                   {}
+func (w *witnessNetwork) Detours(route.Path) []route.Path        { return nil }
+func (w *witnessNetwork) SetThin(bool)                           {}
 func (w *witnessNetwork) Want(time.Duration, route.Path)         {}
 
 func (w *witnessNetwork) Send(now time.Duration, _ route.Path, _ wire.Mask, b []byte) (uint32, bool) {

@@ -26,8 +26,10 @@ type routes struct {
 	moved             bool
 	// flowedAt is when the active path was last not stalled.
 	flowedAt time.Duration
-	scout    scout
-	shake    shake
+	// relayedAt is when the peer was last heard through some relay.
+	relayedAt time.Duration
+	scout     scout
+	shake     shake
 	hedging
 	// busyUntil is when our own link will have sent what it holds, for when no one path's forecast knows.
 	busyUntil time.Duration
@@ -118,10 +120,12 @@ func (s *Sender) choosePath(now time.Duration, p *peer) {
 		p.lengths.note(c)
 		s.weigh(now, p, c)
 	}
-	also := p.also
+	also, direct := p.also, p.lastResort(now)
 	switch p.also = nil; {
+	case direct != nil:
+		s.move(now, p, direct, whyNoRelay)
 	case p.active == nil || !slices.Contains(p.paths, p.active):
-		s.move(now, p, s.successor(p), whyClosed)
+		s.move(now, p, s.successor(now, p), whyClosed)
 	case p.active.State == route.Open && !p.active.Stranded:
 		s.improve(now, p, also)
 	default:
@@ -141,34 +145,38 @@ func (s *Sender) choosePath(now time.Duration, p *peer) {
 
 // improve looks for a better path than one that works.
 func (s *Sender) improve(now time.Duration, p *peer, also *path) {
+	from := p.active
 	to, why := s.better(now, p)
 	if why != whyStall {
 		p.flowedAt = now
-	} else if now-p.flowedAt < together && !to.sameLinks(p.active) {
+	} else if now-p.flowedAt < together && !to.sameLinks(from) {
 		p.also = to // two lost packets look like a stall for a moment
 		return
 	}
 	if to != nil {
 		s.move(now, p, to, why)
 	}
-	p.also = s.hedge(now, p, also)
+	if p.also = s.hedge(now, p, also); why == whyStall && !to.sameLinks(from) {
+		p.fledAt = now
+	}
 }
 
 // Why the media moves.
 const (
-	whyFirst  = "first path"
-	whyClosed = "path closed"
-	whySilent = "silence"
-	whyStall  = "stall"
-	whyDrain  = "drain"
-	whyBetter = "better path"
+	whyFirst   = "first path"
+	whyClosed  = "path closed"
+	whySilent  = "silence"
+	whyNoRelay = "no relay"
+	whyStall   = "stall"
+	whyDrain   = "drain"
+	whyBetter  = "better path"
 )
 
 func (s *Sender) move(now time.Duration, p *peer, to *path, why string) {
 	from := p.active
 	if from == nil {
 		why = whyFirst
-	} else if why == whyClosed || why == whyStall || why == whySilent && from.State != route.Doubted {
+	} else if why == whyClosed || why == whyStall || why == whyNoRelay || why == whySilent && from.State != route.Doubted {
 		from.writtenOff = now
 	}
 	if p.active = to; to == nil {

@@ -40,6 +40,7 @@ type peer struct {
 	// failing is the chance that the newest frame, with the repair sent so far, never becomes usable.
 	failing float64
 	needKey bool
+	beacon  beacon
 
 	sent []sentPacket // in order of counter
 	// reportAt and listed are the newest report's time and count of arrivals.
@@ -99,6 +100,7 @@ func (p *peer) report(now time.Duration, f *body.Report, likelyLead time.Duratio
 		packet.Fate, packet.Arrival = forecast.Arrived, a.At
 		p.arrivedUpTo = max(p.arrivedUpTo, packet.Sent)
 		p.backlog.arrived(packet)
+		p.beacon.arrived(a.At)
 	}
 	for _, path := range p.paths {
 		path.forecast.Report(now, f.At, p.patience)

@@ -65,6 +65,9 @@ func (s *Sender) scout(now time.Duration, p *peer) {
 	// shortfall is how much less the active path is worth than a perfect one.
 	shortfall := float64(max(o.Queue-ownQueue, 0))/float64(frame.Deadline/2) +
 		logRate(enough) - logRate(min(o.Train, o.Rate)) + lossCost*o.Loss
+	if from.Relay == "" && p.jam.Age > stallQueue { // then the news of our own direction is stuck too
+		shortfall += float64(p.jam.Age) / float64(frame.Deadline/2)
+	}
 	sc.inNeed = (shortfall > needy || o.Slack() < stallQueue) && o.Measured
 	s.tryStandby(now, p, shortfall)
 	for _, c := range p.paths {
@@ -126,6 +129,10 @@ func (s *Sender) sound(now time.Duration, p *peer, c *path, quickly bool) {
 	trainSize := float64(trainLength * (len(trainPadding) + body.Overhead))
 	// Trains thin out as the credit runs down, so that some is left for a surprise.
 	trainEvery = max(trainEvery, time.Duration(-sc.credit/overdraft*float64(trainSeldom)/2))
+	patience := stallQueue / 2
+	if p.active.Relay == "" { // it may be thin by itself, and then takes longer than that over any train
+		patience = stallQueue
+	}
 	awaited := !v.measured && (len(v.sent) > 2*trainLength || c.Metered && len(v.sent) >= trainLength)
 
 	limit := overdraft
@@ -135,7 +142,7 @@ func (s *Sender) sound(now time.Duration, p *peer, c *path, quickly bool) {
 	count, size := 0, 1
 	switch {
 	case now-v.trainAt >= trainEvery && sc.credit-trainSize > -limit && v.wait < ownQueue && !awaited &&
-		(!c.sameLinks(p.active) || p.outlook.Queue+time.Duration(trainSize/p.outlook.Rate*float64(time.Second)) < stallQueue/2):
+		(!c.sameLinks(p.active) || p.outlook.Queue+time.Duration(trainSize/p.outlook.Rate*float64(time.Second)) < patience):
 		count, size, v.trainAt = trainLength, len(trainPadding), now
 	case now-c.lastSent >= tickEvery && sc.credit > -overdraft:
 		count = 1

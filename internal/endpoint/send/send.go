@@ -20,9 +20,12 @@ import (
 
 // Network is what a Sender needs from the rest of its endpoint.
 type Network interface {
-	// Candidates and Want are the route.Router's.
+	// These five are the route.Router's.
 	Candidates(peer wire.Slot) []route.Candidate
 	Want(now time.Duration, p route.Path)
+	Insure(now time.Duration)
+	Detours(p route.Path) []route.Path
+	SetThin(thin bool)
 	// Send seals a Media body and sends it by p's near leg and relay to the given lanes.
 	// It returns the packet's counter.
 	Send(now time.Duration, p route.Path, to wire.Mask, body []byte) (counter uint32, ok bool)
@@ -46,7 +49,10 @@ type Sender struct {
 	pacer      pacer
 	chatter    chatter
 	group      share.Group
+	beacons    beacons
 	roomForTwo bool // copies of the video, on the uplink
+	thin       bool // the uplink is, and last was not at roomyAt
+	roomyAt    time.Duration
 
 	captured body.Counts
 	moves    []report.Move

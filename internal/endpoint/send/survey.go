@@ -130,12 +130,18 @@ func (v *survey) waited(p *peer) time.Duration {
 // overtook is by how much the path's last packet beat one that left before it on the
 // active path. No queue that the two share can explain that.
 func (v *survey) overtook(p *peer) time.Duration {
-	switch twin := v.last.twin; {
+	twin := v.last.twin
+	switch {
 	case twin == nil || p.reportAt-v.last.Arrival > frame.Deadline:
+		return 0
 	case twin.Fate == forecast.Arrived:
 		return twin.Arrival - v.last.Arrival
-	case twin.Fate == forecast.InFlight:
-		return p.reportAt - v.last.Arrival - plan.Interval // if it was lost, the next one would show that
+	}
+	// The twin is still behind all that left before it and has not come. A frame's worth of that may simply be lost.
+	for _, s := range slices.Backward(p.sent) {
+		if s.on == p.active && s.Fate == forecast.Arrived && s.Sent < v.last.Sent {
+			return twin.Sent - s.Sent + p.reportAt - v.last.Arrival - 2*plan.Interval
+		}
 	}
 	return 0
 }

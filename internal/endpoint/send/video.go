@@ -42,6 +42,8 @@ func (s *Sender) Orders(now time.Duration) []frame.Order {
 			s.scout(now, p)
 		}
 	}
+	s.noteThin(now, audience)
+	s.planBeacons(now, audience)
 	s.chatter.tick()
 	s.orders = s.orders[:0]
 	if s.group.Shared() {
@@ -71,6 +73,9 @@ func (s *Sender) order(now time.Duration, l *layer, audience []*peer) {
 	least := math.Inf(1)
 	for _, p := range audience {
 		choice := s.choose(now, p, plan.Frame{Cost: cost, Skipped: l.skipped, Audio: s.audio.rate(p) + s.chatter.rate})
+		if p.beacon.due {
+			choice = beaconChoice
+		}
 		if s.overspent(now, p) {
 			choice = plan.Choice{Why: "most rate"}
 		}
@@ -198,4 +203,5 @@ func (s *Sender) write(now time.Duration, l *layer, number uint32, captured time
 		f.symbols[i] = repair.Symbol(piece.Append(repair.NewSymbol(len(piece.Data) + 12))).Finish()
 		s.pacer.add(l.source(f, i, f.to))
 	}
+	s.spread(now, l, f)
 }

@@ -110,6 +110,9 @@ func (g *Group) Spend(now time.Duration, size int) {
 // SpendVideo says that the next such packet is the first copy of some video or repair.
 func (g *Group) SpendVideo(now time.Duration, size int) { g.video.add(now, size) }
 
+// Rate is the uplink's, or 0 if it is unknown.
+func (g *Group) Rate() float64 { return g.rate }
+
 // Backlog is how long a packet sent now would wait for the uplink.
 func (g *Group) Backlog(now time.Duration) time.Duration { return max(g.free-now, 0) }
 
