@@ -11,7 +11,7 @@ import (
 )
 
 // A beacon is the smallest frame there is, leaning on nothing that may have been lost. It is sent whatever
-// the plan says, when the plan cannot know that the picture has stopped. See journal/beacons.md.
+// the plan says, and by every way that might work, when nothing tells us where a peer is. See journal/beacons.md.
 
 const (
 	// Beacons have four chances within the 1.5 s that a failover may take, or two where each is a key frame.
@@ -22,10 +22,6 @@ const (
 	searchFor = 2 * time.Second
 	// consent is for how long anything is sent to a peer that says nothing, as in RFC 7675.
 	consent = 30 * time.Second
-	// A picture is stuck when packets have been arriving for stuckFor, and have made no frame.
-	stuckFor = 400 * time.Millisecond
-	// beaconRoom is the least rate, in bytes a second, that has room for the floor: below it audio goes on alone.
-	beaconRoom = 240_000.0 / 8
 )
 
 var beaconChoice = plan.Choice{Kbps: frame.MinKbps, Why: "beacon"}
@@ -40,16 +36,6 @@ type beacons struct {
 type beacon struct {
 	// due says that the next frame is one, and owed that it has yet to come from the encoder and be spread.
 	due, owed bool
-	// flowing is for how long packets have arrived with no pause and no usable frame, as of the last to do so.
-	flowing, arrivedAt time.Duration
-}
-
-// arrived takes the news of a packet.
-func (b *beacon) arrived(at time.Duration) {
-	if b.flowing += max(at-b.arrivedAt, 0); at-b.arrivedAt > stuckFor/2 {
-		b.flowing = 0
-	}
-	b.arrivedAt = max(b.arrivedAt, at)
 }
 
 func (p *peer) unheard(now time.Duration) bool {
@@ -67,9 +53,8 @@ func (s *Sender) planBeacons(now time.Duration, audience []*peer) {
 			s.Network.Insure(now)
 		}
 		lost := relayed && (deaf || silent > unheardAfter && silent < searchFor && !s.thin)
-		stuck := p.beacon.flowing > stuckFor && !p.unreported(now) && (s.group.Shared() || p.outlook.Train > beaconRoom)
-		if p.beacon.due = due && (lost || stuck); p.beacon.due {
-			s.beacons.at, p.beacon.owed = now, lost
+		if p.beacon.due = due && lost; p.beacon.due {
+			s.beacons.at, p.beacon.owed = now, true
 		}
 	}
 }

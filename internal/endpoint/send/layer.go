@@ -252,7 +252,7 @@ func (l *layer) report(p *peer, r body.Layer) {
 		switch last := f.expired[p.slot]; {
 		case f.state[p.slot] == unsent || f.state[p.slot] == usable:
 		case r.Has(f.number):
-			f.state[p.slot], p.beacon.flowing = usable, 0
+			f.state[p.slot] = usable
 		case r.Usable != 0 && f.number < r.Newest, last != nil && last.Fate != forecast.InFlight:
 			f.state[p.slot] = dead
 		}

@@ -100,7 +100,6 @@ func (p *peer) report(now time.Duration, f *body.Report, likelyLead time.Duratio
 		packet.Fate, packet.Arrival = forecast.Arrived, a.At
 		p.arrivedUpTo = max(p.arrivedUpTo, packet.Sent)
 		p.backlog.arrived(packet)
-		p.beacon.arrived(a.At)
 	}
 	for _, path := range p.paths {
 		path.forecast.Report(now, f.At, p.patience)
