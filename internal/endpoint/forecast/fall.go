@@ -12,8 +12,8 @@ const (
 	fallBytes    = 4000
 	fallFor      = 80 * time.Millisecond
 	// For unsureFor after that, too few packets have crossed to measure loss by. Any over unsureFrom is taken to be unsureLoss.
-	unsureFor              = 700 * time.Millisecond
-	unsureFrom, unsureLoss = 0.04, 0.28
+	unsureFor              = 900 * time.Millisecond
+	unsureFrom, unsureLoss = 0.004, 0.28
 )
 
 // A fall is a steady link's step down to a new level. The slow means would take over a second to follow it,

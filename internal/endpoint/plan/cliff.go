@@ -19,7 +19,11 @@ const (
 	// We hold back until feedback speaks of what we sent cliffNews after it, or for holdFor.
 	cliffNews = 50 * time.Millisecond
 	holdFor   = 800 * time.Millisecond
-	// Our queue is meanwhile taken to be bracedQueue, which leaves no repair, the smallest frames, and only one in four.
+	// It is hinted at once that audio is hintAge older, and feedback hintLate late. Two frames in hintEvery are then cut to hintKbps.
+	hintAge, hintLate = 37 * time.Millisecond, 42 * time.Millisecond
+	hintEvery         = 300 * time.Millisecond
+	hintKbps          = 600
+	// While we hold back, our queue is taken to be bracedQueue, which leaves no repair, the smallest frames, and only one in four.
 	bracedQueue = 2 * floorPatience
 )
 
@@ -33,7 +37,7 @@ type Jam struct {
 // says so is stuck behind the peer's media, and every frame at the old rate adds several frames' wait.
 // Cliffs are rare, and a few small frames freeze nothing, so it takes no evidence to hold back.
 // A satellite has no slack even for those. The zero value is ready to use.
-type Cliff struct{ at, calmSince time.Duration }
+type Cliff struct{ at, calmSince, hintedAt time.Duration }
 
 // Watch takes the state of both directions, once for each frame.
 func (c *Cliff) Watch(now time.Duration, jam Jam, o *Outlook) {
@@ -47,6 +51,21 @@ func (c *Cliff) Watch(now time.Duration, jam Jam, o *Outlook) {
 		c.at = now - jam.Age
 	}
 	c.calmSince = now
+}
+
+// Trim makes a frame smaller at the first hint of a cliff, which is too common to skip one for.
+// If the cliff is real, a frame at the old rate would add over 100 ms to the gap.
+func (c *Cliff) Trim(now time.Duration, jam Jam, o *Outlook, choice Choice) Choice {
+	if jam.Age < hintAge || o.Late < hintLate || now-c.calmSince < calmFor || o.Recent < harmlessKbps {
+		return choice
+	}
+	if now-c.hintedAt > hintEvery {
+		c.hintedAt = now
+	}
+	if now-c.hintedAt < 3*Interval/2 {
+		choice.limit(hintKbps, "uncertain")
+	}
+	return choice
 }
 
 // Hold allows in an outlook for a cliff that feedback has yet to speak of.

@@ -87,7 +87,7 @@ func (s *Sender) choose(now time.Duration, p *peer, f plan.Frame) plan.Choice {
 	o := p.hedge.Apply(now, p.jam.Age, p.outlook)
 	p.cliff.Watch(now, p.jam, &o)
 	p.cliff.Hold(now, &o)
-	return plan.Next(o, f)
+	return p.cliff.Trim(now, p.jam, &o, plan.Next(o, f))
 }
 
 // carrier is the path that a peer's media takes, and second the one that takes a copy of it, if any.

@@ -154,7 +154,7 @@ func (s *Sender) neediest(now time.Duration, window []*sentFrame, p *peer) int {
 		}
 		if s.precious(f) || !p.outlook.PastSaving(age) {
 			if tolerance = p.outlook.Tolerance(age); f.number == s.layers[p.Layer].restart && p.outlook.Severe() {
-				tolerance = min(tolerance, restartFail)
+				tolerance = min(tolerance, f.restartTolerance())
 			}
 		}
 		if s.odds.Frames[i].Fail > tolerance {

@@ -16,6 +16,10 @@ const (
 	// unless it would take restartWithin to get there.
 	restartFail   = 0.12
 	restartWithin = 9 * plan.Interval
+	// After overdueAfter frames, another failure would take the gap past a second, so the chance is overdueFail.
+	overdueAfter, overdueFail = 20, 0.03
+	// A frame sent while a cliff is feared gets a mix once the safe one is drainedAfter frames old. Our queue has then mostly gone.
+	drainedAfter = 13
 )
 
 // While feedback is held back, one loss beyond repair would freeze the picture until we heard of it. So on
@@ -42,6 +46,31 @@ func (l *layer) futile(number uint32, safe *sentFrame, p *peer) bool {
 func (l *layer) noteRestart(p *peer) {
 	if l.anchor == l.head.number && p.outlook.Severe() && p.outlook.Arrival() < restartWithin {
 		l.restart = l.anchor
+	}
+}
+
+// back is how many frames back its reference is, or 0 if it has none.
+func (f *sentFrame) back() uint32 {
+	if f.parent == nil {
+		return 0
+	}
+	return f.number - f.parent.number
+}
+
+// restartTolerance is the most chance of failing that a restart may be left with.
+func (f *sentFrame) restartTolerance() float64 {
+	if f.back() > overdueAfter {
+		return overdueFail
+	}
+	return restartFail
+}
+
+// protectBraced guards a new frame against loss that no feedback has yet been able to tell of.
+func (s *Sender) protectBraced(l *layer, f *sentFrame) {
+	for _, p := range s.peers {
+		if p.outlook.Braced && f.back() > drainedAfter && f.to.has(p.slot) {
+			s.pacer.add(l.repairFor([]*sentFrame{f}, false, p, s.peers))
+		}
 	}
 }
 

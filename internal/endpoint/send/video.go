@@ -204,4 +204,5 @@ func (s *Sender) write(now time.Duration, l *layer, number uint32, captured time
 		s.pacer.add(l.source(f, i, f.to))
 	}
 	s.spread(now, l, f)
+	s.protectBraced(l, f)
 }
