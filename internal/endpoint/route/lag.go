@@ -26,6 +26,8 @@ type lag struct {
 	home *relay
 	// usual is how much later the home's clock reads, and rise how far the last rounds were above it.
 	usual, rise time.Duration
+	// outward is the home's own usual trip.
+	outward time.Duration
 	// jumps counts the rounds in a row that rose by a jump.
 	jumps uint8
 }
@@ -51,21 +53,23 @@ func (r *Router) compareLags(y *relay, k *link, t trip) {
 	for _, z := range r.order[:min(len(r.order), watched)] {
 		if other := z.link(k.lane); ok && other != nil && z != r.home && (y == z || y == r.home) {
 			if standby, ok := other.gauge.trip(t.sent); ok {
-				other.gauge.lag.sample(r.home, home.outward-standby.outward)
+				other.gauge.lag.sample(r.home, home.outward, standby.outward)
 			}
 		}
 	}
 }
 
-func (l *lag) sample(home *relay, later time.Duration) {
-	if l.home != home {
-		*l = lag{home: home, usual: later}
+func (l *lag) sample(home *relay, outward, standby time.Duration) {
+	later := outward - standby
+	// A standby that wakes answers probes that waited for it. That it is then prompt again is no fault of the home's.
+	if l.home != home || later-l.usual >= jump && outward-l.outward < jump/2 {
+		*l = lag{home: home, usual: later, outward: outward}
 	}
 	if l.rise = later - l.usual; l.rise >= jump {
 		l.jumps = oneMore(l.jumps)
 		return
 	}
-	l.usual, l.jumps = l.usual+l.rise/4, 0
+	l.usual, l.outward, l.jumps = l.usual+l.rise/4, min(outward, l.outward+(outward-l.outward)/4), 0
 }
 
 // worsened reports that the home has suddenly got slower, by enough to make y the better relay.
