@@ -35,6 +35,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 |---|---|---|
 | [paths](paths.md) | Move to a better path at once, and copy onto a second network while the first is shaky. | `8afdeda` |
 | [failover](failover.md) | Join an agreed standby at the first silence, with media behind the Join, and hold no seat there. | `c36a465` |
+| [beacons](beacons.md) | A sender that hears nothing sends small frames to its standbys. Six other ways to shorten a harsh failover gained nothing. | `44f89dc` |
 | [hidden-queues](hidden-queues.md) | Follow an access link's queue across changes of path, and copy onto a second network only with proof of room. | `2f4f261` |
 | [groups](groups.md) | Send layers, and budget each access link as a whole. | `73cb313` |
 | [group-needs](group-needs.md) | Split a downlink by need, and read a link's rate from the spacing of packets. Failover in harsh groups still breaks. | `0c66eeb` |

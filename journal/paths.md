@@ -63,6 +63,23 @@ other party's media, on the very link that had stalled.
 - **Feeding tiny probes to the capacity forecast.** Behind someone else's queue, half a second between two of them read
   as 8 kbit/s, and the next failover inherited that.
 
+## A link that two paths share
+
+Random calls in which one party has two networks had 25.6% bad seconds (894 calls of two parties, from `--chaos`). When the *other* party's link fell, the sender
+went back and forth between the two, and then sent a copy on both, which halved what was left.
+
+| After a second stall within 1.5 s | Those calls | `--pairs 200` |
+|---|---|---|
+| Nothing | 25.6% | 4.2% |
+| Move only on proof that the other path is quicker, and no copies | 23.5% | 4.7% |
+| Forget how wide the shared link has been | 24.5% | 4.4% |
+| **No copies for 4 s** | 23.8% | 4.3% |
+
+Remembering a network's rate from one relay to the next, and saving the scout's credit for trains, changed nothing that we could measure.
+
+A direct path that jammed was left late. A probe had to be seen to overtake within a window of 7 ms in every 100, its report came back through
+the jam, and on a path under 450 kbit/s no train was ever sent. With those mended, calls whose direct path falls went from 23.0% to 22.1%.
+
 ## Left to do
 
 Two networks are never added together, though on `walk-in` their sum would often be sharper than either. With late
