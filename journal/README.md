@@ -26,6 +26,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [tls](tls.md) | Spread a busy TLS lane over eight connections, and do not take its stragglers for loss. | |
 | [two-way](two-way.md) | Budget for feedback, and take a jam the other way as a warning only once two have struck both ways. | `6697562` |
 | [way-back](way-back.md) | Keep a sharp picture going when only feedback stalls, and do not probe a link for wavering. | |
+| [late-feedback](late-feedback.md) | Send less only while a relay fails, and anchor frames on lossy links. Sending less whenever feedback is late buys mush. | |
 | [sharing](sharing.md) | Yield to other traffic until yielding proves futile, and then hold 48% of the link. | `9c00e98` |
 | [overflow](overflow.md) | Find policers and shallow queues by where losses fall, and cap what a receiver can ask for. | |
 
@@ -65,7 +66,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [lab](lab.md) | Give each node a namespace, route in user space, and queue in the kernel. | `136d9ca`, `caa2636` |
 | [lab-agreement](lab-agreement.md) | Trust the simulator only as far as the lab agrees. It found that token buckets fool trains. | `8404672` |
 | [relay-benchmark](relay-benchmark.md) | Confine the relay and its interrupts to some cores, and make a veth behave like a card. | |
-| [fleet-real](fleet-real.md) | Run the fleet on separate machines. It keeps every promise through a lost site at 100,000 calls. At 300,000 it recovers, with 1.1% of the hit calls late. | |
+| [fleet-real](fleet-real.md) | Run the fleet on separate machines. It keeps every promise through a lost site at 100,000 calls. At 300,000 it recovers, with 1.1% of the hit calls late. A slice shows that swamped load machines do that. | |
 | [random-calls](random-calls.md) | Keep the random calls harsh, although the failover promise does not hold in all of them. | `3c5f3d1` |
 | [audit](audit.md) | Check the promises again from outside, with no code in common. | |
 | [reading](reading.md) | Have a newcomer read the tree and misuse the commands. It found reports stuck in the outbox. | |

@@ -26,9 +26,38 @@ At `8414b32`, on 153 machines with 624 cores. Each relay that is not cut off has
 What limited it was most likely the 48 machines that played the cut site's calls, 1,313 each. In the first second each tried to send 100,000 packets and some
 dropped thousands; a worker was busy for up to 163 ms at a stretch. Nineteen of them had no late call and eight had 430, while the late
 calls were spread over all 64 relays. A thin call's figure also includes up to 0.64 s of waiting for a beat, which a whole call does not have.
-**This is not proved.** We added 36 load machines to test it, started that run 3 s too late for its ramp, and had no budget for another.
+**This is not proved**, though [a later slice](#a-twelfth-of-the-fleet-to-find-the-cause) supports it. We added 36 load machines to test it, started that run 3 s too late for its ramp, and had no budget for another.
 
 At 300,000 the load machines of the other sites ran with `--most-awake 300` (step 3 below), which held back 41 calls. At 100,000 there was no such bound.
+
+## A twelfth of the fleet, to find the cause
+
+We ran `--scale 0.08333` on 18 to 26 virtual machines, with one machine for each site's relays, so that each machine was about as busy as at 300,000. There was **no** `--most-awake`.
+Unless a row says otherwise the ramp was 30 s, the cut came at 8 s and the run ended at 18 s. About 5,200 calls were hit. *Old* is `ae7ea62`. These are all 14 runs.
+
+| Hit calls on a load machine of 4 cores | Code | Its CPU at the peak | p99, slowest, in ms | Over 1.5 s |
+|---|---|---|---|---|
+| 438 | old | 39 to 50% | 919, 1,296 | 0 |
+| 1,313, four runs | old | 73 to 89% | 943 to 1,259; 1,229 to 1,914 | **2**, **13**, 0, 0 |
+| 1,313, with a ramp of 180 s | old | 82 to 87% | 1,134, 1,185 | 0 |
+| 1,750 | old | 85 to 90% | 995, 1,372 | 0 |
+| 2,625 | old | 93 to 96% | 1,692, 2,025 | **180** |
+| 2,625 | with fewer probes | 94 to 96% | 1,688, 2,427 | **196** |
+| 1,313, two runs | new | 74 to 91% | 938 and 1,025; 974 and 1,357 | 0, 0 |
+| 1,313, the whole scenario, ramp of 180 s | new | 78 to 93% | 1,506, 1,866 | **51**, in a storm |
+| 438 | new | 39 to 55% | 3,792, 4,191 | **397**, in a storm |
+| 1,313 | new | 76 to 94% | 29,651, 31,190 | **675**, in a storm that began before the cut |
+
+**A swamped load machine is enough to make calls late.** With nothing changed but the calls on each, 3.5% were late, by about as much as at 300,000, while the relays were no busier.
+It took twice the density here, and these machines' workers were then busy for up to 127 ms at a stretch, against 163 ms at 300,000. So the cause is likely, and still not proved for that run.
+The 15 late calls on machines that kept up are not explained. The two that we read took a second seat.
+
+**Fewer probes did not help.** A load machine spends about 1 ms a second on each call that is failing over, half of it in the router, with no hot spot. Polling once for each batch of packets gained nothing.
+
+**The storms are step 3 below**, which `--most-awake` is there to damp. A hiccup woke one site's 4,000 to 5,000 resting calls, which sent 110,000 to 190,000 packets a second and swamped their load machine. In the worst, 65 calls were never seated.
+In the run with 397, every late call had first been admitted in that site. All three storms came with new code, in 3 runs of 5 against none of 9, and **we have not ruled out that it is to blame**.
+Against that: the host was taking a tenth of those machines at the time, older code did the same at 300,000, and with swamped relays in the simulator (`--thin --relay-packets 45000`) 639 calls are late with the old code and 580 with the new.
+In the 13 runs whose listings we have, no relay was over its capacity, no call was dropped and every report was listed once.
 
 ## Steps from the first collapse
 

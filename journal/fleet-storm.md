@@ -29,6 +29,7 @@ their parties had gone to *different* standbys.
 In a fleet with a map, a Ping is not repeated before its answer is due, a relay that is down is asked once a second, the burst of
 probes waits until the stall has ended, and nobody asks the coordinators for 2 to 5 s. A fluid call that is hit now sends 83 packets besides
 its media in the first second, and 44 in the second. Slower repeats made a lost Join dearer, so a failover's Join is repeated after a third of a round trip.
+Routine probes now also wait while a call searches. A thin call then sends 43.5 packets besides its beats in the first second, where it sent 48.8, and 85 in three seconds, where it sent 97.
 
 ## New calls in a fleet with no seats to spare
 
@@ -53,6 +54,20 @@ came home and fled again at once, on a comparison of the two relays that was a m
 At full scale the share fell only to 1.9%, so p99 is still 3, where it was 2 at `113dd09`. The rest are second moves among the refuges, and a sender
 going to and fro between two seats during the flight. We did not find which change made them commoner.
 
+Following 70 such calls showed two causes, each about a third of them:
+
+- **The leader never fled.** Its peer had gone at the first holes, so no media was left in which the leader could see any. After 3 s the peer came back to the spoiled relay.
+  Now a leader follows a peer that has been away for 2 s while probes are held back (`desertedFor`). That is no sooner than late feedback could have told it.
+- **Three lost probes made one refuge look worse than another.** For 90 s after a flight, such a move must now gain 75 ms, not 30.
+
+At `--scale 0.1` the calls with three moves or more fell from 75 to 29 of 4,795. Two tries failed. Staying away for as long as the old relay's media had holes made
+some calls move 13 times. Following only to a relay that is still watched did almost nothing, since the refuge has often been dropped from the watch by then.
+
+`calls.jsonl` now also has `event_moves`: the most moves between one event on relays and the next. The checker prints both figures.
+
+One thing counts against fluid calls that real ones would not suffer. An idle beat that a 4G outage delays past the deadline is scored as a gap of 3 s. That
+is about 0.1 of `herd`'s 2.8 points, and was left as it is.
+
 ## Whole calls that stall are not lost in the fleet
 
 In `herd`, 10 of 26 whole calls had stalled for over 1.5 s, and we looked for the cause in the flight from the region. A control
@@ -64,7 +79,7 @@ showed that it is not there. With about 156 whole calls in the region (`--scale 
 | No trouble at the relays, and feedback 1 to 2 s late | 21, and 15 after later work on the sender |
 | `herd` itself (at 0.02) | 20, and later 13 |
 
-The sender cannot see a 4G link fall for as long as its feedback is late, and fills the queue. The checker holds any stall that starts
+[late-feedback](late-feedback.md) has what was done about it. The sender cannot see a 4G link fall for as long as its feedback is late, and fills the queue. The checker holds any stall that starts
 within 1.5 s of a fault against the failover, and was left as it is.
 
 In the short copy of `region-loss`, 5 of 205 whole calls are over. Four had a gap of under 600 ms at the failover, or were stalled already;
