@@ -56,7 +56,7 @@ The 15 late calls on machines that kept up are not explained. The two that we re
 
 **The storms are step 3 below**, which `--most-awake` is there to damp. A hiccup woke one site's 4,000 to 5,000 resting calls, which sent 110,000 to 190,000 packets a second and swamped their load machine. In the worst, 65 calls were never seated.
 In the run with 397, every late call had first been admitted in that site. All three storms came with new code, in 3 runs of 5 against none of 9, and **we have not ruled out that it is to blame**.
-Against that: the host was taking a tenth of those machines at the time, older code did the same at 300,000, and with swamped relays in the simulator (`--thin --relay-packets 45000`) 639 calls are late with the old code and 580 with the new.
+Against that: older code did the same at 300,000, and with swamped relays in the simulator (`--thin --relay-packets 45000`) 639 calls are late with the old code and 580 with the new.
 In the 13 runs whose listings we have, no relay was over its capacity, no call was dropped and every report was listed once.
 
 ## Steps from the first collapse

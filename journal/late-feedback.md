@@ -28,7 +28,7 @@ So **a blind sender still stalls when its link falls**, as often as before. None
 | The failover's gap and an unseen fall ran into one. | For 1.2 s from the first sign of a relay's fault, while feedback is late, a link that wavers gets a quarter of its room (`plan/held.go`). | Calls over 1.5 s, 33 to 18 |
 | On a lossy link, one loss beyond repair froze the picture until the report came. | One frame in eight leans only on what is known to have arrived. | 2% loss in bursts: 10.1% bad seconds to 3.7%, for 4% of the bitrate |
 | A group shared out all that nobody needed. | Only 0.35 of it, while a link wavers unseen. | 4G groups: frozen 22.9% to 19.9%. Their bad seconds stay at 57%. |
-| A dip that was two seconds old was taken to have lasted, and the new path waited for a queue that had gone. | Its rate counts for half. | 300 failovers: frozen 9.0% to 8.2% |
+| A dip that was two seconds old was taken to have lasted, and the new path waited for a queue that had gone. | Its rate counts for half. | 300 failovers: frozen 9.0% to about 8.2% |
 
 On the fresh seeds, `ae7ea62` against `adc95fa`:
 
