@@ -22,11 +22,11 @@ import (
 
 // A sweeper is the sweep command's flags, and what it has seen so far.
 type sweeper struct {
-	draw, pairs, twoWay, chaos, faults, groups, jams, satellites int
-	seeds, workers, bucketBytes                                  int
-	firstSeed                                                    uint64
-	peersFile, out                                               string
-	reactive, verbose                                            bool
+	draw, pairs, twoWay, chaos, faults, groups, jams, satellites, cliffs int
+	seeds, workers, bucketBytes                                          int
+	firstSeed                                                            uint64
+	peersFile, out                                                       string
+	reactive, verbose                                                    bool
 
 	w     io.Writer
 	peers check.Peers
@@ -51,6 +51,7 @@ func init() {
 	flags.IntVar(&s.pairs, "pairs", 0, "run `N` calls from a phone with two networks, each over one of the given traces")
 	flags.IntVar(&s.twoWay, "two-way", 0, "run `N` relayed calls with one of the given traces in each direction")
 	flags.IntVar(&s.groups, "groups", 0, "run `N` calls of three or four parties on uneven links")
+	flags.IntVar(&s.cliffs, "cliffs", 0, "run `N` calls whose link falls into severe loss, mostly both ways at once")
 	flags.IntVar(&s.jams, "jams", 0, "run `N` calls from a short link whose queue others have filled, so that it looks long")
 	flags.IntVar(&s.satellites, "satellites", 0, "run `N` calls from a link that really is long")
 	controllerFlag(flags, &s.reactive)
@@ -144,10 +145,11 @@ func (s *sweeper) sets(args []string) (sets []callSet, err error) {
 		callSet{name: "groups", count: s.groups, random: invent.Group},
 		callSet{name: "jams", count: s.jams, random: invent.Jam},
 		callSet{name: "satellites", count: s.satellites, random: invent.Satellite},
+		callSet{name: "cliffs", count: s.cliffs, random: invent.Cliff},
 		callSet{name: "chaos", count: s.chaos, random: invent.Chaos},
 	), func(set callSet) bool { return set.given == nil && set.count <= 0 })
 	if len(sets) == 0 {
-		return nil, errors.New("nothing to run: name scenarios, or give --draw, --pairs, --two-way, --faults, --groups, --jams, --satellites or --chaos")
+		return nil, errors.New("nothing to run: name scenarios, or give --draw, --pairs, --two-way, --faults, --groups, --jams, --satellites, --cliffs or --chaos")
 	}
 	return sets, nil
 }
