@@ -22,7 +22,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [playout](playout.md) | Keep one frame in reserve, and two after a spike. | |
 | [deadline](deadline.md) | Bound a frame's age by the tightest of several rules, one of which rests on an assumption. | |
 | [long-links](long-links.md) | Believe in a satellite only once it has carried a load. One jam in thousands still passes. | `32f5c77`, `7fa4fcc` |
-| [floor](floor.md) | Hold back at the other direction's cliff, and send nothing that a slow encoder made in vain. | |
+| [floor](floor.md) | Hold back at the other direction's cliff, repair ahead of the news under severe loss, and send nothing that a slow encoder made in vain. | |
 | [tls](tls.md) | Spread a busy TLS lane over eight connections, and do not take its stragglers for loss. | |
 | [two-way](two-way.md) | Budget for feedback, and take a jam the other way as a warning only once two have struck both ways. | `6697562` |
 | [way-back](way-back.md) | Keep a sharp picture going when only feedback stalls, and do not probe a link for wavering. | |

@@ -22,7 +22,7 @@ other's audio slow down within 60 ms. It now sends one small frame in four until
 | Only once some audio has *arrived* late | 132: that audio is behind a whole frame | |
 | **Only from over 1,200 kbit/s, while packets still trickle in**, and lean on a safe frame while feedback is stuck | 5 | 0.1 points on single faults |
 
-What is still broken both ways is mostly the 135 kbit/s of the first five seconds, which come to about 124. Ordering 180 kbit/s to catch up made it worse.
+What that left broken both ways was mostly the 135 kbit/s of the first five seconds, which came to about 124. Ordering 180 kbit/s to catch up made it worse.
 
 **A slow encoder** made one key frame for every order given while it lagged, and its frames at the old rate were all sent and repaired. Now one is ordered at
 a time, a frame is not sent if nobody can decode it or if it is too late and larger than a key frame, and a chain is given up as soon as any other.
@@ -37,3 +37,48 @@ Dropping every frame that was four times its order and slow to send cost 3 point
   gaps over 750 ms went from 21 to 4 of 1,500. Both ways it halves the long gaps, but misses the 135 kbit/s more often (65 of 150 against 53).
 
 **A wrong guess.** We expected a quicker estimate of loss to cure the last of these. Shortening its memory when the rate falls changed nothing.
+
+## Second round: both ways, outright
+
+    harborline sweep --cliffs 4000 --seed 700001
+
+At `ae7ea62`, 147 of the first 400 of those calls broke the floor. Now none of the 4,000 does, and their bad seconds are 6.6% where they were 11.9%.
+The seeds are fresh. On 1,500 other two-way calls, the longest gap was 410 ms at the median and 874 at worst. The thinnest five seconds had 177 kbit/s
+at the median and 136 at worst, so **the slack there is thin**. No call lost over 3.5% of its audio. A slow encoder had no gap over 830 ms in 200 calls.
+
+**Where the 500 kbit/s went**, with loss estimated rightly and the old rules for repair: video and its headers 193, mixes 186, resends 7, audio and its copies 71,
+reports and signs of life 23. That played 159. Making up for 30% of loss needs only 83, so most mixes were wasted. Each protected one old frame just before
+its deadline, and was useless if that frame had arrived. We now play 200.
+
+**Where the first second went.** The other direction shows the cliff after 70 to 100 ms, and each frame sent until then adds 170 ms of queue. Our own feedback
+comes after 300 to 600 ms. What followed was our own doing: loss was put at 0 to 20% for another second, the mean rate at twice the truth, and new frames
+leant on old ones that lacked whole packets.
+
+Each row is on 100 to 700 tuning calls, and includes those above it. The gap is at the 98th percentile, and the thinnest five seconds at the median.
+
+| Step | Gap, ms | kbit/s |
+|---|---|---|
+| Before | 1,263 | 135 |
+| Loss by Bayes's rule (`forecast/chance.go`), alone | 1,190 | **122**: the plan set more aside for repair, and wasted it |
+| A mix reaches as far as does most good (`repair/reach.go`), and goes before the news | 1,475 | 146 |
+| A loss that left a hole in the queue is no overflow (`turns.go`); a steady link's fall is believed (`fall.go`); repair holds back at the cliff too | 1,396 | 151 |
+| Rules of its own for severe loss (`plan/severe.go`), searched; smaller pieces; a run of losses is no stall | 1,021 | 178 |
+| Frames sent at the cliff lean on a safe one; a restart is protected at once, and earlier frames are given up (`send/restart.go`) | 776 | 180 |
+| A smaller frame at the first hint of the cliff | 658 | 177, over 30 s |
+
+These replace the restart of one frame in three, and the rule for stuck feedback, of the first round.
+
+**What failed.**
+
+- Assuming 25% of loss as soon as a cliff is feared: the repair went behind the queue, and half the calls broke the floor.
+- Giving up on a chain by its expected deficit: no gain, except for the large pieces from before the cliff.
+- A reserve of two frames at all times takes 130 ms off the gap, and misses the delay guard.
+- Holding back at any silence froze `calls/drain`, and made mush of `relay-faults-stale`. The hold now ends with the jam, and needs slack or a trickle of packets.
+- Believing a fall on any link that did not roam doubled the mush on `nyc-walk`. The link must be quiet as well.
+- Chance sometimes passed for a policer on this link, and the limit then broke the floor. None is now looked for under 600 kbit/s.
+- Earlier repair under *moderate* loss gained 0.3 to 0.5 points on the tuning calls, and nothing on fresh ones.
+
+**What is left.** The cliff itself costs about 20 frames of audio. If the spell lasts only 11 s, that takes about one call in a hundred under 95%.
+
+**Found on the way.** Packets sent on a path just before its forecast began afresh were never ruled lost, and froze a failover for 700 ms.
+A relay that woke from a pause answered old probes late and new ones promptly, which read as the home having slowed, and drew the call back.

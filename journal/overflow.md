@@ -32,7 +32,13 @@ the first drop, feedback included. On 200 fresh two-way calls, 7.3% became 5.8%.
 | Space packets by when they leave the bottleneck, to see a policer behind one | 7.0 | Other policers were found later. |
 | Take any loss of 45% for a policer | 4.7, and half the overflows | It cost 0.5 to 0.8 points on recorded links. |
 
-So a policer behind a link that is not much faster can still pass for 25 to 60% of random loss, and be fed with repair.
+So a policer behind a link that is not much faster could pass for 25 to 60% of random loss, and be fed with repair. A quicker estimate of loss
+([the floor](floor.md)) made that commoner: on 100 two-way calls with a policer, 4.0% became 7.5%.
+
+**A second test** (`forecast/trickle.go`) needs no spacing. An empty bucket passes bytes along a straight line, and chance lets them wander by about 1.2 deviations.
+Under half a deviation, over 30 losses, is a policer. A bar of 0.7 broke the floor in 12 calls of 100. Dropping the limit when loss went on cost a point.
+On 200 fresh calls, against the start of the round: bad seconds 4.0% to 4.3%, the wire guard missed in 6 and then 3, the overflow guard in 56 and then 52.
+So it stops the lasting flood, and no more. A policer under TLS is still not found, and a lifted one still takes 20 s.
 
 ## A shallow queue (`forecast/brim.go`)
 

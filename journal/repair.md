@@ -34,3 +34,5 @@ The first two are `plan.Outlook.Tolerance` made constant, so no other code was n
 
 **A wrong guess.** We expected to hear of a loss when the next packet arrived. At the floor that is 33 ms later, a third of a round trip.
 An overdue packet is now taken for lost as far as that is likelier than a stall.
+
+**Later.** A mix now covers as many frames as does most good, and severe loss has tolerances of its own: see [the floor](floor.md).

@@ -48,3 +48,25 @@ reached, so no figure showed it; we saw it in a column of a trace that we were r
 Against TCP, our own packets arrive spaced by TCP's. We counted those gaps as the link's rate, so the less we sent, the slower the link
 looked. Only trains now measure a shared link. On 2 Mbit/s with a queue of 200 ms, bad seconds fell from 11.5% to 0.3% (10 seeds).
 Its test had passed on a lucky seed; it failed after an unrelated change, and 60 seeds showed that the fault was old.
+
+## Second round
+
+We sorted the bad seconds of `--two-way` again. A third of the calls cross a Starlink recording and have 36%; the rest have 13%. Of those 13 points, 3.5 are the second
+after an outage, 3.0 a dark way back, 1.4 set-up, and 4.6 dips too short to be dark. Clocks that nobody vouches for cost 1.6 points there, and 3.8 on Starlink.
+
+One change paid: a wavering link is filled less when news of it takes over 85 ms (`plan/distant.go`). It is worth 0.8 points, and **costs 3% of the bitrate**.
+With the round's other changes, 1,200 fresh calls (`--seed 700001`) went from 19.9% to 19.3%, and from 980 to 944 kbit/s. Their worst 5% stayed at 81 to 82%.
+The first 300 alone gained only 0.25. One way nothing moved: `recorded/` is 3.2%, and `--draw 200` on those seeds went from 3.98% to 3.92%.
+
+None of these gained more than 0.35 points, on 150 to 400 calls, where seeds alone move that much:
+
+- Frames sent on the chance that a stall is over; no audio in a long stall; never skipping on a wide link; ignoring old news of a dip.
+- Video for 8 or 30 s into a silence, and not 3. No hedge. No yielding to neighbours. The relays' clocks on every path.
+- A cap of 1,350 kbit/s on every call, which costs a fifth of the bitrate.
+- On Starlink, regular restarts and standing repair against bursts, which were both worse.
+- A search over 16 constants.
+
+On `lossy-starlink-down`, most bad seconds that we read follow an outage, or have 60 to 90% of loss, or a dip that is over before we hear of it.
+
+A thin link spent all its allowance for probes on ticks, so it never sent a train to a network that appeared later, and stayed at a tenth of what it
+could have had. Such a network may now overdraw. That is 0.3 points on random calls with two networks.
