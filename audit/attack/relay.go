@@ -138,7 +138,7 @@ func (a *attacker) amplify() (err error) {
 	stranger, answered := p.elsewhere(), 0
 	topics := append([]byte{8}, make([]byte, 16)...)
 	bodies := [][]byte{slices.Concat(p.Ticket[:5], p.cookie, topics), p.join(failover)[headerSize:], nil}
-	for kind := byte(typeMedia); kind <= typeNotice; kind++ {
+	for kind := byte(typeMedia); kind <= typeEcho; kind++ {
 		for size := 8; size < 64; size++ {
 			for i, k := range []key{p.pass, p.seated, {}} {
 				b := k.sign(stranger.packet(kind, 0, append(slices.Clone(bodies[i]), make([]byte, 64)...)[:size]))
@@ -157,7 +157,7 @@ func (a *attacker) amplifyByMirror(p *party) (err error) {
 	p.conn = dial(a.Stores[0].Addr())
 	sizes := map[uint32]int{}
 	for size := range 64 {
-		for _, kind := range []byte{typeKnock, typeProbe, typePing} {
+		for _, kind := range []byte{typeKnock, typeProbe, typePing, typeSound} {
 			b := p.packet(kind, 0, make([]byte, size))
 			sizes[p.counter] = len(b)
 			p.send(b)

@@ -16,19 +16,22 @@ import (
 // All of this file is written from docs/protocol.md.
 
 const (
-	typeMedia  = 0x80
-	typeKnock  = 0x90
-	typeProbe  = 0x92
-	typePing   = 0x94
-	typePong   = 0x95
-	typeJoin   = 0x96
-	typeAdmit  = 0x97
-	typeRefuse = 0x98
-	typeLeave  = 0x99
-	typeNotice = 0x9a
+	typeMedia      = 0x80
+	typeKnock      = 0x90
+	typeKnockReply = 0x91
+	typeProbe      = 0x92
+	typePing       = 0x94
+	typePong       = 0x95
+	typeJoin       = 0x96
+	typeAdmit      = 0x97
+	typeRefuse     = 0x98
+	typeLeave      = 0x99
+	typeNotice     = 0x9a
+	typeSound      = 0x9b
+	typeEcho       = 0x9c
 
-	headerSize, cookieSize, pingSize = 16, 10, 29
-	newCall, move, failover          = 0, 1, 2
+	headerSize, cookieSize, pingSize, knockSize = 16, 10, 29, 45
+	newCall, move, failover                     = 0, 1, 2
 )
 
 // patience is how long an answer that must come is awaited.
