@@ -21,7 +21,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [repair](repair.md) | Choose between resending and parity by the time that a frame has left. | |
 | [playout](playout.md) | Keep one frame in reserve, and two after a spike. | |
 | [deadline](deadline.md) | Bound a frame's age by the tightest of several rules, one of which rests on an assumption. | |
-| [long-links](long-links.md) | Believe in a satellite only once it has carried a load. One jam in thousands still passes. | `32f5c77`, `7fa4fcc` |
+| [long-links](long-links.md) | Believe in a satellite only once it has taken bursts that no standing queue could. | `32f5c77`, `7fa4fcc`, `ae7ea62`, `47493cd` |
 | [floor](floor.md) | Hold back at the other direction's cliff, repair ahead of the news under severe loss, and send nothing that a slow encoder made in vain. | |
 | [tls](tls.md) | Spread a busy TLS lane over eight connections, and do not take its stragglers for loss. | |
 | [two-way](two-way.md) | Budget for feedback, and take a jam the other way as a warning only once two have struck both ways. | `6697562` |
@@ -41,6 +41,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [groups](groups.md) | Send layers, and budget each access link as a whole. | `73cb313` |
 | [group-needs](group-needs.md) | Split a downlink by need, and read a link's rate from the spacing of packets. Failover in harsh groups still breaks. | `0c66eeb` |
 | [ledgers](ledgers.md) | Each side repeats its whole count until the other is content. | |
+| [jammed-reports](jammed-reports.md) | Talk to the coordinators in small segments, and keep trying fresh connections for a report. | |
 | [wire-format](wire-format.md) | The sender names the receivers' lanes, and the ticket names the seat. | |
 | [gateway](gateway.md) | Steer a browser's encoder from the page, and halve its picture at low rates. | |
 | [sdk](sdk.md) | Frames are pulled, so that the deadline is checked last; hello goes to every coordinator over every network. | |

@@ -33,7 +33,7 @@ twelve video symbols with at most 8% lost. Of 60 flooded links of 6 to 40 Mbit/s
 allowing 12% left eight. A real satellite that jitters, or loses more than that from the start, would not pass at all. So the
 application can say which it has, or forbid the rule, which is the only way to be free of it: `Options.LongLink`.
 
-That rule has since been replaced by [a test under load](long-links.md).
+That rule has since been replaced by [a test with bursts](long-links.md).
 
 **What failed.** Frames captured before dialling were stamped 0 and played at an age of 551 ms; they are now counted as
 skipped. And with round trips alone, a failover to a far relay left no time to play anything, which is why the relays'

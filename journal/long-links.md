@@ -1,40 +1,51 @@
 # Telling a satellite from a jam
 
-**Problem.** [The deadline's rule for long links](deadline.md) watched an idle link's delay, and then twelve video symbols.
-A short link behind somebody's full queue could pass both. The audit found 3 of 120. We then drew jams on purpose (`sweep --jams`:
-up to 100 Mbit/s, barely overfilled or slowly draining, some changing direction), and **443 of 2,000** played late.
+**Problem.** A short link behind somebody's full queue has a satellite's round trip, all on one side. If it is
+[taken to be even](deadline.md), frames play late. We draw such jams on purpose (`sweep --jams`: up to 100 Mbit/s, barely
+overfilled or slowly draining, some changing direction).
 
-| Option | Jams that play late | Cost |
-|---|---|---|
-| Watch the idle link (`32f5c77`) | 443 of 2,000 | |
-| Never assume (`LongLinkNever`) | none | No satellite plays. |
-| **Load the link, and watch that** | 0 of the same 2,000; 1 of 2,300 others | `calls/satellite` starts up to a second later: 3.8% to 5.2% bad seconds, where 7% is allowed. |
+| Option | Jams that play late | `calls/satellite`, where 7% is allowed | 300 random satellites | Bad seconds of the jams |
+|---|---|---|---|---|
+| Never assume (`LongLinkNever`) | none | nothing plays | nothing plays | |
+| Watch the idle link (`32f5c77`) | 443 of 2,000 | 3.8% | | |
+| The receiver watches the call's own load (`ae7ea62`) | 3 of 12,000 | 5.2%; 8.6% in two of five lab runs | 18.0% | 57.3% |
+| Sound the round trip (`47493cd`) | 0 of 10,000 | 3.4% | | 91.5% |
+| **Sound each direction** (`1e0df54`) | **0 of 34,000** | **3.4%**, and in each of five lab runs | **14.8%** | 60.8% |
 
-**Choice.** A standing queue has no room: what we add is dropped, or makes it longer. So while the receiver doubts, the sender sends a
-small stamped marker before each frame and tops its video up with ballast. The link is believed once the markers' delay has
-kept to one floor under 40 kB of load, and the losses pass a sequential test (`clock/proof.go`).
+The 34,000 are the old 12,000 (`--seed 16180001`, `16190001`), 2,000 from `770001` and 20,000 fresh ones from `27100001`.
+The satellites are `--satellites 300 --seed 770001`; we tuned on those from seed 1.
 
-| The markers | The floor must stand for | The test |
-|---|---|---|
-| Still: 80% within 0.3 ms of the floor, or 85% of those within 0.1 ms | 0.7 s | 4% loss against 14%, at 100 to 1 |
-| Restless | 2.5 s | that, and 1% against 4% |
+**Why watching failed.** A call's load is smooth, and is smoothed again by the other party's link. A queue at 100 Mbit/s hardly
+notices it, so the test rested on small differences in loss. It could also begin only once the parties had met.
 
-A full queue holds still only when it is so overfilled that it drops a seventh of our packets. One that is barely overfilled drops 3%, but wanders.
+**Choice.** The party tests its own link against a coordinator's UDP mirror (`endpoint/sounding`). It starts with the first
+reply, and is done before the handshakes are. It rests for a round, sends a train of large packets each way in each of six, and
+rests for two, timing small packets throughout. A direction is clear if its trains come nearly whole, and its delay comes back to one floor.
+A standing queue has three cases, and fails in each:
+
+1. It has no room for a train. Then it cuts the train.
+2. It has room, and drains less than a train in a round. Then it is longer after each.
+3. It drains a train in a round. Then it drains in the rests too, and the floor falls.
+
+This is exact for smooth cross traffic. Real traffic also wanders, so we measured what is left. The package's test sounds the
+stillest queues twice each; with its count raised to 100,000, none passed. One that kept its trains missed the floor in at least 6 rounds, where 1 is
+allowed. One that kept its floor lost at least 30% of its trains, where 14 or 20% is allowed.
+
+**What it assumes.** A train must reach the queue at least as fast as the queue is served, and lengthen it by more than 0.25 ms.
+So a jam on a link far over 100 Mbit/s, or behind a much slower hop, is caught only if it wanders or drops. No load that a phone can send would do better there.
+It needs UDP to a coordinator: a satellite with UDP blocked now plays nothing unless the application declares it. Before, one with no loss at all had 26% bad seconds.
 
 **What failed.**
 
-- One test, at odds that rose with the wandering (`7fa4fcc`), passed 1 of the 900 hardest jams, and 4 once it was eased for the lab.
-  Higher odds do not help against a queue that drops less than the test supposes. With the second test none passed.
-- Counting only markers exactly on the floor cost a busy host in the lab a second, and a thin link several: there they wait behind our own audio.
-- One proof served all of a party's networks. An independent review gave a phone a satellite and a jammed radio, and 23 of 24 calls played
-  late. Each pair of networks now has its own guess and proof, from echoes that came and went by it. None of the 24 does.
-  The review then swapped the two behind one interface (2 of 6 late), so a proof also lapses when the round trip falls by over 50 ms.
-- Sending only ballast until the first report gained nothing, at 350, 500 or 700 kbit/s. The time goes on counting packets.
+- Judging the round trip. It is simpler, and needs no second clock. But the clear direction of a jammed link then never played.
+- Trusting one clear direction at once. The jam can come over to it just as the parties meet, and frames played at 540 ms. It now counts only
+  if it is seen clear while they are timing each other; a later move then shows as two legs that add up to too little.
+- Trains of eight left no idle time at 500 kbit/s (30% bad seconds), and timing by the quickest train let a busy host shrink the margin.
+- Two echoes on the floor for a round, with a margin of a quarter of a train at any rate, let a queue come within one round of passing.
+- Sounding again whenever a recheck was slow, or every two seconds on a link that was plainly jammed one way, spoiled the call that was playing.
 
-**Still open.** A queue that an outage left on a fast link, and that drains just as fast as we fill it, is still and loses nothing:
-`sweep --jams 1 --seed 31415205` showed it then, and `--seed 16191593` plays late at `28b0475`. A load that varied on purpose should show it, and is not built.
-After the last change, none of 1,500 more played late (`--seed 880001`). About 3 jams in 2,000 break the promises on ledgers and reports, as they did before;
-in the one that we read, the link was too full for the parties ever to meet.
+**Costs.** A coordinator that dies in the first two seconds delays a satellite by about four more. Jitter of 5 ms costs about three, where it cost one.
+The clear direction of a jam starts a little later. On the other side, satellites that lose 8% now play (15% bad seconds; 100% before).
 
 ## Once it is believed
 
@@ -48,5 +59,5 @@ About 11 of those points are the start, in calls of 30 s.
 | Nothing can be resent, so each frame takes a packet of repair: half as much again for a frame of two pieces. | Up to eight pieces, by the square root of the frame's size. | 23.7% to 18.5% |
 | A hedge against the other direction's jam stopped the video altogether. | No hedge without slack. | within the noise |
 
-Assuming 1.2% loss in place of 2% met the wire guard more often, but lost a point of audio on `calls/satellite`. A link under 700 kbit/s still takes
-several seconds more to be believed. And the other party's link is counted as wholly lopsided, so with one of 40 ms each way little or nothing plays.
+Assuming 1.2% loss in place of 2% met the wire guard more often, but lost a point of audio on `calls/satellite`. Holding a far path to 75 to 90% of its rate
+gained nothing. Half of what is left is the five round trips that a call takes to begin. And the other party's link is counted as wholly lopsided, so with one of 40 ms each way little or nothing plays.
