@@ -18,6 +18,9 @@ import (
 // company is what it is worth, in natural logs of rate, to leave by the same network as all the other peers' media.
 const company = 0.45
 
+// stayFor is the least time between moves for a stall.
+const stayFor = time.Second
+
 // A packet over TLS takes tlsOverhead bytes more than over UDP. TCP acknowledges about every second one, with twice ackShare.
 const tlsOverhead, ackShare = 48, 30
 
@@ -143,6 +146,11 @@ func (s *Sender) blameless(p *peer, c *path) bool {
 	return c.Far == from.Far && c.Near != from.Near && from.survey.wait > ownQueue && slices.ContainsFunc(s.peers, func(o *peer) bool {
 		return o.active != nil && o.active.Near == from.Near && o.active.survey.wait < from.survey.wait/2
 	})
+}
+
+// justMoved keeps a group's media from fleeing a queue again before it could have drained. Each move forgets what was known of it.
+func (s *Sender) justMoved(now time.Duration, p *peer) bool {
+	return s.group.Shared() && p.moved && now-p.movedAt < stayFor
 }
 
 // othersOn is the share of the other peers whose media leaves by a leg.

@@ -255,6 +255,8 @@ func (l *layer) report(p *peer, r body.Layer) {
 			f.state[p.slot] = usable
 		case r.Usable != 0 && f.number < r.Newest, last != nil && last.Fate != forecast.InFlight:
 			f.state[p.slot] = dead
+		case last != nil && p.arrivedUpTo-last.Sent > frame.Deadline/2: // on a path that was left, nothing follows to show its loss
+			f.state[p.slot] = dead
 		}
 	}
 }

@@ -141,7 +141,7 @@ func (s *Sender) sound(now time.Duration, p *peer, c *path, quickly bool) {
 	}
 	count, size := 0, 1
 	switch {
-	case now-v.trainAt >= trainEvery && sc.credit-trainSize > -limit && v.wait < ownQueue && !awaited &&
+	case now-v.trainAt >= trainEvery && sc.credit-trainSize > -limit && v.wait < ownQueue && !awaited && !(s.group.Narrow() && c.Near == p.active.Near) &&
 		(!c.sameLinks(p.active) || p.outlook.Queue+time.Duration(trainSize/p.outlook.Rate*float64(time.Second)) < patience):
 		count, size, v.trainAt = trainLength, len(trainPadding), now
 	case now-c.lastSent >= tickEvery && sc.credit > -overdraft:

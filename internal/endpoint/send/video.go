@@ -17,6 +17,8 @@ import (
 const (
 	// With no video to measure it, a path gets a pair of padded packets every probeEvery.
 	probeEvery = 100 * time.Millisecond
+	// In a group, other media measures both links.
+	groupProbeEvery = 400 * time.Millisecond
 	// From evenFrom loss on, no piece is larger than pieceShare of a usual frame. Found by search (journal/control.md).
 	evenFrom   = 0.03
 	pieceShare = 0.7
@@ -109,7 +111,11 @@ func (s *Sender) order(now time.Duration, l *layer, audience []*peer) {
 }
 
 func (s *Sender) probe(now time.Duration, p *peer) {
-	if now-p.active.lastTrain > probeEvery && p.outlook.Queue < plan.Interval && p.outlook.Silent < time.Second {
+	every := probeEvery
+	if s.group.Shared() {
+		every = groupProbeEvery
+	}
+	if now-p.active.lastTrain > every && p.outlook.Queue < plan.Interval && p.outlook.Silent < time.Second {
 		for range 2 {
 			s.pacer.add(outgoing{tail: body.Media{Data: padding}, to: only(p.slot)})
 		}

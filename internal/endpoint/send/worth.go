@@ -118,7 +118,7 @@ func (r *routes) best(test func(*path) bool) (best *path) {
 // better returns an open path that has earned the media, if there is one, and why.
 func (s *Sender) better(now time.Duration, p *peer) (*path, string) {
 	from, passed := p.active, min(now-p.chosenAt, plan.Interval).Seconds()
-	if from.survey.wait > stallQueue {
+	if from.survey.wait > stallQueue && !s.justMoved(now, p) {
 		if to := p.best(func(c *path) bool {
 			return c.State == route.Open && !c.sameLinks(from) && c.survey.wait < ownQueue && c.survey.worth > from.survey.worth+stallLead &&
 				!s.blameless(p, c)

@@ -13,9 +13,17 @@ const (
 	repay = 0.1
 	// While a layer has under plenty times its need, uncertain repair is held back, by up to
 	// thriftStep more each frame. With more, a freeze is the greater risk.
-	plenty, thriftStep = 1.14, 0.04
+	plenty, thriftStep = 1.09, 0.02
 	// A budget covers at least leastFrames of the smallest frames: under 15 a second is a freeze.
 	leastFrames = 0.68
+	// That holds for the uplink too, while its queue is under idleUplink.
+	idleUplink = 20 * time.Millisecond
+	// A frame with under scantSlack to spare is late behind any queue. So only scantSurplus of what nobody needs is used, and scantFill of the uplink.
+	// That waits until the link has been full once: its estimate grows with its load, and would grow too slowly.
+	scantSlack              = 90 * time.Millisecond
+	scantSurplus, scantFill = 0.25, 0.9
+	// Loss on a TCP leg beyond mostStreamLoss is of packets that went stale waiting for it, and repair would wait too.
+	mostStreamLoss = 0.12
 	// Layers stay as they are for settling after a failover, when key frames would hold up the new path.
 	settling = 1200 * time.Millisecond
 	// Trains that are spaced alike to their downlink's line rate show only that the uplink has more. It is given beyond times that.
@@ -32,6 +40,8 @@ const (
 	roomy, tight              = 1.7, 1.1
 	// On a thinUplink even those, with the early ones that losses call for, would take a sixth of it.
 	thinReports, thinUplink = 80 * time.Millisecond, 650_000.0 / 8
+	// Three full packets take a narrowUplink longer than a frame's interval.
+	narrowUplink = 800_000.0 / 8
 )
 
 // A portion is what one member has been given.
@@ -47,6 +57,9 @@ type portion struct {
 	thrift float64
 	// fresh and repair are the bytes of each that it was lately sent.
 	fresh, repair float64
+	// out says that it sits its layer out, and litAt is when its downlink last had room for video.
+	out   bool
+	litAt time.Duration
 	// skipped counts the frames in a row that it has gone without.
 	skipped int
 	// choked is when its TCP leg last fell behind, and coldUntil when a new one will have opened its window.
@@ -73,6 +86,9 @@ func (g *Group) ReportEvery() time.Duration {
 	return quickReports + time.Duration(min(max((roomy-g.ease)/(roomy-tight), 0), 1)*float64(slowReports-quickReports))
 }
 
+// Narrow reports that the uplink is so slow that a train of padding would cost the picture a frame.
+func (g *Group) Narrow() bool { return g.Shared() && g.rate < narrowUplink }
+
 // Pace is the rate at which trains should leave.
 func (g *Group) Pace() float64 { return paceTimes * g.video.rate }
 
@@ -85,7 +101,11 @@ func (g *Group) RoomForTwo(now time.Duration) bool {
 // flows' packets for a slow link, and their queue for distance. Lead is what the member
 // adds to its clock to check deadlines, and audio the rate that audio to it takes.
 func (g *Group) Temper(now time.Duration, m *Member, o *plan.Outlook, lead time.Duration, audio float64) {
-	if m.outlook, m.audio = *o, audio; m.allowance == 0 || m.Stream {
+	o.Yielding = false // the neighbours that it sees are this call's other senders
+	if m.outlook, m.audio = *o, audio; m.Stream {
+		o.Loss = min(o.Loss, mostStreamLoss)
+	}
+	if m.allowance == 0 || m.Stream {
 		return
 	}
 	o.Train, o.Allowance = min(m.equal, g.rate), 0
@@ -111,10 +131,7 @@ type Claim struct {
 func (g *Group) Divide(now time.Duration, claims []Claim, oneLayer bool) {
 	g.rate = g.uplink.rate(g.line())
 	g.usable = g.uplink.usable(g.rate)
-	forVideo := supply{max(g.usable-(g.all.rateAt(now)-g.video.rateAt(now)), 0), g.uplink.surplus()}
-	if !slices.ContainsFunc(claims, func(c Claim) bool { return !c.Outlook.Unseen() }) {
-		forVideo.surplus = min(forVideo.surplus, unseenSurplus)
-	}
+	forVideo := g.supply(now, claims)
 
 	var current grouping
 	demands := make([]demand, 0, len(current))
@@ -133,9 +150,13 @@ func (g *Group) Divide(now time.Duration, claims []Claim, oneLayer bool) {
 		current = g.layering.regroup(current, demands, forVideo)
 	}
 	ease := roomy
+	sitOut(now, claims, current, demands)
 	layers := divide(current, demands, forVideo)
 	for i, c := range claims {
 		l := layers[current[i]]
+		if g.uplink.queue < idleUplink && g.uploads() == 1 { // one burst of Presence must not starve it: its backlog will say if it is full
+			l.rate = max(l.rate, leastFrames*leastVideo)
+		}
 		c.Layer, c.budget = current[i], min(l.rate, max(c.room(l.need), leastFrames*leastVideo))*c.cost
 		c.thrift = min(max(c.thrift+thriftStep*min(max(5*(plenty-l.rate/l.need), -1), 1), 0), 1)
 		ease = min(ease, l.rate/l.need)
@@ -143,6 +164,18 @@ func (g *Group) Divide(now time.Duration, claims []Claim, oneLayer bool) {
 		c.asked += needStep * (c.gross(c.ask(l.need)) - c.asked)
 	}
 	g.ease += calmStep * (ease - g.ease)
+}
+
+// supply is what the uplink has for video.
+func (g *Group) supply(now time.Duration, claims []Claim) supply {
+	forVideo := supply{max(g.usable-(g.all.rateAt(now)-g.video.rateAt(now)), 0), g.uplink.surplus()}
+	if !slices.ContainsFunc(claims, func(c Claim) bool { return !c.Outlook.Unseen() }) {
+		forVideo.surplus = min(forVideo.surplus, unseenSurplus)
+	}
+	if g.uplink.filled && slices.ContainsFunc(claims, func(c Claim) bool { return c.Outlook.Slack() < scantSlack }) {
+		forVideo = supply{scantFill * forVideo.rate, min(forVideo.surplus, scantSurplus)}
+	}
+	return forVideo
 }
 
 // line is the uplink's rate by the spacing of trains. A busy downlink spaces them anew, so the one with most to spare is believed.

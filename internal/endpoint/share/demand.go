@@ -78,6 +78,9 @@ func (g *Group) reckon(now time.Duration, c Claim) {
 	if c.Stream && o.Queue >= streamQueue {
 		c.choked = now
 	}
+	if c.downlink.filled && o.Slack() < scantSlack {
+		c.extra = min(c.extra, scantSurplus/senders)
+	}
 	if o.Unseen() {
 		c.extra = min(c.extra, unseenSurplus/senders)
 	}

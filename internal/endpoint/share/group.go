@@ -186,6 +186,7 @@ func (g *Group) weighQueue(now time.Duration, m *Member) {
 	for other := range g.reporting(now) {
 		queue, overflow = min(queue, other.queue.length), min(overflow, other.outlook.Overflow)
 	}
+	g.uplink.stream, m.downlink.stream = !slices.ContainsFunc(g.members, func(o *Member) bool { return !o.Stream }), m.Stream
 	if m.queue.length <= queue+sameQueue && m.steady() {
 		g.uplink.observe(now, queue, m.uplinkLoad(queue > deepQueue || overflow > 0), overflow > 0, m.slowNews())
 		g.replay(now, m, queue)

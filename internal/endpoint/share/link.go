@@ -53,6 +53,9 @@ type link struct {
 	// checked is how long a standing queue was at checkedAt.
 	checked, checkedAt time.Duration
 
+	// stream says that TCP spaces its packets. Their line rate is then no sign of foreign traffic.
+	stream bool
+
 	bucket  bucket
 	ceiling ceiling
 	foreign
@@ -86,7 +89,7 @@ func (l *link) observe(now, queue time.Duration, load float64, overflowing, late
 	}
 	l.lineWhenFull = l.line
 	l.checkFall(now)
-	if l.queued(now, queue, l.ceiling.recent.share(), l.line > crossedBy*l.full); l.contested {
+	if l.queued(now, queue, l.ceiling.recent.share(), l.line > crossedBy*l.full && !l.stream); l.contested {
 		l.full = max(l.full, min(floorShare*l.line, reach*load))
 	}
 }
@@ -123,7 +126,7 @@ func (l *link) rate(line float64) float64 {
 	rate := max(reach*l.proved, firstReach)
 	if t := l.calm; l.filled {
 		full := l.full
-		if l.queue <= rise && !l.rigid {
+		if l.queue <= rise && !l.rigid && !l.stream {
 			full = max(full, min(floorShare*l.lineWhenFull, reach*l.full))
 		}
 		rate = min(rate, max(l.proved, full*math.Exp(min(growth*t+haste*t*t, 10))))

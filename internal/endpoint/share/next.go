@@ -10,6 +10,8 @@ import (
 const (
 	// Frames are skipped while the uplink is skipBacklog behind.
 	skipBacklog = 55 * time.Millisecond
+	// So they are behind as long a queue anywhere, if they would arrive nearlyLate or less before their deadline.
+	nearlyLate = 60 * time.Millisecond
 	// No more than mostSkips are skipped in a row if the next would be in time, and no more than
 	// starving if we only believe that it would not. A share under audioOnly, which is the floor with its overheads, gets video only while no queue stands.
 	mostSkips, starving = 4, 10
@@ -29,6 +31,9 @@ const OverBudget = "over budget"
 
 // Next chooses the size of a member's next frame.
 func (g *Group) Next(now time.Duration, m *Member, o plan.Outlook, f plan.Frame) plan.Choice {
+	if m.out {
+		return plan.Choice{Why: "audio only"}
+	}
 	if m.Unproved && m.Stream {
 		m.coldUntil = now + warming
 	}
@@ -80,7 +85,7 @@ func (g *Group) budgeted(now time.Duration, m *Member, o plan.Outlook, f plan.Fr
 		return c // a poor picture, but not a frozen one
 	case !g.fitsVideo(m) && o.Queue > rise:
 		return plan.Choice{Why: "audio only"}
-	case g.Backlog(now) > skipBacklog, o.Arrival() > frame.Deadline && o.Queue > skipBacklog:
+	case g.Backlog(now) > skipBacklog, o.Arrival() > frame.Deadline-nearlyLate && o.Queue > skipBacklog:
 		return plan.Choice{Why: "draining"}
 	case c.Kbps == frame.MinKbps && m.owed > 3*leastFrame:
 		return plan.Choice{Why: OverBudget} // below the encoder's least rate, only skipping keeps the budget

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/plan"
 	"github.com/harborline/harborline/internal/wire"
 )
 
@@ -164,5 +165,14 @@ func TestALullDoesNotPassForASlowDownlink(t *testing.T) {
 	}
 	if got := m.Crowd(now, 0).Line; got < 1900*kbps {
 		t.Errorf("a line of 2,000 kbit/s was taken for %.0f", got/kbps)
+	}
+}
+
+func TestAGroupDoesNotYieldToItsOwnSenders(t *testing.T) {
+	var g Group
+	var o plan.Outlook
+	o.Yielding = true
+	if g.Temper(0, &Member{}, &o, 0, 0); o.Yielding {
+		t.Error("its frames would be dithered, and its audio sent in packets of its own")
 	}
 }

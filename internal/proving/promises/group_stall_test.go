@@ -71,3 +71,16 @@ func TestAGroupIsSharpSoonAfterADownlinkRecovers(t *testing.T) {
 		t.Errorf("two seconds after, the patient saw %.0f kbit/s", got)
 	}
 }
+
+func TestAReceiverWithNoRoomForVideoDoesNotBlurAnEncoderOfOneLayer(t *testing.T) {
+	s := simtest.Load(t, groupOf("{name: dsl, up: {kbps: 2000, delay: 20ms}, down: {kbps: 380, delay: 20ms}}"))
+	s.Parties[0].Encoder.KeyFramesOnly = true
+	call := simtest.StartWith(t, s, sim.Options{})
+	call.Finish()
+	if got := settledKbps(call, "doctor", "surgeon"); got < 1000 {
+		t.Errorf("the surgeon saw %.0f kbit/s of the doctor", got)
+	}
+	if got := call.Heard("doctor", "patient").Between(5*time.Second, s.Duration).PerSecond(); got < 47 {
+		t.Errorf("the patient heard %.0f audio frames a second", got)
+	}
+}
