@@ -4,7 +4,7 @@
 have a relay fault at all. So we took the same calls and hit the relay in use every 4 to 5 s, a whole region one time in four. That gives
 3,084 calls and about 550 slow faults, give or take 25. A throwaway tool sorted each by the queues on the four access links at the time, and we read about 150.
 
-| What was in the way, at `ae7ea62` | Slow faults |
+| What was in the way, at about `ae7ea62` | Slow faults |
 |---|---|
 | A queue in the sender's uplink, mostly in groups on 400 to 600 kbit/s | 150 |
 | A satellite, with little or no time to spare by the relay that was left | 115 |
