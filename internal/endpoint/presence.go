@@ -59,7 +59,7 @@ func (e *Endpoint) takePresence(now time.Duration, p *peer, r *run, by route.Pat
 	if in.Sent >= r.echo.Sent {
 		r.echo, r.echoBy = body.Echo{Run: uint32(r.id), Sent: in.Sent, Arrived: now}, wayOf(by)
 	}
-	r.lead.Arrived(now, in.Sent)
+	r.lead.ArrivedBy(now, in.Sent, wayOf(by))
 	knewUs := r.acquainted
 	for _, echo := range in.Echoes {
 		if echo.Run != uint32(e.run) || echo.Sent > now {

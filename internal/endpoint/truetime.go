@@ -10,12 +10,8 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/sounding"
 )
 
-const (
-	// clearFor is how long a direction counts as clear after it was last seen so.
-	clearFor = 5 * time.Second
-	// bothTiming after our first round trip with a peer, we have sent it a Presence that completes its own.
-	bothTiming = 250 * time.Millisecond
-)
+// bothTiming after our first round trip with a peer, we have sent it a Presence that completes its own.
+const bothTiming = 250 * time.Millisecond
 
 // trueTime is the application's word on the time, or else the relays'. Theirs is taken only where
 // it helps: on a short path round trips are tight enough, and a long link has a rule of its own.
@@ -44,18 +40,15 @@ func (e *Endpoint) even(now time.Duration, r *run, path route.Path, d sounding.D
 	if e.c.LongLink == LongLinkAssumed {
 		return e.router.Steady(path.Near.Lane)
 	}
-	proof := e.router.Proof(path.Near.Lane, d)
-	if proof.Long() {
-		return true
-	}
-	// The other direction may be jammed, and that jam may come over to this one. The clocks' bounds
-	// give that away, but only if the parties were timing each other while this direction was clear.
-	at, clear := proof.ClearAt(d)
-	if !clear || r == nil || now+e.dialled-at > clearFor {
+	if r == nil {
 		return false
 	}
-	began, timed := r.lead.Began(wayOf(path))
-	return timed && at-e.dialled > began+bothTiming
+	// A jam may take the place of what was sounded, or come over from the other direction. The clocks' bounds
+	// give that away, but only if the parties were already timing each other when the link was last seen clear.
+	proof := e.router.Proof(path.Near.Lane, d)
+	sent, returned, timed := r.lead.FirstTrip(wayOf(path))
+	now, sent, returned = now+e.dialled, sent+e.dialled, returned+e.dialled
+	return timed && (proof.Long(now, sent) || proof.ClearSince(d, now, returned+bothTiming))
 }
 
 // needsSounding reports whether any deadline may have to rest on a long link of ours being even.

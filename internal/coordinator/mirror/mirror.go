@@ -3,6 +3,7 @@
 package mirror
 
 import (
+	"encoding/binary"
 	"hash/crc32"
 	"net/netip"
 	"time"
@@ -19,14 +20,18 @@ const (
 	hostShare, hostSlots = 10, 1024
 	// Trains may run ahead of either by trainBurst.
 	trainBurst = 100 * time.Millisecond
+	// A cookie travels in the clear, so whoever has seen one can ask in its owner's name. One socket
+	// therefore gets socketBurst packets, which is four of the largest soundings, and then 90 kbit/s.
+	socketBurst, socketPacketEvery, socketSlots = 600, 100 * time.Millisecond, 1 << 16
 )
 
 // A Mirror keeps no state for a party. It is not safe for concurrent use.
 type Mirror struct {
 	gate *ticket.Gate
-	// spent is when the trains so far will have been paid for, and spentBy those to each address.
+	// spent is when the trains so far will have been paid for, spentBy those to each address, and spentAt those to each socket.
 	spent   time.Duration
 	spentBy [hostSlots]time.Duration
+	spentAt [socketSlots]time.Duration
 	buf     []byte
 }
 
@@ -52,7 +57,7 @@ func (m *Mirror) Answer(now time.Duration, from netip.AddrPort, packet []byte, s
 		send(write(wire.KnockReply{Addr: from, Cookie: cookie}))
 	case wire.Sound:
 		send(write(wire.Echo{Cookie: cookie}))
-		if q.Train > 0 && m.gate.Proves(now, q.Cookie, from, false) && m.afford(now, from.Addr(), q.Train) {
+		if q.Train > 0 && m.gate.Proves(now, q.Cookie, from, false) && m.afford(now, from, q.Train) {
 			for i := range q.Train {
 				m.buf = wire.InTrain(write(wire.Echo{Cookie: cookie, Place: i + 1}), int(i+1))
 				send(m.buf)
@@ -64,11 +69,14 @@ func (m *Mirror) Answer(now time.Duration, from netip.AddrPort, packet []byte, s
 	return true
 }
 
-func (m *Mirror) afford(now time.Duration, host netip.Addr, packets uint8) bool {
-	own := &m.spentBy[crc32.ChecksumIEEE(host.AsSlice())%hostSlots]
-	if max(m.spent, *own) >= now+trainBurst {
+func (m *Mirror) afford(now time.Duration, to netip.AddrPort, packets uint8) bool {
+	host := to.Addr().Unmap().AsSlice()
+	own := &m.spentBy[crc32.ChecksumIEEE(host[:min(len(host), 8)])%hostSlots] // one subscriber has a whole IPv6 /64
+	socket := &m.spentAt[crc32.ChecksumIEEE(binary.BigEndian.AppendUint16(host, to.Port()))%socketSlots]
+	if max(m.spent, *own) >= now+trainBurst || *socket >= now+socketBurst*socketPacketEvery {
 		return false
 	}
+	*socket = max(*socket, now) + time.Duration(packets)*socketPacketEvery
 	cost := time.Duration(packets) * trainPacketEvery
 	m.spent, *own = max(m.spent, now)+cost, max(*own, now)+hostShare*cost
 	return true

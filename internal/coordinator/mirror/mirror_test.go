@@ -49,3 +49,14 @@ func TestTrainsCannotFloodACoordinatorsLinkNorOneAddressTakeThemAll(t *testing.T
 		}
 	}
 }
+
+func TestAReplayedRequestCannotFloodItsOwner(t *testing.T) {
+	m, bytes := New(ticket.NewFleetKey(nil)), 0
+	request := trainRequest(m, victim)
+	for now := time.Duration(0); now < wire.CookieLife; now += 10 * time.Millisecond {
+		bytes += answered(m, now, victim, request) - len(request)
+	}
+	if bytes > 1_500_000 {
+		t.Errorf("one cookie drew %d bytes", bytes)
+	}
+}

@@ -58,8 +58,9 @@ func (t Trip) parts() (even, uneven time.Duration) {
 // A guess bounds the lead, if a way is long and nearly symmetric.
 type guess struct {
 	limit
-	way   Way
-	began time.Duration
+	way Way
+	// sent and returned are the ends of the first trip, or 0.
+	sent, returned time.Duration
 	// out and back are the quickest that each direction has been, with the lead added and taken away.
 	out, back limit
 	direct    bool // either may have been so
@@ -74,27 +75,36 @@ func (l *Lead) find(way Way) *guess {
 	return nil
 }
 
-func (l *Lead) guessFor(now time.Duration, way Way) *guess {
+func (l *Lead) guessFor(way Way) *guess {
 	if g := l.find(way); g != nil {
 		return g
 	}
-	g := &guess{way: way, began: now}
+	g := &guess{way: way}
 	l.guesses = append(l.guesses[max(len(l.guesses)+1-mostWays, 0):], g)
 	return g
 }
 
-// Began returns when the first trip by a way ended, if one has.
-func (l *Lead) Began(way Way) (time.Duration, bool) {
+// FirstTrip returns when the first trip by a way began and ended, if one has.
+func (l *Lead) FirstTrip(way Way) (sent, returned time.Duration, ok bool) {
 	if g := l.find(way); g != nil {
-		return g.began, true
+		return g.sent, g.returned, g.returned != 0
 	}
-	return 0, false
+	return 0, 0, false
+}
+
+// ArrivedBy is Arrived, for what came by a way. The peer may vouch for its link as of that packet, though it ends no trip.
+func (l *Lead) ArrivedBy(now, sent time.Duration, way Way) {
+	l.Arrived(now, sent)
+	l.guessFor(way).back.tighten(now, now-sent, now)
 }
 
 // Assume uses a trip over a long link, where round trips alone would let nothing play.
 // Half the trip is then taken for each direction, give or take the asymmetry allowed.
 func (l *Lead) Assume(t Trip) {
-	g, now := l.guessFor(t.Returned, t.Way), t.Returned
+	g, now := l.guessFor(t.Way), t.Returned
+	if g.returned == 0 {
+		g.sent, g.returned = t.Sent, now
+	}
 	g.out.tighten(now, t.Arrived-t.Sent, t.Sent)
 	g.back.tighten(now, t.Returned-t.Answered, now)
 	g.direct = g.direct || t.Direct

@@ -37,6 +37,8 @@ type Outlook struct {
 	Shaken bool
 	// Braced says that a cliff is feared, and that Queue allows for it.
 	Braced bool
+	// Unsure says that the media has moved, and that no report has yet shown it arriving.
+	Unsure bool
 	// Thrift, from 0 to 1, is how far a group's budget holds back repair that may not be needed.
 	Thrift float64
 	// Recent is the video sent over the last half second or so, in kbit/s net of cost.

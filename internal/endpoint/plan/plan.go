@@ -125,6 +125,9 @@ func Next(o Outlook, f Frame) Choice {
 	if o.Busy > drainAfter {
 		c.limit(within(o.Rate*drainShare, Interval), "draining")
 	}
+	if o.untried() {
+		c.limit(within(o.Rate*untriedShare, Interval), "draining")
+	}
 	if o.Allowance > 0 {
 		c.limit(max(within(o.Allowance, Interval), frame.MinKbps), "sharing")
 	}

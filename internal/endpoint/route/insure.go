@@ -3,6 +3,7 @@ package route
 import (
 	"time"
 
+	"github.com/harborline/harborline/internal/table"
 	"github.com/harborline/harborline/internal/wire"
 )
 
@@ -17,13 +18,13 @@ func (r *Router) Insure(now time.Duration) {
 	r.insured = r.now
 }
 
-// claimInsurance takes only seats that nobody would miss, and does not ask the others to follow.
+// claimInsurance takes a seat only where all the home's calls would still find one, and does not ask the others to follow.
 func (r *Router) claimInsurance() {
 	if r.reached(r.insured + wantLasts) {
 		return
 	}
 	for _, y := range r.order[:min(len(r.order), watched)] {
-		if r.roomToSpare(y) && r.usable(y) {
+		if y.Free(table.Failover) > r.home.Calls && r.usable(y) {
 			r.claimSeat(y, following, wire.Move)
 		}
 	}

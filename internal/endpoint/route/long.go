@@ -108,7 +108,7 @@ func (r *Router) sound(l *lane, out Output) {
 
 func (l *lane) inDoubt(now time.Duration) bool {
 	for d, p := range l.proofs {
-		if at, ok := p.ClearAt(sounding.Direction(d)); !p.Long() && (!ok || now-at > resoundAfter) {
+		if at, ok := p.ClearAt(sounding.Direction(d)); !ok || now-at > resoundAfter {
 			return true
 		}
 	}

@@ -22,14 +22,16 @@ const (
 // successor returns the path to take when there is none. In a group a relay that is
 // still opening comes before direct paths, which would each need an upload of their own.
 func (s *Sender) successor(now time.Duration, p *peer) *path {
-	relayed := p.best(func(c *path) bool { return c.Relay != "" && (c.State == route.Open || c.State == route.Opening) })
+	relayed := p.best(func(c *path) bool {
+		return c.Relay != "" && (c.State == route.Open || c.State == route.Opening) && !p.inVain(c)
+	})
 	if relayed == nil && now-p.relayedAt <= relaysFirst {
 		relayed = p.best(func(c *path) bool { return c.Relay != "" && c.State == route.Doubted })
 	}
 	if relayed != nil && s.group.Shared() && p.active != nil {
 		return relayed
 	}
-	return p.best(func(c *path) bool { return c.State != route.Standby })
+	return p.best(func(c *path) bool { return c.State != route.Standby && !p.inVain(c) })
 }
 
 // lastResort returns a direct path, once no relay has brought word of the peer for too long.
@@ -53,7 +55,9 @@ func (s *Sender) escape(now time.Duration, p *peer, also *path) {
 		return // the relay answers, so this is an access link's doing, and another relay would need an upload of its own
 	}
 	// With several peers, a direct path would need an upload of its own: it is only a last resort.
-	allowed := func(c *path) bool { return c != from && (c.Relay != "" || len(s.peers) == 1 || from.Relay == "") }
+	allowed := func(c *path) bool {
+		return c != from && !p.inVain(c) && (c.Relay != "" || len(s.peers) == 1 || from.Relay == "")
+	}
 	to := p.best(func(c *path) bool { return allowed(c) && c.State == route.Open && !c.Stranded })
 	if other := p.best(func(c *path) bool { return allowed(c) && c.State == route.Open && !c.sameLinks(from) }); to == nil &&
 		other != nil && (!s.group.Shared() || other.Relay != from.Relay) && from.State == route.Doubted && now-from.survey.since > together {

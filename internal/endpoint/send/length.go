@@ -1,6 +1,7 @@
 package send
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/route"
@@ -9,6 +10,8 @@ import (
 const (
 	// lengthError allows for what probes get wrong, and for a full packet's time on a thin link.
 	lengthError = 20 * time.Millisecond
+	// tooLong leaves a frame no time to cross the links and be shown to be in time.
+	tooLong = 345 * time.Millisecond
 	// mostLengths bounds the memory of a long call that has had many networks.
 	mostLengths = 128
 )
@@ -25,6 +28,13 @@ func (l *lengths) note(c *path) {
 	if least, known := (*l)[c.Path]; c.Delay != 0 && (!known || c.Delay < least) {
 		(*l)[c.Path] = c.Delay
 	}
+}
+
+// inVain reports that a path is too long to play anything, while a shorter one may yet work.
+func (r *routes) inVain(c *path) bool {
+	return r.lengths[c.Path] > tooLong && slices.ContainsFunc(r.paths, func(o *path) bool {
+		return (o.State == route.Open || o.State == route.Opening) && !o.Stranded && o.Delay != 0 && r.lengths[o.Path] < r.lengths[c.Path]-lengthError
+	})
 }
 
 // expect tells a path that the media turns to what delay it should have, going by the one that it leaves.

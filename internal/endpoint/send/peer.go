@@ -144,7 +144,7 @@ func (p *peer) outlookOf(now time.Duration, path *path) plan.Outlook {
 	if o.Measured {
 		o.Delay = max(o.Base+p.theirLead, 0)
 	}
-	o.Adrift = p.adrift(path)
+	o.Adrift, o.Unsure = p.adrift(path), p.active != nil && p.unsure(now)
 	p.complete(now, path, &o)
 	o.Shaken = p.shake.lasts(now, &o)
 	return o

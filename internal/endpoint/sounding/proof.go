@@ -9,10 +9,14 @@ import (
 const (
 	// recheckEvery costs under 1 kbit/s.
 	recheckEvery = 500 * time.Millisecond
+	// The first quickRechecks go recheckQuickly, since the call waits for one that left after its parties met.
+	quickRechecks, recheckQuickly = 30, 100 * time.Millisecond
+	// clearFor is how long a direction counts as clear after it was last seen so.
+	clearFor = 5 * time.Second
 	// recheckMargin allows for waiting behind a frame of the call's own.
 	recheckMargin = 40 * time.Millisecond
-	// outstanding rechecks are remembered: those of 4 s.
-	outstanding = 8
+	// outstanding rechecks are remembered: those of 3 s or more.
+	outstanding = 32
 )
 
 // A Proof says which directions of a link a sounding found clear of any standing queue. It goes on timing
@@ -31,8 +35,16 @@ type Proof struct {
 // Clear reports whether the sounding found a direction so. A nil Proof says nothing.
 func (p *Proof) Clear(d Direction) bool { return p != nil && p.clear[d] }
 
-// Long reports whether the link was clear both ways at once, so that its delay is distance, and has not been seen to change.
-func (p *Proof) Long() bool { return p.Clear(Up) && p.Clear(Down) && !p.changed }
+// Long reports whether the link was clear both ways at once, so that its delay is distance,
+// and has been seen to be the same both lately and since a given time.
+func (p *Proof) Long(now, since time.Duration) bool {
+	return p.ClearSince(Up, now, since) && p.ClearSince(Down, now, since) && !p.changed
+}
+
+// ClearSince reports whether a direction has been seen to be clear, both lately and since a given time.
+func (p *Proof) ClearSince(d Direction, now, since time.Duration) bool {
+	return p.Clear(d) && p.clearAt[d] >= max(since, now-clearFor)
+}
 
 // ClearAt returns when a direction was last seen to be clear, if ever.
 func (p *Proof) ClearAt(d Direction) (time.Duration, bool) {
@@ -47,6 +59,9 @@ func (p *Proof) Poll(now time.Duration, send func(packet []byte)) time.Duration 
 	if now >= p.due {
 		h := wire.Header{Counter: p.first + p.count}
 		p.sent[p.count%outstanding], p.count, p.due = now, p.count+1, now+recheckEvery
+		if p.count < quickRechecks {
+			p.due = now + recheckQuickly
+		}
 		send(wire.AppendControl(nil, h, wire.Sound{}))
 	}
 	return p.due

@@ -1,6 +1,7 @@
 package sounding
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -33,21 +34,42 @@ type train struct {
 	length int
 	asked  bool   // it surely set out, even if none of it came
 	got    uint32 // a bit for each place
-	// first and last are the times of the first and last to arrive, and bytes what came after the first.
-	first, last time.Duration
-	bytes       int
+	at     [wire.LongestTrain + 1]time.Duration
 }
 
 func (t *train) arrived(place int, at time.Duration) {
-	if place > t.length || t.has(place) {
-		return
+	if place <= t.length && !t.has(place) {
+		t.got, t.at[place] = t.got|1<<place, at
 	}
-	if t.got == 0 {
-		t.first = at
-	} else {
-		t.bytes += wire.TrainSize(place)
+}
+
+// places lists those that arrived, in the order that they did.
+func (t *train) places() (places []int) {
+	for place := range t.length + 1 {
+		if t.has(place) {
+			places = append(places, place)
+		}
 	}
-	t.got, t.last = t.got|1<<place, at
+	slices.SortStableFunc(places, func(a, b int) int { return cmp.Compare(t.at[a], t.at[b]) })
+	return places
+}
+
+// packetTime is the mean time between its arrivals, for packets of one size. Where a link holds some packets
+// back, the longest wait is left out: it would make a fast link look slow, and so be judged too kindly.
+func (t *train) packetTime(reorders bool) time.Duration {
+	var took, longest time.Duration
+	var bytes, longestBytes int
+	places := t.places()
+	for i, place := range places[1:] {
+		gap := t.at[place] - t.at[places[i]]
+		if took, bytes = took+gap, bytes+wire.TrainSize(place); reorders && gap > longest {
+			longest, longestBytes = gap, wire.TrainSize(place)
+		}
+	}
+	if longest < took/2 { // it did not stand out
+		longest, longestBytes = 0, 0
+	}
+	return max((took-longest)*time.Duration(wire.TrainSize(2))/time.Duration(bytes-longestBytes), 1)
 }
 
 func (t *train) has(place int) bool { return t.got>>place&1 != 0 }
@@ -57,9 +79,10 @@ func (t *train) count() int         { return bits.OnesCount32(t.got) }
 // It goes by the median train, since a busy host can spread any one, or bunch it.
 func (s *Sounding) packetTime(d Direction) time.Duration {
 	times := make([]time.Duration, 0, rounds)
+	reorders := slices.ContainsFunc(s.trains[d][:], func(t train) bool { return !slices.IsSorted(t.places()) })
 	for _, t := range s.trains[d] {
 		if t.count() > shortTrain/2 {
-			times = append(times, max((t.last-t.first)*time.Duration(wire.TrainSize(2))/time.Duration(t.bytes), 1))
+			times = append(times, t.packetTime(reorders))
 		}
 	}
 	if len(times) == 0 {
