@@ -61,3 +61,17 @@ About 11 of those points are the start, in calls of 30 s.
 
 Assuming 1.2% loss in place of 2% met the wire guard more often, but lost a point of audio on `calls/satellite`. Holding a far path to 75 to 90% of its rate
 gained nothing. Half of what is left is the five round trips that a call takes to begin. And the other party's link is counted as wholly lopsided, so with one of 40 ms each way little or nothing plays.
+
+## What an independent review then found
+
+| Finding | Mend |
+|---|---|
+| A link was sounded as a satellite, and became a jam before the parties met: 8 of 48 calls played late. | A proof counts only once a recheck that left after the parties began to time each other has come back the same. None of the 48 does. It costs `calls/satellite` 0.3 points. |
+| Reordering spread a fast jam's trains, so it was judged as a slow link: 28 of 60. | Where packets are reordered, a wait that is half of a train's time is left out. None of the 60 does. |
+| Whoever saw one cookie could aim 8.5 Mbit/s of trains at its owner for a minute. | One address and port gets 600 packets, and then 10 a second. An Echo still has no MAC. |
+| A satellite call with late feedback kept the 40 ms of queue that its failover had built: 19 of 30 were late. | Until a report speaks of the new path, a quarter of the link is left free. None of the 30 is. |
+| One lost packet could send such a call to a relay too far to play anything. | A path over 345 ms is not taken while a shorter one may yet work. |
+
+Our first mend also let a proof lapse after 5 s without a recheck. With every coordinator dead, the bound then loosened with drift until nothing played.
+
+**Still assumed:** a link with over 200 ms of real distance one way, and a short way back behind a standing queue, is taken to be even. Frames can then be about 30 ms late.

@@ -45,10 +45,13 @@ func (e *Endpoint) even(now time.Duration, r *run, path route.Path, d sounding.D
 	}
 	// A jam may take the place of what was sounded, or come over from the other direction. The clocks' bounds
 	// give that away, but only if the parties were already timing each other when the link was last seen clear.
-	proof := e.router.Proof(path.Near.Lane, d)
 	sent, returned, timed := r.lead.FirstTrip(wayOf(path))
+	if !timed {
+		return false
+	}
 	now, sent, returned = now+e.dialled, sent+e.dialled, returned+e.dialled
-	return timed && (proof.Long(now, sent) || proof.ClearSince(d, now, returned+bothTiming))
+	proof := e.router.Proof(path.Near.Lane, d, sent)
+	return proof.Long(sent) || proof.ClearSince(d, now, returned+bothTiming)
 }
 
 // needsSounding reports whether any deadline may have to rest on a long link of ours being even.

@@ -34,6 +34,8 @@ type length struct {
 	soundAt, rest time.Duration
 	// proofs are the newest to find each direction clear. They may be the same.
 	proofs [sounding.Directions]proof
+	// needed is the latest time that a proof has been asked to speak for.
+	needed time.Duration
 	steady int
 }
 
@@ -51,8 +53,8 @@ func (r *Router) Sound(needed bool) {
 }
 
 // Proof returns the newest to find a direction of a lane's link clear of any standing queue, or nil.
-// Its times are those of the Router's callers.
-func (r *Router) Proof(lane wire.Lane, d sounding.Direction) *sounding.Proof {
+// If that cannot be shown to hold since the given time, the link is sounded again. Times are those of the Router's callers.
+func (r *Router) Proof(lane wire.Lane, d sounding.Direction, since time.Duration) *sounding.Proof {
 	l := r.lanes[lane%wire.LanesPerParty]
 	if l != nil && l.tls {
 		l = r.laneOn(l.Name, false)
@@ -60,6 +62,7 @@ func (r *Router) Proof(lane wire.Lane, d sounding.Direction) *sounding.Proof {
 	if l == nil {
 		return nil
 	}
+	l.needed = max(l.needed, since)
 	return l.proofs[d].Proof
 }
 
@@ -108,7 +111,7 @@ func (r *Router) sound(l *lane, out Output) {
 
 func (l *lane) inDoubt(now time.Duration) bool {
 	for d, p := range l.proofs {
-		if at, ok := p.ClearAt(sounding.Direction(d)); !ok || now-at > resoundAfter {
+		if at, ok := p.ClearAt(sounding.Direction(d)); !p.Long(l.needed) && (!ok || now-at > resoundAfter) {
 			return true
 		}
 	}

@@ -36,9 +36,9 @@ type Proof struct {
 func (p *Proof) Clear(d Direction) bool { return p != nil && p.clear[d] }
 
 // Long reports whether the link was clear both ways at once, so that its delay is distance,
-// and has been seen to be the same both lately and since a given time.
-func (p *Proof) Long(now, since time.Duration) bool {
-	return p.ClearSince(Up, now, since) && p.ClearSince(Down, now, since) && !p.changed
+// and has been seen to be the same since a given time. That does not lapse, since a call must outlive its coordinators.
+func (p *Proof) Long(since time.Duration) bool {
+	return p.Clear(Up) && p.Clear(Down) && min(p.clearAt[Up], p.clearAt[Down]) >= since && !p.changed
 }
 
 // ClearSince reports whether a direction has been seen to be clear, both lately and since a given time.

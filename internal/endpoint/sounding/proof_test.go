@@ -18,15 +18,15 @@ func TestAProofIsSetAsideWhileEitherDirectionIsNotAsItWas(t *testing.T) {
 			h, _ := wire.ParseHeader(packet)
 			p.Echoed(now+(c.up+c.down)*ms, h.Counter, wire.Echo{Cookie: wire.Cookie{Clock: now + c.up*ms}})
 		})
-		if at, _ := p.ClearAt(Up); p.Long(now, 0) != c.long || (at == now) != c.upClear {
-			t.Errorf("after %d ms up and %d down: long is %v, and the way up was clear %v ago", c.up, c.down, p.Long(now, 0), now-at)
+		if at, _ := p.ClearAt(Up); p.Long(0) != c.long || (at == now) != c.upClear {
+			t.Errorf("after %d ms up and %d down: long is %v, and the way up was clear %v ago", c.up, c.down, p.Long(0), now-at)
 		}
 	}
 }
 
 func TestAProofSaysNothingOfALaterTimeThanItsLastRecheck(t *testing.T) {
 	p := &Proof{clear: [...]bool{true, true}, clearAt: [...]time.Duration{time.Second, time.Second}}
-	if !p.Long(2*time.Second, time.Second) || p.Long(2*time.Second, 1100*ms) || p.Long(time.Minute, 0) {
-		t.Error("it should hold only for times before the recheck, and only for a few seconds")
+	if !p.Long(time.Second) || p.Long(1100*ms) {
+		t.Error("it should hold only for times before the recheck")
 	}
 }

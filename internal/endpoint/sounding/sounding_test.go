@@ -83,7 +83,7 @@ func TestALinkThatIsReallyLongNearlyAlwaysPassesAtOnce(t *testing.T) {
 		for range 100 {
 			up := link.Spec{Kbps: c.upKbps, LossPct: c.lossPct, Delay: 280 * ms, QueueBytes: 75_000}
 			down := up
-			if down.Kbps = c.downKbps; passes(r, up, down, 0, c.late, 1, func(p *Proof) bool { return p.Long(0, 0) }) {
+			if down.Kbps = c.downKbps; passes(r, up, down, 0, c.late, 1, func(p *Proof) bool { return p.Long(0) }) {
 				passed++
 			}
 		}

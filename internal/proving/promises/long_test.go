@@ -61,3 +61,16 @@ func TestACallOverASatelliteFailsOverWithLateFeedback(t *testing.T) {
 		simtest.StartWith(t, s, sim.Options{Seed: seed + 1}).Finish()
 	}
 }
+
+func TestACallOverASatelliteOutlivesItsCoordinators(t *testing.T) {
+	t.Parallel()
+	s := unvouched(t, "{name: geo, up: {kbps: 1500, delay: 290ms}, down: {kbps: 6000, delay: 290ms}}")
+	s.Duration = 80 * second
+	for _, target := range []scenario.Target{"coordinator:0", "coordinator:1", "coordinator:2"} {
+		s.Events = append(s.Events, scenario.Event{At: 6 * second, Do: scenario.Kill, Target: target})
+	}
+	call := simtest.StartWith(t, s, sim.Options{})
+	call.Run(s.Duration)
+	atLeast(t, "frames a second, to the satellite", call.Played("clinic", "tech").Between(75*second, 79*second).PerSecond(), 28)
+	atLeast(t, "frames a second, from it", call.Played("tech", "clinic").Between(75*second, 79*second).PerSecond(), 28)
+}
