@@ -54,3 +54,6 @@ We also expected the count to fall with each mend. But a stream is timed only if
 a marginal stream play gives it a chance to fail.
 
 **Not built.** A party could take a seat for a peer whose uplink is dark, with a cookie that the peer had passed on beforehand.
+
+An independent review found that a call whose peer had died kept a second seat for ever, and so could take the last one from another call's failover.
+A search whose relay still stands now gives a scarce seat back after 3 s. Within those it can still happen.

@@ -18,13 +18,18 @@ func (r *Router) Insure(now time.Duration) {
 	r.insured = r.now
 }
 
-// claimInsurance takes a seat only where all the home's calls would still find one, and does not ask the others to follow.
+// plentyAt reports that a seat at y, held for no sure need, would be missed by nobody: it is not the last, and all the home's calls would fit.
+func (r *Router) plentyAt(y *relay) bool {
+	return r.roomToSpare(y) && y.Free(table.Failover) > 1 || y.held() && !y.seatless() && y.Free(table.Failover)+1 >= r.home.Calls
+}
+
+// claimInsurance takes only seats that nobody would miss, and does not ask the others to follow.
 func (r *Router) claimInsurance() {
 	if r.reached(r.insured + wantLasts) {
 		return
 	}
 	for _, y := range r.order[:min(len(r.order), watched)] {
-		if y.Free(table.Failover) > r.home.Calls && r.usable(y) {
+		if r.plentyAt(y) && r.usable(y) {
 			r.claimSeat(y, following, wire.Move)
 		}
 	}

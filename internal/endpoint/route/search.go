@@ -146,9 +146,10 @@ func (r *Router) search(p *peer) {
 	failed := func(y *relay) bool {
 		return p.has(func(w *path) bool { return w.relay == y && w.state != Opening })
 	}
-	blameless := false
+	blameless, standing := false, false
 	for _, y := range r.order {
 		if failed(y) && !y.down(r.now) {
+			standing = true
 			r.claimSeat(y, following, priority) // the fault may be brief, or elsewhere
 			if y.mapped() && y.heardSince(p.lost-p.grace) && y.lapsed(r.now) {
 				start = min(start, r.now) // its last answer was on its way when it died
@@ -188,6 +189,10 @@ func (r *Router) search(p *peer) {
 	for _, again := range [...]bool{false, true} {
 		for rank, y := range r.order {
 			if failed(y) || y.refuses(r.now, priority) || y.down(r.now) || again != (y.retryAt > p.lost || y.seatless()) {
+				continue
+			}
+			// By now the peer has probably gone, or our own link has. That is no reason to keep a seat from another call.
+			if standing && p.everOpen && r.reached(start+wideFor) && !r.plentyAt(y) {
 				continue
 			}
 			abroad := rank < watched && y.Region != r.home.Region

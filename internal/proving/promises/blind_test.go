@@ -90,3 +90,18 @@ func TestACallLeavesADirectPathThatJamsBothWays(t *testing.T) {
 		atLeast(t, "kbit/s two seconds later", seen.Between(10*second, 12*second).Kbps(), 1000)
 	}
 }
+
+func TestACallWhosePeerHasDiedLeavesTheLastSeatToAnother(t *testing.T) {
+	t.Parallel()
+	simtest.Start(t, `name: last-seat
+duration: 18s
+relays: [{id: r1, region: eu, capacity: 1}, {id: r2, region: eu, capacity: 1}, {id: r3, region: eu, capacity: 1}]
+parties:
+  - {id: a, call: x, region: eu, networks: [`+fibre+`]}
+  - {id: b, call: x, region: eu, networks: [`+fibre+`]}
+  - {id: c, call: y, region: eu, networks: [`+fibre+`]}
+  - {id: d, call: y, region: eu, networks: [`+fibre+`]}
+core: [{between: [a, b], blocked: true}, {between: [c, d], blocked: true}]
+events: [{at: 8s, do: kill, target: b}, {at: 13s, do: kill, target: "relay-of:c"}]
+`).Finish()
+}
