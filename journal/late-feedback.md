@@ -59,3 +59,18 @@ In the rest a link had fallen before the relay failed. If it is a party's downli
 For a single call the promise covers a relay that is killed, paused or cut off, and a stream is excused if a second of the 1.5 s is dark.
 The fleet's checker has only `failover_ms`. So it excuses no dark link, and it holds `herd`'s *degraded* relays to the promise too. It also ignores audio, which the judge does not.
 In a short `region-loss` it called 7 of 428 whole calls late. The outside judge, given the same calls' records, called 1 late. The other 6 were late only on dark streams.
+
+## Whole calls still pay for the distance
+
+`fleet/herd` at `--scale 0.04 --whole 1000 --whole-in asia-south`, against the same calls with late feedback and no event:
+
+| Bad seconds of each hit whole call, in about 90 s | no event | `herd` |
+|---|---|---|
+| `--seed 2`, at `ae7ea62` | 11.9 | 18.8 |
+| `--seed 3`, at `113c3a8` | 11.4 | 18.0 |
+
+That is 7 points, where the fleet as a whole must stay within 3. The flight now costs under 2 s of it. Most of the rest comes after feedback is prompt again:
+a lossy or wavering link does worse through a relay that is 110 to 200 ms away, and only a fifth of the calls are home 30 s after the region heals. Fibre loses nothing after the flight.
+
+One fault was found too late to fix. In `fleet/region-loss` at `113c3a8`, with `--scale 0.04 --whole 1000 --whole-in na-east --seed 3`, call `c9856` has three parties.
+Just after its failover, one sender gives a downlink of 8 Mbit/s only audio for 2 s.
