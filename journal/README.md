@@ -40,6 +40,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [hidden-queues](hidden-queues.md) | Follow an access link's queue across changes of path, and copy onto a second network only with proof of room. | `2f4f261` |
 | [groups](groups.md) | Send layers, and budget each access link as a whole. | `73cb313` |
 | [group-needs](group-needs.md) | Split a downlink by need, and read a link's rate from the spacing of packets. Failover in harsh groups still breaks. | `0c66eeb` |
+| [group-stalls](group-stalls.md) | Blame a policer on the right link, check baselines against probes, and never yield to the same call. | |
 | [ledgers](ledgers.md) | Each side repeats its whole count until the other is content. | |
 | [jammed-reports](jammed-reports.md) | Talk to the coordinators in small segments, and keep trying fresh connections for a report. | |
 | [wire-format](wire-format.md) | The sender names the receivers' lanes, and the ticket names the seat. | |

@@ -1,6 +1,6 @@
 # Three and four parties: budget the links, not the paths
 
-How a downlink is split, and how a link is measured, have since changed: see [group-needs](group-needs.md).
+How a downlink is split, how a link is measured, and which link is blamed for loss have since changed: see [group-needs](group-needs.md) and [group-stalls](group-stalls.md).
 
 **The problem.** The first sender made one encoding for everyone, and planned each path as if it were alone. On
 `four-uneven` it collapsed: the party on a 1,500 kbit/s downlink played 10 kbit/s. Three senders each measured the whole
