@@ -20,7 +20,11 @@ func (r *Router) Insure(now time.Duration) {
 
 // plentyAt reports that a seat at y, held for no sure need, would be missed by nobody: it is not the last, and all the home's calls would fit.
 func (r *Router) plentyAt(y *relay) bool {
-	return r.roomToSpare(y) && y.Free(table.Failover) > 1 || y.held() && !y.seatless() && y.Free(table.Failover)+1 >= r.home.Calls
+	free := y.Free(table.Failover)
+	if y.held() { // its count may include ours
+		free = min(free+1, y.Capacity)
+	}
+	return free >= max(r.home.Calls, 2)
 }
 
 // claimInsurance takes only seats that nobody would miss, and does not ask the others to follow.
