@@ -1,8 +1,3 @@
-//go:build failing
-
-// This test fails, because the promise is still broken: see journal/random-calls.md.
-// Run it with -tags failing, and remove the tag when it passes.
-
 package sweep
 
 import (
@@ -18,6 +13,7 @@ import (
 
 // TestRandomCallsBreakNoPromise draws scenarios and faults from the whole format.
 // A slow failover passes only if a control shows the stream stalling there with no fault.
+// Among thousands of such calls some still fail: see journal/random-calls.md.
 func TestRandomCallsBreakNoPromise(t *testing.T) {
 	calls := uint64(30)
 	if os.Getenv("HARBORLINE_LONG") != "" {

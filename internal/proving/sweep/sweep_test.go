@@ -1,38 +1,11 @@
 package sweep
 
 import (
-	"os"
-	"path/filepath"
-	"runtime"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/harborline/harborline/internal/proving/check"
-	"github.com/harborline/harborline/internal/proving/invent"
 	"github.com/harborline/harborline/internal/proving/scenario"
-	"github.com/harborline/harborline/internal/proving/sim"
 )
-
-// TestRandomCallsPlayNothingWrongAndLoseNoCount draws scenarios and faults from the whole format.
-// It does not cover how long a failover takes: in such calls that promise is still broken
-// now and then, as `harborline sweep --chaos` shows and journal/random-calls.md explains.
-func TestRandomCallsPlayNothingWrongAndLoseNoCount(t *testing.T) {
-	calls := uint64(30)
-	if os.Getenv("HARBORLINE_LONG") != "" {
-		calls = 100
-	}
-	var jobs []Job
-	for seed := uint64(1); seed <= calls; seed++ {
-		jobs = append(jobs, Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}})
-	}
-	for r := range Run(t.Context(), slices.Values(jobs), runtime.GOMAXPROCS(0)) {
-		if i := slices.IndexFunc(r.Broken, func(f check.Finding) bool { return f.Stall == nil }); i >= 0 {
-			file := filepath.Join(t.ArtifactDir(), r.Scenario.Name+".yaml")
-			t.Errorf("%s broke %s: %s (saving it: %v)", file, r.Broken[i].Name, r.Broken[i].What, r.Scenario.Save(file))
-		}
-	}
-}
 
 func TestTheControlHasNoRelayFaultAndOnlyTheRelaysThatWereLeft(t *testing.T) {
 	s, err := scenario.Parse("call.yaml", []byte(`duration: 9s
