@@ -23,10 +23,10 @@ them, and built `audit/`, which imports nothing under `internal/`.
 |---|---|---|---|
 | 1 | The router panicked, taking the application with it, when a party stalled or slept during a failover. | The first run, in 13 s | Fixed in b9cbdc3. |
 | 2 | After a party died and came back, the coordinators called the call reconciled without its first stay: 622 frames played, of 818. | Reading, then `faults` | Fixed in be36dc5. |
-| 3 | A queue that was full before dialling was taken for a satellite, and frames played at 400 to 600 ms. | Reading, then `sim`: 7 of 9 variants | Narrowed in 9d69347 and since, and **still open**: 3 of 120 fresh variants broke it at 113dd09, and 3 of 12,000 of a wider kind at 28b0475. It is a stated assumption. |
+| 3 | A queue that was full before dialling was taken for a satellite, and frames played at 400 to 600 ms. | Reading, then `sim`: 7 of 9 variants | Narrowed in 9d69347 and since: 3 of 120 fresh variants broke it at 113dd09, 3 of 12,000 of a wider kind at 28b0475, and none of 10,000 at b1f6c43. Finding 16 is what is left. |
 | 4 | A relay forgets freed seats early when calls come and go fast, so a replayed Join takes one. | Reading, then `attack` | Fixed in 086dfe6. |
 | 5 | A sender that came back was read as frame 209 and then frame 3, with nothing to say why. | `faults` | `Frame.Stay`, in 9d69347. |
-| 6 | Failover takes over 1.5 s in 21 of 200 random calls on bad links. | `sweep` | **Open**: 17 of the same 200 at 113dd09, and 48 of 1,000 others at 28b0475. See [random calls](random-calls.md). |
+| 6 | Failover takes over 1.5 s in 21 of 200 random calls on bad links. | `sweep` | **Open**: 17 of the same 200 at 113dd09, 48 of 1,000 others at 28b0475, and 35 of 1,000 more at b1f6c43. See [random calls](random-calls.md). |
 | 7 | Two clocks that were once a month ahead had every later report refused until that date. | Reading | Fixed in 3540bdd. |
 
 Reading found four of the seven, and the black box would have missed two of those.
@@ -53,6 +53,33 @@ Only separate machines showed 11, though 30 lone calls that hang up repeat it on
 which is one network that never changes its kind.
 
 From a clean clone, the README's demo and `go test ./...` pass at 28b0475 and ee204a5. At d4bfb5a one fleet test failed, and the system was mended.
+
+### The fourth review
+
+It read what had changed since ae7ea62: the sounding of long links, the report's fresh connections, and the seats of a sender that hears nothing.
+It drew some 800 scenarios by hand that `--jams` cannot, ran those that failed on the old code too, and added two attacks on the mirror.
+
+| | Finding | At ae7ea62, then d171e88 | Now |
+|---|---|---|---|
+| 13 | A sounding still vouched for a satellite when a jam had taken its place, if the coordinator had died or the parties met before the next recheck. Frames were 600 ms old. | 0, then 8 of 48 | Fixed in 65969c9 and 896ebad. |
+| 14 | A fast jam that reorders passed the sounding, since its trains looked slow. | 0, then 18 of 300 | Fixed in 65969c9. |
+| 15 | Failover over a satellite, with late feedback, took up to 2.2 s. | 7, then 19 of 30 | Fixed in 65969c9. None of 100 other seeds is late. |
+| 16 | Distance one way and a standing queue the other pass for an even link. | 13 and 13 of 60 | **Open**: 14 of 60. |
+| 17 | A replayed Sound drew trains at its owner, at 8.5 Mbit/s for a minute. | New | Narrowed in 65969c9 to 600 packets, and then 10 a second. **Open**, as is the Echo's lack of a MAC. |
+| 18 | A call that heard nothing held the only seat of each standby, and another call's failover was refused. | Both, where a relay has one seat | Fixed in 25c743f and b1f6c43. |
+| 19 | A party that is restarted rules again on frames that it had played, and no ledger is confirmed. The outside judge agrees. | Every call | **Open**. |
+| 20 | The floor breaks when severe loss strikes both ways through a relay. `--cliffs` and the tests draw only direct calls. | 200 of 200 at ae7ea62 | **Open**: 48 of 200. Found after the last fix. |
+
+Findings 13, 14 and 20 lay just outside what their authors' generators draw. After the mends, 744 fresh variants of the first two played nothing late.
+Findings 16, 19 and 20 have scenarios in `audit/open/`. At b1f6c43 the README's demo and `go test ./...` pass from a clean clone.
+
+Three things were looked for and not found. Sixty reports to coordinators that were mute, held them or answered late left no goroutine or file behind; they opened
+up to nine connections each in 9 s. Standby seats were freed within a second of hearing again, or 31 s after the peer had died.
+And, by reading, nothing new carries feedback past `feedback_delay`. Echoes are not held, but of all that they show, only the least round trip reaches the router,
+which a Knock gives too. A peer's flight from a relay is followed only after 2 s.
+
+The review made two mistakes on the virtual machines. In the first run the thin calls refused to start, since it had left too little time for their ramp.
+In the first two, calls of two went direct, since a route that discards packets does not stop a bound socket. Neither run broke a promise, and the third had neither fault.
 
 ## Every run
 
@@ -86,6 +113,12 @@ The machine had 32 cores and was shared. "Stalls" are the times that one of the 
 | `soak`, on three cores | d4bfb5a and 28b0475 | none | none | |
 | `soak` of 18 minutes, on three cores | ee204a5 | none | none | |
 | `soak`, on two cores, started by us | ee204a5 | not counted | not counted | |
+| `faults`, `walled`, `peak` and `attack`; and `attack` with the mirror's | d171e88 | none | none | |
+| `attack`, twice, on relays that were spoiled on purpose | d171e88 | not counted | not counted | Both failed, as they should: see [below](#replaced-fault-tests-checked) |
+| `faults`, `walled`, `peak` and `attack`, on their own cores | b1f6c43 | none | none | |
+| 10 virtual machines, twice, set up wrongly | b1f6c43 | none | none | |
+| 10 virtual machines | b1f6c43 | none | none | |
+| `soak`, on three cores | b1f6c43 | none | none | |
 
 Every run with a long gap had stalls, with a load average of 150 or more. At 095321b three separate clusters, in separate namespaces,
 froze in the same seconds, and most of the soak's gaps fall in those two minutes. So the cause is the machine. But gaps were up
@@ -124,7 +157,7 @@ Each was found by a run that failed. The checker's tests show that it still catc
   The run on 113dd09 read all 72 accounts, and each reconciled.
 - The third review's attack on ties took a Pong to show that no media was on its way, but over TLS a Pong may overtake media. So 17 of 128 tries
   looked like theft. The owner must now get that very packet, and the thief none. After finding 8 was fixed, a lane had to send media to be
-  widened. So both the honest lane and the attacker's now do, and the attacker uses all four of its lanes. Nobody else has checked these two changes.
+  widened. So both the honest lane and the attacker's now do, and the attacker uses all four of its lanes. The fourth review checked both changes.
 
 ## Replaced fault tests, checked
 
@@ -169,3 +202,19 @@ are unchanged. So is `TestRandomCallsBreakNoPromise`, which now fails on one of 
 | `--most-awake`, in the run of 300,000 calls | Workload. The bound was lowered after a run had failed. | **No.** A call's wait counts against it, so the scoring is as strict. But the bound damps the very storm that the fleet must survive. It held back only 41 calls, and the run of 100,000 had none. |
 | New tests of the floor both ways, and with a slow encoder | They allow a gap of over 1 s in 2 and 4 calls of 20. | They replace nothing, and **do not hold the promise**. |
 | The new test of random jams | It asks only for the deadline, on 105 seeds. | It replaces nothing. It passes, while 3 in 12,000 are late. |
+
+The fourth review read every test, checker and generator that changed from ae7ea62 to 51259e9. No rule of the checker changed, nor any generator that was there before.
+
+| Change | Limits, timing, workload or seed? | As strict? |
+|---|---|---|
+| The third review's two changes to its attacks on ties | Workload: media, on all four lanes | Yes, and the old form was wrong. With finding 8's fix undone, the attack fails: one ticket takes 164 connections and the next call gets none. With a relay that ignores one bit of a tie, it stops with an error. |
+| `TestNothingPlaysLateBehindRandomJams` became `TestEveryPromiseHoldsBehindRandomJams` | 15 more seeds | Stricter: every promise binds. |
+| The floor both ways, and with a slow encoder | No long gap, where 2 and 4 were allowed | Stricter. They are still only direct calls. |
+| `TestRandomCallsPlayNothingWrongAndLoseNoCount` is deleted, and `TestRandomCallsBreakNoPromise` runs by default | None | Stricter: the same calls, and fewer excuses. |
+| The tests of markers and their proof went with that code | Workload | Yes. `TestNoStandingQueuePasses` has 1,000 simulated queues in place of four formulas. A real satellite need pass at once only 9 times in 10, which risks no promise. |
+| `TestAQueueAtTheStartIsNotTakenForALongLink`, renamed, is now told that the link is unproven | Workload | **Not alone.** It is together with `TestAQueueAtTheStartIsNotTakenForADeclaredLongLink`, which took over the draining queue, and the sounding's tests. |
+| `TestALinkThatBecomesMuchShorterMustProveItselfAgain` became `TestAJamThatTakesASatellitesPlaceIsNeverBelieved` | 600 trips, not 5 | Stricter. |
+| The fuzzer's check that a mirror does not amplify moved to `mirror` | None | Yes, for an address without its cookie. One with it now gets more, by design. |
+| The simulator's reports go in small segments, and by fresh connections | Workload: this is what lets the overfilled jams pass | Yes. The real client does the same, on Linux and macOS, and three of the seeds that had failed pass in the lab. |
+| A fleet's moves are also counted for each event | None | Yes. The new figure is kinder, but it is only printed, beside the old. |
+| Stand-ins and arguments, for new interfaces | None | Yes. |
