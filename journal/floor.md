@@ -82,3 +82,16 @@ These replace the restart of one frame in three, and the rule for stuck feedback
 
 **Found on the way.** Packets sent on a path just before its forecast began afresh were never ruled lost, and froze a failover for 700 ms.
 A relay that woke from a pause answered old probes late and new ones promptly, which read as the home having slowed, and drew the call back.
+
+## Through a relay
+
+**Still broken.** `sweep --cliffs` draws only direct calls, which we did not notice until an independent review ran `link/severe`'s trace through a relay, at `b1f6c43`.
+
+| Calls of 200 that break the floor | `ae7ea62` | now |
+|---|---|---|
+| Both ways, direct | 85 | 1 |
+| Both ways, relayed | 200 | 48 |
+| One way, relayed | 42 | 2 |
+
+In the one two-way call that we read, runs of lost packets put the path in doubt. Presence then took 20 kbit/s where a direct call's takes 2, the coordinators were
+asked, and the call tried and took another relay. The floor has no such slack. Patience that grows with the loss would be the first thing to try.

@@ -62,7 +62,7 @@ first of these that applied at the fault. That shows what they have in common, a
 
 The strict test (`-tags failing`) passed its 100 calls at `83479a4`, and fails on seed 2 at `d0b6327`: a slow encoder on a TLS uplink of
 440 kbit/s with a queue of 9 kB, whose two relays fail in turn. Seeds that fail change with every commit, so that one pass
-proves little, and the test keeps its tag.
+proves little, and the test kept its tag [for the time](random-calls.md).
 
 ## Wrong guesses
 

@@ -4,7 +4,7 @@ The goal was 10,000 calls with random scenarios and faults, and no promise broke
 
 `harborline sweep --chaos N` draws two to four parties, gives about half of all links a trouble of their own (a trace, a
 policer, TCP, a tiny queue), and adds handovers, wrong clocks, late feedback and faults of relays, parties and
-coordinators. The calls are much harsher than any that we wrote by hand: they average 46% avoidable bad seconds (54% at `846885b`).
+coordinators. The calls are much harsher than any that we wrote by hand: they average 44% avoidable bad seconds (54% at `846885b`).
 
 | Simulated | Calls | Broke failover | Of those, also stall with no relay fault | Broke anything else |
 |---|---|---|---|---|
@@ -13,7 +13,8 @@ coordinators. The calls are much harsher than any that we wrote by hand: they av
 | About `83c0bd8`, seeds from 20,001 | 1,475 | 144 (9.8%) | 60 | 0 |
 | `113dd09`, seeds from 50,001 | 700 | 56 (8.0%) | 23 | 0 |
 | `846885b`, seeds from 4,000,001 | 10,000 | 753 (7.5%) | 327 | 0 |
-| `28b0475`, the same seeds | 10,000 | **397 (4.0%)** | 237 | 0 |
+| `28b0475`, the same seeds | 10,000 | 397 (4.0%) | 237 | 0 |
+| `b1f6c43`, the same seeds | 10,000 | **344 (3.4%)** | 223 | 0 |
 
 Order, deadline, real frames and capacity held in all of them.
 
@@ -25,12 +26,11 @@ relays that were left. In six of ten, the stream stalls for 750 ms or more there
 Most of those that we read were calls of three or four in which the fault met another trouble: a handover to TCP, an uplink
 of 400 kbit/s, a policer or a satellite. Often the stream was barely playing before the fault.
 
-We did not make the calls gentler, and `sweep` counts both kinds as broken. The test in `internal/proving/sweep` covers
-every promise but the length of a failover. A stricter form, which excuses only what the control excuses, still fails:
-at `ee204a5`, on seed 2 of the first 100 (at `113dd09`, on five). Which seeds fail changes from commit to commit. An independent review did not accept the narrower test
-in its place, so the strict one is kept unchanged, as the measure of what is left to fix:
+We did not make the calls gentler, and `sweep` counts both kinds as broken. The test in `internal/proving/sweep` runs the first 100, and excuses only
+what the control excuses. It failed until this round and was kept out of CI, beside a narrower one that an independent review did not accept in its place.
+It now passes unchanged and runs in CI. **That is partly luck:** 121 of the 10,000 would fail it, so any change may turn up a seed that has to be mended.
 
-    go test -tags failing ./internal/proving/sweep
+[Beacons](beacons.md) has the last round, a count of the causes, and a bound on what rate control can do about them.
 
 ## What nearly halved it, and what is left
 
@@ -42,7 +42,7 @@ The gain came from [the queues that a failover builds](hidden-queues.md), from [
 | The only relay left is too far for the deadline. The judge works out dark seconds with the dead relays still counted. | seed 713: 381 ms | No |
 | The party is suspended just after the 1.5 s, and the gap that begins then is counted. | seed 849,943: resumed in 0.6 s, counted as 6.07 | No |
 | The link falls to a fifth in the same instant, with feedback late: its queue holds 1.5 s before anyone can know. | seed 834,993 | Only by always sending little |
-| The sender's own downlink is dark, so it cannot learn that its relay died. | seed 830,435 | Yes, by sending blind to every standby |
+| The sender's own downlink is dark, so it cannot learn that its relay died. | seed 830,435 | Yes, and now it [does](beacons.md) |
 | Handshakes and signs of life fill a thin uplink, above all over TLS. | seed 2 | Yes |
 | Repair feeds a policer that passes for random loss. | seed 900,190, at `64cce38` | Yes |
 
