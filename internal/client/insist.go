@@ -17,6 +17,14 @@ const (
 	insistShare              = 5
 )
 
+// InsistGap is how long after one fresh connection the next is tried, given the time waited so far.
+func InsistGap(waited time.Duration) time.Duration {
+	if waited == 0 {
+		return insistAfter
+	}
+	return max(insistEvery, waited/insistShare)
+}
+
 // insistence submits a report on one fresh connection after another while no coordinator is heard.
 // TCP doubles its wait with each loss, so on a link that drops half of all packets a new connection is often quicker.
 type insistence struct {
@@ -26,7 +34,8 @@ type insistence struct {
 
 // run calls done if the report is acknowledged.
 func (in *insistence) run(ctx context.Context, addrs []string, submit func(context.Context, string) error, done func()) {
-	for turn, waited, gap := rand.Uint(), time.Duration(0), insistAfter; len(addrs) > 0; turn++ {
+	for turn, waited := rand.Uint(), time.Duration(0); len(addrs) > 0; turn++ {
+		gap := InsistGap(waited)
 		if wait.For(ctx, gap); ctx.Err() != nil || in.answered.Load() {
 			return
 		}
@@ -39,7 +48,6 @@ func (in *insistence) run(ctx context.Context, addrs []string, submit func(conte
 			}
 		}()
 		waited += gap
-		gap = max(insistEvery, waited/insistShare)
 	}
 }
 

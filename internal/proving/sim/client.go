@@ -18,9 +18,8 @@ const (
 	hedgeLimit = 5 * time.Second
 	// reportHedge is how long one coordinator has before the next is asked as well.
 	reportHedge = time.Second
-	// From insistAfter on, a report that has had no answer also goes by fresh connections, each given attemptTimeout.
-	insistAfter, insistEvery = 3 * time.Second, time.Second
-	attemptTimeout           = 20 * time.Second
+	// A report that has had no answer also goes by fresh connections, each given attemptTimeout.
+	attemptTimeout = 20 * time.Second
 	// segmentBytes is transport's smallSegment, less TCP's timestamps.
 	segmentBytes = 524
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	realclient "github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/proving/record"
 )
 
@@ -26,7 +27,8 @@ func (p *party) submit() {
 	}
 	try()
 	p.toldToWait = false
-	p.after(insistAfter, func() { p.insist(turn, insistAfter) })
+	first := realclient.InsistGap(0)
+	p.after(first, func() { p.insist(turn, first) })
 }
 
 // insist opens one more connection now and then, as client/insist.go does.
@@ -41,7 +43,7 @@ func (p *party) insist(turn int, waited time.Duration) {
 			p.after(attemptTimeout, c.stream.close)
 		}
 	}
-	gap := max(insistEvery, waited/5)
+	gap := realclient.InsistGap(waited)
 	p.after(gap, func() { p.insist(turn+1, waited+gap) })
 }
 
