@@ -95,3 +95,7 @@ A relay that woke from a pause answered old probes late and new ones promptly, w
 
 In the one two-way call that we read, runs of lost packets put the path in doubt. Presence then took 20 kbit/s where a direct call's takes 2, the coordinators were
 asked, and the call tried and took another relay. The floor has no such slack. Patience that grows with the loss would be the first thing to try.
+
+**How far these figures reach.** The constants in `plan/severe.go`, `plan/cliff.go`, `send/restart.go` and `forecast/fall.go` were chosen on one link, which falls
+from 3,000 to 500 kbit/s with 30% loss, and `--cliffs` draws that same link. Its seeds are fresh, but its rates and loss are not, so its figures say little of other cliffs.
+Severe loss is also a special case: a switch at 18% loss, read in about a dozen places. A plan that changes smoothly with loss would be simpler, and should replace it.

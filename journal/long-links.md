@@ -74,4 +74,4 @@ gained nothing. Half of what is left is the five round trips that a call takes t
 
 Our first mend also let a proof lapse after 5 s without a recheck. With every coordinator dead, the bound then loosened with drift until nothing played.
 
-**Still assumed:** a link with over 200 ms of real distance one way, and a short way back behind a standing queue, is taken to be even. Frames can then be about 30 ms late.
+**Still broken:** a link with over 200 ms of real distance one way, and a short way back behind a standing queue, is taken to be even. An independent audit saw late frames in 14 of 60 such calls, the oldest 437 ms old against the 400 promised.
