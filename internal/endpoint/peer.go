@@ -39,7 +39,8 @@ type peer struct {
 	receiveOnly bool
 	receiver    *receive.Receiver // nil until a run is accepted
 	account     ledger.Account
-	tallyAt     time.Duration
+	// Our last tally went at talliedAt, and the next is due at tallyAt.
+	talliedAt, tallyAt time.Duration
 	// owedFrom is where our verdicts start, unless it has met an earlier stay of ours.
 	owedFrom body.Counts
 	// closed says that its ledgers are written, and unseated that it is no longer in its slot.
@@ -90,6 +91,8 @@ type run struct {
 
 	lead *clock.Lead
 	echo body.Echo
+	// echoed is the newest time of ours that it has sent back, which first came at echoedAt.
+	echoed, echoedAt time.Duration
 	// timed says that it has echoed us, and acquainted that it has accepted our run and we have echoed it.
 	timed, acquainted bool
 

@@ -83,7 +83,9 @@ func (e *Endpoint) takeClock(now time.Duration, r *run, in body.Presence, by rou
 	for _, echo := range in.Echoes {
 		if newest && echo.Run == uint32(e.run) && echo.Sent <= now {
 			e.learnClock(now, r, in, echo)
-			r.timed = true
+			if r.timed = true; echo.Sent > r.echoed {
+				r.echoed, r.echoedAt = echo.Sent, now
+			}
 		}
 	}
 	if newest && in.Acquainted != r.acquainted {

@@ -14,15 +14,17 @@ import (
 )
 
 const (
-	// tallyEvery repeats our whole count until the peer is content, so a lost one needs no repair.
-	tallyEvery = 100 * time.Millisecond
+	// Our whole count is repeated until the peer is content, so a lost one needs no repair.
+	// The repeats slow down, since the first may only be waiting in a queue that the rest would feed.
+	tallyEvery, tallyAtLeast = 100 * time.Millisecond, time.Second
 	// grace is how long after hearing that a peer has left we go on counting frames for it.
 	// When all hang up together, a party that runs late still counts its last ones.
 	grace = 500 * time.Millisecond
 	// noteAfter is how long settling tries the media paths alone before it asks the coordinators too.
 	noteAfter = 1500 * time.Millisecond
 	// settleFor outlasts any outage in the recorded traces several times over, and leaves time to submit the report.
-	settleFor = 18 * time.Second
+	// It counts from the peer's last answer: behind a deep queue, answers keep coming but are many seconds old.
+	settleFor, settleAtMost = 18 * time.Second, time.Minute
 	// A peer that has been silent for vanished is given only linger more.
 	vanished = 5 * time.Minute
 	// linger is how long a settled party stays for a peer that may have missed its last word.
@@ -50,8 +52,10 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 		}
 	}
 	before := p.account
-	if p.account.Hear(now, t); p.account != before || !t.Content {
-		p.tallyAt = min(p.tallyAt, now) // answer at once
+	if p.account.Hear(now, t); p.account != before {
+		p.tallyAt = min(p.tallyAt, now)
+	} else if !t.Content { // a copy comes by each path, and one answer serves them all
+		p.tallyAt = min(p.tallyAt, max(now, p.talliedAt+tallyEvery))
 	}
 	if !before.TheyClosed && t.Leaving {
 		e.sender.Remove(p.slot)
@@ -91,7 +95,8 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 		p.receiver.Close(now, a.Theirs.Captured)
 		a.Rule(p.receiver.Counts())
 	}
-	overdue := e.ending.impatient || now-a.ClosedAt > settleFor || now-p.heardAt > vanished && now-a.ClosedAt > linger
+	waited := now - a.ClosedAt
+	overdue := e.ending.impatient || waited > settleAtMost || min(waited, now-p.run.echoedAt) > settleFor || now-p.heardAt > vanished && waited > linger
 	if a.Settled() || overdue {
 		e.close(now, p)
 	}
@@ -100,11 +105,11 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	}
 	if a.Mine.Leaving = e.ending.hungUp; now >= p.tallyAt {
 		e.sendTally(now, p)
-		if p.tallyAt = now + tallyEvery; a.Theirs.Content && !playedOut {
+		if p.talliedAt, p.tallyAt = now, now+min(max(tallyEvery, waited/8), tallyAtLeast); a.Theirs.Content && !playedOut {
 			p.tallyAt = never
 		}
 	}
-	if now-a.ClosedAt > noteAfter {
+	if waited > noteAfter {
 		e.notes.settling(p)
 	}
 	return p.tallyAt

@@ -164,6 +164,10 @@ func (p *party) capture() {
 	if now >= p.stay[1] {
 		p.hungUp = true
 		p.endpoint.Hangup(p.now())
+		p.after(p.world.scenario.Duration+linger-timeToSubmit-now, func() {
+			p.endpoint.GiveUp(p.now())
+			p.poll()
+		})
 	} else {
 		p.after(wake-now, p.capture)
 	}

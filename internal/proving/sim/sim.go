@@ -31,6 +31,9 @@ func SinceStart(micros int64) time.Duration { return time.Duration(micros)*time.
 // linger is how long a run goes on for its reports, by the scenario format.
 const linger = 30 * time.Second
 
+// timeToSubmit is how long before its deadline the SDK's Hangup stops settling.
+const timeToSubmit = 3 * time.Second
+
 // Options are what a scenario leaves open.
 type Options struct {
 	// Seed replaces the scenario's, unless it is 0.
