@@ -16,6 +16,10 @@ const LAST_WORD_MS = 300, LAST_GASP_MS = 50;
 
 export const missing = () => self.isSecureContext ? NEEDS.filter(name => !self[name]) : ['HTTPS'];
 
+// Firefox deadlocks if it is asked for outputLatency while the card wants sound (journal/browser.md), so it is never asked.
+const USUAL_LATENCY_MS = 40;
+const cardLatency = context => navigator.userAgent.includes('Gecko/') ? USUAL_LATENCY_MS : 1000 * (context.baseLatency + (context.outputLatency || 0));
+
 function claimsOf(token) {
   try {
     const json = Uint8Array.from(atob(token.split('.')[1].replaceAll('-', '+').replaceAll('_', '/')), c => c.charCodeAt(0));
@@ -96,7 +100,7 @@ export class Call extends EventTarget {
     node.port.postMessage(null, [port1]);
     source.connect(silence);
     source.start();
-    const latency = setInterval(() => this.#tell('latency', {ms: 1000 * (context.baseLatency + (context.outputLatency || 0))}), 1000);
+    const latency = setInterval(() => this.#tell('latency', {ms: cardLatency(context)}), 1000);
     this.#sound = {context, node, latency, silence: silence.stream.getTracks()[0]};
 
     const {urls, token, region = '', secret, longLink, records, codec} = this.#options, claims = this.#claims;
