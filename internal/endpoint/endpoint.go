@@ -101,7 +101,13 @@ func New(now time.Duration, c Config) *Endpoint {
 	e.c.Device = secure.DeviceFor(c.Rand, c.Device, c.Call, c.Party)
 	e.sender = send.New(send.Config{
 		Network: &e.port, KeyFramesOnly: c.KeyFramesOnly, Reactive: c.Reactive, Events: e.events,
+		Queued: func(sent time.Duration, by route.Path, at uint16) time.Duration {
+			return e.router.QueuedOut(sent+e.dialled, by, at)
+		},
 	})
+	e.feedback.downlinks.Queued = func(at time.Duration, by route.Path, s wire.Stamp) time.Duration {
+		return e.router.Queued(at+e.dialled, by, s)
+	}
 	return e
 }
 

@@ -40,6 +40,10 @@ func (r *Relay) join(q request, m wire.Join) Drop {
 		return Unproven
 	}
 	r.mu.Lock()
+	if m.Listen {
+		defer r.mu.Unlock()
+		return r.listen(q, m, t, key)
+	}
 	reply, why := r.admit(q, m, t, key)
 	r.mu.Unlock()
 	if refusal, ok := reply.(wire.Refuse); ok && refusal.Why != wire.StaleCookie {
@@ -92,23 +96,31 @@ func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wi
 		}
 		r.open(q.now, s, m.Priority)
 	}
-	if !sameRun {
-		fresh := &party{run: m.Run, holder: t.Holder, token: t.Token}
+	l := &s.party(t, m.Run, key, m.Cookie.Clock).lanes[n]
+	l.joins.accept(q.header.Counter)
+	l.peer, l.heard = q.from, q.now
+	s.seated, s.listening = s.seated|q.header.From.Mask(), s.listening&^q.header.From.Mask()
+	r.offload(s, t.Slot)
+	r.countBrowser(s, t.Slot)
+	if opening {
+		r.connect(q.now, s)
+	}
+	return wire.Admit{Cookie: r.cookie(q), Lanes: s.seated, Draining: r.draining}, Kept
+}
+
+// party returns the holder of a ticket's slot. A new run replaces the old one, and all its lanes.
+func (s *seat) party(t ticket.Ticket, run uint64, key wire.Key, cookie time.Duration) *party {
+	p := s.parties[t.Slot]
+	if p == nil || p.run != run {
+		fresh := &party{run: run, holder: t.Holder, token: t.Token}
 		if p != nil {
 			fresh.due = p.due // the rate is the slot's, or rejoining would reset it
 		}
-		p = fresh
-		s.parties[t.Slot] = p
-		s.seated &^= t.Slot.Lanes()
+		p, s.parties[t.Slot] = fresh, fresh
+		s.seated, s.listening = s.seated&^t.Slot.Lanes(), s.listening&^t.Slot.Lanes()
 	}
-	p.key, p.joined = key, max(p.joined, m.Cookie.Clock)
-	l := &p.lanes[n]
-	l.joins.accept(q.header.Counter)
-	l.peer, l.heard = q.from, q.now
-	s.seated |= q.header.From.Mask()
-	r.offload(s, t.Slot)
-	r.countBrowser(s, t.Slot)
-	return wire.Admit{Cookie: r.cookie(q), Lanes: s.seated, Draining: r.draining}, Kept
+	p.key, p.joined = key, max(p.joined, cookie)
+	return p
 }
 
 // taken reports that another device is in a call on the ticket's slot. A coordinator
@@ -222,8 +234,11 @@ func (s *seat) authentic(q request) Drop {
 
 // unseat removes lanes, and frees the seat with its last. The caller holds both locks.
 func (r *Relay) unseat(now time.Duration, s *seat, lanes wire.Mask, why string) {
-	lanes &= s.seated
-	s.seated &^= lanes
+	if s.seated&^lanes == 0 {
+		lanes |= s.listening
+	}
+	lanes &= s.seated | s.listening
+	s.seated, s.listening = s.seated&^lanes, s.listening&^lanes
 	for slot := range wire.Slot(wire.MaxParties) {
 		if lanes&slot.Lanes() != 0 {
 			r.offload(s, slot)
@@ -297,6 +312,7 @@ func (r *Relay) Tick(now time.Duration, send Send) (next time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.retired.forget(now)
+	r.listeners.forget(now)
 	if now >= r.comeback.until {
 		r.comeback.expected.Store(false)
 	}
@@ -309,9 +325,9 @@ func (r *Relay) abandoned(now time.Duration, s *seat) (silent wire.Mask) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	inUse := false
-	for m := s.seated; m != 0; m &= m - 1 {
+	for m := s.seated | s.listening; m != 0; m &= m - 1 {
 		silence := s.silence(now, first(m), r.config.Offload)
-		inUse = inUse || silence <= wire.SeatTimeout
+		inUse = inUse || s.seated.Has(first(m)) && silence <= wire.SeatTimeout
 		if silence > wire.LaneTimeout {
 			silent |= first(m).Mask()
 		}
@@ -329,7 +345,7 @@ func (r *Relay) expire(now time.Duration, s *seat, send Send) {
 	lanes := r.abandoned(now, s) // again, now that nobody can join
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for m := lanes; m != 0; m &= m - 1 {
+	for m := lanes & s.seated; m != 0; m &= m - 1 {
 		r.notify(now, s.lane(first(m)).peer, wire.Header{From: first(m), Seat: s.id}, wire.NotSeated, send)
 	}
 	r.unseat(now, s, lanes, "silent")

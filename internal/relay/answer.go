@@ -55,7 +55,7 @@ func (r *Relay) look(q request, keepSeat bool) (lanes wire.Mask, seated bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := s.lane(q.header.From)
-	seated = l != nil && l.peer == q.from
+	seated = s.seated.Has(q.header.From) && l.peer == q.from
 	if seated && keepSeat && l.pings.accept(q.header.Counter) {
 		l.heard = max(l.heard, q.now)
 	}

@@ -74,7 +74,7 @@ func (s *seat) forward(now time.Duration, from Peer, h wire.Header, packet []byt
 	if !p.afford(now, h.Type, len(packet), bits.OnesCount16(uint16(named))) {
 		return OverRate
 	}
-	to := named & s.seated
+	to := named & (s.seated | s.listening)
 	if to == 0 {
 		return NoReceiver
 	}

@@ -92,29 +92,31 @@ type Relay struct {
 	status atomic.Pointer[table.Load]
 	news   atomic.Pointer[news]
 
-	mu       sync.Mutex // guards what follows, and is taken before any seat's
-	boot     uint64
-	seq      uint32
-	calls    int
-	browsers browsers
-	opened   map[account]int
-	draining bool
-	voided   voided
-	retired  retiredSeats
-	gauge    gauge
-	refused  float64 // about how many in the last second
+	mu        sync.Mutex // guards what follows, and is taken before any seat's
+	boot      uint64
+	seq       uint32
+	calls     int
+	browsers  browsers
+	opened    map[account]int
+	draining  bool
+	voided    voided
+	listeners listeners
+	retired   retiredSeats
+	gauge     gauge
+	refused   float64 // about how many in the last second
 }
 
 // New returns a relay that started at now.
 func New(now time.Duration, c Config) *Relay {
 	r := &Relay{
-		config:   c,
-		seats:    newSeatTable(c.Capacity),
-		opened:   map[account]int{},
-		comeback: comeback{until: now + comebackFor},
-		boot:     uint64(now.Milliseconds()),
-		retired:  retiredSeats{limit: 2*c.Capacity + spareRetirements},
-		gauge:    gauge{health: 1, observed: now},
+		config:    c,
+		seats:     newSeatTable(c.Capacity),
+		listeners: listeners{},
+		opened:    map[account]int{},
+		comeback:  comeback{until: now + comebackFor},
+		boot:      uint64(now.Milliseconds()),
+		retired:   retiredSeats{limit: 2*c.Capacity + spareRetirements},
+		gauge:     gauge{health: 1, observed: now},
 	}
 	r.Rekey(c.Keys)
 	r.news.Store(new(news))

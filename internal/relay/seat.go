@@ -16,9 +16,11 @@ type seat struct {
 	id   uint32
 	next atomic.Pointer[seat] // in its bucket
 
-	mu      sync.Mutex
-	seated  wire.Mask // changed only with the relay's lock held too
-	parties [wire.MaxParties]*party
+	mu     sync.Mutex
+	seated wire.Mask // changed only with the relay's lock held too
+	// listening lanes get what is addressed to them, but do not hold the seat, and are not listed.
+	listening wire.Mask
+	parties   [wire.MaxParties]*party
 	// browsers has, for each slot that is counted among the relay's browsers, the source that it is counted to.
 	browsers [wire.MaxParties]netip.Addr
 	call     string
@@ -52,9 +54,9 @@ type lane struct {
 	shared *Tally
 }
 
-// lane returns a lane that is seated, or nil.
+// lane returns a lane that is seated or listening, or nil.
 func (s *seat) lane(l wire.Lane) *lane {
-	if !s.seated.Has(l) {
+	if !(s.seated | s.listening).Has(l) {
 		return nil
 	}
 	return &s.parties[l.Slot()].lanes[l%wire.LanesPerParty]

@@ -5,6 +5,7 @@ package flight
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/leg"
 	"github.com/harborline/harborline/internal/endpoint/route"
@@ -187,6 +188,8 @@ func (k *link) first(near wire.Lane) bool { return !k.Second && k.key.near.Lane 
 type Log struct {
 	// Reactive replaces each forecast with the last measurement, as a control.
 	Reactive bool
+	// Queued says how much longer than a probe a packet took to its relay.
+	Queued func(sent time.Duration, by route.Path, at uint16) time.Duration
 
 	packets []*Packet // by counter
 	links   []*link

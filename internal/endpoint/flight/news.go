@@ -3,6 +3,7 @@ package flight
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/leg"
@@ -46,7 +47,7 @@ func (l *Log) News(now Seconds, by route.Path, tls bool, s wire.Stamp) (lost boo
 		if p == nil || p.Relay != by.Relay {
 			return false
 		}
-		lost = k.crossed(now, p, s.News.At, fate)
+		lost = l.crossed(now, k, p, s.News.At, fate)
 		if e = k.end(by.Relay); e == nil || e.newest != p.Counter {
 			return lost
 		}
@@ -69,7 +70,7 @@ func unwrap(low uint16, until Seconds) Seconds {
 }
 
 // crossed takes the news that a packet reached the relay, and how those before it fared. It reports whether any was lost.
-func (k *link) crossed(now Seconds, p *Packet, at uint16, fate func(behind uint32) leg.Fate) (lost bool) {
+func (l *Log) crossed(now Seconds, k *link, p *Packet, at uint16, fate func(behind uint32) leg.Fate) (lost bool) {
 	n := slices.Index(k.Flight(), &p.Packet) + 1
 	if n == 0 || k.Fled(&p.Packet) {
 		return false
@@ -95,7 +96,11 @@ func (k *link) crossed(now Seconds, p *Packet, at uint16, fate func(behind uint3
 		k.ends = append(k.ends, e)
 	}
 	e.Reliable = k.reliable
-	base, _ := e.Base()
+	queued := 0.0
+	base, known := e.Base()
+	if !known && l.Queued != nil {
+		queued = l.Queued(time.Duration(p.Sent*1e9), p.paths[0].Path, at).Seconds()
+	}
 	arrived := unwrap(at, now+base)
 	gone := k.Flight()[:n]
 	for _, before := range gone[:n-1] {
@@ -107,7 +112,7 @@ func (k *link) crossed(now Seconds, p *Packet, at uint16, fate func(behind uint3
 			before.Dropped, e.dropped, lost = !k.reliable, before.Counter, true
 		}
 	}
-	e.Observe(leg.Sample{Entered: p.Sent, Arrived: arrived, Bytes: p.Bytes})
+	e.Observe(leg.Sample{Entered: p.Sent, Arrived: arrived, Bytes: p.Bytes, Queued: queued})
 	k.Model, e.newest, e.at = e.Model(), p.Counter, now
 
 	base, _ = e.Base()
@@ -128,7 +133,7 @@ func (l *Log) Report(now Seconds, slot wire.Slot, r *body.Report) {
 	}
 	for i := range r.Legs {
 		if p := l.numbered(newest.Counter - uint32(r.Legs[i].Behind)); p != nil && r.Legs[i].Lane.Slot() == slot {
-			p.reported(now, r, &r.Legs[i])
+			l.reported(now, p, r, &r.Legs[i])
 		}
 	}
 	// One that seems lost may only have been overtaken, so it is awaited for as long as reports list it.
@@ -147,7 +152,7 @@ func (l *Log) Report(now Seconds, slot wire.Slot, r *body.Report) {
 }
 
 // reported takes a report on the leg by which p was the last packet to arrive.
-func (p *Packet) reported(now Seconds, r *body.Report, news *body.Leg) {
+func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 	i := slices.IndexFunc(p.paths, func(path *Path) bool { return path.Far.Lane == news.Lane })
 	if i < 0 || p.Counter < p.paths[i].newest {
 		return
@@ -155,7 +160,7 @@ func (p *Packet) reported(now Seconds, r *body.Report, news *body.Leg) {
 	path, entered := p.paths[i], p.Sent
 	if path.up != nil {
 		// The relay's own news of this packet has not come if our downlink on that network is dark, or is held.
-		path.up.crossed(now, p, news.Stamp, func(uint32) leg.Fate { return leg.Unknown })
+		l.crossed(now, path.up, p, news.Stamp, func(uint32) leg.Fate { return leg.Unknown })
 		if e := path.up.end(p.Relay); e != nil { // if it has, it timed only a later packet
 			base, _ := e.Base()
 			p.Left = min(max(unwrap(news.Stamp, now+base)-base, p.Sent), now)

@@ -58,6 +58,8 @@ type Sample struct {
 	Entered, Arrived Seconds
 	Bytes            float64
 	Fate             Fate
+	// Queued is how long it is known by other means to have waited. It matters only while the leg's length is new.
+	Queued Seconds
 }
 
 const ( // searched
@@ -77,6 +79,8 @@ const ( // searched
 	drainShare = 0.85
 	// A move begins with a burst, so a new floor may hide a queue until it has stood for settling.
 	settling = 0.7
+	// A first packet that was more than queuedFrom slower than a probe does not set the floor.
+	queuedFrom = 0.01
 	// A level of more than risenBy times the usual one is a new state of the leg.
 	risenBy = 1.3
 	// With loss over flood, a packet that there is no news of was most likely lost too.
@@ -276,6 +280,9 @@ func (e *Estimator) measure(s Sample) {
 	first := !e.delay.known
 	if e.moved = e.moved && (first || s.Arrived < e.settledAt); e.moved && (first || s.Arrived-s.Entered < e.delay.least-leastGate) {
 		e.settledAt = s.Arrived + settling
+	}
+	if first && s.Queued > queuedFrom {
+		e.delay.see(s.Arrived, s.Arrived-s.Entered-s.Queued+queuedFrom, s.Bytes, max(line, e.rate.level), false)
 	}
 	e.delay.see(s.Arrived, s.Arrived-s.Entered, e.train.carried(0), max(line, e.rate.level), e.others.draining)
 	if first {

@@ -28,7 +28,11 @@ const ( // searched
 
 // Downlinks estimates a party's downlinks from the stamps on all that comes by them, whoever sent it,
 // and divides each among its senders. The zero value is ready. It is not safe for concurrent use.
-type Downlinks struct{ links []*downlink }
+type Downlinks struct {
+	// Queued, if set, says how much longer than a probe a packet took from its relay.
+	Queued func(at time.Duration, by route.Path, stamp wire.Stamp) time.Duration
+	links  []*downlink
+}
 
 // A downlink is the leg from one relay to one of our lanes, or one direct path.
 type downlink struct {
@@ -101,7 +105,11 @@ func (d *Downlinks) Media(at time.Duration, by route.Path, counter uint32, stamp
 	for i := range min(missing, mostMissing) {
 		k.Observe(leg.Sample{Entered: k.entered + (entered-k.entered)*float64(i+1)/float64(missing+1), Bytes: k.size, Fate: leg.Lost})
 	}
-	k.Observe(leg.Sample{Entered: entered, Arrived: now, Bytes: float64(bytes)})
+	sample := leg.Sample{Entered: entered, Arrived: now, Bytes: float64(bytes)}
+	if _, known := k.Base(); !known && d.Queued != nil {
+		sample.Queued = d.Queued(at, by, stamp).Seconds()
+	}
+	k.Observe(sample)
 	k.count, k.entered, k.arrived = stamp.Count, entered, now
 	k.size += (float64(bytes) - k.size) * sizeWeight
 

@@ -74,7 +74,11 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 	}
 	far := p.where.lane(h.From)
 	by.Near, by.Far.Life = near.leg(), far.life
-	if h.Type.Late() || y == nil && near.TLS || y != nil && (y.Link(&near.Lane) == nil || y.Link(&near.Lane).State == seat.Standby) {
+	if h.Type.Late() || y == nil && near.TLS || y != nil && y.Link(&near.Lane) == nil {
+		return by
+	}
+	if y != nil && y.Link(&near.Lane).State == seat.Standby {
+		r.seats.Overhear(r.Now, y.Link(&near.Lane), h.From)
 		return by
 	}
 	if !far.exists {

@@ -77,6 +77,8 @@ type Link struct {
 	Lanes wire.Mask
 	// Heard is when anything last came from the relay, and Sent when anything last went that keeps a seat.
 	Heard, Sent time.Duration
+	// listened is when we last left our address there, and overheard when a peer was last heard by it while we had no seat.
+	listened, overheard time.Duration
 	// seatedAt is when the Join that seated it was sent.
 	seatedAt time.Duration
 
@@ -117,6 +119,14 @@ func (y *Relay) anyLink(test func(*Link) bool) bool {
 		}
 	}
 	return false
+}
+
+// Overhear notes a peer's packet that came by a standby. The call has gone there, though we may be unable to ask.
+func (s *Seats) Overhear(now time.Duration, k *Link, from wire.Lane) {
+	if k.overheard < s.search.alarm {
+		s.touch(now)
+	}
+	k.overheard, k.Lanes = now, k.Lanes|from.Mask()
 }
 
 // Sign adds the relay's MAC to a sealed packet.

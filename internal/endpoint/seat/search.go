@@ -131,7 +131,7 @@ func (s *Seats) seek() {
 	found, abroad, hopeful := false, false, 0
 	for _, y := range s.order {
 		if !s.ignores(y) && y.anyLink(func(k *Link) bool {
-			return k.Lanes&s.call.Missing != 0 && (k.State != Standby || k.proved >= alarm-CounterStep)
+			return k.Lanes&s.call.Missing != 0 && (k.State != Standby || max(k.proved, k.overheard) >= alarm-CounterStep)
 		}) && !s.unreachable(y) {
 			s.take(y, quiet)
 			found = true

@@ -37,6 +37,8 @@ type Config struct {
 	// KeyFramesOnly and Reactive are as in the endpoint's Config.
 	KeyFramesOnly, Reactive bool
 	Events                  event.Sink
+	// Queued, if set, says how much longer than a probe a packet took to its relay.
+	Queued func(sent time.Duration, by route.Path, at uint16) time.Duration
 }
 
 // A Sender sends all that one party does. It is not safe for concurrent use.
@@ -64,7 +66,7 @@ type Sender struct {
 
 // New returns a Sender with nobody to send to.
 func New(c Config) *Sender {
-	s := &Sender{Config: c, log: flight.Log{Reactive: c.Reactive}}
+	s := &Sender{Config: c, log: flight.Log{Reactive: c.Reactive, Queued: c.Queued}}
 	s.audio = stream.Audio{Receivers: &s.receivers}
 	s.video = stream.Video{Receivers: &s.receivers, Out: &s.out, KeyFramesOnly: c.KeyFramesOnly}
 	s.out = egress.Scheduler{
