@@ -106,6 +106,21 @@ func (p *Path) Wait(future int) Seconds {
 	return wait
 }
 
+// MeanWait weighs Wait over the futures in which the path goes on.
+func (p *Path) MeanWait() Seconds {
+	mean := func(k *link) (wait Seconds) {
+		if k == nil {
+			return 0
+		}
+		sum := 1e-9
+		for _, f := range k.forecast.Futures[:leg.Out] {
+			wait, sum = wait+f.Weight*f.Wait, sum+f.Weight
+		}
+		return wait / sum
+	}
+	return max(mean(p.up), mean(p.down))
+}
+
 // Untried reports that media has moved to it from a relay that failed, and that no report has come since.
 func (p *Path) Untried() bool { return p.down.Untried() }
 

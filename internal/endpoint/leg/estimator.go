@@ -60,6 +60,8 @@ type Sample struct {
 	Fate             Fate
 	// Queued is how long it is known by other means to have waited. It matters only while the leg's length is new.
 	Queued Seconds
+	// Unsure is how much more than Bytes it may have been, if it was lost and that is only a guess.
+	Unsure float64
 }
 
 const ( // searched
@@ -134,13 +136,20 @@ type Estimator struct {
 type span struct {
 	from Seconds
 	// Of its bytes, doubtful were lost or may have been. Those took their turn only if that was after the bottleneck.
-	bytes, doubtful float64
+	bytes, doubtful, unsure float64
 }
 
-func (s *span) add(bytes, doubtful float64) { s.bytes, s.doubtful = s.bytes+bytes, s.doubtful+doubtful }
+func (s *span) add(p Sample, doubtful float64) {
+	s.bytes, s.doubtful, s.unsure = s.bytes+p.Bytes, s.doubtful+doubtful, s.unsure+p.Unsure
+}
+
+// most is what its bytes may have come to.
+func (s span) most() float64 { return s.bytes + s.unsure }
 
 // carried is the bytes that took their turn, as near as can be to those expected.
-func (s span) carried(expected float64) float64 { return clamp(expected, s.bytes-s.doubtful, s.bytes) }
+func (s span) carried(expected float64) float64 {
+	return clamp(expected, s.bytes-s.doubtful, s.most())
+}
 
 // NewEstimator starts from what is believed of the same link by way of another relay, or from a Guess.
 func NewEstimator(m Model) *Estimator {
@@ -233,9 +242,9 @@ func (e *Estimator) Observe(s Sample) {
 	if lost {
 		doubtful = s.Bytes
 	}
-	e.since.add(s.Bytes, doubtful)
-	e.busy.add(s.Bytes, doubtful)
-	e.train.add(s.Bytes, doubtful)
+	e.since.add(s, doubtful)
+	e.busy.add(s, doubtful)
+	e.train.add(s, doubtful)
 	e.entered, e.size, e.free = s.Entered, s.Bytes, max(e.free, s.Entered)+s.Bytes/rate
 	if s.Fate != Timed {
 		return
@@ -313,7 +322,7 @@ func (e *Estimator) measure(s Sample) {
 		}
 		return
 	}
-	paused := gap > pauseFactor*e.since.bytes/line+10*tick
+	paused := gap > pauseFactor*e.since.most()/line+10*tick
 	steady := math.Abs(met-e.met) < steadyShare*min(s.Entered-e.last.Entered, 0.05)+gate/2
 	alone := paused && steady
 	if e.met = met; gap > 1.1*e.since.bytes/line+leastGate {
@@ -327,8 +336,8 @@ func (e *Estimator) measure(s Sample) {
 		e.rate.add(s.Arrived, e.train.bytes, e.train.bytes/least, false)
 	case e.lead > gate && !alone:
 		e.rate.add(s.Arrived, since, min(gap, since/least), false)
-	case took-gate > e.busy.bytes/rate && !alone:
-		e.rate.add(s.Arrived, e.busy.bytes, took-gate, false)
+	case took-gate > e.busy.most()/rate && !alone:
+		e.rate.add(s.Arrived, e.busy.most(), took-gate, false)
 	case e.train.bytes > 500 && gate > e.train.bytes/rate && !e.moved:
 		e.rate.unmeasured(e.carried, s.Arrived, e.train.bytes)
 	}

@@ -74,6 +74,7 @@ func (l *loss) add(s Sample, wait Seconds, queued float64) {
 	if lost && queued > shallowest {
 		l.depth = clamp(depthCut*queued, shallowest, l.depth)
 	}
+	l.depth = clamp(depthCut*l.passedBytes, l.depth, deepest) // a loss short of what has passed was chance
 	if deep {
 		return
 	}

@@ -120,6 +120,8 @@ type Queue struct {
 	fledTo string
 	// untried says that the media has moved to another relay, and that there is no news of it yet.
 	untried bool
+	// fell says that the way back had fallen before that, which no other relay can mend.
+	fell bool
 	// movedAt is when, or 0 once there is news. What was sent before is counted in free.
 	movedAt Seconds
 	// drained is when the queue is expected to be empty, at pace. Debt is the same for the policer.
@@ -244,11 +246,16 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 	rate := q.expected(age)
 	held := clamp(2*q.usualAge-1, 0, 1) // news that is always late is no sign of a fall
 	if q.untried {
-		back.Fall = 0
+		if !q.fell { // a longer way back looks like a fall
+			back.Fall = 0
+		}
 		blind := held * clamp(q.Spread/blindSpread-1, 0, 1)
 		// News that is slow to come after a failover leaves a restless leg as unseen as late feedback does.
 		blind = max(blind, clamp(4*age-0.6, 0, 1)*clamp(q.Spread/(4*blindSpread)-1, 0, 1))
 		rate = min(untriedShare*rate, max((untriedShare-(untriedShare-blindShare)*blind)*rate, blindLeast))
+	}
+	if !q.untried {
+		q.fell = back.Fall > 0.5
 	}
 	pause, sure := q.overdue(rate)
 	q.worst = max(q.worst, sure*pause)

@@ -45,7 +45,7 @@ const ( // searched
 	// Loss makes a queue dearer by lossHaste times its share, since every resend waits in it again.
 	lossHaste = 1.0
 	// Under severe loss a frame needs several, so there is also severeHaste times what exceeds severeLoss.
-	severeHaste = 6.0
+	severeHaste = 20.0
 	severeLoss  = 0.16
 	// So does a restless leg, by up to spreadHaste, since all that waits there is late after a deep dip. It is half that at wideSpread.
 	spreadHaste = 1.1

@@ -30,7 +30,7 @@ const ( // searched
 	hearing = 0.04
 	// While a resend can still follow, repair only saves time, which is worth earlyWorth.
 	earlyWorth = 2.0
-	earlyLeast = 0.4
+	earlyLeast = 0.2
 	// After that it saves a freeze, which is worth lastWorth at the deadline and half that with lastSpan
 	// to go, as feedback may yet say that nothing is needed, and repair for later frames covers this one too.
 	lastWorth = 7.0
@@ -45,15 +45,15 @@ const ( // searched
 	suspectLoss = 0.3
 	// A picture that has stood still since a collapse assumes restartLoss, and its repair is worth restartWorthier times the usual.
 	restartLoss     = 0.25
-	restartWorthier = 4.0
+	restartWorthier = 100.0
 	// An audio frame is worth audioWorth. It is sent even if the best future has it audioHope late, since it is cheap.
-	audioWorth = 1.5
+	audioWorth = 3.0
 	audioLeast = 0.01
 	audioHope  = 0.015
 )
 
-// known is the chance of failing from which a loss counts as certain.
-const known = 0.97
+// Known is the chance of failing from which a loss counts as certain.
+const Known = 0.97
 
 // Blind reports whether a fresh frame's losses would be heard of too late to resend them.
 func (o *Outlook) Blind() bool { return o.Round+hearing+Interval > Deadline-o.Transit }
@@ -86,11 +86,11 @@ func (o *Outlook) Tolerance(age leg.Seconds, bytes float64) float64 {
 	}
 	switch {
 	case left < -overtime:
-		return known
+		return Known
 	case left > o.Round+hearing:
-		return min(earlyLeast+price/earlyWorth, known)
+		return min(earlyLeast+price/earlyWorth, Known)
 	}
-	return min((lastLeast+price/lastWorth)*(1+max(left, 0)/lastSpan), known)
+	return min((lastLeast+price/lastWorth)*(1+max(left, 0)/lastSpan), Known)
 }
 
 // WantsAudio reports whether to send a copy of an audio frame. Missing is the chance
@@ -98,7 +98,7 @@ func (o *Outlook) Tolerance(age leg.Seconds, bytes float64) float64 {
 func (o *Outlook) WantsAudio(age, sinceCopy leg.Seconds, missing, bytes float64) bool {
 	atBest := Deadline - age - o.Transit - o.Hope
 	switch {
-	case missing >= known:
+	case missing >= Known:
 		return atBest+audioHope > 0
 	case missing < audioLeast+o.Price*bytes/audioWorth || atBest < 0:
 		return false

@@ -103,7 +103,7 @@ func (d *Downlinks) Media(at time.Duration, by route.Path, counter uint32, stamp
 	}
 	const mostMissing = 40 // more is an outage, and they say no more
 	for i := range min(missing, mostMissing) {
-		k.Observe(leg.Sample{Entered: k.entered + (entered-k.entered)*float64(i+1)/float64(missing+1), Bytes: k.size, Fate: leg.Lost})
+		k.Observe(leg.Sample{Entered: k.entered + (entered-k.entered)*float64(i+1)/float64(missing+1), Bytes: k.size, Unsure: max(body.MaxPiece-k.size, 0), Fate: leg.Lost})
 	}
 	sample := leg.Sample{Entered: entered, Arrived: now, Bytes: float64(bytes)}
 	if _, known := k.Base(); !known && d.Queued != nil {

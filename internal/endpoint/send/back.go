@@ -23,7 +23,7 @@ func (s *Sender) ReportEvery(slot wire.Slot, bytes int) time.Duration {
 	every := reportEvery
 	if routes := s.out.Routes[slot]; len(routes) > 0 {
 		p := routes[0]
-		every = max(every, min(float64(bytes)/(reportShare*p.Level()), slowestReports), min(queuedReports*p.Wait(leg.High), 2*slowestReports))
+		every = max(every, min(float64(bytes)/(reportShare*p.Level()), slowestReports), min(queuedReports*p.MeanWait(), 2*slowestReports))
 	}
 	return duration(every)
 }

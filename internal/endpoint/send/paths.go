@@ -177,7 +177,7 @@ func (s *Sender) outlooks() {
 		bytes := max(s.planner.Kbps[to.Layer], min(s.video.Recent[slot], p.Rate()/125/2), frame.MinKbps) * 125 * plan.Interval
 		const packet = 500
 		s.receivers.Outlooks[slot] = plan.Outlook{
-			Loss: p.Loss(), Transit: p.Transit, Wait: p.Wait(leg.Expected) + queued/2, Hope: p.Wait(leg.High), Round: p.Round(),
+			Loss: p.Loss(), Transit: p.Transit, Wait: p.MeanWait() + queued/2, Hope: p.Wait(leg.High), Round: p.Round(),
 			Price: view.Price(packet, bytes/2) / packet, FrameBytes: min(bytes, max(2*p.Level(), frame.MinKbps*125)*plan.Interval), Rate: p.Rate(), Untried: p.Untried() && !p.TLS, Restarting: p.Collapsed() && s.now.Seconds()-s.video.Usable[slot] > stoodStill, Suspect: p.Suspect(s.now.Seconds()),
 			Astray: p.State == route.Doubted && p.Relay != "" && p.Untried() && to.Copy == to.Path,
 			Unmet:  p.State == route.Opening && !p.Met && !p.Heard || p.State == route.Doubted && s.peers[slot].usable[to.Copy].Relay != p.Relay,
@@ -339,7 +339,7 @@ func (s *Sender) probe(now time.Duration, slot wire.Slot) {
 		}
 		// A train measures the rate, and single small packets between trains show that the path is clear, and how long it is.
 		switch {
-		case p.Wait(leg.High) > every:
+		case p.MeanWait() > every:
 		case p == first && p.Transit > plan.Deadline && at-p.SentAt < every: // a train would only add to whatever holds it up
 		case at-p.TrainAt >= every*trainsApart || p == first && at-p.TrainAt >= every:
 			p.TrainAt = at

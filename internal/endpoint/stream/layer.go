@@ -30,7 +30,7 @@ const ( // searched
 	untriedRisk = 0.12
 	// Nothing can be mended where news takes mendRound.
 	mendRound = 0.7
-	// So does each symbol that a late frame still lacks, by holeRisk.
+	// So does each symbol that a late frame still lacks, by holeRisk. Where news is quick, mending it is cheaper than any older reference.
 	holeRisk = 0.1
 )
 
@@ -140,7 +140,7 @@ func (v *Video) shaky(now leg.Seconds, l *layer, f *sentFrame, to flight.Set) bo
 			if o.Untried {
 				risk += untriedRisk
 			}
-			if late && g.holes(slot) > 0 {
+			if late && (o.Blind() || o.Untried) && g.holes(slot) > 0 {
 				risk, mendable = risk+holeRisk*float64(g.holes(slot)), false
 			}
 		}

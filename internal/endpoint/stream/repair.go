@@ -27,6 +27,8 @@ const ( // searched
 	keyFails = 0.15
 	// A symbol that is likelier than gone to be missing is sent again as it is.
 	gone = 0.6
+	// Under a loss of mixLoss or more it goes as a mix, which is of use to later frames if others have made up for it meanwhile.
+	mixLoss = 0.1
 )
 
 const (
@@ -51,6 +53,7 @@ func (v *Video) Repair(now leg.Seconds) {
 		// A resend goes to all who lack it, so those who are better off without must first have given up.
 		waiting &= v.Reached
 		for slot := range waiting.All {
+			v.dropUseless(now, l, slot)
 			for v.giveUp(now, l, slot) { // each frame that leans on an old one starts a chain of its own
 				waiting &^= flight.Only(slot)
 			}
@@ -59,6 +62,20 @@ func (v *Video) Repair(now leg.Seconds) {
 			if !v.Outlooks[slot].Astray {
 				v.mend(now, l, slot)
 			}
+		}
+	}
+}
+
+// dropUseless closes the frames that are too late to play, unless the newest, or one that may still play, leans on them.
+func (v *Video) dropUseless(now leg.Seconds, l *layer, slot wire.Slot) {
+	v.needed = v.needed[:0]
+	for _, f := range slices.Backward(l.frames) {
+		switch {
+		case !f.open.Has(slot):
+		case len(v.needed) == 0 || now-f.captured < plan.Deadline-v.Outlooks[slot].Transit || slices.Contains(v.needed, f):
+			v.needed = append(v.needed, f.parent)
+		default:
+			f.open &^= flight.Only(slot)
 		}
 	}
 }
@@ -162,7 +179,7 @@ func (v *Video) mend(now leg.Seconds, l *layer, slot wire.Slot) {
 		if i < 0 {
 			return
 		}
-		if f, symbol := lacking(window[:i+1], slot); f != nil && v.odds.Frames[i].Fail > gone {
+		if f, symbol := lacking(window[:i+1], slot); f != nil && v.odds.Frames[i].Fail > gone && o.Loss < mixLoss {
 			v.resend(now, f, symbol)
 		} else {
 			v.mix(now, l, window[:v.odds.Reach(v.steps, i, o.Risk())+1], o.Risk())
@@ -208,8 +225,11 @@ func (v *Video) neediest(now leg.Seconds, l *layer, window []*sentFrame, slot wi
 	v.odds.Compute(v.steps)
 	l.fails[slot] = v.odds.Frames[len(window)-1].Fail
 	for i, f := range window {
-		if v.odds.Frames[i].Fail > tolerance(f) {
-			return i
+		if t := tolerance(f); v.odds.Frames[i].Fail > t {
+			// Any long run of packets is all but sure to lose some, if a risk is assumed. That is not to know of a loss.
+			if lost, _ := lacking(window[:i+1], slot); lost != nil || t < plan.Known {
+				return i
+			}
 		}
 	}
 	return -1

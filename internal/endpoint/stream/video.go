@@ -35,8 +35,6 @@ const ( // searched
 	// Even the smallest frame is cut in two, to make a train, unless the second header would cost more than trainPrice.
 	trainPrice = 0.06
 	// No more than mostOwed kbit of the floor are ever made up.
-	// A late frame with no more than fewHoles is cheap to mend, which saves those that lean on it.
-	fewHoles = 2
 	mostOwed = 150.0
 	// It is aimed over by floorAim, so that the next trouble finds something in hand.
 	floorAim = 1.08
@@ -63,8 +61,9 @@ type Video struct {
 	lag     lag
 
 	// Scratch space.
-	odds  repair.Odds
-	steps []repair.Step
+	odds   repair.Odds
+	steps  []repair.Step
+	needed []*sentFrame
 }
 
 // Forget clears what was sent to a slot, so that its next holder starts afresh.
@@ -160,13 +159,6 @@ func (v *Video) write(now leg.Seconds, l *layer, captured time.Duration, e frame
 		return
 	}
 	f.open, f.counted, f.kbit, v.Watching = to, to, float64(len(e.Data))/cost/125, v.Watching|to
-	for _, passed := range l.frames { // one that is too late to play was being mended only to be leant on
-		for slot := range (passed.open & to).All {
-			if (e.Key || passed.number > e.Ref) && v.Outlooks[slot].Left(now-passed.captured) < 0 && float64(passed.holes(slot)) > fewHoles {
-				passed.open &^= flight.Only(slot)
-			}
-		}
-	}
 	if e.Key {
 		v.needKey &^= to
 	}
