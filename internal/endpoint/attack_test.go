@@ -67,18 +67,20 @@ func falseRelays(like table.Entry) (all []table.Entry) {
 
 // The lowest slot names the call's region and lists its relays, and only a real relay passes a summons on.
 func TestAPartyThatListsFalseRelaysCanStillBeRemoved(t *testing.T) {
-	w := newWorld(t, 1)
-	w.direct, w.region = true, "nowhere"
-	a := w.dial("a", "a's")
-	w.withFalseRelays(a)
-	b := w.dial("b", "b's")
-	w.run(5 * time.Second)
-	w.talk(w.Now()-time.Second, a, b)
+	for seed := range uint64(4) {
+		w := newWorld(t, seed)
+		w.direct, w.region = true, "nowhere"
+		a := w.dial("a", "a's")
+		w.withFalseRelays(a)
+		b := w.dial("b", "b's")
+		w.run(5 * time.Second)
+		w.talk(w.Now()-time.Second, a, b)
 
-	since := w.Now()
-	w.remove("a")
-	w.run(4 * time.Second)
-	w.shutOut(since, a, b)
+		since := w.Now()
+		w.remove("a")
+		w.run(4 * time.Second)
+		w.shutOut(since, a, b)
+	}
 }
 
 // It keeps the call key, and so can still greet the others at the addresses that it knows.

@@ -105,6 +105,12 @@ func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wi
 	if opening {
 		r.connect(q.now, s)
 	}
+	// A party that lost its slot to another says Leave only once. If that is lost, the other must not wait for its silence.
+	for slot, o := range s.parties {
+		if o != nil && o.holder == t.Holder && t.Holder != [8]byte{} && o.joined < m.Cookie.Clock {
+			r.unseat(q.now, s, wire.Slot(slot).Lanes(), "moved")
+		}
+	}
 	return wire.Admit{Cookie: r.cookie(q), Lanes: s.seated, Draining: r.draining}, Kept
 }
 

@@ -55,6 +55,19 @@ func TestANewDeviceCannotTakeASlotThatIsInACall(t *testing.T) {
 	}
 }
 
+func TestADeviceThatMovesToAnotherSlotFreesItsLastWithoutALeave(t *testing.T) {
+	r := newRig(t, Config{Capacity: 1})
+	device := func(holder byte, slot wire.Slot) *caller {
+		return r.holder(ticket.Ticket{Call: "c1", Seat: 1, Slot: slot, Holder: [8]byte{holder}, Expiry: epoch + time.Hour}, 2*uint64(holder)+uint64(slot))
+	}
+	moved, winner := device(1, 1), device(2, 0)
+	device(1, 0).mustJoin()
+	moved.mustJoin()
+	if winner.mustJoin(); !moved.reaches(winner) {
+		t.Error("the slot is not free")
+	}
+}
+
 func TestFalseNewsOfARelayExpires(t *testing.T) {
 	r := newRig(t, Config{})
 	honest := table.Entry{ID: "b", Addr: netip.MustParseAddrPort("192.0.2.1:1"), Boot: 1, Load: table.Load{Capacity: 10, Health: 1}}

@@ -138,6 +138,10 @@ func (s *Seats) refuge() *Relay {
 // of its own: the first are the way home, and the second the nearest clocks that it can check a frame's age by.
 func (s *Seats) watches(y *Relay) bool {
 	front := s.order[:min(len(s.order), watched)]
+	// The leader may list false relays, and only a real one passes on the summons that would put it out.
+	if y == first(s.order, func(z *Relay) bool { return z.vouched }) {
+		return true
+	}
 	if slices.Contains(front, y) || y.Ring != table.Home && y.Region != s.config.Region {
 		return slices.Contains(front, y)
 	}
@@ -209,6 +213,10 @@ func (s *Seats) probe(y *Relay, k *Link, send func(wire.Datagram)) {
 	if standby && s.call.Begun && !s.call.Direct && k.hasCookie(s.Now) && s.Now >= k.listened+listenEvery {
 		s.request(y, k, wire.Join{Listen: true, Cookie: k.cookie}, send)
 		k.listened = s.Now
+	}
+	// Two who talk directly hold no seat, so only a Pong shows that a third is waiting for them. The home and the rest take turns.
+	if s.call.Direct && k.State == Standby && (y == s.order[0]) == (s.probes.rounds%2 == 0) {
+		s.request(y, k, wire.Ping{}, send)
 	}
 }
 
