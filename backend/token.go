@@ -46,6 +46,9 @@ type Claims struct {
 	Scope Scope  `json:"scope,omitempty"`
 	// Call is required to Join.
 	Call string `json:"call,omitempty"`
+	// Since is when the visit began. The party then also meets those still in the call whose tokens have
+	// expired since then, as one must that joins or rejoins a long call. Without it, it meets none of them.
+	Since *jwt.NumericDate `json:"since,omitempty"`
 	// LongLink declares that the party is behind a satellite link, on whichever network it uses.
 	LongLink bool `json:"long_link,omitempty"`
 }

@@ -356,8 +356,6 @@ components:
         peers: {type: array, maxItems: 4, items: {type: object}, description: "For each slot, its holder and the ms since it was heard"}
         trial: {type: boolean, description: "Asks only for relays and a ticket to test them with"}
         left: {type: boolean}
-        company: {type: array, maxItems: 3, items: {type: integer}, description: "The holders that it hears now, and so vouches for"}
-        doubts: {type: boolean, description: It has been shown an expired badge that nobody has vouched for}
         removals: {type: integer, description: How many the party has}
         note: {$ref: "#/components/schemas/Note"}
         seen: {type: array, maxItems: 4, items: {type: integer}, description: The version of each slot's note that the party has}
@@ -370,7 +368,7 @@ components:
         refused: {enum: [full, in_use, replaced, removed, call_ended]}
         pending: {type: boolean, description: The coordinator is finding out who is still there. Ask again}
         removals: {type: array, items: {type: object}, description: "A party, or none for all, and the time up to which its tokens are void"}
-        vouched: {type: array, items: {type: integer}, description: "The holders whose tokens have expired, but which another party is in the call with"}
+        apart: {type: boolean, description: "The call has a party whom this one may not meet, because a token has expired"}
         seat: {type: integer}
         slot: {type: integer, description: "This and all up to `secret` are the grant, which is left out if the Hello showed its place"}
         place: {$ref: "#/components/schemas/Bytes"}

@@ -123,6 +123,8 @@ func narrate(view *live.Party, e harborline.Event) {
 		} else {
 			view.Tell(e.Party + " joined")
 		}
+	case harborline.Apart:
+		view.Tell("someone in this call cannot be met, as a token has expired: see `harborline token --since`")
 	case harborline.Unproven:
 		if !e.Over {
 			view.Tell(e.Advice)

@@ -34,7 +34,9 @@ type Claims struct {
 	Call, Party     string
 	LongLink        bool
 	Issued, Expires time.Time
-	Pin             Pin
+	// Since is zero if the token has none.
+	Since time.Time
+	Pin   Pin
 	// Signer is the fingerprint of the key that Verify found it signed by.
 	Signer string
 }
@@ -113,8 +115,12 @@ func parse(token string) (Claims, *jwt.Token, error) {
 		return Claims{}, nil, fmt.Errorf("%w: %v", ErrMalformed, err)
 	}
 	pin, _ := base64.StdEncoding.DecodeString(p.CA) // Validate has tried
-	return Claims{
+	c := Claims{
 		Scope: p.Scope, Call: p.Call, Party: p.Subject, LongLink: p.LongLink,
 		Issued: p.IssuedAt.Time, Expires: p.ExpiresAt.Time, Pin: pin,
-	}, t, nil
+	}
+	if p.Since != nil {
+		c.Since = p.Since.Time
+	}
+	return c, t, nil
 }

@@ -20,6 +20,9 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator/reports"
@@ -264,6 +267,17 @@ func TestATokenThatLastsForEverBringsATicketThatDoes(t *testing.T) {
 		if expiry := binary.BigEndian.Uint32(w.Ticket[1:]); expiry != math.MaxUint32 {
 			t.Errorf("with a token for %d years, the ticket expires on %v", life/year, time.Unix(int64(expiry), 0))
 		}
+	}
+}
+
+func TestATokensSinceIsInItsBadge(t *testing.T) {
+	f, began, key := start(t, 1), time.Now().Add(-time.Hour), make([]byte, 32)
+	token, err := f.keys.Sign(backend.Claims{Call: "c1", Since: jwt.NewNumericDate(began)}, "tech", time.Now(), time.Hour)
+	must(t, err)
+	w, err := f.Hello(t.Context(), f.addr, token, meet.Hello{Key: key})
+	must(t, err)
+	if b, err := meet.ReadBadge(w.Badge, w.Signer, meet.Wearer{CallKey: w.Key, Slot: w.Slot, Key: key}); err != nil || b.Since != began.Unix() {
+		t.Errorf("got %+v and %v, want since %d", b, err, began.Unix())
 	}
 }
 

@@ -42,7 +42,9 @@ type place struct {
 func newLobby(keys *auth.Keys, distances table.Distances, events func(call, party string, stay uint64, joined bool)) *lobby {
 	return &lobby{
 		born: time.Now(),
-		desk: desk.New(desk.Config{Secret: keys.Secret, Fleet: ticket.NewFleetKey(keys.Current().Fleet), Distances: distances, Events: events}),
+		desk: desk.New(desk.Config{
+			Secret: keys.Secret, Fleet: ticket.NewFleetKey(keys.Current().Fleet), Distances: distances, Events: events, Started: time.Duration(time.Now().UnixNano()),
+		}),
 		held: map[place]*hold{},
 	}
 }
@@ -126,6 +128,9 @@ func (s *server) hello(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	who := desk.Caller{
 		Call: claims.Call, Party: claims.Party, Issued: claims.Issued.Sub(time.Unix(0, 0)),
 		Expires: min(claims.Expires.Sub(time.Unix(0, 0)), ticket.LastExpiry),
+	}
+	if !claims.Since.IsZero() {
+		who.Since = max(claims.Since.Sub(time.Unix(0, 0)), time.Second)
 	}
 	held, atMost, err := s.lobby.enter(who, h)
 	if errors.Is(err, desk.ErrExpired) {

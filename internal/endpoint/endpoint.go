@@ -7,7 +7,7 @@
 // A datagram comes in by inbound.go and leaves by port.go. A party gets its slot in place.go, agrees
 // on keys with each peer in handshake.go, and accepts it in presence.go. They bound each other's clocks in
 // truetime.go, say what arrived in feedback.go, pass keys and messages in roster.go, and end the call in settle.go.
-// notes.go is what they say by way of the coordinators, and company.go how a call outlives its tokens.
+// notes.go is what they say by way of the coordinators, and expiry.go how a call outlives its tokens.
 // The media itself belongs to the packages below this one.
 package endpoint
 
@@ -24,7 +24,6 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/endpoint/secure"
 	"github.com/harborline/harborline/internal/endpoint/send"
-	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -68,7 +67,7 @@ type Endpoint struct {
 
 	identity *secure.Identity
 	place    place
-	company  company
+	checkIns checkIns
 	keys     *secure.Keys // nil until it has a place
 	state    event.State
 	stays    map[string]stays
@@ -95,7 +94,7 @@ func New(now time.Duration, c Config) *Endpoint {
 		e.c.Events = func(time.Duration, event.Event) {}
 	}
 	e.events = func(now time.Duration, what event.Event) { e.c.Events(now+e.dialled, what) }
-	e.port.e, e.company.vouched = e, map[meet.Holder]time.Duration{}
+	e.port.e = e
 	e.begin(now)
 	e.identity, e.place.stay, e.notes.version = secure.NewIdentity(c.Rand), c.Rand.Uint64(), uint64(max(now.Milliseconds(), 1))
 	e.c.Device = secure.DeviceFor(c.Rand, c.Device, c.Call, c.Party)
@@ -178,6 +177,7 @@ func (e *Endpoint) Poll(now time.Duration, send func(wire.Datagram)) (next time.
 	next = e.router.Poll(now+e.dialled, &e.port) - e.dialled
 	for _, p := range e.peers {
 		if p != nil {
+			e.ignoreBarred(now, p)
 			next = min(next, e.greet(now, p), e.signal(now, p))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint"
+	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
@@ -48,6 +49,42 @@ func TestAnExpiredTokenDoesNotMeetTheNextCallers(t *testing.T) {
 	}
 }
 
+func TestTwoWhoStayOnPastTheirTokensKeepTalkingAndDoNotMeetTheNextCallers(t *testing.T) {
+	throughTroubleExpired(t, two, func(w *world, in []*device, trouble func()) {
+		trouble()
+		w.since = w.now() // a new visit
+		since, next := w.Now(), w.gather("c", "d")
+		w.run(8 * time.Second)
+		w.neverMet(in[0], next...)
+		w.neverMet(in[1], next...)
+		w.talk(since, in...)
+		w.talk(w.Now()-5*time.Second, next...)
+		for _, d := range next {
+			if len(eventsOf[event.Apart](d)) != 1 {
+				w.t.Errorf("%s was not told once that the call has others: %v", d.label, d.events)
+			}
+			d.Hangup(w.now())
+		}
+		w.run(2 * time.Second)
+		if w.talk(since, in...); !next[0].Done() {
+			w.t.Error("a hang-up waits for those who were never met")
+		}
+	})
+}
+
+func TestAnExpiredTokenGainsNothingFromAPeerThatVanished(t *testing.T) {
+	for _, next := range [][]string{{"c", "d"}, {"b", "c"}} {
+		throughTroubleExpired(t, two, func(w *world, in []*device, trouble func()) {
+			in[1].off = true
+			trouble()
+			next := w.gather(next...)
+			w.run(5 * time.Second)
+			w.neverMet(in[0], next...)
+			w.talk(w.Now()-time.Second, next...)
+		})
+	}
+}
+
 func TestAPartyWhoseTokenExpiredWhileItWaitedIsToldSo(t *testing.T) {
 	throughTroubleExpired(t, []string{"a"}, func(w *world, in []*device, trouble func()) {
 		trouble()
@@ -62,6 +99,7 @@ func TestAPartyWhoseTokenExpiredWhileItWaitedIsToldSo(t *testing.T) {
 func TestALatePartyJoinsACallThatHasOutlivedItsTokens(t *testing.T) {
 	throughTroubleExpired(t, two, func(w *world, in []*device, trouble func()) {
 		trouble()
+		w.since = epoch
 		since, late := w.Now(), w.dial("late", "phone")
 		w.run(6 * time.Second)
 		w.talk(since, in...)
@@ -69,23 +107,28 @@ func TestALatePartyJoinsACallThatHasOutlivedItsTokens(t *testing.T) {
 	})
 }
 
-// It takes one coordinator that remembers the call, since nobody is left to ask.
 func TestAPartyThatCrashedRejoinsOneWhoseTokenHasExpired(t *testing.T) {
-	for _, direct := range []bool{false, true} {
-		w := newWorld(t, 1)
-		w.direct = direct
-		in := w.outlive(two...)
-		w.restart(0)
-		w.restart(1)
-		if long {
-			w.restart(2)
-			w.run(meet.WordLife + time.Minute)
-		}
-		in[1].off = true
+	throughTroubleExpired(t, two, func(w *world, in []*device, trouble func()) {
+		trouble()
+		in[1].off, w.since = true, epoch
 		again := w.dial("b", "b's")
 		w.run(4 * time.Second)
 		w.talk(w.Now()-time.Second, in[0], again)
-	}
+	})
+}
+
+func TestAnOutageDoesNotEndACallThatHasOutlivedItsTokens(t *testing.T) {
+	throughTroubleExpired(t, two, func(w *world, in []*device, trouble func()) {
+		in[1].off = true
+		trouble()
+		w.run(6 * time.Second)
+		stranger := w.dial("c", "c's")
+		w.run(12 * time.Second)
+		in[1].off = false
+		w.run(6 * time.Second)
+		w.neverMet(stranger, in...)
+		w.talk(w.Now()-time.Second, in...)
+	})
 }
 
 func TestAPartyThatHeardNoRelayForOverAMinuteLearnsOfARemoval(t *testing.T) {

@@ -26,6 +26,9 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 		return dropped
 	}
 	r, b := o.run, o.body
+	if r.ignored {
+		return "token expired"
+	}
 	if e.port.opened = b; o.paired && !r.window(h.Type, d).accept(h.Counter) {
 		return "replayed"
 	}

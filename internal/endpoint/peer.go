@@ -69,8 +69,11 @@ type run struct {
 	keys   *secure.Pair
 	proven bool
 	// ousted says that it was accepted once, and then lost its slot to another.
-	ousted  bool
-	windows []laneWindows
+	ousted bool
+	// barredAt is when its badge showed that we may not meet. Soon after, it is ignored.
+	barredAt time.Duration
+	ignored  bool
+	windows  []laneWindows
 	// firsts pass each packet once, by whichever lane.
 	firsts windowsByType
 	// theirs is the handshake message that made keys, and answer ours to it, until that is known to have arrived.

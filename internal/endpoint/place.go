@@ -41,6 +41,8 @@ type place struct {
 	stay     uint64
 	removals []meet.Removal
 	refused  meet.Refusal
+	// toldApart says that the application knows of parties that we may not meet.
+	toldApart bool
 	// answered holds the newest summonses, of which each coordinator may have its own.
 	answered                [8]uint32
 	summonedAt, contestedAt time.Duration
@@ -53,7 +55,6 @@ func (e *Endpoint) Hello() meet.Hello {
 	h := meet.Hello{
 		Region: e.c.Region, Stay: e.place.stay, Device: e.c.Device, Key: e.identity.Public(), Place: e.place.proof,
 		InTouch: e.inTouch(e.port.now), Left: e.ending.reported,
-		Company: e.hears(e.port.now), Doubts: e.company.doubtedAt != 0 && e.port.now-e.company.doubtedAt < doubtEvery,
 		Note: note, Seen: e.notes.seen, Removals: len(e.place.removals), Wait: wait && !e.ending.left && e.place.refused == "",
 	}
 	for slot, p := range e.peers {
@@ -108,7 +109,9 @@ func (e *Endpoint) Welcome(now time.Duration, w meet.Welcome) {
 	if w.Place != nil && w.Slot != e.place.slot {
 		w.Notes = nil // that coordinator has the slots wrong so far, but its relays are as good as any
 	}
-	e.takeVouched(now, w.Vouched)
+	if w.Apart {
+		e.tellApart(now)
+	}
 	w.Notes = e.takeNotes(now, w.Notes)
 	e.router.Welcome(now+e.dialled, w)
 }

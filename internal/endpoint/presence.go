@@ -68,7 +68,7 @@ func (e *Endpoint) takePresence(now time.Duration, p *peer, o opening, by route.
 		r.greeting, r.greetBy = true, by
 	}
 	// A party that was removed can still greet, and must not choose the others' relays.
-	if len(in.Route) > 0 && (r == p.run || p.run == nil && len(e.place.removals) == 0) {
+	if len(in.Route) > 0 && (r == p.run || p.run == nil && r.barredAt == 0 && len(e.place.removals) == 0) {
 		e.router.Present(now+e.dialled, by, counter, in.Route)
 	}
 	return nil
@@ -96,8 +96,12 @@ func (e *Endpoint) takeClock(now time.Duration, r *run, in body.Presence, by rou
 // examine checks a run's badge. It has the last word on who is in the call: a coordinator may have been misinformed.
 func (e *Endpoint) examine(now time.Duration, p *peer, r *run, in body.Presence) (accepted bool) {
 	badge, err := meet.ReadBadge(in.Badge, e.place.signer, meet.Wearer{CallKey: e.place.callKey, Slot: p.slot, Key: r.keys.Key})
-	if err != nil || e.removed(badge) || r == p.run && badge.Party != p.Party || !e.current(now, r, badge) {
+	if err != nil || e.removed(badge) || r == p.run && badge.Party != p.Party {
 		e.drops["bad badge"]++
+		return false
+	}
+	if !e.mayMeet(now, r, badge) {
+		e.bar(now, r, badge)
 		return false
 	}
 	taken := badge.Party == e.c.Party
@@ -119,7 +123,6 @@ func (e *Endpoint) examine(now time.Duration, p *peer, r *run, in body.Presence)
 	}
 	p.Badge, p.offer, r.proven, r.returning, r.greetedAt = badge, nil, true, p.stay > 0, 0
 	e.share(p)
-	e.vouchSoon(now, badge)
 	return true
 }
 

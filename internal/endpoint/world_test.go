@@ -34,6 +34,8 @@ type world struct {
 	region string
 	// tokenLife is that of the tokens that devices dial with.
 	tokenLife time.Duration
+	// since is their claim of that name, or 0.
+	since time.Duration
 	// unsummoned keeps summonses from the relay, and unrelayed all that is sent to it.
 	unsummoned, unrelayed bool
 	// tap, if set, sees each datagram that a device sends.
@@ -82,7 +84,7 @@ func (w *world) restart(i int) {
 			defer old.wake([]string{party})
 		}
 	}
-	w.desks[i] = &node{Desk: desk.New(desk.Config{Secret: []byte("secret"), Fleet: fleet}), held: map[string][]func(){}}
+	w.desks[i] = &node{Desk: desk.New(desk.Config{Secret: []byte("secret"), Fleet: fleet, Started: w.now()}), held: map[string][]func(){}}
 	if w.relay != nil {
 		w.desks[i].Relay(w.now(), w.relay.Entry())
 	}
@@ -171,7 +173,7 @@ func (w *world) dial(party, machine string) *device { return w.dialAs(party, par
 func (w *world) dialAs(party, claims, machine string) *device {
 	d := &device{
 		w: w, label: fmt.Sprint(party, " on ", machine, " #", len(w.devices)),
-		who:   desk.Caller{Call: "c", Party: party, Issued: w.now(), Expires: w.now() + w.tokenLife},
+		who:   desk.Caller{Call: "c", Party: party, Issued: w.now(), Expires: w.now() + w.tokenLife, Since: w.since},
 		addr:  netip.AddrPortFrom(netip.MustParseAddr("198.51.100.1"), uint16(1000+len(w.devices))),
 		heard: map[string][]time.Duration{}, from: map[string]string{},
 		shown: map[string]uint32{}, decoded: map[string]uint32{}, ruled: map[string]bool{},
@@ -252,7 +254,7 @@ func (d *device) event(_ time.Duration, e event.Event) {
 	switch e := e.(type) {
 	case event.Lost:
 		d.rule(fmt.Sprint(e.From, e.Stay, e.Kind), e.Frame)
-	case event.Peer, event.Message, event.StateChange, event.Ended, event.Ledger:
+	case event.Peer, event.Message, event.StateChange, event.Ended, event.Apart, event.Ledger:
 		d.events = append(d.events, e)
 	}
 }

@@ -36,6 +36,7 @@ export const STATUS = {
   busy: 'The service is very busy. Waiting for a free line…',
   unreachable: names => `The connection to ${names} was lost. Reconnecting…`,
   unproven: 'The connection is too slow for a live call. If it is by satellite, ask whoever invited you for a link that says so.',
+  apart: 'Someone may be here whose link has expired. To meet you they need a new one.',
   unsent: 'That message was not sent, as the connection is behind. Try again in a moment.',
   unheard: 'Nobody else is here yet to read that message.',
   reporting: 'One moment: the call’s report is being sent. If you close this page, it is sent the next time.',

@@ -52,6 +52,7 @@ export class Call extends EventTarget {
   #refusedAt = -Infinity;
   #unproven = new Set();
   #cutOff = false;
+  #apart = false;
   #sending = [];
   #draft; // the letter as last saved, from being let in
 
@@ -83,6 +84,7 @@ export class Call extends EventTarget {
   get trouble() {
     if (this.#cutOff && this.state == 'joined') return 'cut_off';
     if (this.#unproven.size) return 'unproven';
+    if (this.#apart && !this.parties.size) return 'apart';
     if (performance.now() - this.#refusedAt < REFUSAL_MS && ![...this.parties.values()].some(party => party.reachable)) return 'busy';
   }
 
@@ -269,6 +271,7 @@ export class Call extends EventTarget {
     Peer: ({Party: name, Left}) => {
       if (Left) {
         this.parties.delete(name);
+        this.#apart = false;
       } else if (!this.parties.has(name)) {
         const video = document.createElement('canvas'), canvas = video.transferControlToOffscreen();
         this.#tell('canvas', {from: name, canvas}, [canvas]);
@@ -283,6 +286,7 @@ export class Call extends EventTarget {
       if (!Over) console.warn('harborline:', Advice);
       this.#unproven[Over ? 'delete' : 'add'](From);
     },
+    Apart: () => this.#apart = true,
     Reach: ({Party, Reachable}) => this.#change(Party, {reachable: Reachable}),
     Decision: ({VideoKbps, Why}) => {
       this.quality = {kbps: VideoKbps, why: Why};

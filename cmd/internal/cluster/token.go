@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/harborline/backend"
@@ -26,6 +27,7 @@ func tokenCommand() *cobra.Command {
 	dir := cli.KeysFlag(cmd.Flags(), new(string))
 	life := cmd.Flags().Duration("ttl", 12*time.Hour, "how long the tokens last")
 	long := cmd.Flags().Bool("long-link", false, "declare that the parties are behind a satellite link")
+	since := cmd.Flags().Duration("since", 0, "how long ago the call began, so as to meet the parties in it whose tokens have expired since")
 	operator := cmd.Flags().Bool("operator", false, "make a token that reads reports, in NAME or else the user's own")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *operator && len(args) > 1 || !*operator && len(args) < 2 {
@@ -46,7 +48,11 @@ func tokenCommand() *cobra.Command {
 		if *operator {
 			tokens, err = keys.OperatorToken(append(args, userName())[0], time.Now(), *life)
 		} else {
-			tokens, err = joinTokenLines(keys, backend.Claims{Call: args[0], LongLink: *long}, args[1:], *life)
+			claims := backend.Claims{Call: args[0], LongLink: *long}
+			if *since > 0 {
+				claims.Since = jwt.NewNumericDate(time.Now().Add(-*since))
+			}
+			tokens, err = joinTokenLines(keys, claims, args[1:], *life)
 		}
 		if err != nil {
 			return err

@@ -13,7 +13,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -55,6 +54,8 @@ type Config struct {
 	Fleet ticket.FleetKey
 	// Distances may be empty: all other regions then count as equally near.
 	Distances table.Distances
+	// Started is when the coordinator did, since the Unix epoch. It may have forgotten calls from before then.
+	Started time.Duration
 	// NoteBytes bounds the memory for notes, if it is not 0.
 	NoteBytes int
 	// Events, if set, is told when a stay joins a call, and when it leaves, is replaced or is removed. It may be told twice, and must not call back.
@@ -65,6 +66,13 @@ type Config struct {
 type Caller struct {
 	Call, Party     string
 	Issued, Expires time.Duration
+	// Since is 0 if the token has none.
+	Since time.Duration
+}
+
+func (c Caller) badge(holder meet.Holder) meet.Badge {
+	at := func(t time.Duration) int64 { return seconds(min(t, ticket.LastExpiry)) }
+	return meet.Badge{Party: c.Party, Holder: holder, Issued: at(c.Issued), Expires: at(c.Expires), Since: at(c.Since)}
 }
 
 // An Answer says what to do about a Hello.
@@ -129,7 +137,7 @@ func (d *Desk) Calls() int { return len(d.board.byID) }
 
 // Hello finds the caller a place and keeps its note. Follow it with Welcome, at once or after holding.
 func (d *Desk) Hello(now time.Duration, who Caller, h meet.Hello) (Answer, error) {
-	if who.Call == "" || h.Prefer >= wire.MaxParties || len(h.Region) > maxRegion || len(h.Company) >= wire.MaxParties ||
+	if who.Call == "" || h.Prefer >= wire.MaxParties || len(h.Region) > maxRegion ||
 		max(len(h.Device), len(h.Key)) > maxKey || len(h.Note.Where)+len(h.Note.Sealed) > MaxNote {
 		return Answer{}, ErrBadHello
 	}
@@ -144,9 +152,7 @@ func (d *Desk) Hello(now time.Duration, who Caller, h meet.Hello) (Answer, error
 	c := d.board.touch(now, who.Call)
 	defer d.settle(now, c)
 	m := c.member(who, h)
-	if h.Left {
-		c.words = slices.DeleteFunc(c.words, func(w word) bool { return w.party == who.Party })
-	} else if m != nil && m.left != 0 && now >= who.Expires {
+	if !h.Left && m != nil && m.left != 0 && now >= who.Expires {
 		return Answer{}, ErrExpired
 	}
 	if m == nil && h.Left {
@@ -167,8 +173,6 @@ func (d *Desk) Hello(now time.Duration, who Caller, h meet.Hello) (Answer, error
 		c.witness(now, m, h.Peers)
 		if h.Left {
 			h.Note.Where = nil
-		} else {
-			c.takeWord(now, m, h.Company)
 		}
 		c.keep(m, h.Note)
 	}
@@ -177,12 +181,10 @@ func (d *Desk) Hello(now time.Duration, who Caller, h meet.Hello) (Answer, error
 		d.tell(c, m, false)
 	}
 	d.miss(c)
-	if d.seek(now, c, m); h.Doubts && fresh {
-		d.summon(now, c.id, uint32(now/time.Second), rollCallFor)
-	}
+	d.seek(now, c, m)
 	a := Answer{Wake: c.takeWoken()}
 	// A party that has no place yet, or another than this one, must be told at once.
-	if removals := len(d.removals[c.id]); h.Wait && shown != nil && *shown == m.place && !c.hasNews(now, m, h.Seen) &&
+	if removals := len(d.removals[c.id]); h.Wait && shown != nil && *shown == m.place && !c.hasNews(m, h.Seen) &&
 		(removals == 0 || h.Removals >= removals && !fresh) {
 		a.Hold, m.waiting = meet.MaxWait, true
 		if c.settling(m) {
@@ -222,8 +224,8 @@ func (d *Desk) Welcome(now time.Duration, who Caller, h meet.Hello) meet.Welcome
 	if len(h.Place) < placeFields || string(h.Place[:placeFields]) != string(m.fields()) {
 		w.Grant = d.grant(now, who, h, m.place, w.Seat)
 	}
-	w.Notes, w.Removals, w.Relays = c.notesFor(now, m), d.removals[c.id], d.Outlook(now, c.region()).ShortList(w.Seat)
-	w.Vouched = c.vouchedFor(now)
+	w.Notes, w.Removals, w.Relays = c.notesFor(m), d.removals[c.id], d.Outlook(now, c.region()).ShortList(w.Seat)
+	w.Apart = c.apart(now, m)
 	return w
 }
 
@@ -234,8 +236,7 @@ func (d *Desk) grant(now time.Duration, who Caller, h meet.Hello, p place, seat 
 	binary.BigEndian.PutUint64(t.Holder[:], uint64(holder))
 	if g.Ticket, g.Secret = d.config.Fleet.Issue(t); len(h.Key) > 0 {
 		g.Time, g.Key, g.Signer = seconds(now), derive(secret, "call key", who.Call), d.signer.Public().(ed25519.PublicKey)
-		badge := meet.Badge{Party: who.Party, Holder: holder, Issued: seconds(who.Issued), Expires: seconds(min(who.Expires, ticket.LastExpiry))}
-		g.Badge = badge.Sign(d.signer, meet.Wearer{CallKey: g.Key, Slot: p.slot, Key: h.Key})
+		g.Badge = who.badge(holder).Sign(d.signer, meet.Wearer{CallKey: g.Key, Slot: p.slot, Key: h.Key})
 	}
 	return g
 }

@@ -214,38 +214,36 @@ func TestDesksThatRememberDifferentDeadPartiesDoNotPassAPartyToAndFro(t *testing
 	}
 }
 
-func TestAWordForAnExpiredTokenIsAnothersAndLapses(t *testing.T) {
+func TestNotesPassAcrossAnExpiryOnlyWithinTheVisitThatTheNewTokenNames(t *testing.T) {
 	const late = 2 * time.Hour
-	holder := meet.HolderOf("tech", []byte("phone"))
-	for name, c := range map[string]struct {
-		by      string
-		then    func(d *Desk, g *guest)
-		after   time.Duration
-		vouched bool
-	}{
-		"a party that may have crashed": {by: "clinic", after: meet.WordLife - time.Second, vouched: true},
-		"too long ago":                  {by: "clinic", after: meet.WordLife},
-		"its own":                       {by: "tech"},
-		"a party that hung up":          {by: "clinic", then: func(d *Desk, g *guest) { g.Left = true; g.say(t, d, late) }},
-		"a party that was removed": {by: "clinic", then: func(d *Desk, g *guest) {
-			d.Remove(noon+late, meet.Removal{Call: "c1", Party: "clinic", At: seconds(noon + late)})
-		}},
-	} {
-		d, in := newDesk(0), map[string]*guest{"tech": dial("tech", "phone"), "clinic": dial("clinic", "desktop")}
-		in["tech"].enter(t, d, 0)
-		in["clinic"].enter(t, d, 0)
-		in[c.by].Company = []meet.Holder{holder}
-		if in[c.by].say(t, d, late); c.then != nil {
-			c.then(d, in[c.by])
+	for since, meets := range map[time.Duration]bool{0: false, noon: true, noon + late - time.Minute: false} {
+		d, tech, next := newDesk(0), dial("tech", "phone"), dial("next", "phone")
+		tech.Since = noon // an expired token's own word is worth nothing
+		tech.enter(t, d, 0)
+		tech.say(t, d, late)
+		next.Expires, next.Since = next.Expires+2*late, since
+		theirs := next.enter(t, d, late)
+		_, ours := tech.say(t, d, late)
+		for _, w := range []meet.Welcome{theirs, ours} {
+			if len(w.Notes) > 0 != meets || w.Apart == meets {
+				t.Errorf("since %v: notes %v, apart %v", since, w.Notes, w.Apart)
+			}
 		}
-		next := dial("next", "phone")
-		next.Expires += 2 * late
-		if w := next.enter(t, d, late+c.after); slices.Contains(w.Vouched, holder) != c.vouched {
-			t.Errorf("on the word of %s, it vouched for %v", name, w.Vouched)
-		}
-		if _, w := in["tech"].say(t, d, late+c.after); slices.ContainsFunc(w.Notes, func(n meet.Note) bool { return n.Party == "next" }) != c.vouched {
-			t.Errorf("on the word of %s, the expired token was shown %v", name, w.Notes)
-		}
+	}
+}
+
+func TestARollCallDoesNotHideFromAStayThatItWasReplaced(t *testing.T) {
+	d, other, again := newDesk(0), dial("tech", "tablet"), dial("tech", "phone")
+	dial("tech", "phone").enter(t, d, 0)
+	other.Stay, again.Stay = 100, 101
+	other.say(t, d, time.Second)
+	answered := d.Summoned(noon + time.Second)
+	again.enter(t, d, time.Second)
+	other.say(t, d, time.Second)
+	if !slices.ContainsFunc(d.Summoned(noon+time.Second), func(s meet.Summons) bool {
+		return !slices.ContainsFunc(answered, func(a meet.Summons) bool { return a.ID == s.ID })
+	}) {
+		t.Error("there is no new summons")
 	}
 }
 

@@ -15,8 +15,8 @@ const (
 	// settlingHold is short because what a party has seen may have been numbered before
 	// this desk restarted, and then hasNews misses a tally that the party is waiting for.
 	settlingHold = 2 * time.Second
-	// About what a call and each of its members, askers or words cost in memory, before any note.
-	callOverhead, memberOverhead, wordOverhead = 300, 280, 80
+	// About what a call and each of its members or askers cost in memory, before any note.
+	callOverhead, memberOverhead = 300, 320
 )
 
 // A call is what the parties of one call have left at this desk.
@@ -26,7 +26,6 @@ type call struct {
 	bytes  int
 	slots  [wire.MaxParties]*member
 	askers []asker
-	words  []word
 	// versions are those of each slot's newest note, whoever left it.
 	versions [wire.MaxParties]uint64
 	// woken gathers an Answer's Wake.
@@ -52,24 +51,36 @@ func (c *call) keep(m *member, n meet.Note) {
 }
 
 // notesFor returns the notes of the parties that have been in the call with m.
-func (c *call) notesFor(now time.Duration, m *member) (notes []meet.Note) {
+func (c *call) notesFor(m *member) (notes []meet.Note) {
 	for _, o := range c.slots {
-		if c.reads(now, m, o) {
+		if m.reads(o) {
 			notes = append(notes, o.note)
 		}
 	}
 	return notes
 }
 
-// reads keeps a newcomer's name and addresses from a party that has outlived its token alone.
-func (c *call) reads(now time.Duration, m, o *member) bool {
-	return o != nil && o != m && o.note.Version != 0 && (o.left == 0 || o.left >= min(m.arrived, m.since)) &&
-		(o.since < m.expires || c.vouched(now, m))
+// reads keeps names and addresses from the parties that may not meet.
+func (m *member) reads(o *member) bool {
+	return o != nil && o != m && o.note.Version != 0 && (o.left == 0 || o.left >= m.joined()) && m.meets(o)
+}
+
+// joined is when the stay began, as nearly as this desk knows.
+func (m *member) joined() time.Duration { return min(m.arrived, m.since) }
+
+// meets reports whether two members' tokens let them meet when the later one joined.
+func (m *member) meets(o *member) bool {
+	return m.badge.Meets(o.badge, seconds(max(m.joined(), o.joined())))
+}
+
+// apart reports whether a party that m may not meet has checked in on time.
+func (c *call) apart(now time.Duration, m *member) bool {
+	return c.find(func(o *member) bool { return o != m && o.left == 0 && now-o.heard <= meet.CheckInEvery && !m.meets(o) }) != nil
 }
 
 // hasNews reports whether another party's note is newer than the one seen.
-func (c *call) hasNews(now time.Duration, m *member, seen [wire.MaxParties]uint64) bool {
-	return c.find(func(o *member) bool { return c.reads(now, m, o) && o.note.Version > seen[o.slot] }) != nil
+func (c *call) hasNews(m *member, seen [wire.MaxParties]uint64) bool {
+	return c.find(func(o *member) bool { return m.reads(o) && o.note.Version > seen[o.slot] }) != nil
 }
 
 // settling reports whether m and some other party have both left tallies here.
@@ -97,7 +108,7 @@ func (c *call) takeWoken() (woken []string) {
 }
 
 func (c *call) size() int {
-	n := callOverhead + len(c.id) + memberOverhead*len(c.askers) + wordOverhead*len(c.words)
+	n := callOverhead + len(c.id) + memberOverhead*len(c.askers)
 	for _, m := range c.slots {
 		if m != nil {
 			n += memberOverhead + len(m.region) + len(m.party) + len(m.note.Where) + len(m.note.Sealed)

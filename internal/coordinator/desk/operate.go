@@ -29,10 +29,11 @@ const (
 	lonelyAfter, maxLonely = 500 * time.Millisecond, 256
 )
 
-// A summons is one reason for a call's parties to say Hello.
+// A summons is one reason for a call's parties to say Hello. Each kind, known by how long it lasts, has
+// its own id: a roll call that a party has answered must not take the place of the news that it was replaced.
 type summons struct {
-	call    string
-	removal bool
+	call  string
+	lasts time.Duration
 }
 
 type summoned struct {
@@ -42,7 +43,7 @@ type summoned struct {
 
 // summon hides its id under the secret. Anyone can forge a Notice, and a party that had answered one in advance would ignore the real one.
 func (d *Desk) summon(now time.Duration, call string, id uint32, lasts time.Duration) {
-	if key := (summons{call, lasts == removalSummonsFor}); key.removal || len(d.summoned) < maxSummons {
+	if key := (summons{call, lasts}); lasts == removalSummonsFor || len(d.summoned) < maxSummons {
 		id = binary.BigEndian.Uint32(derive(d.config.Secret, "summons", fmt.Sprint(key, id)))
 		d.summoned[key] = summoned{meet.Summons{Seat: d.Seat(call), ID: id}, now, max(now+lasts, d.summoned[key].until)}
 	}
@@ -50,8 +51,16 @@ func (d *Desk) summon(now time.Duration, call string, id uint32, lasts time.Dura
 
 // seek summons whoever else may be in a member's call, unless they come first. The ID tells the member itself that it need not answer.
 func (d *Desk) seek(now time.Duration, c *call, m *member) {
+	// Two who talk directly find a third at the relays that they watch. One that is still waiting may be at another.
+	if !m.inTouch && m.witnessed == 0 && m.left == 0 && now > m.arrived+rollCallFor &&
+		c.find(func(o *member) bool { return o.inTouch && o.left == 0 && m.meets(o) }) != nil {
+		d.summon(now, c.id, uint32(now/meet.MaxWait), rollCallFor)
+	}
 	if _, sought := d.lonely[c.id]; m.inTouch || m.left != 0 || c.find(func(o *member) bool { return o != m }) != nil {
-		delete(d.lonely, c.id)
+		// Until every older call has checked in, two who have just come may not be all that there are.
+		if now >= d.config.Started+meet.CheckInEvery || m.since < d.config.Started {
+			delete(d.lonely, c.id)
+		}
 	} else if !sought && len(d.lonely) < maxLonely {
 		d.lonely[c.id] = summoned{meet.Summons{Seat: d.Seat(c.id), ID: uint32(m.stay)}, now + lonelyAfter, now + lonelyAfter + rollCallFor}
 	}
@@ -114,9 +123,8 @@ func (d *Desk) Remove(now time.Duration, r meet.Removal) (wake []string) {
 		return nil
 	}
 	c.wakeAllBut(nil)
-	c.words = slices.DeleteFunc(c.words, func(w word) bool { return r.Voids(w.party, w.issued) })
 	for slot, m := range c.slots {
-		if m != nil && r.Voids(m.party, m.issued) {
+		if m != nil && r.Voids(m.party, m.badge.Issued) {
 			if c.slots[slot] = nil; m.left == 0 {
 				d.tell(c, m, false)
 			}
@@ -173,7 +181,7 @@ func (d *Desk) LiveCall(now time.Duration, id string) LiveCall {
 	if c := d.board.get(id); c != nil && now-c.heard <= noteLife {
 		for _, m := range c.slots {
 			if m != nil {
-				live.Parties = append(live.Parties, LiveParty{m.party, m.stay, m.since, m.issued, m.silent(), m.left != 0})
+				live.Parties = append(live.Parties, LiveParty{m.party, m.stay, m.since, m.badge.Issued, m.silent(), m.left != 0})
 			}
 		}
 	}

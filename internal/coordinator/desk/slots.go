@@ -24,11 +24,10 @@ const (
 
 // A member is one stay of one party.
 type member struct {
-	party   string
-	holder  meet.Holder
-	stay    uint64
-	issued  int64
-	expires time.Duration
+	party  string
+	holder meet.Holder
+	stay   uint64
+	badge  meet.Badge
 	place
 	// taken says that the party has shown this place. Until then it is only an offer.
 	taken, inTouch bool
@@ -107,7 +106,8 @@ func (d *Desk) admit(now time.Duration, c *call, who Caller, h meet.Hello, shown
 		m.taken = m.taken || shown != nil && *shown == m.place
 		return m
 	}
-	n := &member{party: who.Party, holder: meet.HolderOf(who.Party, h.Device), stay: h.Stay, issued: seconds(who.Issued), expires: who.Expires, arrived: now}
+	n := &member{party: who.Party, holder: meet.HolderOf(who.Party, h.Device), stay: h.Stay, arrived: now}
+	n.badge = who.badge(n.holder)
 	if m != nil {
 		*n = *m
 	}

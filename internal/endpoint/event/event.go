@@ -54,6 +54,8 @@ type (
 	}
 	// Ended says that this party was refused or put out: "full", "in_use", "replaced", "removed", "call_ended" or "token_expired".
 	Ended struct{ Why string }
+	// Apart says that others may be in the call whom this party cannot meet, because their tokens or its own have expired.
+	Apart struct{}
 	// Lost rules that a frame will never be played.
 	Lost struct {
 		From  string
@@ -105,6 +107,7 @@ func (Peer) event()        {}
 func (StateChange) event() {}
 func (Message) event()     {}
 func (Ended) event()       {}
+func (Apart) event()       {}
 func (Lost) event()        {}
 func (Forecast) event()    {}
 func (Decision) event()    {}

@@ -21,12 +21,25 @@ func HolderOf(party string, device []byte) Holder {
 
 // A Badge is a coordinator's word that a public key is a party's, in one slot of one call.
 //
-//	holder(8) issued(4) expires(4) signature(64) party
+//	holder(8) issued(4) expires(4) since(4) signature(64) party
 type Badge struct {
 	Party  string
 	Holder Holder
-	// Issued and Expires are the token's, in seconds since the Unix epoch.
-	Issued, Expires int64
+	// These are the token's, in seconds since the Unix epoch. Since is 0 if it has none.
+	Issued, Expires, Since int64
+}
+
+// meetWithin, in seconds, lets a party that joined at its token's last moment finish its handshakes.
+const meetWithin = 10
+
+// GoodFor reports whether b's token has not expired, or had not at the time that the other's says the visit began.
+func (b Badge) GoodFor(other Badge, now int64) bool {
+	return now <= b.Expires+meetWithin || other.Since != 0 && other.Since < b.Expires
+}
+
+// Meets reports whether two parties that have not met may do so now.
+func (b Badge) Meets(other Badge, now int64) bool {
+	return b.GoodFor(other, now) && other.GoodFor(b, now)
 }
 
 // A Wearer is what a badge is signed for, but does not carry: whoever checks it knows these already.
@@ -36,7 +49,7 @@ type Wearer struct {
 	Key     []byte
 }
 
-const badgeFields = 16
+const badgeFields = 20
 
 // ErrBadBadge is returned for a badge that no coordinator signed for its wearer.
 var ErrBadBadge = errors.New("the badge is not its wearer's")
@@ -49,7 +62,9 @@ func (w Wearer) signed(fields []byte, party string) []byte {
 // Sign encodes the badge.
 func (b Badge) Sign(signer ed25519.PrivateKey, w Wearer) []byte {
 	out := binary.BigEndian.AppendUint64(nil, uint64(b.Holder))
-	out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(out, uint32(b.Issued)), uint32(b.Expires))
+	for _, t := range []int64{b.Issued, b.Expires, b.Since} {
+		out = binary.BigEndian.AppendUint32(out, uint32(t))
+	}
 	return append(append(out, ed25519.Sign(signer, w.signed(out, b.Party))...), b.Party...)
 }
 
@@ -66,5 +81,6 @@ func ReadBadge(badge, signer []byte, w Wearer) (Badge, error) {
 	return Badge{
 		Party: party, Holder: Holder(binary.BigEndian.Uint64(fields)),
 		Issued: int64(binary.BigEndian.Uint32(fields[8:])), Expires: int64(binary.BigEndian.Uint32(fields[12:])),
+		Since: int64(binary.BigEndian.Uint32(fields[16:])),
 	}, nil
 }

@@ -18,8 +18,6 @@ const (
 	FreeAfter = 5 * time.Second
 	// CheckInEvery is the longest that a party in a call goes without a Hello.
 	CheckInEvery = 5 * time.Minute
-	// WordLife is how long a Hello's Company counts. A party that crashes has what is left of it to come back.
-	WordLife = 2 * CheckInEvery
 )
 
 // A Hello asks to join the call that the request's token names.
@@ -38,10 +36,6 @@ type Hello struct {
 	// InTouch says that it hears a peer, and Peers when it last heard each.
 	InTouch bool                     `json:"in_touch,omitempty"`
 	Peers   [wire.MaxParties]Silence `json:"peers,omitzero"`
-	// Company is the peers that it hears now, and so vouches for.
-	Company []Holder `json:"company,omitempty"`
-	// Doubts says that it has been shown an expired badge that nobody has vouched for.
-	Doubts bool `json:"doubts,omitempty"`
 	// Trial asks only for relays, and a ticket to test them with. It takes no place in the call.
 	Trial bool `json:"trial,omitempty"`
 	// Left says that it has hung up and written its report.
@@ -93,8 +87,8 @@ type Welcome struct {
 	// Notes are the other parties'.
 	Notes    []Note    `json:"notes,omitempty"`
 	Removals []Removal `json:"removals,omitempty"`
-	// Vouched is the parties whose tokens have expired, but which another party is in the call with.
-	Vouched []Holder `json:"vouched,omitempty"`
+	// Apart says that the call has a party whom this one may not meet.
+	Apart bool `json:"apart,omitempty"`
 }
 
 // A Grant gives a party a slot, and all that goes with it.

@@ -1,0 +1,43 @@
+package endpoint
+
+import (
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// deafAfter is well inside the minute for which relays announce a removal.
+const deafAfter = 20 * time.Second
+
+// checkIns are the few Hellos that a party in a call says unasked, to learn of any removal that no relay has told it of.
+type checkIns struct {
+	// checkedAt is the last of them, and relayAt the last answer from a relay.
+	checkedAt, relayAt time.Duration
+}
+
+// relayAnswered takes an authentic message from a relay.
+func (e *Endpoint) relayAnswered(now time.Duration, t wire.Type) {
+	if c := &e.checkIns; t == wire.TypeProbeReply || t == wire.TypePong {
+		if now-c.relayAt >= deafAfter {
+			e.notes.version++
+		}
+		c.relayAt = now
+	}
+}
+
+// checkIn says Hello now and then, and more often while no relay could summon us. Each stay has its own pace, so that they spread out.
+func (e *Endpoint) checkIn(now time.Duration) {
+	c := &e.checkIns
+	if !e.Admitted() || e.ending.hungUp {
+		return
+	}
+	every := meet.CheckInEvery
+	if now-c.relayAt >= deafAfter {
+		every = deafAfter
+	}
+	if now >= c.checkedAt+every-time.Duration(e.place.stay%uint64(every/5)) {
+		c.checkedAt = now
+		e.notes.version++
+	}
+}

@@ -1,0 +1,62 @@
+package endpoint
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/protocol/meet"
+)
+
+// Parties that have met stay together for as long as they like. Whether two may
+// first meet is up to their tokens, and each of them works it out alike from the badges.
+
+// partingFor is how long a party that we may not meet is still answered, so that it sees our badge too.
+const partingFor = 2 * time.Second
+
+// date is the coordinators' time, in seconds since the Unix epoch.
+func (e *Endpoint) date(now time.Duration) int64 {
+	return e.place.granted + int64((now-e.place.grantedAt)/time.Second)
+}
+
+// mayMeet reports whether a run's stay is one that we have met already, in another slot, or else whether our tokens allow it.
+func (e *Endpoint) mayMeet(now time.Duration, r *run, b meet.Badge) bool {
+	moved := func(p *peer) bool {
+		return p.present() && p.run.keys != nil && bytes.Equal(p.run.keys.Key, r.keys.Key) && p.Holder == b.Holder
+	}
+	return e.place.own.Meets(b, e.date(now)) || slices.ContainsFunc(e.peers[:], moved) || slices.ContainsFunc(e.former, moved)
+}
+
+// bar turns a run away. If our own token is why, and we have nobody else, our stay is over.
+func (e *Endpoint) bar(now time.Duration, r *run, b meet.Badge) {
+	if r.barredAt == 0 {
+		r.barredAt = now
+	}
+	company := slices.ContainsFunc(e.peers[:], func(p *peer) bool { return p.present() && now-p.heardAt < vanished })
+	if !company && !e.ending.hungUp && !e.place.own.GoodFor(b, e.date(now)) {
+		e.refuse(now, meet.Expired)
+	} else {
+		e.tellApart(now)
+	}
+}
+
+func (e *Endpoint) tellApart(now time.Duration) {
+	if !e.place.toldApart {
+		e.place.toldApart = true
+		e.events(now, event.Apart{})
+	}
+}
+
+// ignoreBarred stops looking for those who were turned away, and waiting for their ledgers.
+func (e *Endpoint) ignoreBarred(now time.Duration, p *peer) {
+	for _, r := range p.claimants {
+		if r.barredAt == 0 || r.ignored || now < r.barredAt+partingFor {
+			continue
+		}
+		if r.ignored = true; p.run == nil && r == p.claimants[0] {
+			e.router.Forget(now+e.dialled, p.slot)
+			e.notes.strangers[p.slot] = false
+		}
+	}
+}
