@@ -90,7 +90,8 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 	p.informed, near.heard = r.Now, r.Now
 	w := r.pathTo(p, near, h.From, y)
 	if y != nil {
-		w.link.Heard = r.Now
+		// That the peer is seated there may not have been said yet.
+		w.link.Heard, w.link.Lanes = r.Now, w.link.Lanes|h.From.Mask()
 	} else if d.Addr != w.addr {
 		// Anyone on the way could have copied this packet, so its address is only worth a challenge.
 		if d.Addr != w.heardAt {

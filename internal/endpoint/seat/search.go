@@ -112,7 +112,7 @@ func (s *Seats) claimSeats() {
 	if s.searching() {
 		s.seek()
 	}
-	if y := s.search.hunch; y != nil && (!s.searching() || s.Reached(s.search.hunchUntil) || !y.Held() && s.search.hunchAt != s.Now) {
+	if y := s.search.hunch; y != nil && (!s.searching() || s.hunchSpent() || !y.Held() && s.search.hunchAt != s.Now) {
 		if s.search.hunch = nil; y.claim == unclaimed && !y.carries {
 			y.keep = 0
 		}
@@ -256,6 +256,11 @@ func (s *Seats) playHunch(anchor *Relay) {
 			}
 		}
 	}
+}
+
+// hunchSpent reports that the hunch has had its time. While no relay answers, nothing can have shown it wrong.
+func (s *Seats) hunchSpent() bool {
+	return s.Reached(s.search.hunchUntil) && (!s.deaf(0) || s.Reached(s.search.hunchAt+scrambleFor))
 }
 
 // plenty reports that a seat at y would be missed by nobody: it is not the last, and all the home's calls would fit.

@@ -18,6 +18,8 @@ import (
 const (
 	// wantEvery is as seldom as a router may be told which paths are in use.
 	wantEvery = 250 * time.Millisecond
+	// deafAfter is when a sender that hears nobody begins to copy its media to the standbys.
+	deafAfter = 800 * time.Millisecond
 	// spoiling is how much of a second's media may go missing before the second counts as bad.
 	spoiling = 120 * time.Millisecond
 	// A beat's body is its seat, its number and when it was captured. It is not sealed, but a relay cannot tell.
@@ -36,6 +38,7 @@ type light struct {
 	counters [2]uint32
 	beats    uint32
 	wanted   time.Duration
+	heard    time.Duration
 	nextBeat time.Duration
 	routes   [wire.MaxParties]routeTo
 	// opened is when the way to each peer last came open.
@@ -111,6 +114,7 @@ func (l *light) Receive(now time.Duration, d wire.Datagram) {
 		return
 	}
 	by := l.router.Heard(now, d, h)
+	l.heard = now
 	if h.Type == wire.Presence {
 		l.router.Present(now, by, h.Counter, body[wire.TagSize:])
 		return
@@ -250,6 +254,23 @@ func (l *light) beat(now time.Duration) {
 		}
 		done |= to
 		l.send(wire.Media, r.main, to, body[:], nil)
+	}
+	if !l.content && now > l.heard+deafAfter {
+		l.detour(body[:])
+	}
+}
+
+// detour copies a beat to where the others would go, as a sender does that hears nobody.
+func (l *light) detour(body []byte) {
+	for _, r := range l.routes {
+		if r.main.Relay == "" {
+			continue
+		}
+		for _, by := range l.router.Detours(r.main) {
+			if by.Relay != "" && by != r.spare {
+				l.send(wire.Media, by, by.Far.Lane.Mask(), body, nil)
+			}
+		}
 	}
 }
 
