@@ -19,7 +19,9 @@ const (
 	// wholeCalls is how many of a fleet's calls are whole endpoints at full scale.
 	wholeCalls = 200
 	// fleetMemory has the collector work harder before a full-scale run reaches 16 GB.
-	fleetMemory = 13 << 30
+	fleetMemory = 14 << 30
+	// callMemory is about what a light call takes, with its garbage.
+	callMemory = 96 << 10
 )
 
 // fleetFlags are sim's flags for fleet scenarios.
@@ -57,6 +59,7 @@ func (f *fleetFlags) run(cmd *cobra.Command, s *scenario.Scenario, scale float64
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(fleetMemory)
 	}
+	fleet.UseHugePages(min(s.Fleet.Calls*callMemory, fleetMemory))
 	run, rates, err := fleet.Run(cmd.Context(), s, o)
 	if err == nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "messages a second: %.0f for the table, %.0f probes, %.0f pings, %.0f joins, %.0f hellos\n",

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/seat"
+	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
 // told is this party's own whereabouts, as last put out.
@@ -62,15 +63,15 @@ func (r *Router) askAfter() time.Duration {
 func (r *Router) redraft() {
 	t := &r.told
 	var room [seat.MaxViews]seat.View
-	w := r.draft(room[:0])
-	if t.stale = false; t.version != 0 && w.lanes == t.lanes && slices.Equal(w.relays, t.relays) {
+	lanes, relays := r.draftLanes(), r.seats.Views(room[:0], t.relays)
+	if t.stale = false; t.version != 0 && lanes == t.lanes && slices.Equal(relays, t.relays) {
 		return
 	}
-	if t.noteAt == 0 && (t.version == 0 || mattersToStrangers(&w, &t.where)) {
+	if t.noteAt == 0 && (t.version == 0 || mattersToStrangers(&where{lanes: lanes, relays: relays}, &t.where)) {
 		// After a failover, thousands of calls have news at once, and it is of use only to late joiners.
 		t.noteAt = r.Now + seat.Jitter(r.config.Rand, time.Second, r.noteSpread())
 	}
-	t.where, t.at = where{run: w.run, version: t.version + 1, lanes: w.lanes, relays: append(t.relays[:0], w.relays...)}, r.Now
+	t.where, t.at = where{run: r.config.Run, version: t.version + 1, lanes: lanes, relays: append(t.relays[:0], relays...)}, r.Now
 	t.bytes = t.append(t.bytes[:0])
 }
 
@@ -141,16 +142,14 @@ func mattersToStrangers(now, was *where) bool {
 	})
 }
 
-// draft describes the present.
-func (r *Router) draft(relays []seat.View) where {
-	w, old := where{run: r.config.Run}, &r.told.where
+// draftLanes describes the lanes as they are.
+func (r *Router) draftLanes() (lanes [wire.LanesPerParty]farLane) {
 	for l := range r.eachLane {
 		rtt := l.Least
-		if was := old.lanes[l.index()]; was.rtt != 0 && was.life == l.life && rtt > was.rtt*3/4 {
+		if was := r.told.lanes[l.index()]; was.rtt != 0 && was.life == l.life && rtt > was.rtt*3/4 {
 			rtt = was.rtt
 		}
-		w.lanes[l.index()] = farLane{exists: true, life: l.life, tls: l.TLS, metered: l.metered, rtt: rtt, dead: r.seats.Dead(&l.Lane), local: l.local, public: l.Public}
+		lanes[l.index()] = farLane{exists: true, life: l.life, tls: l.TLS, metered: l.metered, rtt: rtt, dead: r.seats.Dead(&l.Lane), local: l.local, public: l.Public}
 	}
-	w.relays = r.seats.Views(relays, old.relays)
-	return w
+	return lanes
 }

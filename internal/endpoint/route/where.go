@@ -82,12 +82,14 @@ func parseWhere(b []byte) (where, bool) {
 				rtt: time.Duration(in.u8()) * rttStep, local: in.addr(), public: in.addr()}
 		}
 	}
-	for len(in.rest) > 0 && !in.bad && len(w.relays) < seat.MaxViews {
+	relays := make([]seat.View, 0, seat.MaxViews)
+	for len(in.rest) > 0 && !in.bad && len(relays) < seat.MaxViews {
 		id, addr, f := string(in.take(int(in.u8()))), in.addr(), in.u8()
-		w.relays = append(w.relays, seat.View{ID: id, Addr: addr,
+		relays = append(relays, seat.View{ID: id, Addr: addr,
 			Invites: f&1 != 0, Barred: f&2 != 0, Shunned: f&4 != 0, Measured: f&8 != 0,
 			Longer: time.Duration(max(int8(in.u8()), -127)) * rttStep, Loss: min(float64(in.u8())*lossStep, 1)})
 	}
+	w.relays = append(w.relays, relays...)
 	return w, !in.bad && w.version != 0
 }
 

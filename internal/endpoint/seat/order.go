@@ -105,7 +105,7 @@ func (s *Seats) arrange() {
 }
 
 func (s *Seats) rank(purpose table.Purpose) {
-	entries := make([]table.Entry, 0, maxRelays)
+	entries := make([]table.Entry, 0, len(s.ranked))
 	for _, y := range s.ranked {
 		e := y.Entry
 		// A standby's measurements are worth keeping, so another must get twice as good to take its place.

@@ -25,9 +25,9 @@ const (
 // first entry outside the region in use is the standby.
 func Rank(seat uint32, relays []Entry, p Purpose) []Entry {
 	limit := creditLimit(relays)
-	bids := make([]bid, len(relays))
+	bids := make([]bid, 0, 2*ShortListSize)
 	for i := range relays {
-		bids[i] = newOffer(&relays[i], p, limit).bid(seat)
+		bids = append(bids, newOffer(&relays[i], p, limit).bid(seat))
 	}
 	slices.SortFunc(bids, bid.compare)
 	ranked := make([]Entry, len(bids))

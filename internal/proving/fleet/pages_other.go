@@ -1,0 +1,6 @@
+//go:build !linux
+
+package fleet
+
+// UseHugePages does nothing here.
+func UseHugePages(int) {}
