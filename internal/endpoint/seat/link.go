@@ -208,7 +208,7 @@ func (s *Seats) tend(y *Relay, k *Link, hold, round bool, send func(wire.Datagra
 		k.State, k.last, k.tries, k.leaveAt = Joining, 0, 0, 0
 	}
 	// A Join to a relay that is known to live has its own retries.
-	if round = round && (k.State != Joining || k.proved < s.search.alarm || !s.searching()); !round && !s.Reached(s.nextRequest(y, k, hold)) {
+	if round = round && (k.State != Joining || k.proved < s.search.alarm || !s.searching() || y.Down(s.Now)); !round && !s.Reached(s.nextRequest(y, k, hold)) {
 		return
 	}
 	switch {

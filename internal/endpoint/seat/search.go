@@ -126,7 +126,7 @@ func (s *Seats) claimSeats() {
 func (s *Seats) seek() {
 	alarm, p := s.search.alarm, s.priority()
 	out := func(y *Relay) bool {
-		return s.unreachable(y) || s.barredByPeer(y) || !y.answeredSince(alarm) && !y.Held() && s.regionDown(y.Region)
+		return s.unreachable(y) || s.barredByPeer(y) || !y.answeredSince(alarm) && !y.carries && s.regionDown(y.Region)
 	}
 	found, abroad, hopeful := false, false, 0
 	for _, y := range s.order {
@@ -201,11 +201,11 @@ func (s *Seats) ignores(y *Relay) bool {
 	return y.anyLink(func(k *Link) bool { return k.strikes > 0 && s.Reached(k.verdict) && !y.answeredSince(k.asked) })
 }
 
-// regionDown reports that two relays of a region are down, so that a third is not worth waiting for.
+// regionDown reports that two relays of a region have a strike. That is as much as convicts one, so none there is worth waiting for.
 func (s *Seats) regionDown(region string) bool {
 	down := 0
 	for _, y := range s.order {
-		if y.Region == region && y.Down(s.Now) {
+		if y.Region == region && s.ignores(y) {
 			down++
 		}
 	}
