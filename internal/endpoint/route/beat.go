@@ -13,6 +13,8 @@ const (
 	// quickest and slowest bound the silence that raises the alarm. Between them it follows the gaps seen lately, and so grows with loss.
 	quickest = 70 * time.Millisecond
 	slowest  = 400 * time.Millisecond
+	// headStart is how long before a slow alarm the relays are first asked, and the least silence that is worth asking about.
+	headStart = 200 * time.Millisecond
 	// gapMemory is the time constant with which a long gap is forgotten.
 	gapMemory = 6 * time.Second
 	// Each path has a packet this often if it is in use, and this often if not.
@@ -32,6 +34,9 @@ type pulse struct {
 }
 
 func (r *Router) take(p *peer) {
+	if r.Now >= r.askAt(p) {
+		r.Due = 0
+	}
 	// A gap much longer than we would ever wait was an outage, and says nothing of the next gap.
 	if gap := r.Now - p.heard; r.config.Beat == beat && p.everOpen && gap < 2*slowest && (gap > p.gap || r.Now > p.gapAt+presentEvery) {
 		faded := time.Duration(float64(p.gap) * math.Exp(-float64(r.Now-p.gapAt)/float64(gapMemory)))
@@ -49,6 +54,12 @@ func (r *Router) patience(p *peer) time.Duration {
 		return slowest
 	}
 	return min(max(quickest, p.gap+p.gap/2+beat/4), slowest)
+}
+
+// askAt is when a silence that goes on is worth a round of Pings. They take no seat and move no media,
+// so they need not wait for the alarm, and their answers from across an ocean are then in by the time it comes.
+func (r *Router) askAt(p *peer) time.Duration {
+	return p.heard + max(r.patience(p)-headStart, headStart)
 }
 
 // missed is when three packets that were due so often have not come.

@@ -259,6 +259,8 @@ func (r *Router) describeCall() seat.Call {
 			c.Alarm, c.Missing = r.welcomed, c.Missing|wire.Slot(slot).Lanes()
 		} else if r.missing(p) {
 			c.Alarm, c.Missing = max(c.Alarm, p.alarm), c.Missing|p.slot.Lanes()
+		} else if p != nil && p.lost == 0 && !p.silent && r.Reached(r.askAt(p)) {
+			c.Alarm, c.Missing = max(c.Alarm, r.askAt(p)), c.Missing|p.slot.Lanes()
 		}
 	}
 	c.Hushed = r.anyPeer(func(p *peer) bool { return p.silent }) && !r.anyPeer(func(p *peer) bool { return p.heard > c.Alarm-beat })
