@@ -135,6 +135,10 @@ func (r *Router) worthListing(p *peer, w *path) bool {
 		return w.relay != nil && !hopeless(w) && (w.hears || !w.link.Silent(r.Now) || w.link.State == seat.Seated) && p.where.worthTrying(w.Far.Lane)
 	case w.relay == nil:
 		return true
+	case r.seats.Left(w.relay) && p.has(func(o *path) bool {
+		return o.relay == r.seats.Home() && o.relay != w.relay && o.state == Doubted && o.used(r.Now) && !hopeless(o) && !r.outlives(w, o)
+	}):
+		return false
 	}
 	// With late feedback the sender would go on believing in a relay that the call has fled, and predict from frames that it had lost.
 	return !hopeless(w) && !r.seats.Shunned(w.relay) || !p.has(func(o *path) bool {
@@ -145,7 +149,7 @@ func (r *Router) worthListing(p *peer, w *path) bool {
 }
 
 // outlives reports that w has been open for a while with o in doubt. A stall of an access link
-// ends on one path a moment before the other, and that is no reason to go back to a relay that the call has fled.
+// ends on one path a moment before the other, and that is no reason to go back to a relay that the call has left.
 func (r *Router) outlives(w, o *path) bool {
 	return w.state == Open && r.Reached(max(w.since, o.since)+slowest)
 }

@@ -54,6 +54,8 @@ type move struct {
 	at, made, fled time.Duration
 	// refuge is where a party that does not lead has fled to.
 	refuge *Relay
+	// from was the home until made.
+	from *Relay
 }
 
 // fleeing reports that a spoiled home was given up a moment ago.
@@ -61,6 +63,9 @@ func (s *Seats) fleeing() bool { return s.Now < s.move.fled+fleeFor }
 
 // Shunned reports that the call has left y because it spoiled the media.
 func (s *Seats) Shunned(y *Relay) bool { return s.Now < y.shunned }
+
+// Left reports that y was the home until a moment ago.
+func (s *Seats) Left(y *Relay) bool { return y == s.move.from && s.Now < s.move.made+2*fleeFor }
 
 // arrange sets the order. While a peer is lost it cannot be told of a new one, and is searching by the old.
 func (s *Seats) arrange() {
@@ -133,7 +138,7 @@ func (s *Seats) appendRest(test func(*Relay) bool) {
 
 func (s *Seats) copyOrder(views []View) {
 	if len(s.order) > 0 && s.order[0].ID != views[0].ID {
-		s.move.made = s.Now
+		s.move.made, s.move.from = s.Now, s.order[0]
 	}
 	s.order, s.move.why = s.order[:0], stay
 	for i, v := range views {
@@ -273,6 +278,6 @@ func (s *Seats) moveHome(to *Relay, why cause) {
 	if why == spoiled {
 		s.move.fled = s.Now
 	}
-	s.move.why, s.move.made = stay, s.Now
+	s.move.why, s.move.made, s.move.from = stay, s.Now, s.order[0]
 	s.sort(to)
 }
