@@ -35,6 +35,7 @@ func (f *fleetFlags) add(flags *pflag.FlagSet) {
 	flags.IntVar(&f.Whole, "whole", -1, "how many of a fleet's calls are whole endpoints; by default 200 times the square root of --scale")
 	flags.StringVar(&f.policy, "policy", "rendezvous", "how a fleet's calls rank relays: rendezvous, or least-loaded as a control")
 	flags.BoolVar(&f.calm, "no-events", false, "run a fleet's calls without its events and late feedback, as a control")
+	flags.BoolVar(&f.Sham, "sham", false, "record the faults of a fleet's relays but never apply them: the control for late failovers")
 	flags.StringVar(&f.WholeIn, "whole-in", "", "leave only those of a fleet's --whole calls whole that are in this `region`")
 	flags.BoolVar(&f.Thin, "thin", false, "play a fleet's other calls as the load command does")
 	flags.DurationVar(&f.StallLinks, "stall-links", 0, "stall a third of a fleet's access links for this long, at 5 s")

@@ -22,7 +22,7 @@ func (w *world) apply(e scenario.Event) {
 	default:
 		hit = crowd.Targets(w.scenario, e)
 		for _, n := range w.relays {
-			if slices.Contains(hit, n.spec.ID) {
+			if slices.Contains(hit, n.spec.ID) && !w.Sham {
 				n.suffer(e)
 			}
 		}

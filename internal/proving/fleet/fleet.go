@@ -49,6 +49,8 @@ type Options struct {
 	Thin bool
 	// Distances, if set, is the coordinators' table in place of one that matches the scenario.
 	Distances table.Distances
+	// Sham scores the calls on a relay as hit by its faults, and never applies them: the control for late failovers.
+	Sham bool
 	// NoStalls spares light calls their false alarms.
 	NoStalls bool
 	// StallLinks, if set, is for how long a third of all access links carry nothing, from StallAt.
