@@ -201,15 +201,21 @@ func (s *Seats) ignores(y *Relay) bool {
 	return y.anyLink(func(k *Link) bool { return k.strikes > 0 && s.Reached(k.verdict) && !y.answeredSince(k.asked) })
 }
 
-// regionDown reports that two relays of a region have a strike. That is as much as convicts one, so none there is worth waiting for.
+// regionDown reports that none of a region's relays is worth waiting for: two are down, or two have a strike and none has answered.
 func (s *Seats) regionDown(region string) bool {
-	down := 0
+	down, struck, alive := 0, 0, false
 	for _, y := range s.order {
-		if y.Region == region && s.ignores(y) {
+		switch {
+		case y.Region != region:
+		case y.Down(s.Now):
 			down++
+		case s.ignores(y):
+			struck++
+		default:
+			alive = alive || y.answeredSince(s.search.alarm)
 		}
 	}
-	return down >= 2
+	return down >= 2 || down+struck >= 2 && !alive
 }
 
 // pick returns the relay at which to ask for a new seat, or nil while that is not yet known.
@@ -267,9 +273,11 @@ func (s *Seats) hunchSpent() bool {
 func (s *Seats) plenty(y *Relay) bool { return y.Free(table.Failover) >= max(s.order[0].Calls, 2) }
 
 // deaf reports that every lane has been ignored for some time, and that no media comes either.
+// A dead standby may have been asked long before the alarm, and what was heard in between does not count.
 func (s *Seats) deaf(least time.Duration) bool {
-	return !slices.ContainsFunc(s.lanes[:], func(l *Lane) bool { return l != nil && (l.Asked == 0 || !s.Reached(l.Asked+least)) }) &&
-		first(s.order, func(y *Relay) bool { return y.anyLink(func(k *Link) bool { return k.Heard > k.Lane.Asked }) }) == nil
+	since := func(l *Lane) time.Duration { return max(l.Asked, s.search.alarm) }
+	return !slices.ContainsFunc(s.lanes[:], func(l *Lane) bool { return l != nil && (l.Asked == 0 || !s.Reached(since(l)+least)) }) &&
+		first(s.order, func(y *Relay) bool { return y.anyLink(func(k *Link) bool { return k.Heard > since(k.Lane) }) }) == nil
 }
 
 func (s *Seats) silent(k *Link) bool { return k.Silent(s.Now) }
