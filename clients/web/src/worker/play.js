@@ -9,6 +9,8 @@ const OVERSLEPT_MS = 100;
 const CUSHION_MS = 15;
 // Lips look right while the sound is under 45 ms early or 125 ms late (ITU-R BT.1359). Half of each is spent.
 const SOUND_EARLY_MS = 20, SOUND_LATE_MS = 60;
+// A picture that waits for its sound follows the last by no more than this, so that waiting never makes or lengthens a freeze.
+const SLOWEST_MS = 50;
 const FROZEN_MS = 2000;
 // Until a key frame comes, asking again costs the sender one more.
 const ASK_AGAIN_MS = 1000;
@@ -26,6 +28,7 @@ export class Player {
   #asked = 0;
   #painter;
   #paintedAt = 0;
+  #paintsAt = 0; // the newest picture, which may be waiting
   #frozen = true;
   // How old frames are when they are handed over: sound's recent peak, and the picture's mean.
   #soundAge = 0;
@@ -123,9 +126,9 @@ export class Player {
     while (layer.frames.length && layer.frames[0].number < picture.timestamp) layer.frames.shift();
     const frame = layer.frames.shift();
     if (!frame || frame.decodeOnly) return picture.close();
-    const inStep = now() < this.#soundUntil && this.#shown >= 0; // a first picture waits for nothing
-    const wait = inStep ? frame.captured + Math.min(this.#soundDelay, DEADLINE_MS) - SOUND_LATE_MS - now() : 0;
-    if (wait > 1) setTimeout(() => this.#paint(frame, picture), wait);
+    const t = now(), inStep = t < this.#soundUntil ? frame.captured + Math.min(this.#soundDelay, DEADLINE_MS) - SOUND_LATE_MS : t;
+    this.#paintsAt = Math.max(Math.min(inStep, this.#paintsAt + SLOWEST_MS), t);
+    if (this.#paintsAt > t + 1) setTimeout(() => this.#paint(frame, picture), this.#paintsAt - t);
     else this.#paint(frame, picture);
   }
 
