@@ -42,6 +42,8 @@ type Config struct {
 	ReceiveOnly bool
 	// KeyFramesOnly is for an encoder that cannot be told which reference to use.
 	KeyFramesOnly bool
+	// Prompt is for an encoder that is known to hear each order at once. Without it, its lag is learned.
+	Prompt bool
 	// LongLinks names the networks that take over 300 ms there and back with no queue, and whose directions differ by at most 50 ms.
 	LongLinks []string
 	// Reactive replaces the forecast with the last measurement, as a control.
@@ -99,7 +101,7 @@ func New(now time.Duration, c Config) *Endpoint {
 	e.identity, e.place.stay, e.notes.version = secure.NewIdentity(c.Rand), c.Rand.Uint64(), uint64(max(now.Milliseconds(), 1))
 	e.c.Device = secure.DeviceFor(c.Rand, c.Device, c.Call, c.Party)
 	e.sender = send.New(send.Config{
-		Network: &e.port, KeyFramesOnly: c.KeyFramesOnly, Reactive: c.Reactive, Events: e.events,
+		Network: &e.port, KeyFramesOnly: c.KeyFramesOnly, Prompt: c.Prompt, Reactive: c.Reactive, Events: e.events,
 		Queued: func(sent time.Duration, by route.Path, at uint16) time.Duration {
 			return e.router.QueuedOut(sent+e.dialled, by, at)
 		},

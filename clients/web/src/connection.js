@@ -8,21 +8,26 @@ const CODEC = '0 PCMU/8000';
 export class Connection {
   #pc = new RTCPeerConnection({bundlePolicy: 'max-bundle'});
   #silence;
+  #offered;
 
-  constructor(worker, id, relay, silence) {
+  constructor(worker, id, silence) {
     this.#silence = silence;
     for (let i = 0; i < SENDERS; i++) {
       const {sender, receiver} = this.#pc.addTransceiver(silence, {direction: i ? 'sendonly' : 'sendrecv'});
       sender.transform = new RTCRtpScriptTransform(worker, {id, sends: true});
       if (i == 0) receiver.transform = new RTCRtpScriptTransform(worker, {id});
     }
-    // If this fails no envelope comes, and the endpoint turns to a WebSocket.
-    this.#negotiate(relay).catch(error => this.#pc.signalingState == 'closed' || console.warn('harborline: no RTP:', error));
+    this.#offered = this.#pc.setLocalDescription();
   }
 
-  async #negotiate(relay) {
-    await this.#pc.setLocalDescription();
-    await this.#pc.setRemoteDescription({type: 'answer', sdp: answer(relay, this.#pc.getTransceivers().map(t => t.mid))});
+  /** If this fails no envelope comes, and the endpoint turns to a WebSocket. */
+  async connect(relay) {
+    try {
+      await this.#offered;
+      await this.#pc.setRemoteDescription({type: 'answer', sdp: answer(relay, this.#pc.getTransceivers().map(t => t.mid))});
+    } catch (error) {
+      if (this.#pc.signalingState != 'closed') console.warn('harborline: no RTP:', error);
+    }
   }
 
   /** Starts or stops the making of envelopes. */

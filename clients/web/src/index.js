@@ -257,10 +257,11 @@ export class Call extends EventTarget {
       if (this.state == 'joining') this.#setState('joined');
       this.#welcomed.resolve();
     },
-    connect: ({id, relay}) => {
+    prepare: ({id}) => {
       // Without these the endpoint hears nothing over UDP, and turns to a WebSocket.
-      if (self.RTCPeerConnection && self.RTCRtpScriptTransform) this.#connections.set(id, new Connection(this.#worker, id, relay, this.#sound.silence));
+      if (self.RTCPeerConnection && self.RTCRtpScriptTransform) this.#connections.set(id, new Connection(this.#worker, id, this.#sound.silence));
     },
+    connect: ({id, relay}) => this.#connections.get(id)?.connect(relay),
     fill: ({id, on}) => this.#connections.get(id)?.fill(on),
     disconnect: ({id}) => {
       this.#connections.get(id)?.close();

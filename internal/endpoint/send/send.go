@@ -34,9 +34,9 @@ type Network interface {
 // Config is what a Sender is made with.
 type Config struct {
 	Network Network
-	// KeyFramesOnly and Reactive are as in the endpoint's Config.
-	KeyFramesOnly, Reactive bool
-	Events                  event.Sink
+	// KeyFramesOnly, Prompt and Reactive are as in the endpoint's Config.
+	KeyFramesOnly, Prompt, Reactive bool
+	Events                          event.Sink
 	// Queued, if set, says how much longer than a probe a packet took to its relay.
 	Queued func(sent time.Duration, by route.Path, at uint16) time.Duration
 }
@@ -68,7 +68,7 @@ type Sender struct {
 func New(c Config) *Sender {
 	s := &Sender{Config: c, log: flight.Log{Reactive: c.Reactive, Queued: c.Queued}}
 	s.audio = stream.Audio{Receivers: &s.receivers}
-	s.video = stream.Video{Receivers: &s.receivers, Out: &s.out, KeyFramesOnly: c.KeyFramesOnly}
+	s.video = stream.Video{Receivers: &s.receivers, Out: &s.out, KeyFramesOnly: c.KeyFramesOnly, Prompt: c.Prompt}
 	s.out = egress.Scheduler{
 		Log: &s.log, Audio: &s.audio,
 		Start: func(b []byte) []byte { return body.StartMedia(b, s.now) },

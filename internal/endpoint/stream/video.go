@@ -46,6 +46,8 @@ type Video struct {
 	Out *egress.Scheduler
 	// KeyFramesOnly is for an encoder that always predicts from its last frame.
 	KeyFramesOnly bool
+	// Prompt is for one that has no lag, though its small frames after a key frame would pass for that.
+	Prompt bool
 	// Ticks counts those of the camera.
 	Ticks uint32
 	// Skipped is how many frames in a row each receiver has gone without, and Recent its bitrate.
@@ -152,7 +154,9 @@ func (v *Video) write(now leg.Seconds, l *layer, captured time.Duration, e frame
 		whole.Back = f.number - e.Ref
 		cost = costOf(whole.Back)
 	}
-	v.lag.learn(l.ordered, f.number, float64(len(e.Data))/cost/125/plan.Interval)
+	if !v.Prompt {
+		v.lag.learn(l.ordered, f.number, float64(len(e.Data))/cost/125/plan.Interval)
+	}
 	data := whole.Append(make([]byte, 0, len(e.Data)+16))
 	count := max(least, (len(data)+spare+body.MaxPiece-1)/body.MaxPiece, int(math.Sqrt(min(pieceRisk*risk, 1)*float64(len(data))/body.Overhead/2)))
 	if to == 0 || l.inVain && !e.Key || count > body.MaxPieces {

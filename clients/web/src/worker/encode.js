@@ -1,5 +1,5 @@
 // From camera and microphone to the endpoint, at the sizes that it orders.
-import {FPS, OPUS, videoConfig} from './codecs.js';
+import {CODECS, FPS, OPUS, videoConfig} from './codecs.js';
 import {now} from './endpoint.js';
 
 const TICK_MS = 1000 / FPS;
@@ -11,9 +11,10 @@ const SIZES = [
   {side: 720, suits: [1000, Infinity], least: 400},
 ];
 const RESIZE_MS = 3000;
-// An order is what the path could take this instant. An encoder follows a fall at once, but a rise only over half
-// a second, and by then the room may be gone. So it is asked for at most RISE times what it was lately asked for.
-const RISE = 1.2, RECENT_WEIGHT = 0.15, FIRST_KBPS = 600;
+const RECENT_WEIGHT = 0.15, FIRST_KBPS = 600;
+// The sender has already paid for a key frame by skipping, but an encoder pays again, with a second of frames at a third of their
+// order. So its yield, made over asked for, is followed, and each order is divided by that. See journal/browser.md.
+const YIELD_WEIGHT = 0.3, LEAST_YIELD = 0.5, MOST_YIELD = 2;
 // An encoder that cannot take a new bitrate is left at this one, and told that its frames last longer or shorter.
 const FIXED_KBPS = 1000;
 // An encoder that has said nothing for this long has dropped the picture.
@@ -130,6 +131,7 @@ class Layer {
   #size = 1;
   #suited = now(); // when the size last suited the bitrate
   #recent = FIRST_KBPS;
+  #yield = 1;
   #timestamp = 0;
   #number = 0;
   #failed;
@@ -141,18 +143,16 @@ class Layer {
   /** Calls done with the encoding, or with nothing. done says whether it was still of use. */
   encode(picture, {kbps, key}, {encoders: [{codec, obeys}], screen, easeUntil}, number, done) {
     key = (key || this.#previous == null || number - this.#previous > OLDEST_REFERENCE) && !this.#jobs.some(job => job.key); // one may be on its way
-    kbps = Math.min(kbps, RISE * this.#recent);
     this.#recent += (kbps - this.#recent) * RECENT_WEIGHT;
     const side = screen ? SIZES.at(-1).side : Math.min(this.#chooseSize(kbps, key), now() < easeUntil ? SIZES.at(-2).side : Infinity);
     const {displayWidth: w, displayHeight: h} = picture;
     // At other multiples, such as 320 by 180, Chromium's H.264 makes a key frame at each new bitrate.
     const scale = Math.min(1, side / Math.min(w, h), side * 16 / 9 / Math.max(w, h)), fit = n => Math.max(8 * Math.round(n * scale / 8), 16);
-    const config = videoConfig(codec, fit(w), fit(h), obeys ? kbps : FIXED_KBPS), old = this.#config;
+    const old = this.#config, afresh = this.#encoder?.state != 'configured' || CODECS[codec] != old.codec || fit(w) != old.width || fit(h) != old.height;
+    if (!(key ||= afresh)) kbps /= this.#yield;
+    const config = videoConfig(codec, fit(w), fit(h), obeys ? kbps : FIXED_KBPS);
     try {
-      if (this.#encoder?.state != 'configured' || ['codec', 'width', 'height'].some(name => config[name] != old[name])) {
-        this.#restart(codec);
-        key = true;
-      }
+      if (afresh) this.#restart(codec);
       if (this.#encoder.state != 'configured' || Math.abs(config.bitrate / old.bitrate - 1) > 0.04) this.#encoder.configure(this.#config = config);
       // Skipped ticks pass for the encoder too, or it would still be making up for a key frame after them.
       const duration = Math.round(1000 * TICK_MS * (obeys ? 1 : kbps / FIXED_KBPS)), timestamp = this.#timestamp += duration * (obeys ? number - this.#number : 1);
@@ -160,7 +160,7 @@ class Layer {
       this.#number = number;
       this.#encoder.encode(frame, {keyFrame: key});
       frame.close();
-      this.#jobs.push({timestamp, number, key, done});
+      this.#jobs.push({timestamp, number, key, kbps, done});
     } catch (error) {
       console.warn('harborline: the encoder failed:', error);
       done();
@@ -192,6 +192,8 @@ class Layer {
     while (this.#jobs.length && this.#jobs[0].timestamp < chunk.timestamp) this.#jobs.shift().done(); // dropped
     const job = this.#jobs.shift(), key = chunk.type == 'key', ref = this.#previous;
     if (!job) return;
+    const yielded = Math.min(Math.max(chunk.byteLength * FPS / 125 / job.kbps, LEAST_YIELD), MOST_YIELD);
+    if (!key) this.#yield *= (yielded / this.#yield) ** YIELD_WEIGHT;
     const fit = (key || ref != null) && chunk.byteLength <= MOST_BYTES;
     this.#previous = job.number;
     if (!job.done(fit && {key, ref: key ? 0 : ref, data: bytesOf(chunk)}) || !fit) this.#previous = null;

@@ -2,15 +2,17 @@
 
 // A gap between the two clocks that opens this far at once is taken for sleep.
 const SLEEP_MS = 100;
-let slept = 0, gap = Date.now() - performance.now();
+let origin = performance.timeOrigin, gap = Date.now() - performance.now();
 
 /** Milliseconds since 1970. It never steps back, and it counts the time that the machine was asleep. */
 export function now() {
   const awake = performance.now(), newGap = Date.now() - awake;
-  // If the clock is read again and still agrees, the gap is not just a pause between the readings.
-  if (newGap - gap > SLEEP_MS && performance.now() - awake < SLEEP_MS / 2) slept += newGap - gap;
-  if (performance.now() - awake < SLEEP_MS / 2) gap = newGap;
-  return performance.timeOrigin + awake + slept;
+  if (newGap - gap > SLEEP_MS) {
+    if (performance.now() - awake > SLEEP_MS / 2) return now(); // it may be just a pause between the readings
+    origin += newGap - gap;
+  }
+  gap = newGap;
+  return origin + awake;
 }
 
 /** What now() read when Date.now() read wall, in any thread. It errs early. */
@@ -107,12 +109,10 @@ export class Endpoint extends EventTarget {
   // The module is never entered from one of its own imports: what it hands over waits until it has returned.
   #poll(began, inTimer) {
     let next = this.#wasm.poll(now());
-    for (let at; this.#wasm.read(at = now()); next = this.#wasm.poll(now())) {
+    for (; this.#wasm.read(this.#polled = now()); next = this.#wasm.poll(began = now())) {
       this.busy += now() - began;
-      this.onframe({...this.#frame, at});
-      began = now();
+      this.onframe({...this.#frame, at: this.#polled});
     }
-    this.#polled = now();
     this.busy += this.#polled - began;
     this.#wakeAt(next, inTimer);
     this.#announce();

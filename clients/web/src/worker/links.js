@@ -17,6 +17,8 @@ const HEAD_START_MS = 900;
 const CUT_OFF_MS = 8000;
 // The relay forgets a link after 30 s.
 const UNUSED_MS = 20000;
+// The page takes 200 ms to make the first connections, so it makes them while the coordinators are greeted.
+const SPARES = 3;
 
 export class Links {
   /** Packets that have come by each transport. */
@@ -27,6 +29,7 @@ export class Links {
   #heard = now();
   #headStart;
   #held = new Map(); // meanwhile, the newest packet for each WebSocket
+  #spares;
   #cutOff = false;
   #page;
   #receive;
@@ -35,9 +38,10 @@ export class Links {
   constructor(page, receive) {
     this.#page = page;
     this.#receive = receive;
+    this.#spares = Array.from({length: SPARES}, () => new Envelopes(page));
     setInterval(() => this.#tend(), 100);
     self.onrtctransform = ({transformer}) => {
-      const link = [...this.#ways.values()].flatMap(({link, next}) => [link, next]).find(link => link?.id == transformer.options.id);
+      const link = [...this.#ways.values()].flatMap(({link, next}) => [link, next]).concat(this.#spares).find(link => link?.id == transformer.options.id);
       link?.attach(transformer);
     };
   }
@@ -55,17 +59,20 @@ export class Links {
     way.used = now();
     if (link.unanswered++ == 0) link.asked = way.used;
     link.waiting.push({packet, since: way.used});
-    link.flush();
+    link.flush(way.used);
   }
 
   #endHeadStart() {
     const held = this.#held;
     this.#held = null;
+    this.#spares.splice(0).forEach(link => link.close());
     if (!this.received.rtp) held.forEach((packet, index) => this.send(index, true, packet));
   }
 
   #dial(index, tls) {
-    const link = new (tls ? Socket : Envelopes)(this.#relays.get(index), this.#page, packet => {
+    const link = tls ? new Socket() : this.#spares.shift() ?? new Envelopes(this.#page);
+    link.born = now();
+    link.dial(this.#relays.get(index), packet => {
       link.unanswered = 0;
       this.#heard = now();
       this.received[tls ? 'webSocket' : 'rtp']++;
@@ -109,7 +116,7 @@ export class Links {
 }
 
 class Link {
-  born = now();
+  born;
   /** The packets sent since it last answered, and when the first was. */
   unanswered = 0;
   asked = 0;
@@ -117,8 +124,8 @@ class Link {
   broken = false;
   waiting = [];
 
-  flush() {
-    const t = now(), waiting = this.waiting;
+  flush(t = now()) {
+    const waiting = this.waiting;
     while (waiting.length > MOST_WAITING || waiting.length && t - waiting[0].since > STALE_MS) waiting.shift();
     while (waiting.length && this.write(waiting[0].packet)) waiting.shift();
   }
@@ -141,10 +148,15 @@ class Envelopes extends Link {
   #stock = 0;
   #filling = true;
 
-  constructor(relay, page, receive) {
+  constructor(page) {
     super();
-    Object.assign(this, {page, receive});
-    page.postMessage({do: 'connect', id: this.id, relay});
+    this.page = page;
+    page.postMessage({do: 'prepare', id: this.id});
+  }
+
+  dial(relay, receive) {
+    this.receive = receive;
+    this.page.postMessage({do: 'connect', id: this.id, relay});
   }
 
   async attach({readable, writable, options}) {
@@ -194,8 +206,7 @@ const MOST_BUFFERED = 16000;
 class Socket extends Link {
   #socket;
 
-  constructor({ip, port, host}, _, receive) {
-    super();
+  dial({ip, port, host}, receive) {
     try {
       this.#socket = new WebSocket(host ? `wss://${host}:${port}` : `ws://${ip.includes(':') ? `[${ip}]` : ip}:${port}`);
     } catch { // a secure page may not open a plain socket

@@ -61,7 +61,7 @@ const orders = {
     video = new Video(endpoint, record);
     audio = new Audio(endpoint, record);
     video.encoders = encoders;
-    endpoint.call('dial', JSON.stringify(config));
+    endpoint.call('dial', JSON.stringify({...config, Prompt: encoders[0].obeys}));
     endpoint.call('online');
     video.blank();
     speaker.onmessage = ({data: {samples, at}}) => hungUp || audio.take(samples, steady(at));
