@@ -54,12 +54,14 @@ type Options struct {
 	Secret []byte
 	// ReceiveOnly is for a party that will write nothing.
 	ReceiveOnly bool
-	// LongLinks names the interfaces that are satellite links, or is "*" for all. It promises that each takes over
-	// 300 ms there and back with no queue, and that its directions differ by at most 50 ms. Unless the device
-	// knows the time, nothing plays over such a link until it is declared, here or in the token: see [Unproven].
-	// A false promise can make the call hand over late frames, and so can a queue that has stood on the link
-	// since before the call. The report says when the promise was relied on.
+	// LongLinks names the interfaces that are satellite links, or is "*" for all. It promises that no packet
+	// crosses one, either way, in less than LongDelay. Unless the device knows the time, nothing plays over
+	// such a link until it is declared, here or in the token: see [Unproven].
+	// A false promise can make the call hand over late frames. The report says when the promise was relied on.
 	LongLinks []string
+	// LongDelay is 238 ms by default, which holds for any geostationary satellite. A link whose round trip
+	// is over about 580 ms needs its true figure, which its provider knows. Never take it from a ping on a busy link.
+	LongDelay time.Duration
 	// IgnoreSystemTime keeps the call from asking the operating system how right its clock is. By default
 	// it does so on Linux, and takes an error that chronyd or ntpd states as if it were a [Call.Vouch].
 	IgnoreSystemTime bool
@@ -134,12 +136,16 @@ func Join(ctx context.Context, url, token string, o Options) (*Call, error) {
 	if claims.LongLink {
 		o.LongLinks = []string{endpoint.AnyNetwork}
 	}
+	if o.LongDelay == 0 {
+		o.LongDelay = claims.LongDelay
+	}
 	c := &Call{claims: claims, coordinators: coordinators, token: token, options: o}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.driver = driver.Start(driver.Config{
 		Endpoint: endpoint.Config{
 			Call: claims.Call, Party: claims.Party, Device: slices.Clone(o.Device), Region: o.Region, Mirrors: mirrors,
-			Secret: slices.Clone(o.Secret), ReceiveOnly: o.ReceiveOnly, KeyFramesOnly: o.KeyFramesOnly, LongLinks: o.LongLinks,
+			Secret: slices.Clone(o.Secret), ReceiveOnly: o.ReceiveOnly, KeyFramesOnly: o.KeyFramesOnly,
+			LongLinks: o.LongLinks, LongDelay: o.LongDelay,
 		},
 		Coordinators: coordinators, Token: token, Pin: claims.Pin,
 		Networks: o.networks(), Metered: o.Metered, IgnoreSystemTime: o.IgnoreSystemTime, Rig: driver.RigOf(ctx),

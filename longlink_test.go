@@ -36,7 +36,7 @@ func sayWhatToSetOnAnUndeclaredLongLink(t *testing.T, cluster localtest.Cluster)
 func playOverALinkThatTheTokenDeclaresLong(t *testing.T, cluster localtest.Cluster) {
 	dish := behindADish()
 	var err error
-	if dish.token, err = cluster.Keys.Sign(backend.Claims{Call: callName(t), LongLink: true}, dish.name, time.Now(), time.Hour); err != nil {
+	if dish.token, err = cluster.Keys.Sign(backend.Claims{Call: callName(t), LongLink: true, LongDelayMs: 220}, dish.name, time.Now(), time.Hour); err != nil {
 		t.Fatal(err)
 	}
 	a, b := tech.join(t, cluster), dish.join(t, cluster)

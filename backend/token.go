@@ -51,6 +51,8 @@ type Claims struct {
 	Since *jwt.NumericDate `json:"since,omitempty"`
 	// LongLink declares that the party is behind a satellite link, on whichever network it uses.
 	LongLink bool `json:"long_link,omitempty"`
+	// LongDelayMs is the least that either direction of that link takes. Without it, the satellite must be geostationary.
+	LongDelayMs uint16 `json:"long_delay_ms,omitempty"`
 }
 
 // Validate says what is missing or wrong, whatever the time.

@@ -1,4 +1,4 @@
-# The link is declared long, and rightly, but a queue has stood on it since before the call. That passes for more distance, and frames play up to 80 ms late.
+# The link is declared long, and rightly, but a queue has stood on it since before the call. Until a declaration gave the length too, that passed for more distance, and frames played up to 80 ms late.
 name: declared-jam
 duration: 32s
 seed: 2

@@ -57,6 +57,7 @@ func init() {
 	})
 	f.StringSliceVar(&s.Options.Metered, "metered", nil, "the interfaces that are metered")
 	f.StringSliceVar(&s.Options.LongLinks, "long-link", nil, "the interfaces that are satellite links")
+	f.DurationVar(&s.Options.LongDelay, "long-delay", 0, "the least that either direction of those takes")
 	f.DurationVar(&s.Duration, "duration", time.Minute, "how long it captures")
 	f.DurationVar(&s.Linger, "linger", 30*time.Second, "how long it then tries to report")
 	f.Uint64Var(&s.Seed, "seed", 1, "the scenario's seed")
@@ -87,7 +88,8 @@ func (s *partyFlags) run(ctx context.Context) (err error) {
 	}
 	if s.browser != "" {
 		return browser.Party{
-			Browser: s.browser, URL: s.URL, Token: s.Token, Region: s.Options.Region, LongLink: len(s.Options.LongLinks) > 0,
+			Browser: s.browser, URL: s.URL, Token: s.Token, Region: s.Options.Region,
+			LongLink: len(s.Options.LongLinks) > 0, LongDelayMs: s.Options.LongDelay.Milliseconds(),
 			Vouch: s.Vouch, ReceiveOnly: s.Options.ReceiveOnly, Start: s.Start, Duration: s.Duration, Linger: s.Linger,
 		}.Play(ctx, s.browserIn, s.record)
 	}

@@ -33,6 +33,7 @@ type Claims struct {
 	// Party is the token's subject, whatever its scope.
 	Call, Party     string
 	LongLink        bool
+	LongDelay       time.Duration
 	Issued, Expires time.Time
 	// Since is zero if the token has none.
 	Since time.Time
@@ -116,7 +117,7 @@ func parse(token string) (Claims, *jwt.Token, error) {
 	}
 	pin, _ := base64.StdEncoding.DecodeString(p.CA) // Validate has tried
 	c := Claims{
-		Scope: p.Scope, Call: p.Call, Party: p.Subject, LongLink: p.LongLink,
+		Scope: p.Scope, Call: p.Call, Party: p.Subject, LongLink: p.LongLink, LongDelay: time.Duration(p.LongDelayMs) * time.Millisecond,
 		Issued: p.IssuedAt.Time, Expires: p.ExpiresAt.Time, Pin: pin,
 	}
 	if p.Since != nil {

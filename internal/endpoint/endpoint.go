@@ -46,6 +46,8 @@ type Config struct {
 	Prompt bool
 	// LongLinks names the networks that take over 300 ms there and back with no queue, and whose directions differ by at most 50 ms.
 	LongLinks []string
+	// LongDelay is the least that either direction of any of them takes. If it is 0 they are geostationary.
+	LongDelay time.Duration
 	// Reactive replaces the forecast with the last measurement, as a control.
 	Reactive bool
 	// Rand must be cryptographically seeded outside the simulator.

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -20,7 +21,8 @@ const (
 	// doubtFor lets a queue pass before the application is told, and still tells it within 2 s.
 	doubtFor, lookEvery = 1500 * time.Millisecond, 100 * time.Millisecond
 
-	whatToSet = "If it is a satellite link, name it in Options.LongLinks or declare long_link in the token. " +
+	whatToSet = "If it is a satellite link, name it in Options.LongLinks or declare long_link in the token, " +
+		"and give its least delay one way in Options.LongDelay or long_delay_ms. " +
 		"If the clocks are known to be right, call Vouch at both ends. Otherwise a queue is standing on it, or it is too long for a call."
 )
 
@@ -48,7 +50,10 @@ func (e *Endpoint) keepLinks(networks []route.Network) {
 	links := map[string]*clock.Link{}
 	for _, n := range networks {
 		if links[n.Name] = e.timing.links[n.Name]; links[n.Name] == nil {
-			links[n.Name] = &clock.Link{Long: slices.Contains(e.c.LongLinks, n.Name) || slices.Contains(e.c.LongLinks, AnyNetwork)}
+			links[n.Name] = new(clock.Link)
+			if slices.Contains(e.c.LongLinks, n.Name) || slices.Contains(e.c.LongLinks, AnyNetwork) {
+				links[n.Name].Declared = cmp.Or(max(e.c.LongDelay, 0), clock.Geostationary)
+			}
 		}
 	}
 	e.timing.links = links
@@ -100,7 +105,7 @@ func (e *Endpoint) watchTiming(now time.Duration) {
 		if t := link.RoundTrip(); t > 0 && (trip == 0 || t < trip) {
 			trip = t
 		}
-		excused = excused || link.Long
+		excused = excused || link.Declared > 0
 	}
 	// Until the first reply there is no telling, so the doubt runs from dialling.
 	if trip > 0 && e.timing.doubt.changes(now, trip > provable && !excused) {

@@ -105,10 +105,11 @@ export class Call extends EventTarget {
     const latency = setInterval(() => this.#tell('latency', {ms: cardLatency(context)}), 1000);
     this.#sound = {context, node, latency, silence: silence.stream.getTracks()[0]};
 
-    const {urls, token, region = '', secret, longLink, records, codec} = this.#options, claims = this.#claims;
+    const {urls, token, region = '', secret, longLink, longDelayMs, records, codec} = this.#options, claims = this.#claims;
     const config = {
       Call: claims.call, Party: claims.sub, Device: device(), Region: region,
       Secret: secret && btoa(String.fromCharCode(...secret)), LongLinks: longLink || claims.long_link ? ['browser'] : [],
+      LongDelay: Math.round((longDelayMs || claims.long_delay_ms || 0) * 1e6),
     };
     addEventListener('pagehide', this.#abandon, this.#life);
     addEventListener('online', () => this.#tell('online'), this.#life);

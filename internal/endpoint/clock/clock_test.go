@@ -102,7 +102,10 @@ func TestEachEndIsBoundedByItsNearestRelaysOrItsOwnWord(t *testing.T) {
 }
 
 func floorOf(long bool, trips ...time.Duration) time.Duration {
-	link := Link{Long: long}
+	var link Link
+	if long {
+		link.Declared = farthest
+	}
 	for _, took := range trips {
 		link.Timed(took * ms)
 	}

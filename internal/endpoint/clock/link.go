@@ -8,6 +8,8 @@ const (
 	asymmetry = 50 * time.Millisecond
 	// farthest is about the longest hop by a geostationary satellite. What a round trip has beyond two of those may be a queue.
 	farthest = 275 * time.Millisecond
+	// Geostationary is the time that light takes to such a satellite and back, from right beneath it.
+	Geostationary = 238 * time.Millisecond
 	// A round trip is steady once steadyTrips others have come within steadyMargin of the least.
 	steadyTrips  = 2
 	steadyMargin = 10 * time.Millisecond
@@ -17,8 +19,9 @@ const (
 
 // A Link is what the round trips to the cluster show of one of our networks.
 type Link struct {
-	// Long is the application's word. No measurement can tell distance both ways from a queue one way.
-	Long bool
+	// Declared, unless it is 0, is the application's word that the link is long, and that neither direction ever takes less.
+	// No measurement can tell distance both ways from a queue one way, so measurements only ever lower it.
+	Declared time.Duration
 
 	least  time.Duration
 	steady int
@@ -41,13 +44,13 @@ func (k *Link) RoundTrip() time.Duration { return k.least }
 
 // Floor returns the least that a packet spends on the link in either direction, or 0 if nothing may be assumed.
 func (k *Link) Floor(direct bool) time.Duration {
-	if !k.Long || k.least <= LongTrip || k.steady < steadyTrips {
+	if k.Declared == 0 || k.least <= LongTrip || k.steady < steadyTrips {
 		return 0
 	}
 	if direct {
-		return oneWay(k.least) - toServer
+		return min(oneWay(k.least)-toServer, k.Declared)
 	}
-	return oneWay(k.least)
+	return min(oneWay(k.least), k.Declared)
 }
 
 // oneWay is the least that a direction of a long link can take.

@@ -21,6 +21,7 @@ type Party struct {
 	Token       string `json:"token"`
 	Region      string `json:"region"`
 	LongLink    bool   `json:"longLink"`
+	LongDelayMs int64  `json:"longDelayMs"`
 	Vouch       bool   `json:"vouch"`
 	ReceiveOnly bool   `json:"receiveOnly"`
 

@@ -50,7 +50,7 @@ func (l *lab) partyArgs(p scenario.Party, token, disk string) []string {
 	}
 	for i, network := range p.Networks {
 		if network.Long() {
-			args = append(args, flag("long-link", interfaceName(network.Name, i)))
+			args = append(args, flag("long-link", interfaceName(network.Name, i)), flag("long-delay", p.LongDelay()))
 		}
 		if network.Metered {
 			args = append(args, flag("metered", interfaceName(network.Name, i)))

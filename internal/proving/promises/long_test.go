@@ -86,3 +86,8 @@ func TestACallOverASatelliteNeedsNoRelay(t *testing.T) {
 	atLeast(t, "frames a second, to the satellite", call.Played("clinic", "tech").Between(7*second, 12*second).PerSecond(), 25)
 	atLeast(t, "frames a second, from it", call.Played("tech", "clinic").Between(7*second, 12*second).PerSecond(), 25)
 }
+
+func TestAQueueThatStandsOnADeclaredLinkIsNotTakenForMoreDistance(t *testing.T) {
+	t.Parallel()
+	simtest.Start(t, "../../../audit/open/declared-jam.yaml").Finish()
+}

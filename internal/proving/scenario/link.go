@@ -83,3 +83,13 @@ func (n *Network) Long() bool {
 	up, down := n.Up.leastDelay(), n.Down.leastDelay()
 	return up+down > 300*time.Millisecond && (up-down).Abs() <= 50*time.Millisecond
 }
+
+// LongDelay is the length that goes with a party's declarations: the least delay of any of their directions, or 0 if it has none.
+func (p *Party) LongDelay() (least time.Duration) {
+	for _, n := range p.Networks {
+		if d := min(n.Up.leastDelay(), n.Down.leastDelay()); n.Long() && (least == 0 || d < least) {
+			least = d
+		}
+	}
+	return least
+}
