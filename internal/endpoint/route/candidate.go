@@ -107,6 +107,9 @@ func (r *Router) list(p *peer) {
 		if w.relay != nil {
 			c.Met = !c.Stranded && (w.heard != 0 || w.link.Lanes.Has(w.Far.Lane))
 		}
+		if w.state == Open && r.homeMayComeBack(p, w) {
+			c.State = Opening
+		}
 		p.listed = append(p.listed, c)
 	}
 	for _, y := range r.seats.Offers() {
@@ -145,6 +148,14 @@ func (r *Router) worthListing(p *peer, w *path) bool {
 		return o.relay != nil && o.relay != w.relay && !hopeless(o) && !r.seats.Shunned(o.relay) &&
 			(o.state == Open || o.state == Opening && (w.state != Open || o.hears || o.link.Lanes.Has(o.Far.Lane)) ||
 				o.state == Doubted && !hopeless(w) && !r.outlives(w, o))
+	})
+}
+
+// homeMayComeBack reports that w has only just opened, with the home in doubt but not to blame.
+// The end of a false alarm opens the nearest path first, and that is no reason to stop sending by the home.
+func (r *Router) homeMayComeBack(p *peer, w *path) bool {
+	return w.relay != nil && p.has(func(o *path) bool {
+		return o.relay != w.relay && o.relay == r.seats.Home() && o.state == Doubted && !o.relay.Down(r.Now) && w.since > o.since && !r.outlives(w, o)
 	})
 }
 

@@ -93,6 +93,8 @@ type Link struct {
 	// It takes enough of them to be no accident.
 	strikes, enough uint8
 	struck, verdict time.Duration
+	// lagged is when it last took much longer over a round than another relay allowed for.
+	lagged time.Duration
 	// leaveAt is when to repeat a Leave, which has no answer.
 	leaveAt, noticed time.Duration
 	// rtt is the last round trip, and least the shortest.
@@ -207,8 +209,8 @@ func (s *Seats) tend(y *Relay, k *Link, hold, round bool, send func(wire.Datagra
 	if hold && y.claim != unclaimed && k.State == Standby && k.hasCookie(s.Now) {
 		k.State, k.last, k.tries, k.leaveAt = Joining, 0, 0, 0
 	}
-	// A Join to a relay that is known to live has its own retries.
-	if round = round && (k.State != Joining || k.proved < s.search.alarm || !s.searching() || y.Down(s.Now)); !round && !s.Reached(s.nextRequest(y, k, hold)) {
+	// A Join to a relay that is known to live has its own retries, until its answer is overdue.
+	if round = round && (k.State != Joining || k.proved < s.search.alarm || !s.searching() || k.Silent(s.Now)); !round && !s.Reached(s.nextRequest(y, k, hold)) {
 		return
 	}
 	switch {

@@ -204,6 +204,9 @@ func (s *Seats) betterHome() (*Relay, cause) {
 	home, others := s.order[0], s.order[1:]
 	out := s.barred(home) || s.barredByPeer(home) || s.full(home, s.priority())
 	sound := func(y *Relay) bool { return s.usable(y) && !s.Shunned(y) && !s.full(y, wire.Failover) }
+	if y := s.outrunner(); y != nil && y == s.refuge() {
+		return y, spoiled
+	}
 	if !home.carries {
 		carrier := first(others, func(y *Relay) bool { return y.carries })
 		next := first(others, func(y *Relay) bool { return sound(y) && !s.full(y, s.priority()) })

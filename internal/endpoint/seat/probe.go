@@ -117,8 +117,11 @@ func (s *Seats) suspect(ragged bool) {
 // refuge returns a standby in another region that is worth going to unmeasured, or nil:
 // media through the home is ragged, and the probes that would say why are being held back.
 func (s *Seats) refuge() *Relay {
-	if s.Now >= s.probes.ragged || s.Now < s.move.fled+shunFor {
+	if s.Now < s.move.fled+shunFor {
 		return nil
+	}
+	if y := s.outrunner(); y != nil || s.Now >= s.probes.ragged {
+		return y
 	}
 	return first(s.order[1:min(len(s.order), watched)], func(y *Relay) bool {
 		return y.Region != s.order[0].Region && s.usable(y) && !s.full(y, wire.Failover) && y.anyLink(func(k *Link) bool {
@@ -132,6 +135,16 @@ func (s *Seats) refuge() *Relay {
 			return overtaken >= 2 && !k.Lane.TLS
 		})
 	})
+}
+
+// outrunner returns a relay in another region that a search has opened while the home lagged behind it, or nil.
+// The stall was then the home's doing, and to go back would only be to flee again.
+func (s *Seats) outrunner() *Relay {
+	home := s.order[0]
+	if !home.anyLink(func(k *Link) bool { return s.Now < k.lagged+time.Second && !k.Lane.TLS }) {
+		return nil
+	}
+	return first(s.order[1:], func(y *Relay) bool { return y.Region != home.Region && y.seated() && s.usable(y) })
 }
 
 // watches reports whether y is probed. A party also looks at two relays, others now and then, of the call's region and

@@ -93,6 +93,9 @@ func (s *Seats) answered(y *Relay, k *Link, cookie wire.Cookie, sent time.Durati
 	if k.convicted(s.Now) && s.Now > k.asked+probeEvery {
 		k.gauge = gauge{} // it was away, not lossy
 	}
+	if k.strikes > 0 && sent <= k.struck+sameRound && took > k.verdict-k.struck+margin {
+		k.lagged = s.Now
+	}
 	k.cookie, k.cookieAt, k.Heard, k.proved = cookie, s.Now, s.Now, sent
 	k.asked, k.tries, k.strikes, l.Asked, l.Answered = 0, 0, 0, 0, s.Now
 	if k.last > sent+sameRound {

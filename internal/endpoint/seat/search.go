@@ -282,14 +282,14 @@ func (s *Seats) deaf(least time.Duration) bool {
 
 func (s *Seats) silent(k *Link) bool { return k.Silent(s.Now) }
 
-// widen allows for all that were asked having died together. One round tries another relay, and the next every other region.
+// widen allows for all that were asked having died together. One round tries another relay, and the next one more in every region.
 func (s *Seats) widen() {
 	rest := s.order[min(len(s.order), watched):]
 	for i, y := range rest {
 		if n := int(s.search.rounds); n%2 == 0 {
 			y.sought = y.sought || i == (n/2-1)%len(rest)
 		} else {
-			y.sought = y.sought || first(s.order, func(z *Relay) bool { return z.Region == y.Region }) == y
+			y.sought = y.sought || first(rest, func(z *Relay) bool { return z.Region == y.Region }) == y
 		}
 	}
 }
