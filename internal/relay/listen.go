@@ -1,7 +1,7 @@
 package relay
 
 import (
-	"maps"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/ticket"
@@ -17,6 +17,7 @@ const listenersPerSeat = 4
 
 // A listener is the Join with which a lane last left its address.
 type listener struct {
+	lane   wire.Lane
 	peer   Peer
 	at     time.Duration
 	run    uint64
@@ -25,24 +26,25 @@ type listener struct {
 	key    wire.Key
 }
 
-// listeners are by seat and lane. The relay's lock guards them.
-type listeners map[uint32]map[wire.Lane]listener
+// listeners are by seat. The relay's lock guards them.
+type listeners map[uint32][]listener
 
 // listen takes an address, and answers nothing: the party leaves it again long before it lapses.
 func (r *Relay) listen(q request, m wire.Join, t ticket.Ticket, key wire.Key) Drop {
 	lanes := r.listeners[t.Seat]
+	i := slices.IndexFunc(lanes, func(w listener) bool { return w.lane == q.header.From })
 	switch {
 	case q.now > t.Expiry:
 		return Expired
-	case m.Cookie.Clock < lanes[q.header.From].cookie:
+	case i >= 0 && m.Cookie.Clock < lanes[i].cookie:
 		return Replayed
 	case q.from.Browser, lanes == nil && len(r.listeners) >= listenersPerSeat*r.config.Capacity:
 		return Kept // a browser's packets are dear, and are counted only when it joins
-	case lanes == nil:
-		lanes = map[wire.Lane]listener{}
+	case i < 0:
+		i, lanes = len(lanes), append(lanes, listener{})
 		r.listeners[t.Seat] = lanes
 	}
-	lanes[q.header.From] = listener{q.from, q.now, m.Run, m.Cookie.Clock, t, key}
+	lanes[i] = listener{q.header.From, q.from, q.now, m.Run, m.Cookie.Clock, t, key}
 	if s := r.seats.find(t.Seat); s != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -53,11 +55,11 @@ func (r *Relay) listen(q request, m wire.Join, t ticket.Ticket, key wire.Key) Dr
 
 // connect lets a seat's listeners hear it. None displaces anyone who has joined. The caller holds both locks.
 func (r *Relay) connect(now time.Duration, s *seat) {
-	for from := range wire.Lane(wire.MaxParties * wire.LanesPerParty) {
-		w, ok := r.listeners[s.id][from]
+	for _, w := range r.listeners[s.id] {
+		from := w.lane
 		p := s.parties[from.Slot()]
 		switch {
-		case !ok || now-w.at > wire.LaneTimeout || s.seated.Has(from), w.ticket.Call != s.call, r.voided.has(s.id, w.ticket.Token):
+		case now-w.at > wire.LaneTimeout || s.seated.Has(from), w.ticket.Call != s.call, r.voided.has(s.id, w.ticket.Token):
 			continue
 		case p != nil && p.run != w.run && (s.seated&from.Slot().Lanes() != 0 || w.cookie <= p.joined):
 			continue
@@ -70,8 +72,12 @@ func (r *Relay) connect(now time.Duration, s *seat) {
 }
 
 func (all listeners) forget(now time.Duration) {
-	maps.DeleteFunc(all, func(_ uint32, lanes map[wire.Lane]listener) bool {
-		maps.DeleteFunc(lanes, func(_ wire.Lane, w listener) bool { return now-w.at > wire.LaneTimeout })
-		return len(lanes) == 0
-	})
+	lapsed := func(w listener) bool { return now-w.at > wire.LaneTimeout }
+	for seat, lanes := range all {
+		if left := slices.DeleteFunc(lanes, lapsed); len(left) == 0 {
+			delete(all, seat)
+		} else if len(left) < len(lanes) {
+			all[seat] = left
+		}
+	}
 }
