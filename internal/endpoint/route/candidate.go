@@ -155,7 +155,7 @@ func (r *Router) worthListing(p *peer, w *path) bool {
 // The end of a false alarm opens the nearest path first, and that is no reason to stop sending by the home.
 func (r *Router) homeMayComeBack(p *peer, w *path) bool {
 	return w.relay != nil && p.has(func(o *path) bool {
-		return o.relay != w.relay && o.relay == r.seats.Home() && o.state == Doubted && !o.relay.Down(r.Now) && w.since > o.since && !r.outlives(w, o)
+		return o.relay != w.relay && o.relay == r.seats.Home() && o.state == Doubted && !o.relay.Down(r.Now) && w.since >= o.since && !r.outlives(w, o)
 	})
 }
 
