@@ -21,7 +21,7 @@ const ( // searched
 	evenShare = 0.4
 	climb     = 0.15
 	// One of many climbs as if the leg were only crowd times its own share. Each second, a full queue cuts lossGain times its overflow.
-	crowd    = 3.5
+	crowd    = 2.0
 	lossGain = 4.0
 	// That rate is the highest of about the last widestMemory.
 	widestMemory = 4.0
@@ -52,6 +52,8 @@ const (
 	// Loss over flooded cuts the allowance by itself, as far as leastFlooded.
 	flooded      = 0.25
 	leastFlooded = 1_200_000 / 8
+	// So does an overflow of over spilling behind any queue, for a call that has under oneOfMany of the leg.
+	spilling, oneOfMany = 0.02, 0.25
 	// audio is what that takes, and leastAllowance leaves room for the smallest video too.
 	audio          = 90_000 / 8
 	leastAllowance = 260_000 / 8
@@ -102,7 +104,7 @@ func (n *neighbours) add(s Sample, d *delay, r *rate) {
 			if queue -= swingGain * n.swing; queue > standing+restlessQueue*r.noise || n.yielding && queue > emptied {
 				n.yield(s.Entered, passed)
 			} else {
-				n.climb(s.Entered, passed)
+				n.climb(s.Entered, passed, queue)
 			}
 		}
 		if passed > 2*round {
@@ -128,7 +130,7 @@ func (n *neighbours) bunched(bytes float64, apart, gap Seconds) {
 	}
 }
 
-func (n *neighbours) climb(now, passed Seconds) {
+func (n *neighbours) climb(now, passed, queue Seconds) {
 	if n.yielding && now-n.began < polite && n.firmness > 1 {
 		n.firmness = max(n.firmness-politeCut, 1)
 	}
@@ -139,9 +141,12 @@ func (n *neighbours) climb(now, passed Seconds) {
 	if n.loss < flooded || n.sending < leastFlooded {
 		n.roomAt = now
 	}
-	switch {
+	switch overflow := n.overflow(); {
+	case queue > emptied && overflow > spilling && n.sending > leastFlooded && n.sending < n.widest*oneOfMany:
+		// A wide link's queue is too short to yield to even when it is full. Loss that comes and goes with it is not chance.
+		n.allowance = max(min(cmp.Or(n.allowance, n.sending), n.sending)*math.Exp(-passed*lossGain*overflow), leastFlooded)
 	case now-n.roomAt > patience/2:
-		// A wide link's queue can overflow while it is too short to show. Chance seldom takes so much.
+		// It may be too short to show at all. Chance seldom takes so much.
 		n.allowance = max(min(cmp.Or(n.allowance, n.sending), n.sending)*(1-fade(passed, 5*round)), leastFlooded)
 	case n.allowance > 0:
 		n.allowance += climb * min(n.widest, crowd*n.allowance) * passed
@@ -152,7 +157,7 @@ func (n *neighbours) climb(now, passed Seconds) {
 }
 
 func (n *neighbours) yield(now, passed Seconds) {
-	overflow := max(n.loss-2*n.chance-crowdedLoss, 0)
+	overflow := n.overflow()
 	cut := passed*max(growthGain*n.growth+queueGain*(n.queue+standing), 0) + passed*lossGain*overflow
 	if !n.yielding {
 		n.yielding, n.began, n.roomAt = true, now, now
@@ -177,6 +182,9 @@ func (n *neighbours) yield(now, passed Seconds) {
 	n.draining = !firm || crowded || n.firmness < 1 || n.growth < -grown
 	n.allowance = max(n.allowance, n.least())
 }
+
+// overflow is the share of packets lost beyond what chance explains.
+func (n *neighbours) overflow() float64 { return max(n.loss-2*n.chance-crowdedLoss, 0) }
 
 func (n *neighbours) least() Rate {
 	return max(n.firmness*(firmShare*min(n.widest, ample)+audio), leastAllowance)

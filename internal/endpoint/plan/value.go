@@ -54,10 +54,7 @@ const ( // searched
 	// second of it, and crowdPrice times the square of the loss, so that many who share a link all yield.
 	ambientShare = 0.25
 	ambientPrice = 1.5
-	// TCP's queue is its window over the rate that we leave it. So once frames take lateQueue, sending less buys them time, and bytes cost up to lateQueuePrice more.
-	lateQueue      = 0.25
-	lateQueuePrice = 40.0
-	crowdPrice     = 3.0
+	crowdPrice   = 3.0
 	// Passing a policer's allowance by as much again costs policed.
 	policed = 6.0
 	// meteredPrice is that of a Mbit/s on a metered network, and copyPrice that of a second copy on any.
@@ -177,7 +174,7 @@ func (p *Path) charge(f *leg.Forecast, queued, ahead, bytes float64) (b bill) {
 			b.risk += c
 		}
 	}
-	b.sharing = megabits(bytes) * ((ambientPrice+lateQueuePrice*ramp(0.5+(p.Transit-lateQueue)/0.2))*f.Ambient + crowdPrice*f.Loss*f.Loss)
+	b.sharing = megabits(bytes) * (ambientPrice*f.Ambient + crowdPrice*f.Loss*f.Loss)
 	// A policer may be only a suspicion, which is no reason to give up the floor.
 	if over := queued + bytes - f.Allowance; over > 0 {
 		b.sharing += policed * max(min(over, bytes-p.withRepair(wireBytes(frame.MinKbps*(1+4*p.loss)))), 0) / (f.Limit * Interval)

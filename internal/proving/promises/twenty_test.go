@@ -1,5 +1,3 @@
-//go:build failing
-
 package promises
 
 import (
@@ -11,7 +9,6 @@ import (
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
-// This target is missed, as the README says.
 func TestTwentyCallsBehindOneLossyLinkHaveNoLongGap(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
