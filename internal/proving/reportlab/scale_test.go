@@ -5,13 +5,16 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
 	"os"
+	"reflect"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
@@ -50,17 +53,35 @@ func (s samples) wordy(n int) report.Report {
 	return r
 }
 
-// BenchmarkReadingASealedReport reads through the API of a coordinator that has HARBORLINE_SEALED sealed reports, a million unless set.
-// Every file has its manifest and its index, but to save hours only the first and the last have rows. Nothing of a file is cached between reads.
+// wordyEvery is how many files there are for each one of wordy reports.
+const wordyEvery = 8
+
+// mixed is report n of a store whose files are of either kind.
+func (s samples) mixed(n int) report.Report {
+	if n/archive.FileRows%wordyEvery == 1 {
+		return s.wordy(n)
+	}
+	return s.report(n, 1)
+}
+
+// BenchmarkReadingASealedReport reads at random through the API of a coordinator that has HARBORLINE_SEALED sealed reports, a million unless set.
+// Nothing of a file is cached between reads. A hundred million take 15 GB, and two hours of CPU to seal.
 func BenchmarkReadingASealedReport(b *testing.B) {
 	count, _ := strconv.Atoi(cmp.Or(os.Getenv("HARBORLINE_SEALED"), "1000000"))
 	storage, fresh, files := s3test.Start(b, nil), newSamples(Target{}), max(count/archive.FileRows+1, 2)
-	page := archive.Page{Summary: archive.Summary{Applied: 10, Sealed: archive.Position(files * archive.FileRows), Last: archive.Position(files * archive.FileRows)}}
-	page.Files = append(page.Files, sealFile(b, storage, 0, "short names", func(n int) report.Report { return fresh.report(n, 1) }))
-	for f := 1; f < files-1; f++ {
-		page.Files = append(page.Files, indexOnly(storage, f))
+	last := archive.Position(files * archive.FileRows)
+	page := archive.Page{Summary: archive.Summary{Applied: 10, Sealed: last, Last: last}, Files: make([]archive.File, files)}
+	var sealers errgroup.Group
+	sealers.SetLimit(runtime.GOMAXPROCS(0))
+	for f := range files {
+		sealers.Go(func() (err error) {
+			page.Files[f], err = sealFile(b, storage, f, fresh.mixed)
+			return err
+		})
 	}
-	page.Files = append(page.Files, sealFile(b, storage, files-1, "UUIDs", fresh.wordy))
+	if err := sealers.Wait(); err != nil {
+		b.Fatal(err)
+	}
 
 	began := time.Now()
 	cluster, err := Layout{Size: 1, Patience: time.Hour, Flags: func(c *Cluster) []string {
@@ -79,12 +100,9 @@ func BenchmarkReadingASealedReport(b *testing.B) {
 	defer c.Close()
 	var took []time.Duration
 	for b.Loop() {
-		want := fresh.report(rand.N(archive.FileRows), 1)
-		if len(took)%2 == 1 {
-			want = fresh.wordy((files-1)*archive.FileRows + rand.N(archive.FileRows))
-		}
+		want := fresh.mixed(rand.N(int(last)))
 		began := time.Now()
-		if got, err := c.Get(b.Context(), cluster.Addrs[0], operator, want.ID()); err != nil || got.ID() != want.ID() {
+		if got, err := c.Get(b.Context(), cluster.Addrs[0], operator, want.ID()); err != nil || !reflect.DeepEqual(got, want) {
 			b.Fatal(got, err)
 		}
 		took = append(took, time.Since(began))
@@ -95,7 +113,7 @@ func BenchmarkReadingASealedReport(b *testing.B) {
 	b.ReportMetric(float64(cluster.PeakMemory())/1e6, "peak-MB")
 }
 
-func sealFile(b *testing.B, storage *s3test.Storage, f int, kind string, sample func(int) report.Report) archive.File {
+func sealFile(b *testing.B, storage *s3test.Storage, f int, sample func(int) report.Report) (archive.File, error) {
 	bucket, err := sealed.Open(storage.URL)
 	draft, text, began := sealed.NewDraft(), 0, time.Now()
 	for n := f * archive.FileRows; n < (f+1)*archive.FileRows && err == nil; n++ {
@@ -103,27 +121,11 @@ func sealFile(b *testing.B, storage *s3test.Storage, f int, kind string, sample 
 		body, _ := json.Marshal(r)
 		text, err = text+len(body), draft.Add(archive.Record{Position: archive.Position(n + 1), Stored: time.Now().UnixMilli(), ID: r.ID(), Body: body})
 	}
-	var file archive.File
-	if err == nil {
-		file, err = bucket.Put(b.Context(), draft, 1)
-	}
 	if err != nil {
-		b.Fatal(err)
+		return archive.File{}, err
 	}
-	b.Logf("%s: %d bytes of JSON a report, %d in the file and 7 in its index; made, sealed and verified at %.0f a second",
-		kind, text/archive.FileRows, file.Size/archive.FileRows, archive.FileRows/time.Since(began).Seconds())
-	return file
-}
-
-func indexOnly(storage *s3test.Storage, f int) archive.File {
-	var index archive.FileIndex
-	for n := range archive.FileRows {
-		index.Add(n, strconv.Itoa(f*archive.FileRows+n))
-	}
-	encoded := index.Encode()
-	storage.Write(fmt.Sprint("_index/", f), encoded)
-	return archive.File{
-		Name: fmt.Sprint(f, ".parquet"), First: archive.Position(f*archive.FileRows + 1), Last: archive.Position((f + 1) * archive.FileRows),
-		Newest: time.Now().UnixMilli(), IndexSum: crc32.ChecksumIEEE(encoded),
-	}
+	file, err := bucket.Put(b.Context(), draft, 1)
+	b.Logf("file %d: %d bytes of JSON a report, %d in the file and 7 in its index; made, sealed and verified at %.0f a second",
+		f, text/archive.FileRows, file.Size/archive.FileRows, archive.FileRows/time.Since(began).Seconds())
+	return file, err
 }
