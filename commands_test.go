@@ -88,6 +88,7 @@ func checkStream(t *testing.T, sender, receiver []record.Entry, length time.Dura
 }
 
 func TestUpPrintsCommandsThatMakeACallAndThenStopsEveryNode(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	binary, dir := localtest.Binary(t), t.TempDir()
 	up := exec.CommandContext(t.Context(), binary, "up", "--port", "0", "--relays", "1")
@@ -141,6 +142,7 @@ func startUp(t *testing.T, up *exec.Cmd) (pids []int, calls []string) {
 }
 
 func TestACallerWhoIsAloneIsToldWhatTheOthersNeed(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	cluster := localtest.Start(t)
 	call := exec.CommandContext(limited(t), localtest.Binary(t), "call", "--url", cluster.URL(), "--outbox", t.TempDir(), cluster.Token("c1", "tech"))
@@ -158,6 +160,7 @@ func TestACallerWhoIsAloneIsToldWhatTheOthersNeed(t *testing.T) {
 }
 
 func TestUpSaysWhatToDoAboutAPortInUse(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

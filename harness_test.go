@@ -14,6 +14,10 @@ import (
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/driver"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+
+	// So that `go test` has compiled the servers before localtest needs them, and not twice at once.
+	_ "github.com/harborline/harborline/internal/coordinator"
+	_ "github.com/harborline/harborline/internal/relay/server"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

@@ -94,6 +94,7 @@ func TestStatusAndDoctorTellAWorkingClusterFromABrokenOne(t *testing.T) {
 }
 
 func TestABadSettingExitsWith2AndNamesItsLine(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "h.yaml")
 	for _, bad := range []string{"capacity: lots", "capacity: -1", "capcity: 1", "keys: /none"} {

@@ -194,6 +194,7 @@ func TestWebhooksOutlastAHungReceiverAndEveryCoordinator(t *testing.T) {
 }
 
 func TestARemovalOutlastsTheCoordinatorThatTookIt(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	a := &app{T: t, Cluster: localtest.Start(t)}
 	a.signer = must(backend.Load(filepath.Join(a.KeysDir(), "backend")))

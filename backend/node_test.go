@@ -37,6 +37,7 @@ func node(t *testing.T, script string, args ...string) (string, error) {
 }
 
 func TestATokenFromAnNPMLibraryMakesACall(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	c := localtest.Start(t, "r1")
 	folder := filepath.Join(c.KeysDir(), "backend")

@@ -19,8 +19,11 @@ import (
 	"time"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/proving/need"
 )
+
+func TestMain(m *testing.M) { localtest.Main(m) }
 
 const installed = "/usr/local/bin/harborlined"
 
@@ -33,10 +36,7 @@ type host struct {
 func newHost(t *testing.T) host {
 	need.Time(t)
 	t.Parallel()
-	h := host{T: t, dir: t.TempDir()}
-	h.binary = filepath.Join(h.dir, "harborlined")
-	h.run("go", "build", "-buildvcs=false", "-o", h.binary, "../cmd/harborlined")
-	return h
+	return host{t, t.TempDir(), localtest.Build(t, "harborlined", "")}
 }
 
 func (h host) run(program string, args ...string) string {

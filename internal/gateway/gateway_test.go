@@ -81,6 +81,7 @@ func TestTokensOfAnotherClusterCannotFillTheGateway(t *testing.T) {
 }
 
 func TestBadRequestsGetClearErrorsAndHarmNoCall(t *testing.T) {
+	need.TimeOrCI(t)
 	cluster := localtest.Start(t, "a")
 	g := start(t, gateway.Dial(cluster.URL(), harborline.Options{Outbox: t.TempDir()}))
 	offer, token, other := publishersOffer(t), cluster.Token("c1", "tech"), cluster.Token("c2", "tech")
@@ -119,6 +120,7 @@ func TestBadRequestsGetClearErrorsAndHarmNoCall(t *testing.T) {
 }
 
 func TestAFifthPartyIsToldThatTheCallIsFull(t *testing.T) {
+	need.TimeOrCI(t)
 	cluster, offer := localtest.Start(t, "a"), publishersOffer(t)
 	g := start(t, gateway.Dial(cluster.URL(), harborline.Options{Outbox: t.TempDir()}))
 	for i, want := range []int{201, 201, 201, 201, 409} {

@@ -46,6 +46,7 @@ func TestReportsSurviveAPowerCutOnEveryNode(t *testing.T) {
 }
 
 func TestAPowerCutLosesReportsWithoutFsync(t *testing.T) {
+	need.TimeOrCI(t)
 	without = "fsync"
 	t.Cleanup(func() { without = "" })
 	if powerCut(t, 0) == 0 {
@@ -89,6 +90,7 @@ func TestAFullDiskStopsOneNodeAndSaysWhy(t *testing.T) {
 }
 
 func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	recovered := make(chan struct{})
 	r, _, well := sickDisks(t, func() error { <-recovered; return nil })
@@ -124,6 +126,7 @@ func TestFullDisksCarryOnByThemselvesOnceCleared(t *testing.T) {
 }
 
 func TestANodeStoppedWhileAWriteWaitsForRoomOpensAgain(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	r := newRig(t, 1)
 	var full atomic.Bool
@@ -161,6 +164,7 @@ func TestALeaderWithASlowDiskStepsAside(t *testing.T) {
 
 // The corrupt disk is the leader's, and its log may be the longest.
 func TestTheSoundNodesCarryOnAfterAPowerCutThatCorruptsOneDisk(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	for _, folder := range []string{logFolder, archiveFolder} {
 		r := newRig(t, 3)

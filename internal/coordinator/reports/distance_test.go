@@ -90,6 +90,7 @@ func TestCoordinatorsOnDifferentContinentsKeepUpWithAFleet(t *testing.T) {
 }
 
 func TestALeaderIsReplacedThoughPartiesHaveTakenEveryConnection(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	r := newRig(t, 3)
 	swamped := r.spreadOut(time.Millisecond)

@@ -26,6 +26,7 @@ func (r *rig) staysShut() {
 }
 
 func TestTwoWipedDisksKeepTheStoreShutUntilAnOperatorDecides(t *testing.T) {
+	need.TimeOrCI(t)
 	r := running(t)
 	kept := r.acked
 	r.stop(2)
@@ -61,6 +62,7 @@ func TestTwoOldDisksKeepTheStoreShut(t *testing.T) {
 
 // Node 1 has heard how long the log was, and has none of it when the last copy goes.
 func TestADiskLostWhileAnotherRefillsKeepsTheStoreShut(t *testing.T) {
+	need.TimeOrCI(t)
 	r := running(t)
 	r.stop(2)
 	r.submit(0, 20)
@@ -101,6 +103,7 @@ func TestARefillingNodeDoesNotVote(t *testing.T) {
 }
 
 func TestANodeIsNotReadyWhileItsReportsGetNowhere(t *testing.T) {
+	need.TimeOrCI(t)
 	r := running(t)
 	follower := (r.leader() + 1) % 3
 	r.refused.Store("propose")

@@ -85,6 +85,7 @@ func (r *rig) answersAsEver(i int) {
 }
 
 func TestSealedReportsAreReadListedAndStoredOnceEvenByAWipedOrRestoredNode(t *testing.T) {
+	need.TimeOrCI(t)
 	r, storage := sealing(t, time.Hour)
 	r.submit(0, 50)
 	r.allSealed(storage)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/hashicorp/raft"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
@@ -65,6 +66,7 @@ func TestAnotherClustersDiskIsKeptOut(t *testing.T) {
 
 // Node 0's log is the longest, so it sets the others' floor. Then it is wiped.
 func TestAFloorThatNobodyCanReachIsLowered(t *testing.T) {
+	need.TimeOrCI(t)
 	r := running(t)
 	r.stop(0, 1, 2)
 	r.start(0)
@@ -96,6 +98,7 @@ func TestANodeThatLostOnlyItsReportsOrOnlyItsLogHeals(t *testing.T) {
 }
 
 func TestABackupRestoresIntoALargerCluster(t *testing.T) {
+	need.TimeOrCI(t)
 	old := running(t)
 	var backup bytes.Buffer
 	old.eventually(func(ctx context.Context) error { return old.node(1).Backup(ctx, &backup) })
@@ -120,6 +123,7 @@ func TestABackupRestoresIntoALargerCluster(t *testing.T) {
 }
 
 func TestReportsExpireEverywhereAndAreNotStoredAgain(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	r := newRig(t, 3)
 	for i := range r.configs {

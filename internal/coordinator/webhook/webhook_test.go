@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 const secret = "whsec_c2VjcmV0"
@@ -101,6 +102,7 @@ func TestEventsOutlastADeadReceiverAndARestart(t *testing.T) {
 }
 
 func TestEventsThatAreAlwaysRefusedHoldUpNoOthers(t *testing.T) {
+	need.TimeOrCI(t)
 	r := newRig(t, func(e backend.Event) bool { return e.Data.Party[0] == 'b' })
 	s, _ := r.start()
 	tell(s, "bad", parallel+10)

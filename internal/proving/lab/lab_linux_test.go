@@ -3,47 +3,26 @@ package lab
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 )
 
-var binaryDir string
-
-func TestMain(m *testing.M) {
-	m.Run()
-	os.RemoveAll(binaryDir)
-}
-
-// binary builds the real program, where any user can run it.
-var binary = sync.OnceValues(func() (_ string, err error) {
-	if binaryDir, err = os.MkdirTemp("", "harborline-lab"); err != nil {
-		return "", err
-	}
-	path := filepath.Join(binaryDir, "harborline")
-	if out, err := exec.Command("go", "build", "-o", path, "../../../cmd/harborline").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w: %s", err, out)
-	}
-	return path, os.Chmod(binaryDir, 0o755)
-})
+func TestMain(m *testing.M) { localtest.Main(m) }
 
 // command prepares `harborline lab`, and returns the folder that it will write.
 func command(t *testing.T, name string) (*exec.Cmd, string) {
 	t.Helper()
 	need.Root(t)
-	path, err := binary()
-	if err != nil {
-		t.Fatal(err)
-	}
+	path := localtest.Binary(t)
 	out := t.ArtifactDir()
 	return exec.CommandContext(t.Context(), path, "lab", "testdata/"+name+".yaml", "--out", out), out
 }
@@ -151,7 +130,7 @@ func TestWithoutRootItSaysWhatToDo(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cmd.Args[2], cmd.Dir = filepath.Join(binaryDir, "scenario.yaml"), binaryDir
+	cmd.Args[2], cmd.Dir = filepath.Join(filepath.Dir(cmd.Path), "scenario.yaml"), filepath.Dir(cmd.Path)
 	if err := os.WriteFile(cmd.Args[2], text, 0o644); err != nil {
 		t.Fatal(err)
 	}

@@ -145,6 +145,7 @@ parties:
 
 // The first three lost frames to dithering, and the thin ones lost sharpness to repair.
 func TestASatelliteLinkPlaysWellOnceItIsBelieved(t *testing.T) {
+	need.TimeOrCI(t)
 	bad := 0
 	for _, seed := range []uint64{54, 143, 146, 21, 68} {
 		for _, stream := range simtest.StartWith(t, invent.Satellite(seed), sim.Options{}).Verdict().Streams {

@@ -182,6 +182,7 @@ func TestSevereLossNeverStopsASlowEncoderForASecond(t *testing.T) {
 
 // The spell is long enough for Finish to hold each stream to the whole promise.
 func TestTheFloorHoldsWheneverSevereLossStarts(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	for name, change := range map[string]func(*scenario.Scenario){"one way": func(*scenario.Scenario) {}, "both ways": bothWays} {
 		t.Run(name, func(t *testing.T) {

@@ -1,13 +1,12 @@
 package relaybench
 
 import (
-	"os/exec"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -44,6 +43,8 @@ func TestASinkCatchesAPacketThatIsAlteredDoubledOrMisdelivered(t *testing.T) {
 	}
 }
 
+func TestMain(m *testing.M) { localtest.Main(m) }
+
 // This asks nothing of speed: only that under attack the answers are right.
 func TestUnderAFloodTwiceTheCapacityGetsExactlyTheCapacityAndNoPacketGoesAstray(t *testing.T) {
 	need.Root(t)
@@ -51,10 +52,7 @@ func TestUnderAFloodTwiceTheCapacityGetsExactlyTheCapacityAndNoPacketGoesAstray(
 	if runtime.NumCPU() < 2 {
 		t.Skip("the benchmark needs two cores")
 	}
-	binary := filepath.Join(t.TempDir(), "harborline")
-	if out, err := exec.Command("go", "build", "-o", binary, "../../../cmd/harborline").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	binary := localtest.Binary(t)
 	for _, path := range []string{"kernel", "portable"} {
 		o, err := Run(t.Context(), Trial{Subject: Subject{Name: path, Binary: binary, Args: []string{"--path", path}},
 			Cores: 1, Calls: 9, Greedy: true, Flood: 5000, Capacity: 100, Surge: 190, Duration: time.Second})

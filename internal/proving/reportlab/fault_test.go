@@ -4,11 +4,10 @@ import (
 	"context"
 	"math/rand/v2"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -201,15 +200,10 @@ func keepsPromises(t *testing.T, v Verdict) {
 
 // build makes the program, less the named safeguard if there is one.
 func build(t testing.TB, without string) string {
-	const module = "github.com/harborline/harborline"
-	binary := filepath.Join(t.TempDir(), "harborline")
-	out, err := exec.Command("go", "build", "-o", binary, "-buildvcs=false",
-		"-ldflags", "-s -w -X "+module+"/internal/coordinator/reports.without="+without, module+"/cmd/harborline").CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return binary
+	return localtest.Build(t, "harborline", "-X github.com/harborline/harborline/internal/coordinator/reports.without="+without)
 }
+
+func TestMain(m *testing.M) { localtest.Main(m) }
 
 func long(t *testing.T) {
 	need.Time(t)

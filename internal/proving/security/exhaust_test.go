@@ -84,6 +84,7 @@ func bloat(moves int) string { return `,"moves":[{}` + strings.Repeat(",{}", mov
 const mostMoves = (report.MaxSize - 100) / 3
 
 func TestAStoredReportIsNoLargerThanTheLimit(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	c := localtest.Start(t)
 	for moves, want := range map[int]int{100: 204, 5000: 413, mostMoves: 400} {
@@ -223,6 +224,7 @@ func TestAnHonestBurstKeepsItsConnection(t *testing.T) {
 }
 
 func TestOneTokenIsSlowedAndOthersAreNot(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	c := localtest.Start(t)
 	a, token := anyone(t, c), c.Token("mine", "p")

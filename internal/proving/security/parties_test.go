@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // speaker dials, and says some words as audio 50 times a second.
@@ -55,6 +56,7 @@ func listen(t *testing.T, call *harborline.Call, words string, frames int) (from
 }
 
 func TestParties(t *testing.T) {
+	need.TimeOrCI(t)
 	c := localtest.Start(t, "r1")
 	for name, test := range map[string]func(*testing.T, localtest.Cluster){
 		"a recording cannot be opened after the call":       recordingStaysShut,

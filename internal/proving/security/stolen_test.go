@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func relayKeys(c localtest.Cluster, id string) *auth.Keys {
@@ -35,6 +36,7 @@ func offered(t *testing.T, c localtest.Cluster) map[string]table.Entry {
 }
 
 func TestOneRelaysKeysSpeakForNoOtherAndCanBeRevoked(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	c := localtest.Start(t, "r1", "r2")
 	stolen, addr, truth := relayKeys(c, "r1"), c.Coordinators[0].Addr, offered(t, c)
@@ -79,6 +81,7 @@ func TestOneRelaysKeysSpeakForNoOtherAndCanBeRevoked(t *testing.T) {
 }
 
 func TestARelayRenewsItsIdentityAsItRunsAndTakesNewFleetKeys(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	c := localtest.Start(t, "r1")
 	r1 := c.Relay("r1")
@@ -101,6 +104,7 @@ func TestARelayRenewsItsIdentityAsItRunsAndTakesNewFleetKeys(t *testing.T) {
 }
 
 func TestTheBackendsKeysNeitherReadNorEraseTheStore(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	c := localtest.Start(t)
 	if err := honest(t, c, "c"); err != nil {
@@ -125,6 +129,7 @@ func TestTheBackendsKeysNeitherReadNorEraseTheStore(t *testing.T) {
 }
 
 func TestEveryReadOfReportsIsLoggedUnderAName(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	c := localtest.Start(t)
 	if err := honest(t, c, "c"); err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/relay"
 )
 
@@ -186,6 +187,7 @@ func TestMediaMayFollowAJoinWithoutWaiting(t *testing.T) {
 }
 
 func TestMediaAloneKeepsASeat(t *testing.T) {
+	need.TimeOrCI(t)
 	onEveryPath(t, func(r *rig) {
 		r.start()
 		a, b := r.seated(1, 0), r.seated(1, 1)

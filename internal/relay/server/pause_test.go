@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/relay/kernel"
 )
 
@@ -48,6 +49,7 @@ func (r *rig) startProcess() *exec.Cmd {
 }
 
 func TestAStoppedRelayForwardsNothingAndReplaysNothingWhenItWakes(t *testing.T) {
+	need.TimeOrCI(t)
 	onEveryPath(t, func(r *rig) {
 		process := r.startProcess().Process
 		a, b := r.seated(1, 0), r.seated(1, 1)

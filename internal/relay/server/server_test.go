@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func loopbackRig(t *testing.T) *rig {
@@ -89,6 +90,7 @@ func TestASlowTLSLaneGetsSignalsFirstAndNoOldMedia(t *testing.T) {
 }
 
 func TestTheConnectionsOfATiedLaneAreOneParty(t *testing.T) {
+	need.TimeOrCI(t)
 	r := loopbackRig(t)
 	tie, a, b := wire.Tie{1}, r.caller(1, wire.NewLane(0, 0), 1), r.seated(1, 1)
 	// tied gives a another connection, and reports whether the relay echoed its tie.

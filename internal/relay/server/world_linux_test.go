@@ -89,6 +89,7 @@ func must[T any](v T, err error) T {
 }
 
 func TestTheKernelPathFollowsAChangeOfNextHop(t *testing.T) {
+	need.TimeOrCI(t)
 	onEveryPath(t, func(r *rig) {
 		if r.path != Kernel {
 			return

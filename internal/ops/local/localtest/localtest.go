@@ -1,11 +1,12 @@
-// Package localtest gives tests a cluster of real processes.
+// Package localtest builds the real programs for tests, and gives them a cluster of real processes.
 package localtest
 
 import (
-	"fmt"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -14,40 +15,44 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/ops/local"
-
-	// So that `go test` has compiled most of the program before Binary needs it, and not twice at once.
-	_ "github.com/harborline/harborline/internal/coordinator"
-	_ "github.com/harborline/harborline/internal/relay/server"
 )
 
 var built struct {
-	sync.Once
-	dir string
-	err error
+	sync.Mutex
+	dir      string
+	programs map[string]string
 }
 
-// Main is for TestMain. It runs the tests, and then removes the program that they built.
+// Main is for TestMain. It runs the tests, and then removes the programs that they built.
 func Main(m *testing.M) {
 	m.Run()
 	os.RemoveAll(built.dir)
 }
 
-// Binary returns the harborline program, which it builds on first use.
-func Binary(t testing.TB) string {
+// Binary returns the harborline program.
+func Binary(t testing.TB) string { return Build(t, "harborline", "") }
+
+// Build returns a program of cmd/, linked with these flags, where any user can run it. It is built on first use.
+func Build(t testing.TB, name, ldflags string) string {
 	t.Helper()
-	built.Do(func() {
-		if built.dir, built.err = os.MkdirTemp("", "harborline-test-"); built.err != nil {
-			return
+	built.Lock()
+	defer built.Unlock()
+	if built.programs == nil {
+		dir, err := os.MkdirTemp("", "harborline-test-")
+		if err = errors.Join(err, os.Chmod(dir, 0o755)); err != nil {
+			t.Fatal(err)
 		}
-		build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s", "-o", built.dir, "github.com/harborline/harborline/cmd/harborline")
-		if out, err := build.CombinedOutput(); err != nil {
-			built.err = fmt.Errorf("%w: %s", err, out)
-		}
-	})
-	if built.err != nil {
-		t.Fatal(built.err)
+		built.dir, built.programs = dir, map[string]string{}
 	}
-	return filepath.Join(built.dir, "harborline")
+	if built.programs[name+ldflags] == "" {
+		path := filepath.Join(built.dir, strconv.Itoa(len(built.programs)), name)
+		build := exec.Command("go", "build", "-o", path, "-buildvcs=false", "-ldflags=-s "+ldflags, "github.com/harborline/harborline/cmd/"+name)
+		if out, err := build.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		built.programs[name+ldflags] = path
+	}
+	return built.programs[name+ldflags]
 }
 
 // A Cluster lasts as long as its test.
@@ -59,7 +64,7 @@ type Cluster struct {
 // Start starts three coordinators, and relays with these ids.
 func Start(t testing.TB, relays ...string) Cluster {
 	t.Helper()
-	config := local.Config{Binary: Binary(t), Dir: t.TempDir()}
+	config := local.Config{Binary: Build(t, "harborlined", ""), Dir: t.TempDir()}
 	for _, id := range relays {
 		config.Relays = append(config.Relays, local.Relay{ID: id, Region: "test", Capacity: 100})
 	}

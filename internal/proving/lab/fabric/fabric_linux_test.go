@@ -7,12 +7,14 @@ import (
 
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/link"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // These tests hold on a busy machine: they bound only what lateness cannot spoil.
 // BenchmarkCalibration measures the rest.
 
 func TestChangingRateNeverCarriesMoreThanTheTrace(t *testing.T) {
+	need.TimeOrCI(t)
 	r := newRig(t, Config{})
 	spec := link.Spec{Trace: link.Trace{{Kbps: 300}, {At: 50 * ms, Kbps: 200}, {At: 100 * ms}}, QueueBytes: 30000}
 	phone, port := r.party("phone", Cone, LinkSpec{Spec: spec})
@@ -28,6 +30,7 @@ func TestChangingRateNeverCarriesMoreThanTheTrace(t *testing.T) {
 }
 
 func TestOutageKeepsTheQueueAndDropsItsTail(t *testing.T) {
+	need.TimeOrCI(t)
 	r := newRig(t, Config{})
 	outage := link.Trace{{}, {At: 2 * time.Second, Kbps: 3000}, {At: time.Hour}}
 	phone, port := r.party("phone", Cone, LinkSpec{Spec: link.Spec{Trace: outage, QueueBytes: 5000}})
@@ -48,6 +51,7 @@ func TestOutageKeepsTheQueueAndDropsItsTail(t *testing.T) {
 }
 
 func TestEveryPacketIsDelayedInOrderOrCountedLost(t *testing.T) {
+	need.TimeOrCI(t)
 	r := newRig(t, Config{Seed: 1})
 	phone, port := r.party("phone", Cone, LinkSpec{Spec: link.Spec{Kbps: 9000, QueueBytes: 1 << 20, LossPct: 30, Delay: 40 * ms}})
 	server := r.server("server")
@@ -65,6 +69,7 @@ func TestEveryPacketIsDelayedInOrderOrCountedLost(t *testing.T) {
 }
 
 func TestCrossTrafficSharesTheQueue(t *testing.T) {
+	need.TimeOrCI(t)
 	for name, spec := range map[string]LinkSpec{
 		"constant": {Spec: link.Spec{Kbps: 2000, QueueBytes: 20000, CrossKbps: 1500}},
 		"tcp":      {Spec: link.Spec{Kbps: 2000, QueueBytes: 20000}, CrossTCP: [][2]time.Duration{{0, 2 * time.Second}}},
@@ -198,6 +203,7 @@ func TestCutAndDegradeLastUntilHealed(t *testing.T) {
 }
 
 func TestFeedbackIsHeldOnceOnItsWayThroughARelay(t *testing.T) {
+	need.TimeOrCI(t)
 	const hold = 2 * time.Second
 	for name, someTLS := range map[string]bool{"all UDP": false, "some TLS": true} {
 		t.Run(name, func(t *testing.T) {
