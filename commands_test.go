@@ -28,7 +28,7 @@ func TestASuspendedPartyPlaysNothingLateAndAccountsForEveryFrame(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
 	const length, nap = 5 * time.Second, 1500 * time.Millisecond
-	cluster, dir := localtest.Start(t, "a"), t.TempDir()
+	cluster, dir := localtest.StartWith(t, localtest.Binary(t), "a"), t.TempDir()
 	start := time.Now().Add(time.Second)
 	var parties []*local.Process
 	for slot, name := range []string{"tech", "clinic"} {

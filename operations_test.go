@@ -6,8 +6,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -56,18 +54,6 @@ func eventually(t *testing.T, want string, look func() string) (out string) {
 	return out
 }
 
-// spareAddr returns a free loopback address, with a port below those that outgoing connections take.
-func spareAddr(t *testing.T) string {
-	for range 20 {
-		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.N(22000))); err == nil {
-			defer l.Close()
-			return l.Addr().String()
-		}
-	}
-	t.Fatal("no port is free")
-	return ""
-}
-
 func TestStatusAndDoctorTellAWorkingClusterFromABrokenOne(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
@@ -110,7 +96,7 @@ func TestTheDashboardAndAlertsNameOnlyMetricsThatNodesExport(t *testing.T) {
 	t.Parallel()
 	cluster, exported := localtest.Start(t), ""
 	start := func(role string, args ...string) (admin string) {
-		admin = spareAddr(t)
+		admin = localtest.SpareAddr(t)
 		args = append([]string{role, "--config", "deploy/harborline.yaml", "--keys", cluster.KeysDir(), "--metrics", admin}, args...)
 		if _, err := cluster.Run(role, args...); err != nil {
 			t.Fatal(err)

@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -81,16 +79,6 @@ func (h host) write(name, text string) (path string) {
 	return path
 }
 
-// spareAddr has a port below those that outgoing connections take.
-func spareAddr() string {
-	for {
-		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.N(22000))); err == nil {
-			defer l.Close()
-			return l.Addr().String()
-		}
-	}
-}
-
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	h := newHost(t)
 	for _, unit := range []string{"harborline-coordinator.service", "harborline-relay.service"} {
@@ -118,7 +106,7 @@ func TestEveryAlertFiresWhenItShouldAndNotBefore(t *testing.T) {
 // startRole runs a unit's own command, with only the places changed.
 func (h host) startRole(role string, args ...string) (metrics string, kill func()) {
 	line := regexp.MustCompile(`ExecStart=` + installed + ` (.*)`).FindStringSubmatch(h.read("harborline-" + role + ".service"))
-	metrics = spareAddr()
+	metrics = localtest.SpareAddr(h)
 	own := append(strings.Fields(strings.ReplaceAll(line[1], "/etc/harborline/", "")), "--keys", filepath.Join(h.dir, "keys"), "--metrics", metrics)
 	return metrics, h.start(h.binary, append(own, args...)...)
 }
@@ -129,7 +117,7 @@ func (h host) startPrometheus(coordinator, relay string) (addr string) {
 	config = regexp.MustCompile(`\[eu-1\..*\]`).ReplaceAllString(config, "["+relay+"]")
 	config = regexp.MustCompile(`\[.*example\.com.*\]`).ReplaceAllString(config, "[]")
 	h.write("alerts.yml", h.read("alerts.yml"))
-	addr = spareAddr()
+	addr = localtest.SpareAddr(h)
 	h.start(need.Program(h, "prometheus"), "--config.file", h.write("prometheus.yml", strings.ReplaceAll(config, "15s", "1s")),
 		"--storage.tsdb.path", filepath.Join(h.dir, "series"), "--web.listen-address", addr)
 	return addr
@@ -185,7 +173,7 @@ func (h host) keepCalling(ctx context.Context, coordinator string) {
 func TestPrometheusAnswersTheDashboardAndRaisesAlertsFromRealNodes(t *testing.T) {
 	h := newHost(t)
 	h.run(h.binary, "keys", "new", "--keys", filepath.Join(h.dir, "keys"))
-	api := spareAddr()
+	api := localtest.SpareAddr(h)
 	coordinator, killCoordinator := h.startRole("coordinator", "--peers", api, "--listen", api, "--bootstrap", "--data", t.TempDir(), "--distances", "distances.yaml")
 	relay, killRelay := h.startRole("relay", "--id", "eu-1", "--region", "eu", "--listen", "127.0.0.1:0", "--url", api)
 	prometheus := h.startPrometheus(coordinator, relay)

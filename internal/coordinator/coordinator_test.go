@@ -30,7 +30,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
-	"github.com/harborline/harborline/internal/proving/reportlab"
+	"github.com/harborline/harborline/internal/sys/ports"
 )
 
 // A fixture is the first coordinator of a cluster, whose others never start.
@@ -44,7 +44,7 @@ type fixture struct {
 func start(t *testing.T, size int) *fixture {
 	t.Parallel()
 	dir := t.TempDir()
-	addrs, err := reportlab.FreeAddrs(size)
+	addrs, err := ports.Free(size)
 	must(t, errors.Join(err, auth.Generate(dir)))
 	f := &fixture{t: t, addr: addrs[0]}
 	f.keys, _ = auth.Load(dir, auth.Coordinator)

@@ -25,7 +25,7 @@ func TestGStreamerSendsAndGetsH264OnTheDefaultAddress(t *testing.T) {
 		}
 		return
 	}
-	cluster := localtest.Start(t, "a")
+	cluster := localtest.StartWith(t, localtest.Binary(t), "a")
 	if _, err := cluster.Run("gateway", "gateway", "--url", cluster.URL(), "--outbox", t.TempDir()); err != nil {
 		t.Fatal(err)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/sys/ports"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -28,7 +29,7 @@ const startLimit = time.Minute
 
 // Config describes a cluster.
 type Config struct {
-	// Binary is the harborline program.
+	// Binary is the harborline program or, if only nodes are to run, harborlined.
 	Binary string
 	// Dir holds the keys, the data and the logs. A cluster that was there before carries on.
 	Dir string
@@ -69,11 +70,11 @@ type Cluster struct {
 func Start(ctx context.Context, config Config) (*Cluster, error) {
 	c := &Cluster{config: config}
 	nodes := Coordinators + len(config.Relays)
-	ports := nodes
+	count := nodes
 	if config.Browsers > 0 {
-		ports += nodes + 1
+		count += nodes + 1
 	}
-	addrs, err := addresses(config.Port, ports)
+	addrs, err := addresses(config.Port, count)
 	if err != nil {
 		return nil, err
 	}
@@ -148,6 +149,18 @@ func (c *Cluster) startNodes(relayAddrs []string) error {
 		}
 	}
 	return nil
+}
+
+// addresses returns n loopback addresses in a row from port first, or from any port if that is 0.
+func addresses(first, n int) ([]string, error) {
+	if first == 0 {
+		return ports.Free(n)
+	}
+	addrs, err := ports.From(first, n)
+	if err != nil {
+		return nil, fmt.Errorf("%w; if a cluster is up already, stop it, or else choose another --port", err)
+	}
+	return addrs, nil
 }
 
 func (c *Cluster) add(to *[]*Process, name, addr string, args ...string) error {

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -22,6 +21,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/sys/ports"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -58,11 +58,6 @@ type Layout struct {
 	flags []string
 }
 
-// StartCluster forms a cluster in dir, with no distance in it.
-func StartCluster(ctx context.Context, binary, dir string, size int, cuttable bool) (*Cluster, error) {
-	return Layout{Size: size, Cuttable: cuttable}.Form(ctx, binary, dir)
-}
-
 // Form starts a cluster in dir.
 func (l Layout) Form(ctx context.Context, binary, dir string) (_ *Cluster, err error) {
 	size := l.Size
@@ -86,7 +81,7 @@ func (l Layout) Form(ctx context.Context, binary, dir string) (_ *Cluster, err e
 	if c.Keys, err = auth.Load(filepath.Join(dir, "keys"), auth.Coordinator); err != nil {
 		return nil, err
 	}
-	if c.Addrs, err = FreeAddrs(size); err != nil {
+	if c.Addrs, err = ports.Free(size); err != nil {
 		return nil, err
 	}
 	for i := 0; l.Cuttable && i < size; i++ {
@@ -105,25 +100,6 @@ func (l Layout) Form(ctx context.Context, binary, dir string) (_ *Cluster, err e
 		}
 	}
 	return c, c.WaitReady(ctx, cmp.Or(l.Patience, time.Minute))
-}
-
-// FreeAddrs finds loopback ports below those that the kernel hands out, so
-// that no outgoing connection takes one while its node is restarting.
-func FreeAddrs(n int) (addrs []string, err error) {
-	for tries := 0; len(addrs) < n && tries < 100; tries++ {
-		addr := fmt.Sprint("127.0.0.1:", 10_000+rand.N(20_000))
-		var tcp net.Listener
-		if tcp, err = net.Listen("tcp", addr); err != nil {
-			continue
-		}
-		defer tcp.Close()
-		var udp net.PacketConn
-		if udp, err = net.ListenPacket("udp", addr); err == nil {
-			udp.Close()
-			addrs = append(addrs, addr)
-		}
-	}
-	return addrs, err
 }
 
 // Listen opens a port that the coordinators can reach on loopback.

@@ -7,12 +7,13 @@ import (
 	"testing"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/sys/ports"
 )
 
 // It follows docs/reports.md, with the commands that an operator would type.
 func TestAnOperatorCanReplaceANodeAndRestoreABackup(t *testing.T) {
 	long(t)
-	cluster, err := StartCluster(t.Context(), build(t, ""), t.TempDir(), 3, false)
+	cluster, err := Layout{Size: 3}.Form(t.Context(), build(t, ""), t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +39,7 @@ func TestAnOperatorCanReplaceANodeAndRestoreABackup(t *testing.T) {
 
 	// Coordinator 2 is lost, and comes back at another address.
 	s.must(s.Wipe(2))
-	moved, err := FreeAddrs(1)
+	moved, err := ports.Free(1)
 	s.must(err)
 	s.Addrs[2] = moved[0]
 	s.must(s.Start(2))

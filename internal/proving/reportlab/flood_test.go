@@ -129,7 +129,7 @@ func TestReportsAreStoredAndListedDuringAFloodOfHellos(t *testing.T) {
 }
 
 func withstand(t *testing.T, binary, flood string) {
-	cluster, err := StartCluster(t.Context(), binary, t.TempDir(), 3, false)
+	cluster, err := Layout{Size: 3}.Form(t.Context(), binary, t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

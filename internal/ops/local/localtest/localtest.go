@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/ops/local"
+	"github.com/harborline/harborline/internal/sys/ports"
 )
 
 var built struct {
@@ -64,7 +65,13 @@ type Cluster struct {
 // Start starts three coordinators, and relays with these ids.
 func Start(t testing.TB, relays ...string) Cluster {
 	t.Helper()
-	config := local.Config{Binary: Build(t, "harborlined", ""), Dir: t.TempDir()}
+	return StartWith(t, Build(t, "harborlined", ""), relays...)
+}
+
+// StartWith is Start with another program, such as one that can Run a party too.
+func StartWith(t testing.TB, program string, relays ...string) Cluster {
+	t.Helper()
+	config := local.Config{Binary: program, Dir: t.TempDir()}
 	for _, id := range relays {
 		config.Relays = append(config.Relays, local.Relay{ID: id, Region: "test", Capacity: 100})
 	}
@@ -83,6 +90,15 @@ func Start(t testing.TB, relays ...string) Cluster {
 		}
 	})
 	return Cluster{c, t}
+}
+
+// SpareAddr returns a loopback address for a process to listen on.
+func SpareAddr(t testing.TB) string {
+	addrs, err := ports.Free(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return addrs[0]
 }
 
 // ForeignToken is a token of a cluster that runs nowhere.

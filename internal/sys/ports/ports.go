@@ -1,0 +1,59 @@
+// Package ports finds loopback addresses that are free for both TCP and UDP.
+package ports
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+)
+
+const (
+	lowest = 10000
+	// usualEnd is below every system's default range for outgoing connections.
+	usualEnd = 32000
+	// leastChoice keeps processes that draw at the same time apart.
+	leastChoice = 4000
+	draws       = 100
+)
+
+// Free returns n addresses in a row. They are below the ports that outgoing
+// connections take, so none is taken while its node starts or restarts.
+func Free(n int) (addrs []string, err error) {
+	end := usualEnd
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		fmt.Sscan(string(text), &end)
+		end = min(max(end, lowest+leastChoice), usualEnd)
+	}
+	for range draws {
+		if addrs, err = From(lowest+rand.N(end-n-lowest), n); err == nil {
+			break
+		}
+	}
+	return addrs, err
+}
+
+// From returns n addresses in a row from port first, if all are free.
+func From(first, n int) (addrs []string, err error) {
+	for port := first; port < first+n; port++ {
+		addr := fmt.Sprint("127.0.0.1:", port)
+		if err := try(addr); err != nil {
+			return nil, err
+		}
+		addrs = append(addrs, addr)
+	}
+	return addrs, nil
+}
+
+func try(addr string) error {
+	tcp, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	defer tcp.Close()
+	udp, err := net.ListenPacket("udp", addr)
+	if err != nil {
+		return err
+	}
+	return udp.Close()
+}
