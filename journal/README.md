@@ -76,6 +76,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [audit](audit.md) | Check the promises again from outside, with no code in common. | |
 | [reading](reading.md) | Have a newcomer read the tree and misuse the commands. It found reports stuck in the outbox. | |
 | [view](view.md) | Draw runs in Go, and compare with Chromium on the same encoder. | |
+| [test-time](test-time.md) | Leave the tests that sleep to CI, and build the programs once. Building is most of a first `go test`. | |
 | [yardsticks](yardsticks.md) | Judge failovers strictly, score only what is sent, and gate CI on a population of our own. | |
 
 ## Replaced

@@ -30,7 +30,7 @@ The first version passed every fault test. Then we offered it five times what a 
 The same test, unchanged, then gave 1,186, 1,142, 831, 1,215 and 1,686 in each 3 s (`TestPastItsLimitTheStoreShedsAndGoesOnAcknowledging`).
 On a machine short of CPU the tests then showed a second way to acknowledge nothing. The queue is served oldest first, so in an overload every report that got in had
 just the 1.5 s that we asked for, and batches took longer. While it sheds, a node now takes only reports with 2.5 s left; batches shrink to 32 kB and not 8; and a
-slow machine is no longer taken for a full link. That gave 620, 1,603, 1,594, 1,884 and 2,181. These three came after the runs on separate machines.
+slow machine is no longer taken for a full link. That gave 620, 1,603, 1,594, 1,884 and 2,181. Repeated on separate machines after these three, at `79c94dc`, the 10 minutes had a p99 of 404 ms.
 
 The price: on a link that is really full, a coordinator takes more than one TCP connection's share. And windows start small, so the first seconds under a new leader are slower.
 
@@ -44,6 +44,7 @@ under a window of their own, from a follower if there is one. The first page fix
 | Before (the audit) | 3,300 | |
 | Parallel, 1.6 million | 63,000 | 49,700 |
 | **And unpacked on a core of its own**, 1.8 million | 72,000 | 61,000 |
+| The same at `79c94dc`, 1.5 to 1.8 million, each node in turn | 78,000 to 106,000 | 63,000 to 79,000 |
 
 The aim was 150,000. The refilling node used 2.5 of its 4 cores, and half of the work is Pebble's flushing and compacting.
 Ingesting ready-made tables is the next step, and is not built.

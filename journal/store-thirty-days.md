@@ -41,6 +41,11 @@ One report among 100 million, through the API, from Ceph's gateway on the same b
 
 All 382 manifests and 100 million index entries were real, but only the two files that were read had rows. Nothing of a file is cached between reads.
 
+Later we filled every file, which took 13 minutes on 8 cores, and read at random from gofakes3 on another idle machine: a median of 36 ms, and a p99 of 97.
+That coordinator grew to 11.8 GB. It had inherited the bench's `GOGC=400`, which turns off [our own pace](report-speed.md). Among one million, 600 reads took it
+to 3.5 GB with that setting and 347 MB without, and among 50 million 2,000 reads took it to 297 MB without. So it is the setting, and not the size. Our guess, not checked,
+is that a read's pooled buffers count as live for one more collection, so that each collection raises the next one's goal.
+
 ## Thirty days, on paper
 
 | | From | Needs |
@@ -50,7 +55,7 @@ All 382 manifests and 100 million index entries were real, but only the two file
 | Object storage | 6.3 billion at 125 to 278 bytes | 0.8 to 1.7 TB, in 24,000 files |
 | Sealing | 9,000 to 17,000 a second on one core | a quarter of the leader's time on one core |
 | A wiped node, until it votes | 216 million at 72,000 a second, less the 2,500 that keep coming | 52 minutes |
-| Until it is ready | 2.5 billion calls at 350,000 to 520,000 a second, beside the refill | 1.3 to 2 hours |
+| Until it is ready | 2.5 billion calls at 350,000 to 690,000 a second, beside the refill | 1 to 2 hours |
 
 Both rates were measured on far less, 1.8 million reports and 100 million calls, and will fall as Pebble's tree deepens: expect twice those times.
 While it is not ready, the other two take the reports. Nothing has been run at the full size, and neither has the lookup of each new call in an index that does not fit in memory.
