@@ -74,7 +74,9 @@ func (o *port) SealMedia(now time.Duration, p route.Path, to wire.Mask, body []b
 
 func (o *port) Candidates(peer wire.Slot) []route.Candidate { return o.e.router.Candidates(peer) }
 
-func (o *port) Detours(p route.Path) []route.Path    { return o.e.router.Detours(p) }
+func (o *port) Detours(now time.Duration, p route.Path) []route.Path {
+	return o.e.router.Detours(now+o.e.dialled, p)
+}
 func (o *port) Want(now time.Duration, p route.Path) { o.e.router.Want(now+o.e.dialled, p) }
 
 // seal sends a body that is not Media.

@@ -60,9 +60,6 @@ func (r *Relay) join(q request, m wire.Join) Drop {
 func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wire.Message, Drop) {
 	s := r.seats.find(t.Seat)
 	opening := s == nil
-	if opening && m.Follow {
-		return r.pong(q, 0, false), Kept
-	}
 	if opening {
 		s = r.retired.reopen(t.Seat, t.Call)
 	}

@@ -30,7 +30,7 @@ func (r *Relay) roomForBrowser(from Peer, p wire.Priority) bool {
 // countBrowser follows a change in a slot's lanes. The caller holds both locks.
 func (r *Relay) countBrowser(s *seat, slot wire.Slot) {
 	var source netip.Addr
-	for m := s.seated & slot.Lanes(); m != 0; m &= m - 1 {
+	for m := (s.seated | s.listening) & slot.Lanes(); m != 0; m &= m - 1 {
 		if peer := s.lane(first(m)).peer; peer.Browser {
 			source = ration.Source(peer.Addr.Addr())
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // A party that expects its call to come here if its relay dies leaves its address. It holds no seat, but once
-// any other party opens one, it is sent what is addressed to it. So a call fails over as soon as its best-connected
+// any other party opens one, its packets pass both ways. So a call fails over as soon as its best-connected
 // party can, and not when the one behind a satellite or a stalled uplink has got its own Join through.
 
 // listenersPerSeat bounds the calls that may leave addresses. Each has two standbys, and some have no seat anywhere.
@@ -38,8 +38,8 @@ func (r *Relay) listen(q request, m wire.Join, t ticket.Ticket, key wire.Key) Dr
 		return Expired
 	case i >= 0 && m.Cookie.Clock < lanes[i].cookie:
 		return Replayed
-	case q.from.Browser, lanes == nil && len(r.listeners) >= listenersPerSeat*r.config.Capacity:
-		return Kept // a browser's packets are dear, and are counted only when it joins
+	case lanes == nil && len(r.listeners) >= listenersPerSeat*r.config.Capacity:
+		return Kept
 	case i < 0:
 		i, lanes = len(lanes), append(lanes, listener{})
 		r.listeners[t.Seat] = lanes
@@ -63,11 +63,14 @@ func (r *Relay) connect(now time.Duration, s *seat) {
 			continue
 		case p != nil && p.run != w.run && (s.seated&from.Slot().Lanes() != 0 || w.cookie <= p.joined):
 			continue
+		case w.peer.Browser && !s.browsers[from.Slot()].IsValid() && !r.roomForBrowser(w.peer, wire.Failover):
+			continue
 		}
 		l := &s.party(w.ticket, w.run, w.key, w.cookie).lanes[from%wire.LanesPerParty]
 		l.peer, l.heard = w.peer, w.at
 		s.listening |= from.Mask()
 		r.offload(s, from.Slot())
+		r.countBrowser(s, from.Slot())
 	}
 }
 

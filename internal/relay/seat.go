@@ -18,7 +18,7 @@ type seat struct {
 
 	mu     sync.Mutex
 	seated wire.Mask // changed only with the relay's lock held too
-	// listening lanes get what is addressed to them, but do not hold the seat, and are not listed.
+	// listening lanes send and receive, but do not hold the seat, and are not listed.
 	listening wire.Mask
 	parties   [wire.MaxParties]*party
 	// browsers has, for each slot that is counted among the relay's browsers, the source that it is counted to.

@@ -96,10 +96,10 @@ func (l *Log) crossed(now Seconds, k *link, p *Packet, at uint16, fate func(behi
 		k.ends = append(k.ends, e)
 	}
 	e.Reliable = k.reliable
-	queued := 0.0
+	var queued time.Duration
 	base, known := e.Base()
 	if !known && l.Queued != nil {
-		queued = l.Queued(time.Duration(p.Sent*1e9), p.paths[0].Path, at).Seconds()
+		queued = l.Queued(time.Duration(p.Sent*1e9), p.paths[0].Path, at)
 	}
 	arrived := unwrap(at, now+base)
 	gone := k.Flight()[:n]
@@ -112,7 +112,7 @@ func (l *Log) crossed(now Seconds, k *link, p *Packet, at uint16, fate func(behi
 			before.Dropped, e.dropped, lost = !k.reliable, before.Counter, true
 		}
 	}
-	e.Observe(leg.Sample{Entered: p.Sent, Arrived: arrived, Bytes: p.Bytes, Queued: queued})
+	e.Observe(leg.Sample{Entered: p.Sent, Arrived: arrived, Bytes: p.Bytes, Queued: queued.Seconds()})
 	k.Model, e.newest, e.at = e.Model(), p.Counter, now
 
 	base, _ = e.Base()

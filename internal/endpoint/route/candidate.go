@@ -83,12 +83,12 @@ func (r *Router) Candidates(slot wire.Slot) []Candidate {
 	return nil
 }
 
-// Detours lists the other paths between the same legs as p that may be sent on, whether or not they are known to work.
-func (r *Router) Detours(p Path) (detours []Path) {
-	if peer := r.peer(p.Far.Lane.Slot()); peer != nil {
-		for _, w := range peer.paths {
-			if w.Relay != p.Relay && w.Near == p.Near && w.Far == p.Far && (w.relay == nil && w.proven || w.relay != nil && !w.relay.Down(r.Now)) {
-				detours = append(detours, w.Path)
+// Detours lists the paths by the standbys between the same legs as p, if p's relay could have died unnoticed. They may be sent on.
+func (r *Router) Detours(now time.Duration, p Path) (detours []Path) {
+	if w := r.find(p); w != nil && w.relay != nil && w.relay.Unheard(now-r.epoch) {
+		for _, y := range r.seats.Standbys() {
+			if p.Relay = y.ID; y != w.relay && y.Link(&w.near.Lane) != nil && !y.Down(r.Now) {
+				detours = append(detours, p)
 			}
 		}
 	}
@@ -128,7 +128,7 @@ func (r *Router) list(p *peer) {
 
 func (r *Router) worthListing(p *peer, w *path) bool {
 	hopeless := func(w *path) bool {
-		return w.relay != nil && (w.relay.Shadowed() || w.state != Open && w.relay.Down(r.Now))
+		return w.relay != nil && w.state != Open && w.relay.Down(r.Now)
 	}
 	switch {
 	case w.state != Open && p.lost == 0 && r.Reached(w.since+deadAfter):

@@ -92,6 +92,7 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 	if y != nil {
 		// That the peer is seated there may not have been said yet.
 		w.link.Heard, w.link.Lanes = r.Now, w.link.Lanes|h.From.Mask()
+		w.link.Fresh = max(w.link.Fresh, r.Now-r.Queued(now, by, wire.ParseStamp(d.Data)))
 	} else if d.Addr != w.addr {
 		// Anyone on the way could have copied this packet, so its address is only worth a challenge.
 		if d.Addr != w.heardAt {

@@ -255,7 +255,7 @@ func (r *Router) nextQuestion(p *peer, w *path) time.Duration {
 		return max(w.presented, w.since) + idleEvery // the Pings will show when the relay is there
 	case w.tries == 0:
 		return w.presented + newsGap
-	case w.relay != nil && (w.relay.Shadowed() || w.relay.Down(r.Now)):
+	case w.relay != nil && w.relay.Down(r.Now):
 		return w.presented + idleEvery
 	}
 	first, longest := newsGap, idleEvery

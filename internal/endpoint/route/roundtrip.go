@@ -25,33 +25,31 @@ func (o *owner) Timed(l *seat.Lane, took time.Duration, relay string, clock time
 	}
 }
 
-// Queued returns how much longer than a probe a packet took from a relay, which stamped it with the given clock.
+// linkOf returns the near end of a path, or a nil link if it has none to a relay.
+func (r *Router) linkOf(p Path) (*lane, *seat.Relay, *seat.Link) {
+	if y, l := r.seats.Named(p.Relay), r.lanes[p.Near.Lane%wire.LanesPerParty]; y != nil && l != nil && l.leg() == p.Near {
+		return l, y, y.Link(&l.Lane)
+	}
+	return nil, nil, nil
+}
+
+// Queued returns how much longer than a probe a packet took from the relay that stamped it, or 0 if that is unknown.
 // A new relay's first packets have no others to be compared with, and may all have waited.
 func (r *Router) Queued(now time.Duration, by Path, stamp wire.Stamp) time.Duration {
-	if o := r.offsets(by); o.Known {
-		return excess(now - r.epoch - o.Back - time.Duration(stamp.Clock)*wire.StampTick)
+	const unused = 32 - wire.StampClockBits
+	if _, _, k := r.linkOf(by); k != nil && k.Back != 0 {
+		ticks := int32((now-r.epoch-k.Back)/wire.StampTick) - int32(stamp.Clock)
+		return max(time.Duration(ticks<<unused>>unused)*wire.StampTick, 0)
 	}
 	return 0
 }
 
-func (r *Router) offsets(by Path) seat.Offsets {
-	if y, l := r.seats.Named(by.Relay), r.lanes[by.Near.Lane%wire.LanesPerParty]; y != nil && l != nil && y.Link(&l.Lane) != nil {
-		return y.Link(&l.Lane).Offsets()
-	}
-	return seat.Offsets{}
-}
-
-// QueuedOut is the same for a packet that we sent to a relay, and that arrived at the given low bits of its clock.
-func (r *Router) QueuedOut(sent time.Duration, by Path, at uint16) time.Duration {
-	if o := r.offsets(by); o.Known {
-		return excess(time.Duration(at)*wire.StampTick - o.Out - (sent - r.epoch))
+// QueuedOut is the same for a packet that we sent to a relay, and that got there at the given low bits of its clock.
+func (r *Router) QueuedOut(sent time.Duration, by Path, clock uint16) time.Duration {
+	if _, _, k := r.linkOf(by); k != nil && k.Out != 0 {
+		return max(time.Duration(int16(clock-uint16((sent-r.epoch+k.Out)/wire.StampTick)))*wire.StampTick, 0)
 	}
 	return 0
-}
-
-// excess unwraps a difference between clocks of 16 bits. One that is absurd says nothing.
-func excess(d time.Duration) time.Duration {
-	return max(time.Duration(int16(d/wire.StampTick))*wire.StampTick, 0)
 }
 
 // NetworkOf names the network of one of our lanes, if it still exists.

@@ -167,6 +167,9 @@ func (r *Router) Want(now time.Duration, p Path) {
 // Address finishes a sealed packet for p, by adding the relay's MAC, and says where to send it.
 func (r *Router) Address(now time.Duration, p Path, packet []byte) (wire.Datagram, bool) {
 	w := r.find(p)
+	if near, y, k := r.linkOf(p); w == nil && k != nil { // a standby has our address
+		w = &path{near: near, relay: y, link: k}
+	}
 	h, err := wire.ParseHeader(packet)
 	if w == nil || err != nil || r.left {
 		return wire.Datagram{}, false

@@ -77,6 +77,10 @@ type Link struct {
 	Lanes wire.Mask
 	// Heard is when anything last came from the relay, and Sent when anything last went that keeps a seat.
 	Heard, Sent time.Duration
+	// Out and Back are the least that the last probes took each way, between our clock and the relay's, or 0.
+	Out, Back time.Duration
+	// Fresh is when the newest packet from the relay would have come, had it met no queue.
+	Fresh time.Duration
 	// listened is when we last left our address there, and overheard when a peer was last heard by it while we had no seat.
 	listened, overheard time.Duration
 	// seatedAt is when the Join that seated it was sent.
@@ -123,14 +127,6 @@ func (y *Relay) anyLink(test func(*Link) bool) bool {
 	return false
 }
 
-// Overhear notes a peer's packet that came by a standby. The call has gone there, though we may be unable to ask.
-func (s *Seats) Overhear(now time.Duration, k *Link, from wire.Lane) {
-	if k.overheard < s.search.alarm {
-		s.touch(now)
-	}
-	k.overheard, k.Lanes = now, k.Lanes|from.Mask()
-}
-
 // Sign adds the relay's MAC to a sealed packet.
 func (y *Relay) Sign(packet []byte) { y.bearer.Sign(packet) }
 
@@ -138,9 +134,6 @@ func (y *Relay) Sign(packet []byte) { y.bearer.Sign(packet) }
 func (y *Relay) Held() bool { return y.anyLink(func(k *Link) bool { return k.State != Standby }) }
 
 func (y *Relay) seated() bool { return y.anyLink(func(k *Link) bool { return k.State == Seated }) }
-
-// Shadowed reports that we cannot hear the relay, and have asked only to be seated there if the others are.
-func (y *Relay) Shadowed() bool { return y.claim == shadow }
 
 func (y *Relay) answeredSince(t time.Duration) bool {
 	return y.anyLink(func(k *Link) bool { return k.proved != 0 && k.proved >= t-CounterStep })
@@ -199,6 +192,9 @@ func (s *Seats) tendLinks(send func(wire.Datagram)) {
 				if probe && !lost && !k.convicted(s.Now) && s.watches(y) {
 					s.probe(y, k, send)
 				}
+				if !lost {
+					s.listen(y, k, probe, round != nobody, send)
+				}
 				s.tend(y, k, hold, !lost && (round == everyone || round == front && (k.State != Standby || hopeful <= watched || y == s.search.witness)) || probe && (lost || k.convicted(s.Now)), send)
 			}
 		}
@@ -215,7 +211,7 @@ func (s *Seats) tend(y *Relay, k *Link, hold, round bool, send func(wire.Datagra
 	}
 	switch {
 	case k.State == Joining:
-		s.request(y, k, wire.Join{Priority: y.priority, Cookie: k.cookie, Follow: y.claim == shadow}, send)
+		s.request(y, k, wire.Join{Priority: y.priority, Cookie: k.cookie}, send)
 	case k.Lane.Unsure && k.State == Standby && !s.searching():
 		s.request(y, k, wire.Knock{}, send)
 	default:
@@ -240,7 +236,7 @@ func (s *Seats) nextRequest(y *Relay, k *Link, hold bool) time.Duration {
 		return s.Now + time.Hour
 	case k.State == Seated && k.asked == 0:
 		return k.Sent + keepAlive
-	case k.State == Seated || y.claim <= shadow || y.Down(s.Now) || s.Dead(k.Lane):
+	case k.State == Seated || y.claim == unclaimed || y.Down(s.Now) || s.Dead(k.Lane):
 		return k.last + keepAlive
 	case k.Lane.TLS: // TCP does its own retrying
 		return k.last + Backoff(k.tries, 300*time.Millisecond, keepAlive)

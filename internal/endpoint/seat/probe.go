@@ -13,8 +13,6 @@ const (
 	watched = 3
 	// probeEvery costs 750 bit/s each way, 0.3% of a call at the floor.
 	probeEvery = 2 * time.Second
-	// listenEvery is how often our address is left at the standbys, so that it outlasts one loss.
-	listenEvery = wire.LaneTimeout / 3
 	// probeQuickly is for the first rounds, and while the call may be on a relay too far to play anything.
 	probeQuickly = 400 * time.Millisecond
 	// When the media falters, burstRounds go out burstGap apart: if replies are 2 s late, there is no time to ask twice.
@@ -70,26 +68,6 @@ func (k *Link) Measured() (rtt time.Duration, loss float64) {
 		rtt = k.least
 	}
 	return rtt, k.gauge.loss
-}
-
-// Offsets are the least that probes have taken to a relay and back from it, each between our clock and the relay's.
-type Offsets struct {
-	Out, Back time.Duration
-	Known     bool
-}
-
-// Offsets returns those of the last few probes.
-func (k *Link) Offsets() (o Offsets) {
-	for _, m := range k.gauge.samples {
-		switch {
-		case m.sent == 0:
-		case o.Known:
-			o.Out, o.Back = min(o.Out, m.outward), min(o.Back, m.rtt-m.outward)
-		default:
-			o = Offsets{m.outward, m.rtt - m.outward, true}
-		}
-	}
-	return o
 }
 
 // Ragged says that the home's media has suddenly got holes in it.
@@ -222,11 +200,6 @@ func (s *Seats) probe(y *Relay, k *Link, send func(wire.Datagram)) {
 	s.request(y, k, m, send)
 	k.expire(uint32((s.Now - ProbeLost) / CounterStep))
 	k.gauge.waiting = append(k.gauge.waiting, k.counter)
-	standby := k.State == Standby && slices.Contains(s.order[:min(len(s.order), watched)], y)
-	if standby && s.call.Begun && !s.call.Direct && k.hasCookie(s.Now) && s.Now >= k.listened+listenEvery {
-		s.request(y, k, wire.Join{Listen: true, Cookie: k.cookie}, send)
-		k.listened = s.Now
-	}
 	// Two who talk directly hold no seat, so only a Pong shows that a third is waiting for them. The home and the rest take turns.
 	if s.call.Direct && k.State == Standby && (y == s.order[0]) == (s.probes.rounds%2 == 0) {
 		s.request(y, k, wire.Ping{}, send)
@@ -269,6 +242,12 @@ func (s *Seats) probeReply(y *Relay, k *Link, counter uint32, m wire.ProbeReply)
 	g.loss, k.Lane.loss = g.loss*(1-lossGain), k.Lane.loss*(1-lossGain)
 	copy(g.samples[1:], g.samples[:])
 	g.samples[0] = sample{sent, max(s.Now-sent, time.Millisecond), m.Cookie.Clock - sent}
+	k.Out, k.Back = g.samples[0].outward, s.Now-m.Cookie.Clock
+	for _, m := range g.samples {
+		if m.sent != 0 {
+			k.Out, k.Back = min(k.Out, m.outward), min(k.Back, m.rtt-m.outward)
+		}
+	}
 	// A reply that was held back, however briefly, may have outlived its relay. It does not answer for a later request.
 	if s.Now-sent < heldBack && sent >= max(k.asked, k.proved)-sameRound && k.State != Joining {
 		s.answered(y, k, m.Cookie, sent)

@@ -75,8 +75,6 @@ func (s *Seats) pong(y *Relay, k *Link, m wire.Pong) {
 	switch {
 	case k.State == Seated && !m.Seated:
 		k.State, k.last = Joining, 0
-	case k.State == Joining && y.claim == shadow:
-		k.State, y.keep = Standby, 0
 	case k.State == Standby && m.Seated:
 		k.leaveAt = s.Now // both Leaves were lost, and our Pings are keeping the seat
 	}
@@ -97,6 +95,7 @@ func (s *Seats) answered(y *Relay, k *Link, cookie wire.Cookie, sent time.Durati
 		k.lagged = s.Now
 	}
 	k.cookie, k.cookieAt, k.Heard, k.proved = cookie, s.Now, s.Now, sent
+	k.Fresh = max(k.Fresh, sent+k.least)
 	k.asked, k.tries, k.strikes, l.Asked, l.Answered = 0, 0, 0, 0, s.Now
 	if k.last > sent+sameRound {
 		k.asked = k.last
@@ -137,7 +136,7 @@ func (s *Seats) strike(k *Link, sent, further time.Duration, by *Link) {
 // notice cannot be authenticated, so it only ever prompts a Join, and seldom.
 func (s *Seats) notice(y *Relay, k *Link, m wire.Notice) (dropped string) {
 	switch {
-	case k.State == Standby || y.claim <= shadow || s.Now < k.noticed+firstRetry:
+	case k.State == Standby || y.claim == unclaimed || s.Now < k.noticed+firstRetry:
 		return DropStale
 	case k.State == Joining && s.Now < k.last+k.least && m.Why != wire.Moved:
 		return DropStale // it answers what went before our last Join
@@ -151,6 +150,7 @@ func (s *Seats) notice(y *Relay, k *Link, m wire.Notice) (dropped string) {
 
 func (s *Seats) refusal(y *Relay, k *Link, m wire.Refuse) {
 	if k.State == Standby {
+		k.listened = 0 // our address has changed
 		return
 	}
 	if m.Why == wire.StaleCookie {

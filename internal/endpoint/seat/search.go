@@ -21,8 +21,6 @@ const (
 	// A seat taken on silence alone is kept for hunchFor. If the relay in use was sound, there is no other for a rest that doubles.
 	hunchFor            = 250 * time.Millisecond
 	leastRest, lastRest = 8 * time.Second, 2 * time.Minute
-	// deafAfter is how long no relay answers before we allow for having missed a failover.
-	deafAfter = 400 * time.Millisecond
 	// joinBurst refusals may each be followed by another Join at once, at a relay that has had room within freshFor.
 	joinBurst = 5
 	freshFor  = 400 * time.Millisecond
@@ -33,8 +31,6 @@ type claim uint8
 
 const (
 	unclaimed claim = iota
-	// shadow takes no seat, and shares one if the others have taken it.
-	shadow
 	// quiet is not passed on, or two parties would keep each other seated for ever.
 	quiet
 	// invite asks the others to be seated there too.
@@ -85,7 +81,7 @@ func (s *Seats) take(y *Relay, c claim) {
 // claimSeats decides where to be seated.
 func (s *Seats) claimSeats() {
 	for _, y := range s.order {
-		if y.claim > shadow {
+		if y.claim != unclaimed {
 			y.keep = s.Now + linger
 		}
 		y.claim, y.sought = unclaimed, s.watches(y)
@@ -138,7 +134,7 @@ func (s *Seats) seek() {
 		}
 	}
 	anchor := first(s.order, func(y *Relay) bool {
-		return y.Held() && !out(y) && (y.keep > s.Now || y.claim > shadow) && y != s.search.hunch
+		return y.Held() && !out(y) && (y.keep > s.Now || y.claim != unclaimed) && y != s.search.hunch
 	})
 	canvass := !found && anchor != nil && s.search.canvassed < canvasses && s.Now >= s.nextRound() &&
 		anchor.anyLink(func(k *Link) bool {
@@ -161,13 +157,12 @@ func (s *Seats) seek() {
 	// Others are struck off only in rounds that somebody answers.
 	if s.search.witness = first(s.order, func(y *Relay) bool { return y.answeredSince(alarm) && !y.Down(s.Now) && !y.anyLink(s.silent) }); s.search.witness != nil {
 		s.search.witness.sought = true
-	} else if s.search.rounds >= 2 && s.deaf(0) {
+	} else if s.search.rounds >= 2 && s.deaf() {
 		s.widen()
 	}
 	if s.call.Begun {
 		s.renew()
 		s.playHunch(anchor)
-		s.shadowStandbys()
 	}
 	if found {
 		return
@@ -266,18 +261,19 @@ func (s *Seats) playHunch(anchor *Relay) {
 
 // hunchSpent reports that the hunch has had its time. While no relay answers, nothing can have shown it wrong.
 func (s *Seats) hunchSpent() bool {
-	return s.Reached(s.search.hunchUntil) && (!s.deaf(0) || s.Reached(s.search.hunchAt+scrambleFor))
+	return s.Reached(s.search.hunchUntil) && (!s.deaf() || s.Reached(s.search.hunchAt+scrambleFor))
 }
 
 // plenty reports that a seat at y would be missed by nobody: it is not the last, and all the home's calls would fit.
 func (s *Seats) plenty(y *Relay) bool { return y.Free(table.Failover) >= max(s.order[0].Calls, 2) }
 
-// deaf reports that every lane has been ignored for some time, and that no media comes either.
+// deaf reports that every lane is being ignored, and that no media comes either.
 // A dead standby may have been asked long before the alarm, and what was heard in between does not count.
-func (s *Seats) deaf(least time.Duration) bool {
-	since := func(l *Lane) time.Duration { return max(l.Asked, s.search.alarm) }
-	return !slices.ContainsFunc(s.lanes[:], func(l *Lane) bool { return l != nil && (l.Asked == 0 || !s.Reached(since(l)+least)) }) &&
-		first(s.order, func(y *Relay) bool { return y.anyLink(func(k *Link) bool { return k.Heard > since(k.Lane) }) }) == nil
+func (s *Seats) deaf() bool {
+	return !slices.ContainsFunc(s.lanes[:], func(l *Lane) bool { return l != nil && l.Asked == 0 }) &&
+		first(s.order, func(y *Relay) bool {
+			return y.anyLink(func(k *Link) bool { return k.Heard > max(k.Lane.Asked, s.search.alarm) })
+		}) == nil
 }
 
 func (s *Seats) silent(k *Link) bool { return k.Silent(s.Now) }
@@ -290,18 +286,6 @@ func (s *Seats) widen() {
 			y.sought = y.sought || i == (n/2-1)%len(rest)
 		} else {
 			y.sought = y.sought || first(rest, func(z *Relay) bool { return z.Region == y.Region }) == y
-		}
-	}
-}
-
-// shadowStandbys is for a party whose way back is dark. If its relay dies it cannot know, and the others would wait for it in vain.
-func (s *Seats) shadowStandbys() {
-	if !s.deaf(deafAfter) {
-		return
-	}
-	for _, y := range s.order[:min(len(s.order), watched)] {
-		if !y.Down(s.Now) {
-			s.take(y, shadow)
 		}
 	}
 }

@@ -242,7 +242,7 @@ func (s *Seats) Home() *Relay {
 		return nil
 	}
 	if s.order[0].Down(s.Now) {
-		if y := first(s.order, func(y *Relay) bool { return y.Held() && y.claim > shadow && !y.Down(s.Now) }); y != nil {
+		if y := first(s.order, func(y *Relay) bool { return y.Held() && y.claim != unclaimed && !y.Down(s.Now) }); y != nil {
 			return y
 		}
 	}

@@ -74,8 +74,8 @@ func newCall(seed uint64) *call {
 func (c *call) Candidates(wire.Slot) []route.Candidate {
 	return []route.Candidate{{Path: c.out, State: route.Open, Home: true, TLS: c.tls}}
 }
-func (c *call) Detours(route.Path) []route.Path { return nil }
-func (c *call) Want(time.Duration, route.Path)  {}
+func (c *call) Detours(time.Duration, route.Path) []route.Path { return nil }
+func (c *call) Want(time.Duration, route.Path)                 {}
 
 func (c *call) SealMedia(_ time.Duration, _ route.Path, _ wire.Mask, b []byte) (wire.Datagram, uint32, bool) {
 	c.counter++

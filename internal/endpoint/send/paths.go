@@ -225,24 +225,13 @@ func (s *Sender) apply(now time.Duration) {
 	}
 }
 
-const ( // searched
-	// deafAfter is longer than most stalls, and leaves time to resume within the 1.5 s that a failover may take.
-	deafAfter = 0.8
-)
-
-// detour is for a sender that hears nobody. It would not hear its relay die either, so it copies its media to where the others would go.
+// detour is for a sender that would not hear its relay die. It copies its media to where the others would go.
 func (s *Sender) detour(now time.Duration) {
-	deaf, detours := true, s.out.Detours[:0]
-	for slot := range s.situation.Audience.All {
-		deaf = deaf && s.log.Silent(now.Seconds(), slot) > deafAfter
-	}
+	detours := s.out.Detours[:0]
 	for slot := range s.situation.Audience.All {
 		routes := s.out.Routes[slot]
-		if !deaf || routes[0].Relay == "" || s.abandoned(slot) {
-			continue
-		}
-		for _, by := range s.Network.Detours(routes[0].Path) {
-			if by.Relay == "" || by == routes[len(routes)-1].Path {
+		for _, by := range s.Network.Detours(now, routes[0].Path) {
+			if by == routes[len(routes)-1].Path || s.abandoned(slot) {
 				continue
 			}
 			i := slices.IndexFunc(detours, func(d egress.Detour) bool { return d.By.Relay == by.Relay && d.By.Near == by.Near })

@@ -24,7 +24,7 @@ import (
 // Network is what a Sender needs from the rest of its endpoint.
 type Network interface {
 	// These three are the router's.
-	Detours(p route.Path) []route.Path
+	Detours(now time.Duration, p route.Path) []route.Path
 	Candidates(peer wire.Slot) []route.Candidate
 	Want(now time.Duration, p route.Path)
 	// SealMedia makes a Media body a datagram for the given lanes, by p's near leg and relay.

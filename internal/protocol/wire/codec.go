@@ -60,7 +60,7 @@ func (m Pong) appendTo(b []byte) []byte {
 }
 
 func (m Join) appendTo(b []byte) []byte {
-	b = be.AppendUint64(append(m.Cookie.appendTo(b), byte(m.Priority)<<2|bit(m.Listen)<<1|bit(m.Follow)), m.Run)
+	b = be.AppendUint64(append(m.Cookie.appendTo(b), byte(m.Priority)<<1|bit(m.Listen)), m.Run)
 	return append(b, m.Ticket...)
 }
 
@@ -162,8 +162,8 @@ func (r *reader) message(t Type) Message {
 		cookie, lanes, flags := r.cookie(), Mask(r.u16()), r.u8()
 		return Pong{Cookie: cookie, Lanes: lanes, Draining: flags&1 != 0, Seated: flags&2 != 0, Admits: Priority(flags >> 2 & 3)}
 	case TypeJoin:
-		cookie, terms, run := r.cookie(), r.upTo(byte(Failover)<<2|3), r.u64()
-		return Join{Cookie: cookie, Priority: Priority(terms >> 2), Listen: terms&2 != 0, Follow: terms&1 != 0, Run: run, Ticket: r.rest}
+		cookie, terms, run := r.cookie(), r.upTo(byte(Failover)<<1|1), r.u64()
+		return Join{Cookie: cookie, Priority: Priority(terms >> 1), Listen: terms&1 != 0, Run: run, Ticket: r.rest}
 	case TypeAdmit:
 		return Admit{r.cookie(), Mask(r.u16()), r.u8()&1 != 0}
 	case TypeRefuse:

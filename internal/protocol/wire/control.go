@@ -155,9 +155,7 @@ type (
 		Run      uint64
 		Cookie   Cookie
 		Ticket   []byte
-		// Follow asks only to share a seat that the call has already. Without one, the answer is a Pong.
-		Follow bool
-		// Listen asks for no seat, only to be sent the lane's packets if the others take one within LaneTimeout. It has no answer.
+		// Listen asks for no seat, only to share one if the others take one within LaneTimeout. It has no answer.
 		Listen bool
 	}
 	// Admit grants it.

@@ -266,8 +266,8 @@ func (l *light) detour(body []byte) {
 		if r.main.Relay == "" {
 			continue
 		}
-		for _, by := range l.router.Detours(r.main) {
-			if by.Relay != "" && by != r.spare {
+		for _, by := range l.router.Detours(l.party.Call.now(), r.main) {
+			if by != r.spare {
 				l.send(wire.Media, by, by.Far.Lane.Mask(), body, nil)
 			}
 		}
