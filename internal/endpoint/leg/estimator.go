@@ -217,7 +217,9 @@ func (e *Estimator) Observe(s Sample) {
 	e.carried = e.carried*math.Exp(min(e.entered-s.Entered, 0)) + s.Bytes
 	rate := e.rate.fast.rate()
 	wait := max(e.free-s.Entered, 0)
-	if s.Fate != Unknown && e.delay.known {
+	// What is sent beyond a policer's rate is lost for that, and says nothing of chance.
+	policed := e.policer.limit(s.Entered) > 0 && e.carried > e.policer.rate
+	if s.Fate != Unknown && e.delay.known && !policed {
 		e.loss.add(s, wait, wait*min(rate, e.rate.level))
 	}
 	lost := s.Fate == Lost || s.Fate == Unknown && e.loss.share() > flood

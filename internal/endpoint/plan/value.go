@@ -57,6 +57,8 @@ const ( // searched
 	crowdPrice   = 3.0
 	// Passing a policer's allowance by as much again costs policed.
 	policed = 6.0
+	// It may be only a suspicion, so the floor is free, as far as that leaves policedSpare kbit/s for audio and reports.
+	policedSpare = 150.0
 	// meteredPrice is that of a Mbit/s on a metered network, and copyPrice that of a second copy on any.
 	meteredPrice = 0.5
 	copyPrice    = 0.25
@@ -175,9 +177,12 @@ func (p *Path) charge(f *leg.Forecast, queued, ahead, bytes float64) (b bill) {
 		}
 	}
 	b.sharing = megabits(bytes) * (ambientPrice*f.Ambient + crowdPrice*f.Loss*f.Loss)
-	// A policer may be only a suspicion, which is no reason to give up the floor.
 	if over := queued + bytes - f.Allowance; over > 0 {
-		b.sharing += policed * max(min(over, bytes-p.withRepair(wireBytes(frame.MinKbps*(1+4*p.loss)))), 0) / (f.Limit * Interval)
+		free := p.withRepair(wireBytes(frame.MinKbps * (1 + 4*p.loss)))
+		if f.Policer > 0 {
+			free = min(free, (f.Limit-policedSpare*125)*Interval)
+		}
+		b.sharing += policed * max(min(over, bytes-free), 0) / (f.Limit * Interval)
 	}
 	return b
 }
