@@ -1,5 +1,7 @@
 # Failing over without hearing anything
 
+*This describes the first sender (`008c406`). Its design was replaced: see [one-objective](one-objective.md).*
+
 **Problem.** 4% of [random calls](random-calls.md) broke the failover promise, and the count is too noisy to tune on: only half of them
 have a relay fault at all. So we took the same calls and hit the relay in use every 4 to 5 s, a whole region one time in four. That gives
 3,084 calls and about 550 slow faults, give or take 25. A throwaway tool sorted each by the queues on the four access links at the time, and we read about 150.

@@ -1,5 +1,7 @@
 # Forecast and plan
 
+*This describes the first sender (`008c406`). Its design was replaced: see [one-objective](one-objective.md) and [legs](legs.md).*
+
 **Problem.** This is the main job: on one path, neither freeze nor turn to mush. A study made before the project gave a design that scored
 4.8% on `recorded/` with perfect clocks and no other traffic, and named its weakness: it took delay jitter for congestion.
 

@@ -1,5 +1,7 @@
 # The floor's first second
 
+*This describes the first sender (`008c406`). Its design was replaced: see [one-objective](one-objective.md).*
+
 **Problem.** `link/severe` falls from 3,000 to 500 kbit/s with 30% loss, and may freeze for at most 1 s. That held one way, on the seeds that we had tried.
 It failed in every call when both directions fell, in 3 of 5 with a browser's encoder, and, over 600 seeds, in 1% of the plain case.
 

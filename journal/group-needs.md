@@ -1,5 +1,7 @@
 # Groups, a second time: needs first, and a measure that outlasts a failover
 
+*This describes the first sender (`008c406`). Its design was replaced: see [legs](legs.md) and [one-objective](one-objective.md).*
+
 **The problem.** With the design of [groups](groups.md), random calls of three and four had 22 to 27% bad seconds,
 `four-uneven` missed its 7% in one seed of four, and most broken failovers were in groups. We traced such calls in steps of
 200 ms: bytes by packet type, each link's true queue, and what the sender believed of both.

@@ -1,5 +1,7 @@
 # Groups, a third time: the stalls that a group causes itself
 
+*This describes the first sender (`008c406`). Its design was replaced: see [legs](legs.md).*
+
 **The problem.** Most [random calls](random-calls.md) that broke the failover promise had three or four parties, and many of their streams
 were barely playing before the fault. We labelled each bad second with the true state of both access links and with what held the sender back,
 and read the commonest kinds. Two stood out as ours: policers, and queues on a thin uplink that the sender could not see.

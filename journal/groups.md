@@ -1,5 +1,7 @@
 # Three and four parties: budget the links, not the paths
 
+*This describes the first sender (`008c406`). Its design was replaced: see [legs](legs.md) and [one-objective](one-objective.md).*
+
 How a downlink is split, how a link is measured, and which link is blamed for loss have since changed: see [group-needs](group-needs.md) and [group-stalls](group-stalls.md).
 
 **The problem.** The first sender made one encoding for everyone, and planned each path as if it were alone. On

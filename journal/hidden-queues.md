@@ -1,5 +1,7 @@
 # After a failover, the queue is our own
 
+*This describes the first sender (`008c406`). Its design was replaced: see [legs](legs.md).*
+
 **Problem.** One relay fault on a sound link costs a third of a second. But 83 of 2,000 random two-party calls took over 1.5 s
 (`sweep --chaos`, without satellites and party faults). We printed each slow one in steps of 150 ms, with the sender's forecast
 beside the true queue on each access link. The new relay was nearly always open within 300 ms. **What kept the picture frozen

@@ -1,5 +1,7 @@
 # A sender that hears of its link two seconds late
 
+*This describes the first sender (`008c406`). Its design was replaced: see [legs](legs.md) and [one-objective](one-objective.md).*
+
 All **simulated**. **Problem.** In `herd`, one hit whole call in ten stalled for over 1.5 s, and so did one in ten with no trouble at any relay.
 The guess was that a blind sender buries a falling 4G link, and should simply send less. That was a third of it.
 

@@ -1,5 +1,7 @@
 # Limits that give no warning: policers, shallow queues and lying receivers
 
+*This describes the first sender (`008c406`). Its design was replaced: see [legs](legs.md).*
+
 The planner steers by delay. A policer shows none, and a shallow queue overflows before it shows enough. Both then
 look like random loss, to which the answer is more repair, which makes them worse. The first whole-call test of a
 1,000 kbit/s policer offered it up to 11 times its rate and lost 73% of its packets.

@@ -1,5 +1,7 @@
 # Choosing a path
 
+*This describes the first sender (`008c406`). Its design was replaced: see [one-objective](one-objective.md).*
+
 **Problem.** Most of the freezing that rate control leaves is outage, and only another path cures it. But a path that
 carries nothing cannot be measured, probes may cost only 2%, and all of a phone's relays share its access link.
 

@@ -27,7 +27,7 @@ Most of those that we read were calls of three or four in which the fault met an
 of 400 kbit/s, a policer or a satellite. Often the stream was barely playing before the fault.
 
 We did not make the calls gentler, and `sweep` counts both kinds as broken. The test in `internal/proving/sweep` runs the first 100, and excuses only
-what the control excuses. It failed until this round and was kept out of CI, beside a narrower one that an independent review did not accept in its place.
+what the control excuses. It long failed, and was kept out of CI, beside a narrower one that an independent review did not accept in its place.
 It now passes unchanged and runs in CI. **That is partly luck:** 121 of the 10,000 would fail it, so any change may turn up a seed that has to be mended.
 
 [Beacons](beacons.md) has the last round, a count of the causes, and a bound on what rate control can do about them.

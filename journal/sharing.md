@@ -1,5 +1,7 @@
 # Sharing a bottleneck: yield until yielding is futile
 
+*This describes the first sender (`008c406`). Its design was replaced: see [one-objective](one-objective.md).*
+
 ## The problem
 
 The planner sizes each frame by the rate at which trains cross. A train gets nearly the whole link, however little is

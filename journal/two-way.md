@@ -1,5 +1,7 @@
 # Trouble in both directions at once
 
+*This describes the first sender (`008c406`). Its design was replaced: see [legs](legs.md).*
+
 **Problem.** `link/` and `recorded/` send one way, with a clean way back. Real calls do not. We wrote 33 relayed two-way calls with
 one kind of trouble each (`scenarios/two-way` keeps eight), and several scored 20 to 100% where the same link scored under 3% one way.
 

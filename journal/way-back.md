@@ -1,5 +1,7 @@
 # When the way back stalls
 
+*This describes the first sender (`008c406`). Its design was replaced: see [legs](legs.md).*
+
 **Problem.** On the recordings, one way, a call has 3% bad seconds. We had never put a recording on *both* directions of a
 relayed call at independent moments, which is what a phone on 4G really has. There it had **27%**.
 
