@@ -328,9 +328,9 @@ func (s *Sender) probe(now time.Duration, slot wire.Slot) {
 		}
 		// A train measures the rate, and single small packets between trains show that the path is clear, and how long it is.
 		switch {
-		case p.MeanWait() > every:
+		case p.Wait(leg.High) > every:
 		case p == first && p.Transit > plan.Deadline && at-p.SentAt < every: // a train would only add to whatever holds it up
-		case at-p.TrainAt >= every*trainsApart || p == first && at-p.TrainAt >= every:
+		case p.MeanWait() < every && (at-p.TrainAt >= every*trainsApart || p == first && at-p.TrainAt >= every):
 			p.TrainAt = at
 			for range 3 {
 				s.pad(at, slot, p, int(train/3))
