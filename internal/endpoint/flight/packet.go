@@ -78,8 +78,8 @@ func (l *Log) Spend(now Seconds, near wire.Lane, bytes int) { l.spend(now, near,
 
 func (l *Log) spend(now Seconds, near wire.Lane, bytes int, except *link) {
 	for _, k := range l.links {
-		// A receiver measures its direct path net of our media to the others.
-		if except != nil && except.key.kind == direct && k.key.kind == direct && k.key.far.Lane.Slot() != except.key.far.Lane.Slot() {
+		// A receiver measures its direct path net of our media to the others, and to relays.
+		if except != nil && k.key.kind == direct && (except.key.kind == uplink || k.key.far.Lane.Slot() != except.key.far.Lane.Slot()) {
 			continue
 		}
 		if k != except && k.first(near) && now-k.usedAt < inUse {
