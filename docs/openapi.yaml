@@ -354,6 +354,7 @@ components:
         place: {$ref: "#/components/schemas/Bytes", description: From the grant that the party took}
         in_touch: {type: boolean}
         peers: {type: array, maxItems: 4, items: {type: object}, description: "For each slot, its holder and the ms since it was heard"}
+        contested: {type: boolean, description: Two stays have just claimed one slot or name}
         trial: {type: boolean, description: "Asks only for relays and a ticket to test them with"}
         left: {type: boolean}
         removals: {type: integer, description: How many the party has}

@@ -109,6 +109,21 @@ func TestATokenIsFreeAtOnceForTheSameDevice(t *testing.T) {
 	}
 }
 
+// The coordinator has never heard of the earlier stay, and the later one takes its lane at the relay.
+func TestAStayThatTheCoordinatorsForgotStillGivesWayToItsDevicesNext(t *testing.T) {
+	for _, seed := range []uint64{79, 95} {
+		w := newWorld(t, seed)
+		w.direct = true
+		in := w.gather(three...)
+		troubles["one left, with no past"](w)
+		again := w.dial("b", "b's")
+		w.run(4 * time.Second)
+		if w.talk(w.Now()-time.Second, in[0], again, in[2]); in[1].Err() != endpoint.ErrReplaced {
+			t.Errorf("the stay that was replaced got %v", in[1].Err())
+		}
+	}
+}
+
 func TestATokenOrASlotIsFreeAfterFiveSecondsOfSilence(t *testing.T) {
 	for name, told := range map[string]error{"b": endpoint.ErrReplaced, "e": endpoint.ErrFull} {
 		throughTrouble(t, four, func(w *world, in []*device) {

@@ -93,6 +93,9 @@ func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wi
 		}
 		r.open(q.now, s, m.Priority)
 	}
+	if !sameRun && s.seated&t.Slot.Lanes() != 0 {
+		s.summon(uint32(m.Run), q.send) // it is the last that the earlier run hears from us, if it still lives
+	}
 	l := &s.party(t, m.Run, key, m.Cookie.Clock).lanes[n]
 	l.joins.accept(q.header.Counter)
 	l.peer, l.heard = q.from, q.now

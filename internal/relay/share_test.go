@@ -68,6 +68,19 @@ func TestADeviceThatMovesToAnotherSlotFreesItsLastWithoutALeave(t *testing.T) {
 	}
 }
 
+func TestARestartedRelayKeepsItsSeatsForItsCallsButNotForAFlood(t *testing.T) {
+	for strays, room := range map[uint32]bool{3: false, 100: true} {
+		r := newRig(t, Config{Capacity: 10})
+		for seat := range strays {
+			c := r.caller(100+seat, 0)
+			c.deliver(c.peer, c.sealed(wire.Media, 100, wire.NewLane(1, 0).Mask()))
+		}
+		if got := r.caller(1, 0).join(wire.NewCall); admitted(got) != room {
+			t.Errorf("after media for %d seats that it does not have, a new call got %+v", strays, got)
+		}
+	}
+}
+
 func TestFalseNewsOfARelayExpires(t *testing.T) {
 	r := newRig(t, Config{})
 	honest := table.Entry{ID: "b", Addr: netip.MustParseAddrPort("192.0.2.1:1"), Boot: 1, Load: table.Load{Capacity: 10, Health: 1}}

@@ -181,7 +181,9 @@ func (d *Desk) Hello(now time.Duration, who Caller, h meet.Hello) (Answer, error
 		d.tell(c, m, false)
 	}
 	d.miss(c)
-	d.seek(now, c, m)
+	if d.seek(now, c, m); h.Contested && fresh {
+		d.summon(now, c.id, uint32(now/rollCallFor), rollCallFor)
+	}
 	a := Answer{Wake: c.takeWoken()}
 	// A party that has no place yet, or another than this one, must be told at once.
 	if removals := len(d.removals[c.id]); h.Wait && shown != nil && *shown == m.place && !c.hasNews(m, h.Seen) &&

@@ -36,6 +36,8 @@ type Hello struct {
 	// InTouch says that it hears a peer, and Peers when it last heard each.
 	InTouch bool                     `json:"in_touch,omitempty"`
 	Peers   [wire.MaxParties]Silence `json:"peers,omitzero"`
+	// Contested says that two stays have just claimed one slot or name. One of them may not know it, so the roll is called.
+	Contested bool `json:"contested,omitempty"`
 	// Trial asks only for relays, and a ticket to test them with. It takes no place in the call.
 	Trial bool `json:"trial,omitempty"`
 	// Left says that it has hung up and written its report.

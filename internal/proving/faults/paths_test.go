@@ -194,6 +194,19 @@ func TestSymmetricNATsFallBackToARelay(t *testing.T) {
 	}
 }
 
+func TestACallWithNoRelayMovesToANewNetwork(t *testing.T) {
+	t.Parallel()
+	c := simtest.Start(t, `name: no-relay
+duration: 8s
+parties:
+  - {id: tech, region: eu, networks: [{name: lte, up: {kbps: 1000, delay: 25ms}, down: {delay: 25ms}, available: [[0s, 5s]]},
+      {name: wifi, up: {kbps: 1000, delay: 8ms}, down: {delay: 8ms}, available: [[3s, 8s]]}]}
+  - {id: clinic, region: eu, networks: [{name: fibre, up: {kbps: 1000, delay: 5ms}, down: {delay: 5ms}}]}
+`)
+	c.Finish()
+	expectGaps(t, c, freeze)
+}
+
 func TestACallResumesAfterHavingNoNetworkAtAll(t *testing.T) {
 	c := call(t, 30*time.Second, lte+", available: [[0s, 4s], [24s, 30s]]}", relayed)
 	c.Finish()
