@@ -23,7 +23,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [repair](repair.md) | Choose between resending and parity by the time that a frame has left. The code stays; the tolerances are now [prices](../docs/deciding.md#repair-and-audio). | |
 | [playout](playout.md) | Play sound and picture at one delay, set by the slowest recent frame. The stretch that was fitted to the score is gone. | `008c406` |
 | [deadline](deadline.md) | Bound a frame's age by the tightest of several rules, none of which assumes what it was not told. | |
-| [long-links](long-links.md) | A satellite is declared. Four ways of measuring it each played frames late. | `32f5c77`, `7fa4fcc`, `ae7ea62`, `47493cd`, `008c406` |
+| [long-links](long-links.md) | A satellite is declared, with its least delay. Four ways of measuring it each played frames late. | `32f5c77`, `7fa4fcc`, `ae7ea62`, `47493cd`, `008c406`, `e2ffe78` |
 | [plain-encoder](plain-encoder.md) | Learn how late an encoder obeys, and send or skip a frame by the size that it is bound to have. Start an estimate again when forged stamps step back. | `4f4a3e9` |
 | [tls](tls.md) | Spread a busy TLS lane over eight connections, and do not take its stragglers for loss. That rule is now in `endpoint/flight`. | |
 
@@ -33,10 +33,10 @@ they were rejected on paper, differed only in a setting, or were tried and never
 |---|---|---|
 | [failover](failover.md) | Join an agreed standby at the first silence, with media behind the Join, and hold no seat there. | `c36a465` |
 | [failover-on-one-objective](failover-on-one-objective.md) | Keep what is known of a link across a move, copy to the standbys when deaf, and owe each receiver the floor. | |
-| [ledgers](ledgers.md) | Each side repeats its whole count until the other is content. | |
+| [ledgers](ledgers.md) | Each side repeats its whole count until the other is content, and waits while answers keep coming. | |
 | [jammed-reports](jammed-reports.md) | Talk to the coordinators in small segments, and keep trying fresh connections for a report. | |
 | [keys](keys.md) | A Noise handshake for each pair, a key for each audience, and a tag for each receiver. | `5dc0bfa` |
-| [slots](slots.md) | Any coordinator grants a slot, the parties carry the grant, and relays summon them. | |
+| [slots](slots.md) | Any coordinator grants a slot, the parties carry the grant, and relays summon them. Only the backend can let an expired token meet a newcomer. | `79c94dc` |
 | [wire-format](wire-format.md) | The sender names the receivers' lanes, and the ticket names the seat. | |
 | [gateway](gateway.md) | Steer a browser's encoder from the page, and halve its picture at low rates. The page is gone; the gateway stays for WHIP and WHEP tools. | |
 | [browser](browser.md) | Run the endpoint in the browser, with its packets inside RTP and a WebSocket to fall back on. Raise a real encoder gently. | |

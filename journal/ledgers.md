@@ -26,3 +26,20 @@ An application that will not wait can give up at once.
 
 In one of 2,000 random calls the ledgers stayed unconfirmed. The restarted coordinators seem to have numbered notes lower than the parties had seen, so new tallies looked stale.
 Since `d6ac864` a tally is read whatever its note's version. That is safe, because it is sealed for one pair of runs and may be heard in any order.
+
+## The party that seemed deaf
+
+In one of 1,800 realistic calls, with no fault, one of four parties gave no verdict on 2,909 frames and confirmed no ledger. The others heard it, so we took it for deaf, and suspected
+its keys or its replay windows. A log of each packet at `37710a5` showed that it dropped none: it was hearing packets 19 s old. Its 3G downlink had fallen to about 100 kbit/s in front of 532 kB of buffer,
+and we had filled that. The tallies were in the queue when the 18 s ran out. Their repeats, each drawing an answer by every path, added 80 kbit/s.
+
+| Option | |
+|---|---|
+| Wait longer for everyone | A dead peer would cost the same. |
+| Wait while the peer is heard | One whose downlink is dead is heard for ever, and will never answer. |
+| **Wait while its echoes of our clock advance, for up to a minute** | That holds at both ends of a queue, and at neither end of an outage. |
+| Guess its count from the time | It would rule on frames that may never have been captured. |
+
+The repeats now slow from ten a second to one. With just these changes that call passes at `37710a5`. Of 96 calls made to find its relatives (one direction falls to between 20 and 120 kbit/s,
+with 500 kB of buffer) 24 left a ledger unconfirmed, and 14 still do. Those are at 20 or 40 kbit/s, which our reports and signs of life alone can fill: the queue outlasts the 27 s that a runner gives, and the
+ledgers say unconfirmed. None did in 209 fresh realistic calls of three or four, nor in 1,000 random ones.

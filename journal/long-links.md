@@ -96,7 +96,7 @@ The credit is at most 275 ms, about the longest geostationary hop, and at most w
 
 ### What a declaration costs
 
-A declaration gives the link's shape and not its length. That is still measured, and a queue that has stood since before the call adds to it. We drew 200 such calls:
+At first a declaration gave the link's shape and not its length. That was measured, and a queue that had stood since before the call added to it. We drew 200 such calls:
 a queue of 30 to 350 ms one way, kept by TCP or by constant traffic. `audit/open/declared-jam.yaml` is one.
 
 | | Calls with a late frame: 100 links of 240 to 290 ms | 100 of 150 to 240 ms | 100 real satellites, bad seconds | `calls/satellite` |
@@ -106,7 +106,17 @@ a queue of 30 to 350 ms one way, kept by TCP or by constant traffic. `audit/open
 | Declared, and believed only while packets rest on the least delay (`113bfc9`) | 3 | 33 | 26.5% | 16.2% |
 | Only the 125 ms that a declaration proves | none, by construction | none | nothing would play | nothing would play |
 
-We expected the third to catch TCP, whose queue only touches its low point. It caught half, and real satellites often failed it. So this is listed as broken.
-No satellite that we know of is in the second column. The cure is a clock that is vouched for, which a dish's GPS can give.
+We expected the third to catch TCP, whose queue only touches its low point. It caught half, and real satellites often failed it.
+
+No rule can mend that: 170 ms each way with a queue of 200 in one gives every measurement the same answer as 270 each way. So **a declaration now gives the length too**, as the least delay of either direction,
+and the measurement can only lower the credit. Left out, it is 238 ms, which light needs to reach any geostationary satellite and return. The runners state a declared link's least delay, as its installer could.
+
+| | Shape only (`e2ffe78`) | With the length |
+|---|---|---|
+| 400 fresh calls like the above, with a late frame | 50 | **0** |
+| Their bad seconds | 79% | 85% |
+| `sweep --satellites 200 --seed 11`, bad seconds | 18.18% | 18.18% |
+
+The default gives up as much as 37 ms of slack, so a satellite with a round trip of over about 580 ms needs its true figure. The call says so.
 
 **A late bug.** A declaration counts once three round trips agree, and with no relay only the mirror gives any, once in 20 s. Such a call was blank for 24 s. A link that looks long now asks the mirror eight times running.

@@ -32,3 +32,12 @@ A call that is refused everywhere sends 0.42 Joins and 0.87 Hellos a second.
 | No failover at all | All three watched relays had died, or the back-off had outlived its reason. |
 | 8 of 1,943 calls that fled a region moved three times or more, now 1 | A stall just after the flight put the new path in doubt, which brought back the relay that was fled. That must now outlive the new path by 400 ms. |
 | 8.4 s to calm down after every relay had stalled for 10 s, now 1.2 s | The coordinators had listed every relay as dead. Parties learned better one relay at a time, and told each other of each change of order. Such a list now changes no ranking. |
+
+## Two late mends
+
+**A new network, with no relay** (`a1f068f`). Paths were laid anew only when the seats changed. A new lane usually brings that about, but a call that knows no relay has no seats, so
+it never tried the new network. Adding a lane now lays them if no relay is known. `TestACallWithNoRelayMovesToANewNetwork` fails without it.
+
+**A restarted relay under a flood** (`500426e`). A relay took media for two seats that it did not have as the sign of a restart, and refused new calls for its first second. That media cannot be
+authenticated, so a flood of garbage gave the same sign. It now counts the seats, and more than twice its capacity is no restart. A stranger who forges just a few still costs new calls that one second, and
+a flood costs the calls that come back their head start. `TestARestartedRelayKeepsItsSeatsForItsCallsButNotForAFlood` has both sides.

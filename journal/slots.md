@@ -42,21 +42,44 @@ what is shown rises strictly, and so does each layer. One real hole was closed: 
 ## A token that has expired
 
 A used token was good for a day more, so that a call could outlast it. A review came back with one, and heard the next two callers under that call's name.
-But a late joiner, or a party that crashed and has a new token, must accept peers whose tokens have expired. Only the last option was built; the others fell to reasoning.
+But a late joiner, or a party that crashed and has a new token, must accept peers whose tokens have expired. The last two options were built.
 
 | Option | |
 |---|---|
 | Parties meet only if their tokens overlap | Shuts out late joiners, and lets in an old token wherever links are sent the day before. |
 | The coordinators' unbroken memory of the stay | The intruder need only never say that it left, and a restart shuts out late joiners. |
-| A claim by which the backend says that it is the same visit | The only one with no gap. But a backend that knows this can use a new name, and any other loses its late joiners. |
-| **Another party's word, passed on by a coordinator** | Needs no memory, but for a crash in a call of two. [The rule](../docs/protocol.md#expiry). |
+| Renewing a token during the call | Every application and page would need a way back to its backend. |
+| Another party's word, passed on by a coordinator (last in `79c94dc`) | Two holders of expired tokens vouch for each other for ever, and a party that vanished vouches for ten minutes. Both let the next callers be heard. |
+| **A claim, `since`, by which the backend says when the visit began** | No gap, and no state: each party compares two badges. [The rule](../docs/protocol.md#expiry). |
 
-For that crash the word must be given beforehand, so parties now check in every four to five minutes. With 700,000 parties that is at most 2,600 Hellos a second at each coordinator, by arithmetic and not measured.
-The same Hello finds a removal that no relay passed on, and lets a crashed party's `party.left` come in ten minutes instead of 12 hours, if a peer saw it fall silent.
+We first chose the word, so that backends need do nothing. But two who linger and two in a long call are the same to everyone except the backend, so no rule without it can be right.
+What the claim costs: if a backend leaves it out, a party that joins or reloads after its peers' tokens expired does not meet them. It is told so, and those who have met carry on.
+An expired holder can still keep a slot and a name, and spoil set-up as any former party can, until its ticket expires a day later.
 
-What it cannot tell apart: two holders of expired tokens who stay on together are a long call, and a party that vanished in the last ten minutes may be about to redial.
-A holder that is shut out can still take a slot, contest a name, and spoil set-up as any former party can, until its ticket expires a day later.
-What it costs: a party that waits alone past its token's expiry needs a new token. So does the survivor of a crash in a call of two, if every coordinator restarted since the last check-in.
+Parties check in every four to five minutes. With 700,000 parties that is at most 2,600 Hellos a second at each coordinator, by arithmetic and not measured.
+That Hello finds a removal that no relay passed on, and lets a crashed party's `party.left` come in ten minutes instead of 12 hours, if a peer saw it fall silent.
+
+## The set-up that took 13.6 s
+
+On virtual machines two of three parties went direct, and the third met nobody for 13.6 s. We suspected TCP's backing off, but in 4,000 simulated calls of three who dial at once,
+at 2 to 10% loss, none took over 4 s. The cause was that two who talk directly hold no seat and, once their last Hello is answered, no connection. A third that cannot reach them itself
+was found only when something else made them ask. That run's records were not examined, so this is the likely cause, with the same symptom.
+
+| A third joins after 25 s, at 2 to 10% loss: 133 calls | Over 5 s | Slowest |
+|---|---|---|
+| Before | 83 | 18.5 s |
+| A Ping with each round of probes, to one of the first three relays | 3 | 9 s |
+| **To the home and to all other watched relays in turn; and a summons if the third still waits** | **0** | **4 s** |
+
+A summons for every third party would have cost each of the others three Hellos, in relayed calls too. Running the tests of slots on hundreds of seeds then found five more:
+
+| Found | Before | Mend |
+|---|---|---|
+| The loser of a clash said Leave once. If that was lost, the winner waited out its silence. | 17 of 3,000 set-ups took 4 to 7 s; now none over 3.4 | A Join frees its device's other slots. |
+| A party that was refused its slot shunned the relay for 5 s more. | Up to 8.7 s to follow a crashed party | That refusal has its own reason. |
+| A device dialled again while its earlier stay lived, and no coordinator knew of that one. | 57 of 300 took over 2.5 s, many for good; now none | The peers that see both ask for a roll call, and the relay summons the run that it drops. |
+| A roll call took the place of the summons that tells a stay that it was replaced. | 1 of 400 random runs | Each kind has its own id. |
+| **A leader that listed false relays hid its removal**, until the other's check-in after 20 s. The test for this passed by the luck of its one seed. | 30 of 40 seeds, once that luck had gone | A party always probes one relay that a coordinator named. |
 
 ## What went wrong
 

@@ -79,7 +79,7 @@ func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wi
 		return r.refuse(q, m, t, wire.Expired), Expired
 	case s.taken(q.now, t, r.config.Offload):
 		s.summon(uint32(q.now/wire.SeatTimeout), q.send) // so that the coordinators learn who is here
-		return r.refuse(q, m, t, wire.SeatTaken), Kept
+		return r.refuse(q, m, t, wire.SlotTaken), Kept
 	case q.from.Browser && !s.browsers[t.Slot].IsValid() && !r.roomForBrowser(q.from, m.Priority):
 		return r.refuse(q, m, t, wire.Full), Kept
 	}

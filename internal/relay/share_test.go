@@ -46,7 +46,7 @@ func TestANewDeviceCannotTakeASlotThatIsInACall(t *testing.T) {
 	r := newRig(t, Config{Capacity: 1})
 	a, b := r.seated(1, 0), r.seated(1, 1)
 	newcomer := r.holder(ticket.Ticket{Call: "c1", Seat: 1, Holder: [8]byte{1}, Expiry: epoch + time.Hour}, 2)
-	if refusal, _ := newcomer.join(wire.Failover).(wire.Refuse); refusal.Why != wire.SeatTaken || !b.reaches(a) {
+	if refusal, _ := newcomer.join(wire.Failover).(wire.Refuse); refusal.Why != wire.SlotTaken || !b.reaches(a) {
 		t.Fatalf("got %+v", refusal)
 	}
 	r.wait(wire.SeatTimeout+time.Second, func() { b.ping() })

@@ -158,7 +158,8 @@ func (s *Seats) refusal(y *Relay, k *Link, m wire.Refuse) {
 		return
 	}
 	retry := max(m.RetryAfter, 10*time.Millisecond)
-	if k.Lanes&^k.Lane.ID.Slot().Lanes() != 0 && k.State == Joining && k.seatedAt == 0 {
+	// A slot is free again in seconds, or we are given another, so that is no reason for the call to shun the relay.
+	if m.Why != wire.SlotTaken && k.Lanes&^k.Lane.ID.Slot().Lanes() != 0 && k.State == Joining && k.seatedAt == 0 {
 		y.excluded = s.Now + idleFor
 	}
 	k.State, k.Lanes, y.Load = Standby, 0, m.Load

@@ -96,11 +96,13 @@ const (
 	Moved
 	// Summoned: the coordinators have news of the call. The Cookie's Tag is the summons's ID.
 	Summoned
+	// SlotTaken: another device of this call was heard in the slot a moment ago.
+	SlotTaken
 	reasons
 )
 
 func (r Reason) String() string {
-	return [reasons]string{"full", "draining", "stale cookie", "expired", "seat taken", "not seated", "moved", "summoned"}[r]
+	return [reasons]string{"full", "draining", "stale cookie", "expired", "seat taken", "not seated", "moved", "summoned", "slot taken"}[r]
 }
 
 // A Topic names a relay that a party wants news of.
