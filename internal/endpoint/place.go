@@ -56,7 +56,7 @@ func (e *Endpoint) Hello() meet.Hello {
 		Region: e.c.Region, Stay: e.place.stay, Device: e.c.Device, Key: e.identity.Public(), Place: e.place.proof,
 		InTouch: e.inTouch(e.port.now), Left: e.ending.reported,
 		Contested: e.place.contestedAt != 0 && e.port.now < e.place.contestedAt+time.Second,
-		Note: note, Seen: e.notes.seen, Removals: len(e.place.removals), Wait: wait && !e.ending.left && e.place.refused == "",
+		Note:      note, Seen: e.notes.seen, Removals: len(e.place.removals), Wait: wait && !e.ending.left && e.place.refused == "",
 	}
 	for slot, p := range e.peers {
 		if p != nil && p.Holder != 0 {
