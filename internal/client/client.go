@@ -42,6 +42,7 @@ type Client struct {
 	end       context.CancelFunc
 	config    *tls.Config
 	dial      Dialer
+	opener    opener
 }
 
 // New returns a client for a party or an operator, whose token has the pin.

@@ -29,7 +29,7 @@ func (c *Client) Deliver(ctx context.Context, addrs []string, token string, r re
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var extra insistence
-	go extra.run(ctx, addrs, func(ctx context.Context, addr string) error {
+	go extra.run(ctx, &c.opener, addrs, func(ctx context.Context, addr string) error {
 		fresh := yielding(c.config, c.dial)
 		defer fresh.End()
 		return fresh.Submit(ctx, addr, token, r)

@@ -25,6 +25,16 @@ func InsistGap(waited time.Duration) time.Duration {
 	return max(insistEvery, waited/insistShare)
 }
 
+// An opener lets a client's reports share its fresh connections. Without it, a process that speaks for thousands of
+// parties answers a slow store with thousands of handshakes a second, which makes it slower.
+type opener struct{ last atomic.Pointer[time.Time] }
+
+// may reports whether to open one now. It never holds back a report that is alone.
+func (o *opener) may() bool {
+	last := o.last.Load()
+	return (last == nil || time.Since(*last) > insistEvery/2) && o.last.CompareAndSwap(last, new(time.Now()))
+}
+
 // insistence submits a report on one fresh connection after another while no coordinator is heard.
 // TCP doubles its wait with each loss, so on a link that drops half of all packets a new connection is often quicker.
 type insistence struct {
@@ -33,11 +43,14 @@ type insistence struct {
 }
 
 // run calls done if the report is acknowledged.
-func (in *insistence) run(ctx context.Context, addrs []string, submit func(context.Context, string) error, done func()) {
+func (in *insistence) run(ctx context.Context, fresh *opener, addrs []string, submit func(context.Context, string) error, done func()) {
 	for turn, waited := rand.Uint(), time.Duration(0); len(addrs) > 0; turn++ {
 		gap := InsistGap(waited)
 		if wait.For(ctx, gap); ctx.Err() != nil || in.answered.Load() {
 			return
+		}
+		if waited += gap; !fresh.may() {
+			continue
 		}
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -47,7 +60,6 @@ func (in *insistence) run(ctx context.Context, addrs []string, submit func(conte
 				done()
 			}
 		}()
-		waited += gap
 	}
 }
 

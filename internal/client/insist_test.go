@@ -18,7 +18,7 @@ func TestFreshConnectionsAreTriedOnlyWhileNobodyAnswers(t *testing.T) {
 			defer cancel()
 			var in insistence
 			var tries atomic.Int32
-			in.run(ctx, three, func(ctx context.Context, _ string) error {
+			in.run(ctx, new(opener), three, func(ctx context.Context, _ string) error {
 				if tries.Add(1) == 5 {
 					return c.fifth
 				}
@@ -30,4 +30,26 @@ func TestFreshConnectionsAreTriedOnlyWhileNobodyAnswers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestManyWaitingReportsOpenNoMoreConnectionsThanAFew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds = 20
+		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+		defer cancel()
+		var shared opener
+		var tries atomic.Int32
+		for range 1000 {
+			go new(insistence).run(ctx, &shared, three, func(ctx context.Context, _ string) error {
+				tries.Add(1)
+				<-ctx.Done()
+				return ctx.Err()
+			}, cancel)
+			time.Sleep(time.Millisecond)
+		}
+		<-ctx.Done()
+		if n := tries.Load(); n < seconds/2 || n > 2*seconds {
+			t.Errorf("%d fresh connections in %d s", n, seconds)
+		}
+	})
 }
