@@ -182,6 +182,9 @@ func (d *Downlinks) Describe(at time.Duration, newest uint32, r *body.Report) {
 		}
 		share := k.share(now, r.For, whole)
 		m.Last, m.Rate, m.Level, m.Usual, m.Limit = share*m.Last, share*m.Rate, share*m.Level, share*m.Usual, share*m.Limit
+		if m.Depth < leg.Guess().Depth { // it has overflowed, and the senders' frames may come all at once
+			m.Depth *= share
+		}
 		r.Legs = append(r.Legs, body.Leg{
 			Lane: k.key.Near.Lane, Behind: uint16(newest - s.counter), Stamp: s.stamp,
 			Wait: time.Duration((s.wait + 0.0005) * 1e9), Since: time.Duration((now - s.arrived) * 1e9), Model: m,
