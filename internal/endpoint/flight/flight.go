@@ -130,6 +130,9 @@ func (p *Path) Suspect(now Seconds) bool {
 	return p.up != nil && p.State == route.Open && p.down.forecast.Age > p.up.forecast.Age+unreported && (p.Leaving || p.doubtedAt > 0 && now-p.doubtedAt < lasts)
 }
 
+// Shaken reports that it is in doubt, or was so lately that no report can have said what that cost.
+func (p *Path) Shaken(now Seconds) bool { return p.doubtedAt > 0 && now-p.doubtedAt < p.trip }
+
 // Collapsed reports that one of its legs is at a small part of its usual rate.
 func (p *Path) Collapsed() bool {
 	const part = 0.3

@@ -21,6 +21,8 @@ type Outlook struct {
 	Untried bool
 	// Suspect says that the relay may have gone bad, and that feedback is too late to tell.
 	Suspect bool
+	// Shaken says that the path is in doubt, or just was. What is on it may be lost, and that would be heard of too late.
+	Shaken bool
 	// Restarting says that the picture has stood still since a leg collapsed. Its queue hides any loss that came with the fall.
 	Restarting bool
 }
@@ -50,6 +52,10 @@ const ( // searched
 	audioWorth = 3.0
 	audioLeast = 0.01
 	audioHope  = 0.015
+	// On a shaken path it gets a second copy in its lastChance, when the path is likeliest to be back.
+	lastChance = 0.04
+	// That is only for under shakenPrice, since the doubt may as well be a dip in the rate.
+	shakenPrice = 0.005
 )
 
 // Known is the chance of failing from which a loss counts as certain.
@@ -100,6 +106,8 @@ func (o *Outlook) WantsAudio(age, sinceCopy leg.Seconds, missing, bytes float64)
 	switch {
 	case missing >= Known:
 		return atBest+audioHope > 0
+	case o.Shaken && atBest > 0 && atBest < lastChance && sinceCopy > lastChance && o.Price*bytes < shakenPrice:
+		return true
 	case missing < audioLeast+o.Price*bytes/audioWorth || atBest < 0:
 		return false
 	}
