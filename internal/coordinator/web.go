@@ -45,7 +45,7 @@ func (s *server) webRoutes() http.Handler {
 			mux.ServeHTTP(w, r)
 			return
 		}
-		w.Header().Set("Access-Control-Allow-Methods", "POST, PUT")
+		w.Header().Set("Access-Control-Allow-Methods", "OPTIONS, POST, PUT")
 		w.Header().Set("Access-Control-Allow-Headers", "Authorization")
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)

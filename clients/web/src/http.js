@@ -22,6 +22,9 @@ export async function request(method, url, token, body, how) {
   }
 }
 
+/** Opens the connection and gets the browser's leave to send a token, which saves a first request two to four round trips. */
+export const warm = url => request('OPTIONS', url, 'none');
+
 export const sleep = ms => new Promise(wake => setTimeout(wake, ms));
 
 /** How long to wait after a run of failures: 0.1 s, doubling to 3, and never less than was asked. */

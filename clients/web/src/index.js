@@ -1,7 +1,7 @@
 // Harborline in a browser. ../index.d.ts documents this API.
 import {film} from './camera.js';
 import {Connection} from './connection.js';
-import {CallError} from './http.js';
+import {CallError, warm} from './http.js';
 import {deliver, device, hold, keep, resubmit, toss} from './outbox.js';
 
 export {CallError, resubmit};
@@ -66,6 +66,7 @@ export class Call extends EventTarget {
     this.#worker.onmessage = ({data}) => this.#news[data.do]?.(data);
     this.#worker.onerror = ({message}) => this.#fail(new CallError(message ? 'crashed' : 'download', message));
     for (const {promise} of [this.#loaded, this.#welcomed, this.#settled]) promise.catch(() => {});
+    for (const url of this.#options.urls) warm(`${url}/v1/hello`);
     resubmit();
   }
 
