@@ -128,6 +128,7 @@ func (l *Log) crossed(now Seconds, k *link, p *Packet, at uint16, fate func(behi
 // Report takes a peer's report.
 func (l *Log) Report(now Seconds, slot wire.Slot, r *body.Report) {
 	newest := l.packet(r.Newest)
+	defer l.peers[slot].nothingSince(now, newest, r.Now.Seconds())
 	if newest == nil {
 		return
 	}
@@ -151,6 +152,17 @@ func (l *Log) Report(now Seconds, slot wire.Slot, r *body.Report) {
 	})
 }
 
+// nothingSince takes a report's word that nothing after newest had arrived by the given time. That is news
+// even if newest itself has been forgotten, as in a long stall, provided that the peer is where we send.
+func (p *peer) nothingSince(now Seconds, newest *Packet, at Seconds) {
+	for _, path := range p.paths {
+		flight := path.down.Flight()
+		if path.HeardAt == now && len(flight) > 0 && (newest == nil || flight[0].Counter > newest.Counter) {
+			path.down.Quiet(min(at, now)-path.Transit-longestGuess, path.Relay)
+		}
+	}
+}
+
 // reported takes a report on the leg by which p was the last packet to arrive.
 func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 	i := slices.IndexFunc(p.paths, func(path *Path) bool { return path.Far.Lane == news.Lane })
@@ -168,6 +180,9 @@ func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 		entered = p.Left
 	}
 	k, left := path.down, min(entered+news.Wait.Seconds(), now)
+	if news.Wait.Seconds() > overtakingElsewhere {
+		k.Unmove(&p.Packet)
+	}
 	n := slices.Index(k.Flight(), &p.Packet) + 1
 	if path.newest = p.Counter; n > 0 {
 		k.Model, k.reported = news.Model, p

@@ -224,7 +224,7 @@ func (e *Estimator) Observe(s Sample) {
 	}
 	lost := s.Fate == Lost || s.Fate == Unknown && e.loss.share() > flood
 	e.police(s, lost)
-	if e.delay.known {
+	if e.delay.known && !e.Reliable { // TCP does its own yielding, and its resends look like a queue
 		e.others.add(s, &e.delay, &e.rate)
 	}
 	if s.Fate == Lost && e.loss.overflowed {
@@ -278,7 +278,7 @@ func (e *Estimator) police(s Sample, lost bool) {
 		e.policer.pass(s, s.Arrived-s.Entered)
 	case !lost:
 		e.policer.pass(s, e.last.Arrived-e.last.Entered)
-	case !e.others.yielding && e.policer.drop(s.Entered, e.rate.level):
+	case !e.others.yielding && e.last.Arrived-e.last.Entered-e.delay.base() < deepWait && e.policer.drop(s.Entered, e.rate.level):
 		e.loss = newLoss(Model{Run: 1, Depth: e.loss.depth})
 	}
 }
@@ -301,6 +301,7 @@ func (e *Estimator) measure(s Sample) {
 		return
 	}
 	gap, gate := s.Arrived-e.last.Arrived, jitterGate*e.delay.jitter+leastGate
+	e.shaper.age(gap)
 	if e.spilled && e.since.bytes/gap < e.rate.fast.rate() && e.since.bytes/gap > e.rate.fast.rate()/4 {
 		return
 	}
@@ -317,7 +318,7 @@ func (e *Estimator) measure(s Sample) {
 		took, stretched := min(gap, since/least), gap > s.Entered-e.last.Entered+2*tick
 		waited := e.last.Arrived-e.last.Entered-e.delay.least > leastGate/2
 		if stretched && waited && e.since.doubtful == 0 {
-			e.shaper.see(s.Arrived, e.train.carried(0), over-e.train.from, since/gap)
+			e.shaper.see(e.train.carried(0), over-e.train.from, since/gap)
 		}
 		if faster := took < since/e.rate.fast.rate(); faster && (waited || e.shaper.burst < leastBurst) || !faster && stretched {
 			e.rate.add(s.Arrived, since, took, true)

@@ -1,6 +1,10 @@
 package leg
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 // A Packet is one that the sender has put on its legs.
 type Packet struct {
@@ -39,8 +43,8 @@ const (
 type Forecast struct {
 	Model
 	Futures [Futures]Future
-	// Age is that of the news that it rests on.
-	Age Seconds
+	// Age is that of the news that it rests on, and Promptest the least that that has lately been.
+	Age, Promptest Seconds
 	// Allowance is the most bytes that a policer would pass in the next Horizon.
 	Allowance float64
 }
@@ -61,7 +65,7 @@ const ( // searched
 	highSpread = 1.0
 	highWeight = 0.25
 	// A pause that is known to have lasted so long goes on for so many times as long.
-	expectedHold = 0.5
+	expectedHold = 0.3
 	lowHold      = 1.5
 	outHold      = 1.5
 	outLeast     = 0.15
@@ -107,6 +111,9 @@ type Queue struct {
 	Reactive bool
 
 	flight []*Packet
+	// left is what was in flight when the media moved, and leftFree was free then. Both are kept until there is news.
+	left     []*Packet
+	leftFree Seconds
 	// free is when the last packet that there is news of left, waited how long that took, and asOf how far the news reaches.
 	free, waited, asOf Seconds
 	// promptest is the least age that news has lately had.
@@ -171,7 +178,7 @@ func (q *Queue) Left(n int, at Seconds) {
 		return
 	}
 	q.usualAge += (q.flight[len(q.flight)-1].Sent - q.flight[n-1].Sent - q.usualAge) * 0.05
-	q.movedAt = 0
+	q.movedAt, q.left = 0, nil
 	q.free, q.waited, q.untried = at, at-q.enters(q.flight[n-1]), false
 	if q.doubtTo > 0 && q.flight[n-1].Sent > q.doubtFrom {
 		q.worst = max(q.worst, q.waited)
@@ -184,9 +191,14 @@ func (q *Queue) Left(n int, at Seconds) {
 // The rest has taken its turn on a first leg, and never reaches a second. Died says that the old relay did not merely ask to be left.
 func (q *Queue) Moved(now Seconds, relay string, died bool) {
 	kept, free := []*Packet(nil), q.free
+	if q.left == nil {
+		q.leftFree = free
+	}
 	for _, p := range q.flight {
 		if p.Relay == relay || !q.Second && kept != nil {
 			kept = append(kept, p)
+		} else if q.Second && died {
+			q.left = append(q.left, p)
 		}
 		if !p.Dropped && (p.Relay == relay || !q.Second) {
 			free = max(free, q.enters(p)) + p.Bytes/q.Level
@@ -197,6 +209,16 @@ func (q *Queue) Moved(now Seconds, relay string, died bool) {
 	}
 	q.movedAt, q.fledAt, q.fledTo = now, now, relay
 	q.flight, q.free, q.asOf, q.judged, q.untried = kept, free, now, true, died
+}
+
+// Unmove takes the news that p, which was given up with its relay, has come through a queue on this leg after all.
+// So it was the leg that failed, and all that was sent is still in it.
+func (q *Queue) Unmove(p *Packet) {
+	if slices.Contains(q.left, p) {
+		q.flight = append(q.left, q.flight...)
+		slices.SortFunc(q.flight, func(a, b *Packet) int { return cmp.Compare(a.Counter, b.Counter) })
+		q.left, q.free, q.movedAt, q.asOf = nil, q.leftFree, 0, q.leftFree
+	}
 }
 
 // Fled reports that p went by a relay which has since been left. Late news of it shows that relay's trouble, and not the leg's.
@@ -242,6 +264,7 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 	}
 	// Trouble on the way back matters only as far as it has kept news away.
 	q.promptest = min(q.promptest+0.0002, max(age, 0.01))
+	f.Promptest = q.promptest
 	late := clamp((age-q.promptest-lateNews)/lateNews, 0, 1)
 	rate := q.expected(age)
 	held := clamp(2*q.usualAge-1, 0, 1) // news that is always late is no sign of a fall

@@ -7,7 +7,7 @@ const ( // searched
 	sameRate   = 0.08
 	leastBurst = 500.0
 	// A burst that is not seen again fades over burstMemory.
-	burstMemory = 30.0
+	burstMemory = 2.0
 )
 
 // A shaper, such as Linux's tbf, saves up idle time, and then lets a burst through at once. The speed of those bytes
@@ -15,14 +15,15 @@ const ( // searched
 type shaper struct {
 	burst float64
 	rate  Rate
-	at    Seconds
 }
 
 // see takes a train of so many bytes that took so long, and the rate at which its tail left.
-func (s *shaper) see(at Seconds, bytes float64, took Seconds, rate Rate) {
-	s.burst *= 1 - fade(clamp(at-s.at, 0, 1), burstMemory)
+func (s *shaper) see(bytes float64, took Seconds, rate Rate) {
 	if early := bytes - (1+sameRate)*rate*took; early > leastBurst && math.Abs(math.Log(rate/s.rate)) < sameRate {
 		s.burst = max(s.burst, bytes-rate*took)
 	}
-	s.rate, s.at = rate, at
+	s.rate = rate
 }
+
+// age lets the burst fade. Trains that fit in it say nothing, so a burst that was imagined would otherwise hide the leg's rate for good.
+func (s *shaper) age(passed Seconds) { s.burst *= 1 - fade(passed, burstMemory) }

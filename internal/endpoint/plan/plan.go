@@ -47,7 +47,7 @@ type Receiver struct {
 	// Owed is the kbit by which what it has lately had falls short of the floor.
 	Owed float64
 
-	likeliest, sharp, wanted, floor, floorWorth float64
+	blind, likeliest, sharp, wanted, floor, floorWorth float64
 }
 
 // A Path is one way to a receiver.

@@ -18,13 +18,15 @@ const ( // searched
 	gapSquare  = 0.3
 	longestGap = 5.0
 	// A costly reference must be paid for sooner or later, so each frame's worth of it is worth restartWorth.
-	restartWorth = 0.4
+	restartWorth = 0.8
 	// A picture is sharp at sharpShare of the room, or at sharpKbps. Each part of the way there is worth sharpness more.
 	sharpness  = 1.1
 	sharpShare = 0.6
 	sharpKbps  = 1250.0
 	// After a dip, catchUp times what the picture has lately lacked is wanted too.
 	catchUp = 0.7
+	// Once news is blindAfter later than it can be, more than that is worth nothing: it may all be going into a leg that has stopped.
+	blindAfter = 0.4
 	// The floor is a promise. Once owedFully kbit of it are owed, a frame at the floor is worth floorWorth more.
 	// The debt is repaid over repayWithin, as far as there is room, and not behind a queue of repayQueue of the time to the deadline.
 	floorWorth  = 2.5
@@ -32,11 +34,9 @@ const ( // searched
 	repayWithin = 1.5
 	repayQueue  = 0.18
 
-	// A queue costs its square, scaled so that on an idle leg the best frame takes evenQueue, or slackShare
-	// of the time to its deadline. Past steepestQueue the cost is linear: it is then only time to drain.
-	evenQueue     = 0.032
-	leastEven     = 1.0
-	slackShare    = 0.33
+	// A queue costs its square, scaled so that on an idle leg the best frame takes evenQueue.
+	// Past steepestQueue the cost is linear: it is then only time to drain.
+	evenQueue     = 0.034
 	steepestQueue = 0.4
 	// What is sent into an outage costs outPrice for each second that it will take to drain.
 	// The first outFree bytes of a frame go in any case: they are how the picture comes back.
@@ -50,6 +50,8 @@ const ( // searched
 	// So does a restless leg, by up to spreadHaste, since all that waits there is late after a deep dip. It is half that at wideSpread.
 	spreadHaste = 1.1
 	wideSpread  = 0.15
+	// So does a thin leg, by thinHaste times the part that audio and headers take, since that part cannot give way in a dip.
+	thinHaste = 3.0
 	// ambientShare of other people's queue counts as ours. Each Mbit/s also costs ambientPrice for each
 	// second of it, and crowdPrice times the square of the loss, so that many who share a link all yield.
 	ambientShare = 0.25
@@ -65,8 +67,8 @@ const ( // searched
 
 	// A frame is as likely late as not when it is due lateMargin before its deadline. The doubt is lateBlur,
 	// the jitter, and sizeBlur of the time that it takes, since an encoder only roughly obeys.
-	lateMargin = 0.004
-	lateBlur   = 0.002
+	lateMargin = 0.001
+	lateBlur   = 0.0005
 	sizeBlur   = 0.15
 	// Each second of delay costs delayPrice, and all packets being lost would cost lossPrice.
 	delayPrice = 2.0
@@ -90,7 +92,7 @@ func wireBytes(kbps float64) float64 {
 // worth is what a receiver gains from a frame of the given bitrate.
 func (r *Receiver) worth(kbps, cost float64) float64 {
 	gap := min(float64(r.Skipped), longestGap)
-	return showing + restartWorth*(cost-1) + (gapWorth+gapSquare*gap)*gap + math.Log(kbps/frame.MinKbps) + sharpness*min(kbps, r.wanted)/r.sharp +
+	return showing + restartWorth*(cost-1) + (gapWorth+gapSquare*gap)*gap + math.Log(kbps/frame.MinKbps) - r.blind*math.Log(max(kbps/r.wanted, 1)) + sharpness*min(kbps, r.wanted)/r.sharp +
 		r.floorWorth*min(kbps, r.floor)/frame.MinKbps
 }
 
@@ -98,6 +100,7 @@ func (r *Receiver) worth(kbps, cost float64) float64 {
 func (r *Receiver) prepare() {
 	r.likeliest = 1e-9
 	room, calm := 0.0, 0.0
+	r.blind = 1
 	for i := range r.Paths {
 		p := &r.Paths[i]
 		level, spread, wait := usable(p.Down), p.Down.Spread, p.Down.Futures[leg.Expected].Wait
@@ -108,8 +111,8 @@ func (r *Receiver) prepare() {
 			}
 			level, p.loss, p.jitter = min(level, usable(p.Up)), 1-(1-p.loss)*(1-p.Up.Loss), max(p.jitter, p.Up.Jitter)
 		}
-		even := min(evenQueue, max(slackShare*(Deadline-p.Transit), leastEven*evenQueue))
-		p.dearness = (1 + lossHaste*p.loss + severeHaste*max(p.loss-severeLoss, 0) + spreadHaste*spread*spread/(spread*spread+wideSpread*wideSpread)) / (even * even)
+		p.dearness = (1 + thinHaste*overheadKbps*125/level + lossHaste*p.loss + severeHaste*max(p.loss-severeLoss, 0) + spreadHaste*spread*spread/(spread*spread+wideSpread*wideSpread)) / (evenQueue * evenQueue)
+		r.blind = min(r.blind, ramp((p.Down.Age-p.Down.Promptest)/blindAfter))
 		calm = max(calm, 1-wait/(repayQueue*max(Deadline-p.Transit, Interval)))
 		r.likeliest, room = max(r.likeliest, p.Alive), max(room, level*(1-p.loss)/125-overheadKbps)
 	}

@@ -9,8 +9,9 @@ import (
 
 // The figures behind these are in journal/playout.md.
 const (
-	// lastCall leaves a driver's timer time to be late without costing the frame.
-	lastCall = frame.Deadline - 5*time.Millisecond
+	// A driver's timer may be late. It is left what it has lately needed, within these bounds, so that this does not cost the frame.
+	leastLeeway, firstLeeway, mostLeeway = time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond
+	forgetTardy                          = 0.001
 	// settle is how long after the first frame lateness is that of setting up, and says nothing of the path.
 	settle = 500 * time.Millisecond
 	// The slowest transit is forgotten at 12 ms a second, and the quickest at 10.
@@ -45,13 +46,18 @@ type Pace struct {
 	first, latest, steered, shown time.Duration
 	// showing is when that picture was captured.
 	showing time.Duration
+	// tardy is a fading peak of how late the application has read a frame.
+	tardy time.Duration
 }
+
+// lastCall is the greatest age at which a frame is ever due.
+func (p *Pace) lastCall() time.Duration { return frame.Deadline - leastLeeway - p.tardy }
 
 // ready learns from a frame that has become whole.
 func (p *Pace) ready(now, lead, captured time.Duration) {
 	transit := now - captured
 	if !p.started {
-		*p = Pace{delay: transit + margin, quickest: transit, started: true, first: now, steered: now, shown: now - stretch}
+		*p = Pace{delay: transit + margin, quickest: transit, started: true, first: now, steered: now, shown: now - stretch, tardy: firstLeeway}
 	}
 	switch passed := now - p.latest; {
 	case now < p.first+settle:
@@ -74,7 +80,8 @@ func (p *Pace) played(now, lead time.Duration, kind event.Kind, captured, due ti
 	} else {
 		p.shown, p.showing = due, captured
 	}
-	limit := lastCall - lead
+	p.tardy = max(p.tardy-scale(now-p.steered, forgetTardy), min(now-due, mostLeeway), 0)
+	limit := p.lastCall() - lead
 	aim := min(p.slowest+margin, p.quickest+scale(limit-p.quickest, deepest), limit)
 	passed := now - p.steered
 	p.delay += min(max(aim-p.delay, -scale(passed, mostFaster)), scale(passed, mostSlower))
@@ -87,19 +94,19 @@ func (p *Pace) audioDue(lead time.Duration, f *Frame, hole bool) time.Duration {
 	if hole {
 		delay += patience
 	}
-	return f.Captured + min(delay, lastCall-lead)
+	return f.Captured + min(delay, p.lastCall()-lead)
 }
 
 // videoDue spaces the frames in hand evenly, so that the newest is in step with its sound.
 // The last is held back if its successor is overdue, to cut the coming stall in two.
 func (p *Pace) videoDue(lead time.Duration, inHand []Frame) time.Duration {
 	newest := inHand[len(inHand)-1].Captured
-	inStep := newest + min(p.delay+toSpeaker, max(lastCall-lead-spare, p.quickest+margin))
+	inStep := newest + min(p.delay+toSpeaker, max(p.lastCall()-lead-spare, p.quickest+margin))
 	gap := min((inStep-p.shown)/time.Duration(len(inHand)), stretch)
 	if successor := newest + (newest - p.showing); len(inHand) == 1 && successor+p.quickest < inStep {
 		gap = stretch
 	}
-	return min(p.shown+gap, inHand[0].Captured+lastCall-lead)
+	return min(p.shown+gap, inHand[0].Captured+p.lastCall()-lead)
 }
 
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

@@ -15,6 +15,8 @@ const (
 	// A downlink that a sender has left is reported on for lingers, and forgotten after forgotten.
 	lingers   = 1.0
 	forgotten = 20.0
+	// Even audio alone comes oftener than longestGap, so a longer one is a stall, which a sender will come back from.
+	longestGap = 0.05
 	// mostDownlinks is more than a party's lanes and relays call for.
 	mostDownlinks = 16
 )
@@ -23,7 +25,9 @@ const ( // searched
 	sizeWeight = 0.25
 	// A sender's use of a downlink is its mean over useMemory. It is left room to grow by headroom.
 	useMemory = 0.3
-	headroom  = 1.15
+	headroom  = 1.25
+	// What it has used is kept for it for claimMemory, since one that has paused for a queue will be back when that has drained.
+	claimMemory = 2.0
 )
 
 // Downlinks estimates a party's downlinks from the stamps on all that comes by them, whoever sent it,
@@ -44,6 +48,8 @@ type downlink struct {
 	senders          [wire.MaxParties]sender
 	// size is that of a recent packet, and so the best guess at a lost one's.
 	size float64
+	// control is the bytes of all but media in about the second before controlAt. No sender allows for those.
+	control, controlAt float64
 }
 
 // A sender is the newest packet from one party, and the rate at which its packets come.
@@ -52,10 +58,11 @@ type sender struct {
 	stamp         uint16
 	wait, arrived leg.Seconds
 	use           leg.Rate
+	// claim is the largest part of the leg that it has lately used.
+	claim float64
 }
 
 func (s *sender) useAt(now leg.Seconds) leg.Rate {
-	const longestGap = 0.05 // even audio alone comes oftener, so a longer one is a stall, which a sender will come back from
 	return s.use * math.Exp(-min(now-s.arrived, longestGap)/useMemory)
 }
 
@@ -74,6 +81,9 @@ func (d *Downlinks) Control(at time.Duration, by route.Path, stamp wire.Stamp, b
 	}
 	k, now := d.links[i], at.Seconds()
 	entered := k.clock(now, stamp)
+	if by.Relay != "" {
+		k.control, k.controlAt = k.control*math.Exp(k.controlAt-now)+float64(bytes), now
+	}
 	if by.Relay == "" { // it has no stamp, so take it to have waited as long as the last packet
 		entered = k.entered + max(now-k.arrived-float64(bytes)/k.Model().Rate, 0)*max(1-k.senders[by.Far.Lane.Slot()].wait/leg.Horizon, 0)
 	}
@@ -117,7 +127,8 @@ func (d *Downlinks) Media(at time.Duration, by route.Path, counter uint32, stamp
 	s := &k.senders[by.Far.Lane.Slot()]
 	*s = sender{
 		counter: counter, stamp: uint16(stamp.Clock), wait: max(now-entered-base, 0), arrived: now,
-		use: s.useAt(now) + float64(bytes*(1+min(missing, 1)))/useMemory,
+		use:   s.useAt(now) + float64(bytes*(1+min(missing, 1)))/useMemory,
+		claim: s.claim * math.Exp(-min(now-s.arrived, longestGap)/claimMemory),
 	}
 	return missing > 0
 }
@@ -180,7 +191,7 @@ func (d *Downlinks) Describe(at time.Duration, newest uint32, r *body.Report) {
 		if m.Limit > 0 {
 			whole = min(whole, m.Limit)
 		}
-		share := k.share(now, r.For, whole)
+		share := k.share(now, r.For, whole) * max(1-k.control/whole, 0.5)
 		m.Last, m.Rate, m.Level, m.Usual, m.Limit = share*m.Last, share*m.Rate, share*m.Level, share*m.Usual, share*m.Limit
 		if m.Depth < leg.Guess().Depth { // it has overflowed, and the senders' frames may come all at once
 			m.Depth *= share
@@ -198,7 +209,8 @@ func (k *downlink) share(now leg.Seconds, of wire.Slot, rate leg.Rate) float64 {
 	claims := room[:0]
 	for slot := range k.senders {
 		if s := &k.senders[slot]; wire.Slot(slot) != of && s.use != 0 && now-s.arrived < lingers {
-			claims = append(claims, headroom*s.useAt(now)/rate)
+			s.claim = min(max(s.claim, headroom*s.useAt(now)/rate), 0.5)
+			claims = append(claims, s.claim)
 		}
 	}
 	slices.Sort(claims)
