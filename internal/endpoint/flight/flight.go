@@ -29,6 +29,10 @@ const (
 	longestGuess          = 0.3
 )
 
+const ( // searched
+	xBack = 1.0
+)
+
 // A Path is a candidate, with what sending on it has shown.
 type Path struct {
 	route.Candidate
@@ -324,6 +328,11 @@ func (l *Log) Reroute(now Seconds, from, to *Path) {
 		}
 		to.down.Model = to.down.Within(leg.SlowStart / senders)
 	}
+	if xBack > 0 && from.Relay != to.Relay && to.Relay != "" {
+		if up, down := to.up.Reprieve(to.Relay), to.down.Reprieve(to.Relay); up || down {
+			return
+		}
+	}
 	if from.Relay == to.Relay || from.State == route.Open && from.Failing < 1 && !from.Stranded {
 		return
 	}
@@ -332,7 +341,7 @@ func (l *Log) Reroute(now Seconds, from, to *Path) {
 	}
 	for _, k := range [...]*link{to.up, to.down} {
 		if k != nil && now-k.AsOf() > to.trip/2 {
-			k.Moved(now, to.Relay, !from.Leaving)
+			k.Moved(now, from.Relay, to.Relay, !from.Leaving)
 		}
 	}
 }

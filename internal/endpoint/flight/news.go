@@ -181,7 +181,7 @@ func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 	}
 	k, left := path.down, min(entered+news.Wait.Seconds(), now)
 	if news.Wait.Seconds() > overtakingElsewhere {
-		k.Unmove(&p.Packet)
+		k.Reprieve(p.Relay)
 	}
 	n := slices.Index(k.Flight(), &p.Packet) + 1
 	if path.newest = p.Counter; n > 0 {

@@ -111,9 +111,8 @@ type Queue struct {
 	Reactive bool
 
 	flight []*Packet
-	// left is what was in flight when the media moved, and leftFree was free then. Both are kept until there is news.
-	left     []*Packet
-	leftFree Seconds
+	// before is how things stood before the media moved, until there is news.
+	before *stay
 	// free is when the last packet that there is news of left, waited how long that took, and asOf how far the news reaches.
 	free, waited, asOf Seconds
 	// promptest is the least age that news has lately had.
@@ -178,7 +177,7 @@ func (q *Queue) Left(n int, at Seconds) {
 		return
 	}
 	q.usualAge += (q.flight[len(q.flight)-1].Sent - q.flight[n-1].Sent - q.usualAge) * 0.05
-	q.movedAt, q.left = 0, nil
+	q.movedAt, q.before = 0, nil
 	q.free, q.waited, q.untried = at, at-q.enters(q.flight[n-1]), false
 	if q.doubtTo > 0 && q.flight[n-1].Sent > q.doubtFrom {
 		q.worst = max(q.worst, q.waited)
@@ -189,16 +188,16 @@ func (q *Queue) Left(n int, at Seconds) {
 
 // Moved takes the news that the leg is well, and that only what was sent to the given relay will be heard of.
 // The rest has taken its turn on a first leg, and never reaches a second. Died says that the old relay did not merely ask to be left.
-func (q *Queue) Moved(now Seconds, relay string, died bool) {
+func (q *Queue) Moved(now Seconds, from, relay string, died bool) {
 	kept, free := []*Packet(nil), q.free
-	if q.left == nil {
-		q.leftFree = free
+	if q.before == nil && died {
+		q.before = &stay{relay: from, free: q.free, asOf: q.asOf}
 	}
 	for _, p := range q.flight {
 		if p.Relay == relay || !q.Second && kept != nil {
 			kept = append(kept, p)
-		} else if q.Second && died {
-			q.left = append(q.left, p)
+		} else if q.before != nil {
+			q.before.flight = append(q.before.flight, p)
 		}
 		if !p.Dropped && (p.Relay == relay || !q.Second) {
 			free = max(free, q.enters(p)) + p.Bytes/q.Level
@@ -211,14 +210,24 @@ func (q *Queue) Moved(now Seconds, relay string, died bool) {
 	q.flight, q.free, q.asOf, q.judged, q.untried = kept, free, now, true, died
 }
 
-// Unmove takes the news that p, which was given up with its relay, has come through a queue on this leg after all.
-// So it was the leg that failed, and all that was sent is still in it.
-func (q *Queue) Unmove(p *Packet) {
-	if slices.Contains(q.left, p) {
-		q.flight = append(q.left, q.flight...)
-		slices.SortFunc(q.flight, func(a, b *Packet) int { return cmp.Compare(a.Counter, b.Counter) })
-		q.left, q.free, q.movedAt, q.asOf = nil, q.leftFree, 0, q.leftFree
+// A stay is what was known of a leg when its relay was given up for dead.
+type stay struct {
+	relay      string
+	flight     []*Packet
+	free, asOf Seconds
+}
+
+// Reprieve takes the news that a relay is alive, and reports whether it had been given up. If so, it may have
+// been the leg that failed, and all that was sent may still be in it.
+func (q *Queue) Reprieve(relay string) bool {
+	was := q.before
+	if was == nil || was.relay != relay {
+		return false
 	}
+	q.flight = append(was.flight, q.flight...)
+	slices.SortStableFunc(q.flight, func(a, b *Packet) int { return cmp.Compare(a.Sent, b.Sent) })
+	q.before, q.free, q.asOf, q.movedAt, q.fledAt, q.untried = nil, was.free, was.asOf, 0, 0, false
+	return true
 }
 
 // Fled reports that p went by a relay which has since been left. Late news of it shows that relay's trouble, and not the leg's.
