@@ -25,12 +25,7 @@ const (
 	// firstDelay is assumed of a path that nothing has timed, and firstTrip of its reports.
 	firstDelay, firstTrip = 0.06, 0.15
 	barelyInTime          = 0.345
-	restlessSpread        = 0.15
 	longestGuess          = 0.3
-)
-
-const ( // searched
-	xBack = 1.0
 )
 
 // A Path is a candidate, with what sending on it has shown.
@@ -328,16 +323,13 @@ func (l *Log) Reroute(now Seconds, from, to *Path) {
 		}
 		to.down.Model = to.down.Within(leg.SlowStart / senders)
 	}
-	if xBack > 0 && from.Relay != to.Relay && to.Relay != "" {
+	if from.Relay != to.Relay && to.Relay != "" { // a false alarm leaves no trace
 		if up, down := to.up.Reprieve(to.Relay), to.down.Reprieve(to.Relay); up || down {
 			return
 		}
 	}
 	if from.Relay == to.Relay || from.State == route.Open && from.Failing < 1 && !from.Stranded {
 		return
-	}
-	if to.up != nil && to.State == route.Doubted && to.up.Spread > restlessSpread { // no relay has answered, so a restless uplink may be in a dip
-		to.up.Model = to.up.Within(max(to.up.Level/2, leg.Guess().Level/2))
 	}
 	for _, k := range [...]*link{to.up, to.down} {
 		if k != nil && now-k.AsOf() > to.trip/2 {

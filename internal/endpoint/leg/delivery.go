@@ -11,18 +11,21 @@ const ( // searched
 	fullWait = 0.04
 	// SlowStart is about what a new TCP connection carries in its first round trips.
 	SlowStart = 85000.0
+	// A leg that is never full is given as hopeRise more each second, up to mostHope. An idle one would otherwise never be tried.
+	hopeRise = 0.2
+	mostHope = 280000.0
 )
 
 // delivery bounds the rate of a leg over TCP by what it has delivered. Packets leave
 // such a leg in bunches, whenever a hole is filled, so their spacing overstates it.
 type delivery struct {
-	most        Rate
+	most, hope  Rate
 	from, bytes float64
 	// leastWait is that of the window so far.
 	leastWait Seconds
 }
 
-func newDelivery() delivery { return delivery{most: SlowStart, from: math.NaN()} }
+func newDelivery() delivery { return delivery{most: SlowStart, hope: SlowStart, from: math.NaN()} }
 
 // arrived takes a timed packet, whose bytes have been counted.
 func (d *delivery) arrived(at, wait Seconds) {
@@ -34,8 +37,10 @@ func (d *delivery) arrived(at, wait Seconds) {
 	case math.IsNaN(lasted):
 	case d.leastWait > fullWait:
 		d.most = max(min(d.most, (d.most+rate)/2), rate, SlowStart/2)
+		d.hope = SlowStart
 	default:
-		d.most = max(d.most*(1-fade(deliveryWindow, deliveryMemory)), deliveryGain*rate, SlowStart)
+		d.hope = min(d.hope*(1+hopeRise*min(lasted, 1)), mostHope)
+		d.most = max(d.most*(1-fade(deliveryWindow, deliveryMemory)), deliveryGain*rate, d.hope)
 	}
 	d.from, d.bytes, d.leastWait = at, 0, math.Inf(1)
 }

@@ -83,7 +83,7 @@ const ( // searched
 	mostTogether   = 0.7
 	togetherWeight = 0.3
 	// Once there is news from after the trouble began, that says more, and the chance is afterOnset times as much.
-	afterOnset = 0.25
+	afterOnset = 0.08
 	// If that has fallen, this leg is fallWeight times as likely to have, though not under leastFallen. News is late from lateNews older than it can be.
 	fallWeight  = 2.3
 	leastFallen = 42000.0

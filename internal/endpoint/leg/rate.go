@@ -15,7 +15,7 @@ const ( // searched
 	restlessMemory = 0.02
 	byteMemory     = 30000.0
 	wavering       = 0.07
-	levelMemory    = 0.6
+	levelMemory    = 0.4
 	noiseMemory    = 2.0
 	usualMemory    = 4.0
 	// A swing counts toward the noise only up to usualSwing times that. One step to a new level is not restlessness.

@@ -6,8 +6,8 @@ const ( // searched
 	// How likely a path is to reach the receiver, by what the router knows of it.
 	aliveUnheard  = 0.6
 	aliveMet      = 0.85
-	aliveOpening  = 0.5
-	aliveDoubted  = 0.55
+	aliveOpening  = 0.35
+	aliveDoubted  = 0.9
 	aliveStranded = 0.25
 
 	// Each frame pays seatToll for a seat, and more on a relay that is not the call's home, or that asks to be left.

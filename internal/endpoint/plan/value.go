@@ -36,7 +36,7 @@ const ( // searched
 
 	// A queue costs its square, scaled so that on an idle leg the best frame takes evenQueue.
 	// Past steepestQueue the cost is linear: it is then only time to drain.
-	evenQueue     = 0.034
+	evenQueue     = 0.033
 	steepestQueue = 0.4
 	// What is sent into an outage costs outPrice for each second that it will take to drain.
 	// The first outFree bytes of a frame go in any case: they are how the picture comes back.

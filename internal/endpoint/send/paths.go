@@ -285,6 +285,8 @@ const ( // searched
 	// A second network is watched closely from an unease of restless, and otherwise up to calmProbes times less.
 	restless   = 0.15
 	calmProbes = 8.0
+	// A path under thinProbes kbit/s is uneasy too.
+	thinProbes = 2500.0
 )
 
 var padding [body.MaxPiece]byte
@@ -293,7 +295,9 @@ var padding [body.MaxPiece]byte
 func (s *Sender) unease(slot wire.Slot) float64 {
 	p := &s.situation.Receivers[slot].Paths[s.planner.To[slot].Path]
 	// The rate of a leg far wider than any call may wander as it likes.
-	of := func(f *leg.Forecast) float64 { return f.Stalls + f.Spread*min(2*frame.MaxKbps*125/f.Level, 1) }
+	of := func(f *leg.Forecast) float64 {
+		return f.Stalls + f.Spread*min(2*frame.MaxKbps*125/f.Level, 1) + restless*max(thinProbes*125/f.Level-1, 0)
+	}
 	if p.Up == nil {
 		return p.Failing() + of(p.Down)
 	}
