@@ -27,3 +27,17 @@ Two of those also passed there before the change, in one run each, so the lab do
 
 **Still open.** Windows does not let a program set the segment size, so it has only the fresh connections. A small packet can be lost
 too, so this makes failure within a run very rare, not impossible. The report then waits in the outbox.
+
+## A slow burst grew slower
+
+A burst of 120,000 reports took 9 to 12 s on 8 cores, and once 34. We blamed the tokens' signatures, and a profile of a quick run agreed. But on two busy cores each report cost
+seven times the CPU, and that profile was full of handshakes. Once answers took over 3 s, every report that waited opened a connection each second, which made the answers slower still.
+
+A client's reports now share its fresh connections, at two a second. A party with one report is not affected.
+
+| `bench reports --rate 100 --steady 1s --burst 10000` on two busy cores, alternately | Time | CPU, clients too |
+|---|---|---|
+| Each report opens its own (`c6bcbe4`) | 5, 54, 38 s | 8, 97, 67 s |
+| **Shared** | 4, 9, 9 s | 8, 16, 16 s |
+
+This helps only a process that speaks for many parties through one client, as the bench does. Separate phones each still try, until a coordinator turns them away. We did not measure that.
