@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -70,11 +71,13 @@ func (v *Verdict) checkCall(call string, paths []string, s *store) error {
 		if err != nil {
 			return err
 		}
-		if n := len(runs); n > 0 && runs[n-1].party == r.party {
-			r.before = runs[n-1]
-		}
 		runs = append(runs, r)
 		v.Counts["frames captured"] += r.captured["video"] + r.captured["audio"]
+	}
+	slices.SortFunc(runs, func(a, b *run) int { return cmp.Compare(a.joined, b.joined) })
+	latest := map[string]*run{}
+	for _, r := range runs {
+		r.before, latest[r.party] = latest[r.party], r
 	}
 	v.Counts["calls"]++
 	for _, to := range runs {

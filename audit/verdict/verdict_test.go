@@ -144,3 +144,27 @@ func TestTheAuditCatchesEachSpoiledRecord(t *testing.T) {
 		})
 	}
 }
+
+// A stay's file is named by the time, and 10 s sorts before 9 s.
+func TestStaysAreReadInTheOrderOfTime(t *testing.T) {
+	for _, c := range []struct {
+		first int // of the ledgers of the second stay
+		late  bool
+	}{{first: 2}, {first: 60, late: true}} {
+		for _, names := range [][2]string{{"p1.1", "p1.2"}, {"p1.9", "p1.10"}} {
+			r := &record{files: map[string][]diary.Line{}}
+			ledger := diary.Ledger{From: "p0", To: "p1", Kind: "video", First: c.first, Confirmed: true}
+			r.add("calls/c/"+names[0], diary.Line{T: ms, Ev: "join", Who: "p1"}, diary.Line{T: 50 * ms, Ev: "tick", Kind: "video"})
+			for file, who := range map[string]string{tech: "p0", "calls/c/" + names[1]: "p1"} {
+				r.add(file, diary.Line{T: map[string]time.Duration{"p0": ms, "p1": 90 * ms}[who], Ev: "join", Who: who})
+				for n := range 60 {
+					r.add(file, diary.Line{T: time.Duration(n+1) * 100 * ms, Ev: "tick", Kind: "video", Frame: n})
+				}
+				r.add(file, diary.Line{T: 7000 * ms, Ev: "report", Ledgers: []diary.Ledger{ledger}})
+			}
+			if broken := r.broken(t)["accounted"]; (broken != nil) != c.late {
+				t.Errorf("files %v, ledger from frame %d: %v", names, c.first, broken)
+			}
+		}
+	}
+}
