@@ -36,6 +36,9 @@ type wayBack struct {
 	// least is the least that the peer's clock has trailed ours, in wrapping milliseconds, as of leastAt.
 	least   uint16
 	leastAt Seconds
+	// That is by one path. The one before, which may still carry copies, had its own.
+	by, before  route.Path
+	leastBefore uint16
 	// held is how much longer than that its last media took, at heldAt.
 	held, heldAt Seconds
 	// climb is how much of that came while packets kept flowing, and peak how much usually does. Since it began at climbAt, climbed bytes have come.
@@ -63,9 +66,15 @@ func (l *Log) Heard(now Seconds, by route.Path) {
 }
 
 // HeardMedia notes the time in a peer's Media packet, and its size.
-func (l *Log) HeardMedia(now Seconds, slot wire.Slot, sent uint16, bytes int) {
+func (l *Log) HeardMedia(now Seconds, by route.Path, sent uint16, bytes int) {
 	const creep = 0.25 // seconds for each millisecond, so that a longer path is not late for ever
-	w, trails := &l.peers[slot].wayBack, uint16(int64(now*1000))-sent
+	w, trails := &l.peers[by.Far.Lane.Slot()].wayBack, uint16(int64(now*1000))-sent
+	if by != w.by { // a longer path is no fall in rate
+		if by != w.before {
+			w.leastBefore = trails - uint16(w.held*1000)
+		}
+		w.by, w.before, w.least, w.leastBefore = by, w.by, w.leastBefore, w.least
+	}
 	if int16(trails-w.least) <= 0 || w.leastAt == 0 {
 		w.least, w.leastAt = trails, now
 	} else if now-w.leastAt > creep {

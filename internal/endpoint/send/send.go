@@ -115,7 +115,7 @@ func (s *Sender) Control(d wire.Datagram) { s.out.Control(d) }
 func (s *Sender) Heard(now time.Duration, by route.Path, tls bool, stamp wire.Stamp, media *body.Media) {
 	at := now.Seconds()
 	if s.log.Heard(at, by); media != nil {
-		s.log.HeardMedia(at, by.Far.Lane.Slot(), media.Sent, len(media.Data)+body.Overhead)
+		s.log.HeardMedia(at, by, media.Sent, len(media.Data)+body.Overhead)
 	}
 	if by.Relay != "" && s.log.News(at, by, tls, stamp) {
 		s.news = true
