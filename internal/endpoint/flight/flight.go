@@ -24,7 +24,6 @@ const (
 	stale = 2.0
 	// firstDelay is assumed of a path that nothing has timed, and firstTrip of its reports.
 	firstDelay, firstTrip = 0.06, 0.15
-	barelyInTime          = 0.345
 	longestGuess          = 0.3
 )
 
@@ -369,10 +368,7 @@ func (l *Log) Refresh(now Seconds) {
 	for slot := range l.peers {
 		l.peers[slot].guessTransits()
 		for _, path := range l.peers[slot].paths {
-			// After a failover, a guess near the deadline must neither stop the media that would correct it, nor allow large frames.
-			if path.Transit = path.Length + path.Ambient(); !path.timed && path.Untried() && path.Transit > longestGuess {
-				path.Transit = barelyInTime
-			}
+			path.Transit = path.Length + path.Ambient()
 		}
 	}
 }

@@ -200,9 +200,6 @@ func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 		weight, path.timed = 1, true
 	}
 	length := min(max((r.Now-news.Since).Seconds()-left-path.Ambient(), 0), 1)
-	if length < path.Length-overtakingElsewhere && path.Transit > longestGuess { // a quick packet is proof, and the picture is waiting
-		weight = max(weight, 0.5)
-	}
 	path.Length += (length - path.Length) * weight
 	path.trip += (now - asOf - path.trip) * weight
 }

@@ -90,12 +90,10 @@ const ( // searched
 	lateNews    = 0.02
 	// Packets are paced at paceGain times the expected rate, once Depth bytes are ahead of them.
 	paceGain = 1.05
-	// Until there is news of a move, the leg is given as untriedShare of its rate, to drain what the move put in it.
-	untriedShare = 0.75
-	// That falls to blindShare if news takes a second and the spread is twice blindSpread: a dip would run on from the failover, unseen.
-	blindShare  = 0.28
-	blindSpread = 0.03
-	blindLeast  = 60000.0
+	// For wary after a failover, and until there is news, the leg is given as waryShare of its rate.
+	// That drains what the move put in it, and a dip would now run on from the first freeze.
+	wary      = 1.5
+	waryShare = 0.65
 )
 
 // forgetAfter is how long a packet stays in flight with no word of it.
@@ -125,7 +123,8 @@ type Queue struct {
 	fledAt Seconds
 	fledTo string
 	// untried says that the media has moved to another relay, and that there is no news of it yet.
-	untried bool
+	untried   bool
+	waryUntil Seconds
 	// fell says that the way back had fallen before that, which no other relay can mend.
 	fell bool
 	// movedAt is when, or 0 once there is news. What was sent before is counted in free.
@@ -206,6 +205,9 @@ func (q *Queue) Moved(now Seconds, from, relay string, died bool) {
 	if !died { // what passed for other people's queue on the leg may have been the relay's own trouble
 		q.Ambient, q.Limit = 0, q.Policer*limitShare
 	}
+	if died {
+		q.waryUntil = now + wary
+	}
 	q.movedAt, q.fledAt, q.fledTo = now, now, relay
 	q.flight, q.free, q.asOf, q.judged, q.untried = kept, free, now, true, died
 }
@@ -226,7 +228,7 @@ func (q *Queue) Reprieve(relay string) bool {
 	}
 	q.flight = append(was.flight, q.flight...)
 	slices.SortStableFunc(q.flight, func(a, b *Packet) int { return cmp.Compare(a.Sent, b.Sent) })
-	q.before, q.free, q.asOf, q.movedAt, q.fledAt, q.untried = nil, was.free, was.asOf, 0, 0, false
+	q.before, q.free, q.asOf, q.movedAt, q.fledAt, q.waryUntil, q.untried = nil, was.free, was.asOf, 0, 0, 0, false
 	return true
 }
 
@@ -281,13 +283,9 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 		if !q.fell { // a longer way back looks like a fall
 			back.Fall = 0
 		}
-		blind := held * clamp(q.Spread/blindSpread-1, 0, 1)
-		// News that is slow to come after a failover leaves a restless leg as unseen as late feedback does.
-		blind = max(blind, clamp(4*age-0.6, 0, 1)*clamp(q.Spread/(4*blindSpread)-1, 0, 1))
-		rate = min(untriedShare*rate, max((untriedShare-(untriedShare-blindShare)*blind)*rate, blindLeast))
 	}
-	if !q.untried {
-		q.fell = back.Fall > 0.5
+	if q.untried || now < q.waryUntil {
+		rate *= waryShare
 	}
 	pause, sure := q.overdue(rate)
 	q.worst = max(q.worst, sure*pause)

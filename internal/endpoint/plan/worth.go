@@ -15,8 +15,6 @@ type Outlook struct {
 	Rate              leg.Rate
 	// Unmet says that the receiver may not be at the relay that frames have lately gone to.
 	Unmet bool
-	// Astray says that a move has led to a relay which is silent too. Repair sent there would only fill the uplink.
-	Astray bool
 	// Untried says that the media has moved to another relay, and that there is no news of it yet.
 	Untried bool
 	// Suspect says that the relay may have gone bad, and that feedback is too late to tell.

@@ -59,9 +59,7 @@ func (v *Video) Repair(now leg.Seconds) {
 			}
 		}
 		for slot := range waiting.All {
-			if !v.Outlooks[slot].Astray {
-				v.mend(now, l, slot)
-			}
+			v.mend(now, l, slot)
 		}
 	}
 }
