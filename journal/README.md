@@ -73,6 +73,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [light-calls](light-calls.md) | Light calls run the product's router, with false alarms and no foreknowledge. Six runs on separate machines had no storm. | |
 | [random-calls](random-calls.md) | Keep the random calls harsh, although the failover promise does not hold in all of them. | `3c5f3d1` |
 | [doors](doors.md) | Give each key one job, ration a node only when it is short, and send webhooks with no leader. | |
+| [security-reviews](security-reviews.md) | Attack the keys, slots and standbys again, and check every test that changed. | |
 | [audit](audit.md) | Check the promises again from outside, with no code in common. | |
 | [reading](reading.md) | Have a newcomer read the tree and misuse the commands. It found reports stuck in the outbox. | |
 | [view](view.md) | Draw runs in Go, and compare with Chromium on the same encoder. | |

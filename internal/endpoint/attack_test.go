@@ -154,3 +154,64 @@ func TestAReplayByAnotherLaneIsNoSignOfLife(t *testing.T) {
 		t.Error("a party that died 3 s ago passes for alive")
 	}
 }
+
+// Whoever had the name before, or used its token first, keeps a place with any term that it likes, and can claim to be talking to someone.
+func TestAnOldPlaceCannotPutOutTheDeviceThatIsInTheCall(t *testing.T) {
+	for _, life := range []time.Duration{time.Hour, time.Second} {
+		throughEachTrouble(t, func(w *world, trouble func()) {
+			who := desk.Caller{Call: "c", Party: "a", Issued: w.now(), Expires: w.now() + life}
+			thief := meet.Hello{Device: []byte("the thief's"), Key: make([]byte, 32), InTouch: true}
+			var first meet.Hello
+			for thief.Stay = 1; thief.Stay < 5; thief.Stay++ { // each dial raises the term
+				thief.Place = nil
+				w.desks[0].Hello(w.now(), who, thief)
+				if thief.Place = w.desks[0].Welcome(w.now(), who, thief).Place; thief.Stay == 1 {
+					first = thief
+				}
+			}
+			thief.Stay--
+			w.desks[0].Hello(w.now(), who, first)
+			first.Left = true
+			w.desks[0].Hello(w.now(), who, first)
+			w.run(15 * time.Second)
+
+			in := w.gather(two...)
+			trouble()
+			since := w.Now()
+			for range 100 {
+				thief.Note.Version++
+				for _, n := range w.desks {
+					answer, _ := n.Hello(w.now(), who, thief)
+					n.wake(answer.Wake)
+				}
+				w.run(100 * time.Millisecond)
+			}
+			w.talk(since, in...)
+		})
+	}
+}
+
+// Parties in a call speak to no coordinator unless the roll is called, so their silence at other times means nothing.
+func TestAskingAgainAfterTheRollDoesNotFreeATokenOrASlot(t *testing.T) {
+	for _, name := range []string{"a", "e"} {
+		for _, every := range []time.Duration{250 * time.Millisecond, 8 * time.Second} {
+			w := newWorld(t, 1)
+			in, n := w.gather(four...), w.desks[0]
+			since, who := w.Now(), desk.Caller{Call: "c", Party: name, Issued: w.now(), Expires: w.now() + time.Hour}
+			thief := meet.Hello{Stay: 1, Device: []byte("the thief's"), Key: make([]byte, 32), InTouch: true}
+			for w.Now() < since+9*time.Second {
+				for range 2 {
+					thief.Note.Version++
+					answer, _ := n.Hello(w.now(), who, thief)
+					if n.wake(answer.Wake); thief.Place == nil {
+						thief.Place = n.Welcome(w.now(), who, thief).Place
+					}
+				}
+				w.run(every)
+			}
+			if w.talk(since, in...); thief.Place != nil {
+				t.Errorf("%s was given a place by asking every %v", name, every)
+			}
+		}
+	}
+}

@@ -69,7 +69,7 @@ func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wi
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p, n := s.parties[t.Slot], q.header.From%wire.LanesPerParty
-	sameRun := p != nil && p.run == m.Run
+	sameRun := p.is(t, m.Run)
 	switch {
 	case sameRun && !p.lanes[n].joins.fresh(q.header.Counter):
 		return nil, Replayed
@@ -103,7 +103,7 @@ func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wi
 	r.offload(s, t.Slot)
 	r.countBrowser(s, t.Slot)
 	if opening {
-		r.connect(q.now, s)
+		r.connect(q.now, s, r.listeners[s.id])
 	}
 	// A party that lost its slot to another says Leave only once. If that is lost, the other must not wait for its silence.
 	for slot, o := range s.parties {
@@ -114,10 +114,15 @@ func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wi
 	return wire.Admit{Cookie: r.cookie(q), Lanes: s.seated, Draining: r.draining}, Kept
 }
 
+// is reports whether p is this run of the ticket's device. The number alone is no secret, and others may have tickets for the slot.
+func (p *party) is(t ticket.Ticket, run uint64) bool {
+	return p != nil && p.run == run && p.holder == t.Holder
+}
+
 // party returns the holder of a ticket's slot. A new run replaces the old one, and all its lanes.
 func (s *seat) party(t ticket.Ticket, run uint64, key wire.Key, cookie time.Duration) *party {
 	p := s.parties[t.Slot]
-	if p == nil || p.run != run {
+	if !p.is(t, run) {
 		fresh := &party{run: run, holder: t.Holder, token: t.Token}
 		if p != nil {
 			fresh.due = p.due // the rate is the slot's, or rejoining would reset it
@@ -255,7 +260,7 @@ func (r *Relay) unseat(now time.Duration, s *seat, lanes wire.Mask, why string) 
 		return
 	}
 	r.calls--
-	r.refund(s)
+	r.refund(s.charged)
 	r.seats.remove(s)
 	r.retired.add(now, s)
 	r.publish()
@@ -318,7 +323,7 @@ func (r *Relay) Tick(now time.Duration, send Send) (next time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.retired.forget(now)
-	r.listeners.forget(now)
+	r.forgetListeners(now)
 	if now >= r.comeback.until {
 		r.comeback.expected.Store(false)
 	}

@@ -24,6 +24,8 @@ type listener struct {
 	cookie time.Duration
 	ticket ticket.Ticket
 	key    wire.Key
+	// counter is the Join's.
+	counter uint32
 }
 
 // listeners are by seat. The relay's lock guards them.
@@ -34,34 +36,35 @@ func (r *Relay) listen(q request, m wire.Join, t ticket.Ticket, key wire.Key) Dr
 	lanes := r.listeners[t.Seat]
 	i := slices.IndexFunc(lanes, func(w listener) bool { return w.lane == q.header.From })
 	switch {
-	case q.now > t.Expiry:
+	case q.now > t.Expiry || r.voided.has(t.Seat, t.Token):
 		return Expired
-	case i >= 0 && m.Cookie.Clock < lanes[i].cookie:
+	case q.now-m.Cookie.Clock > wire.LaneTimeout, // or the Join would outlast our memory of it
+		i >= 0 && (m.Cookie.Clock < lanes[i].cookie || m.Run == lanes[i].run && q.header.Counter <= lanes[i].counter):
 		return Replayed
-	case lanes == nil && len(r.listeners) >= listenersPerSeat*r.config.Capacity:
+	case lanes == nil && !r.chargeListener(t.Seat, q.from):
 		return Kept
 	case i < 0:
 		i, lanes = len(lanes), append(lanes, listener{})
 		r.listeners[t.Seat] = lanes
 	}
-	lanes[i] = listener{q.header.From, q.from, q.now, m.Run, m.Cookie.Clock, t, key}
+	lanes[i] = listener{q.header.From, q.from, q.now, m.Run, m.Cookie.Clock, t, key, q.header.Counter}
 	if s := r.seats.find(t.Seat); s != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		r.connect(q.now, s)
+		r.connect(q.now, s, lanes[i:i+1])
 	}
 	return Kept
 }
 
 // connect lets a seat's listeners hear it. None displaces anyone who has joined. The caller holds both locks.
-func (r *Relay) connect(now time.Duration, s *seat) {
-	for _, w := range r.listeners[s.id] {
+func (r *Relay) connect(now time.Duration, s *seat, lanes []listener) {
+	for _, w := range lanes {
 		from := w.lane
 		p := s.parties[from.Slot()]
 		switch {
 		case now-w.at > wire.LaneTimeout || s.seated.Has(from), w.ticket.Call != s.call, r.voided.has(s.id, w.ticket.Token):
 			continue
-		case p != nil && p.run != w.run && (s.seated&from.Slot().Lanes() != 0 || w.cookie <= p.joined):
+		case p != nil && !p.is(w.ticket, w.run) && (s.seated&from.Slot().Lanes() != 0 || w.cookie <= p.joined):
 			continue
 		case w.peer.Browser && !s.browsers[from.Slot()].IsValid() && !r.roomForBrowser(w.peer, wire.Failover):
 			continue
@@ -74,13 +77,14 @@ func (r *Relay) connect(now time.Duration, s *seat) {
 	}
 }
 
-func (all listeners) forget(now time.Duration) {
+func (r *Relay) forgetListeners(now time.Duration) {
 	lapsed := func(w listener) bool { return now-w.at > wire.LaneTimeout }
-	for seat, lanes := range all {
+	for seat, lanes := range r.listeners {
 		if left := slices.DeleteFunc(lanes, lapsed); len(left) == 0 {
-			delete(all, seat)
+			delete(r.listeners, seat)
+			r.refundListener(seat)
 		} else if len(left) < len(lanes) {
-			all[seat] = left
+			r.listeners[seat] = left
 		}
 	}
 }

@@ -101,6 +101,7 @@ type Relay struct {
 	draining  bool
 	voided    voided
 	listeners listeners
+	listening map[uint32]account // whose share each call's listeners count against
 	retired   retiredSeats
 	gauge     gauge
 	refused   float64 // about how many in the last second
@@ -112,6 +113,7 @@ func New(now time.Duration, c Config) *Relay {
 		config:    c,
 		seats:     newSeatTable(c.Capacity),
 		listeners: listeners{},
+		listening: map[uint32]account{},
 		opened:    map[account]int{},
 		comeback:  comeback{until: now + comebackFor},
 		boot:      uint64(now.Milliseconds()),

@@ -13,11 +13,12 @@ const (
 	fewSeats = 16
 )
 
-// An account counts the seats that one address has opened, either in the reserve or outside it.
+// An account counts the seats that one address has opened, either in the reserve or outside it, or the calls that it has listened for.
 // Anyone can claim a failover, so that claim alone must not get the whole reserve.
 type account struct {
 	source  netip.Addr
 	reserve bool
+	listens bool
 }
 
 // charge counts a new seat against the address that opens it, unless that has had its share.
@@ -28,9 +29,9 @@ func (r *Relay) charge(s *seat, from Peer) bool {
 		return true
 	}
 	load := r.Load()
-	a, limit := account{source, false}, max(int(share*float64(load.Capacity)), fewSeats)
+	a, limit := account{source: source}, max(int(share*float64(load.Capacity)), fewSeats)
 	if r.calls >= load.Capacity-load.Reserve {
-		a, limit = account{source, true}, max(int(share*float64(load.Reserve)), 1)
+		a, limit = account{source: source, reserve: true}, max(int(share*float64(load.Reserve)), 1)
 	}
 	if r.opened[a] >= limit {
 		return false
@@ -40,9 +41,31 @@ func (r *Relay) charge(s *seat, from Peer) bool {
 	return true
 }
 
-func (r *Relay) refund(s *seat) {
-	if r.opened[s.charged]--; r.opened[s.charged] <= 0 {
-		delete(r.opened, s.charged)
+// chargeListener is charge for the first lane of a call to leave its address.
+func (r *Relay) chargeListener(seat uint32, from Peer) bool {
+	share, places, a := r.config.AddressShare, listenersPerSeat*r.config.Capacity, account{source: ration.Source(from.Addr.Addr()), listens: true}
+	if len(r.listeners) >= places {
+		return false
+	}
+	if share == 0 || share >= 1 || a.source.IsLoopback() {
+		return true
+	}
+	if r.opened[a] >= max(int(share*float64(places)), fewSeats) {
+		return false
+	}
+	r.opened[a]++
+	r.listening[seat] = a
+	return true
+}
+
+func (r *Relay) refundListener(seat uint32) {
+	r.refund(r.listening[seat])
+	delete(r.listening, seat)
+}
+
+func (r *Relay) refund(a account) {
+	if r.opened[a]--; r.opened[a] <= 0 {
+		delete(r.opened, a)
 	}
 }
 

@@ -160,9 +160,11 @@ func (d *Desk) Hello(now time.Duration, who Caller, h meet.Hello) (Answer, error
 		return Answer{}, nil
 	}
 	if m = d.admit(now, c, who, h, shown); m == nil {
-		if c.askers[c.asker(who, h)].refused != "" {
+		a := &c.askers[c.asker(who, h)]
+		if a.refused != "" {
 			return Answer{}, nil
 		}
+		a.called = now
 		c.wakeAllBut(nil)
 		d.summon(now, c.id, uint32(now/time.Second), rollCallFor)
 		return Answer{Hold: askAgain, Wake: c.takeWoken()}, nil

@@ -10,7 +10,7 @@ import (
 )
 
 // Any desk gives out slots, so two may give out the same one, or one token's twice. Each party shows the
-// place that it took to every desk, and all of them settle a clash by one order: see member.outranks.
+// place that it took to every desk, and all of them settle a clash by one order: see call.outranks.
 //
 // A party in a call seldom speaks to the desks. So when its token or its slot is asked for, the desk calls
 // the roll: it refuses the newcomer only on news of the holder, and lets it in only after the holder's silence.
@@ -34,6 +34,9 @@ type member struct {
 	// arrived and left are by this desk's clock. heard is its last Hello. A peer said at witnessed that it last heard it at seen.
 	arrived, left, heard, witnessed, seen time.Duration
 
+	// hears has the holders that it was hearing at its last Hello.
+	hears [wire.MaxParties]meet.Holder
+
 	region  string
 	said    uint64 // the version of its newest Hello
 	note    meet.Note
@@ -42,26 +45,37 @@ type member struct {
 
 // An asker is a stay that has no place here.
 type asker struct {
-	party   string
-	stay    uint64
-	since   time.Duration
-	refused meet.Refusal
+	party string
+	stay  uint64
+	// The roll has been called for it without a break from since to called.
+	since, called time.Duration
+	refused       meet.Refusal
 	// insists says that it left the place that it had here for another desk's.
 	insists bool
 }
 
 // outranks reports whether m, which shows its place, keeps it against o. A party that is talking to
-// its peers stays. Then comes one whose desk knew of the other, and then the one that came first.
-func (m *member) outranks(o *member) bool {
+// its peers stays: to keep a name it needs their word, since its own may be a lie.
+// Then comes one whose desk knew of the other, and then the one that came first.
+func (c *call) outranks(m, o *member) bool {
 	switch {
 	case !o.taken:
 		return true
 	case m.holder == o.holder: // one device, so the later dial is the one that its user means
 		return cmp.Or(cmp.Compare(m.since, o.since), cmp.Compare(m.stay, o.stay)) > 0
+	case m.party == o.party && c.hears(m) != c.hears(o):
+		return c.hears(m)
 	case m.inTouch != o.inTouch:
 		return m.inTouch
 	}
 	return cmp.Or(cmp.Compare(m.term, o.term), cmp.Compare(o.since, m.since), cmp.Compare(m.stay, o.stay)) > 0
+}
+
+// hears reports whether another party last said that it hears m.
+func (c *call) hears(m *member) bool {
+	return c.find(func(o *member) bool {
+		return o.party != m.party && o.left == 0 && slices.Contains(o.hears[:], m.holder)
+	}) != nil
 }
 
 // gone reports whether a member has been silent for long enough, as far as a roll that began at since can tell.
@@ -115,7 +129,7 @@ func (d *Desk) admit(now time.Duration, c *call, who Caller, h meet.Hello, shown
 	if shown != nil {
 		n.place, n.taken, n.inTouch = *shown, true, h.InTouch
 		sitting := c.slots[n.slot]
-		if (namesake == nil || n.outranks(namesake)) && (sitting == nil || sitting == m || n.outranks(sitting)) {
+		if (namesake == nil || c.outranks(n, namesake)) && (sitting == nil || sitting == m || c.outranks(n, sitting)) {
 			return d.seat(now, c, n, m, namesake)
 		}
 	}
@@ -129,8 +143,11 @@ func (d *Desk) admit(now time.Duration, c *call, who Caller, h meet.Hello, shown
 	}
 	at := c.asker(who, h)
 	if at < 0 {
-		c.askers = append(c.askers[max(len(c.askers)+1-maxAskers, 0):], asker{party: who.Party, stay: h.Stay, since: now, insists: insists})
+		c.askers = append(c.askers[max(len(c.askers)+1-maxAskers, 0):], asker{party: who.Party, stay: h.Stay, since: now, called: now, insists: insists})
 		at = len(c.askers) - 1
+	}
+	if a := &c.askers[at]; now > a.called+rollCallFor { // nobody has had reason to speak, so silence shows nothing
+		a.since, a.called, a.refused = now, now, ""
 	}
 	if a, sitting := c.askers[at], c.slots[n.slot]; a.insists && n.taken && namesake == nil {
 		if c.gone(now, sitting, a.since) {
@@ -152,8 +169,9 @@ func (d *Desk) admit(now time.Duration, c *call, who Caller, h meet.Hello, shown
 func (c *call) vacancy(now time.Duration, a *asker, n, namesake *member, prefer wire.Slot) (wire.Slot, bool) {
 	if namesake != nil {
 		switch same := namesake.holder == n.holder; {
-		case same && (!n.taken || n.outranks(namesake)), c.gone(now, namesake, a.since):
+		case same && (!n.taken || c.outranks(n, namesake)), c.gone(now, namesake, a.since):
 			return namesake.slot, true
+		case n.inTouch && !same && now < a.since+rollCallFor: // its peers may yet say that they hear it
 		case n.taken && (same || namesake.present(a.since) && namesake.since > n.since):
 			a.refused = meet.Replaced
 		case namesake.present(a.since):
@@ -243,6 +261,9 @@ func (d *Desk) unseat(now time.Duration, c *call, m *member) {
 // witness takes a member's word on when it last heard the others.
 func (c *call) witness(now time.Duration, by *member, peers [wire.MaxParties]meet.Silence) {
 	for slot, s := range peers {
+		if by.hears[slot] = 0; s.Ms < meet.FreeAfter.Milliseconds() {
+			by.hears[slot] = s.Holder
+		}
 		if m := c.slots[slot]; m != nil && m != by && m.holder == s.Holder {
 			silent := time.Duration(min(max(s.Ms, 0), noteLife.Milliseconds())) * time.Millisecond
 			m.witnessed, m.seen = now, max(m.seen, now-silent)
