@@ -19,6 +19,7 @@ But six things let a token harm its call or a relay. Each test failed before its
 | Low | A replay kept an address listening for a minute. | Rising counters, and a young cookie. | `TestAReplayKeepsNoAddressAlive` |
 
 Leaving an address also rewrote all the call's listeners in the kernel, under the relay's lock. Now it rewrites one. Listening amplifies nothing: the address must be proven, and copies are charged to their sender.
+`TestALaneFollowsItsPartyToANewAddressRunOrSeat` had been red since `7290185`: a relay summoned the whole call when a run was replaced. It now summons only that run.
 
 **What failed.** A peer's word first settled slots too. After every coordinator had restarted, two newcomers then moved a call that was under way, and an existing test caught the 160 ms gap.
 **A wrong guess:** that a 100 ms gap left after the second mend was the small price of a change of slots. It came 5 s in, and was the first finding.

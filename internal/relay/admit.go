@@ -78,7 +78,7 @@ func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wi
 	case q.now > t.Expiry && (!sameRun || opening), r.voided.has(t.Seat, t.Token):
 		return r.refuse(q, m, t, wire.Expired), Expired
 	case s.taken(q.now, t, r.config.Offload):
-		s.summon(uint32(q.now/wire.SeatTimeout), q.send) // so that the coordinators learn who is here
+		s.summon(s.seated, uint32(q.now/wire.SeatTimeout), q.send) // so that the coordinators learn who is here
 		return r.refuse(q, m, t, wire.SlotTaken), Kept
 	case q.from.Browser && !s.browsers[t.Slot].IsValid() && !r.roomForBrowser(q.from, m.Priority):
 		return r.refuse(q, m, t, wire.Full), Kept
@@ -94,7 +94,7 @@ func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wi
 		r.open(q.now, s, m.Priority)
 	}
 	if !sameRun && s.seated&t.Slot.Lanes() != 0 {
-		s.summon(uint32(m.Run), q.send) // it is the last that the earlier run hears from us, if it still lives
+		s.summon(t.Slot.Lanes(), uint32(m.Run), q.send) // it is the last that the earlier run hears from us, if it still lives
 	}
 	l := &s.party(t, m.Run, key, m.Cookie.Clock).lanes[n]
 	l.joins.accept(q.header.Counter)

@@ -37,7 +37,7 @@ func (r *Relay) Summon(now time.Duration, all []meet.Summons, send Send) {
 	for _, s := range all {
 		if seat := r.seats.find(s.Seat); seat != nil {
 			seat.mu.Lock()
-			seat.summon(s.ID, send)
+			seat.summon(seat.seated, s.ID, send)
 			seat.mu.Unlock()
 		}
 		if len(s.Void) > 0 {
@@ -59,8 +59,8 @@ func (r *Relay) Summon(now time.Duration, all []meet.Summons, send Send) {
 }
 
 // summon needs the seat's lock.
-func (s *seat) summon(id uint32, send Send) {
-	for m := s.seated; m != 0; m &= m - 1 {
+func (s *seat) summon(lanes wire.Mask, id uint32, send Send) {
+	for m := s.seated & lanes; m != 0; m &= m - 1 {
 		send(s.lane(first(m)).peer, summonsFor(wire.Header{From: first(m), Seat: s.id}, id))
 	}
 }
