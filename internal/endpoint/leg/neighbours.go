@@ -8,7 +8,7 @@ import (
 const ( // searched
 	// Yielding begins when the queue passes standing, and restlessQueue more for each unit of the leg's noise. It ends under emptied.
 	standing      = 0.02
-	restlessQueue = 0.15
+	restlessQueue = 0.4
 	// Both bars rise by swingGain times the path's own swing, which fades over swingMemory.
 	swingGain   = 4.0
 	swingMemory = 10.0

@@ -56,14 +56,14 @@ const ( // searched
 	// What lasts of a swing is gone as the news ages past swingAge.
 	swingAge = 2.0
 	// The level goes back toward the usual one by homeward of the way, as far as the spread makes that likely.
-	homeward = 0.03
+	homeward = 0.1
 	// The low future is lowSpread spreads under the expected one, and lowAging more for each second of age.
 	lowSpread  = 1.35
 	lowAging   = 0.3
 	lowLeast   = 0.05
 	lowWeight  = 0.15
 	highSpread = 1.0
-	highWeight = 0.25
+	highWeight = 0.15
 	// A pause that is known to have lasted so long goes on for so many times as long.
 	expectedHold = 0.3
 	lowHold      = 1.5
@@ -74,9 +74,9 @@ const ( // searched
 	// The odds of an outage are stallOdds times the stalls expected since the news or in stallLasts, and even after a pause of evenPause.
 	stallOdds  = 1.0
 	stallLasts = 0.3
-	evenPause  = 0.15
+	evenPause  = 0.09
 	// A packet is overdue after overdueGate times the jitter, and overdueLeast.
-	overdueGate  = 2.0
+	overdueGate  = 4.0
 	overdueLeast = 0.008
 	// A leg fails along with the way back firstTogether of the time, until it shows otherwise at togetherWeight an episode.
 	firstTogether  = 0.3

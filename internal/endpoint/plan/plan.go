@@ -47,7 +47,7 @@ type Receiver struct {
 	// Owed is the kbit by which what it has lately had falls short of the floor.
 	Owed float64
 
-	blind, likeliest, sharp, wanted, floor, floorWorth float64
+	blind, likeliest, sharpWorth, wanted, floor, floorWorth float64
 }
 
 // A Path is one way to a receiver.
@@ -119,7 +119,7 @@ func (p *Plan) getting(layer int, of flight.Set) (on flight.Set) {
 const ( // searched
 	// A change is made once it would have gained its price, less changeMargin a frame, over the frames that it has looked better.
 	changeMargin = 0.25
-	movePrice    = 1.5
+	movePrice    = 1.0
 	copyStart    = 0.1
 	// Regrouping costs regroupPrice, and keyPrice more for each frame's worth that it adds to the next.
 	regroupPrice = 1.0

@@ -23,6 +23,8 @@ const ( // searched
 	sharpness  = 1.1
 	sharpShare = 0.6
 	sharpKbps  = 1250.0
+	// It is worth more where there is little to show, by the power thinSharp.
+	thinSharp = 0.4
 	// After a dip, catchUp times what the picture has lately lacked is wanted too.
 	catchUp = 0.7
 	// Once news is blindAfter later than it can be, more than that is worth nothing: it may all be going into a leg that has stopped.
@@ -92,7 +94,7 @@ func wireBytes(kbps float64) float64 {
 // worth is what a receiver gains from a frame of the given bitrate.
 func (r *Receiver) worth(kbps, cost float64) float64 {
 	gap := min(float64(r.Skipped), longestGap)
-	return showing + restartWorth*(cost-1) + (gapWorth+gapSquare*gap)*gap + math.Log(kbps/frame.MinKbps) - r.blind*math.Log(max(kbps/r.wanted, 1)) + sharpness*min(kbps, r.wanted)/r.sharp +
+	return showing + restartWorth*(cost-1) + (gapWorth+gapSquare*gap)*gap + math.Log(kbps/frame.MinKbps) - r.blind*math.Log(max(kbps/r.wanted, 1)) + r.sharpWorth*min(kbps, r.wanted) +
 		r.floorWorth*min(kbps, r.floor)/frame.MinKbps
 }
 
@@ -116,10 +118,11 @@ func (r *Receiver) prepare() {
 		calm = max(calm, 1-wait/(repayQueue*max(Deadline-p.Transit, Interval)))
 		r.likeliest, room = max(r.likeliest, p.Alive), max(room, level*(1-p.loss)/125-overheadKbps)
 	}
-	r.sharp = min(max(sharpShare*room, frame.MinKbps), sharpKbps)
+	sharp := min(max(sharpShare*room, frame.MinKbps), sharpKbps)
+	r.sharpWorth = sharpness * math.Pow(sharpKbps/sharp, thinSharp) / sharp
 	r.floor = frame.MinKbps + calm*min(r.Owed/repayWithin, max(room-frame.MinKbps, 0))
 	r.floorWorth = floorWorth * min(r.Owed/owedFully, 1) * ramp(room/frame.MinKbps) * min(3*calm, 1)
-	r.wanted = r.sharp + catchUp*max(r.sharp-r.Recent, 0)
+	r.wanted = sharp + catchUp*max(sharp-r.Recent, 0)
 }
 
 func usable(f *leg.Forecast) leg.Rate {

@@ -276,6 +276,8 @@ const ( // searched
 	// A path that media has not measured for probeEvery gets a train of probeBytes.
 	probeEvery = 0.2
 	probeBytes = 750.0
+	// None is needed behind a queue of busyWait, which keeps the leg measured.
+	busyWait = 0.015
 	// One that is idle gets a train of trainLasts, in place of every trainsApart-th packet.
 	trainLasts  = 0.04
 	trainsApart = 3.0
@@ -284,8 +286,6 @@ const ( // searched
 	// A second network is watched closely from an unease of restless, and otherwise up to calmProbes times less.
 	restless   = 0.15
 	calmProbes = 8.0
-	// A path under thinProbes kbit/s is uneasy too.
-	thinProbes = 2500.0
 )
 
 var padding [body.MaxPiece]byte
@@ -294,9 +294,7 @@ var padding [body.MaxPiece]byte
 func (s *Sender) unease(slot wire.Slot) float64 {
 	p := &s.situation.Receivers[slot].Paths[s.planner.To[slot].Path]
 	// The rate of a leg far wider than any call may wander as it likes.
-	of := func(f *leg.Forecast) float64 {
-		return f.Stalls + f.Spread*min(2*frame.MaxKbps*125/f.Level, 1) + restless*max(thinProbes*125/f.Level-1, 0)
-	}
+	of := func(f *leg.Forecast) float64 { return f.Stalls + f.Spread*min(2*frame.MaxKbps*125/f.Level, 1) }
 	if p.Up == nil {
 		return p.Failing() + of(p.Down)
 	}
@@ -334,6 +332,7 @@ func (s *Sender) probe(now time.Duration, slot wire.Slot) {
 		switch {
 		case p.Wait(leg.High) > every:
 		case p == first && p.Transit > plan.Deadline && at-p.SentAt < every: // a train would only add to whatever holds it up
+		case p == first && p.Wait(leg.Expected) > busyWait && at-p.SentAt < every:
 		case p.MeanWait() < every && (at-p.TrainAt >= every*trainsApart || p == first && at-p.TrainAt >= every):
 			p.TrainAt = at
 			for range 3 {

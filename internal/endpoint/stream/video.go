@@ -33,7 +33,7 @@ const ( // searched
 	// when the number of pieces is the square root of their ratio, weighed by pieceRisk times the loss.
 	pieceRisk = 12.0
 	// Even the smallest frame is cut in two, to make a train, unless the second header would cost more than trainPrice.
-	trainPrice = 0.06
+	trainPrice = 0.04
 	// No more than mostOwed kbit of the floor are ever made up.
 	mostOwed = 150.0
 	// It is aimed over by floorAim, so that the next trouble finds something in hand.
