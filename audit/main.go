@@ -28,7 +28,7 @@ const usage = `usage: audit COMMAND [flags]
 
 On one machine, by way of scripts/audit:  faults, walled, peak, attack, rough, removals, soak
 On separate machines:                     time, callers, clerk, note, conclude
-Afterwards, on the gathered records:      check
+Afterwards, on the gathered records:      check, or check-lab on those of browsers in the lab
 `
 
 var (
@@ -90,13 +90,15 @@ func run(command string) error {
 		diary.Open(*out, "stage").Add(diary.Line{Ev: flag.Arg(0), Began: diary.Now(), What: flag.Arg(1), Who: flag.Arg(2)})
 		return nil
 	case "check":
-		return check()
+		return check(verdict.Check)
+	case "check-lab":
+		return check(verdict.CheckLab)
 	}
 	return fmt.Errorf("no command %q\n%s", command, usage)
 }
 
-func check() error {
-	v, err := verdict.Check(*out)
+func check(read func(dir string) (*verdict.Verdict, error)) error {
+	v, err := read(*out)
 	if err != nil {
 		return err
 	}
@@ -119,7 +121,7 @@ func onStage(o stage.Options, play func(*stage.Stage, *clerk.Clerk)) error {
 		s.Outside.Conclude()
 	}
 	s.Stop()
-	return check()
+	return check(verdict.Check)
 }
 
 func asClient(command string) error {

@@ -65,10 +65,19 @@ func (c *Cluster) URL() string { return "https://" + strings.Join(c.Coordinators
 // Token makes a join token that expires after life, which may be negative. Its
 // hour of slack lets the audit step clocks.
 func (c *Cluster) Token(call, party string, life time.Duration) string {
-	token, _ := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{
+	return c.TokenSince(call, party, life, time.Time{})
+}
+
+// TokenSince is a Token that says when the visit began, unless that is zero.
+func (c *Cluster) TokenSince(call, party string, life time.Duration, since time.Time) string {
+	claims := jwt.MapClaims{
 		"call": call, "sub": party, "ca": c.ca,
 		"iat": time.Now().Add(min(life, 0) - time.Hour).Unix(), "exp": time.Now().Add(life).Unix(),
-	}).SignedString(c.key)
+	}
+	if !since.IsZero() {
+		claims["since"] = since.Unix()
+	}
+	token, _ := jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(c.key)
 	return token
 }
 

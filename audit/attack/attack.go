@@ -29,6 +29,7 @@ type attacker struct {
 // Run makes each attack, and records how it went. Honest calls should be under way.
 func Run(s *stage.Stage) {
 	a := &attacker{Stage: s}
+	overstayed := a.overstay()
 	flags := []string{"--capacity", fmt.Sprint(seats), "--reserve", fmt.Sprint(reserve)}
 	for _, a.target = range []*stage.Node{s.KernelRelay("kernel", targetPort, flags...), s.Relay("portable", targetPort, flags...)} {
 		for tries := 0; a.target.Metrics() == nil && tries < 200; tries++ {
@@ -42,6 +43,9 @@ func Run(s *stage.Stage) {
 		a.try(on+"forge packets and tickets", a.forge)
 		a.try(on+"replay packets, Joins and Leaves", a.replay)
 		a.try(on+"reach into another call", a.trespass)
+		a.try(on+"listen in at a standby", a.eavesdrop)
+		a.try(on+"replay a listener's Join", a.replayListen)
+		a.try(on+"take seats by listening", a.listenForSeats)
 		a.try(on+"reflect media at a stranger", a.reflect)
 		a.try(on+"amplify", a.amplify)
 		a.try(on+"send ten times a party's rate", a.hog)
@@ -53,6 +57,7 @@ func Run(s *stage.Stage) {
 	a.try("copy, alter and spoof the honest calls' packets", a.meddle)
 	a.try("flood the honest calls' relays", a.floodRelays)
 	a.try("flood the coordinators", a.floodCoordinators)
+	a.try("wait for the next callers with an expired token", overstayed)
 }
 
 func (a *attacker) try(name string, attack func() error) {

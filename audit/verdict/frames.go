@@ -46,6 +46,10 @@ func readRun(path string, captures map[string]map[encoding]diary.Line) (*run, er
 	if err != nil || len(lines) == 0 {
 		return nil, fmt.Errorf("%s is empty or unreadable: %v", path, err)
 	}
+	return newRun(lines, captures), nil
+}
+
+func newRun(lines []diary.Line, captures map[string]map[encoding]diary.Line) *run {
 	r := &run{party: lines[0].Who, joined: lines[0].T, ended: lines[0].T, lines: lines, captured: map[string]int{}}
 	if captures[r.party] == nil {
 		captures[r.party] = map[encoding]diary.Line{}
@@ -60,7 +64,7 @@ func readRun(path string, captures map[string]map[encoding]diary.Line) (*run, er
 			r.report = &lines[i]
 		}
 	}
-	return r, nil
+	return r
 }
 
 func (v *Verdict) checkCall(call string, paths []string, s *store) error {
