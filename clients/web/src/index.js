@@ -1,7 +1,7 @@
 // Harborline in a browser. ../index.d.ts documents this API.
 import {film} from './camera.js';
 import {Connection} from './connection.js';
-import {CallError, warm} from './http.js';
+import {CallError, sleep, warm} from './http.js';
 import {deliver, device, hold, keep, resubmit, toss} from './outbox.js';
 
 export {CallError, resubmit};
@@ -9,6 +9,8 @@ export {CallError, resubmit};
 const NEEDS = ['WebAssembly', 'Worker', 'VideoEncoder', 'VideoDecoder', 'AudioEncoder', 'AudioDecoder', 'AudioWorkletNode', 'OffscreenCanvas'];
 // Waiting longer than this for a party that cannot be reached would keep a person from closing the tab.
 const SETTLE_MS = 8000;
+// A coordinator closes a connection that is idle for 10 s. Most people join within two minutes.
+const WARM_EVERY_MS = 8000, WARM_FOR_MS = 120000;
 // A relay that has no seat is asked again within this time.
 const REFUSAL_MS = 12000;
 // How long the Worker is given to say that we have left: after hanging up, and when the tab is closed.
@@ -66,7 +68,7 @@ export class Call extends EventTarget {
     this.#worker.onmessage = ({data}) => this.#news[data.do]?.(data);
     this.#worker.onerror = ({message}) => this.#fail(new CallError(message ? 'crashed' : 'download', message));
     for (const {promise} of [this.#loaded, this.#welcomed, this.#settled]) promise.catch(() => {});
-    for (const url of this.#options.urls) warm(`${url}/v1/hello`);
+    this.#keepWarm();
     resubmit();
   }
 
@@ -177,6 +179,13 @@ export class Call extends EventTarget {
       return await deliver(this.#letter, letter);
     } finally {
       this.#release();
+    }
+  }
+
+  async #keepWarm() {
+    for (let waited = 0; this.state == 'new' && waited < WARM_FOR_MS; waited += WARM_EVERY_MS) {
+      for (const url of this.#options.urls) warm(`${url}/v1/hello`);
+      await sleep(WARM_EVERY_MS);
     }
   }
 
