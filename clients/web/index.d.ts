@@ -36,7 +36,7 @@ export interface Party {
   readonly frozen: boolean;
 }
 
-/** The video that is being sent, and the sender's own words for what holds it there. */
+/** The video that is being sent, and the sender's own words for what holds it there. They are "full rate" if the picture needs no more. */
 export interface Quality {
   readonly kbps: number;
   readonly why: string;

@@ -55,6 +55,6 @@ const SHARP_KBPS = 600;
 /** Says why the picture that is sent is poor, or nothing if it is not. */
 export function quality({kbps, why}) {
   const cause = CAUSES[why] ?? 'the connection is slow';
-  if (!why || kbps >= SHARP_KBPS) return '';
+  if (!why || why == 'full rate' || kbps >= SHARP_KBPS) return '';
   return kbps > 0 ? `Your picture is less sharp, because ${cause}. Sound comes first.` : `Your picture is paused, because ${cause}. Sound comes first.`;
 }

@@ -300,8 +300,8 @@ export class Call extends EventTarget {
     },
     Apart: () => this.#apart = true,
     Reach: ({Party, Reachable}) => this.#change(Party, {reachable: Reachable}),
-    Decision: ({VideoKbps, Why}) => {
-      this.quality = {kbps: VideoKbps, why: Why};
+    quality: ({kbps, why}) => {
+      this.quality = {kbps, why};
       this.#emit('quality', this.quality);
     },
     Settled: ({do: _, ...report}) => this.#draft && this.#settled.resolve(this.#save(report)),

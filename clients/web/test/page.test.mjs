@@ -98,6 +98,23 @@ test('a shared screen is shown at 720p, even while it does not change', async t 
   await says(clinic.locator('#others'), 'Camera is off');
 });
 
+test('a camera that is scaled down makes few key frames', async t => {
+  await join(await cluster.device(t), cluster.link('keys', 'clinic'));
+  const page = await open(await cluster.device(t), new URL('page/call.css', cluster.links[0]).href);
+  const keys = await page.evaluate(async token => {
+    const [{Call}, {url}] = await Promise.all([import('/src/index.js'), import('/page/cluster.js')]);
+    const call = new Call({url, token, records: true}), keys = [];
+    call.setVideo((await navigator.mediaDevices.getUserMedia({video: {width: 1280, height: 720}})).getTracks()[0]);
+    call.join();
+    await new Promise(enough => call.addEventListener('records', ({detail}) => {
+      keys.push(...detail.trim().split('\n').map(line => JSON.parse(line)).filter(line => line.ordered_kbps).map(line => line.key));
+      if (keys.length >= 60) enough();
+    }));
+    return keys.slice(0, 60).filter(Boolean).length;
+  }, cluster.run('token', 'keys', 'tech'));
+  assert.ok(keys <= 10, `${keys} of the first 60 pictures were key frames`);
+});
+
 test('a browser with no RTP to offer finds the WebSocket by itself', async t => {
   const device = await cluster.device(t);
   await device.addInitScript(() => delete self.RTCRtpScriptTransform);

@@ -20,14 +20,22 @@ const FIXED_KBPS = 1000;
 // An encoder that has said nothing for this long has dropped the picture.
 const ENCODE_MS = 600;
 const MOST_STRAIN = 0.25, EASE_MS = 60000, MOST_MISSED_MS = 60000;
+// A picture that takes under this share of its order for a second has all the bits that it can use.
+const SATED_SHARE = 0.25;
 // Within the endpoint's limits.
 const MOST_BYTES = 1_000_000, OLDEST_REFERENCE = 2000;
 
+const kbpsOf = ({byteLength}) => byteLength * FPS / 125;
 const bytesOf = chunk => {
   const data = new Uint8Array(chunk.byteLength);
   chunk.copyTo(data);
   return data;
 };
+
+// A picture that Chromium's H.264 scales down to exactly its own shape is a key frame at each new bitrate. Two pixels fewer avoid that.
+function trim({visibleRect: {x, y, width, height}}, to) {
+  return {x, y, width: width > to.width && width * to.height == height * to.width ? width - 2 : width, height};
+}
 
 /** The camera's ticks, 30 a second whatever it really does. They are encoded side by side, and written in order. */
 export class Video {
@@ -46,11 +54,17 @@ export class Video {
   #next; // when the next tick is due
   #timer;
   #strain = 0; // the share of recent pictures that found the encoders behind
+  #small = 0; // how many pictures in a row took little of their order
   #last;
 
   constructor(endpoint, record) {
     this.#endpoint = endpoint;
     this.#record = record;
+  }
+
+  /** Whether the picture is so still that a higher bitrate would not sharpen it. */
+  get sated() {
+    return this.#small >= FPS;
   }
 
   /** Takes a picture, which it closes. */
@@ -111,6 +125,8 @@ export class Video {
   #write() {
     while (this.#ticks.length && (this.#ticks[0].awaited == 0 || now() - this.#ticks[0].captured > ENCODE_MS)) {
       const tick = this.#ticks.shift();
+      const [thinnest] = tick.encodings.sort((a, b) => a.kbps - b.kbps);
+      if (thinnest) this.#small = kbpsOf(thinnest.data) < SATED_SHARE * thinnest.kbps ? this.#small + 1 : 0;
       this.#record?.video(tick);
       this.#endpoint.writeVideo(tick.captured, tick.encodings);
     }
@@ -146,7 +162,6 @@ class Layer {
     this.#recent += (kbps - this.#recent) * RECENT_WEIGHT;
     const side = screen ? SIZES.at(-1).side : Math.min(this.#chooseSize(kbps, key), now() < easeUntil ? SIZES.at(-2).side : Infinity);
     const {displayWidth: w, displayHeight: h} = picture;
-    // At other multiples, such as 320 by 180, Chromium's H.264 makes a key frame at each new bitrate.
     const scale = Math.min(1, side / Math.min(w, h), side * 16 / 9 / Math.max(w, h)), fit = n => Math.max(8 * Math.round(n * scale / 8), 16);
     const old = this.#config, afresh = this.#encoder?.state != 'configured' || CODECS[codec] != old.codec || fit(w) != old.width || fit(h) != old.height;
     if (!(key ||= afresh)) kbps /= this.#yield;
@@ -156,7 +171,7 @@ class Layer {
       if (this.#encoder.state != 'configured' || Math.abs(config.bitrate / old.bitrate - 1) > 0.04) this.#encoder.configure(this.#config = config);
       // Skipped ticks pass for the encoder too, or it would still be making up for a key frame after them.
       const duration = Math.round(1000 * TICK_MS * (obeys ? 1 : kbps / FIXED_KBPS)), timestamp = this.#timestamp += duration * (obeys ? number - this.#number : 1);
-      const frame = new VideoFrame(picture, {timestamp, duration});
+      const frame = new VideoFrame(picture, {timestamp, duration, visibleRect: codec == 'h264' ? trim(picture, config) : undefined});
       this.#number = number;
       this.#encoder.encode(frame, {keyFrame: key});
       frame.close();
@@ -192,7 +207,7 @@ class Layer {
     while (this.#jobs.length && this.#jobs[0].timestamp < chunk.timestamp) this.#jobs.shift().done(); // dropped
     const job = this.#jobs.shift(), key = chunk.type == 'key', ref = this.#previous;
     if (!job) return;
-    const yielded = Math.min(Math.max(chunk.byteLength * FPS / 125 / job.kbps, LEAST_YIELD), MOST_YIELD);
+    const yielded = Math.min(Math.max(kbpsOf(chunk) / job.kbps, LEAST_YIELD), MOST_YIELD);
     if (!key) this.#yield *= (yielded / this.#yield) ** YIELD_WEIGHT;
     const fit = (key || ref != null) && chunk.byteLength <= MOST_BYTES;
     this.#previous = job.number;

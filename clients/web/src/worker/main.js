@@ -8,7 +8,7 @@ import {Player} from './play.js';
 import {Record} from './record.js';
 
 // The endpoint's events that the page hears of.
-const FOR_THE_PAGE = ['Admitted', 'Peer', 'Reach', 'StateChange', 'Decision', 'Refused', 'Unproven', 'Apart', 'Ended', 'Settled', 'Done'];
+const FOR_THE_PAGE = ['Admitted', 'Peer', 'Reach', 'StateChange', 'Refused', 'Unproven', 'Apart', 'Ended', 'Settled', 'Done'];
 // A closed tab loses no more than this of its report.
 const DRAFT_MS = 2000;
 // No text begins with a zero, so a message that does is between two of these Workers: it names a codec that its sender cannot decode.
@@ -53,6 +53,7 @@ const orders = {
     endpoint.on('Relay', relay => links.learn(relay));
     endpoint.on('Peer', ({Party, Left}) => Left && players.get(Party)?.reset());
     endpoint.on('Message', hear);
+    endpoint.on('Decision', ({VideoKbps, Why}) => postMessage({do: 'quality', kbps: VideoKbps, why: VideoKbps && video.sated ? 'full rate' : Why}));
     endpoint.on('Admitted', keepDrafts);
     endpoint.on('Ended', stopCapture);
     endpoint.on('Settled', () => record?.flush());
