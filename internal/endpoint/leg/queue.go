@@ -94,6 +94,9 @@ const ( // searched
 	// That drains what the move put in it, and a dip would now run on from the first freeze.
 	wary      = 1.5
 	waryShare = 0.65
+	// One with little room beyond the floor keeps waryThin of it, up to waryLeast.
+	waryThin  = 0.85
+	waryLeast = 60000.0
 )
 
 // forgetAfter is how long a packet stays in flight with no word of it.
@@ -285,7 +288,7 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 		}
 	}
 	if q.untried || now < q.waryUntil {
-		rate *= waryShare
+		rate = max(waryShare*rate, min(waryThin*rate, waryLeast))
 	}
 	pause, sure := q.overdue(rate)
 	q.worst = max(q.worst, sure*pause)
