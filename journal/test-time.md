@@ -24,4 +24,4 @@ We had blamed heavy dependencies in many test programs, and the stand-in for S3.
 | Pebble's tag for a zstd in Go | Would save about 50 of those seconds, but a module cannot set a tag for a plain command. |
 | Replace that zstd in `go.mod` | The same saving, for a stand-in to maintain, and `go install ...@version` would stop working. Rejected on paper. |
 
-On the idle machine it then took 215 and 187 s. What is left is mostly compiling, which grows with each dependency.
+On the idle machine it then took 215 and 187 s, and on the busy one, at `634fa52`, 294 s. What is left is mostly compiling, which grows with each dependency.
