@@ -3,6 +3,7 @@
 package attack
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -29,7 +30,8 @@ type attacker struct {
 // Run makes each attack, and records how it went. Honest calls should be under way.
 func Run(s *stage.Stage) {
 	a := &attacker{Stage: s}
-	overstayed := a.overstay()
+	strangers, sameVisit := meanwhile(func() error { return a.overstay(false) }), meanwhile(func() error { return a.overstay(true) })
+	barged := meanwhile(a.barge)
 	flags := []string{"--capacity", fmt.Sprint(seats), "--reserve", fmt.Sprint(reserve)}
 	for _, a.target = range []*stage.Node{s.KernelRelay("kernel", targetPort, flags...), s.Relay("portable", targetPort, flags...)} {
 		for tries := 0; a.target.Metrics() == nil && tries < 200; tries++ {
@@ -57,7 +59,8 @@ func Run(s *stage.Stage) {
 	a.try("copy, alter and spoof the honest calls' packets", a.meddle)
 	a.try("flood the honest calls' relays", a.floodRelays)
 	a.try("flood the coordinators", a.floodCoordinators)
-	a.try("wait for the next callers with an expired token", overstayed)
+	a.try("wait for the next callers with an expired token", func() error { return errors.Join(strangers(), sameVisit()) })
+	a.try("put a party out, as its second device or as a fifth", barged)
 }
 
 func (a *attacker) try(name string, attack func() error) {

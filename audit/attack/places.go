@@ -1,0 +1,94 @@
+package attack
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborline/harborline/audit/caller"
+	"github.com/harborline/harborline/audit/diary"
+)
+
+// meanwhile starts an attack that takes long and does little, and returns what awaits its result.
+func meanwhile(attack func() error) func() error {
+	result := make(chan error, 1)
+	go func() { result <- attack() }()
+	return func() error { return <-result }
+}
+
+// overstay keeps two parties in a call until their tokens have long expired, and then has two more dial it.
+// The pairs must meet if the new tokens say that it is the same visit, and otherwise must not.
+func (a *attacker) overstay(sameVisit bool) (err error) {
+	const life, grace = 4 * time.Second, 10 * time.Second
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	room := &caller.Room{Cluster: a.Cluster, Dir: a.Dir, Name: fmt.Sprint("overstay-", sameVisit)}
+	old, next := []string{"old0", "old1"}, []string{"new0", "new1"}
+	var since time.Time
+	if sameVisit {
+		since = time.Now()
+	}
+	for _, party := range old {
+		room.Join(ctx, party, a.Token(room.Name, party, life))
+	}
+	time.Sleep(life + grace + 3*time.Second)
+	for _, party := range next {
+		room.Join(ctx, party, a.TokenSince(room.Name, party, time.Hour, since))
+	}
+	time.Sleep(10 * time.Second)
+	for _, o := range old {
+		for _, n := range next {
+			met := room.Heard(o, n) > 0 && room.Heard(n, o) > 0
+			apart := room.Heard(o, n) == 0 && room.Heard(n, o) == 0
+			err = errors.Join(err, unless(sameVisit && met || !sameVisit && apart, "%s and %s: met %v, apart %v", o, n, met, apart))
+		}
+	}
+	return errors.Join(err, together(room, old), together(room, next))
+}
+
+// barge asks every coordinator for a place in a full call, as a fifth party and as a second device, and asks
+// again after each pause. Nobody may be put out. Once a party has vanished, its name must be free again.
+func (a *attacker) barge() (err error) {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	brief, vanish := context.WithCancel(ctx)
+	defer vanish()
+	room := &caller.Room{Cluster: a.Cluster, Dir: a.Dir, Name: "barge"}
+	parties := []string{"a", "b", "c", "d"}
+	for i, party := range parties {
+		room.Join([]context.Context{brief, ctx, ctx, ctx}[i], party, a.Token(room.Name, party, time.Hour))
+	}
+	device := base64.StdEncoding.EncodeToString(noise(16))
+	granted := func(name string, length time.Duration) bool {
+		for until := diary.Now() + length; diary.Now() < until; time.Sleep(100 * time.Millisecond) {
+			for node := range a.Coordinators {
+				var welcome struct{ Ticket []byte }
+				_, answer := a.Ask(node, "POST", "/v1/hello", a.Token(room.Name, name, time.Hour), fmt.Appendf(nil, `{"stay":"77","device":%q}`, device))
+				if json.Unmarshal(answer, &welcome); welcome.Ticket != nil {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for _, ask := range []struct{ pause, length time.Duration }{{5, 1}, {6, 1}, {2, 7}} {
+		time.Sleep(ask.pause * time.Second)
+		fifth := meanwhile(func() error { return unless(!granted("e", ask.length*time.Second), "a fifth party got a place") })
+		err = errors.Join(err, unless(!granted("a", ask.length*time.Second), "a second device got a place"), fifth(), together(room, parties))
+	}
+	vanish()
+	return errors.Join(err, unless(granted("a", 8*time.Second), "the name of a party that vanished is not free"), together(room, parties[1:]))
+}
+
+// together wants each party to have heard each other one just now.
+func together(room *caller.Room, parties []string) (err error) {
+	for _, from := range parties {
+		for _, to := range parties {
+			err = errors.Join(err, unless(from == to || diary.Now()-room.Heard(from, to) < 1500*time.Millisecond, "%s no longer hears %s", to, from))
+		}
+	}
+	return err
+}
