@@ -12,7 +12,7 @@ import (
 
 const (
 	// The address is left every listenEvery, which outlasts one loss, and every listenDeaf while it may be needed at any moment.
-	listenEvery, listenDeaf = wire.LaneTimeout / 3, 500 * time.Millisecond
+	listenEvery, listenDeaf = (wire.LaneTimeout - time.Second) / 2, 500 * time.Millisecond
 	// deafAfter is longer than most stalls, and leaves time to resume within the 1.5 s that a failover may take.
 	deafAfter = 800 * time.Millisecond
 )
@@ -22,7 +22,7 @@ func (s *Seats) Standbys() []*Relay { return s.order[:min(len(s.order), watched)
 
 // listen leaves our address at a standby, along with a probe or a round of Pings.
 func (s *Seats) listen(y *Relay, k *Link, probe, round bool, send func(wire.Datagram)) {
-	again := OnBeat(k.listened, listenEvery, s.phase*(listenEvery/probeEvery))
+	again := OnBeat(k.listened, listenEvery, s.phase*(listenEvery/time.Second)/(probeEvery/time.Second))
 	due := k.listened == 0 || probe && s.Now >= again || round && s.Now >= k.listened+listenDeaf && s.order[0].Unheard(s.Now)
 	if due && k.State == Standby && s.call.Begun && !s.call.Direct && k.hasCookie(s.Now) && slices.Contains(s.Standbys(), y) {
 		s.request(y, k, wire.Join{Listen: true, Cookie: k.cookie}, send)

@@ -225,6 +225,10 @@ func (s *Seats) pick(p wire.Priority, out func(*Relay) bool) *Relay {
 		}
 		return nil
 	}
+	// A peer that is lost cannot take back its word that a relay is down.
+	if y := first(s.order, func(y *Relay) bool { return y.answeredSince(alarm) && !s.unreachable(y) && !s.full(y, p) }); y != nil && s.call.Begun {
+		return y
+	}
 	// All have said that they are full. Asking anyway gets the application a refusal with a hint.
 	h := &s.search
 	if wait := Backoff(h.refusals, s.joinEvery()/2, 5*s.joinEvery()); h.refusals > 0 && !s.Reached(h.refusedAt+time.Duration(float64(wait)*(0.5+h.patience))) {
