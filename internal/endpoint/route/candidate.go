@@ -174,7 +174,7 @@ func (r *Router) describe(p *peer, near *lane, far wire.Lane, y *seat.Relay) Can
 	if y == nil {
 		return c
 	}
-	c.Relay, c.Home, c.Leaving = y.ID, y == r.seats.Outlet(), y.Draining || r.seats.Shunned(y)
+	c.Relay, c.Home, c.Leaving = y.ID, y == r.seats.Home(), y.Draining || r.seats.Shunned(y)
 	k, v := y.Link(&near.Lane), seat.Find(p.where.relays, y.ID)
 	if k == nil {
 		return c

@@ -224,7 +224,7 @@ func (s *Seats) betterHome() (*Relay, cause) {
 	if y := first(others, func(y *Relay) bool { return sound(y) && y.anyLink((*Link).Answers) && !s.full(y, wire.Move) }); y != nil && home.Draining {
 		return y, draining
 	}
-	if y := first(others, func(y *Relay) bool { return s.Now < y.wanted+WantLasts && y.carries && sound(y) && y != s.Outlet() }); y != nil &&
+	if y := first(others, func(y *Relay) bool { return s.Now < y.wanted+WantLasts && y.carries && sound(y) }); y != nil &&
 		s.Now > home.wanted+WantLasts {
 		return y, unused
 	}

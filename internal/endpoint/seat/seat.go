@@ -249,22 +249,6 @@ func (s *Seats) Home() *Relay {
 	return s.order[0]
 }
 
-// Outlet is the relay that this party should send by: the home, unless that is across an ocean and a standby is on our side.
-// The relay tells a sender of its uplink, so the news then comes sooner. The call holds a seat at each.
-func (s *Seats) Outlet() *Relay {
-	const ocean = 50 * time.Millisecond
-	home := s.Home()
-	if y := first(s.offers, func(y *Relay) bool {
-		return y.anyLink(func(k *Link) bool {
-			h := home.Link(k.Lane)
-			return h != nil && k.Answers() && h.least > k.least+ocean
-		})
-	}); y != nil && !s.call.Direct && s.Now > s.move.made+fleeFor {
-		return y
-	}
-	return home
-}
-
 // Named returns the relay with this id, or nil.
 func (s *Seats) Named(id string) *Relay {
 	return first(s.ranked, func(y *Relay) bool { return y.ID == id })
