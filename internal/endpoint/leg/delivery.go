@@ -12,7 +12,7 @@ const ( // searched
 	// SlowStart is about what a new TCP connection carries in its first round trips.
 	SlowStart = 85000.0
 	// A leg that is never full is given as hopeRise more each second, up to mostHope. An idle one would otherwise never be tried.
-	hopeRise = 0.2
+	hopeRise = 0.3
 	mostHope = 280000.0
 )
 

@@ -78,7 +78,7 @@ const ( // searched
 	longestSpacing = 0.006
 	// A leg that has been busy for drainAfter may hide a queue in its floor. It is given as drainShare of its rate until it idles, as in BBR.
 	drainAfter = 1.5
-	drainShare = 0.85
+	drainShare = 0.8
 	// A move begins with a burst, so a new floor may hide a queue until it has stood for settling.
 	settling = 0.7
 	// A first packet that was more than queuedFrom slower than a probe does not set the floor.

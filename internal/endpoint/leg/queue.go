@@ -66,7 +66,7 @@ const ( // searched
 	highWeight = 0.15
 	// A pause that is known to have lasted so long goes on for so many times as long.
 	expectedHold = 0.3
-	lowHold      = 1.5
+	lowHold      = 0.8
 	outHold      = 1.5
 	outLeast     = 0.15
 	// After an outage the leg is back at outRecovery of its usual rate.

@@ -44,9 +44,7 @@ const ( // searched
 	// The first outFree bytes of a frame go in any case: they are how the picture comes back.
 	outPrice = 100.0
 	outFree  = 600.0
-	// Loss makes a queue dearer by lossHaste times its share, since every resend waits in it again.
-	lossHaste = 1.0
-	// Under severe loss a frame needs several, so there is also severeHaste times what exceeds severeLoss.
+	// Under severe loss a frame needs several resends, which each wait again. So a queue is dearer by severeHaste times what exceeds severeLoss.
 	severeHaste = 20.0
 	severeLoss  = 0.16
 	// So does a restless leg, by up to spreadHaste, since all that waits there is late after a deep dip. It is half that at wideSpread.
@@ -56,7 +54,7 @@ const ( // searched
 	thinHaste = 3.0
 	// ambientShare of other people's queue counts as ours. Each Mbit/s also costs ambientPrice for each
 	// second of it, and crowdPrice times the square of the loss, so that many who share a link all yield.
-	ambientShare = 0.25
+	ambientShare = 0.15
 	ambientPrice = 1.5
 	crowdPrice   = 3.0
 	// Passing a policer's allowance by as much again costs policed.
@@ -113,7 +111,7 @@ func (r *Receiver) prepare() {
 			}
 			level, p.loss, p.jitter = min(level, usable(p.Up)), 1-(1-p.loss)*(1-p.Up.Loss), max(p.jitter, p.Up.Jitter)
 		}
-		p.dearness = (1 + thinHaste*overheadKbps*125/level + lossHaste*p.loss + severeHaste*max(p.loss-severeLoss, 0) + spreadHaste*spread*spread/(spread*spread+wideSpread*wideSpread)) / (evenQueue * evenQueue)
+		p.dearness = (1 + thinHaste*overheadKbps*125/level + severeHaste*max(p.loss-severeLoss, 0) + spreadHaste*spread*spread/(spread*spread+wideSpread*wideSpread)) / (evenQueue * evenQueue)
 		r.blind = min(r.blind, ramp((p.Down.Age-p.Down.Promptest)/blindAfter))
 		calm = max(calm, 1-wait/(repayQueue*max(Deadline-p.Transit, Interval)))
 		r.likeliest, room = max(r.likeliest, p.Alive), max(room, level*(1-p.loss)/125-overheadKbps)

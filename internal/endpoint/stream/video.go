@@ -28,7 +28,7 @@ type Receivers struct {
 
 const ( // searched
 	// recentWeight is that of one frame in a receiver's recent bitrate.
-	recentWeight = 0.06
+	recentWeight = 0.08
 	// A packet of repair is as long as a piece, and each piece costs its headers. The sum is least
 	// when the number of pieces is the square root of their ratio, weighed by pieceRisk times the loss.
 	pieceRisk = 12.0
