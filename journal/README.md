@@ -39,7 +39,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [slots](slots.md) | Any coordinator grants a slot, the parties carry the grant, and relays summon them. Only the backend can let an expired token meet a newcomer. | `79c94dc` |
 | [wire-format](wire-format.md) | The sender names the receivers' lanes, and the ticket names the seat. | |
 | [gateway](gateway.md) | Steer a browser's encoder from the page, and halve its picture at low rates. The page is gone; the gateway stays for WHIP and WHEP tools. | |
-| [browser](browser.md) | Run the endpoint in the browser, with its packets inside RTP and a WebSocket to fall back on. Raise a real encoder gently. | |
+| [browser](browser.md) | Run the endpoint in the browser, with its packets inside RTP and a WebSocket to fall back on. Steer a real encoder by what it yields. | |
 | [phones](phones.md) | One facade for gobind and C. The call opens each socket, and the application ties it to its network. | |
 | [sdk](sdk.md) | Frames are pulled, so that the deadline is checked last; hello goes to every coordinator over every network. | |
 

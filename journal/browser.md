@@ -44,47 +44,60 @@ next best is then WebTransport with the server's congestion control taken out, w
 
 The sender orders each frame by what the path could take that instant, and its simulated encoder obeys. Real ones do not.
 
-**Chromium's H.264 follows a fall at once, and a rise over 10 to 20 frames.** After a key frame it made a quarter of what was ordered, the queue emptied, the
-orders climbed, and it caught up just in time to overflow the link. So an encoder is asked for at most so many times its recent bitrate. Avoidable bad seconds
-on a steady link of 700 kbit/s up and 370 down, one run each:
+**Chromium's H.264 seemed to follow a rise only over 10 to 20 frames.** After a key frame it made a quarter of what was ordered, the queue emptied, the
+orders climbed, and it caught up just in time to overflow the link. Our first remedy was to ask for at most 1.2 times the recent bitrate, which on one steady
+link took bad seconds from 47% to none. On the population it was most of what browsers lost to native parties: 6.8 seconds of mush a call against 1.2.
 
-| Cap | None | 2 | 1.5 | **1.2** |
-|---|---|---|---|---|
-| Before the sender allowed for a shaper's bucket: up, down | 47%, 63% | | 3%, 10% | 0%, 0% |
-| After | | 3%, 27% | | 7%, 3% |
+**The cause is a debt.** The encoder is OpenH264, whose rate control carries what a key frame overspent into the next frames, and counts it in frames. The sender orders
+a key frame at a sixth of the rate, the smallest that it can make is still eight frames' worth, and the debt grows with the bitrate that follows. So the key frame is paid for twice.
 
-The first row also showed that native parties had 23% and 73% in the lab, and none in the simulator, which is how the bucket was found missing.
-The cap has a price: after a dip the picture takes a second or two longer to sharpen. On one 4G call a cap of 2 had 12% and ours 18%. That is most of
-what browsers lose to native parties. VP9 takes a quantizer for each frame and would need no cap. We did not build it, since the gateway's clients could not play it.
+Calls in browsers were too slow to tune on, so we put the same library, with Chromium's settings and the lab's film, into a throwaway build of the simulator. On the call that we
+checked it had 30% bad seconds where browsers had 28%. These are 40 two-party calls of seed 11, where differences under a point are chance:
+
+| What the encoder is asked for | Bad seconds, lag learned | Lag fixed at none |
+|---|---|---|
+| At most 1.2 times the recent bitrate, as it was (`79c94dc`) | 16.6% | |
+| The order | | 11.7% |
+| The order, and at least 400 kbit/s for a key frame, to limit the debt | 12.1% | 11.7% |
+| The same, and never changing size but at a key frame | | 11.5% |
+| The order over the root of its yield (bytes made over bytes asked for, lately) | 11.2% | 9.9%, with that least rate |
+| **The order over its yield** | 9.5% | **8.7%** |
+| The same, over the yield to the power 1.3 | | 9.3% |
+| The same, if scene changes made no key frames, which a page cannot arrange | | 8.1% |
+| For comparison: the simulator's plain encoder | 9.5% | |
+
+**Choice:** divide by the yield, and tell the endpoint that the encoder is `Prompt`, since it took the small frames after a key frame for lag. The correction is held to a factor of two (9.0%),
+because a still scene looks like a poor yield and the first movement then overshoots. What is left is mostly time: a picture takes 14 ms from the page to the endpoint, and 12 ms cost 1.4 points in the simulator.
 
 **Firefox's VP8 makes a key frame at each new bitrate,** of 16 to 33 kB whatever is ordered. Changing the bitrate seldom still cost 17 key frames in 8 s. It
-is now left at 1,000 kbit/s and told that its frames last longer or shorter, which gave 430 kbit/s for 400 and 170 for 150, with no key frame. It follows slowly, and a call from
-Firefox through a cliff has about 30% bad seconds where Chromium's has none. **Its H.264** says that it is supported and then holds 58 frames back, so each encoder is tried before it is trusted.
+is now left at 1,000 kbit/s and told that its frames last longer or shorter, which gave 430 kbit/s for 400 and 170 for 150, with no key frame. It follows slowly. In CI's call through a
+cliff it had about 30% bad seconds under the cap, and 18% in one run without. **Its H.264** says that it is supported and then holds 58 frames back, so each encoder is tried before it is trusted.
 
 ## Firefox hangs
 
-Now and then Firefox 153's tab deadlocks about a second into a call, as the first pictures are decoded. Its audio graph, a media thread and its IPC thread all wait for mutexes,
-and the page's thread waits too. Without symbols we could not see whose. No call that got past that second hung later. To see it, run
-`harborline lab SCENARIO --browsers firefox` on a call of 3 s, three at once on eight cores: a hung party's record stops at about 40 lines.
+Firefox 153's tab deadlocked about a second into one call in ten, and one in three on a loaded machine. **The page had asked for `AudioContext.outputLatency`,** from a timer of one second.
 
-| Tried | Parties that hung |
-|---|---|
-| Nothing changed, two calls at once | 1 of 12 |
-| Drawing in the page, and not in the Worker; two calls at once | 4 of 36 |
-| The same, three at once | 7 of 18 |
-| The same, with each decoder started once before the call | 11 of 30 |
-| Three at once, as it is but for: never drawing; never decoding video; no peer connections | 1 of 8; 0 of 8; 0 of 8 |
+We first blamed the decoder and the peer connections, because the hang came with the first pictures. Drawing in the page (7 of 18 hung) and starting each decoder early (11 of 30) did not help.
+The answer was in stacks that we already had. Even with no symbols, four hung tabs had the same addresses: the audio graph and a media thread waited for one mutex, and the page's own thread,
+called from JavaScript, waited for a reply in the graph's code. The only thing that our page asked of the graph a second in was the latency. Our reading is that Firefox holds the graph's lock while it asks the sound server, which is waiting for the graph.
 
-Neither mend helped, so neither was kept. The last row is too small to prove anything, but points at the decoder and the peer connections together.
-Next we would get Firefox's debug symbols, and try fewer senders for each connection.
+A page with only a busy worklet hung the first time that it asked. Without asking it made 44 contexts and never hung, though its tab then closed, for a reason that we did not find.
+Firefox is now never asked, and 40 ms is assumed, so lips may be out with a slow headset. **Since then 68 of 68 starts were clean,** two calls at once on six cores. We have not reported it to Mozilla.
+
+## The start
+
+Of 1.2 s to a first picture on a clean link, 280 ms went to greeting a coordinator and 200 to making peer connections. Now the page opens its way to the coordinators
+while the person looks at the preview, and makes three connections while it greets them. That left 0.85 s on that link, and took a satellite call from 5.0 s to 3.8.
 
 ## What went wrong
 
 - Every relay's DTLS certificate had serial number 1. Firefox refuses a second with the same issuer and number, so it reached only its first relay, and failed over in 4.4 s, by WebSocket. The CI call found it.
-- At 320 by 180, Chromium made a key frame at each change of bitrate. We blamed H.264's levels, wrongly. We never found the cause, and at 424 by 240 it does not happen.
+- At 320 by 180, Chromium made a key frame at each change of bitrate. We blamed H.264's levels, and moved to 424 by 240, which hid it. It happens whenever a picture is scaled down to exactly
+  its own shape, so a usual 720p camera had it at 360 lines, and a shared 1080p screen always. The lab's camera has 360 lines, and never showed it: trying the README's call did. Two pixels are now trimmed.
+- A picture that ended a freeze waited up to 170 ms more for its sound. And a still picture, which fills no link, was told that its connection was slow.
 - The draft that outlives a closed tab first had ledgers. Being up to 2 s old, they would have made honest accounts `disputed`.
 - Most calls began on a WebSocket, since the endpoint gives UDP one round trip's time and RTP needs three.
 - Plain Chromium first got a fixed `jitterBufferTarget`. It adds that to a delay of its own, so the target is now steered. Holding frames as long as we do still makes it miss the deadline often, so we also score it with no buffer at all.
-- Two browsers and their lab need three cores. With fewer, the Worker starves and bad seconds double or worse, which spoiled two rounds of tuning. A slow phone will meet the same: the only remedy so far is to give up 720p.
+- Two browsers and their lab need 3.3 cores. With fewer, pictures are dropped, the encoder takes the jumps for new scenes, and bad seconds rise by half or more, which spoiled three rounds of tuning. A slow phone will meet the same: the only remedy so far is to give up 720p.
 
 The figures are in [results.md](../docs/results.md#browsers).
