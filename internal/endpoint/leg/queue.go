@@ -128,8 +128,6 @@ type Queue struct {
 	// untried says that the media has moved to another relay, and that there is no news of it yet.
 	untried   bool
 	waryUntil Seconds
-	// fell says that the way back had fallen before that, which no other relay can mend.
-	fell bool
 	// movedAt is when, or 0 once there is news. What was sent before is counted in free.
 	movedAt Seconds
 	// drained is when the queue is expected to be empty, at pace. Debt is the same for the policer.
@@ -283,9 +281,7 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 	rate := q.expected(age)
 	held := clamp(2*q.usualAge-1, 0, 1) // news that is always late is no sign of a fall
 	if q.untried {
-		if !q.fell { // a longer way back looks like a fall
-			back.Fall = 0
-		}
+		back.Fall = 0 // a longer way back looks like a fall
 	}
 	if q.untried || now < q.waryUntil {
 		rate = max(waryShare*rate, min(waryThin*rate, waryLeast))
