@@ -333,13 +333,16 @@ func (e *Estimator) measure(s Sample) {
 	}
 
 	rate := e.rate.fast.rate()
-	took := s.Arrived - e.delay.base() - e.busy.from
+	took, ahead := s.Arrived-e.delay.base()-e.busy.from, e.busy.bytes
+	if e.since.unsure > 0 { // when a lost packet entered is a guess too
+		ahead = e.since.most()
+	}
 	switch {
 	case least > rate:
 		e.rate.add(s.Arrived, e.train.bytes, e.train.bytes/least, false)
 	case e.lead > gate && !alone:
 		e.rate.add(s.Arrived, since, min(gap, since/least), false)
-	case took-gate > e.busy.most()/rate && !alone:
+	case took-gate > ahead/rate && !alone:
 		e.rate.add(s.Arrived, e.busy.most(), took-gate, false)
 	case e.train.bytes > 500 && gate > e.train.bytes/rate && !e.moved:
 		e.rate.unmeasured(e.carried, s.Arrived, e.train.bytes)

@@ -45,8 +45,10 @@ const ( // searched
 	outPrice = 100.0
 	outFree  = 600.0
 	// Under severe loss a frame needs several resends, which each wait again. So a queue is dearer by severeHaste times what exceeds severeLoss.
-	severeHaste = 20.0
-	severeLoss  = 0.16
+	// Past severestLoss that would only skip frames, which makes the next ones larger.
+	severeHaste  = 20.0
+	severeLoss   = 0.16
+	severestLoss = 0.28
 	// So does a restless leg, by up to spreadHaste, since all that waits there is late after a deep dip. It is half that at wideSpread.
 	spreadHaste = 1.1
 	wideSpread  = 0.15
@@ -111,7 +113,7 @@ func (r *Receiver) prepare() {
 			}
 			level, p.loss, p.jitter = min(level, usable(p.Up)), 1-(1-p.loss)*(1-p.Up.Loss), max(p.jitter, p.Up.Jitter)
 		}
-		p.dearness = (1 + thinHaste*overheadKbps*125/level + severeHaste*max(p.loss-severeLoss, 0) + spreadHaste*spread*spread/(spread*spread+wideSpread*wideSpread)) / (evenQueue * evenQueue)
+		p.dearness = (1 + thinHaste*overheadKbps*125/level + severeHaste*max(min(p.loss, severestLoss)-severeLoss, 0) + spreadHaste*spread*spread/(spread*spread+wideSpread*wideSpread)) / (evenQueue * evenQueue)
 		r.blind = min(r.blind, ramp((p.Down.Age-p.Down.Promptest)/blindAfter))
 		calm = max(calm, 1-wait/(repayQueue*max(Deadline-p.Transit, Interval)))
 		r.likeliest, room = max(r.likeliest, p.Alive), max(room, level*(1-p.loss)/125-overheadKbps)

@@ -215,6 +215,11 @@ func (l *layer) add(now leg.Seconds, number uint32, captured leg.Seconds, e fram
 	return f
 }
 
+// anchored reports whether the encoder holds a reference that a receiver is known to have.
+func (l *layer) anchored(slot wire.Slot) bool {
+	return slices.ContainsFunc(l.kept, func(f *sentFrame) bool { return f.usable.Has(slot) })
+}
+
 func (l *layer) find(number uint32) *sentFrame {
 	for _, list := range [][]*sentFrame{l.kept, l.frames} {
 		if i := slices.IndexFunc(list, func(f *sentFrame) bool { return f.number == number }); i >= 0 {

@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/egress"
 	"github.com/harborline/harborline/internal/endpoint/flight"
+	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/leg"
 	"github.com/harborline/harborline/internal/endpoint/plan"
 	"github.com/harborline/harborline/internal/endpoint/repair"
@@ -64,13 +65,15 @@ func (v *Video) Repair(now leg.Seconds) {
 	}
 }
 
-// dropUseless closes the frames that are too late to play, unless the newest, or one that may still play, leans on them.
+// dropUseless closes the frames that are too late to play, unless one that may still play leans on them, or the next would be smaller for doing so.
 func (v *Video) dropUseless(now leg.Seconds, l *layer, slot wire.Slot) {
 	v.needed = v.needed[:0]
 	for _, f := range slices.Backward(l.frames) {
 		switch {
 		case !f.open.Has(slot):
-		case len(v.needed) == 0 || now-f.captured < plan.Deadline-v.Outlooks[slot].Transit || slices.Contains(v.needed, f):
+		case len(v.needed) == 0 && (v.KeyFramesOnly || costOf(v.Ticks-f.number) < costOf(frame.OldestReference) || !l.anchored(slot)):
+			v.needed = append(v.needed, f.parent)
+		case now-f.captured < plan.Deadline-v.Outlooks[slot].Transit || slices.Contains(v.needed, f):
 			v.needed = append(v.needed, f.parent)
 		default:
 			f.open &^= flight.Only(slot)
@@ -131,7 +134,7 @@ func (v *Video) giveUp(now leg.Seconds, l *layer, slot wire.Slot) bool {
 	switch {
 	case v.KeyFramesOnly && (!l.head.sound().Has(slot) || l.keyAt > from.captured+plan.Interval):
 		restart = 0 // a key frame is due in any case
-	case v.KeyFramesOnly || !slices.ContainsFunc(l.kept, func(f *sentFrame) bool { return f.usable.Has(slot) }):
+	case v.KeyFramesOnly || !l.anchored(slot):
 		restart = (keyCost - 1 + lagCost*float64(v.lag.frames)) * float64(l.audience.Len())
 	}
 	// However dear a restart is, it is quicker than a backlog that outlasts the deadline.

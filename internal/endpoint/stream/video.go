@@ -37,7 +37,7 @@ const ( // searched
 	// No more than mostOwed kbit of the floor are ever made up.
 	mostOwed = 150.0
 	// It is aimed over by floorAim, so that the next trouble finds something in hand.
-	floorAim = 1.08
+	floorAim = 1.12
 )
 
 // Video is one party's camera, as up to three layers. It is not safe for concurrent use.
