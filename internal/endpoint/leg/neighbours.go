@@ -23,16 +23,18 @@ const ( // searched
 	// One of many climbs as if the leg were only crowd times its own share. Each second, a full queue cuts lossGain times its overflow.
 	crowd    = 2.0
 	lossGain = 4.0
+	// That is at least leastClimb, since only equal steps bring calls to equal shares.
+	leastClimb = 440000.0
 	// That rate is the highest of about the last widestMemory.
 	widestMemory = 4.0
 
 	// We stand firm at firmShare of the leg, and audio. Three calls that do so still empty the queue.
-	firmShare = 0.29
+	firmShare = 0.27
 	// A queue that then grows by grown, after polite of yielding, is TCP's. Firmness rises by firmRise, up to firmest.
 	grown    = 0.02
 	polite   = 2.5
 	firmRise = 0.5
-	firmest  = 1.5
+	firmest  = 1.6
 	// TCP overflows the queue when a resend would take longest, so contestLoss is expected all along.
 	contestLoss = 0.02
 	// A queue that empties sooner takes politeCut of that back.
@@ -42,6 +44,8 @@ const ( // searched
 	crowdedQueue = 0.33
 	patience     = 1.3
 	crowdedCut   = 0.6
+	// While there is no queue, that wears off over forgiven.
+	forgiven = 3.0
 )
 
 const (
@@ -134,6 +138,7 @@ func (n *neighbours) climb(now, passed, queue Seconds) {
 	if n.yielding && now-n.began < polite && n.firmness > 1 {
 		n.firmness = max(n.firmness-politeCut, 1)
 	}
+	n.firmness += max(1-n.firmness, 0) * fade(passed, forgiven)
 	n.yielding, n.draining = false, false
 	if n.queue < emptied {
 		n.chance += (min(n.loss, 2*n.chance+crowdedLoss) - n.chance) * fade(passed, 20*round)
@@ -149,7 +154,7 @@ func (n *neighbours) climb(now, passed, queue Seconds) {
 		// It may be too short to show at all. Chance seldom takes so much.
 		n.allowance = max(min(cmp.Or(n.allowance, n.sending), n.sending)*(1-fade(passed, 5*round)), leastFlooded)
 	case n.allowance > 0:
-		n.allowance += climb * min(n.widest, crowd*n.allowance) * passed
+		n.allowance += climb * min(n.widest, max(crowd*n.allowance, leastClimb)) * passed
 	}
 	if n.allowance > n.widest {
 		n.allowance = 0
