@@ -9,6 +9,8 @@ const ( // searched
 	// Yielding begins when the queue passes standing, and restlessQueue more for each unit of the leg's noise. It ends under emptied.
 	standing      = 0.02
 	restlessQueue = 0.4
+	// That is up to mostRestless, and less on a leg wider than any call, since other calls make a leg noisy too.
+	mostRestless = 0.03
 	// Both bars rise by swingGain times the path's own swing, which fades over swingMemory.
 	swingGain   = 4.0
 	swingMemory = 10.0
@@ -105,7 +107,7 @@ func (n *neighbours) add(s Sample, d *delay, r *rate) {
 			}
 			n.widest = max(r.level, n.widest*(1-fade(passed, memory)))
 			n.queue, n.swing = queue, n.swing*(1-fade(passed, swingMemory))
-			if queue -= swingGain * n.swing; queue > standing+restlessQueue*r.noise || n.yielding && queue > emptied {
+			if queue -= swingGain * n.swing; queue > standing+min(restlessQueue*r.noise*min(ample/r.level, 1), mostRestless) || n.yielding && queue > emptied {
 				n.yield(s.Entered, passed)
 			} else {
 				n.climb(s.Entered, passed, queue)

@@ -33,7 +33,7 @@ const ( // searched
 	earlyLeast = 0.2
 	// After that it saves a freeze, which is worth lastWorth at the deadline and half that with lastSpan
 	// to go, as feedback may yet say that nothing is needed, and repair for later frames covers this one too.
-	lastWorth = 4.0
+	lastWorth = 7.0
 	lastSpan  = 0.06
 	lastLeast = 0.01
 	// A frame is protected for overtime past its deadline, as later frames' reference.
