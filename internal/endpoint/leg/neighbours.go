@@ -34,7 +34,7 @@ const ( // searched
 	firmShare = 0.27
 	// A queue that then grows by grown, after polite of yielding, is TCP's. Firmness rises by firmRise, up to firmest.
 	grown    = 0.02
-	polite   = 2.5
+	polite   = 3.0
 	firmRise = 0.5
 	firmest  = 1.6
 	// TCP overflows the queue when a resend would take longest, so contestLoss is expected all along.
