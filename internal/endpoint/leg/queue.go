@@ -97,6 +97,9 @@ const ( // searched
 	// One with little room beyond the floor keeps waryThin of it, up to waryLeast.
 	waryThin  = 0.85
 	waryLeast = 60000.0
+	// Where news takes a second, a dip goes unseen for that long. A leg with twice blindSpread is then given as blindShare.
+	blindShare  = 0.28
+	blindSpread = 0.03
 )
 
 // forgetAfter is how long a packet stays in flight with no word of it.
@@ -284,7 +287,8 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 		back.Fall = 0 // a longer way back looks like a fall
 	}
 	if q.untried || now < q.waryUntil {
-		rate = max(waryShare*rate, min(waryThin*rate, waryLeast))
+		blind := held * clamp(q.Spread/blindSpread-1, 0, 1)
+		rate = max((waryShare-(waryShare-blindShare)*blind)*rate, min(waryThin*rate, waryLeast))
 	}
 	pause, sure := q.overdue(rate)
 	q.worst = max(q.worst, sure*pause)
