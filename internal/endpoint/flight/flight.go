@@ -131,10 +131,10 @@ func (p *Path) Suspect(now Seconds) bool {
 // Shaken reports that it is in doubt, or was so lately that no report can have said what that cost.
 func (p *Path) Shaken(now Seconds) bool { return p.doubtedAt > 0 && now-p.doubtedAt < p.trip }
 
-// Collapsed reports that one of its legs is at a small part of its usual rate.
+// Collapsed reports that a steady leg of it is at a small part of its usual rate. On a radio that is only one more dip.
 func (p *Path) Collapsed() bool {
-	const part = 0.3
-	fallen := func(k *link) bool { return k != nil && k.Rate < part*k.Usual }
+	const part, steady = 0.3, 0.12
+	fallen := func(k *link) bool { return k != nil && k.Rate < part*k.Usual && k.Spread < steady }
 	return fallen(p.up) || fallen(p.down)
 }
 

@@ -23,7 +23,7 @@ const ( // searched
 	// A frame is made in vain if that makes the next one vainGain times smaller.
 	vainGain = 1.5
 	// A stream starts again at resumeShare of its thinnest leg.
-	resumeShare = 0.4
+	resumeShare = 0.3
 )
 
 // allowForLag splits the plan in two for an encoder that lags: what to order for later
