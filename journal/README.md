@@ -19,6 +19,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 |---|---|---|
 | [legs](legs.md) | Measure each leg at its far end. A relay's own news of an uplink beats stamps returned in reports by 2 points, and prediction buys 6. | `ce3a617` |
 | [one-objective](one-objective.md) | Choose path, copy, layers and rate by one function, in place of rules. It pays in groups and on two networks. | `008c406` |
+| [last-points](last-points.md) | Mend eight beliefs, and weigh constants by factorial trials. Beyond that, caution only trades freezes for mush. | |
 | [shared-links](shared-links.md) | Fit a token bucket to the losses, learn a shaper's burst, and yield to other traffic down to a firm share. | `082d108`, `22eb251` |
 | [repair](repair.md) | Choose between resending and parity by the time that a frame has left. The code stays; the tolerances are now [prices](../docs/deciding.md#repair-and-audio). | |
 | [playout](playout.md) | Play sound and picture at one delay, set by the slowest recent frame. The stretch that was fitted to the score is gone. | `008c406` |

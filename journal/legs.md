@@ -56,6 +56,6 @@ though it keeps some calls from freezing.
 
 ## What is left
 
-About 7 points lie between us and the ideal. The safe bound on a frame's age takes 2.3 ([deadline.md](deadline.md)). Most blank calls that we read
+[A later entry](last-points.md) took this further. About 7 points lay between us and the ideal. The safe bound on a frame's age takes 2.3 ([deadline.md](deadline.md)). Most blank calls that we read
 sit behind somebody's TCP upload, in a queue of over 400 ms, where no frame can be on time whatever we send. The rest is mostly a 4G downlink that three senders
 share, whose stalls nobody can hear of for 250 ms.
