@@ -119,8 +119,8 @@ func (p *Path) MeanWait() Seconds {
 	return max(mean(p.up), mean(p.down))
 }
 
-// Untried reports that media has moved to it from a relay that failed, and that no report has come since.
-func (p *Path) Untried() bool { return p.down.Untried() }
+// Wary reports that media has lately moved to it from a relay that failed.
+func (p *Path) Wary(now Seconds) bool { return p.down.Wary(now) }
 
 // Suspect reports that its relay has lately stalled or been fled, and that it is heard from while no report says what it is losing.
 func (p *Path) Suspect(now Seconds) bool {

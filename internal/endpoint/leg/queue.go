@@ -150,8 +150,8 @@ func NewQueue(m Model) *Queue {
 // AsOf is how far the news reaches.
 func (q *Queue) AsOf() Seconds { return q.asOf }
 
-// Untried reports that there has been no news since it Moved.
-func (q *Queue) Untried() bool { return q.untried }
+// Wary reports that a failover is so recent that a second freeze would run on from the first.
+func (q *Queue) Wary(now Seconds) bool { return q.untried || now < q.waryUntil }
 
 // Flight lists the packets that there is no news of, in order.
 func (q *Queue) Flight() []*Packet { return q.flight }
@@ -286,7 +286,7 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 	if q.untried {
 		back.Fall = 0 // a longer way back looks like a fall
 	}
-	if q.untried || now < q.waryUntil {
+	if q.Wary(now) {
 		blind := held * clamp(q.Spread/blindSpread-1, 0, 1)
 		rate = max((waryShare-(waryShare-blindShare)*blind)*rate, min(waryThin*rate, waryLeast))
 	}

@@ -15,8 +15,8 @@ type Outlook struct {
 	Rate              leg.Rate
 	// Unmet says that the receiver may not be at the relay that frames have lately gone to.
 	Unmet bool
-	// Untried says that the media has moved to another relay, and that there is no news of it yet.
-	Untried bool
+	// Wary says that a failover is recent, and a second freeze would run on from the first.
+	Wary bool
 	// Suspect says that the relay may have gone bad, and that feedback is too late to tell.
 	Suspect bool
 	// Shaken says that the path is in doubt, or just was. What is on it may be lost, and that would be heard of too late.
@@ -46,6 +46,8 @@ const ( // searched
 	// A picture that has stood still since a collapse assumes restartLoss, and its repair is worth restartWorthier times the usual.
 	restartLoss     = 0.25
 	restartWorthier = 100.0
+	// Just after a failover it is worth waryWorthier times the usual.
+	waryWorthier = 3.0
 	// An audio frame is worth audioWorth. It is sent even if the best future has it audioHope late, since it is cheap.
 	audioWorth = 3.0
 	audioLeast = 0.01
@@ -70,7 +72,7 @@ func (o *Outlook) Risk() float64 {
 	if o.Restarting {
 		return max(o.Loss, restartLoss)
 	}
-	if o.Blind() && o.Untried {
+	if o.Blind() && o.Wary {
 		return max(o.Loss, untriedLoss)
 	}
 	if o.Blind() {
@@ -87,6 +89,8 @@ func (o *Outlook) Tolerance(age leg.Seconds, bytes float64) float64 {
 	price, left := o.Price*bytes, o.Left(age)
 	if o.Restarting {
 		price /= restartWorthier
+	} else if o.Wary {
+		price /= waryWorthier
 	}
 	switch {
 	case left < -overtime:

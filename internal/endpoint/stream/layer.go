@@ -137,10 +137,10 @@ func (v *Video) shaky(now leg.Seconds, l *layer, f *sentFrame, to flight.Set) bo
 			if o.Blind() {
 				risk, mendable = risk+unheardRisk+lossRisk*o.Loss, mendable && !late && o.Round < mendRound
 			}
-			if o.Untried {
+			if o.Wary {
 				risk += untriedRisk
 			}
-			if late && (o.Blind() || o.Untried) && g.holes(slot) > 0 {
+			if late && (o.Blind() || o.Wary) && g.holes(slot) > 0 {
 				risk, mendable = risk+holeRisk*float64(g.holes(slot)), false
 			}
 		}
