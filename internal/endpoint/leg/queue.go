@@ -179,6 +179,10 @@ func (q *Queue) Left(n int, at Seconds) {
 	if n == 0 {
 		return
 	}
+	if q.flight[n-1].Sent < q.movedAt-stallLasts { // late news of an earlier visit to that relay says nothing of this move
+		q.flight = q.flight[n:]
+		return
+	}
 	q.usualAge += (q.flight[len(q.flight)-1].Sent - q.flight[n-1].Sent - q.usualAge) * 0.05
 	q.movedAt, q.before = 0, nil
 	q.free, q.waited, q.untried = at, at-q.enters(q.flight[n-1]), false
