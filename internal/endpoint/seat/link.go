@@ -195,7 +195,10 @@ func (s *Seats) tendLinks(send func(wire.Datagram)) {
 				if !lost {
 					s.listen(y, k, probe, round != nobody, send)
 				}
-				s.tend(y, k, hold, !lost && (round == everyone || round == front && (k.State != Standby || hopeful <= watched || y == s.search.witness)) || probe && (lost || k.convicted(s.Now)), send)
+				inFront := k.State != Standby || hopeful <= watched || y == s.search.witness
+				wide := !hold && y != s.search.witness && !s.watches(y)
+				asked := !lost && (round == everyone || round == front && inFront) && (!wide || !s.call.Begun || s.asksWidely())
+				s.tend(y, k, hold, asked || probe && (lost || k.convicted(s.Now)), send)
 			}
 		}
 	}

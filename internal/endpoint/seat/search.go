@@ -13,6 +13,9 @@ const (
 	linger = 400 * time.Millisecond
 	// Rounds of Pings come to one every roundEvery at most, once they have run roundBurst ahead of that.
 	roundEvery, roundBurst = 250 * time.Millisecond, 2 * time.Second
+	// A round may ask every relay, so the Pings to those beyond the front have a budget of their own: one for
+	// each wideEvery, once they have run wideBurst ahead of that. When relays are swamped, every search is a wide one.
+	wideEvery, wideBurst = 500 * time.Millisecond, 40 * time.Second
 	// A search that has had no sign of the peer for canvassAfter asks every relay, up to canvasses times.
 	canvassAfter = 500 * time.Millisecond
 	canvasses    = 3
@@ -48,8 +51,8 @@ type search struct {
 	// ignored says that the home owes an answer, and outdone that another has answered meanwhile.
 	ignored, outdone bool
 	// witness has answered since.
-	witness *Relay
-	budget  Budget
+	witness      *Relay
+	budget, wide Budget
 	// hunch was joined at hunchAt with no proof that the home had failed, and is kept on that ground until hunchUntil.
 	hunch                     *Relay
 	hunchAt, hunchUntil, rest time.Duration
@@ -303,6 +306,15 @@ const (
 	front
 	everyone
 )
+
+// asksWidely reports whether a round may include a relay beyond the front, and pays for it.
+func (s *Seats) asksWidely() bool {
+	if s.Now < s.search.wide.Allows(wideBurst) {
+		return false
+	}
+	s.search.wide.Spend(s.Now, wideEvery)
+	return true
+}
 
 // roundDue says which of the sought relays to ask now.
 func (s *Seats) roundDue(probing bool) round {
