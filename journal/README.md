@@ -21,6 +21,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [one-objective](one-objective.md) | Choose path, copy, layers and rate by one function, in place of rules. It pays in groups and on two networks. | `008c406` |
 | [last-points](last-points.md) | Mend eight beliefs, and weigh constants by factorial trials. Beyond that, caution only trades freezes for mush. | |
 | [shared-links](shared-links.md) | Fit a token bucket to the losses, learn a shaper's burst, and yield to other traffic down to a firm share. | `082d108`, `22eb251` |
+| [severe-loss](severe-loss.md) | Keep the queue short and mend only what can still be of use. More repair broke the floor more often. | |
 | [repair](repair.md) | Choose between resending and parity by the time that a frame has left. The code stays; the tolerances are now [prices](../docs/deciding.md#repair-and-audio). | |
 | [playout](playout.md) | Play sound and picture at one delay, set by the slowest recent frame. The stretch that was fitted to the score is gone. | `008c406` |
 | [deadline](deadline.md) | Bound a frame's age by the tightest of several rules, none of which assumes what it was not told. | |

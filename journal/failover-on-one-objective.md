@@ -62,4 +62,4 @@ and the first five seconds have a margin of about 25 kbit/s. A group that loses 
 
 After each, one to three of the test's 100 calls failed, seldom the same ones, until none did. **So that pass is partly luck, and these mends were chosen on calls that failed.**
 Halfway through, 300 fresh random calls had 17 late failovers by the lenient rule, against 15 before: no gain. Together they also brought back gaps of up to 3 s
-among twenty calls on one link, whose test had been green for half an hour, and is behind the `failing` tag again. We did not find which mend did that.
+among twenty calls on one link, whose test had been green for half an hour, and is behind the `failing` tag again. We did not find which mend did that. [Later](severe-loss.md#rules-that-had-been-chosen-on-failing-calls) these rules were tried on fresh calls, and that test is back.

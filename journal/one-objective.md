@@ -49,4 +49,4 @@ A price on sending into a dip, beyond the queue's, gained nothing.
 - **We replaced the sender at one stroke,** and not in stages. It landed level with the old one, and with twenty whole-call tests red. Each of those held a lesson that
   the old rules had learned, and that the objective had to learn again as a cost. Several of them pass with little slack, so a small change of packet sizes can tip one.
 - **It is not half the size.** Estimating, deciding and sending take about 5,000 lines. Policers, shapers and other people's queues each needed a model of their own.
-- **A rebind costs more than it did.** While the path in use is in doubt we resend no audio, so `calls/drain` misses its 2%.
+- **A rebind costs more than it did.** We resent no audio on a path in doubt, and `calls/drain` had 4% bad seconds. One copy at its last chance, on wide paths only, makes that 1.7%.

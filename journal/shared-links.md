@@ -54,9 +54,23 @@ a third before there is one. So an allowance climbs in steps and falls in propor
 - **Twenty calls** each climbed by a share of the whole 30 Mbit/s, and had gaps of 8 s. Each now climbs by its own share. A queue of 20 ms overflows
   without showing, so loss of over a quarter cuts the rate by itself, as far as 1.2 Mbit/s. No gap is now over 1.5 s.
 
+## Twenty calls again, and three
+
+Twenty calls' gaps came back, and three calls on one link starved one of them in 5 runs of 16, though that test's one seed passed.
+
+| Wrong belief | Mend | Before, after |
+|---|---|---|
+| A queue of 18 ms is too short to matter, so its overflow is chance | Loss that comes with any queue cuts the allowance of a call that has under a quarter of the leg | Longest gap: 2,092 ms, 846 |
+| Each may climb in proportion to its share, and a firmness once cut stays cut | Equal steps of at least 0.5 Mbit/s a second, and the cut wears off | Three calls: 12.3% bad, 1.3 |
+| Three firm shares of 29% empty the queue | Hardly, so each took the others for TCP. Now 27%, and 3 s of patience | 1.3, under 1 |
+| A noisy leg's queue is the radio's | Other calls make noise too, so that excuses 30 ms at most. It costs the population 0.2 points | Twenty calls: 3,209 ms, under 1,500 |
+| Each sender may fill a shallow downlink | They divide its depth | Overflow guard on 16 hotel groups: 5, 2 |
+
+A steeper cut for overflow did not help.
+
 ## Not solved
 
-- Twenty calls keep going, but the worst of them had 58 to 100% bad seconds when last measured, just before that last rule.
+- Behind a queue of 20 ms, twenty calls have 37% bad seconds (2% at 100 ms), and a gap of up to 1.4 s as they all start.
 - Heavy constant traffic still misses the overflow guard in 7 calls of 24, and the wire guard in 3 (the old sender: 1). A path that opens while the queue is full takes the queue for distance.
 - Beside TCP the picture has 1,550 kbit/s where it had 1,610, and TCP still keeps under a quarter in 3 calls of 24.
 - The shaper was tried against the simulator's bucket only.
