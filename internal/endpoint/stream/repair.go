@@ -24,6 +24,8 @@ const ( // searched
 	timely = 1.0
 	// That is up to what takes the path longestBacklog, since the frames behind them must wait.
 	longestBacklog = 0.05
+	// Late ones get at most lateBacklog, even to save a key frame.
+	lateBacklog = 0.12
 	// Where only a key frame can end a freeze, it is left at most keyFails likely to fail.
 	keyFails = 0.15
 	// A symbol that is likelier than gone to be missing is sent again as it is.
@@ -137,8 +139,8 @@ func (v *Video) giveUp(now leg.Seconds, l *layer, slot wire.Slot) bool {
 	case v.KeyFramesOnly || !l.anchored(slot):
 		restart = (keyCost - 1 + lagCost*float64(v.lag.frames)) * float64(l.audience.Len())
 	}
-	// However dear a restart is, it is quicker than a backlog that outlasts the deadline.
-	if owed <= min(hopeless*restart*o.FrameBytes, o.Rate*plan.Deadline)+timely*min(wouldPlay, o.Rate*longestBacklog) && now-from.captured < longestMend {
+	// However dear a restart is, it is quicker than a long backlog.
+	if owed <= min(hopeless*restart*o.FrameBytes, o.Rate*lateBacklog)+timely*min(wouldPlay, o.Rate*longestBacklog) && now-from.captured < longestMend {
 		return false
 	}
 	from.open &^= flight.Only(slot)
