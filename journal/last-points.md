@@ -69,5 +69,6 @@ So the sender is on the frontier of what it knows. Only knowing more, or spendin
 | The safe bound on a frame's age | 2.3 | [Only a vouched clock](deadline.md#how-tight-can-it-be) removes it. With it, the must would be met. |
 | Somebody's TCP flow in a deep queue | 1.1, and a third of the blank calls | It fills the queue past 400 ms whatever we send, and backs off only when that is full |
 | False alarms of a dead relay | 0.5 to 0.8 | Measured by not raising any. Waiting longer would break the failover promise. |
+| Long outages both ways | most other blank calls | A sender that hears nothing must keep sending, and copies to the standbys. All that waits in the queue when the link is back. |
 | Geostationary links with under 15 ms to spare | 0.4, and 4 calls of the worst 50 | A sharp frame takes longer than that to send |
 | Feedback that is 1 to 2 s late, on a radio | 0.4 | Nothing is known in time |
