@@ -72,3 +72,14 @@ So the sender is on the frontier of what it knows. Only knowing more, or spendin
 | Long outages both ways | most other blank calls | A sender that hears nothing must keep sending, and copies to the standbys. All that waits in the queue when the link is back. |
 | Geostationary links with under 15 ms to spare | 0.4, and 4 calls of the worst 50 | A sharp frame takes longer than that to send |
 | Feedback that is 1 to 2 s late, on a radio | 0.4 | Nothing is known in time |
+
+## A shaper's burst: short memory or long
+
+Forgetting a burst in 2 s was a mend for links that have none. We then tried it on 200 pairs whose links all have the lab's (`sweep --bucket-bytes`). With none they score 10.3%.
+
+| The burst is remembered for | 1,500 bytes | 3,000 bytes |
+|---|---|---|
+| **2 s** | 11.5% | 15.6% |
+| 30 s, as before; or 60 s once it has been seen often | 13.2% | 20.9% |
+
+On a varying link the largest burst ever seen is too large, so the short memory wins here too. **A bucket of several packets on a radio still costs 5 points.**
