@@ -7,7 +7,7 @@ and attacked them in the endpoint's and the relay's virtual time. It did not att
 ## What it found
 
 Nothing opened media, let one party speak as another, let an expired token meet anyone new, or kept a removed party listening. That is from reading, and from the existing tests.
-But six things let a token harm its call or a relay. Each test failed before its mend. **The reviewer made these mends, so they still need another's eyes.**
+But six things let a token harm its call or a relay. Each test failed before its mend. The reviewer made these mends. The audit has since confirmed the first and the last from outside; **the other four have had no second pair of eyes.**
 
 | Harm | Way in | Mend | Test |
 |---|---|---|---|
@@ -57,6 +57,7 @@ But it is an exact figure where an installer has a rough one, and the results le
 |---|---|---|
 | `calls/satellite`, 30 seeds from 11, bad seconds (7% allowed) | 3.7% | **20.1%** |
 | `sweep --satellites 100 --seed 11` | 18.5% | 35.5% |
+| `sweep --population 400 --seed 11` | 9.6% | 9.8% |
 | `audit/open/declared-jam.yaml`, whose link takes 168 ms | nothing plays, so nothing is late | **1,120 late frames** |
 
 To repeat the last column, leave `LongDelay` out in `internal/proving/sim/party.go`. The exact figure scores no better than the declaration of shape that it replaced. What it buys is the deadline behind a standing queue.
@@ -64,7 +65,7 @@ So the satellite figures hold only for an application that sets it, and the defa
 
 ## Tests that changed since `79c94dc`
 
-The review read every change to a test, scenario, checker and generator.
+The review read every change to a test, scenario, checker and generator, up to `c89507d`.
 
 | Change | As strict? |
 |---|---|
@@ -74,4 +75,6 @@ The review read every change to a test, scenario, checker and generator.
 | The simulator gives up settling 27 s after the end | Yes. The checker is unchanged, and the SDK does the same. |
 | The declared link's test states its 220 ms, and the runners state theirs | **An easier workload**: see above. |
 | The store's fault plan on separate machines, run again | Yes, as recorded: the script made a second bad disk, only its wait changed, and both runs are in the results. The script is not in the tree, and was not seen. |
+| The audit's checker orders a party's stays by time, not by their files' names | Yes, and the old order was wrong. No rule changed, and a late ledger is still caught. |
+| The audit's attack with an expired token was rewritten | Stricter: every pair, with the same times. |
 | About 40 tests left the plain `go test` | CI runs each, twice. |
