@@ -35,6 +35,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 |---|---|---|
 | [failover](failover.md) | Join an agreed standby at the first silence, with media behind the Join, and hold no seat there. | `c36a465` |
 | [failover-on-one-objective](failover-on-one-objective.md) | Keep what is known of a link across a move, copy to the standbys when deaf, and owe each receiver the floor. | |
+| [listening](listening.md) | Leave an address at the standbys, take a new relay's length from probes, and send less for 1.5 s. Four rules that were fitted to failing calls are gone. | `79c94dc` |
 | [ledgers](ledgers.md) | Each side repeats its whole count until the other is content, and waits while answers keep coming. | |
 | [jammed-reports](jammed-reports.md) | Talk to the coordinators in small segments, and keep trying fresh connections for a report. | |
 | [keys](keys.md) | A Noise handshake for each pair, a key for each audience, and a tag for each receiver. | `5dc0bfa` |
