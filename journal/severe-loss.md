@@ -49,7 +49,7 @@ The third went too far at first: a leg believed to have stopped got no probe at 
 
 ## What is left
 
-About 3 relayed calls in 100 still break it, nearly all by one gap at the fall. Such a sender's news of its downlink waits in the other party's uplink, which has fallen too.
+Of 100 relayed calls, 3 still break it on the seeds that we tuned on and 6 on fresh ones, nearly all by one gap at the fall. Such a sender's news of its downlink waits in the other party's uplink, which has fallen too.
 If that party's first few packets are lost, all it sees is 130 ms of silence, as from a dark way back, and it sends 5 to 7 frames: over a second of queue that nothing can take back.
 Stopping on so little evidence is the first row above.
 

@@ -1,4 +1,4 @@
-# The same as severe-both-ways, through a relay. The floor breaks in about one call in four.
+# The same as severe-both-ways, through a relay. The floor breaks in about one call in twenty.
 name: severe-both-ways-relayed
 duration: 60s
 parties:

@@ -1,4 +1,4 @@
-# Only the uplink falls, and the call is relayed. The floor breaks now and then.
+# Only the uplink falls, and the call is relayed. The floor used to break now and then.
 name: severe-relayed
 duration: 60s
 parties:
