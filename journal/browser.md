@@ -73,6 +73,18 @@ because a still scene looks like a poor yield and the first movement then oversh
 is now left at 1,000 kbit/s and told that its frames last longer or shorter, which gave 430 kbit/s for 400 and 170 for 150, with no key frame. It follows slowly. In CI's call through a
 cliff it had about 30% bad seconds under the cap, and 18% in one run without. **Its H.264** says that it is supported and then holds 58 frames back, so each encoder is tried before it is trusted.
 
+## What is still missed
+
+Browsers were to have a quarter of plain Chromium's bad seconds, and have 0.31: 17.5% against 56.7%. **The simulator promised more than browsers gave.** Mush did go, from 6.8 seconds a call to 1.8, where
+native parties have 1.5. But broken sound rose from 2.6 to 4.2 and freezes from 2.5 to 3.1, though those are 16 calls and then 30. The cap had kept the sender well under the link, which hid its dips.
+
+- Native parties with a plain encoder have 13.9% on the same calls, which is just a quarter. So a browser could afford no cost of its own, and the rest must come from the sender.
+- Its own cost is mostly on links with little time to spare. Encoding takes 14 ms that the plan does not know of, and OpenH264 makes a key frame of four frames' size that nobody ordered whenever the camera swings.
+- It needs a quiet processor. The same six calls had 14.3% on a crowded machine and 9.3% later.
+
+Tried, and kept: the yield, no learned lag, a quicker start, and no wait for sound after a freeze. Tried with no gain: a least rate for key frames, fewer changes of size, and a stronger correction.
+Not tried: counting the encoder's time in the plan, and a looser cap along with the yield.
+
 ## Firefox hangs
 
 Firefox 153's tab deadlocked about a second into one call in ten, and one in three on a loaded machine. **The page had asked for `AudioContext.outputLatency`,** from a timer of one second.
