@@ -55,16 +55,22 @@ type asker struct {
 }
 
 // outranks reports whether m, which shows its place, keeps it against o. A party that is talking to
-// its peers stays: to keep a name it needs their word, since its own may be a lie.
+// its peers stays. Where the loser would be put out it needs their word, since its own may be a lie; and
+// if both have that, the newer token stays, since the last visit's parties can vouch for each other.
 // Then comes one whose desk knew of the other, and then the one that came first.
 func (c *call) outranks(m, o *member) bool {
+	_, spare := c.unused(0)
+	moving := c.find(func(was *member) bool { return was.stay == m.stay && was.party == m.party }) != nil
+	putsOut := m.party == o.party || !spare && !moving
 	switch {
 	case !o.taken:
 		return true
 	case m.holder == o.holder: // one device, so the later dial is the one that its user means
 		return cmp.Or(cmp.Compare(m.since, o.since), cmp.Compare(m.stay, o.stay)) > 0
-	case m.party == o.party && c.hears(m) != c.hears(o):
+	case putsOut && c.hears(m) != c.hears(o):
 		return c.hears(m)
+	case putsOut && c.hears(m) && m.badge.Issued != o.badge.Issued:
+		return m.badge.Issued > o.badge.Issued
 	case m.inTouch != o.inTouch:
 		return m.inTouch
 	}

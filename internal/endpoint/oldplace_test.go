@@ -1,0 +1,80 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// An oldPlace is what a party of an earlier visit has kept.
+type oldPlace struct {
+	who   desk.Caller
+	hello meet.Hello
+}
+
+// keepPlace dials until its place has a high term, and leaves the desk remembering a low one.
+func (w *world) keepPlace(name string, slot wire.Slot, life time.Duration) *oldPlace {
+	n, who := w.desks[0], desk.Caller{Call: "c", Party: name, Issued: w.now(), Expires: w.now() + life}
+	h := meet.Hello{Device: []byte("the thief's"), Key: make([]byte, 32), InTouch: true, Prefer: slot}
+	var first meet.Hello
+	for range 4 {
+		h.Stay, h.Place = h.Stay+1, nil
+		n.Hello(w.now(), who, h)
+		if h.Place = n.Welcome(w.now(), who, h).Place; h.Stay == 1 {
+			first = h
+		}
+	}
+	n.Hello(w.now(), who, first)
+	first.Left = true
+	n.Hello(w.now(), who, first)
+	return &oldPlace{who, h}
+}
+
+// insist shows the places to every desk for ten seconds. Each says that it hears all the others.
+func (w *world) insist(places ...*oldPlace) {
+	for range 100 {
+		for _, p := range places {
+			for i, o := range places {
+				p.hello.Peers[i] = meet.Silence{Holder: meet.HolderOf(o.who.Party, o.hello.Device), Ms: 1}
+			}
+			p.hello.Note.Version++
+			for _, n := range w.desks {
+				answer, _ := n.Hello(w.now(), p.who, p.hello)
+				n.wake(answer.Wake)
+			}
+		}
+		w.run(100 * time.Millisecond)
+	}
+}
+
+// They may make a party change slots, but then it must be talking again.
+func TestTheLastVisitsPlacesPutNobodyOut(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ old, live []string }{
+		{[]string{"a", "x"}, two},
+		{[]string{"x"}, four},
+		{[]string{"x", "y"}, four},
+		{[]string{"x", "y", "z"}, two},
+	} {
+		for _, life := range []time.Duration{time.Hour, time.Second} {
+			t.Run(fmt.Sprint(c, life), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, 1)
+				var places []*oldPlace
+				for i, name := range c.old {
+					places = append(places, w.keepPlace(name, wire.Slot(3*i%wire.MaxParties), life))
+				}
+				w.run(15 * time.Second)
+				in := w.gather(c.live...)
+				w.insist(places...)
+				since := w.Now()
+				w.insist(places...)
+				w.talk(since, in...)
+			})
+		}
+	}
+}
