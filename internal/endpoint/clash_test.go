@@ -1,10 +1,13 @@
 package endpoint_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/event"
 )
 
 // Parties that dial together are often given one slot by two desks, and one of them then moves.
@@ -41,6 +44,52 @@ func TestPartiesThatDialTogetherAnswerForEveryFrame(t *testing.T) {
 				}
 				if len(ours.Ledgers) != 12 || verdicts != len(d.ruled) {
 					t.Errorf("%s has %d ledgers for %d frames, and gave %d verdicts", d.label, len(ours.Ledgers), verdicts, len(d.ruled))
+				}
+			}
+		})
+	}
+}
+
+// A party that changes slots seems to leave for a moment, and its channels start again.
+func TestMessagesOutlastAChangeOfSlots(t *testing.T) {
+	seeds := uint64(6)
+	if long {
+		seeds = 200
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			w.direct, w.loss = seed%2 == 0, float64(seed%3)/50
+			var in []*device
+			for _, party := range four {
+				in = append(in, w.dial(party, party+"'s"))
+			}
+			const last = 150
+			owed := map[[2]string]byte{} // from the first that was sent after the two had met
+			for n := byte(1); n <= last; n++ {
+				for _, d := range in {
+					for _, m := range eventsOf[event.Peer](d) {
+						pair := [2]string{d.who.Party, m.Party}
+						owed[pair] = cmp.Or(owed[pair], n)
+					}
+					d.Send(w.now(), []byte{n})
+				}
+				w.run(20 * time.Millisecond)
+			}
+			w.run(2 * time.Second)
+			for _, d := range in {
+				for _, m := range eventsOf[event.Message](d) {
+					pair := [2]string{m.From, d.who.Party}
+					if m.Data[0] != owed[pair] {
+						t.Errorf("%v: message %d came where %d was due", pair, m.Data[0], owed[pair])
+					}
+					owed[pair] = m.Data[0] + 1
+				}
+			}
+			for pair, n := range owed {
+				if n != last+1 {
+					t.Errorf("%v: message %d never came", pair, n)
 				}
 			}
 		})

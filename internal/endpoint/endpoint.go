@@ -75,6 +75,7 @@ type Endpoint struct {
 	keys     *secure.Keys // nil until it has a place
 	state    event.State
 	stays    map[string]stays
+	mail     map[string]*mailbox
 	former   []*peer // unseated, with ledgers still open
 	networks []route.Network
 
@@ -93,7 +94,7 @@ type Endpoint struct {
 
 // New returns a party that dialled at now.
 func New(now time.Duration, c Config) *Endpoint {
-	e := &Endpoint{c: c, dialled: now, drops: map[string]int{}, stays: map[string]stays{}}
+	e := &Endpoint{c: c, dialled: now, drops: map[string]int{}, stays: map[string]stays{}, mail: map[string]*mailbox{}}
 	if e.c.Events == nil {
 		e.c.Events = func(time.Duration, event.Event) {}
 	}

@@ -91,6 +91,8 @@ type run struct {
 	channel channel.Channel
 	told    event.State
 	rekeyed uint64
+	// counted is the number of the next message to come by it.
+	counted uint64
 
 	lead *clock.Lead
 	echo body.Echo

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/channel"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
@@ -18,6 +20,7 @@ const (
 	recordKeys byte = iota
 	recordState
 	recordMessage
+	recordCount
 )
 
 const (
@@ -56,18 +59,24 @@ func (e *Endpoint) Roster() (all []Member) {
 // SetState tells the others, and whoever joins later, what this party is doing. It changes nothing about what is sent.
 func (e *Endpoint) SetState(_ time.Duration, s event.State) { e.state = s }
 
-// Send queues a message for every party that is in the call now. It does not keep the data.
-func (e *Endpoint) Send(_ time.Duration, data []byte) error {
+// Send queues a message for every party that is in the call now, or may just be changing slots. It does not keep the data.
+func (e *Endpoint) Send(now time.Duration, data []byte) error {
 	if len(data) > MaxMessage {
 		return fmt.Errorf("a message of %d bytes is over the limit of %d", len(data), MaxMessage)
 	}
 	if slices.ContainsFunc(e.peers[:], func(p *peer) bool { return p.present() && p.run.channel.Backlog() > maxBacklog }) {
 		return ErrBacklog
 	}
+	record := append([]byte{recordMessage}, data...)
 	for _, p := range e.peers {
 		if p.present() {
 			e.tellState(p)
-			p.run.channel.Send(append([]byte{recordMessage}, data...))
+			e.mailbox(p.Party).post(record)
+		}
+	}
+	for _, p := range e.former {
+		if p.present() && now-e.dialled-p.heardAt < meet.FreeAfter && p.run.channel.Backlog() <= maxBacklog {
+			e.mailbox(p.Party).post(record)
 		}
 	}
 	return nil
@@ -89,6 +98,7 @@ func bit(set bool) byte {
 
 // share gives a party that has proved itself our keys.
 func (e *Endpoint) share(p *peer) {
+	defer e.mailbox(p.Party).attach(p.run) // behind the keys, which are more urgent
 	e.keys.Admit(p.slot, p.run.keys)
 	if p.awaitsKeys = !p.account.Closed; p.awaitsKeys {
 		p.run.channel.Send(append([]byte{recordKeys}, e.keys.For(p.slot)...))
@@ -158,7 +168,9 @@ func (e *Endpoint) takeSegment(now time.Duration, p *peer, r *run, segment []byt
 		case kind == recordState && len(b) > 0:
 			p.state = event.State{Muted: b[0]&1 != 0, CameraOff: b[0]&2 != 0, Screen: b[0]&4 != 0}
 			e.events(now, event.StateChange{Party: p.Party, State: p.state})
-		case kind == recordMessage:
+		case kind == recordCount:
+			r.counted, _ = binary.Uvarint(b)
+		case kind == recordMessage && e.mailbox(p.Party).isNew(r):
 			e.events(now, event.Message{From: p.Party, Data: slices.Clone(b)})
 		}
 	}), err)
