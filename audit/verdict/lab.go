@@ -57,6 +57,7 @@ func fromLab(lines []labLine) (all []diary.Line) {
 	for _, l := range lines {
 		t := time.Duration(l.Micros) * time.Microsecond
 		if l.Ev == "ledger" {
+			l.Meeting = 0 // it is no part of that format, and only browsers add it
 			report.Ledgers = append(report.Ledgers, l.Ledger)
 		}
 		all = append(all, diary.Line{
