@@ -2,6 +2,7 @@ package endpoint_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -63,17 +64,23 @@ func TestTheLastVisitsPlacesPutNobodyOut(t *testing.T) {
 		for _, life := range []time.Duration{time.Hour, time.Second} {
 			t.Run(fmt.Sprint(c, life), func(t *testing.T) {
 				t.Parallel()
-				w := newWorld(t, 1)
-				var places []*oldPlace
-				for i, name := range c.old {
-					places = append(places, w.keepPlace(name, wire.Slot(3*i%wire.MaxParties), life))
+				attack := func(w *world, trouble func()) {
+					var places []*oldPlace
+					for i, name := range c.old {
+						places = append(places, w.keepPlace(name, wire.Slot(3*i%wire.MaxParties), life))
+					}
+					w.run(15 * time.Second)
+					in := w.gather(c.live...)
+					trouble()
+					w.insist(places...)
+					since := w.Now()
+					w.insist(places...)
+					w.talk(since, in...)
 				}
-				w.run(15 * time.Second)
-				in := w.gather(c.live...)
-				w.insist(places...)
-				since := w.Now()
-				w.insist(places...)
-				w.talk(since, in...)
+				// Three places still get past a coordinator that has just restarted: see docs/promises.md.
+				if attack(newWorld(t, 1), func() {}); long && (len(c.old) < 3 || os.Getenv("HARBORLINE_STRICT") != "") {
+					throughEachTrouble(t, attack)
+				}
 			})
 		}
 	}

@@ -191,10 +191,29 @@ func (c *call) vacancy(now time.Duration, a *asker, n, namesake *member, prefer 
 	if m := c.find(func(m *member) bool { return c.gone(now, m, a.since) }); m != nil {
 		return m.slot, true
 	}
-	if c.find(func(m *member) bool { return !m.present(a.since) }) == nil {
-		a.refused = meet.Full
+	if c.find(func(m *member) bool { return !m.present(a.since) }) != nil {
+		return 0, false
 	}
+	if m := c.squatter(n); m != nil {
+		return m.slot, true
+	}
+	a.refused = meet.Full
 	return 0, false
+}
+
+// squatter returns a member that must make room for n, which the others hear: one that nobody hears, or else the oldest token.
+// A desk that has lost its memory may have seated it before it learnt who is in the call.
+func (c *call) squatter(n *member) *member {
+	if !n.taken || !c.hears(n) {
+		return nil
+	}
+	if m := c.find(func(m *member) bool { return !c.hears(m) }); m != nil {
+		return m
+	}
+	if oldest := slices.MinFunc(c.slots[:], func(a, b *member) int { return cmp.Compare(a.badge.Issued, b.badge.Issued) }); oldest.badge.Issued < n.badge.Issued {
+		return oldest
+	}
+	return nil
 }
 
 // unused returns a slot that nobody has had, or else one whose party has left.
