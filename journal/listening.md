@@ -61,6 +61,9 @@ We deleted the rule for late feedback too, and were wrong. Few calls in either s
 
 ## What is still weak
 
+- **3 of 10,000 `sweep --faults` calls are late** (seeds 7103242, 7108056 and 7109711). Two have late feedback on a lossy uplink of about 1 Mbit/s, and one is a group of four on thin links.
+  We did not trace them. We had tuned on the pairs that `proving/faults` draws, and saw too late that `--faults` draws other calls.
+- **The final random calls have 171 late, where 160 are allowed.** The tuning set had come down to 155 in 2,000.
 - **A steady thin link can be read 50% too wide.** If small packets always wait behind a frame, the floor is a few milliseconds too high, and a large packet then seems to cross in no time.
   Prompt news corrects that, and late feedback does not. Taking the largest packet read 506 kbit/s exactly, but cost the population 1.1 points. It is not mended.
 - **Random calls stall with no fault.** With the sham, 80 of 1,500 were late when about 130 were with the fault. Of 259 late calls, 63 had a satellite, 55 TLS, 44 a policer and 29 an
@@ -68,4 +71,4 @@ We deleted the rule for late feedback too, and were wrong. Few calls in either s
 - **A group can be split between two relays** for a while, and a thin uplink then carries everything twice.
 - **`TestRandomCallsBreakNoPromise` has no slack.** 1.1 of 100 fresh calls fail it, down from 1.8, so its 100 calls pass about one time in three. The last change,
   a key frame in place of more than 120 ms of late frames, came from tracing two of them. It is level on fresh calls (72 against 73 late), so that pass is partly luck.
-- **The router is no shorter.** What following Joins took out, the probes' offsets put back.
+- **The router is no shorter:** about 2,080 lines, from 2,020. What following Joins took out, the probes' offsets put back.
