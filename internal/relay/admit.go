@@ -68,10 +68,10 @@ func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wi
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p, n := s.parties[t.Slot], q.header.From%wire.LanesPerParty
+	p := s.parties[t.Slot]
 	sameRun := p.is(t, m.Run)
 	switch {
-	case sameRun && !p.lanes[n].joins.fresh(q.header.Counter):
+	case sameRun && !p.lane(q.header.From).joins.fresh(q.header.Counter):
 		return nil, Replayed
 	case p != nil && !sameRun && m.Cookie.Clock <= p.joined, m.Cookie.Clock <= r.retired.horizon:
 		return wire.Refuse{Why: wire.StaleCookie, Cookie: r.cookie(q), RetryAfter: time.Millisecond, Load: r.Load()}, Replayed
@@ -96,7 +96,7 @@ func (r *Relay) admit(q request, m wire.Join, t ticket.Ticket, key wire.Key) (wi
 	if !sameRun && s.seated&t.Slot.Lanes() != 0 {
 		s.summon(t.Slot.Lanes(), uint32(m.Run), q.send) // it is the last that the earlier run hears from us, if it still lives
 	}
-	l := &s.party(t, m.Run, key, m.Cookie.Clock).lanes[n]
+	l := s.party(t, m.Run, key, m.Cookie.Clock).lane(q.header.From)
 	l.joins.accept(q.header.Counter)
 	l.peer, l.heard = q.from, q.now
 	s.seated, s.listening = s.seated|q.header.From.Mask(), s.listening&^q.header.From.Mask()
@@ -219,7 +219,7 @@ func (r *Relay) leave(q request) Drop {
 	defer s.mu.Unlock()
 	var leaving wire.Mask
 	for m := (h.To | h.From.Mask()) & h.From.Slot().Lanes(); m != 0; m &= m - 1 {
-		if s.parties[h.From.Slot()].lanes[first(m)%wire.LanesPerParty].joins.accept(h.Counter) {
+		if s.parties[h.From.Slot()].lane(first(m)).joins.accept(h.Counter) {
 			leaving |= first(m).Mask()
 		}
 	}
@@ -279,7 +279,7 @@ func (r *Relay) offload(s *seat, slot wire.Slot) {
 	}
 	p := s.parties[slot]
 	for n, shared := range r.config.Offload.Seat(s.id, slot, p.key, peers) {
-		p.lanes[n].share(shared)
+		p.lane(wire.NewLane(slot, n)).share(shared)
 	}
 }
 

@@ -69,7 +69,7 @@ func (r *Relay) connect(now time.Duration, s *seat, lanes []listener) {
 		case w.peer.Browser && !s.browsers[from.Slot()].IsValid() && !r.roomForBrowser(w.peer, wire.Failover):
 			continue
 		}
-		l := &s.party(w.ticket, w.run, w.key, w.cookie).lanes[from%wire.LanesPerParty]
+		l := s.party(w.ticket, w.run, w.key, w.cookie).lane(from)
 		l.peer, l.heard = w.peer, w.at
 		s.listening |= from.Mask()
 		r.offload(s, from.Slot())

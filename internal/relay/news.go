@@ -80,6 +80,6 @@ func (n *news) better(now time.Duration, seat uint32, p wire.Priority) []table.E
 		return nil
 	}
 	purpose := table.Purpose(p)
-	ranked := slices.DeleteFunc(table.Rank(seat, n.roomy, purpose), func(e table.Entry) bool { return e.Free(purpose) == 0 })
+	ranked := slices.DeleteFunc(table.Rank(seat, slices.Clone(n.roomy), purpose), func(e table.Entry) bool { return e.Free(purpose) == 0 })
 	return ranked[:min(len(ranked), suggestions)]
 }

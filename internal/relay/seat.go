@@ -39,7 +39,16 @@ type party struct {
 	// joined is the clock of the newest cookie that it joined with. Runs are
 	// drawn at random, so this is what tells a new run from a replay of an old one.
 	joined time.Duration
-	lanes  [wire.LanesPerParty]lane
+	lanes  [wire.LanesPerParty]*lane
+}
+
+// lane returns one of the party's lanes, which may be new. Most parties only ever use one.
+func (p *party) lane(l wire.Lane) *lane {
+	at := &p.lanes[l%wire.LanesPerParty]
+	if *at == nil {
+		*at = new(lane)
+	}
+	return *at
 }
 
 // A lane keeps its counters when it leaves, so that replays stay harmless.
@@ -59,7 +68,7 @@ func (s *seat) lane(l wire.Lane) *lane {
 	if !(s.seated | s.listening).Has(l) {
 		return nil
 	}
-	return &s.parties[l.Slot()].lanes[l%wire.LanesPerParty]
+	return s.parties[l.Slot()].lane(l)
 }
 
 // first is the lowest lane of a set that is not empty.

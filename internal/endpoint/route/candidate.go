@@ -87,7 +87,7 @@ func (r *Router) Candidates(slot wire.Slot) []Candidate {
 func (r *Router) Detours(now time.Duration, p Path) (detours []Path) {
 	if w := r.find(p); w != nil && w.relay != nil && w.relay.Unheard(now-r.epoch) {
 		for _, y := range r.seats.Standbys() {
-			if p.Relay = y.ID; y != w.relay && y.Link(&w.near.Lane) != nil && !y.Down(r.Now) {
+			if p.Relay = y.ID(); y != w.relay && y.Link(&w.near.Lane) != nil && !y.Down(r.Now) {
 				detours = append(detours, p)
 			}
 		}
@@ -174,8 +174,8 @@ func (r *Router) describe(p *peer, near *lane, far wire.Lane, y *seat.Relay) Can
 	if y == nil {
 		return c
 	}
-	c.Relay, c.Home, c.Leaving = y.ID, y == r.seats.Home(), y.Draining || r.seats.Shunned(y)
-	k, v := y.Link(&near.Lane), seat.Find(p.where.relays, y.ID)
+	c.Relay, c.Home, c.Leaving = y.ID(), y == r.seats.Home(), y.Draining || r.seats.Shunned(y)
+	k, v := y.Link(&near.Lane), seat.Find(p.where.relays, y.ID())
 	if k == nil {
 		return c
 	}

@@ -45,7 +45,7 @@ func (r *Router) Piece(now time.Duration, by Path, layer int, number uint32) {
 		in.relay, in.odds = by.Relay, 0
 	}
 	if in.take(r.Now, layer, number) && in.ragged(r.Now) {
-		if home := r.seats.Home(); home != nil && home.ID == by.Relay {
+		if home := r.seats.Home(); home != nil && home.ID() == by.Relay {
 			r.seats.Ragged(r.Now)
 		}
 	}

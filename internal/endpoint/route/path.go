@@ -67,7 +67,7 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 	near, y, p := r.laneOn(d.Network, d.TLS), r.seats.At(d.Addr), r.meet(h.From.Slot())
 	by := Path{Far: Leg{Lane: h.From}}
 	if y != nil {
-		by.Relay = y.ID
+		by.Relay = y.ID()
 	}
 	if near == nil || p == nil {
 		return by

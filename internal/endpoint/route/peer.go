@@ -182,7 +182,7 @@ func (r *Router) pathTo(p *peer, near *lane, far wire.Lane, y *seat.Relay) *path
 	w := &path{near: near, relay: y, state: Opening, since: r.Now}
 	w.Path = Path{Near: near.leg(), Far: Leg{far, p.where.lane(far).life}}
 	if y != nil {
-		w.Relay, w.link, w.place, w.proven = y.ID, y.Link(&near.Lane), wire.TopicOf(y.ID), true
+		w.Relay, w.link, w.place, w.proven = y.ID(), y.Link(&near.Lane), wire.TopicOf(y.ID()), true
 	} else {
 		w.challenge = r.config.Rand.Uint32()
 	}

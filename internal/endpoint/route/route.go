@@ -176,8 +176,8 @@ func (r *Router) Address(now time.Duration, p Path, packet []byte) (wire.Datagra
 	}
 	d := wire.Datagram{Network: w.near.Network, Addr: w.addr, TLS: w.near.TLS, Data: packet}
 	if w.relay != nil {
-		w.relay.Sign(packet)
-		d.Addr, w.link.Sent = w.relay.Addr, now-r.epoch
+		w.link.Sign(packet)
+		d.Addr, w.link.Sent = w.relay.Addr(), now-r.epoch
 	} else if r.trial.IsValid() {
 		d.Addr = r.trial
 	}

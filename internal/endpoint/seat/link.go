@@ -71,8 +71,9 @@ const (
 
 // A Link runs from one of our lanes to one relay.
 type Link struct {
-	Lane  *Lane
-	State State
+	Lane   *Lane
+	bearer ticket.Bearer
+	State  State
 	// Lanes are the call's, as the relay last listed them.
 	Lanes wire.Mask
 	// Heard is when anything last came from the relay, and Sent when anything last went that keeps a seat.
@@ -128,7 +129,7 @@ func (y *Relay) anyLink(test func(*Link) bool) bool {
 }
 
 // Sign adds the relay's MAC to a sealed packet.
-func (y *Relay) Sign(packet []byte) { y.bearer.Sign(packet) }
+func (k *Link) Sign(packet []byte) { k.bearer.Sign(packet) }
 
 // Held reports that a seat is held or asked for.
 func (y *Relay) Held() bool { return y.anyLink(func(k *Link) bool { return k.State != Standby }) }
@@ -250,16 +251,12 @@ func (s *Seats) nextRequest(y *Relay, k *Link, hold bool) time.Duration {
 }
 
 func (s *Seats) openLink(y *Relay, i int) *Link {
-	if y.bearer == nil {
-		b, err := ticket.NewBearer(s.ticket, s.secret, y.ID, s.config.Run)
-		if err != nil {
-			return nil
-		}
-		y.bearer = &b
+	if s.papers == nil {
+		return nil
 	}
 	if y.links[i] == nil {
 		before := uint32(s.Now/CounterStep) - 1
-		y.links[i] = &Link{Lane: s.lanes[i], counter: before, settled: before}
+		y.links[i], y.contacted = &Link{Lane: s.lanes[i], bearer: s.papers.Bearer(y.ID()), counter: before, settled: before}, true
 	}
 	return y.links[i]
 }
@@ -276,8 +273,8 @@ func (s *Seats) retire(y *Relay, i int) {
 
 func (s *Seats) request(y *Relay, k *Link, m wire.Message, send func(wire.Datagram)) {
 	k.counter = max(k.counter+1, uint32(s.Now/CounterStep))
-	s.buf = y.bearer.Request(s.buf[:0], wire.Header{From: k.Lane.ID, Counter: k.counter}, m)
-	send(wire.Datagram{Network: k.Lane.Network, Addr: y.Addr, TLS: k.Lane.TLS, Data: s.buf})
+	s.buf = k.bearer.Request(s.buf[:0], wire.Header{From: k.Lane.ID, Counter: k.counter}, m)
+	send(wire.Datagram{Network: k.Lane.Network, Addr: y.Addr(), TLS: k.Lane.TLS, Data: s.buf})
 }
 
 // leave is said twice: a relay would take seconds to free the seat by itself.

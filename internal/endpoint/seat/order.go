@@ -2,6 +2,7 @@ package seat
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/table"
@@ -109,10 +110,15 @@ func (s *Seats) arrange() {
 	}
 }
 
+// rankRoom lends the list that is ranked, which was most of a fleet's garbage.
+var rankRoom = sync.Pool{New: func() any { return new([maxRelays]table.Entry) }}
+
 func (s *Seats) rank(purpose table.Purpose) {
-	entries := make([]table.Entry, 0, len(s.ranked))
+	room := rankRoom.Get().(*[maxRelays]table.Entry)
+	defer rankRoom.Put(room)
+	entries := room[:0]
 	for _, y := range s.ranked {
-		e := y.Entry
+		e := table.Entry{ID: y.ID(), Region: y.Region(), Addr: y.Addr(), Load: y.Load, Advice: y.Advice}
 		// A standby's measurements are worth keeping, so another must get twice as good to take its place.
 		if i := slices.Index(s.order, y); s.purpose == table.Failover && (i < 0 || i >= watched) {
 			e.Shun = (1 + e.Shun) / 2
@@ -120,7 +126,7 @@ func (s *Seats) rank(purpose table.Purpose) {
 		entries = append(entries, e)
 	}
 	for i, e := range s.config.Rank(s.id, entries, purpose) {
-		j := slices.IndexFunc(s.ranked, func(y *Relay) bool { return y.ID == e.ID })
+		j := slices.IndexFunc(s.ranked, func(y *Relay) bool { return y.ID() == e.ID })
 		s.ranked[i], s.ranked[j] = s.ranked[j], s.ranked[i]
 	}
 	s.purpose, s.rerank = purpose, false
@@ -137,7 +143,7 @@ func (s *Seats) appendRest(test func(*Relay) bool) {
 }
 
 func (s *Seats) copyOrder(views []View) {
-	if len(s.order) > 0 && s.order[0].ID != views[0].ID {
+	if len(s.order) > 0 && s.order[0].ID() != views[0].ID {
 		s.move.made, s.move.from = s.Now, s.order[0]
 	}
 	s.order, s.move.why = s.order[:0], stay
@@ -174,7 +180,7 @@ func (s *Seats) sort(home *Relay) {
 	}
 	// The two standbys are in different regions, in case all of one fails.
 	o := s.order
-	if i := slices.IndexFunc(o[2:good], func(y *Relay) bool { return y.Region != o[1].Region }); i > 0 {
+	if i := slices.IndexFunc(o[2:good], func(y *Relay) bool { return y.Region() != o[1].Region() }); i > 0 {
 		y := o[2+i]
 		copy(o[3:3+i], o[2:])
 		o[2] = y
@@ -241,7 +247,7 @@ func (s *Seats) outdoes(y, home *Relay) cause {
 	gain, known := s.gain(y)
 	better := known && gain > margin+s.allowance(y, home)
 	switch {
-	case y.Region != home.Region && (y == s.refuge() || s.Now >= s.move.fled+shunFor && s.anyView(home, func(v *View) bool { return v.Shunned })):
+	case y.Region() != home.Region() && (y == s.refuge() || s.Now >= s.move.fled+shunFor && s.anyView(home, func(v *View) bool { return v.Shunned })):
 		return spoiled
 	case better && s.call.Long:
 		return tooLong
@@ -269,11 +275,11 @@ func (s *Seats) moveHome(to *Relay, why cause) {
 	if why == stay || !s.Reached(s.move.at) {
 		return
 	}
-	if from := s.order[0]; why == spoiled || why == poor && to.Region == from.Region {
+	if from := s.order[0]; why == spoiled || why == poor && to.Region() == from.Region() {
 		// If the way out leads to another region, the trouble is probably the whole region's.
 		until := s.Now + s.jitter(shunFor, 2*shunFor)
 		for _, y := range s.ranked {
-			if y == from || y.Region == from.Region && to.Region != from.Region {
+			if y == from || y.Region() == from.Region() && to.Region() != from.Region() {
 				y.shunned = until
 			}
 		}

@@ -102,7 +102,7 @@ func (s *Seats) refuge() *Relay {
 		return y
 	}
 	return first(s.order[1:min(len(s.order), watched)], func(y *Relay) bool {
-		return y.Region != s.order[0].Region && s.usable(y) && !s.full(y, wire.Failover) && y.anyLink(func(k *Link) bool {
+		return y.Region() != s.order[0].Region() && s.usable(y) && !s.full(y, wire.Failover) && y.anyLink(func(k *Link) bool {
 			// A queue would hold Pings too, and loss would let some replies by.
 			overtaken := 0
 			for _, counter := range k.gauge.waiting {
@@ -122,7 +122,7 @@ func (s *Seats) outrunner() *Relay {
 	if !home.anyLink(func(k *Link) bool { return s.Now < k.lagged+time.Second && !k.Lane.TLS }) {
 		return nil
 	}
-	return first(s.order[1:], func(y *Relay) bool { return y.Region != home.Region && y.seated() && s.usable(y) })
+	return first(s.order[1:], func(y *Relay) bool { return y.Region() != home.Region() && y.seated() && s.usable(y) })
 }
 
 // watches reports whether y is probed. A party also looks at two relays, others now and then, of the call's region and
@@ -133,10 +133,10 @@ func (s *Seats) watches(y *Relay) bool {
 	if y == first(s.order, func(z *Relay) bool { return z.vouched }) {
 		return true
 	}
-	if slices.Contains(front, y) || y.Ring != table.Home && y.Region != s.config.Region {
+	if slices.Contains(front, y) || y.Ring != table.Home && y.Region() != s.config.Region {
 		return slices.Contains(front, y)
 	}
-	alike := func(z *Relay) bool { return z.Region == y.Region || z.Ring == table.Home && y.Ring == table.Home }
+	alike := func(z *Relay) bool { return z.Region() == y.Region() || z.Ring == table.Home && y.Ring == table.Home }
 	spare, place, count := 2, 0, 0
 	for _, z := range s.ranked {
 		switch {
@@ -213,7 +213,7 @@ func (s *Seats) topics() []wire.Topic {
 		return nil
 	}
 	if turn := s.probes.rounds / 2 % (len(rest) + 1); turn < len(rest) {
-		return []wire.Topic{wire.TopicOf(rest[turn].ID)}
+		return []wire.Topic{wire.TopicOf(rest[turn].ID())}
 	}
 	if len(s.ranked) < maxRelays/2 {
 		return []wire.Topic{wire.AnyRelay}
@@ -330,8 +330,8 @@ func (s *Seats) gain(y *Relay) (time.Duration, bool) {
 		if len(views) == 0 {
 			continue
 		}
-		v := Find(views, y.ID)
-		if v == nil || !v.Measured || views[0].ID != home.ID {
+		v := Find(views, y.ID())
+		if v == nil || !v.Measured || views[0].ID != home.ID() {
 			return 0, false
 		}
 		if peers++; peers == 1 || v.Longer > theirs {

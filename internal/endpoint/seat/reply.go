@@ -23,7 +23,7 @@ const (
 
 // Reply takes a relay's control packet, and names the reason if it dropped it.
 func (s *Seats) Reply(now time.Duration, y *Relay, k *Link, packet []byte) (dropped string) {
-	h, m, err := y.bearer.Reply(packet)
+	h, m, err := k.bearer.Reply(packet)
 	if err != nil || h.From != k.Lane.ID {
 		return dropForged
 	}
@@ -87,7 +87,7 @@ func (s *Seats) pong(y *Relay, k *Link, m wire.Pong) {
 func (s *Seats) answered(y *Relay, k *Link, cookie wire.Cookie, sent time.Duration) {
 	took, l := s.Now-sent, k.Lane
 	l.Timed(took)
-	s.config.Owner.Timed(l, took, y.ID, cookie.Clock)
+	s.config.Owner.Timed(l, took, y.ID(), cookie.Clock)
 	if k.least == 0 || took < k.least {
 		k.least = max(took, CounterStep)
 	}
@@ -174,7 +174,7 @@ func (s *Seats) refusal(y *Relay, k *Link, m wire.Refuse) {
 	s.news(m.Better)
 	// Parties that have yet to meet must keep to the order that they share.
 	s.rerank = rerank || s.call.Begun
-	s.config.Owner.Emit(event.Refused{Relay: y.ID, RetryAfter: retry})
+	s.config.Owner.Emit(event.Refused{Relay: y.ID(), RetryAfter: retry})
 }
 
 // refuses reports that a refusal's hint has yet to pass.

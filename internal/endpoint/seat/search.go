@@ -125,7 +125,7 @@ func (s *Seats) claimSeats() {
 func (s *Seats) seek() {
 	alarm, p := s.search.alarm, s.priority()
 	out := func(y *Relay) bool {
-		return s.unreachable(y) || s.barredByPeer(y) || !y.answeredSince(alarm) && !y.carries && s.regionDown(y.Region)
+		return s.unreachable(y) || s.barredByPeer(y) || !y.answeredSince(alarm) && !y.carries && s.regionDown(y.Region())
 	}
 	found, abroad, hopeful := false, false, 0
 	for _, y := range s.order {
@@ -152,9 +152,9 @@ func (s *Seats) seek() {
 	}
 	for _, y := range s.order {
 		// It goes on until there are a few that might have a seat, and not all in the home's region.
-		y.sought = y.sought || !found && (hopeful < watched || !abroad && y.Region != s.order[0].Region) || canvass || s.invited(y)
+		y.sought = y.sought || !found && (hopeful < watched || !abroad && y.Region() != s.order[0].Region()) || canvass || s.invited(y)
 		if !out(y) && !s.full(y, p) && !s.ignores(y) {
-			hopeful, abroad = hopeful+1, abroad || y.Region != s.order[0].Region
+			hopeful, abroad = hopeful+1, abroad || y.Region() != s.order[0].Region()
 		}
 	}
 	// Others are struck off only in rounds that somebody answers.
@@ -204,7 +204,7 @@ func (s *Seats) regionDown(region string) bool {
 	down, struck, alive := 0, 0, false
 	for _, y := range s.order {
 		switch {
-		case y.Region != region:
+		case y.Region() != region:
 		case y.Down(s.Now):
 			down++
 		case s.ignores(y):
@@ -292,7 +292,7 @@ func (s *Seats) widen() {
 		if n := int(s.search.rounds); n%2 == 0 {
 			y.sought = y.sought || i == (n/2-1)%len(rest)
 		} else {
-			y.sought = y.sought || first(rest, func(z *Relay) bool { return z.Region == y.Region }) == y
+			y.sought = y.sought || first(rest, func(z *Relay) bool { return z.Region() == y.Region() }) == y
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+	"unique"
 
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -85,9 +86,11 @@ type Seats struct {
 	// views are what each peer says of the relays.
 	views [wire.MaxParties][]View
 
-	id             uint32
-	ticket, secret []byte
-	lanes          [wire.LanesPerParty]*Lane
+	id uint32
+	// papers stay nil if the ticket that admitted us makes no sense.
+	admitted bool
+	papers   *ticket.Papers
+	lanes    [wire.LanesPerParty]*Lane
 
 	// ranked holds every known relay as the table ranks them for a purpose, and order as the call will try them.
 	ranked, order []*Relay
@@ -102,34 +105,49 @@ type Seats struct {
 	buf    []byte
 }
 
-// A Relay is what this party knows of one.
+// A Relay is what this party knows of one. A simulated fleet has ten million, so the small fields are kept together.
 type Relay struct {
-	table.Entry
-	bearer *ticket.Bearer // made on first contact
-	links  [wire.LanesPerParty]*Link
+	site unique.Handle[site]
+	table.Load
+	table.Advice
+	links [wire.LanesPerParty]*Link
 	// vouched says that a coordinator gave its address, which no other relay may then change.
 	vouched bool
-
+	// contacted says that it has had a link, and sought that it is to be asked in each round.
+	contacted, sought bool
 	// carries says that it has an open path to every peer that any relay reaches, as it last did at carried.
 	carries bool
-	carried time.Duration
-	// wanted is when a plan last asked for it, and openAt when that may begin to count.
-	wanted, openAt time.Duration
 	// claim is the present reason to hold a seat here. The seat is given back at keep.
 	claim    claim
 	priority wire.Priority
-	keep     time.Duration
-	// sought says that it is to be asked in each round.
-	sought bool
-
 	// Until retryAt it refuses, and until fullUntil it is expected to refuse, whatever is below admits.
-	admits             wire.Priority
-	retryAt, fullUntil time.Duration
+	admits wire.Priority
+
+	carried, keep, retryAt, fullUntil time.Duration
+	// wanted is when a plan last asked for it, and openAt when that may begin to count.
+	wanted, openAt time.Duration
 	// excluded is until when it counts as barred, for refusing us where the call had a seat.
 	excluded time.Duration
 	// shunned is until when it stays at the back of the order, for having spoiled the media.
 	shunned time.Duration
 }
+
+// A site is the part of an entry that all parties know alike, so a process keeps one copy.
+type site struct {
+	id, region string
+	addr       netip.AddrPort
+}
+
+func siteOf(e table.Entry) unique.Handle[site] { return unique.Make(site{e.ID, e.Region, e.Addr}) }
+
+// ID is the relay's name.
+func (y *Relay) ID() string { return y.site.Value().id }
+
+// Region is where the relay is.
+func (y *Relay) Region() string { return y.site.Value().region }
+
+// Addr is where the relay listens.
+func (y *Relay) Addr() netip.AddrPort { return y.site.Value().addr }
 
 // New returns Seats that know of no relay.
 func New(c Config) *Seats { return &Seats{config: c, phase: Jitter(c.Rand, 0, probeEvery)} }
@@ -143,8 +161,9 @@ func (s *Seats) jitter(least, most time.Duration) time.Duration {
 // Welcome takes a coordinator's ticket and short list.
 func (s *Seats) Welcome(now time.Duration, w meet.Welcome) {
 	s.touch(now)
-	if s.ticket == nil {
-		s.id, s.ticket, s.secret = w.Seat, w.Ticket, w.Secret
+	if !s.admitted {
+		s.id, s.admitted = w.Seat, w.Ticket != nil
+		s.papers, _ = ticket.NewPapers(w.Ticket, w.Secret, s.config.Run)
 	}
 	// A coordinator that hears from no relay knows nothing of which is best. Its word would stand long after
 	// they were back, since news of those that are not probed comes one at a time.
@@ -157,10 +176,10 @@ func (s *Seats) Welcome(now time.Duration, w meet.Welcome) {
 	}
 	for _, e := range w.Relays {
 		if y := s.learn(e); y != nil {
-			if !y.Held() {
-				y.Addr = e.Addr
+			if y.Held() {
+				e.Addr = y.Addr()
 			}
-			if y.Region, y.vouched = e.Region, true; !blind {
+			if y.site, y.vouched = siteOf(e), true; !blind {
 				y.Load, y.Advice = e.Load, e.Advice
 			} else if fresh {
 				y.Health = 1
@@ -170,7 +189,7 @@ func (s *Seats) Welcome(now time.Duration, w meet.Welcome) {
 }
 
 // Admitted reports whether there is a ticket.
-func (s *Seats) Admitted() bool { return s.ticket != nil }
+func (s *Seats) Admitted() bool { return s.admitted }
 
 // SetLane adds the lane with this index, or with nil drops it. The relays forget it after wire.LaneTimeout.
 func (s *Seats) SetLane(i int, l *Lane) {
@@ -208,7 +227,7 @@ func (s *Seats) Step(now time.Duration, c Call, send func(wire.Datagram)) bool {
 		return false
 	}
 	s.call, s.Due = c, now+time.Second
-	if s.ticket == nil || len(s.ranked) == 0 {
+	if !s.admitted || len(s.ranked) == 0 {
 		return false
 	}
 	s.arrange()
@@ -251,12 +270,12 @@ func (s *Seats) Home() *Relay {
 
 // Named returns the relay with this id, or nil.
 func (s *Seats) Named(id string) *Relay {
-	return first(s.ranked, func(y *Relay) bool { return y.ID == id })
+	return first(s.ranked, func(y *Relay) bool { return y.ID() == id })
 }
 
 // At returns the relay that we have talked to at this address, or nil.
 func (s *Seats) At(addr netip.AddrPort) *Relay {
-	return first(s.order, func(y *Relay) bool { return y.Addr == addr && y.bearer != nil })
+	return first(s.order, func(y *Relay) bool { return y.Addr() == addr && y.contacted })
 }
 
 // learn returns a relay, which is added if it is new. It returns nil if there is no room, or no sense in the entry.
@@ -268,7 +287,7 @@ func (s *Seats) learn(e table.Entry) *Relay {
 	if e.ID == "" || len(e.ID) > wire.MaxName || !e.Addr.IsValid() || len(s.ranked) >= maxRelays && !s.forgetRelay() {
 		return nil
 	}
-	s.ranked = append(s.ranked, &Relay{Entry: e})
+	s.ranked = append(s.ranked, &Relay{site: siteOf(e), Load: e.Load, Advice: e.Advice})
 	return s.ranked[len(s.ranked)-1]
 }
 
@@ -291,7 +310,7 @@ func (s *Seats) news(entries []table.Entry) {
 	for _, e := range entries {
 		e.Advice = table.Advice{Ring: table.Far}
 		var shunned time.Duration
-		if z := first(s.ranked, func(z *Relay) bool { return z.Region == e.Region }); z != nil {
+		if z := first(s.ranked, func(z *Relay) bool { return z.Region() == e.Region }); z != nil {
 			e.Advice, shunned = z.Advice, z.shunned
 		}
 		if y := s.learn(e); y != nil && !y.anyLink((*Link).Answers) {

@@ -53,7 +53,7 @@ func (s *Seats) SetViews(peer wire.Slot, views []View) {
 
 func (s *Seats) anyView(y *Relay, test func(*View) bool) bool {
 	for _, views := range s.views {
-		if v := Find(views, y.ID); v != nil && test(v) {
+		if v := Find(views, y.ID()); v != nil && test(v) {
 			return true
 		}
 	}
@@ -81,12 +81,12 @@ func (s *Seats) listOffers() {
 // Views appends ours to list. Measurements stay as they were in old until they have changed enough to matter.
 func (s *Seats) Views(list, old []View) []View {
 	for rank, y := range s.order {
-		v := View{ID: y.ID, Addr: y.Addr, Barred: s.unreachable(y), Shunned: (!s.call.Led || s.move.refuge != nil) && s.Shunned(y) && y.Held()}
+		v := View{ID: y.ID(), Addr: y.Addr(), Barred: s.unreachable(y), Shunned: (!s.call.Led || s.move.refuge != nil) && s.Shunned(y) && y.Held()}
 		v.Invites = y.claim == invite && !v.Barred && (y.seated() || s.search.refusals == 0)
 		if rank < watched && !v.Barred && s.call.Begun {
 			v.Longer, v.Measured = s.longer(y)
 			v.Loss = s.lossier(y)
-			if was := Find(old, y.ID); was != nil && was.Measured && old[0].ID == s.order[0].ID && (!v.Measured ||
+			if was := Find(old, y.ID()); was != nil && was.Measured && old[0].ID == s.order[0].ID() && (!v.Measured ||
 				(v.Longer-was.Longer).Abs() < margin/2+was.Longer.Abs()/8 && math.Abs(v.Loss-was.Loss) < lossNoise) {
 				v.Measured, v.Longer, v.Loss = true, was.Longer, was.Loss
 			} else if !v.Measured {

@@ -131,9 +131,9 @@ func nearShares(others []region, need float64) map[string]float64 {
 // ShortList returns a call's candidates, best first: its best few at
 // home, its best in each other region, and then the best of the rest.
 func (o *Outlook) ShortList(seat uint32) []Entry {
-	bids := make([]bid, len(o.offers))
-	for i, offer := range o.offers {
-		bids[i] = offer.bid(seat)
+	bids := make([]bid, 0, 128) // on the stack, for most fleets
+	for _, offer := range o.offers {
+		bids = append(bids, offer.bid(seat))
 	}
 	slices.SortFunc(bids, bid.compare)
 

@@ -16,7 +16,7 @@ const (
 	classes = 100
 )
 
-// Rank returns a call's relays, best first: those with a seat before those
+// Rank sorts a call's relays in place and returns them: those with a seat before those
 // without, then by Ring, then by a rendezvous hash of the call's Seat, weighted by free seats.
 //
 // Calls so spread in proportion to free seats however stale the table is, and
@@ -30,11 +30,12 @@ func Rank(seat uint32, relays []Entry, p Purpose) []Entry {
 		bids = append(bids, newOffer(&relays[i], p, limit).bid(seat))
 	}
 	slices.SortFunc(bids, bid.compare)
-	ranked := make([]Entry, len(bids))
-	for i, b := range bids {
-		ranked[i] = *b.entry
+	ranked := make([]Entry, 0, 2*ShortListSize)
+	for _, b := range bids {
+		ranked = append(ranked, *b.entry)
 	}
-	return ranked
+	copy(relays, ranked)
+	return relays
 }
 
 func creditLimit(relays []Entry) int {

@@ -6,31 +6,47 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
+// Papers are what one run of one party shows to every relay.
+type Papers struct {
+	ticket, secret []byte
+	run            uint64
+	seat           uint32
+	pass           wire.Pass
+}
+
+// NewPapers takes a meet.Welcome's Ticket and Secret, and keeps their bytes.
+func NewPapers(ticket, secret []byte, run uint64) (*Papers, error) {
+	t, pass, err := parse(ticket)
+	if err != nil || len(secret) != secretSize {
+		return nil, ErrMalformed
+	}
+	return &Papers{ticket: slices.Clip(ticket), secret: secret, run: run, seat: t.Seat, pass: pass}, nil
+}
+
 // A Bearer is one run of one party, as it speaks to one relay.
 type Bearer struct {
-	ticket []byte
-	run    uint64
-	seat   uint32
-	pass   wire.Pass
+	papers *Papers
 	// passKey signs what needs no seat, and seatKey the rest.
 	passKey, seatKey wire.Key
 }
 
-// NewBearer takes a meet.Welcome's Ticket and Secret. It keeps the ticket's bytes.
-func NewBearer(ticket, secret []byte, relay string, run uint64) (Bearer, error) {
-	t, pass, err := parse(ticket)
-	if err != nil || len(secret) != secretSize {
-		return Bearer{}, ErrMalformed
-	}
+// Bearer derives the keys for a relay.
+func (p *Papers) Bearer(relay string) Bearer {
 	var known [heldParts * wordSize]byte
 	for i, part := range partsOf(relay) {
-		copy(known[i*wordSize:][:wordSize], secret[int(part)*wordSize:])
+		copy(known[i*wordSize:][:wordSize], p.secret[int(part)*wordSize:])
 	}
 	key := pairKey(known)
-	return Bearer{
-		ticket: slices.Clip(ticket), run: run, seat: t.Seat, pass: pass,
-		passKey: passKey(key), seatKey: seatKey(key, run),
-	}, nil
+	return Bearer{papers: p, passKey: passKey(key), seatKey: seatKey(key, p.run)}
+}
+
+// NewBearer is for a party that speaks to only one relay.
+func NewBearer(ticket, secret []byte, relay string, run uint64) (Bearer, error) {
+	p, err := NewPapers(ticket, secret, run)
+	if err != nil {
+		return Bearer{}, err
+	}
+	return p.Bearer(relay), nil
 }
 
 // Request appends a signed Knock, Probe, Ping, Join or Leave. It fills in the
@@ -38,17 +54,17 @@ func NewBearer(ticket, secret []byte, relay string, run uint64) (Bearer, error) 
 func (b *Bearer) Request(dst []byte, h wire.Header, m wire.Message) []byte {
 	switch r := m.(type) {
 	case wire.Knock:
-		m = wire.Knock{Pass: b.pass}
+		m = wire.Knock{Pass: b.papers.pass}
 	case wire.Ping:
-		m = wire.Ping{Pass: b.pass}
+		m = wire.Ping{Pass: b.papers.pass}
 	case wire.Probe:
-		r.Pass = b.pass
+		r.Pass = b.papers.pass
 		m = r
 	case wire.Join:
-		r.Ticket, r.Run = b.ticket, b.run
+		r.Ticket, r.Run = b.papers.ticket, b.papers.run
 		m = r
 	}
-	h.Seat = b.seat
+	h.Seat = b.papers.seat
 	start := len(dst)
 	dst = wire.AppendControl(dst, h, m)
 	b.keyFor(m.Type()).Sign(dst[start:])
@@ -64,7 +80,7 @@ func (b *Bearer) Reply(packet []byte) (wire.Header, wire.Message, error) {
 	if err != nil {
 		return wire.Header{}, nil, err
 	}
-	if h.Seat != b.seat || h.Type != wire.TypeNotice && !b.keyFor(h.Type).Signed(packet) {
+	if h.Seat != b.papers.seat || h.Type != wire.TypeNotice && !b.keyFor(h.Type).Signed(packet) {
 		return wire.Header{}, nil, wire.ErrForged
 	}
 	return h, m, nil

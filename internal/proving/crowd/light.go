@@ -40,7 +40,7 @@ type light struct {
 	wanted   time.Duration
 	heard    time.Duration
 	nextBeat time.Duration
-	routes   [wire.MaxParties]routeTo
+	routes   []routeTo // by slot
 	// opened is when the way to each peer last came open.
 	opened [wire.MaxParties]time.Duration
 	// content is set while every peer has an open path, and single while none has another that is held.
@@ -56,7 +56,7 @@ type routeTo struct {
 
 func newLight(now time.Duration, p *Party, networks []route.Network) *light {
 	c := p.Call
-	l := &light{party: p}
+	l := &light{party: p, routes: make([]routeTo, len(c.parties))}
 	l.run = p.random.Uint64()
 	l.router = route.New(now, route.Config{
 		Call: c.Name(), Region: p.region(), Slot: p.Slot, Run: l.run, Mirrors: c.stage.Mirrors,

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 	"github.com/harborline/harborline/internal/proving/record"
+	"github.com/harborline/harborline/internal/proving/timeline"
 )
 
 const (
@@ -53,6 +54,8 @@ type heldHello struct {
 	hello  meet.Hello
 	answer func(*meet.Welcome)
 	desk   *desk.Desk
+	// timer is stopped once the request is settled, or it would keep the request in memory.
+	timer timeline.Timer
 }
 
 func (c *coordinatorNode) start() {
@@ -96,25 +99,29 @@ func (c *coordinatorNode) hello(who desk.Caller, h meet.Hello, work time.Duratio
 			answer(c.welcome(who, h))
 			return
 		}
-		c.hold(&heldHello{who, h, answer, c.desk}, a.Hold)
+		c.hold(&heldHello{who: who, hello: h, answer: answer, desk: c.desk}, a.Hold)
 	})
 }
 
 // hold keeps only a party's latest request: one that asks again has given up on the last.
 func (c *coordinatorNode) hold(h *heldHello, atMost time.Duration) {
 	key := seatOf{h.who.Call, h.who.Party}
-	c.held[key] = h
-	c.After(atMost, func() {
-		if c.held[key] == h {
-			c.release(key)
-		}
-	})
+	c.take(key)
+	c.held[key], h.timer.Fire = h, func() { c.release(key) }
+	c.Set(&h.timer, c.Now()+atMost)
+}
+
+func (c *coordinatorNode) take(key seatOf) *heldHello {
+	h := c.held[key]
+	if h != nil {
+		delete(c.held, key)
+		c.Stop(&h.timer)
+	}
+	return h
 }
 
 func (c *coordinatorNode) release(key seatOf) {
-	h := c.held[key]
-	delete(c.held, key)
-	switch {
+	switch h := c.take(key); {
 	case h == nil:
 	case h.desk != c.desk: // it was lost in a restart
 		h.answer(nil)

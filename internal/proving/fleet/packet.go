@@ -30,10 +30,21 @@ type packet struct {
 	data    []byte
 }
 
-var packets sync.Pool
+// Small packets have a pool of their own, or every buffer would grow to hold a whole call's video.
+var smallPackets, largePackets sync.Pool
+
+// small is more than a beat, a Ping or most of their answers.
+const small = 128
+
+func poolFor(data []byte) *sync.Pool {
+	if len(data) <= small {
+		return &smallPackets
+	}
+	return &largePackets
+}
 
 func newPacket(l leg, from netip.AddrPort, tls bool, data []byte) *packet {
-	p, _ := packets.Get().(*packet)
+	p, _ := poolFor(data).Get().(*packet)
 	if p == nil {
 		p = new(packet)
 		p.timer.Fire = p.arrive
@@ -42,7 +53,7 @@ func newPacket(l leg, from netip.AddrPort, tls bool, data []byte) *packet {
 	return p
 }
 
-func (p *packet) release() { packets.Put(p) }
+func (p *packet) release() { poolFor(p.data).Put(p) }
 
 func (p *packet) arrive() {
 	switch p.leg {
