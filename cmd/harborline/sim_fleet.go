@@ -19,7 +19,10 @@ const (
 	// wholeCalls is how many of a fleet's calls are whole endpoints at full scale.
 	wholeCalls = 200
 	// fleetMemory has the collector work harder before a full-scale run reaches 16 GB.
-	fleetMemory = 14 << 30
+	fleetMemory = 14<<30 + 1<<29
+	// tightPercent is GOGC for a fleet that needs all of that. The limit alone comes too late: garbage
+	// that is let pile up while calls dial leaves holes among them, which are never filled or given back.
+	tightPercent = 15
 	// callMemory is about what a light call takes, with its garbage.
 	callMemory = 96 << 10
 )
@@ -59,6 +62,9 @@ func (f *fleetFlags) run(cmd *cobra.Command, s *scenario.Scenario, scale float64
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(fleetMemory)
+		if s.Fleet.Calls*callMemory > fleetMemory && os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(tightPercent)
+		}
 	}
 	fleet.UseHugePages(min(s.Fleet.Calls*callMemory, fleetMemory))
 	run, rates, err := fleet.Run(cmd.Context(), s, o)

@@ -33,11 +33,11 @@ type packet struct {
 // Small packets have a pool of their own, or every buffer would grow to hold a whole call's video.
 var smallPackets, largePackets sync.Pool
 
-// small is more than a beat, a Ping or most of their answers.
-const small = 128
+// smallSize is more than a beat, a Ping or most of their answers.
+const smallSize = 128
 
 func poolFor(data []byte) *sync.Pool {
-	if len(data) <= small {
+	if len(data) <= smallSize {
 		return &smallPackets
 	}
 	return &largePackets
