@@ -195,7 +195,7 @@ func TestALeaderThatCrashesAtAnyStepOfSealingLeavesEachReportOnce(t *testing.T) 
 
 func TestFilesThatExpireOrWereNeverCommittedAreDeletedAndNoOthers(t *testing.T) {
 	need.TimeOrCI(t)
-	r, storage := sealing(t, 8*time.Second)
+	r, storage := sealing(t, time.Hour)
 	report := submission("call/0")
 	r.submit(0, 1)
 	r.allSealed(storage)
@@ -203,6 +203,10 @@ func TestFilesThatExpireOrWereNeverCommittedAreDeletedAndNoOthers(t *testing.T) 
 	orphan, strangers := strings.Replace(name, ".parquet", "00.parquet", 1), "day=2020-01-01/hour=00/0000000000000001-0000000000001-00.parquet"
 	storage.Write(orphan, storage.Read(name))
 	r.allSealed(storage)
+	// The retention is cut only now. On a slow machine the file would otherwise expire before it was seen to be kept.
+	r.stop(0, 1, 2)
+	r.useStorage(storage, 8*time.Second)
+	r.start(0, 1, 2)
 	storage.Write(strangers, []byte("x"))
 	r.eventually(func(context.Context) error {
 		if files := storage.Files(); len(files) != 1 || files[0] != strangers {
