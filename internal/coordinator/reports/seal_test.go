@@ -206,8 +206,8 @@ func TestFilesThatExpireOrWereNeverCommittedAreDeletedAndNoOthers(t *testing.T) 
 	// The retention is cut only now. On a slow machine the file would otherwise expire before it was seen to be kept.
 	r.stop(0, 1, 2)
 	r.useStorage(storage, 8*time.Second)
+	storage.Write(strangers, []byte("x")) // before any sweep that could end the test
 	r.start(0, 1, 2)
-	storage.Write(strangers, []byte("x"))
 	r.eventually(func(context.Context) error {
 		if files := storage.Files(); len(files) != 1 || files[0] != strangers {
 			return fmt.Errorf("the files are %v", files)
