@@ -76,6 +76,7 @@ they were rejected on paper, differed only in a setting, or were tried and never
 | [light-calls](light-calls.md) | Light calls run the product's router, with false alarms and no foreknowledge. Six runs on separate machines had no storm. | |
 | [fleet-tail](fleet-tail.md) | Ask the relays before a slow alarm, give up a region at two strikes, and do not go back to a home for a moment. At full scale a few calls are still late, and the run needs over 16 GB. | |
 | [fleet-swamp](fleet-swamp.md) | Give wide searches a budget. 100,000 real calls keep every promise, and 150,000 swamp their relay machines and do not recover. | |
+| [fleet-memory](fleet-memory.md) | Share what parties know alike, and collect early so that no holes are left. By extrapolation a full-scale run needs 16.6 GB, down from 33. | |
 | [two-relays](two-relays.md) | Keep one relay for a call. One on each side of an ocean costs 4 points. | `a591ed5` |
 | [random-calls](random-calls.md) | Keep the random calls harsh, although the failover promise does not hold in all of them. | `3c5f3d1` |
 | [doors](doors.md) | Give each key one job, ration a node only when it is short, and send webhooks with no leader. | |

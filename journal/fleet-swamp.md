@@ -34,16 +34,16 @@ A thin call's path is open only within about 0.6 s of a sealed packet from the p
 | Evidence | What it shows |
 |---|---|
 | The real records | Of 166,102 seated calls, **141,270 had a gap of over 8 s.** The 56 had gaps of 10 to 35 s like the rest, and 41 of them were not on the site that was cut off. |
-| The same, at the relays | A seat that is silent for 4 s is freed, with one Notice to each lane. Outside the lost site that happened about 65 times a second in the storm, and 10 before it. The records do not show which Notices arrived. |
+| The same, at the relays | A seat that is silent for 4 s is freed, with one Notice to each lane. Outside the lost site that happened about 60 times a second in the storm, and 10 before it. The records do not show which Notices arrived. |
 | A simulated swamp of 727 thin calls, twice | The checker named one call in each. |
 | The flag's condition, tried at every poll of those runs | It held 72 times. Each time the peer had been heard **through that same relay within 0.4 s**, and in 71 the path had been open for under 0.4 s. |
-| The 3,367 beats that went missing before the 48 cases of one run | 91% were lost in a relay machine's full queue, and 3% at the cut. 4% were for a party that was not seated at that relay, and 2% came from one. None was turned away as replayed, forged or over its rate. |
+| The missing beats before each of one run's 48 cases: 3,367, some counted twice | 91% were lost in a relay machine's full queue, and 3% at the cut. 4% were for a party that was not seated at that relay, and 2% came from one. None was turned away as replayed, forged or over its rate. |
 
 So a Presence slips through a queue that has lost every beat, the path opens for a moment, and the call happens to end in that moment.
 The other starved calls ended with their paths in doubt, and were not named. **The checker's label is wrong for these calls, and its verdict is right:** nobody could have talked on them.
 We left it as it is. It cannot tell a lost Notice from one that was never sent, and in a swamp many must be lost; `Tick` sends one with every silent seat that it frees.
 
-**The 56 were not traced one by one.** Relays record a call under an alias, the run's keys were not kept, and thin calls record no packets.
+**The 56 were not traced one by one.** Relays record a call under an alias, the run's keys are gone, and thin calls record no packets.
 The simulated runs had temporary counters, and an 8 s ramp in place of 180:
 
     harborline sim scenarios/fleet/six-sites.yaml --thin --scale 0.002 --whole 0 --relay-packets 25000 --out out/swamp    # and 60000

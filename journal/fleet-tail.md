@@ -55,7 +55,7 @@ the mends for 746 and 858, which fit that symptom, but we did not trace the eigh
 
 **Memory is the miss.** We had reckoned on 12.5 GB, from a profile at 0.03. Under a limit of 14 GiB the run reached 18 GB, spent its time collecting, and was stopped at 15 minutes.
 The largest parts are each party's relays and links, at about 290 bytes each, and there are 700,000 parties.
-Huge pages saved 18% of the CPU in one pair of small runs. The router makes less garbage, and a relay keeps its listeners in lists and not maps. None of it was enough.
+Huge pages saved 18% of the CPU in one pair of small runs. The router makes less garbage, and a relay keeps its listeners in lists and not maps. None of it was enough: [fleet-memory](fleet-memory.md) goes on from here.
 
 **The herd's cost** is 3.4 points. A light call sends 25 packets a second, so it takes 1.3 s to see six holes, and about two bad seconds are spent before it flees.
 The rest is mostly 4G outages that are too long for a frame that goes by another continent. Fleeing a home that lags did little for it, and we did not tune the test for holes to light calls.
