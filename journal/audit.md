@@ -84,7 +84,7 @@ In the first two, calls of two went direct, since a route that discards packets 
 ### The fifth review
 
 The audit's links had been clean. `rough` puts each node and party in a namespace, behind a delay line of the audit's own, and adds a bucket, webhooks, messages and removals.
-[The promises](../docs/promises.md) have its last runs. These came before, and failed:
+Its last runs, at a642b0e, had no wrong answer. These came before, and failed:
 
 | Run | What failed | Why |
 |---|---|---|
@@ -97,6 +97,27 @@ The audit's links had been clean. `rough` puts each node and party in a namespac
 | `attack` at 1bde415, twice | An unanswered Ping ended the first; the second had 19 gaps, and ended 21 s late | Probably the busy machine. No attack worked. |
 
 Of the replaced fault tests, one was less strict: the fleet's checker added an outage of every relay to the limit of every call. That was withdrawn. The changes to the audit's own checker have not been reviewed.
+
+### The sixth review
+
+It added attacks on listeners, expired tokens, second devices and fifth parties, read browsers' frames, and gave each play a machine of its own. With that, `attack` harmed no call.
+[The promises](../docs/promises.md) count all its runs from 4d3213d on. Earlier ones, on a saturated machine, had gaps of up to 7.6 s and one removal of 3.7 s, while their own processes stalled for up to 1.4 s.
+
+| Finding | By | Now |
+|---|---|---|
+| A replayed listener's Join undid a Leave. | `attack` | Another review had just mended it, in d39eb58. |
+| One expired place put a live party out of a call of four. Two did in a call of two, by vouching for each other. | Reading d39eb58 | c72eab8: wherever the loser would be put out, a peer's word decides, and then the newer token. |
+| The same through a restarted coordinator, which seats the squatter first. | Trying that mend | 09e25a5, for one or two places. **Open** for three: they push both parties into the one spare slot, and then nobody hears either. Keeping a peer's word across a change of slots did not help. |
+| Messages were lost when a party changed slots, which starts its channels again. | `rough`, once; then 94 of 200 simulated calls that dial together | f32debf, and none of the 200. Resending alone would double those whose acknowledgement was lost, so a new channel starts with a count. |
+| A party that has only TCP gets no picture for up to 3.6 s, with or without a fault. | `rough` | **Open**, and not studied. |
+
+The first form of c72eab8 moved a call that was under way, and an existing test caught it. Undoing each of d39eb58's three mends to the relay fails its test. Undoing 634fa52 fails none of the relay's own.
+
+Two of the audit's own checks were wrong, and their records were read again, not made again. It ordered a party's stays by their files' names, in which 10,022 s comes before 9,995 s:
+that was the late ledger at 5188f78. And `check-lab` at first matched ledgers by a field that only browsers write.
+It is left stricter than the promise in `removals`, where it counts the second in which no relay lives.
+
+The store's test of expiry was replaced in e8a4e3e. The old one was wrong: it raced a rightful expiry. The new one could end before any sweep had seen the stranger's file, and was tightened.
 
 ## Every run
 

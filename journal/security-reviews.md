@@ -7,7 +7,7 @@ and attacked them in the endpoint's and the relay's virtual time. It did not att
 ## What it found
 
 Nothing opened media, let one party speak as another, let an expired token meet anyone new, or kept a removed party listening. That is from reading, and from the existing tests.
-But six things let a token harm its call or a relay. Each test failed before its mend. The reviewer made these mends. The audit has since confirmed the first and the last from outside; **the other four have had no second pair of eyes.**
+But six things let a token harm its call or a relay. Each test failed before its mend. The reviewer made these mends. [The audit](audit.md#the-sixth-review) has since tried all six, and got round the second.
 
 | Harm | Way in | Mend | Test |
 |---|---|---|---|
