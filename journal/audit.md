@@ -109,7 +109,7 @@ It added attacks on listeners, expired tokens, second devices and fifth parties,
 | One expired place put a live party out of a call of four. Two did in a call of two, by vouching for each other. | Reading d39eb58 | c72eab8: wherever the loser would be put out, a peer's word decides, and then the newer token. |
 | The same through a restarted coordinator, which seats the squatter first. | Trying that mend | 09e25a5, for one or two places. **Open** for three: they push both parties into the one spare slot, and then nobody hears either. Keeping a peer's word across a change of slots did not help. |
 | Messages were lost when a party changed slots, which starts its channels again. | `rough`, once; then 94 of 200 simulated calls that dial together | f32debf, and none of the 200. Resending alone would double those whose acknowledgement was lost, so a new channel starts with a count. |
-| A party that has only TCP gets no picture for up to 3.6 s, with or without a fault. | `rough` | **Open**, and not studied. |
+| A party that has only TCP gets no picture for up to 4.8 s, with or without a fault. | `rough` | **Open**, and not studied. |
 
 The first form of c72eab8 moved a call that was under way, and an existing test caught it. Undoing each of d39eb58's three mends to the relay fails its test. Undoing 634fa52 fails none of the relay's own.
 
