@@ -83,3 +83,17 @@ Forgetting a burst in 2 s was a mend for links that have none. We then tried it 
 | 30 s, as before; or 60 s once it has been seen often | 13.2% | 20.9% |
 
 On a varying link the largest burst ever seen is too large, so the short memory wins here too. **A bucket of several packets on a radio still costs 5 points.**
+
+## A party's share of a core
+
+`harborline call` takes 7 to 9% of a core on an idle machine, and 5% is required. The same endpoint takes under 1% in the simulator, so the rest is sockets and waking up.
+On a busy machine, one run each:
+
+| | User | Kernel |
+|---|---|---|
+| As it is | 7% | 6% |
+| `GOMAXPROCS=2 GOGC=400` | 6% | 7% |
+| `GOMAXPROCS=1` | 4% | 4.5% |
+
+So the collector is not the cause, and handing packets between threads is about a third. A library cannot set that for its application.
+One goroutine that reads, polls and writes, with coarser timers, is what we would try next. It is not built.

@@ -62,7 +62,7 @@ We deleted the rule for late feedback too, and were wrong. Few calls in either s
 ## What is still weak
 
 - **3 of 10,000 `sweep --faults` calls are late** (seeds 7103242, 7108056 and 7109711). Two have late feedback on a lossy uplink of about 1 Mbit/s, and one is a group of four on thin links.
-  We did not trace them. We had tuned on the pairs that `proving/faults` draws, and saw too late that `--faults` draws other calls.
+  The first is late with the sham too, and the other two only with the fault. We did not trace them further. We had tuned on the pairs that `proving/faults` draws, and saw too late that `--faults` draws other calls.
 - **The final random calls have 171 late, where 160 are allowed.** The tuning set had come down to 155 in 2,000.
 - **A steady thin link can be read 50% too wide.** If small packets always wait behind a frame, the floor is a few milliseconds too high, and a large packet then seems to cross in no time.
   Prompt news corrects that, and late feedback does not. Taking the largest packet read 506 kbit/s exactly, but cost the population 1.1 points. It is not mended.
