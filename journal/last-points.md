@@ -97,3 +97,18 @@ On a busy machine, one run each:
 
 So the collector is not the cause, and handing packets between threads is about a third. A library cannot set that for its application.
 One goroutine that reads, polls and writes, with coarser timers, is what we would try next. It is not built.
+
+## What each rule is known to be worth
+
+Only the changes together were confirmed on fresh seeds: 13.0% became 12.3% on seed 1, which is half of what seed 21 promised. The rules were weighed one by one on seed 21 alone.
+
+| Rule | Bad seconds on seed 21 |
+|---|---|
+| More room for other senders; hope for an idle TCP leg; dearer thin legs | −0.2 to −0.3 each, ± 0.1 |
+| No probe behind a queue; sharpness worth more on thin links | −0.1 each: **within noise** |
+| Undoing a move; no more than a sharp picture while news is late | −0.05, and 0 to −0.2: **within noise.** Kept because they stop a sender filling a dead link for seconds. |
+| The fading burst; policers that delay nothing; no yielding over TLS | Shown on the calls that had the fault, and too rare for the mean |
+| "Nothing has come" as news of forgotten packets | One call. **Not measured alone.** |
+| Playout leaves a driver's timer what it has lately needed, 1 to 21 ms, and not a fixed 5 | **Not measured alone.** We guessed 0.15, from what 10 ms of deadline is worth. |
+
+The last two, and those within noise, are the first to try deleting.
