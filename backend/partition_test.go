@@ -1,0 +1,193 @@
+package backend_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+func startQuietApp(t *testing.T) *app {
+	a := &app{T: t, Cluster: localtest.Start(t, "r1", "r2")}
+	a.signer = must(backend.Load(filepath.Join(a.KeysDir(), "backend")))
+	return a
+}
+
+func (a *app) dial(url, party string) *harborline.Call {
+	call := must(harborline.Join(a.Context(), url, a.Token("c1", party), harborline.Options{Outbox: a.TempDir()}))
+	a.Cleanup(call.Close)
+	if err := call.Accepted(a.Context()); err != nil {
+		a.Fatal(err)
+	}
+	return call
+}
+
+func TestACoordinatorWithAnEmptyDiskLetsNoRemovedPartyIn(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	a := startQuietApp(t)
+	nodes, guest := a.Coordinators, a.Token("c1", "guest")
+	if status := a.ask(nodes[0], "DELETE", "/v1/live/c1/guest", nil); status != http.StatusNoContent {
+		t.Fatal("removing gave", status)
+	}
+	a.eventually("all to know", func() bool { return a.refusal(nodes[2], guest) == meet.Removed })
+	time.Sleep(time.Second) // so that the token is plainly older than the restart
+	for _, node := range nodes {
+		node.Kill() // the first two stand for peers that are out of reach
+	}
+	os.RemoveAll(filepath.Join(filepath.Dir(a.KeysDir()), nodes[2].Name))
+	a.restart(nodes[2])
+	a.eventually("a restart", func() bool { return a.ask(nodes[2], "GET", "/v1/status", nil) == http.StatusOK })
+	if w, err := a.Client.Hello(t.Context(), nodes[2].Addr, guest, meet.Hello{Key: make([]byte, 32)}); err == nil && w.Badge != nil {
+		t.Error("it gave the removed party a place, a ticket, a badge and the call's key before it had caught up")
+	}
+}
+
+func TestACoordinatorThatIsAloneDoesNotDenyALiveCall(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	a := startQuietApp(t)
+	nodes := a.Coordinators
+	a.dial(nodes[0].Addr+","+nodes[1].Addr, "tech") // it is on the majority's side of a partition
+	a.eventually("the call to be listed", func() bool { return len(a.live(nodes[2])) == 1 })
+	nodes[0].Kill()
+	nodes[1].Kill()
+	if status := a.ask(nodes[2], "GET", "/v1/live/c1", nil); status == http.StatusNotFound {
+		t.Error("it says that nobody is in the call")
+	}
+	var page backend.LivePage
+	if status := a.ask(nodes[2], "GET", "/v1/live", &page); status == http.StatusOK && len(page.Calls) == 0 && time.Since(page.CompleteSince) > time.Second {
+		t.Error("it lists no call, and says that the list is complete since", page.CompleteSince)
+	}
+}
+
+// A nat passes connections on to an address, until it forgets those that are open.
+type nat struct {
+	net.Listener
+	life atomic.Int64
+}
+
+func newNAT(t *testing.T, to string) *nat {
+	n := &nat{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+	t.Cleanup(func() { n.Close() })
+	go func() {
+		for in, err := n.Accept(); err == nil; in, err = n.Accept() {
+			out, life := must(net.Dial("tcp", to)), n.life.Load()
+			context.AfterFunc(t.Context(), func() { in.Close(); out.Close() })
+			go io.Copy(in, out)
+			go func() {
+				b := make([]byte, 4096)
+				for size, err := in.Read(b); err == nil && n.life.Load() == life; size, err = in.Read(b) {
+					out.Write(b[:size])
+				}
+			}()
+		}
+	}()
+	return n
+}
+
+func TestAPartyWhoseReportIsAcknowledgedIsNoLongerListed(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	a := startQuietApp(t)
+	var nats []*nat
+	var addrs []string
+	for _, node := range a.Coordinators {
+		n := newNAT(t, node.Addr)
+		nats, addrs = append(nats, n), append(addrs, n.Addr().String())
+	}
+	call := a.dial(strings.Join(addrs, ","), "tech")
+	time.Sleep(time.Second) // it waits for the others, with a Hello held at each coordinator
+	for _, n := range nats {
+		n.life.Add(1)
+	}
+	must(call.Hangup(t.Context()))
+	time.Sleep(3 * time.Second)
+	if listed := a.live(a.Coordinators[0]); len(listed) > 0 {
+		t.Errorf("Hangup has returned with no error, and the coordinators still list %q", listed)
+	}
+}
+
+func speak(call *harborline.Call) {
+	for call.WriteAudio(time.Now(), []byte("hello")) == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func TestTwoWhoDialAfterAnUpgradePutNobodyOut(t *testing.T) {
+	need.TimeOrCI(t)
+	a := startQuietApp(t)
+	dial := func(parties ...string) (all []*harborline.Call) {
+		for call := range 12 {
+			for _, party := range parties {
+				all = append(all, join(t, a.Cluster, a.Token(fmt.Sprint("c", call), party)))
+			}
+		}
+		return all
+	}
+	inside := dial("a", "b", "c", "d")
+	a.eventually("all to meet", func() bool {
+		return !slices.ContainsFunc(inside, func(c *harborline.Call) bool { return len(c.Roster()) < 3 })
+	})
+	for _, node := range a.Coordinators { // one at a time, as docs/deploy.md says
+		a.restart(node)
+		a.eventually("a restart", func() bool { return a.ask(node, "GET", "/readyz", nil) == http.StatusOK })
+	}
+	late := dial("e", "f")
+	time.Sleep(12 * time.Second)
+	for _, c := range inside {
+		if err := c.Send(nil); err != nil {
+			t.Errorf("%s/%s was talking, and was put out: %v", c.ID(), c.Party(), err)
+		}
+	}
+	if n := len(slices.DeleteFunc(late, func(c *harborline.Call) bool { return errors.Is(c.Accepted(t.Context()), harborline.ErrFull) })); n > 0 {
+		t.Errorf("%d fifth and sixth parties were let in, at least for a time", n)
+	}
+}
+
+func TestACallDoesNotReconcileWithoutTheStaysThatCrashed(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	a := startQuietApp(t)
+	outboxes := map[string]string{"tech": t.TempDir(), "clinic": t.TempDir()}
+	talk := func() (calls []*harborline.Call) {
+		for party, outbox := range outboxes {
+			call := must(harborline.Join(t.Context(), a.URL(), a.Token("c1", party), harborline.Options{Outbox: outbox}))
+			go speak(call)
+			calls = append(calls, call)
+		}
+		for range 50 {
+			hear(t, calls[0])
+			hear(t, calls[1])
+		}
+		return calls
+	}
+	for _, call := range talk() {
+		call.Close() // as a crash does
+	}
+	var both sync.WaitGroup
+	for _, call := range talk() {
+		both.Go(func() { must(call.Hangup(t.Context())) })
+	}
+	both.Wait()
+	operator := must(a.Keys.OperatorToken("test", time.Now(), time.Hour))
+	if call := must(a.Client.Call(t.Context(), a.Coordinators[0].Addr, operator, "c1")); call.Reconciled && len(call.Accounts) == 4 {
+		t.Errorf("the call is said to reconcile, by accounts that leave out the whole of its first half: %+v", call.Accounts)
+	}
+}

@@ -1,0 +1,40 @@
+// The JavaScript API keeps to index.d.ts, and refuses what it cannot use.
+import assert from 'node:assert/strict';
+import {after, before, test} from 'node:test';
+import {open, start} from './harness.mjs';
+
+let cluster;
+before(async () => cluster = await start());
+after(() => cluster.stop());
+
+async function blank(t) {
+  const page = await open(await cluster.device(t), new URL('page/call.css', cluster.links[0]).href);
+  await page.evaluate(async () => Object.assign(self, await import('/src/index.js'), await import('/page/cluster.js')) && null);
+  return page;
+}
+
+test('parties with different secrets never meet', async t => {
+  const met = await (await blank(t)).evaluate(async tokens => {
+    const secrets = ['correct horse battery', 'nothing like the same'];
+    try {
+      const calls = tokens.map((token, i) => new Call({url, token, secret: secrets[i]}));
+      await Promise.all(calls.map(call => call.join()));
+      await new Promise(wake => setTimeout(wake, 5000));
+      return calls.flatMap(call => [...call.parties.keys()]);
+    } catch (error) { // to refuse text is as good
+      return error instanceof TypeError ? [] : String(error);
+    }
+  }, cluster.run('token', 'secret', 'tech', 'stranger').split('\n'));
+  assert.deepEqual(met, []);
+});
+
+test('stats always answers, and harms no call', async t => {
+  const outcomes = await (await blank(t)).evaluate(async token => {
+    const soon = promise => Promise.race([promise.then(() => 'answered', error => error.reason), new Promise(wake => setTimeout(wake, 10000, 'hung'))]);
+    const call = new Call({url, token}), early = soon(call.stats()), joined = await soon(call.join());
+    await call.hangup();
+    await new Promise(wake => setTimeout(wake, 2000));
+    return [await early, joined, await soon(call.stats())];
+  }, cluster.run('token', 'stats', 'tech'));
+  assert.deepEqual(outcomes, ['answered', 'answered', 'answered']);
+});

@@ -1,0 +1,82 @@
+// A browser's report is stored once, and is kept until then. In Chromium, against real processes.
+import assert from 'node:assert/strict';
+import {execFileSync} from 'node:child_process';
+import {mkdtempSync, rmSync} from 'node:fs';
+import {tmpdir} from 'node:os';
+import {join} from 'node:path';
+import {after, before, test} from 'node:test';
+import {chromium} from 'playwright-core';
+import {eventually, open, press, says, start} from './harness.mjs';
+
+let cluster;
+before(async () => cluster = await start());
+after(() => cluster.stop());
+
+async function enter(device, link) {
+  const page = await open(device, link);
+  await press(page, 'Stop video');
+  await press(page, 'Join the call');
+  await says(page, 'Leave');
+  return page;
+}
+
+const outbox = page => page.evaluate(() => Object.keys(localStorage).filter(key => key.includes('report')));
+const stored = call => cluster.reports('list').match(new RegExp(`^${call}/\\S*`, 'gm')) ?? [];
+
+/** A browser with a profile on disk. */
+const launch = profile => chromium.launchPersistentContext(profile, {
+  executablePath: execFileSync('sh', ['-c', 'command -v chromium'], {encoding: 'utf8'}).trim(), permissions: ['camera', 'microphone'],
+  args: ['--use-fake-device-for-media-stream', '--disable-background-networking', '--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1'],
+});
+
+/** As a phone does to an application that is swiped away, or a flat battery. */
+async function kill(device) {
+  const {processInfo} = await (await device.browser().newBrowserCDPSession()).send('SystemInfo.getProcessInfo');
+  process.kill(-processInfo.find(({type}) => type == 'browser').id, 'SIGKILL');
+  await device.close().catch(() => {});
+}
+
+test('a report is stored once, though the browser is killed after "You can close this page"', async t => {
+  const profile = mkdtempSync(join(tmpdir(), 'harborline-profile'));
+  let device = await launch(profile);
+  t.after(() => device.close().then(() => rmSync(profile, {recursive: true})));
+  const clinic = await enter(await cluster.device(t), cluster.link('killed', 'clinic')), tech = await enter(device, cluster.link('killed', 'tech'));
+  await tech.waitForTimeout(8000);
+  for (const page of [clinic, tech]) {
+    await press(page, 'Leave');
+    await says(page, 'You can close this page');
+  }
+  assert.deepEqual(await outbox(tech), []);
+  await tech.waitForTimeout(Number(process.env.KILL_AFTER_MS ?? 2000));
+  await kill(device);
+
+  const next = await open(device = await launch(profile), cluster.link('next', 'tech'));
+  await eventually('an empty outbox', async () => !(await outbox(next)).length);
+  assert.deepEqual(stored('killed').sort(), ['killed/clinic', 'killed/tech']);
+});
+
+test('a report is stored once, though the storage filled up during its call', async t => {
+  const device = await cluster.device(t), tech = await enter(device, cluster.link('filled', 'tech'));
+  await tech.evaluate(() => {
+    for (let size = 1 << 22, i = 0; size; i++) try { localStorage[i] = 'x'.repeat(size); } catch { size >>= 1; }
+  });
+  await enter(await cluster.device(t), cluster.link('filled', 'clinic')); // which makes the draft longer
+  await tech.waitForTimeout(5000);
+  await tech.reload();
+  await eventually('an empty outbox', async () => !(await outbox(tech)).length);
+  await tech.waitForTimeout(1000);
+  assert.deepEqual(stored('filled'), ['filled/tech']);
+});
+
+test('a report that is refused is kept, and sent again', async t => {
+  const device = await cluster.device(t), page = await enter(device, cluster.link('refused', 'tech'));
+  // What coordinators say while their backends.pem lacks the key, or to a page that is newer than they are.
+  const refusal = {status: 401, headers: {'Access-Control-Allow-Origin': '*'}, json: {reason: 'token_forged', message: ''}};
+  await device.route('**/v1/reports/**', route => route.fulfill(refusal));
+  await press(page, 'Leave');
+  await says(page, 'You can close this page');
+  assert.equal((await outbox(page)).length, 1, 'the report was thrown away, though nobody acknowledged it');
+  await device.unrouteAll();
+  await open(device, cluster.link('another', 'tech'));
+  await eventually('the report', () => stored('refused').length == 1);
+});

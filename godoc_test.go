@@ -1,0 +1,46 @@
+package harborline_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/ops/local/localtest"
+)
+
+func TestAcceptedGivesTheReasonOnceAPartyIsPutOut(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, "a")
+	device := tech
+	device.options.Outbox = t.TempDir()
+	clinic.join(t, cluster)
+	first := device.join(t, cluster)
+	watch(t, first).video(3)
+	device.join(t, cluster)
+	var err error
+	for ctx := limited(t); err == nil; {
+		_, err = first.Read(ctx)
+	}
+	if accepted := first.Accepted(limited(t)); !errors.Is(err, harborline.ErrReplaced) || !errors.Is(accepted, harborline.ErrReplaced) {
+		t.Errorf("Read gave %v and Accepted %v, want ErrReplaced of both", err, accepted)
+	}
+}
+
+func TestEachHangupReturnsWhenItsOwnContextEnds(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, "a")
+	a, b := tech.join(t, cluster), clinic.join(t, cluster)
+	watch(t, a).video(3)
+	b.Close()
+	go a.Hangup(t.Context()) // the button, which waits 18 s for the party that has gone
+	time.Sleep(100 * time.Millisecond)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // the system, which is about to end the app
+	defer cancel()
+	began := time.Now()
+	if a.Hangup(ctx); time.Since(began) > 5*time.Second {
+		t.Errorf("a Hangup that was given 1 s took %v", time.Since(began))
+	}
+}

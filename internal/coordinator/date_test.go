@@ -1,0 +1,26 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/protocol/meet"
+)
+
+// The coordinator started while the machine's date was a day behind, and the date has been right ever since.
+func TestACoordinatorGoesByTheDateOnceItHasBeenCorrected(t *testing.T) {
+	dir := t.TempDir()
+	must(t, auth.Generate(dir))
+	keys, _ := auth.Load(dir, auth.Coordinator)
+	l := newLobby(keys, nil, nil)
+	*(*uint64)(unsafe.Pointer(&l.born)) -= 86400 << 30 // its date, but not its monotonic reading: a test may not set the clock
+	now := time.Duration(time.Now().UnixNano())
+	who, h := desk.Caller{Call: "c1", Party: "tech", Issued: now - 13*time.Hour, Expires: now - 12*time.Hour}, meet.Hello{Key: make([]byte, 32)}
+	if _, _, err := l.enter(who, h); err == nil {
+		w := l.welcome(who, h)
+		t.Errorf("a token that expired 12 hours ago got a badge of %d bytes, and parties are told a date %v behind", len(w.Badge), time.Since(time.Unix(w.Time, 0)).Round(time.Hour))
+	}
+}

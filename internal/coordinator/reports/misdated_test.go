@@ -1,0 +1,41 @@
+package reports
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/proving/s3test"
+)
+
+// While one node is out, a restarted leader knows two clocks, and dates reports by the later.
+func TestOneReportThatWasDatedAheadDoesNotStopSealingAndExpiry(t *testing.T) {
+	t.Parallel()
+	const retention = 4 * time.Second
+	r := newRig(t, 1)
+	r.useStorage(s3test.Start(t, nil), retention)
+	r.start(0)
+	s := r.node(r.leader())
+	s.peers.calendar.hear(1, time.Now().Add(time.Hour), retention)
+	r.submit(0, 1)
+	s.peers.calendar.hear(1, time.Now(), retention)
+	r.submit(0, 10)
+	for _, step := range []struct {
+		what string
+		done func(archive.State) bool
+	}{
+		{"sealed", func(s archive.State) bool { return s.Sealed == s.Last }},
+		{"expired", func(s archive.State) bool { return s.Expired == s.Last }},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 4*retention)
+		defer cancel()
+		r.must(retry(ctx, func(context.Context) error {
+			if state := s.disk.archive.State(); !step.done(state) {
+				return fmt.Errorf("not %s: %+v", step.what, state.Summary)
+			}
+			return nil
+		}))
+	}
+}

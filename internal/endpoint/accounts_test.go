@@ -1,0 +1,55 @@
+package endpoint_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/report"
+)
+
+// Three lose their network, two others join, the desks restart, and the three come back. Some must then change slots.
+func TestBothEndsNameAMeetingAlikeAfterAChangeOfSlots(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		w := newWorld(t, seed)
+		away := w.gather("x", "y", "z")
+		for _, d := range away {
+			d.off = true
+		}
+		w.run(7 * time.Second)
+		w.gather("a", "b")
+		w.run(9 * time.Second)
+		for i := range w.desks {
+			w.restart(i)
+		}
+		w.run(2 * time.Second)
+		for _, d := range away {
+			d.off = false
+		}
+		w.run(15 * time.Second)
+		for _, d := range w.devices {
+			d.Hangup(w.now())
+		}
+		w.run(25 * time.Second)
+		var reports []report.Report
+		for _, d := range w.devices {
+			r, _ := d.Report()
+			reports = append(reports, r)
+		}
+		for _, a := range report.Reconcile("c", reports).Accounts {
+			if a.State == report.Waiting && a.Played > 0 {
+				t.Errorf("seed %d: every party filed its report, and yet this waits for ever: %+v", seed, a)
+				break
+			}
+		}
+	}
+}
+
+// A browser files its draft when its tab is closed.
+func TestTwoDraftsDoNotReconcile(t *testing.T) {
+	w := newWorld(t, 1)
+	all := w.gather("a", "b")
+	if c := report.Reconcile("c", []report.Report{all[0].Draft(w.now()), all[1].Draft(w.now())}); c.Reconciled {
+		t.Errorf("they talked for 3 s, and the call reconciles with %d accounts", len(c.Accounts))
+	}
+}

@@ -1,0 +1,82 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/protocol/report"
+)
+
+// filed runs the world, and returns each device's report as it first stood, which is the one that a driver submits.
+func (w *world) filed(limit time.Duration, all ...*device) []report.Report {
+	reports := make([]report.Report, len(all))
+	for end := w.Now() + limit; w.Now() < end; w.run(time.Millisecond) {
+		for i, d := range all {
+			if r, ok := d.Report(); ok && reports[i].Party == "" {
+				reports[i] = r
+			}
+		}
+	}
+	return reports
+}
+
+func TestAPartyThatDialsAsAnotherLeavesConfirmsNothingThatTheOtherDidNotFile(t *testing.T) {
+	for after := time.Duration(0); after < 1500*time.Millisecond; after += 100 * time.Millisecond {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			w := newWorld(t, 1)
+			in := w.gather(two...)
+			in[0].Hangup(w.now())
+			var late *device
+			w.After(after, func() { late = w.dial("c", "c's") })
+			reports := w.filed(5*time.Second, in[0])
+			in[1].Hangup(w.now())
+			late.Hangup(w.now())
+			reports = append(reports, w.filed(25*time.Second, in[1], late)...)
+			for _, l := range reports[2].Ledgers {
+				if l.Confirmed && (l.From == "a" || l.To == "a") && !slices.Contains(reports[0].Ledgers, l) {
+					t.Fatalf("c confirmed %+v, which a's report lacks", l)
+				}
+			}
+		})
+	}
+}
+
+// The two never find a path, so they settle by notes. The first has waited a while for the second.
+func TestPartiesThatNeverMeetCountOnlyTheTimeThatBothWereThere(t *testing.T) {
+	for _, waited := range []time.Duration{time.Minute, 10 * time.Minute} {
+		t.Run(fmt.Sprint(waited), func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.unrelayed = true
+			early := w.dial("a", "a's")
+			w.run(waited)
+			late := w.dial("b", "b's")
+			w.run(10 * time.Second)
+			early.Hangup(w.now())
+			late.Hangup(w.now())
+			reports := w.filed(25*time.Second, early, late)
+			// They shared 10 s. A ledger may start a little before that, since a note's age is not known.
+			for _, a := range report.Reconcile("c", reports).Accounts {
+				if a.State != report.Agreed || a.Lost > int(15*time.Second/tick) {
+					t.Errorf("%s to %s, %s: %s, with %d frames lost, where %d were captured", a.From, a.To, a.Kind, a.State, a.Lost, 10*time.Second/tick)
+				}
+			}
+		})
+	}
+}
+
+func TestAPartyThatCrashedDoesNotStopTheOthersMessagesForGood(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather(three...)
+	in[2].off = true
+	var err error
+	for range 600 { // a reading of 200 bytes each second, for ten minutes
+		err = in[0].Send(w.now(), make([]byte, 200))
+		w.run(time.Second)
+	}
+	if err != nil {
+		t.Errorf("ten minutes after c crashed, Send gives %q, and b has had %d of 600", err, len(eventsOf[event.Message](in[1])))
+	}
+}

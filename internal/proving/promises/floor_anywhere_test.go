@@ -1,0 +1,51 @@
+package promises
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/sim"
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+// The checker leaves the floor unjudged when feedback is late or the path takes over 100 ms, and no other test has TLS.
+// The first 8 s of the spell are left out here, so that nothing is owed that a sender could not have known of.
+func TestTheFloorHoldsOnAnyPathAndWithLateFeedback(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	const falls, settled, end = 5 * second, 13 * second, 35 * second
+	for name, change := range map[string]func(*scenario.Scenario){
+		"the control": func(*scenario.Scenario) {},
+		"late feedback": func(s *scenario.Scenario) {
+			s.FeedbackDelay = []scenario.FeedbackDelay{{During: scenario.Window{3 * second, end}, Min: second, Max: 2 * second}}
+		},
+		"across an ocean": func(s *scenario.Scenario) {
+			n := &s.Parties[1].Networks[0]
+			n.Up.Delay, n.Down.Delay = 100*ms, 100*ms
+		},
+		"over TLS": func(s *scenario.Scenario) {
+			n := &s.Parties[0].Networks[0]
+			n.Up.UDP, n.Down.UDP = "blocked", "blocked"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(10) {
+				s := stepped(t, end, 75000, step{0, 3000, 0}, step{falls, 500, 30})
+				s.Relays, s.Core = []scenario.Relay{{ID: "a", Region: "eu", Capacity: 9}}, []scenario.Core{{Between: [2]string{"sender", "receiver"}, Blocked: true}}
+				change(s)
+				call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+				call.Run(end + second)
+				video, least := call.Played("sender", "receiver"), 3000.0
+				for from := settled; from+5*second <= end; from += second {
+					least = min(least, video.Between(from, from+5*second).Kbps())
+				}
+				atLeast(t, fmt.Sprint("seed ", seed+1, ": kbit/s in the worst 5 s"), least, 135)
+				atMost(t, fmt.Sprint("seed ", seed+1, ": the longest gap in seconds"), video.Between(settled, end).LongestGap().Seconds(), 1)
+				atLeast(t, fmt.Sprint("seed ", seed+1, ": the percentage of audio"), 2*call.Heard("sender", "receiver").Between(settled, end).PerSecond(), 95)
+			}
+		})
+	}
+}

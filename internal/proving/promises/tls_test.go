@@ -1,0 +1,36 @@
+package promises
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+// The brief's own cliff: from 3 Mbit/s to 400 kbit/s, and from no loss to 12%. Over UDP these seeds pass.
+func TestSevereLossStallsNoPartyThatHasOnlyTCP(t *testing.T) {
+	t.Parallel()
+	trace := filepath.Join(t.TempDir(), "cliff.csv")
+	os.WriteFile(trace, []byte("t_ms,kbps,loss_pct,delay_ms\n0,3000,0,25\n10000,400,12,25\n25000,3000,0,25\n30000,3000,0,25\n"), 0o644)
+	for seed := 1; seed <= 8; seed++ {
+		call := simtest.Start(t, fmt.Sprintf(`
+name: hotel
+duration: 28s
+seed: %d
+relays: [{id: a, region: eu, capacity: 10}]
+parties:
+  - {id: tech, region: eu, networks: [{name: hotel, up: {trace: %[2]s, udp: blocked}, down: {trace: %[2]s, udp: blocked}}]}
+  - {id: clinic, region: eu, networks: [{name: fibre, up: {kbps: 6000, delay: 20ms}, down: {kbps: 6000, delay: 20ms}}]}
+core: [{between: [tech, clinic], blocked: true}]
+`, seed, trace))
+		call.Run(28 * time.Second)
+		for _, stream := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			if gap := call.Played(stream[0], stream[1]).Between(5*time.Second, 27*time.Second).LongestGap(); gap > time.Second {
+				t.Errorf("seed %d: %v stood still for %v", seed, stream, gap.Round(time.Millisecond))
+			}
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package promises_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+// At 5 s a link with a deep buffer becomes too thin for any media. What was sent before that was known has drained by the
+// end of the call, so only our own reports, signs of life and the relays' notices can be keeping the count in the queue.
+func TestLedgersSettleOnALinkThatIsTooThinForOurOwnSignsOfLife(t *testing.T) {
+	for _, kbps := range []int{20, 40} {
+		thin, free := fmt.Sprintf("{trace: testdata/falls-to-%d.csv, queue_bytes: 500000}", kbps), "{kbps: 1000, delay: 25ms}"
+		for way, link := range map[string][2]string{"up": {thin, free}, "down": {free, thin}} {
+			for seed := 1; seed <= 4; seed++ {
+				t.Run(fmt.Sprint(kbps, way, seed), func(t *testing.T) {
+					t.Parallel()
+					verdict := simtest.Start(t, fmt.Sprintf(`
+name: trickle
+duration: 90s
+seed: %d
+relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}]
+parties:
+  - {id: clinic, region: eu, networks: [{name: g3, up: %s, down: %s}]}
+  - {id: tech, region: eu, networks: [{name: dsl, up: {kbps: 1000, delay: 10ms}, down: {kbps: 3000, delay: 10ms}}]}
+core: [{between: [clinic, tech], blocked: true}]
+`, seed, link[0], link[1])).Verdict()
+					for _, broken := range verdict.Broken {
+						if broken.Name == "reconciled" || broken.Name == "accounted" {
+							t.Fatal(broken.Name, ": ", broken.What)
+						}
+					}
+				})
+			}
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package security
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/driver"
+	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// putOut removes "call/party", or ends "call".
+func putOut(t *testing.T, c localtest.Cluster, what string) {
+	t.Helper()
+	operator := must(c.Keys.OperatorToken("anna", time.Now(), time.Hour))
+	if got := anyone(t, c).ask(t.Context(), "DELETE", "/v1/live/"+what, operator, nil); got != http.StatusNoContent {
+		t.Fatalf("DELETE %s gave %d", what, got)
+	}
+}
+
+// heardIn counts the frames with the given words that are read in the time given. None is over 400 ms old.
+func heardIn(t *testing.T, call *harborline.Call, words string, d time.Duration) (frames int) {
+	for ctx := within(t, d); ; {
+		f, err := call.Read(ctx)
+		if err != nil {
+			return frames
+		}
+		if string(f.Data) == words {
+			frames++
+		}
+	}
+}
+
+// The old token was made 20 days ago, expired an hour later, and has been removed too. It sends 16 requests whose bodies never come.
+func TestAVoidTokenCannotLockOutTheNewOneOfItsName(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	c := localtest.Start(t, "r1")
+	old := must(c.Keys.JoinToken("room", "doctor", time.Now().Add(-20*24*time.Hour), time.Hour))
+	putOut(t, c, "room/doctor")
+	for _, p := range c.Coordinators {
+		a := newAsker(t, c.Keys.Pin.ClientTLS(auth.Coordinator), p.Addr)
+		for range 16 {
+			never, _ := io.Pipe()
+			t.Cleanup(func() { never.Close() })
+			go a.ask(t.Context(), "POST", "/v1/hello", old, never)
+		}
+	}
+	time.Sleep(2 * time.Second)
+	doctor := speaker(t, c, c.Token("room", "doctor"), "hi", t.TempDir(), driver.Rig{})
+	if err := doctor.Accepted(within(t, 10*time.Second)); err != nil {
+		t.Error("the new token cannot join:", err)
+	}
+}
+
+// Whether or not the earlier reports are honest: a standing room has a hundred visits in a month.
+func TestEarlierTokensCannotTakeEveryIDOfAPartysReport(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	c := localtest.Start(t)
+	addrs := must(client.ParseURL(c.URL()))
+	old := must(c.Keys.JoinToken("room", "doctor", time.Now().Add(-48*time.Hour), time.Hour))
+	putOut(t, c, "room/doctor")
+	junk := report.Report{Call: "room", Party: "doctor", Started: time.Now()}
+	for range 100 {
+		c.Client.Deliver(within(t, patience), addrs, old, junk)
+		junk = junk.Next()
+	}
+	time.Sleep(time.Second)
+	box := client.Outbox{Dir: t.TempDir()}
+	letter := must(box.Put(addrs, c.Token("room", "doctor"), report.Report{Call: "room", Party: "doctor", Started: time.Now(), Seconds: 600}))
+	if _, err := box.Send(within(t, patience), c.Client, letter); err != nil {
+		t.Errorf("the report was not stored, and %d wait to be sent again: %v", len(must(box.Pending())), err)
+	}
+}
+
+func TestAPartyCannotWriteUnderAnothersReportID(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	c := localtest.Start(t)
+	addrs := must(client.ParseURL(c.URL()))
+	other, err := c.Keys.JoinToken("ward", "bed.2", time.Now(), time.Hour)
+	if err != nil {
+		return // no party can have such a name
+	}
+	second, theirs := report.Report{Call: "ward", Party: "bed", Stay: 2, Started: time.Now()}, report.Report{Call: "ward", Party: "bed.2", Started: time.Now()}
+	c.Client.Deliver(within(t, patience), addrs, c.Token("ward", "bed"), second)
+	if err := c.Client.Deliver(within(t, patience), addrs, other, theirs); err != nil {
+		got := must(c.Client.Get(t.Context(), addrs[0], must(c.Keys.OperatorToken("anna", time.Now(), time.Hour)), theirs.ID()))
+		t.Errorf("%v; and %s is the report of %q", err, theirs.ID(), got.Party)
+	}
+}
+
+// replaceBackendKey does what docs/deploy.md says to do once the backend's folder is stolen.
+func replaceBackendKey(t *testing.T, c localtest.Cluster) *backend.Signer {
+	old := c.Token("any", "p")
+	public, private, _ := ed25519.GenerateKey(nil)
+	trusted := pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: must(x509.MarshalPKIXPublicKey(public))})
+	must(0, os.WriteFile(filepath.Join(c.KeysDir(), "coordinator", "backends.pem"), trusted, 0o600))
+	for _, p := range c.Coordinators {
+		eventually(t, "the old key to be refused", func() bool {
+			_, err := c.Client.Hello(t.Context(), p.Addr, old, meet.Hello{Trial: true})
+			return client.Final(err)
+		})
+	}
+	ca := string(must(os.ReadFile(filepath.Join(c.KeysDir(), "backend", "ca.txt"))))
+	return must(backend.NewSigner(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(private))}), ca))
+}
+
+func TestAThiefCanBePutOutAfterTheBackendsKeyIsReplaced(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	for _, what := range []string{"visit/thief", "visit"} {
+		t.Run(strings.ReplaceAll(what, "/", " "), func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Start(t, "r1")
+			patient := speaker(t, c, c.Token("visit", "patient"), "private", t.TempDir(), driver.Rig{})
+			thief := speaker(t, c, c.Token("visit", "thief"), "hi", t.TempDir(), driver.Rig{})
+			listen(t, thief, "private", 50)
+			listen(t, patient, "hi", 50)
+			time.Sleep(meet.MaxWait + time.Second) // until no Hello is being held
+			replaceBackendKey(t, c)
+			putOut(t, c, what)
+			time.Sleep(10 * time.Second)
+			if n := heardIn(t, thief, "private", 2*time.Second); n > 0 {
+				t.Errorf("10 s after the 204, the thief heard %d frames in 2 s", n)
+			}
+		})
+	}
+}
+
+func TestAStolenBackendKeyJoinsNoCallOnceItIsReplaced(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	c := localtest.Start(t, "r1")
+	thief := speaker(t, c, c.Token("visit-1043", "thief"), "", t.TempDir(), driver.Rig{})
+	must(0, thief.Accepted(within(t, patience)))
+	fresh := replaceBackendKey(t, c)
+	speaker(t, c, must(fresh.JoinToken("visit-1043", "patient", time.Hour)), "private", t.TempDir(), driver.Rig{})
+	if n := heardIn(t, thief, "private", 5*time.Second); n > 0 {
+		t.Errorf("the thief heard %d frames of a call that began after its key was taken out", n)
+	}
+}
+
+// Peers and relays take a badge and a ticket without asking anyone, and a removal is forgotten after 31 days.
+func TestNoBadgeOutlivesTheMemoryOfItsRemoval(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	c := localtest.Start(t)
+	h := meet.Hello{Key: make([]byte, 32)}
+	w := must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, must(c.Keys.JoinToken("room", "x", time.Now(), 365*24*time.Hour)), h))
+	badge := must(meet.ReadBadge(w.Badge, w.Signer, meet.Wearer{CallKey: w.Key, Slot: w.Slot, Key: h.Key}))
+	putOut(t, c, "room/x")
+	removal := must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, c.Token("room", "y"), h)).Removals[0]
+	if later := removal.Until + 1; badge.Meets(meet.Badge{Expires: later + 3600}, later) {
+		t.Errorf("the badge still meets newcomers for %d days after its removal is forgotten", (badge.Expires-removal.Until)/86400)
+	}
+}
