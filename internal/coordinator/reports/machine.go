@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// electionTimeout is waited one to three times over before a new leader is chosen.
-	electionTimeout = 500 * time.Millisecond
+	// electionTimeout is waited one to three times over before a new leader is chosen. It is also the
+	// leader's lease, which must outlast a heartbeat that crosses an ocean behind a full queue and is lost once.
+	electionTimeout = time.Second
 	// trailingEntries is some seconds of a busy log. A node further behind is refilled from an archive.
 	trailingEntries = 4096
 	// Snapshots cost two fsyncs, and a restart replays the log since the last one.

@@ -129,7 +129,7 @@ func Open(c Config) (*Store, error) {
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.peers, s.disk = newPeers(s.ctx, c), newDisk(c.FS, s.sleep, s.fail)
 	s.machine, s.transport = &machine{disk: s.disk}, &transport{s, make(chan raft.RPC)}
-	s.batchBytes.Store(mostBatchBytes)
+	s.batchBytes.Store(leastBatchBytes)
 	s.answers.Store(new([]answer))
 	s.wait("starting")
 	opened := make(chan error, 1)

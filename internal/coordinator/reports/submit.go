@@ -32,6 +32,8 @@ const (
 	// While reports are being shed, all that got in would have just that much, so then it is leastLeftShedding.
 	leastLeft         = 3 * batchTime / 2
 	leastLeftShedding = patience - 500*time.Millisecond
+	// pieceOfALink is a batch so small that sending it twice costs nothing.
+	pieceOfALink = 2400
 	// pollEvery is how often a held request looks for a new leader.
 	pollEvery = 10 * time.Millisecond
 )
@@ -115,11 +117,12 @@ func (s *Store) enqueue(ctx context.Context, report *archive.Submission) result 
 }
 
 func (s *Store) proposeBatches() {
-	landed := make(chan struct{}, mostBatches)
+	landed := make(chan time.Duration, mostBatches)
 	gap := time.NewTimer(0)
-	for away, overdue := 0, false; ; {
+	// Ten of the smallest batches from each node can still be more than a thin link carries in time, so their number shrinks too.
+	for away, most, overdue := 0, mostBatches, false; ; {
 		queue := s.queue
-		if away == mostBatches || away >= eagerBatches && !overdue {
+		if away >= most || away >= eagerBatches && !overdue {
 			queue = nil
 		}
 		select {
@@ -127,10 +130,14 @@ func (s *Store) proposeBatches() {
 			if batch := s.gather(first); len(batch) > 0 {
 				away, overdue = away+1, false
 				gap.Reset(batchGap)
-				s.workers.Go(func() { s.proposeBatch(batch); landed <- struct{}{} })
+				s.workers.Go(func() { landed <- s.proposeBatch(batch) })
 			}
-		case <-landed:
-			away--
+		case took := <-landed:
+			if away--; took > leastLeft {
+				most = max(most-1, eagerBatches)
+			} else if took < batchTime {
+				most = min(most+1, mostBatches)
+			}
 		case <-gap.C:
 			overdue = true
 		case <-s.ctx.Done():
@@ -171,7 +178,8 @@ func (s *Store) gather(req *request) (batch []*request) {
 	}
 }
 
-func (s *Store) proposeBatch(batch []*request) {
+// proposeBatch returns how long the batch took, and all of its patience if it failed.
+func (s *Store) proposeBatch(batch []*request) time.Duration {
 	var reports []archive.Submission
 	size := 0
 	for _, req := range batch {
@@ -185,6 +193,9 @@ func (s *Store) proposeBatch(batch []*request) {
 	if err == nil && len(outcome.Verdicts) != len(reports) {
 		err = fmt.Errorf("the leader gave %d verdicts on %d reports", len(outcome.Verdicts), len(reports))
 	}
+	if err != nil {
+		took = patience // a last try that was cut short is no sign of room
+	}
 	if took > 0 {
 		s.batchBytes.Store(resize(s.batchBytes.Load(), int64(size), took))
 	}
@@ -195,6 +206,7 @@ func (s *Store) proposeBatch(batch []*request) {
 		}
 		req.done <- r
 	}
+	return took
 }
 
 // resize returns the limit on batches, given how long one took.
@@ -217,6 +229,9 @@ func (s *Store) propose(ctx context.Context, packed []byte) (outcome archive.Out
 			}
 			if err == nil {
 				return outcome, took, nil
+			} else if deadline, _ := ctx.Deadline(); time.Until(deadline) < leastLeft && len(packed) > pieceOfALink {
+				// It may well be in the log already. A second copy would come too late, and stand in front of batches that need not.
+				return archive.Outcome{}, took, s.whyLate()
 			}
 		}
 		if !wait.For(ctx, pollEvery) {

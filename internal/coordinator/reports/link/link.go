@@ -30,7 +30,7 @@ const (
 	downloadTimeout = 10 * time.Second
 	// slack is what a busy machine may add to a request that met no congestion.
 	slack = 50 * time.Millisecond
-	// mostDelay is how much a round trip may grow, in a queue or on a busy machine, before that counts as congestion. Elections begin at twice as much.
+	// mostDelay is how much a round trip may grow, in a queue or on a busy machine, before that counts as congestion. Elections begin at four times as much.
 	mostDelay = 250 * time.Millisecond
 	// nearby is a round trip so short that TCP mends a loss sooner than pieces would.
 	nearby = 10 * time.Millisecond
