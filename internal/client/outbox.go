@@ -63,12 +63,15 @@ func (o Outbox) Put(addrs []string, token string, r report.Report) (Letter, erro
 func (o Outbox) Send(ctx context.Context, c *Client, l Letter) (report.Report, error) {
 	err := c.Deliver(ctx, l.Coordinators, l.Token, l.Report)
 	for conflict(err) && l.Report.Stay < report.MaxStay {
-		l.Report = l.Report.Next()
+		// The search must not begin again: by then an earlier ID may have expired, and be free.
+		if l.Report = l.Report.Next(); l.path != "" {
+			b, _ := json.Marshal(l)
+			durable.WriteFile(l.path, b) // it can still be sent
+		}
 		err = c.Deliver(ctx, l.Coordinators, l.Token, l.Report)
 	}
 	// Should any of this fail, the letter is only sent again.
 	if Final(err) && l.path != "" {
-		l.Token = "" // it may still let someone into the call
 		if b, _ := json.Marshal(l); durable.WriteFile(l.path+refusedSuffix, b) != nil {
 			return l.Report, err
 		}

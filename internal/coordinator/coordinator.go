@@ -118,7 +118,7 @@ func Run(ctx context.Context, c Config) error {
 	defer s.asker.Close()
 	s.door, s.limits, s.log = newDoor(cmp.Or(c.MaxConnections, DefaultMaxConnections)), newLimits(), c.Log
 	s.lobby = newLobby(c.Keys, c.Distances, s.tell)
-	if s.removals, err = removals.Open(filepath.Join(c.Store.Dir, "removals.jsonl"), s.lobby.remove); err != nil {
+	if s.removals, err = removals.Open(filepath.Join(c.Store.Dir, removalsFile), s.lobby.remove); err != nil {
 		c.Log.Error("cannot read the removals, and will copy them from the other coordinators", "err", err)
 	}
 	if err := s.openWebhooks(c); err != nil {
@@ -134,7 +134,9 @@ func Run(ctx context.Context, c Config) error {
 	running.Go(func() { s.followTrust(background) })
 	for id, addr := range s.peers {
 		if id != s.id {
-			running.Go(func() { s.followRemovals(background, addr) })
+			running.Go(func() { s.followRemovals(background, addr, s.id, s.removals.Add) })
+			// A disk that is full or hangs holds up that one, and the removals must be in force all the same.
+			running.Go(func() { s.followRemovals(background, addr, removals.Listener, s.removals.Hear) })
 		}
 	}
 	if s.hooks != nil {

@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	removalsFile = "removals.jsonl"
 	// oldestToken is how long after it was made a token can still join. A removal is kept a day longer.
 	oldestToken = 30 * 24 * time.Hour
 	// mostRemovals take about 400 MB. Past that, only an operator may add one.
@@ -82,14 +83,14 @@ func (s *server) serveRemovals(w http.ResponseWriter, r *http.Request) (any, *re
 }
 
 // followRemovals copies another coordinator's, for as long as ctx lasts.
-func (s *server) followRemovals(ctx context.Context, addr string) {
-	cursor := removals.Cursor{Follower: s.id}
+func (s *server) followRemovals(ctx context.Context, addr string, as int, take func(...meet.Removal) (uint64, error)) {
+	cursor := removals.Cursor{Follower: as}
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		var page removals.Page
 		asking, cancel := context.WithTimeout(ctx, 2*followFor)
 		err := s.asker.AskPeer(asking, addr, "removals", cursor, &page)
 		if cancel(); err == nil {
-			_, err = s.removals.Add(page.Removals...)
+			_, err = take(page.Removals...)
 		}
 		if pause = followAgain; err == nil {
 			cursor, pause = page.Next, 0

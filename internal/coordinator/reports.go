@@ -180,7 +180,7 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	takeTime(w)
 	out := &startedWriter{Writer: w}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := s.store.Backup(r.Context(), out); err != nil && out.started {
+	if err := s.store.Backup(r.Context(), out, reports.Companion{Name: removalsFile, Text: s.removals.Text()}); err != nil && out.started {
 		panic(http.ErrAbortHandler) // the only way left to say that it is incomplete
 	} else if err != nil {
 		return nil, unavailable(err)

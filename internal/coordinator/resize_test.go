@@ -1,9 +1,9 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -15,12 +15,15 @@ import (
 
 // carryOver does as docs/reports.md says to change the number of coordinators. It must change with that page.
 func carryOver(from, to *site) {
-	var backup bytes.Buffer
-	must(from.t, from.Backup(from.t.Context(), from.addr, from.operator, &backup))
-	time.Sleep(time.Second) // a quick operator
-	from.wipeAll()
-	_, err := reports.Restore(to.configs[0].Store.Dir, len(to.configs), &backup)
+	from.stop(0)
+	time.Sleep(3 * time.Second)
+	from.awaitReady(from.addrs[1:])
+	from.stopAll()
+	kept := to.configs[0].Store.Dir
+	must(to.t, os.Rename(from.configs[1].Store.Dir, kept))
+	_, err := reports.AcceptLoss(kept, len(to.configs))
 	must(to.t, err)
+	from.wipeAll()
 }
 
 func TestChangingTheNumberOfCoordinatorsLosesNoReport(t *testing.T) {

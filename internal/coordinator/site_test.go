@@ -56,7 +56,11 @@ func (s *site) startAll() {
 			s.stops[id] = func() { cancel(); must(s.t, <-stopped) }
 		}
 	}
-	for _, addr := range s.addrs {
+	s.awaitReady(s.addrs)
+}
+
+func (s *site) awaitReady(addrs []string) {
+	for _, addr := range addrs {
 		s.within(time.Minute, "a coordinator is not ready", func() bool {
 			status, err := s.Status(s.t.Context(), addr)
 			return err == nil && status.Ready
@@ -64,11 +68,16 @@ func (s *site) startAll() {
 	}
 }
 
+func (s *site) stop(id int) {
+	if stop := s.stops[id]; stop != nil {
+		s.stops[id] = nil
+		stop()
+	}
+}
+
 func (s *site) stopAll() {
-	for id, stop := range s.stops {
-		if s.stops[id] = nil; stop != nil {
-			stop()
-		}
+	for id := range s.stops {
+		s.stop(id)
 	}
 }
 

@@ -2,14 +2,14 @@
 // Several tabs may send one at once, since sending a report twice is harmless.
 import {backoff, CallError, request, sleep} from './http.js';
 
-const PREFIX = 'harborline.report.';
+const PREFIX = 'harborline.report.', REFUSED = 'harborline.refused.';
 // A request is given time to finish on a link that loses half of its packets, but the next coordinator is not made to wait for it.
 const ATTEMPT_MS = 20000, HEDGE_MS = 1500;
 
 /** Saves a letter, {urls, token, report}, in place of any with the same name. */
-export function keep(name, letter) {
+export function keep(name, letter, prefix = PREFIX) {
   try {
-    localStorage.setItem(PREFIX + name, JSON.stringify(letter));
+    localStorage.setItem(prefix + name, JSON.stringify(letter));
   } catch (error) { // it can still be sent
     console.warn('harborline: the report could not be saved:', error);
   }
@@ -42,8 +42,12 @@ export function deliver(name, {urls, token, report}) {
     const attempt = async url => {
       const sent = report, answer = await submit(url, token, sent, {signal: AbortSignal.timeout(ATTEMPT_MS)});
       if ('text' in answer) end(acked, {...sent, id: idOf(sent)});
-      else if (answer.reason == 'conflict') report = sent == report ? {...sent, stay: (sent.stay ?? 1) + 1} : report; // an earlier stay has that id
-      else if (answer.final && refused.add(url).size == urls.length) end(reject, new CallError('report_refused', answer.message));
+      else if (answer.reason == 'conflict') { // an earlier stay has that id, until it expires
+        if (sent == report && !over) keep(name, {urls, token, report: report = {...sent, stay: (sent.stay ?? 1) + 1}});
+      } else if (answer.final && refused.add(url).size == urls.length) {
+        keep(name, {urls, token, report}, REFUSED);
+        end(reject, new CallError('report_refused', answer.message));
+      }
       return answer;
     };
     for (let turn = 0, first = Math.floor(Math.random() * urls.length); !over; turn++) {

@@ -28,6 +28,9 @@ const (
 	tidyEvery = time.Hour
 )
 
+// Listener is the Follower of one that saves nothing, and so does not count.
+const Listener = -1
+
 // A Cursor is how far a follower has got with one List.
 type Cursor struct {
 	// Follower is its id. Boot tells one process's numbering from the next.
@@ -109,10 +112,30 @@ func (l *List) announce() {
 
 // Add applies removals at once, and returns when they are on this disk, with a number to give Await.
 func (l *List) Add(removals ...meet.Removal) (seq uint64, _ error) {
+	seq, _ = l.Hear(removals...)
+	return seq, l.save(seq)
+}
+
+// Hear applies removals, and leaves them for a later Add to save. It never fails or waits.
+func (l *List) Hear(removals ...meet.Removal) (seq uint64, _ error) {
 	for _, r := range removals {
 		seq = l.remember(r)
 	}
-	return seq, l.save(seq)
+	return seq, nil
+}
+
+// Text returns a file that Open can read.
+func (l *List) Text() []byte {
+	all, _ := l.after(0, -1)
+	return lines(all)
+}
+
+func lines(removals []meet.Removal) []byte {
+	var text bytes.Buffer
+	for _, r := range removals {
+		json.NewEncoder(&text).Encode(r)
+	}
+	return text.Bytes()
 }
 
 // save writes all that is unsaved, so that those who waited for the lock share one fsync.
@@ -127,12 +150,8 @@ func (l *List) save(upTo uint64) error {
 		l.forget(now.Unix())
 		from, write, l.tidyAt = 0, durable.WriteFile, now.Add(tidyEvery)
 	}
-	var text bytes.Buffer
 	unsaved, last := l.after(from, -1)
-	for _, r := range unsaved {
-		json.NewEncoder(&text).Encode(r)
-	}
-	if err := write(l.path, text.Bytes()); err != nil {
+	if err := write(l.path, lines(unsaved)); err != nil {
 		l.tidyAt = time.Time{}
 		return err
 	}
@@ -193,8 +212,8 @@ func (l *List) Next(ctx context.Context, c Cursor) Page {
 func (l *List) Await(ctx context.Context, seq uint64, followers int) bool {
 	return l.until(ctx, func() bool {
 		have := 0
-		for _, reached := range l.followed {
-			if reached >= seq {
+		for follower, reached := range l.followed {
+			if follower != Listener && reached >= seq {
 				have++
 			}
 		}

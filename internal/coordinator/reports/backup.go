@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -18,10 +19,24 @@ import (
 // restoringFile keeps a coordinator from starting on half a backup.
 const restoringFile = "RESTORING"
 
+// A Companion is a file of the data folder that is no part of the store, and must outlast it all the same.
+type Companion struct {
+	Name string
+	Text []byte
+}
+
 // Backup writes the records, including all that had been acknowledged when it was called, and the manifests of the sealed files.
-func (s *Store) Backup(ctx context.Context, w io.Writer) error {
+// The companions go first, in pages of no cluster.
+func (s *Store) Backup(ctx context.Context, w io.Writer, companions ...Companion) error {
 	if err := s.current(ctx); err != nil {
 		return err
+	}
+	for _, c := range companions {
+		for piece := range slices.Chunk(c.Text, archive.PageBytes) {
+			if _, err := w.Write(archive.Page{Records: []archive.Record{{ID: c.Name, Body: piece}}}.Encode()); err != nil {
+				return err
+			}
+		}
 	}
 	return s.disk.archive.Export(w)
 }
@@ -44,22 +59,33 @@ func Restore(dir string, size int, backup io.Reader) (reports int, err error) {
 		return 0, err
 	}
 	copied := 0
-	if err := d.await(func() error { return errors.Join(d.restore(size, backup, &copied), d.close()) }); err != nil {
+	if err := d.await(func() error { return errors.Join(d.restore(dir, size, backup, &copied), d.close()) }); err != nil {
 		return 0, err
 	}
 	return copied, errors.Join(os.Remove(unfinished), durable.SyncDir(dir))
 }
 
-func (d *disk) restore(size int, backup io.Reader, copied *int) error {
-	for {
+func (d *disk) restore(dir string, size int, backup io.Reader, copied *int) error {
+	for companions := map[string][]byte{}; ; {
 		page, err := archive.ReadPage(backup)
 		if err != nil {
 			return fmt.Errorf("the backup is cut short or damaged (%w); empty the data folder before trying again", err)
+		}
+		if page.Cluster == 0 {
+			for _, piece := range page.Records {
+				companions[piece.ID] = append(companions[piece.ID], piece.Body...)
+			}
+			continue
 		}
 		if err := d.archive.Absorb(page); err != nil {
 			return err
 		}
 		if *copied += len(page.Records); d.archive.State().Whole() {
+			for name, text := range companions {
+				if err := durable.WriteFile(filepath.Join(dir, filepath.Base(name)), text); err != nil {
+					return err
+				}
+			}
 			return d.found(size)
 		}
 	}

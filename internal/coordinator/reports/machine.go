@@ -45,7 +45,7 @@ func (s *Store) startRaft() (*raft.Raft, error) {
 
 	// Sizes are odd, and one node may be out.
 	if n := len(s.disk.log.Standing().Members); n > 0 && n|1 != len(s.config.Peers) {
-		return nil, fmt.Errorf("its data is of a cluster of %d; change the size by backup and restore", n|1)
+		return nil, fmt.Errorf("its data is of a cluster of %d; docs/reports.md says how to change the size", n|1)
 	}
 	r, err := raft.NewRaft(c, s.machine, s.disk.log, s.disk.log, s.disk.log, s.transport)
 	if err != nil {

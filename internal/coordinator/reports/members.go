@@ -39,6 +39,8 @@ func needed(heard []answer, id int) bool {
 // when each last answered and was fit, and when they were last asked. Only one is ever out, so that a commit needs as many disks as before.
 func (s *Store) reviewMembers(fit []time.Time, asked time.Time) {
 	r := s.raft.Load()
+	// A node elected during a survey may have heard from nobody, not even from the node that voted for it.
+	living := len(slices.DeleteFunc(slices.Clone(fit), asked.After))
 	for s.leader() == s.config.ID {
 		servers := r.GetConfiguration().Configuration().Servers
 		voters := len(slices.DeleteFunc(slices.Clone(servers), func(m raft.Server) bool { return m.Suffrage != raft.Voter }))
@@ -55,7 +57,7 @@ func (s *Store) reviewMembers(fit []time.Time, asked time.Time) {
 				step = r.AddVoter(name, address, 0, patience)
 			case nonVoter && dead:
 				step = r.RemoveServer(name, 0, patience)
-			case dead && voters == len(fit):
+			case dead && !lives && voters == len(fit) && living > len(fit)/2:
 				s.config.Log.Warn("taking out a coordinator that is silent or unfit, so that the others can restart without it", "id", id)
 				step = r.DemoteVoter(name, 0, patience)
 			}

@@ -66,6 +66,13 @@ func (s *Store) servePage(r *http.Request) ([]byte, error) {
 	if s.disk.note(err) != nil {
 		return nil, err
 	}
+	// The page sets the asker's goal. If a crash here took the archive back behind that, the refill
+	// could end only once a leader was elected, which may need the vote of the node that refills.
+	if page.Applied > s.disk.log.Dropped() {
+		if err := s.disk.sync(); err != nil {
+			return nil, err
+		}
+	}
 	return page.Encode(), nil
 }
 

@@ -1,9 +1,11 @@
 package reports
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 )
@@ -90,13 +92,16 @@ func (s *Store) search(ctx context.Context, look func() (archive.Found, error), 
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for _, part := range found.Parts {
-		records, err := s.config.Bucket.Read(ctx, part, call)
-		if err != nil {
-			s.unreadable.Add(1)
-			return archive.Found{}, err
-		}
-		found.Records = append(found.Records, records...)
+	records, errs := make([][]archive.Record, len(found.Parts)), make([]error, len(found.Parts))
+	var reading sync.WaitGroup
+	for i, part := range found.Parts {
+		reading.Go(func() { records[i], errs[i] = s.config.Bucket.Read(ctx, part, call) })
 	}
+	reading.Wait()
+	if err := cmp.Or(errs...); err != nil {
+		s.unreadable.Add(1)
+		return archive.Found{}, err
+	}
+	found.Records = append(found.Records, slices.Concat(records...)...)
 	return found, nil
 }

@@ -83,6 +83,11 @@ func (t *transport) serve(message []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The library would take a snapshot a second time, and go back to the members that it names.
+	if c, ok := requests[kind].(*raft.InstallSnapshotRequest); ok && c.LastLogIndex <= t.store.disk.log.Dropped() {
+		term := t.store.disk.log.Standing().Term
+		return t.wrap(0, &raft.InstallSnapshotResponse{Term: term, Success: c.Term >= term})
+	}
 	ctx, cancel := context.WithTimeout(t.store.ctx, 2*link.Timeout)
 	defer cancel()
 	responses := make(chan raft.RPCResponse, 1)

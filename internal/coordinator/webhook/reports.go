@@ -3,6 +3,7 @@ package webhook
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -29,7 +30,7 @@ const (
 // follow reads reports back from the store, rather than telling of them as they are submitted:
 // a coordinator may die between storing a report and answering, and its party may never ask again.
 func (s *Sender) follow(ctx context.Context, reports Reports) {
-	path := filepath.Join(s.config.Dir, cursorFile)
+	path, began := filepath.Join(s.config.Dir, cursorFile), time.Now()
 	text, _ := os.ReadFile(path)
 	after, err := strconv.ParseUint(string(text), 10, 64)
 	if err != nil {
@@ -45,7 +46,10 @@ func (s *Sender) follow(ctx context.Context, reports Reports) {
 		}
 		next := after
 		if last := uint64(page.Last); last < after { // a new disk, or a store restored from a backup
-			next, page.Records = last-min(last, lookBack), nil
+			page.Records = nil
+			if next, err = placeBefore(ctx, reports, last, began.Add(-time.Minute)); err != nil {
+				continue
+			}
 		}
 		events := make([]backend.Event, len(page.Records))
 		for i, r := range page.Records {
@@ -61,8 +65,22 @@ func (s *Sender) follow(ctx context.Context, reports Reports) {
 	}
 }
 
+// placeBefore goes back from the last report, by lookBack at least, to one that was stored before a time.
+func placeBefore(ctx context.Context, reports Reports, last uint64, t time.Time) (uint64, error) {
+	for back := uint64(lookBack); back < last; back *= 2 {
+		page, err := reports(ctx, archive.Position(last-back))
+		if err != nil || len(page.Records) == 0 || page.Records[0].Stored < t.UnixMilli() {
+			return last - back, err
+		}
+	}
+	return 0, nil
+}
+
 func storedEvent(r archive.Record) backend.Event {
 	var names struct{ Call, Party string }
 	json.Unmarshal(r.Body, &names) // it was checked before it was stored
-	return NewEvent(backend.ReportStored, time.UnixMilli(r.Stored), backend.EventData{Call: names.Call, Party: names.Party, ReportID: r.ID, Report: r.Body})
+	// A report's ID is free again once it has expired, so the time is part of the event's.
+	e := NewEvent(backend.ReportStored, time.UnixMilli(r.Stored), backend.EventData{Call: names.Call, Party: names.Party, ReportID: fmt.Sprint(r.ID, " ", r.Stored), Report: r.Body})
+	e.Data.ReportID = r.ID
+	return e
 }

@@ -67,6 +67,10 @@ func (s *spool) add(events []backend.Event, due time.Time, tries int) error {
 	if err != nil {
 		return err
 	}
+	// What a round leaves is merged, and would otherwise grow for as long as the receiver is dead.
+	if half := len(events) / 2; len(text) > roundBytes && half > 0 {
+		return errors.Join(s.add(events[:half], due, tries), s.add(events[half:], due, tries))
+	}
 	s.mu.Lock()
 	b := &batch{fmt.Sprintf("%016x.json", s.next), int64(len(text)), due, tries}
 	s.next++

@@ -94,7 +94,7 @@ func (a *Archive) State() State { return *a.state.Load() }
 // Found makes the archive, as it stands, the start of a cluster's history.
 func (a *Archive) Found(cluster, index uint64) error {
 	return a.update(a.db.NewBatch(), func(c *change) error {
-		if c.Files < c.Sealed {
+		if min(c.Files, c.Records) < c.Sealed {
 			return ErrIncomplete
 		}
 		c.Cluster, c.Applied, c.Last, c.Now = cluster, index, c.Records, c.Until

@@ -82,7 +82,7 @@ func (a *Archive) Absorb(p Page) (err error) {
 		}
 		err = a.update(a.db.NewBatch(), func(c *change) error {
 			err := c.forget(p.Expired)
-			c.Summary, c.Records = p.Summary, max(c.Records, p.Sealed)
+			c.Summary = p.Summary
 			return err
 		})
 	}
@@ -104,6 +104,8 @@ func (a *Archive) Absorb(p Page) (err error) {
 		return err
 	}
 	return a.update(a.db.NewBatch(), func(c *change) (err error) {
+		// Until it had been tidied, the archive would have seemed to hold the sealed records that it never had.
+		c.Records = max(c.Records, c.Sealed)
 		for _, r := range p.Records {
 			if r.Position == c.Records+1 && r.Position <= c.Last {
 				err = errors.Join(err, c.add(r))
