@@ -30,6 +30,8 @@ type Events struct {
 type stamped struct {
 	at    time.Time
 	event event.Event
+	// more is how many Lost frames follow this one in a run. A long mute is ruled on all at once.
+	more uint32
 }
 
 // Add appends an event that happened now.
@@ -42,10 +44,17 @@ func (q *Events) Add(e event.Event) {
 	if _, ok := e.(event.Message); ok {
 		q.expected = true
 	}
+	if lost, ok := e.(event.Lost); ok && q.heard && len(q.queue) > 0 {
+		last := &q.queue[len(q.queue)-1]
+		if lost.Frame -= last.more + 1; last.event == event.Event(lost) {
+			last.more++
+			return
+		}
+	}
 	if len(q.queue) >= heardBacklog || !q.heard && !q.expected && len(q.queue) >= unheardBacklog {
 		q.queue = q.queue[1:]
 	}
-	q.queue = append(q.queue, stamped{time.Now(), e})
+	q.queue = append(q.queue, stamped{at: time.Now(), event: e})
 	q.changed.Signal()
 }
 
@@ -71,6 +80,11 @@ func (q *Events) Next() (time.Time, event.Event, bool) {
 		q.changed.Wait()
 	}
 	next := q.queue[0]
-	q.queue = q.queue[1:]
+	if lost, ok := next.event.(event.Lost); ok && next.more > 0 {
+		lost.Frame++
+		q.queue[0].event, q.queue[0].more = lost, next.more-1
+	} else {
+		q.queue = q.queue[1:]
+	}
 	return next.at, next.event, true
 }

@@ -156,7 +156,9 @@ func (g greeter) failed(err error) {
 // Welcomed waits until a coordinator has given the party a slot.
 func (d *Driver) Welcomed(ctx context.Context) error {
 	err := d.await(ctx, d.admitted)
-	if err == nil || d.ctx.Err() != nil {
+	if err == nil {
+		return d.Err()
+	} else if d.ctx.Err() != nil {
 		return err
 	}
 	if len(*d.sockets.Load()) == 0 {

@@ -23,7 +23,11 @@ type port struct {
 }
 
 // Control queues a packet as it is.
-func (o *port) Control(d wire.Datagram) { o.e.sender.Control(d) }
+func (o *port) Control(d wire.Datagram) {
+	if !o.e.holds(o.now, d) {
+		o.e.sender.Control(d)
+	}
+}
 
 // Presence sends the router's state to the peer at the far end of p.
 func (o *port) Presence(p route.Path, state []byte) {
@@ -47,7 +51,7 @@ func (o *port) Presence(p route.Path, state []byte) {
 func (o *port) present(to *peer, r *run, p route.Path, state []byte) {
 	presence := o.e.presence(o.now, p, r)
 	presence.Route = state
-	if !o.start(o.now, wire.Presence, p, p.Far.Lane.Mask()) {
+	if o.e.unjammed(o.now, wire.Presence, p.Far.Lane.Mask()) == 0 || !o.start(o.now, wire.Presence, p, p.Far.Lane.Mask()) {
 		return
 	}
 	packet, sealer := o.e.prefix(o.now, o.packet, to, r)
@@ -75,6 +79,9 @@ func (o *port) SealMedia(now time.Duration, p route.Path, to wire.Mask, body []b
 func (o *port) Candidates(peer wire.Slot) []route.Candidate { return o.e.router.Candidates(peer) }
 
 func (o *port) Detours(now time.Duration, p route.Path) []route.Path {
+	if b := o.e.backlogs[o.e.router.NetworkOf(p.Near.Lane)]; b != nil && now < b.until {
+		return nil // a relay that we have no seat at answers each packet
+	}
 	return o.e.router.Detours(now+o.e.dialled, p)
 }
 func (o *port) Want(now time.Duration, p route.Path) { o.e.router.Want(now+o.e.dialled, p) }
@@ -90,6 +97,11 @@ func (o *port) seal(now time.Duration, t wire.Type, p route.Path, to wire.Mask, 
 func (o *port) build(now time.Duration, t wire.Type, p route.Path, to wire.Mask, b []byte) bool {
 	if o.e.keys == nil || len(b) > body.Max {
 		return false
+	}
+	if t != wire.Presence {
+		to = o.e.unjammed(now, t, to)
+	} else if len(b) == 0 {
+		to = o.e.unjammed(now, wire.Feedback, to) // a beat must not take the turn of the Presence that carries our clock
 	}
 	if to = o.e.keys.Admitted(to); to == 0 || !o.start(now, t, p, to) {
 		return false
@@ -113,6 +125,6 @@ func (o *port) start(now time.Duration, t wire.Type, p route.Path, to wire.Mask)
 // finish sends o.packet, which has been sealed.
 func (o *port) finish(now time.Duration, p route.Path) {
 	if d, ok := o.e.router.Address(now+o.e.dialled, p, o.packet); ok {
-		o.Control(d)
+		o.e.sender.Control(d)
 	}
 }

@@ -87,6 +87,7 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 		return a.HeardAt + grace
 	}
 	if !a.Closed {
+		a.Mine.Unfiled = e.ending.reported
 		a.Close(now, e.sender.Captured())
 		e.sender.Remove(p.slot)
 	}
@@ -161,6 +162,9 @@ func (e *Endpoint) close(now time.Duration, p *peer) {
 
 // enter adds an account with a peer to a report, and returns its ledgers.
 func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []report.Ledger) {
+	if a.Mine.Unfiled || a.Theirs.Unfiled && a.Mine.Played == (body.Counts{}) {
+		return nil
+	}
 	for kind := range event.Kinds {
 		if !e.c.ReceiveOnly {
 			added = append(added, a.Sent(e.c.Party, p.Party, kind))

@@ -61,6 +61,7 @@ func (e *Endpoint) keepLinks(networks []route.Network) {
 
 // timed takes the router's round trips.
 func (e *Endpoint) timed(t route.RoundTrip) {
+	e.noteBacklog(t)
 	if link := e.timing.links[t.Network]; link != nil {
 		link.Timed(t.Returned - t.Sent)
 	}

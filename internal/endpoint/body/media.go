@@ -47,8 +47,8 @@ const (
 	MaxAudio = 1000
 	// MaxPiece is the most of a frame that one symbol holds.
 	MaxPiece = Max - 30
-	// MaxPieces allows a frame of about 1 MB.
-	MaxPieces = 900
+	// MaxPieces allows a frame of over 1 MB.
+	MaxPieces = 1000
 	// MaxWindow is the most symbols that one Repair covers.
 	MaxWindow = 255
 )

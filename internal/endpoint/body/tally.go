@@ -30,11 +30,13 @@ type Tally struct {
 	First, Played, Lost Counts
 	// Content says that the writer has all that it needs from the reader.
 	Content bool
+	// Unfiled says that the writer met the reader only after writing its report. Neither then writes a ledger.
+	Unfiled bool
 }
 
 // Append appends the tally.
 func (t Tally) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint32(append(b, TagTally, flags(t.Leaving, t.Ruled, t.Content)), t.For)
+	b = binary.BigEndian.AppendUint32(append(b, TagTally, flags(t.Leaving, t.Ruled, t.Content, t.Unfiled)), t.For)
 	return t.Lost.append(t.Played.append(t.First.append(t.Captured.append(appendTime(b, t.At, Tick)))))
 }
 
@@ -44,7 +46,7 @@ func ParseTally(b []byte) (Tally, []byte, error) {
 	r.byte()
 	is := r.byte()
 	t := Tally{
-		Leaving: is&1 != 0, Ruled: is&2 != 0, Content: is&4 != 0,
+		Leaving: is&1 != 0, Ruled: is&2 != 0, Content: is&4 != 0, Unfiled: is&8 != 0,
 		For: r.uint32(), At: r.time(Tick), Captured: r.counts(), First: r.counts(), Played: r.counts(), Lost: r.counts(),
 	}
 	return t, r.rest, r.err()

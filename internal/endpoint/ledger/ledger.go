@@ -37,7 +37,7 @@ func (a *Account) Rule(first, played, lost body.Counts) {
 // Hear takes the peer's tally. What it has once fixed it cannot change, so order does not matter.
 func (a *Account) Hear(now time.Duration, t body.Tally) {
 	if !a.TheyClosed {
-		a.TheyClosed, a.HeardAt, a.Theirs.Captured = true, now, t.Captured
+		a.TheyClosed, a.HeardAt, a.Theirs.Captured, a.Theirs.Unfiled = true, now, t.Captured, t.Unfiled
 	}
 	if t.Ruled && !a.Theirs.Ruled {
 		a.Theirs.Ruled, a.Theirs.First, a.Theirs.Played, a.Theirs.Lost = true, t.First, t.Played, t.Lost

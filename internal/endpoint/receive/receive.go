@@ -44,7 +44,7 @@ func New(now time.Duration, from string, first body.Counts, lead *clock.Lead, ev
 	r := &Receiver{from: from, lead: lead, seconds: seconds{start: now}}
 	for kind := range event.Kinds {
 		r.streams[kind] = playout.New(kind, first[kind], &r.pace, func(number uint32, why string) {
-			if kind == event.Audio {
+			if kind == event.Audio && why != event.Skipped {
 				r.seconds.lostAudio(r.now)
 			}
 			events(r.now, event.Lost{From: from, Kind: kind, Frame: number, Why: why})
@@ -95,11 +95,19 @@ func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path 
 		r.layers[m.Layer].usedAt = now
 		r.layers[m.Layer].take(m, func(n uint32) bool { return r.Plausible(now, event.Video, n) },
 			func(f playout.Frame) {
-				r.needKey = r.needKey && !f.Key
+				if r.needKey && f.Key {
+					r.startAt(f.Number)
+				}
 				offer(f)
 			}, r.streams[event.Video].Undecodable)
 	}
 	r.shedUnread()
+}
+
+// SetCameraOff takes the sender's word that it has no picture to send.
+func (r *Receiver) SetCameraOff(now time.Duration, off bool) {
+	r.seconds.advance(now)
+	r.seconds.unseen = off
 }
 
 // From returns the sender's name.
@@ -107,6 +115,21 @@ func (r *Receiver) From() string { return r.from }
 
 // AskForKey makes every report ask for a key frame, until one arrives.
 func (r *Receiver) AskForKey() { r.needKey = true }
+
+// startAt takes the key frame that was asked for. The decoder may have nothing older, so nothing older is listed again.
+func (r *Receiver) startAt(key uint32) {
+	r.needKey = false
+	for _, l := range r.layers {
+		if l == nil {
+			continue
+		}
+		if l.recent.Newest < key {
+			l.recent.Usable = 0
+		} else {
+			l.recent.Usable &= 2<<(l.recent.Newest-key) - 1
+		}
+	}
+}
 
 // shedUnread bounds memory when nobody reads. The decoder then misses references, so it starts afresh.
 func (r *Receiver) shedUnread() {
@@ -191,7 +214,7 @@ func (r *Receiver) Report(now time.Duration, slot wire.Slot, downlinks *Downlink
 	lead, _ := r.lead.Most(now)
 	*f = body.Report{For: slot, Now: now + lead, NeedKey: r.needKey, Newest: uint16(r.acks.newest), Acks: r.acks.report(), Legs: f.Legs[:0]}
 	for i, l := range r.layers {
-		if l != nil && l.usedAt+layerLingers > now {
+		if l != nil && l.usedAt+layerLingers > now && !r.needKey { // or the sender would go on from what is listed
 			f.Layers[i] = l.recent
 		}
 	}

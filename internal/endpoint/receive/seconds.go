@@ -19,6 +19,8 @@ const (
 type seconds struct {
 	start, lastPlay time.Duration
 	stopped         bool
+	// unseen says that the sender's camera is off, so that only its sound can be bad.
+	unseen bool
 
 	index                   int // of the second being counted
 	frames, bytes, audioOff int
@@ -32,7 +34,7 @@ func (s *seconds) advance(now time.Duration) {
 	for !s.stopped && s.start+time.Duration(s.index+1)*time.Second <= now {
 		s.index++
 		stalled := s.start+time.Duration(s.index)*time.Second-s.lastPlay > freeze
-		if s.index > 1 && (s.frozen || stalled || s.frames < leastFrames || s.bytes < leastBytes || s.audioOff > mostAudioOff) {
+		if s.index > 1 && (!s.unseen && (s.frozen || stalled || s.frames < leastFrames || s.bytes < leastBytes) || s.audioOff > mostAudioOff) {
 			s.bad++
 		}
 		s.frames, s.bytes, s.audioOff, s.frozen = 0, 0, 0, false

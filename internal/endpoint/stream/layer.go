@@ -48,6 +48,8 @@ type layer struct {
 	inVain              bool
 	ordered             targets
 	keyOrderedAt, keyAt leg.Seconds
+	// keyBulk is the last key frame's bulk.
+	keyBulk float64
 	// fails is the chance, for each receiver, that the head's packets so far are not enough.
 	fails [wire.MaxParties]float64
 }
@@ -66,6 +68,8 @@ type sentFrame struct {
 	// counted is whose floor its kbit, net of its cost, still count toward.
 	counted flight.Set
 	kbit    float64
+	// bulk is its size, if that is far over its order. Any frame that took its place would be as large.
+	bulk float64
 
 	first   uint32 // seq of symbols[0]
 	symbols []repair.Symbol
@@ -108,6 +112,9 @@ func (v *Video) reference(now leg.Seconds, l *layer, to flight.Set) *sentFrame {
 		switch {
 		case v.Ticks-f.number >= frame.OldestReference:
 		case f.usable&to == to:
+			if newest.awaitsBulk() {
+				return newest
+			}
 			if newest == nil || costOf(v.Ticks-f.number) == costOf(v.Ticks-newest.number) || v.shaky(now, l, newest, to) {
 				return f
 			}
@@ -122,6 +129,16 @@ func (v *Video) reference(now leg.Seconds, l *layer, to flight.Set) *sentFrame {
 		}
 	}
 	return newest
+}
+
+// awaitsBulk reports whether the frame, or one that it leans on, is far over its order and still on its way.
+func (f *sentFrame) awaitsBulk() bool {
+	for ; f != nil && f.open != 0; f = f.parent {
+		if f.bulk > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // shaky reports whether leaning on a frame risks a freeze that no resend could end soon.

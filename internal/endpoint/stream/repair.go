@@ -75,7 +75,7 @@ func (v *Video) dropUseless(now leg.Seconds, l *layer, slot wire.Slot) {
 		case !f.open.Has(slot):
 		case len(v.needed) == 0 && (v.KeyFramesOnly || costOf(v.Ticks-f.number) < costOf(frame.OldestReference) || !l.anchored(slot)):
 			v.needed = append(v.needed, f.parent)
-		case now-f.captured < plan.Deadline-v.Outlooks[slot].Transit || slices.Contains(v.needed, f):
+		case now-f.captured < plan.Deadline-v.Outlooks[slot].Transit || f.bulk > 0 || slices.Contains(v.needed, f):
 			v.needed = append(v.needed, f.parent)
 		default:
 			f.open &^= flight.Only(slot)
@@ -96,6 +96,7 @@ func (v *Video) giveUp(now leg.Seconds, l *layer, slot wire.Slot) bool {
 	var (
 		from            *sentFrame
 		owed, wouldPlay float64
+		bulk            float64
 	)
 	for _, f := range l.frames {
 		if !f.open.Has(slot) {
@@ -125,7 +126,7 @@ func (v *Video) giveUp(now leg.Seconds, l *layer, slot wire.Slot) bool {
 		if from == nil {
 			from = f
 		}
-		if !late {
+		if bulk = max(bulk, f.bulk); !late {
 			wouldPlay += min(size*float64(len(f.symbols)), o.FrameBytes)
 		}
 	}
@@ -138,6 +139,13 @@ func (v *Video) giveUp(now leg.Seconds, l *layer, slot wire.Slot) bool {
 		restart = 0 // a key frame is due in any case
 	case v.KeyFramesOnly || !l.anchored(slot):
 		restart = (keyCost - 1 + lagCost*float64(v.lag.frames)) * float64(l.audience.Len())
+	}
+	if restart > 1 {
+		bulk = max(bulk, l.keyBulk)
+	}
+	// Starting again cannot be quicker if it begins with a frame as large as what is owed.
+	if owed <= 2*bulk && now-from.captured < history {
+		return false
 	}
 	// However dear a restart is, it is quicker than a long backlog.
 	if owed <= min(hopeless*restart*o.FrameBytes, o.Rate*lateBacklog)+timely*min(wouldPlay, o.Rate*longestBacklog) && now-from.captured < longestMend {

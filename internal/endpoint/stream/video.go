@@ -40,6 +40,9 @@ const ( // searched
 	floorAim = 1.12
 )
 
+// A frame of oversize times the media model's key frame is as large as its picture needs, whatever is ordered.
+const oversize = 2
+
 // Video is one party's camera, as up to three layers. It is not safe for concurrent use.
 type Video struct {
 	*Receivers
@@ -156,6 +159,12 @@ func (v *Video) write(now leg.Seconds, l *layer, captured time.Duration, e frame
 	}
 	if !v.Prompt {
 		v.lag.learn(l.ordered, f.number, float64(len(e.Data))/cost/125/plan.Interval)
+	}
+	if size := float64(len(e.Data)); size > oversize*keyCost*l.ordered.at(f.number, v.lag.frames)*125*plan.Interval {
+		f.bulk = size
+	}
+	if e.Key {
+		l.keyBulk = f.bulk
 	}
 	data := whole.Append(make([]byte, 0, len(e.Data)+16))
 	count := max(least, (len(data)+spare+body.MaxPiece-1)/body.MaxPiece, int(math.Sqrt(min(pieceRisk*risk, 1)*float64(len(data))/body.Overhead/2)))

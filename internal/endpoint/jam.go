@@ -1,0 +1,74 @@
+package endpoint
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// Behind a queue of jammedBy nothing can play, and our reports and signs of life alone can keep it full for good.
+// So only one packet of each type goes in each trickleEvery, until the peer's echoes show that it has drained.
+// That is believed for jamLasts: a peer whose echoes have stopped is in an outage, which is the router's to end.
+const jammedBy, trickleEvery, jamLasts = 3 * time.Second, 500 * time.Millisecond, 3 * time.Second
+
+// A jam is a queue that our packets to one peer wait in.
+type jam struct {
+	until time.Duration
+	// passedAt is when a packet of each type last went to each of its lanes.
+	passedAt [wire.Presence - wire.Media + 1][wire.LanesPerParty]time.Duration
+}
+
+// echoed takes a Presence that is the first to echo one of our times.
+func (j *jam) echoed(now time.Duration, r *run, in body.Presence, echo body.Echo) {
+	if most, known := r.lead.Most(now); known && in.Sent-most-echo.Sent > jammedBy {
+		j.until = now + jamLasts
+	} else {
+		j.until = 0
+	}
+}
+
+// unjammed leaves out the lanes that have had their trickle.
+func (e *Endpoint) unjammed(now time.Duration, t wire.Type, to wire.Mask) wire.Mask {
+	for lane := range wire.Lane(wire.MaxParties * wire.LanesPerParty) {
+		if p := e.peers[lane.Slot()]; to.Has(lane) && p != nil && p.run != nil && now < p.run.jam.until {
+			if passed := &p.run.jam.passedAt[t-wire.Media][lane%wire.LanesPerParty]; now < *passed+trickleEvery {
+				to &^= lane.Mask()
+			} else {
+				*passed = now
+			}
+		}
+	}
+	return to
+}
+
+// A backlog is a queue on one of our own networks, as the round trips to the cluster show it.
+type backlog struct {
+	until    time.Duration
+	passedAt map[netip.AddrPort]time.Duration
+}
+
+func (e *Endpoint) noteBacklog(t route.RoundTrip) {
+	if b := e.backlogs[t.Network]; t.Returned-t.Sent <= jammedBy {
+		delete(e.backlogs, t.Network)
+	} else if b != nil {
+		b.until = t.Returned - e.dialled + jamLasts
+	} else {
+		e.backlogs[t.Network] = &backlog{t.Returned - e.dialled + jamLasts, map[netip.AddrPort]time.Duration{}}
+	}
+}
+
+// holds reports whether a request to a relay is to be dropped, since it and its answer would only feed that queue.
+func (e *Endpoint) holds(now time.Duration, d wire.Datagram) bool {
+	b := e.backlogs[d.Network]
+	if b == nil || now >= b.until {
+		return false
+	}
+	if now < b.passedAt[d.Addr]+trickleEvery {
+		return true
+	}
+	b.passedAt[d.Addr] = now
+	return false
+}
