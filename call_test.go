@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/harborline/harborline"
-	"github.com/harborline/harborline/internal/driver/steady"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/sys/steady"
 )
 
 // TestCalls holds the tests that harm no node, and so can share a cluster.

@@ -33,7 +33,7 @@ Go's monotonic clock stops while a machine is suspended, and the wall clock step
 on that clock by the larger of its two ages, monotonic and wall, so doubt only ever ages a frame.
 
 The forecast reads the spacing of packets, so the pacer needs to be woken well within a millisecond. How late a 300 µs
-alarm rings, in four runs on a shared 32-core virtual machine (`go test -bench . ./internal/driver/steady`):
+alarm rings, in four runs on a shared 32-core virtual machine (`go test -bench . ./internal/sys/steady`):
 
 | Alarm | Median | 99th percentile |
 |---|---|---|

@@ -9,7 +9,7 @@ export interface Options {
   region?: string;
   /** For a device behind a satellite: its link takes over 300 ms there and back, about evenly. The token can say so too. */
   longLink?: boolean;
-  /** The least that either direction of that link takes. The default, 238, holds for any geostationary satellite. Too much can show late frames. */
+  /** The least that either direction of that link takes. Without it nothing is declared. 238 holds for any geostationary satellite. Too much can show late frames. */
   longDelayMs?: number;
   /** 16 or more random bytes. If every party sets the same, not even the coordinators can pose as one. */
   secret?: Uint8Array;

@@ -17,7 +17,7 @@ func optionFlags(flags *pflag.FlagSet, o *harborline.Options) {
 	flags.StringSliceVar(&o.Networks, "networks", nil, "the only `interfaces` to use")
 	flags.StringSliceVar(&o.Metered, "metered", nil, "`interfaces` to use only when they help")
 	flags.StringSliceVar(&o.LongLinks, "long-link", nil, "`interfaces` that are satellite links, or * for all")
-	flags.DurationVar(&o.LongDelay, "long-delay", 0, "the least that either direction of those takes (default: as for any geostationary link)")
+	flags.DurationVar(&o.LongDelay, "long-delay", 0, "the least that either direction of those takes (needed with --long-link; 238ms holds for any geostationary one)")
 }
 
 func controllerFlag(flags *pflag.FlagSet, reactive *bool) {

@@ -19,13 +19,13 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
-	"github.com/harborline/harborline/internal/driver/steady"
 	"github.com/harborline/harborline/internal/driver/transport"
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/sys/steady"
 )
 
 // Why a driver stopped.

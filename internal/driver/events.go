@@ -13,6 +13,8 @@ const (
 	// heardBacklog holds the rulings on four minutes of three senders' frames,
 	// which come at once after a suspend.
 	heardBacklog = 1 << 16
+	// messageBacklog, in bytes, is two minutes of all that three channels can carry. Only a peer that cheats is quicker.
+	messageBacklog = 16 << 20
 )
 
 // Events is a queue between the endpoint, which must never wait, and the
@@ -21,6 +23,7 @@ type Events struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	queue   []stamped
+	bytes   int // of the messages in it
 	heard   bool
 	// expected says that a message has come, so there ought to be a listener.
 	expected bool
@@ -41,8 +44,8 @@ func (q *Events) Add(e event.Event) {
 	if q.closed {
 		return
 	}
-	if _, ok := e.(event.Message); ok {
-		q.expected = true
+	if m, ok := e.(event.Message); ok {
+		q.expected, q.bytes = true, q.bytes+len(m.Data)
 	}
 	if lost, ok := e.(event.Lost); ok && q.heard && len(q.queue) > 0 {
 		last := &q.queue[len(q.queue)-1]
@@ -51,11 +54,18 @@ func (q *Events) Add(e event.Event) {
 			return
 		}
 	}
-	if len(q.queue) >= heardBacklog || !q.heard && !q.expected && len(q.queue) >= unheardBacklog {
-		q.queue = q.queue[1:]
+	for len(q.queue) >= heardBacklog || q.bytes > messageBacklog || !q.heard && !q.expected && len(q.queue) >= unheardBacklog {
+		q.pop()
 	}
 	q.queue = append(q.queue, stamped{at: time.Now(), event: e})
 	q.changed.Signal()
+}
+
+func (q *Events) pop() {
+	if m, ok := q.queue[0].event.(event.Message); ok {
+		q.bytes -= len(m.Data)
+	}
+	q.queue[0], q.queue = stamped{}, q.queue[1:]
 }
 
 // Close says that no more will come.
@@ -84,7 +94,7 @@ func (q *Events) Next() (time.Time, event.Event, bool) {
 		lost.Frame++
 		q.queue[0].event, q.queue[0].more = lost, next.more-1
 	} else {
-		q.queue = q.queue[1:]
+		q.pop()
 	}
 	return next.at, next.event, true
 }

@@ -3,8 +3,8 @@ package driver
 import (
 	"context"
 
-	"github.com/harborline/harborline/internal/driver/steady"
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/sys/steady"
 )
 
 // A Rig is what the project's own tests change about a party. It travels in the

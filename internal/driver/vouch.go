@@ -3,7 +3,7 @@ package driver
 import (
 	"time"
 
-	"github.com/harborline/harborline/internal/driver/steady"
+	"github.com/harborline/harborline/internal/sys/steady"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 

@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -22,7 +21,7 @@ const (
 	doubtFor, lookEvery = 1500 * time.Millisecond, 100 * time.Millisecond
 
 	whatToSet = "If it is a satellite link, name it in Options.LongLinks or declare long_link in the token, " +
-		"and give its least delay one way in Options.LongDelay or long_delay_ms. " +
+		"and give its least delay one way in Options.LongDelay or long_delay_ms: 238 holds for any geostationary one. " +
 		"If the clocks are known to be right, call Vouch at both ends. Otherwise a queue is standing on it, or it is too long for a call."
 )
 
@@ -52,7 +51,7 @@ func (e *Endpoint) keepLinks(networks []route.Network) {
 		if links[n.Name] = e.timing.links[n.Name]; links[n.Name] == nil {
 			links[n.Name] = new(clock.Link)
 			if slices.Contains(e.c.LongLinks, n.Name) || slices.Contains(e.c.LongLinks, AnyNetwork) {
-				links[n.Name].Declared = cmp.Or(max(e.c.LongDelay, 0), clock.Geostationary)
+				links[n.Name].Declared = max(e.c.LongDelay, 0)
 			}
 		}
 	}
@@ -65,8 +64,8 @@ func (e *Endpoint) timed(t route.RoundTrip) {
 	if link := e.timing.links[t.Network]; link != nil {
 		link.Timed(t.Returned - t.Sent)
 	}
-	if t.Relay != "" {
-		e.timing.local.Answered(t.Returned-e.dialled, t.Relay, t.Sent-e.dialled, t.Clock)
+	if t.Within > 0 {
+		e.timing.local.Answered(t.Returned-e.dialled, t.Relay, t.Sent-e.dialled, t.Clock, t.Within)
 	}
 }
 

@@ -24,8 +24,14 @@ func (q request) reply(key wire.Key, m wire.Message) {
 }
 
 func (r *Relay) cookie(q request) wire.Cookie {
-	return r.gate.Load().Cookie(q.now, q.from.Addr, q.from.TLS)
+	c := r.gate.Load().Cookie(q.now, q.from.Addr, q.from.TLS)
+	c.Within = time.Duration(r.within.Load())
+	return c
 }
+
+// Vouch promises, until the next call, that the times given to the relay are within so much of true time.
+// With 0, as at first, nothing is promised, and no party goes by this relay's clock.
+func (r *Relay) Vouch(within time.Duration) { r.within.Store(int64(within)) }
 
 func (r *Relay) proven(q request, c wire.Cookie) bool {
 	return r.gate.Load().Proves(q.now, c, q.from.Addr, q.from.TLS)

@@ -88,6 +88,7 @@ type Relay struct {
 	comeback  comeback
 	drops     [dropReasons]atomic.Uint64
 	overShare atomic.Uint64
+	within    atomic.Int64 // see Vouch
 	// status and news are replaced whole, so that a reply needs no lock.
 	status atomic.Pointer[table.Load]
 	news   atomic.Pointer[news]

@@ -69,13 +69,15 @@ gathering:
 			break
 		}
 		for _, r := range page.Records {
+			stored := state.StoredBy(r.Position, r.Stored)
 			if draft == nil {
-				if end = (r.Stored/period + 1) * period; end > state.Now-s.config.SealAfter.Milliseconds() {
+				if end = (stored/period + 1) * period; end > state.Now-s.config.SealAfter.Milliseconds() {
 					return false, nil
 				}
 				draft = sealed.NewDraft()
 			}
-			if r.Stored >= end || draft.Full() {
+			// A file ends at a jump, so that the same holds of all its dates.
+			if stored >= end || draft.Full() || after == state.JumpedAt && after > state.Sealed {
 				break gathering
 			} else if err := errors.Join(draft.Add(r), s.ctx.Err()); err != nil {
 				return false, err

@@ -146,7 +146,7 @@ func (t *transport) call(to raft.ServerAddress, kind int, request, response any)
 	}
 	b, err := t.wrap(kind, request)
 	if err == nil {
-		b, err = t.store.peers.links[id].Send(t.store.ctx, "raft", b)
+		b, err = t.store.peers.links[id].Send(t.store.ctx, "raft?"+string(to), b)
 	}
 	if err == nil {
 		_, err = t.unwrap(b, response)

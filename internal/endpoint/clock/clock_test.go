@@ -34,7 +34,7 @@ func (p *party) tell(to *party, at, takes, floor time.Duration) {
 }
 
 func (p *party) ask(relay string, wrong, at, out, back time.Duration) {
-	p.local.Answered(p.read(at+out+back), relay, p.read(at), at+out+wrong)
+	p.local.Answered(p.read(at+out+back), relay, p.read(at), at+out+wrong, 5*ms)
 }
 
 // waste is how much older than it is p takes the other's frame to be.

@@ -8,8 +8,6 @@ const (
 	asymmetry = 50 * time.Millisecond
 	// farthest is about the longest hop by a geostationary satellite. What a round trip has beyond two of those may be a queue.
 	farthest = 275 * time.Millisecond
-	// Geostationary is the time that light takes to such a satellite and back, from right beneath it.
-	Geostationary = 238 * time.Millisecond
 	// A round trip is steady once steadyTrips others have come within steadyMargin of the least.
 	steadyTrips  = 2
 	steadyMargin = 10 * time.Millisecond

@@ -5,12 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// relayError is how well a relay's operator must keep its clock.
-	relayError = 5 * time.Millisecond
-	// mostRelays bounds memory. It is more than a party talks to at once.
-	mostRelays = 16
-)
+// mostRelays bounds memory. It is more than a party talks to at once.
+const mostRelays = 16
 
 // An Offset says that true time is a party's clock plus something from Least to Most.
 type Offset struct{ Least, Most time.Duration }
@@ -35,8 +31,9 @@ func (c *Local) Vouch(now, ahead, within time.Duration) {
 // Vouched reports whether Vouch was ever called.
 func (c *Local) Vouched() bool { return c.vouch.most.known }
 
-// Answered notes that a relay's clock read stamp at some moment between sent and now. The reply must be authentic.
-func (c *Local) Answered(now time.Duration, relay string, sent, stamp time.Duration) {
+// Answered notes that a relay's clock read stamp at some moment between sent and now, and that
+// the relay vouches for it to within an error. The reply must be authentic.
+func (c *Local) Answered(now time.Duration, relay string, sent, stamp, within time.Duration) {
 	r := reading{relay: relay}
 	if i := slices.IndexFunc(c.relays, func(r reading) bool { return r.relay == relay }); i >= 0 {
 		r = c.relays[i]
@@ -44,13 +41,13 @@ func (c *Local) Answered(now time.Duration, relay string, sent, stamp time.Durat
 	} else if len(c.relays) == mostRelays {
 		c.relays = slices.Delete(c.relays, 0, 1) // the one that has been silent longest
 	}
-	r.most.tighten(now, oneDrifts, stamp+relayError-sent, sent)
-	r.least.tighten(now, oneDrifts, now+relayError-stamp, now)
+	r.most.tighten(now, oneDrifts, stamp+within-sent, sent)
+	r.least.tighten(now, oneDrifts, now+within-stamp, now)
 	c.relays = append(c.relays, r)
 }
 
 // Offset returns the tightest bounds that the application has vouched for, or that two relays agree to.
-// So one relay whose clock is wrong, or that lies, cannot make them wrong.
+// So one relay that vouches wrongly, or lies, cannot make them wrong.
 func (c *Local) Offset(now time.Duration) (Offset, bool) {
 	side := func(of func(reading) limit) time.Duration {
 		first, second, vouched := unbounded, unbounded, unbounded

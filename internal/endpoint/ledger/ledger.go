@@ -6,6 +6,8 @@
 package ledger
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
@@ -39,7 +41,8 @@ func (a *Account) Hear(now time.Duration, t body.Tally) {
 	if !a.TheyClosed {
 		a.TheyClosed, a.HeardAt, a.Theirs.Captured, a.Theirs.Unfiled = true, now, t.Captured, t.Unfiled
 	}
-	if t.Ruled && !a.Theirs.Ruled {
+	// A report has no room for a larger count where an int has 32 bits.
+	if t.Ruled && !a.Theirs.Ruled && slices.Max(slices.Concat(t.First[:], t.Played[:], t.Lost[:])) <= math.MaxInt32 {
 		a.Theirs.Ruled, a.Theirs.First, a.Theirs.Played, a.Theirs.Lost = true, t.First, t.Played, t.Lost
 		a.Mine.Content = true
 	}

@@ -20,6 +20,9 @@ const Never = time.Duration(1 << 62)
 // remembered is more audio frames than one deadline holds.
 const remembered = 32
 
+// longGap is more frames than Read may rule on after the clock was read: about 50 µs of work.
+const longGap = 64
+
 // A Frame is whole, and its reference is sure to be handed over before it.
 type Frame struct {
 	frame.Played
@@ -52,6 +55,14 @@ func New(kind event.Kind, first uint32, pace *Pace, lose func(number uint32, why
 
 // Len is how many frames wait to be read.
 func (s *Stream) Len() int { return len(s.queue) }
+
+// Bytes is their size.
+func (s *Stream) Bytes() (n int) {
+	for i := range s.queue {
+		n += len(s.queue[i].Data)
+	}
+	return n
+}
 
 // Offer queues a frame. Video that already has a verdict is still handed over, as a reference.
 func (s *Stream) Offer(now, lead time.Duration, f Frame) {
@@ -95,16 +106,32 @@ func (s *Stream) Due(lead time.Duration) time.Duration {
 	return s.pace.videoDue(lead, s.queue)
 }
 
-// Read hands over the next frame if it is due, and rules on all numbers up to it.
+// CatchUp rules on a long gap before a frame that is due. That takes time, so it must not come between the deadline's check and the hand-over.
+func (s *Stream) CatchUp(now, lead time.Duration) {
+	if s.behind() && s.Due(lead) <= now {
+		s.ruleGap(&s.queue[0])
+	}
+}
+
+// behind reports whether the next frame follows a gap that is too long for Read.
+func (s *Stream) behind() bool {
+	return len(s.queue) > 0 && s.queue[0].Number > s.next && s.queue[0].Number-s.next > longGap
+}
+
+func (s *Stream) ruleGap(f *Frame) {
+	s.ruleBefore(f.Number-min(f.Skipped, f.Number), event.Incomplete)
+	s.ruleBefore(f.Number, event.Skipped)
+}
+
+// Read hands over the next frame if it is due, and rules on all numbers up to it. After a long gap it waits for CatchUp.
 func (s *Stream) Read(now, lead time.Duration) (frame.Played, bool) {
-	for due := s.Due(lead); due <= now; due = s.Due(lead) {
+	for due := s.Due(lead); due <= now && !s.behind(); due = s.Due(lead) {
 		f := s.queue[0]
 		s.queue = slices.Delete(s.queue, 0, 1)
 		f.Age = now + lead - f.Captured
 		f.DecodeOnly = f.Number < s.next || f.Age > frame.Deadline
 		if f.Number >= s.next {
-			s.ruleBefore(f.Number-min(f.Skipped, f.Number), event.Incomplete)
-			s.ruleBefore(f.Number, event.Skipped)
+			s.ruleGap(&f)
 		}
 		if !f.DecodeOnly {
 			s.next++

@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/repair"
 )
 
-// maxPending frames may be unfinished or lack their reference: 2 s of them.
-const maxPending = 60
+// maxPending frames may be unfinished or lack their reference: 2 s of them, or a few of the largest.
+const maxPending, maxPendingBytes = 60, 4 << 20
 
 // A layer joins one encoding's symbols into frames, and passes on those that can be decoded.
 type layer struct {
@@ -32,6 +32,7 @@ type partial struct {
 	number  uint32
 	pieces  [][]byte
 	missing int
+	bytes   int
 	whole   *playout.Frame
 }
 
@@ -46,11 +47,23 @@ func (l *layer) take(m *body.Media, plausible func(uint32) bool, usable func(pla
 				undecodable(p.number)
 			}
 		}
+		l.shed()
 	}
 	if m.Tail == body.Source {
 		l.decoder.Source(m.Seq, m.Data, found)
 	} else {
 		l.decoder.Repair(m.Seq, m.Count, m.Seed, m.Data, found)
+	}
+}
+
+// shed gives up the oldest pending frames while they take too much memory.
+func (l *layer) shed() {
+	held := 0
+	for i, p := range slices.Backward(l.pending) {
+		if held += p.bytes; held > maxPendingBytes {
+			l.pending = slices.Delete(l.pending, 0, i+1)
+			return
+		}
 	}
 }
 
@@ -75,7 +88,7 @@ func (p *partial) add(piece body.Piece, layer int) bool {
 	if piece.Count != len(p.pieces) || p.pieces[piece.Index] != nil {
 		return false
 	}
-	p.pieces[piece.Index] = piece.Data
+	p.pieces[piece.Index], p.bytes = piece.Data, p.bytes+cap(piece.Data)
 	if p.missing--; p.missing > 0 {
 		return false
 	}

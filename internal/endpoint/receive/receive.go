@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxUnread frames may wait for an application that has stopped reading.
-	maxUnread = 150
+	// maxUnread frames may wait for an application that has stopped reading, or for a time that a liar gave them.
+	maxUnread, maxUnreadBytes = 150, 8 << 20
 	// maxRate, in frames a second, bounds the frame numbers that a sender can claim,
 	// and so the verdicts that a lying one can make us write.
 	maxRate = 400
@@ -134,7 +134,7 @@ func (r *Receiver) startAt(key uint32) {
 // shedUnread bounds memory when nobody reads. The decoder then misses references, so it starts afresh.
 func (r *Receiver) shedUnread() {
 	for kind, s := range r.streams {
-		if s.Len() <= maxUnread {
+		if s.Len() <= maxUnread && s.Bytes() <= maxUnreadBytes {
 			continue
 		}
 		s.Drop()
@@ -153,6 +153,15 @@ func (r *Receiver) shedUnread() {
 func (r *Receiver) Due(now time.Duration) time.Duration {
 	lead, _ := r.lead.Most(now)
 	return min(r.streams[event.Audio].Due(lead), r.streams[event.Video].Due(lead))
+}
+
+// CatchUp does the slow part of reading, ahead of Read.
+func (r *Receiver) CatchUp(now time.Duration) {
+	r.now = now
+	lead, _ := r.lead.Most(now)
+	for _, s := range r.streams {
+		s.CatchUp(now, lead)
+	}
 }
 
 // Read hands over a frame that is due, checking its deadline against now.

@@ -218,7 +218,7 @@ func (r *Router) mirrored(l *lane, mirror int, packet []byte) (dropped string) {
 	}
 	l.Timed(took)
 	l.answers = seat.OneMore(l.answers)
-	(*owner)(r).Timed(&l.Lane, took, "", 0)
+	(*owner)(r).Timed(&l.Lane, took, "", wire.Cookie{})
 	l.heard, l.mirror, l.knocks, l.nonce = r.Now, uint8(mirror), 0, r.config.Rand.Uint32()
 	r.seats.SeenAt(&l.Lane, reply.Addr)
 	return ""

@@ -14,14 +14,16 @@ type RoundTrip struct {
 	// Relay answered, and signed the time by its Clock. It is empty for a mirror.
 	Relay string
 	Clock time.Duration
+	// Within is the most by which the relay says that Clock is off, or 0 if it does not know.
+	Within time.Duration
 }
 
 // Timed reports a round trip that has just ended.
-func (o *owner) Timed(l *seat.Lane, took time.Duration, relay string, clock time.Duration) {
+func (o *owner) Timed(l *seat.Lane, took time.Duration, relay string, cookie wire.Cookie) {
 	if o.config.Timed != nil {
 		// A request's counter may be a few steps ahead of the time at which it was sent.
 		now := o.Now + o.epoch
-		o.config.Timed(RoundTrip{l.Network, now - took - 4*seat.CounterStep, now, relay, clock})
+		o.config.Timed(RoundTrip{l.Network, now - took - 4*seat.CounterStep, now, relay, cookie.Clock, cookie.Within})
 	}
 }
 

@@ -80,7 +80,7 @@ func explainQuality(v *Verdict, name string, w Way) {
 	before := len(v.Advice)
 	switch {
 	case w.RTTMs > longMs:
-		v.say("%s takes %.0f ms there and back, as a satellite does. If it is one, declare it a long link, in the token or with --long-link: until then nothing may play.", name, w.RTTMs)
+		v.say("%s takes %.0f ms there and back, as a satellite does. If it is one, declare it a long link, in the token or with --long-link and --long-delay: until then nothing may play.", name, w.RTTMs)
 	case w.RTTMs > slowMs:
 		v.say("%s takes %.0f ms there and back. There is little time to send a lost packet again, so more of the link will go on repair.", name, w.RTTMs)
 	}

@@ -70,5 +70,5 @@ func (g *Gate) Cookie(now time.Duration, addr netip.AddrPort, tls bool) wire.Coo
 
 // Proves reports whether c was issued to this address, and recently.
 func (g *Gate) Proves(now time.Duration, c wire.Cookie, addr netip.AddrPort, tls bool) bool {
-	return c.Clock <= now && now-c.Clock <= wire.CookieLife && c == g.Cookie(c.Clock, addr, tls)
+	return c.Clock <= now && now-c.Clock <= wire.CookieLife && c.Tag == g.Cookie(c.Clock, addr, tls).Tag
 }

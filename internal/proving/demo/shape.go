@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
-	"github.com/harborline/harborline/internal/driver/steady"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/link"
 	"github.com/harborline/harborline/internal/proving/party"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/sys/steady"
 )
 
 // inFlight is more packets than a link of the demo can hold.

@@ -68,6 +68,7 @@ func (n *relayNode) start() {
 		Capacity: n.spec.Capacity, Reserve: relay.DefaultReserve(n.spec.Capacity),
 		Keys: []ticket.RelayKey{fleetKey.For(n.spec.ID)}, Events: n.log.Seat,
 	})
+	n.relay.Vouch(5 * time.Millisecond)
 	n.Set(&n.report, n.Now()+time.Duration(n.random.Int64N(int64(table.ReportEvery))))
 }
 

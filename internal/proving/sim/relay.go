@@ -50,6 +50,9 @@ func (r *relayNode) start(string) {
 		Capacity: r.spec.Capacity, Reserve: relay.DefaultReserve(r.spec.Capacity),
 		Keys: []ticket.RelayKey{r.world.fleetKey.For(r.spec.ID)}, Events: r.record,
 	})
+	if r.clock.offset.Abs() <= goodClock { // as its kernel would
+		r.relay.Vouch(goodClock)
+	}
 	r.tick()
 	r.report()
 }

@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
 const (
@@ -29,6 +31,15 @@ func (c *clock) now() time.Duration { return c.at(time.Now()) }
 
 func (c *clock) at(t time.Time) time.Duration {
 	return time.Duration(c.start.UnixNano()) + t.Sub(c.start)
+}
+
+// within returns the most by which the clock is off, given what the system states of its date, or 0 if that is unknown.
+func (c *clock) within(stated time.Duration, ok bool) time.Duration {
+	if !ok {
+		return 0
+	}
+	t := time.Now()
+	return stated + (c.at(t) - time.Duration(t.UnixNano())).Abs() + wire.ClockStep
 }
 
 // pulse notes that the process is running, and returns how many times it has been stopped.

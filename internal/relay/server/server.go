@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/kernel"
 	"github.com/harborline/harborline/internal/sys/public"
+	"github.com/harborline/harborline/internal/sys/steady"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -219,8 +220,10 @@ func (s *Server) send(to relay.Peer, packet []byte) {
 }
 
 func (s *Server) keepTime(ctx context.Context) {
+	var system steady.System
 	for wait.For(ctx, pulseEvery) {
 		s.clock.pulse()
+		s.relay.Vouch(s.clock.within(system.Within()))
 		if s.kernel != nil {
 			s.kernel.Renew()
 		}

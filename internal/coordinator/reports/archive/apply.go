@@ -70,6 +70,9 @@ func (a *Archive) Apply(index uint64, cmd Command) (Outcome, error) {
 		return out, nil
 	}
 	err := a.update(a.db.NewIndexedBatch(), func(c *change) (err error) {
+		if max(cmd.Now-c.Now, c.Now-cmd.Now) > jump {
+			c.JumpedAt, c.JumpedTo = c.Last, cmd.Now
+		}
 		if f := cmd.Seal; f != nil && f.First == c.Sealed+1 && f.First <= f.Last && f.Last <= c.Last {
 			c.Sealed, err = f.Last, c.addFile(*f)
 		} else if cmd.Expire {
@@ -106,6 +109,9 @@ func (c *change) submit(cmd Command, s Submission) (Verdict, error) {
 	return Stored, errors.Join(err, c.add(Record{c.Last, cmd.Now, s.ID, s.Body}))
 }
 
+// jump, in milliseconds, is far more than right clocks differ by.
+const jump = 60_000
+
 // atOnce is how many records one entry may expire or tidy. That holds up the log for some milliseconds.
 const atOnce = 4096
 
@@ -114,15 +120,17 @@ func (c *change) expire(r pebble.Reader, horizon int64) (more bool, err error) {
 	last := c.Expired
 	if c.Expired < c.Sealed {
 		var f File
-		if f, err = fileAt(r, c.Expired+1); err == nil && f.Newest < horizon {
-			last, c.Forgotten, more = f.Last, max(c.Forgotten, f.Newest+1), true
+		f, err = fileAt(r, c.Expired+1)
+		if stored := c.StoredBy(f.Last, f.Newest); err == nil && stored < horizon {
+			last, c.Forgotten, more = f.Last, max(c.Forgotten, stored+1), true
 		}
 	} else {
 		err = scan(r, last, min(last+atOnce, c.Last), func(rec Record) bool {
-			if rec.Stored < horizon {
-				last, c.Forgotten = rec.Position, max(c.Forgotten, rec.Stored+1)
+			stored := c.StoredBy(rec.Position, rec.Stored)
+			if stored < horizon {
+				last, c.Forgotten = rec.Position, max(c.Forgotten, stored+1)
 			}
-			return rec.Stored < horizon
+			return stored < horizon
 		})
 		more = last == c.Expired+atOnce
 	}

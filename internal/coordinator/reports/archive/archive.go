@@ -43,6 +43,18 @@ type Summary struct {
 	Forgotten int64
 	// Reports up to Expired are gone, those from there to Sealed are in files, and those from there to Last are records.
 	Expired, Sealed, Last Position
+	// The log's time last jumped, either way, to JumpedTo, when the last report was JumpedAt. Those up to there may be dated ahead.
+	JumpedAt Position
+	JumpedTo int64
+}
+
+// StoredBy returns the latest that a report can have been stored, given its date.
+// Reports are sealed and expire in order, so one that is dated ahead would hold up all after it.
+func (s Summary) StoredBy(p Position, dated int64) int64 {
+	if p <= s.JumpedAt {
+		return min(dated, s.JumpedTo)
+	}
+	return dated
 }
 
 // State is a Summary, and how far this copy has got with what that calls for.

@@ -47,7 +47,8 @@ func appendBytes[T string | []byte](b []byte, s T) []byte {
 }
 
 func appendSummary(b []byte, s Summary) []byte {
-	return appendNumbers(b, s.Cluster, s.Applied, uint64(s.Now), uint64(s.Forgotten), uint64(s.Expired), uint64(s.Sealed), uint64(s.Last))
+	return appendNumbers(b, s.Cluster, s.Applied, uint64(s.Now), uint64(s.Forgotten), uint64(s.Expired), uint64(s.Sealed), uint64(s.Last),
+		uint64(s.JumpedAt), uint64(s.JumpedTo))
 }
 
 func appendState(b []byte, s State) []byte {
@@ -93,7 +94,7 @@ func (d *decoder) bytes() (b []byte) {
 func (d *decoder) position() Position { return Position(d.number()) }
 
 func (d *decoder) summary() Summary {
-	return Summary{d.number(), d.number(), int64(d.number()), int64(d.number()), d.position(), d.position(), d.position()}
+	return Summary{d.number(), d.number(), int64(d.number()), int64(d.number()), d.position(), d.position(), d.position(), d.position(), int64(d.number())}
 }
 
 func (d *decoder) state() State {
