@@ -149,7 +149,7 @@ func Run(ctx context.Context, c Config) error {
 		if err != nil {
 			return explainListen(err, "--metrics")
 		}
-		plain := &http.Server{Handler: s.plainRoutes(), ReadHeaderTimeout: requestTimeout}
+		plain := s.newAPI(s.plainRoutes(), nil)
 		defer plain.Close()
 		go func() { failed <- plain.Serve(listener) }()
 	}

@@ -45,13 +45,18 @@ func newLimits() *limits {
 	}
 }
 
-// A holder is whom tokens were made for. A token's own bytes would not do: a signature has several spellings.
+// A holder is whom a token was made for, and when, so that an earlier one cannot use up a later one's share.
+// A token's own bytes would not do: a signature has several spellings.
 type holder uint64
 
 var holderSeed = maphash.MakeSeed()
 
 func holderOf(c auth.Claims) holder {
-	return holder(maphash.Comparable(holderSeed, [...]string{string(c.Scope), c.Call, c.Party}))
+	h := maphash.Comparable(holderSeed, [...]string{string(c.Scope), c.Call, c.Party})
+	if c.Scope == backend.Join {
+		h = maphash.Comparable(holderSeed, [...]uint64{h, uint64(c.Issued.Unix())})
+	}
+	return holder(h)
 }
 
 // A request is what the guard knows of one.

@@ -17,6 +17,9 @@ import (
 // leastGap stops a coordinator that never holds its answer from spinning us.
 const leastGap = 20 * time.Millisecond
 
+// After mostCuts Hellos with no answer, the next does not wait, and so is not cut short. Anyone can make news, and must not hide a removal by it.
+const mostCuts = 2
+
 // meeting is what the greeters share, under the driver's lock.
 type meeting struct {
 	version uint64
@@ -61,13 +64,17 @@ func (d *Driver) newGreeter(index int, on transport.Interface) greeter {
 func (g greeter) run(ctx context.Context) {
 	defer g.client.End()
 	var backoff client.Pause
-	for g.awaitTurn(ctx) {
+	for cuts := 0; g.awaitTurn(ctx); {
 		hello, news, due := g.next()
 		if !due {
 			continue
 		}
-		pause := leastGap
-		if err := g.say(ctx, hello, news); err == nil || err == errCutShort {
+		hello.Wait = hello.Wait && cuts < mostCuts
+		pause, err := leastGap, g.say(ctx, hello, news)
+		if cuts++; err == nil {
+			cuts = 0
+		}
+		if err == nil || err == errCutShort {
 			backoff = client.Pause{}
 		} else {
 			pause = backoff.After(err)

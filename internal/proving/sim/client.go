@@ -16,6 +16,8 @@ const (
 	helloRetry = 300 * time.Millisecond
 	firstHedge = 500 * time.Millisecond
 	hedgeLimit = 5 * time.Second
+	// After mostCuts Hellos with no answer, the next does not wait.
+	mostCuts = 2
 	// reportHedge is how long one coordinator has before the next is asked as well.
 	reportHedge = time.Second
 	// A report that has had no answer also goes by fresh connections, each given attemptTimeout.
@@ -39,6 +41,7 @@ type client struct {
 
 	asked      *meet.Hello // the one whose answer is awaited
 	submitting bool        // a report's is
+	cuts       int         // Hellos said since the last answer
 }
 
 func (n *nic) newClient(to *coordinator) *client { return &client{nic: n, to: to, life: n.life} }
@@ -104,8 +107,8 @@ func (c *client) watch(s *stream, limit time.Duration) {
 	})
 }
 
-// greet says the endpoint's Hello to each coordinator that should hear it, as
-// driver/greet.go does: a first one never waits, and news cuts short only one that does.
+// greet says the endpoint's Hello to each coordinator that should hear it, as driver/greet.go does:
+// a first one never waits, nor one after mostCuts with no answer, and news cuts short only one that does.
 func (p *party) greet() {
 	hello := p.endpoint.Hello()
 	for _, n := range p.nics {
@@ -114,6 +117,7 @@ func (p *party) greet() {
 			h.Wait = h.Wait && s.answered
 			free := c.asked == nil || c.asked.Wait && c.asked.Note.Version != h.Note.Version
 			if !n.off && free && (h.Wait || !s.answered || s.version < h.Note.Version) {
+				h.Wait = h.Wait && c.cuts < mostCuts
 				c.hello(h, s)
 			}
 		}
@@ -123,10 +127,10 @@ func (p *party) greet() {
 func (c *client) hello(h meet.Hello, s *standing) {
 	p := c.nic.party
 	h.Note.Where, h.Note.Sealed = slices.Clone(h.Note.Where), slices.Clone(h.Note.Sealed)
-	c.asked = &h
+	c.asked, c.cuts = &h, c.cuts+1
 	welcome := func(w meet.Welcome) {
 		if c.asked == &h && c.life == c.nic.life {
-			c.asked, *s = nil, standing{true, max(s.version, h.Note.Version)}
+			c.asked, c.cuts, *s = nil, 0, standing{true, max(s.version, h.Note.Version)}
 			c.prevail()
 			p.endpoint.Welcome(p.now(), w)
 			p.poll()

@@ -10,7 +10,7 @@ const LEAST_GAP_MS = 20;
 export function greet(endpoint, urls, token, refuse) {
   const refused = new Set();
   urls.forEach(async url => {
-    let answered = false, behind = true, waits = false, failures = 0, wake = () => {};
+    let answered = false, behind = true, waits = false, failures = 0, cuts = 0, wake = () => {};
     endpoint.on('News', ({Changed, Wait}) => {
       behind ||= Changed;
       waits = Wait;
@@ -19,7 +19,8 @@ export function greet(endpoint, urls, token, refuse) {
     for (;;) {
       while (!behind && !waits) await new Promise(resolve => wake = resolve);
       // News cuts short only a request that is waiting, or steady news would starve a slow link.
-      const held = answered && waits, cut = new AbortController();
+      // After two with no answer the next does not wait: anyone can make news, and must not hide a removal by it.
+      const held = answered && waits && cuts++ < 2, cut = new AbortController();
       wake = () => held && cut.abort();
       const wasBehind = behind;
       behind = false;
@@ -27,7 +28,7 @@ export function greet(endpoint, urls, token, refuse) {
       const answer = await request('POST', `${url}/v1/hello`, token, endpoint.ask('hello', held), {signal});
       if (answer.text && endpoint.call('welcome', answer.text)) {
         answered = true;
-        failures = 0;
+        failures = cuts = 0;
         await sleep(LEAST_GAP_MS);
         continue;
       }
