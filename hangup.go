@@ -39,11 +39,21 @@ func (c *Call) Hangup(ctx context.Context) (Report, error) {
 		if c.report, c.err = c.driver.Hangup(settling); c.err != nil {
 			return
 		}
-		c.err = c.submit(ctx)
-		c.driver.Linger(ctx) // a courtesy to the others, who manage without
+		to := client.New(c.claims.Pin, c.options.networks().Dial)
+		defer to.End()
+		c.err = c.submit(ctx, to)
+		parting, done := context.WithTimeout(ctx, partingFor)
+		defer done()
+		c.driver.Linger(parting) // a courtesy to the others, who manage without
+		if c.err == nil {
+			c.driver.Farewell(ctx, to)
+		}
 	})
 	return c.report, c.err
 }
+
+// partingFor bounds the wait for the others' last word, once our report is filed.
+const partingFor = 2 * time.Second
 
 // withTimeToSubmit ends early enough to leave a few round trips before ctx's deadline.
 func withTimeToSubmit(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -55,14 +65,12 @@ func withTimeToSubmit(ctx context.Context) (context.Context, context.CancelFunc)
 	return context.WithDeadline(ctx, deadline.Add(-min(enough, time.Until(deadline)/2)))
 }
 
-func (c *Call) submit(ctx context.Context) error {
+func (c *Call) submit(ctx context.Context, to *client.Client) error {
 	outbox := client.Outbox{Dir: c.options.Outbox}
 	letter, unsaved := outbox.Put(c.coordinators, c.token, c.report)
 	c.report = letter.Report
 	c.driver.Events.Add(Reported{ID: c.report.ID()})
 
-	to := client.New(c.claims.Pin, c.options.networks().Dial)
-	defer to.End()
 	var err error
 	if c.report, err = outbox.Send(ctx, to, letter); c.report.Stay != letter.Report.Stay {
 		c.driver.Events.Add(Reported{ID: c.report.ID()})

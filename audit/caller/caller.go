@@ -198,7 +198,7 @@ func (p party) listen(call *harborline.Call) {
 	for _, e := range call.Events() {
 		switch e := e.(type) {
 		case harborline.Lost:
-			p.diary.Add(diary.Line{Ev: "lost", Who: e.From, Kind: e.Kind.String(), Frame: int(e.Frame), What: e.Why})
+			p.diary.Add(diary.Line{Ev: "lost", Who: e.From, Kind: e.Kind.String(), Stay: e.Stay, Frame: int(e.Frame), What: e.Why})
 		case harborline.Message:
 			p.diary.Add(diary.Line{Ev: "message", Who: e.From, Frame: int(binary.BigEndian.Uint32(e.Data)), Sum: sum(e.Data)})
 		case harborline.Settled:

@@ -86,6 +86,7 @@ func (v *Verdict) checkCall(call string, paths []string, s *store) error {
 	v.Counts["calls"]++
 	for _, to := range runs {
 		v.checkFrames(call, to, captures)
+		v.checkOneVerdict(call, to)
 		v.checkConfirmed(call, to, runs)
 		for _, from := range runs {
 			if from.party != to.party && from.overlaps(to) {
@@ -97,6 +98,7 @@ func (v *Verdict) checkCall(call string, paths []string, s *store) error {
 		s.checkPartysReport(v, call, to)
 	}
 	s.checkAccounts(v, call, runs)
+	s.checkStays(v, call, runs)
 	return nil
 }
 
@@ -179,6 +181,7 @@ func (v *Verdict) checkFlow(call string, from, to *run, captures map[encoding]di
 		return
 	}
 	v.measure("set-up to first picture", plays[0].T-begin)
+	v.hold("resumes", plays[0].T-begin < resume || excused(plays[0].T-resume, plays[0].T), "%s first played after %v", name, plays[0].T-begin)
 	for i, l := range plays {
 		next := end
 		if i+1 < len(plays) {

@@ -33,6 +33,21 @@ func (r *run) wrote() (all []diary.Ledger) {
 	return all
 }
 
+// checkOneVerdict holds whether or not either end lived to write a ledger.
+func (v *Verdict) checkOneVerdict(call string, to *run) {
+	type frame struct {
+		from, kind   string
+		stay, number int
+	}
+	ruled := map[frame]bool{}
+	for _, l := range to.lines {
+		if f := (frame{l.Who, l.Kind, l.Stay, l.Frame}); l.Ev == "play" || l.Ev == "lost" {
+			v.hold("accounted", !ruled[f], "%s/%s has two verdicts on %+v", call, to.party, f)
+			ruled[f] = true
+		}
+	}
+}
+
 // checkConfirmed allows a run to confirm only a ledger that the other end lived to write too.
 func (v *Verdict) checkConfirmed(call string, r *run, runs []*run) {
 	if r.report == nil {

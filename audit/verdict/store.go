@@ -149,6 +149,18 @@ func (s *store) checkOutside(v *Verdict, lines []diary.Line) {
 	}
 }
 
+// checkStays allows no more reports than stays, under whatever ids.
+func (s *store) checkStays(v *Verdict, call string, runs []*run) {
+	stays := map[string]int{}
+	for _, r := range runs {
+		stays[r.party]++
+	}
+	for party, n := range stays {
+		id := fmt.Sprintf("%s/%s.%d", call, party, n+1)
+		v.hold("report", s.listed[id] == "", "%s is listed, after %d stays", id, n)
+	}
+}
+
 func (s *store) checkPartysReport(v *Verdict, call string, r *run) {
 	if r.report == nil {
 		v.hold("report", v.harmed(r.party, r.joined, r.ended+time.Minute), "%s/%s never finished", call, r.party)

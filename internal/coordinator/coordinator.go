@@ -76,7 +76,9 @@ type server struct {
 	store    *reports.Store
 	metrics  *metrics
 	removals *removals.List
-	live     index
+	// copied has the coordinators whose removals have all been copied since this one started.
+	copied sync.Map
+	live   index
 	// turns puts Hellos behind reports and Raft. otherTurns is for the rest.
 	turns, otherTurns *turnstile
 	hooks             *webhook.Sender // or nil
@@ -118,6 +120,10 @@ func Run(ctx context.Context, c Config) error {
 	defer s.asker.Close()
 	s.door, s.limits, s.log = newDoor(cmp.Or(c.MaxConnections, DefaultMaxConnections)), newLimits(), c.Log
 	s.lobby = newLobby(c.Keys, c.Distances, s.tell)
+	if err := s.lobby.recall(filepath.Join(c.Store.Dir, "places.jsonl")); err != nil {
+		c.Log.Error("cannot keep who is in which call, and will forget that at the next restart", "err", err)
+	}
+	defer s.lobby.places.Close()
 	if s.removals, err = removals.Open(filepath.Join(c.Store.Dir, removalsFile), s.lobby.remove); err != nil {
 		c.Log.Error("cannot read the removals, and will copy them from the other coordinators", "err", err)
 	}

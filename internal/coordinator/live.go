@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -92,14 +93,17 @@ func (s *server) serveLive(w http.ResponseWriter, r *http.Request) (any, *refusa
 }
 
 // askLive asks every desk, since one that has restarted or was cut off has missed some Hellos.
-func (s *server) askLive(ctx context.Context, q liveQuery) (all []liveAnswer, oldest time.Time) {
-	all = append(askOthers[liveAnswer](ctx, s, "live", q), s.answerLive(q))
-	return all, slices.MinFunc(all, func(a, b liveAnswer) int { return a.Born.Compare(b.Born) }).Born.UTC()
+// A minority may be on the wrong side of a partition, so it gives no answer.
+func (s *server) askLive(ctx context.Context, q liveQuery) (all []liveAnswer, oldest time.Time, _ *refusal) {
+	if all = append(askOthers[liveAnswer](ctx, s, "live", q), s.answerLive(q)); len(all) <= len(s.peers)/2 {
+		return nil, oldest, unavailable(errors.New("a majority of the coordinators did not answer in time"))
+	}
+	return all, slices.MinFunc(all, func(a, b liveAnswer) int { return a.Born.Compare(b.Born) }).Born.UTC(), nil
 }
 
 // gatherLive returns those of the calls that someone is in.
-func (s *server) gatherLive(ctx context.Context, names []string) (calls []backend.LiveCall, oldest time.Time) {
-	answers, oldest := s.askLive(ctx, liveQuery{Calls: names})
+func (s *server) gatherLive(ctx context.Context, names []string) (calls []backend.LiveCall, oldest time.Time, _ *refusal) {
+	answers, oldest, refused := s.askLive(ctx, liveQuery{Calls: names})
 	stays := map[string][]desk.LiveParty{}
 	for _, a := range answers {
 		for _, c := range a.Calls {
@@ -112,7 +116,7 @@ func (s *server) gatherLive(ctx context.Context, names []string) (calls []backen
 			calls = append(calls, backend.LiveCall{Call: name, Parties: parties})
 		}
 	}
-	return calls, oldest
+	return calls, oldest, refused
 }
 
 // present takes each party's newest stay, unless any desk has seen that one leave.
@@ -135,7 +139,10 @@ func present(stays []desk.LiveParty) (parties []backend.LiveParty) {
 }
 
 func (s *server) listLive(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
-	answers, oldest := s.askLive(r.Context(), liveQuery{After: r.URL.Query().Get("after")})
+	answers, oldest, refused := s.askLive(r.Context(), liveQuery{After: r.URL.Query().Get("after")})
+	if refused != nil {
+		return nil, refused
+	}
 	var names []string
 	for _, a := range answers {
 		names = append(names, a.Names...)
@@ -146,7 +153,9 @@ func (s *server) listLive(_ http.ResponseWriter, r *http.Request) (any, *refusal
 		names, page.Next = names[:livePage], names[livePage-1]
 	}
 	if len(names) > 0 {
-		if page.Calls, oldest = s.gatherLive(r.Context(), names); oldest.After(page.CompleteSince) {
+		if page.Calls, oldest, refused = s.gatherLive(r.Context(), names); refused != nil {
+			return nil, refused
+		} else if oldest.After(page.CompleteSince) {
 			page.CompleteSince = oldest
 		}
 	}
@@ -155,8 +164,10 @@ func (s *server) listLive(_ http.ResponseWriter, r *http.Request) (any, *refusal
 
 func (s *server) getLive(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
 	name := r.PathValue("call")
-	calls, oldest := s.gatherLive(r.Context(), []string{name})
-	if len(calls) == 0 {
+	calls, oldest, refused := s.gatherLive(r.Context(), []string{name})
+	if refused != nil {
+		return nil, refused
+	} else if len(calls) == 0 {
 		return nil, refuse(http.StatusNotFound, "not_found", "nobody who joined since %s is in call %.70q", oldest.Format(time.RFC3339), name)
 	}
 	return calls[0], nil

@@ -93,7 +93,19 @@ func (s *server) followRemovals(ctx context.Context, addr string, as int, take f
 			_, err = take(page.Removals...)
 		}
 		if pause = followAgain; err == nil {
-			cursor, pause = page.Next, 0
+			if cursor, pause = page.Next, 0; !page.More {
+				s.copied.Store(addr, true)
+			}
 		}
 	}
+}
+
+// mayLackRemoval reports whether a token may have been voided by a removal that this coordinator's disk has lost, or never had.
+// Only one from before the start can have been, and a majority of the others would know.
+func (s *server) mayLackRemoval(issued time.Time) bool {
+	copied := 0
+	for range s.copied.Range {
+		copied++
+	}
+	return issued.Unix() < s.lobby.born.Unix() && copied < len(s.peers)/2
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
@@ -32,6 +34,7 @@ type meeting struct {
 // standing is where the party stands with one coordinator.
 type standing struct {
 	answered bool
+	toldLeft bool
 	version  uint64 // the newest note that it has
 	trouble  error  // since its last answer
 }
@@ -140,7 +143,7 @@ func (g greeter) say(ctx context.Context, h meet.Hello, news <-chan struct{}) er
 	}
 	return g.step(func(now time.Duration) {
 		s := &g.meeting.with[g.index]
-		*s = standing{answered: true, version: max(s.version, h.Note.Version)}
+		*s = standing{answered: true, version: max(s.version, h.Note.Version), toldLeft: s.toldLeft || h.Left}
 		g.endpoint.Welcome(now, w)
 		g.welcomed.open()
 	})
@@ -158,6 +161,35 @@ func (g greeter) failed(err error) {
 	if !hope && !g.admitted.isOpen() {
 		g.stop(fmt.Errorf("%w: %w", ErrRefused, err))
 	}
+}
+
+// farewellFor is for a few round trips on a lossy link.
+const farewellFor = 2 * time.Second
+
+// Farewell tells the coordinators that the party has left, until most of them know. The greeters'
+// connections may be dead, so it speaks by a client that has just had an answer.
+func (d *Driver) Farewell(ctx context.Context, by *client.Client) {
+	d.mu.Lock()
+	h, with := d.endpoint.Hello(), slices.Clone(d.meeting.with)
+	h.Note.Where, h.Note.Sealed, h.Wait = slices.Clone(h.Note.Where), slices.Clone(h.Note.Sealed), false
+	d.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, farewellFor)
+	defer cancel()
+	var saying sync.WaitGroup
+	var told atomic.Int32
+	for i, addr := range d.config.Coordinators {
+		saying.Go(func() {
+			if !with[i].toldLeft {
+				if _, err := by.Hello(ctx, addr, d.config.Token, h); err != nil {
+					return
+				}
+			}
+			if int(told.Add(1)) > len(with)/2 {
+				cancel()
+			}
+		})
+	}
+	saying.Wait()
 }
 
 // Welcomed waits until a coordinator has given the party a slot.

@@ -54,7 +54,8 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 	before := p.account
 	if p.account.Hear(now, t); p.account != before {
 		p.tallyAt = min(p.tallyAt, now)
-	} else if !t.Content { // a copy comes by each path, and one answer serves them all
+	} else if !t.Content || t.Leaving && !e.ending.hungUp {
+		// One that leaves repeats itself until it hears that we are content. A copy comes by each path, and one answer serves them all.
 		p.tallyAt = min(p.tallyAt, max(now, p.talliedAt+tallyEvery))
 	}
 	if !before.TheyClosed && t.Leaving {
@@ -174,7 +175,7 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 		}
 	}
 	for i := range added {
-		added[i].Meeting = uint32(e.run ^ p.run.id)
+		added[i].Meeting = p.meeting
 	}
 	if r.Ledgers = append(r.Ledgers, added...); !p.receiveOnly {
 		r.Streams = append(r.Streams, p.receiver.Summary())

@@ -43,6 +43,7 @@ type Cursor struct {
 type Page struct {
 	Removals []meet.Removal `json:"removals"`
 	Next     Cursor         `json:"next"`
+	More     bool           `json:"more,omitempty"`
 }
 
 type entry struct {
@@ -195,16 +196,18 @@ func (l *List) after(seq uint64, most int) (found []meet.Removal, last uint64) {
 
 // Next waits for removals after a follower's cursor, until ctx ends. To ask is to say that all before it is on the follower's disk.
 func (l *List) Next(ctx context.Context, c Cursor) Page {
-	if c.Boot != l.boot {
+	first := c.Boot != l.boot // it is answered at once, since the follower may be waiting to know that it has all
+	if first {
 		c.Boot, c.Seq = l.boot, 0
 	}
 	l.mu.Lock()
 	l.followed[c.Follower] = c.Seq
 	l.announce()
 	l.mu.Unlock()
-	l.until(ctx, func() bool { return l.seq > c.Seq })
+	l.until(ctx, func() bool { return first || l.seq > c.Seq })
 	page := Page{Next: c}
 	page.Removals, page.Next.Seq = l.after(c.Seq, pageSize)
+	page.More = len(page.Removals) == pageSize
 	return page
 }
 

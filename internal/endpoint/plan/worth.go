@@ -23,6 +23,8 @@ type Outlook struct {
 	Shaken bool
 	// Restarting says that the picture has stood still since a leg collapsed. Its queue hides any loss that came with the fall.
 	Restarting bool
+	// TLS says that a packet which is lost comes again, but too late, and holds up those behind it.
+	TLS bool
 }
 
 const ( // searched

@@ -18,6 +18,8 @@ const (
 	obeyWithin = 0.2
 	// A sender that has no news, and nothing safe to lean on, makes a key frame every unheardKeyEvery.
 	unheardKeyEvery = 0.6
+	// Over TLS, nothing leans on a frame whose acknowledgement is overdue: it is behind a resend of TCP's.
+	overdue = 0.08
 )
 
 const ( // searched
@@ -150,6 +152,9 @@ func (v *Video) shaky(now leg.Seconds, l *layer, f *sentFrame, to flight.Set) bo
 			if o.Unmet || o.Suspect || g.unmet.Has(slot) {
 				return true
 			}
+			if o.TLS && now-g.captured > o.Round+overdue && g.awaited(slot) {
+				return true
+			}
 			late := o.Left(now-g.captured) < 0
 			if o.Blind() {
 				risk, mendable = risk+unheardRisk+lossRisk*o.Loss, mendable && !late && o.Round < mendRound
@@ -162,6 +167,16 @@ func (v *Video) shaky(now leg.Seconds, l *layer, f *sentFrame, to flight.Set) bo
 			}
 		}
 		if !mendable && risk+l.fails[slot] > anchorAt {
+			return true
+		}
+	}
+	return false
+}
+
+// awaited reports whether a receiver has yet to acknowledge some symbol of the frame.
+func (f *sentFrame) awaited(slot wire.Slot) bool {
+	for i := range f.sources {
+		if !f.sources[i].Arrived(slot) {
 			return true
 		}
 	}

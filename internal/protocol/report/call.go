@@ -52,6 +52,11 @@ func Reconcile(call string, reports []Report) Call {
 		c.Accounts[i].Confirmed = a.State == Agreed || a.State == Settled
 		c.Reconciled = c.Reconciled && c.Accounts[i].Confirmed
 	}
+	for _, r := range reports { // a draft says whom it heard, and has no ledger for them
+		for _, s := range r.Streams {
+			c.Reconciled = c.Reconciled && slices.ContainsFunc(r.Ledgers, func(l Ledger) bool { return l.From == s.From })
+		}
+	}
 	slices.SortStableFunc(c.Accounts, func(a, b Account) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Meeting, b.Meeting))
 	})
