@@ -17,16 +17,21 @@ import (
 	"time"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/sys/steady"
 )
 
-var began = time.Now()
+var began, clock = time.Now(), steady.New(steady.Skew{})
 
-// Now is the steady clock of every time that is passed here, in microseconds.
-func Now() int64 { return micros(time.Now()) }
+// Now is the steady clock of every time that is passed here, in microseconds. It counts the time that the device sleeps.
+func Now() int64 { return clock.Now().Microseconds() - began.UnixMicro() }
 
-func micros(t time.Time) int64 { return t.Sub(began).Microseconds() }
+func micros(t time.Time) int64 { return clock.Of(t).Microseconds() - began.UnixMicro() }
 
-func timeOf(micros int64) time.Time { return began.Add(time.Duration(micros) * time.Microsecond) }
+// timeOf counts back from the present. A time counted on from began would have that day's date, and so look as old as all sleep since.
+func timeOf(micros int64) time.Time {
+	now := time.Now() // first, so that a pause between the two readings errs early
+	return now.Add(time.Duration(micros-Now()) * time.Microsecond)
+}
 
 func within(waitMs int32) (context.Context, context.CancelFunc) {
 	if waitMs < 0 {

@@ -18,13 +18,16 @@ import (
 const caYears = 30
 
 func nodeTemplate(role Role, expires time.Time) *x509.Certificate {
-	return &x509.Certificate{
-		Subject:     pkix.Name{CommonName: string(role)},
-		DNSNames:    []string{role.serverName(), "localhost"},
-		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		NotAfter:    expires,
+	c := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: string(role)},
+		DNSNames: []string{role.serverName()},
+		KeyUsage: x509.KeyUsageDigitalSignature,
+		NotAfter: expires,
 	}
+	if role == Coordinator { // backends take these names for a coordinator's
+		c.DNSNames, c.IPAddresses = append(c.DNSNames, "localhost"), []net.IP{net.IPv4(127, 0, 0, 1)}
+	}
+	return c
 }
 
 // newCertificates makes a CA and the coordinators' certificate, as the files of their folder.

@@ -72,11 +72,8 @@ func (o Outbox) Send(ctx context.Context, c *Client, l Letter) (report.Report, e
 	}
 	// Should any of this fail, the letter is only sent again.
 	if Final(err) && l.path != "" {
-		if b, _ := json.Marshal(l); durable.WriteFile(l.path+refusedSuffix, b) != nil {
-			return l.Report, err
-		}
-	}
-	if err == nil || Final(err) {
+		durable.Rename(l.path, l.path+refusedSuffix) // with its token, without which it could never be sent again
+	} else if err == nil {
 		os.Remove(l.path)
 	}
 	return l.Report, err

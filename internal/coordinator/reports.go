@@ -75,12 +75,27 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	case err != nil:
 		return nil, unavailable(err)
 	case verdict == archive.Conflict:
-		return nil, refuse(http.StatusConflict, "conflict", "report %s is already stored, with other content", id)
+		return nil, s.conflict(r, id, submission.Body)
 	case verdict == archive.TooOld:
 		return nil, tooOld()
 	}
 	w.WriteHeader(http.StatusNoContent)
 	return nil, nil
+}
+
+// conflict tells another stay's report from another draft of this one's, which must not go on to the next id.
+func (s *server) conflict(r *http.Request, id string, offered []byte) *refusal {
+	var ours, theirs report.Report
+	if json.Unmarshal(offered, &ours); ours.Dial != "" {
+		stored, err := s.store.Get(r.Context(), id)
+		if err != nil {
+			return unavailable(err)
+		}
+		if json.Unmarshal(stored, &theirs); theirs.Dial == ours.Dial {
+			return refuse(http.StatusConflict, "filed", "this stay's report is already stored as %s", id)
+		}
+	}
+	return refuse(http.StatusConflict, "conflict", "report %s is already stored, with other content", id)
 }
 
 func tooOld() *refusal {

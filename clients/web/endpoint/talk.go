@@ -15,6 +15,15 @@ func sendMessage(now float64) bool { return party.Send(duration(now), input) == 
 //go:wasmexport askForKey
 func askForKey(float64) { party.AskForKey(string(input)) }
 
+//go:wasmexport retract
+func retract(now float64, stay, kind, number, bytes uint32, late bool) bool {
+	why := event.Undecodable
+	if late {
+		why = event.Late
+	}
+	return party.Retract(duration(now), string(input), int(stay), event.Kind(kind), number, int(bytes), why)
+}
+
 //go:wasmexport vouch
 func vouch(now, ahead, within float64) { party.Vouch(duration(now), duration(ahead), duration(within)) }
 

@@ -178,9 +178,12 @@ function onKey(event) {
 
 function start() {
   // The token leaves the address bar, and stays with this tab for a reload.
-  if (location.hash) sessionStorage.token = location.hash.slice(1);
+  let token = location.hash.slice(1);
+  try {
+    token = sessionStorage.token = token || (sessionStorage.token ?? '');
+  } catch {} // storage is forbidden or full, so a reload needs the link again
   history.replaceState(null, '', location.pathname + location.search);
-  call = new Call({url, token: sessionStorage.token ?? ''});
+  call = new Call({url, token});
   document.title = $('title').textContent = `Video call as ${call.party}`;
   call.addEventListener('state', onState);
   call.addEventListener('roster', draw);

@@ -56,12 +56,14 @@ export class Call extends EventTarget {
   #cutOff = false;
   #apart = false;
   #sending = [];
+  #stats = {busyMs: 0};
   #draft; // the letter as last saved, from being let in
 
   constructor(options) {
     super();
     this.#claims = claimsOf(options.token);
     if (missing().length) throw new CallError('unsupported', `this browser lacks ${missing().join(', ')}`);
+    if (options.secret != null && !(options.secret instanceof Uint8Array)) throw new TypeError('a secret must be a Uint8Array');
     if (options.secret?.length < 16) throw new RangeError('a secret needs 16 or more random bytes');
     this.#options = {...options, urls: options.url.split(',').map(url => url.trim().replace(/\/$/, ''))};
     this.#worker = new Worker(new URL('worker/main.js', import.meta.url), {type: 'module'});
@@ -155,8 +157,9 @@ export class Call extends EventTarget {
   }
 
   stats() {
+    if (this.state == 'ended') return Promise.resolve(this.#stats);
     this.#tell('stats');
-    return new Promise(resolve => this.addEventListener('stats', ({detail}) => resolve(detail), {once: true}));
+    return new Promise(resolve => this.addEventListener('stats', () => resolve(this.#stats), {once: true}));
   }
 
   hangup() {
@@ -201,7 +204,7 @@ export class Call extends EventTarget {
     // No call starts before its token was made. Without this, a clock that is weeks behind would have the report refused.
     const issued = new Date(1000 * this.#claims.iat);
     if (new Date(report.started) < issued) report.started = issued.toISOString();
-    this.#draft = {urls: this.#options.urls, token: this.#options.token, report};
+    this.#draft = {urls: this.#options.urls, token: this.#options.token, report: {...report, dial: this.#letter}};
     keep(this.#letter, this.#draft);
     return this.#draft;
   }
@@ -237,6 +240,7 @@ export class Call extends EventTarget {
     this.#life.abort();
     this.#sending.splice(0).forEach(answer => answer(false));
     this.#worker.terminate();
+    this.#emit('stats', this.#stats);
     this.#camera.stop?.();
     this.#connections.forEach(connection => connection.close());
     clearInterval(this.#sound?.latency);
@@ -279,7 +283,7 @@ export class Call extends EventTarget {
       this.#connections.delete(id);
     },
     records: ({text}) => this.#emit('records', text),
-    stats: ({do: _, ...stats}) => this.#emit('stats', stats),
+    stats: ({do: _, ...stats}) => this.#emit('stats', this.#stats = stats),
     Peer: ({Party: name, Left}) => {
       if (Left) {
         this.parties.delete(name);

@@ -2,14 +2,14 @@
 // Several tabs may send one at once, since sending a report twice is harmless.
 import {backoff, CallError, request, sleep} from './http.js';
 
-const PREFIX = 'harborline.report.', REFUSED = 'harborline.refused.';
+const PREFIX = 'harborline.report.';
 // A request is given time to finish on a link that loses half of its packets, but the next coordinator is not made to wait for it.
 const ATTEMPT_MS = 20000, HEDGE_MS = 1500;
 
 /** Saves a letter, {urls, token, report}, in place of any with the same name. */
-export function keep(name, letter, prefix = PREFIX) {
+export function keep(name, letter) {
   try {
-    localStorage.setItem(prefix + name, JSON.stringify(letter));
+    localStorage.setItem(PREFIX + name, JSON.stringify(letter));
   } catch (error) { // it can still be sent
     console.warn('harborline: the report could not be saved:', error);
   }
@@ -36,16 +36,16 @@ export function deliver(name, {urls, token, report}) {
     let over = false;
     const end = (settle, outcome) => {
       over = true;
-      forget(name);
+      if (settle == acked) forget(name); // one that is refused is offered again by the next page
       settle(outcome);
     };
     const attempt = async url => {
       const sent = report, answer = await submit(url, token, sent, {signal: AbortSignal.timeout(ATTEMPT_MS)});
-      if ('text' in answer) end(acked, {...sent, id: idOf(sent)});
+      if ('text' in answer || answer.reason == 'filed') end(acked, {...sent, id: idOf(sent)});
       else if (answer.reason == 'conflict') { // an earlier stay has that id, until it expires
         if (sent == report && !over) keep(name, {urls, token, report: report = {...sent, stay: (sent.stay ?? 1) + 1}});
       } else if (answer.final && refused.add(url).size == urls.length) {
-        keep(name, {urls, token, report}, REFUSED);
+        if (answer.reason == 'too_old') forget(name);
         end(reject, new CallError('report_refused', answer.message));
       }
       return answer;

@@ -15,7 +15,7 @@ class Voice {
 
   addTo(out, now) {
     const blocks = this.blocks, late = () => now - blocks[0].due - this.#at / RATE * 1000;
-    while (blocks.length && late() > MOST_LATE_MS) blocks.shift(), this.#at = 0;
+    while (blocks.length && (late() > MOST_LATE_MS || late() > blocks[0].latest - blocks[0].due)) blocks.shift(), this.#at = 0;
     if (blocks.length) {
       this.#playing = late() > (this.#playing ? -MOST_LATE_MS : 0);
       this.#late += (late() - this.#late) / 50; // the card asks for sound in bursts

@@ -39,6 +39,9 @@ const (
 // A transit or a delay is our clock minus the sender's. Only its changes mean anything, so the
 // pace stays steady when the bound on the sender's clock moves.
 type Pace struct {
+	// ToPlay is what the application needs between reading a frame and playing it.
+	ToPlay time.Duration
+
 	delay             time.Duration
 	quickest, slowest time.Duration // of recent transits, resends included
 	started           bool
@@ -51,13 +54,13 @@ type Pace struct {
 }
 
 // lastCall is the greatest age at which a frame is ever due.
-func (p *Pace) lastCall() time.Duration { return frame.Deadline - leastLeeway - p.tardy }
+func (p *Pace) lastCall() time.Duration { return frame.Deadline - leastLeeway - p.tardy - p.ToPlay }
 
 // ready learns from a frame that has become whole.
 func (p *Pace) ready(now, lead, captured time.Duration) {
 	transit := now - captured
 	if !p.started {
-		*p = Pace{delay: transit + margin, quickest: transit, started: true, first: now, steered: now, shown: now - stretch, tardy: firstLeeway}
+		*p = Pace{ToPlay: p.ToPlay, delay: transit + margin, quickest: transit, started: true, first: now, steered: now, shown: now - stretch, tardy: firstLeeway}
 	}
 	switch passed := now - p.latest; {
 	case now < p.first+settle:

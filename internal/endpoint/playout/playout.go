@@ -147,6 +147,13 @@ func (s *Stream) Read(now, lead time.Duration) (frame.Played, bool) {
 	return frame.Played{}, false
 }
 
+// Retract rules that a frame which was handed over has been lost after all.
+func (s *Stream) Retract(number uint32, why string) {
+	s.Played--
+	s.Lost++
+	s.lose(number, why)
+}
+
 // Drop gives up on all that waits to be read.
 func (s *Stream) Drop() {
 	for _, f := range s.queue {

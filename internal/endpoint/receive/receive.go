@@ -110,6 +110,9 @@ func (r *Receiver) SetCameraOff(now time.Duration, off bool) {
 	r.seconds.unseen = off
 }
 
+// Leave makes frames due so much before their deadline, for an application that has yet to decode them.
+func (r *Receiver) Leave(toPlay time.Duration) { r.pace.ToPlay = toPlay }
+
 // From returns the sender's name.
 func (r *Receiver) From() string { return r.from }
 
@@ -182,6 +185,14 @@ func (r *Receiver) Read(now time.Duration) (frame.Played, bool) {
 		return f, true
 	}
 	return frame.Played{}, false
+}
+
+// Retract takes back a frame of so many bytes that was read, but could not be shown or sounded in time.
+func (r *Receiver) Retract(now time.Duration, kind event.Kind, number uint32, bytes int, why string) {
+	r.now = now
+	if r.streams[kind].Retract(number, why); kind == event.Video {
+		r.seconds.frames, r.seconds.bytes, r.seconds.allBytes = r.seconds.frames-1, r.seconds.bytes-bytes, r.seconds.allBytes-bytes
+	}
 }
 
 // Stop ends playing. Frames that wait to be read are lost.

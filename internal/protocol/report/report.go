@@ -24,6 +24,8 @@ type Report struct {
 	MovesOmitted int `json:"moves_omitted,omitempty" parquet:"moves_omitted"`
 	// SymmetryAssumed is set if the deadline relied on a long link being about as slow each way.
 	SymmetryAssumed bool `json:"symmetry_assumed,omitempty" parquet:"symmetry_assumed"`
+	// Dial is the same in every draft of one stay's report, of which only the first to arrive is stored. Only browsers make drafts.
+	Dial string `json:"dial,omitempty" parquet:"dial"`
 }
 
 // ID is the name that a report is stored under.

@@ -5,8 +5,8 @@ import {now} from './endpoint.js';
 // A packet that has waited this long has little chance left of the 400 ms deadline.
 const STALE_MS = 200, MOST_WAITING = 128;
 // A link that is sent on and never answers is dialled again: the relay may have restarted, or our address changed.
-// While no other answers either, it is more likely an outage, whose end the handshakes would only clog.
-const UNANSWERED = 4, SILENT_MS = 1000, OUTAGE_MS = 3000;
+// The first try is prompt, so that video is back within 1.5 s. In an outage the later ones are spaced out by the pauses below.
+const UNANSWERED = 4, SILENT_MS = 400, OUTAGE_MS = 3000;
 // A browser that dials spends 20 kbit/s on it, so each failure doubles a pause.
 const FIRST_PAUSE_MS = 1000, LAST_PAUSE_MS = 16000;
 // A handshake is given time for a satellite's round trips, with one of them lost.
@@ -83,7 +83,7 @@ export class Links {
 
   #troubled(link, t) {
     if (link.broken || !link.up) return link.broken || t - link.born > HANDSHAKE_MS;
-    return link.unanswered >= UNANSWERED && t - link.asked > (this.#heard > link.asked + SILENT_MS / 2 ? SILENT_MS : OUTAGE_MS);
+    return link.unanswered >= UNANSWERED && t - link.asked > SILENT_MS;
   }
 
   // The old link is kept until the new one is up, since an outage may end first.

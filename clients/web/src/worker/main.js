@@ -11,6 +11,8 @@ import {Record} from './record.js';
 const FOR_THE_PAGE = ['Admitted', 'Peer', 'Reach', 'StateChange', 'Refused', 'Unproven', 'Apart', 'Ended', 'Settled', 'Done'];
 // A closed tab loses no more than this of its report.
 const DRAFT_MS = 2000;
+// From the hand-over, to decode a frame and get it to the screen or the card.
+const TO_PLAY_MS = 20;
 // No text begins with a zero, so a message that does is between two of these Workers: it names a codec that its sender cannot decode.
 const UNDECODABLE = '\0undecodable ';
 
@@ -62,7 +64,7 @@ const orders = {
     video = new Video(endpoint, record);
     audio = new Audio(endpoint, record);
     video.encoders = encoders;
-    endpoint.call('dial', JSON.stringify({...config, Prompt: encoders[0].obeys}));
+    endpoint.call('dial', JSON.stringify({...config, Prompt: encoders[0].obeys, ToPlay: TO_PLAY_MS * 1e6}));
     endpoint.call('online');
     video.blank();
     speaker.onmessage = ({data: {samples, at}}) => hungUp || audio.take(samples, steady(at));
@@ -81,7 +83,7 @@ const orders = {
   send: ({text}) => postMessage({do: 'sent', taken: !!endpoint.call('sendMessage', text)}),
   vouch: ({ahead, within}) => endpoint.call('vouch', null, Date.now() + 0.5 + ahead - now(), within + 1),
   online: () => links?.hurry(),
-  stats: () => postMessage({do: 'stats', busyMs: endpoint.busy, received: links?.received}),
+  stats: () => postMessage({do: 'stats', busyMs: endpoint?.busy ?? 0, received: links?.received}),
   hangup() {
     stopCapture();
     endpoint.call('hangup');

@@ -3,8 +3,6 @@ import {codecOf, CODECS, OPUS} from './codecs.js';
 import {now} from './endpoint.js';
 
 const DEADLINE_MS = 400;
-// A picture that was handed over in time, and then waited this long past the deadline, slept through it.
-const OVERSLEPT_MS = 100;
 // Time for sound to be decoded and to reach the card.
 const CUSHION_MS = 15;
 // Lips look right while the sound is under 45 ms early or 125 ms late (ITU-R BT.1359). Half of each is spent.
@@ -21,7 +19,7 @@ export class Player {
 
   #layers = [];
   #sound;
-  #soundsCaptured = [];
+  #sounds = [];
   #soundUntil = 0;
   #stay;
   #shown = -1;
@@ -49,10 +47,20 @@ export class Player {
   take(frame) {
     if (frame.stay != this.#stay) this.reset();
     this.#stay = frame.stay;
-    this.record?.played(frame);
     frame.captured = frame.at - frame.age;
+    if (frame.decodeOnly) this.record?.played(frame);
+    else frame.expiry = setTimeout(() => this.#rule(frame, 'late'), DEADLINE_MS - frame.age);
     if (frame.kind == 'audio') this.#hear(frame);
     else this.#see(frame);
+  }
+
+  // A frame counts as played only if it was shown or sounded. The first ruling on it stands.
+  #rule(frame, lost) {
+    if (!frame.expiry) return;
+    clearTimeout(frame.expiry);
+    frame.expiry = null;
+    const retracted = lost && this.endpoint?.call('retract', this.from, frame.stay, frame.kind == 'video', frame.number, frame.data.length, lost == 'late');
+    if (!retracted || frame.kind == 'video') this.record?.played({...frame, decodeOnly: retracted});
   }
 
   reset() {
@@ -78,11 +86,11 @@ export class Player {
     this.#soundAge = Math.max(frame.age, this.#soundAge + (frame.age - this.#soundAge) / 15);
     this.#soundUntil = frame.at + DEADLINE_MS;
     if (this.#sound?.state != 'configured') {
-      this.#soundsCaptured = [];
+      this.#sounds = [];
       this.#sound = new AudioDecoder({output: sound => this.#speak(sound), error() {}}); // the next frame stands alone
       this.#sound.configure(OPUS);
     }
-    this.#soundsCaptured.push(frame.captured);
+    this.#sounds.push(frame);
     this.#sound.decode(new EncodedAudioChunk({type: 'key', timestamp: frame.number * 20000, data: frame.data}));
   }
 
@@ -90,8 +98,11 @@ export class Player {
     const samples = new Float32Array(sound.numberOfFrames);
     sound.copyTo(samples, {planeIndex: 0, format: 'f32-planar'});
     sound.close();
-    const due = Date.now() + this.#soundsCaptured.shift() + this.#soundDelay - Player.outputLatency - now();
-    if (samples.length) this.speaker.postMessage({from: this.from, samples, due}, [samples.buffer]);
+    const frame = this.#sounds.shift(), captured = Date.now() + frame.captured - now();
+    const latest = captured + DEADLINE_MS, due = Math.min(captured + this.#soundDelay - Player.outputLatency, latest - CUSHION_MS);
+    if (!frame.expiry || !samples.length || latest < Date.now()) return this.#rule(frame, 'late');
+    this.speaker.postMessage({from: this.from, samples, due, latest}, [samples.buffer]);
+    this.#rule(frame);
   }
 
   #see(frame) {
@@ -105,7 +116,10 @@ export class Player {
       } catch { // it is not the key frame that it was said to be
         layer.decoder.close();
       }
-    } else if (layer.codec && now() > this.#asked + ASK_AGAIN_MS) {
+      return;
+    }
+    queueMicrotask(() => this.#rule(frame, 'undecodable'));
+    if (layer.codec && now() > this.#asked + ASK_AGAIN_MS) {
       this.#asked = now();
       this.endpoint.call('askForKey', this.from);
     }
@@ -133,13 +147,14 @@ export class Player {
   }
 
   #paint(frame, picture) {
-    if (frame.stay == this.#stay && frame.number > this.#shown && now() - frame.captured < DEADLINE_MS + OVERSLEPT_MS && this.#painter) {
+    if (frame.expiry && frame.stay == this.#stay && frame.number > this.#shown && now() - frame.captured < DEADLINE_MS && this.#painter) {
       const {canvas} = this.#painter, {displayWidth: width, displayHeight: height} = picture;
       if (canvas.width != width || canvas.height != height) Object.assign(canvas, {width, height});
       this.#painter.drawImage(picture, 0, 0);
       this.#shown = frame.number;
       this.#paintedAt = now();
       this.#noteFrozen();
+      this.#rule(frame);
       this.record?.painted(frame, canvas);
     }
     picture.close();
