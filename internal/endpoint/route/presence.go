@@ -231,6 +231,7 @@ func (r *Router) describeTo(p *peer) status {
 
 // rationed puts off a Presence while the budget is spent, so that all paths share it. Those in use count double.
 func (r *Router) rationed(p *peer, w *path, due time.Duration) time.Duration {
+	talkGap, talkBurst := r.talkBudget()
 	if !p.everOpen || w.presented == 0 || r.Now >= r.talk.Allows(talkBurst) {
 		return due
 	}
@@ -325,6 +326,13 @@ func (r *Router) present(p *peer, w *path, now status, out Output) {
 	if w.echoOwed, w.presented = false, r.Now; w.works() {
 		p.ours, p.presented = now, r.Now
 	}
+	talkGap, talkBurst := r.talkBudget()
 	r.talk.Spend(r.Now, talkGap)
 	r.talk = min(r.talk, seat.Budget(r.Now+2*talkBurst))
+}
+
+// talkBudget is thinner where the media is, or a search would send several times what the call does.
+func (r *Router) talkBudget() (gap, burst time.Duration) {
+	thin := 1 + 4*(r.thinness-1)
+	return thin * talkGap, thin * talkBurst
 }

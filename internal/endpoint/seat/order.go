@@ -91,8 +91,9 @@ func (s *Seats) arrange() {
 		if home == nil {
 			home = first(s.order, func(y *Relay) bool { return y.Held() && y.claim != unclaimed })
 		}
-		if home == nil {
+		if home == nil || s.drainsAway(home) {
 			s.order = s.order[:0]
+			s.appendRest(func(y *Relay) bool { return !y.Draining })
 			s.appendRest(anyRelay)
 		} else {
 			s.sort(home)
@@ -108,6 +109,12 @@ func (s *Seats) arrange() {
 		s.sort(s.order[0])
 		s.moveHome(s.betterHome())
 	}
+}
+
+// drainsAway reports that we are alone at a relay that asks to be left, and that another would take us.
+func (s *Seats) drainsAway(y *Relay) bool {
+	return y.Draining && !y.anyLink(func(k *Link) bool { return k.Lanes&^k.Lane.ID.Slot().Lanes() != 0 }) &&
+		first(s.order, func(z *Relay) bool { return s.usable(z) && z.anyLink((*Link).Answers) && !s.full(z, s.priority()) }) != nil
 }
 
 // rankRoom lends the list that is ranked, which was most of a fleet's garbage.
@@ -223,7 +230,7 @@ func (s *Seats) betterHome() (*Relay, cause) {
 			return next, lost
 		case carrier != nil && (home.carried > s.move.made || s.Reached(s.move.made+fleeFor)):
 			return carrier, failing
-		case s.searching() || !s.call.Direct:
+		case s.searching() || !s.call.Direct && !s.drainsAway(home):
 			return nil, stay
 		}
 	}
@@ -247,6 +254,7 @@ func (s *Seats) outdoes(y, home *Relay) cause {
 	gain, known := s.gain(y)
 	better := known && gain > margin+s.allowance(y, home)
 	switch {
+	case s.spent():
 	case y.Region() != home.Region() && (y == s.refuge() || s.Now >= s.move.fled+shunFor && s.anyView(home, func(v *View) bool { return v.Shunned })):
 		return spoiled
 	case better && s.call.Long:

@@ -95,7 +95,7 @@ func (s *Seats) suspect(ragged bool) {
 // refuge returns a standby in another region that is worth going to unmeasured, or nil:
 // media through the home is ragged, and the probes that would say why are being held back.
 func (s *Seats) refuge() *Relay {
-	if s.Now < s.move.fled+shunFor {
+	if s.Now < s.move.fled+shunFor || s.spent() {
 		return nil
 	}
 	if y := s.outrunner(); y != nil || s.Now >= s.probes.ragged {
@@ -180,6 +180,7 @@ func (s *Seats) probeDue() bool {
 func (s *Seats) probeGap() time.Duration {
 	p, home := &s.probes, s.order[0]
 	switch {
+	case !s.mayAsk():
 	case p.burst > 0:
 		return burstGap
 	case s.call.Begun && s.searching() && s.Now < s.call.Alarm+fleeFor, !s.call.Begun && !home.Held() && p.rounds >= 2:

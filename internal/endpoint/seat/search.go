@@ -13,9 +13,6 @@ const (
 	linger = 400 * time.Millisecond
 	// Rounds of Pings come to one every roundEvery at most, once they have run roundBurst ahead of that.
 	roundEvery, roundBurst = 250 * time.Millisecond, 2 * time.Second
-	// A round may ask every relay, so the Pings to those beyond the front have a budget of their own: one for
-	// each wideEvery, once they have run wideBurst ahead of that. When relays are swamped, every search is a wide one.
-	wideEvery, wideBurst = 500 * time.Millisecond, 40 * time.Second
 	// A search that has had no sign of the peer for canvassAfter asks every relay, up to canvasses times.
 	canvassAfter = 500 * time.Millisecond
 	canvasses    = 3
@@ -28,6 +25,19 @@ const (
 	joinBurst = 5
 	freshFor  = 400 * time.Millisecond
 )
+
+// askBurst requests are enough for a failover that has to ask every relay several times.
+const askBurst = 60
+
+// mayAsk reports whether there is a budget for requests that a calm call would not send.
+func (s *Seats) mayAsk() bool {
+	return !s.call.Begun || s.Reached(s.asking.Allows(askBurst*s.config.AskEvery))
+}
+
+// spent reports that half of that budget is gone. Trouble that lasts so long may be every relay's, and moves would only feed it.
+func (s *Seats) spent() bool {
+	return s.call.Begun && s.Now < s.asking.Allows(askBurst*s.config.AskEvery/2)
+}
 
 // A claim is a reason to hold a seat.
 type claim uint8
@@ -51,8 +61,8 @@ type search struct {
 	// ignored says that the home owes an answer, and outdone that another has answered meanwhile.
 	ignored, outdone bool
 	// witness has answered since.
-	witness      *Relay
-	budget, wide Budget
+	witness *Relay
+	budget  Budget
 	// hunch was joined at hunchAt with no proof that the home had failed, and is kept on that ground until hunchUntil.
 	hunch                     *Relay
 	hunchAt, hunchUntil, rest time.Duration
@@ -95,7 +105,7 @@ func (s *Seats) claimSeats() {
 			s.take(y, quiet)
 		}
 	}
-	if home := s.order[0]; s.call.Begun && !s.call.Direct && (home.Held() || !s.searching() && !s.full(home, s.priority())) {
+	if home := s.order[0]; s.call.Begun && !s.call.Direct && !s.drainsAway(home) && (home.Held() || !s.searching() && !s.full(home, s.priority())) {
 		s.take(home, invite)
 	}
 	if y := first(s.order, func(y *Relay) bool { return y.carries }); y != nil && !s.call.Direct {
@@ -125,7 +135,7 @@ func (s *Seats) claimSeats() {
 func (s *Seats) seek() {
 	alarm, p := s.search.alarm, s.priority()
 	out := func(y *Relay) bool {
-		return s.unreachable(y) || s.barredByPeer(y) || !y.answeredSince(alarm) && !y.carries && s.regionDown(y.Region())
+		return s.unreachable(y) || s.barredByPeer(y) || s.drainsAway(y) || !y.answeredSince(alarm) && !y.carries && s.regionDown(y.Region())
 	}
 	found, abroad, hopeful := false, false, 0
 	for _, y := range s.order {
@@ -285,12 +295,15 @@ func (s *Seats) deaf() bool {
 
 func (s *Seats) silent(k *Link) bool { return k.Silent(s.Now) }
 
-// widen allows for all that were asked having died together. One round tries another relay, and the next one more in every region.
+// widen allows for all that were asked having died together. One round tries another relay, the next one more in every region, and the next all.
+// Later rounds are far apart, so each asks all.
 func (s *Seats) widen() {
 	rest := s.order[min(len(s.order), watched):]
 	for i, y := range rest {
-		if n := int(s.search.rounds); n%2 == 0 {
-			y.sought = y.sought || i == (n/2-1)%len(rest)
+		if n := int(s.search.rounds); n%3 == 1 || n >= 10 {
+			y.sought = true
+		} else if n%3 == 2 {
+			y.sought = y.sought || i == 0
 		} else {
 			y.sought = y.sought || first(rest, func(z *Relay) bool { return z.Region() == y.Region() }) == y
 		}
@@ -306,15 +319,6 @@ const (
 	front
 	everyone
 )
-
-// asksWidely reports whether a round may include a relay beyond the front, and pays for it.
-func (s *Seats) asksWidely() bool {
-	if s.Now < s.search.wide.Allows(wideBurst) {
-		return false
-	}
-	s.search.wide.Spend(s.Now, wideEvery)
-	return true
-}
 
 // roundDue says which of the sought relays to ask now.
 func (s *Seats) roundDue(probing bool) round {
@@ -342,7 +346,7 @@ func (s *Seats) roundDue(probing bool) round {
 			hopeful++
 		}
 	}
-	if !s.Reached(max(min(due, again), h.budget.Allows(roundBurst))) {
+	if !s.Reached(max(min(due, again), h.budget.Allows(roundBurst))) || !s.mayAsk() {
 		return nobody
 	}
 	if h.budget.Spend(s.Now, roundEvery); !s.Reached(due) {

@@ -67,7 +67,7 @@ func (s *stream) play(now time.Duration, c *Call, captured, gap time.Duration, r
 	if s.first == 0 {
 		s.first = now
 		s.spoil(c, c.dialled(), now)
-	} else {
+	} else if !s.dark { // a beat that was on its way as its sender's link stalled ends no gap
 		s.endure(now, c, gap)
 	}
 	if s.silenced && captured > s.struck {

@@ -54,7 +54,7 @@ type Config struct {
 }
 
 // A Desk holds a relay's sessions with browsers. It is safe for concurrent use.
-// A session is known to the relay by the address that it began at, wherever it has moved since.
+// The relay knows a browser by the address that each packet came from, so one that moves must prove that by a cookie, as any party does.
 type Desk struct {
 	config Config
 
@@ -98,7 +98,7 @@ func (d *Desk) Open(now time.Duration, from netip.AddrPort, datagram []byte, tak
 	case datagram[0]>>6 == 2 && (datagram[1] < 192 || datagram[1] > 223):
 		if packet := s.open(from, datagram); packet != nil {
 			h, _ := wire.ParseHeader(packet) // first, as the relay stamps over it
-			if take(s.id, packet) && s.heard.Swap(int64(now)) == 0 {
+			if take(from, packet) && s.heard.Swap(int64(now)) == 0 {
 				d.recognize(s, party{h.Seat, h.From.Slot()})
 			}
 		}
@@ -107,8 +107,8 @@ func (d *Desk) Open(now time.Duration, from netip.AddrPort, datagram []byte, tak
 
 // Seal puts a packet in an envelope, which uses buf's room, and says where to send it. It returns nil if the session is gone.
 func (d *Desk) Seal(buf []byte, to netip.AddrPort, packet []byte) (netip.AddrPort, []byte) {
-	if s := d.find(to); s != nil && s.id == to {
-		return s.seal(buf, packet)
+	if s := d.find(to); s != nil {
+		return to, s.seal(buf, packet)
 	}
 	return to, nil
 }

@@ -142,11 +142,11 @@ func (s *session) open(from netip.AddrPort, datagram []byte) []byte {
 	return plain[s.header.MarshalSize():]
 }
 
-func (s *session) seal(buf, packet []byte) (netip.AddrPort, []byte) {
+func (s *session) seal(buf, packet []byte) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.out == nil {
-		return s.at, nil
+		return nil
 	}
 	s.sent++
 	buf = append(buf[:0], 2<<6, payloadType)
@@ -154,7 +154,7 @@ func (s *session) seal(buf, packet []byte) (netip.AddrPort, []byte) {
 	buf = binary.BigEndian.AppendUint32(buf, s.sent*80) // each passes for 10 ms of sound
 	buf = append(binary.BigEndian.AppendUint32(buf, source), packet...)
 	sealed, _ := s.out.EncryptRTP(buf, buf, &s.header) // nil if it fails
-	return s.at, sealed
+	return sealed
 }
 
 func (s *session) ReadFrom(b []byte) (int, net.Addr, error) {

@@ -57,7 +57,7 @@ func (s *Server) totals() totals {
 	m := &s.meter
 	t := totals{
 		at: s.clock.now(), in: m.in.Load(), out: m.out.Load(), bytes: m.bytes.Load(),
-		lost:  m.dropped[stale].Load() + s.udp.overflows(),
+		lost:  m.dropped[stale].Load() + s.host.overflows(s.udp.overflows()) + s.host.unsent(),
 		timed: m.in.Load(), waited: time.Duration(m.waited.Load()),
 	}
 	if s.kernel != nil {
@@ -86,7 +86,8 @@ func (s *Server) drops() map[string]uint64 {
 	for why, name := range lossNames {
 		counts[name] += s.meter.dropped[why].Load()
 	}
-	counts["overflow"] += s.udp.overflows()
+	counts["overflow"] += s.host.overflows(s.udp.overflows())
+	counts["unsent"] += s.host.unsent()
 	if s.kernel != nil {
 		for name, n := range s.kernel.Counts().Drops {
 			counts[name] += n

@@ -67,6 +67,7 @@ type Server struct {
 	tls      *streams
 	web      *web // or nil
 	meter    meter
+	host     *host
 	events   eventCounts
 	identity atomic.Pointer[auth.Keys]
 	// listed is when a coordinator last took this relay's entry.
@@ -118,6 +119,7 @@ func Listen(c Config) (*Server, error) {
 	if s.kernel != nil {
 		c.Relay.Offload = s.kernel
 	}
+	s.host = openHost()
 	c.Relay.Events = s.events.tee(c.Relay.Events)
 	s.relay = relay.New(s.clock.now(), c.Relay)
 	return s, nil
@@ -187,6 +189,7 @@ func (s *Server) Run(ctx context.Context) {
 	<-ctx.Done()
 	s.udp.Close()
 	wg.Wait()
+	s.host.close()
 	if s.kernel != nil {
 		s.kernel.Close()
 	}

@@ -27,7 +27,7 @@ const (
 	unsentLimit = 2 * wire.MaxDatagram
 	// idleLimit closes a connection that has sent nothing authentic.
 	idleLimit = 2 * wire.LaneTimeout
-	// strangerLimit bounds the connections that hold no seat, and connectionsPerSeat the others.
+	// strangerLimit bounds the connections that have shown no ticket. connectionsPerSeat bounds the guests, and again those with a seat.
 	strangerLimit      = 1024
 	connectionsPerSeat = 2 * wire.MaxParties
 	// Besides a lane's first, there is one more connection for each seat, and spareStrands. Past that, lanes keep to one.
@@ -52,8 +52,8 @@ type streams struct {
 	holders map[berth]*lane
 	// strands counts the connections that are not their lane's first.
 	strands int
-	// strangers have yet to send a sealed packet from a seat.
-	strangers ration.Room[*net.TCPConn]
+	// strangers have yet to send anything authentic, and guests a sealed packet from a seat. Most guests keep us as a standby.
+	strangers, guests ration.Room[*net.TCPConn]
 }
 
 func newStreams(s *Server, l *net.TCPListener) *streams {
@@ -104,7 +104,7 @@ func (t *streams) serve(ctx context.Context) {
 		wg.Go(func() {
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			defer t.dismiss(conn)
-			t.carry(conn, sync.OnceFunc(func() { t.welcome(conn) }))
+			t.carry(conn, sync.OnceFunc(func() { t.receiveGuest(conn) }), sync.OnceFunc(func() { t.welcome(conn) }))
 		})
 	}
 }
@@ -123,10 +123,22 @@ func (t *streams) mayConnect(conn *net.TCPConn) bool {
 func (t *streams) receiveStranger(conn *net.TCPConn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.strangers.Add(t.server.clock.now(), conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), conn)
-	if t.strangers.Len() > strangerLimit {
-		first, _, _ := t.strangers.First()
-		t.strangers.Remove(first)
+	t.lodge(&t.strangers, strangerLimit, conn)
+}
+
+// receiveGuest moves a connection that has shown a ticket to a larger room.
+func (t *streams) receiveGuest(conn *net.TCPConn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.strangers.Remove(conn)
+	t.lodge(&t.guests, strangerLimit+connectionsPerSeat*t.server.config.Relay.Capacity, conn)
+}
+
+func (t *streams) lodge(room *ration.Room[*net.TCPConn], limit int, conn *net.TCPConn) {
+	room.Add(t.server.clock.now(), conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), conn)
+	if room.Len() > limit {
+		first, _, _ := room.First()
+		room.Remove(first)
 		first.Close()
 	}
 }
@@ -135,8 +147,9 @@ func (t *streams) receiveStranger(conn *net.TCPConn) {
 func (t *streams) welcome(conn *net.TCPConn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.open) <= strangerLimit+connectionsPerSeat*t.server.config.Relay.Capacity {
+	if len(t.open)-t.guests.Len() <= strangerLimit+connectionsPerSeat*t.server.config.Relay.Capacity {
 		t.strangers.Remove(conn)
+		t.guests.Remove(conn)
 	}
 }
 
@@ -144,9 +157,10 @@ func (t *streams) dismiss(conn *net.TCPConn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.strangers.Remove(conn)
+	t.guests.Remove(conn)
 }
 
-func (t *streams) carry(tcp *net.TCPConn, known func()) {
+func (t *streams) carry(tcp *net.TCPConn, shown, known func()) {
 	defer tcp.Close()
 	_ = setOption(tcp, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) // without it, only slower
 	raw := &wakefulConn{Conn: tcp, clock: &t.server.clock, stops: t.server.clock.pulse()}
@@ -168,6 +182,7 @@ func (t *streams) carry(tcp *net.TCPConn, known func()) {
 	if l == nil {
 		return
 	} else if l != own {
+		shown()
 		known()
 		tcp.SetDeadline(time.Time{})
 		defer context.AfterFunc(l.life, func() { tcp.Close() })()
@@ -184,7 +199,7 @@ func (t *streams) carry(tcp *net.TCPConn, known func()) {
 		packet, err = in.Next()
 	}
 	for extended := t.server.clock.now(); err == nil; packet, err = in.Next() {
-		if now := t.server.clock.now(); t.take(now, l, packet, raw.stale, known) && now-extended > time.Second {
+		if now := t.server.clock.now(); t.take(now, l, packet, raw.stale, shown, known) && now-extended > time.Second {
 			extended = now
 			l.first.SetDeadline(time.Now().Add(idleLimit))
 		}
@@ -243,7 +258,7 @@ func (t *streams) hold(l *lane, p berth) {
 }
 
 // take hands a packet to the relay, and reports whether it was kept.
-func (t *streams) take(now time.Duration, l *lane, packet []byte, old bool, known func()) bool {
+func (t *streams) take(now time.Duration, l *lane, packet []byte, old bool, shown, known func()) bool {
 	s := t.server
 	if old {
 		s.meter.drop(stale, 1)
@@ -254,6 +269,7 @@ func (t *streams) take(now time.Duration, l *lane, packet []byte, old bool, know
 	if s.relay.Receive(now, relay.Peer{Addr: l.from, TLS: true, Browser: t.browsers}, packet, s.send) != relay.Kept {
 		return false
 	}
+	shown()
 	// Anyone who has seen a Ping can repeat it, and one ticket can Join on any number of connections.
 	if h.Type.Sealed() && l.seeking.CompareAndSwap(true, false) {
 		known()

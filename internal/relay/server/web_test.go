@@ -31,6 +31,7 @@ func TestABrowserKeepsItsSeatAtANewAddress(t *testing.T) {
 	r := loopbackRig(t)
 	native, c := r.seated(1, 0), r.caller(1, wire.NewLane(1, 0), 1).inBrowser().join()
 	r.must(c.conn.(*browser).move(c))
+	c.join() // as a Notice tells any party that has moved
 	c.reach(wire.Media, 100, native)
 	native.reach(wire.Media, 100, c)
 }
