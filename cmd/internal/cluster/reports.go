@@ -103,7 +103,7 @@ func checkReportID(_ *cobra.Command, args []string) error {
 	if err := report.CheckName("call", call); err != nil || !hasParty {
 		return err
 	}
-	return report.CheckName("party", party)
+	return report.CheckName("report", party) // which may end in a stay's number, as no party's name does
 }
 
 func (r *reportReader) get(ctx context.Context, args []string) error {
