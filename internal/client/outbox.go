@@ -22,7 +22,7 @@ import (
 const (
 	deviceFile    = "device"
 	pendingSuffix = ".report"
-	// refusedSuffix marks what will never be acknowledged. It is kept for a person to look at.
+	// refusedSuffix marks what every coordinator has refused. It is kept for a person to look at, and perhaps to send again.
 	refusedSuffix = ".refused"
 	// flushers bounds the requests to one cluster from a device that comes back with many reports.
 	flushers = 8
@@ -71,12 +71,20 @@ func (o Outbox) Send(ctx context.Context, c *Client, l Letter) (report.Report, e
 		err = c.Deliver(ctx, l.Coordinators, l.Token, l.Report)
 	}
 	// Should any of this fail, the letter is only sent again.
-	if Final(err) && l.path != "" {
-		durable.Rename(l.path, l.path+refusedSuffix) // with its token, without which it could never be sent again
-	} else if err == nil {
+	if err == nil || Final(err) && l.setAside() {
 		os.Remove(l.path)
 	}
 	return l.Report, err
+}
+
+// setAside keeps a letter that was refused, and reports whether it could. The token may still let someone into the call, but
+// nothing can be sent again without it. So it is kept only with a sound report, whose refusal may have been the cluster's fault.
+func (l Letter) setAside() bool {
+	if l.Report.Check() != nil {
+		l.Token = ""
+	}
+	b, _ := json.Marshal(l)
+	return l.path != "" && durable.WriteFile(l.path+refusedSuffix, b) == nil
 }
 
 // conflict reports whether another report is stored under an ID.
