@@ -15,8 +15,8 @@ import (
 // ErrCorrupt is returned for bytes that this package did not write.
 var ErrCorrupt = errors.New("corrupt report data")
 
-// format starts every command and page, so that it can be changed one day.
-const format = 3
+// format starts every command, so that it can be changed one day. A page starts with pageFormat, or with format if it is from before jumps were noted.
+const format, pageFormat = 3, 4
 
 // maxUnpacked is far above any batch or page.
 const maxUnpacked = 16 << 20
@@ -47,12 +47,16 @@ func appendBytes[T string | []byte](b []byte, s T) []byte {
 }
 
 func appendSummary(b []byte, s Summary) []byte {
-	return appendNumbers(b, s.Cluster, s.Applied, uint64(s.Now), uint64(s.Forgotten), uint64(s.Expired), uint64(s.Sealed), uint64(s.Last),
-		uint64(s.JumpedAt), uint64(s.JumpedTo))
+	return appendNumbers(b, s.Cluster, s.Applied, uint64(s.Now), uint64(s.Forgotten), uint64(s.Expired), uint64(s.Sealed), uint64(s.Last))
+}
+
+func appendJump(b []byte, s Summary) []byte {
+	return appendNumbers(b, uint64(s.JumpedAt), uint64(s.JumpedTo))
 }
 
 func appendState(b []byte, s State) []byte {
-	return appendNumbers(appendSummary(b, s.Summary), uint64(s.Files), uint64(s.Records), uint64(s.Until), uint64(s.Dropped), uint64(s.Indexed))
+	b = appendNumbers(appendSummary(b, s.Summary), uint64(s.Files), uint64(s.Records), uint64(s.Until), uint64(s.Dropped), uint64(s.Indexed))
+	return appendJump(b, s.Summary)
 }
 
 // appendJSON is for manifests, which are few, and have nothing that cannot be marshalled.
@@ -94,11 +98,17 @@ func (d *decoder) bytes() (b []byte) {
 func (d *decoder) position() Position { return Position(d.number()) }
 
 func (d *decoder) summary() Summary {
-	return Summary{d.number(), d.number(), int64(d.number()), int64(d.number()), d.position(), d.position(), d.position(), d.position(), int64(d.number())}
+	return Summary{d.number(), d.number(), int64(d.number()), int64(d.number()), d.position(), d.position(), d.position(), 0, 0}
 }
 
+func (d *decoder) jump(s *Summary) { s.JumpedAt, s.JumpedTo = d.position(), int64(d.number()) }
+
 func (d *decoder) state() State {
-	return State{d.summary(), d.position(), d.position(), int64(d.number()), d.position(), d.position()}
+	s := State{d.summary(), d.position(), d.position(), int64(d.number()), d.position(), d.position()}
+	if len(d.rest) > 0 { // or the disk is from before jumps were noted
+		d.jump(&s.Summary)
+	}
+	return s
 }
 
 func (d *decoder) json(into any) {
@@ -170,11 +180,11 @@ func (p Page) Encode() []byte {
 	for _, r := range p.Records {
 		size += len(r.ID) + len(r.Body) + 2*binary.MaxVarintLen64
 	}
-	plain := appendJSON(appendSummary(make([]byte, 0, size), p.Summary), p.Files)
+	plain := appendJSON(appendJump(appendSummary(make([]byte, 0, size), p.Summary), p.Summary), p.Files)
 	for _, r := range p.Records {
 		plain = appendRecord(appendNumbers(plain, uint64(r.Position)), r)
 	}
-	b := packer().EncodeAll(plain, appendNumbers(make([]byte, frameHeader, frameHeader+size/4), format))
+	b := packer().EncodeAll(plain, appendNumbers(make([]byte, frameHeader, frameHeader+size/4), pageFormat))
 	binary.BigEndian.PutUint32(b, uint32(len(b)-frameHeader))
 	binary.BigEndian.PutUint32(b[4:], crc32.ChecksumIEEE(b[frameHeader:]))
 	return b
@@ -191,11 +201,16 @@ func ReadPage(r io.Reader) (Page, error) {
 		return Page{}, err
 	}
 	d := decoder{rest: body.Bytes()}
-	if crc32.ChecksumIEEE(d.rest) != binary.BigEndian.Uint32(header[4:]) || d.number() != format {
+	sum := crc32.ChecksumIEEE(d.rest)
+	version := d.number()
+	if sum != binary.BigEndian.Uint32(header[4:]) || version != format && version != pageFormat {
 		return Page{}, ErrCorrupt
 	}
 	d.unpack()
 	p := Page{Summary: d.summary()}
+	if version == pageFormat {
+		d.jump(&p.Summary)
+	}
 	for d.json(&p.Files); len(d.rest) > 0; {
 		p.Records = append(p.Records, d.record(d.position()))
 	}
