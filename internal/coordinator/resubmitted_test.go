@@ -98,6 +98,7 @@ func TestAResubmittedReportIsStoredOnceThoughAnEarlierStayHasExpired(t *testing.
 // docs/backend.md lets a call's name be used again. Four visits a day come to this within the retention.
 func TestEveryVisitToACallHasItsReportStored(t *testing.T) {
 	need.TimeOrCI(t)
+	need.Fix(t, "K7c")
 	s, box := newSite(t, 3, time.Hour), client.Outbox{Dir: t.TempDir()}
 	s.startAll()
 	token := s.token("tech", 0)

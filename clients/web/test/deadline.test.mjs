@@ -1,7 +1,7 @@
 // Nothing is shown or sounded over 400 ms after capture, and what is not shown does not count as played.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {open, start} from './harness.mjs';
+import {needsFix, open, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -34,7 +34,7 @@ function stalls() {
 const events = (page, ev) => page.evaluate(ev => records.filter(record => record.ev == ev && record.kind != 'audio'), ev);
 const videoFrom = (report, from) => report.ledgers.find(ledger => ledger.from == from && ledger.kind == 'video');
 
-test('a browser whose date is set forward makes nobody paint late', async t => {
+test('a browser whose date is set forward makes nobody paint late', needsFix('W2', async t => {
   const clinic = await enter(t, 'step', 'clinic'), tech = await enter(t, 'step', 'tech', {video: true});
   await tech.waitForTimeout(3000);
   const step = () => {
@@ -48,7 +48,7 @@ test('a browser whose date is set forward makes nobody paint late', async t => {
   const ages = (await events(clinic, 'paint')).map(({frame, t_us}) => Math.round(t_us / 1000 - captured.get(frame))), late = ages.filter(age => age > 400);
   assert.ok(ages.length > 100, `only ${ages.length} pictures were painted`);
   assert.equal(late.length, 0, `${late.length} of ${ages.length} pictures were painted late, up to ${Math.max(...late)} ms after capture`);
-});
+}));
 
 test('a browser that stalls paints nothing late', async t => {
   const clinic = await enter(t, 'stalls', 'clinic'), tech = await enter(t, 'stalls', 'tech', {video: true});

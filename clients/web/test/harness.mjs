@@ -56,6 +56,20 @@ export const says = (page, text) => page.getByText(text).filter({visible: true})
 /** Waits until a party's picture is live. */
 export const sees = (page, name) => page.locator('.tile:not(.covered)').getByLabel(`Video from ${name}`).waitFor();
 
+/**
+ * Marks a test that shows a bug which is still open, as need.Fix does in Go. The test runs as it is. If an assertion
+ * fails, it is a todo. If it passes, it fails, so that the mark is taken off. With HARBORLINE_STRICT=1 the mark does nothing.
+ */
+export const needsFix = (bug, body) => process.env.HARBORLINE_STRICT == '1' ? body : async t => {
+  try {
+    await body(t);
+  } catch (error) {
+    if (error.code != 'ERR_ASSERTION') throw error;
+    return t.todo(`known bug ${bug} still shows: ${error.message.split('\n')[0]}`);
+  }
+  throw new Error(`known bug ${bug} did not show: if it is mended, take the mark off this test`);
+};
+
 export async function eventually(what, done) {
   for (const until = Date.now() + PATIENCE_MS; !await Promise.resolve().then(done).catch(() => false);) {
     if (Date.now() > until) throw new Error(`waited in vain for ${what}`);

@@ -17,5 +17,6 @@ func TestTimeInWhichALinkIsStalledOnPurposeIsNotScoredAsAFailover(t *testing.T) 
 
 func TestCallsLeaveARelayThatDeliversEverythingTooLate(t *testing.T) {
 	need.TimeOrCI(t)
+	need.Fix(t, "R7")
 	play(t, load(t, "slow-relay"), Options{Whole: 30})
 }

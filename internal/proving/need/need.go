@@ -45,11 +45,14 @@ func Program(t testing.TB, name string) string {
 	return path
 }
 
+// lacking begins the complaint of a test that CI cannot run.
+const lacking = "this test needs"
+
 // That is for any other need.
 func That(t testing.TB, met bool, what string) {
 	t.Helper()
 	if !met && inCI() {
-		t.Fatal("needs", what)
+		t.Fatal(lacking, what)
 	} else if !met {
 		t.Skip("needs", what)
 	}

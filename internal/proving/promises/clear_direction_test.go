@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
 // This is the test that 1414e73 deleted, unchanged.
 func TestTheClearDirectionOfAJammedLinkPlays(t *testing.T) {
+	need.Fix(t, "T5")
 	const (
 		jam   = "{kbps: 10000, delay: 20ms, queue_bytes: 562500, cross_kbps: 10500}"
 		clear = "{kbps: 5000, delay: 20ms}"

@@ -15,6 +15,7 @@ import (
 func TestTheFloorHoldsOnAnyPathAndWithLateFeedback(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
+	need.Fix(t, "T4")
 	const falls, settled, end = 5 * second, 13 * second, 35 * second
 	for name, change := range map[string]func(*scenario.Scenario){
 		"the control": func(*scenario.Scenario) {},

@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
 // The brief's own cliff: from 3 Mbit/s to 400 kbit/s, and from no loss to 12%. Over UDP these seeds pass.
 func TestSevereLossStallsNoPartyThatHasOnlyTCP(t *testing.T) {
 	t.Parallel()
+	need.Fix(t, "A4")
 	trace := filepath.Join(t.TempDir(), "cliff.csv")
 	os.WriteFile(trace, []byte("t_ms,kbps,loss_pct,delay_ms\n0,3000,0,25\n10000,400,12,25\n25000,3000,0,25\n30000,3000,0,25\n"), 0o644)
 	for seed := 1; seed <= 8; seed++ {

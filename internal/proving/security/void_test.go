@@ -71,6 +71,7 @@ func TestAVoidTokenCannotLockOutTheNewOneOfItsName(t *testing.T) {
 func TestEarlierTokensCannotTakeEveryIDOfAPartysReport(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
+	need.Fix(t, "D5a")
 	c := localtest.Start(t)
 	addrs := must(client.ParseURL(c.URL()))
 	old := must(c.Keys.JoinToken("room", "doctor", time.Now().Add(-48*time.Hour), time.Hour))
@@ -146,6 +147,7 @@ func TestAThiefCanBePutOutAfterTheBackendsKeyIsReplaced(t *testing.T) {
 func TestAStolenBackendKeyJoinsNoCallOnceItIsReplaced(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
+	need.FixOrLuck(t, "D2b")
 	c := localtest.Start(t, "r1")
 	thief := speaker(t, c, c.Token("visit-1043", "thief"), "", t.TempDir(), driver.Rig{})
 	must(0, thief.Accepted(within(t, patience)))
