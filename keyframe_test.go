@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // awaitKey reads for a while, and reports whether a key frame came, and how many other pictures.
@@ -26,6 +27,7 @@ func awaitKey(t *testing.T, call *harborline.Call, within time.Duration) (came b
 
 // Reports come every 25 ms and pictures every 33, so two reports often fall between two orders.
 func TestEveryRequestForAKeyFrameBringsOne(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	cluster := localtest.Start(t, "a")
 	viewer := clinic

@@ -6,11 +6,13 @@ import (
 
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // Three parties are muted, with their cameras off, for the ticks of five minutes. They are written at
 // eight times the speed, to keep the test short. All get their verdicts at once, at the hang-up.
 func TestAListenerThatIsSecondsBehindMissesNoVerdictAndNoMessage(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	cluster := localtest.Start(t, "a")
 	viewer := clinic

@@ -9,10 +9,12 @@ import (
 
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // docs/reports.md: "Rename such a *.refused file back to *.report to have it sent again."
 func TestARefusedReportIsSentAgainOnceItIsRenamed(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	cluster, outbox := localtest.Start(t, "a"), t.TempDir()
 	call := caller{name: "tech", options: harborline.Options{Outbox: outbox}}.join(t, cluster)

@@ -6,9 +6,11 @@ import (
 
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func TestACameraThatIsOffIsNotReportedAsAFreeze(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	cluster := localtest.Start(t, "a")
 	viewer := clinic

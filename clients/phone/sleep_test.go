@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // sleep makes it as if the device had slept since the library was loaded: the date has moved on, and Go's
@@ -22,6 +23,7 @@ func sleep(t *testing.T, d time.Duration) {
 }
 
 func TestAPhoneThatSleptBeforeTheCallIsStillHeard(t *testing.T) {
+	need.TimeOrCI(t)
 	cluster := localtest.Start(t, "a")
 	for _, slept := range []time.Duration{0, time.Second, time.Hour} {
 		t.Run(slept.String(), func(t *testing.T) {

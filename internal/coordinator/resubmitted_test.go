@@ -16,6 +16,7 @@ import (
 
 // It follows docs/reports.md. The cause of the refusal here is a flag, which is then put right.
 func TestARefusedReportIsSentAgainOnceItIsRenamed(t *testing.T) {
+	need.TimeOrCI(t)
 	s, box := newSite(t, 1, time.Minute), client.Outbox{Dir: t.TempDir()}
 	s.startAll()
 	letter, err := box.Put(s.addrs, s.token("tech", 2*time.Minute), report.Report{Call: "c1", Party: "tech", Started: time.Now()})

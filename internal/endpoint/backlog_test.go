@@ -8,10 +8,12 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // Each party sends a file as fast as Send takes it, from when it has met another. Dialling together makes some change slots.
 func TestEveryMessageThatSendTookOutlastsAChangeOfSlots(t *testing.T) {
+	need.Time(t)
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

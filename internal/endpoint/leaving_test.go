@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // filed runs the world, and returns each device's report as it first stood, which is the one that a driver submits.
@@ -68,6 +69,7 @@ func TestPartiesThatNeverMeetCountOnlyTheTimeThatBothWereThere(t *testing.T) {
 }
 
 func TestAPartyThatCrashedDoesNotStopTheOthersMessagesForGood(t *testing.T) {
+	need.Time(t)
 	w := newWorld(t, 1)
 	in := w.gather(three...)
 	in[2].off = true

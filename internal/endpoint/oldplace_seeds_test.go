@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // TestAnOldPlaceCannotPutOutTheDeviceThatIsInTheCall tries each trouble on one seed, and so on one order of slots.
 // One place under a party's name is enough if it is also in the slot of the only peer that could vouch for that party.
 func TestOneOldPlacePutsNobodyOutWhicheverSlotsThePartiesDrew(t *testing.T) {
+	need.Time(t)
 	for _, trouble := range []string{"all well", "one restarted"} {
 		for seed := range uint64(40) {
 			t.Run(fmt.Sprint(trouble, ", seed ", seed), func(t *testing.T) {

@@ -4,10 +4,13 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // Three of five are down, and the name of one of them now leads to a living node, as when an address is given out again.
 func TestANodeThatAnswersAtAnothersAddressIsNotCountedTwice(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	r := newRig(t, 5)
 	r.start(0, 1, 2, 3, 4)

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/s3test"
 )
 
 // While one node is out, a restarted leader knows two clocks, and dates reports by the later.
 func TestOneReportThatWasDatedAheadDoesNotStopSealingAndExpiry(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	const retention = 4 * time.Second
 	r := newRig(t, 1)

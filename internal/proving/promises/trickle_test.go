@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
 // At 5 s a link with a deep buffer becomes too thin for any media. What was sent before that was known has drained by the
 // end of the call, so only our own reports, signs of life and the relays' notices can be keeping the count in the queue.
 func TestLedgersSettleOnALinkThatIsTooThinForOurOwnSignsOfLife(t *testing.T) {
+	need.Time(t)
 	for _, kbps := range []int{20, 40} {
 		thin, free := fmt.Sprintf("{trace: testdata/falls-to-%d.csv, queue_bytes: 500000}", kbps), "{kbps: 1000, delay: 25ms}"
 		for way, link := range map[string][2]string{"up": {thin, free}, "down": {free, thin}} {

@@ -22,6 +22,7 @@ func (r *rig) admitsNewCalls() bool {
 
 // A stranger needs no ticket for this, and may forge its address. Only the test's raw socket needs root.
 func TestAFewPacketsWithBadChecksumsDoNotShutARelay(t *testing.T) {
+	need.TimeOrCI(t)
 	need.Root(t)
 	onEveryPath(t, func(r *rig) {
 		if r.addr.Addr().Is6() {
