@@ -18,8 +18,8 @@ import (
 const (
 	// wholeCalls is how many of a fleet's calls are whole endpoints at full scale.
 	wholeCalls = 200
-	// fleetMemory has the collector work harder before a full-scale run reaches 16 GB.
-	fleetMemory = 14<<30 + 1<<29
+	// fleetMemory has the collector work harder before a full-scale run reaches 16 GB, or all that 32 bits can count.
+	fleetMemory = min(14<<30+1<<29, math.MaxInt)
 	// tightPercent is GOGC for a fleet that needs all of that. The limit alone comes too late: garbage
 	// that is let pile up while calls dial leaves holes among them, which are never filled or given back.
 	tightPercent = 15

@@ -18,7 +18,7 @@ import (
 // After a restore no coordinator has a cursor, and the outboxes empty into the store as soon as it opens.
 func TestEveryReportIsToldThoughEveryDiskIsNew(t *testing.T) {
 	need.TimeOrCI(t)
-	const burst = 2500 * int(followEvery) / int(time.Second)
+	const burst = int(2500 * followEvery / time.Second)
 	r := newRig(t, nil)
 	s, err := Open(r.config)
 	if err != nil {

@@ -78,10 +78,10 @@ func TestFlappingRelayIsTakenBackMoreSlowlyEachTime(t *testing.T) {
 func TestNonsenseCannotAttractTheFleet(t *testing.T) {
 	for name, load := range map[string]Load{
 		"boast":          {Capacity: MaxCapacity, Health: 1},
-		"negative calls": {Capacity: 5000, Calls: -1 << 40, Health: 1},
+		"negative calls": {Capacity: 5000, Calls: max(-1<<40, math.MinInt), Health: 1},
 		"health over 1":  {Capacity: 5000, Health: 1e9},
 		"health NaN":     {Capacity: 5000, Health: math.NaN()},
-		"reserve":        {Capacity: 5000, Reserve: -1 << 40, Health: 1},
+		"reserve":        {Capacity: 5000, Reserve: max(-1<<40, math.MinInt), Health: 1},
 	} {
 		relays := regionOf("eu", 20, 2500)
 		relays[0].Load = load

@@ -63,7 +63,7 @@ func someRecords(count int) (records []archive.Record) {
 		if n == 2 {
 			body = append([]byte(`{"of_the_future":1,`), body[1:]...)
 		}
-		records = append(records, archive.Record{Position: archive.Position(n + 7), Stored: int64(1e12 + n), ID: r.ID(), Body: body})
+		records = append(records, archive.Record{Position: archive.Position(n + 7), Stored: 1e12 + int64(n), ID: r.ID(), Body: body})
 	}
 	return records
 }
