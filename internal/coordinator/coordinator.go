@@ -120,10 +120,8 @@ func Run(ctx context.Context, c Config) error {
 	defer s.asker.Close()
 	s.door, s.limits, s.log = newDoor(cmp.Or(c.MaxConnections, DefaultMaxConnections)), newLimits(), c.Log
 	s.lobby = newLobby(c.Keys, c.Distances, s.tell)
-	if err := s.lobby.recall(filepath.Join(c.Store.Dir, "places.jsonl")); err != nil {
-		c.Log.Error("cannot keep who is in which call, and will forget that at the next restart", "err", err)
-	}
-	defer s.lobby.places.Close()
+	places := filepath.Join(c.Store.Dir, placesFile)
+	s.lobby.recall(places)
 	if s.removals, err = removals.Open(filepath.Join(c.Store.Dir, removalsFile), s.lobby.remove); err != nil {
 		c.Log.Error("cannot read the removals, and will copy them from the other coordinators", "err", err)
 	}
@@ -138,6 +136,7 @@ func Run(ctx context.Context, c Config) error {
 	defer running.Wait()
 	defer stop()
 	running.Go(func() { s.followTrust(background) })
+	running.Go(func() { s.lobby.savePlaces(background, places, c.Log) })
 	for id, addr := range s.peers {
 		if id != s.id {
 			running.Go(func() { s.followRemovals(background, addr, s.id, s.removals.Add) })

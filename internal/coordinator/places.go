@@ -2,37 +2,77 @@ package coordinator
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
+	"log/slog"
 	"os"
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
-	"github.com/harborline/harborline/internal/sys/durable"
 )
 
-// recall gives the desk the newest line of each call in a file, and opens that for more. Lines are not synced: they only have to outlive the process.
-func (l *lobby) recall(path string) (err error) {
-	text, _ := os.ReadFile(path)
+const (
+	// A file of places that has grown to mostPlaceBytes takes the place of the older one. That is about 50,000 calls.
+	placesFile, olderSuffix, mostPlaceBytes = "places.jsonl", ".older", 64 << 20
+	// mostUnsaved changes may wait for a slow disk. Any more are forgotten at the next restart.
+	mostUnsaved = 16_384
+)
+
+// recall gives the desk the newest line of each call in the files.
+func (l *lobby) recall(path string) {
 	newest := map[string]desk.Kept{}
-	for line := range bytes.Lines(text) {
-		var k desk.Kept
-		if json.Unmarshal(line, &k) == nil {
-			newest[k.Call] = k
+	for _, name := range []string{path + olderSuffix, path} {
+		text, _ := os.ReadFile(name)
+		for line := range bytes.Lines(text) {
+			var k desk.Kept
+			if json.Unmarshal(line, &k) == nil {
+				newest[k.Call] = k
+			}
 		}
 	}
-	var live bytes.Buffer
 	for _, k := range newest {
-		if l.desk.Recall(l.now(), k) {
-			json.NewEncoder(&live).Encode(k)
-		}
+		l.desk.Recall(l.now(), k)
 	}
-	if err = durable.WriteFile(path, live.Bytes()); err == nil {
-		l.places, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	}
-	return err
 }
 
+// keep is called under the lobby's lock, so it must not wait for the disk: Hellos and removals go on when that hangs.
 func (l *lobby) keep(k desk.Kept) {
-	if l.places != nil {
-		json.NewEncoder(l.places).Encode(k)
+	select {
+	case l.unsaved <- &k:
+	default:
 	}
+}
+
+// savePlaces writes what keep is given, until ctx ends. Lines are not synced: they only have to outlive the process.
+func (l *lobby) savePlaces(ctx context.Context, path string, log *slog.Logger) {
+	for failing := false; ctx.Err() == nil || len(l.unsaved) > 0; {
+		select {
+		case <-ctx.Done():
+		case first := <-l.unsaved:
+			text := bytes.NewBufferString("\n") // in case the last line was torn
+			json.NewEncoder(text).Encode(first)
+			for range len(l.unsaved) {
+				json.NewEncoder(text).Encode(<-l.unsaved)
+			}
+			err := appendPlaces(path, text.Bytes())
+			if err != nil && !failing {
+				log.Error("cannot keep who is in which call, and will forget that at the next restart", "err", err)
+			}
+			failing = err != nil
+		}
+	}
+}
+
+func appendPlaces(path string, text []byte) error {
+	if info, err := os.Stat(path); err == nil && info.Size() >= mostPlaceBytes {
+		if err := os.Rename(path, path+olderSuffix); err != nil {
+			return err
+		}
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(text)
+	return errors.Join(err, f.Close())
 }
