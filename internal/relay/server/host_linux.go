@@ -47,6 +47,9 @@ func openHost() *host {
 func (h *host) overflows(dropped uint64) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if len(h.snmp) == 0 { // too many is better than none
+		return dropped
+	}
 	var full uint64
 	for _, f := range h.snmp {
 		var buf [16 << 10]byte
