@@ -103,7 +103,10 @@ func checkReportID(_ *cobra.Command, args []string) error {
 	if err := report.CheckName("call", call); err != nil || !hasParty {
 		return err
 	}
-	return report.CheckName("report", party) // which may end in a stay's number, as no party's name does
+	if i := strings.LastIndexByte(party, '.'); i > 0 && report.Owns(call, party[:i], args[0]) {
+		party = party[:i] // the rest numbers a later stay
+	}
+	return report.CheckName("party", party)
 }
 
 func (r *reportReader) get(ctx context.Context, args []string) error {
