@@ -38,7 +38,8 @@ func layOut(t *testing.T, size int, retention time.Duration) *site {
 	s.operator, _ = s.keys.OperatorToken("test", time.Now(), time.Hour)
 	s.Client = client.New(s.keys.Pin, nil)
 	for id, addr := range addrs {
-		s.configs = append(s.configs, Config{Listen: addr, Keys: s.keys, Log: slog.New(slog.DiscardHandler), Store: reports.Config{
+		own, _ := auth.Load(dir, auth.Coordinator) // each reloads its keys as it runs
+		s.configs = append(s.configs, Config{Listen: addr, Keys: own, Log: slog.New(slog.DiscardHandler), Store: reports.Config{
 			Peers: addrs, ID: id, Dir: fmt.Sprint(dir, "/", id), Bootstrap: true, Retention: retention,
 		}})
 	}
