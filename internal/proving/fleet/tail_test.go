@@ -9,14 +9,14 @@ import (
 
 // In each, one party's link stalls for 2 s, and the other's begins to just before that ends. No failover is late.
 func TestTimeInWhichALinkIsStalledOnPurposeIsNotScoredAsAFailover(t *testing.T) {
-	need.TimeOrCI(t)
+	need.Time(t)
 	for _, seed := range []uint64{780420, 781070} {
 		play(t, invent.Fleet(seed), Options{})
 	}
 }
 
 func TestCallsLeaveARelayThatDeliversEverythingTooLate(t *testing.T) {
-	need.TimeOrCI(t)
+	need.Time(t)
 	need.Fix(t, "R7")
 	play(t, load(t, "slow-relay"), Options{Whole: 30})
 }
