@@ -1,0 +1,119 @@
+package reports
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/s3test"
+)
+
+func TestOneDamagedIndexDoesNotKeepARestoredStoreShut(t *testing.T) {
+	need.TimeOrCI(t)
+	r, storage := sealing(t, time.Hour)
+	r.submit(0, 5)
+	r.allSealed(storage)
+	// Nothing reads it while the nodes have their disks, so nobody knows.
+	storage.Write("_index/"+strings.TrimSuffix(storage.Files()[0], ".parquet"), nil)
+	r.answersAsEver(1)
+
+	var backup bytes.Buffer
+	r.eventually(func(ctx context.Context) error { return r.node(0).Backup(ctx, &backup) })
+	r.wipe(0, 1, 2)
+	_, err := Restore(r.configs[0].Dir, 3, &backup)
+	r.must(err)
+	r.start(0, 1, 2)
+	r.eventually(func(ctx context.Context) error {
+		_, err := r.node(0).Submit(ctx, submission("new/call"))
+		return err
+	})
+	r.answersAsEver(1)
+}
+
+// Every machine is put back from a snapshot. The bucket then has the only copy of what was sealed since.
+func TestAClusterThatIsPutBackFromSnapshotsDeletesNoSealedReport(t *testing.T) {
+	need.TimeOrCI(t)
+	r, storage := sealing(t, time.Hour)
+	r.submit(0, 5)
+	r.allSealed(storage)
+	r.stop(0, 1, 2)
+	images := t.TempDir()
+	for i, c := range r.configs {
+		r.must(os.CopyFS(fmt.Sprint(images, "/", i), os.DirFS(c.Dir)))
+	}
+	r.start(0, 1, 2)
+	for range 3 {
+		r.submit(0, 5)
+		r.allSealed(storage)
+	}
+	files := storage.Files()
+
+	r.wipe(0, 1, 2)
+	for i, c := range r.configs {
+		r.must(os.CopyFS(c.Dir, os.DirFS(fmt.Sprint(images, "/", i))))
+	}
+	r.start(0, 1, 2)
+	r.submit(0, 20)
+	r.eventually(func(context.Context) error {
+		if s := r.node(r.leader()).disk.archive.State(); s.Sealed < 25 {
+			return fmt.Errorf("not sealed yet: %+v", s)
+		}
+		return nil
+	})
+	r.must(r.configs[0].Bucket.Sweep(t.Context(), r.node(r.leader()).unwanted))
+	left := storage.Files()
+	if gone := slices.DeleteFunc(slices.Clone(files), func(name string) bool { return slices.Contains(left, name) }); len(gone) > 0 {
+		t.Errorf("%d of %d files were deleted long before they expired: %v", len(gone), len(files), gone)
+	}
+}
+
+// Two tokens file all that they may. The bucket is in another region, as it is for two coordinators of three.
+func TestOneCallsLargeReportsLeaveItsNeighboursAndTheListingReadable(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	const period, roundTrip = 10 * time.Second, 120 * time.Millisecond
+	r, storage := newRig(t, 1), s3test.Start(t, nil)
+	r.useStorage(storage, time.Hour)
+	r.configs[0].SealAfter = period
+	r.start(0)
+	r.leader()
+	time.Sleep(time.Until(time.Now().Truncate(period).Add(period))) // so that one file holds them all
+	for _, party := range []string{"a", "b"} {
+		// Parquet cannot hold such a date, so each is kept twice over.
+		for rep := (report.Report{Call: "large", Party: party, Started: time.Now().AddDate(300, 0, 0).UTC()}); rep.Stay <= report.MaxStay; rep = rep.Next() {
+			noise := make([]byte, (report.MaxSize-200)*3/4)
+			rand.Read(noise)
+			rep.Region = base64.StdEncoding.EncodeToString(noise)
+			body, _ := json.Marshal(rep)
+			r.must(rep.Check())
+			r.eventually(func(ctx context.Context) error {
+				_, err := r.node(0).Submit(ctx, archive.Submission{ID: rep.ID(), Born: time.Now().UnixMilli(), Body: body})
+				return err
+			})
+			r.acked = append(r.acked, rep.ID())
+		}
+	}
+	r.submit(0, 1)
+	r.allSealed(storage)
+	storage.Harm(func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+		time.Sleep(roundTrip)
+		next.ServeHTTP(w, req)
+	})
+	_, get := r.node(0).Get(t.Context(), r.acked[len(r.acked)-1])
+	_, list := r.node(0).Page(t.Context(), 0)
+	if get != nil || list != nil {
+		t.Errorf("another call's report: %v\nthe listing: %v", get, list)
+	}
+}
