@@ -66,6 +66,7 @@ type Keys struct {
 	Tickets []ticket.RelayKey
 
 	dir               string
+	generations       []uint8 // of Tickets
 	cert              tls.Certificate
 	ca                *x509.Certificate
 	caKey             *ecdsa.PrivateKey

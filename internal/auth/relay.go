@@ -73,6 +73,8 @@ type Credentials struct {
 	Certificate []byte `json:"certificate"`
 	// Tickets has a key for each generation of the fleet key.
 	Tickets []ticket.RelayKey `json:"tickets"`
+	// Generations has their ids, oldest first.
+	Generations []uint8 `json:"generations,omitempty"`
 }
 
 // Certify is how a coordinator's keys vouch for a relay's public key, in PKIX form.
@@ -86,6 +88,7 @@ func (k *Keys) Certify(g Grant, publicKey []byte, now time.Time) (c Credentials,
 	}
 	for _, generation := range k.Generations {
 		c.Tickets = append(c.Tickets, ticket.NewFleetKey(generation.Fleet).For(g.ID))
+		c.Generations = append(c.Generations, generation.ID)
 	}
 	template := nodeTemplate(Relay, now.Add(IdentityLife))
 	template.URIs = []*url.URL{g.uri()}
@@ -112,6 +115,21 @@ func (k *Keys) Renew(ask func(publicKey []byte) (Credentials, error)) (*Keys, er
 	return fresh, err
 }
 
+// Succeeds says why a renewal must not take the place of a relay's identity, if it must not.
+// The coordinator that made it may have a wrong date, or have missed a rotation.
+func (k *Keys) Succeeds(old *Keys, now time.Time) error {
+	waning := func(k *Keys) bool { return k.Expires().Sub(now) < IdentityLife/2 }
+	if waning(k) && k.Expires().Before(old.Expires()) {
+		return fmt.Errorf("the coordinator's date is behind: its certificate ends at %v", k.Expires())
+	}
+	// An operator who really has gone back to older keys is obeyed before the identity expires.
+	if ours, theirs := old.generations, k.generations; len(ours) > 0 && len(theirs) > 0 && !waning(old) &&
+		(int8(theirs[0]-ours[0]) < 0 || int8(theirs[len(theirs)-1]-ours[len(ours)-1]) < 0) {
+		return fmt.Errorf("the coordinator's keys.json is old: it has generations %d, and this relay %d", theirs, ours)
+	}
+	return nil
+}
+
 // IsRelay reports whether these keys are one relay's identity.
 func (k *Keys) IsRelay() bool { return k.Grant.ID != "" }
 
@@ -128,7 +146,7 @@ type identity struct {
 func (id identity) keys() (*Keys, error) {
 	key, keyErr := x509.ParsePKCS8PrivateKey(id.Key)
 	leaf, leafErr := x509.ParseCertificate(id.Certificate)
-	k := &Keys{Tickets: id.Tickets, cert: tls.Certificate{Certificate: [][]byte{id.Certificate}, PrivateKey: key, Leaf: leaf}}
+	k := &Keys{Tickets: id.Tickets, generations: id.Generations, cert: tls.Certificate{Certificate: [][]byte{id.Certificate}, PrivateKey: key, Leaf: leaf}}
 	err := errors.Join(keyErr, leafErr, k.setCA(id.CA))
 	if _, ok := key.(*ecdsa.PrivateKey); err == nil && (!ok || len(id.Tickets) == 0) {
 		err = errors.New("the identity lacks a key")
@@ -144,7 +162,7 @@ func (k *Keys) Save() error {
 	if k.dir == "" {
 		return nil
 	}
-	credentials := Credentials{k.cert.Certificate[0], k.Tickets}
+	credentials := Credentials{k.cert.Certificate[0], k.Tickets, k.generations}
 	b, err := json.Marshal(identity{credentials, privateDER(k.cert.PrivateKey.(*ecdsa.PrivateKey)), k.ca.Raw})
 	if err != nil {
 		return err

@@ -41,6 +41,7 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 		return nil, refused
 	}
 	// The backend's clock may be ahead of this one.
+	removal.At = max(removal.At, requestOf(r).who.Issued.Unix())
 	for _, p := range s.lobby.liveCall(removal.Call).Parties {
 		if removal.Party == "" || removal.Party == p.Name {
 			removal.At = max(removal.At, p.Issued)

@@ -158,11 +158,15 @@ func (g *Gateway) negotiate(role role) handler {
 		if err != nil {
 			return err
 		}
+		s.close() // that was only the check: ICE gives up sooner than a dial does
 		p, err := g.enter(r.Context(), token)
-		if err == nil {
-			err = p.attach(s)
-		}
 		if err != nil {
+			return err
+		}
+		if s, err = newSession(g.api, role, offer, r.URL.Query()); err != nil {
+			return err
+		}
+		if err := p.attach(s); err != nil {
 			s.close()
 			return err
 		}

@@ -83,6 +83,10 @@ func checkOffer(text []byte, role role) error {
 	if len(offer.MediaDescriptions) == 0 {
 		return refuse(http.StatusBadRequest, "the offer has neither audio nor video")
 	}
+	// Between two lite ends nothing is checked, and packets would go to whatever address the offer names.
+	if slices.ContainsFunc(offer.Attributes, func(a sdp.Attribute) bool { return strings.TrimSpace(a.Key) == sdp.AttrKeyICELite }) {
+		return refuse(http.StatusUnprocessableEntity, "the offer is ICE lite, as the gateway is: the tool must run full ICE")
+	}
 	codecs := map[string]string{"video": "H264 or VP8", "audio": "opus"}
 	for _, m := range offer.MediaDescriptions {
 		kind := m.MediaName.Media

@@ -31,6 +31,7 @@ type studio struct {
 
 	mu        sync.Mutex
 	director  director
+	lead      int // the most ticks that the camera has been ahead, beyond videoSlack
 	sounds    int
 	publisher *session
 	ssrc      uint32
@@ -60,7 +61,9 @@ func (s *studio) tick() {
 	for ; s.sounds < int(now.Sub(s.start)/audioTick)-audioSlack; s.sounds++ {
 		s.call.WriteAudio(now, nil)
 	}
-	for int(s.director.number) < int(now.Sub(s.start)/videoTick)-videoSlack {
+	// A camera that has run ahead sets the pace, or once it was held no tick would be skipped until the clock caught up.
+	s.lead = max(s.lead, int(s.director.number)-int(now.Sub(s.start)/videoTick)-videoSlack)
+	for int(s.director.number)-s.lead < int(now.Sub(s.start)/videoTick)-videoSlack {
 		s.director.skip()
 		s.call.WriteVideo(now)
 	}

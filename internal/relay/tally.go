@@ -31,6 +31,14 @@ func (t *Tally) arrive(counter, clock uint32) {
 	}
 }
 
+// longPast reports whether an Offload, whose packets the process's windows never see, has left a Media counter far behind.
+// The margin is more than a party may send while a packet waits for the process.
+func (t *Tally) longPast(counter uint32) bool {
+	const margin = 2048
+	top := uint32(t.news.Load() >> 32)
+	return counter < top && top-counter > margin
+}
+
 // stamp counts a packet that is about to go to the lane, and returns its stamp.
 func (t *Tally) stamp(kind wire.Type, clock uint32) wire.Stamp {
 	count := t.copies.Load()

@@ -53,6 +53,7 @@ int64_t hl_now(void);
 
 // A binder makes a socket leave by one network, as android_setsocknetwork does, and returns 0 if it could.
 // It is called on any thread, and must neither keep nor close the socket.
+// hl_close and hl_hangup wait for it, so it must not call them, nor take a lock that is held around them.
 // Its context must last as long as any call that was given these networks, and a moment more.
 typedef int (*hl_binder)(void *context, int socket);
 

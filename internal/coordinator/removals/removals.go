@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -61,6 +62,8 @@ type List struct {
 	entries []entry
 	known   map[meet.Removal]bool
 	seq     uint64
+	// soonest is no later than any entry's Until.
+	soonest int64
 	// followed is how far each follower has got. changed is closed when that or the list grows.
 	followed map[int]uint64
 	changed  chan struct{}
@@ -87,8 +90,9 @@ func Open(path string, apply func(meet.Removal)) (*List, error) {
 	return l, err
 }
 
-// Len is how many removals are kept.
+// Len is how many removals are kept. It forgets those that have expired, since nothing is added to a full list, and so nothing else would.
 func (l *List) Len() int {
+	l.forget(time.Now().Unix())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return len(l.entries)
@@ -99,7 +103,7 @@ func (l *List) remember(r meet.Removal) (seq uint64) {
 	defer l.mu.Unlock()
 	if !l.known[r] && r.Until >= time.Now().Unix() {
 		l.apply(r)
-		l.seq++
+		l.seq, l.soonest = l.seq+1, min(l.soonest, r.Until)
 		l.entries, l.known[r] = append(l.entries, entry{l.seq, r}), true
 		l.announce()
 	}
@@ -172,9 +176,15 @@ func appendFile(path string, text []byte) error {
 func (l *List) forget(now int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if now <= l.soonest {
+		return
+	}
+	l.soonest = math.MaxInt64
 	l.entries = slices.DeleteFunc(l.entries, func(e entry) bool {
 		if e.Until < now {
 			delete(l.known, e.Removal)
+		} else {
+			l.soonest = min(l.soonest, e.Until)
 		}
 		return e.Until < now
 	})

@@ -2,6 +2,7 @@ package reports
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -107,7 +108,18 @@ func (s *Store) unwanted(name string, cluster uint64, first archive.Position) bo
 		return false
 	}
 	// What a cluster sealed before it was restored from an older backup may be the only copy, so it is left to expire.
-	return committed.Name == "" || cluster == ours && committed.Name != name
+	// So may what it sealed before all of its disks were put back, and those files bear its own id.
+	return committed.Name == "" || cluster == ours && committed.Name != name && committed.First == first && s.repeats(name)
+}
+
+// repeats reports whether the store has a file's last report in the same place, and so all of the file's.
+func (s *Store) repeats(name string) bool {
+	last, err := s.config.Bucket.Last(s.ctx, name)
+	if err != nil {
+		return false
+	}
+	page, err := s.list(s.ctx, last.Position-1)
+	return err == nil && len(page.Records) > 0 && page.Records[0].Position == last.Position && page.Records[0].Stored == last.Stored && page.Records[0].ID == last.ID
 }
 
 // keepIndexing loads the indexes of the files whose records this node never had, and sweeps its own once in 18 hours.
@@ -131,7 +143,11 @@ func (s *Store) indexFiles() error {
 		}
 		index, err := s.config.Bucket.Index(s.ctx, file)
 		if err != nil {
-			return err
+			var lost error
+			if index, lost = s.config.Bucket.Reindex(s.ctx, file); lost != nil {
+				return fmt.Errorf("%w; and %w", err, lost)
+			}
+			s.config.Log.Warn("made an index again from its file", "why", err.Error())
 		}
 		if err := s.disk.note(s.disk.change(func() error { return s.disk.archive.Index(file, index) })); err != nil {
 			return err

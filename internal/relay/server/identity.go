@@ -63,6 +63,9 @@ func (s *Server) renew(ctx context.Context, addr string) error {
 	fresh, err := old.Renew(func(publicKey []byte) (auth.Credentials, error) { return c.Renew(ctx, addr, publicKey) })
 	if err != nil {
 		return err
+	} else if err := fresh.Succeeds(old, time.Now()); err != nil {
+		s.config.Log.Warn("keeping the identity as it was", "coordinator", addr, "why", err)
+		return err
 	}
 	s.identity.Store(fresh)
 	s.relay.Rekey(fresh.Tickets)

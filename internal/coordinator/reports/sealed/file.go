@@ -123,6 +123,42 @@ func (b *Bucket) Index(ctx context.Context, f archive.File) ([]byte, error) {
 	return index, err
 }
 
+// Reindex makes a file's index from the file itself.
+func (b *Bucket) Reindex(ctx context.Context, f archive.File) ([]byte, error) {
+	blocks := b.blocksOf(ctx, f)
+	if err := blocks.fetch(0, f.Size); err != nil {
+		return nil, err
+	}
+	file, err := open(blocks)
+	var index archive.FileIndex
+	for first := f.First; first <= f.Last && err == nil; first += archive.GroupRows {
+		var records []archive.Record
+		records, err = readPart(file, f.PartAt(first), "")
+		for _, r := range records {
+			index.Add(int(r.Position-f.First), r.ID)
+		}
+	}
+	return index.Encode(), err
+}
+
+// Last returns the last record of a file that no manifest vouches for.
+func (b *Bucket) Last(ctx context.Context, name string) (archive.Record, error) {
+	data, err := b.get(ctx, name, 0, 0)
+	if err != nil {
+		return archive.Record{}, err
+	}
+	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err != nil || file.NumRows() == 0 {
+		return archive.Record{}, errors.Join(err, fmt.Errorf("%s holds no report", name))
+	}
+	group := file.RowGroups()[len(file.RowGroups())-1]
+	rows, err := readRows[row](group, int(group.NumRows())-1, int(group.NumRows()))
+	if err != nil {
+		return archive.Record{}, err
+	}
+	return rows[0].record(), nil
+}
+
 // Read returns a part's records of one call, or with none all of them. A file that is missing or corrupt is an error.
 func (b *Bucket) Read(ctx context.Context, p archive.Part, call string) ([]archive.Record, error) {
 	if b == nil {
@@ -134,9 +170,17 @@ func (b *Bucket) Read(ctx context.Context, p archive.Part, call string) ([]archi
 	case <-ctx.Done():
 		return nil, errors.New("too many sealed reports are being read")
 	}
-	file, err := open(b.blocksOf(ctx, p.File))
+	blocks := b.blocksOf(ctx, p.File)
+	file, err := open(blocks)
 	if err != nil {
 		return nil, err
+	}
+	// A part of large reports is many blocks, and would take a round trip for each.
+	if n, groups := int(p.First-p.File.First)/archive.GroupRows, file.Metadata().RowGroups; n < len(groups) && groups[n].TotalCompressedSize > blockBytes {
+		end := (groups[n].FileOffset + groups[n].TotalCompressedSize + blockBytes - 1) / blockBytes * blockBytes
+		if err := blocks.fetch(groups[n].FileOffset/blockBytes, min(end, p.File.Size)); err != nil {
+			return nil, err
+		}
 	}
 	return readPart(file, p, call)
 }
