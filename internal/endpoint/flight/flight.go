@@ -16,7 +16,7 @@ import (
 type Seconds = leg.Seconds
 
 const (
-	// history is how long a packet can be spoken of.
+	// history is how long a packet can be spoken of, unless it is still in flight.
 	history = 6.0
 	// A leg that has carried no media for inUse is not charged for what else leaves by its network.
 	inUse = 0.3

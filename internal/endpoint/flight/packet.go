@@ -42,7 +42,7 @@ const trainBytes, trainSpan = 600, 0.015
 func (l *Log) Sent(now Seconds, counter uint32, bytes int, paths []*Path) *Packet {
 	p := &Packet{Packet: leg.Packet{Counter: counter, Sent: now, Bytes: float64(bytes), Left: now, Relay: paths[0].Relay}}
 	p.paths = append(p.inline[:0], paths...)
-	for len(l.packets) > 0 && now-l.packets[0].Sent > history {
+	for len(l.packets) > 0 && now-l.packets[0].Sent > history && !l.packets[0].inFlight(now) {
 		l.packets = l.packets[1:]
 	}
 	l.packets = append(l.packets, p)
@@ -71,6 +71,14 @@ func (l *Log) Sent(now Seconds, counter uint32, bytes int, paths []*Path) *Packe
 		}
 	}
 	return p
+}
+
+// inFlight reports whether any receiver's leg still waits for news of the packet.
+func (p *Packet) inFlight(now Seconds) bool {
+	return now-p.Sent < leg.ForgetAfter && slices.ContainsFunc(p.paths, func(path *Path) bool {
+		flight := path.down.Flight()
+		return now-path.SentAt < history && len(flight) > 0 && flight[0].Sent <= p.Sent
+	})
 }
 
 // Spend charges any other packet to the lane that it leaves by.

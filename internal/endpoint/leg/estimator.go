@@ -262,7 +262,7 @@ func (e *Estimator) Observe(s Sample) {
 
 // stepped reports whether a packet's times cannot be by the same clocks as the last one's.
 func (e *Estimator) stepped(s Sample) bool {
-	const longestWait = 12.0 // twice what a sender waits for news
+	const longestWait = 12.0 // no queue is shorter by so much from one packet to the next
 	took := s.Arrived - s.Entered
 	return max(e.entered-s.Entered, e.last.Arrived-s.Arrived, e.delay.least-took) > clockStep || e.last.Arrived-e.last.Entered-took > longestWait
 }
@@ -321,7 +321,7 @@ func (e *Estimator) measure(s Sample) {
 			e.shaper.see(e.train.carried(0), over-e.train.from, since/gap)
 		}
 		if faster := took < since/e.rate.fast.rate(); faster && (waited || e.shaper.burst < leastBurst) || !faster && stretched {
-			e.rate.add(s.Arrived, since, took, true)
+			e.learn(s.Arrived, since, took, true)
 		}
 		return
 	}
@@ -339,17 +339,25 @@ func (e *Estimator) measure(s Sample) {
 	}
 	switch {
 	case least > rate:
-		e.rate.add(s.Arrived, e.train.bytes, e.train.bytes/least, false)
+		e.learn(s.Arrived, e.train.bytes, e.train.bytes/least, false)
 	case e.lead > gate && !alone:
-		e.rate.add(s.Arrived, since, min(gap, since/least), false)
+		e.learn(s.Arrived, since, min(gap, since/least), false)
 	case took-gate > ahead/rate && !alone:
-		e.rate.add(s.Arrived, e.busy.most(), took-gate, false)
-	case e.train.bytes > 500 && gate > e.train.bytes/rate && !e.moved:
+		e.learn(s.Arrived, e.busy.most(), took-gate, false)
+	case e.train.bytes > 500 && gate > e.train.bytes/rate && !e.moved && !(e.shaper.hides(e.train.bytes) && e.rate.level > shapedGain*e.carried):
 		e.rate.unmeasured(e.carried, s.Arrived, e.train.bytes)
 	}
 	if alone || met < e.delay.base() {
 		e.delay.meet(s.Arrived, met, alone)
 	}
+}
+
+// learn takes a measurement of the rate. One that a shaper may have let through at once cannot raise it far.
+func (e *Estimator) learn(at Seconds, bytes float64, took Seconds, inTrain bool) {
+	if e.shaper.hides(e.train.bytes) {
+		took = max(took, bytes/max(e.rate.fast.rate(), shapedGain*e.carried))
+	}
+	e.rate.add(at, bytes, took, inTrain)
 }
 
 // fade is how much of a fading memory the given time replaces.

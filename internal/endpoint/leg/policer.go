@@ -22,8 +22,10 @@ const ( // searched
 const (
 	// fitSpan is how far back a bucket is fitted.
 	fitSpan = 3.0
-	// None is looked for under leastPoliced: packets are too few and small there to tell, and to be wrong would cost the floor.
-	leastPoliced = 400_000 / 8
+	// None is looked for under leastPoliced, which has no room for the floor in any case.
+	leastPoliced = 200_000 / 8
+	// Under thinPoliced it takes more holes and a closer fit: packets are few and small there, and to be wrong would cost the floor.
+	thinPoliced = 400_000 / 8
 )
 
 // A policer drops what exceeds its rate and delays nothing, so its losses look like chance. But its bucket is empty
@@ -94,7 +96,7 @@ func (p *policer) drop(now Seconds, line Rate) bool {
 			case known && math.Abs(math.Log(f.rate/p.rate)) < 0.1 && f.strays < max(leftOver, evenness*f.chance):
 				p.rate, p.metAt = p.rate+(f.rate-p.rate)*fade(f.span, 1), now
 				return true
-			case holes >= firstHoles && f.strays < evenness*f.chance:
+			case holes >= firstHoles && f.strays < evenness*f.chance && (f.rate >= thinPoliced || holes > firstHoles && f.strays < evenness/2*f.chance):
 				p.rate, p.metAt = f.rate, now
 				return true
 			}

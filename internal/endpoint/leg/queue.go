@@ -102,8 +102,9 @@ const ( // searched
 	blindSpread = 0.03
 )
 
-// forgetAfter is how long a packet stays in flight with no word of it.
-const forgetAfter = 6.0
+// ForgetAfter is how long a packet stays in flight with no word of it. It must outlast a full queue
+// each way: news of a forgotten packet is thrown away, and the sender would go on filling them for good.
+const ForgetAfter = 30.0
 
 // A Queue is the sender's picture of one leg: the last news of it, and the packets sent since.
 // Its times are by the sender's clock, net of the leg's length. It is not safe for concurrent use.
@@ -158,7 +159,7 @@ func (q *Queue) Flight() []*Packet { return q.flight }
 
 // Charge adds a packet.
 func (q *Queue) Charge(p *Packet) {
-	for len(q.flight) > 0 && p.Sent-q.flight[0].Sent > forgetAfter {
+	for len(q.flight) > 0 && p.Sent-q.flight[0].Sent > ForgetAfter {
 		q.flight = q.flight[1:]
 	}
 	q.flight = append(q.flight, p)

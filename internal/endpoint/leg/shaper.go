@@ -8,22 +8,42 @@ const ( // searched
 	leastBurst = 500.0
 	// A burst that is not seen again fades over burstMemory.
 	burstMemory = 2.0
+	// A train that may have passed in a burst shows the leg to be at most shapedGain times as wide as what it carries.
+	shapedGain = 1.3
+	// That is once over surelySeen bursts have been seen within about seenMemory. Other people's packets can pass for one or two.
+	surelySeen, seenMemory = 8.0, 15.0
+	// A radio delivers in bursts too, but at a rate that keeps changing. Each change halves the count.
+	// Over thinShaper a frame is larger than the kernel's bucket, and measures the leg as usual.
+	thinShaper = 700_000 / 8
 )
 
 // A shaper, such as Linux's tbf, saves up idle time, and then lets a burst through at once. The speed of those bytes
 // says nothing of its rate. The burst shows as a train whose tail leaves at a steady rate, and yet ends too soon for that.
 type shaper struct {
-	burst float64
-	rate  Rate
+	// widest is the largest burst, and seen a fading count of them.
+	burst, widest, seen float64
+	// rate is that of the last train's tail, and shaped that behind the last burst.
+	rate, shaped Rate
 }
 
 // see takes a train of so many bytes that took so long, and the rate at which its tail left.
 func (s *shaper) see(bytes float64, took Seconds, rate Rate) {
 	if early := bytes - (1+sameRate)*rate*took; early > leastBurst && math.Abs(math.Log(rate/s.rate)) < sameRate {
 		s.burst = max(s.burst, bytes-rate*took)
+		if math.Abs(math.Log(rate/s.shaped)) > sameRate {
+			s.seen /= 2
+		}
+		s.widest, s.seen, s.shaped = max(s.widest, s.burst), min(s.seen+1, 4*surelySeen), rate
 	}
 	s.rate = rate
 }
 
+// hides reports whether a train may have passed in one burst, so that its speed says nothing.
+func (s *shaper) hides(bytes float64) bool {
+	return s.seen > surelySeen && s.shaped < thinShaper && bytes < s.widest+leastBurst
+}
+
 // age lets the burst fade. Trains that fit in it say nothing, so a burst that was imagined would otherwise hide the leg's rate for good.
-func (s *shaper) age(passed Seconds) { s.burst *= 1 - fade(passed, burstMemory) }
+func (s *shaper) age(passed Seconds) {
+	s.burst, s.seen = s.burst*(1-fade(passed, burstMemory)), s.seen*(1-fade(passed, seenMemory))
+}

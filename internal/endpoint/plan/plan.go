@@ -6,6 +6,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/harborline/harborline/internal/endpoint/flight"
@@ -46,6 +47,9 @@ type Receiver struct {
 	Recent  float64
 	// Owed is the kbit by which what it has lately had falls short of the floor.
 	Owed float64
+	// Most, unless it is 0, is the bitrate past which a frame is worth less to it. Rests says that it is to get none.
+	Most  float64
+	Rests bool
 
 	blind, likeliest, sharpWorth, wanted, floor, floorWorth float64
 }
@@ -156,7 +160,8 @@ func (p *Planner) Choose(s *Situation) {
 	// A reference is paid for once, so routes and groupings are compared without it, and only this frame's size allows for it.
 	usual, plain := true, p.Kbps
 	for layer := range p.cost {
-		if to := p.Audience(layer, s.Audience); to != 0 {
+		// One who would not get even a plain frame must not make it a key frame, which the others might then go without.
+		if to := cmp.Or(p.getting(layer, s.Audience), p.Audience(layer, s.Audience)); to != 0 {
 			p.cost[layer] = s.Cost(layer, to)
 			usual = usual && p.cost[layer] == 1
 		}

@@ -29,6 +29,8 @@ const ( // searched
 	catchUp = 0.7
 	// Once news is blindAfter later than it can be, more than that is worth nothing: it may all be going into a leg that has stopped.
 	blindAfter = 0.4
+	// Each natural log over a receiver's Most costs overMost, and so more than it gains.
+	overMost = 1.5
 	// The floor is a promise. Once owedFully kbit of it are owed, a frame at the floor is worth floorWorth more.
 	// The debt is repaid over repayWithin, as far as there is room, and not behind a queue of repayQueue of the time to the deadline.
 	floorWorth  = 2.5
@@ -123,6 +125,9 @@ func (r *Receiver) prepare() {
 	r.floor = frame.MinKbps + calm*min(r.Owed/repayWithin, max(room-frame.MinKbps, 0))
 	r.floorWorth = floorWorth * min(r.Owed/owedFully, 1) * ramp(room/frame.MinKbps) * min(3*calm, 1)
 	r.wanted = sharp + catchUp*max(sharp-r.Recent, 0)
+	if r.Most > 0 {
+		r.wanted, r.blind = min(r.wanted, max(r.Most, r.floor)), overMost // what is owed of the floor is still repaid
+	}
 }
 
 func usable(f *leg.Forecast) leg.Rate {
@@ -286,7 +291,7 @@ func (s *Situation) value(plan *Plan) (total float64) {
 		r, to := &s.Receivers[slot], &plan.To[slot]
 		first := &r.Paths[to.Path]
 		total -= first.Toll + delayPrice*first.Transit + lossPrice*first.loss
-		if to.Gets = false; bytes[to.Layer] == 0 {
+		if to.Gets = false; bytes[to.Layer] == 0 || r.Rests {
 			continue
 		}
 		fails, cost := 1.0, 0.0

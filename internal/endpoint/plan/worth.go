@@ -1,6 +1,9 @@
 package plan
 
-import "github.com/harborline/harborline/internal/endpoint/leg"
+import (
+	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/endpoint/leg"
+)
 
 // An Outlook is what the chosen path means for one more packet. It prices repair and copies of audio by the same objective as frames.
 type Outlook struct {
@@ -13,6 +16,10 @@ type Outlook struct {
 	// Price is that of a byte, and FrameBytes the size of a usual frame.
 	Price, FrameBytes float64
 	Rate              leg.Rate
+	// Budget is the most repair to send, whatever it seems to be worth.
+	Budget leg.Rate
+	// TLS says that the path resends for itself, however late that makes a packet.
+	TLS bool
 	// Unmet says that the receiver may not be at the relay that frames have lately gone to.
 	Unmet bool
 	// Wary says that a failover is recent, and a second freeze would run on from the first.
@@ -23,8 +30,6 @@ type Outlook struct {
 	Shaken bool
 	// Restarting says that the picture has stood still since a leg collapsed. Its queue hides any loss that came with the fall.
 	Restarting bool
-	// TLS says that a packet which is lost comes again, but too late, and holds up those behind it.
-	TLS bool
 }
 
 const ( // searched
@@ -62,6 +67,13 @@ const ( // searched
 
 // Known is the chance of failing from which a loss counts as certain.
 const Known = 0.97
+
+// Budget is the most repair for a picture of the given bitrate: as much again, or twice the floor.
+// Heavy loss needs more. With too little, each frame would be mended, and too late.
+func Budget(kbps, loss float64) leg.Rate {
+	const perLost = 4 // bytes of repair for each that is lost
+	return 125 * max(kbps, 2*frame.MinKbps) * max(perLost*loss/(1-loss), 1)
+}
 
 // Blind reports whether a fresh frame's losses would be heard of too late to resend them.
 func (o *Outlook) Blind() bool { return o.Round+hearing+Interval > Deadline-o.Transit }

@@ -23,6 +23,7 @@ type peer struct {
 	scoutedAt time.Duration
 	scouts    int
 	told      told
+	news      punctuality
 }
 
 // followRoutes takes the router's news, and reports whether there was any.
@@ -111,6 +112,7 @@ func (s *Sender) look(now time.Duration) {
 		r := &s.situation.Receivers[slot]
 		r.Paths, r.Skipped, r.Recent = r.Paths[:0], s.video.Skipped[slot], s.video.Recent[slot]
 		r.Owed = s.video.Owed[slot]
+		r.Most, r.Rests = s.brake(slot)
 		// A direct path is shunned in a group only while a relay would serve.
 		receivers := 1
 		if slices.ContainsFunc(s.peers[slot].usable, func(p *flight.Path) bool { return p.Relay != "" && plan.Alive(p.Candidate) > 0.8 }) {
@@ -179,7 +181,7 @@ func (s *Sender) outlooks() {
 		s.receivers.Outlooks[slot] = plan.Outlook{
 			Loss: p.Loss(), Transit: p.Transit, Wait: p.MeanWait() + queued/2, Hope: p.Wait(leg.High), Round: p.Round(),
 			Price: view.Price(packet, bytes/2) / packet, FrameBytes: min(bytes, max(2*p.Level(), frame.MinKbps*125)*plan.Interval), Rate: p.Rate(), Wary: p.Wary(s.now.Seconds()) && !p.TLS, Restarting: p.Collapsed() && s.now.Seconds()-s.video.Usable[slot] > stoodStill, Suspect: p.Suspect(s.now.Seconds()),
-			Shaken: p.Shaken(s.now.Seconds()), TLS: p.TLS,
+			Shaken: p.Shaken(s.now.Seconds()), TLS: p.TLS, Budget: plan.Budget(s.planner.Kbps[to.Layer], p.Loss()),
 			Unmet: p.State == route.Opening && !p.Met && !p.Heard || p.State == route.Doubted && s.peers[slot].usable[to.Copy].Relay != p.Relay,
 		}
 	}

@@ -126,7 +126,7 @@ func (s *Sender) Heard(now time.Duration, by route.Path, tls bool, stamp wire.St
 func (s *Sender) Report(now time.Duration, slot wire.Slot, r *body.Report) {
 	if s.party.Has(slot) {
 		s.log.Report(now.Seconds(), slot, r)
-		s.video.Report(slot, r)
+		s.video.Report(now.Seconds(), slot, r)
 		s.news = true
 	}
 }

@@ -104,7 +104,12 @@ func (v *Video) Cost(now leg.Seconds, layer int, to flight.Set) float64 {
 func (v *Video) reference(now leg.Seconds, l *layer, to flight.Set) *sentFrame {
 	restart := now-l.keyAt > unheardKeyEvery
 	if v.KeyFramesOnly {
-		if l.head.sound()&to == to && v.Ticks-l.head.number < frame.OldestReference && !(v.Deaf && restart) {
+		deaf := v.Deaf
+		for slot := range to.All { // the key frame after a failover may have come before its receiver did
+			o := &v.Outlooks[slot]
+			deaf = deaf || o.Wary && o.Round > plan.Deadline && v.Usable[slot] < l.keyAt
+		}
+		if l.head.sound()&to == to && v.Ticks-l.head.number < frame.OldestReference && !(deaf && restart) {
 			return l.head
 		}
 		return nil

@@ -37,6 +37,8 @@ const ( // searched
 const (
 	// mostRepairs bounds what one event can send.
 	mostRepairs = 60
+	// Repair may run repairAhead ahead of its budget.
+	repairAhead = 0.1
 	// A receiver holds unfinished frames for longestMend.
 	longestMend = 1.6
 )
@@ -187,9 +189,10 @@ func (v *Video) mend(now leg.Seconds, l *layer, slot wire.Slot) {
 	}
 	for range mostRepairs {
 		i := v.neediest(now, l, window, slot)
-		if i < 0 {
+		if i < 0 || v.repairSpent[slot] > now+repairAhead {
 			return
 		}
+		v.repairSpent[slot] = max(v.repairSpent[slot], now) + float64(len(window[i].symbols[0]))/o.Budget
 		if f, symbol := lacking(window[:i+1], slot); f != nil && v.odds.Frames[i].Fail > gone && o.Loss < mixLoss {
 			v.resend(now, f, symbol)
 		} else {

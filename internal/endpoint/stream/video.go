@@ -61,6 +61,13 @@ type Video struct {
 	// Usable is when the newest frame that each can use was captured.
 	Usable [wire.MaxParties]leg.Seconds
 
+	// StalledAt is when a report last showed that the frames which were sent are not playing, or 0.
+	StalledAt [wire.MaxParties]leg.Seconds
+
+	watches [wire.MaxParties]watch
+	// repairSpent is until when each receiver's budget for repair is.
+	repairSpent [wire.MaxParties]leg.Seconds
+
 	layers  [frame.MaxLayers]layer
 	needKey flight.Set
 	lag     lag
@@ -81,6 +88,7 @@ func (v *Video) Forget(slot wire.Slot) {
 		}
 	}
 	v.Skipped[slot], v.Recent[slot], v.needKey = 0, 0, v.needKey&^flight.Only(slot)
+	v.watches[slot], v.StalledAt[slot] = watch{}, 0
 }
 
 // Order says how to encode a layer's next frame, for the given receivers.
@@ -176,6 +184,7 @@ func (v *Video) write(now leg.Seconds, l *layer, captured time.Duration, e frame
 		v.needKey &^= to
 	}
 	for slot := range to.All {
+		v.watches[slot].sent(f)
 		v.Recent[slot] += recentWeight * f.kbit / plan.Interval
 		if v.Owed[slot] -= f.kbit; v.Outlooks[slot].Unmet {
 			f.unmet |= flight.Only(slot)
@@ -198,7 +207,7 @@ func (f *sentFrame) source(i int, class egress.Class, to flight.Set) egress.Item
 }
 
 // Report takes a receiver's word on which frames it can use.
-func (v *Video) Report(slot wire.Slot, r *body.Report) {
+func (v *Video) Report(now leg.Seconds, slot wire.Slot, r *body.Report) {
 	who, keyComing := flight.Only(slot), false
 	for i := range v.layers {
 		l, listed := &v.layers[i], r.Layers[i]
@@ -218,6 +227,13 @@ func (v *Video) Report(slot wire.Slot, r *body.Report) {
 				f.open &^= who
 			}
 			keyComing = keyComing || f.key && f.open&who != 0
+		}
+	}
+	if v.watches[slot].stalled(r) {
+		v.StalledAt[slot] = now
+		// giveUp counts on quick resends. It cannot see those that TCP, or the budget, holds up.
+		if v.Outlooks[slot].TLS || v.repairSpent[slot] > now+repairAhead/2 {
+			v.dropLate(r.Now.Seconds(), slot)
 		}
 	}
 	if r.NeedKey && !keyComing && v.needKey&who == 0 {

@@ -1,0 +1,82 @@
+package send
+
+import (
+	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// These rules hold a picture near the floor whatever the forecast says, since it may be the forecast that is wrong.
+// Each is as narrow as it can be: a wider one turns a radio's every dip to mush.
+const (
+	// A picture counts as stalled for stallLasts after a report has shown that nothing plays.
+	stallLasts = 0.7
+	// Over TLS it is then stalledKbps. Elsewhere the forecast sees the queue or the loss.
+	stalledKbps = 1.2 * frame.MinKbps
+	// If its news is also older than deafAge, which is more than late feedback makes it, the queues are full.
+	// One frame is then sent after each restFrames, so that they can drain.
+	deafAge, restFrames = 2.5, 14
+	// A picture of over boldKbps drops to overdueKbps while its news is overdue: a few more such frames would take a fallen leg a second.
+	boldKbps, overdueKbps = 1500.0, 2 * frame.MinKbps
+	// That is only where news can come within quickNews, on legs with a spread under steadySpread. On a radio, late news is one more dip.
+	quickNews, steadySpread = 0.3, 0.07
+)
+
+const (
+	// News is overdue once it is overdueBy older than it has been within about punctualMemory, and for at most overdueFor.
+	overdueBy, overdueFor, punctualMemory = 0.005, 0.5, 30.0
+	// Until a call is firstNews old, news is expected firstSlack later than it can be. It is never expected more than mostSlack later.
+	firstNews, firstSlack, mostSlack = 2.0, 0.04, 0.3
+)
+
+// punctuality follows how old the news of a receiver gets before there is more.
+type punctuality struct {
+	// The news was age old when last looked at. Oldest is the most that is usual.
+	age, at, oldest leg.Seconds
+	// While it is late, since is from when, and peak the oldest that it has got.
+	late        bool
+	since, peak leg.Seconds
+}
+
+// overdue takes the newest forecast, and reports whether a picture of the given bitrate should wait for news.
+func (p *punctuality) overdue(now leg.Seconds, f *leg.Forecast, kbps float64) bool {
+	if now < firstNews {
+		p.oldest = f.Promptest + firstSlack
+	} else if f.Age < p.age && !p.late {
+		p.oldest = max(p.oldest, min(p.age, f.Promptest+mostSlack))
+	}
+	p.oldest -= max(p.oldest-f.Promptest, 0) * min((now-p.at)/punctualMemory, 1)
+	p.age, p.at = f.Age, now
+
+	// The first news after a fall is of packets from before it, so only prompt news ends the doubt. Or time does: the path may just be longer now.
+	was := p.late
+	if !was {
+		p.since = now
+	}
+	p.late = (was || kbps > boldKbps) && f.Promptest < quickNews && f.Age > p.oldest+overdueBy && max(f.Age-f.Promptest, now-p.since) < overdueFor
+	if p.late {
+		p.peak = max(p.peak, f.Age)
+	} else if was {
+		p.oldest, p.peak = max(p.oldest, min(p.peak, f.Promptest+mostSlack)), 0
+	}
+	return p.late
+}
+
+// brake returns the most that a receiver's next frame should be, or 0 for no limit, and whether it is to go without.
+func (s *Sender) brake(slot wire.Slot) (kbps float64, rests bool) {
+	now, p := s.now.Seconds(), &s.peers[slot]
+	path := p.usable[s.planner.To[slot].Path]
+	up, down := path.Legs()
+	overdue := p.news.overdue(now, down, s.video.Recent[slot])
+	steady := down.Spread < steadySpread && (up == nil || up.Spread < steadySpread)
+	stalled := s.video.StalledAt[slot] > 0 && now-s.video.StalledAt[slot] < stallLasts
+	switch {
+	case stalled && down.Age > deafAge:
+		return frame.MinKbps, s.video.Skipped[slot] < restFrames
+	case overdue && steady:
+		return overdueKbps, false
+	case stalled && path.TLS:
+		return stalledKbps, false
+	}
+	return 0, false
+}

@@ -1,0 +1,57 @@
+package stream
+
+import (
+	"slices"
+
+	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/flight"
+	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/endpoint/plan"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// A picture has stalled once its frames have been missing their deadline for stallsAfter.
+const stallsAfter = 0.15
+
+// A watch tells whether a receiver is playing what it is sent. A report lists the frames
+// that it can decode, late ones too, so only the report's own time shows that.
+type watch struct {
+	// ahead are the frames that are newer than any it has listed.
+	ahead []awaited
+	// timelyAt is the time of the last report by which none of those was overdue.
+	timelyAt leg.Seconds
+}
+
+type awaited struct {
+	number   uint32
+	captured leg.Seconds
+}
+
+func (w *watch) sent(f *sentFrame) {
+	if len(w.ahead) > 0 && f.captured-w.ahead[0].captured > leg.ForgetAfter {
+		w.ahead = w.ahead[1:]
+	}
+	w.ahead = append(w.ahead, awaited{f.number, f.captured})
+}
+
+func (w *watch) stalled(r *body.Report) bool {
+	w.ahead = slices.DeleteFunc(w.ahead, func(f awaited) bool {
+		return slices.ContainsFunc(r.Layers[:], func(l body.Layer) bool { return l.Usable != 0 && l.Newest >= f.number })
+	})
+	at := r.Now.Seconds()
+	if len(w.ahead) == 0 || at-w.ahead[0].captured < plan.Deadline {
+		w.timelyAt = at
+	}
+	return at-w.timelyAt > stallsAfter
+}
+
+// dropLate gives up the frames that a receiver still lacked, long past their deadline, at the given time. All that leans on them would be late too.
+func (v *Video) dropLate(at leg.Seconds, slot wire.Slot) {
+	for i := range v.layers {
+		for _, f := range v.layers[i].frames {
+			if at-f.captured > plan.Deadline+stallsAfter {
+				f.open &^= flight.Only(slot)
+			}
+		}
+	}
+}
