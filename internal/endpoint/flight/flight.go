@@ -138,6 +138,9 @@ func (p *Path) Collapsed() bool {
 	return fallen(p.up) || fallen(p.down)
 }
 
+// Unaided reports that a leg of it has severe loss, which only repair that is sent ahead can make up for.
+func (p *Path) Unaided() bool { return p.down.forecast.Unaided || p.up != nil && p.up.forecast.Unaided }
+
 // Round is how long it takes to hear of a loss.
 func (p *Path) Round() Seconds { return max(p.trip, p.down.forecast.Age) }
 

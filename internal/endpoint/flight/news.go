@@ -112,7 +112,7 @@ func (l *Log) crossed(now Seconds, k *link, p *Packet, at uint16, fate func(behi
 			before.Dropped, e.dropped, lost = !k.reliable, before.Counter, true
 		}
 	}
-	e.Observe(leg.Sample{Entered: p.Sent, Arrived: arrived, Bytes: p.Bytes, Queued: queued.Seconds()})
+	e.Observe(leg.Sample{Entered: p.Sent, Arrived: arrived, Bytes: p.Bytes, Queued: queued.Seconds(), Picked: fate(0) == leg.Unknown})
 	k.Model, e.newest, e.at = e.Model(), p.Counter, now
 
 	base, _ = e.Base()

@@ -62,6 +62,8 @@ type Sample struct {
 	Queued Seconds
 	// Unsure is how much more than Bytes it may have been, if it was lost and that is only a guess.
 	Unsure float64
+	// Picked says that it is spoken of only because it arrived, and so says nothing of the loss.
+	Picked bool
 }
 
 const ( // searched
@@ -219,7 +221,7 @@ func (e *Estimator) Observe(s Sample) {
 	wait := max(e.free-s.Entered, 0)
 	// What is sent beyond a policer's rate is lost for that, and says nothing of chance.
 	policed := e.policer.limit(s.Entered) > 0 && e.carried > e.policer.rate
-	if s.Fate != Unknown && e.delay.known && !policed {
+	if s.Fate != Unknown && !s.Picked && e.delay.known && !policed {
 		e.loss.add(s, wait, wait*min(rate, e.rate.level))
 	}
 	lost := s.Fate == Lost || s.Fate == Unknown && e.loss.share() > flood
@@ -241,7 +243,7 @@ func (e *Estimator) Observe(s Sample) {
 		e.busy = span{from: s.Entered}
 	}
 	doubtful := 0.0
-	if lost {
+	if lost || s.Fate == Unknown && wait > deepWait { // behind a deep queue it may have overflowed
 		doubtful = s.Bytes
 	}
 	e.since.add(s, doubtful)

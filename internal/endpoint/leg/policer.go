@@ -26,6 +26,8 @@ const (
 	leastPoliced = 200_000 / 8
 	// Under thinPoliced it takes more holes and a closer fit: packets are few and small there, and to be wrong would cost the floor.
 	thinPoliced = 400_000 / 8
+	// So it does over nearLine of the leg's rate, which is what a full leg passes under severe loss.
+	nearLine = 0.7
 )
 
 // A policer drops what exceeds its rate and delays nothing, so its losses look like chance. But its bucket is empty
@@ -96,7 +98,7 @@ func (p *policer) drop(now Seconds, line Rate) bool {
 			case known && math.Abs(math.Log(f.rate/p.rate)) < 0.1 && f.strays < max(leftOver, evenness*f.chance):
 				p.rate, p.metAt = p.rate+(f.rate-p.rate)*fade(f.span, 1), now
 				return true
-			case holes >= firstHoles && f.strays < evenness*f.chance && (f.rate >= thinPoliced || holes > firstHoles && f.strays < evenness/2*f.chance):
+			case holes >= firstHoles && f.strays < evenness*f.chance && (f.rate >= thinPoliced && f.rate < nearLine*line || holes > firstHoles && f.strays < evenness/2*f.chance):
 				p.rate, p.metAt = f.rate, now
 				return true
 			}

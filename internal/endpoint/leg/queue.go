@@ -47,6 +47,8 @@ type Forecast struct {
 	Age, Promptest Seconds
 	// Allowance is the most bytes that a policer would pass in the next Horizon.
 	Allowance float64
+	// Unaided says that loss is severe, and that news always comes too late for a resend.
+	Unaided bool
 }
 
 // Horizon is the time that an Allowance covers: one frame.
@@ -100,6 +102,8 @@ const ( // searched
 	// Where news takes a second, a dip goes unseen for that long. A leg with twice blindSpread is then given as blindShare.
 	blindShare  = 0.28
 	blindSpread = 0.03
+	// A leg is Unaided if news usually takes unaidedAge, and its loss is unaidedLoss, or has been for about lossMemory.
+	unaidedAge, unaidedLoss, lossMemory = 0.7, 0.15, 2.0
 )
 
 // ForgetAfter is how long a packet stays in flight with no word of it. It must outlast a full queue
@@ -124,6 +128,8 @@ type Queue struct {
 	promptest Seconds
 	// usualAge is its mean when it comes.
 	usualAge Seconds
+	// usualLoss is the mean of Loss, up to lossAt.
+	usualLoss, lossAt float64
 	// witness is the relay that it is about.
 	witness string
 	// The last move was at fledAt, to fledTo.
@@ -274,6 +280,7 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 		asOf = max(asOf, q.flight[0].Sent-0.3)
 	}
 	age := max(now-asOf, 0)
+	f.Unaided = !q.Reactive && q.unaided(now)
 	f.Model, f.Age, f.Allowance = q.Model, age, math.Inf(1)
 	if q.Limit > 0 {
 		f.Allowance = q.Limit * (Horizon - clamp(q.debt-now, -Horizon, 1)/4)
@@ -287,6 +294,9 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 	f.Promptest = q.promptest
 	late := clamp((age-q.promptest-lateNews)/lateNews, 0, 1)
 	rate := q.expected(age)
+	if f.Unaided { // a drain would last until its news came, and the floor has nothing to spare
+		rate = clamp(q.Last, rate, rate/drainShare)
+	}
 	held := clamp(2*q.usualAge-1, 0, 1) // news that is always late is no sign of a fall
 	if q.untried {
 		back.Fall = 0 // a longer way back looks like a fall
@@ -339,6 +349,19 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 	for i := range free {
 		f.Futures[i].Wait = max(free[i]-now, 0)
 	}
+}
+
+// unaided reports whether only repair that is sent ahead can make up for the leg's loss.
+// A lull in that is then over by the time that it is heard of, so Loss is kept from falling with it.
+func (q *Queue) unaided(now Seconds) bool {
+	q.usualLoss, q.lossAt = q.usualLoss+(q.Loss-q.usualLoss)*fade(now-q.lossAt, lossMemory), now
+	if q.usualAge < unaidedAge {
+		return false
+	}
+	if q.usualLoss > unaidedLoss && q.Policer == 0 {
+		q.Loss = max(q.Loss, q.usualLoss)
+	}
+	return q.Loss > unaidedLoss
 }
 
 // expected is the mean rate from the time of the news on.

@@ -30,6 +30,8 @@ type Outlook struct {
 	Shaken bool
 	// Restarting says that the picture has stood still since a leg collapsed. Its queue hides any loss that came with the fall.
 	Restarting bool
+	// Unaided says that loss is severe, and that no resend can follow.
+	Unaided bool
 }
 
 const ( // searched
@@ -55,6 +57,8 @@ const ( // searched
 	restartWorthier = 100.0
 	// Just after a failover it is worth waryWorthier times the usual.
 	waryWorthier = 3.0
+	// On an unaided path it is worth unaidedWorthier times the usual, since later frames lean on this one, and a copy of audio unaidedAudio times.
+	unaidedWorthier, unaidedAudio = 4.0, 2.5
 	// An audio frame is worth audioWorth. It is sent even if the best future has it audioHope late, since it is cheap.
 	audioWorth = 3.0
 	audioLeast = 0.01
@@ -101,23 +105,32 @@ func (o *Outlook) Left(age leg.Seconds) leg.Seconds { return Deadline - age - o.
 // Tolerance is the chance of failing at which a frame of the given age is worth a repair packet of so many bytes.
 func (o *Outlook) Tolerance(age leg.Seconds, bytes float64) float64 {
 	price, left := o.Price*bytes, o.Left(age)
-	if o.Restarting {
+	switch {
+	case o.Restarting:
 		price /= restartWorthier
-	} else if o.Wary {
+	case o.Unaided:
+		price /= unaidedWorthier
+	case o.Wary:
 		price /= waryWorthier
 	}
+	early, last := min(earlyLeast+price/earlyWorth, Known), min((lastLeast+price/lastWorth)*(1+max(left, 0)/lastSpan), Known)
 	switch {
 	case left < -overtime:
 		return Known
 	case left > o.Round+hearing:
-		return min(earlyLeast+price/earlyWorth, Known)
+		return early
+	case o.Unaided: // no news will say that it is not needed, and a full leg has no room to send it all at the end
+		return min(early, last)
 	}
-	return min((lastLeast+price/lastWorth)*(1+max(left, 0)/lastSpan), Known)
+	return last
 }
 
 // WantsAudio reports whether to send a copy of an audio frame. Missing is the chance
 // that no copy so far arrives, and sinceCopy how long ago the last was sent.
 func (o *Outlook) WantsAudio(age, sinceCopy leg.Seconds, missing, bytes float64) bool {
+	if o.Unaided {
+		bytes /= unaidedAudio
+	}
 	atBest := Deadline - age - o.Transit - o.Hope
 	switch {
 	case missing >= Known:

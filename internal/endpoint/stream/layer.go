@@ -152,7 +152,7 @@ func (f *sentFrame) awaitsBulk() bool {
 func (v *Video) shaky(now leg.Seconds, l *layer, f *sentFrame, to flight.Set) bool {
 	for slot := range to.All {
 		o := &v.Outlooks[slot]
-		risk, mendable := 0.0, true
+		risk, mendable, fails := 0.0, true, l.fails[slot]
 		for g := f; g != nil && g.open.Has(slot); g = g.parent {
 			if o.Unmet || o.Suspect || g.unmet.Has(slot) {
 				return true
@@ -161,7 +161,9 @@ func (v *Video) shaky(now leg.Seconds, l *layer, f *sentFrame, to flight.Set) bo
 				return true
 			}
 			late := o.Left(now-g.captured) < 0
-			if o.Blind() {
+			if o.Unaided { // an old reference doubles a frame, and leaves no room for the repair that is to make up for the loss
+				risk, mendable, fails = risk+unheardRisk, false, 0
+			} else if o.Blind() {
 				risk, mendable = risk+unheardRisk+lossRisk*o.Loss, mendable && !late && o.Round < mendRound
 			}
 			if o.Wary {
@@ -171,7 +173,7 @@ func (v *Video) shaky(now leg.Seconds, l *layer, f *sentFrame, to flight.Set) bo
 				risk, mendable = risk+holeRisk*float64(g.holes(slot)), false
 			}
 		}
-		if !mendable && risk+l.fails[slot] > anchorAt {
+		if !mendable && risk+fails > anchorAt {
 			return true
 		}
 	}

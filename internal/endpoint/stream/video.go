@@ -34,6 +34,9 @@ const ( // searched
 	pieceRisk = 12.0
 	// Even the smallest frame is cut in two, to make a train, unless the second header would cost more than trainPrice.
 	trainPrice = 0.04
+	// On an unaided path no piece of a small frame is over unaidedPiece bytes, since a mix is as long as the longest in its window.
+	// That is up to mostEven pieces, so that the window of the code still holds every frame that can play.
+	unaidedPiece, mostEven = 330, 12
 	// No more than mostOwed kbit of the floor are ever made up.
 	mostOwed = 150.0
 	// It is aimed over by floorAim, so that the next trouble finds something in hand.
@@ -149,7 +152,7 @@ func (v *Video) audit(now leg.Seconds, l *layer) {
 func (v *Video) write(now leg.Seconds, l *layer, captured time.Duration, e frame.Encoding, spare int) {
 	f := l.add(now, v.Ticks, captured.Seconds(), e)
 	// An encoder need not do as it was told, so a frame goes only to those who can use it.
-	to, skipped, risk, least := l.audience&v.Reached&^v.Watching, int(v.Ticks), 0.0, 2
+	to, skipped, risk, least, even := l.audience&v.Reached&^v.Watching, int(v.Ticks), 0.0, 2, 0
 	if !e.Key {
 		to &= f.parent.sound()
 	}
@@ -157,6 +160,9 @@ func (v *Video) write(now leg.Seconds, l *layer, captured time.Duration, e frame
 		skipped, risk = min(skipped, v.Skipped[slot]), max(risk, v.Outlooks[slot].Risk())
 		if v.Outlooks[slot].Price*body.Overhead > trainPrice {
 			least = 1
+		}
+		if v.Outlooks[slot].Unaided {
+			even = min((len(e.Data)+unaidedPiece-1)/unaidedPiece, mostEven)
 		}
 	}
 	whole := body.Video{Captured: captured, Skipped: uint32(skipped), Data: e.Data}
@@ -175,7 +181,7 @@ func (v *Video) write(now leg.Seconds, l *layer, captured time.Duration, e frame
 		l.keyBulk = f.bulk
 	}
 	data := whole.Append(make([]byte, 0, len(e.Data)+16))
-	count := max(least, (len(data)+spare+body.MaxPiece-1)/body.MaxPiece, int(math.Sqrt(min(pieceRisk*risk, 1)*float64(len(data))/body.Overhead/2)))
+	count := max(least, even, (len(data)+spare+body.MaxPiece-1)/body.MaxPiece, int(math.Sqrt(min(pieceRisk*risk, 1)*float64(len(data))/body.Overhead/2)))
 	if to == 0 || l.inVain && !e.Key || count > body.MaxPieces {
 		return
 	}
