@@ -16,6 +16,7 @@ func Strict() bool { return os.Getenv("HARBORLINE_STRICT") == "1" }
 // Fix marks a test that shows a bug which is still open. The test runs as it is, in a process of its own.
 // If it fails there, it is skipped here, with its output. If it passes, it fails here, so that the mark is taken off.
 // With HARBORLINE_STRICT=1 the mark does nothing. Put it before the test does any work, and after any t.Parallel.
+// It may mark a subtest, whose parent then runs again in that process and so should do no work of its own.
 func Fix(t *testing.T, bug string) {
 	t.Helper()
 	expectFailure(t, bug, t.Fatalf)
@@ -32,7 +33,7 @@ func expectFailure(t *testing.T, bug string, passed func(string, ...any)) {
 	if Strict() {
 		return
 	}
-	args := []string{"-test.v", "-test.run=^" + regexp.QuoteMeta(t.Name()) + "$"}
+	args := []string{"-test.v", "-test.run=^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"}
 	if deadline, ok := t.Deadline(); ok { // it must end first, to say where it hung
 		args = append(args, fmt.Sprint("-test.timeout=", time.Until(deadline)*9/10))
 	}
@@ -40,7 +41,9 @@ func expectFailure(t *testing.T, bug string, passed func(string, ...any)) {
 	run.Env = append(os.Environ(), "HARBORLINE_STRICT=1")
 	out, err := run.CombinedOutput()
 	says := func(s string) bool { return strings.Contains("\n"+string(out), "\n"+s) }
-	ended := func(how string) bool { return says("--- " + how + ": " + t.Name() + " ") }
+	ended := func(how string) bool {
+		return says(strings.Repeat("    ", strings.Count(t.Name(), "/")) + "--- " + how + ": " + t.Name() + " ")
+	}
 	switch {
 	case says("panic: ") || says("WARNING: DATA RACE") || strings.Contains(string(out), lacking):
 	case ended("FAIL"):

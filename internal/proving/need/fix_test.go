@@ -13,6 +13,15 @@ func TestMarked(t *testing.T) {
 	if does == "" {
 		return
 	}
+	if os.Getenv("MARKED_TEST_IS") == "a subtest" {
+		t.Run("seed 1", func(t *testing.T) { marked(t, does) })
+		t.Run("seed 12", func(*testing.T) {})
+	} else {
+		marked(t, does)
+	}
+}
+
+func marked(t *testing.T, does string) {
 	if does == "pass by luck" {
 		FixOrLuck(t, "X1")
 	} else {
@@ -42,10 +51,12 @@ func TestAMarkExcusesAFailureAndNothingElse(t *testing.T) {
 		{"panic", "", false, "not the bug"},
 		{"lack", "", false, "a program"},
 	} {
-		run := exec.Command(os.Args[0], "-test.v", "-test.run=^TestMarked$")
-		run.Env = append(os.Environ(), "CI=true", "MARKED_TEST_DOES="+c.does, "HARBORLINE_STRICT="+c.strict)
-		if out, err := run.CombinedOutput(); (err == nil) != c.passes || !strings.Contains(string(out), c.says) {
-			t.Errorf("%+v: %v:\n%s", c, err, out)
+		for _, is := range []string{"a test", "a subtest"} {
+			run := exec.Command(os.Args[0], "-test.v", "-test.run=^TestMarked$")
+			run.Env = append(os.Environ(), "CI=true", "MARKED_TEST_IS="+is, "MARKED_TEST_DOES="+c.does, "HARBORLINE_STRICT="+c.strict)
+			if out, err := run.CombinedOutput(); (err == nil) != c.passes || !strings.Contains(string(out), c.says) {
+				t.Errorf("%s, %+v: %v:\n%s", is, c, err, out)
+			}
 		}
 	}
 }
