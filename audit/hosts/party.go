@@ -1,0 +1,199 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/harborline"
+)
+
+// An App is how one party's application behaves.
+type App struct {
+	URL, Token, Region, Outbox, Out string
+	Run                             uint32  // names this stay in every payload
+	Kbps                            float64 // the encoder's ceiling
+	ReadEvery                       time.Duration
+	KeysOnly, Voice, ReceiveOnly    bool
+}
+
+// party is one stay of one party. It obeys lines on standard input: "hangup MS", "close", "nap MS" and "send".
+func party(spec string) {
+	var a App
+	check(json.Unmarshal([]byte(spec), &a))
+	r := open(a.Out)
+	go r.watchStalls()
+	r.put("join")
+	bg := context.Background()
+	call := must(harborline.Join(bg, a.URL, a.Token, harborline.Options{
+		Region: a.Region, Outbox: a.Outbox, KeyFramesOnly: a.KeysOnly, ReceiveOnly: a.ReceiveOnly, IgnoreSystemTime: true,
+	}))
+	var listeners, sources sync.WaitGroup
+	var nap atomic.Int64
+	var stopped atomic.Bool
+	orders := make(chan string, 8)
+	go func() {
+		if err := call.Accepted(bg); err != nil {
+			r.put("unaccepted", word(err))
+			orders <- "hangup 90000"
+		} else {
+			r.put("accepted")
+		}
+	}()
+	listeners.Go(func() {
+		for {
+			time.Sleep(a.ReadEvery + time.Duration(nap.Swap(0)))
+			f, err := call.Read(bg)
+			if err != nil {
+				r.put("readend", word(err))
+				return
+			}
+			back, run, ref := now(), uint32(0), int(f.Ref)
+			if len(f.Data) >= 4 {
+				run = binary.BigEndian.Uint32(f.Data)
+			}
+			if f.Key || f.Kind == harborline.Audio {
+				ref = -1
+			}
+			r.at(micros(f.At), "play", f.From, run, f.Stay, int(f.Kind), f.Number, f.Layer, ref, crc32.ChecksumIEEE(f.Data), bit(f.DecodeOnly), f.Path, back, f.Age.Microseconds(), len(f.Data))
+		}
+	})
+	listeners.Go(func() {
+		for at, e := range call.Events() {
+			t := micros(at)
+			switch e := e.(type) {
+			case harborline.Lost:
+				r.at(t, "lost", e.From, e.Stay, int(e.Kind), e.Frame, e.Why)
+			case harborline.Message:
+				r.at(t, "message", e.From, binary.BigEndian.Uint32(e.Data), binary.BigEndian.Uint32(e.Data[4:]), crc32.ChecksumIEEE(e.Data))
+			case harborline.Refused:
+				r.at(t, "refused", e.Relay, e.RetryAfter.Milliseconds())
+			case harborline.PathChange:
+				r.at(t, "path", e.State, e.Path)
+			case harborline.Peer:
+				r.at(t, "peer", e.Party, bit(e.Left))
+			case harborline.Reach:
+				r.at(t, "reach", e.Party, bit(e.Reachable))
+			case harborline.StateChange:
+				r.at(t, "state", e.Party, bit(e.Muted))
+			case harborline.Settled:
+				r.at(t, "settled", compact(e.Ledger))
+			case harborline.Ended:
+				r.at(t, "ended", e.Why)
+				orders <- "hangup 90000"
+			case harborline.Decision:
+				r.at(t, "decision", e.To, e.Path, int(e.VideoKbps), int(100*e.RepairRatio), word(e.Why))
+			case harborline.Forecast:
+			default:
+				r.at(t, "event", word(fmt.Sprintf("%T%+v", e, e)))
+			}
+		}
+	})
+	payload := func(size int) []byte {
+		b := make([]byte, max(size, 16))
+		for i := 0; i+8 <= len(b); i += 8 {
+			binary.LittleEndian.PutUint64(b[i:], rand.Uint64())
+		}
+		binary.BigEndian.PutUint32(b, a.Run)
+		return b
+	}
+	every := func(rate time.Duration, tick func(n int, t time.Time) error) {
+		sources.Go(func() {
+			ticks := time.Tick(time.Second / rate)
+			for n := 0; ; n++ {
+				if <-ticks; stopped.Load() {
+					return
+				}
+				if err := tick(n, time.Now()); err != nil {
+					r.put("unwritten", int(rate), n, word(err))
+					return
+				}
+			}
+		})
+	}
+	if !a.ReceiveOnly {
+		every(50, func(n int, t time.Time) error {
+			b := payload(80)
+			r.at(micros(t), "cap", 0, n, 0, -1, crc32.ChecksumIEEE(b))
+			return call.WriteAudio(t, b)
+		})
+	}
+	if !a.ReceiveOnly && !a.Voice {
+		every(30, func(n int, t time.Time) error {
+			var layers []harborline.Encoding
+			line := []any{"cap", 1, n}
+			for _, o := range call.Orders() {
+				size, ref := min(o.Kbps, a.Kbps)*1000/8/30*(0.85+0.3*rand.Float64()), int(o.Ref)
+				if o.Key {
+					size, ref = 4*size, -1
+				}
+				b := payload(int(size))
+				layers, line = append(layers, harborline.Encoding{Layer: o.Layer, Key: o.Key, Ref: o.Ref, Data: b}), append(line, o.Layer, ref, crc32.ChecksumIEEE(b))
+			}
+			r.at(micros(t), line...)
+			return call.WriteVideo(t, layers...)
+		})
+	}
+	sent := uint32(0)
+	every(2, func(n int, _ time.Time) error {
+		if n%8 == 7 {
+			muted := n%16 == 7
+			r.put("setstate", bit(muted))
+			call.SetState(harborline.State{Muted: muted})
+		}
+		b, to := payload(20+n%4*100), []string{"-"}
+		binary.BigEndian.PutUint32(b[4:], sent)
+		for _, m := range call.Roster() {
+			to = append(to, m.Party)
+		}
+		r.put("sending", sent, crc32.ChecksumIEEE(b), strings.Join(to, ","))
+		if call.Send(b) == nil {
+			r.put("sent", sent)
+			sent++
+		}
+		return nil
+	})
+	go func() {
+		for in := bufio.NewScanner(os.Stdin); in.Scan(); {
+			orders <- in.Text()
+		}
+	}()
+
+	var verb string
+	var ms int64
+	for verb != "hangup" && verb != "close" {
+		if fmt.Sscan(<-orders, &verb, &ms); verb == "nap" {
+			r.put("nap", ms)
+			nap.Store(ms * 1e6)
+		}
+	}
+	stopped.Store(true)
+	r.put("stopping")
+	if verb == "close" {
+		call.Close()
+		listeners.Wait()
+		r.put("closed")
+		return
+	}
+	time.Sleep(40 * time.Millisecond) // for the last ticks
+	r.put("hangup", ms)
+	ctx, cancel := context.WithTimeout(bg, time.Duration(ms)*time.Millisecond)
+	defer cancel()
+	report, err := call.Hangup(ctx)
+	r.put("report", compact(report), word(err), bit(errors.Is(err, harborline.ErrUnacknowledged)))
+	listeners.Wait()
+	r.put("drops", compact(call.Drops()))
+	r.put("done")
+}
