@@ -193,7 +193,7 @@ func Resubmit(outbox string, waitMs int32) (string, error) {
 
 // A Binder makes a socket leave by one network, as Android's Network.bindSocket does.
 // It is called on any thread, and must neither keep nor close the socket.
-// Close and Hangup wait for it, so it must not call them, nor take a lock that is held around them.
+// It may call anything, Close and Hangup too. One that takes over a second counts as having failed.
 type Binder interface {
 	Bind(socket int32) error
 }

@@ -53,8 +53,8 @@ int64_t hl_now(void);
 
 // A binder makes a socket leave by one network, as android_setsocknetwork does, and returns 0 if it could.
 // It is called on any thread, and must neither keep nor close the socket.
-// hl_close and hl_hangup wait for it, so it must not call them, nor take a lock that is held around them.
-// Its context must last as long as any call that was given these networks, and a moment more.
+// It may call anything, hl_close and hl_hangup too. One that takes over a second counts as having failed.
+// Its context must last as long as any call that was given these networks, a moment more, and until the binder has returned.
 typedef int (*hl_binder)(void *context, int socket);
 
 hl_code hl_networks_new(hl_networks *networks);

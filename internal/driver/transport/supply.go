@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -38,6 +39,8 @@ type supplied struct {
 	name string
 	tie  func(socket uintptr) error
 	addr netip.Addr // once it is known; under the Supply's lock
+	// overdue counts the calls of tie that were given up on, and have yet to return.
+	overdue atomic.Int32
 }
 
 // Up adds a network as the last choice, or replaces one in its place.
@@ -100,7 +103,7 @@ func (s *Supply) addrOf(n *supplied, cluster []netip.AddrPort) netip.Addr {
 }
 
 func (n *supplied) bind(c syscall.RawConn) (refused error) {
-	err := c.Control(func(fd uintptr) { refused = n.tie(fd) })
+	err := c.Control(func(fd uintptr) { refused = n.lend(fd) })
 	return errors.Join(err, refused)
 }
 
