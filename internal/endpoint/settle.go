@@ -175,7 +175,7 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 		}
 	}
 	for i := range added {
-		added[i].Meeting = p.meeting
+		added[i].Meeting = uint32((e.run ^ p.run.id) >> 32)
 	}
 	if r.Ledgers = append(r.Ledgers, added...); !p.receiveOnly {
 		r.Streams = append(r.Streams, p.receiver.Summary())
