@@ -13,7 +13,8 @@ import (
 )
 
 // ErrUnacknowledged is wrapped by Hangup's error when the report is safe in the
-// outbox but no coordinator has it yet. The next [Join], or [Resubmit], sends it.
+// outbox but no coordinator has it yet: none answered, or all refused it for a
+// reason that can pass. The next [Join], or [Resubmit], sends it.
 var ErrUnacknowledged = errors.New("the report waits in the outbox")
 
 // Hangup ends capture, lets the last frames play, settles the ledgers with the
@@ -71,15 +72,11 @@ func (c *Call) submit(ctx context.Context, to *client.Client) error {
 	c.report = letter.Report
 	c.driver.Events.Add(Reported{ID: c.report.ID()})
 
-	var err error
-	if c.report, err = outbox.Send(ctx, to, letter); c.report.Stay != letter.Report.Stay {
-		c.driver.Events.Add(Reported{ID: c.report.ID()})
-	}
-	switch {
+	switch err := outbox.Send(ctx, to, letter); {
 	case err == nil:
 		c.driver.Events.Add(Reported{ID: c.report.ID(), Acked: true})
 		return nil
-	case client.Final(err):
+	case letter.Hopeless(err):
 		return fmt.Errorf("the report was refused: %w", err)
 	case unsaved != nil:
 		return fmt.Errorf("the report could be neither saved (%w) nor sent: %w", unsaved, err)
@@ -95,7 +92,7 @@ func (c *Call) resubmitEarlier() {
 
 // Resubmit sends the reports that earlier calls left in an outbox, "" for the
 // default one, and returns those that were acknowledged. It keeps trying until ctx
-// ends. Every Join does the same in the background.
+// ends, but leaves for the next time one that every coordinator refuses. Every Join does the same in the background.
 func Resubmit(ctx context.Context, outbox string) (acked []Report, err error) {
 	if outbox, err = outboxDir(outbox); err != nil {
 		return nil, err

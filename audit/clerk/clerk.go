@@ -154,7 +154,7 @@ func (c *Clerk) page(ev string, node int, after string) (next string, end bool) 
 	for _, r := range page.Reports {
 		sum, _ := api.Digest(r.Report)
 		c.diary.Add(diary.Line{Ev: ev, Node: node, Who: r.ID, Sum: sum})
-		if call, party, _ := strings.Cut(r.ID, "/"); party == caller.Name(0) {
+		if call, party, _ := strings.Cut(r.ID, "/"); strings.HasPrefix(party, caller.Name(0)+"~") {
 			c.calls[call] = true
 		}
 	}

@@ -98,7 +98,8 @@ func (s *Services) Conclude() {
 		Position int64  `parquet:"position"`
 		Call     string `parquet:"call"`
 		Party    string `parquet:"party"`
-		Stay     int64  `parquet:"stay"`
+		Stay     string `parquet:"stay"`
+		Issued   int64  `parquet:"issued"`
 	}
 	s.diary.Add(diary.Line{Ev: "bucket"})
 	all, _ := s.files.ListBucket(bucket, nil, gofakes3.ListBucketPage{})
@@ -114,8 +115,8 @@ func (s *Services) Conclude() {
 		}
 		for _, r := range rows {
 			id := r.Call + "/" + r.Party
-			if r.Stay > 0 {
-				id += fmt.Sprint(".", r.Stay)
+			if r.Stay != "" {
+				id += fmt.Sprintf("~%d-%s", r.Issued, r.Stay)
 			}
 			s.diary.Add(diary.Line{Ev: "row", Who: id, What: file.Key, Count: int(r.Position)})
 		}

@@ -13,7 +13,7 @@ func TestTheAuditExcusesNoneOfThese(t *testing.T) {
 		spoil   func(*record)
 	}{
 		"a stay's report under a second id": {"report", func(r *record) {
-			r.add("reports", diary.Line{Ev: "listed", Who: "c/p0.2", Sum: "t"})
+			r.add("reports", diary.Line{Ev: "listed", Who: "c/p0~1-2", Sum: "t"})
 		}},
 		"two verdicts on a frame of a sender that died": {"accounted", func(r *record) {
 			r.line(clinic, "report", 0).Ev = "event"

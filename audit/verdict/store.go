@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/harborline/audit/diary"
@@ -18,6 +19,8 @@ type store struct {
 	listings map[int][]string
 	listed   map[string]string
 	calls    map[string]diary.Line
+	// filed counts the listed reports of each CALL/PARTY.
+	filed map[string]int
 }
 
 func (v *Verdict) checkStore(lines []diary.Line) *store {
@@ -77,6 +80,11 @@ func (s *store) checkListings(v *Verdict, lines []diary.Line) {
 		v.hold("report", ended[node], "coordinator %d never finished its listing", node)
 		v.hold("report", slices.Equal(s.listings[node], s.listings[0]), "coordinators 0 and %d list differently", node)
 		v.hold("report", len(s.listings[node]) == len(s.listed), "coordinator %d lists %d for %d ids", node, len(s.listings[node]), len(s.listed))
+	}
+	s.filed = map[string]int{}
+	for id := range s.listed {
+		name, _, _ := strings.Cut(id, "~")
+		s.filed[name]++
 	}
 	v.Counts["reports listed, the background load's too"] = len(s.listed)
 	for id, ack := range s.acked {
@@ -156,8 +164,7 @@ func (s *store) checkStays(v *Verdict, call string, runs []*run) {
 		stays[r.party]++
 	}
 	for party, n := range stays {
-		id := fmt.Sprintf("%s/%s.%d", call, party, n+1)
-		v.hold("report", s.listed[id] == "", "%s is listed, after %d stays", id, n)
+		v.hold("report", s.filed[call+"/"+party] <= n, "%s/%s has %d reports listed, after %d stays", call, party, s.filed[call+"/"+party], n)
 	}
 }
 

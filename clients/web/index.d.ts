@@ -48,6 +48,7 @@ export interface Report {
   id: string;
   call: string;
   party: string;
+  stay: string;
   started: string;
   seconds: number;
   ledgers: {from: string; to: string; kind: 'audio' | 'video'; captured: number; played: number; lost: number; confirmed: boolean}[] | null;

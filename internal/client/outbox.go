@@ -22,7 +22,7 @@ import (
 const (
 	deviceFile    = "device"
 	pendingSuffix = ".report"
-	// refusedSuffix marks what every coordinator has refused. It is kept for a person to look at, and perhaps to send again.
+	// refusedSuffix marks what can never be stored. It is kept for a person to look at.
 	refusedSuffix = ".refused"
 	// flushers bounds the requests to one cluster from a device that comes back with many reports.
 	flushers = 8
@@ -43,12 +43,7 @@ type Letter struct {
 // Put returns once the report is safe on this device's disk. If that fails,
 // the letter can still be given to Send.
 func (o Outbox) Put(addrs []string, token string, r report.Report) (Letter, error) {
-	// No call starts before its token was made. Without this, a clock that is
-	// weeks behind would have the report refused as too old.
-	if c, err := auth.Peek(token); err == nil && r.Started.Before(c.Issued) {
-		r.Started = c.Issued.UTC()
-	}
-	l := Letter{Coordinators: addrs, Token: token, Report: r.Fitted()}
+	l := Letter{Coordinators: addrs, Token: token, Report: WithToken(r, token).Fitted()}
 	b, err := json.Marshal(l)
 	if err != nil {
 		return l, err
@@ -58,31 +53,39 @@ func (o Outbox) Put(addrs []string, token string, r report.Report) (Letter, erro
 	return l, durable.WriteFile(l.path, b)
 }
 
-// Send delivers a letter and takes it out of the outbox. If ctx ends first, it stays for Flush.
-// It returns the report as it was last offered: if an earlier stay has filed one, this gets the next free ID.
-func (o Outbox) Send(ctx context.Context, c *Client, l Letter) (report.Report, error) {
-	err := c.Deliver(ctx, l.Coordinators, l.Token, l.Report)
-	for conflict(err) && l.Report.Stay < report.MaxStay {
-		// The search must not begin again: by then an earlier ID may have expired, and be free.
-		if l.Report = l.Report.Next(); l.path != "" {
-			b, _ := json.Marshal(l)
-			durable.WriteFile(l.path, b) // it can still be sent
-		}
-		err = c.Deliver(ctx, l.Coordinators, l.Token, l.Report)
+// WithToken completes a report for the token that is to file it.
+func WithToken(r report.Report, token string) report.Report {
+	c, err := auth.Peek(token)
+	// No call starts before its token was made. Without this, a clock that is
+	// weeks behind would have the report refused as too old.
+	if err == nil && r.Started.Before(c.Issued) {
+		r.Started = c.Issued.UTC()
 	}
-	// Should any of this fail, the letter is only sent again.
-	if err == nil || Final(err) && l.setAside() {
-		os.Remove(l.path)
+	if err == nil && r.Stay != "" {
+		r.Issued = c.Issued.Unix()
 	}
-	return l.Report, err
+	return r
 }
 
-// setAside keeps a letter that was refused, and reports whether it could. The token may still let someone into the call, but
-// nothing can be sent again without it. So it is kept only with a sound report, whose refusal may have been the cluster's fault.
-func (l Letter) setAside() bool {
-	if l.Report.Check() != nil {
-		l.Token = ""
+// Send delivers a letter and takes it out of the outbox. If ctx ends first, it stays for Flush. So it does
+// if it is refused, unless that is Hopeless: the coordinators may be upgraded, or get back a key or a longer retention.
+func (o Outbox) Send(ctx context.Context, c *Client, l Letter) error {
+	err := c.Deliver(ctx, l.Coordinators, l.Token, l.Report)
+	// Should any of this fail, the letter is only sent again.
+	if err == nil || l.Hopeless(err) && l.setAside() {
+		os.Remove(l.path)
 	}
+	return err
+}
+
+// Hopeless reports whether a refusal can never pass: the report is invalid, or its stay has filed another.
+func (l Letter) Hopeless(err error) bool {
+	return conflict(err) || Final(err) && l.Report.Check() != nil
+}
+
+// setAside keeps a letter without its token, which may still let someone into the call. It reports whether it could.
+func (l Letter) setAside() bool {
+	l.Token = ""
 	b, _ := json.Marshal(l)
 	return l.path != "" && durable.WriteFile(l.path+refusedSuffix, b) == nil
 }
@@ -157,9 +160,7 @@ func (o Outbox) Flush(ctx context.Context, dial Dialer, acked func(report.Report
 		for _, l := range letters {
 			sending.Go(func() {
 				slots <- struct{}{}
-				var err error
-				l.Report, err = o.resend(ctx, dial, l)
-				done(l, err)
+				done(l, o.resend(ctx, dial, l))
 				<-slots
 			})
 		}
@@ -179,10 +180,10 @@ func byCluster(letters []Letter) map[string][]Letter {
 	return clusters
 }
 
-func (o Outbox) resend(ctx context.Context, dial Dialer, l Letter) (report.Report, error) {
+func (o Outbox) resend(ctx context.Context, dial Dialer, l Letter) error {
 	claims, err := auth.Peek(l.Token)
 	if err != nil {
-		return l.Report, err
+		return err
 	}
 	c := New(claims.Pin, dial)
 	defer c.End()

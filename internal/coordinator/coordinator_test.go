@@ -217,7 +217,7 @@ func TestAReportLeftInTheOutboxArrivesAfterARestart(t *testing.T) {
 	offline := client.New(f.keys.Pin, func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed })
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	if _, err := box.Send(ctx, offline, letter); err == nil {
+	if err := box.Send(ctx, offline, letter); err == nil {
 		t.Fatal("acknowledged with no network")
 	}
 

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -13,12 +12,11 @@ import (
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/webhook"
+	"github.com/harborline/harborline/internal/protocol/report"
 )
 
 // livePage is about 200 kB of calls.
 const livePage = 1000
-
-func stayName(stay uint64) string { return fmt.Sprintf("%016x", stay) }
 
 // tell is the desk's Events.
 func (s *server) tell(call, party string, stay uint64, joined bool) {
@@ -27,7 +25,7 @@ func (s *server) tell(call, party string, stay uint64, joined bool) {
 		kind = backend.PartyJoined
 	}
 	if s.hooks != nil {
-		s.hooks.Tell(webhook.NewEvent(kind, time.Now(), backend.EventData{Call: call, Party: party, Stay: stayName(stay)}))
+		s.hooks.Tell(webhook.NewEvent(kind, time.Now(), backend.EventData{Call: call, Party: party, Stay: report.StayName(stay)}))
 	}
 }
 
@@ -132,7 +130,7 @@ func present(stays []desk.LiveParty) (parties []backend.LiveParty) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(newest)) {
 		if p := newest[name]; !p.Left {
-			parties = append(parties, backend.LiveParty{Party: name, Stay: stayName(p.Stay), Since: time.Unix(0, int64(p.Since)).UTC(), Silent: p.Silent})
+			parties = append(parties, backend.LiveParty{Party: name, Stay: report.StayName(p.Stay), Since: time.Unix(0, int64(p.Since)).UTC(), Silent: p.Silent})
 		}
 	}
 	return parties

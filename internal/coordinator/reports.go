@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/harborline/harborline/backend"
@@ -37,7 +38,7 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 		return nil, refuseToken(err)
 	}
 	id := reportID(r)
-	if claims.Scope != backend.Join || !report.Owns(claims.Call, claims.Party, id) {
+	if claims.Scope != backend.Join || !report.Owns(claims.Call, claims.Party, claims.Issued.Unix(), id) {
 		return nil, refuse(http.StatusForbidden, "forbidden", "a party may write only its own report")
 	}
 	if time.Since(claims.Issued) > s.retention {
@@ -66,6 +67,9 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	}
 	submission.Born = min(submission.Born, claims.Issued.UnixMilli())
 
+	if refused := s.checkRoom(r, claims, submission); refused != nil {
+		return nil, refused
+	}
 	verdict, err := s.store.Submit(r.Context(), submission)
 	// A client that hangs up before the verdict may have had its report stored all the same.
 	if verdict == archive.Stored || r.Context().Err() != nil {
@@ -75,7 +79,7 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	case err != nil:
 		return nil, unavailable(err)
 	case verdict == archive.Conflict:
-		return nil, s.conflict(r, id, submission.Body)
+		return nil, refuse(http.StatusConflict, "conflict", "report %s is already stored, with other content", id)
 	case verdict == archive.TooOld:
 		return nil, tooOld()
 	}
@@ -83,19 +87,29 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	return nil, nil
 }
 
-// conflict tells another stay's report from another draft of this one's, which must not go on to the next id.
-func (s *server) conflict(r *http.Request, id string, offered []byte) *refusal {
-	var ours, theirs report.Report
-	if json.Unmarshal(offered, &ours); ours.Dial != "" {
-		stored, err := s.store.Get(r.Context(), id)
-		if err != nil {
-			return unavailable(err)
-		}
-		if json.Unmarshal(stored, &theirs); theirs.Dial == ours.Dial {
-			return refuse(http.StatusConflict, "filed", "this stay's report is already stored as %s", id)
+// tokenRoom is the bytes of reports that one token may have in the store: some thousands of real ones.
+// Requests that are under way together do not see each other, so limits.open of them at each coordinator can go over.
+const tokenRoom = 100 * report.MaxSize
+
+func (s *server) checkRoom(r *http.Request, who auth.Claims, offered archive.Submission) *refusal {
+	if !strings.Contains(offered.ID, report.StayMark) {
+		return nil // there is only one such id to a name
+	}
+	held, err := s.store.Under(r.Context(), report.Prefix(who.Call, who.Party, who.Issued.Unix()), who.Issued)
+	if err != nil {
+		return unavailable(err)
+	}
+	size := len(offered.Body)
+	for _, rec := range held {
+		if size += len(rec.Body); rec.ID == offered.ID {
+			return nil
 		}
 	}
-	return refuse(http.StatusConflict, "conflict", "report %s is already stored, with other content", id)
+	if size <= tokenRoom {
+		return nil
+	}
+	s.limits.storing.Spend(s.lobby.now(), holderOf(who)) // counting was work
+	return refuse(http.StatusForbidden, "no_room", "one token may store at most %d bytes of reports", tokenRoom)
 }
 
 func tooOld() *refusal {
@@ -124,7 +138,7 @@ func parseReport(id, party string, body []byte) (archive.Submission, error) {
 		return archive.Submission{}, err
 	}
 	if rep.ID() != id || rep.Party != party {
-		return archive.Submission{}, errors.New("the report's call and party are not those in the path")
+		return archive.Submission{}, errors.New("the report's call, party and stay are not those in the path")
 	}
 	if rep.Started = rep.Started.UTC(); rep.Ledgers == nil {
 		rep.Ledgers = []report.Ledger{}
@@ -147,6 +161,12 @@ func unavailable(err error) *refusal {
 
 func (s *server) getReport(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
 	body, err := s.store.Get(r.Context(), reportID(r))
+	if err == nil && body == nil { // a party's name alone stands for its first report
+		var stays []archive.Record
+		if stays, err = s.store.Under(r.Context(), reportID(r)+report.StayMark, time.Time{}); len(stays) > 0 {
+			body = stays[0].Body
+		}
+	}
 	if err != nil {
 		return nil, unavailable(err)
 	} else if body == nil {

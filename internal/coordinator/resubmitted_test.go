@@ -3,39 +3,40 @@ package coordinator
 import (
 	"context"
 	"net"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// It follows docs/reports.md. The cause of the refusal here is a flag, which is then put right.
-func TestARefusedReportIsSentAgainOnceItIsRenamed(t *testing.T) {
+// The cause of the refusal here is a flag, which is then put right.
+func TestARefusedReportIsOfferedAgain(t *testing.T) {
 	need.TimeOrCI(t)
 	s, box := newSite(t, 1, time.Minute), client.Outbox{Dir: t.TempDir()}
 	s.startAll()
 	letter, err := box.Put(s.addrs, s.token("tech", 2*time.Minute), report.Report{Call: "c1", Party: "tech", Started: time.Now()})
 	must(t, err)
-	if _, err := box.Send(t.Context(), s.Client, letter); !client.Final(err) {
+	if err := box.Send(t.Context(), s.Client, letter); !client.Final(err) {
 		t.Fatalf("it was not refused: %v", err)
 	}
 	s.stopAll()
 	s.configs[0].Store.Retention = time.Hour
 	s.startAll()
 
-	refused, _ := filepath.Glob(filepath.Join(box.Dir, "*.refused"))
-	for _, name := range refused {
-		must(t, os.Rename(name, strings.TrimSuffix(name, ".refused")))
-	}
 	err = box.Flush(t.Context(), nil, nil)
 	if ids, _ := s.List(t.Context(), s.addr, s.operator); len(ids) != 1 {
-		t.Errorf("renamed %d, and stored %v: %v", len(refused), ids, err)
+		t.Errorf("stored %v: %v", ids, err)
 	}
+}
+
+// stayOf returns the report of a token's nth stay, which lasted n seconds.
+func stayOf(token string, n int) report.Report {
+	c, _ := auth.Peek(token)
+	return report.Report{Call: c.Call, Party: c.Party, Issued: c.Issued.Unix(), Stay: report.StayName(uint64(n)), Started: time.Now().UTC(), Seconds: n}
 }
 
 // A deafConn loses all that arrives once lose says so.
@@ -67,11 +68,12 @@ func TestAResubmittedReportIsStoredOnceThoughAnEarlierStayHasExpired(t *testing.
 		}
 		return ids
 	}
-	must(t, s.Deliver(t.Context(), s.addrs, s.token("tech", 0), report.Report{Call: "c1", Party: "tech", Started: time.Now(), Seconds: 1}))
+	token := s.token("tech", 0)
+	must(t, s.Deliver(t.Context(), s.addrs, token, stayOf(token, 1)))
 	time.Sleep(retention * 7 / 10)
 
 	// The second visit's report is stored, and the phone loses its network before the answer.
-	letter, err := box.Put(s.addrs, s.token("tech", 0), report.Report{Call: "c1", Party: "tech", Started: time.Now(), Seconds: 2})
+	letter, err := box.Put(s.addrs, s.token("tech", 0), stayOf(token, 2))
 	must(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -85,7 +87,7 @@ func TestAResubmittedReportIsStoredOnceThoughAnEarlierStayHasExpired(t *testing.
 		}}, err
 	})
 	defer deaf.End()
-	if _, err := box.Send(ctx, deaf, letter); err == nil {
+	if err := box.Send(ctx, deaf, letter); err == nil {
 		t.Fatal("the answer was not lost")
 	}
 
@@ -99,26 +101,71 @@ func TestAResubmittedReportIsStoredOnceThoughAnEarlierStayHasExpired(t *testing.
 // docs/backend.md lets a call's name be used again. Four visits a day come to this within the retention.
 func TestEveryVisitToACallHasItsReportStored(t *testing.T) {
 	need.TimeOrCI(t)
-	need.Fix(t, "K7c")
 	s, box := newSite(t, 3, time.Hour), client.Outbox{Dir: t.TempDir()}
 	s.startAll()
 	token := s.token("tech", 0)
-	for n, r := 1, (report.Report{Call: "c1", Party: "tech", Started: time.Now()}); n <= report.MaxStay; n, r = n+1, r.Next() {
-		r.Seconds = n
-		must(t, s.Submit(t.Context(), s.addrs[n%3], token, r))
+	for n := range 100 {
+		must(t, s.Submit(t.Context(), s.addrs[n%3], token, stayOf(token, n)))
 	}
-	letter, err := box.Put(s.addrs, s.token("tech", 0), report.Report{Call: "c1", Party: "tech", Started: time.Now()})
+	letter, err := box.Put(s.addrs, token, stayOf(token, 100))
 	must(t, err)
-	if _, err := box.Send(t.Context(), s.Client, letter); err != nil {
-		t.Errorf("the report of visit %d: %v", report.MaxStay+1, err)
+	must(t, box.Send(t.Context(), s.Client, letter))
+	if call, err := s.Call(t.Context(), s.addr, s.operator, "c1"); len(call.Reports) != 101 {
+		t.Errorf("101 visits have %d reports: %v", len(call.Reports), err)
 	}
 }
 
 func TestAPartyCannotWriteUnderAnothersID(t *testing.T) {
 	f := start(t, 1)
-	second := report.Report{Call: "c1", Party: "nurse", Started: time.Now()}.Next()
-	must(t, f.Submit(t.Context(), f.addr, f.token("nurse", 0), second))
-	if own := (report.Report{Call: "c1", Party: "nurse.2", Started: time.Now()}); report.CheckName("party", own.Party) == nil && own.ID() == second.ID() {
-		t.Errorf("nurse has written %s, and nurse.2 gets: %v", own.ID(), f.Submit(t.Context(), f.addr, f.token("nurse.2", 0), own))
+	nurse := f.token("nurse", 0)
+	theirs := stayOf(nurse, 2)
+	for _, other := range []string{f.token("nurse", time.Minute), f.token("nurse.2", 0), f.token("nurs", 0)} {
+		if err := f.Submit(t.Context(), f.addr, other, theirs); !client.Final(err) {
+			t.Errorf("another token wrote %s: %v", theirs.ID(), err)
+		}
+		must(t, f.Submit(t.Context(), f.addr, other, stayOf(other, 2)))
 	}
+	must(t, f.Submit(t.Context(), f.addr, nurse, theirs))
+	if report.CheckName("party", strings.TrimPrefix(theirs.ID(), "c1/")) == nil {
+		t.Errorf("%s is a party's name too", theirs.ID())
+	}
+}
+
+func TestAReportIsReadByItsIDAndAPartysFirstByItsName(t *testing.T) {
+	f := start(t, 1)
+	tech, other := f.token("tech", 0), f.token("tech.2", 0)
+	must(t, f.Submit(t.Context(), f.addr, other, stayOf(other, 9)))
+	if _, err := f.Get(t.Context(), f.addr, f.operator, "c1/tech"); !client.Final(err) {
+		t.Errorf("before it has filed any: %v", err)
+	}
+	for _, n := range []int{2, 1} {
+		must(t, f.Submit(t.Context(), f.addr, tech, stayOf(tech, n)))
+	}
+	for id, want := range map[string]int{"c1/tech": 2, stayOf(tech, 1).ID(): 1, "c1/tech.2": 9} {
+		if got, err := f.Get(t.Context(), f.addr, f.operator, id); got.Seconds != want {
+			t.Errorf("%s is %+v, %v; want stay %d", id, got, err, want)
+		}
+	}
+}
+
+// The limit on a token's rate is each coordinator's own, and a restart forgets it.
+func TestATokenHasBoundedRoomThatNoOtherCanUseUp(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	old := s.token("tech", time.Minute)
+	var stored []report.Report
+	for n := range 120 {
+		r := stayOf(old, n)
+		r.Region = strings.Repeat("x", report.MaxSize-500)
+		if err := s.Deliver(t.Context(), s.addrs, old, r); err == nil {
+			stored = append(stored, r)
+		}
+	}
+	if len(stored) < 100 || len(stored) > 110 { // a coordinator that is behind lets in a few more
+		t.Fatalf("%d of the largest reports were stored, want about 100", len(stored))
+	}
+	must(t, s.Deliver(t.Context(), s.addrs, old, stored[0]))
+	fresh := s.token("tech", 0)
+	must(t, s.Deliver(t.Context(), s.addrs, fresh, stayOf(fresh, 0)))
 }

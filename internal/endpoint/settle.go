@@ -188,6 +188,7 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 // sumUp fills in the rest of a report, for a call that lasted so long.
 func (e *Endpoint) sumUp(r *report.Report, lasted time.Duration) {
 	r.Call, r.Party, r.Region, r.Started = e.c.Call, e.c.Party, e.c.Region, time.Unix(0, int64(e.dialled)).UTC()
+	r.Stay = report.StayName(e.place.stay)
 	r.Seconds, r.Moves, r.SymmetryAssumed = int(lasted.Round(time.Second).Seconds()), e.sender.Moves(), e.ending.assumed
 }
 

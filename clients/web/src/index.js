@@ -204,7 +204,7 @@ export class Call extends EventTarget {
     // No call starts before its token was made. Without this, a clock that is weeks behind would have the report refused.
     const issued = new Date(1000 * this.#claims.iat);
     if (new Date(report.started) < issued) report.started = issued.toISOString();
-    this.#draft = {urls: this.#options.urls, token: this.#options.token, report: {...report, dial: this.#letter}};
+    this.#draft = {urls: this.#options.urls, token: this.#options.token, report: {...report, issued: Math.floor(this.#claims.iat)}};
     keep(this.#letter, this.#draft);
     return this.#draft;
   }

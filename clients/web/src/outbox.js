@@ -21,7 +21,7 @@ function forget(name) {
   } catch {} // it is only sent again
 }
 
-const idOf = ({call, party, stay}) => `${call}/${party}${stay ? `.${stay}` : ''}`;
+const idOf = ({call, party, issued, stay}) => `${call}/${party}~${issued}-${stay}`;
 const submit = (url, token, report, how) => request('PUT', `${url}/v1/reports/${idOf(report)}`, token, JSON.stringify(report), how);
 
 /** Offers a letter once, from a tab that is closing. Nobody will hear the answer, so the letter is kept all the same. */
@@ -40,19 +40,15 @@ export function deliver(name, {urls, token, report}) {
       settle(outcome);
     };
     const attempt = async url => {
-      const sent = report, answer = await submit(url, token, sent, {signal: AbortSignal.timeout(ATTEMPT_MS)});
-      if ('text' in answer || answer.reason == 'filed') end(acked, {...sent, id: idOf(sent)});
-      else if (answer.reason == 'conflict') { // an earlier stay has that id, until it expires
-        if (sent == report && !over) keep(name, {urls, token, report: report = {...sent, stay: (sent.stay ?? 1) + 1}});
-      } else if (answer.final && refused.add(url).size == urls.length) {
-        if (answer.reason == 'too_old') forget(name);
-        end(reject, new CallError('report_refused', answer.message));
-      }
+      const answer = await submit(url, token, report, {signal: AbortSignal.timeout(ATTEMPT_MS)});
+      // A conflict is with another draft of this stay's report.
+      if ('text' in answer || answer.reason == 'conflict') end(acked, {...report, id: idOf(report)});
+      else if (answer.final && refused.add(url).size == urls.length) end(reject, new CallError('report_refused', answer.message));
       return answer;
     };
     for (let turn = 0, first = Math.floor(Math.random() * urls.length); !over; turn++) {
       const answer = await Promise.race([attempt(urls[(first + turn) % urls.length]), sleep(HEDGE_MS)]);
-      if (!over && answer?.reason != 'conflict') await sleep(backoff(turn / 2, {hint: 0, ...answer}));
+      if (!over) await sleep(backoff(turn / 2, {hint: 0, ...answer}));
     }
   });
 }

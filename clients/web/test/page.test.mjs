@@ -133,7 +133,7 @@ test('a report that was not acknowledged outlives its tab', async t => {
   await device.unrouteAll();
   const next = await open(device, cluster.link('another', 'tech'));
   await eventually('an empty outbox', () => next.evaluate(() => !Object.keys(localStorage).some(key => key.includes('report'))));
-  assert.deepEqual(cluster.reports('list').match(/outbox\S*/g), ['outbox/tech']);
+  assert.deepEqual(cluster.reports('list').match(/outbox[^~\s]*/g), ['outbox/tech']);
 });
 
 test('a page that is reloaded in a call files its report, and can join again at once', async t => {
@@ -231,5 +231,5 @@ test('the example makes a call', async t => {
   await pages[0].getByRole('textbox').pressSequentially('hello\n');
   await says(pages[1], 'a: hello');
   await press(pages[0], 'Leave');
-  await says(pages[0], '"id": "example/a"');
+  await says(pages[0], '"id": "example/a~');
 });

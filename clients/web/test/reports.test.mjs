@@ -21,7 +21,7 @@ async function enter(device, link) {
 }
 
 const outbox = page => page.evaluate(() => Object.keys(localStorage).filter(key => key.includes('report')));
-const stored = call => cluster.reports('list').match(new RegExp(`^${call}/\\S*`, 'gm')) ?? [];
+const stored = call => cluster.reports('list').match(new RegExp(`^${call}/[^~\\s]*`, 'gm')) ?? [];
 
 /** A browser with a profile on disk. */
 const launch = profile => chromium.launchPersistentContext(profile, {

@@ -50,7 +50,7 @@ func reportsCommand() *cobra.Command {
 		}
 		cmd.AddCommand(sub)
 	}
-	add("get CALL[/PARTY]", "Show a call's reports and whether its ledgers reconcile, or one report", cobra.MatchAll(cobra.ExactArgs(1), checkReportID), r.get)
+	add("get CALL[/PARTY]", "Show a call's reports and whether its ledgers reconcile, or one report: by its id, or a party's first", cobra.MatchAll(cobra.ExactArgs(1), checkReportID), r.get)
 	add("list", "List every report's id, oldest first", cobra.NoArgs, r.list)
 	add("export", "Write every report as a line of JSON, oldest first", cobra.NoArgs, r.export)
 	add("backup FILE", "Copy all reports to a file", cobra.ExactArgs(1), r.backup)
@@ -103,8 +103,9 @@ func checkReportID(_ *cobra.Command, args []string) error {
 	if err := report.CheckName("call", call); err != nil || !hasParty {
 		return err
 	}
-	if i := strings.LastIndexByte(party, '.'); i > 0 && report.Owns(call, party[:i], args[0]) {
-		party = party[:i] // the rest numbers a later stay
+	party, stay, hasStay := strings.Cut(party, report.StayMark)
+	if err := report.CheckName("stay", stay); hasStay && err != nil {
+		return err
 	}
 	return report.CheckName("party", party)
 }

@@ -92,7 +92,8 @@ func TestOneCallsLargeReportsLeaveItsNeighboursAndTheListingReadable(t *testing.
 	time.Sleep(time.Until(time.Now().Truncate(period).Add(period))) // so that one file holds them all
 	for _, party := range []string{"a", "b"} {
 		// Parquet cannot hold such a date, so each is kept twice over.
-		for rep := (report.Report{Call: "large", Party: party, Started: time.Now().AddDate(300, 0, 0).UTC()}); rep.Stay <= report.MaxStay; rep = rep.Next() {
+		for stay := range uint64(100) {
+			rep := report.Report{Call: "large", Party: party, Stay: report.StayName(stay), Started: time.Now().AddDate(300, 0, 0).UTC()}
 			noise := make([]byte, (report.MaxSize-200)*3/4)
 			rand.Read(noise)
 			rep.Region = base64.StdEncoding.EncodeToString(noise)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 )
@@ -49,6 +50,22 @@ func (s *Store) Call(ctx context.Context, call string) (bodies [][]byte, err err
 		bodies = append(bodies, r.Body)
 	}
 	return bodies, nil
+}
+
+// Under returns the reports of one call whose ids begin with a prefix, oldest first, as far as this
+// node knows. It may leave out those that were stored before a time, to spare the reading of their files.
+func (s *Store) Under(ctx context.Context, prefix string, since time.Time) ([]archive.Record, error) {
+	if err := s.shut(); err != nil {
+		return nil, err
+	}
+	found, err := s.search(ctx, func() (archive.Found, error) {
+		found, err := s.disk.archive.FindUnder(prefix)
+		found.Parts = slices.DeleteFunc(found.Parts, func(p archive.Part) bool { return p.File.Newest < since.UnixMilli() })
+		return found, err
+	}, archive.CallOf(prefix))
+	records := slices.DeleteFunc(found.Records, func(r archive.Record) bool { return !strings.HasPrefix(r.ID, prefix) })
+	slices.SortFunc(records, func(a, b archive.Record) int { return cmp.Compare(a.Position, b.Position) })
+	return slices.CompactFunc(records, func(a, b archive.Record) bool { return a.Position == b.Position }), err
 }
 
 // Page returns the next reports in the order that they were stored, which is the same on every node.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // MaxSize is the most JSON that a report may be, in bytes.
@@ -26,8 +27,8 @@ func (r Report) Check() error {
 	if err := errors.Join(CheckName("call", r.Call), CheckName("party", r.Party)); err != nil {
 		return err
 	}
-	if !validStay(r.Stay) {
-		return fmt.Errorf("stay must be 0, or from 2 to %d", MaxStay)
+	if (r.Stay != "" || r.Issued != 0) && !validStay(r.Stay) {
+		return errors.New("stay must be 16 hexadecimal digits, in lower case")
 	}
 	if r.Started.IsZero() || r.Seconds < 0 {
 		return errors.New("started must be set, and seconds must not be negative")
@@ -47,3 +48,5 @@ func (r Report) Check() error {
 	}
 	return nil
 }
+
+func validStay(s string) bool { return len(s) == 16 && strings.Trim(s, "0123456789abcdef") == "" }

@@ -9,13 +9,9 @@ import (
 const MaxName = 64
 
 // CheckName accepts a name that is safe in a URL, in a file name and in a report's ID.
-// If what is "party", it also must not end as the ID of another party's later stay does.
 func CheckName(what, name string) error {
 	if name == "" || len(name) > MaxName || name[0] == '.' || strings.ContainsFunc(name, unsafeInName) {
 		return fmt.Errorf("%s %.70q: use 1 to %d letters, digits and - _ . @, with no dot first", what, name, MaxName)
-	}
-	if i := strings.LastIndexByte(name, '.'); what == "party" && i > 0 && Owns("", name[:i], "/"+name) {
-		return fmt.Errorf("party %.70q: that names a later report of %.70q", name, name[:i])
 	}
 	return nil
 }

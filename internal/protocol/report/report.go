@@ -2,7 +2,7 @@
 package report
 
 import (
-	"strconv"
+	"fmt"
 	"strings"
 	"time"
 )
@@ -12,8 +12,10 @@ import (
 type Report struct {
 	Call  string `json:"call" parquet:"call"`
 	Party string `json:"party" parquet:"party"`
-	// Stay is 0 for the first report that a party files for a call, and counts on from 2 for its later ones.
-	Stay    int       `json:"stay,omitempty" parquet:"stay"`
+	// Stay is the random id of one stay in the call, as StayName writes it, and Issued is the iat of the token that it joined with.
+	// A client that leaves both out can file one report under its name.
+	Stay    string    `json:"stay,omitempty" parquet:"stay"`
+	Issued  int64     `json:"issued,omitempty" parquet:"issued"`
 	Region  string    `json:"region,omitempty" parquet:"region,dict"`          // the party's
 	Started time.Time `json:"started" parquet:"started,timestamp(nanosecond)"` // by the party's own clock
 	Seconds int       `json:"seconds" parquet:"seconds"`
@@ -24,36 +26,39 @@ type Report struct {
 	MovesOmitted int `json:"moves_omitted,omitempty" parquet:"moves_omitted"`
 	// SymmetryAssumed is set if the deadline relied on a long link being about as slow each way.
 	SymmetryAssumed bool `json:"symmetry_assumed,omitempty" parquet:"symmetry_assumed"`
-	// Dial is the same in every draft of one stay's report, of which only the first to arrive is stored. Only browsers make drafts.
-	Dial string `json:"dial,omitempty" parquet:"dial"`
 }
+
+// StayName is how reports, webhooks and the live list write a stay's id.
+func StayName(stay uint64) string { return fmt.Sprintf("%016x", stay) }
+
+// StayMark ends the party's name in an ID. No name can hold it.
+const StayMark = "~"
 
 // ID is the name that a report is stored under.
 func (r Report) ID() string {
-	if r.Stay == 0 {
+	if r.Stay == "" {
 		return r.Call + "/" + r.Party
 	}
-	return r.Call + "/" + r.Party + "." + strconv.Itoa(r.Stay)
+	return Prefix(r.Call, r.Party, r.Issued) + r.Stay
 }
 
-// MaxStay bounds the reports that one party can file for one call.
-const MaxStay = 100
-
-// Next is the report under the following ID, for when an earlier stay's has this one. Stored reports
-// never change, so trying the IDs in turn stores it once however often the search is begun again.
-func (r Report) Next() Report {
-	r.Stay = max(r.Stay+1, 2)
-	return r
+// Prefix begins the IDs of one token's stays. Others in the call learn a stay's id, so
+// without the token's time in it an earlier token of the same name could take the ID first.
+func Prefix(call, party string, issued int64) string {
+	return fmt.Sprintf("%s/%s%s%d-", call, party, StayMark, issued)
 }
 
-// Owns reports whether a party of a call may file a report under an ID.
-func Owns(call, party, id string) bool {
-	_, suffix, _ := strings.Cut(strings.TrimPrefix(id, call+"/"+party), ".")
-	stay, _ := strconv.Atoi(suffix)
-	return validStay(stay) && id == Report{Call: call, Party: party, Stay: stay}.ID()
+// Owns reports whether a token may file a report under an ID.
+func Owns(call, party string, issued int64, id string) bool {
+	return id == call+"/"+party || strings.HasPrefix(id, Prefix(call, party, issued))
 }
 
-func validStay(n int) bool { return n == 0 || 2 <= n && n <= MaxStay }
+// Split returns the call and the party that an ID names.
+func Split(id string) (call, party string) {
+	id, _, _ = strings.Cut(id, StayMark)
+	call, party, _ = strings.Cut(id, "/")
+	return call, party
+}
 
 // A Ledger counts one kind of frame from one sender to one receiver, from frame First on.
 // Unconfirmed, it holds only what its writer knows: the sender Captured, the receiver the rest.

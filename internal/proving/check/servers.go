@@ -2,8 +2,8 @@ package check
 
 import (
 	"slices"
-	"strings"
 
+	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
@@ -78,7 +78,10 @@ func (c *checker) reports() {
 			c.breaks("report", "%s's report was never acknowledged", party.ID)
 		}
 	}
-	c.listings(acked, func(id string) bool { return c.scenario.Party(id[strings.LastIndex(id, "/")+1:]) != nil })
+	c.listings(acked, func(id string) bool {
+		_, party := report.Split(id)
+		return c.scenario.Party(party) != nil
+	})
 }
 
 // listings checks that every coordinator that answered lists each acknowledged report once, and nothing absurd.

@@ -195,7 +195,7 @@ func (c *Call) Line() *record.Call {
 	}
 	for i := range c.parties {
 		if p := &c.parties[i]; p.acked {
-			line.Acked = append(line.Acked, line.Call+"/"+p.Name())
+			line.Acked = append(line.Acked, p.reportID)
 		}
 	}
 	if c.Whole {

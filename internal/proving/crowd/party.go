@@ -28,8 +28,8 @@ type World interface {
 	// Hello calls answer once, or not at all if a later Hello replaces it. If the
 	// coordinator could not be reached, that is with nil, once it is time to try again.
 	Hello(p *Party, coordinator int, h meet.Hello, answer func(*meet.Welcome))
-	// Submit offers a report until it is acknowledged, and then calls acked.
-	Submit(p *Party, r report.Report, acked func())
+	// Submit offers a report until it is acknowledged, and then calls acked with its id.
+	Submit(p *Party, r report.Report, acked func(id string))
 	// Finished says that nothing more will happen to a call.
 	Finished(c *Call)
 }
@@ -61,6 +61,7 @@ type Party struct {
 
 	standings        []standing
 	submitted, acked bool
+	reportID         string
 }
 
 func (p *Party) dial(now time.Duration) {
@@ -119,7 +120,7 @@ func (p *Party) poll() {
 	}
 	if r, ok := p.terminal.Report(); ok && !p.submitted {
 		p.submitted = true
-		c.stage.World.Submit(p, r, func() { p.acked = true; c.finish() })
+		c.stage.World.Submit(p, r, func(id string) { p.acked, p.reportID = true, id; c.finish() })
 	}
 	if p.submitted && p.terminal.Done() {
 		p.terminal = nil

@@ -88,7 +88,7 @@ func (w *worker) Hello(p *crowd.Party, coordinator int, h meet.Hello, answer fun
 }
 
 // Submit implements crowd.World.
-func (w *worker) Submit(p *crowd.Party, r report.Report, acked func()) {
+func (w *worker) Submit(p *crowd.Party, r report.Report, acked func(id string)) {
 	if w.NoFinalReports && p.Call.End == w.Scenario.Duration && !p.Call.Whole {
 		if p.Slot == 0 {
 			w.Finished(p.Call)
@@ -96,6 +96,7 @@ func (w *worker) Submit(p *crowd.Party, r report.Report, acked func()) {
 		return
 	}
 	pass := w.pass(p)
+	r = client.WithToken(r, pass.token)
 	go func() {
 		err := pass.reports.Deliver(w.ctx, w.Coordinators, pass.token, r)
 		if w.OwnConnections {
@@ -103,7 +104,7 @@ func (w *worker) Submit(p *crowd.Party, r report.Report, acked func()) {
 		}
 		if err == nil {
 			w.acked.Add(1)
-			w.later(acked)
+			w.later(func() { acked(r.ID()) })
 		}
 	}()
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -205,7 +206,7 @@ func TestAReportIsStoredOnceThoughTheStoreWasDownAtHangup(t *testing.T) {
 	call.Do(scenario.Event{Do: scenario.Restart, Target: "coordinator:1"})
 	call.Finish()
 	for _, listing := range record.All[record.Listing](call.Records()[record.StoreFile]) {
-		if !slices.Equal(listing.IDs, []string{"c1/clinic", "c1/tech"}) {
+		if !slices.EqualFunc(listing.IDs, []string{"c1/clinic~", "c1/tech~"}, strings.HasPrefix) {
 			t.Errorf("coordinator %d lists %v", listing.Coordinator, listing.IDs)
 		}
 	}

@@ -169,29 +169,33 @@ func turnedAway(t *testing.T, c localtest.Cluster) {
 func redial(t *testing.T, c localtest.Cluster) {
 	outbox, token := t.TempDir(), c.Token("redial", "tech")
 	clinic := speaker(t, c, c.Token("redial", "clinic"), "ho", t.TempDir(), driver.Rig{})
-	for _, id := range []string{"redial/tech", "", "redial/tech.2", "redial/tech.3"} {
-		tech := speaker(t, c, token, "this is "+id, outbox, driver.Rig{})
+	var ids []string
+	for _, stay := range []string{"first", "crashing", "third", "fourth"} {
+		tech := speaker(t, c, token, "this is "+stay, outbox, driver.Rig{})
 		listen(t, tech, "ho", 5)
-		if listen(t, clinic, "this is "+id, 5); id == "" {
-			tech.Close() // a crash
-		} else if r, err := tech.Hangup(t.Context()); err != nil || r.ID() != id || slices.ContainsFunc(r.Ledgers, func(l report.Ledger) bool { return !l.Confirmed }) {
-			t.Errorf("the report %s is %+v, %v", id, r, err)
+		if listen(t, clinic, "this is "+stay, 5); stay == "crashing" {
+			tech.Close()
+			continue
 		}
+		r, err := tech.Hangup(t.Context())
+		if err != nil || slices.Contains(ids, r.ID()) || slices.ContainsFunc(r.Ledgers, func(l report.Ledger) bool { return !l.Confirmed }) {
+			t.Errorf("the %s report is %+v, %v", stay, r, err)
+		}
+		ids = append(ids, r.ID())
 	}
 	// Sending a stay's report again finds it where it is.
 	operator := must(c.Keys.OperatorToken("anna", time.Now(), time.Hour))
-	last, box := must(c.Client.Get(t.Context(), c.Coordinators[0].Addr, operator, "redial/tech.3")), client.Outbox{Dir: outbox}
-	last.Stay = 0
-	again := must(box.Send(t.Context(), c.Client, must(box.Put(must(client.ParseURL(c.URL())), token, last))))
-	if call := must(c.Client.Call(t.Context(), c.Coordinators[0].Addr, operator, "redial")); again.Stay != 3 || len(call.Reports) != 3 {
-		t.Errorf("it became stay %d, of %d reports", again.Stay, len(call.Reports))
+	last, box := must(c.Client.Get(t.Context(), c.Coordinators[0].Addr, operator, ids[2])), client.Outbox{Dir: outbox}
+	must(0, box.Send(t.Context(), c.Client, must(box.Put(must(client.ParseURL(c.URL())), token, last))))
+	if call := must(c.Client.Call(t.Context(), c.Coordinators[0].Addr, operator, "redial")); len(call.Reports) != 3 {
+		t.Errorf("three stays have %d reports", len(call.Reports))
 	}
 }
 
 func refusedLetter(t *testing.T, c localtest.Cluster) {
 	box, token := client.Outbox{Dir: t.TempDir()}, c.Token("refused", "tech")
 	letter := must(box.Put(must(client.ParseURL(c.URL())), token, report.Report{Call: "refused", Party: "tech", Seconds: -1}))
-	if _, err := box.Send(within(t, patience), c.Client, letter); !client.Final(err) {
+	if err := box.Send(within(t, patience), c.Client, letter); !client.Final(err) {
 		t.Fatalf("got %v, want a refusal", err)
 	}
 	files := must(filepath.Glob(box.Dir + "/*"))

@@ -71,20 +71,19 @@ func TestAVoidTokenCannotLockOutTheNewOneOfItsName(t *testing.T) {
 func TestEarlierTokensCannotTakeEveryIDOfAPartysReport(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
-	need.Fix(t, "D5a")
 	c := localtest.Start(t)
 	addrs := must(client.ParseURL(c.URL()))
 	old := must(c.Keys.JoinToken("room", "doctor", time.Now().Add(-48*time.Hour), time.Hour))
 	putOut(t, c, "room/doctor")
-	junk := report.Report{Call: "room", Party: "doctor", Started: time.Now()}
-	for range 100 {
-		c.Client.Deliver(within(t, patience), addrs, old, junk)
-		junk = junk.Next()
+	junk := report.Report{Call: "room", Party: "doctor", Started: time.Now(), Issued: must(auth.Peek(old)).Issued.Unix()}
+	for stay := range uint64(100) {
+		junk.Stay = report.StayName(stay)
+		must(0, c.Client.Deliver(within(t, patience), addrs, old, junk))
 	}
 	time.Sleep(time.Second)
 	box := client.Outbox{Dir: t.TempDir()}
-	letter := must(box.Put(addrs, c.Token("room", "doctor"), report.Report{Call: "room", Party: "doctor", Started: time.Now(), Seconds: 600}))
-	if _, err := box.Send(within(t, patience), c.Client, letter); err != nil {
+	letter := must(box.Put(addrs, c.Token("room", "doctor"), report.Report{Call: "room", Party: "doctor", Stay: junk.Stay, Started: time.Now(), Seconds: 600}))
+	if err := box.Send(within(t, patience), c.Client, letter); err != nil {
 		t.Errorf("the report was not stored, and %d wait to be sent again: %v", len(must(box.Pending())), err)
 	}
 }
@@ -94,12 +93,12 @@ func TestAPartyCannotWriteUnderAnothersReportID(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t)
 	addrs := must(client.ParseURL(c.URL()))
-	other, err := c.Keys.JoinToken("ward", "bed.2", time.Now(), time.Hour)
-	if err != nil {
-		return // no party can have such a name
+	bed, other := c.Token("ward", "bed"), c.Token("ward", "bed.2")
+	for stay := range uint64(2) {
+		r := report.Report{Call: "ward", Party: "bed", Stay: report.StayName(stay), Issued: must(auth.Peek(bed)).Issued.Unix(), Started: time.Now()}
+		must(0, c.Client.Deliver(within(t, patience), addrs, bed, r))
 	}
-	second, theirs := report.Report{Call: "ward", Party: "bed", Stay: 2, Started: time.Now()}, report.Report{Call: "ward", Party: "bed.2", Started: time.Now()}
-	c.Client.Deliver(within(t, patience), addrs, c.Token("ward", "bed"), second)
+	theirs := report.Report{Call: "ward", Party: "bed.2", Started: time.Now()}
 	if err := c.Client.Deliver(within(t, patience), addrs, other, theirs); err != nil {
 		got := must(c.Client.Get(t.Context(), addrs[0], must(c.Keys.OperatorToken("anna", time.Now(), time.Hour)), theirs.ID()))
 		t.Errorf("%v; and %s is the report of %q", err, theirs.ID(), got.Party)

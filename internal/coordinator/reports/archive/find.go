@@ -42,13 +42,16 @@ func (a *Archive) Find(id string) (Found, error) {
 }
 
 // FindCall looks for a call's reports. One may be both among the records and in a part.
-func (a *Archive) FindCall(call string) (Found, error) {
+func (a *Archive) FindCall(call string) (Found, error) { return a.FindUnder(call + "/") }
+
+// FindUnder is FindCall for the ids that begin with a prefix, which includes their call's name and slash.
+func (a *Archive) FindUnder(prefix string) (Found, error) {
 	return view(a, func(r pebble.Reader, s State) (Found, error) {
-		found, err := findParts(r, s, call)
+		found, err := findParts(r, s, CallOf(prefix))
 		if err != nil {
 			return found, err
 		}
-		err = each(r, idKey(call+"/"), above(idKey(call+"/")), func(key, _ []byte) (bool, error) {
+		err = each(r, idKey(prefix), above(idKey(prefix)), func(key, _ []byte) (bool, error) {
 			rec, err := find(r, string(key[1:]))
 			if rec.Position > s.Expired {
 				found.Records = append(found.Records, rec)
