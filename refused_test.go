@@ -1,9 +1,9 @@
 package harborline_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,8 +12,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// docs/reports.md: "Rename such a *.refused file back to *.report to have it sent again."
-func TestARefusedReportIsSentAgainOnceItIsRenamed(t *testing.T) {
+func TestAReportThatWasRefusedForAMissingKeyIsStoredOnceThatIsBack(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
 	cluster, outbox := localtest.Start(t, "a"), t.TempDir()
@@ -31,16 +30,14 @@ func TestARefusedReportIsSentAgainOnceItIsRenamed(t *testing.T) {
 		time.Sleep(3 * time.Second)
 	}
 	trust(nil)
-	_, err := call.Hangup(limited(t))
-	refused, _ := filepath.Glob(filepath.Join(outbox, "*.refused"))
-	if len(refused) != 1 {
-		t.Fatalf("Hangup gave %v, and left %v", err, refused)
+	if _, err := call.Hangup(limited(t)); !errors.Is(err, harborline.ErrUnacknowledged) {
+		t.Fatalf("Hangup gave %v", err)
+	}
+	if acked, err := harborline.Resubmit(limited(t), outbox); err == nil {
+		t.Fatalf("%d reports were acknowledged without the key", len(acked))
 	}
 	trust(key)
 
-	if err := os.Rename(refused[0], strings.TrimSuffix(refused[0], ".refused")); err != nil {
-		t.Fatal(err)
-	}
 	if acked, err := harborline.Resubmit(limited(t), outbox); err != nil || len(acked) != 1 {
 		t.Errorf("%d reports were acknowledged: %v", len(acked), err)
 	}

@@ -73,6 +73,8 @@ export interface CallEvents {
   roster: Event;
   message: CustomEvent<{from: string; text: string}>;
   quality: CustomEvent<Quality>;
+  /** After hangup, or the end of the call: the final report is on this device's disk, so the page may be closed. */
+  saved: Event;
   /** Lines of JSON, as docs/testing-formats.md describes them. */
   records: CustomEvent<string>;
 }
@@ -109,7 +111,7 @@ export class Call extends EventTarget {
   vouch(aheadMs: number, withinMs: number): void;
   /** The time spent in the endpoint, and the packets that came by each transport. */
   stats(): Promise<{busyMs: number; received?: {rtp: number; webSocket: number}}>;
-  /** Settles the ledgers, and resolves when the report is stored: to null if the call was never joined. */
+  /** Settles the ledgers, and resolves when the report is stored: to null if the call was never joined. After report_refused, the next page offers it again. */
   hangup(): Promise<Report | null>;
 
   addEventListener<K extends keyof CallEvents>(type: K, listener: (event: CallEvents[K]) => void, options?: boolean | AddEventListenerOptions): void;

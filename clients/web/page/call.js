@@ -139,10 +139,19 @@ async function join() {
   Object.assign($('join'), {ariaDisabled: true, textContent: 'Joining…'});
 }
 
-async function leave() {
-  end('left', words.STATUS.reporting);
-  await call.hangup().catch(() => {});
-  $('notice-text').textContent = words.ending('left')[1];
+// Nothing says that the page may be closed until the final report is on this device's disk, or on the coordinators'.
+async function leave(reason) {
+  end(reason, words.STATUS.saving);
+  $('again').disabled = true;
+  const advise = text => {
+    $('notice-text').textContent = text;
+    $('again').disabled = false;
+  };
+  const saved = () => advise(reason == 'left' ? words.STATUS.reporting : words.ending(reason)[1]);
+  call.addEventListener('saved', saved);
+  const stored = await call.hangup().then(() => true, error => error.reason == 'report_refused');
+  call.removeEventListener('saved', saved);
+  advise(words.ending(stored ? reason : call.error?.reason)[1]);
 }
 
 async function send(event) {
@@ -162,7 +171,9 @@ async function send(event) {
 
 function onState() {
   if (call.error) {
-    if (page.view != 'notice') end(call.error.reason);
+    if (page.view == 'notice') return;
+    if (call.state == 'leaving') queueMicrotask(() => leave(call.error.reason)); // once hangup has returned
+    else end(call.error.reason);
   } else if (call.state == 'joined') {
     page.view = 'call';
     $('mute').focus();
@@ -189,7 +200,7 @@ function start() {
   call.addEventListener('roster', draw);
   call.addEventListener('message', ({detail: {from, text}}) => addMessage(from, text));
   $('join').onclick = join;
-  $('leave').onclick = leave;
+  $('leave').onclick = () => leave('left');
   $('mute').onclick = () => microphone.toggle();
   $('camera').onclick = () => camera.toggle();
   $('share').onclick = () => screen ? stopSharing() : share();

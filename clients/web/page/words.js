@@ -39,6 +39,7 @@ export const STATUS = {
   apart: 'Someone may be here whose link has expired. To meet you they need a new one.',
   unsent: 'That message was not sent, as the connection is behind. Try again in a moment.',
   unheard: 'Nobody else is here yet to read that message.',
+  saving: 'One moment: keep this page open while the call’s report is saved.',
   reporting: 'One moment: the call’s report is being sent. If you close this page, it is sent the next time.',
 };
 

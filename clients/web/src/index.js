@@ -57,7 +57,7 @@ export class Call extends EventTarget {
   #apart = false;
   #sending = [];
   #stats = {busyMs: 0};
-  #draft; // the letter as last saved, from being let in
+  #draft; // the newest letter, from being let in
 
   constructor(options) {
     super();
@@ -176,10 +176,12 @@ export class Call extends EventTarget {
     this.setVideo(null);
     setTimeout(() => this.#tell('giveUp'), this.#options.settleMs ?? SETTLE_MS);
     const letter = await this.#settled.promise;
+    let kept = false;
+    keep(this.#letter, letter).then(saved => (kept = saved) && this.#emit('saved'));
     // The last hello, which frees our slot at once, is given a moment.
     this.#done.promise.then(() => setTimeout(() => this.#close(), LAST_WORD_MS));
     try {
-      return await deliver(this.#letter, letter);
+      return await deliver(this.#letter, letter, () => kept);
     } finally {
       this.#release();
     }
@@ -200,13 +202,11 @@ export class Call extends EventTarget {
     for (const until = performance.now() + LAST_GASP_MS; performance.now() < until;);
   };
 
-  #save(report) {
+  #address(report) {
     // No call starts before its token was made. Without this, a clock that is weeks behind would have the report refused.
     const issued = new Date(1000 * this.#claims.iat);
     if (new Date(report.started) < issued) report.started = issued.toISOString();
-    this.#draft = {urls: this.#options.urls, token: this.#options.token, report: {...report, issued: Math.floor(this.#claims.iat)}};
-    keep(this.#letter, this.#draft);
-    return this.#draft;
+    return this.#draft = {urls: this.#options.urls, token: this.#options.token, report: {...report, issued: Math.floor(this.#claims.iat)}};
   }
 
   #tell(what, fields, transfer) {
@@ -262,7 +262,7 @@ export class Call extends EventTarget {
     failed: ({reason, message}) => this.#fail(new CallError(reason, message)),
     sent: ({taken}) => this.#sending.shift()?.(taken),
     message: ({from, text}) => this.#emit('message', {from, text}),
-    draft: ({report}) => this.#save(report),
+    draft: ({report}) => keep(this.#letter, this.#address(report)),
     Ended: ({Why}) => {
       this.error = new CallError(Why);
       this.hangup().catch(() => {});
@@ -308,7 +308,7 @@ export class Call extends EventTarget {
       this.quality = {kbps, why};
       this.#emit('quality', this.quality);
     },
-    Settled: ({do: _, ...report}) => this.#draft && this.#settled.resolve(this.#save(report)),
+    Settled: ({do: _, ...report}) => this.#draft && this.#settled.resolve(this.#address(report)),
     Done: () => this.#done.resolve(),
   };
 }

@@ -1,4 +1,5 @@
-// Reports that no coordinator has acknowledged yet, kept in localStorage so that they outlive the tab.
+// Reports that no coordinator has acknowledged yet, kept in IndexedDB so that they outlive the tab and the browser.
+// localStorage would not do: it is written lazily, and a crash brings back an earlier draft.
 // Several tabs may send one at once, since sending a report twice is harmless.
 import {backoff, CallError, request, sleep} from './http.js';
 
@@ -6,20 +7,41 @@ const PREFIX = 'harborline.report.';
 // A request is given time to finish on a link that loses half of its packets, but the next coordinator is not made to wait for it.
 const ATTEMPT_MS = 20000, HEDGE_MS = 1500;
 
-/** Saves a letter, {urls, token, report}, in place of any with the same name. */
-export function keep(name, letter) {
-  try {
-    localStorage.setItem(PREFIX + name, JSON.stringify(letter));
-  } catch (error) { // it can still be sent
-    console.warn('harborline: the report could not be saved:', error);
-  }
+// How long an acknowledgement waits for its letter to be deleted.
+const FORGET_MS = 1000;
+
+const outcome = (target, done) => new Promise((resolve, reject) => {
+  target[done] = resolve;
+  target.onerror = target.onabort = () => reject(target.error);
+});
+
+let last = Promise.resolve();
+
+/** Resolves to the result of one request on the letters, once it is on disk. Requests are made in the order of asking. */
+function letters(mode, ask) {
+  const done = last.then(async () => {
+    const opening = indexedDB.open('harborline');
+    opening.onupgradeneeded = () => opening.result.createObjectStore('letters');
+    await outcome(opening, 'onsuccess');
+    try {
+      const transaction = opening.result.transaction('letters', mode, {durability: 'strict'}), asked = ask(transaction.objectStore('letters'));
+      await outcome(transaction, 'oncomplete');
+      return asked.result;
+    } finally {
+      opening.result.close();
+    }
+  });
+  last = done.catch(() => {});
+  return done;
 }
 
-function forget(name) {
-  try {
-    localStorage.removeItem(PREFIX + name);
-  } catch {} // it is only sent again
-}
+/** Saves a letter, {urls, token, report}, in place of any with the same name. It resolves to whether that is now on disk. */
+export const keep = (name, letter) => letters('readwrite', all => all.put(letter, name)).then(() => true, error => {
+  console.warn('harborline: the report could not be saved:', error); // it can still be sent
+  return false;
+});
+
+const forget = name => letters('readwrite', all => all.delete(name)).catch(() => {}); // or it is only sent again
 
 const idOf = ({call, party, issued, stay}) => `${call}/${party}~${issued}-${stay}`;
 const submit = (url, token, report, how) => request('PUT', `${url}/v1/reports/${idOf(report)}`, token, JSON.stringify(report), how);
@@ -29,21 +51,23 @@ export function toss({urls, token, report}) {
   submit(urls[Math.floor(Math.random() * urls.length)], token, report, {keepalive: true});
 }
 
-/** Resolves to the report as it was stored, however long that takes, or rejects if every coordinator refuses it for good. */
-export function deliver(name, {urls, token, report}) {
+/**
+ * Resolves to the report once it is stored, however long that takes. If every coordinator refuses it, it rejects, and the
+ * next page offers it again: they may be upgraded, or get back a key. But while kept() is false, this is its only chance.
+ */
+export function deliver(name, {urls, token, report}, kept = () => true) {
   const refused = new Set();
   return new Promise(async (acked, reject) => {
     let over = false;
-    const end = (settle, outcome) => {
-      over = true;
-      if (settle == acked) forget(name); // one that is refused is offered again by the next page
-      settle(outcome);
-    };
     const attempt = async url => {
       const answer = await submit(url, token, report, {signal: AbortSignal.timeout(ATTEMPT_MS)});
-      // A conflict is with another draft of this stay's report.
-      if ('text' in answer || answer.reason == 'conflict') end(acked, {...report, id: idOf(report)});
-      else if (answer.final && refused.add(url).size == urls.length) end(reject, new CallError('report_refused', answer.message));
+      const filed = 'text' in answer || answer.reason == 'conflict'; // with another draft of this stay's report
+      if (!over && (filed || answer.final && refused.add(url).size == urls.length && kept())) {
+        over = true;
+        if (filed) await Promise.race([forget(name), sleep(FORGET_MS)]);
+        if ('text' in answer) acked({...report, id: idOf(report)});
+        else reject(new CallError('report_refused', answer.message));
+      }
       return answer;
     };
     for (let turn = 0, first = Math.floor(Math.random() * urls.length); !over; turn++) {
@@ -63,13 +87,12 @@ export function hold(name) {
 
 /** Sends what closed tabs left behind, and resolves to the reports that were acknowledged. */
 export async function resubmit() {
-  let keys = [];
-  try {
-    keys = Object.keys(localStorage).filter(key => key.startsWith(PREFIX));
-  } catch {} // storage is forbidden, so nothing was left
-  const outcomes = await Promise.allSettled(keys.map(key => navigator.locks.request(key, {ifAvailable: true},
-    free => free && deliver(key.slice(PREFIX.length), JSON.parse(localStorage.getItem(key))))));
-  return outcomes.map(outcome => outcome.value).filter(Boolean);
+  const names = await letters('readonly', all => all.getAllKeys()).catch(() => []); // storage is forbidden, so nothing was left
+  const outcomes = await Promise.allSettled(names.map(name => navigator.locks.request(PREFIX + name, {ifAvailable: true}, async free => {
+    const letter = free && await letters('readonly', all => all.get(name));
+    return letter && deliver(name, letter);
+  })));
+  return outcomes.map(({value}) => value).filter(Boolean);
 }
 
 /** The secret, in base64, by which this browser is known again when it redials. */

@@ -76,3 +76,14 @@ export async function eventually(what, done) {
     await new Promise(wake => setTimeout(wake, 200));
   }
 }
+
+/** The letters that wait in a page's outbox. */
+export const outbox = page => page.evaluate(() => new Promise((resolve, reject) => {
+  const opening = indexedDB.open('harborline');
+  opening.onupgradeneeded = () => opening.result.createObjectStore('letters');
+  opening.onerror = reject;
+  opening.onsuccess = () => {
+    opening.result.transaction('letters').objectStore('letters').getAll().onsuccess = ({target}) => resolve(target.result);
+    opening.result.close();
+  };
+}));

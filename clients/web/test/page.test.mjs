@@ -1,7 +1,7 @@
 // The call page, in Chromium, against real processes. SHOTS names a folder for screenshots.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {eventually, open, press, says, sees, start} from './harness.mjs';
+import {eventually, open, outbox, press, says, sees, start} from './harness.mjs';
 
 const WIDE = {viewport: {width: 1280, height: 720}}, PHONE = {viewport: {width: 360, height: 640}};
 let cluster;
@@ -132,7 +132,7 @@ test('a report that was not acknowledged outlives its tab', async t => {
   await page.close({runBeforeUnload: false});
   await device.unrouteAll();
   const next = await open(device, cluster.link('another', 'tech'));
-  await eventually('an empty outbox', () => next.evaluate(() => !Object.keys(localStorage).some(key => key.includes('report'))));
+  await eventually('an empty outbox', async () => !(await outbox(next)).length);
   assert.deepEqual(cluster.reports('list').match(/outbox[^~\s]*/g), ['outbox/tech']);
 });
 

@@ -6,7 +6,7 @@ import {tmpdir} from 'node:os';
 import {join} from 'node:path';
 import {after, before, test} from 'node:test';
 import {chromium} from 'playwright-core';
-import {eventually, open, press, says, start} from './harness.mjs';
+import {eventually, open, outbox, press, says, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -20,7 +20,6 @@ async function enter(device, link) {
   return page;
 }
 
-const outbox = page => page.evaluate(() => Object.keys(localStorage).filter(key => key.includes('report')));
 const stored = call => cluster.reports('list').match(new RegExp(`^${call}/[^~\\s]*`, 'gm')) ?? [];
 
 /** A browser with a profile on disk. */
@@ -35,6 +34,15 @@ async function kill(device) {
   process.kill(-processInfo.find(({type}) => type == 'browser').id, 'SIGKILL');
   await device.close().catch(() => {});
 }
+
+/** From now on the page can save nothing. */
+const fill = page => page.evaluate(() => {
+  IDBObjectStore.prototype.put = () => { throw new DOMException('', 'QuotaExceededError'); };
+});
+
+// What coordinators say while their backends.pem lacks the key, or to a page that is newer than they are.
+const refuse = (device, status = 401, reason = 'token_forged') =>
+  device.route('**/v1/reports/**', route => route.fulfill({status, headers: {'Access-Control-Allow-Origin': '*'}, json: {reason, message: ''}}));
 
 test('a report is stored once, though the browser is killed after "You can close this page"', async t => {
   const profile = mkdtempSync(join(tmpdir(), 'harborline-profile'));
@@ -57,9 +65,8 @@ test('a report is stored once, though the browser is killed after "You can close
 
 test('a report is stored once, though the storage filled up during its call', async t => {
   const device = await cluster.device(t), tech = await enter(device, cluster.link('filled', 'tech'));
-  await tech.evaluate(() => {
-    for (let size = 1 << 22, i = 0; size; i++) try { localStorage[i] = 'x'.repeat(size); } catch { size >>= 1; }
-  });
+  await eventually('a draft', async () => (await outbox(tech)).length);
+  await fill(tech);
   await enter(await cluster.device(t), cluster.link('filled', 'clinic')); // which makes the draft longer
   await tech.waitForTimeout(5000);
   await tech.reload();
@@ -68,15 +75,43 @@ test('a report is stored once, though the storage filled up during its call', as
   assert.deepEqual(stored('filled'), ['filled/tech']);
 });
 
-test('a report that is refused is kept, and sent again', async t => {
-  const device = await cluster.device(t), page = await enter(device, cluster.link('refused', 'tech'));
-  // What coordinators say while their backends.pem lacks the key, or to a page that is newer than they are.
-  const refusal = {status: 401, headers: {'Access-Control-Allow-Origin': '*'}, json: {reason: 'token_forged', message: ''}};
-  await device.route('**/v1/reports/**', route => route.fulfill(refusal));
+for (const [status, reason] of [[401, 'token_forged'], [400, 'malformed'], [422, 'too_old']]) test(`a report that is refused as ${reason} is kept, and sent again`, async t => {
+  const device = await cluster.device(t), page = await enter(device, cluster.link(reason, 'tech'));
+  await refuse(device, status, reason);
   await press(page, 'Leave');
   await says(page, 'You can close this page');
   assert.equal((await outbox(page)).length, 1, 'the report was thrown away, though nobody acknowledged it');
   await device.unrouteAll();
   await open(device, cluster.link('another', 'tech'));
-  await eventually('the report', () => stored('refused').length == 1);
+  await eventually('the report', () => stored(reason).length == 1);
+});
+
+test('a report that is refused and cannot be saved is offered until it is stored', async t => {
+  const device = await cluster.device(t), page = await enter(device, cluster.link('unsaved', 'tech'));
+  await fill(page);
+  await refuse(device);
+  await press(page, 'Leave');
+  for (let i = 0; i < 4; i++) await page.waitForRequest('**/v1/reports/**');
+  assert.doesNotMatch(await page.locator('#notice-text').textContent(), /close this page/);
+  await device.unrouteAll();
+  await says(page, 'You can close this page');
+  assert.deepEqual(stored('unsaved'), ['unsaved/tech']);
+});
+
+test('the final report outlives a browser that is killed as soon as the page says that it may be closed', async t => {
+  const profile = mkdtempSync(join(tmpdir(), 'harborline-profile'));
+  let device = await launch(profile);
+  t.after(() => device.close().then(() => rmSync(profile, {recursive: true})));
+  const clinic = await enter(await cluster.device(t), cluster.link('final', 'clinic')), tech = await enter(device, cluster.link('final', 'tech'));
+  await says(tech, 'clinic');
+  await device.route('**/v1/reports/**', route => route.abort());
+  await press(tech, 'Leave');
+  await says(tech, 'close this page');
+  await kill(device);
+  await press(clinic, 'Leave');
+  await says(clinic, 'You can close this page');
+
+  const next = await open(device = await launch(profile), cluster.link('next', 'tech'));
+  await eventually('an empty outbox', async () => !(await outbox(next)).length);
+  assert.equal(JSON.parse(cluster.reports('get', 'final/tech')).ledgers.length, 4, 'a draft was stored');
 });
