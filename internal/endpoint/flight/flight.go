@@ -25,6 +25,8 @@ const (
 	// firstDelay is assumed of a path that nothing has timed, and firstTrip of its reports.
 	firstDelay, firstTrip = 0.06, 0.15
 	longestGuess          = 0.3
+	// A path of longestServing leaves a small frame time to cross a thin link.
+	longestServing = 0.36
 )
 
 // A Path is a candidate, with what sending on it has shown.
@@ -402,12 +404,25 @@ func (p *peer) guessTransits() {
 		case known == nil:
 			path.Length = max(min(path.Delay.Seconds(), longestGuess), firstDelay)
 		case path.Delay > 0 && known.Delay > 0:
-			// A mere guess must not stop the media that would correct it.
-			path.Length, path.trip = min(max(known.Length+(path.Delay-known.Delay).Seconds(), 0), max(known.Length, longestGuess)), known.trip
+			path.Length, path.trip = max(known.Length+(path.Delay-known.Delay).Seconds(), 0), known.trip
 		default:
 			path.Length, path.trip = known.Length, known.trip
 		}
 	}
+	// A mere guess must not stop the media that would correct it. But while some path serves, hope is no reason to leave it.
+	if known == nil || slices.ContainsFunc(p.paths, (*Path).serves) {
+		return
+	}
+	for _, path := range p.paths {
+		if !path.timed {
+			path.Length = min(path.Length, max(known.Length, longestGuess), longestServing)
+		}
+	}
+}
+
+// serves reports that the peer is there, and that a frame can reach it in time.
+func (p *Path) serves() bool {
+	return (p.State == route.Open || p.State == route.Opening && (p.Met || p.Heard)) && !p.Stranded && p.Length < longestServing
 }
 
 // Tidy lets go of the legs that no path uses.

@@ -77,6 +77,9 @@ const ( // searched
 	// Each second of delay costs delayPrice, and all packets being lost would cost lossPrice.
 	delayPrice = 2.0
 	lossPrice  = 3.0
+	// Sound, and the probes that would end a pause of the picture, go by the first path even when no frame does.
+	// So one that is not half as likely to be alive as another costs deadPrice.
+	deadPrice = 2.0
 	// Repair takes repairShare bytes for each that is lost.
 	repairShare = 1.4
 	// A receiver that goes without a frame made for others costs them sitOut.
@@ -291,6 +294,9 @@ func (s *Situation) value(plan *Plan) (total float64) {
 		r, to := &s.Receivers[slot], &plan.To[slot]
 		first := &r.Paths[to.Path]
 		total -= first.Toll + delayPrice*first.Transit + lossPrice*first.loss
+		if first.Alive < r.likeliest/2 {
+			total -= deadPrice
+		}
 		if to.Gets = false; bytes[to.Layer] == 0 || r.Rests {
 			continue
 		}

@@ -94,8 +94,9 @@ func (s *Seats) suspect(ragged bool) {
 
 // refuge returns a standby in another region that is worth going to unmeasured, or nil:
 // media through the home is ragged, and the probes that would say why are being held back.
+// A long call has none. It may play nothing at all from another region.
 func (s *Seats) refuge() *Relay {
-	if s.Now < s.move.fled+shunFor || s.spent() {
+	if s.Now < s.move.fled+shunFor || s.spent() || s.call.Long {
 		return nil
 	}
 	if y := s.outrunner(); y != nil || s.Now >= s.probes.ragged {

@@ -144,6 +144,11 @@ func (s *Sender) look(now time.Duration) {
 					}
 				}
 			}
+			// A group's direct paths are not probed, so they know nothing of the receiver's link, where its other senders are too.
+			if in := s.peers[slot].usable[s.planner.To[slot].Path]; receivers > 1 && p.Relay == "" && in.Relay != "" && in.State == route.Open && p.Far == in.Far {
+				_, down = in.Legs()
+				transit = max(transit, in.Transit)
+			}
 			// An idle network would have the same small queue as the one in use, were it used.
 			upQueued, downQueued := all, each[slot]
 			if inUp, inDown := s.peers[slot].usable[s.planner.To[slot].Path].Legs(); up != inUp && up != nil && inUp != nil {

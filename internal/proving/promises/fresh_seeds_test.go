@@ -15,7 +15,6 @@ import (
 func TestACallOverASatelliteFailsOverWhateverChanceDoes(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "T3")
 	for placebo := range uint64(10) {
 		for seed := range uint64(6) {
 			s := withLateFeedback(unvouched(t, "{name: geo, up: {kbps: 1500, loss_pct: 1, delay: 280ms}, down: {kbps: 6000, loss_pct: 1, delay: 265ms}}"))
@@ -31,7 +30,6 @@ func TestACallOverASatelliteFailsOverWhateverChanceDoes(t *testing.T) {
 func TestASenderThatHearsNothingFailsOverWhateverChanceDoes(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "T3")
 	for placebo := range uint64(20) {
 		for _, keyFramesOnly := range []bool{false, true} {
 			s := nearAndFar(t, "{name: lte, up: {kbps: 4000, delay: 25ms}, down: {delay: 25ms}}", fibre)

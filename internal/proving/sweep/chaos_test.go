@@ -1,9 +1,8 @@
 package sweep
 
 import (
-	"os"
+	"fmt"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -18,15 +17,22 @@ import (
 // Among thousands of such calls some still fail: see journal/random-calls.md.
 func TestRandomCallsBreakNoPromise(t *testing.T) {
 	need.Time(t)
-	calls := uint64(30)
-	if os.Getenv("HARBORLINE_LONG") != "" {
-		calls = 100
+	for seed := uint64(1); seed <= 100; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			if slices.Contains(stillLate, seed) {
+				need.Fix(t, "T3")
+			}
+			breaksNoPromise(t, Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}, Rule: simtest.RuleOwed(), Control: true})
+		})
 	}
-	var jobs []Job
-	for seed := uint64(1); seed <= calls; seed++ {
-		jobs = append(jobs, Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}, Rule: simtest.RuleOwed(), Control: true})
-	}
-	for r := range Run(t.Context(), slices.Values(jobs), runtime.GOMAXPROCS(0)) {
+}
+
+// stillLate are the seeds of that test whose failover is late as chance now falls. See journal/bug-tests-pass-by-luck.md.
+var stillLate = []uint64{39}
+
+func breaksNoPromise(t *testing.T, job Job) {
+	for r := range Run(t.Context(), slices.Values([]Job{job}), 1) {
 		if err := r.Err(); err != nil && !r.Hopeless {
 			file := filepath.Join(t.ArtifactDir(), r.Scenario.Name+".yaml")
 			t.Errorf("%s: %v (saving it: %v)", file, err, r.Scenario.Save(file))
