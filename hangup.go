@@ -17,7 +17,7 @@ import (
 // reason that can pass. The next [Join], or [Resubmit], sends it.
 var ErrUnacknowledged = errors.New("the report waits in the outbox")
 
-// Hangup ends capture, lets the last frames play, settles the ledgers with the
+// Hangup ends capture, lets the last frames play and the last messages go, settles the ledgers with the
 // other parties, and submits the report. It returns when the report is stored on
 // a majority of the coordinators, usually within two seconds, or when ctx ends.
 // Either way the call is closed, and later calls return the same.

@@ -100,6 +100,7 @@ func Start(c Config) *Driver {
 	crand.Read(seed[:])
 	c.Endpoint.Rand = rand.New(rand.NewChaCha8(seed))
 	c.Endpoint.Events = func(_ time.Duration, e event.Event) { d.Events.Add(e) }
+	c.Endpoint.Unheard = d.Events.Unheard
 	c.Endpoint.Reactive = c.Rig.Reactive
 	d.endpoint = endpoint.New(d.clock.Now(), c.Endpoint)
 
@@ -292,6 +293,9 @@ func (d *Driver) Hangup(ctx context.Context) (report.Report, error) {
 	d.capture(func(now time.Duration) {
 		d.hungUp = true
 		d.endpoint.Hangup(now)
+		if deadline, ok := ctx.Deadline(); ok {
+			d.endpoint.Hurry(now, time.Until(deadline))
+		}
 	})
 	if d.await(ctx, d.settled) != nil {
 		d.step(d.endpoint.GiveUp)

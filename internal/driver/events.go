@@ -13,21 +13,24 @@ const (
 	// heardBacklog holds the rulings on four minutes of three senders' frames,
 	// which come at once after a suspend.
 	heardBacklog = 1 << 16
-	// messageBacklog, in bytes, is two minutes of all that three channels can carry. Only a peer that cheats is quicker.
+	// rareBacklog is how many events are spared that neither are messages nor come many times a second.
+	rareBacklog = 1 << 10
+	// messageBacklog, in bytes, is more than the endpoint takes from three parties that cheat, or from a dozen that do not.
 	messageBacklog = 16 << 20
 )
 
-// Events is a queue between the endpoint, which must never wait, and the
-// application. When full, it drops the oldest. The zero value is ready.
+// Events is a queue between the endpoint, which must never wait, and the application. When it is
+// full, an Overflow takes the place of the oldest, but for messages and what is rare. The zero value is ready.
 type Events struct {
 	mu      sync.Mutex
 	changed sync.Cond
-	queue   []stamped
-	bytes   int // of the messages in it
-	heard   bool
-	// expected says that a message has come, so there ought to be a listener.
-	expected bool
-	closed   bool
+	// spared are older than all of queue, and rare counts those of them that are rare.
+	spared, queue []stamped
+	rare          int
+	// weights are those of each party's messages, and weight their sum.
+	weights       map[string]int
+	weight        int
+	heard, closed bool
 }
 
 type stamped struct {
@@ -44,9 +47,6 @@ func (q *Events) Add(e event.Event) {
 	if q.closed {
 		return
 	}
-	if m, ok := e.(event.Message); ok {
-		q.expected, q.bytes = true, q.bytes+len(m.Data)
-	}
 	if lost, ok := e.(event.Lost); ok && q.heard && len(q.queue) > 0 {
 		last := &q.queue[len(q.queue)-1]
 		if lost.Frame -= last.more + 1; last.event == event.Event(lost) {
@@ -54,18 +54,76 @@ func (q *Events) Add(e event.Event) {
 			return
 		}
 	}
-	for len(q.queue) >= heardBacklog || q.bytes > messageBacklog || !q.heard && !q.expected && len(q.queue) >= unheardBacklog {
-		q.pop()
+	if len(q.queue) >= heardBacklog || !q.heard && len(q.queue) >= unheardBacklog {
+		q.makeRoom()
 	}
+	defer q.changed.Signal()
+	if _, weight := event.Weight(e); weight > 0 && q.weight > messageBacklog {
+		q.queue = overflow(q.queue, stamped{at: time.Now(), event: e})
+		return
+	}
+	q.weigh(e, +1)
 	q.queue = append(q.queue, stamped{at: time.Now(), event: e})
-	q.changed.Signal()
 }
 
-func (q *Events) pop() {
-	if m, ok := q.queue[0].event.(event.Message); ok {
-		q.bytes -= len(m.Data)
+func (q *Events) makeRoom() {
+	oldest := shift(&q.queue)
+	if _, weight := event.Weight(oldest.event); weight > 0 {
+		q.spared = append(q.spared, oldest)
+	} else if isRare(oldest.event) && q.rare < rareBacklog {
+		q.spared, q.rare = append(q.spared, oldest), q.rare+1
+	} else {
+		q.spared = overflow(q.spared, oldest)
 	}
-	q.queue[0], q.queue = stamped{}, q.queue[1:]
+}
+
+func isRare(e event.Event) bool {
+	switch e.(type) {
+	case event.Lost, event.Forecast, event.Decision, event.Overflow, event.Message, event.Missed:
+		return false
+	}
+	return true
+}
+
+// overflow counts what is dropped in the Overflow at the end of a list, which it adds if there is none.
+func overflow(list []stamped, dropped stamped) []stamped {
+	o := event.Overflow{Events: 1 + int(dropped.more)}
+	switch e := dropped.event.(type) {
+	case event.Lost:
+		o.Verdicts = o.Events
+	case event.Overflow:
+		o = e
+	}
+	if n := len(list); n > 0 {
+		if before, ok := list[n-1].event.(event.Overflow); ok {
+			list[n-1].event = event.Overflow{Events: before.Events + o.Events, Verdicts: before.Verdicts + o.Verdicts}
+			return list
+		}
+	}
+	return append(list, stamped{at: dropped.at, event: o})
+}
+
+func shift(list *[]stamped) stamped {
+	first := (*list)[0]
+	(*list)[0], *list = stamped{}, (*list)[1:]
+	return first
+}
+
+func (q *Events) weigh(e event.Event, sign int) {
+	if from, weight := event.Weight(e); weight > 0 {
+		if q.weights == nil {
+			q.weights = map[string]int{}
+		}
+		q.weights[from] += sign * weight
+		q.weight += sign * weight
+	}
+}
+
+// Unheard returns the weight of a party's messages in the queue.
+func (q *Events) Unheard(from string) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.weights[from]
 }
 
 // Close says that no more will come.
@@ -83,18 +141,27 @@ func (q *Events) Next() (time.Time, event.Event, bool) {
 	if !q.heard {
 		q.heard, q.changed.L = true, &q.mu
 	}
-	for len(q.queue) == 0 {
+	for len(q.spared)+len(q.queue) == 0 {
 		if q.closed {
 			return time.Time{}, nil, false
 		}
 		q.changed.Wait()
 	}
-	next := q.queue[0]
-	if lost, ok := next.event.(event.Lost); ok && next.more > 0 {
+	var next stamped
+	if len(q.spared) > 0 {
+		if next = shift(&q.spared); isRare(next.event) {
+			q.rare--
+		}
+	} else if next = q.queue[0]; next.more > 0 {
+		lost := next.event.(event.Lost)
 		lost.Frame++
 		q.queue[0].event, q.queue[0].more = lost, next.more-1
 	} else {
-		q.pop()
+		shift(&q.queue)
+	}
+	q.weigh(next.event, -1)
+	if len(q.spared)+len(q.queue) > 0 {
+		q.changed.Signal() // for another listener
 	}
 	return next.at, next.event, true
 }

@@ -14,6 +14,9 @@ func TestEventsThatNobodyHearsDoNotPileUp(t *testing.T) {
 	}
 	q.Close()
 	want := uint32(total - unheardBacklog)
+	if _, e, _ := q.Next(); e != (event.Overflow{Events: int(want), Verdicts: int(want)}) {
+		t.Fatalf("got %+v in place of the first %d", e, want)
+	}
 	for _, e, ok := q.Next(); ok; _, e, ok = q.Next() {
 		if e != (event.Lost{Frame: want}) {
 			t.Fatalf("got %+v, want frame %d", e, want)
@@ -39,5 +42,44 @@ func TestAListenerHearsABurstInFull(t *testing.T) {
 	}
 	if heard != heardBacklog {
 		t.Errorf("heard %d of %d", heard, heardBacklog)
+	}
+}
+
+func TestAListenerThatIsFarBehindMissesNoMessageAndIsToldOfTheRest(t *testing.T) {
+	var q Events
+	q.Add(event.Peer{})
+	q.Next()
+	const rounds = 2 * heardBacklog
+	q.Add(event.Peer{Party: "clinic"})
+	for i := range uint32(rounds) {
+		q.Add(event.Lost{Frame: 3 * i})
+		q.Add(event.Lost{Frame: 3*i + 1})
+		q.Add(event.Forecast{})
+		if i%1024 == 0 {
+			q.Add(event.Message{From: "clinic", Data: []byte{byte(i / 1024)}})
+		}
+	}
+	if q.Close(); q.Unheard("clinic") == 0 {
+		t.Error("the sender would not be held back")
+	}
+	var verdicts, others, messages, peers int
+	for _, e, ok := q.Next(); ok; _, e, ok = q.Next() {
+		switch e := e.(type) {
+		case event.Lost:
+			verdicts++
+		case event.Forecast:
+			others++
+		case event.Overflow:
+			verdicts, others = verdicts+e.Verdicts, others+e.Events-e.Verdicts
+		case event.Peer:
+			peers++
+		case event.Message:
+			if messages++; int(e.Data[0]) != messages-1 {
+				t.Fatalf("message %d came in place %d", e.Data[0], messages-1)
+			}
+		}
+	}
+	if verdicts != 2*rounds || others != rounds || messages != rounds/1024 || peers != 1 || q.Unheard("clinic") != 0 {
+		t.Errorf("it knows of %d verdicts, %d forecasts, %d messages and %d joins", verdicts, others, messages, peers)
 	}
 }

@@ -2,23 +2,58 @@ package endpoint
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
 	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/channel"
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
-// A mailbox carries messages across a change of slots, by either party, which starts their channel again.
-// Messages are numbered by counting them, and a new channel is told where the count stands.
+const (
+	// MaxMessage is the longest message, in bytes.
+	MaxMessage = channel.MaxRecord - 1
+	// maxBacklog is how far behind a party may fall before Send refuses: about seventy round trips' worth.
+	maxBacklog = 64 << 10
+	// A party that takes no message for stuckAfter no longer holds up the others'. Up to maxKept wait for it, and it misses the rest.
+	stuckAfter, maxKept = time.Minute, 1 << 20
+	// stalledAfter is how long a hang-up waits for a party to take its next message.
+	stalledAfter = 5 * time.Second
+	// mostQueued keeps a channel's segments full, and yet lets keys pass a long line of messages.
+	mostQueued = 2 << 10
+	// A party is asked to pause while the application has pauseAt of its messages still to hear. One that goes on is not heard beyond deafAt.
+	pauseAt, deafAt = 1 << 20, 4 << 20
+)
+
+// ErrBacklog is returned by Send while a party has too many messages still to take.
+var ErrBacklog = errors.New("a party is too far behind with its messages")
+
+// A mailbox holds what is to go to one party, and feeds it to their channel. It outlasts a change of slots, by either
+// party, which starts the channel again: letters are numbered by counting them, and a new channel is told where the count stands.
 type mailbox struct {
 	// key names the other party's stay, and run has the channel in use.
 	key []byte
 	run *run
-	// unacked have the numbers from first on.
-	unacked []letter
-	first   uint64
+	// unacked have the numbers from first on, and so many bytes. The first few of them are queued in the channel.
+	unacked       []letter
+	first         uint64
+	bytes, queued int
+	// movedAt is when the party last took a letter, or had none to take. It is stuck from stuckAfter that until it has caught up.
+	movedAt time.Duration
+	stuck   bool
+	// missed counts the messages after unacked that there was no room for.
+	missed uint64
+
 	// taken is the lowest number, of the other party's, that has not been handed over.
 	taken uint64
 }
 
+// A letter is a message, or says how many were missed in its place.
 type letter struct {
 	record []byte
 	mark   uint64
@@ -31,47 +66,150 @@ func (e *Endpoint) mailbox(party string) *mailbox {
 	return e.mail[party]
 }
 
-func (m *mailbox) post(record []byte) {
-	m.trim()
-	m.unacked = append(m.unacked, letter{record: record})
-	if m.run != nil {
-		m.send(&m.unacked[len(m.unacked)-1])
+// Send queues a message for every party that is in the call now, or may just be changing slots. It does not keep the data.
+func (e *Endpoint) Send(now time.Duration, data []byte) error {
+	if len(data) > MaxMessage {
+		return fmt.Errorf("a message of %d bytes is over the limit of %d", len(data), MaxMessage)
+	}
+	now -= e.dialled
+	to := slices.DeleteFunc(slices.Concat(e.peers[:], e.former), func(p *peer) bool { return !p.present() })
+	var behind, ready, stuck bool
+	for _, p := range to {
+		m := e.mailbox(p.Party)
+		m.trim(now)
+		switch {
+		case p.unseated && now-p.heardAt >= meet.FreeAfter: // it has left, for all that the application knows
+		case m.bytes <= maxBacklog:
+			m.stuck, ready = false, true
+		case m.stuck || e.place.talk.talking(now) && now-max(m.movedAt, e.place.talk.from) > stuckAfter: // so not by our own outage or sleep
+			m.stuck, stuck = true, true
+		default:
+			behind = true
+		}
+	}
+	if behind || stuck && !ready {
+		return ErrBacklog
+	}
+	for party, m := range e.mail {
+		if !slices.ContainsFunc(to, func(p *peer) bool { return p.Party == party }) {
+			m.missed++ // in case the same stay returns
+		}
+	}
+	record := append([]byte{recordMessage}, data...)
+	for _, p := range to {
+		if !p.unseated {
+			e.tellState(p)
+		}
+		if m := e.mailbox(p.Party); !m.post(record) && !p.unseated {
+			e.events(now, event.Undelivered{To: p.Party, Messages: 1})
+		}
+	}
+	return nil
+}
+
+// post reports whether there was room for a message. Once there is none, there is none until half is free, so that a gap is one gap.
+func (m *mailbox) post(record []byte) bool {
+	if m.ownUp(); m.missed > 0 || m.bytes > maxKept {
+		m.missed++
+		return false
+	}
+	m.add(record)
+	return true
+}
+
+// ownUp writes the letter that says how many messages were missed, as soon as there is room for more.
+func (m *mailbox) ownUp() {
+	if m.missed > 0 && m.bytes <= maxKept/2 {
+		m.add(binary.AppendUvarint([]byte{recordMissed}, m.missed))
+		m.missed = 0
 	}
 }
 
-func (m *mailbox) send(l *letter) {
-	m.run.channel.Send(l.record)
-	l.mark = m.run.channel.Mark()
+func (m *mailbox) add(record []byte) {
+	m.unacked, m.bytes = append(m.unacked, letter{record: record}), m.bytes+len(record)
 }
 
-func (m *mailbox) trim() {
-	for m.run != nil && len(m.unacked) > 0 && m.run.channel.Delivered(m.unacked[0].mark) {
-		m.unacked, m.first = m.unacked[1:], m.first+1
+// feed tops up the channel, unless the other party has asked for a pause.
+func (m *mailbox) feed(now time.Duration) {
+	m.trim(now)
+	m.ownUp()
+	for ; m.queued < len(m.unacked) && !m.run.paused && m.run.channel.Backlog() < mostQueued; m.queued++ {
+		l := &m.unacked[m.queued]
+		m.run.channel.Send(l.record)
+		l.mark = m.run.channel.Mark()
 	}
+}
+
+func (m *mailbox) trim(now time.Duration) {
+	for m.queued > 0 && m.run.channel.Delivered(m.unacked[0].mark) {
+		m.bytes, m.queued, m.first, m.movedAt = m.bytes-len(m.unacked[0].record), m.queued-1, m.first+1, now
+		m.unacked[0], m.unacked = letter{}, m.unacked[1:]
+	}
+	if len(m.unacked) == 0 {
+		m.movedAt = now
+	}
+}
+
+// waiting counts the messages that the party has not acknowledged.
+func (m *mailbox) waiting(now time.Duration) (n int) {
+	m.trim(now)
+	for _, l := range m.unacked {
+		if l.record[0] == recordMessage {
+			n++
+		}
+	}
+	return n
 }
 
 // attach takes up the channel of a run that has proved itself. Only the same stay gets what an earlier channel left undelivered.
-func (m *mailbox) attach(r *run) {
-	if m.trim(); m.run == r {
+func (m *mailbox) attach(now time.Duration, r *run) {
+	if m.trim(now); m.run == r {
 		return
 	}
 	if m.key != nil && !bytes.Equal(m.key, r.keys.Key) {
 		*m = mailbox{first: m.first + uint64(len(m.unacked))} // no number is used twice, in case the earlier stay returns
 	}
-	m.key, m.run = slices.Clone(r.keys.Key), r
+	m.key, m.run, m.queued, m.movedAt = slices.Clone(r.keys.Key), r, 0, now
 	if m.first > 0 || r.ousted {
 		r.channel.Send(binary.AppendUvarint([]byte{recordCount}, m.first))
 	}
-	for i := range m.unacked {
-		m.send(&m.unacked[i])
+}
+
+// takeLetter counts a letter that came by a run's channel, and passes it on if no other channel has brought it.
+func (e *Endpoint) takeLetter(now time.Duration, p *peer, r *run, kind byte, b []byte) {
+	m := e.mailbox(p.Party)
+	if r.counted++; r.counted <= m.taken {
+		return
+	}
+	if m.taken = r.counted; kind == recordMessage {
+		e.events(now, event.Message{From: p.Party, Data: slices.Clone(b)})
+	} else {
+		n, _ := binary.Uvarint(b)
+		e.events(now, event.Missed{From: p.Party, Messages: int(min(n, math.MaxInt32))})
 	}
 }
 
-// isNew counts a message that came by a run's channel, and reports whether no other has brought it.
-func (m *mailbox) isNew(r *run) bool {
-	if r.counted++; r.counted <= m.taken {
-		return false
+// unheard is how much memory a party's messages take while they wait for the application.
+func (e *Endpoint) unheard(p *peer) int {
+	if e.c.Unheard == nil {
+		return 0
 	}
-	m.taken = r.counted
-	return true
+	return e.c.Unheard(p.Party)
+}
+
+// pace asks a party to pause its messages, or to go on. Acknowledgements cannot do that, since keys come the same way.
+func (e *Endpoint) pace(p *peer) {
+	if n := e.unheard(p); !p.run.pausing && n > pauseAt || p.run.pausing && n <= pauseAt-maxBacklog {
+		p.run.pausing = !p.run.pausing
+		p.run.channel.Send([]byte{recordPause, bit(p.run.pausing)})
+	}
+}
+
+// delivering reports whether a party that has hung up should keep a peer's account open, for the sake of its last messages.
+// It does while they move, and leaves most of the time to settle by way of the coordinators if they do not.
+func (e *Endpoint) delivering(now time.Duration, p *peer) bool {
+	m := e.mailbox(p.Party)
+	m.trim(now)
+	return p.present() && !p.account.Closed && !e.ending.impatient && len(m.unacked) > 0 &&
+		now < min(e.ending.at+settleFor, cmp.Or(e.ending.deliverBy, never), p.heardAt+stalledAfter, max(m.movedAt, e.ending.at)+stalledAfter)
 }

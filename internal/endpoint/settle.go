@@ -39,6 +39,7 @@ type ending struct {
 	hungUp, reported, left bool
 	impatient              bool
 	at                     time.Duration
+	deliverBy              time.Duration // unless it is 0, when to stop waiting for messages to be taken
 	contentAt              time.Duration
 	assumed                bool
 	report                 report.Report
@@ -87,6 +88,10 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	if !e.ending.hungUp && now < a.HeardAt+grace {
 		return a.HeardAt + grace
 	}
+	if e.delivering(now, p) {
+		p.delivered = now - e.ending.at
+		return now + tallyEvery
+	}
 	if !a.Closed {
 		a.Mine.Unfiled = e.ending.reported
 		a.Close(now, e.sender.Captured())
@@ -97,7 +102,7 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 		p.receiver.Close(now, a.Theirs.Captured)
 		a.Rule(p.receiver.Counts())
 	}
-	waited := now - a.ClosedAt
+	waited := now - a.ClosedAt + p.delivered
 	overdue := e.ending.impatient || waited > settleAtMost || min(waited, now-p.run.echoedAt) > settleFor || now-p.heardAt > vanished && waited > linger
 	if a.Settled() || overdue {
 		e.close(now, p)
@@ -152,6 +157,9 @@ func (e *Endpoint) close(now time.Duration, p *peer) {
 		a.Mine.First, a.Mine.Played, a.Mine.Lost = p.receiver.Counts()
 	}
 	e.stays[p.Party] = stays{count: p.stay + 1, cutShort: !a.Settled()}
+	if n := e.mailbox(p.Party).waiting(now); n > 0 {
+		e.events(now, event.Undelivered{To: p.Party, Messages: n})
+	}
 	for _, l := range e.enter(r, p, a) {
 		e.events(now, event.Ledger{Ledger: l})
 	}

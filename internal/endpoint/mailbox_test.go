@@ -1,0 +1,188 @@
+package endpoint_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint"
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// A writer numbers the messages that Send takes.
+type writer struct {
+	*device
+	sent int
+}
+
+func (w *writer) write(size int) error {
+	b := make([]byte, size)
+	binary.BigEndian.PutUint32(b, uint32(w.sent))
+	err := w.Send(w.w.now(), b)
+	if err == nil {
+		w.sent++
+	}
+	return err
+}
+
+// stream tries to write a message every so often, for a while.
+func (w *writer) stream(size int, every, lasting time.Duration) {
+	for range lasting / every {
+		w.write(size)
+		w.w.run(every)
+	}
+}
+
+// accountedFor checks that a device got each message in order, or a Missed in its very place, and returns how many it missed.
+func (w *writer) accountedFor(d *device) (missed int) {
+	w.w.t.Helper()
+	next := 0
+	for _, e := range d.events {
+		switch e := e.(type) {
+		case event.Missed:
+			next, missed = next+e.Messages, missed+e.Messages
+		case event.Message:
+			if n := int(binary.BigEndian.Uint32(e.Data)); n != next {
+				w.w.t.Fatalf("%s got message %d where %d was due", d.label, n, next)
+			}
+			next++
+		}
+	}
+	if next != w.sent {
+		w.w.t.Errorf("%s knows of %d messages, and %d were sent", d.label, next, w.sent)
+	}
+	return missed
+}
+
+func (w *writer) undelivered(to string) (n int) {
+	for _, u := range eventsOf[event.Undelivered](w.device) {
+		if u.To == to {
+			n += u.Messages
+		}
+	}
+	return n
+}
+
+func TestAPartyThatSleptGetsEachMessageOrIsToldThatItMissedIt(t *testing.T) {
+	need.Time(t)
+	for name, c := range map[string]struct {
+		size   int
+		misses bool
+	}{"a few": {1000, false}, "more than is kept": {4000, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1)
+			in := w.gather(three...)
+			a := &writer{device: in[0]}
+			in[2].off = true
+			a.stream(c.size, 250*time.Millisecond, 150*time.Second)
+			if a.sent < 350 {
+				t.Errorf("Send took only %d of 600", a.sent)
+			}
+			in[2].off = false
+			a.stream(c.size, time.Second, 90*time.Second)
+			w.run(30 * time.Second)
+			if missed := a.accountedFor(in[2]); missed > 0 != c.misses || missed != a.undelivered("c") || a.accountedFor(in[1]) > 0 {
+				t.Errorf("the sleeper missed %d, and the sender was told of %d", missed, a.undelivered("c"))
+			}
+		})
+	}
+}
+
+func TestASlowListenerHoldsTheSenderBackAndMissesNothing(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a := &writer{device: in[0]}
+	in[1].unheard = new(int)
+	a.stream(4000, 100*time.Millisecond, 150*time.Second)
+	if err := a.write(4000); !errors.Is(err, endpoint.ErrBacklog) || *in[1].unheard > 2<<20 {
+		t.Errorf("Send gives %v, with %d kB unheard", err, *in[1].unheard>>10)
+	}
+	// Keys still get through, as a newcomer in a used slot needs.
+	w.gather("c")[0].Hangup(w.now())
+	w.run(3 * time.Second)
+	since := w.Now()
+	w.gather("d")
+	w.talk(since, in...)
+
+	in[1].unheard = nil
+	if w.run(10 * time.Second); a.accountedFor(in[1]) > 0 {
+		t.Error("it missed some")
+	}
+}
+
+func TestALivePartyThatTakesNoMessagesDoesNotStopTheOthersForGood(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(three...)
+	a := &writer{device: in[0]}
+	in[2].unheard = new(1 << 30) // so it acknowledges nothing
+	a.stream(4000, 250*time.Millisecond, 65*time.Second)
+	before := a.sent
+	if a.stream(4000, 500*time.Millisecond, 10*time.Second); a.sent != before+20 {
+		t.Errorf("Send took %d of 20", a.sent-before)
+	}
+	w.run(5 * time.Second)
+	a.accountedFor(in[1])
+	w.talk(w.Now()-time.Minute, in...)
+}
+
+// Nobody is given up for an outage that was the sender's own, though one of them is heard again first.
+func TestOurOwnOutageCostsNobodyAMessage(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(three...)
+	a := &writer{device: in[0]}
+	in[1].off, in[2].off = true, true
+	a.stream(4000, 100*time.Millisecond, 70*time.Second)
+	in[1].off = false
+	if a.stream(4000, 100*time.Millisecond, 20*time.Second); a.sent > 20 {
+		t.Errorf("Send took %d", a.sent)
+	}
+}
+
+func TestMessagesThatAreSentJustBeforeAHangUpArrive(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a := &writer{device: in[0]}
+	for a.write(4000) == nil {
+	}
+	a.Hangup(w.now())
+	w.run(8 * time.Second)
+	a.accountedFor(in[1])
+	if r, _ := a.Report(); len(r.Ledgers) == 0 || !r.Ledgers[0].Confirmed || a.undelivered("b") > 0 {
+		t.Errorf("%d were said to be undelivered, and the ledgers are %+v", a.undelivered("b"), r.Ledgers)
+	}
+}
+
+func TestAHurriedHangUpSettlesAndSaysWhichMessagesAreLeft(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a := &writer{device: in[0]}
+	for a.write(4000) == nil {
+	}
+	a.Hangup(w.now())
+	a.Hurry(w.now(), 3*time.Second)
+	w.run(3 * time.Second)
+	if got := len(eventsOf[event.Message](in[1])); got == a.sent || got+a.undelivered("b") < a.sent {
+		t.Errorf("of %d, %d came and %d were said to be undelivered", a.sent, got, a.undelivered("b"))
+	}
+	if r, _ := a.Report(); len(r.Ledgers) == 0 || !r.Ledgers[0].Confirmed {
+		t.Errorf("the ledgers are %+v", r.Ledgers)
+	}
+}
+
+func TestTheSenderIsToldOfMessagesThatACrashedStayNeverTook(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a := &writer{device: in[0]}
+	in[1].off = true
+	a.stream(10, 100*time.Millisecond, 500*time.Millisecond)
+	again := w.gather("b")[0]
+	if n := a.undelivered("b"); n != 5 || len(eventsOf[event.Message](again))+len(eventsOf[event.Missed](again)) > 0 {
+		t.Errorf("%d of 5 were said to be undelivered, and the next stay got %v", n, again.events)
+	}
+}

@@ -1,0 +1,17 @@
+# A phone's binder that closed its call hung for ever (N12)
+
+**How it showed.** An application that called `Close` or `Hangup` from its binder, or whose binder took a lock that was held around
+either, never returned from it. The C header says that any thread may call any function.
+
+**Cause.** The driver ran the binder on the goroutine that opens sockets, and `Close` waits for that goroutine.
+
+**Fix.** Nothing waits for the application's code without a limit. The binder runs on a goroutine of its own, with a duplicate of the
+socket, and after a second it counts as having failed. Until it returns, that network's other sockets fail at once, so calls of it do not pile up.
+
+**Test.** `TestABinderMayCloseItsCall`, the first case, and `TestABinderMayHangUpItsCall`, where the report must go by another network. Both hang without the fix.
+
+**Cost.** Such a `Close` takes a second. A binder that always needs over a second gets no socket. One `dup` for each socket; not measured.
+
+**What failed.** The first attempt only forbade it in the header.
+
+**Still open.** Windows cannot duplicate a socket this way, so there a supplied network's function is still waited for. Phones are not affected.
