@@ -72,6 +72,10 @@ export interface CallEvents {
   /** Someone came or went, or something about them changed. */
   roster: Event;
   message: CustomEvent<{from: string; text: string}>;
+  /** In the place of so many messages, whose sender gave up waiting for this party. */
+  missed: CustomEvent<{from: string; messages: number}>;
+  /** So many messages that `send` took will not go to a party: the one just sent, or the last ones when a stay ends. Those may have arrived. */
+  undelivered: CustomEvent<{to: string; messages: number}>;
   quality: CustomEvent<Quality>;
   /** After hangup, or the end of the call: the final report is on this device's disk, so the page may be closed. */
   saved: Event;
@@ -105,7 +109,7 @@ export class Call extends EventTarget {
   setVideo(track: MediaStreamTrack | null, options?: {screen?: boolean}): void;
   /** Chooses a loudspeaker, after join, where the browser allows it. */
   setSpeaker(deviceId: string): Promise<void>;
-  /** Sends up to 4,096 bytes of text to all who are in the call now, reliably and in order. */
+  /** Sends up to 4,096 bytes of text to all who are in the call now, reliably and in order. It rejects while one is 64 kB behind, unless that one has taken nothing for a minute. */
   send(text: string): Promise<void>;
   /** Promises that true time is Date.now() + aheadMs, to within withinMs. Repeat it every few seconds. */
   vouch(aheadMs: number, withinMs: number): void;

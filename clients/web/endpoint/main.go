@@ -83,7 +83,14 @@ func dial(now float64) bool {
 	var seed [32]byte
 	crand.Read(seed[:])
 	c.Rand, c.KeyFramesOnly = rand.New(rand.NewChaCha8(seed)), true
-	c.Events = func(_ time.Duration, e event.Event) { tell(reflect.TypeOf(e).Name(), e) }
+	c.Events = func(_ time.Duration, e event.Event) {
+		if from, weight := event.Weight(e); weight > 0 {
+			unheard[from] += weight
+			weights = append(weights, weighed{from, weight})
+		}
+		tell(reflect.TypeOf(e).Name(), e)
+	}
+	c.Unheard = func(from string) int { return unheard[from] }
 	party = endpoint.New(duration(now), c)
 	return true
 }

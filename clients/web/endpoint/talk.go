@@ -12,6 +12,25 @@ func setState(now float64, muted, cameraOff, screen bool) {
 //go:wasmexport sendMessage
 func sendMessage(now float64) bool { return party.Send(duration(now), input) == nil }
 
+type weighed struct {
+	from   string
+	weight int
+}
+
+// The Message and Missed events that the page has yet to hear, in order, and their sums by party.
+var (
+	weights []weighed
+	unheard = map[string]int{}
+)
+
+// heard says that the page has taken one more Message or Missed.
+//
+//go:wasmexport heard
+func heard(float64) {
+	unheard[weights[0].from] -= weights[0].weight
+	weights = weights[1:]
+}
+
 //go:wasmexport askForKey
 func askForKey(float64) { party.AskForKey(string(input)) }
 
@@ -33,7 +52,10 @@ func vouch(now, ahead, within float64) { party.Vouch(duration(now), duration(ahe
 func draft(now float64) { tell("Draft", party.Draft(duration(now)).Fitted()) }
 
 //go:wasmexport hangup
-func hangup(now float64) { party.Hangup(duration(now)) }
+func hangup(now, within float64) {
+	party.Hangup(duration(now))
+	party.Hurry(duration(now), duration(within))
+}
 
 //go:wasmexport giveUp
 func giveUp(now float64) { party.GiveUp(duration(now)) }

@@ -199,6 +199,8 @@ function start() {
   call.addEventListener('state', onState);
   call.addEventListener('roster', draw);
   call.addEventListener('message', ({detail: {from, text}}) => addMessage(from, text));
+  call.addEventListener('missed', ({detail: {from, messages}}) => addMessage(from, element('i', {}, words.STATUS.missed(messages))));
+  call.addEventListener('undelivered', ({detail: {to, messages}}) => addMessage('', element('i', {}, words.STATUS.undelivered(to, messages))));
   $('join').onclick = join;
   $('leave').onclick = () => leave('left');
   $('mute').onclick = () => microphone.toggle();

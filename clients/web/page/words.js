@@ -38,6 +38,8 @@ export const STATUS = {
   unproven: 'The connection is too slow for a live call. If it is by satellite, ask whoever invited you for a link that says so.',
   apart: 'Someone may be here whose link has expired. To meet you they need a new one.',
   unsent: 'That message was not sent, as the connection is behind. Try again in a moment.',
+  missed: n => `${n == 1 ? 'A message' : `${n} messages`} could not be delivered to you.`,
+  undelivered: (name, n) => `${n == 1 ? 'Your last message' : `Your last ${n} messages`} may not have reached ${name}.`,
   unheard: 'Nobody else is here yet to read that message.',
   saving: 'One moment: keep this page open while the call’s report is saved.',
   reporting: 'One moment: the call’s report is being sent. If you close this page, it is sent the next time.',

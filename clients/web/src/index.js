@@ -172,9 +172,10 @@ export class Call extends EventTarget {
       return null;
     }
     this.#setState('leaving');
-    this.#tell('hangup');
+    const within = this.#options.settleMs ?? SETTLE_MS;
+    this.#tell('hangup', {within});
     this.setVideo(null);
-    setTimeout(() => this.#tell('giveUp'), this.#options.settleMs ?? SETTLE_MS);
+    setTimeout(() => this.#tell('giveUp'), within);
     const letter = await this.#settled.promise;
     let kept = false;
     keep(this.#letter, letter).then(saved => (kept = saved) && this.#emit('saved'));
@@ -222,6 +223,12 @@ export class Call extends EventTarget {
     this.dispatchEvent(new CustomEvent(name, {detail}));
   }
 
+  // A page that is slow or frozen does not answer, and so the Worker holds the sender back.
+  #hear(name, detail) {
+    this.#emit(name, detail);
+    this.#tell('heard');
+  }
+
   #setState(state) {
     this.state = state;
     this.#emit('state', state);
@@ -261,7 +268,10 @@ export class Call extends EventTarget {
     loaded: news => this.#loaded.resolve(news),
     failed: ({reason, message}) => this.#fail(new CallError(reason, message)),
     sent: ({taken}) => this.#sending.shift()?.(taken),
-    message: ({from, text}) => this.#emit('message', {from, text}),
+    message: ({from, text}) => this.#hear('message', {from, text}),
+    Missed: ({From, Messages}) => this.#hear('missed', {from: From, messages: Messages}),
+    passed: () => this.#tell('heard'),
+    Undelivered: ({To, Messages}) => this.#emit('undelivered', {to: To, messages: Messages}),
     draft: ({report}) => keep(this.#letter, this.#address(report)),
     Ended: ({Why}) => {
       this.error = new CallError(Why);

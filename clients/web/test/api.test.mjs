@@ -38,3 +38,34 @@ test('stats always answers, and harms no call', async t => {
   }, cluster.run('token', 'stats', 'tech'));
   assert.deepEqual(outcomes, ['answered', 'answered', 'answered']);
 });
+
+test('a page that is frozen holds the sender back, and then gets every message', async t => {
+  const [tech, clinic] = cluster.run('token', 'frozen', 'tech', 'clinic').split('\n');
+  const [sender, listener] = [await blank(t), await blank(t)];
+  const join = async token => {
+    Object.assign(self, {call: new Call({url, token}), got: [], undelivered: 0});
+    call.addEventListener('message', ({detail}) => got.push(parseInt(detail.text)));
+    call.addEventListener('undelivered', ({detail}) => undelivered += detail.messages);
+    await call.join();
+    while (!call.parties.size) await new Promise(wake => setTimeout(wake, 100));
+  };
+  await Promise.all([sender.evaluate(join, tech), listener.evaluate(join, clinic)]);
+  const debug = await listener.context().newCDPSession(listener);
+  await debug.send('Debugger.enable');
+  await debug.send('Debugger.pause');
+  // 2 MB is twice what may wait for a listener.
+  const sent = await sender.evaluate(async () => {
+    let n = 0;
+    for (let took = Date.now(); n < 500 && Date.now() - took < 5000;) {
+      await call.send(`${n}`.padEnd(4000)).then(() => (n++, took = Date.now()), () => new Promise(wake => setTimeout(wake, 50)));
+    }
+    return n;
+  });
+  assert.ok(sent < 500, 'the sender was never held back');
+  await debug.send('Debugger.disable');
+  await listener.waitForFunction(sent => got.length >= sent, sent);
+  assert.deepEqual(await listener.evaluate(() => got), [...Array(sent).keys()]);
+
+  await listener.evaluate(() => call.hangup());
+  assert.equal(await sender.evaluate(() => undelivered), 0);
+});

@@ -8,7 +8,7 @@ import {Player} from './play.js';
 import {Record} from './record.js';
 
 // The endpoint's events that the page hears of.
-const FOR_THE_PAGE = ['Admitted', 'Peer', 'Reach', 'StateChange', 'Refused', 'Unproven', 'Apart', 'Ended', 'Settled', 'Done'];
+const FOR_THE_PAGE = ['Admitted', 'Peer', 'Reach', 'StateChange', 'Refused', 'Unproven', 'Apart', 'Missed', 'Undelivered', 'Ended', 'Settled', 'Done'];
 // A closed tab loses no more than this of its report.
 const DRAFT_MS = 2000;
 // From the hand-over, to decode a frame and get it to the screen or the card.
@@ -27,8 +27,9 @@ function player(from) {
 
 function hear({From: from, Data}) {
   const text = new TextDecoder().decode(Uint8Array.from(atob(Data ?? ''), c => c.charCodeAt(0)));
-  if (text.startsWith(UNDECODABLE)) video.avoid(text.slice(UNDECODABLE.length));
-  else postMessage({do: 'message', from, text});
+  if (!text.startsWith(UNDECODABLE)) return postMessage({do: 'message', from, text});
+  video.avoid(text.slice(UNDECODABLE.length));
+  postMessage({do: 'passed'}); // the page answers for each, in order
 }
 
 function keepDrafts() {
@@ -84,9 +85,10 @@ const orders = {
   vouch: ({ahead, within}) => endpoint.call('vouch', null, Date.now() + 0.5 + ahead - now(), within + 1),
   online: () => links?.hurry(),
   stats: () => postMessage({do: 'stats', busyMs: endpoint?.busy ?? 0, received: links?.received}),
-  hangup() {
+  heard: () => endpoint.call('heard'),
+  hangup({within}) {
     stopCapture();
-    endpoint.call('hangup');
+    endpoint.call('hangup', null, within);
   },
   giveUp() {
     stopCapture();
