@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/harborline/internal/driver"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // behindADish is a party whose packets take 220 ms each way, and that does not know the time.
@@ -47,4 +48,36 @@ func playOverALinkThatTheTokenDeclaresLong(t *testing.T, cluster localtest.Clust
 			t.Errorf("%s's report does not say what the deadline rested on", r.Party)
 		}
 	}
+}
+
+func TestJoinRefusesALongLinkWithNoDelay(t *testing.T) {
+	for _, delay := range []time.Duration{0, -1} {
+		o := harborline.Options{LongLinks: []string{"sat0"}, LongDelay: delay, Outbox: t.TempDir()}
+		if call, err := harborline.Join(t.Context(), "127.0.0.1:1", localtest.ForeignToken(t), o); err == nil {
+			call.Close()
+			t.Errorf("it joined with a delay of %v", delay)
+		} else if !strings.Contains(err.Error(), "LongDelay") {
+			t.Errorf("the error does not say what to set: %v", err)
+		}
+	}
+}
+
+// The token says that the device has a dish, and the application which interface that is. The call goes by another, which is as slow.
+func TestATokenDoesNotDeclareMoreLinksLongThanTheOptionsName(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	cluster, jammed := localtest.Start(t, "a"), behindADish()
+	jammed.options.LongLinks = []string{"sat0"}
+	var err error
+	if jammed.token, err = cluster.Keys.Sign(backend.Claims{Call: callName(t), LongLink: true, LongDelayMs: 220}, jammed.name, time.Now(), time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	call := jammed.join(t, cluster)
+	defer time.AfterFunc(patience, call.Close).Stop()
+	for _, e := range call.Events() {
+		if _, ok := e.(harborline.Unproven); ok {
+			return
+		}
+	}
+	t.Error("the slow link was taken for the dish")
 }

@@ -91,7 +91,7 @@ func (r *Rig) Start(relays, capacity int) {
 		n := &Node{Host: newHost(1, nil, r.log), Name: fmt.Sprint(region, "-", i), rig: r}
 		about := []string{"--region", region, "--advertise", n.Addr + ":7500", "--capacity", fmt.Sprint(capacity)}
 		run(r.Binary, append([]string{"keys", "relay", n.Name, "--keys", r.Keys}, about...)...)
-		n.args = append([]string{r.Binary, "relay", "--id", n.Name, "--listen", n.Addr + ":7500", "--keys", filepath.Join(r.Keys, "relays", n.Name), "--url", r.URL(),
+		n.args = append([]string{r.Binary, "relay", "--clock-within", "1ms", "--id", n.Name, "--listen", n.Addr + ":7500", "--keys", filepath.Join(r.Keys, "relays", n.Name), "--url", r.URL(),
 			"--metrics", n.Addr + ":7590", "--records", filepath.Join(r.Dir, "relays"), "--path", []string{"kernel", "portable"}[i%2], "--grace", "60s"}, about...)
 		n.start()
 		r.Relays = append(r.Relays, n)

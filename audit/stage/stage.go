@@ -189,7 +189,7 @@ func (s *Stage) KernelRelay(id string, port int, flags ...string) *Node {
 }
 
 func (s *Stage) relayCommand(n *Node) []string {
-	return []string{s.Binary, "relay", "--id", n.Name, "--listen", n.Addr(), "--metrics", n.Admin(), "--keys", s.Keys, "--records", s.Dir}
+	return []string{s.Binary, "relay", "--id", n.Name, "--listen", n.Addr(), "--metrics", n.Admin(), "--keys", s.Keys, "--records", s.Dir, "--clock-within", "1ms"}
 }
 
 // Guest starts any other program, which is stopped with the stage.

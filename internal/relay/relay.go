@@ -6,6 +6,7 @@ package relay
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -185,7 +186,9 @@ func (r *Relay) Entry() table.Entry {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.seq++
-	return table.Entry{ID: r.config.ID, Region: r.config.Region, Addr: r.config.Addr, Boot: r.boot, Seq: r.seq, Load: r.Load(), Web: r.web()}
+	within := time.Duration(r.within.Load())
+	untimed := within == 0 || within > slices.Max(wire.Errors[:])
+	return table.Entry{ID: r.config.ID, Region: r.config.Region, Addr: r.config.Addr, Boot: r.boot, Seq: r.seq, Load: r.Load(), Web: r.web(), Untimed: untimed}
 }
 
 func (r *Relay) publish() {

@@ -60,6 +60,7 @@ func relayCommand(adapt RelayHook) *cobra.Command {
 	publicFlags(flags, &f.Public)
 	flags.StringVar((*string)(&f.Path), "path", "", "the `way` to forward: kernel, portable or plain (default kernel where it is allowed)")
 	flags.StringVar(&f.metrics, "metrics", "", "`host:port` for /metrics, /healthz, /readyz and harborline drain")
+	flags.DurationVar(&f.ClockWithin, "clock-within", 0, "vouch that this machine's date is never further off, in place of chronyd or ntpd; if it is, frames can play late")
 	flags.DurationVar(&f.grace, "grace", 0, "how long to wait for the calls to leave after SIGTERM")
 	if adapt != nil {
 		adapt(cmd, &f.Config)
@@ -81,6 +82,8 @@ func (f *relayFlags) resolve(cmd *cobra.Command) (err error) {
 		return fmt.Errorf("--capacity must be from 0 to %d", wire.MaxCapacity)
 	case r.Reserve < 0 || r.Reserve > r.Capacity:
 		return errors.New("--reserve must be from 0 to --capacity")
+	case f.ClockWithin < 0:
+		return errors.New("--clock-within cannot be negative")
 	case r.Web.Seats < 0:
 		return errors.New("--browsers cannot be negative")
 	case (r.Web.Host == "") != (f.Public.Cert == ""):

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/driver/transport"
 	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 )
 
@@ -31,6 +32,8 @@ type Findings struct {
 	// Relays is how many were tried, of those that a call would be offered.
 	Relays   int       `json:"relays"`
 	Networks []Network `json:"networks"`
+	// Clocks says which of the relays that a call would be offered vouch for no time, if any.
+	Clocks string `json:"clocks,omitempty"`
 }
 
 // A Coordinator took Ms to connect and answer, or else gave an Error.
@@ -79,7 +82,7 @@ func Examine(ctx context.Context, coordinators []string, token, region string) (
 	if err != nil {
 		return f, err
 	}
-	f.Relays = min(len(welcome.Relays), maxRelays)
+	f.Relays, f.Clocks = min(len(welcome.Relays), maxRelays), table.ClockAdvice(welcome.Relays)
 	interfaces := transport.Interfaces(mirrors, nil)
 	f.Networks = make([]Network, len(interfaces))
 	var probing sync.WaitGroup

@@ -49,6 +49,9 @@ func (f Findings) Explain() (v Verdict) {
 	for _, n := range f.Networks {
 		n.explain(&v)
 	}
+	if f.Clocks != "" {
+		v.say("Tell the cluster's operator: %s", f.Clocks)
+	}
 	return v
 }
 

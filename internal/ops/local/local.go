@@ -137,7 +137,8 @@ func (c *Cluster) startNodes(relayAddrs []string) error {
 			return err
 		}
 		args := []string{"relay", "--id", r.ID, "--region", r.Region, "--capacity", fmt.Sprint(r.Capacity),
-			"--listen", relayAddrs[i], "--url", peers, "--keys", identity}
+			"--listen", relayAddrs[i], "--url", peers, "--keys", identity,
+			"--clock-within", "1ms"} // only this machine can reach it, so every party has the same clock
 		if c.web != nil {
 			args = append(args, "--browsers", fmt.Sprint(c.config.Browsers), "--web-port", fmt.Sprint(netip.MustParseAddrPort(c.web[Coordinators+i]).Port()))
 		}

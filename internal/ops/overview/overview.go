@@ -27,6 +27,8 @@ type Fleet struct {
 	Coordinators []Coordinator `json:"coordinators"`
 	Regions      []Region      `json:"regions"`
 	Troubles     []string      `json:"troubles"`
+	// Advice is for what makes calls worse, but stops none.
+	Advice string `json:"advice,omitempty"`
 }
 
 // A Coordinator is one coordinator's answer. Its State is "leader", "ready", "not ready" or "unreachable". Why explains the last two.
@@ -97,7 +99,9 @@ func combine(coordinators []Coordinator) Fleet {
 			trouble("coordinator %s is %s", c.Addr, c.State)
 		}
 	}
-	for _, e := range newest(coordinators) {
+	relays := newest(coordinators)
+	f.Advice = table.ClockAdvice(relays)
+	for _, e := range relays {
 		if n := len(f.Regions); n == 0 || f.Regions[n-1].Name != e.Region {
 			f.Regions = append(f.Regions, Region{Name: e.Region})
 		}

@@ -28,6 +28,9 @@ func (f Fleet) Print(w io.Writer) {
 	}
 	t.Flush()
 	fmt.Fprintf(w, "\n%d seats are in use, and %d are free for new calls.\n", seated, free)
+	if f.Advice != "" {
+		fmt.Fprintln(w, f.Advice)
+	}
 }
 
 // printable keeps a relay's name from steering the terminal.

@@ -8,8 +8,10 @@ package table
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"net/netip"
+	"slices"
 )
 
 // An Entry is what one relay last said about itself.
@@ -22,8 +24,24 @@ type Entry struct {
 	Seq  uint32 `json:"seq,omitempty"`
 	Load
 	Advice
+	// Untimed says that nothing vouches for the relay's clock, so that parties do not go by it.
+	Untimed bool `json:"untimed,omitempty"`
 	// Web is nil if the relay takes no browsers.
 	Web *Web `json:"web,omitempty"`
+}
+
+// ClockAdvice says what to do about those of the relays that are Untimed, or nothing if none is.
+func ClockAdvice(relays []Entry) string {
+	untimed := slices.DeleteFunc(slices.Clone(relays), func(e Entry) bool { return !e.Untimed })
+	if len(untimed) == 0 {
+		return ""
+	}
+	who := fmt.Sprintf("relay %q vouches", untimed[0].ID)
+	if len(untimed) > 1 {
+		who = fmt.Sprintf("relay %q and %d more vouch", untimed[0].ID, len(untimed)-1)
+	}
+	return "The " + who + " for no time, so calls over long distances freeze more, or do not play. " +
+		"Install chrony or ntpd on its machine (systemd-timesyncd states no error), and restart the relay once its clock is set."
 }
 
 // Web is how a browser reaches a relay: at the relay's own IP address, on a port for RTP and WebSocket alike.

@@ -59,6 +59,7 @@ func (l *lab) describeNodes() error {
 		n.args = func() []string {
 			return []string{"relay", "--id", r.ID, "--region", r.Region, "--capacity", strconv.Itoa(r.Capacity),
 				"--listen", n.addr(), "--url", l.url(), "--keys", l.keysDir(), "--records", l.Out,
+				"--clock-within", "1ms", // the machine's clock is the true time of a scenario
 				"--address-share", "1"} // a region's whole crowd has one address here
 		}
 	}

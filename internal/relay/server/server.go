@@ -36,6 +36,8 @@ type Config struct {
 	// Coordinators are host:port pairs. With none, the relay serves whoever knows its address.
 	Coordinators []string
 	Path         Path
+	// ClockWithin, unless it is 0, is the operator's word for how far off the machine's date can be, in place of the system's.
+	ClockWithin time.Duration
 	// Cores is the most that the portable path may use.
 	Cores int
 	Log   *slog.Logger
@@ -177,6 +179,7 @@ func (s *Server) Addr() netip.AddrPort { return s.config.Listen }
 func (s *Server) Run(ctx context.Context) {
 	s.config.Log.Info("relay is up", "id", s.config.Relay.ID, "addr", s.config.Relay.Addr, "capacity", s.config.Relay.Capacity)
 	var wg sync.WaitGroup
+	s.vouch(new(steady.System)) // before the first entry is published
 	wg.Go(func() { s.udp.serve(s) })
 	wg.Go(func() { s.tls.serve(ctx) })
 	wg.Go(func() { s.web.serve(ctx) })
@@ -226,10 +229,18 @@ func (s *Server) keepTime(ctx context.Context) {
 	var system steady.System
 	for wait.For(ctx, pulseEvery) {
 		s.clock.pulse()
-		s.relay.Vouch(s.clock.within(system.Within()))
+		s.vouch(&system)
 		if s.kernel != nil {
 			s.kernel.Renew()
 		}
+	}
+}
+
+func (s *Server) vouch(system *steady.System) {
+	if s.config.ClockWithin > 0 {
+		s.relay.Vouch(s.clock.within(s.config.ClockWithin, true))
+	} else {
+		s.relay.Vouch(s.clock.within(system.Within()))
 	}
 }
 
