@@ -62,7 +62,7 @@ func (s *seat) forward(now time.Duration, from Peer, h wire.Header, packet []byt
 		return Forged
 	case sender.peer != from:
 		return WrongSource
-	case h.Type == wire.Media && sender.tally().longPast(h.Counter), !sender.windows[h.Type-wire.Media].accept(h.Counter):
+	case !sender.windows[h.Type-wire.Media].accept(h.Counter), !sender.tally().spend(h.Type, h.Counter):
 		return Replayed
 	}
 	sender.heard = max(sender.heard, now)

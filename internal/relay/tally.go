@@ -6,7 +6,10 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// A Tally is what stamps say of one lane. One lane's packets may go some by an Offload
+// A packet may wait for the process while an Offload forwards about spentBlocks*spentBlock later ones: a quarter of a second of a call.
+const spentBlock, spentBlocks = 32, 8
+
+// A Tally is what has been forwarded of one lane, and what stamps say of it. One lane's packets may go some by an Offload
 // and some by the process, so the two share it: kernel/stamp.h has the same layout and rules.
 type Tally struct {
 	// news is the lane's highest Media counter (32 bits), the clock when that came (16) and
@@ -14,6 +17,9 @@ type Tally struct {
 	news atomic.Uint64
 	// copies counts the Media sent to the lane.
 	copies atomic.Uint32
+	_      uint32
+	// spent has a ring for each type of packet. Each word is a block's number (32 bits), and which of its counters have been forwarded.
+	spent [wire.Presence - wire.Media + 1][spentBlocks]atomic.Uint64
 }
 
 // arrive notes a Media packet from the lane. Noting one twice changes nothing.
@@ -31,12 +37,25 @@ func (t *Tally) arrive(counter, clock uint32) {
 	}
 }
 
-// longPast reports whether an Offload, whose packets the process's windows never see, has left a Media counter far behind.
-// The margin is more than a party may send while a packet waits for the process.
-func (t *Tally) longPast(counter uint32) bool {
-	const margin = 2048
-	top := uint32(t.news.Load() >> 32)
-	return counter < top && top-counter > margin
+// spend reports whether a packet is yet to be forwarded, by the process or an Offload, and notes that it now is.
+// Neither one's window can say that: a sender's choice of IP options decides which of them sees a packet.
+func (t *Tally) spend(kind wire.Type, counter uint32) bool {
+	block := counter / spentBlock
+	return mergeSpent(&t.spent[kind-wire.Media][block%spentBlocks], uint64(block)<<32|1<<(counter%spentBlock))
+}
+
+// mergeSpent adds some of a block's counters to a word, and reports whether any was new. A later block replaces an earlier one.
+func mergeSpent(word *atomic.Uint64, with uint64) bool {
+	for {
+		was := word.Load()
+		now := max(was, with)
+		if was>>32 == with>>32 {
+			now = was | with
+		}
+		if now == was || word.CompareAndSwap(was, now) {
+			return now != was
+		}
+	}
 }
 
 // stamp counts a packet that is about to go to the lane, and returns its stamp.
@@ -59,14 +78,21 @@ func (l *lane) tally() *Tally {
 
 // share moves the lane's tally into an Offload's memory or, with nil, back.
 func (l *lane) share(shared *Tally) {
-	switch {
-	case shared == l.shared:
-	case shared == nil:
-		l.own.news.Store(l.shared.news.Load())
-		l.own.copies.Store(l.shared.copies.Load())
-	default: // the Offload is forwarding already, and what it has noted is newer
-		shared.news.CompareAndSwap(0, l.tally().news.Load())
-		shared.copies.CompareAndSwap(0, l.tally().copies.Load())
-	}
+	from := l.tally()
 	l.shared = shared
+	switch to := l.tally(); {
+	case to == from:
+		return
+	case shared == nil:
+		to.news.Store(from.news.Load())
+		to.copies.Store(from.copies.Load())
+	default: // the Offload is forwarding already, and what it has noted is newer
+		to.news.CompareAndSwap(0, from.news.Load())
+		to.copies.CompareAndSwap(0, from.copies.Load())
+	}
+	for kind := range from.spent {
+		for i := range spentBlocks {
+			mergeSpent(&l.tally().spent[kind][i], from.spent[kind][i].Load())
+		}
+	}
 }

@@ -222,7 +222,8 @@ __noinline int address_copy(struct __sk_buff *skb, const struct frame *f, const 
 }
 
 // fan_out clones the packet for each receiver but the last, which gets the packet itself.
-static __always_inline int fan_out(struct __sk_buff *skb, struct core *c, const struct frame *f, struct seat *s, __u32 named, __u64 now, __u32 clock)
+static __always_inline int fan_out(struct __sk_buff *skb, struct core *c, const struct frame *f, struct seat *s, struct tally *sender, __u32 type,
+				   __u32 named, __u64 now, __u32 clock)
 {
 	__u32 last = LANES;
 	for (__u32 lane = 0; lane < LANES; lane++) {
@@ -232,6 +233,8 @@ static __always_inline int fan_out(struct __sk_buff *skb, struct core *c, const 
 			return PASS;
 		last = lane;
 	}
+	if (!spend(sender, type, bpf_ntohl(f->header.counter)))
+		return drop(c, f, REPLAYED);
 	if (last == LANES)
 		return drop(c, f, NO_RECEIVER);
 	c->outcomes[KEPT]++;
@@ -290,7 +293,7 @@ int forward(struct __sk_buff *skb)
 	__u32 named = bpf_ntohs(f.header.to) & ~(((1 << LANES_PER_PARTY) - 1) << slot * LANES_PER_PARTY);
 	if (!afford(&s->parties[slot], now, &f, __builtin_popcount(named)))
 		return drop(c, &f, OVER_RATE);
-	return fan_out(skb, c, &f, s, named, now, clock);
+	return fan_out(skb, c, &f, s, &s->histories[lane].tally, type, named, now, clock);
 }
 
 // learn watches what the process sends. The kernel has by then chosen a route

@@ -4,6 +4,8 @@
 #define LANES_PER_PARTY 4
 #define LANES (PARTIES * LANES_PER_PARTY)
 #define SEALED_TYPES 3
+#define SPENT_BLOCK 32
+#define SPENT_BLOCKS 8
 
 // An IPv4 address is kept in its IPv6 form, ::ffff:a.b.c.d.
 struct address {
@@ -30,6 +32,7 @@ struct route {
 struct tally {
 	__u64 news;
 	__u32 copies;
+	__u64 spent[SEALED_TYPES][SPENT_BLOCKS];
 };
 
 // A history is what a lane has sent. A network card gives all of a lane's
@@ -48,7 +51,7 @@ struct party {
 	__u8 pad[40];
 };
 
-// Each part fills a cache line, so that no core writes where another reads.
+// Each part fills whole cache lines, so that no core writes where another reads.
 struct seat {
 	struct party parties[PARTIES];
 	struct route routes[LANES];

@@ -23,6 +23,22 @@ static __always_inline void arrive(struct tally *t, __u32 counter, __u32 clock)
 	}
 }
 
+// spend reports whether a packet is yet to be forwarded, here or by the process, and notes that it now is.
+static __always_inline int spend(struct tally *t, __u32 type, __u32 counter)
+{
+	__u64 block = counter / SPENT_BLOCK, with = block << 32 | 1ULL << counter % SPENT_BLOCK;
+	__u64 *word = &t->spent[type][block % SPENT_BLOCKS];
+#pragma unroll
+	for (int i = 0; i < NEWS_TRIES; i++) {
+		__u64 was = ONCE(*word), now = was >> 32 == block ? was | with : was > with ? was : with;
+		if (now == was)
+			return 0;
+		if (__sync_val_compare_and_swap(word, was, now) == was)
+			return 1;
+	}
+	return 0;
+}
+
 // stamp counts a packet that is about to go to a lane, and returns the header that it leaves with.
 static __always_inline struct header stamp(struct header h, struct tally *t, int media, __u32 clock)
 {

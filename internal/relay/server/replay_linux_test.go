@@ -12,13 +12,16 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// withOptions gives the caller's packets an IP option that does nothing. The kernel's program leaves those to the process.
-func (c *caller) withOptions() {
+// withOptions gives the caller's packets an IP option that does nothing, or takes it off. The kernel's program leaves those to the process.
+func (c *caller) withOptions(on bool) {
 	raw, err := c.conn.(*net.UDPConn).SyscallConn()
 	c.must(err)
 	level, name, option := unix.IPPROTO_IP, unix.IP_OPTIONS, "\x01\x01\x01\x01"
 	if c.addr.Addr().Is6() {
 		level, name, option = unix.IPPROTO_IPV6, unix.IPV6_DSTOPTS, "\x00\x00\x01\x04\x00\x00\x00\x00"
+	}
+	if !on {
+		option = ""
 	}
 	var refused error
 	c.must(raw.Control(func(fd uintptr) { refused = unix.SetsockoptString(int(fd), level, name, option) }))
@@ -40,7 +43,7 @@ func TestARecordingIsNotForwardedAgainHoweverItIsWrapped(t *testing.T) {
 		a.counters[0] += 3000 // ten seconds of a call
 		a.reach(wire.Media, 100, b)
 
-		a.withOptions()
+		a.withOptions(true)
 		for _, packet := range recording {
 			a.send(packet)
 			time.Sleep(time.Millisecond)
@@ -54,6 +57,30 @@ func TestARecordingIsNotForwardedAgainHoweverItIsWrapped(t *testing.T) {
 		})
 		if again > 0 {
 			r.Errorf("%d of %d old packets were forwarded a second time", again, len(recording))
+		}
+	})
+}
+
+// The process forwards what has an option, and the kernel what has none. Neither may forward what the other just has.
+func TestARecentPacketOfAnyTypeIsForwardedOnceHoweverItIsWrapped(t *testing.T) {
+	onEveryPath(t, func(r *rig) {
+		r.start()
+		a, b := r.seated(1, 0), r.seated(1, 1)
+		a.reachInKernel(b)
+		for _, kind := range []wire.Type{wire.Media, wire.Feedback, wire.Presence} {
+			for _, wrappedFirst := range []bool{false, true} {
+				a.withOptions(wrappedFirst)
+				sent := a.reach(kind, 200, b)
+				a.withOptions(!wrappedFirst)
+				a.send(sent)
+				time.Sleep(20 * time.Millisecond) // or the kernel would overtake the process
+				b.gotNothing(a, func(got []byte) bool {
+					if sameButForStamp(got, sent) {
+						r.Errorf("a packet of type %v was forwarded twice (wrapped the first time: %v)", kind, wrappedFirst)
+					}
+					return false
+				})
+			}
 		}
 	})
 }
