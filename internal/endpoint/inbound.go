@@ -55,6 +55,9 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 			}
 			media = &e.media
 			p.receiver.Media(now, h.Counter, &e.media, by.Name())
+			if len(e.media.Audio) > 0 {
+				e.router.Timely(now+e.dialled, by, !p.receiver.Behind())
+			}
 			if e.media.Tail == body.Source {
 				e.router.Piece(now+e.dialled, by, e.media.Layer, e.media.Seq)
 			}

@@ -35,6 +35,7 @@ type Receiver struct {
 	acks    acks
 	seconds seconds
 	needKey bool
+	behind  bool
 	closed  bool
 	now     time.Duration
 }
@@ -86,6 +87,7 @@ func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path 
 		if len(a.Data) > 0 && r.Plausible(now, event.Audio, a.Number) {
 			played := frame.Played{Kind: event.Audio, Number: a.Number, Encoding: frame.Encoding{Data: slices.Clone(a.Data)}}
 			offer(playout.Frame{Played: played, Captured: a.Captured, Skipped: a.Skipped})
+			r.behind = now+lead-a.Captured > frame.Deadline
 		}
 	}
 	if m.Tail != body.Padding {
@@ -103,6 +105,9 @@ func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path 
 	}
 	r.shedUnread()
 }
+
+// Behind reports that the last audio frame to come was already past its deadline.
+func (r *Receiver) Behind() bool { return r.behind }
 
 // SetCameraOff takes the sender's word that it has no picture to send.
 func (r *Receiver) SetCameraOff(now time.Duration, off bool) {

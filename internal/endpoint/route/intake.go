@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// This file is how a call notices a relay that has turned lossy while feedback is late. All that
+// This file is how a call notices a relay that has turned lossy or slow while feedback is late. All that
 // it has to go by is the media that comes in: our own observation, and both directions enter the same relay.
 
 const (
@@ -20,6 +20,8 @@ const (
 	raggedOdds  = 12
 	stalledOdds = 5.5
 	raggedFor   = 1500 * time.Millisecond
+	// Sound that has come too late for lateFor is more than one burst after a stall.
+	lateFor = 100 * time.Millisecond
 )
 
 // An intake is Page's cumulative sum test for a rise in the loss of a peer's media.
@@ -31,6 +33,25 @@ type intake struct {
 	usual, odds float64
 	// stalled is when a stall last ended, and holed when the last hole was seen.
 	stalled, holed time.Duration
+	// lateSince is from when all its sound has come too late to play, or 0.
+	lateSince time.Duration
+}
+
+// Timely takes note of whether a peer's newest sound came in time to play, after Heard.
+func (r *Router) Timely(now time.Duration, by Path, inTime bool) {
+	p := r.peer(by.Far.Lane.Slot())
+	if p == nil {
+		return
+	}
+	r.Now = now - r.epoch
+	switch in, home := &p.intake, r.seats.Home(); {
+	case inTime:
+		in.lateSince = 0
+	case in.lateSince == 0:
+		in.lateSince = r.Now
+	case r.Now >= in.lateSince+lateFor && home != nil && home.ID() == by.Relay:
+		r.seats.Late(r.Now, in.lateSince)
+	}
 }
 
 // Piece takes note of a piece of video, numbered within its layer, after Heard.

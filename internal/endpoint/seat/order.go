@@ -84,7 +84,8 @@ func (s *Seats) arrange() {
 		s.copyOrder(s.views[s.call.Leader])
 		// Holes in the media show in one direction first. Whoever sees them goes ahead, and the leader follows.
 		if y := s.refuge(); y != nil {
-			s.order[0].shunned, s.move.fled, s.move.refuge = s.Now+fleeFor, s.Now, y
+			s.shun(s.order[0], y, s.Now+fleeFor)
+			s.move.fled, s.move.refuge = s.Now, y
 		}
 	case !s.call.Begun:
 		home := first(s.order, func(y *Relay) bool { return y.seated() && y.claim != unclaimed })
@@ -284,17 +285,20 @@ func (s *Seats) moveHome(to *Relay, why cause) {
 		return
 	}
 	if from := s.order[0]; why == spoiled || why == poor && to.Region() == from.Region() {
-		// If the way out leads to another region, the trouble is probably the whole region's.
-		until := s.Now + s.jitter(shunFor, 2*shunFor)
-		for _, y := range s.ranked {
-			if y == from || y.Region() == from.Region() && to.Region() != from.Region() {
-				y.shunned = until
-			}
-		}
+		s.shun(from, to, s.Now+s.jitter(shunFor, 2*shunFor))
 	}
 	if why == spoiled {
 		s.move.fled = s.Now
 	}
 	s.move.why, s.move.made, s.move.from = stay, s.Now, s.order[0]
 	s.sort(to)
+}
+
+// shun keeps the call from a relay that it leaves. If the way out leads to another region, the trouble is probably the whole region's.
+func (s *Seats) shun(from, to *Relay, until time.Duration) {
+	for _, y := range s.ranked {
+		if y == from || y.Region() == from.Region() && to.Region() != from.Region() {
+			y.shunned = until
+		}
+	}
 }

@@ -42,6 +42,9 @@ type probes struct {
 	suspected, rest time.Duration
 	// ragged is until when the home's media counts as full of holes, and bursted when that last began a burst.
 	ragged, bursted time.Duration
+	// late is when the home's media was last found to come too late to play. lateRounds of Pings are yet to ask why.
+	late       time.Duration
+	lateRounds uint8
 }
 
 // A sample is one answered probe: when it left, its round trip, and how much later the relay's clock read.
@@ -75,6 +78,33 @@ func (s *Seats) Ragged(now time.Duration) {
 	s.touch(now)
 	s.probes.ragged = now + 1500*time.Millisecond
 	s.suspect(true)
+}
+
+// Late says that the home's media has come too late to play since the given time. Probes may be held back as feedback is,
+// so Pings ask whether the delay is the home's own.
+func (s *Seats) Late(now, since time.Duration) {
+	if p := &s.probes; since > p.late && now > p.late+burstAgain {
+		s.touch(now)
+		p.late, p.lateRounds = now, 2
+	}
+}
+
+// prompter returns a standby in another region whose Pong has overtaken the home's since the media turned late, or nil.
+// A queue in an access link would have kept them in order.
+func (s *Seats) prompter() *Relay {
+	home, late := s.order[0], s.probes.late
+	if s.Now >= late+scrambleFor {
+		return nil
+	}
+	return first(s.order[1:min(len(s.order), watched)], func(y *Relay) bool {
+		return y.Region() != home.Region() && s.usable(y) && !s.full(y, wire.Move) && home.anyLink(func(h *Link) bool {
+			k := y.Link(h.Lane)
+			if k == nil || h.Lane.TLS || h.proved+h.rtt < late || k.proved < h.proved-sameRound {
+				return false
+			}
+			return h.rtt > h.least+2*margin && h.proved+h.rtt > k.proved+k.rtt+max(h.least-k.least, 0)+margin
+		})
+	})
 }
 
 // suspect starts a burst of probes, to learn whether the home has gone bad.
@@ -116,10 +146,13 @@ func (s *Seats) refuge() *Relay {
 	})
 }
 
-// outrunner returns a relay in another region that a search has opened while the home lagged behind it, or nil.
+// outrunner returns a relay in another region that a search has opened while the home lagged behind it, or a prompter, or nil.
 // The stall was then the home's doing, and to go back would only be to flee again.
 func (s *Seats) outrunner() *Relay {
 	home := s.order[0]
+	if y := s.prompter(); y != nil {
+		return y
+	}
 	if !home.anyLink(func(k *Link) bool { return s.Now < k.lagged+time.Second && !k.Lane.TLS }) {
 		return nil
 	}

@@ -330,6 +330,9 @@ func (s *Seats) roundDue(probing bool) round {
 	if probing && s.Now < s.probes.ragged && s.probes.burst < burstRounds-1 {
 		due = 0 // to tell probes that are held back from probes that wait in a queue
 	}
+	if s.probes.lateRounds > 0 {
+		due = min(due, h.roundAt+2*burstGap)
+	}
 	for _, y := range s.order {
 		for k := range y.Links {
 			switch {
@@ -352,6 +355,7 @@ func (s *Seats) roundDue(probing bool) round {
 	if h.budget.Spend(s.Now, roundEvery); !s.Reached(due) {
 		return front
 	}
+	s.probes.lateRounds = max(s.probes.lateRounds, 1) - 1
 	if h.rounds, h.roundAt = OneMore(h.rounds), s.Now; s.searching() {
 		s.Reached(s.nextRound())
 	}

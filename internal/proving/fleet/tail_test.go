@@ -17,6 +17,5 @@ func TestTimeInWhichALinkIsStalledOnPurposeIsNotScoredAsAFailover(t *testing.T) 
 
 func TestCallsLeaveARelayThatDeliversEverythingTooLate(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "R7")
 	play(t, load(t, "slow-relay"), Options{Whole: 30})
 }
