@@ -31,6 +31,8 @@ const (
 	// lossCost prices a relay's own loss as delay, above what one or two unlucky probes explain.
 	lossCost  = 600 * time.Millisecond
 	lossNoise = 0.15
+	// swampedHealth is a relay's when it loses 2.5% of its packets.
+	swampedHealth = 0.5
 )
 
 // probes is the schedule of the rounds that measure the relays.
@@ -291,7 +293,7 @@ func (s *Seats) probeReply(y *Relay, k *Link, counter uint32, m wire.ProbeReply)
 	}
 	// Ranking is dear, and a few calls more or less seldom change it.
 	s.rerank = s.rerank || m.Load.Health != y.Health || m.Load.Draining != y.Draining || s.probes.rounds%4 == 0
-	y.Load = m.Load
+	y.Load, y.Swamped = m.Load, m.Load.Health < swampedHealth
 	s.news(m.News)
 	return ""
 }

@@ -24,6 +24,7 @@ type peer struct {
 	scouts    int
 	told      told
 	news      punctuality
+	yield     yield
 }
 
 // followRoutes takes the router's news, and reports whether there was any.
@@ -113,6 +114,9 @@ func (s *Sender) look(now time.Duration) {
 		r.Paths, r.Skipped, r.Recent = r.Paths[:0], s.video.Skipped[slot], s.video.Recent[slot]
 		r.Owed = s.video.Owed[slot]
 		r.Most, r.Rests = s.brake(slot)
+		if most := s.yield(slot); r.Most == 0 || most > 0 && most < r.Most {
+			r.Most = most
+		}
 		// A direct path is shunned in a group only while a relay would serve.
 		receivers := 1
 		if slices.ContainsFunc(s.peers[slot].usable, func(p *flight.Path) bool { return p.Relay != "" && plan.Alive(p.Candidate) > 0.8 }) {

@@ -52,7 +52,6 @@ func TestAFleetThatWasSwampedForAMomentCarriesItsCallsAgain(t *testing.T) {
 func TestWholeCallsSlowDownForARelayThatIsSwamped(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "R4")
 	s, err := scenario.Parse("slow.yaml", []byte(`name: slow
 duration: 30s
 seed: 1
