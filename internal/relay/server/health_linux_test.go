@@ -35,13 +35,8 @@ func TestAFewPacketsWithBadChecksumsDoNotShutARelay(t *testing.T) {
 			return err
 		}))
 		defer raw.Close()
-		datagram := make([]byte, 8+100)
-		for i, field := range []uint16{4000, r.addr.Port(), uint16(len(datagram)), 0xbad} {
-			binary.BigEndian.PutUint16(datagram[2*i:], field)
-		}
-		datagram[8] = byte(wire.TypePing)
 		for range 16 { // four a second
-			raw.Write(datagram)
+			raw.Write(badChecksum(r.addr.Port()))
 			time.Sleep(250 * time.Millisecond)
 		}
 		if load := r.server.relay.Load(); load.Health < 0.9 || !r.admitsNewCalls() {
@@ -57,10 +52,7 @@ func TestARelayWhoseUplinkDropsItsCallsMediaSaysSoAndTakesNoMore(t *testing.T) {
 		t.Run(string(path), func(t *testing.T) {
 			t.Parallel()
 			r := routedRig(t, path)
-			r.must(r.relay(func() error { // 1 Mbit/s towards side 1
-				attrs := netlink.QdiscAttrs{LinkIndex: must(netlink.LinkByName("eth1")).Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT}
-				return netlink.QdiscAdd(&netlink.Tbf{QdiscAttrs: attrs, Rate: 125_000, Limit: 10_000, Buffer: netlink.Xmittime(125_000, 3000)})
-			}))
+			r.narrowUplink()
 			r.start()
 			a, b := r.seated(1, 0), r.seated(1, 1)
 			sent := 0
@@ -78,6 +70,63 @@ func TestARelayWhoseUplinkDropsItsCallsMediaSaysSoAndTakesNoMore(t *testing.T) {
 			}
 		})
 	}
+}
+
+// narrowUplink holds the relay's machine to 1 Mbit/s towards side 1.
+func (r *rig) narrowUplink() {
+	r.must(r.relay(func() error {
+		attrs := netlink.QdiscAttrs{LinkIndex: must(netlink.LinkByName("eth1")).Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT}
+		return netlink.QdiscAdd(&netlink.Tbf{QdiscAttrs: attrs, Rate: 125_000, Limit: 10_000, Buffer: netlink.Xmittime(125_000, 3000)})
+	}))
+}
+
+// The other program overfills a socket of its own, and then a queue. A stranger's bad checksums come afterwards.
+func TestWhatAnotherProgramLosesDoesNotShutAnIdleRelay(t *testing.T) {
+	need.Root(t)
+	need.TimeOrCI(t)
+	t.Parallel()
+	r := routedRig(t, Portable)
+	r.narrowUplink()
+	r.start()
+	var far, unread net.PacketConn
+	var raw net.Conn
+	r.must(r.sides[1](func() (err error) {
+		if far, err = net.ListenPacket("udp4", ":0"); err == nil {
+			raw, err = net.Dial("ip4:udp", r.addr.Addr().String())
+		}
+		return err
+	}))
+	r.must(r.relay(func() (err error) {
+		unread, err = net.ListenPacket("udp4", ":0")
+		return err
+	}))
+	defer far.Close()
+	defer unread.Close()
+	defer raw.Close()
+	port := func(c net.PacketConn) int { return c.LocalAddr().(*net.UDPAddr).Port }
+	for range 5000 {
+		far.WriteTo(make([]byte, 1000), &net.UDPAddr{IP: r.addr.Addr().AsSlice(), Port: port(unread)})
+	}
+	time.Sleep(time.Second)
+	for range 12 {
+		for range 50 {
+			unread.WriteTo(make([]byte, 1000), &net.UDPAddr{IP: raw.LocalAddr().(*net.IPAddr).IP, Port: port(far)})
+		}
+		raw.Write(badChecksum(r.addr.Port()))
+		time.Sleep(250 * time.Millisecond)
+	}
+	if load := r.server.relay.Load(); load.Health < 0.9 || !r.admitsNewCalls() {
+		t.Errorf("an idle relay has a health of %v, and counts these drops: %v", load.Health, r.server.drops())
+	}
+}
+
+func badChecksum(port uint16) []byte {
+	datagram := make([]byte, 8+100)
+	for i, field := range []uint16{4000, port, uint16(len(datagram)), 0xbad} {
+		binary.BigEndian.PutUint16(datagram[2*i:], field)
+	}
+	datagram[8] = byte(wire.TypePing)
+	return datagram
 }
 
 func routedRig(t *testing.T, path Path) *rig {

@@ -16,16 +16,20 @@ type host struct {
 	mu      sync.Mutex
 	netlink *netlink.Handle
 	snmp    []*os.File
-	// These never fall, and count from the relay's start.
-	full, queued rising
+	// The sockets' drops and the host's full buffers; what the relay sent, and what the host's queues dropped and passed.
+	dropped, full, sent, shed, passed counter
+	// These are the relay's own, since its start.
+	overflowed, lostInQueues uint64
 }
 
-// A rising adds up the rises of a counter that may wrap or be reset.
-type rising struct{ last, sum uint64 }
+// A counter follows one that may wrap or be reset.
+type counter uint64
 
-func (r *rising) follow(n uint64) uint64 {
-	r.sum, r.last = r.sum+max(n, r.last)-r.last, n
-	return r.sum
+// rise returns by how much it has risen since it was last read.
+func (c *counter) rise(n uint64) uint64 {
+	by := max(n, uint64(*c)) - uint64(*c)
+	*c = counter(n)
+	return by
 }
 
 func openHost() *host {
@@ -37,12 +41,11 @@ func openHost() *host {
 		}
 	}
 	h.overflows(0)
-	h.unsent()
-	h.full.sum, h.queued.sum = 0, 0
+	h.unsent(0)
 	return h
 }
 
-// overflows bounds the sockets' own count of drops by the host's count of full buffers.
+// overflows bounds the sockets' own count of drops by the host's count of full buffers, over the same time.
 // The sockets also count packets with a bad checksum, which anyone can send.
 func (h *host) overflows(dropped uint64) uint64 {
 	h.mu.Lock()
@@ -66,27 +69,31 @@ func (h *host) overflows(dropped uint64) uint64 {
 			full += count
 		}
 	}
-	return min(dropped, h.full.follow(full))
+	h.overflowed += min(h.dropped.rise(dropped), h.full.rise(full))
+	return h.overflowed
 }
 
-// unsent counts what the interfaces' queues have dropped. A sender of UDP is not told of that.
-func (h *host) unsent() uint64 {
+// unsent estimates how many of the packets that the relay has sent the interfaces' queues have dropped. A sender of UDP is not told of that.
+// The queues count other programs' packets too, so the relay's part of the drops is taken to be its part of the packets.
+func (h *host) unsent(sent uint64) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.netlink == nil {
-		return 0
+		return h.lostInQueues
 	}
 	queues, err := h.netlink.QdiscList(nil)
 	if err != nil {
-		return h.queued.sum
+		return h.lostInQueues
 	}
-	var n uint64
+	var shed, passed uint64
 	for _, q := range queues {
-		if a := q.Attrs(); a.Parent == netlink.HANDLE_ROOT && a.Statistics != nil && a.Statistics.Queue != nil {
-			n += uint64(a.Statistics.Queue.Drops)
+		if a := q.Attrs(); a.Parent == netlink.HANDLE_ROOT && a.Statistics != nil && a.Statistics.Queue != nil && a.Statistics.Basic != nil {
+			shed, passed = shed+uint64(a.Statistics.Queue.Drops), passed+uint64(a.Statistics.Basic.Packets)
 		}
 	}
-	return h.queued.follow(n)
+	shed, passed, sent = h.shed.rise(shed), h.passed.rise(passed), h.sent.rise(sent)
+	h.lostInQueues += shed * sent / max(shed+passed, sent, 1)
+	return h.lostInQueues
 }
 
 func (h *host) close() {

@@ -46,8 +46,8 @@ type totals struct {
 	at             time.Duration
 	in, out, bytes uint64
 	inKernel       uint64
-	// lost counts the drops that are the relay's own fault.
-	lost uint64
+	// lost counts the drops that are the relay's own fault, and unsent those of them that were in the host's queues.
+	lost, unsent uint64
 	// waited is the sum over timed packets.
 	timed  uint64
 	waited time.Duration
@@ -57,7 +57,7 @@ func (s *Server) totals() totals {
 	m := &s.meter
 	t := totals{
 		at: s.clock.now(), in: m.in.Load(), out: m.out.Load(), bytes: m.bytes.Load(),
-		lost:  m.dropped[stale].Load() + s.host.overflows(s.udp.overflows()) + s.host.unsent(),
+		lost:  m.dropped[stale].Load() + s.host.overflows(s.udp.overflows()),
 		timed: m.in.Load(), waited: time.Duration(m.waited.Load()),
 	}
 	if s.kernel != nil {
@@ -65,6 +65,8 @@ func (s *Server) totals() totals {
 		t.in, t.out, t.bytes, t.inKernel = t.in+k.Forwarded, t.out+k.Sent, t.bytes+k.SentBytes, k.Forwarded
 		t.lost, t.timed, t.waited = t.lost+k.Lost, t.timed+k.Timed, t.waited+k.Waited
 	}
+	t.unsent = s.host.unsent(t.out)
+	t.lost += t.unsent
 	return t
 }
 
@@ -87,7 +89,7 @@ func (s *Server) drops() map[string]uint64 {
 		counts[name] += s.meter.dropped[why].Load()
 	}
 	counts["overflow"] += s.host.overflows(s.udp.overflows())
-	counts["unsent"] += s.host.unsent()
+	counts["unsent"] += s.totals().unsent
 	if s.kernel != nil {
 		for name, n := range s.kernel.Counts().Drops {
 			counts[name] += n
