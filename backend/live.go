@@ -25,3 +25,9 @@ type LiveParty struct {
 	// Silent is set if another party has said that it no longer hears this one.
 	Silent bool `json:"silent,omitempty"`
 }
+
+// A Removal is the body of the 202 that answers a DELETE which is stored, but not yet in force everywhere.
+type Removal struct {
+	// Unreached are the ids of the coordinators that have yet to hear of it. One that is running may still take the void tokens.
+	Unreached []int `json:"unreached"`
+}

@@ -203,7 +203,12 @@ func TestARemovalOutlastsTheCoordinatorThatTookIt(t *testing.T) {
 	a.refusal(nodes[0], ahead)
 	nodes[2].Kill()
 	for _, party := range []string{"guest", "early"} {
-		if status := a.ask(nodes[0], "DELETE", "/v1/live/c1/"+party, nil); status != http.StatusNoContent {
+		status := 0
+		a.eventually("a leader", func() bool {
+			status = a.ask(nodes[0], "DELETE", "/v1/live/c1/"+party, nil)
+			return status != http.StatusServiceUnavailable
+		})
+		if status != http.StatusAccepted {
 			t.Fatal("removing with a majority gave", status)
 		}
 	}

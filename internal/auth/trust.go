@@ -111,6 +111,14 @@ func (k *Keys) Reload() (changed bool, _ error) {
 	return changed, nil
 }
 
+// Backends lists the fingerprints of the keys that may sign a join token.
+func (k *Keys) Backends() (fingerprints []string) {
+	for _, key := range k.trust.Load().backends {
+		fingerprints = append(fingerprints, key.fingerprint)
+	}
+	return fingerprints
+}
+
 // Revoked lists the ids that no relay may use.
 func (k *Keys) Revoked() []string { return k.trust.Load().revoked }
 

@@ -162,11 +162,21 @@ func (c *Client) Hello(ctx context.Context, addr, token string, h meet.Hello) (w
 type Bulletin struct {
 	Relays   []table.Entry  `json:"relays"`
 	Summoned []meet.Summons `json:"summoned,omitempty"`
+	// Void has the tokens of the removals that the relay had not been told of, as far as Removals. More says that others follow.
+	Void     []meet.Summons `json:"void,omitempty"`
+	Removals meet.Cursor    `json:"removals"`
+	More     bool           `json:"more,omitempty"`
+}
+
+// A Publication is a relay's state, and the Removals of its last Bulletin from that coordinator.
+type Publication struct {
+	table.Entry
+	Removals meet.Cursor `json:"removals,omitzero"`
 }
 
 // Publish gives one coordinator a relay's state. It needs ForNode.
-func (c *Client) Publish(ctx context.Context, addr string, e table.Entry) (b Bulletin, err error) {
-	err = c.call(ctx, http.MethodPost, addr, "/v1/relays", "", e, &b)
+func (c *Client) Publish(ctx context.Context, addr string, e table.Entry, removals meet.Cursor) (b Bulletin, err error) {
+	err = c.call(ctx, http.MethodPost, addr, "/v1/relays", "", Publication{e, removals}, &b)
 	return b, err
 }
 

@@ -76,9 +76,7 @@ type server struct {
 	store    *reports.Store
 	metrics  *metrics
 	removals *removals.List
-	// copied has the coordinators whose removals have all been copied since this one started.
-	copied sync.Map
-	live   index
+	live     index
 	// turns puts Hellos behind reports and Raft. otherTurns is for the rest.
 	turns, otherTurns *turnstile
 	hooks             *webhook.Sender // or nil
@@ -120,11 +118,12 @@ func Run(ctx context.Context, c Config) error {
 	defer s.asker.Close()
 	s.door, s.limits, s.log = newDoor(cmp.Or(c.MaxConnections, DefaultMaxConnections)), newLimits(), c.Log
 	s.lobby = newLobby(c.Keys, c.Distances, s.tell)
+	s.lobby.date = func() time.Time { return store.Dates().Now }
 	places := filepath.Join(c.Store.Dir, placesFile)
 	s.lobby.recall(places)
-	if s.removals, err = removals.Open(filepath.Join(c.Store.Dir, removalsFile), s.lobby.remove); err != nil {
-		c.Log.Error("cannot read the removals, and will copy them from the other coordinators", "err", err)
-	}
+	s.removals = removals.New(s.lobby.remove)
+	stored := store.Removals()
+	s.takeRemovals(stored.Read())
 	if err := s.openWebhooks(c); err != nil {
 		return err
 	}
@@ -137,12 +136,9 @@ func Run(ctx context.Context, c Config) error {
 	defer stop()
 	running.Go(func() { s.followTrust(background) })
 	running.Go(func() { s.lobby.savePlaces(background, places, c.Log) })
-	for id, addr := range s.peers {
-		if id != s.id {
-			running.Go(func() { s.followRemovals(background, addr, s.id, s.removals.Add) })
-			// A disk that is full or hangs holds up that one, and the removals must be in force all the same.
-			running.Go(func() { s.followRemovals(background, addr, removals.Listener, s.removals.Hear) })
-		}
+	running.Go(func() { s.followStored(background, stored) })
+	for _, id := range s.others() {
+		running.Go(func() { s.followRemovals(background, s.peers[id]) })
 	}
 	if s.hooks != nil {
 		running.Go(func() { s.hooks.Run(background, store.Page) })
@@ -184,7 +180,7 @@ func Run(ctx context.Context, c Config) error {
 
 func (s *server) newAPI(routes http.Handler, config *tls.Config) *http.Server {
 	if config != nil {
-		config.GetConfigForClient = s.handshake
+		config.GetConfigForClient, config.Time = s.handshake, s.lobby.date
 	}
 	return &http.Server{
 		Handler:        s.guard(routes),

@@ -8,12 +8,10 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/protocol/meet"
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // The coordinator started while the machine's date was a day behind, and the date has been right ever since.
 func TestACoordinatorGoesByTheDateOnceItHasBeenCorrected(t *testing.T) {
-	need.Fix(t, "D12")
 	dir := t.TempDir()
 	must(t, auth.Generate(dir))
 	keys, _ := auth.Load(dir, auth.Coordinator)

@@ -121,7 +121,7 @@ func takeTime(w http.ResponseWriter) { http.NewResponseController(w).SetWriteDea
 
 // admit charges a request to whoever it has proved to be.
 func (s *server) admit(r *http.Request, who auth.Claims) *refusal {
-	q, h, now := requestOf(r), holderOf(who), s.lobby.now()
+	q, h, now := requestOf(r), holderOf(who), s.lobby.steady()
 	if q.release != nil {
 		return nil
 	}
@@ -164,7 +164,7 @@ func (s *server) claims(r *http.Request) (auth.Claims, error) {
 	if !ok {
 		return auth.Claims{}, errNoToken
 	}
-	claims, err := s.keys.Verify(token, time.Now())
+	claims, err := s.keys.Verify(token, s.lobby.date())
 	if err == nil || errors.Is(err, auth.ErrExpired) && claims.Scope == backend.Join {
 		if refused := s.admit(r, claims); refused != nil {
 			return auth.Claims{}, refused

@@ -70,7 +70,7 @@ type liveAnswer struct {
 }
 
 func (s *server) answerLive(q liveQuery) liveAnswer {
-	a := liveAnswer{Born: s.lobby.born}
+	a := liveAnswer{Born: s.lobby.started()}
 	for _, name := range q.Calls {
 		a.Calls = append(a.Calls, s.lobby.liveCall(name))
 	}

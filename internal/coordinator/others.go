@@ -12,6 +12,16 @@ const (
 	maxPeerBytes               = 16 << 20
 )
 
+// others returns the ids of the other coordinators.
+func (s *server) others() (ids []int) {
+	for id := range s.peers {
+		if id != s.id {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // askOthers returns the answers of the other coordinators that give one in time.
 func askOthers[T any](ctx context.Context, s *server, what string, question any) (answers []T) {
 	patient, cancel := context.WithTimeout(ctx, othersPatience)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
-	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -17,7 +16,7 @@ const reloadEvery = 500 * time.Millisecond
 // forRelay lets through a relay whose identity is still good.
 func (s *server) forRelay(h func(http.ResponseWriter, *http.Request, auth.Grant) (any, *refusal)) handler {
 	return func(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-		grant, err := s.keys.PeerRelay(r.TLS, time.Now())
+		grant, err := s.keys.PeerRelay(r.TLS, s.lobby.date())
 		if err != nil {
 			return nil, refuse(http.StatusForbidden, "forbidden", "%v", err)
 		}
@@ -29,10 +28,11 @@ func (s *server) forRelay(h func(http.ResponseWriter, *http.Request, auth.Grant)
 }
 
 func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (any, *refusal) {
-	var e table.Entry
-	if refused := readJSON(w, r, maxEntry, &e); refused != nil {
+	var said client.Publication
+	if refused := readJSON(w, r, maxEntry, &said); refused != nil {
 		return nil, refused
 	}
+	e := said.Entry
 	if e.ID != g.ID || e.Region != g.Region || e.Addr != g.Addr || e.Capacity > g.Capacity {
 		return nil, refuse(http.StatusForbidden, "forbidden", "this certificate allows only %+v", g)
 	}
@@ -41,14 +41,15 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (
 			s.log.Warn("--distances leaves out this region, so it counts as the furthest from every other", "region", e.Region)
 		}
 	}
+	page := s.removals.After(said.Removals)
 	s.lobby.mu.Lock()
 	err := s.lobby.desk.Relay(s.lobby.now(), e)
-	summoned := s.lobby.desk.Summoned(s.lobby.now())
+	summoned, void := s.lobby.desk.Summoned(s.lobby.now()), s.lobby.desk.Void(page.Removals)
 	s.lobby.mu.Unlock()
 	if err != nil {
 		return nil, malformed(err)
 	}
-	return client.Bulletin{Relays: s.lobby.table(), Summoned: summoned}, nil
+	return client.Bulletin{Relays: s.lobby.table(), Summoned: summoned, Void: void, Removals: page.Next, More: page.More}, nil
 }
 
 func (s *server) renew(w http.ResponseWriter, r *http.Request, g auth.Grant) (any, *refusal) {
@@ -56,7 +57,7 @@ func (s *server) renew(w http.ResponseWriter, r *http.Request, g auth.Grant) (an
 	if refused := readJSON(w, r, maxEntry, &asked); refused != nil {
 		return nil, refused
 	}
-	credentials, err := s.keys.Certify(g, asked.PublicKey, time.Now())
+	credentials, err := s.keys.Certify(g, asked.PublicKey, s.lobby.date())
 	if err != nil {
 		return nil, malformed(err)
 	}
@@ -82,6 +83,8 @@ func (s *server) followTrust(ctx context.Context) {
 		}
 		failing = err != nil
 		s.lobby.mu.Lock()
+		s.lobby.keepDate()
+		s.lobby.desk.Trust(s.keys.Backends())
 		for _, id := range s.keys.Revoked() {
 			s.lobby.desk.Unlist(id)
 		}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,26 +11,28 @@ import (
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/removals"
+	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 const (
-	removalsFile = "removals.jsonl"
 	// oldestToken is how long after it was made a token can still join. A removal is kept a day longer.
 	oldestToken = 30 * 24 * time.Hour
 	// mostRemovals take about 400 MB. Past that, only an operator may add one.
 	mostRemovals = 1_000_000
-	// copyPatience is how long a removal waits to be on a majority's disks.
-	copyPatience = 2 * time.Second
+	// reachPatience is how long a removal waits to be in force at every coordinator: several round trips across an ocean.
+	reachPatience = time.Second
+	// readEvery is how often the store is asked for its new removals, and forgetEvery how often the desk looks through all of its own.
+	readEvery, forgetEvery = 20 * time.Millisecond, time.Minute
 	// followFor is how long a coordinator's request for another's removals is held, and followAgain the pause after one fails.
 	followFor, followAgain = 5 * time.Second, 200 * time.Millisecond
 )
 
 // remove puts a party out of a call, or with none named ends the call. Neither need have begun.
 func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	removal := meet.Removal{Call: r.PathValue("call"), Party: r.PathValue("party"), At: time.Now().Unix()}
+	removal := meet.Removal{Call: r.PathValue("call"), Party: r.PathValue("party"), At: s.store.Dates().Latest.Unix()}
 	err := report.CheckName("call", removal.Call)
 	if removal.Party != "" {
 		err = errors.Join(err, report.CheckName("party", removal.Party))
@@ -40,7 +43,7 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	if refused := s.chargeRemoval(requestOf(r).who); refused != nil {
 		return nil, refused
 	}
-	// The backend's clock may be ahead of this one.
+	// The backend's clock may be ahead of ours.
 	removal.At = max(removal.At, requestOf(r).who.Issued.Unix())
 	for _, p := range s.lobby.liveCall(removal.Call).Parties {
 		if removal.Party == "" || removal.Party == p.Name {
@@ -48,14 +51,18 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 		}
 	}
 	removal.Until = removal.At + int64((oldestToken + 24*time.Hour).Seconds())
-	ctx, cancel := context.WithTimeout(r.Context(), copyPatience)
+	ctx, cancel := context.WithTimeout(r.Context(), reachPatience)
 	defer cancel()
-	seq, err := s.removals.Add(removal)
-	if err == nil && !s.removals.Await(ctx, seq, len(s.peers)/2) {
-		err = errors.New("a majority of the coordinators did not answer in time")
-	}
-	if err != nil {
+	seq := s.removals.Add(removal)
+	if err := s.store.Remove(r.Context(), removal); err != nil {
 		return nil, unavailable(fmt.Errorf("it is in force here, but may not outlast this coordinator: %w", err))
+	}
+	// One that is cut off goes on setting up calls, and cannot be told from one that is down.
+	if unreached := s.removals.Await(ctx, seq, s.others()); len(unreached) > 0 {
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusAccepted)
+		json.NewEncoder(w).Encode(backend.Removal{Unreached: unreached})
+		return nil, nil
 	}
 	w.WriteHeader(http.StatusNoContent)
 	return nil, nil
@@ -66,47 +73,55 @@ func (s *server) chargeRemoval(who auth.Claims) *refusal {
 	if who.Scope != backend.Operator && s.removals.Len() >= mostRemovals {
 		return tooMany(time.Hour, "too many removals are being kept")
 	}
-	if wait := s.limits.removing.Wait(s.lobby.now(), who.Scope); wait > 0 {
+	if wait := s.limits.removing.Wait(s.lobby.steady(), who.Scope); wait > 0 {
 		return tooMany(wait, "too many removals at once")
 	}
-	s.limits.removing.Spend(s.lobby.now(), who.Scope)
+	s.limits.removing.Spend(s.lobby.steady(), who.Scope)
 	return nil
 }
 
 func (s *server) serveRemovals(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	var c removals.Cursor
-	if refused := readJSON(w, r, maxEntry, &c); refused != nil {
+	var f removals.Follower
+	if refused := readJSON(w, r, maxEntry, &f); refused != nil {
 		return nil, refused
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), followFor)
 	defer cancel()
-	return s.removals.Next(ctx, c), nil
+	return s.removals.Next(ctx, f), nil
 }
 
 // followRemovals copies another coordinator's, for as long as ctx lasts.
-func (s *server) followRemovals(ctx context.Context, addr string, as int, take func(...meet.Removal) (uint64, error)) {
-	cursor := removals.Cursor{Follower: as}
+func (s *server) followRemovals(ctx context.Context, addr string) {
+	as := removals.Follower{ID: s.id}
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		var page removals.Page
 		asking, cancel := context.WithTimeout(ctx, 2*followFor)
-		err := s.asker.AskPeer(asking, addr, "removals", cursor, &page)
-		if cancel(); err == nil {
-			_, err = take(page.Removals...)
+		err := s.asker.AskPeer(asking, addr, "removals", as, &page)
+		if cancel(); err != nil {
+			pause = followAgain
+			continue
 		}
-		if pause = followAgain; err == nil {
-			if cursor, pause = page.Next, 0; !page.More {
-				s.copied.Store(addr, true)
-			}
+		s.takeRemovals(page.Removals, page.Complete)
+		as.Cursor, as.Complete, pause = page.Next, page.Complete, 0
+	}
+}
+
+// followStored takes the store's removals as they come, and forgets those that have expired.
+func (s *server) followStored(ctx context.Context, stored *reports.RemovalReader) {
+	for swept := time.Now(); wait.For(ctx, readEvery); {
+		date := s.store.Dates().Earliest.Unix()
+		s.removals.Forget(date)
+		if s.takeRemovals(stored.Read()); time.Since(swept) > forgetEvery {
+			swept = time.Now()
+			s.lobby.forgetRemovals(date)
 		}
 	}
 }
 
-// mayLackRemoval reports whether a token may have been voided by a removal that this coordinator's disk has lost, or never had.
-// Only one from before the start can have been, and a majority of the others would know.
-func (s *server) mayLackRemoval(issued time.Time) bool {
-	copied := 0
-	for range s.copied.Range {
-		copied++
+// takeRemovals puts some in force. A coordinator cannot tell that its disk is old, so it doubts the tokens from
+// before its start until it has all that the store has, or all that another coordinator has which is past its own doubts.
+func (s *server) takeRemovals(some []meet.Removal, complete bool) {
+	if s.removals.Add(some...); complete && s.lobby.stopDoubting() {
+		s.removals.MarkComplete()
 	}
-	return issued.Unix() < s.lobby.born.Unix() && copied < len(s.peers)/2
 }

@@ -1,5 +1,3 @@
-//go:build unix
-
 package coordinator
 
 import (
@@ -7,10 +5,15 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -25,14 +28,16 @@ func (s *site) putOut(party string) {
 	}
 }
 
-// keepsOut requires a coordinator to refuse a token soon.
+// keepsOut requires a coordinator never to take a token, and soon to say why.
 func (s *site) keepsOut(id int, token string) {
 	s.t.Helper()
-	s.within(5*time.Second, fmt.Sprintf("coordinator %d still lets the removed party in", id), func() bool {
+	s.within(5*time.Second, fmt.Sprintf("coordinator %d does not say that the party was removed", id), func() bool {
 		w, err := s.Hello(s.t.Context(), s.addrs[id], token, meet.Hello{Key: make([]byte, 32)})
-		must(s.t, err)
+		if err == nil && len(w.Key) > 0 {
+			s.t.Fatalf("coordinator %d lets the removed party in", id)
+		}
 		time.Sleep(100 * time.Millisecond) // a token may ask only so often
-		return w.Refused == meet.Removed && len(w.Key) == 0
+		return w.Refused == meet.Removed
 	})
 }
 
@@ -54,43 +59,170 @@ func TestARemovalOutlastsABackupAndRestore(t *testing.T) {
 	s.keepsOut(0, token)
 }
 
-func (s *site) removalsFile(id int) string {
-	return filepath.Join(s.configs[id].Store.Dir, "removals.jsonl")
+// sicken has symptom answer every write to a coordinator's disk, once the function that it returns has been called.
+func (s *site) sicken(id int, symptom func() error) (begin func()) {
+	var ill atomic.Bool
+	s.configs[id].Store.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if ill.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return symptom()
+		}
+		return nil
+	}))
+	return func() { ill.Store(true) }
 }
 
-// A write to a pipe that nobody reads hangs, as it does to such a disk.
+// insist is putOut, through an election.
+func (s *site) insist(party string, want int) (body string) {
+	s.t.Helper()
+	s.within(time.Minute, fmt.Sprint("removing does not give ", want), func() bool {
+		var status int
+		status, body = s.ask("DELETE /v1/live/c1/"+party, s.operator, "")
+		return status == want
+	})
+	return body
+}
+
 func TestACoordinatorWhoseDiskHangsStillKeepsRemovedPartiesOut(t *testing.T) {
 	need.TimeOrCI(t)
 	s := newSite(t, 3, time.Hour)
+	hang := s.sicken(2, func() error { <-t.Context().Done(); return nil })
 	s.startAll()
 	s.putOut("first")
-	s.within(time.Minute, "the removal is not saved", func() bool { return os.Remove(s.removalsFile(2)) == nil })
-	must(t, syscall.Mkfifo(s.removalsFile(2), 0o600))
-	t.Cleanup(func() { // so that it can stop
-		pipe, _ := os.OpenFile(s.removalsFile(2), os.O_RDWR, 0)
-		s.stopAll()
-		pipe.Close()
-	})
+	hang()
 	for _, party := range []string{"second", "third"} {
-		s.putOut(party)
+		s.insist(party, http.StatusNoContent)
 		s.keepsOut(2, s.token(party, time.Minute))
 	}
 }
 
-// A folder in the file's place makes every save fail, as a full disk does. The cluster has kept a thousand removals.
+// The cluster has kept over a page of removals, and the coordinator restarts with an empty disk that takes nothing.
 func TestACoordinatorWhoseDiskIsFullStillKeepsRemovedPartiesOut(t *testing.T) {
 	need.TimeOrCI(t)
 	s := newSite(t, 3, time.Hour)
-	var earlier []byte
-	for n := range 1000 {
-		earlier = fmt.Appendf(earlier, `{"call":"old-%d","at":1,"until":%d}`+"\n", n, time.Now().Add(time.Hour).Unix())
+	fill := s.sicken(2, func() error { return syscall.ENOSPC })
+	s.startAll()
+	s.endMany(1001)
+	s.putOut("early")
+	s.stop(2)
+	must(t, os.RemoveAll(s.configs[2].Store.Dir))
+	fill()
+	s.start(2)
+	s.keepsOut(2, s.token("early", time.Minute))
+	s.insist("tech", http.StatusNoContent)
+	s.keepsOut(2, s.token("tech", time.Minute))
+	s.admits(2, s.token("clinic", time.Minute))
+}
+
+// endMany ends calls that nobody is in.
+func (s *site) endMany(n int) {
+	var ending sync.WaitGroup
+	for worker := range 8 {
+		ending.Go(func() {
+			for i := worker; i < n; i += 8 {
+				f := *s.fixture
+				f.addr = s.addrs[i%len(s.addrs)]
+				for status := 0; status != http.StatusNoContent && status != http.StatusAccepted; {
+					status, _ = f.ask(fmt.Sprint("DELETE /v1/live/old-", i), s.operator, "")
+				}
+			}
+		})
 	}
-	for id := range 2 {
-		must(t, os.MkdirAll(s.configs[id].Store.Dir, 0o700))
-		must(t, os.WriteFile(s.removalsFile(id), earlier, 0o600))
-	}
-	must(t, os.MkdirAll(s.removalsFile(2), 0o700))
+	ending.Wait()
+}
+
+func (s *site) admits(id int, token string) {
+	s.t.Helper()
+	s.within(30*time.Second, fmt.Sprintf("coordinator %d takes no good token", id), func() bool {
+		w, _ := s.Hello(s.t.Context(), s.addrs[id], token, meet.Hello{Key: make([]byte, 32)})
+		time.Sleep(100 * time.Millisecond)
+		return len(w.Key) > 0
+	})
+}
+
+// Each node in turn loses its disk, so that the removal survives only by refills. Then no memory has it either.
+func TestARemovalOutlastsEveryDiskAndEveryMemory(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
 	s.startAll()
 	s.putOut("tech")
+	for id, c := range s.configs {
+		s.stop(id)
+		must(t, os.RemoveAll(c.Store.Dir))
+		s.startAll()
+	}
+	s.stopAll()
+	s.start(1)
+	s.keepsOut(1, s.token("tech", time.Minute))
+}
+
+// After a restore the two empty coordinators start first. Neither is any use to the other.
+func TestTwoEmptyCoordinatorsDoNotVouchForEachOther(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.putOut("tech")
+	s.stopAll()
+	for id := 1; id < 3; id++ {
+		must(t, os.RemoveAll(s.configs[id].Store.Dir))
+		s.start(id)
+	}
+	s.admits(1, s.token("newcomer", -time.Second))
+	for range 10 {
+		time.Sleep(100 * time.Millisecond)
+		if w, _ := s.Hello(t.Context(), s.addrs[1], s.token("tech", time.Minute), meet.Hello{Key: make([]byte, 32)}); len(w.Key) > 0 {
+			t.Fatal("the removed party is let in")
+		}
+	}
+}
+
+// It needs no leader and no majority for that: one other that has been running will do.
+func TestARestartedCoordinatorTakesOlderTokensOnceItReachesAnother(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.putOut("tech")
+	s.admits(0, s.token("nurse", time.Minute))
+	s.stop(1)
+	s.stop(2)
+	must(t, os.RemoveAll(s.configs[2].Store.Dir))
+	s.start(2)
+	s.admits(2, s.token("clinic", time.Minute))
 	s.keepsOut(2, s.token("tech", time.Minute))
+}
+
+func TestADeleteNamesTheCoordinatorThatItHasNotReached(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.stop(2) // which the others cannot tell from its being cut off
+	status, body := http.StatusServiceUnavailable, ""
+	s.within(time.Minute, "there is no leader", func() bool {
+		status, body = s.ask("DELETE /v1/live/c1/tech", s.operator, "")
+		return status != http.StatusServiceUnavailable
+	})
+	if status != http.StatusAccepted || strings.TrimSpace(body) != `{"unreached":[2]}` {
+		t.Errorf("the DELETE gave %d %s", status, body)
+	}
+	s.startAll()
+	s.insist("tech", http.StatusNoContent)
+}
+
+// The token that asks is older than the one that is to be voided, so only the other coordinators' clocks can tell the date.
+func TestADeleteVoidsWhatItSaysWhateverOneCoordinatorsDate(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	for _, skew := range []time.Duration{-2 * time.Minute, -40 * 24 * time.Hour, 40 * 24 * time.Hour} {
+		t.Run(skew.String(), func(t *testing.T) {
+			s := newSite(t, 3, time.Hour)
+			s.configs[0].Store.Skew = skew
+			s.operator, _ = s.keys.OperatorToken("test", time.Now().Add(-10*time.Minute), time.Hour)
+			s.startAll()
+			tech := s.token("tech", 0)
+			s.putOut("tech")
+			for id := range s.addrs {
+				s.keepsOut(id, tech)
+				s.admits(id, s.token("tech", -3*time.Second))
+			}
+		})
+	}
 }

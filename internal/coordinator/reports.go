@@ -41,10 +41,10 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	if claims.Scope != backend.Join || !report.Owns(claims.Call, claims.Party, claims.Issued.Unix(), id) {
 		return nil, refuse(http.StatusForbidden, "forbidden", "a party may write only its own report")
 	}
-	if time.Since(claims.Issued) > s.retention {
+	if s.lobby.date().Sub(claims.Issued) > s.retention {
 		return nil, tooOld()
 	}
-	if wait := s.limits.storing.Wait(s.lobby.now(), holderOf(claims)); wait > 0 {
+	if wait := s.limits.storing.Wait(s.lobby.steady(), holderOf(claims)); wait > 0 {
 		return nil, tooMany(wait, "this party has written too many reports")
 	}
 	from, size := visitOf(r.Context()).from, report.MaxSize
@@ -73,7 +73,7 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	verdict, err := s.store.Submit(r.Context(), submission)
 	// A client that hangs up before the verdict may have had its report stored all the same.
 	if verdict == archive.Stored || r.Context().Err() != nil {
-		s.limits.storing.Spend(s.lobby.now(), holderOf(claims))
+		s.limits.storing.Spend(s.lobby.steady(), holderOf(claims))
 	}
 	switch {
 	case err != nil:
@@ -215,7 +215,7 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	takeTime(w)
 	out := &startedWriter{Writer: w}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := s.store.Backup(r.Context(), out, reports.Companion{Name: removalsFile, Text: s.removals.Text()}); err != nil && out.started {
+	if err := s.store.Backup(r.Context(), out); err != nil && out.started {
 		panic(http.ErrAbortHandler) // the only way left to say that it is incomplete
 	} else if err != nil {
 		return nil, unavailable(err)

@@ -47,15 +47,20 @@ func layOut(t *testing.T, size int, retention time.Duration) *site {
 	return s
 }
 
+// start starts one, if it is stopped.
+func (s *site) start(id int) {
+	if s.stops[id] == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		stopped := make(chan error, 1)
+		go func() { stopped <- Run(ctx, s.configs[id]) }()
+		s.stops[id] = func() { cancel(); must(s.t, <-stopped) }
+	}
+}
+
 // startAll starts those that are stopped, and waits until all are ready.
 func (s *site) startAll() {
-	for id, config := range s.configs {
-		if s.stops[id] == nil {
-			ctx, cancel := context.WithCancel(context.Background())
-			stopped := make(chan error, 1)
-			go func() { stopped <- Run(ctx, config) }()
-			s.stops[id] = func() { cancel(); must(s.t, <-stopped) }
-		}
+	for id := range s.configs {
+		s.start(id)
 	}
 	s.awaitReady(s.addrs)
 }

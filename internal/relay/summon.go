@@ -24,6 +24,8 @@ type summonses struct {
 	any    atomic.Bool // so that a probe seldom needs the lock
 	mu     sync.Mutex
 	bySeat map[uint32][]heardSummons
+	// cutOffUntil is a moment after the last CutOff.
+	cutOffUntil atomic.Int64
 }
 
 type heardSummons struct {
@@ -58,6 +60,17 @@ func (r *Relay) Summon(now time.Duration, all []meet.Summons, send Send) {
 	k.any.Store(len(k.bySeat) > 0)
 }
 
+// CutOff tells the lanes that are seated here, and for a moment any that probe, to ask the coordinators themselves for news.
+// Call it every table.ReportEvery, or more often, while no coordinator answers.
+func (r *Relay) CutOff(now time.Duration, send Send) {
+	r.summonses.cutOffUntil.Store(int64(now + summonsLife))
+	for seat := range r.seats.all {
+		seat.mu.Lock()
+		seat.summon(seat.seated, meet.CutOff, send)
+		seat.mu.Unlock()
+	}
+}
+
 // summon needs the seat's lock.
 func (s *seat) summon(lanes wire.Mask, id uint32, send Send) {
 	for m := s.seated & lanes; m != 0; m &= m - 1 {
@@ -68,6 +81,9 @@ func (s *seat) summon(lanes wire.Mask, id uint32, send Send) {
 // passOn tells a prober if its call is summoned.
 func (r *Relay) passOn(q request, proof wire.Cookie) {
 	k := &r.summonses
+	if q.now < time.Duration(k.cutOffUntil.Load()) && r.proven(q, proof) {
+		q.send(q.from, summonsFor(wire.Header{From: q.header.From, Seat: q.header.Seat}, meet.CutOff))
+	}
 	if !k.any.Load() {
 		return
 	}
@@ -89,12 +105,20 @@ func summonsFor(h wire.Header, id uint32) []byte {
 // Forgetting one lets it hold a seat again, but never read anything.
 type voided struct{ newer, older map[[2]uint32]uint32 }
 
-const mostVoided = 1 << 16
+// mostVoided is as many as the coordinators keep, and takes about 25 MB.
+const mostVoided = 1 << 20
 
 func (v *voided) has(seat uint32, t ticket.Token) bool {
 	key := [2]uint32{seat, t.Party}
 	until := max(v.newer[key], v.older[key])
 	return until != 0 && t.Issued <= until
+}
+
+// Void takes removals of any age, and summons nobody. A relay that has just started, or was cut off, has missed their summonses.
+func (r *Relay) Void(now time.Duration, all []meet.Summons) {
+	for _, s := range all {
+		r.void(now, s)
+	}
 }
 
 // void unseats the parties that a summons says were removed, and keeps them out.

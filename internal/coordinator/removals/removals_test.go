@@ -3,72 +3,47 @@ package removals
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
-func open(t *testing.T, path string) (*List, map[string]bool) {
-	applied := map[string]bool{}
-	l, err := Open(path, func(r meet.Removal) { applied[r.Call] = true })
-	if err != nil {
-		t.Fatal(err)
-	}
-	return l, applied
-}
-
-func add(t *testing.T, l *List, calls ...string) uint64 {
-	var all []meet.Removal
-	for _, call := range calls {
-		all = append(all, meet.Removal{Call: call, Until: time.Now().Add(time.Hour).Unix()})
-	}
-	seq, err := l.Add(all...)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return seq
-}
-
-func TestRemovalsOutlastARestartAndATornWrite(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "data", "removals")
-	l, _ := open(t, path)
-	add(t, l, "a")
-	add(t, l, "b")
-	appendFile(path, []byte(`{"call":"expired","until":1}`+"\n"+`{"call":"to`))
-	l, _ = open(t, path)
-	add(t, l, "c")
-	if _, applied := open(t, path); len(applied) != 3 || !applied["c"] {
-		text, _ := os.ReadFile(path)
-		t.Errorf("applied %v, from %s", applied, text)
-	}
-}
+func newList() *List { return New(func(meet.Removal) {}) }
 
 func TestAFollowerCountsOnlyOnceItHasAskedForWhatComesNext(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "removals")
-	l, _ := open(t, path)
-	var calls []string
-	for n := range pageSize + 1 {
-		calls = append(calls, fmt.Sprint(n))
+	l, all := newList(), make([]meet.Removal, pageSize+1)
+	for n := range all {
+		all[n].Call = fmt.Sprint(n)
 	}
-	seq, got := add(t, l, calls...), 0
+	seq, got := l.Add(all...), 0
+	l.MarkComplete()
 	now, cancel := context.WithCancel(t.Context())
 	cancel()
 	var page Page
 	for range 3 {
-		if l.Await(now, seq, 1) {
+		if len(l.Await(now, seq, []int{1})) == 0 {
 			t.Fatalf("it counts with %d removals", got)
 		}
-		page = l.Next(now, page.Next)
-		got += len(page.Removals)
+		page = l.Next(now, Follower{ID: 1, Cursor: page.Next})
+		if got += len(page.Removals); page.Complete != (got == len(all)) {
+			t.Errorf("with %d removals, complete is %v", got, page.Complete)
+		}
 	}
-	if got != len(calls) || !l.Await(now, seq, 1) || l.Await(now, seq, 2) {
-		t.Errorf("one follower got %d", got)
+	if unreached := l.Await(now, seq, []int{1, 2}); got != len(all) || len(unreached) != 1 || unreached[0] != 2 {
+		t.Errorf("one follower got %d, and %v were not reached", got, unreached)
 	}
-	l, _ = open(t, path)
-	if l.Next(now, page.Next); l.Await(now, add(t, l, "after"), 1) {
+	l = newList()
+	if l.Next(now, Follower{ID: 1, Cursor: page.Next}); len(l.Await(now, l.Add(meet.Removal{Call: "after"}), []int{1})) == 0 {
 		t.Error("a cursor from before a restart counts")
+	}
+}
+
+// A coordinator refuses backends by Len, and so adds nothing while the list is full.
+func TestAFullListOfRemovalsEmptiesThoughNothingIsAdded(t *testing.T) {
+	l, old := newList(), meet.Removal{Call: "a", Until: 10}
+	l.Add(old, meet.Removal{Call: "b", Until: 11})
+	l.Forget(11)
+	if l.Add(old); l.Len() != 1 { // as from a coordinator that has yet to forget it
+		t.Errorf("%d removals count against the limit, and one has not expired", l.Len())
 	}
 }

@@ -21,15 +21,17 @@ type reading struct {
 	// at is by this node's monotonic clock, which setting the date does not move.
 	at, theirs time.Time
 	retention  time.Duration
+	// took is the round trip, and so the most that theirs was out of date.
+	took time.Duration
 }
 
-func (c *calendar) hear(id int, theirs time.Time, retention time.Duration) {
+func (c *calendar) hear(id int, theirs time.Time, retention, took time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.heard == nil {
 		c.heard = map[int]reading{}
 	}
-	c.heard[id] = reading{time.Now(), theirs, retention}
+	c.heard[id] = reading{time.Now(), theirs, retention, took}
 }
 
 // times returns the agreed time, and the time before which reports expire. Between two middle
@@ -54,7 +56,7 @@ func (s *Store) expire() {
 		if more = false; s.leader() != s.config.ID {
 			continue
 		}
-		outcome, err := s.commit(archive.Command{Expire: true}, nil)
+		outcome, err := s.commit(archive.Command{Expire: true, Lapse: s.Dates().Earliest.UnixMilli()}, nil)
 		more = err == nil && outcome.MoreExpired
 	}
 }

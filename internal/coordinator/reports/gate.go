@@ -39,7 +39,7 @@ const (
 
 func (s *Store) answer() answer {
 	c, f := s.config, s.gate.floor.Load()
-	a := answer{ID: c.ID, Size: len(c.Peers), Bootstrap: c.Bootstrap, Starting: f == nil, Failed: true, Now: time.Now(), Retention: c.Retention}
+	a := answer{ID: c.ID, Size: len(c.Peers), Bootstrap: c.Bootstrap, Starting: f == nil, Failed: true, Now: time.Now().Add(c.Skew), Retention: c.Retention}
 	if !s.disk.opened.Load() {
 		return a
 	}

@@ -23,7 +23,7 @@ const (
 	askTimeout = 750 * time.Millisecond
 	// pagesAtOnce bounds the cores and memory that a peer's refill takes.
 	pagesAtOnce = 3
-	wantFormat  = "files=%d&records=%d&count=%d"
+	wantFormat  = "files=%d&records=%d&count=%d&removals=%d"
 )
 
 var errStranger = errors.New("that coordinator is of another cluster")
@@ -58,7 +58,7 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Store) servePage(r *http.Request) ([]byte, error) {
 	var want archive.Want
-	if _, err := fmt.Sscanf(r.URL.RawQuery, wantFormat, &want.Files, &want.Records, &want.Count); err != nil {
+	if _, err := fmt.Sscanf(r.URL.RawQuery, wantFormat, &want.Files, &want.Records, &want.Count, &want.Removals); err != nil {
 		return nil, err
 	}
 	s.paging <- struct{}{}
@@ -147,6 +147,7 @@ func rootCause(err error) error {
 }
 
 func (p *peers) ask(ctx context.Context, id int) (a answer, err error) {
+	asked := time.Now()
 	b, err := p.links[id].Ask(ctx, "standing")
 	if err == nil {
 		err = json.Unmarshal(b, &a)
@@ -156,7 +157,7 @@ func (p *peers) ask(ctx context.Context, id int) (a answer, err error) {
 	} else if a.ID != id || a.Size != len(p.config.Peers) {
 		return a, fmt.Errorf("it says that it is number %d of %d", a.ID, a.Size)
 	}
-	p.calendar.hear(id, a.Now, a.Retention)
+	p.calendar.hear(id, a.Now, a.Retention, time.Since(asked))
 	return a, nil
 }
 
@@ -170,5 +171,5 @@ func (p *peers) propose(ctx context.Context, id int, packed []byte) (o archive.O
 
 // page returns a page as it came, still packed.
 func (p *peers) page(ctx context.Context, id int, w archive.Want) ([]byte, error) {
-	return p.links[id].Download(ctx, fmt.Sprintf("page?"+wantFormat, w.Files, w.Records, w.Count))
+	return p.links[id].Download(ctx, fmt.Sprintf("page?"+wantFormat, w.Files, w.Records, w.Count, w.Removals))
 }

@@ -85,13 +85,14 @@ func (s *Store) sources() (ids []int) {
 func (s *Store) copyFrom(peer int) (copied int) {
 	for {
 		before := s.disk.archive.State()
-		n, err := s.absorb(unpack(s.peers.page(s.ctx, peer, archive.Want{Files: before.Files, Records: before.Records, Count: pageReports})))
+		want := archive.Want{Files: before.Files, Records: before.Records, Count: pageReports, Removals: before.Removals}
+		n, err := s.absorb(unpack(s.peers.page(s.ctx, peer, want)))
 		copied += n
 		after := s.disk.archive.State()
 		if err != nil || after.Whole() || after == before {
 			return copied
 		}
-		if after.Files >= after.Sealed {
+		if after.Files >= after.Sealed && after.Removals >= after.Removed {
 			// A short page means large reports, and the next may be larger still.
 			if n < pageReports {
 				n = n/2 + 1
@@ -109,7 +110,7 @@ func (s *Store) copyRecords(peer int, count archive.Position) (copied int) {
 	defer cancel()
 	state := s.disk.archive.State()
 	fetch := func(after, count archive.Position) ([]byte, error) {
-		return s.peers.page(ctx, peer, archive.Want{Files: state.Last, Records: after, Count: count})
+		return s.peers.page(ctx, peer, archive.Want{Files: state.Last, Records: after, Count: count, Removals: state.Removed})
 	}
 	atOnce := nearFetches
 	if s.peers.links[peer].Far() {

@@ -47,8 +47,9 @@ type Config struct {
 	SealAfter time.Duration
 	Retention time.Duration
 	Log       *slog.Logger
-	// FS stands in for the disk in tests.
-	FS vfs.FS
+	// FS stands in for the disk in tests, and Skew for a date that is so far ahead.
+	FS   vfs.FS
+	Skew time.Duration
 }
 
 // Check rejects a configuration that cannot work.

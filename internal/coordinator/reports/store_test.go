@@ -159,8 +159,8 @@ func TestOneWildClockOrFlagExpiresNothing(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	for _, wild := range []time.Duration{-year, year} {
 		var c calendar
-		c.hear(1, time.Now().Add(wild), DefaultRetention)
-		c.hear(2, time.Now(), DefaultRetention)
+		c.hear(1, time.Now().Add(wild), DefaultRetention, 0)
+		c.hear(2, time.Now(), DefaultRetention, 0)
 		now, horizon := c.times(time.Second)
 		if off := time.Since(time.UnixMilli(now)).Abs(); off > time.Minute || now-horizon != DefaultRetention.Milliseconds() {
 			t.Errorf("with a clock %v out: %d, %d", wild, now, horizon)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"strings"
 
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -21,12 +22,14 @@ func HolderOf(party string, device []byte) Holder {
 
 // A Badge is a coordinator's word that a public key is a party's, in one slot of one call.
 //
-//	holder(8) issued(4) expires(4) since(4) signature(64) party
+//	holder(8) issued(4) expires(4) since(4) signature(64) party ["/" signer]
 type Badge struct {
 	Party  string
 	Holder Holder
 	// These are the token's, in seconds since the Unix epoch. Since is 0 if it has none.
 	Issued, Expires, Since int64
+	// Signer is the fingerprint of the backend's key that signed the token.
+	Signer string `json:",omitempty"`
 }
 
 // meetWithin, in seconds, lets a party that joined at its token's last moment finish its handshakes.
@@ -54,9 +57,9 @@ const badgeFields = 20
 // ErrBadBadge is returned for a badge that no coordinator signed for its wearer.
 var ErrBadBadge = errors.New("the badge is not its wearer's")
 
-func (w Wearer) signed(fields []byte, party string) []byte {
+func (w Wearer) signed(fields []byte, names string) []byte {
 	b := append([]byte("harborline badge"), byte(w.Slot), byte(len(w.CallKey)), byte(len(w.Key)))
-	return append(append(append(append(b, w.CallKey...), w.Key...), fields...), party...)
+	return append(append(append(append(b, w.CallKey...), w.Key...), fields...), names...)
 }
 
 // Sign encodes the badge.
@@ -65,7 +68,8 @@ func (b Badge) Sign(signer ed25519.PrivateKey, w Wearer) []byte {
 	for _, t := range []int64{b.Issued, b.Expires, b.Since} {
 		out = binary.BigEndian.AppendUint32(out, uint32(t))
 	}
-	return append(append(out, ed25519.Sign(signer, w.signed(out, b.Party))...), b.Party...)
+	names := strings.TrimSuffix(b.Party+"/"+b.Signer, "/")
+	return append(append(out, ed25519.Sign(signer, w.signed(out, names))...), names...)
 }
 
 // ReadBadge checks and decodes a badge.
@@ -74,13 +78,14 @@ func ReadBadge(badge, signer []byte, w Wearer) (Badge, error) {
 		return Badge{}, ErrBadBadge
 	}
 	fields, signature := badge[:badgeFields], badge[badgeFields:][:ed25519.SignatureSize]
-	party := string(badge[badgeFields+ed25519.SignatureSize:])
-	if report.CheckName("party", party) != nil || !ed25519.Verify(signer, w.signed(fields, party), signature) {
+	names := string(badge[badgeFields+ed25519.SignatureSize:])
+	party, backend, _ := strings.Cut(names, "/")
+	if report.CheckName("party", party) != nil || !ed25519.Verify(signer, w.signed(fields, names), signature) {
 		return Badge{}, ErrBadBadge
 	}
 	return Badge{
 		Party: party, Holder: Holder(binary.BigEndian.Uint64(fields)),
 		Issued: int64(binary.BigEndian.Uint32(fields[8:])), Expires: int64(binary.BigEndian.Uint32(fields[12:])),
-		Since: int64(binary.BigEndian.Uint32(fields[16:])),
+		Since: int64(binary.BigEndian.Uint32(fields[16:])), Signer: backend,
 	}, nil
 }

@@ -146,7 +146,6 @@ func TestAThiefCanBePutOutAfterTheBackendsKeyIsReplaced(t *testing.T) {
 func TestAStolenBackendKeyJoinsNoCallOnceItIsReplaced(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
-	need.FixOrLuck(t, "D2b")
 	c := localtest.Start(t, "r1")
 	thief := speaker(t, c, c.Token("visit-1043", "thief"), "", t.TempDir(), driver.Rig{})
 	must(0, thief.Accepted(within(t, patience)))

@@ -15,6 +15,8 @@ const (
 	publishPatience = 2 * time.Second
 	// firstRetry is short, as a cluster's nodes often start together.
 	firstRetry = 50 * time.Millisecond
+	// morePause is between pages of removals, and keeps within what a coordinator lets one relay ask.
+	morePause = 50 * time.Millisecond
 )
 
 // publish keeps one coordinator told of the relay's state. Each has its own
@@ -24,14 +26,17 @@ func (s *Server) publish(ctx context.Context, addr string) {
 	c := client.ForNode(identity, nil)
 	defer func() { c.End() }()
 	const complainAfter = 5
-	failures := 0
+	failures, told := 0, new(client.Bulletin)
 	for {
 		if renewed := s.identity.Load(); renewed.Expires().Sub(identity.Expires()) > auth.IdentityLife/2 {
 			c.End()
 			identity, c = renewed, client.ForNode(renewed, nil)
 		}
 		pause := table.ReportEvery
-		if err := s.publishOnce(ctx, c, addr); err == nil {
+		if err := s.publishOnce(ctx, c, addr, told); err == nil {
+			if told.More {
+				pause = morePause
+			}
 			if failures >= complainAfter {
 				s.config.Log.Info("coordinator is back", "addr", addr)
 			}
@@ -49,16 +54,31 @@ func (s *Server) publish(ctx context.Context, addr string) {
 	}
 }
 
-func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string) error {
+// publishOnce replaces the coordinator's last bulletin with its next.
+func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string, last *client.Bulletin) error {
 	ctx, cancel := context.WithTimeout(ctx, publishPatience)
 	defer cancel()
-	bulletin, err := c.Publish(ctx, addr, s.relay.Entry())
+	bulletin, err := c.Publish(ctx, addr, s.relay.Entry(), last.Removals)
 	if err != nil {
 		return err
 	}
 	now := s.clock.now()
+	*last = bulletin
+	s.relay.Void(now, bulletin.Void)
 	s.relay.Learn(now, bulletin.Relays)
 	s.relay.Summon(now, bulletin.Summoned, s.send)
 	s.listed.Store(int64(now))
 	return nil
+}
+
+// watchListing tells the parties while no coordinator answers, since they count on this relay to pass on a removal within 2 s.
+func (s *Server) watchListing(ctx context.Context) {
+	const unheardAfter = 2 * table.ReportEvery
+	for pause := unheardAfter; len(s.config.Coordinators) > 0 && wait.For(ctx, pause); {
+		now := s.clock.now()
+		if pause = min(time.Duration(s.listed.Load())+unheardAfter-now, unheardAfter); pause <= 0 {
+			s.relay.CutOff(now, s.send)
+			pause = table.ReportEvery
+		}
+	}
 }

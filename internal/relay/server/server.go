@@ -186,6 +186,7 @@ func (s *Server) Run(ctx context.Context) {
 	wg.Go(func() { s.keepTime(ctx) })
 	wg.Go(func() { s.keepHouse(ctx) })
 	wg.Go(func() { s.keepIdentity(ctx) })
+	wg.Go(func() { s.watchListing(ctx) })
 	for _, addr := range s.config.Coordinators {
 		wg.Go(func() { s.publish(ctx, addr) })
 	}

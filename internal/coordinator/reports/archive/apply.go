@@ -11,14 +11,15 @@ import (
 type Command struct {
 	// Now is when it was proposed, and Horizon is that less the time that reports are kept.
 	Now, Horizon int64
-	// Expire asks for reports stored before the horizon to be deleted.
+	// Expire asks for reports stored before the horizon to be deleted, and removals that were to be kept until before Lapse.
 	Expire bool
+	Lapse  int64
 	// Seal is a verified file of the oldest records. It is ignored if they are no longer the oldest.
 	Seal    *File
 	Reports []Submission
 }
 
-// A Submission is a report on its way in.
+// A Submission is a report on its way in, or a Removal.
 type Submission struct {
 	ID string
 	// Born is when the call began, or earlier.
@@ -77,6 +78,7 @@ func (a *Archive) Apply(index uint64, cmd Command) (Outcome, error) {
 			c.Sealed, err = f.Last, c.addFile(*f)
 		} else if cmd.Expire {
 			out.MoreExpired, err = c.expire(a.db, cmd.Horizon)
+			err = errors.Join(err, c.expireRemovals(a.db, cmd.Lapse))
 		}
 		out.Verdicts = make([]Verdict, len(cmd.Reports))
 		for i := 0; i < len(cmd.Reports) && err == nil; i++ {
@@ -92,6 +94,10 @@ func (a *Archive) Apply(index uint64, cmd Command) (Outcome, error) {
 }
 
 func (c *change) submit(cmd Command, s Submission) (Verdict, error) {
+	if s.IsRemoval() {
+		c.Removed++
+		return Stored, c.addRemoval(Record{Position: c.Removed, Stored: s.Born, Body: s.Body})
+	}
 	held, err := find(c.batch, s.ID)
 	switch {
 	case err != nil:

@@ -5,6 +5,7 @@
 //	i CALL/PARTY    that report's position
 //	f POSITION      the manifest of the file that ends there, in object storage
 //	x HASH POSITION a call has reports in the file's group of rows that starts there
+//	r NUMBER        a removal, in the order of the log
 //	s               how far the copy has got
 //
 // Reports are only added at the end, and sealed or expired from the start. So the
@@ -46,6 +47,8 @@ type Summary struct {
 	// The log's time last jumped, either way, to JumpedTo, when the last report was JumpedAt. Those up to there may be dated ahead.
 	JumpedAt Position
 	JumpedTo int64
+	// Removals up to Lapsed are gone, and those from there to Removed are kept.
+	Lapsed, Removed Position
 }
 
 // StoredBy returns the latest that a report can have been stored, given its date.
@@ -65,10 +68,14 @@ type State struct {
 	Until          int64
 	// It has deleted the records up to Dropped, and can tell which files hold a call up to Indexed.
 	Dropped, Indexed Position
+	// It has the removals up to Removals.
+	Removals Position
 }
 
 // Whole reports whether the log can be applied to the archive, which it cannot in the middle of a refill.
-func (s State) Whole() bool { return s.Files >= s.Sealed && s.Records >= s.Last }
+func (s State) Whole() bool {
+	return s.Files >= s.Sealed && s.Records >= s.Last && s.Removals >= s.Removed
+}
 
 // Searchable reports whether a report that the archive cannot find is known not to exist.
 func (s State) Searchable() bool { return s.Whole() && s.Indexed >= s.Dropped }
@@ -109,7 +116,7 @@ func (a *Archive) Found(cluster, index uint64) error {
 		if min(c.Files, c.Records) < c.Sealed {
 			return ErrIncomplete
 		}
-		c.Cluster, c.Applied, c.Last, c.Now = cluster, index, c.Records, c.Until
+		c.Cluster, c.Applied, c.Last, c.Removed, c.Now = cluster, index, c.Records, c.Removals, c.Until
 		return nil
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -15,8 +16,8 @@ import (
 // ErrCorrupt is returned for bytes that this package did not write.
 var ErrCorrupt = errors.New("corrupt report data")
 
-// format starts every command, so that it can be changed one day. A page starts with pageFormat, or with format if it is from before jumps were noted.
-const format, pageFormat = 3, 4
+// format starts every command and page, so that it can be changed one day.
+const format = 5
 
 // maxUnpacked is far above any batch or page.
 const maxUnpacked = 16 << 20
@@ -47,16 +48,12 @@ func appendBytes[T string | []byte](b []byte, s T) []byte {
 }
 
 func appendSummary(b []byte, s Summary) []byte {
-	return appendNumbers(b, s.Cluster, s.Applied, uint64(s.Now), uint64(s.Forgotten), uint64(s.Expired), uint64(s.Sealed), uint64(s.Last))
-}
-
-func appendJump(b []byte, s Summary) []byte {
-	return appendNumbers(b, uint64(s.JumpedAt), uint64(s.JumpedTo))
+	b = appendNumbers(b, s.Cluster, s.Applied, uint64(s.Now), uint64(s.Forgotten), uint64(s.Expired), uint64(s.Sealed), uint64(s.Last))
+	return appendNumbers(b, uint64(s.JumpedAt), uint64(s.JumpedTo), uint64(s.Lapsed), uint64(s.Removed))
 }
 
 func appendState(b []byte, s State) []byte {
-	b = appendNumbers(appendSummary(b, s.Summary), uint64(s.Files), uint64(s.Records), uint64(s.Until), uint64(s.Dropped), uint64(s.Indexed))
-	return appendJump(b, s.Summary)
+	return appendNumbers(appendSummary(b, s.Summary), uint64(s.Files), uint64(s.Records), uint64(s.Until), uint64(s.Dropped), uint64(s.Indexed), uint64(s.Removals))
 }
 
 // appendJSON is for manifests, which are few, and have nothing that cannot be marshalled.
@@ -98,17 +95,14 @@ func (d *decoder) bytes() (b []byte) {
 func (d *decoder) position() Position { return Position(d.number()) }
 
 func (d *decoder) summary() Summary {
-	return Summary{d.number(), d.number(), int64(d.number()), int64(d.number()), d.position(), d.position(), d.position(), 0, 0}
+	return Summary{
+		d.number(), d.number(), int64(d.number()), int64(d.number()), d.position(), d.position(), d.position(),
+		d.position(), int64(d.number()), d.position(), d.position(),
+	}
 }
 
-func (d *decoder) jump(s *Summary) { s.JumpedAt, s.JumpedTo = d.position(), int64(d.number()) }
-
 func (d *decoder) state() State {
-	s := State{d.summary(), d.position(), d.position(), int64(d.number()), d.position(), d.position()}
-	if len(d.rest) > 0 { // or the disk is from before jumps were noted
-		d.jump(&s.Summary)
-	}
-	return s
+	return State{d.summary(), d.position(), d.position(), int64(d.number()), d.position(), d.position(), d.position()}
 }
 
 func (d *decoder) json(into any) {
@@ -154,7 +148,7 @@ func (c Command) Encode() []byte {
 	if c.Expire {
 		expire = 1
 	}
-	return append(appendJSON(appendNumbers(nil, format, uint64(c.Now), uint64(c.Horizon), expire), c.Seal), Pack(c.Reports)...)
+	return append(appendJSON(appendNumbers(nil, format, uint64(c.Now), uint64(c.Horizon), expire, uint64(c.Lapse)), c.Seal), Pack(c.Reports)...)
 }
 
 // ParseCommand undoes Encode.
@@ -163,7 +157,7 @@ func ParseCommand(b []byte) (Command, error) {
 	if d.number() != format {
 		return Command{}, ErrCorrupt
 	}
-	c := Command{Now: int64(d.number()), Horizon: int64(d.number()), Expire: d.number() == 1}
+	c := Command{Now: int64(d.number()), Horizon: int64(d.number()), Expire: d.number() == 1, Lapse: int64(d.number())}
 	d.json(&c.Seal)
 	for d.unpack(); len(d.rest) > 0; {
 		c.Reports = append(c.Reports, Submission{Born: int64(d.number()), Checked: d.position(), ID: string(d.bytes()), Body: d.bytes()})
@@ -180,11 +174,11 @@ func (p Page) Encode() []byte {
 	for _, r := range p.Records {
 		size += len(r.ID) + len(r.Body) + 2*binary.MaxVarintLen64
 	}
-	plain := appendJSON(appendJump(appendSummary(make([]byte, 0, size), p.Summary), p.Summary), p.Files)
-	for _, r := range p.Records {
+	plain := appendNumbers(appendJSON(appendSummary(make([]byte, 0, size), p.Summary), p.Files), uint64(len(p.Removals)))
+	for _, r := range slices.Concat(p.Removals, p.Records) {
 		plain = appendRecord(appendNumbers(plain, uint64(r.Position)), r)
 	}
-	b := packer().EncodeAll(plain, appendNumbers(make([]byte, frameHeader, frameHeader+size/4), pageFormat))
+	b := packer().EncodeAll(plain, appendNumbers(make([]byte, frameHeader, frameHeader+size/4), format))
 	binary.BigEndian.PutUint32(b, uint32(len(b)-frameHeader))
 	binary.BigEndian.PutUint32(b[4:], crc32.ChecksumIEEE(b[frameHeader:]))
 	return b
@@ -202,16 +196,16 @@ func ReadPage(r io.Reader) (Page, error) {
 	}
 	d := decoder{rest: body.Bytes()}
 	sum := crc32.ChecksumIEEE(d.rest)
-	version := d.number()
-	if sum != binary.BigEndian.Uint32(header[4:]) || version != format && version != pageFormat {
+	if sum != binary.BigEndian.Uint32(header[4:]) || d.number() != format {
 		return Page{}, ErrCorrupt
 	}
 	d.unpack()
 	p := Page{Summary: d.summary()}
-	if version == pageFormat {
-		d.jump(&p.Summary)
+	d.json(&p.Files)
+	for n := d.number(); n > 0 && !d.bad; n-- {
+		p.Removals = append(p.Removals, d.record(d.position()))
 	}
-	for d.json(&p.Files); len(d.rest) > 0; {
+	for len(d.rest) > 0 {
 		p.Records = append(p.Records, d.record(d.position()))
 	}
 	return p, d.finish()

@@ -17,12 +17,13 @@ const (
 	pageFiles = 256
 )
 
-// A Page is a run of manifests and one of records, with the summary of the archive
+// A Page is a run each of manifests, records and removals, with the summary of the archive
 // that they were read from. Listings, refills and backups are all made of pages.
 type Page struct {
 	Summary
-	Files   []File
-	Records []Record
+	Files    []File
+	Records  []Record
+	Removals []Record
 }
 
 // Final reports whether the archive had no record after this page.
@@ -30,8 +31,8 @@ func (p Page) Final() bool {
 	return len(p.Records) == 0 || p.Records[len(p.Records)-1].Position == p.Last
 }
 
-// A Want asks for the manifests after Files, and at most Count of the records after Records.
-type Want struct{ Files, Records, Count Position }
+// A Want asks for the manifests after Files, at most Count of the records after Records, and the removals after Removals.
+type Want struct{ Files, Records, Count, Removals Position }
 
 // Page returns as much of what is wanted as fits.
 func (a *Archive) Page(w Want) (Page, error) {
@@ -50,13 +51,16 @@ func page(r pebble.Reader, s State, w Want) (p Page, err error) {
 		after := max(w.Records, s.Sealed)
 		p.Records, err = records(r, after, min(after+w.Count, s.Last), PageBytes)
 	}
+	if err == nil {
+		p.Removals, err = removals(r, s, w.Removals)
+	}
 	return p, err
 }
 
 // Export writes the pages that make an empty archive equal to this one as it is now.
 func (a *Archive) Export(to io.Writer) error {
 	_, err := view(a, func(r pebble.Reader, s State) (struct{}, error) {
-		for w := (Want{s.Expired, s.Sealed, FileRows}); ; {
+		for w := (Want{s.Expired, s.Sealed, FileRows, s.Lapsed}); ; {
 			p, err := page(r, s, w)
 			if err == nil {
 				_, err = to.Write(p.Encode())
@@ -64,7 +68,7 @@ func (a *Archive) Export(to io.Writer) error {
 			if w.Records += Position(len(p.Records)); len(p.Files) > 0 {
 				w.Files = p.Files[len(p.Files)-1].Last
 			}
-			if err != nil || len(p.Files) == 0 && p.Final() {
+			if w.Removals += Position(len(p.Removals)); err != nil || len(p.Files) == 0 && p.Final() && w.Removals == s.Removed {
 				return struct{}{}, err
 			}
 		}
@@ -76,12 +80,12 @@ func (a *Archive) Export(to io.Writer) error {
 // which is that copy as it then was; so does one that shows that what comes next has moved into a file, or expired.
 // The pages may come from different copies, and a refill may stop and resume at any of them.
 func (a *Archive) Absorb(p Page) (err error) {
-	if s := a.State(); s.Whole() || p.Sealed > s.Records || s.Files < min(s.Sealed, p.Expired) {
+	if s := a.State(); s.Whole() || p.Sealed > s.Records || s.Files < min(s.Sealed, p.Expired) || s.Removals < min(s.Removed, p.Lapsed) {
 		if p.Applied < s.Applied {
 			return ErrBehind
 		}
 		err = a.update(a.db.NewBatch(), func(c *change) error {
-			err := c.forget(p.Expired)
+			err := errors.Join(c.forget(p.Expired), c.forgetRemovals(p.Lapsed))
 			c.Summary = p.Summary
 			return err
 		})
@@ -109,6 +113,11 @@ func (a *Archive) Absorb(p Page) (err error) {
 		for _, r := range p.Records {
 			if r.Position == c.Records+1 && r.Position <= c.Last {
 				err = errors.Join(err, c.add(r))
+			}
+		}
+		for _, r := range p.Removals {
+			if r.Position == c.Removals+1 && r.Position <= c.Removed {
+				err = errors.Join(err, c.addRemoval(r))
 			}
 		}
 		if c.Whole() {

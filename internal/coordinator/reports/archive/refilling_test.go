@@ -20,7 +20,7 @@ func TestARefillNeverTakesASealedReportNotToExist(t *testing.T) {
 	}
 	_, err := behind.Apply(1, many)
 	must(t, err)
-	page, err := source.Page(Want{0, held, 400})
+	page, err := source.Page(Want{Records: held, Count: 400})
 	must(t, err)
 
 	absorbed, denied := make(chan error, 1), 0

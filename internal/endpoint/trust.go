@@ -1,0 +1,57 @@
+package endpoint
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+)
+
+// mistrustEvery is how often a badge that we do not trust has the coordinators asked again. After mistrustFor, the application is told.
+const mistrustEvery, mistrustFor = 2 * time.Second, 5 * time.Second
+
+// A trust is what the coordinators say of the badges that they have signed. A badge lasts as long as its token,
+// but the key that signed the token may have been taken out since, or the party removed by a removal that they have lost.
+type trust struct {
+	// signers are those that any coordinator has named in answer to the Hello of this version. One may have old keys.
+	signers []string
+	version uint64
+	// doubts holds until some coordinator is sure of its removals.
+	doubts int64
+	sure   bool
+	// since is when we began to be shown badges that we do not trust, and askAt is the soonest that we ask again.
+	since, askAt time.Duration
+}
+
+func (t *trust) take(w meet.Welcome) {
+	if len(w.Signers) == 0 {
+		return
+	}
+	if w.Answers > t.version {
+		t.signers, t.version = nil, w.Answers
+	}
+	for _, s := range w.Signers {
+		if w.Answers == t.version && !slices.Contains(t.signers, s) {
+			t.signers = append(t.signers, s)
+		}
+	}
+	t.doubts, t.sure = max(t.doubts, w.Doubts), t.sure || w.Doubts == 0
+}
+
+// allows reports whether a badge's wearer may meet anyone for the first time.
+func (t *trust) allows(b meet.Badge) bool {
+	return (t.signers == nil || slices.Contains(t.signers, b.Signer)) && (t.sure || b.Issued >= t.doubts)
+}
+
+// mistrust asks whether what we know is out of date: the key may be a new one.
+func (e *Endpoint) mistrust(now time.Duration) {
+	if t := &e.place.trust; now >= t.askAt {
+		if t.askAt == 0 || now >= t.askAt+mistrustFor {
+			t.since = now
+		} else if now >= t.since+mistrustFor {
+			e.tellApart(now)
+		}
+		t.askAt = now + mistrustEvery
+		e.notes.version++
+	}
+}
