@@ -31,6 +31,8 @@ type clerk struct {
 	ctx      context.Context
 	cancel   func()
 	working  sync.WaitGroup
+	made     int // reports, by every Work so far
+	listers  int
 }
 
 func newClerk(r *Rig) *clerk {
@@ -41,7 +43,7 @@ func newClerk(r *Rig) *clerk {
 		TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: "coordinator.harborline"}, ForceAttemptHTTP2: true, MaxConnsPerHost: 8,
 		TLSHandshakeTimeout: 10 * time.Second, HTTP2: &http.HTTP2Config{SendPingTimeout: 10 * time.Second, PingTimeout: 10 * time.Second},
 	}}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.cancel = func() {}
 	secret := backend.WebhookSecret(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(r.Keys, "backend", "webhook-secret.txt"))))))
 	go http.ListenAndServe(router+":9000", http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		e, err := secret.Read(request)
@@ -77,12 +79,13 @@ func (c *clerk) Status(node int) (s struct {
 	return s
 }
 
-// Remove puts a party out, or with no name ends the call. It asks one coordinator after another until one says 204.
+// Remove puts a party out, or with no name ends the call. It asks one coordinator after another until one has stored it.
 func (c *clerk) Remove(call, who string) {
-	for node, tries := rand.N(3), 0; tries < 100; node, tries = (node+1)%3, tries+1 {
+	nodes := len(c.rig.Coordinators)
+	for node, tries := rand.N(nodes), 0; tries < 100; node, tries = (node+1)%nodes, tries+1 {
 		began := now()
 		status, _ := c.ask(node, "DELETE", strings.TrimSuffix("/v1/live/"+call+"/"+who, "/"), c.operator, nil, 2)
-		if c.out.put("remove", call, word(who), node, began, status); status == 204 {
+		if c.out.put("remove", call, word(who), node, began, status); status == 204 || status == 202 {
 			return
 		}
 		sleep(0.2)
@@ -118,6 +121,9 @@ type page struct {
 // Work writes so many reports a second, some with rival contents, reads each back from every coordinator
 // at once and later, and follows the listing. A read waits for as long as a pause may last.
 func (c *clerk) Work(rate int) {
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	nodes, listers := len(c.rig.Coordinators), c.listers
+	c.listers += nodes + 1
 	started := time.Now().UTC().Format(time.RFC3339)
 	put := func(node int, call string, variant int) int {
 		body := fmt.Appendf(nil, `{"call":%q,"party":"p","started":%q,"seconds":%d,"ledgers":[{"from":"p","to":"q","kind":"video","captured":%d,"played":7,"lost":1,"confirmed":false}]}`,
@@ -140,7 +146,7 @@ func (c *clerk) Work(rate int) {
 		c.out.put("get", call+"/p", node, began, status, digest(answer), hint(answer))
 	}
 	insist := func(node int, call string, variant int) {
-		for tries := 0; tries < 200; tries, node = tries+1, (node+1)%3 {
+		for tries := 0; tries < 200; tries, node = tries+1, (node+1)%nodes {
 			if status := put(node, call, variant); status == 204 || status == 409 {
 				return
 			}
@@ -149,34 +155,35 @@ func (c *clerk) Work(rate int) {
 	}
 	c.working.Go(func() {
 		ticks := time.Tick(time.Second / time.Duration(rate))
-		for n := 0; c.ctx.Err() == nil; n++ {
+		for ; c.ctx.Err() == nil; c.made++ {
 			<-ticks
-			call, node := fmt.Sprint("made-", n), rand.N(3)
+			n := c.made
+			call, node := fmt.Sprint("made-", n), rand.N(nodes)
 			if n%10 == 0 {
-				c.working.Go(func() { insist((node+1)%3, call, n/10%2) })
+				c.working.Go(func() { insist((node+1)%nodes, call, n/10%2) })
 			}
 			c.working.Go(func() {
 				if insist(node, call, 0); n%max(rate/10, 1) != 0 {
 					return
 				}
-				for i := range 3 {
+				for i := range nodes {
 					c.working.Go(func() { get(i, call, rand.N(4) == 0) })
 				}
 				select {
 				case <-time.After(rand.N(30 * time.Second)):
 				case <-c.ctx.Done():
 				}
-				get(rand.N(3), call, false)
-				put(rand.N(3), call, rand.N(2)*9)
+				get(rand.N(nodes), call, false)
+				put(rand.N(nodes), call, rand.N(2)*9)
 			})
 		}
 	})
-	for lister := range 4 { // one for each coordinator, and one that hops
+	for lister := range nodes + 1 { // one for each coordinator, and one that hops
 		c.working.Go(func() {
 			for cursor, turn := "", 0; c.ctx.Err() == nil; turn++ {
 				node, began := lister, now()
-				if lister == 3 {
-					node = turn % 3
+				if lister == nodes {
+					node = turn % nodes
 				}
 				var p page
 				status, answer := c.ask(node, "GET", "/v1/reports?after="+cursor, c.operator, nil, 15)
@@ -186,8 +193,10 @@ func (c *clerk) Work(rate int) {
 						ids = append(ids, e.ID)
 					}
 					cursor = p.Next
+				} else if status == 400 || status == 409 || status == 410 { // the store was restored, and the listing begins again
+					cursor = ""
 				}
-				if c.out.put("page", lister, node, began, status, bit(p.More), strings.Join(ids, ",")); !p.More {
+				if c.out.put("page", listers+lister, node, began, status, bit(p.More), strings.Join(ids, ",")); !p.More {
 					sleep(0.3)
 				}
 			}
@@ -196,12 +205,28 @@ func (c *clerk) Work(rate int) {
 	c.working.Go(func() {
 		for turn := 0; c.ctx.Err() == nil; turn++ {
 			began := now()
-			if status, answer := c.ask(turn%3, "GET", "/v1/live", c.operator, nil, 5); status == 200 {
-				c.out.put("live", turn%3, began, compact(json.RawMessage(answer)), time.Now().UnixMicro())
+			if status, answer := c.ask(turn%nodes, "GET", "/v1/live", c.operator, nil, 5); status == 200 {
+				c.out.put("live", turn%nodes, began, compact(json.RawMessage(answer)), time.Now().UnixMicro())
 			}
 			sleep(1)
 		}
 	})
+}
+
+// Probe asks each coordinator whether it is ready, five times a second, until the work stops.
+func (c *clerk) Probe() {
+	client := http.Client{Timeout: time.Second}
+	for i, n := range c.rig.Coordinators {
+		c.working.Go(func() {
+			for ; c.ctx.Err() == nil; sleep(0.2) {
+				began := now()
+				if answer, err := client.Get("http://" + n.Addr + ":9400/readyz"); err == nil {
+					answer.Body.Close()
+					c.out.put("ready", i, began, answer.StatusCode)
+				}
+			}
+		})
+	}
 }
 
 func (c *clerk) stop() {
@@ -211,7 +236,7 @@ func (c *clerk) stop() {
 
 func (c *clerk) conclude() {
 	var all sync.WaitGroup
-	for node := range 3 {
+	for node := range c.rig.Coordinators {
 		all.Go(func() {
 			limit := time.Now().Add(90 * time.Second)
 			fetch := func(path string) (status int, answer []byte) {

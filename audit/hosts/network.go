@@ -39,11 +39,15 @@ const firewall = `table ip outside {
 type Weather struct {
 	Kbps, Loss, DelayMs, QueueKB int
 	NoUDP                        bool
+	// HoldMs delays Feedback and ProbeReply over UDP, and nothing else.
+	HoldMs int
 }
 
 // A Host is a network namespace. All its sockets share one link.
 type Host struct {
 	Addr     string
+	pid      string
+	link     int64 // its devices are nearN at the router, and wanN at the host
 	enter    []string
 	up, down atomic.Pointer[Weather]
 }
@@ -52,7 +56,6 @@ var hosts atomic.Int64
 
 // newHost makes a namespace behind a link, or with none behind a veth, on which a relay can forward in the kernel.
 func newHost(net int, w *Weather, log record) *Host {
-	n := hosts.Add(1)
 	holder := exec.Command("unshare", "--net", "sleep", "infinity")
 	check(holder.Start())
 	pid := fmt.Sprint(holder.Process.Pid)
@@ -61,8 +64,14 @@ func newHost(net int, w *Weather, log record) *Host {
 			break
 		}
 	}
+	return newLink(pid, net, w, log)
+}
+
+// newLink gives a namespace a link. Of several, the earliest is its default route.
+func newLink(pid string, net int, w *Weather, log record) *Host {
+	n := hosts.Add(1)
 	addr := func(i int64) string { return fmt.Sprintf("10.%d.%d.%d", net, n/64, n%64*4+i) }
-	h := &Host{Addr: addr(2), enter: []string{"nsenter", "--target", pid, "--net"}}
+	h := &Host{Addr: addr(2), pid: pid, link: n, enter: []string{"nsenter", "--target", pid, "--net"}}
 	near, far := fmt.Sprint("near", n), fmt.Sprint("wan", n)
 	if w == nil {
 		run("ip", "link", "add", near, "type", "veth", "peer", "name", far)
@@ -74,7 +83,7 @@ func newHost(net int, w *Weather, log record) *Host {
 	}
 	run("sh", "-ec", fmt.Sprintf(`ip link set %[5]s netns %[1]s; ip address add %[2]s/30 dev %[3]s; ip link set %[3]s txqueuelen 5000 up
 		nsenter --target %[1]s --net sh -ec 'echo 1 >/proc/sys/net/ipv6/conf/all/disable_ipv6 || true; ip link set lo up; ip address add %[4]s/30 dev %[5]s
-			ip link set %[5]s txqueuelen 5000 up; ip route add default via %[2]s'`, pid, addr(1), near, h.Addr, far))
+			ip link set %[5]s txqueuelen 5000 up; ip route add default via %[2]s metric %[6]d'`, pid, addr(1), near, h.Addr, far, n))
 	return h
 }
 
@@ -107,8 +116,8 @@ func carry(from, to *os.File, weather *atomic.Pointer[Weather], log record) {
 		packet []byte
 		lands  time.Time
 	}
-	air := make(chan flight, 8192)
-	go func() {
+	air, held := make(chan flight, 8192), make(chan flight, 8192)
+	fly := func(air chan flight) {
 		var told, last time.Time
 		for f := range air {
 			if f.lands.After(last) {
@@ -121,7 +130,9 @@ func carry(from, to *os.File, weather *atomic.Pointer[Weather], log record) {
 				log.put("stall", micros(last))
 			}
 		}
-	}()
+	}
+	go fly(air)
+	go fly(held)
 	var free time.Time
 	for buffer := make([]byte, 2000); ; {
 		size, err := from.Read(buffer)
@@ -137,8 +148,12 @@ func carry(from, to *os.File, weather *atomic.Pointer[Weather], log record) {
 			continue
 		}
 		if free = free.Add(time.Duration(size) * perByte); rand.N(100) >= w.Loss {
+			way, delay := air, w.DelayMs
+			if w.HoldMs > 0 && buffer[9] == syscall.IPPROTO_UDP && size > 28 && (buffer[28] == 0x81 || buffer[28] == 0x93) {
+				way, delay = held, delay+w.HoldMs
+			}
 			select {
-			case air <- flight{append([]byte(nil), buffer[:size]...), free.Add(time.Duration(w.DelayMs) * time.Millisecond)}:
+			case way <- flight{append([]byte(nil), buffer[:size]...), free.Add(time.Duration(delay) * time.Millisecond)}:
 			default:
 			}
 		}

@@ -15,6 +15,8 @@ var plays = map[string]func(*Rig){
 	"calm": calm, "relays": relays, "tcp": tcp, "blackout": blackout, "full": full, "severe": severe,
 	"hangups": hangups, "redials": redials, "store": store, "rolling": rolling, "chaos": chaos,
 	"partial": partial, "fleet": fleet, "doors": doors, "split": split, "leavers": leavers, "tcploss": tcploss, "severetcp": severetcp, "latecomers": latecomers,
+	"five": five, "resize": resize, "restore": restore, "disks": disks, "sealing": sealing, "evictions": evictions,
+	"dates": dates, "nodedates": nodedates, "shaper": shaper, "late": late, "handover": handover,
 }
 
 // The links. Each has room for a picture.

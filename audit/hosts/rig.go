@@ -25,22 +25,34 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/audit/outside"
 	"github.com/harborline/harborline/backend"
 )
 
-// A Rig is three coordinators, relays in two regions, and the parties that call through them.
+// A Rig is coordinators, relays in two regions, and the parties that call through them.
 type Rig struct {
 	Binary, Dir, Keys string
 	Coordinators      []*Node
 	Relays            []*Node
-	log               record
-	signer            *backend.Signer
+	Setup
+	bucket *outside.Services
+	log    record
+	signer *backend.Signer
 	*clerk
 	seed    uint64
 	draws   atomic.Uint64
 	runs    atomic.Uint32
 	parties sync.WaitGroup
 	calls   sync.Map
+}
+
+// A Setup is how a cluster differs from the usual one.
+type Setup struct {
+	Five       bool // coordinators, and not three
+	Spare      int  // so many of them are not yet in the cluster
+	Sealing    bool // into a bucket, after 5 s
+	SmallDisks bool // which a play can fill
+	Dated      bool // every node and party is built so that its date can be set
 }
 
 // A Node is one process on a host of its own, which may be started again.
@@ -59,9 +71,11 @@ type Node struct {
 func (r *Rig) Rand() *rand.Rand { return rand.New(rand.NewPCG(r.seed, r.draws.Add(1))) }
 
 // URL is what a party joins with.
-func (r *Rig) URL() string {
+func (r *Rig) URL() string { return addresses(r.Coordinators) }
+
+func addresses(coordinators []*Node) string {
 	var all []string
-	for _, c := range r.Coordinators {
+	for _, c := range coordinators {
 		all = append(all, c.Addr+":7400")
 	}
 	return strings.Join(all, ",")
@@ -69,21 +83,37 @@ func (r *Rig) URL() string {
 
 // Start installs and starts a cluster as docs/deploy.md says. Every second relay forwards in the kernel.
 func (r *Rig) Start(relays, capacity int) {
+	if r.Dated {
+		r.Binary += "-dated"
+	}
 	r.Keys, r.log = filepath.Join(r.Dir, "keys"), open(filepath.Join(r.Dir, "rig.log"))
 	go r.log.watchStalls()
 	run("sh", "-ec", "ip link set lo up; ip address add "+router+"/32 dev lo; echo 1 >/proc/sys/net/ipv4/ip_forward")
 	run("nft", firewall)
 	run(r.Binary, "keys", "new", "--keys", r.Keys)
 	r.signer = must(backend.Load(filepath.Join(r.Keys, "backend")))
-	for i := range 3 {
+	for i := range 3 + 2*bit(r.Five) {
 		ocean := Weather{Kbps: 50000, DelayMs: 15 + 5*i, QueueKB: 500}
 		r.Coordinators = append(r.Coordinators, &Node{Host: newHost(1, &ocean, r.log), Name: fmt.Sprint("c", i), rig: r, disk: filepath.Join(r.Dir, "disks", fmt.Sprint(i))})
 	}
 	r.clerk = newClerk(r)
+	members := r.Coordinators[:len(r.Coordinators)-r.Spare]
+	var sealing []string
+	if r.Sealing {
+		r.bucket = outside.Start(router+":9001", r.Dir, r.Keys)
+		sealing = r.bucket.Flags[:4]
+	}
 	for i, n := range r.Coordinators {
-		n.args = []string{r.Binary, "coordinator", "--id", fmt.Sprint(i), "--peers", r.URL(), "--keys", filepath.Join(r.Keys, "coordinator"),
-			"--data", n.disk, "--metrics", n.Addr + ":9400", "--webhook", "http://" + router + ":9000/", "--bootstrap"}
-		n.start()
+		if r.log.put("coordinator", n.Name); r.SmallDisks {
+			check(os.MkdirAll(n.disk, 0o700))
+			run("mount", "-t", "tmpfs", "-o", "size=512m", "disk", n.disk)
+			n.disk = filepath.Join(n.disk, "data")
+		}
+		n.args = []string{r.Binary, "coordinator", "--id", fmt.Sprint(i), "--peers", addresses(members), "--keys", filepath.Join(r.Keys, "coordinator"),
+			"--data", n.disk, "--metrics", n.Addr + ":9400", "--webhook", "http://" + router + ":9000/"}
+		if n.args = slices.Concat(n.args, sealing, []string{"--bootstrap"}); i < len(members) {
+			n.start()
+		}
 		n.args = n.args[:len(n.args)-1]
 	}
 	for i := range relays {
@@ -97,7 +127,7 @@ func (r *Rig) Start(relays, capacity int) {
 		r.Relays = append(r.Relays, n)
 		r.log.put("relay", n.Name, capacity)
 	}
-	for i, limit := 0, time.Now().Add(time.Minute); i < 3; time.Sleep(50 * time.Millisecond) {
+	for i, limit := 0, time.Now().Add(time.Minute); i < len(members); time.Sleep(50 * time.Millisecond) {
 		if s := r.Status(i); s.Ready && s.Relays == relays {
 			i++
 		} else if time.Now().After(limit) {
@@ -112,6 +142,9 @@ func (n *Node) start() {
 	defer out.Close()
 	cmd, done, meant, name := n.command(n.args...), make(chan struct{}), new(atomic.Bool), n.Name
 	cmd.Stdout, cmd.Stderr, cmd.Env = out.File, out.File, append(os.Environ(), "GOMAXPROCS=2")
+	if n.rig.Dated {
+		cmd.Env = append(cmd.Env, "AUDIT_DATE="+n.dateFile())
+	}
 	n.in = must(cmd.StdinPipe())
 	check(cmd.Start())
 	n.cmd, n.done, n.meant = cmd, done, meant
@@ -124,7 +157,7 @@ func (n *Node) start() {
 }
 
 // Hit does a fault to some nodes, and returns what undoes it.
-// The faults are kill, term, pause, cut, mute (it hears, but is not heard), deaf, and for coordinators wipe, old and island (cut from its peers only).
+// The faults are kill, term, pause, cut, mute (it hears, but is not heard), deaf, and for coordinators wipe, old, full and island (cut from its peers only).
 func (r *Rig) Hit(fault string, nodes ...*Node) (undo func()) {
 	rules := func(verb string, n *Node) {
 		var all []string
@@ -148,6 +181,8 @@ func (r *Rig) Hit(fault string, nodes ...*Node) (undo func()) {
 			n.cmd.Process.Signal(syscall.SIGTERM)
 		case "pause":
 			n.cmd.Process.Signal(syscall.SIGSTOP)
+		case "full":
+			exec.Command("dd", "if=/dev/zero", "bs=1M", "of="+n.disk+".filler").Run() // until it fails
 		default:
 			rules("add", n)
 		}
@@ -166,6 +201,8 @@ func (r *Rig) Hit(fault string, nodes ...*Node) (undo func()) {
 				n.start()
 			case "pause":
 				n.cmd.Process.Signal(syscall.SIGCONT)
+			case "full":
+				check(os.Remove(n.disk + ".filler"))
 			default:
 				rules("delete", n)
 			}
@@ -211,14 +248,14 @@ func (r *Rig) Snapshot(n *Node) {
 	run("cp", "-a", n.disk, n.disk+".old")
 }
 
-// Leader returns the coordinators, the leader first.
+// Leader returns three coordinators, the leader first.
 func (r *Rig) Leader() (a, b, c *Node) {
-	i := 0
+	i, n := 0, len(r.Coordinators)
 	for tries := 0; !r.Status(i).Leader && tries < 100; tries++ {
-		i = (i + 1) % 3
+		i = (i + 1) % n
 		sleep(0.03)
 	}
-	return r.Coordinators[i], r.Coordinators[(i+1)%3], r.Coordinators[(i+2)%3]
+	return r.Coordinators[i], r.Coordinators[(i+1)%n], r.Coordinators[(i+2)%n]
 }
 
 // AwaitReady waits until a node says that it is ready, as an operator would.
@@ -301,7 +338,7 @@ func (d *Device) Dial(call, who string) *Party {
 	}
 	name := fmt.Sprintf("%s.%s.%d", call, who, a.Run)
 	a.Out = filepath.Join(r.Dir, "parties", name)
-	p := &Party{&Node{Host: d.Host, Name: name, rig: r, args: []string{os.Args[0], "party", string(must(json.Marshal(a)))}}, d, call, who}
+	p := &Party{&Node{Host: d.Host, Name: name, rig: r, args: []string{os.Args[0] + strings.Repeat("-dated", bit(r.Dated)), "party", string(must(json.Marshal(a)))}}, d, call, who}
 	r.calls.Store(call, true)
 	r.log.put("dial", name, d.Kind, d.Addr, a.ReadEvery.Microseconds())
 	p.start()
@@ -368,6 +405,9 @@ func (r *Rig) Conclude() {
 		r.log.put("seats", n.Name, r.Seats(n))
 	}
 	r.clerk.conclude()
+	if r.Sealing {
+		r.bucket.Conclude()
+	}
 	r.log.put("concluded")
 }
 

@@ -32,6 +32,8 @@ type Services struct {
 	Flags []string
 	// Down makes both refuse every request.
 	Down atomic.Bool
+	// Missing makes the bucket deny that it has any file.
+	Missing atomic.Bool
 
 	keys  string
 	files *s3mem.Backend
@@ -53,6 +55,8 @@ func Start(addr, dir, keys string) *Services {
 				w.WriteHeader(http.StatusServiceUnavailable)
 			case r.URL.Path == "/hook":
 				s.hook(w, r)
+			case s.Missing.Load() && r.Method == http.MethodGet && r.URL.RawQuery == "":
+				http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 			default:
 				storage.ServeHTTP(w, r)
 			}

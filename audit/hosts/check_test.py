@@ -1,0 +1,231 @@
+#!/usr/bin/env python3
+"""Spoils a sound record in one way for each check of check.py, and wants that check to fail. A check with no spoiler fails this test."""
+import contextlib, io, json, os, re, sys, tempfile, unittest
+
+S, MS = 1_000_000, 1000
+CHECK = os.path.join(os.path.dirname(os.path.abspath(__file__)), "check.py")
+SOURCE = open(CHECK).read()
+CODE = compile(SOURCE, CHECK, "exec")
+A, B, FRAMES = "parties/c.a.1", "parties/c.b.2", 200  # ten a second, from 1 s
+RIG, CLERK = "rig.log", "clerk.log"
+
+
+class Record(dict):
+    """The lines of each file. At first it is a call of two and one more report, in which all goes well."""
+
+    def __init__(self):
+        self.seats, self.rows = [{"ev": "up"}, {"ev": "admit", "call": "c"}], None
+        self[RIG] = [[1, "coordinator", f"c{i}"] for i in range(3)] + [[1, "relay", "east-0", 1], [1, "began"], [60 * S, "seats", "east-0", 0], [61 * S, "concluded"]]
+        self[CLERK] = [[2 * S, "put", "made-0/p", 0, S, 204, 7, 0], [3 * S, "get", "made-0/p", 1, 2 * S + 1, 200, 7, 0], [4 * S, "page", 0, 0, 3 * S, 200, 0, "-,made-0/p"]]
+        ledgers = [dict(zip(("from", "to"), pair), kind=kind, captured=FRAMES, played=FRAMES, lost=0, confirmed=True, meeting=9) for pair in ("ab", "ba") for kind in ("audio", "video")]
+        self.account = {"reconciled": True, "accounts": [dict(l, state="agreed") for l in ledgers]}
+        self.live = {"complete_since": "1970-01-01T00:00:00+00:00", "calls": [{"call": "c", "parties": [{"party": "a"}, {"party": "b"}]}]}
+        self.reports = {who: {"call": "c", "party": who, "seconds": 20, "ledgers": [dict(l) for l in ledgers]} for who in "ab"}
+        for file, me, other, run in (A, "a", "b", 2), (B, "b", "a", 1):
+            self[RIG].append([2, "dial", file[8:], "clean", "10.2.0.2", 0])
+            self[file] = [[S - 9, "join"], [S - 5, "accepted"], [S - 4, "peer", other, 0], [21 * S, "stopping"], [21 * S, "hangup", 90000], [22 * S, "report", self.reports[me], "-", 0]]
+            for n in range(FRAMES):
+                t = S + n * 100 * MS
+                for kind, ref in (0, -1), (1, n - 1):
+                    self[file] += [[t, "cap", kind, n, 0, ref, 5], [t + 50 * MS, "play", other, run, 0, kind, n, 0, ref, 5, 0, "relay:east-0", t + 50 * MS, 60 * MS, 4000]]
+            for n in range(3):
+                self[file] += [[(5 + n) * S, "sending", n, 5, "-," + other], [(5 + n) * S, "sent", n], [(6 + n) * S, "message", other, run, n, 5]]
+            self[CLERK] += [[9, "webhook", "party." + what, "id", "c", me, "s", "-", 0, "-"] for what in ("joined", "left")]
+        for id, body in ("made-0/p", "-"), ("c/a", self.reports["a"]), ("c/b", self.reports["b"]):
+            self[CLERK] += [[50 * S, "listed", node, id, 7, body] for node in range(3)] + [[9, "webhook", "report.stored", "id", "-", "-", "-", id, 7, "-"]]
+        for node in range(3):
+            self[CLERK] += [[50 * S, "listing", node], [50 * S, "call", node, "c", self.account]]
+        self[CLERK].append([10 * S, "live", 0, 9 * S, self.live, 10 * S])
+
+    def line(self, file, what, nth=0):
+        return [l for l in self[file] if l[1] == what][nth]
+
+    def video(self, n):
+        return self.line(A, "play", 2 * n + 1)
+
+    def add(self, file, *line):
+        self[file].append(list(line))
+
+    def drop(self, file, what, nth=0):
+        line = self.line(file, what, nth)
+        self[file] = [l for l in self[file] if l is not line]
+
+    def blank(self, begin, end, kind=1):
+        """What A would have played between two times, in seconds, is not shown."""
+        for l in self[A]:
+            if l[1] == "play" and l[5] == kind and begin * S <= l[0] < end * S:
+                l[10] = 1
+
+    def fault(self, node, kind, begin, end):
+        self[RIG] += [[int(begin * S), "fault", node, kind, int(begin * S)], [int(end * S), "mended", node, kind]]
+
+    def second_relay(self):
+        self.add(RIG, 1, "relay", "west-1", 1)
+
+    def remove_b(self, t):
+        self.add(RIG, 3, "expect", "c.b.2", "removed")
+        self.add(CLERK, t, "remove", "c", "b", 0, 1, 204)
+
+    def crowd(self):
+        """Another call plays on the same relay at the same time, at the audio's true rate."""
+        for run, call in (3, "d"), (5, "e"):
+            self[f"parties/{call}.a.{run}"] = [[S + n * 20 * MS, "cap", 0, n, 0, -1, 5] for n in range(30)]
+            self[f"parties/{call}.b.{run + 1}"] = [[S + n * 20 * MS, "play", "a", run, 0, 0, n, 0, -1, 5, 0, "relay:east-0", S, 0, 80] for n in range(30)]
+            self[RIG] += [[2, "dial", name, "clean", "-", 0] for name in (f"{call}.a.{run}", f"{call}.b.{run + 1}")]
+
+    def five(self):
+        for run, who in enumerate("xyz", 3):
+            self.add(RIG, 2, "dial", f"c.{who}.{run}", "clean", "-", 0)
+            self[f"parties/c.{who}.{run}"] = [[S, "join"], [S, "cap", 0, 0, 0, -1, 5]]
+            self.add(A, S + 60 * MS, "play", who, run, 0, 0, 0, 0, -1, 5, 0, "direct", S, S, 80)
+
+    def broken(self):
+        word = lambda v: json.dumps(v, separators=(",", ":")) if isinstance(v, dict) else str(v)
+        files = {name: [" ".join(map(word, l)) for l in sorted(lines, key=lambda l: l[0])] for name, lines in self.items()}
+        files["relays/relay-east-0.jsonl"], files["relays/relay-west-1.jsonl"] = map(word, self.seats), []
+        if self.rows is not None:
+            files["reports.jsonl"] = [word({"ev": "row", "who": id, "count": position}) for position, id in self.rows]
+        with tempfile.TemporaryDirectory() as folder:
+            for name, lines in files.items():
+                os.makedirs(os.path.dirname(f"{folder}/{name}"), exist_ok=True)
+                with open(f"{folder}/{name}", "w") as f:
+                    f.writelines(l + "\n" for l in lines)
+            argv, sys.argv, names = sys.argv, [CHECK, folder], {}
+            try:
+                with contextlib.redirect_stdout(io.StringIO()):
+                    exec(CODE, names)
+            except SystemExit as exit:
+                assert bool(exit.code) == bool(names["broken"])
+            finally:
+                sys.argv = argv
+        return list(names["broken"])
+
+
+def put(container, key, value):
+    container[key] = value
+
+
+def ledger(r, who):
+    """The ledger of the video that A receives."""
+    return r.reports[who]["ledgers"][3]
+
+
+def rivals(r, **change):
+    r.add(CLERK, *dict(dict(t=5 * S, verb="put", id="made-0/p", node=0, began=4 * S, status=204, sum=7, hint=0), **change).values())
+
+
+SPOILERS = [
+    ("B1 stays in order", lambda r: put(r.video(5), 4, 1)),
+    ("B1 a layer in order", lambda r: r.add(A, *r.video(5)[:10], 1, *r.video(5)[11:])),
+    ("B1 B6 in order, once", lambda r: r.add(A, *r.line(A, "play"))),
+    ("B2 deadline", lambda r: put(r.video(FRAMES - 1), 0, r.video(FRAMES - 1)[0] + 351 * MS)),
+    ("B3 never two verdicts", lambda r: r.add(A, 9 * S, "lost", "b", 0, 1, 5)),
+    ("B3 never two verdicts", lambda r: (r.drop(B, "report"), r.add(A, 9 * S, "lost", "b", 0, 1, 5))),
+    ("B3 no verdict on what was not captured", lambda r: r.add(A, 9 * S, "lost", "b", 0, 1, FRAMES)),
+    ("B3 every frame has a verdict", lambda r: r.drop(A, "play", 10)),
+    ("B4 both lived, and reconcile", lambda r: ledger(r, "a").update(confirmed=False)),
+    ("B4 no account is disputed", lambda r: r.account["accounts"][0].update(state="disputed")),
+    ("B4 a call in which all lived reconciles in the store", lambda r: r.account.update(reconciled=False)),
+    ("B4 a call in which all lived reconciles in the store", lambda r: [r.drop(CLERK, "call") for _ in range(3)]),
+    ("B5 no gap over 1.5 s", lambda r: r.blank(5, 6.5)),
+    ("B5 a fresh frame within 1.5 s", lambda r: (r.second_relay(), r.fault("east-0", "kill", 5, 9), r.blank(5, 6.6))),
+    ("B5 resumes within 1.5 s of a relay's return", lambda r: (r.fault("east-0", "kill", 5, 6), r.blank(5, 7.6))),
+    ("B7 capacity", lambda r: r.seats.append({"ev": "admit", "call": "d"})),
+    ("B7 capacity, as parties saw it", Record.crowd),
+    ("B8 a refusal has a retry hint", lambda r: r.add(A, 2 * S, "refused", "east-0", 0)),
+    ("B10 G3 kept", lambda r: rivals(r, id="made-1/p")),
+    ("B10 G3 kept", lambda r: rivals(r, sum=8)),
+    ("B10 G3 kept", lambda r: (r.add(RIG, 6 * S, "backup", 6 * S), r.add(RIG, 7 * S, "restored"), rivals(r, id="made-1/p"))),
+    ("B10 S4 only a majority acknowledges", lambda r: (r.fault("c1", "kill", 0.5, 9), r.fault("c2", "pause", 0.5, 9))),
+    ("B11 read as it was written", lambda r: rivals(r, verb="get", sum=8)),
+    ("B11 G2 an error with a retry hint, never not found", lambda r: rivals(r, verb="get", status=404)),
+    ("B11 G2 an error with a retry hint, never not found", lambda r: rivals(r, verb="get", status=503)),
+    ("B11 G2 an error with a retry hint, never not found", lambda r: rivals(r, verb="get", status=401)),
+    ("B11 every coordinator lists", lambda r: r.drop(CLERK, "listing", 2)),
+    ("B12 the report is stored or waits", lambda r: put(r.line(A, "report"), 3, "failed")),
+    ("B12 B13 a stay's report is stored once", lambda r: put(r.line(A, "report"), 2, dict(r.reports["a"], seconds=9))),
+    ("B12 B13 a stay's report is stored once", lambda r: r.add(CLERK, 50 * S, "listed", 0, "c/a.2", 7, r.reports["a"])),
+    ("B13 no more reports than stays", lambda r: r.add(CLERK, 50 * S, "listed", 0, "c/a.2", 7, dict(r.reports["a"], seconds=9))),
+    ("B13 listed once", lambda r: r.add(CLERK, *r.line(CLERK, "listed"))),
+    ("B14 no stall under severe loss", lambda r: (r.fault("c.a.1", "severe", 3, 18), r.blank(5, 6))),
+    ("B14 135 kbit/s and 95% of audio", lambda r: (r.fault("c.a.1", "severe", 3, 18), r.blank(5, 6, kind=0))),
+    ("B14 135 kbit/s and 95% of audio", lambda r: (r.fault("c.a.1", "severe", 3, 18), [put(r.video(n), 14, 1600) for n in range(FRAMES)])),
+    ("B17 late feedback and a handover cause no stall", lambda r: (r.fault("c.a.1", "handover", 5, 9), r.blank(5, 6))),
+    ("C1 real", lambda r: put(r.video(5), 9, 6)),
+    ("C1 reference first", lambda r: r.drop(A, "play", 11)),
+    ("C3 Age is the most", lambda r: put(r.video(5), 13, 49 * MS)),
+    ("C4 a confirmed ledger is right", lambda r: [ledger(r, who).update(captured=FRAMES + 1, lost=1) for who in "ab"]),
+    ("C4 a confirmed ledger is right", lambda r: (r.drop(B, "report"), ledger(r, "a").update(played=FRAMES - 1, lost=1))),
+    ("C4 a confirmed ledger is right", lambda r: (r.drop(B, "report"), ledger(r, "a").update(played=0, lost=FRAMES))),
+    ("C4 a confirmed ledger adds up", lambda r: (r.drop(B, "report"), ledger(r, "a").update(lost=1))),
+    ("C4 two confirmed ledgers are the same", lambda r: ledger(r, "b").update(lost=1)),
+    ("C5 a confirmed account is right", lambda r: r.account["accounts"][0].update(played=FRAMES - 1)),
+    ("C5 a confirmed account is right", lambda r: (r.account.update(reconciled=False), r.account["accounts"][0].update(played=0, lost=FRAMES))),
+    ("C5 a confirmed account loses only frames that were owed", lambda r: r.account["accounts"][0].update(captured=FRAMES + 40, lost=40)),
+    ("C5 a reconciled call leaves out no played frame", lambda r: r.account["accounts"].pop()),
+    ("C6 steady within 1.5 s", lambda r: (r.second_relay(), r.fault("east-0", "kill", 5, 9), r.blank(5, 5.8), r.blank(6.2, 6.6))),
+    ("C7 resumes within 5 s", lambda r: (r.fault("c.b.2", "pause", 5, 6), r.blank(5, 11.1))),
+    ("C9 messages once, in order, unaltered", lambda r: r.add(A, *r.line(A, "message", 2))),
+    ("C9 messages once, in order, unaltered", lambda r: put(r.line(A, "message"), 5, 6)),
+    ("C9 no message is skipped", lambda r: r.drop(A, "message", 1)),
+    ("C9 messages arrive", lambda r: r.drop(A, "message", 2)),
+    ("C10 C12 nobody is put out or turned away", lambda r: r.add(A, 20 * S, "ended", "replaced")),
+    ("C10 no fifth party is heard", Record.five),
+    ("C11 removal", lambda r: r.remove_b(18 * S)),
+    ("C11 a removed token does not let it back", lambda r: r.remove_b(5)),
+    ("C13 Hangup returns in time", lambda r: put(r.line(A, "report"), 0, 88 * S)),
+    ("C13 Hangup returns when the report is stored", lambda r: (put(r.line(A, "report"), 0, 26 * S), r.add(A, 22 * S, "event", "event.Report{Acked:true}"))),
+    ("C13 it is stored under the id that Hangup gave", lambda r: put(r.line(A, "report"), 2, dict(r.reports["a"], stay=2))),
+    ("C15 a state is told once", lambda r: (r.add(B, 3 * S, "setstate", 1), r.add(A, 4 * S, "state", "b", 1), r.add(A, 5 * S, "state", "b", 1))),
+    ("C15 a party that stays is not said to have left", lambda r: r.add(A, 9 * S, "peer", "b", 1)),
+    ("C15 a state arrives", lambda r: r.add(B, 9 * S, "setstate", 1)),
+    ("C17 set-up within 5 s", lambda r: r.blank(0, 6.1)),
+    ("C17 set-up within 5 s", lambda r: r.blank(0, 99)),
+    ("C18 a drain causes no freeze", lambda r: (r.second_relay(), r.fault("east-0", "term", 5, 9), r.blank(6, 6.2))),
+    ("C20 no seat is held at rest", lambda r: put(r.line(RIG, "seats"), 3, 1)),
+    ("G1 no crash or hang", lambda r: r.add(RIG, S, "crash", "c0", "exit")),
+    ("G1 no crash or hang", lambda r: r.add(RIG, S, "hung")),
+    ("G1 no crash or hang", lambda r: r.drop(RIG, "concluded")),
+    ("G1 /v1/live lists who is in a call", lambda r: r.live["calls"][0]["parties"].pop()),
+    ("G1 /v1/live omits who hung up", lambda r: r.add(CLERK, 30 * S, "live", 0, 29 * S, r.live, 30 * S)),
+    ("G2 a listing that ends is whole", lambda r: put(r.line(CLERK, "page"), 7, "-")),
+    ("G3 no report is left in an outbox", lambda r: r.add(RIG, 50 * S, "unsent", "refused")),
+    ("S2 a page is in its place", lambda r: put(r.line(CLERK, "page"), 7, "-,c/a")),
+    ("S2 a listing can go on", lambda r: put(r.line(CLERK, "page"), 5, 410)),
+    ("S2 the same listing everywhere", lambda r: r.drop(CLERK, "listed", 2)),
+    ("S2 every coordinator gives the same account", lambda r: put(r.line(CLERK, "call", 2), 4, dict(r.account, reconciled=False))),
+    ("S2 every coordinator gives the same account", lambda r: r.drop(CLERK, "call", 2)),
+    ("S3 409 only for other content", lambda r: rivals(r, status=409)),
+    ("S5 back by itself", lambda r: r.add(RIG, S, "neverready", "c0")),
+    ("S5 acknowledged in the end", lambda r: rivals(r, id="made-1/p", status=503, hint=9)),
+    ("S5 a sound majority acknowledges", lambda r: (r.fault("c1", "kill", 3, 30), rivals(r, t=15 * S))),
+    ("S6 not ready while no report can be acknowledged", lambda r: (r.fault("c1", "kill", 6, 19), r.fault("c2", "cut", 6, 19), r.add(CLERK, 9 * S, "ready", 0, 9 * S, 200))),
+    ("S7 no sealed report is missing", lambda r: setattr(r, "rows", [(2, "c/a")])),
+    ("S7 each row is in its place, once", lambda r: setattr(r, "rows", [(1, "made-0/p")] * 2)),
+    ("S7 each row is in its place, once", lambda r: setattr(r, "rows", [(1, "c/a")])),
+    ("S8 webhooks are signed and right", lambda r: put(r.line(CLERK, "webhook"), 9, "unsigned")),
+    ("S8 each join is told", lambda r: r.drop(CLERK, "webhook", 0)),
+    ("S8 each hang-up is told", lambda r: r.drop(CLERK, "webhook", 1)),
+    ("S8 a leave pairs with a join", lambda r: put(r.line(CLERK, "webhook", 1), 6, "other")),
+    ("S8 each stored report is told", lambda r: r.drop(CLERK, "webhook", 4)),
+    ("the record has something to check", lambda r: [put(r, file, [l for l in r[file] if l[1] not in ("cap", "play")]) for file in (A, B)]),
+]
+
+
+class TestCheck(unittest.TestCase):
+    def test_a_sound_record_breaks_nothing(self):
+        self.assertEqual(Record().broken(), [])
+
+    def test_each_spoiled_record_is_caught(self):
+        for i, (check, spoil) in enumerate(SPOILERS):
+            with self.subTest(check, i=i):
+                spoil(r := Record())
+                self.assertIn(check, [name.split(" (")[0] for name in r.broken()])
+
+    def test_every_check_has_a_spoiler(self):
+        checks = {name.split(" (")[0] for name in re.findall(r'hold\(f?"([^"]+)"', SOURCE)}
+        self.assertEqual(checks - {check for check, _ in SPOILERS}, set())
+
+
+if __name__ == "__main__":
+    unittest.main(warnings="ignore")

@@ -1,0 +1,144 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+)
+
+// inside runs a shell's commands on the host.
+func (h *Host) inside(format string, args ...any) {
+	run(h.enter[0], append(h.enter[1:len(h.enter):len(h.enter)], "sh", "-ec", fmt.Sprintf(format, args...))...)
+}
+
+// spell notes a fault on parties' links that leaves room for a picture, for so many seconds.
+func (r *Rig) spell(fault string, seconds float64, parties []*Party, set func(p *Party, on bool)) {
+	for _, p := range parties {
+		began := now()
+		set(p, true)
+		r.log.put("fault", p.Name, fault, began)
+	}
+	sleep(seconds)
+	for _, p := range parties {
+		set(p, false)
+		r.log.put("mended", p.Name, fault)
+	}
+}
+
+// pairs starts a call between a device of each kind and a clean one. It returns all the parties, and the first of each call.
+func (r *Rig) pairs(w Weather, kinds ...string) (all, first []*Party) {
+	for i, kind := range kinds {
+		a, b := r.Device(kind, w), r.device("clean")
+		if a.Kbps, b.Kbps = 2500, 2500; strings.Contains(kind, "direct") {
+			a.AllowDirect()
+			b.AllowDirect()
+		}
+		pair := dial(fmt.Sprint("call", i), []*Device{a, b})
+		all, first = append(all, pair...), append(first, pair[0])
+	}
+	return all, first
+}
+
+// shaper is the brief's cliff with the kernel's token bucket, whose bursts and deep queues have fooled estimators. Every other time it has no loss.
+func shaper(r *Rig) {
+	r.Start(4, 50)
+	wide := Weather{Kbps: 20000, DelayMs: 25, QueueKB: 200}
+	all, hit := r.pairs(wide, "shaped", "shaped-direct", "shaped-deep", "shaped-deep-direct", "shaped-burst", "shaped-burst-direct")
+	shape := func(p *Party, kbps, loss int) {
+		burst, limit := 3000, 30000
+		if strings.Contains(p.Device.Kind, "deep") {
+			limit = 150000
+		} else if strings.Contains(p.Device.Kind, "burst") {
+			burst = 32000
+		}
+		tbf, w := fmt.Sprintf("root tbf rate %dkbit burst %d limit %d", kbps, burst, limit), wide
+		run("sh", "-ec", fmt.Sprintf("tc qdisc replace dev near%d %s", p.link, tbf))
+		p.inside("tc qdisc replace dev wan%d %s", p.link, tbf)
+		w.Loss = loss
+		p.Set(w, w)
+	}
+	for _, p := range hit {
+		shape(p, 3000, 0)
+	}
+	for _, loss := range []int{0, 12, 0, 12} {
+		sleep(12)
+		r.spell("severe", 15, hit, func(p *Party, on bool) { shape(p, 3000-2600*bit(on), loss*bit(on)) })
+	}
+	sleep(3)
+	hangUp(all...)
+}
+
+// late holds feedback for 1 to 2 s: on a good link, while a relay dies, and under the brief's cliff.
+func late(r *Rig) {
+	r.Start(4, 50)
+	good, draw := Weather{Kbps: 3000, DelayMs: 25, QueueKB: 60}, r.Rand()
+	all, hit := r.pairs(good, "late", "late", "late", "late-direct", "late-direct", "late-direct")
+	hold := func(w Weather) func(*Party, bool) {
+		return func(p *Party, on bool) {
+			if w.HoldMs = 1000 + draw.IntN(1000); on {
+				p.Set(w, w)
+			} else {
+				p.Set(good, good)
+			}
+		}
+	}
+	for range 2 {
+		sleep(8)
+		r.spell("late", 10, hit, hold(good))
+	}
+	sleep(6)
+	go func() {
+		sleep(4)
+		r.HitFor(2, "kill", r.Busiest())
+	}()
+	r.spell("late-failover", 10, hit, hold(good))
+	for range 2 {
+		sleep(10)
+		r.spell("severe", 15, hit, hold(Weather{Kbps: 400, Loss: 12, DelayMs: 25, QueueKB: 60}))
+	}
+	sleep(3)
+	hangUp(all...)
+}
+
+// handover gives parties two networks, and takes each away in turn: in silence, by its link going down, and by its address going.
+func handover(r *Rig) {
+	r.Start(4, 50)
+	r.Work(10)
+	var all, hit []*Party
+	links := map[*Party][2]*Host{}
+	for i, kinds := range [][]string{of("clean", "clean"), of("lossy", "lossy"), of("direct", "direct"), of("clean", "tcp"), of("clean", "clean", "lossy")} {
+		devices := r.devices(kinds...)
+		second := newLink(devices[0].pid, 2, &Weather{Kbps: 2000, Loss: 1, DelayMs: 45, QueueKB: 75}, r.log)
+		if kinds[0] == "direct" {
+			(&Device{Host: second}).AllowDirect()
+		}
+		parties := dial(fmt.Sprint("call", i), devices)
+		all, hit, links[parties[0]] = append(all, parties...), append(hit, parties[0]), [2]*Host{devices[0].Host, second}
+	}
+	for round := range 8 {
+		sleep(7)
+		r.spell("handover", 5, hit, func(p *Party, on bool) {
+			h := links[p][round%2]
+			route := fmt.Sprintf("ip route replace default via %s dev wan%d metric %[2]d", h.gateway(), h.link)
+			switch way := round / 2 % 3; {
+			case way == 0:
+				verb := []string{"delete", "add"}[bit(on)]
+				run("nft", fmt.Sprintf("%[1]s element ip outside mute { %[2]s }; %[1]s element ip outside deaf { %[2]s }", verb, h.Addr))
+			case way == 1 && on:
+				h.inside("ip link set wan%d down", h.link)
+			case way == 1:
+				h.inside("ip link set wan%d up; %s", h.link, route)
+			case on:
+				h.inside("ip address flush dev wan%d", h.link)
+			default:
+				h.inside("ip address add %s/30 dev wan%d; %s", h.Addr, h.link, route)
+			}
+		})
+	}
+	sleep(5)
+	hangUp(all...)
+}
+
+func (h *Host) gateway() string { return netip.MustParseAddr(h.Addr).Prev().String() }
