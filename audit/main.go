@@ -46,6 +46,7 @@ var (
 	people     = flag.Bool("people", false, "callers: mute, leave out video and send messages")
 	seed       = flag.Uint64("seed", 1, "rough: draws the links and the parties' faults")
 	sham       = flag.Bool("sham", false, "rough: write the relays' faults down, and never apply them")
+	oneLink    = flag.Bool("one-link", false, "rough: give the party that has only TCP one link, and not one for each of its connections")
 	services   = flag.String("outside", "", "clerk: serve a bucket and take webhooks on this host:port, and conclude at the end")
 	rate       = flag.Int("rate", 100, "clerk: reports a second")
 )

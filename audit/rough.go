@@ -90,10 +90,11 @@ func removals(s *stage.Stage, c *clerk.Clerk) {
 	time.Sleep(10 * time.Second)
 }
 
-// fieldHosts puts each slot behind bad links, and leaves the last only TCP.
+// fieldHosts puts each slot behind bad links, and leaves the last only TCP. That one plays one call at a time, so it can do with one link.
 func fieldHosts(s *stage.Stage) (hosts []stage.Host) {
 	for slot := range caller.Slots {
-		hosts = append(hosts, s.NewHost(&stage.Link{Draw: field, EachPort: true, NoUDP: slot == caller.Slots-1}))
+		walled := slot == caller.Slots-1
+		hosts = append(hosts, s.NewHost(&stage.Link{Draw: field, EachPort: !walled || !*oneLink, NoUDP: walled}))
 	}
 	return hosts
 }

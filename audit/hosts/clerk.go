@@ -45,8 +45,11 @@ func newClerk(r *Rig) *clerk {
 	}}
 	c.cancel = func() {}
 	secret := backend.WebhookSecret(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(r.Keys, "backend", "webhook-secret.txt"))))))
-	go http.ListenAndServe(router+":9000", http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	go http.ListenAndServe(router+":9000", http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		e, err := secret.Read(request)
+		if err != nil {
+			w.WriteHeader(http.StatusUnauthorized)
+		}
 		c.out.put("webhook", word(e.Type), word(e.ID), word(e.Data.Call), word(e.Data.Party), word(e.Data.Stay), word(e.Data.ReportID), digest(e.Data.Report), word(err))
 	}))
 	return c

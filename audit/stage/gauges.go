@@ -13,11 +13,12 @@ import (
 
 // watched names the metrics that a leak would raise. The collector's next goal is twice the live heap.
 var watched = map[string]string{
-	"go_goroutines":                 "goroutines",
-	"go_memstats_next_gc_bytes":     "heap goal",
-	"process_resident_memory_bytes": "resident",
-	"process_open_fds":              "files",
-	"harborline_relay_calls":        "seats",
+	"go_goroutines":                       "goroutines",
+	"go_memstats_next_gc_bytes":           "heap goal",
+	"process_resident_memory_bytes":       "resident",
+	"process_open_fds":                    "files",
+	"harborline_coordinator_store_leader": "leader",
+	"harborline_relay_calls":              "seats",
 }
 
 // Metrics returns all of a node's metrics, and none if it does not answer.

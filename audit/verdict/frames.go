@@ -87,6 +87,7 @@ func (v *Verdict) checkCall(call string, paths []string, s *store) error {
 	for _, to := range runs {
 		v.checkFrames(call, to, captures)
 		v.checkOneVerdict(call, to)
+		v.checkWritten(call, to, runs)
 		v.checkConfirmed(call, to, runs)
 		for _, from := range runs {
 			if from.party != to.party && from.overlaps(to) {
@@ -236,6 +237,23 @@ func steadyBy(plays []diary.Line, from, by time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// checkWritten wants every message that a run was given to be one that somebody wrote.
+func (v *Verdict) checkWritten(call string, to *run, runs []*run) {
+	written := map[string]bool{}
+	for _, r := range runs {
+		for _, l := range r.lines {
+			if l.Ev == "write" {
+				written[l.Sum] = true
+			}
+		}
+	}
+	for _, l := range to.lines {
+		if l.Ev == "message" {
+			v.hold("messages", written[l.Sum], "%s/%s was given a message from %s that nobody wrote", call, to.party, l.Who)
+		}
+	}
 }
 
 // checkMessages wants what one run wrote to reach another once, in order and with none left out in between.

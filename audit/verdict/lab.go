@@ -41,6 +41,7 @@ func CheckLab(dir string) (*Verdict, error) {
 			}
 		}
 		v.checkFrames("lab", to, captures)
+		v.checkOneVerdict("lab", to)
 		for _, from := range runs {
 			if from != to {
 				v.checkFlow("lab", from, to, captures[from.party])

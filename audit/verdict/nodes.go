@@ -1,7 +1,9 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"path/filepath"
 
 	"github.com/harborline/harborline/audit/diary"
@@ -43,7 +45,17 @@ const (
 
 // checkLeaks compares each process before and after. Resident memory is only shown: Go returns it lazily.
 func (v *Verdict) checkLeaks() {
-	before := map[string]map[string]float64{}
+	before, leader := map[string]map[string]float64{}, map[string]string{}
+	for _, l := range v.stage {
+		if l.Ev == "gauges" && l.Gauges["leader"] == 1 {
+			leader[l.What] = l.Who
+		}
+	}
+	// The leader has goroutines that the others lack. If the lead has passed, each of the two is held to what the other began with.
+	role := map[string]string{}
+	if a, b := leader["before"], leader["after"]; a != "" && b != "" {
+		role[a], role[b] = b, a
+	}
 	for _, l := range v.stage {
 		if l.Ev == "gauges" && l.What == "before" {
 			before[l.Who] = l.Gauges
@@ -53,7 +65,10 @@ func (v *Verdict) checkLeaks() {
 		}
 		v.Counts["processes checked for leaks"]++
 		v.hold("no leak", len(l.Gauges) > 0 && l.Gauges["seats"] == 0, "%s ends with %v", l.Who, l.Gauges)
-		was, is := before[l.Who], l.Gauges
+		was, is := map[string]float64{}, l.Gauges
+		maps.Copy(was, before[l.Who])
+		was["goroutines"] = before[cmp.Or(role[l.Who], l.Who)]["goroutines"]
+		v.hold("audit", is["goroutines"] > 0, "%s did not say how many goroutines it has", l.Who)
 		for name, spare := range map[string]float64{"goroutines": spareGoroutines, "files": spareFiles, "heap goal": spareHeapGoal} {
 			v.hold("no leak", is[name] <= was[name]+spare, "%s: %s went from %.0f to %.0f", l.Who, name, was[name], is[name])
 		}

@@ -99,7 +99,7 @@ func (s *store) checkReads(v *Verdict, lines []diary.Line) {
 		case l.Ev == "put" && l.Status == 409:
 			v.Counts["conflicts refused"]++
 			v.hold("report", l.Sum != ack.Sum, "%s conflicts with itself", l.Who)
-		case l.Ev == "get" && (l.Status == 0 || l.Status == 503 || l.Status == 429 && l.RetryMs > 0):
+		case l.Ev == "get" && (l.Status == 0 || (l.Status == 503 || l.Status == 429) && l.RetryMs > 0):
 			v.Counts["reads that gave an error"]++
 		case l.Ev == "get" && l.Status == 401 && v.stepped(fmt.Sprint("coordinator-", l.Node), l.Began, l.T):
 			v.Counts["reads refused as expired by a stepped clock"]++

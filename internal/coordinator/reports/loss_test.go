@@ -107,8 +107,13 @@ func TestANodeIsNotReadyWhileItsReportsGetNowhere(t *testing.T) {
 	r := running(t)
 	follower := (r.leader() + 1) % 3
 	r.refused.Store("propose")
-	if _, err := r.node(follower).Submit(t.Context(), submission("gets/nowhere")); err == nil {
-		t.Skip("the leader changed")
+	for _, id := range []string{"gets/nowhere", "gets/nowhere-either", "nor/this"} {
+		if _, err := r.node(follower).Submit(t.Context(), submission(id)); err != nil {
+			break
+		} else if !r.node(follower).Status().Leader || id == "nor/this" {
+			t.Fatal("a follower stored a report that no leader was told of")
+		}
+		follower = (follower + 1) % 3 // it has just been elected
 	}
 	if r.node(follower).Status().Err == nil {
 		t.Error("it is ready, and has just failed to store a report")

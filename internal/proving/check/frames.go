@@ -30,8 +30,14 @@ func (c *checker) orderAndDeadline(s *stream) {
 
 // real checks that what was handed over is what was captured, and could be decoded.
 func (c *checker) real(s *stream) {
-	invented := slices.ContainsFunc(s.plays, func(p handover) bool { return p.capture == nil })
-	if invented && !c.faults.gone(s.sender.ID) {
+	unwritten := math.MaxInt // a sender that died may not have written down its last frames
+	if c.faults.gone(s.sender.ID) {
+		unwritten = 0
+		for _, from := range s.captures {
+			unwritten = max(unwritten, from.Frame)
+		}
+	}
+	if slices.ContainsFunc(s.plays, func(p handover) bool { return p.capture == nil && p.Frame < unwritten }) {
 		c.breaks("real", "%v: frames played that were never captured", s)
 	}
 	inOrder := func(a, b handover) int { return cmp.Or(cmp.Compare(a.micros, b.micros), cmp.Compare(a.Frame, b.Frame)) }
@@ -115,6 +121,7 @@ func (c *checker) ledgers(s *stream) {
 			c.breaks("reconciled", "%v: %d confirmed ledgers, expected 2", s, len(confirmed))
 		}
 	} else if len(confirmed) == 0 {
+		c.verdictsSoFar(s)
 		return
 	}
 	// After a restart, only the last stay can be confirmed. What came before it needs no verdict, and may not have two.
@@ -143,6 +150,22 @@ func (c *checker) ledgers(s *stream) {
 	for _, l := range confirmed {
 		if claim := [3]int{l.Captured, l.Played, l.Lost}; claim != truth {
 			c.breaks("reconciled", "%v: ledger says captured, played, lost = %v; the records say %v", s, claim, truth)
+		}
+	}
+}
+
+// verdictsSoFar is for a stream that was never settled. No frame has two verdicts, and none is passed over. A restart may
+// leave a hole, and so may a receiver that is killed as it writes its last second's verdicts.
+func (c *checker) verdictsSoFar(s *stream) {
+	verdicts := tally(s.plays, s.losses)
+	frames := slices.Sorted(maps.Keys(verdicts))
+	_, restarted := c.faults.restarted(s)
+	for i, n := range frames {
+		if verdicts[n] > 1 {
+			c.breaks("accounted", "%v: frame %d has %d verdicts, expected 1", s, n, verdicts[n])
+		}
+		if i > 0 && n > frames[i-1]+1 && !restarted && n < frames[len(frames)-1]-int(s.rate) {
+			c.breaks("accounted", "%v: frame %d has 0 verdicts, expected 1", s, n-1)
 		}
 	}
 }
