@@ -79,6 +79,15 @@ class Record(dict):
             self[f"parties/c.{who}.{run}"] = [[S, "join"], [S, "cap", 0, 0, 0, -1, 5]]
             self.add(A, S + 60 * MS, "play", who, run, 0, 0, 0, 0, -1, 5, 0, "direct", S, S, 80)
 
+    def tools(self):
+        """Two tools make the call too. It returns the second's video."""
+        for who in "ab":
+            self.add(RIG, 2, "tool", "c." + who)
+            self["tools/c." + who] = [[S, "join"], [4 * S, "stopping"]]
+            for kind, n in [(kind, n) for kind in (0, 1) for n in range(30)]:
+                self["tools/c." + who] += [[S + n * 100 * MS, "cap", kind, n, int(not kind or not n), 5], [S + n * 100 * MS + 50 * MS, "play", kind, n, 5]]
+        return [l for l in self["tools/c.b"] if l[1:3] == ["play", 1]]
+
     def broken(self):
         word = lambda v: json.dumps(v, separators=(",", ":")) if isinstance(v, dict) else str(v)
         files = {name: [" ".join(map(word, l)) for l in sorted(lines, key=lambda l: l[0])] for name, lines in self.items()}
@@ -208,13 +217,20 @@ SPOILERS = [
     ("S8 each hang-up is told", lambda r: r.drop(CLERK, "webhook", 1)),
     ("S8 a leave pairs with a join", lambda r: put(r.line(CLERK, "webhook", 1), 6, "other")),
     ("S8 each stored report is told", lambda r: r.drop(CLERK, "webhook", 4)),
+    ("X5 a tool is given what was sent, in order, once", lambda r: put(r.tools()[5], 4, 6)),
+    ("X5 a tool is given what was sent, in order, once", lambda r: r.add("tools/c.b", *r.tools()[5])),
+    ("X5 a tool is given each reference first", lambda r: put(r.tools()[5], 1, "hidden")),
+    ("X5 a tool is given nothing late", lambda r: put(r.tools()[29], 0, 4321 * MS)),
+    ("X5 a tool's media resumes", lambda r: [put(l, 1, "hidden") for l in r.tools()[10:]]),
+    ("X5 a tool's report is stored once", lambda r: (r.tools(), r.drop(CLERK, "listed", 3))),
     ("the record has something to check", lambda r: [put(r, file, [l for l in r[file] if l[1] not in ("cap", "play")]) for file in (A, B)]),
 ]
 
 
 class TestCheck(unittest.TestCase):
     def test_a_sound_record_breaks_nothing(self):
-        self.assertEqual(Record().broken(), [])
+        (r := Record()).tools()
+        self.assertEqual(r.broken(), [])
 
     def test_each_spoiled_record_is_caught(self):
         for i, (check, spoil) in enumerate(SPOILERS):

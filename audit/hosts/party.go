@@ -27,6 +27,7 @@ type App struct {
 	Kbps                            float64 // the encoder's ceiling
 	ReadEvery                       time.Duration
 	KeysOnly, Voice, ReceiveOnly    bool
+	Phone                           bool // it goes by the phones' facade
 }
 
 // party is one stay of one party. It obeys lines on standard input: "hangup MS", "close", "nap MS" and "send".
@@ -37,9 +38,9 @@ func party(spec string) {
 	go r.watchStalls()
 	r.put("join")
 	bg := context.Background()
-	call := must(harborline.Join(bg, a.URL, a.Token, harborline.Options{
+	call := a.join(harborline.Options{
 		Region: a.Region, Outbox: a.Outbox, KeyFramesOnly: a.KeysOnly, ReceiveOnly: a.ReceiveOnly, IgnoreSystemTime: true,
-	}))
+	})
 	var listeners, sources sync.WaitGroup
 	var nap atomic.Int64
 	var stopped atomic.Bool

@@ -418,6 +418,10 @@ func main() {
 		party(os.Args[2])
 		return
 	}
+	if len(os.Args) == 4 && os.Args[1] == "tool" {
+		tool(os.Args[2], os.Args[3])
+		return
+	}
 	if len(os.Args) == 2 && os.Args[1] == "list" {
 		names := slices.Sorted(maps.Keys(plays))
 		i := slices.Index(names, "rolling") // the longest, so it goes first
