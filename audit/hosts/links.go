@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"syscall"
 )
 
 // inside runs a shell's commands on the host.
@@ -99,6 +100,27 @@ func late(r *Rig) {
 		r.spell("severe", 15, hit, hold(Weather{Kbps: 400, Loss: 12, DelayMs: 25, QueueKB: 60}))
 	}
 	sleep(3)
+	hangUp(all...)
+}
+
+// starved stops a party of each call for half of the time, as a phone does that is short of CPU.
+func starved(r *Rig) {
+	r.Start(4, 50)
+	all, hit := r.pairs(clean, "starved", "starved", "starved-direct")
+	signal := func(s syscall.Signal, seconds float64) {
+		for _, p := range hit {
+			p.cmd.Process.Signal(s)
+		}
+		sleep(seconds)
+	}
+	for _, stop := range []float64{0.03, 0.08, 0.15, 0.25} {
+		sleep(5)
+		for until := now() + 10e6; now() < until; {
+			signal(syscall.SIGSTOP, stop)
+			signal(syscall.SIGCONT, stop)
+		}
+	}
+	sleep(5)
 	hangUp(all...)
 }
 
