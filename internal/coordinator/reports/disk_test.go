@@ -18,20 +18,30 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
+// oneSupply puts the disks of all nodes on one supply of power, and returns what cuts it. They must all stop in one
+// instant: a disk that stopped while its node still spoke to the others would be a disk that has been rolled back.
+func (r *rig) oneSupply() (cut func(vfs.CrashCloneCfg)) {
+	files := vfs.NewCrashableMem()
+	for i := range r.configs {
+		r.configs[i].FS = files
+	}
+	return func(c vfs.CrashCloneCfg) {
+		files = files.CrashClone(c)
+		for i := range r.configs {
+			r.configs[i].FS = files
+			r.stop(i)
+		}
+	}
+}
+
 // powerCut stores reports, cuts the power of all nodes, and returns how many
 // were lost. Of the blocks that were not synced, some percent happen to survive.
 func powerCut(t *testing.T, percent int) int {
 	r := newRig(t, 3)
-	for i := range r.configs {
-		r.configs[i].FS = vfs.NewCrashableMem()
-	}
+	cut := r.oneSupply()
 	r.start(0, 1, 2)
 	r.submit(1, 3000)
-	random := rand.New(rand.NewPCG(1, 1))
-	for i, c := range r.configs {
-		r.configs[i].FS = c.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
-	}
-	r.stop(0, 1, 2)
+	cut(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(1, 1))})
 	r.start(0, 1, 2)
 	return r.missing(2)
 }
@@ -168,16 +178,12 @@ func TestTheSoundNodesCarryOnAfterAPowerCutThatCorruptsOneDisk(t *testing.T) {
 	t.Parallel()
 	for _, folder := range []string{logFolder, archiveFolder} {
 		r := newRig(t, 3)
-		for i := range r.configs {
-			r.configs[i].FS = vfs.NewCrashableMem()
-		}
+		cut := r.oneSupply()
 		r.start(0, 1, 2)
+		r.haveAll(0, 1, 2) // one that has yet to join would be a second bad disk
 		r.submit(1, 500)
 		bad := r.leader()
-		for _, i := range []int{(bad + 1) % 3, (bad + 2) % 3, bad} {
-			r.configs[i].FS = r.configs[i].FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
-		}
-		r.stop(0, 1, 2)
+		cut(vfs.CrashCloneCfg{})
 		files, dir := r.configs[bad].FS, filepath.Join(r.configs[bad].Dir, folder)
 		names, _ := files.List(dir)
 		for _, name := range names {
