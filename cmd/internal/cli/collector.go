@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"strconv"
 	"time"
 )
 
@@ -39,11 +41,14 @@ func (p *pace) percent(allocated, live uint64) int {
 	return max(int(100*garbage/heap), leastPercent)
 }
 
-// PaceCollector keeps to a pace that allows at most so many bytes of garbage. GOGC overrides it.
+// PaceCollector keeps to a pace that allows at most so many bytes of garbage. GOGC can make it quicker, but never
+// slower: pooled buffers count as live, so with a high one each collection raises the next one's goal.
 func PaceCollector(ctx context.Context, garbage uint64) {
-	if os.Getenv("GOGC") != "" {
-		return
+	slowest := math.MaxInt
+	if given, _ := strconv.Atoi(os.Getenv("GOGC")); given > 0 && given < usualPercent {
+		slowest = given
 	}
+	debug.SetGCPercent(min(usualPercent, slowest))
 	p := pace{most: float64(garbage)}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	for set, tick := usualPercent, time.Tick(paceEvery); ctx.Err() == nil; <-tick {
@@ -52,7 +57,7 @@ func PaceCollector(ctx context.Context, garbage uint64) {
 		// Setting it stops the world, so small changes are let go.
 		if 4*want < 3*set || 3*want > 4*set || want == usualPercent && set > want {
 			set = want
-			debug.SetGCPercent(set)
+			debug.SetGCPercent(min(set, slowest))
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"runtime/debug"
 	"testing"
 	"time"
 )
@@ -27,5 +29,19 @@ func TestTheCollectorWaitsInABurstAndGivesTheMemoryBackAfterIt(t *testing.T) {
 	}
 	if got := garbageAfter(4*time.Second, 1e6, live); got != live {
 		t.Errorf("4 s after the burst it keeps %d, want %d again", got, live)
+	}
+}
+
+func TestGOGCCannotSlowTheCollector(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(usualPercent))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for given, percent := range map[string]struct{ before, want int }{"400": {400, usualPercent}, "off": {-1, usualPercent}, "20": {20, 20}} {
+		t.Setenv("GOGC", given)
+		debug.SetGCPercent(percent.before)
+		PaceCollector(ended, 128<<20)
+		if got := debug.SetGCPercent(usualPercent); got != percent.want {
+			t.Errorf("with GOGC=%s it runs at %d, want %d", given, got, percent.want)
+		}
 	}
 }
