@@ -105,7 +105,7 @@ func TestTheDashboardAndAlertsNameOnlyMetricsThatNodesExport(t *testing.T) {
 	}
 	for _, node := range []string{
 		start("relay", "--id", "a", "--listen", "127.0.0.1:0", "--url", cluster.URL()),
-		start("coordinator", "--peers", "127.0.0.1:1", "--listen", "127.0.0.1:0", "--bootstrap", "--data", t.TempDir(), "--distances", "deploy/distances.yaml"),
+		start("coordinator", "--peers", "127.0.0.1:1", "--listen", localtest.SpareAddr(t), "--bootstrap", "--data", t.TempDir(), "--distances", "deploy/distances.yaml"),
 	} {
 		eventually(t, "200 OK", func() string { return fetch(node+"/readyz", "") })
 		wantAll(t, fetch(node+"/healthz", ""), "200 OK")
