@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"net/http"
 	"sync/atomic"
 
@@ -18,7 +19,7 @@ func (s *server) alive(http.ResponseWriter, *http.Request) (any, *refusal) { ret
 
 // ready says that reports can be written and read here too.
 func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
-	if err := s.store.Status().Err; err != nil {
+	if err := cmp.Or(s.store.Status().Err, s.hooksUnready()); err != nil {
 		return nil, unavailable(err)
 	}
 	return "ok", nil
@@ -26,6 +27,7 @@ func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
 
 func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 	store := s.store.Status()
+	store.Err = cmp.Or(store.Err, s.hooksUnready())
 	status := client.Status{ID: s.id, Ready: store.Err == nil, Leader: store.Leader, Relays: len(s.lobby.table())}
 	if store.Err != nil {
 		status.Why = store.Err.Error()

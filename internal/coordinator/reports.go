@@ -175,9 +175,11 @@ func (s *server) getReport(_ http.ResponseWriter, r *http.Request) (any, *refusa
 	return json.RawMessage(body), nil
 }
 
-func (s *server) getCall(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
+func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal) {
+	takeTime(w) // its reports may be in a thousand sealed files
 	call := r.PathValue("call")
 	bodies, err := s.store.Call(r.Context(), call)
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerTimeout))
 	all := make([]report.Report, len(bodies))
 	for i := 0; i < len(bodies) && err == nil; i++ {
 		err = json.Unmarshal(bodies[i], &all[i])
@@ -212,10 +214,13 @@ func (s *server) listReports(_ http.ResponseWriter, r *http.Request) (any, *refu
 }
 
 func (s *server) backup(w http.ResponseWriter, r *http.Request) (any, *refusal) {
+	if err := s.hooksUnready(); err != nil {
+		return nil, unavailable(err)
+	}
 	takeTime(w)
 	out := &startedWriter{Writer: w}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := s.store.Backup(r.Context(), out); err != nil && out.started {
+	if err := s.store.Backup(r.Context(), out, s.waitingWebhooks); err != nil && out.started {
 		panic(http.ErrAbortHandler) // the only way left to say that it is incomplete
 	} else if err != nil {
 		return nil, unavailable(err)

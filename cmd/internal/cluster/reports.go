@@ -112,7 +112,8 @@ func checkReportID(_ *cobra.Command, args []string) error {
 
 func (r *reportReader) get(ctx context.Context, args []string) error {
 	var found any
-	err := r.ask(ctx, func(ctx context.Context, addr string) (err error) {
+	// Sealed reports are read at about 20 parts a second, and a coordinator that dies meanwhile fails its connection's pings.
+	err := r.ask(ctx, func(_ context.Context, addr string) (err error) {
 		if strings.Contains(args[0], "/") {
 			found, err = r.client.Get(ctx, addr, r.token, args[0])
 		} else {

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -19,21 +19,18 @@ import (
 // restoringFile keeps a coordinator from starting on half a backup.
 const restoringFile = "RESTORING"
 
-// A Companion is a file of the data folder that is no part of the store, and must outlast it all the same.
-type Companion struct {
-	Name string
-	Text []byte
-}
+// Companions are small files of the data folder, by name, that are no part of the store and must outlast it all the same.
+type Companions = iter.Seq2[string, []byte]
 
 // Backup writes the records, including all that had been acknowledged when it was called, and the manifests of the sealed files.
-// The companions go first, in pages of no cluster.
-func (s *Store) Backup(ctx context.Context, w io.Writer, companions ...Companion) error {
+// The companions go first, each in a page of no cluster.
+func (s *Store) Backup(ctx context.Context, w io.Writer, companions ...Companions) error {
 	if err := s.current(ctx); err != nil {
 		return err
 	}
-	for _, c := range companions {
-		for piece := range slices.Chunk(c.Text, archive.PageBytes) {
-			if _, err := w.Write(archive.Page{Records: []archive.Record{{ID: c.Name, Body: piece}}}.Encode()); err != nil {
+	for _, files := range companions {
+		for name, text := range files {
+			if _, err := w.Write(archive.Page{Records: []archive.Record{{ID: name, Body: text}}}.Encode()); err != nil {
 				return err
 			}
 		}
@@ -66,14 +63,18 @@ func Restore(dir string, size int, backup io.Reader) (reports int, err error) {
 }
 
 func (d *disk) restore(dir string, size int, backup io.Reader, copied *int) error {
-	for companions := map[string][]byte{}; ; {
+	for {
 		page, err := archive.ReadPage(backup)
 		if err != nil {
 			return fmt.Errorf("the backup is cut short or damaged (%w); empty the data folder before trying again", err)
 		}
 		if page.Cluster == 0 {
-			for _, piece := range page.Records {
-				companions[piece.ID] = append(companions[piece.ID], piece.Body...)
+			for _, file := range page.Records {
+				if !filepath.IsLocal(file.ID) {
+					return fmt.Errorf("the backup names a file outside the data folder: %q", file.ID)
+				} else if err := durable.WriteFile(filepath.Join(dir, file.ID), file.Body); err != nil {
+					return err
+				}
 			}
 			continue
 		}
@@ -81,11 +82,6 @@ func (d *disk) restore(dir string, size int, backup io.Reader, copied *int) erro
 			return err
 		}
 		if *copied += len(page.Records); d.archive.State().Whole() {
-			for name, text := range companions {
-				if err := durable.WriteFile(filepath.Join(dir, filepath.Base(name)), text); err != nil {
-					return err
-				}
-			}
 			return d.found(size)
 		}
 	}

@@ -50,13 +50,18 @@ func (c *calendar) times(retention time.Duration) (now, horizon int64) {
 	return clocks[n/2], clocks[(n-1)/2] - retentions[n/2].Milliseconds()
 }
 
+// NoteUntold says that the webhook of every report before a position has been sent. While this node leads, that is
+// kept in the store, for a coordinator with a new disk to go on from.
+func (s *Store) NoteUntold(first archive.Position) { s.untold.Store(uint64(first)) }
+
 // expire has the leader delete old reports, through the log so that all nodes delete the same ones.
+// The same entry says how far its webhooks have got.
 func (s *Store) expire() {
 	for more := false; more || s.sleep(expireEvery); {
 		if more = false; s.leader() != s.config.ID {
 			continue
 		}
-		outcome, err := s.commit(archive.Command{Expire: true, Lapse: s.Dates().Earliest.UnixMilli()}, nil)
+		outcome, err := s.commit(archive.Command{Expire: true, Lapse: s.Dates().Earliest.UnixMilli(), Untold: archive.Position(s.untold.Load())}, nil)
 		more = err == nil && outcome.MoreExpired
 	}
 }

@@ -46,8 +46,8 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return nil, errors.New("not through the gate yet")
 		case path == "propose":
 			return s.servePropose(message)
-		case path == "raft" && r.URL.RawQuery != "" && r.URL.RawQuery != strconv.Itoa(s.config.ID):
-			// Its address may have been another's, and it must not be counted twice. A node that is not yet upgraded names nobody.
+		case path == "raft" && r.URL.RawQuery != strconv.Itoa(s.config.ID):
+			// Its address may have been another's, and it must not be counted twice.
 			return nil, fmt.Errorf("this is coordinator %d, not %s", s.config.ID, r.URL.RawQuery)
 		case path == "raft":
 			return s.transport.serve(message)

@@ -5,8 +5,9 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 )
@@ -90,7 +91,8 @@ const farFromEnd = archive.GroupRows
 func (s *Store) list(ctx context.Context, after archive.Position) (archive.Page, error) {
 	found, err := s.search(ctx, func() (archive.Found, error) { return s.disk.archive.List(after, archive.PageBytes) }, "")
 	records := slices.DeleteFunc(found.Records, func(r archive.Record) bool { return r.Position <= after })
-	return archive.Page{Summary: archive.Summary{Last: found.Last}, Records: records}, err
+	state := s.disk.archive.State()
+	return archive.Page{Summary: archive.Summary{Cluster: state.Cluster, Last: found.Last, Untold: state.Untold}, Records: records}, err
 }
 
 // current returns once the archive holds all that had been acknowledged anywhere.
@@ -101,21 +103,28 @@ func (s *Store) current(ctx context.Context) error {
 	return s.catchUp(ctx)
 }
 
+// partsAtOnce is half of what a bucket reads at once, which leaves room for other searches.
+const partsAtOnce = 8
+
 // search looks in the archive, and adds from the files that it points to a call's records, or with none all.
 func (s *Store) search(ctx context.Context, look func() (archive.Found, error), call string) (archive.Found, error) {
 	found, err := look()
 	if s.disk.note(err) != nil || len(found.Parts) == 0 {
 		return found, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	records, errs := make([][]archive.Record, len(found.Parts)), make([]error, len(found.Parts))
-	var reading sync.WaitGroup
+	// Each part has its own patience, so that a call of many is only slow to read.
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(partsAtOnce)
+	records := make([][]archive.Record, len(found.Parts))
 	for i, part := range found.Parts {
-		reading.Go(func() { records[i], errs[i] = s.config.Bucket.Read(ctx, part, call) })
+		reading.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			records[i], err = s.config.Bucket.Read(ctx, part, call)
+			return err
+		})
 	}
-	reading.Wait()
-	if err := cmp.Or(errs...); err != nil {
+	if err := reading.Wait(); err != nil {
 		s.unreadable.Add(1)
 		return archive.Found{}, err
 	}

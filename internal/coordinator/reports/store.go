@@ -96,6 +96,8 @@ type Store struct {
 	paging    chan struct{}
 	// batchBytes is how much a batch may hold, for now.
 	batchBytes atomic.Int64
+	// untold is what NoteUntold was last given.
+	untold atomic.Uint64
 	// answers are the last that the peers gave.
 	answers atomic.Pointer[[]answer]
 	// raft is nil until the gate has its floor.

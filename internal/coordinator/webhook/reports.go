@@ -7,7 +7,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/harborline/harborline/backend"
@@ -22,53 +21,74 @@ type Reports func(ctx context.Context, after archive.Position) (archive.Page, er
 const (
 	// followEvery is how often the store is asked for more. Each asking is an entry in its log.
 	followEvery = 500 * time.Millisecond
-	// lookBack is where a coordinator with a new disk starts. The others have told of what is older.
+	// lookBack is where webhooks begin, in a store that has never had a receiver.
 	lookBack   = 1000
 	cursorFile = "last-report"
 )
+
+// A cursor says that every report of a cluster's, up to the last, has been told or is in the spool.
+type cursor struct {
+	cluster uint64
+	last    archive.Position
+}
+
+var nowhere = cursor{last: math.MaxInt64}
 
 // follow reads reports back from the store, rather than telling of them as they are submitted:
 // a coordinator may die between storing a report and answering, and its party may never ask again.
 func (s *Sender) follow(ctx context.Context, reports Reports) {
 	path, began := filepath.Join(s.config.Dir, cursorFile), time.Now()
+	var at cursor
 	text, _ := os.ReadFile(path)
-	after, err := strconv.ParseUint(string(text), 10, 64)
-	if err != nil {
-		after = math.MaxInt64
+	if _, err := fmt.Sscan(string(text), &at.cluster, &at.last); err != nil {
+		at = nowhere
 	}
-	for pause := time.Duration(0); wait.For(ctx, pause); {
-		if pause = followEvery; s.spool.size() > reportsSpooled {
+	for pause, placed := time.Duration(0), false; wait.For(ctx, pause); {
+		// A file is called damaged before it leaves the spool, so that is asked second.
+		untold := earlier(s.spool.firstReport(), at.last+1)
+		if s.damaged.Swap(false) {
+			os.Remove(path)
+			at, placed = nowhere, false
+		} else if placed {
+			s.config.NoteUntold(untold)
+		}
+		if pause = followEvery; placed && s.spool.size() > reportsSpooled {
 			continue
 		}
-		page, err := reports(ctx, archive.Position(after))
+		page, err := reports(ctx, at.last)
 		if err != nil {
 			continue // the store says for itself what is wrong
 		}
-		next := after
-		if last := uint64(page.Last); last < after { // a new disk, or a store restored from a backup
-			page.Records = nil
-			if next, err = placeBefore(ctx, reports, last, began.Add(-time.Minute)); err != nil {
-				continue
+		next := cursor{page.Cluster, max(at.last+1, page.Untold) - 1}
+		if at.cluster != page.Cluster || at.last > page.Last { // a new disk, or a restored store
+			if page.Records, next.last = nil, page.Untold-1; page.Untold == 0 {
+				if next.last, err = placeBefore(ctx, reports, page.Last, began.Add(-time.Minute)); err != nil {
+					continue
+				}
 			}
 		}
-		events := make([]backend.Event, len(page.Records))
-		for i, r := range page.Records {
-			events[i], next = storedEvent(r), uint64(r.Position)
+		var events []event
+		for _, r := range page.Records {
+			if r.Position > next.last {
+				events, next.last = append(events, event{storedEvent(r), r.Position}), r.Position
+			}
 		}
-		if next == after || s.spool.add(events, time.Now().Add(s.config.Delay), 0) != nil {
+		if s.spool.add(events, time.Now().Add(s.config.Delay), 0) != nil {
 			continue
 		}
-		if after = next; !page.Final() {
+		if placed = true; next == at {
+			continue
+		} else if at = next; at.last < page.Last {
 			pause = 0
 		}
-		durable.WriteFile(path, strconv.AppendUint(nil, after, 10)) // or a restart tells of some again
+		durable.WriteFile(path, fmt.Append(nil, at.cluster, at.last)) // or a restart tells of some again
 	}
 }
 
 // placeBefore goes back from the last report, by lookBack at least, to one that was stored before a time.
-func placeBefore(ctx context.Context, reports Reports, last uint64, t time.Time) (uint64, error) {
-	for back := uint64(lookBack); back < last; back *= 2 {
-		page, err := reports(ctx, archive.Position(last-back))
+func placeBefore(ctx context.Context, reports Reports, last archive.Position, t time.Time) (archive.Position, error) {
+	for back := archive.Position(lookBack); back < last; back *= 2 {
+		page, err := reports(ctx, last-back)
 		if err != nil || len(page.Records) == 0 || page.Records[0].Stored < t.UnixMilli() {
 			return last - back, err
 		}

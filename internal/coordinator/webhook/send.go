@@ -46,7 +46,7 @@ func (s *Sender) send(ctx context.Context) {
 			continue
 		}
 		taken, err := s.round(ctx, batches)
-		if taken > 0 || err == nil {
+		if s.failing.Store(err != nil); taken > 0 || err == nil {
 			pause = 0
 		} else {
 			pause = firstRetry // a dead receiver gets one round a second, however much waits
@@ -60,12 +60,13 @@ func (s *Sender) send(ctx context.Context) {
 
 // round tries some batches once, and puts what is left of them at the spool's end.
 func (s *Sender) round(ctx context.Context, batches []*batch) (taken int, _ error) {
-	var events []backend.Event
+	var events []event
 	tries := batches[0].tries
 	for _, b := range batches {
 		some, err := s.spool.read(b)
 		if err != nil {
 			s.Dropped.Add(1)
+			s.damaged.Store(true)
 			s.config.Log.Error("dropping webhooks that cannot be read, which the other coordinators still have", "file", b.name, "err", err)
 		}
 		events, tries = append(events, some...), min(tries, b.tries)
@@ -84,7 +85,7 @@ func (s *Sender) round(ctx context.Context, batches []*batch) (taken int, _ erro
 }
 
 // owed leaves out what has been delivered, by any coordinator, and what is too old.
-func (s *Sender) owed(ctx context.Context, events []backend.Event) []backend.Event {
+func (s *Sender) owed(ctx context.Context, events []event) []event {
 	ids := make([]string, len(events))
 	for i, e := range events {
 		ids[i] = e.ID
@@ -93,26 +94,34 @@ func (s *Sender) owed(ctx context.Context, events []backend.Event) []backend.Eve
 	for _, id := range slices.Concat(s.Known(ids), s.config.Elsewhere(ctx, ids)) {
 		skip[id] = true
 	}
-	return slices.DeleteFunc(events, func(e backend.Event) bool {
+	return slices.DeleteFunc(events, func(e event) bool {
 		if !skip[e.ID] && time.Since(e.Timestamp) > giveUpAfter {
 			s.Dropped.Add(1)
-			return true
+		} else if !skip[e.ID] {
+			return false
 		}
-		return skip[e.ID]
+		s.finish(e)
+		return true
 	})
+}
+
+// finish notes that an event need not be sent, so that it is not copied back from another coordinator.
+func (s *Sender) finish(e event) {
+	s.done.add(e.ID)
+	s.held.remove(e)
 }
 
 // postAll stops early if the receiver seems dead. It returns the events that it
 // did not try and then those that failed, so that a few bad ones cannot hide the rest.
-func (s *Sender) postAll(ctx context.Context, events []backend.Event) (left []backend.Event, last error) {
+func (s *Sender) postAll(ctx context.Context, events []event) (left []event, last error) {
 	var mu sync.Mutex
 	var workers sync.WaitGroup
-	var failed []backend.Event
+	var failed []event
 	var next atomic.Int64
 	for range min(parallel, len(events)) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < int64(len(events)); i = next.Add(1) - 1 {
-				if err := s.post(ctx, events[i]); err != nil {
+				if err := s.post(ctx, events[i].Event); err != nil {
 					s.Failed.Add(1)
 					mu.Lock()
 					defer mu.Unlock()
@@ -120,7 +129,7 @@ func (s *Sender) postAll(ctx context.Context, events []backend.Event) (left []ba
 					return
 				}
 				s.Delivered.Add(1)
-				s.done.add(events[i].ID)
+				s.finish(events[i])
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/sys/durable"
 )
 
@@ -25,10 +27,21 @@ type spool struct {
 	next    uint64
 }
 
+// An event is a webhook that waits. Position is its report's place in the store, if it has one.
+type event struct {
+	backend.Event
+	Position archive.Position `json:"position,omitempty"`
+}
+
+// nameFormat is a file's number, and its first report.
+const nameFormat = "%016x-%d.json"
+
 // A batch is one file.
 type batch struct {
 	name  string
 	bytes int64
+	// first is the earliest of its reports, or 0 if it has none.
+	first archive.Position
 	// due and tries are the sender's alone, and start again with the process.
 	due   time.Time
 	tries int
@@ -43,9 +56,10 @@ func openSpool(dir string, due time.Time) (*spool, error) {
 	}
 	for _, f := range files {
 		var number uint64
-		_, otherFile := fmt.Sscanf(f.Name(), "%x.json", &number)
+		var first archive.Position
+		_, otherFile := fmt.Sscanf(f.Name(), nameFormat, &number, &first)
 		if info, gone := f.Info(); otherFile == nil && gone == nil {
-			s.batches = append(s.batches, &batch{name: f.Name(), bytes: info.Size(), due: due})
+			s.batches = append(s.batches, &batch{name: f.Name(), bytes: info.Size(), first: first, due: due})
 			s.bytes, s.next = s.bytes+info.Size(), max(s.next, number+1)
 		}
 	}
@@ -59,7 +73,7 @@ func (s *spool) size() int64 {
 }
 
 // add returns once the events are on the disk.
-func (s *spool) add(events []backend.Event, due time.Time, tries int) error {
+func (s *spool) add(events []event, due time.Time, tries int) error {
 	if len(events) == 0 {
 		return nil
 	}
@@ -71,8 +85,12 @@ func (s *spool) add(events []backend.Event, due time.Time, tries int) error {
 	if half := len(events) / 2; len(text) > roundBytes && half > 0 {
 		return errors.Join(s.add(events[:half], due, tries), s.add(events[half:], due, tries))
 	}
+	var first archive.Position
+	for _, e := range events {
+		first = earlier(first, e.Position)
+	}
 	s.mu.Lock()
-	b := &batch{fmt.Sprintf("%016x.json", s.next), int64(len(text)), due, tries}
+	b := &batch{fmt.Sprintf(nameFormat, s.next, first), int64(len(text)), first, due, tries}
 	s.next++
 	s.mu.Unlock()
 	if err := durable.WriteFile(filepath.Join(s.dir, b.name), text); err != nil {
@@ -82,6 +100,28 @@ func (s *spool) add(events []backend.Event, due time.Time, tries int) error {
 	defer s.mu.Unlock()
 	s.batches, s.bytes = append(s.batches, b), s.bytes+b.bytes
 	return nil
+}
+
+// firstReport returns the earliest report that waits, or 0.
+func (s *spool) firstReport() (first archive.Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range s.batches {
+		first = earlier(first, b.first)
+	}
+	return first
+}
+
+// earlier takes 0 for no position.
+func earlier(a, b archive.Position) archive.Position { return cmp.Or(min(a, b), a, b) }
+
+// after returns the batches that were begun after the named one, in that order.
+func (s *spool) after(name string) []*batch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	found := slices.DeleteFunc(slices.Clone(s.batches), func(b *batch) bool { return b.name <= name })
+	slices.SortFunc(found, func(a, b *batch) int { return cmp.Compare(a.name, b.name) })
+	return found
 }
 
 // due returns the batches whose time has come, oldest first, until they pass most bytes.
@@ -99,7 +139,7 @@ func (s *spool) due(now time.Time, most int64) (found []*batch) {
 	return found
 }
 
-func (s *spool) read(b *batch) (events []backend.Event, _ error) {
+func (s *spool) read(b *batch) (events []event, _ error) {
 	text, err := os.ReadFile(filepath.Join(s.dir, b.name))
 	if err == nil {
 		err = json.Unmarshal(text, &events)

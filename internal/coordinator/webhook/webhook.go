@@ -3,6 +3,9 @@
 // Every coordinator sees each event, gives it the same id, and keeps it on its own disk until
 // it is delivered. They take turns: each waits a little longer than the one before, and first asks
 // the others what they have delivered. So one copy is usual, and none needs a majority or a leader.
+//
+// A coordinator with a new disk reads reports again from where the store says that their
+// webhooks have got to (reports.go), and copies the joins and leaves that wait at the others (handover.go).
 package webhook
 
 import (
@@ -16,6 +19,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -38,7 +42,11 @@ type Config struct {
 	Delay time.Duration
 	// Elsewhere returns those of the ids that other coordinators have delivered.
 	Elsewhere func(ctx context.Context, ids []string) []string
-	Log       *slog.Logger
+	// Others are those coordinators.
+	Others []Peer
+	// NoteUntold is given the first report whose webhook may still have to be sent.
+	NoteUntold func(archive.Position)
+	Log        *slog.Logger
 }
 
 // A Sender is safe for concurrent use.
@@ -50,9 +58,15 @@ type Sender struct {
 	spool  *spool
 	client *http.Client
 	done   recent
+	// held has the joins and leaves that are in the spool, and keeping is taken to add to them.
+	held    idSet
+	keeping sync.Mutex
+	// copied is set once the spool has what waited at another coordinator, damaged when it has lost events, and failing while the receiver does.
+	copied, damaged, failing atomic.Bool
 
+	saving  sync.Mutex
 	mu      sync.Mutex
-	unsaved []backend.Event
+	unsaved []event
 }
 
 // Open takes up the events that an earlier process left.
@@ -64,7 +78,9 @@ func Open(c Config) (*Sender, error) {
 	if err != nil { // calls can be set up without a disk
 		c.Log.Error("cannot read the webhooks that were waiting", "err", err)
 	}
-	return &Sender{config: c, spool: spool, client: newClient()}, nil
+	s := &Sender{config: c, spool: spool, client: newClient()}
+	s.damaged.Store(err != nil)
+	return s, nil
 }
 
 // NewEvent gives an event the id that every coordinator would.
@@ -78,7 +94,7 @@ func (s *Sender) Tell(e backend.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.unsaved) < mostUnsaved {
-		s.unsaved = append(s.unsaved, e)
+		s.unsaved = append(s.unsaved, event{Event: e})
 	} else {
 		s.Dropped.Add(1)
 	}
@@ -87,7 +103,7 @@ func (s *Sender) Tell(e backend.Event) {
 // Waiting is how many bytes of events are on the disk.
 func (s *Sender) Waiting() int64 { return s.spool.size() }
 
-// Known returns those of the ids that were delivered lately.
+// Known returns those of the ids that were delivered lately, or given up on.
 func (s *Sender) Known(ids []string) []string { return s.done.among(ids) }
 
 // Run sends until ctx ends, and then saves what it was told.
@@ -95,6 +111,7 @@ func (s *Sender) Run(ctx context.Context, reports Reports) {
 	var running sync.WaitGroup
 	running.Go(func() { s.send(ctx) })
 	running.Go(func() { s.follow(ctx, reports) })
+	running.Go(func() { s.copyFromOthers(ctx) })
 	for wait.For(ctx, saveEvery) {
 		s.save()
 	}
@@ -104,18 +121,20 @@ func (s *Sender) Run(ctx context.Context, reports Reports) {
 }
 
 func (s *Sender) save() {
+	s.saving.Lock()
+	defer s.saving.Unlock()
 	if s.spool.size() > mostSpooled {
 		return
 	}
 	s.mu.Lock()
 	events := s.unsaved
 	s.mu.Unlock()
-	if s.spool.add(events, time.Now().Add(s.config.Delay), 0) != nil {
+	if s.keep(events) != nil {
 		return // the store logs a failed disk
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unsaved = append([]backend.Event(nil), s.unsaved[len(events):]...)
+	s.unsaved = append([]event(nil), s.unsaved[len(events):]...)
 }
 
 // recentEvents is two minutes of a whole fleet's events, in about 50 MB.

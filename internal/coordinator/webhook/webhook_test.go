@@ -43,7 +43,7 @@ func newRig(t *testing.T, refuse func(backend.Event) bool) *rig {
 	}))
 	t.Cleanup(receiver.Close)
 	r.config = Config{URL: receiver.URL, Secret: secret, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
-		Elsewhere: func(context.Context, []string) []string { return nil }}
+		Elsewhere: func(context.Context, []string) []string { return nil }, NoteUntold: func(archive.Position) {}}
 	return r
 }
 

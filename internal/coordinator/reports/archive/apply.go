@@ -14,6 +14,8 @@ type Command struct {
 	// Expire asks for reports stored before the horizon to be deleted, and removals that were to be kept until before Lapse.
 	Expire bool
 	Lapse  int64
+	// Untold, if set, says that the webhook of every report before it has been sent.
+	Untold Position
 	// Seal is a verified file of the oldest records. It is ignored if they are no longer the oldest.
 	Seal    *File
 	Reports []Submission
@@ -84,6 +86,7 @@ func (a *Archive) Apply(index uint64, cmd Command) (Outcome, error) {
 		for i := 0; i < len(cmd.Reports) && err == nil; i++ {
 			out.Verdicts[i], err = c.submit(cmd, cmd.Reports[i])
 		}
+		c.Untold = max(c.Untold, min(cmd.Untold, c.Last+1))
 		c.Applied, c.Now, c.Until = index, cmd.Now, cmd.Now
 		return err
 	})
@@ -166,7 +169,7 @@ func (a *Archive) tidy() (more bool, err error) {
 				if r.Position > file.Last {
 					file, failed = fileAt(a.db, r.Position)
 				}
-				c.Indexed, failed = r.Position, errors.Join(failed, c.batch.Set(indexKey(hashOf(CallOf(r.ID)), file.PartAt(r.Position).First), nil, nil))
+				c.Indexed, failed = r.Position, errors.Join(failed, c.batch.Set(indexKey(hashOf(r.ID), file.PartAt(r.Position).First), nil, nil))
 			}
 			c.Dropped, left, failed = r.Position, left-1, errors.Join(failed, c.batch.Delete(idKey(r.ID), nil))
 			return left > 0 && failed == nil

@@ -4,7 +4,7 @@
 //	a POSITION      a report, in the order of the log
 //	i CALL/PARTY    that report's position
 //	f POSITION      the manifest of the file that ends there, in object storage
-//	x HASH POSITION a call has reports in the file's group of rows that starts there
+//	x HASH POSITION a report may be in the file's group of rows that starts there
 //	r NUMBER        a removal, in the order of the log
 //	s               how far the copy has got
 //
@@ -49,6 +49,8 @@ type Summary struct {
 	JumpedTo int64
 	// Removals up to Lapsed are gone, and those from there to Removed are kept.
 	Lapsed, Removed Position
+	// Untold is the first report whose webhook may still have to be sent, or 0 if there has never been a receiver.
+	Untold Position
 }
 
 // StoredBy returns the latest that a report can have been stored, given its date.
@@ -117,6 +119,7 @@ func (a *Archive) Found(cluster, index uint64) error {
 			return ErrIncomplete
 		}
 		c.Cluster, c.Applied, c.Last, c.Removed, c.Now = cluster, index, c.Records, c.Removals, c.Until
+		c.Untold = min(c.Untold, c.Last+1)
 		return nil
 	})
 }

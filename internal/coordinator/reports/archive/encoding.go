@@ -49,7 +49,7 @@ func appendBytes[T string | []byte](b []byte, s T) []byte {
 
 func appendSummary(b []byte, s Summary) []byte {
 	b = appendNumbers(b, s.Cluster, s.Applied, uint64(s.Now), uint64(s.Forgotten), uint64(s.Expired), uint64(s.Sealed), uint64(s.Last))
-	return appendNumbers(b, uint64(s.JumpedAt), uint64(s.JumpedTo), uint64(s.Lapsed), uint64(s.Removed))
+	return appendNumbers(b, uint64(s.JumpedAt), uint64(s.JumpedTo), uint64(s.Lapsed), uint64(s.Removed), uint64(s.Untold))
 }
 
 func appendState(b []byte, s State) []byte {
@@ -97,7 +97,7 @@ func (d *decoder) position() Position { return Position(d.number()) }
 func (d *decoder) summary() Summary {
 	return Summary{
 		d.number(), d.number(), int64(d.number()), int64(d.number()), d.position(), d.position(), d.position(),
-		d.position(), int64(d.number()), d.position(), d.position(),
+		d.position(), int64(d.number()), d.position(), d.position(), d.position(),
 	}
 }
 
@@ -148,7 +148,7 @@ func (c Command) Encode() []byte {
 	if c.Expire {
 		expire = 1
 	}
-	return append(appendJSON(appendNumbers(nil, format, uint64(c.Now), uint64(c.Horizon), expire, uint64(c.Lapse)), c.Seal), Pack(c.Reports)...)
+	return append(appendJSON(appendNumbers(nil, format, uint64(c.Now), uint64(c.Horizon), expire, uint64(c.Lapse), uint64(c.Untold)), c.Seal), Pack(c.Reports)...)
 }
 
 // ParseCommand undoes Encode.
@@ -157,7 +157,7 @@ func ParseCommand(b []byte) (Command, error) {
 	if d.number() != format {
 		return Command{}, ErrCorrupt
 	}
-	c := Command{Now: int64(d.number()), Horizon: int64(d.number()), Expire: d.number() == 1, Lapse: int64(d.number())}
+	c := Command{Now: int64(d.number()), Horizon: int64(d.number()), Expire: d.number() == 1, Lapse: int64(d.number()), Untold: d.position()}
 	d.json(&c.Seal)
 	for d.unpack(); len(d.rest) > 0; {
 		c.Reports = append(c.Reports, Submission{Born: int64(d.number()), Checked: d.position(), ID: string(d.bytes()), Body: d.bytes()})

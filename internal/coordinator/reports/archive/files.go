@@ -13,10 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// A file is read a group of rows at a time: about 200 kB. Its index numbers the groups in one byte.
+// A file is read a group of rows at a time: about 200 kB. A group of large reports ends early, once they come to GroupBytes.
 const (
-	GroupRows = 2048
-	FileRows  = 128 * GroupRows
+	GroupRows  = 2048
+	GroupBytes = 4 << 20
+	FileRows   = 128 * GroupRows
 )
 
 // A File is the manifest of a run of reports in object storage.
@@ -27,6 +28,8 @@ type File struct {
 	// Newest is when the last of them was stored.
 	Newest int64 `json:"newest"`
 	Size   int64 `json:"size"`
+	// Rows has how many each group holds. Any that it leaves out hold GroupRows, or what is left.
+	Rows []int `json:"rows,omitempty"`
 	// Sums are the checksums of its blocks, and IndexSum is that of its index.
 	Sums     []byte `json:"sums"`
 	IndexSum uint32 `json:"index_sum"`
@@ -34,12 +37,24 @@ type File struct {
 
 // A Part is one of a file's groups of rows.
 type Part struct {
-	File  File
-	First Position
+	File        File
+	Group       int
+	First, Last Position
 }
 
 // PartAt returns the part that holds a position.
-func (f File) PartAt(p Position) Part { return Part{f, p - (p-f.First)%GroupRows} }
+func (f File) PartAt(p Position) Part {
+	for group, first := 0, f.First; ; group++ {
+		next := first + GroupRows
+		if group < len(f.Rows) {
+			next = first + Position(f.Rows[group])
+		}
+		if p < next {
+			return Part{f, group, first, min(next-1, f.Last)}
+		}
+		first = next
+	}
+}
 
 func (c *change) addFile(f File) error {
 	c.Files = f.Last
@@ -80,12 +95,16 @@ func (a *Archive) FileAt(p Position) (File, error) {
 	})
 }
 
-// A hash stands for a call in the index of sealed reports. Among 30 days of calls, one new call in 100,000 is looked for in a file in vain.
-type hash [6]byte
+// A hash stands for a report in the index of sealed ones, and its first callBytes for the report's call. Among 30 days of calls,
+// one in 100,000 is looked for in a file in vain. The rest keep a call of many reports from being read whole to find one.
+type hash [callBytes + 2]byte
 
-func hashOf(call string) hash {
-	sum := sha256.Sum256([]byte(call))
-	return hash(sum[:])
+const callBytes = 6
+
+func hashOf(id string) hash {
+	call, report := sha256.Sum256([]byte(CallOf(id))), sha256.Sum256([]byte(id))
+	copy(call[callBytes:], report[:])
+	return hash(call[:])
 }
 
 // CallOf returns the call that a report's id names.
@@ -105,19 +124,22 @@ func partOf(key []byte) Position {
 	return Position(p)
 }
 
-// A FileIndex says which calls are in which part of a file. It is kept beside the file, for a node that never had the records.
-type FileIndex struct{ lines [][len(hash{}) + 1]byte }
+// A FileIndex says which report is in which row of a file. It is kept beside the file, for a node that never had the records.
+type FileIndex struct{ lines [][lineBytes]byte }
+
+// A line is a hash, and a row in three bytes.
+const lineBytes = len(hash{}) + 3
 
 // Add notes that a report is the file's nth, from 0.
 func (x *FileIndex) Add(n int, id string) {
-	h := hashOf(CallOf(id))
-	x.lines = append(x.lines, [7]byte(append(h[:], byte(n/GroupRows))))
+	h := hashOf(id)
+	x.lines = append(x.lines, [lineBytes]byte(append(h[:], byte(n>>16), byte(n>>8), byte(n))))
 }
 
 // Encode returns the index in the order that is quickest to load.
 func (x *FileIndex) Encode() (b []byte) {
-	slices.SortFunc(x.lines, func(a, b [7]byte) int { return bytes.Compare(a[:], b[:]) })
-	for _, line := range slices.Compact(x.lines) {
+	slices.SortFunc(x.lines, func(a, b [lineBytes]byte) int { return bytes.Compare(a[:], b[:]) })
+	for _, line := range x.lines {
 		b = append(b, line[:]...)
 	}
 	return b
@@ -127,8 +149,9 @@ func (x *FileIndex) Encode() (b []byte) {
 func (a *Archive) Index(f File, index []byte) error {
 	batch := a.db.NewBatch()
 	defer batch.Close()
-	for line := range slices.Chunk(index, len(hash{})+1) {
-		if err := batch.Set(indexKey(hash(line), f.First+Position(line[len(hash{})])*GroupRows), nil, nil); err != nil {
+	for line := range slices.Chunk(index, lineBytes) {
+		row := Position(binary.BigEndian.Uint32(line[lineBytes-4:]) & 0xffffff)
+		if err := batch.Set(indexKey(hash(line), f.PartAt(f.First+row).First), nil, nil); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -37,7 +39,8 @@ func (a *Archive) Find(id string) (Found, error) {
 		if err != nil || rec.Position > s.Expired {
 			return Found{Records: []Record{rec}, Last: s.Last}, err
 		}
-		return findParts(r, s, CallOf(id))
+		h := hashOf(id)
+		return partsUnder(r, s, h[:])
 	})
 }
 
@@ -62,21 +65,34 @@ func (a *Archive) FindUnder(prefix string) (Found, error) {
 	})
 }
 
-func findParts(r pebble.Reader, s State, call string) (found Found, err error) {
+func findParts(r pebble.Reader, s State, call string) (Found, error) {
+	h := hashOf(call)
+	return partsUnder(r, s, h[:callBytes])
+}
+
+// partsUnder returns the parts, oldest first, that hold a report whose hash starts in some way.
+func partsUnder(r pebble.Reader, s State, start []byte) (found Found, err error) {
 	if found.Last = s.Last; !s.Searchable() {
 		return found, ErrIncomplete
 	} else if s.Sealed == s.Expired {
 		return found, nil
 	}
-	prefix := indexKey(hashOf(call), 0)[:positionAt]
+	prefix, firsts := append([]byte("x"), start...), map[Position]bool{}
 	err = each(r, prefix, above(prefix), func(key, _ []byte) (bool, error) {
-		if partOf(key) <= s.Expired {
-			return true, nil
+		if partOf(key) > s.Expired {
+			firsts[partOf(key)] = true
 		}
-		f, err := fileAt(r, partOf(key))
-		found.Parts = append(found.Parts, Part{f, partOf(key)})
-		return true, err
+		return true, nil
 	})
+	var f File
+	for _, first := range slices.Sorted(maps.Keys(firsts)) {
+		if first > f.Last && err == nil {
+			f, err = fileAt(r, first)
+		}
+		if err == nil {
+			found.Parts = append(found.Parts, f.PartAt(first))
+		}
+	}
 	return found, err
 }
 

@@ -23,6 +23,8 @@ const (
 	blockBytes = 512 << 10
 	// mostBytes ends a file of unusually large reports early, since it is made in memory.
 	mostBytes = 48 << 20
+	// mostGroups does so too, if they pack well, since the manifest lists its groups.
+	mostGroups = 256
 )
 
 // A Draft is a file being made. The same records always make the same file, with the same name.
@@ -35,6 +37,8 @@ type Draft struct {
 	// content is a digest of the records, to verify the file by.
 	content []byte
 	rows    int
+	// groupBytes is the size of the reports in the last group.
+	groupBytes int
 }
 
 // NewDraft returns an empty one.
@@ -42,20 +46,31 @@ func NewDraft() *Draft {
 	d := new(Draft)
 	// The default level leaves random names as they are, where this one halves them.
 	codec := &zstd.Codec{Level: zstd.SpeedBetterCompression}
-	d.writer = parquet.NewGenericWriter[row](&d.data, schema, parquet.Compression(codec), parquet.MaxRowsPerRowGroup(archive.GroupRows))
+	d.writer = parquet.NewGenericWriter[row](&d.data, schema, parquet.Compression(codec))
 	return d
 }
 
 // Full reports whether the file takes no more.
-func (d *Draft) Full() bool { return d.rows == archive.FileRows || d.data.Len() >= mostBytes }
+func (d *Draft) Full() bool {
+	return d.rows == archive.FileRows || d.data.Len() >= mostBytes || len(d.file.Rows) == mostGroups
+}
 
 // Add appends the next record.
 func (d *Draft) Add(r archive.Record) error {
 	if d.rows == 0 {
-		d.file.First, d.oldest = r.Position, r.Stored
+		d.file.First, d.file.Rows, d.oldest = r.Position, []int{0}, r.Stored
 	} else if r.Position != d.file.Last+1 {
 		return fmt.Errorf("report %d does not follow %d", r.Position, d.file.Last)
 	}
+	// A group is read whole, so no report may make its neighbours' large.
+	if d.file.Rows[len(d.file.Rows)-1] == archive.GroupRows || d.groupBytes >= archive.GroupBytes {
+		if err := d.writer.Flush(); err != nil {
+			return err
+		}
+		d.file.Rows, d.groupBytes = append(d.file.Rows, 0), 0
+	}
+	d.file.Rows[len(d.file.Rows)-1]++
+	d.groupBytes += len(r.Body)
 	d.index.Add(d.rows, r.ID)
 	d.rows, d.file.Last, d.file.Newest, d.content = d.rows+1, r.Position, max(d.file.Newest, r.Stored), digest(d.content, r)
 	_, err := d.writer.Write([]row{rowOf(r)})
@@ -98,7 +113,7 @@ func (b *Bucket) verify(ctx context.Context, f archive.File, want []byte) error 
 	}
 	file, err := open(blocks)
 	var content []byte
-	for first := f.First; first <= f.Last && err == nil; first += archive.GroupRows {
+	for first := f.First; first <= f.Last && err == nil; first = f.PartAt(first).Last + 1 {
 		var records []archive.Record
 		records, err = readPart(file, f.PartAt(first), "")
 		for _, r := range records {
@@ -131,7 +146,7 @@ func (b *Bucket) Reindex(ctx context.Context, f archive.File) ([]byte, error) {
 	}
 	file, err := open(blocks)
 	var index archive.FileIndex
-	for first := f.First; first <= f.Last && err == nil; first += archive.GroupRows {
+	for first := f.First; first <= f.Last && err == nil; first = f.PartAt(first).Last + 1 {
 		var records []archive.Record
 		records, err = readPart(file, f.PartAt(first), "")
 		for _, r := range records {
@@ -176,7 +191,7 @@ func (b *Bucket) Read(ctx context.Context, p archive.Part, call string) ([]archi
 		return nil, err
 	}
 	// A part of large reports is many blocks, and would take a round trip for each.
-	if n, groups := int(p.First-p.File.First)/archive.GroupRows, file.Metadata().RowGroups; n < len(groups) && groups[n].TotalCompressedSize > blockBytes {
+	if n, groups := p.Group, file.Metadata().RowGroups; n < len(groups) && groups[n].TotalCompressedSize > blockBytes {
 		end := (groups[n].FileOffset + groups[n].TotalCompressedSize + blockBytes - 1) / blockBytes * blockBytes
 		if err := blocks.fetch(groups[n].FileOffset/blockBytes, min(end, p.File.Size)); err != nil {
 			return nil, err
@@ -199,12 +214,12 @@ func open(b *blocks) (*parquet.File, error) {
 }
 
 func readPart(file *parquet.File, p archive.Part, call string) (found []archive.Record, err error) {
-	group, groups := int(p.First-p.File.First)/archive.GroupRows, file.RowGroups()
+	group, groups := p.Group, file.RowGroups()
 	if group >= len(groups) {
 		return nil, fmt.Errorf("%s has no report %d", p.File.Name, p.First)
 	}
 	// Whole rows cost twenty times as much as their calls alone.
-	count := int(min(archive.GroupRows, p.File.Last-p.First+1))
+	count := int(p.Last - p.First + 1)
 	from, to := 0, count
 	if call != "" {
 		calls, err := readRows[onlyCall](groups[group], 0, count)

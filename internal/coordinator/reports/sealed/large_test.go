@@ -1,0 +1,53 @@
+package sealed
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/s3test"
+)
+
+// Every string in these is short and sound, so no limit on strings would keep them out.
+func TestLargeReportsDoNotMakeTheirNeighboursCostlyToRead(t *testing.T) {
+	need.Time(t)
+	records := someRecords(300)
+	for n := 1; n < len(records); n++ {
+		r := report.Report{Call: "large", Party: rand.Text(), Started: time.Unix(1e9, 0).UTC(), Ledgers: []report.Ledger{}}
+		for range 350 {
+			r.Moves = append(r.Moves, report.Move{To: rand.Text(), Path: rand.Text(), Network: rand.Text(), Why: rand.Text()})
+		}
+		records[n].ID = r.ID()
+		records[n].Body, _ = json.Marshal(r)
+	}
+	storage := s3test.Start(t, nil)
+	b, f, err := put(t, storage, records)
+	must(t, err)
+	var fetched atomic.Int64
+	storage.Harm(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		seen := httptest.NewRecorder()
+		next.ServeHTTP(seen, r)
+		fetched.Add(int64(seen.Body.Len()))
+		next.ServeHTTP(w, r)
+	})
+	got, err := b.Read(t.Context(), f.PartAt(f.First), "c")
+	if err != nil || !reflect.DeepEqual(got, records[:1]) || fetched.Load() > 4<<20 {
+		t.Errorf("got %d reports and %v, by fetching %d bytes of %d", len(got), err, fetched.Load(), f.Size)
+	}
+	last, err := b.Read(t.Context(), f.PartAt(f.Last), "")
+	if err != nil || !reflect.DeepEqual(last, records[len(records)-len(last):]) {
+		t.Errorf("the last part has %d other reports, %v", len(last), err)
+	}
+	index, err := b.Index(t.Context(), f)
+	must(t, err)
+	if again, err := b.Reindex(t.Context(), f); err != nil || !reflect.DeepEqual(again, index) {
+		t.Errorf("the file gives another index, %v", err)
+	}
+}

@@ -1,0 +1,65 @@
+package webhook
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+func TestANewDiskTakesUpTheJoinsThatWaitAtAnotherCoordinator(t *testing.T) {
+	need.TimeOrCI(t)
+	const joins = 10_000 // several files, which the first goes on moving
+	r := newRig(t, func(backend.Event) bool { return true })
+	first, stop := r.start()
+	tell(first, "p", joins)
+	r.config.Dir, r.config.Others = t.TempDir(), []Peer{func(_ context.Context, w Want) (Handover, error) { return first.HandOver(w), nil }}
+	second, _ := r.start()
+	r.until("the copy", second.Ready)
+	tell(first, "only the first heard ", 1)
+	r.until("the later one", func() bool {
+		second.held.mu.Lock()
+		defer second.held.mu.Unlock()
+		return len(second.held.hashes) > joins
+	})
+	stop()
+	r.locked(func() { r.refuse = nil })
+	r.until("every join", func() bool { return len(r.got) == joins+1 && second.Waiting() == 0 })
+	if n := second.Delivered.Load(); n != joins+1 {
+		t.Errorf("it sent %d", n)
+	}
+}
+
+func TestOnlyReportsThatWereDeliveredCountAsTold(t *testing.T) {
+	need.TimeOrCI(t)
+	const refused = 130
+	r := newRig(t, func(e backend.Event) bool { return e.Data.Party == fmt.Sprint("reporter-", refused) })
+	var untold atomic.Uint64
+	r.reports, r.config.NoteUntold = 250, func(first archive.Position) {
+		if untold.Store(uint64(first)); first > refused {
+			r.locked(func() {
+				if r.got[fmt.Sprint("reporter-", refused)] == 0 {
+					t.Errorf("it vouches for all before %d", first)
+				}
+			})
+		}
+	}
+	_, stop := r.start()
+	r.until("all before the refused one", func() bool { return untold.Load() == refused })
+	stop()
+
+	// Its file is damaged, so it must be read from the store again.
+	files, _ := filepath.Glob(filepath.Join(r.config.Dir, "*.json"))
+	for _, name := range files {
+		os.WriteFile(name, []byte("[{"), 0o600)
+	}
+	r.locked(func() { r.refuse = nil })
+	r.start()
+	r.until("all of them", func() bool { return untold.Load() == 251 })
+}
