@@ -58,7 +58,7 @@ func tool(out, token string) {
 		go film(r, kind, track, must(sender.AddTransceiverFromTrack(track, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly})).Sender())
 		must(watcher.AddTransceiverFromKind(track.Kind(), webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly}))
 	}
-	watcher.OnTrack(func(track *webrtc.TrackRemote, _ *webrtc.RTPReceiver) { watch(r, track) })
+	watcher.OnTrack(func(track *webrtc.TrackRemote, _ *webrtc.RTPReceiver) { watch(r, track, watcher) })
 	connect(sender, "/whip")
 	connect(watcher, "/whep")
 	bufio.NewScanner(os.Stdin).Scan()
@@ -92,18 +92,29 @@ func film(r record, kind int, track *webrtc.TrackLocalStaticSample, sender *webr
 	}
 }
 
-func watch(r record, track *webrtc.TrackRemote) {
+// watch notes each whole frame. When its own socket has overflowed, it asks for a key frame and waits for that, as any tool would.
+func watch(r record, track *webrtc.TrackRemote, pc *webrtc.PeerConnection) {
 	var frame []byte
+	var next uint16
+	began, broken := false, false
 	kind := bit(track.Kind() == webrtc.RTPCodecTypeVideo)
 	for packet, _, err := track.ReadRTP(); err == nil; packet, _, err = track.ReadRTP() {
+		if ahead := int16(packet.SequenceNumber - next); began && ahead < 0 {
+			continue // sent again, and no longer wanted
+		} else if began && ahead > 0 && kind == 1 {
+			frame, broken = nil, true
+			pc.WriteRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{MediaSSRC: packet.SSRC}})
+		}
+		began, next = true, packet.SequenceNumber+1
 		if vp8 := new(codecs.VP8Packet); kind == 0 {
 			frame = packet.Payload
-		} else if piece, err := vp8.Unmarshal(packet.Payload); err != nil {
+		} else if piece, err := vp8.Unmarshal(packet.Payload); err != nil || vp8.S == 0 && frame == nil {
 			continue
 		} else if frame = append(frame[:len(frame)*int(1-vp8.S)], piece...); !packet.Marker {
 			continue
 		}
-		if len(frame) >= mark+4 {
+		if len(frame) >= mark+4 && (!broken || frame[0]&1 == 0) {
+			broken = false
 			r.put("play", kind, binary.BigEndian.Uint32(frame[mark:]), crc32.ChecksumIEEE(frame))
 		}
 	}
