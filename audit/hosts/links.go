@@ -103,6 +103,17 @@ func late(r *Rig) {
 	hangUp(all...)
 }
 
+// narrow has the busiest relay's network drop all its large packets, so that it still answers and passes sound.
+func narrow(r *Rig) {
+	r.Start(4, 50)
+	all := r.dialAll(of("clean", "clean"), of("clean", "clean"), of("lossy", "lossy"), of("tcp", "clean"), of("clean", "clean", "clean"))
+	for range 3 {
+		r.HitFor(10, "narrow", r.Busiest())
+		sleep(6)
+	}
+	hangUp(all...)
+}
+
 // starved stops a party of each call for half of the time, as a phone does that is short of CPU.
 func starved(r *Rig) {
 	r.Start(4, 50)

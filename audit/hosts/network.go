@@ -22,11 +22,13 @@ const firewall = `table ip outside {
 	set direct { type ipv4_addr; }
 	set mute { type ipv4_addr; }
 	set deaf { type ipv4_addr; }
+	set narrow { type ipv4_addr; }
 	set apart { type ipv4_addr . ipv4_addr; }
 	chain in {
 		type filter hook prerouting priority 0;
 		ip saddr 10.2.0.0/16 ip daddr 10.2.0.0/16 ip saddr != @direct drop
 		ip saddr @mute drop
+		ip saddr @narrow ip length > 400 drop
 		ip saddr . ip daddr @apart drop
 	}
 	chain out {

@@ -16,7 +16,7 @@ var plays = map[string]func(*Rig){
 	"hangups": hangups, "redials": redials, "store": store, "rolling": rolling, "chaos": chaos,
 	"partial": partial, "fleet": fleet, "doors": doors, "split": split, "leavers": leavers, "tcploss": tcploss, "severetcp": severetcp, "latecomers": latecomers,
 	"five": five, "resize": resize, "restore": restore, "disks": disks, "sealing": sealing, "evictions": evictions,
-	"dates": dates, "nodedates": nodedates, "shaper": shaper, "late": late, "handover": handover, "starved": starved, "phones": phones, "gateways": gateways,
+	"dates": dates, "nodedates": nodedates, "shaper": shaper, "late": late, "handover": handover, "starved": starved, "narrow": narrow, "keys": keys, "phones": phones, "gateways": gateways,
 }
 
 // The links. Each has room for a picture.

@@ -157,11 +157,11 @@ func (n *Node) start() {
 }
 
 // Hit does a fault to some nodes, and returns what undoes it.
-// The faults are kill, term, pause, cut, mute (it hears, but is not heard), deaf, and for coordinators wipe, old, full and island (cut from its peers only).
+// The faults are kill, term, pause, cut, mute (it hears, but is not heard), deaf, narrow (only its small packets pass), and for coordinators wipe, old, full and island (cut from its peers only).
 func (r *Rig) Hit(fault string, nodes ...*Node) (undo func()) {
 	rules := func(verb string, n *Node) {
 		var all []string
-		for _, set := range map[string][]string{"cut": {"mute", "deaf"}, "mute": {"mute"}, "deaf": {"deaf"}}[fault] {
+		for _, set := range map[string][]string{"cut": {"mute", "deaf"}, "mute": {"mute"}, "deaf": {"deaf"}, "narrow": {"narrow"}}[fault] {
 			all = append(all, fmt.Sprintf("%s element ip outside %s { %s }", verb, set, n.Addr))
 		}
 		for _, c := range r.Coordinators {
@@ -420,6 +420,10 @@ func main() {
 	}
 	if len(os.Args) == 4 && os.Args[1] == "tool" {
 		tool(os.Args[2], os.Args[3])
+		return
+	}
+	if len(os.Args) == 3 && os.Args[1] == "flood" {
+		flood(os.Args[2])
 		return
 	}
 	if len(os.Args) == 2 && os.Args[1] == "list" {

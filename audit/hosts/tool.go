@@ -120,7 +120,27 @@ func watch(r record, track *webrtc.TrackRemote, pc *webrtc.PeerConnection) {
 	}
 }
 
-// gateways has pairs of tools call through a gateway each, while relays fail, and gateways and tools sleep.
+// flood offers the gateway forgeries of a token for 8 s, 64 at a time, as fast as it answers.
+func flood(token string) {
+	pc := must(webrtc.NewPeerConnection(webrtc.Configuration{}))
+	must(pc.AddTransceiverFromKind(webrtc.RTPCodecTypeVideo, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly}))
+	offer := must(pc.CreateOffer(nil)).SDP
+	for i := range 64 {
+		go func() {
+			for n := 0; ; n++ {
+				request := must(http.NewRequest("POST", gatewayURL+"/whip", strings.NewReader(offer)))
+				request.Header = http.Header{"Authorization": {fmt.Sprintf("Bearer %s%02d%05dA", token[:len(token)-8], i, n%1e5)}, "Content-Type": {"application/sdp"}}
+				if answer, err := http.DefaultClient.Do(request); err == nil {
+					io.Copy(io.Discard, answer.Body)
+					answer.Body.Close()
+				}
+			}
+		}()
+	}
+	sleep(8)
+}
+
+// gateways has pairs of tools call through a gateway each, while relays fail, gateways and tools sleep, and one gateway is flooded.
 func gateways(r *Rig) {
 	r.Start(4, 50)
 	r.Work(10)
@@ -147,6 +167,7 @@ func gateways(r *Rig) {
 			sleep(6)
 		}
 	}
+	run(gates[0].enter[0], append(gates[0].enter[1:], os.Args[0], "flood", must(r.signer.JoinToken("tools0", "p0", time.Hour)))...)
 	for _, t := range tools {
 		fmt.Fprintln(t.in, "hangup")
 	}
