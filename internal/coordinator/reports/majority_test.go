@@ -2,49 +2,112 @@ package reports
 
 import (
 	"context"
+	"io"
+	"net"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/hashicorp/raft"
 
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// acknowledgesSoon allows as long as the audit does.
-func (r *rig) acknowledgesSoon(i int) {
-	r.t.Helper()
-	ctx, cancel := context.WithTimeout(r.t.Context(), 10*time.Second)
-	defer cancel()
-	report := submission("sound/majority")
-	if err := retry(ctx, func(ctx context.Context) error { _, err := r.node(i).Submit(ctx, report); return err }); err != nil {
-		r.t.Errorf("a majority is up, with sound disks, and node %d says: %v", i, r.node(i).Status().Err)
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(b []byte) (int, error) { return f(b) }
+
+// silencer stands before a node that is not running yet. Once the result is set, the node's machine answers nothing, not even with a reset.
+func (r *rig) silencer(i int) *atomic.Bool {
+	silent, addr := new(atomic.Bool), r.configs[0].Peers[i]
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	r.must(err)
+	r.t.Cleanup(func() { l.Close() })
+	r.configs[0].Peers[i] = l.Addr().String() // shared by all
+	pass := func(to, from net.Conn) {
+		defer to.Close()
+		io.Copy(writerFunc(func(b []byte) (int, error) {
+			if silent.Load() {
+				return len(b), nil
+			}
+			return to.Write(b)
+		}), from)
 	}
+	go func() {
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			if far, err := net.Dial("tcp", addr); err == nil {
+				go pass(far, near)
+				go pass(near, far)
+			}
+		}
+	}()
+	return silent
 }
 
-func TestAMajorityAcknowledgesWhenOneNodeReturnsAsAnotherGoes(t *testing.T) {
-	need.Time(t)
+// The network between the nodes fails for over deadAfter, and node 2 does not come back with it.
+func TestTwoLivingNodesCarryOnAfterAnOutageThatTheThirdDidNotSurvive(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
-	need.Fix(t, "U2")
 	r := newRig(t, 3)
+	silent := r.silencer(2)
 	r.start(0, 1, 2)
 	r.submit(0, 10)
 	r.haveAll(0, 1, 2)
+
+	silent.Store(true)
+	first, second := r.stores[0].Swap(nil), r.stores[1].Swap(nil) // they run, and cannot be reached
 	r.stop(2)
-	r.member(2, false)
-	r.stop(1)
-	r.start(2)
-	r.acknowledgesSoon(0)
+	time.Sleep(deadAfter + watchEvery)
+	// It mends just after node 0 has asked after node 1 in vain, and node 0 wins the election.
+	for last := first.answers.Load(); first.answers.Load() == last; {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(watchEvery + 100*time.Millisecond)
+	second.aside.Store(new(time.Now()))
+	r.stores[0].Store(first)
+	r.stores[1].Store(second)
+
+	time.Sleep(asideFor)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*deadAfter)
+	defer cancel()
+	if err := retry(ctx, func(ctx context.Context) error {
+		_, err := first.Submit(ctx, submission("after/all"))
+		return err
+	}); err != nil {
+		t.Errorf("%v; the members are %v", err, first.raft.Load().GetConfiguration().Configuration().Servers)
+	}
 }
 
-func TestOneOfFiveRestartsBesideTwoThatAreLongDead(t *testing.T) {
-	need.Time(t)
-	t.Parallel()
-	need.Fix(t, "U2")
-	r := newRig(t, 5)
-	r.start(0, 1, 2, 3, 4)
-	r.submit(0, 10)
-	r.stop(3, 4)
-	time.Sleep(25 * time.Second) // twice as long as it takes to take one out
-	r.submit(0, 10)
-	r.stop(2)
+// The leader offers the same snapshot until it is taken, and a link may deliver an offer late.
+func TestASnapshotThatArrivesTwiceDoesNotUndoWhoIsAMember(t *testing.T) {
+	need.TimeOrCI(t)
+	r := running(t)
+	r.wipe(2)
+	r.member(2, false)
+	leader := r.node(r.leader())
+	r.eventually(func(context.Context) error { return leader.raft.Load().Snapshot().Error() })
 	r.start(2)
-	r.acknowledgesSoon(0)
+	members := func() int {
+		if back := r.node(2).raft.Load(); back != nil {
+			return len(back.GetConfiguration().Configuration().Servers)
+		}
+		return 0
+	}
+	r.eventually(func(context.Context) error {
+		if members() < 3 || r.node(2).shut() != nil {
+			return errBehind
+		}
+		return nil
+	})
+	mark, _, _ := r.node(2).disk.log.Open("")
+	id := []byte(strconv.Itoa(leader.config.ID))
+	leader.transport.call("2", snapshotKind, &raft.InstallSnapshotRequest{
+		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: id, Addr: id}, SnapshotVersion: mark.Version,
+		Term: leader.Status().Term, LastLogIndex: mark.Index, LastLogTerm: mark.Term,
+		Configuration: raft.EncodeConfiguration(mark.Configuration), ConfigurationIndex: mark.ConfigurationIndex,
+	}, new(raft.InstallSnapshotResponse))
+	if time.Sleep(3 * snapshotEvery); members() < 3 {
+		t.Errorf("node 2 takes itself to be out, and its disk says %v", r.node(2).disk.log.Standing().Members)
+	}
 }
