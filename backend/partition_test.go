@@ -164,7 +164,6 @@ func TestTwoWhoDialAfterAnUpgradePutNobodyOut(t *testing.T) {
 func TestACallDoesNotReconcileWithoutTheStaysThatCrashed(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
-	need.FixOrLuck(t, "A5")
 	a := startQuietApp(t)
 	outboxes := map[string]string{"tech": t.TempDir(), "clinic": t.TempDir()}
 	talk := func() (calls []*harborline.Call) {

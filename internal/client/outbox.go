@@ -43,6 +43,10 @@ type Letter struct {
 // Put returns once the report is safe on this device's disk. If that fails,
 // the letter can still be given to Send.
 func (o Outbox) Put(addrs []string, token string, r report.Report) (Letter, error) {
+	marked := o.marked(token)
+	for _, stay := range marked {
+		r.Name(stay)
+	}
 	l := Letter{Coordinators: addrs, Token: token, Report: WithToken(r, token).Fitted()}
 	b, err := json.Marshal(l)
 	if err != nil {
@@ -50,7 +54,13 @@ func (o Outbox) Put(addrs []string, token string, r report.Report) (Letter, erro
 	}
 	sum := sha256.Sum256(b)
 	l.path = filepath.Join(o.Dir, fmt.Sprintf("%x%s", sum[:12], pendingSuffix))
-	return l, durable.WriteFile(l.path, b)
+	if err := durable.WriteFile(l.path, b); err != nil {
+		return l, err
+	}
+	for _, stay := range marked {
+		os.Remove(o.markPath(token, stay)) // or the next report names it too
+	}
+	return l, nil
 }
 
 // WithToken completes a report for the token that is to file it.

@@ -48,6 +48,8 @@ type Config struct {
 	// IgnoreSystemTime leaves the clock unvouched, whatever the operating system says of it.
 	IgnoreSystemTime bool
 	Rig              Rig
+	// Met, if set, is told the stay's id when it first meets somebody. It may take its time.
+	Met func(stay string)
 }
 
 // A Driver is a running party. It is safe for concurrent use.
@@ -67,7 +69,7 @@ type Driver struct {
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
 
-	welcomed, admitted, settled, done latch
+	welcomed, admitted, met, settled, done latch
 
 	mu       sync.Mutex
 	endpoint *endpoint.Endpoint
@@ -86,7 +88,7 @@ func Start(c Config) *Driver {
 		clock:    steady.New(c.Rig.Skew),
 		alarm:    steady.NewAlarm(),
 		readable: make(chan struct{}, 1),
-		welcomed: make(latch), admitted: make(latch), settled: make(latch), done: make(latch),
+		welcomed: make(latch), admitted: make(latch), met: make(latch), settled: make(latch), done: make(latch),
 		metered: map[string]bool{},
 		meeting: newMeeting(len(c.Coordinators)),
 	}
@@ -99,14 +101,26 @@ func Start(c Config) *Driver {
 	var seed [32]byte
 	crand.Read(seed[:])
 	c.Endpoint.Rand = rand.New(rand.NewChaCha8(seed))
-	c.Endpoint.Events = func(_ time.Duration, e event.Event) { d.Events.Add(e) }
 	c.Endpoint.Unheard = d.Events.Unheard
+	c.Endpoint.Events = func(_ time.Duration, e event.Event) {
+		if _, ok := e.(event.Peer); ok {
+			d.met.open()
+		}
+		d.Events.Add(e)
+	}
 	c.Endpoint.Reactive = c.Rig.Reactive
 	d.endpoint = endpoint.New(d.clock.Now(), c.Endpoint)
 
 	context.AfterFunc(d.ctx, d.alarm.Close)
 	d.running.Go(d.keepTime)
 	d.running.Go(d.keepNetworks)
+	if stay := d.endpoint.Stay(); c.Met != nil {
+		d.running.Go(func() {
+			if d.await(d.ctx, d.met); d.met.isOpen() {
+				c.Met(stay)
+			}
+		})
+	}
 	if !c.IgnoreSystemTime {
 		d.running.Go(d.followSystem)
 	}

@@ -53,3 +53,41 @@ func TestTwoDraftsDoNotReconcile(t *testing.T) {
 		t.Errorf("they talked for 3 s, and the call reconciles with %d accounts", len(c.Accounts))
 	}
 }
+
+// Both come back on other devices, so only the coordinators' notes tell of the first half.
+func TestACallDoesNotReconcileWithoutTwoWhoCrashedAndWereReplaced(t *testing.T) {
+	w := newWorld(t, 1)
+	for _, d := range w.gather("a", "b") {
+		d.off = true
+	}
+	a, b := w.dial("a", "a's other"), w.dial("b", "b's other")
+	w.run(10 * time.Second)
+	a.Hangup(w.now())
+	b.Hangup(w.now())
+	if c := report.Reconcile("c", w.filed(25*time.Second, a, b)); c.Reconciled || len(c.Accounts) != 4 {
+		t.Errorf("reconciled is %v, by %+v", c.Reconciled, c.Accounts)
+	}
+}
+
+func TestOnlyFramesCapturedBeforeAReceiverLeftUnheardAreLost(t *testing.T) {
+	w := newWorld(t, 1)
+	early := w.dial("a", "a's") // so that their clocks differ
+	w.run(7 * time.Second)
+	late := w.dial("b", "b's")
+	w.run(3 * time.Second)
+	w.loss, early.cut, late.cut = 1, [3]bool{true, true, true}, [3]bool{true, true, true}
+	w.run(2 * time.Second)
+	early.GiveUp(w.now())
+	w.run(5 * time.Second)
+	late.GiveUp(w.now())
+	c, second := report.Reconcile("c", w.filed(time.Second, early, late)), int(time.Second/tick)
+	for _, a := range c.Accounts {
+		missed := a.Lost
+		if a.To == "a" {
+			missed += a.Unheard - 5*second
+		}
+		if !c.Reconciled || a.Lost > 3*second || missed < 2*second-5 || missed > 3*second {
+			t.Errorf("b missed 2 s of frames, and a missed 2 s and had left for 5: %+v", a)
+		}
+	}
+}

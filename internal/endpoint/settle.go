@@ -184,6 +184,11 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 	}
 	for i := range added {
 		added[i].Meeting = uint32((e.run ^ p.run.id) >> 32)
+		if l := &added[i]; !l.Confirmed && l.From == e.c.Party {
+			l.UntilMs = a.ClosedAt.Milliseconds()
+		} else if !l.Confirmed {
+			l.UntilMs = (a.ClosedAt + p.run.lead.Least(a.ClosedAt)).Milliseconds()
+		}
 	}
 	if r.Ledgers = append(r.Ledgers, added...); !p.receiveOnly {
 		r.Streams = append(r.Streams, p.receiver.Summary())
@@ -193,10 +198,13 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 	return added
 }
 
+// Stay returns the id of this stay. It never changes.
+func (e *Endpoint) Stay() string { return report.StayName(e.place.stay) }
+
 // sumUp fills in the rest of a report, for a call that lasted so long.
 func (e *Endpoint) sumUp(r *report.Report, lasted time.Duration) {
 	r.Call, r.Party, r.Region, r.Started = e.c.Call, e.c.Party, e.c.Region, time.Unix(0, int64(e.dialled)).UTC()
-	r.Stay = report.StayName(e.place.stay)
+	r.Stay = e.Stay()
 	r.Seconds, r.Moves, r.SymmetryAssumed = int(lasted.Round(time.Second).Seconds()), e.sender.Moves(), e.ending.assumed
 }
 
@@ -206,7 +214,10 @@ func (e *Endpoint) Draft(now time.Duration) report.Report {
 	r := e.ending.report
 	r.Ledgers, r.Streams = slices.Clone(r.Ledgers), slices.Clone(r.Streams)
 	for _, p := range slices.Concat(e.former, e.peers[:]) {
-		if p != nil && p.receiver != nil && !p.closed && !p.receiveOnly {
+		if p == nil || p.receiver == nil || p.closed {
+			continue
+		}
+		if r.Unfinished = true; !p.receiveOnly {
 			r.Streams = append(r.Streams, p.receiver.Summary())
 		}
 	}

@@ -196,7 +196,7 @@ func (r *Receiver) Read(now time.Duration) (frame.Played, bool) {
 func (r *Receiver) Retract(now time.Duration, kind event.Kind, number uint32, bytes int, why string) {
 	r.now = now
 	if r.streams[kind].Retract(number, why); kind == event.Video {
-		r.seconds.frames, r.seconds.bytes, r.seconds.allBytes = r.seconds.frames-1, r.seconds.bytes-bytes, r.seconds.allBytes-bytes
+		r.seconds.frames, r.seconds.bytes, r.seconds.allBytes = r.seconds.frames-1, r.seconds.bytes-bytes, r.seconds.allBytes-int64(bytes)
 	}
 }
 

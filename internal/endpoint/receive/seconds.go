@@ -26,7 +26,9 @@ type seconds struct {
 	frames, bytes, audioOff int
 	frozen                  bool
 
-	bad, allBytes int
+	bad int
+	// allBytes passes 32 bits in two hours.
+	allBytes int64
 }
 
 // advance closes the seconds before now. The first is set-up, and does not count.
@@ -47,7 +49,7 @@ func (s *seconds) played(now time.Duration, bytes int) {
 	s.lastPlay = now
 	s.frames++
 	s.bytes += bytes
-	s.allBytes += bytes
+	s.allBytes += int64(bytes)
 }
 
 func (s *seconds) lostAudio(now time.Duration) {
@@ -62,5 +64,5 @@ func (s *seconds) stop(now time.Duration) {
 }
 
 func (s *seconds) summary(from string) report.Stream {
-	return report.Stream{From: from, BadSeconds: s.bad, Kbps: s.allBytes / 125 / max(s.index, 1)}
+	return report.Stream{From: from, BadSeconds: s.bad, Kbps: int(s.allBytes / 125 / int64(max(s.index, 1)))}
 }

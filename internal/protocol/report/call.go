@@ -9,7 +9,7 @@ import (
 type Call struct {
 	Call    string   `json:"call"`
 	Reports []Report `json:"reports"`
-	// Reconciled is set when every account is Agreed or Settled.
+	// Reconciled is set when every account is Agreed or Settled, and every stay that a report names has its own.
 	Reconciled bool      `json:"reconciled"`
 	Accounts   []Account `json:"accounts"`
 }
@@ -18,6 +18,9 @@ type Call struct {
 type Account struct {
 	Ledger
 	State State `json:"state"`
+	// Unheard counts the frames after the ledger's last, from a sender that did not know that the receiver
+	// had left. Nobody can say how many of them were captured before it did, so none counts as lost.
+	Unheard int `json:"unheard,omitempty"`
 }
 
 // A State says how far an Account can be trusted.
@@ -45,22 +48,29 @@ func Reconcile(call string, reports []Report) Call {
 			continue
 		}
 		for _, l := range slices.Concat(e.sent, e.received) { // which belong together would be a guess
-			c.Accounts = append(c.Accounts, Account{l, Waiting})
+			c.Accounts = append(c.Accounts, Account{Ledger: l, State: Waiting})
 		}
 	}
 	for i, a := range c.Accounts {
 		c.Accounts[i].Confirmed = a.State == Agreed || a.State == Settled
 		c.Reconciled = c.Reconciled && c.Accounts[i].Confirmed
 	}
-	for _, r := range reports { // a draft says whom it heard, and has no ledger for them
-		for _, s := range r.Streams {
-			c.Reconciled = c.Reconciled && slices.ContainsFunc(r.Ledgers, func(l Ledger) bool { return l.From == s.From })
-		}
-	}
+	c.Reconciled = c.Reconciled && whole(reports)
 	slices.SortStableFunc(c.Accounts, func(a, b Account) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Meeting, b.Meeting))
 	})
 	return c
+}
+
+// whole reports whether nothing shows that frames were sent which no ledger counts.
+func whole(reports []Report) bool {
+	filed := map[string]bool{}
+	for _, r := range reports {
+		filed[r.Stay] = true
+	}
+	return !slices.ContainsFunc(reports, func(r Report) bool {
+		return r.Unfinished || slices.ContainsFunc(r.Others, func(stay string) bool { return !filed[stay] })
+	})
 }
 
 // ends are what the two ends of one stream wrote.
@@ -84,20 +94,29 @@ func streamsOf(reports []Report) map[Ledger]ends {
 	return streams
 }
 
+// together is how much later than its receiver a sender may stop counting, in milliseconds,
+// and still have left with it. One that hears of the leaving goes on for about as long.
+const together = 1000
+
 // settle takes what was captured from the sender and what was played from the
-// receiver. Frames that the receiver never heard of were lost.
+// receiver. Frames that the receiver never heard of were lost, unless it may have left before them.
 func settle(sender, receiver Ledger) Account {
-	joint := receiver
-	joint.Captured = sender.First + sender.Captured - receiver.First
-	if joint.Captured < receiver.Played+receiver.Lost {
-		return Account{joint, Disputed}
+	a := Account{Ledger: receiver, State: Disputed}
+	a.Captured, a.UntilMs = sender.First+sender.Captured-receiver.First, 0
+	ruled := receiver.Played + receiver.Lost
+	if a.Captured < ruled {
+		return a
 	}
-	joint.Lost, joint.Confirmed = joint.Captured-joint.Played, true
+	if !sender.Confirmed && !receiver.Confirmed && sender.UntilMs > receiver.UntilMs+together {
+		a.Captured, a.Unheard = ruled, a.Captured-ruled
+	}
+	a.Lost, a.Confirmed = a.Captured-a.Played, true
 	switch {
-	case sender.Confirmed && sender != joint, receiver.Confirmed && receiver != joint:
-		return Account{joint, Disputed}
+	case sender.Confirmed && sender != a.Ledger, receiver.Confirmed && receiver != a.Ledger:
 	case sender.Confirmed && receiver.Confirmed:
-		return Account{joint, Agreed}
+		a.State = Agreed
+	default:
+		a.State = Settled
 	}
-	return Account{joint, Settled}
+	return a
 }

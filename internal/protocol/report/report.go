@@ -3,6 +3,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -26,6 +27,20 @@ type Report struct {
 	MovesOmitted int `json:"moves_omitted,omitempty" parquet:"moves_omitted"`
 	// SymmetryAssumed is set if the deadline relied on a long link being about as slow each way.
 	SymmetryAssumed bool `json:"symmetry_assumed,omitempty" parquet:"symmetry_assumed"`
+	// Unfinished is set in a draft that was made while it was counting another party's frames, and has no ledger of them.
+	Unfinished bool `json:"unfinished,omitempty" parquet:"unfinished"`
+	// Others are the other stays of the call that the party has heard of. If both ends of a stream crash, no ledger is left to miss them by.
+	Others []string `json:"others,omitempty" parquet:"others,list"`
+}
+
+// mostOthers is more stays than a report has room for the ledgers of.
+const mostOthers = 64
+
+// Name adds a stay to the Others.
+func (r *Report) Name(stay string) {
+	if validStay(stay) && stay != r.Stay && !slices.Contains(r.Others, stay) && len(r.Others) < mostOthers {
+		r.Others = append(slices.Clip(r.Others), stay)
+	}
 }
 
 // StayName is how reports, webhooks and the live list write a stay's id.
@@ -73,6 +88,8 @@ type Ledger struct {
 	Confirmed bool   `json:"confirmed" parquet:"confirmed"`
 	// Meeting is the same at both ends, and changes when either party rejoins, since frame numbers then start again.
 	Meeting uint32 `json:"meeting,omitempty" parquet:"meeting"`
+	// UntilMs is when the writer of an unconfirmed ledger stopped counting, in the time since the sender dialled.
+	UntilMs int64 `json:"until_ms,omitempty" parquet:"until_ms"`
 }
 
 // A Stream is how one sender looked and sounded to the reporting party.

@@ -33,8 +33,11 @@ function hear({From: from, Data}) {
 }
 
 function keepDrafts() {
-  const draft = () => postMessage({do: 'draft', report: endpoint.ask('draft', now())}), drafts = setInterval(draft, DRAFT_MS);
-  endpoint.on('Settled', () => clearInterval(drafts));
+  let settled = false;
+  const draft = () => settled || postMessage({do: 'draft', report: endpoint.ask('draft', now())});
+  setInterval(draft, DRAFT_MS);
+  endpoint.on('Peer', () => setTimeout(draft)); // a draft from before they met would pass for a whole report
+  endpoint.on('Settled', () => settled = true);
   admitted = true;
   draft();
 }

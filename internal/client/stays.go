@@ -1,0 +1,55 @@
+package client
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/sys/durable"
+)
+
+// A stay that has met somebody leaves a mark in the outbox. If it crashes, the device's next report
+// of that call names it, and the coordinators then know that some frames are in no account.
+const (
+	markSuffix = ".stay"
+	// markLife is as long as reports are usually kept.
+	markLife = 30 * 24 * time.Hour
+)
+
+// markPrefix begins the names of one call's marks.
+func markPrefix(token string) string {
+	c, _ := auth.Peek(token)
+	sum := sha256.Sum256(fmt.Append(nil, c.Pin, c.Call))
+	return fmt.Sprintf("%x.", sum[:12])
+}
+
+// Mark records that a stay in a token's call has met somebody.
+func (o Outbox) Mark(token, stay string) error {
+	return durable.WriteFile(o.markPath(token, stay), nil)
+}
+
+func (o Outbox) markPath(token, stay string) string {
+	return filepath.Join(o.Dir, markPrefix(token)+stay+markSuffix)
+}
+
+// marked returns the stays of a token's call that have marks, and deletes other calls' that are too old.
+func (o Outbox) marked(token string) (stays []string) {
+	files, _ := os.ReadDir(o.Dir)
+	prefix := markPrefix(token)
+	for _, f := range files {
+		name, isMark := strings.CutSuffix(f.Name(), markSuffix)
+		if !isMark {
+			continue
+		}
+		if stay, ok := strings.CutPrefix(name, prefix); ok {
+			stays = append(stays, stay)
+		} else if info, err := f.Info(); err == nil && time.Since(info.ModTime()) > markLife {
+			os.Remove(filepath.Join(o.Dir, f.Name()))
+		}
+	}
+	return stays
+}
