@@ -5,7 +5,7 @@ import "time"
 // A LivePage is the answer to GET /v1/live.
 type LivePage struct {
 	Calls []LiveCall `json:"calls"`
-	// CompleteSince is when the longest-running coordinator started. A party that joined before then may be missing.
+	// CompleteSince is when the longest-running coordinator started, or now if one did not answer. A party that joined before then may be missing.
 	CompleteSince time.Time `json:"complete_since"`
 	// Next, unless this is the last page, is the `after` of the next one.
 	Next string `json:"next,omitempty"`
@@ -15,6 +15,8 @@ type LivePage struct {
 type LiveCall struct {
 	Call    string      `json:"call"`
 	Parties []LiveParty `json:"parties"`
+	// Partial is set if a coordinator did not answer. A party that has reached only that one is missing.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // A LiveParty is one stay in a call.

@@ -18,6 +18,8 @@ import (
 
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/ops/local"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -74,6 +76,66 @@ func TestACoordinatorThatIsAloneDoesNotDenyALiveCall(t *testing.T) {
 	var page backend.LivePage
 	if status := a.ask(nodes[2], "GET", "/v1/live", &page); status == http.StatusOK && len(page.Calls) == 0 && time.Since(page.CompleteSince) > time.Second {
 		t.Error("it lists no call, and says that the list is complete since", page.CompleteSince)
+	}
+}
+
+func TestAMajorityDoesNotDenyACallThatOnlyAnotherCoordinatorKnows(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	a := startQuietApp(t)
+	nodes := a.Coordinators
+	a.dial(nodes[2].Addr, "tech") // it is on the minority's side of a partition
+	nodes[2].Kill()
+	if status := a.ask(nodes[0], "GET", "/v1/live/c1", nil); status != http.StatusServiceUnavailable {
+		t.Error("asking for the call gave", status)
+	}
+	var page backend.LivePage
+	if asked := time.Now(); a.ask(nodes[0], "GET", "/v1/live", &page) == http.StatusOK && page.CompleteSince.Before(asked) {
+		t.Errorf("it lists %v, and says that the list is complete since %v", page.Calls, page.CompleteSince)
+	}
+}
+
+// One coordinator is down while the party hangs up, and the two that hear of it then lose their disks in turn.
+func TestAPartyThatHungUpIsNotListedAgainByACoordinatorThatMissedIt(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	a := startQuietApp(t)
+	nodes := a.Coordinators
+	call := a.dial(a.URL(), "tech")
+	time.Sleep(time.Second) // for all three to note it
+	ready := func(node *local.Process) {
+		a.eventually("a restart", func() bool { return a.ask(node, "GET", "/readyz", nil) == http.StatusOK })
+	}
+	nodes[2].Kill()
+	must(call.Hangup(t.Context()))
+	a.restart(nodes[2])
+	ready(nodes[2])
+	for _, node := range nodes[:2] {
+		node.Kill()
+		os.RemoveAll(filepath.Join(filepath.Dir(a.KeysDir()), node.Name))
+		a.restart(node)
+		ready(node)
+	}
+	if listed := a.live(nodes[0]); len(listed) > 0 {
+		t.Errorf("the coordinators list %q", listed)
+	}
+}
+
+// The party hung up with no network, and its report comes from its outbox later.
+func TestAStayWhoseReportComesLateIsToldToHaveLeft(t *testing.T) {
+	need.TimeOrCI(t)
+	a := startApp(t)
+	close(a.awake)
+	node, token := a.Coordinators[0], a.Token("c1", "tech")
+	call := must(harborline.Join(t.Context(), node.Addr, token, harborline.Options{Outbox: t.TempDir()}))
+	var live backend.LiveCall
+	a.eventually("the call to be listed", func() bool { return a.ask(node, "GET", "/v1/live/c1", &live) == http.StatusOK })
+	call.Close()
+	r := harborline.Report{Call: "c1", Party: "tech", Stay: live.Parties[0].Stay, Started: time.Now()}
+	must(0, a.Client.Deliver(t.Context(), []string{node.Addr}, token, client.WithToken(r, token)))
+	a.eventually("its leave", func() bool { return slices.Contains(a.told(), "party.left tech") })
+	if listed := a.live(node); len(listed) > 0 {
+		t.Errorf("the coordinators list %q", listed)
 	}
 }
 

@@ -29,6 +29,23 @@ func (s *server) tell(call, party string, stay uint64, joined bool) {
 	}
 }
 
+// tellFiled tells of the end of a stay whose report has come, if its last Hello has not.
+func (s *server) tellFiled(call, id string) {
+	if s.hooks == nil {
+		return
+	}
+	for _, p := range s.lobby.liveCall(call).Parties {
+		if !p.Left && reportOf(call, p) == id {
+			s.tell(call, p.Name, p.Stay, false)
+		}
+	}
+}
+
+// reportOf returns the id that a stay's report will have.
+func reportOf(call string, p desk.LiveParty) string {
+	return report.Report{Call: call, Party: p.Name, Issued: p.Issued, Stay: report.StayName(p.Stay)}.ID()
+}
+
 func (l *lobby) liveCall(call string) desk.LiveCall {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -57,24 +74,28 @@ func (x *index) get(l *lobby) []string {
 	return x.names
 }
 
-// A liveQuery asks one desk for some calls or, with none, for a page of names.
+// A liveQuery asks one coordinator for some calls, or which of some reports it holds, or else for a page of names.
 type liveQuery struct {
-	After string
-	Calls []string
+	After   string
+	Calls   []string
+	Reports []string
 }
 
 type liveAnswer struct {
 	Born  time.Time
 	Names []string
 	Calls []desk.LiveCall
+	Held  []string
 }
 
-func (s *server) answerLive(q liveQuery) liveAnswer {
+func (s *server) answerLive(ctx context.Context, q liveQuery) liveAnswer {
 	a := liveAnswer{Born: s.lobby.started()}
 	for _, name := range q.Calls {
 		a.Calls = append(a.Calls, s.lobby.liveCall(name))
 	}
-	if len(q.Calls) == 0 {
+	if len(q.Reports) > 0 {
+		a.Held = s.held(ctx, q.Reports)
+	} else if len(q.Calls) == 0 {
 		names := s.live.get(s.lobby)
 		first, _ := slices.BinarySearch(names, q.After+"\x00")
 		a.Names = names[first:min(first+livePage, len(names))]
@@ -82,43 +103,102 @@ func (s *server) answerLive(q liveQuery) liveAnswer {
 	return a
 }
 
+// held returns those of the reports that this coordinator finds in good time. Its disk may hang.
+func (s *server) held(ctx context.Context, ids []string) (held []string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), othersPatience/2) // the store must outlive the search
+	defer cancel()
+	found := make(chan string, len(ids))
+	go func() {
+		defer close(found)
+		for _, id := range ids {
+			if ctx.Err() == nil && s.store.Holds(ctx, id) {
+				found <- id
+			}
+		}
+	}()
+	for {
+		select {
+		case id, more := <-found:
+			if !more {
+				return held
+			}
+			held = append(held, id)
+		case <-ctx.Done():
+			return held
+		}
+	}
+}
+
 func (s *server) serveLive(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	var q liveQuery
 	if refused := readJSON(w, r, maxPeerBytes, &q); refused != nil {
 		return nil, refused
 	}
-	return s.answerLive(q), nil
+	return s.answerLive(r.Context(), q), nil
+}
+
+// A survey is what some coordinators have said of who is in calls.
+type survey struct {
+	// since is when the longest-running one started.
+	since time.Time
+	// partial is set if one did not answer. A party may have reached that one alone.
+	partial bool
 }
 
 // askLive asks every desk, since one that has restarted or was cut off has missed some Hellos.
 // A minority may be on the wrong side of a partition, so it gives no answer.
-func (s *server) askLive(ctx context.Context, q liveQuery) (all []liveAnswer, oldest time.Time, _ *refusal) {
-	if all = append(askOthers[liveAnswer](ctx, s, "live", q), s.answerLive(q)); len(all) <= len(s.peers)/2 {
-		return nil, oldest, unavailable(errors.New("a majority of the coordinators did not answer in time"))
+func (s *server) askLive(ctx context.Context, q liveQuery) ([]liveAnswer, survey, *refusal) {
+	all := append(askOthers[liveAnswer](ctx, s, "live", q), s.answerLive(ctx, q))
+	if len(all) <= len(s.peers)/2 {
+		return nil, survey{}, unavailable(errors.New("a majority of the coordinators did not answer in time"))
 	}
-	return all, slices.MinFunc(all, func(a, b liveAnswer) int { return a.Born.Compare(b.Born) }).Born.UTC(), nil
+	oldest := slices.MinFunc(all, func(a, b liveAnswer) int { return a.Born.Compare(b.Born) })
+	return all, survey{oldest.Born.UTC(), len(all) < len(s.peers)}, nil
 }
 
-// gatherLive returns those of the calls that someone is in.
-func (s *server) gatherLive(ctx context.Context, names []string) (calls []backend.LiveCall, oldest time.Time, _ *refusal) {
-	answers, oldest, refused := s.askLive(ctx, liveQuery{Calls: names})
+// gatherLive returns those of the calls that someone is in. A desk may have missed
+// a leave, or have lost it with its disk. But a stay whose report is stored is over.
+func (s *server) gatherLive(ctx context.Context, names []string) ([]backend.LiveCall, survey, *refusal) {
+	answers, asked, refused := s.askLive(ctx, liveQuery{Calls: names})
 	stays := map[string][]desk.LiveParty{}
 	for _, a := range answers {
 		for _, c := range a.Calls {
 			stays[c.Call] = append(stays[c.Call], c.Parties...)
 		}
 	}
-	calls = []backend.LiveCall{}
-	for _, name := range names {
-		if parties := present(stays[name]); len(parties) > 0 {
-			calls = append(calls, backend.LiveCall{Call: name, Parties: parties})
+	var ids []string
+	for call := range stays {
+		stays[call] = present(stays[call])
+		for _, p := range stays[call] {
+			ids = append(ids, reportOf(call, p))
 		}
 	}
-	return calls, oldest, refused
+	filed := map[string]bool{}
+	if len(ids) > 0 {
+		answers, _, refused = s.askLive(ctx, liveQuery{Reports: ids})
+		for _, a := range answers {
+			for _, id := range a.Held {
+				filed[id] = true
+			}
+		}
+	}
+	calls := []backend.LiveCall{}
+	for _, name := range names {
+		call := backend.LiveCall{Call: name, Partial: asked.partial}
+		for _, p := range stays[name] {
+			if !filed[reportOf(name, p)] {
+				call.Parties = append(call.Parties, backend.LiveParty{Party: p.Name, Stay: report.StayName(p.Stay), Since: time.Unix(0, int64(p.Since)).UTC(), Silent: p.Silent})
+			}
+		}
+		if len(call.Parties) > 0 {
+			calls = append(calls, call)
+		}
+	}
+	return calls, asked, refused
 }
 
 // present takes each party's newest stay, unless any desk has seen that one leave.
-func present(stays []desk.LiveParty) (parties []backend.LiveParty) {
+func present(stays []desk.LiveParty) (parties []desk.LiveParty) {
 	newest := map[string]desk.LiveParty{}
 	for _, p := range stays {
 		if seen, ok := newest[p.Name]; ok && seen.Stay == p.Stay {
@@ -130,14 +210,22 @@ func present(stays []desk.LiveParty) (parties []backend.LiveParty) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(newest)) {
 		if p := newest[name]; !p.Left {
-			parties = append(parties, backend.LiveParty{Party: name, Stay: report.StayName(p.Stay), Since: time.Unix(0, int64(p.Since)).UTC(), Silent: p.Silent})
+			parties = append(parties, p)
 		}
 	}
 	return parties
 }
 
+// completeSince is the time from which every party that joined is known.
+func (v survey) completeSince() time.Time {
+	if v.partial {
+		return time.Now().UTC()
+	}
+	return v.since
+}
+
 func (s *server) listLive(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
-	answers, oldest, refused := s.askLive(r.Context(), liveQuery{After: r.URL.Query().Get("after")})
+	answers, asked, refused := s.askLive(r.Context(), liveQuery{After: r.URL.Query().Get("after")})
 	if refused != nil {
 		return nil, refused
 	}
@@ -146,15 +234,15 @@ func (s *server) listLive(_ http.ResponseWriter, r *http.Request) (any, *refusal
 		names = append(names, a.Names...)
 	}
 	slices.Sort(names)
-	page := backend.LivePage{Calls: []backend.LiveCall{}, CompleteSince: oldest}
+	page := backend.LivePage{Calls: []backend.LiveCall{}, CompleteSince: asked.completeSince()}
 	if names = slices.Compact(names); len(names) >= livePage {
 		names, page.Next = names[:livePage], names[livePage-1]
 	}
 	if len(names) > 0 {
-		if page.Calls, oldest, refused = s.gatherLive(r.Context(), names); refused != nil {
+		if page.Calls, asked, refused = s.gatherLive(r.Context(), names); refused != nil {
 			return nil, refused
-		} else if oldest.After(page.CompleteSince) {
-			page.CompleteSince = oldest
+		} else if since := asked.completeSince(); since.After(page.CompleteSince) {
+			page.CompleteSince = since
 		}
 	}
 	return page, nil
@@ -162,11 +250,13 @@ func (s *server) listLive(_ http.ResponseWriter, r *http.Request) (any, *refusal
 
 func (s *server) getLive(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
 	name := r.PathValue("call")
-	calls, oldest, refused := s.gatherLive(r.Context(), []string{name})
+	calls, asked, refused := s.gatherLive(r.Context(), []string{name})
 	if refused != nil {
 		return nil, refused
+	} else if len(calls) == 0 && asked.partial {
+		return nil, unavailable(errors.New("those that answered know of nobody in the call, but a coordinator did not answer"))
 	} else if len(calls) == 0 {
-		return nil, refuse(http.StatusNotFound, "not_found", "nobody who joined since %s is in call %.70q", oldest.Format(time.RFC3339), name)
+		return nil, refuse(http.StatusNotFound, "not_found", "nobody who joined since %s is in call %.70q", asked.since.Format(time.RFC3339), name)
 	}
 	return calls[0], nil
 }

@@ -67,7 +67,7 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	}
 	submission.Born = min(submission.Born, claims.Issued.UnixMilli())
 
-	if refused := s.checkRoom(r, claims, submission); refused != nil {
+	if refused := s.checkRoom(claims, submission); refused != nil {
 		return nil, refused
 	}
 	verdict, err := s.store.Submit(r.Context(), submission)
@@ -83,19 +83,21 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	case verdict == archive.TooOld:
 		return nil, tooOld()
 	}
+	s.tellFiled(claims.Call, id)
 	w.WriteHeader(http.StatusNoContent)
 	return nil, nil
 }
 
-// tokenRoom is the bytes of reports that one token may have in the store: some thousands of real ones.
+// tokenRoom is the bytes of reports that one token may have on the disks: some thousands of real ones. Those that
+// are sealed do not count, or a standing room's next report would wait for the reading of all of its files.
 // Requests that are under way together do not see each other, so limits.open of them at each coordinator can go over.
 const tokenRoom = 100 * report.MaxSize
 
-func (s *server) checkRoom(r *http.Request, who auth.Claims, offered archive.Submission) *refusal {
+func (s *server) checkRoom(who auth.Claims, offered archive.Submission) *refusal {
 	if !strings.Contains(offered.ID, report.StayMark) {
 		return nil // there is only one such id to a name
 	}
-	held, err := s.store.Under(r.Context(), report.Prefix(who.Call, who.Party, who.Issued.Unix()), who.Issued)
+	held, err := s.store.Unsealed(report.Prefix(who.Call, who.Party, who.Issued.Unix()))
 	if err != nil {
 		return unavailable(err)
 	}
@@ -109,7 +111,7 @@ func (s *server) checkRoom(r *http.Request, who auth.Claims, offered archive.Sub
 		return nil
 	}
 	s.limits.storing.Spend(s.lobby.now(), holderOf(who)) // counting was work
-	return refuse(http.StatusForbidden, "no_room", "one token may store at most %d bytes of reports", tokenRoom)
+	return refuse(http.StatusForbidden, "no_room", "one token may have at most %d bytes of reports that are not yet sealed", tokenRoom)
 }
 
 func tooOld() *refusal {
@@ -162,10 +164,7 @@ func unavailable(err error) *refusal {
 func (s *server) getReport(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
 	body, err := s.store.Get(r.Context(), reportID(r))
 	if err == nil && body == nil { // a party's name alone stands for its first report
-		var stays []archive.Record
-		if stays, err = s.store.Under(r.Context(), reportID(r)+report.StayMark, time.Time{}); len(stays) > 0 {
-			body = stays[0].Body
-		}
+		body, err = s.store.First(r.Context(), reportID(r)+report.StayMark)
 	}
 	if err != nil {
 		return nil, unavailable(err)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,20 +52,32 @@ func (s *Store) Call(ctx context.Context, call string) (bodies [][]byte, err err
 	return bodies, nil
 }
 
-// Under returns the reports of one call whose ids begin with a prefix, oldest first, as far as this
-// node knows. It may leave out those that were stored before a time, to spare the reading of their files.
-func (s *Store) Under(ctx context.Context, prefix string, since time.Time) ([]archive.Record, error) {
+// First returns the body of the oldest report whose id begins with a prefix, as far as this node knows, or nil.
+func (s *Store) First(ctx context.Context, prefix string) ([]byte, error) {
+	found, err := s.search(ctx, func() (archive.Found, error) { return s.disk.archive.FindUnder(prefix) }, archive.CallOf(prefix))
+	records := slices.DeleteFunc(found.Records, func(r archive.Record) bool { return !strings.HasPrefix(r.ID, prefix) })
+	if len(records) == 0 {
+		return nil, err
+	}
+	return slices.MinFunc(records, func(a, b archive.Record) int { return cmp.Compare(a.Position, b.Position) }).Body, err
+}
+
+// Unsealed returns the reports on this node's disk whose ids begin with a prefix.
+func (s *Store) Unsealed(prefix string) ([]archive.Record, error) {
 	if err := s.shut(); err != nil {
 		return nil, err
 	}
-	found, err := s.search(ctx, func() (archive.Found, error) {
-		found, err := s.disk.archive.FindUnder(prefix)
-		found.Parts = slices.DeleteFunc(found.Parts, func(p archive.Part) bool { return p.File.Newest < since.UnixMilli() })
-		return found, err
-	}, archive.CallOf(prefix))
-	records := slices.DeleteFunc(found.Records, func(r archive.Record) bool { return !strings.HasPrefix(r.ID, prefix) })
-	slices.SortFunc(records, func(a, b archive.Record) int { return cmp.Compare(a.Position, b.Position) })
-	return slices.CompactFunc(records, func(a, b archive.Record) bool { return a.Position == b.Position }), err
+	found, err := s.disk.archive.FindUnder(prefix)
+	return found.Records, s.disk.note(err)
+}
+
+// Holds reports whether this node is sure that a report is stored. It asks no other.
+func (s *Store) Holds(ctx context.Context, id string) bool {
+	if s.ctx.Err() != nil || s.waiting.Load() != nil { // a full disk can still be read
+		return false
+	}
+	found, _ := s.find(ctx, id)
+	return len(found.Records) > 0
 }
 
 // Page returns the next reports in the order that they were stored, which is the same on every node.
