@@ -5,7 +5,8 @@ import "time"
 // A LivePage is the answer to GET /v1/live.
 type LivePage struct {
 	Calls []LiveCall `json:"calls"`
-	// CompleteSince is when the longest-running coordinator started, or now if one did not answer. A party that joined before then may be missing.
+	// CompleteSince is when the longest-running coordinator started, or one that has just lost its disk. It is now if one did not answer.
+	// A party that joined before then may be missing.
 	CompleteSince time.Time `json:"complete_since"`
 	// Next, unless this is the last page, is the `after` of the next one.
 	Next string `json:"next,omitempty"`

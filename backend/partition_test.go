@@ -84,6 +84,7 @@ func TestAMajorityDoesNotDenyACallThatOnlyAnotherCoordinatorKnows(t *testing.T) 
 	t.Parallel()
 	a := startQuietApp(t)
 	nodes := a.Coordinators
+	joined := time.Now()
 	a.dial(nodes[2].Addr, "tech") // it is on the minority's side of a partition
 	nodes[2].Kill()
 	if status := a.ask(nodes[0], "GET", "/v1/live/c1", nil); status != http.StatusServiceUnavailable {
@@ -92,6 +93,13 @@ func TestAMajorityDoesNotDenyACallThatOnlyAnotherCoordinatorKnows(t *testing.T) 
 	var page backend.LivePage
 	if asked := time.Now(); a.ask(nodes[0], "GET", "/v1/live", &page) == http.StatusOK && page.CompleteSince.Before(asked) {
 		t.Errorf("it lists %v, and says that the list is complete since %v", page.Calls, page.CompleteSince)
+	}
+
+	os.RemoveAll(filepath.Join(filepath.Dir(a.KeysDir()), nodes[2].Name))
+	a.restart(nodes[2])
+	a.eventually("a list", func() bool { return a.ask(nodes[2], "GET", "/v1/live", &page) == http.StatusOK })
+	if len(page.Calls) == 0 && page.CompleteSince.Before(joined) {
+		t.Error("back with an empty disk, it says that an empty list is complete since", page.CompleteSince)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/webhook"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 )
 
@@ -82,14 +83,16 @@ type liveQuery struct {
 }
 
 type liveAnswer struct {
-	Born  time.Time
+	Born time.Time
+	// Blank is set if it started with no places on its disk, and its parties have not all had to check in since.
+	Blank bool
 	Names []string
 	Calls []desk.LiveCall
 	Held  []string
 }
 
 func (s *server) answerLive(ctx context.Context, q liveQuery) liveAnswer {
-	a := liveAnswer{Born: s.lobby.started()}
+	a := liveAnswer{Born: s.lobby.started(), Blank: s.lobby.blank && time.Since(s.lobby.born) < meet.CheckInEvery}
 	for _, name := range q.Calls {
 		a.Calls = append(a.Calls, s.lobby.liveCall(name))
 	}
@@ -139,7 +142,7 @@ func (s *server) serveLive(w http.ResponseWriter, r *http.Request) (any, *refusa
 
 // A survey is what some coordinators have said of who is in calls.
 type survey struct {
-	// since is when the longest-running one started.
+	// since is when the longest-running one started, or one that has just lost its disk.
 	since time.Time
 	// partial is set if one did not answer. A party may have reached that one alone.
 	partial bool
@@ -153,6 +156,11 @@ func (s *server) askLive(ctx context.Context, q liveQuery) ([]liveAnswer, survey
 		return nil, survey{}, unavailable(errors.New("a majority of the coordinators did not answer in time"))
 	}
 	oldest := slices.MinFunc(all, func(a, b liveAnswer) int { return a.Born.Compare(b.Born) })
+	for _, a := range all {
+		if a.Blank && a.Born.After(oldest.Born) { // it has forgotten any party that reached it alone
+			oldest = a
+		}
+	}
 	return all, survey{oldest.Born.UTC(), len(all) < len(s.peers)}, nil
 }
 

@@ -30,6 +30,7 @@ func (l *lobby) recall(path string) {
 			}
 		}
 	}
+	l.blank = len(newest) == 0
 	for _, k := range newest {
 		l.desk.Recall(l.now(), k)
 	}

@@ -110,7 +110,7 @@ func (s *server) checkRoom(who auth.Claims, offered archive.Submission) *refusal
 	if size <= tokenRoom {
 		return nil
 	}
-	s.limits.storing.Spend(s.lobby.now(), holderOf(who)) // counting was work
+	s.limits.storing.Spend(s.lobby.steady(), holderOf(who)) // counting was work
 	return refuse(http.StatusForbidden, "no_room", "one token may have at most %d bytes of reports that are not yet sealed", tokenRoom)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // Three lose their network, two others join, the desks restart, and the three come back. Some must then change slots.
@@ -90,5 +91,23 @@ func TestOnlyFramesCapturedBeforeAReceiverLeftUnheardAreLost(t *testing.T) {
 		if !c.Reconciled || a.Kind == "audio" && (a.Lost > 3*second || missed < 2*second-5 || missed > 3*second) {
 			t.Errorf("b missed 2 s of frames, and a missed 2 s and had left for 5: %+v", a)
 		}
+	}
+}
+
+func TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed(t *testing.T) {
+	need.Fix(t, "A5")
+	w := newWorld(t, 1)
+	for _, d := range w.gather("a", "b") {
+		d.off = true
+	}
+	for i := range w.desks {
+		w.restart(i)
+	}
+	a, b := w.dial("a", "a's other"), w.dial("b", "b's other")
+	w.run(10 * time.Second)
+	a.Hangup(w.now())
+	b.Hangup(w.now())
+	if c := report.Reconcile("c", w.filed(25*time.Second, a, b)); c.Reconciled {
+		t.Errorf("the call reconciles without its first half, by %+v", c.Accounts)
 	}
 }

@@ -1,0 +1,20 @@
+# The live list kept parties that had hung up, and denied calls that it could not know of (A6, A7)
+
+**How it showed.** `Hangup` returned no error, but no `party.left` came and `/v1/live` kept the party: 3 of 705 hang-ups. Once coordinators kept places on disk, one that had missed a leave listed the party again
+after its restart, when the others had lost their disks: 271 wrong listings in the audit's play `store`. And a coordinator that was cut off gave 404 for a live call, with an empty list that claimed to be complete.
+
+**Cause.** A leave was known only to the desks that heard the last Hello, and only for as long as they remembered it. The list took whoever answered for all that there are.
+
+**Fix.** The SDK repeats its last Hello by the report's connection, until a majority know. And a stay whose report is stored is over, which the store does not forget: a report's id now names its stay,
+so the list asks every coordinator which of the listed stays have one. A coordinator that stores a report of a stay that it still lists sends `party.left`.
+
+With no majority the answer is 503. While any coordinator does not answer, a party may have reached that one alone. So `complete_since` is then the present, each call is marked `partial`, and an unknown call gets 503.
+For five minutes after one starts with an empty disk, `complete_since` is that start.
+
+**Test.** `TestAPartyWhoseReportIsAcknowledgedIsNoLongerListed` and `TestACoordinatorThatIsAloneDoesNotDenyALiveCall` came with the earlier fixes.
+New: `TestAPartyThatHungUpIsNotListedAgainByACoordinatorThatMissedIt`, `TestAStayWhoseReportComesLateIsToldToHaveLeft` and `TestAMajorityDoesNotDenyACallThatOnlyAnotherCoordinatorKnows`.
+
+**Cost.** A page of the list takes one more round trip between coordinators, and one look into each one's store for each party; that was not measured. `Hangup` may take 2 s longer.
+While a coordinator is down, no call is ever "not found", and the list never claims to be complete.
+
+**Review.** The earlier fixes were tried with a coordinator that missed the leave while the others lost their disks, and with a party that had reached only the minority. Both broke them, and are now the first and last of the new tests.

@@ -1,0 +1,26 @@
+# The store reconciled calls without their crashed stays, and confirmed frames as lost after their receiver had left (A5)
+
+**How it showed.** Both parties crashed and joined again. The call was `reconciled`, without any frame from before, in 18 of 18. Two drafts from closed tabs reconciled with no accounts.
+And when a receiver left unheard, 250 of 424 frames were confirmed as lost, where it had missed about 5.
+
+**Cause.** Only a ledger could make `reconciled` false, and when both ends crash there is none. Two unconfirmed ledgers did not say who had stopped first.
+
+**Fix.** A report names the `others` stays that its party heard of, and a call is reconciled only if each of them has a report. A party learns of them in two ways.
+The coordinators pass on every party's note, so whoever comes back first sees the other's dead stay, from any device. And a stay leaves a mark in its outbox when it first
+meets somebody, which the device's next report of that call names, whatever the coordinators have forgotten. A browser's draft says that it is `unfinished`, and one is made at each meeting.
+
+An unconfirmed ledger says when its writer stopped counting, by the sender's clock. If the sender went on for over a second longer than the receiver, the account ends with the last frame
+that the receiver knew of. The rest are `unheard`, and not lost.
+
+**Test.** `TestACallDoesNotReconcileWithoutTheStaysThatCrashed` has lost its mark. New: `TestACallDoesNotReconcileWithoutTwoWhoCrashedAndWereReplaced`,
+`TestADevicesNextReportOfACallNamesItsStayThatCrashed` and `TestOnlyFramesCapturedBeforeAReceiverLeftUnheardAreLost`. The literals of `TestLedgersAreSettledFromBothReports` have one more field.
+
+**Cost.** Formats: `others`, `unfinished` and `ledgers[].until_ms` in reports and sealed files, and `unheard` in accounts. A report is about 30 bytes longer, and a stay syncs one empty file.
+A call is not reconciled if a party crashed while it waited alone and its note was seen, though no frame is missing. Frames that a receiver missed before it left unheard are among the `unheard`, since nobody can tell them from the later ones.
+
+**What failed.** Filing a crashed stay's draft was thought through and not built. Several processes share an outbox, so it needs a lock to tell a live stay's draft from a dead one's, and it does nothing for a party that comes back on another device.
+
+**Review.** The earlier fix looked for a stream with no ledger. By reading, it missed a draft that has a ledger of the same party's earlier stay, and one whose peer only watches. `unfinished` replaces it.
+
+**Still open.** If both ends crash, both come back on other devices, and every coordinator has restarted or 12 hours have passed, nothing is left that knows of the first stays. Only a write to the store before
+each stay's first frame could close that, and calls must be set up without a majority. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it.

@@ -1,0 +1,22 @@
+# A refused report was never sent again, and a browser lost its final one (K6, W7)
+
+**How it showed.** Take a backend's key out too early, upgrade a client before the coordinators, or set `--retention` too low. The SDK set the report aside without its token,
+so renaming the file, as the documents said to, gave "malformed token". A browser deleted it, and said "You can close this page".
+A browser that was killed just after leaving could also come back with a draft in place of its final report.
+
+**Cause.** Clients took a refusal by every coordinator to be for good, though most causes can pass. And `localStorage` is written lazily.
+
+**Fix.** A refused report stays in the outbox, and each `Join`, `Resubmit` or new page offers it again. `Hangup` gives `ErrUnacknowledged`.
+The SDK sets aside only what can never be stored: an invalid report, or a second one of its stay. A browser forgets only a draft whose stay has filed another.
+
+A browser's letters are in IndexedDB, with strict durability. The page asks to be kept open until the final report is on disk, which the event `saved` tells, or is acknowledged.
+That goes for a call that the backend ends, too. If the report cannot be saved, no refusal stops the page from offering it.
+
+**Test.** `TestAReportThatWasRefusedForAMissingKeyIsStoredOnceThatIsBack` and `TestARefusedReportIsOfferedAgain` replace the two tests that renamed the file, and rename nothing.
+`reports.test.mjs` has three kinds of refusal, a refusal with no room to save, and Chromium killed as soon as the page says that it may be closed.
+Its test of full storage now makes IndexedDB's `put` throw, where it filled `localStorage`; it and the other tests of the page look for letters in IndexedDB. `TestParties` still holds that an invalid report keeps no token.
+
+**Cost.** A report that is refused for ever, as too old, is offered at every `Join` for ever: one request to each coordinator. A browser syncs its draft to disk every two seconds.
+
+**Review.** The earlier fix kept the token, but still needed someone to rename a file, which nobody can do on a phone. Its browser deleted a report that was `too_old`, though a wrong `--retention` gives that too,
+and the page said that it might be closed before the final report had been written.
