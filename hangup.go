@@ -68,7 +68,7 @@ func withTimeToSubmit(ctx context.Context) (context.Context, context.CancelFunc)
 
 func (c *Call) submit(ctx context.Context, to *client.Client) error {
 	outbox := client.Outbox{Dir: c.options.Outbox}
-	letter, unsaved := outbox.Put(c.coordinators, c.token, c.report)
+	letter, unsaved := outbox.Put(c.coordinators, c.driver.Stub(), c.report)
 	c.report = letter.Report
 	c.driver.Events.Add(Reported{ID: c.report.ID()})
 

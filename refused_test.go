@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -38,6 +40,10 @@ func TestAReportThatWasRefusedForAMissingKeyIsStoredOnceThatIsBack(t *testing.T)
 	}
 	trust(key)
 
+	letters, _ := client.Outbox{Dir: outbox}.Pending()
+	if _, err := cluster.Client.Hello(limited(t), cluster.Coordinators[0].Addr, letters[0].Token, meet.Hello{}); !client.Final(err) {
+		t.Errorf("what waits in the outbox lets its finder into the call: %v", err)
+	}
 	if acked, err := harborline.Resubmit(limited(t), outbox); err != nil || len(acked) != 1 {
 		t.Errorf("%d reports were acknowledged: %v", len(acked), err)
 	}

@@ -12,11 +12,16 @@ The SDK sets aside only what can never be stored: an invalid report, or a second
 A browser's letters are in IndexedDB, with strict durability. The page asks to be kept open until the final report is on disk, which the event `saved` tells, or is acknowledged.
 That goes for a call that the backend ends, too. If the report cannot be saved, no refusal stops the page from offering it.
 
+A letter that waits so long must not let its finder into the call, and the page's token in `localStorage` was an admitted defect. So a Welcome brings a mark, which takes the place of the token's signature.
+That stub files the token's reports while its key is trusted, and does nothing else. It is what the SDK and the browser save.
+
 **Test.** `TestAReportThatWasRefusedForAMissingKeyIsStoredOnceThatIsBack` and `TestARefusedReportIsOfferedAgain` replace the two tests that renamed the file, and rename nothing.
 `reports.test.mjs` has three kinds of refusal, a refusal with no room to save, and Chromium killed as soon as the page says that it may be closed.
-Its test of full storage now makes IndexedDB's `put` throw, where it filled `localStorage`; it and the other tests of the page look for letters in IndexedDB. `TestParties` still holds that an invalid report keeps no token.
+Its test of full storage now makes IndexedDB's `put` throw, where it filled `localStorage`; it and the other tests of the page look for letters in IndexedDB. Those of refusals also say Hello with what the outbox holds, and must be refused, as in `TestAStubFilesItsOwnTokensReportsAndDoesNothingElse`. `TestParties` still holds that an invalid report keeps no token.
 
-**Cost.** A report that is refused for ever, as too old, is offered at every `Join` for ever: one request to each coordinator. A browser syncs its draft to disk every two seconds.
+**Cost.** A report that is refused for ever, as too old, is offered at every `Join` for ever: one request to each coordinator. A browser syncs its draft to disk every two seconds. A Welcome with a place is 32 bytes longer.
 
 **Review.** The earlier fix kept the token, but still needed someone to rename a file, which nobody can do on a phone. Its browser deleted a report that was `too_old`, though a wrong `--retention` gives that too,
 and the page said that it might be closed before the final report had been written.
+
+**Still open.** The page keeps the token in its tab's session storage, so that a reload can join again, and the browser's history may have the link. A party that never had a place has no mark, so its letter holds the token.

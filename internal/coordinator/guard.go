@@ -159,12 +159,14 @@ var errNoToken = errors.New("send a token as `Authorization: Bearer TOKEN`")
 
 // claims checks a request's token, and admits it. With auth.ErrExpired, the claims are returned too.
 // The caller must have passed a turnstile, as a signature is work that anyone can ask for.
-func (s *server) claims(r *http.Request) (auth.Claims, error) {
+func (s *server) claims(r *http.Request) (auth.Claims, error) { return s.claimsBy(r, s.keys.Verify) }
+
+func (s *server) claimsBy(r *http.Request, verify func(string, time.Time) (auth.Claims, error)) (auth.Claims, error) {
 	token, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if !ok {
 		return auth.Claims{}, errNoToken
 	}
-	claims, err := s.keys.Verify(token, s.lobby.date())
+	claims, err := verify(token, s.lobby.date())
 	if err == nil || errors.Is(err, auth.ErrExpired) && claims.Scope == backend.Join {
 		if refused := s.admit(r, claims); refused != nil {
 			return auth.Claims{}, refused

@@ -33,7 +33,7 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 		return nil, refused
 	}
 	// A report may wait days for a network, so an expired token still proves whose it is.
-	claims, err := s.claims(r)
+	claims, err := s.claimsBy(r, s.keys.VerifyStub)
 	if err != nil && !errors.Is(err, auth.ErrExpired) {
 		return nil, refuseToken(err)
 	}

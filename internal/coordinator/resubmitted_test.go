@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -168,4 +169,21 @@ func TestATokenHasBoundedRoomThatNoOtherCanUseUp(t *testing.T) {
 	must(t, s.Deliver(t.Context(), s.addrs, old, stored[0]))
 	fresh := s.token("tech", 0)
 	must(t, s.Deliver(t.Context(), s.addrs, fresh, stayOf(fresh, 0)))
+}
+
+func TestAStubFilesItsOwnTokensReportsAndDoesNothingElse(t *testing.T) {
+	f := start(t, 1)
+	tech, clinic := f.token("tech", 0), f.token("clinic", 0)
+	w, err := f.Hello(t.Context(), f.addr, tech, meet.Hello{})
+	must(t, err)
+	stub := auth.Stub(tech, w.Stub)
+	if _, err := f.Hello(t.Context(), f.addr, stub, meet.Hello{}); !client.Final(err) {
+		t.Errorf("its Hello gave %v", err)
+	}
+	for _, forged := range []string{stub, auth.Stub(clinic, w.Stub)} {
+		if err := f.Submit(t.Context(), f.addr, forged, stayOf(clinic, 1)); !client.Final(err) {
+			t.Errorf("another party's report gave %v", err)
+		}
+	}
+	must(t, f.Submit(t.Context(), f.addr, stub, stayOf(tech, 1)))
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/driver/transport"
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -29,6 +30,8 @@ type meeting struct {
 	// news is closed and replaced when there is something new to say.
 	news chan struct{}
 	with []standing
+	// stub is the mark that a Welcome brought for the token.
+	stub string
 }
 
 // standing is where the party stands with one coordinator.
@@ -144,6 +147,7 @@ func (g greeter) say(ctx context.Context, h meet.Hello, news <-chan struct{}) er
 	return g.step(func(now time.Duration) {
 		s := &g.meeting.with[g.index]
 		*s = standing{answered: true, version: max(s.version, h.Note.Version), toldLeft: s.toldLeft || h.Left}
+		g.meeting.stub = cmp.Or(g.meeting.stub, w.Stub)
 		g.endpoint.Welcome(now, w)
 		g.welcomed.open()
 	})
@@ -161,6 +165,13 @@ func (g greeter) failed(err error) {
 	if !hope && !g.admitted.isOpen() {
 		g.stop(fmt.Errorf("%w: %w", ErrRefused, err))
 	}
+}
+
+// Stub returns what to file the report with. That is the token itself only if the party never had a place.
+func (d *Driver) Stub() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return auth.Stub(d.config.Token, d.meeting.stub)
 }
 
 // farewellFor is for a few round trips on a lossy link.

@@ -57,6 +57,7 @@ export class Call extends EventTarget {
   #apart = false;
   #sending = [];
   #stats = {busyMs: 0};
+  #stub; // the token with a coordinator's mark for its signature, which files reports and lets nobody in
   #draft; // the newest letter, from being let in
 
   constructor(options) {
@@ -207,7 +208,7 @@ export class Call extends EventTarget {
     // No call starts before its token was made. Without this, a clock that is weeks behind would have the report refused.
     const issued = new Date(1000 * this.#claims.iat);
     if (new Date(report.started) < issued) report.started = issued.toISOString();
-    return this.#draft = {urls: this.#options.urls, token: this.#options.token, report: {...report, issued: Math.floor(this.#claims.iat)}};
+    return this.#draft = {urls: this.#options.urls, token: this.#stub ?? this.#options.token, report: {...report, issued: Math.floor(this.#claims.iat)}};
   }
 
   #tell(what, fields, transfer) {
@@ -272,6 +273,7 @@ export class Call extends EventTarget {
     Missed: ({From, Messages}) => this.#hear('missed', {from: From, messages: Messages}),
     passed: () => this.#tell('heard'),
     Undelivered: ({To, Messages}) => this.#emit('undelivered', {to: To, messages: Messages}),
+    stub: ({stub}) => this.#stub = this.#options.token.replace(/[^.]*$/, stub),
     draft: ({report}) => keep(this.#letter, this.#address(report)),
     Ended: ({Why}) => {
       this.error = new CallError(Why);

@@ -26,6 +26,8 @@ export function greet(endpoint, urls, token, refuse) {
       behind = false;
       const signal = AbortSignal.any([cut.signal, AbortSignal.timeout(held ? HELD_MS : PROMPT_MS * (1 + failures))]);
       const answer = await request('POST', `${url}/v1/hello`, token, endpoint.ask('hello', held), {signal});
+      const stub = answer.text?.match(/"stub":"([\w-]+)"/)?.[1];
+      if (stub) postMessage({do: 'stub', stub});
       if (answer.text && endpoint.call('welcome', answer.text)) {
         answered = true;
         failures = cuts = 0;
