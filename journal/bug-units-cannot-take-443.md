@@ -1,0 +1,11 @@
+# The coordinator's unit could not take port 443 (W14)
+
+**How it showed.** The guide said to add `CAP_NET_BIND_SERVICE` to both capability settings, and that unit had only one. With that alone the port is denied.
+
+**Cause.** A user other than root gets a capability only if it is ambient too.
+
+**Fix.** Both units have it in both settings, so there is nothing to add.
+
+**Test.** `TestBothUnitsCanTakePort443` reads the units, neither of which named it before. They have still never run under systemd.
+
+**Cost.** Each node may take any port under 1024.
