@@ -21,7 +21,7 @@ import (
 
 var (
 	noon  = time.Unix(1_800_000_000, 0)
-	grant = Grant{ID: "eu-1", Region: "eu & more", Addr: netip.MustParseAddrPort("[2001:db8::1]:7500"), Capacity: 10}
+	grant = Grant{ID: "eu-1", Region: "eu & more", Addr: netip.MustParseAddrPort("[2001:db8::1]:7500"), Capacity: 10, WebHost: "eu-1.example.org"}
 )
 
 func must[T any](v T, err error) T {

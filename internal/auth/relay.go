@@ -28,10 +28,15 @@ type Grant struct {
 	Addr       netip.AddrPort
 	// Capacity is the most calls that it may declare, so that it cannot draw every call to itself.
 	Capacity int
+	// WebHost is the only name that it may have browsers dial, so that it cannot aim them at another machine.
+	WebHost string
 }
 
 func (g Grant) uri() *url.URL {
 	query := url.Values{"id": {g.ID}, "region": {g.Region}, "addr": {g.Addr.String()}, "capacity": {strconv.Itoa(g.Capacity)}}
+	if g.WebHost != "" {
+		query.Set("web_host", g.WebHost)
+	}
 	return &url.URL{Scheme: "harborline", Host: string(Relay), RawQuery: query.Encode()}
 }
 
@@ -40,7 +45,7 @@ func grantOf(c *x509.Certificate) (g Grant, err error) {
 		return g, errors.New("the certificate is not a relay's")
 	}
 	query := c.URIs[0].Query()
-	g.ID, g.Region = query.Get("id"), query.Get("region")
+	g.ID, g.Region, g.WebHost = query.Get("id"), query.Get("region"), query.Get("web_host")
 	if g.Addr, err = netip.ParseAddrPort(query.Get("addr")); err == nil {
 		g.Capacity, err = strconv.Atoi(query.Get("capacity"))
 	}

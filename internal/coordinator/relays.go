@@ -33,7 +33,7 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (
 		return nil, refused
 	}
 	e := said.Entry
-	if e.ID != g.ID || e.Region != g.Region || e.Addr != g.Addr || e.Capacity > g.Capacity {
+	if e.ID != g.ID || e.Region != g.Region || e.Addr != g.Addr || e.Capacity > g.Capacity || e.Web != nil && e.Web.Host != "" && e.Web.Host != g.WebHost {
 		return nil, refuse(http.StatusForbidden, "forbidden", "this certificate allows only %+v", g)
 	}
 	if !s.distances.Has(e.Region) {

@@ -70,6 +70,7 @@ func enrolCommand(dir *string) *cobra.Command {
 	cmd.Flags().TextVar(&g.Addr, "advertise", netip.AddrPort{}, "the `ip:port` that parties use (required)")
 	cmd.Flags().StringVar(&g.Region, "region", "", "the region's `name`")
 	cmd.Flags().IntVar(&g.Capacity, "capacity", defaultCapacity, "the most `calls` that it may declare")
+	cmd.Flags().StringVar(&g.WebHost, "web-host", "", "the `name` that browsers may dial it by")
 	cmd.MarkFlagRequired("advertise")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		g.ID = args[0]

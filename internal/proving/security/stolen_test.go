@@ -43,11 +43,12 @@ func TestOneRelaysKeysSpeakForNoOtherAndCanBeRevoked(t *testing.T) {
 	thief := client.ForNode(stolen, nil)
 	defer thief.End()
 	for name, lie := range map[string]func(*table.Entry){
-		"that another is full":  func(e *table.Entry) { *e = truth["r2"]; e.Calls = e.Capacity },
-		"that it is a new one":  func(e *table.Entry) { e.ID = "r3" },
-		"that it has moved":     func(e *table.Entry) { e.Addr = netip.MustParseAddrPort("127.0.0.1:9") },
-		"that it is elsewhere":  func(e *table.Entry) { e.Region = "other" },
-		"that it is very large": func(e *table.Entry) { e.Capacity = 60_000 },
+		"that another is full":       func(e *table.Entry) { *e = truth["r2"]; e.Calls = e.Capacity },
+		"that it is a new one":       func(e *table.Entry) { e.ID = "r3" },
+		"that it has moved":          func(e *table.Entry) { e.Addr = netip.MustParseAddrPort("127.0.0.1:9") },
+		"that it is elsewhere":       func(e *table.Entry) { e.Region = "other" },
+		"that it is very large":      func(e *table.Entry) { e.Capacity = 60_000 },
+		"that it has another's name": func(e *table.Entry) { e.Web = &table.Web{Host: "victim.example.org", Port: 443, Seats: 10} },
 	} {
 		e := truth["r1"]
 		lie(&e)
