@@ -11,7 +11,7 @@ export interface Options {
   longLink?: boolean;
   /** The least that either direction of that link takes. Without it nothing is declared. 238 holds for any geostationary satellite. Too much can show late frames. */
   longDelayMs?: number;
-  /** 16 or more random bytes. If every party sets the same, not even the coordinators can pose as one. */
+  /** 16 or more random bytes, which are copied. Text is refused. If every party sets the same, not even the coordinators can pose as one. */
   secret?: Uint8Array;
   /** Send VP8 even where H.264 would do. */
   codec?: 'vp8';

@@ -231,6 +231,15 @@ func (d *Driver) take() (f frame.Played, at time.Time, ok bool) {
 	return f, at, ok
 }
 
+// Confirm gives the verdict on a frame that was read.
+func (d *Driver) Confirm(from string, stay int, kind event.Kind, number uint32, played bool) {
+	lost := event.Undecodable
+	if played {
+		lost = ""
+	}
+	d.step(func(now time.Duration) { d.endpoint.Confirm(now, from, stay, kind, number, lost) })
+}
+
 // Orders says how to encode the next video frame.
 func (d *Driver) Orders() (orders []frame.Order) {
 	d.capture(func(now time.Duration) { orders = cloneOrders(d.endpoint.Orders(now)) })

@@ -98,7 +98,7 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 		e.sender.Remove(p.slot)
 	}
 	p.receiver.Stop(now)
-	if a.TheyClosed && !a.Mine.Ruled {
+	if a.TheyClosed && !a.Mine.Ruled && !p.receiver.Awaits() {
 		p.receiver.Close(now, a.Theirs.Captured)
 		a.Rule(p.receiver.Counts())
 	}
@@ -153,6 +153,7 @@ func (e *Endpoint) close(now time.Duration, p *peer) {
 	p.closed = true
 	a, r := &p.account, &e.ending.report
 	a.Close(now, e.sender.Captured())
+	p.receiver.DropUnconfirmed(now)
 	if p.receiver.Stop(now); !a.Mine.Ruled {
 		a.Mine.First, a.Mine.Played, a.Mine.Lost = p.receiver.Counts()
 	}

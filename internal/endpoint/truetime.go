@@ -31,6 +31,8 @@ type timing struct {
 	links  map[string]*clock.Link // of the networks that are up
 	doubt  doubt
 	lookAt time.Duration
+	// leapt is when our clock last leapt, or 0.
+	leapt time.Duration
 }
 
 // A doubt is how long frames could not have been shown to be in time, and whether the application knows.
@@ -43,6 +45,44 @@ type doubt struct {
 // promise weakens with drift, so repeat it every few seconds.
 func (e *Endpoint) Vouch(now, ahead, within time.Duration) {
 	e.timing.local.Vouch(now-e.dialled, ahead+e.dialled, within)
+}
+
+// Leap says that the clock has just gone forward by more or less than the time that passed, or may have: a page cannot tell a
+// sleep from a step in its date. It must come before any other call with the new time. All that was measured against another
+// clock is forgotten, here and by each peer, and a peer gets no media until its echo shows that it has done so.
+func (e *Endpoint) Leap(now time.Duration) {
+	e.router.Leap()
+	e.sender.Leap()
+	e.feedback.downlinks.Leap()
+	now -= e.dialled
+	e.timing.local, e.timing.leapt = clock.Local{}, now.Truncate(time.Millisecond)
+	for _, p := range slices.Concat(e.former, e.peers[:]) {
+		if p == nil {
+			continue
+		}
+		for r := range p.runs {
+			r.lead.Forget()
+		}
+		e.startOver(now, p)
+	}
+}
+
+// heedLeap is the other end of Leap.
+func (e *Endpoint) heedLeap(now time.Duration, p *peer, r *run, in body.Presence) {
+	if r.lead.Leapt(in.Leapt) && r == p.run {
+		e.sender.Remove(p.slot)
+		e.startOver(now, p)
+	}
+}
+
+// startOver begins the media to and from a peer again, once the bounds on its clock are gone.
+func (e *Endpoint) startOver(now time.Duration, p *peer) {
+	if p.receiver == nil {
+		return
+	}
+	if p.receiver.StartOver(now); p.run.proven && p.present() {
+		p.awaitsKeys, p.run.greeting, p.run.greetBy = true, true, p.heardBy
+	}
 }
 
 func (e *Endpoint) keepLinks(networks []route.Network) {
@@ -79,12 +119,15 @@ func (e *Endpoint) floor(p route.Path) time.Duration {
 
 // tellClock fills in what a Presence says of our clock and link.
 func (e *Endpoint) tellClock(now time.Duration, path route.Path, out *body.Presence) {
-	out.Floor = e.floor(path)
+	out.Floor, out.Leapt = e.floor(path), e.timing.leapt
 	out.Offset, out.Timed = e.timing.local.Offset(now)
 }
 
 // learnClock narrows the bounds on a run's clock with its newest Presence, by every rule that applies.
 func (e *Endpoint) learnClock(now time.Duration, r *run, in body.Presence, echo body.Echo) {
+	if echo.Sent < e.timing.leapt { // it speaks of our clock as it was
+		return
+	}
 	r.lead.Claimed(now, in.Sent, echo.Claim)
 	if ours, ok := e.timing.local.Offset(now); ok && in.Timed {
 		r.lead.Compared(now, ours, in.Sent, in.Offset)
@@ -113,6 +156,9 @@ func (e *Endpoint) watchTiming(now time.Duration) {
 	}
 	for _, p := range e.peers {
 		if p == nil || p.receiver == nil || p.closed {
+			continue
+		}
+		if _, known := p.run.lead.Most(now); !known && p.run.timed { // after a leap
 			continue
 		}
 		// A bound that has only aged is the mark of an outage, which is reported as one.

@@ -34,13 +34,19 @@ func heard(float64) {
 //go:wasmexport askForKey
 func askForKey(float64) { party.AskForKey(string(input)) }
 
-//go:wasmexport retract
-func retract(now float64, stay, kind, number, bytes uint32, late bool) bool {
-	why := event.Undecodable
-	if late {
-		why = event.Late
+// confirm gives a frame's verdict, by its place in src/worker/endpoint.js's VERDICTS.
+//
+//go:wasmexport confirm
+func confirm(now float64, stay, kind, number, verdict uint32) bool {
+	lost := [...]string{"", event.Late, event.Undecodable}[verdict]
+	return party.Confirm(duration(now), string(input), int(stay), event.Kind(kind), number, lost)
+}
+
+//go:wasmexport leap
+func leap(now float64) {
+	if party != nil {
+		party.Leap(duration(now))
 	}
-	return party.Retract(duration(now), string(input), int(stay), event.Kind(kind), number, int(bytes), why)
 }
 
 //go:wasmexport vouch

@@ -9,6 +9,8 @@ import * as words from './words.js';
 const PATIENCE_MS = {unanswered: 6000, quality: 3000};
 // And passing news stays this long.
 const FLASH_MS = 5000;
+// Nobody types so many, and a hostile party must not fill the page.
+const MOST_MESSAGES = 1000;
 
 const $ = id => document.getElementById(id);
 const element = (tag, fields, ...children) => {
@@ -18,7 +20,7 @@ const element = (tag, fields, ...children) => {
 };
 const page = document.body.dataset;
 
-let call, screen = null, joinedAt, sharpAt = 0, flash = {}, unread = 0;
+let call, screen = null, joinedAt, sharpAt = 0, flash = {}, unread = 0, scrolling;
 const tiles = new Map();
 const microphone = new Input('audioinput', () => (call.setAudio(microphone.track), draw()));
 const camera = new Input('videoinput', showVideo);
@@ -108,9 +110,14 @@ function draw() {
 }
 
 function addMessage(from, text) {
-  $('messages').appendChild(element('li', {dir: 'auto'}, element('b', {}, from), text)).scrollIntoView({block: 'nearest'});
+  $('messages').appendChild(element('li', {dir: 'auto'}, element('b', {}, from), text));
+  if ($('messages').children.length > MOST_MESSAGES) $('messages').firstElementChild.remove();
   if (page.side != 'chat') unread++;
-  draw();
+  scrolling ??= requestAnimationFrame(() => {
+    scrolling = null;
+    $('messages').lastElementChild.scrollIntoView({block: 'nearest'});
+    draw();
+  });
 }
 
 function openSide(side) {
@@ -192,8 +199,8 @@ function start() {
   let token = location.hash.slice(1);
   try {
     token = sessionStorage.token = token || (sessionStorage.token ?? '');
-  } catch {} // storage is forbidden or full, so a reload needs the link again
-  history.replaceState(null, '', location.pathname + location.search);
+    history.replaceState(null, '', location.pathname + location.search);
+  } catch {} // storage is forbidden or full, so it stays in the address bar
   call = new Call({url, token});
   document.title = $('title').textContent = `Video call as ${call.party}`;
   call.addEventListener('state', onState);

@@ -66,7 +66,7 @@ export class Call extends EventTarget {
     if (missing().length) throw new CallError('unsupported', `this browser lacks ${missing().join(', ')}`);
     if (options.secret != null && !(options.secret instanceof Uint8Array)) throw new TypeError('a secret must be a Uint8Array');
     if (options.secret?.length < 16) throw new RangeError('a secret needs 16 or more random bytes');
-    this.#options = {...options, urls: options.url.split(',').map(url => url.trim().replace(/\/$/, ''))};
+    this.#options = {...options, secret: options.secret && new Uint8Array(options.secret), urls: options.url.split(',').map(url => url.trim().replace(/\/$/, ''))};
     this.#worker = new Worker(new URL('worker/main.js', import.meta.url), {type: 'module'});
     this.#worker.onmessage = ({data}) => this.#news[data.do]?.(data);
     this.#worker.onerror = ({message}) => this.#fail(new CallError(message ? 'crashed' : 'download', message));
@@ -99,7 +99,8 @@ export class Call extends EventTarget {
     this.#setState('joining');
     const context = new AudioContext({latencyHint: 'interactive'}); // at once, while the click still counts
     this.#sound = {context};
-    const [{encoders}] = await Promise.all([this.#loaded.promise, context.audioWorklet.addModule(new URL('worklet.js', import.meta.url))]);
+    const worklet = context.audioWorklet.addModule(new URL('worklet.js', import.meta.url)).catch(({message}) => this.#fail(new CallError('download', message)));
+    const [{encoders}] = await Promise.all([this.#loaded.promise, worklet]);
     if (this.state != 'joining') return this.#welcomed.promise;
     const node = new AudioWorkletNode(context, 'harborline', {channelCount: 1, channelCountMode: 'explicit', outputChannelCount: [1]});
     const source = new ConstantSourceNode(context, {offset: 0}), silence = new MediaStreamAudioDestinationNode(context, {channelCount: 1});

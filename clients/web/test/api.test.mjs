@@ -69,3 +69,14 @@ test('a page that is frozen holds the sender back, and then gets every message',
   await listener.evaluate(() => call.hangup());
   assert.equal(await sender.evaluate(() => undelivered), 0);
 });
+
+test('a secret counts as it was given, though its buffer is wiped before joining', async t => {
+  const met = await (await blank(t)).evaluate(async tokens => {
+    const secrets = [1, 1, 2].map(byte => new Uint8Array(16).fill(byte)), calls = tokens.map((token, i) => new Call({url, token, secret: secrets[i]}));
+    secrets.forEach(secret => secret.fill(0));
+    await Promise.all(calls.map(call => call.join()));
+    for (let waited = 0; waited < 3 || !calls[0].parties.size && waited < 60; waited++) await new Promise(wake => setTimeout(wake, 1000));
+    return [...calls[0].parties.keys()];
+  }, cluster.run('token', 'wiped', 'tech', 'clinic', 'stranger').split('\n'));
+  assert.deepEqual(met, ['clinic']);
+});

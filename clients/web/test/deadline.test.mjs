@@ -1,26 +1,13 @@
 // Nothing is shown or sounded over 400 ms after capture, and what is not shown does not count as played.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {needsFix, open, start} from './harness.mjs';
+import {enter as join, eventually, inWorker, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
 after(() => cluster.stop());
 
-/** Joins by the API. The page then has call, and its records. */
-async function enter(t, name, party, {video} = {}) {
-  const token = cluster.run('token', name, party), page = await open(await cluster.device(t), new URL('page/call.css', cluster.links[0]).href);
-  await page.evaluate(async ({token, video}) => {
-    const [{Call}, {url}] = await Promise.all([import('/src/index.js'), import('/page/cluster.js')]);
-    Object.assign(self, {call: new Call({url, token, records: true}), records: []});
-    call.addEventListener('records', ({detail}) => records.push(...detail.trim().split('\n').map(line => ({...JSON.parse(line), told: performance.timeOrigin + performance.now()}))));
-    if (video) call.setVideo((await navigator.mediaDevices.getUserMedia({video: {width: 640, height: 360}})).getTracks()[0]);
-    await call.join();
-  }, {token, video});
-  return page;
-}
-
-const inWorker = (page, code) => page.workers().find(worker => worker.url().endsWith('main.js')).evaluate(code);
+const enter = (...args) => join(cluster, ...args);
 
 // As on a busy phone, one picture in 30 takes 350 ms to decode.
 function stalls() {
@@ -34,7 +21,7 @@ function stalls() {
 const events = (page, ev) => page.evaluate(ev => records.filter(record => record.ev == ev && record.kind != 'audio'), ev);
 const videoFrom = (report, from) => report.ledgers.find(ledger => ledger.from == from && ledger.kind == 'video');
 
-test('a browser whose date is set forward makes nobody paint late', needsFix('W2', async t => {
+test('a browser whose date is set forward makes nobody paint late', async t => {
   const clinic = await enter(t, 'step', 'clinic'), tech = await enter(t, 'step', 'tech', {video: true});
   await tech.waitForTimeout(3000);
   const step = () => {
@@ -48,7 +35,7 @@ test('a browser whose date is set forward makes nobody paint late', needsFix('W2
   const ages = (await events(clinic, 'paint')).map(({frame, t_us}) => Math.round(t_us / 1000 - captured.get(frame))), late = ages.filter(age => age > 400);
   assert.ok(ages.length > 100, `only ${ages.length} pictures were painted`);
   assert.equal(late.length, 0, `${late.length} of ${ages.length} pictures were painted late, up to ${Math.max(...late)} ms after capture`);
-}));
+});
 
 test('a browser that stalls paints nothing late', async t => {
   const clinic = await enter(t, 'stalls', 'clinic'), tech = await enter(t, 'stalls', 'tech', {video: true});
@@ -85,4 +72,59 @@ test('sound that is handed over in time is not given to the card late', async t 
   const speaker = {postMessage: ({due}) => due && ages.push(Math.round(age + due - Date.now()))};
   new Player('tech', {speaker}).take({kind: 'audio', stay: 0, number: 0, at: now(), age, data: new Uint8Array(80)});
   assert.deepEqual(ages.filter(age => age > 400), []);
+});
+
+test('a browser whose date is set forward, by any amount, goes on seeing and being seen', async t => {
+  const clinic = await enter(t, 'years', 'clinic', {video: true}), tech = await enter(t, 'years', 'tech', {video: true});
+  const step = ms => {
+    const {now} = Date;
+    Date.now = () => now() + ms;
+  };
+  for (const ms of [0, 5000, -60000, 50 * 365 * 86400e3]) {
+    await Promise.all([tech.evaluate(step, ms), inWorker(tech, step, ms)]);
+    for (const page of [tech, clinic]) {
+      const before = (await events(page, 'paint')).length;
+      await eventually(`pictures after a step of ${ms} ms`, async () => (await events(page, 'paint')).length > before + 40);
+    }
+  }
+  for (const {ledgers} of await Promise.all([tech, clinic].map(page => page.evaluate(() => call.hangup())))) {
+    assert.deepEqual(ledgers.map(({confirmed}) => confirmed), [true, true, true, true]);
+  }
+});
+
+test('sound that a loudspeaker never played is lost, at both ends', async t => {
+  const clinic = await enter(t, 'deaf', 'clinic', {before: () => { // as when the system takes the card away
+    self.AudioContext = class extends AudioContext {
+      constructor(options) { self.card = super(options); }
+    };
+  }});
+  await clinic.evaluate(() => card.suspend());
+  const tech = await enter(t, 'deaf', 'tech', {audio: true});
+  await eventually('sound to be sent', () => tech.evaluate(() => call.parties.size && records.filter(({kind, bytes}) => kind == 'audio' && bytes).length > 200));
+  for (const {ledgers} of await Promise.all([tech, clinic].map(page => page.evaluate(() => call.hangup())))) {
+    const {played, lost, confirmed} = ledgers.find(({from, kind}) => from == 'tech' && kind == 'audio');
+    assert.deepEqual([played, lost > 0, confirmed], [0, true, true]);
+  }
+});
+
+test('the worklet starts no sound after its deadline, whatever the date does, and says what it dropped', async t => {
+  let Processor, date = 1e6;
+  Object.assign(globalThis, {sampleRate: 48000, AudioWorkletProcessor: class { port = {}; }, registerProcessor: (_, made) => Processor = made});
+  t.mock.method(Date, 'now', () => date);
+  await import('../src/worklet.js');
+  const told = [], processor = new Processor(), worker = {postMessage: ({id, played}) => id && told.push([id, played])};
+  processor.port.onmessage({ports: [worker]});
+  const give = (id, due, latest) => worker.onmessage({data: {from: 'tech', id, samples: new Float32Array(960).fill(1), given: date, due: date + due, latest: date + latest}});
+  const play = ms => {
+    for (const until = date + ms; date < until; date += 128 / 48) processor.process([[]], [[new Float32Array(128)]]);
+  };
+  give('in time', 10, 100);
+  play(200);
+  give('behind a card that stalled', 10, 30);
+  date += 40;
+  play(200);
+  give('before a step back', 10, 100);
+  date -= 1000;
+  play(2000);
+  assert.deepEqual(told, [['in time', true], ['behind a card that stalled', false], ['before a step back', false]]);
 });

@@ -1,7 +1,7 @@
 // Runs `harborline up`, and opens its page in Chromium as a person would.
 import {execFileSync, spawn} from 'node:child_process';
 import {once} from 'node:events';
-import {mkdtempSync, rmSync} from 'node:fs';
+import {mkdirSync, mkdtempSync, rmSync, writeFileSync} from 'node:fs';
 import {tmpdir} from 'node:os';
 import {join} from 'node:path';
 import {chromium} from 'playwright-core';
@@ -18,7 +18,7 @@ export async function start() {
   while (!said.includes('Ctrl-C')) said += await once(up.stdout, 'data');
   const links = said.match(/http:\S+#\S+/g), url = said.match(/--url (\S+)/)[1];
   const run = (...args) => execFileSync(binary, args, {cwd: dir, encoding: 'utf8', stdio: 'pipe'}).trim();
-  const browser = await chromium.launch({executablePath: execFileSync('sh', ['-c', 'command -v chromium'], {encoding: 'utf8'}).trim(), args: FLAGS});
+  const how = {executablePath: execFileSync('sh', ['-c', 'command -v chromium'], {encoding: 'utf8'}).trim(), args: FLAGS}, browser = await chromium.launch(how);
   return {
     links,
     run,
@@ -31,6 +31,17 @@ export async function start() {
       const context = await browser.newContext({permissions: ['camera', 'microphone'], ...options});
       context.setDefaultTimeout(PATIENCE_MS);
       context.on('weberror', error => t.diagnostic(`uncaught: ${error.error().stack}`));
+      t.after(() => context.close());
+      return context;
+    },
+
+    /** A browser whose settings forbid sites to keep any data. */
+    async forgetful(t) {
+      const profile = mkdtempSync(join(dir, 'profile'));
+      mkdirSync(join(profile, 'Default'));
+      writeFileSync(join(profile, 'Default', 'Preferences'), JSON.stringify({profile: {default_content_setting_values: {cookies: 2}}}));
+      const context = await chromium.launchPersistentContext(profile, {...how, permissions: ['camera', 'microphone']});
+      context.setDefaultTimeout(PATIENCE_MS);
       t.after(() => context.close());
       return context;
     },
@@ -87,3 +98,20 @@ export const outbox = page => page.evaluate(() => new Promise((resolve, reject) 
     opening.result.close();
   };
 }));
+
+/** Joins by the API. The page then has call, and its records. */
+export async function enter(cluster, t, name, party, {video, audio, before} = {}) {
+  const token = cluster.run('token', name, party), page = await open(await cluster.device(t), new URL('page/call.css', cluster.links[0]).href);
+  if (before) await page.evaluate(before);
+  await page.evaluate(async ({token, video, audio}) => {
+    const [{Call}, {url}] = await Promise.all([import('/src/index.js'), import('/page/cluster.js')]);
+    Object.assign(self, {call: new Call({url, token, records: true}), records: []});
+    call.addEventListener('records', ({detail}) => records.push(...detail.trim().split('\n').map(line => ({...JSON.parse(line), told: performance.timeOrigin + performance.now()}))));
+    if (video) call.setVideo((await navigator.mediaDevices.getUserMedia({video: {width: 640, height: 360}})).getTracks()[0]);
+    if (audio) call.setAudio((await navigator.mediaDevices.getUserMedia({audio})).getTracks()[0]);
+    await call.join();
+  }, {token, video, audio});
+  return page;
+}
+
+export const inWorker = (page, code, arg) => page.workers().find(worker => worker.url().endsWith('main.js')).evaluate(code, arg);

@@ -1,7 +1,7 @@
 // The call page, in Chromium, against real processes. SHOTS names a folder for screenshots.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {eventually, open, outbox, press, says, sees, start} from './harness.mjs';
+import {enter, eventually, inWorker, open, outbox, press, says, sees, start} from './harness.mjs';
 
 const WIDE = {viewport: {width: 1280, height: 720}}, PHONE = {viewport: {width: 360, height: 640}};
 let cluster;
@@ -175,6 +175,18 @@ test('with the camera and microphone refused, one can still join and watch', asy
   await press(page, 'Join the call');
   await join(await cluster.device(t), cluster.link('refused', 'tech'), {video: true});
   await sees(page, 'tech');
+});
+
+test('with site data blocked, one can call, file a report, and join again', async t => {
+  const page = await join(await cluster.forgetful(t), cluster.link('forgetful', 'clinic'));
+  await assert.rejects(page.evaluate(() => sessionStorage.token), /SecurityError/);
+  await join(await cluster.device(t), cluster.link('forgetful', 'tech'), {video: true});
+  await sees(page, 'tech');
+  await press(page, 'Leave');
+  await says(page, 'You can close this page');
+  assert.match(cluster.reports('get', 'forgetful'), /"party": ?"clinic"/);
+  await press(page, 'Join again');
+  await says(page, 'Video call as clinic');
 });
 
 test('a browser that lacks something is told which to use', async t => {

@@ -21,6 +21,8 @@ type Presence struct {
 	Offset clock.Offset
 	// Floor is the least that this packet spends on the writer's link, if that is declared long.
 	Floor time.Duration
+	// Leapt, unless it is 0, is when the writer's clock last leapt. Nothing that was learnt of it before then holds.
+	Leapt time.Duration
 	// Introduction is left out once the reader is known to have it.
 	*Introduction
 	// Acquainted says that the writer has accepted the reader's run, and can time its frames.
@@ -69,7 +71,7 @@ func ParseIntroduction(b []byte) (*Introduction, []byte, error) {
 
 // Append appends the presence.
 func (p *Presence) Append(b []byte) []byte {
-	b = append(b, flags(p.Timed, p.Introduction != nil, p.Acquainted, p.Floor > 0, p.Returning)|byte(len(p.Echoes))<<6)
+	b = append(b, flags(p.Timed, p.Introduction != nil, p.Acquainted, p.Floor > 0, p.Returning, p.Leapt > 0)|byte(len(p.Echoes))<<6)
 	b = appendTime(b, p.Sent, Tick)
 	for _, e := range p.Echoes {
 		b = appendTime(binary.BigEndian.AppendUint32(b, e.Run), e.Sent, Tick)
@@ -80,6 +82,9 @@ func (p *Presence) Append(b []byte) []byte {
 	}
 	if p.Floor > 0 {
 		b = appendTime(b, p.Floor, time.Millisecond)
+	}
+	if p.Leapt > 0 {
+		b = appendTime(b, p.Leapt, time.Millisecond)
 	}
 	if p.Introduction != nil {
 		b = p.Introduction.Append(b)
@@ -101,6 +106,9 @@ func ParsePresence(b []byte) (Presence, error) {
 	}
 	if has&8 != 0 {
 		p.Floor = r.time(time.Millisecond)
+	}
+	if has&32 != 0 {
+		p.Leapt = r.time(time.Millisecond)
 	}
 	if has&2 != 0 {
 		p.Introduction = r.introduction()

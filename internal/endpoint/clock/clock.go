@@ -55,11 +55,30 @@ type Lead struct {
 	floor time.Duration
 	// quickest is least, by packets alone.
 	quickest limit
+	// leapt is when the peer's clock last leapt, by that clock.
+	leapt time.Duration
 }
+
+// Forget drops every bound, since our clock has leapt.
+func (l *Lead) Forget() { *l = Lead{leapt: l.leapt} }
+
+// Leapt takes the peer's word on when its clock last leapt. If that is news, every bound is dropped.
+func (l *Lead) Leapt(at time.Duration) (news bool) {
+	if news = at > l.leapt; news {
+		*l = Lead{leapt: at}
+	}
+	return news
+}
+
+// Heard reports whether there is anything to Claim.
+func (l *Lead) Heard() bool { return l.least.known }
 
 // Arrived notes that a packet that left the peer no earlier than sent, by its clock, reached us at now.
 // It spent at least floor on links that are declared long.
 func (l *Lead) Arrived(now, sent, floor time.Duration) {
+	if l.leapt > 0 && sent < l.leapt {
+		return
+	}
 	l.quickest.tighten(now, bothDrift, now-sent, now)
 	l.least.tighten(now, bothDrift, now-sent, now)
 	if floor > 0 {
@@ -70,7 +89,7 @@ func (l *Lead) Arrived(now, sent, floor time.Duration) {
 	}
 }
 
-// Claim returns what to tell the peer. Arrived must have been called.
+// Claim returns what to tell the peer. Heard must be true.
 func (l *Lead) Claim(now time.Duration) Claim {
 	c := Claim{Lead: l.least.valueAt(now, bothDrift)}
 	if l.long.known {

@@ -173,6 +173,9 @@ func (d *Downlinks) Forget(slot wire.Slot) {
 	})
 }
 
+// Leap forgets every downlink, since each was measured by a clock that has leapt.
+func (d *Downlinks) Leap() { d.links = nil }
+
 // Describe adds to a sender's report the downlinks that its packets have lately come by. Newest is its highest counter.
 func (d *Downlinks) Describe(at time.Duration, newest uint32, r *body.Report) {
 	now, latest := at.Seconds(), 0.0

@@ -27,6 +27,10 @@ const (
 
 // A Receiver takes all that one sender sends. It is not safe for concurrent use.
 type Receiver struct {
+	// Confirms makes each frame that is read wait for Confirm, in unconfirmed.
+	Confirms    bool
+	unconfirmed []handed
+
 	from    string
 	lead    *clock.Lead
 	pace    playout.Pace
@@ -142,18 +146,28 @@ func (r *Receiver) startAt(key uint32) {
 // shedUnread bounds memory when nobody reads. The decoder then misses references, so it starts afresh.
 func (r *Receiver) shedUnread() {
 	for kind, s := range r.streams {
-		if s.Len() <= maxUnread && s.Bytes() <= maxUnreadBytes {
-			continue
+		if s.Len() > maxUnread || s.Bytes() > maxUnreadBytes {
+			r.shed(event.Kind(kind))
 		}
-		s.Drop()
-		if event.Kind(kind) == event.Video {
-			for i, l := range r.layers {
-				if l != nil {
-					r.layers[i] = &layer{index: i, floor: l.floor} // what was handed over must not come again
-				}
+	}
+}
+
+func (r *Receiver) shed(kind event.Kind) {
+	if r.streams[kind].Drop(); kind == event.Video {
+		for i, l := range r.layers {
+			if l != nil {
+				r.layers[i] = &layer{index: i, floor: l.floor} // what was handed over must not come again
 			}
-			r.needKey = true
 		}
+		r.needKey = true
+	}
+}
+
+// StartOver gives up on what waits to be read, and on the pace, since either party's clock has leapt.
+func (r *Receiver) StartOver(now time.Duration) {
+	r.now, r.pace = now, playout.Pace{ToPlay: r.pace.ToPlay}
+	for kind := range event.Kinds {
+		r.shed(kind)
 	}
 }
 
@@ -166,6 +180,7 @@ func (r *Receiver) Due(now time.Duration) time.Duration {
 // CatchUp does the slow part of reading, ahead of Read.
 func (r *Receiver) CatchUp(now time.Duration) {
 	r.now = now
+	r.dropReadBy(now, now-confirmWithin)
 	lead, _ := r.lead.Most(now)
 	for _, s := range r.streams {
 		s.CatchUp(now, lead)
@@ -183,21 +198,17 @@ func (r *Receiver) Read(now time.Duration) (frame.Played, bool) {
 		}
 		if f.Kind == event.Video {
 			r.layers[f.Layer].handed(f.Number)
-			if !f.DecodeOnly {
-				r.seconds.played(now, len(f.Data))
+		}
+		if !f.DecodeOnly {
+			if h := (handed{f.Kind, f.Number, len(f.Data), now}); r.Confirms {
+				r.unconfirmed = append(r.unconfirmed, h)
+			} else {
+				r.rule(now, h, "")
 			}
 		}
 		return f, true
 	}
 	return frame.Played{}, false
-}
-
-// Retract takes back a frame of so many bytes that was read, but could not be shown or sounded in time.
-func (r *Receiver) Retract(now time.Duration, kind event.Kind, number uint32, bytes int, why string) {
-	r.now = now
-	if r.streams[kind].Retract(number, why); kind == event.Video {
-		r.seconds.frames, r.seconds.bytes, r.seconds.allBytes = r.seconds.frames-1, r.seconds.bytes-bytes, r.seconds.allBytes-int64(bytes)
-	}
 }
 
 // Stop ends playing. Frames that wait to be read are lost.
@@ -233,10 +244,10 @@ func (r *Receiver) Summary() report.Stream { return r.seconds.summary(r.from) }
 
 // Report fills the next report for the sender, who is in the given slot, unless there is nothing to report on.
 func (r *Receiver) Report(now time.Duration, slot wire.Slot, downlinks *Downlinks, f *body.Report) bool {
-	if r.closed || r.acks.newest == 0 {
+	lead, known := r.lead.Most(now)
+	if r.closed || r.acks.newest == 0 || !known {
 		return false
 	}
-	lead, _ := r.lead.Most(now)
 	*f = body.Report{For: slot, Now: now + lead, NeedKey: r.needKey, Newest: uint16(r.acks.newest), Acks: r.acks.report(), Legs: f.Legs[:0]}
 	for i, l := range r.layers {
 		if l != nil && l.usedAt+layerLingers > now && !r.needKey { // or the sender would go on from what is listed

@@ -54,6 +54,9 @@ func (r *Router) QueuedOut(sent time.Duration, by Path, clock uint16) time.Durat
 	return 0
 }
 
+// Leap forgets how the relays' clocks stood to ours, which has leapt.
+func (r *Router) Leap() { r.seats.Leap() }
+
 // NetworkOf names the network of one of our lanes, if it still exists.
 func (r *Router) NetworkOf(lane wire.Lane) string {
 	if l := r.lanes[lane%wire.LanesPerParty]; l != nil {

@@ -386,3 +386,15 @@ func (s *Seats) gain(y *Relay) (time.Duration, bool) {
 	priced := max(here-lossNoise, 0) - max(there-lossNoise, 0)
 	return time.Duration(priced*float64(lossCost)) - longer, known
 }
+
+// Leap forgets how the relays' clocks stood to ours, which has leapt.
+func (s *Seats) Leap() {
+	for _, y := range s.ranked {
+		for _, k := range y.links {
+			if k != nil {
+				k.Out, k.Back, k.gauge.waiting = 0, 0, nil
+				clear(k.gauge.samples[:])
+			}
+		}
+	}
+}

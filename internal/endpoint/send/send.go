@@ -100,6 +100,14 @@ func (s *Sender) Remove(slot wire.Slot) {
 	s.video.Forget(slot)
 }
 
+// Leap removes every party, and forgets every leg, since each was measured by a clock that has leapt.
+func (s *Sender) Leap() {
+	for slot := range s.party.All {
+		s.Remove(slot)
+	}
+	s.log = flight.Log{Reactive: s.Reactive, Queued: s.Config.Queued}
+}
+
 // Captured counts the ticks of the camera and the microphone so far.
 func (s *Sender) Captured() body.Counts {
 	return body.Counts{event.Audio: s.audio.Ticks, event.Video: s.video.Ticks}

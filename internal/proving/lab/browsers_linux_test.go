@@ -91,3 +91,16 @@ func TestBrowsersAndANativePartyMakeAGroupWithLayers(t *testing.T) {
 		t.Errorf("tech sent the layers %v to receivers whose links differ tenfold", layers)
 	}
 }
+
+// The verdict has the promise: media resumes within 1.5 s.
+func TestBrowsersResumeWhenTheirOnlyRelayRestarts(t *testing.T) {
+	screenOf := inBrowsers(t, "browser-relay-restarts", "chromium,firefox")
+	screenOf("tech").showedToTheEnd(t, "clinic", 20)
+	screenOf("clinic").showedToTheEnd(t, "tech", 20)
+}
+
+func TestBrowsersGoOnAtNewAddresses(t *testing.T) {
+	screenOf := inBrowsers(t, "browser-moves", "chromium,firefox")
+	screenOf("tech").showedToTheEnd(t, "clinic", 16)
+	screenOf("clinic").showedToTheEnd(t, "tech", 16)
+}

@@ -1,26 +1,32 @@
 // The endpoint's driver: its clock, its alarm, and the way into the WebAssembly module (../../endpoint).
 
-// A gap between the two clocks that opens this far at once is taken for sleep.
-const SLEEP_MS = 100;
-let origin = performance.timeOrigin, gap = Date.now() - performance.now();
+// A gap between the two clocks that opens this far at once is a sleep, or a step in the date. A page cannot tell which.
+const LEAP_MS = 100;
+// A date may step by decades, which would wrap the endpoint's counters. No call outlives a sleep of much more than this.
+const LONGEST_LEAP_MS = 12 * 3600e3;
+let origin = performance.timeOrigin, gap = Date.now() - performance.now(), setBack = 0;
 
-/** Milliseconds since 1970. It never steps back, and it counts the time that the machine was asleep. */
+/** Milliseconds since 1970. It never steps back, and it leaps forward with the date, so as to count the time that the machine was asleep. */
 export function now() {
   const awake = performance.now(), newGap = Date.now() - awake;
-  if (newGap - gap > SLEEP_MS) {
-    if (performance.now() - awake > SLEEP_MS / 2) return now(); // it may be just a pause between the readings
-    origin += newGap - gap;
+  if (Math.abs(newGap - gap) > LEAP_MS) {
+    if (performance.now() - awake > LEAP_MS / 2) return now(); // it may be just a pause between the readings
+    if (newGap > gap) origin += Math.min(newGap - gap, LONGEST_LEAP_MS);
+    else setBack = gap - newGap;
   }
   gap = newGap;
   return origin + awake;
 }
 
 /** What now() read when Date.now() read wall, in any thread. It errs early. */
-export const steady = wall => now() - Math.max(Date.now() + 1 - wall, 0);
+export function steady(wall) {
+  const t = now(), ago = Date.now() + 1 - wall;
+  return t - Math.min(Math.max(ago < 0 ? ago + setBack : ago, 0), LONGEST_LEAP_MS);
+}
 
 const encoder = new TextEncoder(), decoder = new TextDecoder();
 const BURST_MS = 2;
-const KINDS = ['audio', 'video'];
+const KINDS = ['audio', 'video'], VERDICTS = ['played', 'late', 'undecodable'];
 
 export class Endpoint extends EventTarget {
   /** Takes (relay, tls, bytes) for each packet, and each frame that is due. The bytes are theirs to keep. */
@@ -35,6 +41,7 @@ export class Endpoint extends EventTarget {
   #frame;
   #due = Infinity;
   #polled = 0;
+  #origin = origin;
   #timer;
   #hop = new MessageChannel();
 
@@ -54,7 +61,7 @@ export class Endpoint extends EventTarget {
 
   /** Calls an export with the time and any numbers, after putting input in its buffer, and then polls. */
   call(name, input, ...numbers) {
-    const began = now();
+    const began = this.#now();
     if (input != null) this.#put(input);
     const result = this.#wasm[name](began, ...numbers);
     this.#announce();
@@ -64,7 +71,7 @@ export class Endpoint extends EventTarget {
 
   /** Takes a packet. Those that come in a burst share one poll, which costs more than they do. */
   receive(packet, relay, tls) {
-    const began = now();
+    const began = this.#now();
     this.#put(packet);
     this.#wasm.receive(began, relay, tls);
     if (began > this.#polled + BURST_MS) return this.#poll(began);
@@ -72,8 +79,16 @@ export class Endpoint extends EventTarget {
     this.#wakeAt(this.#polled + BURST_MS);
   }
 
+  /** Says what became of a frame that was handed over, and whether that is the first verdict on it. It is not worth a poll. */
+  confirm({from, stay, kind, number}, verdict) {
+    const t = this.#now();
+    this.#put(from);
+    return !!this.#wasm.confirm(t, stay, KINDS.indexOf(kind), number, VERDICTS.indexOf(verdict));
+  }
+
   /** Returns what an export tells under a name. */
   ask(name, ...numbers) {
+    this.#now();
     this.#wasm[name](...numbers);
     return this.#told.pop().detail;
   }
@@ -93,6 +108,14 @@ export class Endpoint extends EventTarget {
     this.call('writeVideo', null, captured);
   }
 
+  // The module hears of each leap before it sees a time that comes after it.
+  #now() {
+    const t = now();
+    if (origin != this.#origin) this.#wasm.leap(t);
+    this.#origin = origin;
+    return t;
+  }
+
   #put(input) {
     if (typeof input == 'string') input = encoder.encode(input);
     this.#bytes(this.#wasm.buffer(input.length), input.length).set(input);
@@ -108,8 +131,8 @@ export class Endpoint extends EventTarget {
 
   // The module is never entered from one of its own imports: what it hands over waits until it has returned.
   #poll(began, inTimer) {
-    let next = this.#wasm.poll(now());
-    for (; this.#wasm.read(this.#polled = now()); next = this.#wasm.poll(began = now())) {
+    let next = this.#wasm.poll(this.#now());
+    for (; this.#wasm.read(this.#polled = this.#now()); next = this.#wasm.poll(began = this.#now())) {
       this.busy += now() - began;
       this.onframe({...this.#frame, at: this.#polled});
     }

@@ -19,6 +19,9 @@ const CUT_OFF_MS = 8000;
 const UNUSED_MS = 20000;
 // The page takes 200 ms to make the first connections, so it makes them while the coordinators are greeted.
 const SPARES = 3;
+// A browser or a network that drops only large envelopes would look alive. So the largest is sent for an echo, until one comes back.
+// At 50% loss each way, so many tries all fail once in 100.
+const LARGEST = 1140, TRY_MS = 250, TRIES = 16;
 
 export class Links {
   /** Packets that have come by each transport. */
@@ -31,6 +34,7 @@ export class Links {
   #held = new Map(); // meanwhile, the newest packet for each WebSocket
   #spares;
   #cutOff = false;
+  #large = {tries: 0, at: 0, echoed: false};
   #page;
   #receive;
 
@@ -74,11 +78,23 @@ export class Links {
     link.born = now();
     link.dial(this.#relays.get(index), packet => {
       link.unanswered = 0;
+      if (!tls && !this.#carries(link, packet)) return;
       this.#heard = now();
       this.received[tls ? 'webSocket' : 'rtp']++;
       this.#receive(index, tls, packet);
     });
     return link;
+  }
+
+  // Whether what came by RTP is for the endpoint. While no large envelope gets through nothing is, so that it turns to a WebSocket.
+  #carries(link, packet) {
+    const large = this.#large;
+    if (packet[0] == 0) {
+      large.echoed = true;
+      return false;
+    }
+    if (!large.echoed && now() > large.at + TRY_MS && link.write(new Uint8Array(LARGEST))) Object.assign(large, {tries: large.tries + 1, at: now()});
+    return large.echoed || large.tries <= TRIES;
   }
 
   #troubled(link, t) {
@@ -109,8 +125,9 @@ export class Links {
     }
   }
 
-  /** Ends every pause. */
+  /** Ends every pause, for a network that may be new. */
   hurry() {
+    this.#large = {tries: 0, at: 0, echoed: false};
     for (const way of this.#ways.values()) Object.assign(way, {failures: 0, pausedUntil: 0});
   }
 }

@@ -71,7 +71,7 @@ const orders = {
     endpoint.call('dial', JSON.stringify({...config, Prompt: encoders[0].obeys, ToPlay: TO_PLAY_MS * 1e6}));
     endpoint.call('online');
     video.blank();
-    speaker.onmessage = ({data: {samples, at}}) => hungUp || audio.take(samples, steady(at));
+    speaker.onmessage = ({data}) => data.samples ? hungUp || audio.take(data.samples, steady(data.at)) : players.get(data.from).sounded(data);
     // A token that expires during a call does not end it.
     greet(endpoint, urls, token, ({reason, message}) => admitted || postMessage({do: 'failed', reason, message}));
   },

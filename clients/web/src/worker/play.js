@@ -1,6 +1,7 @@
 // From the endpoint to the screen and the loudspeaker, for one other party.
 import {codecOf, CODECS, OPUS} from './codecs.js';
 import {now} from './endpoint.js';
+import {fits} from './size.js';
 
 const DEADLINE_MS = 400;
 // Time for sound to be decoded and to reach the card.
@@ -12,21 +13,30 @@ const SLOWEST_MS = 50;
 const FROZEN_MS = 2000;
 // Until a key frame comes, asking again costs the sender one more.
 const ASK_AGAIN_MS = 1000;
+// Making a decoder holds up the others, so one that fails is replaced no oftener than this.
+const REOPEN_MS = 500;
+// What one party can make us hold: in a decoder that is behind, as the endpoint would for a reader; and decoded, waiting for its sound.
+const MOST_FRAMES = 150, MOST_BYTES = 8 << 20, MOST_PICTURES = 12;
 
 export class Player {
   /** How long the card takes to play what it is given, in milliseconds. */
   static outputLatency = 0;
 
   #layers = [];
+  #unrecorded = []; // pictures, which are recorded in the order of their decoding
   #sound;
-  #sounds = [];
+  #sounds = []; // in the decoder
+  #sounding = new Map(); // in the worklet, by id
+  #lastId = 0;
   #soundUntil = 0;
+  #soundOpened = 0;
   #stay;
   #shown = -1;
   #asked = 0;
   #painter;
   #paintedAt = 0;
   #paintsAt = 0; // the newest picture, which may be waiting
+  #waiting = 0;
   #frozen = true;
   // How old frames are when they are handed over: sound's recent peak, and the picture's mean.
   #soundAge = 0;
@@ -47,26 +57,39 @@ export class Player {
   take(frame) {
     if (frame.stay != this.#stay) this.reset();
     this.#stay = frame.stay;
+    frame.age = Math.max(frame.age, 0); // a liar's frames may come from the future
     frame.captured = frame.at - frame.age;
-    if (frame.decodeOnly) this.record?.played(frame);
-    else frame.expiry = setTimeout(() => this.#rule(frame, 'late'), DEADLINE_MS - frame.age);
-    if (frame.kind == 'audio') this.#hear(frame);
-    else this.#see(frame);
+    if (frame.kind == 'audio') return this.#hear(frame);
+    this.#unrecorded.push(frame);
+    if (frame.decodeOnly) this.#rule(frame, 'late');
+    else frame.expiry = setTimeout(() => this.#rule(frame, 'late'), DEADLINE_MS - frame.age); // a decoder drops pictures without a word
+    this.#see(frame);
   }
 
-  // A frame counts as played only if it was shown or sounded. The first ruling on it stands.
-  #rule(frame, lost) {
-    if (!frame.expiry) return;
+  /** Takes the worklet's word on a block of sound. */
+  sounded({id, played}) {
+    const frame = this.#sounding.get(id);
+    if (this.#sounding.delete(id)) this.#rule(frame, played ? 'played' : 'late');
+  }
+
+  // The endpoint counts a frame as played only when it is told so here, and as lost if it hears nothing.
+  #rule(frame, verdict) {
+    if (frame.ruled) return;
+    frame.ruled = true;
     clearTimeout(frame.expiry);
-    frame.expiry = null;
-    const retracted = lost && this.endpoint?.call('retract', this.from, frame.stay, frame.kind == 'video', frame.number, frame.data.length, lost == 'late');
-    if (!retracted || frame.kind == 'video') this.record?.played({...frame, decodeOnly: retracted});
+    frame.played = !frame.decodeOnly && this.endpoint?.confirm(frame, verdict) && verdict == 'played';
+    if (frame.played && frame.kind == 'audio') this.record?.played(frame);
+    while (this.#unrecorded[0]?.ruled) {
+      const picture = this.#unrecorded.shift();
+      this.record?.played(picture);
+    }
   }
 
   reset() {
     for (const decoder of [this.#sound, ...this.#layers.map(layer => layer.decoder)]) if (decoder?.state == 'configured') decoder.close();
     this.#layers = [];
     this.#shown = -1;
+    this.#soundOpened = 0;
     this.speaker.postMessage({from: this.from});
   }
 
@@ -86,10 +109,13 @@ export class Player {
     this.#soundAge = Math.max(frame.age, this.#soundAge + (frame.age - this.#soundAge) / 15);
     this.#soundUntil = frame.at + DEADLINE_MS;
     if (this.#sound?.state != 'configured') {
-      this.#sounds = [];
+      this.#sounds.splice(0).forEach(frame => this.#rule(frame, 'undecodable'));
+      if (frame.at < this.#soundOpened + REOPEN_MS) return this.#rule(frame, 'undecodable');
+      this.#soundOpened = frame.at;
       this.#sound = new AudioDecoder({output: sound => this.#speak(sound), error() {}}); // the next frame stands alone
       this.#sound.configure(OPUS);
     }
+    if (this.#sounds.length + this.#sounding.size >= MOST_FRAMES) return this.#rule(frame, 'late');
     this.#sounds.push(frame);
     this.#sound.decode(new EncodedAudioChunk({type: 'key', timestamp: frame.number * 20000, data: frame.data}));
   }
@@ -98,17 +124,23 @@ export class Player {
     const samples = new Float32Array(sound.numberOfFrames);
     sound.copyTo(samples, {planeIndex: 0, format: 'f32-planar'});
     sound.close();
-    const frame = this.#sounds.shift(), captured = Date.now() + frame.captured - now();
+    const frame = this.#sounds.shift(), given = Date.now();
+    if (!frame) return;
+    const captured = given + frame.captured - now();
     const latest = captured + DEADLINE_MS, due = Math.min(captured + this.#soundDelay - Player.outputLatency, latest - CUSHION_MS);
-    if (!frame.expiry || !samples.length || latest < Date.now()) return this.#rule(frame, 'late');
-    this.speaker.postMessage({from: this.from, samples, due, latest}, [samples.buffer]);
-    this.#rule(frame);
+    if (!samples.length) return this.#rule(frame, 'undecodable');
+    this.#sounding.set(++this.#lastId, frame);
+    this.speaker.postMessage({from: this.from, id: this.#lastId, samples, given, due, latest}, [samples.buffer]);
   }
 
   #see(frame) {
     if (!frame.decodeOnly) this.#pictureAge += (frame.age - this.#pictureAge) / (this.#pictureAge ? 30 : 1);
     const layer = this.#layers[frame.layer] ??= {frames: []};
-    if (frame.key && (codecOf(frame.data) != layer.codec || layer.decoder?.state != 'configured')) this.#open(layer, codecOf(frame.data));
+    const codec = frame.key ? codecOf(frame.data) : layer.codec;
+    if (!fits(codec, frame.data)) this.#open(layer); // with no codec, so that no key frame is asked for in vain
+    else if (frame.key && (codec != layer.codec || layer.decoder?.state != 'configured')) this.#open(layer, codec);
+    const behind = layer.frames.length >= MOST_FRAMES || layer.frames.reduce((bytes, {data}) => bytes + data.length, 0) > MOST_BYTES;
+    if (behind && layer.decoder?.state == 'configured') layer.decoder.close();
     if (layer.decoder?.state == 'configured') {
       layer.frames.push(frame);
       try {
@@ -118,7 +150,7 @@ export class Player {
       }
       return;
     }
-    queueMicrotask(() => this.#rule(frame, 'undecodable'));
+    this.#rule(frame, 'undecodable');
     if (layer.codec && now() > this.#asked + ASK_AGAIN_MS) {
       this.#asked = now();
       this.endpoint.call('askForKey', this.from);
@@ -128,7 +160,8 @@ export class Player {
   #open(layer, codec) {
     if (layer.decoder?.state == 'configured') layer.decoder.close();
     Object.assign(layer, {codec, frames: [], decoder: null});
-    if (!codec) return;
+    if (!codec || now() < layer.opened + REOPEN_MS) return;
+    layer.opened = now();
     layer.decoder = new VideoDecoder({
       output: picture => this.#decoded(layer, picture),
       error: error => error.name == 'NotSupportedError' && this.trouble(codec),
@@ -139,24 +172,38 @@ export class Player {
   #decoded(layer, picture) {
     while (layer.frames.length && layer.frames[0].number < picture.timestamp) layer.frames.shift();
     const frame = layer.frames.shift();
-    if (!frame || frame.decodeOnly) return picture.close();
+    if (!frame || frame.ruled || this.#waiting >= MOST_PICTURES) return picture.close();
     const t = now(), inStep = t < this.#soundUntil ? frame.captured + Math.min(this.#soundDelay, DEADLINE_MS) - SOUND_LATE_MS : t;
     this.#paintsAt = Math.max(Math.min(inStep, this.#paintsAt + SLOWEST_MS), t);
+    this.#waiting++;
     if (this.#paintsAt > t + 1) setTimeout(() => this.#paint(frame, picture), this.#paintsAt - t);
     else this.#paint(frame, picture);
   }
 
   #paint(frame, picture) {
-    if (frame.expiry && frame.stay == this.#stay && frame.number > this.#shown && now() - frame.captured < DEADLINE_MS && this.#painter) {
-      const {canvas} = this.#painter, {displayWidth: width, displayHeight: height} = picture;
-      if (canvas.width != width || canvas.height != height) Object.assign(canvas, {width, height});
-      this.#painter.drawImage(picture, 0, 0);
+    this.#waiting--;
+    if (!frame.ruled && frame.stay == this.#stay && frame.number > this.#shown && this.#draw(frame, picture)) {
       this.#shown = frame.number;
-      this.#paintedAt = now();
       this.#noteFrozen();
-      this.#rule(frame);
-      this.record?.painted(frame, canvas);
+      this.#rule(frame, 'played');
+      this.record?.painted(this.#paintedAt, frame, this.#painter.canvas);
     }
     picture.close();
+  }
+
+  // The canvas has the picture's own pixels. Its displayWidth rests on an aspect ratio, which a stream may make anything.
+  #draw(frame, picture) {
+    const {width, height} = picture.visibleRect, painter = this.#painter;
+    if (!painter || painter.isContextLost?.()) return false;
+    try {
+      if (painter.canvas.width != width || painter.canvas.height != height) Object.assign(painter.canvas, {width, height});
+      const t = now();
+      if (t - frame.captured >= DEADLINE_MS) return false;
+      painter.drawImage(picture, 0, 0, width, height);
+      this.#paintedAt = t;
+      return true;
+    } catch {
+      return false;
+    }
   }
 }

@@ -49,12 +49,12 @@ export class Record {
     this.write(captured, 'capture', {kind: 'audio', frame, bytes: data.length, sum: sum(data)});
   }
 
-  played({from, kind, number: frame, layer, data, path, decodeOnly, at}) {
-    this.write(at, decodeOnly ? 'decode' : 'play', {from, kind, frame, layer, bytes: data.length, sum: sum(data), path});
+  played({from, kind, number: frame, layer, data, path, played, at}) {
+    this.write(at, played ? 'play' : 'decode', {from, kind, frame, layer, bytes: data.length, sum: sum(data), path});
   }
 
   /** A picture that was handed over has been decoded, lined up with its sound, and drawn. */
-  painted({from, number: frame}, {width, height}) {
-    this.write(now(), 'paint', {from, frame, width, height});
+  painted(at, {from, number: frame}, {width, height}) {
+    this.write(at, 'paint', {from, frame, width, height});
   }
 }

@@ -1,4 +1,4 @@
-# For `harborline lab --browsers chromium,chromium`: the one relay that the parties can reach restarts at once.
+# For `harborline lab --browsers chromium,firefox`: the one relay that the parties can reach restarts at once.
 name: browser-relay-restarts
 duration: 20s
 seed: 1

@@ -1,0 +1,81 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/frame"
+)
+
+// A page's clock goes forward by so much, whether that is the time that it slept, or a step in its date, or both.
+func TestAClockThatLeapsMakesNobodyPlayLateAndTheCallGoesOn(t *testing.T) {
+	for seed, c := range []struct {
+		slept, leapt time.Duration
+		loss         float64
+	}{
+		{0, 150 * time.Millisecond, 0},
+		{0, 5 * time.Second, 0},
+		{0, 5 * time.Second, 0.1},
+		{0, 40 * time.Second, 0},
+		{0, 12 * time.Hour, 0},
+		{2 * time.Second, 2 * time.Second, 0},
+		{8 * time.Second, 8 * time.Second, 0.1},
+		{3 * time.Second, time.Second, 0},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			w := newWorld(t, uint64(seed))
+			all := w.gather("ann", "bob", "cat")
+			ann, parties, pictures := all[0], map[string]*device{}, map[string]int{}
+			for _, d := range all {
+				parties[d.who.Party] = d
+				d.read = func(f frame.Played) {
+					if f.DecodeOnly {
+						return
+					}
+					if age := w.Now() - parties[f.From].captured[f.Number]; age > f.Age {
+						t.Fatalf("%s took a frame of %s to be at most %v old, and it was %v", d.label, f.From, f.Age, age)
+					}
+					if f.Kind == event.Video {
+						pictures[f.From+">"+d.who.Party]++
+					}
+				}
+			}
+			for range 2 {
+				w.loss, ann.off = c.loss, true
+				w.run(c.slept)
+				ann.off, ann.ahead = false, ann.ahead+c.leapt-c.slept
+				ann.Leap(ann.now())
+				w.run(time.Second)
+				w.loss = 0
+				w.run(time.Second)
+				since := w.Now()
+				clear(pictures)
+				w.run(time.Second)
+				w.talk(since, all...)
+				for _, way := range []string{"ann>bob", "ann>cat", "bob>ann", "cat>ann"} {
+					if pictures[way] < 25 {
+						t.Errorf("%s had %d pictures in the third second", way, pictures[way])
+					}
+				}
+			}
+			for _, d := range all {
+				d.Hangup(d.now())
+			}
+			w.run(3 * time.Second)
+			for _, d := range all {
+				r, _ := d.Report()
+				confirmed := 0
+				for _, l := range r.Ledgers {
+					if l.Confirmed {
+						confirmed++
+					}
+				}
+				if confirmed != 8 || len(r.Ledgers) != 8 {
+					t.Errorf("%s wrote %+v", d.label, r.Ledgers)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,17 @@
+# A step in a browser's date made the others play seconds late (W2)
+
+**How it showed.** After one browser's date went 5 s forward, the other painted 214 of 306 pictures late, up to 4.4 s after capture, and counted them as played. The stepped party saw nothing for 11 s.
+
+**Cause.** A page has no clock that counts sleep, so the Worker adds each forward step of the date to its own. A peer's bound on that clock only tightens, and so was out by the step. So were the party's own bounds, and all its estimates of delay.
+
+**Fix.** A page cannot tell a step from a sleep, so nothing is assumed of either. The Worker calls `Endpoint.Leap` before the endpoint sees the new time. Both ends drop their bounds, their pace and what waits to be played; the party forgets its legs too. A peer gets no media until it has echoed a time since the leap. A leap is at most 12 hours, so a date that jumps from 1970 wraps no counter. A step back made the worklet hold its sound for as long, and then play it: it now drops what it holds.
+
+A native party has no such bug, by reading: `steady.Clock` reads the date once, and then the kernel's uptime. No machine's date was really stepped, nor any suspended.
+
+**Test.** `TestAClockThatLeapsMakesNobodyPlayLateAndTheCallGoesOn`: steps of 150 ms to 12 hours, sleeps, and both, in a call of three. Without `Leap`, every case with a step plays a frame that is older than its `Age`. The first case, "a browser whose date is set forward makes nobody paint late", passes in Chromium and has lost its mark. Another steps by 5 s, back by a minute and forward by 50 years, and the ledgers are confirmed. The simulated device in `world_test.go` gained a clock of its own.
+
+**Cost.** Presence has a new flag and field, sent only after a leap. A leap costs a key frame each way; in the test all four streams are whole again within 2 s. A call with no leap sends what it did before.
+
+**What failed.** Dialling again as a new stay or run was given up on paper: it needs a coordinator and a token that has not expired, and splits the ledgers.
+
+**Still open.** A forward step counts in the report's length and bad seconds as a sleep would.

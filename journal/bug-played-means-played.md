@@ -1,0 +1,15 @@
+# Browsers and the gateway counted frames that nobody saw (W5)
+
+**How it showed.** With a decoder that failed, no picture was painted, and the stored report said 233 played and no bad second. With one that stalled, pictures were painted up to 486 ms after capture. The gateway counted 243 pictures with no watcher.
+
+**Cause.** A frame was counted as it left the endpoint.
+
+**Fix.** With `Confirms`, a frame that was read has no verdict until the application gives one, and is lost if none comes within a second. The final count waits for those, and seconds are scored by when frames really played. A browser confirms a picture when it draws it, and sound when the worklet starts it, both only within 400 ms. The gateway confirms what it sent in time to a watcher that can decode it. It holds a late reference back until the next picture that is in time, and stamps it just before that one. [Its page](../docs/gateway.md#the-deadline-and-what-counts-as-played) says what it cannot know.
+
+**Test.** In `deadline.test.mjs`: the first cases (a stalled and a failing decoder), "sound that a loudspeaker never played is lost, at both ends", and "the worklet starts no sound after its deadline". For the gateway, `TestWithNoWatcherNothingCountsAsPlayedAtEitherEnd` and `TestAWatcherIsLeftWithNoLatePictureAndOnlyWhatItWasSentIsPlayed`. A `paint` record now has the time of the deadline's check, just before drawing, where it had the time just after.
+
+**Cost.** Not yet measured. The SDK gains `Options.Confirms` and `Call.Confirm`. A gateway that only publishes now reports all that it receives as lost.
+
+**Review.** The first fix counted a frame as played and took it back later. An independent review found that this missed all that the worklet dropped and the whole gateway, could not take back a frame once the count was final, hid freezes from the bad seconds, and could record a reference after the picture that needed it. It was replaced.
+
+**Still open.** A page cannot know whether its canvas is in view, nor a gateway what its watcher shows. The sound card's own latency is not in the deadline: counting it silenced a whole satellite call.
