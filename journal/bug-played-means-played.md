@@ -8,7 +8,7 @@
 
 **Test.** In `deadline.test.mjs`: the first cases (a stalled and a failing decoder), "sound that a loudspeaker never played is lost, at both ends", and "the worklet starts no sound after its deadline". For the gateway, `TestWithNoWatcherNothingCountsAsPlayedAtEitherEnd` and `TestAWatcherIsLeftWithNoLatePictureAndOnlyWhatItWasSentIsPlayed`. A `paint` record now has the time of the deadline's check, just before drawing, where it had the time just after.
 
-**Cost.** Not yet measured. The SDK gains `Options.Confirms` and `Call.Confirm`. A gateway that only publishes now reports all that it receives as lost.
+**Cost.** Not yet measured. A gateway that only publishes now reports all that it receives as lost.
 
 **Review.** The first fix counted a frame as played and took it back later. An independent review found that this missed all that the worklet dropped and the whole gateway, could not take back a frame once the count was final, hid freezes from the bad seconds, and could record a reference after the picture that needed it. It was replaced.
 

@@ -56,7 +56,7 @@ func serveGateway(cmd *cobra.Command, addr, media string, dial gateway.Dialer) e
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Handler: g, ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: g, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 	defer context.AfterFunc(cmd.Context(), func() { server.Close() })()
 	fmt.Fprintf(cmd.OutOrStdout(), "Send to http://%[1]s/whip, and watch from http://%[1]s/whep. Ctrl-C hangs up.\n", listener.Addr())
 	if err = server.Serve(listener); errors.Is(err, http.ErrServerClosed) {

@@ -49,7 +49,8 @@ type Config struct {
 	IgnoreSystemTime bool
 	Rig              Rig
 	// Met, if set, is told the stay's id when it first meets somebody. It may take its time.
-	Met func(stay string)
+	Met       func(stay string)
+	Confirmer *Confirmer
 }
 
 // A Driver is a running party. It is safe for concurrent use.
@@ -109,6 +110,9 @@ func Start(c Config) *Driver {
 		d.Events.Add(e)
 	}
 	c.Endpoint.Reactive = c.Rig.Reactive
+	if c.Confirmer != nil {
+		c.Confirmer.driver, c.Endpoint.Confirms = d, true
+	}
 	d.endpoint = endpoint.New(d.clock.Now(), c.Endpoint)
 
 	context.AfterFunc(d.ctx, d.alarm.Close)
@@ -229,15 +233,6 @@ func (d *Driver) take() (f frame.Played, at time.Time, ok bool) {
 	at = time.Now()
 	f, ok = d.endpoint.Read(d.clock.Now())
 	return f, at, ok
-}
-
-// Confirm gives the verdict on a frame that was read.
-func (d *Driver) Confirm(from string, stay int, kind event.Kind, number uint32, played bool) {
-	lost := event.Undecodable
-	if played {
-		lost = ""
-	}
-	d.step(func(now time.Duration) { d.endpoint.Confirm(now, from, stay, kind, number, lost) })
 }
 
 // Orders says how to encode the next video frame.

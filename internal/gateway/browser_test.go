@@ -58,7 +58,9 @@ func TestBrowsersSeeAndHearThroughACliffAndADeadRelay(t *testing.T) {
 
 	for _, d := range []*desk{tech, clinic} {
 		d.leaving.Store(true)
-		d.await("its report", func(s sight) bool { return s.Status.Ended == "Report c1/"+d.name+" is stored." })
+		d.await("its report", func(s sight) bool {
+			return strings.HasPrefix(s.Status.Ended, "Report c1/"+d.name+"~") && strings.HasSuffix(s.Status.Ended, " is stored.")
+		})
 	}
 }
 

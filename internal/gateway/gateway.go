@@ -7,6 +7,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"mime"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync"
 	"time"
@@ -22,6 +24,8 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/driver"
+	"github.com/harborline/harborline/internal/sys/ration"
 )
 
 const (
@@ -31,15 +35,21 @@ const (
 	mostOfferBytes = 64 << 10
 	// dialLimit leaves time for several tries at a coordinator over a bad link.
 	dialLimit = 20 * time.Second
+	// An offer costs a WebRTC connection, and perhaps a dial. One client may make offersAtOnce, and then one in each offerEvery.
+	offersAtOnce, offerEvery = 2 * mostParties, 100 * time.Millisecond
+	// Pages can have any number of origins, so those that have shown no good token may together make only so many times that.
+	pagesAtOnce = 4
 )
 
-// A Call is what the gateway needs of a [harborline.Call].
+// A Call is what the gateway needs of a [harborline.Call], and a way to rule on its frames.
 type Call interface {
 	Accepted(context.Context) error
 	Orders() []harborline.Order
 	WriteVideo(time.Time, ...harborline.Encoding) error
 	WriteAudio(time.Time, []byte) error
 	Read(context.Context) (harborline.Frame, error)
+	// Confirm says whether a frame that was read counts as played.
+	Confirm(f harborline.Frame, played bool)
 	AskForKey(from string)
 	Events() iter.Seq2[time.Time, harborline.Event]
 	Hangup(context.Context) (harborline.Report, error)
@@ -52,7 +62,22 @@ type Dialer func(ctx context.Context, token string) (Call, error)
 // Dial returns the Dialer for a cluster.
 func Dial(url string, o harborline.Options) Dialer {
 	o.KeyFramesOnly = true
-	return func(ctx context.Context, token string) (Call, error) { return harborline.Join(ctx, url, token, o) }
+	return func(ctx context.Context, token string) (Call, error) {
+		ctx, confirmer := driver.WithConfirmer(ctx)
+		call, err := harborline.Join(ctx, url, token, o)
+		return confirming{call, confirmer}, err
+	}
+}
+
+type confirming struct {
+	*harborline.Call
+	confirmer *driver.Confirmer
+}
+
+func (c confirming) Confirm(f harborline.Frame, played bool) {
+	if !f.DecodeOnly {
+		c.confirmer.Confirm(f.From, f.Stay, f.Kind, f.Number, played)
+	}
 }
 
 // A Gateway is an [http.Handler] for WHIP and WHEP.
@@ -61,6 +86,11 @@ type Gateway struct {
 	dial  Dialer
 	api   *webrtc.API
 	media io.Closer
+	gate  *gate
+	// offers is by client, and strangers for all the pages that are in no call.
+	offers    ration.Rate[client]
+	strangers ration.Rate[struct{}]
+	started   time.Time
 	// running counts the parties that have not finished hanging up.
 	running sync.WaitGroup
 
@@ -70,9 +100,11 @@ type Gateway struct {
 
 // New returns a gateway whose WebRTC uses the given socket, which Close closes.
 func New(dial Dialer, media net.PacketConn) (*Gateway, error) {
-	g := &Gateway{dial: dial, parties: map[string]*party{}}
+	g := &Gateway{dial: dial, parties: map[string]*party{}, gate: newGate(media), started: time.Now()}
+	g.offers.Every, g.offers.Burst = offerEvery, offersAtOnce
+	g.strangers.Every, g.strangers.Burst = offerEvery/pagesAtOnce, offersAtOnce*pagesAtOnce
 	var err error
-	if g.api, g.media, err = newAPI(media); err != nil {
+	if g.api, g.media, err = newAPI(g.gate); err != nil {
 		return nil, err
 	}
 	mux := http.NewServeMux()
@@ -150,6 +182,10 @@ func (g *Gateway) negotiate(role role) handler {
 		if err != nil {
 			return err
 		}
+		if wait := g.charge(r, token); wait > 0 {
+			w.Header().Set("Retry-After", "1")
+			return refuse(http.StatusTooManyRequests, "too many offers: try again in %v", wait.Round(time.Millisecond))
+		}
 		offer, err := readOffer(w, r, role)
 		if err != nil {
 			return err
@@ -163,6 +199,7 @@ func (g *Gateway) negotiate(role role) handler {
 		if err != nil {
 			return err
 		}
+		g.gate.open(addrOf(r))
 		if s, err = newSession(g.api, role, offer, r.URL.Query()); err != nil {
 			return err
 		}
@@ -176,6 +213,38 @@ func (g *Gateway) negotiate(role role) handler {
 		io.WriteString(w, s.answer)
 		return nil
 	}
+}
+
+// A client is a party that is in a call, or else where a request came from. A page cannot forge its origin, so it uses up no tool's share.
+type client struct {
+	addr netip.Addr
+	// name is a hash of the token or the origin, whose length is the client's choice.
+	name [sha256.Size]byte
+}
+
+func addrOf(r *http.Request) netip.Addr {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	return from.Addr().Unmap()
+}
+
+// charge counts an offer, unless its client must first wait.
+func (g *Gateway) charge(r *http.Request, token string) (wait time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, origin := time.Since(g.started), r.Header.Get("Origin")
+	c := client{addr: ration.Source(addrOf(r)), name: sha256.Sum256([]byte(origin))}
+	if p := g.parties[token]; p != nil && p.admitted.Load() {
+		c, origin = client{name: sha256.Sum256([]byte(token))}, ""
+	}
+	if wait = g.offers.Wait(now, c); origin != "" {
+		wait = max(wait, g.strangers.Wait(now, struct{}{}))
+	}
+	if wait == 0 {
+		if g.offers.Spend(now, c); origin != "" {
+			g.strangers.Spend(now, struct{}{})
+		}
+	}
+	return wait
 }
 
 func readOffer(w http.ResponseWriter, r *http.Request, role role) (string, error) {

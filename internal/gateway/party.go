@@ -86,7 +86,7 @@ func (p *party) hangUp() (outcome string) {
 	return "Report " + report.ID() + " is stored."
 }
 
-// play shows the other parties' frames until the call ends.
+// play shows the other parties' frames until the call ends. One counts as played only if some watcher was sent it in time.
 func (p *party) play() {
 	defer p.leave()
 	for {
@@ -94,11 +94,17 @@ func (p *party) play() {
 		if err != nil {
 			return
 		}
+		played := false
 		for _, s := range p.all() {
-			if s.screen != nil && s.screen.show(f) {
+			if s.screen == nil {
+				continue
+			}
+			sent, needsKey := s.screen.show(f)
+			if played = played || sent; needsKey {
 				p.call.AskForKey(f.From)
 			}
 		}
+		p.call.Confirm(f, played)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
@@ -16,11 +17,14 @@ import (
 // pieceBytes is the usual size for WebRTC, in case the browser is on another machine.
 const pieceBytes = 1150
 
+// Late pictures are kept up to what a watcher's socket takes at once. After more, a key frame is the quicker way on.
+const mostOwed, mostOwedBytes = 60, 1 << 20
+
 // A screen sends one other party's frames to a watcher.
 type screen struct {
 	pc      *webrtc.PeerConnection
 	picture videoTrack
-	sound   *webrtc.TrackLocalStaticRTP
+	sound   audioTrack
 	// lost is set when the watcher's decoder asks to start again.
 	lost atomic.Bool
 
@@ -29,7 +33,12 @@ type screen struct {
 	video, audio outlet
 	codec        string
 	payloads     rtp.Payloader
-	chained      bool // the watcher has had the last video frame
+	// chained says that the watcher has had, or is owed, every picture up to the last of a stay.
+	chained   bool
+	stay      int
+	last      uint32
+	owed      [][]byte
+	owedBytes int
 }
 
 // An outlet numbers one track. Its timestamps and sequence numbers run on when a sender comes back.
@@ -42,10 +51,10 @@ type outlet struct {
 // newScreen gives each track a stream of its own, or a browser would delay the picture to match the sound's buffer.
 func newScreen(pc *webrtc.PeerConnection, from string) (_ *screen, err error) {
 	s := &screen{pc: pc, from: from}
-	if s.sound, err = webrtc.NewTrackLocalStaticRTP(opus, "audio", "audio"); err != nil {
+	if s.sound.TrackLocalStaticRTP, err = webrtc.NewTrackLocalStaticRTP(opus, "audio", "audio"); err != nil {
 		return nil, err
 	}
-	return s, errors.Join(s.open(&s.picture), s.open(s.sound))
+	return s, errors.Join(s.open(&s.picture), s.open(&s.sound))
 }
 
 func (s *screen) open(track webrtc.TrackLocal) error {
@@ -72,44 +81,67 @@ func (o *outlet) advance(f harborline.Frame, stampsPerTick uint32) (ticks uint32
 	return ticks
 }
 
-// show sends a frame on, and reports whether its sender must be asked for a key frame.
-// One that is DecodeOnly goes too, since later ones refer to it.
-func (s *screen) show(f harborline.Frame) (needsKey bool) {
+// show reports whether a frame was sent in time to a watcher that can decode it, and whether its sender must be asked for a key frame.
+func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 	if s.from == "" {
 		s.from = f.From
 	}
 	if f.From != s.from || s.pc.ConnectionState() != webrtc.PeerConnectionStateConnected {
-		return false
+		return false, false
 	}
+	late := f.DecodeOnly || f.Age+time.Since(f.At) > harborline.Deadline
 	if f.Kind == harborline.Audio {
+		if late || !s.sound.bound.Load() {
+			return false, false
+		}
 		// A gap in the sequence makes the browser conceal the loss.
 		s.audio.header.SequenceNumber += uint16(s.audio.advance(f, opus.ClockRate/50))
-		_ = s.sound.WriteRTP(&rtp.Packet{Header: s.audio.header, Payload: f.Data}) // the session is closing
-		return false
+		return s.sound.WriteRTP(&rtp.Packet{Header: s.audio.header, Payload: f.Data}) == nil, false
 	}
 	if f.Key {
 		s.learnCodec(codecOf(f.Data))
 	}
 	track := s.picture.bound.Load()
 	if track == nil {
-		return false // it asked only for sound
+		return false, false // it asked only for sound
 	}
 	payloadType, offered := track.payloadType(s.codec)
 	if s.codec != "" && !offered {
-		return false // no key frame would help
+		return false, false // no key frame would help
 	}
-	lost := s.lost.Swap(false)
-	if s.chained = f.Key || s.chained && !lost && f.Stay == s.video.stay && f.Ref == s.video.number; !s.chained {
-		return true
+	if !s.chain(f) {
+		return false, true
+	}
+	if late {
+		return false, false
 	}
 	s.video.advance(f, vp8.ClockRate/30)
-	header, pieces := &s.video.header, s.payloads.Payload(pieceBytes, f.Data)
-	for i, piece := range pieces {
-		header.SequenceNumber++
-		header.PayloadType, header.Marker = payloadType, i == len(pieces)-1
-		track.write(*header, piece)
+	header, stamp := &s.video.header, s.video.header.Timestamp
+	sent = true
+	for n, data := range s.owed {
+		header.Timestamp = stamp - uint32(len(s.owed)-1-n)
+		pieces := s.payloads.Payload(pieceBytes, data)
+		for i, piece := range pieces {
+			header.SequenceNumber++
+			header.PayloadType, header.Marker = payloadType, i == len(pieces)-1
+			sent = track.write(*header, piece) == nil && sent
+		}
 	}
-	return false
+	s.owed, s.owedBytes = nil, 0
+	return sent, false
+}
+
+// chain adds a picture to those that the watcher is owed, if it can be decoded. RTP cannot say "do not show", so one that is late
+// waits for the next that is in time, and goes with a timestamp just before that one's: it is replaced as soon as it is decoded.
+func (s *screen) chain(f harborline.Frame) bool {
+	lost := s.lost.Swap(false) || len(s.owed) >= mostOwed || s.owedBytes > mostOwedBytes
+	if s.chained = f.Key || s.chained && !lost && f.Stay == s.stay && f.Ref == s.last; f.Key || !s.chained {
+		s.owed, s.owedBytes = nil, 0
+	}
+	if s.chained {
+		s.stay, s.last, s.owed, s.owedBytes = f.Stay, f.Number, append(s.owed, f.Data), s.owedBytes+len(f.Data)
+	}
+	return s.chained
 }
 
 func (s *screen) learnCodec(codec string) {

@@ -36,19 +36,16 @@ var (
 
 const (
 	playoutDelayURI = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
+	// libwebrtcURI is in the offers of browsers.
+	libwebrtcURI = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
 	// opusSettings makes 80 bytes each 20 ms. Repair is Harborline's job.
 	opusSettings = "maxaveragebitrate=32000;cbr=1;useinbandfec=0"
 	// unpaced pins Chromium's own estimate far above any target, so its pacer holds nothing back.
 	unpaced = "x-google-min-bitrate=30000;x-google-start-bitrate=30000"
-	// socketBuffer holds a few key frames, which arrive in one burst.
-	socketBuffer = 2 << 20
 )
 
 // newAPI has no transport-wide feedback, which would set the browser to estimating loopback.
 func newAPI(socket net.PacketConn) (*webrtc.API, io.Closer, error) {
-	if udp, ok := socket.(*net.UDPConn); ok {
-		_ = udp.SetReadBuffer(socketBuffer) // the default will mostly do
-	}
 	var media webrtc.MediaEngine
 	var helpers interceptor.Registry
 	var err error
@@ -116,7 +113,9 @@ type session struct {
 	answer string
 	// steersItself is set for a publisher that applies the status's target on its own.
 	steersItself bool
-	screen       *screen // nil for a publisher
+	// resyncs is set for one that may be asked for a sender report (RFC 6051). libwebrtc then sends one, but GStreamer 1.22 hangs.
+	resyncs bool
+	screen  *screen // nil for a publisher
 }
 
 func newSession(api *webrtc.API, role role, offer string, query url.Values) (*session, error) {
@@ -124,7 +123,7 @@ func newSession(api *webrtc.API, role role, offer string, query url.Values) (*se
 	if err != nil {
 		return nil, err
 	}
-	s := &session{id: rand.Text(), pc: pc, steersItself: query.Get("steer") == "self"}
+	s := &session{id: rand.Text(), pc: pc, steersItself: query.Get("steer") == "self", resyncs: strings.Contains(offer, libwebrtcURI)}
 	if role == watching {
 		s.screen, err = newScreen(pc, query.Get("from"))
 	}

@@ -18,6 +18,11 @@ type Status struct {
 	Peers map[string]Peer `json:"peers"`
 	// Unproven says what to set, while frames cannot be shown to be in time.
 	Unproven string `json:"unproven,omitempty"`
+	// Unsent says why the tool's own frames of each kind cannot be shown to be in time, and so are not sent.
+	Unsent struct {
+		Audio string `json:"audio,omitempty"`
+		Video string `json:"video,omitempty"`
+	} `json:"unsent,omitzero"`
 	// Ended says what became of the report, once the party has hung up.
 	Ended string `json:"ended,omitempty"`
 }

@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/pion/interceptor"
 	"github.com/pion/rtcp"
 	"github.com/pion/webrtc/v4"
+
+	"github.com/harborline/harborline/internal/sys/steady"
 )
 
 const (
@@ -20,6 +23,10 @@ const (
 	audioSlack = 10
 	// remindEvery is how often a key frame is asked for again. Chromium heeds one request in 300 ms.
 	remindEvery = 100 * time.Millisecond
+	// leastToEncode is what a quick encoder takes.
+	leastToEncode = 5 * time.Millisecond
+	// warnAfter gives a tool the time that RFC 3550 allows for its first sender report.
+	warnAfter = 4 * time.Second
 )
 
 // A studio writes what the browser captures to the call, and skips the ticks for which there is nothing.
@@ -27,6 +34,7 @@ type studio struct {
 	call  Call
 	board *board
 	start time.Time
+	clock steady.Clock
 	ask   *time.Timer
 
 	mu        sync.Mutex
@@ -39,7 +47,7 @@ type studio struct {
 }
 
 func newStudio(call Call, b *board) *studio {
-	return &studio{call: call, board: b, director: director{target: newTarget()}, start: time.Now(), ask: time.NewTimer(0)}
+	return &studio{call: call, board: b, director: director{target: newTarget()}, start: time.Now(), clock: steady.New(steady.Skew{}), ask: time.NewTimer(0)}
 }
 
 func (s *studio) run(ctx context.Context) {
@@ -99,47 +107,95 @@ func (s *studio) plan(now time.Time) {
 // besideVideoKbps is what a browser takes off an estimate for audio and headers.
 const besideVideoKbps = 80
 
+// A source is one of a publisher's tracks.
+type source struct {
+	*webrtc.TrackRemote
+	from  *session
+	clock captureClock
+	// doubt is why its frames have not been sent since doubted, and asked when a sender report was last asked for.
+	doubt          string
+	doubted, asked time.Time
+	warned         bool
+}
+
 // take makes a session the source of the party's media.
 func (s *studio) take(from *session) {
 	from.pc.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
-		go readRTCP(receiver.ReadRTCP, func(rtcp.Packet) {})
+		src := &source{TrackRemote: track, from: from, clock: captureClock{rate: int(vp8.ClockRate), lead: leastToEncode}}
 		if track.Kind() == webrtc.RTPCodecTypeAudio {
-			s.hear(track)
+			src.clock.rate, src.clock.lead = int(opus.ClockRate), audioTick // it must first be spoken
+		}
+		go readRTCP(receiver.ReadRTCP, func(p rtcp.Packet) {
+			if r, ok := p.(*rtcp.SenderReport); ok && r.SSRC == uint32(track.SSRC()) {
+				src.clock.report(s.clock.Now(), time.Now(), r)
+			}
+		})
+		if track.Kind() == webrtc.RTPCodecTypeAudio {
+			s.hear(src)
 			return
 		}
 		s.mu.Lock()
 		s.publisher, s.ssrc = from, uint32(track.SSRC())
 		s.mu.Unlock()
-		s.see(track)
+		s.see(src)
 	})
 }
 
-func (s *studio) hear(track *webrtc.TrackRemote) {
-	for clock := AudioClock; ; {
-		packet, _, err := track.ReadRTP()
+// captured returns when a frame was captured. If that cannot be shown to be in time, the status says why.
+func (s *studio) captured(src *source, stamp uint32) (_ time.Time, inTime bool) {
+	now := time.Now()
+	age, doubt := src.clock.age(s.clock.Now(), stamp)
+	if doubt != src.doubt {
+		src.doubt, src.doubted = doubt, now
+		s.board.change(func(status *Status) {
+			if src.Kind() == webrtc.RTPCodecTypeAudio {
+				status.Unsent.Audio = doubt
+			} else {
+				status.Unsent.Video = doubt
+			}
+		})
+	}
+	if doubt != "" && !src.warned && now.Sub(src.doubted) > warnAfter {
+		src.warned = true
+		slog.Warn("a tool's frames are not sent", "kind", src.Kind().String(), "why", doubt)
+	}
+	if doubt != "" && src.from.resyncs && now.Sub(src.asked) > remindEvery {
+		src.asked = now
+		_ = src.from.pc.WriteRTCP([]rtcp.Packet{&rtcp.RapidResynchronizationRequest{MediaSSRC: uint32(src.SSRC())}})
+	}
+	return now.Add(-age), doubt == ""
+}
+
+func (s *studio) hear(src *source) {
+	for {
+		packet, _, err := src.ReadRTP()
 		if err != nil {
 			return
 		}
-		captured := clock.Captured(packet.Timestamp, time.Now())
-		s.mu.Lock()
-		s.sounds++
-		s.call.WriteAudio(captured, packet.Payload)
-		s.mu.Unlock()
+		if captured, inTime := s.captured(src, packet.Timestamp); inTime {
+			s.mu.Lock()
+			s.sounds++
+			s.call.WriteAudio(captured, packet.Payload)
+			s.mu.Unlock()
+		}
 	}
 }
 
-func (s *studio) see(track *webrtc.TrackRemote) {
-	frames, codec := assembler{}, ""
-	for clock := VideoClock; ; {
-		packet, _, err := track.ReadRTP()
+func (s *studio) see(src *source) {
+	frames, codec, leftOut := assembler{}, "", false
+	for {
+		packet, _, err := src.ReadRTP()
 		if err != nil {
 			return
 		}
-		if now := track.Codec().MimeType; now != codec { // a sender may change to any that was negotiated
+		if now := src.Codec().MimeType; now != codec { // a sender may change to any that was negotiated
 			frames, codec = assembler{format: formatOf(now)}, now
 		}
 		if picture, ok := frames.add(packet); ok {
-			s.film(clock.Captured(packet.Timestamp, time.Now()), picture)
+			captured, inTime := s.captured(src, packet.Timestamp)
+			if picture.follows, leftOut = picture.follows && !leftOut, !inTime; inTime {
+				s.film(captured, picture)
+			}
 		}
 	}
 }

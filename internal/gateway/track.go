@@ -48,12 +48,25 @@ func (b *binding) payloadType(mimeType string) (uint8, bool) {
 
 // write asks for no playout delay. The call has paced the frames already, and of
 // several that come together a browser then paints only the newest.
-func (b *binding) write(header rtp.Header, payload []byte) {
+func (b *binding) write(header rtp.Header, payload []byte) error {
 	header.SSRC = uint32(b.SSRC())
 	for _, e := range b.HeaderExtensions() {
 		if e.URI == playoutDelayURI {
 			_ = header.SetExtension(uint8(e.ID), []byte{0, 0, 0})
 		}
 	}
-	_, _ = b.WriteStream().WriteRTP(&header, payload) // the session is closing
+	_, err := b.WriteStream().WriteRTP(&header, payload)
+	return err
+}
+
+// An audioTrack knows whether the watcher asked for sound.
+type audioTrack struct {
+	*webrtc.TrackLocalStaticRTP
+	bound atomic.Bool
+}
+
+func (t *audioTrack) Bind(c webrtc.TrackLocalContext) (webrtc.RTPCodecParameters, error) {
+	codec, err := t.TrackLocalStaticRTP.Bind(c)
+	t.bound.Store(err == nil)
+	return codec, err
 }

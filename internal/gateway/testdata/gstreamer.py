@@ -44,6 +44,8 @@ if url.endswith("/whip"):
         audiotestsrc is-live=true ! opusenc bitrate=32000 ! rtpopuspay ! {AUDIO} ! webrtc."""
 pipeline = Gst.parse_launch(f"pipeline.( {description} )")
 webrtc = pipeline.get_by_name("webrtc")
+# The gateway dates frames by RTCP sender reports. By default those speak of sending, and are wrong unless the pipeline's latency is kept up to date.
+webrtc.get_by_name("rtpbin").props.rtcp_sync_send_time = False
 if not url.endswith("/whip"):
     webrtc.connect("pad-added", decode)
     for caps in VIDEO + ",packetization-mode=(string)1", AUDIO:

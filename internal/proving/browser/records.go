@@ -13,7 +13,6 @@ import (
 
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/endpoint/event"
-	"github.com/harborline/harborline/internal/gateway"
 	"github.com/harborline/harborline/internal/proving/record"
 )
 
@@ -95,10 +94,10 @@ type flight struct {
 	captured, arrived, usable time.Time
 }
 
-// follow dates frames as the gateway does. Without temporal layers, each picture leans on the one before.
+// follow dates frames by their timestamps. Without temporal layers, each picture leans on the one before.
 func follow(kind event.Kind, sent, arrived []tap, end time.Time) (frames []flight) {
 	arrivals := firstTimes(arrived, kind, "arrived")
-	clock := [...]gateway.CaptureClock{event.Audio: gateway.AudioClock, event.Video: gateway.VideoClock}[kind]
+	clock := [...]captureClock{event.Audio: audioClock, event.Video: videoClock}[kind]
 	var reference time.Time
 	for _, t := range sent {
 		if t.Kind != kind.String() || t.Way != "sent" {

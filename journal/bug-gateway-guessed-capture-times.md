@@ -1,0 +1,15 @@
+# The gateway passed old frames as fresh (W4)
+
+**How it showed.** After the gateway was paused for 2 s, 82 frames played late, up to 2.03 s after capture.
+
+**Cause.** It guessed the zero of a tool's timestamps from when frames arrived, and guessed again whenever they fell a second behind.
+
+**Fix.** Only the tool's RTCP sender reports date a frame, and only if they agree with this machine's date, or once did. Until then, or while frames are too old, nothing is sent, and `/status` and the log say why. The old estimate moved to `internal/proving/browser`, where it only scores plain WebRTC.
+
+**Test.** `TestAToolThatIsAlwaysBehindIsNotPlayedAndIsToldWhy`, and `TestAFrameIsDatedOnlyByItsToolsReports`. The first case, `TestAGatewayThatWasHeldUpPassesOnNothingLate`, passes, as do the tests with Chromium and GStreamer. `testdata/gstreamer.py` gained one setting, below.
+
+**Cost.** A tool's media waits for its first report: a browser is asked for one, and GStreamer's took about a second. A tool that sends none, or false ones, is not played at all. A frame's age is taken to be 5 ms more than the report says, or 20 for sound. Bad seconds through the gateway were not measured.
+
+**What failed.** GStreamer 1.22 stopped sending when asked for a report (RFC 6051), so only browsers are asked. Its reports ran at twice the true rate in a pipeline that does not handle latency messages, until `rtcp-sync-send-time` was turned off. Taking each report at its word let one frame through at 400.5 ms, since pion dates a timestamp by when it sent it: hence the 20 ms, and the earliest of reports that nearly agree.
+
+**Review.** The first fix guessed again only once the lag had been level for a second. An independent review replaced it: a tool that is always behind, or a gateway held up from the first packet, still fooled it.

@@ -1,0 +1,13 @@
+# After a slow dial the gateway's answer was dead, and its party never left (N8)
+
+**How it showed.** After a dial of 17 s the tool got 201 and could not connect. The party kept its place, and filed no report.
+
+**Cause.** ICE began before the dial and gave up after 15 s, before anyone was listening for that.
+
+**Fix.** The offer is checked with a session that is closed at once. The real one is made after the dial.
+
+**Test.** `TestASlowDialStillConnectsAndItsPartyHangsUpOnceTheToolHasGone` is the first case. It failed before, and passes.
+
+**Cost.** Each offer is answered twice. That was not measured.
+
+**Review.** An independent review read the ways out between the dial and the session (a client that goes, a second answer that fails, a tool that never connects). In each the party's timer or ICE's ends it. Chromium and GStreamer connect as before.
