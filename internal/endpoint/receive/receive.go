@@ -114,10 +114,7 @@ func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path 
 func (r *Receiver) Behind() bool { return r.behind }
 
 // SetCameraOff takes the sender's word that it has no picture to send.
-func (r *Receiver) SetCameraOff(now time.Duration, off bool) {
-	r.seconds.advance(now)
-	r.seconds.unseen = off
-}
+func (r *Receiver) SetCameraOff(now time.Duration, off bool) { r.seconds.camera(now, off) }
 
 // Leave makes frames due so much before their deadline, for an application that has yet to decode them.
 func (r *Receiver) Leave(toPlay time.Duration) { r.pace.ToPlay = toPlay }

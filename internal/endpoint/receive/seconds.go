@@ -21,6 +21,8 @@ type seconds struct {
 	stopped         bool
 	// unseen says that the sender's camera is off, so that only its sound can be bad.
 	unseen bool
+	// returned says that it came on during this second, which therefore had no whole picture to show.
+	returned bool
 
 	index                   int // of the second being counted
 	frames, bytes, audioOff int
@@ -36,10 +38,10 @@ func (s *seconds) advance(now time.Duration) {
 	for !s.stopped && s.start+time.Duration(s.index+1)*time.Second <= now {
 		s.index++
 		stalled := s.start+time.Duration(s.index)*time.Second-s.lastPlay > freeze
-		if s.index > 1 && (!s.unseen && (s.frozen || stalled || s.frames < leastFrames || s.bytes < leastBytes) || s.audioOff > mostAudioOff) {
+		if s.index > 1 && (!s.unseen && !s.returned && (s.frozen || stalled || s.frames < leastFrames || s.bytes < leastBytes) || s.audioOff > mostAudioOff) {
 			s.bad++
 		}
-		s.frames, s.bytes, s.audioOff, s.frozen = 0, 0, 0, false
+		s.frames, s.bytes, s.audioOff, s.frozen, s.returned = 0, 0, 0, false, false
 	}
 }
 
@@ -50,6 +52,13 @@ func (s *seconds) played(now time.Duration, bytes int) {
 	s.frames++
 	s.bytes += bytes
 	s.allBytes += int64(bytes)
+}
+
+func (s *seconds) camera(now time.Duration, off bool) {
+	if s.advance(now); s.unseen && !off {
+		s.returned, s.lastPlay = true, now
+	}
+	s.unseen = off
 }
 
 func (s *seconds) lostAudio(now time.Duration) {

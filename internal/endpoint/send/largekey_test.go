@@ -2,6 +2,7 @@ package send
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/media"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // A shared screen's frames are tiny, but for those that bring a new page. They are as large as the page needs, whatever is ordered.
@@ -46,16 +48,58 @@ func TestThePictureGoesOnHoweverLongANewPageTakes(t *testing.T) {
 	}
 }
 
+// These take from 2 s to over 20 s to cross the link. Afterwards the call must play much as it would have without.
+func TestThePictureOutlastsAFrameThatTakesManySeconds(t *testing.T) {
+	need.Time(t)
+	for _, large := range []struct{ kbps, bytes int }{{400, 100_000}, {400, 300_000}, {400, 1_000_000}, {200, 200_000}} {
+		for _, loss := range []float64{0, 0.05} {
+			for _, turned := range []uint32{0, 90} {
+				for _, kind := range []uint64{0, 2, 4} { // by a relay; with key frames only; over TLS
+					t.Run(fmt.Sprint(large, loss, turned, kind), func(t *testing.T) {
+						t.Parallel()
+						crossing := time.Duration(large.bytes*8/large.kbps) * time.Millisecond
+						played := func(bytes int) int {
+							size := func(number uint32, o frame.Order) int {
+								if number >= turned && (o.Key || o.Ref < turned) {
+									return bytes
+								}
+								return 300
+							}
+							c := newCall(kind)
+							c.lies = []lie{{media: func(r *rand.Rand) []time.Duration {
+								if r.Float64() < loss {
+									return nil
+								}
+								return []time.Duration{0}
+							}}}
+							c.share(large.kbps, 10*time.Second+2*crossing, size)
+							shown, _ := c.share(large.kbps, c.now+20*time.Second, size)
+							return shown
+						}
+						if got, usual := played(large.bytes), played(300); got < usual*3/4 || usual < 300 {
+							t.Errorf("%d pictures played in the last 20 s, and %d with no large frame", got, usual)
+						}
+					})
+				}
+			}
+		}
+	}
+}
+
 // share sends frames of the given sizes over a clean link for 30 s, and wants two in three to play.
 func share(t *testing.T, kbps int, size func(number uint32, o frame.Order) int) {
-	c := newCall(0)
+	if shown, last := newCall(0).share(kbps, 30*time.Second, size); shown < 600 {
+		t.Errorf("%d pictures played in 30 s, the last at %v", shown, last)
+	}
+}
+
+func (c *call) share(kbps int, lasts time.Duration, size func(number uint32, o frame.Order) int) (shown int, last time.Duration) {
 	thin := func(d wire.Datagram) {
 		bytes := time.Duration(len(d.Data) - wire.HeaderSize + body.Overhead)
 		c.free = max(c.free, c.now) + bytes*(8*time.Millisecond/time.Duration(kbps)-perByte)
 		c.upload(d)
 	}
-	shown, last := 0, time.Duration(0)
-	for ; c.now < 30*time.Second; c.now += step {
+	for ; c.now < lasts; c.now += step {
 		for len(c.agenda) > 0 && c.agenda[0].at <= c.now {
 			next := c.agenda[0]
 			c.agenda = c.agenda[1:]
@@ -77,13 +121,12 @@ func share(t *testing.T, kbps int, size func(number uint32, o frame.Order) int) 
 			c.sender.WriteVideo(c.now, c.now, made)
 		}
 		c.sender.Poll(c.now, thin)
+		c.receiver.CatchUp(c.now)
 		for f, ok := c.receiver.Read(c.now); ok; f, ok = c.receiver.Read(c.now) {
 			if f.Kind == event.Video && !f.DecodeOnly {
 				shown, last = shown+1, c.now
 			}
 		}
 	}
-	if shown < 600 {
-		t.Errorf("%d pictures played in 30 s, the last at %v", shown, last)
-	}
+	return shown, last
 }

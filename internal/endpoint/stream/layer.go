@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// history is how long a frame's fate is followed.
+	// history is how long a frame's fate is followed, or that of a bulky one from when it last moved.
 	history = 5.0
 	// obeyWithin is how long an encoder may take to make the key frame that was ordered, besides its lag.
 	obeyWithin = 0.2
@@ -72,6 +72,9 @@ type sentFrame struct {
 	kbit    float64
 	// bulk is its size, if that is far over its order. Any frame that took its place would be as large.
 	bulk float64
+	// arrived counts the symbols of a bulky frame that each receiver has, and movedAt is when one last got more.
+	arrived [wire.MaxParties]int
+	movedAt leg.Seconds
 
 	first   uint32 // seq of symbols[0]
 	symbols []repair.Symbol
@@ -243,7 +246,7 @@ func (l *layer) keepers(number uint32, ref *sentFrame, to, everyone flight.Set) 
 
 // add records a frame that the encoder made.
 func (l *layer) add(now leg.Seconds, number uint32, captured leg.Seconds, e frame.Encoding) *sentFrame {
-	f := &sentFrame{layer: e.Layer, number: number, captured: captured, key: e.Key}
+	f := &sentFrame{layer: e.Layer, number: number, captured: captured, movedAt: captured, key: e.Key}
 	if e.Key {
 		l.keyAt = now
 	} else {
@@ -268,11 +271,29 @@ func (l *layer) find(number uint32) *sentFrame {
 	return nil
 }
 
+// follow notes whether a bulky frame is still getting through. However long that takes, another would take longer.
+func (f *sentFrame) follow(now leg.Seconds) {
+	if f.bulk == 0 {
+		return
+	}
+	for slot := range f.open.All {
+		n := 0
+		for i := range f.sources {
+			if f.sources[i].Arrived(slot) {
+				n++
+			}
+		}
+		if n > f.arrived[slot] {
+			f.arrived[slot], f.movedAt = n, now
+		}
+	}
+}
+
 // tidy lets go of frames that nobody waits for.
 func (l *layer) tidy(now leg.Seconds) {
 	done := 0
 	for _, f := range l.frames {
-		if f.open != 0 && now-f.captured < history {
+		if f.follow(now); f.open != 0 && now-f.movedAt < history {
 			break
 		}
 		f.open, f.parent, f.symbols, f.sources, f.mixes = 0, nil, nil, nil, nil

@@ -146,7 +146,7 @@ func (v *Video) giveUp(now leg.Seconds, l *layer, slot wire.Slot) bool {
 		bulk = max(bulk, l.keyBulk)
 	}
 	// Starting again cannot be quicker if it begins with a frame as large as what is owed.
-	if owed <= 2*bulk && now-from.captured < history {
+	if owed <= 2*bulk && now-from.movedAt < history {
 		return false
 	}
 	// However dear a restart is, it is quicker than a long backlog.

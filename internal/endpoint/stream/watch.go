@@ -49,7 +49,7 @@ func (w *watch) stalled(r *body.Report) bool {
 func (v *Video) dropLate(at leg.Seconds, slot wire.Slot) {
 	for i := range v.layers {
 		for _, f := range v.layers[i].frames {
-			if at-f.captured > plan.Deadline+stallsAfter {
+			if at-f.captured > plan.Deadline+stallsAfter && !f.awaitsBulk() {
 				f.open &^= flight.Only(slot)
 			}
 		}
