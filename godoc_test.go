@@ -3,6 +3,7 @@ package harborline_test
 import (
 	"context"
 	"errors"
+	"net"
 	"testing"
 	"time"
 
@@ -42,5 +43,37 @@ func TestEachHangupReturnsWhenItsOwnContextEnds(t *testing.T) {
 	began := time.Now()
 	if a.Hangup(ctx); time.Since(began) > 5*time.Second {
 		t.Errorf("a Hangup that was given 1 s took %v", time.Since(began))
+	}
+}
+
+// The coordinator takes connections, and never says a word.
+func TestEveryCallThatTakesAContextReturnsWhenItEnds(t *testing.T) {
+	t.Parallel()
+	mute, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mute.Close()
+	outbox := t.TempDir()
+	call, err := harborline.Join(t.Context(), mute.Addr().String(), localtest.ForeignToken(t), harborline.Options{Outbox: outbox})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer call.Close()
+	for _, c := range []struct {
+		name string
+		wait func(context.Context) error
+	}{
+		{"Accepted", call.Accepted},
+		{"Read", func(ctx context.Context) error { _, err := call.Read(ctx); return err }},
+		{"Hangup", func(ctx context.Context) error { _, err := call.Hangup(ctx); return err }},
+		{"Resubmit", func(ctx context.Context) error { _, err := harborline.Resubmit(ctx, outbox); return err }},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		began := time.Now()
+		if err := c.wait(ctx); !errors.Is(err, context.DeadlineExceeded) || time.Since(began) > 5*time.Second {
+			t.Errorf("%s was given 100 ms, and gave %v after %v", c.name, err, time.Since(began))
+		}
+		cancel()
 	}
 }

@@ -9,7 +9,6 @@ package phone
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"reflect"
 	"strings"
@@ -165,7 +164,7 @@ func (c *Call) Hangup(waitMs int32) (string, error) {
 	ctx, cancel := within(waitMs)
 	defer cancel()
 	report, err := c.call.Hangup(ctx)
-	if err == nil || errors.Is(err, harborline.ErrUnacknowledged) {
+	if report.Call != "" { // even one that could be neither saved nor sent
 		c.report.Store(toJSON(report))
 	}
 	return c.Report(), err

@@ -54,7 +54,7 @@ func (a *Account) Settled() bool { return a.Mine.Ruled && a.Theirs.Ruled }
 
 // Sent returns the ledger of what we sent. Unless it is confirmed, it holds only our own count.
 func (a *Account) Sent(us, them string, kind event.Kind) report.Ledger {
-	if l := entry(us, them, kind, a.Mine, a.Theirs); l.Confirmed {
+	if l := entry(us, them, kind, a.Mine, a.Theirs); l.Confirmed && !a.Theirs.Unfiled {
 		return l
 	}
 	return report.Ledger{From: us, To: them, Kind: kind.String(), Captured: int(a.Mine.Captured[kind])}
@@ -63,7 +63,7 @@ func (a *Account) Sent(us, them string, kind event.Kind) report.Ledger {
 // Received returns the ledger of what we received. Unless it is confirmed, it holds only our own verdicts.
 func (a *Account) Received(us, them string, kind event.Kind) report.Ledger {
 	l := entry(them, us, kind, a.Theirs, a.Mine)
-	if l.Confirmed = l.Confirmed && a.TheyClosed; !l.Confirmed {
+	if l.Confirmed = l.Confirmed && a.TheyClosed && !a.Theirs.Unfiled; !l.Confirmed {
 		l.Captured = 0
 	}
 	return l

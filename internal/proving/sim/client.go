@@ -49,6 +49,7 @@ func (n *nic) newClient(to *coordinator) *client { return &client{nic: n, to: to
 // standing is where a party stands with one coordinator, over all its networks.
 type standing struct {
 	answered bool
+	toldLeft bool
 	version  uint64 // of the newest note that the coordinator has
 }
 
@@ -130,7 +131,7 @@ func (c *client) hello(h meet.Hello, s *standing) {
 	c.asked, c.cuts = &h, c.cuts+1
 	welcome := func(w meet.Welcome) {
 		if c.asked == &h && c.life == c.nic.life {
-			c.asked, c.cuts, *s = nil, 0, standing{true, max(s.version, h.Note.Version)}
+			c.asked, c.cuts, *s = nil, 0, standing{true, s.toldLeft || h.Left, max(s.version, h.Note.Version)}
 			c.prevail()
 			p.endpoint.Welcome(p.now(), w)
 			p.poll()

@@ -7,6 +7,9 @@ import (
 	"github.com/harborline/harborline/internal/proving/record"
 )
 
+// The longest that each step of parted takes, as in hangup.go and driver/greet.go.
+const partingFor, farewellFor = 2 * time.Second, 2 * time.Second
+
 // submit sends the report in the outbox to one coordinator after another, until one has stored it.
 // As in hangup.go, it has connections of its own.
 func (p *party) submit() {
@@ -29,6 +32,34 @@ func (p *party) submit() {
 	p.toldToWait = false
 	first := realclient.InsistGap(0)
 	p.after(first, func() { p.insist(turn, first) })
+}
+
+// parted reports whether the SDK's Hangup would have returned, once the report is acknowledged. As in hangup.go it
+// lingers for the others, and then tells the coordinators that it has left, by the report's connections, until most of them know.
+func (p *party) parted() bool {
+	now := p.world.Now()
+	if p.farewellAt == 0 {
+		if !p.endpoint.Done() && now < p.ackedAt+partingFor {
+			return false
+		}
+		p.farewellAt = now
+		h := p.endpoint.Hello()
+		h.Wait = false
+		for _, n := range p.nics {
+			for i, c := range n.couriers {
+				if s := &p.standings[i]; !n.off && !s.toldLeft {
+					c.hello(h, s)
+				}
+			}
+		}
+	}
+	told := 0
+	for _, s := range p.standings {
+		if s.toldLeft {
+			told++
+		}
+	}
+	return told > len(p.standings)/2 || now >= p.farewellAt+farewellFor
 }
 
 // insist opens one more connection now and then, as client/insist.go does.
@@ -55,7 +86,7 @@ func (c *client) submit() {
 		p.world.store.put(c.to, id, func(stored bool) {
 			server.write(headerBytes, func() {
 				if c.submitting, p.toldToWait = false, p.toldToWait || !stored; stored && !p.acked {
-					p.acked = true
+					p.acked, p.ackedAt, p.farewellAt = true, p.world.Now(), 0
 					p.log.Write(p.world.trueTime(), record.Report{ID: id, State: record.Acked})
 				}
 			})
