@@ -16,7 +16,8 @@
 //
 // Each sender's frames that are to be shown or heard are read in order and at most once,
 // never more than [Deadline] after capture, and only after the frame that they refer to. Every
-// other frame is announced as [Lost]. Between them come references, marked [Frame.DecodeOnly]:
+// other frame that a confirmed [Ledger] counts is announced as [Lost]; of a sender that vanishes, nothing is known beyond
+// the last frame that came. Between them come references, marked [Frame.DecodeOnly]:
 // with those too, each layer's numbers only rise. This holds with a wrong clock, with a slow
 // reader, and after the device has slept. Order holds within one [Frame.Stay],
 // and on a link that [Options] declares long the deadline rests on that being true.

@@ -19,7 +19,7 @@ var ErrUnacknowledged = errors.New("the report waits in the outbox")
 
 // Hangup ends capture, lets the last frames play and the last messages go, settles the ledgers with the
 // other parties, and submits the report. It returns when the report is stored on
-// a majority of the coordinators, usually within two seconds, or when ctx ends.
+// a majority of the coordinators, usually within two seconds, or when ctx ends and the report is in the outbox.
 // Either way the call is closed, and later calls return the same.
 //
 // It waits about 20 s for a party that cannot be reached, and up to a minute for one whose

@@ -1,4 +1,4 @@
-# Messages were dropped in silence, or stopped for good (E4, M4)
+# Messages were dropped in silence, or stopped for good (E4)
 
 **How it showed.** Once 64 kB had been sent since one party crashed, `Send` refused everything for ever. The first fix unseated that party,
 and so a party that only slept came back with a gap in every peer's messages, of which neither end was told (play `rolling`). A listener that was behind

@@ -38,3 +38,24 @@ core: [{between: [clinic, tech], blocked: true}]
 		}
 	}
 }
+
+// At 5 kbit/s this queue is 48 s deep, which the run's hang-up does not outlast.
+func TestLedgersSettleBehindAQueueThatIsDeeperThanAHangUpIsLong(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "E8b")
+	verdict := simtest.Start(t, `
+name: trickle
+duration: 90s
+seed: 1
+relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}]
+parties:
+  - {id: clinic, region: eu, networks: [{name: g3, up: {trace: testdata/falls-to-5.csv, queue_bytes: 30000}, down: {kbps: 1000, delay: 25ms}}]}
+  - {id: tech, region: eu, networks: [{name: dsl, up: {kbps: 1000, delay: 10ms}, down: {kbps: 3000, delay: 10ms}}]}
+core: [{between: [clinic, tech], blocked: true}]
+`).Verdict()
+	for _, broken := range verdict.Broken {
+		if broken.Name == "reconciled" {
+			t.Fatal(broken.What)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# One lost packet made `Hangup` take a minute (A3)
+
+**How it showed.** When one party left and the other stayed, `Hangup` returned 58 s after the acknowledgement in 9 of 83 calls at 12% loss (play `leavers`).
+
+**Cause.** The one who stayed said that it was content once, and never answered the leaver's repeats. The leaver waited out its minute.
+
+**Fix.** A leaver's tally is always answered, and the leaver lingers for at most 2 s once its report is filed. The simulator's parties now part as the SDK does: that limit, and then the farewell to the coordinators.
+
+**Test.** `TestAPartyThatLeavesALossyCallIsSoonDone`. When the fix was first tried, none of 174 hang-ups in `leavers` took over 3.4 s.
+
+**Cost.** A peer that has missed every copy of our last tally in those 2 s must get it from our note at the coordinators.
