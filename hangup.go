@@ -28,8 +28,10 @@ var ErrUnacknowledged = errors.New("the report waits in the outbox")
 // under its name, and each stay files its own report. Call Hangup also when the
 // party has been put out of the call, to file the report of its stay.
 func (c *Call) Hangup(ctx context.Context) (Report, error) {
-	defer context.AfterFunc(ctx, c.cancel)() // which also hurries a Hangup that began earlier
+	letBe := context.AfterFunc(ctx, c.cancel) // which hurries a Hangup that began earlier
+	defer letBe()
 	c.hangup.Do(func() {
+		letBe() // or the error could say cancelled where the deadline has passed
 		defer c.Close()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

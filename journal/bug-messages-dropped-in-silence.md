@@ -7,20 +7,20 @@ lost the oldest. And 14 of 17 messages that `Send` took just before `Hangup` nev
 **Cause.** A message had three ways to vanish, and none had a report: at the sender when a party was given up, in the receiver's queue of events, and when an account closed.
 Acknowledgements said only that the endpoint had the bytes, so nothing could slow a sender down to a listener's pace.
 
-**Fix.** Each party has a mailbox that feeds its channel 2 kB ahead, so keys pass a long line of messages.
+**Fix.** Each stay of a party has a mailbox that feeds its channel 2 kB ahead, so keys pass a long line of messages.
 - A listener with 1 MB of a party's messages to hear asks it to pause, and `Send` there refuses with `ErrBacklog`. A peer that goes on is not heard beyond 4 MB. A browser's Worker counts what its page has not answered for.
 - A party that takes no message for a minute, silent or not, no longer holds up those who do. It keeps its seat, and 1 MB is kept for it. What does not fit is announced
   to the sender as `Undelivered`, and to that party as `Missed`, in its very place. The minute counts only while we hear someone, and with nobody else to serve `Send` goes on refusing.
 - A hang-up sends its last messages first. What is left when either stay ends is announced as `Undelivered`.
 
-**Test.** Those in `internal/endpoint/mailbox_test.go`. Six of the seven fail on the code before, given only the new types. The seventh, of a live party that acknowledges nothing, needs the
+**Test.** Those in `internal/endpoint/mailbox_test.go`. Six fail on the code before, given only the new types, and the one of a name that was used meanwhile failed while mailboxes were kept by name. The eighth, of a live party that acknowledges nothing, needs the
 new code to play that party. `TestAPartyThatCrashedDoesNotStopTheOthersMessagesForGood`, the first case, passes unchanged. "A page that is frozen holds the sender back" ran in Chromium.
 In play `doors`, one stream that lacked its last messages was read by hand: they had been sent while the sender's roster still had an earlier stay of that name, so they are now `Undelivered`.
 
-**Cost.** Two new records in the channel, and three new events. Up to 1 MB for each party that is stuck. A party that wakes gets old messages before new ones.
+**Cost.** Two new records in the channel, and three new events. Up to 1 MB for each stay that is stuck, of the last 16. A party that wakes gets old messages before new ones.
 A hang-up with messages on their way takes up to 18 s longer, 5 s if none moves, and at most half of the time that its context leaves. A crashed party stays in the roster, unreachable, as it does when no messages are sent.
 Nothing else is sent differently, so bad seconds were not measured.
 
 **Review.** The first fix was tried with a sleeper, with the sender's own outage, with a slow listener, and with a hang-up behind a full backlog. It lost messages in all but the third, where it held nobody back.
 
-**Still open.** A party that takes one message a minute still holds the others to that pace: it cannot be told from a slow listener, and can be removed.
+**Still open.** A party that takes one message a minute still holds the others to that pace: it cannot be told from a slow listener, and can be removed. A stay that returns after 16 others have been met is not told what it missed.

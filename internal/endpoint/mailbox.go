@@ -24,6 +24,8 @@ const (
 	stuckAfter, maxKept = time.Minute, 1 << 20
 	// stalledAfter is how long a hang-up waits for a party to take its next message.
 	stalledAfter = 5 * time.Second
+	// mostMailboxes is twice the parties that can be seated or unseated at once.
+	mostMailboxes = 16
 	// mostQueued keeps a channel's segments full, and yet lets keys pass a long line of messages.
 	mostQueued = 2 << 10
 	// A party is asked to pause while the application has pauseAt of its messages still to hear. One that goes on is not heard beyond deafAt.
@@ -33,7 +35,7 @@ const (
 // ErrBacklog is returned by Send while a party has too many messages still to take.
 var ErrBacklog = errors.New("a party is too far behind with its messages")
 
-// A mailbox holds what is to go to one party, and feeds it to their channel. It outlasts a change of slots, by either
+// A mailbox holds what is to go to one stay of a party, and feeds it to their channel. It outlasts a change of slots, by either
 // party, which starts the channel again: letters are numbered by counting them, and a new channel is told where the count stands.
 type mailbox struct {
 	// key names the other party's stay, and run has the channel in use.
@@ -59,11 +61,28 @@ type letter struct {
 	mark   uint64
 }
 
-func (e *Endpoint) mailbox(party string) *mailbox {
-	if e.mail[party] == nil {
-		e.mail[party] = new(mailbox)
+// mailboxOf returns the mailbox of the stay that has this key. It is kept after that has gone, in case it returns.
+func (e *Endpoint) mailboxOf(key []byte) *mailbox {
+	if i := slices.IndexFunc(e.mail, func(m *mailbox) bool { return bytes.Equal(m.key, key) }); i >= 0 {
+		return e.mail[i]
 	}
-	return e.mail[party]
+	if len(e.mail) == mostMailboxes {
+		in := e.addressees()
+		i := slices.IndexFunc(e.mail, func(m *mailbox) bool { return !has(in, m) })
+		e.mail = slices.Delete(e.mail, i, i+1)
+	}
+	// No number is used twice, even for a stay that was forgotten. Each message makes at most two letters.
+	e.mail = append(e.mail, &mailbox{key: slices.Clone(key), first: 2 * e.messages})
+	return e.mail[len(e.mail)-1]
+}
+
+// addressees are the parties in the call, and those that were unseated and may only be changing slots.
+func (e *Endpoint) addressees() []*peer {
+	return slices.DeleteFunc(slices.Concat(e.peers[:], e.former), func(p *peer) bool { return !p.present() })
+}
+
+func has(peers []*peer, m *mailbox) bool {
+	return slices.ContainsFunc(peers, func(p *peer) bool { return p.mail == m })
 }
 
 // Send queues a message for every party that is in the call now, or may just be changing slots. It does not keep the data.
@@ -72,10 +91,10 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 		return fmt.Errorf("a message of %d bytes is over the limit of %d", len(data), MaxMessage)
 	}
 	now -= e.dialled
-	to := slices.DeleteFunc(slices.Concat(e.peers[:], e.former), func(p *peer) bool { return !p.present() })
+	to := e.addressees()
 	var behind, ready, stuck bool
 	for _, p := range to {
-		m := e.mailbox(p.Party)
+		m := p.mail
 		m.trim(now)
 		switch {
 		case p.unseated && now-p.heardAt >= meet.FreeAfter: // it has left, for all that the application knows
@@ -90,8 +109,9 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 	if behind || stuck && !ready {
 		return ErrBacklog
 	}
-	for party, m := range e.mail {
-		if !slices.ContainsFunc(to, func(p *peer) bool { return p.Party == party }) {
+	e.messages++
+	for _, m := range e.mail {
+		if !has(to, m) {
 			m.missed++ // in case the same stay returns
 		}
 	}
@@ -100,7 +120,7 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 		if !p.unseated {
 			e.tellState(p)
 		}
-		if m := e.mailbox(p.Party); !m.post(record) && !p.unseated {
+		if !p.mail.post(record) && !p.unseated {
 			e.events(now, event.Undelivered{To: p.Party, Messages: 1})
 		}
 	}
@@ -161,15 +181,12 @@ func (m *mailbox) waiting(now time.Duration) (n int) {
 	return n
 }
 
-// attach takes up the channel of a run that has proved itself. Only the same stay gets what an earlier channel left undelivered.
+// attach takes up the channel of a run that has proved itself. What an earlier channel left undelivered goes again.
 func (m *mailbox) attach(now time.Duration, r *run) {
 	if m.trim(now); m.run == r {
 		return
 	}
-	if m.key != nil && !bytes.Equal(m.key, r.keys.Key) {
-		*m = mailbox{first: m.first + uint64(len(m.unacked))} // no number is used twice, in case the earlier stay returns
-	}
-	m.key, m.run, m.queued, m.movedAt = slices.Clone(r.keys.Key), r, 0, now
+	m.run, m.queued, m.movedAt = r, 0, now
 	if m.first > 0 || r.ousted {
 		r.channel.Send(binary.AppendUvarint([]byte{recordCount}, m.first))
 	}
@@ -177,7 +194,7 @@ func (m *mailbox) attach(now time.Duration, r *run) {
 
 // takeLetter counts a letter that came by a run's channel, and passes it on if no other channel has brought it.
 func (e *Endpoint) takeLetter(now time.Duration, p *peer, r *run, kind byte, b []byte) {
-	m := e.mailbox(p.Party)
+	m := p.mail
 	if r.counted++; r.counted <= m.taken {
 		return
 	}
@@ -208,7 +225,7 @@ func (e *Endpoint) pace(p *peer) {
 // delivering reports whether a party that has hung up should keep a peer's account open, for the sake of its last messages.
 // It does while they move, and leaves most of the time to settle by way of the coordinators if they do not.
 func (e *Endpoint) delivering(now time.Duration, p *peer) bool {
-	m := e.mailbox(p.Party)
+	m := p.mail
 	m.trim(now)
 	return p.present() && !p.account.Closed && !e.ending.impatient && len(m.unacked) > 0 &&
 		now < min(e.ending.at+settleFor, cmp.Or(e.ending.deliverBy, never), p.heardAt+stalledAfter, max(m.movedAt, e.ending.at)+stalledAfter)

@@ -186,3 +186,24 @@ func TestTheSenderIsToldOfMessagesThatACrashedStayNeverTook(t *testing.T) {
 		t.Errorf("%d of 5 were said to be undelivered, and the next stay got %v", n, again.events)
 	}
 }
+
+// While one device sleeps another takes its name, and leaves again.
+func TestAPartyWhoseNameWasUsedWhileItSleptIsToldWhatItMissed(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a := &writer{device: in[0]}
+	a.stream(10, time.Second, 2*time.Second)
+	in[1].off = true
+	a.stream(10, time.Second, 7*time.Second)
+	other := w.dial("b", "another")
+	a.stream(10, time.Second, 10*time.Second)
+	other.Hangup(w.now())
+	a.stream(10, time.Second, 7*time.Second)
+	in[1].off = false
+	a.stream(10, time.Second, 15*time.Second)
+	if w.talk(w.Now()-time.Second, in...); len(eventsOf[event.Message](other)) == 0 {
+		t.Error("the other device was never in the call")
+	}
+	a.accountedFor(in[1])
+}

@@ -158,7 +158,7 @@ func (e *Endpoint) close(now time.Duration, p *peer) {
 		a.Mine.First, a.Mine.Played, a.Mine.Lost = p.receiver.Counts()
 	}
 	e.stays[p.Party] = stays{count: p.stay + 1, cutShort: !a.Settled()}
-	if n := e.mailbox(p.Party).waiting(now); n > 0 {
+	if n := p.mail.waiting(now); n > 0 {
 		e.events(now, event.Undelivered{To: p.Party, Messages: n})
 	}
 	for _, l := range e.enter(r, p, a) {
