@@ -3,13 +3,10 @@ package route_test
 import (
 	"testing"
 	"time"
-
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // The world's tokens last an hour. The clock skips most of the call, which then goes on as before.
 func TestACallFailsOverHoweverOldItIs(t *testing.T) {
-	need.Fix(t, "R10")
 	for _, age := range []time.Duration{24 * time.Hour, 25 * time.Hour} {
 		t.Run(age.String(), func(t *testing.T) {
 			settled(t, nil, func(w *world, phone, clinic *party) {

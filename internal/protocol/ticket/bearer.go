@@ -11,6 +11,7 @@ type Papers struct {
 	ticket, secret []byte
 	run            uint64
 	seat           uint32
+	slot           wire.Slot
 	pass           wire.Pass
 }
 
@@ -20,7 +21,12 @@ func NewPapers(ticket, secret []byte, run uint64) (*Papers, error) {
 	if err != nil || len(secret) != secretSize {
 		return nil, ErrMalformed
 	}
-	return &Papers{ticket: slices.Clip(ticket), secret: secret, run: run, seat: t.Seat, pass: pass}, nil
+	return &Papers{ticket: slices.Clip(ticket), secret: secret, run: run, seat: t.Seat, slot: t.Slot, pass: pass}, nil
+}
+
+// Renews reports whether p is a later ticket for the same slot of the same seat.
+func (p *Papers) Renews(old *Papers) bool {
+	return p.seat == old.seat && p.slot == old.slot && p.pass.Expiry > old.pass.Expiry
 }
 
 // A Bearer is one run of one party, as it speaks to one relay.
@@ -39,6 +45,9 @@ func (p *Papers) Bearer(relay string) Bearer {
 	key := pairKey(known)
 	return Bearer{papers: p, passKey: passKey(key), seatKey: seatKey(key, p.run)}
 }
+
+// Shows reports whether these are the bearer's papers.
+func (b *Bearer) Shows(p *Papers) bool { return b.papers == p }
 
 // NewBearer is for a party that speaks to only one relay.
 func NewBearer(ticket, secret []byte, relay string, run uint64) (Bearer, error) {

@@ -1,0 +1,56 @@
+package desk
+
+import (
+	"crypto/hmac"
+	"encoding/binary"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/ticket"
+)
+
+// A ticket is current until its token expires. A stay that goes on for longer has it renewed at each check-in, for as long as
+// it holds its place. With the new ticket comes a lease, by which any desk can tell that the stay has not been over for days.
+//
+//	lease = until(4) mac(8)
+
+const (
+	// renewWithin leaves a party a whole check-in to miss.
+	renewWithin = 2 * meet.CheckInEvery
+	leaseFor    = renewWithin + time.Minute
+)
+
+func leaseOf(secret []byte, who Caller, h meet.Hello, until time.Duration) []byte {
+	b := binary.BigEndian.AppendUint32(nil, uint32(seconds(min(until, ticket.LastExpiry))))
+	return append(b, placeMAC(secret, append([]byte("lease"), b...), who, h)...)
+}
+
+// currentUntil returns the end of the lease that a Hello shows, or its token's if that is later.
+func (d *Desk) currentUntil(who Caller, h meet.Hello) time.Duration {
+	if len(h.Lease) >= 4 {
+		until := time.Duration(binary.BigEndian.Uint32(h.Lease)) * time.Second
+		if hmac.Equal(h.Lease, leaseOf(d.config.Secret, who, h, until)) {
+			return max(until, who.Expires)
+		}
+	}
+	return who.Expires
+}
+
+func (d *Desk) renewalDue(now time.Duration, who Caller, h meet.Hello) bool {
+	return !h.Leaving && !h.Left && d.currentUntil(who, h) < now+renewWithin
+}
+
+func (d *Desk) renew(now time.Duration, who Caller, h meet.Hello, p place) *meet.Renewal {
+	r := &meet.Renewal{Lease: leaseOf(d.config.Secret, who, h, now+leaseFor)}
+	r.Ticket, r.Secret = d.ticket(who, h, p, now+leaseFor)
+	return r
+}
+
+func (d *Desk) ticket(who Caller, h meet.Hello, p place, until time.Duration) (_, secret []byte) {
+	t := ticket.Ticket{
+		Call: d.Alias(who.Call), Seat: visit{who.Call, p.ended}.seat(d.config.Secret), Slot: p.slot,
+		Expiry: min(max(until, who.Lasts)+ticket.Grace, ticket.LastExpiry), Token: d.token(who.Call, who.Party, seconds(who.Issued)),
+	}
+	binary.BigEndian.PutUint64(t.Holder[:], uint64(meet.HolderOf(who.Party, h.Device)))
+	return d.config.Fleet.Issue(t)
+}
