@@ -111,3 +111,41 @@ func TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed(t *testin
 		t.Errorf("the call reconciles without its first half, by %+v", c.Accounts)
 	}
 }
+
+// One falls asleep just as the other has accepted it, and hangs up as it wakes.
+func TestAPartyThatOnlyOneSideAcceptedLeavesNoLedgerWaiting(t *testing.T) {
+	need.Time(t)
+	oneSided := 0
+	for seed := range uint64(8) {
+		w := newWorld(t, seed)
+		a, b := w.dial("a", "a's"), w.dial("b", "b's")
+		for len(a.Roster())+len(b.Roster()) == 0 {
+			w.run(time.Millisecond)
+		}
+		w.loss = 1
+		for _, d := range w.devices {
+			d.off = len(d.Roster()) == 0
+		}
+		w.run(time.Second)
+		oneSided += 2 - len(a.Roster()) - len(b.Roster())
+		var reports []report.Report
+		for _, d := range w.devices {
+			d.off = false
+			d.GiveUp(w.now())
+			d.poll()
+			r, _ := d.Report()
+			reports = append(reports, r)
+		}
+		if c := report.Reconcile("c", reports); !c.Reconciled {
+			t.Errorf("seed %d: both filed their reports, and these wait for ever: %+v", seed, c.Accounts)
+		}
+		for _, r := range reports {
+			if len(r.Ledgers) > 0 && report.Reconcile("c", []report.Report{r}).Reconciled {
+				t.Errorf("seed %d: the call reconciles before the other end has filed", seed)
+			}
+		}
+	}
+	if oneSided == 0 {
+		t.Error("both always accepted each other")
+	}
+}

@@ -70,6 +70,7 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 		if p.heardBy = by; r.firsts[h.Type-wire.Media].accept(h.Counter) { // a copy may be a replay, and so is no sign of life
 			p.heardAt = now
 		}
+		p.answered = p.answered || r.acquainted || h.Type != wire.Presence
 		e.measure(now, by, h.Counter, d, media)
 	}
 	if err != nil {

@@ -48,7 +48,9 @@ func Reconcile(call string, reports []Report) Call {
 			continue
 		}
 		for _, l := range slices.Concat(e.sent, e.received) { // which belong together would be a guess
-			c.Accounts = append(c.Accounts, Account{Ledger: l, State: Waiting})
+			if !l.Unanswered || !filed(reports, l.From) || !filed(reports, l.To) { // or the two never met
+				c.Accounts = append(c.Accounts, Account{Ledger: l, State: Waiting})
+			}
 		}
 	}
 	for i, a := range c.Accounts {
@@ -71,6 +73,10 @@ func whole(reports []Report) bool {
 	return !slices.ContainsFunc(reports, func(r Report) bool {
 		return r.Unfinished || slices.ContainsFunc(r.Others, func(stay string) bool { return !filed[stay] })
 	})
+}
+
+func filed(reports []Report, party string) bool {
+	return slices.ContainsFunc(reports, func(r Report) bool { return r.Party == party })
 }
 
 // ends are what the two ends of one stream wrote.
@@ -102,7 +108,7 @@ const together = 1000
 // receiver. Frames that the receiver never heard of were lost, unless it may have left before them.
 func settle(sender, receiver Ledger) Account {
 	a := Account{Ledger: receiver, State: Disputed}
-	a.Captured, a.UntilMs = sender.First+sender.Captured-receiver.First, 0
+	a.Captured, a.UntilMs, a.Unanswered = sender.First+sender.Captured-receiver.First, 0, false
 	ruled := receiver.Played + receiver.Lost
 	if a.Captured < ruled {
 		return a

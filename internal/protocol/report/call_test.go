@@ -14,7 +14,7 @@ func TestACallThatMovedAllDayStillHasAReportThatFits(t *testing.T) {
 
 func TestLedgersAreSettledFromBothReports(t *testing.T) {
 	ledger := func(first, captured, played, lost int, confirmed bool) []Ledger {
-		return []Ledger{{"a", "b", "video", first, captured, played, lost, confirmed, 7, 0}}
+		return []Ledger{{"a", "b", "video", first, captured, played, lost, confirmed, 7, 0, false}}
 	}
 	agreed := ledger(0, 100, 90, 10, true)
 	for name, c := range map[string]struct {
@@ -26,7 +26,7 @@ func TestLedgersAreSettledFromBothReports(t *testing.T) {
 		"only one heard the other":  {ledger(0, 100, 0, 0, false), agreed, agreed, Settled},
 		"a late joiner":             {ledger(0, 130, 0, 0, false), ledger(30, 0, 90, 0, false), ledger(30, 100, 90, 10, true), Settled},
 		"one report missing":        {agreed, nil, nil, Waiting},
-		"different meetings":        {agreed, []Ledger{{"a", "b", "video", 0, 0, 50, 0, false, 8, 0}}, nil, Waiting},
+		"different meetings":        {agreed, []Ledger{{"a", "b", "video", 0, 0, 50, 0, false, 8, 0, false}}, nil, Waiting},
 		"different counts":          {agreed, ledger(0, 100, 91, 9, true), nil, Disputed},
 		"more played than captured": {ledger(0, 80, 0, 0, false), ledger(0, 0, 90, 0, false), nil, Disputed},
 	} {

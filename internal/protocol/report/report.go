@@ -90,6 +90,8 @@ type Ledger struct {
 	Meeting uint32 `json:"meeting,omitempty" parquet:"meeting"`
 	// UntilMs is when the writer of an unconfirmed ledger stopped counting, in the time since the sender dialled.
 	UntilMs int64 `json:"until_ms,omitempty" parquet:"until_ms"`
+	// Unanswered says that the other end gave no sign of having accepted the writer, and so may have no ledger.
+	Unanswered bool `json:"unanswered,omitempty" parquet:"unanswered"`
 }
 
 // A Stream is how one sender looked and sounded to the reporting party.
