@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
@@ -41,7 +42,12 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 			return "slot in use"
 		}
 	}
-	by := e.router.Heard(now+e.dialled, d, h)
+	var by route.Path
+	if r != p.run && p.present() && now-p.heardAt < meet.FreeAfter {
+		by = e.router.PathOf(d, h) // whoever has the call key can claim a slot, and must not hide that its holder's path has died
+	} else {
+		by = e.router.Heard(now+e.dialled, d, h)
+	}
 	var media *body.Media
 	switch h.Type {
 	case wire.Presence:

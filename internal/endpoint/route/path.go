@@ -64,16 +64,11 @@ func (w *path) stranded(now time.Duration) bool {
 // returns the path that it came by, as seen from here.
 func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 	r.Now = now - r.epoch
-	near, y, p := r.laneOn(d.Network, d.TLS), r.seats.At(d.Addr), r.meet(h.From.Slot())
-	by := Path{Far: Leg{Lane: h.From}}
-	if y != nil {
-		by.Relay = y.ID()
-	}
+	by, near, y, p := r.origin(d, h)
 	if near == nil || p == nil {
 		return by
 	}
 	far := p.where.lane(h.From)
-	by.Near, by.Far.Life = near.leg(), far.life
 	if h.Type.Late() || y == nil && near.TLS || y != nil && y.Link(&near.Lane) == nil {
 		return by
 	}
@@ -105,6 +100,23 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 	p.flowing = p.flowing || h.Type == wire.Media
 	r.hear(p, w)
 	return by
+}
+
+// PathOf is Heard for a packet that is no sign of the peer's life.
+func (r *Router) PathOf(d wire.Datagram, h wire.Header) Path {
+	by, _, _, _ := r.origin(d, h)
+	return by
+}
+
+func (r *Router) origin(d wire.Datagram, h wire.Header) (by Path, near *lane, y *seat.Relay, p *peer) {
+	near, y, p = r.laneOn(d.Network, d.TLS), r.seats.At(d.Addr), r.meet(h.From.Slot())
+	if by.Far.Lane = h.From; y != nil {
+		by.Relay = y.ID()
+	}
+	if near != nil && p != nil {
+		by.Near, by.Far.Life = near.leg(), p.where.lane(h.From).life
+	}
+	return by, near, y, p
 }
 
 func (r *Router) hear(p *peer, w *path) {

@@ -1,0 +1,91 @@
+package endpoint_test
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/secure"
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// greeting is what an intruder can seal with the call key alone.
+func (i *intruder) greeting(slot wire.Slot, run uint64) *wire.Sealer {
+	keys := secure.NewIdentity(rand.New(rand.NewPCG(1, 1)))
+	keys.Enter(i.grant.Key, nil)
+	return keys.Greeting(slot, run)
+}
+
+// Its token has expired. It knows the two addresses, and hails each from the other's slot while their relay dies.
+func TestAFormerPartysGreetingsDoNotHideThatARelayHasDied(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 8, func(w *world) {
+		posesAsRelay := w.direct
+		w.direct, w.standby = false, w.newRelay("b", spareAddr)
+		former := w.intruder(w.token("x", time.Second), 0)
+		w.run(15 * time.Second)
+		in := w.gather(two...)
+		since := w.Now()
+		w.killBusiest(in[0])
+		from := netip.MustParseAddrPort("203.0.113.9:1")
+		if posesAsRelay {
+			from = w.dead
+		}
+		// A failover that is over in 300 ms would not show it, so the standby is slow to answer.
+		w.unrelayed = true
+		w.After(400*time.Millisecond, func() { w.unrelayed = false })
+		for n := range uint32(250) {
+			for i, d := range in {
+				const run, hail = 7, 0
+				slot := in[1-i].slot()
+				h := wire.Header{Type: wire.Presence, From: wire.NewLane(slot, 0), To: d.slot().Lanes(), Counter: n + 1}
+				packet := former.greeting(slot, run).Seal(append(binary.BigEndian.AppendUint64(h.Append(nil), run), hail), nil)
+				d.Receive(w.now(), wire.Datagram{Network: "net", Addr: from, Data: packet})
+			}
+			w.run(20 * time.Millisecond)
+		}
+		if gap := max(in[0].gap(in[1], since), in[1].gap(in[0], since)); gap > 1500*time.Millisecond {
+			w.t.Errorf("failover took %v", gap)
+		}
+	})
+}
+
+// The copy leaves a note in a free slot, at a desk that has lost its disk, while the owner's link is down for 2 s.
+func TestACopyOfATokenCannotSettleInItsOwnersPlace(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	w.run(3 * time.Second)
+	thief := w.intruder(in[0].who, 3)
+	const run = 7
+	header := binary.BigEndian.AppendUint64(wire.Header{Counter: 1}.Append(nil), run)
+	thief.hello.Note.Sealed = thief.greeting(3, run).Seal(header, body.Introduction{}.Append(make([]byte, 8)))
+	in[0].off = true
+	w.restart(0)
+	for range 30 {
+		w.say(thief.oldPlace)
+		w.run(100 * time.Millisecond)
+	}
+	in[0].off = false
+	w.run(3 * time.Second)
+	w.talk(w.Now()-time.Second, in...)
+	in[1].Hangup(w.now())
+	w.run(time.Second)
+	in[0].Hangup(w.now())
+	w.run(20 * time.Second)
+	var reports []report.Report
+	for _, d := range in {
+		r, _ := d.Report()
+		reports = append(reports, r)
+	}
+	for _, a := range report.Reconcile("c", reports).Accounts {
+		if a.State != report.Agreed {
+			t.Errorf("%+v", a)
+		}
+	}
+}
