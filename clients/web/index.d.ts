@@ -96,8 +96,9 @@ export class Call extends EventTarget {
   /** The others, by name. */
   readonly parties: ReadonlyMap<string, Party>;
   readonly quality: Quality;
-  /** What keeps media from playing: no relay answers, none has a seat, the link is long and was not declared so, or only parties with expired tokens are there. */
-  readonly trouble?: 'cut_off' | 'busy' | 'unproven' | 'apart';
+  /** What keeps media from playing: no relay answers, none has a seat, the link is long and was not declared so, or only parties with expired tokens are there.
+   * With 'split' the call began as two, which do not meet until someone hangs up and joins again. */
+  readonly trouble?: 'cut_off' | 'busy' | 'unproven' | 'apart' | 'split';
   /** Resolves once the download is done. Nothing needs to wait for it. */
   readonly ready: Promise<void>;
 

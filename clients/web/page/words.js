@@ -37,6 +37,7 @@ export const STATUS = {
   unreachable: names => `The connection to ${names} was lost. Reconnecting…`,
   unproven: 'The connection is too slow for a live call. If it is by satellite, ask whoever invited you for a link that says so.',
   apart: 'Someone may be here whose link has expired. To meet you they need a new one.',
+  split: 'Others are in this call who cannot see or hear you. To bring everyone together, press Leave and then Join again.',
   unsent: 'That message was not sent, as the connection is behind. Try again in a moment.',
   missed: n => `${n == 1 ? 'A message' : `${n} messages`} could not be delivered to you.`,
   undelivered: (name, n) => `${n == 1 ? 'Your last message' : `Your last ${n} messages`} may not have reached ${name}.`,

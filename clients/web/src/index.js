@@ -54,7 +54,7 @@ export class Call extends EventTarget {
   #refusedAt = -Infinity;
   #unproven = new Set();
   #cutOff = false;
-  #apart = false;
+  #apart = new Set(); // the reasons
   #sending = [];
   #stats = {busyMs: 0};
   #stub; // the token with a coordinator's mark for its signature, which files reports and lets nobody in
@@ -90,7 +90,8 @@ export class Call extends EventTarget {
   get trouble() {
     if (this.#cutOff && this.state == 'joined') return 'cut_off';
     if (this.#unproven.size) return 'unproven';
-    if (this.#apart && !this.parties.size) return 'apart';
+    if (this.#apart.has('split')) return 'split';
+    if (this.#apart.size && !this.parties.size) return 'apart';
     if (performance.now() - this.#refusedAt < REFUSAL_MS && ![...this.parties.values()].some(party => party.reachable)) return 'busy';
   }
 
@@ -300,8 +301,9 @@ export class Call extends EventTarget {
     Peer: ({Party: name, Left}) => {
       if (Left) {
         this.parties.delete(name);
-        this.#apart = false;
+        this.#apart.clear();
       } else if (!this.parties.has(name)) {
+        this.#apart.delete('split'); // it may be one of those who were apart
         const video = document.createElement('canvas'), canvas = video.transferControlToOffscreen();
         this.#tell('canvas', {from: name, canvas}, [canvas]);
         this.parties.set(name, {name, video, muted: false, cameraOff: false, screen: false, reachable: true, frozen: true});
@@ -315,7 +317,7 @@ export class Call extends EventTarget {
       if (!Over) console.warn('harborline:', Advice);
       this.#unproven[Over ? 'delete' : 'add'](From);
     },
-    Apart: () => this.#apart = true,
+    Apart: ({Why}) => this.#apart.add(Why),
     Reach: ({Party, Reachable}) => this.#change(Party, {reachable: Reachable}),
     quality: ({kbps, why}) => {
       this.quality = {kbps, why};
