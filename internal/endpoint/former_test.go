@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/secure"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -88,4 +89,27 @@ func TestACopyOfATokenCannotSettleInItsOwnersPlace(t *testing.T) {
 			t.Errorf("%+v", a)
 		}
 	}
+}
+
+// Nobody has ended the call. The former party's clock says that its token is still good, so it accepts whoever shows it a name.
+func TestAPartyWhoseTokenHasExpiredDoesNotLearnWhoComesNext(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 8, func(w *world) {
+		former := w.dial("x", "x's")
+		former.who.Expires, former.cut = w.now()+time.Second, [3]bool{true, true, true}
+		grant := w.blindGrant(former.who, former.Hello(), wire.Slot(w.rand.IntN(2)*3))
+		w.run(15 * time.Second)
+		grant.Time -= 3600
+		former.Welcome(w.now(), grant)
+		w.run(time.Second)
+		next := w.dial("patient-miller", "phone")
+		next.cut = former.cut
+		next.Welcome(w.now(), w.blindGrant(next.who, next.Hello(), 1))
+		if w.run(5 * time.Second); len(eventsOf[event.Apart](next)) == 0 {
+			w.t.Error("they never shook hands")
+		}
+		if seen := eventsOf[event.Peer](former); len(seen) > 0 {
+			w.t.Errorf("it saw %+v", seen)
+		}
+	})
 }

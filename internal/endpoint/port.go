@@ -58,6 +58,9 @@ func (o *port) present(to *peer, r *run, p route.Path, state []byte) {
 	if r != nil && r.keys != nil && sealer != r.keys.Out {
 		presence = body.Presence{Route: state} // any party of the call can open this one
 	}
+	if sealer == o.e.place.greeting && packet[wire.HeaderSize+runSize] == stepOffer {
+		presence.Introduction = &body.Introduction{Badge: o.e.place.nameless}
+	}
 	if o.body = presence.Append(o.body[:0]); len(packet)+len(o.body)+wire.TagSize > wire.MaxDatagram {
 		o.body = o.body[:len(o.body)-len(state)]
 	}

@@ -43,13 +43,18 @@ func (t *trust) allows(b meet.Badge) bool {
 	return (t.signers == nil || slices.Contains(t.signers, b.Signer)) && (t.sure || b.Issued >= t.doubts)
 }
 
+// trusts reports whether a run may be met, as far as the keys and the removals behind our badges go.
+func (e *Endpoint) trusts(r *run, b meet.Badge) bool {
+	return e.place.trust.allows(b) && e.place.trust.allows(e.place.own) || e.hasMet(r, b)
+}
+
 // mistrust asks whether what we know is out of date: the key may be a new one.
 func (e *Endpoint) mistrust(now time.Duration) {
 	if t := &e.place.trust; now >= t.askAt {
 		if t.askAt == 0 || now >= t.askAt+mistrustFor {
 			t.since = now
 		} else if now >= t.since+mistrustFor {
-			e.tellApart(now)
+			e.tellApart(now, meet.Outdated)
 		}
 		t.askAt = now + mistrustEvery
 		e.notes.version++

@@ -72,7 +72,13 @@ func (b Badge) Sign(signer ed25519.PrivateKey, w Wearer) []byte {
 	return append(append(out, ed25519.Sign(signer, w.signed(out, names))...), names...)
 }
 
-// ReadBadge checks and decodes a badge.
+// Nameless is what a party shows first. It is enough to tell whether two may meet, so a former party learns no name.
+func (b Badge) Nameless() Badge {
+	b.Party = ""
+	return b
+}
+
+// ReadBadge checks and decodes a badge, which may be nameless.
 func ReadBadge(badge, signer []byte, w Wearer) (Badge, error) {
 	if len(badge) < badgeFields+ed25519.SignatureSize || len(signer) != ed25519.PublicKeySize {
 		return Badge{}, ErrBadBadge
@@ -80,7 +86,7 @@ func ReadBadge(badge, signer []byte, w Wearer) (Badge, error) {
 	fields, signature := badge[:badgeFields], badge[badgeFields:][:ed25519.SignatureSize]
 	names := string(badge[badgeFields+ed25519.SignatureSize:])
 	party, backend, _ := strings.Cut(names, "/")
-	if report.CheckName("party", party) != nil || !ed25519.Verify(signer, w.signed(fields, names), signature) {
+	if party != "" && report.CheckName("party", party) != nil || !ed25519.Verify(signer, w.signed(fields, names), signature) {
 		return Badge{}, ErrBadBadge
 	}
 	return Badge{
