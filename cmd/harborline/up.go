@@ -86,7 +86,7 @@ For a call with no browser, run each of these in its own terminal:
   harborline call%[1]s $(harborline token%[2]s c1 tech)
   harborline call%[1]s $(harborline token%[2]s c1 clinic)
 
-Give each later call a new name. Ctrl-C stops the cluster.
+Ctrl-C stops the cluster.
 `, url, keys)
 	return nil
 }
