@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"bytes"
 	"net/netip"
 	"testing"
 	"time"
@@ -60,6 +61,26 @@ func TestRenewedTicketsKeepTheirSlotsAtTheRelaysAndFailOver(t *testing.T) {
 			w.t.Errorf("failover took %v", gap)
 		}
 	})
+}
+
+// Its first ticket would soon have expired, and a lane that it added would then get no cookie.
+func TestASeatedPartyChangesOverToATicketThatIsHoursNewer(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, since := in[0], w.Now()
+	later := w.desks[0].Welcome(w.now()+14*time.Hour, a.who, a.Hello())
+	joined := false
+	w.tap = func(_ *device, d wire.Datagram) {
+		if _, m, _ := wire.ParseControl(d.Data); m != nil && m.Type() == wire.TypeJoin && !m.(wire.Join).Listen {
+			joined = joined || bytes.Equal(m.(wire.Join).Ticket, later.Renewal.Ticket)
+		}
+	}
+	later.Relays = nil
+	a.Welcome(w.now(), later)
+	w.run(time.Second)
+	if w.talk(since, in...); !joined {
+		t.Error("it did not join with the new ticket")
+	}
 }
 
 // Two whose tokens have expired had their tickets renewed, and then gave up their places.

@@ -7,7 +7,8 @@ import (
 )
 
 // A new ticket has new keys, and a relay has one key for each party. So wherever the party is seated it goes on with the
-// ticket that it joined with, lest its media be dropped, and only shows the new one. Everywhere else it changes over.
+// ticket that it joined with, lest its media be dropped, and only shows the new one. Everywhere else it changes over,
+// and twice a day there too: a ticket that has expired gets no cookie for another lane.
 
 // takeRenewal takes a later ticket.
 func (s *Seats) takeRenewal(r *meet.Renewal) {
@@ -23,9 +24,11 @@ func (s *Seats) showRenewal(y *Relay, probe bool, send func(wire.Datagram)) {
 	}
 	for k := range y.Links {
 		switch {
-		case k.bearer.Shows(s.papers):
-		case !y.seated():
-			k.bearer, k.listened = s.papers.Bearer(y.ID()), 0
+		case k.bearer.Behind(s.papers) == 0:
+		case !y.seated() || k.bearer.Behind(s.papers) > ticket.Grace/2:
+			if k.bearer, k.listened = s.papers.Bearer(y.ID()), 0; k.State == Seated {
+				k.State, k.last = Joining, 0
+			}
 		case k.State != Seated || k.shown == s.papers && s.Now < k.listened+listenEvery:
 		case s.Now >= k.cookieAt+wire.LaneTimeout/2: // replies to probes were held back
 			if probe {

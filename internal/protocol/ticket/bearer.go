@@ -2,6 +2,7 @@ package ticket
 
 import (
 	"slices"
+	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -46,8 +47,10 @@ func (p *Papers) Bearer(relay string) Bearer {
 	return Bearer{papers: p, passKey: passKey(key), seatKey: seatKey(key, p.run)}
 }
 
-// Shows reports whether these are the bearer's papers.
-func (b *Bearer) Shows(p *Papers) bool { return b.papers == p }
+// Behind is how much sooner the bearer's papers expire than p.
+func (b *Bearer) Behind(p *Papers) time.Duration {
+	return (time.Duration(p.pass.Expiry) - time.Duration(b.papers.pass.Expiry)) * time.Second
+}
 
 // NewBearer is for a party that speaks to only one relay.
 func NewBearer(ticket, secret []byte, relay string, run uint64) (Bearer, error) {
