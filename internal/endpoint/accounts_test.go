@@ -149,3 +149,39 @@ func TestAPartyThatOnlyOneSideAcceptedLeavesNoLedgerWaiting(t *testing.T) {
 		t.Error("both always accepted each other")
 	}
 }
+
+// Its phone sleeps, a laptop takes its name and hangs up, and the phone wakes. Its peer has then met it twice.
+func TestAPartyThatComesBackAfterANamesakeLeavesNoLedgerWaiting(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	in[1].off = true
+	laptop := w.dial("b", "laptop")
+	w.run(9 * time.Second)
+	laptop.Hangup(w.now())
+	w.run(3 * time.Second)
+	in[1].off = false
+	w.run(5 * time.Second)
+	w.talk(w.Now()-time.Second, in...)
+	for _, d := range in {
+		d.Hangup(w.now())
+	}
+	w.run(3 * time.Second)
+	var reports []report.Report
+	for _, d := range w.devices {
+		r, _ := d.Report()
+		reports = append(reports, r)
+	}
+	played, lost := 0, 0
+	for _, a := range report.Reconcile("c", reports).Accounts {
+		if !a.Confirmed {
+			t.Errorf("every party filed its report, and yet: %+v", a)
+		}
+		if a.From == "b" && a.Kind == "audio" {
+			played, lost = played+a.Played, lost+a.Lost
+		}
+	}
+	if want := len(in[0].heard[in[1].label]) + len(in[0].heard[laptop.label]); played != want || lost > 50 {
+		t.Errorf("the accounts have %d played and %d lost, and %d were played", played, lost, want)
+	}
+}

@@ -184,7 +184,7 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 		}
 	}
 	for i := range added {
-		added[i].Meeting = uint32((e.run ^ p.run.id) >> 32)
+		added[i].Meeting = e.meeting(p.run)
 		added[i].Unanswered = !p.answered && !a.TheyClosed
 		if l := &added[i]; !l.Confirmed && l.From == e.c.Party {
 			l.UntilMs = a.ClosedAt.Milliseconds()

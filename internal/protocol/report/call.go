@@ -53,6 +53,7 @@ func Reconcile(call string, reports []Report) Call {
 			}
 		}
 	}
+	c.Accounts = append(c.Accounts, beforeBreaks(reports)...)
 	for i, a := range c.Accounts {
 		c.Accounts[i].Confirmed = a.State == Agreed || a.State == Settled
 		c.Reconciled = c.Reconciled && c.Accounts[i].Confirmed
@@ -86,7 +87,10 @@ type ends struct{ sent, received []Ledger }
 func streamsOf(reports []Report) map[Ledger]ends {
 	streams := map[Ledger]ends{}
 	for _, r := range reports {
-		for _, l := range r.Ledgers {
+		for i, l := range r.Ledgers {
+			if _, ok := r.resumed(i); ok {
+				continue
+			}
 			name := Ledger{From: l.From, To: l.To, Kind: l.Kind, Meeting: l.Meeting}
 			e := streams[name]
 			if r.Party == l.From {
