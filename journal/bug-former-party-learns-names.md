@@ -1,0 +1,18 @@
+# A former party learns the next patient's name (D11)
+
+**How it showed.** A party of a call that had been ended stayed at the relay, shook hands with the next caller, and read the name in its badge. One whose token had only expired could do the same.
+
+**Cause.** The seat and the call key depended only on the call's name. And each end showed its badge before it had seen the other's.
+
+**Fix.** The seat and the key derive from the time of the call's last ending too, so its old tickets and key fit nothing. Places carry that time, so a desk that missed the ending learns it from a party, and moves whoever is not yet talking.
+Tickets no longer carry it. And a party first shows a badge with no name, in its offer. It shows its name only to one that it may meet, which takes no more round trips.
+The documents and `harborline up` no longer ask for a new name for each call.
+
+**Test.** `TestAPartyOfAnEndedCallDoesNotLearnWhoComesNext` and `TestAPartyWhoseTokenHasExpiredDoesNotLearnWhoComesNext` fail without it. `TestTheNextVisitMeetsThoughADeskMissedTheEnding`,
+`TestThoseWhoTalkInAVisitThatWasEndedStayAndStillHearOfRemovals` and `TestEveryVisitHearsOfItsEnding` guard against what a change of seats could break.
+
+**Cost.** Places, tickets and offers change, so nodes and SDKs from before do not work with these. An offer is about 100 bytes longer, a grant takes a second signature, and a handshake one more check. Set-up time was not measured.
+Two who are talking on tokens newer than an ending that came late keep the old seat. A third is told `Apart`, until one of them dials again.
+
+**Still open.** By reading: a caller whose first answer comes from a desk that has missed the ending is at the old seat until another desk answers.
+If a call is not ended, a former party can still read addresses in greetings. One that was removed by name, with an unexpired token, can learn the name of a newcomer whose address it knows.

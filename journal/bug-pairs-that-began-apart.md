@@ -1,0 +1,15 @@
+# Two pairs that began apart are not told why, and cannot join up (P3)
+
+**How it showed.** Two pairs that began while the coordinators could not tell of each other stayed two calls. The page said nothing to a party that had a peer, and to one that had none it blamed an expired link.
+
+**Cause.** `Apart` had no reason. And a party whose peer hung up counted as talking for 5 s more, so one that dialled again could find it still in the disputed slot.
+
+**Fix.** `Apart` says `split` or `token_expired`. For the first, the page and the command say to hang up and join again. Nobody whose token has expired is told that.
+A party that is being refused stops counting as talking as soon as its peers have hung up, and joins the others. So it is enough that any one of the four dials again.
+
+**Test.** `TestPairsThatBeganApartJoinUpWhenAnyOfThemDialsAgain`, on 60 seeds, of which 4 failed without the last part. In Chromium, "two who talk are told in plain words…" in `page.test.mjs`, which alters the coordinators' answers to say so.
+One line of the desk's test of notes follows the field's new type.
+
+**Cost.** The Welcome's `apart` is a string, and the event can come once for each reason. Nobody is merged unasked: one pair would have to move while it talks, on the other's word.
+
+**Still open.** The gateway's status does not show `Apart`.

@@ -1,0 +1,23 @@
+# Old places, two names or honest latecomers put out a party that is talking (D3, T2, A1)
+
+**How it showed.** After an upgrade, two latecomers put out seven talking parties in 24 real calls. A random attacker put one out in 99 of 100 simulated calls, and one old place did so in 6 of 200 with no fault.
+
+**Cause.** Desks settled a clash by terms and by who said that it heard whom, and a party obeyed any one refusal.
+
+**Fix.** [Whoever is talking stays](slots.md#whoever-is-talking-stays). A party goes by what it hears itself, desks keep holders on disk, and relays keep a holder that a peer names.
+
+**Test.** `TestNoWelcomeButARemovalDisturbsThoseWhoTalk`, `TestNothingThatOtherTokensDoDisturbsTwoWhoTalk`, `TestTheLastVisitsPlacesPutNobodyOut` and `TestTwoWhoDialAfterAnUpgradePutNobodyOut`. PLAYS
+
+**Cost.** After a crash another device always waits 5 s, where it could be 1 s. Hellos and Joins grow. Two pairs that began apart [both stay](bug-pairs-that-began-apart.md).
+
+**Review.** An independent review followed every path to `refuse` and `unseat`, and wrote attackers of its own. It found no way to end a party that is talking, and two ways to harm one.
+
+- Whoever had the call key could hail a party from its peer's slot, with a dead relay's address as the source. That passed for a sign of life, so the failover never began: 4 of 4.
+  While a slot's party has been silent for under 5 s, nobody else's packet now counts. `TestAFormerPartysGreetingsDoNotHideThatARelayHasDied` fails without that.
+- A copy of a token [could spoil its owner's ledgers](bug-copy-hangs-up-for-its-owner.md).
+
+`TestNothingThatOtherTokensDoDisturbsTwoWhoTalk` failed now and then, for two reasons of its own. Its world woke parties in the order of a map, and now sorts them.
+And it judged a newcomer by the slot that it ended in. In 1 of 240 fresh seeds one had heard the pair from free slots, as it may, and was then moved to a's and refused.
+It now judges by every slot in which the newcomer heard either of them, and forbids b's as well as a's.
+
+**Still open.** What [is left to a party](../docs/protocol.md#what-is-left-to-a-party) that lies.
