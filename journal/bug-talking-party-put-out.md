@@ -18,6 +18,6 @@
 
 `TestNothingThatOtherTokensDoDisturbsTwoWhoTalk` failed now and then, for two reasons of its own. Its world woke parties in the order of a map, and now sorts them.
 And it judged a newcomer by the slot that it ended in. In 1 of 240 fresh seeds one had heard the pair from free slots, as it may, and was then moved to a's and refused.
-It now judges by every slot in which the newcomer heard either of them, and forbids b's as well as a's.
+It now judges by every slot in which the newcomer heard either of them.
 
 **Still open.** What [is left to a party](../docs/protocol.md#what-is-left-to-a-party) that lies.
