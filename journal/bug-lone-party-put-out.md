@@ -11,4 +11,6 @@ It still takes another slot if it is offered one. No vote and no quorum is neede
 
 **Cost.** Two devices that each held one name for 5 s, at desks that could not tell of each other, both stay until one hangs up. So does a fifth party. Each is told `Apart`, and asks the desk that refuses it four times a second.
 
+**What failed.** At first a party that had hung up stood its ground too, and kept its successor from the relay: 2 of 400 seeds of `TestAtRandomNobodyIsLeftOutInSilence`.
+
 **Still open.** In its first 5 s, and after an outage of 5 s, a party does give way. That is how a second device is refused, and how a name comes free.

@@ -10,10 +10,12 @@
 
 **Cost.** After a crash another device always waits 5 s, where it could be 1 s. Hellos and Joins grow. Two pairs that began apart [both stay](bug-pairs-that-began-apart.md).
 
-**Review.** An independent review followed every path to `refuse` and `unseat`, and wrote attackers of its own. It found no way to end a party that is talking, and two ways to harm one.
+**Review.** An independent review followed every path to `refuse` and `unseat`, and wrote attackers of its own. It found no way to end a party that is talking, and three ways to harm one, or one that soon would be.
 
 - Whoever had the call key could hail a party from its peer's slot, with a dead relay's address as the source. That passed for a sign of life, so the failover never began: 4 of 4.
   While a slot's party has been silent for under 5 s, nobody else's packet now counts. `TestAFormerPartysGreetingsDoNotHideThatARelayHasDied` fails without that.
+- An expired token that said it was talking could move a party that had met its peers, while a roll kept that one from counting as talking, again and again. A desk now moves only one that hears nobody.
+  Seed 11 of `TestExpiredTokensKeepNobodyFromMeeting` fails without that.
 - A copy of a token [could spoil its owner's ledgers](bug-copy-hangs-up-for-its-owner.md).
 
 `TestNothingThatOtherTokensDoDisturbsTwoWhoTalk` failed now and then, for two reasons of its own. Its world woke parties in the order of a map, and now sorts them.
