@@ -12,7 +12,7 @@ The documents and `harborline up` no longer ask for a new name for each call.
 `TestThoseWhoTalkInAVisitThatWasEndedStayAndStillHearOfRemovals` and `TestEveryVisitHearsOfItsEnding` guard against what a change of seats could break.
 
 **Cost.** Places, tickets and offers change, so nodes and SDKs from before do not work with these. An offer is about 100 bytes longer, a grant takes a second signature, and a handshake one more check. Set-up time was not measured.
-The longer packets drew the simulated calls anew: seed 39 of `TestRandomCallsBreakNoPromise` now passes, and seed 2, which [failed by chance before](bug-tests-pass-by-luck.md), has its mark.
+The longer packets drew the simulated calls anew: seed 39 of `TestRandomCallsBreakNoPromise` now passes, and seed 2, which failed by chance before (T3), has its mark.
 Two who are talking on tokens newer than an ending that came late keep the old seat. A third is told `Apart`, until one of them dials again.
 
 **Still open.** By reading: a caller whose first answer comes from a desk that has missed the ending is at the old seat until another desk answers.
