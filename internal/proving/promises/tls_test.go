@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,10 +12,9 @@ import (
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
-// The brief's own cliff: from 3 Mbit/s to 400 kbit/s, and from no loss to 12%. Over UDP these seeds pass.
-func TestSevereLossStallsNoPartyThatHasOnlyTCP(t *testing.T) {
-	t.Parallel()
-	need.Fix(t, "A4")
+// gapsOverTCP is the longest gap of each stream, in order of seed, on the brief's own cliff:
+// from 3 Mbit/s to 400 kbit/s, and from no loss to 12%.
+func gapsOverTCP(t *testing.T) (gaps []time.Duration) {
 	trace := filepath.Join(t.TempDir(), "cliff.csv")
 	os.WriteFile(trace, []byte("t_ms,kbps,loss_pct,delay_ms\n0,3000,0,25\n10000,400,12,25\n25000,3000,0,25\n30000,3000,0,25\n"), 0o644)
 	for seed := 1; seed <= 8; seed++ {
@@ -30,9 +30,26 @@ core: [{between: [tech, clinic], blocked: true}]
 `, seed, trace))
 		call.Run(28 * time.Second)
 		for _, stream := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
-			if gap := call.Played(stream[0], stream[1]).Between(5*time.Second, 27*time.Second).LongestGap(); gap > time.Second {
-				t.Errorf("seed %d: %v stood still for %v", seed, stream, gap.Round(time.Millisecond))
-			}
+			gaps = append(gaps, call.Played(stream[0], stream[1]).Between(5*time.Second, 27*time.Second).LongestGap())
 		}
 	}
+	return gaps
+}
+
+// Over UDP these seeds pass.
+func TestSevereLossStallsNoPartyThatHasOnlyTCP(t *testing.T) {
+	t.Parallel()
+	need.Fix(t, "A4")
+	for i, gap := range gapsOverTCP(t) {
+		if gap > time.Second {
+			t.Errorf("seed %d: stream %d stood still for %v", 1+i/2, i%2, gap.Round(time.Millisecond))
+		}
+	}
+}
+
+func TestARelayDoesNotBuryAFallenLinkThatHasOnlyTCP(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	gaps := slices.Sorted(slices.Values(gapsOverTCP(t)))
+	atMost(t, "the median stream's longest gap, in seconds,", gaps[len(gaps)/2].Seconds(), 1.4)
 }

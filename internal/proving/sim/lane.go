@@ -2,10 +2,12 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/tcp"
+	"github.com/harborline/harborline/internal/relay"
 )
 
 // What the drivers do on a TLS connection to a relay; see driver/transport.
@@ -26,10 +28,11 @@ type lane struct {
 	strands []*stream
 	turn    int
 	// carried counts bytes each way, until a party's end has opened the other strands.
-	carried int
-	waiting []parcel
-	heard   time.Duration
-	receive func(data []byte)
+	carried  int
+	waiting  []parcel
+	throttle relay.Throttle
+	heard    time.Duration
+	receive  func(data []byte)
 }
 
 type parcel struct {
@@ -96,13 +99,34 @@ func (l *lane) send(data []byte) {
 	l.flush()
 }
 
+// open reports whether media may be written. Only a relay's end holds it back.
+func (l *lane) open() bool {
+	if !l.stream.server {
+		return true
+	}
+	unacknowledged := 0
+	for _, s := range l.strands {
+		unacknowledged += s.conn.Unacknowledged()
+	}
+	l.throttle.Trip = l.stream.conn.LeastTrip()
+	return l.throttle.Open(l.now(), unacknowledged)
+}
+
 func (l *lane) flush() {
 	for len(l.waiting) > 0 {
-		p, s := l.waiting[0], l.next()
+		i := 0
+		if !l.open() {
+			i = slices.IndexFunc(l.waiting, func(p parcel) bool { return wire.Type(p.data[0]) != wire.Media })
+		}
+		if i < 0 {
+			return
+		}
+		p, s := l.waiting[i], l.next()
 		if s == nil {
 			return
 		}
-		if l.waiting = l.waiting[1:]; l.now()-p.queued <= staleAfter {
+		if l.waiting = slices.Delete(l.waiting, i, i+1); l.now()-p.queued <= staleAfter {
+			l.throttle.Wrote(l.now(), wire.PrefixSize+len(p.data))
 			s.write(wire.PrefixSize+len(p.data), func() { s.peer.lane.arrive(p.data) })
 			l.count(len(p.data))
 		}

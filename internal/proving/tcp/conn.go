@@ -83,6 +83,18 @@ func (c *Conn) Write(n int) {
 // Unsent returns the bytes that were written but have not been sent once.
 func (c *Conn) Unsent() int { return c.unsent }
 
+// Unacknowledged returns the bytes that were written and are not yet acknowledged in order, as SIOCOUTQ does.
+func (c *Conn) Unacknowledged() int {
+	bytes := c.unsent
+	for i := range c.flight {
+		bytes += c.flight[i].bytes
+	}
+	return bytes
+}
+
+// LeastTrip returns the shortest round trip so far.
+func (c *Conn) LeastTrip() time.Duration { return c.rtt.least }
+
 // Stalled returns how long data has waited with nothing being acknowledged.
 func (c *Conn) Stalled() time.Duration {
 	if len(c.flight) == 0 {

@@ -1,10 +1,13 @@
 package server
 
 import (
+	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/relay"
 )
 
 const (
@@ -13,6 +16,8 @@ const (
 	mediaPatience = 150 * time.Millisecond
 	// backlogLimit bounds each queue, in packets: mediaPatience at three parties' full rate.
 	backlogLimit = 256
+	// askEvery is how often the kernel is asked whether a link that was behind has caught up.
+	askEvery = 5 * time.Millisecond
 )
 
 // A backlog holds what waits for one party's TLS connections. Media goes last, and not at all once it is old.
@@ -21,6 +26,11 @@ type backlog struct {
 
 	mu             sync.Mutex
 	signals, media []waiting
+	// sockets are the lane's connections. Between them they hold no more than unacknowledged bytes.
+	sockets        []*net.TCPConn
+	unacknowledged int
+	throttle       relay.Throttle
+	again          *time.Timer
 }
 
 type waiting struct {
@@ -63,14 +73,52 @@ func (b *backlog) pop(now time.Duration) (framed []byte, dropped int) {
 		b.media = b.media[1:]
 		dropped++
 	}
-	for _, queue := range []*[]waiting{&b.signals, &b.media} {
-		if len(*queue) > 0 {
-			framed, *queue = (*queue)[0].framed, (*queue)[1:]
-			break
+	queue := &b.signals
+	if len(b.signals) == 0 {
+		if queue = &b.media; len(b.media) == 0 || b.behind(now) {
+			return nil, dropped
 		}
 	}
+	framed, *queue = (*queue)[0].framed, (*queue)[1:]
+	b.unacknowledged += len(framed)
+	b.throttle.Wrote(now, len(framed))
 	if len(b.signals)+len(b.media) > 0 {
 		b.signal() // the next may go by another connection
 	}
 	return framed, dropped
+}
+
+// behind reports that media must wait for the link to catch up, and sees that pop is then called again.
+func (b *backlog) behind(now time.Duration) bool {
+	if b.throttle.Open(now, b.unacknowledged) {
+		return false
+	}
+	b.unacknowledged = 0
+	for _, socket := range b.sockets {
+		b.unacknowledged += unacknowledged(socket)
+	}
+	if len(b.sockets) > 0 {
+		b.throttle.Trip = leastTrip(b.sockets[0])
+	}
+	if b.throttle.Open(now, b.unacknowledged) {
+		return false
+	}
+	if b.again == nil {
+		b.again = time.AfterFunc(askEvery, b.signal)
+	} else {
+		b.again.Reset(askEvery)
+	}
+	return true
+}
+
+// watch counts a connection as one of the lane's, until undo.
+func (b *backlog) watch(socket *net.TCPConn) (undo func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sockets = append(b.sockets, socket)
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.sockets = slices.DeleteFunc(b.sockets, func(s *net.TCPConn) bool { return s == socket })
+	}
 }

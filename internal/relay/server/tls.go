@@ -187,6 +187,7 @@ func (t *streams) carry(tcp *net.TCPConn, shown, known func()) {
 		tcp.SetDeadline(time.Time{})
 		defer context.AfterFunc(l.life, func() { tcp.Close() })()
 	}
+	defer l.queue.watch(tcp)()
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		defer tcp.Close()

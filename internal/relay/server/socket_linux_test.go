@@ -1,0 +1,52 @@
+package server
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+func TestALaneThatIsBehindGetsNoMoreMediaUntilItCatchesUp(t *testing.T) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	party := must(net.Dial("tcp", listener.Addr().String()))
+	defer party.Close()
+	conn := must(listener.Accept()).(*net.TCPConn)
+	defer conn.Close()
+	b := newBacklog()
+	defer b.watch(conn)()
+
+	// The party reads nothing, so in the end its kernel acknowledges nothing.
+	media := append([]byte{byte(wire.Media)}, make([]byte, 1000)...)
+	conn.SetWriteDeadline(time.Now().Add(10 * time.Second))
+	const now = time.Second
+	for unacknowledged(conn) < 200_000 {
+		if _, err := conn.Write(media); err != nil {
+			t.Fatal(err)
+		}
+		b.unacknowledged += len(media)
+	}
+	b.push(now, media)
+	b.push(now, []byte{byte(wire.Feedback)})
+	if got, _ := b.pop(now); len(got) != wire.PrefixSize+1 {
+		t.Fatalf("in place of the feedback came %d bytes", len(got))
+	}
+	if got, _ := b.pop(now); got != nil {
+		t.Fatal("media was not held back")
+	}
+
+	go io.Copy(io.Discard, party)
+	for timeout := time.After(10 * time.Second); ; {
+		select {
+		case <-b.ready:
+			if got, _ := b.pop(now); got != nil {
+				return
+			}
+		case <-timeout:
+			t.Fatal("the media never left")
+		}
+	}
+}
