@@ -10,6 +10,8 @@ const ( // searched
 	jitterMemory = 1.5
 	// The floor is the least delay of the last one to two floorSpans.
 	floorSpan = 6.0
+	// A span with no train of leastPicture bytes had no picture in it. Its least delay has stood still if it is within stillWithin of the last's.
+	leastPicture, stillWithin = 500.0, 0.02
 )
 
 // delay follows what a packet meets when none of ours is ahead of it. Its floor is the leg's length, and whatever
@@ -20,6 +22,9 @@ type delay struct {
 	metAt                  Seconds
 	// The floor rests on the least delay. Next is the least of the present span, which began at spanAt.
 	least, next, spanAt Seconds
+	// largest is the most bytes at once in the present span, and before the least delay of the last.
+	largest float64
+	before  Seconds
 	// smallest is the smallest packet that has been about as quick. Even that took its own turn in the bottleneck.
 	smallest float64
 }
@@ -29,14 +34,14 @@ func (d *delay) base() Seconds { return d.floor + d.ambient }
 // see takes the delay of any packet, on a leg of about the given rate. Queued says that the ambient delay is thought to be a queue.
 func (d *delay) see(at, took Seconds, bytes float64, rate Rate, queued bool) {
 	if !d.known {
-		*d = delay{known: true, least: took, next: took, spanAt: at, metAt: at}
+		*d = delay{known: true, least: took, next: took, before: took, spanAt: at, metAt: at}
 	}
 	if took < d.least-leastGate/2 || d.smallest == 0 {
 		d.smallest = bytes
 	} else if took < d.least+leastGate {
 		d.smallest = min(d.smallest, bytes)
 	}
-	d.least, d.next = min(d.least, took), min(d.next, took)
+	d.least, d.next, d.largest = min(d.least, took), min(d.next, took), max(d.largest, bytes)
 	// A queue of ours can stand for longer than a span, so the floor rises only by the ambient delay, and by drift.
 	if at-d.spanAt > floorSpan {
 		const drift = 1e-3
@@ -44,6 +49,11 @@ func (d *delay) see(at, took Seconds, bytes float64, rate Rate, queued bool) {
 		if queued {
 			rise = min(rise, drift*floorSpan)
 		}
+		// But one that sound alone neither drains nor fills is no queue. A floor that was set too low would stop the picture for good.
+		if d.largest < leastPicture && math.Abs(d.next-d.before) < stillWithin {
+			rise = d.next - d.least
+		}
+		d.largest, d.before = 0, d.next
 		d.least, d.ambient, d.next, d.spanAt = d.least+rise, max(d.ambient-rise, 0), took, at
 	}
 	d.floor = d.least - d.smallest/rate

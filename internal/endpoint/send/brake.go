@@ -13,9 +13,9 @@ const (
 	stallLasts = 0.7
 	// Over TLS it is then stalledKbps. Elsewhere the forecast sees the queue or the loss.
 	stalledKbps = 1.2 * frame.MinKbps
-	// If its news is also older than deafAge, which is more than late feedback makes it, the queues are full.
+	// If its news is also deafAge older than its round trip, which is more than late feedback makes it, the queues are full.
 	// One frame is then sent after each restFrames, so that they can drain.
-	deafAge, restFrames = 2.5, 14
+	deafAge, restFrames = 2.4, 14
 	// A picture of over boldKbps drops to overdueKbps while its news is overdue: a few more such frames would take a fallen leg a second.
 	boldKbps, overdueKbps = 1500.0, 2 * frame.MinKbps
 	// That is only where news can come within quickNews, on legs with a spread under steadySpread. On a radio, late news is one more dip.
@@ -71,7 +71,7 @@ func (s *Sender) brake(slot wire.Slot) (kbps float64, rests bool) {
 	steady := down.Spread < steadySpread && (up == nil || up.Spread < steadySpread)
 	stalled := s.video.StalledAt[slot] > 0 && now-s.video.StalledAt[slot] < stallLasts
 	switch {
-	case stalled && down.Age > deafAge:
+	case stalled && down.Age > deafAge+2*path.Length:
 		return frame.MinKbps, s.video.Skipped[slot] < restFrames
 	case overdue && steady:
 		return overdueKbps, false
