@@ -23,18 +23,21 @@ const (
 	hopeless       = 0.65
 	severeSeconds  = 10
 	floorRoomKbps  = 250 // room for the floor and its repair
-	floorDelay     = 0.1 // seconds one way: time to resend
 	floorGapMs     = 1000
 	floorWindow    = 5 // seconds
 	floorLeastKbps = 135
 	floorAudioPct  = 95
 )
 
+// faultless reports whether the pair has one network each, full media, and no event to disturb it.
+func (c *checker) faultless(p pair) bool {
+	s := p.video
+	return len(c.scenario.Events) == 0 && len(s.sender.Networks) == 1 && len(s.receiver.Networks) == 1 && s.sender.Media.IsZero()
+}
+
 // undisturbed reports whether the links alone shape the call.
 func (c *checker) undisturbed(p pair) bool {
-	s := p.video
-	return len(c.scenario.Events)+len(c.scenario.FeedbackDelay) == 0 &&
-		len(s.sender.Networks) == 1 && len(s.receiver.Networks) == 1 && s.sender.Encoder == scenario.Encoder{} && s.sender.Media.IsZero()
+	return c.faultless(p) && len(c.scenario.FeedbackDelay) == 0 && p.video.sender.Encoder == scenario.Encoder{}
 }
 
 // clean reports whether the pair has a steady, lossless path with room for full quality all to itself.
@@ -120,22 +123,22 @@ func (c *checker) offeredBySecond(sender *scenario.Party) map[int]float64 {
 	return offered
 }
 
-// floor holds a call to the floor where that promise is unambiguous: its only
-// trouble is a long spell of severe loss, on a short path that always has room.
+// floor holds a call to the floor where that promise is unambiguous: it has a long spell of severe loss,
+// on a path that always has room and is shorter than the deadline. Late feedback and a plain encoder are no excuse.
 // Below that room, it guards that audio goes on alone.
 func (c *checker) floor(p pair, score Score) {
-	if !c.undisturbed(p) {
+	if !c.faultless(p) {
 		return
 	}
 	all := p.seconds()
 	first, end := p.counted()
 	thin := func(o offer) bool { return o.room() > 0 && o.room() < floorKbps && o.survive > severeSurvival }
-	if seconds, heard := p.audioWhile(all, setUp, thin); seconds >= floorWindow && heard < floorAudioPct {
+	if seconds, heard := p.audioWhile(all, setUp, thin); c.undisturbed(p) && seconds >= floorWindow && heard < floorAudioPct {
 		c.misses("audio-alone", "%s: %.1f%% of audio played while there was room for audio only", score.Stream, heard)
 	}
 	seconds, heard := p.audioWhile(all, 0, func(o offer) bool { return o.survive <= severeSurvival })
 	if seconds < severeSeconds || slices.ContainsFunc(p.offers, func(o offer) bool {
-		return o.room() < floorRoomKbps || o.delay > floorDelay || o.survive < hopeless
+		return o.room() < floorRoomKbps || o.delay >= deadline || o.survive < hopeless
 	}) {
 		return
 	}

@@ -58,6 +58,7 @@ func (p Population) Call(seed uint64) *scenario.Scenario {
 	}
 	m.connect()
 	m.trouble(p.RelayFaults)
+	m.shape()
 	for i := 0; p.PlainEncoder && i < size; i++ {
 		m.Parties[i].Encoder = scenario.Encoder{Lag: 67 * ms, KeyFramesOnly: true}
 	}
@@ -111,6 +112,18 @@ func (m *member) connect() {
 				link.Delay += ocean
 			}
 			m.Core = append(m.Core, scenario.Core{Between: [2]string{b.ID, a.ID}, Link: link, Blocked: j >= len(m.Relays) && !direct})
+		}
+	}
+}
+
+// shape puts a third of the steady lines in the field behind the kernel's shaper, as a home router does.
+func (m *member) shape() {
+	_, d := begin("shapers", m.Seed, 0) // dice of their own, so that they change nothing else
+	for _, p := range m.Parties {
+		if n := &p.Networks[0]; (n.Name == cliff.name || n.Name == "ruralfixed") && d.chance(1.0/3) {
+			n.Up.BucketBytes = int(d.spread(1500, 3000))
+			n.Down.BucketBytes = n.Up.BucketBytes
+			m.tag("shaped")
 		}
 	}
 }

@@ -10,12 +10,10 @@ import (
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
-// The checker leaves the floor unjudged when feedback is late or the path takes over 100 ms, and no other test has TLS.
 // The first 8 s of the spell are left out here, so that nothing is owed that a sender could not have known of.
 func TestTheFloorHoldsOnAnyPathAndWithLateFeedback(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "T4")
 	const falls, settled, end = 5 * second, 13 * second, 35 * second
 	for name, change := range map[string]func(*scenario.Scenario){
 		"the control": func(*scenario.Scenario) {},
@@ -33,6 +31,9 @@ func TestTheFloorHoldsOnAnyPathAndWithLateFeedback(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if name == "over TLS" {
+				need.Fix(t, "T4")
+			}
 			for seed := range uint64(10) {
 				s := stepped(t, end, 75000, step{0, 3000, 0}, step{falls, 500, 30})
 				s.Relays, s.Core = []scenario.Relay{{ID: "a", Region: "eu", Capacity: 9}}, []scenario.Core{{Between: [2]string{"sender", "receiver"}, Blocked: true}}
@@ -46,6 +47,31 @@ func TestTheFloorHoldsOnAnyPathAndWithLateFeedback(t *testing.T) {
 				atLeast(t, fmt.Sprint("seed ", seed+1, ": kbit/s in the worst 5 s"), least, 135)
 				atMost(t, fmt.Sprint("seed ", seed+1, ": the longest gap in seconds"), video.Between(settled, end).LongestGap().Seconds(), 1)
 				atLeast(t, fmt.Sprint("seed ", seed+1, ": the percentage of audio"), 2*call.Heard("sender", "receiver").Between(settled, end).PerSecond(), 95)
+			}
+		})
+	}
+}
+
+// These are judged from the moment of the fall, while the frames that were sent before its news still fill the queue.
+func TestTheFloorHoldsFromTheFallOnWhenNewsIsSlow(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for name, change := range map[string]func(*scenario.Scenario){
+		"late feedback": func(s *scenario.Scenario) { withLateFeedback(s) },
+		"across an ocean": func(s *scenario.Scenario) {
+			n := &s.Parties[1].Networks[0]
+			n.Up.Delay, n.Down.Delay = 100*ms, 100*ms
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			need.Fix(t, "F5")
+			for seed := range uint64(6) {
+				s := fallsBothWays(t, 75_000,
+					scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}},
+					scenario.Row{At: 6 * second, Conditions: scenario.Conditions{Kbps: 500, LossPct: 30}})
+				change(s)
+				simtest.StartWith(t, s, sim.Options{Seed: seed + 1}).Finish()
 			}
 		})
 	}
