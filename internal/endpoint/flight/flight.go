@@ -25,8 +25,8 @@ const (
 	// firstDelay is assumed of a path that nothing has timed, and firstTrip of its reports.
 	firstDelay, firstTrip = 0.06, 0.15
 	longestGuess          = 0.3
-	// A path of longestServing leaves a small frame time to cross a thin link.
-	longestServing = 0.36
+	// A path of longestHoped leaves a small frame time to cross a thin link, and one of longestServing a wide one.
+	longestHoped, longestServing = 0.35, 0.39
 )
 
 // A Path is a candidate, with what sending on it has shown.
@@ -413,9 +413,13 @@ func (p *peer) guessTransits() {
 	if known == nil || slices.ContainsFunc(p.paths, (*Path).serves) {
 		return
 	}
+	hoped := max(known.Length, longestGuess)
+	if hoped >= longestServing {
+		hoped = longestHoped
+	}
 	for _, path := range p.paths {
-		if !path.timed {
-			path.Length = min(path.Length, max(known.Length, longestGuess), longestServing)
+		if !path.timed && path.Length > hoped {
+			path.Length = hoped + (path.Length-hoped)/8 // the nearest is still tried first
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
@@ -28,5 +30,23 @@ parties:
 		if got := call.Played(c.from, c.to).Between(16*time.Second, 26*time.Second).PerSecond(); got < 25 {
 			t.Errorf("%s sees %.0f frames a second, want 25", c.to, got)
 		}
+	}
+}
+
+// A frame takes about 350 ms. But the clinic's 110 ms there and back may all lie one way, so it cannot be shown to take under 400.
+func TestASatelliteAndAnotherSlowLinkPlay(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for name, wrong := range map[string]bool{"with right clocks": false, "with wrong clocks": true} {
+		t.Run(name, func(t *testing.T) {
+			s := nearAndFar(t, "{name: geo, up: {kbps: 1500, delay: 285ms}, down: {kbps: 6000, delay: 285ms}}", "{name: cell, up: {kbps: 3000, delay: 55ms}, down: {kbps: 6000, delay: 55ms}}")
+			if wrong {
+				need.Fix(t, "T5")
+				s.Parties[0].Clock, s.Parties[1].Clock = &scenario.Clock{Offset: 3 * second}, &scenario.Clock{Offset: -2 * second}
+			}
+			call := simtest.StartWith(t, s, sim.Options{})
+			call.Finish()
+			atLeast(t, "frames a second", call.Played("tech", "clinic").Between(10*second, s.Duration).PerSecond(), 25)
+		})
 	}
 }
