@@ -4,13 +4,15 @@
 
 **Cause.** The sender gave up a late frame, taking a restart to be cheap. The next was as large, and was given up too.
 
-**Fix.** A frame that is far over its order is carried through and leant on, for as long as more of it arrives in each 5 s. A frame may have 1,000 pieces.
+**Fix.** A frame that is far over its order is carried through and leant on, for as long as more of it arrives in each 5 s, and until it is too old to lean on. A frame may have 1,000 pieces.
 
 **Test.** `TestThePictureStartsHoweverLongItsKeyFrameTakes` and `TestThePictureGoesOnHoweverLongANewPageTakes` are the first cases. Their shared loop now also calls `CatchUp`, as `Poll` does; their limits are the same.
 `TestThePictureOutlastsAFrameThatTakesManySeconds` has frames of 2 to 20 s, with loss, with key frames only, and over TLS. With only the first fix, 40 of its 48 cases fail.
+With the real SDK and real nodes, the first case played 886 pictures in 30 s, the first after 0.65 s, for one key frame. A key frame of 300 kB at 400 kbit/s gave its first after 7.8 s.
 
 **Cost.** See [the figures](bug-thin-link-ledgers.md), which cover this too. The picture stands still while the frame crosses.
 
 **Review.** The first fix gave up any frame after 5 s, and a later rule against stalls over TLS gave it up after half a second. Both froze the picture for good, and both are mended.
+Following a frame without end would have let a receiver that takes it drop by drop make the sender keep all later frames: `TestNoFrameIsFollowedOnceItIsTooOldToLeanOn`.
 
-**Still open.** By reading, a frame that needs over 68 s is too old to refer to when it has arrived: 1 MB at under 120 kbit/s, where the floor cannot be held anyway.
+**Still open.** A frame that needs over 68 s is too old to refer to when it has arrived: 1 MB at under 120 kbit/s, where the floor cannot be held anyway.

@@ -130,3 +130,19 @@ func (c *call) share(kbps int, lasts time.Duration, size func(number uint32, o f
 	}
 	return shown, last
 }
+
+// All later frames are kept while one is followed, so a receiver that takes it drop by drop could make us keep hours of them.
+func TestNoFrameIsFollowedOnceItIsTooOldToLeanOn(t *testing.T) {
+	need.Time(t)
+	keys := 0
+	newCall(0).share(120, 75*time.Second, func(_ uint32, o frame.Order) int {
+		if !o.Key {
+			return 300
+		}
+		keys++
+		return 1_000_000
+	})
+	if keys < 2 {
+		t.Error("the first frame was still being sent after 75 s")
+	}
+}

@@ -271,9 +271,9 @@ func (l *layer) find(number uint32) *sentFrame {
 	return nil
 }
 
-// follow notes whether a bulky frame is still getting through. However long that takes, another would take longer.
+// follow notes whether a bulky frame is still getting through. Another would take as long, so it has until it is too old to lean on.
 func (f *sentFrame) follow(now leg.Seconds) {
-	if f.bulk == 0 {
+	if f.bulk == 0 || now-f.captured > frame.OldestReference*plan.Interval-history {
 		return
 	}
 	for slot := range f.open.All {
