@@ -18,6 +18,9 @@
   Seed 11 of `TestExpiredTokensKeepNobodyFromMeeting` fails without that.
 - A copy of a token [could spoil its owner's ledgers](bug-copy-hangs-up-for-its-owner.md).
 
+A play also showed a `party.left` for a party whose new slot was taken back, and which then waited for a sleeper's. That is now told only if it has no slot 10 s later: `TestAPartyThatWaitsForAnotherSlotHasNotLeft`.
+It is still missing from `/v1/live` while it waits.
+
 `TestNothingThatOtherTokensDoDisturbsTwoWhoTalk` failed now and then, for two reasons of its own. Its world woke parties in the order of a map, and now sorts them.
 And it judged a newcomer by the slot that it ended in. In 1 of 240 fresh seeds one had heard the pair from free slots, as it may, and was then moved to a's and refused.
 It now judges by every slot in which the newcomer heard either of them.

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -14,7 +15,7 @@ func (m *member) silent() bool { return m.witnessed-max(m.seen, m.heard) >= meet
 
 // miss marks a call to be looked at again, if one of its parties has fallen silent.
 func (d *Desk) miss(c *call) {
-	if c.find(func(m *member) bool { return m.left == 0 && m.silent() }) != nil {
+	if len(c.displaced) > 0 || c.find(func(m *member) bool { return m.left == 0 && m.silent() }) != nil {
 		d.missing[c.id] = true
 	}
 }
@@ -35,6 +36,13 @@ func (d *Desk) dropMissing(now time.Duration) {
 					d.tell(c, m, false)
 				}
 			}
+			c.displaced = slices.DeleteFunc(c.displaced, func(m *member) bool {
+				back, late := c.find(func(o *member) bool { return o.stay == m.stay && o.holder == m.holder }) != nil, now >= m.heard+unseatedFor
+				if late && !back {
+					d.tell(c, m, false)
+				}
+				return back || late
+			})
 			d.miss(c)
 		}
 	}
