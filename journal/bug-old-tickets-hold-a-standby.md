@@ -9,7 +9,7 @@ At a relay, lapsed tickets cannot vouch for each other against a current one wit
 A new ticket has new keys, and a relay has one for each party. So a seated party only shows its new ticket, and changes over twice a day.
 
 **Test.** `TestTwoOldTicketsDoNotHoldAStandby` and `TestACallFailsOverHoweverOldItIs` failed, and pass. The second's world stands in for the endpoint, and was made more like it:
-it has one token where it had a fresh one for each Hello, shows its place and lease, and checks in. New: `TestOldTicketsKeepNobodyFromMeeting`, `TestRenewedTicketsKeepTheirSlotsAtTheRelaysAndFailOver`,
+it has one token where it had a fresh one for each Hello, shows its place and lease, and checks in. New: `TestACallFailsOverAfterTwoWeeks`, `TestOldTicketsKeepNobodyFromMeeting`, `TestRenewedTicketsKeepTheirSlotsAtTheRelaysAndFailOver`,
 `TestARenewalKeepsASlotWhoeverListensForIt`, `TestASeatedPartyChangesOverToATicketThatIsHoursNewer` and the desk's `lease_test.go`.
 
 **Cost.** Hello gains `lease` and Welcome `renewal`, about 800 bytes at each check-in from ten minutes before a token expires. Such a party sends one Join more every 7 s. There are no more Hellos. None of this was measured.
@@ -20,4 +20,4 @@ which must judge two tickets with no coordinator. At first a renewal was kept wi
 
 **Still open.** Tickets hold a standby for as long as they are current: until their tokens expire, or for eleven minutes after their last renewal. `TestTicketsThatWereLatelyRenewedDoNotHoldAStandby` shows it.
 A relay cannot tell those from a pair that is talking. The cure that is left is for a relay to carry two pairs in the same slots, in Go and in the kernel, and it was not tried. A `DELETE` ends it at once.
-By reading: a party whose backend key was taken out is not renewed, and a link's counter lasts 12 days.
+By reading: a party whose backend key was taken out is not renewed. After 12 days a link's counter no longer dates its replies, though failover still passed.

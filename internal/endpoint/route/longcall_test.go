@@ -3,6 +3,8 @@ package route_test
 import (
 	"testing"
 	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // The world's tokens last an hour. The clock skips most of the call, which then goes on as before.
@@ -21,4 +23,20 @@ func TestACallFailsOverHoweverOldItIs(t *testing.T) {
 			})
 		})
 	}
+}
+
+// It outlasts many tickets, and the 12 days in which a request's counter is the time.
+func TestACallFailsOverAfterTwoWeeks(t *testing.T) {
+	need.Time(t)
+	settled(t, nil, func(w *world, phone, clinic *party) {
+		for range 17 {
+			w.now += 20 * time.Hour
+			w.run(5 * time.Second)
+		}
+		w.run(10 * time.Second)
+		phone.gap, clinic.gap = [4]time.Duration{}, [4]time.Duration{}
+		w.inUse().dead = true
+		w.run(10 * time.Second)
+		w.expectGaps(1500 * ms)
+	})
 }
