@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -76,6 +77,8 @@ type server struct {
 	store    *reports.Store
 	metrics  *metrics
 	removals *removals.List
+	// outdated is set once another coordinator has retired the fleet key that this one makes tickets with.
+	outdated atomic.Bool
 	live     index
 	// turns puts Hellos behind reports and Raft. otherTurns is for the rest.
 	turns, otherTurns *turnstile

@@ -256,7 +256,7 @@ func TestReportsForAClusterThatIsGoneHoldUpNoOthers(t *testing.T) {
 	}
 }
 
-func TestATokenThatLastsForEverBringsATicketThatDoes(t *testing.T) {
+func TestATokenThatLastsForEverBringsATicketForAsLongAsARemovalIsKept(t *testing.T) {
 	f := start(t, 1)
 	const year = 365 * 24 * time.Hour
 	for _, life := range []time.Duration{100 * year, math.MaxInt64} {
@@ -264,7 +264,7 @@ func TestATokenThatLastsForEverBringsATicketThatDoes(t *testing.T) {
 		must(t, err)
 		w, err := f.Hello(t.Context(), f.addr, token, meet.Hello{})
 		must(t, err)
-		if expiry := binary.BigEndian.Uint32(w.Ticket[1:]); expiry != math.MaxUint32 {
+		if expiry := binary.BigEndian.Uint32(w.Ticket[1:]); (time.Until(time.Unix(int64(expiry), 0))-meet.RemovalLife).Abs() > time.Minute {
 			t.Errorf("with a token for %d years, the ticket expires on %v", life/year, time.Unix(int64(expiry), 0))
 		}
 	}

@@ -29,7 +29,9 @@ func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 	store := s.store.Status()
 	store.Err = cmp.Or(store.Err, s.hooksUnready())
 	status := client.Status{ID: s.id, Ready: store.Err == nil, Leader: store.Leader, Relays: len(s.lobby.table())}
-	if store.Err != nil {
+	if s.outdated.Load() {
+		status.Ready, status.Why = false, errOutdated.Error()
+	} else if store.Err != nil {
 		status.Why = store.Err.Error()
 	} else if store.Storage != nil {
 		status.Why = store.Storage.Error()

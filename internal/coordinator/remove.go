@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// oldestToken is how long after it was made a token can still join. A removal is kept a day longer.
-	oldestToken = 30 * 24 * time.Hour
+	// oldestToken is how long after it was made a token can still join. Its ticket lasts a day longer.
+	oldestToken = meet.RemovalLife - 24*time.Hour
 	// mostRemovals take about 400 MB. Past that, only an operator may add one.
 	mostRemovals = 1_000_000
 	// reachPatience is how long a removal waits to be in force at every coordinator: several round trips across an ocean.
@@ -50,7 +50,7 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 			removal.At = max(removal.At, p.Issued)
 		}
 	}
-	removal.Until = removal.At + int64((oldestToken + 24*time.Hour).Seconds())
+	removal.Until = removal.At + seconds(meet.RemovalLife)
 	ctx, cancel := context.WithTimeout(r.Context(), reachPatience)
 	defer cancel()
 	seq := s.removals.Add(removal)
@@ -80,6 +80,15 @@ func (s *server) chargeRemoval(who auth.Claims) *refusal {
 	return nil
 }
 
+// news is what a coordinator tells one that follows it: all that has been made void.
+type news struct {
+	removals.Page
+	// OldestKey is its oldest generation of the fleet key. That changes only when it restarts.
+	OldestKey uint8 `json:"oldest_key"`
+}
+
+var errOutdated = errors.New("this coordinator's keys.json is old: another has retired the fleet key that it would make tickets with")
+
 func (s *server) serveRemovals(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	var f removals.Follower
 	if refused := readJSON(w, r, maxEntry, &f); refused != nil {
@@ -87,19 +96,23 @@ func (s *server) serveRemovals(w http.ResponseWriter, r *http.Request) (any, *re
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), followFor)
 	defer cancel()
-	return s.removals.Next(ctx, f), nil
+	return news{s.removals.Next(ctx, f), s.keys.Generations[0].ID}, nil
 }
 
 // followRemovals copies another coordinator's, for as long as ctx lasts.
 func (s *server) followRemovals(ctx context.Context, addr string) {
 	as := removals.Follower{ID: s.id}
 	for pause := time.Duration(0); wait.For(ctx, pause); {
-		var page removals.Page
+		var page news
 		asking, cancel := context.WithTimeout(ctx, 2*followFor)
 		err := s.asker.AskPeer(asking, addr, "removals", as, &page)
 		if cancel(); err != nil {
 			pause = followAgain
 			continue
+		}
+		// A party takes the first ticket that it is given, and no relay would take this one's.
+		if int8(page.OldestKey-s.keys.CurrentID) > 0 && !s.outdated.Swap(true) {
+			s.log.Error("setting up no more calls", "why", errOutdated.Error(), "coordinator", addr)
 		}
 		s.takeRemovals(page.Removals, page.Complete)
 		as.Cursor, as.Complete, pause = page.Next, page.Complete, 0

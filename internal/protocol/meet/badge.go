@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -37,7 +38,7 @@ const meetWithin = 10
 
 // GoodFor reports whether b's token has not expired, or had not at the time that the other's says the visit began.
 func (b Badge) GoodFor(other Badge, now int64) bool {
-	return now <= b.Expires+meetWithin || other.Since != 0 && other.Since < b.Expires
+	return now <= b.Expires+meetWithin || other.Since != 0 && other.Since < b.Expires && now <= b.Issued+int64(RemovalLife/time.Second)
 }
 
 // Meets reports whether two parties that have not met may do so now.

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -18,7 +19,7 @@ import (
 
 // seatAt joins relay r1 with a grant, and returns the answer.
 func seatAt(t *testing.T, c localtest.Cluster, g meet.Grant) (answer wire.Message) {
-	conn, bearer := must(net.Dial("udp", c.Relay("r1").Addr)), must(ticket.NewBearer(g.Ticket, g.Secret, "r1", 1))
+	conn, bearer := must(net.Dial("udp", c.Relay("r1").Addr)), must(ticket.NewBearer(g.Ticket, g.Secret, "r1", rand.Uint64()))
 	defer conn.Close()
 	join, counter, packet := wire.Join{Priority: wire.Failover}, uint32(0), make([]byte, wire.MaxDatagram)
 	eventually(t, "the relay's answer", func() bool {

@@ -3,6 +3,7 @@ package security
 import (
 	"crypto/ed25519"
 	"crypto/x509"
+	"encoding/binary"
 	"encoding/pem"
 	"io"
 	"net/http"
@@ -168,5 +169,10 @@ func TestNoBadgeOutlivesTheMemoryOfItsRemoval(t *testing.T) {
 	removal := must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, c.Token("room", "y"), h)).Removals[0]
 	if later := removal.Until + 1; badge.Meets(meet.Badge{Expires: later + 3600}, later) {
 		t.Errorf("the badge still meets newcomers for %d days after its removal is forgotten", (badge.Expires-removal.Until)/86400)
+	} else if badge.Meets(meet.Badge{Issued: later, Expires: later + 3600, Since: removal.At}, later) {
+		t.Error("the badge meets newcomers for ever in a standing room, whose visit began before its removal")
+	}
+	if expiry := int64(binary.BigEndian.Uint32(w.Ticket[1:])); expiry > removal.Until {
+		t.Errorf("relays take the ticket for %d days after its removal is forgotten", (expiry-removal.Until)/86400)
 	}
 }
