@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // The other party reaches a relay and every coordinator, which is all that the promise of 2 s asks.
 func TestARemovalThatNoRelayPassesOnTakesTwoSeconds(t *testing.T) {
-	need.Fix(t, "U1")
 	w := newWorld(t, 1)
 	w.direct, w.unsummoned = true, true
 	in := w.gather(two...)

@@ -24,8 +24,8 @@ type summonses struct {
 	any    atomic.Bool // so that a probe seldom needs the lock
 	mu     sync.Mutex
 	bySeat map[uint32][]heardSummons
-	// cutOffUntil is a moment after the last CutOff.
-	cutOffUntil atomic.Int64
+	// due is when some coordinator should have answered again.
+	due atomic.Int64
 }
 
 type heardSummons struct {
@@ -47,6 +47,7 @@ func (r *Relay) Summon(now time.Duration, all []meet.Summons, send Send) {
 		}
 	}
 	k := &r.summonses
+	k.due.Store(int64(now + summonsLife))
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.bySeat == nil {
@@ -60,10 +61,17 @@ func (r *Relay) Summon(now time.Duration, all []meet.Summons, send Send) {
 	k.any.Store(len(k.bySeat) > 0)
 }
 
-// CutOff tells the lanes that are seated here, and for a moment any that probe, to ask the coordinators themselves for news.
-// Call it every table.ReportEvery, or more often, while no coordinator answers.
-func (r *Relay) CutOff(now time.Duration, send Send) {
-	r.summonses.cutOffUntil.Store(int64(now + summonsLife))
+// cutOff reports whether the coordinators have stopped answering. A relay that has never been given summonses expects none.
+func (k *summonses) cutOff(now time.Duration) bool {
+	due := time.Duration(k.due.Load())
+	return due != 0 && now > due
+}
+
+// tellCutOff tells the parties to ask the coordinators themselves, while this relay could not pass on a removal.
+func (r *Relay) tellCutOff(now time.Duration, send Send) {
+	if !r.summonses.cutOff(now) {
+		return
+	}
 	for seat := range r.seats.all {
 		seat.mu.Lock()
 		seat.summon(seat.seated, meet.CutOff, send)
@@ -81,7 +89,7 @@ func (s *seat) summon(lanes wire.Mask, id uint32, send Send) {
 // passOn tells a prober if its call is summoned.
 func (r *Relay) passOn(q request, proof wire.Cookie) {
 	k := &r.summonses
-	if q.now < time.Duration(k.cutOffUntil.Load()) && r.proven(q, proof) {
+	if k.cutOff(q.now) && r.proven(q, proof) {
 		q.send(q.from, summonsFor(wire.Header{From: q.header.From, Seat: q.header.Seat}, meet.CutOff))
 	}
 	if !k.any.Load() {

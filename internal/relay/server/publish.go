@@ -70,15 +70,3 @@ func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string,
 	s.listed.Store(int64(now))
 	return nil
 }
-
-// watchListing tells the parties while no coordinator answers, since they count on this relay to pass on a removal within 2 s.
-func (s *Server) watchListing(ctx context.Context) {
-	const unheardAfter = 2 * table.ReportEvery
-	for pause := unheardAfter; len(s.config.Coordinators) > 0 && wait.For(ctx, pause); {
-		now := s.clock.now()
-		if pause = min(time.Duration(s.listed.Load())+unheardAfter-now, unheardAfter); pause <= 0 {
-			s.relay.CutOff(now, s.send)
-			pause = table.ReportEvery
-		}
-	}
-}

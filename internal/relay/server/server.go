@@ -186,8 +186,8 @@ func (s *Server) Run(ctx context.Context) {
 	wg.Go(func() { s.keepTime(ctx) })
 	wg.Go(func() { s.keepHouse(ctx) })
 	wg.Go(func() { s.keepIdentity(ctx) })
-	wg.Go(func() { s.watchListing(ctx) })
 	for _, addr := range s.config.Coordinators {
+		s.relay.Summon(s.clock.now(), nil, s.send) // so that it is missed even if it never answers
 		wg.Go(func() { s.publish(ctx, addr) })
 	}
 	<-ctx.Done()
