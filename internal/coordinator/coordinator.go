@@ -1,6 +1,6 @@
 // Package coordinator is the process that parties and relays call on. It has
-// two halves that share one port and nothing else: the desk, which sets up
-// calls and needs no other node, and the report store, which needs a majority.
+// two halves that share one port: the desk, which sets up calls and needs no
+// other node, and the store of reports and removals, which needs a majority.
 package coordinator
 
 import (

@@ -1,0 +1,13 @@
+# A coordinator whose clock was behind answered 204 and voided nothing (N5)
+
+**How it showed.** Two minutes behind, it let in a token made a minute before the `DELETE`.
+
+**Cause.** It dated the removal by its own clock.
+
+**Fix.** The date is the middle one of the coordinators' clocks, or the later if it has heard only two. Each reading counts as a span as long as its round trip, so a pause does not make it wrong. The request's own `iat` counts too.
+
+**Test.** `TestADeleteVoidsWhatItSaysWhateverOneCoordinatorsDate`, with one date 2 minutes behind, and 40 days either way; and `TestACoordinatorWhoseClockIsBehindVoidsTheTokensMadeBeforeADelete`. @MUT@
+
+**Cost.** A coordinator that is behind voids up to a second more than was asked. With one coordinator never heard and another ahead, tokens are void up to that one's date.
+
+**Review.** The first fix went by the request's `iat` alone, which is no help when a backend keeps its token for an hour.

@@ -1,0 +1,13 @@
+# After a million removals, backends could never remove again (N4)
+
+**How it showed.** With a million removals that had all expired, `DELETE` still got 429.
+
+**Cause.** The list forgot only when something was added, which a full list refuses.
+
+**Fix.** It forgets as time passes, by the earlier of the coordinators' middle dates, and only once the store has opened.
+
+**Test.** `TestAFullListOfRemovalsEmptiesThoughNothingIsAdded`, rewritten for the list that has no file. Its first form failed without the fix. `TestRemovalsAreCopiedByARefillAndABackupUntilTheyLapse` covers the disk.
+
+**Cost.** None.
+
+**Review.** The first fix forgot by the node's own date. In the play `nodedates`, a coordinator that was 45 days ahead forgot a removal for good, and took its token. @DATES@

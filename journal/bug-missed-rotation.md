@@ -1,0 +1,13 @@
+# A coordinator that missed a rotation took the new key from every relay (N2)
+
+**How it showed.** For one minute in three a relay had only that node's old keys, and a call set up by the others played nothing.
+
+**Cause.** A relay took any renewal's keys.
+
+**Fix.** A renewal names its generations, and a relay refuses older ones until its identity is half spent. A coordinator that hears that another has retired its key sets up no calls, and says why.
+
+**Test.** `TestACoordinatorThatMissedARotationTakesNoKeyFromTheRelays` and `TestACoordinatorWhoseFleetKeyHasBeenRetiredGivesOutNoTickets`. Each fails without its part of the fix.
+
+**Cost.** Going back to older keys takes relays half a day. Retiring a key at one coordinator before it is promoted at the others stops those from setting up calls until they have the new `keys.json`.
+
+**Review.** The first fix saved the relays' keys. But a coordinator that had also missed `retire` went on making tickets that no relay takes, and a party keeps the first that it is given. That is the second part of the fix.

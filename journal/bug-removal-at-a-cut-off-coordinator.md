@@ -1,0 +1,15 @@
+# A DELETE said 204 while a coordinator still took the token (A11)
+
+**How it showed.** A `DELETE` got 204 while one coordinator was cut off. Half a second after the cut healed, that one accepted the removed token (plays `chaos` and `evictions`).
+
+**Cause.** 204 meant a majority, and any one coordinator admits a party.
+
+**Fix.** One that is cut off cannot know of a later removal. Either it stops admitting, or the `DELETE` says so. The first would end all new calls whenever two of three are down, so we chose the second.
+204 now means that every coordinator has the removal in force. Otherwise the answer is 202, with the ids of those that were not reached.
+
+**Test.** `TestADeleteNamesTheCoordinatorThatItHasNotReached`, which gets 204 without the fix. `TestARemovalOutlastsTheCoordinatorThatTookIt` removes with one node dead, so it now waits for a leader and expects 202.
+The audit's `removals` starts its 2 s at a 202 as at a 204. @EVICT@
+
+**Cost.** While any coordinator is down or cut off, each `DELETE` takes a second and gives 202, though it is in force at once. A backend that needs certainty must ask again until 204.
+
+**Still open.** Between the 202 and the end of the cut, that coordinator takes the token. Parties that reach any other coordinator still refuse its wearer.

@@ -1,0 +1,15 @@
+# A relay that restarted, or heard no coordinator, missed a removal (U1)
+
+**How it showed.** A relay that restarted over a minute after a removal seated that party again. And if a call's relay answered but heard no coordinator, a removed party went on hearing for up to five minutes.
+
+**Cause.** Relays heard of a removal only by its summons, which lasts a minute. Parties took a relay's answer to mean that it would pass one on.
+
+**Fix.** Each relay pages through every coordinator's removals, in the answers to its reports. One that has heard no coordinator for a second tells its parties, and they keep a Hello waiting until it does.
+
+**Test.** `TestARelayThatRestartsLongAfterARemovalKeepsThatPartyOut`, `TestARemovalIsInTimeThoughTheRelayHearsNoCoordinator` and `TestARemovalThatNoRelayPassesOnTakesTwoSeconds`. Each fails without the fix. `TestARemovalThatNoRelayPassesOnIsStillLearnt` now has the relay lie, so that it still tests the check-in.
+
+**Cost.** Not measured. A relay keeps up to two million void tokens, where it kept 131,072, and a million take at least 50 s to reach it. The parties of a relay that is cut off each hold a connection to every coordinator.
+While every coordinator is down, all parties keep trying them, with the usual backoff. A relay takes up to 1.5 s to notice, so a removal at the very moment of a cut can be that much later.
+
+**Still open.** A relay must take failovers with no coordinator, so one that restarts seats a removed party until it has reached one. Nobody hears that party.
+A stolen relay can still withhold a summons, from a party that reaches no other, for five minutes. Only a connection from every party to the coordinators at all times would end that.

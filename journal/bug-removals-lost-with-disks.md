@@ -1,0 +1,24 @@
+# An empty, full or hung disk, or a restore, let a removed party back in (A2, K4, K5)
+
+**How it showed.** A coordinator that was wiped while it could not reach its peers gave a removed token a badge and the call's key, and that party played 963 frames (play `split`).
+The documented restore forgot every removal. A coordinator whose disk hung or was full stopped learning of them.
+
+**Cause.** Removals were in a file of their own, which no refill or backup knew of. A coordinator served Hellos whatever that file lacked, and copied more only as fast as it could save.
+
+**Fix.** A removal goes through Raft as a report does, and is a third run in the archive, so refills, backups, restores and `accept-loss` carry it. The file is gone.
+Hellos are answered from memory. Coordinators still follow each other's memory, since one with a bad disk applies nothing from the log.
+After a start a coordinator refuses older tokens until its store has caught up, or it has copied all of one that is past this itself. Meanwhile its Welcomes say so, and their parties meet no older token.
+
+**Test.** `TestACoordinatorWithAnEmptyDiskLetsNoRemovedPartyIn`, `TestARemovalOutlastsABackupAndRestore`, and those whose disk hangs or is full in `internal/coordinator/removed_test.go`.
+Those two made the old file fail. They now make every write of the store fail, and allow no Hello to be taken meanwhile. `TestRemovalsOutlastARestartAndATornWrite` went with the file, and `TestARemovalOutlastsEveryDiskAndEveryMemory` takes its place.
+`TestTwoEmptyCoordinatorsDoNotVouchForEachOther` and `TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewOne` fail with only the first fix that was tried. @SPLIT@
+
+**Cost.** **A coordinator that restarts alone sets up no call for older tokens, for as long as it is alone**, and nobody joins an older call through it. Nor does any, if all have restarted and the store stays shut.
+With three in one process, older tokens waited 57 to 79 ms after one was wiped, and 1.2 to 1.8 s after all were restarted (five runs each). A `DELETE` took 5 ms at the median, and now needs a leader.
+A million removals take 5 s to load and 370 MB. The archive, its pages and backups have a new format, and the old ones are not read: the test of reading them went too.
+
+**Review.** The first fix waited for any one peer's list. Two empty coordinators then satisfied each other after a restore. And a doubting coordinator still took a new token, without the call's removals,
+so a removed party that had kept its badge heard the newcomer: 390 frames in 8 s. Both are mended, as above.
+
+**Still open.** Whether a token is older than the start goes by its `iat`. So a coordinator that is wiped and alone takes a removed token that was dated after its start: by a backend whose clock is ahead, or because its own is behind.
+It has no other way to tell, short of refusing every token.

@@ -1,0 +1,13 @@
+# A stolen backend key opened calls after it was taken out (D2b)
+
+**How it showed.** A thief got a badge for a call's name beforehand, and heard that call, which began after the key was out.
+
+**Cause.** Peers checked only the coordinators' signature.
+
+**Fix.** A badge names the backend's key, a Welcome lists the trusted ones, and two first meet only if both keys are listed. When a key goes, the calls that are under way are summoned to hear of it. The lists of all coordinators count together, so one with old keys keeps nobody out.
+
+**Test.** `TestAStolenBackendKeyJoinsNoCallOnceItIsReplaced` and `TestAStolenKeyOpensNoCallThatIsUnderWayOnceItIsOut`, which both fail without the fix. `TestACallOutlastsTheRotationOfTheBackendsKey` adds a key in mid-call.
+
+**Cost.** A badge is 13 bytes longer, which the simulator leaves out. An honest party whose key is taken out meets nobody new either. The first party with a new key waits a round trip to the coordinators to meet an older call.
+
+**Still open.** Each coordinator summons about 200 calls a second, so with tens of thousands some learn only at their check-in, within five minutes. The thief keeps the call key of a name that it asked for, until that call is ended.
