@@ -4,12 +4,12 @@
 
 **Cause.** Relays heard of a removal only by its summons, which lasts a minute. Parties took a relay's answer to mean that it would pass one on.
 
-**Fix.** Each relay pages through every coordinator's removals, in the answers to its reports. One that has heard no coordinator for a second tells its parties, and they keep a Hello waiting until it does.
+**Fix.** Each relay pages through every coordinator's removals, in the answers to its reports, and keeps the void tokens in its folder. One that has heard no coordinator for a second tells its parties, and they keep a Hello waiting until it does.
 
-**Test.** `TestARelayThatRestartsLongAfterARemovalKeepsThatPartyOut`, `TestARemovalIsInTimeThoughTheRelayHearsNoCoordinator` and `TestARemovalThatNoRelayPassesOnTakesTwoSeconds`. Each fails without the fix. `TestARemovalThatNoRelayPassesOnIsStillLearnt` now has the relay lie, so that it still tests the check-in.
+**Test.** `TestARelayThatRestartsLongAfterARemovalKeepsThatPartyOut`, `TestARelayThatRestartsWithNoCoordinatorKeepsARemovedPartyOut`, `TestARemovalIsInTimeThoughTheRelayHearsNoCoordinator` and `TestARemovalThatNoRelayPassesOnTakesTwoSeconds`. Each fails without the fix. `TestARemovalThatNoRelayPassesOnIsStillLearnt` now has the relay lie, so that it still tests the check-in.
 
 **Cost.** Not measured. A relay keeps up to two million void tokens, where it kept 131,072, and a million take at least 50 s to reach it. The parties of a relay that is cut off each hold a connection to every coordinator.
 While every coordinator is down, all parties keep trying them, with the usual backoff. A relay takes up to 1.5 s to notice, so a removal at the very moment of a cut can be that much later.
 
-**Still open.** A relay must take failovers with no coordinator, so one that restarts seats a removed party until it has reached one. Nobody hears that party.
-A stolen relay can still withhold a summons, from a party that reaches no other, for five minutes. Only a connection from every party to the coordinators at all times would end that.
+**Still open.** A relay must take failovers with no coordinator, so one that has never been told of a removal seats that party until it is. Nobody hears that party.
+A stolen relay can still withhold a summons, from a party that reaches no other, for five minutes. Only a connection from every party to the coordinators at all times would end that, and we did not try it (V1, `TestARemovalThatAStolenRelayWithholdsTakesTwoSeconds`).

@@ -21,4 +21,4 @@ A million removals take 5 s to load and 370 MB. The archive, its pages and backu
 so a removed party that had kept its badge heard the newcomer: 390 frames in 8 s. Both are mended, as above.
 
 **Still open.** Whether a token is older than the start goes by its `iat`. So a coordinator that is wiped and alone takes a removed token that was dated after its start: by a backend whose clock is ahead, or because its own is behind.
-It has no other way to tell, short of refusing every token.
+It has no other way to tell, short of refusing every token (V2, `TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead`).

@@ -138,6 +138,14 @@ func (k *Keys) Succeeds(old *Keys, now time.Time) error {
 // IsRelay reports whether these keys are one relay's identity.
 func (k *Keys) IsRelay() bool { return k.Grant.ID != "" }
 
+// RelayFolder is where a relay's identity is saved, or "" if it is not.
+func (k *Keys) RelayFolder() string {
+	if !k.IsRelay() {
+		return ""
+	}
+	return k.dir
+}
+
 // Expires is when a node's certificate does.
 func (k *Keys) Expires() time.Time { return k.cert.Leaf.NotAfter }
 

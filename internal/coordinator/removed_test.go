@@ -226,3 +226,22 @@ func TestADeleteVoidsWhatItSaysWhateverOneCoordinatorsDate(t *testing.T) {
 		})
 	}
 }
+
+// The backend's clock is two minutes ahead, so the token seems to have been made after the restart.
+func TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	need.Fix(t, "V2")
+	s := layOut(t, 3, time.Hour)
+	s.startAll()
+	tech := s.token("tech", -2*time.Minute)
+	s.admits(0, tech)
+	s.putOut("tech")
+	s.keepsOut(0, tech)
+	s.wipeAll()
+	s.start(0)
+	s.admits(0, s.token("clinic", -time.Second))
+	if w, _ := s.Hello(t.Context(), s.addr, tech, meet.Hello{Key: make([]byte, 32)}); len(w.Key) > 0 {
+		t.Error("the removed party is let in")
+	}
+}

@@ -111,7 +111,11 @@ func summonsFor(h wire.Header, id uint32) []byte {
 
 // voided remembers the parties that were removed: the newest mostVoided at least, in two generations.
 // Forgetting one lets it hold a seat again, but never read anything.
-type voided struct{ newer, older map[[2]uint32]uint32 }
+type voided struct {
+	newer, older map[[2]uint32]uint32
+	// untaken are for TakeVoided.
+	untaken []meet.Summons
+}
 
 // mostVoided is as many as the coordinators keep, and takes about 25 MB.
 const mostVoided = 1 << 20
@@ -129,6 +133,14 @@ func (r *Relay) Void(now time.Duration, all []meet.Summons) {
 	}
 }
 
+// TakeVoided returns the void tokens that are new since it was last called, to be given to Void after a restart.
+func (r *Relay) TakeVoided() (fresh []meet.Summons) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fresh, r.voided.untaken = r.voided.untaken, nil
+	return fresh
+}
+
 // void unseats the parties that a summons says were removed, and keeps them out.
 func (r *Relay) void(now time.Duration, summons meet.Summons) {
 	r.mu.Lock()
@@ -140,6 +152,7 @@ func (r *Relay) void(now time.Duration, summons meet.Summons) {
 		}
 		if !v.has(summons.Seat, t) {
 			v.newer[[2]uint32{summons.Seat, t.Party}] = t.Issued
+			v.untaken = append(v.untaken, meet.Summons{Seat: summons.Seat, Void: []ticket.Token{t}})
 		}
 	}
 	s := r.seats.find(summons.Seat)

@@ -3,6 +3,8 @@ package security
 import (
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -46,6 +48,8 @@ func TestARelayThatRestartsLongAfterARemovalKeepsThatPartyOut(t *testing.T) {
 	guest, clinic := grant("guest"), grant("clinic")
 	putOut(t, c, "visit/guest")
 	time.Sleep(62 * time.Second) // until its summons is over
+	c.Relay("r1").Kill()
+	os.Remove(filepath.Join(c.KeysDir(), "relays", "r1", "voided")) // as on a new machine
 	must(0, c.Restart(c.Relay("r1")))
 	eventually(t, "the restarted relay to turn the guest away", func() bool {
 		refusal, _ := seatAt(t, c, guest).(wire.Refuse)
@@ -74,5 +78,21 @@ func TestARemovalIsInTimeThoughTheRelayHearsNoCoordinator(t *testing.T) {
 	heardIn(t, guest, "private", 2*time.Second)
 	if n := heardIn(t, guest, "private", 2*time.Second); n > 0 {
 		t.Errorf("from 2 s after its removal, the guest heard %d frames", n)
+	}
+}
+
+func TestARelayThatRestartsWithNoCoordinatorKeepsARemovedPartyOut(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	c := localtest.Start(t, "r1")
+	guest := must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, c.Token("visit", "guest"), meet.Hello{})).Grant
+	putOut(t, c, "visit/guest")
+	time.Sleep(2 * time.Second)
+	for _, p := range c.Coordinators {
+		p.Kill()
+	}
+	must(0, c.Restart(c.Relay("r1")))
+	if _, seated := seatAt(t, c, guest).(wire.Admit); seated {
+		t.Error("the guest has a seat")
 	}
 }

@@ -124,6 +124,7 @@ func Listen(c Config) (*Server, error) {
 	s.host = openHost()
 	c.Relay.Events = s.events.tee(c.Relay.Events)
 	s.relay = relay.New(s.clock.now(), c.Relay)
+	s.recallVoided()
 	return s, nil
 }
 
@@ -186,6 +187,7 @@ func (s *Server) Run(ctx context.Context) {
 	wg.Go(func() { s.keepTime(ctx) })
 	wg.Go(func() { s.keepHouse(ctx) })
 	wg.Go(func() { s.keepIdentity(ctx) })
+	wg.Go(func() { s.saveVoided(ctx) })
 	for _, addr := range s.config.Coordinators {
 		s.relay.Summon(s.clock.now(), nil, s.send) // so that it is missed even if it never answers
 		wg.Go(func() { s.publish(ctx, addr) })
