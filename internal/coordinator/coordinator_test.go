@@ -264,7 +264,7 @@ func TestATokenThatLastsForEverBringsATicketForAsLongAsARemovalIsKept(t *testing
 		must(t, err)
 		w, err := f.Hello(t.Context(), f.addr, token, meet.Hello{})
 		must(t, err)
-		if expiry := binary.BigEndian.Uint32(w.Ticket[1:]); (time.Until(time.Unix(int64(expiry), 0))-meet.RemovalLife).Abs() > time.Minute {
+		if expiry := binary.BigEndian.Uint32(w.Ticket[1:]); (time.Until(time.Unix(int64(expiry), 0)) - meet.RemovalLife).Abs() > time.Minute {
 			t.Errorf("with a token for %d years, the ticket expires on %v", life/year, time.Unix(int64(expiry), 0))
 		}
 	}
