@@ -68,15 +68,16 @@ type Config struct {
 
 // A server answers requests.
 type server struct {
-	id       int
-	keys     *auth.Keys
-	door     *door
-	limits   *limits
-	log      *slog.Logger
-	lobby    *lobby
-	store    *reports.Store
-	metrics  *metrics
-	removals *removals.List
+	id        int
+	keys      *auth.Keys
+	door      *door
+	limits    *limits
+	log       *slog.Logger
+	lobby     *lobby
+	store     *reports.Store
+	metrics   *metrics
+	removals  *removals.List
+	following following
 	// outdated is set once another coordinator has retired the fleet key that this one makes tickets with.
 	outdated atomic.Bool
 	live     index
@@ -125,6 +126,7 @@ func Run(ctx context.Context, c Config) error {
 	places := filepath.Join(c.Store.Dir, placesFile)
 	s.lobby.recall(places)
 	s.removals = removals.New(s.lobby.remove)
+	s.following.as, s.following.upTo = map[int]removals.Follower{}, map[int]time.Time{}
 	stored := store.Removals()
 	s.takeRemovals(stored.Read())
 	if err := s.openWebhooks(c); err != nil {
@@ -141,7 +143,7 @@ func Run(ctx context.Context, c Config) error {
 	running.Go(func() { s.lobby.savePlaces(background, places, c.Log) })
 	running.Go(func() { s.followStored(background, stored) })
 	for _, id := range s.others() {
-		running.Go(func() { s.followRemovals(background, s.peers[id]) })
+		running.Go(func() { s.followRemovals(background, id) })
 	}
 	if s.hooks != nil {
 		running.Go(func() { s.hooks.Run(background, store.Page) })

@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
-	"github.com/harborline/harborline/internal/coordinator/removals"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
@@ -26,8 +25,6 @@ const (
 	reachPatience = time.Second
 	// readEvery is how often the store is asked for its new removals, and forgetEvery how often the desk looks through all of its own.
 	readEvery, forgetEvery = 20 * time.Millisecond, time.Minute
-	// followFor is how long a coordinator's request for another's removals is held, and followAgain the pause after one fails.
-	followFor, followAgain = 5 * time.Second, 200 * time.Millisecond
 )
 
 // remove puts a party out of a call, or with none named ends the call. Neither need have begun.
@@ -78,45 +75,6 @@ func (s *server) chargeRemoval(who auth.Claims) *refusal {
 	}
 	s.limits.removing.Spend(s.lobby.steady(), who.Scope)
 	return nil
-}
-
-// news is what a coordinator tells one that follows it: all that has been made void.
-type news struct {
-	removals.Page
-	// OldestKey is its oldest generation of the fleet key. That changes only when it restarts.
-	OldestKey uint8 `json:"oldest_key"`
-}
-
-var errOutdated = errors.New("this coordinator's keys.json is old: another has retired the fleet key that it would make tickets with")
-
-func (s *server) serveRemovals(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	var f removals.Follower
-	if refused := readJSON(w, r, maxEntry, &f); refused != nil {
-		return nil, refused
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), followFor)
-	defer cancel()
-	return news{s.removals.Next(ctx, f), s.keys.Generations[0].ID}, nil
-}
-
-// followRemovals copies another coordinator's, for as long as ctx lasts.
-func (s *server) followRemovals(ctx context.Context, addr string) {
-	as := removals.Follower{ID: s.id}
-	for pause := time.Duration(0); wait.For(ctx, pause); {
-		var page news
-		asking, cancel := context.WithTimeout(ctx, 2*followFor)
-		err := s.asker.AskPeer(asking, addr, "removals", as, &page)
-		if cancel(); err != nil {
-			pause = followAgain
-			continue
-		}
-		// A party takes the first ticket that it is given, and no relay would take this one's.
-		if int8(page.OldestKey-s.keys.CurrentID) > 0 && !s.outdated.Swap(true) {
-			s.log.Error("setting up no more calls", "why", errOutdated.Error(), "coordinator", addr)
-		}
-		s.takeRemovals(page.Removals, page.Complete)
-		as.Cursor, as.Complete, pause = page.Next, page.Complete, 0
-	}
 }
 
 // followStored takes the store's removals as they come, and forgets those that have expired.

@@ -1,0 +1,38 @@
+//go:build unix
+
+package security
+
+import (
+	"fmt"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// The guest's Hello is waiting in the coordinator's socket when that runs again.
+func TestACoordinatorThatWasPausedTakesNoTokenThatWasRemovedMeanwhile(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	c := localtest.Start(t)
+	paused, operator := c.Coordinators[2], must(c.Keys.OperatorToken("anna", time.Now(), time.Hour))
+	for round := range 3 {
+		call := fmt.Sprint("visit-", round)
+		token := c.Token(call, "guest")
+		must(c.Client.Hello(t.Context(), paused.Addr, c.Token(call, "clinic"), meet.Hello{}))
+		paused.Signal(syscall.SIGSTOP)
+		for _, party := range []string{"other", "guest"} { // the first answers any request that it had open
+			eventually(t, "a 202", func() bool {
+				return anyone(t, c).ask(t.Context(), "DELETE", "/v1/live/"+call+"/"+party, operator, nil) == http.StatusAccepted
+			})
+		}
+		time.AfterFunc(200*time.Millisecond, func() { paused.Signal(syscall.SIGCONT) })
+		if w, _ := c.Client.Hello(t.Context(), paused.Addr, token, meet.Hello{}); len(w.Ticket) > 0 {
+			t.Fatal("the guest is let in")
+		}
+	}
+}
