@@ -68,13 +68,18 @@ func (k *summonses) cutOff(now time.Duration) bool {
 }
 
 // tellCutOff tells the parties to ask the coordinators themselves, while this relay could not pass on a removal.
+// It spares those that it has not just heard: if it hears nobody, they are failing over, and need their links for that.
 func (r *Relay) tellCutOff(now time.Duration, send Send) {
 	if !r.summonses.cutOff(now) {
 		return
 	}
 	for seat := range r.seats.all {
 		seat.mu.Lock()
-		seat.summon(seat.seated, meet.CutOff, send)
+		for m := seat.seated; m != 0; m &= m - 1 {
+			if now-seat.lane(first(m)).heard < table.ReportEvery {
+				seat.summon(first(m).Mask(), meet.CutOff, send)
+			}
+		}
 		seat.mu.Unlock()
 	}
 }
