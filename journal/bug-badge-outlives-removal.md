@@ -4,7 +4,7 @@
 
 **Cause.** Badges and tickets lasted until the token's `exp`.
 
-**Fix.** A badge expires 30 days after `iat` at the latest, and its ticket a day later. After 31 days it meets nobody new, whatever their `since`.
+**Fix.** A badge expires 30 days after `iat` at the latest, and its ticket a day later, unless a coordinator renews it. After 31 days it meets nobody new, whatever their `since`.
 
 **Test.** `TestNoBadgeOutlivesTheMemoryOfItsRemoval`, which checks the dates and fails without the fix. `TestATokenThatLastsForEverBringsATicketThatDoes` demanded the bug. It now demands 31 days, and has a new name.
 

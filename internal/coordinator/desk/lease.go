@@ -49,7 +49,7 @@ func (d *Desk) renew(now time.Duration, who Caller, h meet.Hello, p place) *meet
 func (d *Desk) ticket(who Caller, h meet.Hello, p place, until time.Duration) (_, secret []byte) {
 	t := ticket.Ticket{
 		Call: d.Alias(who.Call), Seat: visit{who.Call, p.ended}.seat(d.config.Secret), Slot: p.slot,
-		Expiry: min(max(until, who.Lasts)+ticket.Grace, ticket.LastExpiry), Token: d.token(who.Call, who.Party, seconds(who.Issued)),
+		Expiry: min(until+ticket.Grace, ticket.LastExpiry), Token: d.token(who.Call, who.Party, seconds(who.Issued)),
 	}
 	binary.BigEndian.PutUint64(t.Holder[:], uint64(meet.HolderOf(who.Party, h.Device)))
 	return d.config.Fleet.Issue(t)
