@@ -6,7 +6,7 @@
 
 **Fix.** A coordinator goes by the middle one of the coordinators' dates, for tokens and for relays' certificates. When that is over 10 s from the desk's clock, the desk starts again with only its removals and keys.
 
-**Test.** `TestACoordinatorGoesByTheDateOnceItHasBeenCorrected`, which failed before. @DATES@
+**Test.** `TestACoordinatorGoesByTheDateOnceItHasBeenCorrected`, which failed before. With the fix, the play `nodedates`, whose nodes' dates are wrong by up to 45 days, broke no promise.
 
 **Cost.** At each such step that desk forgets its calls, as when its disk is lost, and knows no relay for up to half a second. With two others running, its own clock's steps cause none.
 

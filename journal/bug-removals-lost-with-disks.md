@@ -11,7 +11,7 @@ After a start a coordinator refuses older tokens until its store has caught up, 
 
 **Test.** `TestACoordinatorWithAnEmptyDiskLetsNoRemovedPartyIn`, `TestARemovalOutlastsABackupAndRestore`, and those whose disk hangs or is full in `internal/coordinator/removed_test.go`.
 Those two made the old file fail. They now make every write of the store fail, and allow no Hello to be taken meanwhile. `TestRemovalsOutlastARestartAndATornWrite` went with the file, and `TestARemovalOutlastsEveryDiskAndEveryMemory` takes its place.
-`TestTwoEmptyCoordinatorsDoNotVouchForEachOther` and `TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewOne` fail with only the first fix that was tried. @SPLIT@
+`TestTwoEmptyCoordinatorsDoNotVouchForEachOther` and `TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewOne` fail with only the first fix that was tried. Rerun, the play `split` admitted no removed party.
 
 **Cost.** **A coordinator that restarts alone sets up no call for older tokens, for as long as it is alone**, and nobody joins an older call through it. Nor does any, if all have restarted and the store stays shut.
 With three in one process, older tokens waited 57 to 79 ms after one was wiped, and 1.2 to 1.8 s after all were restarted (five runs each). A `DELETE` took 5 ms at the median, and now needs a leader.

@@ -6,7 +6,7 @@
 
 **Fix.** It refuses one that ends within half a day and before the one that it has, and asks the next coordinator. A coordinator also dates certificates by the middle one's clock.
 
-**Test.** `TestOneCoordinatorWhoseDateIsBehindCostsNoRelayItsIdentity`, which fails without the fix. @DATES@
+**Test.** `TestOneCoordinatorWhoseDateIsBehindCostsNoRelayItsIdentity`, which fails without the fix. With the fix, the play `nodedates`, whose nodes' dates are wrong by up to 45 days, broke no promise.
 
 **Cost.** None.
 
