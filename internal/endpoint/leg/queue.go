@@ -103,7 +103,7 @@ const ( // searched
 	blindShare  = 0.28
 	blindSpread = 0.03
 	// A leg is Unaided if news usually takes unaidedAge, and its loss is unaidedLoss, or has been for about lossMemory.
-	unaidedAge, unaidedLoss, lossMemory = 0.7, 0.15, 2.0
+	unaidedAge, unaidedLoss, lossMemory = 0.7, 0.1, 2.0
 )
 
 // ForgetAfter is how long a packet stays in flight with no word of it. It must outlast a full queue

@@ -76,3 +76,23 @@ func TestTheFloorHoldsFromTheFallOnWhenNewsIsSlow(t *testing.T) {
 		})
 	}
 }
+
+// This is the brief's own cliff, both ways, from 9 s after the fall.
+func TestTheFloorHoldsAtTwelvePercentLossWithLateFeedback(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := fallsBothWays(t, 75_000,
+		scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}},
+		scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400, LossPct: 12}})
+	s.Duration = 35 * second
+	const calls = 8
+	var kbps, heard float64
+	for seed := range uint64(calls) {
+		call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed + 1})
+		call.Run(s.Duration)
+		kbps += call.Played("tech", "clinic").Between(14*second, s.Duration-second).Kbps() / calls
+		heard += 2 * call.Heard("tech", "clinic").Between(14*second, s.Duration-second).PerSecond() / calls
+	}
+	atLeast(t, "kbit/s", kbps, 150)
+	atLeast(t, "the percentage of audio", heard, 95)
+}
