@@ -85,7 +85,7 @@ class Record(dict):
             self.add(RIG, 2, "tool", "c." + who)
             self["tools/c." + who] = [[S, "join"], [4 * S, "stopping"]]
             for kind, n in [(kind, n) for kind in (0, 1) for n in range(30)]:
-                self["tools/c." + who] += [[S + n * 100 * MS, "cap", kind, n, int(not kind or not n), 5], [S + n * 100 * MS + 50 * MS, "play", kind, n, 5]]
+                self["tools/c." + who] += [[S + n * 100 * MS, "cap", kind, n, int(not kind or not n), 5], [S + n * 100 * MS + 50 * MS, "play", kind, n, 5, 9000 * n]]
         return [l for l in self["tools/c.b"] if l[1:3] == ["play", 1]]
 
     def broken(self):

@@ -115,7 +115,7 @@ func watch(r record, track *webrtc.TrackRemote, pc *webrtc.PeerConnection) {
 		}
 		if len(frame) >= mark+4 && (!broken || frame[0]&1 == 0) {
 			broken = false
-			r.put("play", kind, binary.BigEndian.Uint32(frame[mark:]), crc32.ChecksumIEEE(frame))
+			r.put("play", kind, binary.BigEndian.Uint32(frame[mark:]), crc32.ChecksumIEEE(frame), packet.Timestamp)
 		}
 	}
 }
