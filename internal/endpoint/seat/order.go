@@ -18,7 +18,7 @@ const (
 	shakenFor = 800 * time.Millisecond
 	// homeGap spreads the 4,000 calls of a full relay over about 25 s.
 	homeGap = 6 * time.Millisecond
-	// fleeFor is how long a call that left a spoiled relay counts as failing over.
+	// fleeFor is how long a call that left a spoiled relay counts as on the move.
 	fleeFor = 3 * time.Second
 )
 
@@ -243,7 +243,7 @@ func (s *Seats) betterHome() (*Relay, cause) {
 		return y, unused
 	}
 	for _, y := range others[:min(len(others), watched-1)] {
-		if why := s.outdoes(y, home); why != stay && sound(y) && (why == spoiled || !s.full(y, wire.Move)) && y.anyLink((*Link).Answers) {
+		if why := s.outdoes(y, home); why != stay && sound(y) && !s.full(y, wire.Move) && y.anyLink((*Link).Answers) {
 			return y, why
 		}
 	}

@@ -135,7 +135,7 @@ func (s *Seats) refuge() *Relay {
 		return y
 	}
 	return first(s.order[1:min(len(s.order), watched)], func(y *Relay) bool {
-		return y.Region() != s.order[0].Region() && s.usable(y) && !s.full(y, wire.Failover) && y.anyLink(func(k *Link) bool {
+		return y.Region() != s.order[0].Region() && s.usable(y) && !s.full(y, wire.Move) && y.anyLink(func(k *Link) bool {
 			// A queue would hold Pings too, and loss would let some replies by.
 			overtaken := 0
 			for _, counter := range k.gauge.waiting {

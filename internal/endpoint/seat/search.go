@@ -75,20 +75,38 @@ type search struct {
 
 func (s *Seats) searching() bool { return s.call.Alarm != 0 }
 
+// priority claims a failover only while a peer is lost. A call that flees a poor relay still plays, and must leave the reserve to those that do not.
 func (s *Seats) priority() wire.Priority {
 	switch {
 	case !s.call.Begun:
 		return wire.NewCall
-	case s.searching() || s.fleeing():
+	case s.searching():
 		return wire.Failover
 	}
 	return wire.Move
 }
 
 func (s *Seats) take(y *Relay, c claim) {
-	if y.claim, y.priority = max(y.claim, c), s.priority(); y.carries {
-		y.priority = wire.Failover // if it has restarted, the call is no newcomer
+	p := s.priority()
+	switch {
+	case y.carries:
+		p = wire.Failover // if it has restarted, the call is no newcomer
+	case p == wire.Failover && s.seatedBesides(y):
+		if p = wire.Move; s.full(y, p) && !y.Held() {
+			return
+		}
 	}
+	y.claim, y.priority = max(y.claim, c), p
+}
+
+// seatedBesides reports that the call has a seat at another relay which no party has given up. A silence is then no failover yet.
+func (s *Seats) seatedBesides(y *Relay) bool {
+	return first(s.order, func(z *Relay) bool { return z != y && z.seated() && !s.givenUp(z) }) != nil
+}
+
+// givenUp reports that the search has no hope of a relay.
+func (s *Seats) givenUp(y *Relay) bool {
+	return s.unreachable(y) || s.barredByPeer(y) || s.drainsAway(y) || !y.answeredSince(s.search.alarm) && !y.carries && s.regionDown(y.Region())
 }
 
 // claimSeats decides where to be seated.
@@ -133,10 +151,7 @@ func (s *Seats) claimSeats() {
 // seek claims a seat where the missing peers are, or else where they will look for us.
 // They have the same order, and if they still choose differently, each sees where the other is in the next round.
 func (s *Seats) seek() {
-	alarm, p := s.search.alarm, s.priority()
-	out := func(y *Relay) bool {
-		return s.unreachable(y) || s.barredByPeer(y) || s.drainsAway(y) || !y.answeredSince(alarm) && !y.carries && s.regionDown(y.Region())
-	}
+	alarm, p, out := s.search.alarm, s.priority(), s.givenUp
 	found, abroad, hopeful := false, false, 0
 	for _, y := range s.order {
 		if !s.ignores(y) && y.anyLink(func(k *Link) bool {
