@@ -51,6 +51,8 @@ func spreadOf(ms []int) Spread {
 func (c *checker) fleet() {
 	c.Fleet = &FleetScore{Media: map[string]int{}, Failover: map[string]Spread{}}
 	c.fleetSeats()
+	seats := c.vacancies()
+	c.Fleet.SeatsRanShort = c.Fleet.SeatsRanShort || seats.ranOut(c.faults)
 	c.eventsApplied(nil)
 
 	var calls []record.Call
@@ -58,7 +60,7 @@ func (c *checker) fleet() {
 	for _, name := range slices.Sorted(maps.Keys(c.run)) {
 		for _, call := range record.All[record.Call](c.run[name]) {
 			calls, acked = append(calls, call), append(acked, call.Acked...)
-			c.fleetCall(call)
+			c.fleetCall(call, seats)
 		}
 	}
 	if len(calls) == 0 {
@@ -69,9 +71,11 @@ func (c *checker) fleet() {
 	c.BadPct = c.Fleet.sumUp(calls)
 }
 
-func (c *checker) fleetCall(call record.Call) {
-	excused := c.Fleet.SeatsRanShort && call.Refusals > 0
-	if call.Hit && float64(call.FailoverMs) > 1000*failoverLimit && !excused {
+func (c *checker) fleetCall(call record.Call, seats vacancies) {
+	excused := func() bool {
+		return c.Fleet.SeatsRanShort && call.Refusals > 0 && seats.scarce(float64(call.ResumedMs-call.FailoverMs)/1000, float64(call.ResumedMs)/1000)
+	}
+	if call.Hit && float64(call.FailoverMs) > 1000*failoverLimit && !excused() {
 		c.breaks("failover", "%s took %d ms to resume", call.Call, call.FailoverMs)
 	}
 	if call.Dropped {
@@ -107,7 +111,12 @@ func (c *checker) fleetSeats() {
 
 // silenced returns the relays that pass nothing at a moment.
 func (fs faults) silenced(at float64) map[string]bool {
-	return slices.DeleteFunc(slices.Clone(fs), func(f fault) bool { return f.Do == scenario.Drain }).down(at, at)
+	return fs.undrained().down(at, at)
+}
+
+// undrained leaves out the drains: a relay that drains still takes a failover.
+func (fs faults) undrained() faults {
+	return slices.DeleteFunc(slices.Clone(fs), func(f fault) bool { return f.Do == scenario.Drain })
 }
 
 // noRelay returns the longest time from a fault, by way of every relay being down within its failover, to one being up again.

@@ -51,6 +51,6 @@ func (f *FleetScore) print(w io.Writer) {
 		fmt.Fprintf(w, "failover of %d %s calls: p50/p99/max %d/%d/%d ms\n", s.Count, media, s.P50Ms, s.P99Ms, s.MaxMs)
 	}
 	if f.SeatsRanShort {
-		fmt.Fprintln(w, "a fault left fewer seats than calls, so refused calls are not held to the failover promise")
+		fmt.Fprintln(w, "a fault left fewer seats than calls, so a refused call is held to the failover promise only while one was free")
 	}
 }

@@ -186,7 +186,9 @@ func (c *Call) Line() *record.Call {
 		line.Seated = line.Seated && s.first != 0
 		lastFirst = max(lastFirst, s.first)
 		line.Moves, line.EventMoves = max(line.Moves, int(s.moves)), max(line.EventMoves, int(s.eventMoves))
-		line.FailoverMs = max(line.FailoverMs, int(s.failover.Milliseconds()))
+		if ms := int(s.failover.Milliseconds()); ms > line.FailoverMs {
+			line.FailoverMs, line.ResumedMs = ms, int((s.resumed - c.stage.Start).Milliseconds())
+		}
 		line.LongestGapMs = max(line.LongestGapMs, int(s.longestGap.Milliseconds()))
 		line.BadPct = max(line.BadPct, math.Round(10000*s.badShare(c))/100)
 	}

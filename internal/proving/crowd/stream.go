@@ -24,8 +24,9 @@ type stream struct {
 	moves, recent, event, eventMoves int32
 
 	// struck is when a fault last hit its relay, and silenced that no later frame has played since.
-	silenced         bool
-	struck, failover time.Duration
+	// failover is the longest that it has taken to play again, which it did at resumed.
+	silenced                  bool
+	struck, failover, resumed time.Duration
 
 	// bad lists the scenario's seconds that were bad, in order.
 	bad []int32
@@ -72,7 +73,7 @@ func (s *stream) play(now time.Duration, c *Call, captured, gap time.Duration, r
 	}
 	if s.silenced && captured > s.struck {
 		if s.silenced = false; c.stage.Slack == 0 {
-			s.failover = max(s.failover, now-s.struck)
+			s.resume(now, now-s.struck)
 		}
 	}
 	c.follower.played(c, s, gap, relay)
@@ -89,7 +90,13 @@ func (s *stream) endure(now time.Duration, c *Call, gap time.Duration) {
 		s.spoil(c, now-gap, now)
 	}
 	if s.struck != 0 && now-gap < s.struck+failoverLimit+2*c.stage.Slack && (gap > freeze || s.silenced) {
-		s.failover = max(s.failover, gap)
+		s.resume(now, gap)
+	}
+}
+
+func (s *stream) resume(now, after time.Duration) {
+	if after > s.failover {
+		s.failover, s.resumed = after, now
 	}
 }
 

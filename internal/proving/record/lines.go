@@ -190,6 +190,8 @@ type Call struct {
 	LongestGapMs int      `json:"longest_gap_ms"`
 	BadPct       float64  `json:"bad_pct"`
 	Acked        []string `json:"acked"`
+	// ResumedMs is when the failover of FailoverMs ended, from the scenario's start.
+	ResumedMs int `json:"resumed_ms,omitempty"`
 
 	// The rest are additions to the format.
 	Broken  []string `json:"broken,omitempty"`  // the promises that a whole call broke
