@@ -48,6 +48,19 @@ func TestAFleetThatWasSwampedForAMomentCarriesItsCallsAgain(t *testing.T) {
 	}
 }
 
+func TestAFleetOfWholeCallsIsCalmSoonAfterItWasSwamped(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := load(t, "swamp-whole")
+	s.Duration = 30 * second
+	shares, _ := dropped(t, s, Options{Whole: 12, RelayPackets: 4000}, 10*second, 15*second, 30*second)
+	if t.Logf("dropped %.3f before, during and after the cut", shares); shares[0] > 0.01 || shares[1] < 0.01 {
+		t.Fatal("it is not the cut that swamps this fleet")
+	} else if shares[2] > 0.01 {
+		t.Errorf("from 10 s after the site came back, the relays still drop %.0f%% of their packets", 100*shares[2])
+	}
+}
+
 // At full rate these calls send the relay 19,600 packets a second. It has room for all of them at about 1,200 kbit/s.
 func TestWholeCallsSlowDownForARelayThatIsSwamped(t *testing.T) {
 	need.Time(t)

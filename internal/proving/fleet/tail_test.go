@@ -48,3 +48,17 @@ events:
 		t.Errorf("the sound relay was %v%% full, want all but its reserve of 5%%", score.FullestPct)
 	}
 }
+
+// Its relays have under twenty seats, and so no reserve. Calls that flee a slow region fill the nearest just as another relay dies.
+func TestCallsThatFleeTakeNoSeatFromAFailoverAtRelaysWithNoReserve(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "R11")
+	play(t, invent.Fleet(780125), Options{})
+}
+
+// One call has been refused for 4 s when a paused region comes back with seats to spare.
+func TestACallThatWasLongRefusedFindsASeatThatComesBack(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "R3")
+	play(t, invent.Fleet(990144), Options{})
+}
