@@ -1,4 +1,4 @@
-# As swamp.yaml, with whole calls: SCENARIO=scenarios/fleet/swamp-whole.yaml WHOLE=12 scripts/swamp 5000
+# As swamp.yaml, with whole calls: SCENARIO=scenarios/fleet/swamp-whole.yaml WHOLE=12 scripts/swamp 4000
 name: swamp-whole
 duration: 60s
 seed: 1

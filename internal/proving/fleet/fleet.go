@@ -57,6 +57,8 @@ type Options struct {
 	StallLinks time.Duration
 	// RelayPackets, if set, is how many packets of any kind a relay's machine can take in a second.
 	RelayPackets float64
+	// Unseen has that limit lie before the machine, as a firewall's would, so that the relay does not learn of its losses.
+	Unseen bool
 	// Follow names the calls whose stories are written to Story.
 	Follow []string
 	Story  io.Writer

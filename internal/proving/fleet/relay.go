@@ -81,7 +81,9 @@ func (n *relayNode) publish() {
 	}
 	n.leaves = now
 	life.Tick(now, n.send)
-	life.Observe(now, float64(n.overflowed)/float64(max(n.taken+n.overflowed, 1)), max(n.free-now, 0))
+	if !n.world.Unseen {
+		life.Observe(now, float64(n.overflowed)/float64(max(n.taken+n.overflowed, 1)), max(n.free-now, 0))
+	}
 	n.taken, n.overflowed = 0, 0
 	if !n.speaks() {
 		return

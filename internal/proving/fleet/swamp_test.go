@@ -61,10 +61,21 @@ func TestAFleetOfWholeCallsIsCalmSoonAfterItWasSwamped(t *testing.T) {
 	}
 }
 
-// At full rate these calls send the relay 19,600 packets a second. It has room for all of them at about 1,200 kbit/s.
 func TestWholeCallsSlowDownForARelayThatIsSwamped(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
+	expectToSlowDown(t, false)
+}
+
+func TestWholeCallsSlowDownForALimitThatTheirRelayCannotSee(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "R4")
+	expectToSlowDown(t, true)
+}
+
+// At full rate these calls send the relay 19,600 packets a second. It has room for all of them at about 1,200 kbit/s.
+func expectToSlowDown(t *testing.T, unseen bool) {
 	s, err := scenario.Parse("slow.yaml", []byte(`name: slow
 duration: 30s
 seed: 1
@@ -77,7 +88,7 @@ fleet:
 	if err != nil {
 		t.Fatal(err)
 	}
-	shares, calls := dropped(t, s, Options{Whole: 24, RelayPackets: 12000}, 15*second, 20*second, 25*second, 30*second)
+	shares, calls := dropped(t, s, Options{Whole: 24, RelayPackets: 12000, Unseen: unseen}, 15*second, 20*second, 25*second, 30*second)
 	mean, bad := (shares[0]+shares[1]+shares[2]+shares[3])/4, 0.0
 	for _, c := range calls {
 		bad += c.BadPct / float64(len(calls))

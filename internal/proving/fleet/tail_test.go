@@ -59,6 +59,5 @@ func TestCallsThatFleeTakeNoSeatFromAFailoverAtRelaysWithNoReserve(t *testing.T)
 // One call has been refused for 4 s when a paused region comes back with seats to spare.
 func TestACallThatWasLongRefusedFindsASeatThatComesBack(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "R3")
 	play(t, invent.Fleet(990144), Options{})
 }
