@@ -176,8 +176,12 @@ func (s *Seats) copyOrder(views []View) {
 // sort puts the home first, then the relays that suit everyone, then the rest.
 func (s *Seats) sort(home *Relay) {
 	s.order = append(s.order[:0], home)
+	next := wire.Failover
+	if s.Now < s.probes.ragged { // the call is about to flee, and a reserve will not take it
+		next = wire.Move
+	}
 	s.appendRest(func(y *Relay) bool {
-		return s.usable(y) && !s.Shunned(y) && y.Health > 0 && y.Free(table.Failover) > 0 && !s.full(y, wire.Failover)
+		return s.usable(y) && !s.Shunned(y) && y.Health > 0 && y.Free(table.Failover) > 0 && !s.full(y, next)
 	})
 	s.appendRest(func(y *Relay) bool { return s.usable(y) && !s.Shunned(y) && y.Health > 0 })
 	good := len(s.order)

@@ -134,18 +134,23 @@ func (s *Seats) refuge() *Relay {
 	if y := s.outrunner(); y != nil || s.Now >= s.probes.ragged {
 		return y
 	}
+	abroad := func(y *Relay) bool { return y.Region() != s.order[0].Region() && s.usable(y) }
+	// One that is too full to take us shows that as well as the next would, and sooner.
+	heldBack := first(s.order, func(y *Relay) bool { return abroad(y) && s.full(y, wire.Move) && y.anyLink((*Link).overtaken) }) != nil
 	return first(s.order[1:min(len(s.order), watched)], func(y *Relay) bool {
-		return y.Region() != s.order[0].Region() && s.usable(y) && !s.full(y, wire.Move) && y.anyLink(func(k *Link) bool {
-			// A queue would hold Pings too, and loss would let some replies by.
-			overtaken := 0
-			for _, counter := range k.gauge.waiting {
-				if counter > k.Lane.replied && time.Duration(counter)*CounterStep <= k.proved+sameRound {
-					overtaken++
-				}
-			}
-			return overtaken >= 2 && !k.Lane.TLS
-		})
+		return abroad(y) && !s.full(y, wire.Move) && (y.anyLink((*Link).overtaken) || heldBack && y.anyLink((*Link).Answers))
 	})
+}
+
+// overtaken reports that Pings have overtaken probes. A queue would hold Pings too, and loss would let some replies by.
+func (k *Link) overtaken() bool {
+	n := 0
+	for _, counter := range k.gauge.waiting {
+		if counter > k.Lane.replied && time.Duration(counter)*CounterStep <= k.proved+sameRound {
+			n++
+		}
+	}
+	return n >= 2 && !k.Lane.TLS
 }
 
 // outrunner returns a relay in another region that a search has opened while the home lagged behind it, or a prompter, or nil.
