@@ -1,0 +1,13 @@
+# A drain never ended while a party was alone (R9)
+
+**How it showed.** A party that waited for its peer, or had lost it, ignored `Draining` in 12 of 12 cases.
+
+**Cause.** The home changed only for a call that had a path through it.
+
+**Fix.** A party that is alone at a relay that drains leaves it, once another has answered and has room (`drainsAway`).
+
+**Test.** `route/drain_test.go`, which is the first case.
+
+**Cost.** None was seen.
+
+**Review.** By reading, and in 200 drawn fleets, many with drains: no call was dropped.

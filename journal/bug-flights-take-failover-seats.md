@@ -1,0 +1,16 @@
+# Calls that fled a lossy relay took the last seats from real failovers (R11)
+
+**How it showed.** In drawn fleet 780125, calls whose relay had died took 1.8 s, since calls that were leaving a slow region had filled the nearest relays.
+
+**Cause.** Every flight, and every silence of 70 ms, claimed the priority of a failover, and so the relays' reserve.
+
+**Fix.** A Join claims a failover only once the call has no seat that stands. Until then it is a move. A call that is about to flee puts relays with room for a move first.
+
+**Test.** `TestCallsThatFleeALossyRelayLeaveTheReserveForFailovers`: the sound relay is 95% full, where it was 100%. Of 200 fresh fleets, one fewer had a late failover.
+
+**Cost.** Where only reserves are left, a call stays on a lossy relay, and a failover waits for the proof that its relay is down.
+
+**What failed.** Changing the priority of flights alone left the reserve full, as a relay that turns slow also causes a short silence.
+The first form also kept calls on a spoiled relay for 2 s while each new standby proved itself, which `TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext` caught.
+
+**Still open.** A relay of under twenty seats has no reserve, so the first case still takes 1.76 s: `TestCallsThatFleeTakeNoSeatFromAFailoverAtRelaysWithNoReserve`.

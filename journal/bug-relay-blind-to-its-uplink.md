@@ -1,0 +1,15 @@
+# A relay that dropped two thirds of its media reported full health (R6)
+
+**How it showed.** A queue on a relay's interface dropped 67% of a call. The relay counted nothing, and went on admitting.
+
+**Cause.** Neither UDP nor `bpf_redirect` tells a sender that a queue dropped its packet.
+
+**Fix.** The relay reads the root queues' counters, and takes as its own the same part of their drops as it had of their packets.
+
+**Test.** `TestARelayWhoseUplinkDropsItsCallsMediaSaysSoAndTakesNoMore`, which is the first case, and `TestWhatAnotherProgramLosesDoesNotShutAnIdleRelay`.
+
+**Cost.** One netlink request with each report of load. `unsent` is now partly an estimate.
+
+**Review.** The trial fix counted every program's drops, so a transfer on the same machine shut an idle relay: health 0.03 in the second test.
+
+**Still open.** A relay cannot see what a firewall or the network drops: see [R4](bug-calls-ignore-a-swamped-relay.md).

@@ -1,0 +1,15 @@
+# A swamped fleet never recovered (R2)
+
+**How it showed.** In `scripts/swamp`, 40 s after a site came back, thin calls sent 4.5 times their calm rate and 70% was dropped.
+
+**Cause.** The budgets for Pings, probes and Presence were sized for real media, and calls fled one lossy relay for another, taking second seats.
+
+**Fix.** One budget covers every request that a calm call would not send. There is no optional move while half of it is spent, and Presence thins with the media.
+Whole calls send far more media than requests, and [slow that down](bug-calls-ignore-a-swamped-relay.md) instead.
+
+**Test.** `TestAFleetThatWasSwampedForAMomentCarriesItsCallsAgain`, and `TestAFleetOfWholeCallsIsCalmSoonAfterItWasSwamped` as a guard.
+The first case was rerun once: `scripts/swamp` was calm within 5 s of the heal, ended at 1.01 times the calm rate, and none of 577 calls had a gap over 1.5 s.
+
+**Cost.** Nothing for real media, which has no such budget.
+
+**Review.** `scripts/swamp` was run with 12 whole calls (`swamp-whole.yaml`). That never calmed down, and was not calm before the cut either: the script's limit is a firewall's, which the relay cannot see. That is R4's open part.
