@@ -11,6 +11,6 @@
 **Cost.** Where only reserves are left, a call stays on a lossy relay, and a failover waits for the proof that its relay is down.
 
 **What failed.** Changing the priority of flights alone left the reserve full, as a relay that turns slow also causes a short silence.
-The first form also kept calls on a spoiled relay for 2 s while each new standby proved itself, which `TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext` caught.
+The first form also kept calls on a spoiled relay for 2 s while each new standby proved itself, which `TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext` caught. And it retried a move's Join slowly though the picture was waiting, which made random calls late.
 
 **Still open.** A relay of under twenty seats has no reserve, so the first case still takes 1.76 s: `TestCallsThatFleeTakeNoSeatFromAFailoverAtRelaysWithNoReserve`.
