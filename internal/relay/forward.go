@@ -92,11 +92,17 @@ func (p *party) afford(now time.Duration, t wire.Type, size, copies int) bool {
 	if t == wire.Media {
 		burst = MediaBurst
 	}
+	if p.sharedDue != nil {
+		p.due = max(p.due, time.Duration(p.sharedDue.Load()))
+	}
 	if p.due-now > burst {
 		return false
 	}
 	times := max(1, (copies+FreeCopies-1)/FreeCopies)
 	p.due = max(p.due, now) + max(LeastCost, time.Duration(size)*ByteCost)*time.Duration(times)
+	if p.sharedDue != nil {
+		p.sharedDue.Store(int64(p.due))
+	}
 	return true
 }
 

@@ -72,8 +72,8 @@ func DefaultReserve(capacity int) int { return capacity / 20 }
 // An Offload forwards packets that then never reach Receive. The relay tells it who is seated.
 type Offload interface {
 	// Seat replaces what is known of a party. Lanes with no address are not seated.
-	// It returns where it keeps the tallies of those that are, which stay there until the next call.
-	Seat(seat uint32, slot wire.Slot, key wire.Key, lanes [wire.LanesPerParty]Peer) [wire.LanesPerParty]*Tally
+	// It returns where it keeps the tallies of those that are, and if any is, the party's due time. They stay there until the next call.
+	Seat(seat uint32, slot wire.Slot, key wire.Key, lanes [wire.LanesPerParty]Peer) (tallies [wire.LanesPerParty]*Tally, due *atomic.Int64)
 	// Silence returns how long ago it last accepted a packet from the lane, or false for never.
 	Silence(seat uint32, lane wire.Lane) (time.Duration, bool)
 }

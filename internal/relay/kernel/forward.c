@@ -125,13 +125,18 @@ static __always_inline int accept_once(struct history *h, __u32 type, __u32 coun
 	return 1;
 }
 
-static __always_inline int afford(struct party *p, __u64 now, const struct frame *f, __u32 copies)
+static __always_inline int over_rate(const struct party *p, __u64 now, const struct frame *f)
 {
-	__u64 due = p->due > now ? p->due : now, cost = f->size * byte_cost;
-	if (due - now > (f->header.type == MEDIA ? media_burst : signal_burst))
-		return 0;
+	return ONCE(p->due) > now + clock_ahead + (f->header.type == MEDIA ? media_burst : signal_burst);
+}
+
+// charge is for a packet that ends here. The process charges for those that it is passed.
+static __always_inline void charge(struct party *p, __u64 now, const struct frame *f, __u32 copies)
+{
+	__u64 due = ONCE(p->due), cost = f->size * byte_cost;
+	if (due < now + clock_ahead)
+		due = now + clock_ahead;
 	p->due = due + (cost > least_cost ? cost : least_cost) * (copies ? (copies + FREE_COPIES - 1) / FREE_COPIES : 1);
-	return 1;
 }
 
 // should_shed times the packet. An overloaded core drops Media, which is cheap,
@@ -222,7 +227,7 @@ __noinline int address_copy(struct __sk_buff *skb, const struct frame *f, const 
 }
 
 // fan_out clones the packet for each receiver but the last, which gets the packet itself.
-static __always_inline int fan_out(struct __sk_buff *skb, struct core *c, const struct frame *f, struct seat *s, struct tally *sender, __u32 type,
+static __always_inline int fan_out(struct __sk_buff *skb, struct core *c, const struct frame *f, struct seat *s, __u32 sender, __u32 type,
 				   __u32 named, __u64 now, __u32 clock)
 {
 	__u32 last = LANES;
@@ -233,8 +238,9 @@ static __always_inline int fan_out(struct __sk_buff *skb, struct core *c, const 
 			return PASS;
 		last = lane;
 	}
-	if (!spend(sender, type, bpf_ntohl(f->header.counter)))
+	if (!spend(&s->histories[sender].tally, type, bpf_ntohl(f->header.counter)))
 		return drop(c, f, REPLAYED);
+	charge(&s->parties[sender / LANES_PER_PARTY], now, f, __builtin_popcount(named));
 	if (last == LANES)
 		return drop(c, f, NO_RECEIVER);
 	c->outcomes[KEPT]++;
@@ -291,9 +297,9 @@ int forward(struct __sk_buff *skb)
 	if (f.header.type == MEDIA)
 		arrive(&s->histories[lane].tally, bpf_ntohl(f.header.counter), clock);
 	__u32 named = bpf_ntohs(f.header.to) & ~(((1 << LANES_PER_PARTY) - 1) << slot * LANES_PER_PARTY);
-	if (!afford(&s->parties[slot], now, &f, __builtin_popcount(named)))
+	if (over_rate(&s->parties[slot], now, &f))
 		return drop(c, &f, OVER_RATE);
-	return fan_out(skb, c, &f, s, &s->histories[lane].tally, type, named, now, clock);
+	return fan_out(skb, c, &f, s, lane, type, named, now, clock);
 }
 
 // learn watches what the process sends. The kernel has by then chosen a route

@@ -24,7 +24,7 @@ type (
 	}
 	party struct {
 		key wire.Key
-		due uint64
+		due atomic.Int64
 		_   [40]byte
 	}
 	seat struct {

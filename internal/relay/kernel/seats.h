@@ -44,7 +44,7 @@ struct history {
 	struct tally tally;
 };
 
-// Two lanes of a party may race on due, and then one packet goes uncharged.
+// due is by the relay's clock. Two lanes of a party, or the process, may race on it, and then one packet goes uncharged.
 struct party {
 	__u64 key[2];
 	__u64 due;

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -10,13 +11,13 @@ import (
 
 // Seat implements relay.Offload. It writes straight into the memory that the
 // program reads, so only a seat's first and last lane cost a system call.
-func (f *Forwarder) Seat(id uint32, slot wire.Slot, key wire.Key, lanes [wire.LanesPerParty]relay.Peer) (tallies [wire.LanesPerParty]*relay.Tally) {
+func (f *Forwarder) Seat(id uint32, slot wire.Slot, key wire.Key, lanes [wire.LanesPerParty]relay.Peer) (tallies [wire.LanesPerParty]*relay.Tally, due *atomic.Int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	place, known := f.placeOf[id]
 	if !known {
 		if len(f.free) == 0 {
-			return tallies // closed
+			return tallies, nil // closed
 		}
 		place, f.free = f.free[0], f.free[1:]
 		f.placeOf[id] = place
@@ -35,18 +36,18 @@ func (f *Forwarder) Seat(id uint32, slot wire.Slot, key wire.Key, lanes [wire.La
 	}
 	for n, peer := range lanes {
 		if peer.Addr.IsValid() {
-			tallies[n] = &s.histories[wire.NewLane(slot, n)].tally
+			tallies[n], due = &s.histories[wire.NewLane(slot, n)].tally, &s.parties[slot].due
 		}
 	}
-	return tallies
+	return tallies, due
 }
 
 // renew clears a place for a seat. One that has just been freed keeps what its parties owe, or leaving would reset their rate.
 func (f *Forwarder) renew(place, id uint32) {
-	var owed [wire.MaxParties]uint64
+	var owed [wire.MaxParties]int64
 	if last, ok := f.lastPlace[id]; ok {
 		for slot := range owed {
-			owed[slot] = f.seats[last].parties[slot].due
+			owed[slot] = f.seats[last].parties[slot].due.Load()
 		}
 	}
 	if before := f.lastID[place]; f.lastPlace[before] == place {
@@ -54,7 +55,7 @@ func (f *Forwarder) renew(place, id uint32) {
 	}
 	f.seats[place], f.lastPlace[id], f.lastID[place] = seat{}, place, id
 	for slot, due := range owed {
-		f.seats[place].parties[slot].due = due
+		f.seats[place].parties[slot].due.Store(due)
 	}
 }
 

@@ -9,10 +9,9 @@ import (
 	"github.com/harborline/harborline/internal/relay"
 )
 
-// The kernel and the process each keep the rate.
+// The kernel forwards what comes by UDP, and the process what comes by TLS.
 func TestUDPAndTLSTogetherGetOnePartysRate(t *testing.T) {
 	need.Time(t)
-	need.FixOrLuck(t, "U3")
 	const size = 1100
 	onEveryPath(t, func(r *rig) {
 		r.start()

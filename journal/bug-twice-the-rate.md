@@ -1,0 +1,11 @@
+# UDP and TLS together got twice a party's rate (U3)
+
+**How it showed.** On the kernel's path, a party that sent by both got 1,733 packets through a relay where 868 were allowed.
+
+**Cause.** The kernel's program and the process each kept the party's rate.
+
+**Fix.** They share one due time, in the kernel's memory. Each charges for the packets that it forwards itself.
+
+**Test.** `TestUDPAndTLSTogetherGetOnePartysRate`, which is the first case, and failed before.
+
+**Cost.** Not measured: one more load and store for each packet that the process forwards beside the kernel.
