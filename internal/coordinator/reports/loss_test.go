@@ -119,3 +119,15 @@ func TestANodeIsNotReadyWhileItsReportsGetNowhere(t *testing.T) {
 		t.Error("it is ready, and has just failed to store a report")
 	}
 }
+
+// On a busy machine a probe can end long after it was committed.
+func TestALateProbeDoesNotMakeANodeReadyThatHasJustFailedAReport(t *testing.T) {
+	need.TimeOrCI(t)
+	r := running(t)
+	follower := r.node((r.leader() + 1) % 3)
+	r.refused.Store("propose")
+	time.AfterFunc(patience/2, func() { follower.probe.Store(&probe{time.Now(), nil}) })
+	if _, err := follower.Submit(t.Context(), submission("gets/nowhere")); err != nil && follower.Status().Err == nil {
+		t.Error("it is ready")
+	}
+}

@@ -49,8 +49,8 @@ func (s *Store) unready() error {
 	if s.sheds(probeEvery) {
 		return ErrBusy
 	}
-	last := s.probe.Load()
-	if s.leader() == nobody || time.Since(last.ended) > probeLife {
+	last, missed := s.probe.Load(), s.missed.Load()
+	if s.leader() == nobody || time.Since(last.ended) > probeLife || missed != nil && missed.After(last.ended) {
 		return s.whyLate()
 	}
 	return last.err

@@ -110,6 +110,8 @@ type Store struct {
 	refilling atomic.Bool
 	// shed is when a report was last refused as one too many.
 	shed atomic.Pointer[time.Time]
+	// missed is when a report last ran out of patience.
+	missed atomic.Pointer[time.Time]
 	// aside is when the node last gave up leading for a slow disk.
 	aside atomic.Pointer[time.Time]
 	// sealing and indexing are set while object storage fails them, and unreadable counts the reads that it failed.

@@ -78,6 +78,8 @@ func (s *Store) Submit(ctx context.Context, report archive.Submission) (archive.
 	r := s.enqueue(ctx, &report)
 	if r.err == ErrBusy {
 		s.shed.Store(new(time.Now()))
+	} else if r.err != nil && ctx.Err() != context.Canceled {
+		s.missed.Store(new(time.Now()))
 	} else if r.verdict == archive.Unchecked {
 		return 0, errBehind
 	}

@@ -73,8 +73,10 @@ func (a *Archive) Apply(index uint64, cmd Command) (Outcome, error) {
 		return out, nil
 	}
 	err := a.update(a.db.NewIndexedBatch(), func(c *change) (err error) {
-		if max(cmd.Now-c.Now, c.Now-cmd.Now) > jump {
+		if cmd.Now < c.Now-jump {
 			c.JumpedAt, c.JumpedTo = c.Last, cmd.Now
+		} else if cmd.Now > c.Now+jump {
+			c.JumpedTo += cmd.Now - c.Now // it may have been the jump back that was wrong
 		}
 		if f := cmd.Seal; f != nil && f.First == c.Sealed+1 && f.First <= f.Last && f.Last <= c.Last {
 			c.Sealed, err = f.Last, c.addFile(*f)

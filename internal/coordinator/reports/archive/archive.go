@@ -44,7 +44,8 @@ type Summary struct {
 	Forgotten int64
 	// Reports up to Expired are gone, those from there to Sealed are in files, and those from there to Last are records.
 	Expired, Sealed, Last Position
-	// The log's time last jumped, either way, to JumpedTo, when the last report was JumpedAt. Those up to there may be dated ahead.
+	// The log's time last jumped back when the last report was JumpedAt, so those up to there may be dated ahead.
+	// JumpedTo is where it jumped to, and as much more as it has jumped forward since.
 	JumpedAt Position
 	JumpedTo int64
 	// Removals up to Lapsed are gone, and those from there to Removed are kept.

@@ -18,3 +18,24 @@ func TestClocksThatWereBehindForAWhileExpireNothingOnceTheyAreRight(t *testing.T
 		t.Errorf("%+v", s)
 	}
 }
+
+// Each outage is a jump in the log's time, and must not start the report's thirty days again.
+func TestAReportThatWasDatedAheadExpiresThoughTheClusterIsOftenDown(t *testing.T) {
+	const minute, day, today = 60_000, 86_400_000, 20_000 * 86_400_000
+	a := newArchive(t)
+	_, err := a.Apply(1, Command{Now: today + 365*day, Reports: []Submission{{ID: "c/a", Born: today, Body: []byte("1")}}})
+	must(t, err)
+	for now := int64(today); now < today+31*day; now += minute {
+		if now%(7*day) == day {
+			now += 5 * minute
+		}
+		_, err := a.Apply(a.State().Applied+1, Command{Now: now, Horizon: now - 30*day, Expire: true})
+		must(t, err)
+		if now < today+30*day && a.State().Expired > 0 {
+			t.Fatalf("it expired on day %d", (now-today)/day)
+		}
+	}
+	if s := a.State(); s.Expired != 1 {
+		t.Errorf("%+v", s)
+	}
+}
