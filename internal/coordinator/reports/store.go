@@ -94,8 +94,6 @@ type Store struct {
 	queue     chan *request
 	refills   chan uint64
 	paging    chan struct{}
-	// batchBytes is how much a batch may hold, for now.
-	batchBytes atomic.Int64
 	// untold is what NoteUntold was last given.
 	untold atomic.Uint64
 	// answers are the last that the peers gave.
@@ -134,7 +132,6 @@ func Open(c Config) (*Store, error) {
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.peers, s.disk = newPeers(s.ctx, c), newDisk(c.FS, s.sleep, s.fail)
 	s.machine, s.transport = &machine{disk: s.disk}, &transport{s, make(chan raft.RPC)}
-	s.batchBytes.Store(leastBatchBytes)
 	s.answers.Store(new([]answer))
 	s.wait("starting")
 	opened := make(chan error, 1)

@@ -25,6 +25,9 @@ const (
 	mostBatchBytes  = 256 << 10
 	leastBatchBytes = 32 << 10
 	batchTime       = time.Second
+	// mostQueueing is how much longer than the quickest of the last minute a batch may take, and still be a sign of room.
+	// Waiting for the leader's last message to be answered takes up to a round trip of that.
+	mostQueueing = 400 * time.Millisecond
 	// patience is how long a request is held, which is enough for an election.
 	patience = 3 * time.Second
 	// leastLeft is the patience that a request must have left to be worth a place in a batch. Without
@@ -118,28 +121,58 @@ func (s *Store) enqueue(ctx context.Context, report *archive.Submission) result 
 	}
 }
 
+// A window is how many batches may be on their way, and how large. It starts small, grows only while it is used and
+// meets no queue, and shrinks when batches are slow. A thin link that is overrun loses so much that it carries nothing for seconds.
+type window struct {
+	batches int
+	bytes   int64
+	// quickest is the least that a batch has taken since a time.
+	quickest time.Duration
+	since    time.Time
+}
+
+// A landing is a batch that has ended. It took no time that can be told, if an election came between.
+type landing struct {
+	size int64
+	took time.Duration
+}
+
+// land takes a batch that was one of some on their way, and whether more requests wait.
+func (w *window) land(now time.Time, l landing, away int, waiting bool) {
+	if l.took == 0 {
+		return
+	} else if l.took < w.quickest || now.Sub(w.since) > time.Minute {
+		w.quickest, w.since = l.took, now
+	}
+	room := l.took < min(w.quickest+mostQueueing, batchTime)
+	if room || l.took > batchTime {
+		w.bytes = resize(w.bytes, l.size, l.took)
+	}
+	if l.took > batchTime || away == 1 && !waiting {
+		w.batches = max(w.batches-1, eagerBatches)
+	} else if room && away >= w.batches {
+		w.batches = min(w.batches+1, mostBatches)
+	}
+}
+
 func (s *Store) proposeBatches() {
-	landed := make(chan time.Duration, mostBatches)
+	landed, w := make(chan landing, mostBatches), window{batches: eagerBatches, bytes: leastBatchBytes}
 	gap := time.NewTimer(0)
-	// Ten of the smallest batches from each node can still be more than a thin link carries in time, so their number shrinks too.
-	for away, most, overdue := 0, mostBatches, false; ; {
+	for away, overdue := 0, false; ; {
 		queue := s.queue
-		if away >= most || away >= eagerBatches && !overdue {
+		if away >= w.batches || away >= eagerBatches && !overdue {
 			queue = nil
 		}
 		select {
 		case first := <-queue:
-			if batch := s.gather(first); len(batch) > 0 {
+			if batch := s.gather(first, w.bytes); len(batch) > 0 {
 				away, overdue = away+1, false
 				gap.Reset(batchGap)
 				s.workers.Go(func() { landed <- s.proposeBatch(batch) })
 			}
-		case took := <-landed:
-			if away--; took > leastLeft {
-				most = max(most-1, eagerBatches)
-			} else if took < batchTime {
-				most = min(most+1, mostBatches)
-			}
+		case l := <-landed:
+			w.land(time.Now(), l, away, len(s.queue) > 0)
+			away--
 		case <-gap.C:
 			overdue = true
 		case <-s.ctx.Done():
@@ -155,7 +188,7 @@ func (s *Store) sheds(within time.Duration) bool {
 }
 
 // gather takes what is waiting, less what has been given up on or soon will be.
-func (s *Store) gather(req *request) (batch []*request) {
+func (s *Store) gather(req *request, most int64) (batch []*request) {
 	least := leastLeft
 	if s.sheds(batchTime) {
 		least = leastLeftShedding
@@ -169,7 +202,7 @@ func (s *Store) gather(req *request) (batch []*request) {
 				size += len(req.report.Body)
 			}
 		}
-		if int64(size) >= s.batchBytes.Load() {
+		if int64(size) >= most {
 			return batch
 		}
 		select {
@@ -180,8 +213,8 @@ func (s *Store) gather(req *request) (batch []*request) {
 	}
 }
 
-// proposeBatch returns how long the batch took, and all of its patience if it failed.
-func (s *Store) proposeBatch(batch []*request) time.Duration {
+// proposeBatch counts a batch that failed as having taken all of its patience.
+func (s *Store) proposeBatch(batch []*request) landing {
 	var reports []archive.Submission
 	size := 0
 	for _, req := range batch {
@@ -198,9 +231,6 @@ func (s *Store) proposeBatch(batch []*request) time.Duration {
 	if err != nil {
 		took = patience // a last try that was cut short is no sign of room
 	}
-	if took > 0 {
-		s.batchBytes.Store(resize(s.batchBytes.Load(), int64(size), took))
-	}
 	for _, req := range batch {
 		r := result{index: outcome.Index, err: err}
 		if err == nil && req.report != nil {
@@ -208,7 +238,7 @@ func (s *Store) proposeBatch(batch []*request) time.Duration {
 		}
 		req.done <- r
 	}
-	return took
+	return landing{int64(size), took}
 }
 
 // resize returns the limit on batches, given how long one took.

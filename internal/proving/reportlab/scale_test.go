@@ -70,7 +70,7 @@ func BenchmarkReadingASealedReport(b *testing.B) {
 	count, _ := strconv.Atoi(cmp.Or(os.Getenv("HARBORLINE_SEALED"), "1000000"))
 	storage, fresh, files := s3test.Start(b, nil), newSamples(Target{}), max(count/archive.FileRows+1, 2)
 	last := archive.Position(files * archive.FileRows)
-	page := archive.Page{Summary: archive.Summary{Applied: 10, Sealed: last, Last: last}, Files: make([]archive.File, files)}
+	page := archive.Page{Summary: archive.Summary{Cluster: 1, Applied: 10, Sealed: last, Last: last}, Files: make([]archive.File, files)}
 	var sealers errgroup.Group
 	sealers.SetLimit(runtime.GOMAXPROCS(0))
 	for f := range files {
@@ -94,7 +94,7 @@ func BenchmarkReadingASealedReport(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer cluster.Close()
-	b.Logf("indexed %d calls in %v, in %.1f bytes of disk each", page.Last, time.Since(began).Round(time.Second), float64(cluster.DiskUse(0))/float64(page.Last))
+	b.Logf("indexed %d reports in %v, in %.1f bytes of disk each", page.Last, time.Since(began).Round(time.Second), float64(cluster.DiskUse(0))/float64(page.Last))
 
 	c, operator := cluster.client(), newSamples(cluster.Target).operator()
 	defer c.Close()
@@ -125,7 +125,7 @@ func sealFile(b *testing.B, storage *s3test.Storage, f int, sample func(int) rep
 		return archive.File{}, err
 	}
 	file, err := bucket.Put(b.Context(), draft, 1)
-	b.Logf("file %d: %d bytes of JSON a report, %d in the file and 7 in its index; made, sealed and verified at %.0f a second",
+	b.Logf("file %d: %d bytes of JSON a report, %d in the file and 11 in its index; made, sealed and verified at %.0f a second",
 		f, text/archive.FileRows, file.Size/archive.FileRows, archive.FileRows/time.Since(began).Seconds())
 	return file, err
 }
