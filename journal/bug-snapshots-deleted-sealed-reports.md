@@ -1,0 +1,14 @@
+# A cluster that was put back from snapshots deleted sealed reports (N3)
+
+**How it showed.** Every disk was put back. The files sealed since the snapshots were the only copies, and the next sweep deleted them.
+
+**Cause.** A file that no manifest names was taken for one whose commit had failed, unless it bore another cluster's id. Snapshots keep the id.
+
+**Fix.** Such a file is deleted only if the store has its last report, with the same id, date and position. Otherwise it stays until that position expires.
+
+**Test.** `TestAClusterThatIsPutBackFromSnapshotsDeletesNoSealedReport`. Without the fix, 4 of 5 files were deleted.
+
+**Cost.** Each hourly sweep downloads those unnamed files that begin where a named one does. Not measured.
+
+**Review.** By reading: any failure to read either side keeps the file, and an index goes only with its file. The one file that spans the moment of the snapshots expires with its first report, which can be up to an hour before its last is due.
+The API does not know the files that are kept, as after a restore.

@@ -1,0 +1,21 @@
+# Webhooks that were still to be sent were lost with the disks (K10)
+
+**How it showed.** After a restore, 250 of 1,250 reports were never told. And with the receiver down, all that waited was lost by a restore, or by replacing each disk in turn.
+
+**Cause.** What was owed was written only in each coordinator's own spool and cursor. A new disk began a thousand reports before the end, and took it that the others had told the rest.
+
+**Fix.** Reports: the store keeps `Untold`, the first whose webhook may still be owed. The leader puts its own figure in the entry that it already writes each second, so it is in refills and backups.
+A coordinator starts there if its disk is new, its cursor is another cluster's, or a file of its spool is damaged.
+Joins and leaves need no majority, so they stay out of Raft. Each coordinator copies those that wait at the others: when it starts, and for as long as the receiver fails. It is not ready until the first copy is done. A backup holds them too.
+
+**Test.** `TestNoDocumentedProcedureLosesWhatWasAcknowledged` keeps the receiver down through an upgrade, three new disks, two resizes, a restore and a rotation of the key, and then wants every webhook.
+`TestOnlyReportsThatWereDeliveredCountAsTold` and `TestANewDiskTakesUpTheJoinsThatWaitAtAnotherCoordinator` test the parts, and `TestEveryReportIsToldThoughEveryDiskIsNew` is the first case.
+
+**Cost.** One number in the log's entries, in pages and on disk; the spool's files have other names. Each coordinator asks each other four times a second. While the receiver is down they read each other's retries, up to about 512 kB a second,
+keep up to 100 MB of ids, and copy a whole spool before a restart is ready. Those are by reading, and not measured. One report that the receiver always refuses holds `Untold` back for seven days, so a new disk may then send many again.
+
+**What failed.** Copying only when a disk is new lost 32 joins in that test. We took them to be those that a restarting or stopped coordinator had not heard; copying all along ended it.
+
+**Review.** The first fix only looked further back, to before the process had started. That is kept for a store that has never had a receiver.
+
+**Still open.** A join or leave that only one coordinator heard is lost if that disk is emptied within the few seconds before its first try.
