@@ -4,7 +4,7 @@
 
 **Cause.** A page has no clock that counts sleep, so the Worker adds each forward step of the date to its own. A peer's bound on that clock only tightens, and so was out by the step. So were the party's own bounds, and all its estimates of delay.
 
-**Fix.** A page cannot tell a step from a sleep, so nothing is assumed of either. The Worker calls `Endpoint.Leap` before the endpoint sees the new time. Both ends drop their bounds, their pace and what waits to be played; the party forgets its legs too. A peer gets no media until it has echoed a time since the leap. A leap is at most 12 hours, so a date that jumps from 1970 wraps no counter. A step back made the worklet hold its sound for as long, and then play it: it now drops what it holds.
+**Fix.** A page cannot tell a step from a sleep, so nothing is assumed of either. The Worker calls `Endpoint.Leap` before the endpoint sees the new time. Both ends drop their bounds, their pace and what waits to be played; the party forgets its legs too. A peer gets no media until it has echoed a time since the leap. A leap is at most 12 hours, so a date that jumps from 1970 wraps no counter. A relay's clock then shows how much time really passed, and the rest is kept out of the report's length and bad seconds. A step back made the worklet hold its sound for as long, and then play it: it now drops what it holds.
 
 A native party has no such bug, by reading: `steady.Clock` reads the date once, and then the kernel's uptime. No machine's date was really stepped, nor any suspended.
 
@@ -14,4 +14,4 @@ A native party has no such bug, by reading: `steady.Clock` reads the date once, 
 
 **What failed.** Dialling again as a new stay or run was given up on paper: it needs a coordinator and a token that has not expired, and splits the ledgers.
 
-**Still open.** A forward step counts in the report's length and bad seconds as a sleep would.
+**Still open.** If no relay answers both before and after a step, the report counts it as a sleep: nothing else could tell them apart.

@@ -60,12 +60,16 @@ func TestAClockThatLeapsMakesNobodyPlayLateAndTheCallGoesOn(t *testing.T) {
 					}
 				}
 			}
+			lasted := int(w.Now().Round(time.Second).Seconds())
 			for _, d := range all {
 				d.Hangup(d.now())
 			}
 			w.run(3 * time.Second)
 			for _, d := range all {
 				r, _ := d.Report()
+				if c.leapt >= c.slept && (r.Seconds < lasted-1 || r.Seconds > lasted+1 || r.Streams[0].BadSeconds > lasted) {
+					t.Errorf("%s says that a call of %d s lasted %d, and was %+v", d.label, lasted, r.Seconds, r.Streams)
+				}
 				confirmed := 0
 				for _, l := range r.Ledgers {
 					if l.Confirmed {

@@ -207,7 +207,7 @@ func (e *Endpoint) Stay() string { return report.StayName(e.place.stay) }
 func (e *Endpoint) sumUp(r *report.Report, lasted time.Duration) {
 	r.Call, r.Party, r.Region, r.Started = e.c.Call, e.c.Party, e.c.Region, time.Unix(0, int64(e.dialled)).UTC()
 	r.Stay = e.Stay()
-	r.Seconds, r.Moves, r.SymmetryAssumed = int(lasted.Round(time.Second).Seconds()), e.sender.Moves(), e.ending.assumed
+	r.Seconds, r.Moves, r.SymmetryAssumed = int(max(lasted-e.timing.leaps.unreal, 0).Round(time.Second).Seconds()), e.sender.Moves(), e.ending.assumed
 }
 
 // Draft returns the report so far, for a party that may be ended without warning. It has no ledger

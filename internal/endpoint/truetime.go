@@ -33,6 +33,15 @@ type timing struct {
 	lookAt time.Duration
 	// leapt is when our clock last leapt, or 0.
 	leapt time.Duration
+	leaps leaps
+}
+
+// leaps keeps out of the report the time that our clock leapt but that never passed, which a relay's clock shows.
+type leaps struct {
+	// ahead is how far each relay's clock was ahead of ours, when it last answered.
+	ahead map[string]time.Duration
+	// unjudged is the most that our clock has leapt since, and unreal what all earlier leaps were found to have added.
+	unjudged, unreal time.Duration
 }
 
 // A doubt is how long frames could not have been shown to be in time, and whether the application knows.
@@ -55,6 +64,9 @@ func (e *Endpoint) Leap(now time.Duration) {
 	e.sender.Leap()
 	e.feedback.downlinks.Leap()
 	now -= e.dialled
+	if !e.ending.hungUp {
+		e.timing.leaps.unjudged += now - e.port.now
+	}
 	e.timing.local, e.timing.leapt = clock.Local{}, now.Truncate(time.Millisecond)
 	for _, p := range slices.Concat(e.former, e.peers[:]) {
 		if p == nil {
@@ -65,6 +77,27 @@ func (e *Endpoint) Leap(now time.Duration) {
 		}
 		e.startOver(now, p)
 	}
+}
+
+// judgeLeaps takes a round trip to a relay. The report is in whole seconds, so its queues hardly matter.
+func (e *Endpoint) judgeLeaps(t route.RoundTrip) {
+	l, ahead := &e.timing.leaps, t.Clock-t.Returned
+	before, known := l.ahead[t.Relay]
+	if t.Relay == "" || t.Sent-e.dialled < e.timing.leapt && e.timing.leapt > 0 || l.unjudged > 0 && !known && l.ahead != nil {
+		return
+	}
+	if unreal := min(before-ahead, l.unjudged).Round(time.Second); known && unreal > 0 {
+		l.unreal += unreal
+		for _, p := range e.peers {
+			if p != nil && p.receiver != nil && p.since < e.timing.leapt {
+				p.receiver.Discount(unreal)
+			}
+		}
+	}
+	if l.ahead == nil || l.unjudged > 0 {
+		l.ahead, l.unjudged = map[string]time.Duration{}, 0
+	}
+	l.ahead[t.Relay] = ahead
 }
 
 // heedLeap is the other end of Leap.
@@ -101,6 +134,7 @@ func (e *Endpoint) keepLinks(networks []route.Network) {
 // timed takes the router's round trips.
 func (e *Endpoint) timed(t route.RoundTrip) {
 	e.noteBacklog(t)
+	e.judgeLeaps(t)
 	if link := e.timing.links[t.Network]; link != nil {
 		link.Timed(t.Returned - t.Sent)
 	}

@@ -163,10 +163,14 @@ func (r *Receiver) shed(kind event.Kind) {
 // StartOver gives up on what waits to be read, and on the pace, since either party's clock has leapt.
 func (r *Receiver) StartOver(now time.Duration) {
 	r.now, r.pace = now, playout.Pace{ToPlay: r.pace.ToPlay}
+	r.seconds.leap(now)
 	for kind := range event.Kinds {
 		r.shed(kind)
 	}
 }
+
+// Discount takes out of the score so much of the last leap of our clock, which never really passed.
+func (r *Receiver) Discount(unreal time.Duration) { r.seconds.discount(int(unreal / time.Second)) }
 
 // Due returns when Read will next have something to do.
 func (r *Receiver) Due(now time.Duration) time.Duration {

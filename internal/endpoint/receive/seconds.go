@@ -29,6 +29,8 @@ type seconds struct {
 	frozen                  bool
 
 	bad int
+	// leapt counts the seconds that leaps of the clock have closed and that may yet be discounted, and leaptBad the bad ones.
+	leapt, leaptBad int
 	// allBytes passes 32 bits in two hours.
 	allBytes int64
 }
@@ -43,6 +45,18 @@ func (s *seconds) advance(now time.Duration) {
 		}
 		s.frames, s.bytes, s.audioOff, s.frozen, s.returned = 0, 0, 0, false, false
 	}
+}
+
+func (s *seconds) leap(now time.Duration) {
+	index, bad := s.index, s.bad
+	s.advance(now)
+	s.leapt, s.leaptBad = s.leapt+s.index-index, s.leaptBad+s.bad-bad
+}
+
+func (s *seconds) discount(n int) {
+	n = min(n, s.leapt)
+	s.start, s.index, s.bad = s.start+time.Duration(n)*time.Second, s.index-n, s.bad-min(n, s.leaptBad)
+	s.leapt, s.leaptBad = 0, 0
 }
 
 func (s *seconds) played(now time.Duration, bytes int) {
