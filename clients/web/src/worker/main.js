@@ -11,8 +11,8 @@ import {Record} from './record.js';
 const FOR_THE_PAGE = ['Admitted', 'Peer', 'Reach', 'StateChange', 'Refused', 'Unproven', 'Apart', 'Missed', 'Undelivered', 'Ended', 'Settled', 'Done'];
 // A closed tab loses no more than this of its report.
 const DRAFT_MS = 2000;
-// From the hand-over, to decode a frame and get it to the screen or the card.
-const TO_PLAY_MS = 20;
+// From the hand-over, to decode a frame and get it to the screen, or to a card that asks for sound only every 23 ms.
+const TO_PLAY_MS = 35;
 // No text begins with a zero, so a message that does is between two of these Workers: it names a codec that its sender cannot decode.
 const UNDECODABLE = '\0undecodable ';
 

@@ -6,6 +6,8 @@ import {fits} from './size.js';
 const DEADLINE_MS = 400;
 // Time for sound to be decoded and to reach the card.
 const CUSHION_MS = 15;
+// A card asks for sound in bursts, so a block may start up to this long after it is due.
+const CARD_MS = 30;
 // Lips look right while the sound is under 45 ms early or 125 ms late (ITU-R BT.1359). Half of each is spent.
 const SOUND_EARLY_MS = 20, SOUND_LATE_MS = 60;
 // A picture that waits for its sound follows the last by no more than this, so that waiting never makes or lengthens a freeze.
@@ -127,7 +129,7 @@ export class Player {
     const frame = this.#sounds.shift(), given = Date.now();
     if (!frame) return;
     const captured = given + frame.captured - now();
-    const latest = captured + DEADLINE_MS, due = Math.min(captured + this.#soundDelay - Player.outputLatency, latest - CUSHION_MS);
+    const latest = captured + DEADLINE_MS, due = Math.min(captured + this.#soundDelay - Player.outputLatency, latest - CARD_MS);
     if (!samples.length) return this.#rule(frame, 'undecodable');
     this.#sounding.set(++this.#lastId, frame);
     this.speaker.postMessage({from: this.from, id: this.#lastId, samples, given, due, latest}, [samples.buffer]);
