@@ -6,11 +6,11 @@
 
 **Fix.** A page cannot tell a step from a sleep, so nothing is assumed of either. The Worker calls `Endpoint.Leap` before the endpoint sees the new time. Both ends drop their bounds, their pace and what waits to be played; the party forgets its legs too. A peer gets no media until it has echoed a time since the leap. A leap is at most 12 hours, so a date that jumps from 1970 wraps no counter. A relay's clock then shows how much time really passed, and the rest is kept out of the report's length and bad seconds. A step back made the worklet hold its sound for as long, and then play it: it now drops what it holds.
 
-A native party has no such bug, by reading: `steady.Clock` reads the date once, and then the kernel's uptime. No machine's date was really stepped, nor any suspended.
+A native party has no such bug, by reading: `steady.Clock` reads the date once, and then the kernel's uptime. No machine's date was stepped, nor any suspended.
 
-**Test.** `TestAClockThatLeapsMakesNobodyPlayLateAndTheCallGoesOn`: steps of 150 ms to 12 hours, sleeps, and both, in a call of three. Without `Leap`, every case with a step plays a frame that is older than its `Age`. The first case, "a browser whose date is set forward makes nobody paint late", passes in Chromium and has lost its mark. Another steps by 5 s, back by a minute and forward by 50 years, and the ledgers are confirmed. The simulated device in `world_test.go` gained a clock of its own.
+**Test.** `TestAClockThatLeapsMakesNobodyPlayLateAndTheCallGoesOn`: steps of 150 ms to 12 hours, sleeps, and both, in a call of three. Without `Leap`, every case with a step plays a frame that is older than its `Age`. The first case, "a browser whose date is set forward makes nobody paint late", passes in Chromium and has lost its mark. Another steps by 5 s, back by a minute and forward by 50 years, and the ledgers are confirmed. In the lab, a Firefox whose C library stepped its date by 5 s had Chromium paint 465 of 470 later pictures late at a965b38, and none of 609 now. The simulated device in `world_test.go` gained a clock of its own.
 
-**Cost.** Presence has a new flag and field, sent only after a leap. A leap costs a key frame each way; in the test all four streams are whole again within 2 s. A call with no leap sends what it did before.
+**Cost.** Presence has a new flag and field, sent only after a leap. A leap costs a key frame each way; in the test all four streams are whole again within 2 s, and in the lab the longest gap was 239 ms. It was not measured on a satellite, where the echo takes a round trip. A call with no leap sends what it did before.
 
 **What failed.** Dialling again as a new stay or run was given up on paper: it needs a coordinator and a token that has not expired, and splits the ledgers.
 

@@ -6,7 +6,7 @@
 
 **Fix.** `new Call` throws unless the secret is a `Uint8Array`, and copies it.
 
-**Test.** In `api.test.mjs`, "parties with different secrets never meet", which is the first case, and "a secret counts as it was given, though its buffer is wiped before joining".
+**Test.** In `api.test.mjs`, "parties with different secrets never meet", which is the first case, and "a secret counts as it was given, though its buffer is wiped before joining". The second fails with the first fix.
 
 **Cost.** None.
 

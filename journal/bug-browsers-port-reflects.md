@@ -8,6 +8,6 @@
 
 **Test.** `TestABrowserCannotTurnItsMediaOnAnAddressThatItHasNotProved` and `TestABrowsersSessionGetsNoCookieForAnAddressThatItHasNotProved` are the first cases, and failed before. `TestABrowserKeepsItsSeatAtANewAddress` gained the Join. `TestBrowsersGoOnAtNewAddresses` gives real Chromium and Firefox new addresses in a call.
 
-**Cost.** Not yet measured.
+**Cost.** A browser at a new address must Join again. In that test, two moves froze each picture for 1.4 to 1.5 s in all. That was not measured before the fix.
 
 **Review.** An independent review read every way in which the port sends: an ICE answer is smaller than its check, the handshake is held to three times what came, and all else goes by the relay's own rules. It found nothing more, and ran the real browsers.

@@ -6,6 +6,6 @@
 
 **Fix.** Each party that is in a call, each origin, and the tools at each address may make 64 offers at once and then ten a second, and get 429 beyond that. Pages that are in no call also share one ration, since origins cost nothing. A page cannot hide its origin, so it uses up no tool's share. Idle connections are closed after a minute.
 
-**Test.** `TestAPageThatFloodsTheGatewayIsTurnedAwayAndKeepsNoToolOut`.
+**Test.** `TestAPageThatFloodsTheGatewayIsTurnedAwayAndKeepsNoToolOut`. It fails without the fix.
 
 **Cost.** While pages of many origins flood it, another page may be unable to join. Tools, and pages that are in a call, are not affected.

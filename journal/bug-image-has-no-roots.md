@@ -6,6 +6,6 @@
 
 **Fix.** The image has the builder's `ca-certificates.crt`.
 
-**Test.** `TestTheImageCanReachAWebhookAndABucketByHTTPS` reads the Dockerfile, and failed before. The image itself has still never been built.
+**Test.** `TestTheImageCanReachAWebhookAndABucketByHTTPS` reads the Dockerfile, and failed before. The first case was rerun: in an empty root, as its user, the binary delivered HTTPS webhooks once that file had the receiver's root, and not before. The image itself has still never been built.
 
 **Cost.** About 200 kB. The roots are those of the day of the build.

@@ -6,7 +6,7 @@
 
 **Fix.** The page does without, and the token then stays in the address bar.
 
-**Test.** "with site data blocked, one can call, file a report, and join again", in `page.test.mjs`, runs Chromium with that real setting.
+**Test.** "with site data blocked, one can call, file a report, and join again", in `page.test.mjs`, runs Chromium with that real setting. It fails with the first fix.
 
 **Cost.** With storage blocked, the token can be seen in the address bar, and a report that is not acknowledged does not outlive its tab.
 

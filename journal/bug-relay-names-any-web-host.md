@@ -6,6 +6,6 @@
 
 **Fix.** `keys relay --web-host` puts it there. The coordinators refuse an entry with any other, and a relay will not start with one.
 
-**Test.** `TestOneRelaysKeysSpeakForNoOtherAndCanBeRevoked` has one more lie, The grant that `auth_test.go` sends through a certificate has a host.
+**Test.** `TestOneRelaysKeysSpeakForNoOtherAndCanBeRevoked` has one more lie, which the coordinators took without the fix. The grant that `auth_test.go` sends through a certificate has a host.
 
 **Cost.** A relay that has `--web-host` needs an identity made with the same.

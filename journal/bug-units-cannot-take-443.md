@@ -6,6 +6,6 @@
 
 **Fix.** Both units have it in both settings, so there is nothing to add.
 
-**Test.** `TestBothUnitsCanTakePort443` reads the units, neither of which named it before. They have still never run under systemd.
+**Test.** `TestBothUnitsCanTakePort443` reads the units, neither of which named it before. Under `setpriv`, a coordinator was denied port 443 with the bounding set alone, and took it with both. They have still never run under systemd.
 
 **Cost.** Each node may take any port under 1024.

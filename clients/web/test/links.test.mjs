@@ -1,5 +1,4 @@
 // The ways to the relays.
-import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
 import {enter, eventually, inWorker, start} from './harness.mjs';
 
@@ -18,7 +17,8 @@ test('a browser that drops only large envelopes turns to the WebSocket', async t
   const tech = await enter(cluster, t, 'narrow', 'tech', {video: true});
   await inWorker(tech, dropLarge);
   await tech.evaluate(() => dispatchEvent(new Event('online'))); // a new network
-  const clinic = await enter(cluster, t, 'narrow', 'clinic'), received = page => page.evaluate(async () => (await call.stats()).received);
-  await eventually('pictures', () => clinic.evaluate(() => records.filter(({ev, kind, bytes}) => ev == 'play' && kind == 'video' && bytes > 500).length > 30));
-  assert.ok((await received(tech)).webSocket > 0);
+  const clinic = await enter(cluster, t, 'narrow', 'clinic');
+  await eventually('the WebSocket to be in use', () => tech.evaluate(async () => (await call.stats()).received.webSocket > 100));
+  const pictures = () => clinic.evaluate(() => records.filter(({ev}) => ev == 'paint').length), before = await pictures();
+  await eventually('pictures', async () => await pictures() > before + 30);
 });
