@@ -12,10 +12,13 @@ meets somebody, which the device's next report of that call names, whatever the 
 An unconfirmed ledger says when its writer stopped counting, by the sender's clock. If the sender went on for over a second longer than the receiver, the account ends with the last frame
 that the receiver knew of. The rest are `unheard`, and not lost.
 
-**Test.** `TestACallDoesNotReconcileWithoutTheStaysThatCrashed` has lost its mark. New: `TestACallDoesNotReconcileWithoutTwoWhoCrashedAndWereReplaced`,
-`TestADevicesNextReportOfACallNamesItsStayThatCrashed` and `TestOnlyFramesCapturedBeforeAReceiverLeftUnheardAreLost`. The literals of `TestLedgersAreSettledFromBothReports` have one more field.
+The two ends could agree on the same mistake, when the link came back while the one that had left was still waiting. A tally now says when its writer stopped, and each party
+keeps a minute of its own counts. One that hears late of a leave goes back to the count of that moment, and the leaver waits for it.
 
-**Cost.** Formats: `others`, `unfinished` and `ledgers[].until_ms` in reports and sealed files, and `unheard` in accounts. A report is about 30 bytes longer, and a stay syncs one empty file.
+**Test.** `TestACallDoesNotReconcileWithoutTheStaysThatCrashed` has lost its mark. New: `TestACallDoesNotReconcileWithoutTwoWhoCrashedAndWereReplaced`,
+`TestADevicesNextReportOfACallNamesItsStayThatCrashed`, `TestNoFrameFromAfterAReceiverLeftIsAgreedToBeLost` and `TestOnlyFramesCapturedBeforeAReceiverLeftUnheardAreLost`. The literals of `TestLedgersAreSettledFromBothReports` have one more field.
+
+**Cost.** Formats: `others`, `unfinished` and `ledgers[].until_ms` in reports and sealed files, and `unheard` in accounts. A tally's `at`, which nothing read, is now the time of closing. An endpoint holds 4 kB more. A report is about 30 bytes longer, and a stay syncs one empty file.
 A call is not reconciled if a party crashed while it waited alone and its note was seen, though no frame is missing. Frames that a receiver missed before it left unheard are among the `unheard`, since nobody can tell them from the later ones.
 
 **What failed.** Filing a crashed stay's draft was thought through and not built. Several processes share an outbox, so it needs a lock to tell a live stay's draft from a dead one's, and it does nothing for a party that comes back on another device.

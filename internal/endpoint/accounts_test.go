@@ -94,6 +94,33 @@ func TestOnlyFramesCapturedBeforeAReceiverLeftUnheardAreLost(t *testing.T) {
 	}
 }
 
+// The link and the coordinators come back while the one that left first is still waiting to be heard.
+func TestNoFrameFromAfterAReceiverLeftIsAgreedToBeLost(t *testing.T) {
+	for _, bothLeave := range []bool{false, true} {
+		w := newWorld(t, 1)
+		a := w.dial("a", "a's")
+		w.run(7 * time.Second)
+		b := w.dial("b", "b's")
+		w.run(3 * time.Second)
+		w.loss, a.cut, b.cut = 1, [3]bool{true, true, true}, [3]bool{true, true, true}
+		w.run(2 * time.Second)
+		a.Hangup(w.now())
+		if w.run(6 * time.Second); bothLeave {
+			b.Hangup(w.now())
+		}
+		w.run(2 * time.Second)
+		w.loss, a.cut, b.cut = 0, [3]bool{}, [3]bool{}
+		w.run(5 * time.Second)
+		b.Hangup(w.now())
+		second := int(time.Second / tick)
+		for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
+			if l.State != report.Agreed || l.To == "a" && l.Kind == "audio" && (l.Lost < 2*second || l.Lost > 3*second) {
+				t.Errorf("both leave: %v; a missed 2 s of frames before it left: %+v", bothLeave, l)
+			}
+		}
+	}
+}
+
 func TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed(t *testing.T) {
 	need.Fix(t, "A5")
 	w := newWorld(t, 1)

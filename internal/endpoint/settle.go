@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// grace is how long after hearing that a peer has left we go on counting frames for it.
 	// When all hang up together, a party that runs late still counts its last ones.
 	grace = 500 * time.Millisecond
+	// A party that closed within leftWith of another left with it. Any later, and its last frames were owed to nobody.
+	leftWith = time.Second
 	// noteAfter is how long settling tries the media paths alone before it asks the coordinators too.
 	noteAfter = 1500 * time.Millisecond
 	// settleFor outlasts any outage in the recorded traces several times over, and leaves time to submit the report.
@@ -52,7 +55,16 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 			return
 		}
 	}
-	before := p.account
+	lead, before := p.run.lead, p.account
+	if most, known := lead.Most(now); known && before.Closed && e.ending.hungUp && !before.TheyClosed && !t.Ruled && t.At-most > before.ClosedAt+leftWith/2 {
+		p.tallyAt = min(p.tallyAt, max(now, p.talliedAt+tallyEvery))
+		return // it counts frames from after we left. When it hears us it will rule, and may take them out
+	}
+	if left := t.At - lead.Least(now); t.Leaving && !before.TheyClosed && !p.closed && lead.Heard() && left+leftWith < cmp.Or(before.ClosedAt, now) {
+		if at, captured, ok := e.captured.After(left); ok && at < cmp.Or(before.ClosedAt, now) {
+			p.account.Cut(at, captured)
+		}
+	}
 	if p.account.Hear(now, t); p.account != before {
 		p.tallyAt = min(p.tallyAt, now)
 	} else if !t.Content || t.Leaving && !e.ending.hungUp {
@@ -66,6 +78,7 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 
 // settle moves each peer's account along, and returns when to do so again.
 func (e *Endpoint) settle(now time.Duration) (next time.Duration) {
+	e.captured.Note(now, e.sender.Captured())
 	next = never
 	playedOut := e.ending.hungUp && now >= e.ending.at+frame.Deadline || e.ending.impatient
 	if e.ending.hungUp && !playedOut {
@@ -122,15 +135,15 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	return p.tallyAt
 }
 
-func (e *Endpoint) tally(now time.Duration, p *peer) body.Tally {
-	t := p.account.Mine
-	t.For, t.At = uint32(p.run.id), now
+func (p *peer) tally() body.Tally {
+	t := p.account.Tally()
+	t.For = uint32(p.run.id)
 	return t
 }
 
 // sendTally uses every path that may work: there is no media left to make room for.
 func (e *Endpoint) sendTally(now time.Duration, p *peer) {
-	e.port.body = e.tally(now, p).Append(e.port.body[:0])
+	e.port.body = p.tally().Append(e.port.body[:0])
 	e.feedback.ways = e.feedback.ways[:0]
 	for _, c := range e.router.Candidates(p.slot) {
 		if c.State != route.Standby {
@@ -187,8 +200,8 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 		added[i].Meeting = e.meeting(p.run)
 		added[i].Unanswered = !p.answered && !a.TheyClosed
 		if l := &added[i]; !l.Confirmed && l.From == e.c.Party {
-			l.UntilMs = a.ClosedAt.Milliseconds()
-		} else if !l.Confirmed {
+			l.UntilMs = cmp.Or(a.CutAt, a.ClosedAt).Milliseconds()
+		} else if !l.Confirmed && p.run.lead.Heard() {
 			l.UntilMs = (a.ClosedAt + p.run.lead.Least(a.ClosedAt)).Milliseconds()
 		}
 	}

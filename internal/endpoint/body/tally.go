@@ -20,7 +20,8 @@ func (r *reader) counts() Counts        { return Counts{r.number(), r.number()} 
 type Tally struct {
 	// For is the low bits of the run that it is meant for, or 0 if that is unknown.
 	For uint32
-	At  time.Duration
+	// At is when the writer stopped playing and counting, by its own clock.
+	At time.Duration
 	// Leaving says that the writer has hung up and plays no more.
 	Leaving bool
 	// Captured is final: the writer sends the reader nothing after these frames.

@@ -22,6 +22,9 @@ type Account struct {
 	Closed, TheyClosed bool
 	// ClosedAt is when we closed, and HeardAt when we first heard that they had.
 	ClosedAt, HeardAt time.Duration
+	// CutAt is when the peer had left, if we heard of that late, and cut is what we had captured by then.
+	CutAt time.Duration
+	cut   body.Counts
 }
 
 // Close fixes what we captured for the peer.
@@ -29,6 +32,18 @@ func (a *Account) Close(now time.Duration, captured body.Counts) {
 	if !a.Closed {
 		a.Closed, a.ClosedAt, a.Mine.Captured = true, now, captured
 	}
+}
+
+// Cut takes the frames from after the peer had left out of the account.
+func (a *Account) Cut(at time.Duration, captured body.Counts) { a.CutAt, a.cut = at, captured }
+
+// Tally returns what to tell the peer.
+func (a *Account) Tally() body.Tally {
+	t := a.Mine
+	if t.At = a.ClosedAt; a.CutAt != 0 {
+		t.Captured = a.cut
+	}
+	return t
 }
 
 // Rule fixes our verdicts on the peer's frames.
@@ -54,10 +69,12 @@ func (a *Account) Settled() bool { return a.Mine.Ruled && a.Theirs.Ruled }
 
 // Sent returns the ledger of what we sent. Unless it is confirmed, it holds only our own count.
 func (a *Account) Sent(us, them string, kind event.Kind) report.Ledger {
-	if l := entry(us, them, kind, a.Mine, a.Theirs); l.Confirmed && !a.Theirs.Unfiled {
-		return l
+	for _, ours := range []body.Tally{a.Tally(), a.Mine} { // it may have ruled on what we said before a cut
+		if l := entry(us, them, kind, ours, a.Theirs); l.Confirmed && !a.Theirs.Unfiled {
+			return l
+		}
 	}
-	return report.Ledger{From: us, To: them, Kind: kind.String(), Captured: int(a.Mine.Captured[kind])}
+	return report.Ledger{From: us, To: them, Kind: kind.String(), Captured: int(a.Tally().Captured[kind])}
 }
 
 // Received returns the ledger of what we received. Unless it is confirmed, it holds only our own verdicts.
