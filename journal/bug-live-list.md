@@ -12,7 +12,8 @@ With no majority the answer is 503. While any coordinator does not answer, a par
 For five minutes after one starts with an empty disk, `complete_since` is that start.
 
 **Test.** `TestAPartyWhoseReportIsAcknowledgedIsNoLongerListed` and `TestACoordinatorThatIsAloneDoesNotDenyALiveCall` came with the earlier fixes.
-New: `TestAPartyThatHungUpIsNotListedAgainByACoordinatorThatMissedIt`, `TestAStayWhoseReportComesLateIsToldToHaveLeft` and `TestAMajorityDoesNotDenyACallThatOnlyAnotherCoordinatorKnows`.
+New: `TestAPartyThatHungUpIsNotListedAgainByACoordinatorThatMissedIt`, `TestAStayWhoseReportComesLateIsToldToHaveLeft` and `TestAMajorityDoesNotDenyACallThatOnlyAnotherCoordinatorKnows`. Each fails with its part of the fix taken out.
+With the same seeds, the audit's play `disks` went from 20 wrong listings to none, and `split` from 6 missing parties to none.
 
 **Cost.** A page of the list takes one more round trip between coordinators, and one look into each one's store for each party; that was not measured. `Hangup` may take 2 s longer.
 While a coordinator is down, no call is ever "not found", and the list never claims to be complete.

@@ -6,7 +6,7 @@ And when a receiver left unheard, 250 of 424 frames were confirmed as lost, wher
 **Cause.** Only a ledger could make `reconciled` false, and when both ends crash there is none. Two unconfirmed ledgers did not say who had stopped first.
 
 **Fix.** A report names the `others` stays that its party heard of, and a call is reconciled only if each of them has a report. A party learns of them in two ways.
-The coordinators pass on every party's note, so whoever comes back first sees the other's dead stay, from any device. And a stay leaves a mark in its outbox when it first
+The coordinators pass on every party's note, so whoever comes back first sees the other's dead stay, from any device; one that has restarted names the stays on its disk. And a stay leaves a mark in its outbox when it first
 meets somebody, which the device's next report of that call names, whatever the coordinators have forgotten. A browser's draft says that it is `unfinished`, and one is made at each meeting.
 
 An unconfirmed ledger says when its writer stopped counting, by the sender's clock. If the sender went on for over a second longer than the receiver, the account ends with the last frame
@@ -17,13 +17,14 @@ keeps a minute of its own counts. One that hears late of a leave goes back to th
 
 **Test.** `TestACallDoesNotReconcileWithoutTheStaysThatCrashed` has lost its mark. New: `TestACallDoesNotReconcileWithoutTwoWhoCrashedAndWereReplaced`,
 `TestADevicesNextReportOfACallNamesItsStayThatCrashed`, `TestNoFrameFromAfterAReceiverLeftIsAgreedToBeLost` and `TestOnlyFramesCapturedBeforeAReceiverLeftUnheardAreLost`. The literals of `TestLedgersAreSettledFromBothReports` have one more field.
+Each new test fails with its part of the fix taken out. In the audit's play `hangups` (seed 51177) no call was wrongly reconciled, and no account lost a frame that was not owed; a run without the fix, with another seed, had 17 and 6.
 
-**Cost.** Formats: `others`, `unfinished` and `ledgers[].until_ms` in reports and sealed files, and `unheard` in accounts. A tally's `at`, which nothing read, is now the time of closing. An endpoint holds 4 kB more. A report is about 30 bytes longer, and a stay syncs one empty file.
+**Cost.** Formats: `others`, `unfinished` and `ledgers[].until_ms` in reports and sealed files, and `unheard` in accounts. A Welcome may have `unheard`. A tally's `at`, which nothing read, is now the time of closing. An endpoint holds 4 kB more. A report is about 30 bytes longer, and a stay syncs one empty file.
 A call is not reconciled if a party crashed while it waited alone and its note was seen, though no frame is missing. Frames that a receiver missed before it left unheard are among the `unheard`, since nobody can tell them from the later ones.
 
 **What failed.** Filing a crashed stay's draft was thought through and not built. Several processes share an outbox, so it needs a lock to tell a live stay's draft from a dead one's, and it does nothing for a party that comes back on another device.
 
 **Review.** The earlier fix looked for a stream with no ledger. By reading, it missed a draft that has a ledger of the same party's earlier stay, and one whose peer only watches. `unfinished` replaces it.
 
-**Still open.** If both ends crash, both come back on other devices, and every coordinator has restarted or 12 hours have passed, nothing is left that knows of the first stays. Only a write to the store before
+**Still open.** If both ends crash, both come back on other devices, and every coordinator has lost its disk or 12 hours have passed, nothing is left that knows of the first stays. Only a write to the store before
 each stay's first frame could close that, and calls must be set up without a majority. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it.

@@ -14,7 +14,7 @@ The hundred ids were also what bounded a token. Now one token may have 6.5 MB of
 Each coordinator counts from its own copy, so requests that are under way together can go a little over.
 
 **Test.** `TestEveryVisitToACallHasItsReportStored` and `TestEarlierTokensCannotTakeEveryIDOfAPartysReport` were marked as expected to fail, and pass.
-New: `TestATokenHasBoundedRoomThatNoOtherCanUseUp` and `TestAReportIsReadByItsIDAndAPartysFirstByItsName`. W3's first case is the first test of `reports.test.mjs`, which passes in Chromium.
+New: `TestATokenHasBoundedRoomThatNoOtherCanUseUp`, which fails without the limit, and `TestAReportIsReadByItsIDAndAPartysFirstByItsName`. W3's first case is the first test of `reports.test.mjs`, which passes in Chromium.
 
 Tests that spelt out numbered ids were rewritten for the new ones: the first two above, both `TestAPartyCannotWriteUnderAnothers…`, `TestAResubmittedReportIsStoredOnceThoughAnEarlierStayHasExpired`,
 `TestParties`' redial, the large reports of `bucket_test.go`, a listing in `promises/frames_test.go`, one spoiled record in `audit/verdict/excuses_test.go`, and three patterns in the page's tests.

@@ -55,11 +55,14 @@ func TestTwoDraftsDoNotReconcile(t *testing.T) {
 	}
 }
 
-// Both come back on other devices, so only the coordinators' notes tell of the first half.
-func TestACallDoesNotReconcileWithoutTwoWhoCrashedAndWereReplaced(t *testing.T) {
+// crashAndRejoin has both come back on other devices, so only the coordinators can tell of the first half.
+func crashAndRejoin(t *testing.T, meanwhile func(w *world, desk int)) {
 	w := newWorld(t, 1)
 	for _, d := range w.gather("a", "b") {
 		d.off = true
+	}
+	for i := range w.desks {
+		meanwhile(w, i)
 	}
 	a, b := w.dial("a", "a's other"), w.dial("b", "b's other")
 	w.run(10 * time.Second)
@@ -68,6 +71,16 @@ func TestACallDoesNotReconcileWithoutTwoWhoCrashedAndWereReplaced(t *testing.T) 
 	if c := report.Reconcile("c", w.filed(25*time.Second, a, b)); c.Reconciled || len(c.Accounts) != 4 {
 		t.Errorf("reconciled is %v, by %+v", c.Reconciled, c.Accounts)
 	}
+}
+
+func TestACallDoesNotReconcileWithoutTwoWhoCrashedAndWereReplaced(t *testing.T) {
+	crashAndRejoin(t, func(*world, int) {})
+	crashAndRejoin(t, (*world).reboot)
+}
+
+func TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed(t *testing.T) {
+	need.Fix(t, "A5")
+	crashAndRejoin(t, (*world).restart)
 }
 
 func TestOnlyFramesCapturedBeforeAReceiverLeftUnheardAreLost(t *testing.T) {
@@ -118,24 +131,6 @@ func TestNoFrameFromAfterAReceiverLeftIsAgreedToBeLost(t *testing.T) {
 				t.Errorf("both leave: %v; a missed 2 s of frames before it left: %+v", bothLeave, l)
 			}
 		}
-	}
-}
-
-func TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed(t *testing.T) {
-	need.Fix(t, "A5")
-	w := newWorld(t, 1)
-	for _, d := range w.gather("a", "b") {
-		d.off = true
-	}
-	for i := range w.desks {
-		w.restart(i)
-	}
-	a, b := w.dial("a", "a's other"), w.dial("b", "b's other")
-	w.run(10 * time.Second)
-	a.Hangup(w.now())
-	b.Hangup(w.now())
-	if c := report.Reconcile("c", w.filed(25*time.Second, a, b)); c.Reconciled {
-		t.Errorf("the call reconciles without its first half, by %+v", c.Accounts)
 	}
 }
 
