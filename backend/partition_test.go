@@ -127,6 +127,19 @@ func TestAPartyThatHungUpIsNotListedAgainByACoordinatorThatMissedIt(t *testing.T
 	if listed := a.live(nodes[0]); len(listed) > 0 {
 		t.Errorf("the coordinators list %q", listed)
 	}
+
+	// Nor while the store is shut, as it is for a moment after all have restarted.
+	for _, node := range nodes {
+		node.Kill()
+	}
+	a.restart(nodes[0])
+	a.restart(nodes[2])
+	for _, node := range []*local.Process{nodes[0], nodes[2]} {
+		a.eventually("a restart", func() bool { return a.ask(node, "GET", "/v1/status", nil) == http.StatusOK })
+	}
+	if listed := a.live(nodes[0]); len(listed) > 0 {
+		t.Errorf("with the store shut, the coordinators list %q", listed)
+	}
 }
 
 // The party hung up with no network, and its report comes from its outbox later.

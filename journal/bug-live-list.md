@@ -8,7 +8,7 @@ after its restart, when the others had lost their disks: 271 wrong listings in t
 **Fix.** The SDK repeats its last Hello by the report's connection, until a majority know. And a stay whose report is stored is over, which the store does not forget: a report's id now names its stay,
 so the list asks every coordinator which of the listed stays have one. A coordinator that stores a report of a stay that it still lists sends `party.left`.
 
-With no majority the answer is 503. While any coordinator does not answer, a party may have reached that one alone. So `complete_since` is then the present, each call is marked `partial`, and an unknown call gets 503.
+If the desks differ on a stay and most stores are shut, the answer is 503, as it is with no majority. While any coordinator does not answer, a party may have reached that one alone. So `complete_since` is then the present, each call is marked `partial`, and an unknown call gets 503.
 For five minutes after one starts with an empty disk, `complete_since` is that start.
 
 **Test.** `TestAPartyWhoseReportIsAcknowledgedIsNoLongerListed` and `TestACoordinatorThatIsAloneDoesNotDenyALiveCall` came with the earlier fixes.
@@ -17,5 +17,7 @@ With the same seeds, the audit's play `disks` went from 20 wrong listings to non
 
 **Cost.** A page of the list takes one more round trip between coordinators, and one look into each one's store for each party; that was not measured. `Hangup` may take 2 s longer.
 While a coordinator is down, no call is ever "not found", and the list never claims to be complete.
+
+**What failed.** At first a store that was shut counted as having no report. Play `store` (seed 51177) then had 6 wrong listings, all within two seconds of a restart of every coordinator. With the 503 it had none.
 
 **Review.** The earlier fixes were tried with a coordinator that missed the leave while the others lost their disks, and with a party that had reached only the minority. Both broke them, and are now the first and last of the new tests.

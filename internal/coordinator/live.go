@@ -88,7 +88,9 @@ type liveAnswer struct {
 	Blank bool
 	Names []string
 	Calls []desk.LiveCall
-	Held  []string
+	// Held are the reports that it has, and Searched says that it has looked for all that it was asked for.
+	Held     []string
+	Searched bool
 }
 
 func (s *server) answerLive(ctx context.Context, q liveQuery) liveAnswer {
@@ -97,7 +99,7 @@ func (s *server) answerLive(ctx context.Context, q liveQuery) liveAnswer {
 		a.Calls = append(a.Calls, s.lobby.liveCall(name))
 	}
 	if len(q.Reports) > 0 {
-		a.Held = s.held(ctx, q.Reports)
+		a.Held, a.Searched = s.held(ctx, q.Reports)
 	} else if len(q.Calls) == 0 {
 		names := s.live.get(s.lobby)
 		first, _ := slices.BinarySearch(names, q.After+"\x00")
@@ -106,29 +108,28 @@ func (s *server) answerLive(ctx context.Context, q liveQuery) liveAnswer {
 	return a
 }
 
-// held returns those of the reports that this coordinator finds in good time. Its disk may hang.
-func (s *server) held(ctx context.Context, ids []string) (held []string) {
+// held returns those of the reports that this coordinator has, if it can look for them all in good time. Its disk may hang.
+func (s *server) held(ctx context.Context, ids []string) (_ []string, searched bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), othersPatience/2) // the store must outlive the search
 	defer cancel()
-	found := make(chan string, len(ids))
+	found := make(chan []string, 1)
 	go func() {
 		defer close(found)
+		var held []string
 		for _, id := range ids {
-			if ctx.Err() == nil && s.store.Holds(ctx, id) {
-				found <- id
+			if has, err := s.store.Holds(ctx, id); err != nil || ctx.Err() != nil {
+				return
+			} else if has {
+				held = append(held, id)
 			}
 		}
+		found <- held
 	}()
-	for {
-		select {
-		case id, more := <-found:
-			if !more {
-				return held
-			}
-			held = append(held, id)
-		case <-ctx.Done():
-			return held
-		}
+	select {
+	case held, searched := <-found:
+		return held, searched
+	case <-ctx.Done():
+		return nil, false
 	}
 }
 
@@ -175,20 +176,18 @@ func (s *server) gatherLive(ctx context.Context, names []string) ([]backend.Live
 		}
 	}
 	var ids []string
-	for call := range stays {
-		stays[call] = present(stays[call])
+	doubted := map[string]bool{} // as some desk does not know them
+	for call, said := range stays {
+		stays[call] = present(said)
 		for _, p := range stays[call] {
-			ids = append(ids, reportOf(call, p))
+			id := reportOf(call, p)
+			ids = append(ids, id)
+			doubted[id] = len(slices.DeleteFunc(slices.Clone(said), func(o desk.LiveParty) bool { return o.Stay != p.Stay })) < len(answers)
 		}
 	}
 	filed := map[string]bool{}
 	if len(ids) > 0 {
-		answers, _, refused = s.askLive(ctx, liveQuery{Reports: ids})
-		for _, a := range answers {
-			for _, id := range a.Held {
-				filed[id] = true
-			}
-		}
+		filed, refused = s.filed(ctx, ids, doubted)
 	}
 	calls := []backend.LiveCall{}
 	for _, name := range names {
@@ -203,6 +202,22 @@ func (s *server) gatherLive(ctx context.Context, names []string) ([]backend.Live
 		}
 	}
 	return calls, asked, refused
+}
+
+// filed returns which of some reports are stored. Without a majority of the stores, it takes the desks' word only where they all agree.
+func (s *server) filed(ctx context.Context, ids []string, doubted map[string]bool) (map[string]bool, *refusal) {
+	answers, _, refused := s.askLive(ctx, liveQuery{Reports: ids})
+	answers = slices.DeleteFunc(answers, func(a liveAnswer) bool { return !a.Searched })
+	filed := map[string]bool{}
+	for _, a := range answers {
+		for _, id := range a.Held {
+			filed[id] = true
+		}
+	}
+	if refused == nil && len(answers) <= len(s.peers)/2 && slices.ContainsFunc(ids, func(id string) bool { return doubted[id] && !filed[id] }) {
+		refused = unavailable(errors.New("the coordinators differ on who is in a call, and the store cannot yet say who has left"))
+	}
+	return filed, refused
 }
 
 // present takes each party's newest stay, unless any desk has seen that one leave.

@@ -71,13 +71,13 @@ func (s *Store) Unsealed(prefix string) ([]archive.Record, error) {
 	return found.Records, s.disk.note(err)
 }
 
-// Holds reports whether this node is sure that a report is stored. It asks no other.
-func (s *Store) Holds(ctx context.Context, id string) bool {
-	if s.ctx.Err() != nil || s.waiting.Load() != nil { // a full disk can still be read
-		return false
+// Holds reports whether this node has a report, if it can look. It asks no other.
+func (s *Store) Holds(ctx context.Context, id string) (bool, error) {
+	if err := s.shut(); err != nil && (err != errFull || s.waiting.Load() != nil) { // a full disk can still be read
+		return false, err
 	}
-	found, _ := s.find(ctx, id)
-	return len(found.Records) > 0
+	found, err := s.find(ctx, id)
+	return len(found.Records) > 0, err
 }
 
 // Page returns the next reports in the order that they were stored, which is the same on every node.
