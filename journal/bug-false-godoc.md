@@ -11,3 +11,5 @@ a sender that vanishes leaves its last frames unknown, `Read` ends with the reas
 **Test.** `TestAcceptedGivesTheReasonOnceAPartyIsPutOut` and `TestEachHangupReturnsWhenItsOwnContextEnds` are the first cases. `TestEveryCallThatTakesAContextReturnsWhenItEnds` guards the others, against a coordinator that never speaks. The phones' change has no test.
 
 **Cost.** None.
+
+**Review.** With the first fix, a `Hangup` whose deadline passed sometimes said that it was cancelled. The last test showed that, and it is mended.

@@ -6,6 +6,6 @@
 
 **Fix.** A leaver's tally is always answered, and the leaver lingers for at most 2 s once its report is filed. The simulator's parties now part as the SDK does: that limit, and then the farewell to the coordinators.
 
-**Test.** `TestAPartyThatLeavesALossyCallIsSoonDone`. When the fix was first tried, none of 174 hang-ups in `leavers` took over 3.4 s.
+**Test.** `TestAPartyThatLeavesALossyCallIsSoonDone`. Play `leavers` was run again, with seed 51177: none of 336 hang-ups took over 3.7 s, and all 672 accounts agreed.
 
 **Cost.** A peer that has missed every copy of our last tally in those 2 s must get it from our note at the coordinators.

@@ -16,6 +16,7 @@ Acknowledgements said only that the endpoint had the bytes, so nothing could slo
 **Test.** Those in `internal/endpoint/mailbox_test.go`. Six fail on the code before, given only the new types, and the one of a name that was used meanwhile failed while mailboxes were kept by name. The eighth, of a live party that acknowledges nothing, needs the
 new code to play that party. `TestAPartyThatCrashedDoesNotStopTheOthersMessagesForGood`, the first case, passes unchanged. "A page that is frozen holds the sender back" ran in Chromium.
 In play `doors`, one stream that lacked its last messages was read by hand: they had been sent while the sender's roster still had an earlier stay of that name, so they are now `Undelivered`.
+With the fix, both plays were run with seed 51177 and kept the promise on messages: in `rolling` the sleeper got all 3,573, and every frame had a verdict. A first run of `rolling` was void, as a stray signal ended the sleeper.
 
 **Cost.** Two new records in the channel, and three new events. Up to 1 MB for each stay that is stuck, of the last 16. A party that wakes gets old messages before new ones.
 A hang-up with messages on their way takes up to 18 s longer, 5 s if none moves, and at most half of the time that its context leaves. A crashed party stays in the roster, unreachable, as it does when no messages are sent.
