@@ -96,6 +96,12 @@ func (a *app) ask(node *local.Process, method, path string, answer any) int {
 	return resp.StatusCode
 }
 
+// remove asks until every coordinator has the removal, as docs/backend.md says to.
+func (a *app) remove(node *local.Process, what string) {
+	a.Helper()
+	a.eventually("a 204 for "+what, func() bool { return a.ask(node, "DELETE", "/v1/live/"+what, nil) == http.StatusNoContent })
+}
+
 func (a *app) live(node *local.Process) (names []string) {
 	var page backend.LivePage
 	a.ask(node, "GET", "/v1/live", &page)
@@ -155,12 +161,10 @@ func TestABackendFollowsACallRemovesAPartyAndEndsIt(t *testing.T) {
 	a.restart(a.Coordinators[0]) // and so knows of nobody
 	lists("c1/doctor", "c1/guest", "c1/nurse", "c1/patient")
 	must(calls["nurse"].Hangup(t.Context()))
-	if status := a.ask(a.Coordinators[1], "DELETE", "/v1/live/c1/guest", nil); status != http.StatusNoContent {
-		t.Fatal("removing gave", status)
-	}
+	a.remove(a.Coordinators[1], "c1/guest")
 	a.awaitEnd(calls["guest"], harborline.ErrRemoved)
 	lists("c1/doctor", "c1/patient")
-	a.ask(a.Coordinators[2], "DELETE", "/v1/live/c1", nil)
+	a.remove(a.Coordinators[2], "c1")
 	a.awaitEnd(calls["doctor"], harborline.ErrCallEnded)
 	a.awaitEnd(calls["patient"], harborline.ErrCallEnded)
 	lists()

@@ -45,9 +45,7 @@ func TestACoordinatorWithAnEmptyDiskLetsNoRemovedPartyIn(t *testing.T) {
 	t.Parallel()
 	a := startQuietApp(t)
 	nodes, guest := a.Coordinators, a.Token("c1", "guest")
-	if status := a.ask(nodes[0], "DELETE", "/v1/live/c1/guest", nil); status != http.StatusNoContent {
-		t.Fatal("removing gave", status)
-	}
+	a.remove(nodes[0], "c1/guest")
 	a.eventually("all to know", func() bool { return a.refusal(nodes[2], guest) == meet.Removed })
 	time.Sleep(time.Second) // so that the token is plainly older than the restart
 	for _, node := range nodes {

@@ -6,7 +6,7 @@
 
 **Fix.** The date is the middle one of the coordinators' clocks, or the later if it has heard only two. Each reading counts as a span as long as its round trip, so a pause does not make it wrong. The request's own `iat` counts too.
 
-**Test.** `TestADeleteVoidsWhatItSaysWhateverOneCoordinatorsDate`, with one date 2 minutes behind, and 40 days either way; and `TestACoordinatorWhoseClockIsBehindVoidsTheTokensMadeBeforeADelete`.
+**Test.** `TestADeleteVoidsWhatItSaysWhateverOneCoordinatorsDate`, with one date 2 minutes behind, and 40 days either way, which fails in all three with the node's own date; and `TestACoordinatorWhoseClockIsBehindVoidsTheTokensMadeBeforeADelete`.
 
 **Cost.** A coordinator that is behind voids up to a second more than was asked. With one coordinator never heard and another ahead, tokens are void up to that one's date.
 

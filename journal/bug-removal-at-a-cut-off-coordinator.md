@@ -9,6 +9,7 @@
 And a coordinator that has not heard from a majority for that second tries the others, on new connections, before it admits anyone. So one that was paused, or whose cut has healed, catches up first.
 
 **Test.** `TestADeleteNamesTheCoordinatorThatItHasNotReached`, which gets 204 without the fix, and `TestACoordinatorThatWasPausedTakesNoTokenThatWasRemovedMeanwhile`, which fails without its second part. `TestARemovalOutlastsTheCoordinatorThatTookIt` removes with one node dead, so it now waits for a leader and expects 202.
+Other tests that remove a party now ask until they get 204, since an election or a late coordinator gives another answer.
 The audit's `removals` starts its 2 s at a 202 as at a 204.
 
 **Cost.** While any coordinator is down or cut off, each `DELETE` takes a second and gives 202, though it is in force at once. A backend that needs certainty must ask again until 204.

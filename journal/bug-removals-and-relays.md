@@ -11,5 +11,7 @@
 **Cost.** Not measured. A relay keeps up to two million void tokens, where it kept 131,072, and a million take at least 50 s to reach it. The parties of a relay that is cut off each hold a connection to every coordinator.
 While every coordinator is down, all parties keep trying them, with the usual backoff. A relay takes up to 1.5 s to notice, so a removal at the very moment of a cut can be that much later.
 
+**What failed.** At first a relay told every seated lane. One that had only gone deaf then had its parties open connections just as they were failing over. It now tells only those that it hears.
+
 **Still open.** A relay must take failovers with no coordinator, so one that has never been told of a removal seats that party until it is. Nobody hears that party.
 A stolen relay can still withhold a summons, from a party that reaches no other, for five minutes. Only a connection from every party to the coordinators at all times would end that, and we did not try it (V1, `TestARemovalThatAStolenRelayWithholdsTakesTwoSeconds`).

@@ -9,5 +9,6 @@
 **Test.** `TestAStolenBackendKeyJoinsNoCallOnceItIsReplaced` and `TestAStolenKeyOpensNoCallThatIsUnderWayOnceItIsOut`, which both fail without the fix. `TestACallOutlastsTheRotationOfTheBackendsKey` adds a key in mid-call.
 
 **Cost.** A badge is 13 bytes longer, which the simulator leaves out. An honest party whose key is taken out meets nobody new either. The first party with a new key waits a round trip to the coordinators to meet an older call.
+Each coordinator summons about 200 calls a second, so with tens of thousands some learn only at their check-in, within five minutes.
 
-**Still open.** Each coordinator summons about 200 calls a second, so with tens of thousands some learn only at their check-in, within five minutes. The thief keeps the call key of a name that it asked for, until that call is ended.
+**Still open.** The thief keeps the call key of a name that it asked for, until that call is ended.

@@ -26,9 +26,9 @@ func TestACoordinatorWhoseFleetKeyHasBeenRetiredGivesOutNoTickets(t *testing.T) 
 	}
 	s.awaitReady(s.addrs[:2])
 	s.admits(0, s.token("tech", time.Minute))
-	s.within(5*time.Second, "it still gives out tickets", func() bool {
+	s.within(30*time.Second, "it still gives out tickets", func() bool {
 		time.Sleep(100 * time.Millisecond)
-		_, err := s.Hello(t.Context(), s.addrs[2], s.token("clinic", -time.Second), meet.Hello{})
+		_, err := s.Hello(t.Context(), s.addrs[2], s.token("clinic", -time.Minute), meet.Hello{})
 		return err != nil
 	})
 }

@@ -23,9 +23,10 @@ import (
 // putOut has the first coordinator acknowledge the removal of a party from call c1.
 func (s *site) putOut(party string) {
 	s.t.Helper()
-	if status, body := s.ask("DELETE /v1/live/c1/"+party, s.operator, ""); status != http.StatusNoContent {
-		s.t.Fatal(status, body)
-	}
+	s.within(time.Minute, "the removal is not in force everywhere", func() bool {
+		status, _ := s.ask("DELETE /v1/live/c1/"+party, s.operator, "")
+		return status == http.StatusNoContent
+	})
 }
 
 // keepsOut requires a coordinator never to take a token, and soon to say why.
@@ -71,17 +72,6 @@ func (s *site) sicken(id int, symptom func() error) (begin func()) {
 	return func() { ill.Store(true) }
 }
 
-// insist is putOut, through an election.
-func (s *site) insist(party string, want int) (body string) {
-	s.t.Helper()
-	s.within(time.Minute, fmt.Sprint("removing does not give ", want), func() bool {
-		var status int
-		status, body = s.ask("DELETE /v1/live/c1/"+party, s.operator, "")
-		return status == want
-	})
-	return body
-}
-
 func TestACoordinatorWhoseDiskHangsStillKeepsRemovedPartiesOut(t *testing.T) {
 	need.TimeOrCI(t)
 	s := newSite(t, 3, time.Hour)
@@ -90,7 +80,7 @@ func TestACoordinatorWhoseDiskHangsStillKeepsRemovedPartiesOut(t *testing.T) {
 	s.putOut("first")
 	hang()
 	for _, party := range []string{"second", "third"} {
-		s.insist(party, http.StatusNoContent)
+		s.putOut(party)
 		s.keepsOut(2, s.token(party, time.Minute))
 	}
 }
@@ -108,7 +98,7 @@ func TestACoordinatorWhoseDiskIsFullStillKeepsRemovedPartiesOut(t *testing.T) {
 	fill()
 	s.start(2)
 	s.keepsOut(2, s.token("early", time.Minute))
-	s.insist("tech", http.StatusNoContent)
+	s.putOut("tech")
 	s.keepsOut(2, s.token("tech", time.Minute))
 	s.admits(2, s.token("clinic", time.Minute))
 }
@@ -166,7 +156,7 @@ func TestTwoEmptyCoordinatorsDoNotVouchForEachOther(t *testing.T) {
 		must(t, os.RemoveAll(s.configs[id].Store.Dir))
 		s.start(id)
 	}
-	s.admits(1, s.token("newcomer", -time.Second))
+	s.admits(1, s.token("newcomer", -time.Minute))
 	for range 10 {
 		time.Sleep(100 * time.Millisecond)
 		if w, _ := s.Hello(t.Context(), s.addrs[1], s.token("tech", time.Minute), meet.Hello{Key: make([]byte, 32)}); len(w.Key) > 0 {
@@ -195,16 +185,15 @@ func TestADeleteNamesTheCoordinatorThatItHasNotReached(t *testing.T) {
 	s := newSite(t, 3, time.Hour)
 	s.startAll()
 	s.stop(2) // which the others cannot tell from its being cut off
-	status, body := http.StatusServiceUnavailable, ""
-	s.within(time.Minute, "there is no leader", func() bool {
-		status, body = s.ask("DELETE /v1/live/c1/tech", s.operator, "")
-		return status != http.StatusServiceUnavailable
+	s.within(time.Minute, "no DELETE names it alone", func() bool {
+		status, body := s.ask("DELETE /v1/live/c1/tech", s.operator, "")
+		if status == http.StatusNoContent {
+			t.Fatal("the DELETE gave 204")
+		}
+		return status == http.StatusAccepted && strings.TrimSpace(body) == `{"unreached":[2]}`
 	})
-	if status != http.StatusAccepted || strings.TrimSpace(body) != `{"unreached":[2]}` {
-		t.Errorf("the DELETE gave %d %s", status, body)
-	}
 	s.startAll()
-	s.insist("tech", http.StatusNoContent)
+	s.putOut("tech")
 }
 
 // The token that asks is older than the one that is to be voided, so only the other coordinators' clocks can tell the date.
@@ -240,7 +229,7 @@ func TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead(t *testi
 	s.keepsOut(0, tech)
 	s.wipeAll()
 	s.start(0)
-	s.admits(0, s.token("clinic", -time.Second))
+	s.admits(0, s.token("clinic", -time.Minute))
 	if w, _ := s.Hello(t.Context(), s.addr, tech, meet.Hello{Key: make([]byte, 32)}); len(w.Key) > 0 {
 		t.Error("the removed party is let in")
 	}

@@ -38,6 +38,16 @@ func lurker(t *testing.T, c localtest.Cluster, token string, shows *atomic.Bool)
 	return call
 }
 
+// awaitTrust waits until every coordinator takes a token, or none does.
+func awaitTrust(t *testing.T, c localtest.Cluster, token string, taken bool) {
+	for _, p := range c.Coordinators {
+		eventually(t, "the keys to be read again", func() bool {
+			_, err := c.Client.Hello(t.Context(), p.Addr, token, meet.Hello{Trial: true})
+			return taken && err == nil || !taken && client.Final(err)
+		})
+	}
+}
+
 // The two who talk were last told of the keys when both were good, and hold no Hello open.
 func TestAStolenKeyOpensNoCallThatIsUnderWayOnceItIsOut(t *testing.T) {
 	need.TimeOrCI(t)
@@ -48,13 +58,14 @@ func TestAStolenKeyOpensNoCallThatIsUnderWayOnceItIsOut(t *testing.T) {
 	fresh := replaceBackendKey(t, c)
 	only := must(os.ReadFile(file))
 	must(0, os.WriteFile(file, append(old, only...), 0o600))
-	time.Sleep(2 * time.Second)
+	awaitTrust(t, c, stolen, true)
 	var shows atomic.Bool
 	thief := lurker(t, c, stolen, &shows)
 	speaker(t, c, must(fresh.JoinToken("visit", "patient", time.Hour)), "private", t.TempDir(), driver.Rig{})
 	doctor := speaker(t, c, must(fresh.JoinToken("visit", "doctor", time.Hour)), "hi", t.TempDir(), driver.Rig{})
 	listen(t, doctor, "private", 50)
 	must(0, os.WriteFile(file, only, 0o600))
+	awaitTrust(t, c, stolen, false)
 	time.Sleep(4 * time.Second)
 	shows.Store(true)
 	if n := heardIn(t, thief, "private", 8*time.Second); n > 0 {
@@ -76,7 +87,7 @@ func TestACallOutlastsTheRotationOfTheBackendsKey(t *testing.T) {
 	fresh := must(os.ReadFile(filepath.Join(other.KeysDir(), "coordinator", "backends.pem")))
 	must(0, os.WriteFile(file, append(old, fresh...), 0o600))
 	signer := must(backend.NewSigner(must(os.ReadFile(filepath.Join(other.KeysDir(), "backend", "key.pem"))), base64.StdEncoding.EncodeToString(c.Keys.Pin)))
-	time.Sleep(2 * time.Second)
+	awaitTrust(t, c, must(signer.JoinToken("any", "p", time.Hour)), true)
 	nurse := speaker(t, c, must(signer.JoinToken("visit", "nurse", time.Hour)), "hello", t.TempDir(), driver.Rig{})
 	listen(t, nurse, "private", 50)
 	must(0, os.WriteFile(file, fresh, 0o600))
@@ -114,8 +125,10 @@ func TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewO
 	c.Relay("r1").Kill()
 	must(0, c.Restart(lone))
 	must(0, c.Restart(c.Relay("r1")))
-	time.Sleep(2 * time.Second)
-	must(c.Client.Hello(t.Context(), lone.Addr, c.Token("visit", "nurse"), meet.Hello{})) // so that the clinic gets another slot than the guest's
+	eventually(t, "a party in the guest's slot, so that the clinic gets another", func() bool {
+		w, _ := c.Client.Hello(t.Context(), lone.Addr, c.Token("visit", "nurse"), meet.Hello{})
+		return len(w.Relays) > 0
+	})
 	speaker(t, c, c.Token("visit", "clinic"), "private", t.TempDir(), driver.Rig{})
 	shows.Store(true)
 	if n := heardIn(t, guest, "private", 8*time.Second); n > 0 {

@@ -28,9 +28,9 @@ import (
 func putOut(t *testing.T, c localtest.Cluster, what string) {
 	t.Helper()
 	operator := must(c.Keys.OperatorToken("anna", time.Now(), time.Hour))
-	if got := anyone(t, c).ask(t.Context(), "DELETE", "/v1/live/"+what, operator, nil); got != http.StatusNoContent {
-		t.Fatalf("DELETE %s gave %d", what, got)
-	}
+	eventually(t, "a 204 for "+what, func() bool { // a coordinator that is a second late makes it 202
+		return anyone(t, c).ask(t.Context(), "DELETE", "/v1/live/"+what, operator, nil) == http.StatusNoContent
+	})
 }
 
 // heardIn counts the frames with the given words that are read in the time given. None is over 400 ms old.
