@@ -11,6 +11,7 @@ And a coordinator that has not heard from a majority for that second tries the o
 **Test.** `TestADeleteNamesTheCoordinatorThatItHasNotReached`, which gets 204 without the fix, and `TestACoordinatorThatWasPausedTakesNoTokenThatWasRemovedMeanwhile`, which fails without its second part. `TestARemovalOutlastsTheCoordinatorThatTookIt` removes with one node dead, so it now waits for a leader and expects 202.
 Other tests that remove a party now ask until they get 204, since an election or a late coordinator gives another answer.
 The audit's `removals` starts its 2 s at a 202 as at a 204.
+In the play `evictions` the token was accepted after a pause, a healed cut and during a cut with only the first part. With both, on another seed, it was accepted only during the cut, and played nothing.
 
 **Cost.** While any coordinator is down or cut off, each `DELETE` takes a second and gives 202, though it is in force at once. A backend that needs certainty must ask again until 204.
 A coordinator whose peers are silent takes up to 0.85 s longer to admit a party, or 0.1 s if their machines refuse connections. Each asks each other five times a second.
