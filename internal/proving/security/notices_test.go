@@ -46,12 +46,12 @@ func distant(t *testing.T, c localtest.Cluster, delay time.Duration, cut *atomic
 	}
 	var addrs []string
 	for _, p := range c.Coordinators {
-		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		l, addr := must(net.Listen("tcp", "127.0.0.1:0")), p.Addr
 		t.Cleanup(func() { l.Close() })
 		addrs = append(addrs, l.Addr().String())
 		go func() {
 			for near, err := l.Accept(); err == nil; near, err = l.Accept() {
-				if far, err := net.Dial("tcp", p.Addr); err == nil {
+				if far, err := net.Dial("tcp", addr); err == nil {
 					go carry(far, near)
 					go carry(near, far)
 				}

@@ -87,7 +87,10 @@ func TestARelayThatRestartsWithNoCoordinatorKeepsARemovedPartyOut(t *testing.T) 
 	c := localtest.Start(t, "r1")
 	guest := must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, c.Token("visit", "guest"), meet.Hello{})).Grant
 	putOut(t, c, "visit/guest")
-	eventually(t, "the relay to save it", func() bool { _, err := os.Stat(filepath.Join(c.KeysDir(), "relays", "r1", "voided")); return err == nil })
+	eventually(t, "the relay to save it", func() bool {
+		_, err := os.Stat(filepath.Join(c.KeysDir(), "relays", "r1", "voided"))
+		return err == nil
+	})
 	for _, p := range c.Coordinators {
 		p.Kill()
 	}
