@@ -1,13 +1,12 @@
-# Defects that only the journal admitted (U1, U4)
+# Defects that only the journal admitted (U4)
 
-**How it showed.** An independent review listed what this journal admits and the README left out. These two were shown again, and have no other entry.
+**How it showed.** An independent review listed what this journal admits and the README left out. This one was shown again, and has no other entry.
 
 | Id | What | Test, marked as expected to fail |
 |---|---|---|
-| U1 | If the relays answer but pass no summons on, the others in a direct call learn of a removal only when they next check in, up to five minutes later. The promise is 2 s. | `TestARemovalThatNoRelayPassesOnTakesTwoSeconds` |
 | U4 | With wrong clocks, a party on a declared satellite link of 290 ms and one 25 ms from its relay's core play nothing at all, though a frame takes about 335 ms. With 14 ms they play. | `TestASatelliteCallsSomebodyWhoIsInTheFieldToo` |
 
-**Still open.** Both. The cause of U1 is as stated; that of U4 was not traced. No fix was tried.
+**Still open.** The cause was not traced, and no fix was tried.
 
 Also looked at:
 

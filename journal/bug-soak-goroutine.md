@@ -7,5 +7,6 @@
 **Fix.** The audit records who leads. If the lead has passed, the new leader is held to the old one's first count, and the old to the new one's. The allowance is still 5 for each process.
 
 **Test.** `TestALeadThatPassesIsNoLeak` fails without it. `TestEachCheckCanFail` has a leak of 6 in the new leader, the old one and the third. The old check missed the second.
+In a soak of 15 minutes at 293f248 the lead did pass: the new leader went from 93 to 100, which the old check would have failed, and the old one from 103 to 93.
 
 **Cost.** None.
