@@ -18,6 +18,8 @@
   Seed 11 of `TestExpiredTokensKeepNobodyFromMeeting` fails without that.
 - A copy of a token [could spoil its owner's ledgers](bug-copy-hangs-up-for-its-owner.md).
 
+Desks that restarted every few seconds never finished a roll, so a sleeper's slot never came free: 6 stays in `doors`, seed 638201. Half of a roll is now kept on disk: `TestASlotComesFreeThoughTheDesksKeepRestarting`.
+
 A play also showed a `party.left` for a party whose new slot was taken back, and which then waited for a sleeper's. That is now told only if it has no slot 10 s later: `TestAPartyThatWaitsForAnotherSlotHasNotLeft`.
 It is still missing from `/v1/live` while it waits.
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -63,5 +64,26 @@ func TestPairsThatBeganApartJoinUpWhenAnyOfThemDialsAgain(t *testing.T) {
 		}
 		w.run(25 * time.Second)
 		w.talk(w.Now()-time.Second, in...)
+	})
+}
+
+// All the desks restart every 4.5 s, which is less than a roll takes.
+func TestASlotComesFreeThoughTheDesksKeepRestarting(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 8, func(w *world) {
+		in := w.gather(four...)
+		in[0].off = w.rand.IntN(4) > 0
+		since, next := w.Now(), w.dial("e", "e's")
+		for range 3 {
+			w.run(4500 * time.Millisecond)
+			for i := range w.desks {
+				w.reboot(i)
+			}
+		}
+		if w.talk(since, in[1:]...); in[0].off {
+			w.talk(w.Now()-time.Second, append(in[1:], next)...)
+		} else {
+			w.turnedAway(next, endpoint.ErrFull)
+		}
 	})
 }
