@@ -20,6 +20,8 @@
 
 Desks that restarted every few seconds never finished a roll, so a sleeper's slot never came free: 6 stays in `doors`, seed 638201. Half of a roll is now kept on disk: `TestASlotComesFreeThoughTheDesksKeepRestarting`.
 
+Two who had met were told that the other had left, and then joined, when one changed slots. It now stays on the roster for up to 5 s: `TestAChangeOfSlotsIsNoLeaving`.
+
 A play also showed a `party.left` for a party whose new slot was taken back, and which then waited for a sleeper's. That is now told only if it has no slot 10 s later: `TestAPartyThatWaitsForAnotherSlotHasNotLeft`.
 It is still missing from `/v1/live` while it waits.
 

@@ -87,3 +87,17 @@ func TestASlotComesFreeThoughTheDesksKeepRestarting(t *testing.T) {
 		}
 	})
 }
+
+// Dialling together makes some change slots after they have met.
+func TestAChangeOfSlotsIsNoLeaving(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 20, func(w *world) {
+		in := w.gather(four...)
+		w.run(3 * time.Second)
+		for _, d := range in {
+			if seen := eventsOf[event.Peer](d); len(seen) != 3 || len(d.Roster()) != 3 {
+				w.t.Errorf("%s saw %v", d.label, seen)
+			}
+		}
+	})
+}

@@ -164,6 +164,7 @@ func (e *Endpoint) close(now time.Duration, p *peer) {
 		return
 	}
 	p.closed = true
+	e.unlist(now, p)
 	a, r := &p.account, &e.ending.report
 	a.Close(now, e.sender.Captured())
 	p.receiver.DropUnconfirmed(now)
