@@ -4,10 +4,10 @@
 
 **Cause.** Only small packets were ever answered.
 
-**Fix.** Once RTP answers, the browser sends an envelope of the largest size four times a second until the relay sends one back. After 16 with no echo it passes nothing that comes by RTP to the endpoint, which turns to the WebSocket as if UDP were blocked. It goes on trying, and the first echo ends that. The relay echoes only for a session that has shown a ticket, and no more than came.
+**Fix.** Once RTP answers, and every 20 s, the browser sends an envelope of the largest size and one of the smallest, and the relay sends them back. After 12 tries in a row in which only the small one returns, it passes nothing that comes by RTP to the endpoint, which turns to the WebSocket as if UDP were blocked. It goes on trying, and the first large echo ends that. The relay echoes only for a session that has shown a ticket, and no more than came.
 
-**Test.** "a browser that drops only large envelopes turns to the WebSocket", in `links.test.mjs`. Without the fix the WebSocket is never used.
+**Test.** "a browser that drops only large envelopes turns to the WebSocket", in `links.test.mjs`, which begins to drop them in mid-call. An earlier form of it, run without the fix, never saw the WebSocket used.
 
-**Cost.** Usually 1,140 bytes each way in a call, and 36 kbit/s for as long as no echo comes. At 50% loss each way, one call in 100 leaves RTP until an echo gets through, by arithmetic.
+**Cost.** 1,140 bytes each way every 20 s, and up to 36 kbit/s while large ones are being dropped. A path that narrows in mid-call is noticed within about 25 s. One try speaks for all relays.
 
-**Still open.** It is tried at the start and after each `online` event. A path that narrows without one is not noticed.
+**What failed.** With only the large envelope, a queue or an outage on the way up would have passed for a narrow path, so it could be tried only at the start.

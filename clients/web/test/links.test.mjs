@@ -15,10 +15,11 @@ function dropLarge() {
 
 test('a browser that drops only large envelopes turns to the WebSocket', async t => {
   const tech = await enter(cluster, t, 'narrow', 'tech', {video: true});
-  await inWorker(tech, dropLarge);
-  await tech.evaluate(() => dispatchEvent(new Event('online'))); // a new network
   const clinic = await enter(cluster, t, 'narrow', 'clinic');
+  const pictures = () => clinic.evaluate(() => records.filter(({ev}) => ev == 'paint').length);
+  await eventually('a picture', pictures);
+  await inWorker(tech, dropLarge);
   await eventually('the WebSocket to be in use', () => tech.evaluate(async () => (await call.stats()).received.webSocket > 100));
-  const pictures = () => clinic.evaluate(() => records.filter(({ev}) => ev == 'paint').length), before = await pictures();
+  const before = await pictures();
   await eventually('pictures', async () => await pictures() > before + 30);
 });

@@ -39,7 +39,7 @@ const (
 	mostAddresses = 6
 	// inUse is how long after an authentic packet an address is kept from a newcomer, who may be forging it.
 	inUse = 2 * time.Second
-	// echoEvery is oftener than a page asks.
+	// echoEvery, with two at once, is oftener than a page asks.
 	echoEvery = 100 * time.Millisecond
 	// The lengths of a name: RFC 8839's for a password.
 	leastName, mostName = 22, 64
@@ -98,7 +98,7 @@ func (d *Desk) Open(now time.Duration, from netip.AddrPort, datagram []byte, tak
 	case datagram[0] >= 20 && datagram[0] < 64:
 		s.hearHandshake(from, datagram)
 	case datagram[0]>>6 == 2 && (datagram[1] < 192 || datagram[1] > 223):
-		if packet := s.open(from, datagram); len(packet) == wire.MaxDatagram && packet[0] == 0 {
+		if packet := s.open(from, datagram); len(packet) > 0 && packet[0] == 0 {
 			d.echo(now, s, from, packet)
 		} else if packet != nil {
 			h, _ := wire.ParseHeader(packet) // first, as the relay stamps over it
@@ -109,10 +109,10 @@ func (d *Desk) Open(now time.Duration, from netip.AddrPort, datagram []byte, tak
 	}
 }
 
-// echo returns a packet of the largest size that begins with a zero, by which a page learns that those get through.
+// echo returns a packet that begins with a zero, by which a page learns what sizes get through.
 func (d *Desk) echo(now time.Duration, s *session, from netip.AddrPort, packet []byte) {
-	if s.heard.Load() != 0 && now >= time.Duration(s.echoed.Load())+echoEvery {
-		s.echoed.Store(int64(now))
+	if due := max(time.Duration(s.echoed.Load()), now-echoEvery); s.heard.Load() != 0 && due <= now && len(packet) <= wire.MaxDatagram {
+		s.echoed.Store(int64(due + echoEvery))
 		if sealed := s.seal(nil, packet); sealed != nil {
 			d.config.Write(from, sealed)
 		}

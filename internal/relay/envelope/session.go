@@ -44,7 +44,7 @@ type session struct {
 	write func(netip.AddrPort, []byte)
 	// heard is when it last sent something authentic, or 0.
 	heard atomic.Int64
-	// echoed is when it last had an echo.
+	// echoed is when it may next have an echo.
 	echoed atomic.Int64
 	// Buffer holds the DTLS that has arrived.
 	*packetio.Buffer

@@ -19,9 +19,9 @@ const CUT_OFF_MS = 8000;
 const UNUSED_MS = 20000;
 // The page takes 200 ms to make the first connections, so it makes them while the coordinators are greeted.
 const SPARES = 3;
-// A browser or a network that drops only large envelopes would look alive. So the largest is sent for an echo, until one comes back.
-// At 50% loss each way, so many tries all fail once in 100.
-const LARGEST = 1140, TRY_MS = 250, TRIES = 16;
+// A browser or a network that drops only large envelopes would look alive. So the largest is sent for an echo now and then, with the
+// smallest behind it. If only that comes back it is a miss, and the next try is soon. If neither does, that is an outage or a queue.
+const LARGEST = 1140, MOST_MISSES = 12, AFTER_ECHO_MS = 20000, AFTER_MISS_MS = 250, AFTER_NOTHING_MS = 2000;
 
 export class Links {
   /** Packets that have come by each transport. */
@@ -34,7 +34,7 @@ export class Links {
   #held = new Map(); // meanwhile, the newest packet for each WebSocket
   #spares;
   #cutOff = false;
-  #large = {tries: 0, at: 0, echoed: false};
+  #large = {misses: 0, awaited: false, tryAt: 0};
   #page;
   #receive;
 
@@ -88,13 +88,14 @@ export class Links {
 
   // Whether what came by RTP is for the endpoint. While no large envelope gets through nothing is, so that it turns to a WebSocket.
   #carries(link, packet) {
-    const large = this.#large;
+    const large = this.#large, t = now();
     if (packet[0] == 0) {
-      large.echoed = true;
+      if (packet.length == LARGEST) Object.assign(large, {misses: 0, awaited: false, tryAt: t + AFTER_ECHO_MS});
+      else if (large.awaited) Object.assign(large, {misses: large.misses + 1, awaited: false, tryAt: t + AFTER_MISS_MS});
       return false;
     }
-    if (!large.echoed && now() > large.at + TRY_MS && link.write(new Uint8Array(LARGEST))) Object.assign(large, {tries: large.tries + 1, at: now()});
-    return large.echoed || large.tries <= TRIES;
+    if (t > large.tryAt && link.write(new Uint8Array(LARGEST)) && link.write(new Uint8Array(1))) Object.assign(large, {awaited: true, tryAt: t + AFTER_NOTHING_MS});
+    return large.misses < MOST_MISSES;
   }
 
   #troubled(link, t) {
@@ -127,7 +128,7 @@ export class Links {
 
   /** Ends every pause, for a network that may be new. */
   hurry() {
-    this.#large = {tries: 0, at: 0, echoed: false};
+    this.#large.tryAt = 0;
     for (const way of this.#ways.values()) Object.assign(way, {failures: 0, pausedUntil: 0});
   }
 }
