@@ -6,7 +6,7 @@
 
 **Fix.** It first dials again after 400 ms without an answer. The old link is kept until the new one is up.
 
-**Test.** `TestBrowsersResumeWhenTheirOnlyRelayRestarts` runs the first case in Chromium and Firefox, with the browsers' other lab tests. It resumed in 1,016 ms.
+**Test.** `TestBrowsersResumeWhenTheirOnlyRelayRestarts` runs the first case in Chromium and Firefox, with the browsers' other lab tests. It resumed in 1,016 to 1,032 ms in three runs. It was not run again without the fix.
 
 **Cost.** Any outage of over 400 ms now starts a handshake, at about 20 kbit/s.
 

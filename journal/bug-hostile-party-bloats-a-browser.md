@@ -6,6 +6,6 @@
 
 **Fix.** `size.js` reads the size from every frame before a decoder sees it, whether or not it is called a key frame, and from every H.264 parameter set in it. Over 8,704 macroblocks, or in a form that decoders might read differently, the frame is lost. The canvas takes a picture's own pixels, and not its aspect ratio. For each party there are now bounds on what waits in a decoder (150 frames or 8 MB), decoded pictures (12), blocks of sound (64), and how often a failed decoder is replaced. The page keeps 1,000 messages, and lays them out once a frame.
 
-**Test.** `hostile.test.mjs`: real VP8 and H.264 of 4096 by 2048 between two Chromiums, openly and behind small key frames; crafted parameter sets; and a decoder that never answers. The real pictures and the decoder fail without the fix. The first case was rerun at that smaller size, and by the pictures decoded, not by memory. The other bounds have no test.
+**Test.** `hostile.test.mjs`: real VP8 and H.264 of 4096 by 2048 between two Chromiums, openly and behind small key frames; crafted parameter sets; and a decoder that never answers. The real pictures and the decoder fail without the fix. The first case was rerun at that smaller size, and by the pictures decoded, not by memory. The other bounds have no test, and Firefox was sent only honest pictures.
 
 **Cost.** A native party or tool that sends more than about 1920 by 1080, or H.264 that is not 8 bits and 4:2:0, is heard but not seen in a browser. By arithmetic, 16 references in each of three layers still let one party take about 170 MB.
