@@ -162,6 +162,8 @@ type link struct {
 	// ends are where an uplink is measured. A downlink is measured by the receiver.
 	ends   []*end
 	usedAt Seconds
+	// newsAt is when a relay last gave news of an uplink.
+	newsAt Seconds
 	// reliable marks an uplink over TLS.
 	reliable bool
 	// reported is the last packet that a report has spoken of.

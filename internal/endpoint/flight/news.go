@@ -31,7 +31,7 @@ func (l *Log) News(now Seconds, by route.Path, tls bool, s wire.Stamp) (lost boo
 	if k == nil || s.News.Arrived&1 == 0 {
 		return false
 	}
-	k.reliable = tls
+	k.reliable, k.newsAt = tls, now
 	fate := func(behind uint32) leg.Fate {
 		switch {
 		case behind >= newsBits:
@@ -163,6 +163,23 @@ func (p *peer) nothingSince(now Seconds, newest *Packet, at Seconds) {
 	}
 }
 
+// fatesIn returns what a report shows of how p, and those behind it, fared on the uplink. It is
+// asked only if the relay's own news has stopped, and shows nothing unless the downlink is clear.
+func (l *Log) fatesIn(r *body.Report, news *body.Leg, p *Packet, noNews bool) func(behind uint32) leg.Fate {
+	const clearLoss = 0.02
+	isClear := news.Loss < clearLoss && news.Limit == 0 && news.Wait.Seconds() < overtakingElsewhere
+	return func(behind uint32) leg.Fate {
+		before, listed := l.numbered(p.Counter-behind), int(news.Behind)+int(behind)
+		switch {
+		case !noNews || !isClear || before == nil || listed > 8*len(r.Acks) || !slices.ContainsFunc(before.paths, func(path *Path) bool { return path.Far.Lane == news.Lane && !path.TLS }):
+			return leg.Unknown
+		case r.Acked(listed):
+			return leg.Untimed
+		}
+		return leg.Lost
+	}
+}
+
 // reported takes a report on the leg by which p was the last packet to arrive.
 func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 	i := slices.IndexFunc(p.paths, func(path *Path) bool { return path.Far.Lane == news.Lane })
@@ -172,7 +189,7 @@ func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 	path, entered := p.paths[i], p.Sent
 	if path.up != nil {
 		// The relay's own news of this packet has not come if our downlink on that network is dark, or is held.
-		l.crossed(now, path.up, p, news.Stamp, func(uint32) leg.Fate { return leg.Unknown })
+		l.crossed(now, path.up, p, news.Stamp, l.fatesIn(r, news, p, now-path.up.newsAt > lateReport))
 		if e := path.up.end(p.Relay); e != nil { // if it has, it timed only a later packet
 			base, _ := e.Base()
 			p.Left = min(max(unwrap(news.Stamp, now+base)-base, p.Sent), now)

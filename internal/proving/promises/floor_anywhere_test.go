@@ -85,14 +85,19 @@ func TestTheFloorHoldsAtTwelvePercentLossWithLateFeedback(t *testing.T) {
 		scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}},
 		scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400, LossPct: 12}})
 	s.Duration = 35 * second
-	const calls = 8
-	var kbps, heard float64
-	for seed := range uint64(calls) {
-		call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed + 1})
-		call.Run(s.Duration)
-		kbps += call.Played("tech", "clinic").Between(14*second, s.Duration-second).Kbps() / calls
-		heard += 2 * call.Heard("tech", "clinic").Between(14*second, s.Duration-second).PerSecond() / calls
+	means := func(noNews bool) (kbps, heard float64) {
+		const calls = 8
+		for seed := range uint64(calls) {
+			call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed + 1, NoNews: noNews})
+			call.Run(s.Duration)
+			kbps += call.Played("tech", "clinic").Between(14*second, s.Duration-second).Kbps() / calls
+			heard += 2 * call.Heard("tech", "clinic").Between(14*second, s.Duration-second).PerSecond() / calls
+		}
+		return kbps, heard
 	}
+	kbps, heard := means(false)
 	atLeast(t, "kbit/s", kbps, 150)
 	atLeast(t, "the percentage of audio", heard, 95)
+	kbps, _ = means(true)
+	atLeast(t, "kbit/s with no news of the uplink", kbps, 135)
 }

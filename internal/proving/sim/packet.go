@@ -103,6 +103,9 @@ func (w *World) leaveCore(p *packet) {
 func (w *World) holdFeedback(p *packet) {
 	if p.stream == nil && late(p.data) {
 		if release := p.to.hold.Release(w.Now()); release > w.Now() {
+			if w.options.NoNews {
+				wire.WithholdNews(p.data)
+			}
 			w.wait(p, release, (*World).enterAccess)
 			return
 		}

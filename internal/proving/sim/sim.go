@@ -48,6 +48,8 @@ type Options struct {
 	// Placebo, if it is not 0, changes nothing that should matter: which packets the links lose, the nodes'
 	// own random numbers, and timers by microseconds. It shows how far chance moves a figure.
 	Placebo uint64
+	// NoNews erases the relays' news from held feedback too, as the lab does, so that only reports speak of an uplink.
+	NoNews bool
 	// Sham records the faults of relays and never applies them: the control for a count of late failovers.
 	Sham bool
 	// Unrecorded keeps no records of parties or links, so that a long run's memory is the endpoints' own.
