@@ -108,9 +108,9 @@ func (v *Video) reference(now leg.Seconds, l *layer, to flight.Set) *sentFrame {
 	restart := now-l.keyAt > unheardKeyEvery
 	if v.KeyFramesOnly {
 		deaf := v.Deaf
-		for slot := range to.All { // the key frame after a failover may have come before its receiver did
+		for slot := range to.All { // the key frame after a failover may have come before its receiver did. One that never comes must not cost the others.
 			o := &v.Outlooks[slot]
-			deaf = deaf || o.Wary && o.Round > plan.Deadline && v.Usable[slot] < l.keyAt
+			deaf = deaf || o.Wary && !o.Unmet && o.Round > plan.Deadline && v.Usable[slot] < l.keyAt
 		}
 		if l.head.sound()&to == to && v.Ticks-l.head.number < frame.OldestReference && !(deaf && restart) {
 			return l.head
