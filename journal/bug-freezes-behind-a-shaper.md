@@ -1,0 +1,26 @@
+# Behind the kernel's shaper, a steady thin link froze again and again (F2)
+
+**How it showed.** After the brief's fall to 400 kbit/s behind `tbf`, up to half of all seconds were bad in the lab (`audit/open/thin-shaper.yaml`). The simulator's links had no bucket, and hid it.
+
+**Cause.** A small frame fits the bucket and passes at the line's speed. The leg then read as several times its rate, and the sender jumped and filled the queue.
+
+**Fix.** Once a shaper has been seen often, a train that fits its bucket shows at most 1.3 times what the leg carries. A bucket of many frames never shows within one train.
+It is known by a relapse: the leg seems to double, and a queue then leaves at the same rate as the last one did. A third of the population's rural lines and cliffs now have a bucket. No fault test draws from it.
+
+**Test.** `TestAThinLinkBehindAKernelShaperStaysUnfrozen` and `TestAThinLinkBehindAShaperWithALargeBucketStaysUnfrozen` each fail without their part. In the lab, the worse stream of two calls:
+
+| Bad seconds | Before | After |
+|---|---|---|
+| The first case | 30 and 56% | 5 and 16% |
+| A bucket of 32 kB | 58 and 68% | 16 and 11% |
+
+**Review.** An independent review tried 300 to 1,200 kbit/s with buckets of 1.5 to 8 kB, and none was worse than before. With 32 kB it found a stall of 1 to 2 s every few seconds, which led to the rule of the relapse.
+
+**Cost.** A radio relapses by chance: 1.0 ±0.3 points of bad seconds on 129 calls over 3G and rural cells. A shaped link that widens is taken up more slowly: in the lab, `link/drop.yaml` has 6.2% bad seconds and 1,570 kbit/s, from 2.1% and 1,701.
+The simulator does not show that, so `scripts/agree` fails on the eight scenarios that we ran, half of them drops: the lab has 4.5 points more bad seconds, and 7% less bitrate. It broke no promise.
+Most of those points are `drop-late-news`, which had 29% in the lab before and now 35, against 10 in the simulator.
+
+**What failed.** Two stricter tests of a relapse cost those radios 0.2 and 0.7 points, but left most of the stalls on a direct path. With late feedback, holding the forecast to the usual rate gained next to nothing.
+
+**Still open.** `TestAThinLinkStaysUnfrozenBehindAnyShaper` is marked. A bucket of 32 kB on a direct path still gives a gap of over 1 s in 8 of 18 streams, where all had one.
+With late feedback and 12% loss, even the smallest bucket gives gaps of seconds. We think that too few packets are then timed to see it.
