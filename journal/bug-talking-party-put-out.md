@@ -6,7 +6,9 @@
 
 **Fix.** [Whoever is talking stays](slots.md#whoever-is-talking-stays). A party goes by what it hears itself, desks keep holders on disk, and relays keep a holder that a peer names.
 
-**Test.** `TestNoWelcomeButARemovalDisturbsThoseWhoTalk`, `TestNothingThatOtherTokensDoDisturbsTwoWhoTalk`, `TestTheLastVisitsPlacesPutNobodyOut` and `TestTwoWhoDialAfterAnUpgradePutNobodyOut`. PLAYS
+**Test.** `TestNoWelcomeButARemovalDisturbsThoseWhoTalk`, `TestNothingThatOtherTokensDoDisturbsTwoWhoTalk`, `TestTheLastVisitsPlacesPutNobodyOut` and `TestTwoWhoDialAfterAnUpgradePutNobodyOut`.
+On seed 638201, with real processes, `latecomers` (24 calls) and `redials` (147 stays) broke no promise. `doors` (37 calls, run twice) put out nobody, and left no account waiting.
+It still shows B3 and B4 between stays of which one slept or was refused, and C17 wherever a party waits 5 s for a sleeper's place. Once a `party.joined` was lost, as every coordinator was killed in that instant.
 
 **Cost.** After a crash another device always waits 5 s, where it could be 1 s. Hellos and Joins grow. Two pairs that began apart [both stay](bug-pairs-that-began-apart.md).
 
@@ -18,7 +20,7 @@
   Seed 11 of `TestExpiredTokensKeepNobodyFromMeeting` fails without that.
 - A copy of a token [could spoil its owner's ledgers](bug-copy-hangs-up-for-its-owner.md).
 
-Desks that restarted every few seconds never finished a roll, so a sleeper's slot never came free: 6 stays in `doors`, seed 638201. Half of a roll is now kept on disk: `TestASlotComesFreeThoughTheDesksKeepRestarting`.
+Desks that restarted every few seconds never finished a roll, so a sleeper's slot never came free: 6 stays in `doors`, seed 638201. Half of a roll is now kept on disk: `TestASlotComesFreeThoughTheDesksKeepRestarting`. The same seed then had 1.
 
 Two who had met were told that the other had left, and then joined, when one changed slots. It now stays on the roster for up to 5 s: `TestAChangeOfSlotsIsNoLeaving`.
 
@@ -29,4 +31,5 @@ It is still missing from `/v1/live` while it waits.
 And it judged a newcomer by the slot that it ended in. In 1 of 240 fresh seeds one had heard the pair from free slots, as it may, and was then moved to a's and refused.
 It now judges by every slot in which the newcomer heard either of them.
 
-**Still open.** What [is left to a party](../docs/protocol.md#what-is-left-to-a-party) that lies.
+**Still open.** A roll needs 2.5 s unbroken, twice, after the asker has found the desk again. That one stay waited through two restarts of every desk in 10 s, and was told `full` when the sleepers woke:
+`TestASlotComesFreeThoughNoDeskStaysUpForLong`. And what [is left to a party](../docs/protocol.md#what-is-left-to-a-party) that lies.

@@ -101,3 +101,20 @@ func TestAChangeOfSlotsIsNoLeaving(t *testing.T) {
 		}
 	})
 }
+
+func TestASlotComesFreeThoughNoDeskStaysUpForLong(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "P5")
+	w := newWorld(t, 1)
+	w.gather(four...)[0].off = true
+	next := w.dial("e", "e's")
+	for range 6 {
+		w.run(2 * time.Second)
+		for i := range w.desks {
+			w.reboot(i)
+		}
+	}
+	if !next.Admitted() {
+		t.Error("it has no slot, though a party has been silent for 12 s")
+	}
+}
