@@ -248,7 +248,7 @@ test('the example makes a call', async t => {
 
 // The coordinators' answers are made to say so. What makes them is tested in internal/endpoint.
 test('two who talk are told in plain words that the call has begun twice, and how to join up', async t => {
-  const device = await cluster.device(t), clinic = await join(await cluster.device(t), cluster.link('split', 'clinic'));
+  const device = await cluster.device(t), clinic = await join(await cluster.device(t), cluster.link('split', 'clinic'), {video: true});
   let split = false;
   await device.route('**/v1/hello*', async route => {
     try {
