@@ -64,9 +64,9 @@ func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string,
 	}
 	now := s.clock.now()
 	*last = bulletin
-	s.relay.Void(now, bulletin.Void)
 	s.relay.Learn(now, bulletin.Relays)
 	s.relay.Summon(now, bulletin.Summoned, s.send)
+	s.relay.Void(now, bulletin.Void) // afterwards, so that a party is summoned before it is unseated
 	s.listed.Store(int64(now))
 	return nil
 }
