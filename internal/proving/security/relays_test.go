@@ -27,7 +27,7 @@ func seatAt(t *testing.T, c localtest.Cluster, g meet.Grant) (answer wire.Messag
 	eventually(t, "the relay's answer", func() bool {
 		counter++
 		conn.Write(bearer.Request(nil, wire.Header{From: wire.NewLane(g.Slot, 0), Counter: counter}, join))
-		conn.SetDeadline(time.Now().Add(time.Second))
+		conn.SetReadDeadline(time.Now().Add(time.Second))
 		n, _ := conn.Read(packet)
 		_, answer, _ = bearer.Reply(packet[:n])
 		refusal, refused := answer.(wire.Refuse)
