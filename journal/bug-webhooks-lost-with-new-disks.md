@@ -8,7 +8,7 @@
 A coordinator starts there if its disk is new, its cursor is another cluster's, or a file of its spool is damaged.
 Joins and leaves need no majority, so they stay out of Raft. Each coordinator copies those that wait at the others: when it starts, and for as long as the receiver fails. It is not ready until the first copy is done. A backup holds them too.
 
-**Test.** `TestNoDocumentedProcedureLosesWhatWasAcknowledged` keeps the receiver down through an upgrade, three new disks, two resizes, a restore and a rotation of the key, and then wants every webhook.
+**Test.** `TestNoDocumentedProcedureLosesWhatWasAcknowledged` keeps the receiver down through an upgrade, three new disks, two resizes, a restore and a rotation of the key, and then wants every webhook. With the first fix alone, 775 never came.
 `TestOnlyReportsThatWereDeliveredCountAsTold` and `TestANewDiskTakesUpTheJoinsThatWaitAtAnotherCoordinator` test the parts, and `TestEveryReportIsToldThoughEveryDiskIsNew` is the first case.
 
 **Cost.** One number in the log's entries, in pages and on disk; the spool's files have other names. Each coordinator asks each other four times a second. While the receiver is down they read each other's retries, up to about 512 kB a second,
