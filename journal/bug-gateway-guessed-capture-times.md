@@ -6,7 +6,7 @@
 
 **Fix.** Only the tool's RTCP sender reports date a frame, and only if they agree with this machine's date, or once did. Until then, or while frames are too old, nothing is sent, and `/status` and the log say why. The old estimate moved to `internal/proving/browser`, where it only scores plain WebRTC.
 
-**Test.** `TestAToolThatIsAlwaysBehindIsNotPlayedAndIsToldWhy`, which fails with the first fix, and `TestAFrameIsDatedOnlyByItsToolsReports`. The first case, `TestAGatewayThatWasHeldUpPassesOnNothingLate`, passes, as do the tests with Chromium and GStreamer. `testdata/gstreamer.py` gained one setting, below.
+**Test.** `TestAToolThatIsAlwaysBehindIsNotPlayedAndIsToldWhy`, which fails with the first fix, and `TestAFrameIsDatedOnlyByItsToolsReports`. The first case, `TestAGatewayThatWasHeldUpPassesOnNothingLate`, passes, as do the tests with Chromium and GStreamer. `testdata/gstreamer.py` gained one setting, below. The test with Chromium now takes a report id that has its stay.
 
 **Cost.** A tool's media waits for its first report: a browser is asked for one, and GStreamer's took about a second. A tool that sends none, or false ones, is not played at all. A frame's age is taken to be 5 ms more than the report says, or 20 for sound. Bad seconds through the gateway were not measured.
 

@@ -8,7 +8,7 @@
 
 **Test.** In `deadline.test.mjs`: the first cases (a stalled and a failing decoder), "sound that a loudspeaker never played is lost, at both ends", and "the worklet starts no sound after its deadline". For the gateway, `TestWithNoWatcherNothingCountsAsPlayedAtEitherEnd` and `TestAWatcherIsLeftWithNoLatePictureAndOnlyWhatItWasSentIsPlayed`. These four fail with the first fix. A `paint` record now has the time of the deadline's check, just before drawing, where it had the time just after.
 
-**Cost.** On `geostationary.yaml` in two Chromiums, the worse stream had 13% and 18% bad seconds in two runs, against 13% in one run before, when what the browser dropped was not counted. The machine was busy, and runs vary by more than that. In the simulator, handing over 20 ms early changed at most one bad second in 18 runs of `geostationary`, `drop` and `lossy-distant`; the browser's 35 ms was not tried there. On a starved machine the count is much worse than before, and true: in a group of four on five busy cores, Firefox played under half of its sound. A gateway that only publishes now reports all that it receives as lost.
+**Cost.** On `geostationary.yaml` in two Chromiums, the worse stream had 13% and 18% bad seconds in two runs, against 13% and 16% before, when what the browser dropped was not counted. The machine was busy, and runs vary by more than that. In the simulator, handing over 20 ms early changed at most one bad second in 18 runs of `geostationary`, `drop` and `lossy-distant`; the browser's 35 ms was not tried there. On a starved machine the count is much worse than before, and true: in a group of four on five busy cores, Firefox played under half of its sound. A gateway that only publishes now reports all that it receives as lost.
 
 **What failed.** With 20 ms to spare, a card that asks for sound every 23 ms missed every ninth frame of a satellite call, and the worse stream had 63% bad seconds. Frames are now due 35 ms early.
 
