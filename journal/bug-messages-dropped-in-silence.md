@@ -10,10 +10,10 @@ Acknowledgements said only that the endpoint had the bytes, so nothing could slo
 **Fix.** Each stay of a party has a mailbox that feeds its channel 2 kB ahead, so keys pass a long line of messages.
 - A listener with 1 MB of a party's messages to hear asks it to pause, and `Send` there refuses with `ErrBacklog`. A peer that goes on is not heard beyond 4 MB. A browser's Worker counts what its page has not answered for.
 - A party that takes no message for a minute, silent or not, no longer holds up those who do. It keeps its seat, and 1 MB is kept for it. What does not fit is announced
-  to the sender as `Undelivered`, and to that party as `Missed`, in its very place. The minute counts only while we hear someone, and with nobody else to serve `Send` goes on refusing.
+  to the sender as `Undelivered`, and to that party as `Missed`, in its very place. The minute adds up only while we hear someone, and with nobody else to serve `Send` goes on refusing.
 - A hang-up sends its last messages first. What is left when either stay ends is announced as `Undelivered`.
 
-**Test.** Those in `internal/endpoint/mailbox_test.go`. Six fail on the code before, given only the new types, and the one of a name that was used meanwhile failed while mailboxes were kept by name. The eighth, of a live party that acknowledges nothing, needs the
+**Test.** Those in `internal/endpoint/mailbox_test.go`, and for the phones in `clients/phone/events_test.go`. Of the first eight, six fail on the code before, given only the new types, and the one of a name that was used meanwhile failed while mailboxes were kept by name. The eighth, of a live party that acknowledges nothing, needs the
 new code to play that party. `TestAPartyThatCrashedDoesNotStopTheOthersMessagesForGood`, the first case, passes unchanged. "A page that is frozen holds the sender back" ran in Chromium.
 In play `doors`, one stream that lacked its last messages was read by hand: they had been sent while the sender's roster still had an earlier stay of that name, so they are now `Undelivered`.
 With the fix, both plays were run with seed 51177 and kept the promise on messages: in `rolling` the sleeper got all 3,573, and every frame had a verdict. A first run of `rolling` was void, as a stray signal ended the sleeper.
@@ -23,5 +23,8 @@ A hang-up with messages on their way takes up to 18 s longer, 5 s if none moves,
 Nothing else is sent differently, so bad seconds were not measured.
 
 **Review.** The first fix was tried with a sleeper, with the sender's own outage, with a slow listener, and with a hang-up behind a full backlog. It lost messages in all but the third, where it held nobody back.
+A second review found that each break of 5 s began the minute again, so with such a break in every minute a crashed party still stopped `Send` for good. That is mended: `TestACrashedPartyIsPassedOverThoughTheOthersHaveOutages`.
+In 40 random calls with sleeps, namesakes, restarted coordinators and paused listeners, every message came once and in order, or was announced as missed in its place.
 
-**Still open.** A party that takes one message a minute still holds the others to that pace: it cannot be told from a slow listener, and can be removed. A stay that returns after 16 others have been met is not told what it missed.
+**Still open (E4b).** A party that takes one message a minute still holds the others to that pace: it cannot be told from a slow listener, which must hold the sender back, and any other threshold would only set another pace. Nothing is lost, and it can be removed.
+`TestAPartyThatTakesAMessageNowAndThenDoesNotPaceTheOthers` shows it, and is marked as expected to fail. A stay that returns after 16 others have been met is not told what it missed.

@@ -45,9 +45,10 @@ type mailbox struct {
 	unacked       []letter
 	first         uint64
 	bytes, queued int
-	// movedAt is when the party last took a letter, or had none to take. It is stuck from stuckAfter that until it has caught up.
-	movedAt time.Duration
-	stuck   bool
+	// movedAt is when the party last took a letter, or had none to take, and idle is for how long since then we have heard anybody.
+	// So our own outage or sleep does not count. It is stuck from when that passes stuckAfter until it has caught up.
+	movedAt, idle time.Duration
+	stuck         bool
 	// missed counts the messages after unacked that there was no room for.
 	missed uint64
 
@@ -100,7 +101,7 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 		case p.unseated && now-p.heardAt >= meet.FreeAfter: // it has left, for all that the application knows
 		case m.bytes <= maxBacklog:
 			m.stuck, ready = false, true
-		case m.stuck || e.place.talk.talking(now) && now-max(m.movedAt, e.place.talk.from) > stuckAfter: // so not by our own outage or sleep
+		case m.stuck || m.idle > stuckAfter:
 			m.stuck, stuck = true, true
 		default:
 			behind = true
@@ -162,11 +163,12 @@ func (m *mailbox) feed(now time.Duration) {
 
 func (m *mailbox) trim(now time.Duration) {
 	for m.queued > 0 && m.run.channel.Delivered(m.unacked[0].mark) {
-		m.bytes, m.queued, m.first, m.movedAt = m.bytes-len(m.unacked[0].record), m.queued-1, m.first+1, now
+		m.bytes, m.queued, m.first = m.bytes-len(m.unacked[0].record), m.queued-1, m.first+1
+		m.movedAt, m.idle = now, 0
 		m.unacked[0], m.unacked = letter{}, m.unacked[1:]
 	}
 	if len(m.unacked) == 0 {
-		m.movedAt = now
+		m.movedAt, m.idle = now, 0
 	}
 }
 
@@ -186,7 +188,7 @@ func (m *mailbox) attach(now time.Duration, r *run) {
 	if m.trim(now); m.run == r {
 		return
 	}
-	m.run, m.queued, m.movedAt = r, 0, now
+	m.run, m.queued, m.movedAt, m.idle = r, 0, now, 0
 	if m.first > 0 || r.ousted {
 		r.channel.Send(binary.AppendUvarint([]byte{recordCount}, m.first))
 	}

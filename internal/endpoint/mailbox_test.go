@@ -130,6 +130,44 @@ func TestALivePartyThatTakesNoMessagesDoesNotStopTheOthersForGood(t *testing.T) 
 	w.talk(w.Now()-time.Minute, in...)
 }
 
+// The only other party that lives is never heard for a whole minute on end.
+func TestACrashedPartyIsPassedOverThoughTheOthersHaveOutages(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(three...)
+	a := &writer{device: in[0]}
+	in[2].off = true
+	for range 2 {
+		a.stream(4000, time.Second, 35*time.Second)
+		in[1].off = true
+		w.run(6 * time.Second)
+		in[1].off = false
+	}
+	if w.run(2 * time.Second); a.write(4000) != nil {
+		t.Error("Send still refuses")
+	}
+	w.run(time.Second)
+	a.accountedFor(in[1])
+}
+
+// A party of the call that means harm takes just enough to pass for a slow listener.
+func TestAPartyThatTakesAMessageNowAndThenDoesNotPaceTheOthers(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "E4b")
+	w := newWorld(t, 1)
+	in := w.gather(three...)
+	a := &writer{device: in[0]}
+	for range 3 {
+		in[2].unheard = new(1 << 30) // so it acknowledges nothing
+		a.stream(4000, time.Second, 45*time.Second)
+		in[2].unheard = nil
+		w.run(1200 * time.Millisecond)
+	}
+	if a.sent < 68 {
+		t.Errorf("Send took %d of 135", a.sent)
+	}
+}
+
 // Nobody is given up for an outage that was the sender's own, though one of them is heard again first.
 func TestOurOwnOutageCostsNobodyAMessage(t *testing.T) {
 	need.Time(t)
