@@ -4,8 +4,11 @@
 
 **Cause.** A peer that was known only by its note was accepted with a time of 0, so its count began at its first frame.
 
-**Fix.** A note carries its writer's time.
+**Fix.** A note carries its writer's time, and that of its hang-up. It is dated by when it came, a stranger's is heeded only once its writer has hung up, and nothing that was captured after that is counted.
 
-**Test.** `TestPartiesThatNeverMeetCountOnlyTheTimeThatBothWereThere` is the first case, with waits of one minute and of ten.
+**Test.** `TestPartiesThatNeverMeetCountOnlyTheTimeThatBothWereThere` is the first case, with waits of one minute and of ten. `TestPartiesThatNeverMeetCountNothingFromAfterOneHasHungUp` fails with only the first fix.
 
-**Cost.** Eight bytes in a note, whose format changes. A note's age is not known, so such a ledger may still start a few seconds early. Both ends write the same.
+**Cost.** Sixteen bytes in a note, whose format changes. Such a ledger starts a second early, as any may, and earlier by as long as the note took to come. Both ends write the same.
+
+**Review.** The first fix held only if both hung up at once. With 15 s between them, both confirmed up to 1,368 frames lost where 500 were captured, and 4,354 if one had left a note for a third party a minute before.
+Both are mended: those calls now give 501 to 571. The new format had also left the note that `TestACopyOfATokenCannotHangUpForItsOwner` forges unreadable, so that it passed with no defence. It forges the present format again.

@@ -68,6 +68,39 @@ func TestPartiesThatNeverMeetCountOnlyTheTimeThatBothWereThere(t *testing.T) {
 	}
 }
 
+// Again they share 10 s, but one stays on. The first may also have settled with a third by notes, long before.
+func TestPartiesThatNeverMeetCountNothingFromAfterOneHasHungUp(t *testing.T) {
+	for _, third := range []bool{false, true} {
+		for first := range 2 {
+			t.Run(fmt.Sprint(third, first), func(t *testing.T) {
+				w := newWorld(t, 1)
+				in := []*device{w.dial("a", "a's")}
+				if third {
+					w.gather("c")[0].Hangup(w.now())
+				}
+				w.unrelayed = true
+				w.run(time.Minute)
+				in = append(in, w.dial("b", "b's"))
+				w.run(10 * time.Second)
+				in[first].Hangup(w.now())
+				w.run(15 * time.Second)
+				in[1-first].Hangup(w.now())
+				accounts := slices.DeleteFunc(report.Reconcile("c", w.filed(5*time.Second, in...)).Accounts, func(a report.Account) bool {
+					return a.From == "c" || a.To == "c"
+				})
+				if len(accounts) != 4 {
+					t.Errorf("the accounts are %+v", accounts)
+				}
+				for _, a := range accounts {
+					if a.State != report.Agreed || a.Lost < int(10*time.Second/tick) || a.Lost > int(12*time.Second/tick) {
+						t.Errorf("%s to %s, %s: %s, with %d frames lost, where %d were captured", a.From, a.To, a.Kind, a.State, a.Lost, 10*time.Second/tick)
+					}
+				}
+			})
+		}
+	}
+}
+
 func TestAPartyThatCrashedDoesNotStopTheOthersMessagesForGood(t *testing.T) {
 	need.Time(t)
 	w := newWorld(t, 1)

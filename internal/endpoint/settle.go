@@ -60,10 +60,8 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 		p.tallyAt = min(p.tallyAt, max(now, p.talliedAt+tallyEvery))
 		return // it counts frames from after we left. When it hears us it will rule, and may take them out
 	}
-	if left := t.At - lead.Least(now); t.Leaving && !before.TheyClosed && !p.closed && lead.Heard() && left+leftWith < cmp.Or(before.ClosedAt, now) {
-		if at, captured, ok := e.captured.After(left); ok && at < cmp.Or(before.ClosedAt, now) {
-			p.account.Cut(at, captured)
-		}
+	if t.Leaving && !before.TheyClosed && !p.closed && lead.Heard() {
+		e.cut(now, p, t.At)
 	}
 	if p.account.Hear(now, t); p.account != before {
 		p.tallyAt = min(p.tallyAt, now)
@@ -73,6 +71,14 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 	}
 	if !before.TheyClosed && t.Leaving {
 		e.sender.Remove(p.slot)
+	}
+}
+
+// cut takes out of a peer's account what we captured after it left, which was at the given time of its own.
+func (e *Endpoint) cut(now time.Duration, p *peer, left time.Duration) {
+	left, closedAt := left-p.run.lead.Least(now), cmp.Or(p.account.ClosedAt, now)
+	if at, captured, ok := e.captured.After(left); ok && p.account.CutAt == 0 && left+leftWith < closedAt && at < closedAt {
+		p.account.Cut(at, captured)
 	}
 }
 
