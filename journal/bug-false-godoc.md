@@ -8,7 +8,7 @@
 The rest was read against the code, sentence by sentence. Those on `Send`, `Events` and binders were made true by other fixes. These were corrected: a `Confirmed` ledger is not sure to be filed by the other end,
 a sender that vanishes leaves its last frames unknown, `Read` ends with the reason for a party that is put out, `AskForKey` needs a party in the roster, and `Join` and `Hangup` also wait for the outbox's disk.
 
-**Test.** `TestAcceptedGivesTheReasonOnceAPartyIsPutOut` and `TestEachHangupReturnsWhenItsOwnContextEnds` are the first cases. `TestEveryCallThatTakesAContextReturnsWhenItEnds` guards the others, against a coordinator that never speaks. The phones' change has no test.
+**Test.** `TestAcceptedGivesTheReasonOnceAPartyIsPutOut` and `TestEachHangupReturnsWhenItsOwnContextEnds` are the first cases. `TestEveryCallThatTakesAContextReturnsWhenItEnds` guards the others, against a coordinator that never speaks. `TestAPhoneKeepsAReportThatCouldBeNeitherSavedNorSent` is for the phones' change.
 
 **Cost.** None.
 

@@ -6,8 +6,8 @@
 
 **Fix.** A receiver that needs a key frame lists nothing as usable, and afterwards nothing older than that frame.
 
-**Test.** `TestEveryRequestForAKeyFrameBringsOne`, with real processes, is the first case: 40 requests at every phase of the camera, and then the paused reader.
+**Test.** `TestEveryRequestForAKeyFrameBringsOne`, with real processes, is the first case: 40 requests at every phase of the camera, and then the paused reader. `TestARequestForAKeyFrameOutlastsLossAndOutages` is simulated, and three of its six calls fail if the receiver goes on listing frames.
 
 **Cost.** See [the figures](bug-thin-link-ledgers.md), which cover this too.
 
-**Review.** By reading only: a key frame that is given up is ordered again, and a request outlasts a change of slots. Nothing was found.
+**Review.** An independent review made 360 requests in simulated calls of two to four parties, with up to 15% loss and outages of up to 3 s at either end. Each brought a key frame, and the picture went on.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** By reading only: a sleep or a step of the date between capture and `WriteVideo` makes that one frame look older, never younger. Nothing was found.
+**Review.** `TestAPhonePlaysNothingOld` sends frames that are a deadline old through the facade, among fresh ones, and none plays. By reading: a sleep or a step of the date between capture and `WriteVideo` makes that one frame look older, never younger. Nothing was found.

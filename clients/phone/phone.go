@@ -7,6 +7,7 @@
 package phone
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -86,15 +87,16 @@ var eventNames = map[reflect.Type]string{
 	reflect.TypeFor[harborline.Reported]():   "Reported",
 }
 
+func eventJSON(at int64, e harborline.Event) string {
+	name := cmp.Or(eventNames[reflect.TypeOf(e)], reflect.TypeOf(e).Name())
+	return fmt.Sprintf(`{"Type":%q,"At":%d,"Event":%s}`, name, at, toJSON(e))
+}
+
 func (c *Call) passEvents(open context.Context) {
 	defer close(c.events)
 	for at, e := range c.call.Events() {
-		name, renamed := eventNames[reflect.TypeOf(e)]
-		if !renamed {
-			name = reflect.TypeOf(e).Name()
-		}
 		select {
-		case c.events <- fmt.Sprintf(`{"Type":%q,"At":%d,"Event":%s}`, name, micros(at), toJSON(e)):
+		case c.events <- eventJSON(micros(at), e):
 		case <-open.Done():
 			return
 		}

@@ -146,3 +146,17 @@ func TestNoFrameIsFollowedOnceItIsTooOldToLeanOn(t *testing.T) {
 		t.Error("the first frame was still being sent after 75 s")
 	}
 }
+
+func TestThePictureStartsThoughItsKeyFrameTakesOverAMinute(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "E1b")
+	shown, _ := newCall(0).share(120, 150*time.Second, func(_ uint32, o frame.Order) int {
+		if o.Key {
+			return 1_000_000
+		}
+		return 30
+	})
+	if shown == 0 {
+		t.Error("no picture played in 150 s")
+	}
+}
