@@ -12,7 +12,7 @@ type Networks struct{ supply transport.Supply }
 //
 // Calls pass each new socket for that network, UDP or TCP, to tie before they use it. It must make the socket
 // leave by the network, as Android's Network.bindSocket does, and neither keep nor close it. It is called
-// from any goroutine. After an error the socket is closed, and another is tried later. Except on Windows, a tie
+// from any goroutine. After an error the socket is closed, and another is tried later. A tie
 // that takes over a second counts as an error, so it may even close its call.
 func (n *Networks) Up(name string, tie func(socket uintptr) error) { n.supply.Up(name, tie) }
 

@@ -14,4 +14,5 @@ socket, and after a second it counts as having failed. Until it returns, that ne
 
 **What failed.** The first attempt only forbade it in the header.
 
-**Still open.** Windows cannot duplicate a socket this way, so there a supplied network's function is still waited for. Phones are not affected.
+**Review.** On Windows the function was still waited for. It now gets a duplicate there too, by `WSADuplicateSocket`. Under Wine 8, the first test's `Close` hangs without that and returns with it,
+and an option that is set on the duplicate holds for a TCP socket. Nothing was run on Windows itself.

@@ -13,8 +13,10 @@
 
 **Review.** 144 calls whose link falls to 5, 10, 16 or 30 kbit/s, one way or both, with buffers of 3 to 500 kB, with and without loss. In 57 a ledger was unconfirmed when the run's 27 s for settling were over.
 With a buffer of 3 kB that happened only at 5 kbit/s both ways. At 30 kbit/s it happened only with 500 kB both ways, where the video that left before anything was known took longer to drain than the call lasted.
+A second review gave the same calls the whole minute that `Hangup` allows, and 42 were unconfirmed. In all but one of those the buffer held 24 s or more.
 
 **What failed.** A trickle that slows with the depth of the queue, to one packet in 2 s: 58 of the same 144. A queue's depth is known only once a packet has been through it, and by then it is full.
+Waiting ten minutes, and five for each answer, still left 9. It was not kept: a hang-up would wait five minutes for a party that had crashed, with its report not yet in the outbox.
 
 **Still open (E8b).** Nothing overtakes a queue that is first in, first out, and the coordinators are behind the same one. So no exchange can settle in less time than it holds, and `Hangup` must end: it waits a minute at most.
 Such a ledger says unconfirmed, and the store settles the account once both reports have come from their outboxes. `TestLedgersSettleBehindAQueueThatIsDeeperThanAHangUpIsLong` shows it, and is marked as expected to fail.

@@ -2,47 +2,15 @@
 
 package transport
 
-import (
-	"errors"
-	"syscall"
-	"time"
-)
+import "syscall"
 
-// tieLimit is hundreds of times what a tie takes that waits for nothing.
-const tieLimit = time.Second
-
-var errTieHangs = errors.New("the application's binder has not returned")
-
-// lend gives the application a socket to tie, and gives up on a tie that takes too long: it may be waiting for the
-// very call that waits for it. The tie has a descriptor of its own, so that ours can be closed meanwhile.
-func (n *supplied) lend(socket uintptr) error {
-	if n.overdue.Load() > 0 {
-		return errTieHangs // so that they do not pile up
-	}
+func duplicate(socket uintptr) (_ uintptr, release func(), _ error) {
 	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	lent, err := syscall.Dup(int(socket))
-	if err == nil {
-		syscall.CloseOnExec(lent)
-	}
-	syscall.ForkLock.RUnlock()
 	if err != nil {
-		return err
+		return 0, nil, err
 	}
-	tied := make(chan error, 1)
-	go func() {
-		err := n.tie(uintptr(lent))
-		syscall.Close(lent)
-		tied <- err
-	}()
-	select {
-	case err := <-tied:
-		return err
-	case <-time.After(tieLimit):
-	}
-	n.overdue.Add(1)
-	go func() {
-		<-tied
-		n.overdue.Add(-1)
-	}()
-	return errTieHangs
+	syscall.CloseOnExec(lent)
+	return uintptr(lent), func() { syscall.Close(lent) }, nil
 }
