@@ -83,3 +83,53 @@ func TestAClockThatLeapsMakesNobodyPlayLateAndTheCallGoesOn(t *testing.T) {
 		})
 	}
 }
+
+// Any party's clock may leap at any moment: as they meet, as another's does, again and again, and as they part.
+func TestClocksThatLeapAtRandomMakeNobodyPlayLate(t *testing.T) {
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, parties := newWorld(t, seed), map[string]*device{}
+			w.direct = seed%2 == 0
+			var all []*device
+			for _, name := range []string{"ann", "bob", "cat"} {
+				d := w.dial(name, name+"'s")
+				all, parties[name] = append(all, d), d
+				d.read = func(f frame.Played) {
+					if age := w.Now() - parties[f.From].captured[f.Number]; !f.DecodeOnly && age > f.Age {
+						t.Fatalf("at %v %s took a frame of %s to be at most %v old, and it was %v", w.Now(), d.label, f.From, f.Age, age)
+					}
+				}
+			}
+			leap := func() {
+				w.run(time.Duration(w.rand.Int64N(int64(20 * time.Millisecond << w.rand.IntN(6)))))
+				d := all[w.rand.IntN(len(all))]
+				d.ahead += 101 * time.Millisecond << w.rand.IntN(12)
+				d.Leap(d.now())
+			}
+			w.loss = 0.1 * float64(seed%3)
+			for range 12 {
+				leap()
+			}
+			w.loss = 0
+			w.run(8 * time.Second)
+			since := w.Now()
+			w.run(time.Second)
+			w.talk(since, all...)
+			leap()
+			for _, d := range all {
+				d.Hangup(d.now())
+			}
+			leap()
+			w.run(5 * time.Second)
+			for _, d := range all {
+				r, _ := d.Report()
+				for _, l := range r.Ledgers {
+					if !l.Confirmed {
+						t.Errorf("%s wrote %+v", d.label, l)
+					}
+				}
+			}
+		})
+	}
+}

@@ -16,30 +16,42 @@ const (
 	driftDivisor = 1000
 	// Some tools date a timestamp by when they sent it, so of reports that differ by under wobble the earliest counts. More is a pause, or a jump.
 	wobble = 200 * time.Millisecond
+	// A browser clears any backlog in catchUp.
+	catchUp = time.Second
 )
 
 // Why a tool's frames are not sent.
 const (
 	unreported = "The tool has sent no RTCP sender report that dates these frames by this machine's clock. It must run on this machine, and send those."
-	tooOld     = "By the tool's own RTCP sender reports, its frames are over 400 ms old when they get here. If they are not, the reports are wrong, as after this machine has slept: start the tool again."
+	tooOld     = "By the tool's own RTCP sender reports, its frames are over 400 ms old when they get here. If they are not, the reports are wrong, as after this machine has slept: start the tool again. A GStreamer program must handle latency messages, as gst-launch does."
+	fellBehind = "The tool's frames come later, by their RTP timestamps, than its earlier ones did, and so are over 400 ms old. If it does not catch up, start it again."
 )
 
 // A captureClock tells how old one stream's frames are. RTP timestamps count from an unknown zero, and when frames
-// arrive proves nothing: the tool or the gateway may have been held up. So it goes only by the tool's sender reports
-// (RFC 3550, section 6.4.1), which give a timestamp its date. Each now is by a steady clock. It is safe for concurrent use.
+// arrive cannot prove them fresh: the tool or the gateway may have been held up. So it needs the tool's sender reports
+// (RFC 3550, section 6.4.1), which give a timestamp its date. But many tools report a backlog as fresh while they send it, so no
+// frame is taken to be younger than the one that came soonest shows. Each now is by a steady clock. It is safe for concurrent use.
 type captureClock struct {
 	// rate is the timestamps in a second, and lead the time that a frame takes to be made, which a report may leave out.
 	rate int
 	lead time.Duration
+	// slips is set for a browser, whose timestamps count samples and so fall behind for good when it loses some.
+	slips bool
 
 	mu sync.Mutex
-	// The timestamps read stamp at the moment at.
-	stamp uint32
-	at    time.Duration
-	dated bool
+	// reported is by the tool's reports, and soonest by its frames. Those have come well behind it since lagged, unless that is zero.
+	reported, soonest dating
+	lagged            time.Duration
 	// ahead is how far our clock is ahead of the tool's date, as of when that last agreed with this machine's.
 	ahead  time.Duration
 	agreed bool
+}
+
+// A dating says that the timestamps read stamp at the moment at.
+type dating struct {
+	stamp uint32
+	at    time.Duration
+	known bool
 }
 
 // report takes a sender report, which came at now, when the date was wall.
@@ -56,31 +68,55 @@ func (c *captureClock) report(now time.Duration, wall time.Time, r *rtcp.SenderR
 	} else if c.agreed { // it was held up, or the date has stepped and the tool has not followed
 		at = date + c.ahead
 	}
-	if expected, drift := c.timeOf(r.RTPTime); c.dated && at < expected+wobble {
+	if at > now+rounding {
+		return
+	}
+	if expected, drift := c.timeOf(c.reported, r.RTPTime); c.reported.known && at < expected+wobble {
 		at = min(at, expected+drift)
 	}
-	if at <= now+rounding {
-		c.stamp, c.at, c.dated = r.RTPTime, at, true
+	if latest, drift := c.timeOf(c.soonest, r.RTPTime); c.soonest.known {
+		at = min(at, latest+drift)
 	}
+	c.reported = dating{r.RTPTime, at, true}
 }
 
 // age returns the most that a frame with this timestamp can be old, or says why it cannot be shown to be in time.
 func (c *captureClock) age(now time.Duration, stamp uint32) (age time.Duration, doubt string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	at, drift := c.timeOf(stamp)
-	if !c.dated || at > now+wobble {
+	lag := c.lag(now, stamp)
+	at, drift := c.timeOf(c.reported, stamp)
+	if !c.reported.known || at > now+wobble {
 		return 0, unreported
 	}
-	c.at -= max(at-now, 0) // nothing arrives before it is made
-	if age = max(now-at, 0) + drift + c.lead; age > harborline.Deadline {
+	switch age = max(now-at+drift, lag) + c.lead; {
+	case lag+c.lead > harborline.Deadline:
+		return 0, fellBehind
+	case age > harborline.Deadline:
 		return 0, tooOld
 	}
 	return age, ""
 }
 
+// lag notes a frame, and returns how much later it came, for its timestamp, than the soonest.
+func (c *captureClock) lag(now time.Duration, stamp uint32) time.Duration {
+	at, drift := c.timeOf(c.soonest, stamp)
+	switch {
+	case !c.soonest.known || at < c.soonest.at-time.Second: // no backlog makes timestamps go back
+		at, c.lagged = now, 0
+	case c.slips && c.lagged != 0 && now-c.lagged > catchUp:
+		at, c.lagged = now, 0
+	case now-at < wobble:
+		at, c.lagged = min(at+drift, now), 0
+	case c.lagged == 0:
+		c.lagged = now
+	}
+	c.soonest = dating{stamp, at, true}
+	return now - at
+}
+
 // timeOf returns when the timestamps read stamp, and by how much that may be off.
-func (c *captureClock) timeOf(stamp uint32) (at, drift time.Duration) {
-	since := time.Duration(int32(stamp-c.stamp)) * time.Second / time.Duration(c.rate)
-	return c.at + since, since.Abs() / driftDivisor
+func (c *captureClock) timeOf(d dating, stamp uint32) (at, drift time.Duration) {
+	since := time.Duration(int32(stamp-d.stamp)) * time.Second / time.Duration(c.rate)
+	return d.at + since, since.Abs() / driftDivisor
 }

@@ -5,7 +5,14 @@ import (
 	"time"
 
 	"github.com/pion/rtcp"
+
+	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/proving/need"
 )
+
+func senderReport(sent time.Time, stamp uint32) *rtcp.SenderReport {
+	return &rtcp.SenderReport{NTPTime: uint64(sent.Unix()+2208988800)<<32 | uint64(sent.Nanosecond())<<32/1e9, RTPTime: stamp}
+}
 
 func TestAFrameIsDatedOnlyByItsToolsReports(t *testing.T) {
 	const ms = time.Millisecond
@@ -32,12 +39,88 @@ func TestAFrameIsDatedOnlyByItsToolsReports(t *testing.T) {
 	} {
 		clock, ticks := captureClock{rate: 90000}, func(d time.Duration) uint32 { return uint32(d*90/ms) - 1000 }
 		for _, r := range c.reports {
-			sent := date.Add(r.sent)
-			ntp := uint64(sent.Unix()+2208988800)<<32 | uint64(sent.Nanosecond())<<32/1e9
-			clock.report(r.came, date.Add(r.came+r.step), &rtcp.SenderReport{NTPTime: ntp, RTPTime: ticks(r.stamp)})
+			clock.report(r.came, date.Add(r.came+r.step), senderReport(date.Add(r.sent), ticks(r.stamp)))
 		}
 		if age, doubt := clock.age(c.came, ticks(c.stamp)); doubt != c.doubt || age < c.age || age > c.age+2*ms {
 			t.Errorf("%s: got %v and %q, want %v and %q", name, age, doubt, c.age, c.doubt)
 		}
+	}
+}
+
+// A habit is how a tool sends 20 s of sound. Each function is of the moment of capture.
+type habit struct {
+	browser bool
+	// sent is when a frame goes, stamp its timestamp, and reported the timestamp that a report then calls "now".
+	sent, stamp, reported func(time.Duration) time.Duration
+}
+
+// play has a report follow every tenth frame. It counts the frames that pass as younger than they are, and those of the last 10 s that do not pass.
+func (h habit) play() (flattered, refused int) {
+	const frame = 20 * time.Millisecond
+	clock, date := captureClock{rate: 48000, lead: frame, slips: h.browser}, time.Now()
+	ticks := func(d time.Duration) uint32 { return uint32(d * 48 / time.Millisecond) }
+	for captured := time.Duration(0); captured < 20*time.Second; captured += frame {
+		now := h.sent(captured)
+		age, doubt := clock.age(now, ticks(h.stamp(captured)))
+		if doubt == "" && (age < now-captured || age > harborline.Deadline) {
+			flattered++
+		}
+		if doubt != "" && captured >= 10*time.Second {
+			refused++
+		}
+		if captured%(10*frame) == 0 {
+			clock.report(now, date.Add(now), senderReport(date.Add(now), ticks(h.reported(captured))))
+		}
+	}
+	return flattered, refused
+}
+
+func same(d time.Duration) time.Duration { return d }
+
+// from adds by to every moment from start on.
+func from(start, by time.Duration) func(time.Duration) time.Duration {
+	return func(d time.Duration) time.Duration {
+		if d >= start {
+			d += by
+		}
+		return d
+	}
+}
+
+// Many tools, such as those built on pion, report the timestamp that they last sent as if it had just been captured.
+func TestABacklogIsNotFreshThoughItsToolsReportsSaySo(t *testing.T) {
+	const s = time.Second
+	burst := func(d time.Duration) time.Duration { // it sleeps from 2 s to 5, and catches up at ten times the pace
+		if d < 2*s {
+			return d
+		}
+		return max(d, 5*s+(d-2*s)/10)
+	}
+	slow := func(d time.Duration) time.Duration { return d - d/2000 }
+	for name, c := range map[string]struct {
+		habit
+		refused int
+	}{
+		"a burst":                      {habit{false, burst, same, same}, 0},
+		"a browser's burst":            {habit{true, burst, same, same}, 0},
+		"a queue that stays":           {habit{false, from(2*s, 3*s), same, same}, 500},
+		"a browser that lost samples":  {habit{true, same, from(2*s, -s), from(2*s, -s)}, 0},
+		"a slow sound card":            {habit{false, same, slow, slow}, 0},
+		"timestamps that jump":         {habit{false, same, from(2*s, time.Hour), from(2*s, time.Hour)}, 0},
+		"timestamps that start again":  {habit{false, same, from(5*s, -5*s), from(5*s, -5*s)}, 0},
+		"reports that are behind":      {habit{false, same, same, from(0, -s)}, 0},
+		"reports that are wrong first": {habit{false, same, same, func(d time.Duration) time.Duration { return max(d, 3*s) }}, 0},
+	} {
+		if flattered, refused := c.play(); flattered > 0 || refused != c.refused {
+			t.Errorf("%s: %d frames passed as younger than they were, and %d were refused, want %d", name, flattered, refused, c.refused)
+		}
+	}
+}
+
+// Its packets are those of a tool that is in time and started a second later.
+func TestAToolThatIsBehindFromItsFirstFrameAndReportsOtherwiseIsNotPlayed(t *testing.T) {
+	need.Fix(t, "W4b")
+	if flattered, _ := (habit{false, from(0, time.Second), same, same}).play(); flattered > 0 {
+		t.Errorf("%d frames that were a second old passed as fresh", flattered)
 	}
 }

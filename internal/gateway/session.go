@@ -113,8 +113,8 @@ type session struct {
 	answer string
 	// steersItself is set for a publisher that applies the status's target on its own.
 	steersItself bool
-	// resyncs is set for one that may be asked for a sender report (RFC 6051). libwebrtc then sends one, but GStreamer 1.22 hangs.
-	resyncs bool
+	// browser is set for libwebrtc, which may be asked for a sender report (RFC 6051). It then sends one, but GStreamer 1.22 hangs.
+	browser bool
 	screen  *screen // nil for a publisher
 }
 
@@ -123,7 +123,7 @@ func newSession(api *webrtc.API, role role, offer string, query url.Values) (*se
 	if err != nil {
 		return nil, err
 	}
-	s := &session{id: rand.Text(), pc: pc, steersItself: query.Get("steer") == "self", resyncs: strings.Contains(offer, libwebrtcURI)}
+	s := &session{id: rand.Text(), pc: pc, steersItself: query.Get("steer") == "self", browser: strings.Contains(offer, libwebrtcURI)}
 	if role == watching {
 		s.screen, err = newScreen(pc, query.Get("from"))
 	}

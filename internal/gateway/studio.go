@@ -121,7 +121,7 @@ type source struct {
 // take makes a session the source of the party's media.
 func (s *studio) take(from *session) {
 	from.pc.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
-		src := &source{TrackRemote: track, from: from, clock: captureClock{rate: int(vp8.ClockRate), lead: leastToEncode}}
+		src := &source{TrackRemote: track, from: from, clock: captureClock{rate: int(vp8.ClockRate), lead: leastToEncode, slips: from.browser}}
 		if track.Kind() == webrtc.RTPCodecTypeAudio {
 			src.clock.rate, src.clock.lead = int(opus.ClockRate), audioTick // it must first be spoken
 		}
@@ -159,7 +159,7 @@ func (s *studio) captured(src *source, stamp uint32) (_ time.Time, inTime bool) 
 		src.warned = true
 		slog.Warn("a tool's frames are not sent", "kind", src.Kind().String(), "why", doubt)
 	}
-	if doubt != "" && src.from.resyncs && now.Sub(src.asked) > remindEvery {
+	if doubt != "" && src.from.browser && now.Sub(src.asked) > remindEvery {
 		src.asked = now
 		_ = src.from.pc.WriteRTCP([]rtcp.Packet{&rtcp.RapidResynchronizationRequest{MediaSSRC: uint32(src.SSRC())}})
 	}

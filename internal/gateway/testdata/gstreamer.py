@@ -44,8 +44,6 @@ if url.endswith("/whip"):
         audiotestsrc is-live=true ! opusenc bitrate=32000 ! rtpopuspay ! {AUDIO} ! webrtc."""
 pipeline = Gst.parse_launch(f"pipeline.( {description} )")
 webrtc = pipeline.get_by_name("webrtc")
-# The gateway dates frames by RTCP sender reports. By default those speak of sending, and are wrong unless the pipeline's latency is kept up to date.
-webrtc.get_by_name("rtpbin").props.rtcp_sync_send_time = False
 if not url.endswith("/whip"):
     webrtc.connect("pad-added", decode)
     for caps in VIDEO + ",packetization-mode=(string)1", AUDIO:
@@ -66,7 +64,9 @@ _, answer = GstSdp.SDPMessage.new_from_text(direct.open(urllib.request.Request(u
 ask("set-remote-description", GstWebRTC.WebRTCSessionDescription.new(GstWebRTC.WebRTCSDPType.ANSWER, answer))
 
 while max(wanted.values()) > 0:
-    if failure := pipeline.get_bus().timed_pop_filtered(Gst.SECOND, Gst.MessageType.ERROR):
-        sys.exit(str(failure.parse_error()))
+    if message := pipeline.get_bus().timed_pop_filtered(Gst.SECOND, Gst.MessageType.ERROR | Gst.MessageType.LATENCY):
+        if message.type == Gst.MessageType.ERROR:
+            sys.exit(str(message.parse_error()))
+        pipeline.recalculate_latency()  # as gst-launch does: without it the RTCP sender reports, which date the frames, are wrong
     print(webrtc.props.connection_state.value_nick, "and wants", wanted, flush=True)
 pipeline.set_state(Gst.State.NULL)
