@@ -14,4 +14,6 @@ A native party has no such bug, by reading: `steady.Clock` reads the date once, 
 
 **What failed.** Dialling again as a new stay or run was given up on paper: it needs a coordinator and a token that has not expired, and splits the ledgers.
 
+**Review.** An independent review ran 300 simulated calls of three whose clocks leapt at random, 14 times each, from dialling to settling and with up to 20% loss. No frame was older than its `Age`, and every call went on. In two, a step just after hanging up used up the time to settle, and left ledgers unconfirmed. A leap no longer counts towards that time, and all 300 pass. `TestClocksThatLeapAtRandomMakeNobodyPlayLate` keeps those two and four more.
+
 **Still open.** If no relay answers both before and after a step, the report counts it as a sleep: nothing else could tell them apart.

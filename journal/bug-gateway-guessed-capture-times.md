@@ -4,12 +4,14 @@
 
 **Cause.** It guessed the zero of a tool's timestamps from when frames arrived, and guessed again whenever they fell a second behind.
 
-**Fix.** Only the tool's RTCP sender reports date a frame, and only if they agree with this machine's date, or once did. Until then, or while frames are too old, nothing is sent, and `/status` and the log say why. The old estimate moved to `internal/proving/browser`, where it only scores plain WebRTC.
+**Fix.** The tool's RTCP sender reports date a frame, and only if they agree with this machine's date, or once did. Nor is it ever younger than the frame that came soonest shows. Until then, or while frames are too old, nothing is sent, and `/status` and the log say why. The old estimate moved to `internal/proving/browser`, where it only scores plain WebRTC.
 
-**Test.** `TestAToolThatIsAlwaysBehindIsNotPlayedAndIsToldWhy`, which fails with the first fix, and `TestAFrameIsDatedOnlyByItsToolsReports`. The first case, `TestAGatewayThatWasHeldUpPassesOnNothingLate`, passes, as do the tests with Chromium and GStreamer. `testdata/gstreamer.py` gained one setting, below. The test with Chromium now takes a report id that has its stay.
+**Test.** `TestAToolThatIsAlwaysBehindIsNotPlayedAndIsToldWhy`, which fails with the first fix, and `TestAFrameIsDatedOnlyByItsToolsReports`. `TestABacklogIsNotFreshThoughItsToolsReportsSaySo` fails with reports alone, and the play `gateways` 999, which showed that, now breaks no promise. The first case, `TestAGatewayThatWasHeldUpPassesOnNothingLate`, passes, as do the tests with Chromium and GStreamer. `testdata/gstreamer.py` now handles latency messages, with GStreamer's default settings. The test with Chromium now takes a report id that has its stay.
 
-**Cost.** A tool's media waits for its first report: a browser is asked for one, and GStreamer's took about a second. A tool that sends none, or false ones, is not played at all. A frame's age is taken to be 5 ms more than the report says, or 20 for sound. Bad seconds through the gateway were not measured.
+**Cost.** A tool's media waits for its first report: a browser is asked for one, and GStreamer's took about a second. A tool that sends none, or false ones, is not played at all. Nor is one, other than a browser, whose timestamps have fallen 400 ms behind for good: its packets are those of a queue that stays. A frame's age is taken to be 5 ms more than the report says, or 20 for sound. Bad seconds through the gateway were not measured.
 
-**What failed.** GStreamer 1.22 stopped sending when asked for a report (RFC 6051), so only browsers are asked. Its reports ran at twice the true rate in a pipeline that does not handle latency messages, until `rtcp-sync-send-time` was turned off. Taking each report at its word let one frame through at 400.5 ms, since pion dates a timestamp by when it sent it: hence the 20 ms, and the earliest of reports that nearly agree.
+**What failed.** GStreamer 1.22 stopped sending when asked for a report (RFC 6051), so only browsers are asked. Its reports ran at twice the true rate in a pipeline that does not handle latency messages (turning off `rtcp-sync-send-time` also mends them). Taking each report at its word let one frame through at 400.5 ms, since pion dates a timestamp by when it sent it: hence the 20 ms, and the earliest of reports that nearly agree.
 
-**Review.** The first fix guessed again only once the lag had been level for a second. An independent review replaced it: a tool that is always behind, or a gateway held up from the first packet, still fooled it.
+**Review.** The first fix guessed again only once the lag had been level for a second. An independent review replaced it: a tool that is always behind, or a gateway held up from the first packet, still fooled it. A second review mended two bugs that going by reports had brought in. A tool built on pion that slept for 3 s had its backlog shown up to 3.1 s old, since it reports what it last sent as fresh. And a tool whose reports ran over 200 ms behind its frames was never played. OBS and FFmpeg were not run.
+
+**Still open.** W4b: a tool that is behind from its first frame, and reports otherwise, is played late. No fix is possible at the gateway, since its packets are those of a tool that started later and is in time (`TestAToolThatIsBehindFromItsFirstFrameAndReportsOtherwiseIsNotPlayed`, marked). The same holds for a browser that stays behind for over a second, if its reports hide that.

@@ -10,8 +10,8 @@
 
 **Cost.** On `geostationary.yaml` in two Chromiums, the worse stream had 13% and 18% bad seconds in two runs, against 13% and 16% before, when what the browser dropped was not counted. The machine was busy, and runs vary by more than that. In the simulator, handing over 20 ms early changed at most one bad second in 18 runs of `geostationary`, `drop` and `lossy-distant`; the browser's 35 ms was not tried there. On a starved machine the count is much worse than before, and true: in a group of four on five busy cores, Firefox played under half of its sound. A gateway that only publishes now reports all that it receives as lost.
 
-**What failed.** With 20 ms to spare, a card that asks for sound every 23 ms missed every ninth frame of a satellite call, and the worse stream had 63% bad seconds. Frames are now due 35 ms early.
+**What failed.** With 20 ms to spare, a card that asks for sound every 23 ms missed every ninth frame of a satellite call, and the worse stream had 63% bad seconds. Frames are now due 35 ms early. Sending a watcher no late picture, and asking for a key frame instead, was tried in the simulator. It cost up to 5% of the pictures with key frames six times the usual size. With twenty times, those were late in their turn: 844 pictures were shown for 2,191 on `geostationary`, and 1,555 for 3,487 on `thin-and-lossy`. It was not kept.
 
 **Review.** The first fix counted a frame as played and took it back later. An independent review found that this missed all that the worklet dropped and the whole gateway, could not take back a frame once the count was final, hid freezes from the bad seconds, and could record a reference after the picture that needed it. It was replaced.
 
-**Still open.** A page cannot know whether its canvas is in view, nor a gateway what its watcher shows. The sound card's own latency is not in the deadline: counting it silenced a whole satellite call.
+**Still open.** W5b: a late reference still reaches a gateway's watcher, and one that ignores timestamps shows it for a moment (`TestAWatcherIsSentNoLatePicture`, marked). A page cannot know whether its canvas is in view, nor a gateway what its watcher shows. The sound card's own latency is not in the deadline: counting it silenced a whole satellite call.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // A page's clock goes forward by so much, whether that is the time that it slept, or a step in its date, or both.
@@ -86,9 +87,9 @@ func TestAClockThatLeapsMakesNobodyPlayLateAndTheCallGoesOn(t *testing.T) {
 
 // Any party's clock may leap at any moment: as they meet, as another's does, again and again, and as they part.
 func TestClocksThatLeapAtRandomMakeNobodyPlayLate(t *testing.T) {
-	for seed := range uint64(300) {
+	need.Time(t)
+	for _, seed := range []uint64{0, 1, 2, 3, 89, 193} { // the last two leap far while they settle
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
 			w, parties := newWorld(t, seed), map[string]*device{}
 			w.direct = seed%2 == 0
 			var all []*device

@@ -75,8 +75,12 @@ func (e *Endpoint) Leap(now time.Duration) {
 		for r := range p.runs {
 			r.lead.Forget()
 		}
+		if p.account.Closed { // the peer has had none of that time to answer in
+			p.delivered -= now - e.port.now
+		}
 		e.startOver(now, p)
 	}
+	e.port.now = now
 }
 
 // judgeLeaps takes a round trip to a relay. The report is in whole seconds, so its queues hardly matter.

@@ -138,6 +138,22 @@ func TestAToolThatIsAlwaysBehindIsNotPlayedAndIsToldWhy(t *testing.T) {
 
 func TestAWatcherIsLeftWithNoLatePictureAndOnlyWhatItWasSentIsPlayed(t *testing.T) {
 	need.TimeOrCI(t)
+	if late, next := watchALatePicture(t); next-late != 1 {
+		t.Errorf("the late picture stays for %d of the 90,000 timestamps in a second", next-late)
+	}
+}
+
+// A tool that shows whatever it decodes, whatever its timestamp, shows such a picture for a moment.
+func TestAWatcherIsSentNoLatePicture(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "W5b")
+	if late, _ := watchALatePicture(t); late != 0 {
+		t.Error("a picture that was too late to show was sent like any other")
+	}
+}
+
+// watchALatePicture checks what counts as played, and returns the timestamps that a watcher got on a late picture and on the next.
+func watchALatePicture(t *testing.T) (uint32, uint32) {
 	g, call := staged(t)
 	packets := make(chan *rtp.Packet, 4096)
 	tool(t, g, "POST /whep", func(pc *webrtc.PeerConnection) {
@@ -174,15 +190,13 @@ func TestAWatcherIsLeftWithNoLatePictureAndOnlyWhatItWasSentIsPlayed(t *testing.
 		}
 		return stamps[timely] != 0
 	})
-	if shown := stamps[timely] - stamps[late]; shown != 1 {
-		t.Errorf("the late picture stays for %d of the 90,000 timestamps in a second", shown)
-	}
 	if played(harborline.Frame{From: "tech", Kind: harborline.Audio, Encoding: harborline.Encoding{Data: []byte{0}}}) {
 		t.Error("sound was played for a watcher that asked for none")
 	}
 	if number++; played(picture(early, false)) {
 		t.Error("a picture was played whose reference the watcher never got")
 	}
+	return stamps[late], stamps[timely]
 }
 
 func TestWithNoWatcherNothingCountsAsPlayedAtEitherEnd(t *testing.T) {
