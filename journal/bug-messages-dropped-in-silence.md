@@ -18,12 +18,13 @@ new code to play that party. `TestAPartyThatCrashedDoesNotStopTheOthersMessagesF
 In play `doors`, one stream that lacked its last messages was read by hand: they had been sent while the sender's roster still had an earlier stay of that name, so they are now `Undelivered`.
 With the fix, both plays were run with seed 51177 and kept the promise on messages: in `rolling` the sleeper got all 3,573, and every frame had a verdict. A first run of `rolling` was void, as a stray signal ended the sleeper.
 
-**Cost.** Two new records in the channel, and three new events. Up to 1 MB for each stay that is stuck, of the last 16. A party that wakes gets old messages before new ones.
+**Cost.** Two new records in the channel, a field in the tally of such a hang-up, and three new events. Up to 1 MB for each stay that is stuck, of the last 16. A party that wakes gets old messages before new ones.
 A hang-up with messages on their way takes up to 18 s longer, 5 s if none moves, and at most half of the time that its context leaves. A crashed party stays in the roster, unreachable, as it does when no messages are sent.
 Nothing else is sent differently, so bad seconds were not measured.
 
 **Review.** The first fix was tried with a sleeper, with the sender's own outage, with a slow listener, and with a hang-up behind a full backlog. It lost messages in all but the third, where it held nobody back.
 A second review found that each break of 5 s began the minute again, so with such a break in every minute a crashed party still stopped `Send` for good. That is mended: `TestACrashedPartyIsPassedOverThoughTheOthersHaveOutages`.
+And the time that a hang-up spent on its last messages was scored at both ends, at the other as a frozen picture: 12 bad seconds for a party that stayed 9. The tally now says how long that was, and neither scores it: `TestTheTimeThatTheLastMessagesTakeIsNotScored`.
 In 40 random calls with sleeps, namesakes, restarted coordinators and paused listeners, every message came once and in order, or was announced as missed in its place.
 
 **Still open (E4b).** A party that takes one message a minute still holds the others to that pace: it cannot be told from a slow listener, which must hold the sender back, and any other threshold would only set another pace. Nothing is lost, and it can be removed.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -193,6 +194,31 @@ func TestMessagesThatAreSentJustBeforeAHangUpArrive(t *testing.T) {
 	a.accountedFor(in[1])
 	if r, _ := a.Report(); len(r.Ledgers) == 0 || !r.Ledgers[0].Confirmed || a.undelivered("b") > 0 {
 		t.Errorf("%d were said to be undelivered, and the ledgers are %+v", a.undelivered("b"), r.Ledgers)
+	}
+}
+
+// The sender captures nothing while its last messages go. The other may hang up meanwhile.
+func TestTheTimeThatTheLastMessagesTakeIsNotScored(t *testing.T) {
+	for _, stays := range []time.Duration{3 * time.Second, 6 * time.Second} {
+		scores := func(messages bool) (all []report.Stream) {
+			w := newWorld(t, 1)
+			in := w.gather(two...)
+			for a := (&writer{device: in[0]}); messages && a.write(4000) == nil; {
+			}
+			in[0].Hangup(w.now())
+			w.run(stays)
+			in[1].Hangup(w.now())
+			for _, r := range w.filed(2*time.Second, in...) {
+				all = append(all, r.Streams...)
+			}
+			return all
+		}
+		got, usual := scores(true), scores(false)
+		for i := range 2 {
+			if got[i].BadSeconds > usual[i].BadSeconds || got[i].Kbps < usual[i].Kbps {
+				t.Errorf("got %+v, and %+v with no messages", got[i], usual[i])
+			}
+		}
 	}
 }
 

@@ -69,6 +69,9 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 		// One that leaves repeats itself until it hears that we are content. A copy comes by each path, and one answer serves them all.
 		p.tallyAt = min(p.tallyAt, max(now, p.talliedAt+tallyEvery))
 	}
+	if !before.TheyClosed && t.Delayed > 0 {
+		p.receiver.StopScoring(now - t.Delayed)
+	}
 	if !before.TheyClosed && t.Leaving {
 		e.sender.Remove(p.slot)
 	}
@@ -108,7 +111,8 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 		return a.HeardAt + grace
 	}
 	if e.delivering(now, p) {
-		p.delivered = now - e.ending.at
+		p.delivered, a.Mine.Delayed = now-e.ending.at, now-e.ending.at
+		p.receiver.StopScoring(now)
 		return now + tallyEvery
 	}
 	if !a.Closed {

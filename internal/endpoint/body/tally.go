@@ -22,6 +22,8 @@ type Tally struct {
 	For uint32
 	// At is when the writer stopped playing and counting, by its own clock.
 	At time.Duration
+	// Delayed is how long that was put off for the writer's last messages. It captured nothing meanwhile.
+	Delayed time.Duration
 	// Leaving says that the writer has hung up and plays no more.
 	Leaving bool
 	// Captured is final: the writer sends the reader nothing after these frames.
@@ -37,7 +39,10 @@ type Tally struct {
 
 // Append appends the tally.
 func (t Tally) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint32(append(b, TagTally, flags(t.Leaving, t.Ruled, t.Content, t.Unfiled)), t.For)
+	b = binary.BigEndian.AppendUint32(append(b, TagTally, flags(t.Leaving, t.Ruled, t.Content, t.Unfiled, t.Delayed > 0)), t.For)
+	if t.Delayed > 0 {
+		b = appendTime(b, t.Delayed, Tick)
+	}
 	return t.Lost.append(t.Played.append(t.First.append(t.Captured.append(appendTime(b, t.At, Tick)))))
 }
 
@@ -46,9 +51,10 @@ func ParseTally(b []byte) (Tally, []byte, error) {
 	r := reader{rest: b}
 	r.byte()
 	is := r.byte()
-	t := Tally{
-		Leaving: is&1 != 0, Ruled: is&2 != 0, Content: is&4 != 0, Unfiled: is&8 != 0,
-		For: r.uint32(), At: r.time(Tick), Captured: r.counts(), First: r.counts(), Played: r.counts(), Lost: r.counts(),
+	t := Tally{Leaving: is&1 != 0, Ruled: is&2 != 0, Content: is&4 != 0, Unfiled: is&8 != 0, For: r.uint32()}
+	if is&16 != 0 {
+		t.Delayed = r.time(Tick)
 	}
+	t.At, t.Captured, t.First, t.Played, t.Lost = r.time(Tick), r.counts(), r.counts(), r.counts(), r.counts()
 	return t, r.rest, r.err()
 }

@@ -212,6 +212,9 @@ func (r *Receiver) Read(now time.Duration) (frame.Played, bool) {
 	return frame.Played{}, false
 }
 
+// StopScoring leaves out of the Summary all that follows a time, which may have passed.
+func (r *Receiver) StopScoring(at time.Duration) { r.seconds.stop(at) }
+
 // Stop ends playing. Frames that wait to be read are lost.
 func (r *Receiver) Stop(now time.Duration) {
 	if !r.closed {

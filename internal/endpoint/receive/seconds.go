@@ -18,7 +18,9 @@ const (
 // seconds scores a stream as it plays, in constant space.
 type seconds struct {
 	start, lastPlay time.Duration
-	stopped         bool
+	// Once it has stopped, the seconds until end are yet to be closed, since end may still be brought forward.
+	stopped bool
+	end     time.Duration
 	// unseen says that the sender's camera is off, so that only its sound can be bad.
 	unseen bool
 	// returned says that it came on during this second, which therefore had no whole picture to show.
@@ -60,6 +62,9 @@ func (s *seconds) discount(n int) {
 }
 
 func (s *seconds) played(now time.Duration, bytes int) {
+	if s.stopped {
+		return
+	}
 	s.advance(now)
 	s.frozen = s.frozen || now-s.lastPlay > freeze
 	s.lastPlay = now
@@ -69,6 +74,9 @@ func (s *seconds) played(now time.Duration, bytes int) {
 }
 
 func (s *seconds) camera(now time.Duration, off bool) {
+	if s.stopped {
+		return
+	}
 	if s.advance(now); s.unseen && !off {
 		s.returned, s.lastPlay = true, now
 	}
@@ -76,16 +84,22 @@ func (s *seconds) camera(now time.Duration, off bool) {
 }
 
 func (s *seconds) lostAudio(now time.Duration) {
-	s.advance(now)
-	s.audioOff++
+	if s.advance(now); !s.stopped {
+		s.audioOff++
+	}
 }
 
 // stop leaves out the last moments, in which the sender had already hung up.
 func (s *seconds) stop(now time.Duration) {
-	s.advance(now - time.Second)
-	s.stopped = true
+	if end := now - time.Second; !s.stopped || end < s.end {
+		s.stopped, s.end = true, end
+	}
 }
 
-func (s *seconds) summary(from string) report.Stream {
+func (s seconds) summary(from string) report.Stream {
+	if s.stopped {
+		s.stopped = false
+		s.advance(s.end)
+	}
 	return report.Stream{From: from, BadSeconds: s.bad, Kbps: int(s.allBytes / 125 / int64(max(s.index, 1)))}
 }
