@@ -9,3 +9,6 @@
 **Test.** `TestAPartyThatLeavesALossyCallIsSoonDone`. Play `leavers` was run again, with seed 51177: none of 336 hang-ups took over 3.7 s, and all 672 accounts agreed.
 
 **Cost.** A peer that has missed every copy of our last tally in those 2 s must get it from our note at the coordinators.
+
+**Review.** An independent review cut off the one who stayed, at each 10 ms of a simulated hang-up, and ended the leaver 2 s after its report. After outages of 3 and 12 s, both ends had every ledger that the leaver had confirmed.
+After one of 40 s, which is longer than anyone waits, 6 of 70 calls left the one who stayed unconfirmed. Its own count matched.
