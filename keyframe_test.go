@@ -44,7 +44,15 @@ func TestEveryRequestForAKeyFrameBringsOne(t *testing.T) {
 		}
 	}
 	// An application that stops reading loses its references, and the call asks for a key frame by itself.
-	time.Sleep(6 * time.Second)
+	// That takes a number of frames, which a busy machine is slower to make. With no Read, only then is one ruled late.
+	stopped := time.Now()
+	defer time.AfterFunc(2*time.Minute, call.Close).Stop()
+	for at, e := range call.Events() {
+		if lost, ok := e.(harborline.Lost); ok && at.After(stopped) && lost.Kind == harborline.Video && lost.Why == "late" {
+			break
+		}
+	}
+	time.Sleep(time.Until(stopped.Add(6 * time.Second)))
 	if came, others := awaitKey(t, call, 10*time.Second); !came {
 		t.Errorf("after the reader came back, no key frame came in 10 s, and %d other pictures played", others)
 	}
