@@ -18,7 +18,14 @@ The audit's play `tcploss`, A9's first case, kept every promise. In the lab, F4'
 | The sender's two fixes | 8 | 2.0 to 3.9 s | 48 to 80 | 57 to 76% |
 | And the relay's | 10 | 1.0 to 2.1 s, and one of 3.2 | 62 to 121 | 57 to 84% |
 
-**Review.** An independent review of the sender's two fixes found that they do nothing for the cliff, as the table shows. The relay's has had none.
+**Review.** An independent review of the sender's two fixes found that they do nothing for the cliff, as the table shows. Another found that the relay's had caused two new stalls. Both are mended, and each test fails without its mend.
+
+- One dead connection, as when a firewall forgets it, kept all media from the other seven: what it held was never acknowledged. One that has timed out is no longer counted.
+  See `TestOneDeadConnectionDoesNotKeepMediaFromTheRestOfItsLane`, which uses a real socket.
+- The round trip was the kernel's least of five minutes. When a route got 105 ms longer, a clear link of 3 Mbit/s had 69% bad seconds and was frozen for 23% of a call, against 4% and none with no throttle.
+  It now follows the smoothed round trip, except just after a loss: 8% and none. See `TestAPartyThatHasOnlyTCPKeepsItsPictureWhenItsRouteGetsLonger`.
+
+The mends give back a little on the cliff: in 24 simulated calls it is frozen for 16% of the time, between about 15 before them and 19 with no throttle. The table's last row is from before them.
 
 **Cost.** On 51 calls of the population with UDP blocked, the relay's fix gives 26.7% bad seconds, from 25.5. It asks the kernel about each connection when a lane may be behind; that CPU was not measured. Only Linux is asked.
 

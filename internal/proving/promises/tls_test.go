@@ -53,3 +53,21 @@ func TestARelayDoesNotBuryAFallenLinkThatHasOnlyTCP(t *testing.T) {
 	gaps := slices.Sorted(slices.Values(gapsOverTCP(t)))
 	atMost(t, "the median stream's longest gap, in seconds,", gaps[len(gaps)/2].Seconds(), 1.4)
 }
+
+func TestAPartyThatHasOnlyTCPKeepsItsPictureWhenItsRouteGetsLonger(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	trace := filepath.Join(t.TempDir(), "longer.csv")
+	os.WriteFile(trace, []byte("t_ms,kbps,loss_pct,delay_ms\n0,3000,0,25\n6000,3000,0,130\n20000,3000,0,130\n"), 0o644)
+	call := simtest.Start(t, fmt.Sprintf(`
+name: longer
+duration: 18s
+relays: [{id: a, region: eu, capacity: 10}]
+parties:
+  - {id: tech, region: eu, networks: [{name: hotel, up: {trace: %[1]s, udp: blocked}, down: {trace: %[1]s, udp: blocked}}]}
+  - {id: clinic, region: eu, networks: [{name: fibre, up: {kbps: 6000, delay: 20ms}, down: {kbps: 6000, delay: 20ms}}]}
+core: [{between: [tech, clinic], blocked: true}]
+`, trace))
+	call.Run(18 * time.Second)
+	atLeast(t, "kbit/s", call.Played("clinic", "tech").Between(11*time.Second, 17*time.Second).Kbps(), 800)
+}

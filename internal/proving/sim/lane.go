@@ -104,12 +104,11 @@ func (l *lane) open() bool {
 	if !l.stream.server {
 		return true
 	}
-	unacknowledged := 0
+	strands := make([]relay.Strand, 0, wire.Strands)
 	for _, s := range l.strands {
-		unacknowledged += s.conn.Unacknowledged()
+		strands = append(strands, relay.Strand{Unacknowledged: s.conn.Unacknowledged(), Trip: s.conn.Trip(), Resending: s.conn.Resending(), TimedOut: s.conn.TimedOut()})
 	}
-	l.throttle.Trip = l.stream.conn.LeastTrip()
-	return l.throttle.Open(l.now(), unacknowledged)
+	return l.throttle.Open(l.now(), l.throttle.Look(l.now(), strands))
 }
 
 func (l *lane) flush() {

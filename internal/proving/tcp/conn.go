@@ -92,8 +92,14 @@ func (c *Conn) Unacknowledged() int {
 	return bytes
 }
 
-// LeastTrip returns the shortest round trip so far.
-func (c *Conn) LeastTrip() time.Duration { return c.rtt.least }
+// Trip returns the smoothed round trip.
+func (c *Conn) Trip() time.Duration { return c.rtt.smooth }
+
+// Resending reports whether it is recovering from a loss.
+func (c *Conn) Resending() bool { return c.phase != flowing }
+
+// TimedOut reports whether the retransmission timer has run out since anything was last acknowledged.
+func (c *Conn) TimedOut() bool { return c.backoff > 0 }
 
 // Stalled returns how long data has waited with nothing being acknowledged.
 func (c *Conn) Stalled() time.Duration {

@@ -26,7 +26,7 @@ type backlog struct {
 
 	mu             sync.Mutex
 	signals, media []waiting
-	// sockets are the lane's connections. Between them they hold no more than unacknowledged bytes.
+	// sockets are the lane's connections. Between them they have no more than unacknowledged bytes on the link.
 	sockets        []*net.TCPConn
 	unacknowledged int
 	throttle       relay.Throttle
@@ -93,13 +93,11 @@ func (b *backlog) behind(now time.Duration) bool {
 	if b.throttle.Open(now, b.unacknowledged) {
 		return false
 	}
-	b.unacknowledged = 0
+	strands := make([]relay.Strand, 0, wire.Strands)
 	for _, socket := range b.sockets {
-		b.unacknowledged += unacknowledged(socket)
+		strands = append(strands, strandOf(socket))
 	}
-	if len(b.sockets) > 0 {
-		b.throttle.Trip = leastTrip(b.sockets[0])
-	}
+	b.unacknowledged = b.throttle.Look(now, strands)
 	if b.throttle.Open(now, b.unacknowledged) {
 		return false
 	}

@@ -5,24 +5,23 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborline/harborline/internal/relay"
 )
 
-// unacknowledged returns the bytes that a connection has taken and has yet to deliver, or 0 once it is closed.
-func unacknowledged(conn *net.TCPConn) (bytes int) {
-	if raw, err := conn.SyscallConn(); err == nil {
-		raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
-	}
-	return bytes
-}
+// inRecovery is TCP_CA_Recovery. The only later state is TCP_CA_Loss.
+const inRecovery = 3
 
-// leastTrip returns a connection's shortest round trip of the last few minutes.
-func leastTrip(conn *net.TCPConn) (trip time.Duration) {
+// strandOf asks the kernel about a connection. It knows nothing of one that is closed.
+func strandOf(conn *net.TCPConn) (s relay.Strand) {
 	if raw, err := conn.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) {
+			s.Unacknowledged, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				trip = time.Duration(info.Min_rtt) * time.Microsecond
+				s.Trip = time.Duration(info.Rtt) * time.Microsecond
+				s.Resending, s.TimedOut = info.Ca_state >= inRecovery, info.Retransmits > 0
 			}
 		})
 	}
-	return trip
+	return s
 }

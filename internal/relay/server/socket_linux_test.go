@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
@@ -23,7 +25,7 @@ func TestALaneThatIsBehindGetsNoMoreMediaUntilItCatchesUp(t *testing.T) {
 	media := append([]byte{byte(wire.Media)}, make([]byte, 1000)...)
 	conn.SetWriteDeadline(time.Now().Add(10 * time.Second))
 	const now = time.Second
-	for unacknowledged(conn) < 200_000 {
+	for strandOf(conn).Unacknowledged < 200_000 {
 		if _, err := conn.Write(media); err != nil {
 			t.Fatal(err)
 		}
@@ -39,6 +41,40 @@ func TestALaneThatIsBehindGetsNoMoreMediaUntilItCatchesUp(t *testing.T) {
 	}
 
 	go io.Copy(io.Discard, party)
+	for timeout := time.After(10 * time.Second); ; {
+		select {
+		case <-b.ready:
+			if got, _ := b.pop(now); got != nil {
+				return
+			}
+		case <-timeout:
+			t.Fatal("the media never left")
+		}
+	}
+}
+
+// A firewall may forget one of a lane's connections. What that one holds is then never acknowledged.
+func TestOneDeadConnectionDoesNotKeepMediaFromTheRestOfItsLane(t *testing.T) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	party := must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+	defer party.Close()
+	dead := must(listener.Accept()).(*net.TCPConn)
+	defer dead.Close()
+	b := newBacklog()
+	defer b.watch(dead)()
+
+	var err error
+	must(party.SyscallConn()).Control(func(fd uintptr) {
+		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+	})
+	if err != nil {
+		t.Skip("this kernel filters no socket:", err)
+	}
+	b.unacknowledged = must(dead.Write(make([]byte, 12_000)))
+	const now = time.Second
+	b.push(now, []byte{byte(wire.Media)})
 	for timeout := time.After(10 * time.Second); ; {
 		select {
 		case <-b.ready:

@@ -4,10 +4,9 @@ package server
 
 import (
 	"net"
-	"time"
+
+	"github.com/harborline/harborline/internal/relay"
 )
 
-// The kernel is not asked here, so no media is held back.
-
-func unacknowledged(*net.TCPConn) int      { return 0 }
-func leastTrip(*net.TCPConn) time.Duration { return 0 }
+// strandOf does not ask the kernel here, so no media is held back.
+func strandOf(*net.TCPConn) relay.Strand { return relay.Strand{} }
