@@ -18,6 +18,8 @@ const ( // searched
 	// A bucket of many frames shows as a relapse: the leg seems over relapseFrom times as wide, and then
 	// a queue of over backlogWait stands for backlogLasts, and leaves at the same rate as one did within relapseWithin.
 	relapseFrom, backlogWait, backlogLasts, relapseWithin = 2.0, 0.05, 0.25, 10.0
+	// In between, over largeBucket bytes must have got ahead of that rate. Less shows within a train.
+	largeBucket = 6000.0
 	// All trains are then hidden for up to relapseMemory, until the leg carries outgrown times that rate.
 	relapseMemory, outgrown = 60.0, 1.8
 )
@@ -35,6 +37,9 @@ type shaper struct {
 	// drained is the rate at which the last one left, at drainedAt. Relapsed is for how much longer all trains are hidden.
 	drained             Rate
 	drainedAt, relapsed Seconds
+	// overDrained and overShaped are the bytes that have got ahead of those two rates, as of at.
+	overDrained, overShaped float64
+	at                      Seconds
 }
 
 // queue takes the bytes up to a packet that arrived at the given time, after the given wait.
@@ -42,6 +47,13 @@ func (s *shaper) queue(at, wait Seconds, bytes float64, seems, carried Rate) {
 	const forgotten = 2.0 // carried has then let go of the burst that built the last queue
 	if carried > outgrown*s.drained && s.backlog.from == 0 && at-s.drainedAt > forgotten {
 		s.relapsed = 0
+	}
+	passed := at - s.at
+	s.at, s.overDrained, s.overShaped = at, max(s.overDrained-s.drained*passed, 0)+bytes, max(s.overShaped-s.shaped*passed, 0)+bytes
+	if wait > backlogWait || s.seen <= surelySeen {
+		s.overShaped = 0
+	} else if s.overShaped > 2*s.widest+largeBucket { // its bucket cannot have let so much by, so the leg has widened
+		s.seen = 0
 	}
 	switch lasted := at - s.backlog.from; {
 	case wait < backlogWait:
@@ -52,10 +64,10 @@ func (s *shaper) queue(at, wait Seconds, bytes float64, seems, carried Rate) {
 		s.backlog.bytes += bytes
 	default:
 		rate := (s.backlog.bytes + bytes) / lasted
-		if rate < thinShaper && s.seemed > relapseFrom*rate && at-s.drainedAt < relapseWithin && math.Abs(math.Log(rate/s.drained)) < sameRate {
+		if rate < thinShaper && s.overDrained > largeBucket && s.seemed > relapseFrom*rate && at-s.drainedAt < relapseWithin && math.Abs(math.Log(rate/s.drained)) < sameRate {
 			s.relapsed = relapseMemory
 		}
-		s.backlog, s.seemed, s.drained, s.drainedAt = span{from: at}, 0, rate, at
+		s.backlog, s.seemed, s.drained, s.drainedAt, s.overDrained = span{from: at}, 0, rate, at, 0
 	}
 }
 
