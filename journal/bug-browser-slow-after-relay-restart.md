@@ -10,4 +10,4 @@
 
 **Cost.** Any outage of over 400 ms now starts a handshake, at about 20 kbit/s.
 
-**Review.** An independent review read the case of a satellite, whose round trip is over 400 ms. A link that carries media is never that long unanswered; one that is only probed may start a handshake, which ends when the answer comes.
+**Review.** An independent review read the case of a satellite, whose round trip is over 400 ms. A link that carries media is never that long unanswered; one that is only probed may start a handshake, which ends when the answer comes. A second ran the test twice on a very busy machine: 1,006 and 1,049 ms.

@@ -9,3 +9,5 @@
 **Test.** `hostile.test.mjs`: real VP8 and H.264 of 4096 by 2048 between two Chromiums, openly and behind small key frames; crafted parameter sets; and a decoder that never answers. The real pictures and the decoder fail without the fix. The first case was rerun at that smaller size, and by the pictures decoded, not by memory. The other bounds have no test, and Firefox was sent only honest pictures.
 
 **Cost.** A native party or tool that sends more than about 1920 by 1080, or H.264 that is not 8 bits and 4:2:0, is heard but not seen in a browser. By arithmetic, 16 references in each of three layers still let one party take about 170 MB.
+
+**Review.** An independent review gave `size.js` 30 streams from x264, in three profiles and five sizes, some asked to be interlaced and to have scaling matrices. It took all those up to 1920 by 1080, either way up, and refused those of 2560 by 1440.

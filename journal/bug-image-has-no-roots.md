@@ -9,3 +9,5 @@
 **Test.** `TestTheImageCanReachAWebhookAndABucketByHTTPS` reads the Dockerfile, and failed before. The first case was rerun: in an empty root, as its user, the binary delivered HTTPS webhooks once that file had the receiver's root, and not before. The image itself has still never been built.
 
 **Cost.** About 200 kB. The roots are those of the day of the build.
+
+**Review.** An independent review read the Dockerfile: the roots are at a path that Go reads. It did not build the image either.

@@ -9,3 +9,5 @@
 **Test.** `TestOneRelaysKeysSpeakForNoOtherAndCanBeRevoked` has one more lie, which the coordinators took without the fix. The grant that `auth_test.go` sends through a certificate has a host.
 
 **Cost.** A relay that has `--web-host` needs an identity made with the same.
+
+**Review.** An independent review read the check and the changed tests, which only gain cases, and found nothing.

@@ -128,3 +128,25 @@ test('the worklet starts no sound after its deadline, whatever the date does, an
   play(2000);
   assert.deepEqual(told, [['in time', true], ['behind a card that stalled', false], ['before a step back', false]]);
 });
+
+test('drawing takes time, and a picture counts as played only if that ends by the deadline', async t => {
+  t.mock.timers.enable({apis: ['setInterval', 'setTimeout']});
+  const [{Player}, {now}] = await Promise.all([import('../src/worker/play.js'), import('../src/worker/endpoint.js')]);
+  let awake = performance.now(), date = Date.now();
+  t.mock.method(performance, 'now', () => awake);
+  t.mock.method(Date, 'now', () => date);
+  Object.assign(globalThis, {EncodedVideoChunk: class {}, VideoDecoder: class {
+    state = 'configured';
+    constructor({output}) { this.decode = () => output({timestamp: 0, visibleRect: {}, close() {}}); }
+    configure() {}
+  }});
+  const show = (age, drawing) => {
+    const seen = [], confirm = (_, verdict) => seen.push(verdict), drawImage = () => (seen.push('drawn'), awake += drawing, date += drawing);
+    const player = new Player('tech', {speaker: {postMessage() {}}, page: {postMessage() {}}, endpoint: {confirm}});
+    player.canvas = {getContext: () => ({canvas: {}, drawImage})};
+    player.take({kind: 'video', stay: 0, layer: 0, number: 0, key: true, at: now(), age, data: Uint8Array.of(0, 0, 0, 0x9d, 0x01, 0x2a, 64, 1, 240, 0)});
+    t.mock.timers.tick(400);
+    return seen;
+  };
+  assert.deepEqual([show(390, 3), show(398, 3), show(390, 40)], [['drawn', 'played'], ['late'], ['drawn', 'late']]);
+});

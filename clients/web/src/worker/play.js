@@ -4,6 +4,8 @@ import {now} from './endpoint.js';
 import {fits} from './size.js';
 
 const DEADLINE_MS = 400;
+// Time for a picture to be drawn.
+const DRAW_MS = 5;
 // Time for sound to be decoded and to reach the card.
 const CUSHION_MS = 15;
 // A card asks for sound in bursts, so a block may start up to this long after it is due.
@@ -186,8 +188,8 @@ export class Player {
     this.#waiting--;
     if (!frame.ruled && frame.stay == this.#stay && frame.number > this.#shown && this.#draw(frame, picture)) {
       this.#shown = frame.number;
+      this.#rule(frame, now() - frame.captured < DEADLINE_MS ? 'played' : 'late');
       this.#noteFrozen();
-      this.#rule(frame, 'played');
       this.record?.painted(this.#paintedAt, frame, this.#painter.canvas);
     }
     picture.close();
@@ -200,7 +202,7 @@ export class Player {
     try {
       if (painter.canvas.width != width || painter.canvas.height != height) Object.assign(painter.canvas, {width, height});
       const t = now();
-      if (t - frame.captured >= DEADLINE_MS) return false;
+      if (t - frame.captured >= DEADLINE_MS - DRAW_MS) return false;
       painter.drawImage(picture, 0, 0, width, height);
       this.#paintedAt = t;
       return true;
