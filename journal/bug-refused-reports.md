@@ -16,12 +16,14 @@ A letter that waits so long must not let its finder into the call, and the page'
 That stub files the token's reports while its key is trusted, and does nothing else. It is what the SDK and the browser save.
 
 **Test.** `TestAReportThatWasRefusedForAMissingKeyIsStoredOnceThatIsBack` and `TestARefusedReportIsOfferedAgain` replace the two tests that renamed the file, and rename nothing. Both fail if a refused report is set aside.
-`reports.test.mjs` has three kinds of refusal, a refusal with no room to save, and Chromium killed as soon as the page says that it may be closed. Those were not run against the old page.
+`reports.test.mjs` has three kinds of refusal, a refusal with no room to save, and Chromium killed as soon as the page says that it may be closed.
 Its test of full storage now makes IndexedDB's `put` throw, where it filled `localStorage`; it and the other tests of the page look for letters in IndexedDB. Those of refusals also say Hello with what the outbox holds, and must be refused, as in `TestAStubFilesItsOwnTokensReportsAndDoesNothingElse`. `TestParties` still holds that an invalid report keeps no token.
 
 **Cost.** A report that is refused for ever, as too old, is offered at every `Join` for ever: one request to each coordinator. A browser syncs its draft to disk every two seconds. A Welcome with a place is 32 bytes longer.
 
 **Review.** The earlier fix kept the token, but still needed someone to rename a file, which nobody can do on a phone. Its browser deleted a report that was `too_old`, though a wrong `--retention` gives that too,
 and the page said that it might be closed before the final report had been written.
+A second review took out six parts of the fix in turn, and a test failed each time: the stub in the page and in the SDK, the token under the stub's mark, keeping a refused letter, offering an unsaved one, and the page's wait before it says "close".
+By reading, a stub outlives a rotation of the fleet key, and is refused and kept, as its token would be, while its backend's key is out.
 
 **Still open.** The page keeps the token in its tab's session storage, so that a reload can join again, and the browser's history may have the link. A party that never had a place has no mark, so its letter holds the token.

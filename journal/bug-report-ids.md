@@ -27,3 +27,5 @@ Each submission reads a range of the index, for its token's room. That was not m
 So with a bucket a token has its room anew in each `--seal-after`: about 200 MB in the 30 days for which it may file.
 
 **Review.** The earlier fixes saved the number before offering it, compared a `dial` on each conflict, and refused some names. Read afresh, each mended one case and left the search, and with it the limit of a hundred. They were removed.
+A second review compared each rewritten test with its old form, and found them as strict. `TestEveryVisitToACallHasItsReportStored` failed once on a busy machine, as it took a 503 during an election for a refusal.
+It now tries again as a client does; a refusal still fails it, and so does any count but 101.

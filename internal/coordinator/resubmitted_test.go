@@ -106,12 +106,17 @@ func TestEveryVisitToACallHasItsReportStored(t *testing.T) {
 	s.startAll()
 	token := s.token("tech", 0)
 	for n := range 100 {
-		must(t, s.Submit(t.Context(), s.addrs[n%3], token, stayOf(token, n)))
+		must(t, s.Deliver(t.Context(), s.addrs[n%3:][:1], token, stayOf(token, n))) // which waits out an election, but no refusal
 	}
 	letter, err := box.Put(s.addrs, token, stayOf(token, 100))
 	must(t, err)
 	must(t, box.Send(t.Context(), s.Client, letter))
-	if call, err := s.Call(t.Context(), s.addr, s.operator, "c1"); len(call.Reports) != 101 {
+	var call report.Call
+	s.within(time.Minute, "the call cannot be read", func() bool {
+		call, err = s.Call(t.Context(), s.addr, s.operator, "c1")
+		return err == nil || client.Final(err)
+	})
+	if len(call.Reports) != 101 {
 		t.Errorf("101 visits have %d reports: %v", len(call.Reports), err)
 	}
 }
