@@ -272,3 +272,36 @@ func TestACallDoesNotReconcileWithoutTheStaysThatCrashed(t *testing.T) {
 		t.Errorf("the call is said to reconcile, by accounts that leave out the whole of its first half: %+v", call.Accounts)
 	}
 }
+
+// No later report names the two, so only the desks know of them. The one that is asked was not even told.
+func TestACallDoesNotReconcileWhenItsLastTwoStaysCrashed(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	a := startQuietApp(t)
+	talk := func() []*harborline.Call {
+		calls := []*harborline.Call{a.dial(a.Coordinators[1].Addr, "tech"), a.dial(a.Coordinators[1].Addr, "clinic")}
+		for _, call := range calls {
+			go speak(call)
+		}
+		for range 20 {
+			hear(t, calls[0])
+			hear(t, calls[1])
+		}
+		return calls
+	}
+	reconciled := func() bool {
+		operator := must(a.Keys.OperatorToken("test", time.Now(), time.Hour))
+		return must(a.Client.Call(t.Context(), a.Coordinators[0].Addr, operator, "c1")).Reconciled
+	}
+	var both sync.WaitGroup
+	for _, call := range talk() {
+		both.Go(func() { must(call.Hangup(t.Context())) })
+	}
+	if both.Wait(); !reconciled() {
+		t.Fatal("the first visit does not reconcile")
+	}
+	for _, call := range talk() {
+		call.Close() // as a crash does
+	}
+	a.eventually("the call not to reconcile", func() bool { return !reconciled() })
+}

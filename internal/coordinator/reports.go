@@ -188,7 +188,9 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 	} else if len(all) == 0 {
 		return nil, refuse(http.StatusNotFound, "not_found", "no report of call %s", call)
 	}
-	return report.Reconcile(call, all), nil
+	c := report.Reconcile(call, all)
+	c.Reconciled = c.Reconciled && !s.lacksAPair(r.Context(), call, all)
+	return c, nil
 }
 
 func (s *server) listReports(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
