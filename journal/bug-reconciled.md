@@ -6,25 +6,35 @@ And when a receiver left unheard, 250 of 424 frames were confirmed as lost, wher
 **Cause.** Only a ledger could make `reconciled` false, and when both ends crash there is none. Two unconfirmed ledgers did not say who had stopped first.
 
 **Fix.** A report names the `others` stays that its party heard of, and a call is reconciled only if each of them has a report. A party learns of them in two ways.
-The coordinators pass on every party's note, so whoever comes back first sees the other's dead stay, from any device; one that has restarted names the stays on its disk. And a stay leaves a mark in its outbox when it first
+The coordinators pass on every party's note, so whoever comes back first sees the other's dead stay, from any device. They also name the call's last eight stays, whatever became of their slots, and a read of the call asks them: while two of those have no report, it is not reconciled. And a stay leaves a mark in its outbox when it first
 meets somebody, which the device's next report of that call names, whatever the coordinators have forgotten. A browser's draft says that it is `unfinished`, and one is made at each meeting.
 
 An unconfirmed ledger says when its writer stopped counting, by the sender's clock. If the sender went on for over a second longer than the receiver, the account ends with the last frame
 that the receiver knew of. The rest are `unheard`, and not lost.
 
 The two ends could agree on the same mistake, when the link came back while the one that had left was still waiting. A tally now says when its writer stopped, and each party
-keeps a minute of its own counts. One that hears late of a leave goes back to the count of that moment, and the leaver waits for it.
+keeps a minute of its own counts, by time of capture. One that hears late of a leave goes back to the count of that moment, and the leaver waits for it.
 
 **Test.** `TestACallDoesNotReconcileWithoutTheStaysThatCrashed` has lost its mark. New: `TestACallDoesNotReconcileWithoutTwoWhoCrashedAndWereReplaced`,
 `TestADevicesNextReportOfACallNamesItsStayThatCrashed`, `TestNoFrameFromAfterAReceiverLeftIsAgreedToBeLost` and `TestOnlyFramesCapturedBeforeAReceiverLeftUnheardAreLost`. The literals of `TestLedgersAreSettledFromBothReports` have one more field.
 Each new test fails with its part of the fix taken out. With seed 8273, the audit's play `hangups` went from 17 calls wrongly reconciled to none, and from 6 accounts that lost frames which were not owed to none.
 
-**Cost.** Formats: `others`, `unfinished` and `ledgers[].until_ms` in reports and sealed files, and `unheard` in accounts. A Welcome may have `unheard`. A tally's `at`, which nothing read, is now the time of closing. An endpoint holds 4 kB more. A report is about 30 bytes longer, and a stay syncs one empty file.
-A call is not reconciled if a party crashed while it waited alone and its note was seen, though no frame is missing. Frames that a receiver missed before it left unheard are among the `unheard`, since nobody can tell them from the later ones.
+**Cost.** Formats: `others`, `unfinished` and `ledgers[].until_ms` in reports and sealed files, and `unheard` in accounts. A Welcome may have `unheard`. A tally's `at`, which nothing read, is now the time of closing. An endpoint holds 8 kB more, and a desk up to 128 bytes more for a call. Reading a call that reconciles takes a round trip between coordinators, or a second if one has just gone silent; that was not measured. A report is about 30 bytes longer, and a stay syncs one empty file.
+A call is not reconciled if a party crashed while it waited alone and another came within 12 hours, though no frame is missing. Frames that a receiver missed before it left unheard are among the `unheard`, since nobody can tell them from the later ones.
 
 **What failed.** Filing a crashed stay's draft was thought through and not built. Several processes share an outbox, so it needs a lock to tell a live stay's draft from a dead one's, and it does nothing for a party that comes back on another device.
 
 **Review.** The earlier fix looked for a stream with no ledger. By reading, it missed a draft that has a ledger of the same party's earlier stay, and one whose peer only watches. `unfinished` replaces it.
 
-**Still open.** If both ends crash, both come back on other devices, and every coordinator has lost its disk or 12 hours have passed, nothing is left that knows of the first stays. Only a write to the store before
-each stay's first frame could close that, and calls must be set up without a majority. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it.
+A second review broke the new fix in four ways. Each is mended, and has a test that fails without the mend.
+
+- Crashed stays went unnamed if their tokens had expired or the call had been ended, and so did stays whose reports were still in their outboxes: `TestACallDoesNotReconcileWithoutTwoWhomTheNextMayNotMeet`.
+- If the last two stays crashed after an earlier visit had been filed, no report named them: `TestACallDoesNotReconcileWhenItsLastTwoStaysCrashed`, with real processes.
+- A party that was frozen just after it hung up gave the time of waking as that of leaving, and both ends agreed on 1,029 lost frames that were owed to nobody: `TestNoFrameIsLostToAPartyThatFrozeAsItHungUp`.
+  It was found by 600 random runs of one-way outages, freezes and hurried hang-ups. None of them gave a `disputed` account or a wrong count of played frames. Frames from up to about 2 s after a hang-up can still count as lost.
+- The fix had brought in a bug. It went back by when frames were written, so a sender that was frozen left out the backlog that it had captured before the leave (`sweep --chaos 1`, seeds 7100093 and 7100908, which now pass):
+  `TestFramesThatAreWrittenLateAreOwedIfCapturedBeforeTheReceiverLeft`.
+
+**Still open.** If both ends crash, and neither device files a later report of the call, only the coordinators know of those stays. They forget after 12 hours, with their disks, or at a restart if the call had been ended.
+Unless a report has named the stays by then, the call reconciles without them. A record in the store of each stay that begins would narrow this to crashes while there is no majority; it was not built.
+To close it, that write would have to come before the first frame, and calls must be set up without a majority. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it.

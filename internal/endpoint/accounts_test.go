@@ -57,6 +57,7 @@ func TestTwoDraftsDoNotReconcile(t *testing.T) {
 
 // crashAndRejoin has both come back on other devices, so only the coordinators can tell of the first half.
 func crashAndRejoin(t *testing.T, meanwhile func(w *world, desk int)) {
+	t.Helper()
 	w := newWorld(t, 1)
 	for _, d := range w.gather("a", "b") {
 		d.off = true
@@ -76,6 +77,34 @@ func crashAndRejoin(t *testing.T, meanwhile func(w *world, desk int)) {
 func TestACallDoesNotReconcileWithoutTwoWhoCrashedAndWereReplaced(t *testing.T) {
 	crashAndRejoin(t, func(*world, int) {})
 	crashAndRejoin(t, (*world).reboot)
+}
+
+func TestACallDoesNotReconcileWithoutTwoWhomTheNextMayNotMeet(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(w *world, first []*device){
+		"their tokens expired": func(w *world, _ []*device) { w.run(2 * time.Minute) },
+		"the call was ended":   func(w *world, _ []*device) { w.remove(""); w.run(5 * time.Second) },
+		"they hung up, and their reports have not come": func(w *world, first []*device) {
+			for _, d := range first {
+				d.off = false
+				d.Hangup(w.now())
+			}
+			w.run(5 * time.Second)
+		},
+	} {
+		w := newWorld(t, 1)
+		w.tokenLife = time.Minute
+		first := w.gather("a", "b")
+		first[0].off, first[1].off = true, true
+		meanwhile(w, first)
+		a, b := w.dial("a", "a's other"), w.dial("b", "b's other")
+		w.run(8 * time.Second)
+		a.Hangup(w.now())
+		b.Hangup(w.now())
+		if c := report.Reconcile("c", w.filed(3*time.Second, a, b)); c.Reconciled || len(c.Accounts) != 4 {
+			t.Errorf("%s: reconciled is %v, by %d accounts", name, c.Reconciled, len(c.Accounts))
+		}
+	}
 }
 
 func TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed(t *testing.T) {
@@ -130,6 +159,63 @@ func TestNoFrameFromAfterAReceiverLeftIsAgreedToBeLost(t *testing.T) {
 			if l.State != report.Agreed || l.To == "a" && l.Kind == "audio" && (l.Lost < 2*second || l.Lost > 3*second) {
 				t.Errorf("both leave: %v; a missed 2 s of frames before it left: %+v", bothLeave, l)
 			}
+		}
+	}
+}
+
+// A phone hangs up and goes into a pocket. It wakes to a packet or to its timer, and to a network or none.
+func TestNoFrameIsLostToAPartyThatFrozeAsItHungUp(t *testing.T) {
+	need.Time(t)
+	for _, packetFirst := range []bool{false, true} {
+		for _, loss := range []float64{0, 1} {
+			w := newWorld(t, 1)
+			in := w.gather("a", "b")
+			a, b := in[0], in[1]
+			a.Hangup(w.now())
+			w.run(100 * time.Millisecond)
+			a.off = true
+			w.run(20*time.Second + tick/4)
+			if a.off = false; packetFirst {
+				w.run(tick / 2)
+			}
+			if w.loss = loss; loss > 0 {
+				a.cut = [3]bool{true, true, true}
+			}
+			a.poll()
+			w.run(2 * time.Second)
+			b.Hangup(w.now())
+			for _, l := range report.Reconcile("c", w.filed(20*time.Second, a, b)).Accounts {
+				if !l.Confirmed || loss == 0 && l.State != report.Agreed || l.To == "a" && l.Kind == "audio" && l.Lost > int(time.Second/tick) {
+					t.Errorf("packet first: %v, loss %v: %+v", packetFirst, loss, l)
+				}
+			}
+		}
+	}
+}
+
+// The sender is frozen while its receiver leaves. It wakes, hears of that, and only then gets its microphone's backlog.
+func TestFramesThatAreWrittenLateAreOwedIfCapturedBeforeTheReceiverLeft(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("a", "b")
+	a, b := in[0], in[1]
+	b.off = true
+	frozenAt, owed := w.now(), len(b.captured)+int(4*time.Second/tick)
+	w.run(4 * time.Second)
+	a.Hangup(w.now())
+	w.run(4 * time.Second)
+	b.off = false
+	wokeAt := w.now()
+	b.slow = true
+	w.run(400 * time.Millisecond)
+	for at := frozenAt; at < wokeAt; at += tick {
+		b.WriteAudio(w.now(), at, nil)
+	}
+	b.slow = false
+	w.run(2 * time.Second)
+	b.Hangup(w.now())
+	for _, l := range report.Reconcile("c", w.filed(3*time.Second, a, b)).Accounts {
+		if l.State != report.Agreed || l.To == "a" && l.Kind == "audio" && (l.Captured < owed || l.Captured > owed+int(time.Second/tick)) {
+			t.Errorf("%d ticks of sound were captured before a left: %+v", owed, l)
 		}
 	}
 }

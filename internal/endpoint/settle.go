@@ -42,6 +42,7 @@ type ending struct {
 	hungUp, reported, left bool
 	impatient              bool
 	at                     time.Duration
+	ranAt                  time.Duration // when we were last driven
 	deliverBy              time.Duration // unless it is 0, when to stop waiting for messages to be taken
 	contentAt              time.Duration
 	assumed                bool
@@ -80,14 +81,28 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 // cut takes out of a peer's account what we captured after it left, which was at the given time of its own.
 func (e *Endpoint) cut(now time.Duration, p *peer, left time.Duration) {
 	left, closedAt := left-p.run.lead.Least(now), cmp.Or(p.account.ClosedAt, now)
-	if at, captured, ok := e.captured.After(left); ok && p.account.CutAt == 0 && left+leftWith < closedAt && at < closedAt {
-		p.account.Cut(at, captured)
+	if at := max(left, e.captured.Since(), 1); p.account.CutAt == 0 && left+leftWith < closedAt && at < closedAt {
+		p.account.Cut(at, e.captured.By(at, e.sender.Captured()))
+	}
+}
+
+// noticeFreeze stops playing if we were frozen after hanging up, as a phone is that goes into a pocket.
+// We left then, and are owed none of the frames that were captured meanwhile.
+func (e *Endpoint) noticeFreeze(now time.Duration) {
+	last := max(e.ending.ranAt, e.ending.at)
+	if e.ending.ranAt = now; !e.ending.hungUp || now-last <= leftWith {
+		return
+	}
+	for _, p := range e.peers {
+		if p != nil && p.receiver != nil && !p.account.Closed {
+			p.receiver.Stop(now)
+			p.frozen += now - last - frame.Deadline
+		}
 	}
 }
 
 // settle moves each peer's account along, and returns when to do so again.
 func (e *Endpoint) settle(now time.Duration) (next time.Duration) {
-	e.captured.Note(now, e.sender.Captured())
 	next = never
 	playedOut := e.ending.hungUp && now >= e.ending.at+frame.Deadline || e.ending.impatient
 	if e.ending.hungUp && !playedOut {
@@ -117,7 +132,9 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	}
 	if !a.Closed {
 		a.Mine.Unfiled = e.ending.reported
-		a.Close(now, e.sender.Captured())
+		if a.Close(now-p.frozen, e.sender.Captured()); a.CutAt != 0 { // some from before the cut may have been written since
+			a.Cut(a.CutAt, e.captured.By(a.CutAt, a.Mine.Captured))
+		}
 		e.sender.Remove(p.slot)
 	}
 	p.receiver.Stop(now)
@@ -125,7 +142,7 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 		p.receiver.Close(now, a.Theirs.Captured)
 		a.Rule(p.receiver.Counts())
 	}
-	waited := now - a.ClosedAt + p.delivered
+	waited := now - p.frozen - a.ClosedAt + p.delivered
 	overdue := e.ending.impatient || waited > settleAtMost || min(waited, now-p.run.echoedAt) > settleFor || now-p.heardAt > vanished && waited > linger
 	if a.Settled() || overdue {
 		e.close(now, p)

@@ -4,35 +4,46 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/event"
 )
 
 // The history covers the minute for which a party that has hung up waits to be heard.
 const sampleEvery, samples = 250 * time.Millisecond, 256
 
-// A History is how much had been captured at recent times. The zero value is empty.
-type History struct {
+// A History is when some recent frames were captured, which may be long before they were written. The zero value is empty.
+type History [event.Kinds]struct {
 	ring [samples]sample
 	next int
 }
 
 type sample struct {
-	at       time.Duration
-	captured body.Counts
+	at     time.Duration
+	number uint32
 }
 
-// Note takes the counts as they are now.
-func (h *History) Note(now time.Duration, captured body.Counts) {
-	if now >= h.ring[(h.next+samples-1)%samples].at+sampleEvery {
-		h.ring[h.next], h.next = sample{now, captured}, (h.next+1)%samples
+// Note takes a frame's number, and the time of its capture.
+func (h *History) Note(kind event.Kind, at time.Duration, number uint32) {
+	if k := &h[kind]; at >= k.ring[(k.next+samples-1)%samples].at+sampleEvery {
+		k.ring[k.next], k.next = sample{at, number}, (k.next+1)%samples
 	}
 }
 
-// After returns the first counts that it has from after a time, and their time.
-func (h *History) After(t time.Duration) (at time.Duration, captured body.Counts, ok bool) {
-	for i := range samples {
-		if s := h.ring[(h.next+i)%samples]; s.at > max(t, 0) {
-			return s.at, s.captured, true
+// Since returns the earliest time that it can answer for.
+func (h *History) Since() (t time.Duration) {
+	for kind := range h {
+		t = max(t, h[kind].ring[h[kind].next].at)
+	}
+	return t
+}
+
+// By returns how many of all the frames had been captured by a time, or a moment later.
+func (h *History) By(t time.Duration, all body.Counts) body.Counts {
+	for kind := range h {
+		for _, s := range &h[kind].ring {
+			if s.at > t {
+				all[kind] = min(all[kind], s.number)
+			}
 		}
 	}
-	return 0, body.Counts{}, false
+	return all
 }
