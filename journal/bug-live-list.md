@@ -21,3 +21,4 @@ While a coordinator is down, no call is ever "not found", and the list never cla
 **What failed.** At first a store that was shut counted as having no report. Play `store` (seed 51177) then had 6 wrong listings, all within two seconds of a restart of every coordinator. With the 503 it had none.
 
 **Review.** The earlier fixes were tried with a coordinator that missed the leave while the others lost their disks, and with a party that had reached only the minority. Both broke them, and are now the first and last of the new tests.
+A second review only read the code. It found one narrow window: a store that has a report in its log, but has not yet learnt that it is committed, says that it has none. That lists a party only if every desk that answers has missed its leave too, and only until the election ends.
