@@ -32,6 +32,7 @@ A second review broke the new fix in four ways. Each is mended, and has a test t
 - If the last two stays crashed after an earlier visit had been filed, no report named them: `TestACallDoesNotReconcileWhenItsLastTwoStaysCrashed`, with real processes.
 - A party that was frozen just after it hung up gave the time of waking as that of leaving, and both ends agreed on 1,029 lost frames that were owed to nobody: `TestNoFrameIsLostToAPartyThatFrozeAsItHungUp`.
   It was found by 600 random runs of one-way outages, freezes and hurried hang-ups. None of them gave a `disputed` account or a wrong count of played frames. Frames from up to about 2 s after a hang-up can still count as lost.
+  The mend at first took a leap of the clock for a freeze, which `TestClocksThatLeapAtRandomMakeNobodyPlayLate` caught. A page cannot tell the two apart, so one whose machine sleeps within 0.4 s of Leave still dates its leaving from when it wakes.
 - The fix had brought in a bug. It went back by when frames were written, so a sender that was frozen left out the backlog that it had captured before the leave (`sweep --chaos 1`, seeds 7100093 and 7100908, which now pass):
   `TestFramesThatAreWrittenLateAreOwedIfCapturedBeforeTheReceiverLeft`.
 

@@ -80,7 +80,7 @@ func (e *Endpoint) Leap(now time.Duration) {
 		}
 		e.startOver(now, p)
 	}
-	e.port.now = now
+	e.port.now, e.ending.ranAt = now, now // a peer could not place a time from before the leap
 }
 
 // judgeLeaps takes a round trip to a relay. The report is in whole seconds, so its queues hardly matter.
