@@ -28,4 +28,14 @@ The existing tests that other fixes had changed were reviewed too:
 - The stamp tests start a call again only after the relay has counted a drop for overload, at most ten times, and a wrong stamp is always fatal. They were left.
 - The runners tell a party its long link's least delay. The format of scenarios asks for just that, so it was left.
 
+A second independent review read the changes to the checkers themselves. `check/frames.go` and the two tightened tests only add ways to fail. Of the places where `check.py` had been made to ask less:
+
+- A removed party's flow rightly ends at the first DELETE, which may be in force long before it is answered. A 202 rightly counts as a removal: the 2 s run from it, and a breach after it is still a breach.
+  But a removal that was never acknowledged escaped C11 altogether. That now fails.
+- Messages are rightly owed only to a stay that the sender has met. But a sender that was never told of the stay owed it nothing. Now playing one of its frames counts as having met it.
+- A confirmed account with nothing captured could claim any number played. Now only 0.
+- The 401 of a coordinator with a wrong date is allowed by the promise. A webhook that is refused at such a time must still come again, well signed. Of a run of undisplayed references, the last picture is still judged.
+
+Each of the three mends has a spoiled record. Four real records were read again, with the same breaches as before.
+
 **Still open.** `rough` gives each TCP connection a link of its own, with its own delay. One link for the device has less room but no reordering, so neither is the stricter: `-one-link` runs the other.

@@ -10,3 +10,5 @@
 In a soak of 15 minutes at 293f248 the lead did pass: the new leader went from 93 to 100, which the old check would have failed, and the old one from 103 to 93.
 
 **Cost.** None.
+
+**Review.** An independent review read the check and its tests. The old check was wrong. The new one allows each role the same 5, and the three together no more than before.

@@ -66,6 +66,11 @@ class Record(dict):
         self.add(RIG, 3, "expect", "c.b.2", "removed")
         self.add(CLERK, t, "remove", "c", "b", 0, 1, 204)
 
+    def earlier_a(self):
+        """A's name has been in the call before."""
+        self.add(RIG, 2, "dial", "c.a.0", "clean", "10.2.0.2", 0)
+        self["parties/c.a.0"] = [[3, "join"], [4, "stopping"]]
+
     def crowd(self):
         """Another call plays on the same relay at the same time, at the audio's true rate."""
         for run, call in (3, "d"), (5, "e"):
@@ -170,6 +175,7 @@ SPOILERS = [
     ("C4 two confirmed ledgers are the same", lambda r: ledger(r, "b").update(lost=1)),
     ("C5 a confirmed account is right", lambda r: r.account["accounts"][0].update(played=FRAMES - 1)),
     ("C5 a confirmed account is right", lambda r: (r.account.update(reconciled=False), r.account["accounts"][0].update(played=0, lost=FRAMES))),
+    ("C5 a confirmed account is right", lambda r: r.account["accounts"][0].update(played=1, captured=0)),
     ("C5 a confirmed account loses only frames that were owed", lambda r: r.account["accounts"][0].update(captured=FRAMES + 40, lost=40)),
     ("C5 a reconciled call leaves out no played frame", lambda r: r.account["accounts"].pop()),
     ("C6 steady within 1.5 s", lambda r: (r.second_relay(), r.fault("east-0", "kill", 5, 9), r.blank(5, 5.8), r.blank(6.2, 6.6))),
@@ -178,8 +184,10 @@ SPOILERS = [
     ("C9 messages once, in order, unaltered", lambda r: put(r.line(A, "message"), 5, 6)),
     ("C9 no message is skipped", lambda r: r.drop(A, "message", 1)),
     ("C9 messages arrive", lambda r: r.drop(A, "message", 2)),
+    ("C9 messages arrive", lambda r: (r.drop(A, "message", 2), r.earlier_a(), r.drop(B, "peer"))),
     ("C10 C12 nobody is put out or turned away", lambda r: r.add(A, 20 * S, "ended", "replaced")),
     ("C10 no fifth party is heard", Record.five),
+    ("C11 a removal is acknowledged", lambda r: (r.remove_b(18 * S), put(r.line(CLERK, "remove"), 6, 503))),
     ("C11 removal", lambda r: r.remove_b(18 * S)),
     ("C11 a removed token does not let it back", lambda r: r.remove_b(5)),
     ("C13 Hangup returns in time", lambda r: put(r.line(A, "report"), 0, 88 * S)),
