@@ -1,0 +1,12 @@
+# A refused move held up the failover that followed it (R11)
+
+**How it showed.** A call's relay died, and its standby had only its reserve left. With one Join lost, the call stood still for 1.5 to 1.8 s. An independent review of [R11's fix](bug-flights-take-failover-seats.md) found it.
+
+**Cause.** Since that fix a call's first Joins are moves, and it claims a failover a moment later. A refusal was taken to answer the present claim, so a move's wait of 1 to 2 s, or longer in a storm, barred the failover too.
+Only the answer to a Join that was already on its way lifted that. In 60 drawn fleets 18 refusals were misread so.
+
+**Fix.** A link remembers what its Joins claimed. A refusal bars only that priority, and one that answers an earlier claim is passed over.
+
+**Test.** `TestARefusedMoveDoesNotHoldUpTheFailoverThatFollows`, which is the first case, fails without it.
+
+**Cost.** None was seen.
