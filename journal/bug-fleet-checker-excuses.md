@@ -12,4 +12,6 @@ In 200 fresh fleets the stricter rule found [one more late call](bug-search-miss
 
 **Cost.** One more field in `calls.jsonl`.
 
+**Review.** An independent review read the excuse, which needs all that the old one did and more. Of 200 fresh fleets it blamed 4, which all fail at `a965b38` too.
+
 **Still open.** Time in which no relay at all is up still counts against a call, and a fleet's failovers are still timed to the first frame.

@@ -8,9 +8,12 @@
 
 **Test.** `TestCallsThatFleeALossyRelayLeaveTheReserveForFailovers`: the sound relay is 95% full, where it was 100%. Of 200 fresh fleets, one fewer had a late failover.
 
-**Cost.** Where only reserves are left, a call stays on a lossy relay, and a failover waits for the proof that its relay is down.
+**Cost.** Where only reserves are left, a call stays on a lossy or slow relay, and a failover waits for the proof that its relay is down.
 
 **What failed.** Changing the priority of flights alone left the reserve full, as a relay that turns slow also causes a short silence.
 The first form also kept calls on a spoiled relay for 2 s while each new standby proved itself, which `TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext` caught. And it retried a move's Join slowly though the picture was waiting, which made random calls late.
+
+**Review.** An independent review ran 1,440 calls whose relay died, fell mute or lost one party while the others took only failovers, with and without 12% loss. All resumed within 1.3 s.
+It found [one new bug](bug-refused-move-holds-up-a-failover.md). Of 200 fresh fleets, one with free seats had two late calls, as it has at `a965b38`: most of its relays have no reserve.
 
 **Still open.** A relay of under twenty seats has no reserve, so the first case still takes 1.76 s: `TestCallsThatFleeTakeNoSeatFromAFailoverAtRelaysWithNoReserve`.

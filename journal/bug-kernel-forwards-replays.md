@@ -11,3 +11,5 @@
 **Cost.** One more compare-and-swap for each packet, and 192 bytes for each lane. A packet that waits for the process while the kernel forwards 256 later ones is dropped.
 
 **What failed.** The trial fix refused only Media that was over 2,048 behind. It left the last several seconds open, and the other types.
+
+**Review.** An independent review read both sides for a lane that moves, a new run and a place that is reused, and replayed a packet both ways into a seat that had been freed and taken again: `TestARecordingIsNotForwardedAgainAfterItsSeatWasFreed`. Nothing passed twice.

@@ -11,5 +11,6 @@
 **Cost.** One netlink request with each report of load. `unsent` is now partly an estimate.
 
 **Review.** The trial fix counted every program's drops, so a transfer on the same machine shut an idle relay: health 0.03 in the second test.
+A second review, by reading, found the estimate safe when counters wrap or are reset. It pools all of the machine's interfaces, so it suits a machine that a busy relay has to itself.
 
 **Still open.** A relay cannot see what a firewall or the network drops: see [R4](bug-calls-ignore-a-swamped-relay.md).

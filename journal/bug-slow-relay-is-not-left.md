@@ -12,3 +12,5 @@ A party that does not lead now shuns the whole region that it flees, as the lead
 **Cost.** Six Pings at the start of a spell of late sound, at most every 2 s.
 
 **What failed.** Going by the strikes that a slow Pong earns left one call in ten at over 1.5 s: a strike's allowance grows with the last round trip.
+
+**Review.** By reading only: a spell costs two rounds of Pings, and a queue in an access link starts no flight. If both rounds are lost, the call waits for its probes, as it did before.

@@ -84,3 +84,30 @@ func TestARecentPacketOfAnyTypeIsForwardedOnceHoweverItIsWrapped(t *testing.T) {
 		}
 	})
 }
+
+// A seat that is taken again has a cleared place in the kernel, which never saw what went before.
+func TestARecordingIsNotForwardedAgainAfterItsSeatWasFreed(t *testing.T) {
+	onEveryPath(t, func(r *rig) {
+		r.start()
+		a, b := r.seated(1, 0), r.seated(1, 1)
+		a.reachInKernel(b)
+		sent := a.reach(wire.Media, 200, b)
+		r.eventually("the seat to be freed", func() bool {
+			a.request(wire.Leave{})
+			b.request(wire.Leave{})
+			return r.server.relay.Load().Calls == 0
+		})
+		a.join()
+		b.join().reachInKernel(a)
+		for _, wrapped := range []bool{false, true} {
+			a.withOptions(wrapped)
+			a.send(sent)
+		}
+		b.gotNothing(a, func(got []byte) bool {
+			if sameButForStamp(got, sent) {
+				r.Error("a packet was forwarded twice")
+			}
+			return false
+		})
+	})
+}
