@@ -99,12 +99,16 @@ func (e *Endpoint) measure(now time.Duration, by route.Path, counter uint32, d w
 func (e *Endpoint) control(now time.Duration, h wire.Header, d wire.Datagram) (dropped string) {
 	if h.Type == wire.TypeNotice && e.Admitted() && h.Seat == e.port.seat {
 		if _, m, err := wire.ParseControl(d.Data); err == nil && m.(wire.Notice).Why == wire.Summoned {
-			e.summoned(now, m.(wire.Notice).Cookie.Tag)
+			if id := m.(wire.Notice).Cookie.Tag; id == meet.CutOff {
+				e.relayCutOff(now, d.Addr)
+			} else {
+				e.summoned(now, id)
+			}
 			return ""
 		}
 	}
 	if dropped = e.router.Control(now+e.dialled, d); dropped == "" {
-		e.relayAnswered(now, h.Type)
+		e.relayAnswered(now, d.Addr, h.Type)
 	}
 	return dropped
 }

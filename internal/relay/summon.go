@@ -24,8 +24,8 @@ type summonses struct {
 	any    atomic.Bool // so that a probe seldom needs the lock
 	mu     sync.Mutex
 	bySeat map[uint32][]heardSummons
-	// due is when some coordinator should have answered again.
-	due atomic.Int64
+	// due is when some coordinator should have answered again, and tickDue when the relay should next run.
+	due, tickDue atomic.Int64
 }
 
 type heardSummons struct {
@@ -62,15 +62,24 @@ func (r *Relay) Summon(now time.Duration, all []meet.Summons, send Send) {
 }
 
 // cutOff reports whether the coordinators have stopped answering. A relay that has never been given summonses expects none.
+// Time in which it did not run does not count, or every party that had probed a stalled relay would call on the coordinators at once.
 func (k *summonses) cutOff(now time.Duration) bool {
 	due := time.Duration(k.due.Load())
-	return due != 0 && now > due
+	return due != 0 && min(now, time.Duration(k.tickDue.Load())) > due
+}
+
+// tick gives the coordinators as much longer as it is late.
+func (k *summonses) tick(now time.Duration) {
+	if due, late := k.due.Load(), int64(now)-k.tickDue.Load(); due != 0 && late > 0 {
+		k.due.CompareAndSwap(due, due+min(late, int64(now+summonsLife)-due))
+	}
+	k.tickDue.Store(int64(now + tickEvery))
 }
 
 // tellCutOff tells the parties to ask the coordinators themselves, while this relay could not pass on a removal.
 // It spares those that it has not just heard: if it hears nobody, they are failing over, and need their links for that.
 func (r *Relay) tellCutOff(now time.Duration, send Send) {
-	if !r.summonses.cutOff(now) {
+	if r.summonses.tick(now); !r.summonses.cutOff(now) {
 		return
 	}
 	for seat := range r.seats.all {
