@@ -84,7 +84,7 @@ func (s *server) followTrust(ctx context.Context) {
 		failing = err != nil
 		s.lobby.mu.Lock()
 		s.lobby.keepDate()
-		s.lobby.desk.Trust(s.keys.Backends())
+		s.lobby.desk.Trust(s.lobby.now(), s.keys.Backends())
 		for _, id := range s.keys.Revoked() {
 			s.lobby.desk.Unlist(id)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // The other party reaches a relay and every coordinator, which is all that the promise of 2 s asks.
@@ -67,6 +68,20 @@ func TestARemovalTakesTwoSecondsWhenOnlyAStolenRelayIsLeft(t *testing.T) {
 	w.run(2 * meet.MaxWait)
 	w.dead = spareAddr
 	w.run(10 * time.Second)
+	in[0].deaf = true
+	w.remove("a")
+	since := w.Now()
+	w.run(4 * time.Second)
+	w.shutOut(since, in[0], in[1])
+}
+
+func TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds(t *testing.T) {
+	need.Fix(t, "V1")
+	w := newWorld(t, 1)
+	w.direct, w.unsummoned, w.lying, w.standby = true, true, true, w.newRelay("b", spareAddr)
+	w.run(time.Second)
+	in := w.gather(two...)
+	w.run(2 * meet.MaxWait)
 	in[0].deaf = true
 	w.remove("a")
 	since := w.Now()
