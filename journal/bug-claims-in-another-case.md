@@ -9,3 +9,5 @@
 **Test.** `TestAClaimInOtherCaseIsAnotherClaim`, which failed before.
 
 **Cost.** A token is decoded twice. Reading one now takes 17 µs in all, without its signature.
+
+**Review.** By reading: the filter also drops names with the two letters outside ASCII that `encoding/json` folds to `k` and `s`. Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** At each such step that desk forgets its calls, as when its disk is lost, and knows no relay for up to half a second. With two others running, its own clock's steps cause none.
 
 **What failed.** We weighed keeping an offset beside the desk's clock. Places, notes and the live list all hold times, some of them from other desks, so each would have needed its own rule.
+
+**Review.** By reading: a restart keeps the removals and the keys, and the doubts after a start move with the date. It forgets which calls were yet to be told of a key that was taken out, and those learn at their check-in.

@@ -1,17 +1,26 @@
-# A relay that restarted, or heard no coordinator, missed a removal (U1)
+# A relay that restarted, or heard no coordinator, missed a removal (U1, V1)
 
 **How it showed.** A relay that restarted over a minute after a removal seated that party again. And if a call's relay answered but heard no coordinator, a removed party went on hearing for up to five minutes.
 
 **Cause.** Relays heard of a removal only by its summons, which lasts a minute. Parties took a relay's answer to mean that it would pass one on.
 
 **Fix.** Each relay pages through every coordinator's removals, in the answers to its reports, and keeps the void tokens in its folder. One that has heard no coordinator for a second tells its parties, and they keep a Hello waiting until it does.
+A party that only one relay has answered for 6 s does the same, since a stolen relay would say nothing (V1).
 
-**Test.** `TestARelayThatRestartsLongAfterARemovalKeepsThatPartyOut`, `TestARelayThatRestartsWithNoCoordinatorKeepsARemovedPartyOut`, `TestARemovalIsInTimeThoughTheRelayHearsNoCoordinator` and `TestARemovalThatNoRelayPassesOnTakesTwoSeconds`. Each fails without the fix. `TestARemovalThatNoRelayPassesOnIsStillLearnt` now has the relay lie, so that it still tests the check-in.
+**Test.** `TestARelayThatRestartsLongAfterARemovalKeepsThatPartyOut`, `TestARelayThatRestartsWithNoCoordinatorKeepsARemovedPartyOut`, `TestARemovalIsInTimeThoughTheRelayHearsNoCoordinator` and `TestARemovalThatNoRelayPassesOnTakesTwoSeconds`. Each fails without the fix. `TestARemovalThatNoRelayPassesOnIsStillLearnt` now has two relays lie, so that it still tests the check-in.
+For V1, `TestARemovalThatAStolenRelayWithholdsTakesTwoSeconds`, which was marked, and `TestARemovalTakesTwoSecondsWhenOnlyAStolenRelayIsLeft`.
 
-**Cost.** Not measured. A relay keeps up to two million void tokens, where it kept 131,072, and a million take at least 50 s to reach it. The parties of a relay that is cut off each hold a connection to every coordinator.
+**Cost.** Not measured. A relay keeps up to two million void tokens, where it kept 131,072, and a million take at least 50 s to reach it. The parties of a relay that is cut off each hold a connection to every coordinator, and so do all the parties of a cluster with one relay.
 While every coordinator is down, all parties keep trying them, with the usual backoff. A relay takes up to 1.5 s to notice, so a removal at the very moment of a cut can be that much later.
 
 **What failed.** At first a relay told every seated lane. One that had only gone deaf then had its parties open connections just as they were failing over. It now tells only those that it hears.
 
+**Review.** An independent review found two herds of Hellos. A relay that had only stalled said that it was cut off as it woke, so after a stall of the fleet every party would dial every coordinator.
+And parties heeded any relay that they probed, which for one relay is much of its region. Now time in which a relay did not run does not count, and a party whose home answers heeds only its home:
+`TestARelayThatStalledDoesNotSayThatItIsCutOff` and `TestOnlyThePartiesOfARelayThatIsCutOffWaitAtTheCoordinators`. The simulated fleet passes on no summons, so it showed neither,
+and the herd that follows an outage of every coordinator has not been measured.
+
 **Still open.** A relay must take failovers with no coordinator, so one that has never been told of a removal seats that party until it is. Nobody hears that party.
-A stolen relay can still withhold a summons, from a party that reaches no other, for five minutes. Only a connection from every party to the coordinators at all times would end that, and we did not try it (V1, `TestARemovalThatAStolenRelayWithholdsTakesTwoSeconds`).
+Two stolen relays can still withhold a summons, from a party that reaches no third, for five minutes (V1, `TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds`).
+Only a connection from every party to the coordinators at all times would end that, and a large fleet has more parties than they have connections.
+By reading, one stolen relay can still delay a removal: until the party next probes another, which is 2 s at most, or for 6 s after the last other has fallen silent.

@@ -17,8 +17,12 @@ Those two made the old file fail. They now make every write of the store fail, a
 With three in one process, older tokens waited 57 to 79 ms after one was wiped, and 1.2 to 1.8 s after all were restarted (five runs each). A `DELETE` took 5 ms at the median, and now needs a leader.
 A million removals take 5 s to load and 370 MB. The archive, its pages and backups have a new format, and the old ones are not read: the test of reading them went too.
 
+**What failed.** For V2, below, a coordinator that is alone was made to doubt the tokens of the first five minutes after its start too, which is as far ahead as a token may be dated.
+It then sets up no call at all for that long, against the promise that any one does: `TestTwoEmptyCoordinatorsDoNotVouchForEachOther` and `TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewOne` failed. That was undone.
+
 **Review.** The first fix waited for any one peer's list. Two empty coordinators then satisfied each other after a restore. And a doubting coordinator still took a new token, without the call's removals,
 so a removed party that had kept its badge heard the newcomer: 390 frames in 8 s. Both are mended, as above.
+A second review read the following of lists, for five nodes and for cuts in one direction, and found nothing more. The rewritten tests of the list are as strict as before.
 
 **Still open.** Whether a token is older than the start goes by its `iat`. So a coordinator that is wiped and alone takes a removed token that was dated after its start: by a backend whose clock is ahead, or because its own is behind.
 It has no other way to tell, short of refusing every token (V2, `TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead`).

@@ -7,4 +7,7 @@ The two went on hearing and being heard to the end, through two restarts of ever
 
 **Test.** `TestAThiefInACallHearsNothingOnceItsKeyIsTakenOut`, marked as expected to fail.
 
-**Still open.** No fix was tried. The documents now tell the operator to remove such parties, which is a warning and not a fix.
+**What failed.** Parties were made to drop any peer whose key is no longer listed. The test above then passed, and `TestACallOutlastsTheRotationOfTheBackendsKey` failed: an ordinary rotation put honest parties out in mid-call, which is the worse bug. That was undone.
+No rule can pass both, since a theft and a rotation show the same tokens and the same change to `backends.pem`. A token's expiry does not tell them apart either: calls outlast their tokens, and the thief chooses its own.
+
+**Still open.** The operator has to say who is a thief, by removing them. The table of stolen keys still promises that taking the key out is enough.
