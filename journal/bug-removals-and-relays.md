@@ -16,7 +16,7 @@ While every coordinator is down, all parties keep trying them, with the usual ba
 **What failed.** At first a relay told every seated lane. One that had only gone deaf then had its parties open connections just as they were failing over. It now tells only those that it hears.
 
 **Review.** An independent review found two herds of Hellos. A relay that had only stalled said that it was cut off as it woke, so after a stall of the fleet every party would dial every coordinator.
-And parties heeded any relay that they probed, which for one relay is much of its region. Now time in which a relay did not run does not count, and a party whose home answers heeds only its home:
+And parties heeded any relay that they probed, which for one relay is much of its region. Now time in which a relay did not run does not count, and a party heeds only the relays that it uses, while they answer:
 `TestARelayThatStalledDoesNotSayThatItIsCutOff` and `TestOnlyThePartiesOfARelayThatIsCutOffWaitAtTheCoordinators`. The simulated fleet passes on no summons, so it showed neither,
 and the herd that follows an outage of every coordinator has not been measured.
 
