@@ -20,7 +20,7 @@ And parties heeded any relay that they probed, which for one relay is much of it
 `TestARelayThatStalledDoesNotSayThatItIsCutOff` and `TestOnlyThePartiesOfARelayThatIsCutOffWaitAtTheCoordinators`. The simulated fleet passes on no summons, so it showed neither,
 and the herd that follows an outage of every coordinator has not been measured.
 A first form of that rule heeded the home alone. It drew `TestAGuessDoesNotDrawACallFromAPathThatServesWhateverChanceDoes` anew, and in 1 draw of 240 the sender went back and forth between two paths for 3.7 s. That was not looked into further.
-The late failovers in `scripts/audit removals`, where every relay is killed at once, are not new: with seed 28478 four streams were late at a965b38 and one after the first fixes, and with seed 7 none in either.
+The late failovers in `scripts/audit removals`, where every relay is killed at once, are not new: with seed 28478 four streams were late at a965b38 and one after the first fixes and again after these, and with seed 7 none in either.
 
 **Still open.** A relay must take failovers with no coordinator, so one that has never been told of a removal seats that party until it is. Nobody hears that party.
 Two stolen relays can still withhold a summons, from a party that reaches no third, for five minutes (V1, `TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds`).
