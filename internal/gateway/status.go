@@ -23,6 +23,8 @@ type Status struct {
 		Audio string `json:"audio,omitempty"`
 		Video string `json:"video,omitempty"`
 	} `json:"unsent,omitzero"`
+	// Apart says why the call has parties that this one cannot meet, if it has had any: "split" or "token_expired".
+	Apart string `json:"apart,omitempty"`
 	// Ended says what became of the report, once the party has hung up.
 	Ended string `json:"ended,omitempty"`
 }
@@ -98,6 +100,8 @@ func (b *board) note(e harborline.Event) {
 		b.changePeer(e.To, func(p *Peer) { p.Why, p.Path = e.Why, e.Path })
 	case harborline.Unproven:
 		b.change(func(s *Status) { s.Unproven = e.Advice })
+	case harborline.Apart:
+		b.change(func(s *Status) { s.Apart = e.Why })
 	case harborline.Reach:
 		b.changePeer(e.Party, func(p *Peer) { p.Unreachable = !e.Reachable })
 	case harborline.Forecast:
