@@ -16,6 +16,9 @@ import (
 // webhookTurn is how long each coordinator leaves an event to the one before it.
 const webhookTurn = 2 * time.Second
 
+// savePatience is the most that a slow disk adds to a party's joining or leaving.
+const savePatience = 250 * time.Millisecond
+
 const webhookFolder = "webhooks"
 
 // openWebhooks leaves s.hooks nil if there is no receiver.
@@ -40,6 +43,15 @@ func (s *server) openWebhooks(c Config) (err error) {
 		},
 	})
 	return err
+}
+
+// saveWebhooks keeps a party from hearing that it has joined or left, while a crash could still hide that from the backend.
+func (s *server) saveWebhooks(ctx context.Context) {
+	if s.hooks != nil {
+		ctx, cancel := context.WithTimeout(ctx, savePatience)
+		defer cancel()
+		s.hooks.AwaitSave(ctx)
+	}
 }
 
 func (s *server) serveDelivered(w http.ResponseWriter, r *http.Request) (any, *refusal) {

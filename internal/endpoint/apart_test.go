@@ -104,7 +104,6 @@ func TestAChangeOfSlotsIsNoLeaving(t *testing.T) {
 
 func TestASlotComesFreeThoughNoDeskStaysUpForLong(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "P5")
 	w := newWorld(t, 1)
 	w.gather(four...)[0].off = true
 	next := w.dial("e", "e's")

@@ -30,3 +30,36 @@ func TestAPartyThatWaitsForAnotherSlotHasNotLeft(t *testing.T) {
 		}
 	}
 }
+
+// The desk that gave it the last slot takes that back, or has restarted and knows only the other party.
+func TestAPartyThatWaitsForAnotherSlotIsListed(t *testing.T) {
+	d, other := newDesk(0), newDesk(0)
+	for _, name := range []string{"x", "y", "z"} {
+		g := dial(name, name)
+		g.enter(t, d, 0)
+		g.say(t, other, 0)
+	}
+	a, b := dial("a", "a's"), dial("b", "b's")
+	a.enter(t, other, time.Minute)
+	b.enter(t, d, time.Minute+time.Millisecond)
+	a.say(t, d, time.Minute+2*time.Millisecond)
+	b.say(t, other, time.Minute+3*time.Millisecond)
+	for i, d := range []*Desk{d, other} {
+		listed := func(at time.Duration) (n int) {
+			for _, p := range d.LiveCall(noon+at, b.Call).Parties {
+				if p.Name == "b" {
+					n++
+				}
+			}
+			return n
+		}
+		at := time.Minute + time.Second
+		for ; at < time.Minute+8*time.Second; at += time.Second {
+			if n := listed(at); n != 1 {
+				t.Fatalf("desk %d lists it %d times at %v", i, n, at)
+			}
+			again := *b
+			again.say(t, d, at)
+		}
+	}
+}

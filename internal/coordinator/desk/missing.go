@@ -37,11 +37,11 @@ func (d *Desk) dropMissing(now time.Duration) {
 				}
 			}
 			c.displaced = slices.DeleteFunc(c.displaced, func(m *member) bool {
-				back, late := c.find(func(o *member) bool { return o.stay == m.stay && o.holder == m.holder }) != nil, now >= m.heard+unseatedFor
-				if late && !back {
+				late := now >= m.heard+unseatedFor
+				if late {
 					d.tell(c, m, false)
 				}
-				return back || late
+				return late
 			})
 			d.miss(c)
 		}

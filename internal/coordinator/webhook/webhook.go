@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// saveEvery is how long an event may be only in memory, where the other coordinators have it too.
-	saveEvery = 100 * time.Millisecond
+	// saveEvery is how long an event may be only in memory. If somebody waits for it, saves are only saveAtMostEvery apart.
+	saveEvery, saveAtMostEvery = 100 * time.Millisecond, 10 * time.Millisecond
 	// mostUnsaved is for a disk that has stopped: half a minute of a whole fleet's events.
 	mostUnsaved = 200_000
 	// mostSpooled is about five million joins and leaves. Reports wait in the store instead, from reportsSpooled on.
@@ -67,6 +67,8 @@ type Sender struct {
 	saving  sync.Mutex
 	mu      sync.Mutex
 	unsaved []event
+	// nextSave is closed when the next save to begin has ended, and awaited has it begin early.
+	nextSave, awaited chan struct{}
 }
 
 // Open takes up the events that an earlier process left.
@@ -78,7 +80,7 @@ func Open(c Config) (*Sender, error) {
 	if err != nil { // calls can be set up without a disk
 		c.Log.Error("cannot read the webhooks that were waiting", "err", err)
 	}
-	s := &Sender{config: c, spool: spool, client: newClient()}
+	s := &Sender{config: c, spool: spool, client: newClient(), nextSave: make(chan struct{}), awaited: make(chan struct{}, 1)}
 	s.damaged.Store(err != nil)
 	return s, nil
 }
@@ -100,6 +102,24 @@ func (s *Sender) Tell(e backend.Event) {
 	}
 }
 
+// AwaitSave returns when what has been told is on the disk, or could not be put there, or ctx ends.
+func (s *Sender) AwaitSave(ctx context.Context) {
+	s.mu.Lock()
+	saved, none := s.nextSave, len(s.unsaved) == 0
+	s.mu.Unlock()
+	if none {
+		return
+	}
+	select {
+	case s.awaited <- struct{}{}:
+	default:
+	}
+	select {
+	case <-saved:
+	case <-ctx.Done():
+	}
+}
+
 // Waiting is how many bytes of events are on the disk.
 func (s *Sender) Waiting() int64 { return s.spool.size() }
 
@@ -112,7 +132,12 @@ func (s *Sender) Run(ctx context.Context, reports Reports) {
 	running.Go(func() { s.send(ctx) })
 	running.Go(func() { s.follow(ctx, reports) })
 	running.Go(func() { s.copyFromOthers(ctx) })
-	for wait.For(ctx, saveEvery) {
+	for wait.For(ctx, saveAtMostEvery) {
+		select {
+		case <-s.awaited:
+		case <-time.After(saveEvery - saveAtMostEvery):
+		case <-ctx.Done():
+		}
 		s.save()
 	}
 	s.save()
@@ -123,13 +148,12 @@ func (s *Sender) Run(ctx context.Context, reports Reports) {
 func (s *Sender) save() {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	if s.spool.size() > mostSpooled {
-		return
-	}
 	s.mu.Lock()
 	events := s.unsaved
+	defer close(s.nextSave)
+	s.nextSave = make(chan struct{})
 	s.mu.Unlock()
-	if s.keep(events) != nil {
+	if s.spool.size() > mostSpooled || s.keep(events) != nil {
 		return // the store logs a failed disk
 	}
 	s.mu.Lock()
