@@ -15,5 +15,7 @@ The documents and `harborline up` no longer ask for a new name for each call.
 The longer packets drew the simulated calls anew: seed 39 of `TestRandomCallsBreakNoPromise` now passes, and seed 2, which failed by chance before (T3), has its mark.
 Two who are talking on tokens newer than an ending that came late keep the old seat. A third is told `Apart`, until one of them dials again.
 
+**Review.** An independent review read the nameless badge's path. A copy of another's badge draws an answer that only its owner can open. It found no way for an expired token to learn a name.
+
 **Still open.** By reading: a caller whose first answer comes from a desk that has missed the ending is at the old seat until another desk answers.
-If a call is not ended, a former party can still read addresses in greetings. One that was removed by name, with an unexpired token, can learn the name of a newcomer whose address it knows.
+If a call is not ended, a former party can still read addresses in greetings (P7): `TestAFormerPartyDoesNotLearnTheAddressOfOneThatWaits`. One that was removed by name, with an unexpired token, can learn the name of a newcomer whose address it knows.

@@ -13,4 +13,6 @@ It still takes another slot if it is offered one. No vote and no quorum is neede
 
 **What failed.** At first a party that had hung up stood its ground too, and kept its successor from the relay: 2 of 400 seeds of `TestAtRandomNobodyIsLeftOutInSilence`.
 
-**Still open.** In its first 5 s, and after an outage of 5 s, a party does give way. That is how a second device is refused, and how a name comes free.
+**Review.** An independent review [put out a party that waits](bug-waiting-party-put-out.md) in two more ways, which are mended.
+
+**Still open.** In its first 5 s (7, if a roll is being called), and after an outage of 5 s, a party does give way. That is how a second device is refused, and how a name comes free.

@@ -18,6 +18,8 @@ A pair whose tokens have expired, and which no desk has renewed for eleven minut
 **What failed.** By reasoning, and not built: "the newer ticket wins" lets any desk that has lost its disk throw a talking pair off its relays. Places in Raft would not help a relay,
 which must judge two tickets with no coordinator. At first a renewal was kept with the addresses that parties leave, where a rival's address kept it out.
 
+**Review.** An independent review read the leases and the relay's claims, and found the change to the second test's world as strict as before. It too found no rule for a relay that an attacker with two tokens could not turn on a talking pair, and built none.
+
 **Still open.** Tickets hold a standby for as long as they are current: until their tokens expire, or for eleven minutes after their last renewal. `TestTicketsThatWereLatelyRenewedDoNotHoldAStandby` shows it.
 A relay cannot tell those from a pair that is talking. The cure that is left is for a relay to carry two pairs in the same slots, in Go and in the kernel, and it was not tried. A `DELETE` ends it at once.
-By reading: a party whose backend key was taken out is not renewed. After 12 days a link's counter no longer dates its replies, though failover still passed.
+A party whose backend key was taken out is not renewed (P6), since a desk cannot tell it from the key's thief: `TestAPartyIsStillRenewedOnceItsBackendsKeyIsTakenOut`. After 12 days a link's counter no longer dates its replies, though failover still passed.

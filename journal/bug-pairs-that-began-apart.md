@@ -12,4 +12,4 @@ One line of the desk's test of notes follows the field's new type.
 
 **Cost.** The Welcome's `apart` is a string, and the event can come once for each reason. Nobody is merged unasked: one pair would have to move while it talks, on the other's word.
 
-**Still open.** The gateway's status does not show `Apart`.
+**Review.** An independent review found that [a party whose peers had hung up could be put out](bug-waiting-party-put-out.md). The gateway's status did not show `Apart`, and now does: `TestTheStatusSaysThatTheCallHasPartiesWhichCannotBeMet`.

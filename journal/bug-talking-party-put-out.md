@@ -8,7 +8,8 @@
 
 **Test.** `TestNoWelcomeButARemovalDisturbsThoseWhoTalk`, `TestNothingThatOtherTokensDoDisturbsTwoWhoTalk`, `TestTheLastVisitsPlacesPutNobodyOut` and `TestTwoWhoDialAfterAnUpgradePutNobodyOut`.
 On seed 638201, with real processes, `latecomers` (24 calls) and `redials` (147 stays) broke no promise. `doors` (37 calls, run twice) put out nobody, and left no account waiting.
-It still shows B3 and B4 between stays of which one slept or was refused, and C17 wherever a party waits 5 s for a sleeper's place. Once a `party.joined` was lost, as every coordinator was killed in that instant.
+It showed [sleepers that stayed as a fifth party](bug-sleeper-stays-as-a-fifth.md) and [a lost `party.joined`](bug-join-lost-in-a-crash.md). It still shows C17 wherever a party waits 5 s for a sleeper's place,
+and B3 for frames from before two met, in a call that a name rejoined, which that promise excepts.
 
 **Cost.** After a crash another device always waits 5 s, where it could be 1 s. Hellos and Joins grow. Two pairs that began apart [both stay](bug-pairs-that-began-apart.md).
 
@@ -20,16 +21,18 @@ It still shows B3 and B4 between stays of which one slept or was refused, and C1
   Seed 11 of `TestExpiredTokensKeepNobodyFromMeeting` fails without that.
 - A copy of a token [could spoil its owner's ledgers](bug-copy-hangs-up-for-its-owner.md).
 
-Desks that restarted every few seconds never finished a roll, so a sleeper's slot never came free: 6 stays in `doors`, seed 638201. Half of a roll is now kept on disk: `TestASlotComesFreeThoughTheDesksKeepRestarting`. The same seed then had 1.
+Desks that restarted every few seconds never finished a roll, so a sleeper's slot never came free: 6 stays in `doors`, seed 638201. [A roll now outlasts restarts](bug-roll-starts-again.md).
 
 Two who had met were told that the other had left, and then joined, when one changed slots. It now stays on the roster for up to 5 s: `TestAChangeOfSlotsIsNoLeaving`.
 
 A play also showed a `party.left` for a party whose new slot was taken back, and which then waited for a sleeper's. That is now told only if it has no slot 10 s later: `TestAPartyThatWaitsForAnotherSlotHasNotLeft`.
-It is still missing from `/v1/live` while it waits.
+It is [listed](bug-waiting-party-not-listed.md) meanwhile.
 
 `TestNothingThatOtherTokensDoDisturbsTwoWhoTalk` failed now and then, for two reasons of its own. Its world woke parties in the order of a map, and now sorts them.
 And it judged a newcomer by the slot that it ended in. In 1 of 240 fresh seeds one had heard the pair from free slots, as it may, and was then moved to a's and refused.
 It now judges by every slot in which the newcomer heard either of them.
 
-**Still open.** A roll needs 2.5 s unbroken, twice, after the asker has found the desk again. That one stay waited through two restarts of every desk in 10 s, and was told `full` when the sleepers woke:
-`TestASlotComesFreeThoughNoDeskStaysUpForLong`. And what [is left to a party](../docs/protocol.md#what-is-left-to-a-party) that lies.
+A second independent review read the handshake, badges, tallies, rolls and the relay's claims, and found no way to end a party that is talking, to enter a call, or to hear one while off the roster.
+Its own attackers [put out a party that waits](bug-waiting-party-put-out.md) in two ways, and [chose a talking pair's relays](bug-former-party-chooses-relays.md) with an expired token.
+
+**Still open.** What [is left to a party](../docs/protocol.md#what-is-left-to-a-party) that lies.

@@ -1,0 +1,116 @@
+package endpoint_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint"
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// haunt is a party that reaches no desk, and takes a grant from one that knew nothing.
+func (w *world) haunt(party string, life time.Duration, slot wire.Slot) (wake func() *device) {
+	d := w.dial(party, "a haunt")
+	d.who.Expires, d.cut = w.now()+life, [3]bool{true, true, true}
+	grant := w.blindGrant(d.who, d.Hello(), slot)
+	return func() *device {
+		d.Welcome(w.now(), grant)
+		return d
+	}
+}
+
+// Its own token has expired too, but the one that it waits for has a token that says since when the visit has gone on.
+func TestAnExpiredTokenDoesNotPutOutAPartyThatWaits(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 4, func(w *world) {
+		wake := w.haunt("x", time.Second, 3)
+		a := w.outlive("a")[0]
+		former := wake()
+		if w.run(5 * time.Second); len(eventsOf[event.Apart](a)) == 0 || a.Err() != nil {
+			w.t.Fatalf("it was told %v, and got %v", a.events, a.Err())
+		}
+		former.off, w.since = true, epoch
+		b := w.dial("b", "b's")
+		w.run(8 * time.Second)
+		w.talk(w.Now()-time.Second, a, b)
+	})
+}
+
+// A token for its name has a desk that has lost its disk. An accomplice calls on the party while that desk refuses it, and hangs up.
+func TestAVisitorThatHangsUpDoesNotLeaveAPartyToBePutOut(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 4, func(w *world) {
+		a := w.gather("a")[0]
+		w.run(5 * time.Second)
+		thief := w.intruder(w.token("a", time.Hour), a.slot())
+		insist := func(d time.Duration) {
+			for range d / (100 * time.Millisecond) {
+				w.say(thief.oldPlace)
+				w.run(100 * time.Millisecond)
+			}
+		}
+		w.restart(0)
+		insist(5 * time.Second)
+		visitor := w.haunt("m", time.Hour, 3)()
+		insist(12 * time.Second)
+		w.talk(w.Now()-time.Second, a, visitor)
+		visitor.Hangup(w.now())
+		if insist(12 * time.Second); a.Err() != nil {
+			w.t.Error(a.Err())
+		}
+	})
+}
+
+// Three sleep, and one's slot is given away. They wake and hear each other while every desk is starting again.
+func TestASleeperWhoseSlotWasGivenAwayIsToldSoThoughTheDesksAreSlow(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 8, func(w *world) {
+		w.standby = w.newRelay("b", spareAddr)
+		sleepers := w.gather("x", "y", "z")
+		asleep := func(off bool) {
+			for _, d := range sleepers {
+				d.off, d.cut = off, [3]bool{true, true, true}
+			}
+		}
+		asleep(true)
+		w.run(7 * time.Second)
+		in := w.gather(two...)
+		w.run(8 * time.Second)
+		since := w.Now()
+		asleep(false)
+		for _, d := range sleepers { // one desk may get a word in first
+			d.cut[0] = w.direct
+		}
+		w.run(100 * time.Millisecond)
+		asleep(false)
+		w.run(5500 * time.Millisecond)
+		w.heal()
+		w.run(12 * time.Second)
+		w.talk(since, in...)
+		for _, d := range sleepers {
+			if d.Err() != endpoint.ErrFull {
+				in = append(in, d)
+			}
+		}
+		if len(in) != wire.MaxParties {
+			w.t.Fatalf("%d parties are in the call", len(in))
+		}
+		w.talk(w.Now()-time.Second, in...)
+	})
+}
+
+// Nobody has ended the call. The former party gets no notes, but can open greetings.
+func TestAFormerPartyDoesNotLearnTheAddressOfOneThatWaits(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "P7")
+	w := newWorld(t, 1)
+	wake := w.haunt("x", time.Second, 3)
+	w.run(15 * time.Second)
+	a, former, learnt := w.gather("a")[0], wake(), false
+	w.tap = func(from *device, d wire.Datagram) { learnt = learnt || from == former && d.Addr == a.addr }
+	if w.run(5 * time.Second); learnt {
+		t.Error("it sent to that address")
+	}
+}

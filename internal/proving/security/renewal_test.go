@@ -1,0 +1,28 @@
+package security
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// Without renewals, a call cannot fail over from a day after its tokens expire.
+func TestAPartyIsStillRenewedOnceItsBackendsKeyIsTakenOut(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "P6")
+	c := localtest.Start(t)
+	addr, token := c.Coordinators[0].Addr, must(c.Keys.JoinToken("room", "x", time.Now(), 5*time.Minute))
+	h := meet.Hello{Key: make([]byte, 32), InTouch: true}
+	h.Place = must(c.Client.Hello(t.Context(), addr, token, h)).Place
+	if must(c.Client.Hello(t.Context(), addr, token, h)).Renewal == nil {
+		panic("no renewal is due") // which the mark does not excuse
+	}
+	replaceBackendKey(t, c)
+	if must(c.Client.Hello(t.Context(), addr, token, h)).Renewal == nil {
+		t.Error("its ticket is no longer renewed")
+	}
+}
