@@ -114,7 +114,8 @@ func (s *Sender) look(now time.Duration) {
 		r.Paths, r.Skipped, r.Recent = r.Paths[:0], s.video.Skipped[slot], s.video.Recent[slot]
 		r.Owed = s.video.Owed[slot]
 		r.Most, r.Rests = s.brake(slot)
-		if most := s.yield(slot); r.Most == 0 || most > 0 && most < r.Most {
+		inUse := s.peers[slot].usable[s.planner.To[slot].Path]
+		if most := s.peers[slot].yield.follow(now.Seconds(), &inUse.Candidate, r.Recent); r.Most == 0 || most > 0 && most < r.Most {
 			r.Most = most
 		}
 		// A direct path is shunned in a group only while a relay would serve.
