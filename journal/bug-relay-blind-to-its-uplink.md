@@ -8,6 +8,8 @@
 
 **Test.** `TestARelayWhoseUplinkDropsItsCallsMediaSaysSoAndTakesNoMore`, which is the first case, and `TestWhatAnotherProgramLosesDoesNotShutAnIdleRelay`.
 
+The first slept 2 ms after each packet, so on a busy machine it sent too few to fill the queue, and said so. It now keeps to one packet in 2 ms by the clock, with the same limits.
+
 **Cost.** One netlink request with each report of load. `unsent` is now partly an estimate.
 
 **Review.** The trial fix counted every program's drops, so a transfer on the same machine shut an idle relay: health 0.03 in the second test.

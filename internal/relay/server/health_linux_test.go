@@ -56,7 +56,7 @@ func TestARelayWhoseUplinkDropsItsCallsMediaSaysSoAndTakesNoMore(t *testing.T) {
 			r.start()
 			a, b := r.seated(1, 0), r.seated(1, 1)
 			sent := 0
-			for end := time.Now().Add(3500 * time.Millisecond); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+			for began := time.Now(); time.Since(began) < 3500*time.Millisecond; time.Sleep(time.Until(began.Add(time.Duration(sent) * 2 * time.Millisecond))) {
 				a.send(a.packet(wire.Media, 1000, b.lane.Mask()))
 				sent++
 			}
