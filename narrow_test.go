@@ -17,7 +17,6 @@ import (
 func TestThePictureLeavesARelayThatDropsOnlyLargePackets(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.FixOrLuck(t, "U5")
 	var narrowed atomic.Bool
 	var hole atomic.Pointer[netip.AddrPort]
 	cluster, receiver := localtest.Start(t, "a", "b"), clinic

@@ -3,8 +3,14 @@
 **How it showed.** In the play `narrow`, a relay's network drops what it sends of over 400 bytes, for 10 s. All 30 streams on it had no picture for the whole 10 s, though three other relays had room.
 [The browser's entry](browser.md) had foreseen it: "nothing detects it".
 
-**Cause.** Not traced. Signs of life, probes and sound are small and still pass, so the path seems alive and merely lossy.
+**Cause.** Signs of life, probes and some sound are small and still pass. So the path seems alive and merely lossy, and the probes that choose a home find nothing wrong with it.
 
-**Test.** `TestThePictureLeavesARelayThatDropsOnlyLargePackets`, marked as expected to fail. The same loss before the relay, on a call that also had direct paths, did not stop the picture.
+**Fix.** The sender sees from the reports that, for 0.7 s, everything over some size was lost and what was smaller was not. It says so in its view of the relay, and the call flees as from any spoiled home.
+The fault may be the party's own network, so that is at most once in 15 s.
 
-**Still open.** No fix was tried.
+**Test.** `TestThePictureLeavesARelayThatDropsOnlyLargePackets` fails without the fix, and has lost its mark. So does the simulated `TestACallLeavesARelayThatPassesOnlySmallPackets`, which has the hole on either side of the relay, and for either party alone.
+There the picture stands still for 0.9 to 2.5 s. `TestAPartyWhoseOwnNetworkPassesOnlySmallPacketsStillSeesAndHears` shows that a vain flight does not harm the other direction.
+
+**Cost.** One more flag in a view. The rule never fired in 240 simulated calls with no such hole: `scenarios/link` and `calls`, 60 cliffs and 150 random calls.
+
+**Still open.** That is often more than 1.5 s. And a hole that passes the pieces of a small frame, from about 550 bytes, is not noticed: a poor picture then stays on the relay. `TestACallLeavesARelayThatPassesOnlyThePiecesOfSmallFrames` is marked.

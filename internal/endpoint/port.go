@@ -87,7 +87,8 @@ func (o *port) Detours(now time.Duration, p route.Path) []route.Path {
 	}
 	return o.e.router.Detours(now+o.e.dialled, p)
 }
-func (o *port) Want(now time.Duration, p route.Path) { o.e.router.Want(now+o.e.dialled, p) }
+func (o *port) Want(now time.Duration, p route.Path)   { o.e.router.Want(now+o.e.dialled, p) }
+func (o *port) Narrow(now time.Duration, p route.Path) { o.e.router.Narrow(now+o.e.dialled, p) }
 
 // seal sends a body that is not Media.
 func (o *port) seal(now time.Duration, t wire.Type, p route.Path, to wire.Mask, b []byte) {

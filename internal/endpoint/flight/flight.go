@@ -55,6 +55,7 @@ type Path struct {
 	// WorseAt is when it last looked worse.
 	WorseAt        Seconds
 	burst, burstAt float64
+	sieve          sieve
 }
 
 // Legs returns the forecasts as of the last Refresh. Up is nil on a direct path.

@@ -143,9 +143,13 @@ func (l *Log) Report(now Seconds, slot wire.Slot, r *body.Report) {
 		behind := int(newest.Counter) - int(p.Counter)
 		if behind >= 0 && r.Acked(behind) {
 			p.arrived |= Only(slot)
+			p.sift(slot, true)
 			return true
 		}
 		if ahead := newest.Sent - p.Sent; ahead > overtaking || ahead > overtakingElsewhere && !slices.Contains(newest.paths, p.to(slot)) && newest.to(slot) != nil && newest.to(slot).Failing == 0 {
+			if !p.passedBy.Has(slot) {
+				p.sift(slot, false)
+			}
 			p.passedBy |= Only(slot)
 		}
 		return behind > 8*len(r.Acks) && p.missing(slot) == 1

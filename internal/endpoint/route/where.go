@@ -66,7 +66,7 @@ func (w *where) append(b []byte) []byte {
 	}
 	for _, s := range w.relays {
 		b = appendAddr(append(append(b, byte(len(s.ID))), s.ID...), s.Addr)
-		b = append(b, bits(s.Invites, s.Barred, s.Shunned, s.Measured), byte(min(max(s.Longer/rttStep, -127), 127)), byte(s.Loss/lossStep+0.5))
+		b = append(b, bits(s.Invites, s.Barred, s.Shunned, s.Measured, s.Narrow), byte(min(max(s.Longer/rttStep, -127), 127)), byte(s.Loss/lossStep+0.5))
 	}
 	return b
 }
@@ -86,7 +86,7 @@ func parseWhere(b []byte) (where, bool) {
 	for len(in.rest) > 0 && !in.bad && len(relays) < seat.MaxViews {
 		id, addr, f := string(in.take(int(in.u8()))), in.addr(), in.u8()
 		relays = append(relays, seat.View{ID: id, Addr: addr,
-			Invites: f&1 != 0, Barred: f&2 != 0, Shunned: f&4 != 0, Measured: f&8 != 0,
+			Invites: f&1 != 0, Barred: f&2 != 0, Shunned: f&4 != 0, Measured: f&8 != 0, Narrow: f&16 != 0,
 			Longer: time.Duration(max(int8(in.u8()), -127)) * rttStep, Loss: min(float64(in.u8())*lossStep, 1)})
 	}
 	w.relays = append(w.relays, relays...)

@@ -260,6 +260,8 @@ func (s *Seats) outdoes(y, home *Relay) cause {
 	better := known && gain > margin+s.allowance(y, home)
 	switch {
 	case s.spent():
+	case s.narrow(home):
+		return spoiled
 	case y.Region() != home.Region() && (y == s.refuge() || s.Now >= s.move.fled+shunFor && s.anyView(home, func(v *View) bool { return v.Shunned })):
 		return spoiled
 	case better && s.call.Long:

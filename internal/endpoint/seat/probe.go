@@ -47,6 +47,9 @@ type probes struct {
 	// late is when the home's media was last found to come too late to play. lateRounds of Pings are yet to ask why.
 	late       time.Duration
 	lateRounds uint8
+	// narrow is the relay that passes only small packets, until narrowUntil.
+	narrow      *Relay
+	narrowUntil time.Duration
 }
 
 // A sample is one answered probe: when it left, its round trip, and how much later the relay's clock read.
@@ -80,6 +83,18 @@ func (s *Seats) Ragged(now time.Duration) {
 	s.touch(now)
 	s.probes.ragged = now + 1500*time.Millisecond
 	s.suspect(true)
+}
+
+// Narrow says that only small packets get through y. Probes are small, so they would never show it.
+func (s *Seats) Narrow(now time.Duration, y *Relay) {
+	s.touch(now)
+	s.probes.narrow, s.probes.narrowUntil = y, now+fleeFor
+}
+
+// narrow reports that some party says so of y. The fault may be that party's own network, so a call flees for it only now and then.
+func (s *Seats) narrow(y *Relay) bool {
+	said := y == s.probes.narrow && s.Now < s.probes.narrowUntil || s.anyView(y, func(v *View) bool { return v.Narrow })
+	return said && (s.move.fled == 0 || s.Now >= s.move.fled+shunFor)
 }
 
 // Late says that the home's media has come too late to play since the given time. Probes may be held back as feedback is,

@@ -23,6 +23,8 @@ type View struct {
 	Addr netip.AddrPort
 	// Invites asks the others to be seated there. Barred says that the party cannot be, and Shunned that the call has fled it.
 	Invites, Barred, Shunned bool
+	// Narrow says that only small packets get through it.
+	Narrow bool
 	// If Measured, Longer is by how much its round trip exceeds the first relay's.
 	Measured bool
 	Longer   time.Duration
@@ -82,6 +84,7 @@ func (s *Seats) listOffers() {
 func (s *Seats) Views(list, old []View) []View {
 	for rank, y := range s.order {
 		v := View{ID: y.ID(), Addr: y.Addr(), Barred: s.unreachable(y), Shunned: (!s.call.Led || s.move.refuge != nil) && s.Shunned(y) && y.Held()}
+		v.Narrow = y == s.probes.narrow && s.Now < s.probes.narrowUntil
 		v.Invites = y.claim == invite && !v.Barred && (y.seated() || s.search.refusals == 0)
 		if rank < watched && !v.Barred && s.call.Begun {
 			v.Longer, v.Measured = s.longer(y)

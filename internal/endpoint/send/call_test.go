@@ -75,6 +75,7 @@ func (c *call) Candidates(wire.Slot) []route.Candidate {
 	return []route.Candidate{{Path: c.out, State: route.Open, Home: true, TLS: c.tls}}
 }
 func (c *call) Detours(time.Duration, route.Path) []route.Path { return nil }
+func (c *call) Narrow(time.Duration, route.Path)               {}
 func (c *call) Want(time.Duration, route.Path)                 {}
 
 func (c *call) SealMedia(_ time.Duration, _ route.Path, _ wire.Mask, b []byte) (wire.Datagram, uint32, bool) {

@@ -23,10 +23,11 @@ import (
 
 // Network is what a Sender needs from the rest of its endpoint.
 type Network interface {
-	// These three are the router's.
+	// These four are the router's.
 	Detours(now time.Duration, p route.Path) []route.Path
 	Candidates(peer wire.Slot) []route.Candidate
 	Want(now time.Duration, p route.Path)
+	Narrow(now time.Duration, p route.Path)
 	// SealMedia makes a Media body a datagram for the given lanes, by p's near leg and relay.
 	SealMedia(now time.Duration, p route.Path, to wire.Mask, body []byte) (d wire.Datagram, counter uint32, ok bool)
 }
@@ -135,6 +136,11 @@ func (s *Sender) Report(now time.Duration, slot wire.Slot, r *body.Report) {
 	if s.party.Has(slot) {
 		s.log.Report(now.Seconds(), slot, r)
 		s.video.Report(now.Seconds(), slot, r)
+		for _, path := range s.peers[slot].usable {
+			if path.Narrowed() {
+				s.Network.Narrow(now, path.Path)
+			}
+		}
 		s.news = true
 	}
 }

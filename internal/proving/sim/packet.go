@@ -87,6 +87,9 @@ func (w *World) enterCore(p *packet) {
 	if p.to = w.ports[p.dst]; p.to == nil {
 		return
 	}
+	if drops := w.options.Drops; drops != nil && drops(w.Now(), p.from.host.id, p.to.host.id, p.size) {
+		return
+	}
 	if l := w.core[p.from.host.site][p.to.host.site]; l != nil {
 		w.cross(p, l, (*World).leaveCore)
 	}

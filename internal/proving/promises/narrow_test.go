@@ -1,0 +1,63 @@
+package promises
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/sim"
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+const mobile = "{name: lte, up: {kbps: 3000, delay: 25ms, loss_pct: 1}, down: {kbps: 6000, delay: 25ms, loss_pct: 1}}"
+
+func TestACallLeavesARelayThatPassesOnlySmallPackets(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for name, hole := range map[string]func(from, to string) bool{
+		"out of the relay": func(from, _ string) bool { return from == "near" },
+		"into the relay":   func(_, to string) bool { return to == "near" },
+		"to the tech":      func(from, to string) bool { return from == "near" && to == "tech" },
+		"to the clinic":    func(from, to string) bool { return from == "near" && to == "clinic" },
+	} {
+		for seed := range uint64(3) {
+			call := simtest.StartWith(t, nearAndFar(t, mobile, fibre), sim.Options{Seed: seed + 1,
+				Drops: func(now time.Duration, from, to string, bytes int) bool {
+					return now > 5*second && bytes > 400+int(seed)*50 && hole(from, to)
+				}})
+			call.Run(16 * second)
+			for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+				gap := call.Played(way[0], way[1]).Between(4*second, 15*second).LongestGap()
+				atMost(t, fmt.Sprint(name, ", seed ", seed+1, ": the longest gap, in seconds,"), gap.Seconds(), 4)
+			}
+		}
+	}
+}
+
+func TestACallLeavesARelayThatPassesOnlyThePiecesOfSmallFrames(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "U5")
+	for _, most := range []int{550, 650, 800} {
+		call := simtest.StartWith(t, nearAndFar(t, mobile, fibre), sim.Options{Drops: func(now time.Duration, _, to string, bytes int) bool {
+			return now > 5*second && bytes > most && to == "near"
+		}})
+		call.Run(16 * second)
+		atLeast(t, fmt.Sprint("with a hole from ", most, " bytes, kbit/s"), call.Played("tech", "clinic").Between(10*second, 15*second).Kbps(), 135)
+	}
+}
+
+// No relay is any better then, and the other direction must not suffer for the search.
+func TestAPartyWhoseOwnNetworkPassesOnlySmallPacketsStillSeesAndHears(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := nearAndFar(t, mobile, fibre)
+	s.Duration = 45 * second
+	call := simtest.StartWith(t, s, sim.Options{Drops: func(now time.Duration, from, _ string, bytes int) bool {
+		return now > 5*second && bytes > 500 && from == "tech"
+	}})
+	call.Run(s.Duration)
+	atLeast(t, "frames of sound a second", call.Heard("clinic", "tech").Between(4*second, 44*second).PerSecond(), 49)
+	atMost(t, "the longest gap, in seconds,", call.Played("clinic", "tech").Between(4*second, 44*second).LongestGap().Seconds(), 1)
+}
