@@ -15,14 +15,14 @@ It is known by a relapse: the leg seems to double, and a queue then leaves at th
 | A bucket of 32 kB | 58 and 68% | 16 and 11% |
 
 **Review.** An independent review tried 300 to 1,200 kbit/s with buckets of 1.5 to 8 kB, and none was worse than before. With 32 kB it found a stall of 1 to 2 s every few seconds, which led to the rule of the relapse.
-Another found that a link which widened again stayed at the floor for many seconds, in two ways. A small bucket passed for a relapse, which now needs 6 kB to have got ahead of the rate. And a shaper was believed for 20 s after it was last seen; now only until more has passed than it could have let by.
+Another found that a link which widened again stayed at the floor for many seconds, in two ways. A small bucket passed for a relapse, which now needs 3 kB to have got ahead of the rate. And a shaper was believed for 20 s after it was last seen; now only until more has passed than it could have let by.
 `TestALinkBehindTheKernelsShaperIsTakenUpAgainWhenItWidens` fails without them: 5 calls of 36 were slow with a bucket of 1.6 kB, and all 8 with one of 8 kB. The first case is within a point of what it was, simulated with buckets of 1.6 to 32 kB.
 
 **Cost.** A radio relapses by chance: 1.0 ±0.3 points of bad seconds on 129 calls over 3G and rural cells. A shaped link that widens is taken up more slowly: in the lab, `link/drop.yaml` has 6.2% bad seconds and 1,570 kbit/s, from 2.1% and 1,701.
 The simulator does not show that, so `scripts/agree` fails on the eight scenarios that we ran, half of them drops: the lab has 4.5 points more bad seconds, and 7% less bitrate. It broke no promise.
 Most of those points are `drop-late-news`, which had 29% in the lab before and now 35, against 10 in the simulator.
 
-**What failed.** Two stricter tests of a relapse cost those radios 0.2 and 0.7 points, but left most of the stalls on a direct path. With late feedback, holding the forecast to the usual rate gained next to nothing.
+**What failed.** Asking 6 kB of a relapse froze the first case for 5.8% of the time behind a bucket of 32 kB, from 3.7. Two stricter tests of a relapse cost those radios 0.2 and 0.7 points, but left most of the stalls on a direct path. With late feedback, holding the forecast to the usual rate gained next to nothing.
 
 **Still open.** `TestAThinLinkStaysUnfrozenBehindAnyShaper` is marked. A bucket of 32 kB on a direct path still gives a gap of over 1 s in 8 of 18 streams, where all had one.
 With late feedback and 12% loss, even the smallest bucket gives gaps of seconds. We think that too few packets are then timed to see it.

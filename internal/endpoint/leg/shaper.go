@@ -19,7 +19,7 @@ const ( // searched
 	// a queue of over backlogWait stands for backlogLasts, and leaves at the same rate as one did within relapseWithin.
 	relapseFrom, backlogWait, backlogLasts, relapseWithin = 2.0, 0.05, 0.25, 10.0
 	// In between, over largeBucket bytes must have got ahead of that rate. Less shows within a train.
-	largeBucket = 6000.0
+	largeBucket = 3000.0
 	// All trains are then hidden for up to relapseMemory, until the leg carries outgrown times that rate.
 	relapseMemory, outgrown = 60.0, 1.8
 )
@@ -52,7 +52,7 @@ func (s *shaper) queue(at, wait Seconds, bytes float64, seems, carried Rate) {
 	s.at, s.overDrained, s.overShaped = at, max(s.overDrained-s.drained*passed, 0)+bytes, max(s.overShaped-s.shaped*passed, 0)+bytes
 	if wait > backlogWait || s.seen <= surelySeen {
 		s.overShaped = 0
-	} else if s.overShaped > 2*s.widest+largeBucket { // its bucket cannot have let so much by, so the leg has widened
+	} else if s.overShaped > 2*(s.widest+largeBucket) { // its bucket cannot have let so much by, so the leg has widened
 		s.seen = 0
 	}
 	switch lasted := at - s.backlog.from; {
