@@ -14,6 +14,8 @@
 - The fix did nothing in the lab, which erases the relay's news from held feedback too. The sender never learnt that its uplink lost anything. It now reads that from the reports, when no news comes and the downlink is clear.
   Simulated in the same way, the stream went from 73 kbit/s to 162. In the lab, whose links have a bucket, the brief's cliff with late feedback is frozen for 15 to 46% of a call, from 58 to 72.
 
+Another tried that reading of the reports on paths that reorder a tenth of their packets, or whose downlink loses 1.5%. No gap passed 0.14 s. On the uplink, reordering passes for some loss, and costs 14% of the bitrate.
+
 **Cost.** The first form cost the population nothing. The two mends were not measured apart.
 
 **What failed.** Beginning at 7% loss plays 99% of audio, but one of 1,500 single faults was then late, where none had been.

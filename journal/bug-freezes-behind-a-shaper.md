@@ -16,7 +16,7 @@ It is known by a relapse: the leg seems to double, and a queue then leaves at th
 
 **Review.** An independent review tried 300 to 1,200 kbit/s with buckets of 1.5 to 8 kB, and none was worse than before. With 32 kB it found a stall of 1 to 2 s every few seconds, which led to the rule of the relapse.
 Another found that a link which widened again stayed at the floor for many seconds, in two ways. A small bucket passed for a relapse, which now needs 3 kB to have got ahead of the rate. And a shaper was believed for 20 s after it was last seen; now only until more has passed than it could have let by.
-`TestALinkBehindTheKernelsShaperIsTakenUpAgainWhenItWidens` fails without them: 5 calls of 36 were slow with a bucket of 1.6 kB, and all 8 with one of 8 kB. The first case is within a point of what it was, simulated with buckets of 1.6 to 32 kB.
+`TestALinkBehindTheKernelsShaperIsTakenUpAgainWhenItWidens` fails without them: 5 calls of 36 were slow with a bucket of 1.6 kB, and all 8 with one of 8 kB. Simulated on fresh seeds, the first case is frozen as much as it was with buckets of 1.6 and 8 kB, and with 32 kB for 5.4% of the time, from 4.7.
 
 **Cost.** A radio relapses by chance: 1.0 ±0.3 points of bad seconds on 129 calls over 3G and rural cells. A shaped link that widens is taken up more slowly: in the lab, `link/drop.yaml` has 6.2% bad seconds and 1,570 kbit/s, from 2.1% and 1,701.
 The simulator does not show that, so `scripts/agree` fails on the eight scenarios that we ran, half of them drops: the lab has 4.5 points more bad seconds, and 7% less bitrate. It broke no promise.

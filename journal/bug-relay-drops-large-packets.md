@@ -9,7 +9,7 @@
 The fault may be the party's own network, so that is at most once in 15 s.
 
 **Test.** `TestThePictureLeavesARelayThatDropsOnlyLargePackets` fails without the fix, and has lost its mark. So does the simulated `TestACallLeavesARelayThatPassesOnlySmallPackets`, which has the hole on either side of the relay, and for either party alone.
-There the picture stands still for 0.9 to 2.5 s. `TestAPartyWhoseOwnNetworkPassesOnlySmallPacketsStillSeesAndHears` shows that a vain flight does not harm the other direction.
+There the picture stands still for 0.9 to 2.5 s. In the play, run once more, the 30 streams had theirs back in 3.3 s at most, and 20 of them within 1.5 s. `TestAPartyWhoseOwnNetworkPassesOnlySmallPacketsStillSeesAndHears` shows that a vain flight does not harm the other direction.
 
 **Cost.** One more flag in a view. The rule never fired in 240 simulated calls with no such hole: `scenarios/link` and `calls`, 60 cliffs and 150 random calls.
 

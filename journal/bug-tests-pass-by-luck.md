@@ -16,13 +16,19 @@
 
 | Calls with a late failover | Before | After |
 |---|---|---|
-| `--chaos 1000 --seed 7100001` | 80 | 88 |
-| Of those, calls that do not stall without the fault | 52 | 56 |
+| `--chaos 1000 --seed 7100001` | 80 | 86 |
+| Of those, calls that do not stall without the fault | 52 | 55 |
 | `--faults 3000 --seed 7400001` | 2 | 1 |
 
 **So the count of late failovers in random calls has not fallen.** Those of over 3 s went from 48 to 42, which is chance too. On the 500 calls that we worked from it went from 48 to 41, and that did not carry over.
 
 **Cost.** These five cost nothing that 500 random calls show. With all the fixes to the sender and the relay's TLS lanes, and buckets on a tenth of its calls, the population has 9.14% bad seconds, from 8.62.
+
+Of that 0.52, the buckets are 0.17: their 96 calls have 8.5% with them and 6.7% without. The other 0.35 is all the changes to the code, and chance, whose deviation is 0.2.
+
+**Review.** An independent review found the rise from 80 to be chance. The two builds differ on 44 of those calls, and under two more placebos each these were late 39 times before and 33 after.
+Two more calls had been counted as late, but had a wrong ledger. Seed 2, which is marked, is an old bug: it is late under 8 of 12 placebos before the fixes, and 5 to 7 after.
+A marked test runs strictly, so a marked seed still fails in a draw where the lenient reading would pass it. The review also read the tests that were changed, and found each as strict as it was.
 
 **What failed.** Counting a doubted relay as silent once it owes an answer, and charging a receiver that goes without a frame for its next key frame. Together they gave 80 late calls of 1,000, against 84, which is chance.
 
