@@ -18,9 +18,9 @@ It is known by a relapse: the leg seems to double, and a queue then leaves at th
 Another found that a link which widened again stayed at the floor for many seconds, in two ways. A small bucket passed for a relapse, which now needs 3 kB to have got ahead of the rate. And a shaper was believed for 20 s after it was last seen; now only until more has passed than it could have let by.
 `TestALinkBehindTheKernelsShaperIsTakenUpAgainWhenItWidens` fails without them: 5 calls of 36 were slow with a bucket of 1.6 kB, and all 8 with one of 8 kB. Simulated on fresh seeds, the first case is frozen as much as it was with buckets of 1.6 and 8 kB, and with 32 kB for 5.4% of the time, from 4.7.
 
-**Cost.** A radio relapses by chance: 1.0 ±0.3 points of bad seconds on 129 calls over 3G and rural cells. A shaped link that widens is taken up more slowly: in the lab, `link/drop.yaml` has 6.2% bad seconds and 1,570 kbit/s, from 2.1% and 1,701.
-The simulator does not show that, so `scripts/agree` fails on the eight scenarios that we ran, half of them drops: the lab has 4.5 points more bad seconds, and 7% less bitrate. It broke no promise.
-Most of those points are `drop-late-news`, which had 29% in the lab before and now 35, against 10 in the simulator.
+**Cost.** A radio relapses by chance: 1.0 ±0.3 points of bad seconds on 129 calls over 3G and rural cells. A shaped link that widens is still taken up a second or so later, and with late feedback sometimes only when that ends.
+`scripts/agree`, on all 16 scenarios, has the lab 0.7 points and 2.9% of bitrate from the simulator, and passes. But that is one call each, on a busy machine. The same calls had 1.0 points before this fix,
+5.9 before the review's mends, and 2.5 with those nearly done. Most of what is left is `drop-late-news`: 19 to 35% in the lab, from 29, against 10 in the simulator.
 
 **What failed.** Asking 6 kB of a relapse froze the first case for 5.8% of the time behind a bucket of 32 kB, from 3.7. Two stricter tests of a relapse cost those radios 0.2 and 0.7 points, but left most of the stalls on a direct path. With late feedback, holding the forecast to the usual rate gained next to nothing.
 

@@ -13,4 +13,4 @@ There the picture stands still for 0.9 to 2.5 s. In the play, run once more, the
 
 **Cost.** One more flag in a view. The rule never fired in 240 simulated calls with no such hole: `scenarios/link` and `calls`, 60 cliffs and 150 random calls.
 
-**Still open.** That is often more than 1.5 s. And a hole that passes the pieces of a small frame, from about 550 bytes, is not noticed: a poor picture then stays on the relay. `TestACallLeavesARelayThatPassesOnlyThePiecesOfSmallFrames` is marked.
+**Still open.** That is often more than 1.5 s. And a hole that passes the pieces of a small frame, from about 550 bytes, is not noticed: a picture of 15 to 180 kbit/s then stays on the relay. `TestACallLeavesARelayThatPassesOnlyThePiecesOfSmallFrames` is marked.

@@ -39,12 +39,12 @@ func TestACallLeavesARelayThatPassesOnlyThePiecesOfSmallFrames(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
 	need.Fix(t, "U5")
-	for _, most := range []int{550, 650, 800} {
+	for _, most := range []int{600, 800, 1000} {
 		call := simtest.StartWith(t, nearAndFar(t, mobile, fibre), sim.Options{Drops: func(now time.Duration, _, to string, bytes int) bool {
 			return now > 5*second && bytes > most && to == "near"
 		}})
 		call.Run(16 * second)
-		atLeast(t, fmt.Sprint("with a hole from ", most, " bytes, kbit/s"), call.Played("tech", "clinic").Between(10*second, 15*second).Kbps(), 135)
+		atLeast(t, fmt.Sprint("with a hole from ", most, " bytes, kbit/s"), call.Played("tech", "clinic").Between(10*second, 15*second).Kbps(), 1000)
 	}
 }
 
