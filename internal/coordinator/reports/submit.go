@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
@@ -25,6 +26,9 @@ const (
 	mostBatchBytes  = 256 << 10
 	leastBatchBytes = 32 << 10
 	batchTime       = time.Second
+	// leastWeight, from each of three nodes, is less than a second of the slowest link.
+	// firstWeight is a fleet's load across an ocean, so that a node need not find its way to that.
+	leastWeight, firstWeight = 12 << 10, 48 << 10
 	// mostQueueing is how much longer than the quickest of the last minute a batch may take, and still be a sign of room.
 	// Waiting for the leader's last message to be answered takes up to a round trip of that.
 	mostQueueing = 400 * time.Millisecond
@@ -121,11 +125,11 @@ func (s *Store) enqueue(ctx context.Context, report *archive.Submission) result 
 	}
 }
 
-// A window is how many batches may be on their way, and how large. It starts small, grows only while it is used and
-// meets no queue, and shrinks when batches are slow. A thin link that is overrun loses so much that it carries nothing for seconds.
+// A window is how much may be on its way. A thin link that is overrun loses so much that it carries nothing for seconds,
+// so the weight grows only while it is used and meets no queue, and shrinks when batches are slow.
 type window struct {
-	batches int
-	bytes   int64
+	// weight is for all batches together, packed, as a link carries them. bytes is for one batch, as a disk takes it.
+	weight, bytes int64
 	// quickest is the least that a batch has taken since a time.
 	quickest time.Duration
 	since    time.Time
@@ -133,46 +137,57 @@ type window struct {
 
 // A landing is a batch that has ended. It took no time that can be told, if an election came between.
 type landing struct {
-	size int64
-	took time.Duration
+	size, weight int64
+	// among is the weight of all that were on their way when it left.
+	among int64
+	took  time.Duration
 }
 
-// land takes a batch that was one of some on their way, and whether more requests wait.
-func (w *window) land(now time.Time, l landing, away int, waiting bool) {
+func (w *window) land(now time.Time, l landing) {
 	if l.took == 0 {
 		return
 	} else if l.took < w.quickest || now.Sub(w.since) > time.Minute {
 		w.quickest, w.since = l.took, now
 	}
-	room := l.took < min(w.quickest+mostQueueing, batchTime)
-	if room || l.took > batchTime {
-		w.bytes = resize(w.bytes, l.size, l.took)
-	}
-	if l.took > batchTime || away == 1 && !waiting {
-		w.batches = max(w.batches-1, eagerBatches)
-	} else if room && away >= w.batches {
-		w.batches = min(w.batches+1, mostBatches)
+	if w.bytes = resize(w.bytes, l.size, l.took); l.took > batchTime && l.among >= leastWeight {
+		w.weight = max(min(w.weight, l.among*int64(batchTime)/int64(l.took)), leastWeight)
+	} else if l.took < min(w.quickest+mostQueueing, batchTime) && 2*l.among >= w.weight {
+		w.weight += l.weight
 	}
 }
 
 func (s *Store) proposeBatches() {
-	landed, w := make(chan landing, mostBatches), window{batches: eagerBatches, bytes: leastBatchBytes}
+	landed, w := make(chan landing, mostBatches), window{weight: firstWeight, bytes: mostBatchBytes}
 	gap := time.NewTimer(0)
+	// A batch's weight is reckoned before it is packed, by how many times smaller the last one became.
+	var packing atomic.Int64
+	packing.Store(1)
+	var weight int64
 	for away, overdue := 0, false; ; {
 		queue := s.queue
-		if away >= w.batches || away >= eagerBatches && !overdue {
+		if away >= mostBatches || away >= eagerBatches && (!overdue || weight >= w.weight) {
 			queue = nil
 		}
 		select {
 		case first := <-queue:
-			if batch := s.gather(first, w.bytes); len(batch) > 0 {
-				away, overdue = away+1, false
+			if batch := s.gather(first, min(w.bytes, max(w.weight*packing.Load()/eagerBatches, leastBatchBytes))); len(batch) > 0 {
+				reports, size := reportsIn(batch)
+				l := landing{size: size, weight: size / packing.Load()}
+				away, overdue, weight = away+1, false, weight+l.weight
+				l.among = weight
 				gap.Reset(batchGap)
-				s.workers.Go(func() { landed <- s.proposeBatch(batch) })
+				s.workers.Go(func() {
+					packed := archive.Pack(reports)
+					if len(packed) > 0 {
+						packing.Store(max(size/int64(len(packed)), 1))
+					}
+					l.took = s.proposeBatch(batch, packed, len(reports))
+					landed <- l
+				})
 			}
 		case l := <-landed:
-			w.land(time.Now(), l, away, len(s.queue) > 0)
-			away--
+			w.land(time.Now(), l)
+			away, weight = away-1, weight-l.weight
 		case <-gap.C:
 			overdue = true
 		case <-s.ctx.Done():
@@ -213,20 +228,22 @@ func (s *Store) gather(req *request, most int64) (batch []*request) {
 	}
 }
 
-// proposeBatch counts a batch that failed as having taken all of its patience.
-func (s *Store) proposeBatch(batch []*request) landing {
-	var reports []archive.Submission
-	size := 0
+func reportsIn(batch []*request) (reports []archive.Submission, size int64) {
 	for _, req := range batch {
 		if req.report != nil {
-			reports, size = append(reports, *req.report), size+len(req.report.Body)
+			reports, size = append(reports, *req.report), size+int64(len(req.report.Body))
 		}
 	}
+	return reports, size
+}
+
+// proposeBatch returns how long a batch took. One that failed took all of its patience.
+func (s *Store) proposeBatch(batch []*request, packed []byte, count int) time.Duration {
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
-	outcome, took, err := s.propose(ctx, archive.Pack(reports))
-	if err == nil && len(outcome.Verdicts) != len(reports) {
-		err = fmt.Errorf("the leader gave %d verdicts on %d reports", len(outcome.Verdicts), len(reports))
+	outcome, took, err := s.propose(ctx, packed)
+	if err == nil && len(outcome.Verdicts) != count {
+		err = fmt.Errorf("the leader gave %d verdicts on %d reports", len(outcome.Verdicts), count)
 	}
 	if err != nil {
 		took = patience // a last try that was cut short is no sign of room
@@ -238,7 +255,7 @@ func (s *Store) proposeBatch(batch []*request) landing {
 		}
 		req.done <- r
 	}
-	return landing{int64(size), took}
+	return took
 }
 
 // resize returns the limit on batches, given how long one took.

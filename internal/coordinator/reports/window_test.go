@@ -7,28 +7,29 @@ import (
 
 func TestBatchesGrowOnlyWhileTheyAreNeededAndMeetNoQueue(t *testing.T) {
 	const roundTrip = 200 * time.Millisecond
-	least, most := window{batches: eagerBatches, bytes: leastBatchBytes}, window{batches: mostBatches, bytes: mostBatchBytes}
-	w, now := least, time.Now()
+	w, now := window{weight: leastWeight, bytes: mostBatchBytes}, time.Now()
 	for _, step := range []struct {
-		what string
-		took time.Duration
-		busy bool
-		want window
+		what        string
+		took        time.Duration
+		busy, grown bool
 	}{
-		{"probes", roundTrip, false, least},
-		{"a queue that is building", 4 * roundTrip, true, least},
-		{"a link with room", 2 * roundTrip, true, most},
-		{"a full link", 2 * batchTime, true, least},
+		{"probes", roundTrip, false, false},
+		{"a queue that is building", 4 * roundTrip, true, false},
+		{"a link with room", 2 * roundTrip, true, true},
+		{"a full link", 2 * batchTime, true, false},
 	} {
 		for range 20 {
 			if step.busy {
-				w.land(now, landing{w.bytes, step.took}, w.batches, true)
+				w.land(now, landing{w.bytes, min(w.weight/2, w.bytes), w.weight, step.took})
 			} else {
-				w.land(now, landing{0, step.took}, 1, false)
+				w.land(now, landing{took: step.took})
 			}
 		}
-		if w.batches != step.want.batches || w.bytes != step.want.bytes {
-			t.Errorf("after %s: %d batches of %d bytes", step.what, w.batches, w.bytes)
+		if step.grown && (w.weight < mostBatches*mostBatchBytes || w.bytes != mostBatchBytes) || !step.grown && w.weight != leastWeight {
+			t.Errorf("after %s: a weight of %d, in batches of %d bytes", step.what, w.weight, w.bytes)
 		}
+	}
+	if w.bytes != leastBatchBytes {
+		t.Errorf("on a full link, batches have %d bytes", w.bytes)
 	}
 }

@@ -19,6 +19,8 @@ import (
 	neturl "net/url"
 	"sync/atomic"
 	"time"
+
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 const (
@@ -36,6 +38,9 @@ const (
 	nearby = 10 * time.Millisecond
 	// mostConnections is for each of a link's three kinds of request. A busy link uses about a hundred in all, and a refill all that it may.
 	mostConnections = 256
+	// burst is how many pieces leave at once. The rest are spread out, or a full link would drop all of the
+	// last ones: more than the added pieces make up for, so that the message waits a second or more for TCP.
+	burst = 8
 	// spares is how many connections Ask keeps open: a vote, a heartbeat, some entries and a batch.
 	spares = 4
 )
@@ -64,7 +69,8 @@ func New(ctx context.Context, url string, config *tls.Config) *Link {
 		return t
 	}
 	l := &Link{url: url, whole: pool(), pieces: pool(), downloads: pool(), life: ctx}
-	l.pieceWindow, l.downloadWindow = newWindow(8, 32, 0.25), newWindow(2, 16, 1)
+	// The window of pieces stops growing when one in nine is slow, which is fewer than a message can do without.
+	l.pieceWindow, l.downloadWindow = newWindow(burst, 24, 0.25, 2), newWindow(2, 16, 1, 3)
 	if u, err := neturl.Parse(url); err == nil {
 		l.loopback = net.ParseIP(u.Hostname()).IsLoopback()
 	}
@@ -112,7 +118,12 @@ func (l *Link) exchange(ctx context.Context, path string, message []byte, need, 
 	defer cancel()
 	began, results := time.Now(), make(chan result, total)
 	go func() {
-		for _, piece := range pieces {
+		due := began
+		for i, piece := range pieces {
+			if i >= burst {
+				due = due.Add(l.pieceWindow.gap(time.Duration(l.quickest.Load())))
+				wait.For(ctx, time.Until(due))
+			}
 			if need > 1 && !l.pieceWindow.enter(ctx) {
 				return
 			}

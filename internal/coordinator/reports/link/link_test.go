@@ -2,12 +2,14 @@ package link
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func deliver(g *Gatherer, piece []byte, handle func([]byte) ([]byte, error)) *httptest.ResponseRecorder {
@@ -73,4 +75,23 @@ func FuzzPiece(f *testing.F) {
 			deliver(&g, piece, func([]byte) ([]byte, error) { return nil, nil })
 		}
 	})
+}
+
+// A full link drops the end of a burst, which is more than the added pieces make up for.
+func TestALargeMessageDoesNotLeaveInOneBurst(t *testing.T) {
+	const roundTrip, size = 400 * time.Millisecond, 2 * burst * pieceBytes
+	var g Gatherer
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		g.Serve(w, r, func([]byte) ([]byte, error) { return nil, nil })
+	}))
+	defer server.Close()
+	l := New(t.Context(), server.URL, nil)
+	l.loopback = false
+	l.quickest.Store(int64(roundTrip))
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := l.Send(ctx, "/", make([]byte, size)); err != nil || time.Since(began) < roundTrip/8 {
+		t.Errorf("it came whole in %v: %v", time.Since(began), err)
+	}
 }

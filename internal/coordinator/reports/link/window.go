@@ -4,12 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 )
 
 // A window is the congestion control that many connections would otherwise escape. It bounds the requests on their way,
-// and grows until one in four is slow. A loss of a few percent does not come to that, and a full link soon does.
+// grows by step for each that is quick, and shrinks by back for each that is slow. A loss of a few percent leaves it growing, and a full link does not.
 type window struct {
-	least, step float64
+	least, step, back float64
 
 	mu      sync.Mutex
 	size    float64
@@ -17,8 +18,8 @@ type window struct {
 	waiting []chan struct{}
 }
 
-func newWindow(least, first, step float64) *window {
-	return &window{least: least, size: first, step: step}
+func newWindow(least, first, step, back float64) *window {
+	return &window{least: least, size: first, step: step, back: back}
 }
 
 // enter waits for room, in turn, and reports false if ctx ends first.
@@ -40,6 +41,13 @@ func (w *window) enter(ctx context.Context) bool {
 	return false
 }
 
+// gap is the time between requests that spreads a window of them over a round trip.
+func (w *window) gap(roundTrip time.Duration) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return roundTrip / time.Duration(w.size)
+}
+
 // A pace is what a request showed of the network.
 type pace int
 
@@ -52,7 +60,7 @@ const (
 func (w *window) leave(p pace) {
 	w.change(func() {
 		if p == slow {
-			w.size = max(w.size-3*w.step, w.least)
+			w.size = max(w.size-w.back, w.least)
 		} else if p == quick && w.size < float64(2*w.away) { // a window that is not used shows nothing
 			w.size = min(w.size+w.step, mostConnections)
 		}
