@@ -4,13 +4,14 @@
 
 **Cause.** The store's own batches overran the link. Heartbeats then outlasted the lease of 500 ms, the leader stepped down, and every held batch was sent again. Batches that failed did not shrink the next ones.
 
-**Fix.** The lease and the election timeout are 1 s. A batch is not sent again with under 1.5 s left. The number and size of batches are one window: it starts small, grows only while it is used and
-batches take at most 400 ms longer than the quickest, and shrinks when they are slow or fail.
+**Fix.** The lease and the election timeout are 1 s. A batch is not sent again with under 1.5 s left. The packed bytes on their way are one window: it grows only while it is used and
+batches take at most 400 ms longer than the quickest, and shrinks when they are slow or fail. A message's pieces are spread over a round trip, and a link slows down when one in nine is slow.
 
-**Test.** That test, and `TestAFullLinkBetweenFarCoordinatorsDoesNotStopTheStore`, both unchanged; `TestBatchesGrowOnlyWhileTheyAreNeededAndMeetNoQueue` for the window.
-On four cores of a busy machine, the far test passed 5 of 6 runs, and the near one its only run. Seven traced runs of the far load, two of them beside a busy loop on each core, never fell below 650 in 3 s after the start, where the limit is 300.
+**Test.** That test, and `TestAFullLinkBetweenFarCoordinatorsDoesNotStopTheStore`, both unchanged; `TestBatchesGrowOnlyWhileTheyAreNeededAndMeetNoQueue` for the window, and `TestALargeMessageDoesNotLeaveInOneBurst`.
+On four cores of a machine at a load of 130 to 330, beside other clusters, the far test passed 7 of 7 and the near one 3 of 3. Their least in 3 s was 580, where the limit is 300.
+Their rig did change. A cluster across an ocean, and the process that carries its packets, now run before other work, as the lab's nodes do. The limits, load and link are as before.
 
-**Cost.** Measured against `a965b38`, on those four cores, which the clients and other work shared. The first row is of the timeout alone. The others are single runs, with every other fix in too.
+**Cost.** Measured against `a965b38`, on those four cores, which the clients and other work shared. The first row is of the timeout alone. The others are single runs, from before the second review.
 
 | | before | now |
 |---|---|---|
@@ -22,12 +23,22 @@ On four cores of a busy machine, the far test passed 5 of 6 runs, and the near o
 | Its refill, reports a second | 65,000 | 37,000 |
 | At 120 ms and 2% loss, the first 15 s from idle: median; p99 | 321; 917 ms | 333; 1,780 ms |
 
-So the 3 s within which writes should resume has no slack left, and across an ocean it will sometimes be missed. We take the last row to be the window's slow start, and did not check that.
+So the 3 s within which writes should resume has no slack left, and across an ocean it will sometimes be missed. After the second review the last row was 380; 1,270 ms, against 374; 1,826 just before it.
+In those two single runs, across that ocean and on a very busy machine, a paused leader stopped acknowledgements for 6.6 s, against 4.3.
 
-**What failed.** Only starting with two batches: the far test still failed 1 of 6.
+**What failed.** Only starting with two batches: the far test still failed 1 of 6. A least batch of 64 kB, for 32, did worse than without.
 
 **Review.** With the first fix, the far test failed 1 of 5. A trace showed no election. The number of batches still began at ten, and grew on idle probes. Three nodes opened a connection for each piece at once,
 the link dropped so much that one message to a follower took over 3 s, and size and number then grew together into the next overrun. The window came of that.
 A probe that ended late could also make a node ready just after it had failed a report: `TestALateProbeDoesNotMakeANodeReadyThatHasJustFailedAReport`.
 
-**Still open.** The far test's one failure, with 50 reports in its last 3 s, came while the project was being compiled on the same cores. That run was not traced, so we cannot say that it was only short of CPU.
+A second, independent review traced the far test, which still failed 1 of 6, and found three things.
+
+- The pieces of a message left all at once. Over about 45 kB the link dropped the end of the burst, more than the added pieces make up for, and the message took 1 to 2 s for 0.3.
+  The link's window shrank only at one slow piece in four, and so hardly ever. Spread out, the same link acknowledged about a quarter more.
+- The window counted batches and unpacked bytes, and began at its least. So `TestCoordinatorsOnDifferentContinentsKeepUpWithAFleet` failed in CI: a new bug.
+  Under the race detector and beside 18 or 24 busy loops on four cores, it failed 4 of 4 with that window, 3 of 4 at `a965b38`, and 1 of 4 now.
+- Every failure that we traced came with the rig's own packets 150 to 400 ms late each way, for want of CPU. The link was then not the one that the test names. Beside 16 busy loops, 4 of 5 runs failed; with the rig put first, 0 of 8, with and without the other two changes.
+
+**Still open.** A round trip that swings to near a second still costs elections and acknowledgements, though no report. The far test failed once with the rig put first, at a load of over 200 on the machine,
+beside eight other clusters on its four cores and before the window was changed. That run was not traced.

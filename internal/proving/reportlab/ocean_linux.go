@@ -26,6 +26,7 @@ type ocean struct {
 	closed   atomic.Bool
 	dialling chan struct{}
 	workers  sync.WaitGroup
+	relax    func()
 }
 
 func newOcean(d Distance) (place, error) {
@@ -42,6 +43,8 @@ func newOcean(d Distance) (place, error) {
 		space.Close()
 		return nil, err
 	}
+	// Behind a busy machine's other work, this process carried packets so late that a round trip of 200 ms took 900.
+	o.relax = plumb.Favour()
 	flights := make(chan flight, 1<<16)
 	o.workers.Go(func() { o.takeOff(d, flights) })
 	o.workers.Go(func() {
@@ -101,5 +104,6 @@ func (o *ocean) Close() {
 		o.workers.Wait()
 		o.tap.Close()
 		o.Space.Close()
+		o.relax()
 	}
 }

@@ -129,7 +129,14 @@ var realTime = unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}
 
 // Hurry gives the whole process real-time priority, if it may, until relax is called.
 // One punctual thread is not enough: Go's scheduler makes it wait for the others.
-func Hurry() (relax func()) {
+func Hurry() (relax func()) { return schedule(realTime) }
+
+// Favour puts the whole process, and any that it starts, before other work as a node is, until relax is called.
+func Favour() (relax func()) {
+	return schedule(unix.SchedAttr{Nice: nodeNice, Runtime: uint64(nodeSlice)})
+}
+
+func schedule(attr unix.SchedAttr) (relax func()) {
 	setAll := func(attr unix.SchedAttr) {
 		threads, _ := os.ReadDir("/proc/self/task")
 		for _, thread := range threads {
@@ -138,7 +145,7 @@ func Hurry() (relax func()) {
 			}
 		}
 	}
-	setAll(realTime)
+	setAll(attr)
 	return func() { setAll(unix.SchedAttr{}) }
 }
 
