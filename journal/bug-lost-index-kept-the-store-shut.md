@@ -12,4 +12,5 @@
 
 **Review.** `TestLargeReportsDoNotMakeTheirNeighboursCostlyToRead` now checks that the two indexes are the same bytes, for a file with uneven parts.
 
-**Still open.** With both the file and its index lost, a new disk cannot tell a new report from a repeat of a lost one. It stays unready, and names the file, until that is put back or expires.
+**Still open.** N6b: with both the file and its index lost, a new disk cannot tell a new report from a repeat of a lost one. It stays unready, and names the file, until that is put back or expires.
+`TestANewDiskJoinsThoughAFileAndItsIndexAreBothLost` is marked. While another coordinator has its disk, the index could be copied from there; that was not tried.

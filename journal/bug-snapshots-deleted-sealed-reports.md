@@ -4,11 +4,12 @@
 
 **Cause.** A file that no manifest names was taken for one whose commit had failed, unless it bore another cluster's id. Snapshots keep the id.
 
-**Fix.** Such a file is deleted only if the store has its last report, with the same id, date and position. Otherwise it stays until that position expires.
+**Fix.** Such a file is deleted only if the store has its last report, with the same id, date and position. Otherwise it stays until its last report's position expires, which its name now gives.
 
 **Test.** `TestAClusterThatIsPutBackFromSnapshotsDeletesNoSealedReport`. Without the fix, 4 of 5 files were deleted.
 
-**Cost.** Each hourly sweep downloads those unnamed files that begin where a named one does. Not measured.
+**Cost.** Each hourly sweep downloads those unnamed files that begin where a named one does. Not measured. Files have other names.
 
-**Review.** By reading: any failure to read either side keeps the file, and an index goes only with its file. The one file that spans the moment of the snapshots expires with its first report, which can be up to an hour before its last is due.
+**Review.** By reading: any failure to read either side keeps the file, and an index goes only with its file.
 The API does not know the files that are kept, as after a restore.
+A second, independent review showed that the file which spans the moment of the snapshots was deleted with its first report, up to an hour before its last was due. `TestAFileThatNoManifestNamesIsKeptUntilItsLastReportIsDue` failed, and passes now.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/s3test"
@@ -117,4 +118,51 @@ func TestOneCallsLargeReportsLeaveItsNeighboursAndTheListingReadable(t *testing.
 	if get != nil || list != nil {
 		t.Errorf("another call's report: %v\nthe listing: %v", get, list)
 	}
+}
+
+// A restored store has the start of a file's reports, and they expire before the rest are due.
+func TestAFileThatNoManifestNamesIsKeptUntilItsLastReportIsDue(t *testing.T) {
+	need.TimeOrCI(t)
+	r, storage := sealing(t, 3*time.Second)
+	r.submit(0, 1)
+	leader := r.node(r.leader())
+	r.eventually(func(context.Context) error {
+		if s := leader.disk.archive.State(); s.Expired == 0 {
+			return fmt.Errorf("not expired yet: %+v", s)
+		}
+		return nil
+	})
+	draft := sealed.NewDraft()
+	for p := range archive.Position(2) {
+		r.must(draft.Add(archive.Record{Position: p + 1, Stored: time.Now().UnixMilli(), ID: fmt.Sprint("call/", p), Body: []byte("{}")}))
+	}
+	file, err := r.configs[0].Bucket.Put(t.Context(), draft, leader.disk.archive.State().Cluster)
+	r.must(err)
+	r.must(r.configs[0].Bucket.Sweep(t.Context(), leader.unwanted))
+	if !slices.Contains(storage.Files(), file.Name) {
+		t.Error("it was deleted with its first report")
+	}
+}
+
+// The other two still have the index.
+func TestANewDiskJoinsThoughAFileAndItsIndexAreBothLost(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "N6b")
+	r, storage := newRig(t, 3), s3test.Start(t, nil)
+	r.useStorage(storage, time.Hour)
+	r.start(0, 1, 2)
+	r.submit(0, 5)
+	r.allSealed(storage)
+	lost := storage.Files()[0]
+	storage.Write(lost, nil)
+	storage.Write("_index/"+strings.TrimSuffix(lost, ".parquet"), nil)
+	r.wipe(2)
+	r.start(2)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*deadAfter)
+	defer cancel()
+	r.must(retry(ctx, func(ctx context.Context) error {
+		_, err := r.node(2).Submit(ctx, submission("new/call"))
+		return err
+	}))
 }

@@ -101,15 +101,15 @@ gathering:
 
 // unwanted reports whether a file has expired, or can never be committed since another was in its place.
 // Both are for ever, so it does not matter how far behind this node is.
-func (s *Store) unwanted(name string, cluster uint64, first archive.Position) bool {
-	ours := s.disk.archive.State().Cluster
+func (s *Store) unwanted(name string, cluster uint64, first, last archive.Position) bool {
+	state := s.disk.archive.State()
 	committed, err := s.disk.archive.FileAt(first)
-	if s.disk.note(err) != nil || cluster>>lineageBits != ours>>lineageBits {
+	if s.disk.note(err) != nil || cluster>>lineageBits != state.Cluster>>lineageBits {
 		return false
 	}
 	// What a cluster sealed before it was restored from an older backup may be the only copy, so it is left to expire.
 	// So may what it sealed before all of its disks were put back, and those files bear its own id.
-	return committed.Name == "" || cluster == ours && committed.Name != name && committed.First == first && s.repeats(name)
+	return last <= state.Expired || cluster == state.Cluster && committed.Name != name && committed.First == first && s.repeats(name)
 }
 
 // repeats reports whether the store has a file's last report in the same place, and so all of the file's.

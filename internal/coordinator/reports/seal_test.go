@@ -200,7 +200,7 @@ func TestFilesThatExpireOrWereNeverCommittedAreDeletedAndNoOthers(t *testing.T) 
 	r.submit(0, 1)
 	r.allSealed(storage)
 	name := storage.Files()[0]
-	orphan, strangers := strings.Replace(name, ".parquet", "00.parquet", 1), "day=2020-01-01/hour=00/0000000000000001-0000000000001-00.parquet"
+	orphan, strangers := strings.Replace(name, ".parquet", "00.parquet", 1), "day=2020-01-01/hour=00/0000000000000001-0000000000001-0000000000001-00.parquet"
 	storage.Write(orphan, storage.Read(name))
 	r.allSealed(storage)
 	// The retention is cut only now. On a slow machine the file would otherwise expire before it was seen to be kept.

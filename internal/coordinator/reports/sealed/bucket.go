@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// nameFormat is a cluster, the position of the file's first report, and the start of its digest.
-	nameFormat = "%016x-%013d-%x.parquet"
+	// nameFormat is a cluster, the positions of the file's first and last reports, and the start of its digest.
+	nameFormat = "%016x-%013d-%013d-%x.parquet"
 	// indexFolder starts with an underscore, which query engines know to skip.
 	indexFolder = "_index/"
 	// A request has requestTimeout, and more for its size at slowestRate, which is 4 Mbit/s.
@@ -113,7 +113,7 @@ func (b *Bucket) get(ctx context.Context, name string, from, end int64) (data []
 }
 
 // Sweep deletes the files, and their indexes, that are unwanted. It leaves alone whatever else is in the folder.
-func (b *Bucket) Sweep(ctx context.Context, unwanted func(name string, cluster uint64, first archive.Position) bool) error {
+func (b *Bucket) Sweep(ctx context.Context, unwanted func(name string, cluster uint64, first, last archive.Position) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true}) {
@@ -125,9 +125,9 @@ func (b *Bucket) Sweep(ctx context.Context, unwanted func(name string, cluster u
 			name = file + ".parquet"
 		}
 		var cluster uint64
-		var first archive.Position
-		_, err := fmt.Sscanf(path.Base(name), nameFormat, &cluster, &first, new([]byte))
-		if err != nil || !strings.HasPrefix(name, "day=") || strings.Count(name, "/") != 2 || !unwanted(name, cluster, first) {
+		var first, last archive.Position
+		_, err := fmt.Sscanf(path.Base(name), nameFormat, &cluster, &first, &last, new([]byte))
+		if err != nil || !strings.HasPrefix(name, "day=") || strings.Count(name, "/") != 2 || !unwanted(name, cluster, first, last) {
 			continue
 		}
 		if err := b.client.RemoveObject(ctx, b.name, object.Key, minio.RemoveObjectOptions{}); err != nil {
