@@ -7,15 +7,18 @@
 **Fix.** Reports: the store keeps `Untold`, the first whose webhook may still be owed. The leader puts its own figure in the entry that it already writes each second, so it is in refills and backups.
 A coordinator starts there if its disk is new, its cursor is another cluster's, or a file of its spool is damaged.
 Joins and leaves need no majority, so they stay out of Raft. Each coordinator copies those that wait at the others: when it starts, and for as long as the receiver fails. It is not ready until the first copy is done. A backup holds them too.
+One that is stopped first gives the others what they have not copied.
 
 **Test.** `TestNoDocumentedProcedureLosesWhatWasAcknowledged` keeps the receiver down through an upgrade, three new disks, two resizes, a restore and a rotation of the key, and then wants every webhook. With the first fix alone, 775 never came.
 `TestOnlyReportsThatWereDeliveredCountAsTold` and `TestANewDiskTakesUpTheJoinsThatWaitAtAnotherCoordinator` test the parts, and `TestEveryReportIsToldThoughEveryDiskIsNew` is the first case.
 
 **Cost.** One number in the log's entries, in pages and on disk; the spool's files have other names. Each coordinator asks each other four times a second. While the receiver is down they read each other's retries, up to about 512 kB a second,
-keep up to 100 MB of ids, and copy a whole spool before a restart is ready. Those are by reading, and not measured. One report that the receiver always refuses holds `Untold` back for seven days, so a new disk may then send many again.
+keep up to 100 MB of ids, and copy a whole spool before a restart is ready. Those are by reading, and not measured. A stop may take 2 s longer. One report that the receiver always refuses holds `Untold` back for seven days, so a new disk may then send many again.
 
 **What failed.** Copying only when a disk is new lost 32 joins in that test. We took them to be those that a restarting or stopped coordinator had not heard; copying all along ended it.
 
 **Review.** The first fix only looked further back, to before the process had started. That is kept for a store that has never had a receiver.
+A second, independent review stopped a coordinator before its first try, as replacing its disk does, and the joins that only it had heard were lost. Hence the giving: `TestACoordinatorThatStopsPassesOnTheJoinsThatOnlyItHeard` fails without it.
 
-**Still open.** A join or leave that only one coordinator heard is lost if that disk is emptied within the few seconds before its first try.
+**Still open.** K10b: a join or leave that only one coordinator heard is lost if that disk is lost without warning, in the few seconds before its first try. `TestAJoinThatOneCoordinatorHeardOutlastsTheSuddenLossOfItsDisk` is marked.
+Only admitting nobody until a second disk has the event would close that, and calls must be set up by one coordinator alone.

@@ -16,14 +16,20 @@ import (
 
 // Joins and leaves are nowhere but in the spools, and a coordinator hears only of those whose parties reach it.
 // So each copies what waits at the others: when it starts, and for as long as the receiver fails them.
+// One that stops gives the others what they have not copied, since its disk may be replaced next.
 
 // copyEvery is short, since a coordinator that starts is not ready until another has answered.
 const copyEvery = 250 * time.Millisecond
+
+// partWithin is how long a coordinator that stops may take to give its events away.
+const partWithin = 2 * time.Second
 
 // A Want asks for the joins and leaves that were put in a spool after a file. Unless it says All, it gets none while the receiver takes them.
 type Want struct {
 	After string `json:"after"`
 	All   bool   `json:"all"`
+	// Parting are events for the asked one to keep, from one that stops.
+	Parting []event `json:"parting,omitempty"`
 }
 
 // A Handover answers a Want. Last is what to ask after next: at once, if there is More.
@@ -38,13 +44,24 @@ type Peer func(context.Context, Want) (Handover, error)
 
 // HandOver reads on in the spool. What a round leaves goes to the spool's end, so an event may come twice, but is not missed.
 func (s *Sender) HandOver(w Want) Handover {
-	h, size := Handover{Last: w.After}, int64(0)
-	if w.All {
-		s.save()
-	} else if !s.failing.Load() {
-		return h
+	s.mu.Lock()
+	s.taken = max(s.taken, w.After)
+	s.mu.Unlock()
+	for _, e := range w.Parting {
+		s.Tell(e.Event)
 	}
-	for _, b := range s.spool.after(w.After) {
+	if w.All || len(w.Parting) > 0 {
+		s.save()
+	}
+	if !w.All && (!s.failing.Load() || len(w.Parting) > 0) {
+		return Handover{Last: w.After}
+	}
+	return s.readOn(w.After)
+}
+
+func (s *Sender) readOn(after string) Handover {
+	h, size := Handover{Last: after}, int64(0)
+	for _, b := range s.spool.after(after) {
 		if h.More = size > roundBytes; h.More {
 			break
 		}
@@ -60,8 +77,9 @@ func (s *Sender) HandOver(w Want) Handover {
 
 // waiting yields the joins and leaves in the spool that are not in seen, and adds them to it.
 func (s *Sender) waiting(seen *idSet, yield func([]event) bool) {
+	s.save()
 	for h := (Handover{More: true}); h.More; {
-		h = s.HandOver(Want{h.Last, true})
+		h = s.readOn(h.Last)
 		if !yield(seen.add(h.Events)) {
 			return
 		}
@@ -109,6 +127,26 @@ func (s *Sender) copyFrom(ctx context.Context, peer Peer) {
 			s.copied.Store(true)
 		}
 	}
+}
+
+// part gives every other coordinator the joins and leaves that none has copied.
+func (s *Sender) part() {
+	ctx, cancel := context.WithTimeout(context.Background(), partWithin)
+	defer cancel()
+	s.mu.Lock()
+	taken := s.taken
+	s.mu.Unlock()
+	var giving sync.WaitGroup
+	for _, peer := range s.config.Others {
+		giving.Go(func() {
+			for h := (Handover{Last: taken, More: true}); h.More && ctx.Err() == nil; {
+				if h = s.readOn(h.Last); len(h.Events) > 0 {
+					peer(ctx, Want{Parting: h.Events}) // if it is down, they are still on this disk
+				}
+			}
+		})
+	}
+	giving.Wait()
 }
 
 // keep puts joins and leaves in the spool, unless they are there or have been delivered.

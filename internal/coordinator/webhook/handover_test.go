@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
@@ -62,4 +63,48 @@ func TestOnlyReportsThatWereDeliveredCountAsTold(t *testing.T) {
 	r.locked(func() { r.refuse = nil })
 	r.start()
 	r.until("all of them", func() bool { return untold.Load() == 251 })
+}
+
+// pair starts two coordinators. The first leaves its events to the second for an hour, so its receiver has failed none.
+func (r *rig) pair() (first *Sender, stop func(), unplugged *atomic.Bool) {
+	var senders [2]atomic.Pointer[Sender]
+	unplugged = new(atomic.Bool)
+	for i, delay := range []time.Duration{0, time.Hour} {
+		r.config.Dir, r.config.Delay = r.TempDir(), delay
+		r.config.Others = []Peer{func(_ context.Context, w Want) (Handover, error) {
+			if other := senders[1-i].Load(); other != nil && !unplugged.Load() {
+				return other.HandOver(w), nil
+			}
+			return Handover{}, os.ErrClosed
+		}}
+		first, stop = r.start()
+		senders[i].Store(first)
+	}
+	r.until("the first copies", func() bool { return senders[0].Load().Ready() && first.Ready() })
+	return first, stop, unplugged
+}
+
+// Its disk may be replaced next.
+func TestACoordinatorThatStopsPassesOnTheJoinsThatOnlyItHeard(t *testing.T) {
+	need.TimeOrCI(t)
+	r := newRig(t, nil)
+	first, stop, _ := r.pair()
+	tell(first, "p", 100)
+	stop()
+	r.until("every join", func() bool { return len(r.got) == 100 })
+}
+
+func TestAJoinThatOneCoordinatorHeardOutlastsTheSuddenLossOfItsDisk(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "K10b")
+	r := newRig(t, nil)
+	first, _, unplugged := r.pair()
+	tell(first, "p", 1)
+	unplugged.Store(true)
+	time.Sleep(4 * copyEvery)
+	r.locked(func() {
+		if len(r.got) == 0 {
+			t.Error("it was never sent")
+		}
+	})
 }

@@ -69,6 +69,8 @@ type Sender struct {
 	unsaved []event
 	// nextSave is closed when the next save to begin has ended, and awaited has it begin early.
 	nextSave, awaited chan struct{}
+	// taken is the last file that another coordinator has copied.
+	taken string
 }
 
 // Open takes up the events that an earlier process left.
@@ -126,7 +128,7 @@ func (s *Sender) Waiting() int64 { return s.spool.size() }
 // Known returns those of the ids that were delivered lately, or given up on.
 func (s *Sender) Known(ids []string) []string { return s.done.among(ids) }
 
-// Run sends until ctx ends, and then saves what it was told.
+// Run sends until ctx ends, and then saves what it was told, and passes it on.
 func (s *Sender) Run(ctx context.Context, reports Reports) {
 	var running sync.WaitGroup
 	running.Go(func() { s.send(ctx) })
@@ -142,6 +144,7 @@ func (s *Sender) Run(ctx context.Context, reports Reports) {
 	}
 	s.save()
 	running.Wait()
+	s.part()
 	s.client.CloseIdleConnections()
 }
 
