@@ -15,3 +15,6 @@ We have no record of node 2 in the run that failed, so this is by elimination. I
 looked old, or lacked reports that its log had dropped. `TestAPowerCutBeforeOneNodeHasJoinedLosesNothing` is the case above with a true cut, and the store opens. Both pass without any change to the store.
 
 **Cost.** None.
+
+**Review.** An independent review read the old tests beside the new. The load, seed, share of blocks kept and checks are the same. The old cut let later disks sync for longer, so the new one spares no more, and the control without fsync uses it too.
+What the old one sometimes made by accident, all nodes killed and one disk old, is among `TestReportsSurviveEveryFault`'s faults. The wait for all three to join takes nothing from what the last test asserts. They are as strict.

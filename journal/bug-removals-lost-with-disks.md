@@ -23,6 +23,7 @@ It then sets up no call at all for that long, against the promise that any one d
 **Review.** The first fix waited for any one peer's list. Two empty coordinators then satisfied each other after a restore. And a doubting coordinator still took a new token, without the call's removals,
 so a removed party that had kept its badge heard the newcomer: 390 frames in 8 s. Both are mended, as above.
 A second review read the following of lists, for five nodes and for cuts in one direction, and found nothing more. The rewritten tests of the list are as strict as before.
+`TestReportsAndRemovalsSurviveEveryFaultWithThreeAndFiveWhileSealing` came of the store's review. Removed parties knock at every process through kills, pauses, cuts, and empty and old disks, two at once with five. None got in after a 204, and no removal or report was lost.
 
 **Still open.** Whether a token is older than the start goes by its `iat`. So a coordinator that is wiped and alone takes a removed token that was dated after its start: by a backend whose clock is ahead, or because its own is behind.
 It has no other way to tell, short of refusing every token (V2, `TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead`).

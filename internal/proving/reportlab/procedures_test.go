@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/backend"
-	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/s3test"
@@ -150,13 +149,7 @@ func (o *operator) request(ctx context.Context, kind, n int) {
 		}
 		hellos.Wait()
 	case removals:
-		req, _ := http.NewRequestWithContext(ctx, http.MethodDelete, "https://"+addr+"/v1/live/"+name+"/tech", nil)
-		req.Header.Set("Authorization", "Bearer "+o.samples.operator())
-		once := &http.Transport{TLSClientConfig: o.Keys.Pin.ClientTLS(auth.Coordinator), DisableKeepAlives: true}
-		if resp, err := once.RoundTrip(req); err == nil {
-			ok.Store(resp.StatusCode/100 == 2)
-			resp.Body.Close()
-		}
+		ok.Store(o.remove(ctx, addr, name)/100 == 2)
 	}
 	if ok.Load() {
 		o.mu.Lock()
@@ -203,15 +196,7 @@ func (o *operator) check(after string) (listed []string) {
 		if len(lost) > 0 || len(places) < len(listed) {
 			o.t.Fatalf("after %s, coordinator %d has lost %d of %d reports, and lists %d twice", after, node, len(lost), len(stored), len(listed)-len(places))
 		}
-		for _, call := range removed {
-			w, err := o.hello(ctx, addr, call)
-			for err != nil && wait.For(ctx, 200*time.Millisecond) {
-				w, err = o.hello(ctx, addr, call)
-			}
-			if w.Refused != meet.Removed {
-				o.t.Fatalf("after %s, coordinator %d does not say that the party of %s was removed: %q, %v", after, node, call, w.Refused, err)
-			}
-		}
+		o.keepsOut(ctx, node, removed, after)
 	}
 	return listed
 }
