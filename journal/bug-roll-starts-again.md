@@ -11,4 +11,7 @@ With only the seconds kept, two reruns of that seed turned 1 away. With both par
 
 **Cost.** A roll writes about five lines to the file of places, where it wrote one.
 
+**Review.** An independent review found that the early roll woke no Hello that was being held. A party that waited in one, and that no relay's summons reached, was never asked, and the coordinator gave its name to a second device.
+The roll now wakes them, as any other does: `TestARollThatIsCalledEarlyAsksThoseWhoseHellosAreHeld` fails without that.
+
 **Still open.** A desk that is never up for a whole second counts nothing, and one that never gets the removals admits no earlier token.
