@@ -102,7 +102,7 @@ func (c *captureClock) age(now time.Duration, stamp uint32) (age time.Duration, 
 func (c *captureClock) lag(now time.Duration, stamp uint32) time.Duration {
 	at, drift := c.timeOf(c.soonest, stamp)
 	switch {
-	case !c.soonest.known || at < c.soonest.at-time.Second: // no backlog makes timestamps go back
+	case !c.soonest.known || at < c.soonest.at-wobble: // no backlog makes timestamps go back
 		at, c.lagged = now, 0
 	case c.slips && c.lagged != 0 && now-c.lagged > catchUp:
 		at, c.lagged = now, 0

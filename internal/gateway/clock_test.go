@@ -108,6 +108,7 @@ func TestABacklogIsNotFreshThoughItsToolsReportsSaySo(t *testing.T) {
 		"a slow sound card":            {habit{false, same, slow, slow}, 0},
 		"timestamps that jump":         {habit{false, same, from(2*s, time.Hour), from(2*s, time.Hour)}, 0},
 		"timestamps that start again":  {habit{false, same, from(5*s, -5*s), from(5*s, -5*s)}, 0},
+		"timestamps that step back":    {habit{false, same, from(5*s, -s/2), from(5*s, -s/2)}, 0},
 		"reports that are behind":      {habit{false, same, same, from(0, -s)}, 0},
 		"reports that are wrong first": {habit{false, same, same, func(d time.Duration) time.Duration { return max(d, 3*s) }}, 0},
 	} {
