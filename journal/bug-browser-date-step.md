@@ -15,5 +15,9 @@ A native party has no such bug, by reading: `steady.Clock` reads the date once, 
 **What failed.** Dialling again as a new stay or run was given up on paper: it needs a coordinator and a token that has not expired, and splits the ledgers.
 
 **Review.** An independent review ran 300 simulated calls of three whose clocks leapt at random, 14 times each, from dialling to settling and with up to 20% loss. No frame was older than its `Age`, and every call went on. In two, a step just after hanging up used up the time to settle, and left ledgers unconfirmed. A leap no longer counts towards that time, and all 300 pass. `TestClocksThatLeapAtRandomMakeNobodyPlayLate` keeps those two and four more.
+A further review stepped the date while the peer was missing the first tallies, and broke that mend in two ways. The peer placed the hang-up by the new clock, cut its count to nearly nothing, and the account was `disputed`. And a step of over 5 minutes passed for the peer's silence, so the party gave up at once.
+A time from before a leap is now placed by the bound from before it, and a leap after hanging up is no silence: `TestAStepInTheDateSpoilsNoCountThatIsStillOnItsWay` fails without them. In 200 random calls with one or two such steps or sleeps, every account agreed.
+The cost is that a page which wakes after hanging up may wait the usual 18 s for a peer that has gone.
+It also found that a leap or a freeze within 0.4 s of hanging up was scored: 10 bad seconds in a call of 3. Scoring now ends there: `TestNoSecondAfterAHangUpIsBadForAPartyThatSlept` fails without that, for a page and for a phone.
 
 **Still open.** If no relay answers both before and after a step, the report counts it as a sleep: nothing else could tell them apart.

@@ -80,7 +80,7 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 
 // cut takes out of a peer's account what we captured after it left, which was at the given time of its own.
 func (e *Endpoint) cut(now time.Duration, p *peer, left time.Duration) {
-	left, closedAt := left-p.run.lead.Least(now), cmp.Or(p.account.ClosedAt, now)
+	left, closedAt := p.run.lead.Latest(now, left), cmp.Or(p.account.ClosedAt, now)
 	if at := max(left, e.captured.Since(), 1); p.account.CutAt == 0 && left+leftWith < closedAt && at < closedAt {
 		p.account.Cut(at, e.captured.By(at, e.sender.Captured()))
 	}
@@ -95,6 +95,7 @@ func (e *Endpoint) noticeFreeze(now time.Duration) {
 	}
 	for _, p := range e.peers {
 		if p != nil && p.receiver != nil && !p.account.Closed {
+			p.receiver.StopScoring(last)
 			p.receiver.Stop(now)
 			p.frozen += now - last - frame.Deadline
 		}
@@ -143,7 +144,8 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 		a.Rule(p.receiver.Counts())
 	}
 	waited := now - p.frozen - a.ClosedAt + p.delivered
-	overdue := e.ending.impatient || waited > settleAtMost || min(waited, now-p.run.echoedAt) > settleFor || now-p.heardAt > vanished && waited > linger
+	gone := now-p.heardAt > vanished && (!e.ending.hungUp || e.timing.leapt <= e.ending.at) // a leap since then is no silence of the peer's
+	overdue := e.ending.impatient || waited > settleAtMost || min(waited, now-p.run.echoedAt) > settleFor || gone && waited > linger
 	if a.Settled() || overdue {
 		e.close(now, p)
 	}

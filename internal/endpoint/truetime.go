@@ -78,6 +78,9 @@ func (e *Endpoint) Leap(now time.Duration) {
 		if p.account.Closed { // the peer has had none of that time to answer in
 			p.delivered -= now - e.port.now
 		}
+		if e.ending.hungUp && p.receiver != nil {
+			p.receiver.StopScoring(e.port.now)
+		}
 		e.startOver(now, p)
 	}
 	e.port.now, e.ending.ranAt = now, now // a peer could not place a time from before the leap

@@ -6,7 +6,10 @@
 // The only assumption about a network is the one that the application makes by declaring it long.
 package clock
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// driftDivisor allows each clock to be 500 ppm off, the most that a scenario may ask for.
@@ -55,8 +58,9 @@ type Lead struct {
 	floor time.Duration
 	// quickest is least, by packets alone.
 	quickest limit
-	// leapt is when the peer's clock last leapt, by that clock.
-	leapt time.Duration
+	// leapt is when the peer's clock last leapt, by that clock, and before is least as it last stood until then.
+	leapt  time.Duration
+	before limit
 }
 
 // Forget drops every bound, since our clock has leapt.
@@ -65,9 +69,17 @@ func (l *Lead) Forget() { *l = Lead{leapt: l.leapt} }
 // Leapt takes the peer's word on when its clock last leapt. If that is news, every bound is dropped.
 func (l *Lead) Leapt(at time.Duration) (news bool) {
 	if news = at > l.leapt; news {
-		*l = Lead{leapt: at}
+		*l = Lead{leapt: at, before: cmp.Or(l.least, l.before)}
 	}
 	return news
+}
+
+// Latest returns the most that our clock read when the peer's read then, which may have been before it leapt. Heard must be true.
+func (l *Lead) Latest(now, then time.Duration) time.Duration {
+	if then < l.leapt && l.before.known {
+		l = &Lead{least: l.before}
+	}
+	return then - l.Least(now)
 }
 
 // Heard reports whether there is anything to Claim.
