@@ -16,3 +16,4 @@ socket, and after a second it counts as having failed. Until it returns, that ne
 
 **Review.** On Windows the function was still waited for. It now gets a duplicate there too, by `WSADuplicateSocket`. Under Wine 8, the first test's `Close` hangs without that and returns with it,
 and an option that is set on the duplicate holds for a TCP socket. Nothing was run on Windows itself.
+A further review read that code and vetted it for Windows, and ran none of it.

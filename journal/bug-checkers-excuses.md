@@ -37,5 +37,6 @@ A second independent review read the changes to the checkers themselves. `check/
 - The 401 of a coordinator with a wrong date is allowed by the promise. A webhook that is refused at such a time must still come again, well signed. Of a run of undisplayed references, the last picture is still judged.
 
 Each of the three mends has a spoiled record. Four real records were read again, with the same breaches as before.
+A further review read the three mends, which only add ways to fail, and ran the spoiled records.
 
 **Still open.** `rough` gives each TCP connection a link of its own, with its own delay. One link for the device has less room but no reordering, so neither is the stricter: `-one-link` runs the other.

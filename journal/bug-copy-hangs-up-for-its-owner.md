@@ -12,3 +12,4 @@
 
 **Review.** An independent review broke the first half. The copy left a note in a free slot while the owner was unheard for 3 s. It was kept until the hang-up, and then took the owner's place, so that no account agreed. That led to the second half.
 A later change of the note's format had left the first test passing with no defence at all. It now fails again once both checks of the device are taken out, in `takeNotes` and in `readNote`.
+A further review took both checks out, and saw it fail.

@@ -10,4 +10,6 @@
 
 **Cost.** With webhooks on, set-up waits for one synced write, and a busy coordinator makes up to 100 a second where it made 10. Neither was measured by itself.
 
+**Review.** A further review read the wait, for a save that is under way and for a disk that fails or hangs, and found nothing. It ran no attack of its own.
+
 **Still open.** A disk that takes over 250 ms can still lose it. So can a crash within 100 ms lose the leave of a party that was put out.

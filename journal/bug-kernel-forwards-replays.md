@@ -13,3 +13,4 @@
 **What failed.** The trial fix refused only Media that was over 2,048 behind. It left the last several seconds open, and the other types.
 
 **Review.** An independent review read both sides for a lane that moves, a new run and a place that is reused, and replayed a packet both ways into a seat that had been freed and taken again: `TestARecordingIsNotForwardedAgainAfterItsSeatWasFreed`. Nothing passed twice.
+A further review compared the first test with what it was before its helper changed: it sends and checks the same.

@@ -12,3 +12,4 @@
 
 **Review.** An independent review made 360 requests in simulated calls of two to four parties, with up to 15% loss and outages of up to 3 s at either end. Each brought a key frame, and the picture went on.
 The first test once failed on a busy machine, with pictures playing: it took 6 s for the 150 frames after which a reader loses its references. It now pauses for 6 s and until they are lost. Its limits are the same. With a camera of 20 frames a second the old test fails in that way, and the new one passes.
+A further review found the changed test as strict: it fails if the call does not ask for a key frame after losing its references.

@@ -13,5 +13,6 @@
 **What failed.** With 20 ms to spare, a card that asks for sound every 23 ms missed every ninth frame of a satellite call, and the worse stream had 63% bad seconds. Frames are now due 35 ms early. Sending a watcher no late picture, and asking for a key frame instead, was tried in the simulator. It cost up to 5% of the pictures with key frames six times the usual size. With twenty times, those were late in their turn: 844 pictures were shown for 2,191 on `geostationary`, and 1,555 for 3,487 on `thin-and-lossy`. It was not kept.
 
 **Review.** The first fix counted a frame as played and took it back later. An independent review found that this missed all that the worklet dropped and the whole gateway, could not take back a frame once the count was final, hid freezes from the bad seconds, and could record a reference after the picture that needed it. It was replaced. A second review found the changed `paint` record less strict than the old. Drawing takes 2 ms, and took up to 44 on a busy machine, and 1 picture of 727 was finished 400.5 ms after capture. Drawing now starts only with 5 ms in hand, and a picture that is finished late is lost ("drawing takes time, and a picture counts as played only if that ends by the deadline", which fails without that). What the 5 ms cost a satellite call was not measured.
+A further review read the margin for drawing and found nothing. The watcher's test checks all that it did before its helper was taken out.
 
 **Still open.** W5b: a late reference still reaches a gateway's watcher, and one that ignores timestamps shows it for a moment (`TestAWatcherIsSentNoLatePicture`, marked). A page cannot know whether its canvas is in view, nor a gateway what its watcher shows. The sound card's own latency is not in the deadline: counting it silenced a whole satellite call.

@@ -12,4 +12,6 @@
 
 **What failed.** Waiting only for the first answer left 28 breaches: that desk died in the middle of its roll, or did not know.
 
+**Review.** A further review read the fix and found nothing. It ran no attack of its own.
+
 **Still open.** If no desk that knows can answer for 7 s, all five stay and are told [`Apart`](bug-pairs-that-began-apart.md).

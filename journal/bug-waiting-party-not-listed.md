@@ -9,3 +9,5 @@
 **Test.** `TestAPartyThatWaitsForAnotherSlotIsListed` fails without it. Reruns of that seed showed no such answer.
 
 **Cost.** The list can have more than four parties in a call for those seconds.
+
+**Review.** A further review only read the fix. A party that is refused after it has waited seems to stay listed for up to 10 s, unless it says that it has left.

@@ -13,3 +13,5 @@
 `TestTwoPairsThatBeganApartKeepTalkingAndAreToldSo` required the first behaviour, of a second device whose peer hangs up. It now requires that the device stays, disturbs nobody, and is refused when it dials again.
 
 **Cost.** That device stays, told `Apart`, until its user hangs up. So do two lone parties whose tokens have both expired.
+
+**Review.** A further review read both mends and the changed test, and ran no attack of its own. The old test required the very put-out that was the bug. The new one keeps every other check, and watches the first pair for longer.
