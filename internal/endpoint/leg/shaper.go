@@ -58,8 +58,8 @@ func (s *shaper) queue(at, wait Seconds, bytes float64, seems, carried Rate) {
 	switch lasted := at - s.backlog.from; {
 	case wait < backlogWait:
 		s.backlog, s.seemed = span{}, max(seems, s.seemed*(1-fade(bytes/carried, backlogLasts)))
-	case s.backlog.from == 0:
-		s.backlog.from = at
+	case s.backlog.from == 0 || passed > stallOver: // a shaper never pauses, but a link that stutters does
+		s.backlog = span{from: at}
 	case lasted < backlogLasts:
 		s.backlog.bytes += bytes
 	default:

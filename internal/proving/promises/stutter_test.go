@@ -1,0 +1,57 @@
+package promises
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/sim"
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+// stuttering is a lossy link that, between two times, keeps stopping for 30 to 330 ms.
+func stuttering(seed uint64, from, until, end time.Duration) *scenario.Trace {
+	draw, usual := rand.New(rand.NewPCG(seed, 1)), scenario.Conditions{Kbps: 3000, LossPct: 2}
+	rows := []scenario.Row{{Conditions: usual}}
+	for at := from; at < until; at += time.Duration(20+draw.IntN(250)) * time.Millisecond {
+		rows = append(rows, scenario.Row{At: at})
+		at += time.Duration(30+draw.IntN(300)) * time.Millisecond
+		rows = append(rows, scenario.Row{At: at, Conditions: usual})
+	}
+	return &scenario.Trace{Rows: append(rows, scenario.Row{At: end, Conditions: usual})}
+}
+
+// The queues that such a link leaves can pass for a shaper's. These are the 4 draws of 60 in which they did.
+func TestThePictureComesBackOnceALinkStopsStuttering(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	const party = "region: eu, clock: {offset: 1s}, networks: [{name: n, up: {delay: 30ms, queue_bytes: 75000}, down: {delay: 30ms, queue_bytes: 75000}}]"
+	for _, seed := range []uint64{8, 21, 26, 59} {
+		s := simtest.Load(t, `duration: 45s
+relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}]
+parties: [{id: p0, `+party+`}, {id: p1, `+party+`}, {id: p2, `+party+`}, {id: p3, `+party+`}]
+core:
+  - {between: [p0, p1], blocked: true}
+  - {between: [p0, p2], blocked: true}
+  - {between: [p0, p3], blocked: true}
+  - {between: [p1, p2], blocked: true}
+  - {between: [p1, p3], blocked: true}
+  - {between: [p2, p3], blocked: true}
+`)
+		link := stuttering(seed, 4*second, 24*second, s.Duration)
+		for _, p := range s.Parties {
+			p.Networks[0].Up.Trace, p.Networks[0].Down.Trace = link, link
+		}
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(s.Duration)
+		for _, from := range s.Parties {
+			for _, to := range s.Parties {
+				if gap := call.Played(from.ID, to.ID).Between(25*second, s.Duration).LongestGap(); from.ID != to.ID && gap > 1500*time.Millisecond {
+					t.Errorf("seed %d: on a sound link, %s saw nothing of %s for %v", seed, to.ID, from.ID, gap)
+				}
+			}
+		}
+	}
+}
