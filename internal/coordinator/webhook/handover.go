@@ -44,6 +44,9 @@ type Peer func(context.Context, Want) (Handover, error)
 
 // HandOver reads on in the spool. What a round leaves goes to the spool's end, so an event may come twice, but is not missed.
 func (s *Sender) HandOver(w Want) Handover {
+	if s.spool.precedes(w.After) { // that file is from before a restart, when the date was ahead
+		w.After = ""
+	}
 	s.mu.Lock()
 	s.taken = max(s.taken, w.After)
 	s.mu.Unlock()

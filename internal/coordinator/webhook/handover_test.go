@@ -108,3 +108,23 @@ func TestAJoinThatOneCoordinatorHeardOutlastsTheSuddenLossOfItsDisk(t *testing.T
 		}
 	})
 }
+
+// Files are numbered from the date. This one's was ahead until it restarted, and another coordinator still has its place from then.
+func TestJoinsAreCopiedAndPassedOnThoughTheDateHasGoneBack(t *testing.T) {
+	r := newRig(t, nil)
+	var given int
+	r.config.Others = []Peer{func(_ context.Context, w Want) (Handover, error) { given += len(w.Parting); return Handover{}, nil }}
+	s, err := Open(r.config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tell(s, "p", 1)
+	s.save()
+	s.failing.Store(true)
+	if h := s.HandOver(Want{After: fmt.Sprintf(nameFormat, time.Now().Add(time.Hour).UnixNano(), 0)}); len(h.Events) != 1 {
+		t.Errorf("%d are copied", len(h.Events))
+	}
+	if s.part(); given != 1 {
+		t.Errorf("%d are passed on", given)
+	}
+}

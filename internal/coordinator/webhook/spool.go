@@ -124,6 +124,13 @@ func (s *spool) after(name string) []*batch {
 	return found
 }
 
+// precedes reports whether a name comes after every one that the spool has given so far.
+func (s *spool) precedes(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return name >= fmt.Sprintf(nameFormat, s.next, 0)
+}
+
 // due returns the batches whose time has come, oldest first, until they pass most bytes.
 func (s *spool) due(now time.Time, most int64) (found []*batch) {
 	s.mu.Lock()
