@@ -40,5 +40,8 @@ A second, independent review traced the far test, which still failed 1 of 6, and
   Under the race detector and beside 18 or 24 busy loops on four cores, it failed 4 of 4 with that window, 3 of 4 at `a965b38`, and 1 of 4 now.
 - Every failure that we traced came with the rig's own packets 150 to 400 ms late each way, for want of CPU. The link was then not the one that the test names. Beside 16 busy loops, 4 of 5 runs failed; with the rig put first, 0 of 8, with and without the other two changes.
 
+A third review only read those changes. Putting the rig first leaves the tests' link, load and limits as they were, so on an idle machine they are as strict. The coordinators inherit that priority, so on a busy one they are spared a shortage of CPU too.
+The window's test keeps its four steps and their outcomes, now for the weight.
+
 **Still open.** A round trip that swings to near a second still costs elections and acknowledgements, though no report. The far test failed once with the rig put first, at a load of over 200 on the machine,
 beside eight other clusters on its four cores and before the window was changed. That run was not traced.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Review.** The first fix forgot by the node's own date. In the play `nodedates`, a coordinator that was 45 days ahead forgot a removal for good, and took its token. With the fix, the play `nodedates`, whose nodes' dates are wrong by up to 45 days, broke no promise.
+A second review only read the code. Once a node has heard one other's clock, one date that is ahead cannot make it forget early. Nothing was found.

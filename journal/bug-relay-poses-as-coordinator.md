@@ -11,3 +11,4 @@
 **Cost.** None. Older certificates expire within a day.
 
 **Review.** By reading: a renewal takes only a public key from the relay, its id is in a URI and not a name, and its certificate cannot sign another. Nothing was found.
+A second review enrolled relays whose id, region and web host were each of the coordinators' three names. None passed for a coordinator.

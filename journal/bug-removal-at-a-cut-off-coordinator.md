@@ -19,3 +19,4 @@ A coordinator whose peers are silent takes up to 0.85 s longer to admit a party,
 **Review.** By reading: a follower counts only once it asks for what comes next, and a cursor from before a restart counts for nothing, so a 204 is true with five nodes and with cuts in one direction too. The changed tests are as strict, except that those which ask until they get 204 start their 2 s at that answer.
 
 **Still open.** Between the 202 and the end of the cut, that coordinator takes the token. Parties that reach any other coordinator still refuse its wearer.
+`TestACoordinatorThatIsStillCutOffTakesNoTokenThatWasRemoved` shows it with real processes, and is marked.

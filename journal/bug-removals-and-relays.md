@@ -21,8 +21,9 @@ And parties heeded any relay that they probed, which for one relay is much of it
 and the herd that follows an outage of every coordinator has not been measured.
 A first form of that rule heeded the home alone. It drew `TestAGuessDoesNotDrawACallFromAPathThatServesWhateverChanceDoes` anew, and in 1 draw of 240 the sender went back and forth between two paths for 3.7 s. That was not looked into further.
 The late failovers in `scripts/audit removals`, where every relay is killed at once, are not new: with seed 28478 four streams were late at a965b38 and one after the first fixes and again after these, and with seed 7 none in either.
+A further review read those mends, and the two tests that changed with them: the one that lost its mark is otherwise the same, and the second relay leaves the other with only the check-in to pass by. It confirmed the delay of 6 s, below.
 
 **Still open.** A relay must take failovers with no coordinator, so one that has never been told of a removal seats that party until it is. Nobody hears that party.
 Two stolen relays can still withhold a summons, from a party that reaches no third, for five minutes (V1, `TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds`).
 Only a connection from every party to the coordinators at all times would end that, and a large fleet has more parties than they have connections.
-By reading, one stolen relay can still delay a removal: until the party next probes another, which is 2 s at most, or for 6 s after the last other has fallen silent.
+One stolen relay can still delay a removal: by reading, until the party next probes another, which is 2 s at most; or for 6 s after the last other has fallen silent (`TestARemovalTakesTwoSecondsJustAfterTheLastHonestRelayIsLost`, marked).

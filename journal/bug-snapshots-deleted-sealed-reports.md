@@ -13,3 +13,4 @@
 **Review.** By reading: any failure to read either side keeps the file, and an index goes only with its file.
 The API does not know the files that are kept, as after a restore.
 A second, independent review showed that the file which spans the moment of the snapshots was deleted with its first report, up to an hour before its last was due. `TestAFileThatNoManifestNamesIsKeptUntilItsLastReportIsDue` failed, and passes now.
+A third only read that mend: a file goes no sooner than before, and the stranger's name in `TestFilesThatExpireOrWereNeverCommittedAreDeletedAndNoOthers` had to take the new form to be considered at all, so that test is as strict.

@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Review.** By reading: a coordinator under half a day behind leaves at least that long, which the next renewal makes up. One over a day ahead refuses the relay, which asks the next. A relay whose own date is wrong still takes a later certificate. Nothing was found.
+A second review tried renewals dated at every hour from 45 days behind to 23 hours ahead, at relays whose own dates were up to 20 hours wrong. The relay kept a good identity unless its own date was 12 hours or more behind too.
+
+**Still open.** N1b: such a relay can take an expired certificate, from a coordinator that is over a day behind and that no other has put right. It must then be enrolled again.
+`TestARelayWhoseOwnDateIsBehindTakesNoExpiredCertificate` is marked. No fix was tried: to refuse every certificate that ends much sooner would strand a relay that was enrolled with a date ahead.

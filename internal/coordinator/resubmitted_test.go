@@ -2,8 +2,11 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"net"
+	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -106,7 +109,16 @@ func TestEveryVisitToACallHasItsReportStored(t *testing.T) {
 	s.startAll()
 	token := s.token("tech", 0)
 	for n := range 100 {
-		must(t, s.Deliver(t.Context(), s.addrs[n%3:][:1], token, stayOf(token, n))) // which waits out an election, but no refusal
+		r := stayOf(token, n)
+		s.within(time.Minute, "a report is not stored", func() bool { // it waits out an election, but not a 429 as Deliver would
+			err := s.Submit(t.Context(), s.addrs[n%3], token, r)
+			if e, ok := errors.AsType[*client.Error](err); ok && e.Status/100 == 4 {
+				t.Fatal(err)
+			} else if err != nil {
+				time.Sleep(100 * time.Millisecond) // a token may ask only so often
+			}
+			return err == nil
+		})
 	}
 	letter, err := box.Put(s.addrs, token, stayOf(token, 100))
 	must(t, err)
@@ -118,6 +130,43 @@ func TestEveryVisitToACallHasItsReportStored(t *testing.T) {
 	})
 	if len(call.Reports) != 101 {
 		t.Errorf("101 visits have %d reports: %v", len(call.Reports), err)
+	}
+}
+
+// The party's last Hello was lost, and its report is all that says that it has left.
+func TestAPartyWhoseReportIsStoredIsNotListedWhileTheStoreIsShut(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	need.FixOrLuck(t, "A6b")
+	s := layOut(t, 3, time.Hour)
+	s.startAll()
+	token := s.token("tech", 0)
+	for _, addr := range s.addrs {
+		h := meet.Hello{Key: make([]byte, 32), Stay: 1}
+		s.within(30*time.Second, "the party has no place", func() bool {
+			time.Sleep(100 * time.Millisecond)
+			w, err := s.Hello(t.Context(), addr, token, h)
+			if err != nil || h.Place != nil {
+				return err == nil
+			}
+			h.Place = w.Place
+			return false
+		})
+	}
+	must(t, s.Deliver(t.Context(), s.addrs, token, stayOf(token, 1)))
+	s.stopAll()
+	for id := range 2 {
+		s.sicken(id, func() error { return syscall.ENOSPC })()
+		s.start(id)
+	}
+	for range 30 {
+		time.Sleep(100 * time.Millisecond)
+		if _, err := s.Status(t.Context(), s.addr); err != nil {
+			continue
+		}
+		if status, body := s.ask("GET /v1/live/c1", s.operator, ""); status == http.StatusOK {
+			t.Fatal("it is listed:", body)
+		}
 	}
 }
 

@@ -193,6 +193,38 @@ func TestNoFrameIsLostToAPartyThatFrozeAsItHungUp(t *testing.T) {
 	}
 }
 
+// sleepOnLeaving has a party hang up and sleep at once. As in any call, a second of sound may be counted after it left.
+func sleepOnLeaving(t *testing.T, sleep time.Duration, wake func(*device)) {
+	t.Helper()
+	w := newWorld(t, 1)
+	in := w.gather("a", "b")
+	a, b := in[0], in[1]
+	a.Hangup(w.now())
+	w.run(100 * time.Millisecond)
+	a.off = true
+	w.run(sleep)
+	a.off = false
+	wake(a)
+	w.run(2 * time.Second)
+	b.Hangup(w.now())
+	for _, l := range report.Reconcile("c", w.filed(3*time.Second, a, b)).Accounts {
+		if l.To == "a" && l.Kind == "audio" && l.Lost > int(time.Second/tick) {
+			t.Errorf("a missed nothing before it left: %+v", l)
+		}
+	}
+}
+
+func TestNoFrameIsLostToAPartyThatFrozeForASecondAsItHungUp(t *testing.T) {
+	need.Fix(t, "A5b")
+	sleepOnLeaving(t, 1200*time.Millisecond, (*device).poll)
+}
+
+// A page cannot tell a sleep from a step in its date.
+func TestNoFrameIsLostToAPageThatSleptAsItLeft(t *testing.T) {
+	need.Fix(t, "A5c")
+	sleepOnLeaving(t, 10*time.Second, func(d *device) { d.Leap(d.now()) })
+}
+
 // The sender is frozen while its receiver leaves. It wakes, hears of that, and only then gets its microphone's backlog.
 func TestFramesThatAreWrittenLateAreOwedIfCapturedBeforeTheReceiverLeft(t *testing.T) {
 	w := newWorld(t, 1)

@@ -75,6 +75,20 @@ func TestARemovalTakesTwoSecondsWhenOnlyAStolenRelayIsLeft(t *testing.T) {
 	w.shutOut(since, in[0], in[1])
 }
 
+func TestARemovalTakesTwoSecondsJustAfterTheLastHonestRelayIsLost(t *testing.T) {
+	need.Fix(t, "V1")
+	w := newWorld(t, 1)
+	w.direct, w.unsummoned, w.lying, w.standby = true, true, true, w.newRelay("b", spareAddr)
+	w.run(time.Second)
+	in := w.gather(two...)
+	w.run(2 * meet.MaxWait)
+	w.dead, in[0].deaf = spareAddr, true
+	w.remove("a")
+	since := w.Now()
+	w.run(4 * time.Second)
+	w.shutOut(since, in[0], in[1])
+}
+
 func TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds(t *testing.T) {
 	need.Fix(t, "V1")
 	w := newWorld(t, 1)

@@ -36,3 +36,25 @@ func TestACoordinatorThatWasPausedTakesNoTokenThatWasRemovedMeanwhile(t *testing
 		}
 	}
 }
+
+// It sleeps through the DELETE, and wakes to find the others out of reach, as one does that is cut off.
+func TestACoordinatorThatIsStillCutOffTakesNoTokenThatWasRemoved(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	need.FixOrLuck(t, "A11")
+	c := localtest.Start(t)
+	cut, operator, token := c.Coordinators[2], must(c.Keys.OperatorToken("anna", time.Now(), time.Hour)), c.Token("visit", "guest")
+	must(c.Client.Hello(t.Context(), cut.Addr, c.Token("visit", "clinic"), meet.Hello{}))
+	cut.Signal(syscall.SIGSTOP)
+	for _, party := range []string{"other", "guest"} { // the first answers any request that it had open
+		eventually(t, "a 202", func() bool {
+			return anyone(t, c).ask(t.Context(), "DELETE", "/v1/live/visit/"+party, operator, nil) == http.StatusAccepted
+		})
+	}
+	c.Coordinators[0].Kill()
+	c.Coordinators[1].Kill()
+	cut.Signal(syscall.SIGCONT)
+	if w, _ := c.Client.Hello(t.Context(), cut.Addr, token, meet.Hello{}); len(w.Ticket) > 0 {
+		t.Error("the guest is let in")
+	}
+}
