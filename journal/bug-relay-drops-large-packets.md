@@ -13,4 +13,6 @@ There the picture stands still for 0.9 to 2.5 s. In the play, run once more, the
 
 **Cost.** One more flag in a view. The rule never fired in 240 simulated calls with no such hole: `scenarios/link` and `calls`, 60 cliffs and 150 random calls.
 
+**Review.** Only the tests were checked. The one that lost its mark is otherwise the same, and passed 8 of 8 runs. Each of the marked one's three holes fails.
+
 **Still open.** That is often more than 1.5 s. And a hole that passes the pieces of a small frame, from about 550 bytes, is not noticed: a picture of 15 to 180 kbit/s then stays on the relay. `TestACallLeavesARelayThatPassesOnlyThePiecesOfSmallFrames` is marked.
