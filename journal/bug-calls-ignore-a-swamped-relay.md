@@ -15,6 +15,7 @@ With real processes, 12 whole calls behind one 70 Mbit/s queue had 58% bad secon
 
 **Review.** An independent review, by reading, found that the limit stayed on after a move to a sound relay, for up to 47 s. It now ends with the move: `TestAPictureThatLeavesASwampedRelayIsNoLongerHeldDown`.
 A further review compared the tests in `swamp_test.go` with what they were before their helper was shared. The workload and limits are the same: the old case passes with no mark, and the marked one is new.
+Another gave the limit alone a million random steps of time, relay, bitrate and swamping. It stayed within its bounds, held on every swamped relay, and ended with every move to a sound one. No whole call was run.
 
 **Still open.** A limit that lies before the machine, such as a firewall's, does not show in the relay's health, and calls do not slow down for it: `TestWholeCallsSlowDownForALimitThatTheirRelayCannotSee`.
 No fix was tried. A relay could count the holes in what its lanes send, but many calls behind one bad link would look the same.

@@ -17,6 +17,7 @@ It is known by a relapse: the leg seems to double, and a queue then leaves at th
 **Review.** An independent review tried 300 to 1,200 kbit/s with buckets of 1.5 to 8 kB, and none was worse than before. With 32 kB it found a stall of 1 to 2 s every few seconds, which led to the rule of the relapse.
 Another found that a link which widened again stayed at the floor for many seconds, in two ways. A small bucket passed for a relapse, which now needs 3 kB to have got ahead of the rate. And a shaper was believed for 20 s after it was last seen; now only until more has passed than it could have let by.
 `TestALinkBehindTheKernelsShaperIsTakenUpAgainWhenItWidens` fails without them: 5 calls of 36 were slow with a bucket of 1.6 kB, and all 8 with one of 8 kB. Simulated on fresh seeds, the first case is frozen as much as it was with buckets of 1.6 and 8 kB, and with 32 kB for 5.4% of the time, from 4.7.
+A further review only read those two mends, and ran [links that stutter](bug-stutter-taken-for-a-shaper.md) against them. It tried no new bucket.
 
 **Cost.** A radio relapses by chance: 1.0 ±0.3 points of bad seconds on 129 calls over 3G and rural cells. A shaped link that widens is still taken up a second or so later, and with late feedback sometimes only when that ends.
 `scripts/agree`, on all 16 scenarios, has the lab 0.7 points and 2.9% of bitrate from the simulator, and passes. But that is one call each, on a busy machine. The same calls had 1.0 points before this fix,

@@ -13,5 +13,6 @@ With only the seconds kept, two reruns of that seed turned 1 away. With both par
 
 **Review.** An independent review found that the early roll woke no Hello that was being held. A party that waited in one, and that no relay's summons reached, was never asked, and the coordinator gave its name to a second device.
 The roll now wakes them, as any other does: `TestARollThatIsCalledEarlyAsksThoseWhoseHellosAreHeld` fails without that.
+Another ran 500 random rolls at one coordinator, with up to 12 other devices asking, the removals copied at any moment, and the holder up to 1 s slow to answer. The holder was never put out, and no other device was let in.
 
 **Still open.** A desk that is never up for a whole second counts nothing, and one that never gets the removals admits no earlier token.

@@ -27,6 +27,8 @@ The audit's play `tcploss`, A9's first case, kept every promise. In the lab, F4'
 
 The mends give back a little on the cliff: in 24 simulated calls it is frozen for 16% of the time, between about 15 before them and 19 with no throttle. The table's last row is from before them.
 
+A further review of those mends made the route 105 ms longer under a steady loss of 0, 0.5 and 2%, in 9 simulated calls. The lane never stayed shut, and the bitrate was about that of a route that was long from the start, or better. The longest gap was 1.3 s, against 0.8.
+
 **Cost.** On 51 calls of the population with UDP blocked, the relay's fix gives 26.7% bad seconds, from 25.5. It asks the kernel about each connection when a lane may be behind; that CPU was not measured. Only Linux is asked.
 
 **What failed.** Simulated streams with a gap of over a second on the cliff, of 48. There were 42 before the relay's fix, 22 with it, and 9 over UDP.

@@ -9,3 +9,7 @@
 **Test.** `TestThePictureComesBackOnceALinkStopsStuttering` fails in all four calls without the fix. With it, 40 fresh draws pass too. The play was not run again.
 
 **Cost.** None that the population shows: 8.96% bad seconds, from 8.94.
+
+**Review.** An independent review tried pauses of 60 to 95 ms, just under the fix's limit, in 96 simulated calls. Once the link was sound, 5 had a gap in the picture of 1.7 to 3.6 s, and none at `a965b38` had one over 0.9 s. With no train ever hidden for a shaper, 4 of the 5 stayed the same.
+
+**Still open.** Z4b: those gaps, whose cause was not traced. No fix was tried. `TestThePictureComesBackOnceALinkStopsStutteringFast` is marked.

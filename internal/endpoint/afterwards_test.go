@@ -73,3 +73,31 @@ func TestAStepInTheDateSpoilsNoCountThatIsStillOnItsWay(t *testing.T) {
 		}
 	}
 }
+
+// The peer learns of the first step, and gets no tally that it can place until after the second.
+func TestTwoStepsInTheDateSpoilNoCountThatIsStillOnItsWay(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "W2c")
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	step := func() {
+		a.ahead += 10 * time.Minute
+		a.Leap(a.now())
+	}
+	a.Hangup(w.now())
+	w.run(400 * time.Millisecond)
+	step()
+	b.off = true
+	w.run(2400 * time.Millisecond)
+	b.off = false
+	w.run(100 * time.Millisecond)
+	step()
+	w.run(3 * time.Second)
+	b.Hangup(w.now())
+	for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
+		if l.State != report.Agreed {
+			t.Errorf("%+v", l)
+		}
+	}
+}

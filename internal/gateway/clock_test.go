@@ -125,3 +125,20 @@ func TestAToolThatIsBehindFromItsFirstFrameAndReportsOtherwiseIsNotPlayed(t *tes
 		t.Errorf("%d frames that were a second old passed as fresh", flattered)
 	}
 }
+
+// It is 3 s behind from its third second on, and reports otherwise.
+func TestAStepBackInItsTimestampsDoesNotMakeAToolsBacklogFresh(t *testing.T) {
+	need.Fix(t, "W4c")
+	const s = time.Second
+	once := func(d time.Duration) time.Duration { // as when one packet comes out of order
+		if d == 5*s+s/10 {
+			return d - s/4
+		}
+		return d
+	}
+	for name, stamp := range map[string]func(time.Duration) time.Duration{"for good": from(5*s, -s/2), "for one packet": once} {
+		if flattered, _ := (habit{false, from(2*s, 3*s), stamp, stamp}).play(); flattered > 0 {
+			t.Errorf("%s: %d frames that were 3 s old passed as fresh", name, flattered)
+		}
+	}
+}

@@ -61,3 +61,25 @@ func TestAPartyWhoseOwnNetworkPassesOnlySmallPacketsStillSeesAndHears(t *testing
 	atLeast(t, "frames of sound a second", call.Heard("clinic", "tech").Between(4*second, 44*second).PerSecond(), 49)
 	atMost(t, "the longest gap, in seconds,", call.Played("clinic", "tech").Between(4*second, 44*second).LongestGap().Seconds(), 1)
 }
+
+// The only other relay is too far for any frame to be in time.
+func TestACallDoesNotFleeANarrowPathForARelayThatIsTooFar(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "U5c")
+	s := simtest.Load(t, `duration: 15s
+relays: [{id: near, region: eu, capacity: 10}, {id: far, region: us, capacity: 10}]
+parties:
+  - {id: tech, region: eu, networks: [`+mobile+`]}
+  - {id: clinic, region: eu, networks: [`+fibre+`]}
+core:
+  - {between: [tech, clinic], blocked: true}
+  - {between: [tech, far], link: {delay: 200ms}}
+  - {between: [clinic, far], link: {delay: 200ms}}
+`)
+	call := simtest.StartWith(t, s, sim.Options{Seed: 1, Drops: func(now time.Duration, from, _ string, bytes int) bool {
+		return now > 5*second && bytes > 500 && from == "tech"
+	}})
+	call.Run(s.Duration)
+	atMost(t, "the longest gap in the sound, in seconds,", call.Heard("clinic", "tech").Between(4*second, 14*second).LongestGap().Seconds(), 1)
+}

@@ -55,3 +55,26 @@ core:
 		}
 	}
 }
+
+// This link flows for under 10 ms at a time, and stops for under 100. These are 3 of the 5 draws of 96 that showed it.
+func TestThePictureComesBackOnceALinkStopsStutteringFast(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "Z4b")
+	for _, seed := range []uint64{8, 28, 56} {
+		s := nearAndFar(t, mobile, fibre)
+		s.Duration = 27 * second
+		draw, usual := rand.New(rand.NewPCG(seed, 1)), scenario.Conditions{Kbps: 3000, LossPct: 2}
+		rows := []scenario.Row{{Conditions: usual}}
+		for at := 4 * second; at < 20*second; at += time.Duration(5+draw.IntN(5)) * time.Millisecond {
+			rows = append(rows, scenario.Row{At: at})
+			at += time.Duration(60+draw.IntN(35)) * time.Millisecond
+			rows = append(rows, scenario.Row{At: at, Conditions: usual})
+		}
+		link := &scenario.Trace{Rows: append(rows, scenario.Row{At: s.Duration, Conditions: usual})}
+		s.Parties[0].Networks[0].Up.Trace, s.Parties[0].Networks[0].Down.Trace = link, link
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(s.Duration)
+		atMost(t, "on a sound link, the longest gap, in seconds,", call.Played("clinic", "tech").Between(21*second, 26*second).LongestGap().Seconds(), 1.5)
+	}
+}
