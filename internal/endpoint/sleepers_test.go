@@ -68,3 +68,38 @@ func TestLedgersSettleThoughOneEndSleepsThroughTheOthersHangUp(t *testing.T) {
 		}
 	}
 }
+
+// They are told Apart, and an application that does not dial again leaves them so. Sleepers can wake to the same, after the desks restart.
+func TestPairsThatBeganApartJoinUpByThemselves(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "Z5")
+	w := newWorld(t, 1)
+	w.standby = w.newRelay("b", spareAddr)
+	in := append(w.apart(0, two...), w.apart(1, "c", "d")...)
+	w.heal()
+	w.run(20 * time.Second)
+	w.talk(w.Now()-time.Second, in...)
+}
+
+// The desks have just restarted. Each party's pauses between tries bring it to one after about 2 s, and to the others 1.5 s later.
+func TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "Z6")
+	for seed := range uint64(10) {
+		w := newWorld(t, seed)
+		w.standby, w.loss = w.newRelay("b", spareAddr), 0.04
+		for i, name := range four {
+			d := w.dial(name, name+"'s")
+			for k := range d.cut {
+				d.cut[k] = true
+				w.After(time.Duration(2000+w.rand.IntN(700)+1500*min(1, (i+k)%3))*time.Millisecond, func() { d.cut[k] = false })
+			}
+		}
+		w.run(5 * time.Second)
+		for _, d := range w.devices {
+			if len(d.heard) < 3 {
+				t.Errorf("seed %d: %s has heard %d of the 3 others", seed, d.label, len(d.heard))
+			}
+		}
+	}
+}
