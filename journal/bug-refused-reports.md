@@ -15,7 +15,7 @@ That goes for a call that the backend ends, too. If the report cannot be saved, 
 A letter that waits so long must not let its finder into the call, and the page's token in `localStorage` was an admitted defect. So a Welcome brings a mark, which takes the place of the token's signature.
 That stub files the token's reports while its key is trusted, and does nothing else. It is what the SDK and the browser save.
 
-**Test.** `TestAReportThatWasRefusedForAMissingKeyIsStoredOnceThatIsBack` and `TestARefusedReportIsOfferedAgain` replace the two tests that renamed the file, and rename nothing. Both fail if a refused report is set aside.
+**Test.** `TestAReportThatWasRefusedForAMissingKeyIsStoredOnceThatIsBack` and `TestARefusedReportIsOfferedAgain` replace the two tests that renamed the file (`TestARefusedReportIsSentAgainOnceItIsRenamed` was one), and rename nothing. Both fail if a refused report is set aside.
 `reports.test.mjs` has three kinds of refusal, a refusal with no room to save, and Chromium killed as soon as the page says that it may be closed.
 Its test of full storage now makes IndexedDB's `put` throw, where it filled `localStorage`; it and the other tests of the page look for letters in IndexedDB. Those of refusals also say Hello with what the outbox holds, and must be refused, as in `TestAStubFilesItsOwnTokensReportsAndDoesNothingElse`. `TestParties` still holds that an invalid report keeps no token.
 

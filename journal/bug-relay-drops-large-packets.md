@@ -17,5 +17,4 @@ There the picture stands still for 0.9 to 2.5 s. In the play, run once more, the
 A further review put the only other relay 50, 150, 200 and 300 ms from each party, with the hole at the relay or at one party. The fix held at 50 and 150 ms, and made things worse beyond.
 
 **Still open.** That is often more than 1.5 s. And a hole that passes the pieces of a small frame, from about 550 bytes, is not noticed: a picture of 15 to 180 kbit/s then stays on the relay. `TestACallLeavesARelayThatPassesOnlyThePiecesOfSmallFrames` is marked.
-U5c, which the fix brought in: the call flees even to a relay that is too far for any frame to be in time. In all 8 such calls nobody heard anything for 15 to 26 s, where without the fix no gap in the sound reached 2 s. `TestACallDoesNotFleeANarrowPathForARelayThatIsTooFar` is marked.
-Asking that the standby be measured, and under 350 ms worse, mended all 8 in a trial. That was not run against the other simulated tests, and is not in.
+U5c, which the fix brought in: the call fled even to a relay that is too far for any frame to be in time. In all 8 such calls nobody heard anything for 15 to 26 s, where without the fix no gap in the sound reached 2 s. It now flees only where the way would be under 350 ms, and `TestACallDoesNotFleeANarrowPathForARelayThatIsTooFar` passes. That mend has had no review.

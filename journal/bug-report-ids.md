@@ -28,4 +28,4 @@ So with a bucket a token has its room anew in each `--seal-after`: about 200 MB 
 
 **Review.** The earlier fixes saved the number before offering it, compared a `dial` on each conflict, and refused some names. Read afresh, each mended one case and left the search, and with it the limit of a hundred. They were removed.
 A second review compared each rewritten test with its old form, and found them as strict. `TestEveryVisitToACallHasItsReportStored` failed once on a busy machine, as it took a 503 during an election for a refusal.
-It now tries again; a refusal still fails it, and so does any count but 101. That change at first waited out a 429 too, as a client does, which the old test did not. One further review passed it; the next found that, and any 4xx fails it again.
+It now tries again; a refusal still fails it, and so does any count but 101. That change at first waited out a 429 too, as a client does, which the old test did not. One further review passed it; the next found that, and any 4xx fails it again. That last form was checked by reading.

@@ -66,7 +66,6 @@ func TestAPartyWhoseOwnNetworkPassesOnlySmallPacketsStillSeesAndHears(t *testing
 func TestACallDoesNotFleeANarrowPathForARelayThatIsTooFar(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "U5c")
 	s := simtest.Load(t, `duration: 15s
 relays: [{id: near, region: eu, capacity: 10}, {id: far, region: us, capacity: 10}]
 parties:
