@@ -20,6 +20,7 @@ A time from before a leap is now placed by the bound from before it, and a leap 
 The cost is that a page which wakes after hanging up may wait the usual 18 s for a peer that has gone.
 It also found that a leap or a freeze within 0.4 s of hanging up was scored: 10 bad seconds in a call of 3. Scoring now ends there: `TestNoSecondAfterAHangUpIsBadForAPartyThatSlept` fails without that, for a page and for a phone.
 Another ran 120 random calls with up to five steps at either end around a hang-up, and a peer that was off at times. All ended, and 117 agreed.
+In the other 3 (W2c) the date stepped twice or more after hanging up, the peer cut its count too short, and the account was `disputed`: only the bound from before the last leap was kept.
+The bounds from before the last 16 are now kept, and a time that none of them places cuts nothing. `TestTwoStepsInTheDateSpoilNoCountThatIsStillOnItsWay` fails without that, and all 120 calls now agree. This mend has had no independent review.
 
 **Still open.** If no relay answers both before and after a step, the report counts it as a sleep: nothing else could tell them apart.
-W2c: in the other 3 the date stepped twice or more after hanging up, the peer cut its count too short, and the account was `disputed`. By reading, only the bound from before the last leap is kept. No fix was tried: `TestTwoStepsInTheDateSpoilNoCountThatIsStillOnItsWay` is marked.

@@ -14,8 +14,9 @@
 
 **Review.** The first fix guessed again only once the lag had been level for a second. An independent review replaced it: a tool that is always behind, or a gateway held up from the first packet, still fooled it. A second review mended two bugs that going by reports had brought in. A tool built on pion that slept for 3 s had its backlog shown up to 3.1 s old, since it reports what it last sent as fresh. And a tool whose reports ran over 200 ms behind its frames was never played. OBS and FFmpeg were not run.
 A further review found that timestamps which stepped back by 0.4 to 1 s were taken for a backlog, so a tool with true reports was refused for good. Any step back of over 200 ms between two frames now starts the dating afresh: the case "timestamps that step back" fails without that. By reading, the changes to `gstreamer.py` and to the tests' helpers are as strict.
-Another tried steps back of 0.1 to 1.1 s, once in a backlog and twice without one, and found W4c.
+Another tried steps back of 0.1 to 1.1 s, once in a backlog and twice without one, and found W4c: starting afresh also forgot a backlog, so a tool whose reports hid one had 3 s old frames played, even after one packet out of order.
+A step back now keeps the lag that there was, and the way back from packets out of order is no catching up. `TestAStepBackInItsTimestampsDoesNotMakeAToolsBacklogFresh` fails without that, and has gained a restart, many such packets, and a tool that is in time. The review's steps, run again, let nothing late pass.
+The cost is that a tool which was refused as behind is no longer forgiven when its timestamps start again. This mend has had no independent review.
 
 **Still open.** W4b: a tool that is behind from its first frame, and reports otherwise, is played late. No fix is possible at the gateway, since its packets are those of a tool that started later and is in time (`TestAToolThatIsBehindFromItsFirstFrameAndReportsOtherwiseIsNotPlayed`, marked). The same holds for a browser that stays behind for over a second, if its reports hide that.
-W4c: a tool that is behind and reports otherwise has its backlog played as fresh after a step back of over 200 ms, even of one packet that is out of order. Before the last mend that took a step of over 1 s. With true reports nothing late passed. No fix was tried: `TestAStepBackInItsTimestampsDoesNotMakeAToolsBacklogFresh` is marked.
-And two steps back of 210 ms, each just too small to be noticed, still get a tool that is in time refused for good. That has no test.
+W4d: two steps back of 210 ms, each just too small to be noticed, still get a tool that is in time refused for good. No fix was tried: `TestSmallStepsBackInItsTimestampsDoNotGetAToolRefused` is marked.

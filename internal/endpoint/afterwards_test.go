@@ -77,7 +77,6 @@ func TestAStepInTheDateSpoilsNoCountThatIsStillOnItsWay(t *testing.T) {
 // The peer learns of the first step, and gets no tally that it can place until after the second.
 func TestTwoStepsInTheDateSpoilNoCountThatIsStillOnItsWay(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "W2c")
 	w := newWorld(t, 1)
 	in := w.gather(two...)
 	a, b := in[0], in[1]

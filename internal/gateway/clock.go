@@ -42,6 +42,9 @@ type captureClock struct {
 	// reported is by the tool's reports, and soonest by its frames. Those have come well behind it since lagged, unless that is zero.
 	reported, soonest dating
 	lagged            time.Duration
+	// came is when the last frame did. before is soonest as it stood when the timestamps stepped back, until they are past that again.
+	came   time.Duration
+	before dating
 	// ahead is how far our clock is ahead of the tool's date, as of when that last agreed with this machine's.
 	ahead  time.Duration
 	agreed bool
@@ -101,8 +104,11 @@ func (c *captureClock) age(now time.Duration, stamp uint32) (age time.Duration, 
 // lag notes a frame, and returns how much later it came, for its timestamp, than the soonest.
 func (c *captureClock) lag(now time.Duration, stamp uint32) time.Duration {
 	at, drift := c.timeOf(c.soonest, stamp)
+	if c.soonest.known {
+		at = c.bridge(now, at, stamp)
+	}
 	switch {
-	case !c.soonest.known || at < c.soonest.at-wobble: // no backlog makes timestamps go back
+	case !c.soonest.known:
 		at, c.lagged = now, 0
 	case c.slips && c.lagged != 0 && now-c.lagged > catchUp:
 		at, c.lagged = now, 0
@@ -111,8 +117,27 @@ func (c *captureClock) lag(now time.Duration, stamp uint32) time.Duration {
 	case c.lagged == 0:
 		c.lagged = now
 	}
-	c.soonest = dating{stamp, at, true}
+	c.soonest, c.came = dating{stamp, at, true}, now
 	return now - at
+}
+
+// bridge corrects at, a frame's time by soonest, so that a step back in the timestamps neither makes a backlog nor clears one.
+func (c *captureClock) bridge(now, at time.Duration, stamp uint32) time.Duration {
+	asLate := c.soonest.at + now - c.came // as the last frame was
+	if at < c.soonest.at-wobble {
+		if !c.before.known {
+			c.before = c.soonest
+		}
+		if at < c.soonest.at-time.Second { // they have started again, perhaps after a pause
+			return asLate
+		}
+		return c.soonest.at
+	}
+	if old, _ := c.timeOf(c.before, stamp); c.before.known && old >= c.before.at {
+		c.before = dating{}
+		return max(old, min(at, asLate)) // if the step was only packets out of order, the way back is no catching up
+	}
+	return at
 }
 
 // timeOf returns when the timestamps read stamp, and by how much that may be off.

@@ -128,7 +128,6 @@ func TestAToolThatIsBehindFromItsFirstFrameAndReportsOtherwiseIsNotPlayed(t *tes
 
 // It is 3 s behind from its third second on, and reports otherwise.
 func TestAStepBackInItsTimestampsDoesNotMakeAToolsBacklogFresh(t *testing.T) {
-	need.Fix(t, "W4c")
 	const s = time.Second
 	once := func(d time.Duration) time.Duration { // as when one packet comes out of order
 		if d == 5*s+s/10 {
@@ -136,9 +135,33 @@ func TestAStepBackInItsTimestampsDoesNotMakeAToolsBacklogFresh(t *testing.T) {
 		}
 		return d
 	}
-	for name, stamp := range map[string]func(time.Duration) time.Duration{"for good": from(5*s, -s/2), "for one packet": once} {
+	often := func(d time.Duration) time.Duration {
+		if d > 3*s && d%(s/2) == s/10 {
+			return d - s/4
+		}
+		return d
+	}
+	for name, stamp := range map[string]func(time.Duration) time.Duration{"for good": from(5*s, -s/2), "to the start": from(5*s, -5*s), "for one packet": once, "for many": often} {
+		reported := stamp
+		if name == "for many" { // the order of its packets does not change a tool's reports
+			reported = same
+		}
+		if _, refused := (habit{false, same, stamp, reported}).play(); refused > 0 {
+			t.Errorf("%s: %d frames of a tool that is in time were refused", name, refused)
+		}
 		if flattered, _ := (habit{false, from(2*s, 3*s), stamp, stamp}).play(); flattered > 0 {
 			t.Errorf("%s: %d frames that were 3 s old passed as fresh", name, flattered)
 		}
+	}
+}
+
+func TestSmallStepsBackInItsTimestampsDoNotGetAToolRefused(t *testing.T) {
+	need.Fix(t, "W4d")
+	const step = -210 * time.Millisecond
+	twice := func(d time.Duration) time.Duration {
+		return from(5*time.Second, step)(d) + from(7*time.Second, step)(d) - d
+	}
+	if _, refused := (habit{false, same, twice, twice}).play(); refused > 0 {
+		t.Errorf("%d frames that were in time were refused", refused)
 	}
 }

@@ -7,7 +7,7 @@
 package clock
 
 import (
-	"cmp"
+	"slices"
 	"time"
 )
 
@@ -19,6 +19,8 @@ const (
 	// Bounds that are closer than tight gain nothing from a declaration, and do not rely on it. So where
 	// clocks are vouched for, a queue that hides in a long link can do no harm.
 	tight = 60 * time.Millisecond
+	// mostEras bounds what a peer that keeps leaping costs.
+	mostEras = 16
 )
 
 // A limit is an upper bound on the difference between two clocks. It held at one moment, and loosens with time.
@@ -58,9 +60,15 @@ type Lead struct {
 	floor time.Duration
 	// quickest is least, by packets alone.
 	quickest limit
-	// leapt is when the peer's clock last leapt, by that clock, and before is least as it last stood until then.
+	// leapt is when the peer's clock last leapt, by that clock, and before holds the eras until then, oldest first.
 	leapt  time.Duration
-	before limit
+	before []era
+}
+
+// An era began with a leap of the peer's clock, at from by that clock. least is as it stood at the next.
+type era struct {
+	from  time.Duration
+	least limit
 }
 
 // Forget drops every bound, since our clock has leapt.
@@ -69,17 +77,25 @@ func (l *Lead) Forget() { *l = Lead{leapt: l.leapt} }
 // Leapt takes the peer's word on when its clock last leapt. If that is news, every bound is dropped.
 func (l *Lead) Leapt(at time.Duration) (news bool) {
 	if news = at > l.leapt; news {
-		*l = Lead{leapt: at, before: cmp.Or(l.least, l.before)}
+		if l.least.known {
+			l.before = append(l.before, era{l.leapt, l.least})
+		}
+		*l = Lead{leapt: at, before: l.before[max(len(l.before)-mostEras, 0):]}
 	}
 	return news
 }
 
 // Latest returns the most that our clock read when the peer's read then, which may have been before it leapt. Heard must be true.
 func (l *Lead) Latest(now, then time.Duration) time.Duration {
-	if then < l.leapt && l.before.known {
-		l = &Lead{least: l.before}
+	if then >= l.leapt {
+		return then - l.Least(now)
 	}
-	return then - l.Least(now)
+	for _, e := range slices.Backward(l.before) {
+		if then >= e.from {
+			return then - (&Lead{least: e.least}).Least(now)
+		}
+	}
+	return now
 }
 
 // Heard reports whether there is anything to Claim.
