@@ -4,6 +4,10 @@
 
 **Cause.** A coordinator gives up on an event that is over seven days old by its own date, before any try. Since K10's fix it also counts that event as done, so the others skip it.
 
-**Test.** `TestOneCoordinatorsWrongDateLosesNoWebhook` fails, and is marked.
+**Fix.** An event's age is judged by the earliest date that the coordinators' clocks allow, if one is wrong. A coordinator that has not yet caught up gives up on nothing.
 
-**Still open.** An independent review found it. In a trial, the age was judged by the coordinators' agreed date, and the same seed lost no webhook.
+**Test.** `TestOneCoordinatorsWrongDateLosesNoWebhook` failed before. The first case lost no webhook with a trial of this fix.
+
+**Cost.** None was seen.
+
+**Review.** An independent review found the bug, and its trial went by the agreed date. By reading, that is a coordinator's own until it has heard two others, so one that restarted with a wrong date would still have given up. Hence the earliest.

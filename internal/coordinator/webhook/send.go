@@ -94,8 +94,9 @@ func (s *Sender) owed(ctx context.Context, events []event) []event {
 	for _, id := range slices.Concat(s.Known(ids), s.config.Elsewhere(ctx, ids)) {
 		skip[id] = true
 	}
+	date := s.config.Date()
 	return slices.DeleteFunc(events, func(e event) bool {
-		if !skip[e.ID] && time.Since(e.Timestamp) > giveUpAfter {
+		if !skip[e.ID] && date.Sub(e.Timestamp) > giveUpAfter {
 			s.Dropped.Add(1)
 		} else if !skip[e.ID] {
 			return false

@@ -42,6 +42,8 @@ type Config struct {
 	Delay time.Duration
 	// Elsewhere returns those of the ids that other coordinators have delivered.
 	Elsewhere func(ctx context.Context, ids []string) []string
+	// Date is the earliest that it may be, by all the coordinators' clocks. By its own, one that is a week ahead would give up on every event.
+	Date func() time.Time
 	// Others are those coordinators.
 	Others []Peer
 	// NoteUntold is given the first report whose webhook may still have to be sent.

@@ -42,7 +42,7 @@ func newRig(t *testing.T, refuse func(backend.Event) bool) *rig {
 		}
 	}))
 	t.Cleanup(receiver.Close)
-	r.config = Config{URL: receiver.URL, Secret: secret, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+	r.config = Config{URL: receiver.URL, Secret: secret, Dir: t.TempDir(), Date: time.Now, Log: slog.New(slog.DiscardHandler),
 		Elsewhere: func(context.Context, []string) []string { return nil }, NoteUntold: func(archive.Position) {}}
 	return r
 }
