@@ -6,7 +6,7 @@
 
 **Fix.** An event's age is judged by the earliest date that the coordinators' clocks allow, if one is wrong. A coordinator that has not yet caught up gives up on nothing.
 
-**Test.** `TestOneCoordinatorsWrongDateLosesNoWebhook` failed before. The first case lost no webhook with a trial of this fix.
+**Test.** `TestOneCoordinatorsWrongDateLosesNoWebhook` failed before. The first case lost no webhook with a trial of this fix, nor at 13d2a17, and nor did a new seed.
 
 **Cost.** None was seen.
 
