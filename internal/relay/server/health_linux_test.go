@@ -80,7 +80,7 @@ func (r *rig) narrowUplink() {
 	}))
 }
 
-// The other program overfills a socket of its own, and then a queue. A stranger's bad checksums come afterwards.
+// The other program overfills a socket of its own, and then a queue too, while a stranger sends bad checksums.
 func TestWhatAnotherProgramLosesDoesNotShutAnIdleRelay(t *testing.T) {
 	need.Root(t)
 	need.TimeOrCI(t)
@@ -112,6 +112,7 @@ func TestWhatAnotherProgramLosesDoesNotShutAnIdleRelay(t *testing.T) {
 		for range 50 {
 			unread.WriteTo(make([]byte, 1000), &net.UDPAddr{IP: raw.LocalAddr().(*net.IPAddr).IP, Port: port(far)})
 		}
+		far.WriteTo(make([]byte, 1000), &net.UDPAddr{IP: r.addr.Addr().AsSlice(), Port: port(unread)})
 		raw.Write(badChecksum(r.addr.Port()))
 		time.Sleep(250 * time.Millisecond)
 	}

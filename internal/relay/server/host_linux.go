@@ -16,8 +16,8 @@ type host struct {
 	mu      sync.Mutex
 	netlink *netlink.Handle
 	snmp    []*os.File
-	// The sockets' drops and the host's full buffers; what the relay sent, and what the host's queues dropped and passed.
-	dropped, full, sent, shed, passed counter
+	// The sockets' drops and the host's full buffers and bad checksums; what the relay sent, and what the host's queues dropped and passed.
+	dropped, full, garbled, sent, shed, passed counter
 	// These are the relay's own, since its start.
 	overflowed, lostInQueues uint64
 }
@@ -46,31 +46,38 @@ func openHost() *host {
 }
 
 // overflows bounds the sockets' own count of drops by the host's count of full buffers, over the same time.
-// The sockets also count packets with a bad checksum, which anyone can send.
+// The sockets also count packets with a bad checksum, which anyone can send, so those are taken off first.
 func (h *host) overflows(dropped uint64) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.snmp) == 0 { // too many is better than none
 		return dropped
 	}
-	var full uint64
+	var full, garbled uint64
 	for _, f := range h.snmp {
 		var buf [16 << 10]byte
 		n, _ := f.ReadAt(buf[:], 0)
 		lines := strings.Split(string(buf[:n]), "\n")
-		for i, line := range lines[:len(lines)-1] {
-			names, value := strings.Fields(line), ""
-			if at := slices.Index(names, "RcvbufErrors"); at > 0 && names[0] == "Udp:" {
-				value = strings.Fields(lines[i+1])[at]
-			} else if len(names) == 2 && names[0] == "Udp6RcvbufErrors" {
-				value = names[1]
-			}
-			count, _ := strconv.ParseUint(value, 10, 64)
-			full += count
+		full, garbled = full+udpCount(lines, "RcvbufErrors"), garbled+udpCount(lines, "InCsumErrors")
+	}
+	dropped = h.dropped.rise(dropped)
+	h.overflowed += min(dropped-min(dropped, h.garbled.rise(garbled)), h.full.rise(full))
+	return h.overflowed
+}
+
+// udpCount finds one of UDP's counters in the lines of snmp or snmp6.
+func udpCount(lines []string, name string) uint64 {
+	var value string
+	for i, line := range lines[:len(lines)-1] {
+		names := strings.Fields(line)
+		if at := slices.Index(names, name); at > 0 && names[0] == "Udp:" {
+			value = strings.Fields(lines[i+1])[at]
+		} else if len(names) == 2 && names[0] == "Udp6"+name {
+			value = names[1]
 		}
 	}
-	h.overflowed += min(h.dropped.rise(dropped), h.full.rise(full))
-	return h.overflowed
+	count, _ := strconv.ParseUint(value, 10, 64)
+	return count
 }
 
 // unsent estimates how many of the packets that the relay has sent the interfaces' queues have dropped. A sender of UDP is not told of that.
