@@ -16,7 +16,8 @@
 A further review found that timestamps which stepped back by 0.4 to 1 s were taken for a backlog, so a tool with true reports was refused for good. Any step back of over 200 ms between two frames now starts the dating afresh: the case "timestamps that step back" fails without that. By reading, the changes to `gstreamer.py` and to the tests' helpers are as strict.
 Another tried steps back of 0.1 to 1.1 s, once in a backlog and twice without one, and found W4c: starting afresh also forgot a backlog, so a tool whose reports hid one had 3 s old frames played, even after one packet out of order.
 A step back now keeps the lag that there was, and the way back from packets out of order is no catching up. `TestAStepBackInItsTimestampsDoesNotMakeAToolsBacklogFresh` fails without that, and has gained a restart, many such packets, and a tool that is in time. The review's steps, run again, let nothing late pass.
-The cost is that a tool which was refused as behind is no longer forgiven when its timestamps start again. This mend has had no independent review.
+The cost is that a tool which was refused as behind is no longer forgiven when its timestamps start again.
+An independent review broke that mend twice. A jump forward of an hour cleared a backlog (749 frames passed that were 3 s old), and so did packets out of order once the timestamps had started again (628).
+Both are mended [with W4d](bug-gateway-refuses-stepped-timestamps.md). FFmpeg 5.1, which Debian 12 has, lists no WHIP muxer and so could not be run.
 
-**Still open.** W4b: a tool that is behind from its first frame, and reports otherwise, is played late. No fix is possible at the gateway, since its packets are those of a tool that started later and is in time (`TestAToolThatIsBehindFromItsFirstFrameAndReportsOtherwiseIsNotPlayed`, marked). The same holds for a browser that stays behind for over a second, if its reports hide that.
-W4d: two steps back of 210 ms, each just too small to be noticed, still get a tool that is in time refused for good. No fix was tried: `TestSmallStepsBackInItsTimestampsDoNotGetAToolRefused` is marked.
+**Still open.** [W4b](bug-gateway-tool-behind-from-the-start.md).

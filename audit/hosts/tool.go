@@ -30,6 +30,9 @@ const gatewayURL = "http://127.0.0.1:7480"
 // A tool's frame begins as VP8 does. Its number follows, at mark.
 const mark = 10
 
+// A decoder puts out no picture that lacks showFrame in its first byte.
+const showFrame = 0x10
+
 // tool is a WebRTC program that sends by WHIP and watches by WHEP, through the gateway on its host, until it reads a line.
 func tool(out, token string) {
 	r := open(out)
@@ -85,7 +88,7 @@ func film(r record, kind int, track *webrtc.TrackLocalStaticSample, sender *webr
 		key := kind == 0 || wanted.Swap(false) || n == 0
 		b := make([]byte, []int{80, 1250 + 2500*bit(key)}[kind])
 		rand.Read(b)
-		copy(b, []byte{0x10 | byte(bit(!key)), 0, 0, 0x9d, 0x01, 0x2a, 0x80, 2, 0x68, 1})
+		copy(b, []byte{showFrame | byte(bit(!key)), 0, 0, 0x9d, 0x01, 0x2a, 0x80, 2, 0x68, 1})
 		binary.BigEndian.PutUint32(b[mark:], uint32(n))
 		r.at(micros(captured), "cap", kind, n, bit(key), crc32.ChecksumIEEE(b))
 		track.WriteSample(media.Sample{Data: b, Duration: period})
@@ -115,7 +118,9 @@ func watch(r record, track *webrtc.TrackRemote, pc *webrtc.PeerConnection) {
 		}
 		if len(frame) >= mark+4 && (!broken || frame[0]&1 == 0) {
 			broken = false
-			r.put("play", kind, binary.BigEndian.Uint32(frame[mark:]), crc32.ChecksumIEEE(frame), packet.Timestamp)
+			hidden := kind == 1 && frame[0]&showFrame == 0
+			frame[0] |= showFrame * byte(bit(hidden))
+			r.put("play", kind, binary.BigEndian.Uint32(frame[mark:]), crc32.ChecksumIEEE(frame), packet.Timestamp, bit(hidden))
 		}
 	}
 }

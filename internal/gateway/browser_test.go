@@ -100,12 +100,18 @@ type desk struct {
 
 func sit(t *testing.T, cluster localtest.Cluster, name string, film, codec string) *desk {
 	d := &desk{t: t, name: name}
-	d.sight.Store(new(sight))
 	d.uplink.kbps.Store(wideKbps)
 	dial := gateway.Dial(cluster.URL(), harborline.Options{Outbox: t.TempDir()})
-	elsewhere := httptest.NewServer(start(t, func(ctx context.Context, token string) (gateway.Call, error) {
+	d.open(func(ctx context.Context, token string) (gateway.Call, error) {
 		return dial(driver.WithRig(ctx, driver.Rig{Outbound: d.uplink.offer}), token)
-	}))
+	}, cluster.Token("c1", name), film, codec)
+	return d
+}
+
+func (d *desk) open(dial gateway.Dialer, token, film, codec string) {
+	t := d.t
+	d.sight.Store(new(sight))
+	elsewhere := httptest.NewServer(start(t, dial))
 	t.Cleanup(elsewhere.Close)
 	mux := http.NewServeMux()
 	mux.Handle("/pages/", http.FileServer(http.Dir("../proving/browser")))
@@ -120,16 +126,15 @@ func sit(t *testing.T, cluster localtest.Cluster, name string, film, codec strin
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	url := server.URL + "/testdata/probe.html#gateway=" + elsewhere.URL + "&codec=" + codec + "&token=" + cluster.Token("c1", name)
+	url := server.URL + "/testdata/probe.html#gateway=" + elsewhere.URL + "&codec=" + codec + "&token=" + token
 	var open sync.WaitGroup
 	t.Cleanup(open.Wait)
 	open.Go(func() {
 		var log bytes.Buffer
 		if err := browser.Open(t.Context(), url, film, &log); err != nil || t.Failed() {
-			t.Errorf("%s's browser (%v) wrote:\n%s", name, err, &log)
+			t.Errorf("%s's browser (%v) wrote:\n%s", d.name, err, &log)
 		}
 	})
-	return d
 }
 
 // await waits a minute for what takes a second or two. Nothing here measures speed.

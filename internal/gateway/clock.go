@@ -18,6 +18,11 @@ const (
 	wobble = 200 * time.Millisecond
 	// A browser clears any backlog in catchUp.
 	catchUp = time.Second
+	// Frames that gain on the clock by over one part in gainDivisor, and mostGain besides, are a backlog. It is over once they have not for settle.
+	gainDivisor      = 10
+	mostGain, settle = 50 * time.Millisecond, 200 * time.Millisecond
+	// mostSteps bounds memory.
+	mostSteps = 16
 )
 
 // Why a tool's frames are not sent.
@@ -25,6 +30,7 @@ const (
 	unreported = "The tool has sent no RTCP sender report that dates these frames by this machine's clock. It must run on this machine, and send those."
 	tooOld     = "By the tool's own RTCP sender reports, its frames are over 400 ms old when they get here. If they are not, the reports are wrong, as after this machine has slept: start the tool again. A GStreamer program must handle latency messages, as gst-launch does."
 	fellBehind = "The tool's frames come later, by their RTP timestamps, than its earlier ones did, and so are over 400 ms old. If it does not catch up, start it again."
+	catchingUp = "The tool's frames have just begun, or come faster than their RTP timestamps run, so they may be a backlog of any age. It must send them as they are captured."
 )
 
 // A captureClock tells how old one stream's frames are. RTP timestamps count from an unknown zero, and when frames
@@ -42,9 +48,13 @@ type captureClock struct {
 	// reported is by the tool's reports, and soonest by its frames. Those have come well behind it since lagged, unless that is zero.
 	reported, soonest dating
 	lagged            time.Duration
-	// came is when the last frame did. before is soonest as it stood when the timestamps stepped back, until they are past that again.
-	came   time.Duration
-	before dating
+	// came is when the last frame did, and apart how far the timestamps of two frames in a row last were.
+	came, apart time.Duration
+	// steps are the steps back that the timestamps have taken and not returned from. stepped is set from one until the next report.
+	steps   []time.Duration
+	stepped bool
+	// gained is how much frames have lately beaten soonest by. None is believed until calm.
+	gained, calm time.Duration
 	// ahead is how far our clock is ahead of the tool's date, as of when that last agreed with this machine's.
 	ahead  time.Duration
 	agreed bool
@@ -74,13 +84,25 @@ func (c *captureClock) report(now time.Duration, wall time.Time, r *rtcp.SenderR
 	if at > now+rounding {
 		return
 	}
-	if expected, drift := c.timeOf(c.reported, r.RTPTime); c.reported.known && at < expected+wobble {
+	if expected, drift := c.timeOf(c.reported, r.RTPTime); c.reported.known && !c.stepped && at < expected+wobble {
 		at = min(at, expected+drift)
 	}
 	if latest, drift := c.timeOf(c.soonest, r.RTPTime); c.soonest.known {
 		at = min(at, latest+drift)
 	}
-	c.reported = dating{r.RTPTime, at, true}
+	c.reported, c.stepped = dating{r.RTPTime, at, true}, false
+}
+
+// admit is age, for a tool that has been seen not to be working off a backlog. Its first frame cannot show that it is behind,
+// but those after it do, by coming ever sooner.
+func (c *captureClock) admit(now time.Duration, stamp uint32) (age time.Duration, doubt string) {
+	age, doubt = c.age(now, stamp)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if doubt == "" && now < c.calm {
+		return 0, catchingUp
+	}
+	return age, doubt
 }
 
 // age returns the most that a frame with this timestamp can be old, or says why it cannot be shown to be in time.
@@ -105,11 +127,14 @@ func (c *captureClock) age(now time.Duration, stamp uint32) (age time.Duration, 
 func (c *captureClock) lag(now time.Duration, stamp uint32) time.Duration {
 	at, drift := c.timeOf(c.soonest, stamp)
 	if c.soonest.known {
-		at = c.bridge(now, at, stamp)
+		at = c.bridge(now, at)
+		if c.gained = max(c.gained-(now-c.came)/gainDivisor, 0) + max(at-now, 0); c.gained > mostGain {
+			c.gained, c.calm = mostGain, now+settle
+		}
 	}
 	switch {
 	case !c.soonest.known:
-		at, c.lagged = now, 0
+		at, c.calm = now, now+settle
 	case c.slips && c.lagged != 0 && now-c.lagged > catchUp:
 		at, c.lagged = now, 0
 	case now-at < wobble:
@@ -121,21 +146,30 @@ func (c *captureClock) lag(now time.Duration, stamp uint32) time.Duration {
 	return now - at
 }
 
-// bridge corrects at, a frame's time by soonest, so that a step back in the timestamps neither makes a backlog nor clears one.
-func (c *captureClock) bridge(now, at time.Duration, stamp uint32) time.Duration {
-	asLate := c.soonest.at + now - c.came // as the last frame was
-	if at < c.soonest.at-wobble {
-		if !c.before.known {
-			c.before = c.soonest
-		}
-		if at < c.soonest.at-time.Second { // they have started again, perhaps after a pause
+// bridge corrects at, a frame's time by soonest, where the timestamps break: that neither makes a backlog nor clears one.
+func (c *captureClock) bridge(now, at time.Duration) time.Duration {
+	last := c.soonest.at
+	asLate := last + now - c.came // as the last frame was
+	if at < last {                // no queue does that, however small the step
+		c.steps, c.stepped = append(c.steps[max(len(c.steps)-mostSteps+1, 0):], last-at), true
+		if at < last-time.Second { // they have started again, perhaps after a pause
 			return asLate
 		}
-		return c.soonest.at
+		return min(last+c.apart, now)
 	}
-	if old, _ := c.timeOf(c.before, stamp); c.before.known && old >= c.before.at {
-		c.before = dating{}
-		return max(old, min(at, asLate)) // if the step was only packets out of order, the way back is no catching up
+	back := at
+	for n := len(c.steps) - 1; n >= 0 && back-c.steps[n] > last; n-- {
+		back, c.steps = back-c.steps[n], c.steps[:n]
+	}
+	switch {
+	case back < at: // if the steps were only packets out of order, the way back is no catching up
+		at = max(back-c.apart, min(at, asLate))
+	case at-last <= 2*videoTick:
+		c.apart = min(at-last, videoTick)
+	}
+	if at > now+wobble { // more than any time that has passed
+		c.calm = now + settle
+		return asLate
 	}
 	return at
 }

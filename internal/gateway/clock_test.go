@@ -61,7 +61,7 @@ func (h habit) play() (flattered, refused int) {
 	ticks := func(d time.Duration) uint32 { return uint32(d * 48 / time.Millisecond) }
 	for captured := time.Duration(0); captured < 20*time.Second; captured += frame {
 		now := h.sent(captured)
-		age, doubt := clock.age(now, ticks(h.stamp(captured)))
+		age, doubt := clock.admit(now, ticks(h.stamp(captured)))
 		if doubt == "" && (age < now-captured || age > harborline.Deadline) {
 			flattered++
 		}
@@ -118,7 +118,7 @@ func TestABacklogIsNotFreshThoughItsToolsReportsSaySo(t *testing.T) {
 	}
 }
 
-// Its packets are those of a tool that is in time and started a second later.
+// Its packets are those of a tool that is in time and started a second later, so whatever passes this test plays no tool at all.
 func TestAToolThatIsBehindFromItsFirstFrameAndReportsOtherwiseIsNotPlayed(t *testing.T) {
 	need.Fix(t, "W4b")
 	if flattered, _ := (habit{false, from(0, time.Second), same, same}).play(); flattered > 0 {
@@ -156,12 +156,57 @@ func TestAStepBackInItsTimestampsDoesNotMakeAToolsBacklogFresh(t *testing.T) {
 }
 
 func TestSmallStepsBackInItsTimestampsDoNotGetAToolRefused(t *testing.T) {
-	need.Fix(t, "W4d")
 	const step = -210 * time.Millisecond
 	twice := func(d time.Duration) time.Duration {
 		return from(5*time.Second, step)(d) + from(7*time.Second, step)(d) - d
 	}
 	if _, refused := (habit{false, same, twice, twice}).play(); refused > 0 {
 		t.Errorf("%d frames that were in time were refused", refused)
+	}
+}
+
+func TestNoNumberOfStepsBackGetsAToolRefused(t *testing.T) {
+	const ms = time.Millisecond
+	for _, step := range []time.Duration{25 * ms, 60 * ms, 150 * ms, 210 * ms, 500 * ms, 990 * ms, 1100 * ms, time.Hour} {
+		stamp := func(d time.Duration) time.Duration { return d - min(d, 9*time.Second)/(300*ms)*step }
+		if flattered, refused := (habit{false, same, stamp, stamp}).play(); flattered > 0 || refused > 0 {
+			t.Errorf("after 30 steps of %v, %d frames passed as younger than they were, and %d were refused", step, flattered, refused)
+		}
+	}
+}
+
+// Each tool is 3 s behind from its third second on, and reports otherwise.
+func TestNoBreakInItsTimestampsMakesAToolsBacklogFresh(t *testing.T) {
+	const s = time.Second
+	disordered := func(by time.Duration, stamp func(time.Duration) time.Duration) func(time.Duration) time.Duration {
+		return func(d time.Duration) time.Duration {
+			if d > 5*s && d%(s/5) == s/10 {
+				return stamp(d) - by
+			}
+			return stamp(d)
+		}
+	}
+	for name, stamp := range map[string]func(time.Duration) time.Duration{
+		"a jump":                          from(5*s, time.Hour),
+		"a restart, and then disorder":    disordered(s/4, from(4*s, -time.Hour)),
+		"packets a little out of order":   disordered(s/10, same),
+		"packets a long way out of order": disordered(2*s, same),
+	} {
+		if flattered, _ := (habit{false, from(2*s, 3*s), stamp, stamp}).play(); flattered > 0 {
+			t.Errorf("%s: %d frames that were 3 s old passed as fresh", name, flattered)
+		}
+		if _, refused := (habit{false, same, stamp, stamp}).play(); refused > 50 { // so many are out of order
+			t.Errorf("%s: %d frames of a tool that is in time were refused", name, refused)
+		}
+	}
+}
+
+// It captured for 3 s while it connected, and reports what it then sends as fresh.
+func TestABacklogThatAToolBeginsWithIsNotPlayed(t *testing.T) {
+	for _, pace := range []float64{1.5, 2, 10, 1000} {
+		sent := func(d time.Duration) time.Duration { return max(d, 3*time.Second+time.Duration(float64(d)/pace)) }
+		if flattered, refused := (habit{false, sent, same, same}).play(); flattered > 0 || refused > 0 {
+			t.Errorf("at %v times the pace, %d frames passed as younger than they were, and %d were refused once it had caught up", pace, flattered, refused)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -27,6 +28,7 @@ type stage struct {
 	frames    chan harborline.Frame
 	confirmed chan bool
 	sounds    atomic.Int32
+	asked     atomic.Int32
 	closed    chan struct{}
 }
 
@@ -54,7 +56,7 @@ func (s *stage) Close()                                                { close(s
 func (*stage) Accepted(context.Context) error                          { return nil }
 func (*stage) Orders() []harborline.Order                              { return nil }
 func (*stage) WriteVideo(time.Time, ...harborline.Encoding) error      { return nil }
-func (*stage) AskForKey(string)                                        {}
+func (s *stage) AskForKey(string)                                      { s.asked.Add(1) }
 func (*stage) Hangup(context.Context) (r harborline.Report, err error) { return r, nil }
 func (*stage) Events() iter.Seq2[time.Time, harborline.Event] {
 	return func(func(time.Time, harborline.Event) bool) {}
@@ -136,24 +138,19 @@ func TestAToolThatIsAlwaysBehindIsNotPlayedAndIsToldWhy(t *testing.T) {
 	})
 }
 
-func TestAWatcherIsLeftWithNoLatePictureAndOnlyWhatItWasSentIsPlayed(t *testing.T) {
+// A tool may show whatever its decoder puts out, whatever the timestamp. The decoder puts out all but VP8 that lacks show_frame.
+func TestAWatcherIsSentNoLatePictureToShowAndOnlyWhatItWasSentIsPlayed(t *testing.T) {
 	need.TimeOrCI(t)
-	if late, next := watchALatePicture(t); next-late != 1 {
-		t.Errorf("the late picture stays for %d of the 90,000 timestamps in a second", next-late)
-	}
+	t.Run("VP8", func(t *testing.T) { watchALatePicture(t, []byte{showFrame, 0, 0, 0x9d, 0x01, 0x2a}, true) })
+	t.Run("H.264", func(t *testing.T) {
+		watchALatePicture(t, []byte{0, 0, 0, 1, 0x65, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}, false)
+	})
 }
 
-// A tool that shows whatever it decodes, whatever its timestamp, shows such a picture for a moment.
-func TestAWatcherIsSentNoLatePicture(t *testing.T) {
-	need.TimeOrCI(t)
-	need.Fix(t, "W5b")
-	if late, _ := watchALatePicture(t); late != 0 {
-		t.Error("a picture that was too late to show was sent like any other")
-	}
-}
+const showFrame = 0x10
 
-// watchALatePicture checks what counts as played, and returns the timestamps that a watcher got on a late picture and on the next.
-func watchALatePicture(t *testing.T) (uint32, uint32) {
+// watchALatePicture sends pictures that are a head and a mark. If the codec hides a picture, those after it need no key frame.
+func watchALatePicture(t *testing.T, head []byte, hides bool) {
 	g, call := staged(t)
 	packets := make(chan *rtp.Packet, 4096)
 	tool(t, g, "POST /whep", func(pc *webrtc.PeerConnection) {
@@ -164,13 +161,13 @@ func watchALatePicture(t *testing.T) (uint32, uint32) {
 			}
 		})
 	})
-	const early, late, timely = 0, 1, 2
+	const early, late, timely = 1, 2, 3
 	number := uint32(0)
 	picture := func(mark byte, key bool) harborline.Frame {
 		number++
 		return harborline.Frame{
 			From: "tech", Kind: harborline.Video, Number: number, DecodeOnly: mark == late,
-			Encoding: harborline.Encoding{Key: key, Ref: number - 1, Data: []byte{0, 0, 0, 0x9d, 0x01, 0x2a, mark}},
+			Encoding: harborline.Encoding{Key: key, Ref: number - 1, Data: append(slices.Clip(head), mark)},
 		}
 	}
 	played := func(f harborline.Frame) bool {
@@ -179,24 +176,39 @@ func watchALatePicture(t *testing.T) (uint32, uint32) {
 	}
 	repeat(t, "a picture", func() bool { return played(picture(early, true)) && len(packets) > 0 })
 
-	if played(picture(late, false)) || !played(picture(timely, false)) {
-		t.Error("of a late picture and the next, only the next should be played")
-	}
-	var stamps [3]uint32
-	repeat(t, "the picture after the late one", func() bool {
-		for len(packets) > 0 {
-			p := <-packets
-			stamps[p.Payload[len(p.Payload)-1]] = p.Timestamp
+	for _, key := range []bool{false, true} {
+		asked := call.asked.Load()
+		if played(picture(late, key)) {
+			t.Error("a late picture was played")
 		}
-		return stamps[timely] != 0
-	})
+		if played(picture(early, false)) != hides || (call.asked.Load() == asked) != hides {
+			t.Error("the picture after a late one should be played if that can be hidden, and a key frame asked for if not")
+		}
+		if !played(picture(timely, !hides)) {
+			t.Error("the picture did not go on")
+		}
+		mark, hidden := byte(0), false
+		repeat(t, "the picture after the late one", func() bool {
+			for len(packets) > 0 && mark != timely {
+				p := (<-packets).Payload
+				mark = p[len(p)-1]
+				shown := !hides || p[len(p)-1-len(head)]&showFrame != 0
+				if hidden = hidden || !shown; shown == (mark == late) {
+					t.Errorf("picture %d was sent as %x", mark, p)
+				}
+			}
+			return mark == timely
+		})
+		if hidden != hides {
+			t.Error("the watcher lacks a reference")
+		}
+	}
 	if played(harborline.Frame{From: "tech", Kind: harborline.Audio, Encoding: harborline.Encoding{Data: []byte{0}}}) {
 		t.Error("sound was played for a watcher that asked for none")
 	}
 	if number++; played(picture(early, false)) {
 		t.Error("a picture was played whose reference the watcher never got")
 	}
-	return stamps[late], stamps[timely]
 }
 
 func TestWithNoWatcherNothingCountsAsPlayedAtEitherEnd(t *testing.T) {

@@ -28,6 +28,16 @@ func codecOf(key []byte) string {
 	return webrtc.MimeTypeH264
 }
 
+// unshown returns a picture that decodes as this one does, for later ones to refer to, but that no decoder puts out.
+// VP8 has a bit for that (RFC 6386, section 9.1). H.264 has nothing like it, so the result is nil.
+func unshown(codec string, data []byte) []byte {
+	const showFrame = 0x10
+	if codec != webrtc.MimeTypeVP8 || len(data) == 0 {
+		return nil
+	}
+	return slices.Concat([]byte{data[0] &^ showFrame}, data[1:])
+}
+
 // A format is what an assembler needs to know of a codec's packets.
 type format interface {
 	// begins reports whether a payload is the first of a picture, given whether the one just before it was a last.

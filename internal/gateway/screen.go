@@ -17,9 +17,6 @@ import (
 // pieceBytes is the usual size for WebRTC, in case the browser is on another machine.
 const pieceBytes = 1150
 
-// Late pictures are kept up to what a watcher's socket takes at once. After more, a key frame is the quicker way on.
-const mostOwed, mostOwedBytes = 60, 1 << 20
-
 // A screen sends one other party's frames to a watcher.
 type screen struct {
 	pc      *webrtc.PeerConnection
@@ -33,12 +30,10 @@ type screen struct {
 	video, audio outlet
 	codec        string
 	payloads     rtp.Payloader
-	// chained says that the watcher has had, or is owed, every picture up to the last of a stay.
-	chained   bool
-	stay      int
-	last      uint32
-	owed      [][]byte
-	owedBytes int
+	// chained says that the watcher has had every picture up to the last of a stay.
+	chained bool
+	stay    int
+	last    uint32
 }
 
 // An outlet numbers one track. Its timestamps and sequence numbers run on when a sender comes back.
@@ -109,39 +104,24 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 	if s.codec != "" && !offered {
 		return false, false // no key frame would help
 	}
-	if !s.chain(f) {
+	data := f.Data
+	if late {
+		data = unshown(s.codec, data)
+	}
+	lost := s.lost.Swap(false)
+	if s.chained = len(data) > 0 && (f.Key || s.chained && !lost && f.Stay == s.stay && f.Ref == s.last); !s.chained {
 		return false, true
 	}
-	if late {
-		return false, false
-	}
+	s.stay, s.last = f.Stay, f.Number
 	s.video.advance(f, vp8.ClockRate/30)
-	header, stamp := &s.video.header, s.video.header.Timestamp
-	sent = true
-	for n, data := range s.owed {
-		header.Timestamp = stamp - uint32(len(s.owed)-1-n)
-		pieces := s.payloads.Payload(pieceBytes, data)
-		for i, piece := range pieces {
-			header.SequenceNumber++
-			header.PayloadType, header.Marker = payloadType, i == len(pieces)-1
-			sent = track.write(*header, piece) == nil && sent
-		}
+	header, pieces := &s.video.header, s.payloads.Payload(pieceBytes, data)
+	sent = !late
+	for i, piece := range pieces {
+		header.SequenceNumber++
+		header.PayloadType, header.Marker = payloadType, i == len(pieces)-1
+		sent = track.write(*header, piece) == nil && sent
 	}
-	s.owed, s.owedBytes = nil, 0
 	return sent, false
-}
-
-// chain adds a picture to those that the watcher is owed, if it can be decoded. RTP cannot say "do not show", so one that is late
-// waits for the next that is in time, and goes with a timestamp just before that one's: it is replaced as soon as it is decoded.
-func (s *screen) chain(f harborline.Frame) bool {
-	lost := s.lost.Swap(false) || len(s.owed) >= mostOwed || s.owedBytes > mostOwedBytes
-	if s.chained = f.Key || s.chained && !lost && f.Stay == s.stay && f.Ref == s.last; f.Key || !s.chained {
-		s.owed, s.owedBytes = nil, 0
-	}
-	if s.chained {
-		s.stay, s.last, s.owed, s.owedBytes = f.Stay, f.Number, append(s.owed, f.Data), s.owedBytes+len(f.Data)
-	}
-	return s.chained
 }
 
 func (s *screen) learnCodec(codec string) {

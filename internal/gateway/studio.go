@@ -144,7 +144,7 @@ func (s *studio) take(from *session) {
 // captured returns when a frame was captured. If that cannot be shown to be in time, the status says why.
 func (s *studio) captured(src *source, stamp uint32) (_ time.Time, inTime bool) {
 	now := time.Now()
-	age, doubt := src.clock.age(s.clock.Now(), stamp)
+	age, doubt := src.clock.admit(s.clock.Now(), stamp)
 	if doubt != src.doubt {
 		src.doubt, src.doubted = doubt, now
 		s.board.change(func(status *Status) {
