@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/audit/api"
+	"github.com/harborline/harborline/audit/attack"
 	"github.com/harborline/harborline/audit/caller"
 	"github.com/harborline/harborline/audit/clerk"
 	"github.com/harborline/harborline/audit/diary"
@@ -26,7 +27,7 @@ import (
 
 const usage = `usage: audit COMMAND [flags]
 
-On one machine, by way of scripts/audit:  faults, walled, peak, attack, rough, removals, soak
+On one machine, by way of scripts/audit:  faults, walled, peak, attack, seats, rough, removals, soak
 On separate machines:                     time, callers, clerk, note, conclude
 Afterwards, on the gathered records:      check, or check-lab on those of browsers in the lab
 `
@@ -84,7 +85,9 @@ func run(command string) error {
 	case "soak":
 		return onStage(clean, func(s *stage.Stage, c *clerk.Clerk) { soak(s, c, *length) })
 	case "attack":
-		return onStage(clean, attacks)
+		return onStage(clean, func(s *stage.Stage, c *clerk.Clerk) { attacks(s, c, attack.Run) })
+	case "seats":
+		return onStage(clean, func(s *stage.Stage, c *clerk.Clerk) { attacks(s, c, attack.Seats) })
 	case "callers", "clerk", "conclude", "removed":
 		return asClient(command)
 	case "note": // such as `note fault kill east-0`, just before doing it

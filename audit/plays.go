@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/harborline/audit/attack"
 	"github.com/harborline/harborline/audit/caller"
 	"github.com/harborline/harborline/audit/clerk"
 	"github.com/harborline/harborline/audit/diary"
@@ -186,10 +185,10 @@ func peak(s *stage.Stage, c *clerk.Clerk) {
 }
 
 // attacks are made while honest calls go on, which must keep every promise.
-func attacks(s *stage.Stage, c *clerk.Clerk) {
+func attacks(s *stage.Stage, c *clerk.Clerk, run func(*stage.Stage)) {
 	w := workload{name: "honest", length: 75 * time.Second, lines: 4, callLength: 20 * time.Second, reports: 50, background: 20}
 	perform(s, c, w, func(p *play) {
-		attack.Run(s)
+		run(s)
 		if late := diary.Now() - p.Until; late > 0 {
 			s.Diary.Add(diary.Line{Ev: "attack", What: "finish while the honest calls last", Failed: fmt.Sprint("late by ", late)})
 		}

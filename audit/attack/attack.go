@@ -32,11 +32,7 @@ func Run(s *stage.Stage) {
 	a := &attacker{Stage: s}
 	strangers, sameVisit := meanwhile(func() error { return a.overstay(false) }), meanwhile(func() error { return a.overstay(true) })
 	barged := meanwhile(a.barge)
-	flags := []string{"--capacity", fmt.Sprint(seats), "--reserve", fmt.Sprint(reserve)}
-	for _, a.target = range []*stage.Node{s.KernelRelay("kernel", targetPort, flags...), s.Relay("portable", targetPort, flags...)} {
-		for tries := 0; a.target.Metrics() == nil && tries < 200; tries++ {
-			time.Sleep(50 * time.Millisecond)
-		}
+	for _, a.target = range a.targets() {
 		on := a.target.Name + " relay: "
 		a.try(on+"ask for twice the capacity, then fall silent", a.overfill)
 		if len(a.target.Sources()) > 0 { // loopback is not rationed
@@ -61,6 +57,22 @@ func Run(s *stage.Stage) {
 	a.try("flood the coordinators", a.floodCoordinators)
 	a.try("wait for the next callers with an expired token", func() error { return errors.Join(strangers(), sameVisit()) })
 	a.try("put a party out, as its second device or as a fifth", barged)
+}
+
+// targets starts a relay that forwards in the kernel, and one that does not.
+func (a *attacker) targets() []*stage.Node {
+	flags := []string{"--capacity", fmt.Sprint(seats), "--reserve", fmt.Sprint(reserve)}
+	all := []*stage.Node{a.KernelRelay("kernel", targetPort, flags...), a.Relay("portable", targetPort, flags...)}
+	for _, a.target = range all {
+		a.awaitTarget()
+	}
+	return all
+}
+
+func (a *attacker) awaitTarget() {
+	for tries := 0; a.target.Metrics() == nil && tries < 1000; tries++ {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 func (a *attacker) try(name string, attack func() error) {

@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/audit/caller"
 	"github.com/harborline/harborline/audit/diary"
+	"github.com/harborline/harborline/audit/stage"
 )
 
 // meanwhile starts an attack that takes long and does little, and returns what awaits its result.
@@ -81,6 +83,68 @@ func (a *attacker) barge() (err error) {
 	}
 	vanish()
 	return errors.Join(err, unless(granted("a", 8*time.Second), "the name of a party that vanished is not free"), together(room, parties[1:]))
+}
+
+// forgePlaces takes true places in a call, and in another, and leaves. Once four others talk in the call, it shows each coordinator
+// those places, every one-bit change of them and noise, as a fifth party and as a second device. Then it shows the true ones to
+// coordinators that have just lost their disks.
+func (a *attacker) forgePlaces() (err error) {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	room := &caller.Room{Cluster: a.Cluster, Dir: a.Dir, Name: "forged"}
+	type welcome struct {
+		Seat          uint32
+		Place, Ticket []byte
+		Notes         []any
+	}
+	device, answered := noise(16), 0
+	hello := func(node int, call, name string, place []byte, left bool) (w welcome) {
+		a.sent++
+		body, _ := json.Marshal(map[string]any{"stay": "78", "device": device, "place": place, "in_touch": place != nil && !left, "left": left})
+		if status, answer := a.Ask(node, "POST", "/v1/hello", a.Token(call, name, time.Hour), body); status == 200 {
+			answered++
+			json.Unmarshal(answer, &w)
+		}
+		return w
+	}
+	earlier, forged := map[string][]byte{}, map[string][][]byte{}
+	for _, name := range []string{"a", "e"} {
+		place := hello(0, room.Name, name, nil, false).Place
+		if place == nil {
+			return errors.New("an empty call gave no place")
+		}
+		hello(0, room.Name, name, place, true)
+		earlier[name] = place
+		forged[name] = append(flips(func() []byte { return slices.Clone(place) }, 0, len(place)), hello(0, "elsewhere", name, nil, false).Place, noise(len(place)), place[:len(place)-1])
+	}
+	forged["a"], forged["e"] = append(forged["a"], earlier["e"]), append(forged["e"], earlier["a"])
+	parties := []string{"a", "b", "c", "d"}
+	for _, party := range parties {
+		room.Join(ctx, party, a.Token(room.Name, party, time.Hour))
+	}
+	time.Sleep(12 * time.Second)
+	for name, places := range forged {
+		for i, place := range places {
+			w := hello(i%len(a.Coordinators), room.Name, name, place, false)
+			if err = errors.Join(unless(w.Seat == 0 && w.Ticket == nil && w.Notes == nil, "%s was let in by % x", name, place), together(room, parties)); err != nil {
+				return err
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	for node, n := range a.Stores {
+		if node > 0 { // the other attacks need the first
+			a.HitFor(0, stage.Wipe, n)
+		}
+		for until := diary.Now() + 8*time.Second; diary.Now() < until && err == nil; time.Sleep(100 * time.Millisecond) {
+			for name, place := range earlier {
+				hello(node, room.Name, name, place, false)
+			}
+			err = together(room, parties)
+		}
+	}
+	a.remark = fmt.Sprintf("%d were answered", answered)
+	return errors.Join(err, unless(answered > a.sent/2, "only %d Hellos of %d were answered", answered, a.sent))
 }
 
 // together wants each party to have heard each other one just now.

@@ -8,18 +8,24 @@ import (
 	"time"
 )
 
-// overfill counts admissions from outside, for each priority in turn.
-func (a *attacker) overfill() (err error) {
-	var waiting, seated []*party
-	for n := range 2 * seats {
+// crowd makes one party of each of so many calls.
+func (a *attacker) crowd(calls int) (all []*party) {
+	for n := range calls {
 		p := a.party(a.newCall(), 0)
 		if sources := a.target.Sources(); len(sources) > 0 { // one address may take only its share
 			p.conn.Close()
 			p.conn = dialFrom(sources[n%len(sources)], a.target.Addr())
 			p.sync()
 		}
-		waiting = append(waiting, p)
+		all = append(all, p)
 	}
+	return all
+}
+
+// overfill counts admissions from outside, for each priority in turn.
+func (a *attacker) overfill() (err error) {
+	var seated []*party
+	waiting := a.crowd(2 * seats)
 	for priority, limit := range []int{newCall: seats - reserve - reserve/5, move: seats - reserve, failover: seats} {
 		for _, p := range waiting {
 			p.send(p.join(byte(priority)))

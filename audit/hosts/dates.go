@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -72,6 +73,26 @@ func dates(r *Rig) {
 		}
 	}
 	sleep(8)
+	hangUp(all...)
+}
+
+// steps sets one relay's date forward by under a second, and back again: one that forwards in the kernel, and then one that does not.
+// A relay tells how long a packet has waited by its date.
+func steps(r *Rig) {
+	r.Dated = true
+	r.Start(4, 50)
+	all := r.dialAll(slices.Repeat([][]string{of("clean", "clean"), of("lossy", "lossy")}, 3)...)
+	for i, n := range r.Relays[:2] {
+		for _, ms := range []time.Duration{20, 350, 900} {
+			r.HitFor(3, "kill", r.Relays[1-i], r.Relays[2], r.Relays[3]) // so that the calls are on it
+			sleep(3)
+			r.log.put("held", n.Name, r.Seats(n))
+			undo := n.Misdate(ms * time.Millisecond)
+			sleep(5)
+			undo()
+			sleep(4)
+		}
+	}
 	hangUp(all...)
 }
 

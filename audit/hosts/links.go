@@ -103,6 +103,37 @@ func late(r *Rig) {
 	hangUp(all...)
 }
 
+// congestion narrows links in twos. One of each also loses 12% at random, so that its packets are protected. Its queue may overflow no more for that.
+func congestion(r *Rig) {
+	r.Start(4, 50)
+	good := Weather{Kbps: 3000, DelayMs: 25, QueueKB: 60}
+	all, hit := r.pairs(good, "thin", "thin", "thin-direct", "thin-direct")
+	for _, thin := range []Weather{{Kbps: 400, QueueKB: 15}, {Kbps: 1000, QueueKB: 15}, {Kbps: 400, QueueKB: 5}, {Kbps: 600, QueueKB: 60}} {
+		sleep(8)
+		for i, p := range hit {
+			thin.DelayMs, thin.Loss = good.DelayMs, 12*(i%2)
+			p.Set(thin, thin)
+		}
+		sleep(3) // the fall itself overflows the queue, whatever is sent
+		for _, p := range hit {
+			for way := range p.queues {
+				p.queues[way].offered.Store(0)
+				p.queues[way].overflowed.Store(0)
+			}
+		}
+		sleep(15)
+		for i, p := range hit {
+			for way, name := range []string{"up", "down"} {
+				link := fmt.Sprintf("%s,%s,%dkbit/s,%dkB", p.Device.Kind, name, thin.Kbps, thin.QueueKB)
+				r.log.put("queue", link, i%2, p.queues[way].offered.Load(), p.queues[way].overflowed.Load())
+			}
+			p.Set(good, good)
+		}
+	}
+	sleep(3)
+	hangUp(all...)
+}
+
 // narrow has the busiest relay's network drop all its large packets, so that it still answers and passes sound.
 func narrow(r *Rig) {
 	r.Start(4, 50)

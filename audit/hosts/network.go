@@ -52,7 +52,11 @@ type Host struct {
 	link     int64 // its devices are nearN at the router, and wanN at the host
 	enter    []string
 	up, down atomic.Pointer[Weather]
+	queues   [2]queue // up and down
 }
+
+// A queue counts the packets that one direction of a link was offered, and those that it had no room for.
+type queue struct{ offered, overflowed atomic.Int64 }
 
 var hosts atomic.Int64
 
@@ -80,8 +84,8 @@ func newLink(pid string, net int, w *Weather, log record) *Host {
 	} else {
 		h.Set(*w, *w)
 		outer, inner := tun(near), tun(far)
-		go carry(inner, outer, &h.up, log)
-		go carry(outer, inner, &h.down, log)
+		go carry(inner, outer, &h.up, &h.queues[0], log)
+		go carry(outer, inner, &h.down, &h.queues[1], log)
 	}
 	run("sh", "-ec", fmt.Sprintf(`ip link set %[5]s netns %[1]s; ip address add %[2]s/30 dev %[3]s; ip link set %[3]s txqueuelen 5000 up
 		nsenter --target %[1]s --net sh -ec 'echo 1 >/proc/sys/net/ipv6/conf/all/disable_ipv6 || true; ip link set lo up; ip address add %[4]s/30 dev %[5]s
@@ -113,7 +117,7 @@ func tun(name string) *os.File {
 }
 
 // carry queues, loses and delays one direction, in order. It notes when the machine makes it late.
-func carry(from, to *os.File, weather *atomic.Pointer[Weather], log record) {
+func carry(from, to *os.File, weather *atomic.Pointer[Weather], q *queue, log record) {
 	type flight struct {
 		packet []byte
 		lands  time.Time
@@ -146,7 +150,8 @@ func carry(from, to *os.File, weather *atomic.Pointer[Weather], log record) {
 			free = t
 		}
 		perByte := 8 * time.Millisecond / time.Duration(w.Kbps)
-		if free.Sub(t) > time.Duration(w.QueueKB)*1000*perByte {
+		if q.offered.Add(1); free.Sub(t) > time.Duration(w.QueueKB)*1000*perByte {
+			q.overflowed.Add(1)
 			continue
 		}
 		if free = free.Add(time.Duration(size) * perByte); rand.N(100) >= w.Loss {

@@ -17,6 +17,7 @@ var plays = map[string]func(*Rig){
 	"partial": partial, "fleet": fleet, "doors": doors, "split": split, "leavers": leavers, "tcploss": tcploss, "severetcp": severetcp, "latecomers": latecomers,
 	"five": five, "resize": resize, "restore": restore, "disks": disks, "sealing": sealing, "evictions": evictions,
 	"dates": dates, "nodedates": nodedates, "shaper": shaper, "late": late, "handover": handover, "starved": starved, "narrow": narrow, "keys": keys, "phones": phones, "gateways": gateways,
+	"power": power, "region": region, "congestion": congestion, "steps": steps,
 }
 
 // The links. Each has room for a picture.
@@ -200,6 +201,27 @@ func full(r *Rig) {
 	r.HitFor(8, "kill", r.Relays[:2]...)
 	r.log.put("short", 0)
 	sleep(15)
+	hangUp(all...)
+}
+
+// region loses each region in turn, while the other has just enough seats for all.
+func region(r *Rig) {
+	r.Start(6, 5)
+	r.Work(10)
+	var all []*Party
+	for i := range 14 {
+		devices := r.devices([][]string{of("clean", "clean"), of("voice", "voice"), of("lossy", "lossy")}[i%3]...)
+		for _, d := range devices {
+			d.Kbps, d.Region = 200, []string{"east", "west"}[i%2]
+		}
+		all = append(all, dial(fmt.Sprint("call", i), devices)...)
+	}
+	for i, fault := range []string{"kill", "cut", "pause", "kill"} {
+		sleep(14)
+		r.log.put("region", []string{"east", "west"}[i%2], 8)
+		r.HitFor(8, fault, r.Relays[i%2*3:][:3]...)
+	}
+	sleep(8)
 	hangUp(all...)
 }
 

@@ -52,6 +52,7 @@ type Setup struct {
 	Spare      int  // so many of them are not yet in the cluster
 	Sealing    bool // into a bucket, after 5 s
 	SmallDisks bool // which a play can fill
+	RealDisks  bool // which lose what was not synced when their power is cut
 	Dated      bool // every node and party is built so that its date can be set
 }
 
@@ -107,6 +108,9 @@ func (r *Rig) Start(relays, capacity int) {
 		if r.log.put("coordinator", n.Name); r.SmallDisks {
 			check(os.MkdirAll(n.disk, 0o700))
 			run("mount", "-t", "tmpfs", "-o", "size=512m", "disk", n.disk)
+			n.disk = filepath.Join(n.disk, "data")
+		} else if r.RealDisks {
+			r.newDisk(n.disk)
 			n.disk = filepath.Join(n.disk, "data")
 		}
 		n.args = []string{r.Binary, "coordinator", "--id", fmt.Sprint(i), "--peers", addresses(members), "--keys", filepath.Join(r.Keys, "coordinator"),
