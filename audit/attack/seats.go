@@ -90,7 +90,7 @@ func (a *attacker) crowdOut() (err error) {
 	talker, silent := a.pair()
 	crowd := a.crowd(2 * seats)
 	for round := range 34 {
-		if round == 16 {
+		if round == 16 && len(a.target.Sources()) == 0 { // only its own machine may drain it
 			defer a.Hit(stage.Drain, a.target)()
 		}
 		for _, p := range crowd {

@@ -155,7 +155,7 @@ func (v *Verdict) checkDeadline(name string, captured time.Duration, l diary.Lin
 }
 
 // checkFlow allows no gap in video, or in the sound of a party that has none, of more than the failover limit, from whatever cause, unless one of the two
-// parties was itself harmed. It also times the first fresh frame after each fault of the relay in use.
+// parties was itself harmed. It also times the first fresh frame after each fault of the relay in use. Time in which every relay is dead does not count.
 func (v *Verdict) checkFlow(call string, from, to *run, captures map[encoding]diary.Line) {
 	begin, end := max(from.joined, to.joined), min(from.ended, to.ended)
 	name := fmt.Sprintf("%s %s>%s", call, from.party, to.party)
@@ -192,7 +192,7 @@ func (v *Verdict) checkFlow(call string, from, to *run, captures map[encoding]di
 			v.measure("freeze, with neither party harmed", next-l.T)
 		}
 		switch gap := next - l.T; {
-		case gap <= failover:
+		case gap <= failover+v.pathless(l.T, next):
 		case excused(l.T, next):
 			v.hold("resumes", gap < resume || excused(next-resume, next), "%s stood still from %v for %v", name, l.T, gap)
 		default:
@@ -200,8 +200,12 @@ func (v *Verdict) checkFlow(call string, from, to *run, captures map[encoding]di
 		}
 	}
 	for _, f := range v.stage {
+		if f.Ev != "fault" || f.What == "step clock" {
+			continue
+		}
+		failover := failover + v.pathless(f.T, f.T+failover)
 		i := slices.IndexFunc(plays, func(l diary.Line) bool { return l.T > f.Began })
-		if f.Ev != "fault" || f.What == "step clock" || i < 1 || plays[i-1].What != "relay:"+f.Who || f.T+failover > end || excused(f.Began, f.T+failover) {
+		if i < 1 || plays[i-1].What != "relay:"+f.Who || f.T+failover > end || excused(f.Began, f.T+failover) {
 			continue
 		}
 		resumed, gap := end, time.Duration(0)

@@ -95,3 +95,26 @@ func TestALeadThatPassesIsNoLeak(t *testing.T) {
 		t.Error(broken)
 	}
 }
+
+// The only relay is dead for half a second from 300 ms.
+func TestOnlyTheTimeWithNoRelayIsAddedToAFailover(t *testing.T) {
+	for name, c := range map[string]struct {
+		lastHidden int
+		spared     bool
+		late       bool
+	}{
+		"in time from its return": {lastHidden: 19},
+		"late from its return":    {lastHidden: 22, late: true},
+		"another relay was up":    {lastHidden: 19, spared: true, late: true},
+	} {
+		r := sound()
+		r.hit(2, c.lastHidden)
+		r.add("stage", diary.Line{T: 800 * ms, Began: 300 * ms, Ev: "mended", What: "kill", Who: "a"})
+		if c.spared {
+			r.add("relay-b", diary.Line{Ev: "up"})
+		}
+		if late := r.broken(t)["failover"]; len(late) != map[bool]int{true: 2}[c.late] {
+			t.Errorf("%s: %q", name, late)
+		}
+	}
+}

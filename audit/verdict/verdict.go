@@ -25,6 +25,8 @@ type Verdict struct {
 	spans map[string][]time.Duration
 	notes []string
 	stage []diary.Line
+	// blackouts are the spans in which every relay was dead, each up to the start of the first that came back.
+	blackouts [][2]time.Duration
 }
 
 // Check reads the record in dir. Where there are several machines, each has a folder of its own under it.
@@ -34,6 +36,7 @@ func Check(dir string) (*Verdict, error) {
 	if v.stage, err = readAll(dir, "stage.jsonl*"); err != nil {
 		return nil, err
 	}
+	v.findBlackouts(len(find(dir, "relay-*.jsonl*")))
 	reports, err := readAll(dir, "reports.jsonl*")
 	if err != nil {
 		return nil, err
@@ -141,6 +144,30 @@ func (v *Verdict) harmed(node string, from, to time.Duration) bool {
 		}
 	}
 	return since != 0 && since <= to
+}
+
+func (v *Verdict) findBlackouts(relays int) {
+	dead, since := map[string]bool{}, time.Duration(0)
+	for _, l := range v.stage {
+		switch {
+		case l.What != "kill" || role(l.Who) != "relay":
+		case l.Ev == "fault":
+			dead[l.Who], since = true, l.T
+		case l.Ev == "mended":
+			if len(dead) == relays {
+				v.blackouts = append(v.blackouts, [2]time.Duration{since, l.T})
+			}
+			delete(dead, l.Who)
+		}
+	}
+}
+
+// pathless is how much of a span had no relay to fail over to.
+func (v *Verdict) pathless(from, to time.Duration) (sum time.Duration) {
+	for _, b := range v.blackouts {
+		sum += max(min(to, b[1])-max(from, b[0]), 0)
+	}
+	return sum
 }
 
 // stepped reports whether a node's clock was wrong at some time in a span.
