@@ -1,0 +1,58 @@
+package faults_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/record"
+	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+const groupOfThree = `
+name: sleeper
+duration: 60s
+relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}, {id: c, region: us, capacity: 10}]
+parties:
+  - {id: p0, region: eu, networks: [{name: n, up: {kbps: 600, delay: 20ms}, down: {kbps: 6000, delay: 20ms}}]}
+  - {id: p1, region: eu, networks: [{name: n, up: {kbps: 600, delay: 20ms}, down: {kbps: 6000, delay: 20ms}}]}
+  - {id: p2, region: eu, networks: [{name: n, up: {kbps: 600, delay: 20ms}, down: {kbps: 6000, delay: 20ms}}]}
+core: [{between: [p0, p1], blocked: true}, {between: [p0, p2], blocked: true}, {between: [p1, p2], blocked: true}]
+`
+
+func TestADrainMovesAGroupOneOfWhichSleeps(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "R9b")
+	for _, c := range []struct {
+		sleeper, awake scenario.Target
+		asleepFor      time.Duration
+	}{{"p0", "p1", 2 * time.Second}, {"p2", "p0", 2 * time.Second}, {"p1", "p0", 30 * time.Second}} {
+		t.Run(fmt.Sprint(c.sleeper, " for ", c.asleepFor), func(t *testing.T) {
+			t.Parallel()
+			call := simtest.Start(t, groupOfThree)
+			call.Run(4 * time.Second)
+			call.Do(scenario.Event{Do: scenario.Pause, Target: c.sleeper})
+			call.Run(c.asleepFor)
+			call.Do(scenario.Event{Do: scenario.Drain, Target: "relay-of:" + c.awake})
+			call.Run(20 * time.Second)
+			var drained string
+			for _, e := range record.All[record.Event](call.Records()[record.RunFile]) {
+				drained = e.Hit[0]
+			}
+			held := false
+			for _, e := range call.Records()[record.RelayFile(drained)] {
+				switch e.Line.(type) {
+				case record.Admit:
+					held = true
+				case record.Release:
+					held = false
+				}
+			}
+			if held {
+				t.Errorf("20 s into its drain, %s still holds the call", drained)
+			}
+		})
+	}
+}
