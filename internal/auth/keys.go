@@ -67,6 +67,7 @@ type Keys struct {
 
 	dir               string
 	generations       []uint8 // of Tickets
+	agreed            bool    // as in Credentials
 	cert              tls.Certificate
 	ca                *x509.Certificate
 	caKey             *ecdsa.PrivateKey

@@ -80,6 +80,8 @@ type Credentials struct {
 	Tickets []ticket.RelayKey `json:"tickets"`
 	// Generations has their ids, oldest first.
 	Generations []uint8 `json:"generations,omitempty"`
+	// Agreed says that most of the coordinators have the date that the certificate was made by.
+	Agreed bool `json:"agreed,omitempty"`
 }
 
 // Certify is how a coordinator's keys vouch for a relay's public key, in PKIX form.
@@ -124,8 +126,9 @@ func (k *Keys) Renew(ask func(publicKey []byte) (Credentials, error)) (*Keys, er
 // The coordinator that made it may have a wrong date, or have missed a rotation.
 func (k *Keys) Succeeds(old *Keys, now time.Time) error {
 	waning := func(k *Keys) bool { return k.Expires().Sub(now) < IdentityLife/2 }
-	if waning(k) && k.Expires().Before(old.Expires()) {
-		return fmt.Errorf("the coordinator's date is behind: its certificate ends at %v", k.Expires())
+	// The relay's own date may be as wrong, so only a majority may shorten its identity: as it must, if the relay was enrolled with a date ahead.
+	if (!k.agreed || waning(k)) && k.Expires().Before(old.Expires()) {
+		return fmt.Errorf("the coordinator's date may be behind: its certificate ends at %v", k.Expires())
 	}
 	// An operator who really has gone back to older keys is obeyed before the identity expires.
 	if ours, theirs := old.generations, k.generations; len(ours) > 0 && len(theirs) > 0 && !waning(old) &&
@@ -159,7 +162,7 @@ type identity struct {
 func (id identity) keys() (*Keys, error) {
 	key, keyErr := x509.ParsePKCS8PrivateKey(id.Key)
 	leaf, leafErr := x509.ParseCertificate(id.Certificate)
-	k := &Keys{Tickets: id.Tickets, generations: id.Generations, cert: tls.Certificate{Certificate: [][]byte{id.Certificate}, PrivateKey: key, Leaf: leaf}}
+	k := &Keys{Tickets: id.Tickets, generations: id.Generations, agreed: id.Agreed, cert: tls.Certificate{Certificate: [][]byte{id.Certificate}, PrivateKey: key, Leaf: leaf}}
 	err := errors.Join(keyErr, leafErr, k.setCA(id.CA))
 	if _, ok := key.(*ecdsa.PrivateKey); err == nil && (!ok || len(id.Tickets) == 0) {
 		err = errors.New("the identity lacks a key")
@@ -175,7 +178,7 @@ func (k *Keys) Save() error {
 	if k.dir == "" {
 		return nil
 	}
-	credentials := Credentials{k.cert.Certificate[0], k.Tickets, k.generations}
+	credentials := Credentials{Certificate: k.cert.Certificate[0], Tickets: k.Tickets, Generations: k.generations}
 	b, err := json.Marshal(identity{credentials, privateDER(k.cert.PrivateKey.(*ecdsa.PrivateKey)), k.ca.Raw})
 	if err != nil {
 		return err

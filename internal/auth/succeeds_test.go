@@ -3,13 +3,10 @@ package auth
 import (
 	"testing"
 	"time"
-
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // The coordinator has heard no other, so nothing has put its date right.
 func TestARelayWhoseOwnDateIsBehindTakesNoExpiredCertificate(t *testing.T) {
-	need.Fix(t, "N1b")
 	_, coordinator := newKeys(t)
 	now := time.Now()
 	relay := must(coordinator.Enrol(grant, now))

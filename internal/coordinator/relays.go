@@ -57,10 +57,12 @@ func (s *server) renew(w http.ResponseWriter, r *http.Request, g auth.Grant) (an
 	if refused := readJSON(w, r, maxEntry, &asked); refused != nil {
 		return nil, refused
 	}
-	credentials, err := s.keys.Certify(g, asked.PublicKey, s.lobby.date())
+	dates := s.store.Dates()
+	credentials, err := s.keys.Certify(g, asked.PublicKey, dates.Now)
 	if err != nil {
 		return nil, malformed(err)
 	}
+	credentials.Agreed = dates.Witnesses > len(s.peers)/2
 	return credentials, nil
 }
 

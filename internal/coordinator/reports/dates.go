@@ -11,6 +11,8 @@ type Dates struct {
 	Now time.Time
 	// If one clock is wrong, the date is between Earliest and Latest. Earliest is the epoch until the node has caught up once.
 	Earliest, Latest time.Time
+	// Witnesses is how many of the clocks, its own among them, are within a minute of Now.
+	Witnesses int
 }
 
 // Dates never blocks.
@@ -34,6 +36,11 @@ func (c *calendar) dates(own time.Time) Dates {
 	d := Dates{Earliest: clocks[(len(clocks)-1)/2], Latest: clocks[len(clocks)/2]}
 	if d.Now = clamp(own, d.Earliest, d.Latest); d.Latest.Sub(own) > time.Second {
 		d.Latest = d.Latest.Add(time.Second) // it is the least that a reading allows
+	}
+	for _, t := range clocks {
+		if t.Sub(d.Now).Abs() < time.Minute {
+			d.Witnesses++
+		}
 	}
 	return d
 }
