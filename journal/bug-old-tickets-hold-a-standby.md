@@ -22,4 +22,4 @@ which must judge two tickets with no coordinator. At first a renewal was kept wi
 
 **Still open.** Tickets hold a standby for as long as they are current: until their tokens expire, or for eleven minutes after their last renewal. `TestTicketsThatWereLatelyRenewedDoNotHoldAStandby` shows it.
 A relay cannot tell those from a pair that is talking. The cure that is left is for a relay to carry two pairs in the same slots, in Go and in the kernel, and it was not tried. A `DELETE` ends it at once.
-A party whose backend key was taken out is not renewed (P6), since a desk cannot tell it from the key's thief: `TestAPartyIsStillRenewedOnceItsBackendsKeyIsTakenOut`. After 12 days a link's counter no longer dates its replies, though failover still passed.
+A party whose backend key was changed [is now renewed](bug-thief-stays-in-its-call.md) (P6). After 12 days a link's counter no longer dates its replies, though failover still passed.

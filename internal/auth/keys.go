@@ -73,7 +73,7 @@ type Keys struct {
 	caKey             *ecdsa.PrivateKey
 	backend, operator *backend.Signer
 	trust             atomic.Pointer[trust]
-	lastRead          [3]string
+	lastRead          [4]string
 }
 
 // Generate makes a new cluster's keys in dir. If dir already has some, it

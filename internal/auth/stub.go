@@ -9,7 +9,7 @@ import (
 )
 
 // A stub is a join token with a coordinator's mark in place of its signature. It files that token's reports and
-// does nothing else, so an outbox that holds it lets nobody into the call. It is good while the token's key is trusted.
+// does nothing else, so an outbox that holds it lets nobody into the call. It is good while the token's key is trusted, or only retired.
 
 // stubMarkSize, in bytes, is beyond guessing.
 const stubMarkSize = 16

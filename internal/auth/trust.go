@@ -9,7 +9,9 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,18 +23,20 @@ import (
 	"github.com/harborline/harborline/internal/sys/durable"
 )
 
-// Whom a coordinator trusts is in three plain files, which an operator may change while it runs.
+// Whom a coordinator trusts is in plain files, which an operator may change while it runs.
 const (
 	backendsFile  = "backends.pem"
 	operatorsFile = "operators.pem"
 	revokedFile   = "revoked.txt"
+	// retiredFile has those of the backends' keys that open nothing new. It need not exist.
+	retiredFile = "retired.pem"
 )
 
 type trust struct {
-	backends, operators []publicKey
-	revoked             []string
-	// text is the three files as they were read.
-	text [3]string
+	backends, operators, retired []publicKey
+	revoked                      []string
+	// text is the files as they were read.
+	text [4]string
 }
 
 type publicKey struct {
@@ -61,9 +65,9 @@ func (t *trust) signer(scope backend.Scope, method jwt.SigningMethod, signed str
 
 func readTrust(dir string) (t *trust, err error) {
 	t = new(trust)
-	for i, name := range []string{backendsFile, operatorsFile, revokedFile} {
+	for i, name := range []string{backendsFile, operatorsFile, revokedFile, retiredFile} {
 		b, err := os.ReadFile(filepath.Join(dir, name))
-		if err != nil {
+		if err != nil && !(name == retiredFile && errors.Is(err, fs.ErrNotExist)) {
 			return nil, err
 		}
 		t.text[i] = string(b)
@@ -72,6 +76,9 @@ func readTrust(dir string) (t *trust, err error) {
 		return nil, err
 	}
 	if t.operators, err = parsePublicKeys(operatorsFile, t.text[1]); err != nil {
+		return nil, err
+	}
+	if t.retired, err = parsePublicKeys(retiredFile, t.text[3]); err != nil {
 		return nil, err
 	}
 	for id := range strings.Lines(t.text[2]) {
@@ -111,7 +118,14 @@ func (k *Keys) Reload() (changed bool, _ error) {
 	return changed, nil
 }
 
-// Backends lists the fingerprints of the keys that may sign a join token.
+func (t *trust) isRetired(fingerprint string) bool {
+	return slices.ContainsFunc(t.retired, func(k publicKey) bool { return k.fingerprint == fingerprint })
+}
+
+// Signers lists those of Backends that may sign a new join token.
+func (k *Keys) Signers() []string { return slices.DeleteFunc(k.Backends(), k.trust.Load().isRetired) }
+
+// Backends lists the fingerprints of the backends' keys, the retired ones too.
 func (k *Keys) Backends() (fingerprints []string) {
 	for _, key := range k.trust.Load().backends {
 		fingerprints = append(fingerprints, key.fingerprint)

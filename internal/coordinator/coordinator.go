@@ -80,6 +80,7 @@ type server struct {
 	following following
 	// outdated is set once another coordinator has retired the fleet key that this one makes tickets with.
 	outdated atomic.Bool
+	backends atomic.Pointer[backendKeys]
 	live     index
 	// turns puts Hellos behind reports and Raft. otherTurns is for the rest.
 	turns, otherTurns *turnstile
@@ -126,7 +127,9 @@ func Run(ctx context.Context, c Config) error {
 	places := filepath.Join(c.Store.Dir, placesFile)
 	s.lobby.recall(places)
 	s.removals = removals.New(s.lobby.remove)
-	s.following.as, s.following.upTo = map[int]removals.Follower{}, map[int]time.Time{}
+	s.following.as, s.following.upTo, s.following.backends = map[int]removals.Follower{}, map[int]time.Time{}, map[int]backendKeys{}
+	backends := filepath.Join(c.Store.Dir, backendsFile)
+	s.backends.Store(new(readBackendKeys(backends).updated(c.Keys.Backends(), s.lobby.date())))
 	stored := store.Removals()
 	s.takeRemovals(stored.Read())
 	if err := s.openWebhooks(c); err != nil {
@@ -140,6 +143,8 @@ func Run(ctx context.Context, c Config) error {
 	defer running.Wait()
 	defer stop()
 	running.Go(func() { s.followTrust(background) })
+	running.Go(func() { s.followBackendKeys(background) })
+	running.Go(func() { s.saveBackendKeys(background, backends) })
 	running.Go(func() { s.lobby.savePlaces(background, places, c.Log) })
 	running.Go(func() { s.followStored(background, stored) })
 	for _, id := range s.others() {

@@ -25,7 +25,8 @@ const (
 type news struct {
 	removals.Page
 	// OldestKey is its oldest generation of the fleet key.
-	OldestKey uint8 `json:"oldest_key"`
+	OldestKey uint8       `json:"oldest_key"`
+	Backends  backendKeys `json:"backends,omitempty"`
 }
 
 var errOutdated = errors.New("this coordinator's keys.json is old: another has retired the fleet key that it would make tickets with")
@@ -36,6 +37,8 @@ type following struct {
 	// as is what to ask each next. It has all that each had at upTo.
 	as   map[int]removals.Follower
 	upTo map[int]time.Time
+	// backends is what each said of the backends' keys then.
+	backends map[int]backendKeys
 	// next, if a try is due, is closed when that has ended. tried is when the last began.
 	next  chan struct{}
 	tried time.Time
@@ -48,7 +51,7 @@ func (s *server) serveRemovals(w http.ResponseWriter, r *http.Request) (any, *re
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), followFor)
 	defer cancel()
-	return news{s.removals.Next(ctx, f), s.keys.Generations[0].ID}, nil
+	return news{s.removals.Next(ctx, f), s.keys.Generations[0].ID, *s.backends.Load()}, nil
 }
 
 // followRemovals copies another coordinator's, for as long as ctx lasts.
@@ -81,7 +84,7 @@ func (s *server) copyRemovals(ctx context.Context, by *client.Client, id int, ho
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.as[id] = (removals.Follower{Cursor: page.Next, Complete: page.Complete}); !page.More && asked.After(f.upTo[id]) {
-		f.upTo[id] = asked
+		f.upTo[id], f.backends[id] = asked, page.Backends
 	}
 	return nil
 }

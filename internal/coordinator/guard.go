@@ -182,7 +182,8 @@ func refuseToken(err error) *refusal {
 	}
 	reason := "token_malformed"
 	for cause, name := range map[error]string{
-		errNoToken: "token_missing", auth.ErrForged: "token_forged", auth.ErrExpired: "token_expired", auth.ErrEarly: "token_early",
+		errNoToken: "token_missing", auth.ErrForged: "token_forged", auth.ErrRetired: "token_forged",
+		auth.ErrExpired: "token_expired", auth.ErrEarly: "token_early",
 	} {
 		if errors.Is(err, cause) {
 			reason = name

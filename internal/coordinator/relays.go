@@ -86,7 +86,7 @@ func (s *server) followTrust(ctx context.Context) {
 		failing = err != nil
 		s.lobby.mu.Lock()
 		s.lobby.keepDate()
-		s.lobby.desk.Trust(s.lobby.now(), s.keys.Backends())
+		s.lobby.desk.Trust(s.lobby.now(), s.keys.Signers())
 		for _, id := range s.keys.Revoked() {
 			s.lobby.desk.Unlist(id)
 		}

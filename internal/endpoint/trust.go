@@ -16,6 +16,8 @@ type trust struct {
 	// signers are those that any coordinator has named in answer to the Hello of this version. One may have old keys.
 	signers []string
 	version uint64
+	// revoked are the keys that any coordinator has said were taken out.
+	revoked []string
 	// doubts holds until some coordinator is sure of its removals.
 	doubts int64
 	sure   bool
@@ -47,6 +49,32 @@ func (t *trust) allows(b meet.Badge) bool {
 func (e *Endpoint) trusts(r *run, b meet.Badge) bool {
 	return e.place.trust.allows(b) && e.place.trust.allows(e.place.own) || e.hasMet(r, b)
 }
+
+// takeRevoked puts out the parties whose tokens were signed by keys that have been taken out, this one among them.
+func (e *Endpoint) takeRevoked(now time.Duration, keys []string) {
+	t := &e.place.trust
+	for _, key := range keys {
+		if !slices.Contains(t.revoked, key) {
+			t.revoked = append(t.revoked, key)
+		}
+	}
+	for _, was := range e.former {
+		if t.revokes(was.Badge) {
+			e.unlist(now, was)
+		}
+	}
+	for _, p := range e.peers {
+		if p != nil && t.revokes(p.Badge) {
+			e.close(now, p)
+			e.unseat(now, p, false)
+		}
+	}
+	if t.revokes(e.place.own) {
+		e.refuse(now, meet.Removed)
+	}
+}
+
+func (t *trust) revokes(b meet.Badge) bool { return slices.Contains(t.revoked, b.Signer) }
 
 // mistrust asks whether what we know is out of date: the key may be a new one.
 func (e *Endpoint) mistrust(now time.Duration) {

@@ -1,6 +1,8 @@
 package security
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,18 +12,17 @@ import (
 )
 
 // Without renewals, a call cannot fail over from a day after its tokens expire.
-func TestAPartyIsStillRenewedOnceItsBackendsKeyIsTakenOut(t *testing.T) {
+func TestAPartyIsStillRenewedOnceItsBackendsKeyIsRetired(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "P6")
 	c := localtest.Start(t)
 	addr, token := c.Coordinators[0].Addr, must(c.Keys.JoinToken("room", "x", time.Now(), 5*time.Minute))
 	h := meet.Hello{Key: make([]byte, 32), InTouch: true}
 	h.Place = must(c.Client.Hello(t.Context(), addr, token, h)).Place
 	if must(c.Client.Hello(t.Context(), addr, token, h)).Renewal == nil {
-		panic("no renewal is due") // which the mark does not excuse
+		t.Fatal("no renewal is due")
 	}
-	replaceBackendKey(t, c)
+	retireKeys(t, c, must(os.ReadFile(filepath.Join(c.KeysDir(), "coordinator", "backends.pem"))), token)
 	if must(c.Client.Hello(t.Context(), addr, token, h)).Renewal == nil {
 		t.Error("its ticket is no longer renewed")
 	}

@@ -74,6 +74,12 @@ func TestAStolenKeyOpensNoCallThatIsUnderWayOnceItIsOut(t *testing.T) {
 	listen(t, doctor, "private", 50)
 }
 
+// retireKeys waits until a token that one of them signed is refused.
+func retireKeys(t *testing.T, c localtest.Cluster, keys []byte, token string) {
+	must(0, os.WriteFile(filepath.Join(c.KeysDir(), "coordinator", "retired.pem"), keys, 0o600))
+	awaitTrust(t, c, token, false)
+}
+
 // An ordinary rotation: the call goes on, a party with the new key's token joins it, and one that hangs up is no longer listed.
 func TestACallOutlastsTheRotationOfTheBackendsKey(t *testing.T) {
 	need.TimeOrCI(t)
@@ -90,11 +96,13 @@ func TestACallOutlastsTheRotationOfTheBackendsKey(t *testing.T) {
 	awaitTrust(t, c, must(signer.JoinToken("any", "p", time.Hour)), true)
 	nurse := speaker(t, c, must(signer.JoinToken("visit", "nurse", time.Hour)), "hello", t.TempDir(), driver.Rig{})
 	listen(t, nurse, "private", 50)
-	must(0, os.WriteFile(file, fresh, 0o600))
+	retireKeys(t, c, old, c.Token("any", "p"))
 	time.Sleep(4 * time.Second)
 	listen(t, nurse, "private", 50)
 	listen(t, patient, "hi", 50)
-	doctor.Hangup(within(t, 10*time.Second)) // its report waits until the old key is put back
+	if _, err := doctor.Hangup(within(t, patience)); err != nil {
+		t.Error("its report is not stored:", err)
+	}
 	operator := must(c.Keys.OperatorToken("anna", time.Now(), time.Hour))
 	eventually(t, "the doctor to be listed no more", func() bool {
 		r := must(http.NewRequest("GET", "https://"+c.Coordinators[0].Addr+"/v1/live/visit", nil))

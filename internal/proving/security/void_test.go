@@ -106,11 +106,18 @@ func TestAPartyCannotWriteUnderAnothersReportID(t *testing.T) {
 	}
 }
 
+// newBackendKey returns one that is not yet trusted, and its public half.
+func newBackendKey(c localtest.Cluster) (*backend.Signer, []byte) {
+	public, private, _ := ed25519.GenerateKey(nil)
+	ca := string(must(os.ReadFile(filepath.Join(c.KeysDir(), "backend", "ca.txt"))))
+	signer := must(backend.NewSigner(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(private))}), ca))
+	return signer, pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: must(x509.MarshalPKIXPublicKey(public))})
+}
+
 // replaceBackendKey does what docs/deploy.md says to do once the backend's folder is stolen.
 func replaceBackendKey(t *testing.T, c localtest.Cluster) *backend.Signer {
 	old := c.Token("any", "p")
-	public, private, _ := ed25519.GenerateKey(nil)
-	trusted := pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: must(x509.MarshalPKIXPublicKey(public))})
+	fresh, trusted := newBackendKey(c)
 	must(0, os.WriteFile(filepath.Join(c.KeysDir(), "coordinator", "backends.pem"), trusted, 0o600))
 	for _, p := range c.Coordinators {
 		eventually(t, "the old key to be refused", func() bool {
@@ -118,8 +125,7 @@ func replaceBackendKey(t *testing.T, c localtest.Cluster) *backend.Signer {
 			return client.Final(err)
 		})
 	}
-	ca := string(must(os.ReadFile(filepath.Join(c.KeysDir(), "backend", "ca.txt"))))
-	return must(backend.NewSigner(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(private))}), ca))
+	return fresh
 }
 
 func TestAThiefCanBePutOutAfterTheBackendsKeyIsReplaced(t *testing.T) {
