@@ -12,4 +12,4 @@ Also looked at:
 
 - Short of CPU, gaps had once been 25 times the stall. In the play `starved`, a party that is stopped for half of the time, up to 250 ms at once, had no gap over 1.5 s.
 - Nothing limits the gateway's rate of requests. In the play `gateways`, 64 clients that offered forged tokens for 8 s harmed no call.
-- Forged media for a few seats still makes a relay refuse new calls, with a hint, in its first second. `TestARestartedRelayKeepsItsSeatsForItsCallsButNotForAFlood` shows that it cannot tell them from its own, and `TestForgedMediaKeepsNoNewCallFromARelayThatHasJustStarted` is marked for it (U7).
+- Forged media made a relay refuse new calls in its first second. That is [mended](bug-forged-media-shuts-a-new-relay.md) (U7).

@@ -141,6 +141,9 @@ func (k *Keys) Succeeds(old *Keys, now time.Time) error {
 // IsRelay reports whether these keys are one relay's identity.
 func (k *Keys) IsRelay() bool { return k.Grant.ID != "" }
 
+// Folder is where the keys were loaded from, or "".
+func (k *Keys) Folder() string { return k.dir }
+
 // RelayFolder is where a relay's identity is saved, or "" if it is not.
 func (k *Keys) RelayFolder() string {
 	if !k.IsRelay() {

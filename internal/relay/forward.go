@@ -38,9 +38,6 @@ func (r *Relay) forward(now time.Duration, from Peer, h wire.Header, packet []by
 	if s := r.seats.find(h.Seat); s != nil {
 		why = s.forward(now, from, h, packet, send)
 	}
-	if why == NoSeat {
-		r.comeback.see(now, h.Seat, r.config.Capacity)
-	}
 	if (why == NoSeat || why == WrongSource) && r.notices.take(now) {
 		reason := wire.NotSeated
 		if why == WrongSource {

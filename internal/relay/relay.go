@@ -58,6 +58,8 @@ type Config struct {
 	Web table.Web
 	// Limit, where it is set, is the traffic at which the relay is full however few its calls.
 	Limit Traffic
+	// Restarted says that it has run before, so that calls may be on their way back to it.
+	Restarted bool
 	// Keys check tickets, one for each fleet key in use: at least one.
 	Keys []ticket.RelayKey
 	// Events may be nil. It is called in order, and must not call back into the relay.
@@ -86,7 +88,7 @@ type Relay struct {
 	seats     seatTable
 	notices   allowance
 	summonses summonses
-	comeback  comeback
+	comeback  time.Duration // until when only failover is admitted
 	drops     [dropReasons]atomic.Uint64
 	overShare atomic.Uint64
 	within    atomic.Int64 // see Vouch
@@ -117,10 +119,12 @@ func New(now time.Duration, c Config) *Relay {
 		listeners: listeners{},
 		listening: map[uint32]account{},
 		opened:    map[account]int{},
-		comeback:  comeback{until: now + comebackFor},
 		boot:      uint64(now.Milliseconds()),
 		retired:   retiredSeats{limit: 2*c.Capacity + spareRetirements},
 		gauge:     gauge{health: 1, observed: now},
+	}
+	if c.Restarted {
+		r.comeback = now + comebackFor
 	}
 	r.Rekey(c.Keys)
 	r.news.Store(new(news))

@@ -66,7 +66,7 @@ func (n *relayNode) start() {
 	n.relay = relay.New(n.Now(), relay.Config{
 		ID: n.spec.ID, Region: n.spec.Region, Addr: n.addr,
 		Capacity: n.spec.Capacity, Reserve: relay.DefaultReserve(n.spec.Capacity),
-		Keys: []ticket.RelayKey{fleetKey.For(n.spec.ID)}, Events: n.log.Seat,
+		Keys: []ticket.RelayKey{fleetKey.For(n.spec.ID)}, Events: n.log.Seat, Restarted: n.relay != nil,
 	})
 	n.relay.Vouch(5 * time.Millisecond)
 	n.Set(&n.report, n.Now()+time.Duration(n.random.Int64N(int64(table.ReportEvery))))

@@ -48,7 +48,7 @@ func (r *relayNode) start(string) {
 	r.relay = relay.New(r.now(), relay.Config{
 		ID: r.id, Region: r.spec.Region, Addr: r.port.public,
 		Capacity: r.spec.Capacity, Reserve: relay.DefaultReserve(r.spec.Capacity),
-		Keys: []ticket.RelayKey{r.world.fleetKey.For(r.spec.ID)}, Events: r.record,
+		Keys: []ticket.RelayKey{r.world.fleetKey.For(r.spec.ID)}, Events: r.record, Restarted: r.relay != nil,
 	})
 	if r.clock.offset.Abs() <= goodClock { // as its kernel would
 		r.relay.Vouch(goodClock)

@@ -10,6 +10,9 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"net/url"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -102,6 +105,7 @@ func Listen(c Config) (*Server, error) {
 	if !c.Relay.Addr.IsValid() {
 		c.Relay.Addr = addr
 	}
+	folder := c.Keys.Folder()
 	if c.Keys, err = c.identity(); err != nil {
 		udp.release()
 		return nil, errors.Join(err, tcp.Close())
@@ -123,9 +127,20 @@ func Listen(c Config) (*Server, error) {
 	}
 	s.host = openHost()
 	c.Relay.Events = s.events.tee(c.Relay.Events)
+	c.Relay.Restarted = ranBefore(folder, c.Relay.ID)
 	s.relay = relay.New(s.clock.now(), c.Relay)
 	s.recallVoided()
 	return s, nil
+}
+
+// ranBefore leaves a mark beside the relay's keys, which several may share on trial, and reports whether this may be a restart.
+// Media for seats that it does not hold would show that too, but anyone can forge it.
+func ranBefore(dir, id string) bool {
+	if dir == "" {
+		return false
+	}
+	mark, err := os.OpenFile(filepath.Join(dir, "ran-"+url.PathEscape(id)), os.O_CREATE|os.O_EXCL, 0o600)
+	return err != nil || mark.Close() != nil
 }
 
 func (s *Server) choosePath() (err error) {
