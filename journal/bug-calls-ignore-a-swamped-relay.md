@@ -17,6 +17,4 @@ With real processes, 12 whole calls behind one 70 Mbit/s queue had 58% bad secon
 A further review compared the tests in `swamp_test.go` with what they were before their helper was shared. The workload and limits are the same: the old case passes with no mark, and the marked one is new.
 Another gave the limit alone a million random steps of time, relay, bitrate and swamping. It stayed within its bounds, held on every swamped relay, and ended with every move to a sound one. No whole call was run.
 
-**Still open.** A limit that lies before the machine, such as a firewall's, does not show in the relay's health, and calls do not slow down for it: `TestWholeCallsSlowDownForALimitThatTheirRelayCannotSee`.
-No fix was tried. A relay could count the holes in what its lanes send, but many calls behind one bad link would look the same.
-And 24 calls at the floor still send about 9,000 packets a second, so a relay held to 7,000 goes on dropping 22%.
+**Still open.** [A limit that lies before the machine](bug-relay-blind-to-its-firewall.md) is now seen too, but calls overshoot it. And 24 calls at the floor still send about 9,000 packets a second, so a relay held to 7,000 goes on dropping 22%.

@@ -16,4 +16,5 @@ The first form also kept calls on a spoiled relay for 2 s while each new standby
 **Review.** An independent review ran 1,440 calls whose relay died, fell mute or lost one party while the others took only failovers, with and without 12% loss. All resumed within 1.3 s.
 It found [one new bug](bug-refused-move-holds-up-a-failover.md). Of 200 fresh fleets, one with free seats had two late calls, as it has at `a965b38`: most of its relays have no reserve.
 
-**Still open.** A relay of under twenty seats has no reserve, so the first case still takes 1.76 s: `TestCallsThatFleeTakeNoSeatFromAFailoverAtRelaysWithNoReserve`.
+**Small relays.** A twentieth of under twenty seats was no reserve, so the first case still took 1.75 s: the calls that fled held two seats each, and the fleet was full for 0.8 s.
+A relay of five seats or more now keeps one at least, which costs new calls that seat. `TestCallsThatFleeTakeNoSeatFromAFailoverAtSmallRelays` is the first case, and has lost its mark. A smaller relay has a reserve only with `--reserve`.

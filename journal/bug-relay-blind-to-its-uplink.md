@@ -16,4 +16,4 @@ The first slept 2 ms after each packet, so on a busy machine it sent too few to 
 A second review, by reading, found the estimate safe when counters wrap or are reset. It pools all of the machine's interfaces, so it suits a machine that a busy relay has to itself.
 A further review compared the tests with what they were before their helpers were shared: the packets, the queue and the limits are the same, and the pace is the one that was meant.
 
-**Still open.** A relay cannot see what a firewall or the network drops: see [R4](bug-calls-ignore-a-swamped-relay.md).
+What a firewall or the network drops has [its own fix](bug-relay-blind-to-its-firewall.md).

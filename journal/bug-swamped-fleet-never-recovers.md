@@ -12,4 +12,4 @@ The first case was rerun once: `scripts/swamp` was calm within 5 s of the heal, 
 
 **Cost.** Nothing for real media, which has no such budget.
 
-**Review.** `scripts/swamp` was run with 12 whole calls (`swamp-whole.yaml`). That never calmed down, and was not calm before the cut either: the script's limit is a firewall's, which the relay cannot see. That is R4's open part.
+**Review.** `scripts/swamp` was run with 12 whole calls (`swamp-whole.yaml`). That never calmed down, and was not calm before the cut either: the script's limit is a firewall's, which the relay cannot see. That has since been [mended in part](bug-relay-blind-to-its-firewall.md).

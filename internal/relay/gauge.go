@@ -28,6 +28,7 @@ type gauge struct {
 	traffic  Traffic
 	// callsThen is how many calls made that traffic.
 	callsThen int
+	front     front
 }
 
 // Observe takes what the driver measured since it last called: the share of
@@ -52,7 +53,13 @@ func (r *Relay) Carry(t Traffic) {
 	r.publish()
 }
 
-func (g *gauge) rounded() float64 { return math.Round(g.health*100) / 100 }
+func (g *gauge) rounded() float64 {
+	health := math.Round(g.health*100) / 100
+	if g.front.crowded() {
+		return min(health, crowdedHealth)
+	}
+	return health
+}
 
 // capacity is the declared one, or less if the calls are heavy and the traffic
 // limit comes first. A call admitted since the last measurement counts as typical.

@@ -44,6 +44,14 @@ func (t *Tally) spend(kind wire.Type, counter uint32) bool {
 	return mergeSpent(&t.spent[kind-wire.Media][block%spentBlocks], uint64(block)<<32|1<<(counter%spentBlock))
 }
 
+// forwarded returns which of a block's Media counters have been forwarded, if that is still known.
+func (t *Tally) forwarded(block uint32) uint32 {
+	if word := t.spent[0][block%spentBlocks].Load(); uint32(word>>32) == block {
+		return uint32(word)
+	}
+	return 0
+}
+
 // mergeSpent adds some of a block's counters to a word, and reports whether any was new. A later block replaces an earlier one.
 func mergeSpent(word *atomic.Uint64, with uint64) bool {
 	for {

@@ -50,7 +50,7 @@ func relayCommand(adapt RelayHook) *cobra.Command {
 	flags.StringVar(&f.url, "url", "", "the coordinators' `URLs`, separated by commas")
 	cli.KeysFlag(flags, &f.keys)
 	flags.IntVar(&r.Capacity, "capacity", defaultCapacity, "the most `calls`; harborline bench relay measures what to declare")
-	flags.IntVar(&r.Reserve, "reserve", 0, "`seats` that only failover may take (default a twentieth)")
+	flags.IntVar(&r.Reserve, "reserve", 0, "`seats` that only failover may take (default a twentieth, and one at least of five)")
 	flags.Float64Var(&r.AddressShare, "address-share", relay.DefaultAddressShare, "the `part` of the seats, and of the reserve, that one address may open; 1 for a load test")
 	flags.Float64Var(&r.Limit.Packets, "capacity-pps", 0, "admit no call past this many `packets` sent a second")
 	flags.Float64Var(&f.mbps, "capacity-mbps", 0, "admit no call past this many `Mbit/s` sent")

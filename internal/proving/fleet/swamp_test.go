@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +62,19 @@ func TestAFleetOfWholeCallsIsCalmSoonAfterItWasSwamped(t *testing.T) {
 	}
 }
 
+// Each relay declares 80 seats, and its firewall has room for five calls.
+func TestAFleetOfWholeCallsStaysCalmBehindLimitsThatItsRelaysCannotSee(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "R4b")
+	s := load(t, "swamp-whole")
+	s.Seed, s.Duration = 2, 45*second
+	shares, _ := dropped(t, s, Options{Whole: 12, RelayPackets: 4000, Unseen: true}, 30*second, 35*second, 40*second, 45*second)
+	if slices.Max(shares) > 0.01 {
+		t.Errorf("from 10 s after the site came back, the relays drop %.2f of their packets", shares)
+	}
+}
+
 func TestWholeCallsSlowDownForARelayThatIsSwamped(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
@@ -70,7 +84,6 @@ func TestWholeCallsSlowDownForARelayThatIsSwamped(t *testing.T) {
 func TestWholeCallsSlowDownForALimitThatTheirRelayCannotSee(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "R4")
 	expectToSlowDown(t, true)
 }
 

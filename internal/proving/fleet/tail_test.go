@@ -49,10 +49,9 @@ events:
 	}
 }
 
-// Its relays have under twenty seats, and so no reserve. Calls that flee a slow region fill the nearest just as another relay dies.
-func TestCallsThatFleeTakeNoSeatFromAFailoverAtRelaysWithNoReserve(t *testing.T) {
+// Its relays have under twenty seats. Calls that flee a slow region fill the nearest just as another relay dies.
+func TestCallsThatFleeTakeNoSeatFromAFailoverAtSmallRelays(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "R11")
 	play(t, invent.Fleet(780125), Options{})
 }
 

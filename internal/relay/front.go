@@ -1,0 +1,102 @@
+package relay
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+const (
+	// A party counts in a tick if leastHeard of its packets came, and a tick if leastParties did.
+	leastHeard, leastParties = 24, 8
+	// crowdedLoss must be exceeded for crowdedAfter ticks in a row, which one short outage does not do.
+	crowdedLoss, crowdedAfter = ruinousLoss / 2, 3
+	// crowdedHealth has calls slow down and look elsewhere. It is over leastHealth, so a mistake refuses nobody.
+	crowdedHealth = 0.4
+	// A limit passes as many packets however the calls slow down. If fewer than steadyShare of that come, there is none.
+	steadyShare = 0.88
+	// Calls that have not slowed down by a tenth in trialTicks will not, so there is no point in asking.
+	trialTicks, trialGain = 12, 1.1
+	// Loss that has been put down to the calls' own networks is forgotten by usualFade a tick, so a mistake lasts a few minutes.
+	usualFade = 0.998
+)
+
+// An intake is what came of the parties' Media in one tick: how many packets in all, and the share that each party lost.
+type intake struct {
+	packets float64
+	losses  []float64
+}
+
+// A front watches for a limit that lies before the machine, such as a firewall's, whose drops no counter here shows.
+// Its sign is loss in what nearly every party sends. Bad networks can give that too, but their loss stays when the calls slow down.
+type front struct {
+	// run counts the ticks in a row with too much loss, and loss is their recent mean.
+	run  int
+	loss float64
+	// limit is the packets that came in the tick that made it crowded, and before the loss when the present trial began.
+	limit, before float64
+	// usual is the loss that slowing down did not cure.
+	usual float64
+}
+
+func (f *front) crowded() bool { return f.run >= crowdedAfter }
+
+func (f *front) observe(in intake) {
+	shared := 0.0
+	if len(in.losses) >= leastParties {
+		slices.Sort(in.losses)
+		shared = in.losses[len(in.losses)/10]
+	}
+	f.usual *= usualFade
+	if shared <= crowdedLoss+1.5*f.usual {
+		f.run = 0
+		return
+	}
+	f.run++
+	f.loss += (shared - f.loss) / float64(min(f.run, crowdedAfter))
+	trialEnds := f.run%trialTicks == crowdedAfter
+	switch {
+	case f.run <= crowdedAfter:
+		f.limit, f.before = in.packets, f.loss
+	case in.packets < steadyShare*f.limit, trialEnds && 1-f.loss < trialGain*(1-f.before):
+		f.run, f.usual = 0, f.loss
+	case trialEnds:
+		f.before = f.loss
+	}
+}
+
+// add takes what a seat's parties have sent since the last tick.
+func (in *intake) add(s *seat) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for slot, p := range s.parties {
+		if lanes := s.seated & wire.Slot(slot).Lanes(); lanes != 0 {
+			if sent, share := p.sample(lanes); sent*share >= leastHeard {
+				in.packets, in.losses = in.packets+sent*share, append(in.losses, 1-share)
+			}
+		}
+	}
+}
+
+// sample returns how much Media the party has sent since the last call, and the share that came of the latest whole blocks of that.
+// Its lanes share one sequence.
+func (p *party) sample(lanes wire.Mask) (sent, share float64) {
+	from := p.sampled
+	for m := lanes; m != 0; m &= m - 1 {
+		p.sampled = max(p.sampled, uint32(p.lane(first(m)).tally().news.Load()>>32))
+	}
+	end := p.sampled / spentBlock
+	blocks, heard := min(end-from/spentBlock, spentBlocks-1), 0
+	if from == 0 || blocks == 0 { // a call that has moved here sent what went before to another relay
+		return 0, 0
+	}
+	for block := end - blocks; block < end; block++ {
+		var came uint32
+		for m := lanes; m != 0; m &= m - 1 {
+			came |= p.lane(first(m)).tally().forwarded(block)
+		}
+		heard += bits.OnesCount32(came)
+	}
+	return float64(p.sampled - from), float64(heard) / float64(blocks*spentBlock)
+}
