@@ -13,3 +13,4 @@
 **Cost.** Every restart refuses new calls and moves for a second, even after a drain. A relay with a new folder keeps no seats.
 
 **What failed.** Two signs that a stranger cannot forge came too late: two Joins that claim a failover lost a seat in 18 of the 100 seeds, and a cookie from before the start in 8.
+The first form also said in its Pongs that it had no room, which kept calls from coming home for 4.5 s. `TestACallOverASatelliteReturnsAtOnceFromARelayThatIsTooFar` caught that.

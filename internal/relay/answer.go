@@ -88,7 +88,7 @@ func (r *Relay) ping(q request, m wire.Ping) Drop {
 func (r *Relay) pong(q request, lanes wire.Mask, seated bool) wire.Pong {
 	m := wire.Pong{Cookie: r.cookie(q), Lanes: lanes, Seated: seated, Draining: r.status.Load().Draining}
 	for ; m.Admits < wire.NoRoom; m.Admits++ {
-		if _, ok := r.room(q.now, m.Admits); ok {
+		if _, ok := r.room(m.Admits); ok {
 			break
 		}
 	}

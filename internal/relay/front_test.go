@@ -31,7 +31,7 @@ func crowdedTicks(t *testing.T, yield bool, loss func(tick, party int, rate floa
 		if r.Tick(r.now, r.send); r.Load().Health < 1 {
 			crowded = append(crowded, tick)
 		}
-		if _, ok := r.room(r.now, wire.NewCall); !ok {
+		if _, ok := r.room(wire.NewCall); !ok {
 			t.Fatalf("it refuses calls at tick %d", tick)
 		}
 	}
