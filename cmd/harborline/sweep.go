@@ -146,6 +146,9 @@ func (s *sweeper) run(cmd *cobra.Command, args []string) (err error) {
 	if hopeless := len(slices.DeleteFunc(slices.Clone(all), func(r sweep.Result) bool { return !r.Hopeless })); hopeless > 0 {
 		fmt.Fprintf(s.w, "%d calls broke only failover, on streams that also stall with no relay fault\n", hopeless)
 	}
+	if beyond := len(slices.DeleteFunc(slices.Clone(all), func(r sweep.Result) bool { return !r.Beyond() })); beyond > 0 {
+		fmt.Fprintf(s.w, "%d calls broke only failover, where no sender could have been in time\n", beyond)
+	}
 	fmt.Fprintf(s.w, "%d calls, %d with a broken promise; avoidable bad seconds: worst 5%% %.2f%%, mean %.2f%%\n",
 		len(all), broken, all.Worst(sweep.Avoidable).Mean(sweep.Avoidable), all.Mean(sweep.Avoidable))
 	if err := cmd.Context().Err(); err == nil && s.gateFile != "" {

@@ -32,8 +32,12 @@ func (c *checker) failovers(s *stream) {
 		ends = append(ends, f.t)
 	}
 	for _, f := range struck {
-		if took := c.wait(s, f.t, usable, ends); took >= 0 {
+		took := c.wait(s, f.t, usable, ends)
+		if took >= 0 {
 			c.timed(s, f, took)
+		}
+		if long := longSpans(usable, f.t); took > failoverLimit && len(long) > 0 {
+			c.Broken[len(c.Broken)-1].Stall.Beyond = c.beyond(s, f.t, long[0].from+failoverLimit, ends)
 		}
 	}
 }
@@ -42,7 +46,7 @@ func (c *checker) timed(s *stream, f fault, took float64) {
 	c.FailoverMs = append(c.FailoverMs, whole(1000*took))
 	if took > failoverLimit {
 		c.breaks("failover", "%v: %.2f s after %s at %.2f s", s, took, f.Do, f.t)
-		c.Broken[len(c.Broken)-1].Stall = &Stall{s.String(), f.t, c.faults.down(f.t, f.t+failoverLimit)}
+		c.Broken[len(c.Broken)-1].Stall = &Stall{stream: s.String(), at: f.t, Down: c.faults.down(f.t, f.t+failoverLimit)}
 	}
 }
 
@@ -122,6 +126,16 @@ func spansWithRoom(room []float64, least float64, width int) (found []span) {
 	return found
 }
 
+// longSpans returns what is left of the usable spans at a fault, where that is enough for a failover.
+func longSpans(usable []span, at float64) (long []span) {
+	for _, u := range usable {
+		if u.from = max(u.from, at); u.length() >= failoverLimit {
+			long = append(long, u)
+		}
+	}
+	return long
+}
+
 // wait returns how long the stream took to get over a fault, which is negative if it had no chance to.
 func (c *checker) wait(s *stream, at float64, usable []span, ends []float64) float64 {
 	duration := seconds(c.scenario.Duration)
@@ -130,14 +144,10 @@ func (c *checker) wait(s *stream, at float64, usable []span, ends []float64) flo
 		stalled.to = s.onTime[i].t
 	}
 	var short float64 // spans too short to start the clock add up
-	var long []span
 	for _, u := range usable {
 		short += u.within(stalled).length()
-		if u.from = max(u.from, at); u.length() >= failoverLimit {
-			long = append(long, u)
-		}
 	}
-	took := short - failoverLimit
+	took, long := short-failoverLimit, longSpans(usable, at)
 	if len(long) == 0 {
 		return took
 	}

@@ -117,6 +117,8 @@ type Stall struct {
 	at     float64
 	// Down is whatever could not have carried it.
 	Down map[string]bool
+	// Beyond says that no sender could have been in time, as the scenario alone shows.
+	Beyond bool
 }
 
 // GapIn returns the same stream's longest gap at the same time, in another run.

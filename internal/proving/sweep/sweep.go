@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime/debug"
+	"slices"
 
 	"github.com/harborline/harborline/internal/proving/check"
 	"github.com/harborline/harborline/internal/proving/scenario"
@@ -28,6 +29,11 @@ type Result struct {
 	// Hopeless marks a call that broke only the failover promise, and only on
 	// streams that stall just as well in a control with no relay fault.
 	Hopeless bool
+}
+
+// Beyond reports that the call broke only the failover promise, and only where no sender could have kept it.
+func (r Result) Beyond() bool {
+	return len(r.Broken) > 0 && !slices.ContainsFunc(r.Broken, func(f check.Finding) bool { return f.Stall == nil || !f.Stall.Beyond })
 }
 
 // Run yields the jobs' results in order, running up to workers of them at once.
