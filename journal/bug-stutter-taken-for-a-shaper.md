@@ -12,5 +12,4 @@
 
 **Review.** An independent review tried pauses of 60 to 95 ms, just under the fix's limit, in 96 simulated calls. Once the link was sound, 5 had a gap in the picture of 1.7 to 3.6 s, and none at `a965b38` had one over 0.9 s. With no train ever hidden for a shaper, 4 of the 5 stayed the same.
 
-**Still open.** Z4b: those gaps. They are older than these fixes: of 300 draws of the fastest stutter, 7 have a gap of over 1.5 s at `a965b38`, and 7 others at `14e7217`. At both the longest is about 5 s, which is all that was watched.
-Bisecting shows only where the draws changed: one of the test's three fails from `ee8ec37` (and also did before `35f19bf`), and two from `46aef52` or its parent, which are about who may be met. The cause in the sender was not traced, and no fix was tried. `TestThePictureComesBackOnceALinkStopsStutteringFast` is marked.
+Those gaps were an older bug, [Z4b](bug-no-picture-after-a-stutter.md).

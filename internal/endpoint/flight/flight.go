@@ -122,6 +122,11 @@ func (p *Path) MeanWait() Seconds {
 	return max(mean(p.up), mean(p.down))
 }
 
+// Clear reports that its news is as fresh as usual, and shows no queue as long as the given one.
+func (p *Path) Clear(of Seconds) bool {
+	return p.down.forecast.Age < 2*p.trip && p.down.Met() < of && (p.up == nil || p.up.Met() < of)
+}
+
 // Wary reports that media has lately moved to it from a relay that failed.
 func (p *Path) Wary(now Seconds) bool { return p.down.Wary(now) }
 

@@ -124,6 +124,8 @@ type Queue struct {
 	before *stay
 	// free is when the last packet that there is news of left, waited how long that took, and asOf how far the news reaches.
 	free, waited, asOf Seconds
+	// met is the part of waited that was spent behind other packets.
+	met Seconds
 	// promptest is the least age that news has lately had.
 	promptest Seconds
 	// usualAge is its mean when it comes.
@@ -156,6 +158,15 @@ func NewQueue(m Model) *Queue {
 
 // AsOf is how far the news reaches.
 func (q *Queue) AsOf() Seconds { return q.asOf }
+
+// Met is the queue that the last packet to be heard of met, or more if the next is known to have waited longer.
+// Unlike a forecast, it does not grow with a rate that is too low.
+func (q *Queue) Met() Seconds {
+	if len(q.flight) == 0 {
+		return q.met
+	}
+	return max(q.met, q.asOf-q.enters(q.flight[0])-q.flight[0].Bytes/q.Level)
+}
 
 // Wary reports that a failover is so recent that a second freeze would run on from the first.
 func (q *Queue) Wary(now Seconds) bool { return q.untried || now < q.waryUntil }
@@ -193,6 +204,7 @@ func (q *Queue) Left(n int, at Seconds) {
 	q.usualAge += (q.flight[len(q.flight)-1].Sent - q.flight[n-1].Sent - q.usualAge) * 0.05
 	q.movedAt, q.before = 0, nil
 	q.free, q.waited, q.untried = at, at-q.enters(q.flight[n-1]), false
+	q.met = q.waited - q.flight[n-1].Bytes/q.Level
 	if q.doubtTo > 0 && q.flight[n-1].Sent > q.doubtFrom {
 		q.worst = max(q.worst, q.waited)
 	}

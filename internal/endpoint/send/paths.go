@@ -300,6 +300,9 @@ const ( // searched
 	calmProbes = 8.0
 )
 
+// soundTakes is in bytes a second, with headers and reports.
+const soundTakes = 90_000 / 8
+
 var padding [body.MaxPiece]byte
 
 // unease is how likely the path to a receiver is to need another soon, from 0 to about 1.
@@ -342,18 +345,24 @@ func (s *Sender) probe(now time.Duration, slot wire.Slot) {
 		}
 		// A train measures the rate, and single small packets between trains show that the path is clear, and how long it is.
 		switch {
+		case p == first && p.Level() < soundTakes && at-p.TrainAt >= 2*every && p.Clear(busyWait):
+			s.train(at, slot, p, train) // sound alone is forecast to queue there for good, and only a train can show otherwise
 		case p.Wait(leg.High) > every:
 		case p == first && p.Transit > plan.Deadline && at-p.SentAt < every: // a train would only add to whatever holds it up
 		case p == first && p.Wait(leg.Expected) > busyWait && at-p.SentAt < every:
 		case p.MeanWait() < every && (at-p.TrainAt >= every*trainsApart || p == first && at-p.TrainAt >= every):
-			p.TrainAt = at
-			for range 3 {
-				s.pad(at, slot, p, int(train/3))
-			}
+			s.train(at, slot, p, train)
 		case at-p.SentAt >= every:
 			p.SentAt = at
 			s.pad(at, slot, p, 0)
 		}
+	}
+}
+
+func (s *Sender) train(now leg.Seconds, slot wire.Slot, by *flight.Path, bytes float64) {
+	by.TrainAt = now
+	for range 3 {
+		s.pad(now, slot, by, int(bytes/3))
 	}
 }
 

@@ -60,7 +60,6 @@ core:
 func TestThePictureComesBackOnceALinkStopsStutteringFast(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "Z4b")
 	for _, seed := range []uint64{8, 28, 56} {
 		s := nearAndFar(t, mobile, fibre)
 		s.Duration = 27 * second

@@ -1,0 +1,12 @@
+# The picture stayed away after a link had stopped stuttering (Z4b)
+
+**How it showed.** A link flowed for under 10 ms at a time, and was then sound again. In 7 of 300 such calls the picture stayed away for 1.5 to 5 s, or more.
+
+**Cause.** The stutter left the leg's rate at 17 to 25 kbit/s, which is less than the sound takes. The packets in flight were then always forecast to queue, though each arrived at once.
+No picture is sent into such a queue, and no train of probes either, since a queue is taken to keep a leg measured. Lone packets of sound measure nothing. So the wrong rate kept away all that could have corrected it.
+
+**Fix.** A leg that is taken to be thinner than sound gets a train every 0.4 s, provided that its news is fresh and shows no queue. That goes by the wait which was measured, and not by the forecast.
+
+**Test.** `TestThePictureComesBackOnceALinkStopsStutteringFast` has lost its mark, and fails in all three calls without the fix. Of seeds 0 to 149 of that link, 11 had a gap of over 0.7 s in either direction, and 5 of over 1.5 s. Of seeds 0 to 299, none now has one of over 0.7 s.
+
+**Cost.** Up to 19 kbit/s of probes on a link that really is under 90 kbit/s, while it has no queue. That was not measured by itself.
