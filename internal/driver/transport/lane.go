@@ -31,6 +31,8 @@ const (
 	silenceLimit = 5 * time.Second
 	// redialAfter, give or take half, keeps a relay that refuses connections from being dialled for each packet.
 	redialAfter = 300 * time.Millisecond
+	// longestRest is between two tries to add a connection to a lane.
+	longestRest = time.Minute
 	// maxLanes is well above the relays that one call considers.
 	maxLanes = 32
 )
@@ -41,7 +43,7 @@ type lane struct {
 	to      netip.AddrPort
 	waiting chan parcel
 	tie     wire.Tie
-	// carried counts bytes each way, and busy is closed as they pass wire.WidenAfter.
+	// carried counts bytes of Media each way, and busy is closed as they pass wire.WidenAfter.
 	carried atomic.Int64
 	busy    chan struct{}
 }
@@ -109,7 +111,7 @@ func (s *Socket) carry(l *lane) {
 	heard := func(packet []byte) {
 		first.SetReadDeadline(time.Now().Add(silenceLimit))
 		if _, isTie := wire.ParseTie(packet); !isTie {
-			l.count(len(packet))
+			l.count(wire.MediaBytes(packet))
 			s.receive(wire.Datagram{Network: s.Name, Addr: l.to, TLS: true, Data: packet})
 		}
 	}
@@ -122,12 +124,24 @@ func (s *Socket) carry(l *lane) {
 		case <-ctx.Done():
 		case <-l.busy:
 			for range wire.Strands - 1 {
-				s.running.Go(func() { s.strand(ctx, l, heard) })
+				s.running.Go(func() { s.keepStrand(ctx, l, heard) })
 			}
 		}
 	})
 	first.SetReadDeadline(time.Now().Add(silenceLimit))
 	unframe(first, heard)
+}
+
+// keepStrand tries again, ever less often, while the lane carries media. The relay refuses a strand until the lane has its seat.
+func (s *Socket) keepStrand(ctx context.Context, l *lane, heard func(packet []byte)) {
+	for rest := redialAfter; ; rest = min(4*rest, longestRest) {
+		s.strand(ctx, l, heard)
+		for carried, waited := l.carried.Load(), time.Duration(0); waited < rest || l.carried.Load() == carried; waited += redialAfter {
+			if !wait.For(ctx, redialAfter) {
+				return
+			}
+		}
+	}
 }
 
 // strand is one more connection of a lane. It carries nothing until the relay has echoed the tie, as an old one would not.
@@ -181,7 +195,7 @@ func (l *lane) write(ctx context.Context, w io.Writer) {
 			if _, err := w.Write(p.framed); err != nil {
 				return
 			}
-			l.count(len(p.framed))
+			l.count(wire.MediaBytes(p.framed[wire.PrefixSize:]))
 		}
 	}
 }

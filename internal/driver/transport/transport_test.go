@@ -112,13 +112,46 @@ func TestABusyLaneSpreadsOverSeveralConnectionsUnlessTheRelayIsOld(t *testing.T)
 		})
 		s, arrived := open(t, k.Pin.ClientTLS(auth.Relay))
 		for left := 2000; left > 0 && (left > 1800 || used.Load() < want || dialled.Load() < wire.Strands); left-- {
-			if got := insist(t, s, wire.Datagram{Addr: relay, TLS: true, Data: make([]byte, 1000)}, arrived); len(got.Data) != 1000 {
+			if got := insist(t, s, wire.Datagram{Addr: relay, TLS: true, Data: ofType(wire.Media)}, arrived); len(got.Data) != 1000 {
 				t.Fatalf("got %x", got.Data)
 			}
 			time.Sleep(time.Millisecond)
 		}
 		if got := used.Load(); got != want {
 			t.Errorf("%d connections carried packets, want %d", got, want)
+		}
+	}
+}
+
+func ofType(t wire.Type) []byte { return append([]byte{byte(t)}, make([]byte, 999)...) }
+
+// A relay refuses more connections for a lane with no seat. A standby's has none for most of a call, nor perhaps when its media begins.
+func TestAStandbysLaneSpreadsOnceItHasASeat(t *testing.T) {
+	k := keys(t, t.TempDir(), auth.Relay)
+	var dialled, refused, used atomic.Int32
+	relay := serve(t, k, func(c *tls.Conn) {
+		if n := dialled.Add(1); n > 1 && n <= wire.Strands {
+			refused.Add(1)
+			return
+		}
+		use := sync.OnceFunc(func() { used.Add(1) })
+		unframe(c, func(packet []byte) {
+			if _, isTie := wire.ParseTie(packet); !isTie {
+				use()
+			}
+			c.Write(wire.Framed(packet))
+		})
+	})
+	s, arrived := open(t, k.Pin.ClientTLS(auth.Relay))
+	for range 200 {
+		insist(t, s, wire.Datagram{Addr: relay, TLS: true, Data: ofType(wire.TypeProbe)}, arrived)
+	}
+	if n := refused.Load(); n > 0 {
+		t.Errorf("probes alone opened %d more connections", n)
+	}
+	for limit := time.Now().Add(20 * time.Second); used.Load() < wire.Strands; time.Sleep(time.Millisecond) {
+		if insist(t, s, wire.Datagram{Addr: relay, TLS: true, Data: ofType(wire.Media)}, arrived); time.Now().After(limit) {
+			t.Fatalf("%d connections carried packets, want %d", used.Load(), wire.Strands)
 		}
 	}
 }

@@ -42,9 +42,18 @@ func (s Stream) Next() ([]byte, error) {
 const (
 	// Strands is the most connections that one lane has.
 	Strands = 8
-	// WidenAfter is the bytes after which a lane is taken to carry media, and opens the rest.
-	WidenAfter = 30_000
+	// WidenAfter is the bytes of Media, either way, after which a lane opens the rest. That takes three
+	// round trips, and after a failover it must be done before a loss holds up the only connection.
+	WidenAfter = 2000
 )
+
+// MediaBytes is what a packet counts toward WidenAfter. A standby's lane, which the relay would not widen, carries none.
+func MediaBytes(packet []byte) int {
+	if len(packet) == 0 || Type(packet[0]) != Media {
+		return 0
+	}
+	return len(packet)
+}
 
 // A Tie is a secret that the connections of one lane share. Each begins with it, and the relay echoes it.
 type Tie [16]byte

@@ -27,7 +27,7 @@ type lane struct {
 	stream  *stream
 	strands []*stream
 	turn    int
-	// carried counts bytes each way, until a party's end has opened the other strands.
+	// carried counts bytes of Media each way, until a party's end has opened the other strands.
 	carried  int
 	waiting  []parcel
 	throttle relay.Throttle
@@ -127,7 +127,7 @@ func (l *lane) flush() {
 		if l.waiting = slices.Delete(l.waiting, i, i+1); l.now()-p.queued <= staleAfter {
 			l.throttle.Wrote(l.now(), wire.PrefixSize+len(p.data))
 			s.write(wire.PrefixSize+len(p.data), func() { s.peer.lane.arrive(p.data) })
-			l.count(len(p.data))
+			l.count(wire.MediaBytes(p.data))
 		}
 	}
 }
@@ -135,7 +135,7 @@ func (l *lane) flush() {
 // arrive applies feedback_delay after the stream, so that held feedback does not hold the media behind it.
 func (l *lane) arrive(data []byte) {
 	l.heard = l.now()
-	l.count(len(data))
+	l.count(wire.MediaBytes(data))
 	if port := l.stream.port; late(data) {
 		if release := port.hold.Release(l.now()); release > l.now() {
 			port.host.after(release-l.now(), func() { l.receive(data) })
