@@ -23,6 +23,10 @@ const (
 	FreeCopies = wire.MaxParties - 1
 )
 
+// StaleAfter is how long a packet may have waited and still be given to a relay. A
+// process that was stopped wakes to seconds of them, and the calls have moved on.
+const StaleAfter = 300 * time.Millisecond
+
 // Notices go to strangers too, so they are rationed. Pongs say the same, a little later.
 const (
 	noticeEvery = 200 * time.Microsecond

@@ -182,8 +182,9 @@ func (s *Scheduler) ready(now leg.Seconds, it *Item, to flight.Set) leg.Seconds 
 // transmit uploads an item, or audio alone, once for each near leg and relay that its receivers are reached by.
 func (s *Scheduler) transmit(now leg.Seconds, it *Item, to flight.Set, send func(wire.Datagram)) {
 	s.paths, s.tail = s.paths[:0], s.tail[:0]
+	var theirs wire.Mask
 	for slot := range to.All {
-		s.paths = append(s.paths, s.Routes[slot]...)
+		s.paths, theirs = append(s.paths, s.Routes[slot]...), theirs|slot.Lanes()
 	}
 	if len(s.paths) == 0 {
 		return
@@ -229,7 +230,10 @@ func (s *Scheduler) transmit(now leg.Seconds, it *Item, to flight.Set, send func
 		if len(s.aboard) == 0 {
 			break
 		}
-		if d, _, ok := s.Seal(detour.By, detour.To, s.body); ok {
+		if detour.To&theirs == 0 {
+			continue
+		}
+		if d, _, ok := s.Seal(detour.By, detour.To&theirs, s.body); ok {
 			s.Log.Spend(now, detour.By.Near.Lane, len(s.body)+body.Overhead)
 			send(d)
 		}

@@ -35,6 +35,8 @@ type host struct {
 	life    int
 	backlog []func() // what happened while it was paused
 	streams []*stream
+	// waited is how long the datagram that it is being given lay in its socket.
+	waited time.Duration
 
 	mute, deaf bool
 	degraded   *way // all that enters, if set

@@ -132,7 +132,11 @@ func (w *World) reachHost(p *packet) {
 	case h.state == running:
 		to.receive(p.src, p.data)
 	case h.state == paused && len(h.backlog) < socketBuffer:
-		src, data := p.src, bytes.Clone(p.data)
-		h.do(func() { to.receive(src, data) })
+		src, data, came := p.src, bytes.Clone(p.data), w.Now()
+		h.do(func() {
+			h.waited = w.Now() - came
+			to.receive(src, data)
+			h.waited = 0
+		})
 	}
 }

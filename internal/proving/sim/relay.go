@@ -27,7 +27,9 @@ type relayNode struct {
 func (w *World) newRelay(index int, spec scenario.Relay) *relayNode {
 	r := &relayNode{spec: spec, host: host{world: w, id: spec.ID, site: len(w.scenario.Parties) + index, clock: w.newGoodClock(spec.ID)}}
 	r.port = port{host: &r.host, accept: r.accept, receive: func(from netip.AddrPort, data []byte) {
-		r.relay.Receive(r.now(), relay.Peer{Addr: from}, data, r.send)
+		if r.waited <= relay.StaleAfter {
+			r.relay.Receive(r.now(), relay.Peer{Addr: from}, data, r.send)
+		}
 	}}
 	r.send = func(to relay.Peer, packet []byte) {
 		if !to.TLS {

@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/relay"
 )
 
 const (
-	// staleAfter is how long a packet may have waited and still be handled. A
-	// process that was stopped wakes to seconds of them, and the calls have moved on.
-	staleAfter = 300 * time.Millisecond
+	staleAfter = relay.StaleAfter
 	// pulseEvery is how often the process shows that it is running: several times in a kernel.Lease.
 	pulseEvery = 50 * time.Millisecond
 )

@@ -1,0 +1,44 @@
+package promises
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/sim"
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+// Each of these is one cause of the late failovers in random calls. See journal/bug-late-failovers.md.
+
+// A sender that hears nothing copies its media to the standbys, where each receiver must get only its own layer.
+func TestADeafSendersCopiesDoNotFloodAThinReceiver(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := nearAndFar(t, "{name: lte, up: {kbps: 20000, delay: 25ms}, down: {delay: 25ms}}", fibre)
+	s.Duration = 14 * second
+	s.Parties[0].Networks[0].Down.Trace = dips(8000, 0, 7*second, s.Duration-second, s.Duration)
+	thin := nearAndFar(t, "{name: dsl, up: {kbps: 1000, delay: 15ms}, down: {kbps: 900, delay: 15ms}}", fibre).Parties[0]
+	thin.ID, s.Parties[1].Send = "patient", false
+	s.Parties = append(s.Parties, thin)
+	s.Core = append(s.Core, scenario.Core{Between: [2]string{"tech", "patient"}, Blocked: true})
+	s.Events = []scenario.Event{{At: 8 * second, Do: scenario.Kill, Target: "near"}}
+	for seed := range uint64(3) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(s.Duration)
+		atMost(t, "the patient's longest gap, in seconds,", call.Played("tech", "patient").Between(7*second, 13*second).LongestGap().Seconds(), 1.2)
+	}
+}
+
+// A real relay drops what has waited for it for long. The simulated one did not.
+func TestARelayThatWakesDoesNotFloodTheCallsThatLeftIt(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := nearAndFar(t, "{name: dsl, up: {kbps: 1000, delay: 15ms}, down: {kbps: 1500, delay: 15ms}}", "{name: geo, up: {kbps: 8000, delay: 120ms}, down: {delay: 120ms}}")
+	s.Duration = 11 * second
+	s.Events = []scenario.Event{{At: 7 * second, Do: scenario.Pause, Target: "near"}, {At: 8200 * time.Millisecond, Do: scenario.Resume, Target: "near"}}
+	call := simtest.StartWith(t, s, sim.Options{})
+	call.Run(s.Duration)
+	atMost(t, "the longest gap once it woke, in seconds,", call.Played("clinic", "tech").Between(8*second, 10*second).LongestGap().Seconds(), 0.2)
+}
