@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -126,6 +127,9 @@ func Run(ctx context.Context, c Config) error {
 	s.lobby.date = func() time.Time { return store.Dates().Now }
 	places := filepath.Join(c.Store.Dir, placesFile)
 	s.lobby.recall(places)
+	caughtUp := filepath.Join(c.Store.Dir, caughtUpFile)
+	_, err = os.Stat(caughtUp)
+	s.lobby.novice = err != nil
 	s.removals = removals.New(s.lobby.remove)
 	s.following.as, s.following.upTo, s.following.backends = map[int]removals.Follower{}, map[int]time.Time{}, map[int]backendKeys{}
 	backends := filepath.Join(c.Store.Dir, backendsFile)
@@ -146,6 +150,7 @@ func Run(ctx context.Context, c Config) error {
 	running.Go(func() { s.followBackendKeys(background) })
 	running.Go(func() { s.saveBackendKeys(background, backends) })
 	running.Go(func() { s.lobby.savePlaces(background, places, c.Log) })
+	running.Go(func() { s.lobby.markCaughtUp(background, caughtUp) })
 	running.Go(func() { s.followStored(background, stored) })
 	for _, id := range s.others() {
 		running.Go(func() { s.followRemovals(background, id) })

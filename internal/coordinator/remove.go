@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/harborline/harborline/backend"
@@ -25,6 +26,8 @@ const (
 	reachPatience = time.Second
 	// readEvery is how often the store is asked for its new removals, and forgetEvery how often the desk looks through all of its own.
 	readEvery, forgetEvery = 20 * time.Millisecond, time.Minute
+	// caughtUpFile is in a coordinator's folder once it has had all the removals. Without it, the disk is as good as empty.
+	caughtUpFile = "caught-up"
 )
 
 // remove puts a party out of a call, or with none named ends the call. Neither need have begun.
@@ -94,5 +97,20 @@ func (s *server) followStored(ctx context.Context, stored *reports.RemovalReader
 func (s *server) takeRemovals(some []meet.Removal, complete bool) {
 	if s.removals.Add(some...); complete && s.lobby.stopDoubting() {
 		s.removals.MarkComplete()
+	}
+}
+
+// markCaughtUp is on its own, since the disk may hang. If the file is lost, that only costs a wait.
+func (l *lobby) markCaughtUp(ctx context.Context, path string) {
+	for pause := readEvery; wait.For(ctx, pause); {
+		l.mu.Lock()
+		novice := l.novice
+		l.mu.Unlock()
+		if novice {
+			continue
+		} else if os.WriteFile(path, nil, 0o600) == nil {
+			return
+		}
+		pause = time.Second
 	}
 }

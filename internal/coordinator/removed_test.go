@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -129,6 +130,13 @@ func (s *site) admits(id int, token string) {
 	})
 }
 
+func (s *site) awaitAnswer(id int) {
+	s.within(time.Minute, "a coordinator does not answer", func() bool {
+		_, err := s.Status(s.t.Context(), s.addrs[id])
+		return err == nil
+	})
+}
+
 // Each node in turn loses its disk, so that the removal survives only by refills. Then no memory has it either.
 func TestARemovalOutlastsEveryDiskAndEveryMemory(t *testing.T) {
 	need.TimeOrCI(t)
@@ -156,7 +164,8 @@ func TestTwoEmptyCoordinatorsDoNotVouchForEachOther(t *testing.T) {
 		must(t, os.RemoveAll(s.configs[id].Store.Dir))
 		s.start(id)
 	}
-	s.admits(1, s.token("newcomer", -time.Minute))
+	s.awaitAnswer(1)
+	s.awaitAnswer(2)
 	for range 10 {
 		time.Sleep(100 * time.Millisecond)
 		if w, _ := s.Hello(t.Context(), s.addrs[1], s.token("tech", time.Minute), meet.Hello{Key: make([]byte, 32)}); len(w.Key) > 0 {
@@ -220,7 +229,6 @@ func TestADeleteVoidsWhatItSaysWhateverOneCoordinatorsDate(t *testing.T) {
 func TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
-	need.Fix(t, "V2")
 	s := layOut(t, 3, time.Hour)
 	s.startAll()
 	tech := s.token("tech", -2*time.Minute)
@@ -229,8 +237,48 @@ func TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead(t *testi
 	s.keepsOut(0, tech)
 	s.wipeAll()
 	s.start(0)
-	s.admits(0, s.token("clinic", -time.Minute))
+	s.awaitAnswer(0)
 	if w, _ := s.Hello(t.Context(), s.addr, tech, meet.Hello{Key: make([]byte, 32)}); len(w.Key) > 0 {
 		t.Error("the removed party is let in")
 	}
+}
+
+// The same, but its disk is from before the removal. It must set up new calls, and cannot tell this token from one of theirs.
+func TestACoordinatorThatIsAloneWithAnOldDiskKeepsOutATokenThatWasDatedAhead(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	need.Fix(t, "V2b")
+	s, tech := aloneWithAnOldDisk(t)
+	if w, _ := s.Hello(t.Context(), s.addr, tech, meet.Hello{Key: make([]byte, 32)}); len(w.Key) > 0 {
+		t.Error("the removed party is let in")
+	}
+}
+
+func TestACoordinatorThatRestartsAloneWithItsDiskSetsUpNewCalls(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	s, _ := aloneWithAnOldDisk(t)
+	s.admits(0, s.token("clinic", 0))
+}
+
+// aloneWithAnOldDisk returns a site at which only the first coordinator runs, and a removed token that it has forgotten.
+func aloneWithAnOldDisk(t *testing.T) (_ *site, removed string) {
+	s, old := layOut(t, 3, time.Hour), t.TempDir()
+	s.startAll()
+	dir := s.configs[0].Store.Dir
+	s.within(time.Minute, "it has not caught up", func() bool {
+		_, err := os.Stat(filepath.Join(dir, caughtUpFile))
+		return err == nil
+	})
+	s.stop(0)
+	must(t, os.CopyFS(old, os.DirFS(dir)))
+	s.startAll()
+	removed = s.token("tech", -2*time.Minute)
+	s.admits(0, removed)
+	s.putOut("tech")
+	s.wipeAll()
+	must(t, os.CopyFS(dir, os.DirFS(old)))
+	s.start(0)
+	s.awaitAnswer(0)
+	return s, removed
 }

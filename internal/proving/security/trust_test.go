@@ -121,6 +121,15 @@ func TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewO
 	need.TimeOrCI(t)
 	t.Parallel()
 	c := localtest.Start(t, "r1")
+	lone, old := c.Coordinators[2], t.TempDir()
+	disk := filepath.Join(filepath.Dir(c.KeysDir()), lone.Name)
+	eventually(t, "a disk that has caught up", func() bool {
+		_, err := os.Stat(filepath.Join(disk, "caught-up"))
+		return err == nil
+	})
+	lone.Kill()
+	must(0, os.CopyFS(old, os.DirFS(disk)))
+	must(0, c.Restart(lone))
 	var shows atomic.Bool
 	guest := lurker(t, c, c.Token("visit", "guest"), &shows)
 	putOut(t, c, "visit/guest")
@@ -128,8 +137,8 @@ func TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewO
 	for _, p := range c.Coordinators {
 		p.Kill()
 	}
-	lone := c.Coordinators[2]
-	must(0, os.RemoveAll(filepath.Join(filepath.Dir(c.KeysDir()), lone.Name)))
+	must(0, os.RemoveAll(disk))
+	must(0, os.CopyFS(disk, os.DirFS(old)))
 	c.Relay("r1").Kill()
 	must(0, c.Restart(lone))
 	must(0, c.Restart(c.Relay("r1")))
