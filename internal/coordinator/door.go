@@ -177,6 +177,9 @@ func (d *door) count() int {
 	return len(d.inside)
 }
 
+// roomy reports that under a quarter of the places are busy. Only then are parties let watch for removals.
+func (d *door) roomy() bool { return d.busy.Total() < d.limit/4 }
+
 // crowded reports that three quarters of the places are busy. The rest are
 // kept from held Hellos, or stranded parties would lock out reports and Raft.
 func (d *door) crowded() bool { return d.busy.Total() > d.limit*3/4 }

@@ -23,6 +23,9 @@ const leastGap = 20 * time.Millisecond
 // After mostCuts Hellos with no answer, the next does not wait, and so is not cut short. Anyone can make news, and must not hide a removal by it.
 const mostCuts = 2
 
+// freshFor is how long a coordinator keeps an idle connection. One that only a watch has kept for longer may have died unseen, so no Hello is trusted to it.
+const freshFor = 10 * time.Second
+
 // meeting is what the greeters share, under the driver's lock.
 type meeting struct {
 	version uint64
@@ -40,6 +43,7 @@ type standing struct {
 	toldLeft bool
 	version  uint64 // the newest note that it has
 	trouble  error  // since its last answer
+	watch    uint32 // from its last Welcome
 }
 
 func newMeeting(coordinators int) meeting {
@@ -68,7 +72,7 @@ func (d *Driver) newGreeter(index int, on transport.Interface) greeter {
 }
 
 func (g greeter) run(ctx context.Context) {
-	defer g.client.End()
+	defer func() { g.client.End() }()
 	var backoff client.Pause
 	for cuts := 0; g.awaitTurn(ctx); {
 		hello, news, due := g.next()
@@ -90,22 +94,57 @@ func (g greeter) run(ctx context.Context) {
 }
 
 // awaitTurn waits until there is something to say, and reports false if ctx ends first.
-func (g greeter) awaitTurn(ctx context.Context) bool {
+func (g *greeter) awaitTurn(ctx context.Context) bool {
+	quiet := time.Now()
 	for {
-		_, news, due := g.next()
+		h, news, due := g.next()
 		if due {
 			break
 		}
+		g.watch(ctx, h, news)
 		select {
 		case <-news:
 		case <-ctx.Done():
 			return false
 		}
 	}
+	if time.Since(quiet) > freshFor {
+		g.client.End()
+		*g = g.newGreeter(g.index, g.on)
+	}
 	if !g.isFirstChoice(g.on) {
 		wait.For(ctx, transport.HeadStart)
 	}
 	return ctx.Err() == nil
+}
+
+// watch waits at the coordinator for removals, for as long as that has room, until there is news.
+// Its failures are not the greeter's: they must not put off what is said next.
+func (g greeter) watch(ctx context.Context, h meet.Hello, news <-chan struct{}) {
+	if h.Place == nil || h.Leaving {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-news:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	g.mu.Lock()
+	watch := g.meeting.with[g.index].watch
+	g.mu.Unlock()
+	for backoff, pause := (client.Pause{}), leastGap; watch != 0 && wait.For(ctx, pause); {
+		w, err := g.client.Hello(ctx, g.config.Coordinators[g.index], g.config.Token, h.Watching(watch))
+		if err != nil {
+			pause = backoff.After(err)
+			continue
+		}
+		backoff, pause, watch = client.Pause{}, leastGap, w.Watch
+		g.step(func(now time.Duration) { g.endpoint.Welcome(now, w) })
+	}
 }
 
 // next returns what to say, and whether the coordinator is yet to hear it.
@@ -146,7 +185,7 @@ func (g greeter) say(ctx context.Context, h meet.Hello, news <-chan struct{}) er
 	}
 	return g.step(func(now time.Duration) {
 		s := &g.meeting.with[g.index]
-		*s = standing{answered: true, version: max(s.version, h.Note.Version), toldLeft: s.toldLeft || h.Left}
+		*s = standing{answered: true, version: max(s.version, h.Note.Version), toldLeft: s.toldLeft || h.Left, watch: w.Watch}
 		g.meeting.stub = cmp.Or(g.meeting.stub, w.Stub)
 		g.endpoint.Welcome(now, w)
 		g.welcomed.open()

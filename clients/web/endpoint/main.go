@@ -111,6 +111,17 @@ func hello(mayWait bool) {
 	}
 }
 
+// watch tells what to say to a coordinator whose last Welcome had room for a watch. It is "" unless the party is in its call.
+//
+//go:wasmexport watch
+func watch(offer uint32) {
+	var b []byte
+	if h := party.Hello(); h.Place != nil && !h.Leaving {
+		b, _ = json.Marshal(h.Watching(offer))
+	}
+	tell("Hello", string(b))
+}
+
 //go:wasmexport welcome
 func welcome(now float64) bool {
 	var w meet.Welcome

@@ -10,14 +10,19 @@ const LEAST_GAP_MS = 20;
 export function greet(endpoint, urls, token, refuse) {
   const refused = new Set();
   urls.forEach(async url => {
-    let answered = false, behind = true, waits = false, failures = 0, cuts = 0, wake = () => {};
+    let answered = false, behind = true, waits = false, failures = 0, cuts = 0, watch = 0, wake = () => {};
     endpoint.on('News', ({Changed, Wait}) => {
       behind ||= Changed;
       waits = Wait;
       if (Changed || Wait) wake();
     });
     for (;;) {
-      while (!behind && !waits) await new Promise(resolve => wake = resolve);
+      while (!behind && !waits) {
+        const news = new AbortController();
+        keepWatch(endpoint, url, token, watch, news.signal);
+        await new Promise(resolve => wake = resolve);
+        news.abort();
+      }
       // News cuts short only a request that is waiting, or steady news would starve a slow link.
       // After two with no answer the next does not wait: anyone can make news, and must not hide a removal by it.
       const held = answered && waits && cuts++ < 2, cut = new AbortController();
@@ -30,6 +35,7 @@ export function greet(endpoint, urls, token, refuse) {
       if (stub) postMessage({do: 'stub', stub});
       if (answer.text && endpoint.call('welcome', answer.text)) {
         answered = true;
+        watch = watchOf(answer);
         failures = cuts = 0;
         await sleep(LEAST_GAP_MS);
         continue;
@@ -39,4 +45,16 @@ export function greet(endpoint, urls, token, refuse) {
       await sleep(cut.signal.aborted ? LEAST_GAP_MS : backoff(failures++, {hint: 0, ...answer}));
     }
   });
+}
+
+const watchOf = answer => JSON.parse(answer.text).watch ?? 0;
+
+/** Waits at a coordinator for removals, for as long as that has room: a stolen relay would pass none on. */
+async function keepWatch(endpoint, url, token, watch, stop) {
+  for (let failures = 0, hello; watch && !stop.aborted && (hello = endpoint.ask('watch', watch));) {
+    const answer = await request('POST', `${url}/v1/hello`, token, hello, {signal: AbortSignal.any([stop, AbortSignal.timeout(HELD_MS)])});
+    const welcomed = answer.text && endpoint.call('welcome', answer.text);
+    if (welcomed) [watch, failures] = [watchOf(answer), 0];
+    if (!stop.aborted) await sleep(welcomed ? LEAST_GAP_MS : backoff(failures++, {hint: 0, ...answer}));
+  }
 }
