@@ -20,3 +20,7 @@ A coordinator whose peers are silent takes up to 0.85 s longer to admit a party,
 
 **Still open.** Between the 202 and the end of the cut, that coordinator takes the token. Parties that reach any other coordinator still refuse its wearer.
 `TestACoordinatorThatIsStillCutOffTakesNoTokenThatWasRemoved` shows it with real processes, and is marked.
+
+No rule at that coordinator can pass that test and keep the promise that any one coordinator sets up calls. Run the test without its `DELETE`: the coordinator sleeps, and wakes to find two others dead. It has the same disk, clock and messages,
+and now must admit the same token. A lease, or doubting the tokens from before the cut, only chooses the other promise to break. Relays that hear both sides could carry the removal across some cuts, though not across this one, and that was not built.
+`TestAPartyThatACutOffCoordinatorLetsInHearsNobodyWhoReachedAnother` holds what is kept meanwhile.

@@ -23,7 +23,15 @@ A first form of that rule heeded the home alone. It drew `TestAGuessDoesNotDrawA
 The late failovers in `scripts/audit removals`, where every relay is killed at once, are not new: with seed 28478 four streams were late at a965b38 and one after the first fixes and again after these, and with seed 7 none in either.
 A further review read those mends, and the two tests that changed with them: the one that lost its mark is otherwise the same, and the second relay leaves the other with only the check-in to pass by. It confirmed the delay of 6 s, below.
 
+**Fix, for stolen relays (V1).** Two could still withhold a summons for five minutes, and one for 6 s. No rule about relays can end that, since a stolen one answers as an honest one does.
+So the relays are no longer the only way: a party with nothing to say keeps a *watch* at each coordinator that has room, which is a Hello that shows only its place, and is held until its call has a removal.
+It is the drivers' doing, in Go and in the page, and touches neither the endpoint nor the desk's memory. A watch's failures do not put off the next Hello, and in Go that is never sent by a connection which only a watch has kept open for 10 s, as it may have died unseen.
+`TestARemovalTakesTwoSecondsThoughEveryRelayIsStolen` has real processes, three relays whose Notices are all dropped, and a guest that heeds nobody. Without the fix the guest goes on hearing, in both of its cases. `greet.test.mjs` has the page's part.
+
+**Cost, of that.** Each party holds a connection to each coordinator, up to a quarter of `max-connections`: 8,192, and by the figure for a busy connection about 550 MB. On each it sends a small request every 20 s, and a ping every 5 s.
+That was not measured, and the simulator leaves it out. Tests with real processes now learn of removals by both ways, so summonses alone are tested only in virtual time.
+
 **Still open.** A relay must take failovers with no coordinator, so one that has never been told of a removal seats that party until it is. Nobody hears that party.
-Two stolen relays can still withhold a summons, from a party that reaches no third, for five minutes (V1, `TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds`).
-Only a connection from every party to the coordinators at all times would end that, and a large fleet has more parties than they have connections.
-One stolen relay can still delay a removal: by reading, until the party next probes another, which is 2 s at most; or for 6 s after the last other has fallen silent (`TestARemovalTakesTwoSecondsJustAfterTheLastHonestRelayIsLost`, marked).
+A party for which no coordinator has room depends on its relays, as before (V1): `TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds` and `TestARemovalTakesTwoSecondsJustAfterTheLastHonestRelayIsLost` stay marked for that.
+So does any party for up to 4.5 s after every coordinator was out of reach, while it backs off. What is left to try for a large fleet is a watch over UDP, which needs no connection but leaves out parties with only TCP;
+or a signed word from the coordinators, twice a second, that relays must pass on. Neither was built.

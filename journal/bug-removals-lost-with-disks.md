@@ -1,4 +1,4 @@
-# An empty, full or hung disk, or a restore, let a removed party back in (A2, K4, K5)
+# An empty, full or hung disk, or a restore, let a removed party back in (A2, K4, K5, V2)
 
 **How it showed.** A coordinator that was wiped while it could not reach its peers gave a removed token a badge and the call's key, and that party played 963 frames (play `split`).
 The documented restore forgot every removal. A coordinator whose disk hung or was full stopped learning of them.
@@ -25,5 +25,12 @@ so a removed party that had kept its badge heard the newcomer: 390 frames in 8 s
 A second review read the following of lists, for five nodes and for cuts in one direction, and found nothing more. The rewritten tests of the list are as strict as before.
 `TestReportsAndRemovalsSurviveEveryFaultWithThreeAndFiveWhileSealing` came of the store's review. Removed parties knock at every process through kills, pauses, cuts, and empty and old disks, two at once with five. None got in after a 204, and no removal or report was lost.
 
-**Still open.** Whether a token is older than the start goes by its `iat`. So a coordinator that is wiped and alone takes a removed token that was dated after its start: by a backend whose clock is ahead, or because its own is behind.
-It has no other way to tell, short of refusing every token (V2, `TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead`).
+**Fix, for a token that is dated ahead (V2).** Whether a token is older than the start goes by its `iat`. So a coordinator that was wiped and alone took a removed token that was dated after its start, by a backend whose clock is ahead, or because its own is behind.
+Now an empty disk goes by no date: it admits nobody until it has caught up, as it answers for no report. A file, `caught-up`, tells such a disk from one that only restarted.
+`TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead` was marked, and passes. It and `TestTwoEmptyCoordinatorsDoNotVouchForEachOther` had a newcomer admitted first, and now only wait for an answer:
+no rule could admit a token dated one minute ahead and refuse one dated two. `TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewOne` now has an old disk, where it had an empty one, so that it still admits its newcomers. The fixture of `TestCallsAreSetUpWithoutAQuorum`, whose peers never start, is given the file.
+**The cost is that a coordinator with an empty disk sets up no call while it is alone**, and that none does after all disks are lost, until the store is restored. `TestACoordinatorThatRestartsAloneWithItsDiskSetsUpNewCalls` holds the rest.
+
+**Still open.** The same with an old disk (V2b, `TestACoordinatorThatIsAloneWithAnOldDiskKeepsOutATokenThatWasDatedAhead`). Here two promises conflict. Take a coordinator that restarts alone, and is shown a token dated ten seconds later.
+In one history a right clock has just made it, and any one coordinator must set up calls. In another a fast clock made it earlier, it was removed, and the disk was rolled back. The disk, the clock and the request are the same in both, so one promise must fail.
+To refuse would stop all new calls for five minutes after any lone restart, with every clock right. We admit. The wearer meets only parties that reach no other coordinator, by no relay that knows.

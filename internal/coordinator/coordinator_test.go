@@ -33,7 +33,7 @@ import (
 	"github.com/harborline/harborline/internal/sys/ports"
 )
 
-// A fixture is the first coordinator of a cluster, whose others never start.
+// A fixture is the first coordinator of a cluster, whose others never start. Its disk passes for one that has caught up before.
 type fixture struct {
 	t              *testing.T
 	addr, operator string
@@ -46,6 +46,7 @@ func start(t *testing.T, size int) *fixture {
 	dir := t.TempDir()
 	addrs, err := ports.Free(size)
 	must(t, errors.Join(err, auth.Generate(dir)))
+	must(t, errors.Join(os.Mkdir(dir+"/data", 0o700), os.WriteFile(dir+"/data/"+caughtUpFile, nil, 0o600)))
 	f := &fixture{t: t, addr: addrs[0]}
 	f.keys, _ = auth.Load(dir, auth.Coordinator)
 	f.relay, _ = f.keys.Enrol(auth.Grant{ID: "a", Region: "eu", Addr: netip.MustParseAddrPort("127.0.0.1:9"), Capacity: 10}, time.Now())

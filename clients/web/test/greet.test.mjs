@@ -17,3 +17,21 @@ test('steady news does not keep a coordinator from being heard', async () => {
   await finished;
   assert.equal(welcomes, 4); // the first, and then every third
 });
+
+test('a party with nothing to say watches for as long as there is room, and news does not wait behind that', async () => {
+  let tell, finish;
+  const finished = new Promise(resolve => finish = resolve), said = [];
+  const endpoint = {on: (_, listener) => tell = listener, ask: (name, n) => `${name} ${n}`, call: () => true};
+  globalThis.fetch = async (_, {body, signal}) => {
+    switch (said.push(body)) {
+      case 1: return new Response('{"watch":1}');
+      case 2: return new Response('{"watch":3}');
+      case 3: throw new Error('reset');
+      case 4: return tell({Changed: true, Wait: false}), signal.throwIfAborted();
+      default: return setTimeout(finish, 200), new Response('{}');
+    }
+  };
+  greet(endpoint, ['https://a'], 't', assert.fail);
+  await finished;
+  assert.deepEqual(said, ['hello false', 'watch 1', 'watch 3', 'watch 3', 'hello false']);
+});

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/driver"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -56,5 +57,28 @@ func TestACoordinatorThatIsStillCutOffTakesNoTokenThatWasRemoved(t *testing.T) {
 	cut.Signal(syscall.SIGCONT)
 	if w, _ := c.Client.Hello(t.Context(), cut.Addr, token, meet.Hello{}); len(w.Ticket) > 0 {
 		t.Error("the guest is let in")
+	}
+}
+
+// The guest asks only the coordinator that has missed its removal. That one lets it in, and the clinic has heard of the removal from the others.
+func TestAPartyThatACutOffCoordinatorLetsInHearsNobodyWhoReachedAnother(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	c := localtest.Start(t, "r1")
+	cut, operator, token := c.Coordinators[2], must(c.Keys.OperatorToken("anna", time.Now(), time.Hour)), c.Token("visit", "guest")
+	clinic := speaker(t, c, c.Token("visit", "clinic"), "private", t.TempDir(), driver.Rig{})
+	must(0, clinic.Accepted(within(t, patience)))
+	cut.Signal(syscall.SIGSTOP)
+	for _, party := range []string{"other", "guest"} {
+		eventually(t, "a 202", func() bool {
+			return anyone(t, c).ask(t.Context(), "DELETE", "/v1/live/visit/"+party, operator, nil) == http.StatusAccepted
+		})
+	}
+	time.Sleep(2 * time.Second)
+	c.Coordinators[0].Kill()
+	c.Coordinators[1].Kill()
+	cut.Signal(syscall.SIGCONT)
+	if n := heardIn(t, speaker(t, c, token, "hi", t.TempDir(), driver.Rig{}), "private", 6*time.Second); n > 0 {
+		t.Errorf("the guest heard %d frames", n)
 	}
 }
