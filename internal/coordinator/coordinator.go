@@ -81,6 +81,8 @@ type server struct {
 	following following
 	// outdated is set once another coordinator has retired the fleet key that this one makes tickets with.
 	outdated atomic.Bool
+	// unmarked is set while there is a caughtUpFile to write.
+	unmarked atomic.Bool
 	backends atomic.Pointer[backendKeys]
 	live     index
 	// turns puts Hellos behind reports and Raft. otherTurns is for the rest.
@@ -130,6 +132,7 @@ func Run(ctx context.Context, c Config) error {
 	caughtUp := filepath.Join(c.Store.Dir, caughtUpFile)
 	_, err = os.Stat(caughtUp)
 	s.lobby.novice = err != nil
+	s.unmarked.Store(s.lobby.novice)
 	s.removals = removals.New(s.lobby.remove)
 	s.following.as, s.following.upTo, s.following.backends = map[int]removals.Follower{}, map[int]time.Time{}, map[int]backendKeys{}
 	backends := filepath.Join(c.Store.Dir, backendsFile)
@@ -150,7 +153,9 @@ func Run(ctx context.Context, c Config) error {
 	running.Go(func() { s.followBackendKeys(background) })
 	running.Go(func() { s.saveBackendKeys(background, backends) })
 	running.Go(func() { s.lobby.savePlaces(background, places, c.Log) })
-	running.Go(func() { s.lobby.markCaughtUp(background, caughtUp) })
+	if s.unmarked.Load() {
+		running.Go(func() { s.markCaughtUp(background, caughtUp) })
+	}
 	running.Go(func() { s.followStored(background, stored) })
 	for _, id := range s.others() {
 		running.Go(func() { s.followRemovals(background, id) })

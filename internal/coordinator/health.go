@@ -14,12 +14,12 @@ import (
 	"github.com/harborline/harborline/internal/ops/overview"
 )
 
-// alive says that calls can be set up here, which they can whenever the process runs.
+// alive says that the process runs, which is all that setting up calls needs unless its disk is empty.
 func (s *server) alive(http.ResponseWriter, *http.Request) (any, *refusal) { return "ok", nil }
 
 // ready says that reports can be written and read here too.
 func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
-	if err := cmp.Or(s.store.Status().Err, s.hooksUnready()); err != nil {
+	if err := cmp.Or(s.store.Status().Err, s.hooksUnready(), s.noviceUnready()); err != nil {
 		return nil, unavailable(err)
 	}
 	return "ok", nil
@@ -27,7 +27,7 @@ func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
 
 func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 	store := s.store.Status()
-	store.Err = cmp.Or(store.Err, s.hooksUnready())
+	store.Err = cmp.Or(store.Err, s.hooksUnready(), s.noviceUnready())
 	status := client.Status{ID: s.id, Ready: store.Err == nil, Leader: store.Leader, Relays: len(s.lobby.table())}
 	if s.outdated.Load() {
 		status.Ready, status.Why = false, errOutdated.Error()
@@ -69,7 +69,7 @@ func newMetrics(s *server) *metrics {
 	gauge("connections", "Open connections.", s.door.count)
 	gauge("relays", "Relays in the table.", func() int { return len(s.lobby.table()) })
 	gauge("calls", "Calls whose notes are kept.", locked(s.lobby.desk.Calls))
-	gauge("waiting_parties", "Parties whose Hello is being held.", locked(func() int { return len(s.lobby.held) }))
+	gauge("waiting_parties", "Parties whose Hello is being held.", locked(s.lobby.waiting))
 	gauge("store_ready", "1 while reports can be written and read here.", func() int { return oneIf(s.store.Status().Err == nil) })
 	gauge("store_leader", "1 on the leader.", func() int { return oneIf(s.store.Status().Leader) })
 	gauge("store_term", "Raft's term, which rises with each election.", func() int { return int(s.store.Status().Term) })

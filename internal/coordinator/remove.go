@@ -6,14 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/sys/durable"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -32,7 +33,7 @@ const (
 
 // remove puts a party out of a call, or with none named ends the call. Neither need have begun.
 func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	removal := meet.Removal{Call: r.PathValue("call"), Party: r.PathValue("party"), At: s.store.Dates().Latest.Unix()}
+	removal := meet.Removal{Call: r.PathValue("call"), Party: r.PathValue("party")}
 	err := report.CheckName("call", removal.Call)
 	if removal.Party != "" {
 		err = errors.Join(err, report.CheckName("party", removal.Party))
@@ -44,17 +45,35 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 		return nil, refused
 	}
 	// The backend's clock may be ahead of ours.
-	removal.At = max(removal.At, requestOf(r).who.Issued.Unix())
-	for _, p := range s.lobby.liveCall(removal.Call).Parties {
-		if removal.Party == "" || removal.Party == p.Name {
-			removal.At = max(removal.At, p.Issued)
-		}
+	removal.At = requestOf(r).who.Issued.Unix()
+	removal = covering(removal, s.lobby.liveCall(removal.Call))
+	dates := s.store.Dates()
+	if dates.Clocks <= len(s.peers)/2 { // ours may be ahead, and would shut the name out until then
+		s.removals.Add(removal)
+		return nil, unavailable(errors.New("the parties that this coordinator knows of are out, but it has yet to hear the others' clocks"))
 	}
-	removal.Until = removal.At + seconds(meet.RemovalLife)
+	removal.At = max(removal.At, dates.Latest.Unix())
 	ctx, cancel := context.WithTimeout(r.Context(), reachPatience)
 	defer cancel()
-	seq := s.removals.Add(removal)
-	if err := s.store.Remove(r.Context(), removal); err != nil {
+	var seq uint64
+	enact := func(removal meet.Removal) error {
+		seq = s.removals.Add(removal)
+		return s.store.Remove(r.Context(), removal)
+	}
+	removal = covering(removal)
+	err = enact(removal)
+	if err == nil {
+		var theirs []desk.LiveCall
+		asking, cancel := context.WithTimeout(r.Context(), reachPatience*3/4)
+		defer cancel()
+		for _, a := range askOthers[liveAnswer](asking, s, "live", liveQuery{Calls: []string{removal.Call}}) {
+			theirs = append(theirs, a.Calls...)
+		}
+		if wider := covering(removal, theirs...); wider != removal {
+			err = enact(wider)
+		}
+	}
+	if err != nil {
 		return nil, unavailable(fmt.Errorf("it is in force here, but may not outlast this coordinator: %w", err))
 	}
 	// One that is cut off goes on setting up calls, and cannot be told from one that is down.
@@ -66,6 +85,19 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	}
 	w.WriteHeader(http.StatusNoContent)
 	return nil, nil
+}
+
+// covering returns a removal that voids the tokens of its parties that some desks know of, however far ahead those are dated.
+func covering(r meet.Removal, known ...desk.LiveCall) meet.Removal {
+	for _, call := range known {
+		for _, p := range call.Parties {
+			if r.Party == "" || r.Party == p.Name {
+				r.At = max(r.At, p.Issued)
+			}
+		}
+	}
+	r.Until = r.At + seconds(meet.RemovalLife)
+	return r
 }
 
 // chargeRemoval counts all backends as one, since one key can sign in any name.
@@ -100,17 +132,30 @@ func (s *server) takeRemovals(some []meet.Removal, complete bool) {
 	}
 }
 
-// markCaughtUp is on its own, since the disk may hang. If the file is lost, that only costs a wait.
-func (l *lobby) markCaughtUp(ctx context.Context, path string) {
+// markCaughtUp is on its own, since the disk may hang. If the file cannot be written, that only costs a wait after a restart.
+func (s *server) markCaughtUp(ctx context.Context, path string) {
 	for pause := readEvery; wait.For(ctx, pause); {
-		l.mu.Lock()
-		novice := l.novice
-		l.mu.Unlock()
-		if novice {
+		if s.lobby.isNovice() {
 			continue
-		} else if os.WriteFile(path, nil, 0o600) == nil {
+		}
+		err := durable.WriteFile(path, nil)
+		if s.unmarked.Store(false); err == nil {
 			return
 		}
 		pause = time.Second
 	}
+}
+
+func (l *lobby) isNovice() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.novice
+}
+
+// noviceUnready keeps a coordinator with a new disk from seeming ready in the moment before it sets up calls.
+func (s *server) noviceUnready() error {
+	if s.unmarked.Load() {
+		return errDoubted
+	}
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -266,10 +265,6 @@ func aloneWithAnOldDisk(t *testing.T) (_ *site, removed string) {
 	s, old := layOut(t, 3, time.Hour), t.TempDir()
 	s.startAll()
 	dir := s.configs[0].Store.Dir
-	s.within(time.Minute, "it has not caught up", func() bool {
-		_, err := os.Stat(filepath.Join(dir, caughtUpFile))
-		return err == nil
-	})
 	s.stop(0)
 	must(t, os.CopyFS(old, os.DirFS(dir)))
 	s.startAll()

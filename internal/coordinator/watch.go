@@ -48,3 +48,13 @@ func (l *lobby) hold(who desk.Caller) *hold {
 	defer l.mu.Unlock()
 	return l.await(place{who.Call, who.Party})
 }
+
+// waiting counts the parties whose Hello is being held, without those that only watch. It needs the lock.
+func (l *lobby) waiting() (n int) {
+	for p := range l.held {
+		if p.party != "" {
+			n++
+		}
+	}
+	return n
+}

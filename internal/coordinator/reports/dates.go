@@ -11,8 +11,8 @@ type Dates struct {
 	Now time.Time
 	// If one clock is wrong, the date is between Earliest and Latest. Earliest is the epoch until the node has caught up once.
 	Earliest, Latest time.Time
-	// Witnesses is how many of the clocks, its own among them, are within a minute of Now.
-	Witnesses int
+	// Clocks is how many it has heard, its own among them, and Witnesses how many of those are within a minute of Now.
+	Clocks, Witnesses int
 }
 
 // Dates never blocks.
@@ -33,7 +33,7 @@ func (c *calendar) dates(own time.Time) Dates {
 		clocks = append(clocks, clamp(own, least, least.Add(r.took)))
 	}
 	slices.SortFunc(clocks, time.Time.Compare)
-	d := Dates{Earliest: clocks[(len(clocks)-1)/2], Latest: clocks[len(clocks)/2]}
+	d := Dates{Earliest: clocks[(len(clocks)-1)/2], Latest: clocks[len(clocks)/2], Clocks: len(clocks)}
 	if d.Now = clamp(own, d.Earliest, d.Latest); d.Latest.Sub(own) > time.Second {
 		d.Latest = d.Latest.Add(time.Second) // it is the least that a reading allows
 	}

@@ -123,10 +123,6 @@ func TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewO
 	c := localtest.Start(t, "r1")
 	lone, old := c.Coordinators[2], t.TempDir()
 	disk := filepath.Join(filepath.Dir(c.KeysDir()), lone.Name)
-	eventually(t, "a disk that has caught up", func() bool {
-		_, err := os.Stat(filepath.Join(disk, "caught-up"))
-		return err == nil
-	})
 	lone.Kill()
 	must(0, os.CopyFS(old, os.DirFS(disk)))
 	must(0, c.Restart(lone))
