@@ -21,6 +21,8 @@ The cost is that a page which wakes after hanging up may wait the usual 18 s for
 It also found that a leap or a freeze within 0.4 s of hanging up was scored: 10 bad seconds in a call of 3. Scoring now ends there: `TestNoSecondAfterAHangUpIsBadForAPartyThatSlept` fails without that, for a page and for a phone.
 Another ran 120 random calls with up to five steps at either end around a hang-up, and a peer that was off at times. All ended, and 117 agreed.
 In the other 3 (W2c) the date stepped twice or more after hanging up, the peer cut its count too short, and the account was `disputed`: only the bound from before the last leap was kept.
-The bounds from before the last 16 are now kept, and a time that none of them places cuts nothing. `TestTwoStepsInTheDateSpoilNoCountThatIsStillOnItsWay` fails without that, and all 120 calls now agree. This mend has had no independent review.
+The bounds from before the last 16 are now kept, and a time that none of them places cuts nothing. `TestTwoStepsInTheDateSpoilNoCountThatIsStillOnItsWay` fails without that, and all 120 calls now agree.
+An independent review found that with its relay gone, a step of an hour was stored as an hour of bad seconds. A peer's clock is now a witness too, and so is a relay that was first heard after an earlier step.
+`TestAStepInTheDateIsNoSleepThoughItsRelayIsGone` fails without that. A lying peer can at most keep a real sleep out of the report.
 
-**Still open.** If no relay answers both before and after a step, the report counts it as a sleep: nothing else could tell them apart.
+**Still open.** If neither a relay nor a peer is heard both before and after a step, the report counts it as a sleep. The two then look alike to the page. Only the length and the bad seconds are affected, and no ledger.

@@ -1,6 +1,7 @@
-# With wrong clocks, frames that are in time cannot be shown to be (T5, U4)
+# With wrong clocks, frames that are in time cannot be shown to be (T5)
 
-**How it showed.** A standing queue of 450 ms one way blanks the clear direction too (T5). And about 5 of 1,000 calls of the population play nothing: a geostationary link at one end, and a mobile one at the other (U4).
+**How it showed.** A standing queue of 450 ms one way blanks the clear direction too (T5). And some calls of the population play nothing: a geostationary link at one end, and a mobile one at the other.
+[Those that our own margin blanked](bug-margin-blanks-a-satellite-call.md) now play, which leaves 7 of 4,000.
 
 **Cause.** With no trusted clock, all that a receiver knows is that nothing arrives before it was sent. So a frame's age is at most its own delay plus the way back, less what is declared of that.
 Take a link with 20 ms one way and 470 the other, and swap them, moving one clock by 450 ms. Every packet carries the same times, and arrives at the same time by its receiver's clock.
@@ -10,6 +11,10 @@ It is the same with a satellite. Its declaration covers its own hop, but the oth
 
 **Test.** `TestTheClearDirectionOfAJammedLinkPlays`, and the case with wrong clocks of `TestASatelliteAndAnotherSlowLinkPlay`, are marked. The same call plays with right clocks.
 
-**Still open.** Both. The application is told by `Unproven`, and cures it by calling `Vouch` at both ends.
-A band of up to 25 ms is ours: the credit for a declared link is at most half its round trip less 25 ms, in case the declaration is too long. `TestASatelliteCallsSomebodyWhoIsInTheFieldToo` lies in that band.
-Believing a declaration whole would, by reckoning, play that call. But a link that is declared 10 ms too long would then play frames late, which `TestALongLinkCanPlayAndIsStillSafe` forbids. It was not tried.
+`TestATrueDeclarationIsBelievedWholeAndAFalseOneHasAMargin` holds the bound to within 3 ms of the least that any could be, once the other party's leg is 25 ms or more.
+With a link of 290 ms, 4 ms more to the relay and 11 from there, both see a picture if the other party's link takes 25 ms each way, one does at 30, and neither at 35.
+
+**What failed.** Letting the queue drain, so as to measure. The most that a party can do for that is to send no media at all, which was simulated. Behind others' 10.5 Mbit/s on a link of 10, the bound was 528 ms with media and without.
+Where the queue is not others' alone, nothing needs mending: behind 9.95 Mbit/s the clear direction plays 27 pictures a second, and behind a TCP upload 22.
+
+**Still open.** Both cases, and no fix is left to try. The application is told by `Unproven`, and cures it by calling `Vouch` at both ends.

@@ -134,3 +134,32 @@ func TestClocksThatLeapAtRandomMakeNobodyPlayLate(t *testing.T) {
 		})
 	}
 }
+
+// The parties have a direct path, so only the peer's clock can show how much time has passed.
+func TestAStepInTheDateIsNoSleepThoughItsRelayIsGone(t *testing.T) {
+	w := newWorld(t, 1)
+	w.direct = true
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	step := func(d *device, by time.Duration) {
+		d.ahead += by
+		d.Leap(d.now())
+		w.run(2 * time.Second)
+	}
+	w.dead = relayAddr
+	step(a, time.Hour)
+	step(b, time.Minute) // which must not pass for time that a slept
+	step(a, 5*time.Second)
+	a.off = true // a real sleep still counts
+	w.run(4 * time.Second)
+	a.off = false
+	step(a, 0)
+	for _, d := range in {
+		d.Hangup(d.now())
+	}
+	for _, r := range w.filed(2*time.Second, in...) {
+		if r.Seconds != 15 || r.Streams[0].BadSeconds > 15 {
+			t.Errorf("%s says that a call of 15 s lasted %d, and was %+v", r.Party, r.Seconds, r.Streams)
+		}
+	}
+}

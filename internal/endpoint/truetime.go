@@ -36,12 +36,17 @@ type timing struct {
 	leaps leaps
 }
 
-// leaps keeps out of the report the time that our clock leapt but that never passed, which a relay's clock shows.
+// leaps keeps out of the report the time that our clock leapt but that never passed, which a relay's clock or a peer's shows.
 type leaps struct {
-	// ahead is how far each relay's clock was ahead of ours, when it last answered.
-	ahead map[string]time.Duration
-	// unjudged is the most that our clock has leapt since, and unreal what all earlier leaps were found to have added.
-	unjudged, unreal time.Duration
+	relays map[string]witness
+	// total is the most that our clock has leapt, judged how much of that another clock has ruled on, and unreal what it was found to have added.
+	total, judged, unreal time.Duration
+}
+
+// A witness is another clock as it was last read: how far it was ahead of ours, and our leaps' total and unreal then.
+type witness struct {
+	ahead, total, unreal time.Duration
+	known                bool
 }
 
 // A doubt is how long frames could not have been shown to be in time, and whether the application knows.
@@ -65,7 +70,7 @@ func (e *Endpoint) Leap(now time.Duration) {
 	e.feedback.downlinks.Leap()
 	now -= e.dialled
 	if !e.ending.hungUp {
-		e.timing.leaps.unjudged += now - e.port.now
+		e.timing.leaps.total += now - e.port.now
 	}
 	e.timing.local, e.timing.leapt = clock.Local{}, now.Truncate(time.Millisecond)
 	for _, p := range slices.Concat(e.former, e.peers[:]) {
@@ -86,30 +91,30 @@ func (e *Endpoint) Leap(now time.Duration) {
 	e.port.now, e.ending.ranAt = now, now // a peer could not place a time from before the leap
 }
 
-// judgeLeaps takes a round trip to a relay. The report is in whole seconds, so its queues hardly matter.
-func (e *Endpoint) judgeLeaps(t route.RoundTrip) {
-	l, ahead := &e.timing.leaps, t.Clock-t.Returned
-	before, known := l.ahead[t.Relay]
-	if t.Relay == "" || t.Sent-e.dialled < e.timing.leapt && e.timing.leapt > 0 || l.unjudged > 0 && !known && l.ahead != nil {
-		return
-	}
-	if unreal := min(before-ahead, l.unjudged).Round(time.Second); known && unreal > 0 {
-		l.unreal += unreal
-		for _, p := range e.peers {
-			if p != nil && p.receiver != nil && p.since < e.timing.leapt {
-				p.receiver.Discount(unreal)
+// judgeLeaps takes a reading of another clock that was asked for since our last leap, and the reading before.
+// The report is in whole seconds, so queues hardly matter.
+func (e *Endpoint) judgeLeaps(before witness, ahead time.Duration) witness {
+	l := &e.timing.leaps
+	if before.known && before.total < l.total && l.judged < l.total {
+		l.judged = l.total
+		if unreal := before.unreal + min(before.ahead-ahead, l.total-before.total).Round(time.Second) - l.unreal; unreal > 0 {
+			l.unreal += unreal
+			for _, p := range e.peers {
+				if p != nil && p.receiver != nil && p.since < e.timing.leapt {
+					p.receiver.Discount(unreal)
+				}
 			}
 		}
 	}
-	if l.ahead == nil || l.unjudged > 0 {
-		l.ahead, l.unjudged = map[string]time.Duration{}, 0
-	}
-	l.ahead[t.Relay] = ahead
+	return witness{ahead, l.total, l.unreal, true}
 }
 
 // heedLeap is the other end of Leap.
 func (e *Endpoint) heedLeap(now time.Duration, p *peer, r *run, in body.Presence) {
-	if r.lead.Leapt(in.Leapt) && r == p.run {
+	if !r.lead.Leapt(in.Leapt) {
+		return
+	}
+	if r.witness = (witness{}); r == p.run {
 		e.sender.Remove(p.slot)
 		e.startOver(now, p)
 	}
@@ -141,7 +146,12 @@ func (e *Endpoint) keepLinks(networks []route.Network) {
 // timed takes the router's round trips.
 func (e *Endpoint) timed(t route.RoundTrip) {
 	e.noteBacklog(t)
-	e.judgeLeaps(t)
+	if l := &e.timing.leaps; t.Relay != "" && (t.Sent-e.dialled >= e.timing.leapt || e.timing.leapt == 0) {
+		if l.relays == nil {
+			l.relays = map[string]witness{}
+		}
+		l.relays[t.Relay] = e.judgeLeaps(l.relays[t.Relay], t.Clock-t.Returned)
+	}
 	if link := e.timing.links[t.Network]; link != nil {
 		link.Timed(t.Returned - t.Sent)
 	}
@@ -169,6 +179,7 @@ func (e *Endpoint) learnClock(now time.Duration, r *run, in body.Presence, echo 
 	if echo.Sent < e.timing.leapt { // it speaks of our clock as it was
 		return
 	}
+	r.witness = e.judgeLeaps(r.witness, in.Sent-now)
 	r.lead.Claimed(now, in.Sent, echo.Claim)
 	if ours, ok := e.timing.local.Offset(now); ok && in.Timed {
 		r.lead.Compared(now, ours, in.Sent, in.Offset)

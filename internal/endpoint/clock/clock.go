@@ -155,7 +155,8 @@ func (l *Lead) assumed(now time.Duration) time.Duration {
 	if !l.declared.known || most+l.least.valueAt(now, bothDrift) < tight {
 		return 0
 	}
-	// A link is no longer than the round trip that it is part of.
+	// A link is no longer than the round trip that it is part of. The margin for a wrong declaration is taken here, from the whole
+	// path: the rest of that counts as wholly lopsided, which is margin enough once it is long.
 	return max(min(most-l.declared.valueAt(now, bothDrift), oneWay(most+l.quickest.valueAt(now, bothDrift))), 0)
 }
 

@@ -176,3 +176,23 @@ func TestADeclarationIsNotReliedOnWhereClocksAreVouchedFor(t *testing.T) {
 		t.Error("a queue on the link was taken for distance")
 	}
 }
+
+// The other party's leg takes so long each way. What the bound wastes is the way back less the declaration, and no bound can
+// waste less: a path that took that much longer, and came back that much sooner, would show the same times.
+func TestATrueDeclarationIsBelievedWholeAndAFalseOneHasAMargin(t *testing.T) {
+	const declared = 290 * ms
+	for leg := time.Duration(0); leg <= 60*ms; leg += 5 * ms {
+		for _, excess := range []time.Duration{0, 10 * ms, 25 * ms} {
+			link, us, them := Link{Declared: declared}, &party{}, &party{offset: 7 * time.Second}
+			for range 3 {
+				link.Timed(2 * declared)
+			}
+			for i := range time.Duration(3) {
+				exchange(us, them, i*250*ms, declared-excess+leg, declared+excess+leg, link.Floor(false))
+			}
+			if waste := us.waste(them, 1500*ms); waste < 0 || waste > max(leg, asymmetry/2)-excess+3*ms {
+				t.Errorf("with a leg of %v and a declaration %v too long, a frame is taken to be %v older than it is", leg, excess, waste)
+			}
+		}
+	}
+}

@@ -2,12 +2,15 @@ package clock
 
 import "time"
 
-// A long link takes over LongTrip there and back with no queue, and its directions differ by at most asymmetry.
+// A long link takes over LongTrip there and back with no queue. A declaration that is too long does no harm
+// on a path whose directions differ by at most asymmetry.
 const (
 	LongTrip  = 300 * time.Millisecond
 	asymmetry = 50 * time.Millisecond
 	// farthest is about the longest hop by a geostationary satellite. What a round trip has beyond two of those may be a queue.
 	farthest = 275 * time.Millisecond
+	// No call crosses a link as long as longest. To declare one is to have given its round trip.
+	longest = 400 * time.Millisecond
 	// A round trip is steady once steadyTrips others have come within steadyMargin of the least.
 	steadyTrips  = 2
 	steadyMargin = 10 * time.Millisecond
@@ -45,11 +48,15 @@ func (k *Link) Floor(direct bool) time.Duration {
 	if k.Declared == 0 || k.least <= LongTrip || k.steady < steadyTrips {
 		return 0
 	}
-	if direct {
-		return min(oneWay(k.least)-toServer, k.Declared)
+	most := k.least / 2
+	if k.Declared > most || k.Declared >= longest { // it cannot be true, so only the link's shape is believed
+		most = min(oneWay(k.least), farthest)
 	}
-	return min(oneWay(k.least), k.Declared)
+	if direct {
+		most -= toServer
+	}
+	return min(most, k.Declared)
 }
 
-// oneWay is the least that a direction of a long link can take.
-func oneWay(roundTrip time.Duration) time.Duration { return min((roundTrip-asymmetry)/2, farthest) }
+// oneWay is the least that a direction can take, of a round trip that is about even.
+func oneWay(roundTrip time.Duration) time.Duration { return (roundTrip - asymmetry) / 2 }

@@ -11,7 +11,6 @@ import (
 // A frame truly takes 330 ms and its time on the wire. The round trip less the declared 290 ms proves 370.
 func TestASatelliteCallsSomebodyWhoIsInTheFieldToo(t *testing.T) {
 	need.TimeOrCI(t)
-	need.Fix(t, "U4")
 	call := simtest.Start(t, `name: far-ends
 duration: 20s
 seed: 1
