@@ -11,3 +11,4 @@
 **Cost.** A tool on another machine must send its media from the address that it makes its requests from.
 
 **Review.** An independent review found, by reading, that the 422 was not enough: a lite end also follows any check that has the session's password, so a token's holder could forge one from a victim's address. Hence the limit on the socket. That attack was not run.
+Another ran 15 offers that named a UDP and a passive TCP address on loopback, which the socket's limit does not cover: with `ice-lite` spelt in three other ways, on a stream, or left out, and in each DTLS role. Nothing came to either address.

@@ -9,3 +9,6 @@
 **Test.** `TestAPageThatFloodsTheGatewayIsTurnedAwayAndKeepsNoToolOut`. It fails without the fix.
 
 **Cost.** While pages of many origins flood it, another page may be unable to join. Tools, and pages that are in a call, are not affected.
+
+**Review.** An independent review found that a page could still keep a tool out, within its ration. The gateway has 32 places, and made room by ending the oldest dial, so 32 offers with tokens that no coordinator answers ended that of a tool on a slow link, with 503.
+Room is now made among pages first, and a page never takes a tool's place. `TestAPageCannotTakeThePlaceOfAToolThatIsDialling` fails without that.

@@ -11,3 +11,4 @@
 **Cost.** A native party or tool that sends more than about 1920 by 1080, or H.264 that is not 8 bits and 4:2:0, is heard but not seen in a browser. By arithmetic, 16 references in each of three layers still let one party take about 170 MB.
 
 **Review.** An independent review gave `size.js` 30 streams from x264, in three profiles and five sizes, some asked to be interlaced and to have scaling matrices. It took all those up to 1920 by 1080, either way up, and refused those of 2560 by 1440.
+Another drew and spoilt parameter sets at random, and gave the 30,000 that `size.js` passed to FFmpeg 5.1's decoder. None that it parsed asked for over 8,704 macroblocks.

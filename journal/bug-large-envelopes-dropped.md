@@ -11,3 +11,6 @@
 **Cost.** 1,140 bytes each way every 20 s, and up to 36 kbit/s while large ones are being dropped. A path that narrows in mid-call is noticed within about 25 s. One try speaks for all relays.
 
 **What failed.** With only the large envelope, a queue or an outage on the way up would have passed for a narrow path, so it could be tried only at the start.
+
+**Review.** An independent review read it, and found nothing that lasts. By reckoning, 30% loss each way gives 12 misses in a row about twice in a million tries. A full queue that counts bytes can pass for a narrow path, until the first large echo.
+Since one try speaks for all relays, a wide standby's echo can put off noticing a narrow relay by 20 s at a time. None of that was run.

@@ -10,3 +10,5 @@
 That benchmark had stopped working when backups took in other files, since its page named no cluster. It names one now.
 
 **Cost.** An operator cannot trade memory for CPU.
+
+**Review.** An independent review read the pace and its test, for `off`, nonsense and values either side of 100, and found no setting that slows it. The large case was not run again.

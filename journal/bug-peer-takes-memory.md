@@ -9,3 +9,6 @@
 **Test.** `TestNoSenderMakesAReceiverHoldMuchMemory` and `TestMessagesThatNobodyListensToTakeLittleMemory`, which are the first cases. Each is on its own package, not through a whole call.
 
 **Cost.** An honest sender that is 1 MB ahead of the listener gets `ErrBacklog`. Past 16 MB, which takes over a dozen parties' names, a message becomes an `Overflow`.
+
+**Review.** An independent review gave a receiver 20,000 packets of each of five other kinds: first pieces of frames of any length, repairs that never solve, and sound that is dated ahead, unread or unconfirmed. It held at most 1.2 MB.
+Such a repair costs 0.2 ms of CPU. By reading, at most four former stays are kept, so rejoining does not multiply the limits without bound. No whole call was run.

@@ -9,3 +9,5 @@
 **Test.** `TestBothUnitsCanTakePort443` reads the units, neither of which named it before. Under `setpriv`, a coordinator was denied port 443 with the bounding set alone, and took it with both. They have still never run under systemd.
 
 **Cost.** Each node may take any port under 1024.
+
+**Review.** An independent review read both units, and found nothing that takes the capability away, such as `PrivateUsers`. `systemd-analyze verify` objects only that the binary is not installed. They were not run under systemd.

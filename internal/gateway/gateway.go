@@ -195,7 +195,7 @@ func (g *Gateway) negotiate(role role) handler {
 			return err
 		}
 		s.close() // that was only the check: ICE gives up sooner than a dial does
-		p, err := g.enter(r.Context(), token)
+		p, err := g.enter(r.Context(), token, r.Header.Get("Origin") != "")
 		if err != nil {
 			return err
 		}
@@ -259,10 +259,10 @@ func readOffer(w http.ResponseWriter, r *http.Request, role role) (string, error
 }
 
 // enter returns the party that holds a token, once the cluster has accepted it.
-func (g *Gateway) enter(ctx context.Context, token string) (*party, error) {
+func (g *Gateway) enter(ctx context.Context, token string, page bool) (*party, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialLimit)
 	defer cancel()
-	p, err := g.findOrDial(ctx, token)
+	p, err := g.findOrDial(ctx, token, page)
 	if err == nil {
 		err = p.call.Accepted(ctx)
 	}
@@ -281,13 +281,13 @@ func (g *Gateway) enter(ctx context.Context, token string) (*party, error) {
 	return p, err
 }
 
-func (g *Gateway) findOrDial(ctx context.Context, token string) (*party, error) {
+func (g *Gateway) findOrDial(ctx context.Context, token string, page bool) (*party, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if p := g.parties[token]; p != nil {
 		return p, nil
 	}
-	if g.parties == nil || len(g.parties) >= mostParties && !g.makeRoom() {
+	if g.parties == nil || len(g.parties) >= mostParties && !g.makeRoom(true) && (page || !g.makeRoom(false)) {
 		return nil, refuse(http.StatusServiceUnavailable, "this gateway is closing, or has its %d parties", mostParties)
 	}
 	call, err := g.dial(ctx, token)
@@ -295,7 +295,7 @@ func (g *Gateway) findOrDial(ctx context.Context, token string) (*party, error) 
 		return nil, err
 	}
 	p := newParty(call)
-	g.parties[token] = p
+	g.parties[token], p.page = p, page
 	g.running.Go(func() {
 		p.run()
 		g.mu.Lock()
@@ -307,12 +307,12 @@ func (g *Gateway) findOrDial(ctx context.Context, token string) (*party, error) 
 	return p, nil
 }
 
-// makeRoom gives up on the party that has dialled for longest without being accepted.
-// Anyone can make tokens of another cluster, and no coordinator ever answers those.
-func (g *Gateway) makeRoom() bool {
+// makeRoom gives up on the page, or the tool, that has dialled for longest without being accepted.
+// Anyone can make tokens of another cluster, and no coordinator ever answers those. Any site's page can offer them, so none takes a tool's place.
+func (g *Gateway) makeRoom(page bool) bool {
 	var oldest string
 	for token, p := range g.parties {
-		if !p.admitted.Load() && (oldest == "" || p.dialled.Before(g.parties[oldest].dialled)) {
+		if p.page == page && !p.admitted.Load() && (oldest == "" || p.dialled.Before(g.parties[oldest].dialled)) {
 			oldest = token
 		}
 	}

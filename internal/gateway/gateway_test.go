@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -127,5 +128,49 @@ func TestAFifthPartyIsToldThatTheCallIsFull(t *testing.T) {
 		if w := ask(g, "POST /whip", cluster.Token("c1", "abcde"[i:i+1]), offer); w.Code != want {
 			t.Errorf("party %d got %d, want %d: %s", i+1, w.Code, want, w.Body)
 		}
+	}
+}
+
+// An unanswered call is accepted once open is closed, if ever.
+type unanswered struct {
+	*stage
+	open chan struct{}
+}
+
+func (u unanswered) Accepted(ctx context.Context) error {
+	select {
+	case <-u.open:
+		return nil
+	case <-u.closed:
+		return harborline.ErrEnded
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// The tool's link is slow, and no coordinator answers the page's tokens.
+func TestAPageCannotTakeThePlaceOfAToolThatIsDialling(t *testing.T) {
+	need.TimeOrCI(t)
+	offer, open, dialled := publishersOffer(t), make(chan struct{}), make(chan struct{})
+	g := start(t, func(_ context.Context, token string) (gateway.Call, error) {
+		call := unanswered{stage: &stage{closed: make(chan struct{})}}
+		if token == "good" {
+			call.open = open
+		}
+		dialled <- struct{}{}
+		return call, nil
+	})
+	answer := make(chan *httptest.ResponseRecorder, 1)
+	go func() { answer <- ask(g, "POST /whip", "good", offer) }()
+	<-dialled
+	for n := range 40 {
+		r := httptest.NewRequest(http.MethodPost, "/whip", strings.NewReader(offer))
+		r.Header = http.Header{"Authorization": {"Bearer " + strconv.Itoa(n)}, "Content-Type": {"application/sdp"}, "Origin": {"https://elsewhere.example"}}
+		go g.ServeHTTP(httptest.NewRecorder(), r)
+		<-dialled
+	}
+	close(open)
+	if w := <-answer; w.Code != http.StatusCreated {
+		t.Errorf("the tool got %d: %s", w.Code, w.Body)
 	}
 }

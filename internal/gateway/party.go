@@ -24,6 +24,7 @@ const (
 type party struct {
 	call    Call
 	dialled time.Time
+	page    bool // a browser's page dialled
 	board   board
 	studio  *studio
 	leaving context.Context
