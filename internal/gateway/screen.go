@@ -34,6 +34,7 @@ type screen struct {
 	chained bool
 	stay    int
 	last    uint32
+	warned  bool
 }
 
 // An outlet numbers one track. Its timestamps and sequence numbers run on when a sender comes back.
@@ -107,6 +108,10 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 	data := f.Data
 	if late {
 		data = unshown(s.codec, data)
+	}
+	if late && f.Key && !s.warned {
+		s.warned = true
+		slog.Warn("a key frame came too late to show, and a watcher may see nothing until one is in time: have the sender make them smaller", "from", s.from, "bytes", len(f.Data))
 	}
 	lost := s.lost.Swap(false)
 	if s.chained = len(data) > 0 && (f.Key || s.chained && !lost && f.Stay == s.stay && f.Ref == s.last); !s.chained {
