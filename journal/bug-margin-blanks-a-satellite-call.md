@@ -8,6 +8,7 @@
 
 **Test.** `TestASatelliteCallsSomebodyWhoIsInTheFieldToo` is the first case, and has lost its mark. `TestATrueDeclarationIsBelievedWholeAndAFalseOneHasAMargin` fails without the fix. `TestALongLinkCanPlayAndIsStillSafe` passes unchanged.
 Of the 91 calls with a geostationary link among 4,000 of the population, 7 are blank where 12 were, and avoidable bad seconds fell from 34.0% to 28.0%. None played a frame late.
+No promise is broken in `sweep --jams 150 --seed 11001` or `--satellites 60 --seed 11`.
 
 **Cost.** None with a true declaration. One that is up to 25 ms too long is still harmless if the rest of the path is even, and no longer if that is lopsided the same way. By reckoning the 25 become about 16 where only the other party knows the time.
 Twenty simulated calls whose declaration was true or 20 ms too long played nothing late.

@@ -152,7 +152,8 @@ func (c *captureClock) bridge(now, at time.Duration) time.Duration {
 	asLate := last + now - c.came // as the last frame was
 	if at < last {                // no queue does that, however small the step
 		c.steps, c.stepped = append(c.steps[max(len(c.steps)-mostSteps+1, 0):], last-at), true
-		if at < last-time.Second { // they have started again, perhaps after a pause
+		if at < last-time.Second && now-c.came > 2*videoTick { // they have started again after a pause, which may have been a stall
+			c.calm = now + settle
 			return asLate
 		}
 		return min(last+c.apart, now)

@@ -210,3 +210,17 @@ func TestABacklogThatAToolBeginsWithIsNotPlayed(t *testing.T) {
 		}
 	}
 }
+
+// The tool stalls for a second, starts its timestamps again, and catches up at ten times the pace.
+func TestABacklogThatBeginsAsTimestampsStartAgainIsNotPlayed(t *testing.T) {
+	const s = time.Second
+	sent := func(d time.Duration) time.Duration {
+		if d < 5*s {
+			return d
+		}
+		return max(d, 6*s+(d-5*s)/10)
+	}
+	if flattered, refused := (habit{false, sent, from(5*s, -5*s), from(5*s, -5*s)}).play(); flattered > 0 || refused > 0 {
+		t.Errorf("%d frames passed as younger than they were, and %d were refused once it had caught up", flattered, refused)
+	}
+}
