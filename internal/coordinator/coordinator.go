@@ -24,6 +24,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/mirror"
 	"github.com/harborline/harborline/internal/coordinator/removals"
 	"github.com/harborline/harborline/internal/coordinator/reports"
+	"github.com/harborline/harborline/internal/coordinator/stays"
 	"github.com/harborline/harborline/internal/coordinator/webhook"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -76,6 +77,7 @@ type server struct {
 	log       *slog.Logger
 	lobby     *lobby
 	store     *reports.Store
+	stays     *stays.Queue
 	metrics   *metrics
 	removals  *removals.List
 	following following
@@ -133,6 +135,7 @@ func Run(ctx context.Context, c Config) error {
 	_, err = os.Stat(caughtUp)
 	s.lobby.novice = err != nil
 	s.unmarked.Store(s.lobby.novice)
+	s.stays = stays.Open(filepath.Join(c.Store.Dir, staysFolder), c.Log)
 	s.removals = removals.New(s.lobby.remove)
 	s.following.as, s.following.upTo, s.following.backends = map[int]removals.Follower{}, map[int]time.Time{}, map[int]backendKeys{}
 	backends := filepath.Join(c.Store.Dir, backendsFile)
@@ -156,6 +159,7 @@ func Run(ctx context.Context, c Config) error {
 	if s.unmarked.Load() {
 		running.Go(func() { s.markCaughtUp(background, caughtUp) })
 	}
+	running.Go(func() { s.stays.Run(background, s.storeStays) })
 	running.Go(func() { s.followStored(background, stored) })
 	for _, id := range s.others() {
 		running.Go(func() { s.followRemovals(background, id) })

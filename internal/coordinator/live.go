@@ -53,25 +53,6 @@ func (l *lobby) liveCall(call string) desk.LiveCall {
 	return l.desk.LiveCall(l.now(), call)
 }
 
-func (l *lobby) stays(call string) []string {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.desk.Stays(l.now(), call)
-}
-
-// lacksAPair reports whether the desks know of two stays that have no report. They may have talked with nobody left to tell of it.
-// One alone hides nothing, since whoever it talked to has a ledger that waits.
-func (s *server) lacksAPair(ctx context.Context, call string, reports []report.Report) bool {
-	stays := s.lobby.stays(call)
-	for _, a := range askOthers[liveAnswer](ctx, s, "live", liveQuery{StaysOf: call}) {
-		stays = append(stays, a.Stays...)
-	}
-	slices.Sort(stays)
-	return len(slices.DeleteFunc(slices.Compact(stays), func(stay string) bool {
-		return slices.ContainsFunc(reports, func(r report.Report) bool { return r.Stay == stay })
-	})) > 1
-}
-
 // An index is the names of the calls, in order. Making one holds up Hellos, so
 // it is kept for twenty times as long as that took: with few calls, no time at all.
 type index struct {
@@ -94,12 +75,11 @@ func (x *index) get(l *lobby) []string {
 	return x.names
 }
 
-// A liveQuery asks one coordinator for some calls, or which of some reports it holds, or a call's stays, or else for a page of names.
+// A liveQuery asks one coordinator for some calls, or which of some reports it holds, or else for a page of names.
 type liveQuery struct {
 	After   string
 	Calls   []string
 	Reports []string
-	StaysOf string
 }
 
 type liveAnswer struct {
@@ -108,7 +88,6 @@ type liveAnswer struct {
 	Blank bool
 	Names []string
 	Calls []desk.LiveCall
-	Stays []string
 	// Held are the reports that it has, and Searched says that it has looked for all that it was asked for.
 	Held     []string
 	Searched bool
@@ -121,8 +100,6 @@ func (s *server) answerLive(ctx context.Context, q liveQuery) liveAnswer {
 	}
 	if len(q.Reports) > 0 {
 		a.Held, a.Searched = s.held(ctx, q.Reports)
-	} else if q.StaysOf != "" {
-		a.Stays = s.lobby.stays(q.StaysOf)
 	} else if len(q.Calls) == 0 {
 		names := s.live.get(s.lobby)
 		first, _ := slices.BinarySearch(names, q.After+"\x00")

@@ -22,6 +22,17 @@ func (s *server) others() (ids []int) {
 	return ids
 }
 
+// rests reports whether a coordinator has lately failed to answer, and has not been heard from since.
+func (s *server) rests(id int) bool {
+	since, ok := s.silent.Load(id)
+	if !ok || time.Since(since.(time.Time)) >= othersRest {
+		return false
+	}
+	s.following.mu.Lock()
+	defer s.following.mu.Unlock()
+	return !s.following.upTo[id].After(since.(time.Time))
+}
+
 // askOthers returns the answers of the other coordinators that give one in time.
 func askOthers[T any](ctx context.Context, s *server, what string, question any) (answers []T) {
 	patient, cancel := context.WithTimeout(ctx, othersPatience)
@@ -29,7 +40,7 @@ func askOthers[T any](ctx context.Context, s *server, what string, question any)
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for id, addr := range s.peers {
-		if since, ok := s.silent.Load(id); id == s.id || ok && time.Since(since.(time.Time)) < othersRest {
+		if id == s.id || s.rests(id) {
 			continue
 		}
 		asking.Go(func() {

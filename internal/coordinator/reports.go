@@ -177,7 +177,8 @@ func (s *server) getReport(_ http.ResponseWriter, r *http.Request) (any, *refusa
 func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	takeTime(w) // its reports may be in a thousand sealed files
 	call := r.PathValue("call")
-	bodies, err := s.store.Call(r.Context(), call)
+	queued := s.askQueues(r.Context(), call) // first, since stays move from there to the store
+	bodies, stays, err := s.store.Call(r.Context(), call)
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerTimeout))
 	all := make([]report.Report, len(bodies))
 	for i := 0; i < len(bodies) && err == nil; i++ {
@@ -189,7 +190,11 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 		return nil, refuse(http.StatusNotFound, "not_found", "no report of call %s", call)
 	}
 	c := report.Reconcile(call, all)
-	c.Reconciled = c.Reconciled && !s.lacksAPair(r.Context(), call, all)
+	if lacksAPair(append(stays, queued.Stays...), all) {
+		c.Reconciled = false
+	} else if c.Reconciled && !queued.All {
+		c.Reconciled, c.Partial = false, true
+	}
 	return c, nil
 }
 

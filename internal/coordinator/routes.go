@@ -56,7 +56,10 @@ func (s *server) routes() http.Handler {
 	for pattern, h := range s.api() {
 		mux.Handle(pattern, s.serve(pattern, h))
 	}
-	for what, h := range map[string]handler{"delivered": s.serveDelivered, "waiting": s.serveWaiting, "live": s.serveLive, "removals": s.serveRemovals} {
+	for what, h := range map[string]handler{
+		"delivered": s.serveDelivered, "waiting": s.serveWaiting, "live": s.serveLive, "removals": s.serveRemovals,
+		"open-stays": s.serveOpenStays, "queued-stays": s.serveQueued,
+	} {
 		mux.Handle("POST "+reports.PeerPrefix+what, s.serve(reports.PeerPrefix+what, forRole(auth.Coordinator, h)))
 	}
 	mux.Handle(reports.PeerPrefix, s.serve(reports.PeerPrefix, forRole(auth.Coordinator, plainly(s.store))))

@@ -26,14 +26,6 @@ func (c *call) remember(at time.Duration, stay uint64) {
 	c.stays = append(slices.Delete(c.stays, 0, max(len(c.stays)+1-mostStays, 0)), sighting{stay, at})
 }
 
-// Stays names the last stays of a call. Each should have a report in the end.
-func (d *Desk) Stays(now time.Duration, id string) []string {
-	if c := d.board.get(id); c != nil {
-		return c.unheard(now, nil)
-	}
-	return nil
-}
-
 // unheard names the stays that did not write one of some notes. It leaves out those whose reports may have expired.
 func (c *call) unheard(now time.Duration, notes []meet.Note) (stays []string) {
 	for _, s := range c.stays {

@@ -23,7 +23,7 @@ const (
 	askTimeout = 750 * time.Millisecond
 	// pagesAtOnce bounds the cores and memory that a peer's refill takes.
 	pagesAtOnce = 3
-	wantFormat  = "files=%d&records=%d&count=%d&removals=%d"
+	wantFormat  = "files=%d&records=%d&count=%d&removals=%d&stays=%d"
 )
 
 var errStranger = errors.New("that coordinator is of another cluster")
@@ -58,7 +58,7 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Store) servePage(r *http.Request) ([]byte, error) {
 	var want archive.Want
-	if _, err := fmt.Sscanf(r.URL.RawQuery, wantFormat, &want.Files, &want.Records, &want.Count, &want.Removals); err != nil {
+	if _, err := fmt.Sscanf(r.URL.RawQuery, wantFormat, &want.Files, &want.Records, &want.Count, &want.Removals, &want.Stays); err != nil {
 		return nil, err
 	}
 	s.paging <- struct{}{}
@@ -171,5 +171,5 @@ func (p *peers) propose(ctx context.Context, id int, packed []byte) (o archive.O
 
 // page returns a page as it came, still packed.
 func (p *peers) page(ctx context.Context, id int, w archive.Want) ([]byte, error) {
-	return p.links[id].Download(ctx, fmt.Sprintf("page?"+wantFormat, w.Files, w.Records, w.Count, w.Removals))
+	return p.links[id].Download(ctx, fmt.Sprintf("page?"+wantFormat, w.Files, w.Records, w.Count, w.Removals, w.Stays))
 }

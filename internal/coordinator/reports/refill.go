@@ -85,14 +85,14 @@ func (s *Store) sources() (ids []int) {
 func (s *Store) copyFrom(peer int) (copied int) {
 	for {
 		before := s.disk.archive.State()
-		want := archive.Want{Files: before.Files, Records: before.Records, Count: pageReports, Removals: before.Removals}
+		want := archive.Want{Files: before.Files, Records: before.Records, Count: pageReports, Removals: before.Removals, Stays: before.Stays}
 		n, err := s.absorb(unpack(s.peers.page(s.ctx, peer, want)))
 		copied += n
 		after := s.disk.archive.State()
 		if err != nil || after.Whole() || after == before {
 			return copied
 		}
-		if after.Files >= after.Sealed && after.Removals >= after.Removed {
+		if after.Files >= after.Sealed && after.Removals >= after.Removed && after.Stays >= after.Opened {
 			// A short page means large reports, and the next may be larger still.
 			if n < pageReports {
 				n = n/2 + 1
@@ -110,7 +110,7 @@ func (s *Store) copyRecords(peer int, count archive.Position) (copied int) {
 	defer cancel()
 	state := s.disk.archive.State()
 	fetch := func(after, count archive.Position) ([]byte, error) {
-		return s.peers.page(ctx, peer, archive.Want{Files: state.Last, Records: after, Count: count, Removals: state.Removed})
+		return s.peers.page(ctx, peer, archive.Want{Files: state.Last, Records: after, Count: count, Removals: state.Removed, Stays: state.Opened})
 	}
 	atOnce := nearFetches
 	if s.peers.links[peer].Far() {

@@ -31,7 +31,7 @@ func TestACallWithManySealedReportsIsReadAndAddedToFromAnotherRegion(t *testing.
 	})
 	node := r.node(1)
 	_, get := node.Get(t.Context(), r.acked[0])
-	_, call := node.Call(t.Context(), "call")
+	_, _, call := node.Call(t.Context(), "call")
 	_, add := node.Submit(t.Context(), submission("call/new"))
 	if get != nil || call != nil || add != nil {
 		t.Errorf("one report: %v\nthe call: %v\na new report: %v", get, call, add)
@@ -64,7 +64,7 @@ func TestACallWithHundredsOfSealedReportsIsReadAndAddedTo(t *testing.T) {
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	reading.Go(func() {
-		if bodies, err := node.Call(t.Context(), "call"); len(bodies) < stays {
+		if bodies, _, err := node.Call(t.Context(), "call"); len(bodies) < stays {
 			t.Errorf("the call: %d reports, %v", len(bodies), err)
 		}
 	})

@@ -63,7 +63,7 @@ gathering:
 		if draft == nil {
 			count = 1
 		}
-		page, err := s.disk.archive.Page(archive.Want{Files: state.Sealed, Records: after, Count: count, Removals: state.Removed})
+		page, err := s.disk.archive.Page(archive.Want{Files: state.Sealed, Records: after, Count: count, Removals: state.Removed, Stays: state.Opened})
 		if s.disk.note(err) != nil || page.Sealed != state.Sealed {
 			return false, err
 		} else if len(page.Records) == 0 {

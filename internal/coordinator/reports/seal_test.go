@@ -73,7 +73,7 @@ func (r *rig) answersAsEver(i int) {
 	r.eventually(func(ctx context.Context) error {
 		body, err1 := r.node(i).Get(ctx, id)
 		none, err2 := r.node(i).Get(ctx, "call/none")
-		call, err3 := r.node(i).Call(ctx, "call")
+		call, _, err3 := r.node(i).Call(ctx, "call")
 		again, err4 := r.node(i).Submit(ctx, submission(id))
 		other, err5 := r.node(i).Submit(ctx, rival)
 		err := errors.Join(err1, err2, err3, err4, err5)
@@ -153,7 +153,7 @@ func TestAMissingOrCorruptFileIsAnErrorAndNeverNotFound(t *testing.T) {
 	for _, damaged := range [][]byte{nil, make([]byte, len(sound))} {
 		storage.Write(name, damaged)
 		_, err1 := node.Get(t.Context(), r.acked[0])
-		_, err2 := node.Call(t.Context(), "call")
+		_, _, err2 := node.Call(t.Context(), "call")
 		_, err3 := node.Page(t.Context(), 0)
 		_, err4 := node.Submit(t.Context(), submission(r.acked[0]))
 		if err1 == nil || err2 == nil || err3 == nil || err4 == nil || node.Status().Unreadable == 0 {

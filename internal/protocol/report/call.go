@@ -10,8 +10,10 @@ type Call struct {
 	Call    string   `json:"call"`
 	Reports []Report `json:"reports"`
 	// Reconciled is set when every account is Agreed or Settled, and every stay that a report names has its own.
-	Reconciled bool      `json:"reconciled"`
-	Accounts   []Account `json:"accounts"`
+	Reconciled bool `json:"reconciled"`
+	// Partial says that it would be, but a coordinator did not answer, and may alone know of other stays.
+	Partial  bool      `json:"partial,omitempty"`
+	Accounts []Account `json:"accounts"`
 }
 
 // An Account is one ledger as both of its ends wrote it.

@@ -21,7 +21,7 @@ type Command struct {
 	Reports []Submission
 }
 
-// A Submission is a report on its way in, or a Removal.
+// A Submission is a report on its way in, or a Removal, or Stays.
 type Submission struct {
 	ID string
 	// Born is when the call began, or earlier.
@@ -82,7 +82,7 @@ func (a *Archive) Apply(index uint64, cmd Command) (Outcome, error) {
 			c.Sealed, err = f.Last, c.addFile(*f)
 		} else if cmd.Expire {
 			out.MoreExpired, err = c.expire(a.db, cmd.Horizon)
-			err = errors.Join(err, c.expireRemovals(a.db, cmd.Lapse))
+			err = errors.Join(err, c.expireRemovals(a.db, cmd.Lapse), a.sweepStays(c, cmd))
 		}
 		out.Verdicts = make([]Verdict, len(cmd.Reports))
 		for i := 0; i < len(cmd.Reports) && err == nil; i++ {
@@ -102,6 +102,8 @@ func (c *change) submit(cmd Command, s Submission) (Verdict, error) {
 	if s.IsRemoval() {
 		c.Removed++
 		return Stored, c.addRemoval(Record{Position: c.Removed, Stored: s.Born, Body: s.Body})
+	} else if s.ID == staysID {
+		return Stored, c.submitStays(cmd.Now, s.Body)
 	}
 	held, err := find(c.batch, s.ID)
 	switch {

@@ -6,6 +6,8 @@
 //	f POSITION      the manifest of the file that ends there, in object storage
 //	x HASH POSITION a report may be in the file's group of rows that starts there
 //	r NUMBER        a removal, in the order of the log
+//	o NUMBER        a stay that has no report yet, in the order of the log
+//	t CALL/PARTY    that stay's number
 //	s               how far the copy has got
 //
 // Reports are only added at the end, and sealed or expired from the start. So the
@@ -52,6 +54,8 @@ type Summary struct {
 	Lapsed, Removed Position
 	// Untold is the first report whose webhook may still have to be sent, or 0 if there has never been a receiver.
 	Untold Position
+	// Opened counts the stays that have been submitted.
+	Opened Position
 }
 
 // StoredBy returns the latest that a report can have been stored, given its date.
@@ -71,13 +75,13 @@ type State struct {
 	Until          int64
 	// It has deleted the records up to Dropped, and can tell which files hold a call up to Indexed.
 	Dropped, Indexed Position
-	// It has the removals up to Removals.
-	Removals Position
+	// It has the removals up to Removals, and those of the stays up to Stays that are still open.
+	Removals, Stays Position
 }
 
 // Whole reports whether the log can be applied to the archive, which it cannot in the middle of a refill.
 func (s State) Whole() bool {
-	return s.Files >= s.Sealed && s.Records >= s.Last && s.Removals >= s.Removed
+	return s.Files >= s.Sealed && s.Records >= s.Last && s.Removals >= s.Removed && s.Stays >= s.Opened
 }
 
 // Searchable reports whether a report that the archive cannot find is known not to exist.
@@ -88,6 +92,8 @@ type Archive struct {
 	db       *pebble.DB
 	updating sync.Mutex
 	state    atomic.Pointer[State]
+	// swept is the last stay that expiry has looked at.
+	swept Position
 }
 
 var stateKey = []byte("s")
@@ -120,7 +126,7 @@ func (a *Archive) Found(cluster, index uint64) error {
 			return ErrIncomplete
 		}
 		c.Cluster, c.Applied, c.Last, c.Removed, c.Now = cluster, index, c.Records, c.Removals, c.Until
-		c.Untold = min(c.Untold, c.Last+1)
+		c.Untold, c.Opened = min(c.Untold, c.Last+1), c.Stays
 		return nil
 	})
 }
@@ -179,9 +185,14 @@ func scan(r pebble.Reader, after, last Position, visit func(Record) bool) error 
 type change struct {
 	State
 	batch *pebble.Batch
+	// read sees the batch too, if that is indexed.
+	read pebble.Reader
 }
 
 func (c *change) add(r Record) error {
+	if err := c.closeStay(r.ID); err != nil {
+		return err
+	}
 	key := recordKey(r.Position)
 	c.Records, c.Until = r.Position, r.Stored
 	return errors.Join(c.batch.Set(key, appendRecord(make([]byte, 0, len(r.Body)+len(r.ID)+32), r), nil), c.batch.Set(idKey(r.ID), key, nil))
@@ -192,7 +203,10 @@ func (a *Archive) update(batch *pebble.Batch, edit func(*change) error) error {
 	a.updating.Lock()
 	defer a.updating.Unlock()
 	defer batch.Close()
-	c := change{a.State(), batch}
+	c := change{a.State(), batch, a.db}
+	if batch.Indexed() {
+		c.read = batch
+	}
 	if err := edit(&c); err != nil {
 		return err
 	}

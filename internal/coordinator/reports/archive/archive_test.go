@@ -106,7 +106,7 @@ func TestARefillFromMovingSourcesEndsInAnExactCopy(t *testing.T) {
 		for done := false; !done; {
 			source := sources[random.IntN(2)]
 			advance(source, random.IntN(4))
-			page, err := source.Page(Want{behind.State().Files, behind.State().Records, 5, behind.State().Removals})
+			page, err := source.Page(Want{behind.State().Files, behind.State().Records, 5, behind.State().Removals, 0})
 			must(t, err)
 			page, err = ReadPage(bytes.NewReader(page.Encode()))
 			must(t, err)
@@ -134,7 +134,7 @@ func TestARefillWhileReportsAreSealedFindsEachReportOnce(t *testing.T) {
 		step := func() {
 			now, s := int64(len(log)), source.State()
 			command := Command{Now: now, Horizon: now - 40, Expire: true, Reports: []Submission{{fmt.Sprint(now/2, "/", now), now, []byte("r"), s.Last}}}
-			if page, _ := source.Page(Want{s.Sealed, s.Sealed, Position(1 + random.IntN(9)), 0}); s.Last > s.Sealed+12 && random.IntN(3) == 0 {
+			if page, _ := source.Page(Want{s.Sealed, s.Sealed, Position(1 + random.IntN(9)), 0, 0}); s.Last > s.Sealed+12 && random.IntN(3) == 0 {
 				var index FileIndex
 				for n, r := range page.Records {
 					index.Add(n, r.ID)
@@ -158,7 +158,7 @@ func TestARefillWhileReportsAreSealedFindsEachReportOnce(t *testing.T) {
 		follow(random.IntN(100))
 		for done := false; !done; done = behind.State().Whole() {
 			step()
-			page, err := source.Page(Want{behind.State().Files, behind.State().Records, 3, 0})
+			page, err := source.Page(Want{behind.State().Files, behind.State().Records, 3, 0, 0})
 			must(t, err)
 			page.Files = page.Files[:min(len(page.Files), 2)]
 			must(t, behind.Absorb(page))
@@ -225,7 +225,7 @@ func FuzzCommand(f *testing.F) {
 }
 
 func FuzzPage(f *testing.F) {
-	f.Add(Page{Summary{Applied: 3, Last: 7}, []File{{Name: "f"}}, []Record{{7, 1, "c/a", []byte("{}")}}, []Record{{1, 9, "", []byte("{}")}}}.Encode())
+	f.Add(Page{Summary{Applied: 3, Last: 7}, []File{{Name: "f"}}, []Record{{7, 1, "c/a", []byte("{}")}}, []Record{{1, 9, "", []byte("{}")}}, nil, 0, 0}.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if p, err := ReadPage(bytes.NewReader(b)); err == nil {
 			if again, err := ReadPage(bytes.NewReader(p.Encode())); err != nil || !reflect.DeepEqual(p, again) {

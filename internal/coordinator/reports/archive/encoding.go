@@ -17,7 +17,7 @@ import (
 var ErrCorrupt = errors.New("corrupt report data")
 
 // format starts every command and page, so that it can be changed one day.
-const format = 5
+const format = 6
 
 // maxUnpacked is far above any batch or page.
 const maxUnpacked = 16 << 20
@@ -49,11 +49,11 @@ func appendBytes[T string | []byte](b []byte, s T) []byte {
 
 func appendSummary(b []byte, s Summary) []byte {
 	b = appendNumbers(b, s.Cluster, s.Applied, uint64(s.Now), uint64(s.Forgotten), uint64(s.Expired), uint64(s.Sealed), uint64(s.Last))
-	return appendNumbers(b, uint64(s.JumpedAt), uint64(s.JumpedTo), uint64(s.Lapsed), uint64(s.Removed), uint64(s.Untold))
+	return appendNumbers(b, uint64(s.JumpedAt), uint64(s.JumpedTo), uint64(s.Lapsed), uint64(s.Removed), uint64(s.Untold), uint64(s.Opened))
 }
 
 func appendState(b []byte, s State) []byte {
-	return appendNumbers(appendSummary(b, s.Summary), uint64(s.Files), uint64(s.Records), uint64(s.Until), uint64(s.Dropped), uint64(s.Indexed), uint64(s.Removals))
+	return appendNumbers(appendSummary(b, s.Summary), uint64(s.Files), uint64(s.Records), uint64(s.Until), uint64(s.Dropped), uint64(s.Indexed), uint64(s.Removals), uint64(s.Stays))
 }
 
 // appendJSON is for manifests, which are few, and have nothing that cannot be marshalled.
@@ -97,12 +97,12 @@ func (d *decoder) position() Position { return Position(d.number()) }
 func (d *decoder) summary() Summary {
 	return Summary{
 		d.number(), d.number(), int64(d.number()), int64(d.number()), d.position(), d.position(), d.position(),
-		d.position(), int64(d.number()), d.position(), d.position(), d.position(),
+		d.position(), int64(d.number()), d.position(), d.position(), d.position(), d.position(),
 	}
 }
 
 func (d *decoder) state() State {
-	return State{d.summary(), d.position(), d.position(), int64(d.number()), d.position(), d.position(), d.position()}
+	return State{d.summary(), d.position(), d.position(), int64(d.number()), d.position(), d.position(), d.position(), d.position()}
 }
 
 func (d *decoder) json(into any) {
@@ -174,8 +174,9 @@ func (p Page) Encode() []byte {
 	for _, r := range p.Records {
 		size += len(r.ID) + len(r.Body) + 2*binary.MaxVarintLen64
 	}
-	plain := appendNumbers(appendJSON(appendSummary(make([]byte, 0, size), p.Summary), p.Files), uint64(len(p.Removals)))
-	for _, r := range slices.Concat(p.Removals, p.Records) {
+	plain := appendNumbers(appendJSON(appendSummary(make([]byte, 0, size), p.Summary), p.Files), uint64(p.StaysAfter), uint64(p.StaysUpTo))
+	plain = appendNumbers(plain, uint64(len(p.Removals)), uint64(len(p.Stays)))
+	for _, r := range slices.Concat(p.Removals, p.Stays, p.Records) {
 		plain = appendRecord(appendNumbers(plain, uint64(r.Position)), r)
 	}
 	b := packer().EncodeAll(plain, appendNumbers(make([]byte, frameHeader, frameHeader+size/4), format))
@@ -202,8 +203,13 @@ func ReadPage(r io.Reader) (Page, error) {
 	d.unpack()
 	p := Page{Summary: d.summary()}
 	d.json(&p.Files)
-	for n := d.number(); n > 0 && !d.bad; n-- {
+	p.StaysAfter, p.StaysUpTo = d.position(), d.position()
+	removals, stays := d.number(), d.number()
+	for ; removals > 0 && !d.bad; removals-- {
 		p.Removals = append(p.Removals, d.record(d.position()))
+	}
+	for ; stays > 0 && !d.bad; stays-- {
+		p.Stays = append(p.Stays, d.record(d.position()))
 	}
 	for len(d.rest) > 0 {
 		p.Records = append(p.Records, d.record(d.position()))

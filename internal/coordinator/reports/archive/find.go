@@ -30,6 +30,8 @@ type Found struct {
 	Records []Record
 	Parts   []Part
 	Last    Position
+	// Stays are the ids of a call's open stays.
+	Stays []string
 }
 
 // Find looks for the report with an id.
@@ -44,10 +46,18 @@ func (a *Archive) Find(id string) (Found, error) {
 	})
 }
 
-// FindCall looks for a call's reports. One may be both among the records and in a part.
-func (a *Archive) FindCall(call string) (Found, error) { return a.FindUnder(call + "/") }
+// FindCall looks for a call's reports and open stays. A report may be both among the records and in a part.
+func (a *Archive) FindCall(call string) (Found, error) {
+	stays, err := staysUnder(a.db, call+"/") // first, so that one which closes meanwhile is among the reports
+	if err != nil {
+		return Found{}, err
+	}
+	found, err := a.FindUnder(call + "/")
+	found.Stays = stays
+	return found, err
+}
 
-// FindUnder is FindCall for the ids that begin with a prefix, which includes their call's name and slash.
+// FindUnder looks for the reports whose ids begin with a prefix, which includes their call's name and slash.
 func (a *Archive) FindUnder(prefix string) (Found, error) {
 	return view(a, func(r pebble.Reader, s State) (Found, error) {
 		found, err := findParts(r, s, CallOf(prefix))

@@ -17,13 +17,16 @@ const (
 	pageFiles = 256
 )
 
-// A Page is a run each of manifests, records and removals, with the summary of the archive
+// A Page is a run each of manifests, records, removals and stays, with the summary of the archive
 // that they were read from. Listings, refills and backups are all made of pages.
 type Page struct {
 	Summary
 	Files    []File
 	Records  []Record
 	Removals []Record
+	// Stays are all that are open after StaysAfter, and up to StaysUpTo.
+	Stays                 []Record
+	StaysAfter, StaysUpTo Position
 }
 
 // Final reports whether the archive had no record after this page.
@@ -31,8 +34,8 @@ func (p Page) Final() bool {
 	return len(p.Records) == 0 || p.Records[len(p.Records)-1].Position == p.Last
 }
 
-// A Want asks for the manifests after Files, at most Count of the records after Records, and the removals after Removals.
-type Want struct{ Files, Records, Count, Removals Position }
+// A Want asks for the manifests after Files, at most Count of the records after Records, and the removals and stays after Removals and Stays.
+type Want struct{ Files, Records, Count, Removals, Stays Position }
 
 // Page returns as much of what is wanted as fits.
 func (a *Archive) Page(w Want) (Page, error) {
@@ -54,13 +57,16 @@ func page(r pebble.Reader, s State, w Want) (p Page, err error) {
 	if err == nil {
 		p.Removals, err = removals(r, s, w.Removals)
 	}
+	if p.StaysAfter = w.Stays; err == nil {
+		p.Stays, p.StaysUpTo, err = stays(r, s, w.Stays, pageStays)
+	}
 	return p, err
 }
 
 // Export writes the pages that make an empty archive equal to this one as it is now.
 func (a *Archive) Export(to io.Writer) error {
 	_, err := view(a, func(r pebble.Reader, s State) (struct{}, error) {
-		for w := (Want{s.Expired, s.Sealed, FileRows, s.Lapsed}); ; {
+		for w := (Want{s.Expired, s.Sealed, FileRows, s.Lapsed, 0}); ; {
 			p, err := page(r, s, w)
 			if err == nil {
 				_, err = to.Write(p.Encode())
@@ -68,7 +74,8 @@ func (a *Archive) Export(to io.Writer) error {
 			if w.Records += Position(len(p.Records)); len(p.Files) > 0 {
 				w.Files = p.Files[len(p.Files)-1].Last
 			}
-			if w.Removals += Position(len(p.Removals)); err != nil || len(p.Files) == 0 && p.Final() && w.Removals == s.Removed {
+			w.Removals, w.Stays = w.Removals+Position(len(p.Removals)), p.StaysUpTo
+			if err != nil || len(p.Files) == 0 && p.Final() && w.Removals == s.Removed && w.Stays == s.Opened {
 				return struct{}{}, err
 			}
 		}
@@ -103,6 +110,9 @@ func (a *Archive) Absorb(p Page) (err error) {
 	// What expired goes first, as its ids may have been used again.
 	for more := true; more && err == nil; {
 		more, err = a.tidy()
+	}
+	if err == nil {
+		err = a.absorbStays(p)
 	}
 	if err != nil {
 		return err

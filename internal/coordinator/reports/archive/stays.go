@@ -1,0 +1,140 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A stay is open from when a coordinator gives it a place until its report is stored, or would have expired. It is a Record
+// with that report's id and no Body. So the open stays are those under way and those that crashed, and they are never sealed.
+//
+// They are numbered in the order of the log, with gaps where they have closed. A copy that is refilled may lack one
+// whose report it has yet to apply, or keep one whose report it never had on its disk. So a reader takes the reports away from them.
+
+const (
+	// pageStays is about 150 kB, and sweptAtOnce takes a tenth of a millisecond.
+	pageStays, sweptAtOnce = 2048, 512
+	// One token has at most mostOpen stays. Any more are one that never closes, named tooMany.
+	mostOpen, tooMany = 64, "more"
+	// staysID is no report's.
+	staysID = "+"
+)
+
+// Stays returns the Submission that opens some stays, given the ids of their reports, a line each.
+func Stays(lines []byte) Submission { return Submission{ID: staysID, Body: lines} }
+
+func stayKey(p Position) []byte  { return positionKey('o', p) }
+func stayIDKey(id string) []byte { return append([]byte("t"), id...) }
+
+// submitStays numbers every one, so that copies which differ on what is open still agree on the numbers.
+func (c *change) submitStays(now int64, lines []byte) error {
+	for line := range bytes.Lines(lines) {
+		c.Opened++
+		c.Stays = c.Opened
+		id := string(bytes.TrimSuffix(line, []byte("\n")))
+		if has, err := knows(c.batch, id); err != nil {
+			return err
+		} else if has {
+			continue
+		}
+		token := id[:strings.LastIndexByte(id, '-')+1]
+		open, err := staysUnder(c.batch, token)
+		if len(open) >= mostOpen {
+			id = token + tooMany
+		}
+		if err == nil {
+			err = c.openStay(Record{Position: c.Opened, Stored: now, ID: id})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// knows reports whether a stay is open, or its report is among the records.
+func knows(r pebble.Reader, id string) (bool, error) {
+	key, err := get(r, stayIDKey(id))
+	if key == nil && err == nil {
+		key, err = get(r, idKey(id))
+	}
+	return key != nil, err
+}
+
+// Knows reports whether a stay is open, or has a report that is not sealed.
+func (a *Archive) Knows(id string) (bool, error) { return knows(a.db, id) }
+
+// openStay needs an indexed batch.
+func (c *change) openStay(r Record) error {
+	if has, err := knows(c.batch, r.ID); has || err != nil {
+		return err
+	}
+	key := stayKey(r.Position)
+	return errors.Join(c.batch.Set(key, appendRecord(nil, r), nil), c.batch.Set(stayIDKey(r.ID), key, nil))
+}
+
+func (c *change) closeStay(id string) error {
+	key, err := get(c.read, stayIDKey(id))
+	if key == nil {
+		return err
+	}
+	return errors.Join(c.batch.Delete(key, nil), c.batch.Delete(stayIDKey(id), nil))
+}
+
+func staysUnder(r pebble.Reader, prefix string) (ids []string, err error) {
+	err = each(r, stayIDKey(prefix), append(stayIDKey(prefix), 0xff), func(key, _ []byte) (bool, error) {
+		ids = append(ids, string(key[1:]))
+		return true, nil
+	})
+	return ids, err
+}
+
+// stays returns up to most of those after a number, and the number up to which it has left out none.
+func stays(r pebble.Reader, s State, after Position, most int) (found []Record, upTo Position, err error) {
+	err = each(r, stayKey(min(after, s.Stays)+1), stayKey(s.Stays+1), func(key, value []byte) (bool, error) {
+		d := decoder{rest: bytes.Clone(value)}
+		found = append(found, d.record(Position(binary.BigEndian.Uint64(key[1:]))))
+		return len(found) < most, d.finish()
+	})
+	if len(found) == most {
+		return found, found[most-1].Position, err
+	}
+	return found, s.Stays, err
+}
+
+// sweepStays looks at the next few, round and round, and forgets those that are due. One that a wrong clock dated ahead is dated again.
+func (a *Archive) sweepStays(c *change, cmd Command) error {
+	found, upTo, err := stays(a.db, c.State, a.swept, sweptAtOnce)
+	if a.swept = upTo; upTo == c.Stays {
+		a.swept = 0
+	}
+	for _, r := range found {
+		if r.Stored < cmd.Horizon {
+			err = errors.Join(err, c.closeStay(r.ID))
+		} else if r.Stored > cmd.Now+jump {
+			r.Stored = cmd.Now
+			err = errors.Join(err, c.batch.Set(stayKey(r.Position), appendRecord(nil, r), nil))
+		}
+	}
+	return err
+}
+
+// absorbStays takes what comes next from another copy's page.
+func (a *Archive) absorbStays(p Page) error {
+	return a.update(a.db.NewIndexedBatch(), func(c *change) (err error) {
+		if p.StaysAfter > c.Stays {
+			return nil
+		}
+		for _, r := range p.Stays {
+			if c.Stays < r.Position && r.Position <= c.Opened {
+				err = errors.Join(err, c.openStay(r))
+			}
+		}
+		c.Stays = max(c.Stays, min(p.StaysUpTo, c.Opened))
+		return err
+	})
+}

@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/report"
+)
+
+// If both ends of a stream crash, no ledger is left to miss them by. So every stay that is given a place
+// is recorded in the store until its report comes. On its way there it waits in its coordinator's queue.
+
+const staysFolder = "stays"
+
+// recordStay takes an offer for a stay, since its party may talk and never be heard from again.
+// It takes a place that is shown too, since the coordinator that gave it may have been lost.
+func (s *server) recordStay(who auth.Claims, h meet.Hello, w meet.Welcome) {
+	if h.Trial || h.Left || w.Place == nil && h.Place == nil {
+		return
+	}
+	s.stays.Add(report.Prefix(who.Call, who.Party, who.Issued.Unix()) + report.StayName(h.Stay))
+	if h.Place == nil {
+		s.stays.AwaitSave()
+	}
+}
+
+// storeStays goes through another coordinator if it must. One whose disk has failed still sets up calls.
+func (s *server) storeStays(ctx context.Context, lines []byte) error {
+	err := s.store.OpenStays(ctx, lines)
+	if err != nil && !s.store.IsOpen() {
+		stored := askOthers[bool](ctx, s, "open-stays", lines)
+		if slices.Contains(stored, true) {
+			return nil
+		}
+	}
+	return err
+}
+
+func (s *server) serveOpenStays(w http.ResponseWriter, r *http.Request) (any, *refusal) {
+	var lines []byte
+	if refused := readJSON(w, r, maxPeerBytes, &lines); refused != nil {
+		return nil, refused
+	}
+	return s.store.OpenStays(r.Context(), lines) == nil, nil
+}
+
+// queued are the stays of a call that are on their way to the store, and whether those are all.
+type queued struct {
+	Stays []string
+	All   bool
+}
+
+func (s *server) serveQueued(w http.ResponseWriter, r *http.Request) (any, *refusal) {
+	var call string
+	if refused := readJSON(w, r, maxEntry, &call); refused != nil {
+		return nil, refused
+	}
+	stays, all := s.stays.Waiting(call)
+	return queued{stays, all}, nil
+}
+
+// askQueues needs every coordinator, since any one can set up a call alone.
+func (s *server) askQueues(ctx context.Context, call string) (q queued) {
+	answers := askOthers[queued](ctx, s, "queued-stays", call)
+	q.Stays, q.All = s.stays.Waiting(call)
+	for _, a := range answers {
+		q.Stays, q.All = append(q.Stays, a.Stays...), q.All && a.All
+	}
+	q.All = q.All && len(answers) == len(s.peers)-1
+	return q
+}
+
+// lacksAPair reports whether two parties have stays with no report. They may have talked with nobody left to tell of it.
+// One alone hides nothing, since whoever it talked to has a ledger that waits.
+func lacksAPair(stays []string, reports []report.Report) bool {
+	filed, parties := map[string]bool{}, map[string]bool{}
+	for _, r := range reports {
+		filed[r.ID()] = true
+	}
+	for _, id := range stays {
+		if _, party := report.Split(id); !filed[id] {
+			parties[party] = true
+		}
+	}
+	return len(parties) > 1
+}

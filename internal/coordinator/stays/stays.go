@@ -1,0 +1,276 @@
+// Package stays carries the news that a stay has begun from a coordinator's desk, which needs no
+// majority, to the store, which does. Until the store has it, it is in memory and in a file.
+//
+// So a stay that was given a place is always in one of the two. Whoever asks every coordinator's
+// Queue and then the store has missed none, unless a disk was lost that alone had it.
+package stays
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/harborline/internal/sys/durable"
+	"github.com/harborline/harborline/internal/sys/wait"
+)
+
+const (
+	// A batch is about 500 stays, and no more than the store sends at once on its slowest link.
+	batchBytes = 32 << 10
+	// batchesAtOnce carry a whole fleet's stays across an ocean, every storeEvery.
+	batchesAtOnce, storeEvery = 4, 100 * time.Millisecond
+	// mostInMemory is 8 MB, and mostBatches a gigabyte: four hours of a whole fleet with no majority.
+	mostInMemory, mostBatches = 256, 32_768
+	// savePatience is the most that a slow disk adds to a party's joining. Saves are at least saveGap apart.
+	savePatience, saveGap = 100 * time.Millisecond, 2 * time.Millisecond
+	// partWithin is how long a coordinator that stops tries to store what it has, since its disk may be replaced next.
+	partWithin = time.Second
+	// recentStays is a whole fleet's, in about 10 MB.
+	recentStays = 1 << 19
+)
+
+// A batch is one file: the ids of some stays' reports, a line each.
+type batch struct {
+	name string
+	// lines is nil if they are only in the file, which has the first saved bytes of them.
+	lines []byte
+	saved int
+	// A batch that is closed takes no more.
+	closed bool
+}
+
+// A Queue is safe for concurrent use.
+type Queue struct {
+	dir  string
+	log  *slog.Logger
+	seed maphash.Seed
+	wake chan struct{}
+
+	mu      sync.Mutex
+	batches []*batch
+	next    uint64
+	// unsaved have lines that their files lack, and the files of the stored are yet to be deleted.
+	unsaved []*batch
+	stored  []string
+	// saved is closed when the last stay to be added is on the disk. nextSave is for those that no save has taken yet.
+	saved, nextSave chan struct{}
+	// saving is when the save that is under way began, or zero.
+	saving time.Time
+	// recent and older are the stays that need not be added again.
+	recent, older map[uint64]struct{}
+	// lost is set once a stay may be neither here nor in the store.
+	lost bool
+}
+
+// Open takes up what an earlier process left. A disk that cannot be read is no error: calls can be set up without one.
+func Open(dir string, log *slog.Logger) *Queue {
+	q := &Queue{dir: dir, log: log, seed: maphash.MakeSeed(), wake: make(chan struct{}, 1), nextSave: make(chan struct{})}
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		q.lose(err)
+	}
+	for _, f := range files {
+		var number uint64
+		if _, err := fmt.Sscanf(f.Name(), "%x", &number); err == nil {
+			q.batches, q.next = append(q.batches, &batch{name: f.Name(), closed: true}), max(q.next, number+1)
+		}
+	}
+	return q
+}
+
+func (q *Queue) lose(why error) {
+	if !q.lost {
+		q.log.Error("some stays cannot be recorded, so no call is reconciled until this coordinator is restarted", "err", why)
+	}
+	q.lost = true
+}
+
+// Add takes the id that a stay's report will have. It never waits.
+func (q *Queue) Add(id string) {
+	hash := maphash.String(q.seed, id)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	_, isRecent := q.recent[hash]
+	if _, isOlder := q.older[hash]; isRecent || isOlder {
+		return
+	}
+	if n := len(q.batches); n == 0 || q.batches[n-1].closed {
+		if n >= mostBatches || len(q.unsaved) >= mostInMemory {
+			q.lose(errors.New("too many are waiting for the store"))
+			return
+		}
+		q.batches = append(q.batches, &batch{name: fmt.Sprintf("%016x", q.next)})
+		q.next++
+	}
+	if q.recent == nil || len(q.recent) >= recentStays {
+		q.recent, q.older = map[uint64]struct{}{}, q.recent
+	}
+	q.recent[hash] = struct{}{}
+	b := q.batches[len(q.batches)-1]
+	b.lines = append(append(b.lines, id...), '\n')
+	if b.closed = len(b.lines) >= batchBytes; !slices.Contains(q.unsaved, b) {
+		q.unsaved = append(q.unsaved, b)
+	}
+	q.saved = q.nextSave
+	q.rouse()
+}
+
+func (q *Queue) rouse() {
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+// AwaitSave returns when what has been added is on the disk, unless that has failed or is too slow.
+func (q *Queue) AwaitSave() {
+	q.mu.Lock()
+	saved, hung := q.saved, !q.saving.IsZero() && time.Since(q.saving) > savePatience
+	q.mu.Unlock()
+	if saved != nil && !hung {
+		select {
+		case <-saved:
+		case <-time.After(savePatience):
+		}
+	}
+}
+
+// Waiting returns a call's stays that the store may lack, and whether those are all.
+func (q *Queue) Waiting(call string) (ids []string, all bool) {
+	q.mu.Lock()
+	var texts [][]byte
+	all = !q.lost && len(q.batches) <= mostInMemory
+	for _, b := range q.batches[:min(len(q.batches), mostInMemory)] {
+		texts, all = append(texts, b.lines), all && b.lines != nil
+	}
+	q.mu.Unlock()
+	prefix := []byte(call + "/")
+	for _, text := range texts {
+		for line := range bytes.Lines(text) {
+			if bytes.HasPrefix(line, prefix) {
+				ids = append(ids, string(line[:len(line)-1]))
+			}
+		}
+	}
+	return ids, all
+}
+
+// Run saves stays and hands them to the store, until ctx ends.
+func (q *Queue) Run(ctx context.Context, store func(ctx context.Context, lines []byte) error) {
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	saving.Go(func() {
+		for ; ctx.Err() == nil; wait.For(ctx, saveGap) {
+			select {
+			case <-q.wake:
+			case <-ctx.Done():
+			}
+			q.save()
+		}
+		q.save()
+	})
+	for wait.For(ctx, storeEvery) {
+		q.flush(ctx, store)
+	}
+	parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), partWithin)
+	defer cancel()
+	q.flush(parting, store)
+}
+
+// flush hands the store what has been added so far, until that fails.
+func (q *Queue) flush(ctx context.Context, store func(context.Context, []byte) error) {
+	q.mu.Lock()
+	all := slices.Clone(q.batches)
+	q.mu.Unlock()
+	for some := range slices.Chunk(all, batchesAtOnce) {
+		errs := make([]error, len(some))
+		var storing sync.WaitGroup
+		for i, b := range some {
+			storing.Go(func() { errs[i] = q.hand(ctx, b, store) })
+		}
+		if storing.Wait(); errors.Join(errs...) != nil {
+			return
+		}
+	}
+}
+
+func (q *Queue) hand(ctx context.Context, b *batch, store func(context.Context, []byte) error) (err error) {
+	q.mu.Lock()
+	lines := b.lines
+	b.closed = true
+	q.mu.Unlock()
+	if lines == nil {
+		if lines, err = os.ReadFile(filepath.Join(q.dir, b.name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		lines = lines[:bytes.LastIndexByte(lines, '\n')+1] // the last may be torn
+	}
+	if err := store(ctx, lines); err != nil {
+		return err
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	is := func(o *batch) bool { return o == b }
+	q.batches, q.unsaved = slices.DeleteFunc(q.batches, is), slices.DeleteFunc(q.unsaved, is)
+	if len(q.stored) < mostBatches { // or the disk has hung, and has no such file
+		q.stored = append(q.stored, b.name)
+	}
+	q.rouse()
+	return nil
+}
+
+// save is all that writes to the disk, so that nothing else waits if that hangs.
+func (q *Queue) save() {
+	q.mu.Lock()
+	unsaved, stored, done := slices.Clone(q.unsaved), q.stored, q.nextSave
+	q.stored, q.nextSave, q.saving = nil, make(chan struct{}), time.Now()
+	q.mu.Unlock()
+	for _, b := range unsaved {
+		q.mu.Lock()
+		lines := b.lines
+		q.mu.Unlock()
+		if q.write(b.name, lines, b.saved) != nil {
+			break // the store logs a failed disk
+		}
+		q.mu.Lock()
+		if b.saved = len(lines); b.saved == len(b.lines) {
+			q.unsaved = slices.DeleteFunc(q.unsaved, func(o *batch) bool { return o == b })
+			if b.closed && len(q.batches) > mostInMemory {
+				b.lines = nil
+			}
+		}
+		q.mu.Unlock()
+	}
+	close(done)
+	for _, name := range stored {
+		os.Remove(filepath.Join(q.dir, name)) // one that comes back is only stored again
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.saving = time.Time{}
+}
+
+// write adds to a file the lines from an offset on.
+func (q *Queue) write(name string, lines []byte, from int) error {
+	if err := durable.MakeDir(q.dir); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(filepath.Join(q.dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(lines[from:], int64(from))
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil || from > 0 {
+		return err
+	}
+	return durable.SyncDir(q.dir)
+}

@@ -1,0 +1,81 @@
+package stays
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// drain returns how many stays a store is given.
+func drain(t *testing.T, q *Queue) (n int) {
+	var mu sync.Mutex
+	q.flush(t.Context(), func(_ context.Context, lines []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		n += bytes.Count(lines, []byte("\n"))
+		return nil
+	})
+	q.save()
+	return n
+}
+
+func TestAStayIsInTheQueueUntilTheStoreHasItWhateverCrashes(t *testing.T) {
+	dir := t.TempDir()
+	q := Open(dir, quiet)
+	for _, id := range []string{"c/a", "cc/b", "c/a", "c/b"} {
+		q.Add(id)
+		q.save()
+	}
+	q.flush(t.Context(), func(context.Context, []byte) error { return errors.New("no majority") })
+	if ids, all := q.Waiting("c"); !all || !slices.Equal(ids, []string{"c/a", "c/b"}) {
+		t.Errorf("%v wait; all: %v", ids, all)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "ff"), []byte("c/d\nc/torn"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	q = Open(dir, quiet)
+	if _, all := q.Waiting("c"); all {
+		t.Error("it vouches for files that it has not read")
+	}
+	n := drain(t, q)
+	files, _ := os.ReadDir(dir)
+	if ids, all := q.Waiting("c"); n != 4 || len(ids) > 0 || !all || len(files) > 0 {
+		t.Errorf("%d were stored, and %v wait in %d files; all: %v", n, ids, len(files), all)
+	}
+}
+
+func TestWhatMemoryCannotHoldIsOnDiskOrKnownToBeLost(t *testing.T) {
+	const stays = 2 * (mostInMemory + 10)
+	for _, sound := range []bool{true, false} {
+		q := Open(t.TempDir(), quiet)
+		for n := range stays {
+			if q.Add(fmt.Sprint(n, "/", strings.Repeat("x", batchBytes/2))); sound && n%100 == 99 {
+				q.save()
+			}
+		}
+		if sound {
+			q.save()
+		}
+		held := 0
+		for _, b := range q.batches {
+			held += len(b.lines)
+		}
+		if _, all := q.Waiting("c"); all || held > mostInMemory*(batchBytes+100) {
+			t.Errorf("it holds %d bytes; all: %v", held, all)
+		}
+		n := drain(t, q)
+		if _, all := q.Waiting("c"); all != sound || sound && n != stays {
+			t.Errorf("sound disk: %v; %d were stored; all: %v", sound, n, all)
+		}
+	}
+}

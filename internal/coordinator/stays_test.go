@@ -1,0 +1,127 @@
+package coordinator
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// crash has two parties get places from one coordinator, and say no more. It returns their tokens.
+func (s *site) crash(id int) (tokens []string) {
+	for _, party := range []string{"tech", "clinic"} {
+		s.within(30*time.Second, "the party has no place", func() bool {
+			time.Sleep(50 * time.Millisecond)
+			token := s.token(party, 0)
+			w, _ := s.Hello(s.t.Context(), s.addrs[id], token, meet.Hello{Stay: 1})
+			if w.Place != nil {
+				tokens = append(tokens, token)
+			}
+			return w.Place != nil
+		})
+	}
+	return tokens
+}
+
+// visit files a report that names nobody.
+func (s *site) visit() {
+	token := s.token("later", 0)
+	must(s.t, s.Deliver(s.t.Context(), s.addrs, token, stayOf(token, 2)))
+}
+
+func (s *site) account(id int) (c report.Call) {
+	s.t.Helper()
+	s.within(time.Minute, "the call cannot be read", func() bool {
+		var err error
+		c, err = s.Call(s.t.Context(), s.addrs[id], s.operator, "c1")
+		return err == nil
+	})
+	return c
+}
+
+// lacks waits until a coordinator is sure that the call is not reconciled. It must never say that it is.
+func (s *site) lacks(id int, when string) {
+	s.t.Helper()
+	s.within(time.Minute, "it cannot know, "+when, func() bool {
+		c := s.account(id)
+		if c.Reconciled {
+			s.t.Fatal("the call reconciles without the two that crashed,", when)
+		}
+		return !c.Partial
+	})
+}
+
+func (s *site) replaceDisk(id int) {
+	s.stop(id)
+	must(s.t, os.RemoveAll(s.configs[id].Store.Dir))
+	s.startAll()
+}
+
+func TestTwoStaysThatCrashedAreMissedThoughEveryDiskIsNew(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	tokens := s.crash(1)
+	s.visit()
+	s.lacks(0, "at once")
+	for id := range s.addrs {
+		s.replaceDisk(id)
+	}
+	s.lacks(1, "with new disks")
+	must(t, s.Deliver(t.Context(), s.addrs, tokens[0], stayOf(tokens[0], 1)))
+	s.within(time.Minute, "one stay alone keeps the call from reconciling", func() bool { return s.account(2).Reconciled })
+}
+
+func TestTwoStaysThatCrashedWithNoMajorityAreMissedOnceThereIsOne(t *testing.T) {
+	need.TimeOrCI(t)
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			s := newSite(t, size, time.Hour)
+			s.startAll()
+			for id := 1; id < size; id++ {
+				s.stop(id)
+			}
+			s.crash(0)
+			s.stop(0)
+			for id := 1; id < size; id++ {
+				s.start(id)
+			}
+			os.Remove(s.configs[0].Store.Dir + "/" + placesFile) // as when the call was ended
+			s.start(0)
+			s.awaitReady(s.addrs)
+			s.visit()
+			s.lacks(1, "once it is back")
+		})
+	}
+}
+
+func TestNoCallIsSaidToReconcileWhileACoordinatorIsSilent(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.visit()
+	s.stop(2)
+	if c := s.account(0); c.Reconciled || !c.Partial || len(c.Reports) != 1 {
+		t.Errorf("it may be setting up the call alone, and yet: %+v", c)
+	}
+	s.startAll()
+	s.within(time.Minute, "the call does not reconcile", func() bool { return s.account(0).Reconciled })
+}
+
+func TestTheStaysOfACoordinatorWithAFullDiskAreStoredByTheOthers(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.stop(2)
+	s.sicken(2, func() error { return syscall.ENOSPC })()
+	s.start(2)
+	s.crash(2)
+	s.visit()
+	s.stop(2)
+	s.lacks(0, "with that one gone")
+}
