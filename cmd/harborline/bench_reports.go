@@ -24,6 +24,7 @@ func benchReportsCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&b.Steady, "steady", 30*time.Second, "how long to keep that up with no fault")
 	cmd.Flags().IntVar(&b.Burst, "burst", 120_000, "reports sent at once")
 	cmd.Flags().IntVar(&b.Fill, "fill", 0, "reports to store first")
+	cmd.Flags().IntVar(&b.Stays, "stays", 0, "stays to keep open, each of which says Hello before its report")
 	cmd.Flags().BoolVar(&b.Strangers, "strangers", false, "give each report its own TLS connection")
 	cmd.Flags().DurationVar(&b.Distance.RoundTrip, "round-trip", 0, "between the coordinators; needs root")
 	cmd.Flags().Float64Var(&b.Distance.LossPercent, "loss", 0, "`percent` of packets lost each way between them; needs root")

@@ -107,6 +107,7 @@ func TestACallDoesNotReconcileWithoutTwoWhomTheNextMayNotMeet(t *testing.T) {
 	}
 }
 
+// This world has no store, as if there were no majority, and every desk loses its disk.
 func TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed(t *testing.T) {
 	need.Fix(t, "A5")
 	crashAndRejoin(t, (*world).restart)

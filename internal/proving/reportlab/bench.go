@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -26,6 +28,8 @@ type Bench struct {
 	Fill int
 	// Strangers gives each report its own connection and handshake, as one from a phone that has just woken.
 	Strangers bool
+	// Stays, if set, is how many are open all along: each report's party says Hello to every coordinator so many reports before it.
+	Stays int
 	// Remote, if set, is a running cluster to use instead. It is only filled, loaded and checked.
 	Remote   *Target
 	Distance Distance
@@ -59,7 +63,7 @@ const (
 // Run starts the coordinators from binary, with their disks in dir. It prints the steady p99 last.
 func (b *Bench) Run(ctx context.Context, binary, dir string) (err error) {
 	var p99 time.Duration
-	steps := []func(context.Context) error{b.fill, func(ctx context.Context) error { p99 = b.steady(ctx); return nil }}
+	steps := []func(context.Context) error{b.open, b.fill, func(ctx context.Context) error { p99 = b.steady(ctx); return nil }}
 	if b.Remote != nil {
 		b.cluster = &Cluster{Target: *b.Remote}
 	} else if b.cluster, err = (Layout{Size: 3, Distance: b.Distance}).Form(ctx, binary, dir); err != nil {
@@ -112,6 +116,9 @@ func (b *Bench) deliver(ctx context.Context, n int, stranger bool) {
 	ctx, cancel := context.WithTimeout(ctx, deliverWithin)
 	defer cancel()
 	c, r := b.clients[n%len(b.clients)], b.samples.report(n, 1)
+	if b.Stays > 0 {
+		go b.hello(context.WithoutCancel(ctx), n+b.Stays)
+	}
 	if stranger {
 		b.sockets <- struct{}{}
 		defer func() { <-b.sockets }()
@@ -121,6 +128,39 @@ func (b *Bench) deliver(ctx context.Context, n int, stranger bool) {
 	if err := c.Deliver(ctx, b.addrs, b.samples.token(r), r); err != nil {
 		b.failed.Store(new(fmt.Errorf("report %s: %w", r.ID(), err)))
 	}
+}
+
+// hello begins the stay of report n. It asks each coordinator once.
+func (b *Bench) hello(ctx context.Context, n int) {
+	ctx, cancel := context.WithTimeout(ctx, faultFor)
+	defer cancel()
+	r := b.samples.report(n, 1)
+	token := b.samples.token(r)
+	stay, _ := strconv.ParseUint(r.Stay, 16, 64)
+	var wg sync.WaitGroup
+	for _, addr := range b.addrs {
+		wg.Go(func() { b.clients[n%len(b.clients)].Hello(ctx, addr, token, meet.Hello{Stay: stay}) })
+	}
+	wg.Wait()
+}
+
+func (b *Bench) open(ctx context.Context) error {
+	if b.Stays == 0 {
+		return nil
+	}
+	began := time.Now()
+	var next atomic.Int64
+	var wg sync.WaitGroup
+	for range benchClients * 4 {
+		wg.Go(func() {
+			for n := int(next.Add(1)); n <= b.Stays && ctx.Err() == nil; n = int(next.Add(1)) {
+				b.hello(ctx, n-1)
+			}
+		})
+	}
+	wg.Wait()
+	fmt.Fprintf(b.Out, "stays    %d begun at %.0f a second; %s\n", b.Stays, float64(b.Stays)/time.Since(began).Seconds(), b.memory())
+	return nil
 }
 
 func (b *Bench) fill(ctx context.Context) error {

@@ -1,0 +1,169 @@
+package reportlab
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/s3test"
+	"github.com/harborline/harborline/internal/sys/wait"
+)
+
+// Pairs of parties get places from one coordinator, and no other ever hears of them. Half of the pairs crash.
+func TestNoCrashedStayIsForgottenThroughKillsCutsAndNewDisks(t *testing.T) {
+	long(t)
+	for _, size := range []int{3, 5} {
+		var told sync.Map
+		var secret atomic.Value
+		receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if e, err := backend.WebhookSecret(secret.Load().(string)).Read(r); err == nil {
+				told.Store(e.Type+e.Data.Call+e.Data.Party, true)
+			}
+		}))
+		defer receiver.Close()
+		secret.Store("")
+		flags := []string{"--webhook", receiver.URL, "--bucket", s3test.Start(t, nil).URL, "--seal-after", "2s"}
+		layout := Layout{Size: size, Cuttable: true, Flags: func(*Cluster) []string { return flags }}
+		keepsPromises(t, playOn(t, layout, build(t, ""), 200, func(s *stage) {
+			secret.Store(s.Keys.WebhookSecret)
+			p := &pairs{operator: &operator{stage: s, samples: newSamples(s.Target), client: s.client()}}
+			defer p.client.Close()
+			last := size - 1
+
+			p.during(last, func() { // it is cut off, and then killed
+				s.eachOther(last, func(o int) { s.Cut(last, o); s.Cut(o, last) })
+				time.Sleep(outage)
+				s.Kill(last)
+			})
+			s.Heal()
+			s.carryOnWithout(last)
+			p.check("while the only one that knows is down", false)
+			os.Remove(s.data(last) + "/places.jsonl") // as after 12 hours
+			s.must(s.Start(last))
+			p.check("once it is back", true)
+
+			p.during(last, func() { // all are killed
+				time.Sleep(time.Second)
+				s.eachOther(nobody, s.Kill)
+			})
+			p.startAll()
+			p.check("after a restart of all", true)
+
+			p.during(last, func() { time.Sleep(time.Second) })
+			p.check("with no fault", true)
+			s.eachOther(nobody, func(i int) { // with no warning, and before the last one's turn to send the joins
+				victim := last - i
+				s.must(s.Wipe(victim))
+				s.must(s.Start(victim))
+				p.awaitReady(victim)
+			})
+			p.check("with new disks", true)
+
+			for end := time.Now().Add(settleWithin); len(p.calls) > 0; time.Sleep(100 * time.Millisecond) {
+				if p.calls = slices.DeleteFunc(p.calls, func(c pair) bool {
+					_, a := told.Load(backend.PartyJoined + c.call + "a")
+					_, b := told.Load(backend.PartyJoined + c.call + "b")
+					return a && b
+				}); len(p.calls) > 0 && time.Now().After(end) {
+					t.Fatalf("the joins of %d calls never came, such as %s", len(p.calls), p.calls[0].call)
+				}
+			}
+		}))
+	}
+}
+
+// pairs are the calls whose two parties were both given places.
+type pairs struct {
+	*operator
+	sent  int
+	calls []pair
+}
+
+type pair struct {
+	call    string
+	crashed bool
+	// owed are the reports that are yet to be filed.
+	owed []report.Report
+}
+
+// during has pairs come to one coordinator for as long as a story lasts.
+func (p *pairs) during(node int, story func()) {
+	ctx, stop := context.WithCancel(p.t.Context())
+	var load sync.WaitGroup
+	before := len(p.calls)
+	load.Go(func() {
+		pace(ctx, 40, nil, func(int, time.Time) {
+			c := pair{call: fmt.Sprint("pair-", p.sent), crashed: p.sent%2 == 0}
+			p.sent++
+			load.Go(func() { p.dial(ctx, node, c) })
+		})
+	})
+	story()
+	stop()
+	if load.Wait(); len(p.calls) == before {
+		p.t.Error("too little happened to show anything")
+	}
+}
+
+func (p *pairs) dial(ctx context.Context, node int, c pair) {
+	for _, party := range []string{"a", "b", "later"} {
+		r := report.Report{Call: c.call, Party: party, Issued: p.epoch.Unix(), Stay: report.StayName(1), Started: p.epoch}
+		if party != "later" {
+			if w, _ := p.client.Hello(ctx, p.Addrs[node], p.token(r), meet.Hello{Stay: 1}); w.Place == nil {
+				return
+			}
+		}
+		if party == "later" || !c.crashed {
+			c.owed = append(c.owed, r)
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.calls = append(p.calls, c)
+}
+
+// check files what is owed, and reads every call. One that crashed must never reconcile, and the rest must once the coordinators can be sure.
+func (p *pairs) check(when string, sure bool) {
+	ctx, cancel := context.WithTimeout(p.t.Context(), settleWithin)
+	defer cancel()
+	var reading sync.WaitGroup
+	var wrong atomic.Int64
+	turns := make(chan struct{}, 64)
+	for i := range p.calls {
+		turns <- struct{}{}
+		reading.Go(func() {
+			defer func() { <-turns }()
+			c := &p.calls[i]
+			for _, r := range c.owed {
+				if err := p.client.Deliver(ctx, p.Addrs, p.token(r), r); err != nil {
+					p.t.Error(err)
+				}
+			}
+			c.owed = nil
+			for n := i; ; n++ {
+				got, err := p.client.Call(ctx, p.Addrs[n%len(p.Addrs)], p.samples.operator(), c.call)
+				if err == nil && (!got.Partial || !sure) || client.Final(err) || !wait.For(ctx, 50*time.Millisecond) {
+					if err != nil || got.Reconciled && c.crashed || sure && (got.Partial || got.Reconciled == c.crashed) {
+						wrong.Add(1)
+					}
+					return
+				}
+			}
+		})
+	}
+	if reading.Wait(); wrong.Load() > 0 {
+		p.t.Errorf("%s, %d of %d calls are read wrongly or not at all", when, wrong.Load(), len(p.calls))
+	}
+	p.t.Logf("%s: %d calls", when, len(p.calls))
+}
