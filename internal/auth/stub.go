@@ -31,9 +31,9 @@ func (k *Keys) StubMark(token, signer string) string {
 
 // VerifyStub is Verify, but takes a stub as well.
 func (k *Keys) VerifyStub(token string, now time.Time) (Claims, error) {
-	if mark := token[strings.LastIndexByte(token, '.')+1:]; len(mark) == base64.RawURLEncoding.EncodedLen(stubMarkSize) {
+	if IsStub(token) {
 		for _, signer := range k.Backends() {
-			if hmac.Equal([]byte(mark), []byte(k.StubMark(token, signer))) {
+			if hmac.Equal([]byte(markOf(token)), []byte(k.StubMark(token, signer))) {
 				c, err := Peek(token)
 				c.Signer = signer
 				return c, err
@@ -42,5 +42,12 @@ func (k *Keys) VerifyStub(token string, now time.Time) (Claims, error) {
 	}
 	return k.Verify(token, now)
 }
+
+// IsStub reports whether a token that VerifyStub has taken is a stub.
+func IsStub(token string) bool {
+	return len(markOf(token)) == base64.RawURLEncoding.EncodedLen(stubMarkSize)
+}
+
+func markOf(token string) string { return token[strings.LastIndexByte(token, '.')+1:] }
 
 func signedPart(token string) string { return token[:max(strings.LastIndexByte(token, '.'), 0)] }

@@ -8,10 +8,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -44,5 +49,44 @@ func TestAJoinIsOnDiskBeforeItsPartyIsTold(t *testing.T) {
 		if !saved && slices.Equal(names, list()) {
 			t.Errorf("a crash now would lose the join of %s", call)
 		}
+	}
+}
+
+// It was alone, so it could give the join to nobody. Its party's report is all that is left to tell of the stay.
+func TestAStayIsToldOfThoughTheOnlyCoordinatorThatHeardItLostItsDisk(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	var told sync.Map
+	var receiving atomic.Bool
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if e, err := backend.WebhookSecret(s.keys.WebhookSecret).Read(r); err != nil || !receiving.Load() {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			told.Store(e.Type+" "+e.Data.Party+" "+e.Data.Stay, true)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	for id := range s.configs {
+		s.configs[id].Webhook = receiver.URL
+	}
+	s.startAll()
+	s.stop(0)
+	s.stop(1)
+	token := s.token("tech", 0)
+	w, err := s.Hello(t.Context(), s.addrs[2], token, meet.Hello{Stay: 1})
+	must(t, err)
+	s.replaceDisk(2)
+	receiving.Store(true)
+
+	never := s.token("never-joined", 0)
+	must(t, s.Deliver(t.Context(), s.addrs, never, stayOf(never, 1)))
+	must(t, s.Deliver(t.Context(), s.addrs, auth.Stub(token, w.Stub), stayOf(token, 1)))
+	has := func(kind, party string) bool {
+		_, ok := told.Load(kind + " " + party + " " + report.StayName(1))
+		return ok
+	}
+	s.within(30*time.Second, "its join or its leave has not come", func() bool { return has(backend.PartyJoined, "tech") && has(backend.PartyLeft, "tech") })
+	if has(backend.PartyJoined, "never-joined") {
+		t.Error("a party that had no place is said to have joined")
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,20 +28,26 @@ func (s *server) tell(call, party string, stay uint64, joined bool) {
 		kind = backend.PartyJoined
 	}
 	if s.hooks != nil {
-		s.hooks.Tell(webhook.NewEvent(kind, time.Now(), backend.EventData{Call: call, Party: party, Stay: report.StayName(stay)}))
+		s.hooks.Tell(webhook.NewEvent(kind, s.lobby.date(), backend.EventData{Call: call, Party: party, Stay: report.StayName(stay)}))
 	}
 }
 
-// tellFiled tells of the end of a stay whose report has come, if its last Hello has not.
-func (s *server) tellFiled(call, id string) {
-	if s.hooks == nil {
-		return
+// tellFiled tells of a stay whose report has come, in case its Hellos were lost, or the disks of all that heard them.
+// Only a party that was given a place has a stub.
+func (s *server) tellFiled(id string, stub bool) (told bool) {
+	call, party := report.Split(id)
+	stay, err := strconv.ParseUint(id[strings.LastIndexByte(id, '-')+1:], 16, 64)
+	if s.hooks == nil || err != nil || !strings.Contains(id, report.StayMark) {
+		return false
 	}
-	for _, p := range s.lobby.liveCall(call).Parties {
-		if !p.Left && reportOf(call, p) == id {
-			s.tell(call, p.Name, p.Stay, false)
-		}
+	parties := s.lobby.liveCall(call).Parties
+	if i := slices.IndexFunc(parties, func(p desk.LiveParty) bool { return reportOf(call, p) == id }); i < 0 && !stub || i >= 0 && parties[i].Left {
+		return false
+	} else if known, _ := s.store.Knows(id); i < 0 && !known {
+		s.tell(call, party, stay, true)
 	}
+	s.tell(call, party, stay, false)
+	return true
 }
 
 // reportOf returns the id that a stay's report will have.
@@ -115,15 +123,9 @@ func (s *server) held(ctx context.Context, ids []string) (_ []string, searched b
 	found := make(chan []string, 1)
 	go func() {
 		defer close(found)
-		var held []string
-		for _, id := range ids {
-			if has, err := s.store.Holds(ctx, id); err != nil || ctx.Err() != nil {
-				return
-			} else if has {
-				held = append(held, id)
-			}
+		if held, err := s.store.Holds(ctx, ids); err == nil {
+			found <- held
 		}
-		found <- held
 	}()
 	select {
 	case held, searched := <-found:
@@ -176,18 +178,15 @@ func (s *server) gatherLive(ctx context.Context, names []string) ([]backend.Live
 		}
 	}
 	var ids []string
-	doubted := map[string]bool{} // as some desk does not know them
 	for call, said := range stays {
 		stays[call] = present(said)
 		for _, p := range stays[call] {
-			id := reportOf(call, p)
-			ids = append(ids, id)
-			doubted[id] = len(slices.DeleteFunc(slices.Clone(said), func(o desk.LiveParty) bool { return o.Stay != p.Stay })) < len(answers)
+			ids = append(ids, reportOf(call, p))
 		}
 	}
 	filed := map[string]bool{}
 	if len(ids) > 0 {
-		filed, refused = s.filed(ctx, ids, doubted)
+		filed, refused = s.filed(ctx, ids)
 	}
 	calls := []backend.LiveCall{}
 	for _, name := range names {
@@ -204,8 +203,8 @@ func (s *server) gatherLive(ctx context.Context, names []string) ([]backend.Live
 	return calls, asked, refused
 }
 
-// filed returns which of some reports are stored. Without a majority of the stores, it takes the desks' word only where they all agree.
-func (s *server) filed(ctx context.Context, ids []string, doubted map[string]bool) (map[string]bool, *refusal) {
+// filed returns which of some reports are stored. It needs a majority of the stores for the rest, since every desk may have missed a leave.
+func (s *server) filed(ctx context.Context, ids []string) (map[string]bool, *refusal) {
 	answers, _, refused := s.askLive(ctx, liveQuery{Reports: ids})
 	answers = slices.DeleteFunc(answers, func(a liveAnswer) bool { return !a.Searched })
 	filed := map[string]bool{}
@@ -214,8 +213,8 @@ func (s *server) filed(ctx context.Context, ids []string, doubted map[string]boo
 			filed[id] = true
 		}
 	}
-	if refused == nil && len(answers) <= len(s.peers)/2 && slices.ContainsFunc(ids, func(id string) bool { return doubted[id] && !filed[id] }) {
-		refused = unavailable(errors.New("the coordinators differ on who is in a call, and the store cannot yet say who has left"))
+	if refused == nil && len(answers) <= len(s.peers)/2 && slices.ContainsFunc(ids, func(id string) bool { return !filed[id] }) {
+		refused = unavailable(errors.New("the store cannot yet say who has left"))
 	}
 	return filed, refused
 }

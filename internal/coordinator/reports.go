@@ -70,6 +70,12 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	if refused := s.checkRoom(claims, submission); refused != nil {
 		return nil, refused
 	}
+	saved := make(chan struct{})
+	if s.tellFiled(id, auth.IsStub(r.Header.Get("Authorization"))) {
+		go func() { s.saveWebhooks(r.Context()); close(saved) }()
+	} else {
+		close(saved)
+	}
 	verdict, err := s.store.Submit(r.Context(), submission)
 	// A client that hangs up before the verdict may have had its report stored all the same.
 	if verdict == archive.Stored || r.Context().Err() != nil {
@@ -83,7 +89,7 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	case verdict == archive.TooOld:
 		return nil, tooOld()
 	}
-	s.tellFiled(claims.Call, id)
+	<-saved
 	w.WriteHeader(http.StatusNoContent)
 	return nil, nil
 }

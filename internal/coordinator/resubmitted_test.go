@@ -137,7 +137,6 @@ func TestEveryVisitToACallHasItsReportStored(t *testing.T) {
 func TestAPartyWhoseReportIsStoredIsNotListedWhileTheStoreIsShut(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
-	need.FixOrLuck(t, "A6b")
 	s := layOut(t, 3, time.Hour)
 	s.startAll()
 	token := s.token("tech", 0)

@@ -1,8 +1,11 @@
 package coordinator
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -124,4 +127,26 @@ func TestTheStaysOfACoordinatorWithAFullDiskAreStoredByTheOthers(t *testing.T) {
 	s.visit()
 	s.stop(2)
 	s.lacks(0, "with that one gone")
+}
+
+// So no crash can lose it. Only an answer that ran out of patience is excused.
+func TestAStayIsOnDiskBeforeItsPartyIsTold(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.crash(0)
+	s.stop(1)
+	s.stop(2)
+	for n := range 5 {
+		party, began := fmt.Sprint("party-", n), time.Now()
+		token, err := s.keys.JoinToken(party, party, began, time.Hour)
+		must(t, err)
+		if w, _ := s.Hello(t.Context(), s.addr, token, meet.Hello{}); w.Place == nil || time.Since(began) >= 100*time.Millisecond {
+			continue
+		}
+		names, _ := filepath.Glob(filepath.Join(s.configs[0].Store.Dir, staysFolder, "*"))
+		if !slices.ContainsFunc(names, func(name string) bool { text, _ := os.ReadFile(name); return bytes.Contains(text, []byte(party)) }) {
+			t.Errorf("a crash now would lose the stay of %s", party)
+		}
+	}
 }

@@ -63,3 +63,29 @@ func TestAPartyThatWaitsForAnotherSlotIsListed(t *testing.T) {
 		}
 	}
 }
+
+// The three that seemed to sleep answer the roll, so there is no slot for it.
+func TestAPartyThatWaitedAndWasRefusedIsNotListed(t *testing.T) {
+	d, other := newDesk(0), newDesk(0)
+	var seated []*guest
+	for _, name := range []string{"x", "y", "z"} {
+		g := dial(name, name)
+		g.enter(t, d, 0)
+		g.say(t, other, 0)
+		seated = append(seated, g)
+	}
+	a, b := dial("a", "a's"), dial("b", "b's")
+	a.enter(t, other, time.Minute)
+	b.enter(t, d, time.Minute+time.Millisecond)
+	a.say(t, d, time.Minute+2*time.Millisecond)
+	b.say(t, d, time.Minute+3*time.Millisecond)
+	for _, g := range append(seated, a) {
+		g.say(t, d, time.Minute+time.Second)
+	}
+	if _, w := b.say(t, d, time.Minute+2*time.Second); w.Refused == "" {
+		t.Fatalf("it was not refused: %+v", w)
+	}
+	if listed := d.LiveCall(noon+time.Minute+2*time.Second, b.Call).Parties; len(listed) != 4 {
+		t.Errorf("listed are %+v", listed)
+	}
+}

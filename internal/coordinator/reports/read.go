@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hashicorp/raft"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
@@ -71,13 +72,33 @@ func (s *Store) Unsealed(prefix string) ([]archive.Record, error) {
 	return found.Records, s.disk.note(err)
 }
 
-// Holds reports whether this node has a report, if it can look. It asks no other.
-func (s *Store) Holds(ctx context.Context, id string) (bool, error) {
+// Holds returns those of some reports that this node has, if it can look. It asks no other.
+// One that is only in its log counts too, so a majority of the nodes miss none that was acknowledged.
+func (s *Store) Holds(ctx context.Context, ids []string) (held []string, _ error) {
 	if err := s.shut(); err != nil && (err != errFull || s.waiting.Load() != nil) { // a full disk can still be read
-		return false, err
+		return nil, err
 	}
-	found, err := s.find(ctx, id)
-	return len(found.Records) > 0, err
+	logged := map[string]bool{}
+	last, _ := s.disk.log.LastIndex()
+	for index := s.disk.archive.State().Applied + 1; index <= last && ctx.Err() == nil; index++ {
+		var entry raft.Log
+		if err := s.disk.log.GetLog(index, &entry); err != nil && !s.disk.has(index) {
+			return nil, errBehind
+		}
+		command, _ := archive.ParseCommand(entry.Data) // not every entry is one
+		for _, r := range command.Reports {
+			logged[r.ID] = true
+		}
+	}
+	for _, id := range ids {
+		found, err := s.find(ctx, id)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		} else if logged[id] || len(found.Records) > 0 {
+			held = append(held, id)
+		}
+	}
+	return held, nil
 }
 
 // Page returns the next reports in the order that they were stored, which is the same on every node.

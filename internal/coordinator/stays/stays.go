@@ -32,6 +32,8 @@ const (
 	mostInMemory, mostBatches = 256, 32_768
 	// savePatience is the most that a slow disk adds to a party's joining. Saves are at least saveGap apart.
 	savePatience, saveGap = 100 * time.Millisecond, 2 * time.Millisecond
+	// hungAfter is how long one save may take before nobody waits for the next.
+	hungAfter = time.Second
 	// partWithin is how long a coordinator that stops tries to store what it has, since its disk may be replaced next.
 	partWithin = time.Second
 	// recentStays is a whole fleet's, in about 10 MB.
@@ -134,7 +136,7 @@ func (q *Queue) rouse() {
 // AwaitSave returns when what has been added is on the disk, unless that has failed or is too slow.
 func (q *Queue) AwaitSave() {
 	q.mu.Lock()
-	saved, hung := q.saved, !q.saving.IsZero() && time.Since(q.saving) > savePatience
+	saved, hung := q.saved, !q.saving.IsZero() && time.Since(q.saving) > hungAfter
 	q.mu.Unlock()
 	if saved != nil && !hung {
 		select {

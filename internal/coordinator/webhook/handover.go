@@ -15,21 +15,22 @@ import (
 )
 
 // Joins and leaves are nowhere but in the spools, and a coordinator hears only of those whose parties reach it.
-// So each copies what waits at the others: when it starts, and for as long as the receiver fails them.
+// So each gives the others what it hears, before the party is answered. In case that failed,
+// each also copies what waits at the others: when it starts, and for as long as the receiver fails them.
 // One that stops gives the others what they have not copied, since its disk may be replaced next.
 
 // copyEvery is short, since a coordinator that starts is not ready until another has answered.
 const copyEvery = 250 * time.Millisecond
 
-// partWithin is how long a coordinator that stops may take to give its events away.
-const partWithin = 2 * time.Second
+// giveWithin is how long a coordinator may take to give some events away.
+const giveWithin = 2 * time.Second
 
 // A Want asks for the joins and leaves that were put in a spool after a file. Unless it says All, it gets none while the receiver takes them.
 type Want struct {
 	After string `json:"after"`
 	All   bool   `json:"all"`
-	// Parting are events for the asked one to keep, from one that stops.
-	Parting []event `json:"parting,omitempty"`
+	// Given, if there are any, are events for the asked one to keep instead.
+	Given []event `json:"given,omitempty"`
 }
 
 // A Handover answers a Want. Last is what to ask after next: at once, if there is More.
@@ -37,6 +38,8 @@ type Handover struct {
 	Events []event `json:"events"`
 	Last   string  `json:"last"`
 	More   bool    `json:"more"`
+	// Kept says that what was given is on the disk.
+	Kept bool `json:"kept,omitempty"`
 }
 
 // A Peer asks another coordinator's HandOver.
@@ -44,19 +47,18 @@ type Peer func(context.Context, Want) (Handover, error)
 
 // HandOver reads on in the spool. What a round leaves goes to the spool's end, so an event may come twice, but is not missed.
 func (s *Sender) HandOver(w Want) Handover {
+	if len(w.Given) > 0 {
+		return Handover{Kept: s.spool.size() <= mostSpooled && s.keep(w.Given) == nil}
+	}
 	if s.spool.precedes(w.After) { // that file is from before a restart, when the date was ahead
 		w.After = ""
 	}
 	s.mu.Lock()
 	s.taken = max(s.taken, w.After)
 	s.mu.Unlock()
-	for _, e := range w.Parting {
-		s.Tell(e.Event)
-	}
-	if w.All || len(w.Parting) > 0 {
+	if w.All {
 		s.save()
-	}
-	if !w.All && (!s.failing.Load() || len(w.Parting) > 0) {
+	} else if !s.failing.Load() {
 		return Handover{Last: w.After}
 	}
 	return s.readOn(w.After)
@@ -132,9 +134,41 @@ func (s *Sender) copyFrom(ctx context.Context, peer Peer) {
 	}
 }
 
+// give offers the others what has been told since it was last called. It waits for no disk of its own, which may have hung.
+func (s *Sender) give(giving *sync.WaitGroup) {
+	s.mu.Lock()
+	events, done := s.ungiven, s.nextGive
+	if len(events) > 0 {
+		s.ungiven, s.nextGive = nil, make(chan struct{})
+	}
+	s.mu.Unlock()
+	if len(events) == 0 {
+		return
+	}
+	answers := make(chan bool, len(s.config.Others))
+	for _, peer := range s.config.Others {
+		giving.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), giveWithin)
+			defer cancel()
+			h, err := peer(ctx, Want{Given: events})
+			answers <- err == nil && h.Kept
+		})
+	}
+	giving.Go(func() {
+		defer close(done)
+		lacking := (len(s.config.Others) + 1) / 2 // of a majority
+		for n := 0; n < len(s.config.Others) && lacking > 0; n++ {
+			if <-answers {
+				lacking--
+			}
+		}
+		s.alone.Store(lacking > 0)
+	})
+}
+
 // part gives every other coordinator the joins and leaves that none has copied.
 func (s *Sender) part() {
-	ctx, cancel := context.WithTimeout(context.Background(), partWithin)
+	ctx, cancel := context.WithTimeout(context.Background(), giveWithin)
 	defer cancel()
 	s.mu.Lock()
 	taken := s.taken
@@ -144,7 +178,7 @@ func (s *Sender) part() {
 		giving.Go(func() {
 			for h := (Handover{Last: taken, More: true}); h.More && ctx.Err() == nil; {
 				if h = s.readOn(h.Last); len(h.Events) > 0 {
-					peer(ctx, Want{Parting: h.Events}) // if it is down, they are still on this disk
+					peer(ctx, Want{Given: h.Events}) // if it is down, they are still on this disk
 				}
 			}
 		})

@@ -96,24 +96,19 @@ func TestACoordinatorThatStopsPassesOnTheJoinsThatOnlyItHeard(t *testing.T) {
 
 func TestAJoinThatOneCoordinatorHeardOutlastsTheSuddenLossOfItsDisk(t *testing.T) {
 	need.TimeOrCI(t)
-	need.Fix(t, "K10b")
 	r := newRig(t, nil)
 	first, _, unplugged := r.pair()
 	tell(first, "p", 1)
+	first.AwaitSave(t.Context()) // as its party's answer does
 	unplugged.Store(true)
-	time.Sleep(4 * copyEvery)
-	r.locked(func() {
-		if len(r.got) == 0 {
-			t.Error("it was never sent")
-		}
-	})
+	r.until("the join", func() bool { return len(r.got) == 1 })
 }
 
 // Files are numbered from the date. This one's was ahead until it restarted, and another coordinator still has its place from then.
 func TestJoinsAreCopiedAndPassedOnThoughTheDateHasGoneBack(t *testing.T) {
 	r := newRig(t, nil)
 	var given int
-	r.config.Others = []Peer{func(_ context.Context, w Want) (Handover, error) { given += len(w.Parting); return Handover{}, nil }}
+	r.config.Others = []Peer{func(_ context.Context, w Want) (Handover, error) { given += len(w.Given); return Handover{}, nil }}
 	s, err := Open(r.config)
 	if err != nil {
 		t.Fatal(err)
@@ -127,4 +122,21 @@ func TestJoinsAreCopiedAndPassedOnThoughTheDateHasGoneBack(t *testing.T) {
 	if s.part(); given != 1 {
 		t.Errorf("%d are passed on", given)
 	}
+}
+
+// Its party is answered all the same, since calls are set up without a majority, and then crashes.
+func TestAJoinThatACoordinatorHeardAloneOutlastsTheLossOfItsDisk(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "K10b")
+	r := newRig(t, nil)
+	first, _, unplugged := r.pair()
+	unplugged.Store(true)
+	tell(first, "p", 1)
+	first.AwaitSave(t.Context())
+	time.Sleep(4 * copyEvery)
+	r.locked(func() {
+		if len(r.got) == 0 {
+			t.Error("it was never sent")
+		}
+	})
 }

@@ -65,12 +65,17 @@ type Sender struct {
 	keeping sync.Mutex
 	// copied is set once the spool has what waited at another coordinator, damaged when it has lost events, and failing while the receiver does.
 	copied, damaged, failing atomic.Bool
+	// alone is set while too few of the others take what they are given.
+	alone atomic.Bool
 
 	saving  sync.Mutex
 	mu      sync.Mutex
 	unsaved []event
 	// nextSave is closed when the next save to begin has ended, and awaited has it begin early.
 	nextSave, awaited chan struct{}
+	// ungiven are not yet on their way to the others. nextGive is closed when they have got there, or failed to, and lastGive is that of the last event.
+	ungiven            []event
+	nextGive, lastGive chan struct{}
 	// taken is the last file that another coordinator has copied.
 	taken string
 }
@@ -84,7 +89,7 @@ func Open(c Config) (*Sender, error) {
 	if err != nil { // calls can be set up without a disk
 		c.Log.Error("cannot read the webhooks that were waiting", "err", err)
 	}
-	s := &Sender{config: c, spool: spool, client: newClient(), nextSave: make(chan struct{}), awaited: make(chan struct{}, 1)}
+	s := &Sender{config: c, spool: spool, client: newClient(), nextSave: make(chan struct{}), awaited: make(chan struct{}, 1), nextGive: make(chan struct{})}
 	s.damaged.Store(err != nil)
 	return s, nil
 }
@@ -99,6 +104,9 @@ func NewEvent(kind string, at time.Time, d backend.EventData) backend.Event {
 func (s *Sender) Tell(e backend.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(s.config.Others) > 0 && len(s.ungiven) < mostUnsaved {
+		s.ungiven, s.lastGive = append(s.ungiven, event{Event: e}), s.nextGive
+	}
 	if len(s.unsaved) < mostUnsaved {
 		s.unsaved = append(s.unsaved, event{Event: e})
 	} else {
@@ -106,21 +114,26 @@ func (s *Sender) Tell(e backend.Event) {
 	}
 }
 
-// AwaitSave returns when what has been told is on the disk, or could not be put there, or ctx ends.
+// AwaitSave returns when what has been told is on the disks of a majority, or could not be put there, or ctx ends.
 func (s *Sender) AwaitSave(ctx context.Context) {
 	s.mu.Lock()
-	saved, none := s.nextSave, len(s.unsaved) == 0
-	s.mu.Unlock()
-	if none {
-		return
+	var steps []chan struct{}
+	if len(s.unsaved) > 0 {
+		steps = append(steps, s.nextSave)
 	}
+	if s.lastGive != nil && !s.alone.Load() {
+		steps = append(steps, s.lastGive)
+	}
+	s.mu.Unlock()
 	select {
 	case s.awaited <- struct{}{}:
 	default:
 	}
-	select {
-	case <-saved:
-	case <-ctx.Done():
+	for _, done := range steps {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -136,15 +149,26 @@ func (s *Sender) Run(ctx context.Context, reports Reports) {
 	running.Go(func() { s.send(ctx) })
 	running.Go(func() { s.follow(ctx, reports) })
 	running.Go(func() { s.copyFromOthers(ctx) })
+	due := make(chan struct{}, 1)
+	running.Go(func() {
+		for range due {
+			s.save()
+		}
+		s.save()
+	})
 	for wait.For(ctx, saveAtMostEvery) {
 		select {
 		case <-s.awaited:
 		case <-time.After(saveEvery - saveAtMostEvery):
 		case <-ctx.Done():
 		}
-		s.save()
+		s.give(&running)
+		select {
+		case due <- struct{}{}:
+		default:
+		}
 	}
-	s.save()
+	close(due)
 	running.Wait()
 	s.part()
 	s.client.CloseIdleConnections()

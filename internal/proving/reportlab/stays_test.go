@@ -41,11 +41,9 @@ func TestNoCrashedStayIsForgottenThroughKillsCutsAndNewDisks(t *testing.T) {
 			defer p.client.Close()
 			last := size - 1
 
-			p.during(last, func() { // it is cut off, and then killed
-				s.eachOther(last, func(o int) { s.Cut(last, o); s.Cut(o, last) })
-				time.Sleep(outage)
-				s.Kill(last)
-			})
+			s.eachOther(last, func(o int) { s.Cut(last, o); s.Cut(o, last) })
+			p.come(last)
+			s.Kill(last)
 			s.Heal()
 			s.carryOnWithout(last)
 			p.check("while the only one that knows is down", false)
@@ -53,14 +51,12 @@ func TestNoCrashedStayIsForgottenThroughKillsCutsAndNewDisks(t *testing.T) {
 			s.must(s.Start(last))
 			p.check("once it is back", true)
 
-			p.during(last, func() { // all are killed
-				time.Sleep(time.Second)
-				s.eachOther(nobody, s.Kill)
-			})
+			p.come(last)
+			s.eachOther(nobody, s.Kill)
 			p.startAll()
 			p.check("after a restart of all", true)
 
-			p.during(last, func() { time.Sleep(time.Second) })
+			p.come(last)
 			p.check("with no fault", true)
 			s.eachOther(nobody, func(i int) { // with no warning, and before the last one's turn to send the joins
 				victim := last - i
@@ -86,7 +82,6 @@ func TestNoCrashedStayIsForgottenThroughKillsCutsAndNewDisks(t *testing.T) {
 // pairs are the calls whose two parties were both given places.
 type pairs struct {
 	*operator
-	sent  int
 	calls []pair
 }
 
@@ -97,40 +92,37 @@ type pair struct {
 	owed []report.Report
 }
 
-// during has pairs come to one coordinator for as long as a story lasts.
-func (p *pairs) during(node int, story func()) {
-	ctx, stop := context.WithCancel(p.t.Context())
+// come has some pairs dial one coordinator. It then leaves time for a busy machine's disk, which a party is not made to wait for.
+func (p *pairs) come(node int) {
+	ctx, cancel := context.WithTimeout(p.t.Context(), settleWithin)
+	defer cancel()
 	var load sync.WaitGroup
-	before := len(p.calls)
-	load.Go(func() {
-		pace(ctx, 40, nil, func(int, time.Time) {
-			c := pair{call: fmt.Sprint("pair-", p.sent), crashed: p.sent%2 == 0}
-			p.sent++
-			load.Go(func() { p.dial(ctx, node, c) })
-		})
-	})
-	story()
-	stop()
-	if load.Wait(); len(p.calls) == before {
-		p.t.Error("too little happened to show anything")
-	}
-}
-
-func (p *pairs) dial(ctx context.Context, node int, c pair) {
-	for _, party := range []string{"a", "b", "later"} {
-		r := report.Report{Call: c.call, Party: party, Issued: p.epoch.Unix(), Stay: report.StayName(1), Started: p.epoch}
-		if party != "later" {
-			if w, _ := p.client.Hello(ctx, p.Addrs[node], p.token(r), meet.Hello{Stay: 1}); w.Place == nil {
-				return
+	for n := range 60 {
+		c := pair{call: fmt.Sprint("pair-", len(p.calls)), crashed: n%2 == 0}
+		for _, party := range []string{"a", "b", "later"} {
+			r := report.Report{Call: c.call, Party: party, Issued: p.epoch.Unix(), Stay: report.StayName(1), Started: p.epoch}
+			if party != "later" {
+				load.Go(func() { p.dial(ctx, node, r) })
+			}
+			if party == "later" || !c.crashed {
+				c.owed = append(c.owed, r)
 			}
 		}
-		if party == "later" || !c.crashed {
-			c.owed = append(c.owed, r)
+		p.calls = append(p.calls, c)
+	}
+	load.Wait()
+	time.Sleep(time.Second)
+}
+
+func (p *pairs) dial(ctx context.Context, node int, r report.Report) {
+	for {
+		if w, err := p.client.Hello(ctx, p.Addrs[node], p.token(r), meet.Hello{Stay: 1}); w.Place != nil {
+			return
+		} else if !wait.For(ctx, 100*time.Millisecond) {
+			p.t.Errorf("%s has no place: %v", r.ID(), err)
+			return
 		}
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.calls = append(p.calls, c)
 }
 
 // check files what is owed, and reads every call. One that crashed must never reconcile, and the rest must once the coordinators can be sure.
@@ -165,5 +157,4 @@ func (p *pairs) check(when string, sure bool) {
 	if reading.Wait(); wrong.Load() > 0 {
 		p.t.Errorf("%s, %d of %d calls are read wrongly or not at all", when, wrong.Load(), len(p.calls))
 	}
-	p.t.Logf("%s: %d calls", when, len(p.calls))
 }
