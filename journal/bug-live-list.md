@@ -22,7 +22,5 @@ While a coordinator is down, no call is ever "not found", and the list never cla
 
 **Review.** The earlier fixes were tried with a coordinator that missed the leave while the others lost their disks, and with a party that had reached only the minority. Both broke them, and are now the first and last of the new tests.
 A second review only read the code. It found one narrow window: a store that has a report in its log, but has not yet learnt that it is committed, says that it has none. That lists a party only if every desk that answers has missed its leave too, and only until the election ends.
-A third showed the like while the stores are shut, below.
-
-**Still open.** A party that has filed its report is listed while no store that answers can say so, if every desk that answers missed its leave.
-`TestAPartyWhoseReportIsStoredIsNotListedWhileTheStoreIsShut` shows it with two disks full at a restart and the third coordinator down, and is marked (A6b). To refuse instead would leave no live list whenever the store is shut.
+A third showed the like while the stores are shut.
+Both are [mended](bug-listed-while-the-store-is-shut.md), and the answer is now 503 whenever most stores are shut.

@@ -39,9 +39,6 @@ A second review broke the new fix in four ways. Each is mended, and has a test t
 A third review attacked those mends with 150 random calls of three, whose parties hung up apart and were then frozen up to twice, at up to 20% loss. Every call reconciled, the sound counted as played was what was heard,
 and no account of sound lacked a frame that was owed or ran on for over 3 s. It also tried five kinds of freeze and outage at ten lengths each, which showed only A5b and A5c, below.
 
-**Still open.** If both ends crash, and neither device files a later report of the call, only the coordinators know of those stays. They forget after 12 hours, with their disks, or at a restart if the call had been ended.
-Unless a report has named the stays by then, the call reconciles without them. A record in the store of each stay that begins would narrow this to crashes while there is no majority; it was not built.
-To close it, that write would have to come before the first frame, and calls must be set up without a majority. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it.
-By reading, the same holds for as long as every coordinator that heard those stays is down or cut off.
+**Still open.** What only the desks remembered is [now in the store](bug-crashed-stays-forgotten.md), which a read asks instead of them. That page has what is left of A5.
 A5b: a freeze or an outage of up to about 1.3 s, just after a hang-up, has up to 2 s of the peer's frames counted as lost, where an ordinary hang-up has 0.6 s (`TestNoFrameIsLostToAPartyThatFrozeForASecondAsItHungUp`).
 A5c: a page that sleeps within 0.4 s of Leave has all of its sleep counted so, if the peer stays (`TestNoFrameIsLostToAPageThatSleptAsItLeft`). Both are marked.

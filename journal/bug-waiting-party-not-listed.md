@@ -11,3 +11,4 @@
 **Cost.** The list can have more than four parties in a call for those seconds.
 
 **Review.** A further review only read the fix. A party that is refused after it has waited seems to stay listed for up to 10 s, unless it says that it has left.
+It did: `TestAPartyThatWaitedAndWasRefusedIsNotListed` fails without the mend, which is that a desk does not list one whose last Hello it refused. Its `party.left` still waits those seconds, since another desk may seat it.

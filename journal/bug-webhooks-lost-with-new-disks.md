@@ -22,5 +22,4 @@ A second, independent review stopped a coordinator before its first try, as repl
 A third broke both the copying and the giving. Files are numbered from the date, so after a restart with an earlier date the others asked for files past every new one, and those counted as copied.
 Such a place now stands for the start: `TestJoinsAreCopiedAndPassedOnThoughTheDateHasGoneBack` fails without that. The case was not run with real processes.
 
-**Still open.** K10b: a join or leave that only one coordinator heard is lost if that disk is lost without warning, in the few seconds before its first try. `TestAJoinThatOneCoordinatorHeardOutlastsTheSuddenLossOfItsDisk` is marked.
-Only admitting nobody until a second disk has the event would close that, and calls must be set up by one coordinator alone.
+**Still open.** What is left of K10b has [its own page](bug-join-on-one-disk.md).

@@ -16,13 +16,14 @@ import (
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/s3test"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // Pairs of parties get places from one coordinator, and no other ever hears of them. Half of the pairs crash.
 func TestNoCrashedStayIsForgottenThroughKillsCutsAndNewDisks(t *testing.T) {
-	long(t)
+	need.Time(t) // and alone, since the others have no cores to spare
 	for _, size := range []int{3, 5} {
 		var told sync.Map
 		var secret atomic.Value

@@ -1,0 +1,29 @@
+# A call reconciled without two stays that crashed, once the desks had forgotten them or were down (A5)
+
+**How it showed.** Both parties crashed, and no later report named them. The call was `reconciled` by its other reports after 12 hours, after the disks were replaced, and whenever the coordinators that had heard the two were down.
+
+**Cause.** Only the desks' memory knew that those stays had been. [The earlier fixes](bug-reconciled.md) spread that knowledge, and made none of it last.
+
+**Fix.** The store records each stay that is offered a place or shows one, under the id that its report will have. Storing that report deletes the record, and so does the end of the retention.
+So there are only those under way and those that crashed. They are never sealed, and are in refills and backups. A token has at most 64, and one more that stands for any others and never closes.
+A call is not reconciled while two parties have such stays.
+
+Calls are set up without a majority, so a stay first goes into its coordinator's queue (`coordinator/stays`), and the party is answered once that is synced, or after 100 ms.
+The queue goes to the store ten times a second, through another coordinator if this one's store is shut. A read asks every queue, and then the store.
+If a coordinator does not answer, or cannot search all of its queue, a call that would reconcile is `partial` instead. The question to the desks is gone.
+
+**Test.** `TestNoCrashedStayIsForgottenThroughKillsCutsAndNewDisks` has real processes, three and five, with sealing and a load of reports. Pairs reach one coordinator only, which is cut off and killed; then all are killed; then every disk is wiped in turn.
+`coordinator/stays_test.go` has the first cases one by one, with a full disk too.
+`archive/stays_test.go` covers expiry, a wrong clock, the bound for a token, refills and backups, and `stays/stays_test.go` the queue's bounds.
+Existing tests of the store changed only in a literal's fields and in the results of `Store.Call`.
+
+**Cost.** **While any coordinator is down, no call is `reconciled`.** Any one may be setting up a call of any name alone, so nothing less is true. Reports and accounts are read as before.
+A read takes one round trip between coordinators before the store's, or a second when one has just gone silent. A first Hello waits for one sync.
+Two parties that were offered places and never filed a report keep their call unreconciled for the retention, even if they never met.
+The log, the pages and backups have a new format. With no majority the queue takes up to 8 MB of memory and 1 GB of disk, which is four hours of a whole fleet. Past that, its coordinator calls everything `partial` until it is restarted.
+
+**Still open.** A stay is forgotten if every coordinator that heard it loses its disk before the store has it: a tenth of a second with a majority, and any time without. It is also forgotten if they are killed before a slow disk has taken it.
+If that befalls both stays of a pair, both crash, and no later report names them, the call reconciles without them. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it, and stays marked.
+Without a majority no fix is possible. The lost disk held the only trace, so the others are in just the state that they would be in had that coordinator died idle, and the hidden pair may have had any call's name.
+To be always right they would have to reconcile no call that is still kept after any disk is lost, or to set up no call without a majority.
+With one, the tenth of a second could be closed by making every set-up wait for Raft, and through its elections. That was not tried: it helps only a pair that also never reaches a second coordinator.
