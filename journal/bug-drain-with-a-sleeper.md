@@ -1,10 +1,12 @@
-# A drain never ends while a party of a group sleeps (R9b)
+# A drain never ended while a party of a group slept (R9b)
 
 **How it showed.** In the play `rolling`, seed 75695, one party of a call of four is stopped for five minutes. All three drains of that call's relay lasted their whole grace of 60 s.
 The relay then stopped under the call, and two pictures froze for 202 and 209 ms, which breaks C18. A failover that is a little quicker passes that check, so earlier runs did.
 
-**Cause.** Not traced to a line. Those who are awake open paths by the next relay within a second, but most of their media stays on the old one, which the sleeper was last heard by.
+**Cause.** The only path to the sleeper was by the old relay. It stayed in use, which kept the seat, and since one upload serves all who are at a relay, it kept most of the others' media there too.
 
-**Test.** `TestADrainMovesAGroupOneOfWhichSleeps`, in virtual time, is marked. The call stays, whichever party sleeps, for 2 s or for 30. With nobody asleep it leaves.
+**Fix.** Once a group has stopped searching for a party, which takes 5 s, and has another home, it lists no path to that party by a relay that drains.
 
-**Still open.** An independent review wrote the test, and tried no fix.
+**Test.** `TestADrainMovesAGroupOneOfWhichSleeps`, which an independent review wrote, has lost its mark. `TestASleeperFindsItsGroupAfterADrainHasMovedIt` wakes each party after 3 to 20 s, and has its pictures back within 1.5 s.
+
+**Cost.** A party that can hear but not be heard stops hearing when the others leave, and not only when the relay stops.

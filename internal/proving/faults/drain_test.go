@@ -24,7 +24,6 @@ core: [{between: [p0, p1], blocked: true}, {between: [p0, p2], blocked: true}, {
 
 func TestADrainMovesAGroupOneOfWhichSleeps(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "R9b")
 	for _, c := range []struct {
 		sleeper, awake scenario.Target
 		asleepFor      time.Duration
@@ -54,5 +53,29 @@ func TestADrainMovesAGroupOneOfWhichSleeps(t *testing.T) {
 				t.Errorf("20 s into its drain, %s still holds the call", drained)
 			}
 		})
+	}
+}
+
+func TestASleeperFindsItsGroupAfterADrainHasMovedIt(t *testing.T) {
+	need.Time(t)
+	for sleeper, awake := range map[string]string{"p0": "p1", "p1": "p2", "p2": "p0"} {
+		for _, asleepFor := range []time.Duration{3 * time.Second, 6 * time.Second, 9 * time.Second, 20 * time.Second} {
+			t.Run(fmt.Sprint(sleeper, " for ", asleepFor), func(t *testing.T) {
+				t.Parallel()
+				call := simtest.Start(t, groupOfThree)
+				call.Run(4 * time.Second)
+				call.Do(scenario.Event{Do: scenario.Pause, Target: scenario.Target(sleeper)})
+				call.Do(scenario.Event{Do: scenario.Drain, Target: scenario.Target("relay-of:" + awake)})
+				call.Run(asleepFor)
+				call.Do(scenario.Event{Do: scenario.Resume, Target: scenario.Target(sleeper)})
+				call.Run(5 * time.Second)
+				woke := 4*time.Second + asleepFor
+				for _, ends := range [][2]string{{sleeper, awake}, {awake, sleeper}} {
+					if gap := call.Played(ends[0], ends[1]).Between(woke, woke+5*time.Second).LongestGap(); gap > 1500*time.Millisecond {
+						t.Errorf("after the sleep, %s saw nothing of %s for %v", ends[1], ends[0], gap)
+					}
+				}
+			})
+		}
 	}
 }
