@@ -119,7 +119,7 @@ func (s *Seats) claimSeats() {
 		if !s.Reached(y.wanted+WantLasts) && (y.Held() || s.Reached(y.openAt)) {
 			s.take(y, invite)
 		}
-		if s.call.Begun && s.invited(y) && !s.full(y, s.priority()) {
+		if s.call.Begun && s.invited(y) && !s.full(y, s.priority()) || s.harbours(y) {
 			s.take(y, quiet)
 		}
 	}
@@ -146,6 +146,11 @@ func (s *Seats) claimSeats() {
 	} else if y != nil {
 		s.take(y, quiet)
 	}
+}
+
+// harbours reports that a peer who has gone on apart is at y.
+func (s *Seats) harbours(y *Relay) bool {
+	return y.anyLink(func(k *Link) bool { return k.Lanes&s.call.Apart != 0 }) && !y.Draining && !s.Shunned(y) && !s.unreachable(y)
 }
 
 // seek claims a seat where the missing peers are, or else where they will look for us.
