@@ -11,3 +11,4 @@
 **Cost.** A relay's answer can hold 1,024 more summonses. Not measured.
 
 **Review.** By reading: the count rises and falls by the same test, and summoning again does not add to it. The summonses for a key that was taken out use only half of the room. Nothing was found.
+A second review ran the test with 20,000 other calls waiting to be summoned for a revoked key as well. Nobody lost a place.

@@ -11,3 +11,4 @@
 **Cost.** The metrics port now has the others' timeouts and limits on requests.
 
 **Review.** By reading: its other routes need no token, and `/v1/fleet` still needs an operator's, which the test checks. Nothing was found.
+A second review sent that port 360 requests: six methods, twelve paths and five kinds of token. Each was answered, and only the operator's was given any data of the API.

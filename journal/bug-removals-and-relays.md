@@ -26,7 +26,7 @@ A further review read those mends, and the two tests that changed with them: the
 **Fix, for stolen relays (V1).** Two could still withhold a summons for five minutes, and one for 6 s. No rule about relays can end that, since a stolen one answers as an honest one does.
 So the relays are no longer the only way: a party with nothing to say keeps a *watch* at each coordinator that has room, which is a Hello that shows only its place, and is held until its call has a removal.
 It is the drivers' doing, in Go and in the page, and touches neither the endpoint nor the desk's memory. A watch's failures do not put off the next Hello, and in Go that is never sent by a connection which only a watch has kept open for 10 s, as it may have died unseen.
-`TestARemovalTakesTwoSecondsThoughEveryRelayIsStolen` has real processes, three relays whose Notices are all dropped, and a guest that heeds nobody. Without the fix the guest goes on hearing, in both of its cases. `greet.test.mjs` has the page's part.
+`TestARemovalTakesTwoSecondsThoughEveryRelayIsStolen` has real processes, three relays whose Notices are all dropped, and a guest that heeds nobody. Without the fix the guest goes on hearing, in both of its cases. `greet.test.mjs` has the page's part, and `TestWatchesNeedAPlaceAndLeaveRoomForOtherRequests` the limit.
 
 **Cost, of that.** Each party holds a connection to each coordinator, up to a quarter of `max-connections`: 8,192, and by the figure for a busy connection about 550 MB. On each it sends a small request every 20 s, and a ping every 5 s.
 That was not measured, and the simulator leaves it out. Tests with real processes now learn of removals by both ways, so summonses alone are tested only in virtual time.

@@ -11,3 +11,4 @@
 **Cost.** A party with many tokens has each one's share.
 
 **Review.** By reading: a removal voids whole seconds, so a void token never has a good one's `iat`. An unsigned token is not charged to the name that it claims. Nothing was found.
+A second review kept 40 waiting Hellos and watches going at each coordinator with a removed party's place, half under its void token and half under an unsigned copy of the new one. The new token was admitted 60 times of 60.

@@ -233,6 +233,7 @@ SPOILERS = [
     ("X5 a tool is given what was sent, in order, once", lambda r: r.add("tools/c.b", *r.tools()[5])),
     ("X3 a key that is replaced keeps nobody in a call", lambda r: (r.add(RIG, 3, "expect", "c.b.2", "stolen"), r.add(RIG, 9 * S, "distrusted"))),
     ("X3 a key that is replaced lets nobody in", lambda r: (r.add(RIG, 3, "expect", "c.b.2", "stolen"), r.add(RIG, -S, "distrusted"))),
+    ("X3 a key that is replaced files no report", lambda r: (r.add(RIG, 3, "expect", "c.b.2", "stolen"), r.add(RIG, 9 * S, "distrusted"))),
     ("X5 a tool is given each reference first", lambda r: put(r.tools()[5], 1, "hidden")),
     ("X5 a tool is given nothing late", lambda r: put(r.tools()[29], 0, 4321 * MS)),
     ("X5 a tool's media resumes", lambda r: [put(l, 1, "hidden") for l in r.tools()[10:]]),

@@ -1,8 +1,14 @@
 package coordinator
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func TestOneCoordinatorsKeysPutNobodyOutAndKeepNobodyIn(t *testing.T) {
@@ -27,4 +33,39 @@ func TestOneCoordinatorsKeysPutNobodyOutAndKeepNobodyIn(t *testing.T) {
 			t.Errorf("%s: revoked is %v", c.what, revoked)
 		}
 	}
+}
+
+// The last coordinator's file still has the key throughout, so it goes on taking its tokens.
+func TestAKeyIsRevokedOnceMostCoordinatorsHaveLostIt(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	var files []string
+	for id, c := range s.configs {
+		dir := t.TempDir()
+		must(t, os.CopyFS(dir, os.DirFS(filepath.Join(c.Store.Dir, "..", "coordinator"))))
+		keys, err := auth.Load(dir, auth.Coordinator)
+		must(t, err)
+		s.configs[id].Keys, files = keys, append(files, filepath.Join(dir, "backends.pem"))
+	}
+	s.startAll()
+	token, h := s.token("tech", 0), meet.Hello{Key: make([]byte, 32)}
+	w, err := s.Hello(t.Context(), s.addrs[2], token, h)
+	must(t, err)
+	h.Place = w.Place
+	saying := func() (n int) {
+		time.Sleep(100 * time.Millisecond)
+		for _, addr := range s.addrs {
+			w, _ := s.Hello(t.Context(), addr, token, h)
+			n += len(w.Revoked)
+		}
+		return n
+	}
+	must(t, os.WriteFile(files[0], nil, 0o600))
+	for range 25 {
+		if saying() > 0 {
+			t.Fatal("one coordinator's file revokes the key")
+		}
+	}
+	must(t, os.WriteFile(files[1], nil, 0o600))
+	s.within(time.Minute, "not all say that it is revoked", func() bool { return saying() == 3 })
 }

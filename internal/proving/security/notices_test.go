@@ -13,7 +13,6 @@ import (
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/driver"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
-	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -82,6 +81,7 @@ func TestForgedNoticesCannotHideARemoval(t *testing.T) {
 			third.Close()
 
 			var never, deaf atomic.Bool
+			var seatAt atomic.Uint32
 			var clinicAt atomic.Pointer[netip.AddrPort]
 			dial("clinic", distant(t, c, 150*time.Millisecond, &never), "private", driver.Rig{})
 			guest := dial("guest", distant(t, c, 0, &deaf), "", driver.Rig{Inbound: func(d wire.Datagram, pass func(wire.Datagram)) {
@@ -89,10 +89,18 @@ func TestForgedNoticesCannotHideARemoval(t *testing.T) {
 					clinicAt.Store(new(d.Addr))
 				}
 				pass(d)
+			}, Outbound: func(d wire.Datagram, pass func(wire.Datagram)) {
+				if h, err := wire.ParseHeader(d.Data); err == nil && h.Type == wire.TypeProbe {
+					seatAt.Store(h.Seat)
+				}
+				pass(d)
 			}})
 			listen(t, guest, "private", 50)
 			eventually(t, "a direct path", func() bool { return clinicAt.Load() != nil })
-			seat := must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, c.Token(call, "guest"), meet.Hello{Left: true})).Seat
+			seat := seatAt.Load()
+			if seat == 0 {
+				t.Fatal("the guest does not know the seat, so its Notices would be ignored")
+			}
 			deaf.Store(true)
 			if forges {
 				conn := must(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(*clinicAt.Load())))
