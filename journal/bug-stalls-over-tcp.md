@@ -44,5 +44,45 @@ A further review of those mends made the route 105 ms longer under a steady loss
 
 In the lab, Cubic in place of BBR and linear timeouts for thin streams gave nothing.
 
-**Still open.** A4: `TestSevereLossStallsNoPartyThatHasOnlyTCP` stays marked. Nothing that we tried played over 130 kbit/s or 89% of audio there.
-At 30% loss (T4) a bare sender of fixed load got at best 156 kbit/s through eight connections in time, where the floor needs 168.
+## A second attempt at A4
+
+**Cause.** Traces of each connection through the fall showed four.
+
+- The throttle counted bytes that had arrived and waited behind a hole. It stayed shut for half a second over an empty link.
+- A connection that was waiting for its timer went on taking packets, up to 2 kB of them, while the others were free.
+- Behind a shaper the sender took 400 kbit/s for 700 to 1,100, and cannot see TCP's resends. The queue that it built made TCP's timers longer still.
+- About one packet in fifteen is too late whichever connection it takes, and audio had no second copy.
+
+**Fix.** The throttle leaves out a connection that is resending, and is tighter. All but a lane's first connection take a packet only once they have sent the last (`sys/unqueued`).
+A thin leg on which many packets are overtaken is held to the floor's rate. Audio that is overdue there gets a copy. A stalled picture sends one frame in three, and none over TLS is above 1,650 kbit/s.
+
+**Test.** `TestAPartyThatHasOnlyTCPKeepsItsSoundAndAMovingPictureAtTwelvePercentLoss` fails without the fix. `TestAWriteLeavesNothingUnsentInTheKernel` uses a real socket.
+The brief's cliff, both ways, on seeds that nothing was tuned on. "Steady" is from 7 s after the fall.
+
+| | Streams | Over 1 s at the fall (worst) | Over 1 s when steady (worst) | kbit/s | Audio (worst) |
+|---|---|---|---|---|---|
+| Simulated behind a shaper, before | 100 | 72 (3.4 s) | 77 (3.1 s) | 82 | 81% (68) |
+| After | 100 | 18 (1.6 s) | 1 (1.5 s) | 135 | 98% (92) |
+| Simulated with no bucket, before | 100 | 76 (3.4 s) | 9 (1.7 s) | 113 | 89% (79) |
+| After | 100 | 9 (1.7 s) | 4 (1.2 s) | 112 | 98% (95) |
+| In the lab, before | 12 | 10 (2.2 s) | 7 (1.9 s) | 75 | 82% (71) |
+| After | 12 | 4 (1.9 s) | 0 (0.6 s) | 111 | 98% (94) |
+
+**Cost.** Over TLS a link of 3 Mbit/s plays 1,685 kbit/s, from 1,975. Thinner links with 5 and 12% loss play as much as they did, or more. Each packet over TLS costs one more system call; that was not measured.
+
+**What failed.** All simulated on the same cliff. No choice of connection got the share of late packets under 5%, since a lost resend always waits for the timer.
+
+| Tried | |
+|---|---|
+| 12 or 24 connections; some kept in reserve | 107 and 68 kbit/s, against 130; no gain |
+| Several packets to a segment | 76 to 111 kbit/s |
+| A small packet to provoke a quick resend; the packet again on another connection | No gain; 55 kbit/s |
+| The throttle at the party's end too | Twice the gaps at the fall |
+| Repair as over UDP | 70 to 80 kbit/s, and twice the gaps |
+| Never believing less than the floor's rate | It stalls a link of 230 kbit/s for good |
+| A sender that is told the best fixed rate | 140 kbit/s with 94% of audio |
+
+In the lab, a shorter least timeout (`TCP_RTO_MIN_US`) and Cubic in place of BBR made no difference that one call each could show.
+
+**Still open.** A4: `TestSevereLossStallsNoPartyThatHasOnlyTCP` stays marked, for the gap at [the fall itself](bug-floor-under-loss-both-ways.md). Only one of its 16 streams still failed, so it has 16 more seeds after the same eight, lest it pass by luck. The worst 5 s are usually under the floor's 135 kbit/s, as they are for the sender that is told the rate.
+At 30% loss (T4) 39 kbit/s and 83% of audio play, from 35 and 65%. A bare sender of fixed load got at best 156 kbit/s through eight connections in time, where the floor needs 168. That is evidence, and no proof.

@@ -7,9 +7,9 @@ import (
 
 const (
 	// A link that keeps up has acknowledged all but what was written in its last round trip and throttleSlack.
-	throttleSlack = 40 * time.Millisecond
-	// throttleSpare is for the bytes that wait behind a loss.
-	throttleSpare = 8000
+	throttleSlack = 20 * time.Millisecond
+	// throttleSpare is for the bytes that wait behind a loss which has yet to be noticed.
+	throttleSpare = 4000
 	// Within throttleCalm of a loss, a longer round trip is taken for a queue of our own, and not for a longer route.
 	throttleCalm = 300 * time.Millisecond
 )
@@ -46,9 +46,10 @@ func (t *Throttle) Look(now time.Duration, strands []Strand) (unacknowledged int
 		if s.TimedOut { // it has none there. It may be dead, and must not hold up the others.
 			continue
 		}
-		unacknowledged += s.Unacknowledged
-		if s.Resending {
+		if s.Resending { // most of what it holds has arrived, and waits behind the hole
 			t.lostAt = now
+		} else {
+			unacknowledged += s.Unacknowledged
 		}
 		if s.Trip > 0 && (least == 0 || s.Trip < least) {
 			least = s.Trip

@@ -13,13 +13,11 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/sys/unqueued"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 const (
-	// maxUnsent is what the kernel may hold that it has not sent yet: two
-	// packets. The rest waits here, where it can still be dropped.
-	maxUnsent = 2 * wire.MaxDatagram
 	// staleAfter leaves a packet a chance to cross the path within the 400 ms deadline.
 	staleAfter = 200 * time.Millisecond
 	// maxWaiting is more than staleAfter holds at the highest rate.
@@ -104,7 +102,7 @@ func (s *Socket) keep(l *lane) {
 func (s *Socket) carry(l *lane) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	first, err := s.connect(ctx, l)
+	first, err := s.connect(ctx, l, wire.FirstUnsent)
 	if err != nil {
 		return
 	}
@@ -148,7 +146,7 @@ func (s *Socket) keepStrand(ctx context.Context, l *lane, heard func(packet []by
 func (s *Socket) strand(ctx context.Context, l *lane, heard func(packet []byte)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn, err := s.connect(ctx, l)
+	conn, err := s.connect(ctx, l, 0)
 	if err != nil {
 		return
 	}
@@ -164,7 +162,7 @@ func (s *Socket) strand(ctx context.Context, l *lane, heard func(packet []byte))
 }
 
 // connect opens a connection that lasts until ctx ends, and sends the lane's tie.
-func (s *Socket) connect(ctx context.Context, l *lane) (*tls.Conn, error) {
+func (s *Socket) connect(ctx context.Context, l *lane, unsent int) (*tls.Conn, error) {
 	dialling, stop := context.WithTimeout(ctx, handshakeLimit)
 	defer stop()
 	tcp, err := s.dial(dialling, "tcp", l.to.String(), s.bind)
@@ -172,10 +170,9 @@ func (s *Socket) connect(ctx context.Context, l *lane) (*tls.Conn, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { tcp.Close() })
-	if raw, err := tcp.(*net.TCPConn).SyscallConn(); err == nil {
-		raw.Control(limitUnsent)
-	}
-	conn := tls.Client(tcp, s.trust)
+	limited := &unqueued.Conn{TCPConn: tcp.(*net.TCPConn)}
+	limited.Limit(unsent)
+	conn := tls.Client(limited, s.trust)
 	if err = conn.HandshakeContext(dialling); err == nil {
 		_, err = conn.Write(l.tie.Framed())
 	}

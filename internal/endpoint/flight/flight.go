@@ -56,6 +56,8 @@ type Path struct {
 	WorseAt        Seconds
 	burst, burstAt float64
 	sieve          sieve
+	// stragglers is the share of its packets over TLS that have lately come too late.
+	stragglers float64
 }
 
 // Legs returns the forecasts as of the last Refresh. Up is nil on a direct path.

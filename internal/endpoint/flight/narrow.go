@@ -22,7 +22,11 @@ type sieve struct {
 // sift takes a peer's word of a packet.
 func (p *Packet) sift(slot wire.Slot, arrived bool) {
 	path := p.to(slot)
-	if path == nil || path.TLS {
+	if path == nil {
+		return
+	}
+	if path.TLS {
+		path.countStraggler(!arrived)
 		return
 	}
 	switch s := &path.sieve; {

@@ -119,6 +119,20 @@ const ( // searched
 	straggling = 0.02
 )
 
+// countStraggler takes a packet over TLS that has arrived, or that later ones have left too far behind to play.
+func (p *Path) countStraggler(behind bool) {
+	const weight = 0.005 // a few seconds' worth, at the floor
+	if p.stragglers *= 1 - weight; behind {
+		p.stragglers += weight
+	}
+}
+
+// Straggling reports that TCP often takes too long to resend a packet.
+func (p *Path) Straggling() bool {
+	const often = 0.03 // which leaves little of the 5% of audio that the floor may lose
+	return p.stragglers > often
+}
+
 // to returns the first of its paths that leads to a peer, or nil.
 func (p *Packet) to(slot wire.Slot) *Path {
 	for _, path := range p.paths {

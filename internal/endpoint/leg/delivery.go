@@ -1,6 +1,8 @@
 package leg
 
-import "math"
+import (
+	"math"
+)
 
 const ( // searched
 	// Deliveries are summed over deliveryWindow. The leg is given as at most deliveryGain times the best, which fades over deliveryMemory.
@@ -14,6 +16,10 @@ const ( // searched
 	// A leg that is never full is given as hopeRise more each second, up to mostHope. An idle one would otherwise never be tried.
 	hopeRise = 0.3
 	mostHope = 280000.0
+	// Once over severeResent of a thin leg's packets have been overtaken, much of the leg goes on resends that we cannot see, and a
+	// queue makes TCP slower to resend. It is then given as severeGain times what it carries, or as floorRate, which holds the floor.
+	severeResent, resentMemory = 0.1, 2.0
+	severeGain, floorRate      = 1.05, 280_000 / 8
 )
 
 // delivery bounds the rate of a leg over TCP by what it has delivered. Packets leave
@@ -23,9 +29,36 @@ type delivery struct {
 	from, bytes float64
 	// leastWait is that of the window so far.
 	leastWait Seconds
+	// known counts the recent packets whose fate is known, and resent those that a later one overtook.
+	known, resent float64
+	// thin says that it has been full under SlowStart, and has not since carried far more.
+	thin bool
 }
 
 func newDelivery() delivery { return delivery{most: SlowStart, hope: SlowStart, from: math.NaN()} }
+
+// add takes each packet, and the time since the last.
+func (d *delivery) add(s Sample, passed Seconds) {
+	passed = min(passed, resentMemory)
+	keep := 1 - fade(passed, resentMemory)
+	if d.known, d.resent = keep*d.known, keep*d.resent; s.Fate != Unknown {
+		d.known++
+	}
+	if s.Fate == Lost {
+		d.resent++
+	} else {
+		d.bytes += s.Bytes
+	}
+}
+
+// bound is the most to expect of a leg that has lately carried so much.
+func (d *delivery) bound(carried Rate) Rate {
+	const few = 20 // prove nothing
+	if d.thin && d.resent > severeResent*(d.known+few) {
+		return min(d.most, max(severeGain*carried, floorRate))
+	}
+	return d.most
+}
 
 // arrived takes a timed packet, whose bytes have been counted.
 func (d *delivery) arrived(at, wait Seconds) {
@@ -37,8 +70,9 @@ func (d *delivery) arrived(at, wait Seconds) {
 	case math.IsNaN(lasted):
 	case d.leastWait > fullWait:
 		d.most = max(min(d.most, (d.most+rate)/2), rate, SlowStart/2)
-		d.hope = SlowStart
+		d.hope, d.thin = SlowStart, d.thin || d.most < SlowStart
 	default:
+		d.thin = d.thin && rate < 2*SlowStart
 		d.hope = min(d.hope*(1+hopeRise*min(lasted, 1)), mostHope)
 		d.most = max(d.most*(1-fade(deliveryWindow, deliveryMemory)), deliveryGain*rate, d.hope)
 	}

@@ -189,7 +189,7 @@ func (e *Estimator) Model() Model {
 	// What a leg did when it was far thinner says little of how it wavers now.
 	m.Spread *= min(risenBy*m.Usual/m.Level, 1)
 	if e.Reliable {
-		m = m.Within(e.delivery.most)
+		m = m.Within(e.delivery.bound(e.carried))
 	} else {
 		m.Loss = e.others.excuse(e.loss.share())
 	}
@@ -213,9 +213,7 @@ func (e *Estimator) Observe(s Sample) {
 		e.Reliable = reliable
 	}
 	s.Entered = max(s.Entered, e.entered)
-	if s.Fate != Lost {
-		e.delivery.bytes += s.Bytes
-	}
+	e.delivery.add(s, s.Entered-e.entered)
 	e.carried = e.carried*math.Exp(min(e.entered-s.Entered, 0)) + s.Bytes
 	rate := e.rate.fast.rate()
 	wait := max(e.free-s.Entered, 0)

@@ -50,6 +50,8 @@ type Receiver struct {
 	// Most, unless it is 0, is the bitrate past which a frame is worth less to it. Rests says that it is to get none.
 	Most  float64
 	Rests bool
+	// Enough, unless it is 0, is the bitrate past which a frame is worth no more to it.
+	Enough float64
 
 	blind, likeliest, sharpWorth, wanted, floor, floorWorth float64
 }

@@ -98,6 +98,9 @@ func wireBytes(kbps float64) float64 {
 
 // worth is what a receiver gains from a frame of the given bitrate.
 func (r *Receiver) worth(kbps, cost float64) float64 {
+	if r.Enough > 0 {
+		kbps = min(kbps, r.Enough)
+	}
 	gap := min(float64(r.Skipped), longestGap)
 	return showing + restartWorth*(cost-1) + (gapWorth+gapSquare*gap)*gap + math.Log(kbps/frame.MinKbps) - r.blind*math.Log(max(kbps/r.wanted, 1)) + r.sharpWorth*min(kbps, r.wanted) +
 		r.floorWorth*min(kbps, r.floor)/frame.MinKbps

@@ -20,6 +20,8 @@ type Outlook struct {
 	Budget leg.Rate
 	// TLS says that the path resends for itself, however late that makes a packet.
 	TLS bool
+	// Straggling says that this often takes too long. There is no telling which packet will be held up.
+	Straggling bool
 	// Unmet says that the receiver may not be at the relay that frames have lately gone to.
 	Unmet bool
 	// Wary says that a failover is recent, and a second freeze would run on from the first.

@@ -115,6 +115,9 @@ func (s *Sender) look(now time.Duration) {
 		r.Owed = s.video.Owed[slot]
 		r.Most, r.Rests = s.brake(slot)
 		inUse := s.peers[slot].usable[s.planner.To[slot].Path]
+		if r.Enough = 0; inUse.TLS {
+			r.Enough = mostOverTLS
+		}
 		if most := s.peers[slot].yield.follow(now.Seconds(), &inUse.Candidate, r.Recent); r.Most == 0 || most > 0 && most < r.Most {
 			r.Most = most
 		}
@@ -191,7 +194,7 @@ func (s *Sender) outlooks() {
 		s.receivers.Outlooks[slot] = plan.Outlook{
 			Loss: p.Loss(), Transit: p.Transit, Wait: p.MeanWait() + queued/2, Hope: p.Wait(leg.High), Round: p.Round(),
 			Price: view.Price(packet, bytes/2) / packet, FrameBytes: min(bytes, max(2*p.Level(), frame.MinKbps*125)*plan.Interval), Rate: p.Rate(), Wary: p.Wary(s.now.Seconds()) && !p.TLS, Restarting: p.Collapsed() && s.now.Seconds()-s.video.Usable[slot] > stoodStill, Suspect: p.Suspect(s.now.Seconds()),
-			Shaken: p.Shaken(s.now.Seconds()), Unaided: p.Unaided(), TLS: p.TLS, Budget: plan.Budget(s.planner.Kbps[to.Layer], p.Loss()),
+			Shaken: p.Shaken(s.now.Seconds()), Unaided: p.Unaided(), TLS: p.TLS, Straggling: p.Straggling(), Budget: plan.Budget(s.planner.Kbps[to.Layer], p.Loss()),
 			Unmet: p.State == route.Opening && !p.Met && !p.Heard || p.State == route.Doubted && s.peers[slot].usable[to.Copy].Relay != p.Relay,
 		}
 	}
@@ -348,6 +351,7 @@ func (s *Sender) probe(now time.Duration, slot wire.Slot) {
 		case p == first && p.Level() < soundTakes && at-p.TrainAt >= 2*every && p.Clear(busyWait):
 			s.train(at, slot, p, train) // sound alone is forecast to queue there for good, and only a train can show otherwise
 		case p.Wait(leg.High) > every:
+		case p == first && p.Straggling() && s.video.Skipped[slot] <= stalledRest: // the frames measure it, and need the room
 		case p == first && p.Transit > plan.Deadline && at-p.SentAt < every: // a train would only add to whatever holds it up
 		case p == first && p.Wait(leg.Expected) > busyWait && at-p.SentAt < every:
 		case p.MeanWait() < every && (at-p.TrainAt >= every*trainsApart || p == first && at-p.TrainAt >= every):

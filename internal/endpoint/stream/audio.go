@@ -19,6 +19,8 @@ const ( // searched
 	copySpacing = 0.015
 	// keepAlive is the longest that a stalled path goes without the newest audio, which will show its return.
 	keepAlive = 0.13
+	// Where TCP is often too slow to resend, a frame that is unacknowledged with stragglerLeft to spare gets a second copy.
+	stragglerLeft = 0.1
 )
 
 // longestRide is a frame's time, with some to spare.
@@ -79,6 +81,9 @@ func (a *Audio) wants(now leg.Seconds, slot wire.Slot, n *sound) (wanted bool, a
 		return false, never
 	}
 	o, missing := &a.Outlooks[slot], n.Missing(slot, 1)
+	if left := o.Left(now - n.captured); o.Straggling && left > 0 && left < stragglerLeft && n.Copies() == 1 && !n.Arrived(slot) {
+		return true, never // the next packet goes by another connection
+	}
 	if missing == 0 {
 		if n.Arrived(slot) {
 			n.heard |= flight.Only(slot)

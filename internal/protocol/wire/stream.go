@@ -45,6 +45,9 @@ const (
 	// WidenAfter is the bytes of Media, either way, after which a lane opens the rest. That takes three
 	// round trips, and after a failover it must be done before a loss holds up the only connection.
 	WidenAfter = 2000
+	// FirstUnsent is what the kernel may hold unsent for a lane's first connection, so that small packets share
+	// a segment while it is alone and its window is small. The others are given a packet only once they have sent the last.
+	FirstUnsent = 2 * MaxDatagram
 )
 
 // MediaBytes is what a packet counts toward WidenAfter. A standby's lane, which the relay would not widen, carries none.

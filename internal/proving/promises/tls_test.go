@@ -9,15 +9,17 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
 // gapsOverTCP is the longest gap of each stream, in order of seed, on the brief's own cliff:
 // from 3 Mbit/s to 400 kbit/s, and from no loss to 12%.
-func gapsOverTCP(t *testing.T) (gaps []time.Duration) {
+func gapsOverTCP(t *testing.T, seeds int) (gaps []time.Duration) {
 	trace := filepath.Join(t.TempDir(), "cliff.csv")
 	os.WriteFile(trace, []byte("t_ms,kbps,loss_pct,delay_ms\n0,3000,0,25\n10000,400,12,25\n25000,3000,0,25\n30000,3000,0,25\n"), 0o644)
-	for seed := 1; seed <= 8; seed++ {
+	for seed := 1; seed <= seeds; seed++ {
 		call := simtest.Start(t, fmt.Sprintf(`
 name: hotel
 duration: 28s
@@ -36,11 +38,12 @@ core: [{between: [tech, clinic], blocked: true}]
 	return gaps
 }
 
-// Over UDP these seeds pass.
+// The first eight seeds pass over UDP. The others are so that it does not pass by luck.
 func TestSevereLossStallsNoPartyThatHasOnlyTCP(t *testing.T) {
+	need.Time(t)
 	t.Parallel()
 	need.Fix(t, "A4")
-	for i, gap := range gapsOverTCP(t) {
+	for i, gap := range gapsOverTCP(t, 24) {
 		if gap > time.Second {
 			t.Errorf("seed %d: stream %d stood still for %v", 1+i/2, i%2, gap.Round(time.Millisecond))
 		}
@@ -50,8 +53,32 @@ func TestSevereLossStallsNoPartyThatHasOnlyTCP(t *testing.T) {
 func TestARelayDoesNotBuryAFallenLinkThatHasOnlyTCP(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	gaps := slices.Sorted(slices.Values(gapsOverTCP(t)))
+	gaps := slices.Sorted(slices.Values(gapsOverTCP(t, 8)))
 	atMost(t, "the median stream's longest gap, in seconds,", gaps[len(gaps)/2].Seconds(), 1.4)
+}
+
+// The brief's cliff again, behind the kernel's shaper.
+func TestAPartyThatHasOnlyTCPKeepsItsSoundAndAMovingPictureAtTwelvePercentLoss(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := fallsBothWays(t, 75_000,
+		scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}},
+		scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400, LossPct: 12}})
+	n := &s.Parties[0].Networks[0]
+	n.Up.UDP, n.Down.UDP = "blocked", "blocked"
+	var atTheFall []time.Duration
+	for seed := range uint64(8) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1, BucketBytes: 1600})
+		call.Run(s.Duration)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			video := call.Played(way[0], way[1])
+			atTheFall = append(atTheFall, video.Between(4*second, 11*second).LongestGap())
+			atMost(t, "the longest gap once the link is steady, in seconds,", video.Between(11*second, s.Duration).LongestGap().Seconds(), 1)
+			atLeast(t, "the percentage of audio", 2*call.Heard(way[0], way[1]).Between(11*second, s.Duration).PerSecond(), 95)
+		}
+	}
+	slices.Sort(atTheFall)
+	atMost(t, "the median stream's gap at the fall, in seconds,", atTheFall[len(atTheFall)/2].Seconds(), 0.9)
 }
 
 func TestAPartyThatHasOnlyTCPKeepsItsPictureWhenItsRouteGetsLonger(t *testing.T) {

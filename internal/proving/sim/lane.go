@@ -12,7 +12,6 @@ import (
 
 // What the drivers do on a TLS connection to a relay; see driver/transport.
 const (
-	maxUnsent      = 2 * wire.MaxDatagram
 	maxWaiting     = 128
 	staleAfter     = 200 * time.Millisecond
 	handshakeLimit = 5 * time.Second
@@ -76,7 +75,7 @@ func (l *lane) count(bytes int) {
 func (l *lane) next() *stream {
 	for range l.strands {
 		l.turn = (l.turn + 1) % len(l.strands)
-		if s := l.strands[l.turn]; s.lane == l && s.ready && !s.closed && s.conn.Unsent() < maxUnsent {
+		if s := l.strands[l.turn]; s.lane == l && s.ready && !s.closed && (s.conn.Unsent() == 0 || s == l.stream && s.conn.Unsent() < wire.FirstUnsent) {
 			return s
 		}
 	}

@@ -18,13 +18,11 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/sys/ration"
+	"github.com/harborline/harborline/internal/sys/unqueued"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 const (
-	// unsentLimit keeps the kernel's queue to a few packets, so that the
-	// backlog builds where old media can still be dropped.
-	unsentLimit = 2 * wire.MaxDatagram
 	// idleLimit closes a connection that has sent nothing authentic.
 	idleLimit = 2 * wire.LaneTimeout
 	// strangerLimit bounds the connections that have shown no ticket. connectionsPerSeat bounds the guests, and again those with a seat.
@@ -162,8 +160,9 @@ func (t *streams) dismiss(conn *net.TCPConn) {
 
 func (t *streams) carry(tcp *net.TCPConn, shown, known func()) {
 	defer tcp.Close()
-	_ = setOption(tcp, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) // without it, only slower
-	raw := &wakefulConn{Conn: tcp, clock: &t.server.clock, stops: t.server.clock.pulse()}
+	limited := &unqueued.Conn{TCPConn: tcp}
+	limited.Limit(wire.FirstUnsent)
+	raw := &wakefulConn{Conn: limited, clock: &t.server.clock, stops: t.server.clock.pulse()}
 	tcp.SetDeadline(time.Now().Add(idleLimit))
 	conn, err := t.dress(raw)
 	if err != nil {
@@ -185,6 +184,7 @@ func (t *streams) carry(tcp *net.TCPConn, shown, known func()) {
 		shown()
 		known()
 		tcp.SetDeadline(time.Time{})
+		limited.Limit(0)
 		defer context.AfterFunc(l.life, func() { tcp.Close() })()
 	}
 	defer l.queue.watch(tcp)()
