@@ -40,6 +40,9 @@ func (e *Endpoint) prefix(now time.Duration, b []byte, p *peer, r *run) ([]byte,
 	}
 	b = binary.BigEndian.AppendUint64(b, e.run)
 	switch {
+	case r != nil && r.hailed:
+		r.hailed = false
+		return append(b, stepHail), e.place.greeting
 	// If our answer has had no effect for long, its offer may have gone to another run. A hail then draws a new one.
 	case r != nil && r.keys != nil && (now < r.answeredAt+answerFor || e.port.counters[wire.Presence-wire.Media]%3 != 0):
 		return append(append(b, stepAnswer), r.answer...), r.keys.Out
@@ -70,7 +73,7 @@ func (e *Endpoint) open(now time.Duration, p *peer, h wire.Header, packet []byte
 			continue
 		}
 		if b, alone, err := r.keys.Open(e.port.opened[:0], packet, wire.HeaderSize); err == nil {
-			r.answer, r.heardAt = nil, now
+			r.answer, r.hailed, r.heardAt = nil, false, now
 			return opening{r, b, true, alone}, ""
 		}
 	}
@@ -118,6 +121,7 @@ func (e *Endpoint) shake(now time.Duration, p *peer, counter uint32, packet []by
 	case counter == r.greeted || fresh && counter < r.greeted:
 		return opening{}, "replayed"
 	}
+	r.hailed = step == stepHail && r.answer != nil
 	if r.greeted = max(r.greeted, counter); fresh {
 		p.shookAt = now
 		keys, answer, err := e.identity.Answer(e.place.slot, p.slot, message)

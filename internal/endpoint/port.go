@@ -38,7 +38,11 @@ func (o *port) Presence(p route.Path, state []byte) {
 	}
 	o.present(to, r, p, state)
 	// If that run is dead, its successor may be waiting to hear from us, under other keys or under none.
-	if r != nil && r.keys != nil && o.now-r.heardAt > unreachable && o.e.c.Rand.IntN(3) == 0 {
+	switch {
+	case r == nil || r.keys == nil:
+	case !r.proven && (r.ousted || o.now-r.heardAt > aliveFor):
+		o.present(to, nil, p, nil)
+	case o.now-r.heardAt > unreachable && o.e.c.Rand.IntN(3) == 0:
 		var other *run
 		if i := o.e.c.Rand.IntN(len(to.claimants) + 1); i < len(to.claimants) {
 			other = to.claimants[i]

@@ -84,7 +84,6 @@ func TestPairsThatBeganApartJoinUpByThemselves(t *testing.T) {
 // The desks have just restarted. Each party's pauses between tries bring it to one after about 2 s, and to the others 1.5 s later.
 func TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "Z6")
 	for seed := range uint64(10) {
 		w := newWorld(t, seed)
 		w.standby, w.loss = w.newRelay("b", spareAddr), 0.04
