@@ -104,7 +104,6 @@ func TestASleeperWhoseSlotWasGivenAwayIsToldSoThoughTheDesksAreSlow(t *testing.T
 // Nobody has ended the call. The former party gets no notes, but can open greetings.
 func TestAFormerPartyDoesNotLearnTheAddressOfOneThatWaits(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "P7")
 	w := newWorld(t, 1)
 	wake := w.haunt("x", time.Second, 3)
 	w.run(15 * time.Second)

@@ -118,7 +118,7 @@ func (r *Router) Present(now time.Duration, by Path, counter uint32, body []byte
 	if p == nil || !ok {
 		return
 	}
-	if w, ok := parseWhere(m.where); ok {
+	if w, ok := parseWhere(m.where); ok && !r.stranger(p) { // we would send to its addresses, from ours
 		r.adopt(p, w)
 		r.Due = 0
 	}
@@ -149,6 +149,8 @@ func (r *Router) Present(now time.Duration, by Path, counter uint32, body []byte
 		r.prove(p, w, m.echo)
 	}
 }
+
+func (r *Router) stranger(p *peer) bool { return r.config.Stranger != nil && r.config.Stranger(p.slot) }
 
 // prove takes the echo of a challenge. A direct path moves to the address that the
 // challenge went to, unless the old one still works: it may have come by a detour.
@@ -278,7 +280,7 @@ func (r *Router) nextQuestion(p *peer, w *path) time.Duration {
 // owesWhereabouts reports that a Presence by w should carry them. A search needs no word, and on a thin link every byte delays the new path.
 func (r *Router) owesWhereabouts(p *peer, w *path) bool {
 	switch {
-	case p.theirs.acked == r.told.version:
+	case p.theirs.acked == r.told.version || r.stranger(p):
 		return false
 	case !p.everOpen:
 		return true
