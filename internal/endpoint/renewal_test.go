@@ -86,7 +86,6 @@ func TestASeatedPartyChangesOverToATicketThatIsHoursNewer(t *testing.T) {
 // Two whose tokens have expired had their tickets renewed, and then gave up their places.
 func TestTicketsThatWereLatelyRenewedDoNotHoldAStandby(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "P1")
 	w := newWorld(t, 1)
 	w.standby = w.newRelay("b", spareAddr)
 	var old []*intruder

@@ -45,7 +45,7 @@ func (r *Relay) pass(q request, p wire.Pass) (wire.Key, Drop) {
 		return key, Forged
 	}
 	if q.now > time.Duration(p.Expiry)*time.Second {
-		if _, seated := r.look(q, false); !seated {
+		if !r.look(q, false).Seated {
 			return key, Expired
 		}
 	}
@@ -53,19 +53,22 @@ func (r *Relay) pass(q request, p wire.Pass) (wire.Key, Drop) {
 }
 
 // look returns the lanes of the request's call, and whether its own is seated where it came from.
-func (r *Relay) look(q request, keepSeat bool) (lanes wire.Mask, seated bool) {
-	s := r.seats.find(q.header.Seat)
+func (r *Relay) look(q request, keepSeat bool) (m wire.Pong) {
+	here := func(s *seat) bool { return s.seated.Has(q.header.From) && s.lane(q.header.From).peer == q.from }
+	s := r.seatFor(q.header.Seat, here)
 	if s == nil {
-		return 0, false
+		return m
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l := s.lane(q.header.From)
-	seated = s.seated.Has(q.header.From) && l.peer == q.from
-	if seated && keepSeat && l.pings.accept(q.header.Counter) {
+	if m.Lanes, m.Seated = s.seated, here(s); !m.Seated {
+		return m
+	}
+	if l := s.lane(q.header.From); keepSeat && l.pings.accept(q.header.Counter) {
 		l.heard = max(l.heard, q.now)
 	}
-	return s.seated, seated
+	m.Annex = s.annex()
+	return m
 }
 
 func (r *Relay) knock(q request, m wire.Knock) Drop {
@@ -79,14 +82,14 @@ func (r *Relay) knock(q request, m wire.Knock) Drop {
 func (r *Relay) ping(q request, m wire.Ping) Drop {
 	key, why := r.pass(q, m.Pass)
 	if why == Kept {
-		lanes, seated := r.look(q, true)
-		q.reply(key, r.pong(q, lanes, seated))
+		q.reply(key, r.pong(q))
 	}
 	return why
 }
 
-func (r *Relay) pong(q request, lanes wire.Mask, seated bool) wire.Pong {
-	m := wire.Pong{Cookie: r.cookie(q), Lanes: lanes, Seated: seated, Draining: r.status.Load().Draining}
+func (r *Relay) pong(q request) wire.Pong {
+	m := r.look(q, true)
+	m.Cookie, m.Draining = r.cookie(q), r.status.Load().Draining
 	for ; m.Admits < wire.NoRoom; m.Admits++ {
 		if _, ok := r.room(m.Admits); ok {
 			break

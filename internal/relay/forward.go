@@ -42,6 +42,12 @@ func (r *Relay) forward(now time.Duration, from Peer, h wire.Header, packet []by
 	if s := r.seats.find(h.Seat); s != nil {
 		why = s.forward(now, from, h, packet, send)
 	}
+	if (why == NoSeat || why == Forged) && r.families.any.Load() { // its party may have been moved
+		slot := h.From.Slot()
+		if s := r.seatFor(h.Seat, func(s *seat) bool { return s.sits(slot) && s.parties[slot].key.Signed(packet) }); s != nil {
+			why = s.forward(now, from, h, packet, send)
+		}
+	}
 	if (why == NoSeat || why == WrongSource) && r.notices.take(now) {
 		reason := wire.NotSeated
 		if why == WrongSource {

@@ -89,6 +89,7 @@ type Relay struct {
 	notices   allowance
 	summonses summonses
 	comeback  time.Duration // until when only failover is admitted
+	families  families
 	drops     [dropReasons]atomic.Uint64
 	overShare atomic.Uint64
 	within    atomic.Int64 // see Vouch

@@ -37,7 +37,7 @@ type heardSummons struct {
 // The coordinator repeats them, so a Notice that is lost needs no repair.
 func (r *Relay) Summon(now time.Duration, all []meet.Summons, send Send) {
 	for _, s := range all {
-		if seat := r.seats.find(s.Seat); seat != nil {
+		for _, seat := range r.seatsOf(s.Seat) {
 			seat.mu.Lock()
 			seat.summon(seat.seated, s.ID, send)
 			seat.mu.Unlock()
@@ -96,7 +96,7 @@ func (r *Relay) tellCutOff(now time.Duration, send Send) {
 // summon needs the seat's lock.
 func (s *seat) summon(lanes wire.Mask, id uint32, send Send) {
 	for m := s.seated & lanes; m != 0; m &= m - 1 {
-		send(s.lane(first(m)).peer, summonsFor(wire.Header{From: first(m), Seat: s.id}, id))
+		send(s.lane(first(m)).peer, summonsFor(wire.Header{From: first(m), Seat: s.of}, id))
 	}
 }
 
@@ -169,15 +169,13 @@ func (r *Relay) void(now time.Duration, summons meet.Summons) {
 			v.untaken = append(v.untaken, meet.Summons{Seat: summons.Seat, Void: []ticket.Token{t}})
 		}
 	}
-	s := r.seats.find(summons.Seat)
-	if s == nil {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for slot, p := range s.parties {
-		if p != nil && v.has(s.id, p.token) {
-			r.unseat(now, s, wire.Slot(slot).Lanes(), "removed")
+	for _, s := range r.seatsOf(summons.Seat) {
+		s.mu.Lock()
+		for slot, p := range s.parties {
+			if p != nil && v.has(s.of, p.token) {
+				r.unseat(now, s, wire.Slot(slot).Lanes(), "removed")
+			}
 		}
+		s.mu.Unlock()
 	}
 }

@@ -86,6 +86,9 @@ func (b *Bearer) Request(dst []byte, h wire.Header, m wire.Message) []byte {
 // Sign writes the relay's MAC into a sealed packet.
 func (b *Bearer) Sign(packet []byte) { b.seatKey.Sign(packet) }
 
+// Seat is the call's number.
+func (b *Bearer) Seat() uint32 { return b.papers.seat }
+
 // Reply reads what the relay sent, and checks its MAC unless it is a Notice.
 func (b *Bearer) Reply(packet []byte) (wire.Header, wire.Message, error) {
 	h, m, err := wire.ParseControl(packet)

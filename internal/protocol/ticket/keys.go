@@ -26,6 +26,7 @@ const (
 	forPass
 	forSeat
 	forCookie
+	forAnnex
 )
 
 // A FleetKey issues tickets. Only coordinators hold it.

@@ -104,6 +104,9 @@ func (h Header) Append(b []byte) []byte {
 	return append(b, 0, 0, 0, 0)
 }
 
+// SetSeat changes the seat's number in a packet that has a header. No seal covers it.
+func SetSeat(packet []byte, seat uint32) { binary.BigEndian.PutUint32(packet[4:], seat) }
+
 // ParseHeader reads the header of a packet. It checks no MAC.
 func ParseHeader(b []byte) (Header, error) {
 	if len(b) < HeaderSize || Type(b[0])&0xe0 != Version || b[1] >= MaxParties*LanesPerParty {

@@ -1,0 +1,260 @@
+package relay
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/ticket"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// A relay cannot tell two who talk from two who only say so, and both pairs may have tickets for the same slots. So it
+// carries both. A party whose slot is taken, and that names somebody, opens an annex: one more seat of the same call, with
+// a number of its own, which only sealed packets use. Parties that name each other are brought into one seat.
+//
+// They are moved all at once, so that nobody can come between them, and their packets pass under the old number until they know the new.
+
+// mostAnnexes bounds the work of one Join. One token opens at most one.
+const mostAnnexes = 16
+
+// A family is the seats of a call that has an annex, the call's own first. Some may have been released.
+type family struct {
+	call uint32
+	ids  []uint32
+	// changed is when a party last moved among them.
+	changed time.Duration
+}
+
+// families are by the number of any of their seats. They are changed only with the relay's lock held too.
+type families struct {
+	any  atomic.Bool // so that a packet seldom needs the lock
+	mu   sync.Mutex
+	byID map[uint32]*family
+	all  []*family
+}
+
+// seatsOf returns the seats of the call that has a number, its own first. It needs no lock.
+func (r *Relay) seatsOf(id uint32) (found []*seat) {
+	ids, call := []uint32{id}, id
+	if k := &r.families; k.any.Load() {
+		k.mu.Lock()
+		if f := k.byID[id]; f != nil {
+			ids, call = f.ids, f.call
+		}
+		k.mu.Unlock()
+	}
+	for _, id := range ids {
+		if s := r.seats.find(id); s != nil && s.of == call {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// seatFor returns the one of a call's seats that a test picks, or else the seat with its number, which may be nil.
+func (r *Relay) seatFor(id uint32, test func(*seat) bool) *seat {
+	if r.families.any.Load() {
+		for _, s := range r.seatsOf(id) {
+			s.mu.Lock()
+			ok := test(s)
+			s.mu.Unlock()
+			if ok {
+				return s
+			}
+		}
+	}
+	return r.seats.find(id)
+}
+
+// annex is the number that a seat's parties must put in their sealed packets, or 0 for the call's.
+func (s *seat) annex() uint32 {
+	if s.id == s.of {
+		return 0
+	}
+	return s.id
+}
+
+func (s *seat) sits(slot wire.Slot) bool { return s.seated&slot.Lanes() != 0 }
+
+func (s *seat) holds(holder [8]byte) bool {
+	for slot, p := range s.parties {
+		if s.sits(wire.Slot(slot)) && p.holder == holder {
+			return true
+		}
+	}
+	return false
+}
+
+// names reports whether a party hears or awaits another, in whatever slot.
+func (p *party) names(o *party) bool {
+	named := func(holder uint64) bool { return is(holder, o.holder) }
+	return slices.ContainsFunc(p.hears[:], named) || slices.ContainsFunc(p.awaits[:], named)
+}
+
+// friends returns the lanes of those in a seat who name a party, and whom it names.
+func (s *seat) friends(p *party) (lanes wire.Mask) {
+	for slot, o := range s.parties {
+		if s.sits(wire.Slot(slot)) && o != p && o.names(p) && p.names(o) {
+			lanes |= wire.Slot(slot).Lanes()
+		}
+	}
+	return lanes
+}
+
+// group returns the lanes of a seated party, its friends there, and theirs.
+func (s *seat) group(slot wire.Slot) wire.Mask {
+	lanes := slot.Lanes()
+	for range wire.MaxParties - 1 {
+		for slot, p := range s.parties {
+			if lanes&wire.Slot(slot).Lanes() != 0 {
+				lanes |= s.friends(p)
+			}
+		}
+	}
+	return lanes
+}
+
+// annexFor returns a seat for a Join whose slot is taken where it asked, or nil. It may not be open yet. The caller holds the relay's lock.
+func (r *Relay) annexFor(now time.Duration, t ticket.Ticket, m wire.Join) *seat {
+	p, seats := &party{holder: t.Holder, hears: m.Hears, awaits: m.Awaits}, r.seatsOf(t.Seat)
+	if p.hears == [wire.MaxParties]uint64{} && p.awaits == p.hears {
+		return nil
+	}
+	for _, s := range seats {
+		if !s.sits(t.Slot) && s.friends(p) != 0 {
+			return s
+		}
+	}
+	id := r.gate.Load().Annex(t)
+	if _, room := r.room(m.Priority); !room || len(seats) > mostAnnexes || r.seats.find(id) != nil {
+		return nil
+	}
+	k := &r.families
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	f := k.byID[t.Seat]
+	if f == nil {
+		if f = (&family{call: t.Seat, ids: []uint32{t.Seat}}); k.byID == nil {
+			k.byID = map[uint32]*family{}
+		}
+		k.byID[t.Seat], k.all = f, append(k.all, f)
+		k.any.Store(true)
+	}
+	if f.changed = now; !slices.Contains(f.ids, id) {
+		k.byID[id], f.ids = f, append(slices.Clip(f.ids), id)
+	}
+	s := r.retired.reopen(id, t.Call)
+	s.of = t.Seat
+	return s
+}
+
+// regroup moves an annex's parties to the call's own seat, where newcomers look for them, once their slots there are free.
+// It moves any other group to its friends, if there is room beside them. The caller holds the relay's lock.
+func (r *Relay) regroup(now time.Duration, call uint32, send Send) {
+	f := r.families.byID[call]
+	if f == nil {
+		return
+	}
+	for _, s := range r.seatsOf(call) {
+		if own := r.seats.find(call); s.annex() != 0 && (own == nil || own.call == s.call && own.seated&s.slots() == 0) {
+			r.move(now, f, s, own, s.slots(), send)
+		}
+	}
+	seats := r.seatsOf(call)
+	for _, from := range seats {
+		for slot := range wire.Slot(wire.MaxParties) {
+			for _, to := range seats {
+				if from.sits(slot) && to != from && to.friends(from.parties[slot]) != 0 && to.seated&from.group(slot) == 0 {
+					r.move(now, f, from, to, from.group(slot), send)
+				}
+			}
+		}
+	}
+}
+
+// slots returns every lane of the slots that are seated.
+func (s *seat) slots() (lanes wire.Mask) {
+	for m := s.seated; m != 0; m &= m - 1 {
+		lanes |= first(m).Slot().Lanes()
+	}
+	return lanes
+}
+
+// move seats some slots' parties elsewhere: with nil, in the call's own seat, which takes the place of theirs.
+// Only the holder of the relay's lock ever takes two seats' locks.
+func (r *Relay) move(now time.Duration, f *family, from, to *seat, slots wire.Mask, send Send) {
+	opening := to == nil
+	if opening {
+		to = r.retired.reopen(from.of, from.call)
+	}
+	from.mu.Lock()
+	defer from.mu.Unlock()
+	to.mu.Lock()
+	defer to.mu.Unlock()
+	lanes, peer := from.seated&slots, from.lane(first(from.seated&slots)).peer
+	for m := lanes; m != 0; m &= m - 1 {
+		from.catchUp(now, first(m), r.config.Offload)
+	}
+	r.unseat(now, from, slots, "moved")
+	if opening {
+		r.charge(to, peer)
+		r.open(now, to, wire.Failover)
+	}
+	f.changed, to.listening = now, to.listening&^slots
+	for slot := range wire.Slot(wire.MaxParties) {
+		if lanes&slot.Lanes() != 0 {
+			p := from.parties[slot]
+			if o := to.parties[slot]; o != nil {
+				p.joined = max(p.joined, o.joined)
+				r.offload(to, slot) // which lets go of a listener's lanes
+			}
+			to.parties[slot], from.parties[slot] = p, p.trace()
+			to.seated |= lanes & slot.Lanes()
+			r.offload(to, slot)
+			r.countBrowser(to, slot)
+		}
+	}
+	for m := lanes; m != 0; m &= m - 1 {
+		r.notify(now, to.lane(first(m)).peer, wire.Header{From: first(m), Seat: to.of}, wire.NotSeated, send)
+	}
+}
+
+// trace is what a seat keeps of a party that has moved, so that its Joins cannot be replayed there.
+func (p *party) trace() *party {
+	t := &party{key: p.key, due: p.due, run: p.run, holder: p.holder, token: p.token, joined: p.joined}
+	for i, l := range p.lanes {
+		if l != nil {
+			t.lanes[i] = &lane{joins: l.joins, windows: l.windows}
+		}
+	}
+	return t
+}
+
+// tendFamilies regroups, and forgets the annexes that have been released. The caller holds the relay's lock.
+func (r *Relay) tendFamilies(now time.Duration, send Send) {
+	k := &r.families
+	for _, f := range k.all {
+		r.regroup(now, f.call, send)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.all = slices.DeleteFunc(k.all, func(f *family) bool {
+		if now < f.changed+wire.SeatTimeout {
+			return false
+		}
+		f.ids = slices.DeleteFunc(slices.Clone(f.ids), func(id uint32) bool {
+			gone := id != f.call && r.seats.find(id) == nil
+			if gone {
+				delete(k.byID, id)
+			}
+			return gone
+		})
+		if len(f.ids) == 1 {
+			delete(k.byID, f.call)
+		}
+		return len(f.ids) == 1
+	})
+	k.any.Store(len(k.all) > 0)
+}

@@ -1,0 +1,92 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/ticket"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// device is holder n, with a token of its own unless it is given another's.
+func (r *rig) device(n, token byte, slot wire.Slot) *caller {
+	return r.holder(ticket.Ticket{
+		Call: "c1", Seat: 1, Slot: slot, Holder: [8]byte{7: n}, Token: ticket.Token{Party: uint32(token), Issued: 1}, Expiry: epoch + 2*ticket.Grace,
+	}, uint64(n))
+}
+
+// name joins, naming holders by slot, and goes on to use the number that it is told.
+func (c *caller) name(hears ...uint64) wire.Message {
+	m := wire.Join{Cookie: c.ping().Cookie}
+	copy(m.Hears[:], hears)
+	reply := c.ask(m)
+	if admit, ok := reply.(wire.Admit); ok {
+		c.seat = max(admit.Annex, 1)
+	}
+	return reply
+}
+
+// twoPairs seats holders 1 and 2, and then 3 and 4 in the same slots.
+func twoPairs(t *testing.T, capacity int) (r *rig, x, y, a, b *caller) {
+	r = newRig(t, Config{Capacity: capacity})
+	x, y, a, b = r.device(1, 1, 0), r.device(2, 2, 1), r.device(3, 3, 0), r.device(4, 4, 1)
+	x.name(0, 2)
+	y.name(1)
+	a.name(0, 4)
+	b.name(3)
+	return r, x, y, a, b
+}
+
+func TestTwoPairsInTheSameSlotsAreBothCarried(t *testing.T) {
+	r, x, y, a, b := twoPairs(t, 4)
+	r.wait(20*time.Second, func() { x.ping(); y.ping(); a.ping(); b.ping() })
+	if !x.reaches(y) || !y.reaches(x) || !a.reaches(b) || !b.reaches(a) || x.reaches(b) || a.reaches(y) || r.Load().Calls != 2 {
+		t.Fatalf("they are not two calls: %+v", r.events)
+	}
+	r.Summon(r.now, []meet.Summons{{Seat: 1, ID: 7}}, r.send)
+	if got, _ := a.last().(wire.Notice); got.Cookie.Tag != 7 {
+		t.Errorf("the annex missed a summons: %+v", got)
+	}
+	r.Void(r.now, []meet.Summons{{Seat: 1, Void: []ticket.Token{{Party: 4, Issued: 1}}}})
+	if b.name(3); a.reaches(b) || b.reaches(a) {
+		t.Error("a party that was removed is still in the annex")
+	}
+	if a.ask(wire.Leave{}); r.Load().Calls != 1 || !x.reaches(y) {
+		t.Errorf("after a Leave: %+v", r.events)
+	}
+}
+
+func TestAnAnnexGoesBackWithNoPacketLost(t *testing.T) {
+	r, x, y, a, b := twoPairs(t, 4)
+	early := a.sealed(wire.Media, 100, b.lane.Mask())
+	a.deliver(a.peer, slices.Clone(early))
+	x.ask(wire.Leave{})
+	y.ask(wire.Leave{})
+	r.wait(time.Second)
+	if !a.reaches(b) || !b.reaches(a) || a.ping().Annex != 0 || r.Load().Calls != 1 {
+		t.Fatalf("they are not back: %+v", r.events)
+	}
+	if why := a.deliver(a.peer, early); why != Replayed {
+		t.Errorf("a replay was %v", why)
+	}
+	a.name(0, 4)
+	b.name(3)
+	if r.wait(10*time.Second, func() { a.ping(); b.ping() }); r.families.any.Load() || len(r.families.byID) > 0 || !a.reaches(b) {
+		t.Error("the annex is not forgotten")
+	}
+}
+
+func TestATokenOpensOneAnnexAndEntersNoOther(t *testing.T) {
+	r, _, _, a, b := twoPairs(t, 20)
+	for n := range byte(10) {
+		r.device(10+n, 9, 0).name(0, 4)
+	}
+	if !a.reaches(b) || !b.reaches(a) || r.Load().Calls != 3 {
+		t.Errorf("%d seats are taken", r.Load().Calls)
+	}
+	if got, _ := r.device(30, 30, 0).name().(wire.Refuse); got.Why != wire.SlotTaken {
+		t.Errorf("one that names nobody got %+v", got)
+	}
+}
