@@ -42,7 +42,7 @@ func TestAPartyThatWaitsAloneIsNotPutOutThoughTheDesksLoseTheirDisks(t *testing.
 	})
 }
 
-// Each is told to hang up and dial again. One does, or several at about the same time.
+// They have just joined up by themselves. One dials again all the same, or several at about the same time.
 func TestPairsThatBeganApartJoinUpWhenAnyOfThemDialsAgain(t *testing.T) {
 	need.Time(t)
 	eachSeed(t, 60, func(w *world) {
@@ -51,7 +51,7 @@ func TestPairsThatBeganApartJoinUpWhenAnyOfThemDialsAgain(t *testing.T) {
 		w.heal()
 		w.run(10 * time.Second)
 		for _, d := range in {
-			if told := eventsOf[event.Apart](d); !slices.Equal(told, []event.Apart{{Why: "split"}}) {
+			if told := eventsOf[event.Apart](d); len(told) > 0 {
 				w.t.Errorf("%s was told %v", d.label, told)
 			}
 		}

@@ -69,10 +69,9 @@ func TestLedgersSettleThoughOneEndSleepsThroughTheOthersHangUp(t *testing.T) {
 	}
 }
 
-// They are told Apart, and an application that does not dial again leaves them so. Sleepers can wake to the same, after the desks restart.
+// Nobody dials again.
 func TestPairsThatBeganApartJoinUpByThemselves(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "Z5")
 	w := newWorld(t, 1)
 	w.standby = w.newRelay("b", spareAddr)
 	in := append(w.apart(0, two...), w.apart(1, "c", "d")...)
