@@ -168,15 +168,16 @@ type Bulletin struct {
 	More     bool           `json:"more,omitempty"`
 }
 
-// A Publication is a relay's state, and the Removals of its last Bulletin from that coordinator.
+// A Publication is a relay's state, the Removals of its last Bulletin from that coordinator, and its answers to that one's rolls.
 type Publication struct {
 	table.Entry
-	Removals meet.Cursor `json:"removals,omitzero"`
+	Removals meet.Cursor  `json:"removals,omitzero"`
+	Quiet    []meet.Quiet `json:"quiet,omitempty"`
 }
 
 // Publish gives one coordinator a relay's state. It needs ForNode.
-func (c *Client) Publish(ctx context.Context, addr string, e table.Entry, removals meet.Cursor) (b Bulletin, err error) {
-	err = c.call(ctx, http.MethodPost, addr, "/v1/relays", "", Publication{e, removals}, &b)
+func (c *Client) Publish(ctx context.Context, addr string, e table.Entry, removals meet.Cursor, quiet ...meet.Quiet) (b Bulletin, err error) {
+	err = c.call(ctx, http.MethodPost, addr, "/v1/relays", "", Publication{e, removals, quiet}, &b)
 	return b, err
 }
 

@@ -44,6 +44,7 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (
 	page := s.removals.After(said.Removals)
 	s.lobby.mu.Lock()
 	err := s.lobby.desk.Relay(s.lobby.now(), e)
+	s.lobby.desk.Quiet(s.lobby.now(), e.ID, said.Quiet)
 	summoned, void := s.lobby.desk.Summoned(s.lobby.now()), s.lobby.desk.Void(page.Removals)
 	s.lobby.mu.Unlock()
 	if err != nil {

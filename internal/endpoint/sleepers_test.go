@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// The five seconds are counted from when somebody asks for the name, and not from when its holder fell silent.
+// The five seconds are counted from when its holder fell silent, which only the relays know.
 func TestANameThatHasLongBeenSilentIsFreeAtOnce(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "Z1")
 	w := newWorld(t, 1)
 	for _, d := range w.gather("a", "y") {
 		d.off = true
@@ -20,6 +20,33 @@ func TestANameThatHasLongBeenSilentIsFreeAtOnce(t *testing.T) {
 	if w.run(5 * time.Second); len(a.heard[b.label]) == 0 {
 		t.Error("they have not met in 5 s, though the name had been silent for 7 s when they dialled")
 	}
+}
+
+// Nobody else is awake to vouch for the holder. The relay that it used may die as it falls silent, or start again.
+func TestTheRelaysFreeNoNameBeforeFiveSecondsOfSilence(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 60, func(w *world) {
+		w.standby, w.loss = w.newRelay("b", spareAddr), float64(w.rand.IntN(3))/50
+		in := w.gather(two[:1+w.rand.IntN(2)]...)
+		w.run(time.Duration(5000+w.rand.IntN(20_000)) * time.Millisecond)
+		for _, d := range in {
+			d.off = true
+		}
+		since, trouble := w.Now(), w.rand.IntN(4)
+		if trouble == 0 {
+			w.dead = relayAddr
+		} else if trouble == 1 {
+			w.relay = w.newRelay("a", relayAddr)
+		}
+		w.run(time.Duration(w.rand.IntN(9000)) * time.Millisecond)
+		asked, next := w.Now(), w.dial("a", "another")
+		for !next.Admitted() && w.Now() < asked+10*time.Second {
+			w.run(tick)
+		}
+		if silent := w.Now() - since; silent < meet.FreeAfter || trouble > 0 && w.Now() > max(since+9*time.Second, asked+2500*time.Millisecond) {
+			w.t.Errorf("it asked after %v of silence, and had the name after %v", asked-since, silent)
+		}
+	})
 }
 
 // While y sleeps, another device takes the name of its peer. y's ledger of that device begins only when they meet.

@@ -44,7 +44,7 @@ func (r *Relay) pass(q request, p wire.Pass) (wire.Key, Drop) {
 	if !ok {
 		return key, Forged
 	}
-	if q.now > time.Duration(p.Expiry)*time.Second {
+	if r.probers.hear(q.now, q.header); q.now > time.Duration(p.Expiry)*time.Second {
 		if !r.look(q, false).Seated {
 			return key, Expired
 		}

@@ -90,6 +90,7 @@ type Relay struct {
 	summonses summonses
 	comeback  time.Duration // until when only failover is admitted
 	families  families
+	probers   probers
 	drops     [dropReasons]atomic.Uint64
 	overShare atomic.Uint64
 	within    atomic.Int64 // see Vouch
@@ -117,6 +118,7 @@ func New(now time.Duration, c Config) *Relay {
 	r := &Relay{
 		config:    c,
 		seats:     newSeatTable(c.Capacity),
+		probers:   probers{bySeat: map[uint32][wire.MaxParties]time.Duration{}, since: now, ticked: now},
 		listeners: listeners{},
 		listening: map[uint32]account{},
 		opened:    map[account]int{},

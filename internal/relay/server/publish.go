@@ -58,7 +58,7 @@ func (s *Server) publish(ctx context.Context, addr string) {
 func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string, last *client.Bulletin) error {
 	ctx, cancel := context.WithTimeout(ctx, publishPatience)
 	defer cancel()
-	bulletin, err := c.Publish(ctx, addr, s.relay.Entry(), last.Removals)
+	bulletin, err := c.Publish(ctx, addr, s.relay.Entry(), last.Removals, s.relay.Quiet(s.clock.now(), last.Summoned)...)
 	if err != nil {
 		return err
 	}
