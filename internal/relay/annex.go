@@ -150,7 +150,7 @@ func (r *Relay) annexFor(now time.Duration, t ticket.Ticket, m wire.Join) *seat 
 	return s
 }
 
-// regroup moves an annex's parties to the call's own seat, where newcomers look for them, once their slots there are free.
+// regroup moves an annex's parties to the call's own seat, where newcomers look for them, once their slots there are vacant.
 // It moves any other group to its friends, if there is room beside them. The caller holds the relay's lock.
 func (r *Relay) regroup(now time.Duration, call uint32, send Send) {
 	f := r.families.byID[call]
@@ -158,7 +158,7 @@ func (r *Relay) regroup(now time.Duration, call uint32, send Send) {
 		return
 	}
 	for _, s := range r.seatsOf(call) {
-		if own := r.seats.find(call); s.annex() != 0 && (own == nil || own.call == s.call && own.seated&s.slots() == 0) {
+		if own := r.seats.find(call); s.annex() != 0 && (own == nil || own.call == s.call && r.vacant(now, own, s.slots())) {
 			r.move(now, f, s, own, s.slots(), send)
 		}
 	}
@@ -166,12 +166,24 @@ func (r *Relay) regroup(now time.Duration, call uint32, send Send) {
 	for _, from := range seats {
 		for slot := range wire.Slot(wire.MaxParties) {
 			for _, to := range seats {
-				if from.sits(slot) && to != from && to.friends(from.parties[slot]) != 0 && to.seated&from.group(slot) == 0 {
+				if from.sits(slot) && to != from && to.friends(from.parties[slot]) != 0 && r.vacant(now, to, from.group(slot)) {
 					r.move(now, f, from, to, from.group(slot), send)
 				}
 			}
 		}
 	}
+}
+
+// vacant reports that some slots of a seat have no party, or one that has fallen silent.
+func (r *Relay) vacant(now time.Duration, s *seat, slots wire.Mask) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for m := s.seated & slots; m != 0; m &= m - 1 {
+		if s.silence(now, first(m), r.config.Offload) <= wire.SeatTimeout {
+			return false
+		}
+	}
+	return true
 }
 
 // slots returns every lane of the slots that are seated.
@@ -202,13 +214,13 @@ func (r *Relay) move(now time.Duration, f *family, from, to *seat, slots wire.Ma
 		r.charge(to, peer)
 		r.open(now, to, wire.Failover)
 	}
-	f.changed, to.listening = now, to.listening&^slots
+	f.changed, to.seated, to.listening = now, to.seated&^slots, to.listening&^slots
 	for slot := range wire.Slot(wire.MaxParties) {
 		if lanes&slot.Lanes() != 0 {
 			p := from.parties[slot]
 			if o := to.parties[slot]; o != nil {
 				p.joined = max(p.joined, o.joined)
-				r.offload(to, slot) // which lets go of a listener's lanes
+				r.offload(to, slot) // which lets go of its lanes
 			}
 			to.parties[slot], from.parties[slot] = p, p.trace()
 			to.seated |= lanes & slot.Lanes()
