@@ -12,5 +12,4 @@ The pair took it for their leader, and sent 125 to 226 packets to those addresse
 **Cost.** A latecomer in a lower slot than those who talk is found by its note or its seat, as one that takes a used slot already was. The time was not measured.
 
 **Review.** A further review read the fix, and found nothing beyond what is open below. It ran no attack of its own.
-
-**Still open.** By reading: a party that is not yet talking still believes any greeting. And the badge in an offer is not yet proved to be its sender's, so one that was overheard from that slot would do.
+What it left open, a party that was not yet talking or an overheard badge, went when [greetings ceased to carry whereabouts](bug-former-party-learns-addresses.md).

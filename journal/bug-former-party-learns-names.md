@@ -18,4 +18,4 @@ Two who are talking on tokens newer than an ending that came late keep the old s
 **Review.** An independent review read the nameless badge's path. A copy of another's badge draws an answer that only its owner can open. It found no way for an expired token to learn a name.
 
 **Still open.** By reading: a caller whose first answer comes from a desk that has missed the ending is at the old seat until another desk answers.
-If a call is not ended, a former party can still read addresses in greetings (P7): `TestAFormerPartyDoesNotLearnTheAddressOfOneThatWaits`. One that was removed by name, with an unexpired token, can learn the name of a newcomer whose address it knows.
+What a former party could learn of [addresses](bug-former-party-learns-addresses.md), and a removed one of [names](bug-removed-party-spoils-a-handshake.md), was mended later.

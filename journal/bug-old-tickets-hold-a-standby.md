@@ -20,6 +20,5 @@ which must judge two tickets with no coordinator. At first a renewal was kept wi
 
 **Review.** An independent review read the leases and the relay's claims, and found the change to the second test's world as strict as before. It too found no rule for a relay that an attacker with two tokens could not turn on a talking pair, and built none.
 
-**Still open.** Tickets hold a standby for as long as they are current: until their tokens expire, or for eleven minutes after their last renewal. `TestTicketsThatWereLatelyRenewedDoNotHoldAStandby` shows it.
-A relay cannot tell those from a pair that is talking. The cure that is left is for a relay to carry two pairs in the same slots, in Go and in the kernel, and it was not tried. A `DELETE` ends it at once.
+**Still open.** Tickets that are current held a standby too, until relays came to [carry both pairs](bug-two-pairs-in-one-seat.md).
 A party whose backend key was changed [is now renewed](bug-thief-stays-in-its-call.md) (P6). After 12 days a link's counter no longer dates its replies, though failover still passed.

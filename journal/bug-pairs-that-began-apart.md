@@ -10,6 +10,6 @@ A party that is being refused stops counting as talking as soon as its peers hav
 **Test.** `TestPairsThatBeganApartJoinUpWhenAnyOfThemDialsAgain`, on 60 seeds, of which 4 failed without the last part. In Chromium, "two who talk are told in plain words…" in `page.test.mjs`, which alters the coordinators' answers to say so. As first written it could not pass, since it waited for the picture of a party whose camera was off. The camera is now on; an independent review found no check of it changed.
 One line of the desk's test of notes follows the field's new type.
 
-**Cost.** The Welcome's `apart` is a string, and the event can come once for each reason. Nobody is merged unasked: one pair would have to move while it talks, on the other's word.
+**Cost.** The Welcome's `apart` is a string, and the event can come once for each reason. Nobody was merged unasked, until parties came to [make room](bug-slots-that-clash-at-a-restart.md).
 
 **Review.** An independent review found that [a party whose peers had hung up could be put out](bug-waiting-party-put-out.md). The gateway's status did not show `Apart`, and now does: `TestTheStatusSaysThatTheCallHasPartiesWhichCannotBeMet`.

@@ -12,6 +12,6 @@ Only the answer to a Join that was already on its way lifted that. In 60 drawn f
 **Cost.** None was seen.
 
 **What failed.** The first form treated every refusal so, though a slot that is taken is taken at any priority. Its one more Join re-drew `TestNothingThatOtherTokensDoDisturbsTwoWhoTalk/failover/13` into a gap of 3.5 s.
-There two intruding devices appear to name each other at the standby, which is the open part of P1. The call is refused its slot there with either form, so that seed seems to pass only as the other intruders happen to break the two up.
+There two intruding devices appear to name each other at the standby, which is the open part of P1. The call is refused its slot there with either form, so that seed seems to pass only as the other intruders happen to break the two up. Such a call now has [an annex](bug-two-pairs-in-one-seat.md).
 
 **Review.** An independent review ran 160 such failovers, with the standby 5 to 95 ms away and every pattern of loss among each party's first four Joins. No gap was over 1.2 s. The test fails when the fix is taken out, and its hook in `world_test.go` changes no other test.

@@ -2,13 +2,25 @@
 
 **How it showed.** In the play `doors`, seed 53816, at 53d2871, once each in 37 calls. All three coordinators restart every few seconds there.
 
-- Z5 (C10, C9, B5). Three dialled during a restart and fell asleep before they had met. Two more joined. On waking, five held places. Two of them talked for 2 s and then lost each other.
-  Each was told `Apart`, but one stayed in the call hearing nobody, and was never told that it was full.
-- Z6 (C17). Four dialled during a restart. Their first grants came 2.1 to 2.5 s after the coordinators were back, they met in two pairs, and the last two met after 5.6 s.
+- Late (C17). Four dialled during a restart. Their first grants came 2.1 to 2.5 s after the coordinators were back, they met in two pairs, and the last two met after 5.6 s.
+- Apart (C10, C9, B5). Three dialled during a restart and fell asleep before they had met. Two more joined. On waking, five held places. Two of them talked for 2 s and then lost each other.
+  After a partition, two pairs in the same slots always stayed apart.
 
-**Cause.** Each coordinator gives out slots by itself, so two parties can be given the same one. Those who have not begun to talk change slots, which takes seconds. Those who talk never do.
+**Cause.** Each coordinator gives out slots by itself, so two parties can be given the same one.
+Those who were not yet talking changed slots quickly enough. But each then went on speaking to the slot's last run, under keys that its successor lacked, for 1 to 3 s. Those who talked never changed slots.
 
-**Test.** `TestPairsThatBeganApartJoinUpByThemselves` and `TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds` fail, and are marked.
-The first shows parties that stay apart, but by a partition: 120 draws of the sleepers' case in virtual time did not show it.
+**Fix.** A slot whose run has moved away, or is unaccepted and silent, is hailed too. A hail from a run that was answered draws a hail, and so a new offer.
+And a party that talks now [makes room](../docs/protocol.md#making-room) if the two groups make one call. It goes on counting as talking, goes back if it does not find its peers, and does so at most three times.
 
-**Still open.** Both. An independent review wrote the tests, and tried no fix. Dialling again ends Z5.
+**Test.** `TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds` and `TestPairsThatBeganApartJoinUpByThemselves` failed, and pass. On 200 seeds of the first, 74 took over 5 s and the slowest 7.7 s; with the hails, none did.
+New: `TestPairsJoinUpAndLoseNoMessageOrVerdict`, `TestLiarsMoveThoseWhoTalkOnlyThreeTimes` and `TestAPartyThatMadeRoomInVainGoesBack`.
+
+Three tests required that pairs stay apart, and were changed. In `TestTwoPairsThatBeganApartKeepTalkingAndAreToldSo` the second pair now shares one name with the first, with the same checks.
+`TestPairsThatBeganApartJoinUpWhenAnyOfThemDialsAgain` requires that nobody was told `Apart`. `TestAtRandomNobodyWhoTalksGivesWayAndNobodyIsApartUntold` allows a change of slots that makes room.
+
+**Cost.** A party that talks used never to move. A move pauses its media for a handshake, 0.2 to 0.3 s at a round trip of 60 ms.
+Two good tokens, with places from a coordinator that knew nothing, can bring about three. One that fails pauses it for 1, 2 or 3 s and a handshake, which can be longer than a failover may take. Hello and Welcome each gain two fields.
+
+**What failed.** At first the party that had moved met the other pair at once, and so lost its own peer, who was still in a disputed slot: 13 of 40 seeds failed. It now meets nobody new until a coordinator says that all have room.
+
+**Still open.** Groups that share a name, or are over four together, stay apart and are told so: one of them would have to be ended. That includes the five of the first case, if no coordinator can refuse a sleeper [within 7 s](bug-sleeper-stays-as-a-fifth.md).

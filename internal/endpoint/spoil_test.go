@@ -45,7 +45,6 @@ func TestARemovedPartyCannotKeepTwoOthersFromMeeting(t *testing.T) {
 // Its token has not expired. It keeps away from the coordinators, and reaches the newcomer by a relay that has not been told.
 func TestARemovedPartyDoesNotLearnWhoComesNext(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "P12")
 	w := newWorld(t, 1)
 	w.cutOff = w.relay
 	former := w.dial("x", "x's")

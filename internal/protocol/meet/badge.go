@@ -23,12 +23,14 @@ func HolderOf(party string, device []byte) Holder {
 
 // A Badge is a coordinator's word that a public key is a party's, in one slot of one call.
 //
-//	holder(8) issued(4) expires(4) since(4) signature(64) party ["/" signer]
+//	holder(8) issued(4) expires(4) since(4) alias(4) signature(64) party ["/" signer]
 type Badge struct {
 	Party  string
 	Holder Holder
 	// These are the token's, in seconds since the Unix epoch. Since is 0 if it has none.
 	Issued, Expires, Since int64
+	// Alias is a keyed hash of the name, by which a removal is recognised in a badge that has none.
+	Alias uint32 `json:"-"`
 	// Signer is the fingerprint of the backend's key that signed the token.
 	Signer string `json:",omitempty"`
 }
@@ -53,7 +55,7 @@ type Wearer struct {
 	Key     []byte
 }
 
-const badgeFields = 20
+const badgeFields = 24
 
 // ErrBadBadge is returned for a badge that no coordinator signed for its wearer.
 var ErrBadBadge = errors.New("the badge is not its wearer's")
@@ -69,6 +71,7 @@ func (b Badge) Sign(signer ed25519.PrivateKey, w Wearer) []byte {
 	for _, t := range []int64{b.Issued, b.Expires, b.Since} {
 		out = binary.BigEndian.AppendUint32(out, uint32(t))
 	}
+	out = binary.BigEndian.AppendUint32(out, b.Alias)
 	names := strings.TrimSuffix(b.Party+"/"+b.Signer, "/")
 	return append(append(out, ed25519.Sign(signer, w.signed(out, names))...), names...)
 }
@@ -93,6 +96,6 @@ func ReadBadge(badge, signer []byte, w Wearer) (Badge, error) {
 	return Badge{
 		Party: party, Holder: Holder(binary.BigEndian.Uint64(fields)),
 		Issued: int64(binary.BigEndian.Uint32(fields[8:])), Expires: int64(binary.BigEndian.Uint32(fields[12:])),
-		Since: int64(binary.BigEndian.Uint32(fields[16:])), Signer: backend,
+		Since: int64(binary.BigEndian.Uint32(fields[16:])), Alias: binary.BigEndian.Uint32(fields[20:]), Signer: backend,
 	}, nil
 }

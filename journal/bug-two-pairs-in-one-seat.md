@@ -1,0 +1,19 @@
+# Two who collude hold a call's slots at a relay (P1)
+
+**How it showed.** Two former parties whose tickets were still current named each other at a call's standby. Its failover stalled for as long as they stayed.
+
+**Cause.** A seat had room for one holder of each slot, so a relay had to judge between two pairs that look alike. [No rule can](bug-old-tickets-hold-a-standby.md).
+
+**Fix.** It carries both. The second pair gets an [annex](../docs/protocol.md#annexes), which is an ordinary seat with another number, so the kernel's program is unchanged.
+Parties that name each other are moved into one seat, all at once and with no packet lost. Those who have yet to meet name the holders in their notes, so set-up works too.
+
+**Test.** `TestTicketsThatWereLatelyRenewedDoNotHoldAStandby`, the first case, failed and passes. New: `TestACallMeetsAndFailsOverThoughOthersHoldItsSlotsAtEveryRelay` and the relay's `annex_test.go`.
+`TestNothingThatOtherTokensDoDisturbsTwoWhoTalk` has a fourth fault, in which the intruders name each other during the failover. The wire's table of messages has the new fields.
+
+**Cost.** Joins, Admits and Pongs have optional fields. An annex takes a seat, so one token can hold two at a relay. Media that follows the Join is lost until the Admit, for one round trip.
+A set-up past squatters takes over 2 s, as a party awaits another only then. Annexes were run only in virtual time, and not through the kernel's program.
+
+**What failed.** At first a holder that had fallen silent kept a party in its annex for 15 s. Letting a group that moves displace any holder that a Join could then put out the very party that had just joined, so it displaces only the silent.
+
+**Still open.** The annex needs a free seat. A thief with a copy of a party's own token can use up that token's annex: with such copies naming others too, 3 of 200 failovers took 1.7 to 2.5 s, and the fourth fault leaves them out.
+Some bound is needed, or one token could fill a relay. Removing the stolen token ends it.
