@@ -8,6 +8,7 @@
 A relay that has just started, was stopped, or has ceased to report leaves it at 5 s. So one that lies can shorten nothing while another hears the party.
 
 **Test.** `TestANameThatHasLongBeenSilentIsFreeAtOnce` failed, and passes. `TestTheRelaysFreeNoNameBeforeFiveSecondsOfSilence` guards the other side. The endpoint's test world now passes on the relays' answers, as the relay's process does.
+In a rerun of `doors`, seed 53816, the check for this failed 10 times where it had failed 26. The six that it printed were streams to or from a sleeper, and no newcomer's wait.
 
 **Cost.** A relay keeps four times for each call that probes it, under one lock. That was not measured. A summons and a relay's report each gain a field.
 

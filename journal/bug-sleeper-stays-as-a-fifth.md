@@ -13,5 +13,7 @@
 **What failed.** Waiting only for the first answer left 28 breaches: that desk died in the middle of its roll, or did not know.
 
 **Review.** A further review read the fix and found nothing. It ran no attack of its own.
+A later one played that case 60 times in virtual time, with coordinators down for up to 3 s in every few. No fifth stayed, and the two who talked had no gap of 1.5 s.
+Once, two of the three sleepers were refused as `full` within the same moment, where one would have done.
 
 **Still open.** If no desk that knows can answer for 7 s, all five stay and are told [`Apart`](bug-pairs-that-began-apart.md).

@@ -14,6 +14,7 @@ And a party that talks now [makes room](../docs/protocol.md#making-room) if the 
 
 **Test.** `TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds` and `TestPairsThatBeganApartJoinUpByThemselves` failed, and pass. On 200 seeds of the first, 74 took over 5 s and the slowest 7.7 s; with the hails, none did.
 New: `TestPairsJoinUpAndLoseNoMessageOrVerdict`, `TestLiarsMoveThoseWhoTalkOnlyThreeTimes` and `TestAPartyThatMadeRoomInVainGoesBack`.
+In a rerun of `doors` on that seed no message was lost. The late set-ups that were looked into were streams of a sleeper who was a fifth. Two woken sleepers, not yet talking, had gaps of 1.8 and 1.9 s while five held places.
 
 Three tests required that pairs stay apart, and were changed. In `TestTwoPairsThatBeganApartKeepTalkingAndAreToldSo` the second pair now shares one name with the first, with the same checks.
 `TestPairsThatBeganApartJoinUpWhenAnyOfThemDialsAgain` requires that nobody was told `Apart`. `TestAtRandomNobodyWhoTalksGivesWayAndNobodyIsApartUntold` allows a change of slots that makes room.
