@@ -14,6 +14,7 @@
 
 **Review.** A further review read the fix and found nothing. It ran no attack of its own.
 A later one played that case 60 times in virtual time, with coordinators down for up to 3 s in every few. No fifth stayed, and the two who talked had no gap of 1.5 s.
-Once, two of the three sleepers were refused as `full` within the same moment, where one would have done.
+Once, two of the three sleepers were refused as `full` within the same moment, where one would have done: one had been given the other's slot by a desk that had dropped that one.
+A desk now offers no party a slot in which it hears somebody whom the desk does not know. Seeds 2 and 6 of the test above failed without that, once rolls had become shorter.
 
 **Still open.** If no desk that knows can answer for 7 s, all five stay and are told [`Apart`](bug-pairs-that-began-apart.md).
