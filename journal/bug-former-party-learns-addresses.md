@@ -10,3 +10,10 @@ That also removes what was left of [P8](bug-former-party-chooses-relays.md): no 
 **Test.** `TestAFormerPartyDoesNotLearnTheAddressOfOneThatWaits`, the first case, failed and passes.
 
 **Cost.** Two who get no note of each other, and meet at a relay, look for a direct path a round trip or two later. That was not measured. Greetings are shorter, which drew the simulated calls anew.
+
+That tipped tests which passed by chance, and they are marked. Each fails under placebos without this change too.
+
+| Test | Placebos that fail it without the change |
+|---|---|
+| `TestRandomCallsBreakNoPromise`, seeds 33 and 59 (T3). Seed 2 now passes | 1 of 12, and 8 of 48 |
+| `TestTheFloorHoldsOnAnyPathAndWithLateFeedback`, with late feedback and across an ocean (F5) | 2 of 3, and 1 of 24 |

@@ -33,6 +33,8 @@ func TestTheFloorHoldsOnAnyPathAndWithLateFeedback(t *testing.T) {
 			t.Parallel()
 			if name == "over TLS" {
 				need.Fix(t, "T4")
+			} else if name != "the control" {
+				need.Fix(t, "F5") // as chance now falls: see journal/bug-former-party-learns-addresses.md
 			}
 			for seed := range uint64(10) {
 				s := stepped(t, end, 75000, step{0, 3000, 0}, step{falls, 500, 30})
