@@ -17,3 +17,6 @@ A second review, by reading, found the estimate safe when counters wrap or are r
 A further review compared the tests with what they were before their helpers were shared: the packets, the queue and the limits are the same, and the pace is the one that was meant.
 
 What a firewall or the network drops has [its own fix](bug-relay-blind-to-its-firewall.md).
+
+**Another interface.** The pooled estimate shut a busy relay for what a transfer lost on an interface that the relay did not use: `TestWhatATransferLosesOnAnotherInterfaceDoesNotCountAgainstABusyRelay` fails with it.
+Each queue now counts apart, and the relay's packets are taken to have gone by those that lost least. So it misses its own losses while another program sends as many packets through a queue that drops none.

@@ -137,3 +137,36 @@ func routedRig(t *testing.T, path Path) *rig {
 	r.keys = must(auth.Load(r.keysDir, auth.Relay))
 	return r
 }
+
+func TestWhatATransferLosesOnAnotherInterfaceDoesNotCountAgainstABusyRelay(t *testing.T) {
+	need.Root(t)
+	need.TimeOrCI(t)
+	t.Parallel()
+	r := routedRig(t, Portable)
+	r.narrowUplink()
+	var far, transfer net.Conn
+	r.must(r.sides[1](func() (err error) {
+		far, err = net.Dial("udp4", r.addr.Addr().String()+":9")
+		return err
+	}))
+	r.must(r.relay(func() (err error) {
+		attrs := netlink.QdiscAttrs{LinkIndex: must(netlink.LinkByName("eth0")).Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT}
+		if err = netlink.QdiscAdd(&netlink.Tbf{QdiscAttrs: attrs, Rate: 1e9, Limit: 1e7, Buffer: netlink.Xmittime(1e9, 1e6)}); err == nil {
+			transfer, err = net.Dial("udp4", far.LocalAddr().String())
+		}
+		return err
+	}))
+	defer far.Close()
+	defer transfer.Close()
+	r.start()
+	a, b := r.seated(1, 0), r.seated(1, 2) // both by eth0
+	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(2 * time.Millisecond) {
+		a.send(a.packet(wire.Media, 1000, b.lane.Mask()))
+		for range 4 {
+			transfer.Write(make([]byte, 1000))
+		}
+	}
+	if load := r.server.relay.Load(); load.Health < 0.5 || !r.admitsNewCalls() {
+		t.Errorf("a relay that lost nothing has a health of %v, and counts these drops: %v", load.Health, r.server.drops())
+	}
+}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"os"
 	"slices"
 	"strconv"
@@ -16,8 +17,9 @@ type host struct {
 	mu      sync.Mutex
 	netlink *netlink.Handle
 	snmp    []*os.File
-	// The sockets' drops and the host's full buffers and bad checksums; what the relay sent, and what the host's queues dropped and passed.
-	dropped, full, garbled, sent, shed, passed counter
+	// The sockets' drops and the host's full buffers and bad checksums, and what the relay sent.
+	dropped, full, garbled, sent counter
+	queues                       map[int]queueCounts // by interface
 	// These are the relay's own, since its start.
 	overflowed, lostInQueues uint64
 }
@@ -81,7 +83,7 @@ func udpCount(lines []string, name string) uint64 {
 }
 
 // unsent estimates how many of the packets that the relay has sent the interfaces' queues have dropped. A sender of UDP is not told of that.
-// The queues count other programs' packets too, so the relay's part of the drops is taken to be its part of the packets.
+// The queues count other programs' packets too, so the relay's part of a queue's drops is taken to be its part of the packets.
 func (h *host) unsent(sent uint64) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -92,15 +94,32 @@ func (h *host) unsent(sent uint64) uint64 {
 	if err != nil {
 		return h.lostInQueues
 	}
-	var shed, passed uint64
+	var rises []queueCounts
+	counts := map[int]queueCounts{}
 	for _, q := range queues {
 		if a := q.Attrs(); a.Parent == netlink.HANDLE_ROOT && a.Statistics != nil && a.Statistics.Queue != nil && a.Statistics.Basic != nil {
-			shed, passed = shed+uint64(a.Statistics.Queue.Drops), passed+uint64(a.Statistics.Basic.Packets)
+			c := h.queues[a.LinkIndex]
+			rises = append(rises, queueCounts{counter(c.shed.rise(uint64(a.Statistics.Queue.Drops))), counter(c.passed.rise(uint64(a.Statistics.Basic.Packets)))})
+			counts[a.LinkIndex] = c
 		}
 	}
-	shed, passed, sent = h.shed.rise(shed), h.passed.rise(passed), h.sent.rise(sent)
-	h.lostInQueues += shed * sent / max(shed+passed, sent, 1)
+	h.queues = counts
+	h.lostInQueues += leastLost(rises, h.sent.rise(sent))
 	return h.lostInQueues
+}
+
+// queueCounts are the packets that an interface's queue has dropped and passed.
+type queueCounts struct{ shed, passed counter }
+
+// leastLost takes the relay's packets to have gone by the queues that lost least, as far as those had so many.
+func leastLost(queues []queueCounts, sent uint64) (lost uint64) {
+	slices.SortFunc(queues, func(a, b queueCounts) int { return cmp.Compare(a.shed*max(b.passed, 1), b.shed*max(a.passed, 1)) })
+	for _, q := range queues {
+		all := uint64(q.shed + q.passed)
+		ours := min(sent, all)
+		lost, sent = lost+uint64(q.shed)*ours/max(all, 1), sent-ours
+	}
+	return lost
 }
 
 func (h *host) close() {
