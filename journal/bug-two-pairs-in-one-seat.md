@@ -14,6 +14,7 @@ Parties that name each other are moved into one seat, all at once and with no pa
 A set-up past squatters takes over 2 s, as a party awaits another only then. Annexes were run only in virtual time, and not through the kernel's program.
 
 **What failed.** At first a holder that had fallen silent kept a party in its annex for 15 s. Letting a group that moves displace any holder that a Join could then put out the very party that had just joined, so it displaces only the silent.
+And a device that had changed slots, with its Leave lost, was looked for in the wrong seat.
 
 **Still open.** The annex needs a free seat. A thief with a copy of a party's own token can use up that token's annex: with such copies naming others too, 3 of 200 failovers took 1.7 to 2.5 s, and the fourth fault leaves them out.
 Some bound is needed, or one token could fill a relay. Removing the stolen token ends it.

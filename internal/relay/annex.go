@@ -68,6 +68,15 @@ func (r *Relay) seatFor(id uint32, test func(*seat) bool) *seat {
 	return r.seats.find(id)
 }
 
+// seatOf returns the seat in which a ticket's holder sits, in that slot or else in another, or else the call's own. The caller holds the relay's lock.
+func (r *Relay) seatOf(t ticket.Ticket) *seat {
+	here := func(s *seat) bool { return s.sits(t.Slot) && s.parties[t.Slot].holder == t.Holder }
+	if s := r.seatFor(t.Seat, here); s != nil && here(s) {
+		return s
+	}
+	return r.seatFor(t.Seat, func(s *seat) bool { return s.holds(t.Holder) })
+}
+
 // annex is the number that a seat's parties must put in their sealed packets, or 0 for the call's.
 func (s *seat) annex() uint32 {
 	if s.id == s.of {

@@ -1,7 +1,10 @@
 package relay
 
 import (
+	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,5 +91,47 @@ func TestATokenOpensOneAnnexAndEntersNoOther(t *testing.T) {
 	}
 	if got, _ := r.device(30, 30, 0).name().(wire.Refuse); got.Why != wire.SlotTaken {
 		t.Errorf("one that names nobody got %+v", got)
+	}
+}
+
+// Its Leave was lost, and its new slot is taken where its old one is.
+func TestADeviceThatChangesSlotsIntoAnAnnexCanJoinAgain(t *testing.T) {
+	r := newRig(t, Config{Capacity: 4})
+	r.device(1, 1, 0).name(0, 2)
+	r.device(2, 2, 1).name(1)
+	r.device(3, 3, 2).name()
+	moved := r.device(3, 3, 0)
+	for range 2 {
+		if got, _ := moved.name(0, 4).(wire.Admit); got.Annex == 0 {
+			t.Fatalf("it got %+v", got)
+		}
+	}
+}
+
+// Twelve devices join, leave and send from goroutines of their own, naming anyone, while the relay ticks.
+func TestAnnexesAreCountedWhateverHappensAtOnce(t *testing.T) {
+	r := New(epoch, Config{ID: "a", Capacity: 6, Keys: []ticket.RelayKey{fleet.For("a")}})
+	var clock atomic.Int64
+	now := func() time.Duration { return epoch + time.Duration(clock.Add(int64(5*time.Millisecond))) }
+	var all sync.WaitGroup
+	for n := range byte(12) {
+		c, draw := (&rig{addrs: uint32(n)}).device(n+1, n+1, wire.Slot(n%4)), rand.New(rand.NewPCG(uint64(n), 1))
+		all.Go(func() {
+			for range 1000 {
+				m := wire.Join{Cookie: r.gate.Load().Cookie(now(), c.peer.Addr, false), Priority: wire.Failover}
+				m.Hears[draw.IntN(4)], m.Awaits[draw.IntN(4)] = draw.Uint64N(13), draw.Uint64N(13)
+				for _, packet := range [][]byte{c.request(m), c.request(wire.Ping{}), c.sealed(wire.Media, 100, 0xffff), c.request(wire.Leave{})}[:1+draw.IntN(4)] {
+					r.Receive(now(), c.peer, packet, func(Peer, []byte) {})
+				}
+				if n == 0 {
+					r.Tick(now(), func(Peer, []byte) {})
+				}
+			}
+		})
+	}
+	all.Wait()
+	r.Tick(now()+time.Minute, func(Peer, []byte) {})
+	if r.Load().Calls != 0 || len(r.families.byID) > 0 {
+		t.Errorf("%d seats and %d numbers are left", r.Load().Calls, len(r.families.byID))
 	}
 }
