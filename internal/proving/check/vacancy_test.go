@@ -26,3 +26,28 @@ events: [{at: 5s, do: kill, target: eu-0}]`)
 		}
 	}
 }
+
+func TestAFleetsSpoiledRecordsAreCaught(t *testing.T) {
+	s := parse(t, `duration: 10s
+fleet: {calls: 1, call_length: {median: 1m, p99: 2m}, party_mix: {2: 1}, access: [{share: 1}], regions: [{name: eu, relays: 1, capacity: 1, share: 1}]}`)
+	for promise, calls := range map[string][]record.Call{
+		"":         {{Call: "c1", Seated: true}},
+		"capacity": {{Call: "c1", Seated: true, Dropped: true}},
+		"run":      nil,
+	} {
+		run := record.Run{}
+		add(run, record.RunFile, 0, record.Start{})
+		add(run, "relay-eu-0", 0, record.Admit{Call: "c1"})
+		for _, call := range calls {
+			add(run, record.CallsFile, 10, call)
+		}
+		add(run, record.StoreFile, 10, record.Listing{})
+		found := ""
+		for _, f := range verdictOf(t, s, run).Broken {
+			found += f.Name
+		}
+		if found != promise {
+			t.Errorf("%+v broke %q, want %q", calls, found, promise)
+		}
+	}
+}
