@@ -85,9 +85,9 @@ func (a *attacker) barge() (err error) {
 	return errors.Join(err, unless(granted("a", 8*time.Second), "the name of a party that vanished is not free"), together(room, parties[1:]))
 }
 
-// forgePlaces takes true places in a call, and in another, and leaves. Once four others talk in the call, it shows each coordinator
-// those places, every one-bit change of them and noise, as a fifth party and as a second device. Then it shows the true ones to
-// coordinators that have just lost their disks.
+// forgePlaces takes true places, and shows the coordinators every one-bit change of them, and those of other names and calls.
+// An expired token must be let in by its true place alone. In a call of four that has begun since, none of them may get a fifth party
+// or a second device in, and the true ones may put nobody out, even at a coordinator that has just lost its disk.
 func (a *attacker) forgePlaces() (err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
@@ -98,48 +98,49 @@ func (a *attacker) forgePlaces() (err error) {
 		Notes         []any
 	}
 	device, answered := noise(16), 0
-	hello := func(node int, call, name string, place []byte, left bool) (w welcome) {
+	hello := func(node int, token string, place []byte, left bool) (w welcome) {
 		a.sent++
 		body, _ := json.Marshal(map[string]any{"stay": "78", "device": device, "place": place, "in_touch": place != nil && !left, "left": left})
-		if status, answer := a.Ask(node, "POST", "/v1/hello", a.Token(call, name, time.Hour), body); status == 200 {
+		if status, answer := a.Ask(node%len(a.Coordinators), "POST", "/v1/hello", token, body); status == 200 || status == 401 {
 			answered++
 			json.Unmarshal(answer, &w)
 		}
 		return w
 	}
-	earlier, forged := map[string][]byte{}, map[string][][]byte{}
-	for _, name := range []string{"a", "e"} {
-		place := hello(0, room.Name, name, nil, false).Place
-		if place == nil {
+	lapsing := a.Token("lapsed", "a", 4*time.Second)
+	tokens := []string{lapsing, a.Token(room.Name, "a", time.Hour), a.Token(room.Name, "e", time.Hour)}
+	var places [][]byte
+	for _, token := range tokens {
+		place := hello(0, token, nil, false).Place
+		if places = append(places, place); place == nil {
 			return errors.New("an empty call gave no place")
 		}
-		hello(0, room.Name, name, place, true)
-		earlier[name] = place
-		forged[name] = append(flips(func() []byte { return slices.Clone(place) }, 0, len(place)), hello(0, "elsewhere", name, nil, false).Place, noise(len(place)), place[:len(place)-1])
+		hello(0, token, place, token != lapsing)
 	}
-	forged["a"], forged["e"] = append(forged["a"], earlier["e"]), append(forged["e"], earlier["a"])
 	parties := []string{"a", "b", "c", "d"}
 	for _, party := range parties {
 		room.Join(ctx, party, a.Token(room.Name, party, time.Hour))
 	}
-	time.Sleep(12 * time.Second)
-	for name, places := range forged {
-		for i, place := range places {
-			w := hello(i%len(a.Coordinators), room.Name, name, place, false)
-			if err = errors.Join(unless(w.Seat == 0 && w.Ticket == nil && w.Notes == nil, "%s was let in by % x", name, place), together(room, parties)); err != nil {
+	time.Sleep(16 * time.Second)
+	for i, token := range tokens {
+		place := places[i]
+		forged := append(flips(func() []byte { return slices.Clone(place) }, 0, len(place)), places[(i+1)%3], places[(i+2)%3], noise(len(place)), place[:len(place)-1])
+		for n, place := range forged {
+			w := hello(n, token, place, false)
+			if err = errors.Join(unless(w.Seat == 0 && w.Ticket == nil && w.Notes == nil, "token %d was let in by % x", i, place), together(room, parties)); err != nil {
 				return err
 			}
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
+	err = unless(hello(0, lapsing, places[0], false).Seat != 0, "a true place was not honoured")
 	for node, n := range a.Stores {
 		if node > 0 { // the other attacks need the first
 			a.HitFor(0, stage.Wipe, n)
 		}
 		for until := diary.Now() + 8*time.Second; diary.Now() < until && err == nil; time.Sleep(100 * time.Millisecond) {
-			for name, place := range earlier {
-				hello(node, room.Name, name, place, false)
-			}
+			hello(node, tokens[1], places[1], false)
+			hello(node, tokens[2], places[2], false)
 			err = together(room, parties)
 		}
 	}

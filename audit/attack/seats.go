@@ -82,8 +82,10 @@ func (a *attacker) crowdOut() (err error) {
 	for range 10 {
 		call := a.newCall()
 		p, q := a.party(call, 0), a.party(call, 1)
-		if !p.admitted(p.join(newCall)) || !q.admitted(q.join(newCall)) {
-			return errors.New("an empty relay refused a new call")
+		for tries := 0; !p.admitted(p.join(newCall)) || !q.admitted(q.join(newCall)); tries++ { // one that was just stopped may say that it is in poor health
+			if time.Sleep(500 * time.Millisecond); tries == 10 {
+				return errors.New("an empty relay refused a new call for 5 s")
+			}
 		}
 		pairs = append(pairs, [2]*party{p, q})
 	}
