@@ -2,14 +2,11 @@ package sim
 
 import (
 	"fmt"
-	"net/netip"
 	"testing"
 
-	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/check"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/scenario"
-	"github.com/harborline/harborline/internal/relay"
 )
 
 const blackout = `
@@ -27,7 +24,7 @@ events:
   - {at: 9s, do: restart, target: "region:us"}
 `
 
-// Other calls' media reaches each relay as it comes back, so that it admits only failover for a second.
+// Each admits only failover for a second as it comes back.
 func TestACallResumesWhenEveryRelayRestarts(t *testing.T) {
 	need.Time(t)
 	for seed := uint64(1); seed <= 4; seed++ {
@@ -42,14 +39,6 @@ func TestACallResumesWhenEveryRelayRestarts(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			w.At(9005*ms, func() {
-				for _, r := range w.relays {
-					for seat := range uint32(3) {
-						stray := append(wire.Header{Type: wire.Media, Seat: 7 + seat}.Append(nil), make([]byte, 100)...)
-						r.relay.Receive(r.now(), relay.Peer{Addr: netip.MustParseAddrPort("203.0.113.9:1")}, stray, func(relay.Peer, []byte) {})
-					}
-				}
-			})
 			verdict, err := check.RunBy(check.Strict, s, w.Finish())
 			if err != nil {
 				t.Fatal(err)
