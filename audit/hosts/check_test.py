@@ -237,6 +237,7 @@ SPOILERS = [
     ("X5 a tool is given each reference first", lambda r: put(r.tools()[5], 1, "hidden")),
     ("X5 a tool is given nothing late", lambda r: put(r.tools()[29], 0, 4321 * MS)),
     ("X5 a tool's media resumes", lambda r: [put(l, 1, "hidden") for l in r.tools()[10:]]),
+    ("X5 a tool's media resumes", lambda r: [l.append(1) for l in r.tools()[10:]]),
     ("X5 a tool's report is stored once", lambda r: (r.tools(), r.drop(CLERK, "listed", 3))),
     ("the record has something to check", lambda r: [put(r, file, [l for l in r[file] if l[1] not in ("cap", "play")]) for file in (A, B)]),
 ]
