@@ -11,7 +11,7 @@ On a real machine both step together, and the process tells the program of it wi
 The checker takes off a gap only the time in which every relay was dead, up to the instant when the first is started. The plays, their limits and their seeds are unchanged.
 
 **Test.** The new play `steps` puts every call on one relay and steps its date by 20, 350 and 900 ms. With the old build, 22 streams stood still for over 1.5 s, and up to 4.7 s, all at the relay that forwards in the kernel. With the new build and the same seed nothing was broken.
-The machine's own date was not stepped.
+`nodedates` stalled again on a new seed with the old build, 0.3 s after such a step, and not with the new. The machine's own date was not stepped.
 
 `TestOnlyTheTimeWithNoRelayIsAddedToAFailover` spoils a record on both sides of the new limit, and with one relay spared. In 480 simulated calls of two to four parties on the play's kind of links, all six relays died for a second,
 and none took over 1.44 s from their return; the median was 0.4 s. `TestACallResumesWhenEveryRelayRestarts` keeps four such calls.

@@ -51,5 +51,5 @@ A later one, which wrote no fix, went through them again. Where an id is given, 
 
 **Test.** Every check of the three checkers was also traced to a spoiled record that makes it fail. Three had none: a fleet's call that is dropped untold, a fleet with no calls, and all of `audit check-lab`.
 `TestAFleetsSpoiledRecordsAreCaught` and `TestTheLabsSpoiledRecordsAreCaught` are for them.
-The new plays were run on a build that was spoiled on purpose. `seats` caught a long lease, stale packets that pass, a drop with no notice and a restarted relay that keeps no seats. With a log that is not synced, `power` left the store shut after its first cut.
-Its first form missed a place that has no MAC, since it made a new token for each Hello. It now keeps the token, and has an expired one, for which the place alone decides.
+The new plays were run on a build that was spoiled on purpose. `seats` caught a long lease, stale packets that pass, a drop with no notice and a restarted relay that keeps no seats. With a log that is not synced, `power` lost 210 acknowledged reports, and was stopped, as the store stayed shut.
+The first form of `seats` missed a place that has no MAC, since it made a new token for each Hello. It now keeps the token, and has an expired one, for which the place alone decides, and it catches that too.
