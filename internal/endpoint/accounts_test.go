@@ -216,13 +216,11 @@ func sleepOnLeaving(t *testing.T, sleep time.Duration, wake func(*device)) {
 }
 
 func TestNoFrameIsLostToAPartyThatFrozeForASecondAsItHungUp(t *testing.T) {
-	need.Fix(t, "A5b")
 	sleepOnLeaving(t, 1200*time.Millisecond, (*device).poll)
 }
 
 // A page cannot tell a sleep from a step in its date.
 func TestNoFrameIsLostToAPageThatSleptAsItLeft(t *testing.T) {
-	need.Fix(t, "A5c")
 	sleepOnLeaving(t, 10*time.Second, func(d *device) { d.Leap(d.now()) })
 }
 

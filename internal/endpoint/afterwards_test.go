@@ -31,7 +31,6 @@ func TestNoSecondAfterAHangUpIsBadForAPartyThatSlept(t *testing.T) {
 // They share 10 s and find no path. The one that stays reaches no coordinator for 10 s after the other has hung up.
 func TestPartiesThatNeverMeetCountNothingForTheTimeThatANoteTook(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "E5b")
 	w := newWorld(t, 1)
 	w.unrelayed = true
 	a := w.dial("a", "a's")

@@ -18,11 +18,10 @@ const (
 	// Our whole count is repeated until the peer is content, so a lost one needs no repair.
 	// The repeats slow down, since the first may only be waiting in a queue that the rest would feed.
 	tallyEvery, tallyAtLeast = 100 * time.Millisecond, time.Second
-	// grace is how long after hearing that a peer has left we go on counting frames for it.
-	// When all hang up together, a party that runs late still counts its last ones.
+	// grace is how long after hearing that a peer has left we wait for frames that were captured before it did, and are written late.
 	grace = 500 * time.Millisecond
-	// A party that closed within leftWith of another left with it. Any later, and its last frames were owed to nobody.
-	leftWith = time.Second
+	// A party that is settling runs every tallyAtLeast, so one that has not for frozenFor was asleep.
+	frozenFor = 2 * tallyAtLeast
 	// noteAfter is how long settling tries the media paths alone before it asks the coordinators too.
 	noteAfter = 1500 * time.Millisecond
 	// settleFor outlasts any outage in the recorded traces several times over, and leaves time to submit the report.
@@ -42,7 +41,6 @@ type ending struct {
 	hungUp, reported, left bool
 	impatient              bool
 	at                     time.Duration
-	ranAt                  time.Duration // when we were last driven
 	deliverBy              time.Duration // unless it is 0, when to stop waiting for messages to be taken
 	contentAt              time.Duration
 	assumed                bool
@@ -56,15 +54,11 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 			return
 		}
 	}
-	lead, before := p.run.lead, p.account
-	if most, known := lead.Most(now); known && before.Closed && e.ending.hungUp && !before.TheyClosed && !t.Ruled && t.At-most > before.ClosedAt+leftWith/2 {
-		p.tallyAt = min(p.tallyAt, max(now, p.talliedAt+tallyEvery))
-		return // it counts frames from after we left. When it hears us it will rule, and may take them out
+	before := p.account
+	if p.account.Hear(now, t); t.Leaving {
+		e.heardLeave(now, p, t.At)
 	}
-	if t.Leaving && !before.TheyClosed && !p.closed && lead.Heard() {
-		e.cut(now, p, t.At)
-	}
-	if p.account.Hear(now, t); p.account != before {
+	if p.account != before {
 		p.tallyAt = min(p.tallyAt, now)
 	} else if !t.Content || t.Leaving && !e.ending.hungUp {
 		// One that leaves repeats itself until it hears that we are content. A copy comes by each path, and one answer serves them all.
@@ -78,28 +72,43 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 	}
 }
 
-// cut takes out of a peer's account what we captured after it left, which was at the given time of its own.
-func (e *Endpoint) cut(now time.Duration, p *peer, left time.Duration) {
-	left, closedAt := p.run.lead.Latest(now, left), cmp.Or(p.account.ClosedAt, now)
-	if at := max(left, e.captured.Since(), 1); p.account.CutAt == 0 && left+leftWith < closedAt && at < closedAt {
-		p.account.Cut(at, e.captured.By(at, e.sender.Captured()))
+// heardLeave takes a peer's word that it hung up at the given time of its own.
+func (e *Endpoint) heardLeave(now time.Duration, p *peer, at time.Duration) {
+	if p.account.LeftAt != 0 || p.closed {
+		return
+	}
+	left, placed := p.run.lead.Latest(at)
+	if !placed {
+		left, placed = p.run.noted.Latest(at)
+	}
+	if !placed {
+		left = now
+	}
+	p.account.LeftAt = max(min(left, now), 1)
+}
+
+// excuse keeps the time since we last ran out of every wait for a peer, which has had none of it to answer in.
+func (e *Endpoint) excuse(now time.Duration) {
+	for _, p := range e.peers {
+		if p != nil && p.account.Closed {
+			p.delivered -= now - e.port.now
+		}
 	}
 }
 
-// noticeFreeze stops playing if we were frozen after hanging up, as a phone is that goes into a pocket.
-// We left then, and are owed none of the frames that were captured meanwhile.
-func (e *Endpoint) noticeFreeze(now time.Duration) {
-	last := max(e.ending.ranAt, e.ending.at)
-	if e.ending.ranAt = now; !e.ending.hungUp || now-last <= leftWith {
-		return
-	}
-	for _, p := range e.peers {
-		if p != nil && p.receiver != nil && !p.account.Closed {
-			p.receiver.StopScoring(last)
-			p.receiver.Stop(now)
-			p.frozen += now - last - frame.Deadline
-		}
-	}
+// closeAccount fixes what a peer is owed. It is cut once, when we hear that the peer has hung up.
+func (e *Endpoint) closeAccount(now time.Duration, p *peer) {
+	a := &p.account
+	a.Mine.Leaving, a.Mine.At = e.ending.hungUp, e.ending.at
+	a.Close(now, e.sender.Captured())
+	a.Cut(&e.captured)
+}
+
+// owes reports whether a peer's tally has only frames that we are owed. One that went on after we stopped playing must first hear of that.
+func (e *Endpoint) owes(p *peer) bool {
+	a := &p.account
+	return a.TheyClosed && (a.Theirs.Informed || !e.ending.hungUp || a.HeardAt <= e.ending.at+frame.Deadline ||
+		p.receiver.LeftAt() != 0 && a.Theirs.At <= p.receiver.LeftAt()+frame.Deadline)
 }
 
 // settle moves each peer's account along, and returns when to do so again.
@@ -128,23 +137,21 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	}
 	if e.delivering(now, p) {
 		p.delivered, a.Mine.Delayed = now-e.ending.at, now-e.ending.at
-		p.receiver.StopScoring(now)
 		return now + tallyEvery
 	}
 	if !a.Closed {
 		a.Mine.Unfiled = e.ending.reported
-		if a.Close(now-p.frozen, e.sender.Captured()); a.CutAt != 0 { // some from before the cut may have been written since
-			a.Cut(a.CutAt, e.captured.By(a.CutAt, a.Mine.Captured))
-		}
 		e.sender.Remove(p.slot)
 	}
-	p.receiver.Stop(now)
-	if a.TheyClosed && !a.Mine.Ruled && !p.receiver.Awaits() {
+	e.closeAccount(now, p)
+	if p.receiver.Stop(now); !a.Mine.Ruled && e.owes(p) && !p.receiver.Awaits() {
 		p.receiver.Close(now, a.Theirs.Captured)
 		a.Rule(p.receiver.Counts())
+	} else if !a.Mine.Ruled {
+		a.Mine.First, a.Mine.Played, a.Mine.Lost = p.receiver.Counts()
 	}
-	waited := now - p.frozen - a.ClosedAt + p.delivered
-	gone := now-p.heardAt > vanished && (!e.ending.hungUp || e.timing.leapt <= e.ending.at) // a leap since then is no silence of the peer's
+	waited := now - a.ClosedAt + p.delivered
+	gone := cmp.Or(e.ending.at, now)-p.heardAt > vanished
 	overdue := e.ending.impatient || waited > settleAtMost || min(waited, now-p.run.echoedAt) > settleFor || gone && waited > linger
 	if a.Settled() || overdue {
 		e.close(now, p)
@@ -152,7 +159,7 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	if overdue {
 		a.Theirs.Content = true // it has had its chance
 	}
-	if a.Mine.Leaving = e.ending.hungUp; now >= p.tallyAt {
+	if now >= p.tallyAt {
 		e.sendTally(now, p)
 		if p.talliedAt, p.tallyAt = now, now+min(max(tallyEvery, waited/8), tallyAtLeast); a.Theirs.Content && !playedOut {
 			p.tallyAt = never
@@ -165,7 +172,7 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 }
 
 func (p *peer) tally() body.Tally {
-	t := p.account.Tally()
+	t := p.account.Mine
 	t.For = uint32(p.run.id)
 	return t
 }
@@ -195,7 +202,7 @@ func (e *Endpoint) close(now time.Duration, p *peer) {
 	p.closed = true
 	e.unlist(now, p)
 	a, r := &p.account, &e.ending.report
-	a.Close(now, e.sender.Captured())
+	e.closeAccount(now, p)
 	p.receiver.DropUnconfirmed(now)
 	if p.receiver.Stop(now); !a.Mine.Ruled {
 		a.Mine.First, a.Mine.Played, a.Mine.Lost = p.receiver.Counts()
@@ -229,9 +236,14 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 	for i := range added {
 		added[i].Meeting = e.meeting(p.run)
 		added[i].Unanswered = !p.answered && !a.TheyClosed
-		if l := &added[i]; !l.Confirmed && l.From == e.c.Party {
-			l.UntilMs = cmp.Or(a.CutAt, a.ClosedAt).Milliseconds()
-		} else if !l.Confirmed && p.run.lead.Heard() {
+		switch l := &added[i]; {
+		case l.Confirmed:
+		case l.From == e.c.Party && a.Mine.Informed: // its count needs no cutting
+		case l.From == e.c.Party:
+			l.UntilMs = cmp.Or(e.ending.at, a.ClosedAt).Milliseconds()
+		case e.ending.hungUp:
+			l.UntilMs = p.receiver.LeftAt().Milliseconds()
+		case p.run.lead.Heard():
 			l.UntilMs = (a.ClosedAt + p.run.lead.Least(a.ClosedAt)).Milliseconds()
 		}
 	}

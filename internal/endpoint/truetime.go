@@ -78,17 +78,12 @@ func (e *Endpoint) Leap(now time.Duration) {
 			continue
 		}
 		for r := range p.runs {
-			r.lead.Forget()
-		}
-		if p.account.Closed { // the peer has had none of that time to answer in
-			p.delivered -= now - e.port.now
-		}
-		if e.ending.hungUp && p.receiver != nil {
-			p.receiver.StopScoring(e.port.now)
+			r.lead.Forget(e.port.now)
 		}
 		e.startOver(now, p)
 	}
-	e.port.now, e.ending.ranAt = now, now // a peer could not place a time from before the leap
+	e.excuse(now)
+	e.port.now = now // a peer could not place a time from before the leap
 }
 
 // judgeLeaps takes a reading of another clock that was asked for since our last leap, and the reading before.

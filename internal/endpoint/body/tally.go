@@ -20,15 +20,16 @@ func (r *reader) counts() Counts        { return Counts{r.number(), r.number()} 
 type Tally struct {
 	// For is the low bits of the run that it is meant for, or 0 if that is unknown.
 	For uint32
-	// At is when the writer stopped playing and counting, by its own clock.
+	// At is when the writer hung up, by its own clock, or 0.
 	At time.Duration
-	// Delayed is how long that was put off for the writer's last messages. It captured nothing meanwhile.
+	// Delayed is how long this was put off for the writer's last messages. It captured nothing meanwhile.
 	Delayed time.Duration
 	// Leaving says that the writer has hung up and plays no more.
 	Leaving bool
-	// Captured is final: the writer sends the reader nothing after these frames.
+	// Captured are the frames that the reader is owed. Informed says that the writer has heard when the reader hung up, and has left out the later ones.
 	Captured Counts
-	// Ruled says that the three counts below, of the reader's frames, are final.
+	Informed bool
+	// Ruled says that the three counts below, of the reader's frames, are final. Until then their sum says how far its verdicts go.
 	Ruled               bool
 	First, Played, Lost Counts
 	// Content says that the writer has all that it needs from the reader.
@@ -39,7 +40,7 @@ type Tally struct {
 
 // Append appends the tally.
 func (t Tally) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint32(append(b, TagTally, flags(t.Leaving, t.Ruled, t.Content, t.Unfiled, t.Delayed > 0)), t.For)
+	b = binary.BigEndian.AppendUint32(append(b, TagTally, flags(t.Leaving, t.Ruled, t.Content, t.Unfiled, t.Delayed > 0, t.Informed)), t.For)
 	if t.Delayed > 0 {
 		b = appendTime(b, t.Delayed, Tick)
 	}
@@ -51,7 +52,7 @@ func ParseTally(b []byte) (Tally, []byte, error) {
 	r := reader{rest: b}
 	r.byte()
 	is := r.byte()
-	t := Tally{Leaving: is&1 != 0, Ruled: is&2 != 0, Content: is&4 != 0, Unfiled: is&8 != 0, For: r.uint32()}
+	t := Tally{Leaving: is&1 != 0, Ruled: is&2 != 0, Content: is&4 != 0, Unfiled: is&8 != 0, Informed: is&32 != 0, For: r.uint32()}
 	if is&16 != 0 {
 		t.Delayed = r.time(Tick)
 	}

@@ -65,37 +65,40 @@ type Lead struct {
 	before []era
 }
 
-// An era began with a leap of the peer's clock, at from by that clock. least is as it stood at the next.
+// An era is a time in which neither clock leapt. The peer's had last done so at from, and least is as it stood at the end.
+// That came by to on the peer's clock, or at until on ours.
 type era struct {
-	from  time.Duration
-	least limit
+	from, to, until time.Duration
+	least           limit
 }
 
-// Forget drops every bound, since our clock has leapt.
-func (l *Lead) Forget() { *l = Lead{leapt: l.leapt} }
+// Forget drops every bound, since our clock has leapt. It last read then.
+func (l *Lead) Forget(then time.Duration) { l.begin(l.leapt, unbounded, then) }
+
+func (l *Lead) begin(leapt, to, until time.Duration) {
+	if l.least.known {
+		l.before = append(l.before, era{l.leapt, to, until, l.least})
+	}
+	*l = Lead{leapt: leapt, before: l.before[max(len(l.before)-mostEras, 0):]}
+}
 
 // Leapt takes the peer's word on when its clock last leapt. If that is news, every bound is dropped.
 func (l *Lead) Leapt(at time.Duration) (news bool) {
 	if news = at > l.leapt; news {
-		if l.least.known {
-			l.before = append(l.before, era{l.leapt, l.least})
-		}
-		*l = Lead{leapt: at, before: l.before[max(len(l.before)-mostEras, 0):]}
+		l.begin(at, at, unbounded)
 	}
 	return news
 }
 
-// Latest returns the most that our clock read when the peer's read then, which may have been before it leapt. Heard must be true.
-func (l *Lead) Latest(now, then time.Duration) time.Duration {
-	if then >= l.leapt {
-		return then - l.Least(now)
-	}
-	for _, e := range slices.Backward(l.before) {
-		if then >= e.from {
-			return then - (&Lead{least: e.least}).Least(now)
+// Latest returns the most that our clock read when the peer's read then, if anything says. Either may have leapt since.
+func (l *Lead) Latest(then time.Duration) (time.Duration, bool) {
+	for _, e := range append(slices.Clip(l.before), era{l.leapt, unbounded, unbounded, l.least}) {
+		at := then + e.least.valueAt(then+e.least.value, bothDrift) + rounding
+		if e.least.known && then >= e.from && then < e.to && at <= e.until {
+			return at, true
 		}
 	}
-	return now
+	return 0, false
 }
 
 // Heard reports whether there is anything to Claim.

@@ -1,49 +1,73 @@
 package ledger
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/event"
 )
 
-// The history covers the minute for which a party that has hung up waits to be heard.
-const sampleEvery, samples = 250 * time.Millisecond, 256
+// samples is how many frames of each kind a History keeps. It keeps those at which the pace changed most.
+const samples = 64
 
-// A History is when some recent frames were captured, which may be long before they were written. The zero value is empty.
-type History [event.Kinds]struct {
-	ring [samples]sample
-	next int
-}
+// A History is when the frames of a whole call were captured, which may be long before they were written. The zero value is empty.
+type History [event.Kinds][]sample
 
 type sample struct {
 	at     time.Duration
 	number uint32
+	// The frames since the sample before were captured within off of an even pace, and within without if that one is dropped.
+	off, without time.Duration
 }
 
 // Note takes a frame's number, and the time of its capture.
 func (h *History) Note(kind event.Kind, at time.Duration, number uint32) {
-	if k := &h[kind]; at >= k.ring[(k.next+samples-1)%samples].at+sampleEvery {
-		k.ring[k.next], k.next = sample{at, number}, (k.next+1)%samples
+	all := h[kind]
+	if len(all) == samples {
+		least := 2
+		for i := least; i < samples; i++ {
+			if all[i].without < all[least].without {
+				least = i
+			}
+		}
+		all[least].off = all[least].without
+		all = slices.Delete(all, least-1, least)
+		price(all, least-1)
+		price(all, least)
 	}
+	if len(all) > 0 {
+		at = max(at, all[len(all)-1].at)
+	}
+	h[kind] = append(all, sample{at: at, number: number})
+	price(h[kind], len(all))
 }
 
-// Since returns the earliest time that it can answer for.
-func (h *History) Since() (t time.Duration) {
-	for kind := range h {
-		t = max(t, h[kind].ring[h[kind].next].at)
+// price works out what the i-th sample's off would be without the one before it.
+func price(all []sample, i int) {
+	if i < 2 || i >= len(all) {
+		return
 	}
-	return t
+	a, b, c := all[i-2], all[i-1], &all[i]
+	even := a.at + time.Duration(float64(c.at-a.at)*float64(b.number-a.number)/float64(max(c.number-a.number, 1)))
+	c.without = max(b.off, c.off) + (b.at - even).Abs()
 }
 
 // By returns how many of all the frames had been captured by a time, or a moment later.
 func (h *History) By(t time.Duration, all body.Counts) body.Counts {
-	for kind := range h {
-		for _, s := range &h[kind].ring {
-			if s.at > t {
-				all[kind] = min(all[kind], s.number)
-			}
+	for kind, kept := range h {
+		i := slices.IndexFunc(kept, func(s sample) bool { return s.at > t })
+		if i < 0 {
+			continue
 		}
+		n := kept[i].number
+		if i > 0 {
+			a, b := kept[i-1], kept[i]
+			part := min(float64(t+b.off-a.at)/float64(b.at-a.at), 1)
+			n = min(n, a.number+1+uint32(math.Ceil(part*float64(b.number-a.number))))
+		}
+		all[kind] = min(all[kind], n)
 	}
 	return all
 }

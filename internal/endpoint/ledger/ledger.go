@@ -3,6 +3,9 @@
 // Each side repeats its whole state, a body.Tally, until the other is content.
 // So it does not matter which copies are lost, or whether they travel by a
 // media path or through a coordinator.
+//
+// An account ends where the first of the two hung up. That is one moment, which
+// each states once, so it does not matter either when the other hears of it.
 package ledger
 
 import (
@@ -12,6 +15,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/protocol/report"
 )
 
@@ -22,28 +26,32 @@ type Account struct {
 	Closed, TheyClosed bool
 	// ClosedAt is when we closed, and HeardAt when we first heard that they had.
 	ClosedAt, HeardAt time.Duration
-	// CutAt is when the peer had left, if we heard of that late, and cut is what we had captured by then.
-	CutAt time.Duration
-	cut   body.Counts
+	// LeftAt is the latest that the peer can have hung up, by our clock, or 0 if it is not known to have.
+	LeftAt time.Duration
+	// all is what we had captured when we closed.
+	all body.Counts
 }
 
 // Close fixes what we captured for the peer.
 func (a *Account) Close(now time.Duration, captured body.Counts) {
 	if !a.Closed {
-		a.Closed, a.ClosedAt, a.Mine.Captured = true, now, captured
+		a.Closed, a.ClosedAt, a.Mine.Captured, a.all = true, now, captured, captured
 	}
 }
 
-// Cut takes the frames from after the peer had left out of the account.
-func (a *Account) Cut(at time.Duration, captured body.Counts) { a.CutAt, a.cut = at, captured }
-
-// Tally returns what to tell the peer.
-func (a *Account) Tally() body.Tally {
-	t := a.Mine
-	if t.At = a.ClosedAt; a.CutAt != 0 {
-		t.Captured = a.cut
+// Cut takes out of a closed account the frames from after the peer hung up, except those that it has played or passed over.
+// If we had hung up too before it stopped playing, the two left together and all are owed.
+func (a *Account) Cut(captured *History) {
+	if !a.Closed || a.LeftAt == 0 || a.Mine.Informed {
+		return
 	}
-	return t
+	if a.Mine.Informed = true; a.Mine.Leaving && a.Mine.At <= a.LeftAt+frame.Deadline {
+		return
+	}
+	t := a.Theirs
+	for kind, owed := range captured.By(a.LeftAt, a.all) {
+		a.Mine.Captured[kind] = min(max(owed, t.First[kind]+t.Played[kind]+t.Lost[kind]), a.all[kind])
+	}
 }
 
 // Rule fixes our verdicts on the peer's frames.
@@ -54,12 +62,15 @@ func (a *Account) Rule(first, played, lost body.Counts) {
 // Hear takes the peer's tally. What it has once fixed it cannot change, so order does not matter.
 func (a *Account) Hear(now time.Duration, t body.Tally) {
 	if !a.TheyClosed {
-		a.TheyClosed, a.HeardAt, a.Theirs.Captured, a.Theirs.Unfiled = true, now, t.Captured, t.Unfiled
+		a.TheyClosed, a.HeardAt, a.Theirs.Captured, a.Theirs.Unfiled, a.Theirs.At = true, now, t.Captured, t.Unfiled, t.At
+	}
+	if t.Informed && !a.Theirs.Informed && !a.Mine.Ruled {
+		a.Theirs.Informed, a.Theirs.Captured = true, t.Captured
 	}
 	// A report has no room for a larger count where an int has 32 bits.
-	if t.Ruled && !a.Theirs.Ruled && slices.Max(slices.Concat(t.First[:], t.Played[:], t.Lost[:])) <= math.MaxInt32 {
-		a.Theirs.Ruled, a.Theirs.First, a.Theirs.Played, a.Theirs.Lost = true, t.First, t.Played, t.Lost
-		a.Mine.Content = true
+	if !a.Theirs.Ruled && slices.Max(slices.Concat(t.First[:], t.Played[:], t.Lost[:])) <= math.MaxInt32 {
+		a.Theirs.Ruled, a.Theirs.First, a.Theirs.Played, a.Theirs.Lost = t.Ruled, t.First, t.Played, t.Lost
+		a.Mine.Content = t.Ruled
 	}
 	a.Theirs.Content = a.Theirs.Content || t.Content
 }
@@ -69,12 +80,12 @@ func (a *Account) Settled() bool { return a.Mine.Ruled && a.Theirs.Ruled }
 
 // Sent returns the ledger of what we sent. Unless it is confirmed, it holds only our own count.
 func (a *Account) Sent(us, them string, kind event.Kind) report.Ledger {
-	for _, ours := range []body.Tally{a.Tally(), a.Mine} { // it may have ruled on what we said before a cut
+	for _, ours := range []body.Tally{a.Mine, {Captured: a.all}} { // it may have ruled on what we said before a cut
 		if l := entry(us, them, kind, ours, a.Theirs); l.Confirmed && !a.Theirs.Unfiled {
 			return l
 		}
 	}
-	return report.Ledger{From: us, To: them, Kind: kind.String(), Captured: int(a.Tally().Captured[kind])}
+	return report.Ledger{From: us, To: them, Kind: kind.String(), Captured: int(a.Mine.Captured[kind])}
 }
 
 // Received returns the ledger of what we received. Unless it is confirmed, it holds only our own verdicts.

@@ -163,6 +163,11 @@ func (s *Stream) Drop() {
 	s.queue = nil
 }
 
+// Forgo takes out of the queue, with no verdict, the frames that were captured after a time.
+func (s *Stream) Forgo(after time.Duration) {
+	s.queue = slices.DeleteFunc(s.queue, func(f Frame) bool { return f.Captured > after })
+}
+
 // End rules that the frames before end which have not come never will.
 func (s *Stream) End(end uint32) { s.ruleBefore(end, event.Incomplete) }
 

@@ -41,7 +41,7 @@ func (r *Receiver) dropReadBy(now, by time.Duration) {
 }
 
 func (r *Receiver) rule(now time.Duration, h handed, lost string) {
-	if r.now = now; lost != "" {
+	if r.advance(now); lost != "" {
 		r.streams[h.kind].Retract(h.number, lost)
 	} else if h.kind == event.Video {
 		r.seconds.played(now, h.bytes)

@@ -42,6 +42,8 @@ type Receiver struct {
 	behind  bool
 	closed  bool
 	now     time.Duration
+	// Unless playsUntil is 0 we have hung up, and the sender's clock then read at least leftAt.
+	playsUntil, leftAt time.Duration
 }
 
 // New returns a receiver that rules on a party's frames from first on.
@@ -81,11 +83,12 @@ func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path 
 	if r.closed || !known {
 		return
 	}
-	r.now = now
+	r.advance(now)
 	r.acks.add(counter)
 	offer := func(f playout.Frame) {
-		f.From, f.Path = r.from, path
-		r.streams[f.Kind].Offer(now, lead, f)
+		if f.From, f.Path = r.from, path; !r.playedOut() || f.Captured <= r.leftAt {
+			r.streams[f.Kind].Offer(now, lead, f)
+		}
 	}
 	for _, a := range m.Audio {
 		if len(a.Data) > 0 && r.Plausible(now, event.Audio, a.Number) {
@@ -108,6 +111,28 @@ func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path 
 			}, r.streams[event.Video].Undecodable)
 	}
 	r.shedUnread()
+}
+
+// Hangup says that we hung up at the given time. What was captured until then has its 400 ms to play. Later frames
+// may play meanwhile, but after that they get no verdict, however long it is until we next run.
+func (r *Receiver) Hangup(at time.Duration) {
+	if r.playsUntil = at + frame.Deadline; r.lead.Heard() {
+		r.leftAt = at + r.lead.Least(at)
+	}
+}
+
+// LeftAt returns the least that the sender's clock read when we hung up, or 0 if nothing says.
+func (r *Receiver) LeftAt() time.Duration { return max(r.leftAt, 0) }
+
+func (r *Receiver) playedOut() bool { return r.playsUntil != 0 && r.now >= r.playsUntil }
+
+func (r *Receiver) advance(now time.Duration) {
+	if r.now = now; r.playedOut() {
+		r.seconds.stop(r.playsUntil)
+		for _, s := range r.streams {
+			s.Forgo(r.leftAt)
+		}
+	}
 }
 
 // Behind reports that the last audio frame to come was already past its deadline.
@@ -162,7 +187,8 @@ func (r *Receiver) shed(kind event.Kind) {
 
 // StartOver gives up on what waits to be read, and on the pace, since either party's clock has leapt.
 func (r *Receiver) StartOver(now time.Duration) {
-	r.now, r.pace = now, playout.Pace{ToPlay: r.pace.ToPlay}
+	r.advance(now)
+	r.pace = playout.Pace{ToPlay: r.pace.ToPlay}
 	r.seconds.leap(now)
 	for kind := range event.Kinds {
 		r.shed(kind)
@@ -180,7 +206,7 @@ func (r *Receiver) Due(now time.Duration) time.Duration {
 
 // CatchUp does the slow part of reading, ahead of Read.
 func (r *Receiver) CatchUp(now time.Duration) {
-	r.now = now
+	r.advance(now)
 	r.dropReadBy(now, now-confirmWithin)
 	lead, _ := r.lead.Most(now)
 	for _, s := range r.streams {
@@ -190,7 +216,7 @@ func (r *Receiver) CatchUp(now time.Duration) {
 
 // Read hands over a frame that is due, checking its deadline against now.
 func (r *Receiver) Read(now time.Duration) (frame.Played, bool) {
-	r.now = now
+	r.advance(now)
 	lead, _ := r.lead.Most(now)
 	for _, s := range r.streams {
 		f, ok := s.Read(now, lead)
@@ -218,7 +244,8 @@ func (r *Receiver) StopScoring(at time.Duration) { r.seconds.stop(at) }
 // Stop ends playing. Frames that wait to be read are lost.
 func (r *Receiver) Stop(now time.Duration) {
 	if !r.closed {
-		r.now, r.closed = now, true
+		r.advance(now)
+		r.closed = true
 		r.seconds.stop(now)
 		for _, s := range r.streams {
 			s.Drop()

@@ -107,8 +107,8 @@ func streamsOf(reports []Report) map[Ledger]ends {
 }
 
 // together is how much later than its receiver a sender may stop counting, in milliseconds,
-// and still have left with it. One that hears of the leaving goes on for about as long.
-const together = 1000
+// and still have left with it: a party plays on for that long after it hangs up.
+const together = 400
 
 // settle takes what was captured from the sender and what was played from the
 // receiver. Frames that the receiver never heard of were lost, unless it may have left before them.

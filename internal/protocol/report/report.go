@@ -89,6 +89,7 @@ type Ledger struct {
 	// Meeting is the same at both ends, and changes when either party rejoins, since frame numbers then start again.
 	Meeting uint32 `json:"meeting,omitempty" parquet:"meeting"`
 	// UntilMs is when the writer of an unconfirmed ledger stopped counting, in the time since the sender dialled.
+	// A sender that heard when its receiver hung up has counted only until then, and leaves it out.
 	UntilMs int64 `json:"until_ms,omitempty" parquet:"until_ms"`
 	// Unanswered says that the other end gave no sign of having accepted the writer, and so may have no ledger.
 	Unanswered bool `json:"unanswered,omitempty" parquet:"unanswered"`
