@@ -49,10 +49,9 @@ func TestTheRelaysFreeNoNameBeforeFiveSecondsOfSilence(t *testing.T) {
 	})
 }
 
-// While y sleeps, another device takes the name of its peer. y's ledger of that device begins only when they meet.
+// While y sleeps, another device takes the name of its peer.
 func TestASleeperGivesAVerdictOnEachFrameOfANameThatRejoinedMeanwhile(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "Z2")
 	w := newWorld(t, 1)
 	in := w.gather("a", "y")
 	in[0].off, in[1].off = true, true

@@ -10,7 +10,7 @@ import (
 )
 
 // samples is how many frames of each kind a History keeps. It keeps those at which the pace changed most.
-const samples = 64
+const samples = 128
 
 // A History is when the frames of a whole call were captured, which may be long before they were written. The zero value is empty.
 type History [event.Kinds][]sample

@@ -1,0 +1,166 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// ticksBy counts the frames of each kind that a device had captured by a time.
+func (d *device) ticksBy(t time.Duration) int {
+	n, _ := slices.BinarySearch(d.captured, t+1)
+	return n
+}
+
+func (w *world) isolate(d *device) { w.loss, d.cut = 1, [3]bool{true, true, true} }
+
+func TestAHangUpOnACleanLinkLosesNoSound(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	before := len(b.captured) - len(a.heard[b.label])
+	a.Hangup(w.now())
+	w.run(2 * time.Second)
+	b.Hangup(w.now())
+	for _, l := range report.Reconcile("c", w.filed(time.Second, a, b)).Accounts {
+		if l.State != report.Agreed || l.To == "a" && l.Kind == "audio" && l.Lost > before {
+			t.Errorf("a had missed at most %d when it hung up: %+v", before, l)
+		}
+	}
+}
+
+// Whatever befalls either of them after a has hung up, a is owed what b had captured by then, and what it still played.
+func TestAnAccountEndsWhereItsReceiverHungUp(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for seed := range uint64(40) {
+		w, dice := newWorld(t, seed), rand.New(rand.NewPCG(seed, 2))
+		upTo := func(d time.Duration) time.Duration { return time.Duration(dice.Int64N(int64(d))) >> dice.IntN(6) }
+		in := w.gather(two...)
+		a, b := in[0], in[1]
+		a.Hangup(w.now())
+		owed, story := len(b.captured), ""
+		for range 1 + dice.IntN(2) {
+			w.run(upTo(600 * time.Millisecond))
+			d, lasts, what := in[dice.IntN(2)], upTo(8*time.Second), dice.IntN(4)
+			story += fmt.Sprintf("%s %s for %v; ", d.who.Party, []string{"freezes", "sleeps as a page", "is cut off", "is cut off, and its date steps"}[what], lasts)
+			if d.off = what < 2; !d.off {
+				w.isolate(d)
+			}
+			if w.run(lasts); what == 3 {
+				d.ahead += time.Minute
+			}
+			if d.off = false; what%2 == 1 {
+				d.Leap(d.now())
+			}
+			w.loss, d.cut = 0, [3]bool{}
+			d.poll()
+		}
+		w.run(3 * time.Second)
+		b.Hangup(w.now())
+		for _, l := range report.Reconcile("c", w.filed(2*time.Second, a, b)).Accounts {
+			end := l.First + l.Captured
+			if l.State != report.Agreed || l.To == "a" && (end < owed || end > owed+int(400*time.Millisecond/tick)) {
+				t.Errorf("seed %d: %s%d were owed: %+v", seed, story, owed, l)
+			}
+		}
+	}
+}
+
+// a gives up on b and files its report. b learns from a's note when a left, however much later.
+func TestAnAccountIsExactThoughItsSenderWasAwayThroughoutTheHangUp(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	w.isolate(b)
+	w.run(2 * time.Second)
+	a.Hangup(w.now())
+	owed := len(b.captured)
+	w.run(100 * time.Second)
+	w.loss, b.cut = 0, [3]bool{}
+	w.run(5 * time.Second)
+	b.Hangup(w.now())
+	for _, l := range report.Reconcile("c", w.filed(20*time.Second, a, b)).Accounts {
+		if end := l.First + l.Captured; !l.Confirmed || l.Unheard > 0 || l.To == "a" && (end < owed || end > owed+5) {
+			t.Errorf("%d were owed to a: %+v", owed, l)
+		}
+	}
+}
+
+// A phone goes into a pocket before its peer has answered, and can reach it as soon as it wakes.
+func TestAPartyThatSleepsInItsHangUpStillSettles(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	w.isolate(a)
+	a.Hangup(w.now())
+	w.run(time.Second)
+	a.off = true
+	w.run(30 * time.Second)
+	a.off, a.cut, w.loss = false, [3]bool{}, 0
+	a.poll()
+	w.run(5 * time.Second)
+	b.Hangup(w.now())
+	for _, l := range report.Reconcile("c", w.filed(2*time.Second, a, b)).Accounts {
+		if l.State != report.Agreed {
+			t.Errorf("%+v", l)
+		}
+	}
+}
+
+// They share 10 s and find no path. The one that hangs up first reaches no coordinator for 10 s.
+func TestPartiesThatNeverMeetCountNothingForTheTimeThatANoteWaitedWithItsWriter(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	w.unrelayed = true
+	a := w.dial("a", "a's")
+	w.run(20 * time.Second)
+	b := w.dial("b", "b's")
+	w.run(10 * time.Second)
+	a.cut = [3]bool{true, true, true}
+	a.Hangup(w.now())
+	w.run(10 * time.Second)
+	w.heal()
+	w.run(time.Second)
+	b.Hangup(w.now())
+	for _, l := range report.Reconcile("c", w.filed(5*time.Second, a, b)).Accounts {
+		if l.State != report.Agreed || l.Lost < int(10*time.Second/tick) || l.Lost > int(12*time.Second/tick) {
+			t.Errorf("%d were captured while both were there: %+v", 10*time.Second/tick, l)
+		}
+	}
+}
+
+// a crashes and dials again. It has its place at once, but finds no path to b for 4 s.
+func TestFramesBetweenARejoinAndTheMeetingHaveVerdicts(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	b := in[1]
+	in[0].off = true
+	w.run(time.Second)
+	w.loss = 1
+	dialled, a := w.Now(), w.dial("a", "a's")
+	w.run(4 * time.Second)
+	w.loss = 0
+	w.run(4 * time.Second)
+	a.Hangup(w.now())
+	b.Hangup(w.now())
+	ledgers := w.filed(2*time.Second, a)[0].Ledgers
+	for _, l := range ledgers {
+		from := map[string]*device{"a": a, "b": b}[l.From]
+		if !l.Confirmed || l.First < from.ticksBy(dialled) || l.First > from.ticksBy(dialled+300*time.Millisecond) {
+			t.Errorf("%d had been captured when a dialled again: %+v", from.ticksBy(dialled), l)
+		}
+	}
+	if len(ledgers) != 4 {
+		t.Errorf("the ledgers are %+v", ledgers)
+	}
+}

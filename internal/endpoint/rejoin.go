@@ -1,0 +1,59 @@
+package endpoint
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/event"
+)
+
+// After a party has rejoined, a ledger starts where the later of the two stays got its place. A guess could reach back
+// into an earlier stay's ledger, so the receiver says when it got its own, and the sender, which knows its frames, answers.
+
+func (e *Endpoint) askOwed(r *run) {
+	if !r.askedOwed {
+		r.askedOwed = true
+		r.channel.Send(binary.AppendUvarint([]byte{recordEntered}, uint64(max(e.place.enteredAt, e.timing.leapt)/body.Tick)))
+	}
+}
+
+func (e *Endpoint) tellOwed(r *run, b []byte) {
+	ticks, _ := binary.Uvarint(b)
+	entered, placed := r.lead.Latest(time.Duration(min(ticks, uint64(never/2/body.Tick))) * body.Tick)
+	if !placed || r.toldOwed {
+		return
+	}
+	r.toldOwed, b = true, []byte{recordOwed}
+	for _, n := range e.captured.By(max(entered, e.place.enteredAt), e.sender.Captured()) {
+		b = binary.BigEndian.AppendUint32(b, n)
+	}
+	r.channel.Send(b)
+}
+
+func (p *peer) takeOwed(now time.Duration, b []byte) {
+	first := p.ruledTo
+	if len(b) < 4*len(first) || p.account.Mine.Ruled {
+		return
+	}
+	for kind := range first {
+		first[kind] = max(first[kind], binary.BigEndian.Uint32(b[4*kind:]))
+	}
+	p.receiver.Backdate(now, first)
+}
+
+// ruledBefore returns where our last ledgers of a run's stay end, if we have written any.
+func (e *Endpoint) ruledBefore(r *run) (to body.Counts, met bool) {
+	for _, l := range e.ending.report.Ledgers {
+		if l.Meeting != e.meeting(r) {
+			continue
+		}
+		met = true
+		for kind := range event.Kinds {
+			if l.To == e.c.Party && l.Kind == kind.String() {
+				to[kind] = uint32(l.First + l.Played + l.Lost)
+			}
+		}
+	}
+	return to, met
+}
