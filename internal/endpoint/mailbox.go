@@ -20,7 +20,8 @@ const (
 	MaxMessage = channel.MaxRecord - 1
 	// maxBacklog is how far behind a party may fall before Send refuses: about seventy round trips' worth.
 	maxBacklog = 64 << 10
-	// A party that takes no message for stuckAfter no longer holds up the others'. Up to maxKept wait for it, and it misses the rest.
+	// A party that takes less than maxBacklog in stuckAfter no longer holds up the others'. Up to maxKept wait for it, and it misses the rest.
+	// A slow listener asks for that much at a time.
 	stuckAfter, maxKept = time.Minute, 1 << 20
 	// stalledAfter is how long a hang-up waits for a party to take its next message.
 	stalledAfter = 5 * time.Second
@@ -45,8 +46,8 @@ type mailbox struct {
 	unacked       []letter
 	first         uint64
 	bytes, queued int
-	// movedAt is when the party last took a letter, or had none to take, and idle is for how long since then we have heard anybody.
-	// So our own outage or sleep does not count. It is stuck from when that passes stuckAfter until it has caught up.
+	// movedAt is when the party last took a letter, or had none to take, and idle is how far it has fallen behind that least pace, while we
+	// heard anybody. So our own outage or sleep does not count. It is stuck from when that passes stuckAfter until it has caught up.
 	movedAt, idle time.Duration
 	stuck         bool
 	// missed counts the messages after unacked that there was no room for.
@@ -164,7 +165,10 @@ func (m *mailbox) feed(now time.Duration) {
 func (m *mailbox) trim(now time.Duration) {
 	for m.queued > 0 && m.run.channel.Delivered(m.unacked[0].mark) {
 		m.bytes, m.queued, m.first = m.bytes-len(m.unacked[0].record), m.queued-1, m.first+1
-		m.movedAt, m.idle = now, 0
+		m.movedAt, m.idle = now, max(min(m.idle, stuckAfter)-stuckAfter*time.Duration(len(m.unacked[0].record))/maxBacklog, 0)
+		if m.bytes <= maxBacklog/8 { // it keeps up, however little there is to take
+			m.idle = 0
+		}
 		m.unacked[0], m.unacked = letter{}, m.unacked[1:]
 	}
 	if len(m.unacked) == 0 {

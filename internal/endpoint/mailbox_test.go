@@ -154,7 +154,6 @@ func TestACrashedPartyIsPassedOverThoughTheOthersHaveOutages(t *testing.T) {
 // A party of the call that means harm takes just enough to pass for a slow listener.
 func TestAPartyThatTakesAMessageNowAndThenDoesNotPaceTheOthers(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "E4b")
 	w := newWorld(t, 1)
 	in := w.gather(three...)
 	a := &writer{device: in[0]}
