@@ -29,6 +29,9 @@ const (
 
 // A call is one sender and one receiver, in virtual time, with a fast, clean path between them on which lies can be told.
 type call struct {
+	// unasked is for an encoder that makes a frame even when none is ordered.
+	unasked bool
+
 	sender    *Sender
 	receiver  *receive.Receiver
 	downlinks receive.Downlinks

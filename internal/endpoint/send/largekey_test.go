@@ -99,6 +99,7 @@ func (c *call) share(kbps int, lasts time.Duration, size func(number uint32, o f
 		c.free = max(c.free, c.now) + bytes*(8*time.Millisecond/time.Duration(kbps)-perByte)
 		c.upload(d)
 	}
+	var newest uint32
 	for ; c.now < lasts; c.now += step {
 		for len(c.agenda) > 0 && c.agenda[0].at <= c.now {
 			next := c.agenda[0]
@@ -118,6 +119,12 @@ func (c *call) share(kbps int, lasts time.Duration, size func(number uint32, o f
 			for _, o := range c.sender.Orders(c.now) {
 				made = append(made, frame.Encoding{Layer: o.Layer, Key: o.Key, Ref: o.Ref, Data: make([]byte, size(n, o))})
 			}
+			if made == nil && c.unasked && n > 0 {
+				made = []frame.Encoding{{Ref: newest, Data: make([]byte, size(n, frame.Order{Ref: newest}))}}
+			}
+			if made != nil {
+				newest = n
+			}
 			c.sender.WriteVideo(c.now, c.now, made)
 		}
 		c.sender.Poll(c.now, thin)
@@ -132,10 +139,13 @@ func (c *call) share(kbps int, lasts time.Duration, size func(number uint32, o f
 }
 
 // All later frames are kept while one is followed, so a receiver that takes it drop by drop could make us keep hours of them.
+// None are ordered for it alone, but they are for another receiver of its layer, and an encoder need not obey.
 func TestNoFrameIsFollowedOnceItIsTooOldToLeanOn(t *testing.T) {
 	need.Time(t)
 	keys := 0
-	newCall(0).share(120, 75*time.Second, func(_ uint32, o frame.Order) int {
+	c := newCall(0)
+	c.unasked = true
+	c.share(120, 75*time.Second, func(_ uint32, o frame.Order) int {
 		if !o.Key {
 			return 300
 		}
@@ -149,14 +159,19 @@ func TestNoFrameIsFollowedOnceItIsTooOldToLeanOn(t *testing.T) {
 
 func TestThePictureStartsThoughItsKeyFrameTakesOverAMinute(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "E1b")
-	shown, _ := newCall(0).share(120, 150*time.Second, func(_ uint32, o frame.Order) int {
-		if o.Key {
-			return 1_000_000
+	for _, c := range []struct {
+		kind  uint64
+		small int
+	}{{0, 30}, {2, 300}, {4, 300}} { // by a relay; with key frames only; over TLS
+		made := 0
+		shown, _ := newCall(c.kind).share(120, 150*time.Second, func(_ uint32, o frame.Order) int {
+			if made++; o.Key {
+				return 1_000_000
+			}
+			return c.small
+		})
+		if shown == 0 || made-shown > 1000 {
+			t.Errorf("%+v: %d pictures were made in 150 s, and %d played", c, made, shown)
 		}
-		return 30
-	})
-	if shown == 0 {
-		t.Error("no picture played in 150 s")
 	}
 }

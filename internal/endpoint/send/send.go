@@ -159,7 +159,7 @@ func (s *Sender) Orders(now time.Duration) []frame.Order {
 				to |= flight.Only(slot)
 			}
 		}
-		if kbps > 0 && to != 0 {
+		if kbps > 0 && to != 0 && !s.video.Paused(now.Seconds(), layer, to) {
 			s.orders = append(s.orders, s.video.Order(now.Seconds(), layer, kbps, to, inVain))
 		}
 	}

@@ -14,6 +14,8 @@ import (
 const (
 	// history is how long a frame's fate is followed, or that of a bulky one from when it last moved.
 	history = 5.0
+	// No frames are made to queue behind a bulky one that is older than pauseAfter.
+	pauseAfter = 30.0
 	// obeyWithin is how long an encoder may take to make the key frame that was ordered, besides its lag.
 	obeyWithin = 0.2
 	// A sender that has no news, and nothing safe to lean on, makes a key frame every unheardKeyEvery.
@@ -112,7 +114,7 @@ func (v *Video) reference(now leg.Seconds, l *layer, to flight.Set) *sentFrame {
 			o := &v.Outlooks[slot]
 			deaf = deaf || o.Wary && !o.Unmet && o.Round > plan.Deadline && v.Usable[slot] < l.keyAt
 		}
-		if l.head.sound()&to == to && v.Ticks-l.head.number < frame.OldestReference && !(deaf && restart) {
+		if l.head.sound()&to == to && !(deaf && restart) {
 			return l.head
 		}
 		return nil
@@ -120,7 +122,7 @@ func (v *Video) reference(now leg.Seconds, l *layer, to flight.Set) *sentFrame {
 	var newest *sentFrame
 	for _, f := range slices.Backward(l.kept) {
 		switch {
-		case v.Ticks-f.number >= frame.OldestReference:
+		case l.head.number-f.number >= frame.OldestReference-1:
 		case f.usable&to == to:
 			if newest.awaitsBulk() {
 				return newest
@@ -149,6 +151,12 @@ func (f *sentFrame) awaitsBulk() bool {
 		}
 	}
 	return false
+}
+
+// Paused reports whether these receivers have all long been waiting for a bulky frame. Later ones could not play, and would push it out of their memory and fill ours.
+func (v *Video) Paused(now leg.Seconds, layer int, to flight.Set) bool {
+	frames := v.layers[layer].frames
+	return len(frames) > 0 && frames[0].bulk > 0 && frames[0].open&to == to && now-frames[0].captured > pauseAfter
 }
 
 // shaky reports whether leaning on a frame risks a freeze that no resend could end soon.
@@ -272,8 +280,8 @@ func (l *layer) find(number uint32) *sentFrame {
 }
 
 // follow notes whether a bulky frame is still getting through. Another would take as long, so it has until it is too old to lean on.
-func (f *sentFrame) follow(now leg.Seconds) {
-	if f.bulk == 0 || now-f.captured > frame.OldestReference*plan.Interval-history {
+func (f *sentFrame) follow(now leg.Seconds, newest uint32) {
+	if f.bulk == 0 || float64(newest-f.number) > frame.OldestReference-history/plan.Interval {
 		return
 	}
 	for slot := range f.open.All {
@@ -293,7 +301,7 @@ func (f *sentFrame) follow(now leg.Seconds) {
 func (l *layer) tidy(now leg.Seconds) {
 	done := 0
 	for _, f := range l.frames {
-		if f.follow(now); f.open != 0 && now-f.movedAt < history {
+		if f.follow(now, l.head.number); f.open != 0 && now-f.movedAt < history {
 			break
 		}
 		f.open, f.parent, f.symbols, f.sources, f.mixes = 0, nil, nil, nil, nil
