@@ -16,5 +16,4 @@ With the real SDK and real nodes, the first case played 886 pictures in 30 s, th
 Following a frame without end would have let a receiver that takes it drop by drop make the sender keep all later frames: `TestNoFrameIsFollowedOnceItIsTooOldToLeanOn`.
 A second review sent key frames and new pages of 60 and 300 kB to a group in which one receiver had 600 or 1,500 kbit/s, or crashed meanwhile. The slow one's picture always came back, and the other lost at most 2% afterwards.
 
-**Still open (E1b).** A frame that needs over 68 s is too old to refer to when it has arrived: 1 MB at 120 kbit/s, where the floor cannot be held anyway. At 150 kbit/s the picture starts.
-`TestThePictureStartsThoughItsKeyFrameTakesOverAMinute` shows it, and is marked as expected to fail.
+A frame that needed over 68 s was still given up (E1b). That is [mended](bug-key-frame-of-over-a-minute.md).

@@ -28,5 +28,6 @@ And the time that a hang-up spent on its last messages was scored at both ends, 
 In 40 random calls with sleeps, namesakes, restarted coordinators and paused listeners, every message came once and in order, or was announced as missed in its place.
 A further review tried both mends and broke neither. In 30 calls of four who hung up in turn with messages on their way and up to 10% loss, every account agreed, and no stream had more bad seconds than its call had seconds. In 6 calls with eight outages of up to 30 s each, nobody missed a message.
 
-**Still open (E4b).** A party that takes one message a minute still holds the others to that pace: it cannot be told from a slow listener, which must hold the sender back, and any other threshold would only set another pace. Nothing is lost, and it can be removed.
-`TestAPartyThatTakesAMessageNowAndThenDoesNotPaceTheOthers` shows it, and is marked as expected to fail. A stay that returns after 16 others have been met is not told what it missed.
+A party that took one message a minute held the others to that pace (E4b). That is [mended](bug-a-party-paces-send.md).
+
+**Still open.** A stay that returns after 16 others have been met is not told what it missed.

@@ -40,5 +40,4 @@ A third review attacked those mends with 150 random calls of three, whose partie
 and no account of sound lacked a frame that was owed or ran on for over 3 s. It also tried five kinds of freeze and outage at ten lengths each, which showed only A5b and A5c, below.
 
 **Still open.** What only the desks remembered is [now in the store](bug-crashed-stays-forgotten.md), which a read asks instead of them. That page has what is left of A5.
-A5b: a freeze or an outage of up to about 1.3 s, just after a hang-up, has up to 2 s of the peer's frames counted as lost, where an ordinary hang-up has 0.6 s (`TestNoFrameIsLostToAPartyThatFrozeForASecondAsItHungUp`).
-A5c: a page that sleeps within 0.4 s of Leave has all of its sleep counted so, if the peer stays (`TestNoFrameIsLostToAPageThatSleptAsItLeft`). Both are marked.
+A5b and A5c, frames that were lost to a party which froze or slept as it hung up, are [mended](bug-account-ends-at-the-hang-up.md), and the rules for freezes above are gone with them.

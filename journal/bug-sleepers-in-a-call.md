@@ -12,4 +12,6 @@ Z2: after a restart, a ledger begins where the two stays meet. Z3: the count can
 **Test.** `TestANameThatHasLongBeenSilentIsFreeAtOnce`, `TestASleeperGivesAVerdictOnEachFrameOfANameThatRejoinedMeanwhile` and `TestLedgersSettleThoughOneEndSleepsThroughTheOthersHangUp`.
 All run in virtual time, fail, and are marked.
 
-**Still open.** Z2 and Z3: Z1 has been [mended](bug-newcomer-waits-for-a-sleeper.md). An independent review wrote the tests, and tried no fix. No count is wrong: in Z3 the ledger says that it is unconfirmed, and the store settles it from the two reports.
+Z2 is [mended](bug-verdicts-after-a-rejoin.md).
+
+**Still open.** The other two. An independent review wrote the tests, and tried no fix. No count is wrong: in Z3 the ledger says that it is unconfirmed, and the store settles it from the two reports.

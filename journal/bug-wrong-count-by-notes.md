@@ -14,5 +14,4 @@
 Both are mended: those calls now give 501 to 571. The new format had also left the note that `TestACopyOfATokenCannotHangUpForItsOwner` forges unreadable, so that it passed with no defence. It forges the present format again.
 A further review kept one party from the coordinators while the other's note waited there, and broke it again.
 
-**Still open (E5b).** A note is dated by when it came, so the time that it waited is counted as shared. With 10 s of waiting, both ends confirm 1,034 frames lost where 500 were captured. What was played, nothing, is right.
-`TestPartiesThatNeverMeetCountNothingForTheTimeThatANoteTook` shows it, and is marked as expected to fail. The coordinators would have to say how old a note is, which has not been tried.
+That was E5b: the time that a note had waited was counted as shared. It is [mended](bug-account-ends-at-the-hang-up.md).

@@ -11,7 +11,7 @@ import (
 const (
 	MaxLayers     = 3
 	MaxReferences = 8
-	// OldestReference is how many frames back a reference may be: 68 s.
+	// OldestReference is how far a reference may be behind the last frame that was made: 68 s.
 	OldestReference = 2048
 	MinKbps         = 150
 	MaxKbps         = 2500

@@ -1,0 +1,14 @@
+# A party held everyone's Send to its own pace (E4b)
+
+**How it showed.** In a call of three, one party took a few messages every 46 s, and `Send` refused most of those that the other was ready for.
+
+**Cause.** A party is passed over after a minute in which it takes nothing, and any one message began that minute again.
+
+**Fix.** A message buys back only its share of the minute: 64 kB buy all of it. A party that falls a minute behind that pace is passed over as a silent one is, with 1 MB kept for it, and both ends told of what it misses.
+An honest slow listener loses nothing by that. It ends a pause only when it has heard 64 kB, so one that is slower took nothing for a minute before too.
+
+**Test.** `TestAPartyThatTakesAMessageNowAndThenDoesNotPaceTheOthers` has lost its mark, unchanged, and fails without the fix.
+
+**Cost.** In a group, a party whose link carries under 9 kbit/s of messages no longer holds the others back for good. No format changes.
+
+**What remains.** A party can still slow the others to about 1 kB a second. It then does all that an honest slow listener does, and such a listener must hold the sender back, so no rule can tell them apart. It can be removed from the call.

@@ -1,0 +1,14 @@
+# The picture never started if a key frame needed over 68 s (E1b)
+
+**How it showed.** With key frames of 1 MB on a link of 120 kbit/s, no picture played in 150 s.
+
+**Cause.** A receiver remembers 2,048 frame numbers, and the sender keeps every frame that waits behind a large one. Both limits were kept as an age, though it is the later frames that use them up. Those could never have played.
+
+**Fix.** Once a layer's receivers have all waited 30 s for one large frame, no more are ordered until it has arrived or stopped moving. A reference's age is counted from the last frame that was made.
+
+**Test.** `TestThePictureStartsThoughItsKeyFrameTakesOverAMinute` has lost its mark. It keeps the first case, and adds larger frames between, an encoder that makes only key frames, and TLS. It fails without the fix.
+`TestNoFrameIsFollowedOnceItIsTooOldToLeanOn` asked for the opposite on the same link, to bound the frames that are kept. It has the same link and limits, but its encoder now goes on when it is not asked to. That fewer frames wait when it obeys is in the first test.
+
+**Cost.** None in a call whose frames cross within 30 s. A camera that was off for over 68 s goes on from its last reference, where it made a key frame.
+
+**What remains.** The old limit holds for a receiver that shares its layer with one that is not waiting, since frames are then made for that one.

@@ -1,0 +1,14 @@
+# After a rejoin, frames were counted neither as played nor as lost (Z2)
+
+**How it showed.** While a party slept, another device took its peer's name. The sleeper woke, and gave no verdict on what that device had captured before they met. With no sleeper, the same befell the frames between any rejoin and the meeting.
+
+**Cause.** A receiver estimates where its ledger starts, a second early. After a rejoin that could reach into an earlier stay's ledger, so it started at the meeting instead.
+
+**Fix.** It then asks. It tells the sender when it got its place, and the sender, which knows when it captured each frame, names the first that is owed. The receiver rules the frames between lost.
+A stay that comes back after a namesake is taken up from where its last ledger ended.
+
+**Test.** `TestASleeperGivesAVerdictOnEachFrameOfANameThatRejoinedMeanwhile`, the first case, has lost its mark. `TestFramesBetweenARejoinAndTheMeetingHaveVerdicts` has a rejoin that finds no path for 4 s. Both fail without the fix.
+
+**Cost.** Two new records in the channel, sent once after a rejoin and never otherwise.
+
+**What remains.** The answer needs a path. If the two hang up within a round trip of meeting again, the ledger starts at the meeting. If they never find a path, it stays unconfirmed.
