@@ -12,6 +12,6 @@ Z2: after a restart, a ledger begins where the two stays meet. Z3: the count can
 **Test.** `TestANameThatHasLongBeenSilentIsFreeAtOnce`, `TestASleeperGivesAVerdictOnEachFrameOfANameThatRejoinedMeanwhile` and `TestLedgersSettleThoughOneEndSleepsThroughTheOthersHangUp`.
 All run in virtual time, fail, and are marked.
 
-Z2 is [mended](bug-verdicts-after-a-rejoin.md).
+Z2 is [mended](bug-verdicts-after-a-rejoin.md), and Z3 [as far as it can be](bug-hang-up-gives-up-on-a-live-peer.md).
 
 **Still open.** The other two. An independent review wrote the tests, and tried no fix. No count is wrong: in Z3 the ledger says that it is unconfirmed, and the store settles it from the two reports.

@@ -18,5 +18,4 @@ A second review gave the same calls the whole minute that `Hangup` allows, and 4
 **What failed.** A trickle that slows with the depth of the queue, to one packet in 2 s: 58 of the same 144. A queue's depth is known only once a packet has been through it, and by then it is full.
 Waiting ten minutes, and five for each answer, still left 9. It was not kept: a hang-up would wait five minutes for a party that had crashed, with its report not yet in the outbox.
 
-**Still open (E8b).** Nothing overtakes a queue that is first in, first out, and the coordinators are behind the same one. So no exchange can settle in less time than it holds, and `Hangup` must end: it waits a minute at most.
-Such a ledger says unconfirmed, and the store settles the account once both reports have come from their outboxes. `TestLedgersSettleBehindAQueueThatIsDeeperThanAHangUpIsLong` shows it, and is marked as expected to fail.
+What was left (E8b) has [its own entry](bug-hang-up-gives-up-on-a-live-peer.md).

@@ -15,7 +15,7 @@ export interface Options {
   secret?: Uint8Array;
   /** Send VP8 even where H.264 would do. */
   codec?: 'vp8';
-  /** How long hangup waits for a party that cannot be reached. The default is 8,000. */
+  /** How long hangup waits for a party that cannot be reached, or whose count is held in a queue. The default is 8,000. */
   settleMs?: number;
   /** Emit `records` events, for judging the call. */
   records?: boolean;

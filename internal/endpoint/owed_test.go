@@ -164,3 +164,16 @@ func TestFramesBetweenARejoinAndTheMeetingHaveVerdicts(t *testing.T) {
 		t.Errorf("the ledgers are %+v", ledgers)
 	}
 }
+
+// b's packets keep coming, but they say that it hears nothing. Neither reaches a coordinator.
+func TestAHangUpDoesNotWaitLongForAPeerThatCannotHearIt(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a := in[0]
+	a.cut, a.mute = [3]bool{true, true, true}, true
+	a.Hangup(w.now())
+	if r := w.filed(20*time.Second, a)[0]; len(r.Ledgers) != 4 {
+		t.Errorf("after 20 s its report has %+v", r.Ledgers)
+	}
+}

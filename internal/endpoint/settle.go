@@ -25,8 +25,10 @@ const (
 	// noteAfter is how long settling tries the media paths alone before it asks the coordinators too.
 	noteAfter = 1500 * time.Millisecond
 	// settleFor outlasts any outage in the recorded traces several times over, and leaves time to submit the report.
-	// It counts from the peer's last answer: behind a deep queue, answers keep coming but are many seconds old.
-	settleFor, settleAtMost = 18 * time.Second, time.Minute
+	// It runs only while one of the two does not hear the other: behind a deep queue, packets keep coming but are minutes old.
+	// A peer that echoes a time of ours from answerWithin after we closed has had our tallies, and withholds its answer.
+	// settleAtMost is for one that withholds its echoes too. It outlasts a megabyte of queue each way at 10 kbit/s.
+	settleFor, answerWithin, settleAtMost = 18 * time.Second, time.Minute, 30 * time.Minute
 	// A peer that has been silent for vanished is given only linger more.
 	vanished = 5 * time.Minute
 	// linger is how long a settled party stays for a peer that may have missed its last word.
@@ -152,7 +154,9 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	}
 	waited := now - a.ClosedAt + p.delivered
 	gone := cmp.Or(e.ending.at, now)-p.heardAt > vanished
-	overdue := e.ending.impatient || waited > settleAtMost || min(waited, now-p.run.echoedAt) > settleFor || gone && waited > linger
+	apart := now-p.heardAt > settleFor || p.run.deaf
+	overdue := e.ending.impatient || apart && waited > settleFor || gone && waited > linger ||
+		waited-(now-p.run.echoed) > answerWithin || waited > settleAtMost
 	if a.Settled() || overdue {
 		e.close(now, p)
 	}

@@ -29,7 +29,9 @@ type Presence struct {
 	Acquainted bool
 	// Returning says that the writer accepted another stay of the reader's name before this one.
 	Returning bool
-	Route     []byte
+	// Deaf says that the writer has long heard nothing from the reader.
+	Deaf  bool
+	Route []byte
 }
 
 // An Echo says that a Presence of a Run, stamped Sent, has arrived, and what all that run's packets have shown of its clock.
@@ -71,7 +73,7 @@ func ParseIntroduction(b []byte) (*Introduction, []byte, error) {
 
 // Append appends the presence.
 func (p *Presence) Append(b []byte) []byte {
-	b = append(b, flags(p.Timed, p.Introduction != nil, p.Acquainted, p.Floor > 0, p.Returning, p.Leapt > 0)|byte(len(p.Echoes))<<6)
+	b = append(b, flags(p.Timed, p.Introduction != nil, p.Acquainted, p.Floor > 0, p.Returning, p.Leapt > 0, len(p.Echoes) > 0, p.Deaf))
 	b = appendTime(b, p.Sent, Tick)
 	for _, e := range p.Echoes {
 		b = appendTime(binary.BigEndian.AppendUint32(b, e.Run), e.Sent, Tick)
@@ -96,8 +98,8 @@ func (p *Presence) Append(b []byte) []byte {
 func ParsePresence(b []byte) (Presence, error) {
 	r := reader{rest: b}
 	has := r.byte()
-	p := Presence{Timed: has&1 != 0, Acquainted: has&4 != 0, Returning: has&16 != 0, Sent: r.time(Tick)}
-	for range has >> 6 {
+	p := Presence{Timed: has&1 != 0, Acquainted: has&4 != 0, Returning: has&16 != 0, Deaf: has&128 != 0, Sent: r.time(Tick)}
+	if has&64 != 0 {
 		p.Echoes = append(p.Echoes, Echo{r.uint32(), r.time(Tick), clock.Claim{Lead: r.offset(), Declared: r.time(time.Millisecond)}})
 	}
 	if p.Timed {

@@ -3,8 +3,10 @@ package promises_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
@@ -35,6 +37,34 @@ core: [{between: [clinic, tech], blocked: true}]
 					}
 				})
 			}
+		}
+	}
+}
+
+// At 5 kbit/s these queues are 48 s and 160 s deep, and our own packets keep them full. Hangup has no deadline to speak of.
+func TestLedgersSettleHoweverDeepTheQueue(t *testing.T) {
+	need.Time(t)
+	for _, bytes := range []int{30_000, 100_000} {
+		thin, free := fmt.Sprintf("{trace: testdata/falls-to-5.csv, queue_bytes: %d}", bytes), "{kbps: 1000, delay: 25ms}"
+		for way, link := range map[string][2]string{"up": {thin, free}, "down": {free, thin}, "both": {thin, thin}} {
+			t.Run(fmt.Sprint(bytes, way), func(t *testing.T) {
+				t.Parallel()
+				verdict := simtest.StartWith(t, simtest.Load(t, fmt.Sprintf(`
+name: trickle
+duration: 90s
+seed: 1
+relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}]
+parties:
+  - {id: clinic, region: eu, networks: [{name: g3, up: %s, down: %s}]}
+  - {id: tech, region: eu, networks: [{name: dsl, up: {kbps: 1000, delay: 10ms}, down: {kbps: 3000, delay: 10ms}}]}
+core: [{between: [clinic, tech], blocked: true}]
+`, link[0], link[1])), sim.Options{Linger: 8 * time.Minute}).Verdict()
+				for _, broken := range verdict.Broken {
+					if broken.Name == "reconciled" || broken.Name == "accounted" {
+						t.Fatal(broken.Name, ": ", broken.What)
+					}
+				}
+			})
 		}
 	}
 }

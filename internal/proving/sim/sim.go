@@ -54,6 +54,8 @@ type Options struct {
 	Drops func(now time.Duration, from, to string, bytes int) bool
 	// Sham records the faults of relays and never applies them: the control for a count of late failovers.
 	Sham bool
+	// Linger, if it is not 0, is how long the run may go on for its reports: the deadline of each Hangup.
+	Linger time.Duration
 	// Unrecorded keeps no records of parties or links, so that a long run's memory is the endpoints' own.
 	Unrecorded bool
 }
@@ -89,7 +91,7 @@ func New(s *scenario.Scenario, o Options) (*World, error) {
 	if s.Fleet != nil {
 		return nil, errors.New("a fleet scenario is not a single call")
 	}
-	o.Seed = cmp.Or(o.Seed, s.Seed)
+	o.Seed, o.Linger = cmp.Or(o.Seed, s.Seed), cmp.Or(o.Linger, linger)
 	w := &World{scenario: s, options: o, fleetKey: ticket.NewFleetKey([]byte("simulated")), lastHit: map[scenario.Target][]node{}}
 	w.write(record.RunFile, record.Start{})
 	w.layOut()
@@ -115,7 +117,7 @@ func (w *World) Records() record.Run { return w.records.Run() }
 func (w *World) Finish() record.Run {
 	end := w.scenario.Duration
 	w.Run(end)
-	for w.Now() < end+linger && !w.settled() {
+	for w.Now() < end+w.options.Linger && !w.settled() {
 		w.Run(w.Now().Truncate(time.Second) + time.Second) // whole seconds, so that links.jsonl misses nothing
 	}
 	w.store.list()
