@@ -7,15 +7,16 @@ Two parties that met only by their notes confirmed 1,034 lost frames for 500 cap
 
 **Fix.** It ends at one moment, which does not depend on who runs when: the first hang-up. A tally states that moment. From 400 ms after it, its writer gives no verdict on a frame that was captured later.
 The sender counts what it had captured by then, and what the verdicts reach beyond. The rules for freezes, and the second of tolerance, are gone.
-The sender can place that moment whenever it hears of it. Its history of captures covers the whole call, where it had a minute. It keeps the bounds on the peer's clock from before either clock leapt.
+The sender can place that moment whenever it hears of it. Its history of captures covers the whole call, where it had a minute. It keeps the bounds on the peer's clock from before either clock leapt, and a tally also says how long ago that moment was, which needs no such bound.
 And a note says how old it is: its writer and the coordinator each add the time for which they held it. No deadline rests on that.
 All of this is in the endpoint, so it is the same in the Go SDK, browsers, phones and the gateway.
 
 **Test.** The three first cases have lost their marks, unchanged: `TestNoFrameIsLostToAPartyThatFrozeForASecondAsItHungUp`, `TestNoFrameIsLostToAPageThatSleptAsItLeft` and `TestPartiesThatNeverMeetCountNothingForTheTimeThatANoteTook`.
 New, and failing without the fix: `TestAHangUpOnACleanLinkLosesNoSound`, `TestAnAccountEndsWhereItsReceiverHungUp` (40 calls with random freezes, sleeps, outages and steps of the date at either end),
-`TestAnAccountIsExactThoughItsSenderWasAwayThroughoutTheHangUp` and `TestPartiesThatNeverMeetCountNothingForTheTimeThatANoteWaitedWithItsWriter`. `TestAHistoryNeverCountsTooFewAndSeldomManyMore` holds the history to an hour of an uneven camera.
+`TestAnAccountIsExactThoughItsSenderWasAwayThroughoutTheHangUp`, `TestAnAccountEndsAtTheHangUpOfAPageWhoseDateSteppedUnheard` and `TestPartiesThatNeverMeetCountNothingForTheTimeThatANoteWaitedWithItsWriter`. `TestAHistoryNeverCountsTooFewAndSeldomManyMore` holds the history to an hour of an uneven camera.
+The random test was also run once with 1,500 seeds. Earlier such runs had found that a note's age included a step of its writer's date, and that two leaps at the sender lost the moment. Both are mended.
 
-**Cost.** Formats: a tally's `at` is the time of hanging up, it has a flag more, and its counts are filled in before they are final. A note has `age_ms`. A sender that heard of the hang-up leaves `until_ms` out,
+**Cost.** Formats: a tally's `at` is the time of hanging up, it has `ago` and a flag more, and its counts are filled in before they are final. A note has `age_ms`. A sender that heard of the hang-up leaves `until_ms` out,
 and the store takes two ends to have left together within 400 ms, where it took a second. Each frame that is written costs a look at 128 samples, which was not measured.
 
 **What remains.** The moment is known only as well as the clocks are: to one way's least delay, or to the time that a note spent crossing the network. It errs late.

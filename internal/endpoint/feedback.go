@@ -30,7 +30,7 @@ func (e *Endpoint) takeFeedback(now time.Duration, p *peer, counter uint32, b []
 	if len(b) > 0 && b[0] == body.TagTally {
 		t, _, err := body.ParseTally(b)
 		if err == nil {
-			e.hear(now, p, t)
+			e.hear(now, now, p, t)
 		}
 		return err
 	}

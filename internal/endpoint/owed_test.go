@@ -177,3 +177,31 @@ func TestAHangUpDoesNotWaitLongForAPeerThatCannotHearIt(t *testing.T) {
 		t.Errorf("after 20 s its report has %+v", r.Ledgers)
 	}
 }
+
+// The peer has heard nothing of the step when the first tally comes, so its bounds on that clock are of no use.
+func TestAnAccountEndsAtTheHangUpOfAPageWhoseDateSteppedUnheard(t *testing.T) {
+	need.Time(t)
+	for _, byNote := range []bool{false, true} {
+		w := newWorld(t, 1)
+		in := w.gather(two...)
+		a, b := in[0], in[1]
+		w.isolate(a)
+		a.ahead += time.Minute
+		a.Leap(a.now())
+		w.run(time.Second)
+		a.Hangup(a.now())
+		owed := len(b.captured)
+		if w.run(5 * time.Second); byNote {
+			w.heal()
+		} else {
+			w.loss = 0
+		}
+		w.run(6 * time.Second)
+		b.Hangup(w.now())
+		for _, l := range report.Reconcile("c", w.filed(3*time.Second, a, b)).Accounts {
+			if end := l.First + l.Captured; l.State != report.Agreed || l.To == "a" && (end < owed || end > owed+10) {
+				t.Errorf("by note: %v; %d were owed to a: %+v", byNote, owed, l)
+			}
+		}
+	}
+}

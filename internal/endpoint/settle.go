@@ -49,8 +49,8 @@ type ending struct {
 	report                 report.Report
 }
 
-// hear takes a peer's tally, which says that one of us is leaving.
-func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
+// hear takes a peer's tally, which says that one of us is leaving. It was written no later than writtenBy.
+func (e *Endpoint) hear(now, writtenBy time.Duration, p *peer, t body.Tally) {
 	for kind, n := range t.Captured {
 		if t.For != uint32(e.run) || !p.receiver.Plausible(now, event.Kind(kind), n) {
 			return
@@ -58,7 +58,7 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 	}
 	before := p.account
 	if p.account.Hear(now, t); t.Leaving {
-		e.heardLeave(now, p, t.At)
+		p.heardLeave(t.At, writtenBy-t.Ago)
 	}
 	if p.account != before {
 		p.tallyAt = min(p.tallyAt, now)
@@ -74,19 +74,14 @@ func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) {
 	}
 }
 
-// heardLeave takes a peer's word that it hung up at the given time of its own.
-func (e *Endpoint) heardLeave(now time.Duration, p *peer, at time.Duration) {
-	if p.account.LeftAt != 0 || p.closed {
-		return
+// heardLeave takes a peer's word that it hung up at a time of its own, which was no later than by, on our clock.
+func (p *peer) heardLeave(at, by time.Duration) {
+	if latest, placed := p.run.lead.Latest(at); placed {
+		by = min(by, latest)
 	}
-	left, placed := p.run.lead.Latest(at)
-	if !placed {
-		left, placed = p.run.noted.Latest(at)
+	if p.account.LeftAt == 0 && !p.closed {
+		p.account.LeftAt = max(by, 1)
 	}
-	if !placed {
-		left = now
-	}
-	p.account.LeftAt = max(min(left, now), 1)
 }
 
 // excuse keeps the time since we last ran out of every wait for a peer, which has had none of it to answer in.
@@ -175,15 +170,17 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	return p.tallyAt
 }
 
-func (p *peer) tally() body.Tally {
+func (e *Endpoint) tally(p *peer) body.Tally {
 	t := p.account.Mine
-	t.For = uint32(p.run.id)
+	if t.For = uint32(p.run.id); t.Leaving { // a leap may be no time at all, and our clock may gain a thousandth on the peer's
+		t.Ago = (e.port.now - max(t.At, e.timing.leapt)) / 1000 * 999
+	}
 	return t
 }
 
 // sendTally uses every path that may work: there is no media left to make room for.
 func (e *Endpoint) sendTally(now time.Duration, p *peer) {
-	e.port.body = p.tally().Append(e.port.body[:0])
+	e.port.body = e.tally(p).Append(e.port.body[:0])
 	e.feedback.ways = e.feedback.ways[:0]
 	for _, c := range e.router.Candidates(p.slot) {
 		if c.State != route.Standby {

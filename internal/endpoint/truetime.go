@@ -78,7 +78,7 @@ func (e *Endpoint) Leap(now time.Duration) {
 			continue
 		}
 		for r := range p.runs {
-			r.lead.Forget(e.port.now)
+			r.lead.Forget(e.port.now, now)
 		}
 		e.startOver(now, p)
 	}

@@ -20,8 +20,8 @@ func (r *reader) counts() Counts        { return Counts{r.number(), r.number()} 
 type Tally struct {
 	// For is the low bits of the run that it is meant for, or 0 if that is unknown.
 	For uint32
-	// At is when the writer hung up, by its own clock, or 0.
-	At time.Duration
+	// At is when the writer hung up, by its own clock, or 0. That was at least Ago before it wrote this.
+	At, Ago time.Duration
 	// Delayed is how long this was put off for the writer's last messages. It captured nothing meanwhile.
 	Delayed time.Duration
 	// Leaving says that the writer has hung up and plays no more.
@@ -44,7 +44,7 @@ func (t Tally) Append(b []byte) []byte {
 	if t.Delayed > 0 {
 		b = appendTime(b, t.Delayed, Tick)
 	}
-	return t.Lost.append(t.Played.append(t.First.append(t.Captured.append(appendTime(b, t.At, Tick)))))
+	return t.Lost.append(t.Played.append(t.First.append(t.Captured.append(appendTime(appendTime(b, t.At, Tick), t.Ago, time.Millisecond)))))
 }
 
 // ParseTally reads one tally, and returns what follows it.
@@ -56,6 +56,7 @@ func ParseTally(b []byte) (Tally, []byte, error) {
 	if is&16 != 0 {
 		t.Delayed = r.time(Tick)
 	}
-	t.At, t.Captured, t.First, t.Played, t.Lost = r.time(Tick), r.counts(), r.counts(), r.counts(), r.counts()
+	t.At, t.Ago = r.time(Tick), r.time(time.Millisecond)
+	t.Captured, t.First, t.Played, t.Lost = r.counts(), r.counts(), r.counts(), r.counts()
 	return t, r.rest, r.err()
 }

@@ -66,18 +66,20 @@ type Lead struct {
 }
 
 // An era is a time in which neither clock leapt. The peer's had last done so at from, and least is as it stood at the end.
-// That came by to on the peer's clock, or at until on ours.
+// That came by to on the peer's clock, or at until on ours, which then leapt by skip.
 type era struct {
-	from, to, until time.Duration
-	least           limit
+	from, to, until, skip time.Duration
+	least                 limit
 }
 
-// Forget drops every bound, since our clock has leapt. It last read then.
-func (l *Lead) Forget(then time.Duration) { l.begin(l.leapt, unbounded, then) }
+// Forget drops every bound, since our clock has leapt from then to now.
+func (l *Lead) Forget(then, now time.Duration) {
+	l.begin(l.leapt, era{l.leapt, unbounded, then, now - then, l.least})
+}
 
-func (l *Lead) begin(leapt, to, until time.Duration) {
-	if l.least.known {
-		l.before = append(l.before, era{l.leapt, to, until, l.least})
+func (l *Lead) begin(leapt time.Duration, ended era) {
+	if l.least.known || ended.skip > 0 {
+		l.before = append(l.before, ended)
 	}
 	*l = Lead{leapt: leapt, before: l.before[max(len(l.before)-mostEras, 0):]}
 }
@@ -85,20 +87,23 @@ func (l *Lead) begin(leapt, to, until time.Duration) {
 // Leapt takes the peer's word on when its clock last leapt. If that is news, every bound is dropped.
 func (l *Lead) Leapt(at time.Duration) (news bool) {
 	if news = at > l.leapt; news {
-		l.begin(at, at, unbounded)
+		l.begin(at, era{l.leapt, at, unbounded, 0, l.least})
 	}
 	return news
 }
 
 // Latest returns the most that our clock read when the peer's read then, if anything says. Either may have leapt since.
-func (l *Lead) Latest(then time.Duration) (time.Duration, bool) {
-	for _, e := range append(slices.Clip(l.before), era{l.leapt, unbounded, unbounded, l.least}) {
-		at := then + e.least.valueAt(then+e.least.value, bothDrift) + rounding
-		if e.least.known && then >= e.from && then < e.to && at <= e.until {
-			return at, true
+func (l *Lead) Latest(then time.Duration) (at time.Duration, known bool) {
+	for _, e := range append(slices.Clip(l.before), era{l.leapt, unbounded, unbounded, 0, l.least}) {
+		by := then + e.least.valueAt(then+e.least.value, bothDrift) + rounding
+		if e.least.known && then >= e.from && then < e.to && (!known || by < at) {
+			at, known = by, true
+		}
+		if known && at > e.until {
+			at += e.skip // which may have been no time at all
 		}
 	}
-	return 0, false
+	return at, known
 }
 
 // Heard reports whether there is anything to Claim.
