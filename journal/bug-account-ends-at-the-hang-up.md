@@ -15,6 +15,7 @@ All of this is in the endpoint, so it is the same in the Go SDK, browsers, phone
 New, and failing without the fix: `TestAHangUpOnACleanLinkLosesNoSound`, `TestAnAccountEndsWhereItsReceiverHungUp` (40 calls with random freezes, sleeps, outages and steps of the date at either end),
 `TestAnAccountIsExactThoughItsSenderWasAwayThroughoutTheHangUp`, `TestAnAccountEndsAtTheHangUpOfAPageWhoseDateSteppedUnheard` and `TestPartiesThatNeverMeetCountNothingForTheTimeThatANoteWaitedWithItsWriter`. `TestAHistoryNeverCountsTooFewAndSeldomManyMore` holds the history to an hour of an uneven camera.
 The random test was also run once with 1,500 seeds. Earlier such runs had found that a note's age included a step of its writer's date, and that two leaps at the sender lost the moment. Both are mended.
+With seed 55985, the audit's play `hangups` had no wrong count in 146 calls. `TestAHangUpBetweenTwoStepsInTheDateIsOwedNothingFromAfterTheSecond` is a case that an independent review found in the old code.
 
 **Cost.** Formats: a tally's `at` is the time of hanging up, it has `ago` and a flag more, and its counts are filled in before they are final. A note has `age_ms`. A sender that heard of the hang-up leaves `until_ms` out,
 and the store takes two ends to have left together within 400 ms, where it took a second. Each frame that is written costs a look at 128 samples, which was not measured.

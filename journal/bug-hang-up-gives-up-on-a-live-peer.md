@@ -15,6 +15,8 @@ Without loss that took no longer than the queues are deep, to within a few secon
 
 **Cost.** One flag in a Presence, which is no longer. `Hangup` with no deadline can take up to half an hour where it took a minute, and its report is not in the outbox meanwhile.
 A peer can bring that about on purpose, by staying in touch and withholding both its echoes and its tally. A context ends it as before.
+That gives up "a minute at most" (C13), which cannot hold beside "always settle" (B4) once a queue is deeper than a minute. The audit's play `hangups` (seed 55985) showed it: two parties waited out their 90 s for a peer behind 133 s of queue.
+Its checker now holds the calls that have such a queue to their deadline alone, and all others to the minute as before.
 
 **Still open.** What is left cannot be mended, since a ledger is confirmed only by the other end's count, and a report never changes.
 E8b: nothing overtakes a queue that is first in, first out, and the coordinators are behind the same one. A `Hangup` whose deadline comes sooner must return without the count. A page allows 8 s unless `settleMs` says otherwise, and the gateway 22 s.

@@ -99,3 +99,32 @@ func TestTwoStepsInTheDateSpoilNoCountThatIsStillOnItsWay(t *testing.T) {
 		}
 	}
 }
+
+// The peer is away from before the first step until after the second, so it never has a bound for the time of the hang-up.
+func TestAHangUpBetweenTwoStepsInTheDateIsOwedNothingFromAfterTheSecond(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	step := func() {
+		a.ahead += 10 * time.Minute
+		a.Leap(a.now())
+	}
+	b.off = true
+	step()
+	a.Hangup(a.now())
+	w.run(500 * time.Millisecond)
+	step()
+	owed := len(b.captured)
+	b.off, w.loss = false, 1
+	w.desks[0].down, w.desks[1].down, w.desks[2].down = true, true, true
+	w.run(4 * time.Second)
+	w.loss = 0
+	w.run(3 * time.Second)
+	b.Hangup(b.now())
+	for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
+		if l.State != report.Agreed || l.From == "b" && l.Captured > owed+15 {
+			t.Errorf("%d frames were owed: %+v", owed, l)
+		}
+	}
+}
