@@ -21,4 +21,5 @@ With seed 55985, the audit's play `hangups` had no wrong count in 146 calls. `Te
 and the store takes two ends to have left together within 400 ms, where it took a second. Each frame that is written costs a look at 128 samples, which was not measured.
 
 **What remains.** The moment is known only as well as the clocks are: to one way's least delay, or to the time that a note spent crossing the network. It errs late.
+A page whose clock leaps both before and after its hang-up, all unheard, is [still placed too late](bug-hang-up-between-a-step-and-a-sleep.md) (W2d).
 A party still plays for 400 ms after `Hangup`, so what it passes over in that time is lost, and so is the rest of a peer that hangs up within it.

@@ -10,8 +10,8 @@
 Z2: after a restart, a ledger begins where the two stays meet. Z3: the count can only pass while both ends run.
 
 **Test.** `TestANameThatHasLongBeenSilentIsFreeAtOnce`, `TestASleeperGivesAVerdictOnEachFrameOfANameThatRejoinedMeanwhile` and `TestLedgersSettleThoughOneEndSleepsThroughTheOthersHangUp`.
-All run in virtual time, fail, and are marked.
+All run in virtual time, and failed.
 
-Z2 is [mended](bug-verdicts-after-a-rejoin.md), and Z3 [as far as it can be](bug-hang-up-gives-up-on-a-live-peer.md).
+Z1 is [mended](bug-newcomer-waits-for-a-sleeper.md), and so is [Z2](bug-verdicts-after-a-rejoin.md).
 
-**Still open.** The other two. An independent review wrote the tests, and tried no fix. No count is wrong: in Z3 the ledger says that it is unconfirmed, and the store settles it from the two reports.
+**Still open.** Z3, which is mended [as far as it can be](bug-hang-up-gives-up-on-a-live-peer.md). No count is wrong: the ledger says that it is unconfirmed, and the store settles it from the two reports.
