@@ -2,8 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
-	"slices"
+	"time"
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -14,6 +15,9 @@ import (
 // is recorded in the store until its report comes. On its way there it waits in its coordinator's queue.
 
 const staysFolder = "stays"
+
+// handOnPatience outlasts the other store's own, or a slow one would be sent the same stays again and again.
+const handOnPatience = 4 * time.Second
 
 // recordStay takes an offer for a stay, since its party may talk and never be heard from again.
 // It takes a place that is shown too, since the coordinator that gave it may have been lost.
@@ -30,11 +34,10 @@ func (s *server) recordStay(who auth.Claims, h meet.Hello, w meet.Welcome) {
 // storeStays goes through another coordinator if it must. One whose disk has failed still sets up calls.
 func (s *server) storeStays(ctx context.Context, lines []byte) error {
 	err := s.store.OpenStays(ctx, lines)
-	if err != nil && !s.store.IsOpen() {
-		stored := askOthers[bool](ctx, s, "open-stays", lines)
-		if slices.Contains(stored, true) {
-			return nil
-		}
+	if others := s.others(); err != nil && !s.store.IsOpen() && len(others) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, handOnPatience)
+		defer cancel()
+		return s.asker.AskPeer(ctx, s.peers[others[rand.N(len(others))]], "open-stays", lines, new(bool))
 	}
 	return err
 }
@@ -44,7 +47,10 @@ func (s *server) serveOpenStays(w http.ResponseWriter, r *http.Request) (any, *r
 	if refused := readJSON(w, r, maxPeerBytes, &lines); refused != nil {
 		return nil, refused
 	}
-	return s.store.OpenStays(r.Context(), lines) == nil, nil
+	if err := s.store.OpenStays(r.Context(), lines); err != nil {
+		return nil, unavailable(err)
+	}
+	return true, nil
 }
 
 // queued are the stays of a call that are on their way to the store, and whether those are all.

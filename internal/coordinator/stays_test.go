@@ -125,7 +125,7 @@ func TestTheStaysOfACoordinatorWithAFullDiskAreStoredByTheOthers(t *testing.T) {
 	s.start(2)
 	s.crash(2)
 	s.visit()
-	s.stop(2)
+	s.stop(2) // which hands on what is left
 	s.lacks(0, "with that one gone")
 }
 

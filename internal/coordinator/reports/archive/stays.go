@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,7 +17,7 @@ import (
 // whose report it has yet to apply, or keep one whose report it never had on its disk. So a reader takes the reports away from them.
 
 const (
-	// pageStays is about 150 kB, and sweptAtOnce takes a tenth of a millisecond.
+	// pageStays is about 150 kB, and sweptAtOnce a second is far more than crash.
 	pageStays, sweptAtOnce = 2048, 512
 	// One token has at most mostOpen stays. Any more are one that never closes, named tooMany.
 	mostOpen, tooMany = 64, "more"
@@ -46,7 +47,7 @@ func (c *change) submitStays(now int64, lines []byte) error {
 		if len(open) >= mostOpen {
 			id = token + tooMany
 		}
-		if err == nil {
+		if err == nil && !slices.Contains(open, id) {
 			err = c.openStay(Record{Position: c.Opened, Stored: now, ID: id})
 		}
 		if err != nil {
@@ -68,11 +69,7 @@ func knows(r pebble.Reader, id string) (bool, error) {
 // Knows reports whether a stay is open, or has a report that is not sealed.
 func (a *Archive) Knows(id string) (bool, error) { return knows(a.db, id) }
 
-// openStay needs an indexed batch.
 func (c *change) openStay(r Record) error {
-	if has, err := knows(c.batch, r.ID); has || err != nil {
-		return err
-	}
 	key := stayKey(r.Position)
 	return errors.Join(c.batch.Set(key, appendRecord(nil, r), nil), c.batch.Set(stayIDKey(r.ID), key, nil))
 }
@@ -125,16 +122,23 @@ func (a *Archive) sweepStays(c *change, cmd Command) error {
 
 // absorbStays takes what comes next from another copy's page.
 func (a *Archive) absorbStays(p Page) error {
-	return a.update(a.db.NewIndexedBatch(), func(c *change) (err error) {
+	return a.update(a.db.NewIndexedBatch(), func(c *change) error {
 		if p.StaysAfter > c.Stays {
 			return nil
 		}
 		for _, r := range p.Stays {
-			if c.Stays < r.Position && r.Position <= c.Opened {
-				err = errors.Join(err, c.openStay(r))
+			if r.Position <= c.Stays || r.Position > c.Opened {
+				continue
+			}
+			has, err := knows(c.batch, r.ID)
+			if err == nil && !has {
+				err = c.openStay(r)
+			}
+			if err != nil {
+				return err
 			}
 		}
 		c.Stays = max(c.Stays, min(p.StaysUpTo, c.Opened))
-		return err
+		return nil
 	})
 }
