@@ -13,7 +13,7 @@ The queue goes to the store ten times a second, through another coordinator if t
 If a coordinator does not answer, or cannot search all of its queue, a call that would reconcile is `partial` instead. The question to the desks is gone.
 
 **Test.** `TestNoCrashedStayIsForgottenThroughKillsCutsAndNewDisks` has real processes, three and five, with sealing and a load of reports. Pairs reach one coordinator only, which is cut off and killed; then all are killed; then every disk is wiped in turn.
-`coordinator/stays_test.go` has the first cases one by one, with a full disk too.
+`coordinator/stays_test.go` has the first cases one by one, with a full disk too, and each of its tests fails with its part of the fix taken out.
 `archive/stays_test.go` covers expiry, a wrong clock, the bound for a token, refills and backups, and `stays/stays_test.go` the queue's bounds.
 Existing tests of the store changed only in a literal's fields and in the results of `Store.Call`.
 
@@ -21,6 +21,21 @@ Existing tests of the store changed only in a literal's fields and in the result
 A read takes one round trip between coordinators before the store's, or a second when one has just gone silent. A first Hello waits for one sync.
 Two parties that were offered places and never filed a report keep their call unreconciled for the retention, even if they never met.
 The log, the pages and backups have a new format. With no majority the queue takes up to 8 MB of memory and 1 GB of disk, which is four hours of a whole fleet. Past that, its coordinator calls everything `partial` until it is restarted.
+
+`bench reports --stays 100000 --rate 1000 --burst 10000` has each party say Hello to all three coordinators before its report. Two runs each, on three cores of a busy machine, which that load all but fills:
+
+| | Before | After |
+|---|---|---|
+| Stays begun a second | 2,558, 2,188 | 1,796, 1,899 |
+| Steady p99 | 0.32, 0.22 s | 0.47, 1.37 s |
+| Burst | 9.5, 11.6 s | 13.5, 12.8 s |
+| No acknowledgement, leader paused | 2.7, 1.6 s | 3.3, 3.4 s |
+| The same, leader killed | 2.0, 2.2 s | 2.9, 3.0 s |
+| A wiped follower is ready | 3.0, 2.7 s | 32, 28 s |
+| Peak memory | 647, 670 MB | 733, 720 MB |
+
+The refill is the largest cost: stays are copied a page of 2,048 at a time, one after another, so it will be longer still across an ocean, which was not measured.
+The 750,000 stays of 300,000 calls were tried on the archive alone. They took 81 MB of disk, and opening one three times and storing its report took 0.26 ms of processor: a quarter of a core at 1,000 a second.
 
 **Still open.** A stay is forgotten if every coordinator that heard it loses its disk before the store has it: a tenth of a second with a majority, and any time without. It is also forgotten if they are killed before a slow disk has taken it.
 If that befalls both stays of a pair, both crash, and no later report names them, the call reconciles without them. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it, and stays marked.
