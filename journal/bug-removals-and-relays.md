@@ -29,7 +29,7 @@ It is the drivers' doing, in Go and in the page, and touches neither the endpoin
 `TestARemovalTakesTwoSecondsThoughEveryRelayIsStolen` has real processes, three relays whose Notices are all dropped, and a guest that heeds nobody. Without the fix the guest goes on hearing, in both of its cases. `greet.test.mjs` has the page's part, and `TestWatchesNeedAPlaceAndLeaveRoomForOtherRequests` the limit.
 
 **Cost, of that.** Each party holds a connection to each coordinator, up to a quarter of `max-connections`: 8,192, and by the figure for a busy connection about 550 MB. On each it sends a small request every 20 s, and a ping every 5 s.
-That was not measured, and the simulator leaves it out. Tests with real processes now learn of removals by both ways, so summonses alone are tested only in virtual time.
+A page's was seen to be 227 bytes. The load was not measured, and the simulator leaves it out. The play `evictions` (seed 8948) broke no promise with it. Tests with real processes now learn of removals by both ways, so summonses alone are tested only in virtual time.
 
 **Still open.** A relay must take failovers with no coordinator, so one that has never been told of a removal seats that party until it is. Nobody hears that party.
 A party for which no coordinator has room depends on its relays, as before (V1): `TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds` and `TestARemovalTakesTwoSecondsJustAfterTheLastHonestRelayIsLost` stay marked for that.
