@@ -15,6 +15,7 @@ If a coordinator does not answer, or cannot search all of its queue, a call that
 **Test.** `TestNoCrashedStayIsForgottenThroughKillsCutsAndNewDisks` has real processes, three and five, with sealing and a load of reports. Pairs reach one coordinator only, which is cut off and killed; then all are killed; then every disk is wiped in turn.
 `coordinator/stays_test.go` has the first cases one by one, with a full disk too, and each of its tests fails with its part of the fix taken out.
 `archive/stays_test.go` covers expiry, a wrong clock, the bound for a token, refills and backups, and `stays/stays_test.go` the queue's bounds.
+The audit's plays `disks` (seed 7897) and `split` (8273) broke no promise.
 Existing tests of the store changed only in a literal's fields and in the results of `Store.Call`.
 
 **Cost.** **While any coordinator is down, no call is `reconciled`.** Any one may be setting up a call of any name alone, so nothing less is true. Reports and accounts are read as before.
@@ -36,6 +37,9 @@ The log, the pages and backups have a new format. With no majority the queue tak
 
 The refill is the largest cost: stays are copied a page of 2,048 at a time, one after another, so it will be longer still across an ocean, which was not measured.
 The 750,000 stays of 300,000 calls were tried on the archive alone. They took 81 MB of disk, and opening one three times and storing its report took 0.26 ms of processor: a quarter of a core at 1,000 a second.
+
+**What failed.** `TestNoDocumentedProcedureLosesWhatWasAcknowledged` twice ran out of its minute for a check, on three cores that it shared with the new test and one more. The new test now runs alone.
+Beside two others it then passed in 154 s, against 123 s before this change and [K10b's](bug-join-on-one-disk.md).
 
 **Still open.** A stay is forgotten if every coordinator that heard it loses its disk before the store has it: a tenth of a second with a majority, and any time without. It is also forgotten if they are killed before a slow disk has taken it.
 If that befalls both stays of a pair, both crash, and no later report names them, the call reconciles without them. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it, and stays marked.
