@@ -22,9 +22,9 @@ var ErrUnacknowledged = errors.New("the report waits in the outbox")
 // a majority of the coordinators, usually within two seconds, or when ctx ends and the report is in the outbox.
 // Either way the call is closed, and later calls return the same.
 //
-// It waits about 20 s for a party that cannot be reached. While the two hear each other from behind
-// a deep queue, it waits for as long as that takes, up to half an hour. If ctx leaves
-// less it stops sooner. It then reports that party's ledgers as unconfirmed. A party may join again
+// It waits about 20 s for a party that cannot be reached, and up to a minute for one whose
+// packets keep coming from behind a deep queue, or less if ctx leaves
+// less, and then reports that party's ledgers as unconfirmed. A party may join again
 // under its name, and each stay files its own report. Call Hangup also when the
 // party has been put out of the call, to file the report of its stay.
 func (c *Call) Hangup(ctx context.Context) (Report, error) {

@@ -5,21 +5,22 @@
 **Cause.** Patience was counted from the last echo, and ended after a minute. Behind a deep queue there is no echo for as long as the queue holds, though packets arrive all the while, so a slow peer was taken for a dead one.
 Our own sleep was counted as the peer's silence. And behind such a queue a tally shared its two turns a second with the beats, which could take them all.
 
-**Fix.** A hang-up waits for as long as the two hear each other. Any new packet shows that we hear the peer, and its Presence has a flag for when it has not heard us for 18 s. So a crash or an outage, even of one way, costs 18 s as before.
+**Fix.** A hang-up waits for as long as the two hear each other, up to a minute. Any new packet shows that we hear the peer, and its Presence has a flag for when it has not heard us for 18 s. So a crash or an outage, even of one way, costs 18 s as before.
 Time in which we did not run does not count, and tallies have turns of their own.
 A party that was away throughout its peer's hang-up now learns from that one's note [where the account ends](bug-account-ends-at-the-hang-up.md), so the store settles it exactly, with no frames `unheard`.
 
-**Test.** `TestLedgersSettleHoweverDeepTheQueue` has queues of 48 s and 160 s, each way and both. `TestAPartyThatSleepsInItsHangUpStillSettles` has the sleeper. Both fail without the fix. `TestAHangUpDoesNotWaitLongForAPeerThatCannotHearIt` guards the other side.
-The first case was run again: 144 calls at 5, 10, 16 and 30 kbit/s, one way or both, with buffers of 3 to 500 kB, with and without 5% loss. With no deadline all 144 settled.
-Without loss that took no longer than the queues are deep, to within a few seconds: 49 s for 30 kB at 5 kbit/s, and 27 minutes for 500 kB both ways.
+**Test.** `TestLedgersSettleHoweverDeepTheQueue` has queues of 48 s and 160 s, each way and both. Those that take over a minute there and back are marked. `TestAPartyThatSleepsInItsHangUpStillSettles` has the sleeper, and fails without the fix. `TestAHangUpDoesNotWaitLongForAPeerThatCannotHearIt` guards the other side.
 
-**Cost.** One flag in a Presence, which is no longer. `Hangup` with no deadline can take up to half an hour where it took a minute, and its report is not in the outbox meanwhile.
-A peer can bring that about on purpose, by staying in touch and withholding both its echoes and its tally. A context ends it as before.
-That gives up "a minute at most" (C13), which cannot hold beside "always settle" (B4) once a queue is deeper than a minute. The audit's play `hangups` (seed 55985) showed it: two parties waited out their 90 s for a peer behind 133 s of queue.
-Its checker now holds the calls that have such a queue to their deadline alone, and all others to the minute as before.
+**Cost.** One flag in a Presence, which is no longer.
+
+**What failed.** At first the wait had no bound but half an hour. All 144 calls of the first case then settled, the slowest in 27 minutes. But that broke the promise of a minute at most (C13), with the report unsaved meanwhile, and a hostile peer could bring it about.
+The audit's play `hangups` (seed 55985) failed twice on it, and its checker's bound was then lifted for calls behind a queue. That was wrong: the checker was right.
+
+**Review.** An independent review put back the minute and the checker's bound. It also found that the minute had always been counted for each stay of a peer, so one that kept rejoining held a hang-up for ever.
+It is now counted from the hang-up too (`TestAPeerThatKeepsRejoiningHoldsNoHangUpForOverAMinute`, which fails without that).
 
 **Still open.** What is left cannot be mended, since a ledger is confirmed only by the other end's count, and a report never changes.
-E8b: nothing overtakes a queue that is first in, first out, and the coordinators are behind the same one. A `Hangup` whose deadline comes sooner must return without the count. A page allows 8 s unless `settleMs` says otherwise, and the gateway 22 s.
+E8b: nothing overtakes a queue that is first in, first out, and the coordinators are behind the same one. A `Hangup` whose minute or deadline comes sooner must return without the count. A page allows 8 s unless `settleMs` says otherwise, and the gateway 22 s.
 `TestLedgersSettleBehindAQueueThatIsDeeperThanAHangUpIsLong` gives 27 s for a queue of 48 s, and stays marked. In that call our own packets keep the queue full, and [sending fewer](bug-thin-link-ledgers.md) has failed once. No trickle helps a call that hangs up just as its queue has filled.
 Z3: a peer that sleeps cannot be told from one that has crashed, so for any wait that ends there is a longer sleep. `TestLedgersSettleThoughOneEndSleepsThroughTheOthersHangUp` stays marked.
 In both, the ledger says that it is unconfirmed, and the store settles the account from the two reports.

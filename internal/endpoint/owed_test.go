@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -203,5 +204,26 @@ func TestAnAccountEndsAtTheHangUpOfAPageWhoseDateSteppedUnheard(t *testing.T) {
 				t.Errorf("by note: %v; %d were owed to a: %+v", byNote, owed, l)
 			}
 		}
+	}
+}
+
+// Each of b's stays is met, and crashes before it has answered. The next comes before a has given up on it.
+func TestAPeerThatKeepsRejoiningHoldsNoHangUpForOverAMinute(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	b.off = true
+	a.Hangup(w.now())
+	for end := w.Now() + time.Minute + 200*time.Millisecond; w.Now() < end; w.run(10 * time.Millisecond) {
+		if met := len(eventsOf[event.Peer](b)) > 0; met && !b.off {
+			w.run(100 * time.Millisecond)
+			b.off = true
+		} else if b.off && w.Now()%(10*time.Second) < 10*time.Millisecond {
+			b = w.dial("b", "b's")
+		}
+	}
+	if _, filed := a.Report(); !filed {
+		t.Error("a has no report a minute after it hung up")
 	}
 }

@@ -25,10 +25,9 @@ const (
 	// noteAfter is how long settling tries the media paths alone before it asks the coordinators too.
 	noteAfter = 1500 * time.Millisecond
 	// settleFor outlasts any outage in the recorded traces several times over, and leaves time to submit the report.
-	// It runs only while one of the two does not hear the other: behind a deep queue, packets keep coming but are minutes old.
-	// A peer that echoes a time of ours from answerWithin after we closed has had our tallies, and withholds its answer.
-	// settleAtMost is for one that withholds its echoes too. It outlasts a megabyte of queue each way at 10 kbit/s.
-	settleFor, answerWithin, settleAtMost = 18 * time.Second, time.Minute, 30 * time.Minute
+	// It runs only while one of the two does not hear the other: behind a deep queue, packets keep coming but are many seconds old.
+	// settleAtMost is for one account, and for a whole hang-up, whoever comes and goes in it.
+	settleFor, settleAtMost = 18 * time.Second, time.Minute
 	// A peer that has been silent for vanished is given only linger more.
 	vanished = 5 * time.Minute
 	// linger is how long a settled party stays for a peer that may have missed its last word.
@@ -43,6 +42,7 @@ type ending struct {
 	hungUp, reported, left bool
 	impatient              bool
 	at                     time.Duration
+	slept                  time.Duration // since then
 	deliverBy              time.Duration // unless it is 0, when to stop waiting for messages to be taken
 	contentAt              time.Duration
 	assumed                bool
@@ -86,6 +86,9 @@ func (p *peer) heardLeave(at, by time.Duration) {
 
 // excuse keeps the time since we last ran out of every wait for a peer, which has had none of it to answer in.
 func (e *Endpoint) excuse(now time.Duration) {
+	if e.ending.hungUp {
+		e.ending.slept += now - max(e.port.now, e.ending.at)
+	}
 	for _, p := range e.peers {
 		if p != nil && p.account.Closed {
 			p.delivered -= now - e.port.now
@@ -111,6 +114,9 @@ func (e *Endpoint) owes(p *peer) bool {
 // settle moves each peer's account along, and returns when to do so again.
 func (e *Endpoint) settle(now time.Duration) (next time.Duration) {
 	next = never
+	if e.ending.hungUp && now-e.ending.at-e.ending.slept >= settleAtMost {
+		e.ending.impatient = true
+	}
 	playedOut := e.ending.hungUp && now >= e.ending.at+frame.Deadline || e.ending.impatient
 	if e.ending.hungUp && !playedOut {
 		next = e.ending.at + frame.Deadline
@@ -150,8 +156,7 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	waited := now - a.ClosedAt + p.delivered
 	gone := cmp.Or(e.ending.at, now)-p.heardAt > vanished
 	apart := now-p.heardAt > settleFor || p.run.deaf
-	overdue := e.ending.impatient || apart && waited > settleFor || gone && waited > linger ||
-		waited-(now-p.run.echoed) > answerWithin || waited > settleAtMost
+	overdue := e.ending.impatient || apart && waited > settleFor || gone && waited > linger || waited > settleAtMost
 	if a.Settled() || overdue {
 		e.close(now, p)
 	}

@@ -49,6 +49,9 @@ func TestLedgersSettleHoweverDeepTheQueue(t *testing.T) {
 		for way, link := range map[string][2]string{"up": {thin, free}, "down": {free, thin}, "both": {thin, thin}} {
 			t.Run(fmt.Sprint(bytes, way), func(t *testing.T) {
 				t.Parallel()
+				if bytes > 30_000 || way == "both" { // there and back takes longer than the minute that Hangup may
+					need.Fix(t, "E8b")
+				}
 				verdict := simtest.StartWith(t, simtest.Load(t, fmt.Sprintf(`
 name: trickle
 duration: 90s
