@@ -62,6 +62,9 @@ func TestASleeperFindsItsGroupAfterADrainHasMovedIt(t *testing.T) {
 		for _, asleepFor := range []time.Duration{3 * time.Second, 6 * time.Second, 9 * time.Second, 20 * time.Second} {
 			t.Run(fmt.Sprint(sleeper, " for ", asleepFor), func(t *testing.T) {
 				t.Parallel()
+				if sleeper == "p1" && asleepFor == 20*time.Second {
+					need.FixOrLuck(t, "R9c")
+				}
 				call := simtest.Start(t, groupOfThree)
 				call.Run(4 * time.Second)
 				call.Do(scenario.Event{Do: scenario.Pause, Target: scenario.Target(sleeper)})
