@@ -20,6 +20,6 @@ Another tried that reading of the reports on paths that reorder a tenth of their
 
 **What failed.** Beginning at 7% loss plays 99% of audio, but one of 1,500 single faults was then late, where none had been.
 
-**Still open.** The fall itself. Judged from that moment, all of 20 calls still break the floor, with a gap of about 4 s. For a second or two the sender cannot know, and sends 1,300 kbit/s with little repair into a link that has room for 350.
+**Still open.** The fall itself, which has [since been shortened](bug-floor-under-loss-both-ways.md#with-late-feedback) where both ways fall. If only one does, every call still breaks the floor, with a gap of about 4 s. For a second or two the sender cannot know, and sends 1,300 kbit/s with little repair into a link that has room for 350.
 Only a sender that kept near the floor, with repair for severe loss, whenever feedback was late could avoid that. We did not take that price. See `TestTheFloorHoldsFromTheFallOnWhenNewsIsSlow`.
-After the first 8 s, about 3 calls in 100 still miss a limit narrowly, and more on a direct path or with only key frames. [Behind a shaper](bug-freezes-behind-a-shaper.md) and [over TLS](bug-stalls-over-tcp.md) the floor is not held.
+After the first 8 s, about 3 calls in 100 still miss a limit narrowly, and more on a direct path or with only key frames. [Over TLS](bug-stalls-over-tcp.md) the floor is not held.

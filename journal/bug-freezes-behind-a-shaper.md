@@ -25,5 +25,25 @@ A further review only read those two mends, and ran [links that stutter](bug-stu
 
 **What failed.** Asking 6 kB of a relapse froze the first case for 5.8% of the time behind a bucket of 32 kB, from 3.7. Two stricter tests of a relapse cost those radios 0.2 and 0.7 points, but left most of the stalls on a direct path. With late feedback, holding the forecast to the usual rate gained next to nothing.
 
-**Still open.** `TestAThinLinkStaysUnfrozenBehindAnyShaper` is marked. A bucket of 32 kB on a direct path still gives a gap of over 1 s in 8 of 18 streams, where all had one.
-With late feedback and 12% loss, even the smallest bucket gives gaps of seconds. We think that too few packets are then timed to see it.
+## A second attempt
+
+**Cause.** Every rule so far tried to recognise a shaper, and each missed some: too few packets were timed, or the relapse came first, or the call moved to a relay behind the same bucket.
+What they share is that the sender leapt to several times a rate that it had just seen to be the limit, on the word of one train.
+
+**Fix.** It no longer matters why a train was fast. The sender remembers the rate at which a thin leg last drained a queue, and risks only a short queue at that rate until more has got ahead of it than a bucket holds (`leg/proof.go`). A path that crosses the same link inherits that.
+
+**Test.** `TestAThinLinkStaysUnfrozenBehindAnyShaper` has lost its mark, with the same calls and limit. On seeds that nothing was tuned on, from 7 s after a fall to 400 kbit/s both ways:
+
+| Streams with a gap of over 1 s (the worst) | Simulated, before | After | In the lab, before | After |
+|---|---|---|---|---|
+| Direct, behind 32 kB | 31 of 60 (3.7 s) | 0 (0.3 s) | 9 of 12 (2.0 s) | 0 of 12 (0.1 s) |
+| Late feedback and 12% loss, behind 1.5 kB | 51 of 60 (6.3 s) | 0 (0.9 s) | 12 of 12 (5.8 s) | 0 of 12 (0.3 s) |
+
+The second row has the mend of [F5](bug-floor-under-loss-both-ways.md) in it too. The lab's "before" is the build from before both.
+
+**Cost.** On 300 calls of the population, an early form of this and of F5's mend cost 0.6 ±0.5 points of bad seconds, and 8 kbit/s. The gate, with those and all other changes since it was last stored, has 9.04% and 1,207 kbit/s, from 9.14% and 1,211. Seed 2 of `TestRandomCallsBreakNoPromise`, an [old late failover](bug-tests-pass-by-luck.md), is late again in this draw, and is marked. A link that widens while feedback is late takes about eight of its round trips to be believed; that is reckoned, and was not measured.
+
+**What failed.** A ceiling on the picture alone, with the forecast left as it was: repair and old references then filled the link, and 22 of 32 streams with late feedback still froze.
+Believing a rate under the floor's left a 3G call with late feedback blank.
+
+**Still open.** Behind 32 kB on a direct path, half of the streams still freeze once at the fall itself, for up to 2.4 s. That is listed with F5. A bucket of over 48 kB was not tried, and nobody else has attacked this fix.

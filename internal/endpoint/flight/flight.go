@@ -279,7 +279,7 @@ func (l *Log) link(key key) *link {
 		return k
 	}
 	k := &link{Queue: leg.NewQueue(leg.Guess()), key: key, usedAt: -history}
-	k.Second, k.Reactive = key.kind == downlink, l.Reactive
+	k.Second, k.Uplink, k.Reactive = key.kind == downlink, key.kind == uplink, l.Reactive
 	l.links = append(l.links, k)
 	l.inherit(k)
 	return k
@@ -313,7 +313,7 @@ func (l *Log) inherit(k *link) {
 		}
 	}
 	if fresher {
-		k.Model = best.Model
+		k.Inherit(best.Queue)
 		// Others' queue in an access link stands on every path that crosses it. Of a relay's two legs, one is enough to bear it.
 		if k.Rate, k.Ambient, k.ends = k.Level, ambient, nil; k.key.kind == uplink {
 			k.Ambient = 0

@@ -138,7 +138,7 @@ func (w *wayBack) doubt(now Seconds) (d leg.Doubt) {
 	// Packets that keep coming, ever later, are what a fall in rate looks like. An outage is silent.
 	d.Trouble = over(now - w.heard + w.held)
 	if now-w.heldAt < 3*flowing && now-w.fellAt < fallLasts {
-		d.Fall, d.To = w.fall, w.fellTo
+		d.Fall, d.To, d.At = w.fall, w.fellTo, w.climbAt
 	}
 	return d
 }

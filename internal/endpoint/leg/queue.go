@@ -49,6 +49,8 @@ type Forecast struct {
 	Allowance float64
 	// Unaided says that loss is severe, and that news always comes too late for a resend.
 	Unaided bool
+	// FellAt is when the leg was taken to have fallen, while its news is too late to say. Otherwise it is 0.
+	FellAt Seconds
 }
 
 // Horizon is the time that an Allowance covers: one frame.
@@ -114,12 +116,14 @@ const ForgetAfter = 30.0
 // Its times are by the sender's clock, net of the leg's length. It is not safe for concurrent use.
 type Queue struct {
 	Model
-	// Second marks a leg that packets enter when they have left another.
-	Second bool
+	// Second marks a leg that packets enter when they have left another, and Uplink that other.
+	Second, Uplink bool
 	// Reactive replaces the forecast with the last measurement, as a control.
 	Reactive bool
 
 	flight []*Packet
+	proof  proof
+	unseen unseen
 	// before is how things stood before the media moved, until there is news.
 	before *stay
 	// free is when the last packet that there is news of left, waited how long that took, and asOf how far the news reaches.
@@ -208,6 +212,12 @@ func (q *Queue) Left(n int, at Seconds) {
 	if q.doubtTo > 0 && q.flight[n-1].Sent > q.doubtFrom {
 		q.worst = max(q.worst, q.waited)
 	}
+	bytes := 0.0
+	for _, p := range q.flight[:n] {
+		bytes += p.Bytes
+	}
+	q.unseen.heard = q.flight[n-1].Sent
+	q.proof.left(at, q.waited, bytes, q.Last, q.usualAge > unaidedAge)
 	q.Quiet(at, q.flight[n-1].Relay)
 	q.flight = q.flight[n:]
 }
@@ -279,8 +289,9 @@ func (q *Queue) enters(p *Packet) Seconds {
 // Doubt is how sure it is, from 0 to 1, that the way back is in Trouble, and that the trouble is a Fall in its rate.
 type Doubt struct {
 	Trouble, Fall float64
-	// To is the rate that it has fallen to.
+	// To is the rate that it has fallen to, and At when that began to show.
 	To Rate
+	At Seconds
 }
 
 // Forecast says what to expect from now on.
@@ -292,7 +303,11 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 		asOf = max(asOf, q.flight[0].Sent-0.3)
 	}
 	age := max(now-asOf, 0)
-	f.Unaided = !q.Reactive && q.unaided(now)
+	fallen := !q.Reactive && q.fellUnseen(now, back)
+	if f.FellAt = 0; fallen {
+		q.Loss = max(q.Loss, fallenLoss)
+	}
+	f.Unaided = fallen || !q.Reactive && q.unaided(now)
 	f.Model, f.Age, f.Allowance = q.Model, age, math.Inf(1)
 	if q.Limit > 0 {
 		f.Allowance = q.Limit * (Horizon - clamp(q.debt-now, -Horizon, 1)/4)
@@ -360,6 +375,9 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 	}
 	for i := range free {
 		f.Futures[i].Wait = max(free[i]-now, 0)
+	}
+	if q.withinProof(now, f); fallen {
+		q.asFallen(now, f)
 	}
 }
 

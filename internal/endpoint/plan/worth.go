@@ -34,6 +34,8 @@ type Outlook struct {
 	Restarting bool
 	// Unaided says that loss is severe, and that no resend can follow.
 	Unaided bool
+	// FellAt, unless it is 0, is when the path was taken to have fallen. Frames from before had too little repair.
+	FellAt leg.Seconds
 }
 
 const ( // searched

@@ -194,7 +194,7 @@ func (s *Sender) outlooks() {
 		s.receivers.Outlooks[slot] = plan.Outlook{
 			Loss: p.Loss(), Transit: p.Transit, Wait: p.MeanWait() + queued/2, Hope: p.Wait(leg.High), Round: p.Round(),
 			Price: view.Price(packet, bytes/2) / packet, FrameBytes: min(bytes, max(2*p.Level(), frame.MinKbps*125)*plan.Interval), Rate: p.Rate(), Wary: p.Wary(s.now.Seconds()) && !p.TLS, Restarting: p.Collapsed() && s.now.Seconds()-s.video.Usable[slot] > stoodStill, Suspect: p.Suspect(s.now.Seconds()),
-			Shaken: p.Shaken(s.now.Seconds()), Unaided: p.Unaided(), TLS: p.TLS, Straggling: p.Straggling(), Budget: plan.Budget(s.planner.Kbps[to.Layer], p.Loss()),
+			Shaken: p.Shaken(s.now.Seconds()), Unaided: p.Unaided(), FellAt: view.Down.FellAt, TLS: p.TLS, Straggling: p.Straggling(), Budget: plan.Budget(s.planner.Kbps[to.Layer], p.Loss()),
 			Unmet: p.State == route.Opening && !p.Met && !p.Heard || p.State == route.Doubted && s.peers[slot].usable[to.Copy].Relay != p.Relay,
 		}
 	}

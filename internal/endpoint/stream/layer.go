@@ -165,7 +165,7 @@ func (v *Video) shaky(now leg.Seconds, l *layer, f *sentFrame, to flight.Set) bo
 		o := &v.Outlooks[slot]
 		risk, mendable, fails := 0.0, true, l.fails[slot]
 		for g := f; g != nil && g.open.Has(slot); g = g.parent {
-			if o.Unmet || o.Suspect || g.unmet.Has(slot) {
+			if o.Unmet || o.Suspect || g.captured < o.FellAt || g.unmet.Has(slot) {
 				return true
 			}
 			if o.TLS && now-g.captured > o.Round+overdue && g.awaited(slot) {

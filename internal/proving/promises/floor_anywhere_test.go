@@ -2,7 +2,9 @@ package promises
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/scenario"
@@ -34,7 +36,7 @@ func TestTheFloorHoldsOnAnyPathAndWithLateFeedback(t *testing.T) {
 			if name == "over TLS" {
 				need.Fix(t, "T4")
 			} else if name != "the control" {
-				need.Fix(t, "F5") // as chance now falls: see journal/bug-former-party-learns-addresses.md
+				need.FixOrLuck(t, "F5") // it passes in some draws: see journal/bug-floor-under-loss-both-ways.md
 			}
 			for seed := range uint64(10) {
 				s := stepped(t, end, 75000, step{0, 3000, 0}, step{falls, 500, 30})
@@ -76,6 +78,25 @@ func TestTheFloorHoldsFromTheFallOnWhenNewsIsSlow(t *testing.T) {
 				simtest.StartWith(t, s, sim.Options{Seed: seed + 1}).Finish()
 			}
 		})
+	}
+}
+
+// Each party sees the other's picture collapse seconds before it hears of its own.
+func TestLateFeedbackDoesNotHideAFallBothWays(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for _, fallen := range []scenario.Conditions{{Kbps: 400, LossPct: 12}, {Kbps: 500, LossPct: 30}} {
+		s := withLateFeedback(fallsBothWays(t, 75_000, scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}}, scenario.Row{At: 6 * second, Conditions: fallen}))
+		var gaps []time.Duration
+		for seed := range uint64(8) {
+			call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+			call.Run(14 * second)
+			for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+				gaps = append(gaps, call.Played(way[0], way[1]).Between(5*second, 14*second).LongestGap())
+			}
+		}
+		slices.Sort(gaps)
+		atMost(t, "the longest gap of three streams in four, in seconds,", gaps[len(gaps)*3/4-1].Seconds(), 1)
 	}
 }
 

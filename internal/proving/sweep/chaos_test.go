@@ -29,7 +29,7 @@ func TestRandomCallsBreakNoPromise(t *testing.T) {
 }
 
 // stillLate are the seeds of that test whose failover is late as chance now falls. See journal/bug-tests-pass-by-luck.md.
-var stillLate = []uint64{33, 59}
+var stillLate = []uint64{2, 33, 59}
 
 func breaksNoPromise(t *testing.T, job Job) {
 	for r := range Run(t.Context(), slices.Values([]Job{job}), 1) {

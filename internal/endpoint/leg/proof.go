@@ -1,0 +1,78 @@
+package leg
+
+import "math"
+
+const ( // searched
+	// A leg is proven thin once a queue of provingWait has left it at one rate, to within sameRate, for provingLasts.
+	// Where news is late a mistake costs seconds, and provingLate is enough.
+	provingWait, provingLasts, provingLate = 0.08, 0.3, 0.1
+	// Any wait of metWait shows that no bucket has anything left. It raises that rate by metWeight of the way to the last one measured.
+	metWait, metWeight = 0.04, 0.05
+	// No bucket is taken to hold more than largestBucket bytes.
+	largestBucket = 48_000.0
+	// Packets that are unheard of may risk a queue of leastStake, and of stakeShare of what has got ahead. It is spent over stakeOver.
+	leastStake, stakeShare, stakeOver = 0.05, 0.2, 0.1
+)
+
+// A proof is the rate at which a thin leg last drained a queue. Trains that are faster since may have passed in a shaper's
+// bucket, of any size, and nothing tells that from a wider leg until the bucket is empty. So the sender risks
+// only a short queue at that rate, until more has got ahead of it than a bucket holds.
+type proof struct {
+	// rate is 0 if there is none. Ahead is the bytes that have got ahead of it with no queue, as of at.
+	rate  Rate
+	ahead float64
+	at    Seconds
+	// The queue that now stands has left at about mean, since from.
+	from Seconds
+	mean Rate
+}
+
+// left takes the bytes that had left by the given time, how long the last of them waited, and the last rate that was measured.
+func (p *proof) left(at, waited Seconds, bytes float64, last Rate, late bool) {
+	paused := at-p.at > 2*stallOver
+	p.at, p.ahead = at, max(p.ahead-p.rate*max(at-p.at, 0), 0)+bytes
+	if waited >= metWait {
+		p.rate, p.ahead = p.rate+(clamp(last, p.rate, shapedGain*p.rate)-p.rate)*metWeight, 0
+	}
+	if p.ahead > largestBucket || p.rate > thinShaper {
+		p.rate = 0
+	}
+	switch lasted := at - p.from; {
+	case waited < provingWait:
+		p.from = 0
+	case p.from == 0 || paused || math.Abs(math.Log(last/p.mean)) > sameRate:
+		p.from, p.mean = at, last
+	default:
+		const weight = 0.2
+		if p.mean += (last - p.mean) * weight; p.mean < thinShaper && (lasted > provingLasts || late && lasted > provingLate) {
+			p.rate = max(p.mean, leastFallen) // a radio's dip must not keep it under the floor
+		}
+	}
+}
+
+// Inherit starts an idle leg from another that crosses the same link.
+func (q *Queue) Inherit(other *Queue) {
+	if q.Model = other.Model; other.proof.rate > 0 {
+		q.proof = proof{rate: other.proof.rate}
+	}
+}
+
+// withinProof holds a forecast to what may be risked beyond the proven rate.
+func (q *Queue) withinProof(now Seconds, f *Forecast) {
+	p, free := &q.proof, q.free
+	if p.rate == 0 {
+		return
+	}
+	for _, packet := range q.flight {
+		if !packet.Dropped && packet.Sent >= q.movedAt {
+			free = max(free, min(q.enters(packet), now)) + packet.Bytes/p.rate
+		}
+	}
+	spare := leastStake + stakeShare*p.ahead/p.rate - max(free-now, 0)
+	most := p.rate * (1 + max(spare, 0)/stakeOver)
+	f.Model = f.Within(most)
+	for i := range f.Futures[:Out] {
+		future := &f.Futures[i]
+		future.Rate, future.Wait = min(future.Rate, most), max(future.Wait, -spare)
+	}
+}

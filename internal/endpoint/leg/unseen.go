@@ -1,0 +1,58 @@
+package leg
+
+const ( // searched
+	// The way back has collapsed if it has fallen to under 1/deepFall of this leg's rate. That is heeded while they fail together over leastTogether of the time.
+	deepFall, leastTogether = 2.5, 0.15
+	// This leg is then given as fallenGain times what the way back delivers, with fallenLoss, from fallenBefore before that began to show.
+	fallenGain, fallenLoss, fallenBefore = 1.05, 0.3, 0.07
+	// What it delivers is measured for fallenSettles.
+	fallenSettles = 0.3
+	// That lasts until news reaches fallenHeard past the fall, or for longestUnseen.
+	fallenHeard, longestUnseen = 0.6, 5.0
+)
+
+// An unseen fall is one that a leg with late news is taken to have had, because the way back has. The peer's media shows that at once,
+// and the leg's own news only after seconds, in which a sharp picture would fill it for several more.
+type unseen struct {
+	// at is when it was noticed, or 0 if there is none.
+	at Seconds
+	to Rate
+	// The packets that were sent up to sent will have left at free.
+	sent, free Seconds
+	// heard is when the newest packet that there is news of was sent. A move to another relay is no news.
+	heard Seconds
+}
+
+// fellUnseen reports whether the leg is taken to have fallen. An uplink is not: the leg beyond it stands for the whole path.
+func (q *Queue) fellUnseen(now Seconds, back Doubt) bool {
+	u := &q.unseen
+	if u.heard > u.at+fallenHeard || now > u.at+longestUnseen {
+		u.at = 0
+	}
+	switch {
+	case q.Uplink || back.Fall < 1:
+	case u.at == 0 && q.usualAge > unaidedAge && back.To < min(q.Level/deepFall, thinShaper) && q.together > leastTogether && !q.untried:
+		*u = unseen{at: now, to: back.To, sent: max(back.At, now-stallLasts) - fallenBefore}
+	case now < u.at+fallenSettles:
+		u.to = back.To
+	}
+	return u.at > 0
+}
+
+// asFallen replaces a forecast with that of the unseen fall.
+func (q *Queue) asFallen(now Seconds, f *Forecast) {
+	u := &q.unseen
+	rate, since, free := max(fallenGain*u.to, leastFallen), u.sent, u.free
+	for _, p := range q.flight {
+		if p.Sent <= since {
+			continue
+		}
+		if free = max(free, p.Sent) + p.Bytes/rate; p.Sent < now-fallenHeard { // news may soon take it out of the flight
+			u.sent, u.free = p.Sent, free
+		}
+	}
+	f.Model, f.FellAt = f.Within(rate), u.at
+	for i := range f.Futures[:Out] {
+		f.Futures[i].Rate, f.Futures[i].Wait = rate, max(free-now, 0)
+	}
+}
