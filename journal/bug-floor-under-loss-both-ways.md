@@ -40,6 +40,8 @@ Two other sets of seeds, part of the way through this work, had 8 of 400 and 1 o
 **What failed.** On a short path 2 of 300 calls break the floor as the link falls, by a gap or by one thin window. Repair for 20% loss from the moment of a collapse, and calling a picture urgent after 0.3 s, changed neither tail.
 Using the way back across an ocean shortened one direction's gap, from 1.1 s to 0.7, and not the other's. More copies of audio cost more windows of video than they saved.
 
+So with prompt feedback nothing is gained: `severe-both-ways-relayed.yaml --seeds 400 --seed 7700001` breaks the floor in 7 calls, from 5, and `--cliffs 1000 --seed 7800001` in 2.
+
 **No sender can pass if only its own direction falls,** unless it gives up a sharp picture whenever feedback is late, which `TestLateFeedbackIsNeitherCongestionNorADeadLink` forbids. Nothing that it hears differs for at least 1 s.
 At 1,400 kbit/s into 500, the queue passes the deadline in 0.22 s. It is full, at 1.2 s, when the first news can come, and needs 0.8 s more to drain to the deadline. So no frame plays for 1.5 s. We measure 4 s, as news waits in that queue too, and may be 2 s late.
 

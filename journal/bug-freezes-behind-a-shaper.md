@@ -41,7 +41,7 @@ What they share is that the sender leapt to several times a rate that it had jus
 
 The second row has the mend of [F5](bug-floor-under-loss-both-ways.md) in it too. The lab's "before" is the build from before both.
 
-**Cost.** On 300 calls of the population, an early form of this and of F5's mend cost 0.6 ±0.5 points of bad seconds, and 8 kbit/s. The gate, with those and all other changes since it was last stored, has 9.04% and 1,207 kbit/s, from 9.14% and 1,211. Seed 2 of `TestRandomCallsBreakNoPromise`, an [old late failover](bug-tests-pass-by-luck.md), is late again in this draw, and is marked. A link that widens while feedback is late takes about eight of its round trips to be believed; that is reckoned, and was not measured.
+**Cost.** On 300 calls of the population, an early form of this and of F5's mend cost 0.6 ±0.5 points of bad seconds, and 8 kbit/s. The gate, with those and all other changes since it was last stored, has 9.04% and 1,207 kbit/s, from 9.14% and 1,211. Seed 2 of `TestRandomCallsBreakNoPromise`, an [old late failover](bug-tests-pass-by-luck.md), is late again in this draw, and is marked. A link that widens while feedback is late stays near the floor for about eight round trips of news. That is the dearest part: over ten seeds `drop-late-news` has 32% bad seconds, from 11, and 936 kbit/s, from 1,186, with no more freezes. `drop` has 2.1%, from 1.9. `scripts/agree` was not rerun.
 
 **What failed.** A ceiling on the picture alone, with the forecast left as it was: repair and old references then filled the link, and 22 of 32 streams with late feedback still froze.
 Believing a rate under the floor's left a 3G call with late feedback blank.
