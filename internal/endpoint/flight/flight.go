@@ -330,12 +330,8 @@ func (l *Log) Forget(slot wire.Slot) {
 // Reroute says that media has left one path for another. If the old one's relay has died, the new one's having
 // answered shows that the access links are not holding what is in flight. That is simply gone.
 func (l *Log) Reroute(now Seconds, from, to *Path) {
-	if to.TLS && !to.up.reliable && !to.timed && from.Relay != to.Relay { // its connections are new, and every other party sends into them too
-		senders := 0.0
-		for slot := range l.peers {
-			senders += float64(min(len(l.peers[slot].paths), 1))
-		}
-		to.down.Model = to.down.Within(leg.SlowStart / senders)
+	if to.TLS && !to.up.reliable && !to.timed && from.Relay != to.Relay { // its connections are new
+		to.down.Model = to.down.Within(leg.SlowStart)
 	}
 	if from.Relay != to.Relay && to.Relay != "" { // a false alarm leaves no trace
 		if up, down := to.up.Reprieve(to.Relay), to.down.Reprieve(to.Relay); up || down {

@@ -52,6 +52,8 @@ type Receiver struct {
 	Rests bool
 	// Enough, unless it is 0, is the bitrate past which a frame is worth no more to it.
 	Enough float64
+	// Resuming says that a failover is so recent that any freeze would run on from it.
+	Resuming bool
 
 	blind, likeliest, sharpWorth, wanted, floor, floorWorth float64
 }
@@ -156,7 +158,7 @@ func (p *Planner) Reroute(s *Situation) {
 func (p *Planner) Choose(s *Situation) {
 	p.cost = [...]float64{1, 1, 1}
 	p.route(s, s.settle(&p.Plan))
-	if p.frames++; s.Audience.Len() > 1 && p.frames%regroupEvery == 0 {
+	if p.frames++; s.Audience.Len() > 1 && p.frames%regroupEvery == 0 && !s.holdsLayers() {
 		p.regroup(s)
 	}
 	// A reference is paid for once, so routes and groupings are compared without it, and only this frame's size allows for it.
@@ -183,6 +185,16 @@ func (p *Planner) Choose(s *Situation) {
 	if p.Orders = p.Kbps; s.Ordered != [frame.MaxLayers]Ordered{} {
 		p.allowForLag(s, plain)
 	}
+}
+
+// holdsLayers reports that a change of layer must wait. It would stop a picture until its key frame, and some picture is only just resuming.
+func (s *Situation) holdsLayers() bool {
+	for slot := range s.Audience.All {
+		if s.Rejoin > 1 && s.Receivers[slot].Resuming {
+			return true
+		}
+	}
+	return false
 }
 
 // Prepare must follow any change to the situation.

@@ -56,6 +56,11 @@ const ( // searched
 	wideSpread  = 0.15
 	// So does a thin leg, by thinHaste times the part that audio and headers take, since that part cannot give way in a dip.
 	thinHaste = 3.0
+	// A picture that is resuming must only not freeze again. A queue is then resumingHaste times as dear. But the forecast is at its
+	// least sure, so once resumingGap frames have been skipped, a small one is worth resumingWorth whether or not it seems to be in time.
+	resumingHaste = 2.5
+	resumingGap   = 2
+	resumingWorth = 30.0
 	// ambientShare of other people's queue counts as ours. Each Mbit/s also costs ambientPrice for each
 	// second of it, and crowdPrice times the square of the loss, so that many who share a link all yield.
 	ambientShare = 0.15
@@ -122,6 +127,9 @@ func (r *Receiver) prepare() {
 			level, p.loss, p.jitter = min(level, usable(p.Up)), 1-(1-p.loss)*(1-p.Up.Loss), max(p.jitter, p.Up.Jitter)
 		}
 		p.dearness = (1 + thinHaste*overheadKbps*125/level + severeHaste*max(min(p.loss, severestLoss)-severeLoss, 0) + spreadHaste*spread*spread/(spread*spread+wideSpread*wideSpread)) / (evenQueue * evenQueue)
+		if r.Resuming {
+			p.dearness *= resumingHaste
+		}
 		r.blind = min(r.blind, ramp((p.Down.Age-p.Down.Promptest)/blindAfter))
 		calm = max(calm, 1-wait/(repayQueue*max(Deadline-p.Transit, Interval)))
 		r.likeliest, room = max(r.likeliest, p.Alive), max(room, level*(1-p.loss)/125-overheadKbps)
@@ -319,6 +327,9 @@ func (s *Situation) value(plan *Plan) (total float64) {
 		}
 		// A doubt about the only path is no reason to send less on it.
 		gain := r.worth(plan.Kbps[to.Layer], plan.cost[to.Layer])*(1-fails)/r.likeliest - cost + first.sunk(plan.cost[to.Layer])
+		if r.Resuming && r.Skipped >= resumingGap && first.Transit < Deadline {
+			gain += resumingWorth
+		}
 		loses := sitOut * s.Rejoin
 		to.Gets = gain > -loses
 		total += max(gain, -loses)

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type peer struct {
 	told      told
 	news      punctuality
 	yield     yield
+	// resumesBy is until when its picture counts as resuming from a failover.
+	resumesBy time.Duration
 }
 
 // followRoutes takes the router's news, and reports whether there was any.
@@ -101,6 +104,10 @@ func (s *Sender) compare(passed leg.Seconds, slot wire.Slot) {
 	}
 }
 
+// For resuming after a failover, a picture is held to resumingShare of its path, or to the floor, and nothing that it lacked is made up.
+// The links must first drain what the search and the resends put in them, and all the call's senders are guessing at once.
+const resuming, resumingShare = 1800 * time.Millisecond, 0.1
+
 // look makes new forecasts, and describes them for the planner and for repair.
 func (s *Sender) look(now time.Duration) {
 	s.now = now
@@ -120,6 +127,10 @@ func (s *Sender) look(now time.Duration) {
 		}
 		if most := s.peers[slot].yield.follow(now.Seconds(), &inUse.Candidate, r.Recent); r.Most == 0 || most > 0 && most < r.Most {
 			r.Most = most
+		}
+		if r.Resuming = now < s.peers[slot].resumesBy || inUse.Wary(now.Seconds()); r.Resuming {
+			most := max(frame.MinKbps, resumingShare*inUse.Level()/125)
+			r.Owed, r.Most = 0, min(cmp.Or(r.Most, most), most)
 		}
 		// A direct path is shunned in a group only while a relay would serve.
 		receivers := 1
@@ -213,6 +224,9 @@ func (s *Sender) apply(now time.Duration) {
 		if len(routes) == 0 || routes[0] != p.usable[to.Path] {
 			s.tellMove(now, slot, routes, p.usable[to.Path])
 			if moved = true; len(routes) > 0 {
+				if from := routes[0]; from.Relay != "" && from.Relay != p.usable[to.Path].Relay && (from.State != route.Open || from.Stranded || from.Failing == 1) {
+					p.resumesBy = now + resuming
+				}
 				s.log.Reroute(now.Seconds(), routes[0], p.usable[to.Path])
 			}
 		}
@@ -352,6 +366,7 @@ func (s *Sender) probe(now time.Duration, slot wire.Slot) {
 			s.train(at, slot, p, train) // sound alone is forecast to queue there for good, and only a train can show otherwise
 		case p.Wait(leg.High) > every:
 		case p == first && p.Straggling() && s.video.Skipped[slot] <= stalledRest: // the frames measure it, and need the room
+		case p == first && s.situation.Receivers[slot].Resuming: // its frames keep coming, and need the room
 		case p == first && p.Transit > plan.Deadline && at-p.SentAt < every: // a train would only add to whatever holds it up
 		case p == first && p.Wait(leg.Expected) > busyWait && at-p.SentAt < every:
 		case p.MeanWait() < every && (at-p.TrainAt >= every*trainsApart || p == first && at-p.TrainAt >= every):
