@@ -51,6 +51,8 @@ type Item struct {
 type Audio interface {
 	// Due returns who should get a packet of audio now, and otherwise when to ask again.
 	Due(now leg.Seconds) (flight.Set, leg.Seconds)
+	// Largest is the size of the largest frame that waits.
+	Largest() int
 	// Board appends to b, up to room bytes, the frames that any of the receivers want, and their cargo to aboard.
 	Board(now leg.Seconds, b []byte, room int, to flight.Set, aboard []*flight.Cargo) ([]byte, []*flight.Cargo)
 }
@@ -179,6 +181,18 @@ func (s *Scheduler) ready(now leg.Seconds, it *Item, to flight.Set) leg.Seconds 
 	return ready
 }
 
+// room is the most that a body may hold on the present paths. A sound that is too large for them is sent all the same.
+func (s *Scheduler) room(it *Item) int {
+	room := body.Max
+	for _, p := range s.paths {
+		room = min(room, p.Room())
+	}
+	if it == nil {
+		return max(room, s.Audio.Largest()+len(s.body))
+	}
+	return room
+}
+
 // transmit uploads an item, or audio alone, once for each near leg and relay that its receivers are reached by.
 func (s *Scheduler) transmit(now leg.Seconds, it *Item, to flight.Set, send func(wire.Datagram)) {
 	s.paths, s.tail = s.paths[:0], s.tail[:0]
@@ -196,7 +210,7 @@ func (s *Scheduler) transmit(now leg.Seconds, it *Item, to flight.Set, send func
 	if it != nil && it.By != nil {
 		s.paths = append(s.paths[:0], it.By)
 	} else {
-		s.body, s.aboard = s.Audio.Board(now, s.body, body.Max-len(s.tail), to, s.aboard)
+		s.body, s.aboard = s.Audio.Board(now, s.body, s.room(it)-len(s.tail), to, s.aboard)
 	}
 	if it != nil && it.Cargo != nil {
 		s.aboard = append(s.aboard, it.Cargo)

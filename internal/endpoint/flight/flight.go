@@ -55,6 +55,9 @@ type Path struct {
 	// WorseAt is when it last looked worse.
 	WorseAt        Seconds
 	burst, burstAt float64
+	// Fits, unless it is 0, is the largest packet that it is known to pass, as it has dropped larger ones. TriedAt is when one was last tried.
+	Fits           float64
+	TriedAt, cutAt Seconds
 	sieve          sieve
 	// stragglers is the share of its packets over TLS that have lately come too late.
 	stragglers float64
@@ -330,6 +333,9 @@ func (l *Log) Forget(slot wire.Slot) {
 // Reroute says that media has left one path for another. If the old one's relay has died, the new one's having
 // answered shows that the access links are not holding what is in flight. That is simply gone.
 func (l *Log) Reroute(now Seconds, from, to *Path) {
+	if to.Fits == 0 && !to.TLS && to.Near == from.Near && to.Far == from.Far { // it may be one of those networks that is narrow
+		to.Fits = from.Fits
+	}
 	if to.TLS && !to.up.reliable && !to.timed && from.Relay != to.Relay { // its connections are new
 		to.down.Model = to.down.Within(leg.SlowStart)
 	}

@@ -1,22 +1,37 @@
 package flight
 
-import "github.com/harborline/harborline/internal/protocol/wire"
+import (
+	"math"
+	"slices"
 
-const (
-	// A path that passes more than smallBytes at once can carry a picture.
-	smallBytes = 576
-	// It is narrow once it has for narrowFor lost all that is larger than the largest that it passed, which is narrowRun packets at least,
-	// and has passed narrowPassed others and lost few. A full queue lets a large packet in as it drains, and a policer as it fills.
-	narrowFor, narrowRun, narrowPassed = 0.7, 20, 10
+	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// A sieve follows whether a path passes only small packets, as one with too low an MTU does.
+const (
+	// A path is narrow once it has for narrowFor lost all that is larger than the largest that it passed, which is narrowRun packets at least,
+	// and has passed narrowPassed others and lost few. A full queue lets a large packet in as it drains, and a policer as it fills.
+	narrowFor, narrowRun, narrowPassed = 0.7, 20, 10
+	// To be wrong about the size of its packets costs only some headers, so that is changed on half of the evidence.
+	fitsSooner = 2
+	// They are never cut to less than leastFits bytes. Each try at a larger size is fitsStep times the last that passed.
+	leastFits, fitsStep = 300, 1.3
+	// Fates are remembered for siftsFor, and looked through every siftEvery at most.
+	siftsFor, siftEvery = 1.5, 0.1
+)
+
+// A sieve is the fates of a path's last packets, by when they were sent. It shows a path that passes only small ones, as one with too low an MTU does.
 type sieve struct {
-	// The run began with a loss, of a packet that was sent at first. Its last large packet was sent at last.
-	first, last                  Seconds
-	largeLost, smallLost, passed int
-	// largest is the most bytes that it has passed.
-	largest float64
+	fates []fate
+	// lost says that one has been since they were last looked through, at lookedAt.
+	lost     bool
+	lookedAt Seconds
+}
+
+type fate struct {
+	sent    Seconds
+	bytes   float64
+	arrived bool
 }
 
 // sift takes a peer's word of a packet.
@@ -29,27 +44,89 @@ func (p *Packet) sift(slot wire.Slot, arrived bool) {
 		path.countStraggler(!arrived)
 		return
 	}
-	switch s := &path.sieve; {
-	case p.Sent < s.first:
-	case arrived && p.Bytes > smallBytes:
-		*s = sieve{first: p.Sent}
-	case arrived:
-		s.passed, s.largest = s.passed+1, max(s.largest, p.Bytes)
-	case s.largeLost == 0:
-		*s = sieve{first: p.Sent, largeLost: 1, largest: s.largest}
-	case p.Bytes > s.largest:
-		s.largeLost, s.last = s.largeLost+1, p.Sent
-	default:
-		s.smallLost++
+	s, i := &path.sieve, len(path.sieve.fates)
+	for i > 0 && s.fates[i-1].sent > p.Sent {
+		i--
+	}
+	s.fates, s.lost = slices.Insert(s.fates, i, fate{p.Sent, p.Bytes, arrived}), s.lost || !arrived
+	for p.Sent-s.fates[0].sent > siftsFor {
+		s.fates = s.fates[1:]
+	}
+	if arrived && path.Fits > 0 && p.Bytes > path.Fits && p.Sent > path.cutAt && len(p.paths) == 1 {
+		if path.Fits = p.Bytes; p.Bytes >= body.MaxPiece+body.Overhead {
+			path.Fits = 0
+		}
 	}
 }
 
-// Narrowed reports, once for each time that it is shown, that the path carries sound and drops all that is larger.
-func (p *Path) Narrowed() bool {
-	s := p.sieve
-	if s.last-s.first < narrowFor || s.largeLost < narrowRun || s.passed < narrowPassed {
-		return false
-	}
-	p.sieve = sieve{first: s.last}
-	return s.passed > 4*s.smallLost
+// A run is what became of the packets since the last to arrive that was larger than fits.
+type run struct {
+	// fails is the smallest that was larger, and span for how long those were sent.
+	fits, fails                  float64
+	span                         Seconds
+	largeLost, smallLost, passed int
 }
+
+// shows reports whether the run has a part of the evidence for a narrow path.
+func (r run) shows(part int) bool {
+	return r.span*float64(part) >= narrowFor && r.largeLost*part >= narrowRun && r.passed*part >= narrowPassed && r.passed > 4*r.smallLost
+}
+
+// longest returns the run that reaches furthest back, of those that show half of the evidence.
+func (s *sieve) longest() (best run) {
+	fits := 0.0
+	for i := len(s.fates) - 1; i >= -1; i-- {
+		if i >= 0 && (!s.fates[i].arrived || s.fates[i].bytes <= fits) {
+			continue
+		}
+		r, first := run{fits: fits, fails: math.Inf(1)}, 0.0
+		for _, f := range s.fates[i+1:] {
+			switch {
+			case f.arrived:
+				r.passed++
+			case f.bytes <= fits:
+				r.smallLost++
+			default:
+				if r.largeLost++; r.largeLost == 1 {
+					first = f.sent
+				}
+				r.fails, r.span = min(r.fails, f.bytes), f.sent-first
+			}
+		}
+		if r.shows(fitsSooner) {
+			best = r
+		}
+		if i >= 0 {
+			fits = s.fates[i].bytes
+		}
+	}
+	return best
+}
+
+// Sift weighs the last report. Cut says that Fits has fallen, so that larger packets which are still owed will never get there.
+// Narrow says, once for each time that it is shown, that the path goes on dropping all that is large.
+func (p *Path) Sift(now Seconds) (cut, narrow bool) {
+	if !p.sieve.lost || now-p.sieve.lookedAt < siftEvery {
+		return false, false
+	}
+	p.sieve.lost, p.sieve.lookedAt = false, now
+	r := p.sieve.longest()
+	if fits := max(r.fits, leastFits); r.largeLost > 0 && (p.Fits == 0 || r.fails <= p.Fits && fits < p.Fits) {
+		p.Fits, p.cutAt, cut = fits, now, true
+	}
+	if narrow = r.shows(1) && r.fails <= p.Fits; narrow {
+		p.sieve.fates = p.sieve.fates[:0]
+	}
+	return cut, narrow
+}
+
+// Room is the most that a packet's body may hold.
+func (p *Path) Room() int {
+	if p.Fits == 0 {
+		return body.Max
+	}
+	return int(p.Fits) - body.Overhead
+}
+
+// NextRoom is the size of body to try, while there is less room than usual.
+func (p *Path) NextRoom() int { return min(int(fitsStep*p.Fits)-body.Overhead, body.MaxPiece) }

@@ -147,12 +147,14 @@ func (l *Log) Report(now Seconds, slot wire.Slot, r *body.Report) {
 			return true
 		}
 		if ahead := newest.Sent - p.Sent; ahead > overtaking || ahead > overtakingElsewhere && !slices.Contains(newest.paths, p.to(slot)) && newest.to(slot) != nil && newest.to(slot).Failing == 0 {
-			if !p.passedBy.Has(slot) {
-				p.sift(slot, false)
-			}
 			p.passedBy |= Only(slot)
 		}
-		return behind > 8*len(r.Acks) && p.missing(slot) == 1
+		gone := behind > 8*len(r.Acks) && p.missing(slot) == 1
+		if (gone || newest.Sent-p.Sent > overtakingElsewhere) && !p.sifted.Has(slot) {
+			p.sifted |= Only(slot)
+			p.sift(slot, false)
+		}
+		return gone
 	})
 }
 

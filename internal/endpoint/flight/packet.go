@@ -32,7 +32,9 @@ type Packet struct {
 	paths []*Path
 	// arrived is who has acknowledged it, and passedBy who has had packets that were sent long after it.
 	arrived, passedBy Set
-	inline            [wire.MaxParties - 1]*Path
+	// sifted is whose path has counted it as lost.
+	sifted Set
+	inline [wire.MaxParties - 1]*Path
 }
 
 // trainBytes, sent within trainSpan, are enough to measure a leg by.

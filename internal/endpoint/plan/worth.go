@@ -18,6 +18,8 @@ type Outlook struct {
 	Rate              leg.Rate
 	// Budget is the most repair to send, whatever it seems to be worth.
 	Budget leg.Rate
+	// Narrower is by how many bytes its packets must be smaller than usual.
+	Narrower int
 	// TLS says that the path resends for itself, however late that makes a packet.
 	TLS bool
 	// Straggling says that this often takes too long. There is no telling which packet will be held up.

@@ -12,7 +12,7 @@ import (
 const (
 	// margin is how much sooner another relay must deliver a frame to be worth a move.
 	margin = 30 * time.Millisecond
-	// farthest is the longest way that leaves a frame time to play. The way through the home is taken to be our round trip to it.
+	// farthest is the longest way that leaves a frame time to play.
 	farthest = 350 * time.Millisecond
 	// shunFor is the least time that a relay stays at the back of the order once it has spoiled the media.
 	shunFor = 15 * time.Second
@@ -262,7 +262,7 @@ func (s *Seats) outdoes(y, home *Relay) cause {
 	better := known && gain > margin+s.allowance(y, home)
 	switch {
 	case s.spent():
-	case s.narrow(home) && known && home.anyLink(func(k *Link) bool { return k.least != 0 && k.least-gain < farthest }):
+	case s.narrow(home) && known && home.anyLink(func(k *Link) bool { return k.least != 0 && (k.least+max(k.least, s.call.Trip))/2-gain < farthest }):
 		return spoiled
 	case y.Region() != home.Region() && (y == s.refuge() || s.Now >= s.move.fled+shunFor && s.anyView(home, func(v *View) bool { return v.Shunned })):
 		return spoiled

@@ -205,7 +205,7 @@ func (s *Sender) outlooks() {
 		s.receivers.Outlooks[slot] = plan.Outlook{
 			Loss: p.Loss(), Transit: p.Transit, Wait: p.MeanWait() + queued/2, Hope: p.Wait(leg.High), Round: p.Round(),
 			Price: view.Price(packet, bytes/2) / packet, FrameBytes: min(bytes, max(2*p.Level(), frame.MinKbps*125)*plan.Interval), Rate: p.Rate(), Wary: p.Wary(s.now.Seconds()) && !p.TLS, Restarting: p.Collapsed() && s.now.Seconds()-s.video.Usable[slot] > stoodStill, Suspect: p.Suspect(s.now.Seconds()),
-			Shaken: p.Shaken(s.now.Seconds()), Unaided: p.Unaided(), FellAt: view.Down.FellAt, TLS: p.TLS, Straggling: p.Straggling(), Budget: plan.Budget(s.planner.Kbps[to.Layer], p.Loss()),
+			Shaken: p.Shaken(s.now.Seconds()), Unaided: p.Unaided(), FellAt: view.Down.FellAt, TLS: p.TLS, Straggling: p.Straggling(), Narrower: body.Max - p.Room(), Budget: plan.Budget(s.planner.Kbps[to.Layer], p.Loss()),
 			Unmet: p.State == route.Opening && !p.Met && !p.Heard || p.State == route.Doubted && s.peers[slot].usable[to.Copy].Relay != p.Relay,
 		}
 	}
@@ -338,6 +338,10 @@ func (s *Sender) probe(now time.Duration, slot wire.Slot) {
 	at, first := now.Seconds(), s.out.Routes[slot][0]
 	if s.abandoned(slot) {
 		return
+	}
+	if first.Fits > 0 && at-first.TriedAt > probeEvery && first.Wait(leg.High) < probeEvery {
+		first.TriedAt = at
+		s.pad(at, slot, first, first.NextRoom())
 	}
 	for _, p := range s.peers[slot].usable {
 		every, train := probeEvery, min(max(p.Level()*trainLasts, probeBytes), 3*body.MaxPiece)

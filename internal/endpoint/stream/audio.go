@@ -74,6 +74,14 @@ func (a *Audio) Room() int {
 	return 0
 }
 
+// Largest implements egress.Audio.
+func (a *Audio) Largest() (bytes int) {
+	for _, n := range a.sounds {
+		bytes = max(bytes, len(n.chunk))
+	}
+	return bytes
+}
+
 // wants reports whether a receiver should be sent a copy now, and from when that is worth a packet of its own.
 func (a *Audio) wants(now leg.Seconds, slot wire.Slot, n *sound) (wanted bool, alone leg.Seconds) {
 	never := math.Inf(1)

@@ -94,6 +94,15 @@ func (v *Video) Forget(slot wire.Slot) {
 	v.watches[slot], v.StalledAt[slot] = watch{}, 0
 }
 
+// Abandon gives up every frame that a receiver has yet to get.
+func (v *Video) Abandon(slot wire.Slot) {
+	for i := range v.layers {
+		for _, f := range v.layers[i].frames {
+			f.open &^= flight.Only(slot)
+		}
+	}
+}
+
 // Order says how to encode a layer's next frame, for the given receivers.
 // One that is in vain is not sent: it only brings its order to an encoder that lags.
 func (v *Video) Order(now leg.Seconds, layer int, kbps float64, to flight.Set, inVain bool) frame.Order {
@@ -156,7 +165,9 @@ func (v *Video) write(now leg.Seconds, l *layer, captured time.Duration, e frame
 	if !e.Key {
 		to &= f.parent.sound()
 	}
+	piece := body.MaxPiece
 	for slot := range to.All {
+		piece = min(piece, body.MaxPiece-v.Outlooks[slot].Narrower)
 		skipped, risk = min(skipped, v.Skipped[slot]), max(risk, v.Outlooks[slot].Risk())
 		if v.Outlooks[slot].Price*body.Overhead > trainPrice {
 			least = 1
@@ -181,7 +192,7 @@ func (v *Video) write(now leg.Seconds, l *layer, captured time.Duration, e frame
 		l.keyBulk = f.bulk
 	}
 	data := whole.Append(make([]byte, 0, len(e.Data)+16))
-	count := max(least, even, (len(data)+spare+body.MaxPiece-1)/body.MaxPiece, int(math.Sqrt(min(pieceRisk*risk, 1)*float64(len(data))/body.Overhead/2)))
+	count := max(least, even, (len(data)+spare+piece-1)/piece, int(math.Sqrt(min(pieceRisk*risk, 1)*float64(len(data))/body.Overhead/2)))
 	if to == 0 || l.inVain && !e.Key || count > body.MaxPieces {
 		return
 	}

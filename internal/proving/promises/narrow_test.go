@@ -38,7 +38,6 @@ func TestACallLeavesARelayThatPassesOnlySmallPackets(t *testing.T) {
 func TestACallLeavesARelayThatPassesOnlyThePiecesOfSmallFrames(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "U5")
 	for _, most := range []int{600, 800, 1000} {
 		call := simtest.StartWith(t, nearAndFar(t, mobile, fibre), sim.Options{Drops: func(now time.Duration, _, to string, bytes int) bool {
 			return now > 5*second && bytes > most && to == "near"
@@ -81,4 +80,34 @@ core:
 	}})
 	call.Run(s.Duration)
 	atMost(t, "the longest gap in the sound, in seconds,", call.Heard("clinic", "tech").Between(4*second, 14*second).LongestGap().Seconds(), 1)
+}
+
+// No flight helps then, and the picture must come in packets that fit.
+func TestThePictureFitsANetworkThatPassesOnlySmallPackets(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for _, most := range []int{350, 500, 700, 1000} {
+		for _, up := range []bool{true, false} {
+			call := simtest.StartWith(t, nearAndFar(t, mobile, fibre), sim.Options{Drops: func(now time.Duration, from, to string, bytes int) bool {
+				return now > 5*second && bytes > most && (up && from == "tech" || !up && to == "clinic")
+			}})
+			call.Run(16 * second)
+			what, played := fmt.Sprint("with a hole from ", most, " bytes, up ", up), call.Played("tech", "clinic")
+			atMost(t, what+", the longest gap, in seconds,", played.Between(4*second, 15*second).LongestGap().Seconds(), 1.5)
+			atLeast(t, what+", kbit/s", played.Between(10*second, 15*second).Kbps(), 500)
+		}
+	}
+}
+
+// The party that decides is beside the home, and the other is far from it. The other relay is farther from both.
+func TestACallDoesNotFleeANarrowPathForARelayThatIsTooFarForThePeer(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := nearAndFar(t, fibre, "{name: geo, up: {kbps: 3000, delay: 250ms}, down: {kbps: 6000, delay: 250ms}}")
+	s.Core[1].Link.Delay, s.Core[2].Link.Delay = 80*time.Millisecond, 80*time.Millisecond
+	call := simtest.StartWith(t, s, sim.Options{Seed: 1, Drops: func(now time.Duration, from, _ string, bytes int) bool {
+		return now > 8*second && bytes > 250 && from == "tech"
+	}})
+	call.Run(s.Duration)
+	atMost(t, "the longest gap in the sound, in seconds,", call.Heard("clinic", "tech").Between(7*second, 19*second).LongestGap().Seconds(), 1)
 }
