@@ -26,8 +26,9 @@ type peer struct {
 	told      told
 	news      punctuality
 	yield     yield
-	// resumesBy is until when its picture counts as resuming from a failover.
+	// resumesBy is until when its picture counts as resuming from the failure of the relay failed.
 	resumesBy time.Duration
+	failed    string
 }
 
 // followRoutes takes the router's news, and reports whether there was any.
@@ -108,6 +109,24 @@ func (s *Sender) compare(passed leg.Seconds, slot wire.Slot) {
 // The links must first drain what the search and the resends put in them, and all the call's senders are guessing at once.
 const resuming, resumingShare = 1800 * time.Millisecond, 0.1
 
+// moved notes a move from a relay that seems to have failed.
+func (p *peer) moved(now time.Duration, from, to *flight.Path) {
+	if from.Relay != "" && from.Relay != to.Relay && (from.State != route.Open || from.Stranded || from.Failing == 1) && (to.Relay != p.failed || now >= p.resumesBy) {
+		if now >= p.resumesBy {
+			p.failed = from.Relay
+		}
+		p.resumesBy = now + resuming
+	}
+}
+
+// resumes reports whether its picture is resuming by the given path. A false alarm leaves no trace.
+func (p *peer) resumes(now time.Duration, by *flight.Path) bool {
+	if by.Relay == p.failed && by.State == route.Open && !by.Stranded {
+		p.resumesBy = 0
+	}
+	return now < p.resumesBy
+}
+
 // look makes new forecasts, and describes them for the planner and for repair.
 func (s *Sender) look(now time.Duration) {
 	s.now = now
@@ -128,7 +147,7 @@ func (s *Sender) look(now time.Duration) {
 		if most := s.peers[slot].yield.follow(now.Seconds(), &inUse.Candidate, r.Recent); r.Most == 0 || most > 0 && most < r.Most {
 			r.Most = most
 		}
-		if r.Resuming = now < s.peers[slot].resumesBy || inUse.Wary(now.Seconds()); r.Resuming {
+		if r.Resuming = s.peers[slot].resumes(now, inUse); r.Resuming {
 			most := max(frame.MinKbps, resumingShare*inUse.Level()/125)
 			r.Owed, r.Most = 0, min(cmp.Or(r.Most, most), most)
 		}
@@ -224,9 +243,7 @@ func (s *Sender) apply(now time.Duration) {
 		if len(routes) == 0 || routes[0] != p.usable[to.Path] {
 			s.tellMove(now, slot, routes, p.usable[to.Path])
 			if moved = true; len(routes) > 0 {
-				if from := routes[0]; from.Relay != "" && from.Relay != p.usable[to.Path].Relay && (from.State != route.Open || from.Stranded || from.Failing == 1) {
-					p.resumesBy = now + resuming
-				}
+				p.moved(now, routes[0], p.usable[to.Path])
 				s.log.Reroute(now.Seconds(), routes[0], p.usable[to.Path])
 			}
 		}
