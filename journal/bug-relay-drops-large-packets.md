@@ -15,6 +15,25 @@ There the picture stands still for 0.9 to 2.5 s. In the play, run once more, the
 
 **Review.** A first review checked only the tests. The one that lost its mark is otherwise the same, and passed 8 of 8 runs. Each of the marked one's three holes fails.
 A further review put the only other relay 50, 150, 200 and 300 ms from each party, with the hole at the relay or at one party. The fix held at 50 and 150 ms, and made things worse beyond.
+That was U5c: in all 8 such calls nobody heard anything for 15 to 26 s. The call then fled only where the way would be under 350 ms, and `TestACallDoesNotFleeANarrowPathForARelayThatIsTooFar` passes.
+A third review broke that mend. It took the way for the deciding party's own round trip, so with the peer behind a satellite the call still fled, and the sound stopped for 6.8 s.
+The way is now the mean of that and the longest of the peers', if it is longer. `TestACallDoesNotFleeANarrowPathForARelayThatIsTooFarForThePeer` fails without that.
 
-**Still open.** That is often more than 1.5 s. And a hole that passes the pieces of a small frame, from about 550 bytes, is not noticed: a picture of 15 to 180 kbit/s then stays on the relay. `TestACallLeavesARelayThatPassesOnlyThePiecesOfSmallFrames` is marked.
-U5c, which the fix brought in: the call fled even to a relay that is too far for any frame to be in time. In all 8 such calls nobody heard anything for 15 to 26 s, where without the fix no gap in the sound reached 2 s. It now flees only where the way would be under 350 ms, and `TestACallDoesNotFleeANarrowPathForARelayThatIsTooFar` passes. That mend has had no review.
+## The second fix: packets that fit
+
+**Cause.** The flight often took over 1.5 s, and was no help when the hole was in a party's own network: there the picture never came back. A hole from about 550 bytes was not noticed, since any packet over 576 that arrived ended the count.
+And at a high rate a lost packet was forgotten before it was counted.
+
+**Fix.** The sender keeps 1.5 s of fates, and looks for any size above which all was lost. On half of the evidence for a flight it cuts its packets to the largest size that passed, and tries larger ones with padding. It flees only if what it then sends is still dropped.
+
+**Test.** `TestACallLeavesARelayThatPassesOnlyThePiecesOfSmallFrames` has lost its mark. `TestThePictureFitsANetworkThatPassesOnlySmallPackets` is new. Both fail without the fix.
+
+| Simulated | Before | After |
+|---|---|---|
+| The longest gap, a hole at the relay from 400 to 500 bytes | 2.5 s | 0.7 s |
+| The same, in a party's own network from 350 or 500 bytes | for good | 0.5 s |
+| The picture behind a hole from 700 or 1,000 bytes | 120 to 440 kbit/s | 2,400 kbit/s |
+
+**Cost.** More headers, and five lost packets a second, while a path is narrow. In 200 calls of the population, none of which has such a hole, packets were cut once.
+
+**Not mended.** A hole under 300 bytes leaves only the flight, as before. Only Media is cut to fit.

@@ -336,8 +336,12 @@ func (l *Log) Reroute(now Seconds, from, to *Path) {
 	if to.Fits == 0 && !to.TLS && to.Near == from.Near && to.Far == from.Far { // it may be one of those networks that is narrow
 		to.Fits = from.Fits
 	}
-	if to.TLS && !to.up.reliable && !to.timed && from.Relay != to.Relay { // its connections are new
-		to.down.Model = to.down.Within(leg.SlowStart)
+	if to.TLS && !to.up.reliable && !to.timed && from.Relay != to.Relay { // its connections are new, and every other party sends into them too
+		senders := 0.0
+		for slot := range l.peers {
+			senders += float64(min(len(l.peers[slot].paths), 1))
+		}
+		to.down.Model = to.down.Within(leg.SlowStart / senders)
 	}
 	if from.Relay != to.Relay && to.Relay != "" { // a false alarm leaves no trace
 		if up, down := to.up.Reprieve(to.Relay), to.down.Reprieve(to.Relay); up || down {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/proving/invent"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
@@ -41,4 +42,20 @@ func TestARelayThatWakesDoesNotFloodTheCallsThatLeftIt(t *testing.T) {
 	call := simtest.StartWith(t, s, sim.Options{})
 	call.Run(s.Duration)
 	atMost(t, "the longest gap once it woke, in seconds,", call.Played("clinic", "tech").Between(8*second, 10*second).LongestGap().Seconds(), 0.2)
+}
+
+// In each of these the picture came back in time and then froze again, in nearly every draw: behind a queue
+// that the move had built, or for a change of layer that an encoder of key frames only was slow to obey.
+func TestAPictureThatHasResumedDoesNotFreezeAgain(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	late := 0.0
+	for _, seed := range []uint64{569, 681, 1427, 2077} {
+		for placebo := range uint64(3) {
+			if simtest.StartWith(t, invent.Chaos(seed), sim.Options{Seed: seed, Placebo: placebo}).Verdict().Err() != nil {
+				late++
+			}
+		}
+	}
+	atMost(t, "the number of calls that broke a promise, of 12,", late, 4)
 }

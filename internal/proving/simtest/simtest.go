@@ -28,15 +28,6 @@ type Call struct {
 	world    *sim.World
 }
 
-// RuleOwed is for a test that is older than the strict failover rule, and does not pass by it yet.
-// It stays held to the lenient one, unless HARBORLINE_STRICT=1. The README lists such tests as broken.
-func RuleOwed() check.Rule {
-	if os.Getenv("HARBORLINE_STRICT") == "1" {
-		return check.Strict
-	}
-	return check.Lenient
-}
-
 // Load reads a scenario from a file or, if it has more than one line, from the text itself.
 func Load(t testing.TB, fileOrText string) *scenario.Scenario {
 	t.Helper()

@@ -9,31 +9,50 @@ import (
 	"github.com/harborline/harborline/internal/proving/invent"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/sim"
-	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
-// TestRandomCallsBreakNoPromise draws scenarios and faults from the whole format.
-// A slow failover passes only if a control shows the stream stalling there with no fault.
-// Among thousands of such calls some still fail: see journal/random-calls.md.
+// TestRandomCallsBreakNoPromise draws scenarios and faults from the whole format, and holds them to the strict rule with no excuse.
+// Among thousands of such calls some still fail: see journal/bug-late-failovers.md.
 func TestRandomCallsBreakNoPromise(t *testing.T) {
 	need.Time(t)
 	for seed := uint64(1); seed <= 100; seed++ {
+		if !slices.Contains(stillLate, seed) {
+			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				breaksNoPromise(t, Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}})
+			})
+		}
+	}
+	t.Run("still late", func(t *testing.T) {
+		t.Parallel()
+		need.Fix(t, "T3")
+		for _, seed := range stillLate {
+			breaksNoPromise(t, Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}})
+		}
+	})
+}
+
+// stillLate are the seeds of that test whose failover is late, as chance now falls or under some placebo.
+var stillLate = []uint64{2, 5, 14, 19, 31, 33, 46, 59, 69, 75, 90, 92, 96, 98}
+
+// The mark must hide nothing else.
+func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
+	need.Time(t)
+	for _, seed := range stillLate {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			if slices.Contains(stillLate, seed) {
-				need.Fix(t, "T3")
+			for _, f := range (Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}}).Run().Broken {
+				if f.Stall == nil {
+					t.Errorf("%s: %s", f.Name, f.What)
+				}
 			}
-			breaksNoPromise(t, Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}, Rule: simtest.RuleOwed(), Control: true})
 		})
 	}
 }
 
-// stillLate are the seeds of that test whose failover is late as chance now falls. See journal/bug-tests-pass-by-luck.md.
-var stillLate = []uint64{2, 33, 59}
-
 func breaksNoPromise(t *testing.T, job Job) {
 	for r := range Run(t.Context(), slices.Values([]Job{job}), 1) {
-		if err := r.Err(); err != nil && !r.Hopeless {
+		if err := r.Err(); err != nil {
 			file := filepath.Join(t.ArtifactDir(), r.Scenario.Name+".yaml")
 			t.Errorf("%s: %v (saving it: %v)", file, err, r.Scenario.Save(file))
 		}
