@@ -34,6 +34,9 @@ And at a high rate a lost packet was forgotten before it was counted.
 | The same, in a party's own network from 350 or 500 bytes | for good | 0.5 s |
 | The picture behind a hole from 700 or 1,000 bytes | 120 to 440 kbit/s | 2,400 kbit/s |
 
+**What failed.** A first version stalled in 14 of 60 draws. Sound rides with the picture, so at a high rate no packet was small, none arrived, and none was seen to be lost. While nothing arrives, a small one now goes with each frame.
+It also gave up the frames in flight only at the moment of the cut, and missed those that a move had sent meanwhile.
+
 **Cost.** More headers, and five lost packets a second, while a path is narrow. In 200 calls of the population, none of which has such a hole, packets were cut once.
 
 **Not mended.** A hole under 300 bytes leaves only the flight, as before. Only Media is cut to fit.

@@ -58,7 +58,9 @@ type Path struct {
 	// Fits, unless it is 0, is the largest packet that it is known to pass, as it has dropped larger ones. TriedAt is when one was last tried.
 	Fits           float64
 	TriedAt, cutAt Seconds
-	sieve          sieve
+	// SmallAt is when it last carried a packet that any narrow path would pass, and StarvedAt when a report last said that nothing comes by it.
+	SmallAt, StarvedAt Seconds
+	sieve   sieve
 	// stragglers is the share of its packets over TLS that have lately come too late.
 	stragglers float64
 }

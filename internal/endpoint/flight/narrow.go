@@ -103,21 +103,20 @@ func (s *sieve) longest() (best run) {
 	return best
 }
 
-// Sift weighs the last report. Cut says that Fits has fallen, so that larger packets which are still owed will never get there.
-// Narrow says, once for each time that it is shown, that the path goes on dropping all that is large.
-func (p *Path) Sift(now Seconds) (cut, narrow bool) {
+// Sift weighs the last report, and may lower Fits. It reports, once for each time that it is shown, that the path goes on dropping what is sent.
+func (p *Path) Sift(now Seconds) (narrow bool) {
 	if !p.sieve.lost || now-p.sieve.lookedAt < siftEvery {
-		return false, false
+		return false
 	}
 	p.sieve.lost, p.sieve.lookedAt = false, now
 	r := p.sieve.longest()
 	if fits := max(r.fits, leastFits); r.largeLost > 0 && (p.Fits == 0 || r.fails <= p.Fits && fits < p.Fits) {
-		p.Fits, p.cutAt, cut = fits, now, true
+		p.Fits, p.cutAt = fits, now
 	}
 	if narrow = r.shows(1) && r.fails <= p.Fits; narrow {
 		p.sieve.fates = p.sieve.fates[:0]
 	}
-	return cut, narrow
+	return narrow
 }
 
 // Room is the most that a packet's body may hold.

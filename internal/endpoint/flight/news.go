@@ -193,6 +193,9 @@ func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 		return
 	}
 	path, entered := p.paths[i], p.Sent
+	if news.Since.Seconds() > overtaking {
+		path.StarvedAt = now
+	}
 	if path.up != nil {
 		// The relay's own news of this packet has not come if our downlink on that network is dark, or is held.
 		l.crossed(now, path.up, p, news.Stamp, l.fatesIn(r, news, p, now-path.up.newsAt > lateReport))

@@ -58,6 +58,9 @@ func (l *Log) Sent(now Seconds, counter uint32, bytes int, paths []*Path) *Packe
 	for _, path := range paths {
 		path.down.usedAt = now
 		path.down.Charge(&p.Packet)
+		if p.Bytes <= leastFits {
+			path.SmallAt = now
+		}
 		if now-path.burstAt > trainSpan {
 			path.burst, path.burstAt = 0, now
 		}

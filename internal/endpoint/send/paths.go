@@ -356,6 +356,10 @@ func (s *Sender) probe(now time.Duration, slot wire.Slot) {
 	if s.abandoned(slot) {
 		return
 	}
+	// A loss shows only when a later packet arrives. So if nothing does, and all that is sent is large, a small one must follow.
+	if first.StarvedAt > 0 && at-first.StarvedAt < probeEvery && at-first.SmallAt > plan.Interval && !first.TLS && first.Wait(leg.High) < probeEvery {
+		s.pad(at, slot, first, 0)
+	}
 	if first.Fits > 0 && at-first.TriedAt > probeEvery && first.Wait(leg.High) < probeEvery {
 		first.TriedAt = at
 		s.pad(at, slot, first, first.NextRoom())

@@ -137,11 +137,7 @@ func (s *Sender) Report(now time.Duration, slot wire.Slot, r *body.Report) {
 		s.log.Report(now.Seconds(), slot, r)
 		s.video.Report(now.Seconds(), slot, r)
 		for _, path := range s.peers[slot].usable {
-			cut, narrow := path.Sift(now.Seconds())
-			if cut && slices.Contains(s.out.Routes[slot], path) {
-				s.video.Abandon(slot)
-			}
-			if narrow {
+			if path.Sift(now.Seconds()) {
 				s.Network.Narrow(now, path.Path)
 			}
 		}

@@ -39,6 +39,8 @@ const (
 	mostRepairs = 60
 	// Repair may run repairAhead ahead of its budget.
 	repairAhead = 0.1
+	// pieceHeader is the most that a symbol holds besides its piece.
+	pieceHeader = 16
 	// A receiver holds unfinished frames for longestMend.
 	longestMend = 1.6
 )
@@ -75,6 +77,8 @@ func (v *Video) dropUseless(now leg.Seconds, l *layer, slot wire.Slot) {
 	for _, f := range slices.Backward(l.frames) {
 		switch {
 		case !f.open.Has(slot):
+		case v.Outlooks[slot].Narrower > 0 && len(f.symbols[0]) > body.MaxPiece+pieceHeader-v.Outlooks[slot].Narrower && f.awaited(slot):
+			f.open &^= flight.Only(slot) // it was cut for a wider path
 		case len(v.needed) == 0 && (v.KeyFramesOnly || costOf(v.Ticks-f.number) < costOf(frame.OldestReference) || !l.anchored(slot)):
 			v.needed = append(v.needed, f.parent)
 		case now-f.captured < plan.Deadline-v.Outlooks[slot].Transit || f.bulk > 0 || slices.Contains(v.needed, f):

@@ -94,15 +94,6 @@ func (v *Video) Forget(slot wire.Slot) {
 	v.watches[slot], v.StalledAt[slot] = watch{}, 0
 }
 
-// Abandon gives up every frame that a receiver has yet to get.
-func (v *Video) Abandon(slot wire.Slot) {
-	for i := range v.layers {
-		for _, f := range v.layers[i].frames {
-			f.open &^= flight.Only(slot)
-		}
-	}
-}
-
 // Order says how to encode a layer's next frame, for the given receivers.
 // One that is in vain is not sent: it only brings its order to an encoder that lags.
 func (v *Video) Order(now leg.Seconds, layer int, kbps float64, to flight.Set, inVain bool) frame.Order {
