@@ -107,6 +107,7 @@ func (s *Sender) compare(passed leg.Seconds, slot wire.Slot) {
 
 // For resuming after a failover, a picture is held to resumingShare of its path, or to the floor, and nothing that it lacked is made up.
 // The links must first drain what the search and the resends put in them, and all the call's senders are guessing at once.
+// Two who hear promptly of each other over UDP correct a wrong guess in time, and are spared that.
 const resuming, resumingShare = 1800 * time.Millisecond, 0.1
 
 // moved notes a move from a relay that seems to have failed.
@@ -124,7 +125,7 @@ func (p *peer) resumes(now time.Duration, by *flight.Path) bool {
 	if by.Relay == p.failed && by.State == route.Open && !by.Stranded {
 		p.resumesBy = 0
 	}
-	return now < p.resumesBy
+	return now < p.resumesBy && !by.Unaided() // alarms are common there, and the floor has nothing to spare
 }
 
 // look makes new forecasts, and describes them for the planner and for repair.
@@ -147,7 +148,7 @@ func (s *Sender) look(now time.Duration) {
 		if most := s.peers[slot].yield.follow(now.Seconds(), &inUse.Candidate, r.Recent); r.Most == 0 || most > 0 && most < r.Most {
 			r.Most = most
 		}
-		if r.Resuming = s.peers[slot].resumes(now, inUse); r.Resuming {
+		if r.Resuming = s.peers[slot].resumes(now, inUse); r.Resuming && (s.party.Len() > 1 || inUse.TLS || inUse.Round() > plan.Deadline) {
 			most := max(frame.MinKbps, resumingShare*inUse.Level()/125)
 			r.Owed, r.Most = 0, min(cmp.Or(r.Most, most), most)
 		}
