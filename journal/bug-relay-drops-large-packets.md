@@ -39,4 +39,4 @@ It also gave up the frames in flight only at the moment of the cut, and missed t
 
 **Cost.** More headers, and five lost packets a second, while a path is narrow. In 200 calls of the population, none of which has such a hole, packets were cut once.
 
-**Not mended.** A hole under 300 bytes leaves only the flight, as before. Only Media is cut to fit.
+**Not mended.** A hole under 300 bytes leaves only the flight, as before. Only Media is cut to fit. The play `narrow` was not run again.

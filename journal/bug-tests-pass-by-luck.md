@@ -33,7 +33,7 @@ A marked test runs strictly, so a marked seed still fails in a draw where the le
 **What failed.** Counting a doubted relay as silent once it owes an answer, and charging a receiver that goes without a frame for its next key frame. Together they gave 80 late calls of 1,000, against 84, which is chance.
 A further review ran the marked cases of T3, T4, F2 and F5 strictly, and each failed. `TestRandomCallsBreakNoPromise` draws the same 100 calls as before, and only seed 2 is marked, for a late failover.
 
-**Still open.** Late failovers in calls that pile troubles together. Of about 40 that we traced, most had a new TLS lane on a lossy link, a group behind a downlink with barely room for the floor, a lagging encoder of key frames only,
+**Still open.** [A second attempt](bug-late-failovers.md) went further, and what follows is from before it. Late failovers in calls that pile troubles together. Of about 40 that we traced, most had a new TLS lane on a lossy link, a group behind a downlink with barely room for the floor, a lagging encoder of key frames only,
 or a satellite with a few milliseconds to spare. `TestHardRandomCallsFailOverWhateverChanceDoes` is marked for them, and fails in any draw. So `TestRandomCallsBreakNoPromise` does not pass strictly, and a change to the endpoint can still tip one of its seeds.
 
 | Test | Placebos that fail it | Before |

@@ -60,7 +60,7 @@ type Path struct {
 	TriedAt, cutAt Seconds
 	// SmallAt is when it last carried a packet that any narrow path would pass, and StarvedAt when a report last said that nothing comes by it.
 	SmallAt, StarvedAt Seconds
-	sieve   sieve
+	sieve              sieve
 	// stragglers is the share of its packets over TLS that have lately come too late.
 	stragglers float64
 }
