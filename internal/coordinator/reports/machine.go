@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// electionTimeout is waited one to three times over before a new leader is chosen. It is also the
+	// electionTimeout is how long a leader may be silent before another is chosen. It is also the
 	// leader's lease, which must outlast a heartbeat that crosses an ocean behind a full queue and is lost once.
 	electionTimeout = time.Second
 	// trailingEntries is some seconds of a busy log. A node further behind is refilled from an archive.
@@ -37,7 +37,7 @@ func (s *Store) startRaft() (*raft.Raft, error) {
 	logger := hclog.New(&hclog.LoggerOptions{Level: hclog.Error, DisableTime: true, Output: raftLog{s.config.Log}})
 	c := raft.DefaultConfig()
 	c.LocalID, c.Logger = raft.ServerID(strconv.Itoa(s.config.ID)), logger
-	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
+	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = electionTimeout, electionTimeout+nudge, electionTimeout
 	c.CommitTimeout = 20 * time.Millisecond // how late an idle follower may hear of a commit
 	c.BatchApplyCh, c.MaxAppendEntries = true, entriesAtOnce
 	c.TrailingLogs, c.SnapshotInterval, c.SnapshotThreshold = trailingEntries, snapshotEvery, snapshotAfter

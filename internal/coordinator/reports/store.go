@@ -181,6 +181,7 @@ func (s *Store) run() {
 	if s.config.Bucket != nil {
 		s.workers.Go(s.keepSealing)
 	}
+	s.workers.Go(s.watchLeader)
 	s.workers.Go(s.refillOnRequest)
 	s.workers.Go(s.expire)
 	s.workers.Go(s.proposeBatches)

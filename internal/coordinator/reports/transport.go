@@ -21,6 +21,7 @@ const resendEvery = 50 * time.Millisecond
 
 var (
 	errGate      = errors.New("held back by the start-up gate")
+	errLed       = errors.New("a leader has been heard")
 	errRefilling = errors.New("still refilling")
 	errUnfit     = errors.New("this node's disk has failed, hangs or is slow")
 )
@@ -164,7 +165,9 @@ func (t *transport) RequestVote(_ raft.ServerID, to raft.ServerAddress, req *raf
 
 // RequestPreVote implements raft.WithPreVote.
 func (t *transport) RequestPreVote(_ raft.ServerID, to raft.ServerAddress, req *raft.RequestPreVoteRequest, resp *raft.RequestPreVoteResponse) error {
-	if err := t.admit(req); err != nil {
+	if !t.store.awaitTurn(to) {
+		return errLed
+	} else if err := t.admit(req); err != nil {
 		return err
 	}
 	return t.call(to, preVoteKind, req, resp)
