@@ -148,7 +148,6 @@ func TestAFileThatNoManifestNamesIsKeptUntilItsLastReportIsDue(t *testing.T) {
 func TestANewDiskJoinsThoughAFileAndItsIndexAreBothLost(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "N6b")
 	r, storage := newRig(t, 3), s3test.Start(t, nil)
 	r.useStorage(storage, time.Hour)
 	r.start(0, 1, 2)
@@ -165,4 +164,27 @@ func TestANewDiskJoinsThoughAFileAndItsIndexAreBothLost(t *testing.T) {
 		_, err := r.node(2).Submit(ctx, submission("new/call"))
 		return err
 	}))
+	for _, id := range r.acked {
+		if verdict, _ := r.node(2).Submit(t.Context(), submission(id)); verdict == archive.Stored {
+			t.Errorf("%s is stored a second time", id)
+		}
+	}
+}
+
+func TestARestoredStoreOpensThoughAFileAndItsIndexAreBothLost(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "N6b")
+	r, storage := sealing(t, time.Hour)
+	r.submit(0, 5)
+	r.allSealed(storage)
+	var backup bytes.Buffer
+	r.eventually(func(ctx context.Context) error { return r.node(0).Backup(ctx, &backup) })
+	r.wipe(0, 1, 2)
+	lost := storage.Files()[0]
+	storage.Write(lost, nil)
+	storage.Write("_index/"+strings.TrimSuffix(lost, ".parquet"), nil)
+	_, err := Restore(r.configs[0].Dir, 3, &backup)
+	r.must(err)
+	r.start(0, 1, 2)
+	r.acknowledgesSoon(0)
 }

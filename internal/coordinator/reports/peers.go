@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,6 +35,10 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if path == "page" {
 		page, err := s.servePage(r)
 		link.Answer(w, page, err)
+		return
+	} else if path == "index" {
+		run, err := s.serveIndex(r)
+		link.Answer(w, run, err)
 		return
 	}
 	s.gatherer.Serve(w, r, func(message []byte) ([]byte, error) {
@@ -78,6 +83,29 @@ func (s *Store) servePage(r *http.Request) ([]byte, error) {
 		}
 	}
 	return page.Encode(), nil
+}
+
+// An indexWant asks for a run of a file's index. It names the cluster, since another's positions mean other reports.
+type indexWant struct {
+	Cluster uint64
+	First   archive.Position
+	From    []byte
+}
+
+func (s *Store) serveIndex(r *http.Request) ([]byte, error) {
+	var want indexWant
+	if err := json.Unmarshal([]byte(r.URL.Query().Get("want")), &want); err != nil {
+		return nil, err
+	} else if s.ctx.Err() != nil || !s.disk.opened.Load() {
+		return nil, errUnfit
+	} else if want.Cluster != s.disk.archive.State().Cluster {
+		return nil, errStranger
+	}
+	run, err := s.disk.archive.IndexOf(want.First, want.From)
+	if s.disk.note(err) != nil {
+		return nil, err
+	}
+	return json.Marshal(run)
 }
 
 // servePropose takes only reports from a peer. The time, and what expires, are the leader's to say.
@@ -172,4 +200,21 @@ func (p *peers) propose(ctx context.Context, id int, packed []byte) (o archive.O
 // page returns a page as it came, still packed.
 func (p *peers) page(ctx context.Context, id int, w archive.Want) ([]byte, error) {
 	return p.links[id].Download(ctx, fmt.Sprintf("page?"+wantFormat, w.Files, w.Records, w.Count, w.Removals, w.Stays))
+}
+
+// index returns a file's index from the first peer that has all of it, or nil.
+func (p *peers) index(ctx context.Context, cluster uint64, f archive.File) []byte {
+	for id, to := range p.links {
+		var index []byte
+		for want := (indexWant{Cluster: cluster, First: f.First}); id != p.config.ID; {
+			var run archive.IndexRun
+			query, _ := json.Marshal(want)
+			if b, err := to.Download(ctx, "index?want="+url.QueryEscape(string(query))); err != nil || json.Unmarshal(b, &run) != nil {
+				break
+			} else if index, want.From = append(index, run.Lines...), run.Next; run.Next == nil {
+				return index
+			}
+		}
+	}
+	return nil
 }

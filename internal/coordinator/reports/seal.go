@@ -141,17 +141,33 @@ func (s *Store) indexFiles() error {
 		if s.disk.note(err) != nil || file.Name == "" {
 			return err
 		}
-		index, err := s.config.Bucket.Index(s.ctx, file)
+		index, err := s.indexOf(file)
 		if err != nil {
-			var lost error
-			if index, lost = s.config.Bucket.Reindex(s.ctx, file); lost != nil {
-				return fmt.Errorf("%w; and %w", err, lost)
-			}
-			s.config.Log.Warn("made an index again from its file", "why", err.Error())
+			return err
 		}
 		if err := s.disk.note(s.disk.change(func() error { return s.disk.archive.Index(file, index) })); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// indexOf turns to the other coordinators last, since that costs one of them a pass through its whole index.
+func (s *Store) indexOf(file archive.File) ([]byte, error) {
+	index, err := s.config.Bucket.Index(s.ctx, file)
+	if err == nil {
+		return index, nil
+	}
+	index, unread := s.config.Bucket.Reindex(s.ctx, file)
+	if unread == nil {
+		s.config.Log.Warn("made an index again from its file", "why", err.Error())
+		return index, nil
+	}
+	if err = fmt.Errorf("%w; and %w", err, unread); sealed.Lost(unread) {
+		if index = s.peers.index(s.ctx, s.disk.archive.State().Cluster, file); index != nil {
+			s.config.Log.Warn("copied an index from another coordinator", "why", err.Error())
+			return index, nil
+		}
+	}
+	return nil, err
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -163,6 +164,37 @@ func (a *Archive) Index(f File, index []byte) error {
 			c.Indexed = max(c.Indexed, f.Last)
 		}
 		return nil
+	})
+}
+
+// An IndexRun is some lines of a file's index, and the key to go on from, or nil at the end.
+type IndexRun struct{ Lines, Next []byte }
+
+// A run ends after runKeys, which are under a second's work, or at runBytes, which one lossy connection carries in time.
+const runKeys, runBytes = 1 << 20, 64 << 10
+
+// IndexOf makes a run of the index of the file that starts at a position, for a copy that can get it nowhere else.
+// The keys are in the order of their hashes, so one file's take a pass through all. A line has the first row of its report's part.
+func (a *Archive) IndexOf(first Position, from []byte) (IndexRun, error) {
+	return view(a, func(r pebble.Reader, s State) (run IndexRun, err error) {
+		if first <= s.Expired || first > min(s.Files, s.Indexed) {
+			return run, ErrIncomplete
+		}
+		f, err := fileAt(r, first)
+		if err != nil || f.Last > s.Indexed {
+			return run, cmp.Or(err, ErrIncomplete)
+		}
+		left := runKeys
+		err = each(r, append([]byte("x"), from...), []byte("y"), func(key, _ []byte) (bool, error) {
+			if left--; left < 0 || len(run.Lines) >= runBytes {
+				run.Next = bytes.Clone(key[1:])
+			} else if part := partOf(key); f.First <= part && part <= f.Last {
+				row := part - f.First
+				run.Lines = append(append(run.Lines, key[1:positionAt]...), byte(row>>16), byte(row>>8), byte(row))
+			}
+			return run.Next == nil, nil
+		})
+		return run, err
 	})
 }
 

@@ -36,6 +36,14 @@ const (
 
 var errNoBucket = errors.New("some reports are sealed, and this coordinator has no --bucket")
 
+var errCorrupt = errors.New("corrupt")
+
+// Lost reports whether an error says that a file is missing, cut short or corrupt, and not just that the storage is failing.
+func Lost(err error) bool {
+	refusal, _ := errors.AsType[minio.ErrorResponse](err)
+	return refusal.Code == minio.NoSuchKey || refusal.Code == minio.InvalidRange || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errCorrupt)
+}
+
 func indexName(file string) string { return indexFolder + strings.TrimSuffix(file, ".parquet") }
 
 // A Bucket is a folder in object storage. It is safe for concurrent use. Reading a nil one gives an error.

@@ -278,7 +278,7 @@ func (b *blocks) fetch(n, end int64) error {
 	}
 	for block := range slices.Chunk(data, blockBytes) {
 		if crc32.ChecksumIEEE(block) != binary.BigEndian.Uint32(b.file.Sums[4*n:]) {
-			return fmt.Errorf("%s is corrupt", b.file.Name)
+			return fmt.Errorf("%s is %w", b.file.Name, errCorrupt)
 		}
 		b.held[n], n = block, n+1
 	}
