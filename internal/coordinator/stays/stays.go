@@ -212,7 +212,7 @@ func (q *Queue) hand(ctx context.Context, b *batch, store func(context.Context, 
 	q.mu.Unlock()
 	if lines == nil {
 		if lines, err = os.ReadFile(filepath.Join(q.dir, b.name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+			return nil // it goes on waiting, and holds up no other
 		}
 		lines = lines[:bytes.LastIndexByte(lines, '\n')+1] // the last may be torn
 	}

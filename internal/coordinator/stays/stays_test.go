@@ -79,3 +79,20 @@ func TestWhatMemoryCannotHoldIsOnDiskOrKnownToBeLost(t *testing.T) {
 		}
 	}
 }
+
+// The disk is emptied next, so whatever is held up is lost.
+func TestAFileThatCannotBeReadHoldsUpNoOther(t *testing.T) {
+	const stays = 4 * batchesAtOnce
+	dir := t.TempDir()
+	if err := os.Mkdir(filepath.Join(dir, "0"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	q := Open(dir, quiet)
+	for n := range stays {
+		q.Add(fmt.Sprint(n, "/", strings.Repeat("x", batchBytes)))
+	}
+	n := drain(t, q)
+	if _, all := q.Waiting("c"); n != stays || all {
+		t.Errorf("%d of %d were stored; all: %v", n, stays, all)
+	}
+}
