@@ -38,7 +38,8 @@ func (s *server) openWebhooks(c Config) (err error) {
 	s.hooks, err = webhook.Open(webhook.Config{
 		URL: c.Webhook, Secret: backend.WebhookSecret(c.Keys.WebhookSecret), Dir: filepath.Join(c.Store.Dir, webhookFolder),
 		Delay: time.Duration(s.id) * webhookTurn, Log: c.Log, Others: others, NoteUntold: s.store.NoteUntold,
-		Date: func() time.Time { return s.store.Dates().Earliest },
+		Date:   func() time.Time { return s.store.Dates().Earliest },
+		Latest: func() time.Time { return s.store.Dates().Latest },
 		Elsewhere: func(ctx context.Context, ids []string) []string {
 			return slices.Concat(askOthers[[]string](ctx, s, "delivered", ids)...)
 		},

@@ -70,7 +70,7 @@ func (s *Sender) follow(ctx context.Context, reports Reports) {
 		var events []event
 		for _, r := range page.Records {
 			if r.Position > next.last {
-				events, next.last = append(events, event{storedEvent(r), r.Position}), r.Position
+				events, next.last = append(events, event{Event: storedEvent(r), Position: r.Position}), r.Position
 			}
 		}
 		if s.spool.add(events, time.Now().Add(s.config.Delay), 0) != nil {

@@ -96,7 +96,7 @@ func (s *Sender) owed(ctx context.Context, events []event) []event {
 	}
 	date := s.config.Date()
 	return slices.DeleteFunc(events, func(e event) bool {
-		if !skip[e.ID] && date.Sub(e.Timestamp) > giveUpAfter {
+		if !skip[e.ID] && min(date.Sub(e.Timestamp), date.Sub(time.Unix(e.Told, 0))) > giveUpAfter {
 			s.Dropped.Add(1)
 		} else if !skip[e.ID] {
 			return false

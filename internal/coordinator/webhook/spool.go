@@ -31,6 +31,8 @@ type spool struct {
 type event struct {
 	backend.Event
 	Position archive.Position `json:"position,omitempty"`
+	// Told is the latest that a join or leave can have been heard, in Unix seconds.
+	Told int64 `json:"told,omitempty"`
 }
 
 // nameFormat is a file's number, and its first report.

@@ -44,6 +44,8 @@ type Config struct {
 	Elsewhere func(ctx context.Context, ids []string) []string
 	// Date is the earliest that it may be, by all the coordinators' clocks. By its own, one that is a week ahead would give up on every event.
 	Date func() time.Time
+	// Latest, if set, is the latest that it may be. An event's age counts from then, in case its own date is too early.
+	Latest func() time.Time
 	// Others are those coordinators.
 	Others []Peer
 	// NoteUntold is given the first report whose webhook may still have to be sent.
@@ -101,14 +103,18 @@ func NewEvent(kind string, at time.Time, d backend.EventData) backend.Event {
 }
 
 // Tell never waits, for the disk or for the receiver.
-func (s *Sender) Tell(e backend.Event) {
+func (s *Sender) Tell(told backend.Event) {
+	e := event{Event: told}
+	if s.config.Latest != nil {
+		e.Told = s.config.Latest().Unix()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.config.Others) > 0 && len(s.ungiven) < mostUnsaved {
-		s.ungiven, s.lastGive = append(s.ungiven, event{Event: e}), s.nextGive
+		s.ungiven, s.lastGive = append(s.ungiven, e), s.nextGive
 	}
 	if len(s.unsaved) < mostUnsaved {
-		s.unsaved = append(s.unsaved, event{Event: e})
+		s.unsaved = append(s.unsaved, e)
 	} else {
 		s.Dropped.Add(1)
 	}
