@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -11,8 +12,8 @@ import (
 // A stub is a join token with a coordinator's mark in place of its signature. It files that token's reports and
 // does nothing else, so an outbox that holds it lets nobody into the call. It is good while the token's key is trusted, or only retired.
 
-// stubMarkSize, in bytes, is beyond guessing.
-const stubMarkSize = 16
+// A mark has a part for the token and then one for the stay that was given it. Their sizes are beyond guessing, and in whole groups of base64.
+const tokenMarkSize, stayMarkSize = 24, 12
 
 // Stub returns the stub of a token, given its mark. With no mark, it returns the token.
 func Stub(token, mark string) string {
@@ -22,18 +23,22 @@ func Stub(token, mark string) string {
 	return signedPart(token) + "." + mark
 }
 
-// StubMark returns the mark for a join token that Verify found to be signed by a key.
-func (k *Keys) StubMark(token, signer string) string {
+// StubMark returns the mark for one stay of a join token that Verify found to be signed by a key.
+func (k *Keys) StubMark(token, signer string, stay uint64) string {
+	return k.mark("stub", signer, token)[:tokenMarkSize] + k.mark("stay", strconv.FormatUint(stay, 16), token)[:stayMarkSize]
+}
+
+func (k *Keys) mark(kind, of, token string) string {
 	mac := hmac.New(sha256.New, k.Secret)
-	mac.Write([]byte("harborline stub\x00" + signer + "\x00" + signedPart(token)))
-	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:stubMarkSize])
+	mac.Write([]byte("harborline " + kind + "\x00" + of + "\x00" + signedPart(token)))
+	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
 // VerifyStub is Verify, but takes a stub as well.
 func (k *Keys) VerifyStub(token string, now time.Time) (Claims, error) {
-	if IsStub(token) {
+	if mark := markOf(token); len(mark) == tokenMarkSize+stayMarkSize {
 		for _, signer := range k.Backends() {
-			if hmac.Equal([]byte(markOf(token)), []byte(k.StubMark(token, signer))) {
+			if hmac.Equal([]byte(mark[:tokenMarkSize]), []byte(k.StubMark(token, signer, 0)[:tokenMarkSize])) {
 				c, err := Peek(token)
 				c.Signer = signer
 				return c, err
@@ -43,9 +48,9 @@ func (k *Keys) VerifyStub(token string, now time.Time) (Claims, error) {
 	return k.Verify(token, now)
 }
 
-// IsStub reports whether a token that VerifyStub has taken is a stub.
-func IsStub(token string) bool {
-	return len(markOf(token)) == base64.RawURLEncoding.EncodedLen(stubMarkSize)
+// IsStubOf reports whether a token is a stub that was given to a stay, which therefore had a place.
+func (k *Keys) IsStubOf(token, signer string, stay uint64) bool {
+	return hmac.Equal([]byte(markOf(token)), []byte(k.StubMark(token, signer, stay)))
 }
 
 func markOf(token string) string { return token[strings.LastIndexByte(token, '.')+1:] }

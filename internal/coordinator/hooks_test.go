@@ -90,3 +90,29 @@ func TestAStayIsToldOfThoughTheOnlyCoordinatorThatHeardItLostItsDisk(t *testing.
 		t.Error("a party that had no place is said to have joined")
 	}
 }
+
+// A stub outlives its party's removal. It is a sign only of the stay that it was given to.
+func TestAStubTellsOfNoStayButItsOwn(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	var told sync.Map
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if e, err := backend.WebhookSecret(s.keys.WebhookSecret).Read(r); err == nil {
+			told.Store(e.Type+e.Data.Stay, true)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	s.configs[0].Webhook = receiver.URL
+	s.startAll()
+	token := s.token("tech", 0)
+	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1})
+	must(t, err)
+	for _, stay := range []int{2, 1} {
+		must(t, s.Deliver(t.Context(), s.addrs[:1], auth.Stub(token, w.Stub), stayOf(token, stay)))
+	}
+	has := func(kind string, stay uint64) bool { _, ok := told.Load(kind + report.StayName(stay)); return ok }
+	s.within(30*time.Second, "the true stay's leave has not come", func() bool { return has(backend.PartyLeft, 1) })
+	if time.Sleep(200 * time.Millisecond); has(backend.PartyJoined, 2) || has(backend.PartyLeft, 2) {
+		t.Error("the backend is told of a stay that never was")
+	}
+}

@@ -33,14 +33,14 @@ func (s *server) tell(call, party string, stay uint64, joined bool) {
 }
 
 // tellFiled tells of a stay whose report has come, in case its Hellos were lost, or the disks of all that heard them.
-// Only a party that was given a place has a stub.
-func (s *server) tellFiled(id string, stub bool) (told bool) {
+// Only a stay that was given a place has a stub of its own.
+func (s *server) tellFiled(id, token, signer string) (told bool) {
 	call, party := report.Split(id)
 	stay, err := strconv.ParseUint(id[strings.LastIndexByte(id, '-')+1:], 16, 64)
 	if s.hooks == nil || err != nil || !strings.Contains(id, report.StayMark) {
 		return false
 	}
-	parties := s.lobby.liveCall(call).Parties
+	parties, stub := s.lobby.liveCall(call).Parties, s.keys.IsStubOf(token, signer, stay)
 	if i := slices.IndexFunc(parties, func(p desk.LiveParty) bool { return reportOf(call, p) == id }); i < 0 && !stub || i >= 0 && parties[i].Left {
 		return false
 	} else if known, _ := s.store.Knows(id); i < 0 && !known {

@@ -71,7 +71,7 @@ func (s *server) submit(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 		return nil, refused
 	}
 	saved := make(chan struct{})
-	if s.tellFiled(id, auth.IsStub(r.Header.Get("Authorization"))) {
+	if s.tellFiled(id, strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), claims.Signer) {
 		go func() { s.saveWebhooks(r.Context()); close(saved) }()
 	} else {
 		close(saved)
