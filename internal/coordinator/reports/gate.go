@@ -39,7 +39,7 @@ const (
 
 func (s *Store) answer() answer {
 	c, f := s.config, s.gate.floor.Load()
-	a := answer{ID: c.ID, Size: len(c.Peers), Bootstrap: c.Bootstrap, Starting: f == nil, Failed: true, Now: time.Now().Add(c.Skew), Retention: c.Retention}
+	a := answer{ID: c.ID, Size: len(c.Peers), Bootstrap: c.Bootstrap, Starting: f == nil, Failed: true, Led: nobody, Now: time.Now().Add(c.Skew), Retention: c.Retention}
 	if !s.disk.opened.Load() {
 		return a
 	}
@@ -51,6 +51,9 @@ func (s *Store) answer() answer {
 	a.Leader, a.Fit, a.WriteTime = s.leader() == c.ID, !a.Failed && s.disk.log.Stalled() < stallLimit, s.disk.log.WriteTime()
 	if a.AppliedAt, a.Committed = time.UnixMilli(state.Until), state.Applied; state.Whole() {
 		a.Applied = state.Applied
+	}
+	if last := s.reign.Load(); last != nil && last.term == a.Term && s.waiting.Load() == nil {
+		a.Led = last.leader
 	}
 	if f != nil {
 		a.Committed = max(a.Committed, f.committed)

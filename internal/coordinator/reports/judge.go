@@ -18,6 +18,8 @@ type answer struct {
 	// Starting is set at the gate, where a node writes nothing.
 	Starting bool `json:"starting"`
 	Leader   bool `json:"leader"`
+	// Led is who leads or led in its Term. It is nobody if it has not seen that, or has not yet caught up.
+	Led int `json:"led"`
 	// Fit is set while its disk works, and WriteTime is how long that usually takes.
 	Fit       bool          `json:"fit"`
 	WriteTime time.Duration `json:"write_time"`

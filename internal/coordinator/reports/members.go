@@ -35,6 +35,40 @@ func needed(heard []answer, id int) bool {
 	return longest.Last.Empty() || longest.Members.Has(strconv.Itoa(id))
 }
 
+// outnumbered reports whether one of five can pass the gate without a member that is silent, since the fifth is out.
+//
+// Every quorum is then three of four, and so has one of the two others that answered. They hold all that was committed, and know
+// of every term that was won. Only its leader counts a term's acknowledgements, and the silent one must not be that:
+// it could let the fifth back, and then commit with that one and with what this node has forgotten.
+func outnumbered(heard []answer, own, silent int) bool {
+	others := slices.DeleteFunc(slices.Clone(heard), func(a answer) bool { return a.ID == own })
+	if len(others) != 2 || others[0].Term != others[1].Term {
+		return false
+	}
+	for _, a := range others {
+		lacks := func(id int) bool { return !a.Members.Has(strconv.Itoa(id)) }
+		if !a.Fit || a.Led == nobody || a.Led == silent || len(a.Members) != 4 || slices.ContainsFunc([]int{own, silent, others[0].ID, others[1].ID}, lacks) {
+			return false
+		}
+	}
+	return true
+}
+
+// A reign is a term and its leader.
+type reign struct {
+	term   uint64
+	leader int
+}
+
+// noteReign is given what only a leader sends. A race may leave an older reign, until the next heartbeat.
+func (s *Store) noteReign(req *raft.AppendEntriesRequest) {
+	if last := s.reign.Load(); last == nil || last.term < req.Term {
+		if leader, err := strconv.Atoi(string(req.ID)); err == nil {
+			s.reign.Store(&reign{req.Term, leader})
+		}
+	}
+}
+
 // reviewMembers has the leader take out a node that is dead, or let back one that lives. It is given
 // when each last answered and was fit, and when they were last asked. Only one is ever out, so that a commit needs as many disks as before.
 func (s *Store) reviewMembers(fit []time.Time, asked time.Time) {

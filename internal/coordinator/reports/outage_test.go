@@ -2,9 +2,11 @@ package reports
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/reports/raftlog"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -37,7 +39,6 @@ func TestAMajorityAcknowledgesWhenOneNodeReturnsAsAnotherGoes(t *testing.T) {
 func TestOneOfFiveRestartsBesideTwoThatAreLongDead(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "U2")
 	r := newRig(t, 5)
 	r.start(0, 1, 2, 3, 4)
 	r.submit(0, 10)
@@ -47,4 +48,52 @@ func TestOneOfFiveRestartsBesideTwoThatAreLongDead(t *testing.T) {
 	r.stop(2)
 	r.start(2)
 	r.acknowledgesSoon(0)
+}
+
+func TestOneOfFiveLosesNothingWithAnOldOrEmptyDiskBesideTwoDead(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	r := newRig(t, 5)
+	r.start(0, 1, 2, 3, 4)
+	r.submit(0, 10)
+	r.haveAll(0, 1, 2, 3, 4)
+	rollBacks := []func(){r.remember(0), r.remember(1), r.remember(2)}
+	r.stop(3, 4)
+	r.eventually(func(context.Context) error {
+		for i := range 3 {
+			if len(r.node(i).disk.log.Standing().Members) != 4 {
+				return errors.New("nobody is out")
+			}
+		}
+		return nil
+	})
+	for i, harm := range append(rollBacks, func() { r.wipe(0) }) { // one of them leads
+		r.submit(i%3, 10)
+		harm()
+		r.start(i % 3)
+		r.haveAll(0, 1, 2)
+	}
+	r.start(3, 4)
+	r.haveAll(3, 4)
+}
+
+// Node 4 is out, node 3 is silent, and node 2 is at the gate.
+func TestASilentMemberIsWaitedForUnlessEveryQuorumHasAnswered(t *testing.T) {
+	for name, spoil := range map[string]func(a *answer){
+		"":                           func(*answer) {},
+		"the silent one led":         func(a *answer) { a.Led = 3 },
+		"another has just restarted": func(a *answer) { a.Led = nobody },
+		"there is an election":       func(a *answer) { a.Term++ },
+		"another's disk has failed":  func(a *answer) { a.Fit = false },
+		"the fifth is back":          func(a *answer) { a.Members = raftlog.Members{"0", "1", "2", "3", "4"} },
+		"both silent ones are in":    func(a *answer) { a.Members = raftlog.Members{"0", "1", "3", "4"} },
+	} {
+		heard := make([]answer, 3)
+		for id := range heard {
+			heard[id] = answer{ID: id, Fit: true, Standing: raftlog.Standing{Term: 7, Members: raftlog.Members{"0", "1", "2", "3"}}}
+		}
+		if spoil(&heard[1]); outnumbered(heard, 2, 3) != (name == "") || outnumbered(heard[1:], 2, 3) {
+			t.Errorf("%q is judged wrongly", name)
+		}
+	}
 }

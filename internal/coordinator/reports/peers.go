@@ -159,7 +159,7 @@ func (p *peers) askAll(ctx context.Context, own answer) (heard []answer, err err
 		}
 	}
 	for id, err := range errs {
-		if err != nil && needed(heard, id) {
+		if err != nil && needed(heard, id) && !outnumbered(heard, own.ID, id) {
 			return heard, fmt.Errorf("waiting to hear from coordinator %d at %s: %w", id, p.config.Peers[id], rootCause(err))
 		}
 	}

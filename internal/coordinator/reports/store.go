@@ -96,6 +96,8 @@ type Store struct {
 	paging    chan struct{}
 	// untold is what NoteUntold was last given.
 	untold atomic.Uint64
+	// reign is the newest that the node has seen.
+	reign atomic.Pointer[reign]
 	// answers are the last that the peers gave.
 	answers atomic.Pointer[[]answer]
 	// raft is nil until the gate has its floor.

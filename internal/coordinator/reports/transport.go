@@ -113,6 +113,7 @@ func (t *transport) admit(command any) error {
 	case *raft.RequestPreVoteRequest:
 		return t.mayVote(c.Term, c.LastLogTerm, c.LastLogIndex)
 	case *raft.AppendEntriesRequest:
+		t.store.noteReign(c)
 		// The library would commit up to the end of the follower's log, even
 		// beyond the part that this request shows to match the leader's.
 		c.LeaderCommitIndex = min(c.LeaderCommitIndex, c.PrevLogEntry+uint64(len(c.Entries)))
@@ -175,6 +176,7 @@ func (t *transport) RequestPreVote(_ raft.ServerID, to raft.ServerAddress, req *
 
 // AppendEntries implements raft.Transport.
 func (t *transport) AppendEntries(_ raft.ServerID, to raft.ServerAddress, req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) error {
+	t.store.noteReign(req)
 	for {
 		err := t.call(to, appendKind, req, resp)
 		if err == nil {
