@@ -8,8 +8,8 @@
 So there are only those under way and those that crashed. They are never sealed, and are in refills and backups. A token has at most 64, and one more that stands for any others and never closes.
 A call is not reconciled while two parties have such stays.
 
-Calls are set up without a majority, so a stay first goes into its coordinator's queue (`coordinator/stays`), and the party is answered once that is synced, or after 100 ms.
-The queue goes to the store ten times a second, through another coordinator if this one's store is shut. A read asks every queue, and then the store.
+Calls are set up without a majority, so a stay first goes into its coordinator's queue (`coordinator/stays`), and the party is answered once that is synced and the store has it, or after 100 and 250 ms.
+It does not wait for a store that has just failed or been slower than that. The queue goes to the store ten times a second, or fifty while parties wait, through another coordinator if this one's store is shut. A read asks every queue, and then the store.
 If a coordinator does not answer, or cannot search all of its queue, a call that would reconcile is `partial` instead. The question to the desks is gone.
 
 **Test.** `TestNoCrashedStayIsForgottenThroughKillsCutsAndNewDisks` has real processes, three and five, with sealing and a load of reports. Pairs reach one coordinator only, which is cut off and killed; then all are killed; then every disk is wiped in turn.
@@ -19,7 +19,7 @@ The audit's plays `disks` (seed 7897) and `split` (8273) broke no promise.
 Existing tests of the store changed only in a literal's fields and in the results of `Store.Call`.
 
 **Cost.** **While any coordinator is down, no call is `reconciled`.** Any one may be setting up a call of any name alone, so nothing less is true. Reports and accounts are read as before.
-A read takes one round trip between coordinators before the store's, or a second when one has just gone silent. A first Hello waits for one sync.
+A read takes one round trip between coordinators before the store's, or a second when one has just gone silent. A first Hello waits for one sync and one commit.
 Two parties that were offered places and never filed a report keep their call unreconciled for the retention, even if they never met.
 The log, the pages and backups have a new format. With no majority the queue takes up to 8 MB of memory and 1 GB of disk, which is four hours of a whole fleet. Past that, its coordinator calls everything `partial` until it is restarted.
 
@@ -41,8 +41,13 @@ The 750,000 stays of 300,000 calls were tried on the archive alone. They took 81
 **What failed.** `TestNoDocumentedProcedureLosesWhatWasAcknowledged` twice ran out of its minute for a check, on three cores that it shared with the new test and one more. The new test now runs alone.
 Beside two others it then passed in 154 s, against 123 s before this change and [K10b's](bug-join-on-one-disk.md).
 
-**Still open.** A stay is forgotten if every coordinator that heard it loses its disk before the store has it: a tenth of a second with a majority, and any time without. It is also forgotten if they are killed before a slow disk has taken it.
+**Review.** An independent review added the wait for the store, which closes a window of a tenth of a second: `TestAStayIsInTheStoreBeforeItsPartyIsToldWhileThereIsAMajority` fails without it, and `TestNobodyWaitsForAStoreThatHasNoMajority` bounds it.
+It found that one unreadable file of the queue kept all later stays from the store, to be lost when that disk was emptied: `TestAFileThatCannotBeReadHoldsUpNoOther`.
+By reading, it found nothing wrong in refills from mixed sources, in sealing, or in the bound for a token. PROC
+
+**Still open.** A stay is forgotten if every coordinator that heard it loses its disk before the store has it: while there is no majority, or one that takes over 250 ms, as between continents it may.
+It is also forgotten if they are then killed before a slow disk has taken it, or restarted after their queues overflowed.
 If that befalls both stays of a pair, both crash, and no later report names them, the call reconciles without them. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it, and stays marked.
 Without a majority no fix is possible. The lost disk held the only trace, so the others are in just the state that they would be in had that coordinator died idle, and the hidden pair may have had any call's name.
 To be always right they would have to reconcile no call that is still kept after any disk is lost, or to set up no call without a majority.
-With one, the tenth of a second could be closed by making every set-up wait for Raft, and through its elections. That was not tried: it helps only a pair that also never reaches a second coordinator.
+A majority that is slow cannot be told from none, so any limit on the wait leaves the same hole.

@@ -15,6 +15,10 @@ As it was, it cut the disk off in the instant of hearing, which is the case belo
 **Cost.** With `--webhook`, a party's first answer takes a round trip between coordinators longer, up to 250 ms in all, and so may a report's if its last Hello has not come. Every event goes to every coordinator: about 400 kB a second
 on each link for a whole fleet, by calculation. A report that waited in an outbox may repeat `party.left`. The request between coordinators changed.
 
+**Review.** An independent review found that a stub told of any stay that its holder named. So a party that was removed, or whose token had expired, could go on making `party.joined` webhooks by filing reports.
+A stub's mark now has a part for its own stay, 14 characters more, and tells of no other: `TestAStubTellsOfNoStayButItsOwn` failed before.
+The changed test is as strict for a party that is answered, and its old case is kept. By reading, a report that is offered again after it was sealed repeats its join, under the same id.
+
 **Still open.** A join is lost if its party crashes, and the only coordinator that heard it loses its disk before it reaches the receiver or another coordinator.
 `TestAJoinThatACoordinatorHeardAloneOutlastsTheLossOfItsDisk` is the old test's case, and is marked. Nothing that survives has heard of that party, so the only fix is to admit nobody without a second coordinator, and calls must be set up by one alone.
 The 250 ms leave the same hole when the others are slower than that.

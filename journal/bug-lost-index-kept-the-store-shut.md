@@ -12,5 +12,9 @@
 
 **Review.** `TestLargeReportsDoNotMakeTheirNeighboursCostlyToRead` now checks that the two indexes are the same bytes, for a file with uneven parts.
 
-**Still open.** N6b: with both the file and its index lost, a new disk cannot tell a new report from a repeat of a lost one. It stays unready, and names the file, until that is put back or expires.
-`TestANewDiskJoinsThoughAFileAndItsIndexAreBothLost` is marked. While another coordinator has its disk, the index could be copied from there; that was not tried.
+**N6b.** With both the file and its index lost, a new disk could not tell a new report from a repeat of a lost one, and stayed unready. It now copies that index from another coordinator.
+That one must go through its whole index for each such file, so it is asked only if the file is missing or corrupt, and not while the storage is down. How long that takes with 30 days of reports was not measured.
+`TestANewDiskJoinsThoughAFileAndItsIndexAreBothLost` has lost its mark, and now also requires that no lost report is stored again. `TestAnIndexThatIsCopiedInRunsIsTheSame` compares the keys.
+
+**Still open.** If every disk is lost as well, as in a restore, nothing says which reports that file held. The store stays unready, and names the file, until that is put back or expires: `TestARestoredStoreOpensThoughAFileAndItsIndexAreBothLost` is marked.
+No read could then say "not found", or give a call as whole, without perhaps being wrong. Reports whose tokens are newer than the file could still be taken; that was not tried.

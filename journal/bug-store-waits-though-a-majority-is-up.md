@@ -4,12 +4,22 @@
 
 **Cause.** A node that starts cannot tell that its disk is old, so it must hear from every peer that may hold what it has forgotten. [Taking a silent node out](store-two-disks.md) lets the others restart without it, and so it cannot stand in for one of them.
 
-**What failed.** We looked for a rule that gives both, on paper, and there is none. Let A be out. Suppose that A and C could acknowledge while B is cut off. Then let A die, and C restart with its disk of a minute before.
-B and C now see just what they would if A had been dead all along and C had only restarted. If they open they lose reports, and if they wait, no node can ever restart beside a dead one. We keep the restart, as the more common need.
+**Fix, for five.** With one of the dead out, every quorum is three of four, and so has one of the two that are still running. They hold all that was committed, and have seen every term that was won. So a node that starts need not hear from the other dead one,
+provided that those two have caught up, are in the same term, and know that it did not lead that term. The rule is `outnumbered`, in `reports/members.go`.
 
-With five, the third's disk may be old, and it and the two dead may have been the only ones to hold a report. Once one of the dead is out, every quorum of the other four has a living node in it, so skipping the second looked safe.
-It is not: that one may be a leader that is only cut off, counts the third's forgotten acknowledgement, and lets the fifth back in. Taking both out would acknowledge on two disks of five.
+**Test.** `TestOneOfFiveRestartsBesideTwoThatAreLongDead` has lost its mark. `TestOneOfFiveLosesNothingWithAnOldOrEmptyDiskBesideTwoDead` rolls back each of the three in turn, the leader among them, and wipes one.
+`TestASilentMemberIsWaitedForUnlessEveryQuorumHasAnswered` has the cases that must still wait. That the rule is safe against delayed messages is argued, and not tested.
 
-**Test.** `TestAMajorityAcknowledgesWhenOneNodeReturnsAsAnotherGoes` and `TestOneOfFiveRestartsBesideTwoThatAreLongDead`, marked as expected to fail. Both cases were also seen with real processes.
+**Cost.** None was measured. Coordinators tell each other who led their term.
 
-**Still open.** Both. Bring a node back, or start an empty one in a dead one's place.
+**What failed.** Skipping the second dead node whoever it is, on paper: it may be a leader that is only cut off, counts the third's forgotten acknowledgement, and lets the fifth back in. Taking both out would acknowledge on two disks of five.
+
+**Still open.** The case of three, for which no fix is possible: `TestAMajorityAcknowledgesWhenOneNodeReturnsAsAnotherGoes` is marked. Let A be long silent, and compare two histories.
+
+1. A is dead, and C restarts with its own disk.
+2. B is cut off, A returns, and A and C acknowledge a report. A goes down, C restarts with its disk of a minute before, and B can be reached again.
+
+B and C hold and hear exactly the same in both, so they do the same. If they open, the second loses a report to one old disk, which is promised not to happen. If they wait, no node of three can ever restart beside a dead one.
+So either A and C must not acknowledge, which is this bug, or that restart must go. We keep the restart, as the more common need. Bring B back, or start an empty one in its place.
+
+Two of five that restart together beside two dead also wait, as does one that restarts within 10 s of a death: none can tell that its disk is not old.

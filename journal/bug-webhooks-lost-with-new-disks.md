@@ -20,6 +20,6 @@ keep up to 100 MB of ids, and copy a whole spool before a restart is ready. Thos
 **Review.** The first fix only looked further back, to before the process had started. That is kept for a store that has never had a receiver.
 A second, independent review stopped a coordinator before its first try, as replacing its disk does, and the joins that only it had heard were lost. Hence the giving: `TestACoordinatorThatStopsPassesOnTheJoinsThatOnlyItHeard` fails without it.
 A third broke both the copying and the giving. Files are numbered from the date, so after a restart with an earlier date the others asked for files past every new one, and those counted as copied.
-Such a place now stands for the start: `TestJoinsAreCopiedAndPassedOnThoughTheDateHasGoneBack` fails without that. The case was not run with real processes.
+Such a place now stands for the start: `TestJoinsAreCopiedAndPassedOnThoughTheDateHasGoneBack` fails without that. The case was not run with real processes. A fourth read that change, for dates that step either way and for an old disk, and found nothing.
 
 **Still open.** What is left of K10b has [its own page](bug-join-on-one-disk.md).

@@ -11,3 +11,5 @@
 **Cost.** None was seen.
 
 **Review.** An independent review found the bug, and its trial went by the agreed date. By reading, that is a coordinator's own until it has heard two others, so one that restarted with a wrong date would still have given up. Hence the earliest.
+A second review found the mirror case. Beside a dead coordinator, one that restarts with its date a week behind dates its events so, and the third gave them up for both.
+An event's age now counts from the latest that it can have been heard: `TestAnEventThatIsDatedTooEarlyIsNotGivenUpByAnother` failed before. That case was not run with real processes, and such an event's timestamp is still wrong.

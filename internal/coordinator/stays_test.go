@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -149,4 +150,27 @@ func TestAStayIsOnDiskBeforeItsPartyIsTold(t *testing.T) {
 			t.Errorf("a crash now would lose the stay of %s", party)
 		}
 	}
+}
+
+// So the loss of that one disk cannot hide it. A busy machine may run out of patience for some.
+func TestAStayIsInTheStoreBeforeItsPartyIsToldWhileThereIsAMajority(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.crash(0)
+	peer, n, inARow := client.ForNode(s.keys, nil), 0, 0
+	defer peer.Close()
+	s.within(time.Minute, "stays still wait in the queue when their parties are told", func() bool {
+		n++
+		call := fmt.Sprint("call-", n)
+		token, err := s.keys.JoinToken(call, "tech", time.Now(), time.Hour)
+		must(t, err)
+		w, _ := s.Hello(t.Context(), s.addr, token, meet.Hello{})
+		var q queued
+		err = peer.AskPeer(t.Context(), s.addr, "queued-stays", call, &q)
+		if inARow++; w.Place == nil || err != nil || len(q.Stays) > 0 {
+			inARow = 0
+		}
+		return inARow == 8
+	})
 }

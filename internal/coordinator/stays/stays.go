@@ -32,6 +32,9 @@ const (
 	mostInMemory, mostBatches = 256, 32_768
 	// savePatience is the most that a slow disk adds to a party's joining. Saves are at least saveGap apart.
 	savePatience, saveGap = 100 * time.Millisecond, 2 * time.Millisecond
+	// storePatience is the most that a slow store adds, and the most that it may take before nobody waits for it.
+	// While parties wait, it is given stays every storeGap.
+	storePatience, storeGap = 250 * time.Millisecond, 20 * time.Millisecond
 	// hungAfter is how long one save may take before nobody waits for the next.
 	hungAfter = time.Second
 	// partWithin is how long a coordinator that stops tries to store what it has, since its disk may be replaced next.
@@ -55,7 +58,8 @@ type Queue struct {
 	dir  string
 	log  *slog.Logger
 	seed maphash.Seed
-	wake chan struct{}
+	// wake has the next save begin, and awaited the next flush.
+	wake, awaited chan struct{}
 
 	mu      sync.Mutex
 	batches []*batch
@@ -67,6 +71,10 @@ type Queue struct {
 	saved, nextSave chan struct{}
 	// saving is when the save that is under way began, or zero.
 	saving time.Time
+	// flushed, nextFlush and flushing are the same for the store. slow is set if the last flush failed, or outlasted storePatience.
+	flushed, nextFlush chan struct{}
+	flushing           time.Time
+	slow               bool
 	// recent and older are the stays that need not be added again.
 	recent, older map[uint64]struct{}
 	// lost is set once a stay may be neither here nor in the store.
@@ -75,7 +83,8 @@ type Queue struct {
 
 // Open takes up what an earlier process left. A disk that cannot be read is no error: calls can be set up without one.
 func Open(dir string, log *slog.Logger) *Queue {
-	q := &Queue{dir: dir, log: log, seed: maphash.MakeSeed(), wake: make(chan struct{}, 1), nextSave: make(chan struct{})}
+	q := &Queue{dir: dir, log: log, seed: maphash.MakeSeed(), wake: make(chan struct{}, 1), awaited: make(chan struct{}, 1)}
+	q.nextSave, q.nextFlush = make(chan struct{}), make(chan struct{})
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		q.lose(err)
@@ -122,27 +131,37 @@ func (q *Queue) Add(id string) {
 	if b.closed = len(b.lines) >= batchBytes; !slices.Contains(q.unsaved, b) {
 		q.unsaved = append(q.unsaved, b)
 	}
-	q.saved = q.nextSave
-	q.rouse()
+	q.saved, q.flushed = q.nextSave, q.nextFlush
+	rouse(q.wake)
 }
 
-func (q *Queue) rouse() {
+func rouse(c chan struct{}) {
 	select {
-	case q.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
 
-// AwaitSave returns when what has been added is on the disk, unless that has failed or is too slow.
+// AwaitSave returns when what has been added is on the disk and in the store, unless those have failed or are too slow.
 func (q *Queue) AwaitSave() {
+	began := time.Now()
+	lasts := func(since time.Time, d time.Duration) bool { return !since.IsZero() && began.Sub(since) > d }
 	q.mu.Lock()
-	saved, hung := q.saved, !q.saving.IsZero() && time.Since(q.saving) > hungAfter
+	saved, hung := q.saved, lasts(q.saving, hungAfter)
+	flushed, slow := q.flushed, q.slow || lasts(q.flushing, storePatience)
 	q.mu.Unlock()
-	if saved != nil && !hung {
+	await := func(done chan struct{}, patience time.Duration) {
 		select {
-		case <-saved:
-		case <-time.After(savePatience):
+		case <-done:
+		case <-time.After(patience - time.Since(began)):
 		}
+	}
+	if flushed != nil && !slow {
+		rouse(q.awaited)
+		await(flushed, storePatience)
+	}
+	if saved != nil && !hung {
+		await(saved, savePatience)
 	}
 }
 
@@ -180,7 +199,11 @@ func (q *Queue) Run(ctx context.Context, store func(ctx context.Context, lines [
 		}
 		q.save()
 	})
-	for wait.For(ctx, storeEvery) {
+	for wait.For(ctx, storeGap) {
+		select {
+		case <-q.awaited:
+		case <-time.After(storeEvery - storeGap):
+		}
 		q.flush(ctx, store)
 	}
 	parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), partWithin)
@@ -191,15 +214,23 @@ func (q *Queue) Run(ctx context.Context, store func(ctx context.Context, lines [
 // flush hands the store what has been added so far, until that fails.
 func (q *Queue) flush(ctx context.Context, store func(context.Context, []byte) error) {
 	q.mu.Lock()
-	all := slices.Clone(q.batches)
+	all, done, failed := slices.Clone(q.batches), q.nextFlush, false
+	q.nextFlush, q.flushing = make(chan struct{}), time.Now()
 	q.mu.Unlock()
+	defer func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.slow, q.flushing = failed || time.Since(q.flushing) > storePatience, time.Time{}
+		close(done)
+	}()
 	for some := range slices.Chunk(all, batchesAtOnce) {
 		errs := make([]error, len(some))
 		var storing sync.WaitGroup
 		for i, b := range some {
 			storing.Go(func() { errs[i] = q.hand(ctx, b, store) })
 		}
-		if storing.Wait(); errors.Join(errs...) != nil {
+		storing.Wait()
+		if failed = errors.Join(errs...) != nil; failed {
 			return
 		}
 	}
@@ -226,7 +257,7 @@ func (q *Queue) hand(ctx context.Context, b *batch, store func(context.Context, 
 	if len(q.stored) < mostBatches { // or the disk has hung, and has no such file
 		q.stored = append(q.stored, b.name)
 	}
-	q.rouse()
+	rouse(q.wake)
 	return nil
 }
 

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -94,5 +96,33 @@ func TestAFileThatCannotBeReadHoldsUpNoOther(t *testing.T) {
 	n := drain(t, q)
 	if _, all := q.Waiting("c"); n != stays || all {
 		t.Errorf("%d of %d were stored; all: %v", n, stays, all)
+	}
+}
+
+func TestNobodyWaitsForAStoreThatHasNoMajority(t *testing.T) {
+	for _, hangs := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			q := Open(t.TempDir(), quiet)
+			ctx, cancel := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			running.Go(func() {
+				q.Run(ctx, func(context.Context, []byte) error {
+					if hangs {
+						time.Sleep(3 * time.Second)
+					}
+					return errors.New("no majority")
+				})
+			})
+			for n := range 50 {
+				q.Add(fmt.Sprint("c/", n))
+				began := time.Now()
+				if q.AwaitSave(); time.Since(began) > storePatience || n > 0 && time.Since(began) > saveGap {
+					t.Errorf("party %d waited %v", n, time.Since(began))
+				}
+				time.Sleep(170 * time.Millisecond)
+			}
+			cancel()
+			running.Wait()
+		})
 	}
 }

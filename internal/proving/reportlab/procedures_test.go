@@ -31,6 +31,8 @@ import (
 func TestNoDocumentedProcedureLosesWhatWasAcknowledged(t *testing.T) {
 	long(t)
 	o := newOperator(t)
+	crashed := &pairs{operator: o}
+	crashed.come(0)
 	for _, step := range []struct {
 		name string
 		do   func()
@@ -45,6 +47,7 @@ func TestNoDocumentedProcedureLosesWhatWasAcknowledged(t *testing.T) {
 		o.awaitMore()
 		step.do()
 		o.check(step.name)
+		crashed.check("after "+step.name, true)
 	}
 	o.awaitMore()
 	o.stopLoad()

@@ -1,0 +1,17 @@
+# A new leader took up to 3.4 s, and the slowest report 6 s (T1b)
+
+**How it showed.** In `bench reports`, once [the election timeout was a second](bug-full-link-stopped-the-store.md). Writes must resume within 3 s.
+
+**Cause.** The library looks for a silent leader only every one to two timeouts, and a node gives no vote before it has looked. So an election waited for the later of two draws from 1 to 3 s, and 1 to 2 s more if the longer log had stood first.
+Reports that had by then waited 1.5 s were refused as `busy`, which sends their senders away for seconds.
+
+**Fix.** The timeout stays. A follower makes the library look as soon as it is over (`reports/election.go`). So that they do not split the vote, nodes then stand in the order of their ids: after 0.1 s, and 0.1 s apart, or 0.2 s if they are far.
+Only timing changes, and no rule of Raft.
+
+**Test.** `TestEveryFollowerNoticesASilentLeaderAsSoonAsTheTimeoutIsOver` fails without the fix. In one process, nine elections took 1.10 to 1.25 s. Both tests of a full link, and the floods of Hellos, pass as they were.
+
+BENCH
+
+**Cost.** None was seen. A follower that alone hears nothing for a second now always asks for votes, where it did so by chance; the others refuse, and it follows again.
+
+**What failed.** A test of the median election failed under the race detector, beside eleven other clusters on three cores: 1.8 s, and at worst 3.6. It was never landed. Coordinators that are so short of CPU can still miss the 3 s.
