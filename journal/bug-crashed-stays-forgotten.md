@@ -35,7 +35,7 @@ The log, the pages and backups have a new format. With no majority the queue tak
 | A wiped follower is ready | 3.0, 2.7 s | 32, 28 s |
 | Peak memory | 647, 670 MB | 733, 720 MB |
 
-The refill is the largest cost: stays are copied a page of 2,048 at a time, one after another, so it will be longer still across an ocean, which was not measured.
+Elections have [since been made quicker](bug-slow-elections.md). Stays are copied a page of 2,048 at a time, one after another, so it will be longer still across an ocean, which was not measured.
 The 750,000 stays of 300,000 calls were tried on the archive alone. They took 81 MB of disk, and opening one three times and storing its report took 0.26 ms of processor: a quarter of a core at 1,000 a second.
 
 **What failed.** `TestNoDocumentedProcedureLosesWhatWasAcknowledged` twice ran out of its minute for a check, on three cores that it shared with the new test and one more. The new test now runs alone.
@@ -43,7 +43,9 @@ Beside two others it then passed in 154 s, against 123 s before this change and 
 
 **Review.** An independent review added the wait for the store, which closes a window of a tenth of a second: `TestAStayIsInTheStoreBeforeItsPartyIsToldWhileThereIsAMajority` fails without it, and `TestNobodyWaitsForAStoreThatHasNoMajority` bounds it.
 It found that one unreadable file of the queue kept all later stays from the store, to be lost when that disk was emptied: `TestAFileThatCannotBeReadHoldsUpNoOther`.
-By reading, it found nothing wrong in refills from mixed sources, in sealing, or in the bound for a token. PROC
+By reading, it found nothing wrong in refills from mixed sources, in sealing, or in the bound for a token.
+`TestNoDocumentedProcedureLosesWhatWasAcknowledged` now also reads crashed pairs after each procedure, and none was forgotten through upgrades, new disks, both resizes, a restore or a rotation.
+At `--rate 400`, which leaves those three cores room, a wiped follower was ready in 4.1 and 4.8 s with the same 100,000 stays: the 30 s above came with cores that were full. The wait left the stays begun a second (1,786; 1,783) and the p99 (43; 45 ms) as they were.
 
 **Still open.** A stay is forgotten if every coordinator that heard it loses its disk before the store has it: while there is no majority, or one that takes over 250 ms, as between continents it may.
 It is also forgotten if they are then killed before a slow disk has taken it, or restarted after their queues overflowed.

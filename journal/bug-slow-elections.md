@@ -10,7 +10,14 @@ Only timing changes, and no rule of Raft.
 
 **Test.** `TestEveryFollowerNoticesASilentLeaderAsSoonAsTheTimeoutIsOver` fails without the fix. In one process, nine elections took 1.10 to 1.25 s. Both tests of a full link, and the floods of Hellos, pass as they were.
 
-BENCH
+`bench reports` on three cores of a busy machine, one run at 1,500 reports a second and one at 400 with `--stays 100000`:
+
+| | Before | After |
+|---|---|---|
+| No acknowledgement, leader paused | 2.2, 1.8 s | 1.2, 1.2 s |
+| The same, leader killed | 2.1, 2.2 s | 1.3, 1.1 s |
+| The slowest report then | 4.6, 4.5 s | 1.4, 1.5 s |
+| No acknowledgement, leader restarted beside a dead node | 2.7, 3.1 s | 1.5, 2.2 s |
 
 **Cost.** None was seen. A follower that alone hears nothing for a second now always asks for votes, where it did so by chance; the others refuse, and it follows again.
 
