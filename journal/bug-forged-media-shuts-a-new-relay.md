@@ -14,3 +14,5 @@
 
 **What failed.** Two signs that a stranger cannot forge came too late: two Joins that claim a failover lost a seat in 18 of the 100 seeds, and a cookie from before the start in 8.
 The first form also said in its Pongs that it had no room, which kept calls from coming home for 4.5 s. `TestACallOverASatelliteReturnsAtOnceFromARelayThatIsTooFar` caught that.
+
+**Review.** An independent review read the fix, and found no packet that bears on the rule. The new test is as strict, but for the admission after a flood, which was the bug's other side. That is now asked for a second later, under the flood.

@@ -12,4 +12,7 @@
 
 **What failed.** Looking only when two parties are lost mended the halves, and not the first case.
 
+**Review.** An independent review had the fourth party sleep, sit silent at another relay, or move on every 3 s, in 72 calls with twelve relays, and killed the home or that relay in two thirds of them.
+The other three never stalled for over 250 ms. A sleeper cost no seat, and a squatter only its own. One that kept moving held up to five at once.
+
 **Still open.** That call still stood still for 7.3 s, as the fleet was full for most of that time.

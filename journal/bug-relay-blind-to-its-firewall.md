@@ -4,7 +4,7 @@
 
 **Cause.** No counter on the machine shows such drops, and one sender cannot tell them from chance.
 
-**Fix.** Twice a second the relay counts the holes in each party's counters, in the record that it keeps against replays (`relay/front.go`). If nine in ten of eight or more parties lose over 2.5% for 1.5 s, its health is at most 0.4.
+**Fix.** Twice a second the relay counts the holes in each party's counters, in the record that it keeps against replays (`relay/front.go`). If nine in ten of eight or more parties, of four or more calls, lose over 2.5% for 1.5 s, its health is at most 0.4.
 Calls then slow down and look elsewhere, and nobody is refused. A limit passes as many packets however they slow down. So if fewer come and the loss stays, it is the calls' own networks', and is passed over for a few minutes.
 
 **Test.** `TestWholeCallsSlowDownForALimitThatTheirRelayCannotSee`, the first case, has lost its mark: 3.5% is dropped, where 30% was.
@@ -14,6 +14,11 @@ Calls then slow down and look elsewhere, and nobody is refused. A limit passes a
 The relay reads up to seven words for each lane twice a second. No format changed.
 
 **What failed.** The first form gave the calls 6 s to cure the loss, and cost those lossy calls 19% bad seconds. The second took the limit from the tick in which it began, and so too high, and gave up at once.
+
+**Review.** An independent review read the holes of simulated calls on clean links: pairs, groups with some direct paths, and parties with two networks. Only a pair that tries a direct path had any: 4 to 6% for its first 4 s, as its counters are shared.
+So four such calls that began together could make a quiet relay look crowded. Loss of 2.5 to 10% in a party's first 3,000 packets no longer counts, so a mild limit is seen that much later in new calls.
+And two calls could feign it, by skipping counters. It now takes four, and annexes do not count. The case "trying direct paths" and `TestAFewCallsThatFeignLossCrowdNoRelay` fail without these.
+Members who are nine in ten of a relay's senders can still feign loss, and a tenth can hide it. A stranger can do neither, as only signed packets are counted.
 
 **Still open (R4b).** Neither a relay nor a call remembers the limit, so calls climb or move back into it: `TestAFleetOfWholeCallsStaysCalmBehindLimitsThatItsRelaysCannotSee`.
 On six further seeds, 12 calls lost 2 to 6% on average where the limit was 64 to 86% of their full rate, and 12 and 22% where it was close to what they send at the floor.

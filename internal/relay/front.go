@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// A party counts in a tick if leastHeard of its packets came, and a tick if leastParties did.
-	leastHeard, leastParties = 24, 8
+	// A party counts in a tick if leastHeard of its packets came, and a tick if leastParties did, of leastCalls.
+	leastHeard, leastParties, leastCalls = 24, 8, 4
+	// A party may send up to triedShare of its first triedFor packets elsewhere, to try a direct path.
+	triedShare, triedFor = 0.1, 3000
 	// crowdedLoss must be exceeded for crowdedAfter ticks in a row, which one short outage does not do.
 	crowdedLoss, crowdedAfter = ruinousLoss / 2, 3
 	// crowdedHealth has calls slow down and look elsewhere. It is over leastHealth, so a mistake refuses nobody.
@@ -22,8 +24,9 @@ const (
 	usualFade = 0.998
 )
 
-// An intake is what came of the parties' Media in one tick: how many packets in all, and the share that each party lost.
+// An intake is what came of the parties' Media in one tick: how many packets in all, the share that each party lost, and in how many calls they are.
 type intake struct {
+	calls   int
 	packets float64
 	losses  []float64
 }
@@ -44,7 +47,7 @@ func (f *front) crowded() bool { return f.run >= crowdedAfter }
 
 func (f *front) observe(in intake) {
 	shared := 0.0
-	if len(in.losses) >= leastParties {
+	if len(in.losses) >= leastParties && in.calls >= leastCalls {
 		slices.Sort(in.losses)
 		shared = in.losses[len(in.losses)/10]
 	}
@@ -68,14 +71,23 @@ func (f *front) observe(in intake) {
 
 // add takes what a seat's parties have sent since the last tick.
 func (in *intake) add(s *seat) {
+	if s.annex() != 0 { // or one call could fill a relay with parties that feign loss
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	before := len(in.losses)
 	for slot, p := range s.parties {
 		if lanes := s.seated & wire.Slot(slot).Lanes(); lanes != 0 {
 			if sent, share := p.sample(lanes); sent*share >= leastHeard {
-				in.packets, in.losses = in.packets+sent*share, append(in.losses, 1-share)
+				if in.packets += sent * share; p.sampled > triedFor || 1-share <= crowdedLoss || 1-share > triedShare {
+					in.losses = append(in.losses, 1-share)
+				}
 			}
 		}
+	}
+	if len(in.losses) > before {
+		in.calls++
 	}
 }
 
