@@ -14,3 +14,4 @@
 A second review broke it twice, with three coordinators, and both are mended. A token that was dated ahead was voided only if the coordinator that took the `DELETE` knew its party, so a 204 could leave that party in its call.
 Now the others are asked too, which costs a round trip (`TestADeleteVoidsTheTokenOfAPartyThatOnlyAnotherCoordinatorKnows`). And a lone coordinator that was a day ahead answered 503, but kept the removal and passed it on, which shut that name out everywhere for a day.
 Now one that has not heard most of the clocks leaves its own out (`TestALoneCoordinatorWhoseDateIsAheadLocksNobodyOut`). Each test fails without its mend. A token that is dated ahead and has never been shown is still voided only by a `DELETE` whose own token is as late.
+A third review read both mends, and found no way past them. While a coordinator is silent, the question to it holds each `DELETE` no longer than the wait for it did.

@@ -28,8 +28,13 @@ So the relays are no longer the only way: a party with nothing to say keeps a *w
 It is the drivers' doing, in Go and in the page, and touches neither the endpoint nor the desk's memory. A watch's failures do not put off the next Hello, and in Go that is never sent by a connection which only a watch has kept open for 10 s, as it may have died unseen.
 `TestARemovalTakesTwoSecondsThoughEveryRelayIsStolen` has real processes, three relays whose Notices are all dropped, and a guest that heeds nobody. Without the fix the guest goes on hearing, in both of its cases. `greet.test.mjs` has the page's part, and `TestWatchesNeedAPlaceAndLeaveRoomForOtherRequests` the limit.
 
-**Cost, of that.** Each party holds a connection to each coordinator, up to a quarter of `max-connections`: 8,192, and by the figure for a busy connection about 550 MB. On each it sends a small request every 20 s, and a ping every 5 s.
-A page's was seen to be 227 bytes. The load was not measured, and the simulator leaves it out. The play `evictions` (seed 8948) broke no promise with it. Tests with real processes now learn of removals by both ways, so summonses alone are tested only in virtual time.
+**Cost, of that.** Each party holds a connection to each coordinator, up to a quarter of `max-connections`: 8,192, and about 800 MB. On each it sends a small request every 20 s, and a ping every 5 s.
+A page's was seen to be 227 bytes. The simulator leaves it out. The play `evictions` (seed 8948) broke no promise with it. Tests with real processes now learn of removals by both ways, so summonses alone are tested only in virtual time.
+
+**Review, of that.** An independent review had 6,000 parties ask one real coordinator, which had room for 4,360 watches, all on three cores, in one run. They cost it 100 kB each, and 12 to 28% of a core.
+A new party's Hello and report took 6 ms each at the median, as without them, and at most 16 ms. As the coordinator restarted and all came back, a Hello took up to 1.6 s and a report 0.5 s, and none failed.
+In Chromium without TLS, as under `harborline up`, six parties' watches took all of the browser's connections, and the next waited 4 to 6 s to join, where it took 0.8 s. A page now watches only over TLS (`greet.test.mjs`), so a proxy before `--web` should speak HTTP/2.
+By reading, a page's Hello may still go to a connection that a watch kept open and that has died unseen, until the browser gives that up.
 
 **Still open.** A relay must take failovers with no coordinator, so one that has never been told of a removal seats that party until it is. Nobody hears that party.
 A party for which no coordinator has room depends on its relays, as before (V1): `TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds` and `TestARemovalTakesTwoSecondsJustAfterTheLastHonestRelayIsLost` stay marked for that.

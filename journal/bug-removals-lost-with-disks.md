@@ -30,6 +30,7 @@ Now an empty disk goes by no date: it admits nobody until it has caught up, as i
 `TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead` was marked, and passes. It and `TestTwoEmptyCoordinatorsDoNotVouchForEachOther` had a newcomer admitted first, and now only wait for an answer:
 no rule could admit a token dated one minute ahead and refuse one dated two. `TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewOne` now has an old disk, where it had an empty one, so that it still admits its newcomers. The fixture of `TestCallsAreSetUpWithoutAQuorum`, whose peers never start, is given the file.
 **The cost is that a coordinator with an empty disk sets up no call while it is alone**, and that none does after all disks are lost, until the store is restored. `TestACoordinatorThatRestartsAloneWithItsDiskSetsUpNewCalls` holds the rest. Rerun, the play `split` (seed 13655) broke no promise.
+An independent review found no first start, cluster of one, restore or change of size that waits for good, by reading and by their tests. A first start does now set up no call until every coordinator is there. The tests that changed refuse all that they did.
 
 **Still open.** The same with an old disk (V2b, `TestACoordinatorThatIsAloneWithAnOldDiskKeepsOutATokenThatWasDatedAhead`). Here two promises conflict. Take a coordinator that restarts alone, and is shown a token dated ten seconds later.
 In one history a right clock has just made it, and any one coordinator must set up calls. In another a fast clock made it earlier, it was removed, and the disk was rolled back. The disk, the clock and the request are the same in both, so one promise must fail.

@@ -20,5 +20,15 @@ A revocation needs a majority of the coordinators in touch. A Welcome lists a re
 
 **What failed.** Parties were first made to drop any peer whose key was not listed. An ordinary rotation then put honest parties out in mid-call, and that was undone.
 
-**Still open.** If the key is changed while every coordinator is stopped, and all their disks are replaced too, none has seen it go. Its calls must then be ended by name, or the key put back and taken out again.
+**Review.** An independent review found three holes. Each is mended, with a test that fails without the mend.
+
+- A `backends.pem` that was empty for a second, as during a slow copy, ended every call, with one coordinator or with a folder that most share. A file with no key now counts only after 10 s, so to empty it on purpose takes that much longer (`TestAFileThatIsEmptyForAMomentRevokesNothing`).
+- If the key was changed while all were stopped, and their disks replaced, none had seen it go, and the thief stayed. A watch now names the keys that its party has met, in about 25 bytes, and is told of those that every coordinator lacks
+  (`TestAThiefIsPutOutThoughNoCoordinatorHasSeenItsKeyGo`, and `TestAKeyThatAPartyHasMetIsRevokedOnlyIfEveryCoordinatorLacksIt`).
+- A thief could use up the backends' million removals in five hours, and the new key could then remove nobody for 31 days. They are now counted from the last revocation, so each one allows 400 MB more (`TestAThiefsRemovalsDoNotCountOnceItsKeyIsRevoked`).
+
+A minority's files revoke nothing, with three or five. `TestAKeyIsRevokedOnceMostCoordinatorsHaveLostIt` now has both sizes, and replaces the key where it emptied the file. The two tests that retire a key are as strict as they were.
+The checker had stopped comparing a thief's ledgers, and does so again.
+
+**Still open.** A key that none has seen go is revoked only while every coordinator is up, and for the parties that have room to watch (V1).
 Relays are not told, so the thief's tickets last as those of any former party do.

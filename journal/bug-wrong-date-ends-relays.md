@@ -17,3 +17,4 @@ A second review tried renewals dated at every hour from 45 days behind to 23 hou
 have the date that it was made by, and only then may it end sooner than the identity that it replaces. So a relay that was enrolled with a date ahead is still put right. It costs one field, and
 such a relay's renewals wait for a majority. `TestARelayWhoseOwnDateIsBehindTakesNoExpiredCertificate` was marked, and passes. `TestOnlyAMajorityShortensARelaysIdentity` has real coordinators.
 A cluster of one coordinator is its own majority, so there the relay's date is still the only check.
+An independent review read this, and found no way for a minority to shorten an identity.

@@ -86,7 +86,9 @@ type server struct {
 	// unmarked is set while there is a caughtUpFile to write.
 	unmarked atomic.Bool
 	backends atomic.Pointer[backendKeys]
-	live     index
+	// revokedAt is the last second at which one of those was revoked.
+	revokedAt atomic.Int64
+	live      index
 	// turns puts Hellos behind reports and Raft. otherTurns is for the rest.
 	turns, otherTurns *turnstile
 	hooks             *webhook.Sender // or nil
@@ -139,7 +141,8 @@ func Run(ctx context.Context, c Config) error {
 	s.removals = removals.New(s.lobby.remove)
 	s.following.as, s.following.upTo, s.following.backends = map[int]removals.Follower{}, map[int]time.Time{}, map[int]backendKeys{}
 	backends := filepath.Join(c.Store.Dir, backendsFile)
-	s.backends.Store(new(readBackendKeys(backends).updated(c.Keys.Backends(), s.lobby.date())))
+	s.backends.Store(new(readBackendKeys(backends)))
+	s.noteBackendKeys(c.Keys.Backends(), 0)
 	stored := store.Removals()
 	s.takeRemovals(stored.Read())
 	if err := s.openWebhooks(c); err != nil {

@@ -101,14 +101,15 @@ func covering(r meet.Removal, known ...desk.LiveCall) meet.Removal {
 }
 
 // chargeRemoval counts all backends as one, since one key can sign in any name.
+// What was removed before a key was revoked may be its thief's doing, and is not held against the next.
 func (s *server) chargeRemoval(who auth.Claims) *refusal {
-	if who.Scope != backend.Operator && s.removals.Len() >= mostRemovals {
-		return tooMany(time.Hour, "too many removals are being kept")
-	}
 	if wait := s.limits.removing.Wait(s.lobby.steady(), who.Scope); wait > 0 {
 		return tooMany(wait, "too many removals at once")
 	}
 	s.limits.removing.Spend(s.lobby.steady(), who.Scope)
+	if who.Scope != backend.Operator && s.removals.Has(mostRemovals, s.revokedAt.Load()) {
+		return tooMany(time.Hour, "too many removals are being kept")
+	}
 	return nil
 }
 

@@ -23,6 +23,8 @@ const (
 	judgeEvery = 100 * time.Millisecond
 	// summonWithin keeps an old revocation from summoning every call whenever a majority forms again.
 	summonWithin = 2 * meet.CheckInEvery
+	// emptyFor is how long a file with no key is taken to be one that is being written, as by a slow or failed copy.
+	emptyFor = 10 * time.Second
 )
 
 // backendKeys has each key that a coordinator trusts, with 0, and each that it has seen go, with that second. It is never changed.
@@ -72,12 +74,15 @@ func revokedBy(some []backendKeys, cluster int) backendKeys {
 
 // followBackendKeys tells the desk which are revoked, as far as the coordinators that are in touch can say.
 func (s *server) followBackendKeys(ctx context.Context) {
-	for was := (backendKeys{}); wait.For(ctx, judgeEvery); {
-		now := s.lobby.date()
-		own := s.backends.Load().updated(s.keys.Backends(), now)
-		s.backends.Store(&own)
-		revoked, news := revokedBy(append(s.othersBackendKeys(), own), len(s.peers)), false
+	for was, filled := (backendKeys{}), time.Now(); wait.For(ctx, judgeEvery); {
+		now, trusted := s.lobby.date(), s.keys.Backends()
+		if len(trusted) > 0 {
+			filled = time.Now()
+		}
+		s.noteBackendKeys(trusted, time.Since(filled))
+		revoked, news := revokedBy(s.allBackendKeys(time.Now().Add(-reachPatience)), len(s.peers)), false
 		for key, gone := range revoked {
+			s.revokedAt.Store(max(s.revokedAt.Load(), gone))
 			if was[key] == 0 && now.Unix()-gone < seconds(summonWithin) {
 				news = true
 				s.log.Warn("putting out the parties of a backend's key that was taken out", "key", key)
@@ -90,12 +95,40 @@ func (s *server) followBackendKeys(ctx context.Context) {
 	}
 }
 
-func (s *server) othersBackendKeys() (some []backendKeys) {
+// noteBackendKeys takes those that are in the file, and for how long it has had none.
+func (s *server) noteBackendKeys(trusted []string, empty time.Duration) {
+	if len(trusted) > 0 || empty > emptyFor {
+		s.backends.Store(new(s.backends.Load().updated(trusted, s.lobby.date())))
+	}
+}
+
+// forgotten returns those of a party's keys that no coordinator has, though none has seen them go: their disks may all be new.
+// That party has met a badge with each, so it was trusted once. It may lie, so only it is told.
+func (s *server) forgotten(ctx context.Context, met []string) []string {
+	keep := func(unknown []string, k backendKeys) []string {
+		return slices.DeleteFunc(unknown, func(key string) bool { _, known := k[key]; return known })
+	}
+	asked, unknown := time.Now(), keep(slices.Clone(met), *s.backends.Load())
+	if len(unknown) == 0 || !wait.For(ctx, reachPatience) { // another may only just have been given it
+		return nil
+	}
+	all := s.allBackendKeys(asked.Add(2 * judgeEvery))
+	for _, k := range all {
+		if unknown = keep(unknown, k); len(k) == 0 || len(all) < len(s.peers) {
+			return nil
+		}
+	}
+	return unknown
+}
+
+// allBackendKeys returns this coordinator's, and those that others have told of since some time.
+func (s *server) allBackendKeys(since time.Time) []backendKeys {
+	some := []backendKeys{*s.backends.Load()}
 	f := &s.following
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for id, at := range f.upTo {
-		if time.Since(at) < reachPatience {
+		if at.After(since) {
 			some = append(some, f.backends[id])
 		}
 	}

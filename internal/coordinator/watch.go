@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
@@ -23,7 +24,8 @@ func (s *server) watch(r *http.Request, who desk.Caller, h meet.Hello) (any, *re
 	} else if refused := s.admit(r, auth.Claims{Call: who.Call, Party: who.Party, Issued: time.Unix(0, int64(who.Issued))}); refused != nil {
 		return nil, refused
 	}
-	if s.offerWatch(w).Watch == h.Watch {
+	forgotten := s.forgotten(r.Context(), h.Met)
+	if w.Revoked = slices.Concat(w.Revoked, forgotten); s.offerWatch(w).Watch == h.Watch {
 		select {
 		case <-held.woken:
 		case <-time.After(meet.MaxWait):
@@ -31,6 +33,7 @@ func (s *server) watch(r *http.Request, who desk.Caller, h meet.Hello) (any, *re
 		case <-s.stopping:
 		}
 		w, _ = s.lobby.removals(who, h)
+		w.Revoked = slices.Concat(w.Revoked, forgotten)
 	}
 	return s.offerWatch(w), nil
 }

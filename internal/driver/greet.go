@@ -137,7 +137,10 @@ func (g greeter) watch(ctx context.Context, h meet.Hello, news <-chan struct{}) 
 	watch := g.meeting.with[g.index].watch
 	g.mu.Unlock()
 	for backoff, pause := (client.Pause{}), leastGap; watch != 0 && wait.For(ctx, pause); {
-		w, err := g.client.Hello(ctx, g.config.Coordinators[g.index], g.config.Token, h.Watching(watch))
+		g.mu.Lock()
+		met := g.endpoint.Met()
+		g.mu.Unlock()
+		w, err := g.client.Hello(ctx, g.config.Coordinators[g.index], g.config.Token, h.Watching(watch, met...))
 		if err != nil {
 			pause = backoff.After(err)
 			continue

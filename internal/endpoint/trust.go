@@ -74,6 +74,18 @@ func (e *Endpoint) takeRevoked(now time.Duration, keys []string) {
 	}
 }
 
+// Met returns the keys that this party's badge and its peers' name, for a watch.
+func (e *Endpoint) Met() []string {
+	keys := []string{e.place.own.Signer}
+	for _, p := range e.peers {
+		if p != nil {
+			keys = append(keys, p.Signer)
+		}
+	}
+	slices.Sort(keys)
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return key == "" })
+}
+
 func (t *trust) revokes(b meet.Badge) bool { return slices.Contains(t.revoked, b.Signer) }
 
 // mistrust asks whether what we know is out of date: the key may be a new one.

@@ -117,7 +117,7 @@ func hello(mayWait bool) {
 func watch(offer uint32) {
 	var b []byte
 	if h := party.Hello(); h.Place != nil && !h.Leaving {
-		b, _ = json.Marshal(h.Watching(offer))
+		b, _ = json.Marshal(h.Watching(offer, party.Met()...))
 	}
 	tell("Hello", string(b))
 }

@@ -35,3 +35,11 @@ test('a party with nothing to say watches for as long as there is room, and news
   await finished;
   assert.deepEqual(said, ['hello false', 'watch 1', 'watch 3', 'watch 3', 'hello false']);
 });
+
+test('without TLS a party does not watch, as six would take all of their browser\'s connections', async () => {
+  const said = [], endpoint = {on() {}, ask: name => name, call: () => true};
+  globalThis.fetch = async (_, {body}) => said.push(body) > 1 ? new Promise(() => {}) : new Response('{"watch":1}');
+  greet(endpoint, ['http://localhost'], 't', assert.fail);
+  await new Promise(wake => setTimeout(wake, 200));
+  assert.deepEqual(said, ['hello']);
+});

@@ -55,11 +55,17 @@ func New(apply func(meet.Removal)) *List {
 	return &List{apply: apply, boot: rand.Uint64(), known: map[meet.Removal]bool{}, followed: map[int]uint64{}, changed: make(chan struct{})}
 }
 
-// Len is how many removals are kept.
-func (l *List) Len() int {
+// Has reports whether n removals are kept that are dated after a second.
+func (l *List) Has(n int, after int64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.entries)
+	spare := len(l.entries) - n
+	for i := 0; spare >= 0 && i < len(l.entries); i++ {
+		if l.entries[i].At <= after {
+			spare--
+		}
+	}
+	return spare >= 0
 }
 
 // Add applies the removals that are new, and returns a number to give Await.

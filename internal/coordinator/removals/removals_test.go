@@ -38,12 +38,12 @@ func TestAFollowerCountsOnlyOnceItHasAskedForWhatComesNext(t *testing.T) {
 	}
 }
 
-// A coordinator refuses backends by Len, and so adds nothing while the list is full.
+// A coordinator refuses backends by its length, and so adds nothing while the list is full.
 func TestAFullListOfRemovalsEmptiesThoughNothingIsAdded(t *testing.T) {
 	l, old := newList(), meet.Removal{Call: "a", Until: 10}
 	l.Add(old, meet.Removal{Call: "b", Until: 11})
 	l.Forget(11)
-	if l.Add(old); l.Len() != 1 { // as from a coordinator that has yet to forget it
-		t.Errorf("%d removals count against the limit, and one has not expired", l.Len())
+	if l.Add(old); len(l.entries) != 1 { // as from a coordinator that has yet to forget it
+		t.Errorf("%d removals count against the limit, and one has not expired", len(l.entries))
 	}
 }

@@ -36,8 +36,25 @@ func TestAThiefInACallHearsNothingOnceItsKeyIsTakenOut(t *testing.T) {
 	}
 }
 
-// The key is changed while every coordinator is stopped. The thief heeds none of them, and the other two have the new key.
 func TestOnlyTheStolenKeysPartiesArePutOut(t *testing.T) {
+	changeTheKeyWhileAllAreStopped(t, func(c localtest.Cluster) {
+		for _, p := range c.Coordinators[:2] {
+			must(0, c.Restart(p))
+		}
+	})
+}
+
+func TestAThiefIsPutOutThoughNoCoordinatorHasSeenItsKeyGo(t *testing.T) {
+	changeTheKeyWhileAllAreStopped(t, func(c localtest.Cluster) {
+		for _, p := range c.Coordinators {
+			must(0, os.RemoveAll(filepath.Join(filepath.Dir(c.KeysDir()), p.Name)))
+			must(0, c.Restart(p))
+		}
+	})
+}
+
+// The thief heeds no coordinator, and the other two have the new key.
+func changeTheKeyWhileAllAreStopped(t *testing.T, restart func(localtest.Cluster)) {
 	need.TimeOrCI(t)
 	t.Parallel()
 	c := localtest.Start(t, "r1")
@@ -56,9 +73,7 @@ func TestOnlyTheStolenKeysPartiesArePutOut(t *testing.T) {
 		p.Kill()
 	}
 	must(0, os.WriteFile(file, public, 0o600))
-	for _, p := range c.Coordinators[:2] {
-		must(0, c.Restart(p))
-	}
+	restart(c)
 	eventually(t, "the thief to hear nothing", func() bool { return heardIn(t, thief, "private", 2*time.Second) == 0 })
 	heardIn(t, doctor, "private", time.Second)
 	listen(t, doctor, "private", 50)

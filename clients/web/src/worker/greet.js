@@ -51,6 +51,7 @@ const watchOf = answer => JSON.parse(answer.text).watch ?? 0;
 
 /** Waits at a coordinator for removals, for as long as that has room: a stolen relay would pass none on. */
 async function keepWatch(endpoint, url, token, watch, stop) {
+  if (!url.startsWith('https:')) return; // there is then no HTTP/2, and all of a browser's tabs share six connections
   for (let failures = 0, hello; watch && !stop.aborted && (hello = endpoint.ask('watch', watch));) {
     const answer = await request('POST', `${url}/v1/hello`, token, hello, {signal: AbortSignal.any([stop, AbortSignal.timeout(HELD_MS)])});
     const welcomed = answer.text && endpoint.call('welcome', answer.text);
