@@ -30,5 +30,6 @@ A revocation needs a majority of the coordinators in touch. A Welcome lists a re
 A minority's files revoke nothing, with three or five. `TestAKeyIsRevokedOnceMostCoordinatorsHaveLostIt` now has both sizes, and replaces the key where it emptied the file. The two tests that retire a key are as strict as they were.
 The checker had stopped comparing a thief's ledgers, and does so again.
 
-**Still open.** A key that none has seen go is revoked only while every coordinator is up, and for the parties that have room to watch (V1).
+**Still open.** A key that none has seen go is revoked only while every coordinator is up, and for the parties that have room to watch (U6b, `TestAKeyThatNoneSawGoIsRevokedThoughACoordinatorIsDown`).
+The first cannot be mended: to the others, it is the same as a new key that only the missing one was given, whose honest parties must stay.
 Relays are not told, so the thief's tickets last as those of any former party do.

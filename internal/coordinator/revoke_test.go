@@ -138,6 +138,22 @@ func TestAKeyThatAPartyHasMetIsRevokedOnlyIfEveryCoordinatorLacksIt(t *testing.T
 	}
 }
 
+// To the two that run, this is the end of the test above.
+func TestAKeyThatNoneSawGoIsRevokedThoughACoordinatorIsDown(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	need.Fix(t, "U6b")
+	s := layOut(t, 3, time.Hour)
+	s.startAll()
+	token := s.token("tech", 0)
+	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{})
+	must(t, err)
+	s.stop(2)
+	if w, _ = s.Hello(t.Context(), s.addr, token, meet.Hello{Place: w.Place}.Watching(2, "gone")); len(w.Revoked) == 0 {
+		t.Error("the thief's peer is not told")
+	}
+}
+
 func TestAThiefsRemovalsDoNotCountOnceItsKeyIsRevoked(t *testing.T) {
 	need.TimeOrCI(t)
 	keys := newSite(t, 1, time.Hour)
