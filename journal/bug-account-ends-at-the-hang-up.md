@@ -20,6 +20,11 @@ With seed 55985, the audit's play `hangups` had no wrong count in 146 calls. `Te
 **Cost.** Formats: a tally's `at` is the time of hanging up, it has `ago` and a flag more, and its counts are filled in before they are final. A note has `age_ms`. A sender that heard of the hang-up leaves `until_ms` out,
 and the store takes two ends to have left together within 400 ms, where it took a second. Each frame that is written costs a look at 128 samples, which was not measured.
 
+**Review.** An independent review found two faults, and mended them. A coordinator that overstated a note's age took lost frames out of a confirmed ledger, so the age now counts only for what the bounds on the clock leave open
+(`TestACoordinatorThatAgesANoteTakesNoLostFrameOutOfALedger`). Between parties that never met it is still the only witness. A step in a coordinator's date does no such harm, since its desk then starts again.
+And a party that hung up as it woke from five minutes' sleep took its peer for long gone, and gave it 400 ms to answer (`TestAPartyThatHangsUpAsItWakesWaitsForItsPeer`).
+A peer that lies about its hang-up can only shorten its own ledger, which it always could.
+
 **What remains.** The moment is known only as well as the clocks are: to one way's least delay, or to the time that a note spent crossing the network. It errs late.
-A page whose clock leaps both before and after its hang-up, all unheard, is [still placed too late](bug-hang-up-between-a-step-and-a-sleep.md) (W2d).
+A page whose clock leaps both before and after its hang-up, all unheard, [may not be placed at all](bug-hang-up-between-a-step-and-a-sleep.md) (W2e).
 A party still plays for 400 ms after `Hangup`, so what it passes over in that time is lost, and so is the rest of a peer that hangs up within it.

@@ -227,3 +227,45 @@ func TestAPeerThatKeepsRejoiningHoldsNoHangUpForOverAMinute(t *testing.T) {
 		t.Error("a has no report a minute after it hung up")
 	}
 }
+
+// The path is lost for the last 5 s, and the coordinators say that a hung up long before.
+func TestACoordinatorThatAgesANoteTakesNoLostFrameOutOfALedger(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	w.loss, w.aged = 1, time.Minute
+	w.run(5 * time.Second)
+	a.Hangup(w.now())
+	owed := len(b.captured)
+	w.run(5 * time.Second)
+	b.Hangup(w.now())
+	for _, l := range report.Reconcile("c", w.filed(5*time.Second, a, b)).Accounts {
+		if l.State != report.Agreed || l.To == "a" && (l.Captured < owed || l.Captured > owed+5) {
+			t.Errorf("%d were owed to a: %+v", owed, l)
+		}
+	}
+}
+
+// a crashes and dials again. Both reach the coordinators, and hang up together.
+func TestARejoinThatFindsNoPathSettles(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	b := in[1]
+	in[0].off, w.loss = true, 1
+	w.run(time.Second)
+	a := w.dial("a", "a's")
+	w.run(8 * time.Second)
+	a.Hangup(w.now())
+	b.Hangup(w.now())
+	reports := w.filed(25*time.Second, a, b)
+	for _, l := range reports[0].Ledgers {
+		if l.Lost < 390 || l.Lost > 460 || !l.Confirmed || !slices.Contains(reports[1].Ledgers, l) {
+			t.Errorf("400 were captured while both were there: %+v", l)
+		}
+	}
+	if len(reports[0].Ledgers) != 4 {
+		t.Errorf("the ledgers are %+v", reports[0].Ledgers)
+	}
+}

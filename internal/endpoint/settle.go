@@ -28,7 +28,7 @@ const (
 	// It runs only while one of the two does not hear the other: behind a deep queue, packets keep coming but are many seconds old.
 	// settleAtMost is for one account, and for a whole hang-up, whoever comes and goes in it.
 	settleFor, settleAtMost = 18 * time.Second, time.Minute
-	// A peer that has been silent for vanished is given only linger more.
+	// A peer that has been silent for vanished, while we ran, is given only linger more.
 	vanished = 5 * time.Minute
 	// linger is how long a settled party stays for a peer that may have missed its last word.
 	linger = 400 * time.Millisecond
@@ -42,7 +42,7 @@ type ending struct {
 	hungUp, reported, left bool
 	impatient              bool
 	at                     time.Duration
-	slept                  time.Duration // since then
+	slept, leapt           time.Duration // for how long since then we did not run, and by how much of that our clock leapt
 	deliverBy              time.Duration // unless it is 0, when to stop waiting for messages to be taken
 	contentAt              time.Duration
 	assumed                bool
@@ -58,7 +58,7 @@ func (e *Endpoint) hear(now, writtenBy time.Duration, p *peer, t body.Tally) {
 	}
 	before := p.account
 	if p.account.Hear(now, t); t.Leaving {
-		p.heardLeave(t.At, writtenBy-t.Ago)
+		p.heardLeave(t.At, writtenBy-t.Ago, t.Leaps)
 	}
 	if p.account != before {
 		p.tallyAt = min(p.tallyAt, now)
@@ -75,18 +75,27 @@ func (e *Endpoint) hear(now, writtenBy time.Duration, p *peer, t body.Tally) {
 }
 
 // heardLeave takes a peer's word that it hung up at a time of its own, which was no later than by, on our clock.
-func (p *peer) heardLeave(at, by time.Duration) {
+// That may rest on a coordinator's word, so it counts only for what the bounds on the peer's clock leave open.
+func (p *peer) heardLeave(at, by time.Duration, leaps body.Leaps) {
+	if p.account.LeftAt != 0 || p.closed {
+		return
+	}
+	if p.run.lead.Bounded(leaps.Last) {
+		leaps.Unheard = 0
+	}
+	from := by - leaps.Since
+	if earliest, placed := p.run.lead.Latest(at - leaps.Unheard); placed {
+		from = max(from, earliest)
+	}
 	if latest, placed := p.run.lead.Latest(at); placed {
-		by = min(by, latest)
+		by = min(max(by, from), latest)
 	}
-	if p.account.LeftAt == 0 && !p.closed {
-		p.account.LeftAt = max(by, 1)
-	}
+	p.account.LeftAt, p.account.NotBefore = max(by, 1), from
 }
 
 // excuse keeps the time since we last ran out of every wait for a peer, which has had none of it to answer in.
 func (e *Endpoint) excuse(now time.Duration) {
-	if e.ending.hungUp {
+	if e.timing.woke = now; e.ending.hungUp {
 		e.ending.slept += now - max(e.port.now, e.ending.at)
 	}
 	for _, p := range e.peers {
@@ -148,13 +157,15 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	}
 	e.closeAccount(now, p)
 	if p.receiver.Stop(now); !a.Mine.Ruled && e.owes(p) && !p.receiver.Awaits() {
-		p.receiver.Close(now, a.Theirs.Captured)
+		if !a.Theirs.Unsure { // else the ledger stays unconfirmed
+			p.receiver.Close(now, a.Theirs.Captured)
+		}
 		a.Rule(p.receiver.Counts())
 	} else if !a.Mine.Ruled {
 		a.Mine.First, a.Mine.Played, a.Mine.Lost = p.receiver.Counts()
 	}
 	waited := now - a.ClosedAt + p.delivered
-	gone := cmp.Or(e.ending.at, now)-p.heardAt > vanished
+	gone := cmp.Or(e.ending.at, now)-max(p.heardAt, e.timing.woke) > vanished
 	apart := now-p.heardAt > settleFor || p.run.deaf
 	overdue := e.ending.impatient || apart && waited > settleFor || gone && waited > linger || waited > settleAtMost
 	if a.Settled() || overdue {
@@ -178,7 +189,8 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 func (e *Endpoint) tally(p *peer) body.Tally {
 	t := p.account.Mine
 	if t.For = uint32(p.run.id); t.Leaving { // a leap may be no time at all, and our clock may gain a thousandth on the peer's
-		t.Ago = (e.port.now - max(t.At, e.timing.leapt)) / 1000 * 999
+		t.Leaps.Since = e.ending.leapt
+		t.Ago = (e.port.now - t.At - t.Leaps.Since) / 1000 * 999
 	}
 	return t
 }
@@ -244,7 +256,7 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 		added[i].Unanswered = !p.answered && !a.TheyClosed
 		switch l := &added[i]; {
 		case l.Confirmed:
-		case l.From == e.c.Party && a.Mine.Informed: // its count needs no cutting
+		case l.From == e.c.Party && a.Mine.Informed && !a.Mine.Unsure: // its count needs no cutting
 		case l.From == e.c.Party:
 			l.UntilMs = cmp.Or(e.ending.at, a.ClosedAt).Milliseconds()
 		case e.ending.hungUp:

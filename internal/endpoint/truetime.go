@@ -31,9 +31,9 @@ type timing struct {
 	links  map[string]*clock.Link // of the networks that are up
 	doubt  doubt
 	lookAt time.Duration
-	// leapt is when our clock last leapt, or 0.
-	leapt time.Duration
-	leaps leaps
+	// leapt is when our clock last leapt, or 0, and woke when it last did that or we ran again after a sleep.
+	leapt, woke time.Duration
+	leaps       leaps
 }
 
 // leaps keeps out of the report the time that our clock leapt but that never passed, which a relay's clock or a peer's shows.
@@ -71,6 +71,8 @@ func (e *Endpoint) Leap(now time.Duration) {
 	now -= e.dialled
 	if !e.ending.hungUp {
 		e.timing.leaps.total += now - e.port.now
+	} else {
+		e.ending.leapt += now - max(e.port.now, e.ending.at)
 	}
 	e.timing.local, e.timing.leapt = clock.Local{}, now.Truncate(time.Millisecond)
 	for _, p := range slices.Concat(e.former, e.peers[:]) {

@@ -11,7 +11,6 @@ import (
 // A page's date steps, it hangs up, and it sleeps. Its peer hears nothing from before the step until it wakes.
 func TestAHangUpBetweenAStepInTheDateAndASleepIsOwedNothingLater(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "W2d")
 	w := newWorld(t, 1)
 	in := w.gather(two...)
 	a, b := in[0], in[1]
@@ -31,6 +30,86 @@ func TestAHangUpBetweenAStepInTheDateAndASleepIsOwedNothingLater(t *testing.T) {
 	for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
 		if l.Confirmed && l.From == "b" && l.Captured > owed+50 {
 			t.Errorf("%d frames were owed: %+v", owed, l)
+		}
+	}
+}
+
+// leapAround has a's clock leap before it hangs up and after, by a sleep and a step each time, while b hears nothing.
+func leapAround(t *testing.T, slept, step [2]time.Duration) (owed int, accounts []report.Account) {
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	w.isolate(b)
+	for i := range 2 {
+		a.off = true
+		w.run(slept[i])
+		a.off, a.ahead = false, a.ahead+step[i]
+		if a.Leap(a.now()); i == 0 {
+			a.Hangup(a.now())
+			owed = len(b.captured)
+		}
+		a.poll()
+		w.run(500 * time.Millisecond)
+	}
+	w.loss = 0
+	w.run(3 * time.Second)
+	b.Hangup(b.now())
+	return owed, report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts
+}
+
+func TestAHangUpBetweenTwoLeapsOfOneKindIsPlaced(t *testing.T) {
+	need.Time(t)
+	for _, leaps := range [][2][2]time.Duration{{{4 * time.Second, 4 * time.Second}}, {1: {time.Minute, time.Minute}}} {
+		owed, accounts := leapAround(t, leaps[0], leaps[1])
+		for _, l := range accounts {
+			if l.State != report.Agreed || l.To == "a" && (l.Captured < owed || l.Captured > owed+20) {
+				t.Errorf("%v: %d were owed to a: %+v", leaps, owed, l)
+			}
+		}
+	}
+}
+
+// In these two calls both ends see the same, but a is owed 4 s more in the second.
+func TestAHangUpThatCannotBePlacedConfirmsNoFrameInDoubt(t *testing.T) {
+	need.Time(t)
+	first, second := [2]time.Duration{4 * time.Second}, [2]time.Duration{1: 4 * time.Second}
+	for _, leaps := range [][2][2]time.Duration{{second, first}, {first, second}} {
+		owed, accounts := leapAround(t, leaps[0], leaps[1])
+		for _, l := range accounts {
+			if l.To == "a" && (l.State != report.Settled || l.Captured > owed || l.Captured+l.Unheard < owed) || l.To == "b" && l.State != report.Agreed {
+				t.Errorf("%v: %d were owed to a: %+v", leaps, owed, l)
+			}
+		}
+	}
+}
+
+func TestLedgersSettleThoughAHangUpLiesBetweenAStepInTheDateAndASleep(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "W2e")
+	_, accounts := leapAround(t, [2]time.Duration{1: 4 * time.Second}, [2]time.Duration{4 * time.Second})
+	for _, l := range accounts {
+		if l.State != report.Agreed {
+			t.Errorf("%+v", l)
+		}
+	}
+}
+
+// b is away for a moment as a wakes and hangs up. It was a's own sleep that kept it from hearing b for so long.
+func TestAPartyThatHangsUpAsItWakesWaitsForItsPeer(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	b.off, a.ahead = true, 10*time.Minute
+	a.Leap(a.now())
+	a.Hangup(a.now())
+	w.run(2 * time.Second)
+	b.off = false
+	w.run(3 * time.Second)
+	b.Hangup(b.now())
+	for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
+		if l.State != report.Agreed {
+			t.Errorf("%+v", l)
 		}
 	}
 }

@@ -22,13 +22,16 @@ type Tally struct {
 	For uint32
 	// At is when the writer hung up, by its own clock, or 0. That was at least Ago before it wrote this.
 	At, Ago time.Duration
+	// Leaps is for a writer whose clock has leapt.
+	Leaps Leaps
 	// Delayed is how long this was put off for the writer's last messages. It captured nothing meanwhile.
 	Delayed time.Duration
 	// Leaving says that the writer has hung up and plays no more.
 	Leaving bool
 	// Captured are the frames that the reader is owed. Informed says that the writer has heard when the reader hung up, and has left out the later ones.
-	Captured Counts
-	Informed bool
+	// Unsure says that it cannot tell which those are, so that Captured may be too many.
+	Captured         Counts
+	Informed, Unsure bool
 	// Ruled says that the three counts below, of the reader's frames, are final. Until then their sum says how far its verdicts go.
 	Ruled               bool
 	First, Played, Lost Counts
@@ -38,11 +41,22 @@ type Tally struct {
 	Unfiled bool
 }
 
+// Leaps are those of a clock around a hang-up. Each may have been a sleep, or no time at all.
+type Leaps struct {
+	// Last is the time of the last before it, and Unheard how far those went that the reader may have missed.
+	Last, Unheard time.Duration
+	// Since is how far those after it went, which Ago leaves out.
+	Since time.Duration
+}
+
 // Append appends the tally.
 func (t Tally) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint32(append(b, TagTally, flags(t.Leaving, t.Ruled, t.Content, t.Unfiled, t.Delayed > 0, t.Informed)), t.For)
+	b = binary.BigEndian.AppendUint32(append(b, TagTally, flags(t.Leaving, t.Ruled, t.Content, t.Unfiled, t.Delayed > 0, t.Informed, t.Unsure, t.Leaps != Leaps{})), t.For)
 	if t.Delayed > 0 {
 		b = appendTime(b, t.Delayed, Tick)
+	}
+	if l := t.Leaps; l != (Leaps{}) {
+		b = appendTime(appendTime(appendTime(b, l.Last, time.Millisecond), l.Unheard, time.Millisecond), l.Since, time.Millisecond)
 	}
 	return t.Lost.append(t.Played.append(t.First.append(t.Captured.append(appendTime(appendTime(b, t.At, Tick), t.Ago, time.Millisecond)))))
 }
@@ -52,9 +66,12 @@ func ParseTally(b []byte) (Tally, []byte, error) {
 	r := reader{rest: b}
 	r.byte()
 	is := r.byte()
-	t := Tally{Leaving: is&1 != 0, Ruled: is&2 != 0, Content: is&4 != 0, Unfiled: is&8 != 0, Informed: is&32 != 0, For: r.uint32()}
+	t := Tally{Leaving: is&1 != 0, Ruled: is&2 != 0, Content: is&4 != 0, Unfiled: is&8 != 0, Informed: is&32 != 0, Unsure: is&64 != 0, For: r.uint32()}
 	if is&16 != 0 {
 		t.Delayed = r.time(Tick)
+	}
+	if is&128 != 0 {
+		t.Leaps = Leaps{r.time(time.Millisecond), r.time(time.Millisecond), r.time(time.Millisecond)}
 	}
 	t.At, t.Ago = r.time(Tick), r.time(time.Millisecond)
 	t.Captured, t.First, t.Played, t.Lost = r.counts(), r.counts(), r.counts(), r.counts()

@@ -106,6 +106,11 @@ func (l *Lead) Latest(then time.Duration) (at time.Duration, known bool) {
 	return at, known
 }
 
+// Bounded reports whether there is a bound from the time that began with a leap of the peer's clock.
+func (l *Lead) Bounded(leapt time.Duration) bool {
+	return l.leapt == leapt && l.least.known || slices.ContainsFunc(l.before, func(e era) bool { return e.from == leapt && e.least.known })
+}
+
 // Heard reports whether there is anything to Claim.
 func (l *Lead) Heard() bool { return l.least.known }
 

@@ -19,6 +19,9 @@ import (
 	"github.com/harborline/harborline/internal/protocol/report"
 )
 
+// mostInDoubt frames may be from after the peer hung up: the sound of the 400 ms for which it plays on.
+const mostInDoubt = 20
+
 // An Account is one party's side of settling with one peer. The zero value is an open account.
 type Account struct {
 	Mine, Theirs body.Tally
@@ -26,8 +29,8 @@ type Account struct {
 	Closed, TheyClosed bool
 	// ClosedAt is when we closed, and HeardAt when we first heard that they had.
 	ClosedAt, HeardAt time.Duration
-	// LeftAt is the latest that the peer can have hung up, by our clock, or 0 if it is not known to have.
-	LeftAt time.Duration
+	// LeftAt is the latest that the peer can have hung up, by our clock, or 0 if it is not known to have. NotBefore is the earliest.
+	LeftAt, NotBefore time.Duration
 	// all is what we had captured when we closed.
 	all body.Counts
 }
@@ -40,18 +43,26 @@ func (a *Account) Close(now time.Duration, captured body.Counts) {
 }
 
 // Cut takes out of a closed account the frames from after the peer hung up, except those that it has played or passed over.
-// If we had hung up too before it stopped playing, the two left together and all are owed.
 func (a *Account) Cut(captured *History) {
 	if !a.Closed || a.LeftAt == 0 || a.Mine.Informed {
 		return
 	}
-	if a.Mine.Informed = true; a.Mine.Leaving && a.Mine.At <= a.LeftAt+frame.Deadline {
-		return
+	a.Mine.Informed, a.Mine.Captured = true, a.owed(captured, a.LeftAt)
+	for kind, least := range a.owed(captured, min(a.NotBefore, a.LeftAt)) {
+		a.Mine.Unsure = a.Mine.Unsure || a.Mine.Captured[kind] > least+mostInDoubt
 	}
-	t := a.Theirs
-	for kind, owed := range captured.By(a.LeftAt, a.all) {
-		a.Mine.Captured[kind] = min(max(owed, t.First[kind]+t.Played[kind]+t.Lost[kind]), a.all[kind])
+}
+
+// owed is for a peer that hung up at the given time. If we had too before it stopped playing, the two left together and all are owed.
+func (a *Account) owed(captured *History, left time.Duration) body.Counts {
+	if a.Mine.Leaving && a.Mine.At <= left+frame.Deadline {
+		return a.all
 	}
+	owed, t := captured.By(left, a.all), a.Theirs
+	for kind, n := range owed {
+		owed[kind] = min(max(n, t.First[kind]+t.Played[kind]+t.Lost[kind]), a.all[kind])
+	}
+	return owed
 }
 
 // Rule fixes our verdicts on the peer's frames.
@@ -65,7 +76,7 @@ func (a *Account) Hear(now time.Duration, t body.Tally) {
 		a.TheyClosed, a.HeardAt, a.Theirs.Captured, a.Theirs.Unfiled, a.Theirs.At = true, now, t.Captured, t.Unfiled, t.At
 	}
 	if t.Informed && !a.Theirs.Informed && !a.Mine.Ruled {
-		a.Theirs.Informed, a.Theirs.Captured = true, t.Captured
+		a.Theirs.Informed, a.Theirs.Unsure, a.Theirs.Captured = true, t.Unsure, t.Captured
 	}
 	// A report has no room for a larger count where an int has 32 bits.
 	if !a.Theirs.Ruled && slices.Max(slices.Concat(t.First[:], t.Played[:], t.Lost[:])) <= math.MaxInt32 {
