@@ -1,4 +1,4 @@
-# A step in a browser's date made the others play seconds late (W2)
+# A step in a browser's date made the others play seconds late (W2, W2f)
 
 **How it showed.** After one browser's date went 5 s forward, the other painted 214 of 306 pictures late, up to 4.4 s after capture, and counted them as played. The stepped party saw nothing for 11 s.
 
@@ -23,6 +23,7 @@ Another ran 120 random calls with up to five steps at either end around a hang-u
 In the other 3 (W2c) the date stepped twice or more after hanging up, the peer cut its count too short, and the account was `disputed`: only the bound from before the last leap was kept.
 The bounds from before the last 16 are now kept, and a time that none of them places cuts nothing. `TestTwoStepsInTheDateSpoilNoCountThatIsStillOnItsWay` fails without that, and all 120 calls now agree.
 An independent review found that with its relay gone, a step of an hour was stored as an hour of bad seconds. A peer's clock is now a witness too, and so is a relay that was first heard after an earlier step.
-`TestAStepInTheDateIsNoSleepThoughItsRelayIsGone` fails without that. A lying peer can at most keep a real sleep out of the report.
+`TestAStepInTheDateIsNoSleepThoughItsRelayIsGone` fails without that. A lying peer can at most keep a real sleep out of the report, or have a step counted as one.
 
-**Still open.** If neither a relay nor a peer is heard both before and after a step, the report counts it as a sleep. The two then look alike to the page. Only the length and the bad seconds are affected, and no ledger.
+**Still open (W2f).** If neither a relay nor a peer is heard both before and after a step, the report counts it as a sleep. The two then look alike to the page. Only the length and the bad seconds are affected, and no ledger.
+`TestAStepInTheDateIsNoSleepThoughNothingIsHeardAfterIt` is marked. With no other clock heard there is no fix. A coordinator's date is not used as a witness, and that was not tried: an answer that it held may be from before the sleep.

@@ -12,5 +12,7 @@ and `TestNoBreakInItsTimestampsMakesAToolsBacklogFresh` holds the other side. Al
 
 **Cost.** A tool that is behind, and whose timestamps then jump far forward, stays refused. One that once stepped back, and later drops a queue, is still taken to be behind by that step.
 
+**Review.** An independent review only read it. A step is remembered for good, so a tool that later skips a backlog can stay refused until it is started again. That errs on the safe side, and was not run.
+
 **Still open.** A tool that stops its timestamps for 400 ms, as while muted, or loses less than a frame at a time, is still refused and told why. That is chosen: its packets and reports are those of "a queue that stays"
 in `TestABacklogIsNotFreshThoughItsToolsReportsSaySo`, so to play one is to play the other late.

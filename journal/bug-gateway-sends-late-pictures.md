@@ -17,3 +17,5 @@ which refers to it, count as played: no watcher could decode that. Their other c
 **Cost.** None with VP8 and those four decoders, or Firefox. With H.264 each late picture costs a key frame, and the picture stands until one comes in time. So it does in Chromium with VP8, which asks for a key frame whenever its decoder puts nothing out:
 15 late pictures cost 15 key frames. That policy was measured when [first tried](bug-played-means-played.md), and not again: up to 5% of the pictures with key frames six times the usual size, and 55 to 61% on two bad links with twenty times.
 A watcher of those two kinds sees nothing for as long as every key frame is late. The gateway's log says so at the first.
+
+**Review.** An independent review read the test that replaced two, and the audit's change. Both are stricter: a late picture must now be hidden by that bit or not be sent, and a hidden one does not end a gap. It made no attack of its own.

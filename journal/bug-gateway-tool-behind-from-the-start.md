@@ -10,6 +10,9 @@
 
 **Cost.** Media starts 200 ms after a tool's first frame at the earliest; most tools' first report takes longer. A tool whose timestamps run over a tenth fast, as when it sends a file as fast as it can, is not played.
 
+**Review.** An independent review found that a backlog worked off at 1.15 to 1.3 times the pace passed as fresh for up to 44 frames, since it gained too little in the first 200 ms. Until a stream is believed, any gain of over a tenth now keeps it waiting.
+`TestABacklogThatAToolWorksOffSlowlyIsNotPlayed` fails without that. A slower gain is not told from timestamps that run fast, and stays under W4b.
+
 **Still open.** A tool that stays behind by the same time from its first frame on, and reports otherwise (`TestAToolThatIsBehindFromItsFirstFrameAndReportsOtherwiseIsNotPlayed`, marked). No fix is possible.
 Take an honest tool, and put a second of delay between its camera and the place where it stamps frames. Every byte that it sends, and every moment at which it does, is as before, and so is its answer to anything that the gateway can ask, such as a key frame or a report.
 Only what the pictures show is older. So a gateway that refuses this tool refuses the honest one, as the SDK must believe `captured`.

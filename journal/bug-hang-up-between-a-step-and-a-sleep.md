@@ -8,7 +8,7 @@ But in 2, over 100 frames of sound from after the browser had left were confirme
 **Fix.** A tally says how far the clock leapt before the hang-up and after it, so the sender has an earliest moment as well as a latest. They agree for two sleeps, and for two steps.
 If it captured over 20 frames between them, it says that it is unsure. The receiver then gives no verdict on those, neither end confirms that direction, and the store lists them as `unheard`.
 
-**Test.** `TestAHangUpBetweenAStepInTheDateAndASleepIsOwedNothingLater` has lost its mark, unchanged. `TestAHangUpThatCannotBePlacedConfirmsNoFrameInDoubt` fails without the fix, and `TestAHangUpBetweenTwoLeapsOfOneKindIsPlaced` guards the other side.
+**Test.** `TestAHangUpBetweenAStepInTheDateAndASleepIsOwedNothingLater` has lost its mark, unchanged. `TestAHangUpThatCannotBePlacedConfirmsNoFrameInDoubt` and `TestAHangUpBetweenTwoLeapsOfOneKindIsPlaced` fail without the fix.
 The 240 calls were run again. None has a wrong count, and 2 have a direction unconfirmed.
 
 **Cost.** Three more numbers in the tallies of a party whose clock has leapt.

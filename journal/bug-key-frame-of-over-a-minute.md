@@ -11,4 +11,6 @@
 
 **Cost.** None in a call whose frames cross within 30 s. A camera that was off for over 68 s goes on from its last reference, where it made a key frame.
 
+**Review.** An independent review read the fix and the changed test. With an encoder that obeys, that test's case cannot arise any more, and the other test bounds the frames that are made. With one that does not, its limits are as they were. It is as strict.
+
 **What remains.** The old limit holds for a receiver that shares its layer with one that is not waiting, since frames are then made for that one.

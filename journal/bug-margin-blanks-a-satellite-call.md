@@ -14,3 +14,6 @@ No promise is broken in `sweep --jams 150 --seed 11001` or `--satellites 60 --se
 Twenty simulated calls whose declaration was true or 20 ms too long played nothing late.
 
 **What failed.** With no margin at all, `TestALongLinkCanPlayAndIsStillSafe` took frames to be 8.6 ms younger than they were.
+
+**Review.** An independent review drew 200,000 paths with random legs, standing queues and declarations, for the bounds alone. With a true declaration no frame was taken to be younger than it was, and with a false one never by more than the excess, which is [M2b](bug-link-declared-too-long.md).
+The limit of 275 ms had also bounded the harm of a false declaration between that and 400 ms, and no longer does.

@@ -163,3 +163,19 @@ func TestAStepInTheDateIsNoSleepThoughItsRelayIsGone(t *testing.T) {
 		}
 	}
 }
+
+// Nothing answers after the step, so the page sees just what it would have after an hour's sleep.
+func TestAStepInTheDateIsNoSleepThoughNothingIsHeardAfterIt(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "W2f")
+	w := newWorld(t, 1)
+	a := w.gather(two...)[0]
+	w.isolate(a)
+	a.ahead += time.Hour
+	a.Leap(a.now())
+	w.run(2 * time.Second)
+	a.Hangup(a.now())
+	if r := w.filed(20*time.Second, a)[0]; r.Seconds != 5 {
+		t.Errorf("a call of 5 s lasted %d, and was %+v", r.Seconds, r.Streams)
+	}
+}

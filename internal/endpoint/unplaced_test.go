@@ -100,7 +100,9 @@ func TestAPartyThatHangsUpAsItWakesWaitsForItsPeer(t *testing.T) {
 	w := newWorld(t, 1)
 	in := w.gather(two...)
 	a, b := in[0], in[1]
-	b.off, a.ahead = true, 10*time.Minute
+	b.off = true
+	w.run(100 * time.Millisecond)
+	a.ahead = 10 * time.Minute
 	a.Leap(a.now())
 	a.Hangup(a.now())
 	w.run(2 * time.Second)
@@ -110,6 +112,27 @@ func TestAPartyThatHangsUpAsItWakesWaitsForItsPeer(t *testing.T) {
 	for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
 		if l.State != report.Agreed {
 			t.Errorf("%+v", l)
+		}
+	}
+}
+
+// The bounds on a's clock cannot say whether it hung up before b fell asleep or after, but its tally can.
+func TestASenderThatSleepsAsItsPeerHangsUpOwesNothingFromAfterItWoke(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	a.Hangup(w.now())
+	owed := len(b.captured)
+	b.off = true
+	w.run(2 * time.Second)
+	b.off = false
+	b.Leap(b.now())
+	w.run(300 * time.Millisecond)
+	b.Hangup(w.now())
+	for _, l := range report.Reconcile("c", w.filed(5*time.Second, a, b)).Accounts {
+		if l.State != report.Agreed || l.To == "a" && l.Captured > owed+5 {
+			t.Errorf("%d were owed to a: %+v", owed, l)
 		}
 	}
 }

@@ -19,6 +19,7 @@ const (
 	// A browser clears any backlog in catchUp.
 	catchUp = time.Second
 	// Frames that gain on the clock by over one part in gainDivisor, and mostGain besides, are a backlog. It is over once they have not for settle.
+	// Until then, and at the start, that one part is enough.
 	gainDivisor      = 10
 	mostGain, settle = 50 * time.Millisecond, 200 * time.Millisecond
 	// mostSteps bounds memory.
@@ -128,8 +129,9 @@ func (c *captureClock) lag(now time.Duration, stamp uint32) time.Duration {
 	at, drift := c.timeOf(c.soonest, stamp)
 	if c.soonest.known {
 		at = c.bridge(now, at)
-		if c.gained = max(c.gained-(now-c.came)/gainDivisor, 0) + max(at-now, 0); c.gained > mostGain {
-			c.gained, c.calm = mostGain, now+settle
+		kept := max(c.gained-(now-c.came)/gainDivisor, 0)
+		if c.gained = kept + max(at-now, 0); c.gained > mostGain || now < c.calm && kept > 0 && at > now {
+			c.gained, c.calm = min(c.gained, mostGain), now+settle
 		}
 	}
 	switch {

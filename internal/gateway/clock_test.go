@@ -224,3 +224,12 @@ func TestABacklogThatBeginsAsTimestampsStartAgainIsNotPlayed(t *testing.T) {
 		t.Errorf("%d frames passed as younger than they were, and %d were refused once it had caught up", flattered, refused)
 	}
 }
+
+func TestABacklogThatAToolWorksOffSlowlyIsNotPlayed(t *testing.T) {
+	for _, pace := range []float64{1.15, 1.2, 1.3} {
+		sent := func(d time.Duration) time.Duration { return max(d, time.Second+time.Duration(float64(d)/pace)) }
+		if flattered, refused := (habit{false, sent, same, same}).play(); flattered > 0 || refused > 0 {
+			t.Errorf("at %v times the pace, %d frames passed as younger than they were, and %d were refused once it had caught up", pace, flattered, refused)
+		}
+	}
+}

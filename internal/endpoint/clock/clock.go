@@ -93,13 +93,20 @@ func (l *Lead) Leapt(at time.Duration) (news bool) {
 }
 
 // Latest returns the most that our clock read when the peer's read then, if anything says. Either may have leapt since.
-func (l *Lead) Latest(then time.Duration) (at time.Duration, known bool) {
+func (l *Lead) Latest(then time.Duration) (at time.Duration, known bool) { return l.place(then, true) }
+
+// Soonest is Latest, if our clock only ever leapt by time that had passed.
+func (l *Lead) Soonest(then time.Duration) (at time.Duration, known bool) {
+	return l.place(then, false)
+}
+
+func (l *Lead) place(then time.Duration, stepped bool) (at time.Duration, known bool) {
 	for _, e := range append(slices.Clip(l.before), era{l.leapt, unbounded, unbounded, 0, l.least}) {
 		by := then + e.least.valueAt(then+e.least.value, bothDrift) + rounding
 		if e.least.known && then >= e.from && then < e.to && (!known || by < at) {
 			at, known = by, true
 		}
-		if known && at > e.until {
+		if stepped && known && at > e.until {
 			at += e.skip // which may have been no time at all
 		}
 	}
