@@ -12,3 +12,6 @@ An honest slow listener loses nothing by that. It ends a pause only when it has 
 **Cost.** In a group, a party whose link carries under 9 kbit/s of messages no longer holds the others back for good. No format changes.
 
 **What remains.** A party can still slow the others to about 1 kB a second. It then does all that an honest slow listener does, and such a listener must hold the sender back, so no rule can tell them apart. It can be removed from the call.
+
+**Review.** An independent review found that an honest slow listener was passed over after all, if the messages were small: it counts 128 bytes more for each than the sender did. Both now count alike.
+`TestASlowListenerOfSmallMessagesHoldsTheirSenderBack` fails without that.

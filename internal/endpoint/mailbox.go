@@ -165,7 +165,8 @@ func (m *mailbox) feed(now time.Duration) {
 func (m *mailbox) trim(now time.Duration) {
 	for m.queued > 0 && m.run.channel.Delivered(m.unacked[0].mark) {
 		m.bytes, m.queued, m.first = m.bytes-len(m.unacked[0].record), m.queued-1, m.first+1
-		m.movedAt, m.idle = now, max(min(m.idle, stuckAfter)-stuckAfter*time.Duration(len(m.unacked[0].record))/maxBacklog, 0)
+		_, weight := event.Weight(event.Message{Data: m.unacked[0].record}) // as a slow listener counts it
+		m.movedAt, m.idle = now, max(min(m.idle, stuckAfter)-stuckAfter*time.Duration(weight)/maxBacklog, 0)
 		if m.bytes <= maxBacklog/8 { // it keeps up, however little there is to take
 			m.idle = 0
 		}

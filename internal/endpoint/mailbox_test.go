@@ -168,6 +168,26 @@ func TestAPartyThatTakesAMessageNowAndThenDoesNotPaceTheOthers(t *testing.T) {
 	}
 }
 
+// Its listener hears 64 kB in every 25 s, nearly all of which is the cost of keeping so many small messages.
+func TestASlowListenerOfSmallMessagesHoldsTheirSenderBack(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(three...)
+	a := &writer{device: in[0]}
+	for range 4 {
+		in[2].unheard = new(1<<20 - 64<<10)
+		for range 25 {
+			for range 500 {
+				a.write(8)
+			}
+			w.run(time.Second)
+		}
+	}
+	if behind := a.sent - len(eventsOf[event.Message](in[2])); behind > 64<<10/8 {
+		t.Errorf("it was passed over, and is %d messages behind", behind)
+	}
+}
+
 // Nobody is given up for an outage that was the sender's own, though one of them is heard again first.
 func TestOurOwnOutageCostsNobodyAMessage(t *testing.T) {
 	need.Time(t)
