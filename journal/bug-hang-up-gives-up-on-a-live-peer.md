@@ -18,9 +18,11 @@ The audit's play `hangups` (seed 55985) failed twice on it, and its checker's bo
 
 **Review.** An independent review put back the minute and the checker's bound. It also found that the minute had always been counted for each stay of a peer, so one that kept rejoining held a hang-up for ever.
 It is now counted from the hang-up too (`TestAPeerThatKeepsRejoiningHoldsNoHangUpForOverAMinute`, which fails without that).
+With the minute, 96 of the 144 calls settled. So the trickle now slows with the depth of the queue, to a packet of each type in 2 s, and is kept up for half of that depth, where it lapsed after 3 s with no news. Then 110 settled, among them all of the 96.
+`TestLedgersSettleOnceADeepQueueIsLeftToDrain` has two of the 14. The cost: in 12 calls whose link came back after such a jam, both ends played again within 1.2 s, where it had been 0.5 s.
 
 **Still open.** What is left cannot be mended, since a ledger is confirmed only by the other end's count, and a report never changes.
 E8b: nothing overtakes a queue that is first in, first out, and the coordinators are behind the same one. A `Hangup` whose minute or deadline comes sooner must return without the count. A page allows 8 s unless `settleMs` says otherwise, and the gateway 22 s.
-`TestLedgersSettleBehindAQueueThatIsDeeperThanAHangUpIsLong` gives 27 s for a queue of 48 s, and stays marked. In that call our own packets keep the queue full, and [sending fewer](bug-thin-link-ledgers.md) has failed once. No trickle helps a call that hangs up just as its queue has filled.
+`TestLedgersSettleBehindAQueueThatIsDeeperThanAHangUpIsLong` gives 27 s for a queue of 48 s, and stays marked. That call now takes 29 s, where it took 49. A packet in 5 s made it 23 s, and was not kept, since a party that is silent for so long may lose its name. No trickle helps a call that hangs up just as its queue has filled.
 Z3: a peer that sleeps cannot be told from one that has crashed, so for any wait that ends there is a longer sleep. `TestLedgersSettleThoughOneEndSleepsThroughTheOthersHangUp` stays marked.
 In both, the ledger says that it is unconfirmed, and the store settles the account from the two reports.

@@ -14,9 +14,18 @@ import (
 // That is believed for jamLasts: a peer whose echoes have stopped is in an outage, which is the router's to end.
 const jammedBy, trickleEvery, jamLasts = 3 * time.Second, 500 * time.Millisecond, 3 * time.Second
 
+// A trickle is how often a packet may go, until some time.
+type trickle struct{ every, until time.Duration }
+
+// behind returns the trickle for a queue that a packet has just taken so long to pass. A deep one takes a slower trickle to drain, and news of it is rarer.
+// The slowest is still well within the 5 s after which a silent party's name is free.
+func behind(now, queue time.Duration) trickle {
+	return trickle{min(max(trickleEvery, queue/8), 2*time.Second), now + max(jamLasts, queue/2)}
+}
+
 // A jam is a queue that our packets to one peer wait in.
 type jam struct {
-	until time.Duration
+	trickle
 	// passedAt is when a packet of each type last went to each of its lanes.
 	passedAt [wire.Presence - wire.Media + 1][wire.LanesPerParty]time.Duration
 }
@@ -24,7 +33,7 @@ type jam struct {
 // echoed takes a Presence that is the first to echo one of our times.
 func (j *jam) echoed(now time.Duration, r *run, in body.Presence, echo body.Echo) {
 	if most, known := r.lead.Most(now); known && in.Sent-most-echo.Sent > jammedBy {
-		j.until = now + jamLasts
+		j.trickle = behind(now, in.Sent-most-echo.Sent)
 	} else {
 		j.until = 0
 	}
@@ -34,7 +43,7 @@ func (j *jam) echoed(now time.Duration, r *run, in body.Presence, echo body.Echo
 func (e *Endpoint) unjammed(now time.Duration, t wire.Type, to wire.Mask) wire.Mask {
 	for lane := range wire.Lane(wire.MaxParties * wire.LanesPerParty) {
 		if p := e.peers[lane.Slot()]; to.Has(lane) && p != nil && p.run != nil && now < p.run.jam.until {
-			if passed := &p.run.jam.passedAt[t-wire.Media][lane%wire.LanesPerParty]; now < *passed+trickleEvery {
+			if passed := &p.run.jam.passedAt[t-wire.Media][lane%wire.LanesPerParty]; now < *passed+p.run.jam.every {
 				to &^= lane.Mask()
 			} else {
 				*passed = now
@@ -46,7 +55,7 @@ func (e *Endpoint) unjammed(now time.Duration, t wire.Type, to wire.Mask) wire.M
 
 // A backlog is a queue on one of our own networks, as the round trips to the cluster show it.
 type backlog struct {
-	until    time.Duration
+	trickle
 	passedAt map[netip.AddrPort]time.Duration
 }
 
@@ -54,9 +63,9 @@ func (e *Endpoint) noteBacklog(t route.RoundTrip) {
 	if b := e.backlogs[t.Network]; t.Returned-t.Sent <= jammedBy {
 		delete(e.backlogs, t.Network)
 	} else if b != nil {
-		b.until = t.Returned - e.dialled + jamLasts
+		b.trickle = behind(t.Returned-e.dialled, t.Returned-t.Sent)
 	} else {
-		e.backlogs[t.Network] = &backlog{t.Returned - e.dialled + jamLasts, map[netip.AddrPort]time.Duration{}}
+		e.backlogs[t.Network] = &backlog{behind(t.Returned-e.dialled, t.Returned-t.Sent), map[netip.AddrPort]time.Duration{}}
 	}
 }
 
@@ -66,7 +75,7 @@ func (e *Endpoint) holds(now time.Duration, d wire.Datagram) bool {
 	if b == nil || now >= b.until {
 		return false
 	}
-	if now < b.passedAt[d.Addr]+trickleEvery {
+	if now < b.passedAt[d.Addr]+b.every {
 		return true
 	}
 	b.passedAt[d.Addr] = now

@@ -41,7 +41,7 @@ core: [{between: [clinic, tech], blocked: true}]
 	}
 }
 
-// At 5 kbit/s these queues are 48 s and 160 s deep, and our own packets keep them full. Hangup has no deadline to speak of.
+// At 5 kbit/s these queues are 48 s and 160 s deep. Hangup has no deadline to speak of.
 func TestLedgersSettleHoweverDeepTheQueue(t *testing.T) {
 	need.Time(t)
 	for _, bytes := range []int{30_000, 100_000} {
@@ -52,7 +52,22 @@ func TestLedgersSettleHoweverDeepTheQueue(t *testing.T) {
 				if bytes > 30_000 || way == "both" { // there and back takes longer than the minute that Hangup may
 					need.Fix(t, "E8b")
 				}
-				verdict := simtest.StartWith(t, simtest.Load(t, fmt.Sprintf(`
+				settlesBehind(t, link[0], link[1])
+			})
+		}
+	}
+}
+
+// The video that left before anything was known makes this queue 80 s deep. It drains in time only if we send far less than the link carries.
+func TestLedgersSettleOnceADeepQueueIsLeftToDrain(t *testing.T) {
+	need.Time(t)
+	thin, free := "{trace: testdata/falls-to-10.csv, queue_bytes: 100000}", "{kbps: 1000, delay: 25ms}"
+	settlesBehind(t, thin, free)
+	settlesBehind(t, free, thin)
+}
+
+func settlesBehind(t *testing.T, up, down string) {
+	verdict := simtest.StartWith(t, simtest.Load(t, fmt.Sprintf(`
 name: trickle
 duration: 90s
 seed: 1
@@ -61,13 +76,10 @@ parties:
   - {id: clinic, region: eu, networks: [{name: g3, up: %s, down: %s}]}
   - {id: tech, region: eu, networks: [{name: dsl, up: {kbps: 1000, delay: 10ms}, down: {kbps: 3000, delay: 10ms}}]}
 core: [{between: [clinic, tech], blocked: true}]
-`, link[0], link[1])), sim.Options{Linger: 8 * time.Minute}).Verdict()
-				for _, broken := range verdict.Broken {
-					if broken.Name == "reconciled" || broken.Name == "accounted" {
-						t.Fatal(broken.Name, ": ", broken.What)
-					}
-				}
-			})
+`, up, down)), sim.Options{Linger: 8 * time.Minute}).Verdict()
+	for _, broken := range verdict.Broken {
+		if broken.Name == "reconciled" || broken.Name == "accounted" {
+			t.Fatal(broken.Name, ": ", broken.What)
 		}
 	}
 }
