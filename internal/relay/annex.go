@@ -15,6 +15,7 @@ import (
 // a number of its own, which only sealed packets use. Parties that name each other are brought into one seat.
 //
 // They are moved all at once, so that nobody can come between them, and their packets pass under the old number until they know the new.
+// Their old slots stay empty for that long, as an Offload would take those packets for forgeries of the next holder's.
 
 // mostAnnexes bounds the work of one Join. One token opens at most one.
 const mostAnnexes = 16
@@ -167,7 +168,11 @@ func (r *Relay) regroup(now time.Duration, call uint32, send Send) {
 		return
 	}
 	for _, s := range r.seatsOf(call) {
-		if own := r.seats.find(call); s.annex() != 0 && (own == nil || own.call == s.call && r.vacant(now, own, s.slots())) {
+		own := r.seats.find(call)
+		if own == nil {
+			own = r.retired.reopen(call, s.call)
+		}
+		if s.annex() != 0 && own.call == s.call && r.vacant(now, own, s.slots()) {
 			r.move(now, f, s, own, s.slots(), send)
 		}
 	}
@@ -187,8 +192,8 @@ func (r *Relay) regroup(now time.Duration, call uint32, send Send) {
 func (r *Relay) vacant(now time.Duration, s *seat, slots wire.Mask) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for m := s.seated & slots; m != 0; m &= m - 1 {
-		if s.silence(now, first(m), r.config.Offload) <= wire.SeatTimeout {
+	for m := slots; m != 0; m &= m - 1 {
+		if s.parties[first(m).Slot()].keeps(now) || s.seated.Has(first(m)) && s.silence(now, first(m), r.config.Offload) <= wire.SeatTimeout {
 			return false
 		}
 	}
@@ -203,13 +208,10 @@ func (s *seat) slots() (lanes wire.Mask) {
 	return lanes
 }
 
-// move seats some slots' parties elsewhere: with nil, in the call's own seat, which takes the place of theirs.
+// move seats some slots' parties elsewhere. If that seat is not open, they are all of theirs, whose place it takes.
 // Only the holder of the relay's lock ever takes two seats' locks.
 func (r *Relay) move(now time.Duration, f *family, from, to *seat, slots wire.Mask, send Send) {
-	opening := to == nil
-	if opening {
-		to = r.retired.reopen(from.of, from.call)
-	}
+	opening := to.seated == 0
 	from.mu.Lock()
 	defer from.mu.Unlock()
 	to.mu.Lock()
@@ -231,7 +233,7 @@ func (r *Relay) move(now time.Duration, f *family, from, to *seat, slots wire.Ma
 				p.joined = max(p.joined, o.joined)
 				r.offload(to, slot) // which lets go of its lanes
 			}
-			to.parties[slot], from.parties[slot] = p, p.trace()
+			to.parties[slot], from.parties[slot] = p, p.trace(now)
 			to.seated |= lanes & slot.Lanes()
 			r.offload(to, slot)
 			r.countBrowser(to, slot)
@@ -243,8 +245,8 @@ func (r *Relay) move(now time.Duration, f *family, from, to *seat, slots wire.Ma
 }
 
 // trace is what a seat keeps of a party that has moved, so that its Joins cannot be replayed there.
-func (p *party) trace() *party {
-	t := &party{key: p.key, due: p.due, run: p.run, holder: p.holder, token: p.token, joined: p.joined}
+func (p *party) trace(now time.Duration) *party {
+	t := &party{key: p.key, due: p.due, run: p.run, holder: p.holder, token: p.token, joined: p.joined, keptUntil: now + wire.SeatTimeout}
 	for i, l := range p.lanes {
 		if l != nil {
 			t.lanes[i] = &lane{joins: l.joins, windows: l.windows}
@@ -252,6 +254,9 @@ func (p *party) trace() *party {
 	}
 	return t
 }
+
+// keeps reports that p is the trace of a party that may still be using this seat's number.
+func (p *party) keeps(now time.Duration) bool { return p != nil && now < p.keptUntil }
 
 // tendFamilies regroups, and forgets the annexes that have been released. The caller holds the relay's lock.
 func (r *Relay) tendFamilies(now time.Duration, send Send) {
