@@ -1,9 +1,11 @@
 package endpoint
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -16,8 +18,8 @@ import (
 const (
 	// mostMoves is for a whole stay.
 	mostMoves = 3
-	// roomWithin is how long the first may take. Each later one has that much longer, as the link may be long.
-	roomWithin = time.Second
+	// A move may take roomWithin and roomTrips round trips, and overTLS more if it needs that. So may going back.
+	roomWithin, roomTrips, overTLS = 700 * time.Millisecond, 5, time.Second
 	// It asks every roomEvery whether all have room, and gives up on that after closedFor.
 	roomEvery, closedFor = 500 * time.Millisecond, 20 * time.Second
 )
@@ -25,27 +27,60 @@ const (
 // A room is a party's last move while it talked.
 type room struct {
 	moves int
-	// At backAt it goes back to a grant, if it is still without one of the peers that it had.
+	// At backAt it goes back to a grant, if it is still without one of the peers that it heard. It has then failed.
 	backAt time.Duration
 	back   meet.Welcome
-	peers  [wire.MaxParties]meet.Holder
-	// Until closedUntil it meets only those. It has left the slot from.
+	heard  [wire.MaxParties]meet.Holder
+	failed bool
+	// Until closedUntil it meets only the peers that it had, heard or not. It has left the slot from.
 	closedUntil time.Duration
+	peers       []meet.Holder
 	from        wire.Slot
+}
+
+// moveTakes is how long to allow for meeting the peers again.
+func (e *Endpoint) moveTakes() (most time.Duration) {
+	for _, p := range e.peers {
+		if !p.present() {
+			continue
+		}
+		takes := roomWithin + roomTrips*p.run.trip
+		if slices.ContainsFunc(e.router.Candidates(p.slot), func(c route.Candidate) bool { return c.Heard && c.TLS }) {
+			takes += overTLS
+		}
+		most = max(most, takes)
+	}
+	return most
+}
+
+// fixed reports that the party will not move. On a long link it could not be back while its peers keep its slot.
+func (e *Endpoint) fixed() bool {
+	return e.place.room.moves == mostMoves || 2*e.moveTakes() > meet.FreeAfter
+}
+
+// fits reports whether a grant is for this very party, in the call that it is in.
+func (e *Endpoint) fits(w meet.Welcome) bool {
+	wearer := meet.Wearer{CallKey: e.place.callKey, Slot: w.Slot, Key: e.identity.Public()}
+	badge, _ := meet.ReadBadge(w.Badge, e.place.signer, wearer)
+	return w.Seat == e.port.seat && w.Slot < wire.MaxParties && bytes.Equal(w.Key, e.place.callKey) && bytes.Equal(w.Signer, e.place.signer) &&
+		badge.Holder == e.place.own.Holder
 }
 
 // makeRoom takes a grant while talking, and reports whether it did.
 func (e *Endpoint) makeRoom(now time.Duration, w meet.Welcome) bool {
 	r := &e.place.room
-	if r.moves == mostMoves || r.back.Place != nil || e.ending.hungUp ||
-		len(w.Key) == 0 || w.Seat != e.port.seat || w.Slot >= wire.MaxParties || e.peers[w.Slot].present() {
+	if r.back.Place != nil || r.failed && r.closed(now) || e.fixed() || e.ending.hungUp || !e.inTouch(now) || !e.fits(w) || e.peers[w.Slot].present() {
 		return false
 	}
-	*r = room{moves: r.moves + 1, back: e.place.grant, closedUntil: now + closedFor, from: e.place.slot}
-	r.backAt, r.back.Relays = now+time.Duration(r.moves)*roomWithin, w.Relays
-	for slot, p := range e.peers {
-		if p.present() && now-p.heardAt < unreachable {
-			r.peers[slot] = p.Holder
+	*r = room{moves: r.moves + 1, backAt: now + e.moveTakes(), back: e.place.grant, closedUntil: now + closedFor, from: e.place.slot}
+	r.back.Relays = e.router.Relays()
+	w.Relays = slices.Concat(r.back.Relays, w.Relays)
+	for _, p := range slices.Concat(e.peers[:], e.former) {
+		if !p.present() {
+			continue
+		}
+		if r.peers = append(r.peers, p.Holder); !p.unseated && now-p.heardAt < unreachable {
+			r.heard[p.slot] = p.Holder
 		}
 	}
 	e.move(now, w)
@@ -55,6 +90,7 @@ func (e *Endpoint) makeRoom(now time.Duration, w meet.Welcome) bool {
 // move takes another slot, and needs no coordinator to find the peers again.
 func (e *Endpoint) move(now time.Duration, w meet.Welcome) {
 	talk, notes := e.place.talk, e.router.Notes()
+	w.Time = e.date(now)
 	e.take(now, w)
 	for i := range notes {
 		e.notes.taken++
@@ -69,7 +105,7 @@ func (r *room) closed(now time.Duration) bool { return now < r.closedUntil }
 // holdsOff reports whether a run must wait until our peers have room, and marks it if so.
 func (e *Endpoint) holdsOff(now time.Duration, p *peer, r *run, b meet.Badge) bool {
 	room := &e.place.room
-	if r.heldOff = room.closed(now) && !slices.Contains(room.peers[:], b.Holder); r.heldOff && p.run == nil && room.peers[p.slot] == 0 {
+	if r.heldOff = room.closed(now) && !slices.Contains(room.peers, b.Holder); r.heldOff && p.run == nil && room.heard[p.slot] == 0 {
 		e.router.Forget(now+e.dialled, p.slot)
 	}
 	return r.heldOff
@@ -77,7 +113,7 @@ func (e *Endpoint) holdsOff(now time.Duration, p *peer, r *run, b meet.Badge) bo
 
 // unmet returns the peers from before the move that have not been met since.
 func (e *Endpoint) unmet() [wire.MaxParties]meet.Holder {
-	all := e.place.room.peers
+	all := e.place.room.heard
 	for _, p := range e.peers {
 		if p != nil && p.answered && p.Holder != 0 {
 			if i := slices.Index(all[:], p.Holder); i >= 0 {
@@ -116,14 +152,13 @@ func (e *Endpoint) checkRoom(now time.Duration) {
 	case r.back.Place == nil:
 	case e.unmet() == [wire.MaxParties]meet.Holder{}:
 		for slot, p := range e.peers { // one that has moved too is no longer to be looked for where it was
-			if r.peers[slot] != 0 && (p == nil || p.run == nil) {
+			if r.heard[slot] != 0 && (p == nil || p.run == nil) {
 				e.router.Forget(now+e.dialled, wire.Slot(slot))
 			}
 		}
 		r.back = meet.Welcome{}
 	case now >= r.backAt:
-		r.back.Time = e.date(now)
 		e.move(now, r.back)
-		r.back, r.closedUntil = meet.Welcome{}, now+meet.FreeAfter
+		r.back, r.failed, r.closedUntil = meet.Welcome{}, true, now+meet.FreeAfter
 	}
 }
