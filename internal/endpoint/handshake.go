@@ -67,7 +67,8 @@ type opening struct {
 }
 
 // open finds the key that a packet was sealed with, and takes the handshake a step on if the packet holds one.
-func (e *Endpoint) open(now time.Duration, p *peer, h wire.Header, packet []byte) (_ opening, dropped string) {
+func (e *Endpoint) open(now time.Duration, p *peer, h wire.Header, d wire.Datagram) (_ opening, dropped string) {
+	packet := d.Data
 	for r := range p.runs {
 		if r.keys == nil || h.Type != wire.Presence && !r.proven {
 			continue
@@ -79,14 +80,22 @@ func (e *Endpoint) open(now time.Duration, p *peer, h wire.Header, packet []byte
 	}
 	switch {
 	case h.Type == wire.Presence && len(packet) > wire.HeaderSize+runSize:
-		return e.shake(now, p, h.Counter, packet)
+		s := e.standingOf(d, h)
+		if p.outranked(now, s) {
+			return opening{}, "slot in use"
+		}
+		o, dropped := e.shake(now, p, s, h.Counter, packet)
+		if dropped == "" && !o.run.proven && o.run.barredAt == 0 {
+			p.doors[s].hear(now)
+		}
+		return o, dropped
 	case p.run == nil || !p.run.proven:
 		return opening{}, "unknown sender"
 	}
 	return opening{}, "forged"
 }
 
-func (e *Endpoint) shake(now time.Duration, p *peer, counter uint32, packet []byte) (_ opening, dropped string) {
+func (e *Endpoint) shake(now time.Duration, p *peer, s standing, counter uint32, packet []byte) (_ opening, dropped string) {
 	const stepAt = wire.HeaderSize + runSize
 	r, step, higher := p.runOf(binary.BigEndian.Uint64(packet[wire.HeaderSize:])), packet[stepAt], p.slot > e.place.slot
 	offset := stepAt + 1
@@ -105,43 +114,44 @@ func (e *Endpoint) shake(now time.Duration, p *peer, counter uint32, packet []by
 		step = stepHail
 	}
 	message := packet[max(offset-secure.MessageSize, 0):offset] // unless it is a hail
-	fresh := step != stepHail && !bytes.Equal(message, r.theirs)
+	fresh, door := step != stepHail && !bytes.Equal(message, r.theirs), &p.doors[s]
 	switch {
 	case (r.proven || r.ousted) && (fresh || step != stepAnswer):
 		return opening{}, "replayed"
-	case fresh && p.shookAt != 0 && now < p.shookAt+shakeEvery:
+	case fresh && door.shookAt != 0 && now < door.shookAt+shakeEvery,
+		fresh && r.answer != nil && (s < standings-1 || s == r.keyedBy) && now < r.answeredAt+answerFor: // whoever has our answer will offer no more
 		return opening{}, "too many handshakes"
 	case step == stepAnswer:
-		return e.takeAnswer(now, p, r, message, fresh, packet, offset)
+		return e.takeAnswer(now, p, r, door, message, fresh, packet, offset)
 	}
 	b, err := e.identity.Greeting(p.slot, r.id).Open(e.port.opened[:0], packet, offset)
 	switch {
 	case err != nil:
 		return opening{}, "forged"
-	case counter == r.greeted || fresh && counter < r.greeted:
+	case slices.Contains(r.greeted[s:], counter) || fresh && counter < slices.Max(r.greeted[s:]):
 		return opening{}, "replayed"
 	}
 	r.hailed = step == stepHail && r.answer != nil
-	if r.greeted = max(r.greeted, counter); fresh {
-		p.shookAt = now
+	if r.greeted[s] = max(r.greeted[s], counter); fresh {
+		door.shookAt = now
 		keys, answer, err := e.identity.Answer(e.place.slot, p.slot, message)
 		if err != nil {
 			return opening{}, "forged"
 		}
 		r.rekey(keys, message, answer)
-		r.answeredAt, r.heardAt = now, now
+		r.answeredAt, r.heardAt, r.keyedBy = now, now, s
 	}
 	return opening{run: r, body: b}, ""
 }
 
-func (e *Endpoint) takeAnswer(now time.Duration, p *peer, r *run, message []byte, fresh bool, packet []byte, offset int) (_ opening, dropped string) {
+func (e *Endpoint) takeAnswer(now time.Duration, p *peer, r *run, door *door, message []byte, fresh bool, packet []byte, offset int) (_ opening, dropped string) {
 	keys := r.keys
 	if fresh {
 		if p.offer == nil {
 			return opening{}, "replayed"
 		}
 		var err error
-		p.shookAt = now
+		door.shookAt = now
 		if keys, err = p.offer.Finish(message); err != nil {
 			return opening{}, "forged"
 		}

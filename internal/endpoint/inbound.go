@@ -22,7 +22,7 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 		return "not for this call"
 	}
 	p := e.peer(h.From.Slot())
-	o, dropped := e.open(now, p, h, d.Data)
+	o, dropped := e.open(now, p, h, d)
 	if dropped != "" {
 		return dropped
 	}

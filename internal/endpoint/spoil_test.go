@@ -16,7 +16,6 @@ import (
 // It was removed, and knows the address of one who waits. From each higher slot it makes offers, as ever new runs.
 func TestARemovedPartyCannotKeepTwoOthersFromMeeting(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "P11")
 	w := newWorld(t, 1)
 	former := w.intruder(w.token("x", time.Hour), 3)
 	w.run(time.Second)
@@ -40,6 +39,62 @@ func TestARemovedPartyCannotKeepTwoOthersFromMeeting(t *testing.T) {
 		w.run(5 * time.Millisecond)
 	}
 	w.talk(w.Now()-time.Second, a, b)
+}
+
+// spoil has a removed party greet two who try to meet. It knows both addresses and both runs, and speaks as either, or as new runs.
+func spoil(w *world, from netip.AddrPort) {
+	former := w.intruder(w.token("x", time.Hour), 3)
+	w.run(time.Second)
+	w.remove("x")
+	w.run(15 * time.Second)
+	runs := map[*device]uint64{}
+	w.tap = func(d *device, out wire.Datagram) {
+		if wire.Type(out.Data[0]) == wire.Presence && runs[d] == 0 {
+			runs[d] = binary.BigEndian.Uint64(out.Data[wire.HeaderSize:])
+		}
+	}
+	in := []*device{w.gather("a")[0], w.dial("b", "b's")}
+	kinds := 1 + w.rand.IntN(15)
+	for n := range uint32(1000) {
+		for i, to := range in {
+			as, kind := in[1-i], w.rand.IntN(4)
+			if !to.Admitted() || !as.Admitted() || kinds>>kind&1 == 0 {
+				continue
+			}
+			keys := secure.NewIdentity(w.rand)
+			keys.Enter(former.grant.Key, nil)
+			run := []uint64{w.rand.Uint64(), runs[as]}[kind%2]
+			h := wire.Header{Type: wire.Presence, From: wire.NewLane(as.slot(), 0), To: to.slot().Lanes(), Counter: 1<<30 + n}
+			prefix := binary.BigEndian.AppendUint64(h.Append(nil), run)
+			const hail, offer, answer = 0, 1, 2
+			switch message := keys.Offer(as.slot(), to.slot()).Message; {
+			case kind < 2:
+				prefix = append(prefix, hail)
+			case as.slot() > to.slot():
+				prefix = append(append(prefix, offer, 0, 0, 0, 0), message...)
+			default:
+				prefix = append(append(prefix, answer), message...)
+			}
+			to.Receive(w.now(), wire.Datagram{Network: "net", Addr: from, Data: keys.Greeting(as.slot(), run).Seal(prefix, nil)})
+			to.poll()
+		}
+		w.run(5 * time.Millisecond)
+	}
+	w.talk(w.Now()-time.Second/2, in...)
+}
+
+func TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsThem(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 40, func(w *world) { spoil(w, netip.MustParseAddrPort("203.0.113.9:1")) })
+}
+
+// It forges the relay's address too.
+func TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsTheirRelay(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "P11b")
+	for seed := range uint64(4) {
+		spoil(newWorld(t, seed), relayAddr)
+	}
 }
 
 // Its token has not expired. It keeps away from the coordinators, and reaches the newcomer by a relay that has not been told.

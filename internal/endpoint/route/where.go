@@ -29,6 +29,12 @@ type where struct {
 	relays  []seat.View
 }
 
+// RunOf returns the run that a note's whereabouts are of, or 0.
+func RunOf(whereabouts []byte) uint64 {
+	w, _ := parseWhere(whereabouts)
+	return w.run
+}
+
 // A farLane is a lane as other parties know it.
 type farLane struct {
 	exists, tls, metered, dead bool
