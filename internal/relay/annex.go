@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,22 @@ type families struct {
 	mu   sync.Mutex
 	byID map[uint32]*family
 	all  []*family
+	// joined has the newest cookie of each device that sat in an annex, or lost its slot to another. Its Joins could
+	// be replayed at a seat that does not remember it. The relay's lock alone guards this.
+	joined map[device]time.Duration
+}
+
+type device struct {
+	call   uint32
+	holder [8]byte
+}
+
+func (k *families) remember(call uint32, p *party) {
+	if k.joined == nil {
+		k.joined = map[device]time.Duration{}
+	}
+	d := device{call, p.holder}
+	k.joined[d] = max(k.joined[d], p.joined)
 }
 
 // seatsOf returns the seats of the call that has a number, its own first. It needs no lock.
@@ -76,6 +93,31 @@ func (r *Relay) seatOf(t ticket.Ticket) *seat {
 		return s
 	}
 	return r.seatFor(t.Seat, func(s *seat) bool { return s.holds(t.Holder) })
+}
+
+// CallOf returns the number of the call that a seat is of.
+func (r *Relay) CallOf(id uint32) uint32 {
+	if seats := r.seatsOf(id); len(seats) > 0 {
+		return seats[0].of
+	}
+	return id
+}
+
+// Seats reports whether one of some lanes is at an address, in any of a call's seats or listening for one. No Send may be waiting for the caller.
+func (r *Relay) Seats(call uint32, lanes wire.Mask, at Peer) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	listens := func(w listener) bool { return lanes.Has(w.lane) && w.peer == at }
+	return slices.ContainsFunc(r.listeners[call], listens) || slices.ContainsFunc(r.seatsOf(call), func(s *seat) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for m := (s.seated | s.listening) & lanes; m != 0; m &= m - 1 {
+			if s.lane(first(m)).peer == at {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // annex is the number that a seat's parties must put in their sealed packets, or 0 for the call's.
@@ -229,6 +271,7 @@ func (r *Relay) move(now time.Duration, f *family, from, to *seat, slots wire.Ma
 	for slot := range wire.Slot(wire.MaxParties) {
 		if lanes&slot.Lanes() != 0 {
 			p := from.parties[slot]
+			r.families.remember(f.call, p)
 			if o := to.parties[slot]; o != nil {
 				p.joined = max(p.joined, o.joined)
 				r.offload(to, slot) // which lets go of its lanes
@@ -246,7 +289,10 @@ func (r *Relay) move(now time.Duration, f *family, from, to *seat, slots wire.Ma
 
 // trace is what a seat keeps of a party that has moved, so that its Joins cannot be replayed there.
 func (p *party) trace(now time.Duration) *party {
-	t := &party{key: p.key, due: p.due, run: p.run, holder: p.holder, token: p.token, joined: p.joined, keptUntil: now + wire.SeatTimeout}
+	t := &party{key: p.key, due: p.due, run: p.run, holder: p.holder, token: p.token, joined: p.joined}
+	if current(now, p.expiry) { // or it would hold the slot better than it did when it sat there
+		t.keptUntil = now + wire.SeatTimeout
+	}
 	for i, l := range p.lanes {
 		if l != nil {
 			t.lanes[i] = &lane{joins: l.joins, windows: l.windows}
@@ -261,6 +307,7 @@ func (p *party) keeps(now time.Duration) bool { return p != nil && now < p.keptU
 // tendFamilies regroups, and forgets the annexes that have been released. The caller holds the relay's lock.
 func (r *Relay) tendFamilies(now time.Duration, send Send) {
 	k := &r.families
+	maps.DeleteFunc(k.joined, func(_ device, cookie time.Duration) bool { return now-cookie > wire.CookieLife })
 	for _, f := range k.all {
 		r.regroup(now, f.call, send)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // device is holder n, with a token of its own unless it is given another's.
@@ -91,6 +92,38 @@ func TestATokenOpensOneAnnexAndEntersNoOther(t *testing.T) {
 	}
 	if got, _ := r.device(30, 30, 0).name().(wire.Refuse); got.Why != wire.SlotTaken {
 		t.Errorf("one that names nobody got %+v", got)
+	}
+}
+
+// Thieves have copies of both of a pair's tokens. With two other tokens they take its slots, and then both of its annexes.
+func TestCopiesOfAPairsTokensDoNotKeepItFromARelay(t *testing.T) {
+	need.Fix(t, "P1b")
+	r := newRig(t, Config{Capacity: 20})
+	for n, token := range []byte{1, 2, 3, 4, 4, 3} {
+		first := byte(n &^ 1)
+		hears := []uint64{uint64(10 + first), uint64(11 + first)}
+		r.device(10+byte(n), token, wire.Slot(n%2^n/4)).name(hears[n/4], hears[1-n/4])
+	}
+	a, b := r.device(3, 3, 0), r.device(4, 4, 1)
+	a.name(0, 4)
+	if b.name(3); !a.reaches(b) {
+		t.Error("the pair is not carried")
+	}
+}
+
+// A Join that opened an annex is recorded, and sent again from its address when all have left.
+func TestAJoinOfAnAnnexIsNotTakenAgainByTheCallsOwnSeat(t *testing.T) {
+	r := newRig(t, Config{Capacity: 4})
+	x, y, a := r.device(1, 1, 0), r.device(2, 2, 1), r.device(3, 3, 0)
+	x.name(0, 2)
+	y.name(1)
+	join := a.request(wire.Join{Cookie: a.ping().Cookie, Hears: [wire.MaxParties]uint64{1: 4}})
+	a.deliver(a.peer, slices.Clone(join))
+	for _, c := range []*caller{a, x, y} {
+		c.ask(wire.Leave{})
+	}
+	if a.deliver(a.peer, join); r.Load().Calls != 0 {
+		t.Errorf("it took a seat: %+v", r.events)
 	}
 }
 

@@ -51,6 +51,8 @@ type Config struct {
 	Identity tls.Certificate
 	// Sessions is the most that may have proved themselves, seated or not.
 	Sessions int
+	// Seated, if set, reports whether a party of a call's slot has its seat at an address.
+	Seated func(seat uint32, slot wire.Slot, at netip.AddrPort) bool
 	// Write sends a datagram. It may be called from any goroutine.
 	Write func(to netip.AddrPort, datagram []byte)
 }
@@ -205,18 +207,39 @@ func (d *Desk) mayOpen(now time.Duration, from netip.AddrPort) bool {
 	return true
 }
 
-// recognize counts a session to its party, so that one ticket cannot take them all.
+// recognize counts a session to its party, so that one ticket cannot take them all. Others may have tickets for that slot, so it ends none that is seated.
 func (d *Desk) recognize(s *session, p party) {
+	seated := d.seated(p)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if others := d.byParty[p]; len(others) == sessionsPerParty {
-		d.end(others[0])
+	for _, o := range slices.Clone(d.byParty[p]) {
+		if len(d.byParty[p]) >= sessionsPerParty && !slices.Contains(seated, o) {
+			d.end(o)
+		}
 	}
 	if d.byName[s.name] == s && d.known < d.config.Sessions {
 		s.known, s.party, d.byParty[p] = true, p, append(d.byParty[p], s)
 		d.known++
 		d.strangers.Remove(s)
 	}
+}
+
+// seated returns those of a party's sessions that are. It asks without the lock, which the relay takes to send.
+func (d *Desk) seated(p party) (all []*session) {
+	byAddr := map[netip.AddrPort]*session{}
+	d.mu.RLock()
+	for _, s := range d.byParty[p] {
+		for _, addr := range s.addrs {
+			byAddr[addr] = s
+		}
+	}
+	d.mu.RUnlock()
+	for addr, s := range byAddr {
+		if d.config.Seated != nil && d.config.Seated(p.seat, p.slot, addr) {
+			all = append(all, s)
+		}
+	}
+	return all
 }
 
 // end may be called twice. The caller holds the lock.

@@ -46,7 +46,8 @@ func TestAnAnnexIsCarriedApartAndGoesBackOnEveryPath(t *testing.T) {
 		b.reachInKernel(a)
 		y.gotNothing(x, anything)
 		x.reachInKernel(y)
-		b.gotNothing(a, func(got []byte) bool { return len(got) == 500 && wire.Lane(got[1]) != a.lane })
+		theirs := x.reach(wire.Media, 200, y)
+		b.gotNothing(a, func(got []byte) bool { return sameButForStamp(got, theirs) })
 		before := a.reach(wire.Media, 200, b)
 		r.eventually("the annex to go back", func() bool {
 			x.request(wire.Leave{})
@@ -80,4 +81,44 @@ func TestNobodyComesBetweenAPairThatHasJustBeenMoved(t *testing.T) {
 		r.device(7, 1).name(6)
 		a.reach(wire.Media, 200, b)
 	})
+}
+
+// Two others have its slots, in an annex. One of them makes connection after connection, and sends under the call's own number.
+func TestAnAnnexEndsNoConnectionOfThoseWhoTalk(t *testing.T) {
+	t.Parallel()
+	r := loopbackRig(t)
+	a, b := r.device(1, 0).dial("tcp", r.addr).name(0, 2), r.device(2, 1).name(1)
+	a.reach(wire.Media, 200, b)
+	x, y := r.device(3, 0).name(0, 4), r.device(4, 1).name(3)
+	for range 3 {
+		x.dial("tcp", r.addr).name(0, 4).seat = 1
+		x.reach(wire.Media, 200, y)
+	}
+	a.reach(wire.Media, 200, b)
+	b.reach(wire.Media, 200, a)
+}
+
+func TestBrowsersAreCarriedInAnAnnex(t *testing.T) {
+	t.Parallel()
+	r := loopbackRig(t)
+	x, y := r.device(1, 0).name(0, 2), r.device(2, 1).name(1)
+	a, b := r.device(3, 0).inBrowser().name(0, 4), r.device(4, 1).inBrowser().name(3)
+	a.reach(wire.Media, 200, b)
+	b.reach(wire.Media, 200, a)
+	if y.gotNothing(x, anything); r.server.relay.Browsers() != 2 {
+		t.Errorf("%d browsers are counted", r.server.relay.Browsers())
+	}
+}
+
+// Another has a ticket for its slot, and shows that in session after session.
+func TestATicketForItsSlotEndsNoSessionOfABrowserThatTalks(t *testing.T) {
+	t.Parallel()
+	r := loopbackRig(t)
+	a, b := r.device(1, 0).inBrowser().name(0, 2), r.device(2, 1).name(1)
+	for range 5 {
+		x := r.device(3, 0).inBrowser()
+		await[wire.Pong](x, func() { x.request(wire.Ping{}) })
+	}
+	a.reach(wire.Media, 200, b)
+	b.reach(wire.Media, 200, a)
 }

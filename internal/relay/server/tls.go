@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -46,8 +47,8 @@ type streams struct {
 	mu   sync.RWMutex
 	open map[netip.AddrPort]*lane
 	tied map[wire.Tie]*lane
-	// holders has one lane for each berth, so that one ticket cannot take every connection.
-	holders map[berth]*lane
+	// holders has a berth's lanes, one for each of the call's seats, so that one ticket cannot take every connection.
+	holders map[berth][]*lane
 	// strands counts the connections that are not their lane's first.
 	strands int
 	// strangers have yet to send anything authentic, and guests a sealed packet from a seat. Most guests keep us as a standby.
@@ -60,7 +61,7 @@ func newStreams(s *Server, l *net.TCPListener) *streams {
 	return &streams{
 		server: s, listener: l, dress: dress,
 		connects: ration.Rate[netip.Addr]{Every: connectEvery, Burst: connectBurst},
-		open:     map[netip.AddrPort]*lane{}, tied: map[wire.Tie]*lane{}, holders: map[berth]*lane{},
+		open:     map[netip.AddrPort]*lane{}, tied: map[wire.Tie]*lane{}, holders: map[berth][]*lane{},
 	}
 }
 
@@ -76,7 +77,7 @@ type lane struct {
 	others  int
 }
 
-// A berth is a lane of a seat.
+// A berth is a lane of a call.
 type berth struct {
 	seat uint32
 	lane wire.Lane
@@ -224,7 +225,7 @@ func (t *streams) enter(own *lane, tie wire.Tie, isTie bool) (_ *lane, leave fun
 	switch {
 	case l == own:
 		t.open[l.from] = l
-	case t.holders[l.berth] != l || l.others+1 >= wire.Strands || t.strands >= t.server.config.Relay.Capacity+spareStrands:
+	case !slices.Contains(t.holders[l.berth], l) || l.others+1 >= wire.Strands || t.strands >= t.server.config.Relay.Capacity+spareStrands:
 		return nil, nil
 	default:
 		l.others, t.strands = l.others+1, t.strands+1
@@ -239,7 +240,7 @@ func (t *streams) enter(own *lane, tie wire.Tie, isTie bool) (_ *lane, leave fun
 		if t.open[l.from] == l {
 			delete(t.open, l.from)
 		}
-		if t.holders[l.berth] == l {
+		if t.holders[l.berth] = slices.DeleteFunc(t.holders[l.berth], func(o *lane) bool { return o == l }); len(t.holders[l.berth]) == 0 {
 			delete(t.holders, l.berth)
 		}
 		if isTie {
@@ -248,14 +249,17 @@ func (t *streams) enter(own *lane, tie wire.Tie, isTie bool) (_ *lane, leave fun
 	}
 }
 
-// hold gives a lane its berth, and ends any other that had it: the relay now sends nothing there.
+// hold gives a lane its berth, and ends any other there to which the relay no longer sends.
 func (t *streams) hold(l *lane, p berth) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	if old := t.holders[p]; old != nil {
-		old.first.Close()
+	others := slices.Clone(t.holders[p])
+	l.berth, t.holders[p] = p, append(t.holders[p], l)
+	t.mu.Unlock()
+	for _, old := range others {
+		if !t.server.relay.Seats(p.seat, p.lane.Mask(), relay.Peer{Addr: old.from, TLS: true, Browser: t.browsers}) {
+			old.first.Close()
+		}
 	}
-	l.berth, t.holders[p] = p, l
 }
 
 // take hands a packet to the relay, and reports whether it was kept.
@@ -274,7 +278,7 @@ func (t *streams) take(now time.Duration, l *lane, packet []byte, old bool, show
 	// Anyone who has seen a Ping can repeat it, and one ticket can Join on any number of connections.
 	if h.Type.Sealed() && l.seeking.CompareAndSwap(true, false) {
 		known()
-		t.hold(l, berth{h.Seat, h.From})
+		t.hold(l, berth{s.relay.CallOf(h.Seat), h.From})
 	}
 	return true
 }

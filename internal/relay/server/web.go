@@ -62,6 +62,9 @@ func listenWeb(s *Server, declared *table.Web) (*web, error) {
 	w.buffers.New = func() any { return new([envelope.MaxDatagram]byte) }
 	w.desk = envelope.NewDesk(envelope.Config{
 		Identity: identity, Sessions: sessionsPerSeat*declared.Seats + spareSessions,
+		Seated: func(seat uint32, slot wire.Slot, at netip.AddrPort) bool {
+			return s.relay.Seats(seat, slot.Lanes(), relay.Peer{Addr: at, Browser: true})
+		},
 		Write: func(to netip.AddrPort, b []byte) { w.udp[0].WriteToUDPAddrPort(b, to) },
 	})
 	for range min(max(c.Cores, 1), 1+declared.Seats/browsersPerWorker) {
