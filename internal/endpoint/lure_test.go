@@ -85,7 +85,7 @@ func TestAPartyThatIsAskedForRoomLosesNoPeerThatIsSilentJustThen(t *testing.T) {
 	}
 }
 
-// Both pairs reach each other only by a relay, which is far away.
+// The relay is far away. At the longer distance no frame is in time, so only signs of life are looked at.
 func TestPairsOnLongLinksJoinUpOrElseAreLeftInPeace(t *testing.T) {
 	need.Time(t)
 	for _, lag := range []time.Duration{60 * time.Millisecond, 250 * time.Millisecond} {
@@ -104,8 +104,20 @@ func TestPairsOnLongLinksJoinUpOrElseAreLeftInPeace(t *testing.T) {
 		}
 		if told := eventsOf[event.Apart](in[0]); lag < 100*time.Millisecond {
 			w.talk(w.Now()-time.Second, in...)
+			continue
 		} else if len(told) != 1 {
 			t.Errorf("it was told %v", told)
+		}
+		in[2].Hangup(w.now()) // and it dials again, as it was told to
+		w.run(3 * time.Second)
+		in[2] = w.dial("c", "c's 1")
+		w.run(20 * time.Second)
+		for _, d := range in {
+			for _, o := range in {
+				if got := d.Hello().Peers[o.slot()]; o != d && (got.Holder == 0 || got.Ms > 1000) {
+					t.Errorf("%s has %+v of %s", d.label, got, o.label)
+				}
+			}
 		}
 	}
 }
