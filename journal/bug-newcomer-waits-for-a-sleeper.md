@@ -12,4 +12,7 @@ In a rerun of `doors`, seed 53816, the check for this failed 10 times where it h
 
 **Cost.** A relay keeps four times for each call that probes it, under one lock. That was not measured. A summons and a relay's report each gain a field.
 
-**Still open.** For 14 s after a relay has died, and 7 s after one has started, the wait is as it was, since that relay may have heard the party last.
+**Review.** An independent review read the relays' and the desks' parts, also for a desk that has just restarted, and found no way to end a party that talks by them. It ran no attack on them.
+
+**Still open.** Z1b, with `TestANameThatHasLongBeenSilentIsFreeAtOnceThoughARelayHasDied` marked. For 14 s after a relay has died, and 7 s after one has started, the wait is as it was, since that relay may have heard the party last.
+In `doors`, seed 76377, one newcomer waited 5.7 s though no relay had died or started. That was not traced. Relays tell silence by slot, so another who is given the sleeper's slot would hide it.

@@ -9,10 +9,15 @@
 And the first badge has no name, by which a removal could be recognised, so the newcomer shows its own first.
 
 **Fix.** For P12, a badge carries the keyed hash of its name that tickets already had, and a Welcome's removals carry it too. So a nameless badge is known to be void before any name is shown.
+For P11, a greeting has a [standing](../docs/protocol.md), by whether a note names its run and whether a relay carried it. Those of a lower standing cannot use up the handshakes, counters or room of a higher, and give way to it after 1 s.
 
-**Test.** `TestARemovedPartyDoesNotLearnWhoComesNext` failed, and passes. `TestARemovedPartyCannotKeepTwoOthersFromMeeting` is marked, and passes if the sender lacks the call key.
+**Test.** `TestARemovedPartyDoesNotLearnWhoComesNext` failed, and passes. `TestARemovedPartyCannotKeepTwoOthersFromMeeting` did too.
+In `TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsThem` it knows both addresses and both runs, and sends hails, offers and answers as either party.
 
-**Cost.** A badge is 4 bytes longer. One who has met a name can tell that hash again in a later offer, as it could the holder.
+**Cost.** A badge is 4 bytes longer. One who has met a name can tell that hash again in a later offer, as it could the holder. A run's second offer may wait for up to 1 s after its first was answered.
 
-**Still open.** P11, for which no fix was tried. Ending the call stops it. Since [greetings hold no addresses](bug-former-party-learns-addresses.md), the attacker must have the address from elsewhere, or from its own time in the call.
-Two fixes are left to try: a greeting key that changes at each removal, or a badge in every greeting, checked before a run may displace another.
+**What failed.** At first the true run could be pushed out of a slot's four claimants just after it had been answered: 10 of 160 seeds. The one with the highest standing is now kept.
+A greeting key that changes at each removal was not tried: a coordinator that has not heard of the removal would give out another, and two honest parties could not meet.
+
+**Still open.** P11b: one who knows both runs, and forges the relay's address too, has the highest standing (`TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsTheirRelay`, marked). So has it when no relay answers.
+Without either, 1 of 320 seeds of the test above still failed (154), which was not traced. One fix is left to try: greetings sealed with a secret from the two parties' notes. The fix for P11 has had no independent review.

@@ -20,8 +20,12 @@ Three tests required that pairs stay apart, and were changed. In `TestTwoPairsTh
 `TestPairsThatBeganApartJoinUpWhenAnyOfThemDialsAgain` requires that nobody was told `Apart`. `TestAtRandomNobodyWhoTalksGivesWayAndNobodyIsApartUntold` allows a change of slots that makes room.
 
 **Cost.** A party that talks used never to move. A move pauses its media for a handshake, 0.2 to 0.3 s at a round trip of 60 ms.
-Two good tokens, with places from a coordinator that knew nothing, can bring about three. One that fails pauses it for 1, 2 or 3 s and a handshake, which can be longer than a failover may take. Hello and Welcome each gain two fields.
+Two good tokens, with places from a coordinator that knew nothing, can bring about three. One that fails pauses it for 0.7 s, five round trips and a handshake. Hello and Welcome each gain two fields.
 
 **What failed.** At first the party that had moved met the other pair at once, and so lost its own peer, who was still in a disputed slot: 13 of 40 seeds failed. It now meets nobody new until a coordinator says that all have room.
 
-**Still open.** Groups that share a name, or are over four together, stay apart and are told so: one of them would have to be ended. That includes the five of the first case, if no coordinator can refuse a sleeper [within 7 s](bug-sleeper-stays-as-a-fifth.md).
+**Review.** An independent review sent a talking party false and ill-timed offers, and made the links long. [That stalled pairs for up to 20 s](bug-making-room-stalls-a-pair.md), and is mended.
+It read the three changed tests. The second no longer showed that dialling again joins two pairs up, which `TestPairsOnLongLinksJoinUpOrElseAreLeftInPeace` now does.
+
+**Still open.** Z6b: groups that share a name, or are over four together, stay apart and are told so (`TestGroupsThatBeganApartLeaveACallFourPartiesWithDifferentNames`, marked).
+No fix is possible while one coordinator must set up calls alone and nobody who talks may be ended: each group was rightly let in, and one of them would have to be. That includes the five of the first case, if no coordinator can refuse a sleeper [within 7 s](bug-sleeper-stays-as-a-fifth.md).
