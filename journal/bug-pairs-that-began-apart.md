@@ -7,6 +7,8 @@
 **Fix.** `Apart` says `split` or `token_expired`. For the first, the page and the command say to hang up and join again. Nobody whose token has expired is told that.
 A party that is being refused stops counting as talking as soon as its peers have hung up, and joins the others. So it is enough that any one of the four dials again.
 
+A party that had waited alone, and was refused but not put out, was told so while the others were not. They now are, once it has gone on asking for 5 s. Seed 92 of `TestAtRandomNobodyWhoTalksGivesWayAndNobodyIsApartUntold` showed that.
+
 **Test.** `TestPairsThatBeganApartJoinUpWhenAnyOfThemDialsAgain`, on 60 seeds, of which 4 failed without the last part. In Chromium, "two who talk are told in plain words…" in `page.test.mjs`, which alters the coordinators' answers to say so. As first written it could not pass, since it waited for the picture of a party whose camera was off. The camera is now on; an independent review found no check of it changed.
 One line of the desk's test of notes follows the field's new type.
 
