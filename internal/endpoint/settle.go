@@ -84,7 +84,7 @@ func (p *peer) heardLeave(at, by time.Duration, leaps body.Leaps) {
 		leaps.Unheard = 0
 	}
 	from := by - leaps.Since
-	if earliest, placed := p.run.lead.Soonest(at - leaps.Unheard); placed {
+	if earliest, placed := p.run.lead.Likely(at - leaps.Unheard); placed {
 		from = max(from, earliest)
 	}
 	if latest, placed := p.run.lead.Latest(at); placed {

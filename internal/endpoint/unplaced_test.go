@@ -136,3 +136,28 @@ func TestASenderThatSleepsAsItsPeerHangsUpOwesNothingFromAfterItWoke(t *testing.
 		}
 	}
 }
+
+// b's newest bound places the hang-up. The one from before its step, which cannot, must raise no doubt.
+func TestAHangUpIsPlacedThoughTheSendersDateSteppedBeforeItAndTheReceiversAfter(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	b.ahead = time.Minute
+	b.Leap(b.now())
+	w.run(time.Second)
+	w.loss = 1
+	w.run(time.Second)
+	a.Hangup(a.now())
+	owed := len(b.captured)
+	w.run(200 * time.Millisecond)
+	a.ahead, w.loss = time.Minute, 0
+	a.Leap(a.now())
+	w.run(2 * time.Second)
+	b.Hangup(b.now())
+	for _, l := range report.Reconcile("c", w.filed(5*time.Second, a, b)).Accounts {
+		if l.State != report.Agreed || l.To == "a" && (l.Captured < owed || l.Captured > owed+5) {
+			t.Errorf("%d were owed to a: %+v", owed, l)
+		}
+	}
+}

@@ -93,24 +93,34 @@ func (l *Lead) Leapt(at time.Duration) (news bool) {
 }
 
 // Latest returns the most that our clock read when the peer's read then, if anything says. Either may have leapt since.
-func (l *Lead) Latest(then time.Duration) (at time.Duration, known bool) { return l.place(then, true) }
-
-// Soonest is Latest, if our clock only ever leapt by time that had passed.
-func (l *Lead) Soonest(then time.Duration) (at time.Duration, known bool) {
-	return l.place(then, false)
-}
-
-func (l *Lead) place(then time.Duration, stepped bool) (at time.Duration, known bool) {
-	for _, e := range append(slices.Clip(l.before), era{l.leapt, unbounded, unbounded, 0, l.least}) {
-		by := then + e.least.valueAt(then+e.least.value, bothDrift) + rounding
-		if e.least.known && then >= e.from && then < e.to && (!known || by < at) {
+func (l *Lead) Latest(then time.Duration) (at time.Duration, known bool) {
+	for _, e := range l.eras() {
+		if by, ok := e.place(then); ok && (!known || by < at) {
 			at, known = by, true
 		}
-		if stepped && known && at > e.until {
+		if known && at > e.until {
 			at += e.skip // which may have been no time at all
 		}
 	}
 	return at, known
+}
+
+// Likely is Latest by the newest bound alone, as if our clock had since leapt only by time that passed.
+func (l *Lead) Likely(then time.Duration) (at time.Duration, known bool) {
+	for _, e := range slices.Backward(l.eras()) {
+		if at, known = e.place(then); known {
+			break
+		}
+	}
+	return at, known
+}
+
+func (l *Lead) eras() []era {
+	return append(slices.Clip(l.before), era{l.leapt, unbounded, unbounded, 0, l.least})
+}
+
+func (e era) place(then time.Duration) (by time.Duration, known bool) {
+	return then + e.least.valueAt(then+e.least.value, bothDrift) + rounding, e.least.known && then >= e.from && then < e.to
 }
 
 // Bounded reports whether there is a bound from the time that began with a leap of the peer's clock.
