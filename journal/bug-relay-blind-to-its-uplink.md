@@ -21,3 +21,4 @@ What a firewall or the network drops has [its own fix](bug-relay-blind-to-its-fi
 **Another interface.** The pooled estimate shut a busy relay for what a transfer lost on an interface that the relay did not use: `TestWhatATransferLosesOnAnotherInterfaceDoesNotCountAgainstABusyRelay` fails with it.
 Each queue now counts apart, and the relay's packets are taken to have gone by those that lost least. So it misses its own losses while another program sends as many packets through a queue that drops none.
 An independent review read this, and found no way for another's drops to count beyond the relay's own packets. The same blindness follows where its packets pass two queues, as with a tunnel, and only the second drops.
+On a busy machine the first form failed that test once: the queues are read a moment after the relay's own count, and the difference was put down to the lossy one. It is now carried over, as `TestPacketsThatAQueueCountedEarlyAreNotTakenToBeLost` shows.

@@ -170,3 +170,11 @@ func TestWhatATransferLosesOnAnotherInterfaceDoesNotCountAgainstABusyRelay(t *te
 		t.Errorf("a relay that lost nothing has a health of %v, and counts these drops: %v", load.Health, r.server.drops())
 	}
 }
+
+// The relay is held up between reading its own count and the queues', while 50 more of its packets leave by the clean one.
+func TestPacketsThatAQueueCountedEarlyAreNotTakenToBeLost(t *testing.T) {
+	first, early := leastLost([]queueCounts{{900, 100}, {0, 300}}, 250, 0)
+	if second, _ := leastLost([]queueCounts{{900, 100}, {0, 200}}, 250, early); first+second != 0 {
+		t.Errorf("it lost %d packets, and then %d", first, second)
+	}
+}

@@ -20,6 +20,7 @@ type host struct {
 	// The sockets' drops and the host's full buffers and bad checksums, and what the relay sent.
 	dropped, full, garbled, sent counter
 	queues                       map[int]queueCounts // by interface
+	early                        uint64              // see leastLost
 	// These are the relay's own, since its start.
 	overflowed, lostInQueues uint64
 }
@@ -104,7 +105,9 @@ func (h *host) unsent(sent uint64) uint64 {
 		}
 	}
 	h.queues = counts
-	h.lostInQueues += leastLost(rises, h.sent.rise(sent))
+	var lost uint64
+	lost, h.early = leastLost(rises, h.sent.rise(sent), h.early)
+	h.lostInQueues += lost
 	return h.lostInQueues
 }
 
@@ -112,14 +115,19 @@ func (h *host) unsent(sent uint64) uint64 {
 type queueCounts struct{ shed, passed counter }
 
 // leastLost takes the relay's packets to have gone by the queues that lost least, as far as those had so many.
-func leastLost(queues []queueCounts, sent uint64) (lost uint64) {
+// The queues are read after the relay's own count, so the spare packets of those that lost none may be its, counted early for the next time.
+func leastLost(queues []queueCounts, sent, early uint64) (lost, spare uint64) {
+	sent -= min(sent, early)
 	slices.SortFunc(queues, func(a, b queueCounts) int { return cmp.Compare(a.shed*max(b.passed, 1), b.shed*max(a.passed, 1)) })
 	for _, q := range queues {
 		all := uint64(q.shed + q.passed)
 		ours := min(sent, all)
 		lost, sent = lost+uint64(q.shed)*ours/max(all, 1), sent-ours
+		if q.shed == 0 {
+			spare += all - ours
+		}
 	}
-	return lost
+	return lost, spare
 }
 
 func (h *host) close() {
