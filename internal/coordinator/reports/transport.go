@@ -166,7 +166,7 @@ func (t *transport) RequestVote(_ raft.ServerID, to raft.ServerAddress, req *raf
 
 // RequestPreVote implements raft.WithPreVote.
 func (t *transport) RequestPreVote(_ raft.ServerID, to raft.ServerAddress, req *raft.RequestPreVoteRequest, resp *raft.RequestPreVoteResponse) error {
-	if !t.store.awaitTurn(to) {
+	if !t.store.awaitTurn() {
 		return errLed
 	} else if err := t.admit(req); err != nil {
 		return err
