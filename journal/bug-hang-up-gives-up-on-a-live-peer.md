@@ -20,6 +20,7 @@ The audit's play `hangups` (seed 55985) failed twice on it, and its checker's bo
 It is now counted from the hang-up too (`TestAPeerThatKeepsRejoiningHoldsNoHangUpForOverAMinute`, which fails without that).
 With the minute, 96 of the 144 calls settled. So the trickle now slows with the depth of the queue, to a packet of each type in 2 s, and is kept up for half of that depth, where it lapsed after 3 s with no news. Then 110 settled, among them all of the 96.
 `TestLedgersSettleOnceADeepQueueIsLeftToDrain` has two of the 14. The cost: in 12 calls whose link came back after such a jam, both ends played again within 1.2 s, where it had been 0.5 s.
+The play `hangups` (seed 55985) then kept C13 under the restored bound, with no wrong count. B3 broke 39 times and B4 116, all where an end hurried, was paused or had no link.
 
 **Still open.** What is left cannot be mended, since a ledger is confirmed only by the other end's count, and a report never changes.
 E8b: nothing overtakes a queue that is first in, first out, and the coordinators are behind the same one. A `Hangup` whose minute or deadline comes sooner must return without the count. A page allows 8 s unless `settleMs` says otherwise, and the gateway 22 s.
