@@ -47,3 +47,4 @@ The window's test keeps its four steps and their outcomes, now for the weight.
 
 **Still open.** A round trip that swings to near a second still costs elections and acknowledgements, though no report. The far test failed once with the rig put first, at a load of over 200 on the machine,
 beside eight other clusters on its four cores and before the window was changed. That run was not traced.
+It failed 3 of 8 more, on three shared cores at a load of 40 to 113, with elections as they were. In the one failure that was [traced](bug-slow-elections.md), with quicker elections, the leader lost its lease twice in 5 s.

@@ -23,7 +23,7 @@ Only timing changes, and no rule of Raft.
 
 **What failed.** A test of the median election failed under the race detector, beside eleven other clusters on three cores: 1.8 s, and at worst 3.6. It was never landed. Coordinators that are so short of CPU can still miss the 3 s.
 
-The same fix for far coordinators harmed `TestAFullLinkBetweenFarCoordinatorsDoesNotStopTheStore`, on three cores of a busy machine: it failed 3 of 7. A trace showed followers that heard nothing for 1.0 to 1.7 s, gave up a leader that was well, and followed it again.
-With two timeouts before a far follower looked, it failed 5 of 10. Without any fix it failed 1 of 5. So far coordinators are left as they were.
+The same fix for far coordinators may have harmed `TestAFullLinkBetweenFarCoordinatorsDoesNotStopTheStore`, on three cores of a busy machine: it failed 3 of 7. A trace showed followers that heard nothing for 1.0 to 1.7 s, gave up a leader that was well, and followed it again.
+With two timeouts before a far follower looked, it failed 5 of 10. Without any fix it failed 1 of 5. Far coordinators are therefore left as they were. The test then still failed 2 of 3, so these runs do not show that the fix was to blame.
 
-**Still open.** Between far coordinators an election is as slow as before, and can miss the 3 s. That has no marked test. Heartbeats that do not wait for the one before might let the fix hold there; that was not tried.
+**Still open.** Between far coordinators an election is as slow as before, and can miss the 3 s. So is that of a node that has heard nothing from some peer since it started, which counts as far except on loopback. That has no marked test. Heartbeats that do not wait for the one before might let the fix hold there; that was not tried.
