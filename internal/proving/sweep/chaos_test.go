@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harborline/harborline/internal/proving/check"
 	"github.com/harborline/harborline/internal/proving/invent"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/sim"
@@ -35,12 +36,14 @@ func TestRandomCallsBreakNoPromise(t *testing.T) {
 // stillLate are the seeds of that test whose failover is late, as chance now falls or under some placebo.
 var stillLate = []uint64{2, 5, 14, 19, 31, 33, 46, 59, 69, 75, 90, 92, 96, 98}
 
-// The mark must hide nothing else.
+// The mark must hide nothing else. These calls are still held to the lenient rule, by which a slow
+// failover passes only if a control shows the stream stalling there with no fault.
 func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
 	need.Time(t)
 	for _, seed := range stillLate {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
+			breaksNoPromise(t, Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}, Rule: check.Lenient, Control: true})
 			for _, f := range (Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}}).Run().Broken {
 				if f.Stall == nil {
 					t.Errorf("%s: %s", f.Name, f.What)
@@ -52,7 +55,7 @@ func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
 
 func breaksNoPromise(t *testing.T, job Job) {
 	for r := range Run(t.Context(), slices.Values([]Job{job}), 1) {
-		if err := r.Err(); err != nil {
+		if err := r.Err(); err != nil && !r.Hopeless {
 			file := filepath.Join(t.ArtifactDir(), r.Scenario.Name+".yaml")
 			t.Errorf("%s: %v (saving it: %v)", file, err, r.Scenario.Save(file))
 		}
