@@ -39,4 +39,12 @@ It also gave up the frames in flight only at the moment of the cut, and missed t
 
 **Cost.** More headers, and five lost packets a second, while a path is narrow. In 200 calls of the population, none of which has such a hole, packets were cut once.
 
-**Not mended.** A hole under 300 bytes leaves only the flight, as before. Only Media is cut to fit. The play `narrow` was not run again.
+**Review.** An independent review ran the play `narrow` with seed 48311: no promise was broken, and its 30 failovers took 1 s at most. Simulated policers did no worse than before, and packets grew back once a hole had healed.
+A receiver that passes nothing over 250 bytes leaves the others of its group 60 to 90% of the bitrate that it used to, and no freeze.
+
+It also found a new bug. A frame is at most 1,000 pieces, so one receiver behind a hole of 400 bytes kept a shared page of 400 kB from everybody, for good.
+Such a frame is now cut as for a wide path, and sent to the narrow one too, whose loss parts it from the others. `TestOneReceiversNarrowNetworkKeepsNoLargeFrameFromTheOthers` fails without that.
+Two other mends failed. To give the frame up for that receiver kept all frames leaning on the last that it had. To allow 6,000 pieces served it too, but pages of 1 MB in the smallest packets then stalled everybody, probably at the relay's limit of packets.
+
+**Still open.** So the narrow receiver itself gets no frame of over 1,000 of its packets (U5d), as `TestALargeFrameCrossesANarrowNetwork` shows. More pieces for a call of two alone is left to try.
+A hole under 300 bytes leaves only the flight, as before. Only Media is cut to fit.
