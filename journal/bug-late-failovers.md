@@ -26,7 +26,7 @@ So resuming is the gain that shows, and it is about a sixth. The other three fix
 a competing TCP flow's own queue and one small frame come to over 400 ms. That is only 1 to 3 calls in 1,000. It is a bound, and allows nothing for loss, so more may be out of reach. It excuses none.
 
 `TestRandomCallsBreakNoPromise` now has the strict rule, and no longer excuses a call that stalls without the fault too. Of its 100 calls, 14 were late in at least one of 22 draws, and about 6 are in any one.
-Those are marked, unchanged, and `TestRandomCallsThatAreStillLateBreakNothingElse` holds them to every other promise. They are no longer held to the lenient rule. A change to the endpoint can still tip another seed.
+Those are marked, unchanged, and `TestRandomCallsThatAreStillLateBreakNothingElse` holds them to every other promise, and to the lenient rule as before. A change to the endpoint can still tip another seed.
 `TestABusyLaneSpreadsOverSeveralConnectionsUnlessTheRelayIsOld` now sends packets of type Media, and is otherwise as it was.
 
 **Cost.** The population has 9.11% bad seconds, from 9.04, which is within chance. Random calls have 45.3%, from 43.5. The calls of `--faults`, which last 14 s, have 15.9%, from 11.8: a group's picture is poor for about 2 s after a failover.
@@ -38,6 +38,12 @@ A false alarm can now cost a party on TLS seven handshakes.
 - the same rules for any path in doubt; never skipping three frames at any time; resting behind a long queue of other people's;
 - choosing a satellite call's standby by our own round trips. A higher first rate for a new TLS lane made a group's failover slower.
 
+**Review.** An independent review found that the 14 marked calls had been let off the lenient rule, which 13 were held to before. All 14 pass it, and are held to it again.
+On fresh seeds, `--chaos 400 --seed 31500001` broke a promise in 28 calls, from 34, and `--faults 1500 --seed 31400001` in none, as before, with 16.1% bad seconds, from 12.0.
+Groups in which one party's link, or its way to the relay, stopped for 0.3 to 1.5 s in every 3 lost at most a tenth of their bitrate to resuming, and had the same gaps to within 0.1 s.
+A real lane that a real relay had refused got all its connections within 0.6 s of its seat, and left none behind. The simulated relay drops by the real one's constant. The real one also drops what waited on TLS, and the simulated one does not.
+The bound changes no verdict and no exit status.
+
 **Still open.** About 7 random calls in 100. What we saw in them:
 
 - A satellite with under 20 ms to spare, once the clocks are doubted.
@@ -45,4 +51,8 @@ A false alarm can now cost a party on TLS seven handshakes.
 - A thin uplink with constant cross traffic, whose rate is taken for the line's. A policer that is taken for 40% loss, and fed with repair.
 - A handover, a rebind or a dip in the second that must be steady.
 
-The third of these has not been worked on. Nor was `--faults` seed 26201025 traced: a group with late feedback, late in 2 of 6 draws now, in 1 with no resuming, and in none before.
+The third of these has not been worked on.
+
+`--faults` seed 26201025 has another cause. A party with late feedback sends only sound across the failover. By the new relay, lone packets of 400 bytes come under 1 ms sooner over the floor than its uplink allows.
+Each raises the rate, which raises the floor, until 1,660 kbit/s is taken for 3,200. The picture then comes back and fills the queue. It freezes in 4 of 8 draws, as it did at 7d8ade5, and is late in 2, where it was in none. At a965b38 it froze in none.
+`TestSoundAloneDoesNotInflateTheRateAfterAFailover` is marked for it. No fix was tried.

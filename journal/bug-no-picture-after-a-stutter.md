@@ -10,3 +10,9 @@ No picture is sent into such a queue, and no train of probes either, since a que
 **Test.** `TestThePictureComesBackOnceALinkStopsStutteringFast` has lost its mark, and fails in all three calls without the fix. Of seeds 0 to 149 of that link, 11 had a gap of over 0.7 s in either direction, and 5 of over 1.5 s. Of seeds 0 to 299, none now has one of over 0.7 s.
 
 **Cost.** Up to 19 kbit/s of probes on a link that really is under 90 kbit/s, while it has no queue. That was not measured by itself.
+
+**Review.** An independent review ran 100 calls with nine kinds of stutter. The picture came back within 0.7 s in 98, as many as before the fix.
+
+**Still open.** On a link that flows for under 7 ms and stops for over 110, the picture stays away for over 1.5 s in 15 of 80 calls, and for 9 s in one that was timed (Z4c). Before the fix it did in 20.
+In the one call that was traced, the uplink's estimator began again in the stutter, with a floor 0.5 s too low. Its first packet seems to have waited 6 s, and the relay's clock wraps at 6.55 s in news.
+The sound then seems to stand in a queue until the floor has risen, two spans later. `TestThePictureComesBackOnceALinkStopsBarelyFlowing` is marked for it. No fix was tried.

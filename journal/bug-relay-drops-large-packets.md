@@ -39,8 +39,8 @@ It also gave up the frames in flight only at the moment of the cut, and missed t
 
 **Cost.** More headers, and five lost packets a second, while a path is narrow. In 200 calls of the population, none of which has such a hole, packets were cut once.
 
-**Review.** An independent review ran the play `narrow` with seed 48311: no promise was broken, and its 30 failovers took 1 s at most. Simulated policers did no worse than before, and packets grew back once a hole had healed.
-A receiver that passes nothing over 250 bytes leaves the others of its group 60 to 90% of the bitrate that it used to, and no freeze.
+**Review.** An independent review ran the play `narrow` with seed 48311: no promise was broken, and its 30 failovers took 1 s at most. Simulated policers did about as before, and packets grew back once a hole had healed.
+A receiver that passes nothing over 250 bytes leaves the others of its group 55 to 90% of the bitrate that it used to, and no freeze.
 
 It also found a new bug. A frame is at most 1,000 pieces, so one receiver behind a hole of 400 bytes kept a shared page of 400 kB from everybody, for good.
 Such a frame is now cut as for a wide path, and sent to the narrow one too, whose loss parts it from the others. `TestOneReceiversNarrowNetworkKeepsNoLargeFrameFromTheOthers` fails without that.

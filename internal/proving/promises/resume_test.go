@@ -59,3 +59,18 @@ func TestAPictureThatHasResumedDoesNotFreezeAgain(t *testing.T) {
 	}
 	atMost(t, "the number of calls that broke a promise, of 12,", late, 4)
 }
+
+// The clinic sends only sound across a failover, and its feedback is late. Its uplink is then taken
+// for twice what it is, and the picture that comes back fills the queue.
+func TestSoundAloneDoesNotInflateTheRateAfterAFailover(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "T3")
+	const seed = 26201025
+	for placebo := range uint64(24) {
+		call := simtest.StartWith(t, invent.Fault(seed), sim.Options{Seed: seed, Placebo: placebo})
+		call.Run(14 * second)
+		if gap := call.Heard("clinic", "tech").Between(11*second, 14*second).LongestGap(); gap > 300*time.Millisecond {
+			t.Fatalf("with placebo %d the sound stopped for %v", placebo, gap)
+		}
+	}
+}

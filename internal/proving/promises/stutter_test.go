@@ -77,3 +77,30 @@ func TestThePictureComesBackOnceALinkStopsStutteringFast(t *testing.T) {
 		atMost(t, "on a sound link, the longest gap, in seconds,", call.Played("clinic", "tech").Between(21*second, 26*second).LongestGap().Seconds(), 1.5)
 	}
 }
+
+// This one flows for under 7 ms at a time, and stops for over 100. About one draw in five shows it, so the test looks through many.
+func TestThePictureComesBackOnceALinkStopsBarelyFlowing(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "Z4c")
+	for seed := range uint64(80) {
+		s := nearAndFar(t, mobile, fibre)
+		s.Duration = 27 * second
+		draw, usual := rand.New(rand.NewPCG(seed, 1)), scenario.Conditions{Kbps: 3000, LossPct: 2}
+		rows := []scenario.Row{{Conditions: usual}}
+		for at := 4 * second; at < 20*second; at += time.Duration(2+draw.IntN(5)) * time.Millisecond {
+			rows = append(rows, scenario.Row{At: at})
+			at += time.Duration(110+draw.IntN(35)) * time.Millisecond
+			rows = append(rows, scenario.Row{At: at, Conditions: usual})
+		}
+		link := &scenario.Trace{Rows: append(rows, scenario.Row{At: s.Duration, Conditions: usual})}
+		s.Parties[0].Networks[0].Up.Trace, s.Parties[0].Networks[0].Down.Trace = link, link
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(s.Duration)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			if gap := call.Played(way[0], way[1]).Between(21*second, 26*second).LongestGap(); gap > 1500*time.Millisecond {
+				t.Fatalf("seed %d: on a sound link, the picture from the %s stood still for %v", seed, way[0], gap)
+			}
+		}
+	}
+}
