@@ -26,7 +26,7 @@ So resuming is the gain that shows, and it is about a sixth. The other three fix
 a competing TCP flow's own queue and one small frame come to over 400 ms. That is only 1 to 3 calls in 1,000. It is a bound, and allows nothing for loss, so more may be out of reach. It excuses none.
 
 `TestRandomCallsBreakNoPromise` now has the strict rule, and no longer excuses a call that stalls without the fault too. Of its 100 calls, 14 were late in at least one of 22 draws, and about 6 are in any one.
-Those are marked, unchanged, and `TestRandomCallsThatAreStillLateBreakNothingElse` holds them to every other promise, and to the lenient rule as before. A change to the endpoint can still tip another seed.
+Those are marked, unchanged, and `TestRandomCallsThatAreStillLateBreakNothingElse` holds them to every other promise, and all but one to the lenient rule as before. A change to the endpoint can still tip another seed.
 `TestABusyLaneSpreadsOverSeveralConnectionsUnlessTheRelayIsOld` now sends packets of type Media, and is otherwise as it was.
 
 **Cost.** The population has 9.11% bad seconds, from 9.04, which is within chance. Random calls have 45.3%, from 43.5. The calls of `--faults`, which last 14 s, have 15.9%, from 11.8: a group's picture is poor for about 2 s after a failover.
@@ -38,7 +38,7 @@ A false alarm can now cost a party on TLS seven handshakes.
 - the same rules for any path in doubt; never skipping three frames at any time; resting behind a long queue of other people's;
 - choosing a satellite call's standby by our own round trips. A higher first rate for a new TLS lane made a group's failover slower.
 
-**Review.** An independent review found that the 14 marked calls had been let off the lenient rule, which 13 were held to before. All 14 pass it, and are held to it again.
+**Review.** An independent review found that the 14 marked calls had been let off the lenient rule, which 13 were held to before. They are held to it again, but for seed 33, which other changes have since tipped: 1.65 s. That is an old bug. Of 12 draws, it fails the lenient rule in 5 at a965b38, in 1 at 7d8ade5, and in 1 now. `TestTheLatestRandomCallKeepsTheLenientRule` is marked for it.
 On fresh seeds, `--chaos 400 --seed 31500001` broke a promise in 28 calls, from 34, and `--faults 1500 --seed 31400001` in none, as before, with 16.1% bad seconds, from 12.0.
 Groups in which one party's link, or its way to the relay, stopped for 0.3 to 1.5 s in every 3 lost at most a tenth of their bitrate to resuming, and had the same gaps to within 0.1 s.
 A real lane that a real relay had refused got all its connections within 0.6 s of its seat, and left none behind. The simulated relay drops by the real one's constant. The real one also drops what waited on TLS, and the simulated one does not.

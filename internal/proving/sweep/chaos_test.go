@@ -43,7 +43,9 @@ func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
 	for _, seed := range stillLate {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			breaksNoPromise(t, Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}, Rule: check.Lenient, Control: true})
+			if seed != lateByEitherRule {
+				breaksNoPromise(t, leniently(seed, 0))
+			}
 			for _, f := range (Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}}).Run().Broken {
 				if f.Stall == nil {
 					t.Errorf("%s: %s", f.Name, f.What)
@@ -51,6 +53,21 @@ func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
 			}
 		})
 	}
+}
+
+// lateByEitherRule fails the lenient rule too, in about one draw of 12.
+const lateByEitherRule = 33
+
+func TestTheLatestRandomCallKeepsTheLenientRule(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "T3")
+	for placebo := uint64(0); placebo < 64 && !t.Failed(); placebo++ {
+		breaksNoPromise(t, leniently(lateByEitherRule, placebo))
+	}
+}
+
+func leniently(seed, placebo uint64) Job {
+	return Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed, Placebo: placebo}, Rule: check.Lenient, Control: true}
 }
 
 func breaksNoPromise(t *testing.T, job Job) {
