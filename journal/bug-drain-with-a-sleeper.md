@@ -11,6 +11,6 @@ The relay then stopped under the call, and two pictures froze for 202 and 209 ms
 
 **Cost.** A party that can hear but not be heard stops hearing when the others leave, and not only when the relay stops.
 
-**Still open (R9c).** A sleeper wakes at the relay that was left, and has to search. With uplinks of 600 kbit/s, after 20 s asleep, its picture took 1.5 to 1.8 s in 8 of 120 placebos, and never over 1 s with no drain. One case of the second test is marked for it, unchanged.
+**Still open (R9c).** A sleeper wakes at the relay that was left, and has to search. With uplinks of 600 kbit/s, after 20 s asleep, its picture took 1.5 to 1.8 s in 8 of 120 placebos, and never over 1 s with no drain. `TestASleeperFindsItsGroupWhateverChanceDoes` runs that case of the second test under placebos, and is marked. The case itself passes, and has no mark.
 The others follow it back if it leads, and then send by both relays. Four ways to keep them from that were tried: leaving no address at a relay that drains, ignoring an invitation to it, taking no seat there, and not copying an order that begins with it.
 Alone and together they left 5 or more of the 120 late, so none was kept. With all four the sleeper is seated with the others in 0.2 s, but no path opens for a second more, which was not traced.

@@ -46,4 +46,17 @@ The second row has the mend of [F5](bug-floor-under-loss-both-ways.md) in it too
 **What failed.** A ceiling on the picture alone, with the forecast left as it was: repair and old references then filled the link, and 22 of 32 streams with late feedback still froze.
 Believing a rate under the floor's left a 3G call with late feedback blank.
 
-**Still open.** Behind 32 kB on a direct path, half of the streams still freeze once at the fall itself, for up to 2.4 s. That is listed with F5. A bucket of over 48 kB was not tried, and nobody else has attacked this fix.
+**Still open.** Behind 32 kB on a direct path, half of the streams still freeze once at the fall itself, for up to 2.4 s. That is listed with F5.
+
+**Review.** An independent review simulated falls and recoveries with buckets of up to 100 kB, groups, radios and policers, against the build from before. With prompt feedback, buckets of 64 and 100 kB gave no stall in 24 streams.
+Groups were frozen no more than before, and 40 calls over two radios with late feedback had gaps as long as before. It found that [an idle leg never lost its proof](bug-idle-path-stays-thin.md), and what follows.
+
+With late feedback the cost is larger than `drop-late-news` shows, since that call's feedback soon turns prompt. After a link widens, the picture takes a median of 12 to 29 s to reach 480 kbit/s, from 1 to 3 s. No promise covers that.
+A stake of 120 ms in place of 50 halves it, but stalls 20 of 40 streams behind 32 kB, from 13, and was not taken. A sender that is blind for 2 s cannot exceed a link by more than about 15% without a stall, so no form will be both quick and safe behind a large bucket.
+
+**Still open (F2b).** With late feedback, a steady 400 kbit/s stalls 11 to 15 of 40 streams behind 8 or 32 kB, for up to 5 s. Without the proof it stalled 12 of 12. Behind 1.5 kB with 12% loss, 2 of 40 stall. In the calls that were traced, the proven rate was too low, or lost packets
+counted as having got ahead. Leaving those out gave 18 stalls in 80 for 26, and doubled the recovery on a link with 3% loss. Never lowering the rate by less than a quarter, and raising it by steps, each left stalls too.
+`TestASteadyThinLinkStaysUnfrozenWithLateFeedback` is marked. Measuring the proven rate from the bytes that left during the queue is left to try.
+
+**Still open (F2c).** Behind a policer with a burst of 1.5 to 10 kB and late feedback, 75 of 183 calls went blank for a time, and 10 had no picture for over 20 of their 30 s. It is older than the proof (69 and 5 before), and the same with the proof taken out.
+It was not traced, and no fix was tried. `TestAPolicerWithLateFeedbackStallsNoPicture` is marked.

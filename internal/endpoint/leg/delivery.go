@@ -1,8 +1,6 @@
 package leg
 
-import (
-	"math"
-)
+import "math"
 
 const ( // searched
 	// Deliveries are summed over deliveryWindow. The leg is given as at most deliveryGain times the best, which fades over deliveryMemory.

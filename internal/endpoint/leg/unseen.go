@@ -9,6 +9,8 @@ const ( // searched
 	fallenSettles = 0.3
 	// That lasts until news reaches fallenHeard past the fall, or for longestUnseen.
 	fallenHeard, longestUnseen = 0.6, 5.0
+	// The queue that it is taken to have built is at most fallenQueue. The picture waits for that to drain, and if only the way back has fallen, the wait must not be a stall.
+	fallenQueue = 0.8
 )
 
 // An unseen fall is one that a leg with late news is taken to have had, because the way back has. The peer's media shows that at once,
@@ -47,7 +49,7 @@ func (q *Queue) asFallen(now Seconds, f *Forecast) {
 		if p.Sent <= since {
 			continue
 		}
-		if free = max(free, p.Sent) + p.Bytes/rate; p.Sent < now-fallenHeard { // news may soon take it out of the flight
+		if free = min(max(free, p.Sent)+p.Bytes/rate, p.Sent+fallenQueue); p.Sent < now-fallenHeard { // news may soon take it out of the flight
 			u.sent, u.free = p.Sent, free
 		}
 	}

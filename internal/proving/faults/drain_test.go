@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
@@ -62,23 +63,34 @@ func TestASleeperFindsItsGroupAfterADrainHasMovedIt(t *testing.T) {
 		for _, asleepFor := range []time.Duration{3 * time.Second, 6 * time.Second, 9 * time.Second, 20 * time.Second} {
 			t.Run(fmt.Sprint(sleeper, " for ", asleepFor), func(t *testing.T) {
 				t.Parallel()
-				if sleeper == "p1" && asleepFor == 20*time.Second {
-					need.FixOrLuck(t, "R9c")
-				}
-				call := simtest.Start(t, groupOfThree)
-				call.Run(4 * time.Second)
-				call.Do(scenario.Event{Do: scenario.Pause, Target: scenario.Target(sleeper)})
-				call.Do(scenario.Event{Do: scenario.Drain, Target: scenario.Target("relay-of:" + awake)})
-				call.Run(asleepFor)
-				call.Do(scenario.Event{Do: scenario.Resume, Target: scenario.Target(sleeper)})
-				call.Run(5 * time.Second)
-				woke := 4*time.Second + asleepFor
-				for _, ends := range [][2]string{{sleeper, awake}, {awake, sleeper}} {
-					if gap := call.Played(ends[0], ends[1]).Between(woke, woke+5*time.Second).LongestGap(); gap > 1500*time.Millisecond {
-						t.Errorf("after the sleep, %s saw nothing of %s for %v", ends[1], ends[0], gap)
-					}
-				}
+				sleepsThroughADrain(t, sleeper, awake, asleepFor, 0)
 			})
+		}
+	}
+}
+
+// About one draw in ten fails, so this takes many.
+func TestASleeperFindsItsGroupWhateverChanceDoes(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "R9c")
+	for placebo := uint64(1); placebo <= 150 && !t.Failed(); placebo++ {
+		sleepsThroughADrain(t, "p1", "p2", 20*time.Second, placebo)
+	}
+}
+
+func sleepsThroughADrain(t *testing.T, sleeper, awake string, asleepFor time.Duration, placebo uint64) {
+	call := simtest.StartWith(t, simtest.Load(t, groupOfThree), sim.Options{Placebo: placebo})
+	call.Run(4 * time.Second)
+	call.Do(scenario.Event{Do: scenario.Pause, Target: scenario.Target(sleeper)})
+	call.Do(scenario.Event{Do: scenario.Drain, Target: scenario.Target("relay-of:" + awake)})
+	call.Run(asleepFor)
+	call.Do(scenario.Event{Do: scenario.Resume, Target: scenario.Target(sleeper)})
+	call.Run(5 * time.Second)
+	woke := 4*time.Second + asleepFor
+	for _, ends := range [][2]string{{sleeper, awake}, {awake, sleeper}} {
+		if gap := call.Played(ends[0], ends[1]).Between(woke, woke+5*time.Second).LongestGap(); gap > 1500*time.Millisecond {
+			t.Errorf("after the sleep, %s saw nothing of %s for %v", ends[1], ends[0], gap)
 		}
 	}
 }

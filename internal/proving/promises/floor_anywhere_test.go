@@ -33,12 +33,15 @@ func TestTheFloorHoldsOnAnyPathAndWithLateFeedback(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == "over TLS" {
+			seeds := uint64(10)
+			switch name {
+			case "over TLS":
 				need.Fix(t, "T4")
-			} else if name != "the control" {
-				need.FixOrLuck(t, "F5") // it passes in some draws: see journal/bug-floor-under-loss-both-ways.md
+			case "late feedback":
+				need.Fix(t, "F5")
+				seeds = 200 // about one call in twenty fails, so ten can pass by luck
 			}
-			for seed := range uint64(10) {
+			for seed := uint64(0); seed < 10 || seed < seeds && !t.Failed(); seed++ {
 				s := stepped(t, end, 75000, step{0, 3000, 0}, step{falls, 500, 30})
 				s.Relays, s.Core = []scenario.Relay{{ID: "a", Region: "eu", Capacity: 9}}, []scenario.Core{{Between: [2]string{"sender", "receiver"}, Blocked: true}}
 				change(s)
@@ -97,6 +100,110 @@ func TestLateFeedbackDoesNotHideAFallBothWays(t *testing.T) {
 		}
 		slices.Sort(gaps)
 		atMost(t, "the longest gap of three streams in four, in seconds,", gaps[len(gaps)*3/4-1].Seconds(), 1)
+	}
+}
+
+// gapWhenOnlyTheWayBackFalls is that of the picture whose own link stays wide, with late feedback.
+func gapWhenOnlyTheWayBackFalls(t *testing.T, kbps float64, seed uint64, direct bool) time.Duration {
+	s := withLateFeedback(fallsBothWays(t, 15_000,
+		scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}},
+		scenario.Row{At: 6 * second, Conditions: scenario.Conditions{Kbps: kbps}}))
+	up := &s.Parties[0].Networks[0].Up
+	up.Trace, up.Kbps, s.Core[0].Blocked = nil, 3000, !direct
+	call := simtest.StartWith(t, s, sim.Options{Seed: seed})
+	call.Run(s.Duration)
+	return call.Played("tech", "clinic").Between(5*second, s.Duration-second).LongestGap()
+}
+
+// The sender takes its own link to have fallen too, and is wrong.
+func TestAFallOfTheWayBackAloneSeldomStallsThePicture(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	stalled := 0.0
+	for seed := range uint64(8) {
+		for _, kbps := range []float64{60, 100} {
+			for _, direct := range []bool{true, false} {
+				if gapWhenOnlyTheWayBackFalls(t, kbps, seed+1, direct) > second {
+					stalled++
+				}
+			}
+		}
+	}
+	atMost(t, "the number of pictures that stood for over a second, of 32,", stalled, 4)
+}
+
+func TestAFallOfTheWayBackAloneNeverStallsThePicture(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "F5b")
+	for seed := uint64(1); seed <= 200 && !t.Failed(); seed++ {
+		atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), gapWhenOnlyTheWayBackFalls(t, 60, seed, false).Seconds(), 1)
+	}
+}
+
+// The link has been steady for 12 s when these are first judged.
+func TestASteadyThinLinkStaysUnfrozenWithLateFeedback(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		bug         string
+		bucketBytes int
+		lossPct     float64
+		onlyTCP     bool
+	}{
+		"behind a large bucket": {bug: "F2b", bucketBytes: 32_000},
+		"over TLS with loss":    {bug: "A4", lossPct: 12, onlyTCP: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			need.Fix(t, c.bug)
+			s := fallsBothWays(t, 75_000,
+				scenario.Row{Conditions: scenario.Conditions{Kbps: 1500}},
+				scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400, LossPct: c.lossPct}})
+			if n := &s.Parties[0].Networks[0]; c.onlyTCP {
+				n.Up.UDP, n.Down.UDP = "blocked", "blocked"
+			}
+			s.Duration, s.Core[0].Blocked = 35*second, c.onlyTCP
+			for seed := uint64(1); seed <= 40 && !t.Failed(); seed++ {
+				call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed, BucketBytes: c.bucketBytes})
+				call.Run(s.Duration)
+				for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+					atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), call.Played(way[0], way[1]).Between(17*second, s.Duration-second).LongestGap().Seconds(), 1)
+				}
+			}
+		})
+	}
+}
+
+// The policer has room for the floor, and a burst of one packet.
+func TestAPolicerWithLateFeedbackStallsNoPicture(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "F2c")
+	const policed = "{kbps: 20000, delay: 15ms, policer: {kbps: 400, burst_bytes: 1500}}"
+	s := withLateFeedback(nearAndFar(t, "{name: lte, up: "+policed+", down: "+policed+"}", fibre))
+	for seed := uint64(1); seed <= 40 && !t.Failed(); seed++ {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed})
+		call.Run(s.Duration)
+		atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), call.Played("tech", "clinic").Between(10*second, s.Duration-second).LongestGap().Seconds(), 1)
+	}
+}
+
+// The relay's legs lie idle while the link falls and widens again. Then the direct path fails.
+func TestAnIdlePathForgetsThatItsLinkWasOnceThin(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	wide := scenario.Conditions{Kbps: 3000}
+	s := fallsBothWays(t, 75_000, scenario.Row{Conditions: wide}, scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400}}, scenario.Row{At: 12 * second, Conditions: wide})
+	s.Duration, s.Core[0].Blocked = 32*second, false
+	s.Core[0].Link.Trace = &scenario.Trace{Rows: []scenario.Row{{Conditions: scenario.Conditions{Kbps: 100_000}}, {At: 24 * second}, {At: time.Hour}}}
+	s.FeedbackDelay = []scenario.FeedbackDelay{{During: scenario.Window{18 * second, s.Duration}, Min: second, Max: 2 * second}}
+	for seed := range uint64(3) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(s.Duration)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			atLeast(t, "kbit/s by the relay", call.Played(way[0], way[1]).Between(26*second, 31*second).Kbps(), 700)
+		}
 	}
 }
 
