@@ -14,13 +14,18 @@ import (
 // That is believed for jamLasts: a peer whose echoes have stopped is in an outage, which is the router's to end.
 const jammedBy, trickleEvery, jamLasts = 3 * time.Second, 500 * time.Millisecond, 3 * time.Second
 
-// A trickle is how often a packet may go, until some time.
-type trickle struct{ every, until time.Duration }
+// A trickle is how often a packet may go, until some time. Since is when its queue first showed.
+type trickle struct{ every, since, until time.Duration }
 
-// behind returns the trickle for a queue that a packet has just taken so long to pass. A deep one takes a slower trickle to drain, and news of it is rarer.
+// behind sets the trickle for a queue that a packet has just taken so long to pass. A deep one takes a slower trickle to drain, and news of it is rarer.
 // The slowest is still well within the 5 s after which a silent party's name is free.
-func behind(now, queue time.Duration) trickle {
-	return trickle{min(max(trickleEvery, queue/8), 2*time.Second), now + max(jamLasts, queue/2)}
+// A delay that has not built up is not believed: it is a sleep, at either end.
+func (t *trickle) behind(now, queue time.Duration) {
+	if t.until == 0 {
+		t.since = now
+	}
+	queue = min(queue, jammedBy+now-t.since)
+	t.every, t.until = min(max(trickleEvery, queue/8), 2*time.Second), now+max(jamLasts, queue/2)
 }
 
 // A jam is a queue that our packets to one peer wait in.
@@ -33,7 +38,7 @@ type jam struct {
 // echoed takes a Presence that is the first to echo one of our times.
 func (j *jam) echoed(now time.Duration, r *run, in body.Presence, echo body.Echo) {
 	if most, known := r.lead.Most(now); known && in.Sent-most-echo.Sent > jammedBy {
-		j.trickle = behind(now, in.Sent-most-echo.Sent)
+		j.behind(now, in.Sent-most-echo.Sent)
 	} else {
 		j.until = 0
 	}
@@ -60,13 +65,14 @@ type backlog struct {
 }
 
 func (e *Endpoint) noteBacklog(t route.RoundTrip) {
-	if b := e.backlogs[t.Network]; t.Returned-t.Sent <= jammedBy {
+	if t.Returned-t.Sent <= jammedBy {
 		delete(e.backlogs, t.Network)
-	} else if b != nil {
-		b.trickle = behind(t.Returned-e.dialled, t.Returned-t.Sent)
-	} else {
-		e.backlogs[t.Network] = &backlog{behind(t.Returned-e.dialled, t.Returned-t.Sent), map[netip.AddrPort]time.Duration{}}
+		return
 	}
+	if e.backlogs[t.Network] == nil {
+		e.backlogs[t.Network] = &backlog{passedAt: map[netip.AddrPort]time.Duration{}}
+	}
+	e.backlogs[t.Network].behind(t.Returned-e.dialled, t.Returned-t.Sent)
 }
 
 // holds reports whether a request to a relay is to be dropped, since it and its answer would only feed that queue.
