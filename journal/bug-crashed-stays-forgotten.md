@@ -47,6 +47,8 @@ By reading, it found nothing wrong in refills from mixed sources, in sealing, or
 `TestNoDocumentedProcedureLosesWhatWasAcknowledged` now also reads crashed pairs after each procedure, and none was forgotten through upgrades, new disks, both resizes, a restore or a rotation.
 At `--rate 400`, which leaves those three cores room, a wiped follower was ready in 4.1 and 4.8 s with the same 100,000 stays: the 30 s above came with cores that were full. The wait left the stays begun a second (1,786; 1,783) and the p99 (43; 45 ms) as they were.
 
+A later review read the change to `TestNoDocumentedProcedureLosesWhatWasAcknowledged`: it only adds checks.
+
 **Still open.** A stay is forgotten if every coordinator that heard it loses its disk before the store has it: while there is no majority, or one that takes over 250 ms, as between continents it may.
 It is also forgotten if they are then killed before a slow disk has taken it, or restarted after their queues overflowed.
 If that befalls both stays of a pair, both crash, and no later report names them, the call reconciles without them. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it, and stays marked.

@@ -22,6 +22,8 @@ With the minute, 96 of the 144 calls settled. So the trickle now slows with the 
 `TestLedgersSettleOnceADeepQueueIsLeftToDrain` has two of the 14. The cost: in 12 calls whose link came back after such a jam, both ends played again within 1.2 s, where it had been 0.5 s.
 The play `hangups` (seed 55985) then kept C13 under the restored bound, with no wrong count. B3 broke 39 times and B4 116, all where an end hurried, was paused or had no link.
 
+A second review read the marks on `TestLedgersSettleHoweverDeepTheQueue`. Its limits are unchanged, and the marked cases are those that the minute leaves open.
+
 **Still open.** What is left cannot be mended, since a ledger is confirmed only by the other end's count, and a report never changes.
 E8b: nothing overtakes a queue that is first in, first out, and the coordinators are behind the same one. A `Hangup` whose minute or deadline comes sooner must return without the count. A page allows 8 s unless `settleMs` says otherwise, and the gateway 22 s.
 `TestLedgersSettleBehindAQueueThatIsDeeperThanAHangUpIsLong` gives 27 s for a queue of 48 s, and stays marked. That call now takes 29 s, where it took 49. A packet in 5 s made it 23 s, and was not kept, since a party that is silent for so long may lose its name. No trickle helps a call that hangs up just as its queue has filled.

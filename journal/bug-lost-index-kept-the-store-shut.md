@@ -12,6 +12,8 @@
 
 **Review.** `TestLargeReportsDoNotMakeTheirNeighboursCostlyToRead` now checks that the two indexes are the same bytes, for a file with uneven parts.
 
+A second review read the change to `TestANewDiskJoinsThoughAFileAndItsIndexAreBothLost`: it is stricter.
+
 **N6b.** With both the file and its index lost, a new disk could not tell a new report from a repeat of a lost one, and stayed unready. It now copies that index from another coordinator.
 That one must go through its whole index for each such file, so it is asked only if the file is missing or corrupt, and not while the storage is down. How long that takes with 30 days of reports was not measured.
 `TestANewDiskJoinsThoughAFileAndItsIndexAreBothLost` has lost its mark, and now also requires that no lost report is stored again. `TestAnIndexThatIsCopiedInRunsIsTheSame` compares the keys.

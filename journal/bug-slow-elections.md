@@ -26,4 +26,7 @@ Only timing changes, and no rule of Raft.
 The same fix for far coordinators may have harmed `TestAFullLinkBetweenFarCoordinatorsDoesNotStopTheStore`, on three cores of a busy machine: it failed 3 of 7. A trace showed followers that heard nothing for 1.0 to 1.7 s, gave up a leader that was well, and followed it again.
 With two timeouts before a far follower looked, it failed 5 of 10. Without any fix it failed 1 of 5. Far coordinators are therefore left as they were. The test then still failed 2 of 3, so these runs do not show that the fix was to blame.
 
-**Still open.** Between far coordinators an election is as slow as before, and can miss the 3 s. So is that of a node that has heard nothing from some peer since it started, which counts as far except on loopback. That has no marked test. Heartbeats that do not wait for the one before might let the fix hold there; that was not tried.
+**Review.** An independent review read `election.go`, and found that it changes only when a node looks and asks, so that it can lose no report.
+With 60 ms each way, 8 of 23 elections kept a report waiting for over 3 s, and the slowest for 4.3 s. That was eight clusters at once on three cores, each until its first miss.
+
+**Still open.** Between far coordinators an election is as slow as before, and can miss the 3 s. So is that of a node that has heard nothing from some peer since it started, which counts as far except on loopback. `TestFarCoordinatorsReplaceALeaderWithinThreeSeconds` is marked for the first. Heartbeats that do not wait for the one before might let the fix hold there; that was not tried.

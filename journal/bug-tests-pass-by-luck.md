@@ -30,6 +30,8 @@ Of that 0.52, the buckets are 0.17: their 96 calls have 8.5% with them and 6.7% 
 Two more calls had been counted as late, but had a wrong ledger. Seed 2, which is marked, is an old bug: it is late under 8 of 12 placebos before the fixes, and 5 to 7 after.
 A marked test runs strictly, so a marked seed still fails in a draw where the lenient reading would pass it. The review also read the tests that were changed, and found each as strict as it was.
 
+A later review read the changes to `TestTheFloorHoldsOnAnyPathAndWithLateFeedback` and `TestASleeperFindsItsGroupAfterADrainHasMovedIt`. Both keep their seeds and limits, and mark less.
+
 **What failed.** Counting a doubted relay as silent once it owes an answer, and charging a receiver that goes without a frame for its next key frame. Together they gave 80 late calls of 1,000, against 84, which is chance.
 A further review ran the marked cases of T3, T4, F2 and F5 strictly, and each failed. `TestRandomCallsBreakNoPromise` draws the same 100 calls as before, and only seed 2 is marked, for a late failover.
 

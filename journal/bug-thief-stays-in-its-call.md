@@ -30,6 +30,9 @@ A revocation needs a majority of the coordinators in touch. A Welcome lists a re
 A minority's files revoke nothing, with three or five. `TestAKeyIsRevokedOnceMostCoordinatorsHaveLostIt` now has both sizes, and replaces the key where it emptied the file. The two tests that retire a key are as strict as they were.
 The checker had stopped comparing a thief's ledgers, and does so again.
 
+A second review read `forgotten`, and ran nothing. No documented rotation, restore or resize puts an honest party out, since a retired key stays in `backends.pem` and any one coordinator that has a key keeps it alive.
+But to start every coordinator with a `backends.pem` from before a key was added now ends that key's calls, as taking it out would. The changed tests are as strict, by reading.
+
 **Still open.** A key that none has seen go is revoked only while every coordinator is up, and for the parties that have room to watch (U6b, `TestAKeyThatNoneSawGoIsRevokedThoughACoordinatorIsDown`).
 The first cannot be mended: to the others, it is the same as a new key that only the missing one was given, whose honest parties must stay.
 Relays are not told, so the thief's tickets last as those of any former party do.

@@ -15,3 +15,6 @@ A stay that comes back after a namesake is taken up from where its last ledger e
 
 **Review.** A rejoin that never found a path stayed unconfirmed, since the peer read notes only from the stay that it had met. It now takes that of a later stay of the same device, once both have hung up and the old one is silent.
 `TestARejoinThatFindsNoPathSettles` fails without that. As for any two that never meet, they must hang up within 18 s of each other; and the peer waits for that only if the old stay crashed.
+
+A second review found that this mend confirmed a wrong count. All that the new stay had captured was called lost, even after its peer had hung up: 1,101 frames where 501 were owed.
+A run that is known only by its note now starts where it is owed from, and its verdicts wait for the cut count. `TestARejoinThatFindsNoPathIsOwedNothingFromAfterTheHangUp` fails without that. Nobody has attacked this last mend.

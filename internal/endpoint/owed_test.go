@@ -269,3 +269,66 @@ func TestARejoinThatFindsNoPathSettles(t *testing.T) {
 		t.Errorf("the ledgers are %+v", reports[0].Ledgers)
 	}
 }
+
+// b crashes and dials again, finds no path, and goes on capturing after a has hung up.
+func TestARejoinThatFindsNoPathIsOwedNothingFromAfterTheHangUp(t *testing.T) {
+	need.Time(t)
+	for _, later := range []time.Duration{time.Second, 5 * time.Second, 12 * time.Second} {
+		w := newWorld(t, 1)
+		in := w.gather(two...)
+		a := in[0]
+		in[1].off, w.loss = true, 1
+		w.run(20 * time.Second)
+		b := w.dial("b", "b's")
+		w.run(10 * time.Second)
+		a.Hangup(w.now())
+		owed := len(b.captured)
+		w.run(later)
+		b.Hangup(w.now())
+		agreed := 0
+		for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
+			if l.Confirmed && l.To == "a" && (l.Lost < owed || l.Lost > owed+10) {
+				t.Errorf("%v later: %d were owed to a: %+v", later, owed, l)
+			} else if l.State == report.Agreed {
+				agreed++
+			}
+		}
+		if agreed != 4 {
+			t.Errorf("%v later: %d of the new stay's 4 ledgers agree", later, agreed)
+		}
+	}
+}
+
+// They share 10 s and find no path. Before b dials, a has been there for 20 s.
+func TestPartiesThatNeverMeetConfirmOnlyTheTimeThatTheyShared(t *testing.T) {
+	need.Time(t)
+	for name, befall := range map[string]func(w *world, a *device){
+		"the control": nil,
+		"a sleep":     func(w *world, a *device) { a.off = true; w.run(time.Minute); a.off = false; a.poll() },
+		"a step":      func(_ *world, a *device) { a.ahead += time.Minute; a.Leap(a.now()) },
+		"a false age": func(w *world, _ *device) { w.aged = time.Minute },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if befall != nil {
+				need.Fix(t, "W2g")
+			}
+			w := newWorld(t, 1)
+			w.unrelayed = true
+			a := w.dial("a", "a's")
+			if w.run(10 * time.Second); befall != nil {
+				befall(w, a)
+			}
+			w.run(10 * time.Second)
+			b := w.dial("b", "b's")
+			w.run(10 * time.Second)
+			a.Hangup(a.now())
+			w.run(5 * time.Second)
+			b.Hangup(w.now())
+			for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
+				if shared := int(10 * time.Second / tick); l.Confirmed && (l.Lost < shared || l.Lost > shared*12/10) || !l.Confirmed && befall == nil {
+					t.Errorf("%d were captured while both were there: %+v", shared, l)
+				}
+			}
+		})
+	}
+}

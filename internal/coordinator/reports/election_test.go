@@ -1,6 +1,7 @@
 package reports
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,4 +30,28 @@ func TestEveryFollowerNoticesASilentLeaderAsSoonAsTheTimeoutIsOver(t *testing.T)
 		}
 	}
 	t.Error("some are late every time, and give no vote until they have noticed")
+}
+
+// About one election in three is late, by the library's own dice.
+func TestFarCoordinatorsReplaceALeaderWithinThreeSeconds(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.FixOrLuck(t, "T1b")
+	r := newRig(t, 3)
+	r.spreadOut(60 * time.Millisecond)
+	for i, addr := range r.configs[0].Peers { // a loopback address counts as near, however slow
+		r.configs[0].Peers[i] = strings.Replace(addr, "127.0.0.1", "localhost", 1)
+	}
+	r.start(0, 1, 2)
+	for range 8 {
+		r.haveAll(0, 1, 2)
+		leader := r.leader()
+		r.stop(leader)
+		stopped := time.Now()
+		r.submit((leader+1)%3, 1)
+		if took := time.Since(stopped); took > 3*time.Second {
+			t.Fatalf("nothing was acknowledged for %v", took)
+		}
+		r.start(leader)
+	}
 }
