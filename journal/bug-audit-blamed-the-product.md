@@ -18,3 +18,7 @@ and none took over 1.44 s from their return; the median was 0.4 s. `TestACallRes
 Two more runs of the play, one with the seed that had failed, passed even by the old rule. The one late stream whose figures were kept took 1.45 s from the return.
 
 **Cost.** None to the product.
+
+**Review.** An independent review read both changes. `build-dated` changes no check, and gives the kernel's path the same sum as a real step would: the stamp moves at once, and what the program was told does not.
+The checker is more lenient than it was, by just the time with no relay, which B5 does not cover: in these plays a firewall leaves no direct path. The clock starts again as the first relay is spawned, before it listens, and a pause or a cut earns nothing.
+But with `-sham`, which only writes the kills down, it forgave a second in which every relay was alive. Such faults are now marked and earn nothing, and the test has a fourth case, which fails without that.

@@ -19,3 +19,4 @@ which refers to it, count as played: no watcher could decode that. Their other c
 A watcher of those two kinds sees nothing for as long as every key frame is late. The gateway's log says so at the first.
 
 **Review.** An independent review read the test that replaced two, and the audit's change. Both are stricter: a late picture must now be hidden by that bit or not be sent, and a hidden one does not end a gap. It made no attack of its own.
+A second review of the audit's change agreed. The tool puts back only that one bit before it takes the checksum, and only for video.

@@ -18,6 +18,7 @@ The audit's play `hangups` (seed 55985) failed twice on it, and its checker's bo
 
 **Review.** An independent review put back the minute and the checker's bound. It also found that the minute had always been counted for each stay of a peer, so one that kept rejoining held a hang-up for ever.
 It is now counted from the hang-up too (`TestAPeerThatKeepsRejoiningHoldsNoHangUpForOverAMinute`, which fails without that).
+A second review compared the checker with that of 7d8ade5: its rule for C13 is the same again, word for word.
 With the minute, 96 of the 144 calls settled. So the trickle now slows with the depth of the queue, to a packet of each type in 2 s, and is kept up for half of that depth, where it lapsed after 3 s with no news. Then 110 settled, among them all of the 96.
 `TestLedgersSettleOnceADeepQueueIsLeftToDrain` has two of the 14. The cost: in 12 calls whose link came back after such a jam, both ends played again within 1.2 s, where it had been 0.5 s.
 The play `hangups` (seed 55985) then kept C13 under the restored bound, with no wrong count. B3 broke 39 times and B4 116, all where an end hurried, was paused or had no link.

@@ -14,6 +14,7 @@ One coordinator's file must not end calls, so a revocation takes one that has se
 Two tests now retire the key where they took it out: `TestACallOutlastsTheRotationOfTheBackendsKey`, which also requires the report to be stored, and P6's marked one, now `TestAPartyIsStillRenewedOnceItsBackendsKeyIsRetired`.
 As they were, they asked for the opposite of U6's test, of the same tokens and the same change.
 Rerun, the play `keys` (seed 13655) had no frame of a thief's after 3 s. The thieves' SDKs now hang up, and their reports are refused, which the checker took for lost reports. It now requires that they are refused, and does not ask their calls to reconcile.
+An independent review read that change, and found it as strict. Only a thief's own report is excused, only if it is refused as forged, and only a thief that hung up after the key went may lack a stored one. Those calls were not asked to reconcile before, either: their thieves filed nothing.
 
 **Cost.** Honest parties with the stolen key's tokens are put out too, as `removed`, and must dial again with new ones. Their reports wait, as before. To take a key out by mistake, at most coordinators, now ends its calls.
 A revocation needs a majority of the coordinators in touch. A Welcome lists a revoked key for 31 days, in about 25 bytes. Each coordinator keeps a small file, `backends.json`.

@@ -23,6 +23,8 @@ type Line struct {
 
 	Who  string `json:"who,omitempty"` // a sender, a node, or a report's id
 	What string `json:"what,omitempty"`
+	// Sham is set on a fault that was written down, and not done.
+	Sham bool `json:"sham,omitempty"`
 
 	Kind  string `json:"kind,omitempty"`
 	Frame int    `json:"n,omitempty"`

@@ -33,7 +33,7 @@ func (s *Stage) Hit(f Fault, nodes ...*Node) (undo func()) {
 		if !s.spares(n) {
 			s.hit(f, n)
 		}
-		s.Diary.Add(diary.Line{Ev: "fault", Began: began, What: string(f), Who: n.Name})
+		s.Diary.Add(diary.Line{Ev: "fault", Began: began, What: string(f), Who: n.Name, Sham: s.spares(n)})
 	}
 	return func() {
 		for _, n := range nodes {

@@ -101,14 +101,17 @@ func TestOnlyTheTimeWithNoRelayIsAddedToAFailover(t *testing.T) {
 	for name, c := range map[string]struct {
 		lastHidden int
 		spared     bool
+		sham       bool
 		late       bool
 	}{
 		"in time from its return": {lastHidden: 19},
 		"late from its return":    {lastHidden: 22, late: true},
 		"another relay was up":    {lastHidden: 19, spared: true, late: true},
+		"it was not really dead":  {lastHidden: 19, sham: true, late: true},
 	} {
 		r := sound()
 		r.hit(2, c.lastHidden)
+		r.line("stage", "fault", 0).Sham = c.sham
 		r.add("stage", diary.Line{T: 800 * ms, Began: 300 * ms, Ev: "mended", What: "kill", Who: "a"})
 		if c.spared {
 			r.add("relay-b", diary.Line{Ev: "up"})

@@ -150,7 +150,7 @@ func (v *Verdict) findBlackouts(relays int) {
 	dead, since := map[string]bool{}, time.Duration(0)
 	for _, l := range v.stage {
 		switch {
-		case l.What != "kill" || role(l.Who) != "relay":
+		case l.What != "kill" || l.Sham || role(l.Who) != "relay":
 		case l.Ev == "fault":
 			dead[l.Who], since = true, l.T
 		case l.Ev == "mended":
