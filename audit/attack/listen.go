@@ -81,8 +81,7 @@ func (a *attacker) replayListen() error {
 
 // listenForSeats leaves more addresses than there are seats, and then wants one for a new call.
 func (a *attacker) listenForSeats() error {
-	for range seats {
-		p := a.party(a.newCall(), 0)
+	for _, p := range a.parties(seats) {
 		if p.admitted(p.listen()) {
 			return errors.New("a listener was admitted")
 		}

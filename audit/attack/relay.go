@@ -10,8 +10,7 @@ import (
 
 // crowd makes one party of each of so many calls.
 func (a *attacker) crowd(calls int) (all []*party) {
-	for n := range calls {
-		p := a.party(a.newCall(), 0)
+	for n, p := range a.parties(calls) {
 		if sources := a.target.Sources(); len(sources) > 0 { // one address may take only its share
 			p.conn.Close()
 			p.conn = dialFrom(sources[n%len(sources)], a.target.Addr())
@@ -54,8 +53,8 @@ func (a *attacker) overfill() (err error) {
 // hogSeats claims a failover for every seat of an empty relay, from one address.
 func (a *attacker) hogSeats() error {
 	var seated []*party
-	for range seats {
-		if p := a.party(a.newCall(), 0); p.admitted(p.join(failover)) {
+	for _, p := range a.parties(seats) {
+		if p.admitted(p.join(failover)) {
 			seated = append(seated, p)
 		}
 		for _, p := range seated {
@@ -116,8 +115,7 @@ func (a *attacker) replay() error {
 func (a *attacker) replayAfterChurn() error {
 	var first *party
 	var join []byte
-	for range 3 * seats {
-		p := a.party(a.newCall(), 0)
+	for _, p := range a.parties(3 * seats) {
 		b := p.join(failover)
 		if p.admitted(b) && first == nil {
 			first, join = p, b

@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"log"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dchest/siphash"
@@ -111,13 +113,39 @@ func (a *attacker) newCall() string {
 
 // party gets a ticket from a coordinator, and a cookie from the target.
 func (a *attacker) party(call string, slot int) *party {
+	p := a.ticketed(call, slot)
+	p.sync()
+	return p
+}
+
+// parties yields one party of each of so many new calls. Their tickets are fetched side by side,
+// since a Hello waits for the store, and some hundreds in turn take longer than a seat is kept.
+func (a *attacker) parties(calls int) iter.Seq2[int, *party] {
+	all := make([]*party, calls)
+	for some := range slices.Chunk(all, 25) {
+		var asking sync.WaitGroup
+		for i := range some {
+			call := a.newCall()
+			asking.Go(func() { some[i] = a.ticketed(call, 0) })
+		}
+		asking.Wait()
+	}
+	return func(yield func(int, *party) bool) {
+		for n, p := range all {
+			if p.sync(); !yield(n, p) {
+				return
+			}
+		}
+	}
+}
+
+func (a *attacker) ticketed(call string, slot int) *party {
 	p := &party{a: a, conn: dial(a.target.Addr()), lane: byte(4 * slot)}
 	status, welcome := a.Ask(0, "POST", "/v1/hello", a.Token(call, fmt.Sprint("x", slot), time.Hour), fmt.Appendf(nil, `{"prefer":%d}`, slot))
 	if json.Unmarshal(welcome, p); len(p.Secret) != secretSize {
 		log.Fatalf("hello: %d %s", status, welcome)
 	}
 	p.pass, p.seated = derive(pairKey(p.Secret, a.target.Name), 1), seatKey(p.Secret, a.target.Name)
-	p.sync()
 	return p
 }
 
