@@ -116,3 +116,36 @@ func TestAStubTellsOfNoStayButItsOwn(t *testing.T) {
 		t.Error("the backend is told of a stay that never was")
 	}
 }
+
+// A place and its join are saved apart, so a kill before the party is answered can keep the first without the second.
+func TestALeaveHasItsJoinThoughAKillKeptOnlyThePlace(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "K10c")
+	s := newSite(t, 1, time.Hour)
+	var told sync.Map
+	var receiving atomic.Bool
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if e, err := backend.WebhookSecret(s.keys.WebhookSecret).Read(r); err != nil || !receiving.Load() {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			told.Store(e.Type, true)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	s.configs[0].Webhook = receiver.URL
+	s.startAll()
+	token := s.token("tech", 0)
+	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1})
+	must(t, err)
+	s.stop(0)
+	must(t, os.RemoveAll(filepath.Join(s.configs[0].Store.Dir, webhookFolder)))
+	receiving.Store(true)
+	s.startAll()
+	_, err = s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1, Place: w.Place, Left: true})
+	must(t, err)
+	has := func(kind string) bool { _, ok := told.Load(kind); return ok }
+	s.within(30*time.Second, "the leave has not come", func() bool { return has(backend.PartyLeft) })
+	if time.Sleep(500 * time.Millisecond); !has(backend.PartyJoined) {
+		t.Error("the backend is told of a leave with no join")
+	}
+}
