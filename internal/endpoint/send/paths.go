@@ -168,8 +168,8 @@ func (s *Sender) look(now time.Duration) {
 			}
 			up, down := p.Legs()
 			alive, transit := plan.Alive(p.Candidate), p.Transit
-			if r.Resuming && s.party.Len() > 1 && p.Relay == s.peers[slot].failed && p.State == route.Doubted && !p.Stranded {
-				alive /= 4 // that relay still serves the others, and a small picture alone is not worth a second upload
+			if r.Resuming && s.party.Len() > 1 && p.Relay == s.peers[slot].failed && p.State == route.Doubted && !p.Stranded && !p.Leaving {
+				alive /= 4 // it still serves the others, and a small picture alone is not worth a second upload. One that is being left pays its toll
 			}
 			if in := s.peers[slot].usable[s.planner.To[slot].Path]; p.Near == in.Near && p.Far == in.Far && (p.Relay == "") != (in.Relay == "") {
 				// A direct path and a relayed one are measured apart, but wait in the same access links. The
