@@ -1,4 +1,4 @@
-# Calls did not slow down for a limit that their relay could not see (R4, R4b)
+# Calls did not slow down for a limit that their relay could not see (R4)
 
 **How it showed.** Behind a firewall that passed 12,000 packets a second, 24 calls lost 30% for as long as they lasted, and their relay reported full health.
 
@@ -20,7 +20,7 @@ So four such calls that began together could make a quiet relay look crowded. Lo
 And two calls could feign it, by skipping counters. It now takes four, and annexes do not count. The case "trying direct paths" and `TestAFewCallsThatFeignLossCrowdNoRelay` fail without these.
 Members who are nine in ten of a relay's senders can still feign loss, and a tenth can hide it. A stranger can do neither, as only signed packets are counted.
 
-**Still open (R4b).** Neither a relay nor a call remembers the limit, so calls climb or move back into it: `TestAFleetOfWholeCallsStaysCalmBehindLimitsThatItsRelaysCannotSee`.
+**What was left.** Neither a relay nor a call remembered the limit, so calls climbed or moved back into it. That has [since been mended](bug-relay-forgets-its-limit.md).
 On six further seeds, 12 calls lost 2 to 6% on average where the limit was 64 to 86% of their full rate, and 12 and 22% where it was close to what they send at the floor.
 `scripts/swamp` with 12 whole calls dropped nothing 10 s after the heal in two of three runs, but two of the three lost a quarter again for a while. Without the fix, one run took 30 s to calm down.
 Its relays declare 80 seats and can carry under five calls, so at full rate only an even split is calm.

@@ -16,12 +16,19 @@ const (
 	crowdedLoss, crowdedAfter = ruinousLoss / 2, 3
 	// crowdedHealth has calls slow down and look elsewhere. It is over leastHealth, so a mistake refuses nobody.
 	crowdedHealth = 0.4
-	// A limit passes as many packets however the calls slow down. If fewer than steadyShare of that come, there is none.
+	// A limit passes as many packets however the calls slow down. If fewer than steadyShare of that come and half the loss stays, there is none.
 	steadyShare = 0.88
 	// Calls that have not slowed down by a tenth in trialTicks will not, so there is no point in asking.
 	trialTicks, trialGain = 12, 1.1
 	// Loss that has been put down to the calls' own networks is forgotten by usualFade a tick, so a mistake lasts a few minutes.
 	usualFade = 0.998
+	// A limit that slowing down has cured is kept in mind for knownTicks, and calls are held under nearShare of it,
+	// which leaves room for what they gain before they hear. If pastShare of it comes with no loss, there was none.
+	knownTicks, nearShare, pastShare = 240, 0.88, 1.05
+	// nearHealth has calls slow down, but is no reason to leave.
+	nearHealth = 0.5
+	// callPackets is what a pair sends in a tick at full rate. A call that has just come is reckoned so, less by comingFade each tick.
+	callPackets, comingFade = 360, 0.75
 )
 
 // An intake is what came of the parties' Media in one tick: how many packets in all, the share that each party lost, and in how many calls they are.
@@ -41,9 +48,20 @@ type front struct {
 	limit, before float64
 	// usual is the loss that slowing down did not cure.
 	usual float64
+	// known counts down the ticks for which limit is kept in mind.
+	known int
+	// last is the packets of the last tick, and level the lesser of the last two: a call that comes back is counted twice for one.
+	last, level float64
+	// coming is the packets that the calls which have just come will add.
+	coming float64
 }
 
 func (f *front) crowded() bool { return f.run >= crowdedAfter }
+
+// near reports that so many more packets would come close to a limit that has lately been met.
+func (f *front) near(more float64) bool { return f.known > 0 && f.level+more > nearShare*f.limit }
+
+func (f *front) fitsAnother() bool { return !f.near(f.coming + callPackets) }
 
 func (f *front) observe(in intake) {
 	shared := 0.0
@@ -52,7 +70,14 @@ func (f *front) observe(in intake) {
 		shared = in.losses[len(in.losses)/10]
 	}
 	f.usual *= usualFade
+	f.last, f.level = in.packets, min(in.packets, f.last)
+	f.coming, f.known = f.coming*comingFade, max(f.known-1, 0)
 	if shared <= crowdedLoss+1.5*f.usual {
+		if f.crowded() {
+			f.known = knownTicks
+		} else if f.level > pastShare*f.limit {
+			f.known = 0
+		}
 		f.run = 0
 		return
 	}
@@ -60,10 +85,11 @@ func (f *front) observe(in intake) {
 	f.loss += (shared - f.loss) / float64(min(f.run, crowdedAfter))
 	trialEnds := f.run%trialTicks == crowdedAfter
 	switch {
-	case f.run <= crowdedAfter:
+	case f.run < crowdedAfter:
+	case f.run == crowdedAfter:
 		f.limit, f.before = in.packets, f.loss
-	case in.packets < steadyShare*f.limit, trialEnds && 1-f.loss < trialGain*(1-f.before):
-		f.run, f.usual = 0, f.loss
+	case in.packets < steadyShare*f.limit && shared > f.loss/2, trialEnds && 1-f.loss < trialGain*(1-f.before):
+		f.run, f.usual, f.known = 0, f.loss, 0
 	case trialEnds:
 		f.before = f.loss
 	}

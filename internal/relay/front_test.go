@@ -3,14 +3,15 @@ package relay
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
 // crowdedTicks has each party of ten calls send 200 packets a tick, a tenth fewer after each in which the relay is crowded if they yield, and lose a share on the way.
-// It returns the ticks after which the relay said that it was crowded.
-func crowdedTicks(t *testing.T, yield bool, loss func(tick, party int, rate float64) float64) (crowded []int) {
+// It returns the ticks after which the relay said that it was crowded, and whether it ever said that it was near a limit.
+func crowdedTicks(t *testing.T, yield bool, loss func(tick, party int, rate float64) float64) (crowded []int, near bool) {
 	r, random := newRig(t, Config{Capacity: 20}), rand.New(rand.NewPCG(1, 2))
 	var parties []*caller
 	for n := range 20 {
@@ -28,14 +29,16 @@ func crowdedTicks(t *testing.T, yield bool, loss func(tick, party int, rate floa
 				}
 			}
 		}
-		if r.Tick(r.now, r.send); r.Load().Health < 1 {
+		if r.Tick(r.now, r.send); r.Load().Health == nearHealth {
+			near = true
+		} else if r.Load().Health < 1 {
 			crowded = append(crowded, tick)
 		}
 		if _, ok := r.room(wire.NewCall); !ok {
 			t.Fatalf("it refuses calls at tick %d", tick)
 		}
 	}
-	return crowded
+	return crowded, near
 }
 
 func TestARelayIsCrowdedOnlyByLossThatAllShareAndThatFallsAsTheySlowDown(t *testing.T) {
@@ -52,8 +55,12 @@ func TestARelayIsCrowdedOnlyByLossThatAllShareAndThatFallsAsTheySlowDown(t *test
 		"all at their floor":   {false, func(int, int, float64) float64 { return 0.12 }, 1, trialTicks},
 		"a limit":              {true, func(_, _ int, rate float64) float64 { return 1 - 100/rate }, 6, 7},
 	} {
-		if got := crowdedTicks(t, c.yield, c.loss); len(got) < c.least || len(got) > c.most {
+		got, near := crowdedTicks(t, c.yield, c.loss)
+		if len(got) < c.least || len(got) > c.most {
 			t.Errorf("%s: crowded after ticks %v, want %d to %d of them", name, got, c.least, c.most)
+		}
+		if near != (name == "a limit") {
+			t.Errorf("%s: near a limit is %v", name, near)
 		}
 	}
 }
@@ -74,5 +81,37 @@ func TestAFewCallsThatFeignLossCrowdNoRelay(t *testing.T) {
 		if r.Tick(r.now, r.send); r.Load().Health < 1 {
 			t.Fatalf("it is crowded at tick %d", tick)
 		}
+	}
+}
+
+func TestALimitIsKeptInMindUntilMoreHasPassedOrTwoMinutesHave(t *testing.T) {
+	met := func() (f *front, tick func(packets, loss float64, times int)) {
+		f = new(front)
+		tick = func(packets, loss float64, times int) {
+			for range times {
+				f.observe(intake{calls: 4, packets: packets, losses: slices.Repeat([]float64{loss}, 8)})
+			}
+		}
+		tick(2000, 0.3, 4)
+		tick(1700, 0.03, 1) // the cure shows in the packets before the last holes have passed
+		tick(1200, 0, 2)
+		return f, tick
+	}
+	f, tick := met()
+	if f.near(0) || !f.fitsAnother() {
+		t.Error("well under its limit, it has no room")
+	}
+	if tick(1600, 0, 2); f.near(0) || f.fitsAnother() {
+		t.Error("with no room for another call, it should let none move in, and slow none down")
+	}
+	if tick(1900, 0, 2); !f.near(0) {
+		t.Error("it lets its calls climb back into the limit")
+	}
+	if tick(1900, 0, knownTicks); f.near(0) {
+		t.Error("it never forgets")
+	}
+	f, tick = met()
+	if tick(2200, 0, 2); f.near(0) {
+		t.Error("it believes in a limit that has been passed")
 	}
 }

@@ -58,6 +58,9 @@ func (g *gauge) rounded() float64 {
 	if g.front.crowded() {
 		return min(health, crowdedHealth)
 	}
+	if g.front.near(0) {
+		return min(health, nearHealth)
+	}
 	return health
 }
 

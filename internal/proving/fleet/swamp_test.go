@@ -66,9 +66,20 @@ func TestAFleetOfWholeCallsIsCalmSoonAfterItWasSwamped(t *testing.T) {
 func TestAFleetOfWholeCallsStaysCalmBehindLimitsThatItsRelaysCannotSee(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "R4b")
+	expectToStayCalm(t, 2)
+}
+
+// With this seed, the frames of two parties in ten come when the others are silent, and so lose nothing.
+func TestAFleetIsCalmBehindALimitThatSparesSomeParties(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "R4c")
+	expectToStayCalm(t, 6)
+}
+
+func expectToStayCalm(t *testing.T, seed uint64) {
 	s := load(t, "swamp-whole")
-	s.Seed, s.Duration = 2, 45*second
+	s.Seed, s.Duration = seed, 45*second
 	shares, _ := dropped(t, s, Options{Whole: 12, RelayPackets: 4000, Unseen: true}, 30*second, 35*second, 40*second, 45*second)
 	if slices.Max(shares) > 0.01 {
 		t.Errorf("from 10 s after the site came back, the relays drop %.2f of their packets", shares)
