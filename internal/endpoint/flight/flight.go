@@ -343,7 +343,7 @@ func (l *Log) Reroute(now Seconds, from, to *Path) {
 		for slot := range l.peers {
 			senders += float64(min(len(l.peers[slot].paths), 1))
 		}
-		to.down.Model = to.down.Within(leg.SlowStart / senders)
+		to.down.Model = to.down.Within(max(leg.SlowStart/senders, leg.LeastShare))
 	}
 	if from.Relay != to.Relay && to.Relay != "" { // a false alarm leaves no trace
 		if up, down := to.up.Reprieve(to.Relay), to.down.Reprieve(to.Relay); up || down {

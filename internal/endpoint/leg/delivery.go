@@ -11,6 +11,10 @@ const ( // searched
 	fullWait = 0.04
 	// SlowStart is about what a new TCP connection carries in its first round trips.
 	SlowStart = 85000.0
+	// A leg shows no more than it is sent, so a sender whose share is under the floor would never learn better. Each of several
+	// is given LeastShare, as far as the link has shown that it has so much. A leg that stays full takes that back over shownMemory.
+	shownMemory = 1.0
+	LeastShare  = 400_000 / 8
 	// A leg that is never full is given as hopeRise more each second, up to mostHope. An idle one would otherwise never be tried.
 	hopeRise = 0.3
 	mostHope = 280000.0
@@ -31,6 +35,9 @@ type delivery struct {
 	known, resent float64
 	// thin says that it has been full under SlowStart, and has not since carried far more.
 	thin bool
+	// full says that the last window was. Shown is the most that the link has carried in a second, by any relay, since it stayed full.
+	full  bool
+	shown Rate
 }
 
 func newDelivery() delivery { return delivery{most: SlowStart, hope: SlowStart, from: math.NaN()} }
@@ -58,8 +65,8 @@ func (d *delivery) bound(carried Rate) Rate {
 	return d.most
 }
 
-// arrived takes a timed packet, whose bytes have been counted.
-func (d *delivery) arrived(at, wait Seconds) {
+// arrived takes a timed packet, whose bytes have been counted, and those of the last second.
+func (d *delivery) arrived(at, wait Seconds, carried Rate) {
 	lasted := at - d.from
 	if d.leastWait = min(d.leastWait, wait); lasted < deliveryWindow {
 		return
@@ -69,16 +76,26 @@ func (d *delivery) arrived(at, wait Seconds) {
 	case d.leastWait > fullWait:
 		d.most = max(min(d.most, (d.most+rate)/2), rate, SlowStart/2)
 		d.hope, d.thin = SlowStart, d.thin || d.most < SlowStart
+		if d.full {
+			d.shown += min(rate-d.shown, 0) * fade(lasted, shownMemory)
+		}
 	default:
+		d.shown = max(d.shown, carried)
 		d.thin = d.thin && rate < 2*SlowStart
 		d.hope = min(d.hope*(1+hopeRise*min(lasted, 1)), mostHope)
 		d.most = max(d.most*(1-fade(deliveryWindow, deliveryMemory)), deliveryGain*rate, d.hope)
 	}
-	d.from, d.bytes, d.leastWait = at, 0, math.Inf(1)
+	d.from, d.bytes, d.full, d.leastWait = at, 0, d.leastWait > fullWait, math.Inf(1)
 }
 
 // Within returns the model of a leg that carries no more than the given rate.
 func (m Model) Within(most Rate) Model {
 	m.Last, m.Rate, m.Level, m.Usual = min(m.Last, most), min(m.Rate, most), min(m.Level, most), min(m.Usual, most)
+	return m
+}
+
+// AtLeast returns the model of a leg that carries no less than the given rate.
+func (m Model) AtLeast(least Rate) Model {
+	m.Last, m.Rate, m.Level, m.Usual = max(m.Last, least), max(m.Rate, least), max(m.Level, least), max(m.Usual, least)
 	return m
 }

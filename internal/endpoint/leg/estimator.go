@@ -162,6 +162,7 @@ func NewEstimator(m Model) *Estimator {
 func (e *Estimator) Successor() *Estimator {
 	next := NewEstimator(e.Model())
 	next.rate, next.loss, next.shaper, next.moved = e.rate, e.loss, e.shaper, true
+	next.delivery.shown = e.delivery.shown
 	if e.delay.ambient < standing { // otherwise it may have been the last relay that we yielded to
 		next.others = neighbours{allowance: e.others.allowance, widest: e.others.widest, chance: e.others.chance, firmness: 1}
 	}
@@ -194,6 +195,14 @@ func (e *Estimator) Model() Model {
 		m.Loss = e.others.excuse(e.loss.share())
 	}
 	return m
+}
+
+// Shown is what a leg over TCP has shown that it can carry, or 0 while it is full.
+func (e *Estimator) Shown() Rate {
+	if !e.Reliable || e.delivery.full {
+		return 0
+	}
+	return e.delivery.shown
 }
 
 // Base is the far clock less the near one, for a packet that does not wait. It is known once a packet has been Timed.
@@ -254,7 +263,7 @@ func (e *Estimator) Observe(s Sample) {
 	if !e.delay.known || s.Arrived >= e.last.Arrived {
 		e.measure(s)
 		e.last = s
-		e.delivery.arrived(s.Arrived, s.Arrived-s.Entered-e.delay.base())
+		e.delivery.arrived(s.Arrived, s.Arrived-s.Entered-e.delay.base(), e.carried)
 	}
 	e.free = max(e.last.Arrived-e.delay.base(), s.Entered+tick)
 	e.since, e.busy, e.lead, e.spilled = span{}, span{from: e.free}, math.Inf(1), false

@@ -194,8 +194,12 @@ func (d *Downlinks) Describe(at time.Duration, newest uint32, r *body.Report) {
 		if m.Limit > 0 {
 			whole = min(whole, m.Limit)
 		}
-		share := k.share(now, r.For, whole) * max(1-k.control/whole, 0.5)
+		part := k.share(now, r.For, whole)
+		share := part * max(1-k.control/whole, 0.5)
 		m.Last, m.Rate, m.Level, m.Usual, m.Limit = share*m.Last, share*m.Rate, share*m.Level, share*m.Usual, share*m.Limit
+		if part < 1 {
+			m = m.AtLeast(min(part*(k.Shown()-k.control), leg.LeastShare))
+		}
 		if m.Depth < leg.Guess().Depth { // it has overflowed, and the senders' frames may come all at once
 			m.Depth *= share
 		}

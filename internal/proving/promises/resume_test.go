@@ -74,3 +74,29 @@ func TestSoundAloneDoesNotInflateTheRateAfterAFailover(t *testing.T) {
 		}
 	}
 }
+
+// Each sender's share of a downlink over TLS fell under the floor, and so none sent the picture that would have raised it.
+func TestAGroupsPicturesKeepReachingAPartyOnTCP(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	const wide = "region: eu, networks: [{name: n, up: {kbps: 2500, delay: 25ms, loss_pct: 1}, down: {kbps: 7500, delay: 25ms, loss_pct: 1}}]"
+	for _, fault := range []string{scenario.Drain, scenario.Kill} {
+		s := simtest.Load(t, `duration: 20s
+relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}]
+parties:
+  - {id: guest, region: eu, networks: [{name: n, up: {kbps: 1200, delay: 40ms, loss_pct: 2, udp: blocked}, down: {kbps: 2100, delay: 40ms, loss_pct: 5, udp: blocked}}]}
+  - {id: p1, `+wide+`}
+  - {id: p2, `+wide+`}
+  - {id: p3, `+wide+`}
+core: [{between: [p1, p2], blocked: true}, {between: [p1, p3], blocked: true}, {between: [p2, p3], blocked: true}]
+events: [{at: 8s, do: `+fault+`, target: "relay-of:guest"}]
+`)
+		for seed := range uint64(8) {
+			call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+			call.Run(s.Duration)
+			for _, from := range s.Parties[1:] {
+				atMost(t, "the longest gap, in seconds,", call.Played(from.ID, "guest").Between(8*second, s.Duration).LongestGap().Seconds(), 1.5)
+			}
+		}
+	}
+}

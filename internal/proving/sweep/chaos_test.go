@@ -43,9 +43,7 @@ func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
 	for _, seed := range stillLate {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			if seed != lateByEitherRule {
-				breaksNoPromise(t, leniently(seed, 0))
-			}
+			breaksNoPromise(t, leniently(seed, 0))
 			for _, f := range (Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}}).Run().Broken {
 				if f.Stall == nil {
 					t.Errorf("%s: %s", f.Name, f.What)
@@ -55,14 +53,11 @@ func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
 	}
 }
 
-// lateByEitherRule fails the lenient rule too, in about one draw of 12.
-const lateByEitherRule = 33
-
+// This call has a party on TCP, and failed the lenient rule too, in about one draw of 12.
 func TestTheLatestRandomCallKeepsTheLenientRule(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "T3")
 	for placebo := uint64(0); placebo < 64 && !t.Failed(); placebo++ {
-		breaksNoPromise(t, leniently(lateByEitherRule, placebo))
+		breaksNoPromise(t, leniently(33, placebo))
 	}
 }
 

@@ -1,0 +1,18 @@
+# A group sent no picture to a party that has only TCP (T3d)
+
+**How it showed.** The longest of the [late failovers](bug-late-failovers.md) in random calls took 7 to 15 s, while the sound played and the downlink had megabits to spare.
+The play `rough` met it too, with seed 120552: after a drain, one party of four saw nobody for 6.6 s.
+
+**Cause.** A leg over TCP is given as little more than it has delivered. A new connection's slow start, or a timeout, makes it look full, and it then falls as low as 280 kbit/s, which holds one sender's floor.
+But the receiver shares that among its senders. Each got 70 to 150 kbit/s, and so sent no picture, and nothing was delivered that could raise the rate. A sender's own first guess at a new relay was under the floor too.
+
+**Fix.** While the leg is not full, each of several senders is given 400 kbit/s, or its part of the most that the link has carried in a second, if that is less.
+That record outlasts a change of relay, and wears off while the leg stays full. The first guess is no less than 400 kbit/s either.
+
+**Test.** `TestAGroupsPicturesKeepReachingAPartyOnTCP` fails without the fix. Of 32 such calls, 4 had a gap of 1.9 to 4.8 s, and now the longest is 1.2 s.
+In 24 simulated calls made after the one in `rough`, the worst picture was frozen for 3.9% of the time, from 16.6.
+`TestTheLatestRandomCallKeepsTheLenientRule` passes under all its 64 placebos, and has lost its mark.
+
+**Cost.** A downlink of 450 kbit/s, which has no room for three pictures, plays 40 frames of sound a second, from 43. At 700 kbit/s it plays 50, as before, and the longest gap in 24 calls is 1.1 s, from 3.3.
+
+**What failed.** To give 400 kbit/s whatever the link had shown mended a little more, but cost a fifth of the sound at 700 kbit/s. To multiply only the 280 kbit/s by the number of senders left the other ways down.
