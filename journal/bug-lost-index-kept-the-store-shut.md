@@ -18,5 +18,9 @@ A second review read the change to `TestANewDiskJoinsThoughAFileAndItsIndexAreBo
 That one must go through its whole index for each such file, so it is asked only if the file is missing or corrupt, and not while the storage is down. How long that takes with 30 days of reports was not measured.
 `TestANewDiskJoinsThoughAFileAndItsIndexAreBothLost` has lost its mark, and now also requires that no lost report is stored again. `TestAnIndexThatIsCopiedInRunsIsTheSame` compares the keys.
 
-**Still open.** If every disk is lost as well, as in a restore, nothing says which reports that file held. The store stays unready, and names the file, until that is put back or expires: `TestARestoredStoreOpensThoughAFileAndItsIndexAreBothLost` is marked.
-No read could then say "not found", or give a call as whole, without perhaps being wrong. Reports whose tokens are newer than the file could still be taken; that was not tried.
+After a restore no coordinator had it, and the store stayed unready until that file expired. So a backup now holds the index, as a disk does, and the others copy it from the restored one.
+`TestARestoredStoreOpensThoughAFileAndItsIndexAreBothLost` has lost its mark, and now also requires every node to give an error for the lost reports, and to store none again.
+`TestARestoredArchiveFindsEverySealedReportWithoutTheBucket` has a file that is only half tidied. A backup grows by about 14 bytes for each sealed report, by calculation: 36 GB for 30 days at 1,000 a second. Its format changed.
+A coordinator that is itself still indexing, and so is not ready, can give only as much as it has.
+
+**What failed.** Opening without the index was thought through, and not built. Reports with tokens newer than the file could be taken, but any call's name may be in it, so no call could be read until it expired.

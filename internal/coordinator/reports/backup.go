@@ -22,7 +22,7 @@ const restoringFile = "RESTORING"
 // Companions are small files of the data folder, by name, that are no part of the store and must outlast it all the same.
 type Companions = iter.Seq2[string, []byte]
 
-// Backup writes the records, including all that had been acknowledged when it was called, and the manifests of the sealed files.
+// Backup writes the records, including all that had been acknowledged when it was called, and the manifests and index of the sealed files.
 // The companions go first, each in a page of no cluster.
 func (s *Store) Backup(ctx context.Context, w io.Writer, companions ...Companions) error {
 	if err := s.current(ctx); err != nil {
@@ -70,9 +70,14 @@ func (d *disk) restore(dir string, size int, backup io.Reader, copied *int) erro
 		}
 		if page.Cluster == 0 {
 			for _, file := range page.Records {
-				if !filepath.IsLocal(file.ID) {
-					return fmt.Errorf("the backup names a file outside the data folder: %q", file.ID)
-				} else if err := durable.WriteFile(filepath.Join(dir, file.ID), file.Body); err != nil {
+				if file.ID == "" {
+					err = d.archive.AbsorbIndex(file)
+				} else if filepath.IsLocal(file.ID) {
+					err = durable.WriteFile(filepath.Join(dir, file.ID), file.Body)
+				} else {
+					err = fmt.Errorf("the backup names a file outside the data folder: %q", file.ID)
+				}
+				if err != nil {
 					return err
 				}
 			}

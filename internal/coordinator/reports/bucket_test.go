@@ -173,7 +173,6 @@ func TestANewDiskJoinsThoughAFileAndItsIndexAreBothLost(t *testing.T) {
 
 func TestARestoredStoreOpensThoughAFileAndItsIndexAreBothLost(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "N6b")
 	r, storage := sealing(t, time.Hour)
 	r.submit(0, 5)
 	r.allSealed(storage)
@@ -186,5 +185,13 @@ func TestARestoredStoreOpensThoughAFileAndItsIndexAreBothLost(t *testing.T) {
 	_, err := Restore(r.configs[0].Dir, 3, &backup)
 	r.must(err)
 	r.start(0, 1, 2)
-	r.acknowledgesSoon(0)
+	for i := range 3 {
+		r.acknowledgesSoon(i)
+		for _, id := range r.acked {
+			_, get := r.node(i).Get(t.Context(), id)
+			if verdict, _ := r.node(i).Submit(t.Context(), submission(id)); verdict == archive.Stored || get == nil {
+				t.Errorf("node %d does not know that %s is lost: %v", i, id, get)
+			}
+		}
+	}
 }

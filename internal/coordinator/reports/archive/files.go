@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -195,6 +196,54 @@ func (a *Archive) IndexOf(first Position, from []byte) (IndexRun, error) {
 			return run.Next == nil, nil
 		})
 		return run, err
+	})
+}
+
+// exportIndex writes the index's keys, in pages of no cluster with one record of no name. Its position is how far they all reach.
+// Without them, a file that the bucket had lost with its index might hold any report, and a restored store could take none.
+func exportIndex(r pebble.Reader, s State, to io.Writer) (err error) {
+	run, untidied := Record{Position: s.Indexed}, s.Indexed >= s.Dropped
+	if untidied {
+		run.Position = s.Sealed
+	}
+	flush := func() {
+		if len(run.Body) > 0 && err == nil {
+			_, err = to.Write(Page{Records: []Record{run}}.Encode())
+		}
+		run.Body = run.Body[:0]
+	}
+	add := func(key []byte) bool {
+		if run.Body = append(append(run.Body, byte(len(key))), key...); len(run.Body) >= PageBytes {
+			flush()
+		}
+		return err == nil
+	}
+	failed := each(r, []byte("x"), []byte("y"), func(key, _ []byte) (bool, error) { return partOf(key) <= s.Expired || add(key), nil })
+	if untidied && failed == nil {
+		var file File
+		failed = scan(r, s.Indexed, s.Sealed, func(rec Record) bool {
+			if rec.Position > file.Last && err == nil {
+				file, err = fileAt(r, rec.Position)
+			}
+			return err == nil && add(indexKey(hashOf(rec.ID), file.PartAt(rec.Position).First))
+		})
+	}
+	flush()
+	return errors.Join(failed, err)
+}
+
+// AbsorbIndex takes a record of exportIndex's. The archive is of no use until it has had them all.
+func (a *Archive) AbsorbIndex(run Record) error {
+	return a.update(a.db.NewBatch(), func(c *change) (err error) {
+		c.Indexed = run.Position
+		for d := (decoder{rest: run.Body}); len(d.rest) > 0 && err == nil; {
+			key := d.bytes()
+			if len(key) <= positionAt || key[0] != 'x' {
+				return ErrCorrupt
+			}
+			err = c.batch.Set(key, nil, nil)
+		}
+		return err
 	})
 }
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,5 +36,35 @@ func TestAnIndexThatIsCopiedInRunsIsTheSame(t *testing.T) {
 	}
 	if got, want := index(blank), index(source); len(want) != first+second || !slices.Equal(got, want) {
 		t.Errorf("%d keys were copied, and differ from the %d", len(got), len(want))
+	}
+}
+
+// The newest file's records are still being tidied, so some of them are not yet in the index.
+func TestARestoredArchiveFindsEverySealedReportWithoutTheBucket(t *testing.T) {
+	const reports = 3 * atOnce
+	source, restored := newArchive(t), newArchive(t)
+	must(t, source.Found(1, 0))
+	var filing Command
+	for n := range reports {
+		filing.Reports = append(filing.Reports, Submission{ID: fmt.Sprint(n, "/a"), Body: []byte("r")})
+	}
+	for i, cmd := range []Command{filing, {Seal: &File{First: 1, Last: reports}}} {
+		_, err := source.Apply(uint64(i+1), cmd)
+		must(t, err)
+	}
+	var backup bytes.Buffer
+	for must(t, source.Export(&backup)); backup.Len() > 0; {
+		page, err := ReadPage(&backup)
+		if must(t, err); page.Cluster == 0 {
+			must(t, restored.AbsorbIndex(page.Records[0]))
+		} else {
+			must(t, restored.Absorb(page))
+		}
+	}
+	for n, r := range filing.Reports {
+		found, err := restored.Find(r.ID)
+		if must(t, err); !slices.ContainsFunc(found.Parts, func(p Part) bool { return p.First <= Position(n+1) && Position(n+1) <= p.Last }) {
+			t.Fatalf("%s is looked for in %+v", r.ID, found.Parts)
+		}
 	}
 }

@@ -63,9 +63,12 @@ func page(r pebble.Reader, s State, w Want) (p Page, err error) {
 	return p, err
 }
 
-// Export writes the pages that make an empty archive equal to this one as it is now.
+// Export writes the pages that make an empty archive equal to this one as it is now. Those of the index are first, and are for AbsorbIndex.
 func (a *Archive) Export(to io.Writer) error {
 	_, err := view(a, func(r pebble.Reader, s State) (struct{}, error) {
+		if err := exportIndex(r, s, to); err != nil {
+			return struct{}{}, err
+		}
 		for w := (Want{s.Expired, s.Sealed, FileRows, s.Lapsed, 0}); ; {
 			p, err := page(r, s, w)
 			if err == nil {
