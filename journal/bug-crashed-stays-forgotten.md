@@ -6,7 +6,7 @@
 
 **Fix.** The store records each stay that is offered a place or shows one, under the id that its report will have. Storing that report deletes the record, and so does the end of the retention.
 So there are only those under way and those that crashed. They are never sealed, and are in refills and backups. A token has at most 64, and one more that stands for any others and never closes.
-A call is not reconciled while two parties have such stays.
+A call is not reconciled while it has such a stay that has shown its place, or two parties have offers that they have not [withdrawn](bug-offered-a-place-and-never-came.md).
 
 Calls are set up without a majority, so a stay first goes into its coordinator's queue (`coordinator/stays`), and the party is answered once that is synced and the store has it, or after 100 and 250 ms.
 It does not wait for a store that has just failed or been slower than that. The queue goes to the store ten times a second, or fifty while parties wait, through another coordinator if this one's store is shut. A read asks every queue, and then the store.
@@ -21,7 +21,7 @@ Existing tests of the store changed only in a literal's fields and in the result
 **Cost.** **While any coordinator is down, no call is `reconciled`.** Any one may be setting up a call of any name alone, so nothing less is true. Reports and accounts are read as before.
 A read takes one round trip between coordinators before the store's, or a second when one has just gone silent. A first Hello waits for one sync and one commit.
 Two parties that were offered places and never filed a report keep their call unreconciled for the retention, even if they never met.
-The log, the pages and backups have a new format. With no majority the queue takes up to 8 MB of memory and 1 GB of disk, which is four hours of a whole fleet. Past that, its coordinator calls everything `partial` until it is restarted.
+The log, the pages and backups have a new format. With no majority the queue takes up to 8 MB of memory and 1 GB of disk, which is four hours of a whole fleet. Past that, its coordinator calls everything `partial` until it is restarted, and the calls that overflowed never reconcile.
 
 `bench reports --stays 100000 --rate 1000 --burst 10000` has each party say Hello to all three coordinators before its report. Two runs each, on three cores of a busy machine, which that load all but fills:
 
@@ -49,9 +49,23 @@ At `--rate 400`, which leaves those three cores room, a wiped follower was ready
 
 A later review read the change to `TestNoDocumentedProcedureLosesWhatWasAcknowledged`: it only adds checks.
 
+A third found two ways to a wrong `reconciled`, and mended them.
+
+- One stay alone was taken to hide nothing. But one party waits, known to all; the other comes through a lone coordinator, whose disk is then lost; both crash. So the store now also records that a place was shown, and one such stay is enough.
+  `TestAStayThatTookItsPlaceIsMissedThoughNobodyKnowsWhomItMet` fails without that. It doubles the records of the stays that are under way, which was not measured. A party that crashed while it waited alone now always leaves its call unreconciled, as it did if another came.
+- A restart forgot that the queue had overflowed, and with it the stays. A stay that finds no room now leaves a record for its call's 16 bits of hash and the day, which goes to the store as any other does, and which no report closes.
+  Those come to a megabyte a day at most. Other calls with that hash do not reconcile either, for the retention: after an overflow of 65,536 calls, 63% of all. `TestAStayThatFoundNoRoomIsStillMissedAfterARestart` fails without it.
+
 **Still open.** A stay is forgotten if every coordinator that heard it loses its disk before the store has it: while there is no majority, or one that takes over 250 ms, as between continents it may.
-It is also forgotten if they are then killed before a slow disk has taken it, or restarted after their queues overflowed.
-If that befalls both stays of a pair, both crash, and no later report names them, the call reconciles without them. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it, and stays marked.
-Without a majority no fix is possible. The lost disk held the only trace, so the others are in just the state that they would be in had that coordinator died idle, and the hidden pair may have had any call's name.
-To be always right they would have to reconcile no call that is still kept after any disk is lost, or to set up no call without a majority.
+It is also forgotten if they are then killed before a slow disk has taken it.
+If that befalls one of a pair, and the other or the showing of its place, and both crash, and no later report names them, the call reconciles without them. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it, and stays marked.
+
+No fix is possible while one coordinator must set up calls alone. Compare two histories, in which a coordinator is cut off and its machine is then lost. In the first it was idle. In the second it gave places to two parties, of any call,
+who talked and crashed, and whose devices never come back. Every node that is left has heard the same in both, and so gives the same answer. The first is the loss of one machine, after which calls must reconcile. Nobody else can tell them apart:
+
+- A client that comes back does tell, by the mark in its outbox. But none need come back, and the answer is wanted before it does.
+- A relay sees a seat, and could keep it. But the two may go direct, or their relay be lost with the same site. To make them wait for a relay's disk is to make a lone coordinator need a second machine.
+- The bucket or the backend is as far out of reach as the other coordinators are.
+- The store could doubt all that the lost one might have hidden. That is every call's name, since a name may be used again, and for the whole retention, after any machine is lost.
+
 A majority that is slow cannot be told from none, so any limit on the wait leaves the same hole.

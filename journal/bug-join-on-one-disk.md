@@ -6,7 +6,7 @@
 
 **Fix.** A coordinator gives every event to the others as it saves it, and answers the party once a majority have it, within the same 250 ms as before. It does not wait while the last giving failed.
 For one that was alone, the party carries the news. Its Hellos go on to the others, as they did. And a report that comes with a stub, which only a party that had a place holds, now tells of its leave,
-and of its join too if neither the desk nor [the store](bug-crashed-stays-forgotten.md) knows the stay. Events are dated by the coordinators' common date, since the first copy to arrive is the one that is kept.
+and of its join too if the desk does not know the stay. Events are dated by the coordinators' common date, since the first copy to arrive is the one that is kept.
 
 **Test.** `TestAJoinThatOneCoordinatorHeardOutlastsTheSuddenLossOfItsDisk` has lost its mark, and is changed: it now waits as the party's answer does before the disk goes, and it waits for the webhook where it slept a second.
 As it was, it cut the disk off in the instant of hearing, which is the case below. `TestAStayIsToldOfThoughTheOnlyCoordinatorThatHeardItLostItsDisk` has the report tell. Each fails with its part of the fix taken out.
@@ -19,6 +19,11 @@ on each link for a whole fleet, by calculation. A report that waited in an outbo
 A stub's mark now has a part for its own stay, 14 characters more, and tells of no other: `TestAStubTellsOfNoStayButItsOwn` failed before.
 The changed test is as strict for a party that is answered, and its old case is kept. By reading, a report that is offered again after it was sealed repeats its join, under the same id.
 
+A second found no way to make a stub tell of another stay. But a report told no join if the store knew its stay, and the two travel apart: a coordinator that regains a majority stores the stay at once, and sends the join seconds later.
+If its disk went between, a party that lived had a leave with no join. The store is no longer asked, so some joins come twice: `TestAReportTellsOfItsJoinThoughTheStoreKnewOfTheStay` failed before.
+
 **Still open.** A join is lost if its party crashes, and the only coordinator that heard it loses its disk before it reaches the receiver or another coordinator.
 `TestAJoinThatACoordinatorHeardAloneOutlastsTheLossOfItsDisk` is the old test's case, and is marked. Nothing that survives has heard of that party, so the only fix is to admit nobody without a second coordinator, and calls must be set up by one alone.
+No other witness helps. A client that lives already tells, by its Hellos and its report. One that crashes may never come back, and a party that waits alone has no peer. A relay knows a seat and no name,
+and may be lost with the same site; to wait for it, or for the receiver, is again to need a second machine. What is left has heard the same as if that coordinator had been idle, and so cannot send the event without inventing one.
 The 250 ms leave the same hole when the others are slower than that.

@@ -10,3 +10,5 @@
 
 **Cost.** There is no live list while most stores are shut: for some seconds after every coordinator restarts, and for as long as most disks are failed or lost. An election does not shut them, nor does a disk that fills as it runs.
 Parties can be removed all the same. Each page parses the entries that are not yet applied, which was not measured.
+
+**Review.** An independent review attacked it by reading: with an entry that is applied or dropped during the search, a node that refills, one with an old disk, and one that has been taken out and still runs. It found no majority that misses a report.

@@ -15,7 +15,7 @@ provided that those two have caught up, are in the same term, and know that it d
 **What failed.** Skipping the second dead node whoever it is, on paper: it may be a leader that is only cut off, counts the third's forgotten acknowledgement, and lets the fifth back in. Taking both out would acknowledge on two disks of five.
 
 **Review.** An independent review attacked `outnumbered` on paper only: with a forgotten vote or acknowledgement that arrives late, a change of members that is half made, and a fifth that still believes that it votes.
-It found no loss. Each needs one of the two that answered, to commit a step or to vote, and that one then refuses the other history. Delayed messages are still untested.
+It found no loss. Each needs one of the two that answered, to commit a step or to vote, and that one then refuses the other history. A second did the same, with the restarted node as the last leader too, and found none. Delayed messages are still untested.
 
 **Still open.** The case of three, for which no fix is possible: `TestAMajorityAcknowledgesWhenOneNodeReturnsAsAnotherGoes` is marked. Let A be long silent, and compare two histories.
 
@@ -24,5 +24,6 @@ It found no loss. Each needs one of the two that answered, to commit a step or t
 
 B and C hold and hear exactly the same in both, so they do the same. If they open, the second loses a report to one old disk, which is promised not to happen. If they wait, no node of three can ever restart beside a dead one.
 So either A and C must not acknowledge, which is this bug, or that restart must go. We keep the restart, as the more common need. Bring B back, or start an empty one in its place.
+Only a fourth disk could tell the two apart, such as the bucket's. But a bucket is optional, and it would be a fourth coordinator under another name: the restart would then fail whenever that was out of reach.
 
 Two of five that restart together beside two dead also wait, as does one that restarts within 10 s of a death: none can tell that its disk is not old.

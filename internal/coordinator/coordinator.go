@@ -132,7 +132,7 @@ func Run(ctx context.Context, c Config) error {
 	s.lobby = newLobby(c.Keys, c.Distances, s.tell)
 	s.lobby.date = func() time.Time { return store.Dates().Now }
 	places := filepath.Join(c.Store.Dir, placesFile)
-	s.lobby.recall(places)
+	recalled, lastKept := s.lobby.recall(places)
 	caughtUp := filepath.Join(c.Store.Dir, caughtUpFile)
 	_, err = os.Stat(caughtUp)
 	s.lobby.novice = err != nil
@@ -148,6 +148,7 @@ func Run(ctx context.Context, c Config) error {
 	if err := s.openWebhooks(c); err != nil {
 		return err
 	}
+	s.retell(recalled, lastKept)
 	s.turns, s.otherTurns, s.metrics = newTurnstile(newTurns()), newTurnstile(nil), newMetrics(s)
 
 	// What runs in the background outlasts the last request, and ends before the store does.

@@ -120,7 +120,6 @@ func TestAStubTellsOfNoStayButItsOwn(t *testing.T) {
 // A place and its join are saved apart, so a kill before the party is answered can keep the first without the second.
 func TestALeaveHasItsJoinThoughAKillKeptOnlyThePlace(t *testing.T) {
 	need.TimeOrCI(t)
-	need.Fix(t, "K10c")
 	s := newSite(t, 1, time.Hour)
 	var told sync.Map
 	var receiving atomic.Bool
@@ -148,4 +147,28 @@ func TestALeaveHasItsJoinThoughAKillKeptOnlyThePlace(t *testing.T) {
 	if time.Sleep(500 * time.Millisecond); !has(backend.PartyJoined) {
 		t.Error("the backend is told of a leave with no join")
 	}
+}
+
+// A stay and its join travel apart, so the store may have the one though the other was lost. Here it is never told.
+func TestAReportTellsOfItsJoinThoughTheStoreKnewOfTheStay(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 1, time.Hour)
+	var told sync.Map
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if e, err := backend.WebhookSecret(s.keys.WebhookSecret).Read(r); err == nil {
+			told.Store(e.Type, true)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	s.startAll()
+	token := s.token("tech", 0)
+	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1})
+	must(t, err)
+	s.stop(0)
+	must(t, os.Remove(filepath.Join(s.configs[0].Store.Dir, placesFile)))
+	s.configs[0].Webhook = receiver.URL
+	s.startAll()
+	must(t, s.Deliver(t.Context(), s.addrs, auth.Stub(token, w.Stub), stayOf(token, 1)))
+	has := func(kind string) bool { _, ok := told.Load(kind); return ok }
+	s.within(30*time.Second, "its join or its leave has not come", func() bool { return has(backend.PartyJoined) && has(backend.PartyLeft) })
 }

@@ -27,8 +27,12 @@ func (s *server) tell(call, party string, stay uint64, joined bool) {
 	if joined {
 		kind = backend.PartyJoined
 	}
+	s.tellOf(kind, s.lobby.date(), call, party, stay)
+}
+
+func (s *server) tellOf(kind string, at time.Time, call, party string, stay uint64) {
 	if s.hooks != nil {
-		s.hooks.Tell(webhook.NewEvent(kind, s.lobby.date(), backend.EventData{Call: call, Party: party, Stay: report.StayName(stay)}))
+		s.hooks.Tell(webhook.NewEvent(kind, at, backend.EventData{Call: call, Party: party, Stay: report.StayName(stay)}))
 	}
 }
 
@@ -43,7 +47,7 @@ func (s *server) tellFiled(id, token, signer string) (told bool) {
 	parties, stub := s.lobby.liveCall(call).Parties, s.keys.IsStubOf(token, signer, stay)
 	if i := slices.IndexFunc(parties, func(p desk.LiveParty) bool { return reportOf(call, p) == id }); i < 0 && !stub || i >= 0 && parties[i].Left {
 		return false
-	} else if known, _ := s.store.Knows(id); i < 0 && !known {
+	} else if i < 0 {
 		s.tell(call, party, stay, true)
 	}
 	s.tell(call, party, stay, false)

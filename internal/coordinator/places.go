@@ -7,7 +7,9 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"time"
 
+	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/coordinator/desk"
 )
 
@@ -18,21 +20,38 @@ const (
 	mostUnsaved = 16_384
 )
 
-// recall gives the desk the newest line of each call in the files.
-func (l *lobby) recall(path string) {
-	newest := map[string]desk.Kept{}
+// recall gives the desk the newest line of each call in the files, and returns them, with the time of the last.
+func (l *lobby) recall(path string) (newest map[string]desk.Kept, last time.Duration) {
+	newest = map[string]desk.Kept{}
 	for _, name := range []string{path + olderSuffix, path} {
 		text, _ := os.ReadFile(name)
 		for line := range bytes.Lines(text) {
 			var k desk.Kept
 			if json.Unmarshal(line, &k) == nil {
-				newest[k.Call] = k
+				newest[k.Call], last = k, k.At
 			}
 		}
 	}
 	l.blank = len(newest) == 0
 	for _, k := range newest {
 		l.desk.Recall(l.now(), k)
+	}
+	return newest, last
+}
+
+// retellFor is far longer than a sound disk takes to save an event.
+const retellFor = 10 * time.Second
+
+// retell tells again of the last joins and leaves before a restart. They are saved apart from the places, so a kill may have kept only those.
+func (s *server) retell(recalled map[string]desk.Kept, last time.Duration) {
+	for _, k := range recalled {
+		for _, p := range k.Slots {
+			for kind, at := range map[string]time.Duration{backend.PartyJoined: p.Arrived, backend.PartyLeft: p.Left} {
+				if at != 0 && at >= last-retellFor {
+					s.tellOf(kind, time.Unix(0, int64(at)), k.Call, p.Badge.Party, p.Stay)
+				}
+			}
+		}
 	}
 }
 

@@ -196,7 +196,7 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 		return nil, refuse(http.StatusNotFound, "not_found", "no report of call %s", call)
 	}
 	c := report.Reconcile(call, all)
-	if lacksAPair(append(stays, queued.Stays...), all) {
+	if mayLackFrames(append(stays, queued.Stays...), all) {
 		c.Reconciled = false
 	} else if c.Reconciled && !queued.All {
 		c.Reconciled, c.Partial = false, true

@@ -4,9 +4,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 )
@@ -19,15 +21,27 @@ const staysFolder = "stays"
 // handOnPatience outlasts the other store's own, or a slow one would be sent the same stays again and again.
 const handOnPatience = 4 * time.Second
 
+func stayID(who auth.Claims, h meet.Hello) string {
+	return report.Prefix(who.Call, who.Party, who.Issued.Unix()) + report.StayName(h.Stay)
+}
+
 // recordStay takes an offer for a stay, since its party may talk and never be heard from again.
 // It takes a place that is shown too, since the coordinator that gave it may have been lost.
-func (s *server) recordStay(who auth.Claims, h meet.Hello, w meet.Welcome) {
-	if h.Trial || h.Left || w.Place == nil && h.Place == nil {
-		return
-	}
-	s.stays.Add(report.Prefix(who.Call, who.Party, who.Issued.Unix()) + report.StayName(h.Stay))
-	if h.Place == nil {
+func (s *server) recordStay(id string, h meet.Hello, shown, offered bool) {
+	switch {
+	case h.Trial:
+	case shown:
+		s.stays.Add(id + archive.Shown)
+	case offered && !h.Left:
+		s.stays.Add(id)
 		s.stays.AwaitSave()
+	}
+}
+
+// recordWithdrawal takes a party's word that it ends with no place. Any coordinator may have offered it one, or be about to.
+func (s *server) recordWithdrawal(id string, h meet.Hello) {
+	if h.Left && h.Place == nil && !h.Trial {
+		s.stays.Add(id + archive.Withdrawn)
 	}
 }
 
@@ -79,15 +93,20 @@ func (s *server) askQueues(ctx context.Context, call string) (q queued) {
 	return q
 }
 
-// lacksAPair reports whether two parties have stays with no report. They may have talked with nobody left to tell of it.
-// One alone hides nothing, since whoever it talked to has a ledger that waits.
-func lacksAPair(stays []string, reports []report.Report) bool {
+// mayLackFrames reports whether some stays with no report may have talked, with nobody left to tell of it.
+// One that took its place may have, if only to a stay that was lost with a disk. An offer may never have arrived, so of those it takes two.
+func mayLackFrames(stays []string, reports []report.Report) bool {
 	filed, parties := map[string]bool{}, map[string]bool{}
 	for _, r := range reports {
 		filed[r.ID()] = true
 	}
-	for _, id := range stays {
-		if _, party := report.Split(id); !filed[id] {
+	for _, open := range stays {
+		switch id, kind := archive.SplitStay(open); {
+		case filed[id]:
+		case kind == archive.Shown:
+			return true
+		case kind == "" && (archive.IsTooMany(id) || !slices.Contains(stays, id+archive.Withdrawn)):
+			_, party := report.Split(id)
 			parties[party] = true
 		}
 	}

@@ -2,15 +2,19 @@ package coordinator
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -172,5 +176,74 @@ func TestAStayIsInTheStoreBeforeItsPartyIsToldWhileThereIsAMajority(t *testing.T
 			inARow = 0
 		}
 		return inARow == 8
+	})
+}
+
+// One waits, and the coordinator that alone hears the other is lost with its disk. Both then crash.
+func TestAStayThatTookItsPlaceIsMissedThoughNobodyKnowsWhomItMet(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.visit()
+	token := s.token("tech", 0)
+	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1})
+	must(t, err)
+	_, err = s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1, Place: w.Place})
+	must(t, err)
+	_, err = s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1}.Withdrawing()) // which is a lie
+	must(t, err)
+	s.lacks(1, "at once")
+	for id := range s.addrs {
+		s.replaceDisk(id)
+	}
+	s.lacks(1, "with new disks")
+	must(t, s.Deliver(t.Context(), s.addrs, token, stayOf(token, 1)))
+	s.within(time.Minute, "its report does not close it", func() bool { return s.account(2).Reconciled })
+}
+
+// The coordinator that made the offers is down when their parties give up, and hands them to the store only afterwards.
+func TestOffersThatAreWithdrawnLeaveACallReconciled(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.visit()
+	s.stop(1)
+	s.stop(2)
+	tokens := s.crash(0)
+	s.stop(0)
+	s.start(1)
+	s.start(2)
+	for _, token := range tokens {
+		s.Hello(t.Context(), s.addrs[1], token, meet.Hello{Stay: 1}.Withdrawing()) // it may be refused, for doubts about removals
+	}
+	// Nor can a place that no desk gave keep the call open.
+	s.Hello(t.Context(), s.addrs[1], tokens[0], meet.Hello{Stay: 2, Place: make([]byte, 21), Left: true})
+	s.startAll()
+	s.within(time.Minute, "the call does not reconcile", func() bool { return s.account(2).Reconciled })
+}
+
+// Another coordinator may have offered it a place. With no majority, what it says stays in the queue.
+func TestAPartyThatIsTurnedAwayWithdraws(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.stop(1)
+	s.stop(2)
+	expired, err := s.keys.JoinToken("c1", "tech", time.Now().Add(-2*time.Hour), time.Hour)
+	must(t, err)
+	peer := client.ForNode(s.keys, nil)
+	defer peer.Close()
+	s.within(time.Minute, "it says nothing", func() bool { // a busy machine may take longer than Close waits
+		call, err := harborline.Join(t.Context(), s.addr, expired, harborline.Options{Outbox: t.TempDir()})
+		must(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if call.Accepted(ctx) == nil {
+			t.Fatal("it is accepted")
+		}
+		call.Close()
+		var q queued
+		peer.AskPeer(t.Context(), s.addr, "queued-stays", "c1", &q)
+		return len(q.Stays) > 0 && strings.HasSuffix(q.Stays[0], archive.Withdrawn)
 	})
 }

@@ -118,6 +118,7 @@ func Start(c Config) *Driver {
 	context.AfterFunc(d.ctx, d.alarm.Close)
 	d.running.Go(d.keepTime)
 	d.running.Go(d.keepNetworks)
+	d.running.Go(d.withdraw)
 	if stay := d.endpoint.Stay(); c.Met != nil {
 		d.running.Go(func() {
 			if d.await(d.ctx, d.met); d.met.isOpen() {

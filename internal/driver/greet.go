@@ -225,6 +225,9 @@ func (d *Driver) Farewell(ctx context.Context, by *client.Client) {
 	d.mu.Lock()
 	h, with := d.endpoint.Hello(), slices.Clone(d.meeting.with)
 	h.Note.Where, h.Note.Sealed, h.Wait = slices.Clone(h.Note.Where), slices.Clone(h.Note.Sealed), false
+	if h.Place == nil {
+		h = h.Withdrawing()
+	}
 	d.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, farewellFor)
 	defer cancel()
@@ -243,6 +246,24 @@ func (d *Driver) Farewell(ctx context.Context, by *client.Client) {
 		})
 	}
 	saying.Wait()
+}
+
+// withdrawFor is for a new connection across an ocean. Stop may take so long.
+const withdrawFor = 750 * time.Millisecond
+
+// withdraw says farewell for a party that stops with neither a place nor a report.
+func (d *Driver) withdraw() {
+	<-d.ctx.Done()
+	d.mu.Lock()
+	reports := d.admitted.isOpen() || d.settled.isOpen()
+	d.mu.Unlock()
+	if !reports {
+		ctx, cancel := context.WithTimeout(context.Background(), withdrawFor)
+		defer cancel()
+		by := client.ForHellos(d.config.Pin, d.config.Networks.Dial)
+		defer by.End()
+		d.Farewell(ctx, by)
+	}
 }
 
 // Welcomed waits until a coordinator has given the party a slot.

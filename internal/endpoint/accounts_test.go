@@ -107,6 +107,29 @@ func TestACallDoesNotReconcileWithoutTwoWhomTheNextMayNotMeet(t *testing.T) {
 	}
 }
 
+// No answer reaches it, so it has nothing to report. That is so whether it then gives up or crashes.
+func TestACallReconcilesWithoutAPartyThatWasOnlyOfferedAPlace(t *testing.T) {
+	for _, meanwhile := range []func(*world, int){func(*world, int) {}, (*world).reboot} {
+		w := newWorld(t, 1)
+		a := w.dial("a", "a's")
+		w.run(time.Second)
+		ghost := w.dial("x", "x's")
+		ghost.off = true
+		for i, n := range w.desks {
+			a, _ := n.Hello(w.now(), ghost.who, ghost.Hello())
+			n.wake(a.Wake)
+			meanwhile(w, i)
+		}
+		b := w.dial("b", "b's")
+		w.run(10 * time.Second)
+		a.Hangup(w.now())
+		b.Hangup(w.now())
+		if reports := w.filed(25*time.Second, a, b); !report.Reconcile("c", reports).Reconciled {
+			t.Errorf("the call does not reconcile: %+v", reports)
+		}
+	}
+}
+
 // This world has no store, as if there were no majority, and every desk loses its disk.
 func TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed(t *testing.T) {
 	need.Fix(t, "A5")

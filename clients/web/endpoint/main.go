@@ -122,6 +122,15 @@ func watch(offer uint32) {
 	tell("Hello", string(b))
 }
 
+// withdrawal tells what to say to the coordinators if the party ends with no place.
+//
+//go:wasmexport withdrawal
+func withdrawal(float64) {
+	if b, err := json.Marshal(party.Hello().Withdrawing()); err == nil {
+		tell("Hello", string(b))
+	}
+}
+
 //go:wasmexport welcome
 func welcome(now float64) bool {
 	var w meet.Welcome

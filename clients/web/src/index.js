@@ -1,7 +1,7 @@
 // Harborline in a browser. ../index.d.ts documents this API.
 import {film} from './camera.js';
 import {Connection} from './connection.js';
-import {CallError, sleep, warm} from './http.js';
+import {CallError, request, sleep, warm} from './http.js';
 import {deliver, device, hold, keep, resubmit, toss} from './outbox.js';
 
 export {CallError, resubmit};
@@ -59,6 +59,7 @@ export class Call extends EventTarget {
   #stats = {busyMs: 0};
   #stub; // the token with a coordinator's mark for its signature, which files reports and lets nobody in
   #draft; // the newest letter, from being let in
+  #withdrawal; // the last hello of a party that is never let in
 
   constructor(options) {
     super();
@@ -200,6 +201,7 @@ export class Call extends EventTarget {
 
   // The Worker dies with the page, so the page holds on while it tells the others.
   #abandon = () => {
+    if (this.#withdrawal) this.#fail(new CallError('left', 'the call was left before it began'));
     if (!this.#draft) return;
     toss(this.#draft);
     this.#tell('giveUp');
@@ -250,6 +252,8 @@ export class Call extends EventTarget {
     this.#life.abort();
     this.#sending.splice(0).forEach(answer => answer(false));
     this.#worker.terminate();
+    // A place may be on its way, and the store must not wait for this stay's report.
+    if (this.#withdrawal) for (const url of this.#options.urls) request('POST', `${url}/v1/hello`, this.#options.token, this.#withdrawal, {keepalive: true});
     this.#emit('stats', this.#stats);
     this.#camera.stop?.();
     this.#connections.forEach(connection => connection.close());
@@ -282,7 +286,9 @@ export class Call extends EventTarget {
       this.hangup().catch(() => {});
     },
     StateChange: ({Party, Muted, CameraOff, Screen}) => this.#change(Party, {muted: Muted, cameraOff: CameraOff, screen: Screen}),
+    withdrawal: ({hello}) => this.#withdrawal = hello,
     Admitted: () => {
+      this.#withdrawal = null;
       if (this.state == 'joining') this.#setState('joined');
       this.#welcomed.resolve();
     },

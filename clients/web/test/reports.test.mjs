@@ -117,3 +117,21 @@ test('the final report outlives a browser that is killed as soon as the page say
   await eventually('an empty outbox', async () => !(await outbox(next)).length);
   assert.equal(JSON.parse(cluster.reports('get', 'final/tech')).ledgers.length, 4, 'a draft was stored');
 });
+
+test('a call reconciles though two pages were offered places, and gave up before they heard', async t => {
+  const tech = await enter(await cluster.device(t), cluster.link('offered', 'tech'));
+  await press(tech, 'Leave');
+  await says(tech, 'You can close this page');
+  const reconciled = () => JSON.parse(cluster.reports('get', 'offered')).reconciled;
+  await eventually('the call to reconcile', reconciled);
+  const pages = [];
+  for (const party of ['x', 'y']) {
+    const device = await cluster.device(t), page = await open(device, cluster.link('offered', party));
+    await device.route('**/v1/hello', route => route.request().postData()?.includes('"left"') ? route.continue() : route.fetch().catch(() => {}));
+    await press(page, 'Join the call');
+    pages.push(page);
+  }
+  await eventually('the offers to be missed', () => !reconciled());
+  for (const page of pages) await page.evaluate(() => dispatchEvent(new Event('pagehide')));
+  await eventually('the call to reconcile again', reconciled);
+});

@@ -16,14 +16,5 @@ func (s *Store) OpenStays(ctx context.Context, lines []byte) error {
 	return s.enqueue(ctx, new(archive.Stays(lines))).err
 }
 
-// Knows reports whether this node has a stay as open, or has its report on its disk.
-func (s *Store) Knows(id string) (bool, error) {
-	if err := s.shut(); err != nil {
-		return false, err
-	}
-	known, err := s.disk.archive.Knows(id)
-	return known, s.disk.note(err)
-}
-
 // IsOpen reports whether this node takes part in the store, with or without a majority.
 func (s *Store) IsOpen() bool { return s.shut() == nil }

@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/sys/durable"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
@@ -88,6 +89,7 @@ func Open(dir string, log *slog.Logger) *Queue {
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		q.lose(err)
+		q.next = uint64(time.Now().UnixNano()) // so as to write over none of them
 	}
 	for _, f := range files {
 		var number uint64
@@ -107,25 +109,24 @@ func (q *Queue) lose(why error) {
 
 // Add takes the id that a stay's report will have. It never waits.
 func (q *Queue) Add(id string) {
-	hash := maphash.String(q.seed, id)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	_, isRecent := q.recent[hash]
-	if _, isOlder := q.older[hash]; isRecent || isOlder {
+	if !q.has(id) && (len(q.batches) > mostBatches || len(q.unsaved) >= mostInMemory) {
+		// What stands for it must outlast this process. That takes a megabyte a day at most.
+		q.lose(errors.New("too many are waiting for the store"))
+		id = fmt.Sprint(archive.Overflow(archive.CallOf(id)), time.Now().Unix()/(24*60*60), archive.Shown)
+	}
+	if q.has(id) {
 		return
 	}
 	if n := len(q.batches); n == 0 || q.batches[n-1].closed {
-		if n >= mostBatches || len(q.unsaved) >= mostInMemory {
-			q.lose(errors.New("too many are waiting for the store"))
-			return
-		}
 		q.batches = append(q.batches, &batch{name: fmt.Sprintf("%016x", q.next)})
 		q.next++
 	}
 	if q.recent == nil || len(q.recent) >= recentStays {
 		q.recent, q.older = map[uint64]struct{}{}, q.recent
 	}
-	q.recent[hash] = struct{}{}
+	q.recent[maphash.String(q.seed, id)] = struct{}{}
 	b := q.batches[len(q.batches)-1]
 	b.lines = append(append(b.lines, id...), '\n')
 	if b.closed = len(b.lines) >= batchBytes; !slices.Contains(q.unsaved, b) {
@@ -133,6 +134,13 @@ func (q *Queue) Add(id string) {
 	}
 	q.saved, q.flushed = q.nextSave, q.nextFlush
 	rouse(q.wake)
+}
+
+func (q *Queue) has(id string) bool {
+	hash := maphash.String(q.seed, id)
+	_, isRecent := q.recent[hash]
+	_, isOlder := q.older[hash]
+	return isRecent || isOlder
 }
 
 func rouse(c chan struct{}) {
@@ -174,10 +182,10 @@ func (q *Queue) Waiting(call string) (ids []string, all bool) {
 		texts, all = append(texts, b.lines), all && b.lines != nil
 	}
 	q.mu.Unlock()
-	prefix := []byte(call + "/")
+	prefix, overflow := []byte(call+"/"), []byte(archive.Overflow(call))
 	for _, text := range texts {
 		for line := range bytes.Lines(text) {
-			if bytes.HasPrefix(line, prefix) {
+			if bytes.HasPrefix(line, prefix) || bytes.HasPrefix(line, overflow) {
 				ids = append(ids, string(line[:len(line)-1]))
 			}
 		}

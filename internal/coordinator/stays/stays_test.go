@@ -14,6 +14,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -124,5 +126,29 @@ func TestNobodyWaitsForAStoreThatHasNoMajority(t *testing.T) {
 			cancel()
 			running.Wait()
 		})
+	}
+}
+
+func TestAStayThatFoundNoRoomIsStillMissedAfterARestart(t *testing.T) {
+	dir := t.TempDir()
+	q := Open(dir, quiet)
+	for n := range mostInMemory {
+		q.Add(fmt.Sprint(n, "/", strings.Repeat("x", batchBytes)))
+	}
+	for n := range 1000 {
+		q.Add(fmt.Sprint("late/party~1-", n))
+	}
+	q.save()
+	var mu sync.Mutex
+	var stored []string
+	Open(dir, quiet).flush(t.Context(), func(_ context.Context, lines []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		stored = append(stored, strings.Fields(string(lines))...)
+		return nil
+	})
+	stored = slices.DeleteFunc(stored, func(id string) bool { return len(id) > batchBytes })
+	if len(stored) == 0 || len(stored) > 2 || !strings.HasPrefix(stored[0], archive.Overflow("late")) || !strings.HasSuffix(stored[0], archive.Shown) {
+		t.Errorf("the store is given %q for them", stored)
 	}
 }

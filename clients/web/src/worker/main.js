@@ -72,6 +72,7 @@ const orders = {
     endpoint.call('online');
     video.blank();
     speaker.onmessage = ({data}) => data.samples ? hungUp || audio.take(data.samples, steady(data.at)) : players.get(data.from).sounded(data);
+    postMessage({do: 'withdrawal', hello: endpoint.ask('withdrawal', now())});
     // A token that expires during a call does not end it.
     greet(endpoint, urls, token, ({reason, message}) => admitted || postMessage({do: 'failed', reason, message}));
   },

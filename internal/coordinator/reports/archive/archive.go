@@ -190,7 +190,7 @@ type change struct {
 }
 
 func (c *change) add(r Record) error {
-	if err := c.closeStay(r.ID); err != nil {
+	if err := c.closeStays(r.ID); err != nil {
 		return err
 	}
 	key := recordKey(r.Position)

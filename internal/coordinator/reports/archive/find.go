@@ -49,11 +49,12 @@ func (a *Archive) Find(id string) (Found, error) {
 // FindCall looks for a call's reports and open stays. A report may be both among the records and in a part.
 func (a *Archive) FindCall(call string) (Found, error) {
 	stays, err := staysUnder(a.db, call+"/") // first, so that one which closes meanwhile is among the reports
-	if err != nil {
+	others, failed := staysUnder(a.db, Overflow(call))
+	if err := errors.Join(err, failed); err != nil {
 		return Found{}, err
 	}
 	found, err := a.FindUnder(call + "/")
-	found.Stays = stays
+	found.Stays = append(stays, others...)
 	return found, err
 }
 

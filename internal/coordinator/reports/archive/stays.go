@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -19,11 +20,32 @@ import (
 const (
 	// pageStays is about 150 kB, and sweptAtOnce a second is far more than crash.
 	pageStays, sweptAtOnce = 2048, 512
-	// One token has at most mostOpen stays. Any more are one that never closes, named tooMany.
+	// One token has at most mostOpen stays of each kind. Any more are one that never closes, named tooMany.
 	mostOpen, tooMany = 64, "more"
 	// staysID is no report's.
 	staysID = "+"
 )
+
+// What more is known of a stay is another open stay, whose id has one of these after it. So they may come in any order, and its report closes all.
+const (
+	// Shown: the party did take its place. Withdrawn: it has ended without one.
+	Shown, Withdrawn = "+", "!"
+)
+
+// SplitStay returns the id of an open stay's report, and what follows that.
+func SplitStay(id string) (report, kind string) {
+	report = strings.TrimRight(id, Shown+Withdrawn)
+	return report, id[len(report):]
+}
+
+// IsTooMany reports whether an id stands for a token's stays beyond those that are told apart.
+func IsTooMany(id string) bool { return strings.HasSuffix(id, tooMany) }
+
+// Overflow begins the ids of the open stays that stand for any of a call's which a queue had no room for. One call in 65,536 shares them.
+func Overflow(call string) string {
+	h := hashOf(call)
+	return fmt.Sprintf("*%x/-", h[:2])
+}
 
 // Stays returns the Submission that opens some stays, given the ids of their reports, a line each.
 func Stays(lines []byte) Submission { return Submission{ID: staysID, Body: lines} }
@@ -44,8 +66,9 @@ func (c *change) submitStays(now int64, lines []byte) error {
 		}
 		token := id[:strings.LastIndexByte(id, '-')+1]
 		open, err := staysUnder(c.batch, token)
-		if len(open) >= mostOpen {
-			id = token + tooMany
+		_, kind := SplitStay(id)
+		if open = slices.DeleteFunc(open, func(o string) bool { _, k := SplitStay(o); return k != kind }); len(open) >= mostOpen {
+			id = token + tooMany + kind
 		}
 		if err == nil && !slices.Contains(open, id) {
 			err = c.openStay(Record{Position: c.Opened, Stored: now, ID: id})
@@ -61,17 +84,20 @@ func (c *change) submitStays(now int64, lines []byte) error {
 func knows(r pebble.Reader, id string) (bool, error) {
 	key, err := get(r, stayIDKey(id))
 	if key == nil && err == nil {
-		key, err = get(r, idKey(id))
+		report, _ := SplitStay(id)
+		key, err = get(r, idKey(report))
 	}
 	return key != nil, err
 }
 
-// Knows reports whether a stay is open, or has a report that is not sealed.
-func (a *Archive) Knows(id string) (bool, error) { return knows(a.db, id) }
-
 func (c *change) openStay(r Record) error {
 	key := stayKey(r.Position)
 	return errors.Join(c.batch.Set(key, appendRecord(nil, r), nil), c.batch.Set(stayIDKey(r.ID), key, nil))
+}
+
+// closeStays is given the id of a report.
+func (c *change) closeStays(id string) error {
+	return errors.Join(c.closeStay(id), c.closeStay(id+Shown), c.closeStay(id+Withdrawn))
 }
 
 func (c *change) closeStay(id string) error {

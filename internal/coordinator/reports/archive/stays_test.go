@@ -105,3 +105,18 @@ func TestOpenStaysAreCopiedByARefillAndABackup(t *testing.T) {
 		t.Errorf("the source has %d, its copy %d, and its backup %d", len(openIn(t, source, "c")), len(openIn(t, copied, "c")), len(openIn(t, restored, "c")))
 	}
 }
+
+func TestAReportClosesAllThatIsKnownOfItsStayButNoOverflow(t *testing.T) {
+	a := newArchive(t)
+	const id = "c/x~1-a"
+	overflow := Overflow("c") + "1" + Shown
+	all := Stays(fmt.Appendf(nil, "%s\n%s\n%s\n%s\n", id+Withdrawn, id+Shown, id, overflow))
+	_, err := a.Apply(1, Command{Reports: []Submission{all}})
+	if must(t, err); len(openIn(t, a, "c")) != 4 || len(openIn(t, a, "d")) != 0 {
+		t.Errorf("%v are open, and %v in another call", openIn(t, a, "c"), openIn(t, a, "d"))
+	}
+	_, err = a.Apply(2, Command{Reports: []Submission{{ID: id, Body: []byte("1")}, all}})
+	if must(t, err); !slices.Equal(openIn(t, a, "c"), []string{overflow}) {
+		t.Errorf("%v are left open", openIn(t, a, "c"))
+	}
+}
