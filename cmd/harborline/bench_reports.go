@@ -15,7 +15,12 @@ import (
 	"github.com/harborline/harborline/internal/proving/reportlab"
 )
 
-func init() { bench.AddCommand(benchReportsCommand(), benchHistoryCommand()) }
+func init() {
+	bench.AddCommand(benchReportsCommand(), benchHistoryCommand(), &cobra.Command{
+		Use: "ferry DISTANCE", Short: "Carry the packets between coordinators at a distance, for bench reports", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error { return reportlab.Ferry(args[0]) },
+	})
+}
 
 func benchReportsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "reports", Short: "Measure three coordinators storing reports, with real fsync", Args: cobra.NoArgs}

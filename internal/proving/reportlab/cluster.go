@@ -63,7 +63,7 @@ func (l Layout) Form(ctx context.Context, binary, dir string) (_ *Cluster, err e
 	size := l.Size
 	c := &Cluster{Layout: l, place: here{}, binary: binary, dir: dir, nodes: make([]*exec.Cmd, size)}
 	if l.Distance != (Distance{}) {
-		if c.place, err = newOcean(l.Distance); err != nil {
+		if c.place, err = newOcean(binary, l.Distance); err != nil {
 			return nil, err
 		}
 	}

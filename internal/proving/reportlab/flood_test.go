@@ -123,6 +123,7 @@ func TestReportsAreStoredAndListedDuringAFloodOfHellos(t *testing.T) {
 	}
 	binary := build(t, "")
 	t.Setenv("GOMAXPROCS", "1")
+	defer favour()() // each coordinator is to have that one core, and the flood all that it can use
 	for _, name := range slices.Sorted(maps.Keys(floods)) {
 		t.Run(name, func(t *testing.T) { withstand(t, binary, name) })
 	}

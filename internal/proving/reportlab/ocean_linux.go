@@ -3,12 +3,14 @@ package reportlab
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
-	"sync"
+	"os/exec"
 	"sync/atomic"
 	"time"
 
@@ -25,11 +27,15 @@ type ocean struct {
 	tap      *plumb.Tap
 	closed   atomic.Bool
 	dialling chan struct{}
-	workers  sync.WaitGroup
+	ferry    *exec.Cmd
+	moor     io.Closer // ends the ferry
 	relax    func()
 }
 
-func newOcean(d Distance) (place, error) {
+// favour puts this process, and those that it starts, before a busy machine's other work.
+func favour() (relax func()) { return plumb.Favour() }
+
+func newOcean(binary string, d Distance) (place, error) {
 	space, err := plumb.NewSpace()
 	if err != nil {
 		return nil, err
@@ -43,17 +49,29 @@ func newOcean(d Distance) (place, error) {
 		space.Close()
 		return nil, err
 	}
-	// Behind a busy machine's other work, this process carried packets so late that a round trip of 200 ms took 900.
-	o.relax = plumb.Favour()
-	flights := make(chan flight, 1<<16)
-	o.workers.Go(func() { o.takeOff(d, flights) })
-	o.workers.Go(func() {
-		for f := range flights {
-			time.Sleep(time.Until(f.due))
-			o.tap.Write(f.packet) // one more loss
-		}
-	})
+	o.relax = favour()
+	if err := o.launch(binary, d); err != nil {
+		o.Close()
+		return nil, err
+	}
 	return o, nil
+}
+
+// launch starts the process that carries the packets. Among this one's clients, they were up to a second late, and then overran the queue all at once.
+func (o *ocean) launch(binary string, d Distance) error {
+	fd, err := unix.FcntlInt(uintptr(o.tap.Fd()), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	tap := os.NewFile(uintptr(fd), "tap")
+	defer tap.Close()
+	distance, _ := json.Marshal(d)
+	o.ferry = exec.Command(binary, "bench", "ferry", string(distance))
+	o.ferry.ExtraFiles, o.ferry.Stderr = []*os.File{tap}, os.Stderr
+	if o.moor, err = o.ferry.StdinPipe(); err != nil {
+		return err
+	}
+	return o.ferry.Start()
 }
 
 type flight struct {
@@ -64,13 +82,27 @@ type flight struct {
 // longestQueue is the buffer of an ocean whose rate is limited.
 const longestQueue = 100 * time.Millisecond
 
-func (o *ocean) takeOff(d Distance, flights chan<- flight) {
-	defer close(flights)
-	var free time.Time
-	for !o.closed.Load() {
-		packet, now := bytes.Clone(o.tap.Read()), time.Now()
+// Ferry carries the packets of the ocean that started this process, until its input ends.
+func Ferry(distance string) error {
+	const input, passed = 0, 3
+	var d Distance
+	if err := errors.Join(json.Unmarshal([]byte(distance), &d), unix.SetNonblock(passed, true)); err != nil {
+		return err
+	}
+	plumb.Hurry()
+	tap, watched := plumb.TapAt(passed), []unix.PollFd{{Fd: input, Events: unix.POLLIN}, {Fd: passed, Events: unix.POLLIN}}
+	var flights []flight
+	for free := time.Now(); watched[0].Revents == 0; {
+		for ; len(flights) > 0 && time.Until(flights[0].due) <= 0; flights = flights[1:] {
+			tap.Write(flights[0].packet) // one more loss
+		}
+		packet, now := bytes.Clone(tap.Read()), time.Now()
 		if len(packet) < 20 {
-			unix.Poll([]unix.PollFd{{Fd: int32(o.tap.Fd()), Events: unix.POLLIN}}, 100)
+			var until *unix.Timespec
+			if len(flights) > 0 {
+				until = new(unix.NsecToTimespec(int64(max(flights[0].due.Sub(now), 0))))
+			}
+			unix.Ppoll(watched, until, nil)
 			continue
 		} else if rand.Float64()*100 < d.LossPercent || free.Sub(now) > longestQueue {
 			continue
@@ -84,8 +116,9 @@ func (o *ocean) takeOff(d Distance, flights chan<- flight) {
 		from, to := [4]byte(packet[12:]), [4]byte(packet[16:])
 		copy(packet[12:], to[:])
 		copy(packet[16:], from[:])
-		flights <- flight{packet, free.Add(d.RoundTrip / 2)}
+		flights = append(flights, flight{packet, free.Add(d.RoundTrip / 2)})
 	}
+	return nil
 }
 
 // Dial lets few wait at once, since each takes a thread.
@@ -101,7 +134,10 @@ func (o *ocean) Dial(ctx context.Context, network, addr string) (net.Conn, error
 
 func (o *ocean) Close() {
 	if !o.closed.Swap(true) {
-		o.workers.Wait()
+		if o.moor != nil {
+			o.moor.Close()
+			o.ferry.Wait()
+		}
 		o.tap.Close()
 		o.Space.Close()
 		o.relax()

@@ -4,6 +4,11 @@ package reportlab
 
 import "errors"
 
-func newOcean(Distance) (place, error) {
-	return nil, errors.New("a distance between coordinators needs Linux")
-}
+var errNoOcean = errors.New("a distance between coordinators needs Linux")
+
+func favour() (relax func()) { return func() {} }
+
+func newOcean(string, Distance) (place, error) { return nil, errNoOcean }
+
+// Ferry carries an ocean's packets, on Linux.
+func Ferry(string) error { return errNoOcean }

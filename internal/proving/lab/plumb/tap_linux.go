@@ -56,6 +56,9 @@ func NewTap(s *Space, addr netip.Addr) (*Tap, error) {
 	return &Tap{fd: fd}, nil
 }
 
+// TapAt returns the Tap whose Fd another process has passed on.
+func TapAt(fd int) *Tap { return &Tap{fd: fd} }
+
 // Fd is readable when Read has something.
 func (t *Tap) Fd() int { return t.fd }
 
