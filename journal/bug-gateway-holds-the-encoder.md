@@ -11,3 +11,4 @@
 **Cost.** None was measured.
 
 **Review.** An independent review worked through a camera that is fast and then slow, one of 60 frames a second, and a backlog after a pause. The lead only grows, but a tick is still skipped each 33 ms in which no picture comes, so none is held. It found nothing.
+A later one ran it, with bursts of 0 to 100,000 frames, each followed by 60 frames a second and a skipped frame. The longest hold was 140 ms.

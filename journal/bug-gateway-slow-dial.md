@@ -11,3 +11,4 @@
 **Cost.** Each offer is answered twice. That was not measured.
 
 **Review.** An independent review read the ways out between the dial and the session (a client that goes, a second answer that fails, a tool that never connects). In each the party's timer or ICE's ends it. Chromium and GStreamer connect as before.
+A later one ran them: a client that goes during the dial or as it ends, a dial of over 20 s, and a tool that never connects. Each party left within a minute. But one that [was let in after its client had gone](bug-gateway-party-without-a-client.md) filed no report.

@@ -22,6 +22,10 @@ const (
 	// Until then, and at the start, that one part is enough.
 	gainDivisor      = 10
 	mostGain, settle = 50 * time.Millisecond, 200 * time.Millisecond
+	// A slower gain is a backlog too once it has come to mostCrept more than one part in creepDivisor, which no clock gains.
+	// Jitter hides it for longer, so it is over only after creepSettle.
+	creepDivisor           = 50
+	mostCrept, creepSettle = 100 * time.Millisecond, time.Second
 	// mostSteps bounds memory.
 	mostSteps = 16
 )
@@ -54,8 +58,8 @@ type captureClock struct {
 	// steps are the steps back that the timestamps have taken and not returned from. stepped is set from one until the next report.
 	steps   []time.Duration
 	stepped bool
-	// gained is how much frames have lately beaten soonest by. None is believed until calm.
-	gained, calm time.Duration
+	// gained is how much frames have lately beaten soonest by, and crept what gained has let pass. None is believed until calm.
+	gained, crept, calm time.Duration
 	// ahead is how far our clock is ahead of the tool's date, as of when that last agreed with this machine's.
 	ahead  time.Duration
 	agreed bool
@@ -130,8 +134,14 @@ func (c *captureClock) lag(now time.Duration, stamp uint32) time.Duration {
 	if c.soonest.known {
 		at = c.bridge(now, at)
 		kept := max(c.gained-(now-c.came)/gainDivisor, 0)
+		if c.gained < mostGain {
+			c.crept += c.gained - kept
+		}
+		if c.crept = max(c.crept-(now-c.came)/creepDivisor, 0); c.crept > mostCrept {
+			c.crept, c.calm = mostCrept, now+creepSettle
+		}
 		if c.gained = kept + max(at-now, 0); c.gained > mostGain || now < c.calm && kept > 0 && at > now {
-			c.gained, c.calm = min(c.gained, mostGain), now+settle
+			c.gained, c.calm = min(c.gained, mostGain), max(c.calm, now+settle)
 		}
 	}
 	switch {
@@ -155,7 +165,7 @@ func (c *captureClock) bridge(now, at time.Duration) time.Duration {
 	if at < last {                // no queue does that, however small the step
 		c.steps, c.stepped = append(c.steps[max(len(c.steps)-mostSteps+1, 0):], last-at), true
 		if at < last-time.Second && now-c.came > 2*videoTick { // they have started again after a pause, which may have been a stall
-			c.calm = now + settle
+			c.calm = max(c.calm, now+settle)
 			return asLate
 		}
 		return min(last+c.apart, now)
@@ -171,7 +181,7 @@ func (c *captureClock) bridge(now, at time.Duration) time.Duration {
 		c.apart = min(at-last, videoTick)
 	}
 	if at > now+wobble { // more than any time that has passed
-		c.calm = now + settle
+		c.calm = max(c.calm, now+settle)
 		return asLate
 	}
 	return at

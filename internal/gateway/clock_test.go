@@ -233,3 +233,19 @@ func TestABacklogThatAToolWorksOffSlowlyIsNotPlayed(t *testing.T) {
 		}
 	}
 }
+
+// An encoder that only just keeps up began a second behind. It cannot be found out before it has gained more than jitter could.
+func TestABacklogThatAToolCreepsOutOfIsFoundOut(t *testing.T) {
+	for pace, most := range map[float64]int{1.04: 300, 1.06: 150, 1.1: 80} {
+		sent := func(d time.Duration) time.Duration {
+			return max(d, time.Second+time.Duration(float64(d)/pace)) + d/(20*time.Millisecond)%7*3*time.Millisecond
+		}
+		if flattered, _ := (habit{false, sent, same, same}).play(); flattered > most {
+			t.Errorf("at %v times the pace, %d frames passed as younger than they were, want at most %d", pace, flattered, most)
+		}
+	}
+	fast := func(d time.Duration) time.Duration { return d + d/60 }
+	if _, refused := (habit{false, same, fast, fast}).play(); refused > 0 {
+		t.Errorf("%d frames were refused of a tool whose timestamps run a little fast", refused)
+	}
+}

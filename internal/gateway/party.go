@@ -57,6 +57,8 @@ func (p *party) run() {
 			p.board.note(e)
 		}
 	})
+	accepted := make(chan error, 1) // perhaps after its client has given up
+	go func() { accepted <- p.call.Accepted(p.leaving) }()
 	p.studio.run(p.leaving)
 
 	p.mu.Lock()
@@ -67,7 +69,7 @@ func (p *party) run() {
 		s.close()
 	}
 	ended := "The call never began."
-	if p.admitted.Load() {
+	if p.admitted.Load() || <-accepted == nil {
 		ended = p.hangUp()
 	}
 	p.call.Close()

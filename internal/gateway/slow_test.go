@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,5 +81,45 @@ func TestASlowDialStillConnectsAndItsPartyHangsUpOnceTheToolHasGone(t *testing.T
 	case <-hungUp:
 	case <-time.After(time.Minute): // 15 s to lose the session, and 25 s to wait for another
 		t.Error("a minute after the tool has gone, its party is still in the call, and has filed no report")
+	}
+}
+
+// An abandonedCall is let in just after its client has given up.
+type abandonedCall struct {
+	slowCall
+	giveUp func()
+}
+
+func (c abandonedCall) Accepted(ctx context.Context) error {
+	if _, isRequest := ctx.Deadline(); isRequest {
+		c.giveUp()
+		return ctx.Err()
+	}
+	return c.Call.Accepted(context.WithoutCancel(ctx))
+}
+
+func TestAPartyThatIsLetInAfterItsClientGaveUpHangsUp(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	cluster, hungUp := localtest.Start(t, "a"), make(chan struct{})
+	dial := gateway.Dial(cluster.URL(), harborline.Options{Outbox: t.TempDir()})
+	request, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var call gateway.Call
+	g := start(t, func(ctx context.Context, token string) (_ gateway.Call, err error) {
+		call, err = dial(ctx, token)
+		return abandonedCall{slowCall{call, hungUp}, giveUp}, err
+	})
+	r := httptest.NewRequestWithContext(request, "POST", "/whip", strings.NewReader(publishersOffer(t)))
+	r.Header = http.Header{"Authorization": {"Bearer " + cluster.Token("c1", "tech")}, "Content-Type": {"application/sdp"}}
+	g.ServeHTTP(httptest.NewRecorder(), r)
+	if err := call.Accepted(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	g.Close()
+	select {
+	case <-hungUp:
+	default:
+		t.Error("it had a place in the call, and left as if it had crashed, with no report")
 	}
 }
