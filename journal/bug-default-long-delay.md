@@ -13,3 +13,4 @@
 **What failed.** A default of 125 ms: the low orbit still played late, and `calls/satellite` played nothing.
 
 **Review.** A negative `LongDelay` hid the token's figure, and so declared nothing. It now counts as none given.
+A later, independent review found a guess still left, for [a declaration that cannot be true](bug-disproved-declaration.md).

@@ -11,3 +11,4 @@
 **Cost.** A relay that has `--web-host` needs an identity made with the same.
 
 **Review.** An independent review read the check and the changed tests, which only gain cases, and found nothing.
+A later one tried the entry's other fields. The page checks a fingerprint before it goes into SDP, so none can add a candidate. But a stolen relay could publish one of 3 kB, for every browser's Welcome to carry. That is now refused, and is one more lie in the same test.

@@ -16,3 +16,4 @@ for 7.50, `calls/satellite` 4.60% for 4.02, and a call across an ocean between t
 **What failed.** Forgetting a reading that is contradicted did not help.
 
 **Review.** By reading: a step of the date or a suspend widens the stated error within 50 ms, and one over 80 ms is sent as unknown. No real `chronyd` was tried.
+A later, independent review attacked the replies themselves, and [made frames play over a second late](bug-replayed-relay-clocks.md) with no key.

@@ -151,7 +151,12 @@ func (c *Call) Roster() string { return toJSON(append([]harborline.Member{}, c.c
 
 // Vouch promises that true time is the system's clock plus ahead, to within an error.
 func (c *Call) Vouch(aheadMicros, withinMicros int64) {
-	c.call.Vouch(time.Duration(aheadMicros)*time.Microsecond, time.Duration(withinMicros)*time.Microsecond)
+	c.call.Vouch(fromMicros(aheadMicros), fromMicros(withinMicros))
+}
+
+// fromMicros stops at about a century, or the greatest error would wrap round to the least.
+func fromMicros(n int64) time.Duration {
+	return time.Duration(min(max(n, -1<<52), 1<<52)) * time.Microsecond
 }
 
 // SetMetered changes whether a network is to be used only when it helps.

@@ -9,7 +9,7 @@ export interface Options {
   region?: string;
   /** For a device behind a satellite: its link takes over 300 ms there and back, about evenly. The token can say so too. */
   longLink?: boolean;
-  /** The least that either direction of that link takes. Without it nothing is declared. 238 holds for any geostationary satellite. Too much can show late frames. */
+  /** The least that either direction of that link takes. Without it nothing is declared. 238 holds for any geostationary satellite. One that is over half the round trip is not believed. Any other that is too much can show late frames. */
   longDelayMs?: number;
   /** 16 or more random bytes, which are copied. Text is refused. If every party sets the same, not even the coordinators can pose as one. */
   secret?: Uint8Array;
@@ -112,7 +112,7 @@ export class Call extends EventTarget {
   setSpeaker(deviceId: string): Promise<void>;
   /** Sends up to 4,096 bytes of text to all who are in the call now, reliably and in order. It rejects while one is 64 kB behind, unless that one takes less than 64 kB a minute. */
   send(text: string): Promise<void>;
-  /** Promises that true time is Date.now() + aheadMs, to within withinMs. Repeat it every few seconds. */
+  /** Promises that true time is Date.now() + aheadMs, to within withinMs. Repeat it every few seconds. Throws a RangeError unless both are finite, and withinMs is not negative. */
   vouch(aheadMs: number, withinMs: number): void;
   /** The time spent in the endpoint, and the packets that came by each transport. */
   stats(): Promise<{busyMs: number; received?: {rtp: number; webSocket: number}}>;

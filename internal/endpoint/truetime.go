@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -148,12 +149,12 @@ func (e *Endpoint) timed(t route.RoundTrip) {
 			l.relays = map[string]witness{}
 		}
 		l.relays[t.Relay] = e.judgeLeaps(l.relays[t.Relay], t.Clock-t.Returned)
+		if t.Within > 0 {
+			e.timing.local.Answered(t.Returned-e.dialled, t.Relay, t.Sent-e.dialled, t.Clock, t.Within)
+		}
 	}
 	if link := e.timing.links[t.Network]; link != nil {
 		link.Timed(t.Returned - t.Sent)
-	}
-	if t.Within > 0 {
-		e.timing.local.Answered(t.Returned-e.dialled, t.Relay, t.Sent-e.dialled, t.Clock, t.Within)
 	}
 }
 
@@ -197,7 +198,7 @@ func (e *Endpoint) watchTiming(now time.Duration) {
 		if t := link.RoundTrip(); t > 0 && (trip == 0 || t < trip) {
 			trip = t
 		}
-		excused = excused || link.Declared > 0
+		excused = excused || link.Declared > 0 && !link.Disproved()
 	}
 	// Until the first reply there is no telling, so the doubt runs from dialling.
 	if trip > 0 && e.timing.doubt.changes(now, trip > provable && !excused) {
@@ -229,9 +230,13 @@ func (d *doubt) changes(now time.Duration, doubted bool) bool {
 }
 
 func (e *Endpoint) tellDoubt(now time.Duration, d doubt, from, why string, took time.Duration) {
-	if d.told {
-		e.events(now, event.Unproven{From: from, Advice: fmt.Sprintf(why, took.Milliseconds()) + " " + whatToSet})
-	} else {
+	if !d.told {
 		e.events(now, event.Unproven{From: from, Over: true})
+		return
 	}
+	why = fmt.Sprintf(why, took.Milliseconds())
+	if slices.ContainsFunc(slices.Collect(maps.Values(e.timing.links)), (*clock.Link).Disproved) {
+		why += fmt.Sprintf(" The declared delay of %d ms is not believed: it is too long for one direction of this link.", e.c.LongDelay.Milliseconds())
+	}
+	e.events(now, event.Unproven{From: from, Advice: why + " " + whatToSet})
 }

@@ -16,9 +16,7 @@ type request struct {
 }
 
 func (q request) reply(key wire.Key, m wire.Message) {
-	h := q.header
-	h.To = 0
-	packet := wire.AppendControl(make([]byte, 0, 48), h, m)
+	packet := wire.AppendControl(make([]byte, 0, 48), q.header, m)
 	key.Sign(packet)
 	q.send(q.from, packet)
 }

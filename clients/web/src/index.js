@@ -157,6 +157,7 @@ export class Call extends EventTarget {
   }
 
   vouch(aheadMs, withinMs) {
+    if (![aheadMs, withinMs].every(Number.isFinite) || withinMs < 0) throw new RangeError('vouch needs two numbers, and an error that is not negative');
     if (this.#sound?.node) this.#tell('vouch', {ahead: aheadMs, within: withinMs});
   }
 
@@ -254,7 +255,6 @@ export class Call extends EventTarget {
     this.#worker.terminate();
     // A place may be on its way, and the store must not wait for this stay's report.
     if (this.#withdrawal) for (const url of this.#options.urls) request('POST', `${url}/v1/hello`, this.#options.token, this.#withdrawal, {keepalive: true});
-    this.#emit('stats', this.#stats);
     this.#camera.stop?.();
     this.#connections.forEach(connection => connection.close());
     clearInterval(this.#sound?.latency);
@@ -262,6 +262,7 @@ export class Call extends EventTarget {
     this.#sound = null;
     this.#welcomed.reject(this.error ?? new CallError('left', 'the call was left before it began'));
     this.#setState('ended');
+    this.#emit('stats', this.#stats);
   }
 
   #change(name, fields) {

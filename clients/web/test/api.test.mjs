@@ -39,6 +39,25 @@ test('stats always answers, and harms no call', async t => {
   assert.deepEqual(outcomes, ['answered', 'answered', 'answered']);
 });
 
+test('stats answers however the call ends, and vouch refuses what is no time', async t => {
+  const outcomes = await (await blank(t)).evaluate(async token => {
+    const soon = promise => Promise.race([promise.then(() => 'answered'), new Promise(wake => setTimeout(wake, 10000, 'hung'))]);
+    const call = new Call({url, token}), asked = [soon(call.stats())];
+    call.addEventListener('stats', () => asked.push(soon(call.stats())), {once: true});
+    await call.hangup();
+    const refused = [[NaN, 5], [0], [0, -5], ['50', 5], [0, 5]].map(given => {
+      try {
+        call.vouch(...given);
+        return false;
+      } catch (error) {
+        return error instanceof RangeError;
+      }
+    });
+    return [await Promise.all(asked), refused];
+  }, cluster.run('token', 'unjoined', 'tech'));
+  assert.deepEqual(outcomes, [['answered', 'answered'], [true, true, true, true, false]]);
+});
+
 test('a page that is frozen holds the sender back, and then gets every message', async t => {
   const [tech, clinic] = cluster.run('token', 'frozen', 'tech', 'clinic').split('\n');
   const [sender, listener] = [await blank(t), await blank(t)];

@@ -104,7 +104,7 @@ func TestEachEndIsBoundedByItsNearestRelaysOrItsOwnWord(t *testing.T) {
 func floorOf(long bool, trips ...time.Duration) time.Duration {
 	var link Link
 	if long {
-		link.Declared = farthest
+		link.Declared = 275 * ms
 	}
 	for _, took := range trips {
 		link.Timed(took * ms)
@@ -161,7 +161,7 @@ func TestAQueueThatChangesDirectionOnADeclaredLinkIsFoundOut(t *testing.T) {
 		if i >= 6 {
 			out, back = back, out
 		}
-		exchange(us, them, i*600*ms, out, back, floorOf(true, 540, 540, 540))
+		exchange(us, them, i*600*ms, out, back, floorOf(true, 550, 550, 550))
 	}
 	if waste := us.waste(them, 8*time.Second); waste < 0 {
 		t.Errorf("frames are taken to be %v younger than they are", -waste)
@@ -193,6 +193,19 @@ func TestATrueDeclarationIsBelievedWholeAndAFalseOneHasAMargin(t *testing.T) {
 			if waste := us.waste(them, 1500*ms); waste < 0 || waste > max(leg, asymmetry/2)-excess+3*ms {
 				t.Errorf("with a leg of %v and a declaration %v too long, a frame is taken to be %v older than it is", leg, excess, waste)
 			}
+		}
+	}
+}
+
+// An application that no longer knows the time says so with the greatest error that it can, to which the driver adds its own.
+func TestAVouchWithNoBoundOnItsErrorPromisesNothing(t *testing.T) {
+	const date = 1_800_000_000 * time.Second
+	for _, doubt := range []time.Duration{0, time.Microsecond} {
+		var c Local
+		c.Vouch(0, date, 5*ms)
+		c.Vouch(0, date, unbounded+doubt)
+		if o, ok := c.Offset(time.Second); ok || c.Vouched() {
+			t.Errorf("it is taken to promise %+v", o)
 		}
 	}
 }

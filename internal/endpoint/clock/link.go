@@ -7,8 +7,6 @@ import "time"
 const (
 	LongTrip  = 300 * time.Millisecond
 	asymmetry = 50 * time.Millisecond
-	// farthest is about the longest hop by a geostationary satellite. What a round trip has beyond two of those may be a queue.
-	farthest = 275 * time.Millisecond
 	// No call crosses a link as long as longest. To declare one is to have given its round trip.
 	longest = 400 * time.Millisecond
 	// A round trip is steady once steadyTrips others have come within steadyMargin of the least.
@@ -43,15 +41,17 @@ func (k *Link) Timed(took time.Duration) {
 // RoundTrip returns the least so far, or 0.
 func (k *Link) RoundTrip() time.Duration { return k.least }
 
+// Disproved reports that the declaration cannot be true. Nothing is then left to say how the round trip is split.
+func (k *Link) Disproved() bool {
+	return k.Declared >= longest || k.least > 0 && 2*k.Declared > k.least+steadyMargin
+}
+
 // Floor returns the least that a packet spends on the link in either direction, or 0 if nothing may be assumed.
 func (k *Link) Floor(direct bool) time.Duration {
-	if k.Declared == 0 || k.least <= LongTrip || k.steady < steadyTrips {
+	if k.Declared == 0 || k.least <= LongTrip || k.steady < steadyTrips || k.Disproved() {
 		return 0
 	}
 	most := k.least / 2
-	if k.Declared > most || k.Declared >= longest { // it cannot be true, so only the link's shape is believed
-		most = min(oneWay(k.least), farthest)
-	}
 	if direct {
 		most -= toServer
 	}

@@ -24,11 +24,14 @@ type Local struct {
 }
 
 // Vouch takes the application's word that true time is now+ahead, to within an error. It replaces any earlier one.
+// An error that is too great to be of use, or has overflowed, promises nothing.
 func (c *Local) Vouch(now, ahead, within time.Duration) {
-	c.vouch = reading{most: limit{ahead + within, now, true}, least: limit{within - ahead, now, true}}
+	if c.vouch = (reading{}); within >= 0 && within < time.Hour {
+		c.vouch = reading{most: limit{ahead + within, now, true}, least: limit{within - ahead, now, true}}
+	}
 }
 
-// Vouched reports whether Vouch was ever called.
+// Vouched reports whether the application has promised anything.
 func (c *Local) Vouched() bool { return c.vouch.most.known }
 
 // Answered notes that a relay's clock read stamp at some moment between sent and now, and that

@@ -103,6 +103,8 @@ const (
 	// MaxCapacity is far beyond any one machine.
 	MaxCapacity = 1 << 20
 	maxName     = 64
+	// fingerprintSize keeps a relay from padding every browser's Welcome.
+	fingerprintSize = 95
 )
 
 // ErrNonsense is returned for an entry that names no reachable relay.
@@ -110,7 +112,7 @@ var ErrNonsense = errors.New("a relay's entry needs an id and a region of at mos
 
 func (e Entry) check() error {
 	if e.ID == "" || len(e.ID) > maxName || len(e.Region) > maxName ||
-		!e.Addr.IsValid() || e.Addr.Addr().IsUnspecified() || e.Addr.Port() == 0 {
+		!e.Addr.IsValid() || e.Addr.Addr().IsUnspecified() || e.Addr.Port() == 0 || e.Web != nil && len(e.Web.Fingerprint) > fingerprintSize {
 		return ErrNonsense
 	}
 	return nil

@@ -62,7 +62,7 @@ func NewBearer(ticket, secret []byte, relay string, run uint64) (Bearer, error) 
 }
 
 // Request appends a signed Knock, Probe, Ping, Join or Leave. It fills in the
-// header's Type and Seat, and the message's Pass, Ticket and Run.
+// header's Type and Seat, its To where that is the run's mark, and the message's Pass, Ticket and Run.
 func (b *Bearer) Request(dst []byte, h wire.Header, m wire.Message) []byte {
 	switch r := m.(type) {
 	case wire.Knock:
@@ -76,7 +76,9 @@ func (b *Bearer) Request(dst []byte, h wire.Header, m wire.Message) []byte {
 		r.Ticket, r.Run = b.papers.ticket, b.papers.run
 		m = r
 	}
-	h.Seat = b.papers.seat
+	if h.Seat = b.papers.seat; needsNoSeat(m.Type()) {
+		h.To = b.mark()
+	}
 	start := len(dst)
 	dst = wire.AppendControl(dst, h, m)
 	b.keyFor(m.Type()).Sign(dst[start:])
@@ -95,14 +97,20 @@ func (b *Bearer) Reply(packet []byte) (wire.Header, wire.Message, error) {
 	if err != nil {
 		return wire.Header{}, nil, err
 	}
-	if h.Seat != b.papers.seat || h.Type != wire.TypeNotice && !b.keyFor(h.Type).Signed(packet) {
+	if h.Seat != b.papers.seat || h.Type != wire.TypeNotice && !b.keyFor(h.Type).Signed(packet) || needsNoSeat(h.Type) && h.To != b.mark() {
 		return wire.Header{}, nil, wire.ErrForged
 	}
 	return h, m, nil
 }
 
+// mark tells this run's requests, and so their replies, from another's. Runs with one token have the same pass key
+// and the same counters, and a reply to an earlier one would give that one's time as the present.
+func (b *Bearer) mark() wire.Mask { return wire.Mask(b.papers.run >> 16) }
+
+func needsNoSeat(t wire.Type) bool { return t >= wire.TypeKnock && t <= wire.TypePong }
+
 func (b *Bearer) keyFor(t wire.Type) wire.Key {
-	if t >= wire.TypeKnock && t <= wire.TypePong {
+	if needsNoSeat(t) {
 		return b.passKey
 	}
 	return b.seatKey

@@ -48,6 +48,7 @@ func TestOneRelaysKeysSpeakForNoOtherAndCanBeRevoked(t *testing.T) {
 		"that it has moved":          func(e *table.Entry) { e.Addr = netip.MustParseAddrPort("127.0.0.1:9") },
 		"that it is elsewhere":       func(e *table.Entry) { e.Region = "other" },
 		"that it is very large":      func(e *table.Entry) { e.Capacity = 60_000 },
+		"a long fingerprint":         func(e *table.Entry) { e.Web = &table.Web{Fingerprint: strings.Repeat("A", 3000), Port: 443, Seats: 10} },
 		"that it has another's name": func(e *table.Entry) { e.Web = &table.Web{Host: "victim.example.org", Port: 443, Seats: 10} },
 	} {
 		e := truth["r1"]
