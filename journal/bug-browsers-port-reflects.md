@@ -11,3 +11,4 @@
 **Cost.** A browser at a new address must Join again. In that test, two moves froze each picture for 1.4 to 1.5 s in all. That was not measured before the fix.
 
 **Review.** An independent review read every way in which the port sends: an ICE answer is smaller than its check, the handshake is held to three times what came, and all else goes by the relay's own rules. It found nothing more, and ran the real browsers.
+A later one forged a Ping, a Knock, a Probe that asks for news, both kinds of Join, media and an echo from the victim's address, each in a good envelope. No media followed them there.

@@ -11,3 +11,4 @@
 **Cost.** More files: about 4,000 for a full spool.
 
 **Review.** By reading, the rest is bounded too: a round by two files, unsaved events by their number, and reports by a page, which [is now bounded in bytes](bug-sealed-reports-unreadable.md) when it is sealed too.
+A later, independent review told 300,000 events in 20 s to each of two senders in one process, and restarted them. One's receiver never answered, and the other's answered without end. With 60 MB waiting at each, the heap's peak was 103 MB, and none was dropped.

@@ -11,3 +11,4 @@
 **Cost.** None was seen.
 
 **Review.** By reading, and in 200 drawn fleets, many with drains: no call was dropped.
+A later, independent review turned the drains of three relays on and off at random around a party that waited alone, often all three at once, and then left one open. In 60 runs it left the others within 20 s, and met its peer within 1.5 s.

@@ -11,3 +11,4 @@
 **Cost.** About 200 kB. The roots are those of the day of the build.
 
 **Review.** An independent review read the Dockerfile: the roots are at a path that Go reads. It did not build the image either.
+A later one also only read it, and found nothing: a folder that `COPY` makes can be read by the image's user.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Review.** By reading: each step is one atomic write, and a crash between two leaves the archive not whole, so it answers nothing. Applying an entry never had the gap, since the records stay until they are indexed.
+A later, independent review raced the same refill with searches by call, and with listings from its start and its end. None denied or skipped a report.

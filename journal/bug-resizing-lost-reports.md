@@ -13,3 +13,4 @@
 
 **Review.** By reading: "ready" is at most 2.5 s old, so after 3 s it speaks of the bare majority; taking a node out meanwhile does not shrink a quorum; a coordinator that was already dead leaves the rest unready, and the procedure waits.
 Run under load, it [lost joins' webhooks](bug-webhooks-lost-with-new-disks.md). The page now says to keep the folder of the one that was stopped last, and the old folders until the end.
+A later, independent review went from three to five and from five to three under six writers, stopping each of three nodes first, and founded the new cluster on the first and on the last folder that was stopped. In all twelve, of 413 to 673 acknowledged reports none was lost or listed twice.

@@ -14,3 +14,4 @@ The first cases are `TestACallWithManySealedReportsIsReadAndAddedToFromAnotherRe
 
 **Review.** The first fixes read 16 parts at once, and a part in one request. With 600 parts they failed as before, and a thousand large neighbours made one small report cost 27 MB.
 We did not limit the length of a report's strings. Those neighbours have only short ones, so it would not have helped, and it is one more way to refuse an honest report.
+A later, independent review had six readers fetch that call of 600 parts at once. All got every report, and meanwhile one report was read, one repeated and one added.

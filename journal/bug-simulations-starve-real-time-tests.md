@@ -7,6 +7,9 @@ Alone, the two take 6 s and 0.7 s.
 
 **Fix.** `.ci/yield` runs the packages in virtual time at the lowest priority. Their results do not depend on it. No test's limits, timing, workload or seed changed.
 
-**Test.** None of its own. The change has had no independent review.
+**Test.** None of its own.
 
 **Cost.** Tests in real time meet less chance load in CI than they did.
+
+**Review.** An independent review checked `.ci/yield`. None of the packages that it names starts a process, opens a socket, sleeps or times anything, so none is weakened. Priority counts only among the processes of one session, so it does not shield a run of CI from other work on the machine.
+Under the race detector on three cores, beside 12 busy loops and other work, the first test passed twice, in 24 and 54 s. The coordinator's package, 32 tests at a time, then got the same answer as the second had, that a majority did not answer in time. That is the right answer after 3 s without a core. Neither test was changed.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Review.** By reading: the answer is true, since all up to a mark is committed and on disk, and it tells a deposed leader the newer term. Two copies that pass the check together are taken one straight after the other, with no entry between to undo.
+A later, independent review had eight senders repeat the old snapshot every 3 ms, from before the node started until after it was let back. It stayed a member.

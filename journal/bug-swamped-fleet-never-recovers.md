@@ -13,3 +13,4 @@ The first case was rerun once: `scripts/swamp` was calm within 5 s of the heal, 
 **Cost.** Nothing for real media, which has no such budget.
 
 **Review.** `scripts/swamp` was run with 12 whole calls (`swamp-whole.yaml`). That never calmed down, and was not calm before the cut either: the script's limit is a firewall's, which the relay cannot see. That has since been [mended in part](bug-relay-blind-to-its-firewall.md).
+A later, independent review simulated other cuts of thin calls on new seeds, with the limit seen and unseen: another site, two sites in turn, and two at once for 19 s. After the first two nothing was dropped 15 s after the heal. After the last, up to 10% was dropped during the cut, and 1.3% still 28 s after it: no storm, but not calm.

@@ -11,3 +11,4 @@
 **Cost.** A relay may hold 1,024 more connections, and eight more for each seat.
 
 **Review.** By reading only. A recorded Ping gets a connection into that room, but the room turns out the source that holds most, and the tests of floods still pass.
+A later, independent review had one ticket open 4,200 connections from four addresses, more than the room holds, each with a good Ping. None of 200 honest standbys was closed.

@@ -17,4 +17,7 @@ With a link of 290 ms, 4 ms more to the relay and 11 from there, both see a pict
 **What failed.** Letting the queue drain, so as to measure. The most that a party can do for that is to send no media at all, which was simulated. Behind others' 10.5 Mbit/s on a link of 10, the bound was 528 ms with media and without.
 Where the queue is not others' alone, nothing needs mending: behind 9.95 Mbit/s the clear direction plays 27 pictures a second, and behind a TCP upload 22.
 
+**Review.** An independent review looked for any other source of time, and found none, by reasoning alone. A relay's or a coordinator's word crosses the same queue, so it bounds the same side only. Another network of the device, and readings from before the queue, are already used.
+Playing nothing, and saying why, is what the deadline asks for here.
+
 **Still open.** Both cases, and no fix is left to try. The application is told by `Unproven`, and cures it by calling `Vouch` at both ends.
