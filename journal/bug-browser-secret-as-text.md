@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Review.** An independent review found the same bug by another way. The secret was read only on joining, so a page that wiped its buffer after `new Call` joined with zeros too. Hence the copy.
-A later one looked for other arguments that are misread in silence. `vouch` took `NaN`, text, a missing error or a negative one as a promise about the time. It now throws, which the test of that name shows in Chromium.
+A later one looked for other arguments that are misread in silence. `vouch` took `NaN`, text, a missing error or a negative one as a promise about the time. It now throws, as a test in `api.test.mjs` shows. That and both tests of secrets were also run once in Firefox, and passed.

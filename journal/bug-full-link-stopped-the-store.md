@@ -45,6 +45,8 @@ A second, independent review traced the far test, which still failed 1 of 6, and
 A third review only read those changes. Putting the rig first leaves the tests' link, load and limits as they were, so on an idle machine they are as strict. The coordinators inherit that priority, so on a busy one they are spared a shortage of CPU too.
 The window's test keeps its four steps and their outcomes, now for the weight.
 
+A fourth found [why the far test still failed on a busy machine](bug-far-link-was-late.md): its link was not the one that it names.
+
 **Still open.** A round trip that swings to near a second still costs elections and acknowledgements, though no report. The far test failed once with the rig put first, at a load of over 200 on the machine,
 beside eight other clusters on its four cores and before the window was changed. That run was not traced.
 It failed 3 of 8 more, on three shared cores at a load of 40 to 113, with elections as they were. In the one failure that was [traced](bug-slow-elections.md), with quicker elections, the leader lost its lease twice in 5 s.

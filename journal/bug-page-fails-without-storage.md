@@ -11,4 +11,4 @@
 **Cost.** With storage blocked, the token can be seen in the address bar, and a report that is not acknowledged does not outlive its tab.
 
 **Review.** An independent review found that the first fix still took the token out of the address bar, so "Join again" and "Try again" said that the link was not complete.
-A later one read every use of storage in the page and the library, and found each refusal caught. It ran nothing new.
+A later one read every use of storage in the page and the library, and found each refusal caught. The test was also run once in Firefox, with its cookies blocked, and passed.

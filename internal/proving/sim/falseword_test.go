@@ -17,8 +17,18 @@ import (
 // A dish in a low orbit is declared to be geostationary.
 func TestALinkThatIsDeclaredLongerThanItIsPlaysNothingLate(t *testing.T) {
 	need.Time(t)
+	takenForGeostationary(t, 480000)
+}
+
+// The queue makes its round trip as long as the declaration says.
+func TestALinkThatIsDeclaredAsLongAsItsQueueMakesItSeemPlaysNothingLate(t *testing.T) {
+	need.Time(t)
 	need.Fix(t, "M2b")
-	s, err := scenario.Parse("inline.yaml", fmt.Appendf(nil, jammedDish, "25ms", 480000))
+	takenForGeostationary(t, 560000)
+}
+
+func takenForGeostationary(t *testing.T, queueBytes int) {
+	s, err := scenario.Parse("inline.yaml", fmt.Appendf(nil, jammedDish, "25ms", queueBytes))
 	if err != nil {
 		t.Fatal(err)
 	}
