@@ -10,3 +10,5 @@ That it tells such a call is checked by `audit attack`, and held.
 **Test.** Both plays then ran clean, at f5bf0a8.
 
 **Cost.** None. It shows a cost of [A5's fix](bug-crashed-stays-forgotten.md): first Hellos that come one after another take over 20 ms each.
+
+**Review.** An independent review read the change, and ran nothing. The numbers of calls and all the checks are as before, and the Joins only come closer together, so it is as strict.
