@@ -86,7 +86,7 @@ In the lab, a shorter least timeout (`TCP_RTO_MIN_US`) and Cubic in place of BBR
 
 **Still open.** A4: `TestSevereLossStallsNoPartyThatHasOnlyTCP` stays marked, for the gap at [the fall itself](bug-floor-under-loss-both-ways.md). Only one of its 16 streams still failed, so it has 16 more seeds after the same eight, lest it pass by luck. The worst 5 s are usually under the floor's 135 kbit/s, as they are for the sender that is told the rate.
 At 30% loss (T4) 39 kbit/s and 83% of audio play, from 35 and 65%. A bare sender of fixed load got at best 156 kbit/s through eight connections in time, where the floor needs 168. That is evidence, and no proof.
-With late feedback as well, all of 12 streams stall at 12% loss, for up to 17 s, and 16 kbit/s play. That was so without the bound on a thin leg too, and is a marked case of `TestASteadyThinLinkStaysUnfrozenWithLateFeedback`.
+With late feedback as well, all of 12 streams stalled at 12% loss, for up to 17 s, and 16 kbit/s played. That has since been [narrowed](bug-tcp-with-late-feedback-sends-nothing.md). That was so without the bound on a thin leg too, and is a marked case of `TestASteadyThinLinkStaysUnfrozenWithLateFeedback`.
 
 **Review.** An independent review simulated the fall and a return to 3 Mbit/s. With prompt feedback none of 12 streams stalled on the thin link, against 11 without the bound on a thin leg. That bound lifts in 3 s if 2% loss remains,
 and in 10 s, at worst 22, if 5% does. The picture meanwhile stays near the floor, with no gap. The marked test has its first eight seeds and its limit as they were, and fails when run strictly.

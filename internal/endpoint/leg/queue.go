@@ -53,6 +53,10 @@ type Forecast struct {
 	FellAt Seconds
 }
 
+// Resends make a leg over TCP seem to waver. With late news and more than lateTCPSpread, sound
+// alone would seem to have built a long queue in its low future, and no frame would be worth sending.
+const lateTCPSpread = 0.2
+
 // Horizon is the time that an Allowance covers: one frame.
 const Horizon = 1.0 / 30
 
@@ -120,6 +124,8 @@ type Queue struct {
 	Second, Uplink bool
 	// Reactive replaces the forecast with the last measurement, as a control.
 	Reactive bool
+	// OverTCP marks a leg that is, or stands for a path that is.
+	OverTCP bool
 
 	flight []*Packet
 	proof  proof
@@ -304,10 +310,14 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 	}
 	age := max(now-asOf, 0)
 	fallen := !q.Reactive && q.fellUnseen(now, back)
-	if f.FellAt = 0; fallen {
+	lossy := fallen && !q.OverTCP // there, repair and small pieces only add to what must be resent
+	if f.FellAt = 0; lossy {
 		q.Loss = max(q.Loss, fallenLoss)
 	}
-	f.Unaided = fallen || !q.Reactive && q.unaided(now)
+	if q.OverTCP && q.usualAge > unaidedAge {
+		q.Spread = min(q.Spread, lateTCPSpread)
+	}
+	f.Unaided = lossy || !q.Reactive && q.unaided(now)
 	f.Model, f.Age, f.Allowance = q.Model, age, math.Inf(1)
 	if q.Limit > 0 {
 		f.Allowance = q.Limit * (Horizon - clamp(q.debt-now, -Horizon, 1)/4)

@@ -98,3 +98,27 @@ core: [{between: [tech, clinic], blocked: true}]
 	call.Run(18 * time.Second)
 	atLeast(t, "kbit/s", call.Played("clinic", "tech").Between(11*time.Second, 17*time.Second).Kbps(), 800)
 }
+
+func TestAPartyThatHasOnlyTCPMostlyKeepsAMovingPictureWithLossAndLateFeedback(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := fallsBothWays(t, 75_000,
+		scenario.Row{Conditions: scenario.Conditions{Kbps: 1500}},
+		scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400, LossPct: 5}})
+	n := &s.Parties[0].Networks[0]
+	n.Up.UDP, n.Down.UDP, s.Duration = "blocked", "blocked", 35*second
+	var atTheFall, steady []time.Duration
+	for seed := range uint64(16) {
+		call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed + 1, BucketBytes: 1600})
+		call.Run(s.Duration)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			video := call.Played(way[0], way[1])
+			atTheFall = append(atTheFall, video.Between(4*second, 17*second).LongestGap())
+			steady = append(steady, video.Between(17*second, s.Duration-second).LongestGap())
+		}
+	}
+	slices.Sort(atTheFall)
+	slices.Sort(steady)
+	atMost(t, "the median stream's gap at the fall, in seconds,", atTheFall[len(atTheFall)/2].Seconds(), 2)
+	atMost(t, "the median stream's gap once the link is steady, in seconds,", steady[len(steady)/2].Seconds(), 1.5)
+}

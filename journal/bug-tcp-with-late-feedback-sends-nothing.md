@@ -1,0 +1,32 @@
+# Over TCP with late feedback, a sender sent no picture for seconds into an idle link (A4)
+
+**How it showed.** At 400 kbit/s with 5% loss and late feedback, nearly every stream of a party that has only TCP stopped for seconds, again and again. The link was half empty.
+
+**Cause.** There were two.
+
+- TCP's resends made the leg seem to waver, so its low future was 60 kbit/s. Sound alone takes more, and so seemed to have built a queue of 1 to 2 s there since the last news. Against that no frame was worth its price, for up to 9 s.
+- Whenever the way back seemed to fall, the sender assumed 30% loss, cut frames small and sent repair. Over TCP that only adds to what must be resent.
+
+**Fix.** With late news, a leg over TCP has a spread of at most 0.2. An unseen fall still lowers its rate, but adds no loss (`leg/queue.go`).
+
+**Test.** `TestAPartyThatHasOnlyTCPMostlyKeepsAMovingPictureWithLossAndLateFeedback` fails without either part. Simulated streams with a gap of over 1 s, of 80 on seeds that nothing was tuned on, with the worst gap:
+
+| Loss | At the fall, before | After | When steady, before | After | kbit/s |
+|---|---|---|---|---|---|
+| None | 37 (2.2 s) | 14 (2.3 s) | 0 | 0 | 240, as before |
+| 5% | 79 (10 s) | 48 (5.5 s) | 74 (14 s) | 18 (3.6 s) | 105, from 60 |
+| 12% | 80 (12 s) | 79 (8.5 s) | 79 (17 s) | 78 (9.3 s) | 35, from 18 |
+
+**Cost.** None that was measured. With prompt feedback the figures are the same to the digit. It was not run in the lab.
+
+**What failed.**
+
+| Tried | |
+|---|---|
+| The bound on the spread with prompt feedback too | At 5% loss, 23 streams of 80 stopped, for 14. |
+| Closing a connection that has timed out, and opening another | No gain at 5 or 12%. It holds a packet or two, and a handshake is 1.7 kB. |
+| Not taking holes in media over TLS for a spoiled relay | At 12%, 13 streams of 32 stopped, for 32. But no call then left a relay that really lost 20%, and gaps there were 1.5 s, for 0.3. |
+| Waiting 0.3 s for such a hole to fill | The calls fled all the same, and no longer left that spoiled relay. |
+
+**Still open (A4).** At 12% the call takes its own link's loss for its relay's, and flees to another region for 20 s. With 100 ms more, TCP resends nothing in time. With no such relay, 8 streams of 32 stop, for 1.5 s at most.
+The two faults look alike until feedback comes. We kept the failover, which is promised. The case stays marked in `TestASteadyThinLinkStaysUnfrozenWithLateFeedback`.
