@@ -1,4 +1,4 @@
-# A removed party keeps others from meeting, and learns a newcomer's name (P11, P12)
+# A removed party keeps others from meeting, and learns a newcomer's name (P11, P11b, P12)
 
 **How it showed.** [The protocol](../docs/protocol.md#what-is-left-to-a-party) admitted both, and the README listed neither.
 
@@ -19,5 +19,13 @@ In `TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsThem` it knows both addre
 **What failed.** At first the true run could be pushed out of a slot's four claimants just after it had been answered: 10 of 160 seeds. The one with the highest standing is now kept.
 A greeting key that changes at each removal was not tried: a coordinator that has not heard of the removal would give out another, and two honest parties could not meet.
 
-**Still open.** P11b: one who knows both runs, and forges the relay's address too, has the highest standing (`TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsTheirRelay`, marked). So has it when no relay answers.
-Without either, 1 of 320 seeds of the test above still failed (154), which was not traced. One fix is left to try: greetings sealed with a secret from the two parties' notes. The fix for P11 has had no independent review.
+**Review.** An independent review traced what was left (P11b). One who knew both runs and forged the relay's address had the highest standing. And with no relay it needed no standing:
+each new run that it made up wiped the whereabouts from the slot's note, which was not read again. That kept 54 of 160 pairs apart even with the proofs below.
+
+**Fix, for that (P11b).** A note now has its writer's public key. Once a call has a removal or a revoked key, each greeting ends in a proof under the key that the two notes' writers share, which outranks all else.
+A new run then no longer wipes the whereabouts: the next note does. A call with no removal sends the same packets as before.
+
+**Test, of that.** `TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsTheirRelay` has lost its mark, and is otherwise the same. `TestARemovedPartyCannotKeepTwoFromMeetingWithNoRelay` is new.
+All three attacks were run on 320 seeds each, with the one that had failed (154), and every pair met.
+
+**Cost, of that.** 8 bytes in those greetings, one more X25519 for each note that is news while they go, and 53 bytes in each note of a Welcome. The proofs have had no independent review.

@@ -25,6 +25,7 @@ const (
 
 const (
 	runSize = 8
+	stepAt  = wire.HeaderSize + runSize
 	// shakeEvery bounds the curve arithmetic that one slot's packets can draw.
 	shakeEvery = 20 * time.Millisecond
 	// answerFor is longer than any round trip that a call can bear.
@@ -80,7 +81,7 @@ func (e *Endpoint) open(now time.Duration, p *peer, h wire.Header, d wire.Datagr
 	}
 	switch {
 	case h.Type == wire.Presence && len(packet) > wire.HeaderSize+runSize:
-		s := e.standingOf(d, h)
+		s, packet := e.standingOf(d, h)
 		if p.outranked(now, s) {
 			return opening{}, "slot in use"
 		}
@@ -96,8 +97,7 @@ func (e *Endpoint) open(now time.Duration, p *peer, h wire.Header, d wire.Datagr
 }
 
 func (e *Endpoint) shake(now time.Duration, p *peer, s standing, counter uint32, packet []byte) (_ opening, dropped string) {
-	const stepAt = wire.HeaderSize + runSize
-	r, step, higher := p.runOf(binary.BigEndian.Uint64(packet[wire.HeaderSize:])), packet[stepAt], p.slot > e.place.slot
+	r, step, higher := p.runOf(binary.BigEndian.Uint64(packet[wire.HeaderSize:])), packet[stepAt]&^withProof, p.slot > e.place.slot
 	offset := stepAt + 1
 	switch {
 	case step == stepOffer && higher:
@@ -119,7 +119,7 @@ func (e *Endpoint) shake(now time.Duration, p *peer, s standing, counter uint32,
 	case (r.proven || r.ousted) && (fresh || step != stepAnswer):
 		return opening{}, "replayed"
 	case fresh && door.shookAt != 0 && now < door.shookAt+shakeEvery,
-		fresh && r.answer != nil && (s < standings-1 || s == r.keyedBy) && now < r.answeredAt+answerFor: // whoever has our answer will offer no more
+		fresh && r.answer != nil && (s < notedAndRelayed || s <= r.keyedBy) && now < r.answeredAt+answerFor: // whoever has our answer will offer no more
 		return opening{}, "too many handshakes"
 	case step == stepAnswer:
 		return e.takeAnswer(now, p, r, door, message, fresh, packet, offset)

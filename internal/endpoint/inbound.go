@@ -37,7 +37,8 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 		return "replayed"
 	}
 	if r != p.run {
-		if p.run == nil && len(p.claimants) > 0 && !slices.Contains(p.claimants, r) {
+		// Once somebody has been put out, only the next note says that the last one's whereabouts are out of date.
+		if p.run == nil && len(p.claimants) > 0 && !slices.Contains(p.claimants, r) && e.proofKey(p.slot) == nil {
 			e.router.Forget(now+e.dialled, p.slot)
 		}
 		if p.claim(r); p.present() && now-p.heardAt < aliveFor {

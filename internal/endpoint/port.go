@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
 
@@ -65,10 +66,20 @@ func (o *port) present(to *peer, r *run, p route.Path, state []byte) {
 	if sealer == o.e.place.greeting && packet[wire.HeaderSize+runSize] == stepOffer {
 		presence.Introduction = &body.Introduction{Badge: o.e.place.nameless}
 	}
-	if o.body = presence.Append(o.body[:0]); len(packet)+len(o.body)+wire.TagSize > wire.MaxDatagram {
+	key, room := (*wire.Key)(nil), wire.MaxDatagram-wire.TagSize-len(packet)
+	if len(packet) > stepAt {
+		key = o.e.proofKey(to.slot)
+	}
+	if key != nil {
+		packet[stepAt], room = packet[stepAt]|withProof, room-proofSize
+	}
+	if o.body = presence.Append(o.body[:0]); len(o.body) > room {
 		o.body = o.body[:len(o.body)-len(state)]
 	}
-	o.packet = sealer.Seal(packet, o.body)
+	if o.packet = sealer.Seal(packet, o.body); key != nil {
+		h, _ := wire.ParseHeader(o.packet)
+		o.packet = binary.BigEndian.AppendUint64(o.packet, proof(key, h, o.packet))
+	}
 	o.finish(o.now, p)
 }
 

@@ -91,10 +91,17 @@ func TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsThem(t *testing.T) {
 // It forges the relay's address too.
 func TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsTheirRelay(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "P11b")
 	for seed := range uint64(4) {
 		spoil(newWorld(t, seed), relayAddr)
 	}
+}
+
+func TestARemovedPartyCannotKeepTwoFromMeetingWithNoRelay(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 8, func(w *world) {
+		w.direct, w.unrelayed = true, true
+		spoil(w, netip.MustParseAddrPort("203.0.113.9:1"))
+	})
 }
 
 // Its token has not expired. It keeps away from the coordinators, and reaches the newcomer by a relay that has not been told.

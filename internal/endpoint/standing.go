@@ -9,10 +9,18 @@ import (
 
 // A former party still has the call key, and can greet as anyone. But no coordinator passes on a note of its, and once it is
 // removed no relay carries it. So a greeting has a standing: one for being of the run in the slot's note, and one for coming
-// by a relay. Those of one standing use up nothing of another's, and give way to a higher if the handshake is slow.
+// by a relay. Both can be forged, so once anybody has been put out, a greeting ends in a proof that only the writers of the two
+// notes can make. Those of one standing use up nothing of another's, and give way to a higher if the handshake is slow.
 type standing int
 
-const standings = 3
+const (
+	notedAndRelayed standing = 2 + iota
+	proved
+	standings
+)
+
+// withProof is added to the step of a greeting that ends in one.
+const withProof, proofSize = 0x80, 8
 
 // A door is what a slot's greetings of one standing have done.
 type door struct {
@@ -20,14 +28,39 @@ type door struct {
 	since, heardAt, shookAt time.Duration
 }
 
-func (e *Endpoint) standingOf(d wire.Datagram, h wire.Header) (s standing) {
-	if binary.BigEndian.Uint64(d.Data[wire.HeaderSize:]) == e.notes.runs[h.From.Slot()] {
+// standingOf also returns the greeting without its proof.
+func (e *Endpoint) standingOf(d wire.Datagram, h wire.Header) (s standing, packet []byte) {
+	slot, packet := h.From.Slot(), d.Data
+	if n := len(packet) - proofSize; n > stepAt && packet[stepAt]&withProof != 0 {
+		packet = packet[:n]
+		if key := e.proofKey(slot); key != nil && proof(key, h, packet) == binary.BigEndian.Uint64(d.Data[n:]) {
+			return proved, packet
+		}
+	}
+	if binary.BigEndian.Uint64(packet[wire.HeaderSize:]) == e.notes.runs[slot] {
 		s++
 	}
 	if e.router.IsRelay(d.Addr) {
 		s++
 	}
-	return s
+	return s, packet
+}
+
+// proofKey returns nil until somebody has been put out, and for a slot with no note.
+func (e *Endpoint) proofKey(slot wire.Slot) *wire.Key {
+	n := &e.notes
+	if len(e.place.removals)+len(e.place.trust.revoked) == 0 || n.read[slot].Key == nil {
+		return nil
+	}
+	if n.proofKeys[slot] == nil {
+		n.proofKeys[slot] = e.identity.With(n.read[slot].Key)
+	}
+	return n.proofKeys[slot]
+}
+
+// proof covers all that a relay leaves as it is.
+func proof(key *wire.Key, h wire.Header, packet []byte) uint64 {
+	return key.Derive(byte(h.From), append(binary.BigEndian.AppendUint32(nil, h.Counter), packet[wire.HeaderSize:]...))[0]
 }
 
 func (d *door) hear(now time.Duration) {

@@ -65,6 +65,7 @@ func (e *Endpoint) takeRevoked(now time.Duration, keys []string) {
 	}
 	for _, p := range e.peers {
 		if p != nil && t.revokes(p.Badge) {
+			e.notes.read[p.slot].Key = nil
 			e.close(now, p)
 			e.unseat(now, p, false)
 		}

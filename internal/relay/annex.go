@@ -175,7 +175,7 @@ func (r *Relay) annexFor(now time.Duration, t ticket.Ticket, m wire.Join) *seat 
 		return nil
 	}
 	for _, s := range seats {
-		if !s.sits(t.Slot) && s.friends(p) != 0 {
+		if !s.sits(t.Slot) && !s.parties[t.Slot].keepsFrom(now, t) && s.friends(p) != 0 {
 			return s
 		}
 	}
@@ -303,6 +303,11 @@ func (p *party) trace(now time.Duration) *party {
 
 // keeps reports that p is the trace of a party that may still be using this seat's number.
 func (p *party) keeps(now time.Duration) bool { return p != nil && now < p.keptUntil }
+
+// keepsFrom reports that it is the trace of another than a ticket's holder.
+func (p *party) keepsFrom(now time.Duration, t ticket.Ticket) bool {
+	return p.keeps(now) && p.holder != t.Holder
+}
 
 // tendFamilies regroups, and forgets the annexes that have been released. The caller holds the relay's lock.
 func (r *Relay) tendFamilies(now time.Duration, send Send) {

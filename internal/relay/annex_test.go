@@ -95,6 +95,20 @@ func TestATokenOpensOneAnnexAndEntersNoOther(t *testing.T) {
 	}
 }
 
+// The squatter is moved to its friend's annex, so its slot beside b stays empty for a while.
+func TestASlotThatIsKeptForOneWhoMovedKeepsNobodyFromItsPeer(t *testing.T) {
+	r := newRig(t, Config{Capacity: 4})
+	a, b := r.device(3, 3, 0), r.device(4, 4, 1)
+	b.name(3)
+	r.device(1, 1, 0).name(0, 0, 0, 2)
+	r.device(5, 5, 2).name(0, 0, 0, 6)
+	r.device(6, 6, 3).name(0, 0, 5)
+	r.device(2, 2, 3).name(1)
+	if reply := a.name(0, 4); !a.reaches(b) || !b.reaches(a) {
+		t.Errorf("the pair is not carried: %+v", reply)
+	}
+}
+
 // Thieves have copies of both of a pair's tokens. With two other tokens they take its slots, and then both of its annexes.
 func TestCopiesOfAPairsTokensDoNotKeepItFromARelay(t *testing.T) {
 	need.Fix(t, "P1b")

@@ -63,6 +63,15 @@ func (id *Identity) Greeting(slot wire.Slot, run uint64) *wire.Sealer {
 	return wire.NewSealer(expand(id.shared, "greeting"+string(binary.BigEndian.AppendUint64([]byte{byte(slot)}, run)), wire.KeySize))
 }
 
+// With returns a key that only this stay and the one with the given public key can make, or nil if that is no key.
+func (id *Identity) With(public []byte) *wire.Key {
+	secret, err := suite.DH(id.static.Private, public)
+	if err != nil {
+		return nil
+	}
+	return new(wire.KeyFrom(expand(must(hkdf.Extract(sha256.New, secret, id.shared)), "proof", 16)))
+}
+
 func (id *Identity) state(initiator bool, from, to wire.Slot, ephemeral []byte) *noise.HandshakeState {
 	return must(noise.NewHandshakeState(noise.Config{
 		CipherSuite: suite, Pattern: noise.HandshakeIX, Initiator: initiator, Random: bytes.NewReader(ephemeral),
