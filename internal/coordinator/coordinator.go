@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -26,6 +27,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/stays"
 	"github.com/harborline/harborline/internal/coordinator/webhook"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/sys/public"
@@ -192,7 +194,9 @@ func Run(ctx context.Context, c Config) error {
 	api := s.newAPI(s.routes(), s.keys.ServerTLS())
 	defer api.Close()
 	go func() { failed <- api.ServeTLS(s.door.guard(tcp), "", "") }()
-	go s.mirror(udp.(*net.UDPConn))
+	send := func(to netip.AddrPort, packet []byte) { udp.(*net.UDPConn).WriteToUDPAddrPort(packet, to) } // what is lost is asked for or sent again
+	go s.mirror(udp.(*net.UDPConn), send)
+	running.Go(func() { s.tellWatches(background, send) })
 	c.Log.Info("coordinator is listening", "id", s.id, "addr", tcp.Addr().String(), "max_connections", s.door.limit)
 
 	select {
@@ -237,18 +241,24 @@ func explainListen(err error, flag string) error {
 }
 
 // mirror answers the parties' UDP packets.
-func (s *server) mirror(conn *net.UDPConn) {
+func (s *server) mirror(conn *net.UDPConn, send mirror.Send) {
 	packet := make([]byte, wire.MaxDatagram)
 	for {
 		n, from, err := conn.ReadFromUDPAddrPort(packet)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		result := "malformed"
 		if reply := mirror.Answer(wire.Unmapped(from), packet[:n]); reply != nil {
-			conn.WriteToUDPAddrPort(reply, from) // a lost reply is asked for again
-			s.metrics.knocks.WithLabelValues("answered").Inc()
-		} else {
-			s.metrics.knocks.WithLabelValues("malformed").Inc()
+			send(from, reply)
+			result = "answered"
+		} else if n == meet.WatchSize {
+			s.lobby.watches.with(func(all *mirror.Watches) {
+				if all.Receive(s.lobby.steady(), from, packet[:n], send) {
+					result = "watching"
+				}
+			})
 		}
+		s.metrics.knocks.WithLabelValues(result).Inc()
 	}
 }

@@ -133,6 +133,12 @@ func TestAKeyThatAPartyHasMetIsRevokedOnlyIfEveryCoordinatorLacksIt(t *testing.T
 		return w.Revoked
 	}
 	s.within(time.Minute, "not just the one is revoked", func() bool { return slices.Equal(revoked(), []string{"gone"}) })
+	for i, addr := range []string{s.addr, s.addrs[2]} { // the first does not trust its token
+		s.within(time.Minute, fmt.Sprint("an ordinary Hello is not told by ", 2*i), func() bool {
+			w, err := s.Hello(t.Context(), addr, token, meet.Hello{Place: w.Place, Met: watch.Met})
+			return err == nil && slices.Equal(w.Revoked, []string{"gone"})
+		})
+	}
 	if s.stop(2); len(revoked()) > 0 {
 		t.Error("a key is revoked that one which is down may have")
 	}

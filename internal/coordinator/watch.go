@@ -1,15 +1,19 @@
 package coordinator
 
 import (
+	"context"
 	"fmt"
 	"hash/crc32"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/mirror"
 	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // watch holds a party's request until its call has a removal that it has not been told of. It changes nothing at the desk.
@@ -44,6 +48,27 @@ func (s *server) offerWatch(w meet.Welcome) meet.Welcome {
 		w.Watch = crc32.ChecksumIEEE(fmt.Append(nil, w.Removals, w.Revoked)) | 1
 	}
 	return w
+}
+
+// tellEvery is how long a removal may wait to be sent to those who watch by UDP.
+const tellEvery = 50 * time.Millisecond
+
+// udpWatches have a lock of their own, so that their many packets hold up no Hello.
+type udpWatches struct {
+	mu sync.Mutex
+	*mirror.Watches
+}
+
+func (u *udpWatches) with(f func(*mirror.Watches)) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	f(u.Watches)
+}
+
+func (s *server) tellWatches(ctx context.Context, send mirror.Send) {
+	for wait.For(ctx, tellEvery) {
+		s.lobby.watches.with(func(all *mirror.Watches) { all.Tick(s.lobby.steady(), send) })
+	}
 }
 
 func (l *lobby) hold(who desk.Caller) *hold {

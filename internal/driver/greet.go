@@ -35,6 +35,9 @@ type meeting struct {
 	with []standing
 	// stub is the mark that a Welcome brought for the token.
 	stub string
+	// watchKey is from the last Welcome that had one. Once there is one, turnedAway opens for each coordinator that holds no watch of ours.
+	watchKey   []byte
+	turnedAway []latch
 }
 
 // standing is where the party stands with one coordinator.
@@ -47,7 +50,21 @@ type standing struct {
 }
 
 func newMeeting(coordinators int) meeting {
-	return meeting{news: make(chan struct{}), with: make([]standing, coordinators)}
+	m := meeting{news: make(chan struct{}), with: make([]standing, coordinators)}
+	for range coordinators {
+		m.turnedAway = append(m.turnedAway, make(latch))
+	}
+	return m
+}
+
+// offered takes a coordinator's answer, which is empty if there was none.
+func (m *meeting) offered(index int, w meet.Welcome) {
+	if w.WatchKey != nil && (w.Place == nil || m.watchKey == nil) { // another grant may not be taken
+		m.watchKey = w.WatchKey
+	}
+	if w.Watch == 0 && m.watchKey != nil {
+		m.turnedAway[index].open()
+	}
 }
 
 func (m *meeting) notice(h meet.Hello) {
@@ -141,12 +158,18 @@ func (g greeter) watch(ctx context.Context, h meet.Hello, news <-chan struct{}) 
 		met := g.endpoint.Met()
 		g.mu.Unlock()
 		w, err := g.client.Hello(ctx, g.config.Coordinators[g.index], g.config.Token, h.Watching(watch, met...))
+		if err != nil && ctx.Err() == nil {
+			g.step(func(time.Duration) { g.meeting.offered(g.index, meet.Welcome{}) })
+		}
 		if err != nil {
 			pause = backoff.After(err)
 			continue
 		}
 		backoff, pause, watch = client.Pause{}, leastGap, w.Watch
-		g.step(func(now time.Duration) { g.endpoint.Welcome(now, w) })
+		g.step(func(now time.Duration) {
+			g.meeting.offered(g.index, w)
+			g.endpoint.Welcome(now, w)
+		})
 	}
 }
 
@@ -159,7 +182,7 @@ func (g greeter) next() (_ meet.Hello, news <-chan struct{}, due bool) {
 	h.Note.Where, h.Note.Sealed = slices.Clone(h.Note.Where), slices.Clone(h.Note.Sealed)
 	s := g.meeting.with[g.index]
 	// A first Hello does not wait, so that its answer brings the ticket at once.
-	h.Wait = h.Wait && s.answered
+	h.Wait, h.Met = h.Wait && s.answered, g.endpoint.Met()
 	return h, g.meeting.news, h.Wait || !s.answered || s.version < h.Note.Version
 }
 
@@ -190,6 +213,7 @@ func (g greeter) say(ctx context.Context, h meet.Hello, news <-chan struct{}) er
 		s := &g.meeting.with[g.index]
 		*s = standing{answered: true, version: max(s.version, h.Note.Version), toldLeft: s.toldLeft || h.Left, watch: w.Watch}
 		g.meeting.stub = cmp.Or(g.meeting.stub, w.Stub)
+		g.meeting.offered(g.index, w)
 		g.endpoint.Welcome(now, w)
 		g.welcomed.open()
 	})
@@ -200,6 +224,7 @@ func (g greeter) say(ctx context.Context, h meet.Hello, news <-chan struct{}) er
 func (g greeter) failed(err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.meeting.offered(g.index, meet.Welcome{})
 	if s := &g.meeting.with[g.index]; !client.Final(s.trouble) {
 		s.trouble = err
 	}

@@ -71,6 +71,7 @@ func (d *Driver) open(in transport.Interface) *network {
 	ctx, hush := context.WithCancel(d.ctx)
 	for i := range d.config.Coordinators {
 		d.running.Go(func() { d.newGreeter(i, in).run(ctx) })
+		d.running.Go(func() { greeter{Driver: d, index: i, on: in}.watchByUDP(ctx) })
 	}
 	d.running.Go(func() { d.hedge(ctx, in) })
 	return &network{socket, hush}

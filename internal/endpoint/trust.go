@@ -75,7 +75,7 @@ func (e *Endpoint) takeRevoked(now time.Duration, keys []string) {
 	}
 }
 
-// Met returns the keys that this party's badge and its peers' name, for a watch.
+// Met returns the keys that this party's badge and its peers' name, for a Hello's Met.
 func (e *Endpoint) Met() []string {
 	keys := []string{e.place.own.Signer}
 	for _, p := range e.peers {

@@ -105,7 +105,7 @@ func online(now float64) { party.SetNetworks(duration(now), []route.Network{{Nam
 //go:wasmexport hello
 func hello(mayWait bool) {
 	h := party.Hello()
-	h.Wait = h.Wait && mayWait
+	h.Wait, h.Met = h.Wait && mayWait, party.Met()
 	if b, err := json.Marshal(h); err == nil {
 		tell("Hello", string(b)) // as text, since its numbers are too wide for JavaScript's
 	}

@@ -1,4 +1,4 @@
-// Package mirror is a coordinator's UDP side. It tells a party its public address, and keeps no state.
+// Package mirror is a coordinator's UDP side. It tells a party its public address, and of removals if it asks.
 package mirror
 
 import (

@@ -39,6 +39,12 @@ func (i Interface) Dial(ctx context.Context, network, addr string) (net.Conn, er
 	})
 }
 
+// DialUDP opens a socket that speaks only to one coordinator, by this interface.
+func (i Interface) DialUDP(ctx context.Context, addr string) (net.Conn, error) {
+	d := net.Dialer{LocalAddr: net.UDPAddrFromAddrPort(netip.AddrPortFrom(i.Addr, 0)), Control: i.bind}
+	return d.DialContext(ctx, "udp", addr)
+}
+
 func (i Interface) dial(ctx context.Context, network, addr string, control func(string, string, syscall.RawConn) error) (net.Conn, error) {
 	d := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(i.Addr, 0)), Control: control}
 	return d.DialContext(ctx, network, addr)

@@ -1,0 +1,123 @@
+package mirror
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+const (
+	// watchLife outlasts two renewals.
+	watchLife = 3 * meet.WatchEvery
+	// mostWatches take about 300 MB, and are for 300,000 calls of four with two networks each. One token has at most mostSockets.
+	mostWatches, mostSockets = 2_400_000, 4
+	// A summons is sent repeats times, further apart than a party heeds them. It is kept for those that come later.
+	repeats, repeatEvery, summonsLife = 4, 260 * time.Millisecond, time.Minute
+)
+
+// Watches passes the summonses for removals to the parties that watch by UDP. It is not safe for concurrent use.
+type Watches struct {
+	secret   wire.Key
+	bySeat   map[uint32][]watcher
+	count    int
+	swept    time.Duration
+	summoned map[uint32]*summons
+}
+
+type watcher struct {
+	meet.Watch
+	addr  netip.AddrPort
+	heard time.Duration
+	// paid is how many more Notices its last datagram has paid for.
+	paid int
+}
+
+type summons struct {
+	id   uint32
+	at   time.Duration
+	sent time.Duration
+}
+
+// Send must not keep the packet.
+type Send func(to netip.AddrPort, packet []byte)
+
+// NewWatches takes the key that parties' WatchKeys derive from.
+func NewWatches(secret wire.Key) *Watches {
+	return &Watches{secret: secret, bySeat: map[uint32][]watcher{}, summoned: map[uint32]*summons{}}
+}
+
+// Receive reports whether a packet is a watch that it has taken.
+func (all *Watches) Receive(now time.Duration, from netip.AddrPort, packet []byte, send Send) bool {
+	w, ok := meet.ReadWatch(all.secret, packet)
+	if !ok {
+		return false
+	}
+	list := all.bySeat[w.Seat]
+	i, sockets := -1, 0
+	for j, o := range list {
+		if o.Token != w.Token {
+			continue
+		} else if o.Socket == w.Socket && o.Counter >= w.Counter {
+			return false
+		} else if o.Socket == w.Socket {
+			i, sockets = j, mostSockets
+			break
+		} else if sockets++; i < 0 || o.heard < list[i].heard {
+			i = j
+		}
+	}
+	if sockets < mostSockets {
+		if all.count >= mostWatches {
+			return false
+		}
+		i, list = len(list), append(list, watcher{})
+		all.bySeat[w.Seat], all.count = list, all.count+1
+	}
+	list[i] = watcher{w, from, now, repeats}
+	send(from, packet[:wire.HeaderSize])
+	if s := all.summoned[w.Seat]; s != nil {
+		list[i].tell(s.id, send)
+	}
+	return true
+}
+
+func (w *watcher) tell(id uint32, send Send) {
+	if w.paid > 0 {
+		w.paid--
+		send(w.addr, wire.AppendControl(nil, wire.Header{Seat: w.Seat}, wire.Notice{Why: wire.Summoned, Cookie: wire.Cookie{Tag: id}}))
+	}
+}
+
+// Summon takes some for the next Tick to send.
+func (all *Watches) Summon(now time.Duration, some []meet.Summons) {
+	for _, s := range some {
+		all.summoned[s.Seat] = &summons{id: s.ID, at: now}
+	}
+}
+
+// Tick sends what is due, and forgets what is old.
+func (all *Watches) Tick(now time.Duration, send Send) {
+	maps.DeleteFunc(all.summoned, func(seat uint32, s *summons) bool {
+		if s.sent < repeats && now >= s.at+s.sent*repeatEvery {
+			s.sent++
+			for i := range all.bySeat[seat] {
+				all.bySeat[seat][i].tell(s.id, send)
+			}
+		}
+		return now > s.at+summonsLife
+	})
+	if now < all.swept+watchLife {
+		return
+	}
+	all.swept, all.count = now, 0
+	for seat, list := range all.bySeat {
+		list = slices.DeleteFunc(list, func(w watcher) bool { return now > w.heard+watchLife })
+		if all.bySeat[seat], all.count = list, all.count+len(list); len(list) == 0 {
+			delete(all.bySeat, seat)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package driver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"os"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/sys/wait"
+)
+
+// rewatchAfter is the first wait for an answer to a watch by UDP. It doubles, since a fleet's parties may all be waiting.
+const rewatchAfter = 500 * time.Millisecond
+
+// watchByUDP begins when the coordinator first has no room for this party, or fails it, and goes on for as long as the network does.
+func (g greeter) watchByUDP(ctx context.Context) {
+	select {
+	case <-g.meeting.turnedAway[g.index]:
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil {
+		if conn, err := g.on.DialUDP(ctx, g.config.Coordinators[g.index]); err == nil {
+			g.watchFrom(ctx, conn)
+		} else {
+			wait.For(ctx, meet.WatchEvery)
+		}
+	}
+}
+
+// watchFrom returns if the coordinator has long been silent, as its name may stand for another address by then.
+func (g greeter) watchFrom(ctx context.Context, conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	socket, b := rand.Uint32(), make([]byte, meet.WatchSize)
+	var told []byte
+	for counter, patience := uint32(1), rewatchAfter; patience < 4*meet.WatchEvery && ctx.Err() == nil; counter++ {
+		g.mu.Lock()
+		sent := meet.NewWatch(g.meeting.watchKey, socket, counter)
+		g.mu.Unlock()
+		conn.Write(sent)
+		conn.SetReadDeadline(time.Now().Add(min(patience, meet.WatchEvery) - rand.N(rewatchAfter/2)))
+		for patience *= 2; ctx.Err() == nil; {
+			n, err := conn.Read(b)
+			if errors.Is(err, os.ErrDeadlineExceeded) {
+				break
+			} else if err != nil { // an ICMP error, which the socket reports once
+				wait.For(ctx, leastGap)
+			} else if n == wire.HeaderSize && bytes.HasPrefix(sent, b[:n]) {
+				patience = rewatchAfter
+				conn.SetReadDeadline(time.Now().Add(meet.WatchEvery - rand.N(meet.WatchEvery/4)))
+			} else if h, err := wire.ParseHeader(b[:n]); err == nil && h.Type == wire.TypeNotice {
+				if g.fromSocket(wire.Datagram{Data: b[:n]}); !bytes.Equal(b[:n], told) {
+					told = bytes.Clone(b[:n])
+					conn.SetReadDeadline(time.Now().Add(rewatchAfter)) // to pay for the next Notices
+				}
+			}
+		}
+	}
+}
