@@ -18,7 +18,7 @@ import (
 // They are moved all at once, so that nobody can come between them, and their packets pass under the old number until they know the new.
 // Their old slots stay empty for that long, as an Offload would take those packets for forgeries of the next holder's.
 
-// mostAnnexes bounds the work of one Join. One token opens at most one.
+// mostAnnexes bounds the work of one Join. One token opens one, and a second only if it has left the first to others.
 const mostAnnexes = 16
 
 // A family is the seats of a call that has an annex, the call's own first. Some may have been released.
@@ -139,6 +139,15 @@ func (s *seat) holds(holder [8]byte) bool {
 	return false
 }
 
+func (s *seat) seats(token ticket.Token) bool {
+	for slot, p := range s.parties {
+		if s.sits(wire.Slot(slot)) && p.token == token {
+			return true
+		}
+	}
+	return false
+}
+
 // names reports whether a party hears or awaits another, in whatever slot.
 func (p *party) names(o *party) bool {
 	named := func(holder uint64) bool { return is(holder, o.holder) }
@@ -155,7 +164,8 @@ func (s *seat) friends(p *party) (lanes wire.Mask) {
 	return lanes
 }
 
-// group returns the lanes of a seated party, its friends there, and theirs.
+// group returns the lanes of a seated party, its friends there, and theirs. It goes alone
+// if it hears another in one of their slots, or a friend's friend could keep it from that one.
 func (s *seat) group(slot wire.Slot) wire.Mask {
 	lanes := slot.Lanes()
 	for range wire.MaxParties - 1 {
@@ -163,6 +173,11 @@ func (s *seat) group(slot wire.Slot) wire.Mask {
 			if lanes&wire.Slot(slot).Lanes() != 0 {
 				lanes |= s.friends(p)
 			}
+		}
+	}
+	for other, heard := range s.parties[slot].hears {
+		if lanes&wire.Slot(other).Lanes() != 0 && heard != 0 && !is(heard, s.parties[other].holder) {
+			return slot.Lanes()
 		}
 	}
 	return lanes
@@ -175,11 +190,16 @@ func (r *Relay) annexFor(now time.Duration, t ticket.Ticket, m wire.Join) *seat 
 		return nil
 	}
 	for _, s := range seats {
-		if !s.sits(t.Slot) && !s.parties[t.Slot].keepsFrom(now, t) && s.friends(p) != 0 {
+		s.mu.Lock()
+		fits := s.friends(p) != 0 && !s.taken(now, t, r.config.Offload)
+		if s.mu.Unlock(); fits {
 			return s
 		}
 	}
 	id := r.gate.Load().Annex(t)
+	if s := r.seats.find(id); s != nil && !s.seats(t.Token) { // it has left that one to its friends
+		id = max(id+1, 1)
+	}
 	if _, room := r.room(m.Priority); !room || len(seats) > mostAnnexes || r.seats.find(id) != nil {
 		return nil
 	}
@@ -214,7 +234,7 @@ func (r *Relay) regroup(now time.Duration, call uint32, send Send) {
 		if own == nil {
 			own = r.retired.reopen(call, s.call)
 		}
-		if s.annex() != 0 && own.call == s.call && r.vacant(now, own, s.slots()) {
+		if s.annex() != 0 && own.call == s.call && r.vacant(now, s, own, s.slots()) {
 			r.move(now, f, s, own, s.slots(), send)
 		}
 	}
@@ -222,7 +242,7 @@ func (r *Relay) regroup(now time.Duration, call uint32, send Send) {
 	for _, from := range seats {
 		for slot := range wire.Slot(wire.MaxParties) {
 			for _, to := range seats {
-				if from.sits(slot) && to != from && to.friends(from.parties[slot]) != 0 && r.vacant(now, to, from.group(slot)) {
+				if from.sits(slot) && to != from && to.friends(from.parties[slot]) != 0 && r.vacant(now, from, to, from.group(slot)) {
 					r.move(now, f, from, to, from.group(slot), send)
 				}
 			}
@@ -230,12 +250,13 @@ func (r *Relay) regroup(now time.Duration, call uint32, send Send) {
 	}
 }
 
-// vacant reports that some slots of a seat have no party, or one that has fallen silent.
-func (r *Relay) vacant(now time.Duration, s *seat, slots wire.Mask) bool {
+// vacant reports that some slots of a seat have no party, or one that has fallen silent, and are kept for nobody but those who would come from another.
+func (r *Relay) vacant(now time.Duration, from, s *seat, slots wire.Mask) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for m := slots; m != 0; m &= m - 1 {
-		if s.parties[first(m).Slot()].keeps(now) || s.seated.Has(first(m)) && s.silence(now, first(m), r.config.Offload) <= wire.SeatTimeout {
+		slot := first(m).Slot()
+		if s.parties[slot].keepsFrom(now, from.parties[slot].holder) || s.seated.Has(first(m)) && s.silence(now, first(m), r.config.Offload) <= wire.SeatTimeout {
 			return false
 		}
 	}
@@ -304,9 +325,9 @@ func (p *party) trace(now time.Duration) *party {
 // keeps reports that p is the trace of a party that may still be using this seat's number.
 func (p *party) keeps(now time.Duration) bool { return p != nil && now < p.keptUntil }
 
-// keepsFrom reports that it is the trace of another than a ticket's holder.
-func (p *party) keepsFrom(now time.Duration, t ticket.Ticket) bool {
-	return p.keeps(now) && p.holder != t.Holder
+// keepsFrom reports that it is the trace of another than the given holder.
+func (p *party) keepsFrom(now time.Duration, holder [8]byte) bool {
+	return p.keeps(now) && p.holder != holder
 }
 
 // tendFamilies regroups, and forgets the annexes that have been released. The caller holds the relay's lock.

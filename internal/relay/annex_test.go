@@ -109,6 +109,41 @@ func TestASlotThatIsKeptForOneWhoMovedKeepsNobodyFromItsPeer(t *testing.T) {
 	}
 }
 
+// The pair has been in a's annex, and was moved back. Then both left, and a squatter took a's slot.
+func TestAPartyIsNotKeptFromItsPeerByItsOwnTrace(t *testing.T) {
+	r, x, y, a, b := twoPairs(t, 4)
+	x.ask(wire.Leave{})
+	y.ask(wire.Leave{})
+	r.wait(time.Second)
+	a.seat, b.seat = 1, 1
+	a.ask(wire.Leave{})
+	b.ask(wire.Leave{})
+	r.wait(time.Second)
+	r.device(5, 5, 0).name(0, 0, 6)
+	r.device(6, 6, 2).name(5)
+	a.name(0, 4)
+	if b.name(3); !a.reaches(b) || !b.reaches(a) {
+		t.Errorf("the pair is not carried: %+v", r.events)
+	}
+}
+
+// A third party hears b, and a rival in a's slot. The three have come together in the annex that a opened and left.
+func TestAFriendsFriendDoesNotKeepAPartyFromItsPeer(t *testing.T) {
+	r, _, _, a, b := twoPairs(t, 6)
+	a.seat = 1
+	a.ask(wire.Leave{})
+	r.device(7, 7, 2).name(0, 0, 0, 8)
+	r.device(8, 8, 3).name(0, 0, 7)
+	b.seat = 1
+	b.name(3, 0, 5)
+	r.device(5, 5, 2).name(6, 4)
+	r.wait(time.Second)
+	r.device(6, 6, 0).name(0, 0, 5)
+	if reply := a.name(0, 4); !a.reaches(b) || !b.reaches(a) {
+		t.Errorf("the pair is not carried: %+v", reply)
+	}
+}
+
 // Thieves have copies of both of a pair's tokens. With two other tokens they take its slots, and then both of its annexes.
 func TestCopiesOfAPairsTokensDoNotKeepItFromARelay(t *testing.T) {
 	need.Fix(t, "P1b")
