@@ -166,18 +166,25 @@ type Bulletin struct {
 	Void     []meet.Summons `json:"void,omitempty"`
 	Removals meet.Cursor    `json:"removals"`
 	More     bool           `json:"more,omitempty"`
+	// Carry has the new ones among those removals, sealed, to be taken to the other coordinators.
+	Carry [][]byte `json:"carry,omitempty"`
 }
+
+// MostCarried is for one Publication. Each takes under 512 bytes.
+const MostCarried = 100
 
 // A Publication is a relay's state, the Removals of its last Bulletin from that coordinator, and its answers to that one's rolls.
 type Publication struct {
 	table.Entry
 	Removals meet.Cursor  `json:"removals,omitzero"`
 	Quiet    []meet.Quiet `json:"quiet,omitempty"`
+	// Carried are from the other coordinators' Bulletins.
+	Carried [][]byte `json:"carried,omitempty"`
 }
 
 // Publish gives one coordinator a relay's state. It needs ForNode.
-func (c *Client) Publish(ctx context.Context, addr string, e table.Entry, removals meet.Cursor, quiet ...meet.Quiet) (b Bulletin, err error) {
-	err = c.call(ctx, http.MethodPost, addr, "/v1/relays", "", Publication{e, removals, quiet}, &b)
+func (c *Client) Publish(ctx context.Context, addr string, said Publication) (b Bulletin, err error) {
+	err = c.call(ctx, http.MethodPost, addr, "/v1/relays", "", said, &b)
 	return b, err
 }
 

@@ -6,6 +6,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"crypto/cipher"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -83,6 +84,8 @@ type server struct {
 	metrics   *metrics
 	removals  *removals.List
 	following following
+	// seal is for the removals that relays carry.
+	seal cipher.AEAD
 	// outdated is set once another coordinator has retired the fleet key that this one makes tickets with.
 	outdated atomic.Bool
 	// unmarked is set while there is a caughtUpFile to write.
@@ -140,7 +143,7 @@ func Run(ctx context.Context, c Config) error {
 	s.lobby.novice = err != nil
 	s.unmarked.Store(s.lobby.novice)
 	s.stays = stays.Open(filepath.Join(c.Store.Dir, staysFolder), c.Log)
-	s.removals = removals.New(s.lobby.remove)
+	s.removals, s.seal = removals.New(s.lobby.remove), newSeal(c.Keys.Secret)
 	s.following.as, s.following.upTo, s.following.backends = map[int]removals.Follower{}, map[int]time.Time{}, map[int]backendKeys{}
 	backends := filepath.Join(c.Store.Dir, backendsFile)
 	s.backends.Store(new(readBackendKeys(backends)))

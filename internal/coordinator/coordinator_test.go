@@ -99,7 +99,7 @@ func (f *fixture) ask(request, token, body string) (int, string) {
 func TestCallsAreSetUpWithoutAQuorum(t *testing.T) {
 	f, ctx := start(t, 3), t.Context()
 	entry := table.Entry{ID: "a", Region: "eu", Addr: netip.MustParseAddrPort("127.0.0.1:9"), Boot: 1, Load: table.Load{Capacity: 10, Health: 1}}
-	_, err := client.ForNode(f.relay, nil).Publish(ctx, f.addr, entry, meet.Cursor{})
+	_, err := client.ForNode(f.relay, nil).Publish(ctx, f.addr, client.Publication{Entry: entry})
 	must(t, err)
 	tech, clinic := f.token("tech", 0), f.token("clinic", 0)
 	hello := meet.Hello{Key: make([]byte, 32), Note: meet.Note{Version: 1, Where: []byte("here")}, Wait: true}

@@ -29,7 +29,7 @@ func (s *server) forRelay(h func(http.ResponseWriter, *http.Request, auth.Grant)
 
 func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (any, *refusal) {
 	var said client.Publication
-	if refused := readJSON(w, r, maxEntry, &said); refused != nil {
+	if refused := readJSON(w, r, maxEntry+512*client.MostCarried, &said); refused != nil {
 		return nil, refused
 	}
 	e := said.Entry
@@ -41,6 +41,7 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (
 			s.log.Warn("--distances leaves out this region, so it counts as the furthest from every other", "region", e.Region)
 		}
 	}
+	s.takeCarried(said.Carried)
 	page := s.removals.After(said.Removals)
 	s.lobby.mu.Lock()
 	err := s.lobby.desk.Relay(s.lobby.now(), e)
@@ -50,7 +51,7 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (
 	if err != nil {
 		return nil, malformed(err)
 	}
-	return client.Bulletin{Relays: s.lobby.table(), Summoned: summoned, Void: void, Removals: page.Next, More: page.More}, nil
+	return client.Bulletin{Relays: s.lobby.table(), Summoned: summoned, Void: void, Removals: page.Next, More: page.More, Carry: s.sealRemovals(page.Removals)}, nil
 }
 
 func (s *server) renew(w http.ResponseWriter, r *http.Request, g auth.Grant) (any, *refusal) {

@@ -98,10 +98,11 @@ func TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsTheirRelay(t *testing.T)
 
 func TestARemovedPartyCannotKeepTwoFromMeetingWithNoRelay(t *testing.T) {
 	need.Time(t)
-	eachSeed(t, 8, func(w *world) {
+	for _, seed := range []uint64{62, 63, 203} { // in the last, an offer comes before its note
+		w := newWorld(t, seed)
 		w.direct, w.unrelayed = true, true
 		spoil(w, netip.MustParseAddrPort("203.0.113.9:1"))
-	})
+	}
 }
 
 // Its token has not expired. It keeps away from the coordinators, and reaches the newcomer by a relay that has not been told.

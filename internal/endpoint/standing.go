@@ -46,10 +46,12 @@ func (e *Endpoint) standingOf(d wire.Datagram, h wire.Header) (s standing, packe
 	return s, packet
 }
 
+func (e *Endpoint) anyPutOut() bool { return len(e.place.removals)+len(e.place.trust.revoked) > 0 }
+
 // proofKey returns nil until somebody has been put out, and for a slot with no note.
 func (e *Endpoint) proofKey(slot wire.Slot) *wire.Key {
 	n := &e.notes
-	if len(e.place.removals)+len(e.place.trust.revoked) == 0 || n.read[slot].Key == nil {
+	if !e.anyPutOut() || n.read[slot].Key == nil {
 		return nil
 	}
 	if n.proofKeys[slot] == nil {

@@ -60,6 +60,28 @@ func TestACoordinatorThatIsStillCutOffTakesNoTokenThatWasRemoved(t *testing.T) {
 	}
 }
 
+// The same, but a relay has heard both sides.
+func TestARelayCarriesARemovalToACoordinatorThatIsCutOff(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	c := localtest.Start(t, "r1")
+	cut, operator, token := c.Coordinators[2], must(c.Keys.OperatorToken("anna", time.Now(), time.Hour)), c.Token("visit", "guest")
+	cut.Signal(syscall.SIGSTOP)
+	for _, party := range []string{"other", "guest"} {
+		eventually(t, "a 202", func() bool {
+			return anyone(t, c).ask(t.Context(), "DELETE", "/v1/live/visit/"+party, operator, nil) == http.StatusAccepted
+		})
+	}
+	time.Sleep(2 * time.Second)
+	c.Coordinators[0].Kill()
+	c.Coordinators[1].Kill()
+	cut.Signal(syscall.SIGCONT)
+	eventually(t, "the guest to be refused", func() bool {
+		w, _ := c.Client.Hello(t.Context(), cut.Addr, token, meet.Hello{})
+		return w.Refused == meet.Removed
+	})
+}
+
 // The guest asks only the coordinator that has missed its removal. That one lets it in, and the clinic has heard of the removal from the others.
 func TestAPartyThatACutOffCoordinatorLetsInHearsNobodyWhoReachedAnother(t *testing.T) {
 	need.TimeOrCI(t)

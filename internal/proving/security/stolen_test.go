@@ -54,11 +54,11 @@ func TestOneRelaysKeysSpeakForNoOtherAndCanBeRevoked(t *testing.T) {
 		e := truth["r1"]
 		lie(&e)
 		e.Boot = math.MaxUint64
-		if _, err := thief.Publish(t.Context(), addr, e, meet.Cursor{}); !client.Final(err) {
+		if _, err := thief.Publish(t.Context(), addr, client.Publication{Entry: e}); !client.Final(err) {
 			t.Errorf("saying %s: %v", name, err)
 		}
 	}
-	if _, err := thief.Publish(t.Context(), addr, truth["r1"], meet.Cursor{}); err != nil {
+	if _, err := thief.Publish(t.Context(), addr, client.Publication{Entry: truth["r1"]}); err != nil {
 		t.Fatal("the test shows nothing:", err)
 	}
 	asRelay := newAsker(t, stolen.ClientTLS(auth.Coordinator), addr)
@@ -75,7 +75,7 @@ func TestOneRelaysKeysSpeakForNoOtherAndCanBeRevoked(t *testing.T) {
 		now := offered(t, c)
 		return len(now) == 1 && now["r2"].Addr == truth["r2"].Addr
 	})
-	_, publishing := thief.Publish(t.Context(), addr, truth["r1"], meet.Cursor{})
+	_, publishing := thief.Publish(t.Context(), addr, client.Publication{Entry: truth["r1"]})
 	_, renewing := stolen.Renew(func(key []byte) (auth.Credentials, error) { return thief.Renew(t.Context(), addr, key) })
 	if !client.Final(publishing) || !client.Final(renewing) {
 		t.Errorf("once revoked, publishing gave %v and renewing %v", publishing, renewing)

@@ -58,9 +58,16 @@ func (s *Server) publish(ctx context.Context, addr string) {
 func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string, last *client.Bulletin) error {
 	ctx, cancel := context.WithTimeout(ctx, publishPatience)
 	defer cancel()
-	bulletin, err := c.Publish(ctx, addr, s.relay.Entry(), last.Removals, s.relay.Quiet(s.clock.now(), last.Summoned)...)
+	said := client.Publication{Entry: s.relay.Entry(), Removals: last.Removals, Quiet: s.relay.Quiet(s.clock.now(), last.Summoned), Carried: s.carrier.take(addr)}
+	bulletin, err := c.Publish(ctx, addr, said)
 	if err != nil {
+		s.carrier.add(addr, said.Carried)
 		return err
+	}
+	for _, other := range s.config.Coordinators {
+		if other != addr {
+			s.carrier.add(other, bulletin.Carry)
+		}
 	}
 	now := s.clock.now()
 	*last = bulletin

@@ -76,7 +76,8 @@ type Server struct {
 	events   eventCounts
 	identity atomic.Pointer[auth.Keys]
 	// listed is when a coordinator last took this relay's entry.
-	listed atomic.Int64
+	listed  atomic.Int64
+	carrier carrier
 }
 
 // A port is a way to move UDP packets.
