@@ -18,9 +18,13 @@ A coordinator whose peers are silent takes up to 0.85 s longer to admit a party,
 
 **Review.** By reading: a follower counts only once it asks for what comes next, and a cursor from before a restart counts for nothing, so a 204 is true with five nodes and with cuts in one direction too. The changed tests are as strict, except that those which ask until they get 204 start their 2 s at that answer.
 
-**Still open.** Between the 202 and the end of the cut, that coordinator takes the token. Parties that reach any other coordinator still refuse its wearer.
+**Fix, by way of relays.** Relays report to every coordinator twice a second, and often hear both sides of a cut. Each now takes every new removal from one coordinator to the others, sealed, so that it can neither read nor forge one (`coordinator/carried.go`).
+The one that is cut off then refuses the token, and tells the parties that reach only it. `TestARelayCarriesARemovalToACoordinatorThatIsCutOff` has real processes, and fails without the fix.
+Each relay gets about 150 bytes more for a removal from each coordinator, and keeps up to 4,096 for one that is down. The load was not measured, and this has had no independent review.
+
+**Still open.** If no relay hears both sides, that coordinator takes the token between the 202 and the end of the cut. Parties that reach any other coordinator still refuse its wearer.
 `TestACoordinatorThatIsStillCutOffTakesNoTokenThatWasRemoved` shows it with real processes, and is marked.
 
 No rule at that coordinator can pass that test and keep the promise that any one coordinator sets up calls. Run the test without its `DELETE`: the coordinator sleeps, and wakes to find two others dead. It has the same disk, clock and messages,
-and now must admit the same token. A lease, or doubting the tokens from before the cut, only chooses the other promise to break. Relays that hear both sides could carry the removal across some cuts, though not across this one, and that was not built.
+and now must admit the same token. A lease, or doubting the tokens from before the cut, only chooses the other promise to break. Nor can the call's parties carry it: one that knows of the removal already refuses the wearer, and one that does not has nothing to carry.
 `TestAPartyThatACutOffCoordinatorLetsInHearsNobodyWhoReachedAnother` holds what is kept meanwhile.

@@ -36,7 +36,17 @@ A new party's Hello and report took 6 ms each at the median, as without them, an
 In Chromium without TLS, as under `harborline up`, six parties' watches took all of the browser's connections, and the next waited 4 to 6 s to join, where it took 0.8 s. A page now watches only over TLS (`greet.test.mjs`), so a proxy before `--web` should speak HTTP/2.
 By reading, a page's Hello may still go to a connection that a watch kept open and that has died unseen, until the browser gives that up.
 
+**Fix, for a large fleet (V1).** A party for which a coordinator has no connection to spare watches there by UDP: one datagram every 15 to 20 s, which pays for the Notices that a removal then draws (`mirror/watches.go`, `driver/watch.go`).
+The coordinator passes on its own summons as a relay would, so the endpoint is unchanged. `TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoCoordinatorHasRoom` has real processes. Without the fix the guest heard 95 frames in the 2 s that should have none.
+`TestAWatchIsToldOfItsCallsRemovalsInNoMoreBytesThanItSent` has replays, forgeries and the limits.
+
+**Cost, of that.** One real coordinator was sent the watches of 600,000 parties for 70 s, 34,000 a second, by one socket on loopback, in one run on a busy machine. It answered 99.6%, and kept 64 MB. It and the sender together used 0.8 of a core.
+A Hello meanwhile took 1.3 ms at the median, and at most 30. A party has one more socket for each coordinator and network, and sends 128 bytes on each. A Welcome is 55 bytes longer. This has had no independent review.
+
+**What cannot work.** A signed word from the coordinators, which relays must pass on, was not built. It only tells a party that it must ask a coordinator. Stolen relays would keep it from all their parties at once, which is 7,500 for each of 80 relays in a full fleet.
+Each would then need a connection at which to wait, as now, and within a second, where a coordinator takes about 2,300 new ones a second. Every honest silence of over a second, as in the loss of a site, would draw the same herd.
+
 **Still open.** A relay must take failovers with no coordinator, so one that has never been told of a removal seats that party until it is. Nobody hears that party.
-A party for which no coordinator has room depends on its relays, as before (V1): `TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds` and `TestARemovalTakesTwoSecondsJustAfterTheLastHonestRelayIsLost` stay marked for that.
-So does any party for up to 4.5 s after every coordinator was out of reach, while it backs off. What is left to try for a large fleet is a watch over UDP, which needs no connection but leaves out parties with only TCP;
-or a signed word from the coordinators, twice a second, that relays must pass on. Neither was built.
+A page, or a party with no UDP, can be reached only by a connection. If no coordinator has room for one, it depends on its relays, as before (V1): `TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds` and `TestARemovalTakesTwoSecondsJustAfterTheLastHonestRelayIsLost` stay marked for that.
+Only a greater `max-connections` helps, at 100 kB for each watch. Any party depends on its relays for up to 4.5 s after every coordinator was out of reach, or 20 s if it watches by UDP and all have restarted, and after its address has changed.
+One that watches by UDP hears of a revoked key from its relays, or when it next checks in: to tell all at once would swamp the coordinators.

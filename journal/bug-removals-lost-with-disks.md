@@ -35,3 +35,4 @@ An independent review found no first start, cluster of one, restore or change of
 **Still open.** The same with an old disk (V2b, `TestACoordinatorThatIsAloneWithAnOldDiskKeepsOutATokenThatWasDatedAhead`). Here two promises conflict. Take a coordinator that restarts alone, and is shown a token dated ten seconds later.
 In one history a right clock has just made it, and any one coordinator must set up calls. In another a fast clock made it earlier, it was removed, and the disk was rolled back. The disk, the clock and the request are the same in both, so one promise must fail.
 To refuse would stop all new calls for five minutes after any lone restart, with every clock right. We admit. The wearer meets only parties that reach no other coordinator, by no relay that knows.
+Relays [carry new removals](bug-removal-at-a-cut-off-coordinator.md) to it, but not one that it once had.

@@ -23,7 +23,8 @@ A greeting key that changes at each removal was not tried: a coordinator that ha
 each new run that it made up wiped the whereabouts from the slot's note, which was not read again. That kept 54 of 160 pairs apart even with the proofs below.
 
 **Fix, for that (P11b).** A note now has its writer's public key. Once a call has a removal or a revoked key, each greeting ends in a proof under the key that the two notes' writers share, which outranks all else.
-A new run then no longer wipes the whereabouts: the next note does. A call with no removal sends the same packets as before.
+A new run then no longer wipes the whereabouts: the next note does. A run whose offer had a good badge counts as proved too, since its note may come later: 1 seed of 320 failed without that.
+A call with no removal sends the same packets as before.
 
 **Test, of that.** `TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsTheirRelay` has lost its mark, and is otherwise the same. `TestARemovedPartyCannotKeepTwoFromMeetingWithNoRelay` is new.
 All three attacks were run on 320 seeds each, with the one that had failed (154), and every pair met.

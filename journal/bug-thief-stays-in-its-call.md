@@ -34,6 +34,11 @@ The checker had stopped comparing a thief's ledgers, and does so again.
 A second review read `forgotten`, and ran nothing. No documented rotation, restore or resize puts an honest party out, since a retired key stays in `backends.pem` and any one coordinator that has a key keeps it alive.
 But to start every coordinator with a `backends.pem` from before a key was added now ends that key's calls, as taking it out would. The changed tests are as strict, by reading.
 
-**Still open.** A key that none has seen go is revoked only while every coordinator is up, and for the parties that have room to watch (U6b, `TestAKeyThatNoneSawGoIsRevokedThoughACoordinatorIsDown`).
-The first cannot be mended: to the others, it is the same as a new key that only the missing one was given, whose honest parties must stay.
+A third review tried `forgotten`, the empty file and the count of removals by reading, and found no way to put an honest party out: a party is told only of keys that it names itself, from badges that it has checked.
+
+**Fix, with no room to watch (U6b).** Every Hello now names the keys that its party has met, so a party with no watch is told by its next check-in, within five minutes. `TestAKeyThatAPartyHasMetIsRevokedOnlyIfEveryCoordinatorLacksIt` has that case added.
+A coordinator that has never had one of those keys takes a second longer to answer that party.
+
+**Still open.** A key that none has seen go is revoked only while every coordinator is up (U6b, `TestAKeyThatNoneSawGoIsRevokedThoughACoordinatorIsDown`).
+That cannot be mended: to the others, it is the same as a new key that only the missing one was given, whose honest parties must stay.
 Relays are not told, so the thief's tickets last as those of any former party do.

@@ -22,3 +22,6 @@ A Join that had opened an annex could be replayed at the call's own seat (`TestA
 
 **Still open.** P1b, with `TestCopiesOfAPairsTokensDoNotKeepItFromARelay` marked. The annex needs a free seat. A thief with a copy of a party's own token can use up that token's annex: with such copies naming others too, 3 of 200 failovers took 1.7 to 2.5 s, and the fourth fault leaves them out.
 Some bound is needed, or one token could fill a relay, and whatever it is, a thief's devices look like the owner's and can use it up. Removing the stolen token ends it.
+
+An independent review tried to refute that. An annex for each device, or each address, lets any one old token use up the call's sixteen. To put the oldest annex out lets thieves end a pair that talks, and to keep the oldest lets those who came first keep it out.
+Thieves with both tokens can really talk to each other, so no test of talking helps. A greater bound only asks for more devices. It did find [other ways to keep a pair apart](bug-slot-kept-for-a-squatter.md), which needed no copy, and those are mended.

@@ -75,7 +75,7 @@ func TestARemovalTakesTwoSecondsWhenOnlyAStolenRelayIsLeft(t *testing.T) {
 	w.shutOut(since, in[0], in[1])
 }
 
-// Here and below, as in all this world, the coordinators have no room for a watch.
+// Here and below, as in all this world, the coordinators have no room for a watch, and parties cannot watch by UDP, as pages cannot.
 func TestARemovalTakesTwoSecondsJustAfterTheLastHonestRelayIsLost(t *testing.T) {
 	need.Fix(t, "V1")
 	w := newWorld(t, 1)
