@@ -22,11 +22,11 @@ A greeting key that changes at each removal was not tried: a coordinator that ha
 **Review.** An independent review traced what was left (P11b). One who knew both runs and forged the relay's address had the highest standing. And with no relay it needed no standing:
 each new run that it made up wiped the whereabouts from the slot's note, which was not read again. That kept 54 of 160 pairs apart even with the proofs below.
 
-**Fix, for that (P11b).** A note now has its writer's public key. Once a call has a removal or a revoked key, each greeting ends in a proof under the key that the two notes' writers share, which outranks all else.
+**Fix, for that (P11b).** Once a call has a removal or a revoked key, each note has its writer's public key, and each greeting ends in a proof under the key that the two notes' writers share, which outranks all else.
 A new run then no longer wipes the whereabouts: the next note does. A run whose offer had a good badge counts as proved too, since its note may come later: 1 seed of 320 failed without that.
 A call with no removal sends the same packets as before.
 
 **Test, of that.** `TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsTheirRelay` has lost its mark, and is otherwise the same. `TestARemovedPartyCannotKeepTwoFromMeetingWithNoRelay` is new.
 All three attacks were run on 320 seeds each, with the one that had failed (154), and every pair met.
 
-**Cost, of that.** 8 bytes in those greetings, one more X25519 for each note that is news while they go, and 53 bytes in each note of a Welcome. The proofs have had no independent review.
+**Cost, of that.** 8 bytes in those greetings, one more X25519 for each note that is news while they go, and 53 bytes in each note of that call's Welcomes. At first every call's notes had them, which drew three simulated tests anew, and they failed. The proofs have had no independent review.
