@@ -21,7 +21,7 @@ With seed 55985, the audit's play `hangups` had no wrong count in 146 calls. `Te
 and the store takes two ends to have left together within 400 ms, where it took a second. Each frame that is written costs a look at 128 samples, which was not measured.
 
 **Review.** An independent review found two faults, and mended them. A coordinator that overstated a note's age took lost frames out of a confirmed ledger, so the age now counts only for what the bounds on the clock leave open
-(`TestACoordinatorThatAgesANoteTakesNoLostFrameOutOfALedger`). Between parties that never met it is [still the only witness](bug-ledgers-of-parties-that-never-met.md) (W2g). A step in a coordinator's date does no such harm, since its desk then starts again.
+(`TestACoordinatorThatAgesANoteTakesNoLostFrameOutOfALedger`). Now [no confirmed ledger rests on it](bug-ledgers-of-parties-that-never-met.md) (W2g). A step in a coordinator's date does no such harm, since its desk then starts again.
 And a party that hung up as it woke from five minutes' sleep took its peer for long gone, and gave it 400 ms to answer (`TestAPartyThatHangsUpAsItWakesWaitsForItsPeer`).
 It also ran 300 calls of three with rejoins, staggered hang-ups, sleeps, steps and outages. Three showed faults in its own mends, which are mended too: frames counted from after the sender's sleep (`TestASenderThatSleepsAsItsPeerHangsUpOwesNothingFromAfterItWoke`), and a needless doubt (`TestAHangUpIsPlacedThoughTheSendersDateSteppedBeforeItAndTheReceiversAfter`). Hang-ups at seven moments around a change of slots were all exact.
 A peer that lies about its hang-up can only shorten its own ledger, which it always could.

@@ -25,5 +25,10 @@ The bounds from before the last 16 are now kept, and a time that none of them pl
 An independent review found that with its relay gone, a step of an hour was stored as an hour of bad seconds. A peer's clock is now a witness too, and so is a relay that was first heard after an earlier step.
 `TestAStepInTheDateIsNoSleepThoughItsRelayIsGone` fails without that. A lying peer can at most keep a real sleep out of the report, or have a step counted as one.
 
-**Still open (W2f).** If neither a relay nor a peer is heard both before and after a step, the report counts it as a sleep. The two then look alike to the page. Only the length and the bad seconds are affected, and no ledger.
-`TestAStepInTheDateIsNoSleepThoughNothingIsHeardAfterIt` is marked. With no other clock heard there is no fix. A coordinator's date is not used as a witness, and that was not tried: an answer that it held may be from before the sleep.
+**Fix (W2f).** With no relay or peer heard both before and after it, a step was stored as a sleep. A coordinator is now a witness too: a page's Hello asks for its clock, each leap draws a Hello, and no answer to an earlier one counts.
+What no witness has ruled on is stated in the report, as `unsure_seconds`. A witness of an earlier leap now counts though another has ruled on a later one, and none counts once the clock has leapt after the hang-up.
+`TestAStepInTheDateIsNoSleepThoughOnlyCoordinatorsAreHeard` and `TestAReportSaysHowManyOfItsSecondsMayNeverHavePassed` fail without that.
+The cost is a field in a report, `timed` in a page's Hello, `clock` in its Welcome, and a Hello to each coordinator after each leap.
+
+**Still open (W2f).** A page that hears nobody after its date steps still counts that as a sleep, and says that it is unsure. `TestAStepInTheDateIsNoSleepThoughNothingIsHeardAfterIt` asks for the true length, and is marked.
+No fix is possible: the page sees just the same after a sleep, and a report is written within a minute of the hang-up and never changes.

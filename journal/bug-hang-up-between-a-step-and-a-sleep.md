@@ -18,4 +18,6 @@ A relay's time in the tally was considered and not built. In the first case the 
 
 **Still open (W2e).** Such a ledger is unconfirmed though both ends lived. `TestLedgersSettleThoughAHangUpLiesBetweenAStepInTheDateAndASleep` is marked.
 The two parties alone cannot do better: had the page slept first and its date stepped afterwards, both clocks would have shown the same, and the hang-up would be later by the whole sleep.
-A relay's time could settle those calls in which the page did hear one between the leaps. No count is wrong without it.
+A relay's time could settle those calls in which the page did hear one between the leaps. No count is wrong without it, and with it a confirmed count would rest on the word of a relay, which may be stolen, so it is not used.
+The same doubt arises at the start of a ledger, [if a clock leaps before the two have a path](bug-ledgers-of-parties-that-never-met.md). If they never find one, that account is not confirmed (`TestPartiesThatNeverMeetSettleThoughADateStepsWhileTheyWait`).
+If they do, and the sender had not seen the other's note before the leap, the ledger leaves out the frames in doubt (`TestALedgerHasTheFramesFromBeforeAStepThatNoNotePreceded`). Both tests are marked.

@@ -1,6 +1,6 @@
-# Parties that never met can confirm a wrong count (W2g)
+# Parties that never met, or met late, confirmed wrong counts (W2g, W2h)
 
-**How it showed.** In an independent review. Two parties share 10 s, or 500 frames of each kind, find no path, and settle by notes. All 500 are lost, and both ends confirm:
+**How it showed.** In an independent review. Two parties share 10 s, or 500 frames of each kind, find no path, and settle by notes. All 500 are lost, and both ends confirmed:
 
 | | Confirmed as lost |
 |---|---|
@@ -9,10 +9,25 @@
 | The second's date steps by a minute while it waits | 1,501, and 115 the other way |
 | The coordinators add a minute to each note's age | 0, both ways |
 
-**Cause.** A note says how many frames its writer had captured when it hung up. `newPeer` finds the first that is owed by proportion, as if they had been captured evenly since it dialled, which a sleep or a step makes false.
-And with no packet between the two, the note's `age_ms` is the only link between their clocks.
+Two that did find a path, but late, had the same fault (W2h): after a sleep or a step their ledger started seconds early or late.
 
-**Test.** `TestPartiesThatNeverMeetConfirmOnlyTheTimeThatTheyShared` is marked, but for its control. It lacks the third row.
+**Cause.** The receiver found the first frame that it was owed by proportion, as if the sender had captured evenly since it dialled. And with no packet between the two, the note's `age_ms` was the only link between their clocks.
 
-**Still open.** No fix was tried. The sender has its own history of captures, and could say where the ledger starts, as it does for the end. A leap of either clock could leave the ledger unconfirmed.
-A false age could be bounded by when each party first saw the other's note.
+**Fix.** The sender names the first frame, from its own history, as it does the last. It takes no time on trust: each note echoes the reader's newest, so an answer was written between the question and now.
+The two answer each other until that is under 1.5 s. If a leap of a page's clock leaves the shared time in doubt, or no such answer comes, the receiver writes no ledger, and nobody confirms that account.
+Parties that meet by a path still use the proportion if the sender's captures are within half a second of an even pace and the receiver's clock has not leapt. Otherwise the receiver asks, as after a rejoin.
+The sender then goes back at least to when it first saw the other's note, which needs no clock of the other's.
+
+**Test.** `TestPartiesThatNeverMeetConfirmOnlyTheTimeThatTheyShared`, the first case, has lost its mark, and now wants all its cases confirmed.
+`TestPartiesThatNeverMeetConfirmNoWrongCountWhateverBefallsThem` has random freezes, sleeps, steps, outages, rejoins and false ages, the third row among them. Of 300 seeds, 171 had a wrong count before, and none has now.
+`TestALedgerStartsWhereTheSecondDialledThoughTheyMeetLate` failed in 102 of 300 before, and in none now. Each keeps 30 seeds. The note that `TestACopyOfATokenCannotHangUpForItsOwner` forges has gained a postscript, so that it still parses.
+
+**Cost.** Formats: a postscript of about 10 bytes after each tally in a note, and a flag in an introduction. Settling by notes alone takes two or three more notes each way.
+Where a round trip of notes takes over 1.5 s, parties that never met confirm nothing. A sender that is uneven, and hangs up within a round trip of meeting, has a ledger that starts at the meeting.
+
+**Review.** An independent review attacked the two mends before this one. That of [a rejoin with no path](bug-verdicts-after-a-rejoin.md) had a wrong count in 35 of the 75 seeds that rejoin, for the causes above.
+That of [a false age](bug-account-ends-at-the-hang-up.md) still let a coordinator move a hang-up across a page's sleep: 153 frames were confirmed where 651 were owed.
+Such a hang-up now waits for a quick answer too, and the age places it only in an unconfirmed ledger (`TestACoordinatorThatAgesANoteCannotMoveAHangUpAcrossASleep`).
+A party that was first met after a hang-up was not told of the leaps before it, and now is; that was found by reading. Nobody has yet attacked the fix itself.
+
+**Still open.** No wrong count is known. What a leap leaves in doubt is [W2e](bug-hang-up-between-a-step-and-a-sleep.md).

@@ -17,4 +17,4 @@ A stay that comes back after a namesake is taken up from where its last ledger e
 `TestARejoinThatFindsNoPathSettles` fails without that. As for any two that never meet, they must hang up within 18 s of each other; and the peer waits for that only if the old stay crashed.
 
 A second review found that this mend confirmed a wrong count. All that the new stay had captured was called lost, even after its peer had hung up: 1,101 frames where 501 were owed.
-A run that is known only by its note now starts where it is owed from, and its verdicts wait for the cut count. `TestARejoinThatFindsNoPathIsOwedNothingFromAfterTheHangUp` fails without that. Nobody has attacked this last mend.
+A run that is known only by its note now starts where it is owed from, and its verdicts wait for the cut count. `TestARejoinThatFindsNoPathIsOwedNothingFromAfterTheHangUp` fails without that. A third review [broke that too](bug-ledgers-of-parties-that-never-met.md), with sleeps and false ages, and the sender now names the start.

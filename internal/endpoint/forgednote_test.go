@@ -38,7 +38,7 @@ func TestACopyOfATokenCannotHangUpForItsOwner(t *testing.T) {
 		tally := body.Tally{For: uint32(runs[b]), Leaving: true, Ruled: true, Content: true, Captured: body.Counts{200, 200}, Lost: body.Counts{7, 7}}
 		header := binary.BigEndian.AppendUint64(wire.Header{Counter: 1}.Append(nil), runs[a])
 		times := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(4*time.Second)), uint64(4*time.Second))
-		thief.hello.Note.Sealed = keys.Greeting(0, runs[a]).Seal(header, tally.Append(body.Introduction{}.Append(times)))
+		thief.hello.Note.Sealed = keys.Greeting(0, runs[a]).Seal(header, body.Postscript{}.Append(tally.Append(body.Introduction{}.Append(times))))
 		w.restart(0)
 		w.insist(thief)
 		if w.talk(w.Now()-time.Second, a, b); len(eventsOf[event.Ledger](b)) > 0 {

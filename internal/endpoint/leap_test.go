@@ -179,3 +179,40 @@ func TestAStepInTheDateIsNoSleepThoughNothingIsHeardAfterIt(t *testing.T) {
 		t.Errorf("a call of 5 s lasted %d, and was %+v", r.Seconds, r.Streams)
 	}
 }
+
+// With no relay and no peer to be heard, the coordinators show what was a step and what a sleep.
+func TestAStepInTheDateIsNoSleepThoughOnlyCoordinatorsAreHeard(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	a := w.gather(two...)[0]
+	w.loss, a.ahead = 1, time.Hour
+	a.Leap(a.now())
+	w.run(2 * time.Second)
+	a.off = true
+	w.run(10 * time.Second)
+	a.off = false
+	a.Leap(a.now())
+	a.Hangup(a.now())
+	if r := w.filed(20*time.Second, a)[0]; r.Seconds != 15 || r.UnsureSeconds != 0 || r.Streams[0].BadSeconds > 15 {
+		t.Errorf("a call of 15 s lasted %d, %d of them unsure, and was %+v", r.Seconds, r.UnsureSeconds, r.Streams)
+	}
+}
+
+// The page sees the same in both calls, so its report must be true of both.
+func TestAReportSaysHowManyOfItsSecondsMayNeverHavePassed(t *testing.T) {
+	need.Time(t)
+	for _, slept := range []time.Duration{0, time.Minute} {
+		w := newWorld(t, 1)
+		a := w.gather(two...)[0]
+		w.isolate(a)
+		a.off = true
+		w.run(slept)
+		a.off, a.ahead = false, time.Minute-slept
+		a.Leap(a.now())
+		w.run(2 * time.Second)
+		a.Hangup(a.now())
+		if r := w.filed(20*time.Second, a)[0]; r.Seconds != 65 || r.UnsureSeconds != 60 {
+			t.Errorf("after a sleep of %v the call lasted %d s, %d of them unsure", slept, r.Seconds, r.UnsureSeconds)
+		}
+	}
+}

@@ -309,9 +309,6 @@ func TestPartiesThatNeverMeetConfirmOnlyTheTimeThatTheyShared(t *testing.T) {
 		"a false age": func(w *world, _ *device) { w.aged = time.Minute },
 	} {
 		t.Run(name, func(t *testing.T) {
-			if befall != nil {
-				need.Fix(t, "W2g")
-			}
 			w := newWorld(t, 1)
 			w.unrelayed = true
 			a := w.dial("a", "a's")
@@ -325,7 +322,7 @@ func TestPartiesThatNeverMeetConfirmOnlyTheTimeThatTheyShared(t *testing.T) {
 			w.run(5 * time.Second)
 			b.Hangup(w.now())
 			for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
-				if shared := int(10 * time.Second / tick); l.Confirmed && (l.Lost < shared || l.Lost > shared*12/10) || !l.Confirmed && befall == nil {
+				if shared := int(10 * time.Second / tick); l.Confirmed && (l.Lost < shared || l.Lost > shared*12/10) || !l.Confirmed {
 					t.Errorf("%d were captured while both were there: %+v", shared, l)
 				}
 			}

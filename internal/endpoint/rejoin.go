@@ -10,17 +10,21 @@ import (
 
 // After a party has rejoined, a ledger starts where the later of the two stays got its place. A guess could reach back
 // into an earlier stay's ledger, so the receiver says when it got its own, and the sender, which knows its frames, answers.
+// It asks too where a guess would be no good: the sender has slept, say.
 
-func (e *Endpoint) askOwed(r *run) {
+func (e *Endpoint) askOwed(r *run, since time.Duration) {
 	if !r.askedOwed {
 		r.askedOwed = true
-		r.channel.Send(binary.AppendUvarint([]byte{recordEntered}, uint64(max(e.place.enteredAt, e.timing.leapt)/body.Tick)))
+		r.channel.Send(binary.AppendUvarint([]byte{recordEntered}, uint64(max(since, e.timing.leapt)/body.Tick)))
 	}
 }
 
-func (e *Endpoint) tellOwed(r *run, b []byte) {
+func (e *Endpoint) tellOwed(p *peer, r *run, b []byte) {
 	ticks, _ := binary.Uvarint(b)
 	entered, placed := r.lead.Latest(time.Duration(min(ticks, uint64(never/2/body.Tick))) * body.Tick)
+	if seen := e.notes.firstAt[p.slot]; e.notes.runs[p.slot] == r.id && (!placed || seen < entered) {
+		entered, placed = seen, true // it was there when its first note came, whatever either clock has done since
+	}
 	if !placed || r.toldOwed {
 		return
 	}

@@ -43,24 +43,22 @@ type ending struct {
 	impatient              bool
 	at                     time.Duration
 	slept, leapt           time.Duration // for how long since then we did not run, and by how much of that our clock leapt
+	lastLeap               time.Duration // before it
 	deliverBy              time.Duration // unless it is 0, when to stop waiting for messages to be taken
 	contentAt              time.Duration
 	assumed                bool
 	report                 report.Report
 }
 
-// hear takes a peer's tally, which says that one of us is leaving. It was written no later than writtenBy.
-func (e *Endpoint) hear(now, writtenBy time.Duration, p *peer, t body.Tally) {
+// hear takes a peer's tally, which says that one of us is leaving. It reports false if that is not for us, or absurd.
+func (e *Endpoint) hear(now time.Duration, p *peer, t body.Tally) bool {
 	for kind, n := range t.Captured {
 		if t.For != uint32(e.run) || !p.receiver.Plausible(now, event.Kind(kind), n) {
-			return
+			return false
 		}
 	}
 	before := p.account
-	if p.account.Hear(now, t); t.Leaving {
-		p.heardLeave(t.At, writtenBy-t.Ago, t.Leaps)
-	}
-	if p.account != before {
+	if p.account.Hear(now, t); p.account != before {
 		p.tallyAt = min(p.tallyAt, now)
 	} else if !t.Content || t.Leaving && !e.ending.hungUp {
 		// One that leaves repeats itself until it hears that we are content. A copy comes by each path, and one answer serves them all.
@@ -72,25 +70,42 @@ func (e *Endpoint) hear(now, writtenBy time.Duration, p *peer, t body.Tally) {
 	if !before.TheyClosed && t.Leaving {
 		e.sender.Remove(p.slot)
 	}
+	return true
 }
 
-// heardLeave takes a peer's word that it hung up at a time of its own, which was no later than by, on our clock.
-// That may rest on a coordinator's word, so it counts only for what the bounds on the peer's clock leave open.
-func (p *peer) heardLeave(at, by time.Duration, leaps body.Leaps) {
-	if p.account.LeftAt != 0 || p.closed {
-		return
+// heardLeave takes a peer's word, written no later than writtenBy, on whether it has hung up.
+func (p *peer) heardLeave(t body.Tally, writtenBy time.Duration) {
+	if a := &p.account; t.Leaving && a.LeftAt == 0 && !p.closed && !p.notes.only {
+		a.NotBefore, a.LeftAt = p.leave(t, writtenBy)
+		p.tallyAt = 0
 	}
-	if p.run.lead.Bounded(leaps.Last) {
-		leaps.Unheard = 0
-	}
-	from := by - leaps.Since
-	if earliest, placed := p.run.lead.Likely(at - leaps.Unheard); placed {
+}
+
+// leave returns the earliest and the latest that a peer can have hung up. writtenBy counts only for what the bounds on its clock leave open.
+func (p *peer) leave(t body.Tally, writtenBy time.Duration) (from, by time.Duration) {
+	by = writtenBy - t.Ago
+	from = by - t.Leaps.Since
+	if earliest, placed := p.leftAfter(t); placed {
 		from = max(from, earliest)
 	}
-	if latest, placed := p.run.lead.Latest(at); placed {
+	if latest, placed := p.run.lead.Latest(t.At); placed {
 		by = min(max(by, from), latest)
 	}
-	p.account.LeftAt, p.account.NotBefore = max(by, 1), from
+	return from, max(by, 1)
+}
+
+func (p *peer) leftAfter(t body.Tally) (time.Duration, bool) {
+	if p.run.lead.Bounded(t.Leaps.Last) {
+		t.Leaps.Unheard = 0
+	}
+	return p.run.lead.Likely(t.At - t.Leaps.Unheard)
+}
+
+// leftOnRecord reports whether the bounds on a peer's clock place its hang-up by themselves, as they do unless a clock has leapt.
+func (p *peer) leftOnRecord(t body.Tally) bool {
+	earliest, placed := p.leftAfter(t)
+	latest, bounded := p.run.lead.Latest(t.At)
+	return placed && bounded && latest <= earliest
 }
 
 // excuse keeps the time since we last ran out of every wait for a peer, which has had none of it to answer in.
@@ -117,7 +132,7 @@ func (e *Endpoint) closeAccount(now time.Duration, p *peer) {
 func (e *Endpoint) owes(p *peer) bool {
 	a := &p.account
 	return a.TheyClosed && (a.Theirs.Informed || !e.ending.hungUp || a.HeardAt <= e.ending.at+frame.Deadline ||
-		p.receiver.LeftAt() != 0 && a.Theirs.At <= p.receiver.LeftAt()+frame.Deadline)
+		p.receiver.LeftAt() != 0 && a.Theirs.At != 0 && a.Theirs.At <= p.receiver.LeftAt()+frame.Deadline)
 }
 
 // settle moves each peer's account along, and returns when to do so again.
@@ -156,7 +171,9 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 		e.sender.Remove(p.slot)
 	}
 	e.closeAccount(now, p)
-	if p.receiver.Stop(now); !a.Mine.Ruled && e.owes(p) && !p.receiver.Awaits() {
+	if p.receiver.Stop(now); p.notes.only {
+		e.ruleByNote(now, p)
+	} else if !a.Mine.Ruled && e.owes(p) && !p.receiver.Awaits() {
 		if !a.Theirs.Unsure { // else the ledger stays unconfirmed
 			p.receiver.Close(now, a.Theirs.Captured)
 		}
@@ -188,9 +205,9 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 
 func (e *Endpoint) tally(p *peer) body.Tally {
 	t := p.account.Mine
-	if t.For = uint32(p.run.id); t.Leaving { // a leap may be no time at all, and our clock may gain a thousandth on the peer's
+	if t.For = uint32(p.run.id); t.Leaving { // a leap may be no time at all
 		t.Leaps.Since = e.ending.leapt
-		t.Ago = (e.port.now - t.At - t.Leaps.Since) / 1000 * 999
+		t.Ago = slowest(e.port.now - t.At - t.Leaps.Since)
 	}
 	return t
 }
@@ -222,14 +239,14 @@ func (e *Endpoint) close(now time.Duration, p *peer) {
 	a, r := &p.account, &e.ending.report
 	e.closeAccount(now, p)
 	p.receiver.DropUnconfirmed(now)
-	if p.receiver.Stop(now); !a.Mine.Ruled {
+	if p.receiver.Stop(now); !a.Mine.Ruled && !p.notes.only {
 		a.Mine.First, a.Mine.Played, a.Mine.Lost = p.receiver.Counts()
 	}
 	e.stays[p.Party] = stays{count: p.stay + 1, cutShort: !a.Settled()}
 	if n := p.mail.waiting(now); n > 0 {
 		e.events(now, event.Undelivered{To: p.Party, Messages: n})
 	}
-	for _, l := range e.enter(r, p, a) {
+	for _, l := range e.enter(r, p, e.onTrust(p)) {
 		e.events(now, event.Ledger{Ledger: l})
 	}
 	if !p.unseated {
@@ -247,8 +264,9 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 		if !e.c.ReceiveOnly {
 			added = append(added, a.Sent(e.c.Party, p.Party, kind))
 		}
-		if !p.receiveOnly {
-			added = append(added, a.Received(e.c.Party, p.Party, kind))
+		// Of a peer that we never met, we know nothing unless it is confirmed. The store must not fill that in.
+		if l := a.Received(e.c.Party, p.Party, kind); !p.receiveOnly && (l.Confirmed || !p.notes.only) {
+			added = append(added, l)
 		}
 	}
 	for i := range added {
@@ -279,7 +297,7 @@ func (e *Endpoint) Stay() string { return report.StayName(e.place.stay) }
 // sumUp fills in the rest of a report, for a call that lasted so long.
 func (e *Endpoint) sumUp(r *report.Report, lasted time.Duration) {
 	r.Call, r.Party, r.Region, r.Started = e.c.Call, e.c.Party, e.c.Region, time.Unix(0, int64(e.dialled)).UTC()
-	r.Stay = e.Stay()
+	r.Stay, r.UnsureSeconds = e.Stay(), int((e.timing.leaps.total - e.timing.leaps.judged).Round(time.Second).Seconds())
 	r.Seconds, r.Moves, r.SymmetryAssumed = int(max(lasted-e.timing.leaps.unreal, 0).Round(time.Second).Seconds()), e.sender.Moves(), e.ending.assumed
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 const (
@@ -37,17 +38,20 @@ type timing struct {
 	leaps       leaps
 }
 
-// leaps keeps out of the report the time that our clock leapt but that never passed, which a relay's clock or a peer's shows.
+// leaps keeps out of the report the time that our clock leapt but that never passed, which the clock of a relay, a peer or a coordinator shows.
 type leaps struct {
-	relays map[string]witness
+	relays       map[string]witness
+	coordinators map[int64]witness
 	// total is the most that our clock has leapt, judged how much of that another clock has ruled on, and unreal what it was found to have added.
 	total, judged, unreal time.Duration
+	// asked is the version of our first Hello since the last.
+	asked uint64
 }
 
-// A witness is another clock as it was last read: how far it was ahead of ours, and our leaps' total and unreal then.
+// A witness is another clock as it was last read: how far it was ahead of ours, and our leaps' sums then.
 type witness struct {
-	ahead, total, unreal time.Duration
-	known                bool
+	ahead, total, judged, unreal time.Duration
+	known                        bool
 }
 
 // A doubt is how long frames could not have been shown to be in time, and whether the application knows.
@@ -85,6 +89,8 @@ func (e *Endpoint) Leap(now time.Duration) {
 		}
 		e.startOver(now, p)
 	}
+	e.notes.version++
+	e.timing.leaps.asked = e.notes.version
 	e.excuse(now)
 	e.port.now = now // a peer could not place a time from before the leap
 }
@@ -93,18 +99,33 @@ func (e *Endpoint) Leap(now time.Duration) {
 // The report is in whole seconds, so queues hardly matter.
 func (e *Endpoint) judgeLeaps(before witness, ahead time.Duration) witness {
 	l := &e.timing.leaps
-	if before.known && before.total < l.total && l.judged < l.total {
-		l.judged = l.total
+	// A step after the hang-up would be taken for one before it.
+	if judged := before.judged + l.total - before.total; before.known && judged > l.judged && e.ending.leapt == 0 {
+		l.judged = judged
 		if unreal := before.unreal + min(before.ahead-ahead, l.total-before.total).Round(time.Second) - l.unreal; unreal > 0 {
 			l.unreal += unreal
-			for _, p := range e.peers {
+			for _, p := range slices.Concat(e.former, e.peers[:]) {
 				if p != nil && p.receiver != nil && p.since < e.timing.leapt {
 					p.receiver.Discount(unreal)
 				}
 			}
 		}
 	}
-	return witness{ahead, l.total, l.unreal, true}
+	return witness{ahead, l.total, l.judged, l.unreal, true}
+}
+
+// readCoordinator takes a coordinator's clock as a witness, unless its answer may be from before our last leap.
+func (e *Endpoint) readCoordinator(now time.Duration, w meet.Welcome) {
+	const most = 64 // each restart brings another
+	l := &e.timing.leaps
+	before := l.coordinators[w.Clock.StartedUs]
+	if w.Clock == (meet.Clock{}) || w.Answers < l.asked || !before.known && len(l.coordinators) == most {
+		return
+	}
+	if l.coordinators == nil {
+		l.coordinators = map[int64]witness{}
+	}
+	l.coordinators[w.Clock.StartedUs] = e.judgeLeaps(before, time.Duration(w.Clock.UpMs)*time.Millisecond-now)
 }
 
 // heedLeap is the other end of Leap.

@@ -82,7 +82,7 @@ func dial(now float64) bool {
 	debug.SetGCPercent(400) // the heap is a few megabytes, and there is no spare thread to collect it
 	var seed [32]byte
 	crand.Read(seed[:])
-	c.Rand, c.KeyFramesOnly, c.Confirms = rand.New(rand.NewChaCha8(seed)), true, true
+	c.Rand, c.KeyFramesOnly, c.Confirms, c.Leaps = rand.New(rand.NewChaCha8(seed)), true, true, true
 	c.Events = func(_ time.Duration, e event.Event) {
 		if from, weight := event.Weight(e); weight > 0 {
 			unheard[from] += weight

@@ -83,6 +83,7 @@ func FuzzParsers(f *testing.F) {
 		ParsePresence(b)
 		ParseIntroduction(b)
 		ParseTally(b)
+		ParsePostscript(b)
 		var r Report
 		if _, found, err := r.ParseFor(2, b); !found || err != nil {
 			return

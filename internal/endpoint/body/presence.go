@@ -47,18 +47,20 @@ type Introduction struct {
 	Badge       []byte
 	ReceiveOnly bool
 	// Follows says that the writer has known another run in the reader's slot.
-	Follows  bool
+	Follows bool
+	// Uneven says that the writer has not captured at an even pace since it dialled, so that Captured does not show how many it had earlier.
+	Uneven   bool
 	Captured Counts
 }
 
 // Append appends the introduction.
 func (i Introduction) Append(b []byte) []byte {
-	return i.Captured.append(appendBytes(append(b, flags(i.ReceiveOnly, i.Follows)), i.Badge))
+	return i.Captured.append(appendBytes(append(b, flags(i.ReceiveOnly, i.Follows, i.Uneven)), i.Badge))
 }
 
 func (r *reader) introduction() *Introduction {
 	is := r.byte()
-	i := &Introduction{ReceiveOnly: is&1 != 0, Follows: is&2 != 0, Badge: r.bytes(), Captured: r.counts()}
+	i := &Introduction{ReceiveOnly: is&1 != 0, Follows: is&2 != 0, Uneven: is&4 != 0, Badge: r.bytes(), Captured: r.counts()}
 	// No camera gets half way to wrapping in a year, so a stream that starts there cannot wrap either.
 	r.bad = r.bad || max(i.Captured[0], i.Captured[1]) > math.MaxUint32/2
 	return i

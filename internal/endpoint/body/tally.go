@@ -77,3 +77,29 @@ func ParseTally(b []byte) (Tally, []byte, error) {
 	t.Captured, t.First, t.Played, t.Lost = r.counts(), r.counts(), r.counts(), r.counts()
 	return t, r.rest, r.err()
 }
+
+// A Postscript follows each tally in a note. A note may have waited anywhere for any time, so it proves a time only as the answer to another.
+type Postscript struct {
+	// Echo is the least that the reader's clock read when this was written, or 0.
+	Echo time.Duration
+	// Leapt is how far the writer's clock has leapt since it dialled.
+	Leapt time.Duration
+	// Asks says that the writer wants a note in answer.
+	Asks bool
+	// Placed says that the writer has had an answer that came quickly. If it could then tell when the reader dialled it is Sure, and From are the first frames owed.
+	Placed, Sure bool
+	From         Counts
+}
+
+// Append appends the postscript.
+func (p Postscript) Append(b []byte) []byte {
+	return p.From.append(appendTime(appendTime(append(b, flags(p.Asks, p.Placed, p.Sure)), p.Echo, Tick), p.Leapt, Tick))
+}
+
+// ParsePostscript reads one postscript, and returns what follows it.
+func ParsePostscript(b []byte) (Postscript, []byte, error) {
+	r := reader{rest: b}
+	is := r.byte()
+	p := Postscript{Asks: is&1 != 0, Placed: is&2 != 0, Sure: is&4 != 0, Echo: r.time(Tick), Leapt: r.time(Tick), From: r.counts()}
+	return p, r.rest, r.err()
+}

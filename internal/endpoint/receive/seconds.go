@@ -58,7 +58,7 @@ func (s *seconds) leap(now time.Duration) {
 func (s *seconds) discount(n int) {
 	n = min(n, s.leapt)
 	s.start, s.index, s.bad = s.start+time.Duration(n)*time.Second, s.index-n, s.bad-min(n, s.leaptBad)
-	s.leapt, s.leaptBad = 0, 0
+	s.leapt, s.leaptBad = s.leapt-n, max(s.leaptBad-n, 0)
 }
 
 func (s *seconds) played(now time.Duration, bytes int) {

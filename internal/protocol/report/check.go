@@ -30,7 +30,7 @@ func (r Report) Check() error {
 	if (r.Stay != "" || r.Issued != 0) && !validStay(r.Stay) {
 		return errors.New("stay must be 16 hexadecimal digits, in lower case")
 	}
-	if r.Started.IsZero() || r.Seconds < 0 {
+	if r.Started.IsZero() || min(r.Seconds, r.UnsureSeconds) < 0 {
 		return errors.New("started must be set, and seconds must not be negative")
 	}
 	for i, l := range r.Ledgers {

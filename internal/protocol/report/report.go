@@ -20,9 +20,11 @@ type Report struct {
 	Region  string    `json:"region,omitempty" parquet:"region,dict"`          // the party's
 	Started time.Time `json:"started" parquet:"started,timestamp(nanosecond)"` // by the party's own clock
 	Seconds int       `json:"seconds" parquet:"seconds"`
-	Ledgers []Ledger  `json:"ledgers" parquet:"ledgers,list"`
-	Streams []Stream  `json:"streams,omitempty" parquet:"streams,list"`
-	Moves   []Move    `json:"moves,omitempty" parquet:"moves,list"`
+	// UnsureSeconds of those, and as many bad seconds, may never have passed: a page's clock leapt, and nothing showed whether it slept or its date stepped.
+	UnsureSeconds int      `json:"unsure_seconds,omitempty" parquet:"unsure_seconds"`
+	Ledgers       []Ledger `json:"ledgers" parquet:"ledgers,list"`
+	Streams       []Stream `json:"streams,omitempty" parquet:"streams,list"`
+	Moves         []Move   `json:"moves,omitempty" parquet:"moves,list"`
 	// MovesOmitted counts the later moves that were left out to fit MaxSize.
 	MovesOmitted int `json:"moves_omitted,omitempty" parquet:"moves_omitted"`
 	// SymmetryAssumed is set if the deadline relied on a long link being about as slow each way.

@@ -1,0 +1,145 @@
+package endpoint
+
+import (
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/ledger"
+)
+
+// A note's age is only a coordinator's word, so no confirmed ledger rests on it. Where packets have not shown when a peer dialled
+// or hung up, the two answer each other's notes until an answer comes quickly. That one was written between the question and now.
+
+// quickly allows a round trip of notes between two satellite links. A ledger may reach that far beyond the time that it is for, and never falls short.
+const quickly = 1500 * time.Millisecond
+
+// A correspondence is what notes have shown of a peer.
+type correspondence struct {
+	// only says that it was accepted on a note, when both had hung up. Nothing of it plays.
+	only bool
+	// Its newest note was written at writtenAt by its clock, and first read at readAt by ours.
+	writtenAt, readAt time.Duration
+	// ours and theirs are the postscripts that say Placed.
+	ours, theirs body.Postscript
+	// leftAt and notBefore place its hang-up by a note's age, for want of anything better.
+	leftAt, notBefore time.Duration
+}
+
+// asks reports whether our account with a peer waits for a quick answer.
+func (p *peer) asks() bool {
+	c := &p.notes
+	return !p.closed && (c.only && !(c.ours.Placed && c.theirs.Placed) || c.leftAt != 0 && p.account.LeftAt == 0)
+}
+
+func (e *Endpoint) postscript(p *peer) body.Postscript {
+	c := &p.notes
+	ps := c.ours
+	if ps.Asks, ps.Leapt = p.asks(), e.leaptBy(); c.writtenAt != 0 {
+		ps.Echo = c.writtenAt + slowest(e.port.now-max(c.readAt, e.timing.leapt))
+	}
+	return ps
+}
+
+// leaptBy is how far our clock has leapt in all.
+func (e *Endpoint) leaptBy() time.Duration { return e.timing.leaps.total + e.ending.leapt }
+
+// slowest and fastest are what another clock shows of a time that ours has measured: either may gain a thousandth on the other.
+func slowest(d time.Duration) time.Duration { return d - d/1000 }
+func fastest(d time.Duration) time.Duration { return d + d/1000 }
+
+// hearByNote takes a tally from a note that was written at the given time of the peer's, and by sealedBy if its age is true.
+func (e *Endpoint) hearByNote(now, at, sealedBy time.Duration, p *peer, t body.Tally, ps body.Postscript) {
+	if !e.hear(now, p, t) {
+		return
+	}
+	c, a := &p.notes, &p.account
+	if ps.Placed && !c.theirs.Placed {
+		c.theirs = ps
+	}
+	quick := ps.Echo > e.timing.leapt && ps.Echo <= now && now-ps.Echo <= quickly
+	if quick && !c.ours.Placed && (t.Leaving || !c.only) {
+		e.placeByNote(now, at, p, t, ps)
+	}
+	switch {
+	case c.only || !t.Leaving:
+	case quick:
+		p.heardLeave(t, max(sealedBy, ps.Echo))
+	case p.leftOnRecord(t):
+		p.heardLeave(t, now)
+	case c.leftAt == 0:
+		c.notBefore, c.leftAt = p.leave(t, sealedBy)
+	}
+	if at > c.writtenAt && a.Closed && (ps.Asks || p.asks()) {
+		e.notes.written = true
+		e.notes.changes++
+	}
+}
+
+// placeByNote finds in our own history when a peer dialled, and when it hung up if notes are all that we have.
+func (e *Endpoint) placeByNote(now, at time.Duration, p *peer, t body.Tally, ps body.Postscript) {
+	// before returns the range of our clock at a moment before the note was written, of which so much was leaps.
+	before := func(ago, leapt time.Duration) (from, by time.Duration, sure bool) {
+		from, by = ps.Echo-fastest(ago), now-slowest(ago-leapt)
+		if from < e.timing.leapt {
+			from, leapt = from-e.leaptBy(), leapt+e.leaptBy()
+		}
+		return from, by, leapt == 0 || by <= 0 || e.ending.hungUp && from >= e.ending.at
+	}
+	c, a := &p.notes, &p.account
+	dialled, _, sure := before(at, ps.Leapt)
+	c.ours = body.Postscript{Placed: true, Sure: sure, From: e.captured.By(dialled, e.sender.Captured())}
+	for _, l := range e.ending.report.Ledgers { // an earlier stay of its name may have ruled on some of those
+		for kind := range event.Kinds {
+			if l.Confirmed && l.To == p.Party && l.Kind == kind.String() {
+				c.ours.From[kind] = max(c.ours.From[kind], uint32(l.First+l.Captured))
+			}
+		}
+	}
+	if c.only {
+		from, by, sure := before(at-t.At, t.Leaps.Since)
+		if a.LeftAt, a.NotBefore = max(by, 1), from; sure {
+			a.NotBefore = a.LeftAt
+		}
+	}
+}
+
+// ruleByNote calls lost all that a peer which we never met says that we are owed. If it cannot tell, the ledger stays unconfirmed.
+func (e *Endpoint) ruleByNote(now time.Duration, p *peer) {
+	a, ps := &p.account, p.notes.theirs
+	if a.Mine.Ruled || !a.Theirs.Informed || !ps.Placed {
+		return
+	}
+	for kind, n := range p.ruledTo {
+		ps.From[kind] = max(ps.From[kind], n)
+	}
+	if !ps.Sure || a.Theirs.Unsure || !e.restart(now, p, ps.From) {
+		a.Rule(body.Counts{}, body.Counts{}, body.Counts{})
+		return
+	}
+	p.receiver.Close(now, a.Theirs.Captured)
+	a.Rule(p.receiver.Counts())
+}
+
+// restart gives a peer a receiver that starts at first, if its tally can have reached so far from there.
+func (e *Endpoint) restart(now time.Duration, p *peer, first body.Counts) bool {
+	r := e.newReceiver(now, p.Party, p.stay, first, p.run)
+	for kind, n := range p.account.Theirs.Captured {
+		if !r.Plausible(now, event.Kind(kind), n) {
+			return false
+		}
+	}
+	p.receiver = r
+	return true
+}
+
+// onTrust returns an account that is being given up, cut by a note's age if nothing else placed the peer's hang-up.
+// That goes only into an unconfirmed ledger, which the coordinators settle anyway.
+func (e *Endpoint) onTrust(p *peer) *ledger.Account {
+	a := p.account
+	if a.LeftAt == 0 {
+		a.NotBefore, a.LeftAt = p.notes.notBefore, p.notes.leftAt
+		a.Cut(&e.captured)
+	}
+	return &a
+}

@@ -1,0 +1,160 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// befall lets some time pass, in which one of the devices may sleep, step its date or lose the coordinators. It says which, and whether a clock leapt.
+func (w *world) befall(dice *rand.Rand, in ...*device) (story string, leapt bool) {
+	d, lasts, what := in[dice.IntN(len(in))], time.Duration(dice.Int64N(int64(12*time.Second)))>>dice.IntN(3), dice.IntN(8)
+	if d.off = what < 2; what == 3 {
+		d.cut = [3]bool{true, true, true}
+	}
+	if w.run(lasts); what == 2 {
+		d.ahead += time.Minute
+	}
+	if d.off, d.cut, leapt = false, [3]bool{}, what == 1 || what == 2; leapt {
+		d.Leap(d.now())
+	}
+	d.poll()
+	w.run(time.Second)
+	return fmt.Sprintf("%s %s for %v; ", d.who.Party, []string{"freezes", "sleeps as a page", "waits, and its date steps", "is cut off", "waits"}[min(what, 4)], lasts), leapt
+}
+
+// A ledger that is confirmed, by its ends or by the store, has all the frames of the time that the two shared, and few more.
+func TestPartiesThatNeverMeetConfirmNoWrongCountWhateverBefallsThem(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for seed := range uint64(30) {
+		w, dice := newWorld(t, seed), rand.New(rand.NewPCG(seed, 3))
+		in, story, leaps := []*device{}, "", false
+		if seed%4 == 0 { // they have met, and b crashes
+			in = w.gather(two...)
+			in[1].off, in = true, in[:1]
+		}
+		if w.unrelayed, w.aged = true, time.Duration(dice.IntN(3)-1)*time.Minute; len(in) == 0 {
+			in = w.gather("a")
+		}
+		pass := func() {
+			s, leapt := w.befall(dice, in...)
+			story, leaps = story+s, leaps || leapt
+		}
+		pass()
+		w.run(5 * time.Second)
+		from := w.Now()
+		in, story = append(in, w.dial("b", "b's")), story+"b dials; "
+		w.run(time.Second)
+		pass()
+		first, until := dice.IntN(2), w.Now()
+		in[first].Hangup(in[first].now())
+		story += in[first].who.Party + " hangs up; "
+		pass()
+		in[1-first].Hangup(in[1-first].now())
+		agreed := 0
+		for _, l := range report.Reconcile("c", w.filed(20*time.Second, in...)).Accounts {
+			d := map[string]*device{"a": in[0], "b": in[1]}[l.From]
+			start, end := d.ticksBy(from), d.ticksBy(until)
+			if l.Confirmed && (l.First > start+1 || l.First < start-80 || l.First+l.Lost < end || l.First+l.Lost > end+80) || l.State == report.Disputed {
+				t.Errorf("seed %d: %sframes %d to %d were owed: %+v", seed, story, start, end, l)
+			} else if l.State == report.Agreed {
+				agreed++
+			}
+		}
+		if agreed != 4 && !leaps && (seed%4 != 0 || w.aged <= 0) {
+			t.Errorf("seed %d: %s%d of 4 ledgers agree", seed, story, agreed)
+		}
+	}
+}
+
+// They find a path only after a while. The ledgers start where the second dialled, however unevenly the first had captured.
+func TestALedgerStartsWhereTheSecondDialledThoughTheyMeetLate(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for seed := range uint64(30) {
+		w, dice := newWorld(t, seed), rand.New(rand.NewPCG(seed, 4))
+		w.unrelayed = true
+		in := w.gather("a")
+		before, _ := w.befall(dice, in...)
+		w.run(5 * time.Second)
+		from := w.Now()
+		in = append(in, w.dial("b", "b's"))
+		w.run(time.Second)
+		after, _ := w.befall(dice, in...)
+		w.unrelayed = false
+		w.run(8 * time.Second)
+		for _, d := range in {
+			d.Hangup(d.now())
+		}
+		for _, l := range report.Reconcile("c", w.filed(2*time.Second, in...)).Accounts {
+			d := map[string]*device{"a": in[0], "b": in[1]}[l.From]
+			if start := d.ticksBy(from); l.State != report.Agreed || l.Played == 0 || l.First > start+15 || l.First < start-80 {
+				t.Errorf("seed %d: %sb dials; %sframes from %d were owed: %+v", seed, before, after, start, l)
+			}
+		}
+	}
+}
+
+// a sleeps as a page with no path to b, and hangs up as it wakes. The coordinators say that it did so before it slept.
+func TestACoordinatorThatAgesANoteCannotMoveAHangUpAcrossASleep(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	w.loss, w.aged, a.off = 1, time.Minute, true
+	w.run(10 * time.Second)
+	a.off = false
+	a.Leap(a.now())
+	a.Hangup(a.now())
+	owed := len(b.captured)
+	w.run(5 * time.Second)
+	b.Hangup(b.now())
+	for _, l := range report.Reconcile("c", w.filed(5*time.Second, a, b)).Accounts {
+		if l.State != report.Agreed || l.To == "a" && (l.Captured < owed-15 || l.Captured > owed+15) {
+			t.Errorf("%d were owed to a: %+v", owed, l)
+		}
+	}
+}
+
+// Had b slept for that minute, it would be owed a minute more.
+func TestPartiesThatNeverMeetSettleThoughADateStepsWhileTheyWait(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "W2e")
+	w := newWorld(t, 1)
+	w.unrelayed = true
+	a, b := w.gather("a")[0], w.gather("b")[0]
+	b.ahead = time.Minute
+	b.Leap(b.now())
+	w.run(time.Second)
+	a.Hangup(a.now())
+	b.Hangup(b.now())
+	if c := report.Reconcile("c", w.filed(5*time.Second, a, b)); !c.Reconciled {
+		t.Errorf("the accounts are %+v", c.Accounts)
+	}
+}
+
+// a hears of b only after b's date has stepped.
+func TestALedgerHasTheFramesFromBeforeAStepThatNoNotePreceded(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "W2e")
+	w := newWorld(t, 1)
+	a := w.gather("a")[0]
+	w.isolate(a)
+	start, b := len(a.captured), w.gather("b")[0]
+	b.ahead = time.Minute
+	b.Leap(b.now())
+	w.loss, a.cut = 0, [3]bool{}
+	w.run(8 * time.Second)
+	a.Hangup(a.now())
+	b.Hangup(b.now())
+	for _, l := range report.Reconcile("c", w.filed(5*time.Second, a, b)).Accounts {
+		if l.From == "a" && l.First > start+15 {
+			t.Errorf("frames from %d were owed: %+v", start, l)
+		}
+	}
+}
