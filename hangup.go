@@ -47,15 +47,15 @@ func (c *Call) Hangup(ctx context.Context) (Report, error) {
 		c.err = c.submit(ctx, to)
 		parting, done := context.WithTimeout(ctx, partingFor)
 		defer done()
-		c.driver.Linger(parting) // a courtesy to the others, who manage without
 		if c.err == nil {
-			c.driver.Farewell(ctx, to)
+			c.driver.Farewell(parting, to)
 		}
+		c.driver.Linger(parting) // a courtesy to the others, who manage without
 	})
 	return c.report, c.err
 }
 
-// partingFor bounds the wait for the others' last word, once our report is filed.
+// partingFor bounds all that follows the filing of our report. It allows a few round trips on a lossy link.
 const partingFor = 2 * time.Second
 
 // withTimeToSubmit ends early enough to leave a few round trips before ctx's deadline.

@@ -29,4 +29,6 @@ A second review read the marks on `TestLedgersSettleHoweverDeepTheQueue`. Its li
 E8b: nothing overtakes a queue that is first in, first out, and the coordinators are behind the same one. A `Hangup` whose minute or deadline comes sooner must return without the count. A page allows 8 s unless `settleMs` says otherwise, and the gateway 22 s.
 `TestLedgersSettleBehindAQueueThatIsDeeperThanAHangUpIsLong` gives 27 s for a queue of 48 s, and stays marked. That call now takes 29 s, where it took 49. A packet in 5 s made it 23 s, and was not kept, since a party that is silent for so long may lose its name. No trickle helps a call that hangs up just as its queue has filled.
 Z3: a peer that sleeps cannot be told from one that has crashed, so for any wait that ends there is a longer sleep. `TestLedgersSettleThoughOneEndSleepsThroughTheOthersHangUp` stays marked.
+Nothing is left to try. Which frames are owed is decided by the hang-up, so a confirmed ledger needs word of it to reach the peer, and the peer's count to come back: running totals, a third party or a guess cannot stand in for that.
+What is in a queue at the hang-up cannot be taken back, and other traffic can fill it however little we send. So for any limit on `Hangup` there is a queue, or a sleep, that outlasts it, and without a limit C13 breaks, as it did above.
 In both, the ledger says that it is unconfirmed, and the store settles the account from the two reports.

@@ -1,4 +1,4 @@
-# The picture never started if a key frame needed over 68 s (E1b)
+# The picture never started if a key frame needed over 68 s (E1b, E1c)
 
 **How it showed.** With key frames of 1 MB on a link of 120 kbit/s, no picture played in 150 s.
 
@@ -13,4 +13,11 @@
 
 **Review.** An independent review read the fix and the changed test. With an encoder that obeys, that test's case cannot arise any more, and the other test bounds the frames that are made. With one that does not, its limits are as they were. It is as strict.
 
-**What remains.** The old limit holds for a receiver that shares its layer with one that is not waiting, since frames are then made for that one.
+**Fix, for groups.** The old limit held for a receiver that shared its layer with one that was not waiting, since frames were made for that one. Now those who are not waiting are moved to another layer, at the cost of a key frame.
+In calls of three with key frames of 1 MB and 50 frames a second, a receiver on 160 or 180 kbit/s had a picture within 200 s in 4 of 6, where it had in none. From 200 kbit/s it always had.
+`TestThePictureCanStartForOneOfAGroupHoweverLongItsKeyFrameTakes` fails without that. Nothing changes unless a frame has taken 30 s.
+
+**What failed.** Moving whichever was cheapest moved the one that waited, which then began again: at 160 kbit/s it had no picture.
+
+**Still open (E1c).** The other 2 of those 6, in which the fast receiver also missed about 45 s of its picture, as it did before. Why was not traced. `TestThePictureAlwaysStartsForOneOfAGroupThatHasBarelyRoomForIt` is marked.
+Such a link has barely room for a picture at all: with key frames of 3 kB it played a sixth of them at 180 kbit/s, and next to none at 140.

@@ -30,4 +30,5 @@ A further review tried both mends and broke neither. In 30 calls of four who hun
 
 A party that took one message a minute held the others to that pace (E4b). That is [mended](bug-a-party-paces-send.md).
 
-**Still open.** A stay that returns after 16 others have been met is not told what it missed.
+**Fix, for a stay that was forgotten.** One that returned after 16 others had been met was not told what it had missed. The count with which a new mailbox starts is twice the messages so far, so the receiver now works that out itself. No format changes.
+`TestAStayThatWasForgottenIsToldWhatItMissed` fails without that: message 39 came where 3 was due. Two stays that have each forgotten the other meet as strangers.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"net/http"
@@ -18,7 +19,7 @@ import (
 
 // watch holds a party's request until its call has a removal that it has not been told of. It changes nothing at the desk.
 // The place is proof enough, whatever has become of the token.
-func (s *server) watch(r *http.Request, who desk.Caller, h meet.Hello) (any, *refusal) {
+func (s *server) watch(to http.ResponseWriter, r *http.Request, who desk.Caller, h meet.Hello) (any, *refusal) {
 	call := desk.Caller{Call: who.Call}
 	held := s.lobby.hold(call) // first, lest a removal come between
 	defer s.lobby.leave(call, held)
@@ -30,6 +31,10 @@ func (s *server) watch(r *http.Request, who desk.Caller, h meet.Hello) (any, *re
 	}
 	forgotten := s.forgotten(r.Context(), h.Met)
 	if w.Revoked = slices.Concat(w.Revoked, forgotten); s.offerWatch(w).Watch == h.Watch {
+		page := r.Header.Get("Origin") != "" && r.ProtoMajor == 2
+		if page {
+			retire(to)
+		}
 		select {
 		case <-held.woken:
 		case <-time.After(meet.MaxWait):
@@ -37,9 +42,20 @@ func (s *server) watch(r *http.Request, who desk.Caller, h meet.Hello) (any, *re
 		case <-s.stopping:
 		}
 		w, _ = s.lobby.removals(who, h)
-		w.Revoked = slices.Concat(w.Revoked, forgotten)
+		if w.Revoked = slices.Concat(w.Revoked, forgotten); page {
+			json.NewEncoder(to).Encode(s.offerWatch(w)) // a client that has gone will ask again
+			return nil, nil
+		}
 	}
 	return s.offerWatch(w), nil
+}
+
+// retire begins an answer, and tells the browser to send no other request by its connection. One that only
+// a watch keeps open may die unseen, and a page cannot choose another for its next Hello, as the SDK does.
+func retire(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Connection", "close") // which goes as a GOAWAY
+	http.NewResponseController(w).Flush()
 }
 
 // offerWatch lets the party that gets a Welcome watch for what follows, if there is room.

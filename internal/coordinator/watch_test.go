@@ -1,10 +1,17 @@
 package coordinator
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptrace"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -42,5 +49,39 @@ func TestWatchesNeedAPlaceAndLeaveRoomForOtherRequests(t *testing.T) {
 		case <-time.After(meet.MaxWait / 2):
 			t.Fatal("too many are held")
 		}
+	}
+}
+
+func TestAPagesHelloNeverSharesAConnectionWithItsWatch(t *testing.T) {
+	f := start(t, 1)
+	token := f.token("tech", 0)
+	w, err := f.Hello(t.Context(), f.addr, token, meet.Hello{})
+	must(t, err)
+	browser := &http.Transport{TLSClientConfig: f.keys.Pin.ClientTLS(auth.Coordinator), ForceAttemptHTTP2: true}
+	defer browser.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(t.Context(), meet.MaxWait/2)
+	defer cancel()
+	say := func(h meet.Hello) (answer *http.Response, by net.Conn) {
+		body, _ := json.Marshal(h)
+		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { by = c.Conn }})
+		r, _ := http.NewRequestWithContext(traced, "POST", "https://"+f.addr+"/v1/hello", bytes.NewReader(body))
+		r.Header = http.Header{"Origin": {"https://example.com"}, "Authorization": {"Bearer " + token}}
+		answer, err := browser.RoundTrip(r)
+		must(t, err)
+		t.Cleanup(func() { answer.Body.Close() })
+		return answer, by
+	}
+	h := meet.Hello{Place: w.Place}
+	watch, watchBy := say(h.Watching(w.Watch))
+	if _, by := say(h); by == watchBy {
+		t.Error("the Hello went by the watch's connection")
+	}
+	r, _ := http.NewRequestWithContext(ctx, "DELETE", "https://"+f.addr+"/v1/live/c1", nil)
+	r.Header.Set("Authorization", "Bearer "+f.operator)
+	ended, err := browser.RoundTrip(r)
+	must(t, err)
+	ended.Body.Close()
+	if must(t, json.NewDecoder(watch.Body).Decode(&w)); w.Refused != meet.CallEnded {
+		t.Errorf("the watch was answered with %+v", w)
 	}
 }

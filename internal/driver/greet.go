@@ -241,10 +241,7 @@ func (d *Driver) Stub() string {
 	return auth.Stub(d.config.Token, d.meeting.stub)
 }
 
-// farewellFor is for a few round trips on a lossy link.
-const farewellFor = 2 * time.Second
-
-// Farewell tells the coordinators that the party has left, until most of them know. The greeters'
+// Farewell tells the coordinators that the party has left, until most of them know or ctx ends. The greeters'
 // connections may be dead, so it speaks by a client that has just had an answer.
 func (d *Driver) Farewell(ctx context.Context, by *client.Client) {
 	d.mu.Lock()
@@ -254,7 +251,7 @@ func (d *Driver) Farewell(ctx context.Context, by *client.Client) {
 		h = h.Withdrawing()
 	}
 	d.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, farewellFor)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var saying sync.WaitGroup
 	var told atomic.Int32

@@ -55,6 +55,9 @@ type mailbox struct {
 
 	// taken is the lowest number, of the other party's, that has not been handed over.
 	taken uint64
+	// known counts its messages, of all that it has sent to anyone, up to the last that we have had or been told of. opened says that any record has come.
+	known  uint64
+	opened bool
 }
 
 // A letter is a message, or says how many were missed in its place.
@@ -206,11 +209,30 @@ func (e *Endpoint) takeLetter(now time.Duration, p *peer, r *run, kind byte, b [
 		return
 	}
 	if m.taken = r.counted; kind == recordMessage {
+		m.known++
 		e.events(now, event.Message{From: p.Party, Data: slices.Clone(b)})
 	} else {
 		n, _ := binary.Uvarint(b)
-		e.events(now, event.Missed{From: p.Party, Messages: int(min(n, math.MaxInt32))})
+		e.miss(now, p, n)
 	}
+}
+
+// takeCount takes the number of a channel's first letter. Only a new mailbox starts beyond those that we have had, and that at twice the
+// messages so far. So a party that has forgotten us, while we slept say, still tells us by it how many we missed.
+func (e *Endpoint) takeCount(now time.Duration, p *peer, r *run, b []byte) {
+	m := p.mail
+	if r.counted, _ = binary.Uvarint(b); r.counted <= m.taken {
+		return
+	}
+	if m.opened && r.counted/2 > m.known {
+		e.miss(now, p, r.counted/2-m.known)
+	}
+	m.taken, m.known = r.counted, r.counted/2
+}
+
+func (e *Endpoint) miss(now time.Duration, p *peer, n uint64) {
+	p.mail.known += n
+	e.events(now, event.Missed{From: p.Party, Messages: int(min(n, math.MaxInt32))})
 }
 
 // unheard is how much memory a party's messages take while they wait for the application.

@@ -2,6 +2,7 @@ package endpoint_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"errors"
 	"testing"
 	"time"
@@ -289,4 +290,47 @@ func TestAPartyWhoseNameWasUsedWhileItSleptIsToldWhatItMissed(t *testing.T) {
 		t.Error("the other device was never in the call")
 	}
 	a.accountedFor(in[1])
+}
+
+// While b sleeps, others come and go in its slot until a has forgotten it.
+func TestAStayThatWasForgottenIsToldWhatItMissed(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	a := &writer{device: w.gather("a")[0]}
+	b := w.gather("b")[0]
+	w.gather("c", "d")
+	a.stream(100, time.Second, 3*time.Second)
+	b.off = true
+	w.run(6 * time.Second)
+	for i := range 18 {
+		a.stream(100, time.Second, 2*time.Second)
+		guest := w.dial(fmt.Sprint("e", i), "e's")
+		w.run(2 * time.Second)
+		guest.off = true
+		w.run(4 * time.Second)
+	}
+	w.run(3 * time.Second)
+	b.off = false
+	b.poll()
+	w.run(10 * time.Second)
+	a.stream(100, time.Second, 3*time.Second)
+	if missed := a.accountedFor(b); missed == 0 {
+		t.Errorf("b missed nothing: %v", b.Err())
+	}
+}
+
+// It then does all that an honest slow listener does.
+func TestAPartyThatTakesMessagesAtTheLeastPaceDoesNotHoldTheOthersToIt(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "E4d")
+	w := newWorld(t, 1)
+	in := w.gather(three...)
+	a := &writer{device: in[0]}
+	for range 2 {
+		in[2].unheard = new(1<<20 - 64<<10)
+		a.stream(4000, 200*time.Millisecond, 40*time.Second)
+	}
+	if a.sent < 200 {
+		t.Errorf("Send took %d of 400, which b was ready for", a.sent)
+	}
 }

@@ -26,6 +26,8 @@ const KeyCost = 6
 
 // A Situation is all that a choice rests on.
 type Situation struct {
+	// Waiting are the receivers for which no frames must be made until a bulky one has reached them.
+	Waiting flight.Set
 	// Audience is the receivers that have a path.
 	Audience  flight.Set
 	Receivers [wire.MaxParties]Receiver
@@ -326,10 +328,14 @@ func (p *Planner) regroup(s *Situation) {
 	best, most, price := p.Plan, 0.0, 0.0
 	for _, grouping := range groupings[:[...]int{2: 2, 3: 5}[s.Audience.Len()]] {
 		other, cost := p.grouped(s, grouping)
-		if other.To == p.To {
+		if other.To == p.To || s.mixes(other) {
 			continue
 		}
 		s.settle(&other)
+		if s.mixes(p.Plan) {
+			p.Plan = other
+			return
+		}
 		if gain := s.settle(&other) - present; gain-cost/16 > most-price/16 {
 			best, most, price = other, gain, cost
 		}
@@ -340,6 +346,16 @@ func (p *Planner) regroup(s *Situation) {
 	} else if p.regret.layers > price {
 		p.Plan, p.regret.layers = best, 0
 	}
+}
+
+// mixes reports whether a plan has on one layer a receiver that is Waiting and one that is not.
+func (s *Situation) mixes(plan Plan) bool {
+	for layer := range plan.Kbps {
+		if all := plan.Audience(layer, s.Audience); all&s.Waiting != 0 && all&^s.Waiting != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // grouped gives each group the layer on which its next frame is cheapest, and returns the price of the change.
@@ -359,7 +375,9 @@ func (p *Planner) grouped(s *Situation, grouping [3]int) (Plan, float64) {
 				other.Kbps[layers[i]] = frame.MinKbps
 			}
 			for slot := range group.All {
-				other.To[slot].Layer = layers[i]
+				if other.To[slot].Layer = layers[i]; s.Waiting.Has(slot) && p.To[slot].Layer != layers[i] {
+					price = math.Inf(1) // it would lose all that it has waited for
+				}
 			}
 		}
 		if price < least {

@@ -158,8 +158,22 @@ func (f *sentFrame) awaitsBulk() bool {
 
 // Paused reports whether these receivers have all long been waiting for a bulky frame. Later ones could not play, and would push it out of their memory and fill ours.
 func (v *Video) Paused(now leg.Seconds, layer int, to flight.Set) bool {
-	frames := v.layers[layer].frames
-	return len(frames) > 0 && frames[0].bulk > 0 && frames[0].open&to == to && now-frames[0].captured > pauseAfter
+	return to != 0 && v.layers[layer].waiting(now)&to == to
+}
+
+// Waiting returns the receivers that have long been waiting for a bulky frame.
+func (v *Video) Waiting(now leg.Seconds) (who flight.Set) {
+	for i := range v.layers {
+		who |= v.layers[i].waiting(now)
+	}
+	return who
+}
+
+func (l *layer) waiting(now leg.Seconds) flight.Set {
+	if len(l.frames) > 0 && l.frames[0].bulk > 0 && now-l.frames[0].captured > pauseAfter {
+		return l.frames[0].open
+	}
+	return 0
 }
 
 // shaky reports whether leaning on a frame risks a freeze that no resend could end soon.

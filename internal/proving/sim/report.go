@@ -7,8 +7,8 @@ import (
 	"github.com/harborline/harborline/internal/proving/record"
 )
 
-// The longest that each step of parted takes, as in hangup.go and driver/greet.go.
-const partingFor, farewellFor = 2 * time.Second, 2 * time.Second
+// partingFor is the longest that parted takes, as in hangup.go.
+const partingFor = 2 * time.Second
 
 // submit sends the report in the outbox to one coordinator after another, until one has stored it.
 // As in hangup.go, it has connections of its own.
@@ -35,13 +35,10 @@ func (p *party) submit() {
 }
 
 // parted reports whether the SDK's Hangup would have returned, once the report is acknowledged. As in hangup.go it
-// lingers for the others, and then tells the coordinators that it has left, by the report's connections, until most of them know.
+// tells the coordinators that it has left, by the report's connections, until most of them know, and lingers for the others.
 func (p *party) parted() bool {
 	now := p.world.Now()
 	if p.farewellAt == 0 {
-		if !p.endpoint.Done() && now < p.ackedAt+partingFor {
-			return false
-		}
 		p.farewellAt = now
 		h := p.endpoint.Hello()
 		h.Wait = false
@@ -59,7 +56,7 @@ func (p *party) parted() bool {
 			told++
 		}
 	}
-	return told > len(p.standings)/2 || now >= p.farewellAt+farewellFor
+	return told > len(p.standings)/2 && p.endpoint.Done() || now >= p.ackedAt+partingFor
 }
 
 // insist opens one more connection now and then, as client/insist.go does.
