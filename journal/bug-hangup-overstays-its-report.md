@@ -6,6 +6,6 @@
 
 **Fix.** Both have the same 2 s. It tells the coordinators first, since the endpoint goes on answering its peers meanwhile. The simulator does the same.
 
-**Test.** `TestHangupReturnsSoonAfterItsReportIsStored` has real nodes, and took 4.0 s without the fix.
+**Test.** `TestHangupReturnsSoonAfterItsReportIsStored` has real nodes, and took 4.0 s without the fix. The play was run again with that seed, and kept C13.
 
 **Cost.** A coordinator that has not yet heard of the leaving is told up to 2 s sooner, and so a little more often twice.

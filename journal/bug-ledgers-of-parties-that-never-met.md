@@ -23,11 +23,13 @@ The sender then goes back at least to when it first saw the other's note, which 
 `TestALedgerStartsWhereTheSecondDialledThoughTheyMeetLate` failed in 102 of 300 before, and in none now. Each keeps 30 seeds. The note that `TestACopyOfATokenCannotHangUpForItsOwner` forges has gained a postscript, so that it still parses.
 
 **Cost.** Formats: a postscript of about 10 bytes after each tally in a note, and a flag in an introduction. Settling by notes alone takes two or three more notes each way.
-Where a round trip of notes takes over 1.5 s, parties that never met confirm nothing. A sender that is uneven, and hangs up within a round trip of meeting, has a ledger that starts at the meeting.
+Where a round trip of notes takes over 1.5 s, parties that never met confirm nothing. A hang-up just after such a meeting waits up to 2 s to hear where its ledger starts, and failing that starts it at the meeting.
 
 **Review.** An independent review attacked the two mends before this one. That of [a rejoin with no path](bug-verdicts-after-a-rejoin.md) had a wrong count in 35 of the 75 seeds that rejoin, for the causes above.
 That of [a false age](bug-account-ends-at-the-hang-up.md) still let a coordinator move a hang-up across a page's sleep: 153 frames were confirmed where 651 were owed.
 Such a hang-up now waits for a quick answer too, and the age places it only in an unconfirmed ledger (`TestACoordinatorThatAgesANoteCannotMoveAHangUpAcrossASleep`).
+A rejoin that found its path only after a hang-up was confirmed with the frames from after that too, or with none, and at first so was an uneven sender. The receiver now gives no verdict until the sender has said where they start and end
+(`TestPartiesThatMeetOnlyAfterAHangUpCountTheTimeThatTheyShared`).
 A party that was first met after a hang-up was not told of the leaps before it, and now is; that was found by reading. Nobody has yet attacked the fix itself.
 
 **Still open.** No wrong count is known. What a leap leaves in doubt is [W2e](bug-hang-up-between-a-step-and-a-sleep.md).

@@ -35,7 +35,7 @@ func (e *Endpoint) tellOwed(p *peer, r *run, b []byte) {
 	r.channel.Send(b)
 }
 
-func (p *peer) takeOwed(now time.Duration, b []byte) {
+func (e *Endpoint) takeOwed(now time.Duration, p *peer, b []byte) {
 	first := p.ruledTo
 	if len(b) < 4*len(first) || p.account.Mine.Ruled {
 		return
@@ -43,7 +43,29 @@ func (p *peer) takeOwed(now time.Duration, b []byte) {
 	for kind := range first {
 		first[kind] = max(first[kind], binary.BigEndian.Uint32(b[4*kind:]))
 	}
-	p.receiver.Backdate(now, first)
+	e.backdate(now, p, first)
+}
+
+// backdate moves the start of our verdicts back. The frames that this adds are lost, unless we met only after hanging up: which of them we are owed is then for the peer's tally to say.
+func (e *Endpoint) backdate(now time.Duration, p *peer, first body.Counts) {
+	p.provisional = false
+	was, played, lost := p.receiver.Counts()
+	if !e.ending.hungUp || p.since < e.ending.at || played != (body.Counts{}) || lost != (body.Counts{}) {
+		p.receiver.Backdate(now, first)
+		return
+	}
+	for kind := range first {
+		first[kind] = min(first[kind], was[kind])
+	}
+	if first != was {
+		e.restart(now, p, first)
+	}
+}
+
+// awaitsStart reports whether our verdicts should wait to hear where they start.
+func (p *peer) awaitsStart(now time.Duration) bool {
+	const patience = 2 * time.Second // a few round trips by satellite
+	return p.provisional && now < p.since+patience && !p.account.Mine.Unfiled && !p.account.Theirs.Unfiled
 }
 
 // ruledBefore returns where our last ledgers of a run's stay end, if we have written any.

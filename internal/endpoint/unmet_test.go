@@ -158,3 +158,44 @@ func TestALedgerHasTheFramesFromBeforeAStepThatNoNotePreceded(t *testing.T) {
 		}
 	}
 }
+
+// They find a path only after one has hung up, or both. The other has slept before, or is a rejoin, so it is asked where the ledger starts.
+func TestPartiesThatMeetOnlyAfterAHangUpCountTheTimeThatTheyShared(t *testing.T) {
+	need.Time(t)
+	for _, c := range []struct{ rejoins, both bool }{{}, {both: true}, {rejoins: true}, {true, true}} {
+		w := newWorld(t, 1)
+		w.unrelayed = !c.rejoins
+		a := w.gather("a")[0]
+		if c.rejoins {
+			w.gather("b")[0].off, w.unrelayed = true, true
+		}
+		a.off = true
+		w.run(4 * time.Second)
+		a.off = false
+		w.run(3 * time.Second)
+		from, b := w.Now(), w.gather("b")[0]
+		until := w.Now()
+		if b.Hangup(b.now()); c.both {
+			a.cut = [3]bool{true, true, true}
+		}
+		if w.run(3 * time.Second); c.both {
+			a.Hangup(a.now())
+		}
+		w.unrelayed = false
+		w.run(8 * time.Second)
+		a.Hangup(a.now())
+		agreed := 0
+		for _, l := range report.Reconcile("c", w.filed(20*time.Second, a, b)).Accounts {
+			d := map[string]*device{"a": a, "b": b}[l.From]
+			start, end := d.ticksBy(from), d.ticksBy(until)
+			if l.Confirmed && (l.First > start+15 || l.First < start-80 || l.First+l.Captured < end || l.First+l.Captured > end+20) {
+				t.Errorf("%+v: frames %d to %d were owed: %+v", c, start, end, l)
+			} else if l.State == report.Agreed {
+				agreed++
+			}
+		}
+		if agreed != 4 {
+			t.Errorf("%+v: %d of 4 ledgers agree", c, agreed)
+		}
+	}
+}

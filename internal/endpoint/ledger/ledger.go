@@ -60,7 +60,9 @@ func (a *Account) owed(captured *History, left time.Duration) body.Counts {
 	}
 	owed, t := captured.By(left, a.all), a.Theirs
 	for kind, n := range owed {
-		owed[kind] = min(max(n, t.First[kind]+t.Played[kind]+t.Lost[kind]), a.all[kind])
+		if ruled := t.Played[kind] + t.Lost[kind]; ruled > 0 { // or First may yet move back
+			owed[kind] = min(max(n, t.First[kind]+ruled), a.all[kind])
+		}
 	}
 	return owed
 }
@@ -96,7 +98,9 @@ func (a *Account) Sent(us, them string, kind event.Kind) report.Ledger {
 			return l
 		}
 	}
-	return report.Ledger{From: us, To: them, Kind: kind.String(), Captured: int(a.Mine.Captured[kind])}
+	// A count that ends before the peer's verdicts start would seem to contradict them.
+	captured := max(a.Mine.Captured[kind], min(a.Theirs.First[kind], a.all[kind]))
+	return report.Ledger{From: us, To: them, Kind: kind.String(), Captured: int(captured)}
 }
 
 // Received returns the ledger of what we received. Unless it is confirmed, it holds only our own verdicts.
