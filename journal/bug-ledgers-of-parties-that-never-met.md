@@ -30,6 +30,8 @@ That of [a false age](bug-account-ends-at-the-hang-up.md) still let a coordinato
 Such a hang-up now waits for a quick answer too, and the age places it only in an unconfirmed ledger (`TestACoordinatorThatAgesANoteCannotMoveAHangUpAcrossASleep`).
 A rejoin that found its path only after a hang-up was confirmed with the frames from after that too, or with none, and at first so was an uneven sender. The receiver now gives no verdict until the sender has said where they start and end
 (`TestPartiesThatMeetOnlyAfterAHangUpCountTheTimeThatTheyShared`).
+In 250 random calls of three that found a path late or never, 2 more had frames from after a hang-up: the sender's date had stepped between that and the meeting. That is now left in doubt (`TestAStepBetweenAHangUpAndTheMeetingAddsNoFrameToALedger`).
+Of 1,200, 3 then confirmed an empty ledger, since the sender had not said where it starts. One that is met after our hang-up now has none until it does, and all 1,200 are right. Those calls were not kept as a test.
 A party that was first met after a hang-up was not told of the leaps before it, and now is; that was found by reading. Nobody has yet attacked the fix itself.
 
 **Still open.** No wrong count is known. What a leap leaves in doubt is [W2e](bug-hang-up-between-a-step-and-a-sleep.md).

@@ -2,8 +2,8 @@ package endpoint_test
 
 import (
 	"encoding/binary"
-	"fmt"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 

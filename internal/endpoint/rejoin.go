@@ -50,7 +50,7 @@ func (e *Endpoint) takeOwed(now time.Duration, p *peer, b []byte) {
 func (e *Endpoint) backdate(now time.Duration, p *peer, first body.Counts) {
 	p.provisional = false
 	was, played, lost := p.receiver.Counts()
-	if !e.ending.hungUp || p.since < e.ending.at || played != (body.Counts{}) || lost != (body.Counts{}) {
+	if !e.metLate(p) || played != (body.Counts{}) || lost != (body.Counts{}) {
 		p.receiver.Backdate(now, first)
 		return
 	}
@@ -62,10 +62,13 @@ func (e *Endpoint) backdate(now time.Duration, p *peer, first body.Counts) {
 	}
 }
 
-// awaitsStart reports whether our verdicts should wait to hear where they start.
-func (p *peer) awaitsStart(now time.Duration) bool {
+// metLate reports whether we accepted a peer only after hanging up.
+func (e *Endpoint) metLate(p *peer) bool { return e.ending.hungUp && p.since >= e.ending.at }
+
+// awaitsStart reports whether our verdicts should wait to hear where they start. If we met late, there would be none otherwise.
+func (e *Endpoint) awaitsStart(now time.Duration, p *peer) bool {
 	const patience = 2 * time.Second // a few round trips by satellite
-	return p.provisional && now < p.since+patience && !p.account.Mine.Unfiled && !p.account.Theirs.Unfiled
+	return p.provisional && (now < p.since+patience || e.metLate(p)) && !p.account.Mine.Unfiled && !p.account.Theirs.Unfiled
 }
 
 // ruledBefore returns where our last ledgers of a run's stay end, if we have written any.

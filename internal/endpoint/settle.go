@@ -91,6 +91,9 @@ func (p *peer) leave(t body.Tally, writtenBy time.Duration) (from, by time.Durat
 	if latest, placed := p.run.lead.Latest(t.At); placed {
 		by = min(max(by, from), latest)
 	}
+	if from < p.leaptAt { // no bound is from before that leap of ours, which may have been no time at all
+		from = min(from, by) - p.leaptBy
+	}
 	return from, max(by, 1)
 }
 
@@ -173,7 +176,7 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	e.closeAccount(now, p)
 	if p.receiver.Stop(now); p.notes.only {
 		e.ruleByNote(now, p)
-	} else if !a.Mine.Ruled && e.owes(p) && !p.receiver.Awaits() && !p.awaitsStart(now) {
+	} else if !a.Mine.Ruled && e.owes(p) && !p.receiver.Awaits() && !e.awaitsStart(now, p) {
 		if !a.Theirs.Unsure { // else the ledger stays unconfirmed
 			p.receiver.Close(now, a.Theirs.Captured)
 		}
@@ -264,8 +267,8 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 		if !e.c.ReceiveOnly {
 			added = append(added, a.Sent(e.c.Party, p.Party, kind))
 		}
-		// Of a peer that we never met, we know nothing unless it is confirmed. The store must not fill that in.
-		if l := a.Received(e.c.Party, p.Party, kind); !p.receiveOnly && (l.Confirmed || !p.notes.only) {
+		// Of a peer that we never met, or too late to hear where it starts, we know nothing unless it is confirmed. The store must not fill that in.
+		if l := a.Received(e.c.Party, p.Party, kind); !p.receiveOnly && (l.Confirmed || !p.provisional || !e.metLate(p)) {
 			added = append(added, l)
 		}
 	}

@@ -199,3 +199,30 @@ func TestPartiesThatMeetOnlyAfterAHangUpCountTheTimeThatTheyShared(t *testing.T)
 		}
 	}
 }
+
+// The page's date steps after its peer has hung up, before its own hang-up or after, and only then do they find a path.
+func TestAStepBetweenAHangUpAndTheMeetingAddsNoFrameToALedger(t *testing.T) {
+	need.Time(t)
+	for _, hangsUpFirst := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.unrelayed = true
+		in := w.gather(two...)
+		a, b := in[0], in[1]
+		a.cut = [3]bool{true, true, true}
+		b.Hangup(b.now())
+		owed := len(a.captured)
+		if w.run(4 * time.Second); hangsUpFirst {
+			a.Hangup(a.now())
+		}
+		a.ahead, w.unrelayed = time.Minute, false
+		a.Leap(a.now())
+		w.run(8 * time.Second)
+		a.Hangup(a.now())
+		accounts := report.Reconcile("c", w.filed(20*time.Second, a, b)).Accounts
+		for _, l := range accounts {
+			if end := l.First + l.Captured; len(accounts) != 4 || !l.Confirmed || l.From == "a" && (end > owed+20 || end+l.Unheard < owed) {
+				t.Errorf("%v: %d were owed to b: %+v", hangsUpFirst, owed, l)
+			}
+		}
+	}
+}

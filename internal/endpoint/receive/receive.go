@@ -116,7 +116,8 @@ func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path 
 // Hangup says that we hung up at the given time. What was captured until then has its 400 ms to play. Later frames
 // may play meanwhile, but after that they get no verdict, however long it is until we next run.
 func (r *Receiver) Hangup(at time.Duration) {
-	if r.playsUntil = at + frame.Deadline; r.lead.Heard() {
+	// The clock of a sender that is met only later may have leapt meanwhile.
+	if r.playsUntil = at + frame.Deadline; r.lead.Heard() && r.seconds.start <= r.playsUntil {
 		r.leftAt = at + r.lead.Least(at)
 	}
 }
