@@ -1,9 +1,18 @@
-# A group sends by a relay that is too far, though direct paths would do (R15)
+# A group sent by a relay that was too far, or dead, though direct paths would do (R15, R15b)
 
-**How it showed.** In a review of long links, in virtual time. Four parties were 145 ms apart directly, and 290 ms by their only relay. After 15 s they sent nearly all their media by the relay, and next to nothing played. Two parties went direct, and played.
+**How it showed.** In a review of long links, in virtual time. Four parties were 145 ms apart directly, and 290 ms by their only relay. After 15 s they sent nearly all their media by the relay, and next to nothing played.
+The trials of its fix found another (R15b): if a group's only relay died just as they met, some pictures never came.
 
-**Cause.** Not traced. A group prefers a relay, where one packet serves all.
+**Cause.** A group pays a toll for direct paths while any relay is alive, however long it is, and meanwhile takes those to be as long as the relay's.
+A direct path was also shunned for being narrower than the relay's, by which nothing played.
+And a path that had been heard but had not yet opened counted as 0.85 alive for good, since it takes another relay's answer to find one down.
 
-**Test.** `TestAGroupGoesDirectWhenItsRelayIsTooFar` is marked.
+**Fix.** A relay's path is too long once reports time it at 390 ms, or at 350 ms while the picture has stopped. Beside a direct path that is not too long it then does not serve, counts as 0.25 alive, and is probed a tenth as often.
+While a direct path is open, an opening one counts as likely only for as long as it is heard.
 
-**Still open.** No fix was tried. Two pairs that [join up](bug-slots-that-clash-at-a-restart.md) on such links become such a group.
+**Test.** `TestAGroupGoesDirectWhenItsRelayIsTooFar` has lost its mark. All cases of `TestAGroupsPicturesGoDirectWhenItsRelayIsTooFar` and `TestAGroupGoesDirectWhenItsOnlyRelayDiesAsTheyMeet` fail without the fix.
+Of 45 deaths of the relay in a call's first 4 s, 7 stalled a picture for 1.9 s or more, and none does now.
+
+**Cost.** Each receiver then needs an upload of its own: three on uplinks of 900 kbit/s get 160 to 260 kbit/s each.
+
+**What failed.** Only lifting the toll passed the first test, but left streams stopped for good at 370 and at 640 ms. With the relay probed as before, some streams on thin uplinks had under 10 frames a second.

@@ -125,7 +125,6 @@ func TestPairsOnLongLinksJoinUpOrElseAreLeftInPeace(t *testing.T) {
 // Directly a packet takes 145 ms, and by the only relay twice that. Two parties go direct.
 func TestAGroupGoesDirectWhenItsRelayIsTooFar(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "R15")
 	w := newWorld(t, 0)
 	w.direct, w.lag = true, 130*time.Millisecond
 	in := w.gather(four...)

@@ -40,6 +40,8 @@ type Path struct {
 	// trip is how long news of such a packet takes to come back.
 	trip  Seconds
 	timed bool
+	// TooLong says that frames do not cross it in time, even with no queue.
+	TooLong bool
 	// doubtedAt is when it was last in doubt.
 	doubtedAt Seconds
 	// newest is the highest counter that is known to have come by it.
@@ -446,6 +448,11 @@ func (p *peer) guessTransits() {
 // serves reports that the peer is there, and that a frame can reach it in time.
 func (p *Path) serves() bool {
 	return (p.State == route.Open || p.State == route.Opening && (p.Met || p.Heard)) && !p.Stranded && p.Length < longestServing
+}
+
+// JudgeLength sets TooLong. Just short of the deadline only a picture that has stopped shows it: the frame that would bring it back is a large one.
+func (p *Path) JudgeLength(stopped bool) {
+	p.TooLong = p.timed && (p.Length >= longestServing || p.Length >= longestHoped && (stopped || p.TooLong))
 }
 
 // Tidy lets go of the legs that no path uses.

@@ -65,6 +65,10 @@ func (p *punctuality) overdue(now leg.Seconds, f *leg.Forecast, kbps float64) bo
 	return p.late
 }
 
+func (s *Sender) stalled(slot wire.Slot) bool {
+	return s.video.StalledAt[slot] > 0 && s.now.Seconds()-s.video.StalledAt[slot] < stallLasts
+}
+
 // brake returns the most that a receiver's next frame should be, or 0 for no limit, and whether it is to go without.
 func (s *Sender) brake(slot wire.Slot) (kbps float64, rests bool) {
 	now, p := s.now.Seconds(), &s.peers[slot]
@@ -72,8 +76,10 @@ func (s *Sender) brake(slot wire.Slot) (kbps float64, rests bool) {
 	up, down := path.Legs()
 	overdue := p.news.overdue(now, down, s.video.Recent[slot])
 	steady := down.Spread < steadySpread && (up == nil || up.Spread < steadySpread)
-	stalled := s.video.StalledAt[slot] > 0 && now-s.video.StalledAt[slot] < stallLasts
+	stalled := s.stalled(slot)
 	switch {
+	case s.abandoned(slot): // it is sent nothing, and must not decide what the others get
+		return 0, true
 	case stalled && down.Age > deafAge+2*path.Length:
 		return frame.MinKbps, s.video.Skipped[slot] < restFrames
 	case overdue && steady:

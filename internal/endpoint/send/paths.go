@@ -128,6 +128,16 @@ func (p *peer) resumes(now time.Duration, by *flight.Path) bool {
 	return now < p.resumesBy && !by.Unaided() // alarms are common there, and the floor has nothing to spare
 }
 
+// stoppedAfter is how many frames in a row a picture has gone without when it has stopped: a third of a second's.
+const stoppedAfter = 10
+
+// outrun reports that a path is by a relay that is too far, and that a direct one may not be too long.
+func (p *peer) outrun(path *flight.Path) bool {
+	return path.Relay != "" && path.TooLong && slices.ContainsFunc(p.usable, func(o *flight.Path) bool {
+		return o.Relay == "" && !o.TooLong && plan.Alive(o.Candidate) > 0.8
+	})
+}
+
 // look makes new forecasts, and describes them for the planner and for repair.
 func (s *Sender) look(now time.Duration) {
 	s.now = now
@@ -152,9 +162,14 @@ func (s *Sender) look(now time.Duration) {
 			most := max(frame.MinKbps, resumingShare*inUse.Level()/125)
 			r.Owed, r.Most = 0, min(cmp.Or(r.Most, most), most)
 		}
+		for _, p := range s.peers[slot].usable {
+			p.JudgeLength(p == inUse && (r.Skipped >= stoppedAfter || s.stalled(slot)))
+		}
 		// A direct path is shunned in a group only while a relay would serve.
 		receivers := 1
-		if slices.ContainsFunc(s.peers[slot].usable, func(p *flight.Path) bool { return p.Relay != "" && plan.Alive(p.Candidate) > 0.8 }) {
+		if slices.ContainsFunc(s.peers[slot].usable, func(p *flight.Path) bool {
+			return p.Relay != "" && plan.Alive(p.Candidate) > 0.8 && !s.peers[slot].outrun(p)
+		}) {
 			receivers = s.party.Len()
 		}
 		for _, p := range s.peers[slot].usable {
@@ -181,10 +196,13 @@ func (s *Sender) look(now time.Duration) {
 				passed := p.Lead > 0 && since > p.Round() && since < in.Wait(leg.High) && p.Wait(leg.Low) < usualQueue
 				if p.HeardAt < in.HeardAt+outlived && p.Lead < unlikeFor && !passed {
 					transit = p.Length + in.Ambient()
-					if up, down = in.Legs(); p.WorseAt > 0 && now.Seconds()-p.WorseAt < shunned {
+					if up, down = in.Legs(); p.WorseAt > 0 && now.Seconds()-p.WorseAt < shunned && !s.peers[slot].outrun(in) {
 						alive /= 4
 					}
 				}
+			}
+			if s.peers[slot].outrun(p) {
+				alive = min(alive, 0.25) // however wide it is
 			}
 			// A group's direct paths are not probed, so they know nothing of the receiver's link, where its other senders are too.
 			if in := s.peers[slot].usable[s.planner.To[slot].Path]; receivers > 1 && p.Relay == "" && in.Relay != "" && in.State == route.Open && p.Far == in.Far {
@@ -378,7 +396,7 @@ func (s *Sender) probe(now time.Duration, slot wire.Slot) {
 		case p.State != route.Open, p.Relay != "" && first.Relay != "" && p.Relay != first.Relay, p.Near != first.Near && p.Far != first.Far,
 			p.Relay == "" && s.party.Len() > 1:
 			continue
-		case p.Metered && !first.Metered:
+		case p.Metered && !first.Metered, s.peers[slot].outrun(p):
 			every *= 10
 		case p.Near == first.Near && p.Far == first.Far:
 			share := probeShare

@@ -1,0 +1,59 @@
+package faults_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+// groupWithOneRelay is three who are 50 ms apart directly, and 40 ms and twice toRelay by their only relay.
+func groupWithOneRelay(upKbps int, toRelay time.Duration) string {
+	parties, core := "parties:\n", "core:\n"
+	for i := range 3 {
+		parties += fmt.Sprintf("  - {id: p%d, region: eu, networks: [{name: n, up: {kbps: %d, delay: 20ms}, down: {kbps: 6000, delay: 20ms}}]}\n", i, upKbps)
+		core += fmt.Sprintf("  - {between: [p%d, a], link: {delay: %v}}\n", i, toRelay)
+	}
+	return "name: one-relay\nduration: 20s\nrelays: [{id: a, region: eu, capacity: 10}]\n" + parties + core
+}
+
+func allSeeEachOther(t *testing.T, call *simtest.Call, from, to time.Duration) {
+	for _, ends := range [][2]string{{"p0", "p1"}, {"p0", "p2"}, {"p1", "p0"}, {"p1", "p2"}, {"p2", "p0"}, {"p2", "p1"}} {
+		if gap := call.Played(ends[0], ends[1]).Between(from, to).LongestGap(); gap > 1500*time.Millisecond {
+			t.Errorf("%s saw nothing of %s for %v", ends[1], ends[0], gap)
+		}
+	}
+}
+
+// At the first distance only a small frame is in time by the relay.
+func TestAGroupsPicturesGoDirectWhenItsRelayIsTooFar(t *testing.T) {
+	need.Time(t)
+	for _, c := range []struct {
+		upKbps  int
+		toRelay time.Duration
+	}{{900, 165 * time.Millisecond}, {900, 200 * time.Millisecond}, {4000, 300 * time.Millisecond}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			call := simtest.Start(t, groupWithOneRelay(c.upKbps, c.toRelay))
+			call.Run(12 * time.Second)
+			allSeeEachOther(t, call, 5*time.Second, 12*time.Second)
+		})
+	}
+}
+
+// Each has been heard by the relay, but no path by it has opened yet.
+func TestAGroupGoesDirectWhenItsOnlyRelayDiesAsTheyMeet(t *testing.T) {
+	need.Time(t)
+	for toRelay, at := range map[time.Duration]time.Duration{10: 300, 50: 500, 150: 1100} {
+		t.Run(fmt.Sprint(toRelay*time.Millisecond), func(t *testing.T) {
+			t.Parallel()
+			call := simtest.Start(t, groupWithOneRelay(1500, toRelay*time.Millisecond))
+			call.Run(at * time.Millisecond)
+			call.Kill("a")
+			call.Run(8 * time.Second)
+			allSeeEachOther(t, call, 2*time.Second, 8*time.Second)
+		})
+	}
+}
