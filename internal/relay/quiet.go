@@ -17,17 +17,31 @@ const mostQuiet = 64
 // probers has when each slot of a call last sent a Knock, a Probe or a Ping.
 type probers struct {
 	mu     sync.Mutex
-	bySeat map[uint32][wire.MaxParties]time.Duration
+	bySeat map[uint32][wire.MaxParties]spell
 	// since is from when nothing has been missed, ticked when the relay last ran, and swept when old ones were last dropped.
 	since, ticked, swept time.Duration
+}
+
+// A spell is a slot's requests, with no break of QuietAfter.
+type spell struct{ from, heard time.Duration }
+
+// passing is the longest that a party stays in a slot that it was given by mistake. It must not hide the silence of the one whose slot that is.
+const passing = time.Second
+
+func (s spell) quiet(now time.Duration) bool {
+	return now-s.heard >= meet.QuietAfter || s.heard-s.from < passing && now-s.heard >= passing
 }
 
 func (p *probers) hear(now time.Duration, h wire.Header) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	heard := p.bySeat[h.Seat]
-	heard[h.From.Slot()] = now
-	p.bySeat[h.Seat] = heard
+	all := p.bySeat[h.Seat]
+	s := &all[h.From.Slot()]
+	if now-s.heard >= meet.QuietAfter {
+		s.from = now
+	}
+	s.heard = now
+	p.bySeat[h.Seat] = all
 }
 
 // awake notes that the relay runs. One that was stopped, or whose date has stepped, may have missed anyone. It needs the lock.
@@ -43,8 +57,8 @@ func (p *probers) tick(now time.Duration) {
 	defer p.mu.Unlock()
 	if p.awake(now); (now - p.swept).Abs() >= meet.QuietAfter {
 		p.swept = now
-		maps.DeleteFunc(p.bySeat, func(_ uint32, heard [wire.MaxParties]time.Duration) bool {
-			return now-max(heard[0], heard[1], heard[2], heard[3]) >= meet.QuietAfter
+		maps.DeleteFunc(p.bySeat, func(_ uint32, s [wire.MaxParties]spell) bool {
+			return now-max(s[0].heard, s[1].heard, s[2].heard, s[3].heard) >= meet.QuietAfter
 		})
 	}
 }
@@ -69,8 +83,8 @@ func (r *Relay) Quiet(now time.Duration, asked []meet.Summons) (all []meet.Quiet
 		q := meet.Quiet{Seat: s.Seat}
 		p.mu.Lock()
 		p.awake(now)
-		for slot, heard := range p.bySeat[s.Seat] {
-			if lanes := wire.Slot(slot).Lanes(); now-max(heard, p.since) >= meet.QuietAfter && seated&lanes == 0 {
+		for slot, requests := range p.bySeat[s.Seat] {
+			if lanes := wire.Slot(slot).Lanes(); requests.quiet(now) && now-p.since >= meet.FreeAfter && seated&lanes == 0 {
 				q.Lanes |= lanes
 			}
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // A roll counts silence from when it begins, unless the relays know that the silence is older. That takes all of them:
-// the one that does not answer may be the one that heard the party.
+// the one that does not answer may be the one that heard the party, up to when its next report was due.
 
 // A hush is what the relays have lately said of a call whose roll is being called.
 type hush struct {
@@ -36,7 +36,7 @@ func (d *Desk) Quiet(now time.Duration, relay string, all []meet.Quiet) {
 		h.byRelay[relay] = quiet{q.Lanes, now}
 		lanes := q.Lanes
 		for id, at := range d.reported {
-			if now-at > 2*meet.QuietAfter {
+			if now-at > meet.FreeAfter+table.ReportEvery {
 				delete(d.reported, id)
 			} else if said := h.byRelay[id]; now-said.at > 2*table.ReportEvery {
 				lanes = 0
