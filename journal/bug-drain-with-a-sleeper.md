@@ -11,6 +11,16 @@ The relay then stopped under the call, and two pictures froze for 202 and 209 ms
 
 **Cost.** A party that can hear but not be heard stops hearing when the others leave, and not only when the relay stops.
 
-**Still open (R9c).** A sleeper wakes at the relay that was left, and has to search. With uplinks of 600 kbit/s, after 20 s asleep, its picture took 1.5 to 1.8 s in 8 of 120 placebos, and never over 1 s with no drain. `TestASleeperFindsItsGroupWhateverChanceDoes` runs that case of the second test under placebos, and is marked. The case itself passes, and has no mark.
-The others follow it back if it leads, and then send by both relays. Four ways to keep them from that were tried: leaving no address at a relay that drains, ignoring an invitation to it, taking no seat there, and not copying an order that begins with it.
-Alone and together they left 5 or more of the 120 late, so none was kept. With all four the sleeper is seated with the others in 0.2 s, but no path opens for a second more, which was not traced.
+**How R9c showed.** With uplinks of 600 kbit/s, after 20 s asleep, the sleeper's picture took 1.5 to 1.8 s in 10 of 120 placebos, and never over 1 s with no drain.
+
+**Its cause.** Not the search, which takes 0.2 s. The sleeper echoed a time that it had got before its sleep, and its peer took that for [a deep queue](bug-sleep-taken-for-a-queue.md).
+The peer then let one packet through each half second, its own time among them, and so was slow to learn better.
+
+**Its fix.** For 3 s after a sleep, a party echoes no time that was sent over 1.5 s before it woke. Nor does it take the echo of a time from before its own sleep for a queue.
+
+**Its test.** `TestASleeperFindsItsGroupWhateverChanceDoes` has lost its mark. Of 300 placebos none is late, the slowest takes 0.74 s, and the mean is 0.25 s where it was 0.69.
+
+**Its cost.** A real queue is seen later after a sleep. That was not measured.
+
+**What failed.** Four ways to keep the others from following the sleeper back to the relay that drains: leaving no address there, ignoring an invitation to it, taking no seat there, and not copying an order that begins with it.
+Alone and together they left 5 or more of 120 late, and none was kept.

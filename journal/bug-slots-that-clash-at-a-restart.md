@@ -29,3 +29,6 @@ It read the three changed tests. The second no longer showed that dialling again
 
 **Still open.** Z6b: groups that share a name, or are over four together, stay apart and are told so (`TestGroupsThatBeganApartLeaveACallFourPartiesWithDifferentNames`, marked).
 No fix is possible while one coordinator must set up calls alone and nobody who talks may be ended: each group was rightly let in, and one of them would have to be. That includes the five of the first case, if no coordinator can refuse a sleeper [within 7 s](bug-sleeper-stays-as-a-fifth.md).
+
+A further review argued against that, on paper, and found no way round. Granting places through Raft while a majority is up leaves the pair that dials on the other side of a cut.
+A removal that coordinators make by themselves needs a rule for who goes, and a thief can meet each: it keeps an old place if the earlier wins, asks a coordinator that knows nothing if the later does, and dials on the larger side if that does.

@@ -35,4 +35,7 @@ It now judges by every slot in which the newcomer heard either of them.
 A second independent review read the handshake, badges, tallies, rolls and the relay's claims, and found no way to end a party that is talking, to enter a call, or to hear one while off the roster.
 Its own attackers [put out a party that waits](bug-waiting-party-put-out.md) in two ways, and [chose a talking pair's relays](bug-former-party-chooses-relays.md) with an expired token.
 
+A third attacked changes of slot, annexes and `replaced` with attackers of its own. It [ended a party that talked](bug-crashed-stay-replaces-its-successor.md) by a wrong date, and parted pairs by [a failed move](bug-failed-move-parts-a-pair.md) and by [a chain of names](bug-chain-keeps-a-pair-apart.md).
+All but the last, where the liar is in the call and has three more tokens, are mended. By reading, it found no way to enter or overhear one.
+
 **Still open.** What [is left to a party](../docs/protocol.md#what-is-left-to-a-party) that lies.

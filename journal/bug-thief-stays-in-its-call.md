@@ -33,6 +33,7 @@ The checker had stopped comparing a thief's ledgers, and does so again.
 
 A second review read `forgotten`, and ran nothing. No documented rotation, restore or resize puts an honest party out, since a retired key stays in `backends.pem` and any one coordinator that has a key keeps it alive.
 But to start every coordinator with a `backends.pem` from before a key was added now ends that key's calls, as taking it out would. The changed tests are as strict, by reading.
+A third kept twelve watches going, some with a false key, while three coordinators restarted ten times, about half of those with an empty store. Only one had the honest key. In 654 answers it was never revoked, and only the liars were told of the false one.
 
 A third review tried `forgotten`, the empty file and the count of removals by reading, and found no way to put an honest party out: a party is told only of keys that it names itself, from badges that it has checked.
 

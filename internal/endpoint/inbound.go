@@ -47,7 +47,7 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 		}
 	}
 	var by route.Path
-	if r != p.run && p.present() && now-p.heardAt < meet.FreeAfter {
+	if r != p.run && p.keepsSlot(now) {
 		by = e.router.PathOf(d, h) // whoever has the call key can claim a slot, and must not hide that its holder's path has died
 	} else {
 		by = e.router.Heard(now+e.dialled, d, h)
@@ -78,7 +78,7 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 	}
 	if r == p.run && r.proven {
 		if p.heardBy = by; r.firsts[h.Type-wire.Media].accept(h.Counter) { // a copy may be a replay, and so is no sign of life
-			p.heardAt = now
+			p.hear(now)
 		}
 		p.answered = p.answered || r.acquainted || h.Type != wire.Presence
 		e.measure(now, by, h.Counter, d, media)

@@ -35,9 +35,20 @@ type jam struct {
 	passedAt [wire.Presence - wire.Media + 1][wire.LanesPerParty]time.Duration
 }
 
-// echoed takes a Presence that is the first to echo one of our times.
-func (j *jam) echoed(now time.Duration, r *run, in body.Presence, echo body.Echo) {
-	if most, known := r.lead.Most(now); known && in.Sent-most-echo.Sent > jammedBy {
+// sleptSince reports whether this party has slept since some time. It may not have been polled since it woke.
+func (e *Endpoint) sleptSince(now, since time.Duration) bool {
+	return since < e.timing.woke || now-e.port.now > frozenFor
+}
+
+// sleptOn reports that the time which we would echo to a run is from before a sleep of ours. It would take that for a queue.
+func (e *Endpoint) sleptOn(now time.Duration, r *run) bool {
+	most, known := r.lead.Most(now)
+	return e.timing.woke != 0 && now < e.timing.woke+jammedBy && known && r.echo.Sent-most < e.timing.woke-jammedBy/2
+}
+
+// echoed takes a Presence that is the first to echo one of our times. If we have slept since, the peer has had no newer one to echo.
+func (j *jam) echoed(now time.Duration, r *run, in body.Presence, echo body.Echo, slept bool) {
+	if most, known := r.lead.Most(now); known && !slept && in.Sent-most-echo.Sent > jammedBy {
 		j.behind(now, in.Sent-most-echo.Sent)
 	} else {
 		j.until = 0

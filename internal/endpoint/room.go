@@ -73,8 +73,8 @@ func (e *Endpoint) makeRoom(now time.Duration, w meet.Welcome) bool {
 		return false
 	}
 	*r = room{moves: r.moves + 1, backAt: now + e.moveTakes(), back: e.place.grant, closedUntil: now + closedFor, from: e.place.slot}
-	r.back.Relays = e.router.Relays()
-	w.Relays = slices.Concat(r.back.Relays, w.Relays)
+	r.back.Relays, r.back.Notes = e.router.Relays(), e.router.Notes() // a move that fails has none to hand on
+	w.Relays, w.Notes = slices.Concat(r.back.Relays, w.Relays), nil
 	for _, p := range slices.Concat(e.peers[:], e.former) {
 		if !p.present() {
 			continue
@@ -89,7 +89,7 @@ func (e *Endpoint) makeRoom(now time.Duration, w meet.Welcome) bool {
 
 // move takes another slot, and needs no coordinator to find the peers again.
 func (e *Endpoint) move(now time.Duration, w meet.Welcome) {
-	talk, notes := e.place.talk, e.router.Notes()
+	talk, notes := e.place.talk, slices.Concat(w.Notes, e.router.Notes())
 	w.Time = e.date(now)
 	e.take(now, w)
 	for i := range notes {

@@ -46,20 +46,49 @@ func wakeAsFive(w *world) (slowest, longest time.Duration) {
 	return slowest, longest
 }
 
-func TestSleepersWhoWakeToAFullCallMeetSoonAndKeepEachOther(t *testing.T) {
+func TestSleepersWhoWakeToAFullCallMeetSoon(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "Z8")
-	for seed := range uint64(20) {
+	eachSeed(t, 20, func(w *world) {
+		if slowest, _ := wakeAsFive(w); slowest > 5*time.Second {
+			w.t.Errorf("two took %v to meet", slowest)
+		}
+	})
+}
+
+// About one seed in twenty fails, so this takes many.
+func TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "Z8b")
+	for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {
 		w := newWorld(t, seed)
 		w.direct = seed%2 == 0
-		if slowest, gap := wakeAsFive(w); slowest > 5*time.Second || gap > 1500*time.Millisecond {
-			t.Errorf("seed %d: two took %v to meet, and two lost each other for %v", seed, slowest, gap)
-			return
+		_, gap := wakeAsFive(w)
+		if in := slices.DeleteFunc(w.devices, func(d *device) bool { return d.Err() != nil }); gap > 1500*time.Millisecond || len(in) != 4 {
+			t.Errorf("seed %d: %d are in the call, and two lost each other for %v", seed, len(in), gap)
 		}
 	}
 }
 
-// The relay that died may be the one that heard the holder last, so the coordinators count the silence from when they are asked.
+func TestARelayThatHasDiedOrStartedHoldsUpANameForOnlyFiveSeconds(t *testing.T) {
+	need.Time(t)
+	for _, dies := range []bool{true, false} {
+		w := newWorld(t, 1)
+		w.standby = w.newRelay("b", spareAddr)
+		w.gather("a")[0].off = true
+		if w.run(10 * time.Second); dies {
+			w.dead = spareAddr
+		} else {
+			w.standby = w.newRelay("b", spareAddr)
+		}
+		w.run(3 * time.Second)
+		next := w.dial("a", "another")
+		if w.run(3500 * time.Millisecond); !next.Admitted() {
+			t.Errorf("it has waited for 3.5 s, with a relay that died: %v", dies)
+		}
+	}
+}
+
+// The relay that died may be the one that heard the holder last, so this cannot pass: see journal/bug-newcomer-waits-for-a-sleeper.md.
 func TestANameThatHasLongBeenSilentIsFreeAtOnceThoughARelayHasDied(t *testing.T) {
 	need.Time(t)
 	need.Fix(t, "Z1b")
@@ -86,5 +115,21 @@ func TestGroupsThatBeganApartLeaveACallFourPartiesWithDifferentNames(t *testing.
 	w.run(15 * time.Second)
 	if !slices.ContainsFunc(in, func(d *device) bool { return d.Err() != nil }) {
 		t.Error("five parties are in the call, two of them with one name")
+	}
+}
+
+// A desk that knows nothing gives the sleeper's slot to another, who probes the relays from it until the other desks move it on.
+func TestOneWhoPassesThroughASleepersSlotDoesNotHideItsSilence(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	sleeper := w.gather("a")[0]
+	sleeper.off = true
+	w.run(8 * time.Second)
+	b := w.dial("b", "b's")
+	b.Welcome(w.now(), w.blindGrant(b.who, b.Hello(), sleeper.slot()))
+	w.run(500 * time.Millisecond)
+	a := w.dial("a", "another")
+	if w.run(5 * time.Second); len(a.heard[b.label]) == 0 {
+		t.Error("they have not met in 5 s")
 	}
 }

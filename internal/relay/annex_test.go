@@ -217,3 +217,29 @@ func TestAnnexesAreCountedWhateverHappensAtOnce(t *testing.T) {
 		t.Errorf("%d seats and %d numbers are left", r.Load().Calls, len(r.families.byID))
 	}
 }
+
+// Holders 1 and 2 are the pair, and both hear 3. They await 4, which has left a note. 5 takes the slot of 3, and 6 that of 2 in an annex.
+func TestLiarsLureNobodyAwayFromItsPeer(t *testing.T) {
+	need.Fix(t, "P14b")
+	r := newRig(t, Config{Capacity: 20})
+	a, b, m, awaited, z, y := r.device(1, 1, 0), r.device(2, 2, 1), r.device(3, 3, 2), r.device(4, 4, 3), r.device(5, 5, 2), r.device(6, 6, 1)
+	z.name(0, 0, 0, 4)
+	awaited.name(1, 0, 5)
+	name := func(c *caller, hears [wire.MaxParties]uint64) {
+		if admit, ok := c.ask(wire.Join{Cookie: c.ping().Cookie, Hears: hears, Awaits: [wire.MaxParties]uint64{3: 4}}).(wire.Admit); ok {
+			c.seat = max(admit.Annex, 1)
+		}
+	}
+	pair := func() {
+		name(a, [wire.MaxParties]uint64{1: 2, 2: 3})
+		name(b, [wire.MaxParties]uint64{0: 1, 2: 3})
+	}
+	pair()
+	y.name(0, 0, 3)
+	m.name(0, 6)
+	m.name(1)
+	r.wait(10*time.Second, func() { pair(); m.ping(); awaited.ping(); z.ping(); y.ping() })
+	if !a.reaches(b) || !b.reaches(a) {
+		t.Error("the pair is parted")
+	}
+}

@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,11 +70,10 @@ func TestASleeperFindsItsGroupAfterADrainHasMovedIt(t *testing.T) {
 	}
 }
 
-// About one draw in ten fails, so this takes many.
+// A sleep that is taken for a queue spoils only about one draw in ten, so this takes many.
 func TestASleeperFindsItsGroupWhateverChanceDoes(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "R9c")
 	for placebo := uint64(1); placebo <= 150 && !t.Failed(); placebo++ {
 		sleepsThroughADrain(t, "p1", "p2", 20*time.Second, placebo)
 	}
@@ -92,5 +92,23 @@ func sleepsThroughADrain(t *testing.T, sleeper, awake string, asleepFor time.Dur
 		if gap := call.Played(ends[0], ends[1]).Between(woke, woke+5*time.Second).LongestGap(); gap > 1500*time.Millisecond {
 			t.Errorf("after the sleep, %s saw nothing of %s for %v", ends[1], ends[0], gap)
 		}
+	}
+}
+
+// After 30 s nothing more is sent to the sleeper.
+func TestALongSleeperTakesNothingFromTheOthersPictures(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	call := simtest.Start(t, strings.ReplaceAll(groupOfThree, "kbps: 600,", "kbps: 6000,"))
+	call.Run(8 * time.Second)
+	call.Do(scenario.Event{Do: scenario.Pause, Target: "p2"})
+	call.Run(38 * time.Second)
+	if kbps := call.Played("p0", "p1").Between(40*time.Second, 46*time.Second).Kbps(); kbps < 2000 {
+		t.Errorf("%.0f kbit/s play", kbps)
+	}
+	call.Do(scenario.Event{Do: scenario.Resume, Target: "p2"})
+	call.Run(4 * time.Second)
+	if gap := call.Played("p0", "p2").Between(46*time.Second, 50*time.Second).LongestGap(); gap > 1500*time.Millisecond {
+		t.Errorf("after the sleep, it saw nothing for %v", gap)
 	}
 }

@@ -1,0 +1,113 @@
+package endpoint_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// failOverPastAChain has m and y sit at the standby, y in b's slot. They name each other, and m names a. Then the pair's relay dies.
+func failOverPastAChain(w *world, a, b *device, m *intruder) {
+	y := w.intruder(w.token("y", time.Hour), b.slot())
+	var join wire.Join
+	join.Hears[m.grant.Slot], join.Hears[b.slot()] = uint64(m.holder()), uint64(y.holder())
+	named := join
+	named.Hears[a.slot()] = uint64(meet.HolderOf(a.who.Party, a.Hello().Device))
+	home, since := map[bool]netip.AddrPort{true: relayAddr, false: spareAddr}[w.busiest(a)], w.Now()
+	for step := range 60 {
+		w.dead = home // they leave the pair's own relay alone
+		w.join(m, named)
+		if w.join(y, join); step < 10 {
+			w.dead = netip.AddrPort{}
+		}
+		w.run(100 * time.Millisecond)
+	}
+	w.keptWithin(1500*time.Millisecond, since, a, b)
+}
+
+// m leaves a note, and so is awaited, but never shows itself.
+func TestOneWhoIsOnlyAwaitedKeepsNoPairApartAtARelay(t *testing.T) {
+	need.Time(t)
+	for seed := range uint64(4) {
+		w := newWorld(t, seed)
+		w.standby = w.newRelay("b", spareAddr)
+		in := w.gather(two...)
+		m := w.intruder(w.token("m", time.Hour), 3)
+		m.hello.InTouch = false
+		for range 20 {
+			w.say(m.oldPlace)
+			w.run(100 * time.Millisecond)
+		}
+		failOverPastAChain(w, in[0], in[1], m)
+	}
+}
+
+// A move fails, because the relay holds back the answer of its handshake. It passes that on when the party has long been back.
+func TestALateAnswerFromASlotThatWasLeftDoesNotPutItsPartyOut(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	a, b := w.dial("a", "a's"), w.dial("b", "b's")
+	for i, d := range []*device{a, b} {
+		d.cut = [3]bool{true, true, true}
+		d.Welcome(w.now(), w.blindGrant(d.who, d.Hello(), wire.Slot(3*i)))
+	}
+	w.run(5 * time.Second)
+	lure := w.lure(a)
+	var held [][]byte
+	w.tap = func(from *device, d wire.Datagram) {
+		h, _ := wire.ParseHeader(d.Data)
+		if from == a && h.Type == wire.Presence && h.From.Slot() == lure.Slot && d.Data[wire.HeaderSize+8] != 0 {
+			held = append(held, slices.Clone(d.Data))
+			d.Data[len(d.Data)-1]++
+		}
+	}
+	since := w.Now()
+	a.Welcome(w.now(), lure)
+	w.run(10 * time.Second)
+	if w.keptWithin(1500*time.Millisecond, since, a, b); len(held) == 0 || a.slot() != 0 {
+		t.Fatalf("%d were held back, and it is in slot %d", len(held), a.slot())
+	}
+	since = w.Now()
+	w.carry(relayAddr, b.addr, held[0])
+	w.run(8 * time.Second)
+	w.keptWithin(1500*time.Millisecond, since, a, b)
+}
+
+// The device's first stay had its place from a desk whose date was a minute ahead, and crashed. That desk is out of reach as it dials again.
+func TestAStayThatCrashedDoesNotReplaceItsSuccessor(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	first := w.dial("a", "a's")
+	first.cut = [3]bool{false, true, true}
+	ahead := desk.New(desk.Config{Secret: []byte("secret"), Fleet: fleet})
+	ahead.Hello(w.now()+time.Minute, first.who, first.Hello())
+	first.Welcome(w.now(), ahead.Welcome(w.now()+time.Minute, first.who, first.Hello()))
+	w.run(3 * time.Second)
+	first.off = true
+	a, b := w.dial("a", "a's"), w.dial("b", "b's")
+	a.cut[0], b.cut[0] = true, true
+	w.run(5 * time.Second)
+	since := w.Now()
+	w.heal()
+	w.run(10 * time.Second)
+	w.talk(since, a, b)
+}
+
+// As before, but m is in the call, and a hears it.
+func TestAMemberWithASecondTokenKeepsNoPairApartAtARelay(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	w.standby = w.newRelay("b", spareAddr)
+	in := w.gather(four[:3]...)
+	w.run(2 * time.Second)
+	h := in[2].Hello()
+	m := &intruder{oldPlace: &oldPlace{in[2].who, h}, grant: w.blindGrant(in[2].who, meet.Hello{Key: h.Key, Device: h.Device, Stay: h.Stay}, in[2].slot())}
+	in[2].off = true
+	failOverPastAChain(w, in[0], in[1], m)
+}
