@@ -13,6 +13,15 @@ No picture is sent into such a queue, and no train of probes either, since a que
 
 **Review.** An independent review ran 100 calls with nine kinds of stutter. The picture came back within 0.7 s in 98, as many as before the fix.
 
-**Still open.** On a link that flows for under 7 ms and stops for over 110, the picture stays away for over 1.5 s in 15 of 80 calls, and for 9 s in one that was timed (Z4c). Before the fix it did in 20.
-In the one call that was traced, the uplink's estimator began again in the stutter, with a floor 0.5 s too low. Its first packet seems to have waited 6 s, and the relay's clock wraps at 6.55 s in news.
-The sound then seems to stand in a queue until the floor has risen, two spans later. `TestThePictureComesBackOnceALinkStopsBarelyFlowing` is marked for it. No fix was tried.
+## After a slower stutter (Z4c)
+
+**How it showed.** On a link that flows for under 7 ms and stops for over 110, the picture stayed away for over 1.5 s in 15 of 80 calls, and for 9 s in one that was timed.
+
+**Cause.** News of the uplink waited over 6 s in the downlink's queue, and the relay's clock wraps at 6.55 s in news. So a packet was taken to have arrived 6.55 s later than it had.
+When the news got quicker, that looked like a step of the clock, and the estimator began again, with a floor up to 0.5 s too low. The sound then seemed to stand in a queue until the floor had risen, two spans later.
+
+**Fix.** News of a packet that was sent over 5.55 s ago says that it arrived, but not when.
+
+**Test.** `TestThePictureComesBackOnceALinkStopsBarelyFlowing` has lost its mark, and fails in 15 of its 80 calls without the fix. With it none of 160 does.
+
+**Cost.** An uplink's rate is not learned while its news takes so long. That was not measured by itself.

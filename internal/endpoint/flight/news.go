@@ -112,7 +112,11 @@ func (l *Log) crossed(now Seconds, k *link, p *Packet, at uint16, fate func(behi
 			before.Dropped, e.dropped, lost = !k.reliable, before.Counter, true
 		}
 	}
-	e.Observe(leg.Sample{Entered: p.Sent, Arrived: arrived, Bytes: p.Bytes, Queued: queued.Seconds(), Picked: fate(0) == leg.Unknown})
+	s := leg.Sample{Entered: p.Sent, Arrived: arrived, Bytes: p.Bytes, Queued: queued.Seconds(), Picked: fate(0) == leg.Unknown}
+	if now-p.Sent > clockSpan-2*ahead { // the clock may have wrapped since, and a time that is misread would spoil the floor
+		s.Fate = leg.Untimed
+	}
+	e.Observe(s)
 	k.Model, e.newest, e.at = e.Model(), p.Counter, now
 
 	base, _ = e.Base()

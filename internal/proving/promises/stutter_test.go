@@ -82,7 +82,6 @@ func TestThePictureComesBackOnceALinkStopsStutteringFast(t *testing.T) {
 func TestThePictureComesBackOnceALinkStopsBarelyFlowing(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "Z4c")
 	for seed := range uint64(80) {
 		s := nearAndFar(t, mobile, fibre)
 		s.Duration = 27 * second
