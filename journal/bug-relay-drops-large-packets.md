@@ -46,5 +46,15 @@ It also found a new bug. A frame is at most 1,000 pieces, so one receiver behind
 Such a frame is now cut as for a wide path, and sent to the narrow one too, whose loss parts it from the others. `TestOneReceiversNarrowNetworkKeepsNoLargeFrameFromTheOthers` fails without that.
 Two other mends failed. To give the frame up for that receiver kept all frames leaning on the last that it had. To allow 6,000 pieces served it too, but pages of 1 MB in the smallest packets then stalled everybody, probably at the relay's limit of packets.
 
-**Still open.** So the narrow receiver itself gets no frame of over 1,000 of its packets (U5d), as `TestALargeFrameCrossesANarrowNetwork` shows. More pieces for a call of two alone is left to try.
-A hole under 300 bytes leaves only the flight, as before. Only Media is cut to fit.
+## The third fix: large frames that fit (U5d)
+
+**Cause.** That mend left the narrow receiver itself with no frame of over 1,000 of its packets. More pieces had stalled everybody since the sender paced them by bytes alone, and so passed the relay's 2,000 packets a second.
+
+**Fix.** A frame's limit is in bytes, the same as before, and it may have as many pieces as the narrowest path needs. A packet on a narrow path is paced as if it were 420 bytes. The exception for large frames is gone.
+A receiver counts the room that it leaves for pieces against its limit of memory.
+
+**Test.** `TestALargeFrameCrossesANarrowNetwork` has lost its mark, and has gained a page of 1 MB through a hole of 300 bytes. That case fails without the pacing, and both do without the pieces.
+
+**Cost.** A piece's count may be up to 6,000. Those who share a layer with a narrow receiver get its large frames in small packets too, so that a page of 1 MB takes them up to 4 s.
+
+**Still open.** A hole under 300 bytes leaves only the flight, as before. Only Media is cut to fit.

@@ -25,9 +25,13 @@ func TestOneReceiversNarrowNetworkKeepsNoLargeFrameFromTheOthers(t *testing.T) {
 
 func TestALargeFrameCrossesANarrowNetwork(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "U5d")
-	if _, narrow := turnPage(t, 400, 400_000); narrow < 150 {
-		t.Errorf("the receiver behind it saw %d pictures in 5 s", narrow)
+	for _, c := range []struct{ passes, page int }{{400, 400_000}, {300, 1_000_000}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			if wide, narrow := turnPage(t, c.passes, c.page); min(wide, narrow) < 150 {
+				t.Errorf("the receiver behind it saw %d pictures in 5 s, and the other %d", narrow, wide)
+			}
+		})
 	}
 }
 

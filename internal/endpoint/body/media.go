@@ -47,8 +47,9 @@ const (
 	MaxAudio = 1000
 	// MaxPiece is the most of a frame that one symbol holds.
 	MaxPiece = Max - 30
-	// MaxPieces allows a frame of over 1 MB.
-	MaxPieces = 1000
+	// MaxFrame is over 1 MB, and MaxPieces allows it on the narrowest path.
+	MaxFrame  = 1000 * MaxPiece
+	MaxPieces = 6000
 	// MaxWindow is the most symbols that one Repair covers.
 	MaxWindow = 255
 )

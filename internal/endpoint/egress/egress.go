@@ -19,6 +19,8 @@ const (
 	MostRate = 5_000_000 / 8
 	// MostBurst is a key frame at the best quality.
 	MostBurst = 65_000
+	// A packet that is cut to fit a narrow path counts as leastCut bytes, which keeps a large frame under a relay's limit of packets.
+	leastCut = 420
 	// sharedHold is the longest that one receiver's downlink keeps a packet from the others.
 	sharedHold = 0.06
 )
@@ -232,8 +234,11 @@ func (s *Scheduler) transmit(now leg.Seconds, it *Item, to flight.Set, send func
 			cargo.Board(packet)
 		}
 		for _, p := range s.upload {
-			spent := &s.spent[p.Far.Lane.Slot()]
-			*spent = max(*spent, now) + packet.Bytes/MostRate
+			spent, bytes := &s.spent[p.Far.Lane.Slot()], packet.Bytes
+			if p.Fits > 0 {
+				bytes = max(bytes, leastCut)
+			}
+			*spent = max(*spent, now) + bytes/MostRate
 		}
 		if ok {
 			first.Stamp(now, d.Data)

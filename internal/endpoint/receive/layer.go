@@ -15,6 +15,9 @@ import (
 // maxPending frames may be unfinished or lack their reference: 2 s of them, or a few of the largest.
 const maxPending, maxPendingBytes = 60, 4 << 20
 
+// sliceBytes is what it takes to leave room for one piece.
+const sliceBytes = 24
+
 // A layer joins one encoding's symbols into frames, and passes on those that can be decoded.
 type layer struct {
 	index   int
@@ -76,7 +79,7 @@ func (l *layer) partial(piece body.Piece) *partial {
 			return l.pending[i-1]
 		}
 	}
-	p := &partial{number: piece.Frame, pieces: make([][]byte, piece.Count), missing: piece.Count}
+	p := &partial{number: piece.Frame, pieces: make([][]byte, piece.Count), missing: piece.Count, bytes: sliceBytes * piece.Count}
 	if l.pending = slices.Insert(l.pending, i, p); len(l.pending) > maxPending {
 		l.pending = slices.Delete(l.pending, 0, 1)
 	}

@@ -78,9 +78,6 @@ type sentFrame struct {
 	arrived [wire.MaxParties]int
 	movedAt leg.Seconds
 
-	// uncut says that it would take too many pieces to fit its narrowest path. It goes there all the same, so that the loss parts that receiver from the others.
-	uncut bool
-
 	first   uint32 // seq of symbols[0]
 	symbols []repair.Symbol
 	sources []flight.Cargo

@@ -77,7 +77,7 @@ func (v *Video) dropUseless(now leg.Seconds, l *layer, slot wire.Slot) {
 	for _, f := range slices.Backward(l.frames) {
 		switch {
 		case !f.open.Has(slot):
-		case v.Outlooks[slot].Narrower > 0 && !f.uncut && len(f.symbols[0]) > body.MaxPiece+pieceHeader-v.Outlooks[slot].Narrower && f.awaited(slot):
+		case v.Outlooks[slot].Narrower > 0 && len(f.symbols[0]) > body.MaxPiece+pieceHeader-v.Outlooks[slot].Narrower && f.awaited(slot):
 			f.open &^= flight.Only(slot) // it was cut for a wider path
 		case len(v.needed) == 0 && (v.KeyFramesOnly || costOf(v.Ticks-f.number) < costOf(frame.OldestReference) || !l.anchored(slot)):
 			v.needed = append(v.needed, f.parent)

@@ -183,11 +183,8 @@ func (v *Video) write(now leg.Seconds, l *layer, captured time.Duration, e frame
 		l.keyBulk = f.bulk
 	}
 	data := whole.Append(make([]byte, 0, len(e.Data)+16))
-	if f.uncut = len(data)+spare > piece*body.MaxPieces; f.uncut {
-		piece = body.MaxPiece
-	}
 	count := max(least, even, (len(data)+spare+piece-1)/piece, int(math.Sqrt(min(pieceRisk*risk, 1)*float64(len(data))/body.Overhead/2)))
-	if to == 0 || l.inVain && !e.Key || count > body.MaxPieces {
+	if to == 0 || l.inVain && !e.Key || len(data)+spare > body.MaxFrame {
 		return
 	}
 	f.open, f.counted, f.kbit, v.Watching = to, to, float64(len(e.Data))/cost/125, v.Watching|to
