@@ -132,6 +132,8 @@ type Estimator struct {
 	// moved says that the rate is known from another relay. The floor is then not trusted to raise it until settledAt.
 	moved     bool
 	settledAt Seconds
+	// sparse says that only a few packets are timed.
+	sparse bool
 }
 
 // A span is a run of packets.
@@ -171,7 +173,7 @@ func (e *Estimator) Successor() *Estimator {
 }
 
 // Sparse says that only a few packets will be timed, so that the floor will be slow to show.
-func (e *Estimator) Sparse() { e.moved = true }
+func (e *Estimator) Sparse() { e.moved, e.sparse = true, true }
 
 // Model sums up what has been learned.
 func (e *Estimator) Model() Model {
@@ -350,6 +352,8 @@ func (e *Estimator) measure(s Sample) {
 		ahead = e.since.most()
 	}
 	switch {
+	case least > rate && e.sparse && e.train.bytes < leastPicture && e.train.bytes < 2*leastGate*rate:
+		// So few bytes take less time than the floor may be out by. And the floor rests on the rate, so each would raise the other.
 	case least > rate:
 		e.learn(s.Arrived, e.train.bytes, e.train.bytes/least, false)
 	case e.lead > gate && !alone:

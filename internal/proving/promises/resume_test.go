@@ -60,11 +60,11 @@ func TestAPictureThatHasResumedDoesNotFreezeAgain(t *testing.T) {
 	atMost(t, "the number of calls that broke a promise, of 12,", late, 4)
 }
 
-// The clinic sends only sound across a failover, and its feedback is late. Its uplink is then taken
-// for twice what it is, and the picture that comes back fills the queue.
+// The clinic sends only sound across a failover, and its feedback is late. Its uplink was then taken
+// for twice what it is, and the picture that came back filled the queue.
 func TestSoundAloneDoesNotInflateTheRateAfterAFailover(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "T3")
+	t.Parallel()
 	const seed = 26201025
 	for placebo := range uint64(24) {
 		call := simtest.StartWith(t, invent.Fault(seed), sim.Options{Seed: seed, Placebo: placebo})
