@@ -210,7 +210,9 @@ func (s *Seats) usable(y *Relay) bool { return !y.Draining && !s.barred(y) && !s
 
 func (s *Seats) barred(y *Relay) bool { return s.unreachable(y) || s.refuses(y, wire.NewCall) }
 
-func (s *Seats) unreachable(y *Relay) bool { return y.Down(s.Now) || s.Now < y.excluded }
+func (s *Seats) unreachable(y *Relay) bool {
+	return y.Down(s.Now) || s.Now < y.excluded && !(y.onlyMoves && s.searching())
+}
 
 // allowance is how much of y's lead over z the table has allowed for. Without it, every call would end up in the one nearest region.
 func (s *Seats) allowance(y, z *Relay) time.Duration {
