@@ -35,6 +35,7 @@ A page's was seen to be 227 bytes. The simulator leaves it out. The play `evicti
 A new party's Hello and report took 6 ms each at the median, as without them, and at most 16 ms. As the coordinator restarted and all came back, a Hello took up to 1.6 s and a report 0.5 s, and none failed.
 In Chromium without TLS, as under `harborline up`, six parties' watches took all of the browser's connections, and the next waited 4 to 6 s to join, where it took 0.8 s. A page now watches only over TLS (`greet.test.mjs`), so a proxy before `--web` should speak HTTP/2.
 It also found, by reading, that a page's Hello could [go to a connection that had died unseen](bug-hello-on-a-dead-connection.md).
+A later review ran watches in Chromium over TLS, with every relay stolen (`scripts/audit-browsers pages`). The guest's last picture came under 0.7 s after its removal. With no watch it went on seeing.
 
 **Fix, for a large fleet (V1).** A party for which a coordinator has no connection to spare watches there by UDP: one datagram every 15 to 20 s, which pays for the Notices that a removal then draws (`mirror/watches.go`, `driver/watch.go`).
 The coordinator passes on its own summons as a relay would, so the endpoint is unchanged. `TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoCoordinatorHasRoom` has real processes. Without the fix the guest heard 95 frames in the 2 s that should have none.

@@ -19,6 +19,7 @@ And a device that had changed slots, with its Leave lost, was looked for in the 
 **Review.** An independent review ran annexes on real sockets: on each of the three paths, over TLS, and in the tests' stand-in for a browser, but in no real browser. It broke three things, and mended each with a test that failed.
 On the kernel's path, two who took the slots of a pair that had just been moved had its packets dropped until it joined again. Those slots now stay empty for 4 s (`TestNobodyComesBetweenAPairThatHasJustBeenMoved`).
 A Join that had opened an annex could be replayed at the call's own seat (`TestAJoinOfAnAnnexIsNotTakenAgainByTheCallsOwnSeat`). And a party in an annex could [close another's connection](bug-ticket-closes-anothers-connection.md).
+A later review ran two pairs in Chromium in the same slots, through a restart and a failover (`scripts/audit-browsers pages`).
 
 **Still open.** P1b, with `TestCopiesOfAPairsTokensDoNotKeepItFromARelay` marked. The annex needs a free seat. A thief with a copy of a party's own token can use up that token's annex: with such copies naming others too, 3 of 200 failovers took 1.7 to 2.5 s, and the fourth fault leaves them out.
 Some bound is needed, or one token could fill a relay, and whatever it is, a thief's devices look like the owner's and can use it up. Removing the stolen token ends it.

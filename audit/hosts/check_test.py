@@ -84,6 +84,14 @@ class Record(dict):
             self[f"parties/c.{who}.{run}"] = [[S, "join"], [S, "cap", 0, 0, 0, -1, 5]]
             self.add(A, S + 60 * MS, "play", who, run, 0, 0, 0, 0, -1, 5, 0, "direct", S, S, 80)
 
+    def swap(self, x_stops=S + 20 * MS):
+        """Of the five, x is heard first and has stopped when z is."""
+        self.five()
+        self.add("parties/c.x.3", x_stops, "stopping")
+        for who in "yz":
+            self.add(f"parties/c.{who}.{'xyz'.index(who) + 3}", 2 * S, "stopping")
+        put(next(l for l in self[A] if l[1:3] == ["play", "x"]), 0, S + 55 * MS)
+
     def tools(self):
         """Two tools make the call too. It returns the second's video."""
         for who in "ab":
@@ -191,6 +199,8 @@ SPOILERS = [
     ("C9 messages arrive", lambda r: (r.drop(A, "message", 2), r.earlier_a(), r.drop(B, "peer"))),
     ("C10 C12 nobody is put out or turned away", lambda r: r.add(A, 20 * S, "ended", "replaced")),
     ("C10 no fifth party is heard", Record.five),
+    ("C10 no fifth party is heard", lambda r: r.swap(x_stops=2 * S)),
+    ("C10 no fifth party is heard", lambda r: (r.swap(), r.add(A, S + 70 * MS, "play", "x", 3, 0, 0, 0, 0, -1, 5, 0, "direct", S, S, 80))),
     ("C11 a removal is acknowledged", lambda r: (r.remove_b(18 * S), put(r.line(CLERK, "remove"), 6, 503))),
     ("C11 removal", lambda r: r.remove_b(18 * S)),
     ("C11 a removed token does not let it back", lambda r: r.remove_b(5)),
@@ -247,6 +257,10 @@ class TestCheck(unittest.TestCase):
     def test_a_sound_record_breaks_nothing(self):
         (r := Record()).tools()
         self.assertEqual(r.broken(), [])
+
+    def test_one_that_takes_the_slot_of_one_that_has_ended_is_no_fifth(self):
+        (r := Record()).swap()
+        self.assertNotIn("C10 no fifth party is heard", r.broken())
 
     def test_each_spoiled_record_is_caught(self):
         for i, (check, spoil) in enumerate(SPOILERS):

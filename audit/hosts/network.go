@@ -58,6 +58,9 @@ type Host struct {
 // A queue counts the packets that one direction of a link was offered, and those that it had no room for.
 type queue struct{ offered, overflowed atomic.Int64 }
 
+// queuedUntil is when the last packet that any link has taken leaves its queue, in Unix nanoseconds.
+var queuedUntil atomic.Int64
+
 var hosts atomic.Int64
 
 // newHost makes a namespace behind a link, or with none behind a veth, on which a relay can forward in the kernel.
@@ -155,6 +158,9 @@ func carry(from, to *os.File, weather *atomic.Pointer[Weather], q *queue, log re
 			continue
 		}
 		if free = free.Add(time.Duration(size) * perByte); rand.N(100) >= w.Loss {
+			if free.UnixNano() > queuedUntil.Load() {
+				queuedUntil.Store(free.UnixNano())
+			}
 			way, delay := air, w.DelayMs
 			if w.HoldMs > 0 && buffer[9] == syscall.IPPROTO_UDP && size > 28 && (buffer[28] == 0x81 || buffer[28] == 0x93) {
 				way, delay = held, delay+w.HoldMs

@@ -404,10 +404,16 @@ func (r *Rig) Conclude() {
 			r.log.put("unsent", word(err))
 		}
 	}
-	sleep(8) // for seats to be freed, and the last webhooks
-	for _, n := range r.Relays {
-		r.log.put("seats", n.Name, r.Seats(n))
-	}
+	var resting sync.WaitGroup
+	defer resting.Wait()
+	resting.Go(func() {
+		time.Sleep(time.Until(time.Unix(0, queuedUntil.Load()))) // a deep queue goes on speaking for a party that has gone
+		sleep(8)                                                 // for seats to be freed
+		for _, n := range r.Relays {
+			r.log.put("seats", n.Name, r.Seats(n))
+		}
+	})
+	sleep(8) // for the last webhooks
 	r.clerk.conclude()
 	if r.Sealing {
 		r.bucket.Conclude()

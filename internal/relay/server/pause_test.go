@@ -75,6 +75,43 @@ func TestAStoppedRelayForwardsNothingAndReplaysNothingWhenItWakes(t *testing.T) 
 	})
 }
 
+// A stoppingPort stands for a process that is stopped just as it is about to send a packet of some size.
+type stoppingPort struct {
+	plainPort
+	size int
+}
+
+func (p stoppingPort) send(to netip.AddrPort, packet []byte) error {
+	if len(packet) == p.size {
+		time.Sleep(2 * staleAfter)
+	}
+	return p.plainPort.send(to, packet)
+}
+
+func TestARelayThatIsStoppedWithAPacketInHandDoesNotSendItAsItWakes(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "R16")
+	const marked = 999
+	r := &rig{TB: t, world: loopback, keysDir: t.TempDir(), addr: netip.AddrPortFrom(loopback.v4, 0)}
+	r.must(auth.Generate(r.keysDir))
+	var err error
+	r.keys, err = auth.Load(r.keysDir, auth.Relay)
+	r.must(err)
+	r.server, err = Listen(testConfig(r.keys, Plain, r.addr))
+	r.must(err)
+	r.addr, r.server.udp = r.server.Addr(), stoppingPort{r.server.udp.(plainPort), marked}
+	done := make(chan struct{})
+	go func() { r.server.Run(t.Context()); close(done) }()
+	t.Cleanup(func() { <-done })
+	a, b := r.seated(1, 0), r.seated(1, 1)
+	a.reach(wire.Media, 100, b)
+	for range 3 { // on a busy machine one may be stale before it is read
+		a.send(a.packet(wire.Media, marked, b.lane.Mask()))
+		b.gotNothing(a, func(p []byte) bool { return len(p) == marked })
+	}
+}
+
 func TestAKilledRelayLeavesNothingForwarding(t *testing.T) {
 	onEveryPath(t, func(r *rig) {
 		cmd := r.startProcess()
