@@ -12,3 +12,5 @@ That it tells such a call is checked by `audit attack`, and held.
 **Cost.** None. It shows a cost of [A5's fix](bug-crashed-stays-forgotten.md): first Hellos that come one after another take over 20 ms each.
 
 **Review.** An independent review read the change, and ran nothing. The numbers of calls and all the checks are as before, and the Joins only come closer together, so it is as strict.
+A second review fetched the tickets in turn again, which took 5 s, while the admitted calls went on talking, and with 120 s of honest calls. Both relays then kept B9, so the slower Hellos hid no breach.
+Its first try talked after every ticket, and the silent lane got no notice, by inference as its socket had overflowed. The second met [R16](bug-stopped-with-a-packet-in-hand.md), in a part that was unchanged.
