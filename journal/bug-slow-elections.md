@@ -24,9 +24,27 @@ Only timing changes, and no rule of Raft.
 **What failed.** A test of the median election failed under the race detector, beside eleven other clusters on three cores: 1.8 s, and at worst 3.6. It was never landed. Coordinators that are so short of CPU can still miss the 3 s.
 
 The same fix for far coordinators may have harmed `TestAFullLinkBetweenFarCoordinatorsDoesNotStopTheStore`, on three cores of a busy machine: it failed 3 of 7. A trace showed followers that heard nothing for 1.0 to 1.7 s, gave up a leader that was well, and followed it again.
-With two timeouts before a far follower looked, it failed 5 of 10. Without any fix it failed 1 of 5. Far coordinators are therefore left as they were. The test then still failed 2 of 3, so these runs do not show that the fix was to blame.
+With two timeouts before a far follower looked, it failed 5 of 10. Without any fix it failed 1 of 5. Far coordinators were therefore left as they were, at first. The test then still failed 2 of 3, so these runs do not show that the fix was to blame.
 
 **Review.** An independent review read `election.go`, and found that it changes only when a node looks and asks, so that it can lose no report.
 With 60 ms each way, 8 of 23 elections kept a report waiting for over 3 s, and the slowest for 4.3 s. That was eight clusters at once on three cores, each until its first miss.
 
-**Still open.** Between far coordinators an election is as slow as before, and can miss the 3 s. So is that of a node that has heard nothing from some peer since it started, which counts as far except on loopback. `TestFarCoordinatorsReplaceALeaderWithinThreeSeconds` is marked for the first. Heartbeats that do not wait for the one before might let the fix hold there; that was not tried.
+**Fix, for far coordinators.** A follower that has heard no heartbeat for half the timeout asks its leader, on several connections at once. If that says that it leads, or has taken any piece meanwhile, the link is only full, and the library keeps its own pace.
+Otherwise the follower looks as a near one does. Turns are longer by the round trip, and the last leader's is last. `TestFarCoordinatorsReplaceALeaderWithinThreeSeconds` has lost its mark, and its body is now a helper's, unchanged.
+In six clusters at once on three cores, none of its 48 elections took over 3 s. Alone they took 1.8 to 1.9 s.
+
+`bench reports --rate 300 --loss 2`, one run each on three cores of a busy machine, before pieces counted as a sign of life:
+
+| No acknowledgement | 120 ms, before | after | 200 ms, before | after |
+|---|---|---|---|---|
+| Leader paused | 3.8 s | 2.7 s | 3.9 s | 2.8 s |
+| Leader killed | 2.2 s | 1.9 s | 4.4 s | 3.4 s |
+| Leader restarted beside a dead node | 3.5 s | 2.6 s | 4.6 s | 4.0 s |
+
+While the rig's own process carried the packets, on crowded cores, `TestAFullLinkBetweenFarCoordinatorsDoesNotStopTheStore` failed 3 of 5 without this and 4 of 6 with it. With the ocean in a process of its own it passed 5 of 5 both ways.
+But its first 3 s, which it does not check, had half as many acknowledgements with this. So pieces were made to count too: 4 of 4 passed, with 674 in those seconds against 833 without the fix.
+Counting every answer was wrong, since a proxy answers for a dead leader: only those that are taken count.
+
+**Still open.** From about 200 ms there and back an election can still miss the 3 s: `TestCoordinatorsHalfAWorldApartReplaceALeaderWithinThreeSeconds` is marked. The second of timeout cannot be shorter, or [a full link stops the store](bug-full-link-stopped-the-store.md).
+Raft then needs a round trip each to ask, to be elected and to commit its first entry, and a report that waits at a follower needs two and a half more. Standing in turn adds one or three, and a vote that is split without it costs over a second.
+Of five far coordinators the last two share a turn, which was not tried.

@@ -1,18 +1,23 @@
 package reports
 
 import (
+	"context"
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/link"
 )
 
 // The library looks for a silent leader only every one to two timeouts, and no node gives a vote before it has looked.
 // One that stood too early, or with too short a log, then waits as long again. So an election took up to four timeouts.
-// Among coordinators that are near each other, every follower looks as soon as the timeout is over, and they stand in turn.
+// Here every follower looks as soon as the timeout is over, and they stand in turn.
 
 const (
-	// A turn is time for the other followers to notice too, or to win before the next node stands and splits the vote.
+	// A turn is time for the other followers to notice too, or to win before the next node stands and splits the vote. Round trips are added.
 	turn = 100 * time.Millisecond
+	// longestWait leaves a candidate time for its question, before the library has it begin again.
+	longestWait = electionTimeout * 8 / 10
 	// nudge is the change of timeout that makes the library look at once.
 	nudge = time.Millisecond
 )
@@ -20,8 +25,12 @@ const (
 // watchLeader only makes Raft look. Whether the leader has been silent for too long is still for Raft to say.
 func (s *Store) watchLeader() {
 	r := s.raft.Load()
-	for s.sleep(max(electionTimeout-time.Since(r.LastContact()), resendEvery)) {
-		if r.State() == raft.Follower && time.Since(r.LastContact()) >= electionTimeout && s.allNear() {
+	silent := func(d time.Duration) bool { return r.State() == raft.Follower && time.Since(r.LastContact()) >= d }
+	for s.sleep(max(electionTimeout/2-time.Since(r.LastContact()), resendEvery)) {
+		if !silent(electionTimeout/2) || s.farLeaderAnswers() {
+			continue
+		}
+		if s.sleep(electionTimeout - time.Since(r.LastContact())); silent(electionTimeout) {
 			c := r.ReloadableConfig()
 			for _, c.HeartbeatTimeout = range []time.Duration{electionTimeout + nudge, electionTimeout} {
 				r.ReloadConfig(c) // both are valid
@@ -30,18 +39,35 @@ func (s *Store) watchLeader() {
 	}
 }
 
-// awaitTurn holds back a candidate's first question to a peer, and reports whether it is still to be asked.
-func (s *Store) awaitTurn() bool {
-	return !s.allNear() || s.sleep(time.Duration(s.config.ID+1)*turn) && s.leader() == nobody
+// farLeaderAnswers asks on several connections at once. On a full link one lost packet often holds up the heartbeats
+// for over a timeout, and a follower that gives its leader up sends all of its batches again, into that link.
+func (s *Store) farLeaderAnswers() bool {
+	leader := s.leader()
+	if leader == nobody || !s.peers.links[leader].Far() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, electionTimeout/2)
+	defer cancel()
+	if a, err := s.peers.ask(ctx, leader); err == nil {
+		return a.Leader
+	}
+	return s.peers.links[leader].HeardWithin(electionTimeout / 2)
 }
 
-// allNear leaves far coordinators to the library's own pace. A full link often keeps one from hearing
-// its leader for over a timeout, and one that gives its leader up sends all of its batches again, into that link.
-func (s *Store) allNear() bool {
+// awaitTurn holds back a candidate's first question to a peer, and reports whether it is still to be asked.
+// Two followers last heard their leader up to a round trip apart, and the earlier in turn needs another to ask for votes.
+func (s *Store) awaitTurn() bool {
+	var trip time.Duration
+	before, last := s.config.ID, s.reign.Load()
 	for id, to := range s.peers.links {
-		if id != s.config.ID && to.Far() {
-			return false
+		if id != s.config.ID && to.Far() && to.RoundTrip() < link.Timeout { // or it has never answered
+			trip = max(trip, to.RoundTrip())
 		}
 	}
-	return true
+	if last != nil && last.leader == s.config.ID { // the last leader goes last, since it is usually gone
+		before = len(s.peers.links) - 1
+	} else if last != nil && last.leader < s.config.ID {
+		before--
+	}
+	return s.sleep(min(turn+trip+time.Duration(before)*(turn+2*trip), longestWait)) && s.leader() == nobody
 }

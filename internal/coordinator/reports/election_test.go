@@ -32,13 +32,24 @@ func TestEveryFollowerNoticesASilentLeaderAsSoonAsTheTimeoutIsOver(t *testing.T)
 	t.Error("some are late every time, and give no vote until they have noticed")
 }
 
-// About one election in three is late, by the library's own dice.
+// Left to the library's own dice, about one election in three is late.
 func TestFarCoordinatorsReplaceALeaderWithinThreeSeconds(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
+	replaceFarLeaders(t, 60*time.Millisecond)
+}
+
+// After the timeout, it takes about seven round trips to stand in turn, to win, and to store a report.
+func TestCoordinatorsHalfAWorldApartReplaceALeaderWithinThreeSeconds(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
 	need.FixOrLuck(t, "T1b")
+	replaceFarLeaders(t, 150*time.Millisecond)
+}
+
+func replaceFarLeaders(t *testing.T, oneWay time.Duration) {
 	r := newRig(t, 3)
-	r.spreadOut(60 * time.Millisecond)
+	r.spreadOut(oneWay)
 	for i, addr := range r.configs[0].Peers { // a loopback address counts as near, however slow
 		r.configs[0].Peers[i] = strings.Replace(addr, "127.0.0.1", "localhost", 1)
 	}

@@ -56,6 +56,8 @@ type Link struct {
 	life context.Context
 	// quickest is the shortest exchange of late, and usual is what the last Ask took.
 	quickest, usual atomic.Int64
+	// heard is when any request was last taken.
+	heard atomic.Pointer[time.Time]
 }
 
 // New returns a link that puts paths after a URL, and lasts until ctx ends.
@@ -81,6 +83,15 @@ func New(ctx context.Context, url string, config *tls.Config) *Link {
 // Far reports whether the peer may be more than a few milliseconds away. On loopback it is
 // not, however slow it is: pieces would only be more work for a machine that has too much.
 func (l *Link) Far() bool { return !l.loopback && l.quickest.Load() > int64(nearby) }
+
+// RoundTrip is the shortest exchange of late, or Timeout if there has been none.
+func (l *Link) RoundTrip() time.Duration { return time.Duration(l.quickest.Load()) }
+
+// HeardWithin reports whether the peer has lately taken anything, if only a piece.
+func (l *Link) HeardWithin(d time.Duration) bool {
+	last := l.heard.Load()
+	return last != nil && time.Since(*last) < d
+}
 
 // Send returns the answer to a message. The answer should fit a packet or two. A message may be handled twice.
 func (l *Link) Send(ctx context.Context, path string, message []byte) ([]byte, error) {
@@ -219,6 +230,9 @@ func (l *Link) post(ctx context.Context, pool *http.Transport, path string, body
 		return nil, err
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusAccepted {
+		l.heard.Store(new(time.Now()))
+	}
 	answer, err := io.ReadAll(resp.Body)
 	switch {
 	case err != nil, resp.StatusCode == http.StatusOK:
