@@ -13,3 +13,6 @@ The play was then clean on both seeds: 81427 with the first form of the fix, and
 **Cost.** Not measured. A sender may upload twice for up to 1.8 s after a false alarm.
 
 **What failed.** At first the rule held for a relay that drains too, which pays a toll of its own. One case of `TestASleeperFindsItsGroupAfterADrainHasMovedIt` then took 1.52 s. That case is on the edge (R9c), so this may have been only a new draw. Such relays are now left as they were.
+
+**Review.** An independent review cut one party from its relay in 240 random groups of three and four: either way or both, for good or for 0.2 to 1.1 s, a quarter with late feedback.
+One had a gap of over 1.5 s, of 1.54 s. Without the rule, 26 had. The cuts that soon healed had shorter gaps with it than without.

@@ -38,21 +38,64 @@ A false alarm can now cost a party on TLS seven handshakes.
 - the same rules for any path in doubt; never skipping three frames at any time; resting behind a long queue of other people's;
 - choosing a satellite call's standby by our own round trips. A higher first rate for a new TLS lane made a group's failover slower.
 
-**Review.** An independent review found that the 14 marked calls had been let off the lenient rule, which 13 were held to before. They are held to it again, but for seed 33, which other changes have since tipped: 1.65 s. That is an old bug. Of 12 draws, it fails the lenient rule in 5 at a965b38, in 1 at 7d8ade5, and in 1 now. `TestTheLatestRandomCallKeepsTheLenientRule` is marked for it.
+**Review.** An independent review found that the 14 marked calls had been let off the lenient rule, which 13 were held to before. They are held to it again, but for seed 33, which other changes have since tipped: 1.65 s. That is an old bug. Of 12 draws, it fails the lenient rule in 5 at a965b38, in 1 at 7d8ade5, and in 1 now. It is held to that rule again since [T3d](bug-group-starves-a-party-on-tcp.md).
 On fresh seeds, `--chaos 400 --seed 31500001` broke a promise in 28 calls, from 34, and `--faults 1500 --seed 31400001` in none, as before, with 16.1% bad seconds, from 12.0.
 Groups in which one party's link, or its way to the relay, stopped for 0.3 to 1.5 s in every 3 lost at most a tenth of their bitrate to resuming, and had the same gaps to within 0.1 s.
 A real lane that a real relay had refused got all its connections within 0.6 s of its seat, and left none behind. The simulated relay drops by the real one's constant. The real one also drops what waited on TLS, and the simulated one does not.
 The bound changes no verdict and no exit status.
 
-**Still open.** About 7 random calls in 100. What we saw in them:
+## A third attempt
 
-- A satellite with under 20 ms to spare, once the clocks are doubted.
-- A lossy TLS lane at the floor, where one loss on a quiet connection waits for a timeout.
-- A thin uplink with constant cross traffic, whose rate is taken for the line's. A policer that is taken for 40% loss, and fed with repair.
-- A handover, a rebind or a dip in the second that must be steady.
+**Cause.** Of 2,200 fresh random calls, 154 were late. A script sorted them by the first of these that the late stream's path has. The last column is from other seeds, after the fixes below.
 
-The third of these has not been worked on.
+| The path has | Of 239 late draws of the 154 | Of 71 late calls in 1,000 |
+|---|---|---|
+| A satellite | 96 | 25 |
+| Competing TCP | 34 | 8 |
+| TLS | 50 | 10 |
+| An encoder of key frames only | 20 | 7 |
+| A policer | 11 | 6 |
+| An uplink under 1 Mbit/s | 9 | 4 |
+| None of these: late feedback, a link that dips, a handover | 19 | 11 |
 
-`--faults` seed 26201025 has another cause. A party with late feedback sends only sound across the failover. By the new relay, lone packets of 400 bytes come under 1 ms sooner over the floor than its uplink allows.
-Each raises the rate, which raises the floor, until 1,660 kbit/s is taken for 3,200. The picture then comes back and fills the queue. It freezes in 4 of 8 draws, as it did at 7d8ade5, and is late in 2, where it was in none. At a965b38 it froze in none.
-`TestSoundAloneDoesNotInflateTheRateAfterAFailover` is marked for it. No fix was tried.
+About half are not late for the failover: **33 of the 71 are late with `--sham` too**, where the fault is timed and never happens. The picture freezes there in any case.
+On a satellite the sound plays at an age of 330 to 390 ms, and a frame's own few milliseconds, or any dip, make it late. With every clock vouched for, 104 of the 154 were late in a draw, against 122, and with no random loss, 105.
+The bound puts only 2 of the 71 beyond any sender. It allows nothing for loss, and we built no ideal sender, so the other 69 are **not shown** to be out of reach.
+
+**Fix.** Three causes were bugs of their own. Two are [a group that starved a party on TCP](bug-group-starves-a-party-on-tcp.md), which made many of the longest stalls, and [a refused move that barred a failover](bug-refused-move-bars-a-failover.md).
+
+The third made `--faults` seed 26201025 late. A party with late feedback sends only sound across the failover, and by the new relay only one packet in several is timed.
+The floor is the least delay less that packet's own time at the believed rate. Pairs of small packets came 0.3 ms over the least, each raised the rate, and that raised the floor, until 1,660 kbit/s was taken for 3,500.
+The picture then came back and filled the queue. A search of the history found the freeze first at 5770495, which changes nothing in the estimator, so the flaw seems older and that commit only a new draw.
+On a leg that is so seldom timed, a train of under 500 bytes that would take under 4 ms no longer raises the rate. To apply that to every leg tipped three random calls that had passed, and was dropped.
+
+**Test.** `TestSoundAloneDoesNotInflateTheRateAfterAFailover` has lost its mark. That call was late in 2 of 24 draws, and is in none. Random calls 31 and 69 passed under 32 placebos each, and are held to the strict rule again.
+
+The figures, on seeds that nothing was tuned on. The last column is from just before the fix for T3e, and before the same days' changes for TCP with late feedback.
+
+| Calls with a late failover | a965b38, on other seeds | 7347648 | Now | Must |
+|---|---|---|---|---|
+| `--chaos 1000 --seed 47000001` | 149 in 2,000 | 75 | 71 | None that a sender could pass |
+| `--faults 3000 --seed 47100001` | 3 in 10,000; 4 in 3,000 | 0 | 0 | None |
+
+So the count of random calls has not moved by more than chance. Of the 71, 24 take under 2 s, and 22 over 5 s.
+
+**Cost.** Nothing that shows. Bad seconds are 42.2% in those random calls, from 41.9, and 15.5% in those of `--faults`, from 15.4. The rise from about 12% came with resuming, and stays.
+
+**What failed.** Each was tried on the calls that had been late, and moved the count by no more than chance. They were late again in 239 of 308 draws, or 122 of 154, and those with a satellite in 87 of 102.
+
+| Attempt | Late |
+|---|---|
+| Only the floor while resuming, for every call | 235 of 308 |
+| Only the floor for the whole call, as a limit on all such ideas | 82 of 118, from 88 |
+| The floor while resuming, copied to a second path | 90 of 102 |
+| Every frame while resuming, whatever the forecast | 238 of 308 |
+| The same for encoders of key frames only, and no rests over TLS | 233 of 308 |
+| Never giving up a key frame | 235 of 308 |
+| Every other frame while resuming on a thin or crowded link | 121 of 154 |
+| One frame in three behind other traffic's queue near the deadline, for thin uplinks | 123 of 154 |
+| Repair held to a policer's or a neighbour's limit | 123 of 154 |
+| Copies to the standbys after 550 ms of silence, in place of 800 | 87 of 102 |
+| Leaving a relay once the peer is heard only by another | 77 of 102, but 112 of 154 on new draws, from 112 |
+
+**Still open.** About 7 random calls in 100. No idea that we named is left untried. What would be next is a different design: a sender that needs no forecast to go on sending, or frames under the floor, which encoders are not now asked for.
