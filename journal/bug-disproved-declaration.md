@@ -11,3 +11,6 @@ One whose round trip had been given for one way played 1,075 late. Nobody was to
 `TestAQueueThatChangesDirectionOnADeclaredLinkIsFoundOut` now times its link at 550 ms, for 540, or its declaration of 275 would be at the very edge of belief. That makes the delay which it assumes 275 ms, for 245, and so it is stricter.
 
 **Cost.** A satellite that is declared more than 5 ms over half its round trip plays nothing until the figure is put right, unless its device knows the time. A true declaration is used as before.
+
+**Review.** An independent review worked through honest links. None is disproved by 238 ms or by its true delay, since no round trip is shorter than twice that; but [one across a leap could seem so](bug-replayed-relay-clocks.md).
+The changed test also passes at 540 ms, as it was, and now has both. A page has one network, so one that began on a short link believes no declaration later in that call, as before.

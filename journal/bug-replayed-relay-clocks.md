@@ -5,7 +5,7 @@ they played that back in place of the real answers. The party took the earlier t
 
 **Cause.** Two stays with one token have the same ticket, so the same pass key, and both count their requests from the moment of dialling. Nothing tied the answer to a Knock, Probe or Ping to the stay that asked.
 
-**Fix.** Those requests carry 16 bits of the party's random `run` in the header's `to`, which they did not use. The relay repeats them under its MAC, and a party drops an answer with any others.
+**Fix.** Those requests carry a mark of 16 bits, drawn for the party's `run` and that relay, in the header's `to`, which they did not use. The relay repeats it under its MAC, and a party drops an answer with any other.
 
 The same review found that an answer which was asked for before a page's clock leapt was taken as a reading of the clock after it. If the date had been put back during a sleep, that too gave an earlier time. It is now ignored.
 
@@ -13,4 +13,8 @@ And a `Vouch` with the greatest error that its type holds, as an application mig
 
 **Test.** `TestRepliesToAnEarlierStayPlayNothingLate` is the first case. It, `TestAReplyToWhatWasAskedBeforeALeapDoesNotTellTheTime` and `TestAVouchWithNoBoundOnItsErrorPromisesNothing` fail without their fixes. `TestTheGreatestErrorIsNotTakenForASmallOne` is for the phones.
 
-**Cost.** No packet is longer. A party takes no such answer from an older relay, which clears the field. Two stays with one token still share their 16 bits once in 65,536: more would lengthen every Ping.
+**Cost.** No packet is longer. A party takes no such answer from an older relay, which clears the field.
+
+**Review.** An independent review found that the mark was the same at every relay, so one pair of stays in 65,536 was as open as before. A time counts only on the word of two relays, and each now has its own mark.
+So a replay must match 32 bits, as a forged MAC must: `TestNoTwoRunsTakeEachOthersRepliesFromTwoRelays` fails without that. Someone who also holds one of the relays needs to match only the other's 16.
+It also found that an answer from before a leap still counted as the link's round trip, and so could disprove a true satellite for the rest of the call. It no longer does: `TestARoundTripAcrossALeapDoesNotDisproveASatellite`.

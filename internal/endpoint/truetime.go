@@ -165,7 +165,10 @@ func (e *Endpoint) keepLinks(networks []route.Network) {
 // timed takes the router's round trips.
 func (e *Endpoint) timed(t route.RoundTrip) {
 	e.noteBacklog(t)
-	if l := &e.timing.leaps; t.Relay != "" && (t.Sent-e.dialled >= e.timing.leapt || e.timing.leapt == 0) {
+	if e.timing.leapt != 0 && t.Sent-e.dialled < e.timing.leapt { // its two ends are by different clocks
+		return
+	}
+	if l := &e.timing.leaps; t.Relay != "" {
 		if l.relays == nil {
 			l.relays = map[string]witness{}
 		}

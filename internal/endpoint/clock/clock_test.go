@@ -155,16 +155,18 @@ func TestAQueueBeyondALongLinkOrOnItIsNotTakenToBeEven(t *testing.T) {
 }
 
 func TestAQueueThatChangesDirectionOnADeclaredLinkIsFoundOut(t *testing.T) {
-	us, them := &party{}, &party{}
-	for i := range time.Duration(12) {
-		out, back := 520*ms, 20*ms
-		if i >= 6 {
-			out, back = back, out
+	for _, trip := range []time.Duration{540, 550} {
+		us, them := &party{}, &party{}
+		for i := range time.Duration(12) {
+			out, back := 520*ms, 20*ms
+			if i >= 6 {
+				out, back = back, out
+			}
+			exchange(us, them, i*600*ms, out, back, floorOf(true, trip, trip, trip))
 		}
-		exchange(us, them, i*600*ms, out, back, floorOf(true, 550, 550, 550))
-	}
-	if waste := us.waste(them, 8*time.Second); waste < 0 {
-		t.Errorf("frames are taken to be %v younger than they are", -waste)
+		if waste := us.waste(them, 8*time.Second); waste < 0 {
+			t.Errorf("timed at %d ms, frames are taken to be %v younger than they are", trip, -waste)
+		}
 	}
 }
 

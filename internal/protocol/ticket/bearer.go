@@ -35,6 +35,10 @@ type Bearer struct {
 	papers *Papers
 	// passKey signs what needs no seat, and seatKey the rest.
 	passKey, seatKey wire.Key
+	// mark tells this run's requests, and so their replies, from another's. Runs with one token have the same pass key
+	// and the same counters, and a reply to an earlier one would give that one's time as the present.
+	// It is drawn apart for each relay: a time counts only on the word of two, so a replay must match 32 bits, as a forgery must.
+	mark wire.Mask
 }
 
 // Bearer derives the keys for a relay.
@@ -43,8 +47,8 @@ func (p *Papers) Bearer(relay string) Bearer {
 	for i, part := range partsOf(relay) {
 		copy(known[i*wordSize:][:wordSize], p.secret[int(part)*wordSize:])
 	}
-	key := pairKey(known)
-	return Bearer{papers: p, passKey: passKey(key), seatKey: seatKey(key, p.run)}
+	key, mark := pairKey(known), wire.Key{p.run}.Derive(forMark, []byte(relay))
+	return Bearer{papers: p, passKey: passKey(key), seatKey: seatKey(key, p.run), mark: wire.Mask(mark[0])}
 }
 
 // Behind is how much sooner the bearer's papers expire than p.
@@ -77,7 +81,7 @@ func (b *Bearer) Request(dst []byte, h wire.Header, m wire.Message) []byte {
 		m = r
 	}
 	if h.Seat = b.papers.seat; needsNoSeat(m.Type()) {
-		h.To = b.mark()
+		h.To = b.mark
 	}
 	start := len(dst)
 	dst = wire.AppendControl(dst, h, m)
@@ -97,15 +101,11 @@ func (b *Bearer) Reply(packet []byte) (wire.Header, wire.Message, error) {
 	if err != nil {
 		return wire.Header{}, nil, err
 	}
-	if h.Seat != b.papers.seat || h.Type != wire.TypeNotice && !b.keyFor(h.Type).Signed(packet) || needsNoSeat(h.Type) && h.To != b.mark() {
+	if h.Seat != b.papers.seat || h.Type != wire.TypeNotice && !b.keyFor(h.Type).Signed(packet) || needsNoSeat(h.Type) && h.To != b.mark {
 		return wire.Header{}, nil, wire.ErrForged
 	}
 	return h, m, nil
 }
-
-// mark tells this run's requests, and so their replies, from another's. Runs with one token have the same pass key
-// and the same counters, and a reply to an earlier one would give that one's time as the present.
-func (b *Bearer) mark() wire.Mask { return wire.Mask(b.papers.run >> 16) }
 
 func needsNoSeat(t wire.Type) bool { return t >= wire.TypeKnock && t <= wire.TypePong }
 

@@ -27,6 +27,7 @@ const (
 	forSeat
 	forCookie
 	forAnnex
+	forMark
 )
 
 // A FleetKey issues tickets. Only coordinators hold it.

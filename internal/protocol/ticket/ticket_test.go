@@ -67,6 +67,28 @@ func TestATicketIsUselessWithoutItsSecret(t *testing.T) {
 	}
 }
 
+// A party believes a time that two relays give it.
+func TestNoTwoRunsTakeEachOthersRepliesFromTwoRelays(t *testing.T) {
+	ticket, secret := fleet.Issue(issued)
+	pongs := map[string][]byte{}
+	for _, relay := range []string{"a", "b"} {
+		first, _ := NewBearer(ticket, secret, relay, 0)
+		h, _ := wire.ParseHeader(first.Request(nil, wire.Header{}, wire.Ping{}))
+		pongs[relay] = wire.AppendControl(nil, h, wire.Pong{})
+		first.passKey.Sign(pongs[relay])
+	}
+	takes := func(run uint64, relay string) bool {
+		b, _ := NewBearer(ticket, secret, relay, run)
+		_, _, err := b.Reply(pongs[relay])
+		return err == nil
+	}
+	for n := range uint64(1 << 17) {
+		if run := n * 0x9e3779b97f4a7c15; (takes(run, "a") && takes(run, "b")) != (run == 0) {
+			t.Fatalf("run %#x is wrong about the replies to run 0", run)
+		}
+	}
+}
+
 // stolen is the best fleet key that can be made of some relays' keys.
 func stolen(relays ...string) FleetKey {
 	thief := FleetKey{id: fleet.id, parts: new([allParts]wire.Key)}
