@@ -15,7 +15,8 @@ The first slept 2 ms after each packet, so on a busy machine it sent too few to 
 **Review.** The trial fix counted every program's drops, so a transfer on the same machine shut an idle relay: health 0.03 in the second test.
 A second review, by reading, found the estimate safe when counters wrap or are reset. It pools all of the machine's interfaces, so it suits a machine that a busy relay has to itself.
 A further review compared the tests with what they were before their helpers were shared: the packets, the queue and the limits are the same, and the pace is the one that was meant.
-A later, independent review worked the carry-over below with a queue that also has 1% of other traffic. That adds up in it, to at most one report's packets, so the first report of losses after a long calm counts none. The next ones count all. It is left so.
+A later, independent review worked the carry-over below with a queue that also has 1% of other traffic. That adds up in it, to at most one report's packets, so the first report of losses after a long calm counts none. The next ones count all.
+That is now mended: the relay reads its own count before and after the queues, and carries over no more than it sent between. `TestOtherTrafficInALongCalmDoesNotHideTheFirstLosses` fails without that. It costs two more readings of the kernel's counters with each report.
 
 What a firewall or the network drops has [its own fix](bug-relay-blind-to-its-firewall.md).
 

@@ -178,3 +178,15 @@ func TestPacketsThatAQueueCountedEarlyAreNotTakenToBeLost(t *testing.T) {
 		t.Errorf("it lost %d packets, and then %d", first, second)
 	}
 }
+
+func TestOtherTrafficInALongCalmDoesNotHideTheFirstLosses(t *testing.T) {
+	var h host
+	var sent uint64
+	for range 200 {
+		sent += 1000
+		h.share([]queueCounts{{0, 1010}}, sent, sent+2)
+	}
+	if h.share([]queueCounts{{505, 505}}, sent+1000, sent+1002); h.lostInQueues < 495 {
+		t.Errorf("half of 1,000 packets were dropped, and it counts %d", h.lostInQueues)
+	}
+}

@@ -44,7 +44,7 @@ func openHost() *host {
 		}
 	}
 	h.overflows(0)
-	h.unsent(0)
+	h.unsent(func() uint64 { return 0 })
 	return h
 }
 
@@ -85,12 +85,13 @@ func udpCount(lines []string, name string) uint64 {
 
 // unsent estimates how many of the packets that the relay has sent the interfaces' queues have dropped. A sender of UDP is not told of that.
 // The queues count other programs' packets too, so the relay's part of a queue's drops is taken to be its part of the packets.
-func (h *host) unsent(sent uint64) uint64 {
+func (h *host) unsent(sent func() uint64) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.netlink == nil {
 		return h.lostInQueues
 	}
+	before := sent()
 	queues, err := h.netlink.QdiscList(nil)
 	if err != nil {
 		return h.lostInQueues
@@ -105,10 +106,14 @@ func (h *host) unsent(sent uint64) uint64 {
 		}
 	}
 	h.queues = counts
-	var lost uint64
-	lost, h.early = leastLost(rises, h.sent.rise(sent), h.early)
-	h.lostInQueues += lost
+	h.share(rises, before, sent())
 	return h.lostInQueues
+}
+
+// share takes the relay's own count from just before the queues were read, and just after. Only what lies between can have been counted early.
+func (h *host) share(rises []queueCounts, before, after uint64) {
+	lost, spare := leastLost(rises, h.sent.rise(before), h.early)
+	h.lostInQueues, h.early = h.lostInQueues+lost, min(spare, after-before)
 }
 
 // queueCounts are the packets that an interface's queue has dropped and passed.

@@ -65,9 +65,17 @@ func (s *Server) totals() totals {
 		t.in, t.out, t.bytes, t.inKernel = t.in+k.Forwarded, t.out+k.Sent, t.bytes+k.SentBytes, k.Forwarded
 		t.lost, t.timed, t.waited = t.lost+k.Lost, t.timed+k.Timed, t.waited+k.Waited
 	}
-	t.unsent = s.host.unsent(t.out)
+	t.unsent = s.host.unsent(s.sent)
 	t.lost += t.unsent
 	return t
+}
+
+// sent counts the packets that the process and the kernel have sent.
+func (s *Server) sent() uint64 {
+	if s.kernel == nil {
+		return s.meter.out.Load()
+	}
+	return s.meter.out.Load() + s.kernel.Counts().Sent
 }
 
 func (t totals) since(last totals) (loss float64, delay time.Duration, sent relay.Traffic) {
