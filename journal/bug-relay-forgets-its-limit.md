@@ -20,9 +20,14 @@ Ten seeds of `swamp-whole` that nothing was tuned on, simulated from 10 to 45 s 
 
 With real processes, `scripts/swamp` with 12 whole calls was calm 10 s after the heal in three of three runs. One of them later dropped 5% for 5 s. Before, two of three lost a quarter again.
 
-**Cost.** Calls on such a relay are held at about 0.65 to 0.9 of its limit. So they are, needlessly, for two minutes after nine in ten of its parties have lost 2.5 to 5% for 1.5 s, and then no more. No format changed.
+**Cost.** Calls on such a relay are held at about 0.65 to 0.9 of its limit. So they are, needlessly, for two minutes after a spell of loss that nine in ten of its parties share, and that ends just as they slow down: 2 s of 8 to 30% did that. No format changed.
 
 **What failed.** With a health of 0.49, all calls left at once for a relay that had yet to meet its own limit, and swamped it.
+
+**Review.** An independent review simulated twelve such spells before a relay with 29 free seats, and then drained another. After four of them the drain's moves were refused or slowed, and after one none of three calls had moved in 12 s.
+A relay now refuses no move for its limit while the table shows another that drains and has calls (`TestAMomentOfLossAtOneRelayDoesNotHoldUpAnothersDrain`). Spells of 3 s or more were not taken for a limit.
+And one member could claim any number of packets by skipping counters, and so hold a relay near its limit or make it forget one. A party now counts for no more than its rate allows (`TestOneMemberCannotHoldARelayNearItsLimitBySkippingCounters`). Both tests fail without their fixes.
+A stranger's packets are not counted, but a flood that fills the relay's link is a limit while it lasts, and is kept in mind as one. The changed test keeps its counts and checks more.
 
 **Still open (R4c).** With only five or six calls, a queue spares the parties whose frames come when the others are silent. If that is over one in ten, the relay sees no limit, and the rest lose 10 to 20%: one of the twenty fleets that were run last.
 Judging by the median party would see it, but would also slow every call on a relay where most have bad networks of their own, as ours do. See `TestAFleetIsCalmBehindALimitThatSparesSomeParties`. Members who are a tenth of a relay's senders can hide a limit in the same way.

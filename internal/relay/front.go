@@ -12,6 +12,8 @@ const (
 	leastHeard, leastParties, leastCalls = 24, 8, 4
 	// A party may send up to triedShare of its first triedFor packets elsewhere, to try a direct path.
 	triedShare, triedFor = 0.1, 3000
+	// mostSent is what a party's rate allows in a tick. Its counters can claim any number.
+	mostSent = uint32(tickEvery / LeastCost)
 	// crowdedLoss must be exceeded for crowdedAfter ticks in a row, which one short outage does not do.
 	crowdedLoss, crowdedAfter = ruinousLoss / 2, 3
 	// crowdedHealth has calls slow down and look elsewhere. It is over leastHealth, so a mistake refuses nobody.
@@ -136,5 +138,5 @@ func (p *party) sample(lanes wire.Mask) (sent, share float64) {
 		}
 		heard += bits.OnesCount32(came)
 	}
-	return float64(p.sampled - from), float64(heard) / float64(blocks*spentBlock)
+	return float64(min(p.sampled-from, mostSent)), float64(heard) / float64(blocks*spentBlock)
 }

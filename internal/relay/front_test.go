@@ -115,3 +115,18 @@ func TestALimitIsKeptInMindUntilMoreHasPassedOrTwoMinutesHave(t *testing.T) {
 		t.Error("it believes in a limit that has been passed")
 	}
 }
+
+func TestOneMemberCannotHoldARelayNearItsLimitBySkippingCounters(t *testing.T) {
+	r := newRig(t, Config{Capacity: 20})
+	r.gauge.front = front{limit: 100_000, known: knownTicks}
+	c := r.seated(1, 0)
+	for tick := range 6 {
+		c.counter += 95_000
+		for range 300 {
+			r.deliver(c.peer, c.sealed(wire.Media, 100, 0))
+		}
+		if r.now = r.Tick(r.now, r.send); r.Load().Health < 1 {
+			t.Fatalf("300 packets a tick slow every call down, at tick %d", tick)
+		}
+	}
+}

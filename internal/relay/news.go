@@ -25,6 +25,8 @@ type news struct {
 	heard  []time.Duration
 	topics map[wire.Topic]int
 	roomy  []table.Entry
+	// drain is set while a relay drains and has calls. They must go somewhere, so a limit that may have been only a bad moment does not bar moves.
+	drain bool
 }
 
 // Learn takes a coordinator's table, to pass on to parties.
@@ -48,6 +50,7 @@ func (r *Relay) Learn(now time.Duration, entries []table.Entry) {
 		}
 		n.topics[topic] = len(n.entries)
 		n.entries, n.heard = append(n.entries, e), append(n.heard, heard)
+		n.drain = n.drain || e.Draining && e.Calls > 0
 		if e.Free(table.Failover) > 0 && e.Health > 0 {
 			n.roomy = append(n.roomy, e)
 		}

@@ -121,3 +121,36 @@ fleet:
 		t.Errorf("from 10 to 30 s after the relay was swamped, it still dropped %.0f%% of what the calls sent", 100*mean)
 	}
 }
+
+// Two seconds of loss before a relay look like a limit that its calls have slowed down for.
+func TestAMomentOfLossAtOneRelayDoesNotHoldUpAnothersDrain(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s, err := scenario.Parse("moment.yaml", []byte(`name: moment
+duration: 24s
+seed: 1
+fleet:
+  calls: 14
+  call_length: {median: 10h, p99: 11h}
+  party_mix: {2: 1}
+  regions: [{name: eu, relays: 1, capacity: 40, share: 4}, {name: us, relays: 1, capacity: 40, share: 1}]
+  rtt_ms: {eu: {eu: 10, us: 100}, us: {us: 10}}
+  access: [{share: 1, up: {kbps: 20000, delay: 10ms}, down: {kbps: 50000, delay: 10ms}}]
+events:
+  - {at: 8s, do: degrade, target: "region:eu", loss_pct: 15}
+  - {at: 10s, do: heal, target: "region:eu"}
+  - {at: 18s, do: drain, target: "region:us"}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := Options{Whole: 14, Scale: 1}
+	w := newWorld(s, o, crowd.Schedule(s, crowd.Draw{Ramp: o.ramp(), Settle: settle, Whole: o.Whole}))
+	for _, cue := range w.cues() {
+		w.runTo(t.Context(), cue.at)
+		cue.do()
+	}
+	w.runTo(t.Context(), start+s.Duration)
+	if left := w.relays[1].relay.Load().Calls; left > 0 {
+		t.Errorf("6 s into its drain, a relay still has %d calls", left)
+	}
+}
