@@ -13,3 +13,6 @@ No link, load, limit or seed has changed.
 **Test.** Beside the same loops, though the rest of the machine's load varied, the far test passed 10 of 10, with at least 999 acknowledged in each 3 s that counts, where the limit is 300. The flood passed 4 of 4.
 
 **Cost.** On a busy machine both tests take more of the processor from others. A change of leader during the flood, which was seen once before, did not recur and was not traced.
+
+**Review.** An independent review read both changes against the tests as they were. The link's delay, loss, rate and queue, the loads and the limits are the same, and the flood, which gains the same priority as the coordinators, must still be thick enough.
+Both are as strict on an idle machine. Neither now shows how the store fares when it is short of CPU, which they never said that they did.

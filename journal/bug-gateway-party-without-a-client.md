@@ -9,3 +9,5 @@
 **Test.** `TestAPartyThatIsLetInAfterItsClientGaveUpHangsUp` fails without the fix.
 
 **Cost.** None.
+
+**Review.** An independent review read the order of leaving, and found no wait that can hang. Only a Welcome that comes in the instant between leaving and closing is still not followed by a report.

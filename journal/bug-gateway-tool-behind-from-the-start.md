@@ -15,6 +15,8 @@
 A later one attacked the argument below, and found that it claimed too much: no clock is a tenth fast, and an encoder that only just keeps up does gain so slowly. A gain of over a fiftieth, and 100 ms besides, now stops a stream until a second after it ends.
 Of a tool that began a second behind, at 1.04, 1.06 and 1.1 times the pace, 990, 857 and 529 frames of sound passed as fresh, and now 243, 124 and 64 (`TestABacklogThatAToolCreepsOutOfIsFoundOut`). None was refused of 2,000 tools that were in time but for jitter and stalls of up to 300 ms.
 The cost is that timestamps which run over a fiftieth fast are not played. Timing the answer to a request for a key frame was thought through, and not built: it could show a queue behind the encoder, but none before it, and nothing of sound.
+A third ran honest tools in virtual time for two minutes each. Clocks 1% fast or slow, and jitter of 250 ms, lost nothing more, and the tests with real GStreamer and Chromium pass.
+But a tool that begins 200 or 300 ms behind and catches up in 4 s is now silent for 2 or 3.4 s of its first five, and a browser that falls 300 ms behind every 10 s, and catches up so, loses a fifth of its frames. Neither can be told from one that is further behind, so that cost was kept.
 
 **Still open.** A tool that stays behind by the same time from its first frame on, and reports otherwise (`TestAToolThatIsBehindFromItsFirstFrameAndReportsOtherwiseIsNotPlayed`, marked). No fix is possible.
 Take an honest tool, and put a second of delay between its camera and the place where it stamps frames. Every byte that it sends, and every moment at which it does, is as before, and so is its answer to anything that the gateway can ask, such as a key frame or a report.

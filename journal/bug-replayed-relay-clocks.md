@@ -1,4 +1,4 @@
-# Replayed answers of relays made frames late (M1b)
+# Replayed answers of relays made frames late (M1b, M1c)
 
 **How it showed.** In an independent review of [the relays' word on time](bug-relays-clocks.md). Someone on a party's path, with no key, recorded what two relays answered. When the party dialled again with the same token,
 they played that back in place of the real answers. The party took the earlier time for the present, and about 190 frames played late, over a second after capture.
@@ -16,5 +16,8 @@ And a `Vouch` with the greatest error that its type holds, as an application mig
 **Cost.** No packet is longer. A party takes no such answer from an older relay, which clears the field.
 
 **Review.** An independent review found that the mark was the same at every relay, so one pair of stays in 65,536 was as open as before. A time counts only on the word of two relays, and each now has its own mark.
-So a replay must match 32 bits, as a forged MAC must: `TestNoTwoRunsTakeEachOthersRepliesFromTwoRelays` fails without that. Someone who also holds one of the relays needs to match only the other's 16.
+So a replay must match 32 bits, as a forged MAC must: `TestNoTwoRunsTakeEachOthersRepliesFromTwoRelays` fails without that.
 It also found that an answer from before a leap still counted as the link's round trip, and so could disprove a true satellite for the rest of the call. It no longer does: `TestARoundTripAcrossALeapDoesNotDisproveASatellite`.
+
+**Still open (M1c).** Someone who also holds one of the relays need match only another's 16 bits: `TestNoTwoRunsTakeEachOthersRepliesFromOneRelay` is marked. A Ping has no bit to spare.
+One fix is left, and was not tried: put the whole `run` in every Knock, Probe and Ping, 8 bytes more for the last two, and sign their replies with the seat key. That changes the timing of every simulated call.

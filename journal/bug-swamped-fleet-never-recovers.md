@@ -14,3 +14,4 @@ The first case was rerun once: `scripts/swamp` was calm within 5 s of the heal, 
 
 **Review.** `scripts/swamp` was run with 12 whole calls (`swamp-whole.yaml`). That never calmed down, and was not calm before the cut either: the script's limit is a firewall's, which the relay cannot see. That has since been [mended in part](bug-relay-blind-to-its-firewall.md).
 A later, independent review simulated other cuts of thin calls on new seeds, with the limit seen and unseen: another site, two sites in turn, and two at once for 19 s. After the first two nothing was dropped 15 s after the heal. After the last, up to 10% was dropped during the cut, and 1.3% still 28 s after it: no storm, but not calm.
+A third ran that last case to 71 s after the heal, with four seeds and two pairs of sites. In all eight, under 0.5% was dropped 11 and 21 s after it. In three, 0.8 to 2% was dropped in the 5 s before the 28th, and from 31 s on none dropped over 0.4%. So that was one short spell, and not a fleet that stays swamped.

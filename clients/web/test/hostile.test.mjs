@@ -1,7 +1,7 @@
 // Another party cannot make a browser hold much memory.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {enter, eventually, inWorker, start} from './harness.mjs';
+import {enter, eventually, inWorker, open, press, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -94,4 +94,64 @@ test('a decoder that has fallen behind is given up, and not fed for ever', async
   data.set([0, 0, 0, 0x9d, 0x01, 0x2a, 64, 1, 240, 0]);
   for (let number = 0; number < 1000; number++) player.take({kind: 'video', stay: 0, layer: 0, number, key: true, at: now(), age: 0, data});
   assert.ok(most < 20, `it held ${most} MB`);
+});
+
+// A Player whose time stands still, with decoders that give each frame to decode.
+async function playerWith(t, decode) {
+  t.mock.timers.enable({apis: ['setInterval', 'setTimeout']});
+  const awake = performance.now(), date = Date.now(), made = [];
+  t.mock.method(performance, 'now', () => awake);
+  t.mock.method(Date, 'now', () => date);
+  class Decoder {
+    state = 'configured';
+    constructor({output}) { made.push(Object.assign(this, {output})); }
+    configure() {}
+    decode(chunk) { decode(this, chunk); }
+    close() { this.state = 'closed'; }
+  }
+  const Chunk = class { constructor(fields) { Object.assign(this, fields); } };
+  Object.assign(globalThis, {EncodedVideoChunk: Chunk, EncodedAudioChunk: Chunk, VideoDecoder: Decoder, AudioDecoder: Decoder});
+  const [{Player}, {now}] = await Promise.all([import('../src/worker/play.js'), import('../src/worker/endpoint.js')]);
+  const player = new Player('tech', {speaker: {postMessage() {}}, endpoint: {call() {}, confirm() {}}});
+  const data = Uint8Array.of(0, 0, 0, 0x9d, 0x01, 0x2a, 64, 1, 240, 0);
+  const flood = (kind, age = 0) => {
+    for (let number = 0; number < 1000; number++) player.take({kind, stay: 0, layer: 0, number, key: true, at: now(), age, data});
+  };
+  return {flood, made};
+}
+
+test('few decoded pictures wait for their sound, and little sound for its decoder', async t => {
+  let sounds = 0, pictures = 0;
+  const {flood} = await playerWith(t, () => sounds++);
+  flood('audio', 300);
+  VideoDecoder.prototype.decode = function ({timestamp}) { pictures++, this.output({timestamp, visibleRect: {}, close: () => pictures--}); };
+  flood('video');
+  assert.deepEqual([sounds, pictures], [150, 12]);
+});
+
+test('a decoder that every frame spoils is not made again for each', async t => {
+  const {flood, made} = await playerWith(t, decoder => decoder.close());
+  flood('audio');
+  flood('video');
+  assert.equal(made.length, 2);
+});
+
+test('the worklet keeps little sound for a card that has stopped', async () => {
+  let Processor, held = 1000;
+  Object.assign(globalThis, {sampleRate: 48000, AudioWorkletProcessor: class { port = {}; }, registerProcessor: (_, made) => Processor = made});
+  await import('../src/worklet.js');
+  const worker = {postMessage: () => held--};
+  new Processor().port.onmessage({ports: [worker]});
+  for (let id = 0; id < 1000; id++) worker.onmessage({data: {from: 'tech', id, samples: new Float32Array(960), given: 0}});
+  assert.equal(held, 64);
+});
+
+test('the page keeps only the newest messages', async t => {
+  const clinic = await open(await cluster.device(t), cluster.link('chatter', 'clinic'));
+  await press(clinic, 'Join the call');
+  const tech = await enter(cluster, t, 'chatter', 'tech');
+  await eventually('the two to meet', () => tech.evaluate(() => call.parties.size));
+  await tech.evaluate(async () => { for (let n = 1; n <= 1200; n++) await call.send(`${n}`); });
+  await eventually('the last message', async () => await clinic.locator('#messages li').last().textContent() == 'tech1200');
+  assert.equal(await clinic.locator('#messages li').count(), 1000);
 });

@@ -3,10 +3,12 @@ package ticket
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 var (
@@ -68,22 +70,31 @@ func TestATicketIsUselessWithoutItsSecret(t *testing.T) {
 }
 
 // A party believes a time that two relays give it.
-func TestNoTwoRunsTakeEachOthersRepliesFromTwoRelays(t *testing.T) {
+func TestNoTwoRunsTakeEachOthersRepliesFromTwoRelays(t *testing.T) { replayFrom(t, "a", "b") }
+
+// One of the two may lie.
+func TestNoTwoRunsTakeEachOthersRepliesFromOneRelay(t *testing.T) {
+	need.Fix(t, "M1c")
+	replayFrom(t, "b")
+}
+
+func replayFrom(t *testing.T, relays ...string) {
 	ticket, secret := fleet.Issue(issued)
 	pongs := map[string][]byte{}
-	for _, relay := range []string{"a", "b"} {
+	for _, relay := range relays {
 		first, _ := NewBearer(ticket, secret, relay, 0)
 		h, _ := wire.ParseHeader(first.Request(nil, wire.Header{}, wire.Ping{}))
 		pongs[relay] = wire.AppendControl(nil, h, wire.Pong{})
 		first.passKey.Sign(pongs[relay])
 	}
-	takes := func(run uint64, relay string) bool {
-		b, _ := NewBearer(ticket, secret, relay, run)
-		_, _, err := b.Reply(pongs[relay])
-		return err == nil
-	}
-	for n := range uint64(1 << 17) {
-		if run := n * 0x9e3779b97f4a7c15; (takes(run, "a") && takes(run, "b")) != (run == 0) {
+	for n := range uint64(1 << 18) {
+		run := n * 0x9e3779b97f4a7c15
+		refuses := func(relay string) bool {
+			b, _ := NewBearer(ticket, secret, relay, run)
+			_, _, err := b.Reply(pongs[relay])
+			return err != nil
+		}
+		if slices.ContainsFunc(relays, refuses) == (run == 0) {
 			t.Fatalf("run %#x is wrong about the replies to run 0", run)
 		}
 	}
