@@ -66,6 +66,8 @@ type Path struct {
 	Up, Down *leg.Forecast
 	// UpQueued and DownQueued are the bytes that have yet to enter each.
 	UpQueued, DownQueued float64
+	// Detained is how much longer the wait in Up is than in the uplink in use. To wait there is no way to shorten the queue in Down.
+	Detained leg.Seconds
 	// Uplink and Downlink number the networks at its ends. Paths with the same Upload, under 64, are served by one packet.
 	Uplink, Downlink, Upload int
 	// Transit is how old the receiver takes a frame to be that met no queue.

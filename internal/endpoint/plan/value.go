@@ -224,7 +224,7 @@ func (p *Path) chargeUp(bytes float64) bill {
 func (p *Path) chargeDown(bytes float64) bill {
 	ahead := 0.0
 	if p.Up != nil {
-		ahead = p.Up.Futures[leg.Expected].Wait
+		ahead = p.Up.Futures[leg.Expected].Wait - p.Detained
 	}
 	b := p.charge(p.Down, p.DownQueued, ahead, bytes)
 	if p.Metered {

@@ -210,14 +210,15 @@ func (s *Sender) look(now time.Duration) {
 				transit = max(transit, in.Transit)
 			}
 			// An idle network would have the same small queue as the one in use, were it used.
-			upQueued, downQueued := all, each[slot]
+			upQueued, downQueued, detained := all, each[slot], 0.0
 			if inUp, inDown := s.peers[slot].usable[s.planner.To[slot].Path].Legs(); up != inUp && up != nil && inUp != nil {
 				upQueued += min(inUp.Futures[leg.Expected].Wait, usualQueue) * up.Level
+				detained = max(up.Futures[leg.Expected].Wait-inUp.Futures[leg.Expected].Wait, 0)
 			} else if down != inDown {
 				downQueued += min(inDown.Futures[leg.Expected].Wait, usualQueue) * down.Level
 			}
 			r.Paths = append(r.Paths, plan.Path{
-				Up: up, Down: down, UpQueued: upQueued, DownQueued: downQueued,
+				Up: up, Down: down, UpQueued: upQueued, DownQueued: downQueued, Detained: detained,
 				Uplink: int(p.Near.Lane % wire.LanesPerParty), Downlink: int(p.Far.Lane), Upload: i % 64,
 				Transit: transit, Alive: alive, Toll: plan.Toll(p.Candidate, receivers), Metered: p.Metered,
 			})
