@@ -20,4 +20,6 @@ So a replay must match 32 bits, as a forged MAC must: `TestNoTwoRunsTakeEachOthe
 It also found that an answer from before a leap still counted as the link's round trip, and so could disprove a true satellite for the rest of the call. It no longer does: `TestARoundTripAcrossALeapDoesNotDisproveASatellite`.
 
 **Still open (M1c).** Someone who also holds one of the relays need match only another's 16 bits: `TestNoTwoRunsTakeEachOthersRepliesFromOneRelay` is marked. A Ping has no bit to spare.
-One fix is left, and was not tried: put the whole `run` in every Knock, Probe and Ping, 8 bytes more for the last two, and sign their replies with the seat key. That changes the timing of every simulated call.
+One fix is known: put the whole `run` in the pass, 8 bytes more in each Probe and Ping, and derive the pass key from it. In a trial the marked test passed.
+But that changes the timing of every simulated call, and four tests that [pass with no slack](bug-tests-pass-by-luck.md) then failed: the one of severe loss both ways through a relay, two of resumed pictures, and seed 2 of the random calls that are still late.
+Those failures were not traced, so it is not in yet.
