@@ -117,7 +117,8 @@ func (l *Log) crossed(now Seconds, k *link, p *Packet, at uint16, fate func(behi
 		s.Fate = leg.Untimed
 	}
 	e.Observe(s)
-	k.Model, e.newest, e.at = e.Model(), p.Counter, now
+	k.Learn(e.Model())
+	e.newest, e.at = p.Counter, now
 
 	base, _ = e.Base()
 	left := min(max(arrived-base, p.Sent), now)
@@ -215,7 +216,8 @@ func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 	}
 	n := slices.Index(k.Flight(), &p.Packet) + 1
 	if path.newest = p.Counter; n > 0 {
-		k.Model, k.reported = news.Model, p
+		k.Learn(news.Model)
+		k.reported = p
 	} else if k.reported != p {
 		return // a later packet has come by another relay
 	}

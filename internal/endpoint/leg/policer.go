@@ -13,6 +13,10 @@ const ( // searched
 	againHoles = 5.0
 	leftOver   = 1500.0
 	strayShare = 0.13
+	// That needs overRate times its rate to have been sent.
+	overRate = 1.1
+	// Where swamped packets are lost for each that passes, no fit is needed. Chance is not so harsh, and repair would only add to it.
+	swamped, longestRun = 2.2, 6.0
 	// The limit starts at limitShare of the policer's rate. It creeps up by creep a second, and has doubled after about doubling.
 	limitShare = 0.92
 	creep      = 0.012
@@ -94,11 +98,15 @@ func (p *policer) drop(now Seconds, line Rate) bool {
 		for end := range 2 {
 			f := p.fit(int(holes), end)
 			switch {
+			case holes == 3*firstHoles && f.lost > swamped && f.span > 3*Horizon && line > widerThanPolicer*max(f.rate, leastPoliced):
+				p.rate, p.metAt = max(f.rate, leastPoliced), now
+				return true
 			case f.span < 3*Horizon || f.rate < leastPoliced || f.rate > 0.85*line: // a full queue drops alike, at the leg's own rate
+			case known && f.rate*(1+f.lost) < overRate*p.rate: // it would have passed all that was sent, so these were lost by chance
 			case known && math.Abs(math.Log(f.rate/p.rate)) < 0.1 && f.strays < max(leftOver, evenness*f.chance):
 				p.rate, p.metAt = p.rate+(f.rate-p.rate)*fade(f.span, 1), now
 				return true
-			case holes >= firstHoles && f.strays < evenness*f.chance && (f.rate >= thinPoliced && f.rate < nearLine*line || holes > firstHoles && f.strays < evenness/2*f.chance):
+			case holes >= firstHoles && f.strays < evenness*f.chance && ((f.rate >= thinPoliced || known && f.rate > p.rate) && f.rate < nearLine*line || holes > firstHoles && f.strays < evenness/2*f.chance):
 				p.rate, p.metAt = f.rate, now
 				return true
 			}
@@ -116,6 +124,8 @@ type bucketFit struct {
 	span Seconds
 	// strays is by how many bytes the holes fall short of it, and chance how far random loss would make them wander.
 	strays, chance float64
+	// lost is how many packets were, for each that passed. An outage counts as only longestRun.
+	lost float64
 }
 
 // fit draws a line through the last few holes, by the times at one end of the leg.
@@ -133,6 +143,9 @@ func (p *policer) fit(holes, end int) bucketFit {
 	f := bucketFit{span: last.at[end] - first.at[end], chance: math.Sqrt(squares * lost / (lost + float64(len(window))))}
 	f.rate = (last.total - first.total) / max(f.span, tick)
 	most, atHoles := 0.0, make([]float64, 0, 64)
+	for _, q := range window[:len(window)-1] {
+		f.lost += min(q.lost, longestRun) / float64(len(window)-1)
+	}
 	for _, q := range window {
 		spent := q.total - first.total - f.rate*(q.at[end]-first.at[end])
 		if most = max(most, spent); q.lost > 0 {

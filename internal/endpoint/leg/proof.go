@@ -52,7 +52,7 @@ func (p *proof) left(at, waited Seconds, bytes float64, last Rate, late bool) {
 
 // Inherit starts an idle leg from another that crosses the same link. An idle leg cannot outgrow a proof, so it loses one when the other does.
 func (q *Queue) Inherit(other *Queue) {
-	q.Model, q.proof = other.Model, proof{rate: other.proof.rate}
+	q.Model, q.proof, q.ration = other.Model, proof{rate: other.proof.rate}, other.ration
 }
 
 // withinProof holds a forecast to what may be risked beyond the proven rate.

@@ -130,6 +130,8 @@ type Queue struct {
 	flight []*Packet
 	proof  proof
 	unseen unseen
+	// ration is the rate that a policer is taken to pass, or 0.
+	ration Rate
 	// before is how things stood before the media moved, until there is news.
 	before *stay
 	// free is when the last packet that there is news of left, waited how long that took, and asOf how far the news reaches.

@@ -96,7 +96,7 @@ const ( // searched
 func (s *Sender) compare(passed leg.Seconds, slot wire.Slot) {
 	in := s.out.Routes[slot][0]
 	for _, p := range s.peers[slot].usable {
-		if p.Lead += passed; p.Level() < unlikeRate*in.Level() && p.Loss() > in.Loss()-unlikeLoss || p.Wait(leg.Expected) > outlived {
+		if p.Lead += passed; p.Level() < unlikeRate*in.Level() && p.Loss() > in.Loss()-unlikeLoss || p.Wait(leg.Expected) > outlived || in.Rationed() {
 			p.Lead = 0
 		}
 		if p.Level()*unlikeRate < in.Level() || p.Loss() > in.Loss()+unlikeLoss {
@@ -328,7 +328,7 @@ func (s *Sender) want(now time.Duration, slot wire.Slot) {
 		s.Network.Want(now, path.Path)
 	}
 	poor := now > settled && (first.Rate() < poorKbps*125 || first.Loss() > poorLoss || first.Wait(leg.Low) > plan.Deadline)
-	if first.Relay == "" && (p.scoutedAt == 0 || now-p.scoutedAt > scoutEvery<<min(p.scouts, 3)) && poor {
+	if first.Relay == "" && (p.scoutedAt == 0 || now-p.scoutedAt > scoutEvery<<min(p.scouts, 3)) && poor && !first.Rationed() {
 		p.scoutedAt, p.scouts = now, p.scouts+1
 	}
 	// Otherwise a standby is opened only if it would be the better path, were they alike.
@@ -417,7 +417,7 @@ func (s *Sender) probe(now time.Duration, slot wire.Slot) {
 		case p == first && s.situation.Receivers[slot].Resuming: // its frames keep coming, and need the room
 		case p == first && p.Transit > plan.Deadline && at-p.SentAt < every: // a train would only add to whatever holds it up
 		case p == first && p.Wait(leg.Expected) > busyWait && at-p.SentAt < every:
-		case p.MeanWait() < every && (at-p.TrainAt >= every*trainsApart || p == first && at-p.TrainAt >= every):
+		case p.MeanWait() < every && !first.Rationed() && (at-p.TrainAt >= every*trainsApart || p == first && at-p.TrainAt >= every):
 			s.train(at, slot, p, train)
 		case at-p.SentAt >= every:
 			p.SentAt = at

@@ -179,7 +179,6 @@ func TestASteadyThinLinkStaysUnfrozenWithLateFeedback(t *testing.T) {
 func TestAPolicerWithLateFeedbackStallsNoPicture(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "F2c")
 	const policed = "{kbps: 20000, delay: 15ms, policer: {kbps: 400, burst_bytes: 1500}}"
 	s := withLateFeedback(nearAndFar(t, "{name: lte, up: "+policed+", down: "+policed+"}", fibre))
 	for seed := uint64(1); seed <= 40 && !t.Failed(); seed++ {

@@ -1,0 +1,34 @@
+package leg
+
+const ( // searched
+	// A policer is rationed if the leg is over widerThanPolicer times as wide. On a thinner one, it may be severe loss that passes for it.
+	widerThanPolicer = 2.0
+	// No ration is under leastRation, which the floor needs.
+	leastRation = 280_000 / 8
+	// With a Depth of rationDepth each packet waits for the one before, since the policer's bucket may hold little more than one.
+	rationDepth = 1000
+	// A Limit of under sharedRation of the ration is for other traffic, and stands.
+	sharedRation = 0.8
+)
+
+// Learn takes the newest model. A leg with a policer is given as a thin one, of the policer's rate: its ration.
+// Beyond that rate, or in a burst, every frame loses a packet. With late news that would go on for seconds, so the ration then never rises.
+func (q *Queue) Learn(m Model) {
+	if q.usualAge < unaidedAge {
+		q.ration = 0
+	}
+	if m.Policer > 0 && m.Level > widerThanPolicer*m.Policer && (q.ration == 0 || m.Policer < q.ration) {
+		q.ration = max(m.Policer, leastRation)
+	}
+	if q.ration > 0 {
+		if m.Limit > sharedRation*q.ration {
+			m.Limit = 0
+		}
+		m = m.Within(q.ration)
+		m.Policer, m.Depth, m.Spread = 0, rationDepth, 0
+	}
+	q.Model = m
+}
+
+// Rationed reports that the leg has a policer, and news that is too late to try it by.
+func (q *Queue) Rationed() bool { return q.ration > 0 && q.usualAge >= unaidedAge }
