@@ -210,7 +210,10 @@ type end struct {
 	relay string
 	// newest is the highest counter known to have got there, and dropped the highest known not to have.
 	newest, dropped uint32
-	at              Seconds
+	// The newest was sent at sent, and heard of at at.
+	sent, at Seconds
+	// trails is the least that the clock of its stamps has trailed ours.
+	trails Seconds
 }
 
 func (k *link) end(relay string) *end {

@@ -41,13 +41,16 @@ func (l *Log) News(now Seconds, by route.Path, tls bool, s wire.Stamp) (lost boo
 		}
 		return leg.Untimed
 	}
-	e := k.end(by.Relay)
+	e, held := k.end(by.Relay), 0.0
+	if e != nil {
+		held = e.held(now, s.Clock)
+	}
 	if e == nil || uint16(e.newest) != s.News.Newest {
 		p := l.packet(s.News.Newest)
 		if p == nil || p.Relay != by.Relay {
 			return false
 		}
-		lost = l.crossed(now, k, p, s.News.At, fate)
+		lost = l.crossed(now, held, k, p, s.News.At, fate)
 		if e = k.end(by.Relay); e == nil || e.newest != p.Counter {
 			return lost
 		}
@@ -59,7 +62,7 @@ func (l *Log) News(now Seconds, by route.Path, tls bool, s wire.Stamp) (lost boo
 		}
 	}
 	base, _ := e.Base()
-	k.Quiet(min(unwrap(uint16(s.Clock), now+base)-base, now), by.Relay)
+	k.Quiet(min(e.when(uint16(s.Clock), now, held, e.sent)-base, now), by.Relay)
 	return lost
 }
 
@@ -69,8 +72,29 @@ func unwrap(low uint16, until Seconds) Seconds {
 	return t + math.Floor((until+ahead-t)/clockSpan)*clockSpan
 }
 
+// held returns how much longer than the quickest a stamp took to come. Its clock wraps far later than that of the news.
+func (e *end) held(now Seconds, clock uint32) Seconds {
+	const span = Seconds(wire.StampTick<<wire.StampClockBits) / 1e9
+	trails := now - float64(clock)*wire.StampTick.Seconds()
+	held := math.Remainder(trails-e.trails, span)
+	if held < 0 || e.trails == 0 {
+		e.trails, held = trails, 0
+	}
+	return held
+}
+
+// when returns the time at which the relay's clock had these low bits, by news that was held for so long on its way.
+// A queue on the way back can hold it for longer than that clock's span. But the time is not before the given one of ours.
+func (e *end) when(low uint16, now, held, after Seconds) Seconds {
+	base, known := e.Base()
+	if t := unwrap(low, now+base-held); known && t > after+base-ahead {
+		return t
+	}
+	return unwrap(low, now+base)
+}
+
 // crossed takes the news that a packet reached the relay, and how those before it fared. It reports whether any was lost.
-func (l *Log) crossed(now Seconds, k *link, p *Packet, at uint16, fate func(behind uint32) leg.Fate) (lost bool) {
+func (l *Log) crossed(now, held Seconds, k *link, p *Packet, at uint16, fate func(behind uint32) leg.Fate) (lost bool) {
 	n := slices.Index(k.Flight(), &p.Packet) + 1
 	if n == 0 || k.Fled(&p.Packet) {
 		return false
@@ -97,11 +121,10 @@ func (l *Log) crossed(now Seconds, k *link, p *Packet, at uint16, fate func(behi
 	}
 	e.Reliable = k.reliable
 	var queued time.Duration
-	base, known := e.Base()
-	if !known && l.Queued != nil {
+	if _, known := e.Base(); !known && l.Queued != nil {
 		queued = l.Queued(time.Duration(p.Sent*1e9), p.paths[0].Path, at)
 	}
-	arrived := unwrap(at, now+base)
+	arrived := e.when(at, now, held, p.Sent)
 	gone := k.Flight()[:n]
 	for _, before := range gone[:n-1] {
 		s := leg.Sample{Entered: before.Sent, Bytes: before.Bytes, Fate: leg.Unknown}
@@ -118,9 +141,9 @@ func (l *Log) crossed(now Seconds, k *link, p *Packet, at uint16, fate func(behi
 	}
 	e.Observe(s)
 	k.Learn(e.Model())
-	e.newest, e.at = p.Counter, now
+	e.newest, e.sent, e.at = p.Counter, p.Sent, now
 
-	base, _ = e.Base()
+	base, _ := e.Base()
 	left := min(max(arrived-base, p.Sent), now)
 	k.Left(n, left)
 	for _, before := range slices.Backward(gone) {
@@ -203,10 +226,11 @@ func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 	}
 	if path.up != nil {
 		// The relay's own news of this packet has not come if our downlink on that network is dark, or is held.
-		l.crossed(now, path.up, p, news.Stamp, l.fatesIn(r, news, p, now-path.up.newsAt > lateReport))
+		held := max(now-r.Now.Seconds(), 0)
+		l.crossed(now, held, path.up, p, news.Stamp, l.fatesIn(r, news, p, now-path.up.newsAt > lateReport))
 		if e := path.up.end(p.Relay); e != nil { // if it has, it timed only a later packet
 			base, _ := e.Base()
-			p.Left = min(max(unwrap(news.Stamp, now+base)-base, p.Sent), now)
+			p.Left = min(max(e.when(news.Stamp, now, held, p.Sent)-base, p.Sent), now)
 		}
 		entered = p.Left
 	}
