@@ -136,7 +136,8 @@ func (w *wayBack) doubt(now Seconds) (d leg.Doubt) {
 		return min(max((lag-doubtFrom*w.usual-doubtLeast)/(doubtSpan*w.usual+doubtLeast), 0), 1)
 	}
 	// Packets that keep coming, ever later, are what a fall in rate looks like. An outage is silent.
-	d.Trouble = over(now - w.heard + w.held)
+	d.Lag = now - w.heard + w.held
+	d.Trouble = over(d.Lag)
 	if now-w.heldAt < 3*flowing && now-w.fellAt < fallLasts {
 		d.Fall, d.To, d.At = w.fall, w.fellTo, w.climbAt
 	}

@@ -300,6 +300,8 @@ type Doubt struct {
 	// To is the rate that it has fallen to, and At when that began to show.
 	To Rate
 	At Seconds
+	// Lag is how much later than usual all that comes by it is.
+	Lag Seconds
 }
 
 // Forecast says what to expect from now on.

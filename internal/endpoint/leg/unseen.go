@@ -7,6 +7,8 @@ const ( // searched
 	fallenGain, fallenLoss, fallenBefore = 1.05, 0.3, 0.07
 	// What it delivers is measured for fallenSettles.
 	fallenSettles = 0.3
+	// News may turn late with the fall itself. It has, once it is turnedLate later than all else that comes by the way back.
+	turnedLate = 0.3
 	// That lasts until news reaches fallenHeard past the fall, or for longestUnseen.
 	fallenHeard, longestUnseen = 0.6, 5.0
 	// The queue that it is taken to have built is at most fallenQueue. The picture waits for that to drain, and if only the way back has fallen, the wait must not be a stall.
@@ -19,6 +21,8 @@ type unseen struct {
 	// at is when it was noticed, or 0 if there is none.
 	at Seconds
 	to Rate
+	// heeded says that news is late, so that it matters.
+	heeded bool
 	// The packets that were sent up to sent will have left at free.
 	sent, free Seconds
 	// heard is when the newest packet that there is news of was sent. A move to another relay is no news.
@@ -33,12 +37,13 @@ func (q *Queue) fellUnseen(now Seconds, back Doubt) bool {
 	}
 	switch {
 	case q.Uplink || back.Fall < 1:
-	case u.at == 0 && q.usualAge > unaidedAge && back.To < min(q.Level/deepFall, thinShaper) && q.together > leastTogether && !q.untried:
-		*u = unseen{at: now, to: back.To, sent: max(back.At, now-stallLasts) - fallenBefore}
+	case (u.at == 0 || !u.heeded && u.heard > u.at) && back.To < min(q.Level/deepFall, thinShaper) && q.together > leastTogether && !q.untried:
+		*u = unseen{at: now, to: back.To, heard: u.heard, sent: max(back.At, now-stallLasts) - fallenBefore}
 	case now < u.at+fallenSettles:
 		u.to = back.To
 	}
-	return u.at > 0
+	u.heeded = u.at > 0 && (u.heeded || q.usualAge > unaidedAge || u.heard < u.at && now-q.asOf-q.promptest > back.Lag+turnedLate)
+	return u.heeded
 }
 
 // asFallen replaces a forecast with that of the unseen fall.
