@@ -19,6 +19,8 @@ const (
 	// If its news is also deafAge older than its round trip, which is more than late feedback makes it, the queues are full.
 	// One frame is then sent after each restFrames, so that they can drain.
 	deafAge, restFrames = 2.4, 14
+	// With news so old, a picture and its detours take at most deafShare of the uplink, whose rate is then only roughly known.
+	deafShare = 0.45
 	// A picture of over boldKbps drops to overdueKbps while its news is overdue: a few more such frames would take a fallen leg a second.
 	boldKbps, overdueKbps = 1500.0, 2 * frame.MinKbps
 	// That is only where news can come within quickNews, on legs with a spread under steadySpread. On a radio, late news is one more dip.
@@ -82,6 +84,8 @@ func (s *Sender) brake(slot wire.Slot) (kbps float64, rests bool) {
 		return 0, true
 	case stalled && down.Age > deafAge+2*path.Length:
 		return frame.MinKbps, s.video.Skipped[slot] < restFrames
+	case s.situation.Detours > 0 && down.Age > deafAge+2*path.Length && up != nil:
+		return max(deafShare*up.Level/125/float64(1+s.situation.Detours), overdueKbps), false
 	case overdue && steady:
 		return overdueKbps, false
 	case stalled && path.TLS:
