@@ -158,7 +158,7 @@ func (p *Path) Collapsed() bool {
 // Unaided reports that a leg of it has severe loss, which only repair that is sent ahead can make up for.
 func (p *Path) Unaided() bool { return p.down.forecast.Unaided || p.up != nil && p.up.forecast.Unaided }
 
-// Rationed reports that a leg of it has a policer, and news that is too late to try that by.
+// Rationed reports that a leg of it is known to be thin, and that news is too late to try for more.
 func (p *Path) Rationed() bool { return p.down.Rationed() || p.up != nil && p.up.Rationed() }
 
 // Round is how long it takes to hear of a loss.

@@ -10,6 +10,9 @@ const ( // searched
 	metWait, metWeight = 0.04, 0.05
 	// No bucket is taken to hold more than largestBucket bytes.
 	largestBucket = 48_000.0
+	// With late news, to outgrow a rate that was too low would be a stall of seconds. So it then rises only by lateStep, with lateKept
+	// of that bucket still counted as ahead, and each news of a slower queue lowers it by lateLowering of the way.
+	lateStep, lateKept, lateLowering = 1.15, 0.7, 0.02
 	// Packets that are unheard of may risk a queue of leastStake, and of stakeShare of what has got ahead. It is spent over stakeOver.
 	leastStake, stakeShare, stakeOver = 0.05, 0.2, 0.1
 )
@@ -34,6 +37,9 @@ func (p *proof) left(at, waited Seconds, bytes float64, last Rate, late bool) {
 	if waited >= metWait {
 		p.rate, p.ahead = p.rate+(clamp(last, p.rate, shapedGain*p.rate)-p.rate)*metWeight, 0
 	}
+	if late && p.rate > 0 && p.ahead > largestBucket {
+		p.rate, p.ahead = lateStep*p.rate, lateKept*largestBucket
+	}
 	if p.ahead > largestBucket || p.rate > thinShaper {
 		p.rate = 0
 	}
@@ -45,7 +51,11 @@ func (p *proof) left(at, waited Seconds, bytes float64, last Rate, late bool) {
 	default:
 		const weight = 0.2
 		if p.mean += (last - p.mean) * weight; p.mean < thinShaper && (lasted > provingLasts || late && lasted > provingLate) {
-			p.rate = max(p.mean, leastFallen) // a radio's dip must not keep it under the floor
+			to := p.mean
+			if late && to < p.rate {
+				to = p.rate + (to-p.rate)*lateLowering
+			}
+			p.rate = max(to, leastFallen) // a radio's dip must not keep it under the floor
 		}
 	}
 }

@@ -30,5 +30,7 @@ func (q *Queue) Learn(m Model) {
 	q.Model = m
 }
 
-// Rationed reports that the leg has a policer, and news that is too late to try it by.
-func (q *Queue) Rationed() bool { return q.ration > 0 && q.usualAge >= unaidedAge }
+// Rationed reports that the leg is held to a policer's rate or a proven one, by news that is too late to try for more.
+func (q *Queue) Rationed() bool {
+	return (q.ration > 0 || q.proof.rate > 0) && q.usualAge >= unaidedAge
+}

@@ -1,5 +1,7 @@
 package leg
 
+import "cmp"
+
 const ( // searched
 	// The way back has collapsed if it has fallen to under 1/deepFall of this leg's rate. That is heeded while they fail together over leastTogether of the time.
 	deepFall, leastTogether = 2.5, 0.15
@@ -37,7 +39,7 @@ func (q *Queue) fellUnseen(now Seconds, back Doubt) bool {
 	}
 	switch {
 	case q.Uplink || back.Fall < 1:
-	case (u.at == 0 || !u.heeded && u.heard > u.at) && back.To < min(q.Level/deepFall, thinShaper) && q.together > leastTogether && !q.untried:
+	case (u.at == 0 || !u.heeded && u.heard > u.at) && back.To < min(min(q.Level, cmp.Or(q.proof.rate, q.Level))/deepFall, thinShaper) && q.together > leastTogether && !q.untried:
 		*u = unseen{at: now, to: back.To, heard: u.heard, sent: max(back.At, now-stallLasts) - fallenBefore}
 	case now < u.at+fallenSettles:
 		u.to = back.To
