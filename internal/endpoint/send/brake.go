@@ -47,7 +47,7 @@ type punctuality struct {
 func (p *punctuality) overdue(now leg.Seconds, f *leg.Forecast, kbps float64) bool {
 	if now < firstNews {
 		p.oldest = f.Promptest + firstSlack
-	} else if f.Age < p.age && !p.late {
+	} else if f.Age < p.age && !p.late && kbps > boldKbps/2 { // a thin link's news is slower, and would hide its next fall
 		p.oldest = max(p.oldest, min(p.age, f.Promptest+mostSlack))
 	}
 	p.oldest -= max(p.oldest-f.Promptest, 0) * min((now-p.at)/punctualMemory, 1)
@@ -62,7 +62,10 @@ func (p *punctuality) overdue(now leg.Seconds, f *leg.Forecast, kbps float64) bo
 	if p.late {
 		p.peak = max(p.peak, f.Age)
 	} else if was {
-		p.oldest, p.peak = max(p.oldest, min(p.peak, f.Promptest+mostSlack)), 0
+		if p.peak < f.Promptest+mostSlack { // any later was a fall, and not the path's habit
+			p.oldest = max(p.oldest, p.peak)
+		}
+		p.peak = 0
 	}
 	return p.late
 }
