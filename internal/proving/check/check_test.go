@@ -178,6 +178,20 @@ func TestTheFloorHoldsUnderSevereLoss(t *testing.T) {
 	}
 }
 
+func TestTheFloorIsJudgedAtTheBriefsTwelvePercent(t *testing.T) {
+	s := oneLink(t, "{kbps: 400, loss_pct: 12}")
+	floor := ideal
+	floor.kbps = 160
+	if v := verdictOf(t, s, floor.run(s)); slices.Contains(Names(v.Broken), LighterFloor) {
+		t.Errorf("at the floor: broke %v", v.Broken)
+	}
+	for _, spoiled := range []script{floor.losing(video, 5, 6.1), floor.losing(video, 5, 5.95), floor.losing(audio, 5, 6.1)} {
+		if v := verdictOf(t, s, spoiled.run(s)); !slices.Contains(Names(v.Broken), LighterFloor) {
+			t.Errorf("spoiled: broke only %v", v.Broken)
+		}
+	}
+}
+
 func TestEachMissedGuardIsCaught(t *testing.T) {
 	slow, late := ideal, ideal
 	slow.kbps, late.delay = 2000, func(time.Duration) time.Duration { return 200 * time.Millisecond }

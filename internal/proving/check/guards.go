@@ -17,16 +17,20 @@ const (
 	nearFloorKbps = 1.25 * floorKbps
 )
 
+// LighterFloor names the floor where the loss is from 10% to 20%, so that the gate can count those calls apart.
+const LighterFloor = "floor-from-10"
+
 // The floor's numbers.
 const (
-	severeSurvival = 0.8 // a path that spares fewer packets has severe loss
-	hopeless       = 0.65
-	severeSeconds  = 10
-	floorRoomKbps  = 250 // room for the floor and its repair
-	floorGapMs     = 1000
-	floorWindow    = 5 // seconds
-	floorLeastKbps = 135
-	floorAudioPct  = 95
+	severeSurvival  = 0.8 // a path that spares fewer packets has severe loss
+	lighterSurvival = 0.9 // the floor is owed from here on, as at the brief's 12% loss
+	hopeless        = 0.65
+	severeSeconds   = 10
+	floorRoomKbps   = 250 // room for the floor and its repair
+	floorGapMs      = 1000
+	floorWindow     = 5 // seconds
+	floorLeastKbps  = 135
+	floorAudioPct   = 95
 )
 
 // faultless reports whether the pair has one network each, full media, and no event to disturb it.
@@ -136,21 +140,28 @@ func (c *checker) floor(p pair, score Score) {
 	if seconds, heard := p.audioWhile(all, setUp, thin); c.undisturbed(p) && seconds >= floorWindow && heard < floorAudioPct {
 		c.misses("audio-alone", "%s: %.1f%% of audio played while there was room for audio only", score.Stream, heard)
 	}
+	promise := "floor"
 	seconds, heard := p.audioWhile(all, 0, func(o offer) bool { return o.survive <= severeSurvival })
+	if seconds < severeSeconds || heard >= floorAudioPct {
+		if seconds < severeSeconds {
+			promise = LighterFloor
+		}
+		seconds, heard = p.audioWhile(all, 0, func(o offer) bool { return o.survive <= lighterSurvival })
+	}
 	if seconds < severeSeconds || slices.ContainsFunc(p.offers, func(o offer) bool {
 		return o.room() < floorRoomKbps || o.delay >= deadline || o.survive < hopeless
 	}) {
 		return
 	}
 	if heard < floorAudioPct {
-		c.breaks("floor", "%s: %.1f%% of audio played under severe loss", score.Stream, heard)
+		c.breaks(promise, "%s: %.1f%% of audio played under severe loss", score.Stream, heard)
 	}
 	if score.LongestGapMs > floorGapMs {
-		c.breaks("floor", "%s: a gap of %d ms", score.Stream, score.LongestGapMs)
+		c.breaks(promise, "%s: a gap of %d ms", score.Stream, score.LongestGapMs)
 	}
 	for from := first; from+floorWindow <= end; from++ {
 		if kbps := meanOf(score.Seconds.Kbps[from : from+floorWindow]); kbps < floorLeastKbps {
-			c.breaks("floor", "%s: %.0f kbit/s in the %d s from %d s", score.Stream, kbps, floorWindow, from)
+			c.breaks(promise, "%s: %.0f kbit/s in the %d s from %d s", score.Stream, kbps, floorWindow, from)
 		}
 	}
 }

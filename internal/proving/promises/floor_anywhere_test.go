@@ -135,7 +135,6 @@ func TestAFallOfTheWayBackAloneSeldomStallsThePicture(t *testing.T) {
 func TestAFallOfTheWayBackAloneNeverStallsThePicture(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "F5b")
 	for seed := uint64(1); seed <= 200 && !t.Failed(); seed++ {
 		atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), gapWhenOnlyTheWayBackFalls(t, 60, seed, false).Seconds(), 1)
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/harborline/harborline/internal/proving/check"
 )
 
 // The name of a population's call is its number and its tags, joined by underscores.
@@ -43,6 +45,11 @@ func missesAny(c Call) bool       { return len(c.Missed) > 0 }
 
 func otherBroken(c Call) bool {
 	return slices.ContainsFunc(c.Broken, func(promise string) bool { return promise != "failover" })
+}
+
+// onlyLighterFloor is a call that shows the known bug F5 at under 20% loss, and breaks no other promise but failover.
+func onlyLighterFloor(c Call) bool {
+	return otherBroken(c) && !slices.ContainsFunc(c.Broken, func(promise string) bool { return promise != "failover" && promise != check.LighterFloor })
 }
 
 func pct(holds func(Call) bool) func(Call) float64 {

@@ -16,6 +16,7 @@ const (
 	kbpsSlack     = 15
 	fpsSlack      = 0.3
 	lateSlack     = 4
+	floorSlack    = 2
 )
 
 // A Standing is the figures of a fixed set of calls, which later builds are held to.
@@ -27,6 +28,8 @@ type Standing struct {
 	HarmonicFPS  float64 `json:"harmonic_fps"`
 	Late         int     `json:"late"`
 	OtherBroken  int     `json:"other_broken"`
+	// LighterFloor counts apart the calls that show the known bug F5 at under 20% loss.
+	LighterFloor int `json:"lighter_floor"`
 }
 
 // Standing sums up at least one call.
@@ -34,7 +37,7 @@ func (cs Calls) Standing() Standing {
 	rounded := func(of func(Call) float64) float64 { return math.Round(100*mean(cs.values(of))) / 100 }
 	return Standing{
 		Calls: len(cs), First: cs[0].Name, AvoidablePct: rounded(avoidablePct), Kbps: rounded(kbps), HarmonicFPS: rounded(harmonicFPS),
-		Late: len(cs.where(late)), OtherBroken: len(cs.where(otherBroken)),
+		Late: len(cs.where(late)), OtherBroken: len(cs.where(otherBroken)) - len(cs.where(onlyLighterFloor)), LighterFloor: len(cs.where(onlyLighterFloor)),
 	}
 }
 
@@ -73,6 +76,7 @@ func (s Standing) Keeps(stored Standing) error {
 	want(s.Kbps >= stored.Kbps-kbpsSlack, "a lower bitrate", s.Kbps, stored.Kbps)
 	want(s.HarmonicFPS >= stored.HarmonicFPS-fpsSlack, "a lower harmonic frame rate", s.HarmonicFPS, stored.HarmonicFPS)
 	want(s.Late <= stored.Late+lateSlack, "more late failovers", s.Late, stored.Late)
+	want(s.LighterFloor <= stored.LighterFloor+floorSlack, "more calls that broke the floor at under 20% loss (F5)", s.LighterFloor, stored.LighterFloor)
 	want(s.OtherBroken == 0, "calls that broke another promise", s.OtherBroken, stored.OtherBroken)
 	return errors.Join(errs...)
 }
