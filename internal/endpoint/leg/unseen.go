@@ -44,7 +44,8 @@ func (q *Queue) fellUnseen(now Seconds, back Doubt) bool {
 	case now < u.at+fallenSettles:
 		u.to = back.To
 	}
-	u.heeded = u.at > 0 && (u.heeded || q.usualAge > unaidedAge || u.heard < u.at && now-q.asOf-q.promptest > back.Lag+turnedLate)
+	turned := u.heard < u.at && now-q.asOf-q.promptest > back.Lag+turnedLate
+	u.heeded = u.at > 0 && (q.usualAge > unaidedAge || turned || u.heeded && now-u.heard > unaidedAge)
 	return u.heeded
 }
 
