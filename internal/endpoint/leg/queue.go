@@ -339,6 +339,9 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 		rate = clamp(q.Last, rate, rate/drainShare)
 	}
 	held := clamp(2*q.usualAge-1, 0, 1) // news that is always late is no sign of a fall
+	if age > fallenQueue && back.To < leastFallen/2 { // so thin a way back may keep news away for many seconds
+		held = 1
+	}
 	if q.untried {
 		back.Fall = 0 // a longer way back looks like a fall
 	}

@@ -140,6 +140,65 @@ func TestAFallOfTheWayBackAloneNeverStallsThePicture(t *testing.T) {
 	}
 }
 
+// The queue on the way back holds news for longer than the 6.5 s after which the relay's clock in it wraps.
+func TestADeepQueueOnTheWayBackStallsNoPicture(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := fallsBothWays(t, 75_000, scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}}, scenario.Row{At: 6 * second, Conditions: scenario.Conditions{Kbps: 60}})
+		up := &s.Parties[0].Networks[0].Up
+		if up.Trace, up.Kbps = nil, 3000; seed%2 == 0 {
+			withLateFeedback(s)
+		}
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(s.Duration)
+		atMost(t, fmt.Sprint("seed ", seed+1, ": the longest gap in seconds"), call.Played("tech", "clinic").Between(5*second, s.Duration-second).LongestGap().Seconds(), 1)
+	}
+}
+
+func TestFeedbackThatTurnsLateWithAFallDoesNotHideIt(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := withLateFeedback(fallsBothWays(t, 60_000, scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}}, scenario.Row{At: 6 * second, Conditions: scenario.Conditions{Kbps: 400, LossPct: 12}}))
+	s.FeedbackDelay[0].During[0] = 6 * second
+	var gaps []time.Duration
+	for seed := range uint64(12) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(14 * second)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			gaps = append(gaps, call.Played(way[0], way[1]).Between(5*second, 14*second).LongestGap())
+		}
+	}
+	slices.Sort(gaps)
+	atMost(t, "the median of the longest gaps, in seconds,", gaps[len(gaps)/2].Seconds(), 1)
+}
+
+// The spell lasts 15 s, as in the outside audit, so the sound that waits behind the last sharp frames is nearly all that may be lost.
+func TestTheFloorHoldsThroughTheBriefsFall(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "F5")
+	s := fallsBothWays(t, 60_000, scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}}, scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400, LossPct: 12}})
+	for seed := uint64(1); seed <= 200 && !t.Failed(); seed++ {
+		simtest.StartWith(t, s, sim.Options{Seed: seed}).Finish()
+	}
+}
+
+// A proof that is outgrown all at once stalls one stream in four for 2 to 5 s.
+func TestALargeBucketWithLateFeedbackCausesNoLongStall(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := fallsBothWays(t, 75_000, scenario.Row{Conditions: scenario.Conditions{Kbps: 1500}}, scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400}})
+	s.Duration, s.Core[0].Blocked = 45*second, false
+	for seed := range uint64(8) {
+		call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed + 1, BucketBytes: 32_000})
+		call.Run(s.Duration)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			atMost(t, fmt.Sprint("seed ", seed+1, ": the longest gap in seconds"), call.Played(way[0], way[1]).Between(17*second, s.Duration-second).LongestGap().Seconds(), 2)
+		}
+	}
+}
+
 // The link has been steady for 12 s when these are first judged.
 func TestASteadyThinLinkStaysUnfrozenWithLateFeedback(t *testing.T) {
 	need.Time(t)
@@ -184,6 +243,20 @@ func TestAPolicerWithLateFeedbackStallsNoPicture(t *testing.T) {
 		call := simtest.StartWith(t, s, sim.Options{Seed: seed})
 		call.Run(s.Duration)
 		atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), call.Played("tech", "clinic").Between(10*second, s.Duration-second).LongestGap().Seconds(), 1)
+	}
+}
+
+// Most of what is sent is lost, repair adds to that, and the losses fit no bucket.
+func TestAPolicerWithLossAndLateFeedbackBlanksNoPicture(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	const policed = "{kbps: 20000, delay: 15ms, loss_pct: 12, policer: {kbps: 400, burst_bytes: 5000}}"
+	for seed := range uint64(10) {
+		s := withLateFeedback(nearAndFar(t, "{name: lte, up: "+policed+", down: "+policed+"}", fibre))
+		s.Core[0].Blocked = seed%2 == 0
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(s.Duration)
+		atMost(t, fmt.Sprint("seed ", seed+1, ": the longest gap in seconds"), call.Played("tech", "clinic").Between(10*second, s.Duration-second).LongestGap().Seconds(), 3)
 	}
 }
 
