@@ -405,7 +405,7 @@ func (q *Queue) unaided(now Seconds) bool {
 	if q.usualAge < unaidedAge {
 		return false
 	}
-	if q.usualLoss > unaidedLoss && q.Policer == 0 {
+	if q.usualLoss > unaidedLoss && (q.Policer == 0 || q.ration > 0) {
 		q.Loss = max(q.Loss, q.usualLoss)
 	}
 	return q.Loss > unaidedLoss

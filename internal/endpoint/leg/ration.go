@@ -25,7 +25,7 @@ func (q *Queue) Learn(m Model) {
 			m.Limit = 0
 		}
 		m = m.Within(q.ration)
-		m.Policer, m.Depth, m.Spread = 0, rationDepth, 0
+		m.Policer, m.Depth, m.Spread = q.ration, rationDepth, 0
 	}
 	q.Model = m
 }

@@ -19,6 +19,7 @@ func TestAThinSpellDoesNotHideTheNextFall(t *testing.T) {
 	}
 	spell(5, 0.13, 2500)
 	spell(10, 0.3, 200)
+	spell(1, 0.13, 500)
 	if spell(5, 0.13, 2500) || !spell(0.01, 0.2, 2500) {
 		t.Error("news that is 70 ms older than on the wide link should be overdue, and no other")
 	}
