@@ -346,6 +346,10 @@ func (l *Log) Reroute(now Seconds, from, to *Path) {
 	if to.Fits == 0 && !to.TLS && to.Near == from.Near && to.Far == from.Far { // it may be one of those networks that is narrow
 		to.Fits = from.Fits
 	}
+	if to.up == nil && from.up != nil && to.Near == from.Near && to.Far == from.Far {
+		to.down.Heed(from.up.Queue)
+		to.down.Heed(from.down.Queue)
+	}
 	if to.TLS && !to.up.reliable && !to.timed && from.Relay != to.Relay { // its connections are new, and every other party sends into them too
 		senders := 0.0
 		for slot := range l.peers {

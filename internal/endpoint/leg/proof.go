@@ -65,6 +65,13 @@ func (q *Queue) Inherit(other *Queue) {
 	q.Model, q.proof, q.ration = other.Model, proof{rate: other.proof.rate}, other.ration
 }
 
+// Heed gives a leg that has no proof that of another, which crosses the same link. Probes alone would never have shown it.
+func (q *Queue) Heed(other *Queue) {
+	if q.proof.rate == 0 {
+		q.proof = proof{rate: other.proof.rate}
+	}
+}
+
 // withinProof holds a forecast to what may be risked beyond the proven rate.
 func (q *Queue) withinProof(now Seconds, f *Forecast) {
 	p, free := &q.proof, q.free

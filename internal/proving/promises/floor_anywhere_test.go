@@ -199,6 +199,21 @@ func TestALargeBucketWithLateFeedbackCausesNoLongStall(t *testing.T) {
 	}
 }
 
+// The fall sends the call to a relay. The direct path, which only probes then cross, seems wide.
+func TestAMoveBackToADirectPathRemembersThatItsLinkIsThin(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := fallsBothWays(t, 60_000, scenario.Row{Conditions: scenario.Conditions{Kbps: 1500}}, scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400}})
+	s.Core[0].Blocked = false
+	for seed := range uint64(6) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1, BucketBytes: 32_000})
+		call.Run(s.Duration)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			atMost(t, fmt.Sprint("seed ", seed+1, ": the longest gap in seconds"), call.Played(way[0], way[1]).Between(9*second, s.Duration-second).LongestGap().Seconds(), 1)
+		}
+	}
+}
+
 // The link has been steady for 12 s when these are first judged.
 func TestASteadyThinLinkStaysUnfrozenWithLateFeedback(t *testing.T) {
 	need.Time(t)
