@@ -46,8 +46,34 @@ So with prompt feedback nothing is gained: `severe-both-ways-relayed.yaml --seed
 At 1,400 kbit/s into 500, the queue passes the deadline in 0.22 s. It is full, at 1.2 s, when the first news can come, and needs 0.8 s more to drain to the deadline. So no frame plays for 1.5 s. We measure 4 s, as news waits in that queue too, and may be 2 s late.
 
 **Still open.** Four frames at the full rate leave before news of the fall can come. When they happen to be large, they alone take 0.7 s to drain. Other calls have one window of 120 to 130 kbit/s. With late feedback the first 5 s have about 105.
-`TestTheFloorHoldsFromTheFallOnWhenNewsIsSlow` stays marked, for a path across an ocean and for late feedback. Lowering the best picture would shorten those gaps, and is left to try.
+`TestTheFloorHoldsFromTheFallOnWhenNewsIsSlow` stays marked, for a path across an ocean and for late feedback.
 Once the spell has settled, 3 of 50 fresh calls have a thin window with late feedback, and 1 across an ocean. In `TestTheFloorHoldsOnAnyPathAndWithLateFeedback` the ocean's ten seeds pass, and have no mark. The late case is marked, and goes on past its ten seeds until one fails.
-The checker judges the floor only from 20% loss. Set to 12%, it finds 2 of the population's 1,000 calls broken, one across an ocean and one with late feedback. The gate allows none, so it is left at 20%. The audit's own judges every spell.
 
 **Review.** An independent review repeated the fall both ways with late feedback on 240 fresh streams: 23 stalled, for up to 4.5 s, and all 240 without the fix. It found that the fix [stalled a picture whose own link had not fallen](bug-way-back-falls-alone.md).
+
+## Why real processes seemed worse
+
+**How it showed.** In the outside audit 18 of 48 falls missed the floor and 6 stopped, against 7 calls in 400 in the simulator. With late feedback 23 of 24 stopped.
+
+**Cause.** It was neither the machine nor the simulator: they ran other calls, and judged them otherwise. The audit falls to 400 kbit/s with 12% loss, which our checker did not judge. Its spell is 15 s, in which 0.75 s of sound may be lost, and the link falls four times.
+Simulated and judged in that way, the same build has 13 of 48 first falls broken, and 26 of 48 second ones with 6 stops. A new run of the audit had 22 of 48, and 8. The audit's feedback also turns late at the moment of the fall. Simulated so, 43 of 48 stop.
+
+Those showed two faults. The slow news of a thin spell was learnt as the path's habit, so the brake came late at the next fall. And a fall of the way back was heeded only if news had been late before it.
+
+**Fix.** Only a sharp picture's news is learnt from, and no fall's. News counts as late once it is 0.3 s later than the peer's media. The checker judges from 10% loss.
+
+**Test.** `TestAThinSpellDoesNotHideTheNextFall`, `TestFeedbackThatTurnsLateWithAFallDoesNotHideIt` and `TestTheFloorIsJudgedAtTheBriefsTwelvePercent` are new. `TestTheFloorHoldsThroughTheBriefsFall` is marked. The figures are [with the floor's](floor-figures.md).
+
+**What failed.**
+
+| Attempt | Result |
+|---|---|
+| A best picture of 2,000 kbit/s, or 1,600 | 12 of 96 falls broken, or 4, from 38. It works, but four tests require 2,000 to 2,250 kbit/s of a clean link, and it would cost every good call a fifth or a third. |
+| A second copy of sound just after a collapse | 34 of 96 |
+| A small frame after every eight that are skipped | 39 of 96 |
+| No frame after a collapse until the queue is shorter | As many gaps of over 0.9 s: 6 of 1,000 |
+| Heeding the way back with prompt feedback too | Twice the stops, and gaps across an ocean of 2.1 s, from 1.5 |
+| With late feedback, assuming the loss of the way back in place of 30% | The worst 5 s had 102 kbit/s, from 93, but 5 of 32 stopped, from 1 |
+
+**What no sender can do.** With prompt feedback the picture stops within four or five frames of the fall. At 2,500 kbit/s those are 45 to 55 kB, which take a link of 400 kbit/s about a second, and sound waits behind them. The first sign needs two or three of those frames, so only a smaller picture gains much.
+With late feedback there is no bound to show that the first 5 s must be thin. But the link carries only about 155 kbit/s of picture once the loss is known, as every repair must go ahead, and a pause of 0.65 s takes that under 135. The pause at the fall is that long.

@@ -54,9 +54,22 @@ Groups were frozen no more than before, and 40 calls over two radios with late f
 With late feedback the cost is larger than `drop-late-news` shows, since that call's feedback soon turns prompt. After a link widens, the picture takes a median of 12 to 29 s to reach 480 kbit/s, from 1 to 3 s. No promise covers that.
 A stake of 120 ms in place of 50 halves it, but stalls 20 of 40 streams behind 32 kB, from 13, and was not taken. A sender that is blind for 2 s cannot exceed a link by more than about 15% without a stall, so no form will be both quick and safe behind a large bucket.
 
-**Still open (F2b).** With late feedback, a steady 400 kbit/s stalls 11 to 15 of 40 streams behind 8 or 32 kB, for up to 5 s. Without the proof it stalled 12 of 12. Behind 1.5 kB with 12% loss, 2 of 40 stall. In the calls that were traced, the proven rate was too low, or lost packets
+**F2b.** With late feedback, a steady 400 kbit/s stalls 11 to 15 of 40 streams behind 8 or 32 kB, for up to 5 s. Without the proof it stalled 12 of 12. Behind 1.5 kB with 12% loss, 2 of 40 stall. In the calls that were traced, the proven rate was too low, or lost packets
 counted as having got ahead. Leaving those out gave 18 stalls in 80 for 26, and doubled the recovery on a link with 3% loss. Never lowering the rate by less than a quarter, and raising it by steps, each left stalls too.
-`TestASteadyThinLinkStaysUnfrozenWithLateFeedback` is marked. Measuring the proven rate from the bytes that left during the queue is left to try.
 
-**Still open (F2c).** Behind a policer with a burst of 1.5 to 10 kB and late feedback, 75 of 183 calls went blank for a time, and 10 had no picture for over 20 of their 30 s. It is older than the proof (69 and 5 before), and the same with the proof taken out.
-It was not traced, and no fix was tried. `TestAPolicerWithLateFeedbackStallsNoPicture` is marked.
+## A third attempt
+
+**Cause.** With late feedback, one slow measurement lowered the proven rate. The link then outgrew that, the proof was dropped, and 1,300 kbit/s went in blind for 2 s. Trains and a look at the relay also spent the little room that there was.
+With prompt feedback too, a call that had fled to a relay moved back to its direct path, which had no proof and seemed wide.
+
+**Fix.** With late news the proven rate falls slowly and rises by steps, and nothing else is probed. A direct path takes the proof of the relayed one that the call leaves.
+
+**Test.** `TestALargeBucketWithLateFeedbackCausesNoLongStall` and `TestAMoveBackToADirectPathRemembersThatItsLinkIsThin` are new. The figures are [with the floor's](floor-figures.md).
+
+**Cost.** While feedback stays late, a link that has widened to 1,500 kbit/s plays about 420 from 20 to 40 s later, from 715. Nor is a wider relay looked for.
+
+**What failed.** Of 160 streams with late feedback behind buckets of 8 and 32 kB, 34 stalled. Measuring the proven rate from the bytes that left during the queue made that 48. Never forecasting under that rate gave 30, and nothing once the rest was in.
+Capping the stake changed nothing. Steps of 30% stalled 8 of 96, against 5.
+
+**Still open (F2b).** A few streams still stall for just over 1 s, and about half have 5 s under 135 kbit/s. Each time that the bucket runs out, a queue builds unseen, and frames are skipped until news of its end comes.
+A bucket hides its link's limit until it is empty, so only a sender that never tries for more could avoid that, and it would never leave the floor. `TestASteadyThinLinkStaysUnfrozenWithLateFeedback` shows it. [The policer](bug-policer-with-late-feedback.md) has its own entry.

@@ -9,3 +9,5 @@
 **Test.** `TestAnIdlePathForgetsThatItsLinkWasOnceThin` fails without the fix. In the first case all 20 streams now have over 1,050 kbit/s.
 
 **Cost.** None that was measured: on thin links with late feedback, 19 of 120 streams stalled, from 18.
+
+**Review.** An independent review cut a direct path while its link was still thin, behind a bucket of 32 kB. The relay's legs had the proof. But it found that the reverse did not hold: a direct path that probes keep fresh is never idle, and [took no proof from the relay's](bug-freezes-behind-a-shaper.md#a-third-attempt).

@@ -12,5 +12,6 @@
 
 **What failed.** A wait of 0.6 s left 3 of the 32.
 
-**Still open.** That one call stands for 2.5 s, and was not traced. `TestAFallOfTheWayBackAloneNeverStallsThePicture` is marked. F5's fix stays, since without it every fall both ways stalls for 5 s or more.
-With deeper queues on the way back, 7 of 40 calls stall for 4 to 10 s. The same 7 did before F5's fix, for 6 to 16 s.
+**The rest** had [other causes](bug-news-older-than-the-relays-clock.md), and is mended.
+
+**Review.** An independent review let the way back fall to 60, 100 and 140 kbit/s, behind queues of 15 to 150 kB. It traced the stalls that were left, and none came from this wait.
