@@ -64,7 +64,7 @@ With prompt feedback too, a call that had fled to a relay moved back to its dire
 
 **Fix.** With late news the proven rate falls slowly and rises by steps, and nothing else is probed. A direct path takes the proof of the relayed one that the call leaves.
 
-**Test.** `TestALargeBucketWithLateFeedbackCausesNoLongStall` and `TestAMoveBackToADirectPathRemembersThatItsLinkIsThin` are new. The figures are [with the floor's](floor-figures.md).
+**Test.** `TestALargeBucketWithLateFeedbackCausesNoLongStall` and `TestAMoveBackToADirectPathRemembersThatItsLinkIsThin` are new. The first case of `TestASteadyThinLinkStaysUnfrozenWithLateFeedback` has lost its mark, with the same calls and limit. The figures are [with the floor's](floor-figures.md).
 
 **Cost.** While feedback stays late, a link that has widened to 1,500 kbit/s plays about 420 from 20 to 40 s later, from 715. Nor is a wider relay looked for.
 
@@ -72,4 +72,4 @@ With prompt feedback too, a call that had fled to a relay moved back to its dire
 Capping the stake changed nothing. Steps of 30% stalled 8 of 96, against 5.
 
 **Still open (F2b).** A few streams still stall for just over 1 s, and about half have 5 s under 135 kbit/s. Each time that the bucket runs out, a queue builds unseen, and frames are skipped until news of its end comes.
-A bucket hides its link's limit until it is empty, so only a sender that never tries for more could avoid that, and it would never leave the floor. `TestASteadyThinLinkStaysUnfrozenWithLateFeedback` shows it. [The policer](bug-policer-with-late-feedback.md) has its own entry.
+A bucket hides its link's limit until it is empty, so only a sender that never tries for more could avoid that, and it would never leave the floor. `TestALargeBucketWithLateFeedbackLeavesTheFloor` is marked. [The policer](bug-policer-with-late-feedback.md) has its own entry.

@@ -9,3 +9,5 @@
 **Test.** `TestASleeperFindsItsGroupAfterADrainHasMovedIt` fails without the fix, at 2.6 s. The slowest 16 of the 60 placebos are again what they were.
 
 **Cost.** A queue that is deep from its first sign gets its slowest trickle up to 13 s later. That was not measured, beyond the tests of ledgers behind deep queues, which pass as before.
+
+**Review.** An independent review only read this fix. A second sleep would still be believed if no prompt echo had come since the first. That was not run.

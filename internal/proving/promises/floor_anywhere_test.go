@@ -224,12 +224,14 @@ func TestASteadyThinLinkStaysUnfrozenWithLateFeedback(t *testing.T) {
 		lossPct     float64
 		onlyTCP     bool
 	}{
-		"behind a large bucket": {bug: "F2b", bucketBytes: 32_000},
+		"behind a large bucket": {bucketBytes: 32_000},
 		"over TLS with loss":    {bug: "A4", lossPct: 12, onlyTCP: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			need.Fix(t, c.bug)
+			if c.bug != "" {
+				need.Fix(t, c.bug)
+			}
 			s := fallsBothWays(t, 75_000,
 				scenario.Row{Conditions: scenario.Conditions{Kbps: 1500}},
 				scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400, LossPct: c.lossPct}})
@@ -245,6 +247,23 @@ func TestASteadyThinLinkStaysUnfrozenWithLateFeedback(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Each time that the bucket runs out, a queue builds unseen, and frames are skipped until news of its end comes.
+func TestALargeBucketWithLateFeedbackLeavesTheFloor(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "F2b")
+	s := fallsBothWays(t, 75_000, scenario.Row{Conditions: scenario.Conditions{Kbps: 1500}}, scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400}})
+	s.Duration, s.Core[0].Blocked = 45*second, false
+	for seed := uint64(1); seed <= 40 && !t.Failed(); seed++ {
+		call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed, BucketBytes: 32_000})
+		call.Run(s.Duration)
+		video := call.Played("tech", "clinic")
+		for from := 17 * second; from+5*second < s.Duration; from += second {
+			atLeast(t, fmt.Sprint("seed ", seed, ": kbit/s in the 5 s from ", from), video.Between(from, from+5*second).Kbps(), 135)
+		}
 	}
 }
 
