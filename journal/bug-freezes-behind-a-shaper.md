@@ -64,7 +64,7 @@ With prompt feedback too, a call that had fled to a relay moved back to its dire
 
 **Fix.** With late news the proven rate falls slowly and rises by steps, and nothing else is probed. A direct path takes the proof of the relayed one that the call leaves.
 
-**Test.** `TestALargeBucketWithLateFeedbackCausesNoLongStall` and `TestAMoveBackToADirectPathRemembersThatItsLinkIsThin` are new. The first case of `TestASteadyThinLinkStaysUnfrozenWithLateFeedback` has lost its mark, with the same calls and limit. The figures are [with the floor's](floor-figures.md).
+**Test.** `TestALargeBucketWithLateFeedbackCausesNoLongStall` and `TestAMoveBackToADirectPathRemembersThatItsLinkIsThin` are new, and fail on the build from before. The first case of `TestASteadyThinLinkStaysUnfrozenWithLateFeedback` has lost its mark, with the same calls and limit. The figures are [with the floor's](floor-figures.md).
 
 **Cost.** While feedback stays late, a link that has widened to 1,500 kbit/s plays about 420 from 20 to 40 s later, from 715. Nor is a wider relay looked for.
 

@@ -7,7 +7,7 @@ While a way back stayed thin, the sender waited for its own leg to prove that it
 
 **Fix.** The stamp's own clock, which wraps after 105 s, or a report's time, says how long the news was held (`flight/news.go`). A way back with no room for the floor is no sign of a fall for longer than 0.8 s. With news so old, a picture and its copies take 45% of the uplink.
 
-**Test.** `TestADeepQueueOnTheWayBackStallsNoPicture` is new. `TestAFallOfTheWayBackAloneNeverStallsThePicture`, the first case, has lost its mark, with the same 200 calls. The figures are [with the floor's](floor-figures.md), and all simulated.
+**Test.** `TestADeepQueueOnTheWayBackStallsNoPicture` fails without the fix. `TestAFallOfTheWayBackAloneNeverStallsThePicture`, the first case, has lost its mark, with the same 200 calls. The figures are [with the floor's](floor-figures.md), and all simulated.
 
 **Cost.** A sender that has had no news for 2.4 s sends a smaller picture. No format changed.
 

@@ -11,7 +11,7 @@
 
 **Fix.** A policed leg is given as a thin one, and its packets are spaced out (`leg/ration.go`). While news is late that rate never rises, and no other path is probed. Losses are the policer's only if more than its rate was sent. Loss of two in three on a wide leg is a policer without a fit.
 
-**Test.** `TestAPolicerWithLateFeedbackStallsNoPicture`, the first case, has lost its mark, with the same calls and limit. `TestAPolicerWithLossAndLateFeedbackBlanksNoPicture` is for the blanks. The figures are [with the floor's](floor-figures.md), and all simulated.
+**Test.** `TestAPolicerWithLateFeedbackStallsNoPicture`, the first case, has lost its mark, with the same calls and limit. `TestAPolicerWithLossAndLateFeedbackBlanksNoPicture` is for the blanks, and fails without the fix. The figures are [with the floor's](floor-figures.md), and all simulated.
 
 **Cost.** A policer that is lifted is not found out while feedback stays late, and nor is a wider relay. With prompt feedback the picture is larger than it was.
 
