@@ -72,6 +72,7 @@ Those showed two faults. The slow news of a thin spell was learnt as the path's 
 | A second copy of sound just after a collapse | 34 of 96 |
 | A small frame after every eight that are skipped | 39 of 96 |
 | No frame after a collapse until the queue is shorter | As many gaps of over 0.9 s: 6 of 1,000 |
+| Calling news late whenever it was older than the media | It did so of idle legs and after moves, and made three failovers late. Those are now left out. |
 | Heeding the way back with prompt feedback too | Twice the stops, and gaps across an ocean of 2.1 s, from 1.5 |
 | With late feedback, assuming the loss of the way back in place of 30% | The worst 5 s had 102 kbit/s, from 93, but 5 of 32 stopped, from 1 |
 

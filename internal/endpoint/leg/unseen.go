@@ -44,7 +44,8 @@ func (q *Queue) fellUnseen(now Seconds, back Doubt) bool {
 	case now < u.at+fallenSettles:
 		u.to = back.To
 	}
-	turned := u.heard < u.at && now-q.asOf-q.promptest > back.Lag+turnedLate
+	// News that was already old at the fall is that of an idle leg, and after a move it is late for that.
+	turned := u.heard < u.at && u.heard > u.at-fallenHeard && q.fledAt < u.at-fallenHeard && now-q.asOf-q.promptest > back.Lag+turnedLate
 	u.heeded = u.at > 0 && (q.usualAge > unaidedAge || turned || u.heeded && now-u.heard > unaidedAge)
 	return u.heeded
 }
