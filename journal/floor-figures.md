@@ -31,4 +31,6 @@ With real processes only the last row was run again, by the audit's play `late`,
 **Causes.** At a fall, the sharp frames that left before its first sign fill the thin link for about a second. With late feedback all repair must go ahead, which leaves the brief's link barely room for the floor, so any pause makes a thin spell.
 A bucket hides a link's limit until a queue has built. The attempts are in the entries that the table links to. The one that works at a fall is a smaller best picture, which every good call would pay for.
 
+**Cost.** With these mends and all others since it was last stored, the gate has 9.13% bad seconds and 1,211 kbit/s, from 9.11% and 1,207. Two of its calls break the floor, at under 20% loss.
+
 **The checker** judges from 10% loss, with no excuse for late feedback, a plain encoder or TCP. The gate counts the calls that break the floor at under 20% apart, and allows two more than are stored. It allows none from 20%, as before.
