@@ -338,7 +338,7 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 	if f.Unaided { // a drain would last until its news came, and the floor has nothing to spare
 		rate = clamp(q.Last, rate, rate/drainShare)
 	}
-	held := clamp(2*q.usualAge-1, 0, 1) // news that is always late is no sign of a fall
+	held := clamp(2*q.usualAge-1, 0, 1)               // news that is always late is no sign of a fall
 	if age > fallenQueue && back.To < leastFallen/2 { // so thin a way back may keep news away for many seconds
 		held = 1
 	}
