@@ -164,8 +164,7 @@ func (s *seat) friends(p *party) (lanes wire.Mask) {
 	return lanes
 }
 
-// group returns the lanes of a seated party, its friends there, and theirs. It goes alone
-// if it hears another in one of their slots, or a friend's friend could keep it from that one.
+// group returns the lanes of a seated party, its friends there, and theirs.
 func (s *seat) group(slot wire.Slot) wire.Mask {
 	lanes := slot.Lanes()
 	for range wire.MaxParties - 1 {
@@ -173,11 +172,6 @@ func (s *seat) group(slot wire.Slot) wire.Mask {
 			if lanes&wire.Slot(slot).Lanes() != 0 {
 				lanes |= s.friends(p)
 			}
-		}
-	}
-	for other, heard := range s.parties[slot].hears {
-		if lanes&wire.Slot(other).Lanes() != 0 && heard != 0 && !is(heard, s.parties[other].holder) {
-			return slot.Lanes()
 		}
 	}
 	return lanes
@@ -248,6 +242,62 @@ func (r *Relay) regroup(now time.Duration, call uint32, send Send) {
 			}
 		}
 	}
+	r.link(r.seatsOf(call))
+}
+
+// Liars can make a chain of friends whose ends have one slot, and no seat holds all of that. Any link of it may be two
+// who talk, so none is cut: packets also go to their sender's friends in the other seats. Only the process does that.
+
+// A neighbour is a party's friend in another seat, which it may have left since.
+type neighbour struct {
+	seat  *seat
+	slot  wire.Slot
+	party *party
+}
+
+// link tells each party of a call's seats its neighbours. The caller holds the relay's lock.
+func (r *Relay) link(seats []*seat) {
+	for _, s := range seats {
+		for slot := range wire.Slot(wire.MaxParties) {
+			var found []neighbour
+			var lanes wire.Mask
+			for _, other := range seats {
+				if other == s || !s.sits(slot) {
+					continue
+				}
+				friends := other.friends(s.parties[slot]) &^ slot.Lanes()
+				for lanes |= friends; friends != 0; friends &^= first(friends).Slot().Lanes() {
+					at := first(friends).Slot()
+					found = append(found, neighbour{other, at, other.parties[at]})
+				}
+			}
+			s.mu.Lock()
+			if p := s.parties[slot]; p != nil {
+				p.neighbours = found
+			}
+			if s.mu.Unlock(); r.config.Offload != nil {
+				r.config.Offload.Divert(s.id, slot, lanes)
+			}
+		}
+	}
+}
+
+// lanesOf returns those at which some neighbours are seated. The caller holds no seat's lock.
+func lanesOf(neighbours []neighbour) (lanes wire.Mask) {
+	for _, n := range neighbours {
+		n.seat.mu.Lock()
+		lanes |= n.seat.seated & n.lanes()
+		n.seat.mu.Unlock()
+	}
+	return lanes
+}
+
+// lanes returns those of its slot, unless another has taken that. The caller holds its seat's lock.
+func (n neighbour) lanes() wire.Mask {
+	if n.seat.parties[n.slot] != n.party {
+		return 0
+	}
+	return n.slot.Lanes()
 }
 
 // vacant reports that some slots of a seat have no party, or one that has fallen silent, and are kept for nobody but those who would come from another.

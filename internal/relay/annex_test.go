@@ -220,7 +220,6 @@ func TestAnnexesAreCountedWhateverHappensAtOnce(t *testing.T) {
 
 // Holders 1 and 2 are the pair, and both hear 3. They await 4, which has left a note. 5 takes the slot of 3, and 6 that of 2 in an annex.
 func TestLiarsLureNobodyAwayFromItsPeer(t *testing.T) {
-	need.Fix(t, "P14b")
 	r := newRig(t, Config{Capacity: 20})
 	a, b, m, awaited, z, y := r.device(1, 1, 0), r.device(2, 2, 1), r.device(3, 3, 2), r.device(4, 4, 3), r.device(5, 5, 2), r.device(6, 6, 1)
 	z.name(0, 0, 0, 4)
@@ -241,5 +240,46 @@ func TestLiarsLureNobodyAwayFromItsPeer(t *testing.T) {
 	r.wait(10*time.Second, func() { pair(); m.ping(); awaited.ping(); z.ping(); y.ping() })
 	if !a.reaches(b) || !b.reaches(a) {
 		t.Error("the pair is parted")
+	}
+}
+
+// Ten devices come, go and name anyone. Wherever that leaves two who name each other, each reaches the other and is told of it, and nobody reaches into another seat unasked.
+func TestAnyTwoWhoNameEachOtherAreCarried(t *testing.T) {
+	apart := 0
+	for seed := range uint64(8) {
+		r, draw := newRig(t, Config{Capacity: 40}), rand.New(rand.NewPCG(seed, 1))
+		var all [10]*caller
+		var hears [10][wire.MaxParties]uint64
+		for n := range all {
+			all[n] = r.device(byte(n+1), byte(n+1), wire.Slot(n%4))
+		}
+		for range 60 {
+			n, m := draw.IntN(10), draw.IntN(10)
+			hears[n][m%4], hears[m][n%4] = uint64(m+1), uint64(n+1)
+			all[n].name(hears[n][:]...)
+			all[m].name(hears[m][:]...)
+			if c := all[draw.IntN(10)]; draw.IntN(4) == 0 {
+				c.seat = 1
+				c.ask(wire.Leave{})
+			}
+			r.wait(100 * time.Millisecond)
+			for n, a := range all {
+				for m, b := range all {
+					from, to := a.ping(), b.ping()
+					if !from.Seated || !to.Seated || n%4 == m%4 || from.Annex == to.Annex {
+						continue
+					}
+					friends := hears[n][m%4] == uint64(m+1) && hears[m][n%4] == uint64(n+1)
+					if a.reaches(b) != friends || friends && !from.Lanes.Has(b.lane) {
+						t.Fatalf("seed %d: %d and %d are friends: %v, and the lanes are %x", seed, n+1, m+1, friends, from.Lanes)
+					} else if friends {
+						apart++
+					}
+				}
+			}
+		}
+	}
+	if apart == 0 {
+		t.Error("the test shows nothing")
 	}
 }

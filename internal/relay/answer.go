@@ -58,14 +58,16 @@ func (r *Relay) look(q request, keepSeat bool) (m wire.Pong) {
 		return m
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	if m.Lanes, m.Seated = s.seated, here(s); !m.Seated {
+		s.mu.Unlock()
 		return m
 	}
 	if l := s.lane(q.header.From); keepSeat && l.pings.accept(q.header.Counter) {
 		l.heard = max(l.heard, q.now)
 	}
-	m.Annex = s.annex()
+	neighbours := s.parties[q.header.From.Slot()].neighbours
+	s.mu.Unlock()
+	m.Lanes, m.Annex = m.Lanes|lanesOf(neighbours), s.annex()
 	return m
 }
 

@@ -59,18 +59,31 @@ func (r *Relay) forward(now time.Duration, from Peer, h wire.Header, packet []by
 }
 
 func (s *seat) forward(now time.Duration, from Peer, h wire.Header, packet []byte, send Send) Drop {
+	why, neighbours := s.forwardWithin(now, from, h, packet, send)
+	for _, n := range neighbours {
+		n.seat.mu.Lock()
+		if n.seat.copyTo(h.To&n.lanes(), h.Type, wire.StampClock(now), packet, send) == Kept {
+			why = Kept
+		}
+		n.seat.mu.Unlock()
+	}
+	return why
+}
+
+// forwardWithin also returns the sender's neighbours, if the packet may go on to them.
+func (s *seat) forwardWithin(now time.Duration, from Peer, h wire.Header, packet []byte, send Send) (Drop, []neighbour) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	sender, p := s.lane(h.From), s.parties[h.From.Slot()]
 	switch {
 	case sender == nil:
-		return NoSeat
+		return NoSeat, nil
 	case !p.key.Signed(packet):
-		return Forged
+		return Forged, nil
 	case sender.peer != from:
-		return WrongSource
+		return WrongSource, nil
 	case !sender.windows[h.Type-wire.Media].accept(h.Counter), !sender.tally().spend(h.Type, h.Counter):
-		return Replayed
+		return Replayed, nil
 	}
 	sender.heard = max(sender.heard, now)
 	clock := wire.StampClock(now)
@@ -78,16 +91,24 @@ func (s *seat) forward(now time.Duration, from Peer, h wire.Header, packet []byt
 		sender.tally().arrive(h.Counter, clock)
 	}
 	named := h.To &^ h.From.Slot().Lanes()
-	if !p.afford(now, h.Type, len(packet), bits.OnesCount16(uint16(named))) {
-		return OverRate
+	copies := bits.OnesCount16(uint16(named))
+	for _, n := range p.neighbours {
+		copies += bits.OnesCount16(uint16(named & n.slot.Lanes()))
 	}
+	if !p.afford(now, h.Type, len(packet), copies) {
+		return OverRate, nil
+	}
+	return s.copyTo(named, h.Type, clock, packet, send), p.neighbours
+}
+
+func (s *seat) copyTo(named wire.Mask, t wire.Type, clock uint32, packet []byte, send Send) Drop {
 	to := named & (s.seated | s.listening)
 	if to == 0 {
 		return NoReceiver
 	}
 	for ; to != 0; to &= to - 1 {
 		receiver := s.lane(first(to))
-		receiver.tally().stamp(h.Type, clock).Put(packet)
+		receiver.tally().stamp(t, clock).Put(packet)
 		send(receiver.peer, packet)
 	}
 	return Kept

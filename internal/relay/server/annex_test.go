@@ -83,6 +83,25 @@ func TestNobodyComesBetweenAPairThatHasJustBeenMoved(t *testing.T) {
 	})
 }
 
+// The chain y, m, a, b has one slot at both ends, so m and a are in different seats. The kernel has routes to all.
+func TestEveryLinkOfAChainIsCarriedOnEveryPath(t *testing.T) {
+	onEveryPath(t, func(r *rig) {
+		r.start()
+		a, b, z := r.device(1, 0).name(0, 2, 3), r.device(2, 1).name(1, 0, 5), r.device(5, 2).name(0, 2)
+		a.reachInKernel(z)
+		y, m := r.device(4, 1).name(0, 0, 3), r.device(3, 2).name(1, 4)
+		if a.seat == m.seat {
+			r.Fatal("the test shows nothing")
+		}
+		a.reachInKernel(b)
+		m.reachInKernel(y)
+		m.reach(wire.Media, 200, a)
+		once := a.reach(wire.Media, 200, m)
+		a.send(once)
+		m.gotNothing(a, func(got []byte) bool { return sameButForStamp(got, once) })
+	})
+}
+
 // Two others have its slots, in an annex. One of them makes connection after connection, and sends under the call's own number.
 func TestAnAnnexEndsNoConnectionOfThoseWhoTalk(t *testing.T) {
 	t.Parallel()
