@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -37,27 +36,29 @@ func (g greeter) watchFrom(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	socket, b := rand.Uint32(), make([]byte, meet.WatchSize)
-	var told []byte
+	cookie, refused := uint64(0), false
 	for counter, patience := uint32(1), rewatchAfter; patience < 4*meet.WatchEvery && ctx.Err() == nil; counter++ {
 		g.mu.Lock()
-		sent := meet.NewWatch(g.meeting.watchKey, socket, counter)
+		sent := meet.NewWatch(g.meeting.watchKey, socket, counter, cookie)
 		g.mu.Unlock()
 		conn.Write(sent)
 		conn.SetReadDeadline(time.Now().Add(min(patience, meet.WatchEvery) - rand.N(rewatchAfter/2)))
+		answered := false // only once, so that nothing that comes can put off the next watch
 		for patience *= 2; ctx.Err() == nil; {
 			n, err := conn.Read(b)
 			if errors.Is(err, os.ErrDeadlineExceeded) {
 				break
 			} else if err != nil { // an ICMP error, which the socket reports once
 				wait.For(ctx, leastGap)
-			} else if n == wire.HeaderSize && bytes.HasPrefix(sent, b[:n]) {
-				patience = rewatchAfter
-				conn.SetReadDeadline(time.Now().Add(meet.WatchEvery - rand.N(meet.WatchEvery/4)))
-			} else if h, err := wire.ParseHeader(b[:n]); err == nil && h.Type == wire.TypeNotice {
-				if g.fromSocket(wire.Datagram{Data: b[:n]}); !bytes.Equal(b[:n], told) {
-					told = bytes.Clone(b[:n])
-					conn.SetReadDeadline(time.Now().Add(rewatchAfter)) // to pay for the next Notices
+			} else if fresh, taken, ok := meet.ReadWatchAnswer(sent, b[:n]); ok && !answered {
+				if cookie, answered = fresh, true; taken {
+					patience, refused = rewatchAfter, false
+					conn.SetReadDeadline(time.Now().Add(meet.WatchEvery - rand.N(meet.WatchEvery/4)))
+				} else if refused = !refused; refused {
+					break // to show the cookie at once, though not twice running
 				}
+			} else if h, err := wire.ParseHeader(b[:n]); err == nil && h.Type == wire.TypeNotice {
+				g.fromSocket(wire.Datagram{Data: b[:n]})
 			}
 		}
 	}

@@ -1,7 +1,9 @@
 package mirror
 
 import (
+	"encoding/binary"
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -21,7 +23,9 @@ const (
 
 // Watches passes the summonses for removals to the parties that watch by UDP. It is not safe for concurrent use.
 type Watches struct {
-	secret   wire.Key
+	secret wire.Key
+	// own makes the cookies, so that no other coordinator's are good here.
+	own      wire.Key
 	bySeat   map[uint32][]watcher
 	count    int
 	swept    time.Duration
@@ -32,8 +36,6 @@ type watcher struct {
 	meet.Watch
 	addr  netip.AddrPort
 	heard time.Duration
-	// paid is how many more Notices its last datagram has paid for.
-	paid int
 }
 
 type summons struct {
@@ -47,13 +49,24 @@ type Send func(to netip.AddrPort, packet []byte)
 
 // NewWatches takes the key that parties' WatchKeys derive from.
 func NewWatches(secret wire.Key) *Watches {
-	return &Watches{secret: secret, bySeat: map[uint32][]watcher{}, summoned: map[uint32]*summons{}}
+	return &Watches{secret: secret, own: wire.Key{rand.Uint64(), rand.Uint64()}, bySeat: map[uint32][]watcher{}, summoned: map[uint32]*summons{}}
+}
+
+// cookie changes every WatchEvery.
+func (all *Watches) cookie(at time.Duration, addr netip.AddrPort) uint64 {
+	b, _ := addr.AppendBinary(binary.BigEndian.AppendUint64(nil, uint64(at/meet.WatchEvery)))
+	return all.own.Derive(0, b)[0]
 }
 
 // Receive reports whether a packet is a watch that it has taken.
 func (all *Watches) Receive(now time.Duration, from netip.AddrPort, packet []byte, send Send) bool {
 	w, ok := meet.ReadWatch(all.secret, packet)
 	if !ok {
+		return false
+	}
+	cookie := all.cookie(now, from)
+	if w.Cookie != cookie && w.Cookie != all.cookie(now-meet.WatchEvery, from) {
+		send(from, meet.AnswerWatch(packet, cookie, false))
 		return false
 	}
 	list := all.bySeat[w.Seat]
@@ -77,8 +90,8 @@ func (all *Watches) Receive(now time.Duration, from netip.AddrPort, packet []byt
 		i, list = len(list), append(list, watcher{})
 		all.bySeat[w.Seat], all.count = list, all.count+1
 	}
-	list[i] = watcher{w, from, now, repeats}
-	send(from, packet[:wire.HeaderSize])
+	list[i] = watcher{w, from, now}
+	send(from, meet.AnswerWatch(packet, cookie, true))
 	if s := all.summoned[w.Seat]; s != nil {
 		list[i].tell(s.id, send)
 	}
@@ -86,10 +99,7 @@ func (all *Watches) Receive(now time.Duration, from netip.AddrPort, packet []byt
 }
 
 func (w *watcher) tell(id uint32, send Send) {
-	if w.paid > 0 {
-		w.paid--
-		send(w.addr, wire.AppendControl(nil, wire.Header{Seat: w.Seat}, wire.Notice{Why: wire.Summoned, Cookie: wire.Cookie{Tag: id}}))
-	}
+	send(w.addr, wire.AppendControl(nil, wire.Header{Seat: w.Seat}, wire.Notice{Why: wire.Summoned, Cookie: wire.Cookie{Tag: id}}))
 }
 
 // Summon takes some for the next Tick to send.

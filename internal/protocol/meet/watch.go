@@ -1,21 +1,23 @@
 package meet
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// A party for which a coordinator has no connection to spare watches by UDP. The coordinator sends back the header,
-// and later a Notice if the call has a removal. The zeros pay for those, so its address need not be proved.
+// A party for which a coordinator has no connection to spare watches by UDP. The coordinator answers with a cookie for its
+// address, and takes only a watch that shows a recent one. It then sends a Notice there if the call has a removal.
 //
 //	watch key = seat(4) token(8) key(16)
-//	watch     = header(16) token(8) socket(4) zeros
+//	watch     = header(16) token(8) socket(4) cookie(8)
+//	answer    = the watch's header(16) cookie(8) taken(1)
 
 const (
-	// WatchSize is that of an answer and four Notices.
-	WatchSize = 128
+	// WatchSize is more than that of its answer.
+	WatchSize, watchAnswerSize = wire.HeaderSize + 20, wire.HeaderSize + 9
 	// WatchEvery is within the 30 s after which many NATs forget an address.
 	WatchEvery = 20 * time.Second
 
@@ -27,6 +29,7 @@ type Watch struct {
 	Seat            uint32
 	Token           uint64
 	Socket, Counter uint32
+	Cookie          uint64
 }
 
 func (w Watch) owner() []byte {
@@ -37,12 +40,12 @@ func (w Watch) owner() []byte {
 func (w Watch) Key(secret wire.Key) []byte { return secret.Derive(0, w.owner()).Append(w.owner()) }
 
 // NewWatch returns a signed datagram, or nil if that is no WatchKey.
-func NewWatch(key []byte, socket, counter uint32) []byte {
+func NewWatch(key []byte, socket, counter uint32, cookie uint64) []byte {
 	if len(key) != watchKeySize {
 		return nil
 	}
 	b := wire.Header{Type: wire.TypeWatch, Seat: binary.BigEndian.Uint32(key), Counter: counter}.Append(make([]byte, 0, WatchSize))
-	b = binary.BigEndian.AppendUint32(append(b, key[4:12]...), socket)[:WatchSize]
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(append(b, key[4:12]...), socket), cookie)
 	wire.KeyFrom(key[12:]).Sign(b)
 	return b
 }
@@ -53,6 +56,23 @@ func ReadWatch(secret wire.Key, b []byte) (Watch, bool) {
 	if err != nil || h.Type != wire.TypeWatch || len(b) != WatchSize {
 		return Watch{}, false
 	}
-	w := Watch{h.Seat, binary.BigEndian.Uint64(b[wire.HeaderSize:]), binary.BigEndian.Uint32(b[wire.HeaderSize+8:]), h.Counter}
+	w := Watch{h.Seat, binary.BigEndian.Uint64(b[wire.HeaderSize:]), binary.BigEndian.Uint32(b[wire.HeaderSize+8:]), h.Counter, binary.BigEndian.Uint64(b[wire.HeaderSize+12:])}
 	return w, secret.Derive(0, w.owner()).Signed(b)
+}
+
+// AnswerWatch returns the answer to a datagram that ReadWatch has accepted.
+func AnswerWatch(watch []byte, cookie uint64, taken bool) []byte {
+	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, watchAnswerSize), watch[:wire.HeaderSize]...), cookie)
+	if taken {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// ReadWatchAnswer reports whether b answers a watch. Only one who saw that can know its header.
+func ReadWatchAnswer(watch, b []byte) (cookie uint64, taken, ok bool) {
+	if len(b) != watchAnswerSize || !bytes.HasPrefix(watch, b[:wire.HeaderSize]) {
+		return 0, false, false
+	}
+	return binary.BigEndian.Uint64(b[wire.HeaderSize:]), b[watchAnswerSize-1] == 1, true
 }

@@ -1,0 +1,39 @@
+package driver
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/driver/transport"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+type noNetworks struct{ transport.Networks }
+
+func (noNetworks) List([]netip.AddrPort) []transport.Interface { return nil }
+func (noNetworks) Watch(context.Context, func())               {}
+
+// Whoever knows the socket's port can forge a coordinator's Notices.
+func TestForgedNoticesDoNotPutOffTheNextWatch(t *testing.T) {
+	t.Parallel()
+	d := Start(Config{Networks: noNetworks{}})
+	defer d.Stop()
+	d.step(func(time.Duration) { d.meeting.watchKey = meet.Watch{Seat: 7}.Key(wire.Key{}) })
+	ours, theirs := net.Pipe()
+	go greeter{Driver: d}.watchFrom(t.Context(), ours)
+	b := make([]byte, wire.MaxDatagram)
+	theirs.Read(b)
+	for n := range uint32(100) {
+		theirs.SetDeadline(time.Now().Add(100 * time.Millisecond))
+		theirs.Write(wire.AppendControl(nil, wire.Header{}, wire.Notice{Why: wire.Summoned, Cookie: wire.Cookie{Tag: n}}))
+		theirs.SetDeadline(time.Now().Add(50 * time.Millisecond))
+		if _, err := theirs.Read(b); err == nil {
+			return
+		}
+	}
+	t.Error("the watch was not sent again")
+}
