@@ -20,7 +20,9 @@ A coordinator whose peers are silent takes up to 0.85 s longer to admit a party,
 
 **Fix, by way of relays.** Relays report to every coordinator twice a second, and often hear both sides of a cut. Each now takes every new removal from one coordinator to the others, sealed, so that it can neither read nor forge one (`coordinator/carried.go`).
 The one that is cut off then refuses the token, and tells the parties that reach only it. `TestARelayCarriesARemovalToACoordinatorThatIsCutOff` has real processes, and fails without the fix.
-Each relay gets about 150 bytes more for a removal from each coordinator, and keeps up to 4,096 for one that is down. The load was not measured, and this has had no independent review.
+Each relay gets about 150 bytes more for a removal from each coordinator, and keeps up to 4,096 for one that is down. The load was not measured.
+
+**Review, of that.** An independent review read the carrying as a stolen relay would, and ran no attack. It cannot make or alter a sealed removal. One that it repeats is known already, or has expired and is dropped, so it fills no memory and voids no later token. It can only fail to carry.
 
 **Still open.** If no relay hears both sides, that coordinator takes the token between the 202 and the end of the cut. Parties that reach any other coordinator still refuse its wearer.
 `TestACoordinatorThatIsStillCutOffTakesNoTokenThatWasRemoved` shows it with real processes, and is marked.

@@ -37,12 +37,14 @@ In Chromium without TLS, as under `harborline up`, six parties' watches took all
 It also found, by reading, that a page's Hello could [go to a connection that had died unseen](bug-hello-on-a-dead-connection.md).
 A later review ran watches in Chromium over TLS, with every relay stolen (`scripts/audit-browsers pages`). The guest's last picture came under 0.7 s after its removal. With no watch it went on seeing.
 
-**Fix, for a large fleet (V1).** A party for which a coordinator has no connection to spare watches there by UDP: one datagram every 15 to 20 s, which pays for the Notices that a removal then draws (`mirror/watches.go`, `driver/watch.go`).
+**Fix, for a large fleet (V1).** A party for which a coordinator has no connection to spare watches there by UDP: one datagram every 15 to 20 s (`mirror/watches.go`, `driver/watch.go`).
 The coordinator passes on its own summons as a relay would, so the endpoint is unchanged. `TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoCoordinatorHasRoom` has real processes. Without the fix the guest heard 95 frames in the 2 s that should have none.
-`TestAWatchIsToldOfItsCallsRemovalsInNoMoreBytesThanItSent` has replays, forgeries and the limits.
+`TestOnlyAWatchersOwnAddressIsToldOfItsCallsRemovals` has replays, forgeries and the limits.
 
 **Cost, of that.** One real coordinator was sent the watches of 600,000 parties for 70 s, 34,000 a second, by one socket on loopback, in one run on a busy machine. It answered 99.6%, and kept 64 MB. It and the sender together used 0.8 of a core.
-A Hello meanwhile took 1.3 ms at the median, and at most 30. A party has one more socket for each coordinator and network, and sends 128 bytes on each. A Welcome is 55 bytes longer. This has had no independent review.
+A Hello meanwhile took 1.3 ms at the median, and at most 30. A party has one more socket for each coordinator and network, and sends 36 bytes on each (128 in that run). A Welcome is 55 bytes longer.
+
+**Review, of that.** An independent review found that it [sent to unproved addresses, and could be blinded](bug-watch-by-udp-unproved.md). A forged Notice only makes a party ask a coordinator, so it puts nobody out.
 
 **What cannot work.** A signed word from the coordinators, which relays must pass on, was not built. It only tells a party that it must ask a coordinator. Stolen relays would keep it from all their parties at once, which is 7,500 for each of 80 relays in a full fleet.
 Each would then need a connection at which to wait, as now, and within a second, where a coordinator takes about 2,300 new ones a second. Every honest silence of over a second, as in the loss of a site, would draw the same herd.

@@ -10,11 +10,13 @@ In a seventh (2149) the pair was kept apart for over 5 s, and another device wit
 - A third party had met the rival first. It, the rival and the peer sat in the annex that the party had once opened. The party could open no other, and did not ask for its slot there when the third had gone. Nor could the peer be moved without the rival (2149).
 
 **Fix.** A Join goes to a friend's seat whenever its slot there is not taken, by the rule of any seat. A trace does not keep out its own holder. A token that has left its annex to others may open a second.
-A party is moved alone if its group has somebody in a slot where it hears another, so a liar can move only itself.
+At first a party was moved alone if its group had somebody in a slot where it heard another. Liars could [abuse that](bug-chain-keeps-a-pair-apart.md), so packets now pass between seats instead.
 
 **Test.** `TestASlotThatIsKeptForOneWhoMovedKeepsNobodyFromItsPeer`, `TestAPartyIsNotKeptFromItsPeerByItsOwnTrace` and `TestAFriendsFriendDoesNotKeepAPartyFromItsPeer`. Each fails without the fix. The seven seeds pass, and so did 1,200 new ones.
 
-**Cost.** A token with an accomplice can hold three seats at a relay, where it held two. No format changed. The fix has had no independent review.
+**Cost.** A token with an accomplice can hold three seats at a relay, where it held two. No format changed.
+
+**Review.** One independent review found P14b. Another read the second annex and the traces, had ten devices name each other at random (`TestAnyTwoWhoNameEachOtherAreCarried`), and found nothing more.
 
 **What else showed.** Those runs were made because the test had once said that an intruder "was let in", on code that was never kept. Besides 2149, it said so in `none/1046`, of 1,000 seeds with each of the other faults, and there nobody had been.
 A device with a good token and a name of its own had been given the free slot 3, was heard, and left. One of the two then made room into slot 3, and the test compares with the slots that they have at the end.

@@ -39,6 +39,7 @@ A third review tried `forgotten`, the empty file and the count of removals by re
 
 **Fix, with no room to watch (U6b).** Every Hello now names the keys that its party has met, so a party with no watch is told by its next check-in, within five minutes. `TestAKeyThatAPartyHasMetIsRevokedOnlyIfEveryCoordinatorLacksIt` has that case added.
 A coordinator that has never had one of those keys takes a second longer to answer that party.
+An independent review took the answer out of ordinary Welcomes, and then out of bare ones. The case failed each time. No test covers the drivers' part, which is to name the keys.
 
 **Still open.** A key that none has seen go is revoked only while every coordinator is up (U6b, `TestAKeyThatNoneSawGoIsRevokedThoughACoordinatorIsDown`).
 That cannot be mended: to the others, it is the same as a new key that only the missing one was given, whose honest parties must stay.
