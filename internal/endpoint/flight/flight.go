@@ -393,7 +393,7 @@ func (l *Log) Refresh(now Seconds) {
 				l.inherit(k)
 			}
 			doubt := doubts[k.key.far.Lane.Slot()]
-			k.OverTCP = k.reliable || slices.ContainsFunc(l.peers[k.key.far.Lane.Slot()].paths, func(p *Path) bool { return p.down == k && p.TLS })
+			k.OverTCP = k.reliable || slices.ContainsFunc(l.peers[k.key.far.Lane.Slot()].paths, func(p *Path) bool { return p.down == k && p.FarTLS })
 			if uplinks {
 				doubt = ours
 				doubt.Trouble = max(ours.Trouble, l.lanes[k.key.near.Lane%wire.LanesPerParty].doubt(now).Trouble)

@@ -1,6 +1,9 @@
 package flight
 
 import (
+	"slices"
+	"time"
+
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/leg"
 	"github.com/harborline/harborline/internal/endpoint/route"
@@ -29,6 +32,9 @@ const ( // searched
 	peakMemory = 6.0
 )
 
+// A least delay rises by a millisecond in each creep, so that a longer path is not late for ever.
+const creep = 0.25
+
 // A wayBack follows how late a peer's packets are, of any kind. That is no news of the way out,
 // but a radio often fades both ways at once, and each leg learns how often it is so.
 type wayBack struct {
@@ -51,6 +57,12 @@ type wayBack struct {
 	fall, fellAt, fellTo float64
 	// usual is the mean over time of the lag: the silence so far, and held.
 	usual Seconds
+	// relayLeast is the least that the clock of relayBy's relay has trailed ours, in wrapping ticks, as of relayAt.
+	relayLeast uint32
+	relayAt    Seconds
+	relayBy    route.Path
+	// overTCP says that most of held was spent on a leg over TCP.
+	overTCP bool
 }
 
 // Heard notes a packet from a peer.
@@ -67,7 +79,6 @@ func (l *Log) Heard(now Seconds, by route.Path) {
 
 // HeardMedia notes the time in a peer's Media packet, and its size.
 func (l *Log) HeardMedia(now Seconds, by route.Path, sent uint16, bytes int) {
-	const creep = 0.25 // seconds for each millisecond, so that a longer path is not late for ever
 	w, trails := &l.peers[by.Far.Lane.Slot()].wayBack, uint16(int64(now*1000))-sent
 	if by != w.by { // a longer path is no fall in rate
 		if by != w.before {
@@ -111,6 +122,19 @@ func (l *Log) HeardMedia(now Seconds, by route.Path, sent uint16, bytes int) {
 	}
 }
 
+// Locate follows HeardMedia. The relay's clock shows whether the packet was held up on our leg, which may be over TLS, or on the peer's.
+func (l *Log) Locate(now Seconds, by route.Path, tls bool, s wire.Stamp) {
+	w, trails := &l.peers[by.Far.Lane.Slot()], uint32(int64(now/wire.StampTick.Seconds()))-s.Clock
+	if by != w.relayBy || int32(trails-w.relayLeast) <= 0 {
+		w.relayBy, w.relayLeast, w.relayAt = by, trails, now
+	} else if now-w.relayAt > creep {
+		w.relayLeast, w.relayAt = w.relayLeast+uint32(time.Millisecond/wire.StampTick), now
+	}
+	if w.overTCP = tls; float64(int32(trails-w.relayLeast))*wire.StampTick.Seconds() < w.held/2 {
+		w.overTCP = slices.ContainsFunc(w.paths, func(p *Path) bool { return p.Path == by && p.FarTLS })
+	}
+}
+
 // Silent is for how long nothing has been heard from a peer.
 func (l *Log) Silent(now Seconds, slot wire.Slot) Seconds { return now - l.peers[slot].heard }
 
@@ -139,7 +163,7 @@ func (w *wayBack) doubt(now Seconds) (d leg.Doubt) {
 	d.Lag = now - w.heard + w.held
 	d.Trouble = over(d.Lag)
 	if now-w.heldAt < 3*flowing && now-w.fellAt < fallLasts {
-		d.Fall, d.To, d.At = w.fall, w.fellTo, w.climbAt
+		d.Fall, d.To, d.At, d.OverTCP = w.fall, w.fellTo, w.climbAt, w.overTCP
 	}
 	return d
 }

@@ -124,7 +124,7 @@ type Queue struct {
 	Second, Uplink bool
 	// Reactive replaces the forecast with the last measurement, as a control.
 	Reactive bool
-	// OverTCP marks a leg that is, or stands for a path that is.
+	// OverTCP marks a leg whose losses TCP makes up for.
 	OverTCP bool
 
 	flight []*Packet
@@ -302,6 +302,8 @@ type Doubt struct {
 	At Seconds
 	// Lag is how much later than usual all that comes by it is.
 	Lag Seconds
+	// OverTCP says that it is a leg over TCP that has fallen.
+	OverTCP bool
 }
 
 // Forecast says what to expect from now on.
@@ -314,7 +316,7 @@ func (q *Queue) Forecast(now Seconds, back Doubt, f *Forecast) {
 	}
 	age := max(now-asOf, 0)
 	fallen := !q.Reactive && q.fellUnseen(now, back)
-	lossy := fallen && !q.OverTCP // there, repair and small pieces only add to what must be resent
+	lossy := fallen && !q.unseen.overTCP // there, repair and small pieces only add to what must be resent
 	if f.FellAt = 0; lossy {
 		q.Loss = max(q.Loss, fallenLoss)
 	}

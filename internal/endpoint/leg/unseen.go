@@ -25,6 +25,8 @@ type unseen struct {
 	to Rate
 	// heeded says that news is late, so that it matters.
 	heeded bool
+	// overTCP says that what fell was a leg over TCP.
+	overTCP bool
 	// The packets that were sent up to sent will have left at free.
 	sent, free Seconds
 	// heard is when the newest packet that there is news of was sent. A move to another relay is no news.
@@ -40,7 +42,7 @@ func (q *Queue) fellUnseen(now Seconds, back Doubt) bool {
 	switch {
 	case q.Uplink || back.Fall < 1:
 	case (u.at == 0 || !u.heeded && u.heard > u.at) && back.To < min(min(q.Level, cmp.Or(q.proof.rate, q.Level))/deepFall, thinShaper) && q.together > leastTogether && !q.untried:
-		*u = unseen{at: now, to: back.To, heard: u.heard, sent: max(back.At, now-stallLasts) - fallenBefore}
+		*u = unseen{at: now, to: back.To, overTCP: back.OverTCP, heard: u.heard, sent: max(back.At, now-stallLasts) - fallenBefore}
 	case now < u.at+fallenSettles:
 		u.to = back.To
 	}

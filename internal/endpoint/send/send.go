@@ -125,6 +125,7 @@ func (s *Sender) Heard(now time.Duration, by route.Path, tls bool, stamp wire.St
 	at := now.Seconds()
 	if s.log.Heard(at, by); media != nil {
 		s.log.HeardMedia(at, by, media.Sent, len(media.Data)+body.Overhead)
+		s.log.Locate(at, by, tls, stamp)
 	}
 	if by.Relay != "" && s.log.News(at, by, tls, stamp) {
 		s.news = true

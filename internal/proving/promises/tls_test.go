@@ -122,3 +122,25 @@ func TestAPartyThatHasOnlyTCPMostlyKeepsAMovingPictureWithLossAndLateFeedback(t 
 	atMost(t, "the median stream's gap at the fall, in seconds,", atTheFall[len(atTheFall)/2].Seconds(), 2)
 	atMost(t, "the median stream's gap once the link is steady, in seconds,", steady[len(steady)/2].Seconds(), 1.5)
 }
+
+// It is the link that has UDP that falls, so there is no TCP to make up for its loss.
+func TestAFallWithLateFeedbackGetsRepairThoughThePeerHasOnlyTCP(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := fallsBothWays(t, 75_000,
+		scenario.Row{Conditions: scenario.Conditions{Kbps: 1500}},
+		scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 500, LossPct: 30}})
+	n := &s.Parties[1].Networks[0]
+	n.Up.UDP, n.Down.UDP = "blocked", "blocked"
+	stopped := 0.0
+	for seed := range uint64(16) {
+		call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed + 1})
+		call.Run(17 * second)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			if call.Played(way[0], way[1]).Between(4*second, 17*second).LongestGap() > second {
+				stopped++
+			}
+		}
+	}
+	atMost(t, "of 32 streams, the number that stop for over 1 s", stopped, 10)
+}
