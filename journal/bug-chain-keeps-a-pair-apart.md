@@ -11,7 +11,7 @@ A relay sees a chain of four whose ends have one slot, so to move them it must c
 Only the process does that: the kernel's program passes on the packets that name such a slot.
 
 **Test.** `TestLiarsLureNobodyAwayFromItsPeer` has lost its mark, and is otherwise the same. `TestAnyTwoWhoNameEachOtherAreCarried` has ten devices that name anyone. Both fail without the fix.
-`TestEveryLinkOfAChainIsCarriedOnEveryPath` has real sockets, and fails on the kernel's path without that part. P14's tests pass without its rule.
+`TestEveryLinkOfAChainIsCarriedOnEveryPath` has real sockets, and fails on the kernel's path without that part. P14's tests pass without its rule, and so do its seven seeds and 300 new ones.
 
 **Cost.** No packet changed. Packets between seats take the slower path, and their further copies count against the sender's rate. Every other packet costs the kernel's program one more test, which was not measured. The program was not loaded on an old kernel.
 The fix has had no independent review.

@@ -29,4 +29,9 @@ A call with no removal sends the same packets as before.
 **Test, of that.** `TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsTheirRelay` has lost its mark, and is otherwise the same. `TestARemovedPartyCannotKeepTwoFromMeetingWithNoRelay` is new.
 All three attacks were run on 320 seeds each, with the one that had failed (154), and every pair met.
 
-**Cost, of that.** 8 bytes in those greetings, one more X25519 for each note that is news while they go, and 53 bytes in each note of that call's Welcomes. At first every call's notes had them, which drew three simulated tests anew, and they failed. The proofs have had no independent review.
+**Cost, of that.** 8 bytes in those greetings, one more X25519 for each note that is news while they go, and 53 bytes in each note of that call's Welcomes. At first every call's notes had them, which drew three simulated tests anew, and they failed.
+
+**Review, of that (P11c).** An independent review added false and truncated proofs, copies of the true greetings, and loss. The proofs held, but keys that they had proved could still be replaced.
+The first packet under new keys ends the wait for the answer. If it has no introduction, because an earlier one was lost or overtaken, the run is not yet accepted, and a forged offer in its name replaced its keys. Its peer had accepted ours, and offered no more.
+That kept 1 of 60 pairs apart at 10% loss, and 10 of 120 with copies from the relay's address. Now proved keys give way to no lower standing within a second of their last use, and all of those meet, as do 180 more at 15% loss.
+`TestARemovedPartyCannotReplaceKeysThatAreInUse` fails without that. Calls with no removal are unchanged. This mend has had no independent review.

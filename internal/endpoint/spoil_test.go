@@ -96,6 +96,14 @@ func TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsTheirRelay(t *testing.T)
 	}
 }
 
+// The first packet under the new keys is lost, so the next ends the handshake before any introduction has come.
+func TestARemovedPartyCannotReplaceKeysThatAreInUse(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 14)
+	w.loss = 0.1
+	spoil(w, relayAddr)
+}
+
 func TestARemovedPartyCannotKeepTwoFromMeetingWithNoRelay(t *testing.T) {
 	need.Time(t)
 	for _, seed := range []uint64{62, 63, 203} { // in the last, an offer comes before its note
