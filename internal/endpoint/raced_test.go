@@ -1,0 +1,54 @@
+package endpoint_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// outrun has an eavesdropper with no key, and a quicker way than theirs, send on a copy of each Presence from its own address.
+func outrun(w *world) {
+	eavesdropper := netip.MustParseAddrPort("203.0.113.9:1")
+	w.tap = func(sender *device, out wire.Datagram) {
+		for _, to := range w.devices {
+			if to != sender && wire.Type(out.Data[0]) == wire.Presence && out.Addr != eavesdropper {
+				copied := wire.Datagram{Network: "net", Addr: eavesdropper, Data: slices.Clone(out.Data)}
+				w.After(time.Millisecond, func() {
+					to.Receive(to.now(), copied)
+					to.poll()
+				})
+			}
+		}
+	}
+}
+
+// The two have a relay, and no direct path.
+func TestCopiesThatComeFirstStallNoCall(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "P16")
+	for _, seed := range []uint64{1, 3, 5, 7} {
+		w := newWorld(t, seed)
+		in, since := w.gather(two...), w.Now()
+		outrun(w)
+		w.run(10 * time.Second)
+		w.talk(since, in...)
+	}
+}
+
+func TestCopiesThatComeFirstKeepNoTwoFromMeeting(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "P16")
+	for _, seed := range []uint64{1, 3, 5, 7} {
+		w := newWorld(t, seed)
+		w.remove("x")
+		w.run(15 * time.Second)
+		outrun(w)
+		in := w.gather(two...)
+		w.run(3 * time.Second)
+		w.talk(w.Now()-time.Second, in...)
+	}
+}
