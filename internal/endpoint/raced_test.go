@@ -11,11 +11,12 @@ import (
 )
 
 // outrun has an eavesdropper with no key, and a quicker way than theirs, send on a copy of each Presence from its own address.
-func outrun(w *world) {
+// If it poses as a path, it passes on those that are sent to it too, and so proves that address.
+func outrun(w *world, poses bool) {
 	eavesdropper := netip.MustParseAddrPort("203.0.113.9:1")
 	w.tap = func(sender *device, out wire.Datagram) {
 		for _, to := range w.devices {
-			if to != sender && wire.Type(out.Data[0]) == wire.Presence && out.Addr != eavesdropper {
+			if to != sender && wire.Type(out.Data[0]) == wire.Presence && (poses || out.Addr != eavesdropper) {
 				copied := wire.Datagram{Network: "net", Addr: eavesdropper, Data: slices.Clone(out.Data)}
 				w.After(time.Millisecond, func() {
 					to.Receive(to.now(), copied)
@@ -31,11 +32,13 @@ func TestCopiesThatComeFirstStallNoCall(t *testing.T) {
 	need.Time(t)
 	need.Fix(t, "P16")
 	for _, seed := range []uint64{1, 3, 5, 7} {
-		w := newWorld(t, seed)
-		in, since := w.gather(two...), w.Now()
-		outrun(w)
-		w.run(10 * time.Second)
-		w.talk(since, in...)
+		for _, poses := range []bool{false, true} {
+			w := newWorld(t, seed)
+			in, since := w.gather(two...), w.Now()
+			outrun(w, poses)
+			w.run(10 * time.Second)
+			w.talk(since, in...)
+		}
 	}
 }
 
@@ -46,7 +49,7 @@ func TestCopiesThatComeFirstKeepNoTwoFromMeeting(t *testing.T) {
 		w := newWorld(t, seed)
 		w.remove("x")
 		w.run(15 * time.Second)
-		outrun(w)
+		outrun(w, false)
 		in := w.gather(two...)
 		w.run(3 * time.Second)
 		w.talk(w.Now()-time.Second, in...)
