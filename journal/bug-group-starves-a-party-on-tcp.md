@@ -16,4 +16,18 @@ Random call 33, which failed the lenient rule in 1 draw of 12, did so in none of
 
 **Cost.** A downlink of 450 kbit/s, which has no room for three pictures, plays 40 frames of sound a second, from 43. At 700 kbit/s it plays 50, as before, and the longest gap in 24 calls is 1.1 s, from 3.3.
 
+**Review.** An independent review found that the fix costs sound after a fall (T3g). The old bug was worse, so the fix stays.
+
 **What failed.** To give 400 kbit/s whatever the link had shown mended a little more, but cost a fifth of the sound at 700 kbit/s. To multiply only the 280 kbit/s by the number of senders left the other ways down.
+
+**Still open (T3g).** When such a downlink falls from 5 Mbit/s to 700 kbit/s with 3% loss, three senders keep overfilling it. Under 45 frames of sound play a second, of 50, where all did at `7347648`. See `TestAGroupsSoundOutlastsTheFallOfADownlinkOverTCP`.
+A window that is full for want of room looks like one that is full for a timeout, and each way of heeding it more brings the old bug back:
+
+| The record of what the link has shown | Sound a second, 4 calls | Of 48 calls of the old bug, those with a gap over 1.5 s |
+|---|---|---|
+| As it is | 42 | 0 |
+| Drops at once to what a full window delivered | 49 | 4 |
+| So, but only at the second full window in a row | 47 | 2 |
+| Drops to the last second's bytes at the second | 47 | Not run |
+| Is capped at what three senders need | 42 | 0 |
+| Is capped, and wears off in every full window | 46; but on 12 other calls 44.6, from 44.7 | 0 |

@@ -9,3 +9,5 @@
 **Test.** That test, unchanged, fails without the fix. The 30 seeds now have no move.
 
 **Cost.** Only senders with two networks choose differently. The population is within its stored figures.
+
+**Review.** An independent review let the network in use fall to 120 kbit/s, or be policed to 150, beside a wide one, with prompt and with late feedback. All 16 calls ended at full rate.

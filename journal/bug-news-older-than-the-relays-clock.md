@@ -14,3 +14,5 @@ While a way back stayed thin, the sender waited for its own leg to prove that it
 **What failed.** Reading each news as following on from the last left a stall in 24 calls, where the queue had dropped some seconds of it.
 
 **Still open.** With late feedback, the healthy picture is still under the floor for a few seconds, until its own news comes. That is the price of [heeding the way back](bug-way-back-falls-alone.md), and is listed with F5.
+
+**Review.** An independent review restarted both relays twice in a call, and paused them for 8 s, with prompt and with late feedback. All 16 calls fared as at `7347648`.

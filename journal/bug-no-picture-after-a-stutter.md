@@ -25,3 +25,5 @@ When the news got quicker, that looked like a step of the clock, and the estimat
 **Test.** `TestThePictureComesBackOnceALinkStopsBarelyFlowing` has lost its mark, and fails in 15 of its 80 calls without the fix. With it none of 160 does.
 
 **Cost.** An uplink's rate is not learned while its news takes so long. That was not measured by itself.
+
+**Review.** An independent review let uplinks fall to 350 kbit/s behind queues of 400 kB and 1 MB, with late feedback, and filled one of 500 kB with other traffic. The picture came back in all 12 calls, as at `7347648`.

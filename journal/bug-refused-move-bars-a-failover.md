@@ -10,3 +10,5 @@ The party had seen its peer there, and was then refused, as a relay that keeps i
 **Test.** `TestAMoveThatIsRefusedBehindAPeerDoesNotBarTheFailover` fails without the fix, with gaps of 2 s. The play was not run again with the fix.
 
 **Cost.** One more Join at such a relay. That was not measured.
+
+**Review.** An independent review gave the standby only one seat, and the refused party links of 25 to 115 ms. None of 48 calls had a gap of over 1.4 s. No browser was tried.

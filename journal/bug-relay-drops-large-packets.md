@@ -55,6 +55,9 @@ A receiver counts the room that it leaves for pieces against its limit of memory
 
 **Test.** `TestALargeFrameCrossesANarrowNetwork` has lost its mark, and has gained a page of 1 MB through a hole of 300 bytes. That case fails without the pacing, and both do without the pieces.
 
-**Cost.** A piece's count may be up to 6,000. Those who share a layer with a narrow receiver get its large frames in small packets too, so that a page of 1 MB takes them up to 4 s.
+**Cost.** A piece's count may be up to 6,000. Those who share a layer with a narrow receiver get its large frames in small packets too, so that a page of 1 MB takes them 4 to 6 s.
+
+**Review.** An independent review sent pages of up to 1.07 MB to three receivers, two of them behind holes of 300 to 900 bytes. All got the page and the pictures after it, and lost no sound.
+Pieces that each began a frame of 6,000 made a receiver hold 12 MB, from 4 with 1,000, and cost it about a third more time each.
 
 **Still open.** A hole under 300 bytes leaves only the flight, as before. Only Media is cut to fit.

@@ -161,6 +161,9 @@ func (p *Path) Unaided() bool { return p.down.forecast.Unaided || p.up != nil &&
 // Rationed reports that a leg of it is known to be thin, and that news is too late to try for more.
 func (p *Path) Rationed() bool { return p.down.Rationed() || p.up != nil && p.up.Rationed() }
 
+// Starved reports that a leg of it has no room for the floor, and that news is late.
+func (p *Path) Starved() bool { return p.down.Starved() || p.up != nil && p.up.Starved() }
+
 // Round is how long it takes to hear of a loss.
 func (p *Path) Round() Seconds { return max(p.trip, p.down.forecast.Age) }
 

@@ -15,8 +15,9 @@ const ( // searched
 	strayShare = 0.13
 	// That needs overRate times its rate to have been sent.
 	overRate = 1.1
-	// Where swamped packets are lost for each that passes, no fit is needed. Chance is not so harsh, and repair would only add to it.
-	swamped, longestRun = 2.2, 6.0
+	// Where swamped packets are lost for each that passes, a looser fit will do, at any rate, since repair would only add to the loss.
+	// With none, a spell of ruinous loss would pass for a policer.
+	swamped, swampedEvenness, longestRun = 2.2, 0.35, 6.0
 	// The limit starts at limitShare of the policer's rate. It creeps up by creep a second, and has doubled after about doubling.
 	limitShare = 0.92
 	creep      = 0.012
@@ -98,7 +99,7 @@ func (p *policer) drop(now Seconds, line Rate) bool {
 		for end := range 2 {
 			f := p.fit(int(holes), end)
 			switch {
-			case holes == 3*firstHoles && f.lost > swamped && f.span > 3*Horizon && line > widerThanPolicer*max(f.rate, leastPoliced):
+			case holes == 3*firstHoles && f.lost > swamped && f.strays < swampedEvenness*f.chance && f.span > 3*Horizon && line > widerThanPolicer*max(f.rate, leastPoliced):
 				p.rate, p.metAt = max(f.rate, leastPoliced), now
 				return true
 			case f.span < 3*Horizon || f.rate < leastPoliced || f.rate > 0.85*line: // a full queue drops alike, at the leg's own rate

@@ -5,6 +5,8 @@ const ( // searched
 	widerThanPolicer = 2.0
 	// No ration is under leastRation, which the floor needs.
 	leastRation = 280_000 / 8
+	// A leg that delivers under floorRoom carries no picture.
+	floorRoom = 220_000 / 8
 	// With a Depth of rationDepth each packet waits for the one before, since the policer's bucket may hold little more than one.
 	rationDepth = 1000
 	// A Limit of under sharedRation of the ration is for other traffic, and stands.
@@ -31,6 +33,10 @@ func (q *Queue) Learn(m Model) {
 }
 
 // Rationed reports that the leg is held to a policer's rate or a proven one, by news that is too late to try for more.
+// One that is starved is not, as there is no picture left to lose by trying another.
 func (q *Queue) Rationed() bool {
-	return (q.ration > 0 || q.proof.rate > 0) && q.usualAge >= unaidedAge
+	return (q.ration > 0 || q.proof.rate > 0) && q.usualAge >= unaidedAge && !q.Starved()
 }
+
+// Starved reports that the leg has no room for the floor, and that its news is late.
+func (q *Queue) Starved() bool { return q.Level*(1-q.Loss) <= floorRoom && q.usualAge >= unaidedAge }

@@ -317,6 +317,8 @@ func (s *Sender) detour(now time.Duration) {
 const (
 	scoutFor, scoutEvery = 1500 * time.Millisecond, 5 * time.Second
 	poorKbps, poorLoss   = 2000, 0.03
+	// That is too short for late news of the relay to come, which matters once there is no picture.
+	starvedScoutFor = 6 * time.Second
 	// Until a call has settled, every path looks poor.
 	settled = 3 * time.Second
 )
@@ -331,9 +333,13 @@ func (s *Sender) want(now time.Duration, slot wire.Slot) {
 	if first.Relay == "" && (p.scoutedAt == 0 || now-p.scoutedAt > scoutEvery<<min(p.scouts, 3)) && poor && !first.Rationed() {
 		p.scoutedAt, p.scouts = now, p.scouts+1
 	}
+	lasts := scoutFor
+	if first.Starved() {
+		lasts = starvedScoutFor
+	}
 	// Otherwise a standby is opened only if it would be the better path, were they alike.
 	for _, path := range p.all {
-		scout := first.Relay == "" && path.Home && p.scoutedAt > 0 && now-p.scoutedAt < scoutFor
+		scout := first.Relay == "" && path.Home && p.scoutedAt > 0 && now-p.scoutedAt < lasts
 		if path.Relay != first.Relay && path.Relay != "" && path.Near == first.Near && path.Far == first.Far &&
 			(scout || plan.Toll(path.Candidate, s.party.Len()) < plan.Toll(first.Candidate, s.party.Len())) {
 			s.Network.Want(now, path.Path)

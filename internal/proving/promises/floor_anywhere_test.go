@@ -336,3 +336,41 @@ func TestTheFloorHoldsAtTwelvePercentLossWithLateFeedback(t *testing.T) {
 	kbps, _ = means(true)
 	atLeast(t, "kbit/s with no news of the uplink", kbps, 135)
 }
+
+// The direct path is first proven thin, and then has no room for the floor. The relay is wide all along.
+func TestACallWithLateFeedbackLeavesAThinPathThatFallsUnderTheFloor(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := nearAndFar(t, "{name: dsl, up: {kbps: 6000, delay: 20ms}, down: {kbps: 6000, delay: 20ms}}", fibre)
+	s.Duration, s.Core[0].Blocked = 36*second, false
+	s.Core[0].Link.Trace = &scenario.Trace{Rows: []scenario.Row{
+		{Conditions: scenario.Conditions{Kbps: 3000}},
+		{At: 6 * second, Conditions: scenario.Conditions{Kbps: 400}},
+		{At: 16 * second, Conditions: scenario.Conditions{Kbps: 120}},
+		{At: time.Hour},
+	}}
+	for seed := range uint64(8) {
+		call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed + 1})
+		call.Run(s.Duration)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			atLeast(t, fmt.Sprint("seed ", seed+1, ": kbit/s"), call.Played(way[0], way[1]).Between(30*second, 35*second).Kbps(), 135)
+		}
+	}
+}
+
+func TestASpellOfRuinousLossIsNotTakenForAPolicer(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	wide, lossy := scenario.Conditions{Kbps: 6000}, scenario.Conditions{Kbps: 6000, LossPct: 78}
+	for seed := range uint64(8) {
+		s := fallsBothWays(t, 75_000, scenario.Row{Conditions: wide}, scenario.Row{At: 6 * second, Conditions: lossy}, scenario.Row{At: 10 * second, Conditions: wide})
+		if s.Duration = 26 * second; seed%2 == 0 {
+			withLateFeedback(s)
+		}
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(s.Duration)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			atLeast(t, fmt.Sprint("seed ", seed+1, ": kbit/s"), call.Played(way[0], way[1]).Between(20*second, 25*second).Kbps(), 800)
+		}
+	}
+}

@@ -100,3 +100,31 @@ events: [{at: 8s, do: `+fault+`, target: "relay-of:guest"}]
 		}
 	}
 }
+
+// The link has shown room for three pictures, and now has room for less.
+func TestAGroupsSoundOutlastsTheFallOfADownlinkOverTCP(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "T3g")
+	s := simtest.Load(t, `duration: 25s
+relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}]
+parties:
+  - {id: guest, region: eu, networks: [{name: n, up: {kbps: 1200, delay: 40ms, udp: blocked}, down: {delay: 40ms, udp: blocked}}]}
+  - {id: p1, region: eu, networks: [`+fibre+`]}
+  - {id: p2, region: eu, networks: [`+fibre+`]}
+  - {id: p3, region: eu, networks: [`+fibre+`]}
+`)
+	s.Parties[0].Networks[0].Down.Trace = &scenario.Trace{Rows: []scenario.Row{
+		{Conditions: scenario.Conditions{Kbps: 5000}}, {At: 8 * second, Conditions: scenario.Conditions{Kbps: 700, LossPct: 3}}, {At: time.Hour},
+	}}
+	const seeds, seconds = 6, 12
+	heard := 0
+	for seed := range uint64(seeds) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(s.Duration)
+		for _, from := range s.Parties[1:] {
+			heard += len(call.Heard(from.ID, "guest").Between(12*second, (12+seconds)*second).Frames)
+		}
+	}
+	atLeast(t, "frames of sound a second", float64(heard)/(3*seeds*seconds), 47.5)
+}

@@ -43,7 +43,7 @@ func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
 	for _, seed := range stillLate {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			breaksNoPromise(t, Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}, Rule: check.Lenient, Control: true})
+			breaksNoPromise(t, leniently(seed, 0))
 			for _, f := range (Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}}).Run().Broken {
 				if f.Stall == nil {
 					t.Errorf("%s: %s", f.Name, f.What)
@@ -51,6 +51,18 @@ func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
 			}
 		})
 	}
+}
+
+// This call has a party on TCP, and failed the lenient rule too, in about one draw of 12.
+func TestTheLatestRandomCallKeepsTheLenientRule(t *testing.T) {
+	need.Time(t)
+	for placebo := uint64(0); placebo < 64 && !t.Failed(); placebo++ {
+		breaksNoPromise(t, leniently(33, placebo))
+	}
+}
+
+func leniently(seed, placebo uint64) Job {
+	return Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed, Placebo: placebo}, Rule: check.Lenient, Control: true}
 }
 
 func breaksNoPromise(t *testing.T, job Job) {
