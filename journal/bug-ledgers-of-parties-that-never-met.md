@@ -23,7 +23,7 @@ The sender then goes back at least to when it first saw the other's note, which 
 `TestALedgerStartsWhereTheSecondDialledThoughTheyMeetLate` failed in 102 of 300 before, and in none now. Each keeps 30 seeds. The note that `TestACopyOfATokenCannotHangUpForItsOwner` forges has gained a postscript, so that it still parses.
 
 **Cost.** Formats: a postscript of about 10 bytes after each tally in a note, and a flag in an introduction. Settling by notes alone takes two or three more notes each way.
-Where a round trip of notes takes over 1.5 s, parties that never met confirm nothing. A hang-up just after such a meeting waits up to 2 s to hear where its ledger starts, and failing that starts it at the meeting.
+Where a round trip of notes takes over 1.5 s, parties that never met [confirm nothing](bug-slow-notes-settle-nothing.md) (W2i). A hang-up just after such a meeting waits to hear where its ledger starts.
 
 **Review.** An independent review attacked the two mends before this one. That of [a rejoin with no path](bug-verdicts-after-a-rejoin.md) had a wrong count in 35 of the 75 seeds that rejoin, for the causes above.
 That of [a false age](bug-account-ends-at-the-hang-up.md) still let a coordinator move a hang-up across a page's sleep: 153 frames were confirmed where 651 were owed.
@@ -32,6 +32,10 @@ A rejoin that found its path only after a hang-up was confirmed with the frames 
 (`TestPartiesThatMeetOnlyAfterAHangUpCountTheTimeThatTheyShared`).
 In 250 random calls of three that found a path late or never, 2 more had frames from after a hang-up: the sender's date had stepped between that and the meeting. That is now left in doubt (`TestAStepBetweenAHangUpAndTheMeetingAddsNoFrameToALedger`).
 Of 1,200, 3 then confirmed an empty ledger, since the sender had not said where it starts. One that is met after our hang-up now has none until it does, and all 1,200 are right. Those calls were not kept as a test.
-A party that was first met after a hang-up was not told of the leaps before it, and now is; that was found by reading. Nobody has yet attacked the fix itself.
+A party that was first met after a hang-up was not told of the leaps before it, and now is; that was found by reading.
+A second review attacked the fix itself, with random calls of two and three: late dialling, paths that come and go, uneven capture, sleeps, steps, restarted coordinators and delays up to a satellite's. It found two wrong counts, and mended them.
+A receiver that had no answer in 2 s confirmed a ledger that started at the meeting: 205 lost frames were left out, where the path had not lasted. It now asks by note too, and has no such patience (`TestALedgerStartsWhereTheSecondDialledThoughTheirPathDidNotLast`).
+And a page whose clock had ever leapt was owed nothing from before its peer was let in, as after a rejoin: 158 frames were left out (`TestALedgerHasTheFramesOfASlowSetUpThoughItsReceiverHasLeapt`). The question now says which is meant, by one byte more.
+Both tests fail without their mends. The review also found calls that [no longer settled](bug-slow-notes-settle-nothing.md).
 
 **Still open.** No wrong count is known. What a leap leaves in doubt is [W2e](bug-hang-up-between-a-step-and-a-sleep.md).

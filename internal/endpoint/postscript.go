@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
@@ -9,7 +10,7 @@ import (
 )
 
 // A note's age is only a coordinator's word, so no confirmed ledger rests on it. Where packets have not shown when a peer dialled
-// or hung up, the two answer each other's notes until an answer comes quickly. That one was written between the question and now.
+// or hung up, the two answer each other's notes. Each answer was written between its question and now, and the quickest each way bound the others.
 
 // quickly allows a round trip of notes between two satellite links. A ledger may reach that far beyond the time that it is for, and never falls short.
 const quickly = 1500 * time.Millisecond
@@ -20,16 +21,42 @@ type correspondence struct {
 	only bool
 	// Its newest note was written at writtenAt by its clock, and first read at readAt by ours.
 	writtenAt, readAt time.Duration
+	// last is when the newest that had a tally for us was written.
+	last dating
 	// ours and theirs are the postscripts that say Placed.
 	ours, theirs body.Postscript
 	// leftAt and notBefore place its hang-up by a note's age, for want of anything better.
 	leftAt, notBefore time.Duration
 }
 
+// A dating says that when a peer's clock read at, and had leapt so far in all, ours read between from and by. from is 0 if nothing says.
+type dating struct{ at, leapt, from, by time.Duration }
+
+// dateNote finds when a note was written, by its echo, by the notes before it, and by any packets.
+func (e *Endpoint) dateNote(now, at time.Duration, p *peer, ps body.Postscript) dating {
+	d, last := dating{at: at, leapt: ps.Leapt, by: now}, p.notes.last
+	if ps.Echo > e.timing.leapt && ps.Echo <= now {
+		d.from = ps.Echo
+	}
+	if at >= last.at && d.leapt == last.leapt && last.from > e.timing.leapt {
+		d.from, d.by = max(d.from, last.from+slowest(at-last.at)), min(d.by, last.by+fastest(at-last.at))
+	}
+	if most, known := p.run.lead.Most(now); known && d.leapt == 0 && e.timing.leapt == 0 {
+		d.from = max(d.from, at-most)
+		if by, known := p.run.lead.Latest(at); known {
+			d.by = min(d.by, by)
+		}
+	}
+	if at >= last.at {
+		p.notes.last = d
+	}
+	return d
+}
+
 // asks reports whether our account with a peer waits for a quick answer.
 func (p *peer) asks() bool {
 	c := &p.notes
-	return !p.closed && (c.only && !(c.ours.Placed && c.theirs.Placed) || c.leftAt != 0 && p.account.LeftAt == 0)
+	return !p.closed && (c.only && !(c.ours.Placed && c.theirs.Placed) || c.leftAt != 0 && p.account.LeftAt == 0 || p.provisional && !c.theirs.Placed)
 }
 
 func (e *Endpoint) postscript(p *peer) body.Postscript {
@@ -55,39 +82,56 @@ func (e *Endpoint) hearByNote(now, at, sealedBy time.Duration, p *peer, t body.T
 	}
 	c, a := &p.notes, &p.account
 	if ps.Placed && !c.theirs.Placed {
-		c.theirs = ps
+		if c.theirs = ps; ps.Sure && p.provisional && !c.only { // the path did not last for it to say so
+			e.owe(now, p, ps.From)
+		}
 	}
-	quick := ps.Echo > e.timing.leapt && ps.Echo <= now && now-ps.Echo <= quickly
+	written := e.dateNote(now, at, p, ps)
+	quick := written.from != 0 && written.by-written.from <= quickly
 	if quick && !c.ours.Placed && (t.Leaving || !c.only) {
-		e.placeByNote(now, at, p, t, ps)
+		e.placeByNote(p, t, written)
 	}
 	switch {
 	case c.only || !t.Leaving:
 	case quick:
-		p.heardLeave(t, max(sealedBy, ps.Echo))
+		p.heardLeave(t, max(sealedBy, written.from))
 	case p.leftOnRecord(t):
 		p.heardLeave(t, now)
 	case c.leftAt == 0:
 		c.notBefore, c.leftAt = p.leave(t, sealedBy)
 	}
 	if at > c.writtenAt && a.Closed && (ps.Asks || p.asks()) {
-		e.notes.written = true
-		e.notes.changes++
+		// In a group, notes that are all answered at once leave no request waiting at a coordinator, and so none comes quickly.
+		due := now
+		if written.from != 0 && !quick {
+			due += time.Duration(e.c.Rand.Int64N(int64(2 * quickly)))
+		}
+		e.notes.answerAt = min(cmp.Or(e.notes.answerAt, never), due)
+		e.notes.answer(now)
 	}
 }
 
+// answer writes the note again if a peer's is due an answer, and returns when one next is.
+func (n *notes) answer(now time.Duration) (next time.Duration) {
+	if n.answerAt != 0 && now >= n.answerAt {
+		n.answerAt, n.written = 0, true
+		n.changes++
+	}
+	return cmp.Or(n.answerAt, never)
+}
+
 // placeByNote finds in our own history when a peer dialled, and when it hung up if notes are all that we have.
-func (e *Endpoint) placeByNote(now, at time.Duration, p *peer, t body.Tally, ps body.Postscript) {
+func (e *Endpoint) placeByNote(p *peer, t body.Tally, written dating) {
 	// before returns the range of our clock at a moment before the note was written, of which so much was leaps.
 	before := func(ago, leapt time.Duration) (from, by time.Duration, sure bool) {
-		from, by = ps.Echo-fastest(ago), now-slowest(ago-leapt)
+		from, by = written.from-fastest(ago), written.by-slowest(ago-leapt)
 		if from < e.timing.leapt {
 			from, leapt = from-e.leaptBy(), leapt+e.leaptBy()
 		}
 		return from, by, leapt == 0 || by <= 0 || e.ending.hungUp && from >= e.ending.at
 	}
 	c, a := &p.notes, &p.account
-	dialled, _, sure := before(at, ps.Leapt)
+	dialled, _, sure := before(written.at, written.leapt)
 	c.ours = body.Postscript{Placed: true, Sure: sure, From: e.captured.By(dialled, e.sender.Captured())}
 	for _, l := range e.ending.report.Ledgers { // an earlier stay of its name may have ruled on some of those
 		for kind := range event.Kinds {
@@ -97,7 +141,7 @@ func (e *Endpoint) placeByNote(now, at time.Duration, p *peer, t body.Tally, ps 
 		}
 	}
 	if c.only {
-		from, by, sure := before(at-t.At, t.Leaps.Since)
+		from, by, sure := before(written.at-t.At, t.Leaps.Since)
 		if a.LeftAt, a.NotBefore = max(by, 1), from; sure {
 			a.NotBefore = a.LeftAt
 		}

@@ -140,13 +140,13 @@ func (e *Endpoint) owes(p *peer) bool {
 
 // settle moves each peer's account along, and returns when to do so again.
 func (e *Endpoint) settle(now time.Duration) (next time.Duration) {
-	next = never
+	next = e.notes.answer(now)
 	if e.ending.hungUp && now-e.ending.at-e.ending.slept >= settleAtMost {
 		e.ending.impatient = true
 	}
 	playedOut := e.ending.hungUp && now >= e.ending.at+frame.Deadline || e.ending.impatient
 	if e.ending.hungUp && !playedOut {
-		next = e.ending.at + frame.Deadline
+		next = min(next, e.ending.at+frame.Deadline)
 	}
 	for _, p := range e.peers {
 		if p != nil && p.receiver != nil && (playedOut || p.account.TheyClosed) {
@@ -176,7 +176,7 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	e.closeAccount(now, p)
 	if p.receiver.Stop(now); p.notes.only {
 		e.ruleByNote(now, p)
-	} else if !a.Mine.Ruled && e.owes(p) && !p.receiver.Awaits() && !e.awaitsStart(now, p) {
+	} else if !a.Mine.Ruled && e.owes(p) && !p.receiver.Awaits() && !e.awaitsStart(p) {
 		if !a.Theirs.Unsure { // else the ledger stays unconfirmed
 			p.receiver.Close(now, a.Theirs.Captured)
 		}
@@ -267,8 +267,9 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 		if !e.c.ReceiveOnly {
 			added = append(added, a.Sent(e.c.Party, p.Party, kind))
 		}
-		// Of a peer that we never met, or too late to hear where it starts, we know nothing unless it is confirmed. The store must not fill that in.
-		if l := a.Received(e.c.Party, p.Party, kind); !p.receiveOnly && (l.Confirmed || !p.provisional || !e.metLate(p)) {
+		// Of a peer that we never met, or too late or briefly to hear where it starts, we know nothing unless it is confirmed. The store must not fill that in.
+		unknown := p.provisional && (e.metLate(p) || p.uneven && a.Mine.Played == body.Counts{})
+		if l := a.Received(e.c.Party, p.Party, kind); !p.receiveOnly && (l.Confirmed || !unknown) {
 			added = append(added, l)
 		}
 	}
