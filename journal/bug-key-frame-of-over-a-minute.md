@@ -15,9 +15,19 @@
 
 **Fix, for groups.** The old limit held for a receiver that shared its layer with one that was not waiting, since frames were made for that one. Now those who are not waiting are moved to another layer, at the cost of a key frame.
 In calls of three with key frames of 1 MB and 50 frames a second, a receiver on 160 or 180 kbit/s had a picture within 200 s in 4 of 6, where it had in none. From 200 kbit/s it always had.
-`TestThePictureCanStartForOneOfAGroupHoweverLongItsKeyFrameTakes` fails without that. Nothing changes unless a frame has taken 30 s.
+A test that wanted both pictures in one call of four failed without that. Nothing changes unless a frame has taken 30 s.
 
 **What failed.** Moving whichever was cheapest moved the one that waited, which then began again: at 160 kbit/s it had no picture.
 
-**Still open (E1c).** The other 2 of those 6, in which the fast receiver also missed about 45 s of its picture, as it did before. Why was not traced. `TestThePictureAlwaysStartsForOneOfAGroupThatHasBarelyRoomForIt` is marked.
-Such a link has barely room for a picture at all: with key frames of 3 kB it played a sixth of them at 180 kbit/s, and next to none at 140.
+**Cause, of the rest (E1c).** In the other 2 of those 6, the fast receiver also missed about 45 s of its picture. An independent review traced four causes.
+Packets for both waited behind the slow one's resends. What waited for its downlink was taken for a queue on the uplink, so the planner made no frame for the fast one.
+The encoder was told to drop the key frame before it had arrived, so nothing could lean on it. And the slow one had been moved to another layer before it counted as waiting, so frames went on being made on the first.
+
+**Fix.** A packet that has waited 2 s goes to each receiver in its turn, and no longer counts against the uplink if it waits for a downlink. A bulky frame is kept while it is on its way. One who waits for it is put back on its layer.
+
+**Test.** `TestThePictureAlwaysStartsForOneOfAGroupThatHasBarelyRoomForIt` has lost its mark, keeps its cases and limits, and has two more. The weaker test above, `TestThePictureCanStartForOneOfAGroupHoweverLongItsKeyFrameTakes`, is now one of those.
+In 18 calls at 160, 180 and 200 kbit/s the slow receiver always had a picture, and the fast one played over 97% of its own. With the first of the four mends alone, 5 of the 18 failed.
+
+**Cost.** Such a packet is uploaded more than once. Nothing changes unless a packet has waited 2 s, or a frame is far over its order. Nobody has yet attacked these four mends.
+
+**What remains.** Such a link has barely room for a picture at all, so few of its frames are sent: 66 to 319 of 10,000 at 160 kbit/s. With key frames of 3 kB it played a sixth of them at 180 kbit/s, and next to none at 140.

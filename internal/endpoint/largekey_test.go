@@ -42,24 +42,16 @@ func largeKeys(t *testing.T, seed uint64, kbps time.Duration) (shown [2]int) {
 	return shown
 }
 
-// A key frame takes longer to reach c than c remembers frame numbers for. Its link has barely room for a picture, so it may be sent none.
-func TestThePictureCanStartForOneOfAGroupHoweverLongItsKeyFrameTakes(t *testing.T) {
-	need.Time(t)
-	t.Parallel()
-	for seed := range uint64(4) {
-		if shown := largeKeys(t, seed, 180); shown[0] > 9000 && shown[1] > 0 {
-			return
-		}
-	}
-	t.Error("in no call did both have a picture")
-}
-
+// A key frame takes longer to reach c than c remembers frame numbers for. Its link has barely room for a picture.
 func TestThePictureAlwaysStartsForOneOfAGroupThatHasBarelyRoomForIt(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "E1c")
-	for seed := range uint64(4) {
-		if shown := largeKeys(t, seed, 160); shown[0] < 9000 || shown[1] == 0 {
-			t.Fatalf("seed %d: of 10,000 pictures, b played %d and c %d", seed, shown[0], shown[1])
+	t.Parallel()
+	for _, c := range []struct {
+		seed uint64
+		kbps time.Duration
+	}{{0, 160}, {1, 160}, {2, 160}, {3, 160}, {0, 180}, {3, 200}} {
+		if shown := largeKeys(t, c.seed, c.kbps); shown[0] < 9000 || shown[1] == 0 {
+			t.Errorf("seed %d at %d kbit/s: of 10,000 pictures, b played %d and c %d", c.seed, c.kbps, shown[0], shown[1])
 		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	leastCut = 420
 	// sharedHold is the longest that one receiver's downlink keeps a packet from the others.
 	sharedHold = 0.06
+	// One that has waited longestShared behind another receiver's resends, as only part of a huge frame can, is uploaded for each in its turn.
+	longestShared = 2.0
 )
 
 // A Class orders what waits.
@@ -47,6 +49,7 @@ type Item struct {
 	By *flight.Path
 
 	offered leg.Seconds
+	gone    bool
 }
 
 // Audio is the source of the audio frames that board every packet with room for them.
@@ -109,13 +112,19 @@ func (s *Scheduler) Offer(now leg.Seconds, it Item) {
 	s.items = slices.Insert(s.items, i, it)
 }
 
-// Queued returns the bytes that wait: in all, and for each receiver.
-func (s *Scheduler) Queued() (all float64, each [wire.MaxParties]float64) {
+// Queued returns the bytes that wait: in all, and for each receiver. Those that have long waited for a downlink are in nobody else's way.
+func (s *Scheduler) Queued(now leg.Seconds) (all float64, each [wire.MaxParties]float64) {
 	for i := range s.items {
 		bytes := float64(len(s.items[i].Tail.Data) + body.Overhead)
-		all += bytes
+		aside := now-s.items[i].offered > longestShared
 		for slot := range s.items[i].To.All {
-			each[slot] += bytes
+			if each[slot] += bytes; aside && len(s.Routes[slot]) > 0 {
+				up, down := s.Routes[slot][0].Ready()
+				aside = down > max(up, now)
+			}
+		}
+		if !aside {
+			all += bytes
 		}
 	}
 	return all, each
@@ -133,22 +142,27 @@ func (s *Scheduler) Poll(now leg.Seconds, send func(wire.Datagram)) (next leg.Se
 
 	next = math.Inf(1)
 	var blocked flight.Set // no packet overtakes an earlier one for the same receiver
-	s.items = slices.DeleteFunc(s.items, func(it Item) bool {
-		to := s.wanting(&it)
+	for i := range s.items {
+		it := &s.items[i]
+		to, left := s.wanting(it), flight.Set(0)
 		if to != 0 && it.By == nil {
-			if ready := s.ready(now, &it, to); to&blocked != 0 || ready > now {
+			if now-it.offered > longestShared && to&^blocked != 0 {
+				to, left = to&^blocked, to&blocked
+			}
+			if ready := s.ready(now, it, to); to&blocked != 0 || ready > now {
 				if blocked |= to; ready > now {
 					next = min(next, ready)
 				}
-				return false
+				continue
 			}
 		}
 		if it.Cargo != nil {
-			it.Cargo.Waiting &^= it.To
+			it.Cargo.Waiting &^= it.To &^ left
 		}
-		s.transmit(now, &it, to, send)
-		return true
-	})
+		s.transmit(now, it, to, send)
+		it.To, it.gone = left, left == 0
+	}
+	s.items = slices.DeleteFunc(s.items, func(it Item) bool { return it.gone })
 	to, due := s.Audio.Due(now)
 	for tries := 0; to != 0 && tries < 4; tries++ {
 		s.transmit(now, nil, to, send)

@@ -143,7 +143,7 @@ func (s *Sender) look(now time.Duration) {
 	s.now = now
 	s.followRoutes()
 	s.log.Refresh(now.Seconds())
-	all, each := s.out.Queued()
+	all, each := s.out.Queued(now.Seconds())
 	var uploads [16]route.Path
 	known := uploads[:0]
 	for slot := range s.situation.Audience.All {

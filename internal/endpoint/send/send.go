@@ -150,7 +150,13 @@ func (s *Sender) Report(now time.Duration, slot wire.Slot, r *body.Report) {
 func (s *Sender) Orders(now time.Duration) []frame.Order {
 	s.look(now)
 	s.video.Repair(now.Seconds()) // it may give up on what the frame would have leant on
-	s.situation.Waiting = s.video.Waiting(now.Seconds())
+	s.situation.Waiting = 0
+	for layer := range frame.MaxLayers {
+		for slot := range s.video.Waiting(now.Seconds(), layer).All {
+			s.situation.Waiting |= flight.Only(slot)
+			s.planner.To[slot].Layer = layer // it may have been moved since that was made
+		}
+	}
 	s.choose(now)
 	s.orders = s.orders[:0]
 	for layer, kbps := range s.planner.Orders {

@@ -158,13 +158,8 @@ func (v *Video) Paused(now leg.Seconds, layer int, to flight.Set) bool {
 	return to != 0 && v.layers[layer].waiting(now)&to == to
 }
 
-// Waiting returns the receivers that have long been waiting for a bulky frame.
-func (v *Video) Waiting(now leg.Seconds) (who flight.Set) {
-	for i := range v.layers {
-		who |= v.layers[i].waiting(now)
-	}
-	return who
-}
+// Waiting returns the receivers that have long been waiting for a bulky frame of a layer.
+func (v *Video) Waiting(now leg.Seconds, layer int) flight.Set { return v.layers[layer].waiting(now) }
 
 func (l *layer) waiting(now leg.Seconds) flight.Set {
 	if len(l.frames) > 0 && l.frames[0].bulk > 0 && now-l.frames[0].captured > pauseAfter {
@@ -237,7 +232,7 @@ func (f *sentFrame) sound() (who flight.Set) {
 }
 
 // keepers lists the references to hold: the new frame and its own, the newest that each receiver
-// has and that all of its own have, and an even spread of those that may be acknowledged next.
+// has and that all of its own have, a bulky one that is on its way, and an even spread of those that may be acknowledged next.
 func (l *layer) keepers(number uint32, ref *sentFrame, to, everyone flight.Set) []uint32 {
 	var (
 		served    flight.Set
@@ -247,7 +242,7 @@ func (l *layer) keepers(number uint32, ref *sentFrame, to, everyone flight.Set) 
 	l.keep = append(l.keep[:0], number)
 	for _, f := range slices.Backward(l.kept) {
 		forAll := !allServed && f.usable&to == to
-		if forAll || f.usable&everyone&^served != 0 {
+		if forAll || f.usable&everyone&^served != 0 || f.bulk > 0 && f.open != 0 {
 			needed = append(needed, f.number)
 		} else if f.open == 0 && f != ref {
 			continue
