@@ -16,4 +16,6 @@ The rig read the seats 8 s after the last party had ended. In the run that was t
 **What failed.** The new play of browsers, `scripts/audit-browsers pages`, failed in its first forms by faults of its own. It timed pictures by their records' arrival, which is twice a second, and counted the time in which the only relay was dead: that gave a gap of 1,562 ms.
 Its control removed the guest while a Hello from the set-up was still waiting, which brought the news. And it expected no ledgers of sound from pages with no microphone.
 
-**Still open.** Nobody else has checked the two changes yet.
+**Review.** An independent review read the second change, and ran `hangups` again with seed 100033, and no seat was held at rest.
+
+**Still open.** Nobody else has checked the first change yet.

@@ -9,3 +9,5 @@
 **Test.** `TestHangupReturnsSoonAfterItsReportIsStored` has real nodes, and took 4.0 s without the fix. The play was run again with that seed, and kept C13.
 
 **Cost.** A coordinator that has not yet heard of the leaving is told up to 2 s sooner, and so a little more often twice.
+
+**Review.** An independent review read the fix, and ran that play and seed again: C13 was kept.

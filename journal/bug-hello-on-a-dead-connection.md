@@ -10,4 +10,6 @@
 
 **Cost.** A page makes a TLS handshake with each coordinator for each watch, which is every 20 s, and one for a Hello that follows. What that costs a coordinator was not measured. A proxy before `--web` would not pass the GOAWAY on.
 
+**Review.** An independent review read the fix, and held the test's watch for 4 s after its GOAWAY. It still brought its news. No browser was run.
+
 **What failed.** Sending the watch with credentials and the Hello without gave them separate connections in Chromium, but not in Firefox.

@@ -33,9 +33,10 @@ A rejoin that found its path only after a hang-up was confirmed with the frames 
 In 250 random calls of three that found a path late or never, 2 more had frames from after a hang-up: the sender's date had stepped between that and the meeting. That is now left in doubt (`TestAStepBetweenAHangUpAndTheMeetingAddsNoFrameToALedger`).
 Of 1,200, 3 then confirmed an empty ledger, since the sender had not said where it starts. One that is met after our hang-up now has none until it does, and all 1,200 are right. Those calls were not kept as a test.
 A party that was first met after a hang-up was not told of the leaps before it, and now is; that was found by reading.
-A second review attacked the fix itself, with random calls of two and three: late dialling, paths that come and go, uneven capture, sleeps, steps, restarted coordinators and delays up to a satellite's. It found two wrong counts, and mended them.
+A second review attacked the fix itself, with random calls of two and three: late dialling, paths that come and go, uneven capture, sleeps, steps, restarted coordinators and delays up to a satellite's. It found three wrong counts, and mended them.
 A receiver that had no answer in 2 s confirmed a ledger that started at the meeting: 205 lost frames were left out, where the path had not lasted. It now asks by note too, and has no such patience (`TestALedgerStartsWhereTheSecondDialledThoughTheirPathDidNotLast`).
 And a page whose clock had ever leapt was owed nothing from before its peer was let in, as after a rejoin: 158 frames were left out (`TestALedgerHasTheFramesOfASlowSetUpThoughItsReceiverHasLeapt`). The question now says which is meant, by one byte more.
-Both tests fail without their mends. The review also found calls that [no longer settled](bug-slow-notes-settle-nothing.md).
+Across a leap, a false age could still make a hang-up earlier by a note's way to its reader, which took 30 lost frames out of a ledger. Only the note's latest time is used now (`TestAFalseAgeTakesNoFrameOutOfALedgerThoughNotesAreSlow`).
+The three tests fail without their mends. The review also found calls that [no longer settled](bug-slow-notes-settle-nothing.md).
 
 **Still open.** No wrong count is known. What a leap leaves in doubt is [W2e](bug-hang-up-between-a-step-and-a-sleep.md).

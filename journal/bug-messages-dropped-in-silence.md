@@ -33,3 +33,4 @@ A party that took one message a minute held the others to that pace (E4b). That 
 **Fix, for a stay that was forgotten.** One that returned after 16 others had been met was not told what it had missed. The count with which a new mailbox starts is twice the messages so far, so the receiver now works that out itself. No format changes.
 `TestAStayThatWasForgottenIsToldWhatItMissed` fails without that: message 39 came where 3 was due. Two stays that have each forgotten the other meet as strangers.
 An independent review had 17 other devices take the sleeper's own name in turn. None of them was told that it had missed anything, and the sleeper was told exactly how many.
+An independent review read that, and ran nothing new. By reading, a receiver that had itself forgotten the sender earlier, and is forgotten in turn, is told of too many.

@@ -82,7 +82,7 @@ func (e *Endpoint) hearByNote(now, at, sealedBy time.Duration, p *peer, t body.T
 	}
 	c, a := &p.notes, &p.account
 	if ps.Placed && !c.theirs.Placed {
-		if c.theirs = ps; ps.Sure && p.provisional && !c.only { // the path did not last for it to say so
+		if c.theirs = ps; p.provisional && !c.only && (ps.Sure || !e.metLate(p)) { // the path did not last for it to say so
 			e.owe(now, p, ps.From)
 		}
 	}
@@ -94,7 +94,7 @@ func (e *Endpoint) hearByNote(now, at, sealedBy time.Duration, p *peer, t body.T
 	switch {
 	case c.only || !t.Leaving:
 	case quick:
-		p.heardLeave(t, max(sealedBy, written.from))
+		p.heardLeave(t, written.by)
 	case p.leftOnRecord(t):
 		p.heardLeave(t, now)
 	case c.leftAt == 0:
@@ -131,7 +131,10 @@ func (e *Endpoint) placeByNote(p *peer, t body.Tally, written dating) {
 		return from, by, leapt == 0 || by <= 0 || e.ending.hungUp && from >= e.ending.at
 	}
 	c, a := &p.notes, &p.account
-	dialled, _, sure := before(written.at, written.leapt)
+	dialled, latest, sure := before(written.at, written.leapt)
+	if !sure {
+		dialled = latest
+	}
 	c.ours = body.Postscript{Placed: true, Sure: sure, From: e.captured.By(dialled, e.sender.Captured())}
 	for _, l := range e.ending.report.Ledgers { // an earlier stay of its name may have ruled on some of those
 		for kind := range event.Kinds {

@@ -83,9 +83,9 @@ func (e *Endpoint) backdate(now time.Duration, p *peer, first body.Counts) {
 // metLate reports whether we accepted a peer only after hanging up.
 func (e *Endpoint) metLate(p *peer) bool { return e.ending.hungUp && p.since >= e.ending.at }
 
-// awaitsStart reports whether our verdicts should wait to hear where they start. If the peer cannot tell they start at the meeting, unless that would leave none.
-func (e *Endpoint) awaitsStart(p *peer) bool {
-	return p.provisional && (!p.notes.theirs.Placed || e.metLate(p)) && !p.account.Mine.Unfiled && !p.account.Theirs.Unfiled
+// awaitsStart reports whether our verdicts should wait to hear where they start.
+func (p *peer) awaitsStart() bool {
+	return p.provisional && !p.account.Mine.Unfiled && !p.account.Theirs.Unfiled
 }
 
 // ruledBefore returns where our last ledgers of a run's stay end, if we have written any.

@@ -176,7 +176,7 @@ func (e *Endpoint) settleWith(now time.Duration, p *peer, playedOut bool) time.D
 	e.closeAccount(now, p)
 	if p.receiver.Stop(now); p.notes.only {
 		e.ruleByNote(now, p)
-	} else if !a.Mine.Ruled && e.owes(p) && !p.receiver.Awaits() && !e.awaitsStart(p) {
+	} else if !a.Mine.Ruled && e.owes(p) && !p.receiver.Awaits() && !p.awaitsStart() {
 		if !a.Theirs.Unsure { // else the ledger stays unconfirmed
 			p.receiver.Close(now, a.Theirs.Captured)
 		}

@@ -95,3 +95,24 @@ func TestALedgerHasTheFramesOfASlowSetUpThoughItsReceiverHasLeapt(t *testing.T) 
 		}
 	}
 }
+
+// a sleeps as a page while they have no path, so only its notes say when it hung up.
+func TestAFalseAgeTakesNoFrameOutOfALedgerThoughNotesAreSlow(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	w.loss, w.aged, w.deskLag, a.off = 1, time.Minute, 250*time.Millisecond, true
+	w.run(4 * time.Second)
+	a.off = false
+	a.Leap(a.now())
+	w.run(3 * time.Second)
+	a.Hangup(a.now())
+	owed := len(b.captured)
+	w.run(5 * time.Second)
+	b.Hangup(b.now())
+	for _, l := range report.Reconcile("c", w.filed(15*time.Second, a, b)).Accounts {
+		if l.State != report.Agreed || l.To == "a" && (l.Captured < owed || l.Captured > owed+75) {
+			t.Errorf("%d were owed to a: %+v", owed, l)
+		}
+	}
+}

@@ -86,7 +86,7 @@ type Postscript struct {
 	Leapt time.Duration
 	// Asks says that the writer wants a note in answer.
 	Asks bool
-	// Placed says that the writer has had an answer that came quickly. If it could then tell when the reader dialled it is Sure, and From are the first frames owed.
+	// Placed says that the writer has had an answer that came quickly. If it could then tell when the reader dialled it is Sure, and From are the first frames owed. If not, they are the first that surely are.
 	Placed, Sure bool
 	From         Counts
 }
