@@ -56,6 +56,9 @@ A third found two ways to a wrong `reconciled`, and mended them.
 - A restart forgot that the queue had overflowed, and with it the stays. A stay that finds no room now leaves a record for its call's 16 bits of hash and the day, which goes to the store as any other does, and which no report closes.
   Those come to a megabyte a day at most. Other calls with that hash do not reconcile either, for the retention: after an overflow of 65,536 calls, 63% of all. `TestAStayThatFoundNoRoomIsStillMissedAfterARestart` fails without it.
 
+A fourth found that a shown place was recorded only once its Hello was answered. That of a party who waits alone is held for 20 s, so its call could be `reconciled` meanwhile, and a kill lost the record though no disk was lost.
+It is now recorded before the hold: `TestAPlaceThatIsShownIsRecordedWhileItsHelloIsHeld` failed before. The overflow's record held, by reading.
+
 **Still open.** A stay is forgotten if every coordinator that heard it loses its disk before the store has it: while there is no majority, or one that takes over 250 ms, as between continents it may.
 It is also forgotten if they are then killed before a slow disk has taken it.
 If that befalls one of a pair, and the other or the showing of its place, and both crash, and no later report names them, the call reconciles without them. `TestACallDoesNotReconcileThoughNobodyRemembersTheStaysThatCrashed` shows it, and stays marked.

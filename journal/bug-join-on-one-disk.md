@@ -22,6 +22,8 @@ The changed test is as strict for a party that is answered, and its old case is 
 A second found no way to make a stub tell of another stay. But a report told no join if the store knew its stay, and the two travel apart: a coordinator that regains a majority stores the stay at once, and sends the join seconds later.
 If its disk went between, a party that lived had a leave with no join. The store is no longer asked, so some joins come twice: `TestAReportTellsOfItsJoinThoughTheStoreKnewOfTheStay` failed before.
 
+A third found that the changed test gave the webhook a minute, where it had had a second. It has that second again, on a false clock, so that a busy machine cannot fail it.
+
 **Still open.** A join is lost if its party crashes, and the only coordinator that heard it loses its disk before it reaches the receiver or another coordinator.
 `TestAJoinThatACoordinatorHeardAloneOutlastsTheLossOfItsDisk` is the old test's case, and is marked. Nothing that survives has heard of that party, so the only fix is to admit nobody without a second coordinator, and calls must be set up by one alone.
 No other witness helps. A client that lives already tells, by its Hellos and its report. One that crashes may never come back, and a party that waits alone has no peer. A relay knows a seat and no name,

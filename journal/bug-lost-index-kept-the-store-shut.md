@@ -23,4 +23,6 @@ After a restore no coordinator had it, and the store stayed unready until that f
 `TestARestoredArchiveFindsEverySealedReportWithoutTheBucket` has a file that is only half tidied. A backup grows by about 14 bytes for each sealed report, by calculation: 36 GB for 30 days at 1,000 a second. Its format changed.
 A coordinator that is itself still indexing, and so is not ready, can give only as much as it has.
 
+A third review restored backups that were taken while files were sealed, tidied and expired, with an index of more than a page, and found nothing missing: `TestABackupTakenWhileFilesAreSealedFindsAllThatItHolds`.
+
 **What failed.** Opening without the index was thought through, and not built. Reports with tokens newer than the file could be taken, but any call's name may be in it, so no call could be read until it expired.

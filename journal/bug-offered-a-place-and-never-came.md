@@ -21,5 +21,9 @@ A note has `offered`, and the file of places a line more for each stay. None of 
 **What failed.** An empty report from every party that is turned away was thought through, and not built. No party can know that no coordinator made it an offer, so all would file one. A second device that is refused as `in_use`
 would then have its name's first report, and the backend a `report.stored` for every refusal. It would also leave a live token in the outbox, and do nothing for a party that crashes.
 
+**Review.** An independent review found that a withdrawal was recorded before a retired key was refused. Whoever had that key could withdraw any offer whose stay it knew, and write to the store without limit, since it can make any number of tokens.
+`TestARetiredKeyWithdrawsNothing` failed before. So a party whose key is retired as it is offered a place counts as one that crashed.
+By reading, a withdrawal reaches only its own token's stays, ends none without its device's secret, and never undoes a place that was shown. A retold join has its first id. After a long rest the same last 10 s are retold at every restart.
+
 **What remains.** Two parties of one call that were each offered a place, and then crashed or could reach no coordinator as they gave up, leave it unreconciled. That is the right answer:
 the coordinators have heard just what they would have if the offers had arrived, and the two had talked and crashed.

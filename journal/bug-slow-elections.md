@@ -45,6 +45,11 @@ While the rig's own process carried the packets, on crowded cores, `TestAFullLin
 But its first 3 s, which it does not check, had half as many acknowledgements with this. So pieces were made to count too: 4 of 4 passed, with 674 in those seconds against 833 without the fix.
 Counting every answer was wrong, since a proxy answers for a dead leader: only those that are taken count.
 
+**Review, of that.** By reading, it changes only when a node looks and asks, so no two leaders can acknowledge, and a follower that looks early still needs a majority that has lost the leader too.
+But of five the last turns were the same. With 60 ms each way, and the leader stopped together with another, 8 of 41 elections took over 3 s, and the slowest 7.3 s. Turns are now shortened to fit: 4 of 96, and 4.1 s.
+Three coordinators, and near ones, wait just as before. `TestNoTwoFarFollowersShareATurn` holds the spacing.
+
 **Still open.** From about 200 ms there and back an election can still miss the 3 s: `TestCoordinatorsHalfAWorldApartReplaceALeaderWithinThreeSeconds` is marked. The second of timeout cannot be shorter, or [a full link stops the store](bug-full-link-stopped-the-store.md).
 Raft then needs a round trip each to ask, to be elected and to commit its first entry, and a report that waits at a follower needs two and a half more. Standing in turn adds one or three, and a vote that is split without it costs over a second.
-Of five far coordinators the last two share a turn, which was not tried.
+Five can also miss it at 120 ms, when two go at once. The one such miss that was traced was a split vote, between two that had last heard their leader 0.1 s apart.
+`TestFiveFarCoordinatorsReplaceALeaderThatGoesWithAnotherWithinThreeSeconds` is marked for that. One fix is left to try: a node that has just granted a pre-vote could give up its turn, though a peer that can send and not receive would then cost the others some of theirs.

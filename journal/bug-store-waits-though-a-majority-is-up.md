@@ -15,7 +15,9 @@ provided that those two have caught up, are in the same term, and know that it d
 **What failed.** Skipping the second dead node whoever it is, on paper: it may be a leader that is only cut off, counts the third's forgotten acknowledgement, and lets the fifth back in. Taking both out would acknowledge on two disks of five.
 
 **Review.** An independent review attacked `outnumbered` on paper only: with a forgotten vote or acknowledgement that arrives late, a change of members that is half made, and a fifth that still believes that it votes.
-It found no loss. Each needs one of the two that answered, to commit a step or to vote, and that one then refuses the other history. A second did the same, with the restarted node as the last leader too, and found none. Delayed messages are still untested.
+It found no loss. Each needs one of the two that answered, to commit a step or to vote, and that one then refuses the other history. A second did the same, with the restarted node as the last leader too, and found none.
+A third held messages up, and delivered them after either end had restarted. It found no loss. `TestOneOfFiveThatPassedTheGateBesideTwoSilentDoesNotSideWithThem` acknowledges on the wrong side if the gate forgets the longest log,
+and `TestOneOfFiveWaitsForASilentLeaderWhoseMessagesAreLate` fails if the silent one may have led.
 
 **Still open.** The case of three, for which no fix is possible: `TestAMajorityAcknowledgesWhenOneNodeReturnsAsAnotherGoes` is marked. Let A be long silent, and compare two histories.
 

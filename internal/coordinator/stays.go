@@ -25,16 +25,18 @@ func stayID(who auth.Claims, h meet.Hello) string {
 	return report.Prefix(who.Call, who.Party, who.Issued.Unix()) + report.StayName(h.Stay)
 }
 
-// recordStay takes an offer for a stay, since its party may talk and never be heard from again.
-// It takes a place that is shown too, since the coordinator that gave it may have been lost.
-func (s *server) recordStay(id string, h meet.Hello, shown, offered bool) {
-	switch {
-	case h.Trial:
-	case shown:
-		s.stays.Add(id + archive.Shown)
-	case offered && !h.Left:
+// recordOffer takes an offer for a stay, since its party may talk and never be heard from again.
+func (s *server) recordOffer(id string, h meet.Hello) {
+	if !h.Trial && !h.Left {
 		s.stays.Add(id)
 		s.stays.AwaitSave()
+	}
+}
+
+// recordShown takes a place that is shown, whoever gave it: that coordinator may have been lost.
+func (s *server) recordShown(id string, h meet.Hello) {
+	if !h.Trial {
+		s.stays.Add(id + archive.Shown)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -246,4 +247,40 @@ func TestAPartyThatIsTurnedAwayWithdraws(t *testing.T) {
 		peer.AskPeer(t.Context(), s.addr, "queued-stays", "c1", &q)
 		return len(q.Stays) > 0 && strings.HasSuffix(q.Stays[0], archive.Withdrawn)
 	})
+}
+
+// A party that waits alone shows its place in a Hello that is held for 20 s, which its coordinator may not outlive.
+func TestAPlaceThatIsShownIsRecordedWhileItsHelloIsHeld(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 1, time.Hour)
+	s.startAll()
+	s.visit()
+	token := s.token("tech", 0)
+	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1})
+	must(t, err)
+	var holding sync.WaitGroup
+	t.Cleanup(holding.Wait)
+	holding.Go(func() { s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1, Place: w.Place, Wait: true}) })
+	s.within(meet.MaxWait*3/4, "a call that is under way reconciles", func() bool { return !s.account(0).Reconciled })
+}
+
+// Whoever steals the key can make any number of tokens, each with its own room in the store.
+func TestARetiredKeyWithdrawsNothing(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 1, time.Hour)
+	s.startAll()
+	s.visit()
+	tokens := s.crash(0)
+	folder := filepath.Join(filepath.Dir(s.configs[0].Store.Dir), "coordinator")
+	key, err := os.ReadFile(filepath.Join(folder, "backends.pem"))
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(folder, "retired.pem"), key, 0o600))
+	s.within(time.Minute, "the key is not retired", func() bool {
+		_, err := s.Hello(t.Context(), s.addr, tokens[0], meet.Hello{Trial: true})
+		return client.Final(err)
+	})
+	for _, token := range tokens {
+		s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1}.Withdrawing())
+	}
+	s.lacks(0, "on the word of a retired key")
 }

@@ -69,5 +69,12 @@ func (s *Store) awaitTurn() bool {
 	} else if last != nil && last.leader < s.config.ID {
 		before--
 	}
-	return s.sleep(min(turn+trip+time.Duration(before)*(turn+2*trip), longestWait)) && s.leader() == nobody
+	return s.sleep(turnAfter(before, len(s.peers.links), trip)) && s.leader() == nobody
+}
+
+// turnAfter is the wait of a node that has some before it. Turns are shortened to fit, since two that shared one would split the vote.
+func turnAfter(before, size int, trip time.Duration) time.Duration {
+	first := min(turn+trip, longestWait)
+	each := min(turn+2*trip, (longestWait-first)/time.Duration(max(size-2, 1)))
+	return min(first+time.Duration(before)*each, longestWait)
 }

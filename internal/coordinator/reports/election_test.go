@@ -66,3 +66,38 @@ func replaceFarLeaders(t *testing.T, oneWay time.Duration) {
 		r.start(leader)
 	}
 }
+
+func TestNoTwoFarFollowersShareATurn(t *testing.T) {
+	const trip = 120 * time.Millisecond
+	for _, size := range []int{3, 5} {
+		for before := 1; before < size-1; before++ {
+			if at, earlier := turnAfter(before, size, trip), turnAfter(before-1, size, trip); at-earlier < trip*3/2 || at > longestWait {
+				t.Errorf("of %d, one stands after %v and the next after %v", size, earlier, at)
+			}
+		}
+	}
+}
+
+// The three that are left must all vote alike, and may have last heard their leader over a turn apart.
+func TestFiveFarCoordinatorsReplaceALeaderThatGoesWithAnotherWithinThreeSeconds(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.FixOrLuck(t, "T1b")
+	r := newRig(t, 5)
+	r.spreadOut(60 * time.Millisecond)
+	for i, addr := range r.configs[0].Peers {
+		r.configs[0].Peers[i] = strings.Replace(addr, "127.0.0.1", "localhost", 1)
+	}
+	r.start(0, 1, 2, 3, 4)
+	for range 8 {
+		r.haveAll(0, 1, 2, 3, 4)
+		leader := r.leader()
+		r.stop(leader, (leader+1)%5)
+		stopped := time.Now()
+		r.submit((leader+2)%5, 1)
+		if took := time.Since(stopped); took > 3*time.Second {
+			t.Fatalf("nothing was acknowledged for %v", took)
+		}
+		r.start(leader, (leader+1)%5)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/harborline/backend"
@@ -94,14 +95,24 @@ func TestACoordinatorThatStopsPassesOnTheJoinsThatOnlyItHeard(t *testing.T) {
 	r.until("every join", func() bool { return len(r.got) == 100 })
 }
 
+// The clock is false, so that a busy machine takes nothing from the limit.
 func TestAJoinThatOneCoordinatorHeardOutlastsTheSuddenLossOfItsDisk(t *testing.T) {
-	need.TimeOrCI(t)
 	r := newRig(t, nil)
-	first, _, unplugged := r.pair()
-	tell(first, "p", 1)
-	first.AwaitSave(t.Context()) // as its party's answer does
-	unplugged.Store(true)
-	r.until("the join", func() bool { return len(r.got) == 1 })
+	synctest.Test(t, func(t *testing.T) {
+		r.T, r.direct = t, true
+		first, _, unplugged := r.pair()
+		tell(first, "p", 1)
+		limit, cancel := context.WithTimeout(t.Context(), 4*copyEvery)
+		defer cancel()
+		first.AwaitSave(limit) // as its party's answer does
+		unplugged.Store(true)
+		<-limit.Done()
+		r.locked(func() {
+			if len(r.got) == 0 {
+				t.Error("it was never sent")
+			}
+		})
+	})
 }
 
 // Files are numbered from the date. This one's was ahead until it restarted, and another coordinator still has its place from then.

@@ -21,6 +21,9 @@ const secret = "whsec_c2VjcmV0"
 type rig struct {
 	*testing.T
 	config Config
+	// receiver is called directly, and not over the network, if direct is set.
+	receiver http.Handler
+	direct   bool
 
 	mu      sync.Mutex
 	refuse  func(backend.Event) bool
@@ -42,9 +45,16 @@ func newRig(t *testing.T, refuse func(backend.Event) bool) *rig {
 		}
 	}))
 	t.Cleanup(receiver.Close)
+	r.receiver = receiver.Config.Handler
 	r.config = Config{URL: receiver.URL, Secret: secret, Dir: t.TempDir(), Date: time.Now, Log: slog.New(slog.DiscardHandler),
 		Elsewhere: func(context.Context, []string) []string { return nil }, NoteUntold: func(archive.Position) {}}
 	return r
+}
+
+func (r *rig) RoundTrip(req *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	r.receiver.ServeHTTP(answer, req)
+	return answer.Result(), nil
 }
 
 func (r *rig) locked(f func()) {
@@ -65,6 +75,8 @@ func (r *rig) start() (_ *Sender, stop func()) {
 	s, err := Open(r.config)
 	if err != nil {
 		r.Fatal(err)
+	} else if r.direct {
+		s.client.Transport = r
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	var running sync.WaitGroup

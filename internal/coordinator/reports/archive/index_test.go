@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func TestAnIndexThatIsCopiedInRunsIsTheSame(t *testing.T) {
@@ -65,6 +67,60 @@ func TestARestoredArchiveFindsEverySealedReportWithoutTheBucket(t *testing.T) {
 		found, err := restored.Find(r.ID)
 		if must(t, err); !slices.ContainsFunc(found.Parts, func(p Part) bool { return p.First <= Position(n+1) && Position(n+1) <= p.Last }) {
 			t.Fatalf("%s is looked for in %+v", r.ID, found.Parts)
+		}
+	}
+}
+
+// An interrupted writer does something before each write.
+type interrupted struct {
+	bytes.Buffer
+	by func()
+}
+
+func (w *interrupted) Write(b []byte) (int, error) {
+	w.by()
+	return w.Buffer.Write(b)
+}
+
+// Reports come, are sealed and expire between its pages, and the index comes to more than one.
+func TestABackupTakenWhileFilesAreSealedFindsAllThatItHolds(t *testing.T) {
+	need.Time(t)
+	const each = 3 * atOnce / 2
+	source, restored := newArchive(t), newArchive(t)
+	must(t, source.Found(1, 0))
+	id := func(p Position) string { return fmt.Sprint(uint64(p), "/a") }
+	var now int64
+	backup := interrupted{by: func() {
+		now++
+		s, filing := source.State(), Command{Now: now}
+		for p := s.Last + 1; p <= s.Last+each; p++ {
+			filing.Reports = append(filing.Reports, Submission{ID: id(p), Born: now, Body: []byte("r"), Checked: s.Last})
+		}
+		sealing := Command{Now: now, Seal: &File{First: s.Sealed + 1, Last: s.Last + each - 7, Newest: now}}
+		for _, cmd := range []Command{filing, {Now: now, Expire: true, Horizon: now - 22}, sealing} {
+			_, err := source.Apply(source.State().Applied+1, cmd)
+			must(t, err)
+		}
+	}}
+	for range 25 {
+		backup.by()
+	}
+	was := source.State()
+	for must(t, source.Export(&backup)); backup.Len() > 0; {
+		page, err := ReadPage(&backup)
+		if must(t, err); page.Cluster == 0 {
+			must(t, restored.AbsorbIndex(page.Records[0]))
+		} else {
+			must(t, restored.Absorb(page))
+		}
+	}
+	if s := restored.State(); s.Summary != was.Summary || s.Expired == 0 || now < 25+3 {
+		t.Fatalf("%+v is restored as %+v, in %d pages", was, s, now-25)
+	}
+	for p := was.Expired + 1; p <= was.Last; p++ {
+		found, err := restored.Find(id(p))
+		if must(t, err); p <= was.Sealed != slices.ContainsFunc(found.Parts, func(in Part) bool { return in.First <= p && p <= in.Last }) {
+			t.Fatalf("%d is looked for in %+v", p, found.Parts)
 		}
 	}
 }
