@@ -30,7 +30,7 @@ With two timeouts before a far follower looked, it failed 5 of 10. Without any f
 With 60 ms each way, 8 of 23 elections kept a report waiting for over 3 s, and the slowest for 4.3 s. That was eight clusters at once on three cores, each until its first miss.
 
 **Fix, for far coordinators.** A follower that has heard no heartbeat for half the timeout asks its leader, on several connections at once. If that says that it leads, or has taken any piece meanwhile, the link is only full, and the library keeps its own pace.
-Otherwise the follower looks as a near one does. Turns are longer by the round trip, and the last leader's is last. `TestFarCoordinatorsReplaceALeaderWithinThreeSeconds` has lost its mark, and its body is now a helper's, unchanged.
+Otherwise the follower looks as a near one does. Turns are longer by the round trip, and the last leader's is last. The body of `TestFarCoordinatorsReplaceALeaderWithinThreeSeconds` is now a function of its own, unchanged.
 In six clusters at once on three cores, none of its 48 elections took over 3 s. Alone they took 1.8 to 1.9 s.
 
 `bench reports --rate 300 --loss 2`, one run each on three cores of a busy machine, before pieces counted as a sign of life:
@@ -52,4 +52,8 @@ Three coordinators, and near ones, wait just as before. `TestNoTwoFarFollowersSh
 **Still open.** From about 200 ms there and back an election can still miss the 3 s: `TestCoordinatorsHalfAWorldApartReplaceALeaderWithinThreeSeconds` is marked. The second of timeout cannot be shorter, or [a full link stops the store](bug-full-link-stopped-the-store.md).
 Raft then needs a round trip each to ask, to be elected and to commit its first entry, and a report that waits at a follower needs two and a half more. Standing in turn adds one or three, and a vote that is split without it costs over a second.
 Five can also miss it at 120 ms, when two go at once. The one such miss that was traced was a split vote, between two that had last heard their leader 0.1 s apart.
-`TestFiveFarCoordinatorsReplaceALeaderThatGoesWithAnotherWithinThreeSeconds` is marked for that. One fix is left to try: a node that has just granted a pre-vote could give up its turn, though a peer that can send and not receive would then cost the others some of theirs.
+`TestFiveFarCoordinatorsReplaceALeaderThatGoesWithAnotherWithinThreeSeconds` is marked for that.
+
+So can three, on a busy machine. `TestFarCoordinatorsReplaceALeaderWithinThreeSeconds` lost its mark with the fix, then took 3.5 s in a full CI, and has it again. With 24 clusters at once on three cores, none of 48 first elections took over 2.5 s.
+Beside 18 busy loops 3 of 48 took over 3 s, and the slowest 4.4. In two of those the first to stand won, but each exchange took several times its 120 ms. The other was a split vote.
+A node that had just granted a pre-vote was then made to wait two round trips more. Of five with two gone, 3 of 96 were still late, against 4. Beside the busy loops 14 of 48 were, in a run whose load was not controlled. It was taken out, and no other fix is known.
