@@ -12,6 +12,7 @@ Only the process does that: the kernel's program passes on the packets that name
 
 **Test.** `TestLiarsLureNobodyAwayFromItsPeer` has lost its mark, and is otherwise the same. `TestAnyTwoWhoNameEachOtherAreCarried` has ten devices that name anyone. Both fail without the fix.
 `TestEveryLinkOfAChainIsCarriedOnEveryPath` has real sockets, and fails on the kernel's path without that part. P14's tests pass without its rule, and so do its seven seeds and 300 new ones.
+It had also shown with no liar: in seeds 18 and 183 of `wakeAsFive`, two who talked lost each other for about a second as sleepers woke. Their longest gap is now 23 ms.
 
 **Cost.** No packet changed. Packets between seats take the slower path, and their further copies count against the sender's rate. Every other packet costs the kernel's program one more test, which was not measured. The program was not loaded on an old kernel.
 The fix has had no independent review.
