@@ -24,6 +24,7 @@ would then have its name's first report, and the backend a `report.stored` for e
 **Review.** An independent review found that a withdrawal was recorded before a retired key was refused. Whoever had that key could withdraw any offer whose stay it knew, and write to the store without limit, since it can make any number of tokens.
 `TestARetiredKeyWithdrawsNothing` failed before. So a party whose key is retired as it is offered a place counts as one that crashed.
 By reading, a withdrawal reaches only its own token's stays, ends none without its device's secret, and never undoes a place that was shown. A retold join has its first id. After a long rest the same last 10 s are retold at every restart.
+`TestOffersThatAreWithdrawnLeaveACallReconciled` failed once: it spoke to a coordinator that did not listen yet, as 15 of 40 withdrawals then did. It now waits for that, and is otherwise the same.
 
 **What remains.** Two parties of one call that were each offered a place, and then crashed or could reach no coordinator as they gave up, leave it unreconciled. That is the right answer:
 the coordinators have heard just what they would have if the offers had arrived, and the two had talked and crashed.

@@ -214,6 +214,7 @@ func TestOffersThatAreWithdrawnLeaveACallReconciled(t *testing.T) {
 	s.stop(0)
 	s.start(1)
 	s.start(2)
+	s.within(time.Minute, "it does not listen", func() bool { _, err := s.Status(t.Context(), s.addrs[1]); return err == nil })
 	for _, token := range tokens {
 		s.Hello(t.Context(), s.addrs[1], token, meet.Hello{Stay: 1}.Withdrawing()) // it may be refused, for doubts about removals
 	}
