@@ -99,7 +99,27 @@ func TestAStayThatCrashedDoesNotReplaceItsSuccessor(t *testing.T) {
 	w.talk(since, a, b)
 }
 
-// As before, but m is in the call, and a hears it.
+// The same, but nobody else has come yet.
+func TestAStayThatCrashedDoesNotReplaceASuccessorThatWaitsAlone(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	first := w.dial("a", "a's")
+	first.cut = [3]bool{false, true, true}
+	ahead := desk.New(desk.Config{Secret: []byte("secret"), Fleet: fleet})
+	ahead.Hello(w.now()+time.Minute, first.who, first.Hello())
+	first.Welcome(w.now(), ahead.Welcome(w.now()+time.Minute, first.who, first.Hello()))
+	w.run(3 * time.Second)
+	first.off = true
+	a := w.dial("a", "a's")
+	a.cut[0] = true
+	w.run(5 * time.Second)
+	w.heal()
+	w.run(10 * time.Second)
+	b := w.gather("b")[0]
+	w.talk(w.Now()-time.Second, a, b)
+}
+
+// As in TestOneWhoIsOnlyAwaitedKeepsNoPairApartAtARelay, but m is in the call, and a hears it.
 func TestAMemberWithASecondTokenKeepsNoPairApartAtARelay(t *testing.T) {
 	need.Time(t)
 	w := newWorld(t, 1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
@@ -56,4 +57,14 @@ func TestAGroupGoesDirectWhenItsOnlyRelayDiesAsTheyMeet(t *testing.T) {
 			allSeeEachOther(t, call, 2*time.Second, 8*time.Second)
 		})
 	}
+}
+
+func TestAGroupGoesDirectSoonWhenItsOnlyRelayBecomesTooFar(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "R15c")
+	call := simtest.Start(t, groupWithOneRelay(2500, 10*time.Millisecond))
+	call.Run(6 * time.Second)
+	call.Do(scenario.Event{Do: scenario.Degrade, Target: "a", Delay: 600 * time.Millisecond})
+	call.Run(6 * time.Second)
+	allSeeEachOther(t, call, 5*time.Second, 12*time.Second)
 }
