@@ -9,3 +9,7 @@
 **Test.** `TestAStayThatCrashedDoesNotReplaceItsSuccessor` fails without it.
 
 **Cost.** An earlier stay that still talks, and asks over 2 s after it was replaced, is told so only after a roll. That was not measured.
+
+**Review.** An independent review found that a successor which waited alone was still ended (`TestAStayThatCrashedDoesNotReplaceASuccessorThatWaitsAlone`). It now gets the roll too, unless it has slept or a peer hears its device.
+Without those exceptions, an earlier stay that came back was never ended while the later one reached no coordinator: 29 of 48 random cases. `TestAStayThatComesBackIsReplacedByASuccessorThatAnswersNoRoll` guards that.
+So a successor can still be ended if it slept, or in the 2 s between meeting a peer and talking. This second change has had no review.

@@ -37,6 +37,24 @@ A second change of slots is up to 200 ms later.
 
 To have a party tell its peers that it gives up a slot would save at most those 300 ms, and to have it tell the slot's holder to ask at once is what a woken party does anyway. Neither was built.
 
-**Still open.** Z8b: the last row of the first table (`TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused`). Two coordinators each refuse another sleeper, within the moment in which the third moves from one's slot to the other's.
-Either can dial again. Nobody who talks is affected. Coordinators that confer would not do this, but each must be able to decide alone. The two long gaps were not traced.
+**Review.** An independent review checked the split of the test, and found it as strict. It attacked the 300 ms with 150 calls that began on lossy links with blackouts, and 80 in which a thief had the name of a party that a newcomer had only just heard.
+Nobody was ended, parted or overheard. In one, a party was shown as leaving and joining again as it changed slots.
+
+It found that two who were *talking* lost each other for over half a second as the sleepers woke: 16 of 300 seeds, and 3 of 150 before the fix. In the two that it traced, one followed a sleeper to an annex alone.
+[Forwarding between seats](bug-chain-keeps-a-pair-apart.md) has ended that, in all of 600, and the test now checks it.
+
+It traced the refusals too. A full coordinator offered a party that showed one sleeper's slot the first slot that its roll freed, so that two coordinators each put out another sleeper.
+The party now waits for the roll of the slot that it shows (`TestAFullDeskLeavesAPartyInTheSleepersSlotThatItWasGiven`, which fails without that). That has had no review.
+
+| 600 seeds | over 5 s to meet | a gap of over 1.5 s | a party too many refused |
+|---|---|---|---|
+| Before | 0 | 5 | 21 |
+| After | 0 | 3 | 12 |
+| With forwarding between seats too | 0 | 4 | 10 |
+
+To free the old slot of a party as soon as it shows another gained no refusal (4 of 300 either way), and was not kept.
+
+**Still open.** Z8b: that last row (`TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused`). Two coordinators each refuse another sleeper, as they heard the three in different orders or the third has just moved.
+Either can dial again. Coordinators that confer would not do this, but each must be able to decide alone.
+In the gap that was traced, a sleeper moved into the slot of another, whom their peer rightly kept until a roll had refused it, and for 300 ms more. The two gaps of 4.5 s did not come again in these seeds, and remain untraced.
 The first run also failed C10's check 12 times, where a party played a sleeper and then its successor within 50 ms. No case of four at once was seen.

@@ -16,3 +16,9 @@ Of 45 deaths of the relay in a call's first 4 s, 7 stalled a picture for 1.9 s o
 **Cost.** Each receiver then needs an upload of its own: three on uplinks of 900 kbit/s get 160 to 260 kbit/s each.
 
 **What failed.** Only lifting the toll passed the first test, but left streams stopped for good at 370 and at 640 ms. With the relay probed as before, some streams on thin uplinks had under 10 frames a second.
+
+**Review.** An independent review lengthened the only relay's way, or a party's link, by 170 to 600 ms in mid-call and then healed it, with and without the rule for a relay that is too far. No group stayed worse off, though in one of 20 cases a stream had half its rate for 12 s or more after the healing.
+
+**Still open.** It found R15c. With 400 or 600 ms more, no picture plays for about 13 s, where without the fix none plays until the healing. The delay is presumably taken for a queue until then, which every path is thought to share.
+`TestAGroupGoesDirectSoonWhenItsOnlyRelayBecomesTooFar` is marked. To count such a queue in a relay's length once the picture has stopped cut that test's stalls from over 5 s to 2.2 s.
+That is still over its limit. It would also send a group direct behind a real queue, which was not measured, so it was not kept. It is worth trying further.

@@ -21,6 +21,8 @@ And relays tell silence by slot, so one who was given the sleeper's slot by mist
 A relay now overlooks a slot that was heard for under a second, and a coordinator makes up for that by wanting 7 s since its own last news (`TestOneWhoPassesThroughASleepersSlotDoesNotHideItsSilence`, which failed).
 A relay keeps four more times for each call.
 
+A second independent review killed one of two relays under one or two parties that reached no coordinator, and had a thief dial up to 7 s later. In 120 random cases none was let in within 4.5 s, heard anything, or ended the holder.
+
 **Still open.** The wait is whole for one who dials within 2 s of a relay's death or start. `TestANameThatHasLongBeenSilentIsFreeAtOnceThoughARelayHasDied` is marked.
 The holder may have reached that relay alone, and no coordinator, until it died. All who are left have then seen just what they see of a sleeper, so they must wait for 5 s from the death, which they can place only to within half a second.
 The one way round is for each relay to list, in every report, every call that it hears. By arithmetic that is 48 kB for a full relay, and 23 MB/s for 80, to save half a second past the limit. It was not built.

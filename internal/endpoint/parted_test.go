@@ -119,6 +119,24 @@ func TestAStayThatCrashedDoesNotReplaceASuccessorThatWaitsAlone(t *testing.T) {
 	w.talk(w.Now()-time.Second, a, b)
 }
 
+// Only its peer can speak for the later stay, which reaches no desk.
+func TestAStayThatComesBackIsReplacedByASuccessorThatAnswersNoRoll(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	first := w.gather("a")[0]
+	first.cut = [3]bool{true, true, true}
+	w.drops = func(to netip.AddrPort, _ int) bool { return to == first.addr }
+	first.mute = true
+	in := w.gather(two...)
+	w.run(7 * time.Second)
+	first.cut, first.mute, w.drops, in[0].cut = in[0].cut, false, nil, first.cut
+	since := w.Now()
+	w.run(9 * time.Second)
+	if w.keptWithin(500*time.Millisecond, since, in...); first.Err() != meet.Replaced {
+		t.Errorf("the first stay got %v", first.Err())
+	}
+}
+
 // As in TestOneWhoIsOnlyAwaitedKeepsNoPairApartAtARelay, but m is in the call, and a hears it.
 func TestAMemberWithASecondTokenKeepsNoPairApartAtARelay(t *testing.T) {
 	need.Time(t)

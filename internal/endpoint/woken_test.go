@@ -52,14 +52,19 @@ func TestSleepersWhoWakeToAFullCallMeetSoon(t *testing.T) {
 		if slowest, _ := wakeAsFive(w); slowest > 5*time.Second {
 			w.t.Errorf("two took %v to meet", slowest)
 		}
+		a, b, woke := w.devices[3], w.devices[4], w.Now()-9*time.Second
+		if gap := max(a.gap(b, woke), b.gap(a, woke)); gap > 500*time.Millisecond {
+			w.t.Errorf("the two who were talking lost each other for %v", gap)
+		}
 	})
 }
 
-// About one seed in twenty fails, so this takes many.
+// About one seed in sixty fails, so this takes many. It begins with one that did, to save time.
 func TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused(t *testing.T) {
 	need.Time(t)
 	need.Fix(t, "Z8b")
-	for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {
+	for i := uint64(0); i < 300 && !t.Failed(); i++ {
+		seed := (128 + i) % 300
 		w := newWorld(t, seed)
 		w.direct = seed%2 == 0
 		_, gap := wakeAsFive(w)
