@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -137,4 +138,27 @@ func TestOneWhoPassesThroughASleepersSlotDoesNotHideItsSilence(t *testing.T) {
 	if w.run(5 * time.Second); len(a.heard[b.label]) == 0 {
 		t.Error("they have not met in 5 s")
 	}
+}
+
+// While b sleeps, others crash in its slot until its peers have forgotten its keys. The desks forget those others, so b keeps its place and its run.
+func TestASleeperWhoseKeysWereForgottenMeetsItsPeersAgain(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "Z8c")
+	w := newWorld(t, 1)
+	in := w.gather(four...)
+	b := in[1]
+	b.off = true
+	for i := range 6 {
+		w.run(6 * time.Second)
+		guest := w.dial(fmt.Sprint("e", i), "e's")
+		w.run(2 * time.Second)
+		guest.off = true
+	}
+	for k := range w.desks {
+		w.restart(k)
+	}
+	w.run(6 * time.Second)
+	b.off = false
+	w.run(10 * time.Second)
+	w.talk(w.Now()-time.Second, in...)
 }
