@@ -49,10 +49,10 @@ The party now waits for the roll of the slot that it shows (`TestAFullDeskLeaves
 | 600 seeds | over 5 s to meet | a gap of over 1.5 s | a party too many refused |
 |---|---|---|---|
 | Before | 0 | 5 | 21 |
-| After | 0 | 3 | 12 |
-| With forwarding between seats too | 0 | 4 | 10 |
+| After, and with forwarding between seats | 0 | 7 | 10 |
 
-To free the old slot of a party as soon as it shows another gained no refusal (4 of 300 either way), and was not kept.
+It is then given a new grant. To let it keep the one that it shows had 3 and 12 without forwarding, and 4 and 10 with it, but led into [Z8c](bug-sleeper-whose-keys-were-forgotten.md).
+To free, besides, the old slot of a party as soon as it shows another saved no refusal (4 of 300 either way). Neither was kept.
 
 **Still open.** Z8b: that last row (`TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused`). Two coordinators each refuse another sleeper, as they heard the three in different orders or the third has just moved.
 Either can dial again. Coordinators that confer would not do this, but each must be able to decide alone.

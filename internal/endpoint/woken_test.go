@@ -60,12 +60,12 @@ func TestSleepersWhoWakeToAFullCallMeetSoon(t *testing.T) {
 	})
 }
 
-// About one seed in sixty fails, so this takes many. It begins with one that did, to save time.
+// About one seed in forty fails, so this takes many. It begins with one that did, to save time.
 func TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused(t *testing.T) {
 	need.Time(t)
 	need.Fix(t, "Z8b")
 	for i := uint64(0); i < 300 && !t.Failed(); i++ {
-		seed := (128 + i) % 300
+		seed := (30 + i) % 300
 		w := newWorld(t, seed)
 		w.direct = seed%2 == 0
 		_, gap := wakeAsFive(w)
