@@ -22,6 +22,7 @@ func NewPapers(ticket, secret []byte, run uint64) (*Papers, error) {
 	if err != nil || len(secret) != secretSize {
 		return nil, ErrMalformed
 	}
+	pass.Run = run
 	return &Papers{ticket: slices.Clip(ticket), secret: secret, run: run, seat: t.Seat, slot: t.Slot, pass: pass}, nil
 }
 
@@ -35,10 +36,6 @@ type Bearer struct {
 	papers *Papers
 	// passKey signs what needs no seat, and seatKey the rest.
 	passKey, seatKey wire.Key
-	// mark tells this run's requests, and so their replies, from another's. Runs with one token have the same pass key
-	// and the same counters, and a reply to an earlier one would give that one's time as the present.
-	// It is drawn apart for each relay: a time counts only on the word of two, so a replay must match 32 bits, as a forgery must.
-	mark wire.Mask
 }
 
 // Bearer derives the keys for a relay.
@@ -47,8 +44,8 @@ func (p *Papers) Bearer(relay string) Bearer {
 	for i, part := range partsOf(relay) {
 		copy(known[i*wordSize:][:wordSize], p.secret[int(part)*wordSize:])
 	}
-	key, mark := pairKey(known), wire.Key{p.run}.Derive(forMark, []byte(relay))
-	return Bearer{papers: p, passKey: passKey(key), seatKey: seatKey(key, p.run), mark: wire.Mask(mark[0])}
+	key := seatKey(pairKey(known), p.run)
+	return Bearer{papers: p, passKey: passKey(key), seatKey: key}
 }
 
 // Behind is how much sooner the bearer's papers expire than p.
@@ -66,7 +63,7 @@ func NewBearer(ticket, secret []byte, relay string, run uint64) (Bearer, error) 
 }
 
 // Request appends a signed Knock, Probe, Ping, Join or Leave. It fills in the
-// header's Type and Seat, its To where that is the run's mark, and the message's Pass, Ticket and Run.
+// header's Type and Seat, and the message's Pass, Ticket and Run.
 func (b *Bearer) Request(dst []byte, h wire.Header, m wire.Message) []byte {
 	switch r := m.(type) {
 	case wire.Knock:
@@ -80,9 +77,7 @@ func (b *Bearer) Request(dst []byte, h wire.Header, m wire.Message) []byte {
 		r.Ticket, r.Run = b.papers.ticket, b.papers.run
 		m = r
 	}
-	if h.Seat = b.papers.seat; needsNoSeat(m.Type()) {
-		h.To = b.mark
-	}
+	h.Seat = b.papers.seat
 	start := len(dst)
 	dst = wire.AppendControl(dst, h, m)
 	b.keyFor(m.Type()).Sign(dst[start:])
@@ -101,7 +96,7 @@ func (b *Bearer) Reply(packet []byte) (wire.Header, wire.Message, error) {
 	if err != nil {
 		return wire.Header{}, nil, err
 	}
-	if h.Seat != b.papers.seat || h.Type != wire.TypeNotice && !b.keyFor(h.Type).Signed(packet) || needsNoSeat(h.Type) && h.To != b.mark {
+	if h.Seat != b.papers.seat || h.Type != wire.TypeNotice && !b.keyFor(h.Type).Signed(packet) {
 		return wire.Header{}, nil, wire.ErrForged
 	}
 	return h, m, nil

@@ -47,7 +47,7 @@ func (g *Gate) Join(packet []byte, h wire.Header, j wire.Join) (Ticket, wire.Key
 func (g *Gate) Pass(packet []byte, h wire.Header, p wire.Pass) (wire.Key, bool) {
 	for i := range g.keys {
 		if k := &g.keys[i]; k.ID == p.KeyID {
-			if key := passKey(k.pairKey(p, h.Seat, h.From.Slot())); key.Signed(packet) {
+			if key := passKey(seatKey(k.pairKey(p, h.Seat, h.From.Slot()), p.Run)); key.Signed(packet) {
 				return key, true
 			}
 		}

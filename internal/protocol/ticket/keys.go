@@ -27,7 +27,6 @@ const (
 	forSeat
 	forCookie
 	forAnnex
-	forMark
 )
 
 // A FleetKey issues tickets. Only coordinators hold it.
@@ -95,7 +94,8 @@ func pairKey(known [heldParts * wordSize]byte) wire.Key {
 	return wire.KeyFrom(sum[:])
 }
 
-func passKey(pair wire.Key) wire.Key { return pair.Derive(forPass, nil) }
+// passKey signs what needs no seat.
+func passKey(seat wire.Key) wire.Key { return seat.Derive(forPass, nil) }
 
 // seatKey is for one run of the party.
 func seatKey(pair wire.Key, run uint64) wire.Key {

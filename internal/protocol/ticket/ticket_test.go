@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 var (
@@ -74,7 +73,6 @@ func TestNoTwoRunsTakeEachOthersRepliesFromTwoRelays(t *testing.T) { replayFrom(
 
 // One of the two may lie.
 func TestNoTwoRunsTakeEachOthersRepliesFromOneRelay(t *testing.T) {
-	need.Fix(t, "M1c")
 	replayFrom(t, "b")
 }
 
