@@ -1,0 +1,19 @@
+# In a group that goes direct, one receiver starves another (R15d)
+
+**How it showed.** When the calls were drawn anew, one case of `TestAGroupsPicturesGoDirectWhenItsRelayIsTooFar` had a gap of 2.6 s. It had passed by luck: with uplinks of 900 kbit/s and a relay that is too far, 16 of 48 fresh calls have a gap of over 1.5 s, and the worst 4.6 s.
+
+**Cause.** A direct path is measured as one leg, so two of them do not know that they share our uplink. The one that is sent less takes the other's queue for its own, and is sent less still. In a trace it was taken for 100 kbit/s and got no frame for 3.5 s, while the other got 600.
+
+**Fix.** None. It needs the uplink to be a leg of its own on direct paths, and with no relay nothing measures it.
+
+**Test.** That case is unchanged, and marked.
+
+**What failed.**
+
+| Tried | Calls with such a gap | |
+|---|---|---|
+| A fair share for the sharp picture while the other is under the floor | 19 of 48, for 18 | The starved path's estimate does not recover. |
+| A frame for the starved one after six are skipped | 6, for 18 | Those are the seeds that were traced. |
+| Both, unless its queue is long | 8 of 48 fresh calls, for 16 | Where a downlink really is thin, its sound fell from 45 frames a second to 37, and the other's picture from 2,100 kbit/s to 850. So it was not kept. |
+
+**Still open.** All of it.
