@@ -12,7 +12,8 @@ const ( // searched
 	largestBucket = 48_000.0
 	// With late news, to outgrow a rate that was too low would be a stall of seconds. So it then rises only by lateStep, with lateKept
 	// of that bucket still counted as ahead, and each news of a slower queue lowers it by lateLowering of the way.
-	lateStep, lateKept, lateLowering = 1.15, 0.7, 0.02
+	// The steps are small, since each is also applied to the seconds of packets in flight, and what that frees is sent at once.
+	lateStep, lateKept, lateLowering = 1.03, 0.937, 0.02
 	// Packets that are unheard of may risk a queue of leastStake, and of stakeShare of what has got ahead. It is spent over stakeOver.
 	leastStake, stakeShare, stakeOver = 0.05, 0.2, 0.1
 )
