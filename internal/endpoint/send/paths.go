@@ -152,6 +152,7 @@ func (s *Sender) look(now time.Duration) {
 		r.Owed = s.video.Owed[slot]
 		r.Most, r.Rests = s.brake(slot)
 		inUse := s.peers[slot].usable[s.planner.To[slot].Path]
+		r.Crowded = inUse.FarTLS && s.party.Len() > 1
 		if r.Enough = 0; inUse.TLS {
 			r.Enough = mostOverTLS
 		}
