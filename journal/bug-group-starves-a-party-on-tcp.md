@@ -12,7 +12,7 @@ That record outlasts a change of relay, and wears off while the leg stays full. 
 **Test.** `TestAGroupsPicturesKeepReachingAPartyOnTCP` fails without the fix. Of 32 such calls, 4 had a gap of 1.9 to 4.8 s, and now the longest is 1.2 s.
 In 24 simulated calls made after the one in `rough`, the worst picture was frozen for 3.9% of the time, from 16.6.
 Random call 33, which failed the lenient rule in 1 draw of 12, did so in none of 64, and in 1 of 64 more after another change. So it is held to that rule again, with the other marked calls.
-`TestTheLatestRandomCallKeepsTheLenientRule`, a marked search for a draw that fails, would now pass or fail by chance, and is gone.
+`TestTheLatestRandomCallKeepsTheLenientRule`, a marked search for a draw that fails, now passes or fails by chance.
 
 **Cost.** A downlink of 450 kbit/s, which has no room for three pictures, plays 40 frames of sound a second, from 43. At 700 kbit/s it plays 50, as before, and the longest gap in 24 calls is 1.1 s, from 3.3.
 

@@ -18,6 +18,8 @@ const ( // searched
 	// Where swamped packets are lost for each that passes, a looser fit will do, at any rate, since repair would only add to the loss.
 	// With none, a spell of ruinous loss would pass for a policer.
 	swamped, swampedEvenness, longestRun = 2.2, 0.35, 6.0
+	// Once that has lasted swampedFor, with no lull of fitSpan, none is needed: a mistake costs sharpness, and to wait would cost the picture.
+	swampedFor = 5.0
 	// The limit starts at limitShare of the policer's rate. It creeps up by creep a second, and has doubled after about doubling.
 	limitShare = 0.92
 	creep      = 0.012
@@ -41,6 +43,8 @@ type policer struct {
 	// rate is the slope of that line, or 0. It was last met at metAt.
 	rate  Rate
 	metAt Seconds
+	// It was last swamped from swampedFrom to swampedAt.
+	swampedFrom, swampedAt Seconds
 
 	passed []passage
 	// holes counts the passages that a loss followed.
@@ -99,7 +103,7 @@ func (p *policer) drop(now Seconds, line Rate) bool {
 		for end := range 2 {
 			f := p.fit(int(holes), end)
 			switch {
-			case holes == 3*firstHoles && f.lost > swamped && f.strays < swampedEvenness*f.chance && f.span > 3*Horizon && line > widerThanPolicer*max(f.rate, leastPoliced):
+			case holes == 3*firstHoles && f.lost > swamped && (p.stillSwamped(now) || f.strays < swampedEvenness*f.chance) && f.span > 3*Horizon && line > widerThanPolicer*max(f.rate, leastPoliced):
 				p.rate, p.metAt = max(f.rate, leastPoliced), now
 				return true
 			case f.span < 3*Horizon || f.rate < leastPoliced || f.rate > 0.85*line: // a full queue drops alike, at the leg's own rate
@@ -117,6 +121,15 @@ func (p *policer) drop(now Seconds, line Rate) bool {
 		}
 	}
 	return false
+}
+
+// stillSwamped notes that the leg is swamped, and reports whether it has been for long.
+func (p *policer) stillSwamped(now Seconds) bool {
+	if p.swampedAt == 0 || now-p.swampedAt > fitSpan {
+		p.swampedFrom = now
+	}
+	p.swampedAt = now
+	return now-p.swampedFrom > swampedFor
 }
 
 // A bucketFit is a bucket fitted to some holes.

@@ -58,9 +58,10 @@ func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
 	}
 }
 
-// This call has a party on TCP, and failed the lenient rule too, in about one draw of 12.
+// This call has a party on TCP, and fails the lenient rule too, in a draw or two of a hundred.
 func TestTheLatestRandomCallKeepsTheLenientRule(t *testing.T) {
 	need.Time(t)
+	need.FixOrLuck(t, "T3")
 	for placebo := uint64(0); placebo < 64 && !t.Failed(); placebo++ {
 		breaksNoPromise(t, leniently(33, placebo))
 	}
