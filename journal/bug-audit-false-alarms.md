@@ -17,5 +17,4 @@ The rig read the seats 8 s after the last party had ended. In the run that was t
 Its control removed the guest while a Hello from the set-up was still waiting, which brought the news. And it expected no ledgers of sound from pages with no microphone.
 
 **Review.** An independent review read the second change, and ran `hangups` again with seed 100033, and no seat was held at rest.
-
-**Still open.** Nobody else has checked the first change yet.
+Another read both, and found them as strict as their promises. Four names pass only if no frame of one stay, which had stopped, comes after the first of another, and five never do. With no queue the seats are read when they were before, and a seat that has leaked is there however late they are read.

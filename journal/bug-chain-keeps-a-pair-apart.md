@@ -15,6 +15,8 @@ Only the process does that: the kernel's program passes on the packets that name
 It had also shown with no liar: in seeds 18 and 183 of `wakeAsFive`, two who talked lost each other for about a second as sleepers woke. Their longest gap is now 23 ms.
 
 **Cost.** No packet changed. Packets between seats take the slower path, and their further copies count against the sender's rate. Every other packet costs the kernel's program one more test, which was not measured. The program was not loaded on an old kernel.
-The fix has had no independent review.
+
+**Review.** An independent review had ten devices name anyone, send to every lane, replay each packet and be removed one by one. Nothing passed twice, or to or from one that was removed: `TestNothingPassesBetweenSeatsTwiceOrToOrFromOneThatWasRemoved`.
+By reading, a copy goes to another seat only by both parties' word, and is charged once on the kernel's path too.
 
 **What failed.** In place of that rule, those who hear each other were moved without those who are only awaited. That passed the first test above but not the second, which takes only two tokens, so it was not kept.

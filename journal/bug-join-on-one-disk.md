@@ -16,6 +16,7 @@ As it was, it cut the disk off in the instant of hearing, which is the case belo
 on each link for a whole fleet, by calculation. A report that waited in an outbox may repeat `party.left`. The request between coordinators changed.
 
 **Review.** An independent review found that a stub told of any stay that its holder named. So a party that was removed, or whose token had expired, could go on making `party.joined` webhooks by filing reports.
+A later review compared the test of a disk's sudden loss with its first form: on its false clock, the wait for the copy and the delivery must fit in the same 1 s.
 A stub's mark now has a part for its own stay, 14 characters more, and tells of no other: `TestAStubTellsOfNoStayButItsOwn` failed before.
 The changed test is as strict for a party that is answered, and its old case is kept. By reading, a report that is offered again after it was sealed repeats its join, under the same id.
 

@@ -25,6 +25,7 @@ would then have its name's first report, and the backend a `report.stored` for e
 `TestARetiredKeyWithdrawsNothing` failed before. So a party whose key is retired as it is offered a place counts as one that crashed.
 By reading, a withdrawal reaches only its own token's stays, ends none without its device's secret, and never undoes a place that was shown. A retold join has its first id. After a long rest the same last 10 s are retold at every restart.
 `TestOffersThatAreWithdrawnLeaveACallReconciled` failed once: it spoke to a coordinator that did not listen yet, as 15 of 40 withdrawals then did. It now waits for that, and is otherwise the same.
+A further review found that test as strict. By reading, it found no way for a retired key to withdraw, since that must show a place, and none for a shown place to go unrecorded that was recorded before.
 
 **What remains.** Two parties of one call that were each offered a place, and then crashed or could reach no coordinator as they gave up, leave it unreconciled. That is the right answer:
 the coordinators have heard just what they would have if the offers had arrived, and the two had talked and crashed.

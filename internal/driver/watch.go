@@ -39,8 +39,9 @@ func (g greeter) watchFrom(ctx context.Context, conn net.Conn) {
 	cookie, refused := uint64(0), false
 	for counter, patience := uint32(1), rewatchAfter; patience < 4*meet.WatchEvery && ctx.Err() == nil; counter++ {
 		g.mu.Lock()
-		sent := meet.NewWatch(g.meeting.watchKey, socket, counter, cookie)
+		key := g.meeting.watchKey
 		g.mu.Unlock()
+		sent := meet.NewWatch(key, socket, counter, cookie)
 		conn.Write(sent)
 		conn.SetReadDeadline(time.Now().Add(min(patience, meet.WatchEvery) - rand.N(rewatchAfter/2)))
 		answered := false // only once, so that nothing that comes can put off the next watch
@@ -50,7 +51,7 @@ func (g greeter) watchFrom(ctx context.Context, conn net.Conn) {
 				break
 			} else if err != nil { // an ICMP error, which the socket reports once
 				wait.For(ctx, leastGap)
-			} else if fresh, taken, ok := meet.ReadWatchAnswer(sent, b[:n]); ok && !answered {
+			} else if fresh, taken, ok := meet.ReadWatchAnswer(key, sent, b[:n]); ok && !answered {
 				if cookie, answered = fresh, true; taken {
 					patience, refused = rewatchAfter, false
 					conn.SetReadDeadline(time.Now().Add(meet.WatchEvery - rand.N(meet.WatchEvery/4)))

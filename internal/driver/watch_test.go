@@ -4,9 +4,11 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/mirror"
 	"github.com/harborline/harborline/internal/driver/transport"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -36,4 +38,32 @@ func TestForgedNoticesDoNotPutOffTheNextWatch(t *testing.T) {
 		}
 	}
 	t.Error("the watch was not sent again")
+}
+
+// An eavesdropper near the party knows each watch's header, and answers before the coordinator can.
+func TestForgedAnswersKeepNoWatchFromBeingTaken(t *testing.T) {
+	t.Parallel()
+	d := Start(Config{Networks: noNetworks{}})
+	defer d.Stop()
+	secret := wire.Key{1, 2}
+	d.step(func(time.Duration) { d.meeting.watchKey = meet.Watch{Seat: 7}.Key(secret) })
+	ours, theirs := net.Pipe()
+	go greeter{Driver: d}.watchFrom(t.Context(), ours)
+	all, b := mirror.NewWatches(secret), make([]byte, wire.MaxDatagram)
+	theirs.SetDeadline(time.Now().Add(5 * time.Second))
+	for {
+		n, err := theirs.Read(b)
+		if err != nil {
+			t.Fatal("no watch was taken")
+		}
+		var answer []byte
+		if all.Receive(0, netip.MustParseAddrPort("192.0.2.1:1"), b[:n], func(_ netip.AddrPort, packet []byte) { answer = packet }) {
+			return
+		}
+		forged := slices.Clone(answer)
+		forged[wire.HeaderSize]++   // the cookie
+		forged[wire.HeaderSize+8]++ // taken
+		theirs.Write(forged)
+		theirs.Write(answer)
+	}
 }

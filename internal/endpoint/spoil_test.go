@@ -42,7 +42,7 @@ func TestARemovedPartyCannotKeepTwoOthersFromMeeting(t *testing.T) {
 }
 
 // spoil has a removed party greet two who try to meet. It knows both addresses and both runs, and speaks as either, or as new runs.
-func spoil(w *world, from netip.AddrPort) {
+func spoil(w *world, from netip.AddrPort, each ...func(step uint32)) {
 	former := w.intruder(w.token("x", time.Hour), 3)
 	w.run(time.Second)
 	w.remove("x")
@@ -56,6 +56,9 @@ func spoil(w *world, from netip.AddrPort) {
 	in := []*device{w.gather("a")[0], w.dial("b", "b's")}
 	kinds := 1 + w.rand.IntN(15)
 	for n := range uint32(1000) {
+		for _, f := range each {
+			f(n)
+		}
 		for i, to := range in {
 			as, kind := in[1-i], w.rand.IntN(4)
 			if !to.Admitted() || !as.Admitted() || kinds>>kind&1 == 0 {
@@ -102,6 +105,23 @@ func TestARemovedPartyCannotReplaceKeysThatAreInUse(t *testing.T) {
 	w := newWorld(t, 14)
 	w.loss = 0.1
 	spoil(w, relayAddr)
+}
+
+// The same, but the network is out for 1.3 s from just after the answer has gone, or has first been used.
+func TestARemovedPartyCannotReplaceKeysDuringAnOutage(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "P11d")
+	for _, out := range []uint32{42, 48} {
+		w := newWorld(t, 14)
+		w.loss = 0.1
+		spoil(w, relayAddr, func(step uint32) {
+			if step == out {
+				w.loss = 1
+			} else if step == out+260 {
+				w.loss = 0
+			}
+		})
+	}
 }
 
 func TestARemovedPartyCannotKeepTwoFromMeetingWithNoRelay(t *testing.T) {

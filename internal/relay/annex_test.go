@@ -283,3 +283,46 @@ func TestAnyTwoWhoNameEachOtherAreCarried(t *testing.T) {
 		t.Error("the test shows nothing")
 	}
 }
+
+// The same ten send to every lane, and are removed one by one. All ask for their seats back, and each packet is sent twice.
+func TestNothingPassesBetweenSeatsTwiceOrToOrFromOneThatWasRemoved(t *testing.T) {
+	across := 0
+	for seed := range uint64(8) {
+		r, draw := newRig(t, Config{Capacity: 40}), rand.New(rand.NewPCG(seed, 2))
+		var all [10]*caller
+		var hears [10][wire.MaxParties]uint64
+		var removed [10]bool
+		for n := range all {
+			all[n] = r.device(byte(n+1), byte(n+1), wire.Slot(n%4))
+		}
+		for step := range 80 {
+			n, m := draw.IntN(10), draw.IntN(10)
+			hears[n][m%4], hears[m][n%4] = uint64(m+1), uint64(n+1)
+			all[n].name(hears[n][:]...)
+			all[m].name(hears[m][:]...)
+			if r.wait(100 * time.Millisecond); step > 30 && step%6 == 0 {
+				removed[n] = true
+				r.Void(r.now, []meet.Summons{{Seat: 1, Void: []ticket.Token{{Party: uint32(n + 1), Issued: 1}}}})
+			}
+			for n, a := range all {
+				for _, b := range all {
+					b.take()
+				}
+				packet := a.sealed(wire.Media, 100, ^wire.Mask(0))
+				r.deliver(a.peer, slices.Clone(packet))
+				r.deliver(a.peer, packet)
+				for m, b := range all {
+					got := len(b.take())
+					if m != n && (got > 1 || got > 0 && (removed[n] || removed[m])) {
+						t.Fatalf("seed %d: %d got %d from %d, and those removed are %v", seed, m+1, got, n+1, removed)
+					} else if m != n && got > 0 && a.ping().Annex != b.ping().Annex {
+						across++
+					}
+				}
+			}
+		}
+	}
+	if across == 0 {
+		t.Error("the test shows nothing")
+	}
+}

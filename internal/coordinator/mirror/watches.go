@@ -66,7 +66,7 @@ func (all *Watches) Receive(now time.Duration, from netip.AddrPort, packet []byt
 	}
 	cookie := all.cookie(now, from)
 	if w.Cookie != cookie && w.Cookie != all.cookie(now-meet.WatchEvery, from) {
-		send(from, meet.AnswerWatch(packet, cookie, false))
+		send(from, meet.AnswerWatch(all.secret, packet, cookie, false))
 		return false
 	}
 	list := all.bySeat[w.Seat]
@@ -91,7 +91,7 @@ func (all *Watches) Receive(now time.Duration, from netip.AddrPort, packet []byt
 		all.bySeat[w.Seat], all.count = list, all.count+1
 	}
 	list[i] = watcher{w, from, now}
-	send(from, meet.AnswerWatch(packet, cookie, true))
+	send(from, meet.AnswerWatch(all.secret, packet, cookie, true))
 	if s := all.summoned[w.Seat]; s != nil {
 		list[i].tell(s.id, send)
 	}

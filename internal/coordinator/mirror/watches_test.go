@@ -16,7 +16,7 @@ func watch(all *Watches, now time.Duration, from netip.AddrPort, seat uint32, to
 	key := meet.Watch{Seat: seat, Token: token}.Key(secret)
 	var cookie uint64
 	first := meet.NewWatch(key, socket, 1, 0)
-	all.Receive(now, from, first, func(_ netip.AddrPort, answer []byte) { cookie, _, _ = meet.ReadWatchAnswer(first, answer) })
+	all.Receive(now, from, first, func(_ netip.AddrPort, answer []byte) { cookie, _, _ = meet.ReadWatchAnswer(key, first, answer) })
 	return meet.NewWatch(key, socket, 2, cookie)
 }
 
@@ -41,7 +41,7 @@ func TestOnlyAWatchersOwnAddressIsToldOfItsCallsRemovals(t *testing.T) {
 		}
 		all.Tick(now, send)
 	}
-	answer := len(meet.AnswerWatch(own, 0, false))
+	answer := len(meet.AnswerWatch(secret, own, 0, false))
 	if answer > len(own) || got[1] <= answer || got[2] > answer || got[3] > 0 || got[4] != answer || all.count != 2+mostSockets {
 		t.Errorf("%d are kept, and the bytes sent were %v", all.count, got)
 	}

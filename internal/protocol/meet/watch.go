@@ -13,11 +13,11 @@ import (
 //
 //	watch key = seat(4) token(8) key(16)
 //	watch     = header(16) token(8) socket(4) cookie(8)
-//	answer    = the watch's header(16) cookie(8) taken(1)
+//	answer    = the watch's header(16) cookie(8) taken(1) MAC(8)
 
 const (
 	// WatchSize is more than that of its answer.
-	WatchSize, watchAnswerSize = wire.HeaderSize + 20, wire.HeaderSize + 9
+	WatchSize, watchAnswerSize = wire.HeaderSize + 20, wire.HeaderSize + 17
 	// WatchEvery is within the 30 s after which many NATs forget an address.
 	WatchEvery = 20 * time.Second
 
@@ -61,18 +61,25 @@ func ReadWatch(secret wire.Key, b []byte) (Watch, bool) {
 }
 
 // AnswerWatch returns the answer to a datagram that ReadWatch has accepted.
-func AnswerWatch(watch []byte, cookie uint64, taken bool) []byte {
+func AnswerWatch(secret wire.Key, watch []byte, cookie uint64, taken bool) []byte {
 	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, watchAnswerSize), watch[:wire.HeaderSize]...), cookie)
-	if taken {
-		return append(b, 1)
+	if b = append(b, 0); taken {
+		b[len(b)-1] = 1
 	}
-	return append(b, 0)
+	w, _ := ReadWatch(secret, watch)
+	return binary.BigEndian.AppendUint64(b, answerMAC(secret.Derive(0, w.owner()), b))
 }
 
-// ReadWatchAnswer reports whether b answers a watch. Only one who saw that can know its header.
-func ReadWatchAnswer(watch, b []byte) (cookie uint64, taken, ok bool) {
-	if len(b) != watchAnswerSize || !bytes.HasPrefix(watch, b[:wire.HeaderSize]) {
+// answerMAC keeps an eavesdropper from giving a party a false cookie, or saying that its watch was taken.
+func answerMAC(key wire.Key, answer []byte) uint64 {
+	return key.Derive(1, answer[:watchAnswerSize-8])[0]
+}
+
+// ReadWatchAnswer reports whether b answers a watch that was made with a WatchKey.
+func ReadWatchAnswer(key, watch, b []byte) (cookie uint64, taken, ok bool) {
+	if len(b) != watchAnswerSize || !bytes.HasPrefix(watch, b[:wire.HeaderSize]) ||
+		binary.BigEndian.Uint64(b[watchAnswerSize-8:]) != answerMAC(wire.KeyFrom(key[12:]), b) {
 		return 0, false, false
 	}
-	return binary.BigEndian.Uint64(b[wire.HeaderSize:]), b[watchAnswerSize-1] == 1, true
+	return binary.BigEndian.Uint64(b[wire.HeaderSize:]), b[wire.HeaderSize+8] == 1, true
 }
