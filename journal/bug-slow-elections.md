@@ -48,6 +48,8 @@ Counting every answer was wrong, since a proxy answers for a dead leader: only t
 **Review, of that.** By reading, it changes only when a node looks and asks, so no two leaders can acknowledge, and a follower that looks early still needs a majority that has lost the leader too.
 But of five the last turns were the same. With 60 ms each way, and the leader stopped together with another, 8 of 41 elections took over 3 s, and the slowest 7.3 s. Turns are now shortened to fit: 4 of 96, and 4.1 s.
 Three coordinators, and near ones, wait just as before. `TestNoTwoFarFollowersShareATurn` holds the spacing.
+A further review found that with 100 ms each way this cut the first one's lead to less than a round trip. With only the leader of five stopped, 9 of 359 elections took over 3 s (4.8 at most), against 1 of 97 before.
+No turn is now shortened below one and a half round trips: 1 of 259 (3.8), in a run beside 5 of 261. The counts are small. `TestTheFirstOfFiveKeepsItsLeadWhereNotAllTurnsFit` holds that, and at 120 ms nothing has changed.
 
 **Still open.** From about 200 ms there and back an election can still miss the 3 s: `TestCoordinatorsHalfAWorldApartReplaceALeaderWithinThreeSeconds` is marked. The second of timeout cannot be shorter, or [a full link stops the store](bug-full-link-stopped-the-store.md).
 Raft then needs a round trip each to ask, to be elected and to commit its first entry, and a report that waits at a follower needs two and a half more. Standing in turn adds one or three, and a vote that is split without it costs over a second.

@@ -73,8 +73,9 @@ func (s *Store) awaitTurn() bool {
 }
 
 // turnAfter is the wait of a node that has some before it. Turns are shortened to fit, since two that shared one would split the vote.
+// But a turn of under one and a half round trips is no turn, so the farthest nodes keep that for the first of them.
 func turnAfter(before, size int, trip time.Duration) time.Duration {
 	first := min(turn+trip, longestWait)
-	each := min(turn+2*trip, (longestWait-first)/time.Duration(max(size-2, 1)))
+	each := min(turn+2*trip, max(trip*3/2, (longestWait-first)/time.Duration(max(size-2, 1))))
 	return min(first+time.Duration(before)*each, longestWait)
 }

@@ -79,6 +79,13 @@ func TestNoTwoFarFollowersShareATurn(t *testing.T) {
 	}
 }
 
+func TestTheFirstOfFiveKeepsItsLeadWhereNotAllTurnsFit(t *testing.T) {
+	const trip = 200 * time.Millisecond
+	if lead := turnAfter(1, 5, trip) - turnAfter(0, 5, trip); lead < trip*3/2 {
+		t.Errorf("the second stands only %v after the first", lead)
+	}
+}
+
 // The three that are left must all vote alike, and may have last heard their leader over a turn apart.
 func TestFiveFarCoordinatorsReplaceALeaderThatGoesWithAnotherWithinThreeSeconds(t *testing.T) {
 	need.Time(t)
