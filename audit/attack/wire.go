@@ -58,18 +58,19 @@ func pairKey(secret []byte, relay string) []byte {
 	return sum[:16]
 }
 
-func derive(k []byte, message ...byte) key {
-	a, b := siphash.Hash128(binary.LittleEndian.Uint64(k), binary.LittleEndian.Uint64(k[8:]), message)
+func (k key) derive(message ...byte) key {
+	a, b := siphash.Hash128(k[0], k[1], message)
 	return key{a, b}
 }
 
 func seatKey(secret []byte, relay string) key {
-	return derive(pairKey(secret, relay), binary.BigEndian.AppendUint64([]byte{2}, run)...)
+	k := pairKey(secret, relay)
+	return key{binary.LittleEndian.Uint64(k), binary.LittleEndian.Uint64(k[8:])}.derive(binary.BigEndian.AppendUint64([]byte{2}, run)...)
 }
 
 func (p *party) passBytes() []byte {
 	sum := sha256.Sum256(p.Ticket)
-	return slices.Concat(p.Ticket[:5], sum[:8])
+	return binary.BigEndian.AppendUint64(slices.Concat(p.Ticket[:5], sum[:8]), run)
 }
 
 func (k key) sign(p []byte) []byte {
@@ -145,7 +146,8 @@ func (a *attacker) ticketed(call string, slot int) *party {
 	if json.Unmarshal(welcome, p); len(p.Secret) != secretSize {
 		log.Fatalf("hello: %d %s", status, welcome)
 	}
-	p.pass, p.seated = derive(pairKey(p.Secret, a.target.Name), 1), seatKey(p.Secret, a.target.Name)
+	p.seated = seatKey(p.Secret, a.target.Name)
+	p.pass = p.seated.derive(1)
 	return p
 }
 
