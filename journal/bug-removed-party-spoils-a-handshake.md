@@ -36,5 +36,6 @@ The first packet under new keys ends the wait for the answer. If it has no intro
 That kept 1 of 60 pairs apart at 10% loss, and 10 of 120 with copies from the relay's address. Now proved keys give way to no lower standing within a second of their last use, and all of those meet, as do 180 more at 15% loss.
 `TestARemovedPartyCannotReplaceKeysThatAreInUse` fails without that. Calls with no removal are unchanged.
 
-**Still open (P11d).** A further review cut the network for 1.3 s at 44 moments of each of two handshakes. That outlasts the second, so at 5 of the 88 a forged offer replaced the keys, and the two did not meet.
-`TestARemovedPartyCannotReplaceKeysDuringAnOutage` is marked. If the one who answers never gives proved keys up to a lower standing, all 88 meet. That is left to do.
+**Review, of that (P11d).** A further review cut the network for 1.3 s at 44 moments of each of two handshakes. That outlasts the second, so at 5 of the 88 a forged offer replaced the keys, and the two did not meet.
+`TestARemovedPartyCannotReplaceKeysDuringAnOutage` fails without the mend: the one who answers never gives proved keys up to a lower standing.
+All 88 then meet, as do 240 more pairs, some with loss or no relay. Calls with no removal are unchanged. This mend has had no independent review.

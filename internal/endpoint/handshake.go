@@ -119,7 +119,7 @@ func (e *Endpoint) shake(now time.Duration, p *peer, s standing, counter uint32,
 	case (r.proven || r.ousted) && (fresh || step != stepAnswer):
 		return opening{}, "replayed"
 	case fresh && door.shookAt != 0 && now < door.shookAt+shakeEvery,
-		fresh && r.keyedBy == proved && s < proved && now < r.heardAt+answerFor,                             // it is using those keys, though its introduction has yet to come
+		fresh && r.keyedBy == proved && s < proved && (higher || now < r.heardAt+answerFor),                 // it may be using those keys, however long its introduction takes
 		fresh && r.answer != nil && (s < notedAndRelayed || s <= r.keyedBy) && now < r.answeredAt+answerFor: // whoever has our answer will offer no more
 		return opening{}, "too many handshakes"
 	case step == stepAnswer:

@@ -110,7 +110,6 @@ func TestARemovedPartyCannotReplaceKeysThatAreInUse(t *testing.T) {
 // The same, but the network is out for 1.3 s from just after the answer has gone, or has first been used.
 func TestARemovedPartyCannotReplaceKeysDuringAnOutage(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "P11d")
 	for _, out := range []uint32{42, 48} {
 		w := newWorld(t, 14)
 		w.loss = 0.1
