@@ -5,7 +5,7 @@ they played that back in place of the real answers. The party took the earlier t
 
 **Cause.** Two stays with one token have the same ticket, so the same pass key, and both count their requests from the moment of dialling. Nothing tied the answer to a Knock, Probe or Ping to the stay that asked.
 
-**Fix.** Those requests carry a mark of 16 bits, drawn for the party's `run` and that relay, in the header's `to`, which they did not use. The relay repeats it under its MAC, and a party drops an answer with any other.
+**Fix of M1b,** since replaced by that of M1c, below. Those requests carry a mark of 16 bits, drawn for the party's `run` and that relay, in the header's `to`, which they did not use. The relay repeats it under its MAC, and a party drops an answer with any other.
 
 The same review found that an answer which was asked for before a page's clock leapt was taken as a reading of the clock after it. If the date had been put back during a sleep, that too gave an earlier time. It is now ignored.
 
@@ -24,3 +24,6 @@ It also found that an answer from before a leap still counted as the link's roun
 
 **Its cost.** Each Probe and Ping is 8 bytes longer, and a relay derives one more key for it. That drew every simulated call anew, and tipped five cases that [pass with no slack](bug-tests-pass-by-luck.md).
 One is [R15d](bug-direct-paths-share-an-uplink.md). Another is seed 2 of the random calls, by the lenient rule: 5 of 16 placebos fail, before and after. It is a late failover of T3, which [many attempts](bug-late-failovers.md) have not mended, and only that check of it is marked.
+Of the other three, two were mended ([F2b](floor-figures.md), [T3d](bug-group-starves-a-party-on-tcp.md)), and one call of 200 is [marked for F5](bug-floor-under-loss-both-ways.md).
+
+**Review of M1c.** An independent review flipped every bit of each request, cut each short, and offered the replies to 64 neighbouring runs and to another relay. All were refused.

@@ -380,16 +380,28 @@ func TestACallWithLateFeedbackLeavesAThinPathThatFallsUnderTheFloor(t *testing.T
 func TestASpellOfRuinousLossIsNotTakenForAPolicer(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
+	comesBackWholeAfter(t, 4*second)
+}
+
+// A policer with random loss behind it loses as much, for as long.
+func TestALongSpellOfRuinousLossIsNotTakenForAPolicer(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "F2f")
+	comesBackWholeAfter(t, 10*second)
+}
+
+func comesBackWholeAfter(t *testing.T, spell time.Duration) {
 	wide, lossy := scenario.Conditions{Kbps: 6000}, scenario.Conditions{Kbps: 6000, LossPct: 78}
 	for seed := range uint64(8) {
-		s := fallsBothWays(t, 75_000, scenario.Row{Conditions: wide}, scenario.Row{At: 6 * second, Conditions: lossy}, scenario.Row{At: 10 * second, Conditions: wide})
-		if s.Duration = 26 * second; seed%2 == 0 {
+		s := fallsBothWays(t, 75_000, scenario.Row{Conditions: wide}, scenario.Row{At: 6 * second, Conditions: lossy}, scenario.Row{At: 6*second + spell, Conditions: wide})
+		if s.Duration = spell + 22*second; seed%2 == 0 {
 			withLateFeedback(s)
 		}
 		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
 		call.Run(s.Duration)
 		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
-			atLeast(t, fmt.Sprint("seed ", seed+1, ": kbit/s"), call.Played(way[0], way[1]).Between(20*second, 25*second).Kbps(), 800)
+			atLeast(t, fmt.Sprint("seed ", seed+1, ": kbit/s"), call.Played(way[0], way[1]).Between(spell+16*second, spell+21*second).Kbps(), 800)
 		}
 	}
 }
