@@ -49,3 +49,35 @@ func TestMediaResumesWhenItsRelayDiesAndItsLinkFallsUnseen(t *testing.T) {
 		atMost(t, "the longest gap, in seconds", call.Played("tech", "clinic").Between(dies, recovers+2*second).LongestGap().Seconds(), 1.5)
 	}
 }
+
+// The link is thin, and the relay is sound throughout.
+func TestAThinCallWithLateFeedbackSoonLeavesADirectPathThatIsCut(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		link        string
+		bucketBytes int
+	}{
+		"behind a policer":      {link: "{kbps: 20000, delay: 15ms, policer: {kbps: 400, burst_bytes: 1500}}"},
+		"behind a large bucket": {link: "{kbps: 400, delay: 15ms}", bucketBytes: 32_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			need.Fix(t, "T3h")
+			s := nearAndFar(t, "{name: lte, up: "+c.link+", down: "+c.link+"}", fibre)
+			s.Duration, s.Core[0].Blocked = 30*second, false
+			s.Core[0].Link.Trace = &scenario.Trace{Rows: []scenario.Row{
+				{Conditions: scenario.Conditions{Kbps: 50000}},
+				{At: 18 * second, Conditions: scenario.Conditions{Kbps: 50000, LossPct: 100}},
+				{At: time.Hour},
+			}}
+			for seed := uint64(1); seed <= 12 && !t.Failed(); seed++ {
+				call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed, BucketBytes: c.bucketBytes})
+				call.Run(s.Duration)
+				for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+					atMost(t, "the longest gap, in seconds", call.Played(way[0], way[1]).Between(17*second, 29*second).LongestGap().Seconds(), 1.5)
+				}
+			}
+		})
+	}
+}
