@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // crowdedTicks has each party of ten calls send 200 packets a tick, a tenth fewer after each in which the relay is crowded if they yield, and lose a share on the way.
@@ -128,5 +129,13 @@ func TestOneMemberCannotHoldARelayNearItsLimitBySkippingCounters(t *testing.T) {
 		if r.now = r.Tick(r.now, r.send); r.Load().Health < 1 {
 			t.Fatalf("300 packets a tick slow every call down, at tick %d", tick)
 		}
+	}
+}
+
+func TestARelaySeesALimitThatSparesAFifthOfItsParties(t *testing.T) {
+	need.Fix(t, "R4c")
+	crowded, _ := crowdedTicks(t, true, func(_, party int, rate float64) float64 { return (1 - 100/rate) * float64(min(party/4, 1)) })
+	if len(crowded) == 0 {
+		t.Error("it never asked its calls to slow down")
 	}
 }

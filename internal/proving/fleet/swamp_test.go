@@ -69,11 +69,11 @@ func TestAFleetOfWholeCallsStaysCalmBehindLimitsThatItsRelaysCannotSee(t *testin
 	expectToStayCalm(t, 2)
 }
 
-// With this seed, the frames of two parties in ten come when the others are silent, and so lose nothing.
+// In about one draw of twenty, the frames of two parties in ten come when the others are silent, and so lose nothing.
 func TestAFleetIsCalmBehindALimitThatSparesSomeParties(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "R4c")
+	need.FixOrLuck(t, "R4c")
 	expectToStayCalm(t, 6)
 }
 
