@@ -27,6 +27,8 @@ In the next table each row is 20 simulated calls, and each cell counts their str
 | With feedback that turns late as it falls | 39 (7.3 s) | 9 (3.2 s) | 40 | 40 |
 
 With real processes only the last row was run again, by the audit's play `late`, on a very busy machine: 10 of 24 streams stopped, for up to 3.9 s, from 23 and 6.6 s. All 24 still missed the floor.
+At `5e34a02`, with seed 230870 and no stall of the machine, 11 of 24 stopped, one for 6.7 s. In the play `severe`, with prompt feedback, 5 of 48 streams over UDP stopped, two of them on a direct path for 2.1 and 2.4 s, where the worst at `7347648` was 1.4 s.
+In the one that was traced, the sender went to a relay and back, and then spent at most 4% on repair for 2 s. The simulator shows no change there: 500 such calls were frozen 7.6% of the time, and 7.7% at `7347648`.
 
 **Causes.** At a fall, the sharp frames that left before its first sign fill the thin link for about a second. With late feedback all repair must go ahead, which leaves the brief's link barely room for the floor, so any pause makes a thin spell.
 A bucket hides a link's limit until a queue has built. The attempts are in the entries that the table links to. The one that works at a fall is a smaller best picture, which every good call would pay for.
