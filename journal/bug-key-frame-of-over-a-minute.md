@@ -28,6 +28,12 @@ The encoder was told to drop the key frame before it had arrived, so nothing cou
 **Test.** `TestThePictureAlwaysStartsForOneOfAGroupThatHasBarelyRoomForIt` has lost its mark, keeps its cases and limits, and has two more. The weaker test above, `TestThePictureCanStartForOneOfAGroupHoweverLongItsKeyFrameTakes`, is now one of those.
 In 18 calls at 160, 180 and 200 kbit/s the slow receiver always had a picture, and the fast one played over 97% of its own. With the first of the four mends alone, 5 of the 18 failed.
 
-**Cost.** Such a packet is uploaded more than once. Nothing changes unless a packet has waited 2 s, or a frame is far over its order. Nobody has yet attacked these four mends.
+**Cost.** Such a packet is uploaded more than once. Nothing changes unless a packet has waited 2 s, or a frame is far over its order.
+
+**Review.** An independent review found a fault in one of the four mends. Where an encoder is far over every order, the bulky frames on their way filled all eight references, and pushed out the only one that had arrived.
+Only the oldest on its way to each receiver is now sure to be kept. `TestBulkyFramesOnTheirWayDoNotPushOutTheReferenceThatHasArrived` fails without that.
+It also ran 30 calls of four with key frames of 200 kB or 1 MB, thin links, loss, and a slow receiver that left, crashed or slept, with the mends and without. Nothing hung or played out of order, and the ledgers of the other three agreed.
+The fast receiver never played under 3,297 of 4,000 pictures, where it had played as few as 997. The slow ones did better in some calls and worse in others.
+The two tests that were made one are as strict, now that it wants over 9,000 pictures, as one of them did, and not 9,000 or more.
 
 **What remains.** Such a link has barely room for a picture at all, so few of its frames are sent: 66 to 319 of 10,000 at 160 kbit/s. With key frames of 3 kB it played a sixth of them at 180 kbit/s, and next to none at 140.

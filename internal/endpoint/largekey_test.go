@@ -50,7 +50,7 @@ func TestThePictureAlwaysStartsForOneOfAGroupThatHasBarelyRoomForIt(t *testing.T
 		seed uint64
 		kbps time.Duration
 	}{{0, 160}, {1, 160}, {2, 160}, {3, 160}, {0, 180}, {3, 200}} {
-		if shown := largeKeys(t, c.seed, c.kbps); shown[0] < 9000 || shown[1] == 0 {
+		if shown := largeKeys(t, c.seed, c.kbps); shown[0] <= 9000 || shown[1] == 0 {
 			t.Errorf("seed %d at %d kbit/s: of 10,000 pictures, b played %d and c %d", c.seed, c.kbps, shown[0], shown[1])
 		}
 	}

@@ -232,17 +232,23 @@ func (f *sentFrame) sound() (who flight.Set) {
 }
 
 // keepers lists the references to hold: the new frame and its own, the newest that each receiver
-// has and that all of its own have, a bulky one that is on its way, and an even spread of those that may be acknowledged next.
+// has and that all of its own have, the oldest bulky one that is on its way to each, and an even spread of those that may be acknowledged next.
 func (l *layer) keepers(number uint32, ref *sentFrame, to, everyone flight.Set) []uint32 {
 	var (
 		served    flight.Set
 		allServed bool
 		needed    []uint32
+		awaiting  flight.Set
 	)
+	for _, f := range l.kept {
+		if f.bulk > 0 && f.open&^awaiting != 0 {
+			needed, awaiting = append(needed, f.number), awaiting|f.open
+		}
+	}
 	l.keep = append(l.keep[:0], number)
 	for _, f := range slices.Backward(l.kept) {
 		forAll := !allServed && f.usable&to == to
-		if forAll || f.usable&everyone&^served != 0 || f.bulk > 0 && f.open != 0 {
+		if forAll || f.usable&everyone&^served != 0 {
 			needed = append(needed, f.number)
 		} else if f.open == 0 && f != ref {
 			continue

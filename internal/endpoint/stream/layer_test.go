@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,6 +28,22 @@ func TestOverTLSNoFrameLeansOnOneThatIsOverdue(t *testing.T) {
 			return
 		}
 		v.Write(now, time.Duration(now*1e9), []frame.Encoding{{Key: o.Key, Ref: o.Ref, Data: make([]byte, 1000)}}, 0)
+		v.Report(now, 0, &body.Report{Layers: [frame.MaxLayers]body.Layer{{Newest: 0, Usable: 1}}})
+	}
+}
+
+// The encoder is far over every order, and only the key frame is acknowledged. If the rest are lost, nothing else can be leant on.
+func TestBulkyFramesOnTheirWayDoNotPushOutTheReferenceThatHasArrived(t *testing.T) {
+	to := flight.Only(0)
+	v := Video{Receivers: &Receivers{Reached: to}, Out: new(egress.Scheduler), Prompt: true}
+	v.Outlooks[0] = plan.Outlook{Round: 0.6, Transit: 0.3}
+	for number := range uint32(2 * frame.MaxReferences) {
+		now := float64(number) * plan.Interval
+		o := v.Order(now, 0, 30, to, false)
+		if !slices.Contains(o.Keep, 0) {
+			t.Fatalf("order %d is %+v, want one that keeps frame 0", number, o)
+		}
+		v.Write(now, time.Duration(now*1e9), []frame.Encoding{{Key: o.Key, Ref: o.Ref, Data: make([]byte, 8000)}}, 0)
 		v.Report(now, 0, &body.Report{Layers: [frame.MaxLayers]body.Layer{{Newest: 0, Usable: 1}}})
 	}
 }
