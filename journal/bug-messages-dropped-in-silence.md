@@ -30,7 +30,8 @@ A further review tried both mends and broke neither. In 30 calls of four who hun
 
 A party that took one message a minute held the others to that pace (E4b). That is [mended](bug-a-party-paces-send.md).
 
-**Fix, for a stay that was forgotten.** One that returned after 16 others had been met was not told what it had missed. The count with which a new mailbox starts is twice the messages so far, so the receiver now works that out itself. No format changes.
+**Fix, for a stay that was forgotten.** One that returned after 16 others had been met was not told what it had missed. The count with which a new mailbox starts is twice the messages so far, so the receiver worked that out itself.
 `TestAStayThatWasForgottenIsToldWhatItMissed` fails without that: message 39 came where 3 was due. Two stays that have each forgotten the other meet as strangers.
 An independent review had 17 other devices take the sleeper's own name in turn. None of them was told that it had missed anything, and the sleeper was told exactly how many.
-An independent review read that, and ran nothing new. By reading, a receiver that had itself forgotten the sender earlier, and is forgotten in turn, is told of too many.
+A further review found that a receiver which had itself forgotten the sender earlier, and was forgotten in turn, was told of too many: it had taken a count of letters for twice a count of messages.
+The count now comes with the number of messages before it, which costs a byte or two once in a channel. `TestAStayThatForgotItsSenderAndIsForgottenInTurnIsToldWhatItMissed` fails without that: 3 too many were said to be missed.

@@ -43,8 +43,9 @@ type mailbox struct {
 	key []byte
 	run *run
 	// unacked have the numbers from first on, and so many bytes. The first few of them are queued in the channel.
+	// They stand for our messages, of all that we have sent to anyone, that follow the first passed.
 	unacked       []letter
-	first         uint64
+	first, passed uint64
 	bytes, queued int
 	// movedAt is when the party last took a letter, or had none to take, and idle is how far it has fallen behind that least pace, while we
 	// heard anybody. So our own outage or sleep does not count. It is stuck from when that passes stuckAfter until it has caught up.
@@ -66,6 +67,15 @@ type letter struct {
 	mark   uint64
 }
 
+// messages returns how many it stands for.
+func (l letter) messages() uint64 {
+	if l.record[0] == recordMessage {
+		return 1
+	}
+	n, _ := binary.Uvarint(l.record[1:])
+	return n
+}
+
 // mailboxOf returns the mailbox of the stay that has this key. It is kept after that has gone, in case it returns.
 func (e *Endpoint) mailboxOf(key []byte) *mailbox {
 	if i := slices.IndexFunc(e.mail, func(m *mailbox) bool { return bytes.Equal(m.key, key) }); i >= 0 {
@@ -77,7 +87,7 @@ func (e *Endpoint) mailboxOf(key []byte) *mailbox {
 		e.mail = slices.Delete(e.mail, i, i+1)
 	}
 	// No number is used twice, even for a stay that was forgotten. Each message makes at most two letters.
-	e.mail = append(e.mail, &mailbox{key: slices.Clone(key), first: 2 * e.messages})
+	e.mail = append(e.mail, &mailbox{key: slices.Clone(key), first: 2 * e.messages, passed: e.messages})
 	return e.mail[len(e.mail)-1]
 }
 
@@ -168,6 +178,7 @@ func (m *mailbox) feed(now time.Duration) {
 func (m *mailbox) trim(now time.Duration) {
 	for m.queued > 0 && m.run.channel.Delivered(m.unacked[0].mark) {
 		m.bytes, m.queued, m.first = m.bytes-len(m.unacked[0].record), m.queued-1, m.first+1
+		m.passed += m.unacked[0].messages()
 		_, weight := event.Weight(event.Message{Data: m.unacked[0].record}) // as a slow listener counts it
 		m.movedAt, m.idle = now, max(min(m.idle, stuckAfter)-stuckAfter*time.Duration(weight)/maxBacklog, 0)
 		if m.bytes <= maxBacklog/8 { // it keeps up, however little there is to take
@@ -198,7 +209,7 @@ func (m *mailbox) attach(now time.Duration, r *run) {
 	}
 	m.run, m.queued, m.movedAt, m.idle = r, 0, now, 0
 	if m.first > 0 || r.ousted {
-		r.channel.Send(binary.AppendUvarint([]byte{recordCount}, m.first))
+		r.channel.Send(binary.AppendUvarint(binary.AppendUvarint([]byte{recordCount}, m.first), m.passed))
 	}
 }
 
@@ -217,17 +228,19 @@ func (e *Endpoint) takeLetter(now time.Duration, p *peer, r *run, kind byte, b [
 	}
 }
 
-// takeCount takes the number of a channel's first letter. Only a new mailbox starts beyond those that we have had, and that at twice the
-// messages so far. So a party that has forgotten us, while we slept say, still tells us by it how many we missed.
+// takeCount takes the number of a channel's first letter, and how many messages came before it. Only a new mailbox starts beyond
+// the letters that we have had. So a party that has forgotten us, while we slept say, still tells us how many we missed.
 func (e *Endpoint) takeCount(now time.Duration, p *peer, r *run, b []byte) {
 	m := p.mail
-	if r.counted, _ = binary.Uvarint(b); r.counted <= m.taken {
+	first, size := binary.Uvarint(b)
+	if r.counted = first; first <= m.taken {
 		return
 	}
-	if m.opened && r.counted/2 > m.known {
-		e.miss(now, p, r.counted/2-m.known)
+	passed, _ := binary.Uvarint(b[size:])
+	if m.opened && passed > m.known {
+		e.miss(now, p, passed-m.known)
 	}
-	m.taken, m.known = r.counted, r.counted/2
+	m.taken, m.known = first, passed
 }
 
 func (e *Endpoint) miss(now time.Duration, p *peer, n uint64) {

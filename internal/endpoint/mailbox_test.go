@@ -337,6 +337,36 @@ func TestAStayThatWasForgottenIsToldWhatItMissed(t *testing.T) {
 	}
 }
 
+// First a sleeps until b has forgotten it, and then b until a has. The letters that b was sent in between do not number a's messages.
+func TestAStayThatForgotItsSenderAndIsForgottenInTurnIsToldWhatItMissed(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	a := &writer{device: w.gather("a")[0]}
+	b := w.gather("b")[0]
+	w.gather("c", "d")
+	for _, sleeper := range []*device{a.device, b} {
+		a.stream(100, time.Second, 6*time.Second)
+		sleeper.off = true
+		w.run(6 * time.Second)
+		for i := range 18 {
+			if sleeper == b {
+				a.write(100)
+			}
+			guest := w.dial(fmt.Sprint(sleeper.who.Party, i), "a guest's")
+			w.run(2 * time.Second)
+			guest.off = true
+			w.run(6 * time.Second)
+		}
+		sleeper.off = false
+		sleeper.poll()
+		w.run(10 * time.Second)
+	}
+	a.stream(100, time.Second, 3*time.Second)
+	if missed := a.accountedFor(b); missed == 0 {
+		t.Errorf("b missed nothing: %v", b.Err())
+	}
+}
+
 // It then does all that an honest slow listener does.
 func TestAPartyThatTakesMessagesAtTheLeastPaceDoesNotHoldTheOthersToIt(t *testing.T) {
 	need.Time(t)
