@@ -20,4 +20,5 @@ A relay's time in the tally was considered and not built. In the first case the 
 The two parties alone cannot do better: had the page slept first and its date stepped afterwards, both clocks would have shown the same, and the hang-up would be later by the whole sleep.
 A relay's time could settle those calls in which the page did hear one between the leaps. No count is wrong without it, and with it a confirmed count would rest on the word of a relay, which may be stolen, so it is not used.
 The same doubt arises at the start of a ledger, [if a clock leaps before the two have a path](bug-ledgers-of-parties-that-never-met.md). If they never find one, that account is not confirmed (`TestPartiesThatNeverMeetSettleThoughADateStepsWhileTheyWait`).
-If they do, and the sender had not seen the other's note before the leap, the ledger leaves out the frames in doubt (`TestALedgerHasTheFramesFromBeforeAStepThatNoNotePreceded`). Both tests are marked.
+That was tried with a coordinator's clock as the judge of the leap. The marked test then passed, but coordinators that took 5 s off their clocks had 196 lost frames confirmed of 450. It was not kept: an unconfirmed ledger is the lesser harm.
+If they do find a path, the ledger is right or [says that it is unplaced](bug-ledgers-that-start-late.md). No fix is left to try.

@@ -39,4 +39,6 @@ And a page whose clock had ever leapt was owed nothing from before its peer was 
 Across a leap, a false age could still make a hang-up earlier by a note's way to its reader, which took 30 lost frames out of a ledger. Only the note's latest time is used now (`TestAFalseAgeTakesNoFrameOutOfALedgerThoughNotesAreSlow`).
 The three tests fail without their mends. The review also found calls that [no longer settled](bug-slow-notes-settle-nothing.md).
 
-**Still open.** No wrong count is known. What a leap leaves in doubt is [W2e](bug-hang-up-between-a-step-and-a-sleep.md).
+A third review ran 400 calls of two, half of them with an earlier stay, and half with every coordinator down from the meeting on. Every hang-up was over within 8 s of the second, and every account agreed, but some [started late](bug-ledgers-that-start-late.md).
+
+**Still open.** What a leap leaves in doubt is [W2e](bug-hang-up-between-a-step-and-a-sleep.md), and what a false clock can then do is [W2j](bug-ledgers-that-start-late.md).

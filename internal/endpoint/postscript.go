@@ -83,7 +83,7 @@ func (e *Endpoint) hearByNote(now, at, sealedBy time.Duration, p *peer, t body.T
 	c, a := &p.notes, &p.account
 	if ps.Placed && !c.theirs.Placed {
 		if c.theirs = ps; p.provisional && !c.only && (ps.Sure || !e.metLate(p)) { // the path did not last for it to say so
-			e.owe(now, p, ps.From)
+			e.owe(now, p, ps.From, ps.Sure)
 		}
 	}
 	written := e.dateNote(now, at, p, ps)
@@ -135,14 +135,7 @@ func (e *Endpoint) placeByNote(p *peer, t body.Tally, written dating) {
 	if !sure {
 		dialled = latest
 	}
-	c.ours = body.Postscript{Placed: true, Sure: sure, From: e.captured.By(dialled, e.sender.Captured())}
-	for _, l := range e.ending.report.Ledgers { // an earlier stay of its name may have ruled on some of those
-		for kind := range event.Kinds {
-			if l.Confirmed && l.To == p.Party && l.Kind == kind.String() {
-				c.ours.From[kind] = max(c.ours.From[kind], uint32(l.First+l.Captured))
-			}
-		}
-	}
+	c.ours = body.Postscript{Placed: true, Sure: sure, From: e.afterEarlierStays(p, e.captured.By(dialled, e.sender.Captured()))}
 	if c.only {
 		from, by, sure := before(written.at-t.At, t.Leaps.Since)
 		if a.LeftAt, a.NotBefore = max(by, 1), from; sure {

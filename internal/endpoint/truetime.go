@@ -110,6 +110,7 @@ func (e *Endpoint) judgeLeaps(before witness, ahead time.Duration) witness {
 				}
 			}
 		}
+		e.reconsiderOwed()
 	}
 	return witness{ahead, l.total, l.judged, l.unreal, true}
 }

@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -141,7 +142,6 @@ func TestPartiesThatNeverMeetSettleThoughADateStepsWhileTheyWait(t *testing.T) {
 // a hears of b only after b's date has stepped.
 func TestALedgerHasTheFramesFromBeforeAStepThatNoNotePreceded(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "W2e")
 	w := newWorld(t, 1)
 	a := w.gather("a")[0]
 	w.isolate(a)
@@ -154,6 +154,92 @@ func TestALedgerHasTheFramesFromBeforeAStepThatNoNotePreceded(t *testing.T) {
 	b.Hangup(b.now())
 	for _, l := range report.Reconcile("c", w.filed(5*time.Second, a, b)).Accounts {
 		if l.From == "a" && l.First > start+15 {
+			t.Errorf("frames from %d were owed: %+v", start, l)
+		}
+	}
+}
+
+// The same, but either clock may leap, by a sleep or a step, and b may be a rejoin. A ledger whose start cannot be shown says so.
+func TestNoLedgerIsConfirmedWhoseStartALeapHasHidden(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for c := range 8 {
+		senders, sleeps, rejoins := c&1 != 0, c&2 != 0, c&4 != 0
+		w := newWorld(t, 1)
+		a := w.gather("a")[0]
+		if rejoins {
+			w.gather("b")[0].off = true
+		}
+		w.isolate(a)
+		start, b := len(a.captured), w.gather("b")[0]
+		page := b
+		if senders {
+			page = a
+		}
+		if page.off = sleeps; sleeps {
+			w.run(5 * time.Second)
+		} else {
+			page.ahead = time.Minute
+		}
+		page.off = false
+		page.Leap(page.now())
+		w.loss, a.cut = 0, [3]bool{}
+		w.run(8 * time.Second)
+		a.Hangup(a.now())
+		b.Hangup(b.now())
+		reports := w.filed(2*time.Second, a, b)
+		for _, l := range report.Reconcile("c", reports).Accounts {
+			if l.From != "a" || l.Meeting != reports[1].Ledgers[0].Meeting {
+				continue
+			}
+			// Only a sender's sleep and a receiver's step add no frame to those that are owed in any case.
+			if provable := senders == sleeps; l.Played == 0 || l.First < start-75 ||
+				provable && (l.State != report.Agreed || l.First > start+15) || !provable && (l.Confirmed || !l.Unplaced) {
+				t.Errorf("case %d: frames from %d were owed: %+v", c, start, l)
+			}
+			for _, own := range slices.Concat(reports[0].Ledgers, reports[1].Ledgers) {
+				if own.From == "a" && own.Meeting == l.Meeting && own.Confirmed != l.Confirmed {
+					t.Errorf("case %d: an end has %+v, and the store %+v", c, own, l)
+				}
+			}
+		}
+	}
+}
+
+func TestACallReconcilesWhoseSecondPartyDialledWhileAPageSlept(t *testing.T) {
+	w := newWorld(t, 1)
+	a := w.gather("a")[0]
+	a.off = true
+	w.run(time.Second)
+	b := w.gather("b")[0]
+	a.off = false
+	a.Leap(a.now())
+	w.run(4 * time.Second)
+	a.Hangup(a.now())
+	b.Hangup(b.now())
+	if c := report.Reconcile("c", w.filed(2*time.Second, a, b)); !c.Reconciled {
+		t.Errorf("the accounts are %+v", c.Accounts)
+	}
+}
+
+// Both ends see just what they would if b's date had stepped, and it had dialled that much later.
+func TestCoordinatorsThatCallASleepAStepCannotMakeALedgerStartLate(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "W2j")
+	w := newWorld(t, 1)
+	a := w.gather("a")[0]
+	w.isolate(a)
+	start, b := len(a.captured), w.gather("b")[0]
+	b.off = true
+	w.run(5 * time.Second)
+	b.off, w.slowed = false, 5*time.Second
+	b.Leap(b.now())
+	w.loss, a.cut = 0, [3]bool{}
+	w.run(8 * time.Second)
+	a.Hangup(a.now())
+	b.Hangup(b.now())
+	for _, l := range report.Reconcile("c", w.filed(2*time.Second, a, b)).Accounts {
+		if l.From == "a" && l.Confirmed && l.First > start+15 {
 			t.Errorf("frames from %d were owed: %+v", start, l)
 		}
 	}

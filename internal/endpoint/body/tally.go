@@ -35,6 +35,8 @@ type Tally struct {
 	// Ruled says that the three counts below, of the reader's frames, are final. Until then their sum says how far its verdicts go.
 	Ruled               bool
 	First, Played, Lost Counts
+	// Unplaced says that a leap has left in doubt where those should start.
+	Unplaced bool
 	// Content says that the writer has all that it needs from the reader.
 	Content bool
 	// Unfiled says that the writer met the reader only after writing its report. Neither then writes a ledger.
@@ -51,11 +53,13 @@ type Leaps struct {
 
 // Append appends the tally.
 func (t Tally) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint32(append(b, TagTally, flags(t.Leaving, t.Ruled, t.Content, t.Unfiled, t.Delayed > 0, t.Informed, t.Unsure, t.Leaps != Leaps{})), t.For)
+	leapt := t.Leaps != Leaps{} || t.Unplaced
+	b = binary.BigEndian.AppendUint32(append(b, TagTally, flags(t.Leaving, t.Ruled, t.Content, t.Unfiled, t.Delayed > 0, t.Informed, t.Unsure, leapt)), t.For)
 	if t.Delayed > 0 {
 		b = appendTime(b, t.Delayed, Tick)
 	}
-	if l := t.Leaps; l != (Leaps{}) {
+	if l := t.Leaps; leapt {
+		b = append(b, flags(t.Unplaced))
 		b = appendTime(appendTime(appendTime(b, l.Last, time.Millisecond), l.Unheard, time.Millisecond), l.Since, time.Millisecond)
 	}
 	return t.Lost.append(t.Played.append(t.First.append(t.Captured.append(appendTime(appendTime(b, t.At, Tick), t.Ago, time.Millisecond)))))
@@ -71,6 +75,7 @@ func ParseTally(b []byte) (Tally, []byte, error) {
 		t.Delayed = r.time(Tick)
 	}
 	if is&128 != 0 {
+		t.Unplaced = r.byte()&1 != 0
 		t.Leaps = Leaps{r.time(time.Millisecond), r.time(time.Millisecond), r.time(time.Millisecond)}
 	}
 	t.At, t.Ago = r.time(Tick), r.time(time.Millisecond)

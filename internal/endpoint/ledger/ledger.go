@@ -83,7 +83,7 @@ func (a *Account) Hear(now time.Duration, t body.Tally) {
 	// A report has no room for a larger count where an int has 32 bits.
 	if !a.Theirs.Ruled && slices.Max(slices.Concat(t.First[:], t.Played[:], t.Lost[:])) <= math.MaxInt32 {
 		a.Theirs.Ruled, a.Theirs.First, a.Theirs.Played, a.Theirs.Lost = t.Ruled, t.First, t.Played, t.Lost
-		a.Mine.Content = t.Ruled
+		a.Mine.Content, a.Theirs.Unplaced = t.Ruled, t.Unplaced
 	}
 	a.Theirs.Content = a.Theirs.Content || t.Content
 }
@@ -107,7 +107,7 @@ func (a *Account) Sent(us, them string, kind event.Kind) report.Ledger {
 func (a *Account) Received(us, them string, kind event.Kind) report.Ledger {
 	l := entry(them, us, kind, a.Theirs, a.Mine)
 	if l.Confirmed = l.Confirmed && a.TheyClosed && !a.Theirs.Unfiled; !l.Confirmed {
-		l.Captured = 0
+		l.Captured, l.Unplaced = 0, a.Mine.Unplaced
 	}
 	return l
 }
@@ -118,6 +118,6 @@ func entry(from, to string, kind event.Kind, sender, receiver body.Tally) report
 		First: int(receiver.First[kind]), Played: int(receiver.Played[kind]), Lost: int(receiver.Lost[kind]),
 	}
 	l.Captured = max(int(sender.Captured[kind])-l.First, 0)
-	l.Confirmed = receiver.Ruled && l.Captured == l.Played+l.Lost
+	l.Confirmed = receiver.Ruled && !receiver.Unplaced && l.Captured == l.Played+l.Lost
 	return l
 }

@@ -34,7 +34,7 @@ const (
 	Agreed State = "agreed"
 	// Settled: an end could not reach the other, and their reports complete each other.
 	Settled State = "settled"
-	// Waiting: one end's ledger has not arrived, or died with its writer.
+	// Waiting: one end's ledger has not arrived, or died with its writer, or is Unplaced.
 	Waiting State = "waiting"
 	// Disputed: the two ends contradict each other.
 	Disputed State = "disputed"
@@ -125,6 +125,8 @@ func settle(sender, receiver Ledger) Account {
 	a.Lost, a.Confirmed = a.Captured-a.Played, true
 	switch {
 	case sender.Confirmed && sender != a.Ledger, receiver.Confirmed && receiver != a.Ledger:
+	case receiver.Unplaced:
+		a.State = Waiting
 	case sender.Confirmed && receiver.Confirmed:
 		a.State = Agreed
 	default:

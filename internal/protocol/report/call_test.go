@@ -14,7 +14,7 @@ func TestACallThatMovedAllDayStillHasAReportThatFits(t *testing.T) {
 
 func TestLedgersAreSettledFromBothReports(t *testing.T) {
 	ledger := func(first, captured, played, lost int, confirmed bool) []Ledger {
-		return []Ledger{{"a", "b", "video", first, captured, played, lost, confirmed, 7, 0, false}}
+		return []Ledger{{"a", "b", "video", first, captured, played, lost, confirmed, 7, 0, false, false}}
 	}
 	agreed := ledger(0, 100, 90, 10, true)
 	for name, c := range map[string]struct {
@@ -26,7 +26,7 @@ func TestLedgersAreSettledFromBothReports(t *testing.T) {
 		"only one heard the other":  {ledger(0, 100, 0, 0, false), agreed, agreed, Settled},
 		"a late joiner":             {ledger(0, 130, 0, 0, false), ledger(30, 0, 90, 0, false), ledger(30, 100, 90, 10, true), Settled},
 		"one report missing":        {agreed, nil, nil, Waiting},
-		"different meetings":        {agreed, []Ledger{{"a", "b", "video", 0, 0, 50, 0, false, 8, 0, false}}, nil, Waiting},
+		"different meetings":        {agreed, []Ledger{{"a", "b", "video", 0, 0, 50, 0, false, 8, 0, false, false}}, nil, Waiting},
 		"different counts":          {agreed, ledger(0, 100, 91, 9, true), nil, Disputed},
 		"more played than captured": {ledger(0, 80, 0, 0, false), ledger(0, 0, 90, 0, false), nil, Disputed},
 	} {
@@ -34,6 +34,18 @@ func TestLedgersAreSettledFromBothReports(t *testing.T) {
 		got := call.Accounts[0]
 		if got.State != c.state || call.Reconciled != (c.want != nil) || c.want != nil && got.Ledger != c.want[0] {
 			t.Errorf("%s: got %+v", name, call)
+		}
+	}
+}
+
+func TestAnUnplacedLedgerSettlesNothing(t *testing.T) {
+	sent := Ledger{From: "a", To: "b", Kind: "video", Meeting: 7, Captured: 130}
+	unplaced, resumed := sent, sent
+	unplaced.First, unplaced.Captured, unplaced.Played, unplaced.Unplaced = 30, 0, 50, true
+	resumed.First, resumed.Captured, resumed.Played = 100, 0, 30
+	for _, received := range [][]Ledger{{unplaced}, {unplaced, resumed}} {
+		if c := Reconcile("c", []Report{{Party: "a", Ledgers: []Ledger{sent}}, {Party: "b", Ledgers: received}}); c.Reconciled {
+			t.Errorf("the accounts are %+v", c.Accounts)
 		}
 	}
 }

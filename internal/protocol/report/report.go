@@ -95,6 +95,8 @@ type Ledger struct {
 	UntilMs int64 `json:"until_ms,omitempty" parquet:"until_ms"`
 	// Unanswered says that the other end gave no sign of having accepted the writer, and so may have no ledger.
 	Unanswered bool `json:"unanswered,omitempty" parquet:"unanswered"`
+	// Unplaced says that the receiver could not learn where the ledger starts: frames before First may have been lost to it too.
+	Unplaced bool `json:"unplaced,omitempty" parquet:"unplaced"`
 }
 
 // A Stream is how one sender looked and sounded to the reporting party.

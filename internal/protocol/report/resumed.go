@@ -22,9 +22,12 @@ func beforeBreaks(reports []Report) (all []Account) {
 	for _, r := range reports {
 		for i, l := range r.Ledgers {
 			if next, ok := r.resumed(i); ok && l.To == r.Party {
-				captured := next.First - l.First
-				all = append(all, Account{State: Settled, Ledger: Ledger{
-					From: l.From, To: l.To, Kind: l.Kind, Meeting: l.Meeting, First: l.First, Captured: captured, Played: l.Played, Lost: captured - l.Played,
+				captured, state := next.First-l.First, Settled
+				if l.Unplaced {
+					state = Waiting
+				}
+				all = append(all, Account{State: state, Ledger: Ledger{
+					From: l.From, To: l.To, Kind: l.Kind, Meeting: l.Meeting, First: l.First, Captured: captured, Played: l.Played, Lost: captured - l.Played, Unplaced: l.Unplaced,
 				}})
 			}
 		}
