@@ -13,6 +13,9 @@ Their calls stayed `waiting` for good. So did two whose notes were slower, thoug
 
 **What failed.** The quickest each way was not enough alone: a group's notes kept in step, and stayed at 1.6 s.
 
-**Still open.** Two that find no path, and whose round trips to a coordinator add up to over 1.5 s. `TestPartiesThatNeverMeetSettleThoughTheirNotesAreSlow` is marked.
+**Fix, with vouched clocks.** A postscript states true time, if its writer knows it. Where the echo is too slow and the reader knows it too, that dates the note, though never outside what the echo proves. It costs about 10 bytes in such a note.
+`TestPartiesThatNeverMeetSettleByVouchedClocksThoughTheirNotesAreSlow` fails without it, and has round trips of notes of about 2 s and 4 s. A clock that is vouched for wrongly can move such a ledger by as much as that round trip.
+
+**Still open.** Two that find no path, of which one has no vouched clock, and whose round trips to a coordinator add up to over 1.5 s. `TestPartiesThatNeverMeetSettleThoughTheirNotesAreSlow` is marked.
 No count that they could confirm would be sure to be right. If one's notes take 2 s and the other's none, they see just what they would if it were the other way about and one had dialled and hung up 2 s later, and the frames that they shared differ by that much.
-Only a clock that both trust can tell these apart. A coordinator's word was what gave the wrong counts, and an unconfirmed ledger is the lesser harm. Clocks that are vouched for at both ends could; notes do not carry those, and that was not built.
+Only a clock that both trust can tell these apart. A coordinator's word was what gave the wrong counts, and an unconfirmed ledger is the lesser harm. No fix is left to try.

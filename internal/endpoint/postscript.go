@@ -32,7 +32,7 @@ type correspondence struct {
 // A dating says that when a peer's clock read at, and had leapt so far in all, ours read between from and by. from is 0 if nothing says.
 type dating struct{ at, leapt, from, by time.Duration }
 
-// dateNote finds when a note was written, by its echo, by the notes before it, and by any packets.
+// dateNote finds when a note was written, by its echo, by the notes before it, by any packets, and, if those are too slow, by true time where both know it.
 func (e *Endpoint) dateNote(now, at time.Duration, p *peer, ps body.Postscript) dating {
 	d, last := dating{at: at, leapt: ps.Leapt, by: now}, p.notes.last
 	if ps.Echo > e.timing.leapt && ps.Echo <= now {
@@ -45,6 +45,13 @@ func (e *Endpoint) dateNote(now, at time.Duration, p *peer, ps body.Postscript) 
 		d.from = max(d.from, at-most)
 		if by, known := p.run.lead.Latest(at); known {
 			d.by = min(d.by, by)
+		}
+	}
+	if ours, known := e.timing.local.Offset(now); known && ps.Timed && d.from != 0 && d.by-d.from > quickly {
+		// It was written so long ago. Clocks that put that outside what is proved are wrong.
+		least, most := now+ours.Least-at-ps.Offset.Most-2*body.Tick, now+ours.Most-at-ps.Offset.Least+2*body.Tick
+		if from, by := max(d.from, now-fastest(most)), min(d.by, now-slowest(least)); from <= by {
+			d.from, d.by = from, by
 		}
 	}
 	if at >= last.at {
@@ -62,6 +69,7 @@ func (p *peer) asks() bool {
 func (e *Endpoint) postscript(p *peer) body.Postscript {
 	c := &p.notes
 	ps := c.ours
+	ps.Offset, ps.Timed = e.timing.local.Offset(e.port.now)
 	if ps.Asks, ps.Leapt = p.asks(), e.leaptBy(); c.writtenAt != 0 {
 		ps.Echo = c.writtenAt + slowest(e.port.now-max(c.readAt, e.timing.leapt))
 	}

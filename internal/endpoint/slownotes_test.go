@@ -48,6 +48,34 @@ func TestPartiesThatNeverMeetSettleThoughTheirNotesAreSlow(t *testing.T) {
 	settleUnmet(t, 1, 400*time.Millisecond, false, two...)
 }
 
+// Each device is told true time, to within 20 ms, and is wrong by nearly that.
+func TestPartiesThatNeverMeetSettleByVouchedClocksThoughTheirNotesAreSlow(t *testing.T) {
+	need.Time(t)
+	for _, deskLag := range []time.Duration{400 * time.Millisecond, time.Second} {
+		w := newWorld(t, 1)
+		w.unrelayed, w.deskLag, w.aged = true, deskLag, time.Minute
+		a := w.gather("a")[0]
+		from, b := w.Now(), w.gather("b")[0]
+		a.Vouch(a.now(), 19*time.Millisecond, 20*time.Millisecond)
+		b.Vouch(b.now(), -19*time.Millisecond, 20*time.Millisecond)
+		until := w.Now()
+		a.Hangup(a.now())
+		w.run(2 * time.Second)
+		b.Hangup(b.now())
+		c := report.Reconcile("c", w.filed(25*time.Second, a, b))
+		if len(c.Accounts) != 4 {
+			t.Errorf("%v: the accounts are %+v", deskLag, c.Accounts)
+		}
+		for _, l := range c.Accounts {
+			d := map[string]*device{"a": a, "b": b}[l.From]
+			start, end := d.ticksBy(from), d.ticksBy(until)
+			if l.State != report.Agreed || l.First > start+1 || l.First < start-10 || l.First+l.Lost < end || l.First+l.Lost > end+10 {
+				t.Errorf("%v: frames %d to %d were owed: %+v", deskLag, start, end, l)
+			}
+		}
+	}
+}
+
 // a has slept, so b must ask where its ledger starts. Their path lasts only until b has met a, and their notes may be too slow to say.
 func TestALedgerStartsWhereTheSecondDialledThoughTheirPathDidNotLast(t *testing.T) {
 	need.Time(t)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/clock"
 	"github.com/harborline/harborline/internal/endpoint/event"
 )
 
@@ -94,11 +95,18 @@ type Postscript struct {
 	// Placed says that the writer has had an answer that came quickly. If it could then tell when the reader dialled it is Sure, and From are the first frames owed. If not, they are the first that surely are.
 	Placed, Sure bool
 	From         Counts
+	// Timed says that the writer knew true time to be the note's plus Offset.
+	Timed  bool
+	Offset clock.Offset
 }
 
 // Append appends the postscript.
 func (p Postscript) Append(b []byte) []byte {
-	return p.From.append(appendTime(appendTime(append(b, flags(p.Asks, p.Placed, p.Sure)), p.Echo, Tick), p.Leapt, Tick))
+	b = p.From.append(appendTime(appendTime(append(b, flags(p.Asks, p.Placed, p.Sure, p.Timed)), p.Echo, Tick), p.Leapt, Tick))
+	if p.Timed {
+		b = appendTime(appendOffset(b, p.Offset.Least), p.Offset.Most-p.Offset.Least, Tick)
+	}
+	return b
 }
 
 // ParsePostscript reads one postscript, and returns what follows it.
@@ -106,5 +114,9 @@ func ParsePostscript(b []byte) (Postscript, []byte, error) {
 	r := reader{rest: b}
 	is := r.byte()
 	p := Postscript{Asks: is&1 != 0, Placed: is&2 != 0, Sure: is&4 != 0, Echo: r.time(Tick), Leapt: r.time(Tick), From: r.counts()}
+	if p.Timed = is&8 != 0; p.Timed {
+		p.Offset.Least = r.offset()
+		p.Offset.Most = p.Offset.Least + r.time(Tick)
+	}
 	return p, r.rest, r.err()
 }
