@@ -12,4 +12,12 @@
 
 **Review.** An independent review found that a successor which waited alone was still ended (`TestAStayThatCrashedDoesNotReplaceASuccessorThatWaitsAlone`). It now gets the roll too, unless it has slept or a peer hears its device.
 Without those exceptions, an earlier stay that came back was never ended while the later one reached no coordinator: 29 of 48 random cases. `TestAStayThatComesBackIsReplacedByASuccessorThatAnswersNoRoll` guards that.
-So a successor can still be ended if it slept, or in the 2 s between meeting a peer and talking. This second change has had no review.
+
+A second review ended a successor that had slept, one that had only just met its peer, and one that was talking when a coordinator read a Hello of the crashed stay that had been held up.
+All three rest on the coordinators' dates. But the device knows which it dialled later: a stay's Hellos are numbered from its clock as it dialled.
+If that says that the asker is the later, it is now `replaced` only if the other stay itself answers, over 1 s into a roll. No peer's word counts.
+`TestAStayThatCrashedReplacesNoSuccessorThatItsDeviceDialledLater` fails in all three ways without that. This third change has had no review.
+
+It costs nothing while the device's clock is right. If that was set back between two dials and both stays run, the earlier is told after a roll, and the later met its peer in 2.0 s (`TestAStayIsReplacedByASuccessorWhoseClockWasSetBack`).
+A coordinator that has restarted, and not heard the other stay since, calls that roll too.
+To end such a successor now takes two wrong clocks at once, a coordinator's and the device's own. Nothing else then says which dial was the later.

@@ -119,6 +119,67 @@ func TestAStayThatCrashedDoesNotReplaceASuccessorThatWaitsAlone(t *testing.T) {
 	w.talk(w.Now()-time.Second, a, b)
 }
 
+// The same, in the ways in which a desk cannot tell that the first has crashed.
+func TestAStayThatCrashedReplacesNoSuccessorThatItsDeviceDialledLater(t *testing.T) {
+	need.Time(t)
+	for name, meanwhile := range map[string]func(w *world, first, a *device) (b *device){
+		"it has slept": func(w *world, _, a *device) *device {
+			a.off = true
+			w.run(6 * time.Second)
+			a.off = false
+			return nil
+		},
+		"it has only just met its peer": func(w *world, _, _ *device) *device {
+			b := w.dial("b", "b's")
+			w.run(300 * time.Millisecond)
+			return b
+		},
+		"it talks, and a desk that was paused reads the first one's last Hello": func(w *world, first, _ *device) *device {
+			b := w.gather("b")[0]
+			w.desks[1].Hello(w.now(), first.who, first.Hello())
+			return b
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			first := w.dial("a", "a's")
+			first.cut = [3]bool{false, true, true}
+			ahead := desk.New(desk.Config{Secret: []byte("secret"), Fleet: fleet})
+			ahead.Hello(w.now()+time.Minute, first.who, first.Hello())
+			first.Welcome(w.now(), ahead.Welcome(w.now()+time.Minute, first.who, first.Hello()))
+			w.run(3 * time.Second)
+			first.off = true
+			a := w.dial("a", "a's")
+			a.cut[0] = true
+			w.run(5 * time.Second)
+			b := meanwhile(w, first, a)
+			w.heal()
+			w.run(time.Second)
+			since := w.Now()
+			if w.run(10 * time.Second); b == nil {
+				b = w.gather("b")[0]
+				since = w.Now() - time.Second
+			}
+			w.talk(since, a, b)
+		})
+	}
+}
+
+// The device's clock is set back between two dials, and both stays run.
+func TestAStayIsReplacedByASuccessorWhoseClockWasSetBack(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	w.behind = time.Hour
+	a := w.dial("a", "a's")
+	w.run(3 * time.Second)
+	if in[0].Err() != meet.Replaced {
+		t.Errorf("the first stay got %v", in[0].Err())
+	}
+	w.run(7 * time.Second)
+	w.talk(w.Now()-7*time.Second, a, in[1])
+}
+
 // Only its peer can speak for the later stay, which reaches no desk.
 func TestAStayThatComesBackIsReplacedByASuccessorThatAnswersNoRoll(t *testing.T) {
 	need.Time(t)
