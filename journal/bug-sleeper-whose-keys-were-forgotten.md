@@ -2,9 +2,18 @@
 
 **How it showed.** In an independent review, in virtual time. One of four slept, six others in turn took its slot and crashed, and the coordinators lost their disks. It woke, kept its place, and after 10 s neither heard nor was heard.
 
-**Cause.** By reading: a peer keeps the keys of four runs that are not in a slot, so it had dropped the sleeper's. The sleeper still holds its peers' runs as proven, and drops their new handshakes as replays.
+**Cause.** A peer keeps the keys of four runs that are not in a slot, so it had dropped the sleeper's. The sleeper still holds its peers' runs as proven, and drops their new handshakes as replays.
 A sleeper that is given a new grant starts a new run, and meets them.
 
-**Test.** `TestASleeperWhoseKeysWereForgottenMeetsItsPeersAgain` is marked.
+**Fix.** A run that we have met, that has been silent for 5 s, and that greets us with a newer counter than any that we have had, is taken as a claimant of its own slot.
+The old keys stay in use until its badge has come under new ones, so a forged greeting undoes nothing. Nor is that greeting a sign of life.
+Only that pair shakes hands again. To have the sleeper start a new run would have broken off its talk with any peer that remembered it, so that was not built.
 
-**Still open.** No fix has been tried. One is for a party that has slept, and is greeted afresh by a peer that it no longer hears, to start a new run in the same slot.
+**Test.** `TestASleeperWhoseKeysWereForgottenMeetsItsPeersAgain` is the first case, and fails without the fix. `TestOldGreetingsBeginNoHandshakeWithASilentPeer` fails without the rule for counters.
+On 16 more seeds, with and without direct paths and a removal, the sleeper had met all three within 1.2 s in 14, and in 2.8 and 4.9 s in the others. Peers greet a silent slot only now and then.
+
+**Cost.** After 5 s of silence, two who do remember each other may shake hands again, if a greeting is the first packet to arrive. Of 48 groups cut off by loss for 12 s or more, none was shown a party leaving or joining. That was run before the rule for counters was added.
+
+**What failed.** To wait until such greetings had been coming for 1 s. The 16 then took 2 to 5 s, and one had not met after 10 s.
+
+**Review.** None has been made.

@@ -97,7 +97,7 @@ func (e *Endpoint) open(now time.Duration, p *peer, h wire.Header, d wire.Datagr
 }
 
 func (e *Endpoint) shake(now time.Duration, p *peer, s standing, counter uint32, packet []byte) (_ opening, dropped string) {
-	r, step, higher := p.runOf(binary.BigEndian.Uint64(packet[wire.HeaderSize:])), packet[stepAt]&^withProof, p.slot > e.place.slot
+	r, step, higher := p.greeter(now, binary.BigEndian.Uint64(packet[wire.HeaderSize:]), counter), packet[stepAt]&^withProof, p.slot > e.place.slot
 	offset := stepAt + 1
 	switch {
 	case step == stepOffer && higher:

@@ -47,7 +47,7 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 		}
 	}
 	var by route.Path
-	if r != p.run && p.keepsSlot(now) {
+	if r != p.run && (p.keepsSlot(now) || p.run != nil && r.id == p.run.id) {
 		by = e.router.PathOf(d, h) // whoever has the call key can claim a slot, and must not hide that its holder's path has died
 	} else {
 		by = e.router.Heard(now+e.dialled, d, h)

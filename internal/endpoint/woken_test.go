@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -143,7 +144,6 @@ func TestOneWhoPassesThroughASleepersSlotDoesNotHideItsSilence(t *testing.T) {
 // While b sleeps, others crash in its slot until its peers have forgotten its keys. The desks forget those others, so b keeps its place and its run.
 func TestASleeperWhoseKeysWereForgottenMeetsItsPeersAgain(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "Z8c")
 	w := newWorld(t, 1)
 	in := w.gather(four...)
 	b := in[1]
@@ -161,4 +161,32 @@ func TestASleeperWhoseKeysWereForgottenMeetsItsPeersAgain(t *testing.T) {
 	b.off = false
 	w.run(10 * time.Second)
 	w.talk(w.Now()-time.Second, in...)
+}
+
+// An eavesdropper has kept the packets with which two met, and plays them again while one is silent.
+func TestOldGreetingsBeginNoHandshakeWithASilentPeer(t *testing.T) {
+	need.Time(t)
+	for silent := range 2 {
+		w := newWorld(t, 1)
+		tape := map[*device][][]byte{}
+		w.tap = func(from *device, d wire.Datagram) {
+			if wire.Type(d.Data[0]) == wire.Presence && d.Addr == relayAddr {
+				tape[from] = append(tape[from], slices.Clone(d.Data))
+			}
+		}
+		in := w.gather(two...)
+		a, b := in[1-silent], in[silent]
+		w.tap, b.off = nil, true
+		w.run(6 * time.Second)
+		replayed := a.Drops()["replayed"]
+		for _, packet := range tape[b] {
+			w.carry(relayAddr, a.addr, packet)
+		}
+		if w.run(time.Second); a.Drops()["replayed"]-replayed != len(tape[b]) {
+			t.Errorf("of %d, it dropped %v", len(tape[b]), a.Drops())
+		}
+		b.off = false
+		w.run(2 * time.Second)
+		w.talk(w.Now()-time.Second, in...)
+	}
 }
