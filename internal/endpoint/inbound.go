@@ -21,6 +21,11 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 	case !e.Admitted() || h.From.Slot() == e.place.slot || e.ending.left:
 		return "not for this call"
 	}
+	if !d.TLS && !e.router.IsRelay(d.Addr) {
+		e.port.marked = append(e.port.marked[:0], d.Data...)
+		d.Data = e.port.marked
+		wire.MarkDirect(d.Data, true)
+	}
 	p := e.peer(h.From.Slot())
 	o, dropped := e.open(now, p, h, d)
 	if dropped != "" {
@@ -34,6 +39,9 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 		return "slot in use"
 	}
 	if e.port.opened = b; o.paired && !r.window(h.Type, d).accept(h.Counter) {
+		if r == p.run && r.proven {
+			e.router.Repeated(now+e.dialled, d, h)
+		}
 		return "replayed"
 	}
 	if r != p.run {

@@ -20,7 +20,7 @@ type port struct {
 	now time.Duration
 
 	// Scratch space.
-	packet, body, opened []byte
+	packet, body, opened, marked []byte
 }
 
 // Control queues a packet as it is.
@@ -77,7 +77,8 @@ func (o *port) present(to *peer, r *run, p route.Path, state []byte) {
 	if o.body = presence.Append(o.body[:0]); len(o.body) > room {
 		o.body = o.body[:len(o.body)-len(state)]
 	}
-	if o.packet = sealer.Seal(packet, o.body); key != nil {
+	o.packet = sealer.Seal(packet, o.body)
+	if wire.MarkDirect(o.packet, false); key != nil {
 		h, _ := wire.ParseHeader(o.packet)
 		o.packet = binary.BigEndian.AppendUint64(o.packet, proof(key, h, o.packet))
 	}
@@ -129,10 +130,11 @@ func (o *port) build(now time.Duration, t wire.Type, p route.Path, to wire.Mask,
 		return false
 	}
 	o.packet = o.e.keys.Seal(o.packet, b, to)
+	wire.MarkDirect(o.packet, false)
 	return true
 }
 
-// start puts a header in o.packet.
+// start puts a header in o.packet, as it is to be sealed.
 func (o *port) start(now time.Duration, t wire.Type, p route.Path, to wire.Mask) bool {
 	counter := &o.counters[t-wire.Media]
 	if *counter == math.MaxUint32 { // after months: a counter that wrapped would repeat a nonce
@@ -141,6 +143,7 @@ func (o *port) start(now time.Duration, t wire.Type, p route.Path, to wire.Mask)
 	}
 	*counter++
 	o.packet = wire.Header{Type: t, From: p.Near.Lane, To: to, Seat: o.seat, Counter: *counter}.Append(o.packet[:0])
+	wire.MarkDirect(o.packet, p.Relay == "")
 	return o.e.Admitted()
 }
 

@@ -30,7 +30,6 @@ func outrun(w *world, poses bool) {
 // The two have a relay, and no direct path.
 func TestCopiesThatComeFirstStallNoCall(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "P16")
 	for _, seed := range []uint64{1, 3, 5, 7} {
 		for _, poses := range []bool{false, true} {
 			w := newWorld(t, seed)
@@ -44,7 +43,6 @@ func TestCopiesThatComeFirstStallNoCall(t *testing.T) {
 
 func TestCopiesThatComeFirstKeepNoTwoFromMeeting(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "P16")
 	for _, seed := range []uint64{1, 3, 5, 7} {
 		w := newWorld(t, seed)
 		w.remove("x")
@@ -53,5 +51,57 @@ func TestCopiesThatComeFirstKeepNoTwoFromMeeting(t *testing.T) {
 		in := w.gather(two...)
 		w.run(3 * time.Second)
 		w.talk(w.Now()-time.Second, in...)
+	}
+}
+
+// passOn has an eavesdropper send on each sealed packet that it picks, from the address that it picks, ahead of the packet itself.
+func passOn(w *world, from func(sender *device, out wire.Datagram) netip.AddrPort) {
+	w.tap = func(sender *device, out wire.Datagram) {
+		for _, to := range w.devices {
+			if addr := from(sender, out); to != sender && wire.Type(out.Data[0]).Sealed() && addr.IsValid() {
+				copied := wire.Datagram{Network: "net", Addr: addr, Data: slices.Clone(out.Data)}
+				w.After(time.Millisecond, func() {
+					to.Receive(to.now(), copied)
+					to.poll()
+				})
+			}
+		}
+	}
+}
+
+// It copies media too, and poses as a path that drops them.
+func TestCopiesOfEveryPacketStallNoCall(t *testing.T) {
+	need.Time(t)
+	eavesdropper := netip.MustParseAddrPort("203.0.113.9:1")
+	for seed := range uint64(4) {
+		w := newWorld(t, seed/2)
+		w.direct = seed%2 == 0
+		in, since := w.gather(two...), w.Now()
+		passOn(w, func(_ *device, out wire.Datagram) (from netip.AddrPort) {
+			if out.Addr != eavesdropper || wire.Type(out.Data[0]) == wire.Presence {
+				from = eavesdropper
+			}
+			return from
+		})
+		w.run(10 * time.Second)
+		w.talk(since, in...)
+	}
+}
+
+// The two have no direct path, and it makes them one that carries only Presences.
+func TestCopiesFromTheSendersOwnAddressStallNoCall(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "P16b")
+	for seed := range uint64(2) {
+		w := newWorld(t, seed)
+		in, since := w.gather(two...), w.Now()
+		passOn(w, func(sender *device, out wire.Datagram) (from netip.AddrPort) {
+			if wire.Type(out.Data[0]) == wire.Presence {
+				from = sender.addr
+			}
+			return from
+		})
+		w.run(10 * time.Second)
+		w.talk(since, in...)
 	}
 }

@@ -43,6 +43,9 @@ type path struct {
 	challenge, echo  uint32
 	proven, echoOwed bool
 	addr, heardAt    netip.AddrPort
+	// from is where its latest packet came from, and strayed when one last came from another address than addr.
+	from    netip.AddrPort
+	strayed time.Duration
 }
 
 func (w *path) used(now time.Duration) bool { return now < w.wanted+usedFor }
@@ -88,9 +91,9 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 		// That the peer is seated there may not have been said yet.
 		w.link.Heard, w.link.Lanes = r.Now, w.link.Lanes|h.From.Mask()
 		w.link.Fresh = max(w.link.Fresh, r.Now-r.Queued(now, by, wire.ParseStamp(d.Data)))
-	} else if d.Addr != w.addr {
+	} else if w.from = d.Addr; d.Addr != w.addr {
 		// Anyone on the way could have copied this packet, so its address is only worth a challenge.
-		if d.Addr != w.heardAt {
+		if w.strayed = r.Now; d.Addr != w.heardAt {
 			w.heardAt, w.tries, r.Due = d.Addr, 0, 0
 		}
 		if w.proven {
@@ -100,6 +103,16 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 	p.flowing = p.flowing || h.Type == wire.Media
 	r.hear(p, w)
 	return by
+}
+
+// Repeated takes note of an authentic packet that had come before. If copies from elsewhere are outrunning
+// those of a direct path, these are the only signs of its life.
+func (r *Router) Repeated(now time.Duration, d wire.Datagram, h wire.Header) {
+	r.Now = now - r.epoch
+	by, _, y, p := r.origin(d, h)
+	if w := r.find(by); w != nil && y == nil && !h.Type.Late() && w.proven && d.Addr == w.addr && r.Now < w.strayed+slowest {
+		r.hear(p, w)
+	}
 }
 
 // PathOf is Heard for a packet that is no sign of the peer's life.
@@ -130,6 +143,13 @@ func (r *Router) hear(p *peer, w *path) {
 	w.heard, w.checkBy = r.Now, 0
 }
 
+// shuns reports that a direct path may not rest on a. Anyone who sees our Presences can pass them on, and so prove its own
+// address. So a host that the peer has not named serves only while no relay does. A NAT may show each party another port.
+func (p *peer) shuns(w *path, a netip.AddrPort) bool {
+	far := p.where.lane(w.Far.Lane)
+	return a.Addr() != far.public.Addr() && a.Addr() != far.local.Addr() && p.has(func(o *path) bool { return o.relay != nil && o.works() })
+}
+
 // judge moves each path between open and doubted, and says whether the peer is lost.
 func (r *Router) judge(p *peer) {
 	if !p.silent && p.heard != 0 && r.Reached(p.heard+r.patience(p)) {
@@ -146,6 +166,11 @@ func (r *Router) judge(p *peer) {
 	for _, w := range p.paths {
 		r.judgePath(p, w)
 	}
+	r.dropPaths(p, func(w *path) bool {
+		shunned := w.relay == nil && w.proven && p.shuns(w, w.addr)
+		p.unlaid = p.unlaid || shunned
+		return shunned
+	})
 	// A direct path ends no search while a relay is needed: in a group each peer would need an upload of its own.
 	relayed := r.seats.Known() && (r.inGroup(p) || p.has(func(w *path) bool { return w.relay != nil && w.state == Doubted && w.used(r.Now) }))
 	switch {

@@ -65,3 +65,11 @@ func (s *Sealer) nonceOf(packet []byte) []byte {
 	copy(s.nonce[8:], packet[counterOffset:macOffset])
 	return s.nonce[:]
 }
+
+// MarkDirect sets or clears a bit of the lane that is never sent. A packet for a direct path is sealed with it set, and one that
+// came from no relay is opened so. A copy of a relayed packet is then of no use from any other address.
+func MarkDirect(packet []byte, direct bool) {
+	if packet[1] &^= 0x80; direct {
+		packet[1] |= 0x80
+	}
+}
