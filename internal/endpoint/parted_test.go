@@ -122,6 +122,16 @@ func TestAStayThatCrashedDoesNotReplaceASuccessorThatWaitsAlone(t *testing.T) {
 // The same, in the ways in which a desk cannot tell that the first has crashed.
 func TestAStayThatCrashedReplacesNoSuccessorThatItsDeviceDialledLater(t *testing.T) {
 	need.Time(t)
+	succeedACrashedStay(t, 0)
+}
+
+func TestAStayThatCrashedReplacesNoSuccessorThoughTheDevicesClockWasSetBackToo(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "P15b")
+	succeedACrashedStay(t, time.Hour)
+}
+
+func succeedACrashedStay(t *testing.T, setBack time.Duration) {
 	for name, meanwhile := range map[string]func(w *world, first, a *device) (b *device){
 		"it has slept": func(w *world, _, a *device) *device {
 			a.off = true
@@ -148,9 +158,9 @@ func TestAStayThatCrashedReplacesNoSuccessorThatItsDeviceDialledLater(t *testing
 			ahead.Hello(w.now()+time.Minute, first.who, first.Hello())
 			first.Welcome(w.now(), ahead.Welcome(w.now()+time.Minute, first.who, first.Hello()))
 			w.run(3 * time.Second)
-			first.off = true
+			first.off, w.behind = true, setBack
 			a := w.dial("a", "a's")
-			a.cut[0] = true
+			a.cut[0], w.behind = true, 0
 			w.run(5 * time.Second)
 			b := meanwhile(w, first, a)
 			w.heal()
