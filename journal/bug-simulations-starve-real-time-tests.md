@@ -13,3 +13,13 @@ Alone, the two take 6 s and 0.7 s.
 
 **Review.** An independent review checked `.ci/yield`. None of the packages that it names starts a process, opens a socket, sleeps or times anything, so none is weakened. Priority counts only among the processes of one session, so it does not shield a run of CI from other work on the machine.
 Under the race detector on three cores, beside 12 busy loops and other work, the first test passed twice, in 24 and 54 s. The coordinator's package, 32 tests at a time, then got the same answer as the second had, that a majority did not answer in time. That is the right answer after 3 s without a core. Neither test was changed.
+
+## The store's tests
+
+**How it showed.** In the first minute of another run under the race detector, `TestCoordinatorsOnDifferentContinentsKeepUpWithAFleet` had 1,024 of its 6,000 reports refused at the first try.
+
+**Cause.** Probably a stall while the other packages were being compiled and linked; the run kept no trace. Later in that same run it passed four times of four, once on a single core. Stopping its process for 1 s makes it fail in that way, by an election, and 0.6 s does not.
+
+**Fix.** CI runs that package first and alone, in both of its steps that test every package. The test is unchanged. This has had no independent review.
+
+**Cost.** About two minutes of CI.
