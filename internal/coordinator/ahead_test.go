@@ -11,6 +11,7 @@ import (
 // The backend's clock is two minutes ahead, and the party has not asked the coordinator that takes the DELETE.
 func TestADeleteVoidsTheTokenOfAPartyThatOnlyAnotherCoordinatorKnows(t *testing.T) {
 	need.TimeOrCI(t)
+	need.FixOrLuck(t, "V2c")
 	s := newSite(t, 3, time.Hour)
 	s.startAll()
 	tech := s.token("tech", -2*time.Minute)
