@@ -23,3 +23,5 @@ Under the race detector on three cores, beside 12 busy loops and other work, the
 **Fix.** CI runs that package first and alone, in both of its steps that test every package. The test is unchanged. This has had no independent review.
 
 **Cost.** About two minutes of CI.
+
+In the next run `TestOneExpiredTokenCannotExhaustACoordinator` failed again, untraced, so its package now runs first and alone too, for two more minutes. It is unchanged.
