@@ -78,7 +78,7 @@ func common(v *Verdict) []any {
 	for i := range v.Streams {
 		v.Streams[i].Clean, v.Streams[i].Blank = false, false
 	}
-	broken := slices.DeleteFunc(Names(v.Broken), func(name string) bool { return name == "floor" })
+	broken := slices.DeleteFunc(Names(v.Broken), func(name string) bool { return name == "floor" || name == LighterFloor })
 	slices.Sort(broken)
 	return []any{v.Worst, v.BadPct, v.AvoidablePct, v.Streams, fmt.Sprint(v.FailoverMs, broken)}
 }
