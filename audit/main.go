@@ -44,12 +44,15 @@ var (
 	from       = flag.Duration("from", 0, "callers, clerk: when to begin, by the reference machine's uptime")
 	length     = flag.Duration("length", 30*time.Minute, "callers, clerk, soak: for how long")
 	callLength = flag.Duration("call-length", 30*time.Second, "callers: how long each call is")
-	people     = flag.Bool("people", false, "callers: mute, leave out video and send messages")
-	seed       = flag.Uint64("seed", 1, "rough: draws the links and the parties' faults")
-	sham       = flag.Bool("sham", false, "rough: write the relays' faults down, and never apply them")
-	oneLink    = flag.Bool("one-link", false, "rough: give the party that has only TCP one link, and not one for each of its connections")
-	services   = flag.String("outside", "", "clerk: serve a bucket and take webhooks on this host:port, and conclude at the end")
-	rate       = flag.Int("rate", 100, "clerk: reports a second")
+	// The switches below are off so that a play keeps its workload. The plays that need -people give it. Give -sham to see whether a late stream
+	// is the fault's doing (journal/bug-audit-blamed-the-product.md), and -one-link for less room but no reordering
+	// (journal/bug-checkers-excuses.md). No gain was measured for any.
+	people   = flag.Bool("people", false, "callers: mute, leave out video and send messages")
+	seed     = flag.Uint64("seed", 1, "rough: draws the links and the parties' faults")
+	sham     = flag.Bool("sham", false, "rough: write the relays' faults down, and never apply them")
+	oneLink  = flag.Bool("one-link", false, "rough: give the party that has only TCP one link, and not one for each of its connections")
+	services = flag.String("outside", "", "clerk: serve a bucket and take webhooks on this host:port, and conclude at the end")
+	rate     = flag.Int("rate", 100, "clerk: reports a second")
 )
 
 func main() {

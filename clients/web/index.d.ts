@@ -7,17 +7,25 @@ export interface Options {
   token: string;
   /** Where the device is, in the cluster's own words. It guides the choice of relay. */
   region?: string;
-  /** For a device behind a satellite: its link takes over 300 ms there and back, about evenly. The token can say so too. */
+  /** For a device behind a satellite: its link takes over 300 ms there and back, about evenly. The token can say so too.
+   * Off, as no measurement tells a satellite from a full queue: set it only where you know the link. Declared, a simulated satellite call had 3.4% bad
+   * seconds; undeclared, it played nothing. See journal/long-links.md. */
   longLink?: boolean;
   /** The least that either direction of that link takes. Without it nothing is declared. 238 holds for any geostationary satellite. One that is over half the round trip is not believed. Any other that is too much can show late frames. */
   longDelayMs?: number;
-  /** 16 or more random bytes, which are copied. Text is refused. If every party sets the same, not even the coordinators can pose as one. */
+  /** 16 or more random bytes, which are copied. Text is refused. If every party sets the same, not even the coordinators can pose as one.
+   * Off, as only your application can hand it out. Set it if you do not trust whoever runs them. The gain is in trust, and was not measured. See
+   * journal/keys.md. */
   secret?: Uint8Array;
-  /** Send VP8 even where H.264 would do. */
+  /** Send VP8 even where H.264 would do.
+   * Off, as H.264 obeys a new bitrate sooner. Set it where a watcher has only VP8, or to compare the two. The gain was not measured. See
+   * journal/browser.md. */
   codec?: 'vp8';
   /** How long hangup waits for a party that cannot be reached, or whose count is held in a queue. The default is 8,000. */
   settleMs?: number;
-  /** Emit `records` events, for judging the call. */
+  /** Emit `records` events, for judging the call.
+   * Off, as only the checker reads them: set it in the lab, or to find out why a call was bad. It gains the call nothing, and its cost was not measured.
+   * The figures of journal/browser.md come from them. */
   records?: boolean;
 }
 
@@ -106,7 +114,9 @@ export class Call extends EventTarget {
   join(): Promise<void>;
   /** Sends a microphone's track. Null mutes. The track stays yours to stop. */
   setAudio(track: MediaStreamTrack | null): void;
-  /** Sends a camera's or a screen's track, at up to 720p. Null turns the picture off. */
+  /** Sends a camera's or a screen's track, at up to 720p. Null turns the picture off.
+   * `screen` keeps text sharp, by giving up frames before pixels. Off, as a camera wants the opposite: set it for a shared screen. The gain was not
+   * measured. See journal/browser.md. */
   setVideo(track: MediaStreamTrack | null, options?: {screen?: boolean}): void;
   /** Chooses a loudspeaker, after join, where the browser allows it. */
   setSpeaker(deviceId: string): Promise<void>;

@@ -58,6 +58,9 @@ func init() {
 	flags.IntVar(&b.Calls, "calls", 0, "try this many calls once, and do not search or compare")
 	flags.DurationVar(&b.Duration, "duration", 3*time.Second, "how long to hold each load")
 	flags.IntVar(&b.Spare, "spare", 0, "keep interrupts off this many of the relay's `cores`")
+	// --uneven and --greedy are off so that runs compare at one fixed load. Give them after a change to forwarding, to see that heavy calls harm
+	// no others: with --uneven 5,000 calls held, with a p99 of 0.8 to 2.3 ms. --greedy was measured only with a flood. See
+	// journal/relay-forwarding.md.
 	flags.BoolVar(&b.Uneven, "uneven", false, "vary the calls' rates from a quarter to three times the fixed load")
 	flags.IntVar(&b.Surge, "surge", 0, "this many more `calls` ask for seats at once")
 	flags.IntVar(&b.Capacity, "capacity", 0, "the relay's declared `calls` (default: all that ask)")
@@ -66,6 +69,7 @@ func init() {
 	flags.IntVar(&b.Whole, "whole", 0, "run this many real `calls` beside the load, kill the relay at the end, and judge them")
 	flags.StringVar(&b.Binary, "binary", "", "measure this harborline `program` in place of the one running")
 	flags.StringArrayVar(&b.Args, "relay-flag", nil, "pass a `flag` on to the relay")
+	// This is off because it measures no relay of ours. Give it for a yardstick on a new machine: journal/relay-benchmark.md has the ratios.
 	flags.BoolVar(&b.coturn, "coturn", false, "measure coturn in place of the relay")
 	flags.BoolVar(&b.compare, "compare", true, "also compare with coturn on one core, if it is installed")
 	flags.BoolVar(&b.json, "json", false, "print the figures as JSON")

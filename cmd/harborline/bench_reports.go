@@ -30,6 +30,8 @@ func benchReportsCommand() *cobra.Command {
 	cmd.Flags().IntVar(&b.Burst, "burst", 120_000, "reports sent at once")
 	cmd.Flags().IntVar(&b.Fill, "fill", 0, "reports to store first")
 	cmd.Flags().IntVar(&b.Stays, "stays", 0, "stays to keep open, each of which says Hello before its report")
+	// This is how phones report: p99 was 45 to 110 ms for 14 to 18. It is off because its thousands of connections measure TLS and the clients as
+	// well as the store. Give it to size a cluster. See journal/report-speed.md.
 	cmd.Flags().BoolVar(&b.Strangers, "strangers", false, "give each report its own TLS connection")
 	cmd.Flags().DurationVar(&b.Distance.RoundTrip, "round-trip", 0, "between the coordinators; needs root")
 	cmd.Flags().Float64Var(&b.Distance.LossPercent, "loss", 0, "`percent` of packets lost each way between them; needs root")

@@ -15,12 +15,14 @@ func optionFlags(flags *pflag.FlagSet, o *harborline.Options) {
 	flags.StringVar(&o.Region, "region", "", "where this machine is")
 	flags.StringVar(&o.Outbox, "outbox", "", "the `folder` for reports that are not acknowledged yet")
 	flags.StringSliceVar(&o.Networks, "networks", nil, "the only `interfaces` to use")
+	// These two are off by default. Options.Metered and Options.LongLinks say what each gains, why it is off, and when to set it.
 	flags.StringSliceVar(&o.Metered, "metered", nil, "`interfaces` to use only when they help")
 	flags.StringSliceVar(&o.LongLinks, "long-link", nil, "`interfaces` that are satellite links, or * for all")
 	flags.DurationVar(&o.LongDelay, "long-delay", 0, "the least that either direction of those takes (needed with --long-link; 238ms holds for any geostationary one)")
 }
 
 func controllerFlag(flags *pflag.FlagSet, reactive *bool) {
+	// Reactive is off because it had 18.3% bad seconds for 12.5%. Choose it only to measure what the forecast buys: journal/legs.md.
 	flags.Var((*controller)(reactive), "controller", "predictive, or reactive for the same stack with no forecast")
 }
 

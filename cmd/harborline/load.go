@@ -59,8 +59,14 @@ and run "harborline check" on it.`,
 	flags.StringVar(&f.part, "part", "0/1", "play only share `I/N` of them, from 0")
 	flags.IntVar(&f.Whole, "whole", 0, "how many calls, over all regions and parts, are whole endpoints")
 	flags.DurationVar(&f.Slack, "slack", 0, "by how much a fault may miss its time; if set, failover counts as the longest gap")
+	// This loads the coordinators as real devices do. It is off because it needs more than 20,000 open files at scale; give it where the machine
+	// allows. The difference was not measured. See journal/fleet-real.md.
 	flags.BoolVar(&f.OwnConnections, "own-connections", false, "give each party its own TLS connections to the coordinators")
+	// Without this a thin call noticed a lost relay half a second later than a real one. It is off because it takes more CPU; give it when failovers
+	// are timed. See journal/lab-agreement.md.
 	flags.BoolVar(&f.FullPace, "full-pace", false, "have the thin calls beat as often as real media, so that they notice as soon")
+	// This spares the store a burst that no real fleet makes. It is off so that every report is checked; give it for the largest runs, as
+	// journal/fleet-real.md does. The gain was not measured.
 	flags.BoolVar(&f.NoFinalReports, "no-final-reports", false, "submit no reports for the calls that are still up at the end")
 	flags.StringVar(&f.Prefix, "prefix", "", "start each call's name with this, to run again on the same cluster")
 	flags.Uint64Var(&f.seed, "seed", 0, "replaces the scenario's seed")

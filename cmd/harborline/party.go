@@ -49,6 +49,7 @@ func init() {
 	f.StringVar(&s.Token, "token", "", "the join token")
 	f.StringVar(&s.Options.Region, "region", "", "where the party is")
 	f.StringVar(&s.Options.Outbox, "state", "", "the `folder` for its outbox")
+	// The lab sets these from its scenario. The SDK's Options say what each gains, and why it is off.
 	f.BoolVar(&s.Options.ReceiveOnly, "receive-only", false, "capture nothing")
 	f.BoolVar(&s.Encoder.KeyFramesOnly, "key-frames-only", false, "use an encoder that cannot choose its reference")
 	f.DurationVar(&s.Encoder.Lag, "encoder-lag", 0, "how late the encoder follows its orders")

@@ -36,10 +36,15 @@ type fleetFlags struct {
 
 func (f *fleetFlags) add(flags *pflag.FlagSet) {
 	flags.IntVar(&f.Whole, "whole", -1, "how many of a fleet's calls are whole endpoints; by default 200 times the square root of --scale")
+	// Least-loaded, --no-events and --sham are controls: off because they do not play the real fleet, and given beside a real run to see what a
+	// figure is owed to. Least-loaded had 54.8% of hit calls refused, for 0.62% (journal/fleet-policy.md). journal/listening.md has the sham's
+	// figures for single calls. No gain was measured for --no-events.
 	flags.StringVar(&f.policy, "policy", "rendezvous", "how a fleet's calls rank relays: rendezvous, or least-loaded as a control")
 	flags.BoolVar(&f.calm, "no-events", false, "run a fleet's calls without its events and late feedback, as a control")
 	flags.BoolVar(&f.Sham, "sham", false, "record the faults of a fleet's relays but never apply them: the control for late failovers")
 	flags.StringVar(&f.WholeIn, "whole-in", "", "leave only those of a fleet's --whole calls whole that are in this `region`")
+	// This is off because thin calls are less like real ones. Give it to repeat a run of the load command in the simulator, as
+	// journal/fleet-swamp.md does. No gain was measured.
 	flags.BoolVar(&f.Thin, "thin", false, "play a fleet's other calls as the load command does")
 	flags.DurationVar(&f.StallLinks, "stall-links", 0, "stall a third of a fleet's access links for this long, at 5 s")
 	flags.Float64Var(&f.RelayPackets, "relay-packets", 0, "how many packets a second each relay's machine in a fleet can take, before --scale")

@@ -57,6 +57,9 @@ func init() {
 	flags.IntVar(&s.seeds, "seeds", 1, "how many seeds to run each given scenario with")
 	flags.Uint64Var(&s.firstSeed, "seed", 0, "the first seed (default: a scenario's own, and 1 for random calls)")
 	flags.IntVar(&s.population, "population", 0, "run `N` calls drawn like real users', over generated traces")
+	// These two make the population harder, and are off so that its figures compare with the stored ones. Give the first after a change to how the
+	// encoder is steered: it had 17.2% bad seconds for 15.8% (journal/plain-encoder.md). Give the second after a change to failover: 11.4% of the
+	// calls that it hit once resumed late (journal/listening.md).
 	flags.BoolVar(&s.variant.PlainEncoder, "plain-encoder", false, "give the population's calls an encoder like a browser's")
 	flags.BoolVar(&s.variant.RelayFaults, "relay-faults", false, "give each of the population's calls a relay fault")
 	flags.IntVar(&s.draw, "draw", 0, "run `N` calls over random parts of the given traces, with varied queues, delays and loss")
@@ -79,8 +82,14 @@ func init() {
 	flags.StringVar(&s.against, "against", "", "compare, call by call, with a `FILE` that --json wrote")
 	flags.StringVar(&s.gateFile, "gate", "", "fail only if the figures differ from those stored in this `FILE` by more than chance")
 	flags.BoolVar(&s.update, "update", false, "store the figures in --gate's file instead")
+	// This tells a change from chance. It is off so that runs repeat to the byte; give it when a figure or a test tips. Eight long tests failed
+	// under one now and then: journal/bug-tests-pass-by-luck.md.
 	flags.Uint64Var(&s.placebo, "placebo", 0, "change nothing but chance, in the `N`th way, to see how far that moves the figures")
+	// This shows how many late failovers are not the fault's doing: 6.5% of calls, of 11.4%. It is off because no failover is then tested. Give it
+	// beside a real run. See journal/listening.md.
 	flags.BoolVar(&s.sham, "sham", false, "record the faults of relays but never apply them: the control for late failovers")
+	// This is off because it passes a call that plays one frame and freezes again. Give it only to compare with figures from before the strict
+	// rule. It gains nothing else, and no gain was measured. See journal/yardsticks.md.
 	flags.BoolVar(&s.lenient, "lenient", false, "judge failovers by the promise's first and easier reading")
 	flags.StringVar(&s.profile, "cpu-profile", "", "write a `FILE` for go tool pprof")
 	root.AddCommand(cmd)

@@ -46,6 +46,7 @@ type Config struct {
 	Networks transport.Networks
 	Metered  []string
 	// IgnoreSystemTime leaves the clock unvouched, whatever the operating system says of it.
+	// The SDK's Options say why it is off by default, and when to set it.
 	IgnoreSystemTime bool
 	Rig              Rig
 	// Met, if set, is told the stay's id when it first meets somebody. It may take its time.

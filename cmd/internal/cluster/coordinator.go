@@ -44,18 +44,32 @@ func coordinatorCommand() *cobra.Command {
 	flags.StringSliceVar(&f.Store.Peers, "peers", []string{"127.0.0.1:7400"}, "every coordinator's `host:port`, this one's too, in the same order everywhere")
 	flags.IntVar(&f.Store.ID, "id", 0, "this coordinator's place in --peers, from 0")
 	flags.StringVar(&f.Listen, "listen", "", "the `host:port` to serve on, TCP and UDP (default: its own among --peers)")
+	// This is off because it opens a port with no TLS. Give it a private address wherever the cluster is monitored. There is no gain to measure.
+	// See journal/operations.md.
 	flags.StringVar(&f.Metrics, "metrics", "", "also serve /metrics, /healthz, /readyz and /fleet on this `host:port`, without TLS")
+	// Pages cannot check the cluster's own certificate, so they need this port. It is off because it wants a public one. Give it wherever people
+	// call from browsers. There is no gain to measure. See journal/browser.md.
 	flags.StringVar(&f.Web, "web", "", "also take browsers' hellos and reports on this `host:port`")
 	publicFlags(flags, &f.Public)
+	// This spares a backend from polling. It is off because there is no receiver until you write one. Under faults each event came 1.2 to 1.4
+	// times, and none was missing; the gain over polling was not measured. See journal/doors.md.
 	flags.StringVar(&f.Webhook, "webhook", "", "the `URL` to tell of joins, leaves and stored reports; the same at every coordinator")
 	flags.IntVar(&f.MaxConnections, "max-connections", coordinator.DefaultMaxConnections, "how many to keep open, at about 70 kB each")
 	cli.KeysFlag(flags, &f.keys)
 	flags.StringVar(&f.Store.Dir, "data", "", "the `folder` for reports (required)")
+	// Only this or a restore forms a cluster. It is off so that one which has lost every disk waits for its restore, and does not start afresh. Give it for
+	// the first start only. There is no gain to measure. journal/report-store.md says why an empty disk is not trusted.
 	flags.BoolVar(&f.Store.Bootstrap, "bootstrap", false, "form a new cluster if every coordinator is empty")
+	// Sealed, a report takes 125 to 278 bytes for 1,046 to 1,590 of JSON, and the disks keep a day in place of up to 4.5 TB each. It is off
+	// because it needs object storage. Give it once the retention would outgrow the disks. See journal/store-thirty-days.md.
 	flags.StringVar(&f.bucket, "bucket", "", "seal old reports into Parquet at this S3 `URL`, https://HOST/BUCKET/FOLDER, with the key from $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY")
 	flags.DurationVar(&f.Store.SealAfter, "seal-after", reports.DefaultSealAfter, "how long reports stay on the coordinators' disks, with --bucket")
 	flags.DurationVar(&f.Store.Retention, "retention", reports.DefaultRetention, "how long reports are kept")
+	// With this a call that its region cannot seat goes to the nearest that can; without it all regions count alike. It is off because only the
+	// operator knows the round trips. Give it with three regions or more. The gain was not measured. See journal/fleet-policy.md.
 	flags.StringVar(&f.distances, "distances", "", "a YAML `file` of round trips between regions in ms, as {eu: {us: 90}}")
+	// This is off because any stranger can fail a handshake, and so fill the log. Give it while coordinators cannot reach each other. There is no
+	// gain to measure, and no journal entry.
 	flags.BoolVarP(&f.verbose, "verbose", "v", false, "also log Raft's troubles and failed handshakes")
 	cmd.MarkFlagRequired("data")
 	return cmd

@@ -52,15 +52,26 @@ func relayCommand(adapt RelayHook) *cobra.Command {
 	flags.IntVar(&r.Capacity, "capacity", defaultCapacity, "the most `calls`; harborline bench relay measures what to declare")
 	flags.IntVar(&r.Reserve, "reserve", 0, "`seats` that only failover may take (default a twentieth, and one at least of five)")
 	flags.Float64Var(&r.AddressShare, "address-share", relay.DefaultAddressShare, "the `part` of the seats, and of the reserve, that one address may open; 1 for a load test")
+	// These two refuse calls before heavy ones fill the machine, which a count of calls cannot see. They are off because the limits are the
+	// machine's own: give them in production, as bench relay prints them. The gain was not measured. journal/relay-forwarding.md has what a relay
+	// holds.
 	flags.Float64Var(&r.Limit.Packets, "capacity-pps", 0, "admit no call past this many `packets` sent a second")
 	flags.Float64Var(&f.mbps, "capacity-mbps", 0, "admit no call past this many `Mbit/s` sent")
+	// This lets pages use the relay. It is off because they need another port, and cost far more than the kernel's path: 120 take 61% of a core
+	// (docs/results.md). Give it wherever people call from browsers. See journal/browser.md.
 	flags.IntVar(&r.Web.Seats, "browsers", 0, "the most `parties` in browsers, whose packets never take the kernel's path")
 	flags.Uint16Var(&r.Web.Port, "web-port", 7501, "the `port` for browsers, UDP and TCP, at --listen's address")
 	flags.StringVar(&r.Web.Host, "web-host", "", "the `name` on the public certificate")
 	publicFlags(flags, &f.Public)
 	flags.StringVar((*string)(&f.Path), "path", "", "the `way` to forward: kernel, portable or plain (default kernel where it is allowed)")
+	// This is off because it opens a port with no TLS. Give it a private address wherever the relay is monitored or drained. There is no gain to
+	// measure. See journal/operations.md.
 	flags.StringVar(&f.metrics, "metrics", "", "`host:port` for /metrics, /healthz, /readyz and harborline drain")
+	// Where no relay vouched, calls had 8.17% bad seconds for 7.50%, and some across an ocean played nothing. It is off because a false word makes
+	// frames play late. Give it only where something else than chronyd or ntpd keeps the date. See journal/bug-relays-clocks.md.
 	flags.DurationVar(&f.ClockWithin, "clock-within", 0, "vouch that this machine's date is never further off, in place of chronyd or ntpd; if it is, frames can play late")
+	// This lets calls open their next path before the relay goes. It is off so that SIGTERM ends a relay at once, as a terminal expects; give it
+	// under a service manager, as deploy/ does. The gain over a failover was not measured. journal/paths.md has a drain's figures.
 	flags.DurationVar(&f.grace, "grace", 0, "how long to wait for the calls to leave after SIGTERM")
 	if adapt != nil {
 		adapt(cmd, &f.Config)

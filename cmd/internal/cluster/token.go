@@ -26,6 +26,7 @@ func tokenCommand() *cobra.Command {
 	}
 	dir := cli.KeysFlag(cmd.Flags(), new(string))
 	life := cmd.Flags().Duration("ttl", 12*time.Hour, "how long the tokens last")
+	// backend.Claims says what --long-link and --since gain, why they are off, and when to give them.
 	long := cmd.Flags().Bool("long-link", false, "declare that the parties are behind a satellite link")
 	longDelay := cmd.Flags().Uint16("long-delay-ms", 0, "the least that either direction of that link takes (needed with --long-link; 238 holds for any geostationary one)")
 	since := cmd.Flags().Duration("since", 0, "how long ago the call began, so as to meet the parties in it whose tokens have expired since")

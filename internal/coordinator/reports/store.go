@@ -41,6 +41,7 @@ type Config struct {
 	// TLS is for dialling the peers.
 	TLS *tls.Config
 	// Bootstrap forms a new cluster if every node turns out to be empty.
+	// The coordinator's flags say why this and Bucket are off by default, and when to set them.
 	Bootstrap bool
 	// Bucket, if set, is where reports go once they are SealAfter old.
 	Bucket    *sealed.Bucket

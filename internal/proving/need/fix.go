@@ -11,6 +11,8 @@ import (
 )
 
 // Strict reports whether the tests of known bugs are to fail like any other.
+// It is off so that CI passes while a listed bug is open. Set it to see one fail, as when mending it. There is no gain to measure, and each
+// mark's bug has its entry in journal/README.md.
 func Strict() bool { return os.Getenv("HARBORLINE_STRICT") == "1" }
 
 // Fix marks a test that shows a bug which is still open. The test runs as it is, in a process of its own.

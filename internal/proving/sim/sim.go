@@ -35,6 +35,9 @@ const linger = 30 * time.Second
 const timeToSubmit = 3 * time.Second
 
 // Options are what a scenario leaves open.
+// Its switches gain a call nothing, and are off so that a run plays its scenario as written. Tests set them for controls. The flags of sweep
+// say when to use Reactive, Placebo and Sham, and name their journal entries; journal/overflow.md has Overprotect. NoNews and Unrecorded have
+// no entry, and no measured gain.
 type Options struct {
 	// Seed replaces the scenario's, unless it is 0.
 	Seed uint64
