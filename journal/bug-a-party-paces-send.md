@@ -2,6 +2,8 @@
 
 **How it showed.** In a call of three, one party took a few messages every 46 s, and `Send` refused most of those that the other was ready for.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** A party is passed over after a minute in which it takes nothing, and any one message began that minute again.
 
 **Fix.** A message buys back only its share of the minute: 64 kB buy all of it. A party that falls a minute behind that pace is passed over as a silent one is, with 1 MB kept for it, and both ends told of what it misses.

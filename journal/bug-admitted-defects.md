@@ -2,6 +2,8 @@
 
 **How it showed.** An independent review listed what this journal admits and the README left out. One was shown again, and is [mended](bug-margin-blanks-a-satellite-call.md) (U4).
 
+**Found by** the independent review of `a965b38`.
+
 Also looked at:
 
 - Short of CPU, gaps had once been 25 times the stall. In the play `starved`, a party that is stopped for half of the time, up to 250 ms at once, had no gap over 1.5 s.

@@ -2,6 +2,8 @@
 
 **How it showed.** In 2 of 6 runs of `nodedates`, calls stood still for about 3 s when a relay's date stepped forward by under a second. And in 2 of 2 runs of `audit removals`, which kills every relay for a second, a few streams failed over late.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** `build-dated` stepped the date that a relay's process reads, but not the one with which the kernel stamps packets. The kernel's path took every packet to have waited for the length of the step, and so shed Media.
 On a real machine both step together, and the process tells the program of it within 50 ms, which is under the 100 ms that shedding waits for.
 

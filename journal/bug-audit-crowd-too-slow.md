@@ -2,6 +2,8 @@
 
 **How it showed.** At 324df1d, `audit seats` said that both relays had stopped forwarding ten admitted calls (B9), and it and `audit attack` outlasted their honest calls, by 6 and 22 s. No attack worked.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** A first Hello now waits for a commit, and commits of stays are 20 ms apart. The audit fetched 200 tickets in turn, which took about 5 s, and meanwhile its admitted calls sent nothing. A relay keeps a silent seat for 4 s.
 That it tells such a call is checked by `audit attack`, and held.
 

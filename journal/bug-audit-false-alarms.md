@@ -2,6 +2,8 @@
 
 **How it showed.** In two runs of `doors`, "no fifth party is heard" failed on 12 and 17 frames. In two of `hangups`, a relay held one seat at rest.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** Both were the audit's. The first check counted the names that played within 50 ms. In both cases of the second run, a sleeper had been ended as a fifth, and its last frames were still on their way.
 They played, the receiver was told that it had left and that another had joined, and the other's first frame came 22 and 29 ms after that last one. Four never played at once.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After 16 UDP packets with a bad checksum, an idle relay had a health of 0.03 and refused new calls.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Linux counts such a packet as a socket's drop, and the relay took every drop for its own loss.
 
 **Fix.** In each interval it takes off the host's bad checksums, and counts no more than the host's full buffers (`server/host_linux.go`).

@@ -2,6 +2,8 @@
 
 **How it showed.** A removal is kept for 31 days. With a token for a year, the badge was good for 334 days more, and peers and relays ask nobody.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Badges and tickets lasted until the token's `exp`.
 
 **Fix.** A badge expires 30 days after `iat` at the latest, and its ticket a day later, unless a coordinator renews it. After 31 days it meets nobody new, whatever their `since`.

@@ -3,6 +3,8 @@
 **How it showed.** An application that called `Close` or `Hangup` from its binder, or whose binder took a lock that was held around
 either, never returned from it. The C header says that any thread may call any function.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The driver ran the binder on the goroutine that opens sockets, and `Close` waits for that goroutine.
 
 **Fix.** Nothing waits for the application's code without a limit. The binder runs on a goroutine of its own, with a duplicate of the

@@ -2,6 +2,8 @@
 
 **How it showed.** After one browser's date went 5 s forward, the other painted 214 of 306 pictures late, up to 4.4 s after capture, and counted them as played. The stepped party saw nothing for 11 s.
 
+**Found by** the independent review of `a965b38` (W2), and later reviews and checks.
+
 **Cause.** A page has no clock that counts sleep, so the Worker adds each forward step of the date to its own. A peer's bound on that clock only tightens, and so was out by the step. So were the party's own bounds, and all its estimates of delay.
 
 **Fix.** A page cannot tell a step from a sleep, so nothing is assumed of either. The Worker calls `Endpoint.Leap` before the endpoint sees the new time. Both ends drop their bounds, their pace and what waits to be played; the party forgets its legs too. A peer gets no media until it has echoed a time since the leap. A leap is at most 12 hours, so a date that jumps from 1970 wraps no counter. A relay's clock then shows how much time really passed, and the rest is kept out of the report's length and bad seconds. A step back made the worklet hold its sound for as long, and then play it: it now drops what it holds.

@@ -2,6 +2,8 @@
 
 **How it showed.** Parties whose secrets were two different sentences met.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Only the length was checked, and each letter was then read as 0.
 
 **Fix.** `new Call` throws unless the secret is a `Uint8Array`, and copies it.

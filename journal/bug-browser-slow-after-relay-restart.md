@@ -2,6 +2,8 @@
 
 **How it showed.** 3,541 ms by the project's checker, against 359 for native parties.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A restart loses the DTLS session, and the browser waited 3 s before it dialled again.
 
 **Fix.** It first dials again after 400 ms without an answer. The old link is kept until the new one is up.

@@ -2,6 +2,8 @@
 
 **How it showed.** A ticket's holder who forged 124 bytes from a victim's address turned 338 kB on it.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** One authentic envelope moved a session without the relay's knowing, and a session got cookies for its first address, which it had never proved.
 
 **Fix.** The relay is given each packet's own address, and replies only there. A browser that moves must Join again with a cookie, as any party does.

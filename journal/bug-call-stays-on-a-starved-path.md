@@ -2,6 +2,8 @@
 
 **How it showed.** An independent review of the mends for [policers](bug-policer-with-late-feedback.md) and [buckets](bug-freezes-behind-a-shaper.md) let a direct path fall to 400 kbit/s and then to 120, beside a wide relay. Under 45 kbit/s played to the end of the call. At `7347648` the call moved.
 
+**Found by** an independent review.
+
 **Cause.** While news is late, a leg that is known to be thin bars all probing and scouting, lest that cost the picture. It did so too when there was no picture left.
 And a scout lasts 1.5 s, which is over before late news of it comes.
 

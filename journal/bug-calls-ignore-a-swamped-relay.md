@@ -2,6 +2,8 @@
 
 **How it showed.** With their relay held to 12,000 packets a second, 24 simulated calls lost 30% for as long as they lasted. With real processes 16 lost 53%.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** One sender hardly moves a shared bottleneck, so its loss passes for chance, and buys repair.
 
 **Fix.** While the relay in use gives its health as under 0.5, the most that is sent through it falls by 18% a second from what was being sent. Then it rises by 6% (`send/yield.go`). The floor is still repaid.

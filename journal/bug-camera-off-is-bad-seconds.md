@@ -2,6 +2,8 @@
 
 **How it showed.** A muted call with its cameras off reported 1,498 bad seconds in 25 minutes, on loopback.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The receiver's score knew nothing of `CameraOff`, or of audio that was skipped.
 
 **Fix.** While the sender says that its camera is off, and in the second in which it comes on, only its sound can be bad. Skipped audio is no loss.

@@ -4,6 +4,8 @@
 When their relay died, A and B did not hear each other again. That is P14, which another review found and mended meanwhile: a party went alone if its group had somebody in a slot where it hears another.
 `TestOneWhoIsOnlyAwaitedKeepsNoPairApartAtARelay` and `TestAMemberWithASecondTokenKeepsNoPairApartAtARelay` fail without that.
 
+**Found by** an independent review.
+
 **Cause.** But liars can bring that rule about. M is in the call, and sits in an annex beside Y. Z takes M's slot in the pair's seat, and is named by one whom A awaits. A then goes alone to M, and neither it nor B can come to the other.
 A relay sees a chain of four whose ends have one slot, so to move them it must cut a link, and liars can make the same chain with the pair at an end or in the middle. No rule for moving suits both.
 

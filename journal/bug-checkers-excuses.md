@@ -9,6 +9,8 @@ when an end had died, and one stay's report under a second id. Spoiling a record
 | `internal/proving/check` | With an end dead: a frame with two verdicts, a frame passed over, and a frame that was never captured, however long before the death |
 | `audit/hosts/check.py` | A confirmed count of 0 played, whatever had played; a confirmed ledger that did not add up; frames confirmed as lost after their receiver had gone; a call that one coordinator, or all, could not read; a report left in an outbox; a record with no frames. It did not look at states or the roster. |
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Checks returned early where they could not judge everything, and so judged nothing. 23 of the audit's checks had never been seen to fail.
 
 **Fix.** Each is now checked. A dead sender excuses only its last frames, which it may not have written down. A dead receiver excuses a hole only in its last second, or across a restart.

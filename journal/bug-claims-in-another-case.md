@@ -2,6 +2,8 @@
 
 **How it showed.** `Call` and `SUB` overrode `call` and `sub`, though other claims are said to be ignored.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** `encoding/json` matches names without regard to case.
 
 **Fix.** Claims whose names are not all small letters and underscores are dropped before the rest are read.

@@ -2,6 +2,8 @@
 
 **How it showed.** When someone dialled about a second after another hung up, the store's account waited for ever: 53 of 600 short calls.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A party lingers after its report is written, and still met and settled with newcomers.
 
 **Fix.** Its tally then says that it is unfiled. It writes no ledger, and the other confirms none.

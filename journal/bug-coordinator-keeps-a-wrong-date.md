@@ -2,6 +2,8 @@
 
 **How it showed.** Started a day behind, it admitted expired tokens and told parties the wrong date until it was restarted.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The desk has one clock for timers and dates, which must not step.
 
 **Fix.** A coordinator goes by the middle one of the coordinators' dates, for tokens and for relays' certificates. When that is over 10 s from the desk's clock, the desk starts again with only its removals and keys.

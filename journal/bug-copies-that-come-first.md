@@ -4,6 +4,8 @@
 Two who had a relay and no direct path lost each other for 1 to 5 s at a time, in 4 of 4 seeds. In a call that has had a removal, 3 of those 4 pairs had not met after 6 s. Pairs with a direct path and a relay talked on, though some did not meet.
 A first form of the attack failed on the same seeds at 7347648, so the proofs of P11b did not cause it. Nobody is ended or overheard. In the two cases that were followed further, the pair talked once the copies had stopped.
 
+**Found by** an independent review.
+
 **Cause.** There are two. A Presence is taken once, and vouches for the path that it came by, so the true one is dropped as a replay and the relay's path is never heard.
 And the copies carry the challenges and echoes of a direct path that is blocked. That path is then proved, at the peer's true address, and the sender keeps going back to it though no media arrives by it.
 

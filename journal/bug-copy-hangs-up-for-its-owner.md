@@ -2,6 +2,8 @@
 
 **How it showed.** After one coordinator restarted, a forged tally in a note parted a pair, with no error at either: 5 of 5.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Any token of the call can seal a note, and only its name was checked.
 
 **Fix.** A desk says which device left a note, and it speaks only for that one. Nor is a note accepted in place of a party of that name that was met by its keys.

@@ -2,6 +2,8 @@
 
 **How it showed.** A peer's tally with a count of 2³²−1 became −1 in the ledger, and every coordinator refuses a report with a negative count. Three constants did not compile with 32 bits.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Counts are 32 bits without a sign in a packet, and `int` in a report.
 
 **Fix.** A ruling with a count above 2³¹−1 is ignored, so that ledger stays unconfirmed. The constants are bounded by `math.MaxInt`, and CI runs the SDK's tests with `GOARCH=386`.

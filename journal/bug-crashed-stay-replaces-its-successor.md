@@ -2,6 +2,8 @@
 
 **How it showed.** In an independent review of places, in virtual time. A device had its place from a coordinator whose date was a minute ahead, and crashed. It dialled again while that one was out of reach, and talked. When the cut healed it was ended as `replaced`.
 
+**Found by** an independent review.
+
 **Cause.** Of two stays on one device the later wins, by the dates of their places alone, and `replaced` is the one refusal that a party heeds while it talks.
 
 **Fix.** A coordinator says so to a party that is talking only if it has heard the other stay in the last 2 s, or that one answers a roll. After 5 s of silence the one that talks has the name.

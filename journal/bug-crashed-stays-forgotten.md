@@ -2,6 +2,8 @@
 
 **How it showed.** Both parties crashed, and no later report named them. The call was `reconciled` by its other reports after 12 hours, after the disks were replaced, and whenever the coordinators that had heard the two were down.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Only the desks' memory knew that those stays had been. [The earlier fixes](bug-reconciled.md) spread that knowledge, and made none of it last.
 
 **Fix.** The store records each stay that is offered a place or shows one, under the id that its report will have. Storing that report deletes the record, and so does the end of the retention.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a minute, 11.0 of 11.4 MB of waiting events were in one file. Given one of 287 MB, a sender took 4.1 GB.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Each round merged new events into the file that it retried, and read and wrote that whole.
 
 **Fix.** No file of the spool is over 512 kB.

@@ -2,6 +2,8 @@
 
 **How it showed.** Behind a standing queue, a link that was named in `LongLinks` and took 25 ms played 1,227 frames late.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The SDK assumed 238 ms each way on the application's behalf. And a token's `long_link` widened the application's list to every network.
 
 **Fix.** There is no default. `Join` refuses `LongLinks` with no delay, and a token or a browser that gives none gets `Unproven`. A token's claim applies to all networks only if the application names none.

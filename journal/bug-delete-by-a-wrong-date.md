@@ -2,6 +2,8 @@
 
 **How it showed.** Two minutes behind, it let in a token made a minute before the `DELETE`.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** It dated the removal by its own clock.
 
 **Fix.** The date is the middle one of the coordinators' clocks, or the later if it has heard only two. Each reading counts as a span as long as its round trip, so a pause does not make it wrong. The request's own `iat` counts too.

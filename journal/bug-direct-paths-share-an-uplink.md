@@ -2,6 +2,8 @@
 
 **How it showed.** When the calls were drawn anew, one case of `TestAGroupsPicturesGoDirectWhenItsRelayIsTooFar` had a gap of 2.6 s. It had passed by luck: with uplinks of 900 kbit/s and a relay that is too far, 16 of 48 fresh calls have a gap of over 1.5 s, and the worst 4.6 s.
 
+**Found by** the developers, in a run of the tests.
+
 **Cause.** A direct path is measured as one leg, so two of them do not know that they share our uplink. The one that is sent less takes the other's queue for its own, and is sent less still. In a trace it was taken for 100 kbit/s and got no frame for 3.5 s, while the other got 600.
 
 **Fix.** None. It needs the uplink to be a leg of its own on direct paths, and with no relay nothing measures it.

@@ -3,6 +3,8 @@
 **How it showed.** In an independent review of [M2](bug-default-long-delay.md) and [M2b](bug-link-declared-too-long.md). A link of 10 ms behind a queue of 400, declared to take 238, played 1,243 frames late, at over 500 ms.
 One whose round trip had been given for one way played 1,075 late. Nobody was told.
 
+**Found by** an independent review.
+
 **Cause.** A declaration of over half the round trip was known to be false, but the link was then taken to be about even, which nobody had said.
 
 **Fix.** Such a declaration, or one of 400 ms or more, declares nothing. `Unproven` says that it is not believed. The round trip may be short by 10 ms, for coarse clocks.

@@ -2,6 +2,8 @@
 
 **How it showed.** A party that waited for its peer, or had lost it, ignored `Draining` in 12 of 12 cases.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The home changed only for a call that had a path through it.
 
 **Fix.** A party that is alone at a relay that drains leaves it, once another has answered and has room (`drainsAway`).

@@ -3,6 +3,8 @@
 **How it showed.** In the play `rolling`, seed 75695, one party of a call of four is stopped for five minutes. All three drains of that call's relay lasted their whole grace of 60 s.
 The relay then stopped under the call, and two pictures froze for 202 and 209 ms, which breaks C18. A failover that is a little quicker passes that check, so earlier runs did.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** The only path to the sleeper was by the old relay. It stayed in use, which kept the seat, and since one upload serves all who are at a relay, it kept most of the others' media there too.
 
 **Fix.** Once a group has stopped searching for a party, which takes 5 s, and has another home, it lists no path to that party by a relay that drains.

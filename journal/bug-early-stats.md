@@ -2,6 +2,8 @@
 
 **How it showed.** Called before the download had ended, it crashed the Worker. Called after the call, it never resolved.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The Worker read an endpoint that it did not have yet, and once it was gone nobody answered.
 
 **Fix.** It answers with zeros before it has loaded, and the page with the last figures once the call has ended.

@@ -2,6 +2,8 @@
 
 **How it showed.** At 18 removals a second, a newcomer was granted a talking party's place.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Removals' summonses filled the room for all summonses.
 
 **Fix.** They are counted apart, and bounded by the rate of removals.

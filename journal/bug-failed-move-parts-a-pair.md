@@ -3,6 +3,8 @@
 **How it showed.** In an independent review of [making room](bug-making-room-stalls-a-pair.md), in virtual time, with a relay that holds back the answers of the mover's handshake.
 The mover went back, and the two did not meet again in 17 s (Z6d). With that mended, one of those answers, passed on 9 s later, stopped both for 5 s (Z6e).
 
+**Found by** an independent review.
+
 **Cause.** A run hands on only the whereabouts of peers that it has reached, so the one that went back had none, and sent nothing.
 And the late answer was a good handshake of the same device in another slot. The peer took it for a move, and then kept the live run out for the 5 s that a silent one is given.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `Accepted` returned nil for a party that had been put out. A second `Hangup`, given 1 s, took 18.7 s.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** `Accepted` looked only at whether the party was ever let in. A second `Hangup` waited for the first, whatever its own context said.
 
 **Fix.** `Accepted` gives the reason, and any `Hangup`'s context ends the one under way. The phones' `Hangup` now keeps a report that could be neither saved nor sent, which was its only copy.

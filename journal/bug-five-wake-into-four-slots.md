@@ -2,6 +2,8 @@
 
 **How it showed.** In the play `doors`, seed 76377, at 065fd11. Three slept for 21 s while two more joined. They woke, heard each other, and two of them then did not for 2.1 to 2.8 s. One took 7.3 s to meet a newcomer.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** There were five for four slots, and the coordinators were killed 0.4 s after the waking. By the record, one sleeper changed slots at once and was then refused by every relay.
 Its peers met it again only when another sleeper, whose slot it had presumably been given, learnt 2.3 s later that the call was full.
 In virtual time, each coordinator offers the free slots to the sleepers in the order in which it hears them, so they change slots several times in a second. A party that had accepted one of them for a moment kept its slot for the full 5 s after it had moved or been refused.

@@ -2,6 +2,8 @@
 
 **How it showed.** One shortage of seats excused every refused call of a run. It also missed three shortages in 1,552 fleets, and twice scored a link that was stalled on purpose as a failover.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** It counted seats at the instant of each fault, when a relay that has just restarted looks empty. And a beat that was in flight ended a gap.
 
 **Fix.** It replays all relays together (`check/vacancy.go`). A refused call is excused only if, during its own stall, seats ran out and none was free for 1.5 s. So a call's record now has `resumed_ms`.

@@ -2,6 +2,8 @@
 
 **How it showed.** `GET /v1/fleet` always panicked there.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** That server was made without the guard that the handler relies on.
 
 **Fix.** It is made as the others are.

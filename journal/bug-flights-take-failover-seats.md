@@ -2,6 +2,8 @@
 
 **How it showed.** In drawn fleet 780125, calls whose relay had died took 1.8 s, since calls that were leaving a slow region had filled the nearest relays.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Every flight, and every silence of 70 ms, claimed the priority of a failover, and so the relays' reserve.
 
 **Fix.** A Join claims a failover only once the call has no seat that stands. Until then it is a move. A call that is about to flee puts relays with room for a move first.

@@ -2,6 +2,8 @@
 
 **How it showed.** One gap of 1.0 to 1.5 s just after the fall, in about one relayed call in twenty.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A false alarm made the relay suspect, and up to 60 repairs then left at once, with no limit in bytes. Or five or six full frames left before any news.
 
 **Fix.** Repair has a budget, which grows with loss. A large picture on steady legs drops to 300 kbit/s while its news is later than it has lately been.

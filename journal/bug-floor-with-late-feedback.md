@@ -2,6 +2,8 @@
 
 **How it showed.** With feedback 1 to 2 s late and 30% loss, 55 to 82 kbit/s played, all through the spell. The checker skipped the floor if feedback was late, the encoder was plain, or the path took over 100 ms.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Each frame leant on an old one, which doubled it and left no room for repair. The loss was underestimated, and each drain of the queue lasted until its late news.
 
 **Fix.** A leg with late news and over 10% loss is *unaided*: repair goes ahead, in small even pieces, and few frames lean on an old one. The checker has none of the three excuses.

@@ -2,6 +2,8 @@
 
 **How it showed.** With the coordinators 300 ms away, a guest that forged Notices heard everything 15 s after its removal.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Each Notice is news, and news cuts short a waiting Hello, so no answer ever came.
 
 **Fix.** After two Hellos with no answer the next does not wait, and so is not cut short: in the SDK, the browser and the simulator.

@@ -3,6 +3,8 @@
 **How it showed.** Nobody had had the lowest slot. A former party greeted from it as a new run each second, and listed relays that it made up.
 The pair took it for their leader, and sent 125 to 226 packets to those addresses in 15 s: 8 of 8 simulated calls. The longest gap, through a failover, was still only 153 ms.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** A greeting's route was believed until its run's badge had been turned away, and a run need never show one.
 
 **Fix.** A party that is talking believes it only once the run has shown a good badge, as a newcomer does in its offer.

@@ -2,6 +2,8 @@
 
 **How it showed.** A party whose token had expired sat at the relay, in a call that nobody had ended. The next caller greeted it, and it sent straight to that caller's address.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** Greetings, which the call key opens, carried whereabouts. And a party sent probes, from its own address, to any address that a greeting named.
 
 **Fix.** Whereabouts are neither told to a run nor taken from it until it has been accepted. Before that they come only in notes, which coordinators pass between those who may meet.

@@ -2,6 +2,8 @@
 
 **How it showed.** A party of a call that had been ended stayed at the relay, shook hands with the next caller, and read the name in its badge. One whose token had only expired could do the same.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The seat and the call key depended only on the call's name. And each end showed its badge before it had seen the other's.
 
 **Fix.** The seat and the key derive from the time of the call's last ending too, so its old tickets and key fit nothing. Places carry that time, so a desk that missed the ending learns it from a party, and moves whoever is not yet talking.

@@ -2,6 +2,8 @@
 
 **How it showed.** After the brief's fall to 400 kbit/s behind `tbf`, up to half of all seconds were bad in the lab (`audit/open/thin-shaper.yaml`). The simulator's links had no bucket, and hid it.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A small frame fits the bucket and passes at the line's speed. The leg then read as several times its rate, and the sender jumped and filled the queue.
 
 **Fix.** Once a shaper has been seen often, a train that fits its bucket shows at most 1.3 times what the leg carries. A bucket of many frames never shows within one train.

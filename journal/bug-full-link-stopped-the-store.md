@@ -2,6 +2,8 @@
 
 **How it showed.** `TestPastItsLimitTheStoreShedsAndGoesOnAcknowledging` failed 4 of 16 runs, with whole spans of 3 s in which nothing was acknowledged.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The store's own batches overran the link. Heartbeats then outlasted the lease of 500 ms, the leader stepped down, and every held batch was sent again. Batches that failed did not shrink the next ones.
 
 **Fix.** The lease and the election timeout are 1 s. A batch is not sent again with under 1.5 s left. The packed bytes on their way are one window: it grows only while it is used and

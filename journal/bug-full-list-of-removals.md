@@ -2,6 +2,8 @@
 
 **How it showed.** With a million removals that had all expired, `DELETE` still got 429.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The list forgot only when something was added, which a full list refuses.
 
 **Fix.** It forgets as time passes, by the earlier of the coordinators' middle dates, and only once the store has opened.

@@ -2,6 +2,8 @@
 
 **How it showed.** After the gateway was paused for 2 s, 82 frames played late, up to 2.03 s after capture.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** It guessed the zero of a tool's timestamps from when frames arrived, and guessed again whenever they fell a second behind.
 
 **Fix.** The tool's RTCP sender reports date a frame, and only if they agree with this machine's date, or once did. Nor is it ever younger than the frame that came soonest shows. Until then, or while frames are too old, nothing is sent, and `/status` and the log say why. The old estimate moved to `internal/proving/browser`, where it only scores plain WebRTC.

@@ -2,6 +2,8 @@
 
 **How it showed.** A camera that had run 108 frames ahead was held for 3.7 s by one skipped frame.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A held camera sends nothing, and the gateway planned again only once its own clock had caught up with the camera's count.
 
 **Fix.** Ticks are skipped from the camera's lead.

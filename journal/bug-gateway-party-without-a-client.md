@@ -2,6 +2,8 @@
 
 **How it showed.** In an independent review of [slow dials](bug-gateway-slow-dial.md). A tool gave up on its request, and the dial went on and was accepted. The party had a place in the call for the rest of 25 s, and then vanished with no report, so the call could never be reconciled.
 
+**Found by** an independent review.
+
 **Cause.** Only a party that had had a session hung up. Any other was taken never to have been let in.
 
 **Fix.** A party hangs up if the cluster accepted it.

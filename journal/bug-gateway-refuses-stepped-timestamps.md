@@ -2,6 +2,8 @@
 
 **How it showed.** After two steps back of 210 ms, a tool that was in time was refused until it was started again. Enough steps of any size from 25 to 990 ms did the same.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** A step was noticed only if it was over 200 ms, and smaller ones added up to a backlog. Even one that was noticed added a frame's time.
 
 **Fix.** No queue makes timestamps run backward, so every step back is a break, and the frame is dated one frame after the last. The last 16 steps are remembered, so that the way back from packets out of order

@@ -2,6 +2,8 @@
 
 **How it showed.** With no good token, an offer with `a=ice-lite` made the gateway send DTLS to an address of the stranger's choice. Any page could ask.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Between two lite ends ICE checks nothing, and the session began before the token was judged.
 
 **Fix.** Such an offer gets 422. And the media socket now sends only to this machine's addresses, and to those that have made a request, by TCP, with a good token.

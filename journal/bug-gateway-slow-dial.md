@@ -2,6 +2,8 @@
 
 **How it showed.** After a dial of 17 s the tool got 201 and could not connect. The party kept its place, and filed no report.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** ICE began before the dial and gave up after 15 s, before anyone was listening for that.
 
 **Fix.** The offer is checked with a session that is closed at once. The real one is made after the dial.

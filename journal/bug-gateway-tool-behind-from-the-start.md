@@ -2,6 +2,8 @@
 
 **How it showed.** Many tools report what they last sent as fresh. One that had captured for 3 s while it connected had its whole backlog passed on as fresh: 149 to 446 frames of sound, by how fast it caught up.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** A frame was taken to be no older than it was behind the soonest so far. While a backlog is worked off, each frame is the soonest so far.
 
 **Fix.** That is itself the sign of one. Nothing is sent while frames gain on the clock by over a tenth, and 50 ms besides, nor for 200 ms after, nor in the first 200 ms of a stream, or of timestamps that start again after a pause. `/status` says why.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading: any page could have it make WebRTC connections, and dial, as fast as it asked.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** Only the number of parties was bounded.
 
 **Fix.** Each party that is in a call, each origin, and the tools at each address may make 64 offers at once and then ten a second, and get 429 beyond that. Pages that are in no call also share one ration, since origins cost nothing. A page cannot hide its origin, so it uses up no tool's share. Idle connections are closed after a minute.

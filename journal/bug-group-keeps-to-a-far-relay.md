@@ -3,6 +3,8 @@
 **How it showed.** In a review of long links, in virtual time. Four parties were 145 ms apart directly, and 290 ms by their only relay. After 15 s they sent nearly all their media by the relay, and next to nothing played.
 The trials of its fix found another (R15b): if a group's only relay died just as they met, some pictures never came.
 
+**Found by** an independent review.
+
 **Cause.** A group pays a toll for direct paths while any relay is alive, however long it is, and meanwhile takes those to be as long as the relay's.
 A direct path was also shunned for being narrower than the relay's, by which nothing played.
 And a path that had been heard but had not yet opened counted as 0.85 alive for good, since it takes another relay's answer to find one down.

@@ -2,6 +2,8 @@
 
 **How it showed.** In the play `partial`, at f5bf0a8, on both of two seeds. A relay was cut off from one party of a call of four, which then played steadily only after 2.2 to 2.7 s. The play had been clean at 7d8ade5.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** It came with [the small picture after a failover](bug-late-failovers.md). The senders moved to another relay, and went back within 0.3 s. The old one still answered them and served the others,
 so its path was only doubted. And a picture that is held to a tenth was not worth a second upload, until the hold ended 1.8 s later.
 

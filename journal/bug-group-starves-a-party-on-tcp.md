@@ -3,6 +3,8 @@
 **How it showed.** The longest of the [late failovers](bug-late-failovers.md) in random calls took 7 to 15 s, while the sound played and the downlink had megabits to spare.
 The play `rough` met it too, with seed 120552: after a drain, one party of four saw nobody for 6.6 s.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** A leg over TCP is given as little more than it has delivered. A new connection's slow start, or a timeout, makes it look full, and it then falls as low as 280 kbit/s, which holds one sender's floor.
 But the receiver shares that among its senders. Each got 70 to 150 kbit/s, and so sent no picture, and nothing was delivered that could raise the rate. A sender's own first guess at a new relay was under the floor too.
 

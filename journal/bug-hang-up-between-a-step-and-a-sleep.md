@@ -3,6 +3,8 @@
 **How it showed.** An independent review of [W2c's mend](bug-browser-date-step.md) ran 240 simulated calls with up to 25 steps or sleeps after a hang-up, and two before. Every account agreed.
 But in 2, over 100 frames of sound from after the browser had left were confirmed as lost to it.
 
+**Found by** an independent review.
+
 **Cause.** The peer heard nothing between the two leaps of the page's clock, so it has no bound for the time of the hang-up. It knows by how much the two together moved that clock, and not which of them was the sleep.
 
 **Fix.** A tally says how far the clock leapt before the hang-up and after it, so the sender has an earliest moment as well as a latest. They agree for two sleeps, and for two steps.

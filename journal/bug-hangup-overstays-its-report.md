@@ -2,6 +2,8 @@
 
 **How it showed.** In the audit's play `hangups`, seed 100033, behind a queue of 3 s. The bound is 3 s.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** It waited up to 2 s for its peers' last word, and then up to 2 s more to tell the coordinators that it had left.
 
 **Fix.** Both have the same 2 s. It tells the coordinators first, since the endpoint goes on answering its peers meanwhile. The simulator does the same.

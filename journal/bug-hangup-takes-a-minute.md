@@ -2,6 +2,8 @@
 
 **How it showed.** When one party left and the other stayed, `Hangup` returned 58 s after the acknowledgement in 9 of 83 calls at 12% loss (play `leavers`).
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The one who stayed said that it was content once, and never answered the leaver's repeats. The leaver waited out its minute.
 
 **Fix.** A leaver's tally is always answered, and the leaver lingers for at most 2 s once its report is filed. The simulator's parties now part as the SDK does: that limit, and then the farewell to the coordinators.

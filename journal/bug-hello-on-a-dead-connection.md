@@ -2,6 +2,8 @@
 
 **How it showed.** A page watched at a real coordinator over TLS. Its connections then stopped carrying anything, as when a firewall forgets them, while new ones worked. Its next Hello was answered after 15 s in Chromium, and 61 s in Firefox.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** A [watch](bug-removals-and-relays.md) keeps its connection open, and a browser sends every request by the one that it has, until it gives that up. A page cannot ask for another.
 
 **Fix.** The coordinator begins its answer to a page's watch at once, with a GOAWAY. The watch goes on, and no other request joins it.

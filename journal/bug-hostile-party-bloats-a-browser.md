@@ -2,6 +2,8 @@
 
 **How it showed.** A VP8 key frame of 8192 by 8192, in 112 kB, grew two browsers by 2.7 GB together, and cost the honest party 2 s of sound.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Whatever came was decoded, queued and drawn at the size that it asked for.
 
 **Fix.** `size.js` reads the size from every frame before a decoder sees it, whether or not it is called a key frame, and from every H.264 parameter set in it. Over 8,704 macroblocks, or in a form that decoders might read differently, the frame is lost. The canvas takes a picture's own pixels, and not its aspect ratio. For each party there are now bounds on what waits in a decoder (150 frames or 8 MB), decoded pictures (12), blocks of sound (64), and how often a failed decoder is replaced. The page keeps 1,000 messages, and lays them out once a frame.

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent review of [F2's fix](bug-freezes-behind-a-shaper.md) let a direct call's link fall and widen again, and cut the direct path 12 s later. By the relay, with 3 Mbit/s to spare and late feedback, most pictures played at 250 to 700 kbit/s, where they had had 1,300.
 
+**Found by** an independent review.
+
 **Cause.** An idle leg took over a busy leg's proof that the link is thin, and never its end. It carries too little to outgrow a proof by itself, so it kept it for the rest of the call.
 
 **Fix.** It takes the busy leg's proof or its lack of one (`Inherit` in `leg/proof.go`).

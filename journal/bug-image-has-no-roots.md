@@ -2,6 +2,8 @@
 
 **How it showed.** Its binary, in an empty root, failed every HTTPS webhook with "certificate signed by unknown authority".
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** `scratch` has no root certificates.
 
 **Fix.** The image has the builder's `ca-certificates.crt`.

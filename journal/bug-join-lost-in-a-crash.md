@@ -2,6 +2,8 @@
 
 **How it showed.** Once in the play `doors`, seed 638201: a `party.left` came with no `party.joined`.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** Webhooks were saved ten times a second, and the party was answered at once.
 
 **Fix.** The answer that first grants a place, or takes a hang-up, waits until the event is on disk, for at most 250 ms. A save that is awaited begins within 10 ms.

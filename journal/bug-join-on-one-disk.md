@@ -2,6 +2,8 @@
 
 **How it showed.** Only one coordinator heard a party, and its disk was lost before its turn to send the webhook, which is up to 8 s later. The webhook never came.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** The others copied an event only once the receiver had failed it. And nothing told of a stay afresh, though its party had outlived the disk.
 
 **Fix.** A coordinator gives every event to the others as it saves it, and answers the party once a majority have it, within the same 250 ms as before. It does not wait while the last giving failed.

@@ -2,6 +2,8 @@
 
 **How it showed.** Recorded packets, sent again from the sender's address with an empty IP option, were all forwarded a second time. That spends the receiver's downlink.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The kernel's program and the process each kept a replay window, and whoever sends a packet chooses which of the two sees it.
 
 **Fix.** They share one record of what has been forwarded, in the lane's tally (`spend`, in `relay/tally.go` and `kernel/stamp.h`). Whichever is about to send copies sets the packet's bit first, by compare-and-swap.

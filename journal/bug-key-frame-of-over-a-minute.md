@@ -2,6 +2,8 @@
 
 **How it showed.** With key frames of 1 MB on a link of 120 kbit/s, no picture played in 150 s.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** A receiver remembers 2,048 frame numbers, and the sender keeps every frame that waits behind a large one. Both limits were kept as an age, though it is the later frames that use them up. Those could never have played.
 
 **Fix.** Once a layer's receivers have all waited 30 s for one large frame, no more are ordered until it has arrived or stopped moving. A reference's age is counted from the last frame that was made.

@@ -2,6 +2,8 @@
 
 **How it showed.** In 3 of 3 real runs the first request brought no key frame. A reader that then paused for 6 s got no picture in the next 10 s.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The sender forgot its references once. A second report, before the next order, listed them as usable again, and the request was never looked at afresh.
 
 **Fix.** A receiver that needs a key frame lists nothing as usable, and afterwards nothing older than that frame.

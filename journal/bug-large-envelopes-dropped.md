@@ -2,6 +2,8 @@
 
 **How it showed.** [The first study](browser.md) named it as the worst case: probes pass, no picture does, and the WebSocket is never tried. A network with a small MTU would do the same.
 
+**Found by** the developers, whose documents had admitted it.
+
 **Cause.** Only small packets were ever answered.
 
 **Fix.** Once RTP answers, and every 20 s, the browser sends an envelope of the largest size and one of the smallest, and the relay sends them back. After 12 tries in a row in which only the small one returns, it passes nothing that comes by RTP to the endpoint, which turns to the WebSocket as if UDP were blocked. It goes on trying, and the first large echo ends that. The relay echoes only for a session that has shown a ticket, and no more than came.

@@ -2,6 +2,8 @@
 
 **How it showed.** With 60 kB key frames on a clean 1 Mbit/s link, no picture played in 20 s, for 310 key frames. A shared screen's new page did the same in mid-call. Frames over 968,400 bytes were dropped with no error.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The sender gave up a late frame, taking a restart to be cheap. The next was as large, and was given up too.
 
 **Fix.** A frame that is far over its order is carried through and leant on, for as long as more of it arrives in each 5 s, and until it is too old to lean on. A frame may have 1,000 pieces.

@@ -2,6 +2,8 @@
 
 **How it showed.** `sweep --chaos 1000` had 82 calls with a late failover, as many as before [the first attempt](bug-tests-pass-by-luck.md).
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** We traced about 80 of them, frame by frame, beside the bytes that the sender wrote by class and the true queue of each link. Of 217 late calls in 2,500, counted under the first that their first late stream has:
 58 a satellite, 52 TLS, 22 competing TCP, 18 an encoder of key frames only, 16 late feedback, 36 only a group, and 15 none of these. No one cause is large.
 

@@ -11,6 +11,8 @@
 
 Two that did find a path, but late, had the same fault (W2h): after a sleep or a step their ledger started seconds early or late.
 
+**Found by** an independent review.
+
 **Cause.** The receiver found the first frame that it was owed by proportion, as if the sender had captured evenly since it dialled. And with no packet between the two, the note's `age_ms` was the only link between their clocks.
 
 **Fix.** The sender names the first frame, from its own history, as it does the last. It takes no time on trust: each note echoes the reader's newest, so an answer was written between the question and now.

@@ -2,6 +2,8 @@
 
 **How it showed.** A call stayed `waiting` for ever, although every report was stored: 25 of 61 calls in the plays `doors` and `latecomers`, and still 3 of 37 in `doors` (seed 410517) after the first fix.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** There were four.
 
 1. A meeting was named by the two runs, and a party starts a new run when it changes slots. The first fix noted the name when the two met. But one end can accept the other again after a move, while the other is refused before it does the same.

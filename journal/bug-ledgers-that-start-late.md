@@ -3,6 +3,8 @@
 **How it showed.** In independent reviews. A page's clock leaps before it has met its peer, and the sender has seen no note of the receiver's until then.
 Both ends confirmed a ledger that left out lost frames, up to 507 of each kind. That befell about 20 of 400 random calls, in which leaps and late paths were common.
 
+**Found by** an independent review.
+
 **Cause.** The sender knew only the latest that the receiver could have come, and gave that as the start. It was the time of the receiver's last leap, however long that had been there before.
 
 **Fix.** The sender works out an earliest start too: each of the receiver's leaps may have been a sleep, and each of its own a step. With 75 frames or fewer between the two, the ledger starts at the earliest.

@@ -2,6 +2,8 @@
 
 **How it showed.** A party's last Hello was lost, and its report was acknowledged. Two coordinators then restarted with full disks while the third was down, and listed the party.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** With most stores shut, the list took the desks' word wherever they agreed, though they can all miss a leave. And a store that was open denied a report that was in its log but not yet applied, as it is during an election.
 
 **Fix.** The exception is gone: a party is listed only if a majority of the stores have looked for its report, and otherwise the answer is 503. Each looks in the rest of its log too. An acknowledged report is in a majority's logs, so one of them has it.

@@ -3,6 +3,8 @@
 **How it showed.** `Hangup` returned no error, but no `party.left` came and `/v1/live` kept the party: 3 of 705 hang-ups. Once coordinators kept places on disk, one that had missed a leave listed the party again
 after its restart, when the others had lost their disks: 271 wrong listings in the audit's play `store`. And a coordinator that was cut off gave 404 for a live call, with an empty list that claimed to be complete.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A leave was known only to the desks that heard the last Hello, and only for as long as they remembered it. The list took whoever answered for all that there are.
 
 **Fix.** The SDK repeats its last Hello by the report's connection, until a majority know. And a stay whose report is stored is over, which the store does not forget: a report's id now names its stay,

@@ -2,6 +2,8 @@
 
 **How it showed.** The network failed for over 10 s, and one coordinator did not come back. The other two then had no leader, in 10 of 24 trials with real processes.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A node that was elected during a survey found both peers silent, and demoted the one with the lower id.
 
 **Fix.** It demotes only a node that missed this survey, and only if a majority answered it.

@@ -2,6 +2,8 @@
 
 **How it showed.** An unexpired token for the same name showed an old place to a desk that had lost its disk, or that the party could not reach. The party was told `replaced`: 10 of 10 each.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A party that was not talking obeyed any one refusal.
 
 **Fix.** It goes by what it hears itself, as one that talks does. A place is rightly lost only by 5 s of silence. So a party that relays have answered for 5 s, with no such break, ignores a refusal and is told `Apart`.

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent review of [the mend for policers](bug-policer-with-late-feedback.md) gave a link of 6 Mbit/s 78% loss for 4 s. With late feedback 185 kbit/s played for the rest of the call, and with prompt feedback under 900 after 20 s. At `7347648` the picture came back whole. Spells of 1 s did it too, less often.
 
+**Found by** an independent review.
+
 **Cause.** Loss of two in three was a policer without any fit. Each time that the sender slowed down, less passed, and that was taken for the policer's rate.
 
 **Fix.** What passes must still be even, though by a looser bound than an ordinary fit's.

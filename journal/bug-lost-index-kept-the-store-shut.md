@@ -2,6 +2,8 @@
 
 **How it showed.** After a wipe or a restore, one missing object under `_index/` stopped all new reports until its file expired, though the file was sound.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A node that never had a file's records learned what it held only from that index.
 
 **Fix.** It makes the index again from the file, whose blocks the manifest vouches for.

@@ -3,6 +3,8 @@
 **How it showed.** In an independent review of [making room](bug-slots-that-clash-at-a-restart.md). One honest offer, made while a peer had been silent for 2 s, parted the two until the test ended 11 s later.
 So did repeated offers with another call key, a false badge or no ticket.
 
+**Found by** an independent review.
+
 **Cause.** For 20 s after a move a party meets only the peers that it heard just before. A silent peer was not among them, and nor was anyone if the next offer came as it was going back from a failed move.
 The time that it allowed took no account of the link, and grew to 3 s.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In 4 of 20 honest set-ups, a file lost pieces: 14 of 30 in one.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A party that was changing slots was skipped, in silence, once 64 kB waited for it.
 
 **Fix.** It holds the sender back like any other, by `ErrBacklog`.

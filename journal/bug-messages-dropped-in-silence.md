@@ -4,6 +4,8 @@
 and so a party that only slept came back with a gap in every peer's messages, of which neither end was told (play `rolling`). A listener that was behind
 lost the oldest. And 14 of 17 messages that `Send` took just before `Hangup` never left.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A message had three ways to vanish, and none had a report: at the sender when a party was given up, in the receiver's queue of events, and when an account closed.
 Acknowledgements said only that the endpoint had the bytes, so nothing could slow a sender down to a listener's pace.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With one coordinator out and another's clock an hour ahead, a report was stored. Nothing after it was sealed or expired until that date came, and the status said ready.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Of two clocks the leader dates by the later. Sealing and expiry go in order, and stop at the first report that is not due.
 
 **Fix.** When the log's time jumps back by over a minute, the archive notes that all reports so far were stored by then. Each later jump forward moves that bound by as much, since it may have been the jump back that was wrong.

@@ -2,6 +2,8 @@
 
 **How it showed.** For one minute in three a relay had only that node's old keys, and a call set up by the others played nothing.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A relay took any renewal's keys.
 
 **Fix.** A renewal names its generations, and a relay refuses older ones until its identity is half spent. A coordinator that hears that another has retired its key sets up no calls, and says why.

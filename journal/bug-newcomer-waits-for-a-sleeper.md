@@ -2,6 +2,8 @@
 
 **How it showed.** In the play `doors`, at every run: two dialled a call whose parties had all been silent for 7 s, and met after about 5.5 s.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** Nobody who was awake could say how long the sleepers had been silent, so the 5 s were counted from when the newcomer asked.
 
 **Fix.** Every party probes relays every 2 s, so they know. A summons for a roll asks each which of the call's slots it has not heard for 7 s. If every relay that has lately reported says so, the roll takes 1 s.

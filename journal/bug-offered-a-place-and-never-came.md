@@ -3,6 +3,8 @@
 **How it showed.** Once among the 187 stays of the play `doors`, seed 87115, at cffc4bb. Every coordinator was killed 0.25 s after a party dialled. It was not accepted, slept for 19 s, and woke to find its name taken.
 The backend was sent a `party.left` for its stay, and never a `party.joined` (S8). And its call was never `reconciled`, though every party lived and every account was agreed (B4). No count was wrong.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** By the record, a coordinator still listed the stay after its restart, so its place had reached the disk. Its join, which is saved apart, presumably had not. A recalled place told no join, but told a leave when it was taken (K10c).
 And an offer counted as a stay. The other parties' reports named it, and two offers in the store kept a call open, though a party that was never accepted files no report (A5d).
 

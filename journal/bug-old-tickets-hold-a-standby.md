@@ -2,6 +2,8 @@
 
 **How it showed.** Two expired tickets that named each other held a call's slots at its standby, for up to a day: failover stalled in 10 of 10 trials. And 25 hours into a call, standbys ignored its own tickets.
 
+**Found by** the independent review of `a965b38` (R10), and later reviews and checks.
+
 **Cause.** A ticket was issued once, and lasted until a day after its token. It said nothing of whether its stay still went on.
 
 **Fix.** A ticket is *current* only until its token expires, and desks [renew](../docs/protocol.md#renewal) it for eleven minutes at each check-in of a party that holds its place.

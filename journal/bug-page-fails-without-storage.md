@@ -2,6 +2,8 @@
 
 **How it showed.** It said "This browser cannot make the call".
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Reading `sessionStorage` throws there.
 
 **Fix.** The page does without, and the token then stays in the address bar.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two pairs that began while the coordinators could not tell of each other stayed two calls. The page said nothing to a party that had a peer, and to one that had none it blamed an expired link.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** `Apart` had no reason. And a party whose peer hung up counted as talking for 5 s more, so one that dialled again could find it still in the disputed slot.
 
 **Fix.** `Apart` says `split` or `token_expired`. For the first, the page and the command say to hang up and join again. Nobody whose token has expired is told that.

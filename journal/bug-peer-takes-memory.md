@@ -2,6 +2,8 @@
 
 **How it showed.** A changed client with a valid token could park 255 MB of frames and 279 MB of messages in another party.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Every limit counted items, and none counted bytes.
 
 **Fix.** A layer holds 4 MB of unfinished frames, and a stream 8 MB of unread ones. [A party's messages](bug-messages-dropped-in-silence.md) are paused at 1 MB and not heard beyond 4 MB, and the queue of events takes 16 MB of them in all.

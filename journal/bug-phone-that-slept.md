@@ -2,6 +2,8 @@
 
 **How it showed.** After 1 s of sleep, even before the call, 0 of 500 frames played, and no error was given.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The facade made a frame's time by adding to the moment when the library loaded. That kept the old date, and the SDK takes the older of a time's two readings, so every frame looked as old as all sleep since.
 
 **Fix.** `Now` uses the clock that counts sleep, and a frame's time is counted back from the present.

@@ -2,6 +2,8 @@
 
 **How it showed.** In groups, one receiver with a bad link stopped the picture of the others for up to 9 s (F6). With late feedback, an encoder that has only key frames stayed frozen for 3 s after a failover (F7).
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Repair for a policed receiver had no limit, and filled the uplink. A receiver that could get nothing priced its layer as a key frame, so that all went without.
 And a key frame that reached the new relay before its receiver was not made again.
 

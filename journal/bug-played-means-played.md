@@ -2,6 +2,8 @@
 
 **How it showed.** With a decoder that failed, no picture was painted, and the stored report said 233 played and no bad second. With one that stalled, pictures were painted up to 486 ms after capture. The gateway counted 243 pictures with no watcher.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A frame was counted as it left the endpoint.
 
 **Fix.** With `Confirms`, a frame that was read has no verdict until the application gives one, and is lost if none comes within a second. The final count waits for those, and seconds are scored by when frames really played. A browser confirms a picture when it draws it, and sound when the worklet starts it, both only within 400 ms. The gateway confirms what it sent in time to a watcher that can decode it. [A late reference](bug-gateway-sends-late-pictures.md) is never sent to be shown. [Its page](../docs/gateway.md#the-deadline-and-what-counts-as-played) says what it cannot know.

@@ -2,6 +2,8 @@
 
 **How it showed.** On a steady link that is policed to 400 kbit/s with a small burst, and with feedback 1 to 2 s late, nearly every stream stalled, and some had no picture for over 20 s.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** There were four.
 
 - A frame left as one burst, larger than the bucket, so it lost a packet even under the policer's rate. That was put down to the policer, and so not repaired.

@@ -2,6 +2,8 @@
 
 **How it showed.** Once in CI, under the race detector, `TestReportsSurviveAPowerCutOnEveryNode` ended with "the disks of coordinators [0 2] are failed, empty or old".
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The test, and not a torn write. It copied the three disks in turn while the nodes ran, so the first copy was older than what the others had heard from it: a disk that has been rolled back.
 Node 2 was copied last, so it cannot look old. But on a busy machine two nodes form the cluster before the third has passed the gate, and until that one has caught up its disk is empty, and rightly counts as bad.
 Two bad disks shut the store, as promised. With node 2 kept at the gate and 0.6 s after the first copy, the old test's steps gave that very message in 2 of 2 runs.

@@ -3,6 +3,8 @@
 **How it showed.** Both parties crashed and joined again. The call was `reconciled`, without any frame from before, in 18 of 18. Two drafts from closed tabs reconciled with no accounts.
 And when a receiver left unheard, 250 of 424 frames were confirmed as lost, where it had missed about 5.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Only a ledger could make `reconciled` false, and when both ends crash there is none. Two unconfirmed ledgers did not say who had stopped first.
 
 **Fix.** A report names the `others` stays that its party heard of, and a call is reconciled only if each of them has a report. A party learns of them in two ways.

@@ -2,6 +2,8 @@
 
 **How it showed.** On the archive alone: when all reports were sealed, a copy that was behind found nothing for a moment, which `Submit` takes as leave to store a report again.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** It counted as whole before it had tidied, and so before it knew that it lacked the files' indexes.
 
 **Fix.** It moves `Records` past the sealed reports only after tidying.

@@ -2,6 +2,8 @@
 
 **How it showed.** One node was out, a second refilled, and the third was killed and restarted. They said "refilling" and "catching up" for ever, in 3 of 299 random rounds with real processes.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The first page sets the refill's goal, and could show reports that its source had not synced. After the crash the source could reach that goal only under a leader, and a refilling node does not vote.
 
 **Fix.** A node syncs before it serves such a page.

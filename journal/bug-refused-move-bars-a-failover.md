@@ -2,6 +2,8 @@
 
 **How it showed.** In the play `full`, seed 126475, one way of a call on clean links had no media for 4 s after its relay was paused. The peer was at the standby within 0.25 s, and this party joined there only 5 s after that relay had refused it a move.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** A relay that refuses a party where its call has a seat is barred for 5 s, so that the call goes elsewhere. But what a party knows of that seat may be old. A false alarm took both to the standby a second before the fault.
 The party had seen its peer there, and was then refused, as a relay that keeps its last seats for failovers refuses any move. The bar held for the failover too.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A call's relay died, and its standby had only its reserve left. With one Join lost, the call stood still for 1.5 to 1.8 s. An independent review of [R11's fix](bug-flights-take-failover-seats.md) found it.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Since that fix a call's first Joins are moves, and it claims a failover a moment later. A refusal was taken to answer the present claim, so a move's wait of 1 to 2 s, or longer in a storm, barred the failover too.
 Only the answer to a Join that was already on its way lifted that. In 60 drawn fleets 18 refusals were misread so.
 

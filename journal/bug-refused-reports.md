@@ -4,6 +4,8 @@
 so renaming the file, as the documents said to, gave "malformed token". A browser deleted it, and said "You can close this page".
 A browser that was killed just after leaving could also come back with a draft in place of its final report.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Clients took a refusal by every coordinator to be for good, though most causes can pass. And `localStorage` is written lazily.
 
 **Fix.** A refused report stays in the outbox, and each `Join`, `Resubmit` or new page offers it again. `Hangup` gives `ErrUnacknowledged`.

@@ -2,6 +2,8 @@
 
 **How it showed.** Behind a firewall that passed 12,000 packets a second, 24 calls lost 30% for as long as they lasted, and their relay reported full health.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** No counter on the machine shows such drops, and one sender cannot tell them from chance.
 
 **Fix.** Twice a second the relay counts the holes in each party's counters, in the record that it keeps against replays (`relay/front.go`). If nine in ten of eight or more parties, of four or more calls, lose over 2.5% for 1.5 s, its health is at most 0.4.

@@ -2,6 +2,8 @@
 
 **How it showed.** A queue on a relay's interface dropped 67% of a call. The relay counted nothing, and went on admitting.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Neither UDP nor `bpf_redirect` tells a sender that a queue dropped its packet.
 
 **Fix.** The relay reads the root queues' counters, and takes as its own the same part of their drops as it had of their packets.

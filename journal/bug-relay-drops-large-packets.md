@@ -3,6 +3,8 @@
 **How it showed.** In the play `narrow`, a relay's network drops what it sends of over 400 bytes, for 10 s. All 30 streams on it had no picture for the whole 10 s, though three other relays had room.
 [The browser's entry](browser.md) had foreseen it: "nothing detects it".
 
+**Found by** the outside check, with real processes.
+
 **Cause.** Signs of life, probes and some sound are small and still pass. So the path seems alive and merely lossy, and the probes that choose a home find nothing wrong with it.
 
 **Fix.** The sender sees from the reports that, for 0.7 s, everything over some size was lost and what was smaller was not. It says so in its view of the relay, and the call flees as from any spoiled home.

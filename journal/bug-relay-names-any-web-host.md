@@ -2,6 +2,8 @@
 
 **How it showed.** By reading: the coordinators checked a relay's id, region, address and capacity against its certificate, but not `web.host`, to which browsers open a WebSocket.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The name was not in the certificate.
 
 **Fix.** `keys relay --web-host` puts it there. The coordinators refuse an entry with any other, and a relay will not start with one.

@@ -2,6 +2,8 @@
 
 **How it showed.** Every relay's certificate passed for `localhost` and `127.0.0.1`, which the documents offer as a coordinator's name.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** All nodes' certificates had those names.
 
 **Fix.** Only coordinators' have them.

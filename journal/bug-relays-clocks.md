@@ -2,6 +2,8 @@
 
 **How it showed.** With one region's two relays 100 ms off, up to 100 frames played late, at up to 480 ms.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Parties took every relay's clock to be within 5 ms, and nothing checked that.
 
 **Fix.** Each signed reply carries the relay's error: what `chronyd` or `ntpd` states to the kernel, plus how far the relay's clock is from the date. A party ignores a relay that states none, and still wants two to agree.

@@ -2,6 +2,8 @@
 
 **How it showed.** A `DELETE` got 204 while one coordinator was cut off. Half a second after the cut healed, that one accepted the removed token (plays `chaos` and `evictions`).
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** 204 meant a majority, and any one coordinator admits a party.
 
 **Fix.** One that is cut off cannot know of a later removal. Either it stops admitting, or the `DELETE` says so. The first would end all new calls whenever two of three are down, so we chose the second.

@@ -2,6 +2,8 @@
 
 **How it showed.** After the key was replaced, honest parties' Hellos got 401. `DELETE` said 204, and the thief heard on.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A token was checked afresh at each Hello.
 
 **Fix.** A valid place gets the call's removals and the list of keys, whatever has become of its token, and can say that it has left. A place is tied to its token's `iat`, and names in removals are hashed.

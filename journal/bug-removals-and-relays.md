@@ -2,6 +2,8 @@
 
 **How it showed.** A relay that restarted over a minute after a removal seated that party again. And if a call's relay answered but heard no coordinator, a removed party went on hearing for up to five minutes.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** Relays heard of a removal only by its summons, which lasts a minute. Parties took a relay's answer to mean that it would pass one on.
 
 **Fix.** Each relay pages through every coordinator's removals, in the answers to its reports, and keeps the void tokens in its folder. One that has heard no coordinator for a second tells its parties, and they keep a Hello waiting until it does.

@@ -3,6 +3,8 @@
 **How it showed.** A coordinator that was wiped while it could not reach its peers gave a removed token a badge and the call's key, and that party played 963 frames (play `split`).
 The documented restore forgot every removal. A coordinator whose disk hung or was full stopped learning of them.
 
+**Found by** the independent review of `a965b38` (A2, K4, K5), and later reviews and checks.
+
 **Cause.** Removals were in a file of their own, which no refill or backup knew of. A coordinator served Hellos whatever that file lacked, and copied more only as fast as it could save.
 
 **Fix.** A removal goes through Raft as a report does, and is a third run in the archive, so refills, backups, restores and `accept-loss` carry it. The file is gone.

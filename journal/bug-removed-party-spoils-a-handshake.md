@@ -5,6 +5,8 @@
 - P11. It knows the address of a party that waits, and sends it 200 offers a second from each free slot, as ever new runs. A second party then dials, and 6 s later the two have not met.
 - P12. Its token has not expired, and it reaches the newcomer by a relay that has not been told of the removal. It is shown the newcomer's name.
 
+**Found by** the developers, whose documents had admitted it.
+
 **Cause.** The call key changes only when the call is ended, so a removed party can still seal greetings. A slot gets one handshake in 20 ms, whoever asks.
 And the first badge has no name, by which a removal could be recognised, so the newcomer shows its own first.
 

@@ -3,6 +3,8 @@
 **How it showed.** In an independent review of [the relays' word on time](bug-relays-clocks.md). Someone on a party's path, with no key, recorded what two relays answered. When the party dialled again with the same token,
 they played that back in place of the real answers. The party took the earlier time for the present, and about 190 frames played late, over a second after capture.
 
+**Found by** an independent review.
+
 **Cause.** Two stays with one token have the same ticket, so the same pass key, and both count their requests from the moment of dialling. Nothing tied the answer to a Knock, Probe or Ping to the stay that asked.
 
 **Fix of M1b,** since replaced by that of M1c, below. Those requests carry a mark of 16 bits, drawn for the party's `run` and that relay, in the header's `to`, which they did not use. The relay repeats it under its MAC, and a party drops an answer with any other.

@@ -4,6 +4,8 @@
 The 101st visit to a room was refused for good, and a removed token could use up those hundred ids. Party `bed` could write party `bed.2`'s id.
 A browser that was killed brought back an older draft, and filed it as another stay.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A client found its id by search: on a conflict it tried the next number. So the id depended on what the store held at that moment.
 
 **Fix.** The id is `call/party~ISSUED-STAY`. No name can hold `~`. `STAY` is the stay's own random id, as in its webhooks. `ISSUED` is its token's `iat`, and only that token may

@@ -2,6 +2,8 @@
 
 **How it showed.** With a second between the backup and the stop, 369 of 675 acknowledged reports were gone.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The page said to back up, stop and restore. A backup needs a running cluster, which goes on acknowledging.
 
 **Fix.** [Another procedure](../docs/reports.md#change-between-three-and-five-coordinators): stop all but a bare majority, so that nothing is acknowledged without each of the rest, and found the new cluster on one of their folders.

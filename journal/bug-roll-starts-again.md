@@ -2,6 +2,8 @@
 
 **How it showed.** In the play `doors`, seed 638201, 6 newcomers waited about 15 s for a sleeper's place, and were refused when it woke. With half of a roll kept on disk, 1 still was.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** A roll counted only unbroken silence: 5 s, and then 2.5 s twice. And none was called for about 2.5 s after a restart, while the coordinator copied the removals.
 
 **Fix.** Each whole second of it is kept on disk. A restarted desk adds them up, and calls the roll for at least a second more. It calls it even for a party that it cannot answer yet.

@@ -2,6 +2,8 @@
 
 **How it showed.** With the bucket 120 ms away, a call with 28 reports in different parts could not be read or added to. And 200 reports of 64 kB made other calls' reports, and the listing, time out.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The index knew only calls, so finding one report read every part of its call, all within 3 s. A part was 2,048 reports, however large, and was read whole.
 
 **Fix.** The index has a key for each report, which begins with its call's. Reading or repeating a report reads one part, and a new one almost never reads any.

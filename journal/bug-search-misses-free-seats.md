@@ -2,6 +2,8 @@
 
 **How it showed.** With twelve full relays, a seat that came free was not found in a minute, in 7 of 11 positions. With all but one dead, the search took up to 12.9 s.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The budget for wide Pings always went to the first in the order, the search widened by one relay in every second round, and its count of rounds stuck at an odd number.
 
 **Fix.** That budget is gone. Every third round asks all relays, and so does each from the tenth.

@@ -2,6 +2,8 @@
 
 **How it showed.** Once the trickle behind a deep queue had been made slower, a party that woke after 20 s waited 2.3 to 2.6 s for its group's picture in over a quarter of 60 placebos. The worst had been 1.7 s.
 
+**Found by** the developers, in a run of the tests.
+
 **Cause.** An answer that spans a sleep looks like a queue as deep as the sleep was long, so the slowest trickle began at once.
 
 **Fix.** A queue counts as no deeper than 3 s and the time since it first showed (`behind` in `jam.go`). A real one builds up, and a sleep does not.

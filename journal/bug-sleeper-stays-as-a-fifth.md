@@ -2,6 +2,8 @@
 
 **How it showed.** In the play `doors`, seed 638201, three slept and two more joined. When the three woke, all five stayed, and some never heard each other: B4 was broken 104 times.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** The sleepers heard each other, and so counted as talking after 2 s. The desk that had given one's slot away was slower than that, as a coordinator that has restarted answers such a party only once it has the removals.
 
 **Fix.** A party that has itself been away for 5 s takes 7 s to count as talking or as waiting, which is what a roll could already stretch that to.

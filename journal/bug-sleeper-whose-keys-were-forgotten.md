@@ -2,6 +2,8 @@
 
 **How it showed.** In an independent review, in virtual time. One of four slept, six others in turn took its slot and crashed, and the coordinators lost their disks. It woke, kept its place, and after 10 s neither heard nor was heard.
 
+**Found by** an independent review.
+
 **Cause.** A peer keeps the keys of four runs that are not in a slot, so it had dropped the sleeper's. The sleeper still holds its peers' runs as proven, and drops their new handshakes as replays.
 A sleeper that is given a new grant starts a new run, and meets them.
 

@@ -6,6 +6,8 @@
 - Z2 (B3). While a party sleeps, another device takes its peer's name. The sleeper wakes, and gives no verdict on what that device captured before they met.
 - Z3 (B3, B4). One end sleeps, or has no link, for as long as the other's `Hangup` lasts, or that `Hangup` is hurried. Both live, but their ledgers stay unconfirmed, and the last frames may have no verdict.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** Z1: nobody who is awake can say how long the sleepers have been silent, so the 5 s are counted from when the newcomer asks.
 Z2: after a restart, a ledger begins where the two stays meet. Z3: the count can only pass while both ends run.
 

@@ -6,6 +6,8 @@
 - Apart (C10, C9, B5). Three dialled during a restart and fell asleep before they had met. Two more joined. On waking, five held places. Two of them talked for 2 s and then lost each other.
   After a partition, two pairs in the same slots always stayed apart.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** Each coordinator gives out slots by itself, so two parties can be given the same one.
 Those who were not yet talking changed slots quickly enough. But each then went on speaking to the slot's last run, under keys that its successor lacked, for 1 to 3 s. Those who talked never changed slots.
 

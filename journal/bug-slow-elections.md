@@ -2,6 +2,8 @@
 
 **How it showed.** In `bench reports`, once [the election timeout was a second](bug-full-link-stopped-the-store.md). Writes must resume within 3 s.
 
+**Found by** the developers, in `bench reports`.
+
 **Cause.** The library looks for a silent leader only every one to two timeouts, and a node gives no vote before it has looked. So an election waited for the later of two draws from 1 to 3 s, and 1 to 2 s more if the longer log had stood first.
 Reports that had by then waited 1.5 s were refused as `busy`, which sends their senders away for seconds.
 

@@ -3,6 +3,8 @@
 **How it showed.** In an independent review of [the fix for parties that never met](bug-ledgers-of-parties-that-never-met.md), which wants an answer to a note within 1.5 s. Groups of three with no path, each a satellite hop from the coordinators, often had none.
 Their calls stayed `waiting` for good. So did two whose notes were slower, though they found a path after hanging up, and tried for a minute.
 
+**Found by** an independent review.
+
 **Cause.** Each answer was judged alone, and packets were not used. In a group every note was answered at once, so a reader's request was never waiting at the coordinator when the next came, and each note waited there for one.
 
 **Fix.** The quickest note each way bounds all later ones, as do packets, unless a clock has leapt. A note that was slow is answered after a random wait of up to 3 s, which its echo allows for. The bound is still 1.5 s.

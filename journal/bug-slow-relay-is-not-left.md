@@ -2,6 +2,8 @@
 
 **How it showed.** In `scenarios/fleet/slow-relay.yaml` a region turns 150 ms slower, which puts long calls past the deadline. All 30 froze, for 2.9 s at the median, with a sound region 25 ms away.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Only silence, holes and probes started a flight, and probes are held back when feedback is late.
 
 **Fix.** When all of a peer's sound has come too late for 100 ms, two rounds of Pings go out, which are never held. If a standby in another region overtakes the home, the call leaves.

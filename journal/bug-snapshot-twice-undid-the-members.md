@@ -2,6 +2,8 @@
 
 **How it showed.** Only in a test, which made the late copy by hand. A node that had just been let back believed that it was out, and would not stand for election.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The library takes a snapshot with an equal index again, and goes back to the members that it names.
 
 **Fix.** The transport answers such an offer itself.

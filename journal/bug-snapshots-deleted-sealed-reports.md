@@ -2,6 +2,8 @@
 
 **How it showed.** Every disk was put back. The files sealed since the snapshots were the only copies, and the next sweep deleted them.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A file that no manifest names was taken for one whose commit had failed, unless it bore another cluster's id. Snapshots keep the id.
 
 **Fix.** Such a file is deleted only if the store has its last report, with the same id, date and position. Otherwise it stays until its last report's position expires, which its name now gives.

@@ -2,6 +2,8 @@
 
 **How it showed.** One soak in two failed: a coordinator went from 95 goroutines to 101, where 100 were allowed. Another went from 101 to 93.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** The leader has goroutines that the others lack, and each coordinator was held to its own first count. That also hid a leak of as many in one that had lost the lead.
 
 **Fix.** The audit records who leads. If the lead has passed, the new leader is held to the old one's first count, and the old to the new one's. The allowance is still 5 for each process.

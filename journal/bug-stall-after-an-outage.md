@@ -2,6 +2,8 @@
 
 **How it showed.** A link was dark for 2 s, and then ran at 400 kbit/s with 200 kB of buffer each way. In 15 of 20 seeds of `audit/open/outage-then-thin.yaml` nothing ever played again.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A sender with no news went on at 1,300 kbit/s. Both queues filled, so news took 8 s. Packets were forgotten after 6 s, so every report was thrown away.
 
 **Fix.** A packet in flight is kept for 30 s. A picture that has stalled, and whose news is older than late feedback can make it, drops to two frames a second until the queues drain.

@@ -2,6 +2,8 @@
 
 **How it showed.** Behind a policer its picture had gaps of up to 4 s (F4). With a little loss, its picture stopped while its sound went on (A9). On the brief's cliff, to 400 kbit/s with 12% loss, it stalled for seconds (A4).
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** TCP delivers everything, however late. A report lists the frames that can be decoded, late ones too, and the sender took that for success (F4). One lost segment held up a frame, and all later ones leant on it (A9).
 When the link fell, the relay's eight connections had each taken a window's worth, which all had to cross, and the party's own acknowledgements waited behind it (A4).
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A thief got a badge for a call's name beforehand, and heard that call, which began after the key was out.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Peers checked only the coordinators' signature.
 
 **Fix.** A badge names the backend's key, a Welcome lists the trusted ones, and two first meet only if both keys are listed. When a key goes, the calls that are under way are summoned to hear of it. The lists of all coordinators count together, so one with old keys keeps nobody out.

@@ -2,6 +2,8 @@
 
 **How it showed.** In the play `partial` on starved cores, one receiver had no picture for 25 s after the stalls had ended. Simulated, 8 of 120 such calls were blank for up to 6.8 s on a sound link, and none at `a965b38`.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** [The fix for large buckets](bug-freezes-behind-a-shaper.md). The queues that a stuttering link leaves passed for a shaper's relapse, and no train could then raise the estimate far.
 
 **Fix.** A shaper's queue never pauses, so a pause of over 0.1 s begins the measurement again.

@@ -2,6 +2,8 @@
 
 **How it showed.** In `scripts/swamp`, 40 s after a site came back, thin calls sent 4.5 times their calm rate and 70% was dropped.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** The budgets for Pings, probes and Presence were sized for real media, and calls fled one lossy relay for another, taking second seats.
 
 **Fix.** One budget covers every request that a calm call would not send. There is no optional move while half of it is spent, and Presence thins with the media.

@@ -2,6 +2,8 @@
 
 **How it showed.** After an upgrade, two latecomers put out seven talking parties in 24 real calls. A random attacker put one out in 99 of 100 simulated calls, and one old place did so in 6 of 200 with no fault.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Desks settled a clash by terms and by who said that it heard whom, and a party obeyed any one refusal.
 
 **Fix.** [Whoever is talking stays](slots.md#whoever-is-talking-stays). A party goes by what it hears itself, desks keep holders on disk, and relays keep a holder that a peer names.

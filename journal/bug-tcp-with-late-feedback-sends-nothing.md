@@ -2,6 +2,8 @@
 
 **How it showed.** At 400 kbit/s with 5% loss and late feedback, nearly every stream of a party that has only TCP stopped for seconds, again and again. The link was half empty.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** There were two.
 
 - TCP's resends made the leg seem to waver, so its low future was 60 kbit/s. Sound alone takes more, and so seemed to have built a queue of 1 to 2 s there since the last news. Against that no frame was worth its price, for up to 9 s.

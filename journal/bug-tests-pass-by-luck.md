@@ -2,6 +2,8 @@
 
 **How it showed.** Under a placebo, which changes nothing but chance, eight long tests failed now and then. So did they after most changes to the sender.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** There were five, besides those that are still open.
 
 | Cause | Fix | Test, which fails without it |

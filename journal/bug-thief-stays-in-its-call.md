@@ -3,6 +3,8 @@
 **How it showed.** In the play `keys`, two parties joined with tokens of a stolen backend key, which was then taken out of `backends.pem`. They went on hearing and being heard to the end,
 though the table of stolen keys says that this ends the theft (X3). And after an ordinary rotation, honest parties' tickets were no longer renewed, so a day later their calls could not fail over (P6).
 
+**Found by** the outside check, with real processes.
+
 **Cause.** One act stood for two wishes. To take a key out meant both "it is stolen" and "it is no longer used", so it could do neither properly.
 
 **Fix.** They are two acts. A key that is added to `retired.pem` opens nothing new, while its parties stay, are renewed and file their reports. A key that is taken out of `backends.pem` is revoked:

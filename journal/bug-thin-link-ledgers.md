@@ -2,6 +2,8 @@
 
 **How it showed.** On links of 20 or 40 kbit/s with a deep buffer, 12 of 16 calls ended unconfirmed, though both ends lived.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Nothing slowed reports, beats and pings behind a queue of seconds. Detours went to a relay with no seat, which answered each packet into the jammed link.
 
 **Fix.** Behind a queue of 3 s, a party sends two packets of each type a second, and no detours.

@@ -2,6 +2,8 @@
 
 **How it showed.** At 350 kbit/s, with room for 260, about 10 kbit/s played for the whole call.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** No policer was looked for under 400 kbit/s. Its drops passed for 40% random loss, and repair kept them there.
 
 **Fix.** One is looked for down to 200 kbit/s. Under 400 that takes more holes, and a fit twice as close.

@@ -2,6 +2,8 @@
 
 **How it showed.** An empty relay closed 176 of 1,200 honest connections.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A connection counted as a stranger's until it sent media, which a standby never does.
 
 **Fix.** Connections that have shown a ticket have a room of their own, sized by the relay's capacity.

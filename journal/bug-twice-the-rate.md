@@ -2,6 +2,8 @@
 
 **How it showed.** On the kernel's path, a party that sent by both got 1,733 packets through a relay where 868 were allowed.
 
+**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+
 **Cause.** The kernel's program and the process each kept the party's rate.
 
 **Fix.** They share one due time, in the kernel's memory. Each charges for the packets that it forwards itself.

@@ -2,6 +2,8 @@
 
 **How it showed.** Always, once a dead node's address led to a living one, as with stale DNS and a reused IP address.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Nothing checked who answered a Raft request, so the leader counted one node twice.
 
 **Fix.** A request names its node, and any other refuses it.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two former parties whose tickets were still current named each other at a call's standby. Its failover stalled for as long as they stayed.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A seat had room for one holder of each slot, so a relay had to judge between two pairs that look alike. [No rule can](bug-old-tickets-hold-a-standby.md).
 
 **Fix.** It carries both. The second pair gets an [annex](../docs/protocol.md#annexes), which is an ordinary seat with another number, so the kernel's program is unchanged.

@@ -2,6 +2,8 @@
 
 **How it showed.** The guide said to add `CAP_NET_BIND_SERVICE` to both capability settings, and that unit had only one. With that alone the port is denied.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A user other than root gets a capability only if it is ambient too.
 
 **Fix.** Both units have it in both settings, so there is nothing to add.

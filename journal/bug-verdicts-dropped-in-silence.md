@@ -2,6 +2,8 @@
 
 **How it showed.** After a mute of 25 minutes, a listener got 76,665 of 119,760 verdicts and no word of the rest. `Read` returned up to 94 ms after it had checked the deadline.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** Skipped ticks are all ruled on at the next frame, one event each, and that was done between the check and the hand-over. The queue of events dropped its oldest.
 
 **Fix.** `Poll` rules on any gap of over 64 frames, and `Read` leaves that stream until it has. The queue keeps a run of `Lost` as one entry. Frames cannot be held back for a listener,

@@ -2,6 +2,8 @@
 
 **How it showed.** Sixteen requests with no body, under an expired and removed token, gave the new token 429 at every coordinator.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** All of a party's tokens shared their limits.
 
 **Fix.** Limits are counted by `iat` too.

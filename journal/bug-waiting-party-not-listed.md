@@ -2,6 +2,8 @@
 
 **How it showed.** In the play `doors`, seed 638201, `/v1/live` left out a party that had been accepted: 4 answers.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** Two desks gave the last slot to two parties. One gave it back and waited for a sleeper's, and only those in slots were listed.
 
 **Fix.** A desk lists a party that has shown a place and waits for another, until it is seated, hangs up, is removed, or has not asked for 10 to 20 s.

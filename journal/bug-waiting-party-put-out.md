@@ -5,6 +5,8 @@
 1. A token for the party's name held a desk that had lost its disk. Another called on the party and hung up, and the party was told `replaced`.
 2. The party's token expired while it waited for one whose token would have had `since`. A former party greeted it, and it ended as `token_expired`.
 
+**Found by** an independent review.
+
 **Cause.** A party whose peers hung up while a desk refused it gave up every claim. And one whose token had expired gave up on seeing any badge, even another expired one.
 
 **Fix.** The first still takes another slot, which is all that joining up needs, but heeds a refusal no more than any party that waits. The second gives up only on seeing a token that is good.

@@ -3,6 +3,8 @@
 **How it showed.** In an independent review of [the watch](bug-removals-and-relays.md). A watch from a forged address drew five packets there, of 264 bytes with their IP and UDP headers, for one of 156.
 Four more of the same token, such as an eavesdropper records on their way to other coordinators, pushed out the party's own, which was then told of no removal. And a stream of forged Notices kept a party from ever renewing its watch.
 
+**Found by** an independent review.
+
 **Cause.** A watch paid for its Notices in padding, and proved no address. It was good at every coordinator, for ever. Each new Notice made the party pay again half a second later, and so put that moment off.
 
 **Fix.** A coordinator takes a watch only with a recent cookie of its own for that address, and otherwise sends one shorter answer. Nothing is paid for, and nothing that comes puts off the next watch but its one answer.

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent review of [F5's fix](bug-floor-under-loss-both-ways.md) let only the way back fall, to 60 or 100 kbit/s, with late feedback. The picture on the wide link stood for over 1 s in 11 of 32 calls. Without that fix it had in none.
 
+**Found by** an independent review.
+
 **Cause.** The sender takes its own leg to have fallen too, and waits for the queue that it would then have built. That could come to well over a second.
 
 **Fix.** It waits for 0.8 s at most (`fallenQueue` in `leg/unseen.go`).

@@ -2,6 +2,8 @@
 
 **How it showed.** After a restore, 250 of 1,250 reports were never told. And with the receiver down, all that waited was lost by a restore, or by replacing each disk in turn.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** What was owed was written only in each coordinator's own spool and cursor. A new disk began a thousand reports before the end, and took it that the others had told the rest.
 
 **Fix.** Reports: the store keeps `Untold`, the first whose webhook may still be owed. The leader puts its own figure in the entry that it already writes each second, so it is in refills and backups.

@@ -3,6 +3,8 @@
 **How it showed.** An independent review of `a965b38` listed 22 defects that only this journal admitted, 16 limits that were written after a failing run, and some checks that had been weakened.
 A later one, which wrote no fix, went through them again. Where an id is given, its own file says whether it is mended, and if not it is a known issue with a marked test.
 
+**Found by** the independent review of `a965b38`.
+
 | Defect | What became of it |
 |---|---|
 | With a wrong clock, a queue one way blanks both; a satellite call plays nothing | [T5, U4](bug-wrong-clocks-blank-a-call.md) |

@@ -3,6 +3,8 @@
 **How it showed.** A standing queue of 450 ms one way blanks the clear direction too (T5). And some calls of the population play nothing: a geostationary link at one end, and a mobile one at the other.
 [Those that our own margin blanked](bug-margin-blanks-a-satellite-call.md) now play, which leaves 7 of 4,000.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** With no trusted clock, all that a receiver knows is that nothing arrives before it was sent. So a frame's age is at most its own delay plus the way back, less what is declared of that.
 Take a link with 20 ms one way and 470 the other, and swap them, moving one clock by 450 ms. Every packet carries the same times, and arrives at the same time by its receiver's clock.
 Whatever a receiver plays in the first case, it plays 470 ms old in the second. So no fix keeps the deadline, and we keep the deadline.

@@ -2,6 +2,8 @@
 
 **How it showed.** One party waited a minute, the other dialled, and no path opened. Both confirmed 3,501 frames lost, where 500 were captured while both were there.
 
+**Found by** the independent review of `a965b38`.
+
 **Cause.** A peer that was known only by its note was accepted with a time of 0, so its count began at its first frame.
 
 **Fix.** A note carries its writer's time, and that of its hang-up. It is dated by when it came, a stranger's is heeded only once its writer has hung up, and nothing that was captured after that is counted.

@@ -2,6 +2,8 @@
 
 **How it showed.** A coordinator over a day behind issued expired certificates. Relays saved them, and could then neither renew nor restart.
 
+**Found by** the independent review of `a965b38` (N1), and later reviews and checks.
+
 **Cause.** A relay took any renewal.
 
 **Fix.** It refuses one that ends within half a day and before the one that it has, and asks the next coordinator. A coordinator also dates certificates by the middle one's clock.

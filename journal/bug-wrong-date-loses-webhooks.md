@@ -2,6 +2,8 @@
 
 **How it showed.** In the play `nodedates`, seed 60979, at 53d2871. While the first coordinator's date was 45 days ahead, for 8 s, 251 stored reports were told by nobody (S8, S9). The reports were kept.
 
+**Found by** the outside check, with real processes.
+
 **Cause.** A coordinator gives up on an event that is over seven days old by its own date, before any try. Since K10's fix it also counts that event as done, so the others skip it.
 
 **Fix.** An event's age is judged by the earliest date that the coordinators' clocks allow, if one is wrong. A coordinator that has not yet caught up gives up on nothing.
