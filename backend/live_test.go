@@ -99,7 +99,13 @@ func (a *app) ask(node *local.Process, method, path string, answer any) int {
 // remove asks until every coordinator has the removal, as docs/backend.md says to.
 func (a *app) remove(node *local.Process, what string) {
 	a.Helper()
-	a.eventually("a 204 for "+what, func() bool { return a.ask(node, "DELETE", "/v1/live/"+what, nil) == http.StatusNoContent })
+	a.eventually("a 204 for "+what, func() bool {
+		status := a.ask(node, "DELETE", "/v1/live/"+what, nil)
+		if status != http.StatusNoContent && status != http.StatusAccepted && status != http.StatusServiceUnavailable {
+			a.Fatal("removing gave", status)
+		}
+		return status == http.StatusNoContent
+	})
 }
 
 func (a *app) live(node *local.Process) (names []string) {

@@ -22,4 +22,4 @@ If that says that the asker is the later, it is now `replaced` only if the other
 
 It costs nothing while the device's clock is right. If that was set back between two dials and both stays run, the earlier is told after a roll, and the later met its peer in 2.0 s (`TestAStayIsReplacedByASuccessorWhoseClockWasSetBack`).
 A coordinator that has restarted, and not heard the other stay since, calls that roll too.
-To end such a successor now takes two wrong clocks at once, a coordinator's and the device's own. Nothing else then says which dial was the later. That is P15b, and `TestAStayThatCrashedReplacesNoSuccessorThoughTheDevicesClockWasSetBackToo` is marked.
+To end such a successor now takes two wrong clocks at once, a coordinator's and the device's own. Nothing else then says which dial was the later. That is P15b, and `TestAStayThatCrashedReplacesNoSuccessorThoughTheDevicesClockWasSetBackToo` is marked. An independent review found that it differs from its unmarked sibling only by the device's clock, and fails in all three ways.

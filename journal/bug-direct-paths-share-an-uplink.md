@@ -8,7 +8,7 @@
 
 **Fix.** None. It needs the uplink to be a leg of its own on direct paths, and with no relay nothing measures it.
 
-**Test.** That case is unchanged, and marked.
+**Test.** That case is unchanged, and marked. An independent review confirmed that, and that the other two cases have no mark. It fails only by that gap.
 
 **What failed.**
 

@@ -34,3 +34,5 @@ Z3: a peer that sleeps cannot be told from one that has crashed, so for any wait
 Nothing is left to try. Which frames are owed is decided by the hang-up, so a confirmed ledger needs word of it to reach the peer, and the peer's count to come back: running totals, a third party or a guess cannot stand in for that.
 What is in a queue at the hang-up cannot be taken back, and other traffic can fill it however little we send. So for any limit on `Hangup` there is a queue, or a sleep, that outlasts it, and without a limit C13 breaks, as it did above.
 In both, the ledger says that it is unconfirmed, and the store settles the account from the two reports.
+
+A later review compared the promise's words with the old ones. An answer needs both ways, so "either has not heard the other" excuses nothing that "it has not answered" did not.

@@ -9,3 +9,5 @@
 **Fix.** Both names are left out. Everything that the judge rules on is compared as before, and `check_test.go` holds the floor itself to spoiled records.
 
 **Test.** That test, with `HARBORLINE_LONG=1`. **Cost.** None.
+
+**Review.** An independent review found it right, and as strict. The judge never gives either name. Without the change four calls differ, by that name alone.

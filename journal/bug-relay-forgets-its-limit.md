@@ -32,4 +32,4 @@ And one member could claim any number of packets by skipping counters, and so ho
 A stranger's packets are not counted, but a flood that fills the relay's link is a limit while it lasts, and is kept in mind as one. The changed test keeps its counts and checks more.
 
 **Still open (R4c).** With only five or six calls, a queue spares the parties whose frames come when the others are silent. If that is over one in ten, the relay sees no limit, and the rest lose 10 to 20%: one of the twenty fleets that were run last.
-Judging by the median party would see it, but would also slow every call on a relay where most have bad networks of their own, as ours do. See `TestARelaySeesALimitThatSparesAFifthOfItsParties`, and `TestAFleetIsCalmBehindALimitThatSparesSomeParties`, which fails only in some draws. Members who are a tenth of a relay's senders can hide a limit in the same way.
+Judging by the median party would see it, but would also slow every call on a relay where most have bad networks of their own, as ours do. See `TestARelaySeesALimitThatSparesAFifthOfItsParties`, and `TestAFleetIsCalmBehindALimitThatSparesSomeParties`, which fails only in some draws. An independent review found that it passes as chance now falls, so only the first of the two shows the bug. Its sibling has the same limits and no mark. Members who are a tenth of a relay's senders can hide a limit in the same way.

@@ -19,3 +19,5 @@ for 7.50, `calls/satellite` 4.60% for 4.02, and a call across an ocean between t
 
 **Review.** By reading: a step of the date or a suspend widens the stated error within 50 ms, and one over 80 ms is sent as unknown. No real `chronyd` was tried.
 A later, independent review attacked the replies themselves, and [made frames play over a second late](bug-replayed-relay-clocks.md) with no key.
+
+Another found that the promise had come to assume one false relay in a whole call, where it had allowed one for each party. The code needs no more than it did, since each party bounds true time by its own relays, so the old words are back.

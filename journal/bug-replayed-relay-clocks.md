@@ -25,7 +25,9 @@ It also found that an answer from before a leap still counted as the link's roun
 `TestNoTwoRunsTakeEachOthersRepliesFromOneRelay` fails without that, and has lost its mark.
 
 **Its cost.** Each Probe and Ping is 8 bytes longer, and a relay derives one more key for it. That drew every simulated call anew, and tipped five cases that [pass with no slack](bug-tests-pass-by-luck.md).
-One is [R15d](bug-direct-paths-share-an-uplink.md). Another is seed 2 of the random calls, by the lenient rule: 5 of 16 placebos fail, before and after. It is a late failover of T3, which [many attempts](bug-late-failovers.md) have not mended, and only that check of it is marked.
+One is [R15d](bug-direct-paths-share-an-uplink.md). Another is seed 2 of the random calls, by the lenient rule: 5 of 16 placebos fail, before and after. It is a late failover of T3, which [many attempts](bug-late-failovers.md) have not mended, and only that check of it is marked. An independent review confirmed that: it takes 2.1 s, and is still held to every other promise.
 Of the other three, two were mended ([F2b](floor-figures.md), [T3d](bug-group-starves-a-party-on-tcp.md)), and one call of 200 is [marked for F5](bug-floor-under-loss-both-ways.md).
 
 **Review of M1c.** An independent review flipped every bit of each request, cut each short, and offered the replies to 64 neighbouring runs and to another relay. All were refused.
+
+Another compared the audit's own client with [the protocol](../docs/protocol.md): only the pass and its key changed, as they do there, and no attack or check.

@@ -22,8 +22,10 @@ Under the race detector on three cores, beside 12 busy loops and other work, the
 
 **Cause.** Probably a stall while the other packages were being compiled and linked; the run kept no trace. Later in that same run it passed four times of four, once on a single core. Stopping its process for 1 s makes it fail in that way, by an election, and 0.6 s does not.
 
-**Fix.** CI runs that package first and alone, in both of its steps that test every package. The test is unchanged. This has had no independent review.
+**Fix.** CI runs that package first and alone, in both of its steps that test every package. The test is unchanged.
 
 **Cost.** About two minutes of CI.
 
 In the next run `TestOneExpiredTokenCannotExhaustACoordinator` failed again, untraced, so its package now runs first and alone too, for two more minutes. It is unchanged.
+
+**Review.** An independent review read `.ci/run`. Every package still runs once in each step, with the same flags, and a failure in either part fails the step. These two no longer meet the chance load of the others, which no limit of theirs asked for.

@@ -24,7 +24,7 @@ func Fix(t *testing.T, bug string) {
 	expectFailure(t, bug, t.Fatalf)
 }
 
-// FixOrLuck is Fix for a test in real time, which can pass though its bug is still there.
+// FixOrLuck is Fix for a test that can pass though its bug is still there: it is in real time, or any change draws its calls anew.
 func FixOrLuck(t *testing.T, bug string) {
 	t.Helper()
 	expectFailure(t, bug, t.Skipf)
