@@ -13,7 +13,7 @@ A stay that comes back after a namesake is taken up from where its last ledger e
 
 **Cost.** Two new records in the channel, sent once after a rejoin and never otherwise.
 
-**What remains.** The answer needs a path. If the two hang up as they meet again, and it does not come within 2 s, the ledger starts at the meeting.
+**What remains.** The answer needs a path, or a quick note. If it never comes, the ledger starts at the meeting, and [says that it is unplaced](bug-rejoin-settled-from-the-meeting.md).
 
 **Review.** A rejoin that never found a path stayed unconfirmed, since the peer read notes only from the stay that it had met. It now takes that of a later stay of the same device, once both have hung up and the old one is silent.
 `TestARejoinThatFindsNoPathSettles` fails without that. As for any two that never meet, they must hang up within 18 s of each other; and the peer waits for that only if the old stay crashed.

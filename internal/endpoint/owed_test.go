@@ -329,3 +329,36 @@ func TestPartiesThatNeverMeetConfirmOnlyTheTimeThatTheyShared(t *testing.T) {
 		})
 	}
 }
+
+// b crashes and dials again. It finds a path after 4 s, which lasts only a moment, and after that no note is quick or none passes.
+func TestARejoinWhoseQuestionIsNeverAnsweredIsNotSettledFromTheMeeting(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for _, slowNotes := range []bool{false, true} {
+		for lasts := time.Duration(0); lasts <= 160*time.Millisecond; lasts += 20 * time.Millisecond {
+			w := newWorld(t, 1)
+			in := w.gather(two...)
+			a := in[0]
+			in[1].off, w.loss = true, 1
+			w.run(time.Second)
+			dialled, b := w.Now(), w.dial("b", "b's")
+			w.run(4 * time.Second)
+			for w.loss = 0; len(eventsOf[event.Peer](b)) == 0; {
+				w.run(time.Millisecond)
+			}
+			w.run(lasts)
+			if w.loss, w.deskLag = 1, time.Second; !slowNotes {
+				w.isolate(a)
+			}
+			w.run(2 * time.Second)
+			a.Hangup(a.now())
+			b.Hangup(b.now())
+			for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
+				owed := map[string]*device{"a": a, "b": b}[l.From].ticksBy(dialled)
+				if l.Confirmed && l.First > owed+15 {
+					t.Errorf("slow notes: %v; a path for %v; frames from %d were owed: %+v", slowNotes, lasts, owed, l)
+				}
+			}
+		}
+	}
+}

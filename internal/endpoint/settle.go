@@ -270,7 +270,7 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 		// Of a peer that we never met, or too late or briefly to hear where it starts, we know nothing unless it is confirmed. The store must not fill that in.
 		unknown := p.provisional && (e.metLate(p) || p.uneven && a.Mine.Played == body.Counts{})
 		if l := a.Received(e.c.Party, p.Party, kind); !p.receiveOnly && (l.Confirmed || !unknown) {
-			l.Unplaced = l.Unplaced || !l.Confirmed && p.provisional && p.uneven
+			l.Unplaced = l.Unplaced || !l.Confirmed && p.provisional
 			added = append(added, l)
 		}
 	}
