@@ -53,11 +53,33 @@ func (c *clock) pulse() (stops int) {
 	return c.stops
 }
 
+// A hand holds packets from when they are read until what comes of them is sent. The process can be stopped in that time too.
+type hand struct {
+	server *Server
+	// took is set just after a read, and before its packets' age is judged.
+	took time.Time
+}
+
+// drops reports whether the n packets that are about to be sent were held too long, and if so counts them.
+func (h *hand) drops(n int) bool {
+	old := time.Since(h.took) > staleAfter
+	if old {
+		h.server.meter.drop(stale, n)
+	}
+	return old
+}
+
+func (h *hand) send(to relay.Peer, packet []byte) {
+	if !h.drops(1) {
+		h.server.send(to, packet)
+	}
+}
+
 // A wakefulConn knows when what it has read may have waited through a stop of
 // the process: for TCP, the kernel does not say when a packet came.
 type wakefulConn struct {
 	net.Conn
-	clock *clock
+	hand
 	// stops is the clock's count when the socket was last emptied.
 	stops int
 	stale bool
@@ -65,7 +87,8 @@ type wakefulConn struct {
 
 func (w *wakefulConn) Read(b []byte) (int, error) {
 	n, err := w.Conn.Read(b)
-	stops := w.clock.pulse()
+	w.took = time.Now()
+	stops := w.server.clock.pulse()
 	if w.stale = stops != w.stops; n < len(b) {
 		w.stops = stops
 	}

@@ -14,7 +14,7 @@ import (
 type loss int
 
 const (
-	stale      loss = iota // waited too long to be read
+	stale      loss = iota // waited too long to be read, or was held too long after that
 	unsent                 // the kernel would not take it
 	tlsBacklog             // its receiver's connection was behind, or gone
 	losses

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/kernel"
 )
 
@@ -73,6 +75,48 @@ func TestAStoppedRelayForwardsNothingAndReplaysNothingWhenItWakes(t *testing.T) 
 			b.gotNothing(c, func(p []byte) bool { return len(p) == marked })
 		}
 	})
+}
+
+// A relay that sleeps as it seats a call stands for one that is stopped between reading a packet and sending what comes of it.
+func TestARelayThatIsStoppedAsItHandlesAPacketSendsNothingForIt(t *testing.T) {
+	need.Time(t)
+	for way, connect := range map[string]func(*caller) *caller{
+		"udp":     func(c *caller) *caller { return c.dial("udp", c.addr) },
+		"tls":     func(c *caller) *caller { return c.dial("tcp", c.addr) },
+		"browser": (*caller).inBrowser,
+	} {
+		t.Run(way, func(t *testing.T) {
+			onEveryPath(t, func(r *rig) {
+				var woke atomic.Bool
+				r.events = func(_ time.Duration, e relay.Event) {
+					if e.Kind == relay.Admit {
+						time.Sleep(2 * staleAfter)
+						woke.Store(true)
+					}
+				}
+				r.start()
+				var c *caller
+				for seat := uint32(1); !woke.Load(); seat++ { // a seat for each try, so that no Join is a repeat
+					c = connect(r.caller(seat, wire.NewLane(0, 0), 1))
+					c.request(wire.Join{Priority: wire.Failover, Cookie: await[wire.KnockReply](c, func() { c.request(wire.Knock{}) }).Cookie})
+					for until := time.Now().Add(10 * staleAfter); !woke.Load() && time.Now().Before(until); {
+						time.Sleep(5 * time.Millisecond)
+					}
+				}
+				r.eventually("a Pong", func() bool {
+					for c.request(wire.Ping{}); len(c.replies) > 0; {
+						switch _, m, _ := c.bearer.Reply(<-c.replies); m.(type) {
+						case wire.Admit:
+							r.Error("it answered a Join that it had read before it was stopped")
+						case wire.Pong:
+							return true
+						}
+					}
+					return false
+				})
+			})
+		})
+	}
 }
 
 // A stoppingPort stands for a process that is stopped just as it is about to send a packet of some size.

@@ -33,20 +33,22 @@ func listenPlain(addr netip.AddrPort) (port, error) {
 
 func (p plainPort) serve(s *Server) {
 	packet, control := make([]byte, wire.MaxDatagram+1), make([]byte, stampSpace)
-	for {
+	h := &hand{server: s}
+	for send := h.send; ; {
 		n, controlLen, _, from, err := p.ReadMsgUDPAddrPort(packet, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
 			continue
 		}
-		waited := waitedUntil(time.Now(), control[:controlLen])
+		h.took = time.Now()
+		waited := waitedUntil(h.took, control[:controlLen])
 		if waited > staleAfter {
 			s.meter.drop(stale, 1)
 			continue
 		}
 		s.meter.received(1, waited)
-		s.relay.Receive(s.clock.now(), relay.Peer{Addr: wire.Unmapped(from)}, packet[:n], s.send)
+		s.relay.Receive(s.clock.now(), relay.Peer{Addr: wire.Unmapped(from)}, packet[:n], send)
 	}
 }
 

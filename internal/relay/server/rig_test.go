@@ -52,6 +52,8 @@ type rig struct {
 	addr    netip.AddrPort
 	web     *table.Web
 	server  *Server // unless it is in another process
+	// events, if set, is told of that server's.
+	events func(time.Duration, relay.Event)
 }
 
 // onEveryPath holds each way of forwarding to the same test, over IPv4 and IPv6.
@@ -105,7 +107,9 @@ func testConfig(keys *auth.Keys, path Path, listen netip.AddrPort) Config {
 // start runs the relay in this process.
 func (r *rig) start() {
 	r.must(r.relay(func() (err error) {
-		r.server, err = Listen(testConfig(r.keys, r.path, r.addr))
+		c := testConfig(r.keys, r.path, r.addr)
+		c.Relay.Events = r.events
+		r.server, err = Listen(c)
 		return err
 	}))
 	r.addr, r.web = r.server.Addr(), r.server.relay.Entry().Web

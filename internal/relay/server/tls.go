@@ -163,7 +163,7 @@ func (t *streams) carry(tcp *net.TCPConn, shown, known func()) {
 	defer tcp.Close()
 	limited := &unqueued.Conn{TCPConn: tcp}
 	limited.Limit(wire.FirstUnsent)
-	raw := &wakefulConn{Conn: limited, clock: &t.server.clock, stops: t.server.clock.pulse()}
+	raw := &wakefulConn{Conn: limited, hand: hand{server: t.server}, stops: t.server.clock.pulse()}
 	tcp.SetDeadline(time.Now().Add(idleLimit))
 	conn, err := t.dress(raw)
 	if err != nil {
@@ -201,7 +201,7 @@ func (t *streams) carry(tcp *net.TCPConn, shown, known func()) {
 		packet, err = in.Next()
 	}
 	for extended := t.server.clock.now(); err == nil; packet, err = in.Next() {
-		if now := t.server.clock.now(); t.take(now, l, packet, raw.stale, shown, known) && now-extended > time.Second {
+		if now := t.server.clock.now(); t.take(now, l, packet, raw, shown, known) && now-extended > time.Second {
 			extended = now
 			l.first.SetDeadline(time.Now().Add(idleLimit))
 		}
@@ -263,15 +263,15 @@ func (t *streams) hold(l *lane, p berth) {
 }
 
 // take hands a packet to the relay, and reports whether it was kept.
-func (t *streams) take(now time.Duration, l *lane, packet []byte, old bool, shown, known func()) bool {
+func (t *streams) take(now time.Duration, l *lane, packet []byte, from *wakefulConn, shown, known func()) bool {
 	s := t.server
-	if old {
+	if from.stale {
 		s.meter.drop(stale, 1)
 		return false
 	}
 	s.meter.received(1, 0)
 	h, _ := wire.ParseHeader(packet) // or the relay does not keep it
-	if s.relay.Receive(now, relay.Peer{Addr: l.from, TLS: true, Browser: t.browsers}, packet, s.send) != relay.Kept {
+	if s.relay.Receive(now, relay.Peer{Addr: l.from, TLS: true, Browser: t.browsers}, packet, from.send) != relay.Kept {
 		return false
 	}
 	shown()

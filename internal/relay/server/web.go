@@ -114,7 +114,7 @@ func (w *web) serve(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { w.streams.serve(ctx) })
 	for _, conn := range w.udp {
-		wg.Go(func() { (&envelopeWorker{web: w, conn: ipv4.NewPacketConn(conn)}).run() })
+		wg.Go(func() { (&envelopeWorker{web: w, hand: hand{server: w.server}, conn: ipv4.NewPacketConn(conn)}).run() })
 	}
 	for wait.For(ctx, time.Second) {
 		w.desk.Sweep(w.server.clock.now())
@@ -144,6 +144,7 @@ func (w *web) send(to relay.Peer, packet []byte) {
 // An envelopeWorker reads one socket a batch at a time, and answers from browser to browser in batches too.
 type envelopeWorker struct {
 	*web
+	hand   hand
 	conn   *ipv4.PacketConn // whose batches serve IPv6 as well
 	out    []ipv4.Message
 	filled int
@@ -173,10 +174,10 @@ func (w *envelopeWorker) run() {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		wall := time.Now()
-		now = s.clock.at(wall)
+		w.hand.took = time.Now()
+		now = s.clock.at(w.hand.took)
 		for _, m := range in[:max(n, 0)] {
-			waited := waitedUntil(wall, m.OOB[:m.NN])
+			waited := waitedUntil(w.hand.took, m.OOB[:m.NN])
 			if waited > staleAfter {
 				s.meter.drop(stale, 1)
 				continue
@@ -190,7 +191,7 @@ func (w *envelopeWorker) run() {
 
 func (w *envelopeWorker) add(to relay.Peer, packet []byte) {
 	if !to.Browser || to.TLS {
-		w.server.send(to, packet)
+		w.hand.send(to, packet)
 		return
 	}
 	m := &w.out[w.filled]
@@ -206,7 +207,7 @@ func (w *envelopeWorker) add(to relay.Peer, packet []byte) {
 }
 
 func (w *envelopeWorker) flush() {
-	for batch := w.out[:w.filled]; len(batch) > 0; {
+	for batch := w.out[:w.filled]; len(batch) > 0 && !w.hand.drops(len(batch)); {
 		n, err := w.conn.WriteBatch(batch, 0)
 		if err != nil || n < 1 {
 			w.server.meter.drop(unsent, 1)

@@ -39,6 +39,7 @@ func (w *worker) run() {
 	for !w.port.stopped.Load() {
 		// Media is read first and handled last, so that a Join is always ahead of the Media that followed it.
 		media, prompt := w.media.fill(), w.prompt.fill()
+		w.out.took = time.Now()
 		w.handle(&w.prompt, prompt, send)
 		w.handle(&w.media, media, send)
 		w.out.flush()
@@ -112,9 +113,9 @@ func (in *inbox) fill() int {
 
 // An outbox gathers packets without copying them, so it must be flushed before an inbox is filled again.
 type outbox struct {
+	hand
 	fd      int
 	ipv6    bool
-	server  *Server
 	n       int
 	headers [2 * batchSize]mmsg.Header
 	// Each copy of a packet has a header of its own, for its stamp, and then the body that all share.
@@ -135,7 +136,7 @@ func (out *outbox) init(fd int, ipv6 bool, s *Server) {
 
 func (out *outbox) add(to relay.Peer, packet []byte) {
 	if to.TLS || to.Browser {
-		out.server.send(to, packet)
+		out.send(to, packet)
 		return
 	}
 	body := packet[copy(out.stamped[out.n][:], packet):]
@@ -153,6 +154,10 @@ func (out *outbox) flush() {
 	}
 	var packets, bytes int
 	for batch := out.headers[:out.n]; len(batch) > 0; {
+		if out.drops(len(batch)) {
+			out.n -= len(batch)
+			break
+		}
 		sent, err := mmsg.Send(out.fd, batch)
 		for _, h := range batch[:sent] {
 			packets, bytes = packets+1, bytes+int(h.Len)
