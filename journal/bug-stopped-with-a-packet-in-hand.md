@@ -4,13 +4,15 @@
 
 **Found by** the outside check, with real processes.
 
-**Cause.** By reading: a batch is judged by its age, and then sent. A stop can fall between the two. The run kept no trace that could confirm this.
+**Cause.** A batch is judged by its age, and then handled and sent. A stop can fall between the two. Of 300 real stops of a relay with 40 calls, half on each path in the process, 2 ended with old packets: 13 and 1.
 
-**Fix.** None is possible in the process. However late the age is read, a stop can come between that and the call that sends. At most one batch of each worker is affected, and receivers drop what is late or doubled.
-A kernel can drop a packet whose time has passed (`SO_TXTIME`), but only behind a queueing discipline that the operator sets up. That was not tried.
+**Fix, in part.** The time since the read is judged again just before each send, and before a packet joins a TLS lane's queue. What is left open is a few instructions, where it was the handling of up to 128 packets.
+None of 300 such stops then ended with an old packet, which is too few to prove much.
 
-**Test.** `TestARelayThatIsStoppedWithAPacketInHandDoesNotSendItAsItWakes`, which is marked. A sleep at that point stands for the stop.
+**Test.** `TestARelayThatIsStoppedAsItHandlesAPacketSendsNothingForIt` fails without that, by UDP, by TLS and from a browser, on every path. A sleep stands for the stop.
 
-**Cost.** None.
+**Cost.** A reading of the clock for each batch, and for each packet on the other paths. It was not measured.
 
-**Still open.** All of it.
+**Still open.** A stop between that check and the call that sends: `TestARelayThatIsStoppedWithAPacketInHandDoesNotSendItAsItWakes` is marked. Receivers drop what is late or doubled.
+No check in the process can close that, since the stop can always follow it. A kernel can drop a packet whose time has passed (`SO_TXTIME`), but only for UDP, and behind the `etf` queueing discipline, which takes privilege,
+and drops every packet that has no such time. The kernel that we test on lacks it, so that was not run. And a whole machine that is paused can hold a packet after any check, its kernel's too.
