@@ -99,6 +99,7 @@ export class Call extends EventTarget {
   async join() {
     if (this.state != 'new') return this.#welcomed.promise;
     this.#setState('joining');
+    if (this.state != 'joining') return this.#welcomed.promise; // a listener has hung up
     const context = new AudioContext({latencyHint: 'interactive'}); // at once, while the click still counts
     this.#sound = {context};
     const worklet = context.audioWorklet.addModule(new URL('worklet.js', import.meta.url)).catch(({message}) => this.#fail(new CallError('download', message)));
@@ -153,7 +154,7 @@ export class Call extends EventTarget {
       this.#sending.push(answer);
       this.#tell('send', {text: String(text)});
     });
-    if (!taken) throw new CallError('unsent', 'the message is too long, another party is far behind, or the call is not under way');
+    if (!taken) throw new CallError('unsent', 'the message is too long or reserved, another party is far behind, or the call is not under way');
   }
 
   vouch(aheadMs, withinMs) {
@@ -168,10 +169,18 @@ export class Call extends EventTarget {
   }
 
   hangup() {
-    return this.#hangup ??= this.#leave();
+    if (!this.#hangup) { // it is set before the state changes, since a listener may hang up too
+      this.#hangup = Promise.withResolvers();
+      this.#hangup.resolve(this.#leave());
+    }
+    return this.#hangup.promise;
   }
 
   async #leave() {
+    if (this.state == 'joining' && this.#release && !this.error) { // it has dialled, and only the Worker knows whether we are in
+      this.#tell('withdraw');
+      await this.#welcomed.promise.catch(() => {});
+    }
     if (this.state != 'joined') {
       this.#fail(this.error ?? new CallError('left', 'the call was left before it began'));
       return null;

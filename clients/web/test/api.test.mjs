@@ -58,6 +58,67 @@ test('stats answers however the call ends, and vouch refuses what is no time', a
   assert.deepEqual(outcomes, [['answered', 'answered'], [true, true, true, true, false]]);
 });
 
+test('a listener may hang up as the state changes', async t => {
+  const outcomes = await (await blank(t)).evaluate(async tokens => {
+    const outcome = promise => promise.then(report => report?.party ?? null, error => error.reason ?? String(error));
+    const [late, early] = tokens.map(token => new Call({url, token}));
+    let inner, cards = 0;
+    late.addEventListener('state', () => late.state == 'leaving' && (inner = outcome(late.hangup())));
+    await late.join();
+    const outer = await outcome(late.hangup());
+    self.AudioContext = class extends AudioContext { id = cards++; };
+    early.addEventListener('state', () => early.state == 'joining' && early.hangup());
+    return [outer, await inner, await outcome(early.join()), cards];
+  }, cluster.run('token', 'listener', 'tech', 'clinic').split('\n'));
+  assert.deepEqual(outcomes, ['tech', 'tech', 'left', 0]);
+});
+
+test('a page that hangs up before it has heard that it is in files its report, and one that is not in leaves', async t => {
+  const [tech, clinic, late] = cluster.run('token', 'held', 'tech', 'clinic', 'late').split('\n'), peer = await blank(t), page = await blank(t);
+  await peer.evaluate(token => (self.call = new Call({url, token})).join(), clinic);
+  await page.evaluate(token => {
+    const call = new Call({url, token}), {postMessage} = Worker.prototype;
+    Worker.prototype.postMessage = function (order, transfer) {
+      postMessage.call(this, order, transfer);
+      if (order.do == 'dial') queueMicrotask(() => { // the dialog holds the page, and not its Worker
+        confirm('Give up?');
+        self.outcome = Promise.all([call.state, call.hangup().then(report => report?.party)]);
+      });
+    };
+    self.join = () => void call.join().catch(() => {});
+  }, tech);
+  const asked = page.waitForEvent('dialog');
+  await page.evaluate(() => join());
+  const dialog = await asked;
+  await peer.waitForFunction(() => call.parties.size);
+  await dialog.accept();
+  assert.deepEqual(await page.evaluate(() => outcome), ['joining', 'tech']);
+  await peer.waitForFunction(() => !call.parties.size);
+
+  assert.deepEqual(await peer.evaluate(async token => {
+    const call = new Call({url: 'http://127.0.0.1:9', token}), {postMessage} = Worker.prototype, dialled = Promise.withResolvers();
+    Worker.prototype.postMessage = function (order, transfer) {
+      postMessage.call(this, order, transfer);
+      if (order.do == 'dial') dialled.resolve();
+    };
+    const joined = call.join().catch(({reason}) => reason);
+    await dialled.promise;
+    return [await call.hangup(), await joined, call.state];
+  }, late), [null, 'left', 'ended']);
+});
+
+test('a message comes as it was sent, or is refused', async t => {
+  const pages = [await blank(t), await blank(t)], tokens = cluster.run('token', 'verbatim', 'tech', 'clinic').split('\n');
+  await Promise.all(pages.map((page, i) => page.evaluate(token => {
+    (self.call = new Call({url, token})).addEventListener('message', ({detail}) => self.got = detail.text);
+    return call.join();
+  }, tokens[i])));
+  await pages[0].waitForFunction(() => call.parties.size);
+  const refusal = await pages[0].evaluate(() => call.send('\ufeffname,age').then(() => call.send('\0undecodable vp8')).catch(({reason}) => reason));
+  await pages[1].waitForFunction(() => self.got);
+  assert.deepEqual([await pages[1].evaluate(() => escape(got)), refusal], ['%uFEFFname%2Cage', 'unsent']);
+});
+
 test('a page that is frozen holds the sender back, and then gets every message', async t => {
   const [tech, clinic] = cluster.run('token', 'frozen', 'tech', 'clinic').split('\n');
   const [sender, listener] = [await blank(t), await blank(t)];

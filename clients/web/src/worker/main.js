@@ -13,7 +13,7 @@ const FOR_THE_PAGE = ['Admitted', 'Peer', 'Reach', 'StateChange', 'Refused', 'Un
 const DRAFT_MS = 2000;
 // From the hand-over, to decode a frame and get it to the screen, or to a card that asks for sound only every 23 ms.
 const TO_PLAY_MS = 35;
-// No text begins with a zero, so a message that does is between two of these Workers: it names a codec that its sender cannot decode.
+// No page may send a text that begins so. It is between two of these Workers, and names a codec that its sender cannot decode.
 const UNDECODABLE = '\0undecodable ';
 
 let endpoint, links, video, audio, record, speaker, admitted, hungUp;
@@ -26,7 +26,7 @@ function player(from) {
 }
 
 function hear({From: from, Data}) {
-  const text = new TextDecoder().decode(Uint8Array.from(atob(Data ?? ''), c => c.charCodeAt(0)));
+  const text = new TextDecoder('utf-8', {ignoreBOM: true}).decode(Uint8Array.from(atob(Data ?? ''), c => c.charCodeAt(0)));
   if (!text.startsWith(UNDECODABLE)) return postMessage({do: 'message', from, text});
   video.avoid(text.slice(UNDECODABLE.length));
   postMessage({do: 'passed'}); // the page answers for each, in order
@@ -85,11 +85,16 @@ const orders = {
     if (cameraOff) video.blank();
     endpoint.call('setState', null, muted, cameraOff, screen);
   },
-  send: ({text}) => postMessage({do: 'sent', taken: !!endpoint.call('sendMessage', text)}),
+  send: ({text}) => postMessage({do: 'sent', taken: !text.startsWith(UNDECODABLE) && !!endpoint.call('sendMessage', text)}),
   vouch: ({ahead, within}) => endpoint.call('vouch', null, Date.now() + 0.5 + ahead - now(), within + 1),
   online: () => links?.hurry(),
   stats: () => postMessage({do: 'stats', busyMs: endpoint?.busy ?? 0, received: links?.received}),
   heard: () => endpoint.call('heard'),
+  withdraw() {
+    if (admitted) return; // the page has been told so, and will hang up
+    postMessage({do: 'failed', reason: 'left', message: 'the call was left before it began'});
+    close();
+  },
   hangup({within}) {
     stopCapture();
     endpoint.call('hangup', null, within);
