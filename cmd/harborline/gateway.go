@@ -37,6 +37,7 @@ func init() {
 			return err
 		}
 		options.Secret = []byte(os.Getenv("HARBORLINE_SECRET"))
+		go gateway.Resubmit(cmd.Context(), options.Outbox, 15*time.Second)
 		return serveGateway(cmd, *listen, *media, gateway.Dial(*url, options))
 	}
 	root.AddCommand(cmd)

@@ -7,12 +7,15 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"log/slog"
+	"maps"
 	"mime"
 	"net"
 	"net/http"
@@ -26,6 +29,7 @@ import (
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/driver"
 	"github.com/harborline/harborline/internal/sys/ration"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 const (
@@ -35,6 +39,8 @@ const (
 	mostOfferBytes = 64 << 10
 	// dialLimit leaves time for several tries at a coordinator over a bad link.
 	dialLimit = 20 * time.Second
+	// partingWait outlasts a hang-up whose peers answer. A new stay that came sooner would leave its ledgers for the store to settle.
+	partingWait = 2 * time.Second
 	// An offer costs a WebRTC connection, and perhaps a dial. One client may make offersAtOnce, and then one in each offerEvery.
 	offersAtOnce, offerEvery = 2 * mostParties, 100 * time.Millisecond
 	// Pages can have any number of origins, so those that have shown no good token may together make only so many times that.
@@ -51,6 +57,7 @@ type Call interface {
 	// Confirm says whether a frame that was read counts as played.
 	Confirm(f harborline.Frame, played bool)
 	AskForKey(from string)
+	SetState(harborline.State)
 	Events() iter.Seq2[time.Time, harborline.Event]
 	Hangup(context.Context) (harborline.Report, error)
 	Close()
@@ -66,6 +73,19 @@ func Dial(url string, o harborline.Options) Dialer {
 		ctx, confirmer := driver.WithConfirmer(ctx)
 		call, err := harborline.Join(ctx, url, token, o)
 		return confirming{call, confirmer}, err
+	}
+}
+
+// Resubmit sends what hang-ups have left in an outbox, at once and then after each rest, until ctx ends.
+func Resubmit(ctx context.Context, outbox string, rest time.Duration) {
+	const round = time.Minute // or a report for a cluster that is gone would hold up all later ones
+	for due := true; due; due = wait.For(ctx, rest) {
+		limited, cancel := context.WithTimeout(ctx, round)
+		acked, _ := harborline.Resubmit(limited, outbox)
+		cancel()
+		for _, r := range acked {
+			slog.Info("sent from the outbox", "report", r.ID())
+		}
 	}
 }
 
@@ -262,6 +282,15 @@ func readOffer(w http.ResponseWriter, r *http.Request, role role) (string, error
 func (g *Gateway) enter(ctx context.Context, token string, page bool) (*party, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialLimit)
 	defer cancel()
+	g.mu.Lock()
+	old := g.parties[token]
+	g.mu.Unlock()
+	if old != nil && old.leaving.Err() != nil {
+		select {
+		case <-old.gone:
+		case <-time.After(partingWait):
+		}
+	}
 	p, err := g.findOrDial(ctx, token, page)
 	if err == nil {
 		err = p.call.Accepted(ctx)
@@ -284,8 +313,11 @@ func (g *Gateway) enter(ctx context.Context, token string, page bool) (*party, e
 func (g *Gateway) findOrDial(ctx context.Context, token string, page bool) (*party, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if p := g.parties[token]; p != nil {
+	if p := g.parties[token]; p != nil && p.leaving.Err() == nil {
 		return p, nil
+	} else if p != nil {
+		delete(g.parties, token)
+		g.parties[rand.Text()] = p // it counts until it has hung up
 	}
 	if g.parties == nil || len(g.parties) >= mostParties && !g.makeRoom(true) && (page || !g.makeRoom(false)) {
 		return nil, refuse(http.StatusServiceUnavailable, "this gateway is closing, or has its %d parties", mostParties)
@@ -300,9 +332,8 @@ func (g *Gateway) findOrDial(ctx context.Context, token string, page bool) (*par
 		p.run()
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if g.parties[token] == p {
-			delete(g.parties, token)
-		}
+		maps.DeleteFunc(g.parties, func(_ string, o *party) bool { return o == p })
+		close(p.gone)
 	})
 	return p, nil
 }

@@ -56,6 +56,7 @@ func (s *stage) Close()                                                { close(s
 func (*stage) Accepted(context.Context) error                          { return nil }
 func (*stage) Orders() []harborline.Order                              { return nil }
 func (*stage) WriteVideo(time.Time, ...harborline.Encoding) error      { return nil }
+func (*stage) SetState(harborline.State)                               {}
 func (s *stage) AskForKey(string)                                      { s.asked.Add(1) }
 func (*stage) Hangup(context.Context) (r harborline.Report, err error) { return r, nil }
 func (*stage) Events() iter.Seq2[time.Time, harborline.Event] {

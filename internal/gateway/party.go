@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/pion/webrtc/v4"
+
+	"github.com/harborline/harborline"
 )
 
 const (
@@ -29,23 +31,36 @@ type party struct {
 	studio  *studio
 	leaving context.Context
 	leave   context.CancelFunc
+	gone    chan struct{} // closed once it has hung up
 	empty   *time.Timer
 	// admitted is set once the party has had a session, and so a good token.
 	admitted atomic.Bool
 
 	mu       sync.Mutex
 	sessions map[string]*session
+	// publisher is the id of the newest session that sends.
+	publisher string
 }
 
 // mostSessions is twice what a client needs in a call of four.
 const mostSessions = 8
 
 func newParty(call Call) *party {
-	p := &party{call: call, dialled: time.Now(), sessions: map[string]*session{}}
+	p := &party{call: call, dialled: time.Now(), gone: make(chan struct{}), sessions: map[string]*session{}}
 	p.leaving, p.leave = context.WithCancel(context.Background())
 	p.empty = time.AfterFunc(emptyLimit, p.leave)
 	p.studio = newStudio(call, &p.board)
+	p.announce()
 	return p
+}
+
+// announce tells the others what no tool sends, or they would wait for it and score its absence. Its caller holds mu, or has yet to share p.
+func (p *party) announce() {
+	state := harborline.State{Muted: true, CameraOff: true}
+	if s := p.sessions[p.publisher]; s != nil {
+		state.Muted, state.CameraOff = !s.has(webrtc.RTPCodecTypeAudio), !s.has(webrtc.RTPCodecTypeVideo)
+	}
+	p.call.SetState(state)
 }
 
 // run carries media until the party leaves, and then hangs up.
@@ -134,26 +149,32 @@ func (p *party) attach(s *session) error {
 			}
 		}
 		p.studio.take(s)
+		p.publisher = s.id
 	}
 	p.sessions[s.id] = s
+	p.announce()
 	p.admitted.Store(true)
 	p.empty.Stop()
 	s.pc.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
 		if state == webrtc.PeerConnectionStateFailed || state == webrtc.PeerConnectionStateClosed {
-			p.detach(s.id, emptyLimit)
+			p.detach(s.id, true)
 		}
 	})
 	return nil
 }
 
 // end is for a client that ends a session itself. With the last one, the party hangs up.
-func (p *party) end(id string) bool { return p.detach(id, 0) }
+func (p *party) end(id string) bool { return p.detach(id, false) }
 
-func (p *party) detach(id string, linger time.Duration) (found bool) {
+func (p *party) detach(id string, linger bool) (found bool) {
 	p.mu.Lock()
 	s := p.sessions[id]
-	if delete(p.sessions, id); s != nil && len(p.sessions) == 0 {
-		p.empty.Reset(linger)
+	if delete(p.sessions, id); s != nil {
+		if p.announce(); len(p.sessions) == 0 && linger {
+			p.empty.Reset(emptyLimit)
+		} else if len(p.sessions) == 0 {
+			p.leave() // at once, so that the client's next offer dials afresh
+		}
 	}
 	p.mu.Unlock()
 	if s != nil {

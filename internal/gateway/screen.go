@@ -17,6 +17,10 @@ import (
 // pieceBytes is the usual size for WebRTC, in case the browser is on another machine.
 const pieceBytes = 1150
 
+// longestGap is the most by which sound's sequence number steps, as much as a decoder conceals. The timestamp carries the rest:
+// a watcher would take a step of over 11 minutes' sound for one back, and drop what follows as replays.
+const longestGap = 10
+
 // A screen sends one other party's frames to a watcher.
 type screen struct {
 	pc      *webrtc.PeerConnection
@@ -91,7 +95,7 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 			return false, false
 		}
 		// A gap in the sequence makes the browser conceal the loss.
-		s.audio.header.SequenceNumber += uint16(s.audio.advance(f, opus.ClockRate/50))
+		s.audio.header.SequenceNumber += uint16(min(s.audio.advance(f, opus.ClockRate/50), longestGap))
 		return s.sound.WriteRTP(&rtp.Packet{Header: s.audio.header, Payload: f.Data}) == nil, false
 	}
 	if f.Key {

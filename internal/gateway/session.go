@@ -170,4 +170,9 @@ func withSettings(answer, codec, settings string) string {
 	return strings.Replace(answer, found[0], found[0]+line+settings+"\r\n", 1)
 }
 
+// has reports whether its offer had a stream of some kind.
+func (s *session) has(kind webrtc.RTPCodecType) bool {
+	return slices.ContainsFunc(s.pc.GetTransceivers(), func(t *webrtc.RTPTransceiver) bool { return t.Kind() == kind })
+}
+
 func (s *session) close() { _ = s.pc.Close() }

@@ -138,5 +138,6 @@ func (f *feed) Read(context.Context) (harborline.Frame, error) {
 func (f *feed) Hangup(context.Context) (r harborline.Report, err error) { return r, nil }
 func (f *feed) Accepted(context.Context) error                          { return nil }
 func (f *feed) Confirm(harborline.Frame, bool)                          {}
+func (f *feed) SetState(harborline.State)                               {}
 func (f *feed) AskForKey(string)                                        {}
 func (f *feed) Close()                                                  { close(f.closed) }

@@ -1,0 +1,15 @@
+# The gateway refused a tool that stopped and started again (H2)
+
+**How it showed.** A tool ended its session and offered again with the same token. It got 409 for 1.5 s, or for 19 s if its peer was out of reach.
+In the same run, a peer's report had every second of a gateway's party as bad, since that sent no video. A page would have waited for its picture for ever.
+
+**Found by** an independent tester of the clients.
+
+**Cause.** The token stayed with the party that was hanging up. And the gateway never told the others its party's state.
+
+**Fix.** An offer waits up to 2 s for that hang-up, so that its ledgers are agreed, and then dials afresh. The old party counts towards the gateway's limit until it has gone.
+A party is muted, or has its camera off, while no WHIP session offers that stream.
+
+**Test.** `TestAToolThatStopsCanStartAgainWhileItsPartyHangsUp` and `TestPeersAreToldWhatAGatewaysPartyDoesNotSend` fail without the fixes. In the first case the offer was taken after 1.3 and 2.1 s, and no second was bad.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# After a mute of 11 minutes, a gateway's watcher heard nothing (H4)
+
+**How it showed.** A party spoke again after 11 to 22 minutes of silence. Chromium, as a watcher, dropped its sound for up to 11 minutes more, while both confirmed ledgers counted that as played.
+
+**Found by** an independent tester of the clients.
+
+**Cause.** The RTP sequence number stepped by every tick that was skipped. A step of over 32,768 is one back, and SRTP drops what follows as replays.
+
+**Fix.** It steps by 10 at most, and the timestamp carries the rest.
+
+**Test.** `TestAWatcherHearsAPartyAgainAfterALongMute` fails without the fix.
+
+**Cost.** None.
