@@ -33,7 +33,7 @@ const (
 	// linger is how long a settled party stays for a peer that may have missed its last word.
 	linger = 400 * time.Millisecond
 	// mostStays, of four ledgers each, fit in report.MaxSize. A peer that keeps
-	// rejoining pushes out the oldest, and so cannot have our report refused.
+	// rejoining pushes out others, and so cannot have our report refused.
 	mostStays = 40
 )
 
@@ -291,9 +291,23 @@ func (e *Endpoint) enter(r *report.Report, p *peer, a *ledger.Account) (added []
 	if r.Ledgers = append(r.Ledgers, added...); !p.receiveOnly {
 		r.Streams = append(r.Streams, p.receiver.Summary())
 	}
-	r.Ledgers = r.Ledgers[max(len(r.Ledgers)-4*mostStays, 0):]
+	for len(r.Ledgers) > 4*mostStays {
+		omitMeeting(r)
+	}
 	r.Streams = r.Streams[max(len(r.Streams)-mostStays, 0):]
 	return added
+}
+
+// omitMeeting takes out of a report the oldest meeting whose ledgers are all confirmed, since the other end has the same. Failing that it takes the oldest.
+func omitMeeting(r *report.Report) {
+	needed := map[uint32]bool{}
+	for _, l := range r.Ledgers {
+		needed[l.Meeting] = needed[l.Meeting] || !l.Confirmed
+	}
+	oldest := max(slices.IndexFunc(r.Ledgers, func(l report.Ledger) bool { return !needed[l.Meeting] }), 0)
+	meeting, had := r.Ledgers[oldest].Meeting, len(r.Ledgers)
+	r.Ledgers = slices.DeleteFunc(r.Ledgers, func(l report.Ledger) bool { return l.Meeting == meeting })
+	r.LedgersOmitted += had - len(r.Ledgers)
 }
 
 // Stay returns the id of this stay. It never changes.

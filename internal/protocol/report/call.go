@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -32,7 +33,7 @@ type State string
 const (
 	// Agreed: the two ends settled with each other, and wrote the same.
 	Agreed State = "agreed"
-	// Settled: an end could not reach the other, and their reports complete each other.
+	// Settled: an end could not reach the other, and their reports complete each other. Or one had no room for what they had agreed.
 	Settled State = "settled"
 	// Waiting: one end's ledger has not arrived, or died with its writer, or is Unplaced.
 	Waiting State = "waiting"
@@ -44,7 +45,18 @@ const (
 // rejoined has a stream for each meeting, and those that it died in stay waiting.
 func Reconcile(call string, reports []Report) Call {
 	c := Call{Call: call, Reports: reports, Reconciled: true, Accounts: []Account{}}
+	omitted, found := map[string]int{}, map[string]int{}
+	for _, r := range reports {
+		if r.LedgersOmitted > 0 {
+			omitted[r.Party] += r.LedgersOmitted
+		}
+	}
 	for _, e := range streamsOf(reports) {
+		if l, other, ok := e.only(); ok && l.Confirmed && omitted[other] > 0 { // the two agreed on it, and the other had no room
+			c.Accounts = append(c.Accounts, Account{Ledger: l, State: Settled})
+			found[other]++
+			continue
+		}
 		if len(e.sent) == 1 && len(e.received) == 1 {
 			c.Accounts = append(c.Accounts, settle(e.sent[0], e.received[0]))
 			continue
@@ -60,7 +72,7 @@ func Reconcile(call string, reports []Report) Call {
 		c.Accounts[i].Confirmed = a.State == Agreed || a.State == Settled
 		c.Reconciled = c.Reconciled && c.Accounts[i].Confirmed
 	}
-	c.Reconciled = c.Reconciled && whole(reports)
+	c.Reconciled = c.Reconciled && whole(reports) && maps.Equal(omitted, found)
 	slices.SortStableFunc(c.Accounts, func(a, b Account) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Meeting, b.Meeting))
 	})
@@ -84,6 +96,17 @@ func filed(reports []Report, party string) bool {
 
 // ends are what the two ends of one stream wrote.
 type ends struct{ sent, received []Ledger }
+
+// only returns a stream's ledger if it has just one, and the party that filed none.
+func (e ends) only() (_ Ledger, other string, ok bool) {
+	switch {
+	case len(e.sent)+len(e.received) != 1:
+		return Ledger{}, "", false
+	case len(e.sent) == 1:
+		return e.sent[0], e.sent[0].To, true
+	}
+	return e.received[0], e.received[0].From, true
+}
 
 // streamsOf groups ledgers under their names, which are ledgers without counts.
 func streamsOf(reports []Report) map[Ledger]ends {

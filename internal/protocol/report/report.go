@@ -25,6 +25,8 @@ type Report struct {
 	Ledgers       []Ledger `json:"ledgers" parquet:"ledgers,list"`
 	Streams       []Stream `json:"streams,omitempty" parquet:"streams,list"`
 	Moves         []Move   `json:"moves,omitempty" parquet:"moves,list"`
+	// LedgersOmitted counts the ledgers that were left out to fit MaxSize, by a party that met many stays.
+	LedgersOmitted int `json:"ledgers_omitted,omitempty" parquet:"ledgers_omitted"`
 	// MovesOmitted counts the later moves that were left out to fit MaxSize.
 	MovesOmitted int `json:"moves_omitted,omitempty" parquet:"moves_omitted"`
 	// SymmetryAssumed is set if the deadline relied on a long link being about as slow each way.
