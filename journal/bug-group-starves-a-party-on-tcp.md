@@ -33,3 +33,5 @@ A window that is full for want of room looks like one that is full for a timeout
 | Drops to the last second's bytes at the second | 47 | Not run |
 | Is capped at what three senders need | 42 | 0 |
 | Is capped, and wears off in every full window | 46; but on 12 other calls 44.6, from 44.7 | 0 |
+
+**Tested.** An independent tester read the mend for T3d, and ran one real call of three whose party on TCP fell to 700 kbit/s with 2% loss. It played 88% or more of the pictures in every 4 s, and no promise was broken.

@@ -39,3 +39,5 @@ The fast receiver never played under 3,297 of 4,000 pictures, where it had playe
 The two tests that were made one are as strict, now that it wants over 9,000 pictures, as one of them did, and not 9,000 or more.
 
 **What remains.** Such a link has barely room for a picture at all, so few of its frames are sent: 66 to 319 of 10,000 at 160 kbit/s. With key frames of 3 kB it played a sixth of them at 180 kbit/s, and next to none at 140.
+
+**Tested.** An independent tester read the last mend, and ran four real calls of three with frames of 8 to 200 kB, far over their orders, while a relay was killed. Nothing played late, out of order or without its reference, and all ledgers agreed. The fast receivers had no long gap. Those at 500 kbit/s had gaps of many seconds; in three of the calls the encoder made more than their links could carry.

@@ -24,3 +24,5 @@ Another form was tried beside this one: no fit after 1 s in which four packets a
 One fix is left to try for both: giving up such a guess once a second has passed at its rate with no loss at all.
 
 Chance can still fit: one of those 24 calls, with 90% loss, had 275 kbit/s 10 to 20 s later. That is above the floor.
+
+**Tested.** An independent tester read both mends, and ran two real calls with late feedback through 3 s and 8 s of 80% loss. Each had its frame rate back within about 8 s, and no promise was broken. Sharpness was not judged, and no policer was run.

@@ -23,3 +23,5 @@ Assuming a policer from 60% loss found false ones on a link with 40%.
 **Review.** An independent review found two new bugs in this, both mended: [a call that stayed on a starved path](bug-call-stays-on-a-starved-path.md), and [loss that was taken for a policer](bug-loss-taken-for-a-policer.md). A group with one policed downlink fared as at `7347648`.
 
 **Still open.** With 12% random loss as well, the rate that is seen is what survives, and the picture has about 120 kbit/s. When the path fails too, it may stall for 2 s. Both are listed with F2b.
+
+**Tested.** An independent tester read the smaller steps, and ran seven real calls on a steady 400 kbit/s with a plain queue and late feedback. Each lost its picture for 1.7 to 2.6 s as it began, as did 6 of 6 before the change, and none later. No bucket or policer was run.

@@ -40,4 +40,6 @@ That kept 1 of 60 pairs apart at 10% loss, and 10 of 120 with copies from the re
 
 **Review, of that (P11d).** A further review cut the network for 1.3 s at 44 moments of each of two handshakes. That outlasts the second, so at 5 of the 88 a forged offer replaced the keys, and the two did not meet.
 `TestARemovedPartyCannotReplaceKeysDuringAnOutage` fails without the mend: the one who answers never gives proved keys up to a lower standing.
-All 88 then meet, as do 240 more pairs, some with loss or no relay. Calls with no removal are unchanged. This mend has had no independent review.
+All 88 then meet, as do 240 more pairs, some with loss or no relay. Calls with no removal are unchanged.
+
+**Tested.** An independent tester read the mend for P11d, and ran about 60 random calls in virtual time that had a removal, with loss, outages during handshakes and no coordinator. No honest pair was kept apart. That build had a trial mend of another bug. No forger was run, and no real process.

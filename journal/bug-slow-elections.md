@@ -61,3 +61,5 @@ Five can also miss it at 120 ms, when two go at once. The one such miss that was
 So can three, on a busy machine. `TestFarCoordinatorsReplaceALeaderWithinThreeSeconds` lost its mark with the fix, then took 3.5 s in a full CI, and has it again. With 24 clusters at once on three cores, none of 48 first elections took over 2.5 s.
 Beside 18 busy loops 3 of 48 took over 3 s, and the slowest 4.4. In two of those the first to stand won, but each exchange took several times its 120 ms. The other was a split vote.
 A node that had just granted a pre-vote was then made to wait two round trips more. Of five with two gone, 3 of 96 were still late, against 4. Beside the busy loops 14 of 48 were, in a run whose load was not controlled. It was taken out, and no other fix is known.
+
+**Tested.** An independent tester read the last change, and ran five real coordinators 200 ms apart on a busy machine, whose leader was killed, paused or cut off 12 times, thrice with another. No acknowledged report was lost or misread. The longest wait between acknowledgements was 5.7 s.

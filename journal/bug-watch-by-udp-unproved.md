@@ -16,6 +16,8 @@ The test with real processes and no room passes as it was.
 **Cost.** The formats of a watch and its answer changed. A first watch, and the first after a coordinator restarts, takes one more round trip. The load was not measured again.
 
 **Review.** An independent review found that the answer was not signed. An eavesdropper near the party could answer each watch first, with a false cookie or with the word that it was taken, and then none ever was.
-The answer now ends in a MAC under the watch's key, which costs 8 bytes and leaves it shorter than the watch. `TestForgedAnswersKeepNoWatchFromBeingTaken` fails without that, and the test with real processes passes. That mend has had no review.
+The answer now ends in a MAC under the watch's key, which costs 8 bytes and leaves it shorter than the watch. `TestForgedAnswersKeepNoWatchFromBeingTaken` fails without that, and the test with real processes passes.
 By reading, one who gets its copy of each watch to the coordinator, and the true answer to that back, before the party's own can still do it. That is the race of [P16](bug-copies-that-come-first.md).
 The replaced test is as strict for every address that has not proved itself, but for the one shorter answer.
+
+**Tested.** An independent tester read the signed answer and reran the watch's own tests, and found nothing. It was not attacked on real processes.
