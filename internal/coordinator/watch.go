@@ -61,7 +61,7 @@ func retire(w http.ResponseWriter) {
 // offerWatch lets the party that gets a Welcome watch for what follows, if there is room.
 func (s *server) offerWatch(w meet.Welcome) meet.Welcome {
 	if w.Refused != meet.Removed && w.Refused != meet.CallEnded && s.door.roomy() {
-		w.Watch = crc32.ChecksumIEEE(fmt.Append(nil, w.Removals, w.Revoked)) | 1
+		w.Watch = crc32.ChecksumIEEE(fmt.Append(nil, w.RemovalsSum, w.Revoked)) | 1
 	}
 	return w
 }

@@ -156,6 +156,7 @@ func (g greeter) watch(ctx context.Context, h meet.Hello, news <-chan struct{}) 
 	for backoff, pause := (client.Pause{}), leastGap; watch != 0 && wait.For(ctx, pause); {
 		g.mu.Lock()
 		met := g.endpoint.Met()
+		h.Removals = g.endpoint.Hello().Removals
 		g.mu.Unlock()
 		w, err := g.client.Hello(ctx, g.config.Coordinators[g.index], g.config.Token, h.Watching(watch, met...))
 		if err != nil && ctx.Err() == nil {
