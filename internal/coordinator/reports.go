@@ -2,19 +2,16 @@ package coordinator
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
-	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/protocol/report"
@@ -202,27 +199,6 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 		c.Reconciled, c.Partial = false, true
 	}
 	return c, nil
-}
-
-func (s *server) listReports(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
-	after, err := strconv.ParseUint(cmp.Or(r.FormValue("after"), "0"), 10, 64)
-	if err != nil {
-		return nil, malformed(errors.New("after must be another page's next"))
-	}
-	found, err := s.store.Page(r.Context(), archive.Position(after))
-	if err != nil {
-		return nil, unavailable(err)
-	}
-	page, full := client.Page{Reports: []client.Listed{}, More: !found.Final()}, r.FormValue("full") == "true"
-	for _, rec := range found.Records {
-		line := client.Listed{ID: rec.ID, Stored: time.UnixMilli(rec.Stored).UTC()}
-		if full {
-			line.Report = rec.Body
-		}
-		page.Reports, after = append(page.Reports, line), uint64(rec.Position)
-	}
-	page.Next = strconv.FormatUint(after, 10)
-	return page, nil
 }
 
 func (s *server) backup(w http.ResponseWriter, r *http.Request) (any, *refusal) {

@@ -104,7 +104,8 @@ func AcceptLoss(dir string, size int) (after time.Time, err error) {
 	if err != nil {
 		return after, err
 	}
-	var last int64
+	// It may have been refilling. And an entry that was never committed can be newer than reports that it missed.
+	last := d.archive.State().Until
 	err = d.await(func() error {
 		// Entries that were never committed do no harm: their senders were told neither yes nor no.
 		m, entry := machine{disk: d}, raft.Log{}
@@ -113,7 +114,6 @@ func AcceptLoss(dir string, size int) (after time.Time, err error) {
 				m.Apply(&entry)
 			}
 		}
-		last = d.archive.State().Now
 		if d.hasFailed() {
 			return errors.Join(d.failure, d.close())
 		}

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hashicorp/raft"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -129,5 +132,48 @@ func TestALateProbeDoesNotMakeANodeReadyThatHasJustFailedAReport(t *testing.T) {
 	time.AfterFunc(patience/2, func() { follower.probe.Store(&probe{time.Now(), nil}) })
 	if _, err := follower.Submit(t.Context(), submission("gets/nowhere")); err != nil && follower.Status().Err == nil {
 		t.Error("it is ready")
+	}
+}
+
+// mayBeGoneAfter accepts the loss at a stopped node, and returns the time that it names.
+func (r *rig) mayBeGoneAfter(i int) time.Time {
+	after, err := AcceptLoss(r.configs[i].Dir, 3)
+	r.must(err)
+	return after
+}
+
+func TestAcceptingALossInMidRefillNamesNoTimeAfterWhatIsGone(t *testing.T) {
+	need.TimeOrCI(t)
+	r := running(t)
+	before := time.Now()
+	r.submit(0, 20)
+	r.haveAll(0)
+	time.Sleep(5 * time.Millisecond)
+	r.submit(0, 1)
+	source := r.node(0).disk.archive
+	page, err := source.Page(archive.Want{Count: 1})
+	r.must(err)
+	r.stop(0, 1, 2)
+	r.wipe(1)
+	d, err := openOffline(r.configs[1].Dir)
+	r.must(err)
+	r.must(errors.Join(d.archive.Absorb(page), d.close()))
+	if after := r.mayBeGoneAfter(1); after.After(before) {
+		t.Errorf("it has one report, from before %v, and names %v", before, after)
+	}
+}
+
+func TestAcceptingALossNamesNoTimeOfAnEntryThatWasNeverCommitted(t *testing.T) {
+	need.TimeOrCI(t)
+	r := running(t)
+	r.stop(0, 1, 2)
+	woke := time.Now().Add(time.Minute)
+	d, err := openOffline(r.configs[0].Dir)
+	r.must(err)
+	last := d.log.Standing().Last
+	entry := &raft.Log{Index: last.Index + 1, Term: last.Term, Type: raft.LogCommand, Data: archive.Command{Now: woke.UnixMilli()}.Encode()}
+	r.must(errors.Join(d.log.StoreLog(entry), d.close()))
+	if after := r.mayBeGoneAfter(0); after.After(time.Now()) {
+		t.Errorf("it names %v", after)
 	}
 }

@@ -1,0 +1,73 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"time"
+
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+)
+
+// A cursor is the last report that was listed. Its position is not enough: a store that is put back gives that to another.
+type cursor struct {
+	position archive.Position
+	sum      uint32
+}
+
+const cursorFormat = "%d-%x"
+
+func cursorAt(r archive.Record) cursor {
+	return cursor{r.Position, crc32.ChecksumIEEE(fmt.Append(nil, r.Stored, " ", r.ID))}
+}
+
+func (c cursor) String() string { return fmt.Sprintf(cursorFormat, c.position, c.sum) }
+
+var errPutBack = errors.New("the store has been put back to before that page: begin the listing again")
+
+func (s *server) listReports(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
+	var after cursor
+	text := cmp.Or(r.FormValue("after"), after.String())
+	if _, err := fmt.Sscanf(text, cursorFormat, &after.position, &after.sum); err != nil || after.String() != text {
+		return nil, malformed(errors.New("after must be another page's next"))
+	}
+	found, err := s.pageAfter(r.Context(), after)
+	if err == errPutBack {
+		return nil, refuse(http.StatusConflict, "conflict", "%v", err)
+	} else if err != nil {
+		return nil, unavailable(err)
+	}
+	page, full := client.Page{Reports: []client.Listed{}, More: !found.Final()}, r.FormValue("full") == "true"
+	for _, rec := range found.Records {
+		line := client.Listed{ID: rec.ID, Stored: time.UnixMilli(rec.Stored).UTC()}
+		if full {
+			line.Report = rec.Body
+		}
+		page.Reports, after = append(page.Reports, line), cursorAt(rec)
+	}
+	page.Next = after.String()
+	return page, nil
+}
+
+// pageAfter reads the cursor's own report too, to see that it is still there. If it has expired, so has all that could be skipped.
+func (s *server) pageAfter(ctx context.Context, after cursor) (archive.Page, error) {
+	found, err := s.store.Page(ctx, max(after.position, 1)-1)
+	switch {
+	case err != nil:
+		return found, err
+	case found.Last < after.position:
+		return found, errPutBack
+	case len(found.Records) == 0 || found.Records[0].Position > after.position:
+		return found, nil
+	case cursorAt(found.Records[0]) != after:
+		return found, errPutBack
+	case len(found.Records) == 1 && !found.Final(): // it ends a part of a file
+		return s.store.Page(ctx, after.position)
+	}
+	found.Records = found.Records[1:]
+	return found, nil
+}
