@@ -17,7 +17,7 @@ And while copies from elsewhere outrun a direct path's own packets, those count 
 In 64 calls of 30 s under such attacks, relayed and direct, begun before or after the two met, no sound paused for over 34 ms once they had had 3 s to meet.
 
 **Cost.** No packet changes its size or its time, but direct packets are sealed otherwise, so old and new parties have no direct path. A direct packet is copied once more before it is opened.
-A party whose NAT shows its peer another host than it shows the mirrors, or that has learnt no public address, stays on a working relay where it might have gone direct.
+A party whose NAT shows its peer another host than it shows the mirrors, or that has learnt no public address, stayed on a working relay where it might have gone direct, which [could stop its call](bug-nat-pool-kept-to-a-far-relay.md).
 After a NAT has moved a party to another host, the call may use a relay until it has said where it is. Neither was measured.
 
 **What failed.** A replay window for each source address let 119 of 120 pairs meet under a weaker form of the attack, but would take any old Presence again from each new address.

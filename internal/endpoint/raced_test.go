@@ -105,3 +105,32 @@ func TestCopiesFromTheSendersOwnAddressStallNoCall(t *testing.T) {
 		w.talk(since, in...)
 	}
 }
+
+// One party's NAT shows its peer a host that it does not know of, and lets in only what is sent there.
+func TestAPartyBehindAPoolOfAddressesHearsDirectlyWhenTheRelayIsTooFar(t *testing.T) {
+	pool := netip.MustParseAddrPort("198.51.100.7:4000")
+	for seed := range uint64(4) {
+		w := newWorld(t, seed)
+		in := w.gather(two...)
+		inside, outside := in[seed%2], in[1-seed%2]
+		w.tap = func(sender *device, out wire.Datagram) {
+			to, from := outside, pool
+			if sender == outside && out.Addr == pool {
+				to, from = inside, outside.addr
+			} else if sender == outside || out.Addr != outside.addr {
+				return
+			}
+			passed := wire.Datagram{Network: "net", Addr: from, Data: slices.Clone(out.Data)}
+			w.After(hop, func() {
+				to.Receive(to.now(), passed)
+				to.poll()
+			})
+		}
+		w.run(15 * time.Second)
+		w.lag = 220 * time.Millisecond
+		w.run(2 * time.Second)
+		since := w.Now()
+		w.run(10 * time.Second)
+		w.talk(since, in...)
+	}
+}

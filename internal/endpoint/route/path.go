@@ -145,9 +145,12 @@ func (r *Router) hear(p *peer, w *path) {
 
 // shuns reports that a direct path may not rest on a. Anyone who sees our Presences can pass them on, and so prove its own
 // address. So a host that the peer has not named serves only while no relay does. A NAT may show each party another port.
+// It may also show another host. The peer can then prove the path, where we cannot at a host that it named, and so we follow it there.
 func (p *peer) shuns(w *path, a netip.AddrPort) bool {
 	far := p.where.lane(w.Far.Lane)
-	return a.Addr() != far.public.Addr() && a.Addr() != far.local.Addr() && p.has(func(o *path) bool { return o.relay != nil && o.works() })
+	named := func(a netip.AddrPort) bool { return a.Addr() == far.public.Addr() || a.Addr() == far.local.Addr() }
+	follows := w.peerUses != 0 && !(w.proven && named(w.addr))
+	return !named(a) && !follows && p.has(func(o *path) bool { return o.relay != nil && o.works() })
 }
 
 // judge moves each path between open and doubted, and says whether the peer is lost.

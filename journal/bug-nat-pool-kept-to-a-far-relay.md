@@ -1,0 +1,16 @@
+# A party behind a NAT's pool of addresses heard nothing, though its direct path worked (P16c)
+
+**How it showed.** Its NAT showed its peer another host than it showed the mirrors. When the relays became too far or too thin, nothing played toward it for all 23 s. Before [the fix for P16](bug-copies-that-come-first.md) the call had no gap.
+
+**Found by** an independent tester of recent fixes, with real processes.
+
+**Cause.** That fix kept a direct path from any host that the peer had not named, while a relay passed Presences.
+
+**Fix.** The party behind the pool can prove the path, since its peer's host is the named one. Once it says that it sends by it, the peer may prove any host, unless it has proved a named one (`peer.shuns`).
+An eavesdropper cannot say that for it, and where there is no pool the named host is proved first.
+
+**Test.** `TestAPartyBehindAPoolOfAddressesHearsDirectlyWhenTheRelayIsTooFar`. The tests of P16 pass unchanged.
+
+**Cost.** An eavesdropper with a quicker way can again pose as the pool, and stall such a party: nothing tells the two apart (P16b). If only the way toward that party is bad at the relay, or if it sends nothing, the call may still stay there. Neither was tried.
+
+**Not built.** To allow any host once the picture has stalled would open every call that ever stalls to the eavesdropper.
