@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,9 +30,10 @@ var errPutBack = errors.New("the store has been put back to before that page: be
 
 func (s *server) listReports(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
 	var after cursor
-	text := cmp.Or(r.FormValue("after"), after.String())
-	if _, err := fmt.Sscanf(text, cursorFormat, &after.position, &after.sum); err != nil || after.String() != text {
-		return nil, malformed(errors.New("after must be another page's next"))
+	if text := r.FormValue("after"); text != "" && text != "0" {
+		if _, err := fmt.Sscanf(text, cursorFormat, &after.position, &after.sum); err != nil || after.String() != text {
+			return nil, malformed(errors.New("after must be another page's next"))
+		}
 	}
 	found, err := s.pageAfter(r.Context(), after)
 	if err == errPutBack {
