@@ -1,11 +1,16 @@
 # A DELETE said 204, and a token that was dated ahead still got in (V2c)
 
 **How it showed.** Once in CI, under the race detector, `TestADeleteVoidsTheTokenOfAPartyThatOnlyAnotherCoordinatorKnows` found the removed party let in.
+With 24 copies of it on two cores it failed in 1 of 132 runs. That was the only run in which the others' answers had not come in time.
 
-**Found by** the developers, in a run of the tests.
+**Found by** CI. The second cause was found by reading, while mending the first.
 
-**Cause.** By reading, and not reproduced. A `DELETE` asks the other coordinators which tokens they know, so as to cover those that are dated ahead. One that does not answer in time is passed over, and yet may take the removal in time for a 204.
+**Cause.** A `DELETE` asks the other coordinators which tokens they know, so as to cover those that are dated ahead. One that did not answer in time was passed over, and yet could take the removal in time for a 204.
 
-**Fix.** None has been tried. The one to try is to answer 202 unless every coordinator has said which tokens it knows.
+And a `DELETE` that got 503 had put the party out, in memory. Its repeat then found no token to cover, stored a removal that was too early, and said 204. Once all had restarted, the token got in.
 
-**Test.** That test is unchanged, and marked as one that fails only now and then. It needs a sibling in which a coordinator answers that question late.
+**Fix.** A coordinator that has not said which tokens it knows is `unreached`, so the answer is 202. And the question is answered with the call's removals too, so a repeat stores all that an earlier asking voided.
+
+**Test.** `TestADeleteNamesTheCoordinatorThatHasNotSaidWhichTokensItKnows` and `TestARepeatedDeleteStoresAllThatTheFirstVoided` fail without the fix. The first test has lost its mark, and is otherwise unchanged. Under that load it passed 308 runs of 308.
+
+**Cost.** A `DELETE` gets 202 while any coordinator takes over 750 ms to answer, and until one that had been silent is heard again.

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -34,7 +36,13 @@ func (s *server) rests(id int) bool {
 }
 
 // askOthers returns the answers of the other coordinators that give one in time.
-func askOthers[T any](ctx context.Context, s *server, what string, question any) (answers []T) {
+func askOthers[T any](ctx context.Context, s *server, what string, question any) []T {
+	return slices.Collect(maps.Values(askEach[T](ctx, s, what, question)))
+}
+
+// askEach is askOthers, with the answers by id.
+func askEach[T any](ctx context.Context, s *server, what string, question any) map[int]T {
+	answers := map[int]T{}
 	patient, cancel := context.WithTimeout(ctx, othersPatience)
 	defer cancel()
 	var mu sync.Mutex
@@ -48,7 +56,7 @@ func askOthers[T any](ctx context.Context, s *server, what string, question any)
 			if s.asker.AskPeer(patient, addr, what, question, &answer) == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				answers = append(answers, answer)
+				answers[id] = answer
 			} else if patient.Err() != nil && ctx.Err() == nil {
 				s.silent.Store(id, time.Now())
 			}

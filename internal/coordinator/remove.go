@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/backend"
@@ -62,11 +63,13 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	}
 	removal = covering(removal)
 	err = enact(removal)
+	var answers map[int]liveAnswer
 	if err == nil {
 		var theirs []desk.LiveCall
 		asking, cancel := context.WithTimeout(r.Context(), reachPatience*3/4)
 		defer cancel()
-		for _, a := range askOthers[liveAnswer](asking, s, "live", liveQuery{Calls: []string{removal.Call}}) {
+		answers = askEach[liveAnswer](asking, s, "live", liveQuery{Calls: []string{removal.Call}})
+		for _, a := range answers {
 			theirs = append(theirs, a.Calls...)
 		}
 		if wider := covering(removal, theirs...); wider != removal {
@@ -77,7 +80,13 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 		return nil, unavailable(fmt.Errorf("it is in force here, but may not outlast this coordinator: %w", err))
 	}
 	// One that is cut off goes on setting up calls, and cannot be told from one that is down.
-	if unreached := s.removals.Await(ctx, seq, s.others()); len(unreached) > 0 {
+	behind := s.removals.Await(ctx, seq, s.others())
+	// One that has not said which tokens it knows may know of one that the removal does not cover.
+	unreached := slices.DeleteFunc(s.others(), func(id int) bool {
+		_, answered := answers[id]
+		return answered && !slices.Contains(behind, id)
+	})
+	if len(unreached) > 0 {
 		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(http.StatusAccepted)
 		json.NewEncoder(w).Encode(backend.Removal{Unreached: unreached})
@@ -93,6 +102,12 @@ func covering(r meet.Removal, known ...desk.LiveCall) meet.Removal {
 		for _, p := range call.Parties {
 			if r.Party == "" || r.Party == p.Name {
 				r.At = max(r.At, p.Issued)
+			}
+		}
+		// An earlier asking may have put those parties out, and then have failed to be stored.
+		for _, earlier := range call.Removals {
+			if earlier.Party == "" || earlier.Party == r.Party {
+				r.At = max(r.At, earlier.At)
 			}
 		}
 	}
