@@ -140,6 +140,10 @@ func (s *Store) watchPeers() {
 			s.config.Log.Warn("stepping aside, as this disk is slow", "write_time", own.WriteTime)
 			s.aside.Store(&asked)
 		}
+		if replaceable(own, answers, func(a answer) bool { return a.ID != own.ID }) && s.unasked.Add(1) > mostUnasked && own.Leader && s.mayLead() {
+			s.config.Log.Warn("stepping aside, as the other coordinators cannot reach this one's port")
+			s.aside.Store(&asked)
+		}
 		s.reviewMembers(fit, asked)
 		if lost, ok := errors.AsType[loss](err); ok {
 			s.loss.Store(&lost)

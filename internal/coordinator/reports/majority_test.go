@@ -111,3 +111,19 @@ func TestASnapshotThatArrivesTwiceDoesNotUndoWhoIsAMember(t *testing.T) {
 		t.Errorf("node 2 takes itself to be out, and its disk says %v", r.node(2).disk.log.Standing().Members)
 	}
 }
+
+// A firewall closes the leader's port. Its own connections still carry its heartbeats, and their answers.
+func TestALeaderThatNobodyCanReachIsReplaced(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	r := newRig(t, 3)
+	r.start(0, 1, 2)
+	for i := range 3 {
+		r.submit(i, 1)
+	}
+	leader := r.leader()
+	r.deaf.Store(leader)
+	r.submit((leader+1)%3, 1)
+	r.deaf.Store(nobody)
+	r.haveAll(0, 1, 2)
+}

@@ -17,6 +17,8 @@ const (
 	// A leader steps aside if its writes take slowWrite, and a majority's are slowerBy times quicker.
 	slowWrite = 80 * time.Millisecond
 	slowerBy  = 4
+	// It does so too if no peer has reached it while it has surveyed them mostUnasked times, since they cannot pass it their reports.
+	mostUnasked = 3
 	// asideFor is time for several elections. If none succeeds, a slow leader is better than none.
 	asideFor = 5 * time.Second
 )
@@ -104,13 +106,18 @@ func (s *Store) reviewMembers(fit []time.Time, asked time.Time) {
 
 // outpaced reports whether a node's disk is slow, and a majority could do without it.
 func outpaced(own answer, answers []answer) bool {
-	quicker := 0
+	return own.WriteTime >= slowWrite && replaceable(own, answers, func(a answer) bool { return a.WriteTime*slowerBy < own.WriteTime })
+}
+
+// replaceable reports whether a majority are sound, and better than a node.
+func replaceable(own answer, answers []answer, better func(answer) bool) bool {
+	n := 0
 	for _, a := range answers {
-		if a.Fit && !a.Mending && own.Members.Has(strconv.Itoa(a.ID)) && a.WriteTime*slowerBy < own.WriteTime {
-			quicker++
+		if a.Fit && !a.Mending && own.Members.Has(strconv.Itoa(a.ID)) && better(a) {
+			n++
 		}
 	}
-	return own.WriteTime >= slowWrite && quicker > own.Size/2
+	return n > own.Size/2
 }
 
 // mayLead reports whether the node may lead or stand for election. One that may not falls silent, and is replaced.

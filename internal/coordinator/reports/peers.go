@@ -31,6 +31,7 @@ var errStranger = errors.New("that coordinator is of another cluster")
 
 // ServeHTTP answers the other coordinators. The caller has checked that it is one of them.
 func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.unasked.Store(0)
 	path := strings.TrimPrefix(r.URL.Path, PeerPrefix)
 	if path == "page" {
 		page, err := s.servePage(r)

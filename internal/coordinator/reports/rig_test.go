@@ -26,6 +26,8 @@ type rig struct {
 	stores  []atomic.Pointer[Store]
 	// refused, if set, is a path under PeerPrefix that no node answers.
 	refused atomic.Value
+	// deaf, if set, is a node that gets no request, though its own are answered.
+	deaf atomic.Value
 	// acked are the ids that must never be lost.
 	acked []string
 }
@@ -40,7 +42,7 @@ func newRig(t *testing.T, size int) *rig {
 	var peers []string
 	for i := range size {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-			if s := r.stores[i].Load(); s != nil && r.refused.Load() != req.URL.Path[len(PeerPrefix):] {
+			if s := r.stores[i].Load(); s != nil && r.deaf.Load() != i && r.refused.Load() != req.URL.Path[len(PeerPrefix):] {
 				s.ServeHTTP(w, req)
 			} else {
 				http.Error(w, "down", http.StatusBadGateway)

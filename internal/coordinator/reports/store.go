@@ -113,8 +113,10 @@ type Store struct {
 	shed atomic.Pointer[time.Time]
 	// missed is when a report last ran out of patience.
 	missed atomic.Pointer[time.Time]
-	// aside is when the node last gave up leading for a slow disk.
+	// aside is when the node last gave up leading, for a slow disk or a closed port.
 	aside atomic.Pointer[time.Time]
+	// unasked counts the surveys that a majority have answered since a peer last asked this node anything.
+	unasked atomic.Int64
 	// sealing and indexing are set while object storage fails them, and unreadable counts the reads that it failed.
 	sealing, indexing atomic.Pointer[error]
 	unreadable        atomic.Int64
