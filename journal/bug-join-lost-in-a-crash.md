@@ -14,4 +14,4 @@
 
 **Review.** A further review read the wait, for a save that is under way and for a disk that fails or hangs, and found nothing. It ran no attack of its own.
 
-**Still open.** A disk that takes over 250 ms can still lose it. So can a crash within 100 ms lose the leave of a party that was put out.
+**Still open.** A disk that takes over 250 ms can still lose it. That is listed with K10b. The leave of a party that was put out is [now told again](bug-removed-partys-leave-lost.md).

@@ -53,5 +53,5 @@ Each would then need a connection at which to wait, as now, and within a second,
 
 **Still open.** A relay must take failovers with no coordinator, so one that has never been told of a removal seats that party until it is. Nobody hears that party.
 A page, or a party with no UDP, can be reached only by a connection. If no coordinator has room for one, it depends on its relays, as before (V1): `TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds` and `TestARemovalTakesTwoSecondsJustAfterTheLastHonestRelayIsLost` stay marked for that.
-Only a greater `max-connections` helps, at 100 kB for each watch. Any party depends on its relays for up to 4.5 s after every coordinator was out of reach, or 20 s if it watches by UDP and all have restarted, and after its address has changed.
+Only a greater `max-connections` helps, at 100 kB for each watch. Any party depends on its relays for up to 4.5 s after every coordinator was out of reach, or 20 s if it watches by UDP and [all have lost their disks](bug-restart-forgets-watches.md), and after its address has changed.
 One that watches by UDP hears of a revoked key from its relays, or when it next checks in: to tell all at once would swamp the coordinators.

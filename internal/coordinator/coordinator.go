@@ -137,7 +137,7 @@ func Run(ctx context.Context, c Config) error {
 	s.lobby = newLobby(c.Keys, c.Distances, s.tell)
 	s.lobby.date = func() time.Time { return store.Dates().Now }
 	places := filepath.Join(c.Store.Dir, placesFile)
-	recalled, lastKept := s.lobby.recall(places)
+	recent := s.lobby.recall(places)
 	caughtUp := filepath.Join(c.Store.Dir, caughtUpFile)
 	_, err = os.Stat(caughtUp)
 	s.lobby.novice = err != nil
@@ -148,12 +148,12 @@ func Run(ctx context.Context, c Config) error {
 	backends := filepath.Join(c.Store.Dir, backendsFile)
 	s.backends.Store(new(readBackendKeys(backends)))
 	s.noteBackendKeys(c.Keys.Backends(), 0)
-	stored := store.Removals()
-	s.takeRemovals(stored.Read())
 	if err := s.openWebhooks(c); err != nil {
 		return err
 	}
-	s.retell(recalled, lastKept)
+	s.retell(recent)
+	stored := store.Removals()
+	s.takeRemovals(stored.Read())
 	s.turns, s.otherTurns, s.metrics = newTurnstile(newTurns()), newTurnstile(nil), newMetrics(s)
 
 	// What runs in the background outlasts the last request, and ends before the store does.
@@ -200,6 +200,7 @@ func Run(ctx context.Context, c Config) error {
 	send := func(to netip.AddrPort, packet []byte) { udp.(*net.UDPConn).WriteToUDPAddrPort(packet, to) } // what is lost is asked for or sent again
 	go s.mirror(udp.(*net.UDPConn), send)
 	running.Go(func() { s.tellWatches(background, send) })
+	running.Go(func() { s.lobby.keepWatches(background, filepath.Join(c.Store.Dir, watchesFile), send) })
 	c.Log.Info("coordinator is listening", "id", s.id, "addr", tcp.Addr().String(), "max_connections", s.door.limit)
 
 	select {

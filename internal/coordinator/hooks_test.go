@@ -172,3 +172,28 @@ func TestAReportTellsOfItsJoinThoughTheStoreKnewOfTheStay(t *testing.T) {
 	has := func(kind string) bool { _, ok := told.Load(kind); return ok }
 	s.within(30*time.Second, "its join or its leave has not come", func() bool { return has(backend.PartyJoined) && has(backend.PartyLeft) })
 }
+
+// A kill can keep the places from after a removal without its leave. The party has crashed, and will never say that it left.
+func TestARemovedPartysLeaveOutlastsAKill(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 1, time.Hour)
+	var left, receiving atomic.Bool
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if e, err := backend.WebhookSecret(s.keys.WebhookSecret).Read(r); err != nil || !receiving.Load() {
+			w.WriteHeader(http.StatusBadGateway)
+		} else if e.Type == backend.PartyLeft && e.Data.Party == "tech" {
+			left.Store(true)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	s.configs[0].Webhook = receiver.URL
+	s.startAll()
+	s.admits(0, s.token("tech", 0))
+	s.putOut("tech")
+	s.admits(0, s.token("clinic", 0))
+	s.stop(0)
+	must(t, os.RemoveAll(filepath.Join(s.configs[0].Store.Dir, webhookFolder)))
+	receiving.Store(true)
+	s.startAll()
+	s.within(30*time.Second, "the leave has not come", left.Load)
+}

@@ -20,15 +20,18 @@ const (
 	mostUnsaved = 16_384
 )
 
-// recall gives the desk the newest line of each call in the files, and returns them, with the time of the last.
-func (l *lobby) recall(path string) (newest map[string]desk.Kept, last time.Duration) {
-	newest = map[string]desk.Kept{}
+// recall gives the desk the newest line of each call in the files. It returns the lines of the last retellFor.
+func (l *lobby) recall(path string) (recent []desk.Kept) {
+	newest := map[string]desk.Kept{}
 	for _, name := range []string{path + olderSuffix, path} {
 		text, _ := os.ReadFile(name)
 		for line := range bytes.Lines(text) {
 			var k desk.Kept
 			if json.Unmarshal(line, &k) == nil {
-				newest[k.Call], last = k, k.At
+				newest[k.Call], recent = k, append(recent, k)
+				for recent[0].At < k.At-retellFor {
+					recent = recent[1:]
+				}
 			}
 		}
 	}
@@ -36,15 +39,16 @@ func (l *lobby) recall(path string) (newest map[string]desk.Kept, last time.Dura
 	for _, k := range newest {
 		l.desk.Recall(l.now(), k)
 	}
-	return newest, last
+	return recent
 }
 
 // retellFor is far longer than a sound disk takes to save an event.
 const retellFor = 10 * time.Second
 
 // retell tells again of the last joins and leaves before a restart. They are saved apart from the places, so a kill may have kept only those.
-func (s *server) retell(recalled map[string]desk.Kept, last time.Duration) {
-	for _, k := range recalled {
+func (s *server) retell(recent []desk.Kept) {
+	for _, k := range recent {
+		last := recent[len(recent)-1].At
 		for _, p := range k.Slots {
 			for kind, at := range map[string]time.Duration{backend.PartyJoined: p.Arrived, backend.PartyLeft: p.Left} {
 				if at != 0 && at >= last-retellFor {

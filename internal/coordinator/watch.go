@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -84,6 +85,48 @@ func (u *udpWatches) with(f func(*mirror.Watches)) {
 func (s *server) tellWatches(ctx context.Context, send mirror.Send) {
 	for wait.For(ctx, tellEvery) {
 		s.lobby.watches.with(func(all *mirror.Watches) { all.Tick(s.lobby.steady(), send) })
+	}
+}
+
+const (
+	// watchesFile takes the place of the older one each turnEvery, in which every party has watched again.
+	watchesFile, turnEvery = "watches", meet.WatchEvery * 3 / 2
+	// recallAtOnce holds the lock for about a millisecond.
+	recallAtOnce = 4096 * mirror.RecordSize
+)
+
+// keepWatches recalls the watches by UDP from before this start, and then saves the new ones until ctx ends.
+// They are not synced, and a disk that fails only makes a restart forget them.
+func (l *lobby) keepWatches(ctx context.Context, path string, send mirror.Send) {
+	for _, name := range []string{path + olderSuffix, path} {
+		records, _ := os.ReadFile(name)
+		for some := range slices.Chunk(records, recallAtOnce) {
+			l.watches.with(func(all *mirror.Watches) { all.Recall(time.Duration(l.born.UnixNano()), some, send) })
+		}
+	}
+	for turned, running := time.Now(), true; running; {
+		running = wait.For(ctx, tellEvery)
+		if time.Since(turned) > turnEvery {
+			turned = time.Now()
+			os.Remove(path + olderSuffix)
+			os.Rename(path, path+olderSuffix)
+		}
+		var records []byte
+		if l.watches.with(func(all *mirror.Watches) { records = all.Unsaved() }); len(records) > 0 {
+			appendWatches(path, records)
+		}
+	}
+}
+
+// appendWatches writes over a last record that is torn.
+func appendWatches(path string, records []byte) {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	if info, err := f.Stat(); err == nil {
+		f.WriteAt(records, info.Size()-info.Size()%mirror.RecordSize)
 	}
 }
 

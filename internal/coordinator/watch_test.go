@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -83,5 +84,52 @@ func TestAPagesHelloNeverSharesAConnectionWithItsWatch(t *testing.T) {
 	ended.Body.Close()
 	if must(t, json.NewDecoder(watch.Body).Decode(&w)); w.Refused != meet.CallEnded {
 		t.Errorf("the watch was answered with %+v", w)
+	}
+}
+
+// toldAfter has a party watch the first coordinator by UDP, as it does every 20 s. Then come a fault, a start and a removal.
+func toldAfter(s *site, fault func(), within time.Duration) bool {
+	s.startAll()
+	w, err := s.Hello(s.t.Context(), s.addr, s.token("clinic", 0), meet.Hello{})
+	must(s.t, err)
+	conn, err := net.Dial("udp", s.addr)
+	must(s.t, err)
+	defer conn.Close()
+	b, counter, cookie := make([]byte, wire.MaxDatagram), uint32(0), uint64(0)
+	s.within(time.Minute, "no watch is taken", func() bool {
+		counter++
+		sent := meet.NewWatch(w.WatchKey, 1, counter, cookie)
+		conn.Write(sent)
+		conn.SetDeadline(time.Now().Add(30 * time.Second))
+		n, _ := conn.Read(b)
+		fresh, taken, _ := meet.ReadWatchAnswer(w.WatchKey, sent, b[:n])
+		cookie = fresh
+		return taken
+	})
+	fault()
+	s.startAll()
+	s.putOut("tech")
+	conn.SetDeadline(time.Now().Add(within))
+	n, _ := conn.Read(b)
+	h, err := wire.ParseHeader(b[:n])
+	return err == nil && h.Type == wire.TypeNotice
+}
+
+// They restart twice, before it has watched again.
+func TestAWatchByUDPOutlastsARestartOfEveryCoordinator(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	if !toldAfter(s, func() { s.stopAll(); s.startAll(); s.stopAll() }, 10*time.Second) {
+		t.Error("the party is not told of the removal")
+	}
+}
+
+func TestAWatchByUDPOutlastsTheLossOfEveryDisk(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	need.Fix(t, "V1")
+	s := layOut(t, 3, time.Hour)
+	if !toldAfter(s, s.wipeAll, 2*time.Second) {
+		t.Error("the party is not told of the removal")
 	}
 }

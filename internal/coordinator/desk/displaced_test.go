@@ -3,6 +3,8 @@ package desk
 import (
 	"testing"
 	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // Three sleep, and two desks give the last slot to two others. One of those then waits for a sleeper's.
@@ -87,5 +89,22 @@ func TestAPartyThatWaitedAndWasRefusedIsNotListed(t *testing.T) {
 	}
 	if listed := d.LiveCall(noon+time.Minute+2*time.Second, b.Call).Parties; len(listed) != 4 {
 		t.Errorf("listed are %+v", listed)
+	}
+}
+
+// It crashes while it waits alone, and is listed for 12 hours.
+func TestACrashedPartysLeaveIsToldThoughTheDeskWasDownWhenItWasDue(t *testing.T) {
+	need.Fix(t, "K10b")
+	before, after := newDesk(0), newDesk(0)
+	var kept Kept
+	left := false
+	before.config.Keep = func(k Kept) { kept = k }
+	after.config.Events = func(_, party string, _ uint64, joined bool) { left = left || party == "a" && !joined }
+	dial("a", "a's").enter(t, before, 0)
+	after.Recall(noon+noteLife+time.Minute, kept)
+	other := dial("b", "b's")
+	other.Call, other.Expires = "c2", noon+3*noteLife
+	if other.enter(t, after, 2*noteLife+time.Hour); !left {
+		t.Error("its leave is never told")
 	}
 }

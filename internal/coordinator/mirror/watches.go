@@ -30,6 +30,7 @@ type Watches struct {
 	count    int
 	swept    time.Duration
 	summoned map[uint32]*summons
+	unsaved  []byte
 }
 
 type watcher struct {
@@ -69,6 +70,18 @@ func (all *Watches) Receive(now time.Duration, from netip.AddrPort, packet []byt
 		send(from, meet.AnswerWatch(all.secret, packet, cookie, false))
 		return false
 	}
+	taken := watcher{w, from, now}
+	if !all.put(taken) {
+		return false
+	}
+	all.record(taken)
+	send(from, meet.AnswerWatch(all.secret, packet, cookie, true))
+	all.catchUp(taken, send)
+	return true
+}
+
+// put reports whether a watch is its socket's newest, and there was room for it.
+func (all *Watches) put(w watcher) bool {
 	list := all.bySeat[w.Seat]
 	i, sockets := -1, 0
 	for j, o := range list {
@@ -90,12 +103,15 @@ func (all *Watches) Receive(now time.Duration, from netip.AddrPort, packet []byt
 		i, list = len(list), append(list, watcher{})
 		all.bySeat[w.Seat], all.count = list, all.count+1
 	}
-	list[i] = watcher{w, from, now}
-	send(from, meet.AnswerWatch(all.secret, packet, cookie, true))
-	if s := all.summoned[w.Seat]; s != nil {
-		list[i].tell(s.id, send)
-	}
+	list[i] = w
 	return true
+}
+
+// catchUp tells a watcher of a removal that came before it.
+func (all *Watches) catchUp(w watcher, send Send) {
+	if s := all.summoned[w.Seat]; s != nil {
+		w.tell(s.id, send)
+	}
 }
 
 func (w *watcher) tell(id uint32, send Send) {
