@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/harborline/harborline/backend"
@@ -26,6 +28,9 @@ const (
 	mostRemovals = 1_000_000
 	// reachPatience is how long a removal waits to be in force at every coordinator: several round trips across an ocean.
 	reachPatience = time.Second
+	// undated stands for a DELETE that names no second, and so is dated as it arrives. If it is late, it would end the call's next visit.
+	// So it first waits goneWithin, for the end of a connection that its client gave up on, which comes just behind it.
+	undated, goneWithin = math.MaxInt64, 50 * time.Millisecond
 	// readEvery is how often the store is asked for its new removals, and forgetEvery how often the desk looks through all of its own.
 	readEvery, forgetEvery = 20 * time.Millisecond, time.Minute
 	// caughtUpFile is in a coordinator's folder once it has had all the removals. Without it, the disk is as good as empty.
@@ -39,15 +44,19 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	if removal.Party != "" {
 		err = errors.Join(err, report.CheckName("party", removal.Party))
 	}
-	if err != nil {
+	asOf, badSecond := secondOf(r)
+	if err = errors.Join(err, badSecond); err != nil {
 		return nil, malformed(err)
+	}
+	if asOf == undated && (!wait.For(r.Context(), goneWithin) || r.Context().Err() != nil) {
+		return nil, unavailable(r.Context().Err())
 	}
 	if refused := s.chargeRemoval(requestOf(r).who); refused != nil {
 		return nil, refused
 	}
 	// The backend's clock may be ahead of ours.
 	removal.At = requestOf(r).who.Issued.Unix()
-	removal = covering(removal, s.lobby.liveCall(removal.Call))
+	removal = covering(removal, asOf, s.lobby.liveCall(removal.Call))
 	dates := s.store.Dates()
 	if dates.Clocks <= len(s.peers)/2 { // ours may be ahead, and would shut the name out until then
 		s.removals.Add(removal)
@@ -61,7 +70,7 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 		seq = s.removals.Add(removal)
 		return s.store.Remove(r.Context(), removal)
 	}
-	removal = covering(removal)
+	removal = covering(removal, asOf)
 	err = enact(removal)
 	var answers map[int]liveAnswer
 	if err == nil {
@@ -72,7 +81,7 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 		for _, a := range answers {
 			theirs = append(theirs, a.Calls...)
 		}
-		if wider := covering(removal, theirs...); wider != removal {
+		if wider := covering(removal, asOf, theirs...); wider != removal {
 			err = enact(wider)
 		}
 	}
@@ -96,8 +105,21 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	return nil, nil
 }
 
-// covering returns a removal that voids the tokens of its parties that some desks know of, however far ahead those are dated.
-func covering(r meet.Removal, known ...desk.LiveCall) meet.Removal {
+// secondOf returns the second up to which a DELETE asks for tokens to be voided.
+func secondOf(r *http.Request) (int64, error) {
+	query := r.URL.Query()
+	if !query.Has("as_of") {
+		return undated, nil
+	}
+	second, err := strconv.ParseUint(query.Get("as_of"), 10, 32)
+	if err != nil {
+		return 0, errors.New("as_of must be a time in whole Unix seconds")
+	}
+	return int64(second), nil
+}
+
+// covering returns a removal that voids the tokens of its parties that some desks know of, however far ahead those are dated, but none from after asOf.
+func covering(r meet.Removal, asOf int64, known ...desk.LiveCall) meet.Removal {
 	for _, call := range known {
 		for _, p := range call.Parties {
 			if r.Party == "" || r.Party == p.Name {
@@ -111,6 +133,7 @@ func covering(r meet.Removal, known ...desk.LiveCall) meet.Removal {
 			}
 		}
 	}
+	r.At = min(r.At, asOf)
 	r.Until = r.At + seconds(meet.RemovalLife)
 	return r
 }

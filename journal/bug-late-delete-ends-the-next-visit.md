@@ -1,0 +1,14 @@
+# A DELETE that came late ended the room's next visit (G4)
+
+**How it showed.** A backend gave up on a `DELETE`, as its coordinator was paused or cut off, and repeated it at another. It then made new tokens, and two parties talked.
+The first request arrived after all, and ended their call: 7 of 7 runs.
+
+**Found by** an independent tester of the coordinators.
+
+**Cause.** A removal was dated as it was handled, so a `DELETE` was not safe to repeat, though the documents say to. And it was carried out though its client had gone.
+
+**Fix.** Only the backend knows when it asked, so a `DELETE` may say that with `as_of`, and then voids no later token. One that does not say first waits 50 ms, and is dropped if its connection has ended.
+
+**Test.** `TestADeleteThatComesLateVoidsNoTokenFromAfterItsSecond` and `TestADeleteWhoseClientHasGoneIsNotCarriedOut` fail without the fix. REAL
+
+**Cost.** A `DELETE` without `as_of` takes 50 ms longer. It can still do harm if the end of its connection is hidden, or comes later than that: nothing then tells it from a new one.
