@@ -9,6 +9,6 @@ The first request arrived after all, and ended their call: 7 of 7 runs.
 
 **Fix.** Only the backend knows when it asked, so a `DELETE` may say that with `as_of`, and then voids no later token. One that does not say first waits 50 ms, and is dropped if its connection has ended.
 
-**Test.** `TestADeleteThatComesLateVoidsNoTokenFromAfterItsSecond` and `TestADeleteWhoseClientHasGoneIsNotCarriedOut` fail without the fix. REAL
+**Test.** `TestADeleteThatComesLateVoidsNoTokenFromAfterItsSecond` and `TestADeleteWhoseClientHasGoneIsNotCarriedOut` fail without the fix. The tester's two cases, which name no second, now pass 6 of 6.
 
 **Cost.** A `DELETE` without `as_of` takes 50 ms longer. It can still do harm if the end of its connection is hidden, or comes later than that: nothing then tells it from a new one.

@@ -2,7 +2,7 @@
 
 **How it showed.** When the leader took no requests, as behind a firewall's wrong rule, the other two acknowledged no report, for as long as that lasted. Nothing was lost.
 
-**Found by** a new test of [V2c](bug-delete-outruns-a-slow-coordinator.md), whose first form held up one coordinator's answers, and hung when that one led.
+**Found by** a new test of [V2c](bug-delete-outruns-a-slow-coordinator.md), whose first form held up one coordinator's answers, and hung, presumably when that one led. An independent tester of the coordinators found it too, with a firewall.
 
 **Cause.** A leader's heartbeats go by its own connections, so it kept its followers. They pass it their reports by theirs.
 

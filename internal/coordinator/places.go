@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/sys/durable"
 )
 
 const (
@@ -27,7 +28,7 @@ func (l *lobby) recall(path string) (recent []desk.Kept) {
 		text, _ := os.ReadFile(name)
 		for line := range bytes.Lines(text) {
 			var k desk.Kept
-			if json.Unmarshal(line, &k) == nil {
+			if json.Unmarshal(durable.ReadLine(line), &k) == nil {
 				newest[k.Call], recent = k, append(recent, k)
 				for recent[0].At < k.At-retellFor {
 					recent = recent[1:]
@@ -73,18 +74,22 @@ func (l *lobby) savePlaces(ctx context.Context, path string, log *slog.Logger) {
 		select {
 		case <-ctx.Done():
 		case first := <-l.unsaved:
-			text := bytes.NewBufferString("\n") // in case the last line was torn
-			json.NewEncoder(text).Encode(first)
+			text := appendKept([]byte("\n"), first) // in case the last line was torn
 			for range len(l.unsaved) {
-				json.NewEncoder(text).Encode(<-l.unsaved)
+				text = appendKept(text, <-l.unsaved)
 			}
-			err := appendPlaces(path, text.Bytes())
+			err := appendPlaces(path, text)
 			if err != nil && !failing {
 				log.Error("cannot keep who is in which call, and will forget that at the next restart", "err", err)
 			}
 			failing = err != nil
 		}
 	}
+}
+
+func appendKept(b []byte, k *desk.Kept) []byte {
+	text, _ := json.Marshal(k)
+	return durable.AppendLine(b, text)
 }
 
 func appendPlaces(path string, text []byte) error {

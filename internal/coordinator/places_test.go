@@ -3,6 +3,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"os"
@@ -69,5 +70,23 @@ func TestTheFileOfPlacesIsBoundedAndItsNewestLinesAreRecalled(t *testing.T) {
 		if got != want {
 			t.Errorf("%s has %q, want %q", call, got, want)
 		}
+	}
+}
+
+func TestAPlaceWithAFlippedBitIsNotRecalled(t *testing.T) {
+	dir := t.TempDir()
+	must(t, auth.Generate(dir))
+	keys, _ := auth.Load(dir, auth.Coordinator)
+	path, l := filepath.Join(dir, placesFile), newLobby(keys, nil, nil)
+	ended, end := context.WithCancel(t.Context())
+	end()
+	k := desk.Kept{Call: "c", At: l.now()}
+	k.Slots[0].Badge.Party = "bed-8"
+	l.keep(k)
+	l.savePlaces(ended, path, slog.New(slog.DiscardHandler))
+	text, _ := os.ReadFile(path)
+	must(t, os.WriteFile(path, bytes.Replace(text, []byte("bed-8"), []byte("bed-9"), 1), 0o600))
+	if recent := l.recall(path); len(recent) > 0 {
+		t.Errorf("got %+v", recent)
 	}
 }

@@ -47,7 +47,7 @@ const (
 // A batch is one file: the ids of some stays' reports, a line each.
 type batch struct {
 	name string
-	// lines is nil if they are only in the file, which has the first saved bytes of them.
+	// lines is nil if they are only in the file, which has the first saved bytes of them, with checksums.
 	lines []byte
 	saved int
 	// A batch that is closed takes no more.
@@ -244,16 +244,21 @@ func (q *Queue) flush(ctx context.Context, store func(context.Context, []byte) e
 	}
 }
 
-func (q *Queue) hand(ctx context.Context, b *batch, store func(context.Context, []byte) error) (err error) {
+func (q *Queue) hand(ctx context.Context, b *batch, store func(context.Context, []byte) error) error {
 	q.mu.Lock()
 	lines := b.lines
 	b.closed = true
 	q.mu.Unlock()
 	if lines == nil {
-		if lines, err = os.ReadFile(filepath.Join(q.dir, b.name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		text, err := os.ReadFile(filepath.Join(q.dir, b.name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil // it goes on waiting, and holds up no other
 		}
-		lines = lines[:bytes.LastIndexByte(lines, '\n')+1] // the last may be torn
+		for line := range bytes.Lines(text) {
+			if id := durable.ReadLine(line); id != nil { // the last may be torn, and any may be damaged
+				lines = append(append(lines, id...), '\n')
+			}
+		}
 	}
 	if err := store(ctx, lines); err != nil {
 		return err
@@ -300,6 +305,14 @@ func (q *Queue) save() {
 	q.saving = time.Time{}
 }
 
+// checked returns lines as they are in a file.
+func checked(lines []byte) (text []byte) {
+	for line := range bytes.Lines(lines) {
+		text = durable.AppendLine(text, line[:len(line)-1])
+	}
+	return text
+}
+
 // write adds to a file the lines from an offset on.
 func (q *Queue) write(name string, lines []byte, from int) error {
 	if err := durable.MakeDir(q.dir); err != nil {
@@ -309,7 +322,7 @@ func (q *Queue) write(name string, lines []byte, from int) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(lines[from:], int64(from))
+	_, err = f.WriteAt(checked(lines[from:]), int64(len(checked(lines[:from]))))
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil || from > 0 {
 		return err
 	}

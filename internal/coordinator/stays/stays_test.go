@@ -44,7 +44,7 @@ func TestAStayIsInTheQueueUntilTheStoreHasItWhateverCrashes(t *testing.T) {
 	if ids, all := q.Waiting("c"); !all || !slices.Equal(ids, []string{"c/a", "c/b"}) {
 		t.Errorf("%v wait; all: %v", ids, all)
 	}
-	if err := os.WriteFile(filepath.Join(dir, "ff"), []byte("c/d\nc/torn"), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, "ff"), append(checked([]byte("c/d\n")), "c/torn"...), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	q = Open(dir, quiet)
@@ -150,5 +150,20 @@ func TestAStayThatFoundNoRoomIsStillMissedAfterARestart(t *testing.T) {
 	stored = slices.DeleteFunc(stored, func(id string) bool { return len(id) > batchBytes })
 	if len(stored) == 0 || len(stored) > 2 || !strings.HasPrefix(stored[0], archive.Overflow("late")) || !strings.HasSuffix(stored[0], archive.Shown) {
 		t.Errorf("the store is given %q for them", stored)
+	}
+}
+
+func TestAStayWithAFlippedBitIsNotStored(t *testing.T) {
+	q := Open(t.TempDir(), quiet)
+	q.Add("c/bed-8")
+	q.Add("c/tech")
+	q.save()
+	path := filepath.Join(q.dir, q.batches[0].name)
+	text, _ := os.ReadFile(path)
+	os.WriteFile(path, bytes.Replace(text, []byte("bed-8"), []byte("bed-9"), 1), 0o600)
+	stored := ""
+	Open(q.dir, quiet).flush(t.Context(), func(_ context.Context, lines []byte) error { stored += string(lines); return nil })
+	if stored != "c/tech\n" {
+		t.Errorf("%q was stored", stored)
 	}
 }

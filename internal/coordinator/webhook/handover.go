@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/harborline/internal/sys/durable"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -97,7 +98,7 @@ func (s *Sender) Files(yield func(name string, text []byte) bool) {
 	s.waiting(new(idSet), func(events []event) bool {
 		text, _ := json.Marshal(events) // they were read from JSON
 		number++
-		return len(events) == 0 || yield(fmt.Sprintf(nameFormat, number, 0), text)
+		return len(events) == 0 || yield(fmt.Sprintf(nameFormat, number, 0), durable.AppendLine(nil, text))
 	})
 }
 

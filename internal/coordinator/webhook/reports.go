@@ -40,7 +40,7 @@ func (s *Sender) follow(ctx context.Context, reports Reports) {
 	path, began := filepath.Join(s.config.Dir, cursorFile), time.Now()
 	var at cursor
 	text, _ := os.ReadFile(path)
-	if _, err := fmt.Sscan(string(text), &at.cluster, &at.last); err != nil {
+	if _, err := fmt.Sscan(string(durable.ReadLine(text)), &at.cluster, &at.last); err != nil {
 		at = nowhere
 	}
 	for pause, placed := time.Duration(0), false; wait.For(ctx, pause); {
@@ -81,7 +81,7 @@ func (s *Sender) follow(ctx context.Context, reports Reports) {
 		} else if at = next; at.last < page.Last {
 			pause = 0
 		}
-		durable.WriteFile(path, fmt.Append(nil, at.cluster, at.last)) // or a restart tells of some again
+		durable.WriteFile(path, durable.AppendLine(nil, fmt.Append(nil, at.cluster, at.last))) // or a restart tells of some again
 	}
 }
 

@@ -87,6 +87,7 @@ func (s *spool) add(events []event, due time.Time, tries int) error {
 	if half := len(events) / 2; len(text) > roundBytes && half > 0 {
 		return errors.Join(s.add(events[:half], due, tries), s.add(events[half:], due, tries))
 	}
+	text = durable.AppendLine(nil, text)
 	var first archive.Position
 	for _, e := range events {
 		first = earlier(first, e.Position)
@@ -150,9 +151,12 @@ func (s *spool) due(now time.Time, most int64) (found []*batch) {
 
 func (s *spool) read(b *batch) (events []event, _ error) {
 	text, err := os.ReadFile(filepath.Join(s.dir, b.name))
-	if err == nil {
-		err = json.Unmarshal(text, &events)
+	if err != nil {
+		return nil, err
+	} else if text = durable.ReadLine(text); text == nil {
+		return nil, errors.New("its checksum is wrong")
 	}
+	err = json.Unmarshal(text, &events)
 	return events, err
 }
 
