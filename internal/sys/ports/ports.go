@@ -2,10 +2,14 @@
 package ports
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
+	"sync"
+	"syscall"
 )
 
 const (
@@ -26,11 +30,31 @@ func Free(n int) (addrs []string, err error) {
 		end = min(max(end, lowest+leastChoice), usualEnd)
 	}
 	for range draws {
-		if addrs, err = From(lowest+rand.N(end-n-lowest), n); err == nil {
-			break
+		if addrs, err = From(lowest+rand.N(end-n-lowest), n); err != nil {
+			continue
+		} else if err = claim(addrs); err == nil {
+			return addrs, nil
 		}
 	}
-	return addrs, err
+	return nil, err
+}
+
+// claims are kept until the process ends.
+var claims sync.Map
+
+// claim keeps Free, in any process, from giving out addresses again while their nodes are down.
+// Only Linux has names for sockets that go with their process, and are a network namespace's own.
+func claim(addrs []string) error {
+	for _, addr := range addrs {
+		if runtime.GOOS != "linux" {
+			break
+		} else if conn, err := net.ListenPacket("unixgram", "@harborline-"+addr); err == nil {
+			claims.Store(addr, conn)
+		} else if errors.Is(err, syscall.EADDRINUSE) {
+			return err
+		}
+	}
+	return nil
 }
 
 // From returns n addresses in a row from port first, if all are free.

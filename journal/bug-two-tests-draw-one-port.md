@@ -1,0 +1,13 @@
+# Two tests could be given the same port (G6)
+
+**How it showed.** A coordinator in a test could not start: "address already in use". It was 1 of 46 runs, on a machine that ran many tests at once.
+
+**Found by** stressing the new tests of [V2c](bug-delete-outruns-a-slow-coordinator.md).
+
+**Cause.** `ports.Free` drew ports that nothing listened on. That includes those of another test's nodes, before they start and whenever they are stopped. Who had this one was not traced.
+
+**Fix.** On Linux it also claims each port, by an abstract socket that lasts as long as the process, and passes over those that are claimed.
+
+**Test.** `TestNoAddressIsGivenOutTwice` fails without the fix.
+
+**Cost.** One open file for each port.
