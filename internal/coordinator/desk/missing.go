@@ -34,6 +34,7 @@ func (d *Desk) dropMissing(now time.Duration) {
 				if m != nil && m.left == 0 && m.silent() && now-max(m.seen, m.heard) >= missingAfter {
 					c.slots[slot] = nil
 					d.tell(c, m, false)
+					d.keep(now, c)
 				}
 			}
 			c.displaced = slices.DeleteFunc(c.displaced, func(m *member) bool {

@@ -1,0 +1,36 @@
+package desk
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+)
+
+// One party crashes, and the other says so as it hangs up four minutes later. The desk is stopped before it drops the first, or after.
+func TestARestartDoesNotListAgainAPartyThatCrashed(t *testing.T) {
+	for _, stopped := range []time.Duration{5 * time.Minute, 11 * time.Minute} {
+		before, kept := newDesk(0), Kept{}
+		before.config.Keep = func(k Kept) { kept = k }
+		a, b := dial("a", "a's"), dial("b", "b's")
+		a.enter(t, before, 0)
+		b.enter(t, before, 0)
+		b.Peers[0], b.Left = meet.Silence{Holder: meet.HolderOf(a.Party, a.Device), Ms: (4 * time.Minute).Milliseconds()}, true
+		b.say(t, before, 4*time.Minute)
+		before.Summoned(noon + stopped)
+		if held := kept.Slots[0].Badge.Party == "a"; held != (stopped < missingAfter) {
+			t.Errorf("stopped at %v: its place is kept: %v", stopped, held)
+		}
+		for _, at := range []time.Duration{stopped + time.Second, 12 * time.Minute} {
+			after := New(Config{Secret: before.config.Secret, Started: noon + at})
+			after.Recall(noon+at, kept)
+			listed := false
+			for _, p := range after.LiveCall(noon+at, a.Call).Parties {
+				listed = listed || !p.Left
+			}
+			if listed != (at < missingAfter) {
+				t.Errorf("stopped at %v, and started at %v: it is listed: %v", stopped, at, listed)
+			}
+		}
+	}
+}
