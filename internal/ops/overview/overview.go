@@ -94,12 +94,15 @@ func ask(ctx context.Context, c *client.Client, addr, token string) Coordinator 
 func combine(coordinators []Coordinator) Fleet {
 	f := Fleet{Coordinators: coordinators, Regions: []Region{}, Troubles: []string{}}
 	trouble := func(format string, args ...any) { f.Troubles = append(f.Troubles, fmt.Sprintf(format, args...)) }
+	relays := newest(coordinators)
+	heard := func(e table.Entry) bool { return e.Health > 0 }
 	for _, c := range coordinators {
 		if c.State == "not ready" || c.State == "unreachable" {
 			trouble("coordinator %s is %s", c.Addr, c.State)
+		} else if slices.ContainsFunc(relays, heard) && !slices.ContainsFunc(c.table, heard) {
+			trouble("coordinator %s hears no relay: is it in their --url?", c.Addr)
 		}
 	}
-	relays := newest(coordinators)
 	f.Advice = table.ClockAdvice(relays)
 	for _, e := range relays {
 		if n := len(f.Regions); n == 0 || f.Regions[n-1].Name != e.Region {

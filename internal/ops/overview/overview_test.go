@@ -33,3 +33,10 @@ func TestANameCannotSteerTheTerminal(t *testing.T) {
 		t.Errorf("printed %q", text)
 	}
 }
+
+func TestACoordinatorThatNoRelayReportsToIsATrouble(t *testing.T) {
+	f := combine([]Coordinator{{Addr: "new", State: "ready"}, {Addr: "old", State: "leader", table: []table.Entry{entry("a", 90, 4, 1)}}})
+	if len(f.Troubles) != 1 || !strings.HasPrefix(f.Troubles[0], "coordinator new hears no relay") {
+		t.Errorf("troubles are %q", f.Troubles)
+	}
+}
