@@ -47,21 +47,25 @@ func (r *rig) allSealed(storage *s3test.Storage) {
 				return fmt.Errorf("node %d, of %d reports: %+v", i, len(r.acked), s)
 			}
 		}
-		rows := 0
-		for _, name := range storage.Files() {
-			data := storage.Read(name)
-			if data == nil {
-				return fmt.Errorf("%s was deleted while the files were counted", name)
-			}
-			file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
-			r.must(err)
-			rows += int(file.NumRows())
-		}
-		if rows != len(r.acked) {
+		rows, err := r.rows(storage)
+		if err == nil && rows != len(r.acked) {
 			return fmt.Errorf("the files hold %d rows for %d reports", rows, len(r.acked))
 		}
-		return nil
+		return err
 	})
+}
+
+func (r *rig) rows(storage *s3test.Storage) (rows int, _ error) {
+	for _, name := range storage.Files() {
+		data := storage.Read(name)
+		if data == nil {
+			return 0, fmt.Errorf("%s was deleted while the files were counted", name)
+		}
+		file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
+		r.must(err)
+		rows += int(file.NumRows())
+	}
+	return rows, nil
 }
 
 // answersAsEver requires a node to read, list, repeat and refuse as if nothing were sealed.
@@ -220,4 +224,49 @@ func TestFilesThatExpireOrWereNeverCommittedAreDeletedAndNoOthers(t *testing.T) 
 		}
 		return nil
 	})
+}
+
+// sealedAgain seals some reports, and some later ones. Then it restores a backup from between them, and before the sealing.
+func sealedAgain(t *testing.T, later int) (*rig, *s3test.Storage) {
+	r, storage := newRig(t, 1), s3test.Start(t, nil)
+	r.start(0)
+	r.submit(0, 20)
+	var backup bytes.Buffer
+	r.eventually(func(ctx context.Context) error { return r.node(0).Backup(ctx, &backup) })
+	r.submit(0, later)
+	r.stop(0)
+	r.useStorage(storage, time.Hour)
+	r.start(0)
+	r.allSealed(storage)
+	r.wipe(0)
+	_, err := Restore(r.configs[0].Dir, 1, &backup)
+	r.must(err)
+	r.start(0)
+	r.eventually(func(context.Context) error {
+		if r.node(0).Status().Sealed != 20 {
+			return errors.New("they are not sealed again")
+		}
+		return nil
+	})
+	return r, storage
+}
+
+func TestReportsThatAreSealedAgainAfterARestoreAreInTheBucketOnce(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	r, storage := sealedAgain(t, 0)
+	r.allSealed(storage)
+	r.answersAsEver(0)
+}
+
+// That file has the only copy of the later reports. It passes if a second happens to end between them and the others.
+func TestAFileThatSpansARestoredBackupsMomentRepeatsNoReport(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	need.FixOrLuck(t, "G8b")
+	r, storage := sealedAgain(t, 5)
+	time.Sleep(3 * time.Second) // for a sweep
+	if rows, err := r.rows(storage); err != nil || rows != len(r.acked) {
+		t.Errorf("the files hold %d rows for %d reports: %v", rows, len(r.acked), err)
+	}
 }
