@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/coordinator/reports/counted"
 	"github.com/harborline/harborline/internal/coordinator/reports/raftlog"
 )
 
@@ -110,6 +111,7 @@ func (d *disk) openBoth(dir string) error {
 
 func (d *disk) openDB(dir, name string, o *pebble.Options) (*pebble.DB, error) {
 	o.FS, o.Logger, o.FormatMajorVersion = d.fs, pebbleLog{d}, pebble.FormatWALSyncChunks
+	o.Merger = counted.Merger
 	o.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) { d.note(err) },
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -232,4 +233,28 @@ func TestACorruptFileStopsOneNodeAndSaysWhy(t *testing.T) {
 	r.must(os.RemoveAll(r.configs[2].Dir))
 	r.start(2)
 	r.haveAll(0, 1, 2)
+}
+
+// Pebble takes a manifest's damaged end for a torn write, forgets the tables that it named, and replays the later writes over the hole.
+func TestANodeThatHasLostSomeOfItsOlderWritesStops(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	for _, folder := range []string{logFolder, archiveFolder} {
+		r := newRig(t, 1)
+		r.start(0)
+		r.submit(0, 50)
+		r.stop(0)
+		r.start(0) // which puts them in a table
+		r.submit(0, 10)
+		r.stop(0)
+		names, _ := filepath.Glob(filepath.Join(r.configs[0].Dir, folder, "MANIFEST-*"))
+		b, err := os.ReadFile(slices.Max(names))
+		r.must(err)
+		b[len(b)-10] ^= 1
+		r.must(os.WriteFile(slices.Max(names), b, 0o600))
+		r.start(0)
+		if err := r.node(0).Status().Err; err == nil || !strings.Contains(err.Error(), "disk has failed") {
+			t.Errorf("with %s damaged, it says: %v", folder, err)
+		}
+	}
 }

@@ -9,6 +9,7 @@
 //	o NUMBER        a stay that has no report yet, in the order of the log
 //	t CALL/PARTY    that stay's number
 //	s               how far the copy has got
+//	s# and s+       how many writes that took
 //
 // Reports are only added at the end, and sealed or expired from the start. So the
 // bulk of the data is never sorted again, and a copy that is behind needs only
@@ -23,6 +24,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/counted"
 )
 
 // A Position is a report's place in the order that they were stored: 1, 2, 3 and so on.
@@ -98,6 +101,8 @@ type Archive struct {
 
 var stateKey = []byte("s")
 
+const writes counted.Keys = "s"
+
 func positionKey(kind byte, p Position) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kind}, uint64(p))
 }
@@ -108,7 +113,7 @@ func idKey(id string) []byte      { return append([]byte("i"), id...) }
 // Open reads the archive in db, which may be empty.
 func Open(db *pebble.DB) (*Archive, error) {
 	s, err := readState(db)
-	if err != nil {
+	if err := errors.Join(err, writes.Check(db)); err != nil {
 		return nil, err
 	}
 	a := &Archive{db: db}
@@ -198,6 +203,13 @@ func (c *change) add(r Record) error {
 	return errors.Join(c.batch.Set(key, appendRecord(make([]byte, 0, len(r.Body)+len(r.ID)+32), r), nil), c.batch.Set(idKey(r.ID), key, nil))
 }
 
+// commit is for a batch that leaves the state as it is.
+func (a *Archive) commit(batch *pebble.Batch) error {
+	a.updating.Lock()
+	defer a.updating.Unlock()
+	return writes.Commit(a.db, batch, pebble.NoSync)
+}
+
 // update commits what edit does, unless it fails.
 func (a *Archive) update(batch *pebble.Batch, edit func(*change) error) error {
 	a.updating.Lock()
@@ -213,7 +225,7 @@ func (a *Archive) update(batch *pebble.Batch, edit func(*change) error) error {
 	if err := batch.Set(stateKey, appendState(nil, c.State), nil); err != nil {
 		return err
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := writes.Commit(a.db, batch, pebble.NoSync); err != nil {
 		return err
 	}
 	a.state.Store(&c.State)

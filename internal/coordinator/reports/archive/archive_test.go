@@ -32,12 +32,14 @@ func must(t testing.TB, err error) {
 	}
 }
 
-// dump returns every key and value.
+// dump returns every key and value, but for the counts of writes, which are each copy's own.
 func dump(t *testing.T, a *Archive) (all []string) {
 	it, err := a.db.NewIter(nil)
 	must(t, err)
 	for it.First(); it.Valid(); it.Next() {
-		all = append(all, fmt.Sprintf("%q=%q", it.Key(), it.Value()))
+		if key := string(it.Key()); key != "s#" && key != "s+" {
+			all = append(all, fmt.Sprintf("%q=%q", key, it.Value()))
+		}
 	}
 	must(t, it.Close())
 	return all

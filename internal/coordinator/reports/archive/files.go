@@ -157,7 +157,7 @@ func (a *Archive) Index(f File, index []byte) error {
 			return err
 		}
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := a.commit(batch); err != nil {
 		return err
 	}
 	return a.update(a.db.NewBatch(), func(c *change) error {
@@ -260,7 +260,7 @@ func (a *Archive) SweepIndex(slice uint16) error {
 	if err != nil || batch.Empty() {
 		return err
 	}
-	return batch.Commit(pebble.NoSync)
+	return a.commit(batch)
 }
 
 // above returns a key above all that start with a prefix. No key is that much longer.

@@ -17,6 +17,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/hashicorp/raft"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/counted"
 )
 
 // A Point is a log entry's place in history.
@@ -73,6 +75,9 @@ func entryKey(index uint64) []byte   { return binary.BigEndian.AppendUint64([]by
 func membersKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("c"), index) }
 func settingKey(name []byte) []byte  { return append([]byte("s"), name...) }
 
+// batches sorts after all that Found deletes.
+const batches counted.Keys = "z"
+
 // An entry's value is its term, its type and its data.
 const entryHeader = 9
 
@@ -107,7 +112,7 @@ func Open(db *pebble.DB, check func(error) error) (*Log, error) {
 	cluster, err1 := l.setting(clusterKey)
 	term, err2 := l.setting(termKey)
 	s.cluster, s.term = number(cluster), number(term)
-	if err := errors.Join(err1, err2, l.decode(snapshotKey, &s.snapshot), l.decode(tallyKey, &s.tally), l.findEnds(&s)); err != nil {
+	if err := errors.Join(err1, err2, batches.Check(db), l.decode(snapshotKey, &s.snapshot), l.decode(tallyKey, &s.tally), l.findEnds(&s)); err != nil {
 		return nil, err
 	}
 	for id, writes := range s.tally.Heard {
@@ -261,7 +266,7 @@ func (l *Log) write(edit func(*pebble.Batch, *summary) error, after func(*summar
 	err = edit(b, &s)
 	s.tally.Writes++
 	if err = errors.Join(err, encode(b, tallyKey, s.tally)); err == nil {
-		err = b.Commit(pebble.Sync)
+		err = batches.Commit(l.db, b, pebble.Sync)
 	}
 	if err == nil && after != nil {
 		err = after(&s)
