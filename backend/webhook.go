@@ -35,6 +35,9 @@ type EventData struct {
 	Party string `json:"party"`
 	// Stay pairs a PartyLeft with its PartyJoined. A party that dials again begins another.
 	Stay string `json:"stay,omitempty"`
+	// Returns is how often the stay has come back after it was told to have left, as a device that slept may.
+	// It is in the call while any PartyJoined lacks the PartyLeft with the same Stay and Returns.
+	Returns int `json:"returns,omitempty"`
 	// ReportID and Report are for ReportStored.
 	ReportID string          `json:"report_id,omitempty"`
 	Report   json.RawMessage `json:"report,omitempty"`

@@ -8,6 +8,6 @@
 
 **Fix.** The drop is written. A place keeps when a silent party was last heard, and one that is read back is listed only until ten minutes after the last news of it. That covers a coordinator that was down at the drop.
 
-**Test.** `TestARestartDoesNotListAgainAPartyThatCrashed` fails without the fix.
+**Test.** `TestARestartDoesNotListAgainAPartyThatCrashed` fails without the fix. The tester's case now stays 404 after the restart.
 
 **Cost.** After all have been down for over ten minutes, a party is not listed until it checks in. `complete_since` says so already.

@@ -22,17 +22,17 @@ import (
 const livePage = 1000
 
 // tell is the desk's Events.
-func (s *server) tell(call, party string, stay uint64, joined bool) {
+func (s *server) tell(call, party string, stay uint64, returns int, joined bool) {
 	kind := backend.PartyLeft
 	if joined {
 		kind = backend.PartyJoined
 	}
-	s.tellOf(kind, s.lobby.date(), call, party, stay)
+	s.tellOf(kind, s.lobby.date(), call, party, stay, returns)
 }
 
-func (s *server) tellOf(kind string, at time.Time, call, party string, stay uint64) {
+func (s *server) tellOf(kind string, at time.Time, call, party string, stay uint64, returns int) {
 	if s.hooks != nil {
-		s.hooks.Tell(webhook.NewEvent(kind, at, backend.EventData{Call: call, Party: party, Stay: report.StayName(stay)}))
+		s.hooks.Tell(webhook.NewEvent(kind, at, backend.EventData{Call: call, Party: party, Stay: report.StayName(stay), Returns: returns}))
 	}
 }
 
@@ -45,12 +45,15 @@ func (s *server) tellFiled(id, token, signer string) (told bool) {
 		return false
 	}
 	parties, stub := s.lobby.liveCall(call).Parties, s.keys.IsStubOf(token, signer, stay)
+	returns := 0
 	if i := slices.IndexFunc(parties, func(p desk.LiveParty) bool { return reportOf(call, p) == id }); i < 0 && !stub || i >= 0 && parties[i].Left {
 		return false
 	} else if i < 0 {
-		s.tell(call, party, stay, true)
+		s.tell(call, party, stay, 0, true)
+	} else {
+		returns = parties[i].Returns
 	}
-	s.tell(call, party, stay, false)
+	s.tell(call, party, stay, returns, false)
 	return true
 }
 

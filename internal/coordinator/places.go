@@ -53,7 +53,7 @@ func (s *server) retell(recent []desk.Kept) {
 		for _, p := range k.Slots {
 			for kind, at := range map[string]time.Duration{backend.PartyJoined: p.Arrived, backend.PartyLeft: p.Left} {
 				if at != 0 && at >= last-retellFor {
-					s.tellOf(kind, time.Unix(0, int64(at)), k.Call, p.Badge.Party, p.Stay)
+					s.tellOf(kind, time.Unix(0, int64(at)), k.Call, p.Badge.Party, p.Stay, p.Returns)
 				}
 			}
 		}

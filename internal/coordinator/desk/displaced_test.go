@@ -17,7 +17,7 @@ func TestAPartyThatWaitsForAnotherSlotHasNotLeft(t *testing.T) {
 			g.say(t, other, 0)
 		}
 		left := false
-		d.config.Events = func(_, party string, _ uint64, joined bool) { left = left || party == "b" && !joined }
+		d.config.Events = func(_, party string, _ uint64, _ int, joined bool) { left = left || party == "b" && !joined }
 		a, b := dial("a", "a's"), dial("b", "b's")
 		a.say(t, other, time.Minute)
 		b.enter(t, d, time.Minute+time.Millisecond)
@@ -99,7 +99,7 @@ func TestACrashedPartysLeaveIsToldThoughTheDeskWasDownWhenItWasDue(t *testing.T)
 	var kept Kept
 	left := false
 	before.config.Keep = func(k Kept) { kept = k }
-	after.config.Events = func(_, party string, _ uint64, joined bool) { left = left || party == "a" && !joined }
+	after.config.Events = func(_, party string, _ uint64, _ int, joined bool) { left = left || party == "a" && !joined }
 	dial("a", "a's").enter(t, before, 0)
 	after.Recall(noon+noteLife+time.Minute, kept)
 	other := dial("b", "b's")

@@ -33,14 +33,14 @@ func (d *Desk) dropMissing(now time.Duration) {
 			for slot, m := range c.slots {
 				if m != nil && m.left == 0 && m.silent() && now-max(m.seen, m.heard) >= missingAfter {
 					c.slots[slot] = nil
-					d.tell(c, m, false)
+					d.drop(c, m)
 					d.keep(now, c)
 				}
 			}
 			c.displaced = slices.DeleteFunc(c.displaced, func(m *member) bool {
 				late := now >= m.heard+unseatedFor
 				if late {
-					d.tell(c, m, false)
+					d.drop(c, m)
 				}
 				return late
 			})

@@ -1,6 +1,8 @@
 package desk
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,5 +34,31 @@ func TestARestartDoesNotListAgainAPartyThatCrashed(t *testing.T) {
 				t.Errorf("stopped at %v, and started at %v: it is listed: %v", stopped, at, listed)
 			}
 		}
+	}
+}
+
+// It sleeps for longer than it is listed, wakes, and hangs up after the desk has restarted.
+func TestAStayThatComesBackIsToldOfAgain(t *testing.T) {
+	var told []string
+	d, kept := newDesk(0), Kept{}
+	d.config.Keep = func(k Kept) { kept = k }
+	d.config.Events = func(_, party string, _ uint64, returns int, joined bool) {
+		if e := fmt.Sprint(joined, returns); party == "a" && !slices.Contains(told, e) {
+			told = append(told, e)
+		}
+	}
+	a, b := dial("a", "a's"), dial("b", "b's")
+	a.enter(t, d, 0)
+	b.enter(t, d, 0)
+	b.Peers[0] = meet.Silence{Holder: meet.HolderOf(a.Party, a.Device), Ms: time.Minute.Milliseconds()}
+	b.say(t, d, time.Minute)
+	d.Summoned(noon + 11*time.Minute)
+	a.say(t, d, 12*time.Minute)
+	d = New(d.config)
+	d.Recall(noon+13*time.Minute, kept)
+	a.Left = true
+	a.say(t, d, 13*time.Minute)
+	if want := []string{"true 0", "false 0", "true 1", "false 1"}; !slices.Equal(told, want) {
+		t.Errorf("told %q, want %q", told, want)
 	}
 }

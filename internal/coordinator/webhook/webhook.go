@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -98,7 +99,7 @@ func Open(c Config) (*Sender, error) {
 
 // NewEvent gives an event the id that every coordinator would.
 func NewEvent(kind string, at time.Time, d backend.EventData) backend.Event {
-	sum := sha256.Sum256([]byte(kind + " " + d.Call + " " + d.Party + " " + d.Stay + " " + d.ReportID))
+	sum := sha256.Sum256(fmt.Appendln(nil, kind, d.Call, d.Party, d.Stay, d.Returns, d.ReportID))
 	return backend.Event{ID: "evt_" + hex.EncodeToString(sum[:16]), Type: kind, Timestamp: at.UTC(), Data: d}
 }
 

@@ -137,3 +137,11 @@ func TestWhatAnotherCoordinatorDeliveredIsNotSentAgain(t *testing.T) {
 		t.Errorf("it sent %d", n)
 	}
 }
+
+func TestAReturnIsNoRepeatOfTheFirstJoin(t *testing.T) {
+	first := backend.EventData{Call: "c", Party: "p", Stay: "1"}
+	again := first
+	if again.Returns++; NewEvent(backend.PartyJoined, time.Time{}, first).ID == NewEvent(backend.PartyJoined, time.Time{}, again).ID {
+		t.Error("they have one id")
+	}
+}

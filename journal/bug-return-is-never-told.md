@@ -1,0 +1,17 @@
+# A party that came back was in the call, and its last webhook said that it had left (G11)
+
+**How it showed.** A device slept while another used its name. It woke, took its place again, and talked. Neither that nor its hang-up was told.
+
+**Found by** an independent tester of the coordinators.
+
+**Cause.** An event's id is made from its stay, so the second join and leave passed for repeats of the first.
+
+**Fix.** Each desk counts the returns of the stays that it has dropped, and the count is in the event and its id. It is kept with the place. Desks need not agree: each that tells of a return also tells of its end.
+
+**Test.** `TestAStayThatComesBackIsToldOfAgain` and `TestAReturnIsNoRepeatOfTheFirstJoin` fail without the fix. In the tester's case both now come.
+
+**Cost.** Events have a field `returns`, and their ids changed. A desk that alone dropped a stay for a moment now sends a second pair, where it sent only a false leave.
+
+**What failed.** To end such a stay for good would put out a sleeper whose place is free. To have the party count needs it to know that it was dropped, which it need not.
+
+**Still open.** With K10b: a return is not told if every coordinator has restarted while the party was away, nor its end if all that told of it have lost their disks.
