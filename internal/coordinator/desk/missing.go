@@ -10,6 +10,9 @@ import (
 // missingAfter is two check-ins. A party that a peer has lost, and that misses those too, has crashed.
 const missingAfter = 2 * meet.CheckInEvery
 
+// retriesWithin is ample for a party to repeat the Hellos that a desk has missed.
+const retriesWithin = time.Minute
+
 // silent reports whether a peer has lost m, and there has been no news of it since.
 func (m *member) silent() bool { return m.witnessed-max(m.seen, m.heard) >= meet.FreeAfter }
 
@@ -24,6 +27,9 @@ func (d *Desk) miss(c *call) {
 func (d *Desk) dropMissing(now time.Duration) {
 	const every = 10 * time.Second
 	if now < d.missed+every {
+		return
+	} else if d.missed != 0 && now > d.missed+2*every { // no relay has reached this desk, and perhaps no party could
+		d.missed = now + retriesWithin
 		return
 	}
 	d.missed = now

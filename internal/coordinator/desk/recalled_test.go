@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // One party crashes, and the other says so as it hangs up four minutes later. The desk is stopped before it drops the first, or after.
@@ -60,5 +61,47 @@ func TestAStayThatComesBackIsToldOfAgain(t *testing.T) {
 	a.say(t, d, 13*time.Minute)
 	if want := []string{"true 0", "false 0", "true 1", "false 1"}; !slices.Equal(told, want) {
 		t.Errorf("told %q, want %q", told, want)
+	}
+}
+
+// One party is silent for a moment, and the desk is then cut off for ten minutes. A relay reaches it again before the party's Hello does.
+func TestADeskThatWasCutOffTellsNoLeaveOfAPartyThatCameBackMeanwhile(t *testing.T) {
+	for _, crashed := range []bool{true, false} {
+		d, left := newDesk(0), false
+		d.config.Events = func(_, party string, _ uint64, _ int, joined bool) { left = left || party == "a" && !joined }
+		a, b := dial("a", "a's"), dial("b", "b's")
+		a.enter(t, d, 0)
+		b.enter(t, d, 0)
+		b.Peers[0] = meet.Silence{Holder: meet.HolderOf(a.Party, a.Device), Ms: 20_000}
+		b.say(t, d, time.Minute)
+		d.Summoned(noon + time.Minute)
+		for at := 12 * time.Minute; at < 14*time.Minute; at += time.Second {
+			if d.Summoned(noon + at); !crashed && at == 12*time.Minute+30*time.Second {
+				a.say(t, d, at)
+			}
+		}
+		if left != crashed {
+			t.Errorf("crashed: %v; told that it left: %v", crashed, left)
+		}
+	}
+}
+
+// The party is back at once, and says so to another desk. Neither party reaches this one again.
+func TestADeskThatOnlyRelaysReachTellsNoLeaveOfAPartyThatTalks(t *testing.T) {
+	need.Fix(t, "G12b")
+	d, other, left := newDesk(0), newDesk(0), false
+	d.config.Events = func(_, party string, _ uint64, _ int, joined bool) { left = left || party == "a" && !joined }
+	a, b := dial("a", "a's"), dial("b", "b's")
+	a.enter(t, d, 0)
+	b.enter(t, d, 0)
+	b.Peers[0] = meet.Silence{Holder: meet.HolderOf(a.Party, a.Device), Ms: 20_000}
+	b.say(t, d, time.Minute)
+	for at := time.Minute; at < 14*time.Minute; at += time.Second {
+		if d.Summoned(noon + at); at%time.Minute == 0 {
+			a.say(t, other, at)
+		}
+	}
+	if left {
+		t.Error("it is told to have left")
 	}
 }
