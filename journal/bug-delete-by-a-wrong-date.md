@@ -10,7 +10,8 @@
 
 **Test.** `TestADeleteVoidsWhatItSaysWhateverOneCoordinatorsDate`, with one date 2 minutes behind, and 40 days either way, which fails in all three with the node's own date; and `TestACoordinatorWhoseClockIsBehindVoidsTheTokensMadeBeforeADelete`.
 
-**Cost.** A coordinator that is behind voids up to a second more than was asked. With one coordinator never heard and another ahead, tokens are void up to that one's date.
+**Cost.** A coordinator that is behind voids up to a second more than was asked. With one coordinator never heard and another ahead, tokens are void up to that one's date (G13, `TestOneOfTwoClocksThatIsAheadLocksNobodyOut`, marked).
+Two clocks cannot say which is right, and the earlier would let a removed party in. A `DELETE` with [`as_of`](bug-late-delete-ends-the-next-visit.md) is spared.
 
 **Review.** The first fix went by the request's `iat` alone, which is no help when a backend keeps its token for an hour.
 A second review broke it twice, with three coordinators, and both are mended. A token that was dated ahead was voided only if the coordinator that took the `DELETE` knew its party, so a 204 could leave that party in its call.

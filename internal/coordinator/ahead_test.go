@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/reports"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/sys/ports"
 )
@@ -108,4 +109,27 @@ func TestALoneCoordinatorWhoseDateIsAheadLocksNobodyOut(t *testing.T) {
 	s.startAll()
 	s.putOut("other") // so that every coordinator has the first too
 	s.admits(1, s.token("tech", -time.Minute))
+}
+
+// Of two clocks a DELETE goes by the later, lest it void too little. The third coordinator is down.
+func TestOneOfTwoClocksThatIsAheadLocksNobodyOut(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	need.Fix(t, "G13")
+	s := layOut(t, 3, time.Hour)
+	s.startAll()
+	s.stopAll()
+	s.configs[1].Store.Skew = 24 * time.Hour
+	s.start(0)
+	s.start(1)
+	s.awaitAnswer(0)
+	s.within(time.Minute, "it does not hear the other's clock", func() bool {
+		_, body := s.ask("DELETE /v1/live/c1/tech", s.operator, "")
+		time.Sleep(100 * time.Millisecond)
+		return !strings.Contains(body, "clocks")
+	})
+	s.startAll()
+	if w, _ := s.Hello(t.Context(), s.addr, s.token("tech", -time.Minute), meet.Hello{}); w.Refused != "" {
+		t.Errorf("a later token is refused as %q", w.Refused)
+	}
 }
