@@ -14,8 +14,16 @@ import (
 	"github.com/harborline/harborline/internal/ops/overview"
 )
 
-// alive says that the process runs, which is all that setting up calls needs unless its disk is empty.
-func (s *server) alive(http.ResponseWriter, *http.Request) (any, *refusal) { return "ok", nil }
+// healthy says that calls can be set up here.
+func (s *server) healthy(http.ResponseWriter, *http.Request) (any, *refusal) {
+	switch {
+	case s.outdated.Load():
+		return nil, unavailable(errOutdated)
+	case s.lobby.isNovice():
+		return nil, unavailable(errDoubted)
+	}
+	return "ok", nil
+}
 
 // ready says that reports can be written and read here too.
 func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {

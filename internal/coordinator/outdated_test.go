@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
@@ -31,4 +32,28 @@ func TestACoordinatorWhoseFleetKeyHasBeenRetiredGivesOutNoTickets(t *testing.T) 
 		_, err := s.Hello(t.Context(), s.addrs[2], s.token("clinic", -time.Minute), meet.Hello{})
 		return err != nil
 	})
+	s.addr = s.addrs[2]
+	if status, body := s.ask("GET /healthz", "", ""); status != http.StatusServiceUnavailable {
+		t.Errorf("/healthz says %d %s", status, body)
+	}
+}
+
+func TestACoordinatorWithAnEmptyDiskIsHealthyOnlyOnceItSetsUpCalls(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.configs[0].Store.Bootstrap = false
+	s.start(0)
+	s.within(time.Minute, "it does not answer", func() bool { _, err := s.Status(t.Context(), s.addr); return err == nil })
+	if _, err := s.Hello(t.Context(), s.addr, s.token("tech", 0), meet.Hello{}); err == nil {
+		t.Fatal("it sets up calls alone")
+	}
+	if status, body := s.ask("GET /healthz", "", ""); status != http.StatusServiceUnavailable {
+		t.Errorf("alone, /healthz says %d %s", status, body)
+	}
+	s.stop(0)
+	s.configs[0].Store.Bootstrap = true
+	s.startAll()
+	if status, body := s.ask("GET /healthz", "", ""); status != http.StatusOK {
+		t.Errorf("with the others, /healthz says %d %s", status, body)
+	}
 }

@@ -240,3 +240,56 @@ func TestAStubFilesItsOwnTokensReportsAndDoesNothingElse(t *testing.T) {
 	}
 	must(t, f.Submit(t.Context(), f.addr, stub, stayOf(tech, 1)))
 }
+
+// afterNewKeys leaves a report in an outbox, and then replaces all of a cluster's keys as docs/deploy.md says.
+func afterNewKeys(t *testing.T) (*site, client.Outbox, client.Letter) {
+	s, box := layOut(t, 1, time.Hour), client.Outbox{Dir: t.TempDir()}
+	s.startAll()
+	token := s.token("tech", time.Second)
+	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{})
+	must(t, err)
+	s.stopAll()
+	letter, err := box.Put(s.addrs, auth.Stub(token, w.Stub), stayOf(token, 1))
+	must(t, err)
+
+	fresh := layOut(t, 1, time.Hour)
+	s.configs[0].Keys, s.keys, s.operator, s.Client = fresh.configs[0].Keys, fresh.keys, fresh.operator, fresh.Client
+	s.startAll()
+	return s, box, letter
+}
+
+func TestAReportThatWaitsIsStoredAfterTheClustersKeysAreReplaced(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	need.Fix(t, "D20")
+	s, box, letter := afterNewKeys(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	err := box.Flush(ctx, nil, nil)
+	if _, missing := s.Get(t.Context(), s.addr, s.operator, letter.Report.ID()); missing != nil {
+		t.Errorf("it is not stored: %v", err)
+	}
+}
+
+// Whoever stole the old keys can make any old stub, so only the backend can vouch for such a report.
+func TestAfterNewKeysAReportIsKeptAndOnlyANewTokenFilesIt(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	s, box, letter := afterNewKeys(t)
+	if err := s.Deliver(t.Context(), s.addrs, letter.Token, letter.Report); !client.Final(err) {
+		t.Errorf("the old stub gave %v", err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	box.Flush(ctx, nil, nil)
+	waiting, err := box.Pending()
+	if len(waiting) != 1 {
+		t.Fatalf("%d reports wait: %v", len(waiting), err)
+	}
+	old, _ := auth.Peek(letter.Token)
+	waiting[0].Token, err = s.keys.JoinToken(old.Call, old.Party, old.Issued, time.Second)
+	must(t, err)
+	must(t, box.Send(t.Context(), s.Client, waiting[0]))
+	_, err = s.Get(t.Context(), s.addr, s.operator, letter.Report.ID())
+	must(t, err)
+}

@@ -45,7 +45,7 @@ func (s *server) api() map[string]handler {
 		"GET /v1/fleet":                  s.forOperator(s.fleet),
 		"GET /fleet":                     plainly(overview.Page()),
 		"GET /v1/status":                 s.status,
-		"GET /healthz":                   s.alive,
+		"GET /healthz":                   s.healthy,
 		"GET /readyz":                    s.ready,
 		"GET /metrics":                   s.forOperator(plainly(s.metrics.handler())),
 	}

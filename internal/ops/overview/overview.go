@@ -31,7 +31,8 @@ type Fleet struct {
 	Advice string `json:"advice,omitempty"`
 }
 
-// A Coordinator is one coordinator's answer. Its State is "leader", "ready", "not ready" or "unreachable". Why explains the last two.
+// A Coordinator is one coordinator's answer. Its State is "leader", "ready", "not ready" or "unreachable". Why explains the last two,
+// and otherwise says why it cannot use the object storage, if it cannot.
 type Coordinator struct {
 	Addr  string `json:"addr"`
 	State string `json:"state"`
@@ -86,7 +87,9 @@ func ask(ctx context.Context, c *client.Client, addr, token string) Coordinator 
 	case !status.Ready:
 		answer.State, answer.Why = "not ready", status.Why
 	case status.Leader:
-		answer.State = "leader"
+		answer.State, answer.Why = "leader", status.Why
+	default:
+		answer.Why = status.Why
 	}
 	return answer
 }
@@ -99,7 +102,12 @@ func combine(coordinators []Coordinator) Fleet {
 	for _, c := range coordinators {
 		if c.State == "not ready" || c.State == "unreachable" {
 			trouble("coordinator %s is %s", c.Addr, c.State)
-		} else if slices.ContainsFunc(relays, heard) && !slices.ContainsFunc(c.table, heard) {
+			continue
+		}
+		if c.Why != "" {
+			trouble("coordinator %s cannot use the object storage", c.Addr)
+		}
+		if slices.ContainsFunc(relays, heard) && !slices.ContainsFunc(c.table, heard) {
 			trouble("coordinator %s hears no relay: is it in their --url?", c.Addr)
 		}
 	}

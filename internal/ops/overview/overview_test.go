@@ -1,10 +1,15 @@
 package overview
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/table"
 )
 
@@ -38,5 +43,30 @@ func TestACoordinatorThatNoRelayReportsToIsATrouble(t *testing.T) {
 	f := combine([]Coordinator{{Addr: "new", State: "ready"}, {Addr: "old", State: "leader", table: []table.Entry{entry("a", 90, 4, 1)}}})
 	if len(f.Troubles) != 1 || !strings.HasPrefix(f.Troubles[0], "coordinator new hears no relay") {
 		t.Errorf("troubles are %q", f.Troubles)
+	}
+}
+
+func TestACoordinatorThatCannotSealIsATrouble(t *testing.T) {
+	dir := t.TempDir()
+	auth.Generate(dir)
+	keys, err := auth.Load(dir, auth.Coordinator)
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/status" {
+			json.NewEncoder(w).Encode(client.Status{Ready: true, Leader: true, Why: "access denied"})
+		} else {
+			json.NewEncoder(w).Encode([]table.Entry{entry("a", 90, 4, 1)})
+		}
+	}))
+	node.TLS = keys.ServerTLS()
+	node.StartTLS()
+	defer node.Close()
+	c := client.New(keys.Pin, nil)
+	defer c.End()
+	f := combine([]Coordinator{ask(t.Context(), c, node.Listener.Addr().String(), "")})
+	if len(f.Troubles) != 1 || !strings.HasSuffix(f.Troubles[0], "cannot use the object storage") || f.Coordinators[0].Why != "access denied" {
+		t.Errorf("troubles are %q, and it is %+v", f.Troubles, f.Coordinators[0])
 	}
 }
