@@ -12,7 +12,7 @@ A native party has no such bug, by reading: `steady.Clock` reads the date once, 
 
 **Test.** `TestAClockThatLeapsMakesNobodyPlayLateAndTheCallGoesOn`: steps of 150 ms to 12 hours, sleeps, and both, in a call of three. Without `Leap`, every case with a step plays a frame that is older than its `Age`. The first case, "a browser whose date is set forward makes nobody paint late", passes in Chromium and has lost its mark. Another steps by 5 s, back by a minute and forward by 50 years, and the ledgers are confirmed. In the lab, a Firefox whose C library stepped its date by 5 s had Chromium paint 465 of 470 later pictures late at a965b38, and none of 609 now. The simulated device in `world_test.go` gained a clock of its own.
 
-**Cost.** Presence has a new flag and field, sent only after a leap. A leap costs a key frame each way; in the test all four streams are whole again within 2 s, and in the lab the longest gap was 239 ms. It was not measured on a satellite, where the echo takes a round trip. A call with no leap sends what it did before.
+**Cost.** Presence has a new flag and field, sent only after a leap. A leap costs a key frame each way; in the test all four streams are whole again within 2 s, and in the lab the longest gap was 239 ms. A leap was not measured on a satellite, where the echo takes a round trip. A call with no leap sends what it did before.
 
 **What failed.** Dialling again as a new stay or run was given up on paper: it needs a coordinator and a token that has not expired, and splits the ledgers.
 
@@ -31,6 +31,9 @@ An independent review found that with its relay gone, a step of an hour was stor
 What no witness has ruled on is stated in the report, as `unsure_seconds`. A witness of an earlier leap now counts though another has ruled on a later one, and none counts once the clock has leapt after the hang-up.
 `TestAStepInTheDateIsNoSleepThoughOnlyCoordinatorsAreHeard` and `TestAReportSaysHowManyOfItsSecondsMayNeverHavePassed` fail without that.
 The cost is a field in a report, `timed` in a page's Hello, `clock` in its Welcome, and a Hello to each coordinator after each leap.
+
+**In Firefox.** Firefox 153 called Chromium on loopback, with a C library that stepped its date by 5 s, back by a minute, and forward by an hour and by 50 years, 8 s apart. Its timed waits were set back by as much, or they spin or hang.
+Of 909 and 944 pictures that were painted after those steps, none was late, the oldest was 176 ms old, and the longest gap was 547 ms. Sound went on, and all ledgers were confirmed. That was one run, and is not kept as a test. It found [H9](bug-date-step-adds-lost-frames.md).
 
 **Still open (W2f).** A page that hears nobody after its date steps still counts that as a sleep, and says that it is unsure. `TestAStepInTheDateIsNoSleepThoughNothingIsHeardAfterIt` asks for the true length, and is marked.
 No fix is possible: the page sees just the same after a sleep, and a report is written within a minute of the hang-up and never changes.

@@ -7,10 +7,15 @@ export function film(track, take) {
 
 function fromProcessor(track, take) {
   const reader = new MediaStreamTrackProcessor({track}).readable.getReader();
+  let stopped = false;
   (async () => {
-    for (let next; !(next = await reader.read()).done;) take(next.value);
+    let next;
+    while (!(next = await reader.read()).done && !stopped) take(next.value);
+    // Only now: to cancel a read can leak the picture that is on its way, and Chromium stops a camera that has two open.
+    next.value?.close();
+    reader.cancel();
   })();
-  return () => reader.cancel();
+  return () => stopped = true;
 }
 
 // A page hears of an element's new pictures only while its tab is in view, so a Worker says when to take one.

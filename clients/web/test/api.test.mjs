@@ -1,7 +1,7 @@
 // The JavaScript API keeps to index.d.ts, and refuses what it cannot use.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {open, start} from './harness.mjs';
+import {inWorker, open, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -117,6 +117,41 @@ test('a message comes as it was sent, or is refused', async t => {
   const refusal = await pages[0].evaluate(() => call.send('\ufeffname,age').then(() => call.send('\0undecodable vp8')).catch(({reason}) => reason));
   await pages[1].waitForFunction(() => self.got);
   assert.deepEqual([await pages[1].evaluate(() => escape(got)), refusal], ['%uFEFFname%2Cage', 'unsent']);
+});
+
+// Chromium lets a camera have few pictures open at once, and one that is lost as a reader stops counts until it is collected.
+test('a camera that is turned off and on goes on, since none of its pictures is left open', async t => {
+  const page = await blank(t);
+  await page.evaluate(async token => {
+    const {postMessage} = Worker.prototype, {cancel, read} = ReadableStreamDefaultReader.prototype;
+    Object.assign(self, {call: new Call({url, token}), pictures: 0, cancelledInARead: 0});
+    Worker.prototype.postMessage = function (order, transfer) {
+      pictures += order.do == 'picture';
+      postMessage.call(this, order, transfer);
+    };
+    Object.assign(ReadableStreamDefaultReader.prototype, {
+      read() {
+        this.reading = true;
+        return read.call(this).finally(() => this.reading = false);
+      },
+      cancel() {
+        cancelledInARead += this.reading;
+        return cancel.call(this);
+      },
+    });
+    [self.camera] = (await navigator.mediaDevices.getUserMedia({video: {width: 640, height: 360}})).getTracks();
+    await call.join();
+  }, cluster.run('token', 'toggled', 'tech'));
+  await inWorker(page, () => addEventListener('message', ({data: {picture}}) => self.leftOpen ||= !!picture?.format));
+  for (let n = 0; n < 5; n++) {
+    await page.evaluate(() => {
+      pictures = 0;
+      call.setVideo(camera);
+    });
+    await page.waitForFunction(() => pictures > 3);
+    await page.evaluate(() => call.setVideo(null));
+  }
+  assert.deepEqual([await inWorker(page, () => leftOpen), await page.evaluate(() => cancelledInARead)], [false, 0]);
 });
 
 test('a page that is frozen holds the sender back, and then gets every message', async t => {

@@ -92,6 +92,24 @@ test('a browser whose date is set forward, by any amount, goes on seeing and bei
   }
 });
 
+test('a step in the date adds no frames to a ledger', async t => {
+  const began = performance.now(), clinic = await enter(t, 'ticks', 'clinic'), tech = await enter(t, 'ticks', 'tech', {video: true});
+  const step = () => {
+    const {now} = Date;
+    Date.now = () => now() + 3600e3;
+  };
+  const paints = async () => {
+    const before = (await events(clinic, 'paint')).length;
+    await eventually('pictures', async () => (await events(clinic, 'paint')).length > before + 40);
+  };
+  await paints();
+  await Promise.all([tech.evaluate(step), inWorker(tech, step)]);
+  await paints();
+  const [report] = await Promise.all([tech, clinic].map(page => page.evaluate(() => call.hangup())));
+  const {captured} = videoFrom(report, 'tech'), seconds = (performance.now() - began) / 1000;
+  assert.ok(captured <= 30 * seconds, `${captured} frames were captured in ${seconds} s`);
+});
+
 test('sound that a loudspeaker never played is lost, at both ends', async t => {
   const clinic = await enter(t, 'deaf', 'clinic', {before: () => { // as when the system takes the card away
     self.AudioContext = class extends AudioContext {

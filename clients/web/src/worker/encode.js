@@ -1,6 +1,6 @@
 // From camera and microphone to the endpoint, at the sizes that it orders.
 import {CODECS, FPS, OPUS, videoConfig} from './codecs.js';
-import {now} from './endpoint.js';
+import {leapt, now} from './endpoint.js';
 
 const TICK_MS = 1000 / FPS;
 // The short side of the picture, and the kbit/s that it suits. A new size costs a key frame, so it waits for one
@@ -52,6 +52,7 @@ export class Video {
   #ticks = []; // not yet written
   #number = 0;
   #next; // when the next tick is due
+  #leapt; // by the last tick
   #timer;
   #strain = 0; // the share of recent pictures that found the encoders behind
   #small = 0; // how many pictures in a row took little of their order
@@ -70,8 +71,9 @@ export class Video {
   /** Takes a picture, which it closes. */
   take(picture, captured) {
     this.#last?.close();
-    this.#last = picture;
+    this.#last = this.screen ? picture : null; // a camera has few to lend
     if (now() > this.#next - TICK_MS) this.#tick(picture, captured); // or the camera is faster than 30
+    if (!this.screen) picture.close();
   }
 
   /** Forgets the last picture. Ticks go on, empty. */
@@ -89,9 +91,11 @@ export class Video {
   }
 
   #tick(picture, captured) {
-    // Ticks that were missed while the Worker was held up count as skipped.
-    this.#next = Math.max(this.#next ?? now(), now() - MOST_MISSED_MS);
-    for (; this.#next < now() - 2 * TICK_MS; this.#next += TICK_MS) this.#ticks.push({number: this.#number++, captured: Math.min(this.#next, captured), awaited: 0, encodings: []});
+    // Ticks that were missed while the Worker was held up count as skipped. A leap has none, since it may be no time at all.
+    const t = now();
+    this.#next = Math.max(this.#next === undefined ? t : this.#next + leapt() - this.#leapt, t - MOST_MISSED_MS);
+    this.#leapt = leapt();
+    for (; this.#next < t - 2 * TICK_MS; this.#next += TICK_MS) this.#ticks.push({number: this.#number++, captured: Math.min(this.#next, captured), awaited: 0, encodings: []});
     this.#write();
     // A picture may come up to a tick early or late, so that a camera's jitter neither drops nor doubles one.
     this.#next = Math.max(this.#next + TICK_MS, now() - TICK_MS / 2);

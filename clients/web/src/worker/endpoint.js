@@ -18,6 +18,9 @@ export function now() {
   return origin + awake;
 }
 
+/** How far now() has leapt in all. */
+export const leapt = () => origin - performance.timeOrigin;
+
 /** What now() read when Date.now() read wall, in any thread. It errs early. */
 export function steady(wall) {
   const t = now(), ago = Date.now() + 1 - wall;
