@@ -18,4 +18,4 @@ On 16 more seeds, with and without direct paths and a removal, the sleeper had m
 
 **What failed.** To wait until such greetings had been coming for 1 s. The 16 then took 2 to 5 s, and one had not met after 10 s.
 
-**Review.** An independent tester ran it on real processes. A paused sleeper took 5.4 to 9.4 s to be heard, since the old packets in its socket restart the 5 s of silence; with an empty socket it took under 1 s. Of 10 that were cut off instead, two took 6.9 and 9.9 s, and one more had not met after 9 s. Each new handshake also showed a muted peer as unmuted for a moment.
+**Review.** An independent tester found that [old packets defeated it](bug-old-packets-delay-a-forgotten-sleeper.md).

@@ -75,7 +75,9 @@ func (e *Endpoint) open(now time.Duration, p *peer, h wire.Header, d wire.Datagr
 			continue
 		}
 		if b, alone, err := r.keys.Open(e.port.opened[:0], packet, wire.HeaderSize); err == nil {
-			r.answer, r.hailed, r.heardAt = nil, false, now
+			if r.answer, r.hailed, r.heardAt = nil, false, now; !e.waking(now) {
+				r.aliveAt = now
+			}
 			return opening{r, b, true, alone}, ""
 		}
 	}
@@ -94,6 +96,11 @@ func (e *Endpoint) open(now time.Duration, p *peer, h wire.Header, d wire.Datagr
 		return opening{}, "unknown sender"
 	}
 	return opening{}, "forged"
+}
+
+// waking reports whether we may still be reading what came while we did not run.
+func (e *Endpoint) waking(now time.Duration) bool {
+	return now-e.port.now > frozenFor || e.timing.woke != 0 && now < e.timing.woke+aliveFor
 }
 
 func (e *Endpoint) shake(now time.Duration, p *peer, s standing, counter uint32, packet []byte) (_ opening, dropped string) {

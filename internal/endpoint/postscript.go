@@ -143,7 +143,7 @@ func (e *Endpoint) placeByNote(p *peer, t body.Tally, written dating) {
 	if !sure {
 		dialled = latest
 	}
-	c.ours = body.Postscript{Placed: true, Sure: sure, From: e.afterEarlierStays(p, e.captured.By(dialled, e.sender.Captured()))}
+	c.ours = body.Postscript{Placed: true, Sure: sure, From: e.afterEarlierStays(p, e.captured.Before(dialled, e.sender.Captured()))}
 	if c.only {
 		from, by, sure := before(written.at-t.At, t.Leaps.Since)
 		if a.LeftAt, a.NotBefore = max(by, 1), from; sure {

@@ -31,7 +31,7 @@ func (e *Endpoint) askOwed(r *run, rejoin bool) {
 }
 
 func (e *Endpoint) tellOwed(p *peer, r *run, b []byte) {
-	if len(b) == 0 || r.toldOwed || r.channel.Backlog() > maxBacklog {
+	if len(b) == 0 || r.channel.Backlog() > maxBacklog {
 		return
 	}
 	rejoin, times := b[0] != 0, bytes.NewReader(b[1:])
@@ -62,8 +62,14 @@ func (e *Endpoint) tellOwed(p *peer, r *run, b []byte) {
 		from, by = max(from, e.place.enteredAt), max(by, e.place.enteredAt)
 	}
 	first, sure := e.owedSince(p, from, by)
-	if r.toldOwed = sure; !sure {
+	if r.unsureOwed = nil; !sure {
 		r.unsureOwed = bytes.Clone(b)
+	} else if !rejoin { // the clocks give the latest that it dialled, and it may have been earlier by all their doubt
+		doubt := together
+		if most, known := r.lead.Most(e.port.now); known {
+			doubt = max(most-r.lead.Least(e.port.now), 0)
+		}
+		first = e.afterEarlierStays(p, e.captured.Before(min(from-doubt, by), e.sender.Captured()))
 	}
 	b = []byte{recordOwed, bit(sure)}
 	for _, n := range first {

@@ -47,6 +47,7 @@ type ending struct {
 	deliverBy              time.Duration // unless it is 0, when to stop waiting for messages to be taken
 	contentAt              time.Duration
 	assumed                bool
+	asked                  uint64 // the version of our first Hello since, until a coordinator has answered it
 	report                 report.Report
 }
 
@@ -337,10 +338,15 @@ func (e *Endpoint) Draft(now time.Duration) report.Report {
 	return r
 }
 
+// mayHaveNewcomer reports whether to wait for a coordinator to say who had dialled by our hang-up. It has as long as the media paths have alone.
+func (e *Endpoint) mayHaveNewcomer(now time.Duration) bool {
+	return e.ending.asked != 0 && e.place.refused == "" && now-e.ending.at < noteAfter
+}
+
 // finish writes the report once every account is closed, and leaves once every peer is content.
 func (e *Endpoint) finish(now time.Duration) {
 	waiting := now-e.ending.at <= settleFor && !e.ending.impatient
-	closed := !waiting || !e.notes.awaited(e, now)
+	closed := !waiting || !e.notes.awaited(e, now) && !e.mayHaveNewcomer(now)
 	content := closed
 	for _, p := range e.peers {
 		if p != nil && p.receiver != nil {

@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -311,4 +312,60 @@ func TestAStepBetweenAHangUpAndTheMeetingAddsNoFrameToALedger(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALedgerStartsNoLaterThanItsReceiverDialledThoughItsSenderPaused(t *testing.T) {
+	need.Time(t)
+	for _, lag := range []time.Duration{0, 40 * time.Millisecond, 80 * time.Millisecond} {
+		for _, pauses := range []bool{false, true} {
+			w := newWorld(t, 1)
+			w.lag = lag
+			a := w.dial("a", "a's")
+			w.run(2 * time.Second)
+			a.slow = pauses // its camera and microphone stop for a while
+			w.run(3 * time.Second)
+			a.slow = false
+			w.run(2*time.Second + tick/2)
+			before := len(a.captured)
+			b := w.dial("b", "b's")
+			w.run(5 * time.Second)
+			a.Hangup(a.now())
+			b.Hangup(b.now())
+			for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
+				if !l.Confirmed || l.From == "a" && (l.First > before || l.First < before-75) {
+					t.Errorf("lag %v, pauses %v: %d were captured before b dialled: %+v", lag, pauses, before, l.Ledger)
+				}
+			}
+		}
+	}
+}
+
+// dialsAsOthersLeave has c get its place just before a and b hang up. For a while its way to the relay is still opening, and a reaches no coordinator.
+func dialsAsOthersLeave(t *testing.T, while time.Duration) {
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	w.run(8 * time.Second)
+	c := w.dial("c", "c's")
+	w.drops, in[0].cut = func(to netip.AddrPort, _ int) bool { return to == c.addr }, [3]bool{true, true, true}
+	w.After(while, func() { w.drops, in[0].cut = nil, [3]bool{} })
+	if w.run(300 * time.Millisecond); !c.Admitted() {
+		t.Fatal("the test shows nothing")
+	}
+	for _, d := range w.devices {
+		d.Hangup(d.now())
+	}
+	call := report.Reconcile("c", w.filed(40*time.Second, in[0], in[1], c))
+	if !slices.ContainsFunc(call.Accounts, func(l report.Account) bool { return l.From == "a" && l.To == "c" }) {
+		t.Errorf("no account of a to c, and reconciled is %v with %d accounts", call.Reconciled, len(call.Accounts))
+	}
+}
+
+func TestAPartyThatDialsJustBeforeAnotherHangsUpHasAnAccountWithIt(t *testing.T) {
+	dialsAsOthersLeave(t, time.Second)
+}
+
+func TestAPartyThatDialsJustBeforeAnotherHangsUpUnheardHasAnAccountWithIt(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "L2")
+	dialsAsOthersLeave(t, 3*time.Second)
 }

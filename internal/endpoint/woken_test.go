@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -141,13 +143,8 @@ func TestOneWhoPassesThroughASleepersSlotDoesNotHideItsSilence(t *testing.T) {
 	}
 }
 
-// While b sleeps, others crash in its slot until its peers have forgotten its keys. The desks forget those others, so b keeps its place and its run.
-func TestASleeperWhoseKeysWereForgottenMeetsItsPeersAgain(t *testing.T) {
-	need.Time(t)
-	w := newWorld(t, 1)
-	in := w.gather(four...)
-	b := in[1]
-	b.off = true
+// forget has others crash in a sleeper's slot until its peers have forgotten its keys. The desks forget those others, so it keeps its place and its run.
+func (w *world) forget() {
 	for i := range 6 {
 		w.run(6 * time.Second)
 		guest := w.dial(fmt.Sprint("e", i), "e's")
@@ -158,9 +155,138 @@ func TestASleeperWhoseKeysWereForgottenMeetsItsPeersAgain(t *testing.T) {
 		w.restart(k)
 	}
 	w.run(6 * time.Second)
+}
+
+func TestASleeperWhoseKeysWereForgottenMeetsItsPeersAgain(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(four...)
+	b := in[1]
+	b.off = true
+	w.forget()
 	b.off = false
 	w.run(10 * time.Second)
 	w.talk(w.Now()-time.Second, in...)
+}
+
+// The same, but as b wakes it reads the packets that were waiting in its socket.
+func TestOldPacketsInItsSocketKeepNoSleeperFromPeersThatForgotIt(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	w.direct = true
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	var waiting []wire.Datagram
+	b.off, w.tap = true, func(from *device, d wire.Datagram) {
+		if d.Addr == b.addr && len(waiting) < 20 {
+			waiting = append(waiting, wire.Datagram{Network: "net", Addr: from.addr, Data: slices.Clone(d.Data)})
+		}
+	}
+	for i := range 5 {
+		w.run(7 * time.Second)
+		visitor := w.dial("b", "another")
+		if w.run(2 * time.Second); i == 4 {
+			visitor.Hangup(visitor.now())
+			w.run(2 * time.Second)
+		}
+		visitor.off = true
+	}
+	b.off = false
+	for _, d := range waiting {
+		b.Receive(b.now(), d)
+		b.poll()
+	}
+	w.run(5 * time.Second)
+	if w.talk(w.Now()-time.Second, a, b); len(waiting) == 0 {
+		t.Error("the test shows nothing")
+	}
+}
+
+// Twice, a sleeps while another device uses its name and hangs up. Its microphone and camera had started late.
+func TestAStayThatComesBackAfterANamesakeAsksAgainWhereItsLedgerStarts(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	a := w.dial("a", "a's")
+	a.slow = true
+	w.run(2 * time.Second)
+	a.slow = false
+	w.run(2 * time.Second)
+	b := w.gather("b")[0]
+	for range 2 {
+		a.off = true
+		w.run(7 * time.Second)
+		visitor := w.dial("a", "another")
+		w.run(7 * time.Second)
+		visitor.Hangup(visitor.now())
+		w.run(3 * time.Second)
+		a.off = false
+		w.run(9 * time.Second)
+	}
+	shared := len(a.captured) - a.ticksBy(4*time.Second)
+	a.Hangup(a.now())
+	b.Hangup(b.now())
+	c, counted := report.Reconcile("c", w.filed(25*time.Second, w.devices...)), 0
+	for _, l := range c.Accounts {
+		if l.From == "a" && l.Kind == "audio" && l.Meeting == eventsOf[event.Ledger](a)[0].Meeting {
+			counted += l.Captured
+		}
+	}
+	if !c.Reconciled || counted < shared {
+		t.Errorf("%d of %d frames are counted, in %+v", counted, shared, c.Accounts)
+	}
+}
+
+// statesOf returns what a device was told of a party's state, from some event on.
+func statesOf(d *device, party string, from int) (all []event.State) {
+	for _, e := range d.events[from:] {
+		if e, ok := e.(event.StateChange); ok && e.Party == party {
+			all = append(all, e.State)
+		}
+	}
+	return all
+}
+
+// While a sleeps, another device uses its name and hangs up.
+func TestAMutedPartyIsStillMutedWhenItComesBackAfterANamesake(t *testing.T) {
+	need.Time(t)
+	w, muted := newWorld(t, 1), event.State{Muted: true, CameraOff: true}
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	a.SetState(a.now(), muted)
+	w.run(time.Second)
+	a.off = true
+	w.run(7 * time.Second)
+	visitor := w.dial("a", "another")
+	w.run(7 * time.Second)
+	visitor.Hangup(visitor.now())
+	w.run(3 * time.Second)
+	from := len(b.events)
+	a.off = false
+	w.run(15 * time.Second)
+	if roster, told := b.Roster(), statesOf(b, "a", from); len(roster) != 1 || roster[0].State != muted || !slices.Equal(told, []event.State{muted}) {
+		t.Errorf("b has %+v, and was told %+v", roster, told)
+	}
+}
+
+// b's peers forget its keys as it sleeps, so it shakes hands with them again. One of them has unmuted meanwhile.
+func TestANewHandshakeTellsOnlyOfStatesThatChanged(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(four...)
+	for _, d := range in {
+		d.SetState(d.now(), event.State{Muted: true})
+	}
+	w.run(time.Second)
+	b := in[1]
+	from := len(b.events)
+	b.off = true
+	in[2].SetState(in[2].now(), event.State{})
+	w.forget()
+	b.off = false
+	w.run(10 * time.Second)
+	if same, changed := statesOf(b, "a", from), statesOf(b, "c", from); len(same) != 0 || !slices.Equal(changed, []event.State{{}}) {
+		t.Errorf("b was told %+v of a, which stayed muted, and %+v of c, which did not", same, changed)
+	}
 }
 
 // An eavesdropper has kept the packets with which two met, and plays them again while one is silent.

@@ -72,6 +72,24 @@ func (h *History) By(t time.Duration, all body.Counts) body.Counts {
 	return all
 }
 
+// Before returns how many of all the frames had surely been captured by a time. It errs the other way than By, for where a ledger starts.
+func (h *History) Before(t time.Duration, all body.Counts) body.Counts {
+	for kind, kept := range h {
+		i := slices.IndexFunc(kept, func(s sample) bool { return s.at > t })
+		if i < 0 {
+			continue
+		}
+		n := kept[i].number
+		if i > 0 {
+			a, b := kept[i-1], kept[i]
+			part := max(float64(t-b.off-a.at)/float64(b.at-a.at), 0)
+			n = min(n, a.number+1+uint32(part*float64(b.number-a.number)))
+		}
+		all[kind] = min(all[kind], n)
+	}
+	return all
+}
+
 // Even reports whether every frame was captured within so long of an even pace from time 0 until now.
 func (h *History) Even(now, within time.Duration) bool {
 	for _, kept := range h {

@@ -27,5 +27,8 @@ func TestAHistoryNeverCountsTooFewAndSeldomManyMore(t *testing.T) {
 		if got := int(h.By(at, body.Counts{event.Video: uint32(len(times))})[event.Video]); got < want || got > want+8 {
 			t.Fatalf("by %v it says %d, and there were %d", at, got, want)
 		}
+		if got := int(h.Before(at, body.Counts{event.Video: uint32(len(times))})[event.Video]); got > want || got < want-8 {
+			t.Fatalf("before %v it says %d, and there were %d", at, got, want)
+		}
 	}
 }

@@ -1,0 +1,13 @@
+# A stay that came back after a namesake left its call unreconciled (H10)
+
+**How it showed.** A party whose microphone had started late slept while another device used its name, and came back. All hung up on clean links, but its ledger was `unplaced`, and the call never reconciled. With an even start it took two such visits.
+
+**Found by** an independent tester of the latest fixes.
+
+**Cause.** The peer begins new ledgers for a stay that comes back, but remembered having asked that run where they start, and the sender remembered having answered.
+
+**Fix.** New ledgers ask again, and every question is answered.
+
+**Test.** `TestAStayThatComesBackAfterANamesakeAsksAgainWhereItsLedgerStarts` fails without the fix.
+
+**Cost.** None.
