@@ -67,6 +67,20 @@ export const says = (page, text) => page.getByText(text).filter({visible: true})
 /** Waits until a party's picture is live. */
 export const sees = (page, name) => page.locator('.tile:not(.covered)').getByLabel(`Video from ${name}`).waitFor();
 
+/** Waits until a page's loudspeaker tells its Worker that it has played some sound. */
+export const hears = page => eventually('sound', () => inWorker(page, () => {
+  if (self.sounded === undefined) {
+    const {get} = Object.getOwnPropertyDescriptor(MessageEvent.prototype, 'data');
+    self.sounded = false;
+    Object.defineProperty(MessageEvent.prototype, 'data', {get() {
+      const data = get.call(this);
+      self.sounded ||= data?.played === true;
+      return data;
+    }});
+  }
+  return self.sounded;
+}));
+
 /**
  * Marks a test that shows a bug which is still open, as need.Fix does in Go. The test runs as it is. If an assertion
  * fails, it is a todo. If it passes, it fails, so that the mark is taken off. With HARBORLINE_STRICT=1 the mark does nothing.

@@ -1,7 +1,7 @@
 // The call page, in Chromium, against real processes. SHOTS names a folder for screenshots.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {enter, eventually, inWorker, open, outbox, press, says, sees, start} from './harness.mjs';
+import {enter, eventually, hears, inWorker, open, outbox, press, says, sees, start} from './harness.mjs';
 
 const WIDE = {viewport: {width: 1280, height: 720}}, PHONE = {viewport: {width: 360, height: 640}};
 let cluster;
@@ -31,7 +31,7 @@ test('the two links that up prints make a call, by keyboard alone, whose ledgers
     await shoot(page, `lobby-${name}`);
     await page.keyboard.press('Enter');
   }
-  await Promise.all([sees(tech, 'clinic'), sees(clinic, 'tech')]);
+  await Promise.all([sees(tech, 'clinic'), sees(clinic, 'tech'), hears(tech), hears(clinic)]);
 
   await clinic.keyboard.press('Enter');
   await says(tech, 'Muted · clinic');
