@@ -108,3 +108,28 @@ func TestACrashedPartysLeaveIsToldThoughTheDeskWasDownWhenItWasDue(t *testing.T)
 		t.Error("its leave is never told")
 	}
 }
+
+// A page sends its withdrawal by another connection than its Worker's first Hello.
+func TestAHelloThatItsWithdrawalHasOvertakenGetsNoPlace(t *testing.T) {
+	d, joins := newDesk(0), 0
+	d.config.Events = func(_, _ string, _ uint64, _ int, joined bool) {
+		if joined {
+			joins++
+		}
+	}
+	withdraw := func(g guest) {
+		g.Hello = g.Withdrawing()
+		g.say(t, d, 0)
+	}
+	tech := dial("tech", "phone")
+	withdraw(*tech)
+	if _, w := tech.say(t, d, time.Millisecond); w.Place != nil || joins != 0 || len(d.LiveCall(noon+time.Second, tech.Call).Parties) != 0 {
+		t.Fatalf("it has the place %x, %d joins were told, and the call is %+v", w.Place, joins, d.LiveCall(noon+time.Second, tech.Call))
+	}
+	// Its next dial is let in, though another device has withdrawn in that stay's name.
+	again := dial("tech", "phone")
+	liar := *again
+	liar.Device = []byte("another")
+	withdraw(liar)
+	again.enter(t, d, time.Second)
+}

@@ -35,3 +35,19 @@ func (c *call) unheard(now time.Duration, notes []meet.Note) (stays []string) {
 	}
 	return stays
 }
+
+// A dialled is a stay and its device, which the other parties cannot speak for. It is as big as a sighting.
+type dialled struct {
+	stay   uint64
+	holder meet.Holder
+}
+
+// withdrew notes a withdrawal, and reports whether a Hello that shows no place is that or was overtaken by one.
+func (c *call) withdrew(who Caller, h meet.Hello) bool {
+	stay := dialled{h.Stay, meet.HolderOf(who.Party, h.Device)}
+	known := slices.Contains(c.withdrawn, stay)
+	if h.Left && !known {
+		c.withdrawn = append(slices.Delete(c.withdrawn, 0, max(len(c.withdrawn)+1-mostStays, 0)), stay)
+	}
+	return known || h.Left
+}
