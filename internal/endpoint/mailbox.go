@@ -139,6 +139,11 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 			e.events(now, event.Undelivered{To: p.Party, Messages: 1})
 		}
 	}
+	for _, p := range e.peers {
+		if p != nil && p.run != nil && !p.closed && !p.present() { // it is leaving, which the application has yet to be told
+			e.events(now, event.Undelivered{To: p.Party, Messages: 1})
+		}
+	}
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -380,5 +381,23 @@ func TestAPartyThatTakesMessagesAtTheLeastPaceDoesNotHoldTheOthersToIt(t *testin
 	}
 	if a.sent < 200 {
 		t.Errorf("Send took %d of 400, which b was ready for", a.sent)
+	}
+}
+
+// A page has only the events to go by, and they say that a party has left only once its ledgers are written.
+func TestAMessageForAPartyThatIsLeavingComesOrIsSaidNotTo(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a := &writer{device: in[0]}
+	in[1].Hangup(w.now())
+	for !slices.Contains(eventsOf[event.Peer](in[0]), event.Peer{Party: "b", Left: true}) && a.sent < 1000 {
+		a.stream(4, 20*time.Millisecond, 20*time.Millisecond)
+	}
+	told := a.undelivered("b")
+	if got := len(eventsOf[event.Message](in[1])); got+told < a.sent || told > a.sent {
+		t.Errorf("of %d messages, %d came and %d were said not to", a.sent, got, told)
+	}
+	if a.write(4); a.undelivered("b") != told {
+		t.Error("a party that is known to have left is still spoken of")
 	}
 }

@@ -1,0 +1,13 @@
+# A message to a party that was leaving was dropped in silence (W21)
+
+**How it showed.** A page lists a party until its ledgers are written, half a second or more after its Leave was heard. What `send` took in that time went to nobody, and raised no `undelivered`. In the test that was 28 messages of 50.
+
+**Found by** an independent tester of the clients, as a lead.
+
+**Cause.** `Send` goes by the roster, which drops a party as its Leave is heard. The application is told only later.
+
+**Fix.** In between, each message raises `Undelivered` for that party.
+
+**Test.** `TestAMessageForAPartyThatIsLeavingComesOrIsSaidNotTo` fails without the fix.
+
+**Cost.** None. No packet changes.
