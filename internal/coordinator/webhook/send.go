@@ -2,10 +2,12 @@ package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -112,9 +114,22 @@ func (s *Sender) finish(e event) {
 	s.held.remove(e)
 }
 
-// postAll stops early if the receiver seems dead. It returns the events that it
-// did not try and then those that failed, so that a few bad ones cannot hide the rest.
+// postAll takes each type by itself, since a receiver has a handler for each, and one of them may be broken.
 func (s *Sender) postAll(ctx context.Context, events []event) (left []event, last error) {
+	byType := map[string][]event{}
+	for _, e := range events {
+		byType[e.Type] = append(byType[e.Type], e)
+	}
+	for _, kind := range slices.Sorted(maps.Keys(byType)) {
+		some, err := s.postUntilDead(ctx, byType[kind])
+		left, last = append(left, some...), cmp.Or(err, last)
+	}
+	return left, last
+}
+
+// postUntilDead stops early if the receiver seems dead. It returns the events that it
+// did not try and then those that failed, so that a few bad ones cannot hide the rest.
+func (s *Sender) postUntilDead(ctx context.Context, events []event) (left []event, last error) {
 	var mu sync.Mutex
 	var workers sync.WaitGroup
 	var failed []event

@@ -134,15 +134,17 @@ func (s *spool) precedes(name string) bool {
 	return name >= fmt.Sprintf(nameFormat, s.next, 0)
 }
 
-// due returns the batches whose time has come, oldest first, until they pass most bytes.
+// due returns the batches whose time has come, the untried and then the rest, oldest first, until they pass most bytes.
 func (s *spool) due(now time.Time, most int64) (found []*batch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, b := range s.batches {
-		if !b.due.After(now) {
-			found = append(found, b)
-			if most -= b.bytes; most < 0 {
-				break
+	for _, tried := range []bool{false, true} {
+		for _, b := range s.batches {
+			if b.tries > 0 == tried && !b.due.After(now) {
+				found = append(found, b)
+				if most -= b.bytes; most < 0 {
+					return found
+				}
 			}
 		}
 	}

@@ -145,3 +145,29 @@ func TestAReturnIsNoRepeatOfTheFirstJoin(t *testing.T) {
 		t.Error("they have one id")
 	}
 }
+
+// A backend whose handler for reports is broken must still hear of joins, however many reports wait.
+func TestATypeThatIsAlwaysRefusedHoldsUpNoOther(t *testing.T) {
+	need.TimeOrCI(t)
+	r := newRig(t, func(e backend.Event) bool { return e.Type == backend.ReportStored })
+	s, err := Open(r.config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.client.Transport = r
+	spool := func(kind string, count, tries int) {
+		var events []event
+		for n := range count {
+			events = append(events, event{Event: NewEvent(kind, time.Now(), backend.EventData{Call: "c", Party: fmt.Sprint(n)})})
+		}
+		if err := s.spool.add(events, time.Now(), tries); err != nil {
+			t.Fatal(err)
+		}
+	}
+	spool(backend.ReportStored, 10_000, 1)
+	spool(backend.ReportStored, 2*parallel, 0)
+	spool(backend.PartyJoined, 10, 0)
+	if taken, _ := s.round(t.Context(), s.spool.due(time.Now(), roundBytes)); taken != 10 {
+		t.Errorf("the next round delivered %d of 10 joins", taken)
+	}
+}

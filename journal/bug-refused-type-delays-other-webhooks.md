@@ -1,0 +1,13 @@
+# A receiver that refused one type of webhook delayed the others (W23)
+
+**How it showed.** With reports waiting that the receiver always refused, joins that it would have taken were not tried, and were put off for longer each time. None was lost.
+
+**Found by** an independent tester of the clients, by reading.
+
+**Cause.** A round took 64 failures for a dead receiver, and put off the rest of its events too. And rounds took the oldest files first, one round a second while nothing was taken.
+
+**Fix.** A round tries each type by itself, and begins with the files that have not been tried.
+
+**Test.** `TestATypeThatIsAlwaysRefusedHoldsUpNoOther` delivered none of 10 joins without the fix.
+
+**Cost.** A dead receiver gets up to 192 requests a round and not 64, and a round with one that hangs lasts up to 30 s and not 10. Many events that are always refused can still delay others of their own type.
