@@ -114,7 +114,7 @@ export class Call extends EventTarget {
   join(): Promise<void>;
   /** Sends a microphone's track. Null mutes. The track stays yours to stop. */
   setAudio(track: MediaStreamTrack | null): void;
-  /** Sends a camera's or a screen's track, at up to 720p. Null turns the picture off.
+  /** Sends a camera's or a screen's track, at up to 720p. Null turns the picture off, as does the end of a screen's track.
    * `screen` keeps text sharp, by giving up frames before pixels. Off, as a camera wants the opposite: set it for a shared screen. The gain was not
    * measured. See journal/browser.md. */
   setVideo(track: MediaStreamTrack | null, options?: {screen?: boolean}): void;

@@ -135,3 +135,17 @@ func TestAReportThatAHangUpLeftInTheOutboxIsSentLater(t *testing.T) {
 		return err == nil && len(letters) == 0
 	})
 }
+
+// An expired call has outlived its token.
+type expired struct{ *stage }
+
+func (expired) Accepted(context.Context) error { return harborline.ErrExpired }
+
+func TestAToolWhoseTokenHasExpiredIsToldToGetAnother(t *testing.T) {
+	g := start(t, func(context.Context, string) (gateway.Call, error) {
+		return expired{&stage{closed: make(chan struct{})}}, nil
+	})
+	if w := ask(g, "POST /whip", "token", publishersOffer(t)); w.Code != http.StatusUnauthorized {
+		t.Errorf("it got %d: %s", w.Code, w.Body)
+	}
+}

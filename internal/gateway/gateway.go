@@ -296,7 +296,7 @@ func (g *Gateway) enter(ctx context.Context, token string, page bool) (*party, e
 		err = p.call.Accepted(ctx)
 	}
 	switch {
-	case errors.Is(err, harborline.ErrRefused):
+	case errors.Is(err, harborline.ErrRefused), errors.Is(err, harborline.ErrExpired):
 		return nil, refusal{http.StatusUnauthorized, err}
 	case errors.Is(err, harborline.ErrRemoved), errors.Is(err, harborline.ErrCallEnded):
 		return nil, refusal{http.StatusForbidden, err}

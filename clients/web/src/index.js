@@ -9,6 +9,10 @@ export {CallError, resubmit};
 const NEEDS = ['WebAssembly', 'Worker', 'VideoEncoder', 'VideoDecoder', 'AudioEncoder', 'AudioDecoder', 'AudioWorkletNode', 'OffscreenCanvas'];
 // Waiting longer than this for a party that cannot be reached would keep a person from closing the tab.
 const SETTLE_MS = 8000;
+// A timer that is set for longer fires at once.
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
+// A track that its owner stops says so by no event.
+const ENDED_EVERY_MS = 100;
 // A coordinator closes a connection that is idle for 10 s. Most people join within two minutes.
 const WARM_EVERY_MS = 8000, WARM_FOR_MS = 120000;
 // A relay that has no seat is asked again within this time.
@@ -140,8 +144,11 @@ export class Call extends EventTarget {
 
   setVideo(track, {screen = false} = {}) {
     this.#camera.stop?.();
+    clearInterval(this.#camera.watch);
     const take = picture => this.#camera.track == track ? this.#tell('picture', {picture, at: Date.now()}, [picture]) : picture.close();
     this.#camera = {track, screen, stop: track && this.#sound?.node && film(track, take)};
+    // A screen that gives no picture is taken to be still, and its last one is sent again.
+    if (screen && this.#camera.stop) this.#camera.watch = setInterval(() => track.readyState == 'ended' && this.setVideo(null), ENDED_EVERY_MS);
     this.#tellState();
   }
 
@@ -186,7 +193,7 @@ export class Call extends EventTarget {
       return null;
     }
     this.#setState('leaving');
-    const within = this.#options.settleMs ?? SETTLE_MS;
+    const within = Math.min(this.#options.settleMs ?? SETTLE_MS, LONGEST_TIMER_MS);
     this.#tell('hangup', {within});
     this.setVideo(null);
     setTimeout(() => this.#tell('giveUp'), within);
@@ -265,6 +272,7 @@ export class Call extends EventTarget {
     // A place may be on its way, and the store must not wait for this stay's report.
     if (this.#withdrawal) for (const url of this.#options.urls) request('POST', `${url}/v1/hello`, this.#options.token, this.#withdrawal, {keepalive: true});
     this.#camera.stop?.();
+    clearInterval(this.#camera.watch);
     this.#connections.forEach(connection => connection.close());
     clearInterval(this.#sound?.latency);
     this.#sound?.context.close();

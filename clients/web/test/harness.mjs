@@ -114,17 +114,17 @@ export const outbox = page => page.evaluate(() => new Promise((resolve, reject) 
 }));
 
 /** Joins by the API. The page then has call, and its records. */
-export async function enter(cluster, t, name, party, {video, audio, before} = {}) {
+export async function enter(cluster, t, name, party, {video, audio, before, options} = {}) {
   const token = cluster.run('token', name, party), page = await open(await cluster.device(t), new URL('page/call.css', cluster.links[0]).href);
   if (before) await page.evaluate(before);
-  await page.evaluate(async ({token, video, audio}) => {
+  await page.evaluate(async ({token, video, audio, options}) => {
     const [{Call}, {url}] = await Promise.all([import('/src/index.js'), import('/page/cluster.js')]);
-    Object.assign(self, {call: new Call({url, token, records: true}), records: []});
+    Object.assign(self, {call: new Call({url, token, records: true, ...options}), records: []});
     call.addEventListener('records', ({detail}) => records.push(...detail.trim().split('\n').map(line => ({...JSON.parse(line), told: performance.timeOrigin + performance.now()}))));
     if (video) call.setVideo((await navigator.mediaDevices.getUserMedia({video: {width: 640, height: 360}})).getTracks()[0]);
     if (audio) call.setAudio((await navigator.mediaDevices.getUserMedia({audio})).getTracks()[0]);
     await call.join();
-  }, {token, video, audio});
+  }, {token, video, audio, options});
   return page;
 }
 

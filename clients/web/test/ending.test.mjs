@@ -1,0 +1,30 @@
+// A shared screen, and a call, end as the application would expect.
+import assert from 'node:assert/strict';
+import {after, before, test} from 'node:test';
+import {enter, start} from './harness.mjs';
+
+let cluster;
+before(async () => cluster = await start());
+after(() => cluster.stop());
+
+test('a screen whose track has ended is no longer sent', async t => {
+  const [tech, clinic] = await Promise.all(['tech', 'clinic'].map(party => enter(cluster, t, 'stopped', party)));
+  await tech.evaluate(async () => call.setVideo(self.shared = (await navigator.mediaDevices.getUserMedia({video: {width: 160, height: 90}})).getTracks()[0], {screen: true}));
+  await clinic.waitForFunction(() => call.parties.get('tech')?.screen);
+  await tech.evaluate(() => shared.stop());
+  await clinic.waitForFunction(() => call.parties.get('tech').cameraOff);
+});
+
+test('a hang-up with no limit does not give up at once', async t => {
+  const page = await enter(cluster, t, 'patient', 'tech', {options: {settleMs: Infinity}});
+  const said = await page.evaluate(async () => {
+    const said = [], post = Worker.prototype.postMessage;
+    Worker.prototype.postMessage = function (...args) {
+      said.push(args[0].do);
+      post.apply(this, args);
+    };
+    await call.hangup();
+    return said;
+  });
+  assert.deepEqual(said.filter(what => ['hangup', 'giveUp'].includes(what)), ['hangup']);
+});

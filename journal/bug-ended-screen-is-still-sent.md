@@ -1,0 +1,14 @@
+# A screen whose track had ended was still sent (W22)
+
+**How it showed.** An application that did not call `setVideo` when sharing stopped went on sending the screen's last picture as fresh. The shipped page does call it.
+Also, `settleMs: Infinity` gave up at once, and the gateway answered `ErrExpired` with 500.
+
+**Found by** an independent tester of the clients, by reading.
+
+**Cause.** A screen that gives no picture is taken to be still. A timer of 2^31 ms or more fires at once. And the gateway's list of errors lacked that one.
+
+**Fix.** The page looks at a screen's track every 100 ms, since `stop()` raises no event, and turns the picture off once it has ended. The timer is capped. The gateway answers 401.
+
+**Test.** Both in `ending.test.mjs`, and `TestAToolWhoseTokenHasExpiredIsToldToGetAnother`, fail without the fixes.
+
+**Cost.** A timer while a screen is shared. A live screen that takes another's place shows the old one until its own first picture.
