@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -127,6 +128,26 @@ func TestACallReconcilesWithoutAPartyThatWasOnlyOfferedAPlace(t *testing.T) {
 		if reports := w.filed(25*time.Second, a, b); !report.Reconcile("c", reports).Reconciled {
 			t.Errorf("the call does not reconcile: %+v", reports)
 		}
+	}
+}
+
+func TestAHangUpDoesNotWaitForAPartyThatWithdrew(t *testing.T) {
+	w := newWorld(t, 1)
+	a := w.dial("a", "a's")
+	w.run(time.Second)
+	ghost := w.dial("x", "x's")
+	ghost.off = true
+	for _, h := range []meet.Hello{ghost.Hello(), ghost.Hello().Withdrawing()} {
+		for _, n := range w.desks {
+			a, _ := n.Hello(w.now(), ghost.who, h)
+			n.wake(a.Wake)
+		}
+		w.run(time.Second)
+	}
+	a.Hangup(w.now())
+	w.run(2 * time.Second)
+	if _, written := a.Report(); !written {
+		t.Error("it has written no report 2 s after hanging up")
 	}
 }
 
