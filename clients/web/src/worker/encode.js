@@ -20,6 +20,8 @@ const FIXED_KBPS = 1000;
 // An encoder that has said nothing for this long has dropped the picture.
 const ENCODE_MS = 600;
 const MOST_STRAIN = 0.25, EASE_MS = 60000, MOST_MISSED_MS = 60000;
+// A picture that took longer than this to encode can hardly be shown. A screen eases when most do, and not for the three that one hitch delays.
+const SLOW_MS = 300, SLOW_WEIGHT = 1 / 6, MOST_SLOW = 0.5;
 // A picture that takes under this share of its order for a second has all the bits that it can use.
 const SATED_SHARE = 0.25;
 // Within the endpoint's limits.
@@ -45,6 +47,8 @@ export class Video {
   screen = false;
   /** Until then, the largest size is not used. */
   easeUntil = 0;
+  /** The same for a screen, which eases only if it would otherwise not be seen. */
+  easeScreenUntil = 0;
 
   #endpoint;
   #record;
@@ -55,6 +59,7 @@ export class Video {
   #leapt; // by the last tick
   #timer;
   #strain = 0; // the share of recent pictures that found the encoders behind
+  #slow = 0; // the share of a screen's recent pictures that took too long
   #small = 0; // how many pictures in a row took little of their order
   #last;
 
@@ -126,11 +131,17 @@ export class Video {
     if (this.#strain > MOST_STRAIN) this.easeUntil = now() + EASE_MS;
   }
 
+  #noteDelay(captured) {
+    this.#slow += ((now() - captured > SLOW_MS) - this.#slow) * SLOW_WEIGHT;
+    if (this.#slow > MOST_SLOW) this.easeScreenUntil = now() + EASE_MS;
+  }
+
   #write() {
     while (this.#ticks.length && (this.#ticks[0].awaited == 0 || now() - this.#ticks[0].captured > ENCODE_MS)) {
       const tick = this.#ticks.shift();
       const [thinnest] = tick.encodings.sort((a, b) => a.kbps - b.kbps);
       if (thinnest) this.#small = kbpsOf(thinnest.data) < SATED_SHARE * thinnest.kbps ? this.#small + 1 : 0;
+      if (this.screen && (thinnest || tick.awaited)) this.#noteDelay(tick.captured);
       this.#record?.video(tick);
       this.#endpoint.writeVideo(tick.captured, tick.encodings);
     }
@@ -161,13 +172,15 @@ class Layer {
   }
 
   /** Calls done with the encoding, or with nothing. done says whether it was still of use. */
-  encode(picture, {kbps, key}, {encoders: [{codec, obeys}], screen, easeUntil}, number, done) {
+  encode(picture, {kbps, key}, {encoders: [{codec, obeys}], screen, easeUntil, easeScreenUntil}, number, done) {
     key = (key || this.#previous == null || number - this.#previous > OLDEST_REFERENCE) && !this.#jobs.some(job => job.key); // one may be on its way
     this.#recent += (kbps - this.#recent) * RECENT_WEIGHT;
-    const side = screen ? SIZES.at(-1).side : Math.min(this.#chooseSize(kbps, key), now() < easeUntil ? SIZES.at(-2).side : Infinity);
+    const side = Math.min(screen ? SIZES.at(-1).side : this.#chooseSize(kbps, key), now() < (screen ? easeScreenUntil : easeUntil) ? SIZES.at(-2).side : Infinity);
     const {displayWidth: w, displayHeight: h} = picture;
     const scale = Math.min(1, side / Math.min(w, h), side * 16 / 9 / Math.max(w, h)), fit = n => Math.max(8 * Math.round(n * scale / 8), 16);
     const old = this.#config, afresh = this.#encoder?.state != 'configured' || CODECS[codec] != old.codec || fit(w) != old.width || fit(h) != old.height;
+    // It is still at work on pictures that are late, and this one would only be later.
+    if (!afresh && this.#encoder.encodeQueueSize && (number - this.#jobs[0]?.number) * TICK_MS > SLOW_MS) return done();
     if (!(key ||= afresh)) kbps /= this.#yield;
     const config = videoConfig(codec, fit(w), fit(h), obeys ? kbps : FIXED_KBPS);
     try {

@@ -1,0 +1,58 @@
+// What is sent from a machine that is short of CPU, in virtual time.
+import assert from 'node:assert/strict';
+import {test} from 'node:test';
+import {Video} from '../src/worker/encode.js';
+import {now} from '../src/worker/endpoint.js';
+
+// Shares a still screen for 30 s, through an encoder that takes cost(height) ms for each picture, one after another.
+function share(t, cost) {
+  t.mock.timers.enable({apis: ['setTimeout']});
+  let awake = performance.now(), date = Date.now(), longestQueue = 0;
+  t.mock.method(performance, 'now', () => awake);
+  t.mock.method(Date, 'now', () => date);
+  Object.assign(globalThis, {VideoFrame: class {
+    constructor(_, {timestamp}) { this.timestamp = timestamp; }
+    close() {}
+  }, VideoEncoder: class {
+    encodeQueueSize = 0;
+    #free = 0;
+    constructor({output}) { this.output = output; }
+    configure({height}) { Object.assign(this, {state: 'configured', height}); }
+    close() { this.state = 'closed'; }
+    encode({timestamp}, {keyFrame}) {
+      longestQueue = Math.max(longestQueue, ++this.encodeQueueSize);
+      this.#free = Math.max(this.#free, awake) + cost(this.height);
+      setTimeout(() => {
+        this.encodeQueueSize--;
+        if (this.state == 'configured') this.output({timestamp, type: keyFrame ? 'key' : 'delta', byteLength: this.height, copyTo() {}});
+      }, this.#free - awake);
+    }
+  }});
+  const heights = []; // of the pictures that could still be shown, after the first 10 s
+  const writeVideo = (captured, [made]) => made && now() - captured < 350 && heights.push(made.data.length);
+  const video = Object.assign(new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo}), {screen: true, encoders: [{codec: 'vp8', obeys: true}]});
+  video.blank();
+  video.take({displayWidth: 1280, displayHeight: 720, close() {}}, now());
+  for (let ms = 0; ms < 30000; ms++, awake++, date++) {
+    if (ms == 10000) heights.length = 0;
+    t.mock.timers.tick(1);
+  }
+  video.stop();
+  return {heights, longestQueue};
+}
+
+for (const ms of [140, 180, 250, 380]) {
+  test(`a screen is seen though a picture of it takes ${ms} ms to encode`, t => {
+    const {heights} = share(t, height => ms * (height / 720) ** 2);
+    assert.ok(heights.length >= 200, `${heights.length} pictures were sent in time in 20 s`);
+  });
+}
+
+test('a screen keeps its pixels while its pictures are few but in time', t => {
+  assert.deepEqual(new Set(share(t, () => 80).heights), new Set([720]));
+});
+
+test('pictures do not pile up in an encoder that is slow at any size', t => {
+  const {heights, longestQueue} = share(t, () => 300);
+  assert.ok(longestQueue <= 5 && heights.length >= 10, `${longestQueue} pictures waited, and ${heights.length} were sent in time in 20 s`);
+});
