@@ -115,3 +115,48 @@ func TestAPartyThatCrashedDoesNotStopTheOthersMessagesForGood(t *testing.T) {
 		t.Errorf("ten minutes after c crashed, Send gives %q, and b has had %d of 600", err, len(eventsOf[event.Message](in[1])))
 	}
 }
+
+// Each reaches one coordinator first, so their slots may clash, and some change slots while they settle.
+func TestPartiesThatHangUpAsTheyDialTogetherWriteEachLedgerOnce(t *testing.T) {
+	seeds := []uint64{17, 61, 131, 166, 419, 450}
+	if need.Long() {
+		for seed := range uint64(300) {
+			seeds = append(seeds, 1000+seed)
+		}
+	}
+	for _, seed := range seeds {
+		hangUpAsTheyDial(t, seed, "a", "b", "c")
+	}
+	hangUpAsTheyDial(t, 5234, "a", "b", "c", "d")
+}
+
+// b has filed its report when d turns up. Its slot is wanted, so it leaves at once, and d never hears its tally.
+func TestANewcomerFilesNoLedgerOfAPartyThatHadFiledAndHadToGo(t *testing.T) {
+	need.FixOrLuck(t, "N23")
+	hangUpAsTheyDial(t, 5061, "a", "b", "c", "d")
+}
+
+func hangUpAsTheyDial(t *testing.T, seed uint64, parties ...string) {
+	w := newWorld(t, seed)
+	w.deskLag, w.loss = time.Duration(seed%4)*60*time.Millisecond, float64(seed/4%2)*0.05
+	var in []*device
+	for _, party := range parties {
+		in = append(in, w.dial(party, party+"'s"))
+	}
+	for _, d := range in {
+		d.cut = [3]bool{true, true, true}
+		d.cut[w.rand.IntN(3)] = false
+		w.After(time.Duration(w.rand.IntN(1+int(seed%5)*400))*time.Millisecond, func() { d.cut = [3]bool{} })
+	}
+	w.lag = time.Duration(seed%3) * 15 * time.Millisecond
+	w.run(time.Duration(w.rand.IntN(300)) * time.Millisecond)
+	for _, d := range in {
+		d.Hangup(d.now())
+	}
+	for _, l := range report.Reconcile("c", w.filed(25*time.Second, in...)).Accounts {
+		if !l.Confirmed {
+			t.Errorf("seed %d: %s>%s is %s", seed, l.From, l.To, l.State)
+			return
+		}
+	}
+}

@@ -27,6 +27,8 @@ const (
 	stalledAfter = 5 * time.Second
 	// mostMailboxes is twice the parties that can be seated or unseated at once.
 	mostMailboxes = 16
+	// mostBookmarks, of under 100 bytes each, outlast their mailboxes.
+	mostBookmarks = 4096
 	// mostQueued keeps a channel's segments full, and yet lets keys pass a long line of messages.
 	mostQueued = 2 << 10
 	// A party is asked to pause while the application has pauseAt of its messages still to hear. One that goes on is not heard beyond deafAt.
@@ -39,8 +41,8 @@ var ErrBacklog = errors.New("a party is too far behind with its messages")
 // A mailbox holds what is to go to one stay of a party, and feeds it to their channel. It outlasts a change of slots, by either
 // party, which starts the channel again: letters are numbered by counting them, and a new channel is told where the count stands.
 type mailbox struct {
-	// key names the other party's stay, and run has the channel in use.
-	key []byte
+	bookmark
+	// run has the channel in use.
 	run *run
 	// unacked have the numbers from first on, and so many bytes. The first few of them are queued in the channel.
 	// They stand for our messages, of all that we have sent to anyone, that follow the first passed.
@@ -53,7 +55,12 @@ type mailbox struct {
 	stuck         bool
 	// missed counts the messages after unacked that there was no room for.
 	missed uint64
+}
 
+// A bookmark is our place in the messages from one stay.
+type bookmark struct {
+	// key names the stay.
+	key []byte
 	// taken is the lowest number, of the other party's, that has not been handed over.
 	taken uint64
 	// known counts its messages, of all that it has sent to anyone, up to the last that we have had or been told of. opened says that any record has come.
@@ -81,13 +88,21 @@ func (e *Endpoint) mailboxOf(key []byte) *mailbox {
 	if i := slices.IndexFunc(e.mail, func(m *mailbox) bool { return bytes.Equal(m.key, key) }); i >= 0 {
 		return e.mail[i]
 	}
+	mark := bookmark{key: slices.Clone(key)}
+	if i := slices.IndexFunc(e.bookmarks, func(b bookmark) bool { return bytes.Equal(b.key, key) }); i >= 0 {
+		mark = e.bookmarks[i]
+		e.bookmarks = slices.Delete(e.bookmarks, i, i+1)
+	}
 	if len(e.mail) == mostMailboxes {
 		in := e.addressees()
 		i := slices.IndexFunc(e.mail, func(m *mailbox) bool { return !has(in, m) })
+		if m := e.mail[i]; m.taken > 0 { // it may not know that we have them, and send them again
+			e.bookmarks = append(e.bookmarks[max(len(e.bookmarks)+1-mostBookmarks, 0):], m.bookmark)
+		}
 		e.mail = slices.Delete(e.mail, i, i+1)
 	}
 	// No number is used twice, even for a stay that was forgotten. Each message makes at most two letters.
-	e.mail = append(e.mail, &mailbox{key: slices.Clone(key), first: 2 * e.messages, passed: e.messages})
+	e.mail = append(e.mail, &mailbox{bookmark: mark, first: 2 * e.messages, passed: e.messages})
 	return e.mail[len(e.mail)-1]
 }
 
@@ -125,8 +140,9 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 		return ErrBacklog
 	}
 	e.messages++
+	leaving := slices.DeleteFunc(slices.Concat(e.peers[:], e.former), func(p *peer) bool { return p == nil || !p.account.TheyClosed })
 	for _, m := range e.mail {
-		if !has(to, m) {
+		if !has(to, m) && !has(leaving, m) {
 			m.missed++ // in case the same stay returns
 		}
 	}

@@ -401,3 +401,40 @@ func TestAMessageForAPartyThatIsLeavingComesOrIsSaidNotTo(t *testing.T) {
 		t.Error("a party that is known to have left is still spoken of")
 	}
 }
+
+// b has the message, but a falls asleep before it hears so. Then others come and go until b has no mailbox for a.
+func TestAMessageComesOnceThoughItsSenderWasForgotten(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	a := &writer{device: w.gather("a")[0]}
+	b := w.gather("b")[0]
+	w.gather("c", "d")
+	a.write(100)
+	a.poll()
+	a.off = true
+	w.run(6 * time.Second)
+	for i := range 18 {
+		guest := w.dial(fmt.Sprint("e", i), "e's")
+		w.run(2 * time.Second)
+		guest.off = true
+		w.run(6 * time.Second)
+	}
+	a.off = false
+	a.poll()
+	w.run(10 * time.Second)
+	a.stream(100, time.Second, 3*time.Second)
+	if missed := a.accountedFor(b); missed != 0 {
+		t.Errorf("b missed %d messages", missed)
+	}
+}
+
+func TestAPartyThatHasHungUpMissesNoMessageThatIsSentAfterwards(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("a", "b", "c")
+	a := &writer{device: in[0]}
+	in[1].Hangup(w.now())
+	a.stream(10, 50*time.Millisecond, 3*time.Second)
+	if missed := eventsOf[event.Missed](in[1]); len(missed) > 0 {
+		t.Errorf("b was told %+v", missed)
+	}
+}

@@ -343,10 +343,15 @@ func (e *Endpoint) mayHaveNewcomer(now time.Duration) bool {
 	return e.ending.asked != 0 && e.place.refused == "" && now-e.ending.at < noteAfter
 }
 
+// mayHaveMover reports whether a party that was there at our hang-up has lost its slot before settling, and so should turn up in another.
+func (e *Endpoint) mayHaveMover() bool {
+	return slices.ContainsFunc(e.former, func(was *peer) bool { return !was.closed && was.heardAt >= e.ending.at })
+}
+
 // finish writes the report once every account is closed, and leaves once every peer is content.
 func (e *Endpoint) finish(now time.Duration) {
 	waiting := now-e.ending.at <= settleFor && !e.ending.impatient
-	closed := !waiting || !e.notes.awaited(e, now) && !e.mayHaveNewcomer(now)
+	closed := !waiting || !e.notes.awaited(e, now) && !e.mayHaveNewcomer(now) && !e.mayHaveMover()
 	content := closed
 	for _, p := range e.peers {
 		if p != nil && p.receiver != nil {

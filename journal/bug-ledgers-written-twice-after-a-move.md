@@ -1,0 +1,18 @@
+# A party that changed slots as it hung up wrote its ledgers twice, or two confirmed ledgers differed (L3)
+
+**How it showed.** Three parties dialled together, were given clashing slots, and hung up at once. Two settled, one moved, and they met and settled again. The call never reconciled.
+In virtual time that befell 9 calls of 300, and in three of them one end confirmed 14 frames and the other none.
+
+**Found by** the outside check's play `hangups`, and by an independent tester in the same play.
+
+**Cause.** A stay that turned up in another slot got its account back only if that was still open, and only if both runs had keys, which one known by its note has not.
+Otherwise a second account began. The other end could take its tally as the verdict on the first.
+
+**Fix.** A hang-up leaves one account with each stay. One that is closed is kept when its slot is emptied, and only repeats its last tally. A run without keys is known by its id, whose high half names its stay.
+A party that hangs up also waits for one that it has heard since, and that lost its slot before they settled.
+
+**Test.** `TestPartiesThatHangUpAsTheyDialTogetherWriteEachLedgerOnce` fails without the fix. With it 5,000 such calls of three all reconciled, 2,000 of them with the hang-ups spread over a few seconds.
+
+**Cost.** If the party that lost its slot never turns up, the hang-up takes 18 s.
+
+**What is left (N23).** Of 1,000 calls of four, one has an account `waiting` (seed 5061). A party that had filed its report met a newcomer, and left at once since its slot was wanted. The newcomer never heard its tally, and filed an empty, unconfirmed ledger. No fix was tried.
