@@ -8,7 +8,7 @@
 
 **Fix.** A desk that finds that no relay has reached it for 10 to 20 s drops nobody for a minute.
 
-**Test.** `TestADeskThatWasCutOffTellsNoLeaveOfAPartyThatCameBackMeanwhile` fails without the fix.
+**Test.** `TestADeskThatWasCutOffTellsNoLeaveOfAPartyThatCameBackMeanwhile` fails without the fix. In the tester's case the leave now comes only at the hang-up.
 
 **Cost.** After such a gap, a crashed party's leave comes up to 70 s later from that coordinator.
 

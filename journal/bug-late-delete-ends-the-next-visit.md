@@ -12,3 +12,9 @@ The first request arrived after all, and ended their call: 7 of 7 runs.
 **Test.** `TestADeleteThatComesLateVoidsNoTokenFromAfterItsSecond` and `TestADeleteWhoseClientHasGoneIsNotCarriedOut` fail without the fix. The tester's two cases, which name no second, now pass 6 of 6.
 
 **Cost.** A `DELETE` without `as_of` takes 50 ms longer. It can still do harm if the end of its connection is hidden, or comes later than that: nothing then tells it from a new one.
+
+**Review.** An independent tester found that an ending which comes late, and voids nobody, still names a new visit, so that newcomers do not meet those who talk.
+A repeat could do that too, since a second that was ahead of the coordinators' was cut down to theirs. Every asking now has just the second that it names: `TestEveryAskingOfADeleteHasTheSecondThatItNames` failed before.
+
+**Still open.** G4b: the same if no asking took effect before the next visit began (`TestAnEndingThatComesLateDoesNotSplitTheNextVisit`, marked). Each desk must work out the visit from the removals alone.
+The fix to try is a mark on such a removal that names no visit. It was not built.

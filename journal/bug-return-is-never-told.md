@@ -15,3 +15,6 @@
 **What failed.** To end such a stay for good would put out a sleeper whose place is free. To have the party count needs it to know that it was dropped, which it need not.
 
 **Still open.** With K10b: a return is not told if every coordinator has restarted while the party was away, nor its end if all that told of it have lost their disks.
+
+**Review.** An independent tester found a new bug: if only one coordinator told of the return, and it missed the hang-up, no leave paired with that join for 12 hours.
+Each coordinator now tells of that leave as it reads the stay's report from the store. `TestAReportEndsAReturnThatOnlyAnotherCoordinatorToldOf` failed before. One that comes back over ten minutes after it last heard the party may still be that late.

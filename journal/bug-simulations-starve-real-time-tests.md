@@ -29,3 +29,8 @@ Under the race detector on three cores, beside 12 busy loops and other work, the
 In the next run `TestOneExpiredTokenCannotExhaustACoordinator` failed again, untraced, so its package now runs first and alone too, for two more minutes. It is unchanged.
 
 **Review.** An independent review read `.ci/run`. Every package still runs once in each step, with the same flags, and a failure in either part fails the step. These two no longer meet the chance load of the others, which no limit of theirs asked for.
+
+## The flood, traced
+
+Under the race detector each of that test's two floods costs the test's own process about 6 s of CPU, and the coordinator 3 s. On a third of three cores, in 14 runs, the 8,000 refusals came at an even pace and took 6 to 12 s, with no stall.
+So its 20 s need about half a core. The test is unchanged. The other two failures were not traced further.

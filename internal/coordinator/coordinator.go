@@ -174,7 +174,7 @@ func Run(ctx context.Context, c Config) error {
 		running.Go(func() { s.followRemovals(background, id) })
 	}
 	if s.hooks != nil {
-		running.Go(func() { s.hooks.Run(background, store.Page) })
+		running.Go(func() { s.hooks.Run(background, s.pageAndEndReturns) })
 	}
 
 	failed := make(chan error, 3)

@@ -15,9 +15,11 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/sys/durable"
 )
 
 // So no crash can lose it. Only an answer that ran out of patience is excused.
@@ -196,4 +198,28 @@ func TestARemovedPartysLeaveOutlastsAKill(t *testing.T) {
 	receiving.Store(true)
 	s.startAll()
 	s.within(30*time.Second, "the leave has not come", left.Load)
+}
+
+// Only the second coordinator saw the stay come back, and it misses the hang-up.
+func TestAReportEndsAReturnThatOnlyAnotherCoordinatorToldOf(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	var left atomic.Bool
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if e, err := backend.WebhookSecret(s.keys.WebhookSecret).Read(r); err == nil && e.Type == backend.PartyLeft && e.Data.Returns == 1 {
+			left.Store(true)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	for id := range s.configs {
+		s.configs[id].Webhook = receiver.URL
+	}
+	token := s.token("tech", 0)
+	filed := stayOf(token, 1)
+	k := desk.Kept{Call: "c1", At: time.Duration(time.Now().UnixNano())}
+	k.Slots[0] = desk.KeptPlace{Badge: meet.Badge{Party: "tech", Issued: filed.Issued}, Stay: 1, Returns: 1}
+	must(t, durable.WriteFile(filepath.Join(s.configs[1].Store.Dir, placesFile), appendKept(nil, &k)))
+	s.startAll()
+	must(t, s.Deliver(t.Context(), s.addrs[:1], token, filed))
+	s.within(30*time.Second, "its last leave has not come", left.Load)
 }

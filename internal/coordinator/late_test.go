@@ -36,3 +36,15 @@ func TestADeleteWhoseClientHasGoneIsNotCarriedOut(t *testing.T) {
 		t.Error("it was not refused")
 	}
 }
+
+// The backend's clock is ahead. A repeat that was dated later than the first asking would name another visit.
+func TestEveryAskingOfADeleteHasTheSecondThatItNames(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 1, time.Hour)
+	s.startAll()
+	s.putOut(fmt.Sprint("tech?as_of=", time.Now().Add(2*time.Minute).Unix()))
+	s.keepsOut(0, s.token("tech", -time.Minute))
+	if status, _ := s.ask(fmt.Sprint("DELETE /v1/live/c1?as_of=", time.Now().Add(time.Hour).Unix()), s.operator, ""); status != http.StatusBadRequest {
+		t.Errorf("one from an hour ahead gave %d", status)
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/webhook"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
@@ -55,6 +56,21 @@ func (s *server) tellFiled(id, token, signer string) (told bool) {
 	}
 	s.tell(call, party, stay, returns, false)
 	return true
+}
+
+// pageAndEndReturns lists the store for the webhooks. Only this desk may have told of a stay's return, and
+// have missed its hang-up. Then no other coordinator's leave pairs with that, so it tells of its own.
+func (s *server) pageAndEndReturns(ctx context.Context, after archive.Position) (archive.Page, error) {
+	page, err := s.store.Page(ctx, after)
+	for _, r := range page.Records {
+		call, _ := report.Split(r.ID)
+		for _, p := range s.lobby.liveCall(call).Parties {
+			if p.Returns > 0 && !p.Left && reportOf(call, p) == r.ID {
+				s.tell(call, p.Name, p.Stay, p.Returns, false)
+			}
+		}
+	}
+	return page, err
 }
 
 // reportOf returns the id that a stay's report will have.

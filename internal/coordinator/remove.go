@@ -31,6 +31,8 @@ const (
 	// undated stands for a DELETE that names no second, and so is dated as it arrives. If it is late, it would end the call's next visit.
 	// So it first waits goneWithin, for the end of a connection that its client gave up on, which comes just behind it.
 	undated, goneWithin = math.MaxInt64, 50 * time.Millisecond
+	// mostAhead is how far a backend's clock may be ahead, as for its tokens.
+	mostAhead = 5 * time.Minute
 	// readEvery is how often the store is asked for its new removals, and forgetEvery how often the desk looks through all of its own.
 	readEvery, forgetEvery = 20 * time.Millisecond, time.Minute
 	// caughtUpFile is in a coordinator's folder once it has had all the removals. Without it, the disk is as good as empty.
@@ -62,7 +64,11 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 		s.removals.Add(removal)
 		return nil, unavailable(errors.New("the parties that this coordinator knows of are out, but it has yet to hear the others' clocks"))
 	}
-	removal.At = max(removal.At, dates.Latest.Unix())
+	if asOf == undated {
+		removal.At = max(removal.At, dates.Latest.Unix())
+	} else if removal.At = asOf; asOf > dates.Latest.Add(mostAhead).Unix() {
+		return nil, malformed(errors.New("as_of is too far in the future"))
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), reachPatience)
 	defer cancel()
 	var seq uint64

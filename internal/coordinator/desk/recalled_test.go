@@ -105,3 +105,18 @@ func TestADeskThatOnlyRelaysReachTellsNoLeaveOfAPartyThatTalks(t *testing.T) {
 		t.Error("it is told to have left")
 	}
 }
+
+// The ending is from before the tokens of the two who talk, and no coordinator had it until now.
+func TestAnEndingThatComesLateDoesNotSplitTheNextVisit(t *testing.T) {
+	need.Fix(t, "G4b")
+	d, a, b := newDesk(0), dial("a", "a's"), dial("b", "b's")
+	seat := a.enter(t, d, 0).Seat
+	b.enter(t, d, 0)
+	a.InTouch, b.InTouch = true, true
+	a.say(t, d, time.Second)
+	b.say(t, d, time.Second)
+	d.Remove(noon+2*time.Second, meet.Removal{Call: a.Call, At: seconds(a.Issued) - 1})
+	if dial("c", "c's").enter(t, d, 3*time.Second).Seat != seat {
+		t.Error("a third is sent to another seat")
+	}
+}
