@@ -46,11 +46,17 @@ func (t targets) at(tick uint32, lag int) (kbps float64) {
 type lag struct {
 	frames int
 	misfit [mostLag + 1]float64
+	// short counts the frames in a row that were under half of their order. If no lag could explain so
+	// many, the encoder has little to say, as of a still scene, and old orders do not foretell its sizes.
+	short int
 }
 
 func (g *lag) learn(ordered targets, tick uint32, kbps float64) {
 	if len(ordered) == 0 {
 		return
+	}
+	if g.short++; kbps >= ordered.at(tick, g.frames)/2 {
+		g.short = 0
 	}
 	for n := range g.misfit {
 		g.misfit[n] += lagWeight * (math.Abs(math.Log(kbps/ordered.at(tick, n))) + lagDoubt*float64(n) - g.misfit[n])
@@ -64,7 +70,7 @@ func (v *Video) Lag() leg.Seconds { return float64(v.lag.frames) * plan.Interval
 // Ordered says what a layer's encoder will make before a new order has effect.
 func (v *Video) Ordered(layer int) plan.Ordered {
 	l := &v.layers[layer]
-	if len(l.ordered) == 0 || v.lag.frames == 0 {
+	if len(l.ordered) == 0 || v.lag.frames == 0 || v.lag.short > mostLag {
 		return plan.Ordered{}
 	}
 	return plan.Ordered{Next: l.ordered.at(v.Ticks, v.lag.frames), Last: l.ordered[len(l.ordered)-1].kbps}

@@ -112,3 +112,23 @@ func TestALongSleeperTakesNothingFromTheOthersPictures(t *testing.T) {
 		t.Errorf("after the sleep, it saw nothing for %v", gap)
 	}
 }
+
+// A new TCP connection is given less than the last had earned. That is still ample for the frames of a still scene.
+func TestADrainDoesNotFreezeAStillSceneOverTCP(t *testing.T) {
+	t.Parallel()
+	c := simtest.Start(t, `
+name: still
+duration: 10s
+relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}]
+parties:
+  - {id: tech, region: eu, media: {still: [[0s, 10s]]}, networks: [{name: n, up: {udp: blocked, delay: 5ms}, down: {udp: blocked, delay: 5ms}}]}
+  - {id: clinic, region: eu, media: {still: [[0s, 10s]]}, networks: [{name: n, up: {udp: blocked, delay: 5ms}, down: {udp: blocked, delay: 5ms}}]}
+`)
+	c.Run(6 * time.Second)
+	c.Do(scenario.Event{Do: scenario.Drain, Target: "relay-of:tech"})
+	c.Run(2 * time.Second)
+	if moved := moves(c, "tech", 6*time.Second); len(moved) != 1 {
+		t.Errorf("it moved to %q, want one move", moved)
+	}
+	expectGaps(t, c, 200*time.Millisecond)
+}
