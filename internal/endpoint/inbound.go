@@ -89,7 +89,7 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 			p.hear(now)
 		}
 		p.answered = p.answered || r.acquainted || h.Type != wire.Presence
-		e.measure(now, by, h.Counter, d, media)
+		e.measure(now, by, h, d, media)
 	}
 	if err != nil {
 		return "malformed"
@@ -98,14 +98,14 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 }
 
 // measure learns what a packet shows of our downlink, and what its relay says of our uplink.
-func (e *Endpoint) measure(now time.Duration, by route.Path, counter uint32, d wire.Datagram, media *body.Media) {
+func (e *Endpoint) measure(now time.Duration, by route.Path, h wire.Header, d wire.Datagram, media *body.Media) {
 	f, stamp, bytes := &e.feedback, wire.ParseStamp(d.Data), len(d.Data)+wire.IPOverhead
 	if media == nil {
 		f.downlinks.Control(now, by, stamp, bytes)
-	} else if f.downlinks.Media(now, by, counter, stamp, bytes, d.TLS) {
+	} else if f.downlinks.Media(now, by, h.Counter, stamp, bytes, d.TLS) {
 		e.peer(by.Far.Lane.Slot()).reports.hole = true
 	}
-	e.sender.Heard(now, by, d.TLS, stamp, media)
+	e.sender.Heard(now, by, d.TLS, h.Type.Late(), stamp, media)
 }
 
 func (e *Endpoint) control(now time.Duration, h wire.Header, d wire.Datagram) (dropped string) {

@@ -50,8 +50,8 @@ type Path struct {
 	Failing float64
 	// SentAt is when it last carried media, and TrainAt when enough at once to measure it.
 	SentAt, TrainAt Seconds
-	// HeardAt is when the peer was last heard by it.
-	HeardAt Seconds
+	// heardAt is when the peer was last heard by it. AliveAt leaves out feedback, which may go on coming for seconds after it has died.
+	heardAt, AliveAt Seconds
 	// Lead is for how long it has looked better than the path in use.
 	Lead Seconds
 	// WorseAt is when it last looked worse.
@@ -166,6 +166,19 @@ func (p *Path) Starved() bool { return p.down.Starved() || p.up != nil && p.up.S
 
 // Round is how long it takes to hear of a loss.
 func (p *Path) Round() Seconds { return max(p.trip, p.down.forecast.Age) }
+
+// bypasses reports that it goes by a relay between the same networks as a direct path.
+func (p *Path) bypasses(other *Path) bool {
+	return p.up != nil && other.up == nil && p.Near == other.Near && p.Far == other.Far
+}
+
+// Beside says that the media goes by another path. If that is direct, the access links are at least as wide as it is.
+func (p *Path) Beside(now Seconds, inUse *Path) {
+	if p.bypasses(inUse) {
+		p.up.Vouch(now, inUse.down.Queue)
+		p.down.Vouch(now, inUse.down.Queue)
+	}
+}
 
 // Ready is when its legs will have room for another packet.
 func (p *Path) Ready() (up, down Seconds) {
@@ -349,9 +362,13 @@ func (l *Log) Reroute(now Seconds, from, to *Path) {
 	if to.Fits == 0 && !to.TLS && to.Near == from.Near && to.Far == from.Far { // it may be one of those networks that is narrow
 		to.Fits = from.Fits
 	}
-	if to.up == nil && from.up != nil && to.Near == from.Near && to.Far == from.Far {
+	if from.bypasses(to) {
 		to.down.Heed(from.up.Queue)
 		to.down.Heed(from.down.Queue)
+	}
+	if to.bypasses(from) && from.State != route.Open {
+		to.up.Succeed(from.down.Queue)
+		to.down.Succeed(from.down.Queue)
 	}
 	if to.TLS && !to.up.reliable && !to.timed && from.Relay != to.Relay { // its connections are new, and every other party sends into them too
 		senders := 0.0

@@ -65,12 +65,14 @@ type wayBack struct {
 	overTCP bool
 }
 
-// Heard notes a packet from a peer.
-func (l *Log) Heard(now Seconds, by route.Path) {
+// Heard notes a packet from a peer. Late marks feedback.
+func (l *Log) Heard(now Seconds, by route.Path, late bool) {
 	from := &l.peers[by.Far.Lane.Slot()]
 	for _, p := range from.paths {
 		if p.Path == by {
-			p.HeardAt = now
+			if p.heardAt = now; !late {
+				p.AliveAt = now
+			}
 		}
 	}
 	from.hear(now)

@@ -132,6 +132,9 @@ type Queue struct {
 	unseen unseen
 	// ration is the rate that a policer is taken to pass, or 0.
 	ration Rate
+	// least is a rate that it is known by other means to have. That stands until there is news of what was sent at leastUntil.
+	least      Rate
+	leastUntil Seconds
 	// before is how things stood before the media moved, until there is news.
 	before *stay
 	// free is when the last packet that there is news of left, waited how long that took, and asOf how far the news reaches.

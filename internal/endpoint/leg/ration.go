@@ -29,7 +29,9 @@ func (q *Queue) Learn(m Model) {
 		m = m.Within(q.ration)
 		m.Policer, m.Depth, m.Spread = q.ration, rationDepth, 0
 	}
-	q.Model = m
+	if q.Model = m; q.unseen.heard < q.leastUntil {
+		q.Model = m.AtLeast(q.least)
+	}
 }
 
 // Rationed reports that the leg is held to a policer's rate or a proven one, by news that is too late to try for more.

@@ -179,7 +179,7 @@ func (c *call) report() {
 		c.relay.Clock = wire.StampClock(at)
 		stamp := c.tell(c.relay, func(l lie) func(*rand.Rand, *wire.Stamp) { return l.news })
 		c.after(at+oneLeg, func(l lie) func(*rand.Rand) []time.Duration { return l.feedback }, func(time.Duration) {
-			c.sender.Heard(c.now, c.out, c.tls, stamp, nil)
+			c.sender.Heard(c.now, c.out, c.tls, true, stamp, nil)
 			if _, found, err := r.ParseFor(speaker, b); found && err == nil {
 				c.sender.Report(c.now, listener, &r)
 			}

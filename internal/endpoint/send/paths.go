@@ -95,6 +95,9 @@ const ( // searched
 // compare follows for how long each path has looked better than the one in use.
 func (s *Sender) compare(passed leg.Seconds, slot wire.Slot) {
 	in := s.out.Routes[slot][0]
+	for _, p := range s.peers[slot].all {
+		p.Beside(s.now.Seconds(), in)
+	}
 	for _, p := range s.peers[slot].usable {
 		if p.Lead += passed; p.Level() < unlikeRate*in.Level() && p.Loss() > in.Loss()-unlikeLoss || p.Wait(leg.Expected) > outlived || in.Rationed() {
 			p.Lead = 0
@@ -190,12 +193,12 @@ func (s *Sender) look(now time.Duration) {
 			if in := s.peers[slot].usable[s.planner.To[slot].Path]; p.Near == in.Near && p.Far == in.Far && (p.Relay == "") != (in.Relay == "") {
 				// A direct path and a relayed one are measured apart, but wait in the same access links. The
 				// one in use knows best how those are, until the other has shown itself to be quite different.
-				if p.HeardAt < in.HeardAt+outlived {
+				if p.AliveAt < in.AliveAt+outlived {
 					alive = min(alive, plan.Alive(in.Candidate))
 				}
 				since := now.Seconds() - p.SentAt // a probe that passed a long queue is proof enough
 				passed := p.Lead > 0 && since > p.Round() && since < in.Wait(leg.High) && p.Wait(leg.Low) < usualQueue
-				if p.HeardAt < in.HeardAt+outlived && p.Lead < unlikeFor && !passed {
+				if p.AliveAt < in.AliveAt+outlived && p.Lead < unlikeFor && !passed {
 					transit = p.Length + in.Ambient()
 					if up, down = in.Legs(); p.WorseAt > 0 && now.Seconds()-p.WorseAt < shunned && !s.peers[slot].outrun(in) {
 						alive /= 4

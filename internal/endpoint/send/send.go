@@ -120,10 +120,10 @@ func (s *Sender) Moves() []report.Move { return s.moves }
 // Control queues any packet but Media, to leave at the next Poll. It does not keep d.Data.
 func (s *Sender) Control(d wire.Datagram) { s.out.Control(d) }
 
-// Heard takes any authentic packet from a party, with its stamp, and its Media body if it has one.
-func (s *Sender) Heard(now time.Duration, by route.Path, tls bool, stamp wire.Stamp, media *body.Media) {
+// Heard takes any authentic packet from a party, with its stamp, and its Media body if it has one. Late marks feedback.
+func (s *Sender) Heard(now time.Duration, by route.Path, tls, late bool, stamp wire.Stamp, media *body.Media) {
 	at := now.Seconds()
-	if s.log.Heard(at, by); media != nil {
+	if s.log.Heard(at, by, late); media != nil {
 		s.log.HeardMedia(at, by, media.Sent, len(media.Data)+body.Overhead)
 		s.log.Locate(at, by, tls, stamp)
 	}

@@ -60,10 +60,10 @@ func TestAThinCallWithLateFeedbackSoonLeavesADirectPathThatIsCut(t *testing.T) {
 	}{
 		"behind a policer":      {link: "{kbps: 20000, delay: 15ms, policer: {kbps: 400, burst_bytes: 1500}}"},
 		"behind a large bucket": {link: "{kbps: 400, delay: 15ms}", bucketBytes: 32_000},
+		"behind a plain queue":  {link: "{kbps: 400, delay: 15ms}"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			need.Fix(t, "T3h")
 			s := nearAndFar(t, "{name: lte, up: "+c.link+", down: "+c.link+"}", fibre)
 			s.Duration, s.Core[0].Blocked = 30*second, false
 			s.Core[0].Link.Trace = &scenario.Trace{Rows: []scenario.Row{
