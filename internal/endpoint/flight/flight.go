@@ -27,6 +27,8 @@ const (
 	longestGuess          = 0.3
 	// A path of longestHoped leaves a small frame time to cross a thin link, and one of longestServing a wide one.
 	longestHoped, longestServing = 0.35, 0.39
+	// A rate that late news has shown may have fallen since, so it vouches only for mostVouched: room for the floor.
+	mostVouched = 480_000 / 8
 )
 
 // A Path is a candidate, with what sending on it has shown.
@@ -42,6 +44,7 @@ type Path struct {
 	timed bool
 	// TooLong says that frames do not cross it in time, even with no queue.
 	TooLong bool
+	race    race
 	// doubtedAt is when it was last in doubt.
 	doubtedAt Seconds
 	// newest is the highest counter that is known to have come by it.
@@ -174,9 +177,13 @@ func (p *Path) bypasses(other *Path) bool {
 
 // Beside says that the media goes by another path. If that is direct, the access links are at least as wide as it is.
 func (p *Path) Beside(now Seconds, inUse *Path) {
-	if p.bypasses(inUse) {
-		p.up.Vouch(now, inUse.down.Queue)
-		p.down.Vouch(now, inUse.down.Queue)
+	p.race.misled = p != inUse && (p.race.misled || p.race.lost())
+	if least := inUse.Level(); p.bypasses(inUse) && (inUse.down.Late() || p.race.misled) {
+		if !p.race.misled {
+			least = min(least, mostVouched)
+		}
+		p.up.Vouch(now, least)
+		p.down.Vouch(now, least)
 	}
 }
 
@@ -482,7 +489,7 @@ func (p *Path) serves() bool {
 
 // JudgeLength sets TooLong. Just short of the deadline only a picture that has stopped shows it: the frame that would bring it back is a large one.
 func (p *Path) JudgeLength(stopped bool) {
-	p.TooLong = p.timed && (p.Length >= longestServing || p.Length >= longestHoped && (stopped || p.TooLong))
+	p.TooLong = p.race.lost() || p.timed && (p.Length >= longestServing || p.Length >= longestHoped && (stopped || p.TooLong))
 }
 
 // Tidy lets go of the legs that no path uses.

@@ -250,6 +250,7 @@ func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 	if k.Quiet(asOf, p.Relay); n == 0 {
 		return
 	}
+	path.race.took(p.Sent, (r.Now-news.Since).Seconds()-p.Sent)
 	// Behind a queue, an error in that would pass for distance.
 	weight := 0.2 / (1 + math.Pow((left-p.Sent)/0.1, 4))
 	if !path.timed {

@@ -82,6 +82,7 @@ func (l *Log) Heard(now Seconds, by route.Path, late bool) {
 // HeardMedia notes the time in a peer's Media packet, and its size.
 func (l *Log) HeardMedia(now Seconds, by route.Path, sent uint16, bytes int) {
 	w, trails := &l.peers[by.Far.Lane.Slot()].wayBack, uint16(int64(now*1000))-sent
+	l.Race(now, by, sent)
 	if by != w.by { // a longer path is no fall in rate
 		if by != w.before {
 			w.leastBefore = trails - uint16(w.held*1000)

@@ -73,20 +73,21 @@ func (q *Queue) Heed(other *Queue) {
 	}
 }
 
-// Vouch says that an idle leg crosses the same link as a direct path that is in use, and so is at least as wide. Its probes
+// Vouch says that an idle leg crosses the same link as a direct path that is in use, and so has at least this rate. Its probes
 // wait there behind media that its estimator knows nothing of, and with late news it would take seconds to put that right.
-func (q *Queue) Vouch(now Seconds, direct *Queue) {
+func (q *Queue) Vouch(now Seconds, least Rate) {
 	const measuredIn = 0.5 // by media, once that has moved to it
-	if direct.usualAge >= unaidedAge {
-		q.least, q.leastUntil = min(direct.Level, waryLeast), now+measuredIn
-		q.Model = q.AtLeast(q.least)
-	}
+	q.least, q.leastUntil = least, now+measuredIn
+	q.Model = q.AtLeast(q.least)
 }
+
+// Late reports that news always comes too late for a resend.
+func (q *Queue) Late() bool { return q.usualAge >= unaidedAge }
 
 // Succeed hands a leg the media of a direct path that crossed the same link, and has failed. If news is late
 // and that path was thin, its rate stands as proven: the probes that found this leg wider may have passed in a bucket.
 func (q *Queue) Succeed(direct *Queue) {
-	if direct.usualAge < unaidedAge {
+	if !direct.Late() {
 		return
 	}
 	q.usualAge = direct.usualAge

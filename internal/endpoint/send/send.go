@@ -132,6 +132,11 @@ func (s *Sender) Heard(now time.Duration, by route.Path, tls, late bool, stamp w
 	}
 }
 
+// HeardPresence takes the time in a party's Presence.
+func (s *Sender) HeardPresence(now time.Duration, by route.Path, sent time.Duration) {
+	s.log.Race(now.Seconds(), by, uint16(sent.Milliseconds()))
+}
+
 // Report takes a party's report.
 func (s *Sender) Report(now time.Duration, slot wire.Slot, r *body.Report) {
 	if s.party.Has(slot) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
@@ -64,10 +65,31 @@ func TestAGroupGoesDirectWhenItsOnlyRelayDiesAsTheyMeet(t *testing.T) {
 
 func TestAGroupGoesDirectSoonWhenItsOnlyRelayBecomesTooFar(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "R15c")
 	call := simtest.Start(t, groupWithOneRelay(2500, 10*time.Millisecond))
 	call.Run(6 * time.Second)
 	call.Do(scenario.Event{Do: scenario.Degrade, Target: "a", Delay: 600 * time.Millisecond})
 	call.Run(6 * time.Second)
 	allSeeEachOther(t, call, 5*time.Second, 12*time.Second)
+}
+
+// One of the three only watches, and so sends no media to be timed.
+func TestAGroupGoesDirectOnlyWhileItsRelayIsTooFar(t *testing.T) {
+	need.Time(t)
+	s := simtest.Load(t, groupWithOneRelay(2500, 10*time.Millisecond))
+	s.Parties[2].Send = false
+	call := simtest.StartWith(t, s, sim.Options{})
+	call.Run(4 * time.Second)
+	call.Do(scenario.Event{Do: scenario.Degrade, Target: "a", Delay: 500 * time.Millisecond})
+	call.Run(8 * time.Second)
+	call.Do(scenario.Event{Do: scenario.Heal, Target: "a"})
+	call.Run(8 * time.Second)
+	for _, ends := range [][2]string{{"p0", "p1"}, {"p0", "p2"}, {"p1", "p0"}, {"p1", "p2"}} {
+		seen := call.Played(ends[0], ends[1])
+		if gap := seen.LongestGap(); gap > 1500*time.Millisecond {
+			t.Errorf("%s saw nothing of %s for %v", ends[1], ends[0], gap)
+		}
+		if kbps := seen.Between(18*time.Second, 20*time.Second).Kbps(); kbps < 1200 {
+			t.Errorf("%s got %.0f kbit/s from %s after the healing, where one upload has room for over 1,200", ends[1], kbps, ends[0])
+		}
+	}
 }
