@@ -204,15 +204,21 @@ func (p *Path) charge(f *leg.Forecast, queued, ahead, bytes float64) (b bill) {
 			b.risk += c
 		}
 	}
-	b.sharing = megabits(bytes) * (ambientPrice*f.Ambient + crowdPrice*f.Loss*f.Loss)
-	if over := queued + bytes - f.Allowance; over > 0 {
-		free := p.withRepair(wireBytes(frame.MinKbps * (1 + 4*p.loss)))
-		if f.Policer > 0 {
-			free = min(free, (f.Limit-policedSpare*125)*Interval)
-		}
-		b.sharing += policed * max(min(over, bytes-free), 0) / (f.Limit * Interval)
-	}
+	b.sharing = megabits(bytes)*(ambientPrice*f.Ambient+crowdPrice*f.Loss*f.Loss) + p.overLimit(f, queued, bytes)
 	return b
+}
+
+// overLimit is the part of that which is for passing the leg's allowance.
+func (p *Path) overLimit(f *leg.Forecast, queued, bytes float64) float64 {
+	over := queued + bytes - f.Allowance
+	if over <= 0 {
+		return 0
+	}
+	free := p.withRepair(wireBytes(frame.MinKbps * (1 + 4*p.loss)))
+	if f.Policer > 0 {
+		free = min(free, (f.Limit-policedSpare*125)*Interval)
+	}
+	return policed * max(min(over, bytes-free), 0) / (f.Limit * Interval)
 }
 
 func megabits(bytes float64) float64 { return bytes / Interval / 125_000 }
@@ -318,8 +324,10 @@ func (s *Situation) value(plan *Plan) (total float64) {
 		for n, i := range to.paths() {
 			p := &r.Paths[i]
 			own := p.withRepair(bytes[to.Layer])
-			if p.Up == nil {
-				own = uplinks[p.Uplink].bytes // all that leaves by its uplink is in its way
+			if all := uplinks[p.Uplink].bytes; p.Up == nil && all != own {
+				// All that leaves by its uplink is in its way. But its limit was measured on its own bytes, with the others' as cross traffic.
+				cost += p.overLimit(p.Down, p.DownQueued, own) - p.overLimit(p.Down, p.DownQueued, all)
+				own = all
 			}
 			plays := p.Alive * p.onTime(uplinks[p.Uplink].bytes, own)
 			fails, cost = fails*(1-plays), cost+p.chargeDown(own).sum()

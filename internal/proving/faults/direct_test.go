@@ -38,14 +38,30 @@ func TestAGroupsPicturesGoDirectWhenItsRelayIsTooFar(t *testing.T) {
 	}{{900, 165 * time.Millisecond}, {900, 200 * time.Millisecond}, {4000, 300 * time.Millisecond}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			if c.toRelay == 200*time.Millisecond {
-				need.FixOrLuck(t, "R15d")
-			}
 			call := simtest.Start(t, groupWithOneRelay(c.upKbps, c.toRelay))
 			call.Run(12 * time.Second)
 			allSeeEachOther(t, call, 5*time.Second, 12*time.Second)
 		})
 	}
+}
+
+// The uplink has room for two small pictures. Each direct path is limited by the other's queue, and must not pay for its bytes too.
+func TestDirectPathsThatShareAThinUplinkAllCarryAPicture(t *testing.T) {
+	need.Time(t)
+	for seed := range uint64(6) {
+		call := simtest.StartWith(t, simtest.Load(t, groupWithOneRelay(700, 200*time.Millisecond)), sim.Options{Seed: seed + 1})
+		call.Run(12 * time.Second)
+		allSeeEachOther(t, call, 5*time.Second, 12*time.Second)
+	}
+}
+
+// In about one such call in a hundred, the path that is sent less takes the other's queue for its own.
+func TestOneDirectPathNeverStarvesAnother(t *testing.T) {
+	need.Time(t)
+	need.FixOrLuck(t, "R15d")
+	call := simtest.StartWith(t, simtest.Load(t, groupWithOneRelay(900, 200*time.Millisecond)), sim.Options{Seed: 113})
+	call.Run(12 * time.Second)
+	allSeeEachOther(t, call, 5*time.Second, 12*time.Second)
 }
 
 // Each has been heard by the relay, but no path by it has opened yet.
