@@ -28,7 +28,7 @@ const (
 	// A path of longestHoped leaves a small frame time to cross a thin link, and one of longestServing a wide one.
 	longestHoped, longestServing = 0.35, 0.39
 	// A rate that late news has shown may have fallen since, so it vouches only for mostVouched: room for the floor.
-	mostVouched = 480_000 / 8
+	mostVouched = 300_000 / 8
 )
 
 // A Path is a candidate, with what sending on it has shown.
@@ -219,6 +219,14 @@ type key struct {
 	kind      kind
 }
 
+// overlaps reports that one of the two is a direct path, and the other an access link that it crosses.
+func (k key) overlaps(other key) bool {
+	if other.kind == direct {
+		k, other = other, k
+	}
+	return k.kind == direct && (other.kind == uplink && other.near == k.near || other.kind == downlink && other.far == k.far)
+}
+
 type kind uint8
 
 const (
@@ -336,11 +344,7 @@ func (l *Log) inherit(k *link) {
 	var best *link
 	fresher, ambient := false, 0.0
 	for _, other := range l.links {
-		both, one := k.key, other.key
-		if one.kind == direct {
-			both, one = one, both
-		}
-		related := both.kind == direct && (one.kind == uplink && one.near == both.near || one.kind == downlink && one.far == both.far)
+		related := k.key.overlaps(other.key)
 		if related && (best == nil || other.Level < best.Level) {
 			best = other
 		}
@@ -418,6 +422,11 @@ func (l *Log) Refresh(now Seconds) {
 			}
 			if now-k.usedAt > stale {
 				l.inherit(k)
+			}
+			for _, other := range l.links {
+				if k.key.overlaps(other.key) {
+					k.TakeRation(other.Queue)
+				}
 			}
 			doubt := doubts[k.key.far.Lane.Slot()]
 			k.OverTCP = k.reliable || slices.ContainsFunc(l.peers[k.key.far.Lane.Slot()].paths, func(p *Path) bool { return p.down == k && p.FarTLS })

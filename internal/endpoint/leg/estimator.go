@@ -31,7 +31,7 @@ type Model struct {
 	Ambient, Jitter Seconds
 	// Depth is the bytes that can wait in the bottleneck without overflowing it.
 	Depth float64
-	// Limit is the most that a policer or other traffic leaves room for, and Policer the rate of that. Each is 0 if there is none.
+	// Limit is the most that a policer or other traffic leaves room for, and Policer the rate of that. Each is 0 if there is none, but see noPolicer.
 	Limit, Policer Rate
 }
 
@@ -157,6 +157,9 @@ func (s span) carried(expected float64) float64 {
 
 // NewEstimator starts from what is believed of the same link by way of another relay, or from a Guess.
 func NewEstimator(m Model) *Estimator {
+	if m.Policer > noPolicer/2 {
+		m.Policer = 0
+	}
 	return &Estimator{rate: newRate(m), loss: newLoss(m), delivery: newDelivery(), others: neighbours{firmness: 1}, policer: policer{rate: m.Policer}, lead: math.Inf(-1), free: math.Inf(-1), entered: math.Inf(-1)}
 }
 
@@ -168,7 +171,7 @@ func (e *Estimator) Successor() *Estimator {
 	if e.delay.ambient < standing { // otherwise it may have been the last relay that we yielded to
 		next.others = neighbours{allowance: e.others.allowance, widest: e.others.widest, chance: e.others.chance, firmness: 1}
 	}
-	next.policer = policer{rate: e.policer.rate, metAt: e.policer.metAt - e.entered}
+	next.policer = policer{rate: e.policer.rate, metAt: e.policer.metAt - e.entered, guessed: e.policer.guessed}
 	return next
 }
 
@@ -183,6 +186,9 @@ func (e *Estimator) Model() Model {
 		Run: e.loss.run, Depth: e.loss.depth,
 	}
 	m.Policer = m.Limit / limitShare
+	if p := &e.policer; m.Limit == 0 && p.lapsedAt != 0 && e.entered-p.lapsedAt < fitSpan {
+		m.Policer = noPolicer
+	}
 	if a := e.others.allowance; a > 0 && (m.Limit == 0 || a < m.Limit) {
 		m.Limit = a
 	}

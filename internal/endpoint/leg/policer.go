@@ -20,6 +20,8 @@ const ( // searched
 	swamped, swampedEvenness, longestRun = 2.2, 0.35, 6.0
 	// Once that has lasted swampedFor, with no lull of fitSpan, none is needed: a mistake costs sharpness, and to wait would cost the picture.
 	swampedFor = 5.0
+	// Only loss by chance as well keeps a policer from fitting. So that guess lapses once cleanRun packets in a row have passed.
+	cleanRun = 100
 	// The limit starts at limitShare of the policer's rate. It creeps up by creep a second, and has doubled after about doubling.
 	limitShare = 0.92
 	creep      = 0.012
@@ -37,6 +39,9 @@ const (
 	nearLine = 0.7
 )
 
+// noPolicer is given as a Model's Policer for fitSpan after a guess has lapsed. A mere 0 does not end a ration.
+const noPolicer = mostRate
+
 // A policer drops what exceeds its rate and delays nothing, so its losses look like chance. But its bucket is empty
 // at each of them. So the bytes that have passed, against time, touch one straight line at every loss, and never cross it.
 type policer struct {
@@ -45,6 +50,11 @@ type policer struct {
 	metAt Seconds
 	// It was last swamped from swampedFrom to swampedAt.
 	swampedFrom, swampedAt Seconds
+
+	// guessed says that the rate rests only on that, and clean counts the packets since the last loss. The last guess lapsed at lapsedAt.
+	guessed  bool
+	clean    int
+	lapsedAt Seconds
 
 	passed []passage
 	// holes counts the passages that a loss followed.
@@ -72,6 +82,9 @@ func (p *policer) limit(now Seconds) Rate {
 
 // pass takes a packet that was not lost, and its delay.
 func (p *policer) pass(s Sample, took Seconds) {
+	if p.clean++; p.guessed && p.clean > cleanRun {
+		p.rate, p.guessed, p.lapsedAt = 0, false, s.Entered
+	}
 	total := s.Bytes
 	if n := len(p.passed); n > 0 {
 		total += p.passed[n-1].total
@@ -88,7 +101,7 @@ func (p *policer) pass(s Sample, took Seconds) {
 // drop takes a loss on a leg of the given rate, and reports whether the last few were a policer's.
 func (p *policer) drop(now Seconds, line Rate) bool {
 	n := len(p.passed)
-	if n == 0 {
+	if p.clean = 0; n == 0 {
 		return false
 	}
 	if p.passed[n-1].lost++; p.passed[n-1].lost > 1 {
@@ -105,6 +118,7 @@ func (p *policer) drop(now Seconds, line Rate) bool {
 			switch {
 			case holes == 3*firstHoles && f.lost > swamped && (p.stillSwamped(now) || f.strays < swampedEvenness*f.chance) && f.span > 3*Horizon && line > widerThanPolicer*max(f.rate, leastPoliced):
 				p.rate, p.metAt = max(f.rate, leastPoliced), now
+				p.guessed = p.guessed || f.strays >= swampedEvenness*f.chance
 				return true
 			case f.span < 3*Horizon || f.rate < leastPoliced || f.rate > 0.85*line: // a full queue drops alike, at the leg's own rate
 			case known && f.rate*(1+f.lost) < overRate*p.rate: // it would have passed all that was sent, so these were lost by chance

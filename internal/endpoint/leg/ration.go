@@ -16,6 +16,9 @@ const ( // searched
 // Learn takes the newest model. A leg with a policer is given as a thin one, of the policer's rate: its ration.
 // Beyond that rate, or in a burst, every frame loses a packet. With late news that would go on for seconds, so the ration then never rises.
 func (q *Queue) Learn(m Model) {
+	if m.Policer > noPolicer/2 {
+		m.Policer, q.ration, q.usualLoss = 0, 0, 0
+	}
 	if q.usualAge < unaidedAge {
 		q.ration = 0
 	}
@@ -31,6 +34,13 @@ func (q *Queue) Learn(m Model) {
 	}
 	if q.Model = m; q.unseen.heard < q.leastUntil {
 		q.Model = m.AtLeast(q.least)
+	}
+}
+
+// TakeRation takes that of another leg, which crosses the same link, if this one is flooded with loss. Its own losses may never fit a bucket.
+func (q *Queue) TakeRation(other *Queue) {
+	if q.ration == 0 && q.Late() && q.Loss > flood && q.Level > widerThanPolicer*other.ration {
+		q.ration = other.ration
 	}
 }
 

@@ -286,12 +286,26 @@ func TestAPolicerWithLossAndLateFeedbackBlanksNoPicture(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1); seed <= 10; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			if seed == 4 {
-				need.FixOrLuck(t, "F2g")
-			}
 			atMost(t, "the longest gap in seconds", gapBehindALossyPolicer(t, seed).Seconds(), 3)
 		})
 	}
+}
+
+// In these calls the policer is found by one path, and the media then takes another across it.
+func TestAPolicerThatOnePathHasFoundHoldsForTheOther(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for _, seed := range []uint64{84, 100, 114} {
+		atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), gapBehindALossyPolicer(t, seed).Seconds(), 3)
+	}
+}
+
+// This call has only relays. It found the policer, but doubted it just before feedback turned late.
+func TestAPolicerThatFitsNoBucketIsFoundSoon(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.FixOrLuck(t, "F2g")
+	atMost(t, "the longest gap in seconds", gapBehindALossyPolicer(t, 29).Seconds(), 3)
 }
 
 // In these calls no stretch of the losses is ever even.
@@ -387,7 +401,6 @@ func TestASpellOfRuinousLossIsNotTakenForAPolicer(t *testing.T) {
 func TestALongSpellOfRuinousLossIsNotTakenForAPolicer(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "F2f")
 	comesBackWholeAfter(t, 10*second)
 }
 
