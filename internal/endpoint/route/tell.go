@@ -32,6 +32,9 @@ func (r *Router) Note() (where []byte, version uint64, wait bool) {
 	return r.told.note, r.told.noteVersion, (!r.seats.Known() || r.stranded()) && !r.left
 }
 
+// WantsList reports that a Hello should be answered at once, for its list of relays.
+func (r *Router) WantsList() bool { return r.seats.WantsList() }
+
 // stranded reports that there is no peer, or one that we have yet to meet, or have lost where no relay can help.
 func (r *Router) stranded() bool {
 	return !r.anyPeer(func(*peer) bool { return true }) || r.anyPeer(func(p *peer) bool {
@@ -80,6 +83,9 @@ func (r *Router) tell() {
 	t := &r.told
 	if t.stale {
 		r.redraft()
+	}
+	if r.seats.Outdated() {
+		t.noteVersion++
 	}
 	stranded := r.stranded()
 	if !stranded {

@@ -263,10 +263,13 @@ func (s *Seats) probe(y *Relay, k *Link, send func(wire.Datagram)) {
 	}
 }
 
-// topics asks now and then for news of the relays that are not probed, each in turn, and of new ones.
+// topics asks now and then for news of the relays that are not probed, each in turn, of new ones, and of a standby that has fallen silent.
 func (s *Seats) topics() []wire.Topic {
 	rest := s.order[min(len(s.order), watched):]
 	if s.probes.rounds%2 != 0 {
+		if y := first(s.order[1:len(s.order)-len(rest)], func(y *Relay) bool { return y.anyLink((*Link).Answers) && s.unheard(y) }); y != nil {
+			return []wire.Topic{wire.TopicOf(y.ID())}
+		}
 		return nil
 	}
 	if turn := s.probes.rounds / 2 % (len(rest) + 1); turn < len(rest) {

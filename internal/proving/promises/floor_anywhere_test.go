@@ -295,7 +295,7 @@ func TestAPolicerWithLossAndLateFeedbackBlanksNoPicture(t *testing.T) {
 func TestAPolicerThatOnePathHasFoundHoldsForTheOther(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	for _, seed := range []uint64{84, 100, 114} {
+	for _, seed := range []uint64{58, 100, 114, 174} {
 		atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), gapBehindALossyPolicer(t, seed).Seconds(), 3)
 	}
 }

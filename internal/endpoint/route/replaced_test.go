@@ -1,0 +1,51 @@
+package route_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/protocol/ticket"
+	"github.com/harborline/harborline/internal/relay"
+)
+
+// runWithNews is run, with each relay told of the living ones every second.
+func (w *world) runWithNews(seconds int) {
+	for range seconds {
+		var entries []table.Entry
+		for _, y := range w.relays {
+			if !y.dead {
+				entries = append(entries, y.Entry())
+			}
+		}
+		for _, y := range w.relays {
+			y.Learn(w.now, entries)
+		}
+		w.run(time.Second)
+	}
+}
+
+// An operator replaces the only spare relay during a call, and then the one in use dies.
+func TestACallFailsOverToARelayThatWasReplacedMeanwhile(t *testing.T) {
+	for name, replace := range map[string]func(*world, *testRelay){
+		"a new id at the old address": func(w *world, y *testRelay) { y.id, w.noDesk = "new", true },
+		"the old id at a new address": func(_ *world, y *testRelay) { y.addr = address(1, 9, 0) },
+	} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
+				w := newWorld(t, seed, 100, 100)
+				w.join(0, 25*ms)
+				w.join(1, 5*ms)
+				w.runWithNews(5)
+				home, spare := w.inUse(), w.otherNear()
+				replace(w, spare)
+				spare.Relay = relay.New(w.now, relay.Config{ID: spare.id, Region: "eu", Addr: spare.addr, Capacity: 100, Keys: []ticket.RelayKey{fleetKey.For(spare.id)}})
+				w.runWithNews(15)
+				home.dead, w.noDesk = true, true
+				w.runWithNews(3)
+				w.expectGaps(1500 * ms)
+			})
+		}
+	}
+}
