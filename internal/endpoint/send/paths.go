@@ -199,7 +199,10 @@ func (s *Sender) look(now time.Duration) {
 				since := now.Seconds() - p.SentAt // a probe that passed a long queue is proof enough
 				passed := p.Lead > 0 && since > p.Round() && since < in.Wait(leg.High) && p.Wait(leg.Low) < usualQueue
 				if p.AliveAt < in.AliveAt+outlived && p.Lead < unlikeFor && !passed {
-					transit = p.Length + in.Ambient()
+					if transit = p.Length + in.Ambient(); in.Relay == "" && in.Collapsed() {
+						// Behind that queue a few milliseconds seem to decide whether a frame plays, but a move costs far more.
+						transit = max(transit, in.Transit)
+					}
 					if up, down = in.Legs(); p.WorseAt > 0 && now.Seconds()-p.WorseAt < shunned && !s.peers[slot].outrun(in) {
 						alive /= 4
 					}

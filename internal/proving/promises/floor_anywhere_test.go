@@ -184,6 +184,21 @@ func TestTheFloorHoldsThroughTheBriefsFall(t *testing.T) {
 	}
 }
 
+// The relay is a little nearer, and behind the same link. These calls hopped to it and back as the link fell.
+func TestAFallOnADirectPathDrawsNoHopToARelay(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := fallsBothWays(t, 60_000, scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}}, scenario.Row{At: 8 * second, Conditions: scenario.Conditions{Kbps: 400, LossPct: 12}})
+	s.Core[0].Blocked = false
+	for _, seed := range []uint64{1014, 1020, 1083, 1143} {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed, BucketBytes: 3000})
+		call.Run(s.Duration)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), call.Played(way[0], way[1]).Between(7*second, s.Duration-second).LongestGap().Seconds(), 1)
+		}
+	}
+}
+
 // A proof that is outgrown all at once stalls one stream in four for 2 to 5 s.
 func TestALargeBucketWithLateFeedbackCausesNoLongStall(t *testing.T) {
 	need.Time(t)
