@@ -4,13 +4,17 @@
 
 **Found by** the developers, in a run of the tests.
 
-**Cause.** A direct path is measured as one leg, so two of them do not know that they share our uplink. The one that is sent less takes the other's queue for its own, and is sent less still. In a trace it was taken for 100 kbit/s and got no frame for 3.5 s, while the other got 600.
+**Cause.** There are two. The commoner: a direct path's limit is measured on its own bytes, with the other path's as cross traffic, but the planner charged it with the bytes of both. No frame was then worth sending.
 
-**Fix.** None. It needs the uplink to be a leg of its own on direct paths, and with no relay nothing measures it.
+The other: a direct path is measured as one leg, so two of them do not know that they share our uplink. The one that is sent less takes the other's queue for its own, and is sent less still. In a trace it was taken for 100 kbit/s and got no frame for 3.5 s, while the other got 600.
 
-**Test.** That case is unchanged, and marked. An independent review confirmed that, and that the other two cases have no mark. It fails only by that gap.
+**Fix.** A direct path's limit is charged only with its own bytes. Its queue is still charged with all.
 
-**What failed.**
+**Test.** `TestDirectPathsThatShareAThinUplinkAllCarryAPicture` fails without the fix, and that case has lost its mark. Of 400 simulated calls on fresh seeds, with uplinks of 700 to 1,300 kbit/s, 3 have a gap of over 1.5 s, from 148.
+
+**Cost.** None: those pictures have 8 to 18% more.
+
+**What failed,** before the first cause was known.
 
 | Tried | Calls with such a gap | |
 |---|---|---|
@@ -18,4 +22,4 @@
 | A frame for the starved one after six are skipped | 6, for 18 | Those are the seeds that were traced. |
 | Both, unless its queue is long | 8 of 48 fresh calls, for 16 | Where a downlink really is thin, its sound fell from 45 frames a second to 37, and the other's picture from 2,100 kbit/s to 850. So it was not kept. |
 
-**Still open.** All of it.
+**Still open.** The other cause. It needs the uplink to be a leg of its own on direct paths, and with no relay nothing measures it. `TestOneDirectPathNeverStarvesAnother` is marked.

@@ -1,4 +1,4 @@
-# A group sent by a relay that was too far, or dead, though direct paths would do (R15, R15b)
+# A group sent by a relay that was too far, or dead, though direct paths would do (R15, R15b, R15c)
 
 **How it showed.** In a review of long links, in virtual time. Four parties were 145 ms apart directly, and 290 ms by their only relay. After 15 s they sent nearly all their media by the relay, and next to nothing played.
 The trials of its fix found another (R15b): if a group's only relay died just as they met, some pictures never came.
@@ -21,6 +21,19 @@ Of 45 deaths of the relay in a call's first 4 s, 7 stalled a picture for 1.9 s o
 
 **Review.** An independent review lengthened the only relay's way, or a party's link, by 170 to 600 ms in mid-call and then healed it, with and without the rule for a relay that is too far. No group stayed worse off, though in one of 20 cases a stream had half its rate for 12 s or more after the healing.
 
-**Still open.** It found R15c. With 400 or 600 ms more, no picture plays for about 13 s, where without the fix none plays until the healing. The delay is presumably taken for a queue until then, which every path is thought to share.
-`TestAGroupGoesDirectSoonWhenItsOnlyRelayBecomesTooFar` is marked. To count such a queue in a relay's length once the picture has stopped cut that test's stalls from over 5 s to 2.2 s.
-That is still over its limit. It would also send a group direct behind a real queue, which was not measured, so it was not kept. It is worth trying further.
+## A relay that becomes too far in mid-call (R15c)
+
+**How it showed.** That review found that with 400 or 600 ms more, no picture played for about 13 s.
+
+**Cause.** The delay was taken for other people's queue, which is learnt at 0.2 s a second, and which every path is thought to share.
+
+**Fix.** A queue in an access link keeps packets in order. So if the peer's direct packets overtake those by the relay, the difference is the relay's own, and it is too long at once (`flight/race.go`). Any quicker packet takes that back.
+Until media returns to such a relay, its legs are taken to be as wide as the direct path.
+
+**Test.** `TestAGroupGoesDirectSoonWhenItsOnlyRelayBecomesTooFar` has lost its mark. `TestAGroupGoesDirectOnlyWhileItsRelayIsTooFar` is for a party that only watches, and for the healing. Both fail without the fix.
+With 400, 600 and 1,000 ms more, the longest gap in 30 fresh simulated calls was 0.1 s, from 8 to 9 s of the 10 that were watched. With late feedback it was up to 1.3 s. The same delay in a party's own link sent nobody direct.
+
+**Cost.** None was seen. It needs some direct packets at the time, which the silence at a sudden step draws. A way that lengthens slowly is still left to the reports.
+
+**What failed.** To count the queue in a relay's length once the picture had stopped left stalls of 2.2 s, and would have sent a group direct behind a real queue.
+Without the last part of the fix, the probes took the longer way for a leg of 15 kbit/s, and a group stayed direct, at half its rate, for good.

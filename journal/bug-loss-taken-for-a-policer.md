@@ -16,13 +16,28 @@
 
 **Review.** An independent review found that this fix had made a new bug. Behind a policer with 12% loss, with late feedback, the losses may never be even: 9 of 120 calls had a gap of over 3 s, for 2 before, and three had no picture from 10 s to their end.
 So a leg that has been swamped for 5 s is again taken to be policed, with no fit. Every such call now gets its picture back: `TestAPolicerThatFitsNoBucketIsFoundInTheEnd` fails without that.
-The price is that a spell of ruinous loss of over 5 s can again hold a picture near the floor: `TestALongSpellOfRuinousLossIsNotTakenForAPolicer` is marked. The figure above for spells of 6 s is from before this, and was not taken again.
-
-**Still open (F2g).** 8 of those 120 calls still have a gap of 3 to 5.8 s before the policer is found. To wait less would take shorter spells of loss for policers. Seed 4 of `TestAPolicerWithLossAndLateFeedbackBlanksNoPicture` is marked; its calls and its limit are as they were. An independent review found that it fails only by its gap, of 4.7 s, which another test still holds to 8 s.
-
-Another form was tried beside this one: no fit after 1 s in which four packets are lost for each that passes. Only 1 of 200 calls then stopped, but 4 s of 90% loss always left a thin picture.
-One fix is left to try for both: giving up such a guess once a second has passed at its rate with no loss at all.
-
-Chance can still fit: one of those 24 calls, with 90% loss, had 275 kbit/s 10 to 20 s later. That is above the floor.
+The price was that a spell of ruinous loss of over 5 s again held a picture near the floor (F2f). And 8 of those 120 calls still had a gap of 3 to 5.8 s (F2g).
 
 **Tested.** An independent tester read both mends, and ran two real calls with late feedback through 3 s and 8 s of 80% loss. Each had its frame rate back within about 8 s, and no promise was broken. Sharpness was not judged, and no policer was run.
+
+## A guess that lapses, and a policer that is shared
+
+**Cause.** Nothing ended the guess. And most of those gaps came after the policer had been found: the media then took another path across the same link, whose own losses never fitted.
+
+**Fix.** Only loss by chance as well keeps a policer from fitting, so a guess with no fit lapses once 100 packets in a row have passed, and the reports say so. With late news, a leg that loses over a third takes the ration of any other that crosses the same link.
+
+**Test.** `TestALongSpellOfRuinousLossIsNotTakenForAPolicer` and seed 4 of `TestAPolicerWithLossAndLateFeedbackBlanksNoPicture` have lost their marks. `TestAPolicerThatOnePathHasFoundHoldsForTheOther` fails without the fix. On seeds from 63001, in the simulator:
+
+| Streams | Before | After |
+|---|---|---|
+| Under 800 kbit/s, 10 s after a spell of 10 s | 56 of 80, most near the floor | 1, with 576 |
+| A gap of over 3 s behind a policer with 12% loss | 6 of 240, up to 8.7 s | 1, of 4.0 s |
+
+**Cost.** None showed behind policers with no loss, or with 2%.
+
+**What failed.** To let a loose fit lapse too stalled 69 of 120 streams behind a policer with no other loss. To guess after 1 s in place of 5 mended nothing, and stalled 4 of those 120.
+Nor did guessing after 1 s in which four packets are lost for each that passes, tried before guesses could lapse: 4 s of 90% loss then always left a thin picture.
+
+**Still open (F2g).** A policer that no path has found yet, or that was doubted just before feedback turned late, takes 5 s of such loss to guess. `TestAPolicerThatFitsNoBucketIsFoundSoon` is marked.
+
+Chance can still fit: one of the first 24 calls, with 90% loss, had 275 kbit/s 10 to 20 s later. That is above the floor.

@@ -5,8 +5,27 @@ With prompt feedback behind that bucket none of 24 did, though an earlier trial 
 
 **Found by** the developers, in the simulator.
 
-**Cause.** Not traced.
+**Cause.** There were three.
 
-**Fix.** None has been tried.
+- A relay's path counts as no more alive than the direct one beside it, until it has been heard for longer. Late feedback went on arriving by the cut path for 2 s, and passed for its life.
+- A relay's legs that only probes crossed were taken for 16 to 100 kbit/s. The probes had waited behind our direct media, which their estimator knows nothing of.
+- Or they were taken for many Mbit/s, since the probes had passed in a bucket. A sharp picture then filled the link for seconds.
 
-**Test.** `TestAThinCallWithLateFeedbackSoonLeavesADirectPathThatIsCut` is marked.
+**Fix.** Feedback is no sign that a path lives, as the router already held. With late news, a direct path that is in use vouches for its access links, up to 300 kbit/s. When a thin one fails, its rate stands as proven for them.
+
+**Test.** `TestAThinCallWithLateFeedbackSoonLeavesADirectPathThatIsCut` has lost its mark, and has a third case. On seeds from 63001, which nothing was tuned on, in the simulator:
+
+| Of 120 streams, those that stop for over 1.5 s (the worst) | Before | After |
+|---|---|---|
+| 400 kbit/s behind a policer | 67 (3.3 s) | 0 |
+| Behind a bucket of 32 kB | 39 (4.0 s) | 0 |
+| Behind a plain queue | 25 (5.6 s) | 3 (1.8 s) |
+| 2,000 kbit/s | 2 (1.9 s) | 2 (2.2 s) |
+
+**Cost.** If it was the direct way itself that was thin, the picture grows only slowly by the relay while feedback stays late.
+
+**What failed.** To vouch for 480 kbit/s stalled 7 of 300 streams on a steady link behind a large bucket, where 2 had. To hold the relay's legs to the direct path's rate only until their first news put the overflow off by 2 s.
+To take that rate as proven at every move, and not only at a failure, stalled 9 of those 300.
+
+**Still open.** `TestEveryCallWithLateFeedbackSoonLeavesADirectPathThatIsCut` is marked, with the two calls that were traced. In one the peer already sent by the relay, so the direct path's silence meant nothing, and it counted as 0.9 alive though the peer no longer heard it.
+In the other, late news of old probes made a wide uplink seem as thin as was vouched for.

@@ -30,6 +30,17 @@ With real processes only the last row was run again, by the audit's play `late`,
 At `5e34a02`, with seed 230870 and no stall of the machine, 11 of 24 stopped, one for 6.7 s. In the play `severe`, with prompt feedback, 5 of 48 streams over UDP stopped, two of them on a direct path for 2.1 and 2.4 s, where the worst at `7347648` was 1.4 s.
 In the one that was traced, the sender went to a relay and back, and then spent at most 4% on repair for 2 s. The simulator shows no change there: 500 such calls were frozen 7.6% of the time, and 7.7% at `7347648`.
 
+**That hop** shows in the simulator too, given a bucket like the kernel's. The relay was 20 ms nearer, and behind the fall's queue that seemed to decide whether a frame would play. So while a direct path has collapsed, a relay between the same networks now counts as no nearer, until it has shown itself to be quite different.
+`TestAFallOnADirectPathDrawsNoHopToARelay` fails without that. It has not been run with real processes. Of 400 streams at the brief's fall on a direct path, on seeds from 52001, these stop for over 1 s:
+
+| Bucket | Before (the worst) | After |
+|---|---|---|
+| None | 14 (2.8 s) | 7 (2.8 s) |
+| 3 kB | 10 (2.2 s) | 4 (1.4 s) |
+| 16 kB | 65 (2.8 s) | 66 (2.6 s) |
+
+Behind 3 kB, on the 240 streams that were tuned on, 11 stopped. Carrying the loss over a move left 11, giving the relay's legs the direct path's proof 11, or its rate as a proof 8, and sharing its legs whatever the probes said 8.
+
 **Causes.** At a fall, the sharp frames that left before its first sign fill the thin link for about a second. With late feedback all repair must go ahead, which leaves the brief's link barely room for the floor, so any pause makes a thin spell.
 A bucket hides a link's limit until a queue has built. The attempts are in the entries that the table links to. The one that works at a fall is a smaller best picture, which every good call would pay for.
 

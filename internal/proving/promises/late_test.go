@@ -64,20 +64,32 @@ func TestAThinCallWithLateFeedbackSoonLeavesADirectPathThatIsCut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := nearAndFar(t, "{name: lte, up: "+c.link+", down: "+c.link+"}", fibre)
-			s.Duration, s.Core[0].Blocked = 30*second, false
-			s.Core[0].Link.Trace = &scenario.Trace{Rows: []scenario.Row{
-				{Conditions: scenario.Conditions{Kbps: 50000}},
-				{At: 18 * second, Conditions: scenario.Conditions{Kbps: 50000, LossPct: 100}},
-				{At: time.Hour},
-			}}
 			for seed := uint64(1); seed <= 12 && !t.Failed(); seed++ {
-				call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed, BucketBytes: c.bucketBytes})
-				call.Run(s.Duration)
-				for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
-					atMost(t, "the longest gap, in seconds", call.Played(way[0], way[1]).Between(17*second, 29*second).LongestGap().Seconds(), 1.5)
-				}
+				leavesACutPath(t, c.link, sim.Options{Seed: seed, BucketBytes: c.bucketBytes})
 			}
 		})
+	}
+}
+
+func TestEveryCallWithLateFeedbackSoonLeavesADirectPathThatIsCut(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.FixOrLuck(t, "T3h")
+	leavesACutPath(t, "{kbps: 400, delay: 15ms}", sim.Options{Seed: 63016})
+	leavesACutPath(t, "{kbps: 2000, delay: 15ms}", sim.Options{Seed: 63057})
+}
+
+func leavesACutPath(t *testing.T, link string, o sim.Options) {
+	s := nearAndFar(t, "{name: lte, up: "+link+", down: "+link+"}", fibre)
+	s.Duration, s.Core[0].Blocked = 30*second, false
+	s.Core[0].Link.Trace = &scenario.Trace{Rows: []scenario.Row{
+		{Conditions: scenario.Conditions{Kbps: 50000}},
+		{At: 18 * second, Conditions: scenario.Conditions{Kbps: 50000, LossPct: 100}},
+		{At: time.Hour},
+	}}
+	call := simtest.StartWith(t, withLateFeedback(s), o)
+	call.Run(s.Duration)
+	for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+		atMost(t, "the longest gap, in seconds", call.Played(way[0], way[1]).Between(17*second, 29*second).LongestGap().Seconds(), 1.5)
 	}
 }

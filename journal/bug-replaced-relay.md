@@ -1,0 +1,18 @@
+# A call could not fail over to a relay that was replaced or moved meanwhile (J1, J2)
+
+**How it showed.** With real processes, the idle relays were replaced during a call, and 15 s later the one in use was killed. With a new id at the old address, as after `keys revoke`, the call often never played again (J1). With the old id at a new address, it stopped for 1.6 to 7.4 s (J2).
+
+**Found by** an independent tester of operations.
+
+**Cause.** A reply was checked only with the key of the first relay that a party knew at its address, so the newcomer could never answer. And a relay's news cannot move another relay, since it may be a lie, but the party asked no coordinator until the failover had failed.
+
+**Fix.** A reply that fails that check is tried with any other relay at the address, and the one that signed it has the address from then on. A party asks its home about a standby that has been silent for 5 s.
+If a silent relay is said to be elsewhere, it counts as unhealthy, and the party says Hello within 2 s, without waiting for news. It does so again after 10 s at the soonest, and then ever less often.
+
+**Test.** Both cases of `TestACallFailsOverToARelayThatWasReplacedMeanwhile` fail without the fix. With the tester's real processes and 2 to 12 relays, the longest gap in 3 runs of the first and 14 of the second was 146 ms.
+
+**Cost.** A relay that moves draws one Hello from each party that hears of it. A stolen relay can draw one from its own parties every 10 s, for a while.
+
+**What failed.** The first form passed that test, and still failed with real processes. A standby that ignores only probes is never found down, so its news was not heeded. And a party that hears only one relay leaves its Hellos waiting at the coordinators, so the list did not come. Only the real processes test those two.
+
+**What remains.** Only a coordinator can move a relay. So one that moved within about 10 s, or while no coordinator answers, is as good as dead to calls under way. A new id needs no coordinator: any relay's news brings it.
