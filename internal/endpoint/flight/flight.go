@@ -361,6 +361,9 @@ func (l *Log) inherit(k *link) {
 	}
 }
 
+// Reported reports whether a peer has yet timed any path.
+func (l *Log) Reported(slot wire.Slot) bool { return l.peers[slot].known != nil }
+
 // Forget drops all that is known of a peer.
 func (l *Log) Forget(slot wire.Slot) {
 	l.peers[slot] = peer{}

@@ -21,6 +21,8 @@ const (
 	deafAge, restFrames = 2.4, 14
 	// With news so old, a picture and its detours take at most deafShare of the uplink, whose rate is then only roughly known.
 	deafShare = 0.45
+	// Until the first report a leg's rate is a guess. That is trusted for guessedFor beyond the round trip: a thinner link would be full before late news came.
+	guessedFor = 0.7
 	// A picture of over boldKbps drops to overdueKbps while its news is overdue: a few more such frames would take a fallen leg a second.
 	boldKbps, overdueKbps = 1500.0, 2 * frame.MinKbps
 	// That is only where news can come within quickNews, on legs with a spread under steadySpread. On a radio, late news is one more dip.
@@ -89,6 +91,8 @@ func (s *Sender) brake(slot wire.Slot) (kbps float64, rests bool) {
 		return frame.MinKbps, s.video.Skipped[slot] < restFrames
 	case s.situation.Detours > 0 && down.Age > deafAge+2*path.Length && up != nil:
 		return max(deafShare*up.Level/125/float64(1+s.situation.Detours), overdueKbps), false
+	case !s.log.Reported(slot) && down.Age > guessedFor+2*path.Length:
+		return frame.MinKbps, false
 	case overdue && steady:
 		return overdueKbps, false
 	case stalled && path.TLS:
