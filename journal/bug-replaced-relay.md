@@ -13,6 +13,6 @@ If a silent relay is said to be elsewhere, it counts as unhealthy, and the party
 
 **Cost.** A relay that moves draws one Hello from each party that hears of it. A stolen relay can draw one from its own parties every 10 s, for a while.
 
-**What failed.** The first form passed that test, and still failed with real processes. A standby that ignores only probes is never found down, so its news was not heeded. And a party that hears only one relay leaves its Hellos waiting at the coordinators, so the list did not come. Only the real processes test those two.
+**What failed.** The first form passed that test, and still failed with real processes. A standby that ignores only probes is never found down, so its news was not heeded. And a party that hears only one relay leaves its Hellos waiting at the coordinators, so the list did not come. `TestACallLearnsThatItsSilentStandbyHasMoved` is for the second of those.
 
 **What remains.** Only a coordinator can move a relay. So one that moved within about 10 s, or while no coordinator answers, is as good as dead to calls under way. A new id needs no coordinator: any relay's news brings it.

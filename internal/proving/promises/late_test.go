@@ -53,16 +53,27 @@ func TestMediaResumesWhenItsRelayDiesAndItsLinkFallsUnseen(t *testing.T) {
 func TestFeedbackThatIsLateFromTheStartOverfillsNoThinLink(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	const link = "{kbps: 400, delay: 25ms, queue_bytes: 30000}"
+	for seed := uint64(1); seed <= 6; seed++ {
+		startsWithLateFeedback(t, "{kbps: 400, delay: 25ms, queue_bytes: 30000}", seed)
+	}
+}
+
+func TestALateFirstReportOverstatesNoThinLink(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "J4")
+	for seed := uint64(1); seed <= 100 && !t.Failed(); seed++ {
+		startsWithLateFeedback(t, "{kbps: 600, delay: 25ms, queue_bytes: 30000}", seed)
+	}
+}
+
+func startsWithLateFeedback(t *testing.T, link string, seed uint64) {
 	s := withLateFeedback(nearAndFar(t, "{name: lte, up: "+link+", down: "+link+"}", fibre))
-	s.Duration, s.FeedbackDelay[0].During = 8*second, scenario.Window{0, 8 * second}
-	for seed := range uint64(6) {
-		s.Core[0].Blocked = seed%2 == 0
-		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
-		call.Run(s.Duration)
-		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
-			atMost(t, "the longest gap, in seconds", call.Played(way[0], way[1]).Between(2*second, 7*second).LongestGap().Seconds(), 1)
-		}
+	s.Duration, s.Core[0].Blocked, s.FeedbackDelay[0].During = 8*second, seed%2 == 0, scenario.Window{0, 8 * second}
+	call := simtest.StartWith(t, s, sim.Options{Seed: seed})
+	call.Run(s.Duration)
+	for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+		atMost(t, "the longest gap, in seconds", call.Played(way[0], way[1]).Between(2*second, 7*second).LongestGap().Seconds(), 1)
 	}
 }
 

@@ -1,0 +1,23 @@
+# Feedback that was late from the start stopped a thin call's picture (J4)
+
+**How it showed.** With real processes on a steady 400 kbit/s, and feedback 1.5 s late from the start, 7 of 7 calls lost a picture for 1.7 to 2.6 s in their first seconds.
+
+**Found by** an independent tester of recent changes.
+
+**Cause.** A leg is guessed to have 800 kbit/s until its first news. The picture grew to that, and filled the link before any came.
+
+**Fix.** While no report has come, and the news is 0.7 s older than the round trip, the picture is held near the floor.
+
+**Test.** `TestFeedbackThatIsLateFromTheStartOverfillsNoThinLink` fails without the fix. Of 120 simulated streams on fresh seeds, these stop for over 1 s:
+
+| Link | Before (the worst) | After |
+|---|---|---|
+| 400 kbit/s | 53 (2.2 s) | 0 |
+| 600 kbit/s | 20 (1.9 s) | 11 (1.7 s) |
+| 3,000 kbit/s | 0 | 0 |
+
+**Cost.** With such feedback a wide link's picture is thin for about its first 2 s, and with none at all for good.
+
+**What failed.** Holding it from 0.45 s, or from the first frame, mended no more at 600 kbit/s.
+
+**Still open.** The first report can overstate the link: in one trace by 1,100 kbit/s for 600, with a queue taken for distance. The picture follows it for a second. `TestALateFirstReportOverstatesNoThinLink` is marked.
