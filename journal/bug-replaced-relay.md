@@ -1,17 +1,17 @@
 # A call could not fail over to a relay that was replaced or moved meanwhile (J1, J2)
 
-**How it showed.** With real processes, the idle relays were replaced during a call, and 15 s later the one in use was killed. With a new id at the old address, as after `keys revoke`, the call often never played again (J1). With the old id at a new address, it stopped for 1.6 to 7.4 s (J2).
+**How it showed.** With real processes, the idle relays were replaced during a call, and 15 s later the one in use was killed. With a new id at the old address, as after `keys revoke`, the call often never played again (J1). With the old id at a new address, it stopped for 1.6 to 7.4 s (J2). With new ids and addresses for 5 to 19 relays, it stopped for 8 to 14 s.
 
 **Found by** an independent tester of operations.
 
-**Cause.** A reply was checked only with the key of the first relay that a party knew at its address, so the newcomer could never answer. And a relay's news cannot move another relay, since it may be a lie, but the party asked no coordinator until the failover had failed.
+**Cause.** A reply was checked only with the key of the first relay that a party knew at its address, so the newcomer could never answer. And a relay's news cannot move another relay, since it may be a lie, but the party asked no coordinator until the failover had failed. News of new relays comes one at a time, and not at all once ten are known.
 
 **Fix.** A reply that fails that check is tried with any other relay at the address, and the one that signed it has the address from then on. A party asks its home about a standby that has been silent for 5 s.
-If a silent relay is said to be elsewhere, it counts as unhealthy, and the party says Hello within 2 s, without waiting for news. It does so again after 10 s at the soonest, and then ever less often.
+If a silent relay is said to be elsewhere, it counts as unhealthy, and the party says Hello within 2 s, without waiting for news. So it does if it knows over three relays, and only its home has answered for 5 s. It does so again after 10 s at the soonest, and then ever less often.
 
-**Test.** Both cases of `TestACallFailsOverToARelayThatWasReplacedMeanwhile` fail without the fix. With the tester's real processes and 2 to 12 relays, the longest gap in 3 runs of the first and 14 of the second was 146 ms.
+**Test.** Both cases of `TestACallFailsOverToARelayThatWasReplacedMeanwhile` fail without the fix, and so does `TestACallFailsOverThoughAllItsOtherRelaysWereReplaced`. With the tester's real processes and 2 to 20 relays, the longest gap in 3, 16 and 4 runs of the three cases was 266 ms.
 
-**Cost.** A relay that moves draws one Hello from each party that hears of it. A stolen relay can draw one from its own parties every 10 s, for a while.
+**Cost.** A relay that moves draws one Hello from each party that hears of it, and so does the loss of both of a call's standbys. A stolen relay can draw one from its own parties every 10 s, for a while.
 
 **What failed.** The first form passed that test, and still failed with real processes. A standby that ignores only probes is never found down, so its news was not heeded. And a party that hears only one relay leaves its Hellos waiting at the coordinators, so the list did not come. `TestACallLearnsThatItsSilentStandbyHasMoved` is for the second of those.
 

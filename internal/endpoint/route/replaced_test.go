@@ -2,6 +2,7 @@ package route_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,5 +48,27 @@ func TestACallFailsOverToARelayThatWasReplacedMeanwhile(t *testing.T) {
 				w.expectGaps(1500 * ms)
 			})
 		}
+	}
+}
+
+func TestACallFailsOverThoughAllItsOtherRelaysWereReplaced(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			w := newWorld(t, seed, slices.Repeat([]int{100}, 12)...)
+			w.join(0, 25*ms)
+			w.join(1, 5*ms)
+			w.runWithNews(5)
+			home := w.inUse()
+			for i, y := range w.relays {
+				if y != home {
+					y.id, y.addr = "new "+y.id, address(1, i, 1)
+					y.Relay = relay.New(w.now, relay.Config{ID: y.id, Region: "eu", Addr: y.addr, Capacity: 100, Keys: []ticket.RelayKey{fleetKey.For(y.id)}})
+				}
+			}
+			w.runWithNews(15)
+			home.dead, w.noDesk = true, true
+			w.runWithNews(3)
+			w.expectGaps(1500 * ms)
+		})
 	}
 }

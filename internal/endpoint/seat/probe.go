@@ -317,6 +317,7 @@ func (s *Seats) probeReply(y *Relay, k *Link, counter uint32, m wire.ProbeReply)
 	// Ranking is dear, and a few calls more or less seldom change it.
 	s.rerank = s.rerank || m.Load.Health != y.Health || m.Load.Draining != y.Draining || s.probes.rounds%4 == 0
 	y.Load, y.Swamped = m.Load, m.Load.Health <= swampedHealth
+	s.countAnswer(y, k)
 	s.news(m.News)
 	return ""
 }

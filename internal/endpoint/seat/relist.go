@@ -1,0 +1,61 @@
+package seat
+
+import (
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+)
+
+// This file is how a party notices, before it needs them, that its relays have been moved or replaced.
+
+const (
+	// A relay that lets unheardRounds of probes go by is silent.
+	unheardRounds = 3
+	unheardFor    = (2*unheardRounds - 1) * probeEvery / 2
+	// Beside a home that loses under clearLoss of its probes, that is no accident.
+	clearLoss = 0.05
+	// A doubt about the list draws a Hello within relistSpread. It may be false, so the next waits for relistGap, and ever longer.
+	relistSpread, relistGap = 2 * time.Second, 10 * time.Second
+)
+
+// A relist paces the Hellos that ask for a new list.
+type relist struct {
+	askAt, urgentUntil, quietUntil time.Duration
+	// standbyAt is when any relay but the home last answered a probe, and alone how many the home has answered since.
+	standbyAt    time.Duration
+	alone, asked uint8
+}
+
+func (s *Seats) unheard(y *Relay) bool {
+	return !y.anyLink(func(k *Link) bool { return s.Now < k.Heard+unheardFor })
+}
+
+// countAnswer takes the answer to a probe. Where there are more relays than are probed, the home's news of them comes too slowly to replace all the standbys.
+func (s *Seats) countAnswer(y *Relay, k *Link) {
+	r := &s.relist
+	if y != s.order[0] || r.standbyAt == 0 {
+		r.standbyAt, r.alone = s.Now, 0
+	} else if r.alone = OneMore(r.alone); r.alone >= unheardRounds && s.Now > r.standbyAt+unheardFor && k.gauge.loss < clearLoss && len(s.ranked) > watched {
+		s.askForList()
+	}
+}
+
+func (s *Seats) askForList() {
+	if r := &s.relist; r.askAt == 0 && s.Now >= r.quietUntil {
+		r.askAt = s.Now + s.jitter(0, relistSpread)
+	}
+}
+
+// Outdated reports that it is time to ask a coordinator for its list.
+func (s *Seats) Outdated() bool {
+	r := &s.relist
+	if r.askAt == 0 || !s.Reached(r.askAt) {
+		return false
+	}
+	r.askAt, r.urgentUntil, r.asked = 0, s.Now+time.Second, OneMore(r.asked)
+	r.quietUntil = s.Now + Backoff(r.asked, relistGap, meet.CheckInEvery)
+	return true
+}
+
+// WantsList reports that that Hello has only just been asked for, and is unanswered.
+func (s *Seats) WantsList() bool { return s.Now < s.relist.urgentUntil }
