@@ -46,5 +46,7 @@ A bucket hides a link's limit until a queue has built. The attempts are in the e
 
 **Cost.** With these mends and all others since it was last stored, the gate has 9.13% bad seconds and 1,211 kbit/s, from 9.11% and 1,207. Two of its calls break the floor, at under 20% loss.
 
+After the mends of T3h, R15c, R15d, F2f, F2g, J4 and that hop, it has 9.17% and 1,211. On 600 calls from seed 61800001, which nothing was tuned on, they changed the bad seconds by 0.00 ± 0.20 points and the bitrate by nothing.
+
 **The checker** judges from 10% loss, with no excuse for late feedback, a plain encoder or TCP. The gate counts the calls that break the floor at under 20% apart, and allows two more than are stored. It allows none from 20%, as before.
 An independent review read that change: every call that was judged before still is, by the same bounds.
