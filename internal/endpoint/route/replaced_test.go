@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/relay"
 )
 
@@ -71,4 +73,32 @@ func TestACallFailsOverThoughAllItsOtherRelaysWereReplaced(t *testing.T) {
 			w.expectGaps(1500 * ms)
 		})
 	}
+}
+
+// leavesARevokedRelay revokes the one in use, which goes on running.
+func leavesARevokedRelay(t *testing.T, within time.Duration) {
+	w := newWorld(t, 1, 100, 100, 100)
+	w.join(0, 25*ms)
+	w.join(1, 5*ms)
+	w.runWithNews(5)
+	stolen := w.inUse()
+	w.revoked = []string{stolen.id}
+	w.desk.Unlist(stolen.id)
+	w.run(within)
+	if w.expectGaps(1500 * ms); w.inUse() == stolen || stolen.Load().Calls > 0 {
+		t.Fatalf("the call is still at a relay that was revoked %v ago", within)
+	}
+	w.inUse().Drain(true)
+	if w.run(20 * time.Second); stolen.Load().Calls > 0 {
+		t.Error("a drain sent the call back to the revoked relay")
+	}
+}
+
+func TestACallLeavesARevokedRelayAtItsNextCheckIn(t *testing.T) {
+	leavesARevokedRelay(t, meet.CheckInEvery+10*time.Second)
+}
+
+func TestACallLeavesARevokedRelayAtOnce(t *testing.T) {
+	need.Fix(t, "J5")
+	leavesARevokedRelay(t, 20*time.Second)
 }

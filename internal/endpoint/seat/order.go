@@ -211,8 +211,10 @@ func (s *Seats) usable(y *Relay) bool { return !y.Draining && !s.barred(y) && !s
 func (s *Seats) barred(y *Relay) bool { return s.unreachable(y) || s.refuses(y, wire.NewCall) }
 
 func (s *Seats) unreachable(y *Relay) bool {
-	return y.Down(s.Now) || s.Now < y.excluded && !(y.onlyMoves && s.searching())
+	return y.Down(s.Now) || s.isRevoked(y) || s.Now < y.excluded && !(y.onlyMoves && s.searching())
 }
+
+func (s *Seats) isRevoked(y *Relay) bool { return slices.Contains(s.revoked, y.ID()) }
 
 // allowance is how much of y's lead over z the table has allowed for. Without it, every call would end up in the one nearest region.
 func (s *Seats) allowance(y, z *Relay) time.Duration {
@@ -243,7 +245,7 @@ func (s *Seats) betterHome() (*Relay, cause) {
 			return nil, stay
 		}
 	}
-	if y := first(others, func(y *Relay) bool { return sound(y) && y.anyLink((*Link).Answers) && !s.full(y, wire.Move) }); y != nil && home.Draining {
+	if y := first(others, func(y *Relay) bool { return sound(y) && y.anyLink((*Link).Answers) && !s.full(y, wire.Move) }); y != nil && (home.Draining || s.isRevoked(home)) {
 		return y, draining
 	}
 	if y := first(others, func(y *Relay) bool { return s.Now < y.wanted+WantLasts && y.carries && sound(y) }); y != nil &&
