@@ -8,7 +8,7 @@
 
 **Fix.** Each Welcome names the revoked relays. A party then counts them as barred, which its peers hear too, and a call leaves one as it would a relay that drains.
 
-**Test.** `TestACallLeavesARevokedRelayAtItsNextCheckIn`.
+**Test.** `TestACallLeavesARevokedRelayAtItsNextCheckIn`. In the tester's case with real processes, but a wait of 310 s, every call had left with no gap over 0.1 s, and the drain sent none back.
 
 **Cost.** Each Welcome is longer by those ids.
 

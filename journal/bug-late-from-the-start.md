@@ -20,4 +20,6 @@
 
 **What failed.** Holding it from 0.45 s, or from the first frame, mended no more at 600 kbit/s.
 
+**A test that tipped.** This draws calls anew. On one base, seed 59 of `TestAtRandomNobodyIsLeftOutInSilence` then ended with two of one name, in groups that had been told of their split, which is Z6b. With later mends all 400 seeds pass, by a new draw and not by a fix.
+
 **Still open.** The first report can overstate the link: in one trace by 1,100 kbit/s for 600, with a queue taken for distance. The picture follows it for a second. `TestALateFirstReportOverstatesNoThinLink` is marked.
