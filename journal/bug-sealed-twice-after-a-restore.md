@@ -6,10 +6,13 @@
 
 **Cause.** A restored cluster has a new id, so it sealed again under another name what its manifests lacked. It deleted no file of the old id's, since a later backup may name it.
 
-**Fix.** Files are named only by the half of the id that a restore keeps. The same reports then make the same file.
+**Fix.** Before it uploads a file, the leader looks for the same one under an earlier id of its cluster's, and takes that name.
 
-**Test.** `TestReportsThatAreSealedAgainAfterARestoreAreInTheBucketOnce` had 40 rows for 20 reports without the fix. The tester's case now has none twice, of 1,803.
+**Test.** `TestReportsThatAreSealedAgainAfterARestoreAreInTheBucketOnce` had 40 rows for 20 reports without the fix. The tester's case now has none twice, of 1,741.
 
-**Cost.** Files' names changed, and those from before are read, but never swept. If a restored cluster cuts its files elsewhere, as with another `--seal-after`, it may now delete an old one whose reports it all has. A later backup would then name a file that is gone.
+**Cost.** One listing of an hour's folder for each file.
+
+**What failed.** At first files were named only by the half of the id that a restore keeps. An independent tester showed that a sweep then deleted a file which another backup named.
+That was undone: `TestARestoredClusterDeletesNoFileThatAnotherBackupNames` failed with it.
 
 **Still open.** G8b: the file that spans the backup's moment (`TestAFileThatSpansARestoredBackupsMomentRepeatsNoReport`, marked). To delete it would lose its later reports, and to write it anew without the earlier ones would spoil it for a later backup.

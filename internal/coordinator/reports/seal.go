@@ -15,8 +15,7 @@ const (
 	DefaultSealAfter = 24 * time.Hour
 	// sealRetry is the longest wait after a failure, each of which costs the making of a file.
 	sealRetry = time.Minute
-	// lineageBits of a cluster's id are kept through a restore, and are all that names its files.
-	// So it still knows the old ones, and reports that it seals again make the same file.
+	// lineageBits of a cluster's id are kept through a restore, so that it still knows its old files.
 	lineageBits = 32
 )
 
@@ -90,7 +89,7 @@ gathering:
 	if draft == nil {
 		return false, nil
 	}
-	file, err := s.config.Bucket.Put(s.ctx, draft, state.Cluster>>lineageBits)
+	file, err := s.config.Bucket.Put(s.ctx, draft, state.Cluster)
 	if err == nil {
 		_, err = s.commit(archive.Command{Seal: &file}, nil)
 	}
@@ -102,15 +101,15 @@ gathering:
 
 // unwanted reports whether a file has expired, or can never be committed since another was in its place.
 // Both are for ever, so it does not matter how far behind this node is.
-func (s *Store) unwanted(name string, lineage uint64, first, last archive.Position) bool {
+func (s *Store) unwanted(name string, cluster uint64, first, last archive.Position) bool {
 	state := s.disk.archive.State()
 	committed, err := s.disk.archive.FileAt(first)
-	if s.disk.note(err) != nil || lineage != state.Cluster>>lineageBits {
+	if s.disk.note(err) != nil || cluster>>lineageBits != state.Cluster>>lineageBits {
 		return false
 	}
 	// What a cluster sealed before it was restored from an older backup may be the only copy, so it is left to expire.
-	// So may what it sealed before all of its disks were put back.
-	return last <= state.Expired || committed.Name != name && committed.First == first && s.repeats(name)
+	// So may what it sealed before all of its disks were put back, and those files bear its own id.
+	return last <= state.Expired || cluster == state.Cluster && committed.Name != name && committed.First == first && s.repeats(name)
 }
 
 // repeats reports whether the store has a file's last report in the same place, and so all of the file's.

@@ -270,3 +270,41 @@ func TestAFileThatSpansARestoredBackupsMomentRepeatsNoReport(t *testing.T) {
 		t.Errorf("the files hold %d rows for %d reports: %v", rows, len(r.acked), err)
 	}
 }
+
+// An operator restores the wrong backup, and then the right one. A backup from between those names the wrong one's file.
+func TestARestoredClusterDeletesNoFileThatAnotherBackupNames(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	r, storage := newRig(t, 1), s3test.Start(t, nil)
+	backUp := func() (backup *bytes.Buffer) {
+		r.eventually(func(ctx context.Context) error { backup = new(bytes.Buffer); return r.node(0).Backup(ctx, backup) })
+		return backup
+	}
+	restore := func(backup *bytes.Buffer, sealed int) {
+		r.wipe(0)
+		_, err := Restore(r.configs[0].Dir, 1, backup)
+		r.must(err)
+		r.start(0)
+		r.eventually(func(context.Context) error {
+			if s := r.node(0).Status(); s.Sealed != sealed || s.Err != nil {
+				return fmt.Errorf("%+v", s)
+			}
+			return nil
+		})
+	}
+	r.start(0)
+	r.submit(0, 10)
+	wrong := backUp()
+	r.submit(0, 5)
+	right := backUp()
+	r.useStorage(storage, time.Hour)
+	restore(wrong, 10)
+	names := storage.Files()
+	restore(right, 15)
+	time.Sleep(3 * time.Second) // for a sweep
+	for _, name := range names {
+		if storage.Read(name) == nil {
+			t.Errorf("%s is gone", name)
+		}
+	}
+}

@@ -120,6 +120,22 @@ func (b *Bucket) get(ctx context.Context, name string, from, end int64) (data []
 	return data, explain("reading", name, err)
 }
 
+// nameFor returns a new file's name in a folder. If the cluster made the same file under the id that it had
+// before a restore, it takes that one's name, so that the reports are not there twice.
+func (b *Bucket) nameFor(ctx context.Context, folder, base string) (string, error) {
+	const lineageDigits, clusterDigits = 8, 16
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + folder + base[:lineageDigits], Recursive: true}) {
+		if object.Err != nil {
+			return "", explain("listing", b.name, object.Err)
+		} else if strings.HasSuffix(object.Key, base[clusterDigits:]) {
+			return strings.TrimPrefix(object.Key, b.prefix), nil
+		}
+	}
+	return folder + base, ctx.Err()
+}
+
 // Sweep deletes the files, and their indexes, that are unwanted. It leaves alone whatever else is in the folder.
 func (b *Bucket) Sweep(ctx context.Context, unwanted func(name string, cluster uint64, first, last archive.Position) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)

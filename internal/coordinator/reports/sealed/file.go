@@ -95,7 +95,10 @@ func (b *Bucket) Put(ctx context.Context, d *Draft, cluster uint64) (archive.Fil
 	}
 	// The digest in the name keeps a deposed leader from writing other bytes over a committed file.
 	sum := sha256.Sum256(data)
-	f.Name = time.UnixMilli(d.oldest).UTC().Format("day=2006-01-02/hour=15/") + fmt.Sprintf(nameFormat, cluster, f.First, f.Last, sum[:6])
+	name, err := b.nameFor(ctx, time.UnixMilli(d.oldest).UTC().Format("day=2006-01-02/hour=15/"), fmt.Sprintf(nameFormat, cluster, f.First, f.Last, sum[:6]))
+	if f.Name = name; err != nil {
+		return f, err
+	}
 	f.Size, f.IndexSum = int64(len(data)), crc32.ChecksumIEEE(index)
 	if err := b.put(ctx, indexName(f.Name), index); err != nil {
 		return f, err
