@@ -3,6 +3,7 @@ package reports
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -67,11 +68,16 @@ func TestAPowerCutLosesReportsWithoutFsync(t *testing.T) {
 
 // sickDisks starts a cluster, and then has symptom answer every write to its leader's disk.
 func sickDisks(t *testing.T, symptom func() error) (r *rig, sick, well int) {
+	return sickFolders(t, "", symptom)
+}
+
+// sickFolders spares all but one folder of that disk.
+func sickFolders(t *testing.T, folder string, symptom func() error) (r *rig, sick, well int) {
 	r = newRig(t, 3)
 	var ill [3]atomic.Bool
 	for i := range r.configs {
 		r.configs[i].FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if ill[i].Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			if ill[i].Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && (folder == "" || strings.HasPrefix(op.Path, filepath.Join(r.configs[i].Dir, folder))) {
 				return symptom()
 			}
 			return nil
@@ -107,6 +113,31 @@ func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
 	r, _, well := sickDisks(t, func() error { <-recovered; return nil })
 	r.submit(well, 50)
 	close(recovered)
+	r.haveAll(0, 1, 2)
+}
+
+// The log has files that were allocated before the disk filled, so its writes go on.
+func TestALeaderWithNoRoomForItsArchiveIsReplaced(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	var cleared atomic.Bool
+	r, sick, well := sickFolders(t, archiveFolder, func() error {
+		if cleared.Load() {
+			return nil
+		}
+		return syscall.ENOSPC
+	})
+	for n := range 20 { // more than a young archive keeps in memory
+		report := submission(fmt.Sprint("large/", n))
+		report.Body = make([]byte, 50_000)
+		r.eventually(func(ctx context.Context) error {
+			_, err := r.node(well).Submit(ctx, report)
+			return err
+		})
+	}
+	r.says(sick, "no space left")
+	cleared.Store(true)
+	r.submit(sick, 10)
 	r.haveAll(0, 1, 2)
 }
 

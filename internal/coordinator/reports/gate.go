@@ -48,7 +48,7 @@ func (s *Store) answer() answer {
 	a.Standing, a.Failed = s.disk.log.Standing(), s.disk.hasFailed()
 	a.Blank, a.Hollow = a.Cluster == 0, state.Applied < dropped
 	a.Cluster = cmp.Or(a.Cluster, state.Cluster)
-	a.Leader, a.Fit, a.WriteTime = s.leader() == c.ID, !a.Failed && s.disk.log.Stalled() < stallLimit, s.disk.log.WriteTime()
+	a.Leader, a.Fit, a.WriteTime = s.leader() == c.ID, !a.Failed && !s.machine.stalled(), s.disk.log.WriteTime()
 	if a.AppliedAt, a.Committed = time.UnixMilli(state.Until), state.Applied; state.Whole() {
 		a.Applied = state.Applied
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/go-hclog"
@@ -97,6 +98,15 @@ type machine struct {
 	disk *disk
 	// turn is held to change the archive. A refill keeps it until the archive is whole again.
 	turn sync.Mutex
+	// applying is when the entry that is being applied got its turn.
+	applying atomic.Pointer[time.Time]
+}
+
+// stalled reports whether a write to either database has hung, or waits for room.
+// The log cannot speak for both: while an entry waits for the archive, Raft soon stops writing to it.
+func (m *machine) stalled() bool {
+	since := m.applying.Load()
+	return m.disk.log.Stalled() >= stallLimit || since != nil && time.Since(*since) >= stallLimit
 }
 
 // Apply implements raft.FSM. It returns an Outcome, or nil once the store has
@@ -107,6 +117,9 @@ func (m *machine) Apply(entry *raft.Log) any {
 	if m.disk.hasFailed() || !m.disk.archive.State().Whole() {
 		return nil
 	}
+	began := time.Now()
+	m.applying.Store(&began)
+	defer m.applying.Store(nil)
 	var outcome archive.Outcome
 	err := m.disk.change(func() error {
 		command, err := archive.ParseCommand(entry.Data)

@@ -123,5 +123,5 @@ func replaceable(own answer, answers []answer, better func(answer) bool) bool {
 // mayLead reports whether the node may lead or stand for election. One that may not falls silent, and is replaced.
 func (s *Store) mayLead() bool {
 	aside := s.aside.Load()
-	return s.ctx.Err() == nil && s.disk.log.Stalled() < stallLimit && (aside == nil || time.Since(*aside) > asideFor)
+	return s.ctx.Err() == nil && !s.machine.stalled() && (aside == nil || time.Since(*aside) > asideFor)
 }
