@@ -73,7 +73,11 @@ func (s *server) serveWaiting(w http.ResponseWriter, r *http.Request) (any, *ref
 	} else if s.hooks == nil {
 		return webhook.Handover{}, nil
 	}
-	return s.hooks.HandOver(want), nil
+	h, err := s.hooks.Answer(r.Context(), want)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	return h, nil
 }
 
 // waitingWebhooks yields the files that a backup must hold.

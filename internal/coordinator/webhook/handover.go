@@ -26,6 +26,9 @@ const copyEvery = 250 * time.Millisecond
 // giveWithin is how long a coordinator may take to give some events away.
 const giveWithin = 2 * time.Second
 
+// answersAtOnce is all that a hung disk can hold for good. It is a few for each of four others.
+const answersAtOnce = 16
+
 // A Want asks for the joins and leaves that were put in a spool after a file. Unless it says All, it gets none while the receiver takes them.
 type Want struct {
 	After string `json:"after"`
@@ -43,8 +46,19 @@ type Handover struct {
 	Kept bool `json:"kept,omitempty"`
 }
 
-// A Peer asks another coordinator's HandOver.
+// A Peer asks another coordinator's Answer.
 type Peer func(context.Context, Want) (Handover, error)
+
+// Answer is HandOver for a request from the network. Once ctx ends, one that is still in line leaves it.
+func (s *Sender) Answer(ctx context.Context, w Want) (Handover, error) {
+	select {
+	case s.answering <- struct{}{}:
+		defer func() { <-s.answering }()
+		return s.HandOver(w), nil
+	case <-ctx.Done():
+		return Handover{}, ctx.Err()
+	}
+}
 
 // HandOver reads on in the spool. What a round leaves goes to the spool's end, so an event may come twice, but is not missed.
 func (s *Sender) HandOver(w Want) Handover {

@@ -52,7 +52,7 @@ func (s *Sender) follow(ctx context.Context, reports Reports) {
 		} else if placed {
 			s.config.NoteUntold(untold)
 		}
-		if pause = followEvery; placed && s.spool.size() > reportsSpooled {
+		if pause = followEvery; placed && s.spool.reportBytes() > s.reportRoom {
 			continue
 		}
 		page, err := reports(ctx, at.last)

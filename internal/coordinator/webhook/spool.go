@@ -74,10 +74,28 @@ func (s *spool) size() int64 {
 	return s.bytes
 }
 
+// reportBytes is the part of size that reports take.
+func (s *spool) reportBytes() (n int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range s.batches {
+		if b.first > 0 {
+			n += b.bytes
+		}
+	}
+	return n
+}
+
 // add returns once the events are on the disk.
 func (s *spool) add(events []event, due time.Time, tries int) error {
 	if len(events) == 0 {
 		return nil
+	}
+	// A file has only reports or none, so that each kind has its own room.
+	isReport := func(e event) bool { return e.Position > 0 }
+	if others := slices.DeleteFunc(slices.Clone(events), isReport); 0 < len(others) && len(others) < len(events) {
+		reports := slices.DeleteFunc(slices.Clone(events), func(e event) bool { return !isReport(e) })
+		return errors.Join(s.add(others, due, tries), s.add(reports, due, tries))
 	}
 	text, err := json.Marshal(events)
 	if err != nil {

@@ -29,7 +29,7 @@ const (
 	saveEvery, saveAtMostEvery = 100 * time.Millisecond, 10 * time.Millisecond
 	// mostUnsaved is for a disk that has stopped: half a minute of a whole fleet's events.
 	mostUnsaved = 200_000
-	// mostSpooled is about five million joins and leaves. Reports wait in the store instead, from reportsSpooled on.
+	// mostSpooled is about five million joins and leaves. Reports wait in the store instead, once reportsSpooled is taken by them.
 	mostSpooled, reportsSpooled = 1 << 30, 64 << 20
 )
 
@@ -63,6 +63,10 @@ type Sender struct {
 	spool  *spool
 	client *http.Client
 	done   recent
+	// reportRoom is reportsSpooled, except in tests.
+	reportRoom int64
+	// answering has an element for each Answer that is under way.
+	answering chan struct{}
 	// held has the joins and leaves that are in the spool, and keeping is taken to add to them.
 	held    idSet
 	keeping sync.Mutex
@@ -93,6 +97,7 @@ func Open(c Config) (*Sender, error) {
 		c.Log.Error("cannot read the webhooks that were waiting", "err", err)
 	}
 	s := &Sender{config: c, spool: spool, client: newClient(), nextSave: make(chan struct{}), awaited: make(chan struct{}, 1), nextGive: make(chan struct{})}
+	s.reportRoom, s.answering = reportsSpooled, make(chan struct{}, answersAtOnce)
 	s.damaged.Store(err != nil)
 	return s, nil
 }

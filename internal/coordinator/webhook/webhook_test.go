@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -24,6 +25,8 @@ type rig struct {
 	// receiver is called directly, and not over the network, if direct is set.
 	receiver http.Handler
 	direct   bool
+	// reportRoom, if set, stands in for reportsSpooled.
+	reportRoom int64
 
 	mu      sync.Mutex
 	refuse  func(backend.Event) bool
@@ -78,6 +81,7 @@ func (r *rig) start() (_ *Sender, stop func()) {
 	} else if r.direct {
 		s.client.Transport = r
 	}
+	s.reportRoom = cmp.Or(r.reportRoom, s.reportRoom)
 	ctx, cancel := context.WithCancel(r.Context())
 	var running sync.WaitGroup
 	running.Go(func() { s.Run(ctx, r.page) })
