@@ -8,7 +8,7 @@
 
 **Fix.** A file of the spool has only reports or none, and only reports count against their 64 MB.
 
-**Test.** `TestJoinsThatAreAlwaysRefusedTakeNoRoomFromReports` fails without the fix. A real coordinator that started with 67 MB of such joins told of a new report after 72 s, once it had tried them all. The old build had not after 170 s.
+**Test.** `TestJoinsThatAreAlwaysRefusedTakeNoRoomFromReports` fails without the fix. A real coordinator that started with 78 MB of such joins told of a new report after 85 s, once it had tried them all. The old build had not after 170 s.
 
 **Cost.** A round may write two files where it wrote one.
 

@@ -114,6 +114,7 @@ func (d *disk) openDB(dir, name string, o *pebble.Options) (*pebble.DB, error) {
 	o.Merger = counted.Merger
 	o.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) { d.note(err) },
+		WALCreated:      func(info pebble.WALCreateInfo) { d.check(info.Err) }, // as aheadLog says
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			d.note(fmt.Errorf("%s is corrupt: %w", info.Path, info.Details))
 		},
@@ -193,7 +194,7 @@ func (d *disk) hasFailed() bool {
 	}
 }
 
-// change runs a write to the archive. Pebble panics when it cannot start a new file.
+// change runs a write to the archive. Pebble panics at some errors.
 func (d *disk) change(write func() error) (err error) {
 	defer func() {
 		if p := recover(); p != nil {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -287,5 +288,49 @@ func TestANodeThatHasLostSomeOfItsOlderWritesStops(t *testing.T) {
 		if err := r.node(0).Status().Err; err == nil || !strings.Contains(err.Error(), "disk has failed") {
 			t.Errorf("with %s damaged, it says: %v", folder, err)
 		}
+	}
+}
+
+// Pebble ends the process if it cannot close one write-ahead log or begin the next.
+func TestADiskThatFailsBetweenTwoLogsStopsOnlyTheStore(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	for _, c := range []struct {
+		op   errorfs.OpKind
+		err  error
+		says string
+	}{
+		{errorfs.OpCreate, syscall.EIO, "disk has failed"},
+		{errorfs.OpFileSyncData, syscall.EIO, "disk has failed"},
+		{errorfs.OpFileWrite, syscall.ENOSPC, "no space left"}, // and then it is stopped
+	} {
+		r := newRig(t, 1)
+		var ill atomic.Bool
+		r.configs[0].FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if ill.Load() && op.Kind == c.op && strings.HasSuffix(op.Path, ".log") && filepath.Base(filepath.Dir(op.Path)) == archiveFolder {
+				return c.err
+			}
+			return nil
+		}))
+		r.start(0)
+		r.submit(0, 10)
+		ill.Store(true)
+		r.eventually(func(ctx context.Context) error {
+			var filling sync.WaitGroup
+			for n := range 20 { // more than a young archive keeps in memory
+				report := submission(fmt.Sprint("large/", n))
+				report.Body = make([]byte, 50_000)
+				filling.Go(func() { r.node(0).Submit(ctx, report) })
+			}
+			if filling.Wait(); r.node(0).IsOpen() {
+				return errors.New("the store is still open")
+			}
+			return nil
+		})
+		r.says(0, c.says)
+		r.stop(0)
+		ill.Store(false)
+		r.start(0)
+		r.haveAll(0)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -43,19 +44,22 @@ func (d *disk) withRoom(write func() error) error {
 	return err
 }
 
-func (p patientFS) file(open func() (vfs.File, error)) (file vfs.File, err error) {
+func (p patientFS) file(name string, open func() (vfs.File, error)) (file vfs.File, err error) {
 	if p.disk.withRoom(func() error { file, err = open(); return err }) != nil {
 		return nil, err
 	}
-	return patientFile{file, p.disk}, nil
+	if file = (patientFile{file, p.disk}); strings.HasSuffix(name, ".log") {
+		file = aheadLog{file, p.disk}
+	}
+	return file, nil
 }
 
 func (p patientFS) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return p.file(func() (vfs.File, error) { return p.FS.Create(name, c) })
+	return p.file(name, func() (vfs.File, error) { return p.FS.Create(name, c) })
 }
 
 func (p patientFS) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return p.file(func() (vfs.File, error) { return p.FS.ReuseForWrite(old, name, c) })
+	return p.file(name, func() (vfs.File, error) { return p.FS.ReuseForWrite(old, name, c) })
 }
 
 func (p patientFS) Rename(old, name string) error {
@@ -99,3 +103,19 @@ func (f patientFile) Write(b []byte) (written int, err error) {
 	})
 	return written, err
 }
+
+// An aheadLog is a write-ahead log, which parks its writer at an error. If Pebble met one
+// while it changed to the next log, it would end the process, in a way that no recover can stop.
+type aheadLog struct {
+	vfs.File
+	disk *disk
+}
+
+func (f aheadLog) Write(b []byte) (int, error) {
+	n, err := f.File.Write(b)
+	return n, f.disk.check(err)
+}
+
+func (f aheadLog) Sync() error     { return f.disk.check(f.File.Sync()) }
+func (f aheadLog) SyncData() error { return f.disk.check(f.File.SyncData()) }
+func (f aheadLog) Close() error    { return f.disk.check(f.File.Close()) }
