@@ -12,3 +12,5 @@ On a leader that had been paused, it named the time of its waking, in 2 of 10 ru
 **Test.** `TestAcceptingALossInMidRefillNamesNoTimeAfterWhatIsGone` and `TestAcceptingALossNamesNoTimeOfAnEntryThatWasNeverCommitted`. Both fail without the fix.
 
 **Cost.** The time may be earlier than it need be.
+
+**Tried.** An independent tester read the change, and found nothing. It ran no attack.

@@ -14,3 +14,5 @@
 
 **Still open.** G12b: a coordinator that hears relays, but not that party or its peers, still tells the false leave (`TestADeskThatOnlyRelaysReachTellsNoLeaveOfAPartyThatTalks`, marked). Its [return](bug-return-is-never-told.md) is told once it gets through.
 To ask the other coordinators first was not built: the desk does no I/O, and has dropped the party by the time that it tells.
+
+**Tried.** An independent tester read it, and cut a real coordinator off for ten minutes again: the only leave came at the hang-up.

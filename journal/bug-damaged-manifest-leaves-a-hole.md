@@ -14,3 +14,5 @@ A disk that has lost only its newest writes is an old one, which the gate alread
 The archive's tests leave the two new keys out when they compare copies. In the tester's case the node now answers 503, and says that it has only 20 of its 84 writes.
 
 **Cost.** One read and two small keys for each batch. That was not measured.
+
+**Tried.** An independent tester flipped the bit again on real processes, and the node stayed shut and said why. In 130 kills, restarts and wipes under load no sound disk was called corrupt, and none of 21,093 acknowledged reports was lost. The changed test leaves out only the two new keys.

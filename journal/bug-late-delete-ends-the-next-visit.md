@@ -18,3 +18,5 @@ A repeat could do that too, since a second that was ahead of the coordinators' w
 
 **Still open.** G4b: the same if no asking took effect before the next visit began (`TestAnEndingThatComesLateDoesNotSplitTheNextVisit`, marked). Each desk must work out the visit from the removals alone.
 The fix to try is a mark on such a removal that names no visit. It was not built.
+
+**Tried.** On real processes an independent tester's repeat with a second 30 s ahead split the visit before the mend and not after it, and G4b still shows. A late removal of one party did no harm, nor did a `DELETE` that was given up on at a paused or cut-off coordinator.

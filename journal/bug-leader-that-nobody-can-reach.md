@@ -12,3 +12,5 @@
 With real processes, and the packets to or from the port dropped, a follower acknowledged a report after 4.8 and 5.9 s, where it had none in 25 s.
 
 **Cost.** None was seen. The store waits about 5 s in this case, which is longer than after a crash.
+
+**Tried.** An independent tester closed the leader's port on real processes for 45 s: reports waited once, for 4.8 s. No leader stepped aside when a follower's port was closed, or one of three or of five was paused.

@@ -12,3 +12,5 @@ The cluster's id would have been cheaper, but disks that come back from snapshot
 **Test.** `TestAListingSkipsNothingInSilenceOnceTheStoreIsPutBack`.
 
 **Cost.** `next` has a new form. Each page reads one more report, and among sealed reports the part before it, so an export fetches up to twice as much from the bucket. That was not timed.
+
+**Tried.** An independent tester followed the listing on real processes, at random coordinators, through 130 kills, restarts and wipes, and went on from 82 cursors after their reports were sealed: nothing was skipped, repeated or wrongly refused. After a restore the old cursor got 409 everywhere, also once new reports had passed it.

@@ -11,3 +11,5 @@
 **Test.** `TestACoordinatorThatNoRelayReportsToIsATrouble` fails without the fix. In the tester's case the status now names both, and exits with 1.
 
 **Cost.** None.
+
+**Tried.** An independent tester pointed real relays at two of three coordinators: `harborline status` named the third, and exited with 1. It saw no trouble before that, at the start or after restarts of all.

@@ -15,3 +15,5 @@ It keeps nothing for this, and desks that agree have the same sum.
 
 **Still open (V3b).** A party's first Welcomes have the whole list, at 85 bytes for each name, so a call on a thin link starts seconds late. The list also comes again when an old removal expires, and a new one may then wait behind it.
 A party must know of every removed token that a peer could show, and one may be 30 days old. Ending the call between visits covers all the removals before it.
+
+**Tried.** An independent tester read it, and on real processes removed 20 guests from rooms with up to 150 earlier removals, with coordinators restarted, wiped or paused: no frame passed later than 0.01 s after the first answer. It tried no thin link and no browser.

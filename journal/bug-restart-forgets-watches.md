@@ -14,3 +14,5 @@
 
 **Still open.** With V1: the same 20 s after every disk is lost (`TestAWatchByUDPOutlastsTheLossOfEveryDisk`, marked), after a party's address has changed,
 or after an outage of over a minute, in which it takes a new socket. Then no coordinator knows where the party is. To watch every second would be 600,000 packets a second at each.
+
+**Tried.** An independent tester read the change, and found nothing. It ran no attack with watches by UDP.

@@ -11,3 +11,5 @@
 **Test.** `TestARestartDoesNotListAgainAPartyThatCrashed` fails without the fix. The tester's case now stays 404 after the restart.
 
 **Cost.** After all have been down for over ten minutes, a party is not listed until it checks in. `complete_since` says so already.
+
+**Tried.** An independent tester read it, and on real processes restarted a coordinator after a crashed party's drop: all three still gave 404. A party that was still there stayed listed through restarts of one and of all.

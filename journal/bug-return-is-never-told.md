@@ -18,3 +18,5 @@
 
 **Review.** An independent tester found a new bug: if only one coordinator told of the return, and it missed the hang-up, no leave paired with that join for 12 hours.
 Each coordinator now tells of that leave as it reads the stay's report from the store. `TestAReportEndsAReturnThatOnlyAnotherCoordinatorToldOf` failed before. One that comes back over ten minutes after it last heard the party may still be that late.
+
+**Tried.** On real processes an independent tester's case, a rolling restart, gets its leave since the mend. Joins and leaves paired up, before and after it, for 16 sleepers that woke and then hung up, redialled, were removed or found their name taken. The existing tests changed only by the new argument.

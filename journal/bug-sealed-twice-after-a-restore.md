@@ -16,3 +16,5 @@
 That was undone: `TestARestoredClusterDeletesNoFileThatAnotherBackupNames` failed with it.
 
 **Still open.** G8b: the file that spans the backup's moment (`TestAFileThatSpansARestoredBackupsMomentRepeatsNoReport`, marked). To delete it would lose its later reports, and to write it anew without the earlier ones would spoil it for a later backup.
+
+**Tried.** An independent tester's three restores on real processes left ten reports unreadable with the first fix, twice of two, and none with the present one. It read the change to `allSealed`, which checks what it did.
