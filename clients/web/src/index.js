@@ -143,6 +143,7 @@ export class Call extends EventTarget {
   }
 
   setVideo(track, {screen = false} = {}) {
+    if (track?.readyState == 'ended') track = null;
     this.#camera.stop?.();
     clearInterval(this.#camera.watch);
     const take = picture => this.#camera.track == track ? this.#tell('picture', {picture, at: Date.now()}, [picture]) : picture.close();

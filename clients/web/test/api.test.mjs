@@ -1,7 +1,7 @@
 // The JavaScript API keeps to index.d.ts, and refuses what it cannot use.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {inWorker, open, start} from './harness.mjs';
+import {enter, inWorker, open, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -194,4 +194,22 @@ test('a secret counts as it was given, though its buffer is wiped before joining
     return [...calls[0].parties.keys()];
   }, cluster.run('token', 'wiped', 'tech', 'clinic', 'stranger').split('\n'));
   assert.deepEqual(met, ['clinic']);
+});
+
+test('a camera is seen though the browser scales it', async t => {
+  const clinic = await enter(cluster, t, 'scaled', 'clinic'), tech = await enter(cluster, t, 'scaled', 'tech');
+  await tech.evaluate(async () => call.setVideo((await navigator.mediaDevices.getUserMedia({video: {width: 480, height: 360}})).getTracks()[0]));
+  await clinic.waitForFunction(() => records.some(({ev, kind}) => ev == 'paint' && kind != 'audio'));
+});
+
+test('a track that has ended counts as none', async t => {
+  const states = await (await blank(t)).evaluate(async tokens => {
+    const [tech, clinic] = tokens.map(token => new Call({url, token})), [track] = (await navigator.mediaDevices.getUserMedia({video: true})).getTracks();
+    tech.setVideo(track, {screen: true});
+    track.stop();
+    await Promise.all([tech.join(), clinic.join()]);
+    for (let waited = 0; !clinic.parties.get('tech')?.cameraOff && waited < 600; waited++) await new Promise(wake => setTimeout(wake, 100));
+    return ['cameraOff', 'screen'].map(state => clinic.parties.get('tech')[state]);
+  }, cluster.run('token', 'stopped', 'tech', 'clinic').split('\n'));
+  assert.deepEqual(states, [true, false]);
 });

@@ -188,7 +188,8 @@ class Layer {
       if (this.#encoder.state != 'configured' || Math.abs(config.bitrate / old.bitrate - 1) > 0.04) this.#encoder.configure(this.#config = config);
       // Skipped ticks pass for the encoder too, or it would still be making up for a key frame after them.
       const duration = Math.round(1000 * TICK_MS * (obeys ? 1 : kbps / FIXED_KBPS)), timestamp = this.#timestamp += duration * (obeys ? number - this.#number : 1);
-      const frame = new VideoFrame(picture, {timestamp, duration, visibleRect: codec == 'h264' ? trim(picture, config) : undefined});
+      // Left to work out the display size from a visibleRect, Chromium gets 0 for a camera that it scales.
+      const frame = new VideoFrame(picture, {timestamp, duration, displayWidth: w, displayHeight: h, visibleRect: codec == 'h264' ? trim(picture, config) : undefined});
       this.#number = number;
       this.#encoder.encode(frame, {keyFrame: key});
       frame.close();
