@@ -9,8 +9,10 @@
 **Fix.** The party behind the pool can prove the path, since its peer's host is the named one. Once it says that it sends by it, the peer may prove any host, unless it has proved a named one (`peer.shuns`).
 An eavesdropper cannot say that for it, and where there is no pool the named host is proved first.
 
-**Test.** `TestAPartyBehindAPoolOfAddressesHearsDirectlyWhenTheRelayIsTooFar`. The tests of P16 pass unchanged.
+A second tester found that a party which only listens never says so, and still got nothing. For such a party any host will do from the start.
 
-**Cost.** An eavesdropper with a quicker way can again pose as the pool, and stall such a party: nothing tells the two apart (P16b). If only the way toward that party is bad at the relay, or if it sends nothing, the call may still stay there. Neither was tried.
+**Test.** `TestAPartyBehindAPoolOfAddressesHearsDirectlyWhenTheRelayIsTooFar` and `TestAListenerBehindAPoolOfAddressesHearsDirectlyToo`. The tests of P16 pass unchanged.
+
+**Cost.** An eavesdropper with a quicker way can again pose as the pool, and stall such a party, or any listener: nothing tells the two apart (P16b).
 
 **Not built.** To allow any host once the picture has stalled would open every call that ever stalls to the eavesdropper.

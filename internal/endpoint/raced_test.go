@@ -106,31 +106,48 @@ func TestCopiesFromTheSendersOwnAddressStallNoCall(t *testing.T) {
 	}
 }
 
-// One party's NAT shows its peer a host that it does not know of, and lets in only what is sent there.
-func TestAPartyBehindAPoolOfAddressesHearsDirectlyWhenTheRelayIsTooFar(t *testing.T) {
+// pooled has one party's NAT show its peer a host that it does not know of, and let in only what is sent there.
+// Then the relay becomes too far. It returns the time from which the call should be smooth.
+func pooled(w *world, inside, outside *device) (since time.Duration) {
 	pool := netip.MustParseAddrPort("198.51.100.7:4000")
+	w.tap = func(sender *device, out wire.Datagram) {
+		to, from := outside, pool
+		if sender == outside && out.Addr == pool {
+			to, from = inside, outside.addr
+		} else if sender == outside || out.Addr != outside.addr {
+			return
+		}
+		passed := wire.Datagram{Network: "net", Addr: from, Data: slices.Clone(out.Data)}
+		w.After(hop, func() {
+			to.Receive(to.now(), passed)
+			to.poll()
+		})
+	}
+	w.run(15 * time.Second)
+	w.lag = 220 * time.Millisecond
+	w.run(2 * time.Second)
+	since = w.Now()
+	w.run(10 * time.Second)
+	return since
+}
+
+func TestAPartyBehindAPoolOfAddressesHearsDirectlyWhenTheRelayIsTooFar(t *testing.T) {
 	for seed := range uint64(4) {
 		w := newWorld(t, seed)
 		in := w.gather(two...)
-		inside, outside := in[seed%2], in[1-seed%2]
-		w.tap = func(sender *device, out wire.Datagram) {
-			to, from := outside, pool
-			if sender == outside && out.Addr == pool {
-				to, from = inside, outside.addr
-			} else if sender == outside || out.Addr != outside.addr {
-				return
-			}
-			passed := wire.Datagram{Network: "net", Addr: from, Data: slices.Clone(out.Data)}
-			w.After(hop, func() {
-				to.Receive(to.now(), passed)
-				to.poll()
-			})
+		w.talk(pooled(w, in[seed%2], in[1-seed%2]), in...)
+	}
+}
+
+func TestAListenerBehindAPoolOfAddressesHearsDirectlyToo(t *testing.T) {
+	for seed := range uint64(2) {
+		w := newWorld(t, seed)
+		talker := w.dial("a", "a's")
+		w.listening = true
+		listener := w.dial("b", "b's")
+		w.run(3 * time.Second)
+		if gap := listener.gap(talker, pooled(w, listener, talker)); gap > smooth {
+			t.Errorf("it heard nothing for %v", gap)
 		}
-		w.run(15 * time.Second)
-		w.lag = 220 * time.Millisecond
-		w.run(2 * time.Second)
-		since := w.Now()
-		w.run(10 * time.Second)
-		w.talk(since, in...)
 	}
 }

@@ -146,10 +146,11 @@ func (r *Router) hear(p *peer, w *path) {
 // shuns reports that a direct path may not rest on a. Anyone who sees our Presences can pass them on, and so prove its own
 // address. So a host that the peer has not named serves only while no relay does. A NAT may show each party another port.
 // It may also show another host. The peer can then prove the path, where we cannot at a host that it named, and so we follow it there.
-func (p *peer) shuns(w *path, a netip.AddrPort) bool {
+// One that only listens leads nowhere, so for it any host will do.
+func (r *Router) shuns(p *peer, w *path, a netip.AddrPort) bool {
 	far := p.where.lane(w.Far.Lane)
 	named := func(a netip.AddrPort) bool { return a.Addr() == far.public.Addr() || a.Addr() == far.local.Addr() }
-	follows := w.peerUses != 0 && !(w.proven && named(w.addr))
+	follows := (w.peerUses != 0 || r.config.Listens != nil && r.config.Listens(p.slot)) && !(w.proven && named(w.addr))
 	return !named(a) && !follows && p.has(func(o *path) bool { return o.relay != nil && o.works() })
 }
 
@@ -170,7 +171,7 @@ func (r *Router) judge(p *peer) {
 		r.judgePath(p, w)
 	}
 	r.dropPaths(p, func(w *path) bool {
-		shunned := w.relay == nil && w.proven && p.shuns(w, w.addr)
+		shunned := w.relay == nil && w.proven && r.shuns(p, w, w.addr)
 		p.unlaid = p.unlaid || shunned
 		return shunned
 	})

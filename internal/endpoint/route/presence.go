@@ -157,7 +157,7 @@ func (r *Router) stranger(p *peer) bool { return r.config.Stranger != nil && r.c
 func (r *Router) prove(p *peer, w *path, echo uint32) {
 	var buf [4]netip.AddrPort
 	for _, a := range w.addresses(p, buf[:0]) {
-		if echo == w.challengeFor(a) && w.state != Open && !p.shuns(w, a) && !p.shuns(w, w.from) {
+		if echo == w.challengeFor(a) && w.state != Open && !r.shuns(p, w, a) && !r.shuns(p, w, w.from) {
 			w.addr, w.heardAt, w.proven = a, a, true
 			r.hear(p, w)
 		}
