@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What was not tried.** Reading from a clone of the track, which the application's `enabled` and `stop()` would not reach.
+
+**Review.** An independent tester read the fix, and in Chromium against real processes set a camera 30 times, 20 of them after turning it off, and went between cameras and still screens. No live track froze.

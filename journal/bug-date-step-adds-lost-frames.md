@@ -11,3 +11,5 @@
 **Test.** "a step in the date adds no frames to a ledger", in `deadline.test.mjs`, has 1,973 frames in 9 s without the fix.
 
 **Cost.** A page's real sleep leaves no skipped pictures in its ledger either. Its bad seconds go by the time, as before.
+
+**Review.** An independent tester read the fix, and stepped a sharing page's `Date.now` by an hour, once, against real processes: the ledger had 1,562 pictures in 52 s.

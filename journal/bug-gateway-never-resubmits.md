@@ -11,3 +11,5 @@
 **Test.** `TestAReportThatAHangUpLeftInTheOutboxIsSentLater` is for that loop, but not for the command's starting it. In the first case the report was stored as the store came back.
 
 **Cost.** A report that every coordinator refuses is offered again as often.
+
+**Review.** An independent tester read the fix, and reran the first case on real processes: the report was stored and the outbox empty when looked at 90 s after the store came back, with no restart or dial.

@@ -13,3 +13,5 @@ And a peer waited to settle with the writer of any note, since nothing told it o
 **Test.** `TestAHelloThatItsWithdrawalHasOvertakenGetsNoPlace` and `TestAHangUpDoesNotWaitForAPartyThatWithdrew` fail without the fixes. The first cases now pass in Chromium.
 
 **Cost.** At most 128 bytes a call, in memory only: a Hello does not outlast a restart of the coordinator that it is sent to. A note has one more field.
+
+**Review.** An independent tester read both fixes, and had Chromium hang up 0 to 90 ms after dialling, in 60 calls on real processes, of which 13 withdrew. None stayed listed, each had its `party.left`, no peer's hang-up took over 4 s, and all 12 that dialled again were let in. No overtaking was forced.

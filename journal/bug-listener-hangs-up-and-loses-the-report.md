@@ -11,3 +11,5 @@
 **Test.** "a listener may hang up as the state changes", in `api.test.mjs`, fails without the fix. The first case now reconciles in Chromium.
 
 **Cost.** None.
+
+**Review.** An independent tester read the fix, and in Chromium against real processes had 20 of 60 calls hang up again from a listener. Every call reconciled.

@@ -11,3 +11,5 @@
 **Test.** `TestAMessageForAPartyThatIsLeavingComesOrIsSaidNotTo` fails without the fix.
 
 **Cost.** None. No packet changes.
+
+**Review.** An independent tester read the fix, and had a page send 50 messages a second while another of three left, in six calls on real processes; in three the name came back at once. As many came or were said not to as were sent while it was listed, to within one, and the third party had all in order.

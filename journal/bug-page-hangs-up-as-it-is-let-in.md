@@ -12,3 +12,5 @@ The same tester found that a message which began with U+FEFF came without it, an
 **Test.** "a page that hangs up before it has heard that it is in…" and "a message comes as it was sent, or is refused", in `api.test.mjs`, fail without the fixes. The first cases now pass in Chromium.
 
 **Cost.** A hang-up while joining waits for one answer from the Worker. A native party that sends the reserved words to a page is still taken for a Worker.
+
+**Review.** An independent tester read the fix, and had Chromium hang up 0 to 90 ms after dialling, beside a waiting peer, in 60 calls on real processes. 31 pages were in without knowing it, and filed; 13 withdrew. None hung, and all reconciled. The mends to messages were only read.

@@ -11,3 +11,5 @@
 **Test.** `TestATypeThatIsAlwaysRefusedHoldsUpNoOther` delivered none of 10 joins without the fix.
 
 **Cost.** A dead receiver gets up to 192 requests a round and not 64, and a round with one that hangs lasts up to 30 s and not 10. Many events that are always refused can still delay others of their own type.
+
+**Review.** An independent tester read the fix, and ran 220 stays on real processes while the receiver refused reports, then hung on joins, then refused all as a coordinator was killed. With reports refused, joins and leaves came within 2 s, and all 660 events came in the end. But a handler that hangs still holds up the other types: no leave came in those 20 s.

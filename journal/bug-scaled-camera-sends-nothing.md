@@ -12,3 +12,5 @@ N25: if a video track had ended before `join()`, that rejected with a `TypeError
 **Test.** "a camera is seen though the browser scales it" and "a track that has ended counts as none", in `clients/web/test/api.test.mjs`, fail without the fix. Rotated frames were not tried.
 
 **Cost.** None.
+
+**Review.** An independent tester reran the first cases on real processes, and all pass, the shipped page with a camera of only 1080 or 1200 lines too. A scaled camera made no key frame in 5 s. Generated frames that carry a rotation are sent, but the peer sees them unturned, as it did before this fix.

@@ -11,3 +11,5 @@
 **Test.** `TestAWatcherHearsAPartyAgainAfterALongMute` fails without the fix.
 
 **Cost.** None.
+
+**Review.** An independent tester read the fix, and reran the first case on real processes, with ticks sped up: after mutes of 30,000 and 33,600 ticks, Chromium received all of the next 500 sounds.
