@@ -10,6 +10,9 @@
 
 **Test.** `TestATypeThatIsAlwaysRefusedHoldsUpNoOther` delivered none of 10 joins without the fix.
 
-**Cost.** A dead receiver gets up to 192 requests a round and not 64, and a round with one that hangs lasts up to 30 s and not 10. Many events that are always refused can still delay others of their own type.
+**Cost.** A dead receiver gets up to 192 requests a round and not 64, and a round with one that hangs lasts up to 30 s and not 10.
+
+**Still open (E23).** A round gives up on a type after 64 failures, and puts off what it has not tried with them, for up to a minute. `TestEventsThatAreAlwaysRefusedHoldUpNoOtherOfTheirType` is marked.
+No fix was tried. A receiver that refuses some events looks like one that fails them all until the rest are tried, and to try them all would flood one that is in trouble.
 
 **Review.** An independent tester read the fix, and ran 220 stays on real processes while the receiver refused reports, then hung on joins, then refused all as a coordinator was killed. With reports refused, joins and leaves came within 2 s, and all 660 events came in the end. But a handler that hangs still holds up the other types: no leave came in those 20 s.

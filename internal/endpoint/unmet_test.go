@@ -369,3 +369,27 @@ func TestAPartyThatDialsJustBeforeAnotherHangsUpUnheardHasAnAccountWithIt(t *tes
 	need.Fix(t, "L2")
 	dialsAsOthersLeave(t, 3*time.Second)
 }
+
+func TestARedialJustAfterAHangUpPutsNoFrameInTwoAccounts(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "E20")
+	for gap := time.Duration(0); gap < 300*time.Millisecond && !t.Failed(); gap += 20 * time.Millisecond {
+		w := newWorld(t, 1)
+		a, b := w.gather("a")[0], w.gather("b")[0]
+		w.run(3 * time.Second)
+		b.Hangup(b.now())
+		w.run(gap)
+		again := w.dial("b", "b's")
+		w.run(5 * time.Second)
+		a.Hangup(a.now())
+		again.Hangup(again.now())
+		accounts := report.Reconcile("c", w.filed(25*time.Second, a, b, again)).Accounts
+		for _, l := range accounts {
+			for _, next := range accounts {
+				if l.To == "b" && next.To == "b" && l.Kind == next.Kind && l.First < next.First && next.First < l.First+l.Captured {
+					t.Errorf("a redial after %v: %+v overlaps %+v", gap, l.Ledger, next.Ledger)
+				}
+			}
+		}
+	}
+}

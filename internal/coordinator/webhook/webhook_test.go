@@ -151,6 +151,28 @@ func TestAReturnIsNoRepeatOfTheFirstJoin(t *testing.T) {
 }
 
 // A backend whose handler for reports is broken must still hear of joins, however many reports wait.
+func TestEventsThatAreAlwaysRefusedHoldUpNoOtherOfTheirType(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "E23")
+	r := newRig(t, func(e backend.Event) bool { return e.Data.Call == "refused" })
+	s, err := Open(r.config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.client.Transport = r
+	var events []event
+	for n := range 4 * parallel {
+		events = append(events, event{Event: NewEvent(backend.PartyJoined, time.Now(), backend.EventData{Call: "refused", Party: fmt.Sprint(n)})})
+	}
+	events = append(events, event{Event: NewEvent(backend.PartyJoined, time.Now(), backend.EventData{Call: "taken", Party: "p"})})
+	if err := s.spool.add(events, time.Now(), 0); err != nil {
+		t.Fatal(err)
+	}
+	if taken, _ := s.round(t.Context(), s.spool.due(time.Now(), roundBytes)); taken != 1 {
+		t.Error("a join that the receiver would take was put off untried")
+	}
+}
+
 func TestATypeThatIsAlwaysRefusedHoldsUpNoOther(t *testing.T) {
 	need.TimeOrCI(t)
 	r := newRig(t, func(e backend.Event) bool { return e.Type == backend.ReportStored })
