@@ -95,6 +95,29 @@ func sleepsThroughADrain(t *testing.T, sleeper, awake string, asleepFor time.Dur
 	}
 }
 
+// The first waking is too short for a prompt echo, which would end the belief in a queue.
+func TestASecondSleepIsNotTakenForAQueue(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for placebo := range uint64(20) {
+		awake := time.Duration(1+placebo) * 10 * time.Millisecond
+		call := simtest.StartWith(t, simtest.Load(t, groupOfThree), sim.Options{Placebo: placebo})
+		call.Run(4 * time.Second)
+		for _, thenAwake := range []time.Duration{awake, 5 * time.Second} {
+			call.Do(scenario.Event{Do: scenario.Pause, Target: "p1"})
+			call.Run(20 * time.Second)
+			call.Do(scenario.Event{Do: scenario.Resume, Target: "p1"})
+			call.Run(thenAwake)
+		}
+		woke := 44*time.Second + awake
+		for _, ends := range [][2]string{{"p1", "p2"}, {"p2", "p1"}} {
+			if gap := call.Played(ends[0], ends[1]).Between(woke, woke+5*time.Second).LongestGap(); gap > 1500*time.Millisecond {
+				t.Errorf("awake for %v between two sleeps: after them, %s saw nothing of %s for %v", awake, ends[1], ends[0], gap)
+			}
+		}
+	}
+}
+
 // After 30 s nothing more is sent to the sleeper.
 func TestALongSleeperTakesNothingFromTheOthersPictures(t *testing.T) {
 	need.Time(t)
