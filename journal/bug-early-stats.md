@@ -12,5 +12,5 @@
 
 **Cost.** None.
 
-**Review.** An independent review read every other order that can reach the Worker early, and each is held back by the page. It found that a worklet which failed to download left the call `joining` for ever. That now ends it with `download`, which has no test.
+**Review.** An independent review read every other order that can reach the Worker early, and each is held back by the page. It found that a worklet which failed to download left the call `joining` for ever. That now ends it with `download`, as "a call whose worklet cannot be downloaded…" checks.
 A later one asked in Chromium before the download, hung up at once, and asked again from the last `stats` event. That last never resolved. The event now comes after the call has ended: "stats answers however the call ends…" fails without that. Both tests were also run once in Firefox, and passed.

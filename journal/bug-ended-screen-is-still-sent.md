@@ -11,6 +11,6 @@ Also, `settleMs: Infinity` gave up at once, and the gateway answered `ErrExpired
 
 **Test.** Both in `ending.test.mjs`, and `TestAToolWhoseTokenHasExpiredIsToldToGetAnother`, fail without the fixes.
 
-**Cost.** A timer while a screen is shared. A live screen that takes another's place shows the old one until its own first picture.
+**Cost.** A timer while a screen is shared. A screen that another replaces was [mended later](bug-replaced-screen-is-still-sent.md).
 
 **Review.** An independent tester read the fixes, and ran them on real processes: two stopped screens turned the picture off, a hang-up with no limit and a stopped peer took 18 s, and a token that had expired before its offer got 401. A track that had ended before `join()` made that reject, which is [N25](bug-scaled-camera-sends-nothing.md).

@@ -9,8 +9,8 @@ The same tester found that a message which began with U+FEFF came without it, an
 
 **Fix.** Once it has dialled, the page asks the Worker, which withdraws only if it is not in. The mark is kept, and `send` refuses the reserved words.
 
-**Test.** "a page that hangs up before it has heard that it is in…" and "a message comes as it was sent, or is refused", in `api.test.mjs`, fail without the fixes. The first cases now pass in Chromium.
+**Test.** "a page that hangs up before it has heard that it is in…" and "a message comes as it was sent", in `api.test.mjs`, fail without the fixes. The first cases now pass in Chromium.
 
-**Cost.** A hang-up while joining waits for one answer from the Worker. A native party that sends the reserved words to a page is still taken for a Worker.
+**Cost.** A hang-up while joining waits for one answer from the Worker. The reserved words, and their refusal, have [since gone](bug-page-swallows-reserved-text.md).
 
 **Review.** An independent tester read the fix, and had Chromium hang up 0 to 90 ms after dialling, beside a waiting peer, in 60 calls on real processes. 31 pages were in without knowing it, and filed; 13 withdrew. None hung, and all reconciled. The mends to messages were only read.

@@ -120,7 +120,7 @@ export class Call extends EventTarget {
   setVideo(track: MediaStreamTrack | null, options?: {screen?: boolean}): void;
   /** Chooses a loudspeaker, after join, where the browser allows it. */
   setSpeaker(deviceId: string): Promise<void>;
-  /** Sends up to 4,096 bytes of text to all who are in the call now, reliably and in order. It rejects while one is 64 kB behind, unless that one takes less than 64 kB a minute. It rejects too a text that begins with "\0undecodable ", which is reserved. */
+  /** Sends up to 4,096 bytes of text to all who are in the call now, reliably and in order. It rejects while one is 64 kB behind, unless that one takes less than 64 kB a minute. */
   send(text: string): Promise<void>;
   /** Promises that true time is Date.now() + aheadMs, to within withinMs. Repeat it every few seconds. Throws a RangeError unless both are finite, and withinMs is not negative. */
   vouch(aheadMs: number, withinMs: number): void;

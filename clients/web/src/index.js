@@ -146,6 +146,7 @@ export class Call extends EventTarget {
     if (track?.readyState == 'ended') track = null;
     this.#camera.stop?.();
     clearInterval(this.#camera.watch);
+    if (this.#camera.stop && this.#camera.track != track) this.#tell('blank'); // or a screen's last picture would stand in for the next one's
     const take = picture => this.#camera.track == track ? this.#tell('picture', {picture, at: Date.now()}, [picture]) : picture.close();
     this.#camera = {track, screen, stop: track && this.#sound?.node && film(track, take)};
     // A screen that gives no picture is taken to be still, and its last one is sent again.
@@ -162,7 +163,7 @@ export class Call extends EventTarget {
       this.#sending.push(answer);
       this.#tell('send', {text: String(text)});
     });
-    if (!taken) throw new CallError('unsent', 'the message is too long or reserved, another party is far behind, or the call is not under way');
+    if (!taken) throw new CallError('unsent', 'the message is too long, another party is far behind, or the call is not under way');
   }
 
   vouch(aheadMs, withinMs) {

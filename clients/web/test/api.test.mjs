@@ -107,16 +107,17 @@ test('a page that hangs up before it has heard that it is in files its report, a
   }, late), [null, 'left', 'ended']);
 });
 
-test('a message comes as it was sent, or is refused', async t => {
+test('a message comes as it was sent', async t => {
   const pages = [await blank(t), await blank(t)], tokens = cluster.run('token', 'verbatim', 'tech', 'clinic').split('\n');
   await Promise.all(pages.map((page, i) => page.evaluate(token => {
-    (self.call = new Call({url, token})).addEventListener('message', ({detail}) => self.got = detail.text);
+    (self.call = new Call({url, token})).addEventListener('message', ({detail}) => (self.got ??= []).push(escape(detail.text)));
     return call.join();
   }, tokens[i])));
   await pages[0].waitForFunction(() => call.parties.size);
-  const refusal = await pages[0].evaluate(() => call.send('\ufeffname,age').then(() => call.send('\0undecodable vp8')).catch(({reason}) => reason));
-  await pages[1].waitForFunction(() => self.got);
-  assert.deepEqual([await pages[1].evaluate(() => escape(got)), refusal], ['%uFEFFname%2Cage', 'unsent']);
+  const texts = ['\ufeffname,age', '\0undecodable vp8', '\xffundecodable vp8', '\ufffdundecodable vp8', 'last'];
+  for (const text of texts) await pages[0].evaluate(text => call.send(text), text);
+  await pages[1].waitForFunction(() => self.got?.includes('last'));
+  assert.deepEqual(await pages[1].evaluate(() => got), texts.map(escape));
 });
 
 // Chromium lets a camera have few pictures open at once, and one that is lost as a reader stops counts until it is collected.
@@ -212,4 +213,14 @@ test('a track that has ended counts as none', async t => {
     return ['cameraOff', 'screen'].map(state => clinic.parties.get('tech')[state]);
   }, cluster.run('token', 'stopped', 'tech', 'clinic').split('\n'));
   assert.deepEqual(states, [true, false]);
+});
+
+test('a call whose worklet cannot be downloaded ends, and says so', async t => {
+  const ending = await (await blank(t)).evaluate(async token => {
+    const {addModule} = Worklet.prototype;
+    Worklet.prototype.addModule = function (url) { return addModule.call(this, `${url}.missing`); };
+    const call = new Call({url, token});
+    return [await call.join().catch(({reason}) => reason), call.state];
+  }, cluster.run('token', 'mute', 'tech'));
+  assert.deepEqual(ending, ['download', 'ended']);
 });

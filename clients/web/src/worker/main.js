@@ -13,22 +13,23 @@ const FOR_THE_PAGE = ['Admitted', 'Peer', 'Reach', 'StateChange', 'Refused', 'Un
 const DRAFT_MS = 2000;
 // From the hand-over, to decode a frame and get it to the screen, or to a card that asks for sound only every 23 ms.
 const TO_PLAY_MS = 35;
-// No page may send a text that begins so. It is between two of these Workers, and names a codec that its sender cannot decode.
-const UNDECODABLE = '\0undecodable ';
+// A message that begins with these bytes is between two Workers, and names a codec that its sender cannot decode. No text does: UTF-8 has no 0xff.
+const UNDECODABLE = '\xffundecodable ';
+const bytesOf = binary => Uint8Array.from(binary, c => c.charCodeAt(0));
 
 let endpoint, links, video, audio, record, speaker, admitted, hungUp;
 const players = new Map();
 
 function player(from) {
-  const trouble = codec => endpoint.call('sendMessage', UNDECODABLE + codec);
+  const trouble = codec => endpoint.call('sendMessage', bytesOf(UNDECODABLE + codec));
   if (!players.has(from)) players.set(from, new Player(from, {endpoint, page: self, speaker, record, trouble}));
   return players.get(from);
 }
 
 function hear({From: from, Data}) {
-  const text = new TextDecoder('utf-8', {ignoreBOM: true}).decode(Uint8Array.from(atob(Data ?? ''), c => c.charCodeAt(0)));
-  if (!text.startsWith(UNDECODABLE)) return postMessage({do: 'message', from, text});
-  video.avoid(text.slice(UNDECODABLE.length));
+  const binary = atob(Data ?? '');
+  if (!binary.startsWith(UNDECODABLE)) return postMessage({do: 'message', from, text: new TextDecoder('utf-8', {ignoreBOM: true}).decode(bytesOf(binary))});
+  video.avoid(binary.slice(UNDECODABLE.length));
   postMessage({do: 'passed'}); // the page answers for each, in order
 }
 
@@ -77,6 +78,7 @@ const orders = {
     greet(endpoint, urls, token, ({reason, message}) => admitted || postMessage({do: 'failed', reason, message}));
   },
   picture: ({picture, at}) => video.take(picture, steady(at)),
+  blank: () => video.blank(),
   canvas: ({from, canvas}) => player(from).canvas = canvas,
   latency: ({ms}) => Player.outputLatency = ms,
   state({muted, cameraOff, screen}) {
@@ -85,7 +87,7 @@ const orders = {
     if (cameraOff) video.blank();
     endpoint.call('setState', null, muted, cameraOff, screen);
   },
-  send: ({text}) => postMessage({do: 'sent', taken: !text.startsWith(UNDECODABLE) && !!endpoint.call('sendMessage', text)}),
+  send: ({text}) => postMessage({do: 'sent', taken: !!endpoint.call('sendMessage', text)}),
   vouch: ({ahead, within}) => endpoint.call('vouch', null, Date.now() + 0.5 + ahead - now(), within + 1),
   online: () => links?.hurry(),
   stats: () => postMessage({do: 'stats', busyMs: endpoint?.busy ?? 0, received: links?.received}),
