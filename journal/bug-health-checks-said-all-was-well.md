@@ -15,3 +15,5 @@ And `status` exited with 0, and said nothing, while reports could not be sealed.
 
 **Left as it is.** `status` forgets a relay after ten silent minutes, since that is also how one leaves the fleet. The alert `RelayDown` does not.
 `reports status` prints the storage's error, and its exit code says only whether all are ready.
+
+**Review.** An independent tester asked real coordinators. `/healthz` gave 200 when fresh, alone, or restarted alone, 503 when wiped and alone, and 200 within 2 s of the others' return. The retired key and `status` were only read.

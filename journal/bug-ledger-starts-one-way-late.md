@@ -11,3 +11,5 @@
 **Test.** `TestALedgerStartsNoLaterThanItsReceiverDialledThoughItsSenderPaused` fails without the fix.
 
 **Cost.** Such a ledger may start early by the doubt about the clocks, as any other may. No format changes.
+
+**Review.** An independent tester ran 8 calls on real processes, four with a late microphone, at two delays. No frame lacked a verdict. The answer by note was only read.

@@ -12,3 +12,5 @@ N22: a party that had just hung up got `Missed` for each message that the others
 **Test.** `TestAMessageComesOnceThoughItsSenderWasForgotten` and `TestAPartyThatHasHungUpMissesNoMessageThatIsSentAfterwards` fail without the fix.
 
 **Cost.** Under 100 bytes for each such stay.
+
+**Review.** An independent tester read it, and ran two calls on real processes in which 17 stays used each sleeper's name. No message came twice, and each gap was told exactly. The loss of an acknowledgement was not forced, and N22 was only read.

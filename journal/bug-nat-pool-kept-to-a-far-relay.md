@@ -16,3 +16,5 @@ A second tester found that a party which only listens never says so, and still g
 **Cost.** An eavesdropper with a quicker way can again pose as the pool, and stall such a party, or any listener: nothing tells the two apart (P16b).
 
 **Not built.** To allow any host once the picture has stalled would open every call that ever stalls to the eavesdropper.
+
+**Review.** An independent tester ran it on real processes. A party behind a pool that talks had no gap, with far relays or with only their way toward it policed. One that only listens had nothing for all 19.5 s, in both of two calls, and no gap before the fix for P16.

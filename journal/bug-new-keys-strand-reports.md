@@ -17,3 +17,5 @@ Such a token may have expired, so it opens nothing. [deploy.md](../docs/deploy.m
 Either would mend it, and either is a new design in every client.
 
 **Test.** `TestAReportThatWaitsIsStoredAfterTheClustersKeysAreReplaced` is expected to fail. `TestAfterNewKeysAReportIsKeptAndOnlyANewTokenFilesIt` holds that the old stub is refused, the letter kept, and a new token taken.
+
+**Review.** An independent tester read this, and saw the marked test fail for the reason given.

@@ -11,3 +11,5 @@
 **Test.** `TestOldPacketsInItsSocketKeepNoSleeperFromPeersThatForgotIt` fails without the fix.
 
 **Cost.** None that was seen. Such packets still pass for a peer that can be reached, for 1.5 s.
+
+**Review.** An independent tester ran it on real processes. Four paused sleepers were heard, and heard their peers, within 0.8 s.

@@ -12,3 +12,5 @@ The store settled both directions from the moment that they met: 220 lost frames
 **Test.** `TestARejoinWhoseQuestionIsNeverAnsweredIsNotSettledFromTheMeeting` has paths that last 0 to 160 ms. Nine of its 18 calls fail without the fix.
 
 **Cost.** Such a call never reconciles, which is listed with W2i. No packet changes.
+
+**Review.** An independent tester read it, and ran the play `redials` on real processes, with 40 crashes of parties. No promise was broken. A path that lasts only a moment was not tried.

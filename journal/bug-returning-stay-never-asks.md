@@ -11,3 +11,5 @@
 **Test.** `TestAStayThatComesBackAfterANamesakeAsksAgainWhereItsLedgerStarts` fails without the fix.
 
 **Cost.** None.
+
+**Review.** An independent tester ran 11 calls with such visits on real processes. All reconciled, and the ledgers of sound joined up and added up to what had played.

@@ -12,3 +12,5 @@ The next 12 frames were then thought bound to be 1,600 kbit/s, as had been order
 **Test.** `TestADrainDoesNotFreezeAStillSceneOverTCP` had gaps of 239 ms. Of 21 simulated drains of a scene that was still from the start, 9 had a gap of over 200 ms, and now the longest is 35 ms.
 
 **Cost.** If the encoder does lag, and its link falls just as a still scene begins to move, one frame that is too large may be sent. A drain within 13 frames of a key frame may still skip some.
+
+**Review.** An independent tester only read the change, and found nothing.
