@@ -17,4 +17,4 @@ A party that hangs up also waits for one that it has heard since, and that lost 
 
 **What is left (N23).** Of 1,000 calls of four, one has an account `waiting` (seed 5061). A party that had filed its report met a newcomer, and left at once since its slot was wanted. The newcomer never heard its tally, and filed an empty, unconfirmed ledger. No fix was tried.
 
-**Review.** An independent tester ran 78 calls on real processes that hung up as they dialled, many with one coordinator each at first, and all 636 accounts agreed. Of 574 simulated endings with outages, sleeps and crashes, four had an account `waiting` or `disputed` though both its ends lived; before this fix and L2's, eight of 562 had. Those were not mended.
+**Review.** An independent tester ran 78 calls on real processes that hung up as they dialled, many with one coordinator each at first, and all 636 accounts agreed. Of 574 simulated endings with outages, sleeps and crashes, three had an account `waiting` or `disputed` though both its ends lived. Like cases came before this fix too, and they were not mended.

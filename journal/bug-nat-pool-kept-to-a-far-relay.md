@@ -17,4 +17,4 @@ A second tester found that a party which only listens never says so, and still g
 
 **Not built.** To allow any host once the picture has stalled would open every call that ever stalls to the eavesdropper.
 
-**Review.** An independent tester ran it on real processes. A party behind a pool that talks had no gap, with far relays or with only their way toward it policed. One that only listens had nothing for all 19.5 s, in both of two calls, and no gap before the fix for P16.
+**Review.** An independent tester ran it on real processes. A party behind a pool that talks had no gap, with far relays or with only their way toward it policed. One that only listens had nothing for all 19.5 s, in both of two calls. Since that was mended, four such calls with far or thin relays had no gap. No eavesdropper was tried.
