@@ -149,3 +149,34 @@ func TestAToolWhoseTokenHasExpiredIsToldToGetAnother(t *testing.T) {
 		t.Errorf("it got %d: %s", w.Code, w.Body)
 	}
 }
+
+// An overtaken call has something happen while an offer waits to hear that it is accepted.
+type overtaken struct {
+	*stage
+	meanwhile func()
+}
+
+func (o overtaken) Accepted(context.Context) error {
+	o.meanwhile()
+	return nil
+}
+
+func TestAToolCanStartAgainThoughItsStopOvertakesItsOffer(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	offer, stop := publishersOffer(t), make(chan func(), 1)
+	g := start(t, func(context.Context, string) (gateway.Call, error) {
+		return overtaken{&stage{closed: make(chan struct{})}, func() {
+			select {
+			case do := <-stop:
+				do()
+			default:
+			}
+		}}, nil
+	})
+	first := ask(g, "POST /whip", "token", offer).Header().Get("Location")
+	stop <- func() { ask(g, "DELETE "+first, "token", "") }
+	if w := ask(g, "POST /whip", "token", offer); w.Code != http.StatusCreated || len(stop) > 0 {
+		t.Errorf("it got %d: %s", w.Code, w.Body)
+	}
+}

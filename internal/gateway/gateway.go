@@ -214,17 +214,11 @@ func (g *Gateway) negotiate(role role) handler {
 		if err != nil {
 			return err
 		}
-		s.close() // that was only the check: ICE gives up sooner than a dial does
-		p, err := g.enter(r.Context(), token, r.Header.Get("Origin") != "")
+		s.close()                                                     // that was only the check: ICE gives up sooner than a dial does
+		if s, err = g.open(r, token, role, offer); err == errHungUp { // the end of its last session came meanwhile
+			s, err = g.open(r, token, role, offer)
+		}
 		if err != nil {
-			return err
-		}
-		g.gate.open(addrOf(r))
-		if s, err = newSession(g.api, role, offer, r.URL.Query()); err != nil {
-			return err
-		}
-		if err := p.attach(s); err != nil {
-			s.close()
 			return err
 		}
 		w.Header().Set("Content-Type", "application/sdp")
@@ -233,6 +227,24 @@ func (g *Gateway) negotiate(role role) handler {
 		io.WriteString(w, s.answer)
 		return nil
 	}
+}
+
+// open gives the token's party a session, and dials if there is no such party.
+func (g *Gateway) open(r *http.Request, token string, role role, offer string) (*session, error) {
+	p, err := g.enter(r.Context(), token, r.Header.Get("Origin") != "")
+	if err != nil {
+		return nil, err
+	}
+	g.gate.open(addrOf(r))
+	s, err := newSession(g.api, role, offer, r.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	if err := p.attach(s); err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
 }
 
 // A client is a party that is in a call, or else where a request came from. A page cannot forge its origin, so it uses up no tool's share.

@@ -132,12 +132,14 @@ func (p *party) all() []*session {
 	return slices.Collect(maps.Values(p.sessions))
 }
 
+var errHungUp = refuse(http.StatusConflict, "this party has hung up")
+
 // attach adds a session. A publisher takes the place of any earlier one.
 func (p *party) attach(s *session) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.leaving.Err() != nil {
-		return refuse(http.StatusConflict, "this party has hung up")
+		return errHungUp
 	}
 	if len(p.sessions) >= mostSessions {
 		return refuse(http.StatusTooManyRequests, "this party has its %d sessions", mostSessions)
