@@ -11,3 +11,5 @@
 **Test.** `TestALeaderWithNoRoomForItsArchiveIsReplaced` has no acknowledgement in a minute without the fix. In the tester's case, run once each, the old build stopped for the 44 s that it was watched, and the new one elected another leader and went on.
 
 **Cost.** A leader whose archive holds up one write for 2 s under load is now replaced. That was not seen.
+
+**Review.** An independent tester filled one, two and all three disks of real coordinators under load, with kills and pauses. Acknowledgements went on within about 3 s of a majority's having room, and none of 16,407 was lost. The replaced leader's status still says `leader`, though not ready, until it has room. The changed helper, `sickDisks`, is as strict as it was.

@@ -17,3 +17,5 @@ And `status` exited with 0, and said nothing, while reports could not be sealed.
 `reports status` prints the storage's error, and its exit code says only whether all are ready.
 
 **Review.** An independent tester asked real coordinators. `/healthz` gave 200 when fresh, alone, or restarted alone, 503 when wiped and alone, and 200 within 2 s of the others' return. The retired key and `status` were only read.
+
+**Review.** On real processes an independent tester found that `/healthz` agreed with a Hello on an intact, an empty and a refilled disk, and that `status` exited with 1 while the storage hung, and with 0 before and after. The retired key was only read.

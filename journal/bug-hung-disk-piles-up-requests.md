@@ -11,3 +11,5 @@
 **Test.** `TestAHungDiskHoldsOnlyAFewOfTheOthersRequests` fails without the fix. The same real case held 189 requests, and grew by 2 MB in all.
 
 **Cost.** Events whose request found no turn in 2 s are not kept there later. Their sender already counted them as not kept.
+
+**Review.** An independent tester froze one real coordinator's disk under 80 joins a second, with the receiver down, and restarted and then wiped the others in turn. It stayed at about 270 goroutines, and all 2,885 joins were told.

@@ -20,3 +20,5 @@ A repeat could do that too, since a second that was ahead of the coordinators' w
 The fix to try is a mark on such a removal that names no visit. It was not built.
 
 **Tried.** On real processes an independent tester's repeat with a second 30 s ahead split the visit before the mend and not after it, and G4b still shows. A late removal of one party did no harm, nor did a `DELETE` that was given up on at a paused or cut-off coordinator.
+
+**Second review.** On real processes, with the backend's clock right or two minutes ahead, an independent tester repeated a dated `DELETE` at every coordinator during the next visit, before and after killing them all. Nobody was put out, and newcomers played.

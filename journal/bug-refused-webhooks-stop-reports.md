@@ -14,3 +14,5 @@
 
 **Still open (S21b).** 64 MB of *reports* that are always refused still stop later ones, until the receiver takes them or their seven days are over: `TestReportsThatAreAlwaysRefusedStopNoLaterOne`, marked.
 No fix was tried. More room only puts it off, and takes it from joins and leaves, which are nowhere else. A refused report could wait as its position alone, and be read from the store for each try.
+
+**Review.** An independent tester read the fix, and had a receiver refuse one webhook in five while real coordinators' disks filled: all of 16,407 reports and 6,011 joins were told. It did not fill the 64 MB. The tests' rig is as strict as it was.

@@ -20,3 +20,5 @@
 Each coordinator now tells of that leave as it reads the stay's report from the store. `TestAReportEndsAReturnThatOnlyAnotherCoordinatorToldOf` failed before. One that comes back over ten minutes after it last heard the party may still be that late.
 
 **Tried.** On real processes an independent tester's case, a rolling restart, gets its leave since the mend. Joins and leaves paired up, before and after it, for 16 sleepers that woke and then hung up, redialled, were removed or found their name taken. The existing tests changed only by the new argument.
+
+**Second review.** On real processes an independent tester saw that leave come when the store was idle. It did not come, 2 of 2, when 2,000 other reports were filed while that coordinator was stopped: after one page, it skips the reports that the others have told of.

@@ -18,3 +18,5 @@ That was undone: `TestARestoredClusterDeletesNoFileThatAnotherBackupNames` faile
 **Still open.** G8b: the file that spans the backup's moment (`TestAFileThatSpansARestoredBackupsMomentRepeatsNoReport`, marked). To delete it would lose its later reports, and to write it anew without the earlier ones would spoil it for a later backup.
 
 **Tried.** An independent tester's three restores on real processes left ten reports unreadable with the first fix, twice of two, and none with the present one. It read the change to `allSealed`, which checks what it did.
+
+**Review.** An independent tester restored real coordinators six times from four backups of branching histories, and killed one after each. Every backup's reports could be read, and no two files had the same range. The case of the deleted file now passes.
