@@ -84,6 +84,15 @@ func (l *lobby) liveCall(call string) desk.LiveCall {
 	return l.desk.LiveCall(l.now(), call)
 }
 
+// withRemovals is liveCall for a DELETE.
+func (l *lobby) withRemovals(call string) desk.LiveCall {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	live := l.desk.LiveCall(l.now(), call)
+	live.Removals = l.desk.InForce(call)
+	return live
+}
+
 // An index is the names of the calls, in order. Making one holds up Hellos, so
 // it is kept for twenty times as long as that took: with few calls, no time at all.
 type index struct {
@@ -111,6 +120,8 @@ type liveQuery struct {
 	After   string
 	Calls   []string
 	Reports []string
+	// Removals asks for the calls' too.
+	Removals bool
 }
 
 type liveAnswer struct {
@@ -126,8 +137,12 @@ type liveAnswer struct {
 
 func (s *server) answerLive(ctx context.Context, q liveQuery) liveAnswer {
 	a := liveAnswer{Born: s.lobby.started(), Blank: s.lobby.blank && time.Since(s.lobby.born) < meet.CheckInEvery}
+	look := s.lobby.liveCall
+	if q.Removals {
+		look = s.lobby.withRemovals
+	}
 	for _, name := range q.Calls {
-		a.Calls = append(a.Calls, s.lobby.liveCall(name))
+		a.Calls = append(a.Calls, look(name))
 	}
 	if len(q.Reports) > 0 {
 		a.Held, a.Searched = s.held(ctx, q.Reports)

@@ -58,7 +58,7 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 	}
 	// The backend's clock may be ahead of ours.
 	removal.At = requestOf(r).who.Issued.Unix()
-	removal = covering(removal, asOf, s.lobby.liveCall(removal.Call))
+	removal = covering(removal, asOf, s.lobby.withRemovals(removal.Call))
 	dates := s.store.Dates()
 	if dates.Clocks <= len(s.peers)/2 { // ours may be ahead, and would shut the name out until then
 		s.removals.Add(removal)
@@ -83,7 +83,7 @@ func (s *server) remove(w http.ResponseWriter, r *http.Request) (any, *refusal) 
 		var theirs []desk.LiveCall
 		asking, cancel := context.WithTimeout(r.Context(), reachPatience*3/4)
 		defer cancel()
-		answers = askEach[liveAnswer](asking, s, "live", liveQuery{Calls: []string{removal.Call}})
+		answers = askEach[liveAnswer](asking, s, "live", liveQuery{Calls: []string{removal.Call}, Removals: true})
 		for _, a := range answers {
 			theirs = append(theirs, a.Calls...)
 		}

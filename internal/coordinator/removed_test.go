@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -276,4 +277,16 @@ func aloneWithAnOldDisk(t *testing.T) (_ *site, removed string) {
 	s.start(0)
 	s.awaitAnswer(0)
 	return s, removed
+}
+
+// A page of 1,000 rooms, each with a month of removals, would be too much to come in time.
+func TestAListingDoesNotCarryRemovalsBetweenCoordinators(t *testing.T) {
+	s := &server{lobby: &lobby{born: time.Now(), date: time.Now, desk: desk.New(desk.Config{})}}
+	s.lobby.desk.Remove(s.lobby.now(), meet.Removal{Call: "c1", At: time.Now().Unix()})
+	if a := s.answerLive(t.Context(), liveQuery{Calls: []string{"c1"}}); len(a.Calls[0].Removals) > 0 {
+		t.Errorf("the answer is %+v", a)
+	}
+	if a := s.answerLive(t.Context(), liveQuery{Calls: []string{"c1"}, Removals: true}); len(a.Calls[0].Removals) != 1 {
+		t.Errorf("the answer for a DELETE is %+v", a)
+	}
 }
