@@ -14,7 +14,11 @@
 
 **What failed.** To end such a stay for good would put out a sleeper whose place is free. To have the party count needs it to know that it was dropped, which it need not.
 
-**Still open.** With K10b: a return is not told if every coordinator has restarted while the party was away, nor its end if all that told of it have lost their disks.
+**A restart** made a desk forget who was away, so no return was told if all had restarted meanwhile. Those stays are now kept with the places, at about 50 bytes each.
+`TestASleepersReturnIsToldThoughTheDeskRestartedMeanwhile` fails without that. With three real coordinators, all restarted, the second join and leave were missing before, and came in both runs after.
+
+**Still open.** With K10b: a return is not told if every coordinator that dropped the stay has lost its disk, or has restarted 12 hours after it last heard of the call. Nor is its end, if all that told of it have lost their disks.
+What is left then has heard the same as for a stay that never went, and the party need not know that it was dropped.
 
 **Review.** An independent tester found a new bug: if only one coordinator told of the return, and it missed the hang-up, no leave paired with that join for 12 hours.
 Each coordinator now tells of that leave as it reads the stay's report from the store. `TestAReportEndsAReturnThatOnlyAnotherCoordinatorToldOf` failed before. One that comes back over ten minutes after it last heard the party may still be that late.

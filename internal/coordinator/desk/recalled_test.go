@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -118,5 +119,47 @@ func TestAnEndingThatComesLateDoesNotSplitTheNextVisit(t *testing.T) {
 	d.Remove(noon+2*time.Second, meet.Removal{Call: a.Call, At: seconds(a.Issued) - 1})
 	if dial("c", "c's").enter(t, d, 3*time.Second).Seat != seat {
 		t.Error("a third is sent to another seat")
+	}
+}
+
+// Its place is given up while it sleeps, and the desk then restarts. The other party may have gone as well.
+func TestASleepersReturnIsToldThoughTheDeskRestartedMeanwhile(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		var told []string
+		var disk []byte
+		d := newDesk(0)
+		d.config.Keep = func(k Kept) { disk, _ = json.Marshal(k) }
+		d.config.Events = func(_, party string, _ uint64, returns int, joined bool) {
+			if e := fmt.Sprint(joined, returns); party == "a" && !slices.Contains(told, e) {
+				told = append(told, e)
+			}
+		}
+		restart := func(at time.Duration) {
+			var kept Kept
+			if err := json.Unmarshal(disk, &kept); err != nil {
+				t.Fatal(err)
+			}
+			d = New(d.config)
+			d.Recall(noon+at, kept)
+		}
+		a, b := dial("a", "a's"), dial("b", "b's")
+		a.enter(t, d, 0)
+		b.enter(t, d, 0)
+		b.Peers[0] = meet.Silence{Holder: meet.HolderOf(a.Party, a.Device), Ms: time.Minute.Milliseconds()}
+		b.say(t, d, time.Minute)
+		if d.Summoned(noon + 11*time.Minute); alone {
+			d.Remove(noon+11*time.Minute, meet.Removal{Call: b.Call, Party: b.Party, At: seconds(noon)})
+			b = dial("c", "c's")
+			b.Left = true
+			b.say(t, d, 11*time.Minute)
+		}
+		restart(12 * time.Minute)
+		a.say(t, d, 13*time.Minute)
+		restart(14 * time.Minute)
+		a.Left = true
+		a.say(t, d, 15*time.Minute)
+		if want := []string{"true 0", "false 0", "true 1", "false 1"}; !slices.Equal(told, want) {
+			t.Errorf("alone: %v; told %q, want %q", alone, told, want)
+		}
 	}
 }
