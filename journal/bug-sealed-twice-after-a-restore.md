@@ -15,7 +15,12 @@
 **What failed.** At first files were named only by the half of the id that a restore keeps. An independent tester showed that a sweep then deleted a file which another backup named.
 That was undone: `TestARestoredClusterDeletesNoFileThatAnotherBackupNames` failed with it.
 
-**Still open.** G8b: the file that spans the backup's moment (`TestAFileThatSpansARestoredBackupsMomentRepeatsNoReport`, marked). To delete it would lose its later reports, and to write it anew without the earlier ones would spoil it for a later backup.
+**The file that spans the backup's moment** was left beside a new one. The leader now takes it, if it starts with the very reports that are to be sealed and the store lacks the rest, and the manifest names only those. Nothing is written or deleted.
+`TestAFileThatSpansARestoredBackupsMomentRepeatsNoReport` has lost its mark, and now also reads the reports back. `TestARestoredClusterTakesTheStartOfAFileOnlyIfThatHasItsReports` has the cases that must not take it.
+It costs three downloads of that file. Its index has too much for that manifest, so a coordinator that needs one makes it from the file, with a warning.
+
+**Still open.** G8b: the restored cluster's files end elsewhere than the old ones, and an old one is the shorter or repeats only what the store has (`TestARestoredClusterThatMakesALongerFileRepeatsNoReport`, marked).
+To delete the old file is the attempt that failed above. To end each new file where an old one does was not built.
 
 **Tried.** An independent tester's three restores on real processes left ten reports unreadable with the first fix, twice of two, and none with the present one. It read the change to `allSealed`, which checks what it did.
 

@@ -76,6 +76,7 @@ gathering:
 					return false, nil
 				}
 				draft = sealed.NewDraft()
+				draft.Repeats = s.repeats
 			}
 			// A file ends at a jump, so that the same holds of all its dates.
 			if stored >= end || draft.Full() || after == state.JumpedAt && after > state.Sealed {

@@ -259,16 +259,19 @@ func TestReportsThatAreSealedAgainAfterARestoreAreInTheBucketOnce(t *testing.T) 
 	r.answersAsEver(0)
 }
 
-// That file has the only copy of the later reports. It passes if a second happens to end between them and the others.
+// That file has the only copy of the later reports. The restored store must not take them for its own.
 func TestAFileThatSpansARestoredBackupsMomentRepeatsNoReport(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
-	need.FixOrLuck(t, "G8b")
 	r, storage := sealedAgain(t, 5)
 	time.Sleep(3 * time.Second) // for a sweep
 	if rows, err := r.rows(storage); err != nil || rows != len(r.acked) {
 		t.Errorf("the files hold %d rows for %d reports: %v", rows, len(r.acked), err)
 	}
+	r.acked = r.acked[:20]
+	r.answersAsEver(0)
+	r.submit(0, 3)
+	r.answersAsEver(0)
 }
 
 // An operator restores the wrong backup, and then the right one. A backup from between those names the wrong one's file.

@@ -23,6 +23,8 @@ import (
 const (
 	// nameFormat is a cluster, the positions of the file's first and last reports, and the start of its digest.
 	nameFormat = "%016x-%013d-%013d-%x.parquet"
+	// A restore keeps the first lineageDigits of a cluster's id.
+	lineageDigits, clusterDigits = 8, 16
 	// indexFolder starts with an underscore, which query engines know to skip.
 	indexFolder = "_index/"
 	// A request has requestTimeout, and more for its size at slowestRate, which is 4 Mbit/s.
@@ -120,20 +122,18 @@ func (b *Bucket) get(ctx context.Context, name string, from, end int64) (data []
 	return data, explain("reading", name, err)
 }
 
-// nameFor returns a new file's name in a folder. If the cluster made the same file under the id that it had
-// before a restore, it takes that one's name, so that the reports are not there twice.
-func (b *Bucket) nameFor(ctx context.Context, folder, base string) (string, error) {
-	const lineageDigits, clusterDigits = 8, 16
+// filesOf lists a folder's files that a cluster made, under its id or one that it had before a restore.
+func (b *Bucket) filesOf(ctx context.Context, folder string, cluster uint64) (names []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + folder + base[:lineageDigits], Recursive: true}) {
+	lineage := fmt.Sprintf("%016x", cluster)[:lineageDigits]
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + folder + lineage, Recursive: true}) {
 		if object.Err != nil {
-			return "", explain("listing", b.name, object.Err)
-		} else if strings.HasSuffix(object.Key, base[clusterDigits:]) {
-			return strings.TrimPrefix(object.Key, b.prefix), nil
+			return nil, explain("listing", b.name, object.Err)
 		}
+		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
 	}
-	return folder + base, ctx.Err()
+	return names, ctx.Err()
 }
 
 // Sweep deletes the files, and their indexes, that are unwanted. It leaves alone whatever else is in the folder.

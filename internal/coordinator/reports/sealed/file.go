@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -29,6 +31,9 @@ const (
 
 // A Draft is a file being made. The same records always make the same file, with the same name.
 type Draft struct {
+	// Repeats, if set, reports whether the store has all of some other file's reports.
+	Repeats func(name string) bool
+
 	file   archive.File
 	oldest int64
 	data   bytes.Buffer
@@ -90,23 +95,55 @@ func (b *Bucket) Put(ctx context.Context, d *Draft, cluster uint64) (archive.Fil
 		return archive.File{}, err
 	}
 	f, data, index := d.file, d.data.Bytes(), d.index.Encode()
-	for block := range slices.Chunk(data, blockBytes) {
-		f.Sums = binary.BigEndian.AppendUint32(f.Sums, crc32.ChecksumIEEE(block))
-	}
+	f.Size, f.Sums, f.IndexSum = int64(len(data)), sumsOf(data), crc32.ChecksumIEEE(index)
 	// The digest in the name keeps a deposed leader from writing other bytes over a committed file.
 	sum := sha256.Sum256(data)
-	name, err := b.nameFor(ctx, time.UnixMilli(d.oldest).UTC().Format("day=2006-01-02/hour=15/"), fmt.Sprintf(nameFormat, cluster, f.First, f.Last, sum[:6]))
-	if f.Name = name; err != nil {
+	folder, base := time.UnixMilli(d.oldest).UTC().Format("day=2006-01-02/hour=15/"), fmt.Sprintf(nameFormat, cluster, f.First, f.Last, sum[:6])
+	f.Name = folder + base
+	// The cluster may have sealed these reports before it was restored. They must not be there twice.
+	earlier, err := b.filesOf(ctx, folder, cluster)
+	if err != nil {
 		return f, err
+	} else if i := slices.IndexFunc(earlier, func(name string) bool { return strings.HasSuffix(name, base[clusterDigits:]) }); i >= 0 {
+		f.Name = earlier[i]
+	} else if longer, ok := b.startOf(ctx, earlier, f, d); ok {
+		return longer, nil
 	}
-	f.Size, f.IndexSum = int64(len(data)), crc32.ChecksumIEEE(index)
 	if err := b.put(ctx, indexName(f.Name), index); err != nil {
 		return f, err
 	}
 	if err := b.put(ctx, f.Name, data); err != nil {
 		return f, err
 	}
-	return f, b.verify(ctx, f, d.content)
+	if err := b.verify(ctx, f, d.content); err != nil {
+		return f, err
+	}
+	_, err = b.Index(ctx, f)
+	return f, err
+}
+
+func sumsOf(data []byte) (sums []byte) {
+	for block := range slices.Chunk(data, blockBytes) {
+		sums = binary.BigEndian.AppendUint32(sums, crc32.ChecksumIEEE(block))
+	}
+	return sums
+}
+
+// startOf looks for a file from before a restore that starts with f's reports, and goes on past the backup's moment.
+// Its manifest then names only those. The file's index has more, so whoever needs one makes it from the file.
+func (b *Bucket) startOf(ctx context.Context, names []string, f archive.File, d *Draft) (archive.File, bool) {
+	for _, name := range names {
+		var first, last archive.Position
+		if _, err := fmt.Sscanf(path.Base(name), nameFormat, new(uint64), &first, &last, new([]byte)); err != nil || first != f.First || last <= f.Last || d.Repeats != nil && d.Repeats(name) {
+			continue
+		}
+		if data, err := b.get(ctx, name, 0, 0); err == nil && len(data) > 0 {
+			if f.Name, f.Size, f.Sums = name, int64(len(data)), sumsOf(data); b.verify(ctx, f, d.content) == nil {
+				return f, true
+			}
+		}
+	}
+	return f, false
 }
 
 func (b *Bucket) verify(ctx context.Context, f archive.File, want []byte) error {
@@ -125,9 +162,6 @@ func (b *Bucket) verify(ctx context.Context, f archive.File, want []byte) error 
 	}
 	if err == nil && !bytes.Equal(content, want) {
 		err = fmt.Errorf("%s does not hold what was put in it", f.Name)
-	}
-	if err == nil {
-		_, err = b.Index(ctx, f)
 	}
 	return err
 }

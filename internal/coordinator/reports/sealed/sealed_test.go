@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/s3test"
 )
 
@@ -162,5 +163,63 @@ func TestEveryDocumentedColumnIsThere(t *testing.T) {
 	}
 	if len(lines) < 5 {
 		t.Errorf("found only %d lines of columns", len(lines))
+	}
+}
+
+// A cluster sealed them all. It is then restored, from a backup or snapshots that have only some, or others in their places.
+func TestARestoredClusterTakesTheStartOfAFileOnlyIfThatHasItsReports(t *testing.T) {
+	all, other := someRecords(archive.GroupRows+100), someRecords(10)
+	other[4].Stored++
+	for _, c := range []struct {
+		cluster        uint64
+		records        []archive.Record
+		hasRest, takes bool
+	}{
+		{2, all[:10], false, true}, {1, all[:archive.GroupRows], false, true}, {2, all[:archive.GroupRows+1], false, true},
+		{2, other, false, false}, {1, all[:10], true, false}, {1<<32 | 2, all[:10], false, false},
+	} {
+		storage := s3test.Start(t, nil)
+		b, whole, err := put(t, storage, all)
+		must(t, err)
+		draft := NewDraft()
+		draft.Repeats = func(string) bool { return c.hasRest }
+		for _, r := range c.records {
+			must(t, draft.Add(r))
+		}
+		f, err := b.Put(t.Context(), draft, c.cluster)
+		if must(t, err); (f.Name == whole.Name) != c.takes {
+			t.Errorf("cluster %x sealed %d reports as %s", c.cluster, len(c.records), f.Name)
+		}
+		var got []archive.Record
+		for first := f.First; first <= f.Last; first = f.PartAt(first).Last + 1 {
+			some, err := b.Read(t.Context(), f.PartAt(first), "")
+			must(t, err)
+			got = append(got, some...)
+		}
+		index, err := b.Index(t.Context(), f)
+		if err != nil {
+			index, err = b.Reindex(t.Context(), f)
+		}
+		if must(t, err); !reflect.DeepEqual(got, c.records) || !bytes.Equal(index, draft.index.Encode()) {
+			t.Errorf("of %d reports, %d come back, with an index of %d bytes", len(c.records), len(got), len(index))
+		}
+		_, err = b.Index(t.Context(), whole) // a later backup names it
+		must(t, err)
+	}
+}
+
+// It has a longer --seal-after than before, or the backup has more of that hour than the file has.
+func TestARestoredClusterThatMakesALongerFileRepeatsNoReport(t *testing.T) {
+	need.Fix(t, "G8b")
+	storage, all := s3test.Start(t, nil), someRecords(15)
+	b, _, err := put(t, storage, all[:10])
+	must(t, err)
+	draft := NewDraft()
+	for _, r := range all {
+		must(t, draft.Add(r))
+	}
+	f, err := b.Put(t.Context(), draft, 2)
+	if must(t, err); len(storage.Files()) > 1 && f.Last > all[9].Position {
+		t.Errorf("the first ten are in both of %q", storage.Files())
 	}
 }
