@@ -13,6 +13,9 @@
 **Cost.** After such a gap, a crashed party's leave comes up to 70 s later from that coordinator.
 
 **Still open.** G12b: a coordinator that hears relays, but not that party or its peers, still tells the false leave (`TestADeskThatOnlyRelaysReachTellsNoLeaveOfAPartyThatTalks`, marked). Its [return](bug-return-is-never-told.md) is told once it gets through.
-To ask the other coordinators first was not built: the desk does no I/O, and has dropped the party by the time that it tells.
+That desk has heard just what it would have if both had crashed, so only a witness can tell it. Two fixes were built, and neither was kept.
+To drop nobody while the whole call is unheard passed the marked test. But two who crashed then had no leave within the hour, where ten minutes are promised, and three other tests failed.
+To ask the relays first, as a roll does, kept the party that talks and dropped the one that crashed. But one relay that never calls the slot quiet then kept a crashed party listed, and relays are not trusted.
+To ask the other coordinators was not built. It would do nothing for one that they cannot reach either.
 
 **Tried.** An independent tester read it, and cut a real coordinator off for ten minutes again: the only leave came at the hang-up.

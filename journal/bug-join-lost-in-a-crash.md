@@ -14,4 +14,4 @@
 
 **Review.** A further review read the wait, for a save that is under way and for a disk that fails or hangs, and found nothing. It ran no attack of its own.
 
-**Still open.** A disk that takes over 250 ms can still lose it. That is listed with K10b. The leave of a party that was put out is [now told again](bug-removed-partys-leave-lost.md).
+**Still open.** A disk that takes over 250 ms can still lose it. That is listed with K10b. The answer must wait for some disk or go without: to wait without limit means that a coordinator which is alone, and whose disk hangs, sets up no call. The leave of a party that was put out is [now told again](bug-removed-partys-leave-lost.md).

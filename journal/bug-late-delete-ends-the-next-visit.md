@@ -17,7 +17,11 @@ The first request arrived after all, and ended their call: 7 of 7 runs.
 A repeat could do that too, since a second that was ahead of the coordinators' was cut down to theirs. Every asking now has just the second that it names: `TestEveryAskingOfADeleteHasTheSecondThatItNames` failed before.
 
 **Still open.** G4b: the same if no asking took effect before the next visit began (`TestAnEndingThatComesLateDoesNotSplitTheNextVisit`, marked). Each desk must work out the visit from the removals alone.
-The fix to try is a mark on such a removal that names no visit. It was not built.
+A fix was built that gives a newcomer the visit of those who talk. It passed the marked test, and failed two others written for it. The newcomer was given the call key that the ended parties hold.
+And a desk that does not know the talkers still gave the new visit, which no other desk could take back. A mark on such a removal, that names no visit, would leak the key likewise. What is left is to move parties that talk to a new seat and key, which they cannot do yet.
+
+G20: a `DELETE` with no `as_of` whose client's going is hidden (`TestALateDeleteThatNamesNoSecondVoidsNoLaterToken`, marked). It is byte for byte a request that was just made to end the present visit, so a coordinator must carry out both or refuse both.
+To refuse both breaks every backend that was written to the documents. The documents now show `as_of`. The Go package and the commands send no such request; the audit's clerks send it without.
 
 **Tried.** On real processes an independent tester's repeat with a second 30 s ahead split the visit before the mend and not after it, and G4b still shows. A late removal of one party did no harm, nor did a `DELETE` that was given up on at a paused or cut-off coordinator.
 

@@ -13,6 +13,7 @@
 **Cost.** 38 bytes for each watch: by calculation 1.3 MB a second for 600,000 parties. It was not measured. Parties' addresses are now on a coordinator's disk for a minute, or until it next runs.
 
 **Still open.** With V1: the same 20 s after every disk is lost (`TestAWatchByUDPOutlastsTheLossOfEveryDisk`, marked), after a party's address has changed,
-or after an outage of over a minute, in which it takes a new socket. Then no coordinator knows where the party is. To watch every second would be 600,000 packets a second at each.
+or after an outage of over a minute, in which it takes a new socket. Then no coordinator knows where the party is, and with every relay stolen nobody else can be trusted to tell it. So nothing can be sent to it before it next sends, and no change to the coordinators can pass that test.
+A shorter period only narrows the gap: to watch every second would be 600,000 packets a second at each.
 
 **Tried.** An independent tester read the change, and found nothing. It ran no attack with watches by UDP.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -46,5 +47,22 @@ func TestEveryAskingOfADeleteHasTheSecondThatItNames(t *testing.T) {
 	s.keepsOut(0, s.token("tech", -time.Minute))
 	if status, _ := s.ask(fmt.Sprint("DELETE /v1/live/c1?as_of=", time.Now().Add(time.Hour).Unix()), s.operator, ""); status != http.StatusBadRequest {
 		t.Errorf("one from an hour ahead gave %d", status)
+	}
+}
+
+// It names no second, was sent before the token was made, and a proxy held it up. To refuse it would pass.
+func TestALateDeleteThatNamesNoSecondVoidsNoLaterToken(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "G20")
+	s := newSite(t, 1, time.Hour)
+	s.startAll()
+	next := s.token("tech", 0)
+	s.admits(0, next)
+	s.within(time.Minute, "it is neither carried out nor refused", func() bool {
+		status, _ := s.ask("DELETE /v1/live/c1", s.operator, "")
+		return status == http.StatusNoContent || status == http.StatusBadRequest
+	})
+	if w, _ := s.Hello(t.Context(), s.addrs[0], next, meet.Hello{}); w.Refused == meet.CallEnded {
+		t.Error("the next visit is ended")
 	}
 }
