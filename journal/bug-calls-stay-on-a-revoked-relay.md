@@ -13,3 +13,5 @@
 **Cost.** Each Welcome is longer by those ids.
 
 **Still open.** A calm call says Hello only every five minutes, so the tester's case, which waits 20 s, still shows. `TestACallLeavesARevokedRelayAtOnce` is marked. The watch for removals could carry the news, but would then wake every party in the fleet at once. That was not built.
+
+**Tested.** An independent tester read the fix, and ran 8 real calls on a relay that was revoked, with newcomers and then a cut of 4 s. Where another relay ran, all four left the revoked one and stayed away. Where none did, all four played on, and left once one came. One stream over TLS took 2 s to return after the cut.

@@ -23,3 +23,5 @@ The other: a direct path is measured as one leg, so two of them do not know that
 | Both, unless its queue is long | 8 of 48 fresh calls, for 16 | Where a downlink really is thin, its sound fell from 45 frames a second to 37, and the other's picture from 2,100 kbit/s to 850. So it was not kept. |
 
 **Still open.** The other cause. It needs the uplink to be a leg of its own on direct paths, and with no relay nothing measures it. `TestOneDirectPathNeverStarvesAnother` is marked.
+
+**Tested.** An independent tester read the fix, and ran its case with real processes for 24 and 36 s. In 7 of 8 calls a picture stopped until the hang-up, for up to 20 s, mostly after the 12 s that the tests run. Without the fix, 4 of 48 streams did. In the simulator, 3 of 10 calls of 40 s had a gap of 6 to 26 s. With a near relay, or a dead one, none of 8 real calls had any.

@@ -41,3 +41,5 @@ Nor did guessing after 1 s in which four packets are lost for each that passes, 
 **Still open (F2g).** A policer that no path has found yet, or that was doubted just before feedback turned late, takes 5 s of such loss to guess. `TestAPolicerThatFitsNoBucketIsFoundSoon` is marked.
 
 Chance can still fit: one of the first 24 calls, with 90% loss, had 275 kbit/s 10 to 20 s later. That is above the floor.
+
+**Tested again.** An independent tester read the mends for F2f and F2g, and ran six real calls through 10 s of 80% loss, four of them with late feedback. Every stream had two thirds of its bitrate or more from 4 s after the loss, and all of it from 8 s. No policer was tried.

@@ -16,3 +16,5 @@ If a silent relay is said to be elsewhere, it counts as unhealthy, and the party
 **What failed.** The first form passed that test, and still failed with real processes. A standby that ignores only probes is never found down, so its news was not heeded. And a party that hears only one relay leaves its Hellos waiting at the coordinators, so the list did not come. `TestACallLearnsThatItsSilentStandbyHasMoved` is for the second of those.
 
 **What remains.** Only a coordinator can move a relay. So one that moved within about 10 s, or while no coordinator answers, is as good as dead to calls under way. A new id needs no coordinator: any relay's news brings it.
+
+**Tested.** An independent tester read both mends, and ran 10 real calls, over UDP and TLS, while the busiest of two relays was killed and replaced every 16 s: four times with a new id at its address, and four with its id at a new one. No picture stopped for over 0.8 s. More than three relays were not tried.

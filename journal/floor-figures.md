@@ -31,7 +31,7 @@ At `5e34a02`, with seed 230870 and no stall of the machine, 11 of 24 stopped, on
 In the one that was traced, the sender went to a relay and back, and then spent at most 4% on repair for 2 s. The simulator shows no change there: 500 such calls were frozen 7.6% of the time, and 7.7% at `7347648`.
 
 **That hop** shows in the simulator too, given a bucket like the kernel's. The relay was 20 ms nearer, and behind the fall's queue that seemed to decide whether a frame would play. So while a direct path has collapsed, a relay between the same networks now counts as no nearer, until it has shown itself to be quite different.
-`TestAFallOnADirectPathDrawsNoHopToARelay` fails without that. It has not been run with real processes. Of 400 streams at the brief's fall on a direct path, on seeds from 52001, these stop for over 1 s:
+`TestAFallOnADirectPathDrawsNoHopToARelay` fails without that. Of 400 streams at the brief's fall on a direct path, on seeds from 52001, these stop for over 1 s:
 
 | Bucket | Before (the worst) | After |
 |---|---|---|
@@ -40,6 +40,8 @@ In the one that was traced, the sender went to a relay and back, and then spent 
 | 16 kB | 65 (2.8 s) | 66 (2.6 s) |
 
 Behind 3 kB, on the 240 streams that were tuned on, 11 stopped. Carrying the loss over a move left 11, giving the relay's legs the direct path's proof 11, or its rate as a proof 8, and sharing its legs whatever the probes said 8.
+
+An independent tester read that mend, and ran six real direct calls through the brief's fall. All stayed direct, and the longest gap was 1.0 s. Where only the direct way fell, to 100 to 250 kbit/s, 11 of 48 streams stopped for 1 to 3.6 s though a relay had room, and 3 of 16 without this mend.
 
 **Causes.** At a fall, the sharp frames that left before its first sign fill the thin link for about a second. With late feedback all repair must go ahead, which leaves the brief's link barely room for the floor, so any pause makes a thin spell.
 A bucket hides a link's limit until a queue has built. The attempts are in the entries that the table links to. The one that works at a fall is a smaller best picture, which every good call would pay for.
