@@ -26,3 +26,4 @@ Each coordinator now tells of that leave as it reads the stay's report from the 
 **Tried.** On real processes an independent tester's case, a rolling restart, gets its leave since the mend. Joins and leaves paired up, before and after it, for 16 sleepers that woke and then hung up, redialled, were removed or found their name taken. The existing tests changed only by the new argument.
 
 **Second review.** On real processes an independent tester saw that leave come when the store was idle. It did not come, 2 of 2, when 2,000 other reports were filed while that coordinator was stopped: after one page, it skips the reports that the others have told of.
+Each coordinator now asks the store for the reports of such stays by their ids, every 2 s. `TestAReportEndsAReturnThoughItIsNotReadForItsWebhook` failed before, and the tester's case now passes.

@@ -113,12 +113,12 @@ type server struct {
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, c Config) error {
-	tcp, err := net.Listen("tcp", c.Listen)
+	tcp, err := patiently(net.Listen, "tcp", c.Listen)
 	if err != nil {
 		return explainListen(err, "--listen")
 	}
 	defer tcp.Close()
-	udp, err := net.ListenPacket("udp", tcp.Addr().String())
+	udp, err := patiently(net.ListenPacket, "udp", tcp.Addr().String())
 	if err != nil {
 		return explainListen(err, "--listen")
 	}
@@ -174,7 +174,8 @@ func Run(ctx context.Context, c Config) error {
 		running.Go(func() { s.followRemovals(background, id) })
 	}
 	if s.hooks != nil {
-		running.Go(func() { s.hooks.Run(background, s.pageAndEndReturns) })
+		running.Go(func() { s.hooks.Run(background, store.Page) })
+		running.Go(func() { s.endReturns(background) })
 	}
 
 	failed := make(chan error, 3)
@@ -232,6 +233,15 @@ func (s *server) newAPI(routes http.Handler, config *tls.Config) *http.Server {
 		DisableGeneralOptionsHandler: true,
 		// Failed handshakes are routine on bad networks.
 		ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
+	}
+}
+
+// patiently listens, and gives whatever has the port a second to let go of it: it may be the last run's socket.
+func patiently[T any](listen func(network, addr string) (T, error), network, addr string) (T, error) {
+	for end := time.Now().Add(time.Second); ; time.Sleep(20 * time.Millisecond) {
+		if l, err := listen(network, addr); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(end) {
+			return l, err
+		}
 	}
 }
 

@@ -200,8 +200,8 @@ func TestARemovedPartysLeaveOutlastsAKill(t *testing.T) {
 	s.within(30*time.Second, "the leave has not come", left.Load)
 }
 
-// Only the second coordinator saw the stay come back, and it misses the hang-up.
-func TestAReportEndsAReturnThatOnlyAnotherCoordinatorToldOf(t *testing.T) {
+// returned lays out a site whose second coordinator can be made to remember that a stay came back. It misses the hang-up.
+func returned(t *testing.T) (_ *site, remember, file func(), hasLeft func() bool) {
 	need.TimeOrCI(t)
 	s := newSite(t, 3, time.Hour)
 	var left atomic.Bool
@@ -218,8 +218,28 @@ func TestAReportEndsAReturnThatOnlyAnotherCoordinatorToldOf(t *testing.T) {
 	filed := stayOf(token, 1)
 	k := desk.Kept{Call: "c1", At: time.Duration(time.Now().UnixNano())}
 	k.Slots[0] = desk.KeptPlace{Badge: meet.Badge{Party: "tech", Issued: filed.Issued}, Stay: 1, Returns: 1}
-	must(t, durable.WriteFile(filepath.Join(s.configs[1].Store.Dir, placesFile), appendKept(nil, &k)))
+	remember = func() {
+		must(t, durable.WriteFile(filepath.Join(s.configs[1].Store.Dir, placesFile), appendKept(nil, &k)))
+	}
+	return s, remember, func() { must(t, s.Deliver(t.Context(), s.addrs[:1], token, filed)) }, left.Load
+}
+
+func TestAReportEndsAReturnThatOnlyAnotherCoordinatorToldOf(t *testing.T) {
+	s, remember, file, hasLeft := returned(t)
+	remember()
 	s.startAll()
-	must(t, s.Deliver(t.Context(), s.addrs[:1], token, filed))
-	s.within(30*time.Second, "its last leave has not come", left.Load)
+	file()
+	s.within(30*time.Second, "its last leave has not come", hasLeft)
+}
+
+// A coordinator that was away skips the reports that the others have told of. Here it has read past this one.
+func TestAReportEndsAReturnThoughItIsNotReadForItsWebhook(t *testing.T) {
+	s, remember, file, hasLeft := returned(t)
+	s.startAll()
+	file()
+	time.Sleep(3 * time.Second)
+	s.stop(1)
+	remember()
+	s.startAll()
+	s.within(30*time.Second, "its last leave has not come", hasLeft)
 }

@@ -13,10 +13,10 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/coordinator/desk"
-	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/webhook"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // livePage is about 200 kB of calls.
@@ -58,19 +58,31 @@ func (s *server) tellFiled(id, token, signer string) (told bool) {
 	return true
 }
 
-// pageAndEndReturns lists the store for the webhooks. Only this desk may have told of a stay's return, and
-// have missed its hang-up. Then no other coordinator's leave pairs with that, so it tells of its own.
-func (s *server) pageAndEndReturns(ctx context.Context, after archive.Position) (archive.Page, error) {
-	page, err := s.store.Page(ctx, after)
-	for _, r := range page.Records {
-		call, _ := report.Split(r.ID)
-		for _, p := range s.lobby.liveCall(call).Parties {
-			if p.Returns > 0 && !p.Left && reportOf(call, p) == r.ID {
-				s.tell(call, p.Name, p.Stay, p.Returns, false)
+// returnsEvery is how often the store is asked for the reports of stays that have come back, which are few.
+const returnsEvery = 2 * time.Second
+
+// endReturns tells of the leave of each stay that came back, once its report is stored. Only this desk may have told
+// of its return, and have missed its hang-up. Then no other coordinator's leave pairs with that.
+func (s *server) endReturns(ctx context.Context) {
+	for told := map[string]int{}; wait.For(ctx, returnsEvery); {
+		s.lobby.mu.Lock()
+		calls := s.lobby.desk.Returned()
+		s.lobby.mu.Unlock()
+		was := told
+		told = map[string]int{}
+		for _, call := range calls {
+			for _, p := range s.lobby.liveCall(call).Parties {
+				if id := reportOf(call, p); p.Returns == 0 || p.Left {
+					continue
+				} else if was[id] == p.Returns {
+					told[id] = p.Returns
+				} else if held, _ := s.held(ctx, []string{id}); len(held) > 0 {
+					told[id] = p.Returns
+					s.tell(call, p.Name, p.Stay, p.Returns, false)
+				}
 			}
 		}
 	}
-	return page, err
 }
 
 // reportOf returns the id that a stay's report will have.

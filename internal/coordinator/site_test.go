@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator/reports"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/sys/ports"
 )
 
@@ -102,4 +104,13 @@ func (s *site) within(limit time.Duration, complaint string, done func() bool) {
 			s.t.Fatalf("after %v, %s", limit, complaint)
 		}
 	}
+}
+
+func TestACoordinatorWaitsAMomentForItsPort(t *testing.T) {
+	need.TimeOrCI(t)
+	s := layOut(t, 1, time.Hour)
+	last, err := net.ListenPacket("udp", s.addr)
+	must(t, err)
+	time.AfterFunc(100*time.Millisecond, func() { last.Close() })
+	s.startAll()
 }

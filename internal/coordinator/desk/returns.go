@@ -57,6 +57,19 @@ func (d *Desk) drop(c *call, m *member) {
 func (d *Desk) arrive(c *call, m *member) {
 	if x := c.droppedAs(m.party, m.stay); x != nil && x.away {
 		x.returns, x.away = x.returns+1, false
+		d.returned[c.id] = true
 	}
 	d.tell(c, m, true)
+}
+
+// Returned lists the calls with a stay that has come back and not left again, in no order.
+func (d *Desk) Returned() (calls []string) {
+	for id := range d.returned {
+		if c := d.board.get(id); c != nil && c.find(func(m *member) bool { return m.left == 0 && c.returns(m.party, m.stay) > 0 }) != nil {
+			calls = append(calls, id)
+		} else {
+			delete(d.returned, id)
+		}
+	}
+	return calls
 }

@@ -150,7 +150,6 @@ func TestAReturnIsNoRepeatOfTheFirstJoin(t *testing.T) {
 	}
 }
 
-// A backend whose handler for reports is broken must still hear of joins, however many reports wait.
 func TestEventsThatAreAlwaysRefusedHoldUpNoOtherOfTheirType(t *testing.T) {
 	need.TimeOrCI(t)
 	need.Fix(t, "E23")
@@ -173,6 +172,7 @@ func TestEventsThatAreAlwaysRefusedHoldUpNoOtherOfTheirType(t *testing.T) {
 	}
 }
 
+// A backend whose handler for reports is broken must still hear of joins, however many reports wait.
 func TestATypeThatIsAlwaysRefusedHoldsUpNoOther(t *testing.T) {
 	need.TimeOrCI(t)
 	r := newRig(t, func(e backend.Event) bool { return e.Type == backend.ReportStored })
