@@ -16,4 +16,4 @@ The tester's script then showed the screen in 9 tries of 9, beside a second brow
 
 **What failed.** Easing after six late pictures in a row: at 250 ms the first of each three is in time.
 
-**Review.** An independent tester read the fix, and shared a moving screen from Chromium against real processes. Once at 360 lines, it was never frozen beside 28 busy loops on four cores. With VP8 it eases sooner than was meant: one hold-up of the Worker of 400 ms took it to 360 lines in 3 of 3 tries, and a busy machine did with none. H.264 kept 720.
+**Review.** An independent tester read the fix, and shared a moving screen from Chromium against real processes. Once at 360 lines, it was never frozen beside 28 busy loops on four cores. With VP8 it eases sooner than was meant: one hold-up of the Worker of 400 ms took it to 360 lines in 3 of 3 tries, and a busy machine did with none. H.264 kept 720. See [N30](bug-screen-loses-its-pixels-after-a-hitch.md).

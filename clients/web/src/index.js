@@ -161,7 +161,7 @@ export class Call extends EventTarget {
   async send(text) {
     const taken = this.state == 'joined' && await new Promise(answer => {
       this.#sending.push(answer);
-      this.#tell('send', {text: String(text)});
+      this.#tell('send', {text: String(text), to: [...this.parties.keys()]});
     });
     if (!taken) throw new CallError('unsent', 'the message is too long, another party is far behind, or the call is not under way');
   }

@@ -1,7 +1,7 @@
 // The JavaScript API keeps to index.d.ts, and refuses what it cannot use.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {enter, inWorker, open, start} from './harness.mjs';
+import {enter, eventually, inWorker, open, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -223,4 +223,43 @@ test('a call whose worklet cannot be downloaded ends, and says so', async t => {
     return [await call.join().catch(({reason}) => reason), call.state];
   }, cluster.run('token', 'mute', 'tech'));
   assert.deepEqual(ending, ['download', 'ended']);
+});
+
+test('a picture that carries a rotation or a flip is seen as a video element shows it', async t => {
+  const clinic = await enter(cluster, t, 'turned', 'clinic'), tech = await enter(cluster, t, 'turned', 'tech');
+  await tech.evaluate(() => {
+    const pen = new OffscreenCanvas(320, 176).getContext('2d'), track = new MediaStreamTrackGenerator({kind: 'video'}), writer = track.writable.getWriter();
+    Object.assign(pen, {fillStyle: 'blue'}).fillRect(0, 0, 320, 176);
+    Object.assign(pen, {fillStyle: 'red'}).fillRect(0, 0, 160, 88);
+    setInterval(() => writer.write(new VideoFrame(pen.canvas, {timestamp: 1000 * performance.now(), ...self.turn})), 66);
+    call.setVideo(track);
+  });
+  await clinic.waitForFunction(() => call.parties.size);
+  await clinic.evaluate(() => document.body.append(call.parties.get('tech').video));
+  // The corners are top left, top right, bottom left and bottom right.
+  for (const [turn, want] of [[{}, 'wide rbbb'], [{rotation: 180}, 'wide bbbr'], [{rotation: 90}, 'tall brbb'], [{rotation: 270}, 'tall bbrb'], [{flip: true}, 'wide brbb']]) {
+    await tech.evaluate(turn => self.turn = turn, turn);
+    await eventually(want, async () => want == await clinic.evaluate(() => {
+      const {video} = call.parties.get('tech'), pen = new OffscreenCanvas(8, 8).getContext('2d');
+      pen.drawImage(video, 0, 0, 8, 8);
+      return (video.width > video.height ? 'wide ' : 'tall ') + [[1, 1], [6, 1], [1, 6], [6, 6]].map(([x, y]) => pen.getImageData(x, y, 1, 1).data[0] > 128 ? 'r' : 'b').join('');
+    }));
+  }
+});
+
+test('a message for a party that only the page still lists is said not to have come', async t => {
+  const clinic = await enter(cluster, t, 'lagging', 'clinic'), tech = await enter(cluster, t, 'lagging', 'tech', {before() {
+    // It sends when the news of the leave is next in its queue.
+    self.Worker = class extends Worker {
+      constructor(...args) {
+        super(...args);
+        this.addEventListener('message', ({data}) => data.do == 'Peer' && data.Left && (self.late = {listed: [...call.parties.keys()], sent: call.send('late')}));
+      }
+    };
+  }});
+  await tech.evaluate(() => (self.undelivered = [], call.addEventListener('undelivered', ({detail}) => undelivered.push(detail))));
+  await Promise.all([tech, clinic].map(page => page.waitForFunction(() => call.parties.size)));
+  await clinic.evaluate(() => call.hangup());
+  await tech.waitForFunction(() => self.late);
+  assert.deepEqual(await tech.evaluate(async () => (await late.sent, await call.send('for nobody'), [late.listed, undelivered])), [['clinic'], [{to: 'clinic', messages: 1}]]);
 });

@@ -5,7 +5,8 @@ import {Video} from '../src/worker/encode.js';
 import {now} from '../src/worker/endpoint.js';
 
 // Shares a still screen for 30 s, through an encoder that takes cost(height) ms for each picture, one after another.
-function share(t, cost) {
+// With lag, the screen moves, and its pictures are lag(ms) old as they come.
+function share(t, cost, lag) {
   t.mock.timers.enable({apis: ['setTimeout']});
   let awake = performance.now(), date = Date.now(), longestQueue = 0;
   t.mock.method(performance, 'now', () => awake);
@@ -32,9 +33,11 @@ function share(t, cost) {
   const writeVideo = (captured, [made]) => made && now() - captured < 350 && heights.push(made.data.length);
   const video = Object.assign(new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo}), {screen: true, encoders: [{codec: 'vp8', obeys: true}]});
   video.blank();
-  video.take({displayWidth: 1280, displayHeight: 720, close() {}}, now());
+  const picture = {displayWidth: 1280, displayHeight: 720, close() {}};
+  video.take(picture, now());
   for (let ms = 0; ms < 30000; ms++, awake++, date++) {
     if (ms == 10000) heights.length = 0;
+    if (lag && ms % 33 == 0) video.take(picture, now() - lag(ms));
     t.mock.timers.tick(1);
   }
   video.stop();
@@ -56,3 +59,14 @@ test('pictures do not pile up in an encoder that is slow at any size', t => {
   const {heights, longestQueue} = share(t, () => 300);
   assert.ok(longestQueue <= 5 && heights.length >= 10, `${longestQueue} pictures waited, and ${heights.length} were sent in time in 20 s`);
 });
+
+test('a screen keeps its pixels though its encoder is slow for 1.6 s', t => {
+  let pictures = 0;
+  assert.deepEqual(new Set(share(t, () => ++pictures > 100 && pictures <= 108 ? 200 : 20).heights), new Set([720]));
+});
+
+for (const held of [400, 4000]) {
+  test(`a screen keeps its pixels though they reach the encoder late for ${held} ms`, t => {
+    assert.deepEqual(new Set(share(t, () => 20, ms => ms > 5000 && ms < 5000 + held ? 400 : 0).heights), new Set([720]));
+  });
+}

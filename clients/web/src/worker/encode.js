@@ -20,8 +20,8 @@ const FIXED_KBPS = 1000;
 // An encoder that has said nothing for this long has dropped the picture.
 const ENCODE_MS = 600;
 const MOST_STRAIN = 0.25, EASE_MS = 60000, MOST_MISSED_MS = 60000;
-// A picture that took longer than this to encode can hardly be shown. A screen eases when most do, and not for the three that one hitch delays.
-const SLOW_MS = 300, SLOW_WEIGHT = 1 / 6, MOST_SLOW = 0.5;
+// A picture that is older than this once encoded can hardly be shown. A screen eases when the encoder has made most so for longer than a hitch does.
+const SLOW_MS = 300, SLOW_WEIGHT = 1 / 6, MOST_SLOW = 0.5, LASTING_MS = 2000;
 // A picture that takes under this share of its order for a second has all the bits that it can use.
 const SATED_SHARE = 0.25;
 // Within the endpoint's limits.
@@ -37,6 +37,17 @@ const bytesOf = chunk => {
 // A picture that Chromium's H.264 scales down to exactly its own shape is a key frame at each new bitrate. Two pixels fewer avoid that.
 function trim({visibleRect: {x, y, width, height}}, to) {
   return {x, y, width: width > to.width && width * to.height == height * to.width ? width - 2 : width, height};
+}
+
+// An encoder does not turn pixels. It says how they lie in its decoderConfig, which is not sent.
+let easel;
+function upright(picture) {
+  if (!picture.rotation && !picture.flip) return picture;
+  const {displayWidth: width, displayHeight: height, timestamp} = picture;
+  if (easel?.width != width || easel.height != height) easel = new OffscreenCanvas(width, height);
+  easel.getContext('2d', {alpha: false}).drawImage(picture, 0, 0, width, height);
+  picture.close();
+  return new VideoFrame(easel, {timestamp});
 }
 
 /** The camera's ticks, 30 a second whatever it really does. They are encoded side by side, and written in order. */
@@ -60,6 +71,7 @@ export class Video {
   #timer;
   #strain = 0; // the share of recent pictures that found the encoders behind
   #slow = 0; // the share of a screen's recent pictures that took too long
+  #slowSince; // when that became most of them
   #small = 0; // how many pictures in a row took little of their order
   #last;
 
@@ -75,6 +87,7 @@ export class Video {
 
   /** Takes a picture, which it closes. */
   take(picture, captured) {
+    picture = upright(picture);
     this.#last?.close();
     this.#last = this.screen ? picture : null; // a camera has few to lend
     if (now() > this.#next - TICK_MS) this.#tick(picture, captured); // or the camera is faster than 30
@@ -110,7 +123,7 @@ export class Video {
     const behind = this.#ticks.filter(tick => tick.awaited).length >= 3;
     if (picture) this.#noteStrain(behind);
     const orders = picture && !behind ? this.#endpoint.orders() : [];
-    const tick = {number: this.#number++, captured, awaited: orders.length, encodings: []};
+    const tick = {number: this.#number++, captured, begun: t, awaited: orders.length, encodings: []};
     this.#ticks.push(tick);
     for (const order of orders) {
       const layer = this.#layers[order.layer] ??= new Layer(codec => this.avoid(codec));
@@ -131,9 +144,11 @@ export class Video {
     if (this.#strain > MOST_STRAIN) this.easeUntil = now() + EASE_MS;
   }
 
-  #noteDelay(captured) {
-    this.#slow += ((now() - captured > SLOW_MS) - this.#slow) * SLOW_WEIGHT;
-    if (this.#slow > MOST_SLOW) this.easeScreenUntil = now() + EASE_MS;
+  #noteDelay({captured, begun}) {
+    const t = now(), slow = t - captured > SLOW_MS && t - begun > SLOW_MS / 2; // fewer pixels do not help one that came late
+    this.#slow += (slow - this.#slow) * SLOW_WEIGHT;
+    this.#slowSince = this.#slow > MOST_SLOW ? this.#slowSince ?? t : undefined;
+    if (t - this.#slowSince > LASTING_MS) this.easeScreenUntil = t + EASE_MS;
   }
 
   #write() {
@@ -141,7 +156,7 @@ export class Video {
       const tick = this.#ticks.shift();
       const [thinnest] = tick.encodings.sort((a, b) => a.kbps - b.kbps);
       if (thinnest) this.#small = kbpsOf(thinnest.data) < SATED_SHARE * thinnest.kbps ? this.#small + 1 : 0;
-      if (this.screen && (thinnest || tick.awaited)) this.#noteDelay(tick.captured);
+      if (this.screen && (thinnest || tick.awaited)) this.#noteDelay(tick);
       this.#record?.video(tick);
       this.#endpoint.writeVideo(tick.captured, tick.encodings);
     }

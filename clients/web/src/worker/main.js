@@ -18,7 +18,7 @@ const UNDECODABLE = '\xffundecodable ';
 const bytesOf = binary => Uint8Array.from(binary, c => c.charCodeAt(0));
 
 let endpoint, links, video, audio, record, speaker, admitted, hungUp;
-const players = new Map();
+const players = new Map(), listed = new Set();
 
 function player(from) {
   const trouble = codec => endpoint.call('sendMessage', bytesOf(UNDECODABLE + codec));
@@ -59,6 +59,7 @@ const orders = {
     endpoint.onframe = frame => player(frame.from).take(frame);
     endpoint.on('Relay', relay => links.learn(relay));
     endpoint.on('Peer', ({Party, Left}) => Left && players.get(Party)?.reset());
+    endpoint.on('Peer', ({Party, Left}) => Left ? listed.delete(Party) : listed.add(Party));
     endpoint.on('Message', hear);
     endpoint.on('Decision', ({VideoKbps, Why}) => postMessage({do: 'quality', kbps: VideoKbps, why: VideoKbps && video.sated ? 'full rate' : Why}));
     endpoint.on('Admitted', keepDrafts);
@@ -87,7 +88,12 @@ const orders = {
     if (cameraOff) video.blank();
     endpoint.call('setState', null, muted, cameraOff, screen);
   },
-  send: ({text}) => postMessage({do: 'sent', taken: !!endpoint.call('sendMessage', text)}),
+  send({text, to}) {
+    const gone = to.filter(name => !listed.has(name)); // the page had yet to hear that they left
+    const taken = !!endpoint.call('sendMessage', text);
+    if (taken) for (const To of gone) postMessage({do: 'Undelivered', To, Messages: 1});
+    postMessage({do: 'sent', taken});
+  },
   vouch: ({ahead, within}) => endpoint.call('vouch', null, Date.now() + 0.5 + ahead - now(), within + 1),
   online: () => links?.hurry(),
   stats: () => postMessage({do: 'stats', busyMs: endpoint?.busy ?? 0, received: links?.received}),
