@@ -10,7 +10,7 @@ The other: a direct path is measured as one leg, so two of them do not know that
 
 **Fix.** A direct path's limit is charged only with its own bytes. Its queue is still charged with all.
 
-**Test.** `TestDirectPathsThatShareAThinUplinkAllCarryAPicture` fails without the fix, and that case has lost its mark. Of 400 simulated calls on fresh seeds, with uplinks of 700 to 1,300 kbit/s, 3 have a gap of over 1.5 s, from 148.
+**Test.** `TestDirectPathsThatShareAThinUplinkAllCarryAPicture` fails without the fix, and that case has lost its mark. Of 400 simulated calls of 12 s on fresh seeds, with uplinks of 700 to 1,300 kbit/s, 3 have a gap of over 1.5 s, from 148. That holds only for a call's start: see below.
 
 **Cost.** None: those pictures have 8 to 18% more.
 
@@ -22,6 +22,6 @@ The other: a direct path is measured as one leg, so two of them do not know that
 | A frame for the starved one after six are skipped | 6, for 18 | Those are the seeds that were traced. |
 | Both, unless its queue is long | 8 of 48 fresh calls, for 16 | Where a downlink really is thin, its sound fell from 45 frames a second to 37, and the other's picture from 2,100 kbit/s to 850. So it was not kept. |
 
-**Still open.** The other cause. It needs the uplink to be a leg of its own on direct paths, and with no relay nothing measures it. `TestOneDirectPathNeverStarvesAnother` is marked.
+**Still open.** The other cause, which is common in longer calls. Of 20 simulated calls of 40 s, with uplinks of 700 and 900 kbit/s, 7 have a gap of 6 to 27 s. It needs the uplink to be a leg of its own on direct paths, and with no relay nothing measures it. `TestOneDirectPathNeverStarvesAnother` and `TestNoDirectPathIsStarvedLaterInTheCall` are marked.
 
-**Tested.** An independent tester read the fix, and ran its case with real processes for 24 and 36 s. In 7 of 8 calls a picture stopped until the hang-up, for up to 20 s, mostly after the 12 s that the tests run. Without the fix, 4 of 48 streams did. In the simulator, 3 of 10 calls of 40 s had a gap of 6 to 26 s. With a near relay, or a dead one, none of 8 real calls had any.
+**Tested.** An independent tester read the fix, and ran its case with real processes for 24 and 36 s. In 7 of 8 calls a picture stopped until the hang-up, for up to 20 s, mostly after the 12 s that the tests run. That was 11 of 48 streams. Without the fix 4 of 48 did, all in one of two runs, which is too few to tell the two apart. In the simulator, 3 of 10 calls of 40 s had a gap of 6 to 26 s. With a near relay, or a dead one, none of 8 real calls had any.

@@ -22,6 +22,6 @@
 
 **A test that tipped.** This draws calls anew. On one base, seed 59 of `TestAtRandomNobodyIsLeftOutInSilence` then ended with two of one name, in groups that had been told of their split, which is Z6b. With later mends all 400 seeds pass, by a new draw and not by a fix.
 
-**Still open.** The first report can overstate the link: in one trace by 1,100 kbit/s for 600, with a queue taken for distance. The picture follows it for a second. `TestALateFirstReportOverstatesNoThinLink` is marked.
+**Still open.** The first report can overstate the link: in one trace by 1,100 kbit/s for 600, with a queue taken for distance. The picture follows it for a second. Of the 100 calls of `TestALateFirstReportOverstatesNoThinLink`, the 17 that fail are marked, each alone. All are among the 50 that can go direct, so a change that draws calls anew will move the failures among those.
 
 **Tested.** An independent tester read the fix, and reran the first case twice with real processes. None of 12 calls with late feedback stopped for over 0.9 s. In one run without the fix, each of 6 calls stopped for 0.8 to 1.4 s. Behind a bucket of 32 kB, 8 of 16 streams still stopped for 2 to 3.7 s early in the call, where 15 had.

@@ -27,7 +27,7 @@ With prompt feedback behind that bucket none of 24 did, though an earlier trial 
 **What failed.** To vouch for 480 kbit/s stalled 7 of 300 streams on a steady link behind a large bucket, where 2 had. To hold the relay's legs to the direct path's rate only until their first news put the overflow off by 2 s.
 To take that rate as proven at every move, and not only at a failure, stalled 9 of those 300.
 
-**Still open.** `TestEveryCallWithLateFeedbackSoonLeavesADirectPathThatIsCut` is marked, with the two calls that were traced. In one the peer already sent by the relay, so the direct path's silence meant nothing, and it counted as 0.9 alive though the peer no longer heard it.
+**Still open.** `TestEveryCallWithLateFeedbackSoonLeavesADirectPathThatIsCut` has the two calls that were traced, each with its own mark. In one the peer already sent by the relay, so the direct path's silence meant nothing, and it counted as 0.9 alive though the peer no longer heard it.
 In the other, late news of old probes made a wide uplink seem as thin as was vouched for.
 
 **Tested.** An independent tester read the fix, and cut the direct paths of 16 real calls with late feedback. Behind a plain queue no stream of 16 stopped for over 1 s at the cut. Behind a bucket of 32 kB, 3 of 16 stopped for 1.5 to 1.9 s, where 6 had for 1.5 to 1.8 s. A run on overloaded cores had longer gaps. No policer was tried.

@@ -64,6 +64,17 @@ func TestOneDirectPathNeverStarvesAnother(t *testing.T) {
 	allSeeEachOther(t, call, 5*time.Second, 12*time.Second)
 }
 
+// Given 40 s, that happens in about one call in three, and the picture may never come back.
+func TestNoDirectPathIsStarvedLaterInTheCall(t *testing.T) {
+	need.Time(t)
+	need.FixOrLuck(t, "R15d")
+	s := simtest.Load(t, groupWithOneRelay(900, 200*time.Millisecond))
+	s.Duration = 40 * time.Second
+	call := simtest.StartWith(t, s, sim.Options{Seed: 2})
+	call.Run(s.Duration)
+	allSeeEachOther(t, call, 5*time.Second, s.Duration-time.Second)
+}
+
 // Each has been heard by the relay, but no path by it has opened yet.
 func TestAGroupGoesDirectWhenItsOnlyRelayDiesAsTheyMeet(t *testing.T) {
 	need.Time(t)

@@ -1,7 +1,9 @@
 package promises
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,9 +63,14 @@ func TestFeedbackThatIsLateFromTheStartOverfillsNoThinLink(t *testing.T) {
 func TestALateFirstReportOverstatesNoThinLink(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "J4")
-	for seed := uint64(1); seed <= 100 && !t.Failed(); seed++ {
-		startsWithLateFeedback(t, "{kbps: 600, delay: 25ms, queue_bytes: 30000}", seed)
+	stalls := []uint64{7, 15, 17, 31, 37, 39, 49, 53, 61, 71, 73, 75, 77, 91, 93, 95, 99}
+	for seed := uint64(1); seed <= 100; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if slices.Contains(stalls, seed) {
+				need.FixOrLuck(t, "J4")
+			}
+			startsWithLateFeedback(t, "{kbps: 600, delay: 25ms, queue_bytes: 30000}", seed)
+		})
 	}
 }
 
@@ -101,9 +108,14 @@ func TestAThinCallWithLateFeedbackSoonLeavesADirectPathThatIsCut(t *testing.T) {
 func TestEveryCallWithLateFeedbackSoonLeavesADirectPathThatIsCut(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.FixOrLuck(t, "T3h")
-	leavesACutPath(t, "{kbps: 400, delay: 15ms}", sim.Options{Seed: 63016})
-	leavesACutPath(t, "{kbps: 2000, delay: 15ms}", sim.Options{Seed: 63057})
+	t.Run("on a thin link", func(t *testing.T) {
+		need.FixOrLuck(t, "T3h")
+		leavesACutPath(t, "{kbps: 400, delay: 15ms}", sim.Options{Seed: 63016})
+	})
+	t.Run("on a wide link", func(t *testing.T) {
+		need.FixOrLuck(t, "T3h")
+		leavesACutPath(t, "{kbps: 2000, delay: 15ms}", sim.Options{Seed: 63057})
+	})
 }
 
 func leavesACutPath(t *testing.T, link string, o sim.Options) {
