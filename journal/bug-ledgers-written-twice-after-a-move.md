@@ -15,6 +15,6 @@ A party that hangs up also waits for one that it has heard since, and that lost 
 
 **Cost.** If the party that lost its slot never turns up, the hang-up takes 18 s.
 
-**What is left (N23).** Of 1,000 calls of four, one has an account `waiting` (seed 5061). A party that had filed its report met a newcomer, and left at once since its slot was wanted. The newcomer never heard its tally, and filed an empty, unconfirmed ledger. No fix was tried.
+**What was left.** Of 1,000 calls of four, one had an account `waiting`, for [another reason](bug-newcomer-never-hears-unfiled.md) (N23).
 
-**Review.** An independent tester ran 78 calls on real processes that hung up as they dialled, many with one coordinator each at first, and all 636 accounts agreed. Of 574 simulated endings with outages, sleeps and crashes, three had an account `waiting` or `disputed` though both its ends lived. Like cases came before this fix too, and they were not mended.
+**Review.** An independent tester ran 78 calls on real processes that hung up as they dialled, many with one coordinator each at first, and all 636 accounts agreed. Of 574 simulated endings with outages, sleeps and crashes, three had an account `waiting` or `disputed` though both its ends lived. Like cases came before this fix too. They are [L4](bug-disputed-after-one-kind-played.md), N23 and [L5](bug-namesake-cuts-settling-short.md).

@@ -132,7 +132,6 @@ func TestPartiesThatHangUpAsTheyDialTogetherWriteEachLedgerOnce(t *testing.T) {
 
 // b has filed its report when d turns up. Its slot is wanted, so it leaves at once, and d never hears its tally.
 func TestANewcomerFilesNoLedgerOfAPartyThatHadFiledAndHadToGo(t *testing.T) {
-	need.FixOrLuck(t, "N23")
 	hangUpAsTheyDial(t, 5061, "a", "b", "c", "d")
 }
 

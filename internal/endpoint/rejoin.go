@@ -141,20 +141,13 @@ func (e *Endpoint) owe(now time.Duration, p *peer, first body.Counts, sure bool)
 	e.backdate(now, p, first)
 }
 
-// backdate moves the start of our verdicts back. The frames that this adds are lost, unless we met only after hanging up: which of them we are owed is then for the peer's tally to say.
+// backdate moves the start of our verdicts back. The frames that this adds are lost, unless we met only after hanging up
+// and have ruled on none of their kind: which of them we are owed is then for the peer's tally to say.
 func (e *Endpoint) backdate(now time.Duration, p *peer, first body.Counts) {
-	p.provisional = false
-	was, played, lost := p.receiver.Counts()
-	if !e.metLate(p) || played != (body.Counts{}) || lost != (body.Counts{}) {
-		p.receiver.Backdate(now, first)
-		return
+	if p.provisional = false; e.metLate(p) {
+		p.receiver.Rewind(now, first)
 	}
-	for kind := range first {
-		first[kind] = min(first[kind], was[kind])
-	}
-	if first != was {
-		e.restart(now, p, first)
-	}
+	p.receiver.Backdate(now, first)
 }
 
 // metLate reports whether we accepted a peer only after hanging up.

@@ -23,7 +23,7 @@ type Presence struct {
 	Floor time.Duration
 	// Leapt, unless it is 0, is when the writer's clock last leapt. Nothing that was learnt of it before then holds.
 	Leapt time.Duration
-	// Introduction is left out once the reader is known to have it.
+	// Introduction is left out once the reader is known to have it, but for one that says only Unfiled.
 	*Introduction
 	// Acquainted says that the writer has accepted the reader's run, and can time its frames.
 	Acquainted bool
@@ -49,18 +49,20 @@ type Introduction struct {
 	// Follows says that the writer has known another run in the reader's slot.
 	Follows bool
 	// Uneven says that the writer has not captured at an even pace since it dialled, so that Captured does not show how many it had earlier.
-	Uneven   bool
+	Uneven bool
+	// Unfiled is as in a Tally, which the writer may have no time to deliver.
+	Unfiled  bool
 	Captured Counts
 }
 
 // Append appends the introduction.
 func (i Introduction) Append(b []byte) []byte {
-	return i.Captured.append(appendBytes(append(b, flags(i.ReceiveOnly, i.Follows, i.Uneven)), i.Badge))
+	return i.Captured.append(appendBytes(append(b, flags(i.ReceiveOnly, i.Follows, i.Uneven, i.Unfiled)), i.Badge))
 }
 
 func (r *reader) introduction() *Introduction {
 	is := r.byte()
-	i := &Introduction{ReceiveOnly: is&1 != 0, Follows: is&2 != 0, Uneven: is&4 != 0, Badge: r.bytes(), Captured: r.counts()}
+	i := &Introduction{ReceiveOnly: is&1 != 0, Follows: is&2 != 0, Uneven: is&4 != 0, Unfiled: is&8 != 0, Badge: r.bytes(), Captured: r.counts()}
 	// No camera gets half way to wrapping in a year, so a stream that starts there cannot wrap either.
 	r.bad = r.bad || max(i.Captured[0], i.Captured[1]) > math.MaxUint32/2
 	return i

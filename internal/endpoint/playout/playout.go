@@ -180,6 +180,13 @@ func (s *Stream) Backdate(first uint32) {
 	s.First = min(s.First, first)
 }
 
+// Rewind makes a stream that has no verdicts start at an earlier frame.
+func (s *Stream) Rewind(first uint32) {
+	if s.next == s.First && first < s.First {
+		s.First, s.next = first, first
+	}
+}
+
 func (s *Stream) ruleBefore(end uint32, why string) {
 	for ; s.next < end; s.next++ {
 		s.Lost++

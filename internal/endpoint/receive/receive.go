@@ -77,6 +77,15 @@ func (r *Receiver) Backdate(now time.Duration, first body.Counts) {
 	}
 }
 
+// Rewind is Backdate for the kinds that have no verdict yet. It rules on nothing.
+func (r *Receiver) Rewind(now time.Duration, first body.Counts) {
+	for kind, s := range r.streams {
+		if first[kind] < s.First && float64(s.First-first[kind]) <= mostFrames(now) {
+			s.Rewind(first[kind])
+		}
+	}
+}
+
 // Media takes a packet's body, which came by the named path.
 func (r *Receiver) Media(now time.Duration, counter uint32, m *body.Media, path string) {
 	lead, known := r.lead.Most(now)
