@@ -6,6 +6,19 @@ In the simulator, at a fall to 100 kbit/s, 4 of 120 streams stop, for 3.1 to 6.3
 
 **Found by** an independent tester of the sender.
 
-**Cause.** Not traced.
+**Cause.** In the two simulated calls that were traced, one party began to try the relay within 0.2 s of the fall. But that path opened only about 3 s later, just after the other party tried it too.
+The other's reports waited in the direct path's queue of 2.4 s, so it still took that path for 3 Mbit/s, and `Sender.want` saw no reason to try. By then the first party's 1.5 s were over, and its next try was 10 s away.
+Its estimate of the relay's path was then about 120 kbit/s with 28% loss or more, and it stayed direct for 2 to 4 s more. No real call was traced.
 
-**Still open.** `TestACallSoonLeavesADirectPathThatBecomesThin` is marked.
+**What was tried,** in `Sender.want`, in the simulator.
+
+| Keep the relay open | Of 400 streams, those that stop for over 1 s (the worst) | Of 600 on fresh seeds |
+|---|---|---|
+| As now | 8 (6.3 s) | 5 (4.5 s) |
+| While the direct path is under 220 kbit/s, or its picture has stopped | 8 (3.0 s) | |
+| That, and judge the relay by its own legs, with or without more probes | 8 (2.8 s) | |
+| While the direct path's news is 0.3 s older than its round trip, unless it is rationed | | 0 |
+| The last, and the first of these | 0 | 0 |
+
+**Still open.** The rule on old news mends this case, but was not kept: it came too late to be tested. No other test, and no real call, was run with it. As it stands it would also hold a relay's seat throughout most direct calls with late feedback, so it should ask whether the news is later than usual.
+`TestACallSoonLeavesADirectPathThatBecomesThin` is marked.

@@ -22,6 +22,19 @@ The other: a direct path is measured as one leg, so two of them do not know that
 | A frame for the starved one after six are skipped | 6, for 18 | Those are the seeds that were traced. |
 | Both, unless its queue is long | 8 of 48 fresh calls, for 16 | Where a downlink really is thin, its sound fell from 45 frames a second to 37, and the other's picture from 2,100 kbit/s to 850. So it was not kept. |
 
-**Still open.** The other cause, which is common in longer calls. Of 20 simulated calls of 40 s, with uplinks of 700 and 900 kbit/s, 7 have a gap of 6 to 27 s. It needs the uplink to be a leg of its own on direct paths, and with no relay nothing measures it. `TestOneDirectPathNeverStarvesAnother` and `TestNoDirectPathIsStarvedLaterInTheCall` are marked.
+**Still open.** The other cause, which is common in longer calls. Of 20 simulated calls of 40 s, with uplinks of 700 and 900 kbit/s, 7 have a gap of 6 to 27 s. `TestOneDirectPathNeverStarvesAnother` and `TestNoDirectPathIsStarvedLaterInTheCall` are marked.
 
 **Tested.** An independent tester read the fix, and ran its case with real processes for 24 and 36 s. In 7 of 8 calls a picture stopped until the hang-up, for up to 20 s, mostly after the 12 s that the tests run. That was 11 of 48 streams. Without the fix 4 of 48 did, all in one of two runs, which is too few to tell the two apart. In the simulator, 3 of 10 calls of 40 s had a gap of 6 to 26 s. With a near relay, or a dead one, none of 8 real calls had any.
+
+**A trace of a long stop.** On an uplink of 900 kbit/s, one path's rate was taken for about 900 throughout. The other's fell from 500 to 100 in 10 s, which is about what the first left over. Yet `Situation.value` charges each direct path's queue with the bytes of both, so the first's are counted twice. The thinner path loses its frames, the other grows into the room, and the estimate never recovers.
+
+**A fix that works, and is not in.** Charge a direct path only with its own bytes, for its queue as for its limit: delete the five lines that begin `if all := uplinks[p.Uplink].bytes` in `internal/endpoint/plan/value.go`. It came too late for the full tests and an independent check.
+
+| With a gap of over 1.5 s | As now | With it |
+|---|---|---|
+| 40 simulated calls of 40 s, at 700 and 900 kbit/s | 13 | 0 |
+| 36 on fresh seeds, at 700 to 1,300 kbit/s | 7 | 0 |
+| Streams of the tester's real calls | 11 of 48 | 0 of 48 |
+
+On the fresh seeds the pictures had 294 kbit/s, from 271. One real stream still played under 135 kbit/s for 12 s. The lines also apply to a direct path that has a copy or a detour beside it, so calls of two may change. The gate and the sweeps were not run.
+To take the wider of the two paths' rates for both also left none of the 40, but is one more rule, and would overstate a thin downlink.
