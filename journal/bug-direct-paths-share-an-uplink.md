@@ -36,5 +36,5 @@ The other: a direct path is measured as one leg, so two of them do not know that
 | 36 on fresh seeds, at 700 to 1,300 kbit/s | 7 | 0 |
 | Streams of the tester's real calls | 11 of 48 | 0 of 48 |
 
-On the fresh seeds the pictures had 294 kbit/s, from 271. One real stream still played under 135 kbit/s for 12 s. The lines also apply to a direct path that has a copy or a detour beside it, so calls of two may change. The gate and the sweeps were not run.
+On the fresh seeds the pictures had 294 kbit/s, from 271. One real stream still played under 135 kbit/s for 12 s. The lines also apply to a direct path that has a copy or a detour beside it, so calls of two may change. All the long tests of `proving/promises`, `proving/faults` and `endpoint/send` pass with it, and the first marked test does too. The gate, the sweeps and the other packages were not run.
 To take the wider of the two paths' rates for both also left none of the 40, but is one more rule, and would overstate a thin downlink.
