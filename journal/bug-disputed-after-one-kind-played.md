@@ -13,3 +13,5 @@ A receiver that met it only after hanging up must therefore not call the frames 
 It was seen only in virtual time, and was not tried on real processes.
 
 **Cost.** None. No packet changes.
+
+**Review.** An independent tester ran 20 calls on real processes, with 5% loss, in which one party crashed and dialled again just before the other hung up. Only the crashed stay's accounts were not agreed. The very case was not forced.

@@ -17,3 +17,5 @@ A party is muted, or has its camera off, while no WHIP session offers that strea
 **Review.** An independent tester read the fix, and restarted a tool 24 times on real processes, also with its peer or two coordinators paused: each offer was taken, and the calls reconciled. A page was told the right state through six changes. But with the `DELETE` and the new offer in flight together, 3 of 16 offers got 409, and only a second was taken.
 
 Such an offer now dials afresh (`TestAToolCanStartAgainThoughItsStopOvertakesItsOffer`), and 16 of 16 were then taken.
+
+Another independent tester read that, and had 16 of 16 such offers taken on real processes. The call reconciled.

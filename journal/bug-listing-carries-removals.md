@@ -11,3 +11,5 @@
 **Test.** `TestAListingDoesNotCarryRemovalsBetweenCoordinators` fails without the fix. The tester's case now gets 200 in 9 of 9, and takes 0.6 to 1.1 s.
 
 **Cost.** The question between coordinators has one more field.
+
+**Review.** An independent tester read the fix, and removed ten parties on real processes, among 150 other removals, with coordinators restarted, wiped or paused. Each fell silent, and its token stayed out. The large listing was not run again.

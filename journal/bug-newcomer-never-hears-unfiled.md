@@ -15,3 +15,5 @@ It was seen only in virtual time, and was not tried on real processes.
 **Cost.** A flag, and an empty introduction in each Presence to such a newcomer. No other packet changes.
 
 **What failed.** Repeating the whole introduction. Its badge brought the party back after a namesake had taken its place, and in one of those endings a ledger was written twice.
+
+**Review.** An independent tester ran 20 calls on real processes, with 5% loss, in which two dialled just before another hung up. All 480 accounts agreed. The very case was not forced.

@@ -11,3 +11,5 @@
 **Test.** `a message for a party that only the page still lists is said not to have come`, in `clients/web/test/api.test.mjs`, forces the crossing, and fails without the fix.
 
 **Cost.** By reading: if the party was dropped because it lost its slot, the endpoint keeps such a message for its return. It may then still come, or be reported a second time.
+
+**Review.** An independent tester reran the six calls on real processes. The messages that came and those reported undelivered added up to those sent while the party was listed, and in one call to one more.

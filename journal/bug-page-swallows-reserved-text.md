@@ -11,3 +11,5 @@
 **Test.** "a message comes as it was sent", in `api.test.mjs`, fails without the fix. It used to allow the refusal, and now wants the text to come. Its sender is a page, whose bytes are those that a native party would send.
 
 **Cost.** A page from before this and one from after do not understand each other's mark. A page takes only text: bytes that are not UTF-8 come altered, as before, or with this mark not at all.
+
+**Review.** An independent tester read the fix, and broke one page's H.264 decoder in Chromium. The sender changed to VP8, and no message reached it as an event. The changed test is stricter than it was.

@@ -11,3 +11,5 @@
 **Test.** "a screen that another has replaced…", in `ending.test.mjs`. Without the fix, 31 old pictures were encoded in a second. It was not run in Firefox.
 
 **Cost.** None. Viewers keep the last picture that they had, as in any freeze.
+
+**Review.** An independent tester changed tracks 12 times in Chromium, among cameras, still screens and their clones. The viewer saw each new picture, and the call reconciled. A clone that gave no picture was shown as frozen.

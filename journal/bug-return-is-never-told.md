@@ -27,3 +27,5 @@ Each coordinator now tells of that leave as it reads the stay's report from the 
 
 **Second review.** On real processes an independent tester saw that leave come when the store was idle. It did not come, 2 of 2, when 2,000 other reports were filed while that coordinator was stopped: after one page, it skips the reports that the others have told of.
 Each coordinator now asks the store for the reports of such stays by their ids, every 2 s. `TestAReportEndsAReturnThoughItIsNotReadForItsWebhook` failed before, and the tester's case now passes.
+
+**Third review.** On real processes an independent tester got that leave after 2,000 other reports. Five sleepers' returns were told after all coordinators had restarted twice. After a third restart, their joins and leaves paired up through hang-ups and removals.

@@ -11,3 +11,5 @@
 **Test.** `clients/web/test/encode.test.mjs`: pictures that come late, and an encoder that is slow for a moment. They fail without the fix. N20's tests are unchanged. On real processes the tester's screen kept 720 lines through hold-ups of 0.4, 1 and 2 s, and still eased beside 28 busy loops.
 
 **Cost.** A screen whose encoder is too slow stutters for 2 s longer before it eases, and again each minute. Cores that stay busy do make an encoder slow, and the screen then still eases.
+
+**Review.** An independent tester only read the fix, and found nothing. The tests that share its helper are as strict as they were.

@@ -13,3 +13,5 @@
 **Cost.** A queue that is deep from its first sign gets its slowest trickle up to 13 s later. That was not measured, beyond the tests of ledgers behind deep queues, which pass as before.
 
 **Review.** An independent review only read this fix. It feared that a second sleep would still be believed if no prompt echo had come since the first. `TestASecondSleepIsNotTakenForAQueue` has 10 to 200 ms between two sleeps of 20 s, and passed with no further change.
+
+Another independent tester only read that test, which came with no change to the code.

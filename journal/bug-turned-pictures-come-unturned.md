@@ -11,3 +11,5 @@
 **Test.** `a picture that carries a rotation or a flip is seen as a video element shows it`, in `clients/web/test/api.test.mjs`, fails without the fix.
 
 **Cost.** One more copy of each such picture, which was not measured. Others are untouched.
+
+**Review.** An independent tester sent turned pictures from Chromium, from 2 by 2 to 1920 by 1080 pixels, as a camera and as a still screen, and killed the GPU process. Each came in its turned shape, and the call went on.

@@ -15,3 +15,5 @@ Here e had hung up. A new device of its name does the same.
 **Cost.** One more Hello in that case. No packet changes.
 
 **How often.** Without the fix, none of 1,400 fresh seeds of the random test (1000 to 2399) failed.
+
+**Review.** An independent tester only read the fix, and found nothing.
