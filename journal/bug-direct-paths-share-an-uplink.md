@@ -28,7 +28,7 @@ The other: a direct path is measured as one leg, so two of them do not know that
 
 **A trace of a long stop.** On an uplink of 900 kbit/s, one path's rate was taken for about 900 throughout. The other's fell from 500 to 100 in 10 s, which is about what the first left over. Yet `Situation.value` charges each direct path's queue with the bytes of both, so the first's are counted twice. The thinner path loses its frames, the other grows into the room, and the estimate never recovers.
 
-**A fix that works, and is not in.** Charge a direct path only with its own bytes, for its queue as for its limit: delete the five lines that begin `if all := uplinks[p.Uplink].bytes` in `internal/endpoint/plan/value.go`. It came too late for the full tests and an independent check.
+**A fix that was tried, and is not in.** Charge a direct path only with its own bytes, for its queue as for its limit: delete the five lines that begin `if all := uplinks[p.Uplink].bytes` in `internal/endpoint/plan/value.go`.
 
 | With a gap of over 1.5 s | As now | With it |
 |---|---|---|
@@ -36,5 +36,6 @@ The other: a direct path is measured as one leg, so two of them do not know that
 | 36 on fresh seeds, at 700 to 1,300 kbit/s | 7 | 0 |
 | Streams of the tester's real calls | 11 of 48 | 0 of 48 |
 
-On the fresh seeds the pictures had 294 kbit/s, from 271. One real stream still played under 135 kbit/s for 12 s. The lines also apply to a direct path that has a copy or a detour beside it, so calls of two may change. All the long tests of `proving/promises`, `proving/faults` and `endpoint/send` pass with it, and the first marked test does too. The gate, the sweeps and the other packages were not run.
+On the fresh seeds the pictures had 294 kbit/s, from 271. One real stream still played under 135 kbit/s for 12 s. The lines also apply to a direct path that has a copy or a detour beside it, so calls of two may change. All the long tests of `proving/promises`, `proving/faults` and `endpoint/send` pass with it, and the first marked test does too. So do the other long simulations, and the gate has 9.22% bad seconds for 9.17.
+But it makes a new bug. In an independent tester's 16 real calls, stops of the picture for 10 s or more fell from 7 to none, while gaps of 0.8 to 2.1 s in the sound rose from 11 to 95, and the gaps that break B5 stayed at 11. We would rather lose one picture than the sound.
 To take the wider of the two paths' rates for both also left none of the 40, but is one more rule, and would overstate a thin downlink.

@@ -27,3 +27,4 @@ To delete the old file is the attempt that failed above. To end each new file wh
 **Review.** An independent tester restored real coordinators six times from four backups of branching histories, and killed one after each. Every backup's reports could be read, and no two files had the same range. The case of the deleted file now passes.
 
 **The spanning file, tried.** On real processes an independent tester restored 24 times, 8 of them from snapshots, with new reports, killed leaders and a wiped coordinator after each. Every read, listing and repeat was right, and no file changed or went. But when one bit of the spanning file was flipped, to one that Parquet's reader cannot take, each leader panicked, in 2 runs of 2. Before the fix none did.
+The digest in a file's name is now checked before it is parsed. `TestADamagedFileThatNoManifestVouchesForIsNotParsed` fails without that, and with real processes no leader then died.

@@ -137,7 +137,7 @@ func (b *Bucket) startOf(ctx context.Context, names []string, f archive.File, d 
 		if _, err := fmt.Sscanf(path.Base(name), nameFormat, new(uint64), &first, &last, new([]byte)); err != nil || first != f.First || last <= f.Last || d.Repeats != nil && d.Repeats(name) {
 			continue
 		}
-		if data, err := b.get(ctx, name, 0, 0); err == nil && len(data) > 0 {
+		if data, err := b.getWhole(ctx, name); err == nil {
 			if f.Name, f.Size, f.Sums = name, int64(len(data)), sumsOf(data); b.verify(ctx, f, d.content) == nil {
 				return f, true
 			}
@@ -193,9 +193,18 @@ func (b *Bucket) Reindex(ctx context.Context, f archive.File) ([]byte, error) {
 	return index.Encode(), err
 }
 
+// getWhole returns a file that no manifest vouches for, if it has the digest in its name. Parquet's reader may panic or spin on damaged bytes.
+func (b *Bucket) getWhole(ctx context.Context, name string) ([]byte, error) {
+	data, err := b.get(ctx, name, 0, 0)
+	if sum := sha256.Sum256(data); err == nil && !strings.Contains(name, fmt.Sprintf("-%x", sum[:6])) {
+		return nil, fmt.Errorf("%s is %w", name, errCorrupt)
+	}
+	return data, err
+}
+
 // Last returns the last record of a file that no manifest vouches for.
 func (b *Bucket) Last(ctx context.Context, name string) (archive.Record, error) {
-	data, err := b.get(ctx, name, 0, 0)
+	data, err := b.getWhole(ctx, name)
 	if err != nil {
 		return archive.Record{}, err
 	}

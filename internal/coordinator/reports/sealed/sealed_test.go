@@ -223,3 +223,25 @@ func TestARestoredClusterThatMakesALongerFileRepeatsNoReport(t *testing.T) {
 		t.Errorf("the first ten are in both of %q", storage.Files())
 	}
 }
+
+func TestADamagedFileThatNoManifestVouchesForIsNotParsed(t *testing.T) {
+	all := someRecords(15)
+	b, whole, err := put(t, s3test.Start(t, nil), all)
+	must(t, err)
+	data, err := b.get(t.Context(), whole.Name, 0, 0)
+	must(t, err)
+	for at := 0; at < len(data); at += len(data) / 20 {
+		damaged, draft := bytes.Clone(data), NewDraft()
+		damaged[at] ^= 1
+		must(t, b.put(t.Context(), whole.Name, damaged))
+		if _, err := b.Last(t.Context(), whole.Name); err == nil {
+			t.Fatalf("it was read though byte %d is damaged", at)
+		}
+		for _, r := range all[:10] {
+			must(t, draft.Add(r))
+		}
+		if _, took := b.startOf(t.Context(), []string{whole.Name}, draft.file, draft); took {
+			t.Fatalf("it was taken though byte %d is damaged", at)
+		}
+	}
+}
