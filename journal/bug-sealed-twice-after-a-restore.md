@@ -28,3 +28,5 @@ To delete the old file is the attempt that failed above. To end each new file wh
 
 **The spanning file, tried.** On real processes an independent tester restored 24 times, 8 of them from snapshots, with new reports, killed leaders and a wiped coordinator after each. Every read, listing and repeat was right, and no file changed or went. But when one bit of the spanning file was flipped, to one that Parquet's reader cannot take, each leader panicked, in 2 runs of 2. Before the fix none did.
 The digest in a file's name is now checked before it is parsed. `TestADamagedFileThatNoManifestVouchesForIsNotParsed` fails without that, and with real processes no leader then died.
+
+**Full files.** By an independent reading, a whole file is read only up to 48 MB, and one that was ended for its size is a little longer. It is then not reused, and its reports are sealed twice as before. That has no test. A higher limit on that read has not been tried.

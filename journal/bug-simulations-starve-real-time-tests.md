@@ -35,5 +35,5 @@ In the next run `TestOneExpiredTokenCannotExhaustACoordinator` failed again, unt
 Under the race detector each of that test's two floods costs the test's own process about 6 s of CPU, and the coordinator 3 s. On a third of three cores, in 14 runs, the 8,000 refusals came at an even pace and took 6 to 12 s, with no stall.
 So its 20 s need about half a core. The test is unchanged. The other two failures were not traced further.
 
-It failed once more on a quiet machine of 32 cores, where all of its package's tests run at once. With three copies of the package running, its first flood took 12 s, 18 s and over 20. With no other test in its process it took under 4 s in seven runs, on a machine that was busy with other tests.
-So its own requests were slowed by its neighbours under the race detector, and it no longer runs in parallel with them. Its limits, its requests and its patience are as they were, and the flood now reaches the coordinator faster.
+It failed once more on a quiet machine of 32 cores, where all of its package's tests run at once: 5,707 of its 8,000 requests were still open. That run was not traced. With three copies of the package running, its first flood took 12 s, 18 s and over 20. With no other test in its process it took under 4 s in seven runs, on a machine that was busy with other tests.
+So its own requests were probably slowed by its neighbours under the race detector, and it no longer runs in parallel with them. Its limits, its requests and its patience are as they were, and the flood now reaches the coordinator faster. An independent review read the change, and found the test as strict.

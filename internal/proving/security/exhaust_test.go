@@ -107,7 +107,7 @@ func endless(body []byte) io.ReadCloser {
 // ceilingMB is how much more memory an attack may cost. One token once took 6,000.
 const ceilingMB = 500
 
-// It does not run beside the others: under the race detector they slow its own 8,000 requests to a fifth of their pace.
+// It does not run beside the others: under the race detector they slow its own 8,000 requests several times over.
 func TestOneExpiredTokenCannotExhaustACoordinator(t *testing.T) {
 	need.TimeOrCI(t)
 	const connections, streams = 2, 4000
