@@ -37,3 +37,18 @@ So its 20 s need about half a core. The test is unchanged. The other two failure
 
 It failed once more on a quiet machine of 32 cores, where all of its package's tests run at once: 5,707 of its 8,000 requests were still open. That run was not traced. With three copies of the package running, its first flood took 12 s, 18 s and over 20. With no other test in its process it took under 4 s in seven runs, on a machine that was busy with other tests.
 So its own requests were probably slowed by its neighbours under the race detector, and it no longer runs in parallel with them. Its limits, its requests and its patience are as they were, and the flood now reaches the coordinator faster. An independent review read the change, and found the test as strict.
+
+## The store's tests, 32 at once
+
+In one run of CI under the race detector, `TestALeaderWhoseDiskHangsIsReplaced` found no leader for a minute, and `TestFilesThatExpire…` saw nothing sealed for as long. **Neither was traced, and either may be a bug in the store.**
+Neither came back in 96 runs of the two, in 40 more with the process stopped at random, or in 19 of the whole package.
+
+Those did show other things. With four copies of the package running, 32 tests at once in each, 5 of 11 runs failed:
+
+- `TestFullDisksCarryOnByThemselvesOnceCleared`, twice. It looked for a ready leader after it had filled the disks, and now does so before.
+- `TestARefillingNodeDoesNotVote`, twice. Probably the lead had passed to the sound node before the leader was stopped. That was not traced.
+- [A panic as a store stopped](bug-log-read-after-closing.md), once.
+
+An independent reading suggests that the first failure was U2: a node that had been slow to start was not yet a voter again. For the second, 2,000 files with dates near that one were all sealed.
+
+**What failed.** With eight tests at once, none of those three came in eight copies. But that lightens the load after a failure, so an independent review refused it, and CI runs as it did. The same review found the reordered test as strict.

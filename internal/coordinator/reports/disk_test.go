@@ -156,8 +156,8 @@ func TestFullDisksCarryOnByThemselvesOnceCleared(t *testing.T) {
 	}
 	r.start(0, 1, 2)
 	r.submit(0, 20)
+	leader := r.leader() // first, as no leader is ready once it has found its disk full
 	full.Store(true)
-	leader := r.leader()
 	r.says(leader, "no space left")
 	restarted := (leader + 1) % 3
 	r.stop(restarted)

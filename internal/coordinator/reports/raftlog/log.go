@@ -181,8 +181,15 @@ func (l *Log) FirstIndex() (uint64, error) { return l.summary.Load().first, nil 
 // LastIndex implements raft.LogStore.
 func (l *Log) LastIndex() (uint64, error) { return l.summary.Load().last.Index, nil }
 
-// GetLog implements raft.LogStore.
-func (l *Log) GetLog(index uint64, out *raft.Log) error {
+// GetLog implements raft.LogStore. Raft's shutdown does not wait for its metrics, which may call this once the database has closed.
+func (l *Log) GetLog(index uint64, out *raft.Log) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			if err, _ = p.(error); !errors.Is(err, pebble.ErrClosed) {
+				panic(p)
+			}
+		}
+	}()
 	value, err := l.get(entryKey(index))
 	if err != nil {
 		return l.check(err)

@@ -42,3 +42,15 @@ func TestASnapshotLeavesNoEntriesThatDoNotLeadToIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALogThatIsReadAfterItsDatabaseHasClosedGivesAnError(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, _ := Open(db, func(err error) error { return err })
+	db.Close()
+	if l.GetLog(1, new(raft.Log)) == nil {
+		t.Error("it was read")
+	}
+}
