@@ -45,8 +45,8 @@ var (
 	length     = flag.Duration("length", 30*time.Minute, "callers, clerk, soak: for how long")
 	callLength = flag.Duration("call-length", 30*time.Second, "callers: how long each call is")
 	// The switches below are off so that a play keeps its workload. The plays that need -people give it. Give -sham to see whether a late stream
-	// is the fault's doing (journal/bug-audit-blamed-the-product.md), and -one-link for less room but no reordering
-	// (journal/bug-checkers-excuses.md). No gain was measured for any.
+	// is the fault's doing (journal/bugs/audit-blamed-the-product.md), and -one-link for less room but no reordering
+	// (journal/bugs/checkers-excuses.md). No gain was measured for any.
 	people   = flag.Bool("people", false, "callers: mute, leave out video and send messages")
 	seed     = flag.Uint64("seed", 1, "rough: draws the links and the parties' faults")
 	sham     = flag.Bool("sham", false, "rough: write the relays' faults down, and never apply them")

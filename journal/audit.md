@@ -262,11 +262,11 @@ A later review read the tests that had lost lines since a965b38 and had no revie
 | Change | Limits, timing, workload or seed? | As strict? |
 |---|---|---|
 | `backend`'s tests ask a `DELETE` again until 204 | Timing: the first try had to succeed | **No.** Any error passed on the way. Now only 202 and 503 do, as documented. |
-| The coordinator's fixture has a disk that has caught up before | Workload | Not for an empty disk, which now sets up no call alone. That is a [recorded cost](bug-removals-lost-with-disks.md), with tests of both sides. |
+| The coordinator's fixture has a disk that has caught up before | Workload | Not for an empty disk, which now sets up no call alone. That is a [recorded cost](bugs/removals-lost-with-disks.md), with tests of both sides. |
 | A restarted relay keeps its seats for a second, even in a flood | Workload: one more case | Yes. It also asks that a move is refused, and a failover admitted. |
 | The endpoint's world: new faults, which are off unless a test asks; and every device asks for the coordinators' clocks, as pages do | One field of the Hello | Yes. Only a leap makes use of it. |
 | The router's world checks in every five minutes, and shows its place | Workload, as the real party's | Yes. |
 | The clock's tests declare 275 ms, as the constant did, and add a trip of 550 ms | Workload: one more case | Yes. The trip of 540 ms alone would now be disbelieved, and show nothing. |
 | Reports' new ids, in the tests of redials, the gateway and the page; the page's outbox in IndexedDB | None | Yes. Each stay still has one report, under an id of its own. |
 | The archive's, the stolen relay's and the coordinator's tests, for new interfaces | Two more lies by the relay | Yes. A ticket's end is still exact, at its new date. |
-| The promises and the API | | Yes, but for [one assumption](bug-relays-clocks.md), which is as it was again. |
+| The promises and the API | | Yes, but for [one assumption](bugs/relays-clocks.md), which is as it was again. |

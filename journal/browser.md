@@ -35,7 +35,7 @@ Nothing promises that a transform may put 1,140 bytes in an audio frame, or hold
 |---|---|
 | Removes transforms, or drops what we write | UDP seems blocked, and the call goes by WebSocket after 0.9 s. A test removes the API to show it. Calls go on, as well as before on clean links and much worse on lossy ones, as in the table. |
 | Paces audio, or limits its rate | The endpoint sees a narrow link and sends less. It would **not** turn to the WebSocket, which might then be better. |
-| Drops only large frames, or old ones | Small packets pass, so the path seems alive and lossy. This is the worst case. If it drops the largest, [the call turns to the WebSocket](bug-large-envelopes-dropped.md). |
+| Drops only large frames, or old ones | Small packets pass, so the path seems alive and lossy. This is the worst case. If it drops the largest, [the call turns to the WebSocket](bugs/large-envelopes-dropped.md). |
 
 CI calls between the current Chromium and Firefox, and fails unless the pictures came by RTP, so we would learn of any of these from Debian's next version. The
 next best is then WebTransport with the server's congestion control taken out, which the study found as good as UDP downward but not upward, or `RtcTransport` if that ships.

@@ -12,16 +12,16 @@ In the next table each row is 20 simulated calls, and each cell counts their str
 
 | Case | Stops before (the worst) | Now | Floor broken before | Now |
 |---|---|---|---|---|
-| [Policed](bug-policer-with-late-feedback.md) to 400 kbit/s, late feedback, relayed | 39 of 40 (23 s) | 0 | 40 | 1 |
+| [Policed](bugs/policer-with-late-feedback.md) to 400 kbit/s, late feedback, relayed | 39 of 40 (23 s) | 0 | 40 | 1 |
 | The same, direct | 39 (23 s) | 0 | 40 | 0 |
 | The same, relayed, with 12% loss | 37 (23 s) | 2 (1.3 s) | 40 | 34 |
 | Policed, with prompt feedback | 0 | 1 (1.05 s) | 0 | 1 |
-| Only [the way back](bug-news-older-than-the-relays-clock.md) falls, to 100 kbit/s, late feedback | 20 of 20 (7 s) | 0 | 20 | 10 |
+| Only [the way back](bugs/news-older-than-the-relays-clock.md) falls, to 100 kbit/s, late feedback | 20 of 20 (7 s) | 0 | 20 | 10 |
 | To 60 kbit/s, prompt feedback | 20 of 20 (11 s) | 0 | 20 | 15 |
-| Steady behind [a bucket](bug-freezes-behind-a-shaper.md) of 32 kB, late feedback | 21 of 40 (5.7 s) | 0 | 33 | 28 |
+| Steady behind [a bucket](bugs/freezes-behind-a-shaper.md) of 32 kB, late feedback | 21 of 40 (5.7 s) | 0 | 33 | 28 |
 | The same behind 8 kB | 22 (5.0 s) | 0 | 31 | 20 |
 | Behind 32 kB, prompt feedback, from 4 s after the fall | 26 (2.9 s) | 2 (1.1 s) | 26 | 2 |
-| [The brief's fall](bug-floor-under-loss-both-ways.md), for 15 s | 2 (1.1 s) | 2 (1.1 s) | 12 | 12 |
+| [The brief's fall](bugs/floor-under-loss-both-ways.md), for 15 s | 2 (1.1 s) | 2 (1.1 s) | 12 | 12 |
 | Its second time in a call | 11 (1.3 s) | 7 (1.4 s) | 24 | 18 |
 | With late feedback | 1 (1.9 s) | 0 | 40 | 40 |
 | With feedback that turns late as it falls | 39 (7.3 s) | 9 (3.2 s) | 40 | 40 |

@@ -92,7 +92,7 @@ An undeclared link assumes nothing, and a call that can therefore show no frame 
 | `sweep --satellites 100 --seed 11` | 15.4% | 16.4% |
 | The clear direction of a link that is jammed one way | plays | does not: it is the lopsided case |
 
-The credit is at most 275 ms, about the longest geostationary hop, and at most what the parties' own round trip leaves room for. It is not used where the clocks are known well enough without it. (The 25 ms and the 275 were [later changed](bug-margin-blanks-a-satellite-call.md).)
+The credit is at most 275 ms, about the longest geostationary hop, and at most what the parties' own round trip leaves room for. It is not used where the clocks are known well enough without it. (The 25 ms and the 275 were [later changed](bugs/margin-blanks-a-satellite-call.md).)
 
 ### What a declaration costs
 

@@ -83,7 +83,7 @@ func init() {
 	flags.StringVar(&s.gateFile, "gate", "", "fail only if the figures differ from those stored in this `FILE` by more than chance")
 	flags.BoolVar(&s.update, "update", false, "store the figures in --gate's file instead")
 	// This tells a change from chance. It is off so that runs repeat to the byte; give it when a figure or a test tips. Eight long tests failed
-	// under one now and then: journal/bug-tests-pass-by-luck.md.
+	// under one now and then: journal/bugs/tests-pass-by-luck.md.
 	flags.Uint64Var(&s.placebo, "placebo", 0, "change nothing but chance, in the `N`th way, to see how far that moves the figures")
 	// This shows how many late failovers are not the fault's doing: 6.5% of calls, of 11.4%. It is off because no failover is then tested. Give it
 	// beside a real run. See journal/listening.md.

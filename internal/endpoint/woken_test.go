@@ -97,7 +97,7 @@ func TestARelayThatHasDiedOrStartedHoldsUpANameForOnlyFiveSeconds(t *testing.T) 
 	}
 }
 
-// The relay that died may be the one that heard the holder last, so this cannot pass: see journal/bug-newcomer-waits-for-a-sleeper.md.
+// The relay that died may be the one that heard the holder last, so this cannot pass: see journal/bugs/newcomer-waits-for-a-sleeper.md.
 func TestANameThatHasLongBeenSilentIsFreeAtOnceThoughARelayHasDied(t *testing.T) {
 	need.Time(t)
 	need.Fix(t, "Z1b")
@@ -113,7 +113,7 @@ func TestANameThatHasLongBeenSilentIsFreeAtOnceThoughARelayHasDied(t *testing.T)
 	}
 }
 
-// Nobody who talks may be ended, so this cannot pass: see journal/bug-slots-that-clash-at-a-restart.md.
+// Nobody who talks may be ended, so this cannot pass: see journal/bugs/slots-that-clash-at-a-restart.md.
 func TestGroupsThatBeganApartLeaveACallFourPartiesWithDifferentNames(t *testing.T) {
 	need.Time(t)
 	need.Fix(t, "Z6b")

@@ -68,7 +68,7 @@ func relayCommand(adapt RelayHook) *cobra.Command {
 	// measure. See journal/operations.md.
 	flags.StringVar(&f.metrics, "metrics", "", "`host:port` for /metrics, /healthz, /readyz and harborline drain")
 	// Where no relay vouched, calls had 8.17% bad seconds for 7.50%, and some across an ocean played nothing. It is off because a false word makes
-	// frames play late. Give it only where something else than chronyd or ntpd keeps the date. See journal/bug-relays-clocks.md.
+	// frames play late. Give it only where something else than chronyd or ntpd keeps the date. See journal/bugs/relays-clocks.md.
 	flags.DurationVar(&f.ClockWithin, "clock-within", 0, "vouch that this machine's date is never further off, in place of chronyd or ntpd; if it is, frames can play late")
 	// This lets calls open their next path before the relay goes. It is off so that SIGTERM ends a relay at once, as a terminal expects; give it
 	// under a service manager, as deploy/ does. The gain over a failover was not measured. journal/paths.md has a drain's figures.

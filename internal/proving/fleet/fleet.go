@@ -39,7 +39,7 @@ const (
 
 // Options are the choices that a scenario leaves open.
 // Its switches gain a call nothing, and are off so that a run plays the real fleet. The flags of sim say when to use Thin, Sham and the
-// controls. Tests set NoStalls where chance alarms would hide what they count, and Unseen for journal/bug-relay-blind-to-its-firewall.md. No
+// controls. Tests set NoStalls where chance alarms would hide what they count, and Unseen for journal/bugs/relay-blind-to-its-firewall.md. No
 // gain was measured for those two.
 type Options struct {
 	// Scale is what the scenario was scaled by. The coordinators' machines shrink with it.

@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
-// Each of these is one cause of the late failovers in random calls. See journal/bug-late-failovers.md.
+// Each of these is one cause of the late failovers in random calls. See journal/bugs/late-failovers.md.
 
 // A sender that hears nothing copies its media to the standbys, where each receiver must get only its own layer.
 func TestADeafSendersCopiesDoNotFloodAThinReceiver(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 )
 
 // TestRandomCallsBreakNoPromise draws scenarios and faults from the whole format, and holds them to the strict rule with no excuse.
-// Among thousands of such calls some still fail: see journal/bug-late-failovers.md.
+// Among thousands of such calls some still fail: see journal/bugs/late-failovers.md.
 func TestRandomCallsBreakNoPromise(t *testing.T) {
 	need.Time(t)
 	for seed := uint64(1); seed <= 100; seed++ {
