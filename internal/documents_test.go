@@ -32,7 +32,7 @@ func hasHeading(text, anchor string) bool {
 }
 
 func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) {
-	for _, folder := range []string{"..", "../docs", "../journal"} {
+	for _, folder := range []string{"..", "../docs", "../journal", "../journal/bugs"} {
 		files, _ := filepath.Glob(folder + "/*.md")
 		for _, file := range files {
 			for _, link := range localLink.FindAllStringSubmatch(read(t, file), -1) {
