@@ -1,9 +1,10 @@
 import assert from 'node:assert/strict';
 import {test} from 'node:test';
-import {deliver, keep} from '../src/outbox.js';
+import {deliver, dialled, keep, resubmit} from '../src/outbox.js';
 
 // As much of IndexedDB as the outbox uses.
-const saved = new Map(), letters = {put: (letter, name) => saved.set(name, letter), delete: name => saved.delete(name)};
+const saved = new Map(), letters = {put: (letter, name) => saved.set(name, letter), delete: name => saved.delete(name),
+  get: name => ({result: saved.get(name)}), getAllKeys: () => ({result: [...saved.keys()]})};
 const soon = (target, done) => (setTimeout(() => target[done]()), target);
 globalThis.indexedDB = {open: () => soon({result: {transaction: () => soon({objectStore: () => letters}, 'oncomplete'), close() {}}}, 'onsuccess')};
 
@@ -14,4 +15,21 @@ test('a report that every coordinator refuses is not thrown away', async () => {
   assert.ok(await keep('name', letter));
   await assert.rejects(deliver('name', letter), {reason: 'report_refused'});
   assert.equal(saved.size, 1);
+});
+
+test('a waiting report follows its cluster to new addresses, and no other cluster', {timeout: 30000}, async () => {
+  const token = (/** @type {string} */ ca) => `e30.${btoa(JSON.stringify({call: 'c1', sub: 'tech', ca}))}.x`, asked = new Set();
+  globalThis.localStorage = {};
+  Object.defineProperty(globalThis, 'navigator', {value: {locks: {request: (_name, _how, run) => run(true)}}});
+  globalThis.fetch = async url => {
+    asked.add(new URL(url).host);
+    return url.startsWith('https://old') ? Promise.reject(new Error('gone')) : new Response('');
+  };
+  saved.clear();
+  await keep('name', {urls: ['https://old'], token: token('ours'), report: {call: 'c1', party: 'tech'}});
+  dialled(token('ours'), ['https://new']);
+  dialled(token('theirs'), ['https://other']);
+  assert.equal((await resubmit()).length, 1);
+  assert.ok(!asked.has('other'));
+  assert.equal(saved.size, 0);
 });

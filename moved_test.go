@@ -1,0 +1,30 @@
+package harborline_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/ops/local/localtest"
+)
+
+func TestAWaitingReportFollowsItsCoordinatorsToNewAddresses(t *testing.T) {
+	t.Parallel()
+	cluster, outbox := localtest.Start(t), client.Outbox{Dir: t.TempDir()}
+	old := []string{"127.0.0.1:0"} // where nothing can listen
+	letter, err := outbox.Put(old, cluster.Token("earlier", "tech"), harborline.Report{Call: "earlier", Party: "tech", Started: time.Now()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	caller{name: "tech", options: harborline.Options{Outbox: outbox.Dir, ReceiveOnly: true}}.join(t, cluster).Close()
+
+	// Whether that call was too short to send it or not, Resubmit now knows where to.
+	if _, err := harborline.Resubmit(limited(t), outbox.Dir); err != nil {
+		t.Fatal(err)
+	}
+	operator, _ := cluster.Keys.OperatorToken("test", time.Now(), time.Hour)
+	if _, err := cluster.Client.Get(limited(t), cluster.Coordinators[0].Addr, operator, letter.Report.ID()); err != nil {
+		t.Errorf("it is not stored: %v", err)
+	}
+}
