@@ -10,6 +10,9 @@ import (
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
+// inventoryFile lists the relays that ought to be there.
+const inventoryFile = "relays.json"
+
 // reloadEvery is half of how long a change to the trusted keys or the revocations takes to count.
 const reloadEvery = 500 * time.Millisecond
 
@@ -51,6 +54,7 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (
 	if err != nil {
 		return nil, malformed(err)
 	}
+	s.inventory.Note(e)
 	return client.Bulletin{Relays: s.lobby.table(), Summoned: summoned, Void: void, Removals: page.Next, More: page.More, Carry: s.sealRemovals(page.Removals)}, nil
 }
 
@@ -69,11 +73,27 @@ func (s *server) renew(w http.ResponseWriter, r *http.Request, g auth.Grant) (an
 }
 
 func (s *server) relays(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	list := func(http.ResponseWriter, *http.Request) (any, *refusal) { return s.lobby.table(), nil }
+	list := func(http.ResponseWriter, *http.Request) (any, *refusal) {
+		return s.inventory.Complete(s.lobby.table()), nil
+	}
 	if auth.PeerRole(r.TLS) == auth.Coordinator {
 		return list(w, r)
 	}
 	return s.forOperator(list)(w, r)
+}
+
+// forgetRelay ends the alarm for a relay that is gone for good. One that is alive lists itself again at once.
+func (s *server) forgetRelay(w http.ResponseWriter, r *http.Request) (any, *refusal) {
+	s.unlist(r.PathValue("id"))
+	w.WriteHeader(http.StatusNoContent)
+	return nil, nil
+}
+
+func (s *server) unlist(relay string) {
+	s.inventory.Forget(relay)
+	s.lobby.mu.Lock()
+	defer s.lobby.mu.Unlock()
+	s.lobby.desk.Unlist(relay)
 }
 
 // followTrust takes changes to the key folder without a restart.
@@ -89,9 +109,9 @@ func (s *server) followTrust(ctx context.Context) {
 		s.lobby.mu.Lock()
 		s.lobby.keepDate()
 		s.lobby.desk.Trust(s.lobby.now(), s.keys.Signers())
-		for _, id := range s.keys.Revoked() {
-			s.lobby.desk.Unlist(id)
-		}
 		s.lobby.mu.Unlock()
+		for _, id := range s.keys.Revoked() {
+			s.unlist(id)
+		}
 	}
 }

@@ -33,6 +33,7 @@ func (s *server) api() map[string]handler {
 		"POST /v1/relays":                s.forRelay(s.publish),
 		"POST /v1/relays/renew":          s.forRelay(s.renew),
 		"GET /v1/relays":                 s.relays,
+		"DELETE /v1/relays/{id}":         s.forScope(backend.Operator, "forgetting a relay", s.forgetRelay),
 		"PUT /v1/reports/{call}/{party}": s.submit,
 		"GET /v1/reports/{call}/{party}": s.forReader(s.getReport),
 		"GET /v1/reports":                s.forReader(s.listReports),
@@ -70,7 +71,7 @@ func (s *server) plainRoutes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", s.metrics.handler())
 	api := s.api()
-	for _, pattern := range []string{"GET /healthz", "GET /readyz", "GET /fleet", "GET /v1/fleet"} {
+	for _, pattern := range []string{"GET /healthz", "GET /readyz", "GET /fleet", "GET /v1/fleet", "GET /v1/live"} {
 		mux.Handle(pattern, s.serve(pattern, api[pattern]))
 	}
 	return mux

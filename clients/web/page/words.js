@@ -12,6 +12,7 @@ const ENDINGS = {
   unsupported: ['This browser cannot make the call', 'Open the same link in a recent Chrome or Edge, or in Firefox on a computer.'],
   insecure: ['This page is not secure', 'Browsers allow a call only from an address that starts with https. Tell whoever invited you.'],
   download: ['The call could not be loaded', 'Check your connection.', 'Try again'],
+  outdated: ['This page is out of date', 'Load it again. If that does not help, tell whoever invited you.', 'Load again'],
   full: ['The call is full', 'Four people are in it already. You can join when one of them leaves.', 'Try again'],
   in_use: ['This link is in use on another device', `Leave the call there first. If that is not you: ${ASK}`, 'Try again'],
   replaced: ['You joined in another window', 'The call goes on there.', 'Use this window'],

@@ -1,5 +1,5 @@
 "use strict";
-const everyMs = 2000, patienceMs = 8000, samples = 150;
+const everyMs = 2000, patienceMs = 8000, samples = 150, mostCalls = 24;
 const $ = id => document.getElementById(id);
 const count = n => n.toLocaleString("en");
 const past = new Map(); // each region's share of seats in use, oldest first
@@ -45,12 +45,24 @@ function draw({coordinators, regions, troubles, advice}) {
   $("troubles").className = troubles.length ? "card bad" : "card ok";
   $("troubles").replaceChildren(...(troubles.length ? troubles : ["all is well"]).concat(advice ?? []).map(t => el("div", "", t)));
   $("totals").replaceChildren(...[
-    [sum("seated"), "seats in use"], [sum("free"), "free for new calls"],
+    [sum("seated"), sum("seated") === "1" ? "seat in use" : "seats in use"], [sum("free"), "free for new calls"],
     [some(relays, ["silent"]), "relays heard"], [some(coordinators, ["not ready", "unreachable"]), "coordinators ready"],
   ].map(([figure, what]) => el("div", "card", el("b", "", figure), el("span", "dim", what))));
   $("coordinators").replaceChildren(...coordinators.map(c =>
     el("div", "card", el("div", "head", c.addr, state(c.state)), el("div", "dim", c.why ?? ""))));
   $("regions").replaceChildren(...regions.map(regionCard));
+}
+
+function callCard({call, parties}) {
+  const row = p => el("div", "head", p.party, p.silent ? state("silent") : el("span", "dim", "since " + new Date(p.since).toLocaleTimeString()));
+  return el("section", "card", el("h3", "", call), ...parties.map(row));
+}
+
+function drawCalls({calls, next, message}) {
+  if (!calls) return $("calls").replaceChildren(el("div", "card bad", `The calls cannot be listed: ${message}`));
+  const more = next || calls.length > mostCalls ? "There are more. GET /v1/live lists them all." : "";
+  const note = calls.length ? more : "None.";
+  $("calls").replaceChildren(...calls.slice(0, mostCalls).map(callCard), ...note ? [el("div", "card dim", note)] : []);
 }
 
 function askForToken(why) {
@@ -61,15 +73,17 @@ function askForToken(why) {
   $("fleet").hidden = true;
 }
 
+const get = path => fetch(path, {headers: {Authorization: "Bearer " + encodeURIComponent(sessionStorage.token)}, signal: AbortSignal.timeout(patienceMs)});
+
 async function refresh() {
   try {
-    const headers = {Authorization: "Bearer " + encodeURIComponent(sessionStorage.token)};
-    const answer = await fetch("v1/fleet", {headers, signal: AbortSignal.timeout(patienceMs)});
+    const answer = await get("v1/fleet");
     const body = await answer.json();
     if (answer.status === 401 || answer.status === 403) return askForToken(body.message);
     draw(body);
     Object.assign($("fleet"), {hidden: false, className: ""});
     Object.assign($("age"), {className: "dim", textContent: "live, " + new Date().toLocaleTimeString()});
+    drawCalls(await get("v1/live").then(listing => listing.json()).catch(error => error));
   } catch {
     $("fleet").className = "stale";
     Object.assign($("age"), {className: "bad", textContent: "This coordinator does not answer, so these figures are old. Trying again."});

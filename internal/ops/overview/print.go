@@ -27,7 +27,7 @@ func (f Fleet) Print(w io.Writer) {
 		}
 	}
 	t.Flush()
-	fmt.Fprintf(w, "\n%d seats are in use, and %d are free for new calls.\n", seated, free)
+	fmt.Fprintf(w, "\nSeats in use: %d. Free for new calls: %d.\n", seated, free)
 	if f.Advice != "" {
 		fmt.Fprintln(w, f.Advice)
 	}

@@ -1,0 +1,135 @@
+// Package inventory remembers which relays ought to be there, so that a dead one stays an alarm.
+//
+// The table that calls are routed by lets go of a silent relay, and is empty after a restart. The inventory keeps
+// each relay, on disk, until it drains, is revoked, or an operator forgets it.
+package inventory
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/sys/durable"
+)
+
+const (
+	version = 1
+	// most bounds the memory and the file: it is four times what a table holds.
+	most = 16384
+)
+
+type relay struct {
+	Region string         `json:"region"`
+	Addr   netip.AddrPort `json:"addr"`
+}
+
+type file struct {
+	Version int              `json:"version"`
+	Relays  map[string]relay `json:"relays"`
+}
+
+// An Inventory is safe for concurrent use.
+type Inventory struct {
+	path    string
+	changed chan struct{}
+
+	mu     sync.Mutex
+	relays map[string]relay
+}
+
+// Open reads the inventory at path. Living relays soon list themselves again, so it is usable, and empty, even with an error.
+func Open(path string) (*Inventory, error) {
+	in := &Inventory{path: path, changed: make(chan struct{}, 1), relays: map[string]relay{}}
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return in, nil
+	}
+	var saved file
+	if err := cmp.Or(err, json.Unmarshal(text, &saved)); err != nil {
+		return in, err
+	}
+	if saved.Version > version {
+		return in, fmt.Errorf("%s has version %d, from a newer release", path, saved.Version)
+	}
+	maps.Copy(in.relays, saved.Relays)
+	return in, nil
+}
+
+// Note takes what a relay says of itself. One that drains is leaving on purpose.
+func (in *Inventory) Note(e table.Entry) {
+	if e.Draining {
+		in.Forget(e.ID)
+		return
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	old, known := in.relays[e.ID]
+	if now := (relay{e.Region, e.Addr}); now != old && (known || len(in.relays) < most) {
+		in.relays[e.ID] = now
+		in.touch()
+	}
+}
+
+// Forget drops a relay until it is heard again.
+func (in *Inventory) Forget(id string) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if _, known := in.relays[id]; known {
+		delete(in.relays, id)
+		in.touch()
+	}
+}
+
+func (in *Inventory) touch() {
+	select {
+	case in.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Complete returns a table with the relays that it lacks, each with no health, and all by ID.
+func (in *Inventory) Complete(entries []table.Entry) []table.Entry {
+	missing := in.all()
+	for _, e := range entries {
+		delete(missing, e.ID)
+	}
+	for id, r := range missing {
+		entries = append(entries, table.Entry{ID: id, Region: r.Region, Addr: r.Addr})
+	}
+	slices.SortFunc(entries, func(a, b table.Entry) int { return cmp.Compare(a.ID, b.ID) })
+	return entries
+}
+
+func (in *Inventory) all() map[string]relay {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return maps.Clone(in.relays)
+}
+
+// Save writes each change until ctx ends. It runs on its own, since the disk may hang.
+func (in *Inventory) Save(ctx context.Context, log *slog.Logger) {
+	for unsaved, last := false, false; !last; {
+		select {
+		case <-in.changed:
+		case <-ctx.Done():
+			if last = true; !unsaved && len(in.changed) == 0 {
+				return
+			}
+		}
+		text, _ := json.Marshal(file{version, in.all()})
+		err := durable.WriteFile(in.path, text)
+		if unsaved = err != nil; unsaved {
+			log.Warn("the list of relays was not saved", "err", err)
+		}
+	}
+}
