@@ -173,7 +173,7 @@ func (e *Endpoint) ruleByNote(now time.Duration, p *peer) {
 func (e *Endpoint) restart(now time.Duration, p *peer, first body.Counts) bool {
 	r := e.newReceiver(now, p.Party, p.stay, first, p.run)
 	for kind, n := range p.account.Theirs.Captured {
-		if !r.Plausible(now, event.Kind(kind), n) {
+		if !r.Plausible(now, event.Stream(kind), n) {
 			return false
 		}
 	}

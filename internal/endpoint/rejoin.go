@@ -72,7 +72,7 @@ func (e *Endpoint) tellOwed(p *peer, r *run, b []byte) {
 		first = e.afterEarlierStays(p, e.captured.Before(min(from-doubt, by), e.sender.Captured()))
 	}
 	b = []byte{recordOwed, bit(sure)}
-	for _, n := range first {
+	for _, n := range first[:event.Kinds] {
 		b = binary.BigEndian.AppendUint32(b, n)
 	}
 	r.channel.Send(b)
@@ -118,10 +118,10 @@ func (e *Endpoint) afterEarlierStays(p *peer, first body.Counts) body.Counts {
 
 func (e *Endpoint) takeOwed(now time.Duration, p *peer, b []byte) {
 	var first body.Counts
-	if len(b) < 1+4*len(first) {
+	if len(b) < 1+4*int(event.Kinds) {
 		return
 	}
-	for kind := range first {
+	for kind := range int(event.Kinds) {
 		first[kind] = binary.BigEndian.Uint32(b[1+4*kind:])
 	}
 	e.owe(now, p, first, b[0] != 0)

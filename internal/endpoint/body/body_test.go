@@ -14,8 +14,8 @@ func sampleReport() Report {
 		*v = scales[i].values[20*i] // a model is rounded to its scales
 	}
 	return Report{
-		For: 2, Now: 3 * time.Second, Newest: 900, Acks: []byte{0xfe, 1}, NeedKey: true,
-		Layers: [3]Layer{1: {Newest: 88, Usable: 0xfffffff7}}, Legs: []Leg{l},
+		For: 2, Now: 3 * time.Second, Newest: 900, Acks: []byte{0xfe, 1},
+		Video: [4]Picture{{Layers: [3]Layer{1: {Newest: 88, Usable: 0xfffffff7}}, NeedKey: true}}, Legs: []Leg{l},
 	}
 }
 

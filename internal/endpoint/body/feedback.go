@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/leg"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -24,11 +25,17 @@ type Report struct {
 	// Newest is the low bits of the highest counter that arrived. Bit n of Acks, from the lowest of the first byte, is for Newest-1-n.
 	Newest uint16
 	Acks   []byte
+	// Video is by track. Packets carry only number 0.
+	Video [event.Tracks]Picture
+	// Legs are the downlinks that the sender's packets have lately come by.
+	Legs []Leg
+}
+
+// A Picture is what a receiver can decode of one video track.
+type Picture struct {
 	Layers [frame.MaxLayers]Layer
 	// NeedKey says that the receiver has lost its references.
 	NeedKey bool
-	// Legs are the downlinks that the sender's packets have lately come by.
-	Legs []Leg
 }
 
 // A Leg is the receiver's estimate of one of its downlinks, with its rates cut to the sender's share.
@@ -60,9 +67,10 @@ func AppendReports(b []byte, at time.Duration) []byte {
 
 // Append appends the report.
 func (f *Report) Append(b []byte) []byte {
-	b = append(b, flags(f.Layers[0].Usable != 0, f.Layers[1].Usable != 0, f.Layers[2].Usable != 0, f.NeedKey)|byte(f.For)<<4|byte(len(f.Legs))<<6)
+	v := &f.Video[0]
+	b = append(b, flags(v.Layers[0].Usable != 0, v.Layers[1].Usable != 0, v.Layers[2].Usable != 0, v.NeedKey)|byte(f.For)<<4|byte(len(f.Legs))<<6)
 	b = appendBytes(binary.BigEndian.AppendUint16(appendTime(b, f.Now, time.Millisecond), f.Newest), f.Acks)
-	for _, l := range f.Layers {
+	for _, l := range v.Layers {
 		if l.Usable != 0 {
 			b = appendNumber(appendNumber(b, l.Newest), ^l.Usable) // inverted, all usable is one byte
 		}
@@ -96,12 +104,13 @@ func (f *Report) ParseFor(slot wire.Slot, b []byte) (at time.Duration, found boo
 func (f *Report) read(r *reader) {
 	has := r.byte()
 	*f = Report{
-		For: wire.Slot(has >> 4 & 3), NeedKey: has&8 != 0,
-		Now: r.time(time.Millisecond), Newest: r.uint16(), Acks: r.take(int(r.upTo(MaxAcks))), Legs: f.Legs[:0],
+		For: wire.Slot(has >> 4 & 3), Now: r.time(time.Millisecond), Newest: r.uint16(), Acks: r.take(int(r.upTo(MaxAcks))), Legs: f.Legs[:0],
 	}
-	for i := range f.Layers {
+	v := &f.Video[0]
+	v.NeedKey = has&8 != 0
+	for i := range v.Layers {
 		if has>>i&1 != 0 {
-			f.Layers[i] = Layer{Newest: r.number(), Usable: ^r.number()}
+			v.Layers[i] = Layer{Newest: r.number(), Usable: ^r.number()}
 		}
 	}
 	for range has >> 6 {

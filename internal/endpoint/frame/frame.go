@@ -43,6 +43,8 @@ type Encoding struct {
 type Played struct {
 	From string
 	Kind event.Kind
+	// Track is its track's number among those of its Kind.
+	Track int
 	// Stay counts the times that a party of this name has joined before. Numbers start again with each.
 	Stay   int
 	Number uint32
@@ -54,3 +56,6 @@ type Played struct {
 	// DecodeOnly marks a frame that came too late to show, but that later ones refer to.
 	DecodeOnly bool
 }
+
+// Stream returns the stream that the frame is of.
+func (p *Played) Stream() event.Stream { return event.StreamOf(p.Kind, p.Track) }

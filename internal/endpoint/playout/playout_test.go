@@ -16,7 +16,7 @@ const ms, tickVideo = time.Millisecond, time.Second / 30
 func play(t *testing.T, ready []time.Duration, awake func(time.Duration) bool) (plays []time.Duration, ages []time.Duration) {
 	t.Helper()
 	verdicts, last := make([]int, len(ready)), -1
-	s := New(event.Video, 0, &Pace{}, func(n uint32, _ string) { verdicts[n]++ })
+	s := New(event.Camera, 0, &Pace{}, func(n uint32, _ string) { verdicts[n]++ })
 	for now := ms; now < slices.Max(ready)+2*time.Second; now += ms {
 		for n, at := range ready {
 			if at.Truncate(ms) == now {
@@ -103,7 +103,7 @@ func listen(takes func(kind event.Kind, captured time.Duration) time.Duration, l
 	var streams [event.Kinds]*Stream
 	arrivals := map[time.Duration][]Frame{}
 	for kind := range event.Kinds {
-		streams[kind] = New(kind, 0, &pace, func(uint32, string) {})
+		streams[kind] = New(event.StreamOf(kind, 0), 0, &pace, func(uint32, string) {})
 		for n := range uint32(20 * time.Second / ticks[kind]) {
 			captured := time.Duration(n) * ticks[kind]
 			if took := takes(kind, captured); took > 0 {

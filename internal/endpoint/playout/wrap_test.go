@@ -11,7 +11,7 @@ import (
 
 func TestTheLastFrameNumberDoesNotWrap(t *testing.T) {
 	verdicts := 0
-	s := New(event.Audio, math.MaxUint32-1, new(Pace), func(uint32, string) {
+	s := New(event.Microphone, math.MaxUint32-1, new(Pace), func(uint32, string) {
 		if verdicts++; verdicts > 2 {
 			t.Fatal("the verdicts began again from 0")
 		}

@@ -12,15 +12,15 @@ const confirmWithin = time.Second
 
 // A handed frame has been read.
 type handed struct {
-	kind   event.Kind
+	of     event.Stream
 	number uint32
 	bytes  int
 	at     time.Duration
 }
 
 // Confirm gives the verdict on a frame that was read, unless it has one: played if lost is empty.
-func (r *Receiver) Confirm(now time.Duration, kind event.Kind, number uint32, lost string) bool {
-	i := slices.IndexFunc(r.unconfirmed, func(h handed) bool { return h.kind == kind && h.number == number })
+func (r *Receiver) Confirm(now time.Duration, of event.Stream, number uint32, lost string) bool {
+	i := slices.IndexFunc(r.unconfirmed, func(h handed) bool { return h.of == of && h.number == number })
 	if i >= 0 {
 		r.rule(now, r.unconfirmed[i], lost)
 		r.unconfirmed = slices.Delete(r.unconfirmed, i, i+1)
@@ -42,8 +42,8 @@ func (r *Receiver) dropReadBy(now, by time.Duration) {
 
 func (r *Receiver) rule(now time.Duration, h handed, lost string) {
 	if r.advance(now); lost != "" {
-		r.streams[h.kind].Retract(h.number, lost)
-	} else if h.kind == event.Video {
+		r.tracks[h.of].Retract(h.number, lost)
+	} else if h.of == event.Camera {
 		r.seconds.played(now, h.bytes)
 	}
 }

@@ -51,15 +51,15 @@ var lies = []lie{
 		l.Wait, l.Last, l.Rate, l.Level, l.Usual, l.Depth = 0, 1e12, 1e12, 1e12, 1e12, 1e12
 	})},
 	{name: "a downlink that loses most", report: eachLeg(func(_ *rand.Rand, l *body.Leg) { l.Loss = 1 })},
-	{name: "nothing is acknowledged", report: func(_ *rand.Rand, f *body.Report) { clear(f.Acks); clear(f.Layers[:]) }},
-	{name: "always needs a key frame", report: func(_ *rand.Rand, f *body.Report) { f.NeedKey = true }},
+	{name: "nothing is acknowledged", report: func(_ *rand.Rand, f *body.Report) { clear(f.Acks); clear(f.Video[0].Layers[:]) }},
+	{name: "always needs a key frame", report: func(_ *rand.Rand, f *body.Report) { f.Video[0].NeedKey = true }},
 	{name: "no time left to resend", report: func(_ *rand.Rand, f *body.Report) { f.Now += 300 * time.Millisecond }},
 	{name: "any clock", report: func(r *rand.Rand, f *body.Report) { f.Now = wildTime(r) }},
 	{name: "any packets", report: func(r *rand.Rand, f *body.Report) {
 		f.Newest, f.Acks = f.Newest-uint16(wild(r)), slices.Repeat([]byte{byte(r.Uint32())}, r.IntN(body.MaxAcks+1))
 	}},
 	{name: "any frames", report: func(r *rand.Rand, f *body.Report) {
-		f.Layers[r.IntN(frame.MaxLayers)] = body.Layer{Newest: wild(r), Usable: r.Uint32()}
+		f.Video[0].Layers[r.IntN(frame.MaxLayers)] = body.Layer{Newest: wild(r), Usable: r.Uint32()}
 	}},
 	{name: "any model", report: eachLeg(func(r *rand.Rand, l *body.Leg) {
 		model := reflect.ValueOf(&l.Model).Elem()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/flight"
 	"github.com/harborline/harborline/internal/endpoint/leg"
 	"github.com/harborline/harborline/internal/endpoint/plan"
@@ -26,15 +27,15 @@ const ( // searched
 // longestRide is a frame's time, with some to spare.
 const longestRide = plan.Interval + 0.002
 
-// Audio holds the frames that can still meet their deadline. They are protected by plain copies:
+// Audio holds the frames, of every track, that can still meet their deadline. They are protected by plain copies:
 // a frame is smaller than a packet of repair.
 type Audio struct {
 	*Receivers
-	// Ticks counts those of the microphone.
-	Ticks uint32
+	// Ticks counts those of each track.
+	Ticks [event.Tracks]uint32
 
 	sounds  []*sound
-	skipped uint32
+	skipped [event.Tracks]uint32
 	// due is when a frame may next want a packet of its own.
 	due leg.Seconds
 	// sentAt is when audio last left for each receiver.
@@ -49,17 +50,17 @@ type sound struct {
 	heard flight.Set
 }
 
-// Write takes the next tick of the microphone, with no data if it was missed or muted.
-func (a *Audio) Write(captured time.Duration, data []byte) {
-	number := a.Ticks
-	a.Ticks++
+// Write takes the next tick of a track, with no data if it was missed or muted.
+func (a *Audio) Write(track int, captured time.Duration, data []byte) {
+	number := a.Ticks[track]
+	a.Ticks[track]++
 	a.sounds = slices.DeleteFunc(a.sounds, func(old *sound) bool { return captured.Seconds()-old.captured > plan.Deadline })
 	if len(data) == 0 || len(data) > body.MaxAudio {
-		a.skipped++
+		a.skipped[track]++
 		return
 	}
-	chunk := body.Audio{Number: number, Skipped: a.skipped, Captured: captured, Data: data}.Append(make([]byte, 0, len(data)+16))
-	a.sounds, a.skipped = append(a.sounds, &sound{captured: captured.Seconds(), chunk: chunk}), 0
+	chunk := body.Audio{Track: track, Number: number, Skipped: a.skipped[track], Captured: captured, Data: data}.Append(make([]byte, 0, len(data)+16))
+	a.sounds, a.skipped[track] = append(a.sounds, &sound{captured: captured.Seconds(), chunk: chunk}), 0
 	a.Review()
 }
 
@@ -111,7 +112,7 @@ func (a *Audio) wants(now leg.Seconds, slot wire.Slot, n *sound) (wanted bool, a
 	switch {
 	case ever && missing < 1:
 		return true, never
-	case o.Price*body.Overhead > ridePrice && a.Watching.Has(slot):
+	case o.Price*body.Overhead > ridePrice && a.seesPicture(slot):
 		return true, max(n.captured, last) + min(longestRide, (plan.Deadline-o.Transit)/4)
 	}
 	return true, now

@@ -28,7 +28,7 @@ func TestOverTLSNoFrameLeansOnOneThatIsOverdue(t *testing.T) {
 			return
 		}
 		v.Write(now, time.Duration(now*1e9), []frame.Encoding{{Key: o.Key, Ref: o.Ref, Data: make([]byte, 1000)}}, 0)
-		v.Report(now, 0, &body.Report{Layers: [frame.MaxLayers]body.Layer{{Newest: 0, Usable: 1}}})
+		v.Report(now, 0, &body.Report{Video: [4]body.Picture{{Layers: [frame.MaxLayers]body.Layer{{Newest: 0, Usable: 1}}}}})
 	}
 }
 
@@ -44,6 +44,6 @@ func TestBulkyFramesOnTheirWayDoNotPushOutTheReferenceThatHasArrived(t *testing.
 			t.Fatalf("order %d is %+v, want one that keeps frame 0", number, o)
 		}
 		v.Write(now, time.Duration(now*1e9), []frame.Encoding{{Key: o.Key, Ref: o.Ref, Data: make([]byte, 8000)}}, 0)
-		v.Report(now, 0, &body.Report{Layers: [frame.MaxLayers]body.Layer{{Newest: 0, Usable: 1}}})
+		v.Report(now, 0, &body.Report{Video: [4]body.Picture{{Layers: [frame.MaxLayers]body.Layer{{Newest: 0, Usable: 1}}}}})
 	}
 }
