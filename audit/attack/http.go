@@ -78,6 +78,6 @@ func (a *attacker) floodCoordinators() error {
 	}
 	flooding.Wait()
 	a.sent += clients * each
-	status, _ := a.Ask(0, "POST", "/v1/hello", a.Token("flood", "a", time.Hour), []byte("{}"))
+	status, _ := a.Ask(0, "POST", "/v1/hello", a.Token("flood", "a", time.Hour), []byte(`{"protocol":2}`))
 	return unless(status == 200, "a hello after the flood gave %d", status)
 }

@@ -68,7 +68,7 @@ func (a *attacker) barge() (err error) {
 		for until := diary.Now() + length; diary.Now() < until; time.Sleep(100 * time.Millisecond) {
 			for node := range a.Coordinators {
 				var welcome struct{ Ticket []byte }
-				_, answer := a.Ask(node, "POST", "/v1/hello", a.Token(room.Name, name, time.Hour), fmt.Appendf(nil, `{"stay":"77","device":%q}`, device))
+				_, answer := a.Ask(node, "POST", "/v1/hello", a.Token(room.Name, name, time.Hour), fmt.Appendf(nil, `{"protocol":2,"stay":"77","device":%q}`, device))
 				if json.Unmarshal(answer, &welcome); welcome.Ticket != nil {
 					return true
 				}
@@ -100,7 +100,7 @@ func (a *attacker) forgePlaces() (err error) {
 	device, answered := noise(16), 0
 	hello := func(node int, token string, place []byte, left bool) (w welcome) {
 		a.sent++
-		body, _ := json.Marshal(map[string]any{"stay": "78", "device": device, "place": place, "in_touch": place != nil && !left, "left": left})
+		body, _ := json.Marshal(map[string]any{"protocol": 2, "stay": "78", "device": device, "place": place, "in_touch": place != nil && !left, "left": left})
 		if status, answer := a.Ask(node%len(a.Coordinators), "POST", "/v1/hello", token, body); status == 200 || status == 401 {
 			answered++
 			json.Unmarshal(answer, &w)

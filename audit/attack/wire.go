@@ -142,7 +142,7 @@ func (a *attacker) parties(calls int) iter.Seq2[int, *party] {
 
 func (a *attacker) ticketed(call string, slot int) *party {
 	p := &party{a: a, conn: dial(a.target.Addr()), lane: byte(4 * slot)}
-	status, welcome := a.Ask(0, "POST", "/v1/hello", a.Token(call, fmt.Sprint("x", slot), time.Hour), fmt.Appendf(nil, `{"prefer":%d}`, slot))
+	status, welcome := a.Ask(0, "POST", "/v1/hello", a.Token(call, fmt.Sprint("x", slot), time.Hour), fmt.Appendf(nil, `{"protocol":2,"prefer":%d}`, slot))
 	if json.Unmarshal(welcome, p); len(p.Secret) != secretSize {
 		log.Fatalf("hello: %d %s", status, welcome)
 	}

@@ -23,6 +23,7 @@ const (
 	CodeBacklog
 	CodeUnacknowledged
 	CodeExpired
+	CodeOutdated
 )
 
 var errArgument = errors.New("bad argument")
@@ -31,7 +32,7 @@ var causes = [...]error{
 	CodeArgument: errArgument, CodeTimeout: context.DeadlineExceeded, CodeEnded: harborline.ErrEnded, CodeRefused: harborline.ErrRefused,
 	CodeFull: harborline.ErrFull, CodeInUse: harborline.ErrInUse, CodeReplaced: harborline.ErrReplaced, CodeRemoved: harborline.ErrRemoved,
 	CodeCallEnded: harborline.ErrCallEnded, CodeBacklog: harborline.ErrBacklog, CodeUnacknowledged: harborline.ErrUnacknowledged,
-	CodeExpired: harborline.ErrExpired,
+	CodeExpired: harborline.ErrExpired, CodeOutdated: harborline.ErrOutdated,
 }
 
 // CodeOf says which of the SDK's errors an exception is.

@@ -4,6 +4,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -154,12 +155,24 @@ func Final(err error) bool {
 
 // Hello says h to one coordinator, once.
 func (c *Client) Hello(ctx context.Context, addr, token string, h meet.Hello) (w meet.Welcome, err error) {
+	h.Protocol = cmp.Or(h.Protocol, meet.Protocol)
 	err = c.call(ctx, http.MethodPost, addr, "/v1/hello", token, h, &w)
-	return w, err
+	if err = cmp.Or(err, checkProtocol(addr, w.Protocol)); err != nil {
+		return meet.Welcome{}, err
+	}
+	return w, nil
+}
+
+func checkProtocol(addr string, named int) error {
+	if err := meet.CheckProtocol(named); err != nil {
+		return fmt.Errorf("coordinator %s: %w", addr, err)
+	}
+	return nil
 }
 
 // A Bulletin is what a coordinator tells each relay that reports to it.
 type Bulletin struct {
+	Protocol int            `json:"protocol"`
 	Relays   []table.Entry  `json:"relays"`
 	Summoned []meet.Summons `json:"summoned,omitempty"`
 	// Void has the tokens of the removals that the relay had not been told of, as far as Removals. More says that others follow.
@@ -176,6 +189,7 @@ const MostCarried = 100
 // A Publication is a relay's state, the Removals of its last Bulletin from that coordinator, and its answers to that one's rolls.
 type Publication struct {
 	table.Entry
+	Protocol int          `json:"protocol"`
 	Removals meet.Cursor  `json:"removals,omitzero"`
 	Quiet    []meet.Quiet `json:"quiet,omitempty"`
 	// Carried are from the other coordinators' Bulletins.
@@ -184,8 +198,12 @@ type Publication struct {
 
 // Publish gives one coordinator a relay's state. It needs ForNode.
 func (c *Client) Publish(ctx context.Context, addr string, said Publication) (b Bulletin, err error) {
+	said.Protocol = cmp.Or(said.Protocol, meet.Protocol)
 	err = c.call(ctx, http.MethodPost, addr, "/v1/relays", "", said, &b)
-	return b, err
+	if err = cmp.Or(err, checkProtocol(addr, b.Protocol)); err != nil {
+		return Bulletin{}, err
+	}
+	return b, nil
 }
 
 // Renew has one coordinator certify a relay's next key. It needs ForNode.
@@ -219,6 +237,8 @@ type Status struct {
 	Leader bool   `json:"leader"`
 	// Relays is how many relays are in its table.
 	Relays int `json:"relays"`
+	// Troubles are what an operator must mend, though it carries on.
+	Troubles []string `json:"troubles,omitempty"`
 }
 
 // Status asks one coordinator how it is. It needs no token.

@@ -36,7 +36,7 @@ func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
 func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 	store := s.store.Status()
 	store.Err = cmp.Or(store.Err, s.hooksUnready(), s.noviceUnready())
-	status := client.Status{ID: s.id, Ready: store.Err == nil, Leader: store.Leader, Relays: len(s.lobby.table())}
+	status := client.Status{ID: s.id, Ready: store.Err == nil, Leader: store.Leader, Relays: len(s.lobby.table()), Troubles: s.troubles.list()}
 	if s.outdated.Load() {
 		status.Ready, status.Why = false, errOutdated.Error()
 	} else if store.Err != nil {
@@ -75,6 +75,7 @@ func newMetrics(s *server) *metrics {
 		}
 	}
 	gauge("connections", "Open connections.", s.door.count)
+	gauge("troubles", "Things that an operator must mend, which `harborline status` names.", func() int { return len(s.troubles.list()) })
 	gauge("relays", "Relays in the table.", func() int { return len(s.lobby.table()) })
 	gauge("calls", "Calls whose notes are kept.", locked(s.lobby.desk.Calls))
 	gauge("waiting_parties", "Parties whose Hello is being held.", locked(s.lobby.waiting))

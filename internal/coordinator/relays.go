@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -35,6 +36,9 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (
 	if refused := readJSON(w, r, maxEntry+512*client.MostCarried, &said); refused != nil {
 		return nil, refused
 	}
+	if said.Protocol != meet.Protocol {
+		return nil, s.misfitRelay(g.ID, said.Protocol)
+	}
 	e := said.Entry
 	if e.ID != g.ID || e.Region != g.Region || e.Addr != g.Addr || e.Capacity > g.Capacity || e.Web != nil && e.Web.Host != "" && e.Web.Host != g.WebHost {
 		return nil, refuse(http.StatusForbidden, "forbidden", "this certificate allows only %+v", g)
@@ -55,7 +59,7 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (
 		return nil, malformed(err)
 	}
 	s.inventory.Note(e)
-	return client.Bulletin{Relays: s.lobby.table(), Summoned: summoned, Void: void, Removals: page.Next, More: page.More, Carry: s.sealRemovals(page.Removals)}, nil
+	return client.Bulletin{Protocol: meet.Protocol, Relays: s.lobby.table(), Summoned: summoned, Void: void, Removals: page.Next, More: page.More, Carry: s.sealRemovals(page.Removals)}, nil
 }
 
 func (s *server) renew(w http.ResponseWriter, r *http.Request, g auth.Grant) (any, *refusal) {

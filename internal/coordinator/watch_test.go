@@ -63,6 +63,7 @@ func TestAPagesHelloNeverSharesAConnectionWithItsWatch(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), meet.MaxWait/2)
 	defer cancel()
 	say := func(h meet.Hello) (answer *http.Response, by net.Conn) {
+		h.Protocol = meet.Protocol
 		body, _ := json.Marshal(h)
 		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { by = c.Conn }})
 		r, _ := http.NewRequestWithContext(traced, "POST", "https://"+f.addr+"/v1/hello", bytes.NewReader(body))

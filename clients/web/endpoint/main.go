@@ -106,6 +106,11 @@ func online(now float64) { party.SetNetworks(duration(now), []route.Network{{Nam
 func hello(mayWait bool) {
 	h := party.Hello()
 	h.Wait, h.Met = h.Wait && mayWait, party.Met()
+	say(h)
+}
+
+func say(h meet.Hello) {
+	h.Protocol = meet.Protocol
 	if b, err := json.Marshal(h); err == nil {
 		tell("Hello", string(b)) // as text, since its numbers are too wide for JavaScript's
 	}
@@ -115,26 +120,22 @@ func hello(mayWait bool) {
 //
 //go:wasmexport watch
 func watch(offer uint32) {
-	var b []byte
 	if h := party.Hello(); h.Place != nil && !h.Leaving {
-		b, _ = json.Marshal(h.Watching(offer, party.Met()...))
+		say(h.Watching(offer, party.Met()...))
+	} else {
+		tell("Hello", "")
 	}
-	tell("Hello", string(b))
 }
 
 // withdrawal tells what to say to the coordinators if the party ends with no place.
 //
 //go:wasmexport withdrawal
-func withdrawal(float64) {
-	if b, err := json.Marshal(party.Hello().Withdrawing()); err == nil {
-		tell("Hello", string(b))
-	}
-}
+func withdrawal(float64) { say(party.Hello().Withdrawing()) }
 
 //go:wasmexport welcome
 func welcome(now float64) bool {
 	var w meet.Welcome
-	if json.Unmarshal(input, &w) != nil {
+	if json.Unmarshal(input, &w) != nil || w.Protocol != meet.Protocol {
 		return false
 	}
 	w.Relays = slices.DeleteFunc(w.Relays, func(e table.Entry) bool { return e.Web == nil })

@@ -81,7 +81,7 @@ for (const [status, reason] of [[401, 'token_forged'], [400, 'malformed'], [422,
   await press(page, 'Leave');
   await says(page, 'You can close this page');
   assert.equal((await outbox(page)).length, 1, 'the report was thrown away, though nobody acknowledged it');
-  const [{urls, token}] = await outbox(page), hello = await fetch(`${urls[0]}/v1/hello`, {method: 'POST', body: '{}', headers: {Authorization: `Bearer ${token}`}});
+  const [{urls, token}] = await outbox(page), hello = await fetch(`${urls[0]}/v1/hello`, {method: 'POST', body: '{"protocol":2}', headers: {Authorization: `Bearer ${token}`}});
   assert.equal(hello.status, 401, 'what waits in the outbox lets its finder into the call');
   await device.unrouteAll();
   await open(device, cluster.link('another', 'tech'));

@@ -38,8 +38,9 @@ type Coordinator struct {
 	State string `json:"state"`
 	Why   string `json:"why,omitempty"`
 	// Refusal is set if it would not show its table to this token.
-	Refusal error `json:"-"`
-	table   []table.Entry
+	Refusal  error `json:"-"`
+	table    []table.Entry
+	troubles []string
 }
 
 // A Region adds up those of its relays that are not silent. A call that has a
@@ -76,7 +77,7 @@ func Gather(ctx context.Context, c *client.Client, addrs []string, token string)
 func ask(ctx context.Context, c *client.Client, addr, token string) Coordinator {
 	answer := Coordinator{Addr: addr, State: "ready"}
 	status, err := c.Status(ctx, addr)
-	if err == nil {
+	if answer.troubles = status.Troubles; err == nil {
 		answer.table, err = c.Relays(ctx, addr, token)
 	}
 	switch {
@@ -100,6 +101,9 @@ func combine(coordinators []Coordinator) Fleet {
 	relays := newest(coordinators)
 	heard := func(e table.Entry) bool { return e.Health > 0 }
 	for _, c := range coordinators {
+		for _, text := range c.troubles {
+			trouble("coordinator %s: %s", c.Addr, text)
+		}
 		if c.State == "not ready" || c.State == "unreachable" {
 			trouble("coordinator %s is %s", c.Addr, c.State)
 			continue

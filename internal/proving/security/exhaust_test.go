@@ -230,7 +230,7 @@ func TestOneTokenIsSlowedAndOthersAreNot(t *testing.T) {
 	a, token := anyone(t, c), c.Token("mine", "p")
 	eventually(t, "a refusal", func() bool {
 		for range 100 {
-			if a.ask(t.Context(), "POST", "/v1/hello", token, strings.NewReader("{}")) == http.StatusTooManyRequests {
+			if a.ask(t.Context(), "POST", "/v1/hello", token, strings.NewReader(`{"protocol":2}`)) == http.StatusTooManyRequests {
 				return true
 			}
 		}

@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
@@ -26,14 +28,15 @@ func (s *Server) publish(ctx context.Context, addr string) {
 	c := client.ForNode(identity, nil)
 	defer func() { c.End() }()
 	const complainAfter = 5
-	failures, told := 0, new(client.Bulletin)
+	failures, told, fits := 0, new(client.Bulletin), true
 	for {
 		if renewed := s.identity.Load(); renewed.Expires().Sub(identity.Expires()) > auth.IdentityLife/2 {
 			c.End()
 			identity, c = renewed, client.ForNode(renewed, nil)
 		}
 		pause := table.ReportEvery
-		if err := s.publishOnce(ctx, c, addr, told); err == nil {
+		err := s.publishOnce(ctx, c, addr, told, fits)
+		if fits = !errors.As(err, new(meet.Mismatch)); err == nil {
 			if told.More {
 				pause = morePause
 			}
@@ -45,7 +48,7 @@ func (s *Server) publish(ctx context.Context, addr string) {
 			c.Close() // the connection may be dead without knowing it
 			pause = min(pause, firstRetry<<min(failures, complainAfter))
 			if failures++; failures == complainAfter {
-				s.config.Log.Warn("cannot reach a coordinator", "addr", addr, "err", err)
+				s.config.Log.Warn("cannot report to a coordinator", "addr", addr, "err", err)
 			}
 		}
 		if !wait.For(ctx, pause) {
@@ -54,11 +57,14 @@ func (s *Server) publish(ctx context.Context, addr string) {
 	}
 }
 
-// publishOnce replaces the coordinator's last bulletin with its next.
-func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string, last *client.Bulletin) error {
+// publishOnce replaces the coordinator's last bulletin with its next. One that does not fit is offered no seats, or it would send parties here that could not play.
+func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string, last *client.Bulletin, fits bool) error {
 	ctx, cancel := context.WithTimeout(ctx, publishPatience)
 	defer cancel()
 	said := client.Publication{Entry: s.relay.Entry(), Removals: last.Removals, Quiet: s.relay.Quiet(s.clock.now(), last.Summoned), Carried: s.carrier.take(addr)}
+	if !fits {
+		said.Load = table.Load{}
+	}
 	bulletin, err := c.Publish(ctx, addr, said)
 	if err != nil {
 		s.carrier.add(addr, said.Carried)

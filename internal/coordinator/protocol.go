@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/sys/wait"
+)
+
+// hello is greet, with this coordinator's protocol named in every Welcome.
+func (s *server) hello(w http.ResponseWriter, r *http.Request) (any, *refusal) {
+	answer, refused := s.greet(w, r)
+	if welcome, ok := answer.(meet.Welcome); ok {
+		welcome.Protocol = meet.Protocol
+		answer = welcome
+	}
+	return answer, refused
+}
+
+// misfit answers a party of another protocol. A refusal is final, so one that is too new is asked to try again:
+// the next coordinator may have been upgraded.
+func misfit(ctx context.Context, h meet.Hello, mismatch error) (any, *refusal) {
+	if m, _ := errors.AsType[meet.Mismatch](mismatch); !m.Older() {
+		return nil, unavailable(fmt.Errorf("this coordinator speaks protocol %d, and needs an upgrade for a party of protocol %d", meet.Protocol, h.Protocol))
+	}
+	if h.Wait { // a party that is talking would ask again at once
+		wait.For(ctx, bareHold)
+	}
+	return meet.Welcome{Answers: h.Note.Version, InTouch: h.InTouch, Refused: meet.TooOld}, nil
+}
+
+// misfitRelay keeps a relay of another protocol off the list, and tells the operator.
+func (s *server) misfitRelay(id string, protocol int) *refusal {
+	text := fmt.Sprintf("relay %q is not used: it speaks protocol %d, and this coordinator speaks %d", id, max(protocol, 1), meet.Protocol)
+	s.troubles.note("relay "+id, text)
+	return refuse(http.StatusConflict, string(meet.TooOld), "%s", text)
+}
