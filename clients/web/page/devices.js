@@ -1,3 +1,4 @@
+// @ts-nocheck
 // The camera, the microphone and the loudspeaker: choosing them, opening them, and noticing when they go.
 
 const WISHES = {

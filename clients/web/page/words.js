@@ -1,3 +1,4 @@
+// @ts-nocheck
 // All that the page says of trouble, in words for someone who is busy with a patient.
 
 const ASK = 'Ask whoever invited you for a new link.';

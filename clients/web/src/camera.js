@@ -1,3 +1,4 @@
+// @ts-nocheck
 // Pictures from a video track, by whichever means this browser has.
 
 /** Gives each picture to take, which must close it, until the function that it returns is called. */

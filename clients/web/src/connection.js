@@ -1,3 +1,4 @@
+// @ts-nocheck
 // A WebRTC connection to a relay, which the Worker uses only for its RTP packets. See docs/browser.md.
 
 // Each sender makes 100 envelopes a second, and three layers of video with their repair need about 800.

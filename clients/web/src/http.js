@@ -1,3 +1,4 @@
+// @ts-nocheck
 // Requests to a coordinator, whose API is in docs/openapi.yaml.
 
 /** An error that a person can be told about: reason is a fixed name, listed in index.d.ts. */

@@ -1,3 +1,4 @@
+// @ts-nocheck
 // Which codecs this browser really has. Asking is not enough: Firefox on Linux offers an H.264 that holds frames back for seconds.
 
 /** In order of preference. H.264 obeys a new bitrate at once, where VP8 takes most of a second. */

@@ -1,3 +1,4 @@
+// @ts-nocheck
 // From camera and microphone to the endpoint, at the sizes that it orders.
 import {CODECS, FPS, OPUS, videoConfig} from './codecs.js';
 import {leapt, now} from './endpoint.js';

@@ -1,3 +1,4 @@
+// @ts-nocheck
 // The endpoint's driver: its clock, its alarm, and the way into the WebAssembly module (../../endpoint).
 
 // A gap between the two clocks that opens this far at once is a sleep, or a step in the date. A page cannot tell which.

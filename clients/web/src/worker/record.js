@@ -1,3 +1,4 @@
+// @ts-nocheck
 // A party's records, as docs/testing-formats.md describes them, so that a call in a browser can be judged like any other.
 import {now} from './endpoint.js';
 

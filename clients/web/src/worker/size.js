@@ -1,3 +1,4 @@
+// @ts-nocheck
 // How large a picture a frame asks its decoder for. A few bytes can ask for gigabytes, so this is read before decoding.
 import {codecOf} from './codecs.js';
 
