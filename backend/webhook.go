@@ -87,7 +87,7 @@ func (s WebhookSecret) Read(r *http.Request) (e Event, _ error) {
 }
 
 func (s WebhookSecret) signature(id, timestamp string, body []byte) (string, error) {
-	text, ok := strings.CutPrefix(strings.TrimSpace(string(s)), "whsec_")
+	text, ok := strings.CutPrefix(line(string(s)), "whsec_")
 	key, err := base64.StdEncoding.DecodeString(text)
 	if !ok || err != nil || len(key) == 0 {
 		return "", errors.New("a webhook secret is whsec_ followed by base64")

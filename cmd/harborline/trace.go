@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/harborline/harborline/cmd/internal/cli"
 	"github.com/harborline/harborline/internal/proving/traces"
+	"github.com/harborline/harborline/internal/sys/textfile"
 )
 
 func init() {
@@ -58,7 +58,7 @@ func importTrace() *cobra.Command {
 			if delay < 0 {
 				return errors.New("--delay cannot be negative")
 			}
-			text, err := os.ReadFile(args[0])
+			text, err := textfile.Read(args[0])
 			if err != nil {
 				return err
 			}

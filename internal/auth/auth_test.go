@@ -55,7 +55,7 @@ func TestATokenNamesOnePartyUntilItExpires(t *testing.T) {
 	if _, err := k.OperatorToken("", noon, time.Hour); err == nil {
 		t.Error("an operator's token may name nobody")
 	}
-	later := backend.Claims{Call: "c1", RegisteredClaims: jwt.RegisteredClaims{NotBefore: jwt.NewNumericDate(noon.Add(time.Minute))}}
+	later := backend.Claims{Call: "c1", RegisteredClaims: jwt.RegisteredClaims{NotBefore: jwt.NewNumericDate(noon.Add(mostSkew + time.Minute))}}
 	if _, err := k.Verify(must(k.Sign(later, "tech", noon, time.Hour)), noon); err != ErrEarly {
 		t.Errorf("before nbf: %v", err)
 	}

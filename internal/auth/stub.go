@@ -45,7 +45,7 @@ func (k *Keys) VerifyStub(token string, now time.Time) (Claims, error) {
 			}
 		}
 	}
-	return k.Verify(token, now)
+	return k.verifyAnyAudience(token, now) // a waiting report must not be stranded by its token's aud
 }
 
 // IsStubOf reports whether a token is a stub that was given to a stay, which therefore had a place.

@@ -1,18 +1,11 @@
 package auth
 
 import (
-	"bytes"
-	"crypto/ecdsa"
-	"crypto/ed25519"
-	"crypto/elliptic"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/hex"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,6 +14,7 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/sys/durable"
+	"github.com/harborline/harborline/internal/sys/textfile"
 )
 
 // Whom a coordinator trusts is in plain files, which an operator may change while it runs.
@@ -35,6 +29,7 @@ const (
 type trust struct {
 	backends, operators, retired []publicKey
 	revoked                      []string
+	slips                        []string
 	// text is the files as they were read.
 	text [4]string
 }
@@ -63,45 +58,44 @@ func (t *trust) signer(scope backend.Scope, method jwt.SigningMethod, signed str
 	return ""
 }
 
-func readTrust(dir string) (t *trust, err error) {
-	t = new(trust)
+func readTrust(dir string) (*trust, error) {
+	t := new(trust)
+	lists := map[string]*[]publicKey{backendsFile: &t.backends, operatorsFile: &t.operators, retiredFile: &t.retired}
 	for i, name := range []string{backendsFile, operatorsFile, revokedFile, retiredFile} {
-		b, err := os.ReadFile(filepath.Join(dir, name))
-		if err != nil && !(name == retiredFile && errors.Is(err, fs.ErrNotExist)) {
+		b, err := textfile.Read(filepath.Join(dir, name))
+		if name == retiredFile && errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
-		t.text[i] = string(b)
-	}
-	if t.backends, err = parsePublicKeys(backendsFile, t.text[0]); err != nil {
-		return nil, err
-	}
-	if t.operators, err = parsePublicKeys(operatorsFile, t.text[1]); err != nil {
-		return nil, err
-	}
-	if t.retired, err = parsePublicKeys(retiredFile, t.text[3]); err != nil {
-		return nil, err
-	}
-	for id := range strings.Lines(t.text[2]) {
-		t.revoked = append(t.revoked, strings.TrimSpace(id))
+		file := trustFile{name: name}
+		if t.text[i] = string(b); name == revokedFile {
+			t.revoked = file.relayIDs(t.text[i])
+		} else if *lists[name], err = file.publicKeys(t.text[i]); err != nil {
+			return nil, err
+		}
+		t.slips = append(t.slips, file.slips[:min(len(file.slips), 1)]...)
 	}
 	return t, nil
 }
 
-func parsePublicKeys(file, text string) (keys []publicKey, _ error) {
-	for rest := []byte(text); len(bytes.TrimSpace(rest)) > 0; {
-		var block *pem.Block
-		if block, rest = pem.Decode(rest); block == nil {
-			return nil, fmt.Errorf("%s: key %d is not PEM", file, len(keys)+1)
-		}
-		key, _ := x509.ParsePKIXPublicKey(block.Bytes)
-		_, edwards := key.(ed25519.PublicKey)
-		if ec, ok := key.(*ecdsa.PublicKey); !edwards && (!ok || ec.Curve != elliptic.P256()) {
-			return nil, fmt.Errorf("%s: key %d is not a public key of P-256 or Ed25519", file, len(keys)+1)
-		}
-		sum := sha256.Sum256(block.Bytes)
-		keys = append(keys, publicKey{key, hex.EncodeToString(sum[:6])})
+// Slips names the first line of each trust file that may not do what its writer meant.
+func (k *Keys) Slips() []string { return k.trust.Load().slips }
+
+// TrustDigest is the same at two coordinators if they trust the same keys and relays, in whatever order or form.
+func (k *Keys) TrustDigest() string {
+	t, sum := k.trust.Load(), sha256.New()
+	for _, list := range [][]string{fingerprints(t.backends), fingerprints(t.operators), fingerprints(t.retired), t.revoked} {
+		fmt.Fprintf(sum, "%q", slices.Compact(slices.Sorted(slices.Values(list))))
 	}
-	return keys, nil
+	return hex.EncodeToString(sum.Sum(nil)[:6])
+}
+
+func fingerprints(keys []publicKey) (all []string) {
+	for _, key := range keys {
+		all = append(all, key.fingerprint)
+	}
+	return all
 }
 
 // Reload reads again whom a coordinator trusts. A change counts once two calls running have
@@ -126,12 +120,7 @@ func (t *trust) isRetired(fingerprint string) bool {
 func (k *Keys) Signers() []string { return slices.DeleteFunc(k.Backends(), k.trust.Load().isRetired) }
 
 // Backends lists the fingerprints of the backends' keys, the retired ones too.
-func (k *Keys) Backends() (fingerprints []string) {
-	for _, key := range k.trust.Load().backends {
-		fingerprints = append(fingerprints, key.fingerprint)
-	}
-	return fingerprints
-}
+func (k *Keys) Backends() []string { return fingerprints(k.trust.Load().backends) }
 
 // Revoked lists the ids that no relay may use.
 func (k *Keys) Revoked() []string { return k.trust.Load().revoked }
@@ -142,5 +131,6 @@ func Revoke(dir, relay string) error {
 	if err != nil || slices.Contains(k.Revoked(), relay) {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(k.dir, revokedFile), []byte(strings.Join(append(k.Revoked(), relay), "\n")+"\n"))
+	notes := strings.TrimSpace(k.trust.Load().text[2])
+	return durable.WriteFile(filepath.Join(k.dir, revokedFile), []byte(strings.TrimSpace(notes+"\n"+idLine(relay))+"\n"))
 }

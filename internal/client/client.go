@@ -237,6 +237,8 @@ type Status struct {
 	Leader bool   `json:"leader"`
 	// Relays is how many relays are in its table.
 	Relays int `json:"relays"`
+	// Trust stands for the keys and relays that it trusts.
+	Trust string `json:"trust,omitempty"`
 	// Troubles are what an operator must mend, though it carries on.
 	Troubles []string `json:"troubles,omitempty"`
 }

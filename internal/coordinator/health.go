@@ -36,7 +36,7 @@ func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
 func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 	store := s.store.Status()
 	store.Err = cmp.Or(store.Err, s.hooksUnready(), s.noviceUnready())
-	status := client.Status{ID: s.id, Ready: store.Err == nil, Leader: store.Leader, Relays: len(s.lobby.table()), Troubles: s.troubles.list()}
+	status := client.Status{ID: s.id, Ready: store.Err == nil, Leader: store.Leader, Relays: len(s.lobby.table()), Troubles: s.troubles.list(), Trust: s.keys.TrustDigest()}
 	if s.outdated.Load() {
 		status.Ready, status.Why = false, errOutdated.Error()
 	} else if store.Err != nil {

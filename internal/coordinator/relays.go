@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
@@ -102,14 +103,16 @@ func (s *server) unlist(relay string) {
 
 // followTrust takes changes to the key folder without a restart.
 func (s *server) followTrust(ctx context.Context) {
-	for failing := false; wait.For(ctx, reloadEvery); {
+	for wait.For(ctx, reloadEvery) {
 		changed, err := s.keys.Reload()
-		if err != nil && !failing {
-			s.log.Warn("keeping the trusted keys as they were", "err", err)
-		} else if changed {
+		if err != nil {
+			s.troubles.note("trust", "no edit to the trust files counts until this is mended: "+err.Error())
+		} else if slips := s.keys.Slips(); slips != nil {
+			s.troubles.note("trust", strings.Join(slips, "; "))
+		}
+		if changed {
 			s.log.Info("the trusted keys or the revocations have changed", "revoked", s.keys.Revoked())
 		}
-		failing = err != nil
 		s.lobby.mu.Lock()
 		s.lobby.keepDate()
 		s.lobby.desk.Trust(s.lobby.now(), s.keys.Signers())

@@ -8,11 +8,13 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"go.yaml.in/yaml/v4"
 
 	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/sys/textfile"
 )
 
 const (
@@ -33,15 +35,15 @@ func Load(path string) (table.Distances, error) {
 
 // Parse reads {eu: {us: 90}}. Each pair of regions is needed, in either order. A region's distance to itself is ignored.
 func Parse(name string, text []byte) (table.Distances, error) {
-	var file yaml.Node
-	if err := yaml.Unmarshal(text, &file); err != nil {
+	root, err := textfile.YAML(text)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	r := reader{distances: table.Distances{}}
-	if len(file.Content) == 0 {
+	if root == nil {
 		return nil, fmt.Errorf("%s:1: there are no distances in it", name)
 	}
-	if at, err := r.read(file.Content[0]); err != nil {
+	if at, err := r.read(root); err != nil {
 		return nil, fmt.Errorf("%s:%d: %w", name, at.Line, err)
 	}
 	return r.distances, nil
@@ -86,8 +88,8 @@ func (r *reader) meet(region *yaml.Node) {
 }
 
 func (r *reader) set(from, to string, value *yaml.Node) error {
-	var ms float64
-	if err := value.Decode(&ms); err != nil || !(ms <= longest && (ms >= shortest || from == to && ms >= 0)) {
+	ms, err := strconv.ParseFloat(value.Value, 64)
+	if err != nil || !(ms <= longest && (ms >= shortest || from == to && ms >= 0)) {
 		return fmt.Errorf("%s to %s is %q, want %d to %d ms", from, to, value.Value, shortest, longest)
 	}
 	if from == to {

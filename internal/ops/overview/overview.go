@@ -41,6 +41,7 @@ type Coordinator struct {
 	Refusal  error `json:"-"`
 	table    []table.Entry
 	troubles []string
+	trust    string
 }
 
 // A Region adds up those of its relays that are not silent. A call that has a
@@ -77,7 +78,7 @@ func Gather(ctx context.Context, c *client.Client, addrs []string, token string)
 func ask(ctx context.Context, c *client.Client, addr, token string) Coordinator {
 	answer := Coordinator{Addr: addr, State: "ready"}
 	status, err := c.Status(ctx, addr)
-	if answer.troubles = status.Troubles; err == nil {
+	if answer.troubles, answer.trust = status.Troubles, status.Trust; err == nil {
 		answer.table, err = c.Relays(ctx, addr, token)
 	}
 	switch {
@@ -114,6 +115,10 @@ func combine(coordinators []Coordinator) Fleet {
 		if slices.ContainsFunc(relays, heard) && !slices.ContainsFunc(c.table, heard) {
 			trouble("coordinator %s hears no relay: is it in their --url?", c.Addr)
 		}
+	}
+	answered := slices.DeleteFunc(slices.Clone(coordinators), func(c Coordinator) bool { return c.trust == "" })
+	if i := slices.IndexFunc(answered, func(c Coordinator) bool { return c.trust != answered[0].trust }); i > 0 {
+		trouble("coordinators %s and %s trust different keys or relays: give every one the same trust files", answered[0].Addr, answered[i].Addr)
 	}
 	f.Advice = table.ClockAdvice(relays)
 	for _, e := range relays {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/harborline/harborline/internal/sys/textfile"
 )
 
 // maxNodes bounds the work that aliases can multiply a small file into.
@@ -19,7 +21,6 @@ const maxNodes = 1 << 20
 type decoder struct {
 	file   string
 	budget int
-	depth  int
 }
 
 func decode(file string, node *yaml.Node, into any) error {
@@ -31,18 +32,10 @@ func (d *decoder) errorf(node *yaml.Node, format string, args ...any) error {
 	return &Error{d.file, node.Line, fmt.Sprintf(format, args...)}
 }
 
-func resolve(node *yaml.Node) *yaml.Node {
-	if node.Kind == yaml.AliasNode {
-		return node.Alias
-	}
-	return node
-}
-
 func (d *decoder) value(node *yaml.Node, v reflect.Value, name string) error {
 	if d.budget--; d.budget < 0 {
 		return d.errorf(node, "the scenario is too large")
 	}
-	node = resolve(node)
 	if node.ShortTag() == "!!null" {
 		return nil
 	}
@@ -71,41 +64,14 @@ func (d *decoder) mapping(node *yaml.Node, v reflect.Value, name string) error {
 	if node.Kind != yaml.MappingNode {
 		return d.errorf(node, "%s must be a mapping, such as {name: value}", name)
 	}
-	// Merged mappings go first, so that this one's own fields win.
-	for i := 0; i+1 < len(node.Content); i += 2 {
-		if node.Content[i].Value == "<<" {
-			if err := d.merge(resolve(node.Content[i+1]), v, name); err != nil {
-				return err
-			}
-		}
-	}
 	seen := map[string]bool{}
 	for i := 0; i+1 < len(node.Content); i += 2 {
 		key := node.Content[i]
 		if seen[key.Value] {
 			return d.errorf(key, "%q is given twice in %s", key.Value, name)
 		}
-		if seen[key.Value] = true; key.Value == "<<" {
-			continue
-		}
+		seen[key.Value] = true
 		if err := d.entry(key, node.Content[i+1], v, name); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (d *decoder) merge(node *yaml.Node, v reflect.Value, name string) error {
-	d.depth++
-	defer func() { d.depth-- }()
-	if d.budget--; d.depth > 16 || d.budget < 0 {
-		return d.errorf(node, "merges are nested too deeply")
-	}
-	if node.Kind != yaml.SequenceNode {
-		return d.mapping(node, v, name)
-	}
-	for i := len(node.Content) - 1; i >= 0; i-- { // the first of a list wins
-		if err := d.merge(resolve(node.Content[i]), v, name); err != nil {
 			return err
 		}
 	}
@@ -147,7 +113,7 @@ func (d *decoder) list(node *yaml.Node, v reflect.Value, name string) error {
 		return d.errorf(node, "%s must have %d items, and has %d", name, v.Len(), len(node.Content))
 	}
 	for i, item := range node.Content {
-		if resolve(item).ShortTag() == "!!null" {
+		if item.ShortTag() == "!!null" {
 			return d.errorf(item, "%s has an empty item", name)
 		}
 		if err := d.value(item, v.Index(i), name); err != nil {
@@ -176,7 +142,9 @@ func (d *decoder) scalar(node *yaml.Node, v reflect.Value, name string) error {
 		v.SetString(node.Value)
 		return nil
 	}
-	err := node.Decode(v.Addr().Interface())
+	plain := *node
+	plain.Value = textfile.Unpadded(node.Value)
+	err := plain.Decode(v.Addr().Interface())
 	if err != nil || v.Kind() == reflect.Float64 && (math.IsNaN(v.Float()) || math.IsInf(v.Float(), 0)) {
 		want := map[reflect.Kind]string{reflect.Bool: "true or false", reflect.Float64: "a number"}[v.Kind()]
 		return d.errorf(node, "%s is %q, want %s", name, node.Value, cmp.Or(want, "a whole number"))

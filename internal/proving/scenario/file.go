@@ -15,6 +15,8 @@ import (
 
 	"go.yaml.in/yaml/v4"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/harborline/internal/sys/textfile"
 )
 
 // An Error says what is wrong with a scenario or trace, and where.
@@ -76,19 +78,19 @@ func (l *library) parse(path string, text []byte) (*Scenario, error) {
 var yamlPosition = regexp.MustCompile(`(?:line |\bL)(\d+)`)
 
 func parse(path string, text []byte) (*Scenario, error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal(text, &document); err != nil {
+	root, err := textfile.YAML(text)
+	if err != nil {
 		line := 1
 		if found := yamlPosition.FindStringSubmatch(err.Error()); found != nil {
 			line, _ = strconv.Atoi(found[1])
 		}
 		return nil, &Error{path, line, err.Error()}
 	}
-	if len(document.Content) == 0 {
+	if root == nil {
 		return nil, &Error{path, 1, "the scenario is empty"}
 	}
 	s := new(Scenario)
-	if err := decode(path, document.Content[0], s); err != nil {
+	if err := decode(path, root, s); err != nil {
 		return nil, err
 	}
 	s.Name = cmp.Or(s.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))

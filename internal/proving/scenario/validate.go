@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/harborline/harborline/internal/protocol/report"
 )
 
 // Limits of the format, and of what a runner can be asked for.
@@ -96,6 +98,9 @@ func (v *validator) call() {
 
 func (v *validator) party(p *Party) {
 	v.name(p.Source, "id", p.ID, v.nodes)
+	for _, err := range []error{report.CheckName("id", p.ID), report.CheckName("call", p.Call)} { // as a token's must be
+		v.want(p.Source, err == nil, "%v", err)
+	}
 	reserved := slices.Contains([]string{"run", "links", "store", "calls"}, p.ID) || strings.HasPrefix(p.ID, "relay-")
 	v.want(p.Source, !reserved, "id %q is the name of another file of records", p.ID)
 	v.want(p.Source, p.Clock == nil || max(p.Clock.DriftPPM, -p.Clock.DriftPPM) <= maxDriftPPM, "drift_ppm is at most %d either way", maxDriftPPM)

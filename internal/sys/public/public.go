@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/harborline/harborline/internal/sys/textfile"
 )
 
 // rereadEvery picks up a renewed certificate without a restart.
@@ -23,7 +25,7 @@ func (c Certificate) TLS() (*tls.Config, error) {
 	} else if c.Cert == "" || c.Key == "" {
 		return nil, errors.New("a public certificate needs both --web-cert and --web-key")
 	}
-	pair, err := tls.LoadX509KeyPair(c.Cert, c.Key)
+	pair, err := textfile.KeyPair(c.Cert, c.Key)
 	if err != nil {
 		return nil, fmt.Errorf("the public certificate: %w", err)
 	}
@@ -34,7 +36,7 @@ func (c Certificate) TLS() (*tls.Config, error) {
 		defer mu.Unlock()
 		if time.Since(read) > rereadEvery {
 			read = time.Now()
-			if renewed, err := tls.LoadX509KeyPair(c.Cert, c.Key); err == nil { // or it is half written
+			if renewed, err := textfile.KeyPair(c.Cert, c.Key); err == nil { // or it is half written
 				current = &renewed
 			}
 		}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v4"
+
+	"github.com/harborline/harborline/internal/sys/textfile"
 )
 
 // A file is YAML. A setting at the top is for every command that has such a
@@ -24,14 +26,14 @@ type file struct {
 // parse returns the settings for the running command. It checks the names in
 // every section, so that a slip is found on the first machine to get the file.
 func parse(path string, text []byte, running *cobra.Command) (Applied, error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal(text, &document); err != nil {
+	root, err := textfile.YAML(text)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if len(document.Content) == 0 {
+	if root == nil {
 		return Applied{}, nil
 	}
-	return file{path, running}.section(document.Content[0], running.Root())
+	return file{path, running}.section(root, running.Root())
 }
 
 func (f file) at(n *yaml.Node) string { return fmt.Sprintf("%s:%d", f.path, n.Line) }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/harborline/harborline/internal/sys/textfile"
 )
 
 // FileFlag names the file.
@@ -53,11 +55,19 @@ func Apply(cmd *cobra.Command) (Applied, error) {
 	for _, name := range slices.Sorted(maps.Keys(found)) {
 		if flags.Changed(name) {
 			delete(found, name)
-		} else if err := flags.Set(name, found[name].value); err != nil {
+		} else if err := flags.Set(name, decimal(flags.Lookup(name), found[name].value)); err != nil {
 			return nil, fmt.Errorf("%s: %w", found[name].origin, err)
 		}
 	}
 	return found, nil
+}
+
+// decimal keeps a whole number that was padded with zeros from being read as octal.
+func decimal(f *pflag.Flag, value string) string {
+	if strings.Contains(f.Value.Type(), "int") {
+		return textfile.Unpadded(value)
+	}
+	return value
 }
 
 // Blame adds to a command's error where each setting that it mentions was written.

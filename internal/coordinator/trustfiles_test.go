@@ -1,0 +1,33 @@
+package coordinator
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/ops/overview"
+)
+
+func TestAnEditThatDoesNotCountFailsTheStatusUntilItIsMended(t *testing.T) {
+	f := start(t, 1)
+	file := filepath.Join(f.keysDir, "coordinator", "revoked.txt")
+	await := func(named bool) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+			troubles := strings.Join(overview.Gather(t.Context(), f.Client, []string{f.addr}, f.operator).Troubles, "\n")
+			if strings.Contains(troubles, "revoked.txt") == named {
+				return
+			} else if time.Now().After(deadline) {
+				t.Fatalf("the troubles are %q", troubles)
+			}
+		}
+	}
+	must(t, os.WriteFile(file, []byte("r0 stolen\n"), 0o600))
+	await(true)
+	must(t, os.WriteFile(file, []byte("r0 # stolen\n"), 0o600))
+	await(false)
+	must(t, os.Remove(file))
+	await(true)
+}
