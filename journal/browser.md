@@ -112,4 +112,4 @@ while the person looks at the preview, and makes three connections while it gree
 - Plain Chromium first got a fixed `jitterBufferTarget`. It adds that to a delay of its own, so the target is now steered. Holding frames as long as we do still makes it miss the deadline often, so we also score it with no buffer at all.
 - Two browsers and their lab need 3.3 cores. With fewer, pictures are dropped, the encoder takes the jumps for new scenes, and bad seconds rise by half or more, which spoiled three rounds of tuning. A slow phone will meet the same: the only remedy so far is to give up 720p.
 
-The figures are in [results.md](../docs/results.md#browsers).
+The figures are in [results.md](results-to-833328a.md#browsers).

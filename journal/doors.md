@@ -2,7 +2,7 @@
 
 A security review reproduced these at `008c406`: one relay's folder redirected the whole fleet, the backend's erased every report, one
 address with no token stopped call set-up in 11 s, and a token that had expired a year before took a coordinator to 6 GB.
-Its tests are now in `internal/proving/security` and `internal/relay`. [The figures](../docs/results.md#keys-limits-and-webhooks) are with the others.
+Its tests are now in `internal/proving/security` and `internal/relay`. [The figures](results-to-833328a.md#keys-limits-and-webhooks) are with the others.
 
 ## Tickets that a relay can check and cannot make
 

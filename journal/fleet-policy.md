@@ -15,7 +15,7 @@ Real processes are in [fleet-real.md](fleet-real.md).
 
 ## Results
 
-These are superseded: [fleet-storm](fleet-storm.md) has the later work, and [results.md](../docs/results.md#the-fleet) its figures.
+These are superseded: [fleet-storm](fleet-storm.md) has the later work, and [results.md](results-to-833328a.md#the-fleet) its figures.
 
 All three at full scale, on a machine busy with other work: `herd` at `3b101c2`, and the others at `113dd09`, which changes only
 the gateway. **`region-loss` and `herd` both fail the check**, on failover alone.

@@ -88,4 +88,4 @@ then one party's 4G downlink fell to about 100 to 500 kbit/s. In the fifth an up
 ## At full scale
 
 At `28b0475`, `region-loss` has no call over 1.5 s in 66,004 (slowest 1,294 ms), and `herd` has 2 in 47,774, both whole. Hit whole calls in `herd` have
-20.6% bad seconds against 14.9% for the rest. [results.md](../docs/results.md#the-fleet) has the table. The two fixes for the way home have no test of their own.
+20.6% bad seconds against 14.9% for the rest. [results.md](results-to-833328a.md#the-fleet) has the table. The two fixes for the way home have no test of their own.

@@ -1,6 +1,6 @@
 # A fleet calms itself only while its relay machines have room
 
-**Real** processes with thin media, on virtual machines of 8 cores in six sites. [results.md](../docs/results.md#real-processes) has every run, and [fleet-real](fleet-real.md#to-repeat) the commands.
+**Real** processes with thin media, on virtual machines of 8 cores in six sites. [results.md](results-to-833328a.md#real-processes) has every run, and [fleet-real](fleet-real.md#to-repeat) the commands.
 
 ## The storm
 

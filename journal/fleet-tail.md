@@ -50,7 +50,7 @@ Addresses were also left a fixed time after the last, so a shared stall put all 
 
 ## At full scale
 
-[results.md](../docs/results.md#the-fleet) has the runs. Eight light calls in 178,676 were still late, and none of them had been refused. Those runs came before
+[results.md](results-to-833328a.md#the-fleet) has the runs. Eight light calls in 178,676 were still late, and none of them had been refused. Those runs came before
 the mends for 746 and 858, which fit that symptom, but we did not trace the eight or repeat the runs.
 
 **Memory is the miss.** We had reckoned on 12.5 GB, from a profile at 0.03. Under a limit of 14 GiB the run reached 18 GB, spent its time collecting, and was stopped at 15 minutes.

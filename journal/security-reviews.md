@@ -1,6 +1,6 @@
 # Reviews of the keys, and of the tests that changed
 
-The first review's findings are in [doors](doors.md) and [keys](keys.md), and the second's in [the promises](../docs/promises.md#the-handshake-and-keys-an-independent-review).
+The first review's findings are in [doors](doors.md) and [keys](keys.md), and the second's in [the promises](audit-runs.md#the-handshake-and-keys-an-independent-review).
 This is the third, at `bf632f0`, by a reviewer who wrote none of the code. It read the handshake, group keys, expiry, slots, removal, settling and the relay's admission,
 and attacked them in the endpoint's and the relay's virtual time. It did not attack the store, the web ports or the kernel's path again.
 
@@ -23,7 +23,7 @@ Leaving an address also rewrote all the call's listeners in the kernel, under th
 
 **What failed.** A peer's word first settled slots too. After every coordinator had restarted, two newcomers then moved a call that was under way, and an existing test caught the 160 ms gap.
 **A wrong guess:** that a 100 ms gap left after the second mend was the small price of a change of slots. It came 5 s in, and was the first finding.
-What is [still open](../docs/promises.md#the-handshake-and-keys-an-independent-review) is listed with the promises.
+What is [still open](audit-runs.md#the-handshake-and-keys-an-independent-review) is listed with the promises.
 
 ## A failure that looked like chance
 

@@ -3,7 +3,7 @@
 **Problem.** On 500 kbit/s with 30% loss both ways, 149 of 200 relayed calls broke [the floor](../docs/promises.md). Counting bytes showed why:
 video took 210 kbit/s with its headers, repair 190, audio 60 and control 33. The link was full, so every wasted byte cost a frame.
 We tuned on seeds from 5001, with the fall at 5 s, and watched the margins (least bitrate, longest gap, audio), since failures are too few to steer by.
-[results.md](../docs/results.md#the-floor-shared-links-and-the-guards) has the final figures.
+[results.md](results-to-833328a.md#the-floor-shared-links-and-the-guards) has the final figures.
 
 ## While the loss lasts
 

@@ -28,7 +28,7 @@ Their rig did change. A cluster across an ocean, and the process that carries it
 So the 3 s within which writes should resume has no slack left, and across an ocean it will sometimes be missed. After the second review the last row was 380; 1,270 ms, against 374; 1,826 just before it.
 In those two single runs, across that ocean and on a very busy machine, a paused leader stopped acknowledgements for 6.6 s, against 4.3.
 
-On an idle machine of 32 cores, [three runs of each](../../docs/results.md#what-the-bug-fixes-cost) gave a p99 of 18 ms for 15, and a slowest report after a kill of 5.6 s for 1.4. The slow elections [have since been mended](slow-elections.md).
+On an idle machine of 32 cores, [three runs of each](../results-to-833328a.md#what-the-bug-fixes-cost) gave a p99 of 18 ms for 15, and a slowest report after a kill of 5.6 s for 1.4. The slow elections [have since been mended](slow-elections.md).
 
 **What failed.** Only starting with two batches: the far test still failed 1 of 6. A least batch of 64 kB, for 32, did worse than without.
 

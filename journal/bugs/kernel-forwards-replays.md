@@ -10,7 +10,7 @@
 
 **Test.** `TestARecordingIsNotForwardedAgainHoweverItIsWrapped`, which is the first case, and `TestARecentPacketOfAnyTypeIsForwardedOnceHoweverItIsWrapped`. With only the trial fix the second fails for all three types, in both orders.
 
-**Cost.** One more compare-and-swap for each packet, and 192 bytes for each lane. A packet that waits for the process while the kernel forwards 256 later ones is dropped. `bench relay` shows [no difference](../../docs/results.md#what-the-bug-fixes-cost).
+**Cost.** One more compare-and-swap for each packet, and 192 bytes for each lane. A packet that waits for the process while the kernel forwards 256 later ones is dropped. `bench relay` shows [no difference](../results-to-833328a.md#what-the-bug-fixes-cost).
 
 **What failed.** The trial fix refused only Media that was over 2,048 behind. It left the last several seconds open, and the other types.
 

@@ -10,6 +10,6 @@
 
 **Test.** `TestUDPAndTLSTogetherGetOnePartysRate`, which is the first case, and failed before.
 
-**Cost.** One more load and store for each packet that the process forwards beside the kernel. `bench relay` shows [no difference](../../docs/results.md#what-the-bug-fixes-cost) in the kernel.
+**Cost.** One more load and store for each packet that the process forwards beside the kernel. `bench relay` shows [no difference](../results-to-833328a.md#what-the-bug-fixes-cost) in the kernel.
 
 **Review.** By reading only. Both sides date the due time by the monotonic clock, so a step of the date cannot shut a party out, and a party that leaves drops its pointer into the kernel's memory.
