@@ -1,0 +1,95 @@
+package roster
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// An Entry is one step of the log. It has one of its fields.
+type Entry struct {
+	Join  *Join  `json:"join,omitempty"`
+	Leave *Leave `json:"leave,omitempty"`
+	// Filed is the id of a report, whose stay is therefore over.
+	Filed  string         `json:"filed,omitempty"`
+	Remove []meet.Removal `json:"remove,omitempty"`
+	Keys   *Listed        `json:"keys,omitempty"`
+	// Counted names a call whose roll has been called since the history was founded.
+	Counted string `json:"counted,omitempty"`
+	// Seeded names a history to which all of the store's removals have been added.
+	Seeded time.Duration `json:"seeded,omitempty"`
+	Sweep  *Sweep        `json:"sweep,omitempty"`
+
+	Copied    *Copied    `json:"copied,omitempty"`
+	Delivered *Delivered `json:"delivered,omitempty"`
+}
+
+// A Join asks for a place.
+type Join struct {
+	Call   string     `json:"call"`
+	Badge  meet.Badge `json:"badge"`
+	Number uint64     `json:"number"`
+	// Prefer is where the search for a slot begins.
+	Prefer wire.Slot `json:"prefer,omitempty"`
+	// Returns is what the place will have. A Join that comes late has too few, and so revives nobody.
+	Returns int `json:"returns,omitempty"`
+	// Shown is the place that the party has, if any.
+	Shown *Place `json:"shown,omitempty"`
+	// Replaces is the version of the place of an earlier stay on the same device. The party must have named it, which one that has crashed cannot do.
+	Replaces time.Duration `json:"replaces,omitempty"`
+	// Unclaimed says that that stay never showed its place.
+	Unclaimed bool `json:"unclaimed,omitempty"`
+	// Idle says that no relay heard the call as this history began.
+	Idle bool `json:"idle,omitempty"`
+}
+
+// Stay names who asks.
+func (j *Join) Stay() Stay { return Stay{j.Badge.Holder, j.Number} }
+
+// A Leave ends a stay, or turns down one that has asked for a place.
+type Leave struct {
+	Call string `json:"call"`
+	Stay Stay   `json:"stay"`
+	Why  Reason `json:"why"`
+	// Version, unless it is 0, is the only place that is lost. The stay may then come back.
+	Version time.Duration `json:"version,omitempty"`
+	Claim   Claim         `json:"claim,omitempty"`
+}
+
+// A Claim is what is known of whether a stay took the place that it was granted. The answer may have been lost.
+type Claim uint8
+
+const (
+	// Claimed: it did, or may have, and so owes a report.
+	Claimed Claim = iota
+	// Unclaimed: it never said that it had.
+	Unclaimed
+	// Withdrawn: it said that it had not.
+	Withdrawn
+)
+
+// A Sweep forgets what is old. Number is how many there have been, and Earliest the earliest that the date may be.
+type Sweep struct {
+	Number   uint64        `json:"number"`
+	Earliest time.Duration `json:"earliest"`
+}
+
+// entryFormat begins each entry. Raise it for any that an earlier release would apply differently.
+const entryFormat = 1
+
+// Encode returns the entry as the log holds it.
+func (e Entry) Encode() []byte {
+	text, _ := json.Marshal(e)
+	return append([]byte{entryFormat}, text...)
+}
+
+// Decode reads what Encode wrote.
+func Decode(b []byte) (e Entry, err error) {
+	if len(b) == 0 || b[0] != entryFormat {
+		return e, fmt.Errorf("the roster has an entry that is not of format %d: upgrade this coordinator", entryFormat)
+	}
+	return e, json.Unmarshal(b[1:], &e)
+}

@@ -1,0 +1,151 @@
+package roster
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+)
+
+// A numbered is a removal, and where it comes among them all.
+type numbered struct {
+	Seq uint64
+	meet.Removal
+}
+
+// removals are never changed where they lie, so a snapshot or a Welcome may share them.
+type removals struct {
+	all    []numbered
+	last   uint64
+	byCall map[string][]meet.Removal
+}
+
+// Covers reports whether the roster has a removal, or a later one of the same party.
+func (s *State) Covers(r meet.Removal) bool {
+	return slices.ContainsFunc(s.removals.byCall[r.Call], func(o meet.Removal) bool { return o.Party == r.Party && o.At >= r.At })
+}
+
+func (s *State) remove(r meet.Removal) {
+	if s.Covers(r) {
+		return
+	}
+	r.Until = cmp.Or(r.Until, r.At+seconds(meet.RemovalLife))
+	s.removals.last++
+	s.removals.add(numbered{s.removals.last, r})
+	putOut := s.expel(r.Call)
+	s.changes = append(s.changes, Change{Call: r.Call, Removal: true, PutOut: putOut})
+}
+
+func (k *removals) add(n numbered) {
+	k.all, k.byCall[n.Call] = append(k.all, n), append(slices.Clip(k.byCall[n.Call]), n.Removal)
+}
+
+// expel ends the stays of a call whose tokens are void, and reports whether there were any.
+func (s *State) expel(call string) (some bool) {
+	c := s.calls[call]
+	for m := range c.Members() {
+		if why := s.Void(call, m.Badge); why != "" {
+			s.vacate(call, &c, m, End{Why: why, Final: true}, Claimed)
+			some = true
+		}
+	}
+	if some {
+		s.put(call, c)
+	}
+	return some
+}
+
+// forget drops those that have expired by a date, in seconds.
+func (k *removals) forget(date int64) {
+	expired := func(r meet.Removal) bool { return r.Until < date }
+	if !slices.ContainsFunc(k.all, func(n numbered) bool { return expired(n.Removal) }) {
+		return
+	}
+	k.all = slices.DeleteFunc(slices.Clone(k.all), func(n numbered) bool {
+		if !expired(n.Removal) {
+			return false
+		}
+		if k.byCall[n.Call] = slices.DeleteFunc(slices.Clone(k.byCall[n.Call]), expired); len(k.byCall[n.Call]) == 0 {
+			delete(k.byCall, n.Call)
+		}
+		return true
+	})
+}
+
+// Void returns why a token is, if it is: Removed, CallEnded or Revoked.
+func (s *State) Void(call string, b meet.Badge) (why Reason) {
+	if _, revoked := s.keys.Revoked[b.Signer]; revoked {
+		return Revoked
+	}
+	for _, r := range s.removals.byCall[call] {
+		if r.Voids(b.Party, b.Issued) && r.Party != "" {
+			return Removed
+		} else if r.Voids(b.Party, b.Issued) {
+			why = CallEnded
+		}
+	}
+	return why
+}
+
+// Why a Join does nothing yet.
+var (
+	ErrUnseeded  = errors.New("the roster is new, and has yet to copy the removals that may cover this token from the store")
+	ErrUntrusted = errors.New("the key that signed this token is not yet in backends.pem at a majority of the coordinators")
+)
+
+// Defers returns why a token that is not void cannot be given a place yet, if it cannot. One that has had a place may have a retired key.
+func (s *State) Defers(b meet.Badge, hadPlace bool) error {
+	if b.Issued < s.DoubtsBefore() {
+		return ErrUnseeded
+	}
+	if b.Signer == "" || slices.Contains(s.keys.Signers, b.Signer) || hadPlace && slices.Contains(s.keys.Trusted, b.Signer) {
+		return nil
+	}
+	return ErrUntrusted
+}
+
+// DoubtsBefore returns the second before which a token may be void by a removal that the roster lacks, or 0.
+func (s *State) DoubtsBefore() int64 {
+	if !s.Unseeded {
+		return 0
+	}
+	return seconds(s.Founded) + 1
+}
+
+// Removals returns a call's, which must not be changed.
+func (s *State) Removals(call string) []meet.Removal { return s.removals.byCall[call] }
+
+// LastEnding is when an operator last ended a call, in seconds, or 0.
+func (s *State) LastEnding(call string) (at uint32) {
+	for _, r := range s.removals.byCall[call] {
+		if r.Party == "" {
+			at = max(at, uint32(r.At))
+		}
+	}
+	return at
+}
+
+// HasRemovals reports whether n are kept that are dated after the last revocation of a key. Earlier ones may be its thief's doing.
+func (s *State) HasRemovals(n int) bool {
+	spare, after := len(s.removals.all)-n, s.keys.lastRevoked()
+	for i := 0; spare >= 0 && i < len(s.removals.all); i++ {
+		if s.removals.all[i].At <= after {
+			spare--
+		}
+	}
+	return spare >= 0
+}
+
+// RemovalsAfter returns the next few, and where they end. A cursor of another history stands for the start.
+func (s *State) RemovalsAfter(c meet.Cursor, most int) (page []meet.Removal, next meet.Cursor, more bool) {
+	if c.Boot != uint64(s.Founded) {
+		c = meet.Cursor{Boot: uint64(s.Founded)}
+	}
+	first, _ := slices.BinarySearchFunc(s.removals.all, c.Seq+1, func(n numbered, seq uint64) int { return cmp.Compare(n.Seq, seq) })
+	rest := s.removals.all[first:]
+	for _, n := range rest[:min(most, len(rest))] {
+		page, c.Seq = append(page, n.Removal), n.Seq
+	}
+	return page, c, len(rest) > most
+}

@@ -1,0 +1,249 @@
+// Package roster is who is in each call: one state machine, which every coordinator runs on the same log.
+// A party has a place once its Join has been applied, so no two coordinators can disagree about one.
+//
+// Who is still there is not in the log. Each coordinator's Witness passes on what it hears, and the
+// leader's Judge proposes what follows from that. Nothing here does I/O or is safe for concurrent use.
+package roster
+
+import (
+	"iter"
+	"maps"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+const (
+	// SweepEvery is how often the leader proposes a Sweep. Short lives are counted in those, so that no wrong date cuts one shorter.
+	SweepEvery = time.Minute
+	// An empty call is kept for emptySweeps, so that a newcomer is not given the slot of a party that is still settling.
+	emptySweeps = 2
+	// doubtSweeps is how long every party takes to check in.
+	doubtSweeps = uint64(meet.CheckInEvery/SweepEvery) + 1
+	// MostCalls is over twice what 300,000 calls need, and takes about a gigabyte.
+	MostCalls = 1_000_000
+)
+
+// A Stay is one dial of one device. The other parties know its number, but cannot speak for its Holder.
+type Stay struct {
+	Holder meet.Holder `json:"holder"`
+	Number uint64      `json:"number"`
+}
+
+// A Place is one grant of a slot.
+type Place struct {
+	Slot wire.Slot `json:"slot,omitempty"`
+	// Version is the date of the grant, or one more than the call's last if that is greater. A counter would go back after a restore.
+	Version time.Duration `json:"version"`
+	// Visit is when an operator had last ended the call, in seconds, or 0. The seat and the call key derive from it.
+	Visit uint32 `json:"visit,omitempty"`
+	// Returns is how often the stay has come back, after it had lost a place.
+	Returns int `json:"returns,omitempty"`
+}
+
+// A Member is a stay that has a slot, or was the last to have it. It is never changed.
+type Member struct {
+	meet.Badge
+	Number uint64
+	Place
+	// Joined is the date of the grant.
+	Joined time.Duration
+	// Left says why it no longer has the slot, and LeftAt is the call's version then.
+	Left   Reason
+	LeftAt time.Duration
+}
+
+// Stay names the member.
+func (m *Member) Stay() Stay { return Stay{m.Holder, m.Number} }
+
+// Present reports whether m, which may be nil, has its slot.
+func (m *Member) Present() bool { return m != nil && m.Left == "" }
+
+// ReportID is the id that its report will have.
+func (m *Member) ReportID(call string) string { return reportID(call, m.Party, m.Issued, m.Number) }
+
+func reportID(call, party string, issued int64, stay uint64) string {
+	return report.Prefix(call, party, issued) + report.StayName(stay)
+}
+
+// A Reason says why a stay has no place.
+type Reason string
+
+// A stay that was Replaced by another device, or has had a Timeout, may come back.
+const (
+	HungUp    Reason = "hung_up"
+	Filed     Reason = "filed"
+	Replaced  Reason = "replaced"
+	Timeout   Reason = "timeout"
+	Removed   Reason = "removed"
+	CallEnded Reason = "call_ended"
+	Revoked   Reason = "revoked"
+	// These two are for a stay that asked for a place in vain.
+	InUse Reason = "in_use"
+	Full  Reason = "full"
+)
+
+// A Call is one call's roster. Its zero value is that of a call which nobody has joined.
+type Call struct {
+	Slots   [wire.MaxParties]*Member
+	Version time.Duration
+	Visit   uint32
+	// Counted is the history in which it is known to lack nobody: see Doubts.
+	Counted time.Duration
+	// Changed is the number of sweeps at its last change.
+	Changed uint64
+}
+
+// Members yields those that are present.
+func (c Call) Members() iter.Seq[*Member] {
+	return func(yield func(*Member) bool) {
+		for _, m := range c.Slots {
+			if m.Present() && !yield(m) {
+				return
+			}
+		}
+	}
+}
+
+// Find returns the first present member that passes a test, or nil.
+func (c Call) Find(test func(*Member) bool) *Member {
+	for m := range c.Members() {
+		if test(m) {
+			return m
+		}
+	}
+	return nil
+}
+
+// Member returns a stay's record if it is present, or nil.
+func (c Call) Member(stay Stay) *Member {
+	return c.Find(func(m *Member) bool { return m.Stay() == stay })
+}
+
+// Named returns the present member with a name, or nil.
+func (c Call) Named(party string) *Member {
+	return c.Find(func(m *Member) bool { return m.Party == party })
+}
+
+// Empty reports whether nobody is present.
+func (c Call) Empty() bool { return c.Find(func(*Member) bool { return true }) == nil }
+
+// A history is what the State knows of its own past.
+type history struct {
+	// Founded is the date on which this log began, from whatever the best disk had.
+	Founded time.Duration
+	// Sweeps counts them, and calls are in doubt until there have been DoubtUntil.
+	Sweeps, DoubtUntil uint64
+	// Unseeded is set until the store's removals have been added.
+	Unseeded bool
+}
+
+// State is the roster of every call.
+type State struct {
+	history
+	calls    map[string]Call
+	ended    ended
+	removals removals
+	keys     Keys
+	outbox   outbox
+
+	// date and changes are those of the entry that is being applied.
+	date    time.Duration
+	changes []Change
+}
+
+// New returns a roster with no past.
+func New() *State {
+	return &State{calls: map[string]Call{}, removals: removals{byCall: map[string][]meet.Removal{}}}
+}
+
+// A Change tells a desk which call to look at again.
+type Change struct {
+	Call string
+	// Joined and Left name a stay that has.
+	Joined, Left Stay
+	// Waits, if set, is a Join that only the Judge can settle.
+	Waits *Join
+	// Removal is set if the call has a new one, and PutOut if that ended a stay.
+	Removal, PutOut bool
+}
+
+// Apply takes the next entry of the log, with the leader's date. To apply one twice changes nothing that matters.
+func (s *State) Apply(date time.Duration, e Entry) []Change {
+	s.date, s.changes = date, nil
+	switch {
+	case e.Join != nil:
+		s.join(e.Join)
+	case e.Leave != nil:
+		s.leave(e.Leave)
+	case e.Filed != "":
+		s.file(e.Filed)
+	case e.Counted != "":
+		c := s.calls[e.Counted]
+		c.Counted = s.Founded
+		s.put(e.Counted, c)
+	case e.Keys != nil:
+		s.trust(*e.Keys)
+	case e.Seeded != 0:
+		s.Unseeded = s.Unseeded && e.Seeded != s.Founded
+	case e.Sweep != nil:
+		s.sweep(*e.Sweep)
+	}
+	for _, r := range e.Remove {
+		s.remove(r)
+	}
+	s.outbox.apply(e)
+	return s.changes
+}
+
+// Found begins a new history from this state, which may lack any number of entries.
+func (s *State) Found(date time.Duration) {
+	s.Founded = max(date, s.Founded+1)
+	s.DoubtUntil, s.Unseeded = s.Sweeps+doubtSweeps, true
+}
+
+// Recovering reports whether some parties may have places that the roster has lost, and have yet to show them.
+func (s *State) Recovering() bool { return s.Sweeps < s.DoubtUntil }
+
+// Doubts reports whether a call may have such parties. Nobody new joins it until its roll has been called.
+func (s *State) Doubts(call string) bool {
+	return s.Recovering() && s.calls[call].Counted != s.Founded
+}
+
+// Call returns a call's roster.
+func (s *State) Call(name string) Call { return s.calls[name] }
+
+// Calls yields every call that is kept, in no order.
+func (s *State) Calls() iter.Seq2[string, Call] { return maps.All(s.calls) }
+
+// Len is how many those are.
+func (s *State) Len() int { return len(s.calls) }
+
+// HasRoom reports whether a Join to a call may be proposed. A call that is under way is never forgotten to make room.
+func (s *State) HasRoom(call string) bool {
+	_, kept := s.calls[call]
+	return kept || len(s.calls) < MostCalls
+}
+
+func (s *State) put(name string, c Call) {
+	c.Changed = s.Sweeps
+	s.calls[name] = c
+}
+
+func (s *State) sweep(sweep Sweep) {
+	if sweep.Number != s.Sweeps {
+		return
+	}
+	s.Sweeps++
+	s.ended.age(s.Sweeps)
+	s.removals.forget(seconds(sweep.Earliest))
+	s.keys = s.keys.without(seconds(sweep.Earliest - meet.RemovalLife))
+	maps.DeleteFunc(s.calls, func(_ string, c Call) bool {
+		// A version that a wrong clock dated ahead must still be outdone.
+		return s.Sweeps > c.Changed+emptySweeps && c.Empty() && c.Version < s.date
+	})
+}
+
+func seconds(t time.Duration) int64 { return int64(t / time.Second) }

@@ -1,0 +1,141 @@
+package roster
+
+import (
+	"bufio"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A snapshot is this line, and then a stream of gobs: a head, and chunks up to one that says it is the last.
+// A later release may add fields. If it does more, it writes another number, and still reads this one.
+const snapshotFormat = "harborline roster 1\n"
+
+// chunkSize bounds the memory that encoding takes.
+const chunkSize = 4096
+
+type head struct {
+	History      history
+	Keys         Keys
+	Cursors      cursors
+	LastRemoval  uint64
+	EndedLengths []int
+}
+
+type chunk struct {
+	Calls    []storedCall
+	Removals []numbered
+	Events   []Event
+	// Ended has keys and values in turn, of the generation with that index.
+	Ended      []uint64
+	Generation int
+	Last       bool
+}
+
+// A storedCall has no nil among its members, which gob cannot write.
+type storedCall struct {
+	Name    string
+	Members []*Member
+	Version time.Duration
+	Visit   uint32
+	Counted time.Duration
+	Changed uint64
+}
+
+// Snapshot returns a function that writes the state as it is now. That may run while later entries are applied.
+func (s *State) Snapshot() (write func(io.Writer) error) {
+	h := head{History: s.history, Keys: s.keys, Cursors: s.outbox.cursors, LastRemoval: s.removals.last}
+	h.Cursors.Spilled = maps.Clone(h.Cursors.Spilled)
+	calls, removals, events, ended := maps.Clone(s.calls), s.removals.all, s.outbox.events, slices.Clone(s.ended)
+	for i, generation := range ended {
+		if h.EndedLengths = append(h.EndedLengths, len(generation)); i == 0 {
+			ended[i] = maps.Clone(generation)
+		}
+	}
+	return func(w io.Writer) error {
+		_, err := io.WriteString(w, snapshotFormat)
+		out := gob.NewEncoder(w)
+		put := func(v any) {
+			if err == nil {
+				err = out.Encode(v)
+			}
+		}
+		put(h)
+		for names := range slices.Chunk(slices.Collect(maps.Keys(calls)), chunkSize) {
+			var c chunk
+			for _, name := range names {
+				c.Calls = append(c.Calls, store(name, calls[name]))
+			}
+			put(c)
+		}
+		for some := range slices.Chunk(removals, chunkSize) {
+			put(chunk{Removals: some})
+		}
+		for some := range slices.Chunk(events, chunkSize) {
+			put(chunk{Events: some})
+		}
+		for i, generation := range ended {
+			c := chunk{Generation: i}
+			for key, packed := range generation {
+				if c.Ended = append(c.Ended, key, uint64(packed)); len(c.Ended) >= chunkSize {
+					put(c)
+					c.Ended = c.Ended[:0]
+				}
+			}
+			put(c)
+		}
+		put(chunk{Last: true})
+		return err
+	}
+}
+
+func store(name string, c Call) storedCall {
+	members := slices.DeleteFunc(c.Slots[:], func(m *Member) bool { return m == nil })
+	return storedCall{name, members, c.Version, c.Visit, c.Counted, c.Changed}
+}
+
+// Restore reads a snapshot.
+func Restore(r io.Reader) (*State, error) {
+	buffered := bufio.NewReader(r)
+	if line, _ := buffered.ReadSlice('\n'); string(line) != snapshotFormat {
+		return nil, fmt.Errorf("the roster's snapshot begins %.30q, and this release reads only %q", line, snapshotFormat)
+	}
+	in, s := gob.NewDecoder(buffered), New()
+	var h head
+	if err := in.Decode(&h); err != nil {
+		return nil, fmt.Errorf("the roster's snapshot: %w", err)
+	}
+	s.history, s.keys, s.outbox.cursors, s.removals.last = h.History, h.Keys, h.Cursors, h.LastRemoval
+	for _, n := range h.EndedLengths {
+		s.ended = append(s.ended, make(map[uint64]uint32, min(n, mostInGeneration)))
+	}
+	for {
+		var c chunk
+		if err := in.Decode(&c); err != nil {
+			return nil, fmt.Errorf("the roster's snapshot: %w", err)
+		} else if c.Last {
+			return s, nil
+		}
+		s.absorb(c)
+	}
+}
+
+func (s *State) absorb(c chunk) {
+	for _, stored := range c.Calls {
+		call := Call{Version: stored.Version, Visit: stored.Visit, Counted: stored.Counted, Changed: stored.Changed}
+		for _, m := range stored.Members {
+			call.Slots[m.Slot] = m
+		}
+		s.calls[stored.Name] = call
+	}
+	for _, n := range c.Removals {
+		s.removals.add(n)
+	}
+	s.outbox.events = append(s.outbox.events, c.Events...)
+	for i := 0; i+1 < len(c.Ended); i += 2 {
+		s.ended[c.Generation][c.Ended[i]] = uint32(c.Ended[i+1])
+	}
+}
