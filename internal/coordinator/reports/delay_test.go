@@ -3,7 +3,6 @@ package reports
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -17,7 +16,8 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
-	"github.com/harborline/harborline/internal/coordinator/reports/link"
+	"github.com/harborline/harborline/internal/coordinator/consensus"
+	"github.com/harborline/harborline/internal/coordinator/consensus/link"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
@@ -72,7 +72,7 @@ func (r *rig) delaying() (set func(delay)) {
 
 // try offers a report for a few elections' time, and reports whether it was acknowledged.
 func (r *rig) try(i int, id string) bool {
-	ctx, cancel := context.WithTimeout(r.t.Context(), 4*electionTimeout)
+	ctx, cancel := context.WithTimeout(r.t.Context(), 4*consensus.ElectionTimeout)
 	defer cancel()
 	report := submission(id)
 	return retry(ctx, func(ctx context.Context) error { _, err := r.node(i).Submit(ctx, report); return err }) == nil
@@ -120,8 +120,8 @@ func TestOneOfFiveThatPassedTheGateBesideTwoSilentDoesNotSideWithThem(t *testing
 	})
 	r.start(old)
 	r.eventually(func(context.Context) error {
-		if r.node(old).raft.Load() == nil {
-			return errors.Join(errGate, r.node(old).Status().Err)
+		if err := r.node(old).shut(); err != nil && !strings.Contains(err.Error(), "catching up") {
+			return err
 		}
 		return nil
 	})
@@ -144,14 +144,14 @@ func TestOneOfFiveWaitsForASilentLeaderWhoseMessagesAreLate(t *testing.T) {
 	hold(func(from, to int, _ string) bool { return from != leader || to != old })
 	late := make(chan bool, 1)
 	go func() { late <- r.try(leader, "late/1") }()
-	time.Sleep(electionTimeout / 10)
+	time.Sleep(consensus.ElectionTimeout / 10)
 	rollBack()
 	hold(func(from, to int, path string) bool {
 		return from == 4 || to == 4 || between(leader)(from, to, path) || path != "standing"
 	})
 	r.start(old)
-	time.Sleep(link.Timeout + askTimeout) // which is more than one survey takes
-	if other := r.node(1 - old); r.node(old).gate.floor.Load() != nil && other.answer().Led == leader {
+	time.Sleep(link.Timeout + consensus.AskTimeout) // which is more than one survey takes
+	if other := r.node(1 - old); !r.node(old).node.Answer().Starting && other.node.Answer().Led == leader {
 		t.Error("it has passed the gate without the leader")
 	}
 	hold(between())

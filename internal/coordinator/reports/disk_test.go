@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -60,8 +61,8 @@ func TestReportsSurviveAPowerCutOnEveryNode(t *testing.T) {
 
 func TestAPowerCutLosesReportsWithoutFsync(t *testing.T) {
 	need.TimeOrCI(t)
-	without = "fsync"
-	t.Cleanup(func() { without = "" })
+	consensus.Without = "fsync"
+	t.Cleanup(func() { consensus.Without = "" })
 	if powerCut(t, 0) == 0 {
 		t.Error("nothing was lost, so the power cut does not test fsync")
 	}
@@ -237,7 +238,7 @@ func TestACorruptFileStopsOneNodeAndSaysWhy(t *testing.T) {
 	r.start(0, 1, 2)
 	r.submit(0, 500)
 	r.haveAll(2)
-	r.must(r.node(2).disk.dbs[1].Flush())
+	r.must(r.node(2).disk.db.Flush())
 	r.stop(2)
 	tables, _ := filepath.Glob(filepath.Join(r.configs[2].Dir, archiveFolder, "*.sst"))
 	for _, name := range tables {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -19,9 +20,9 @@ func TestEveryFollowerNoticesASilentLeaderAsSoonAsTheTimeoutIsOver(t *testing.T)
 		r.haveAll(0, 1, 2, 3, 4)
 		leader, late := r.leader(), 0
 		r.refused.Store("raft")
-		time.Sleep(electionTimeout * 13 / 10)
+		time.Sleep(consensus.ElectionTimeout * 13 / 10)
 		for i := range r.stores {
-			if i != leader && r.node(i).leader() != nobody {
+			if i != leader && r.node(i).leader() != consensus.Nobody {
 				late++
 			}
 		}
@@ -65,24 +66,6 @@ func replaceFarLeaders(t *testing.T, oneWay time.Duration) {
 			t.Fatalf("nothing was acknowledged for %v", took)
 		}
 		r.start(leader)
-	}
-}
-
-func TestNoTwoFarFollowersShareATurn(t *testing.T) {
-	const trip = 120 * time.Millisecond
-	for _, size := range []int{3, 5} {
-		for before := 1; before < size-1; before++ {
-			if at, earlier := turnAfter(before, size, trip), turnAfter(before-1, size, trip); at-earlier < trip*3/2 || at > longestWait {
-				t.Errorf("of %d, one stands after %v and the next after %v", size, earlier, at)
-			}
-		}
-	}
-}
-
-func TestTheFirstOfFiveKeepsItsLeadWhereNotAllTurnsFit(t *testing.T) {
-	const trip = 200 * time.Millisecond
-	if lead := turnAfter(1, 5, trip) - turnAfter(0, 5, trip); lead < trip*3/2 {
-		t.Errorf("the second stands only %v after the first", lead)
 	}
 }
 

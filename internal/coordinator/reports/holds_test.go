@@ -17,8 +17,7 @@ func TestAReportIsHeldBeforeItIsApplied(t *testing.T) {
 	leader := r.leader()
 	follower := r.node((leader + 1) % 3)
 	r.eventually(follower.current)
-	follower.machine.turn.Lock()
-	defer follower.machine.turn.Unlock()
+	defer follower.node.Pause()()
 	r.eventually(func(ctx context.Context) error {
 		_, err := r.node(leader).Submit(ctx, submission("call/a"))
 		return err

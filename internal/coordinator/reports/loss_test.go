@@ -8,12 +8,13 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // elections is long enough for several.
-const elections = 6 * electionTimeout
+const elections = 6 * consensus.ElectionTimeout
 
 // staysShut requires that nobody leads, and that every running node says what may be lost.
 func (r *rig) staysShut() {
@@ -73,7 +74,7 @@ func TestADiskLostWhileAnotherRefillsKeepsTheStoreShut(t *testing.T) {
 	r.wipe(1)
 	r.start(1, 2)
 	r.eventually(func(context.Context) error {
-		if r.node(1).gate.floor.Load() == nil {
+		if r.node(1).node.Answer().Starting {
 			return errors.New("node 1 is still at the gate")
 		}
 		return nil
@@ -95,7 +96,7 @@ func TestARefillingNodeDoesNotVote(t *testing.T) {
 	r.start(wiped)
 	time.Sleep(elections)
 	r.stop(leader)
-	for end := time.Now().Add(elections); time.Now().Before(end); time.Sleep(pollEvery) {
+	for end := time.Now().Add(elections); time.Now().Before(end); time.Sleep(consensus.PollEvery) {
 		if r.node(sound).Status().Leader {
 			t.Fatal("a leader was elected with the vote of a node that has no reports")
 		}
@@ -120,18 +121,6 @@ func TestANodeIsNotReadyWhileItsReportsGetNowhere(t *testing.T) {
 	}
 	if r.node(follower).Status().Err == nil {
 		t.Error("it is ready, and has just failed to store a report")
-	}
-}
-
-// On a busy machine a probe can end long after it was committed.
-func TestALateProbeDoesNotMakeANodeReadyThatHasJustFailedAReport(t *testing.T) {
-	need.TimeOrCI(t)
-	r := running(t)
-	follower := r.node((r.leader() + 1) % 3)
-	r.refused.Store("propose")
-	time.AfterFunc(patience/2, func() { follower.probe.Store(&probe{time.Now(), nil}) })
-	if _, err := follower.Submit(t.Context(), submission("gets/nowhere")); err != nil && follower.Status().Err == nil {
-		t.Error("it is ready")
 	}
 }
 

@@ -4,13 +4,11 @@ import (
 	"context"
 	"io"
 	"net"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/hashicorp/raft"
-
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -60,55 +58,22 @@ func TestTwoLivingNodesCarryOnAfterAnOutageThatTheThirdDidNotSurvive(t *testing.
 	r.stop(2)
 	time.Sleep(deadAfter + watchEvery)
 	// It mends just after node 0 has asked after node 1 in vain, and node 0 wins the election.
-	for last := first.answers.Load(); first.answers.Load() == last; {
+	for last := first.node.Answers()[0].Now; first.node.Answers()[0].Now.Equal(last); {
 		time.Sleep(time.Millisecond)
 	}
 	time.Sleep(watchEvery + 100*time.Millisecond)
-	second.aside.Store(new(time.Now()))
+	second.node.StepAside()
 	r.stores[0].Store(first)
 	r.stores[1].Store(second)
 
-	time.Sleep(asideFor)
+	time.Sleep(consensus.AsideFor)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*deadAfter)
 	defer cancel()
 	if err := retry(ctx, func(ctx context.Context) error {
 		_, err := first.Submit(ctx, submission("after/all"))
 		return err
 	}); err != nil {
-		t.Errorf("%v; the members are %v", err, first.raft.Load().GetConfiguration().Configuration().Servers)
-	}
-}
-
-// The leader offers the same snapshot until it is taken, and a link may deliver an offer late.
-func TestASnapshotThatArrivesTwiceDoesNotUndoWhoIsAMember(t *testing.T) {
-	need.TimeOrCI(t)
-	r := running(t)
-	r.wipe(2)
-	r.member(2, false)
-	leader := r.node(r.leader())
-	r.eventually(func(context.Context) error { return leader.raft.Load().Snapshot().Error() })
-	r.start(2)
-	members := func() int {
-		if back := r.node(2).raft.Load(); back != nil {
-			return len(back.GetConfiguration().Configuration().Servers)
-		}
-		return 0
-	}
-	r.eventually(func(context.Context) error {
-		if members() < 3 || r.node(2).shut() != nil {
-			return errBehind
-		}
-		return nil
-	})
-	mark, _, _ := r.node(2).disk.log.Open("")
-	id := []byte(strconv.Itoa(leader.config.ID))
-	leader.transport.call("2", snapshotKind, &raft.InstallSnapshotRequest{
-		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: id, Addr: id}, SnapshotVersion: mark.Version,
-		Term: leader.Status().Term, LastLogIndex: mark.Index, LastLogTerm: mark.Term,
-		Configuration: raft.EncodeConfiguration(mark.Configuration), ConfigurationIndex: mark.ConfigurationIndex,
-	}, new(raft.InstallSnapshotResponse))
-	if time.Sleep(3 * snapshotEvery); members() < 3 {
-		t.Errorf("node 2 takes itself to be out, and its disk says %v", r.node(2).disk.log.Standing().Members)
+		t.Errorf("%v; the members are %v", err, first.disk.log.Standing().Members)
 	}
 }
 
@@ -124,6 +89,6 @@ func TestALeaderThatNobodyCanReachIsReplaced(t *testing.T) {
 	leader := r.leader()
 	r.deaf.Store(leader)
 	r.submit((leader+1)%3, 1)
-	r.deaf.Store(nobody)
+	r.deaf.Store(consensus.Nobody)
 	r.haveAll(0, 1, 2)
 }

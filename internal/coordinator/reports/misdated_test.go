@@ -20,9 +20,9 @@ func TestOneReportThatWasDatedAheadDoesNotStopSealingAndExpiry(t *testing.T) {
 	r.useStorage(s3test.Start(t, nil), retention)
 	r.start(0)
 	s := r.node(r.leader())
-	s.peers.calendar.hear(1, time.Now().Add(time.Hour), retention, 0)
+	s.peers.Calendar.Hear(1, time.Now().Add(time.Hour), retention, 0)
 	r.submit(0, 1)
-	s.peers.calendar.hear(1, time.Now(), retention, 0)
+	s.peers.Calendar.Hear(1, time.Now(), retention, 0)
 	r.submit(0, 10)
 	for _, step := range []struct {
 		what string

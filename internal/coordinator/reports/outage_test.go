@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/reports/raftlog"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -75,25 +74,4 @@ func TestOneOfFiveLosesNothingWithAnOldOrEmptyDiskBesideTwoDead(t *testing.T) {
 	}
 	r.start(3, 4)
 	r.haveAll(3, 4)
-}
-
-// Node 4 is out, node 3 is silent, and node 2 is at the gate.
-func TestASilentMemberIsWaitedForUnlessEveryQuorumHasAnswered(t *testing.T) {
-	for name, spoil := range map[string]func(a *answer){
-		"":                           func(*answer) {},
-		"the silent one led":         func(a *answer) { a.Led = 3 },
-		"another has just restarted": func(a *answer) { a.Led = nobody },
-		"there is an election":       func(a *answer) { a.Term++ },
-		"another's disk has failed":  func(a *answer) { a.Fit = false },
-		"the fifth is back":          func(a *answer) { a.Members = raftlog.Members{"0", "1", "2", "3", "4"} },
-		"both silent ones are in":    func(a *answer) { a.Members = raftlog.Members{"0", "1", "3", "4"} },
-	} {
-		heard := make([]answer, 3)
-		for id := range heard {
-			heard[id] = answer{ID: id, Fit: true, Standing: raftlog.Standing{Term: 7, Members: raftlog.Members{"0", "1", "2", "3"}}}
-		}
-		if spoil(&heard[1]); outnumbered(heard, 2, 3) != (name == "") || outnumbered(heard[1:], 2, 3) {
-			t.Errorf("%q is judged wrongly", name)
-		}
-	}
 }

@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
-	"github.com/harborline/harborline/internal/coordinator/reports/raftlog"
 )
 
 const (
@@ -18,68 +17,6 @@ const (
 	// pagesAhead of each fetch may wait their turn, so that one unlucky connection does not hold up the rest.
 	pagesAhead = 4
 )
-
-// has reports whether the archive can stand in for the log up to an entry.
-func (d *disk) has(index uint64) bool {
-	state := d.archive.State()
-	return state.Whole() && state.Applied >= index
-}
-
-// refillOnRequest serves the transport, when the leader says that its log no longer reaches back to this node.
-func (s *Store) refillOnRequest() {
-	for {
-		select {
-		case index := <-s.refills:
-			s.refill(index)
-		case <-s.ctx.Done():
-			return
-		}
-	}
-}
-
-// refill copies the reports that the archive lacks from any peer that has them,
-// until it reaches the goal or has all that they will give. An archive holds only what was
-// committed, so it does not matter who leads. It reports false if the store stops first.
-func (s *Store) refill(goal uint64) bool {
-	s.machine.turn.Lock()
-	defer s.machine.turn.Unlock()
-	least := max(s.disk.log.Dropped(), raftlog.FirstMark)
-	if goal = max(goal, least); s.disk.has(goal) {
-		return true
-	}
-	s.refilling.Store(true)
-	defer s.refilling.Store(false)
-	began, copied := time.Now(), 0
-	s.config.Log.Info("refilling reports from the other coordinators", "applied", s.disk.archive.State().Applied, "needed", goal)
-	for {
-		for _, from := range s.sources() {
-			if !s.disk.has(goal) {
-				copied += s.copyFrom(from)
-			}
-		}
-		if s.disk.has(least) {
-			break
-		} else if !s.sleep(gateRetry) {
-			return false
-		}
-	}
-	s.config.Log.Info("refilled", "reports", copied, "took", time.Since(began).Round(time.Millisecond))
-	return s.disk.sync() == nil
-}
-
-// sources returns the peers that last answered. The leader goes last: it is
-// busiest, and if it dies, the follower whose copy was begun can still finish it.
-func (s *Store) sources() (ids []int) {
-	var leaders []int
-	for _, a := range *s.answers.Load() {
-		if a.Leader {
-			leaders = append(leaders, a.ID)
-		} else if a.ID != s.config.ID && a.Applied > 0 {
-			ids = append(ids, a.ID)
-		}
-	}
-	return append(ids, leaders...)
-}
 
 // copyFrom absorbs one peer's pages until the archive is as that peer's was at the start, or until it fails.
 func (s *Store) copyFrom(peer int) (copied int) {
@@ -113,7 +50,7 @@ func (s *Store) copyRecords(peer int, count archive.Position) (copied int) {
 		return s.peers.page(ctx, peer, archive.Want{Files: state.Last, Records: after, Count: count, Removals: state.Removed, Stays: state.Opened})
 	}
 	atOnce := nearFetches
-	if s.peers.links[peer].Far() {
+	if s.peers.Links[peer].Far() {
 		atOnce = farFetches
 	}
 	end := state.Records
@@ -184,7 +121,7 @@ func (s *Store) absorb(page fetched) (int, error) {
 	if page.err != nil {
 		return 0, page.err
 	} else if page.Cluster != s.disk.log.Standing().Cluster {
-		return 0, errStranger
+		return 0, consensus.ErrStranger
 	}
 	if err := s.disk.change(func() error { return s.disk.archive.Absorb(page.Page) }); errors.Is(err, archive.ErrBehind) || s.disk.note(err) != nil {
 		return 0, err

@@ -22,7 +22,7 @@ func TestARefillEndsThoughItsOnlySourceCrashes(t *testing.T) {
 	r.submit(0, 2*pageReports)
 	r.stop(2)
 	r.member(2, false)
-	r.eventually(func(context.Context) error { return r.node(0).raft.Load().Snapshot().Error() })
+	r.eventually(func(context.Context) error { return r.node(0).node.Snapshot() })
 	r.submit(0, 1)
 	r.haveAll(0)
 
@@ -35,7 +35,7 @@ func TestARefillEndsThoughItsOnlySourceCrashes(t *testing.T) {
 	r.wipe(1)
 	r.start(0, 1)
 	r.eventually(func(context.Context) error {
-		if !r.node(1).refilling.Load() {
+		if !r.node(1).node.Refilling() {
 			return errors.New("node 1 is still at the gate")
 		}
 		return nil

@@ -35,10 +35,10 @@ func (s *Store) Removals() *RemovalReader { return &RemovalReader{store: s} }
 // before the node started have now been returned, whatever had become of its disk.
 func (r *RemovalReader) Read() (found []meet.Removal, complete bool) {
 	s := r.store
-	if !s.disk.opened.Load() || s.ctx.Err() != nil {
+	if !s.disk.Opened() || s.ctx.Err() != nil {
 		return nil, false
 	}
-	complete = s.waiting.Load() == nil || len(s.config.Peers) == 1
+	complete = s.node.CaughtUp() || len(s.config.Peers) == 1
 	var bodies [][]byte
 	if err := s.disk.await(func() (err error) { bodies, err = r.read(); return err }); s.disk.note(err) != nil {
 		return nil, false

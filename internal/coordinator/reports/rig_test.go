@@ -14,9 +14,12 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
+
+const deadAfter = consensus.DeadAfter
 
 // A rig is a cluster in one process, for the faults that must be put into a disk.
 // internal/proving/reportlab does the rest, to real processes.
@@ -132,7 +135,7 @@ func (r *rig) leader() (id int) {
 				return nil
 			}
 		}
-		return errNoLeader
+		return consensus.ErrNoLeader
 	})
 	return id
 }

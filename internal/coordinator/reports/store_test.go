@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/hashicorp/raft"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
-	"github.com/harborline/harborline/internal/coordinator/reports/raftlog"
 )
 
 func running(t *testing.T) *rig {
@@ -71,7 +71,7 @@ func TestAFloorThatNobodyCanReachIsLowered(t *testing.T) {
 	r.stop(0, 1, 2)
 	r.start(0)
 	r.says(0, "waiting")
-	r.node(0).stop(errClosed) // it answers for its disk, and takes no part
+	r.node(0).stop(consensus.ErrClosed) // it answers for its disk, and takes no part
 	last := r.node(0).disk.log.Standing().Last
 	for i := range uint64(50) {
 		r.must(r.node(0).disk.log.StoreLog(&raft.Log{Index: last.Index + 1 + i, Term: last.Term, Type: raft.LogNoop}))
@@ -88,7 +88,7 @@ func TestAFloorThatNobodyCanReachIsLowered(t *testing.T) {
 func TestANodeThatLostOnlyItsReportsOrOnlyItsLogHeals(t *testing.T) {
 	r := running(t)
 	for _, folder := range []string{archiveFolder, logFolder} {
-		r.must(r.node(1).raft.Load().Snapshot().Error())
+		r.must(r.node(1).node.Snapshot())
 		r.stop(1)
 		r.must(os.RemoveAll(filepath.Join(r.configs[1].Dir, folder)))
 		r.submit(0, 10)
@@ -153,33 +153,6 @@ func TestReportsExpireEverywhereAndAreNotStoredAgain(t *testing.T) {
 		})
 	}
 	submit(archive.TooOld, false)
-}
-
-func TestOneWildClockOrFlagExpiresNothing(t *testing.T) {
-	const year = 365 * 24 * time.Hour
-	for _, wild := range []time.Duration{-year, year} {
-		var c calendar
-		c.hear(1, time.Now().Add(wild), DefaultRetention, 0)
-		c.hear(2, time.Now(), DefaultRetention, 0)
-		now, horizon := c.times(time.Second)
-		if off := time.Since(time.UnixMilli(now)).Abs(); off > time.Minute || now-horizon != DefaultRetention.Milliseconds() {
-			t.Errorf("with a clock %v out: %d, %d", wild, now, horizon)
-		}
-	}
-}
-
-func TestTheGateRefusesVotesThatMayHaveBeenGivenOrWouldLoseEntries(t *testing.T) {
-	at := func(term, index uint64) raftlog.Point { return raftlog.Point{Term: term, Index: index} }
-	floor, _ := judge([]answer{
-		{Standing: raftlog.Standing{Term: 7, Last: at(5, 90)}},
-		{Standing: raftlog.Standing{Term: 6, Last: at(6, 80)}},
-		{},
-	})
-	var g gate
-	g.floor.Store(&floor)
-	if g.allows(7, at(6, 80)) || g.allows(8, at(5, 90)) || g.allows(8, at(6, 79)) || !g.allows(8, at(6, 80)) {
-		t.Errorf("floor %+v", floor)
-	}
 }
 
 // A worker that waited for ever would keep Close from returning.

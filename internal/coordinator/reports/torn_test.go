@@ -39,7 +39,7 @@ func TestATornWriteDoesNotMakeASoundDiskCountAsBad(t *testing.T) {
 	}
 	random, cuts := rand.New(rand.NewPCG(1, 1)), 0
 	for ; ctx.Err() == nil; cuts++ {
-		told, percent := s.answer(), []int{0, 10, 50, 90, 99}[cuts%5]
+		told, percent := s.node.Answer(), []int{0, 10, 50, 90, 99}[cuts%5]
 		d := newDisk(files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), func(time.Duration) bool { return false }, func(error) {})
 		if err := d.open(r.configs[0].Dir); err != nil {
 			t.Errorf("cut %d, with %d%% of what was not synced kept: %v", cuts, percent, err)

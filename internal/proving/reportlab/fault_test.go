@@ -200,7 +200,7 @@ func keepsPromises(t *testing.T, v Verdict) {
 
 // build makes the program, less the named safeguard if there is one.
 func build(t testing.TB, without string) string {
-	return localtest.Build(t, "harborline", "-X github.com/harborline/harborline/internal/coordinator/reports.without="+without)
+	return localtest.Build(t, "harborline", "-X github.com/harborline/harborline/internal/coordinator/consensus.Without="+without)
 }
 
 func TestMain(m *testing.M) { localtest.Main(m) }

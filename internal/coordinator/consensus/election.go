@@ -1,4 +1,4 @@
-package reports
+package consensus
 
 import (
 	"context"
@@ -6,7 +6,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/harborline/harborline/internal/coordinator/reports/link"
+	"github.com/harborline/harborline/internal/coordinator/consensus/link"
 )
 
 // The library looks for a silent leader only every one to two timeouts, and no node gives a vote before it has looked.
@@ -17,22 +17,22 @@ const (
 	// A turn is time for the other followers to notice too, or to win before the next node stands and splits the vote. Round trips are added.
 	turn = 100 * time.Millisecond
 	// longestWait leaves a candidate time for its question, before the library has it begin again.
-	longestWait = electionTimeout * 8 / 10
+	longestWait = ElectionTimeout * 8 / 10
 	// nudge is the change of timeout that makes the library look at once.
 	nudge = time.Millisecond
 )
 
 // watchLeader only makes Raft look. Whether the leader has been silent for too long is still for Raft to say.
-func (s *Store) watchLeader() {
-	r := s.raft.Load()
+func (n *Node) watchLeader() {
+	r := n.raft.Load()
 	silent := func(d time.Duration) bool { return r.State() == raft.Follower && time.Since(r.LastContact()) >= d }
-	for s.sleep(max(electionTimeout/2-time.Since(r.LastContact()), resendEvery)) {
-		if !silent(electionTimeout/2) || s.farLeaderAnswers() {
+	for n.sleep(max(ElectionTimeout/2-time.Since(r.LastContact()), resendEvery)) {
+		if !silent(ElectionTimeout/2) || n.farLeaderAnswers() {
 			continue
 		}
-		if s.sleep(electionTimeout - time.Since(r.LastContact())); silent(electionTimeout) {
+		if n.sleep(ElectionTimeout - time.Since(r.LastContact())); silent(ElectionTimeout) {
 			c := r.ReloadableConfig()
-			for _, c.HeartbeatTimeout = range []time.Duration{electionTimeout + nudge, electionTimeout} {
+			for _, c.HeartbeatTimeout = range []time.Duration{ElectionTimeout + nudge, ElectionTimeout} {
 				r.ReloadConfig(c) // both are valid
 			}
 		}
@@ -41,35 +41,35 @@ func (s *Store) watchLeader() {
 
 // farLeaderAnswers asks on several connections at once. On a full link one lost packet often holds up the heartbeats
 // for over a timeout, and a follower that gives its leader up sends all of its batches again, into that link.
-func (s *Store) farLeaderAnswers() bool {
-	leader := s.leader()
-	if leader == nobody || !s.peers.links[leader].Far() {
+func (n *Node) farLeaderAnswers() bool {
+	leader := n.Leader()
+	if leader == Nobody || !n.peers.Links[leader].Far() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, electionTimeout/2)
+	ctx, cancel := context.WithTimeout(n.ctx, ElectionTimeout/2)
 	defer cancel()
-	if a, err := s.peers.ask(ctx, leader); err == nil {
+	if a, err := n.peers.ask(ctx, leader); err == nil {
 		return a.Leader
 	}
-	return s.peers.links[leader].HeardWithin(electionTimeout / 2)
+	return n.peers.Links[leader].HeardWithin(ElectionTimeout / 2)
 }
 
 // awaitTurn holds back a candidate's first question to a peer, and reports whether it is still to be asked.
 // Two followers last heard their leader up to a round trip apart, and the earlier in turn needs another to ask for votes.
-func (s *Store) awaitTurn() bool {
+func (n *Node) awaitTurn() bool {
 	var trip time.Duration
-	before, last := s.config.ID, s.reign.Load()
-	for id, to := range s.peers.links {
-		if id != s.config.ID && to.Far() && to.RoundTrip() < link.Timeout { // or it has never answered
+	before, last := n.config.ID, n.reign.Load()
+	for id, to := range n.peers.Links {
+		if id != n.config.ID && to.Far() && to.RoundTrip() < link.Timeout { // or it has never answered
 			trip = max(trip, to.RoundTrip())
 		}
 	}
-	if last != nil && last.leader == s.config.ID { // the last leader goes last, since it is usually gone
-		before = len(s.peers.links) - 1
-	} else if last != nil && last.leader < s.config.ID {
+	if last != nil && last.leader == n.config.ID { // the last leader goes last, since it is usually gone
+		before = len(n.peers.Links) - 1
+	} else if last != nil && last.leader < n.config.ID {
 		before--
 	}
-	return s.sleep(turnAfter(before, len(s.peers.links), trip)) && s.leader() == nobody
+	return n.sleep(turnAfter(before, len(n.peers.Links), trip)) && n.Leader() == Nobody
 }
 
 // turnAfter is the wait of a node that has some before it. Turns are shortened to fit, since two that shared one would split the vote.

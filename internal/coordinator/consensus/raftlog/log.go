@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/hashicorp/raft"
 
-	"github.com/harborline/harborline/internal/coordinator/reports/counted"
+	"github.com/harborline/harborline/internal/coordinator/consensus/counted"
 )
 
 // A Point is a log entry's place in history.
@@ -54,6 +55,12 @@ type Members []string
 // Has reports whether a node is one.
 func (m Members) Has(id string) bool { return slices.Contains(m, id) }
 
+// HasID is Has, by a node's number.
+func (m Members) HasID(id int) bool { return m.Has(strconv.Itoa(id)) }
+
+// Size returns the size of their cluster, or 0 if there are none. Sizes are odd, and one node may be out.
+func (m Members) Size() int { return min(len(m), 1) * (len(m) | 1) }
+
 // A Tally shows up a disk that has been rolled back. It is saved with every write.
 type Tally struct {
 	// Writes counts the log's writes, and Heard is the most that each peer has been heard to count.
@@ -61,6 +68,8 @@ type Tally struct {
 	Heard  [MostNodes]uint64 `json:"heard"`
 	// Mending is set from when the disk was found to be empty or old, until the node has caught up.
 	Mending bool `json:"mending"`
+	// Promised is the ballot of a history that is being founded, if the node has left its own for it.
+	Promised uint32 `json:"promised,omitempty"`
 }
 
 var (
@@ -153,6 +162,11 @@ func (l *Log) Join(cluster, term, writes uint64, mending bool) error {
 		s.tally.Writes, s.tally.Mending = max(s.tally.Writes, writes), mending
 		return errors.Join(s.set(b, clusterKey, encodeNumber(cluster)), s.set(b, termKey, encodeNumber(max(term, s.term))))
 	}, nil)
+}
+
+// Promise records a ballot, until the next Found.
+func (l *Log) Promise(ballot uint32) error {
+	return l.write(func(_ *pebble.Batch, s *summary) error { s.tally.Promised = ballot; return nil }, nil)
 }
 
 // Mended records that the node has caught up.

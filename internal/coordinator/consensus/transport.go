@@ -1,4 +1,4 @@
-package reports
+package consensus
 
 import (
 	"context"
@@ -12,8 +12,9 @@ import (
 	"github.com/hashicorp/go-msgpack/v2/codec"
 	"github.com/hashicorp/raft"
 
-	"github.com/harborline/harborline/internal/coordinator/reports/link"
-	"github.com/harborline/harborline/internal/coordinator/reports/raftlog"
+	"github.com/harborline/harborline/internal/coordinator/consensus/link"
+	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // resendEvery replaces Raft's own backoff, which would leave a returning node waiting for ten seconds.
@@ -23,14 +24,15 @@ var (
 	errGate      = errors.New("held back by the start-up gate")
 	errLed       = errors.New("a leader has been heard")
 	errRefilling = errors.New("still refilling")
-	errUnfit     = errors.New("this node's disk has failed, hangs or is slow")
+	// ErrUnfit is the answer of a node that cannot write.
+	ErrUnfit = errors.New("this node's disk has failed, hangs or is slow")
 )
 
 // A transport carries Raft's messages over the links. It enforces the gate, holds
-// snapshots back until the archive has their reports, and steers around the
+// snapshots back until the state has their entries, and steers around the
 // library's known faults. A peer's address is its number.
 type transport struct {
-	store    *Store
+	node     *Node
 	admitted chan raft.RPC
 }
 
@@ -53,19 +55,19 @@ const (
 var msgpack codec.MsgpackHandle
 
 func (t *transport) wrap(kind int, content any) (b []byte, err error) {
-	own, e := t.store.disk.log.Standing(), codec.NewEncoderBytes(&b, &msgpack)
-	err = errors.Join(e.Encode(envelope{t.store.config.ID, own.Cluster, own.Writes, kind}), e.Encode(content))
+	own, e := t.node.disk.Log.Standing(), codec.NewEncoderBytes(&b, &msgpack)
+	err = errors.Join(e.Encode(envelope{t.node.config.ID, own.Cluster, own.Writes, kind}), e.Encode(content))
 	return b, err
 }
 
 // unwrap decodes a message into what is given for its kind.
 func (t *transport) unwrap(b []byte, into ...any) (kind int, err error) {
 	var e envelope
-	d, log := codec.NewDecoderBytes(b, &msgpack), t.store.disk.log
+	d, log := codec.NewDecoderBytes(b, &msgpack), t.node.disk.Log
 	if err := d.Decode(&e); err != nil {
 		return 0, err
 	} else if e.Cluster != log.Standing().Cluster || uint(e.From) >= raftlog.MostNodes || uint(e.Kind) >= uint(len(into)) {
-		return 0, errStranger
+		return 0, ErrStranger
 	}
 	log.Hear(e.From, e.Writes)
 	return e.Kind, d.Decode(into[e.Kind])
@@ -85,11 +87,11 @@ func (t *transport) serve(message []byte) ([]byte, error) {
 		return nil, err
 	}
 	// The library would take a snapshot a second time, and go back to the members that it names.
-	if c, ok := requests[kind].(*raft.InstallSnapshotRequest); ok && c.LastLogIndex <= t.store.disk.log.Dropped() {
-		term := t.store.disk.log.Standing().Term
+	if c, ok := requests[kind].(*raft.InstallSnapshotRequest); ok && c.LastLogIndex <= t.node.disk.Log.Dropped() {
+		term := t.node.disk.Log.Standing().Term
 		return t.wrap(0, &raft.InstallSnapshotResponse{Term: term, Success: c.Term >= term})
 	}
-	ctx, cancel := context.WithTimeout(t.store.ctx, 2*link.Timeout)
+	ctx, cancel := context.WithTimeout(t.node.ctx, 2*link.Timeout)
 	defer cancel()
 	responses := make(chan raft.RPCResponse, 1)
 	for admitted := t.admitted; ; admitted = nil {
@@ -101,8 +103,27 @@ func (t *transport) serve(message []byte) ([]byte, error) {
 			}
 			return t.wrap(0, r.Response)
 		case <-ctx.Done():
-			return nil, errUnfit
+			return nil, ErrUnfit
 		}
+	}
+}
+
+// hearCommit tells Raft that an entry is committed, in the message that its leader would send next.
+// The real one waits for the last to be answered, which is up to a round trip more.
+func (t *transport) hearCommit(ctx context.Context, leader int, p raftlog.Point) {
+	for t.node.disk.Log.Standing().Last.Before(p) {
+		if !wait.For(ctx, time.Millisecond) {
+			return
+		}
+	}
+	id := []byte(strconv.Itoa(leader))
+	req := &raft.AppendEntriesRequest{
+		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: id, Addr: id},
+		Term:      p.Term, PrevLogEntry: p.Index, PrevLogTerm: p.Term, LeaderCommitIndex: p.Index,
+	}
+	select {
+	case t.admitted <- raft.RPC{Command: req, RespChan: make(chan raft.RPCResponse, 1)}:
+	case <-ctx.Done():
 	}
 }
 
@@ -113,16 +134,16 @@ func (t *transport) admit(command any) error {
 	case *raft.RequestPreVoteRequest:
 		return t.mayVote(c.Term, c.LastLogTerm, c.LastLogIndex)
 	case *raft.AppendEntriesRequest:
-		t.store.noteReign(c)
+		t.node.noteReign(c)
 		// The library would commit up to the end of the follower's log, even
 		// beyond the part that this request shows to match the leader's.
 		c.LeaderCommitIndex = min(c.LeaderCommitIndex, c.PrevLogEntry+uint64(len(c.Entries)))
 	case *raft.InstallSnapshotRequest:
-		if t.store.disk.has(c.LastLogIndex) {
-			return t.store.disk.sync()
+		if t.node.Has(c.LastLogIndex) {
+			return t.node.machine.Sync()
 		}
 		select {
-		case t.store.refills <- c.LastLogIndex:
+		case t.node.refills <- c.LastLogIndex:
 		default:
 		}
 		return errRefilling
@@ -131,9 +152,9 @@ func (t *transport) admit(command any) error {
 }
 
 func (t *transport) mayVote(term, lastTerm, lastIndex uint64) error {
-	if t.store.refilling.Load() {
+	if t.node.refilling.Load() {
 		return errRefilling
-	} else if !t.store.gate.allows(term, raftlog.Point{Term: lastTerm, Index: lastIndex}) {
+	} else if !t.node.gate.allows(term, raftlog.Point{Term: lastTerm, Index: lastIndex}) {
 		return errGate
 	}
 	return nil
@@ -141,14 +162,14 @@ func (t *transport) mayVote(term, lastTerm, lastIndex uint64) error {
 
 func (t *transport) call(to raft.ServerAddress, kind int, request, response any) error {
 	id, err := strconv.Atoi(string(to))
-	if err != nil || id < 0 || id >= len(t.store.config.Peers) {
+	if err != nil || id < 0 || id >= len(t.node.config.Peers) {
 		return fmt.Errorf("no coordinator %q", to)
-	} else if !t.store.mayLead() {
-		return errUnfit
+	} else if !t.node.mayLead() {
+		return ErrUnfit
 	}
 	b, err := t.wrap(kind, request)
 	if err == nil {
-		b, err = t.store.peers.links[id].Send(t.store.ctx, "raft?"+string(to), b)
+		b, err = t.node.peers.Links[id].Send(t.node.ctx, "raft?"+string(to), b)
 	}
 	if err == nil {
 		_, err = t.unwrap(b, response)
@@ -166,7 +187,7 @@ func (t *transport) RequestVote(_ raft.ServerID, to raft.ServerAddress, req *raf
 
 // RequestPreVote implements raft.WithPreVote.
 func (t *transport) RequestPreVote(_ raft.ServerID, to raft.ServerAddress, req *raft.RequestPreVoteRequest, resp *raft.RequestPreVoteResponse) error {
-	if !t.store.awaitTurn() {
+	if !t.node.awaitTurn() {
 		return errLed
 	} else if err := t.admit(req); err != nil {
 		return err
@@ -176,7 +197,7 @@ func (t *transport) RequestPreVote(_ raft.ServerID, to raft.ServerAddress, req *
 
 // AppendEntries implements raft.Transport.
 func (t *transport) AppendEntries(_ raft.ServerID, to raft.ServerAddress, req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) error {
-	t.store.noteReign(req)
+	t.node.noteReign(req)
 	for {
 		err := t.call(to, appendKind, req, resp)
 		if err == nil {
@@ -206,12 +227,12 @@ func (t *transport) InstallSnapshot(_ raft.ServerID, to raft.ServerAddress, req 
 
 // stillLeads waits before a resend, and reports whether there should be one.
 func (t *transport) stillLeads(follower raft.ServerAddress, term uint64) bool {
-	s := t.store
-	if !s.sleep(resendEvery) {
+	n := t.node
+	if !n.sleep(resendEvery) {
 		return false
 	}
-	own := s.disk.log.Standing()
-	return s.leader() == s.config.ID && own.Term == term && own.Members.Has(string(follower))
+	own := n.disk.Log.Standing()
+	return n.Leader() == n.config.ID && own.Term == term && own.Members.Has(string(follower))
 }
 
 // SetHeartbeatHandler does nothing, so that heartbeats queue with everything
@@ -222,7 +243,7 @@ func (t *transport) SetHeartbeatHandler(func(raft.RPC)) {}
 
 func (t *transport) Consumer() <-chan raft.RPC { return t.admitted }
 func (t *transport) LocalAddr() raft.ServerAddress {
-	return raft.ServerAddress(strconv.Itoa(t.store.config.ID))
+	return raft.ServerAddress(strconv.Itoa(t.node.config.ID))
 }
 func (t *transport) EncodePeer(_ raft.ServerID, a raft.ServerAddress) []byte { return []byte(a) }
 func (t *transport) DecodePeer(b []byte) raft.ServerAddress                  { return raft.ServerAddress(b) }

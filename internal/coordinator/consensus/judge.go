@@ -1,4 +1,4 @@
-package reports
+package consensus
 
 import (
 	"cmp"
@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/reports/raftlog"
+	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 )
 
-// An answer is what a node tells a peer that asks after it.
-type answer struct {
+// An Answer is what a node tells a peer that asks after it.
+type Answer struct {
 	raftlog.Standing
 	ID        int  `json:"id"`
 	Size      int  `json:"size"`
@@ -18,17 +18,20 @@ type answer struct {
 	// Starting is set at the gate, where a node writes nothing.
 	Starting bool `json:"starting"`
 	Leader   bool `json:"leader"`
-	// Led is who leads or led in its Term. It is nobody if it has not seen that, or has not yet caught up.
+	// Hears is set if it knows of a leader, and Copying as in its Progress.
+	Hears   bool `json:"hears,omitempty"`
+	Copying bool `json:"copying,omitempty"`
+	// Led is who leads or led in its Term. It is Nobody if it has not seen that, or has not yet caught up.
 	Led int `json:"led"`
 	// Fit is set while its disk works, and WriteTime is how long that usually takes.
 	Fit       bool          `json:"fit"`
 	WriteTime time.Duration `json:"write_time"`
 	// Failed is set once its disk is corrupt or cannot be read.
 	Failed bool `json:"failed"`
-	// Blank is set if its log has never been part of the cluster, and Hollow if it lacks reports that its log has dropped.
+	// Blank is set if its log has never been part of the cluster, and Hollow if it lacks entries that its log has dropped.
 	Blank  bool `json:"blank"`
 	Hollow bool `json:"hollow"`
-	// Applied is the last entry among its reports, or 0 during a refill. It has all that were stored before AppliedAt.
+	// Applied is the last entry in its state, or 0 during a refill. It has all that were proposed before AppliedAt.
 	Applied   uint64    `json:"applied"`
 	AppliedAt time.Time `json:"applied_at"`
 	// Committed is the last entry that it knows any node to have applied.
@@ -36,6 +39,7 @@ type answer struct {
 
 	Now       time.Time     `json:"now"`
 	Retention time.Duration `json:"retention"`
+	Bucket    *string       `json:"bucket,omitempty"`
 }
 
 // A floor is all that a node may have promised and forgotten.
@@ -50,8 +54,8 @@ type floor struct {
 // judge returns the highest term and the longest log among the answers, or says why that may not be the whole history.
 //
 // A committed entry was on a majority's disks. So while fewer than a majority are bad, the longest log has it.
-func judge(answers []answer) (f floor, err error) {
-	var named, longest, fullest answer
+func judge(answers []Answer) (f floor, err error) {
+	var named, longest, fullest Answer
 	for _, a := range answers {
 		if a.Cluster != 0 && named.Cluster != 0 && a.Cluster != named.Cluster {
 			return f, fmt.Errorf("coordinators %d and %d hold the data of different clusters; empty the folder of the wrong one", named.ID, a.ID)
@@ -69,6 +73,11 @@ func judge(answers []answer) (f floor, err error) {
 	}
 	f.cluster, f.last = named.Cluster, longest.Last
 	if f.committed <= raftlog.FirstMark && f.last.Empty() {
+		for _, a := range answers {
+			if a.Failed { // it may hold anything
+				return floor{}, fmt.Errorf("coordinator %d cannot read its disk, or is still opening it, and the others are empty or failed", a.ID)
+			}
+		}
 		return floor{}, nil
 	}
 	// Until its first election, a cluster is its founder and some empty disks.
@@ -84,42 +93,33 @@ func judge(answers []answer) (f floor, err error) {
 	if longest.Hollow || longest.Applied == 0 || longest.Last.Index < fullest.Applied {
 		longest = fullest
 	}
-	return f, loss{f.bad, longest, f.committed}
+	return f, Loss{f.bad, longest, f.committed}
 }
 
 // mostWrites returns how far a node's log is known to have got. A disk that shows less has been rolled back.
-func mostWrites(answers []answer, id int) uint64 {
-	return slices.MaxFunc(answers, func(a, b answer) int { return cmp.Compare(a.Heard[id], b.Heard[id]) }).Heard[id]
+func mostWrites(answers []Answer, id int) uint64 {
+	return slices.MaxFunc(answers, func(a, b Answer) int { return cmp.Compare(a.Heard[id], b.Heard[id]) }).Heard[id]
 }
 
-// A loss is a history that may lack acknowledged reports.
-type loss struct {
-	bad       []int
-	best      answer
-	committed uint64
+// A Loss is a history that may lack committed entries.
+type Loss struct {
+	// Bad are the nodes whose disks are failed, empty or old, and Best is the one that has the most.
+	Bad  []int
+	Best Answer
+	// Committed is the last entry that any node is known to have applied.
+	Committed uint64
 }
 
-func (l loss) Error() string {
-	what := fmt.Sprintf("the disks of coordinators %v are failed, empty or old", l.bad)
-	if l.best.AppliedAt.Unix() <= 0 && l.best.Last.Empty() {
-		return fmt.Sprintf("every report may be lost: %s. Put a disk back, or restore a backup", what)
-	}
-	if short := int64(l.committed - max(l.best.Last.Index, l.best.Applied)); short > 0 {
-		what += fmt.Sprintf(", and at least %d committed log entries are on none", short)
-	}
-	return fmt.Sprintf("reports acknowledged after %s may be lost: %s. Put a disk back, or stop coordinator %d, which has the most, "+
-		"and run `harborline reports accept-loss` on its folder", l.best.AppliedAt.UTC().Format(time.RFC3339), what, l.best.ID)
+func (l Loss) Error() string {
+	return fmt.Sprintf("the disks of coordinators %v are failed, empty or old", l.Bad)
 }
 
 // founder returns the one node that forms a cluster of empty nodes.
-func founder(answers []answer) int {
-	if slices.ContainsFunc(answers, func(a answer) bool { return a.Failed }) {
-		return nobody
-	}
+func founder(answers []Answer) int {
 	for _, a := range answers {
 		if a.Bootstrap {
 			return a.ID
 		}
 	}
-	return nobody
+	return Nobody
 }

@@ -1,4 +1,4 @@
-package reports
+package consensus
 
 import (
 	"errors"
@@ -15,19 +15,52 @@ import (
 // roomEvery is how often a write tries a full disk again.
 const roomEvery = 200 * time.Millisecond
 
-var errFull = errors.New("no space left on this coordinator's disk; it will carry on when there is room")
+// ErrFull is the state of a node whose writes wait for room.
+var ErrFull = errors.New("no space left on this coordinator's disk; it will carry on when there is room")
 
 // A patientFS waits for room. Pebble cannot go on after a write has failed, but it can wait for one as long as it takes.
 // A failed fsync is never tried again, since the kernel may have dropped the data.
 type patientFS struct {
 	vfs.FS
-	disk *disk
+	disk *Disk
 }
 
 func noRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// withRoom repeats a write while the disk is full, until the store stops.
-func (d *disk) withRoom(write func() error) error {
+// Spare has writes to a folder wait, as if its disk were full, while that has under some bytes free, or a twentieth if that is less.
+// It must be called before Open.
+func (d *Disk) Spare(dir string, bytes uint64) { d.reserve = &reserve{dir: dir, bytes: bytes} }
+
+// A reserve is room that is left for others.
+type reserve struct {
+	dir   string
+	bytes uint64
+
+	mu     sync.Mutex
+	looked time.Time
+	spent  bool
+}
+
+// checkRoom looks at the disk only now and then: a node writes a few megabytes in between.
+func (d *Disk) checkRoom() error {
+	r := d.reserve
+	if r == nil {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.looked) > roomEvery/4 {
+		usage, err := d.FS.GetDiskUsage(r.dir)
+		r.looked, r.spent = time.Now(), err == nil && usage.AvailBytes < min(r.bytes, usage.TotalBytes/20)
+	}
+	if r.spent {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+// withRoom repeats a write while the disk is full, until the node stops.
+func (d *Disk) withRoom(write func() error) error {
 	try := func() error {
 		d.writing.RLock()
 		defer d.writing.RUnlock()
@@ -92,11 +125,14 @@ func (unlock folderLock) Close() error { return unlock() }
 
 type patientFile struct {
 	vfs.File
-	disk *disk
+	disk *Disk
 }
 
 func (f patientFile) Write(b []byte) (written int, err error) {
 	err = f.disk.withRoom(func() error {
+		if err := f.disk.checkRoom(); err != nil {
+			return err
+		}
 		n, err := f.File.Write(b[written:])
 		written += n
 		return err
@@ -108,14 +144,14 @@ func (f patientFile) Write(b []byte) (written int, err error) {
 // while it changed to the next log, it would end the process, in a way that no recover can stop.
 type aheadLog struct {
 	vfs.File
-	disk *disk
+	disk *Disk
 }
 
 func (f aheadLog) Write(b []byte) (int, error) {
 	n, err := f.File.Write(b)
-	return n, f.disk.check(err)
+	return n, f.disk.Check(err)
 }
 
-func (f aheadLog) Sync() error     { return f.disk.check(f.File.Sync()) }
-func (f aheadLog) SyncData() error { return f.disk.check(f.File.SyncData()) }
-func (f aheadLog) Close() error    { return f.disk.check(f.File.Close()) }
+func (f aheadLog) Sync() error     { return f.disk.Check(f.File.Sync()) }
+func (f aheadLog) SyncData() error { return f.disk.Check(f.File.SyncData()) }
+func (f aheadLog) Close() error    { return f.disk.Check(f.File.Close()) }

@@ -1,4 +1,4 @@
-package reports
+package consensus
 
 import (
 	"strings"
@@ -6,16 +6,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// without names a safeguard to leave out, "gate" or "fsync", to show that the
+// Without names a safeguard to leave out, "gate" or "fsync", to show that the
 // fault tests fail without it. Only the linker's -X flag can set it.
-var without string
+var Without string
 
-// withControls returns the file system that the store should use.
+// withControls returns the file system that a node should use.
 func withControls(files vfs.FS) vfs.FS {
 	if files == nil {
 		files = vfs.Default
 	}
-	if without == "fsync" {
+	if Without == "fsync" {
 		return forgetfulFS{files}
 	}
 	return files
@@ -34,7 +34,7 @@ func (f forgetfulFS) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (v
 	return f.wrap(name, file), err
 }
 
-// wrap spares all but the write-ahead logs, so that a node loses reports and still starts.
+// wrap spares all but the write-ahead logs, so that a node loses entries and still starts.
 func (forgetfulFS) wrap(name string, file vfs.File) vfs.File {
 	if file == nil || !strings.HasSuffix(name, ".log") {
 		return file

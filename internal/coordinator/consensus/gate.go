@@ -1,0 +1,176 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
+)
+
+// A gate keeps the promises that a node may have made and forgotten.
+//
+// A node cannot tell that its disk is old. But whatever entry it acknowledged
+// came from a peer that had stored it first, and whatever vote it gave went to
+// a peer that had stored that term. So at every start it asks all of its peers,
+// and then votes as if it had the highest term and the longest log among them.
+type gate struct {
+	floor atomic.Pointer[floor]
+	// refounds is set in a Group, where a peer with another history is one that has yet to join this one.
+	refounds bool
+}
+
+// allows reports whether the node may give or seek a vote in a term, for a candidate whose log ends at last.
+func (g *gate) allows(term uint64, last raftlog.Point) bool {
+	f := g.floor.Load()
+	return term > f.term && !last.Before(f.last)
+}
+
+const (
+	// gateRetry is short, since a restarted node serves nothing until its peers have answered.
+	gateRetry = 50 * time.Millisecond
+	// WatchEvery is how often a running node asks after its peers.
+	WatchEvery = time.Second
+)
+
+// Answer returns what the node tells a peer that asks after it. It never touches the disk.
+func (n *Node) Answer() Answer {
+	c, f := n.config, n.gate.floor.Load()
+	a := Answer{ID: c.ID, Size: len(c.Peers), Bootstrap: c.Bootstrap, Starting: f == nil, Failed: true, Led: Nobody, Now: time.Now().Add(c.Skew), Retention: c.Retention, Bucket: c.Bucket}
+	if !n.disk.Opened() {
+		return a
+	}
+	// The mark is read first: the state is always at or past it, unless it was lost.
+	dropped, state := n.disk.Log.Dropped(), n.machine.Progress()
+	a.Standing, a.Failed = n.disk.Log.Standing(), n.disk.HasFailed()
+	a.Blank, a.Hollow = a.Cluster == 0, state.Applied < dropped
+	a.Cluster = cmp.Or(a.Cluster, state.Cluster)
+	a.Leader, a.Fit, a.WriteTime = n.Leader() == c.ID, !a.Failed && !n.stalled(), n.disk.Log.WriteTime()
+	a.Hears, a.Copying = n.Leader() != Nobody, state.Copying
+	if a.AppliedAt, a.Committed = state.Date, state.Applied; state.Whole {
+		a.Applied = state.Applied
+	}
+	if last := n.reign.Load(); last != nil && last.term == a.Term && n.CaughtUp() {
+		a.Led = last.leader
+	}
+	if f != nil {
+		a.Committed = max(a.Committed, f.committed)
+	}
+	return a
+}
+
+// Answers are the last that the peers gave, with the node's own.
+func (n *Node) Answers() []Answer { return *n.answers.Load() }
+
+// survey asks after every peer, and judges the answers.
+func (n *Node) survey() ([]Answer, floor, error) {
+	own := n.Answer()
+	answers, errs := n.peers.askAll(n.ctx, own)
+	n.answers.Store(&answers)
+	for _, a := range answers {
+		if a.Cluster == own.Cluster {
+			n.disk.Log.Hear(a.ID, a.Writes)
+		}
+	}
+	if n.gate.refounds {
+		answers = asSeenFrom(own.Cluster, answers)
+	}
+	for id, err := range errs {
+		if err != nil && needed(answers, id) && !outnumbered(answers, own.ID, id) {
+			return answers, floor{}, fmt.Errorf("waiting to hear from coordinator %d at %s: %w", id, n.config.Peers[id], rootCause(err))
+		}
+	}
+	f, err := judge(answers)
+	return answers, f, err
+}
+
+// passGate waits for the floor, and reports false if the node stops first.
+func (n *Node) passGate() bool {
+	if n.gate.floor.Load() != nil {
+		return true
+	}
+	for {
+		err := n.tryGate()
+		if err == nil {
+			return true
+		}
+		if lost, ok := errors.AsType[Loss](err); ok {
+			err = n.machine.Explain(lost)
+		}
+		if n.wait(err.Error()); !n.sleep(gateRetry) {
+			return false
+		}
+	}
+}
+
+func (n *Node) tryGate() error {
+	if own := n.Answer(); n.gate.refounds && !own.inHistory() {
+		return errFounding
+	}
+	if Without == "gate" && !n.disk.Log.Standing().Last.Empty() {
+		n.gate.floor.Store(new(floor))
+		return nil
+	}
+	answers, f, err := n.survey()
+	if err != nil {
+		return err
+	}
+	if f.last.Empty() {
+		if founder(answers) != n.config.ID || len(answers) < len(n.config.Peers) {
+			return errors.New("every coordinator is empty; one started with --bootstrap will form a new cluster")
+		}
+		n.config.Log.Info("forming a new cluster")
+		if err := n.machine.Found(len(n.config.Peers)); err != nil {
+			return err
+		}
+		founded := n.disk.Log.Standing()
+		f = floor{cluster: founded.Cluster, term: founded.Term, last: founded.Last}
+	}
+	mending := slices.Contains(f.bad, n.config.ID)
+	if mending {
+		n.config.Log.Warn("this coordinator's disk is empty or old; it will copy what it lacks")
+	}
+	err = n.disk.Log.Join(f.cluster, f.term, mostWrites(answers, n.config.ID), mending)
+	n.gate.floor.Store(&f)
+	return err
+}
+
+// watchPeers keeps the peers' clocks fresh, reviews who is a member and who should lead, notices a loss, and lowers a floor that nobody can reach.
+//
+// The longest log may end in entries that were never committed. If its disk is
+// then lost, no candidate will ever match it. Asking all of the peers again is
+// as safe as restarting, so the floor follows the newest answers that pass judge.
+func (n *Node) watchPeers() {
+	fit := slices.Repeat([]time.Time{time.Now()}, len(n.config.Peers))
+	for n.sleep(WatchEvery) {
+		asked := time.Now()
+		answers, fresh, err := n.survey()
+		own := n.Answer()
+		for _, a := range answers {
+			if a.Fit && cmp.Or(a.Cluster, own.Cluster) == own.Cluster {
+				fit[a.ID] = asked
+			}
+		}
+		if own.Leader && n.mayLead() && outpaced(own, answers) {
+			n.config.Log.Warn("stepping aside, as this disk is slow", "write_time", own.WriteTime)
+			n.StepAside()
+		}
+		if replaceable(own, answers, func(a Answer) bool { return a.ID != own.ID }) && n.unasked.Add(1) > mostUnasked && own.Leader && n.mayLead() {
+			n.config.Log.Warn("stepping aside, as the other coordinators cannot reach this one's port")
+			n.StepAside()
+		}
+		n.reviewMembers(fit, asked)
+		if lost, ok := errors.AsType[Loss](err); ok {
+			n.loss.Store(new(n.machine.Explain(lost)))
+			continue
+		}
+		n.loss.Store(nil)
+		if f := *n.gate.floor.Load(); err == nil && fresh.last.Before(f.last) {
+			f.last = fresh.last
+			n.gate.floor.Store(&f)
+		}
+	}
+}

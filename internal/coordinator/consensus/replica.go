@@ -1,0 +1,129 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+const (
+	// A snapshot is due when the log since the last is as large as that was, so that snapshots at most double the
+	// writing and a restart replays little. leastLogged is about ten minutes of an idle group.
+	leastLogged = 1 << 20
+	// entryOverhead is about what an entry takes on the disk besides its data.
+	entryOverhead = 128
+)
+
+// A replica is a Group's StateMachine as a Machine. Its snapshot is a file (snapshot.go).
+type replica struct {
+	group *Group
+	// mu is held to call the machine, and to change at.
+	mu      sync.Mutex
+	machine StateMachine
+	at      atomic.Pointer[position]
+	// term is that of the last entry applied.
+	term atomic.Uint64
+	// saving is held to write the file, and guards saved.
+	saving sync.Mutex
+	saved  position
+	// logged counts the bytes of entries since the last snapshot, and size is that one's.
+	logged, size atomic.Int64
+	// copying is set while a peer's snapshot is on its way, or a new history's is being written.
+	copying atomic.Bool
+}
+
+// A position says which entries a state reflects.
+type position struct {
+	Cluster uint64 `json:"cluster"`
+	// Began is the index at which the history was founded.
+	Began   uint64 `json:"began"`
+	Applied uint64 `json:"applied"`
+	// Date is in Unix milliseconds.
+	Date int64 `json:"date"`
+	// Size is the number of nodes.
+	Size int `json:"size"`
+}
+
+func newReplica(g *Group, m StateMachine) *replica {
+	r := &replica{group: g, machine: m}
+	r.at.Store(new(position))
+	return r
+}
+
+func (r *replica) Progress() Progress {
+	at := r.at.Load()
+	return Progress{Cluster: at.Cluster, Applied: at.Applied, Date: time.UnixMilli(at.Date), Whole: true, Copying: r.copying.Load()}
+}
+
+// Apply returns an outcome, or ErrDeposed.
+func (r *replica) Apply(entry *raft.Log) any {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	at, o := *r.at.Load(), outcome{Index: entry.Index, Term: entry.Term, Leader: r.group.config.ID}
+	if entry.Index <= at.Applied {
+		return o
+	}
+	var b batch
+	if r.group.disk.Note(decode(entry.Data, &b)) != nil {
+		return nil
+	}
+	term := termOf(at.Cluster, entry.Term)
+	at.Applied, at.Date = entry.Index, b.Date
+	defer r.term.Store(term)
+	defer r.at.Store(&at)
+	r.logged.Add(int64(len(entry.Data)) + entryOverhead)
+	if b.Term != 0 && b.Term != term {
+		return ErrDeposed
+	}
+	for _, data := range b.Proposals {
+		o.Results = append(o.Results, r.machine.Apply(Entry{entry.Index, term, time.UnixMilli(b.Date), b.From, data}))
+	}
+	return o
+}
+
+// Lead takes only a peer's proposals. The date is the leader's to say.
+func (r *replica) Lead(proposal []byte, _ bool) ([]byte, error) {
+	var b batch
+	if err := decode(proposal, &b); err != nil {
+		return nil, err
+	}
+	o, err := r.commit(b)
+	return encode(o), err
+}
+
+func (r *replica) commit(b batch) (outcome, error) {
+	n := r.group.node.Load()
+	b.Date = n.Dates().Now.UnixMilli()
+	applied, err := n.Commit(encode(b))
+	if refused, ok := applied.(error); ok {
+		return outcome{}, refused
+	}
+	o, _ := applied.(outcome)
+	if err == nil && len(o.Results) != len(b.Proposals) {
+		err = ErrBehind // a refill had already brought it
+	}
+	return o, err
+}
+
+func (r *replica) Probe(ctx context.Context) error { return r.group.catchUp(ctx) }
+func (r *replica) Explain(l Loss) error            { return l }
+func (r *replica) Found(int) error                 { return errors.ErrUnsupported } // the Group does that
+
+// Refill takes a peer's snapshot, if that is further on in the same history.
+func (r *replica) Refill(peer int) {
+	own, cluster := *r.at.Load(), r.group.disk.Log.Standing().Cluster
+	r.copyFrom(r.group.node.Load().ctx, peer, func(p position) bool { return p.Cluster == cluster && p.Applied > own.Applied })
+}
+
+// keepSaving has Raft take a snapshot whenever one is due.
+func (g *Group) keepSaving() {
+	for r := g.replica; g.sleep(WatchEvery); {
+		if r.logged.Load() > max(r.size.Load(), leastLogged) {
+			g.node.Load().Snapshot() // or at the next look
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
+)
+
+// Node 4 is out, node 3 is silent, and node 2 is at the gate.
+func TestASilentMemberIsWaitedForUnlessEveryQuorumHasAnswered(t *testing.T) {
+	for name, spoil := range map[string]func(a *Answer){
+		"":                           func(*Answer) {},
+		"the silent one led":         func(a *Answer) { a.Led = 3 },
+		"another has just restarted": func(a *Answer) { a.Led = Nobody },
+		"there is an election":       func(a *Answer) { a.Term++ },
+		"another's disk has failed":  func(a *Answer) { a.Fit = false },
+		"the fifth is back":          func(a *Answer) { a.Members = raftlog.Members{"0", "1", "2", "3", "4"} },
+		"both silent ones are in":    func(a *Answer) { a.Members = raftlog.Members{"0", "1", "3", "4"} },
+	} {
+		heard := make([]Answer, 3)
+		for id := range heard {
+			heard[id] = Answer{ID: id, Fit: true, Standing: raftlog.Standing{Term: 7, Members: raftlog.Members{"0", "1", "2", "3"}}}
+		}
+		if spoil(&heard[1]); outnumbered(heard, 2, 3) != (name == "") || outnumbered(heard[1:], 2, 3) {
+			t.Errorf("%q is judged wrongly", name)
+		}
+	}
+}
+
+func TestNoTwoFarFollowersShareATurn(t *testing.T) {
+	const trip = 120 * time.Millisecond
+	for _, size := range []int{3, 5} {
+		for before := 1; before < size-1; before++ {
+			if at, earlier := turnAfter(before, size, trip), turnAfter(before-1, size, trip); at-earlier < trip*3/2 || at > longestWait {
+				t.Errorf("of %d, one stands after %v and the next after %v", size, earlier, at)
+			}
+		}
+	}
+}
+
+func TestTheFirstOfFiveKeepsItsLeadWhereNotAllTurnsFit(t *testing.T) {
+	const trip = 200 * time.Millisecond
+	if lead := turnAfter(1, 5, trip) - turnAfter(0, 5, trip); lead < trip*3/2 {
+		t.Errorf("the second stands only %v after the first", lead)
+	}
+}
+
+func TestOneWildClockOrFlagExpiresNothing(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, wild := range []time.Duration{-year, year} {
+		const retention = 30 * 24 * time.Hour
+		var c Calendar
+		c.Hear(1, time.Now().Add(wild), retention, 0)
+		c.Hear(2, time.Now(), retention, 0)
+		now, horizon := c.Times(time.Second)
+		if off := time.Since(time.UnixMilli(now)).Abs(); off > time.Minute || now-horizon != retention.Milliseconds() {
+			t.Errorf("with a clock %v out: %d, %d", wild, now, horizon)
+		}
+	}
+}
+
+func TestTheGateRefusesVotesThatMayHaveBeenGivenOrWouldLoseEntries(t *testing.T) {
+	at := func(term, index uint64) raftlog.Point { return raftlog.Point{Term: term, Index: index} }
+	floor, _ := judge([]Answer{
+		{Standing: raftlog.Standing{Term: 7, Last: at(5, 90)}},
+		{Standing: raftlog.Standing{Term: 6, Last: at(6, 80)}},
+		{},
+	})
+	var g gate
+	g.floor.Store(&floor)
+	if g.allows(7, at(6, 80)) || g.allows(8, at(5, 90)) || g.allows(8, at(6, 79)) || !g.allows(8, at(6, 80)) {
+		t.Errorf("floor %+v", floor)
+	}
+}
+
+func TestAFailedDiskIsNeverCalledEmpty(t *testing.T) {
+	if _, err := judge([]Answer{{ID: 0, Size: 3, Blank: true, Bootstrap: true}, {ID: 1, Size: 3, Failed: true}, {ID: 2, Size: 3, Failed: true}}); err == nil {
+		t.Error("they are taken for a new cluster")
+	}
+}
