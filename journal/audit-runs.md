@@ -1,6 +1,6 @@
 # Every run of the audit up to 833328a
 
-[The promises](../docs/promises.md) say what is checked, and [the audit's entry](../docs/audit.md) how it came about.
+[The promises](../docs/promises.md) say what is checked, and [the audit's entry](audit.md) how it came about.
 
 ## Every run since a965b38
 
