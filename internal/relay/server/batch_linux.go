@@ -58,9 +58,7 @@ func (p *batchedPort) open(addr netip.AddrPort) error {
 	p.sockets = append(p.sockets, fd)
 	set := func(level, name, value int) error { return unix.SetsockoptInt(fd, level, name, value) }
 	// Only a privileged process may pass the system's limit on buffers.
-	for _, name := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
-		_ = set(unix.SOL_SOCKET, name, socketBuffer)
-	}
+	enlargeBuffers(uintptr(fd))
 	// A packet that may not be fragmented needs no IP id, which the kernel draws from counters that all cores share.
 	_ = set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 	if p.ipv6 {
@@ -130,11 +128,7 @@ func (p *batchedPort) overflows() (n uint64) {
 		return 0
 	}
 	for _, fd := range p.sockets {
-		var info [unix.SK_MEMINFO_VARS]uint32
-		size := uint32(unsafe.Sizeof(info))
-		unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
-			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-		n += uint64(info[unix.SK_MEMINFO_DROPS])
+		n += socketDrops(uintptr(fd))
 	}
 	return n
 }
