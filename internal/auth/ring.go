@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,14 +12,21 @@ import (
 	"github.com/harborline/harborline/internal/sys/durable"
 )
 
+// keysFormat follows that of 008c406, which GenerateFrom reads.
+const keysFormat = 2
+
 // A Ring is the secrets that only coordinators hold.
 type Ring struct {
+	// Format is that of the whole folder. Releases up to 833328a left it out.
+	Format int `json:"format,omitempty"`
 	// Secret is for what all coordinators must derive alike, such as a call's seat. It is never rotated.
 	Secret []byte `json:"secret"`
 	// CurrentID names the generation that issues tickets.
 	CurrentID uint8 `json:"current"`
 	// Generations are those that relays accept, oldest first.
 	Generations []Generation `json:"generations"`
+	// FirstSecrets let tokens of the first release file their reports, and nothing else.
+	FirstSecrets [][]byte `json:"first_secrets,omitempty"`
 }
 
 // A Generation is one fleet key.
@@ -95,8 +103,13 @@ func readRing(dir string) (r Ring, _ error) {
 	if err == nil {
 		err = json.Unmarshal(b, &r)
 	}
-	if err != nil {
+	switch {
+	case r.Format > keysFormat:
+		return r, fmt.Errorf("%s is of format %d, and this release's is %d. It is not damaged: use the later release that wrote it", ringFile, r.Format, keysFormat)
+	case err != nil:
 		return r, fmt.Errorf("%s: %w", ringFile, err)
+	case r.Secret == nil && bytes.Contains(b, []byte(`"token"`)):
+		return r, fmt.Errorf("%s is of format 1. Make today's keys from the whole folder, with `harborline keys new --from FOLDER`", ringFile)
 	}
 	short := func(g Generation) bool { return len(g.Fleet) != secretSize }
 	if len(r.Secret) != secretSize || short(r.Current()) || slices.ContainsFunc(r.Generations, short) {
@@ -106,6 +119,7 @@ func readRing(dir string) (r Ring, _ error) {
 }
 
 func writeRing(dir string, r Ring) error {
+	r.Format = keysFormat
 	b, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
 		return err

@@ -34,8 +34,11 @@ func (k *Keys) mark(kind, of, token string) string {
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
-// VerifyStub is Verify, but takes a stub as well.
+// VerifyStub is Verify, but takes a stub as well, or a token of the first release.
 func (k *Keys) VerifyStub(token string, now time.Time) (Claims, error) {
+	if c, ok := k.verifyFirst(token); ok {
+		return c, nil
+	}
 	if mark := markOf(token); len(mark) == tokenMarkSize+stayMarkSize {
 		for _, signer := range k.Backends() {
 			if hmac.Equal([]byte(mark[:tokenMarkSize]), []byte(k.StubMark(token, signer, 0)[:tokenMarkSize])) {

@@ -60,6 +60,7 @@ func (s *server) routes() http.Handler {
 	for what, h := range map[string]handler{
 		"delivered": s.serveDelivered, "waiting": s.serveWaiting, "live": s.serveLive, "removals": s.serveRemovals,
 		"open-stays": s.serveOpenStays, "queued-stays": s.serveQueued,
+		upgradePath: answerUpgrade(s.dir, nil),
 	} {
 		mux.Handle("POST "+reports.PeerPrefix+what, s.serve(reports.PeerPrefix+what, forRole(auth.Coordinator, h)))
 	}

@@ -33,3 +33,19 @@ test('a waiting report follows its cluster to new addresses, and no other cluste
   assert.ok(!asked.has('other'));
   assert.equal(saved.size, 0);
 });
+
+test('reports that a965b38 left in localStorage are filed once, though they share a name', async () => {
+  const stored = new Map(), token = `e30.${btoa(JSON.stringify({call: 'c1', sub: 'tech', iat: 7}))}.x`;
+  globalThis.fetch = async (url, {body}) => {
+    const id = url.split('/v1/reports/')[1];
+    if (!stored.has(id)) stored.set(id, body);
+    return stored.get(id) == body ? new Response('') : new Response('{"reason": "conflict"}', {status: 409});
+  };
+  const letter = (/** @type {number} */ seconds) => JSON.stringify({urls: ['https://a'], token, report: {call: 'c1', party: 'tech', seconds}});
+  for (let again = 0; again < 2; again++) {
+    globalThis.localStorage = {'harborline.report.one': letter(1), 'harborline.report.two': letter(2)};
+    assert.equal((await resubmit()).length, 2);
+    assert.deepEqual(localStorage, {});
+  }
+  assert.match([...stored.keys()].join(), /^c1\/tech,c1\/tech~7-[0-9a-f]{16}$/);
+});

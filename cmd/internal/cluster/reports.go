@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator/reports"
+	"github.com/harborline/harborline/internal/coordinator/upgrade"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/sys/durable"
 )
@@ -217,7 +218,7 @@ func restoreCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("restoring %s: %w", args[0], err)
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Restored %d reports. Start this coordinator, and the others with empty folders.\n", n)
+		fmt.Fprintf(cmd.OutOrStdout(), "Restored %d reports, counting any that are sealed. Start this coordinator, and the others with empty folders.\n", n)
 		return nil
 	}
 	return cmd
@@ -233,6 +234,9 @@ func acceptLossCommand() *cobra.Command {
 	size := cmd.Flags().Int("coordinators", 3, "how many the cluster has")
 	cmd.MarkFlagRequired("data")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := upgrade.Alone(cmd.Context(), *dir, *size); err != nil {
+			return err
+		}
 		after, err := reports.AcceptLoss(*dir, *size)
 		if err != nil {
 			return err

@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -41,43 +40,6 @@ func TestOneDamagedIndexDoesNotKeepARestoredStoreShut(t *testing.T) {
 		return err
 	})
 	r.answersAsEver(1)
-}
-
-// Every machine is put back from a snapshot. The bucket then has the only copy of what was sealed since.
-func TestAClusterThatIsPutBackFromSnapshotsDeletesNoSealedReport(t *testing.T) {
-	need.TimeOrCI(t)
-	r, storage := sealing(t, time.Hour)
-	r.submit(0, 5)
-	r.allSealed(storage)
-	r.stop(0, 1, 2)
-	images := t.TempDir()
-	for i, c := range r.configs {
-		r.must(os.CopyFS(fmt.Sprint(images, "/", i), os.DirFS(c.Dir)))
-	}
-	r.start(0, 1, 2)
-	for range 3 {
-		r.submit(0, 5)
-		r.allSealed(storage)
-	}
-	files := storage.Files()
-
-	r.wipe(0, 1, 2)
-	for i, c := range r.configs {
-		r.must(os.CopyFS(c.Dir, os.DirFS(fmt.Sprint(images, "/", i))))
-	}
-	r.start(0, 1, 2)
-	r.submit(0, 20)
-	r.eventually(func(context.Context) error {
-		if s := r.node(r.leader()).disk.archive.State(); s.Sealed < 25 {
-			return fmt.Errorf("not sealed yet: %+v", s)
-		}
-		return nil
-	})
-	r.must(r.configs[0].Bucket.Sweep(t.Context(), r.node(r.leader()).unwanted))
-	left := storage.Files()
-	if gone := slices.DeleteFunc(slices.Clone(files), func(name string) bool { return slices.Contains(left, name) }); len(gone) > 0 {
-		t.Errorf("%d of %d files were deleted long before they expired: %v", len(gone), len(files), gone)
-	}
 }
 
 // Two tokens file all that they may. The bucket is in another region, as it is for two coordinators of three.

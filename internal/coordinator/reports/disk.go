@@ -3,6 +3,7 @@ package reports
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -60,6 +61,9 @@ func (d *disk) open(dir string) error {
 		}
 		d.log = d.Log
 		d.archive, err = archive.Open(d.db)
+		if _, sound := errors.AsType[*archive.FormatError](err); sound {
+			return fmt.Errorf("%w: %w", consensus.ErrUnusableDir, err)
+		}
 		return err
 	})
 }

@@ -103,6 +103,9 @@ type hash [callBytes + 2]byte
 
 const callBytes = 6
 
+// anyReport follows a call's hash in an index that does not tell its reports apart. It sorts first.
+const anyReport = "\x00\x00"
+
 func hashOf(id string) hash {
 	call, report := sha256.Sum256([]byte(CallOf(id))), sha256.Sum256([]byte(id))
 	copy(call[callBytes:], report[:])
@@ -232,8 +235,8 @@ func exportIndex(r pebble.Reader, s State, to io.Writer) (err error) {
 	return errors.Join(failed, err)
 }
 
-// AbsorbIndex takes a record of exportIndex's. The archive is of no use until it has had them all.
-func (a *Archive) AbsorbIndex(run Record) error {
+// absorbIndex takes a record of exportIndex's. The archive is of no use until it has had them all.
+func (a *Archive) absorbIndex(run Record) error {
 	return a.update(a.db.NewBatch(), func(c *change) (err error) {
 		c.Indexed = run.Position
 		for d := (decoder{rest: run.Body}); len(d.rest) > 0 && err == nil; {

@@ -42,7 +42,7 @@ func (a *Archive) Find(id string) (Found, error) {
 			return Found{Records: []Record{rec}, Last: s.Last}, err
 		}
 		h := hashOf(id)
-		return partsUnder(r, s, h[:])
+		return partsUnder(r, s, h[:callBytes], h[callBytes:])
 	})
 }
 
@@ -78,23 +78,33 @@ func (a *Archive) FindUnder(prefix string) (Found, error) {
 
 func findParts(r pebble.Reader, s State, call string) (Found, error) {
 	h := hashOf(call)
-	return partsUnder(r, s, h[:callBytes])
+	return partsUnder(r, s, h[:callBytes], nil)
 }
 
-// partsUnder returns the parts, oldest first, that hold a report whose hash starts in some way.
-func partsUnder(r pebble.Reader, s State, start []byte) (found Found, err error) {
+// partsUnder returns the parts, oldest first, that may hold a call's reports, or one of them. It is given the two pieces of a hash.
+func partsUnder(r pebble.Reader, s State, call, report []byte) (found Found, err error) {
 	if found.Last = s.Last; !s.Searchable() {
 		return found, ErrIncomplete
 	} else if s.Sealed == s.Expired {
 		return found, nil
 	}
-	prefix, firsts := append([]byte("x"), start...), map[Position]bool{}
-	err = each(r, prefix, above(prefix), func(key, _ []byte) (bool, error) {
+	prefix, firsts, hasOthers := append([]byte("x"), call...), map[Position]bool{}, false
+	note := func(key, _ []byte) (bool, error) {
 		if partOf(key) > s.Expired {
 			firsts[partOf(key)] = true
 		}
 		return true, nil
+	}
+	// Nearly every call that is looked for has no key at all, which this one seek shows.
+	err = each(r, prefix, above(prefix), func(key, _ []byte) (bool, error) {
+		if hasOthers = !bytes.HasPrefix(key[len(prefix):], []byte(anyReport)); hasOthers {
+			return false, nil
+		}
+		return note(key, nil)
 	})
+	if prefix = append(prefix, report...); hasOthers && err == nil {
+		err = each(r, prefix, above(prefix), note)
+	}
 	var f File
 	for _, first := range slices.Sorted(maps.Keys(firsts)) {
 		if first > f.Last && err == nil {

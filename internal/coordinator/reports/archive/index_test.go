@@ -55,14 +55,8 @@ func TestARestoredArchiveFindsEverySealedReportWithoutTheBucket(t *testing.T) {
 		must(t, err)
 	}
 	var backup bytes.Buffer
-	for must(t, source.Export(&backup)); backup.Len() > 0; {
-		page, err := ReadPage(&backup)
-		if must(t, err); page.Cluster == 0 {
-			must(t, restored.AbsorbIndex(page.Records[0]))
-		} else {
-			must(t, restored.Absorb(page))
-		}
-	}
+	must(t, source.Export(&backup))
+	must(t, restored.Import(&backup, nil))
 	for n, r := range filing.Reports {
 		found, err := restored.Find(r.ID)
 		if must(t, err); !slices.ContainsFunc(found.Parts, func(p Part) bool { return p.First <= Position(n+1) && Position(n+1) <= p.Last }) {
@@ -106,14 +100,8 @@ func TestABackupTakenWhileFilesAreSealedFindsAllThatItHolds(t *testing.T) {
 		backup.by()
 	}
 	was := source.State()
-	for must(t, source.Export(&backup)); backup.Len() > 0; {
-		page, err := ReadPage(&backup)
-		if must(t, err); page.Cluster == 0 {
-			must(t, restored.AbsorbIndex(page.Records[0]))
-		} else {
-			must(t, restored.Absorb(page))
-		}
-	}
+	must(t, source.Export(&backup))
+	must(t, restored.Import(&backup, nil))
 	if s := restored.State(); s.Summary != was.Summary || s.Expired == 0 || now < 25+3 {
 		t.Fatalf("%+v is restored as %+v, in %d pages", was, s, now-25)
 	}

@@ -4,6 +4,7 @@ package sealed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,22 +17,15 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-
-	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const (
-	// nameFormat is a cluster, the positions of the file's first and last reports, and the start of its digest.
-	nameFormat = "%016x-%013d-%013d-%x.parquet"
-	// A restore keeps the first lineageDigits of a cluster's id.
-	lineageDigits, clusterDigits = 8, 16
-	// indexFolder starts with an underscore, which query engines know to skip.
-	indexFolder = "_index/"
 	// A request has requestTimeout, and more for its size at slowestRate, which is 4 Mbit/s.
 	requestTimeout = 10 * time.Second
 	slowestRate    = 500_000
-	// sweepTimeout is enough to list 30 days of files. A sweep that is cut short loses nothing.
-	sweepTimeout = 5 * time.Minute
+	// listTimeout is enough to list 30 days of files. A sweep that is cut short loses nothing.
+	listTimeout = 5 * time.Minute
 	// mostReaders bounds the memory of reads, at some megabytes each.
 	mostReaders = 16
 )
@@ -45,8 +39,6 @@ func Lost(err error) bool {
 	refusal, _ := errors.AsType[minio.ErrorResponse](err)
 	return refusal.Code == minio.NoSuchKey || refusal.Code == minio.InvalidRange || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errCorrupt)
 }
-
-func indexName(file string) string { return indexFolder + strings.TrimSuffix(file, ".parquet") }
 
 // A Bucket is a folder in object storage. It is safe for concurrent use. Reading a nil one gives an error.
 type Bucket struct {
@@ -67,8 +59,10 @@ func Open(address string) (*Bucket, error) {
 		return nil, err
 	}
 	transport.ResponseHeaderTimeout = requestTimeout
+	// The variable is often the machine's own region, and the client would change the host to match it.
+	region := cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"))
 	client, err := minio.NewCore(u.Host, &minio.Options{
-		Secure: u.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: 2, Transport: transport,
+		Secure: u.Scheme == "https", Region: region, MaxRetries: 2, Transport: transport,
 		Creds: credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
 	})
 	if err != nil {
@@ -76,6 +70,14 @@ func Open(address string) (*Bucket, error) {
 	}
 	name, prefix, _ := strings.Cut(strings.Trim(u.Path, "/")+"/", "/")
 	return &Bucket{*client, name, prefix, make(chan struct{}, mostReaders)}, nil
+}
+
+// Folder returns the bucket's name and the folder in it, which are the same by any host. It is empty for a nil Bucket.
+func (b *Bucket) Folder() string {
+	if b == nil {
+		return ""
+	}
+	return path.Join(b.name, b.prefix)
 }
 
 func timeFor(bytes int64) time.Duration {
@@ -114,7 +116,9 @@ func (b *Bucket) get(ctx context.Context, name string, from, end int64) (data []
 	}
 	defer body.Close()
 	if end == 0 {
-		data, err = io.ReadAll(io.LimitReader(body, mostBytes))
+		if data, err = io.ReadAll(io.LimitReader(body, largestFile)); errors.Is(err, io.ErrUnexpectedEOF) {
+			err = errors.New("the connection ended early") // which is no sign that the file is Lost
+		}
 	} else {
 		data = make([]byte, end-from)
 		_, err = io.ReadFull(body, data)
@@ -122,41 +126,42 @@ func (b *Bucket) get(ctx context.Context, name string, from, end int64) (data []
 	return data, explain("reading", name, err)
 }
 
-// filesOf lists a folder's files that a cluster made, under its id or one that it had before a restore.
-func (b *Bucket) filesOf(ctx context.Context, folder string, cluster uint64) (names []string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+// each visits the objects whose names, within the folder, come after one.
+func (b *Bucket) each(ctx context.Context, after string, visit func(ctx context.Context, name string) error) error {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	lineage := fmt.Sprintf("%016x", cluster)[:lineageDigits]
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + folder + lineage, Recursive: true}) {
-		if object.Err != nil {
-			return nil, explain("listing", b.name, object.Err)
-		}
-		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
-	}
-	return names, ctx.Err()
-}
-
-// Sweep deletes the files, and their indexes, that are unwanted. It leaves alone whatever else is in the folder.
-func (b *Bucket) Sweep(ctx context.Context, unwanted func(name string, cluster uint64, first, last archive.Position) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
-	defer cancel()
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true}) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix, StartAfter: b.prefix + after, Recursive: true}) {
 		if object.Err != nil {
 			return explain("listing", b.name, object.Err)
-		}
-		name := strings.TrimPrefix(object.Key, b.prefix)
-		if file, ok := strings.CutPrefix(name, indexFolder); ok {
-			name = file + ".parquet"
-		}
-		var cluster uint64
-		var first, last archive.Position
-		_, err := fmt.Sscanf(path.Base(name), nameFormat, &cluster, &first, &last, new([]byte))
-		if err != nil || !strings.HasPrefix(name, "day=") || strings.Count(name, "/") != 2 || !unwanted(name, cluster, first, last) {
-			continue
-		}
-		if err := b.client.RemoveObject(ctx, b.name, object.Key, minio.RemoveObjectOptions{}); err != nil {
-			return explain("deleting", object.Key, err)
+		} else if err := visit(ctx, strings.TrimPrefix(object.Key, b.prefix)); err != nil {
+			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// Since lists the files of one file's hour and of later ones, or with no name all.
+func (b *Bucket) Since(ctx context.Context, file string) (names []Name, err error) {
+	hour, _ := path.Split(file)
+	err = b.each(ctx, cmp.Or(strings.TrimSuffix(hour, "/"), "day"), func(_ context.Context, object string) error {
+		if name, ok := parseName(object); ok {
+			names = append(names, name)
+		}
+		return nil
+	})
+	return names, err
+}
+
+// Sweep deletes the files, and their indexes, that are unwanted. It leaves alone whatever else is in the folder.
+func (b *Bucket) Sweep(ctx context.Context, unwanted func(Name) bool) error {
+	return b.each(ctx, "", func(ctx context.Context, object string) error {
+		file, isIndex := strings.CutPrefix(object, indexFolder)
+		if isIndex {
+			file += ".parquet"
+		}
+		if name, ok := parseName(file); !ok || !unwanted(name) {
+			return nil
+		}
+		return explain("deleting", object, b.client.RemoveObject(ctx, b.name, b.prefix+object, minio.RemoveObjectOptions{}))
+	})
 }

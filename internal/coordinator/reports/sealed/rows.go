@@ -3,6 +3,8 @@ package sealed
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -44,4 +46,16 @@ func (w *row) record() archive.Record {
 		r.Body, _ = json.Marshal(w.Report) // only a year beyond 9999 can fail, and nanoseconds do not reach it
 	}
 	return r
+}
+
+// renew takes a row of archive.SealingFormat. Its stay was 0 for a party's first report in a call, and counted on from 2, in the id too.
+func (w *row) renew() {
+	n, _ := strconv.ParseUint(w.Stay, 10, 64)
+	if w.Stay = ""; w.RawID != "" {
+		w.RawJSON = archive.Renew(w.RawJSON)
+	} else if n > 0 {
+		id := fmt.Sprint(w.ID(), ".", n)
+		w.Stay = report.StayName(n)
+		w.RawJSON, w.RawID = w.record().Body, id
+	}
 }

@@ -2,9 +2,13 @@ package sealed
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"reflect"
 	"regexp"
@@ -12,9 +16,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/protocol/report"
-	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/s3test"
 )
 
@@ -166,82 +171,74 @@ func TestEveryDocumentedColumnIsThere(t *testing.T) {
 	}
 }
 
-// A cluster sealed them all. It is then restored, from a backup or snapshots that have only some, or others in their places.
-func TestARestoredClusterTakesTheStartOfAFileOnlyIfThatHasItsReports(t *testing.T) {
-	all, other := someRecords(archive.GroupRows+100), someRecords(10)
-	other[4].Stored++
-	for _, c := range []struct {
-		cluster        uint64
-		records        []archive.Record
-		hasRest, takes bool
-	}{
-		{2, all[:10], false, true}, {1, all[:archive.GroupRows], false, true}, {2, all[:archive.GroupRows+1], false, true},
-		{2, other, false, false}, {1, all[:10], true, false}, {1<<32 | 2, all[:10], false, false},
-	} {
-		storage := s3test.Start(t, nil)
-		b, whole, err := put(t, storage, all)
-		must(t, err)
-		draft := NewDraft()
-		draft.Repeats = func(string) bool { return c.hasRest }
-		for _, r := range c.records {
-			must(t, draft.Add(r))
-		}
-		f, err := b.Put(t.Context(), draft, c.cluster)
-		if must(t, err); (f.Name == whole.Name) != c.takes {
-			t.Errorf("cluster %x sealed %d reports as %s", c.cluster, len(c.records), f.Name)
-		}
-		var got []archive.Record
-		for first := f.First; first <= f.Last; first = f.PartAt(first).Last + 1 {
-			some, err := b.Read(t.Context(), f.PartAt(first), "")
-			must(t, err)
-			got = append(got, some...)
-		}
-		index, err := b.Index(t.Context(), f)
-		if err != nil {
-			index, err = b.Reindex(t.Context(), f)
-		}
-		if must(t, err); !reflect.DeepEqual(got, c.records) || !bytes.Equal(index, draft.index.Encode()) {
-			t.Errorf("of %d reports, %d come back, with an index of %d bytes", len(c.records), len(got), len(index))
-		}
-		_, err = b.Index(t.Context(), whole) // a later backup names it
-		must(t, err)
-	}
-}
-
-// It has a longer --seal-after than before, or the backup has more of that hour than the file has.
-func TestARestoredClusterThatMakesALongerFileRepeatsNoReport(t *testing.T) {
-	need.Fix(t, "G8b")
-	storage, all := s3test.Start(t, nil), someRecords(15)
-	b, _, err := put(t, storage, all[:10])
+func TestAFileThatNoManifestNamesGivesTheSameManifestAgain(t *testing.T) {
+	all := someRecords(archive.GroupRows + 100)
+	b, want, err := put(t, s3test.Start(t, nil), all)
 	must(t, err)
-	draft := NewDraft()
-	for _, r := range all {
-		must(t, draft.Add(r))
+	names, err := b.Since(t.Context(), want.Name)
+	if must(t, err); len(names) != 1 {
+		t.Fatalf("it lists %v", names)
 	}
-	f, err := b.Put(t.Context(), draft, 2)
-	if must(t, err); len(storage.Files()) > 1 && f.Last > all[9].Position {
-		t.Errorf("the first ten are in both of %q", storage.Files())
+	var got []archive.Record
+	f, index, err := b.Inspect(t.Context(), names[0], func(run []archive.Record) error { got = append(got, run...); return nil })
+	must(t, err)
+	if stored, err := b.Index(t.Context(), f); err != nil || !bytes.Equal(index, stored) || !reflect.DeepEqual(f, want) || !reflect.DeepEqual(got, all) {
+		t.Errorf("got %+v and %d reports for %+v: %v", f, len(got), want, err)
 	}
 }
 
 func TestADamagedFileThatNoManifestVouchesForIsNotParsed(t *testing.T) {
-	all := someRecords(15)
-	b, whole, err := put(t, s3test.Start(t, nil), all)
+	storage := s3test.Start(t, nil)
+	b, whole, err := put(t, storage, someRecords(15))
 	must(t, err)
-	data, err := b.get(t.Context(), whole.Name, 0, 0)
-	must(t, err)
+	data := storage.Read(whole.Name)
+	name, _ := parseName(whole.Name)
 	for at := 0; at < len(data); at += len(data) / 20 {
-		damaged, draft := bytes.Clone(data), NewDraft()
+		damaged := bytes.Clone(data)
 		damaged[at] ^= 1
-		must(t, b.put(t.Context(), whole.Name, damaged))
-		if _, err := b.Last(t.Context(), whole.Name); err == nil {
-			t.Fatalf("it was read though byte %d is damaged", at)
+		storage.Write(whole.Name, damaged)
+		if _, _, err := b.Inspect(t.Context(), name, nil); !Lost(err) {
+			t.Fatalf("with byte %d damaged: %v", at, err)
 		}
-		for _, r := range all[:10] {
-			must(t, draft.Add(r))
-		}
-		if _, took := b.startOf(t.Context(), []string{whole.Name}, draft.file, draft); took {
-			t.Fatalf("it was taken though byte %d is damaged", at)
+	}
+}
+
+// A restore would leave out the file, and all that follow it.
+func TestADownloadThatBreaksOffIsNotALostFile(t *testing.T) {
+	storage := s3test.Start(t, nil)
+	b, whole, err := put(t, storage, someRecords(15))
+	must(t, err)
+	storage.Harm(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		seen := httptest.NewRecorder()
+		next.ServeHTTP(seen, r)
+		maps.Copy(w.Header(), seen.Header())
+		w.Write(seen.Body.Bytes()[:100])
+	})
+	name, _ := parseName(whole.Name)
+	if _, _, err := b.Inspect(t.Context(), name, nil); err == nil || Lost(err) {
+		t.Error(err)
+	}
+}
+
+func TestAFileOfALaterFormatIsRefusedByName(t *testing.T) {
+	var data bytes.Buffer
+	must(t, parquet.Write(&data, []onlyCall{{"c"}}, parquet.KeyValueMetadata(formatKey, fmt.Sprint(archive.Format+1))))
+	_, err := open("f", bytes.NewReader(data.Bytes()), int64(data.Len()))
+	if refusal, ok := errors.AsType[*archive.FormatError](err); !ok || refusal.Format != archive.Format+1 || Lost(err) {
+		t.Error(err)
+	}
+}
+
+// Nothing is sent: a client that knows its region does not ask.
+func TestTheRegionInAURLBeatsTheMachines(t *testing.T) {
+	t.Setenv("AWS_REGION", "us-east-2")
+	for address, want := range map[string]string{"https://s3.eu-west-1.amazonaws.com/reports": "eu-west-1", "http://127.0.0.1:9/reports": "us-east-2"} {
+		b, err := Open(address)
+		must(t, err)
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		if got, err := b.client.GetBucketLocation(ended, "reports"); got != want {
+			t.Errorf("%s is taken to be in %q: %v", address, got, err)
 		}
 	}
 }

@@ -1,0 +1,215 @@
+package reports
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/s3test"
+)
+
+func (r *rig) backUp() []byte {
+	var backup bytes.Buffer
+	r.eventually(func(ctx context.Context) error { backup.Reset(); return r.node(0).Backup(ctx, &backup) })
+	return backup.Bytes()
+}
+
+// restoreAlone restores and starts a cluster of one, as the commands do.
+func (r *rig) restoreAlone(backup []byte) {
+	r.wipe(0)
+	_, err := Restore(r.configs[0].Dir, 1, bytes.NewReader(backup))
+	r.must(err)
+	r.must(AdoptFiles(r.t.Context(), r.configs[0]))
+	r.start(0)
+}
+
+// unsealed starts a cluster of one that has no bucket yet.
+func unsealed(t *testing.T) (*rig, *s3test.Storage) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	r := newRig(t, 1)
+	r.start(0)
+	return r, s3test.Start(t, nil)
+}
+
+func (r *rig) keeps(storage *s3test.Storage, files []string) {
+	r.t.Helper()
+	r.must(r.configs[0].Bucket.Sweep(r.t.Context(), r.node(r.leader()).unwanted))
+	for _, name := range files {
+		if storage.Read(name) == nil {
+			r.t.Errorf("%s was deleted long before it expired", name)
+		}
+	}
+}
+
+func TestARestoreRegainsWhatWasSealedAfterItsBackupAndSealsNothingTwice(t *testing.T) {
+	for _, later := range []int{0, 5} {
+		t.Run(fmt.Sprint(later), func(t *testing.T) {
+			r, storage := unsealed(t)
+			r.submit(0, 20)
+			backup := r.backUp()
+			r.submit(0, later)
+			r.stop(0)
+			r.useStorage(storage, time.Hour)
+			r.start(0)
+			r.allSealed(storage)
+			r.submit(0, later)
+			r.allSealed(storage)
+			files := storage.Files()
+
+			r.restoreAlone(backup)
+			r.answersAsEver(0)
+			r.submit(0, 3)
+			r.allSealed(storage)
+			r.answersAsEver(0)
+			r.keeps(storage, files)
+		})
+	}
+}
+
+// An operator restores the wrong backup, and then the right one, whose files would have ended elsewhere.
+// In between, the cluster may have given the places of the right one's reports to others.
+func TestAWrongRestoreAndThenTheRightOneLeaveEveryReportInTheBucketOnce(t *testing.T) {
+	for _, between := range []int{0, 2, 9} {
+		t.Run(fmt.Sprint(between), func(t *testing.T) {
+			r, storage := unsealed(t)
+			r.submit(0, 10)
+			wrong := r.backUp()
+			r.submit(0, 5)
+			right := r.backUp()
+			r.useStorage(storage, time.Hour)
+			r.restoreAlone(wrong)
+			r.submit(0, between)
+			all, lacked := r.acked, r.acked[10:15]
+			r.acked = slices.Concat(all[:10], all[15:])
+			if between > 0 { // a party sends its report again
+				r.eventually(func(ctx context.Context) error { _, err := r.node(0).Submit(ctx, submission(lacked[3])); return err })
+				r.acked = append(r.acked, lacked[3])
+			}
+			r.allSealed(storage)
+			files := storage.Files()
+
+			r.acked = all
+			r.restoreAlone(right)
+			r.allSealed(storage)
+			r.answersAsEver(0)
+			r.keeps(storage, files)
+		})
+	}
+}
+
+// The bucket then has the only copy of what was sealed since.
+func TestAClusterThatIsPutBackFromSnapshotsSaysSoAndRegainsEverySealedReport(t *testing.T) {
+	need.TimeOrCI(t)
+	r, storage := sealing(t, time.Hour)
+	r.submit(0, 5)
+	r.allSealed(storage)
+	r.stop(0, 1, 2)
+	images := t.TempDir()
+	for i, c := range r.configs {
+		r.must(os.CopyFS(fmt.Sprint(images, "/", i), os.DirFS(c.Dir)))
+	}
+	r.start(0, 1, 2)
+	for range 3 {
+		r.submit(0, 5)
+		r.allSealed(storage)
+	}
+	files := storage.Files()
+
+	r.wipe(0, 1, 2)
+	for i, c := range r.configs {
+		r.must(os.CopyFS(c.Dir, os.DirFS(fmt.Sprint(images, "/", i))))
+	}
+	r.start(0, 1, 2)
+	r.submit(0, 20)
+	r.eventually(func(context.Context) error {
+		if err := r.node(r.leader()).Status().Storage; !errors.Is(err, errPutBack) {
+			return fmt.Errorf("the leader says: %v", err)
+		}
+		return nil
+	})
+	r.keeps(storage, files)
+
+	r.wipe(1, 2)
+	r.stop(0)
+	_, err := AcceptLoss(r.configs[0].Dir, 3)
+	r.must(errors.Join(err, AdoptFiles(t.Context(), r.configs[0])))
+	r.start(0, 1, 2)
+	r.allSealed(storage)
+	r.answersAsEver(1)
+	r.keeps(storage, files)
+}
+
+func TestARestoreWaitsForItsBucket(t *testing.T) {
+	r, storage := unsealed(t)
+	r.submit(0, 1)
+	backup := r.backUp()
+	r.wipe(0)
+	r.useStorage(storage, time.Hour)
+	_, err := Restore(r.configs[0].Dir, 1, bytes.NewReader(backup))
+	r.must(err)
+	storage.Harm(s3test.Faults["down"])
+	if err := AdoptFiles(t.Context(), r.configs[0]); err == nil || !JustFounded(r.configs[0].Dir) {
+		t.Errorf("it went on without: %v", err)
+	}
+}
+
+// They follow a gap, so no restore takes them in, and the store's positions never reach them.
+func TestFilesThatNoManifestNamesExpireByTheirDates(t *testing.T) {
+	r, storage := unsealed(t)
+	r.stop(0)
+	r.useStorage(storage, time.Minute)
+	r.start(0)
+	store := r.node(r.leader())
+	var kept string
+	for i, age := range []time.Duration{72 * time.Hour, 2 * time.Minute, 0} {
+		draft := sealed.NewDraft()
+		r.must(draft.Add(archive.Record{Position: archive.Position(100 + i), Stored: time.Now().Add(-age).UnixMilli(), ID: "call/a", Body: []byte("{}")}))
+		file, err := r.configs[0].Bucket.Put(t.Context(), draft, store.disk.archive.State().Cluster^1)
+		if kept = file.Name; age == 0 { // the others may be swept before they are read back
+			r.must(err)
+		}
+	}
+	r.must(r.configs[0].Bucket.Sweep(t.Context(), store.unwanted))
+	if left := storage.Files(); !slices.Equal(left, []string{kept}) {
+		t.Errorf("the files are %q", left)
+	}
+}
+
+func TestNothingIsSealedWhileOneCoordinatorNamesAnotherFolder(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	r, storage, other := newRig(t, 3), s3test.Start(t, nil), s3test.Start(t, nil)
+	r.useStorage(storage, time.Hour)
+	var err error
+	r.configs[2].Bucket, err = sealed.Open(other.URL)
+	r.must(err)
+	r.start(0, 1, 2)
+	r.submit(0, 5)
+	time.Sleep(4 * time.Second) // they would have been sealed by now
+	for i := range 3 {
+		r.eventually(func(context.Context) error {
+			if err := r.node(i).Status().Storage; !strings.Contains(fmt.Sprint(err), "--bucket differs") {
+				return fmt.Errorf("node %d says: %v", i, err)
+			}
+			return nil
+		})
+		r.answersAsEver(i)
+	}
+	if files := append(storage.Files(), other.Files()...); len(files) > 0 {
+		t.Errorf("it sealed %q", files)
+	}
+	r.stop(2)
+	r.configs[2].Bucket = r.configs[0].Bucket
+	r.start(2)
+	r.allSealed(storage)
+}

@@ -1,0 +1,180 @@
+// Package upgrade brings a coordinator's data folder to today's format, before anything else opens it.
+//
+// A folder of 833328a is already in it. Those of earlier releases cannot each be changed in place, since three disks
+// that got differently far would number their reports differently. So once every coordinator runs this release, the one
+// with the longest log copies its reports into a new store, as if from a backup, and the others refill from that.
+// Until then no disk is changed. Afterwards each keeps its old files in a folder of their own.
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/reports"
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+)
+
+// askTimeout is for a new connection across an ocean. The removals may be 100 MB.
+const askTimeout, removalsTimeout = 3 * time.Second, 10 * time.Minute
+
+// A Question is what one coordinator asks another. The Answer has the old folder's removals only if they are wanted.
+type Question struct {
+	Removals bool `json:"removals,omitempty"`
+}
+
+// An Ask puts a question to the coordinator with an id.
+type Ask func(ctx context.Context, id int, q Question) (Answer, error)
+
+// A Folder is a data folder of an earlier format.
+type Folder struct {
+	dir  string
+	disk *oldDisk
+}
+
+// Open returns nil if a folder is of today's format, or empty. It refuses a later one with an archive.FormatError.
+// It finishes an upgrade that was interrupted after its last step began.
+func Open(dir string) (*Folder, error) {
+	if err := install(dir); err != nil {
+		return nil, fmt.Errorf("finishing the upgrade of %s: %w", dir, err)
+	}
+	if l, ok := readLabel(dir); ok && l.Format != archive.Format {
+		return nil, &archive.FormatError{What: "the folder " + dir, Format: l.Format}
+	} else if ok {
+		return nil, nil
+	}
+	disk := openOldDisk(dir)
+	if disk.Format == archive.FirstFormat || disk.Format == archive.SealingFormat {
+		return &Folder{dir, disk}, nil
+	}
+	disk.close()
+	if disk.Format != 0 && disk.Format != archive.Format {
+		return nil, &archive.FormatError{What: "the folder " + dir, Format: disk.Format}
+	} else if disk.Format == archive.Format || !exists(dir, logFolder) && !exists(dir, archiveFolder) {
+		label{Format: archive.Format}.write(dir) // the store tells of a disk that is full or read-only, and the next start tries again
+	}
+	return nil, nil
+}
+
+// Close may be called at any time but during another method.
+func (f *Folder) Close() { f.disk.close() }
+
+// Format returns the folder's.
+func (f *Folder) Format() uint64 { return f.disk.Format }
+
+// Answer is for another coordinator. It is safe for concurrent use.
+func (f *Folder) Answer(q Question) (a Answer, err error) {
+	if a = f.disk.Answer; q.Removals {
+		a.Removals, err = readRemovals(f.dir)
+	}
+	return a, err
+}
+
+// AnswerOf is the Answer of a folder that Open has found to be of today's format.
+func AnswerOf(dir string) Answer {
+	l, _ := readLabel(dir)
+	return Answer{Format: archive.Format, Upgraded: l.Upgraded}
+}
+
+// Try upgrades the folder of one of some coordinators, or says why it cannot yet. It may then be called again.
+func (f *Folder) Try(ctx context.Context, id, size int, ask Ask) error {
+	answers := make([]Answer, size)
+	for other := range size {
+		var err error
+		if answers[other] = f.disk.Answer; other != id {
+			answers[other], err = askWithin(ctx, askTimeout, ask, other, Question{})
+		}
+		if err != nil {
+			return fmt.Errorf("it waits until coordinator %d runs this release too, so upgrade that now (%w)", other, err)
+		}
+	}
+	p, err := choose(answers, id)
+	if err != nil {
+		return err
+	} else if !p.founds {
+		return f.replace(p.history, func(string) error { return nil })
+	}
+	// A removal was acknowledged once any majority had it.
+	var removals []Removal
+	for other, a := range answers {
+		if other != id && a.Format != archive.Format {
+			if a, err = askWithin(ctx, removalsTimeout, ask, other, Question{Removals: true}); err != nil {
+				return fmt.Errorf("fetching the removals of coordinator %d: %w", other, err)
+			}
+			removals = distinct(append(removals, a.Removals...))
+		}
+	}
+	return f.found(ctx, p.history, size, removals)
+}
+
+func askWithin(ctx context.Context, limit time.Duration, ask Ask, id int, q Question) (Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return ask(ctx, id, q)
+}
+
+// Alone upgrades a folder, if it needs that, without the others and as the start of a new cluster. What only they have is lost.
+func Alone(ctx context.Context, dir string, size int) error {
+	if !exists(dir, "") {
+		return nil
+	}
+	f, err := Open(dir)
+	if f == nil {
+		return err
+	}
+	defer f.Close()
+	if !f.disk.Whole {
+		return fmt.Errorf("%s is damaged, or was being refilled: use another coordinator's folder", dir)
+	}
+	return f.found(ctx, f.disk.History, size, nil)
+}
+
+func (f *Folder) found(ctx context.Context, h History, size int, others []Removal) error {
+	own, err := readRemovals(f.dir)
+	if err != nil {
+		return err
+	}
+	return f.replace(h, func(draft string) error {
+		_, err := reports.Found(draft, size, func(a *archive.Archive) error {
+			if err := f.disk.copyTo(ctx, a); err != nil {
+				return err
+			}
+			return carryOver(a, distinct(append(own, others...)), firstUntold(f.dir))
+		})
+		return err
+	})
+}
+
+// carryOver puts into the store what used to be kept beside it.
+func carryOver(a *archive.Archive, removals []Removal, untold archive.Position) error {
+	apply := func(c archive.Command) error {
+		c.Now = a.State().Now
+		_, err := a.Apply(a.State().Applied+1, c)
+		return err
+	}
+	for some := range slices.Chunk(removals, 4096) {
+		var c archive.Command
+		for _, r := range some {
+			c.Reports = append(c.Reports, r.submission())
+		}
+		if err := apply(c); err != nil {
+			return err
+		}
+	}
+	return apply(archive.Command{Untold: untold})
+}
+
+// ignoreMissing is for files that a release wrote only if it had to.
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// Kept returns where the old files are, once the folder has been upgraded.
+func (f *Folder) Kept() string { return filepath.Join(f.dir, keptFolder) }
