@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -38,6 +39,8 @@ type EventData struct {
 	// Returns is how often the stay has come back after it was told to have left, as a device that slept may.
 	// It is in the call while any PartyJoined lacks the PartyLeft with the same Stay and Returns.
 	Returns int `json:"returns,omitempty"`
+	// Reason is why a party left: hung_up, filed, replaced, timeout, removed, call_ended or revoked. More may be added.
+	Reason string `json:"reason,omitempty"`
 	// ReportID and Report are for ReportStored.
 	ReportID string          `json:"report_id,omitempty"`
 	Report   json.RawMessage `json:"report,omitempty"`
@@ -79,7 +82,8 @@ func (s WebhookSecret) Read(r *http.Request) (e Event, _ error) {
 		return e, err
 	}
 	sent, _ := strconv.ParseInt(timestamp, 10, 64) // or it is too old
-	if !hmac.Equal([]byte(r.Header.Get("Webhook-Signature")), []byte(want)) || time.Since(time.Unix(sent, 0)).Abs() > tolerance {
+	signed := slices.ContainsFunc(strings.Fields(r.Header.Get("Webhook-Signature")), func(one string) bool { return hmac.Equal([]byte(one), []byte(want)) })
+	if !signed || time.Since(time.Unix(sent, 0)).Abs() > tolerance {
 		return e, ErrNotSigned
 	}
 	err = json.Unmarshal(body, &e)

@@ -1,0 +1,198 @@
+package webhooks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/coordinator/consensus"
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/coordinator/roster"
+)
+
+const secret = "whsec_c2VjcmV0"
+
+// A rig is a roster, a store and a receiver, in virtual time.
+type rig struct {
+	*testing.T
+	config Config
+
+	mu sync.Mutex
+	// answer gives the receiver's status, and may take its time. Without it, every event is taken.
+	answer func(backend.Event, http.Header) int
+	// got counts the events that were taken, by party, and tries all requests.
+	got   map[string]int
+	tries int
+	// The outbox drops events as the roster's does. term is 0 while nobody leads.
+	events     []roster.Event
+	last, term uint64
+	delivered  roster.Delivered
+	store      archive.Summary
+	stored     int64
+	skew       time.Duration
+}
+
+func simulate(t *testing.T, test func(*rig)) {
+	t.Parallel()
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{T: t, got: map[string]int{}, term: 1, store: archive.Summary{Cluster: 7}, stored: time.Now().UnixMilli()}
+		r.config = Config{URL: "http://backend.test", Secret: secret, Outbox: r, Reports: r.page, Dir: dir, Log: slog.New(slog.DiscardHandler)}
+		r.config.NoteUntold = func(p archive.Position) { r.locked(func() { r.store.Untold = max(r.store.Untold, p) }) }
+		r.config.Dates = func() consensus.Dates {
+			now := time.Now().Add(r.skew)
+			return consensus.Dates{Now: now, Earliest: now, Latest: now}
+		}
+		test(r)
+	})
+}
+
+func (r *rig) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+func (r *rig) start() (_ *Sender, stop func()) {
+	s, err := Open(r.config)
+	if err != nil {
+		r.Fatal(err)
+	}
+	s.client.Transport = r
+	ctx, cancel := context.WithCancel(r.Context())
+	var running sync.WaitGroup
+	running.Go(func() { s.Run(ctx) })
+	r.Cleanup(running.Wait)
+	return s, func() { cancel(); running.Wait() }
+}
+
+// hang is an answer that never comes.
+const hang = 0
+
+func (r *rig) RoundTrip(req *http.Request) (*http.Response, error) {
+	e, err := backend.WebhookSecret(secret).Read(req)
+	if err != nil {
+		r.Error(err)
+	}
+	w, answer := httptest.NewRecorder(), func(backend.Event, http.Header) int { return http.StatusOK }
+	r.locked(func() {
+		if r.tries++; r.answer != nil {
+			answer = r.answer
+		}
+	})
+	switch w.Code = answer(e, w.Header()); w.Code {
+	case hang:
+		<-req.Context().Done()
+		return nil, req.Context().Err()
+	case http.StatusOK:
+		r.locked(func() { r.got[e.Data.Party]++ })
+	}
+	return w.Result(), nil
+}
+
+// refuse has the receiver give some events a status, and take the rest.
+func (r *rig) refuse(status int, which func(backend.Event) bool) {
+	r.locked(func() {
+		r.answer = func(e backend.Event, _ http.Header) int {
+			if which(e) {
+				return status
+			}
+			return http.StatusOK
+		}
+	})
+}
+
+func all(backend.Event) bool { return true }
+
+func (r *rig) recover() { r.locked(func() { r.answer = nil }) }
+
+// tell adds joins, or leaves if there is a reason.
+func (r *rig) tell(name string, count int, left roster.Reason) {
+	r.locked(func() {
+		for range count {
+			r.last++
+			r.events = append(r.events, roster.Event{Position: r.last, At: time.Duration(time.Now().UnixNano()), Call: name, Party: fmt.Sprint(name, r.last), Left: left})
+		}
+	})
+}
+
+func (r *rig) file(count int) { r.locked(func() { r.store.Last += archive.Position(count) }) }
+
+// hasGot requires that so many different events have been taken after some time.
+func (r *rig) hasGot(want int, after time.Duration) {
+	r.Helper()
+	time.Sleep(after)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.got) != want {
+		r.Fatalf("%d events were taken, and not %d", len(r.got), want)
+	}
+}
+
+// isAtRest requires that nothing is kept or tried any more, and that so many events at most were taken twice.
+func (r *rig) isAtRest(repeats int) {
+	r.Helper()
+	time.Sleep(time.Second)
+	var tries int
+	r.locked(func() { tries = r.tries })
+	time.Sleep(2 * lastRetry)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, n := range r.got {
+		repeats -= n - 1
+	}
+	if repeats < 0 || r.tries > tries {
+		r.Errorf("%d repeats too many, and %d more tries", -repeats, r.tries-tries)
+	}
+	if len(r.events) > 0 || r.store.Untold != r.store.Last+1 {
+		r.Errorf("the outbox keeps %d, and report %d of %d is untold", len(r.events), r.store.Untold, r.store.Last)
+	}
+}
+
+func (r *rig) Events(after uint64, most int) (events []roster.Event) {
+	r.locked(func() {
+		events = r.events[len(r.events)-min(int(r.last-min(after, r.last)), len(r.events)):]
+	})
+	return events[:min(most, len(events))]
+}
+
+func (r *rig) Webhooks() (upTo uint64, progress []byte) {
+	r.locked(func() { upTo, progress = r.delivered.UpTo, r.delivered.Progress })
+	return upTo, progress
+}
+
+func (r *rig) Leading() (term uint64, ok bool) {
+	r.locked(func() { term = r.term })
+	return term, term > 0
+}
+
+func (r *rig) ProposeInTerm(_ context.Context, term uint64, e roster.Entry) error {
+	if now, _ := r.Leading(); now != term {
+		return errors.New("deposed")
+	} else if len(e.Delivered.Progress) > 64<<10 {
+		r.Errorf("an entry of %d bytes", len(e.Delivered.Progress))
+	}
+	r.locked(func() {
+		r.delivered = *e.Delivered
+		if rest := r.events; len(rest) > 0 && rest[0].Position <= r.delivered.UpTo {
+			r.events = rest[r.delivered.UpTo-rest[0].Position+1:]
+		}
+	})
+	return nil
+}
+
+func (r *rig) page(_ context.Context, after archive.Position) (p archive.Page, _ error) {
+	r.locked(func() { p.Summary = r.store })
+	for n := max(after, p.Expired) + 1; n <= p.Last && len(p.Records) < 100; n++ {
+		p.Records = append(p.Records, archive.Record{Position: n, Stored: r.stored, ID: fmt.Sprint("c/", n), Body: fmt.Appendf(nil, `{"call":"c","party":"reporter-%d-%d"}`, p.Cluster, n)})
+	}
+	return p, nil
+}
