@@ -1,6 +1,12 @@
 package harborline
 
-import "github.com/harborline/harborline/internal/driver/transport"
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/driver/transport"
+)
 
 // Networks are those that the application supplies, for a system that will not list its interfaces or let
 // a library choose between them, such as Android. A call whose [Options.Supplied] is set uses these and no
@@ -16,12 +22,32 @@ type Networks struct{ supply transport.Supply }
 // that takes over a second counts as an error, so it may even close its call.
 func (n *Networks) Up(name string, tie func(socket uintptr) error) { n.supply.Up(name, tie) }
 
+// SetNameServers gives a network that is up its own name servers, until its next Up. A call asks them, by that
+// network, when the system's look-up is slow or fails, as it does on a Wi-Fi that carries nothing.
+func (n *Networks) SetNameServers(name string, servers ...netip.Addr) {
+	const port = 53
+	var all []netip.AddrPort
+	for _, server := range servers {
+		all = append(all, netip.AddrPortFrom(server.Unmap(), port))
+	}
+	n.supply.SetNameServers(name, all)
+}
+
 // Down says that a network has gone. Calls close their sockets on it, and carry on over the others.
 func (n *Networks) Down(name string) { n.supply.Down(name) }
 
-func (o Options) networks() transport.Networks {
-	if o.Supplied != nil {
-		return &o.Supplied.supply
+// access starts from the addresses that the outbox has kept.
+func (o Options) access(coordinators []string) (*transport.Access, error) {
+	proxy, err := transport.ParseProxy(o.Proxy)
+	if err != nil {
+		return nil, err
 	}
-	return transport.AnyOf(o.Networks)
+	a := &transport.Access{Networks: transport.AnyOf(slices.Clone(o.Networks)), Coordinators: coordinators, Proxy: proxy}
+	if o.Supplied != nil {
+		a.Networks = &o.Supplied.supply
+	}
+	for name, addrs := range (client.Outbox{Dir: o.Outbox}).Addresses() {
+		a.Names.SetGood(name, addrs)
+	}
+	return a, nil
 }

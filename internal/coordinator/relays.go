@@ -41,7 +41,11 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (
 		return nil, s.misfitRelay(g.ID, said.Protocol)
 	}
 	e := said.Entry
-	if e.ID != g.ID || e.Region != g.Region || e.Addr != g.Addr || e.Capacity > g.Capacity || e.Web != nil && e.Web.Host != "" && e.Web.Host != g.WebHost {
+	claim := auth.Grant{ID: e.ID, Region: e.Region, Addr: e.Addr, Addr6: e.Addr6, Capacity: e.Capacity}
+	if e.Web != nil {
+		claim.WebHost = e.Web.Host
+	}
+	if !g.Allows(claim) {
 		return nil, refuse(http.StatusForbidden, "forbidden", "this certificate allows only %+v", g)
 	}
 	if !s.distances.Has(e.Region) {

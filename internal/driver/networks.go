@@ -33,7 +33,6 @@ func (d *Driver) toSocket(p wire.Datagram) {
 
 // keepNetworks is the only goroutine that opens and closes sockets.
 func (d *Driver) keepNetworks() {
-	d.rescan()
 	d.config.Networks.Watch(d.ctx, d.rescan)
 	for _, n := range *d.sockets.Load() {
 		n.close()
@@ -43,8 +42,8 @@ func (d *Driver) keepNetworks() {
 func (d *Driver) rescan() {
 	before := *d.sockets.Load()
 	var after []*network
-	for _, in := range d.config.Networks.List(d.config.Endpoint.Mirrors) {
-		if i := slices.IndexFunc(before, func(n *network) bool { return n.Interface == in }); i >= 0 {
+	for _, in := range d.config.Networks.List() {
+		if i := slices.IndexFunc(before, func(n *network) bool { return n.Interface == in && !n.Broken() }); i >= 0 {
 			after = append(after, before[i])
 		} else if n := d.open(in); n != nil {
 			after = append(after, n)

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"context"
 	"net"
 	"net/netip"
 	"slices"
@@ -14,15 +13,12 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-type noNetworks struct{ transport.Networks }
-
-func (noNetworks) List([]netip.AddrPort) []transport.Interface { return nil }
-func (noNetworks) Watch(context.Context, func())               {}
+func noNetworks() *transport.Access { return &transport.Access{Networks: new(transport.Supply)} }
 
 // Whoever knows the socket's port can forge a coordinator's Notices.
 func TestForgedNoticesDoNotPutOffTheNextWatch(t *testing.T) {
 	t.Parallel()
-	d := Start(Config{Networks: noNetworks{}})
+	d := Start(Config{Networks: noNetworks()})
 	defer d.Stop()
 	d.step(func(time.Duration) { d.meeting.watchKey = meet.Watch{Seat: 7}.Key(wire.Key{}) })
 	ours, theirs := net.Pipe()
@@ -43,7 +39,7 @@ func TestForgedNoticesDoNotPutOffTheNextWatch(t *testing.T) {
 // An eavesdropper near the party knows each watch's header, and answers before the coordinator can.
 func TestForgedAnswersKeepNoWatchFromBeingTaken(t *testing.T) {
 	t.Parallel()
-	d := Start(Config{Networks: noNetworks{}})
+	d := Start(Config{Networks: noNetworks()})
 	defer d.Stop()
 	secret := wire.Key{1, 2}
 	d.step(func(time.Duration) { d.meeting.watchKey = meet.Watch{Seat: 7}.Key(secret) })

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/harborline/cmd/internal/cli"
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
@@ -68,6 +69,7 @@ func enrolCommand(dir *string) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	cmd.Flags().TextVar(&g.Addr, "advertise", netip.AddrPort{}, "the `ip:port` that parties use (required)")
+	cmd.Flags().TextVar(&g.Addr6, "advertise6", netip.Addr{}, "an IPv6 `address` that they may use too, if --advertise is IPv4")
 	cmd.Flags().StringVar(&g.Region, "region", "", "the region's `name`")
 	cmd.Flags().IntVar(&g.Capacity, "capacity", defaultCapacity, "the most `calls` that it may declare")
 	cmd.Flags().StringVar(&g.WebHost, "web-host", "", "the `name` that browsers may dial it by")
@@ -76,6 +78,9 @@ func enrolCommand(dir *string) *cobra.Command {
 		g.ID = args[0]
 		if g.ID == "" || max(len(g.ID), len(g.Region)) > wire.MaxName || !g.Addr.IsValid() {
 			return fmt.Errorf("give an address, an id, and a region if any, of at most %d bytes", wire.MaxName)
+		}
+		if err := table.CheckAddr6(g.Addr, g.Addr6); err != nil {
+			return fmt.Errorf("--advertise6: %w", err)
 		}
 		folder, err := auth.EnrolIn(*dir, g)
 		if err == nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/harborline/cmd/internal/cli"
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/server"
@@ -47,6 +48,9 @@ func relayCommand(adapt RelayHook) *cobra.Command {
 	flags.StringVar(&r.Region, "region", "", "the region's `name`")
 	flags.TextVar(&f.Listen, "listen", netip.MustParseAddrPort("127.0.0.1:7500"), "`ip:port` for UDP and TLS")
 	flags.TextVar(&r.Addr, "advertise", netip.AddrPort{}, "`ip:port` that parties use, if not --listen")
+	// This lets parties with only IPv6 call those with only IPv4, and others change family when one fails: see journal/address-families.md. It is
+	// off because only the operator knows the address. Give it wherever the machine has one.
+	flags.TextVar(&r.Addr6, "advertise6", netip.Addr{}, "an IPv6 `address` that parties may use too, at --advertise's port; needs --listen [::]:PORT")
 	flags.StringVar(&f.url, "url", "", "the coordinators' `URLs`, separated by commas")
 	cli.KeysFlag(flags, &f.keys)
 	flags.IntVar(&r.Capacity, "capacity", defaultCapacity, "the most `calls`; harborline bench relay measures what to declare")
@@ -109,6 +113,11 @@ func (f *relayFlags) resolve(cmd *cobra.Command) (err error) {
 		return errors.New("--listen needs an ip:port")
 	case f.Listen.Addr().IsUnspecified() && !r.Addr.IsValid():
 		return fmt.Errorf("parties cannot send to %s: give their address for it with --advertise", f.Listen)
+	case r.Addr6.IsValid() && f.Listen.Addr() != netip.IPv6Unspecified():
+		return fmt.Errorf("--advertise6 needs --listen [::]:%d, which takes both families", f.Listen.Port())
+	}
+	if err := table.CheckAddr6(r.Addr, r.Addr6); err != nil {
+		return fmt.Errorf("--advertise6: %w", err)
 	}
 	if f.url != "" {
 		if f.Coordinators, err = client.ParseURL(f.url); err != nil {

@@ -1,87 +1,143 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net"
 	"net/netip"
 	"slices"
-	"strconv"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 const (
-	// HeadStart lets the system's own choice of network answer before the others
-	// spend a handshake on the same question. The figure is RFC 8305's.
-	HeadStart = 250 * time.Millisecond
-	// resolveLimit allows for one lost query. Without the answer, a call still has its relays.
-	resolveLimit = 2 * time.Second
+	// smallSegment is TCP's own default, which every path must carry. A queue that others keep full
+	// can have room for a packet that small when it never has any for a large one: see journal/jammed-reports.md.
+	smallSegment = 536
+	// doubtFor holds back the last good addresses once the name server has given others. They may be a stranger's by now,
+	// who must not win every race. Or the answer may be the false one of a Wi-Fi's sign-in page.
+	doubtFor = 2 * time.Second
 )
 
-// Resolve returns an address for each host:port that has one, IPv4 if it can.
-func Resolve(ctx context.Context, hosts ...string) []netip.AddrPort {
-	ctx, cancel := context.WithTimeout(ctx, resolveLimit)
+type control = func(network, addr string, c syscall.RawConn) error
+
+// Dial opens a TCP connection to a coordinator that leaves by this interface. Both ends keep to small segments.
+func (i Interface) Dial(ctx context.Context, _, addr string) (net.Conn, error) {
+	return i.connect(ctx, addr, nil, func(network, addr string, c syscall.RawConn) error {
+		return errors.Join(i.bind(network, addr, c), c.Control(limitSegments))
+	})
+}
+
+// DialUDP opens a socket that speaks only to one coordinator, by this interface.
+func (i Interface) DialUDP(ctx context.Context, addr string) (net.Conn, error) {
+	host, port := split(addr)
+	asking, cancel := context.WithTimeout(ctx, serverLimit)
 	defer cancel()
-	found := make([]netip.AddrPort, len(hosts))
-	var lookups sync.WaitGroup
-	for i, host := range hosts {
-		lookups.Go(func() { found[i] = resolve(ctx, host) })
+	addrs, err := i.access.Names.ask(asking, question{host: host}, net.DefaultResolver)
+	if err != nil {
+		addrs = i.access.Names.known(host)
 	}
-	lookups.Wait()
-	return slices.DeleteFunc(found, func(a netip.AddrPort) bool { return !a.IsValid() })
-}
-
-func resolve(ctx context.Context, hostPort string) netip.AddrPort {
-	host, digits, _ := net.SplitHostPort(hostPort)
-	port, err := strconv.ParseUint(digits, 10, 16)
-	addrs, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil || len(addrs) == 0 {
-		return netip.AddrPort{}
+	ways := i.ways(addrs)
+	if len(ways) == 0 {
+		return nil, errNoWay
 	}
-	best := slices.MinFunc(addrs, func(a, b netip.Addr) int { return cmp.Compare(a.Unmap().BitLen(), b.Unmap().BitLen()) })
-	return netip.AddrPortFrom(best.Unmap(), uint16(port))
+	return i.dialer("udp", ways[0], i.bind).DialContext(ctx, "udp", netip.AddrPortFrom(ways[0], port).String())
 }
 
-// AnyOf is a choice of interfaces by name. Empty, it is all of them.
-type AnyOf []string
-
-// Dial connects by whichever interface answers first, since the system's own
-// choice may be up and yet carry nothing.
-func (names AnyOf) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	return dialFirst(ctx, Interfaces(Resolve(ctx, addr), names), network, addr)
+// connect goes by the proxy, if there is one, and also straight. A laptop's proxy is often on a network that it has left.
+// Besides are a server's other addresses, if it has no name.
+func (i Interface) connect(ctx context.Context, addr string, besides []netip.Addr, c control) (net.Conn, error) {
+	return race(ctx,
+		func(ctx context.Context) (net.Conn, error) { return i.tunnel(ctx, addr, c) },
+		func(ctx context.Context) (net.Conn, error) { return i.direct(ctx, addr, besides, c) })
 }
 
-func dialFirst(ctx context.Context, all []Interface, network, addr string) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	won, failed := make(chan net.Conn), make(chan error, len(all))
-	for i, in := range all {
-		go func() {
-			wait.For(ctx, time.Duration(i)*HeadStart)
-			conn, err := in.Dial(ctx, network, addr)
+// direct races what the system says of a name, the addresses that last worked, and what this network says.
+func (i Interface) direct(ctx context.Context, addr string, besides []netip.Addr, c control) (net.Conn, error) {
+	host, port := split(addr)
+	d := dialling{Interface: i, port: port, control: c}
+	if literal, err := netip.ParseAddr(host); err == nil {
+		return d.any(ctx, append([]netip.Addr{literal.Unmap()}, besides...))
+	}
+	names := &i.access.Names
+	by := func(find func(context.Context) ([]netip.Addr, error)) attempt {
+		return func(ctx context.Context) (net.Conn, error) {
+			addrs, err := find(ctx)
 			if err != nil {
-				failed <- err
-				return
+				return nil, err
 			}
-			select {
-			case won <- conn:
-			case <-ctx.Done():
-				conn.Close()
-				failed <- ctx.Err()
+			conn, err := d.any(ctx, addrs)
+			if err == nil {
+				names.SetGood(host, addrs)
 			}
-		}()
-	}
-	err := errors.New("no network is up")
-	for range all {
-		select {
-		case conn := <-won:
-			return conn, nil
-		case err = <-failed:
+			return conn, err
 		}
 	}
-	return nil, err
+	return race(ctx,
+		by(func(ctx context.Context) ([]netip.Addr, error) {
+			ended := i.try(Step{How: LookUp, To: host})
+			addrs, err := names.ask(ctx, question{host: host}, net.DefaultResolver)
+			return addrs, ended(err)
+		}),
+		by(func(ctx context.Context) ([]netip.Addr, error) {
+			good, answer := names.recall(host)
+			if len(good) > 0 && len(answer) > 0 && !slices.Contains(answer, good[0]) {
+				wait.For(ctx, doubtFor)
+			}
+			return good, nil
+		}),
+		by(func(ctx context.Context) ([]netip.Addr, error) {
+			addrs, err := i.lookUp(ctx, host)
+			if err == nil {
+				i.try(Step{How: LookUp, To: host})(nil)
+			}
+			return addrs, err
+		}))
+}
+
+// A dialling tries each of a server's addresses once, however many sources name it.
+type dialling struct {
+	Interface
+	port    uint16
+	control control
+	begun   sync.Map
+}
+
+func (d *dialling) any(ctx context.Context, addrs []netip.Addr) (net.Conn, error) {
+	if d.Addr.Is6() && len(addrs) > 0 && !slices.ContainsFunc(addrs, netip.Addr.Is6) {
+		d.findNAT64(ctx)
+	}
+	var attempts []attempt
+	for _, a := range d.ways(addrs) {
+		attempts = append(attempts, func(ctx context.Context) (net.Conn, error) {
+			if _, again := d.begun.LoadOrStore(a, true); again {
+				return nil, errNoWay
+			}
+			to := netip.AddrPortFrom(a, d.port).String()
+			ended := d.try(Step{How: TCP, To: to})
+			conn, err := d.dialer("tcp", a, d.control).DialContext(ctx, "tcp", to)
+			return conn, ended(err)
+		})
+	}
+	return race(ctx, attempts...)
+}
+
+// dialer leaves by this interface, unless it is for a proxy or a name server on this machine.
+func (i Interface) dialer(network string, to netip.Addr, c control) *net.Dialer {
+	if to.IsLoopback() && !i.Addr.IsLoopback() {
+		return new(net.Dialer)
+	}
+	d, from := &net.Dialer{Control: c}, netip.AddrPortFrom(i.Addr, 0)
+	switch {
+	case to.Is4() != i.Addr.Is4(): // the system picks the address
+	case strings.HasPrefix(network, "udp"):
+		d.LocalAddr = net.UDPAddrFromAddrPort(from)
+	default:
+		d.LocalAddr = net.TCPAddrFromAddrPort(from)
+	}
+	return d
 }

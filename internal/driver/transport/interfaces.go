@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -23,53 +22,37 @@ type Interface struct {
 	Name string
 	// Index is 0 where the system would not list its interfaces.
 	Index int
-	Addr  netip.Addr
+	// Addr is IPv4 if the network has any.
+	Addr netip.Addr
 	// supplied is set for one of a Supply.
 	supplied *supplied
-}
-
-// smallSegment is TCP's own default, which every path must carry. A queue that others keep full
-// can have room for a packet that small when it never has any for a large one: see journal/jammed-reports.md.
-const smallSegment = 536
-
-// Dial opens a TCP connection to a coordinator that leaves by this interface. Both ends keep to small segments.
-func (i Interface) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	return i.dial(ctx, network, addr, func(network, addr string, c syscall.RawConn) error {
-		return errors.Join(i.bind(network, addr, c), c.Control(limitSegments))
-	})
-}
-
-// DialUDP opens a socket that speaks only to one coordinator, by this interface.
-func (i Interface) DialUDP(ctx context.Context, addr string) (net.Conn, error) {
-	d := net.Dialer{LocalAddr: net.UDPAddrFromAddrPort(netip.AddrPortFrom(i.Addr, 0)), Control: i.bind}
-	return d.DialContext(ctx, "udp", addr)
-}
-
-func (i Interface) dial(ctx context.Context, network, addr string, control func(string, string, syscall.RawConn) error) (net.Conn, error) {
-	d := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(i.Addr, 0)), Control: control}
-	return d.DialContext(ctx, network, addr)
+	access   *Access
 }
 
 // bind ties a socket to the interface. Its address alone would not: most systems
 // route by destination. Where that is refused, the address still has to do.
-func (i Interface) bind(_, _ string, c syscall.RawConn) error {
+func (i Interface) bind(network, _ string, c syscall.RawConn) error {
 	if i.supplied != nil {
 		return i.supplied.bind(c)
 	}
 	if i.Index == 0 {
 		return nil
 	}
-	return c.Control(func(fd uintptr) { bindToDevice(fd, i) })
+	return c.Control(func(fd uintptr) { bindToDevice(fd, strings.HasSuffix(network, "6"), i) })
 }
 
-// Interfaces lists those that might lead to a cluster, the system's own choice
-// first. Only, unless it is empty, names the ones that may be used.
-func Interfaces(cluster []netip.AddrPort, only []string) []Interface {
-	preferred := sourceFor(cluster, nil)
+// AnyOf is a choice of the system's interfaces by name. Empty, it is all of them.
+type AnyOf []string
+
+// List implements Networks.
+func (only AnyOf) List(cluster []netip.Addr) []Interface {
 	all, err := net.Interfaces()
-	if err != nil && preferred.IsValid() { // Android 11 and later refuse the list
-		return []Interface{{Name: "default", Addr: preferred}}
+	if err != nil { // Android 11 and later refuse the list
+		if addr := sourceFor(probes(cluster), nil); addr.IsValid() {
+			return []Interface{{Name: "default", Addr: addr}}
+		}
 	}
+	preferred := sourceFor(slices.Concat(cluster, anywhere), nil)
 	var found []Interface
 	for _, in := range all {
 		const usable = net.FlagUp | net.FlagRunning
@@ -77,21 +60,39 @@ func Interfaces(cluster []netip.AddrPort, only []string) []Interface {
 			continue
 		}
 		addrs := addresses(in)
+		addr, ok := pick(addrs, preferred)
 		if slices.Contains(addrs, preferred) {
-			found = slices.Insert(found, 0, Interface{Name: in.Name, Index: in.Index, Addr: preferred})
-		} else if addr, ok := pick(addrs, preferred); ok && !preferred.IsLoopback() && (len(only) > 0 || !isVirtual(in.Name)) {
+			found = slices.Insert(found, 0, Interface{Name: in.Name, Index: in.Index, Addr: addr})
+		} else if ok && !preferred.IsLoopback() && (len(only) > 0 || !isVirtual(in.Name)) {
 			found = append(found, Interface{Name: in.Name, Index: in.Index, Addr: addr})
 		}
 	}
 	return found
 }
 
+// anywhere stands for a cluster whose names are yet to be looked up (RFC 5737, RFC 3849). Nothing is sent to it.
+var anywhere = []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}
+
+// probes are what to ask the routes about, to find a network's Addr without a list of its addresses.
+func probes(cluster []netip.Addr) []netip.Addr {
+	if !slices.ContainsFunc(cluster, netip.Addr.IsLoopback) {
+		cluster = slices.Concat(cluster, anywhere)
+	}
+	return slices.Concat(byFamily(cluster))
+}
+
 // sourceFor asks the routing table which address it would use. No packet is sent.
-func sourceFor(cluster []netip.AddrPort, bind func(string, string, syscall.RawConn) error) netip.Addr {
+func sourceFor(cluster []netip.Addr, bind control) netip.Addr {
+	const discard = 9
 	for _, to := range cluster {
-		if c, err := (&net.Dialer{Control: bind}).Dial("udp", to.String()); err == nil {
-			defer c.Close()
-			return c.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+		c, err := (&net.Dialer{Control: bind}).Dial("udp", netip.AddrPortFrom(to, discard).String())
+		if err != nil {
+			continue
+		}
+		addr := c.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+		c.Close()
+		if !addr.IsUnspecified() { // as it is for a socket that is tied to an interface with no address in that family
+			return addr
 		}
 	}
 	return netip.Addr{}
@@ -107,22 +108,24 @@ func addresses(in net.Interface) (list []netip.Addr) {
 	return list
 }
 
-// pick chooses a routable address, in the family of like if there is one, and by default IPv4.
-func pick(addrs []netip.Addr, like netip.Addr) (best netip.Addr, ok bool) {
-	for _, a := range addrs {
-		if a.IsGlobalUnicast() && (!ok || best.Is6() != like.Is6() && a.Is6() == like.Is6()) {
-			best, ok = a, true
-		}
+// pick chooses a routable address: IPv4 if there is one, and within a family the system's own choice.
+func pick(addrs []netip.Addr, preferred netip.Addr) (netip.Addr, bool) {
+	routable := slices.DeleteFunc(slices.Clone(addrs), func(a netip.Addr) bool { return !a.IsGlobalUnicast() })
+	if slices.Contains(addrs, preferred) {
+		routable = slices.Insert(routable, 0, preferred)
 	}
-	return best, ok
+	if len(routable) == 0 {
+		return netip.Addr{}, false
+	}
+	return alternate(routable)[0], true
 }
 
 func isVirtual(name string) bool {
 	return slices.ContainsFunc(virtual, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
-// Watch calls rescan whenever the interfaces may have changed, until ctx ends.
-func Watch(ctx context.Context, rescan func()) {
+// Watch implements Networks.
+func (AnyOf) Watch(ctx context.Context, rescan func()) {
 	announced := announcements(ctx)
 	tick := time.NewTicker(rescanEvery)
 	defer tick.Stop()

@@ -56,7 +56,10 @@ func (p phone) eventually(what string, holds func() bool) {
 func (p phone) finds(want ...string) (found []Interface) {
 	p.t.Helper()
 	p.eventually("finding "+want[0], func() bool {
-		p.space.Do(func() error { found = Interfaces([]netip.AddrPort{faraway}, nil); return nil })
+		p.space.Do(func() error {
+			found = (&Access{Networks: AnyOf{}, Coordinators: []string{faraway.String()}}).List()
+			return nil
+		})
 		return slices.EqualFunc(found, want, func(i Interface, name string) bool { return i.Name == name })
 	})
 	return found
@@ -90,6 +93,7 @@ func TestAPacketLeavesByItsOwnInterface(t *testing.T) {
 func TestAnApplicationsOwnNetworksAreHeldTogether(t *testing.T) {
 	p := newPhone(t)
 	var supply Supply
+	access := &Access{Networks: &supply, Coordinators: []string{faraway.String()}}
 	names := map[string]string{"Wi-Fi": "wifi", "4G": "lte"}
 	for name, device := range names {
 		p.must(p.routers[device].Up())
@@ -98,7 +102,7 @@ func TestAnApplicationsOwnNetworksAreHeldTogether(t *testing.T) {
 	supply.Up("gone", func(uintptr) error { return syscall.ENONET })
 	var found []Interface
 	p.eventually("both networks", func() bool {
-		p.space.Do(func() error { found = supply.List([]netip.AddrPort{faraway}); return nil })
+		p.space.Do(func() error { found = access.List(); return nil })
 		return len(found) == 2 && found[0].Addr != found[1].Addr
 	})
 	for _, in := range found {
@@ -112,7 +116,7 @@ func TestAnApplicationsOwnNetworksAreHeldTogether(t *testing.T) {
 	}
 	supply.Down("gone")
 	supply.Down(found[0].Name)
-	if left := supply.List([]netip.AddrPort{faraway}); !slices.Equal(left, found[1:]) {
+	if left := access.List(); !slices.Equal(left, found[1:]) {
 		t.Errorf("after one went, the networks are %v, want %v", left, found[1:])
 	}
 }

@@ -39,6 +39,7 @@ const (
 // Once it is busy it has several more, and whichever has room takes the next packet.
 type lane struct {
 	to      netip.AddrPort
+	to6     netip.Addr
 	waiting chan parcel
 	tie     wire.Tie
 	// carried counts bytes of Media each way, and busy is closed as they pass wire.WidenAfter.
@@ -46,8 +47,8 @@ type lane struct {
 	busy    chan struct{}
 }
 
-func newLane(to netip.AddrPort) *lane {
-	l := &lane{to: to, waiting: make(chan parcel, maxWaiting), busy: make(chan struct{})}
+func newLane(d wire.Datagram) *lane {
+	l := &lane{to: d.Addr, to6: d.Addr6, waiting: make(chan parcel, maxWaiting), busy: make(chan struct{})}
 	secret.Read(l.tie[:])
 	return l
 }
@@ -72,7 +73,7 @@ func (s *Socket) sendTLS(d wire.Datagram) {
 		if s.ctx.Err() != nil || len(s.lanes) >= maxLanes {
 			return
 		}
-		l = newLane(d.Addr)
+		l = newLane(d)
 		s.lanes[d.Addr] = l
 		s.running.Go(func() { s.keep(l) })
 	}
@@ -165,7 +166,7 @@ func (s *Socket) strand(ctx context.Context, l *lane, heard func(packet []byte))
 func (s *Socket) connect(ctx context.Context, l *lane, unsent int) (*tls.Conn, error) {
 	dialling, stop := context.WithTimeout(ctx, handshakeLimit)
 	defer stop()
-	tcp, err := s.dial(dialling, "tcp", l.to.String(), s.bind)
+	tcp, err := s.Interface.connect(dialling, l.to.String(), []netip.Addr{l.to6}, s.bind)
 	if err != nil {
 		return nil, err
 	}

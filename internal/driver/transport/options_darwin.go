@@ -2,8 +2,8 @@ package transport
 
 import "golang.org/x/sys/unix"
 
-func bindToDevice(fd uintptr, i Interface) {
-	if i.Addr.Is4() {
+func bindToDevice(fd uintptr, ipv6 bool, i Interface) {
+	if !ipv6 {
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BOUND_IF, i.Index)
 	} else {
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_BOUND_IF, i.Index)

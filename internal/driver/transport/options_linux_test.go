@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net"
-	"net/netip"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -14,7 +13,7 @@ func TestACoordinatorAnswersInSegmentsThatAFullQueueHasRoomFor(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer l.Close()
-	near, err := Interface{Addr: netip.MustParseAddr("127.0.0.1")}.Dial(t.Context(), "tcp", l.Addr().String())
+	near, err := onLoopback()[0].Dial(t.Context(), "tcp", l.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,9 +1,7 @@
-//go:build !linux && !darwin
+//go:build !linux && !darwin && !windows
 
 package transport
 
-// bindToDevice has nothing to do on Windows, where a socket's address picks its interface.
-func bindToDevice(uintptr, Interface) {}
+func bindToDevice(uintptr, bool, Interface) {}
 
-// limitSegments has no option to set: Windows lets the size be read, but not set.
 func limitSegments(uintptr) {}

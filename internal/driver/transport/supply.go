@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -11,21 +10,6 @@ import (
 	"syscall"
 	"time"
 )
-
-// Networks says which interfaces a party may use: [AnyOf] the system's, or a [Supply].
-type Networks interface {
-	// List returns those that might lead to a cluster, the first choice first.
-	List(cluster []netip.AddrPort) []Interface
-	// Watch calls rescan whenever the list may have changed, until ctx ends.
-	Watch(ctx context.Context, rescan func())
-	Dial(ctx context.Context, network, addr string) (net.Conn, error)
-}
-
-// List implements Networks.
-func (names AnyOf) List(cluster []netip.AddrPort) []Interface { return Interfaces(cluster, names) }
-
-// Watch implements Networks.
-func (AnyOf) Watch(ctx context.Context, rescan func()) { Watch(ctx, rescan) }
 
 // A Supply is the networks that an application says are up. Its zero value has none.
 type Supply struct {
@@ -39,6 +23,8 @@ type supplied struct {
 	name string
 	tie  func(socket uintptr) error
 	addr netip.Addr // once it is known; under the Supply's lock
+	// servers are the network's own name servers, if the application has said.
+	servers atomic.Pointer[[]netip.AddrPort]
 	// overdue counts the calls of tie that were given up on, and have yet to return.
 	overdue atomic.Int32
 }
@@ -52,6 +38,24 @@ func (s *Supply) Up(name string, tie func(socket uintptr) error) {
 			s.up = append(s.up, &supplied{name: name, tie: tie})
 		}
 	})
+}
+
+// SetNameServers says whom a network that is up asks for names, in place of the system's.
+func (s *Supply) SetNameServers(name string, servers []netip.AddrPort) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range s.up {
+		if n.name == name {
+			n.servers.Store(&servers)
+		}
+	}
+}
+
+func (n *supplied) nameServers() []netip.AddrPort {
+	if n == nil || n.servers.Load() == nil {
+		return nil
+	}
+	return *n.servers.Load()
 }
 
 // Down removes a network.
@@ -68,15 +72,9 @@ func (s *Supply) change(f func()) {
 	}
 }
 
-// anywhere stands for a cluster whose names could not be looked up (RFC 5737). Nothing is sent to it.
-var anywhere = netip.MustParseAddrPort("192.0.2.1:9")
-
 // List implements Networks. It asks each network's routes for its address, which an
 // application cannot always know: Android hides the IPv4 address of a network that has only IPv6.
-func (s *Supply) List(cluster []netip.AddrPort) (found []Interface) {
-	if len(cluster) == 0 {
-		cluster = []netip.AddrPort{anywhere}
-	}
+func (s *Supply) List(cluster []netip.Addr) (found []Interface) {
 	s.mu.Lock()
 	up := slices.Clone(s.up)
 	s.mu.Unlock()
@@ -89,12 +87,12 @@ func (s *Supply) List(cluster []netip.AddrPort) (found []Interface) {
 }
 
 // addrOf holds no lock while the application's code runs, which may call Up or Down.
-func (s *Supply) addrOf(n *supplied, cluster []netip.AddrPort) netip.Addr {
+func (s *Supply) addrOf(n *supplied, cluster []netip.Addr) netip.Addr {
 	s.mu.Lock()
 	addr := n.addr
 	s.mu.Unlock()
 	if !addr.IsValid() {
-		addr = sourceFor(cluster, Interface{supplied: n}.bind)
+		addr = sourceFor(probes(cluster), Interface{supplied: n}.bind)
 		s.mu.Lock()
 		n.addr = addr
 		s.mu.Unlock()
@@ -123,9 +121,4 @@ func (s *Supply) Watch(ctx context.Context, rescan func()) {
 		case <-tick:
 		}
 	}
-}
-
-// Dial implements Networks.
-func (s *Supply) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	return dialFirst(ctx, s.List(Resolve(ctx, addr)), network, addr)
 }

@@ -17,11 +17,13 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-var localhost = netip.MustParseAddrPort("127.0.0.1:1")
+func onLoopback() []Interface {
+	return (&Access{Networks: AnyOf{}, Coordinators: []string{"127.0.0.1:1"}}).List()
+}
 
 func open(t *testing.T, trust *tls.Config) (*Socket, <-chan wire.Datagram) {
 	t.Helper()
-	found := Interfaces([]netip.AddrPort{localhost}, nil)
+	found := onLoopback()
 	if len(found) != 1 || !found[0].Addr.IsLoopback() {
 		t.Fatalf("a cluster on loopback is reached by %v, want loopback alone", found)
 	}
@@ -204,10 +206,10 @@ func TestAStalledLaneDropsItsBacklog(t *testing.T) {
 	})
 }
 
-func TestPickPrefersTheFamilyThatReachesTheCluster(t *testing.T) {
+func TestAnInterfacesOwnAddressIsIPv4IfItHasAny(t *testing.T) {
 	v4, v6 := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")
 	both := []netip.Addr{netip.MustParseAddr("fe80::1"), v6, v4}
-	for like, want := range map[netip.Addr]netip.Addr{v4: v4, v6: v6, {}: v4} {
+	for like, want := range map[netip.Addr]netip.Addr{v4: v4, v6: v4, {}: v4} {
 		if got, _ := pick(both, like); got != want {
 			t.Errorf("like %v: picked %v, want %v", like, got, want)
 		}

@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// sendUDP gives up on a full socket: one stalled interface must not hold up the others.
-func (s *Socket) sendUDP(to netip.AddrPort, data []byte) {
-	s.udp.SetWriteDeadline(time.Now().Add(5 * time.Millisecond))
-	s.udp.WriteToUDPAddrPort(data, to)
+// send gives up on a full socket: one stalled interface must not hold up the others.
+func (p *port) send(to netip.AddrPort, data []byte) error {
+	p.SetWriteDeadline(time.Now().Add(5 * time.Millisecond))
+	_, err := p.WriteToUDPAddrPort(data, to)
+	return err
 }

@@ -7,14 +7,15 @@ import (
 	"syscall"
 )
 
-// sendUDP drops the packet if the socket is full, where package net would wait:
+// send drops the packet if the socket is full, where package net would wait:
 // one stalled interface must not hold up the others.
-func (s *Socket) sendUDP(to netip.AddrPort, data []byte) {
+func (p *port) send(to netip.AddrPort, data []byte) (err error) {
 	var addr syscall.Sockaddr
 	if to.Addr().Is4() {
 		addr = &syscall.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
 	} else {
 		addr = &syscall.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
 	}
-	s.raw.Control(func(fd uintptr) { syscall.Sendto(int(fd), data, 0, addr) })
+	p.raw.Control(func(fd uintptr) { err = syscall.Sendto(int(fd), data, 0, addr) })
+	return err
 }

@@ -71,7 +71,7 @@ func (w *where) append(b []byte) []byte {
 		}
 	}
 	for _, s := range w.relays {
-		b = appendAddr(append(append(b, byte(len(s.ID))), s.ID...), s.Addr)
+		b = appendAddrs(append(append(b, byte(len(s.ID))), s.ID...), s.Addr, s.Addr6)
 		b = append(b, bits(s.Invites, s.Barred, s.Shunned, s.Measured, s.Narrow), byte(min(max(s.Longer/rttStep, -127), 127)), byte(s.Loss/lossStep+0.5))
 	}
 	return b
@@ -90,8 +90,10 @@ func parseWhere(b []byte) (where, bool) {
 	}
 	relays := make([]seat.View, 0, seat.MaxViews)
 	for len(in.rest) > 0 && !in.bad && len(relays) < seat.MaxViews {
-		id, addr, f := string(in.take(int(in.u8()))), in.addr(), in.u8()
-		relays = append(relays, seat.View{ID: id, Addr: addr,
+		id := string(in.take(int(in.u8())))
+		addr, addr6 := in.addrs()
+		f := in.u8()
+		relays = append(relays, seat.View{ID: id, Addr: addr, Addr6: addr6,
 			Invites: f&1 != 0, Barred: f&2 != 0, Shunned: f&4 != 0, Measured: f&8 != 0, Narrow: f&16 != 0,
 			Longer: time.Duration(max(int8(in.u8()), -127)) * rttStep, Loss: min(float64(in.u8())*lossStep, 1)})
 	}
@@ -110,16 +112,11 @@ func bits(set ...bool) (b byte) {
 	return b
 }
 
-func appendAddr(b []byte, a netip.AddrPort) []byte {
-	switch ip := a.Addr().Unmap(); {
-	case ip.Is4():
-		four := ip.As4()
-		b = append(append(b, 4), four[:]...)
-	case ip.Is6():
-		sixteen := ip.As16()
-		b = append(append(b, 16), sixteen[:]...)
-	default:
-		return append(b, 0)
+func appendAddr(b []byte, a netip.AddrPort) []byte { return appendAddrs(b, a, netip.Addr{}) }
+
+func appendAddrs(b []byte, a netip.AddrPort, addr6 netip.Addr) []byte {
+	if b = wire.AppendIPs(b, a.Addr(), addr6); !a.IsValid() {
+		return b
 	}
 	return binary.BigEndian.AppendUint16(b, a.Port())
 }
@@ -149,11 +146,14 @@ func (in *reader) varint() uint32 {
 }
 
 func (in *reader) addr() netip.AddrPort {
-	n := int(in.u8())
-	if n == 0 {
-		return netip.AddrPort{}
+	a, _ := in.addrs()
+	return a
+}
+
+func (in *reader) addrs() (netip.AddrPort, netip.Addr) {
+	ip, addr6, ok := wire.ParseIPs(in.take(int(in.u8())))
+	if in.bad = in.bad || !ok; !ip.IsValid() {
+		return netip.AddrPort{}, addr6
 	}
-	ip, ok := netip.AddrFromSlice(in.take(n))
-	in.bad = in.bad || !ok
-	return netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(in.take(2)))
+	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(in.take(2))), addr6
 }

@@ -19,8 +19,9 @@ const (
 
 // A View is what a party tells the others of one relay. A party lists them in its order.
 type View struct {
-	ID   string
-	Addr netip.AddrPort
+	ID    string
+	Addr  netip.AddrPort
+	Addr6 netip.Addr
 	// Invites asks the others to be seated there. Barred says that the party cannot be, and Shunned that the call has fled it.
 	Invites, Barred, Shunned bool
 	// Narrow says that only small packets get through it.
@@ -48,7 +49,7 @@ func (s *Seats) SetViews(peer wire.Slot, views []View) {
 	s.views[peer], s.Due = views, 0
 	for _, v := range views {
 		if s.Named(v.ID) == nil {
-			s.learn(table.Entry{ID: v.ID, Addr: v.Addr, Advice: table.Advice{Ring: table.Far}})
+			s.learn(table.Entry{ID: v.ID, Addr: v.Addr, Addr6: v.Addr6, Advice: table.Advice{Ring: table.Far}})
 		}
 	}
 }
@@ -83,7 +84,7 @@ func (s *Seats) listOffers() {
 // Views appends ours to list. Measurements stay as they were in old until they have changed enough to matter.
 func (s *Seats) Views(list, old []View) []View {
 	for rank, y := range s.order {
-		v := View{ID: y.ID(), Addr: y.Addr(), Barred: s.unreachable(y), Shunned: (!s.call.Led || s.move.refuge != nil) && s.Shunned(y) && y.Held()}
+		v := View{ID: y.ID(), Addr: y.Addr(), Addr6: y.Addr6(), Barred: s.unreachable(y), Shunned: (!s.call.Led || s.move.refuge != nil) && s.Shunned(y) && y.Held()}
 		v.Narrow = y == s.probes.narrow && s.Now < s.probes.narrowUntil
 		v.Invites = y.claim == invite && !v.Barred && (y.seated() || s.search.refusals == 0)
 		if rank < watched && !v.Barred && s.call.Begun {

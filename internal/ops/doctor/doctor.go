@@ -74,16 +74,16 @@ func Examine(ctx context.Context, coordinators []string, token, region string) (
 	}
 	var f Findings
 	var welcome meet.Welcome
-	if f.Coordinators, welcome, err = greet(ctx, claims.Pin, coordinators, token, region); err != nil {
+	access := &transport.Access{Networks: transport.AnyOf{}, Coordinators: coordinators}
+	if f.Coordinators, welcome, err = greet(ctx, claims.Pin, access, token, region); err != nil {
 		return f, err
 	}
-	mirrors := transport.Resolve(ctx, coordinators...)
-	targets, err := targetsOf(mirrors, welcome)
+	targets, err := targetsOf(access.Mirrors(), welcome)
 	if err != nil {
 		return f, err
 	}
 	f.Relays, f.Clocks = min(len(welcome.Relays), maxRelays), table.ClockAdvice(welcome.Relays)
-	interfaces := transport.Interfaces(mirrors, nil)
+	interfaces := access.List()
 	f.Networks = make([]Network, len(interfaces))
 	var probing sync.WaitGroup
 	for i, in := range interfaces {
@@ -94,10 +94,10 @@ func Examine(ctx context.Context, coordinators []string, token, region string) (
 }
 
 // greet says Hello to every coordinator, and returns the Welcome with the most relays.
-func greet(ctx context.Context, pin auth.Pin, addrs []string, token, region string) ([]Coordinator, meet.Welcome, error) {
+func greet(ctx context.Context, pin auth.Pin, access *transport.Access, token, region string) ([]Coordinator, meet.Welcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, helloPatience)
 	defer cancel()
-	c := client.New(pin, transport.AnyOf(nil).Dial)
+	c, addrs := client.New(pin, access.Dial), access.Coordinators
 	defer c.Close()
 	found, welcomes, errs := make([]Coordinator, len(addrs)), make([]meet.Welcome, len(addrs)), make([]error, len(addrs))
 	var greeting sync.WaitGroup

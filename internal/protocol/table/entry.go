@@ -19,6 +19,8 @@ type Entry struct {
 	ID     string         `json:"id"`
 	Region string         `json:"region"`
 	Addr   netip.AddrPort `json:"addr"` // for UDP and TLS alike
+	// Addr6 is its IPv6 address, if it has one besides an Addr of IPv4. The port is the same.
+	Addr6 netip.Addr `json:"addr6,omitzero"`
 	// Boot and Seq order a relay's entries: the highest pair is the newest.
 	Boot uint64 `json:"boot,omitempty"`
 	Seq  uint32 `json:"seq,omitempty"`
@@ -44,7 +46,7 @@ func ClockAdvice(relays []Entry) string {
 		"Install chrony or ntpd on its machine (systemd-timesyncd states no error), and restart the relay once its clock is set."
 }
 
-// Web is how a browser reaches a relay: at the relay's own IP address, on a port for RTP and WebSocket alike.
+// Web is how a browser reaches a relay: at the relay's own IP addresses, on a port for RTP and WebSocket alike.
 type Web struct {
 	Port uint16 `json:"port"`
 	// Host is the name on its public certificate. Without one, the WebSocket is not encrypted.
@@ -114,6 +116,19 @@ func (e Entry) check() error {
 	if e.ID == "" || len(e.ID) > maxName || len(e.Region) > maxName ||
 		!e.Addr.IsValid() || e.Addr.Addr().IsUnspecified() || e.Addr.Port() == 0 || e.Web != nil && len(e.Web.Fingerprint) > fingerprintSize {
 		return ErrNonsense
+	}
+	return CheckAddr6(e.Addr, e.Addr6)
+}
+
+// CheckAddr6 says why a relay at addr cannot have addr6 as well, if it cannot.
+func CheckAddr6(addr netip.AddrPort, addr6 netip.Addr) error {
+	switch {
+	case !addr6.IsValid():
+		return nil
+	case !addr.Addr().Is4():
+		return errors.New("of a relay's two addresses, the first must be IPv4")
+	case addr6.Unmap().Is4(), addr6.IsUnspecified(), addr6.Zone() != "":
+		return fmt.Errorf("%s is no IPv6 address that parties can send to", addr6)
 	}
 	return nil
 }

@@ -130,6 +130,8 @@ type Datagram struct {
 	Network string
 	// Addr is the other end.
 	Addr netip.AddrPort
+	// Addr6 is set on one that goes to a relay with two addresses. The driver may use either, but gives all that comes back as from Addr.
+	Addr6 netip.Addr
 	// TLS carries it on a TLS connection to Addr, opened on first use, in place of UDP.
 	TLS  bool
 	Data []byte

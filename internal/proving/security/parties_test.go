@@ -138,9 +138,10 @@ func recordingStaysShut(t *testing.T, c localtest.Cluster) {
 
 func namesAreProved(t *testing.T, c localtest.Cluster) {
 	patient := speaker(t, c, c.Token("names", "patient"), "hi", t.TempDir(), driver.Rig{})
+	access := &transport.Access{Networks: transport.AnyOf{}, Coordinators: must(client.ParseURL(c.URL()))}
 	d := driver.Start(driver.Config{
-		Endpoint:     endpoint.Config{Call: "names", Party: "doctor", Mirrors: transport.Resolve(t.Context(), c.Coordinators[0].Addr)},
-		Coordinators: must(client.ParseURL(c.URL())), Token: c.Token("names", "guest"), Pin: c.Keys.Pin, Networks: transport.AnyOf{},
+		Endpoint:     endpoint.Config{Call: "names", Party: "doctor", Mirrors: access.Mirrors()[:1]},
+		Coordinators: must(client.ParseURL(c.URL())), Token: c.Token("names", "guest"), Pin: c.Keys.Pin, Networks: access,
 	})
 	defer d.Stop()
 	go speak(d.WriteAudio, "trust me")

@@ -1,0 +1,186 @@
+package transport
+
+import (
+	"context"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// answerLife lets the connections that start a call share one look-up.
+	answerLife = 5 * time.Second
+	// lookupLimit is for one that outlives its dial, so that even a slow answer serves the next.
+	lookupLimit = 20 * time.Second
+	// serverLimit is how long one network waits for a name server before it asks again. It allows for a satellite's round trip, and a queue.
+	serverLimit = 2 * time.Second
+	// maxServers is as many as resolv.conf can name.
+	maxServers = 3
+	// maxAddresses keeps a name with many from opening as many connections.
+	maxAddresses = 8
+)
+
+// Names looks up host names, and keeps the addresses that last worked. Those are safe to try whatever
+// has become of them, since every server must show the cluster's certificate. The zero value knows none.
+type Names struct {
+	mu      sync.Mutex
+	good    map[string][]netip.Addr
+	lookups map[question]*lookup
+	// prefixes are those of NAT64, by network.
+	prefixes map[string]netip.Prefix
+}
+
+// A question is asked by one network of one of the name servers, or with no network by the system.
+type question struct {
+	host, network string
+	server        int
+}
+
+// A lookup's other fields are set, under the lock, before done is closed.
+type lookup struct {
+	done  chan struct{}
+	at    time.Time
+	addrs []netip.Addr
+	err   error
+}
+
+// Good returns the addresses that each name had when it was last connected to.
+func (n *Names) Good() map[string][]netip.Addr {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return maps.Clone(n.good)
+}
+
+// SetGood says that a name's addresses have worked.
+func (n *Names) SetGood(host string, addrs []netip.Addr) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	put(&n.good, host, addrs)
+}
+
+func put[K comparable, V any](m *map[K]V, key K, value V) {
+	if *m == nil {
+		*m = map[K]V{}
+	}
+	(*m)[key] = value
+}
+
+// known never waits. It returns the host's last good addresses, or else what the system last said, if anything.
+func (n *Names) known(host string) []netip.Addr {
+	if literal, err := netip.ParseAddr(host); err == nil {
+		return []netip.Addr{literal.Unmap()}
+	}
+	good, answer := n.recall(host)
+	if len(good) > 0 {
+		return good
+	}
+	return answer
+}
+
+func (n *Names) recall(host string) (good, answer []netip.Addr) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if l := n.lookups[question{host: host}]; l != nil {
+		answer = l.addrs
+	}
+	return n.good[host], answer
+}
+
+// Await gives the system a head start to find any of some servers, unless one is known. Which interface is the first choice depends on it.
+func (n *Names) Await(ctx context.Context, servers ...string) {
+	ctx, cancel := context.WithTimeout(ctx, HeadStart)
+	defer cancel()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, server := range servers {
+		host, _ := split(server)
+		if len(n.known(host)) > 0 {
+			cancel()
+			return
+		}
+		asking.Go(func() {
+			if _, err := n.ask(ctx, question{host: host}, net.DefaultResolver); err == nil {
+				cancel()
+			}
+		})
+	}
+}
+
+// ask shares a look-up that is under way, or has just succeeded.
+func (n *Names) ask(ctx context.Context, q question, by *net.Resolver) ([]netip.Addr, error) {
+	n.mu.Lock()
+	l := n.lookups[q]
+	if l == nil || l.spent() {
+		l = &lookup{done: make(chan struct{})}
+		put(&n.lookups, q, l)
+		go n.look(l, q.host, by)
+	}
+	n.mu.Unlock()
+	select {
+	case <-l.done:
+		return l.addrs, l.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (l *lookup) spent() bool { return l.err != nil || !l.at.IsZero() && time.Since(l.at) > answerLife }
+
+func (n *Names) look(l *lookup, host string, by *net.Resolver) {
+	ctx, cancel := context.WithTimeout(context.Background(), lookupLimit)
+	defer cancel()
+	found, err := by.LookupNetIP(ctx, "ip", host)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, a := range alternate(found) {
+		l.addrs = append(l.addrs, a.Unmap())
+	}
+	l.at, l.addrs, l.err = time.Now(), slices.Clip(l.addrs[:min(len(l.addrs), maxAddresses)]), err
+	close(l.done)
+}
+
+// lookUp asks every name server at once, by this interface alone. The system asks one after
+// another by its default route, which may be up and yet carry nothing.
+func (i Interface) lookUp(ctx context.Context, host string) ([]netip.Addr, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, errs := make([][]netip.Addr, maxServers), make([]error, maxServers)
+	var asking sync.WaitGroup
+	for n := range maxServers {
+		asking.Go(func() {
+			if answers[n], errs[n] = i.access.Names.ask(ctx, question{host, i.Name, n}, i.resolver(n)); errs[n] == nil {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	first := max(slices.Index(errs, nil), 0)
+	return answers[first], errs[first]
+}
+
+// resolver speaks only to the network's nth name server. Package net reads the system's, and offers them in turn.
+func (i Interface) resolver(n int) *net.Resolver {
+	var mu sync.Mutex
+	servers := i.supplied.nameServers()
+	supplied := len(servers) > 0
+	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, offered string) (net.Conn, error) {
+		to, _ := netip.ParseAddrPort(offered)
+		mu.Lock()
+		if !supplied && !slices.Contains(servers, to) {
+			servers = append(servers, to)
+		}
+		known := servers
+		mu.Unlock()
+		if n >= len(known) {
+			return nil, errNoWay
+		}
+		conn, err := i.dialer(network, known[n].Addr(), i.bind).DialContext(ctx, network, known[n].String())
+		if err == nil {
+			time.AfterFunc(serverLimit, func() { conn.Close() })
+		}
+		return conn, err
+	}}
+}

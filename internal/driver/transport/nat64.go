@@ -1,0 +1,76 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// A network with only IPv6 often reaches IPv4 through NAT64, at addresses that have the IPv4 one inside (RFC 6052).
+
+// wellKnown is most networks' prefix. It serves until a network has named its own.
+var wellKnown = netip.MustParsePrefix("64:ff9b::/96")
+
+// onlyIPv4 has these two addresses and no other, so what a name server adds to them shows the prefix (RFC 7050).
+const onlyIPv4 = "ipv4only.arpa."
+
+var onlyIPv4Addrs = []netip.Addr{netip.AddrFrom4([4]byte{192, 0, 0, 170}), netip.AddrFrom4([4]byte{192, 0, 0, 171})}
+
+// prefixLimit is how long a dial waits for the prefix. The next has it, if it comes later.
+const prefixLimit = time.Second
+
+func embed(prefix netip.Prefix, four netip.Addr) netip.Addr {
+	const reserved = 8 // this byte is always 0
+	six, at := prefix.Addr().As16(), prefix.Bits()/8
+	for _, b := range four.As4() {
+		if at == reserved {
+			at++
+		}
+		six[at] = b
+		at++
+	}
+	return netip.AddrFrom16(six)
+}
+
+// prefixIn reads the answer for onlyIPv4.
+func prefixIn(answer []netip.Addr) netip.Prefix {
+	for _, a := range answer {
+		for _, bits := range []int{96, 64, 56, 48, 40, 32} {
+			prefix, _ := a.Prefix(bits)
+			if a.Is6() && slices.ContainsFunc(onlyIPv4Addrs, func(four netip.Addr) bool { return embed(prefix, four) == a }) {
+				return prefix
+			}
+		}
+	}
+	return wellKnown
+}
+
+func (i Interface) nat64() netip.Prefix {
+	n := &i.access.Names
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if prefix, ok := n.prefixes[i.Name]; ok {
+		return prefix
+	}
+	return wellKnown
+}
+
+// findNAT64 reports whether a name server has answered. Where a network cannot ask for itself, as on iOS, the system does.
+func (i Interface) findNAT64(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, prefixLimit)
+	defer cancel()
+	n := &i.access.Names
+	answer, err := i.lookUp(ctx, onlyIPv4)
+	if err != nil {
+		answer, err = n.ask(ctx, question{host: onlyIPv4}, net.DefaultResolver)
+	}
+	if dns, ok := err.(*net.DNSError); err != nil && !(ok && dns.IsNotFound) {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	put(&n.prefixes, i.Name, prefixIn(answer))
+	return true
+}

@@ -1,0 +1,45 @@
+package networks
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/harborline/harborline"
+)
+
+func TestNamesHoldUpNoNetworkThatWorks(t *testing.T) {
+	n := newInternet(t, ipv4)
+	// A phone's Wi-Fi has the default route, and the first name server.
+	phone := func(t *testing.T) (ours, theirs *host, wifi link) {
+		t.Parallel()
+		ours = newHost(t, deadDNS, dns4)
+		wifi = n.plug(ours, "wlan0", ipv4)
+		n.plug(ours, "wwan0", ipv4)
+		theirs, _ = n.home(t, ipv4)
+		return ours, theirs, wifi
+	}
+	t.Run("Wi-Fi is dead", func(t *testing.T) {
+		ours, theirs, wifi := phone(t)
+		n.unplug(t, wifi)
+		n.call(ours, plan{}, theirs).hangUp()
+	})
+	t.Run("Wi-Fi dies", func(t *testing.T) {
+		ours, theirs, wifi := phone(t)
+		parties := n.call(ours, plan{}, theirs)
+		n.unplug(t, wifi)
+		parties.play()
+		parties.hangUp()
+	})
+	t.Run("only the application knows the name server", func(t *testing.T) {
+		ours, theirs, _ := phone(t)
+		ours.nameServers = []string{deadDNS}
+		n.call(ours, plan{Supplied: map[string]netip.Addr{"wwan0": netip.MustParseAddr(dns4)}}, theirs).hangUp()
+	})
+	t.Run("no name server answers, but one did for the last call", func(t *testing.T) {
+		ours, theirs, _ := phone(t)
+		device := plan{Options: harborline.Options{Outbox: t.TempDir()}}
+		n.call(ours, device, theirs).hangUp()
+		ours.nameServers = []string{deadDNS}
+		n.call(ours, device, theirs).hangUp()
+	})
+}

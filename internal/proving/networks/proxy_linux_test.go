@@ -1,0 +1,45 @@
+package networks
+
+import (
+	"testing"
+
+	"github.com/harborline/harborline"
+)
+
+// The router runs a real proxy, which wants a login.
+const proxyAt = dns4 + ":3128"
+
+func (n *internet) startProxy() {
+	n.daemon("Port 3128\nListen "+dns4+"\nBasicAuth anna sesame\nMaxClients 1000\nLogLevel Critical\n",
+		"ss -ltn | grep -q "+proxyAt, "tinyproxy", "-d", "-c")
+}
+
+// walled is a host that reaches nothing but the proxy: not even a name server.
+func (n *internet) walled(t *testing.T) *host {
+	h, l := n.home(t, ipv4)
+	h.nameServers = []string{deadDNS}
+	n.drop(t, ipv4, "iif "+l.port)
+	return h
+}
+
+func TestACallGoesThroughAProxyWithALogin(t *testing.T) {
+	n := newInternet(t, ipv4)
+	n.startProxy()
+	const url = "http://anna:sesame@" + proxyAt
+	for name, p := range map[string]plan{
+		"from the environment": {Env: []string{"HTTPS_PROXY=" + url}},
+		"from the options":     {Options: harborline.Options{Proxy: url}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			theirs, _ := n.home(t, ipv4)
+			n.call(n.walled(t), p, theirs).hangUp()
+		})
+	}
+	t.Run("or past one that is gone", func(t *testing.T) {
+		t.Parallel()
+		ours, _ := n.home(t, ipv4)
+		theirs, _ := n.home(t, ipv4)
+		n.call(ours, plan{Env: []string{"HTTPS_PROXY=" + deadDNS + ":3128"}}, theirs).hangUp()
+	})
+}
