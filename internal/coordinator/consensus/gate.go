@@ -49,7 +49,7 @@ func (n *Node) Answer() Answer {
 	a.Blank, a.Hollow = a.Cluster == 0, state.Applied < dropped
 	a.Cluster = cmp.Or(a.Cluster, state.Cluster)
 	a.Leader, a.Fit, a.WriteTime = n.Leader() == c.ID, !a.Failed && !n.stalled(), n.disk.Log.WriteTime()
-	a.Hears, a.Copying = n.Leader() != Nobody, state.Copying
+	a.Hears, a.Copying, a.Load = n.Leader() != Nobody, state.Copying, int(n.load.Load())
 	if a.AppliedAt, a.Committed = state.Date, state.Applied; state.Whole {
 		a.Applied = state.Applied
 	}
@@ -61,6 +61,9 @@ func (n *Node) Answer() Answer {
 	}
 	return a
 }
+
+// SetLoad sets a number for the peers to see.
+func (n *Node) SetLoad(load int) { n.load.Store(int64(load)) }
 
 // Answers are the last that the peers gave, with the node's own.
 func (n *Node) Answers() []Answer { return *n.answers.Load() }

@@ -41,7 +41,7 @@ type Entry struct {
 }
 
 // groupTuning has a follower sent all the batches that five nodes propose in half a second. A Group times its snapshots by size.
-var groupTuning = Tuning{EntriesAtOnce: 256, SnapshotAfter: math.MaxUint64}
+var groupTuning = Tuning{EntriesAtOnce: 256, SnapshotAfter: math.MaxUint64, Pipelined: true}
 
 // A Group is one node of a state machine that lives in memory, with a synced log and snapshot (replica.go).
 //

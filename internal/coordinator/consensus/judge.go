@@ -37,6 +37,9 @@ type Answer struct {
 	// Committed is the last entry that it knows any node to have applied.
 	Committed uint64 `json:"committed"`
 
+	// Load is whatever its machine last gave SetLoad.
+	Load int `json:"load,omitempty"`
+
 	Now       time.Time     `json:"now"`
 	Retention time.Duration `json:"retention"`
 	Bucket    *string       `json:"bucket,omitempty"`

@@ -114,6 +114,9 @@ type Node struct {
 	refills   chan uint64
 	// turn is held to change the state. A refill keeps it until the state is whole again.
 	turn sync.Mutex
+	// awaited has a channel for each entry that somebody waits for.
+	awaited  map[uint64]chan struct{}
+	awaiting sync.Mutex
 	// applying is when the entry that is being applied got its turn.
 	applying atomic.Pointer[time.Time]
 	// reign is the newest that the node has seen.
@@ -133,12 +136,13 @@ type Node struct {
 	aside atomic.Pointer[time.Time]
 	// unasked counts the surveys that a majority have answered since a peer last asked this node anything.
 	unasked atomic.Int64
+	load    atomic.Int64
 }
 
 // NewNode returns a node that answers its peers, even before its disk is open, and lasts until ctx ends.
 func NewNode(ctx context.Context, c Config, disk *Disk, peers *Peers, m Machine) *Node {
-	n := &Node{config: c, ctx: ctx, disk: disk, peers: peers, machine: m, refills: make(chan uint64, 1)}
-	n.transport = &transport{n, make(chan raft.RPC)}
+	n := &Node{config: c, ctx: ctx, disk: disk, peers: peers, machine: m, refills: make(chan uint64, 1), awaited: map[uint64]chan struct{}{}}
+	n.transport = &transport{node: n, admitted: make(chan raft.RPC)}
 	n.answers.Store(new([]Answer))
 	n.wait("starting")
 	return n

@@ -75,10 +75,38 @@ func (n *Node) proposeTo(ctx context.Context, leader int, proposal []byte) ([]by
 
 // Await returns once the node has applied an entry.
 func (n *Node) Await(ctx context.Context, index uint64) error {
-	for !n.Has(index) {
-		if n.ctx.Err() != nil || !wait.For(ctx, time.Millisecond) {
-			return ErrBehind
+	select {
+	case <-n.applied(index):
+		return nil
+	case <-ctx.Done():
+	case <-n.ctx.Done():
+	}
+	return ErrBehind
+}
+
+// applied returns a channel that is closed once the node has an entry. If they polled, thousands who waited would keep it from catching up.
+func (n *Node) applied(index uint64) <-chan struct{} {
+	n.awaiting.Lock()
+	defer n.awaiting.Unlock()
+	if n.awaited[index] == nil {
+		n.awaited[index] = make(chan struct{})
+	}
+	done := n.awaited[index]
+	if n.Has(index) {
+		close(done)
+		delete(n.awaited, index)
+	}
+	return done
+}
+
+// wake is called after each change to the state.
+func (n *Node) wake() {
+	n.awaiting.Lock()
+	defer n.awaiting.Unlock()
+	for index, done := range n.awaited {
+		if n.Has(index) {
+			close(done)
+			delete(n.awaited, index)
 		}
 	}
-	return nil
 }

@@ -29,6 +29,9 @@ type Tuning struct {
 	EntriesAtOnce int
 	// SnapshotAfter entries are enough for a snapshot.
 	SnapshotAfter uint64
+	// Pipelined is for small entries that must commit soon. The store leaves it off: its batches are paced by their
+	// round trips, and its peers may be of a release that lacks it (journal/roster-group.md).
+	Pipelined bool
 }
 
 // AllOf returns the members of a new history. Raft knows a peer only by its number, so that addresses can change.
@@ -53,6 +56,7 @@ func (n *Node) startRaft(t Tuning) (*raft.Raft, error) {
 	if size := n.disk.Log.Standing().Members.Size(); size > 0 && size != len(n.config.Peers) {
 		return nil, fmt.Errorf("its data is of a cluster of %d; docs/reports.md says how to change the size", size)
 	}
+	n.transport.pipelined = t.Pipelined
 	r, err := raft.NewRaft(c, fsm{n}, n.disk.Log, n.disk.Log, n.disk.Log, n.transport)
 	if err != nil {
 		return nil, err

@@ -15,7 +15,10 @@ func (n *Node) Has(index uint64) bool {
 // Pause keeps entries from being applied.
 func (n *Node) Pause() (resume func()) {
 	n.turn.Lock()
-	return n.turn.Unlock
+	return func() {
+		n.wake()
+		n.turn.Unlock()
+	}
 }
 
 // Refilling reports whether the node is copying a peer's state, and so has no vote.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/consensus/link"
 	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
-	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // resendEvery replaces Raft's own backoff, which would leave a returning node waiting for ten seconds.
@@ -32,8 +31,9 @@ var (
 // snapshots back until the state has their entries, and steers around the
 // library's known faults. A peer's address is its number.
 type transport struct {
-	node     *Node
-	admitted chan raft.RPC
+	node      *Node
+	admitted  chan raft.RPC
+	pipelined bool
 }
 
 // An envelope goes before each request and response.
@@ -50,6 +50,8 @@ const (
 	preVoteKind
 	voteKind
 	snapshotKind
+	// pipelinedKind is appendKind, and may have overtaken the message before it.
+	pipelinedKind
 )
 
 var msgpack codec.MsgpackHandle
@@ -78,6 +80,7 @@ func (t *transport) serve(message []byte) ([]byte, error) {
 	requests := []any{
 		appendKind: new(raft.AppendEntriesRequest), preVoteKind: new(raft.RequestPreVoteRequest),
 		voteKind: new(raft.RequestVoteRequest), snapshotKind: new(raft.InstallSnapshotRequest),
+		pipelinedKind: new(raft.AppendEntriesRequest),
 	}
 	kind, err := t.unwrap(message, requests...)
 	if err == nil {
@@ -93,6 +96,9 @@ func (t *transport) serve(message []byte) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(t.node.ctx, 2*link.Timeout)
 	defer cancel()
+	if kind == pipelinedKind {
+		t.awaitEntry(ctx, requests[kind].(*raft.AppendEntriesRequest).PrevLogEntry)
+	}
 	responses := make(chan raft.RPCResponse, 1)
 	for admitted := t.admitted; ; admitted = nil {
 		select {
@@ -111,10 +117,8 @@ func (t *transport) serve(message []byte) ([]byte, error) {
 // hearCommit tells Raft that an entry is committed, in the message that its leader would send next.
 // The real one waits for the last to be answered, which is up to a round trip more.
 func (t *transport) hearCommit(ctx context.Context, leader int, p raftlog.Point) {
-	for t.node.disk.Log.Standing().Last.Before(p) {
-		if !wait.For(ctx, time.Millisecond) {
-			return
-		}
+	if !t.awaitEntry(ctx, p.Index) {
+		return
 	}
 	id := []byte(strconv.Itoa(leader))
 	req := &raft.AppendEntriesRequest{
@@ -160,16 +164,24 @@ func (t *transport) mayVote(term, lastTerm, lastIndex uint64) error {
 	return nil
 }
 
-func (t *transport) call(to raft.ServerAddress, kind int, request, response any) error {
-	id, err := strconv.Atoi(string(to))
+func (t *transport) linkTo(peer raft.ServerAddress) (*link.Link, error) {
+	id, err := strconv.Atoi(string(peer))
 	if err != nil || id < 0 || id >= len(t.node.config.Peers) {
-		return fmt.Errorf("no coordinator %q", to)
+		return nil, fmt.Errorf("no coordinator %q", peer)
+	}
+	return t.node.peers.Links[id], nil
+}
+
+func (t *transport) call(to raft.ServerAddress, kind int, request, response any) error {
+	way, err := t.linkTo(to)
+	if err != nil {
+		return err
 	} else if !t.node.mayLead() {
 		return ErrUnfit
 	}
 	b, err := t.wrap(kind, request)
 	if err == nil {
-		b, err = t.node.peers.Links[id].Send(t.node.ctx, "raft?"+string(to), b)
+		b, err = way.Send(t.node.ctx, "raft?"+string(to), b)
 	}
 	if err == nil {
 		_, err = t.unwrap(b, response)
@@ -247,9 +259,6 @@ func (t *transport) LocalAddr() raft.ServerAddress {
 }
 func (t *transport) EncodePeer(_ raft.ServerID, a raft.ServerAddress) []byte { return []byte(a) }
 func (t *transport) DecodePeer(b []byte) raft.ServerAddress                  { return raft.ServerAddress(b) }
-func (t *transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.AppendPipeline, error) {
-	return nil, raft.ErrPipelineReplicationNotSupported
-}
 func (t *transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNowRequest, *raft.TimeoutNowResponse) error {
 	return errors.ErrUnsupported
 }
