@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
@@ -39,17 +40,33 @@ func (s *server) webRoutes() http.Handler {
 			mux.Handle(pattern, s.serve(pattern, h))
 		}
 	}
+	mux.Handle("GET /v1/hello", s.serve("GET /v1/hello", s.checkToken))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		if r.Method != http.MethodOptions {
 			mux.ServeHTTP(w, r)
 			return
 		}
-		w.Header().Set("Access-Control-Allow-Methods", "OPTIONS, POST, PUT")
+		w.Header().Set("Access-Control-Allow-Methods", "GET, POST, PUT")
 		w.Header().Set("Access-Control-Allow-Headers", "Authorization")
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	})
+}
+
+// checkToken says whether a token could join now, and changes nothing. A page asks while its person looks at the preview,
+// since its own clock may be wrong.
+func (s *server) checkToken(w http.ResponseWriter, r *http.Request) (any, *refusal) {
+	if refused := s.otherTurns.pass(r.Context()); refused != nil {
+		return nil, refused
+	}
+	if claims, err := s.claims(r); err != nil {
+		return nil, refuseToken(err)
+	} else if claims.Scope != backend.Join {
+		return nil, refuse(http.StatusForbidden, "forbidden", "this needs a join token")
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	return "ok", nil
 }
 
 // fitFor spares a party that is in no browser the relays' ports for them, which would lengthen its Welcome by a packet.

@@ -1,59 +1,47 @@
-// @ts-nocheck
-// The camera, the microphone and the loudspeaker: choosing them, opening them, and noticing when they go.
+// The camera, the microphone and the loudspeaker: choosing them, and trying them.
+import {Input} from '../src/index.js';
+import {$} from './dom.js';
 
-const WISHES = {
-  videoinput: {width: {ideal: 1280}, height: {ideal: 720}, frameRate: {ideal: 30, max: 30}},
-  audioinput: {echoCancellation: true, noiseSuppression: true, channelCount: 1},
-};
+// The meter spans this many decibels, up to full scale.
+const RANGE_DB = 60, METER_MS = 80;
 
-/** One of the two inputs. It calls changed whenever its track or its trouble does. */
-export class Input {
-  track = null;
-  /** Why it could not be opened, or null. */
-  trouble = null;
+/** What the person chose. It is kept in the tab's history, which outlives a reload even where storage is forbidden. */
+const choices = () => /** @type {Record<string, {on?: boolean, id?: string} | undefined>} */ (history.state ?? {});
 
-  #kind;
-  #select;
-  #changed;
-  #turn = 0;
+/** One of the two inputs, with its list. */
+export class Device extends Input {
+  #name;
 
-  constructor(kind, changed) {
-    this.#kind = kind;
-    this.#changed = changed;
-    this.#select = document.getElementById(kind);
-    this.#select.onchange = () => this.track && this.open();
-  }
-
-  async open() {
-    const turn = ++this.#turn, chosen = this.#select.value, media = this.#kind.slice(0, 5);
-    this.track?.stop(); // a phone opens one camera at a time
-    try {
-      const [track] = (await navigator.mediaDevices.getUserMedia({[media]: {...WISHES[this.#kind], ...chosen && {deviceId: {exact: chosen}}}})).getTracks();
-      if (turn != this.#turn) return track.stop();
-      track.onended = () => this.#set(null, {name: 'NotFoundError'}); // unplugged
+  /** @param {'audio' | 'video'} kind */
+  constructor(kind) {
+    super(kind);
+    const select = $(this.#name = `${kind}input`, HTMLSelectElement);
+    select.onchange = () => {
+      this.#remember({id: select.value});
+      if (this.on) this.open(select.value);
+    };
+    this.addEventListener('change', async () => {
       await listDevices();
-      if (turn != this.#turn) return track.stop();
-      this.#select.value = track.getSettings().deviceId;
-      this.#set(track, null);
-    } catch (error) {
-      if (turn == this.#turn) this.#set(null, error);
-    }
+      if (this.track) select.value = this.track.getSettings().deviceId ?? '';
+    });
   }
 
-  /** Lets go of the device, so that its light goes out. */
-  close() {
-    this.#turn++;
-    this.track?.stop();
-    this.#set(null, null);
+  /** Opens it, unless it was off when the page was last loaded. */
+  start() {
+    const {on = true, id} = choices()[this.#name] ?? {};
+    if (on) this.open(id);
   }
 
-  toggle() {
-    return this.track ? this.close() : this.open();
+  /** @override */
+  async toggle() {
+    if (this.on) this.close();
+    else this.open(choices()[this.#name]?.id);
+    this.#remember({on: this.on});
   }
 
-  #set(track, trouble) {
-    Object.assign(this, {track, trouble});
-    this.#changed();
+  /** @param {{on?: boolean, id?: string}} choice */
+  #remember(choice) {
+    history.replaceState({...choices(), [this.#name]: {...choices()[this.#name], ...choice}}, '');
   }
 }
 
@@ -61,9 +49,47 @@ export class Input {
 export async function listDevices() {
   const all = await navigator.mediaDevices.enumerateDevices();
   for (const kind of ['videoinput', 'audioinput', 'audiooutput']) {
-    const select = document.getElementById(kind), chosen = select.value;
+    const select = $(kind, HTMLSelectElement), chosen = select.value;
     const devices = all.filter(device => device.kind == kind && device.deviceId);
     select.replaceChildren(...devices.map(({label, deviceId}, i) => new Option(label || `Device ${i + 1}`, deviceId, false, deviceId == chosen)));
-    select.parentElement.hidden = !devices.length || kind == 'audiooutput' && !AudioContext.prototype.setSinkId;
+    select.closest('label')?.toggleAttribute('hidden', !devices.length || kind == 'audiooutput' && !AudioContext.prototype.setSinkId);
   }
+}
+
+/** @type {{track: MediaStreamTrack, stop(): void} | undefined} */
+let metered;
+
+/**
+ * Shows a microphone's level. That takes a second way to the sound card, so give null whenever the meter is out of view.
+ * @param {MediaStreamTrack | null} track
+ */
+export function meter(track) {
+  if (track == metered?.track) return;
+  metered?.stop();
+  metered = undefined;
+  const level = Object.assign($('level', HTMLMeterElement), {value: 0});
+  if (!track) return;
+  const context = new AudioContext(), ear = new AnalyserNode(context, {fftSize: 4096}), samples = new Float32Array(ear.fftSize);
+  context.createMediaStreamSource(new MediaStream([track])).connect(ear);
+  const timer = setInterval(() => {
+    if (context.state == 'suspended') context.resume().catch(() => {});
+    ear.getFloatTimeDomainData(samples);
+    level.value = Math.max(1 + 20 * Math.log10(Math.max(...samples)) / RANGE_DB || 0, level.value - 0.1, 0);
+  }, METER_MS);
+  metered = {track, stop: () => (clearInterval(timer), context.close())};
+}
+
+/** Plays three rising notes on the chosen loudspeaker. */
+export async function chime() {
+  const context = new AudioContext(), id = $('audiooutput', HTMLSelectElement).value;
+  await context.setSinkId?.(id == 'default' ? '' : id).catch(() => {});
+  const tone = new OscillatorNode(context), gain = new GainNode(context, {gain: 0}), start = context.currentTime + 0.1;
+  [523, 659, 784].forEach((hertz, i) => {
+    tone.frequency.setValueAtTime(hertz, start + 0.3 * i);
+    gain.gain.setTargetAtTime(0.3, start + 0.3 * i, 0.01).setTargetAtTime(0, start + 0.3 * i + 0.15, 0.03);
+  });
+  tone.connect(gain).connect(context.destination);
+  tone.onended = () => context.close();
+  tone.start();
+  tone.stop(start + 1);
 }

@@ -1,17 +1,22 @@
-// @ts-nocheck
 // All that the page says of trouble, in words for someone who is busy with a patient.
 
 const ASK = 'Ask whoever invited you for a new link.';
+const list = (/** @type {string[]} */ names) => new Intl.ListFormat('en').format(names);
 
-/** By a CallError's reason: a title, what to do, and the label of a button that reloads the page, if that may help. */
+/**
+ * By a CallError's reason: a title, what to do, and the label of a button that reloads the page, if that may help.
+ * @type {Record<string, [string, string, string?]>}
+ */
 const ENDINGS = {
   left: ['You have left the call', 'You can close this page.', 'Join again'],
   token_malformed: ['This link is not complete', `Part of it may have been cut off. Copy the whole link, and try again. Or: ${ASK}`],
   token_forged: ['This link does not work here', ASK],
   token_expired: ['This link has expired', ASK],
+  token_early: ['This link does not work yet', 'Come back at the time that you were given.', 'Try again'],
   forbidden: ['This link is not for a call', ASK],
   unsupported: ['This browser cannot make the call', 'Open the same link in a recent Chrome or Edge, or in Firefox on a computer.'],
   insecure: ['This page is not secure', 'Browsers allow a call only from an address that starts with https. Tell whoever invited you.'],
+  no_coordinator: ['This page is not set up for calls', 'It has the wrong address for the service. Tell whoever invited you.', 'Try again'],
   download: ['The call could not be loaded', 'Check your connection.', 'Try again'],
   outdated: ['This page is out of date', 'Load it again. If that does not help, tell whoever invited you.', 'Load again'],
   full: ['The call is full', 'Four people are in it already. You can join when one of them leaves.', 'Try again'],
@@ -21,35 +26,75 @@ const ENDINGS = {
   call_ended: ['The call has ended', 'You can close this page.'],
 };
 
-export const ending = reason => ENDINGS[reason] ?? ['Something went wrong', 'The call had to stop.', 'Join again'];
+export const ending = (reason = '') => ENDINGS[reason] ?? ['Something went wrong', 'The call had to stop.', 'Join again'];
 
-export function deviceTrouble(device, error) {
-  const without = device == 'camera' ? 'You can still hear, see and speak.' : 'You can still listen and write.';
-  const button = device == 'camera' ? 'Start video' : 'Unmute';
-  if (error.name == 'NotAllowedError') return `The ${device} is blocked. Allow it with the icon beside the address, then press ${button}. ${without}`;
-  if (error.name == 'NotFoundError') return `No ${device} was found. Plug one in, then press ${button}. ${without}`;
-  return `The ${device} is not working. Close any other program that uses it, then press ${button}. ${without}`;
+/** @param {number} ms */
+export function summary(ms) {
+  const minutes = Math.round(ms / 60000);
+  return `You were in the call for ${minutes > 1 ? `${minutes} minutes` : ms < 60000 ? 'less than a minute' : 'a minute'}.`;
 }
 
-export const STATUS = {
-  offline: 'You are offline. The call will go on by itself when your connection is back.',
-  unanswered: 'The call cannot be reached. Check your connection. Still trying…',
+/**
+ * Says why either device could not be opened, or nothing.
+ * @param {Error | null} microphone
+ * @param {Error | null} camera
+ */
+export function deviceTrouble(microphone, camera) {
+  /** @type {(error: Error | null, device: string, button: string) => string} */
+  const explain = (error, device, button) => {
+    const is = device.includes(' and ') ? 'are' : 'is';
+    if (!error) return '';
+    if (error.name == 'NotAllowedError') return `The ${device} ${is} blocked. Allow that with the icon beside the address, then press ${button}.`;
+    if (error.name == 'NotFoundError') return `The ${device} ${is} missing. Plug in, then press ${button}.`;
+    return `The ${device} ${is} not working. Close any other program that may be in the way, then press ${button}.`;
+  };
+  if (microphone?.name == camera?.name) return explain(microphone, 'microphone and camera', 'Unmute and Start video');
+  return `${explain(microphone, 'microphone', 'Unmute')} ${explain(camera, 'camera', 'Start video')}`.trim();
+}
+
+/** @type {Record<import('../src/index.js').Trouble, string>} */
+const TROUBLES = {
+  sound_blocked: 'Sound has stopped, and nobody can hear you. Tap anywhere to start it again.',
+  no_coordinator: 'The call cannot be reached. Check your connection. Still trying…',
   cut_off: 'Nothing is getting through. Check your connection, or try another network. Still trying…',
   busy: 'The service is very busy. Waiting for a free line…',
-  unreachable: names => `The connection to ${names} was lost. Reconnecting…`,
   unproven: 'The connection is too slow for a live call. If it is by satellite, ask whoever invited you for a link that says so.',
   apart: 'Someone may be here whose link has expired. To meet you they need a new one.',
   split: 'Others are in this call who cannot see or hear you. To bring everyone together, press Leave and then Join again.',
-  unsent: 'That message was not sent, as the connection is behind. Try again in a moment.',
-  missed: n => `${n == 1 ? 'A message' : `${n} messages`} could not be delivered to you.`,
-  undelivered: (name, n) => `${n == 1 ? 'Your last message' : `Your last ${n} messages`} may not have reached ${name}.`,
-  unheard: 'Nobody else is here yet to read that message.',
-  saving: 'One moment: keep this page open while the call’s report is saved.',
-  reporting: 'One moment: the call’s report is being sent. If you close this page, it is sent the next time.',
+  encoder_failed: 'This browser is failing to send your picture or sound, and is trying another way. If this stays, use a recent Chrome or Edge.',
+  decoder_failed: 'This browser is failing to play a picture or sound, and is trying another way. If this stays, use a recent Chrome or Edge.',
 };
 
-// By the sender's reason. Any other is a want of capacity.
+export const trouble = (/** @type {keyof typeof TROUBLES} */ name) => TROUBLES[name];
+
+export const STATUS = {
+  offline: 'You are offline. The call will go on by itself when your connection is back.',
+  unreachable: (/** @type {string[]} */ names) => `The connection to ${list(names)} was lost. Waiting for it to come back…`,
+  left: (/** @type {string[]} */ names) => `${list(names)} left the call.`,
+  alone: (/** @type {string[]} */ names) => `${list(names)} left the call. You are the only one here now.`,
+  replaced: (/** @type {MediaStreamTrack | null} */ track) => `Your ${track?.kind == 'audio' ? 'microphone' : 'camera'} has gone. Now using ${track?.label || 'another'}.`,
+  taken: 'Nobody can hear you: your microphone is switched off, or something else is using it.',
+  unshared: 'Your screen is not being shared. If you meant to share it, this device’s settings may have to allow that.',
+  noSpeaker: 'That loudspeaker could not be used.',
+  saving: 'One moment: keep this page open while the call’s report is saved.',
+  reporting: 'One moment: the call’s report is being sent. If you close this page, it is sent the next time.',
+  refused: 'The service did not accept the call’s report. Tell whoever invited you.',
+};
+
+export const CHAT = {
+  tooLong: 'This message is too long to send. Shorten it, or send it in parts.',
+  unsent: 'That message was not sent, as the connection is behind. Try again in a moment.',
+  unheard: 'Nobody else is here to read that message.',
+  missed: (/** @type {number} */ n) => `${n == 1 ? 'A message' : `${n} messages`} could not be delivered to you.`,
+  undelivered: (/** @type {string} */ name) => `This may not have reached ${name}.`,
+};
+
+/**
+ * By the sender's reason. Any other is a want of capacity.
+ * @type {Record<string, string>}
+ */
 const CAUSES = {
+  'processor': 'this device is too busy. Closing other programs may help',
   'random loss': 'the network is losing data',
   'late feedback': 'the connection keeps stalling',
   'uncertain': 'the connection is unsteady',
@@ -58,7 +103,10 @@ const CAUSES = {
 // Under this the picture is visibly soft.
 const SHARP_KBPS = 600;
 
-/** Says why the picture that is sent is poor, or nothing if it is not. */
+/**
+ * Says why the picture that is sent is poor, or nothing if it is not.
+ * @param {import('../src/index.js').Quality} quality
+ */
 export function quality({kbps, why}) {
   const cause = CAUSES[why] ?? 'the connection is slow';
   if (!why || why == 'full rate' || kbps >= SHARP_KBPS) return '';

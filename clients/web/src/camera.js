@@ -1,11 +1,17 @@
-// @ts-nocheck
 // Pictures from a video track, by whichever means this browser has.
 
-/** Gives each picture to take, which must close it, until the function that it returns is called. */
-export function film(track, take) {
-  return self.MediaStreamTrackProcessor ? fromProcessor(track, take) : fromElement(track, take);
-}
+/**
+ * @typedef {(picture: VideoFrame) => void} Take
+ * @typedef {{stop(): void, beat?(): void}} Film
+ */
 
+/**
+ * Gives each picture to take, which must close it, until it is stopped. If it has a beat, that must be called 30 times a second.
+ * @type {(track: MediaStreamTrack, take: Take) => Film}
+ */
+export const film = (track, take) => 'MediaStreamTrackProcessor' in self ? fromProcessor(track, take) : fromElement(track, take);
+
+/** @type {typeof film} */
 function fromProcessor(track, take) {
   const reader = new MediaStreamTrackProcessor({track}).readable.getReader();
   let stopped = false;
@@ -16,17 +22,20 @@ function fromProcessor(track, take) {
     next.value?.close();
     reader.cancel();
   })();
-  return () => stopped = true;
+  return {stop: () => stopped = true};
 }
 
-// A page hears of an element's new pictures only while its tab is in view, so a Worker says when to take one.
+/**
+ * A page hears of an element's new pictures only while its tab is in view, so the Worker says when to take one.
+ * @type {typeof film}
+ */
 function fromElement(track, take) {
   const element = Object.assign(document.createElement('video'), {muted: true, playsInline: true, srcObject: new MediaStream([track])});
-  element.play().catch(() => {});
-  const poke = new Worker(new URL('worker/metronome.js', import.meta.url));
-  poke.onmessage = () => element.readyState >= element.HAVE_CURRENT_DATA && take(new VideoFrame(element, {timestamp: 0}));
-  return () => {
-    poke.terminate();
-    element.srcObject = null;
+  return {
+    beat() {
+      if (element.paused) element.play().catch(() => {}); // an interruption pauses it too, and its last picture is not live
+      else if (element.readyState >= element.HAVE_CURRENT_DATA) take(new VideoFrame(element, {timestamp: 0}));
+    },
+    stop: () => Object.assign(element, {srcObject: null}),
   };
 }

@@ -6,8 +6,20 @@ const SENDERS = 8;
 // G.711 costs least to encode. What it encodes is never sent.
 const CODEC = '0 PCMU/8000';
 
+// Chrome before 141 has only its own forerunner of the standard transform.
+const standard = () => !!self.RTCRtpScriptTransform;
+
+/** Whether this browser can make envelopes. Without them the endpoint hears nothing over UDP, and turns to a WebSocket. */
+export const hasEnvelopes = () => !!self.RTCPeerConnection && (standard() || !!RTCRtpSender.prototype.createEncodedStreams);
+
+function lend(worker, end, options) {
+  if (standard()) return end.transform = new RTCRtpScriptTransform(worker, options);
+  const {readable, writable} = end.createEncodedStreams();
+  worker.postMessage({do: 'transform', readable, writable, options}, [readable, writable]);
+}
+
 export class Connection {
-  #pc = new RTCPeerConnection({bundlePolicy: 'max-bundle'});
+  #pc = new RTCPeerConnection({bundlePolicy: 'max-bundle', encodedInsertableStreams: !standard()});
   #silence;
   #offered;
 
@@ -15,9 +27,10 @@ export class Connection {
     this.#silence = silence;
     for (let i = 0; i < SENDERS; i++) {
       const {sender, receiver} = this.#pc.addTransceiver(silence, {direction: i ? 'sendonly' : 'sendrecv'});
-      sender.transform = new RTCRtpScriptTransform(worker, {id, sends: true});
-      if (i == 0) receiver.transform = new RTCRtpScriptTransform(worker, {id});
+      lend(worker, sender, {id, sends: true});
+      if (i == 0) lend(worker, receiver, {id});
     }
+    this.#pc.oniceconnectionstatechange = () => this.#pc.iceConnectionState == 'connected' && worker.postMessage({do: 'reached', id});
     this.#offered = this.#pc.setLocalDescription();
   }
 

@@ -10,21 +10,29 @@ export class CallError extends Error {
   }
 }
 
-/** Resolves to {text}, or to a refusal's {status, reason, message, final, hint}. With no answer, status is 0. */
+/** Resolves to {text}, or to a refusal's {status, reason, message, final, hint}. With no answer, status is 0, and foreign says that some other server has that address. */
 export async function request(method, url, token, body, how) {
+  let foreign = false;
   try {
     const response = await fetch(url, {method, body, ...how, headers: {Authorization: `Bearer ${token}`}});
     const {ok, status} = response, text = await response.text();
-    if (ok) return {text};
+    foreign = ok ? response.headers.get('Content-Type')?.startsWith('text/html') : status == 404 || status == 405;
+    if (ok && !foreign) return {text};
     const {reason, message, retry_after_ms: hint = 0} = JSON.parse(text); // or it is some proxy's, and no answer
     return {status, reason, message, hint, final: status < 500 && status != 408 && status != 429};
   } catch (error) {
-    return {status: 0, message: error.message, hint: 0};
+    return {status: 0, foreign, message: foreign ? 'it is not a coordinator' : error.message, hint: 0};
   }
 }
 
-/** Opens the connection and gets the browser's leave to send a token, which saves a first request two to four round trips. */
-export const warm = url => request('OPTIONS', url, 'none');
+/** Reads a list of coordinators, and throws if a browser could never reach one of them. */
+export function addresses(list) {
+  return list.split(',').map(url => url.trim().replace(/\/$/, '')).map(url => {
+    const relative = /^(\.*\/|$)/.test(url);
+    if (relative || /^https?:/i.test(url) && URL.canParse(url)) return new URL(url || '/', location).href.replace(/\/$/, '');
+    throw new CallError('no_coordinator', `"${url}" is not a coordinator's address for browsers, which begins with https://`);
+  });
+}
 
 export const sleep = ms => new Promise(wake => setTimeout(wake, ms));
 

@@ -116,7 +116,7 @@ test('sound that a loudspeaker never played is lost, at both ends', async t => {
       constructor(options) { self.card = super(options); }
     };
   }});
-  await clinic.evaluate(() => card.suspend());
+  await clinic.evaluate(() => (card.resume = async () => {}, card.suspend()));
   const tech = await enter(t, 'deaf', 'tech', {audio: true});
   await eventually('sound to be sent', () => tech.evaluate(() => call.parties.size && records.filter(({kind, bytes}) => kind == 'audio' && bytes).length > 200));
   for (const {ledgers} of await Promise.all([tech, clinic].map(page => page.evaluate(() => call.hangup())))) {

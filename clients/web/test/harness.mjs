@@ -1,13 +1,16 @@
 // Runs `harborline up`, and opens its page in Chromium as a person would.
+import assert from 'node:assert/strict';
 import {execFileSync, spawn} from 'node:child_process';
 import {once} from 'node:events';
 import {mkdirSync, mkdtempSync, rmSync, writeFileSync} from 'node:fs';
+import {readFile} from 'node:fs/promises';
+import {createServer} from 'node:http';
 import {tmpdir} from 'node:os';
-import {join} from 'node:path';
+import {extname, join} from 'node:path';
 import {chromium} from 'playwright-core';
 
 const PATIENCE_MS = 60000;
-const FLAGS = ['--use-fake-device-for-media-stream=fps=30',
+const FAKE = '--use-fake-device-for-media-stream=fps=30', FLAGS = [FAKE,
   '--disable-background-networking', '--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1'];
 
 export async function start() {
@@ -21,6 +24,8 @@ export async function start() {
   const how = {executablePath: execFileSync('sh', ['-c', 'command -v chromium'], {encoding: 'utf8'}).trim(), args: FLAGS}, browser = await chromium.launch(how);
   return {
     links,
+    dir,
+    url,
     run,
     link: (call, party, ...flags) => links[0].replace(/#.*/, `#${run('token', call, party, ...flags)}`),
     reports: (...args) => run('reports', ...args, '--url', url),
@@ -32,6 +37,15 @@ export async function start() {
       context.setDefaultTimeout(PATIENCE_MS);
       context.on('weberror', error => t.diagnostic(`uncaught: ${error.error().stack}`));
       t.after(() => context.close());
+      return context;
+    },
+
+    /** The same, in a browser that is started with other flags. With an env, it has the real devices that that names. */
+    async apart(t, {args = [], ...rest}, options) {
+      const own = await chromium.launch({...how, args: [...FLAGS.filter(flag => !rest.env || flag != FAKE), ...args], ...rest});
+      t.after(() => own.close());
+      const context = await own.newContext({permissions: ['camera', 'microphone'], ...options});
+      context.setDefaultTimeout(PATIENCE_MS);
       return context;
     },
 
@@ -114,8 +128,8 @@ export const outbox = page => page.evaluate(() => new Promise((resolve, reject) 
 }));
 
 /** Joins by the API. The page then has call, and its records. */
-export async function enter(cluster, t, name, party, {video, audio, before, options} = {}) {
-  const token = cluster.run('token', name, party), page = await open(await cluster.device(t), new URL('page/call.css', cluster.links[0]).href);
+export async function enter(cluster, t, name, party, {video, audio, before, options, device} = {}) {
+  const token = cluster.run('token', name, party), page = await open(device ?? await cluster.device(t), new URL('page/call.css', cluster.links[0]).href);
   if (before) await page.evaluate(before);
   await page.evaluate(async ({token, video, audio, options}) => {
     const [{Call}, {url}] = await Promise.all([import('/src/index.js'), import('/page/cluster.js')]);
@@ -125,6 +139,55 @@ export async function enter(cluster, t, name, party, {video, audio, before, opti
     if (audio) call.setAudio((await navigator.mediaDevices.getUserMedia({audio})).getTracks()[0]);
     await call.join();
   }, {token, video, audio, options});
+  return page;
+}
+
+/** Resolves once a page's Worker has painted, or played, so many more frames. */
+export async function plays(page, kind, frames = 20) {
+  const count = () => page.evaluate(kind => records.filter(record => kind == 'video' ? record.ev == 'paint' : record.ev == 'play' && record.kind == kind).length, kind);
+  const before = await count();
+  await eventually(`${frames} frames of ${kind}`, async () => await count() >= before + frames);
+}
+
+/** Keeps the tracks that a page opens in self.opened, and gives it self.unplug(kind), which does to them what a browser does when their device goes. */
+export function pluggable() {
+  if (!navigator.mediaDevices) return; // a new tab's blank page
+  const open = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+  self.opened = [];
+  self.live = kind => self.opened.filter(track => track.kind == kind && track.readyState == 'live');
+  self.unplug = kind => self.live(kind).forEach(track => (track.stop(), track.dispatchEvent(new Event('ended'))));
+  navigator.mediaDevices.getUserMedia = async wish => {
+    await self.opening?.(wish);
+    const stream = await open(wish);
+    self.opened.push(...stream.getTracks());
+    return stream;
+  };
+}
+
+/** Serves a folder, on an origin of its own, until the test ends. */
+export async function serve(t, folder, headers) {
+  const types = {'.html': 'text/html', '.js': 'text/javascript', '.wasm': 'application/wasm'};
+  const server = createServer(({url}, response) => {
+    const file = join(folder, url.replace(/\?.*/, '').replace(/\/$/, '/index.html'));
+    readFile(file).then(body => response.writeHead(200, {'Content-Type': types[extname(file)] ?? 'text/plain', ...headers}).end(body), () => response.writeHead(404, headers).end());
+  }).listen(0, '127.0.0.1');
+  await once(server, 'listening');
+  t.after(() => (server.closeAllConnections(), server.close()));
+  return `http://127.0.0.1:${server.address().port}`;
+}
+
+/** Keeps a screenshot if SHOTS names a folder, and fails if the page is wider than its window. */
+export async function shoot(page, name) {
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), `${name} is wider than its window`);
+  if (process.env.SHOTS) await page.screenshot({path: `${process.env.SHOTS}/${name}.png`});
+}
+
+/** Joins on the call page. Most tests need no pictures, which take a core or so each. */
+export async function joinPage(device, link, {video = false} = {}) {
+  const page = await open(device, link);
+  await page.getByRole('button', {name: 'Stop video'}).waitFor();
+  if (!video) await press(page, 'Stop video');
+  await press(page, 'Join the call');
   return page;
 }
 

@@ -1,26 +1,12 @@
 // The call page, in Chromium, against real processes. SHOTS names a folder for screenshots.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {enter, eventually, hears, inWorker, open, outbox, press, says, sees, start} from './harness.mjs';
+import {eventually, hears, joinPage as join, open, outbox, press, says, sees, shoot, start} from './harness.mjs';
 
 const WIDE = {viewport: {width: 1280, height: 720}}, PHONE = {viewport: {width: 360, height: 640}};
 let cluster;
 before(async () => cluster = await start());
 after(() => cluster.stop());
-
-async function shoot(page, name) {
-  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), `${name} is wider than its window`);
-  if (process.env.SHOTS) await page.screenshot({path: `${process.env.SHOTS}/${name}.png`});
-}
-
-// Most tests need no pictures, which take a core or so each.
-async function join(device, link, {video = false} = {}) {
-  const page = await open(device, link);
-  await page.getByRole('button', {name: 'Stop video'}).waitFor();
-  if (!video) await press(page, 'Stop video');
-  await press(page, 'Join the call');
-  return page;
-}
 
 const pair = (t, call, options) => Promise.all(['tech', 'clinic'].map(async party => join(await cluster.device(t), cluster.link(call, party), options)));
 
@@ -60,9 +46,9 @@ test('sound from one microphone reaches the other loudspeaker, until it is muted
   const device = await cluster.device(t);
   await device.addInitScript(() => { // listens to whatever is connected to the loudspeaker
     const {connect} = AudioNode.prototype;
-    AudioNode.prototype.connect = function (to) {
+    AudioNode.prototype.connect = function (to, ...rest) {
       if (to instanceof AudioDestinationNode) connect.call(this, self.ear = new AnalyserNode(this.context, {fftSize: 32768}));
-      return connect.call(this, to);
+      return connect.call(this, to, ...rest);
     };
     self.loudness = () => {
       const samples = new Float32Array(32768);
@@ -117,7 +103,7 @@ test('a camera that is scaled down makes few key frames', async t => {
 
 test('a browser with no RTP to offer finds the WebSocket by itself', async t => {
   const device = await cluster.device(t);
-  await device.addInitScript(() => delete self.RTCRtpScriptTransform);
+  await device.addInitScript(() => (delete self.RTCRtpScriptTransform, delete RTCRtpSender.prototype.createEncodedStreams));
   const [tech, clinic] = [await join(device, cluster.link('socket', 'tech'), {video: true}), await join(await cluster.device(t), cluster.link('socket', 'clinic'), {video: true})];
   await Promise.all([sees(tech, 'clinic'), sees(clinic, 'tech')]);
 });
@@ -141,6 +127,7 @@ test('a page that is reloaded in a call files its report, and can join again at 
   await says(tech, 'clinic');
   assert.ok(!tech.url().includes('#'), 'the token is still in the address bar');
   await tech.reload();
+  await press(tech, 'Start video');
   await press(tech, 'Join the call');
   await sees(clinic, 'tech');
   for (const page of [tech, clinic]) await press(page, 'Leave');
@@ -151,26 +138,28 @@ test('a page that is reloaded in a call files its report, and can join again at 
   assert.ok(accounts.every(({state}) => state != 'disputed') && accounts.filter(({state}) => state == 'agreed').length == 4, JSON.stringify(accounts));
 });
 
-test('a wrong, forged or expired link gets a plain message', async t => {
+test('a wrong, forged or expired link gets a plain message at once', async t => {
   const device = await cluster.device(t, PHONE), good = cluster.link('bad', 'tech'), expired = cluster.link('bad', 'tech', '--ttl', '1s');
   await says(await open(device, good.slice(0, good.indexOf('#') + 50)), 'This link is not complete');
   await says(await open(device, good.replace(/#.*/, '')), 'This link is not complete');
-  await says(await join(device, good.replace(/\.[^.]*$/, `.${'A'.repeat(86)}`)), 'This link does not work here');
+  await says(await open(device, good.replace(/\.[^.]*$/, `.${'A'.repeat(86)}`)), 'This link does not work here');
   await new Promise(wake => setTimeout(wake, 1000));
-  const page = await join(device, expired);
+  const page = await open(device, expired);
   await says(page, 'This link has expired');
   await shoot(page, 'expired');
 });
 
 test('a hostile name is shown as text', async t => {
   const name = '<img src=x onerror="document.title=1">', claims = Buffer.from(JSON.stringify({call: 'c', sub: name})).toString('base64url');
-  const page = await open(await cluster.device(t), cluster.links[0].replace(/#.*/, `#x.${claims}.x`));
+  const device = await cluster.device(t);
+  await device.route('**/v1/hello', route => route.abort()); // or the forgery would be told at once
+  const page = await open(device, cluster.links[0].replace(/#.*/, `#x.${claims}.x`));
   await says(page, `Video call as ${name}`);
 });
 
 test('with the camera and microphone refused, one can still join and watch', async t => {
   const page = await open(await cluster.device(t, {...PHONE, permissions: []}), cluster.link('refused', 'clinic'));
-  await says(page, 'is blocked');
+  await says(page, 'The microphone and camera are blocked');
   await shoot(page, 'refused');
   await press(page, 'Join the call');
   await join(await cluster.device(t), cluster.link('refused', 'tech'), {video: true});
@@ -209,6 +198,7 @@ test('a fifth party is told that the call is full, and gets in when one leaves',
   await press(pages[3], 'Leave');
   await says(pages[3], 'You can close this page');
   await press(fifth, 'Try again');
+  await press(fifth, 'Start video');
   await press(fifth, 'Join the call');
   await sees(pages[0], 'ed');
 });
@@ -267,6 +257,7 @@ test('two who talk are told in plain words that the call has begun twice, and ho
   await press(tech, 'Leave');
   await says(tech, 'You can close this page');
   await press(tech, 'Join again');
+  await press(tech, 'Start video');
   await press(tech, 'Join the call');
   await Promise.all([sees(tech, 'clinic'), sees(clinic, 'tech')]);
   await device.unrouteAll({behavior: 'ignoreErrors'});

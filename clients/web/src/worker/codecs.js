@@ -8,8 +8,10 @@ export const FPS = 30;
 // Ample for a slow phone to start an encoder.
 const TRIAL_MS = 1500;
 
-export const videoConfig = (codec, width, height, kbps) => ({
-  codec: CODECS[codec], width, height, framerate: FPS, bitrate: Math.round(kbps * 1000),
+export const acceleration = software => software ? 'prefer-software' : 'no-preference';
+
+export const videoConfig = ({codec, software}, width, height, kbps) => ({
+  codec: CODECS[codec], hardwareAcceleration: acceleration(software), width, height, framerate: FPS, bitrate: Math.round(kbps * 1000),
   latencyMode: 'realtime', bitrateMode: 'constant', avc: {format: 'annexb'},
 });
 
@@ -20,23 +22,28 @@ export function codecOf(data) {
 }
 
 /**
- * Lists the encoders that will do, best first, as {codec, obeys}. One that obeys gives each frame back
+ * Lists the encoders that will do, best first, as {codec, software, obeys}. One that obeys gives each frame back
  * without waiting for the next, and takes a new bitrate without a key frame. VP8 is listed in any case.
  */
 export async function encoders() {
-  const tried = await Promise.all(Object.keys(CODECS).map(async codec => ({codec, obeys: await obeys(codec)})));
+  const kinds = Object.keys(CODECS).flatMap(codec => [{codec, software: false}, {codec, software: true}]);
+  const tried = await Promise.all(kinds.map(async kind => ({...kind, obeys: await obeys(kind)})));
   return tried.filter(({codec, obeys}) => obeys || codec == 'vp8');
 }
 
-async function obeys(codec) {
+async function obeys(kind) {
   const [width, height] = [640, 360];
   let answer;
   const encoder = new VideoEncoder({output: chunk => answer(chunk.type), error: () => answer()});
   const encode = (kbps, timestamp) => new Promise(resolve => {
     const picture = new VideoFrame(new Uint8Array(width * height * 1.5), {format: 'I420', codedWidth: width, codedHeight: height, timestamp});
     answer = resolve;
-    encoder.configure(videoConfig(codec, width, height, kbps));
-    encoder.encode(picture);
+    try {
+      encoder.configure(videoConfig(kind, width, height, kbps));
+      encoder.encode(picture);
+    } catch { // it has failed since the last picture
+      resolve();
+    }
     picture.close();
     setTimeout(resolve, TRIAL_MS);
   });

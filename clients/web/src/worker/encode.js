@@ -1,7 +1,8 @@
 // @ts-nocheck
 // From camera and microphone to the endpoint, at the sizes that it orders.
-import {CODECS, FPS, OPUS, videoConfig} from './codecs.js';
+import {FPS, OPUS, videoConfig} from './codecs.js';
 import {leapt, now} from './endpoint.js';
+import {Watchdog} from './watchdog.js';
 
 const TICK_MS = 1000 / FPS;
 // The short side of the picture, and the kbit/s that it suits. A new size costs a key frame, so it waits for one
@@ -27,6 +28,8 @@ const SLOW_MS = 300, SLOW_WEIGHT = 1 / 6, MOST_SLOW = 0.5, LASTING_MS = 2000;
 const SATED_SHARE = 0.25;
 // Within the endpoint's limits.
 const MOST_BYTES = 1_000_000, OLDEST_REFERENCE = 2000;
+// Blocks of sound that an encoder may hold. A card with a large buffer gives it twenty at once.
+const MOST_BLOCKS = 25;
 
 const kbpsOf = ({byteLength}) => byteLength * FPS / 125;
 const bytesOf = chunk => {
@@ -64,6 +67,7 @@ export class Video {
 
   #endpoint;
   #record;
+  #failed;
   #layers = [];
   #ticks = []; // not yet written
   #number = 0;
@@ -76,9 +80,11 @@ export class Video {
   #small = 0; // how many pictures in a row took little of their order
   #last;
 
-  constructor(endpoint, record) {
+  /** failed is told why, whenever an encoder is given up. */
+  constructor(endpoint, record, failed) {
     this.#endpoint = endpoint;
     this.#record = record;
+    this.#failed = failed;
   }
 
   /** Whether the picture is so still that a higher bitrate would not sharpen it. */
@@ -127,7 +133,7 @@ export class Video {
     const tick = {number: this.#number++, captured, begun: t, awaited: orders.length, encodings: []};
     this.#ticks.push(tick);
     for (const order of orders) {
-      const layer = this.#layers[order.layer] ??= new Layer(codec => this.avoid(codec));
+      const layer = this.#layers[order.layer] ??= new Layer((kind, why) => this.#replace(kind, why));
       layer.encode(picture, order, this, tick.number, encoding => {
         if (!this.#ticks.includes(tick)) return false;
         if (encoding) tick.encodings.push({...encoding, layer: order.layer, kbps: order.kbps});
@@ -163,15 +169,24 @@ export class Video {
     }
   }
 
-  /** Gives up a codec that has failed, here or at another party, unless it is the last. */
+  /** Gives up a codec that another party cannot decode, unless it is the last. */
   avoid(codec) {
-    if (this.encoders.length > 1) this.encoders = this.encoders.filter(encoder => encoder.codec != codec);
+    const others = this.encoders.filter(encoder => encoder.codec != codec);
+    if (others.length) this.encoders = others;
+  }
+
+  // It goes to the back, since the others may be no better, and what ails it may pass.
+  #replace(kind, why) {
+    if (kind == this.encoders[0]) this.encoders = [...this.encoders.slice(1), kind];
+    this.#failed?.(`${kind.codec}: ${why}`);
   }
 }
 
 // One encoding of the camera. Each picture is predicted from the last that this encoder made.
 class Layer {
   #encoder;
+  #kind; // its entry in Video.encoders
+  #watchdog;
   #config = {};
   #jobs = [];
   #previous = null; // the frame that the next refers to, or null if that must be a key frame
@@ -182,38 +197,51 @@ class Layer {
   #timestamp = 0;
   #number = 0;
   #failed;
+  #error;
 
   constructor(failed) {
     this.#failed = failed;
   }
 
   /** Calls done with the encoding, or with nothing. done says whether it was still of use. */
-  encode(picture, {kbps, key}, {encoders: [{codec, obeys}], screen, easeUntil, easeScreenUntil}, number, done) {
+  encode(picture, {kbps, key}, {encoders: [kind], screen, easeUntil, easeScreenUntil}, number, done) {
+    const {codec, obeys} = kind;
+    if (kind != this.#kind || !this.#watchdog) this.#watchdog = new Watchdog();
+    if (this.#watchdog.fed(now())) return this.#giveUp('it gives no picture back in time'), done();
     key = (key || this.#previous == null || number - this.#previous > OLDEST_REFERENCE) && !this.#jobs.some(job => job.key); // one may be on its way
     this.#recent += (kbps - this.#recent) * RECENT_WEIGHT;
     const side = Math.min(screen ? SIZES.at(-1).side : this.#chooseSize(kbps, key), now() < (screen ? easeScreenUntil : easeUntil) ? SIZES.at(-2).side : Infinity);
     const {displayWidth: w, displayHeight: h} = picture;
     const scale = Math.min(1, side / Math.min(w, h), side * 16 / 9 / Math.max(w, h)), fit = n => Math.max(8 * Math.round(n * scale / 8), 16);
-    const old = this.#config, afresh = this.#encoder?.state != 'configured' || CODECS[codec] != old.codec || fit(w) != old.width || fit(h) != old.height;
+    const old = this.#config, afresh = this.#encoder?.state != 'configured' || kind != this.#kind || fit(w) != old.width || fit(h) != old.height;
     // It is still at work on pictures that are late, and this one would only be later.
     if (!afresh && this.#encoder.encodeQueueSize && (number - this.#jobs[0]?.number) * TICK_MS > SLOW_MS) return done();
     if (!(key ||= afresh)) kbps /= this.#yield;
-    const config = videoConfig(codec, fit(w), fit(h), obeys ? kbps : FIXED_KBPS);
+    const config = videoConfig(kind, fit(w), fit(h), obeys ? kbps : FIXED_KBPS);
     try {
-      if (afresh) this.#restart(codec);
+      if (afresh) this.#restart(kind);
       if (this.#encoder.state != 'configured' || Math.abs(config.bitrate / old.bitrate - 1) > 0.04) this.#encoder.configure(this.#config = config);
       // Skipped ticks pass for the encoder too, or it would still be making up for a key frame after them.
       const duration = Math.round(1000 * TICK_MS * (obeys ? 1 : kbps / FIXED_KBPS)), timestamp = this.#timestamp += duration * (obeys ? number - this.#number : 1);
       // Left to work out the display size from a visibleRect, Chromium gets 0 for a camera that it scales.
       const frame = new VideoFrame(picture, {timestamp, duration, displayWidth: w, displayHeight: h, visibleRect: codec == 'h264' ? trim(picture, config) : undefined});
       this.#number = number;
-      this.#encoder.encode(frame, {keyFrame: key});
-      frame.close();
-      this.#jobs.push({timestamp, number, key, kbps, done});
+      try {
+        this.#encoder.encode(frame, {keyFrame: key});
+      } finally {
+        frame.close();
+      }
+      this.#jobs.push({timestamp, number, key, kbps, done, begun: now()});
     } catch (error) {
-      console.warn('harborline: the encoder failed:', error);
+      this.#error = error; // the watchdog will tell, if it lasts
       done();
     }
+  }
+
+  #giveUp(why) {
+    if (this.#encoder?.state == 'configured') this.#encoder.close();
+    this.#failed(this.#kind, this.#error ?? why);
+    this.#watchdog = this.#error = null;
   }
 
   #chooseSize(kbps, key) {
@@ -224,16 +252,14 @@ class Layer {
     return SIZES[this.#size].side;
   }
 
-  #restart(codec) {
+  #restart(kind) {
+    this.#kind = kind;
     if (this.#encoder?.state == 'configured') this.#encoder.close();
     this.#jobs.splice(0).forEach(job => job.done());
     this.#previous = null;
     this.#encoder = new VideoEncoder({
       output: chunk => this.#output(chunk),
-      error: error => {
-        console.warn('harborline: the encoder failed:', error);
-        this.#failed(codec);
-      },
+      error: error => this.#watchdog?.erred(now(), error) && this.#giveUp(error),
     });
   }
 
@@ -241,6 +267,8 @@ class Layer {
     while (this.#jobs.length && this.#jobs[0].timestamp < chunk.timestamp) this.#jobs.shift().done(); // dropped
     const job = this.#jobs.shift(), key = chunk.type == 'key', ref = this.#previous;
     if (!job) return;
+    this.#watchdog?.gave(now() - job.begun, this.#encoder.encodeQueueSize > 0);
+    this.#error = null;
     const yielded = Math.min(Math.max(kbpsOf(chunk) / job.kbps, LEAST_YIELD), MOST_YIELD);
     if (!key) this.#yield *= (yielded / this.#yield) ** YIELD_WEIGHT;
     const fit = (key || ref != null) && chunk.byteLength <= MOST_BYTES;
@@ -259,19 +287,30 @@ export class Audio {
   #captured = [];
   #number = 0;
   #samples = 0;
+  #watchdog = new Watchdog();
+  #failed;
 
-  constructor(endpoint, record) {
+  /** failed is told why, for as long as no encoder works. */
+  constructor(endpoint, record, failed) {
     this.#endpoint = endpoint;
     this.#record = record;
+    this.#failed = failed;
   }
 
   take(samples, captured) {
-    if (this.muted || this.#captured.length > 10 || this.#encoder?.state == 'closed') this.stop();
+    if (this.muted || this.#captured.length > MOST_BLOCKS || this.#encoder?.state == 'closed') this.stop();
     if (this.muted) return this.#write(captured, new Uint8Array());
+    if (this.#watchdog.fed(now())) {
+      this.#watchdog = new Watchdog();
+      this.#failed?.('opus: it gives no sound back');
+    }
     if (!this.#encoder) {
       this.#encoder = new AudioEncoder({
-        output: chunk => this.#captured.length && this.#write(this.#captured.shift(), bytesOf(chunk)),
-        error: error => console.warn('harborline: the encoder failed:', error),
+        output: chunk => {
+          this.#watchdog.gave(0, false);
+          if (this.#captured.length) this.#write(this.#captured.shift(), bytesOf(chunk));
+        },
+        error() {}, // the next block gets another
       });
       this.#encoder.configure({...OPUS, bitrate: 32000, bitrateMode: 'constant', opus: {frameDuration: 20000, application: 'voip', complexity: 5}});
     }

@@ -50,12 +50,12 @@ export class Endpoint extends EventTarget {
   #hop = new MessageChannel();
 
   static async load() {
-    const self = new Endpoint();
-    const {instance} = await WebAssembly.instantiateStreaming(fetch(new URL('endpoint.wasm', import.meta.url)), self.#imports());
-    self.#wasm = instance.exports;
-    self.#wasm._initialize();
-    self.#hop.port1.onmessage = () => self.#arm();
-    return self;
+    const made = new Endpoint(); // not `self`, which Vite needs for import.meta.url
+    const {instance} = await WebAssembly.instantiateStreaming(fetch(new URL('endpoint.wasm', import.meta.url)), made.#imports());
+    made.#wasm = instance.exports;
+    made.#wasm._initialize();
+    made.#hop.port1.onmessage = () => made.#arm();
+    return made;
   }
 
   /** Listens for one of the endpoint's events, by its name in Go. */

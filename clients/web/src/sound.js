@@ -1,0 +1,162 @@
+// A call's way to the sound card: the microphone in, and each other party out. It starts again by itself after an interruption.
+import {hearsOnlyWebRTC, Loopback, LOOPBACK_MS} from './loopback.js';
+
+// The worklet's first output has any party that the page has yet to hear of.
+const OUTPUTS = 8;
+// A card that has not run for this long is waiting for a tap, and not just starting.
+const BLOCKED_MS = 1000;
+const RESUME_EVERY_MS = 500;
+// Firefox deadlocks if it is asked for outputLatency while the card wants sound (journal/browser.md), so it is never asked.
+const USUAL_LATENCY_MS = 40;
+
+export class Sound {
+  /** A track of silence, once started. @type {MediaStreamTrack | undefined} */
+  silence;
+
+  #context = new AudioContext({latencyHint: 'interactive'});
+  #mix = new GainNode(this.#context);
+  #life = new AbortController();
+  /** @type {AudioWorkletNode | undefined} */
+  #worklet;
+  /** @type {MediaStreamAudioSourceNode | undefined} */
+  #source;
+  /** The parties, by their outputs. @type {(string | undefined)[]} */
+  #outputs = [''];
+  /** @type {AudioNode} */
+  #route = this.#context.destination;
+  /** @type {Loopback | undefined} */
+  #loopback;
+  #needsLoopback = false;
+  #speaker = '';
+  #ranAt = performance.now();
+  #askedAt = 0;
+
+  /** Make it during a click, if there is one. */
+  constructor() {
+    const {signal} = this.#life, context = this.#context;
+    this.#mix.connect(this.#route);
+    // A browser blocks sound that began with no click, and a phone suspends it for an incoming call.
+    for (const type of ['click', 'keydown', 'touchend', 'visibilitychange']) document.addEventListener(type, () => this.#resume(), {capture: true, signal});
+    context.addEventListener('error', () => this.setSpeaker('').catch(() => {}), {signal});
+    navigator.mediaDevices?.addEventListener('devicechange', () => this.#checkSpeaker().catch(() => {}), {signal});
+  }
+
+  /**
+   * Resolves to the port by which the Worker talks to the worklet.
+   * @param {URL} url
+   */
+  async start(url) {
+    const context = this.#context, {port1, port2} = new MessageChannel();
+    await context.audioWorklet.addModule(url);
+    this.#worklet = new AudioWorkletNode(context, 'harborline', {
+      channelCount: 1, channelCountMode: 'explicit', numberOfOutputs: OUTPUTS, outputChannelCount: Array(OUTPUTS).fill(1),
+    });
+    this.#worklet.connect(this.#mix);
+    this.#worklet.port.postMessage(null, [port1]);
+    const zero = new ConstantSourceNode(context, {offset: 0}), silence = new MediaStreamAudioDestinationNode(context, {channelCount: 1});
+    zero.connect(silence);
+    zero.start();
+    [this.silence] = silence.stream.getTracks();
+    return port2;
+  }
+
+  /** Whether the card has stopped, so that nothing is heard either way. */
+  get blocked() {
+    return this.#context.state != 'running' && performance.now() - this.#ranAt > BLOCKED_MS;
+  }
+
+  /** How long the card takes to play what it is given, in milliseconds. */
+  get latency() {
+    const context = this.#context, detour = this.#route == context.destination ? 0 : LOOPBACK_MS;
+    return detour + (navigator.userAgent.includes('Gecko/') ? USUAL_LATENCY_MS : 1000 * (context.baseLatency + (context.outputLatency || 0)));
+  }
+
+  /** @param {MediaStreamTrack | null} track */
+  setMicrophone(track) {
+    this.#source?.disconnect();
+    if (!track || !this.#worklet) return void (this.#source = undefined); // muting leaves the route as it is
+    this.#source = this.#context.createMediaStreamSource(new MediaStream([track]));
+    this.#source.connect(this.#worklet);
+    this.#needsLoopback = hearsOnlyWebRTC(track);
+  }
+
+  /** @param {string} id A loudspeaker's, or '' for the usual one. */
+  async setSpeaker(id) {
+    await this.#context.setSinkId?.(id == 'default' ? '' : id);
+    this.#speaker = id;
+    await this.#loopback?.element.setSinkId?.(id);
+  }
+
+  /**
+   * Gives a party an output of its own, until it is released.
+   * @param {string} from
+   */
+  voice(from) {
+    const context = this.#context, worklet = /** @type {AudioWorkletNode} */ (this.#worklet);
+    const heard = new GainNode(context), volume = new GainNode(context);
+    const free = this.#outputs.indexOf(undefined), output = free < 0 ? this.#outputs.length : free;
+    this.#outputs[output] = from;
+    worklet.port.postMessage(this.#outputs);
+    worklet.connect(heard, output).connect(volume).connect(this.#mix);
+    /** @type {MediaStreamAudioDestinationNode | undefined} */
+    let tap;
+    return {
+      volume: volume.gain,
+      track() {
+        if (!tap) heard.connect(tap = new MediaStreamAudioDestinationNode(context, {channelCount: 1}));
+        return tap.stream.getTracks()[0];
+      },
+      release: () => {
+        this.#outputs[output] = undefined;
+        worklet.port.postMessage(this.#outputs);
+        worklet.disconnect(output);
+        volume.disconnect();
+        tap?.stream.getTracks()[0].stop();
+      },
+    };
+  }
+
+  /** Call it several times a second. */
+  poll() {
+    const now = performance.now();
+    if (this.#context.state == 'running') {
+      this.#ranAt = now;
+      this.#chooseRoute();
+    } else if (now - this.#askedAt > RESUME_EVERY_MS) {
+      this.#resume();
+    }
+  }
+
+  close() {
+    this.#life.abort();
+    this.#loopback?.close();
+    this.#context.close();
+  }
+
+  #resume() {
+    this.#askedAt = performance.now();
+    if (this.#context.state != 'running') this.#context.resume().catch(() => {});
+  }
+
+  async #checkSpeaker() {
+    const devices = await navigator.mediaDevices.enumerateDevices();
+    if (this.#speaker && !devices.some(({deviceId}) => deviceId == this.#speaker)) await this.setSpeaker('');
+  }
+
+  // An echo is better than silence, so sound goes straight to the card whenever the loopback is not playing.
+  #chooseRoute() {
+    const state = this.#needsLoopback ? this.#loopback?.poll() : 'dead';
+    if (state == 'dead') {
+      this.#loopback?.close();
+      this.#loopback = undefined;
+    }
+    if (this.#needsLoopback && !this.#loopback) {
+      this.#loopback = new Loopback(this.#context);
+      if (this.#speaker) this.#loopback.element.setSinkId?.(this.#speaker).catch(() => {});
+    }
+    const route = state == 'playing' && this.#loopback?.input || this.#context.destination;
+    if (route == this.#route) return;
+    this.#mix.disconnect(this.#route);
+    this.#mix.connect(this.#route = route);
+  }
+}

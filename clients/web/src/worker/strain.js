@@ -1,0 +1,25 @@
+// Whether this device is short of CPU. To the endpoint that looks like a slow link, since its packets and their answers wait.
+
+const EVERY_MS = 50, WEIGHT = 1 / 60;
+// An idle Worker's timers are under a millisecond late. One long pause, such as a sleep, is no shortage.
+const HIGH_MS = 5, MOST_MS = 100;
+
+export class Strain {
+  #late = 0;
+
+  constructor() {
+    this.#wait();
+  }
+
+  get high() {
+    return this.#late > HIGH_MS;
+  }
+
+  #wait() {
+    const due = performance.now() + EVERY_MS;
+    setTimeout(() => {
+      this.#late += (Math.min(performance.now() - due, MOST_MS) - this.#late) * WEIGHT;
+      this.#wait();
+    }, EVERY_MS);
+  }
+}
