@@ -90,6 +90,8 @@ type Frame struct {
 	At, Age int64
 	// DecodeOnly marks video that is not to be shown, but that later frames of its Layer refer to.
 	DecodeOnly bool
+	// Assumed is the microseconds that have been taken off Age on somebody's word, as in the SDK. Age plus Assumed holds even if that is false.
+	Assumed int64
 }
 
 // Read waits for the next frame. Keep reading during Hangup, until the error is CodeEnded.
@@ -103,7 +105,7 @@ func (c *Call) Read(waitMs int32) (*Frame, error) {
 	return &Frame{
 		From: f.From, Path: f.Path, Video: f.Kind == harborline.Video, Stay: int32(f.Stay), Number: int64(f.Number),
 		Layer: int32(f.Layer), Key: f.Key, Ref: int64(f.Ref), Data: f.Data,
-		At: micros(f.At), Age: f.Age.Microseconds(), DecodeOnly: f.DecodeOnly,
+		At: micros(f.At), Age: f.Age.Microseconds(), DecodeOnly: f.DecodeOnly, Assumed: f.Assumed.Microseconds(),
 	}, nil
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // A Confirmer is for a reader that may drop what it has read, as the gateway does. In a call that
-// was joined with one, a frame counts as played only once it says so. It is no part of the SDK.
+// was joined with one, a frame counts as played only once it says so, and those that it writes are marked as secondhand. It is no part of the SDK.
 type Confirmer struct{ driver *Driver }
 
 type confirmerKey struct{}

@@ -100,7 +100,7 @@ func newFrame(f *phone.Frame) *C.hl_frame {
 		video: C.bool(f.Video), stay: C.int32_t(f.Stay), number: C.uint32_t(f.Number),
 		encoding: C.hl_encoding{layer: C.int32_t(f.Layer), key: C.bool(f.Key), ref: C.uint32_t(f.Ref),
 			data: (*C.uint8_t)(unsafe.Add(start, C.sizeof_hl_frame)), size: C.size_t(len(f.Data))},
-		at: C.int64_t(f.At), age: C.int64_t(f.Age), decode_only: C.bool(f.DecodeOnly),
+		at: C.int64_t(f.At), age: C.int64_t(f.Age), decode_only: C.bool(f.DecodeOnly), assumed: C.int64_t(f.Assumed),
 	}
 	return frame
 }

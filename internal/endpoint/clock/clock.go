@@ -176,11 +176,11 @@ func (l *Lead) Compared(now time.Duration, ours Offset, sent time.Duration, thei
 // Most returns the most that the lead can be, if anything bounds it yet.
 // A frame stamped captured by the peer is at most now+Most-captured old.
 func (l *Lead) Most(now time.Duration) (time.Duration, bool) {
-	return l.most.valueAt(now, bothDrift) - l.assumed(now) + rounding, l.most.known
+	return l.most.valueAt(now, bothDrift) - l.Declared(now) + rounding, l.most.known
 }
 
-// assumed is how much a declaration takes off the bound.
-func (l *Lead) assumed(now time.Duration) time.Duration {
+// Declared is how much a declaration takes off Most.
+func (l *Lead) Declared(now time.Duration) time.Duration {
 	most := l.most.valueAt(now, bothDrift)
 	if !l.declared.known || most+l.least.valueAt(now, bothDrift) < tight {
 		return 0
@@ -191,7 +191,7 @@ func (l *Lead) assumed(now time.Duration) time.Duration {
 }
 
 // Assumed reports whether Most rests on a link being long, as declared.
-func (l *Lead) Assumed(now time.Duration) bool { return l.assumed(now) > 0 }
+func (l *Lead) Assumed(now time.Duration) bool { return l.Declared(now) > 0 }
 
 // Least returns the least that the lead can be.
 func (l *Lead) Least(now time.Duration) time.Duration {

@@ -17,6 +17,8 @@ const (
 	MaxKbps         = 2500
 	// Deadline is the greatest age at which a frame may be played.
 	Deadline = 400 * time.Millisecond
+	// Unbounded stands for a time that nothing bounds.
+	Unbounded = 100 * 365 * 24 * time.Hour
 )
 
 // An Order tells the encoder how to make one encoding of the next video frame.
@@ -53,6 +55,8 @@ type Played struct {
 	Path string
 	// Age is an upper bound on the time since capture.
 	Age time.Duration
+	// Assumed is how much a declaration has taken off Age, or Unbounded. Age plus Assumed holds whatever was declared.
+	Assumed time.Duration
 	// DecodeOnly marks a frame that came too late to show, but that later ones refer to.
 	DecodeOnly bool
 }

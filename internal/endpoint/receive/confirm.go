@@ -12,10 +12,12 @@ const confirmWithin = time.Second
 
 // A handed frame has been read.
 type handed struct {
-	of     event.Stream
-	number uint32
-	bytes  int
-	at     time.Duration
+	of              event.Stream
+	number, skipped uint32
+	bytes           int
+	at, captured    time.Duration
+	// assumed says that only a declaration shows it to be in time.
+	sated, assumed bool
 }
 
 // Confirm gives the verdict on a frame that was read, unless it has one: played if lost is empty.
@@ -43,7 +45,7 @@ func (r *Receiver) dropReadBy(now, by time.Duration) {
 func (r *Receiver) rule(now time.Duration, h handed, lost string) {
 	if r.advance(now); lost != "" {
 		r.tracks[h.of].Retract(h.number, lost)
-	} else if h.of == event.Camera {
-		r.seconds.played(now, h.bytes)
+	} else {
+		r.score(now, h)
 	}
 }

@@ -30,7 +30,7 @@ func (t *track) take(now time.Duration, m *body.Media, plausible func(uint32) bo
 		if t.needKey && f.Key {
 			t.startAt(f.Number)
 		}
-		f.Track = t.id.Track()
+		f.Track, f.Sated, f.Secondhand = t.id.Track(), m.Sated, m.Secondhand
 		usable(f)
 	}, t.Undecodable)
 }

@@ -112,7 +112,7 @@ func (c *call) share(kbps int, lasts time.Duration, size func(number uint32, o f
 		}
 		captured := c.sender.Captured()
 		if n := captured[event.Audio]; c.now >= media.AudioTick(n) {
-			c.sender.WriteAudio(0, c.now, c.source.Audio(n))
+			c.sender.WriteAudio(c.now, 0, c.now, c.source.Audio(n))
 		}
 		if n := captured[event.Video]; c.now >= media.VideoTick(n) {
 			var made []frame.Encoding

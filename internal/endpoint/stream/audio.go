@@ -31,6 +31,8 @@ const longestRide = plan.Interval + 0.002
 // a frame is smaller than a packet of repair.
 type Audio struct {
 	*Receivers
+	// Secondhand marks every frame so.
+	Secondhand bool
 	// Ticks counts those of each track.
 	Ticks [event.Tracks]uint32
 
@@ -59,7 +61,7 @@ func (a *Audio) Write(track int, captured time.Duration, data []byte) {
 		a.skipped[track]++
 		return
 	}
-	chunk := body.Audio{Track: track, Number: number, Skipped: a.skipped[track], Captured: captured, Data: data}.Append(make([]byte, 0, len(data)+16))
+	chunk := body.Audio{Track: track, Number: number, Skipped: a.skipped[track], Captured: captured, Secondhand: a.Secondhand, Data: data}.Append(make([]byte, 0, len(data)+16))
 	a.sounds, a.skipped[track] = append(a.sounds, &sound{captured: captured.Seconds(), chunk: chunk}), 0
 	a.Review()
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -42,7 +43,7 @@ func (r Report) Check() error {
 		}
 	}
 	for i, s := range r.Streams {
-		if min(s.BadSeconds, s.Kbps) < 0 {
+		if counts := s.Counts(); s.Kbps < 0 || slices.ContainsFunc(counts[:], func(n *int) bool { return *n < 0 }) {
 			return fmt.Errorf("stream %d has a negative count", i)
 		}
 	}

@@ -34,6 +34,8 @@ type Verdict struct {
 	// Broken are promises, and fail the run. Missed are guards, which keep the score honest.
 	Broken []Finding `json:"broken"`
 	Missed []Finding `json:"missed"`
+	// Misreported are the scores in the parties' own reports that the records contradict.
+	Misreported []Finding `json:"misreported,omitempty"`
 	// WireRatio is the largest of the senders' bytes on the wire over their bytes played.
 	WireRatio float64     `json:"wire_ratio"`
 	Forecasts Calibration `json:"forecasts"`
@@ -167,6 +169,7 @@ func (c *checker) call() {
 		c.floor(p, score)
 		c.cleanLink(p, score)
 		c.calibrate(p)
+		c.reported(p)
 	}
 	if c.kind.Peer != "" {
 		return

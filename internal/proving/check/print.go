@@ -25,6 +25,7 @@ func (v *Verdict) Print(w io.Writer) {
 		v.Fleet.print(w)
 	}
 	PrintFindings(w, "MISSED guard", v.Missed)
+	PrintFindings(w, "MISREPORTED", v.Misreported)
 	PrintFindings(w, "BROKEN", v.Broken)
 	if v.Fleet != nil {
 		fmt.Fprintf(w, "bad seconds %g%%, %d promises broken\n", v.BadPct, len(Names(v.Broken)))

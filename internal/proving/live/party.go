@@ -12,9 +12,10 @@ import (
 // A Party is one party's view: what it sends to each of the others, and what it
 // plays of theirs. The zero value is ready, and safe for concurrent use.
 type Party struct {
-	mu    sync.Mutex
-	peers map[string]*Tally
-	news  []string
+	mu      sync.Mutex
+	peers   map[string]*Tally
+	news    []string
+	awaited bool
 }
 
 // Note takes a line of the party's record.
@@ -59,11 +60,18 @@ func (p *Party) Forget(name string) {
 	delete(p.peers, name)
 }
 
-// HasCompany reports whether any other party is being shown.
+// Await notes that another party is in the call, though there is nothing to show of it.
+func (p *Party) Await() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.awaited = true
+}
+
+// HasCompany reports whether any other party is being shown, or has been awaited.
 func (p *Party) HasCompany() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.peers) > 0
+	return len(p.peers) > 0 || p.awaited
 }
 
 // Show ends a second, with a line for each of the other parties.

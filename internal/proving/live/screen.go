@@ -179,7 +179,8 @@ func (s Screen) Ledgers(reports ...report.Report) {
 // Report sums up what a report says besides its ledgers.
 func (s Screen) Report(r report.Report) {
 	for _, x := range r.Streams {
-		s.Say("  %s: %d s; saw %s at %d kbit/s, with %d bad seconds", r.ID(), r.Seconds, x.From, x.Kbps, x.BadSeconds)
+		s.Say("  %s: %d s; saw %s at %d kbit/s, with %d bad seconds: %d frozen, %d of broken sound",
+			r.ID(), r.Seconds, x.From, x.Kbps, x.BadSeconds, x.FrozenSeconds, x.BrokenAudioSeconds)
 	}
 	for _, m := range r.Moves {
 		fmt.Fprintln(s.w, s.paint(dim, "    at %4.1f s took %s: %s", float64(m.AtMs)/1000, m.Path, m.Why))

@@ -108,8 +108,20 @@ type (
 	Report struct {
 		ID    string `json:"id"`
 		State string `json:"state"`
+		// Scores are the report's streams, if the runner knows them. They are an addition to the format.
+		Scores *[]Score `json:"scores,omitempty"`
 	}
 )
+
+// A Score is what a report says of how one sender looked and sounded.
+type Score struct {
+	From               string `json:"from"`
+	Seconds            int    `json:"seconds"`
+	FrozenSeconds      int    `json:"frozen_seconds"`
+	MushSeconds        int    `json:"mush_seconds"`
+	BrokenAudioSeconds int    `json:"broken_audio_seconds"`
+	UnsureSeconds      int    `json:"unsure_seconds"`
+}
 
 // The states of a Report.
 const (

@@ -9,7 +9,9 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/proving/check"
+	"github.com/harborline/harborline/internal/proving/media"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
@@ -17,26 +19,7 @@ import (
 // A dish in a low orbit is declared to be geostationary.
 func TestALinkThatIsDeclaredLongerThanItIsPlaysNothingLate(t *testing.T) {
 	need.Time(t)
-	takenForGeostationary(t, 480000)
-}
-
-// The queue makes its round trip as long as the declaration says.
-func TestALinkThatIsDeclaredAsLongAsItsQueueMakesItSeemPlaysNothingLate(t *testing.T) {
-	need.Time(t)
-	need.Fix(t, "M2b")
-	takenForGeostationary(t, 560000)
-}
-
-func takenForGeostationary(t *testing.T, queueBytes int) {
-	s, err := scenario.Parse("inline.yaml", fmt.Appendf(nil, jammedDish, "25ms", queueBytes))
-	if err != nil {
-		t.Fatal(err)
-	}
-	w, err := New(s, Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	w.parties[0].configure = func(c *endpoint.Config) { c.LongLinks, c.LongDelay = []string{"sat"}, 238*ms }
+	w, s := takenForGeostationary(t, 480000)
 	verdict, err := check.RunBy(check.Strict, s, w.Finish())
 	if err != nil {
 		t.Fatal(err)
@@ -46,6 +29,45 @@ func takenForGeostationary(t *testing.T, queueBytes int) {
 			t.Fatal(broken.What)
 		}
 	}
+}
+
+// The queue makes its round trip as long as the declaration says, so no packet can show it to be false. Each frame says what rests on it.
+func TestAFrameThatAFalseDeclarationMadeLateSaysThatItMayBe(t *testing.T) {
+	need.Time(t)
+	w, _ := takenForGeostationary(t, 560000)
+	late, joined := 0, map[string]time.Duration{}
+	for _, p := range w.parties {
+		joined[p.id] = p.spec.Join
+		p.played = func(f frame.Played) {
+			captured := media.VideoTick(f.Number)
+			if f.Kind == event.Audio {
+				captured = media.AudioTick(f.Number)
+			}
+			age := w.Now() - captured - joined[f.From]
+			if age > frame.Deadline && !f.DecodeOnly {
+				late++
+			}
+			if age > f.Age+f.Assumed {
+				t.Fatalf("%v frame %d was %v old, and said at most %v and %v", f.Kind, f.Number, age, f.Age, f.Assumed)
+			}
+		}
+	}
+	if w.Finish(); late == 0 {
+		t.Error("no frame was late, so this shows nothing")
+	}
+}
+
+func takenForGeostationary(t *testing.T, queueBytes int) (*World, *scenario.Scenario) {
+	s, err := scenario.Parse("inline.yaml", fmt.Appendf(nil, jammedDish, "25ms", queueBytes))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := New(s, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.parties[0].configure = func(c *endpoint.Config) { c.LongLinks, c.LongDelay = []string{"sat"}, 238*ms }
+	return w, s
 }
 
 // Each link's round trip, queue and all, is under twice what is declared of it.

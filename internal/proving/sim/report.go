@@ -13,7 +13,14 @@ const partingFor = 2 * time.Second
 // submit sends the report in the outbox to one coordinator after another, until one has stored it.
 // As in hangup.go, it has connections of its own.
 func (p *party) submit() {
-	p.log.Write(p.world.trueTime(), record.Report{ID: p.outbox.ID(), State: record.Submitted})
+	scores := []record.Score{}
+	for _, s := range p.outbox.Streams {
+		scores = append(scores, record.Score{
+			From: s.From, Seconds: s.Seconds, UnsureSeconds: s.UnsureSeconds,
+			FrozenSeconds: s.FrozenSeconds, MushSeconds: s.MushSeconds, BrokenAudioSeconds: s.BrokenAudioSeconds,
+		})
+	}
+	p.log.Write(p.world.trueTime(), record.Report{ID: p.outbox.ID(), State: record.Submitted, Scores: &scores})
 	turn := p.rand.IntN(len(p.world.coordinators))
 	var try func()
 	try = func() {

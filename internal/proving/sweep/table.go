@@ -73,6 +73,9 @@ func (rs Results) PrintRow(w io.Writer, name string) {
 	if broken != "" {
 		broken = " BROKEN" + broken
 	}
+	if wrong := rs.tally(func(r Result) []check.Finding { return r.Misreported }); wrong != "" {
+		broken += " MISREPORTED" + wrong
+	}
 	fmt.Fprintln(w, strings.TrimRight(" "+missed+broken, " "))
 }
 
@@ -160,6 +163,7 @@ func (r Result) PrintDetail(w io.Writer) {
 	}
 	check.PrintFindings(w, prefix+" missed", r.Missed)
 	check.PrintFindings(w, prefix+" BROKEN", r.Broken)
+	check.PrintFindings(w, prefix+" MISREPORTED", r.Misreported)
 }
 
 // spans writes rising seconds as "; frozen 3 7-9".

@@ -1,0 +1,86 @@
+package receive
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/protocol/report"
+)
+
+// play scores a call of the given length, in which sound and a picture of so many bytes play whenever plays says.
+func play(length time.Duration, bytes int, sated bool, plays func(s *seconds, now time.Duration) (picture, sound bool)) report.Stream {
+	s := newSeconds()
+	for n := uint32(0); time.Duration(n)*audioTick < length; n++ {
+		now := time.Duration(n) * audioTick
+		picture, sound := plays(&s, now)
+		if picture && n%2 == 0 {
+			s.shown(now, bytes, sated)
+		}
+		if sound {
+			s.heard(now, n, 0)
+		}
+	}
+	s.end = length
+	score := s.summary("", forever)
+	score.Kbps = 0
+	return score
+}
+
+func TestEachSecondOfAnOutageIsCountedOnce(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct{ from, to time.Duration }{{0, 12 * s}, {5 * s, 6 * s}, {5 * s, 300 * s}, {390 * s, 400 * s}, {0, 400 * s}} {
+		got := play(400*s, 1000, false, func(_ *seconds, now time.Duration) (bool, bool) {
+			up := now <= c.from && now > 0 || now >= c.to
+			return up, up
+		})
+		n := int((c.to - max(c.from, setUp*s)) / s)
+		// The second in which an outage of over a minute began is summed up before its sound is known to be missing.
+		if c.to-c.from > openSeconds*s && got.BrokenAudioSeconds == n-1 {
+			got.BrokenAudioSeconds++
+		}
+		if want := (report.Stream{Seconds: 398, BadSeconds: n, FrozenSeconds: n, BrokenAudioSeconds: n}); got != want {
+			t.Errorf("nothing played from %v to %v: got %+v, want %+v", c.from, c.to, got, want)
+		}
+	}
+}
+
+func TestAThinPictureIsMushUnlessItsEncoderWantedNoMore(t *testing.T) {
+	for sated, want := range map[bool]int{false: 18, true: 0} {
+		got := play(20*time.Second, 100, sated, func(*seconds, time.Duration) (bool, bool) { return true, true })
+		if got.MushSeconds != want || got.BadSeconds != want {
+			t.Errorf("sated %v: %+v", sated, got)
+		}
+	}
+}
+
+func TestTurningACameraOnAgainIsNoFreezeButStayingDarkIs(t *testing.T) {
+	for _, dark := range []bool{false, true} {
+		got := play(20*time.Second, 1000, false, func(s *seconds, now time.Duration) (bool, bool) {
+			within := now % (5 * time.Second)
+			off := within >= 1300*time.Millisecond && within < 3600*time.Millisecond
+			s.pause(event.Video, now, off)
+			return !off && !(dark && now > 2*time.Second), true
+		})
+		if got.BadSeconds > 0 != dark || got.CameraOffSeconds != 11 {
+			t.Errorf("with no picture after the first %v: %+v", dark, got)
+		}
+	}
+}
+
+func TestSecondsAfterASenderVanishedAreBadButUnsure(t *testing.T) {
+	got := play(20*time.Second, 1000, false, func(s *seconds, now time.Duration) (bool, bool) {
+		s.sureUntil = 10 * time.Second
+		return now < s.sureUntil, now < s.sureUntil
+	})
+	if got.BadSeconds != 11 || got.UnsureSeconds != 10 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestYearsOfNothingAreScoredAtOnce(t *testing.T) {
+	const years = 50 * 365 * 24 * 3600
+	if got := Unmet("tech", 0, (years+setUp)*time.Second); got.Seconds != years || got.FrozenSeconds != years || got.BrokenAudioSeconds != years {
+		t.Errorf("%+v", got)
+	}
+}

@@ -1,0 +1,98 @@
+package check
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/harborline/harborline/internal/proving/record"
+)
+
+// reportedWithin is how many seconds a report may be out by.
+const reportedWithin = 1
+
+// reported holds the score in a receiver's report against the records, where those have it and each party stayed once.
+// A report counts the whole seconds since its writer dialled, so the records are cut the same way. Its mush is only an estimate.
+func (c *checker) reported(p pair) {
+	said, ok := c.scoreInReport(p.video)
+	if !ok {
+		return
+	}
+	dialled, theyDialled := seconds(p.video.receiver.Join), seconds(p.video.sender.Join)
+	first := math.Round(p.video.begin-dialled) + setUp
+	var frozen, broken, brokenOnTheWay int
+	gaps := p.video.gaps()
+	for i := first; i < first+float64(said.Seconds-said.UnsureSeconds); i++ {
+		frozen += one(p.video.frozenIn(span{dialled + i, dialled + i + 1}, gaps))
+		from := theyDialled + i - math.Round(theyDialled-dialled)
+		missed, unsent := p.audio.missedIn(span{from, from + 1})
+		broken, brokenOnTheWay = broken+one(missed > mostAudioMissed), brokenOnTheWay+one(missed-unsent > mostAudioMissed)
+	}
+	differs := func(what string, said, least, most int) {
+		if said < least-reportedWithin || said > most+reportedWithin {
+			c.Misreported = append(c.Misreported, Finding{Name: what, What: fmt.Sprintf("%s: the report has %d, and the records %d", p.video.name(), said, most)})
+		}
+	}
+	shared := max(int(p.video.end-dialled-first), 0)
+	differs("seconds", said.Seconds, shared, shared+said.UnsureSeconds)
+	differs("frozen-seconds", said.FrozenSeconds, frozen, frozen+said.UnsureSeconds)
+	differs("broken-audio-seconds", said.BrokenAudioSeconds, brokenOnTheWay, broken+said.UnsureSeconds)
+}
+
+func (c *checker) scoreInReport(s *stream) (said record.Score, ok bool) {
+	for _, party := range [...]string{s.sender.ID, s.receiver.ID} {
+		stays := 0
+		for range record.All[record.Join](c.run[party]) {
+			stays++
+		}
+		if stays != 1 {
+			return said, false
+		}
+	}
+	for _, r := range record.All[record.Report](c.run[s.receiver.ID]) {
+		if r.Scores == nil {
+			continue
+		}
+		for _, score := range *r.Scores {
+			if score.From == s.sender.ID {
+				said.Seconds, said.UnsureSeconds = said.Seconds+score.Seconds, said.UnsureSeconds+score.UnsureSeconds
+				said.FrozenSeconds, said.BrokenAudioSeconds = said.FrozenSeconds+score.FrozenSeconds, said.BrokenAudioSeconds+score.BrokenAudioSeconds
+			}
+		}
+		return said, true
+	}
+	return said, false
+}
+
+func (s *stream) frozenIn(second span, gaps []span) bool {
+	for _, g := range gaps {
+		if g.length() > freeze && g.within(second).length() > 0 {
+			return true
+		}
+	}
+	frames := 0
+	for _, play := range s.onTime {
+		frames += one(second.from <= play.t && play.t < second.to)
+	}
+	return frames < fewestFrames && !s.pauses.touch(second)
+}
+
+// missedIn counts the frames of a second that were spoken and not heard, and those of them that the sender was too busy to send.
+func (s *stream) missedIn(second span) (missed, unsent int) {
+	in := func(c *capture) bool {
+		return second.from <= c.t && c.t < second.to && !within(s.sender.Media.Muted, c.t)
+	}
+	for _, c := range s.captures {
+		missed, unsent = missed+one(in(c)), unsent+one(in(c) && c.Bytes == 0)
+	}
+	for _, play := range s.onTime {
+		missed -= one(in(play.capture))
+	}
+	return missed, unsent
+}
+
+func one(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
+}

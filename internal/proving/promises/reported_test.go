@@ -1,0 +1,39 @@
+package promises
+
+import (
+	"testing"
+
+	"github.com/harborline/harborline/internal/proving/check"
+	"github.com/harborline/harborline/internal/proving/record"
+	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/sim"
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+// scores returns what a party's report says of the others, once the records have borne it out.
+func scores(t *testing.T, call *simtest.Call, verdict *check.Verdict, party string) []record.Score {
+	t.Helper()
+	for _, f := range verdict.Misreported {
+		t.Errorf("%s: %s", f.Name, f.What)
+	}
+	for _, r := range record.All[record.Report](call.Records()[party]) {
+		return *r.Scores
+	}
+	t.Fatalf("%s submitted no report", party)
+	return nil
+}
+
+func TestSendingLessIsNotReportedAsBad(t *testing.T) {
+	eachHabit(t, func(t *testing.T, s *scenario.Scenario) {
+		s.Events = nil
+		call := simtest.StartWith(t, s, sim.Options{})
+		verdict := call.Finish()
+		for _, party := range s.Parties {
+			for _, score := range scores(t, call, verdict, party.ID) {
+				if score.Seconds == 0 || score.FrozenSeconds+score.MushSeconds+score.BrokenAudioSeconds > 0 {
+					t.Errorf("%s reports %+v of a clean link", party.ID, score)
+				}
+			}
+		}
+	})
+}
