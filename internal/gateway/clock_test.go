@@ -7,7 +7,6 @@ import (
 	"github.com/pion/rtcp"
 
 	"github.com/harborline/harborline"
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func senderReport(sent time.Time, stamp uint32) *rtcp.SenderReport {
@@ -118,11 +117,17 @@ func TestABacklogIsNotFreshThoughItsToolsReportsSaySo(t *testing.T) {
 	}
 }
 
-// Its packets are those of a tool that is in time and started a second later, so whatever passes this test plays no tool at all.
-func TestAToolThatIsBehindFromItsFirstFrameAndReportsOtherwiseIsNotPlayed(t *testing.T) {
-	need.Fix(t, "W4b")
-	if flattered, _ := (habit{false, from(0, time.Second), same, same}).play(); flattered > 0 {
-		t.Errorf("%d frames that were a second old passed as fresh", flattered)
+// FFmpeg begins with half a second of frames at once. Its first report calls the oldest of them fresh, and its next comes 5 s later.
+func TestAToolThatOvertakesItsFirstReportIsPlayedBeforeItsNext(t *testing.T) {
+	const frame, burst = 20 * time.Millisecond, 500 * time.Millisecond
+	clock, date := captureClock{rate: 48000, lead: frame}, time.Now()
+	clock.report(0, date, senderReport(date, 0))
+	for captured := time.Duration(0); captured < 5*time.Second; captured += frame {
+		now := max(captured-burst, captured/10)
+		_, doubt := clock.admit(now, uint32(captured*48/time.Millisecond))
+		if backlog := captured < burst; backlog && doubt == "" || now > burst && doubt != "" {
+			t.Fatalf("at %v, the frame of %v got %q", now, captured, doubt)
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -12,17 +11,8 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// GStreamer will not use loopback for media, so the test runs again on a machine of its own: a namespace with one interface.
 func TestGStreamerSendsAndGetsH264OnTheDefaultAddress(t *testing.T) {
-	need.Time(t)
-	need.Root(t)
-	need.Program(t, "gst-launch-1.0")
-	if os.Getenv("TEST_APART") == "" {
-		const machine = `ip link set lo up && ip link add eth0 type veth peer eth1 && ip addr add 198.18.0.1/24 dev eth0 &&
-			ip link set eth0 up && ip link set eth1 up && TEST_APART=1 exec "$@"`
-		if out, err := exec.Command("unshare", "--net", "sh", "-c", machine, "sh", os.Args[0], "-test.run", t.Name()).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
+	if need.Program(t, "gst-launch-1.0"); !apart(t) {
 		return
 	}
 	cluster := localtest.StartWith(t, localtest.Binary(t), "a")

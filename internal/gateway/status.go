@@ -23,6 +23,8 @@ type Status struct {
 		Audio string `json:"audio,omitempty"`
 		Video string `json:"video,omitempty"`
 	} `json:"unsent,omitzero"`
+	// Keyless says what to do about a tool that does not make a key frame when it is asked to.
+	Keyless string `json:"keyless,omitempty"`
 	// Apart says why the call has parties that this one cannot meet, if it has had any: "split" or "token_expired".
 	Apart string `json:"apart,omitempty"`
 	// Ended says what became of the report, once the party has hung up.
@@ -103,6 +105,9 @@ func (b *board) note(e harborline.Event) {
 	case harborline.Apart:
 		b.change(func(s *Status) { s.Apart = e.Why })
 	case harborline.Reach:
+		if e.Unmet {
+			b.note(harborline.Peer{Party: e.Party, Left: e.Left})
+		}
 		b.changePeer(e.Party, func(p *Peer) { p.Unreachable = !e.Reachable })
 	case harborline.Forecast:
 		b.changePeer(e.To, func(p *Peer) {
