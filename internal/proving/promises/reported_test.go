@@ -1,9 +1,12 @@
 package promises
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/harborline/harborline/internal/proving/check"
+	"github.com/harborline/harborline/internal/proving/invent"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
@@ -36,4 +39,16 @@ func TestSendingLessIsNotReportedAsBad(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestReportsScoreThePopulationAsTheRecordsDo(t *testing.T) {
+	need.Time(t)
+	for seed := uint64(1); seed <= 30; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s := invent.Population{}.Call(seed)
+			call := simtest.StartWith(t, s, sim.Options{Seed: seed})
+			scores(t, call, call.Verdict(), s.Parties[0].ID)
+		})
+	}
 }
