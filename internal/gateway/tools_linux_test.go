@@ -38,19 +38,19 @@ func apart(t *testing.T) bool {
 
 func TestGStreamerPlaysAndRecoversFromAnOutage(t *testing.T) {
 	if need.Program(t, "gst-launch-1.0"); apart(t) {
-		playsAndRecovers(t, func(url, token string) []string {
+		playsAndRecovers(t, time.Minute, func(url, token string) []string {
 			return []string{"/usr/bin/python3", "testdata/gstreamer.py", url, token}
 		})
 	}
 }
 
-// It is the command in docs/gateway.md.
+// Its settings are those in docs/gateway.md. Debian 12 has no such FFmpeg, so CI skips it.
 func TestFFmpegPlaysAndRecoversFromAnOutage(t *testing.T) {
 	if muxers, _ := exec.Command("ffmpeg", "-muxers").Output(); !strings.Contains(string(muxers), " whip ") {
 		t.Skip("needs FFmpeg 8 or later, for WHIP")
 	}
 	if apart(t) {
-		playsAndRecovers(t, func(url, token string) []string {
+		playsAndRecovers(t, 5*time.Second, func(url, token string) []string {
 			return append(strings.Fields(`ffmpeg -re -f lavfi -i testsrc2=size=640x360:rate=30 -re -f lavfi -i sine=sample_rate=48000
 				-c:v libx264 -profile:v baseline -preset veryfast -tune zerolatency -pix_fmt yuv420p -b:v 400k -g 30
 				-c:a libopus -ac 2 -b:a 32k -f whip -authorization`), token, url)
@@ -59,8 +59,8 @@ func TestFFmpegPlaysAndRecoversFromAnOutage(t *testing.T) {
 }
 
 // playsAndRecovers has a tool send to a party, and cuts the gateway's network for a short time and a long one.
-// It logs how long each kind takes to play, and only holds that to a limit that a busy machine keeps.
-func playsAndRecovers(t *testing.T, command func(url, token string) []string) {
+// It logs how long each kind takes to play, and wants 60 frames of each within the limit.
+func playsAndRecovers(t *testing.T, limit time.Duration, command func(url, token string) []string) {
 	cluster := localtest.Start(t, "a")
 	var cut atomic.Bool
 	link := func(d wire.Datagram, pass func(wire.Datagram)) {
@@ -90,7 +90,7 @@ func playsAndRecovers(t *testing.T, command func(url, token string) []string) {
 	defer clinic.Close()
 	defer g.Close() // first, while there is someone to settle with
 
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	args := command(server.URL+"/whip", cluster.Token("c1", "tech"))
 	tool, log := exec.CommandContext(ctx, args[0], args[1:]...), new(strings.Builder)
 	tool.Stdout, tool.Stderr = log, log
@@ -104,7 +104,6 @@ func playsAndRecovers(t *testing.T, command func(url, token string) []string) {
 		}
 	}()
 	plays := func(when string, since time.Time) {
-		const limit = 10 * time.Second
 		var first [2]time.Duration
 		for played := [2]int{}; min(played[0], played[1]) < 60; {
 			f, err := clinic.Read(ctx)

@@ -20,7 +20,7 @@ The cost is that timestamps which run over a fiftieth fast are not played. Timin
 A third ran honest tools in virtual time for two minutes each. Clocks 1% fast or slow, and jitter of 250 ms, lost nothing more, and the tests with real GStreamer and Chromium pass.
 But a tool that begins 200 or 300 ms behind and catches up in 4 s is now silent for 2 or 3.4 s of its first five, and a browser that falls 300 ms behind every 10 s, and catches up so, loses a fifth of its frames. Neither can be told from one that is further behind, so that cost was kept.
 
-**Still open.** A tool that stays behind by the same time from its first frame on, and reports otherwise (`TestAToolThatIsBehindFromItsFirstFrameAndReportsOtherwiseIsNotPlayed`, marked). No fix is possible.
+**A limit.** A tool that stays behind by the same time from its first frame on, and reports otherwise, cannot be found out. So [every tool's frames say that nothing bounds their age](../report-scores.md#what-an-age-rests-on).
 Take an honest tool, and put a second of delay between its camera and the place where it stamps frames. Every byte that it sends, and every moment at which it does, is as before, and so is its answer to anything that the gateway can ask, such as a key frame or a report.
 Only what the pictures show is older. So a gateway that refuses this tool refuses the honest one, as the SDK must believe `captured`.
 The same goes, frame by frame, for a tool that catches up by less than a fiftieth, which looks like a fast clock, and for the first seconds of one that gains up to a tenth, which look like jitter.
