@@ -97,15 +97,15 @@ func TestTheDashboardAndAlertsNameOnlyMetricsThatNodesExport(t *testing.T) {
 	cluster, exported := localtest.Start(t), ""
 	start := func(role string, args ...string) (admin string) {
 		admin = localtest.SpareAddr(t)
-		args = append([]string{role, "--config", "deploy/harborline.yaml", "--keys", cluster.KeysDir(), "--metrics", admin}, args...)
+		args = append([]string{role, "--config", "deploy/harborline.yaml", "--keys", cluster.KeysDir(), "--metrics", admin, "--web-cert=", "--web-key="}, args...)
 		if _, err := cluster.Run(role, args...); err != nil {
 			t.Fatal(err)
 		}
 		return "http://" + admin
 	}
 	for _, node := range []string{
-		start("relay", "--id", "a", "--listen", "127.0.0.1:0", "--url", cluster.URL()),
-		start("coordinator", "--peers", "127.0.0.1:1", "--listen", localtest.SpareAddr(t), "--bootstrap", "--data", t.TempDir(), "--distances", "deploy/distances.yaml"),
+		start("relay", "--id", "a", "--listen", "127.0.0.1:0", "--web-port", "0", "--url", cluster.URL()),
+		start("coordinator", "--web", localtest.SpareAddr(t), "--peers", "127.0.0.1:1", "--listen", localtest.SpareAddr(t), "--bootstrap", "--data", t.TempDir(), "--distances", "deploy/distances.yaml"),
 	} {
 		eventually(t, "200 OK", func() string { return fetch(node+"/readyz", "") })
 		wantAll(t, fetch(node+"/healthz", ""), "200 OK")

@@ -107,7 +107,7 @@ func TestEveryAlertFiresWhenItShouldAndNotBefore(t *testing.T) {
 func (h host) startRole(role string, args ...string) (metrics string, kill func()) {
 	line := regexp.MustCompile(`ExecStart=` + installed + ` (.*)`).FindStringSubmatch(h.read("harborline-" + role + ".service"))
 	metrics = localtest.SpareAddr(h)
-	own := append(strings.Fields(strings.ReplaceAll(line[1], "/etc/harborline/", "")), "--keys", filepath.Join(h.dir, "keys"), "--metrics", metrics)
+	own := append(strings.Fields(strings.ReplaceAll(line[1], "/etc/harborline/", "")), "--keys", filepath.Join(h.dir, "keys"), "--metrics", metrics, "--web-cert=", "--web-key=")
 	return metrics, h.start(h.binary, append(own, args...)...)
 }
 
@@ -174,8 +174,8 @@ func TestPrometheusAnswersTheDashboardAndRaisesAlertsFromRealNodes(t *testing.T)
 	h := newHost(t)
 	h.run(h.binary, "keys", "new", "--keys", filepath.Join(h.dir, "keys"))
 	api := localtest.SpareAddr(h)
-	coordinator, killCoordinator := h.startRole("coordinator", "--peers", api, "--listen", api, "--bootstrap", "--data", t.TempDir(), "--distances", "distances.yaml")
-	relay, killRelay := h.startRole("relay", "--id", "eu-1", "--region", "eu", "--listen", "127.0.0.1:0", "--url", api)
+	coordinator, killCoordinator := h.startRole("coordinator", "--web", localtest.SpareAddr(t), "--peers", api, "--listen", api, "--bootstrap", "--data", t.TempDir(), "--distances", "distances.yaml")
+	relay, killRelay := h.startRole("relay", "--id", "eu-1", "--region", "eu", "--listen", "127.0.0.1:0", "--web-port", "0", "--url", api)
 	prometheus := h.startPrometheus(coordinator, relay)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	var calling sync.WaitGroup
