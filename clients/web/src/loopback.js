@@ -1,7 +1,7 @@
 // Plays sound as a WebRTC track that the page sends to itself, for an echo canceller that hears nothing else. See journal/browser-faults.md.
 
-/** What this adds to the sound's delay: an encoder, a jitter buffer and an audio element. */
-export const LOOPBACK_MS = 60;
+/** What this adds to the sound's delay: a jitter buffer that was measured at 60 ms, a packet, and an audio element. */
+export const LOOPBACK_MS = 80;
 // A connection is tied to one of the device's addresses, and so falls silent when the network changes.
 const SILENT_MS = 300, DEAD_MS = 5000;
 
@@ -17,9 +17,10 @@ export function hearsOnlyWebRTC(microphone) {
 }
 
 export class Loopback {
-  input;
   element = new Audio();
 
+  #source;
+  #input;
   #near = new RTCPeerConnection();
   #far = new RTCPeerConnection();
   #born = performance.now();
@@ -27,9 +28,10 @@ export class Loopback {
   /** @type {number | undefined} */
   #stamp;
 
-  /** @param {AudioContext} context */
-  constructor(context) {
-    this.input = new MediaStreamAudioDestinationNode(context, {channelCount: 1});
+  /** @param {AudioNode} source */
+  constructor(source) {
+    this.#source = source;
+    source.connect(this.#input = new MediaStreamAudioDestinationNode(/** @type {AudioContext} */ (source.context), {channelCount: 1}));
     this.#connect().catch(() => {}); // it is then never heard, and is made again
   }
 
@@ -38,7 +40,7 @@ export class Loopback {
     near.onicecandidate = ({candidate}) => far.addIceCandidate(candidate).catch(() => {});
     far.onicecandidate = ({candidate}) => answered.then(() => near.addIceCandidate(candidate)).catch(() => {});
     far.ontrack = ({track}) => this.element.srcObject = new MediaStream([track]);
-    near.addTrack(this.input.stream.getTracks()[0]);
+    near.addTrack(this.#input.stream.getTracks()[0]);
     const answered = (async () => {
       await near.setLocalDescription();
       await far.setRemoteDescription(/** @type {RTCSessionDescription} */ (near.localDescription));
@@ -60,6 +62,7 @@ export class Loopback {
   }
 
   close() {
+    this.#source.disconnect(this.#input);
     this.#near.close();
     this.#far.close();
     this.element.srcObject = null;

@@ -22,8 +22,7 @@ export class Sound {
   #source;
   /** The parties, by their outputs. @type {(string | undefined)[]} */
   #outputs = [''];
-  /** @type {AudioNode} */
-  #route = this.#context.destination;
+  #direct = true;
   /** @type {Loopback | undefined} */
   #loopback;
   #needsLoopback = false;
@@ -34,7 +33,7 @@ export class Sound {
   /** Make it during a click, if there is one. */
   constructor() {
     const {signal} = this.#life, context = this.#context;
-    this.#mix.connect(this.#route);
+    this.#mix.connect(context.destination);
     // A browser blocks sound that began with no click, and a phone suspends it for an incoming call.
     for (const type of ['click', 'keydown', 'touchend', 'visibilitychange']) document.addEventListener(type, () => this.#resume(), {capture: true, signal});
     context.addEventListener('error', () => this.setSpeaker('').catch(() => {}), {signal});
@@ -67,7 +66,7 @@ export class Sound {
 
   /** How long the card takes to play what it is given, in milliseconds. */
   get latency() {
-    const context = this.#context, detour = this.#route == context.destination ? 0 : LOOPBACK_MS;
+    const context = this.#context, detour = this.#direct ? 0 : LOOPBACK_MS;
     return detour + (navigator.userAgent.includes('Gecko/') ? USUAL_LATENCY_MS : 1000 * (context.baseLatency + (context.outputLatency || 0)));
   }
 
@@ -151,12 +150,12 @@ export class Sound {
       this.#loopback = undefined;
     }
     if (this.#needsLoopback && !this.#loopback) {
-      this.#loopback = new Loopback(this.#context);
+      this.#loopback = new Loopback(this.#mix);
       if (this.#speaker) this.#loopback.element.setSinkId?.(this.#speaker).catch(() => {});
     }
-    const route = state == 'playing' && this.#loopback?.input || this.#context.destination;
-    if (route == this.#route) return;
-    this.#mix.disconnect(this.#route);
-    this.#mix.connect(this.#route = route);
+    const direct = state != 'playing';
+    if (direct && !this.#direct) this.#mix.connect(this.#context.destination);
+    if (!direct && this.#direct) this.#mix.disconnect(this.#context.destination);
+    this.#direct = direct;
   }
 }
