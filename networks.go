@@ -6,7 +6,12 @@ import (
 
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/driver/transport"
+	"github.com/harborline/harborline/internal/endpoint/event"
 )
+
+// Blocked is the [Event] that says, within 5 s of dialling, that no way to the Servers works: "coordinators", or "relays".
+// Tried has a line for each thing that was, and what came of it. The call keeps trying, and another says when that is Over.
+type Blocked = event.Blocked
 
 // Networks are those that the application supplies, for a system that will not list its interfaces or let
 // a library choose between them, such as Android. A call whose [Options.Supplied] is set uses these and no

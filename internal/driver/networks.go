@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
@@ -15,6 +16,8 @@ import (
 type network struct {
 	*transport.Socket
 	hush context.CancelFunc
+	// reached is set by the first packet that is not a mirror's.
+	reached atomic.Bool
 }
 
 func (n *network) close() {
@@ -33,6 +36,7 @@ func (d *Driver) toSocket(p wire.Datagram) {
 
 // keepNetworks is the only goroutine that opens and closes sockets.
 func (d *Driver) keepNetworks() {
+	d.running.Go(d.tellIfBlocked)
 	d.config.Networks.Watch(d.ctx, d.rescan)
 	for _, n := range *d.sockets.Load() {
 		n.close()
@@ -63,7 +67,13 @@ func (d *Driver) rescan() {
 
 // open returns nil if the address cannot be bound yet. The next scan tries again.
 func (d *Driver) open(in transport.Interface) *network {
-	socket, err := transport.Open(in, d.config.Pin.ClientTLS(auth.Relay), d.receive)
+	n := new(network)
+	socket, err := transport.Open(in, d.config.Pin.ClientTLS(auth.Relay), func(p wire.Datagram) {
+		if !n.reached.Load() && !slices.Contains(d.config.Endpoint.Mirrors, p.Addr) {
+			n.reached.Store(true)
+		}
+		d.receive(p)
+	})
 	if err != nil {
 		return nil
 	}
@@ -73,7 +83,8 @@ func (d *Driver) open(in transport.Interface) *network {
 		d.running.Go(func() { greeter{Driver: d, index: i, on: in}.watchByUDP(ctx) })
 	}
 	d.running.Go(func() { d.hedge(ctx, in) })
-	return &network{socket, hush}
+	n.Socket, n.hush = socket, hush
+	return n
 }
 
 func (d *Driver) announceNetworks(now time.Duration) {

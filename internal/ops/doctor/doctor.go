@@ -34,6 +34,9 @@ type Findings struct {
 	Networks []Network `json:"networks"`
 	// Clocks says which of the relays that a call would be offered vouch for no time, if any.
 	Clocks string `json:"clocks,omitempty"`
+	// Failed has each step towards a server that did not work.
+	Failed []string `json:"failed,omitempty"`
+	steps  []transport.Step
 }
 
 // A Coordinator took Ms to connect and answer, or else gave an Error.
@@ -56,6 +59,7 @@ type Network struct {
 type Way struct {
 	Relay string         `json:"relay,omitempty"`
 	Addr  netip.AddrPort `json:"addr"`
+	Addr6 netip.Addr     `json:"addr6,omitzero"`
 	TLS   bool           `json:"tls"`
 	Works bool           `json:"works"`
 	// Public is this machine's address as the other end saw it.
@@ -90,6 +94,12 @@ func Examine(ctx context.Context, coordinators []string, token, region string) (
 		probing.Go(func() { f.Networks[i] = probe(ctx, in, claims, targets) })
 	}
 	probing.Wait()
+	f.steps = access.Tried.Steps()
+	for _, step := range f.steps {
+		if step.Err != nil {
+			f.Failed = append(f.Failed, step.String())
+		}
+	}
 	return f, ctx.Err()
 }
 
@@ -126,7 +136,9 @@ func targetsOf(mirrors []netip.AddrPort, w meet.Welcome) (targets []target, err 
 		if err != nil {
 			return nil, err
 		}
-		targets = append(targets, target{Way{Relay: e.ID, Addr: e.Addr}, &bearer}, target{Way{Relay: e.ID, Addr: e.Addr, TLS: true}, &bearer})
+		for _, tls := range []bool{false, true} {
+			targets = append(targets, target{Way{Relay: e.ID, Addr: e.Addr, Addr6: e.Addr6, TLS: tls}, &bearer})
+		}
 	}
 	for _, addr := range mirrors {
 		targets = append(targets, target{Way: Way{Addr: addr}})

@@ -86,7 +86,7 @@ func (t *trial) run(ctx context.Context, socket *transport.Socket) Way {
 func (t *trial) knock() wire.Datagram {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h, d := wire.Header{From: t.lane, Counter: uint32(len(t.sent))}, wire.Datagram{Addr: t.Addr, TLS: t.TLS}
+	h, d := wire.Header{From: t.lane, Counter: uint32(len(t.sent))}, wire.Datagram{Addr: t.Addr, Addr6: t.Addr6, TLS: t.TLS}
 	t.sent = append(t.sent, time.Now())
 	if t.bearer == nil {
 		d.Data = wire.AppendControl(nil, h, wire.Knock{})

@@ -220,6 +220,11 @@ func (n *internet) drop(t *testing.T, f family, selector string) {
 	}
 }
 
+// undrop takes back one drop.
+func (n *internet) undrop(t *testing.T, selector string) {
+	n.route(t, "ip rule del pref 50 %s blackhole", selector)
+}
+
 // unplug leaves a link up, and carrying nothing.
 func (n *internet) unplug(t *testing.T, l link) {
 	n.route(t, "ip link add dead%s type bridge; ip link set %[1]s master dead%[1]s", l.port)

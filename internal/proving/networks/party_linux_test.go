@@ -48,6 +48,7 @@ type news struct {
 	// Captured and Played are set for a picture.
 	Captured, Played time.Time
 	Filed            bool
+	Blocked          *harborline.Blocked
 }
 
 // play sends blank pictures until its input ends, and then hangs up.
@@ -69,6 +70,13 @@ func (p plan) play() error {
 		for f, err := call.Read(ctx); err == nil; f, err = call.Read(ctx) {
 			if !f.DecodeOnly {
 				tell(news{Captured: f.At.Add(-f.Age), Played: f.At})
+			}
+		}
+	}()
+	go func() {
+		for _, e := range call.Events() {
+			if blocked, ok := e.(harborline.Blocked); ok {
+				tell(news{Blocked: &blocked})
 			}
 		}
 	}()

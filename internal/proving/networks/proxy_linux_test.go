@@ -10,7 +10,7 @@ import (
 const proxyAt = dns4 + ":3128"
 
 func (n *internet) startProxy() {
-	n.daemon("Port 3128\nListen "+dns4+"\nBasicAuth anna sesame\nMaxClients 1000\nLogLevel Critical\n",
+	n.daemon("Port 3128\nListen "+dns4+"\nBasicAuth anna sesame\nConnectPort 7400\nConnectPort 7401\nConnectPort 7402\nConnectPort 7500\nMaxClients 1000\nLogLevel Critical\n",
 		"ss -ltn | grep -q "+proxyAt, "tinyproxy", "-d", "-c")
 }
 
