@@ -55,13 +55,13 @@ func TestASocketThatTheSystemTookAwayIsOpenedAgain(t *testing.T) {
 }
 
 // These are the networks of docs/phones.md, as Android treats them under a VPN.
-func TestUnderAVPNACallTakesTheDefaultNetwork(t *testing.T) {
+func TestUnderAVPNACallTakesTheNetworkThatIsNotBound(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
 	networks := new(harborline.Networks)
 	networks.Up("wifi", func(uintptr) error { return syscall.EPERM })
 	networks.Up("cell", func(uintptr) error { return syscall.EPERM })
-	networks.Up("default", func(uintptr) error { return nil })
+	networks.Up("vpn", func(uintptr) error { return nil })
 	cluster := localtest.Start(t, "a")
 	phone, other := caller{name: "tech", options: harborline.Options{Supplied: networks}}.join(t, cluster), clinic.join(t, cluster)
 	watch(t, phone).video(10)

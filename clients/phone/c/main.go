@@ -128,6 +128,11 @@ func hl_networks_up(h C.hl_networks, name *C.const_char, bind C.hl_binder, conte
 	return with(h, func(n *phone.Networks) error { return n.Up(C.GoString(name), binder{bind, context}) }, unsafe.Pointer(name), unsafe.Pointer(bind))
 }
 
+//export hl_networks_set_name_servers
+func hl_networks_set_name_servers(h C.hl_networks, name, servers *C.const_char) C.hl_code {
+	return with(h, func(n *phone.Networks) error { return n.SetNameServers(C.GoString(name), C.GoString(servers)) }, unsafe.Pointer(name), unsafe.Pointer(servers))
+}
+
 //export hl_networks_down
 func hl_networks_down(h C.hl_networks, name *C.const_char) C.hl_code {
 	return do(h, func(n *phone.Networks) { n.Down(C.GoString(name)) }, unsafe.Pointer(name))
@@ -187,13 +192,29 @@ func hl_close(h C.hl_call) C.hl_code {
 
 //export hl_resubmit
 func hl_resubmit(outbox *C.const_char, waitMs C.int32_t, out **C.char) C.hl_code {
+	return resubmit(outbox, out, func() (string, error) { return phone.Resubmit(C.GoString(outbox), int32(waitMs)) })
+}
+
+//export hl_resubmit_with
+func hl_resubmit_with(options *C.const_char, networks C.hl_networks, waitMs C.int32_t, out **C.char) C.hl_code {
+	found, _ := handles.Load(networks)
+	n, known := found.(*phone.Networks)
+	return resubmit(options, out, func() (string, error) {
+		if networks != 0 && !known {
+			return "", errHandle
+		}
+		return phone.ResubmitWith(C.GoString(options), n, int32(waitMs))
+	})
+}
+
+func resubmit(needed *C.const_char, out **C.char, send func() (string, error)) C.hl_code {
 	if out != nil {
 		*out = nil
 	}
-	if outbox == nil || out == nil {
+	if needed == nil || out == nil {
 		return code(errNull)
 	}
-	reports, err := phone.Resubmit(C.GoString(outbox), int32(waitMs))
+	reports, err := send()
 	if err == nil {
 		*out = C.CString(reports)
 	}

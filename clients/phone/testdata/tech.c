@@ -50,6 +50,9 @@ static void misuse_pointers(const char *url, const char *token, hl_call c, hl_ne
 	WRONG(hl_networks_new(NULL)), WRONG(hl_networks_up(n, NULL, count_socket, NULL)), WRONG(hl_networks_up(n, "x", NULL, NULL));
 	WRONG(hl_networks_up(c, "x", count_socket, NULL)), WRONG(hl_networks_down(n, NULL)), WRONG(hl_networks_down(c, "x")), WRONG(hl_networks_close(c));
 	WRONG(hl_id(c, NULL)), WRONG(hl_party(c, NULL)), WRONG(hl_hangup(c, 0, NULL)), WRONG(hl_resubmit(NULL, 0, &text)), WRONG(hl_resubmit("x", 0, NULL));
+	WRONG(hl_resubmit_with(NULL, 0, 0, &text)), WRONG(hl_resubmit_with("{}", c, 0, &text)), WRONG(hl_resubmit_with("{\"Porxy\": \"\"}", n, 0, &text));
+	WRONG(hl_networks_set_name_servers(n, "wifi", NULL)), WRONG(hl_networks_set_name_servers(n, "wifi", "dns.example"));
+	WANT(HL_FAILED, hl_resubmit_with("{\"Outbox\": \"x\", \"Proxy\": \"socks5://localhost\"}", n, 0, &text));
 	WRONG(hl_orders(c, NULL, &count)), WRONG(hl_orders(c, orders, NULL)), WRONG(hl_read(c, 0, NULL)), WRONG(hl_ask_for_key(c, NULL));
 	WRONG(hl_next_event(c, 0, NULL)), WRONG(hl_roster(c, NULL)), WRONG(hl_drops(c, NULL)), WRONG(hl_set_metered(c, NULL, 0));
 	WRONG(hl_send(c, NULL, 1)), WRONG(hl_send(c, (uint8_t *)url, -1)), WRONG(hl_write_audio(c, hl_now(), NULL, 1));

@@ -144,10 +144,11 @@ func welcome(now float64) bool {
 			relays = append(relays, e.Addr)
 		}
 		tell("Relay", struct {
-			Index int    `json:"index"`
-			IP    string `json:"ip"`
+			Index int        `json:"index"`
+			IP    string     `json:"ip"`
+			IP6   netip.Addr `json:"ip6,omitzero"`
 			*table.Web
-		}{slices.Index(relays, e.Addr), e.Addr.Addr().String(), e.Web})
+		}{slices.Index(relays, e.Addr), e.Addr.Addr().String(), e.Addr6, e.Web})
 	}
 	party.Welcome(duration(now), w)
 	return true

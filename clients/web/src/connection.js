@@ -39,6 +39,9 @@ export class Connection {
     try {
       await this.#offered;
       await this.#pc.setRemoteDescription({type: 'answer', sdp: answer(relay, this.#pc.getTransceivers().map(t => t.mid))});
+      // A network with only IPv6 needs the relay's second address. Without one, its name leads through NAT64.
+      const other = relay.ip6 || relay.host;
+      if (other) this.#pc.addIceCandidate({sdpMLineIndex: 0, candidate: candidate(other, relay.port, SECOND)}).catch(() => {});
     } catch (error) {
       if (this.#pc.signalingState != 'closed') console.warn('harborline: no RTP:', error);
     }
@@ -54,6 +57,12 @@ export class Connection {
   }
 }
 
+// ICE's usual priorities for a host's address and for one beyond a NAT. The second is below any of the browser's own, so it decides.
+const FIRST = 2130706431, SECOND = 1694498815;
+
+/** @type {(address: string, port: number, priority: number) => string} */
+const candidate = (address, port, priority) => `candidate:${priority} 1 UDP ${priority} ${address} ${port} typ host`;
+
 // answer is what the relay would say, so that it need not be asked. It learns the name from the first packet.
 function answer({ip, port, fingerprint}, mids) {
   const name = crypto.randomUUID().replaceAll('-', '');
@@ -63,7 +72,7 @@ function answer({ip, port, fingerprint}, mids) {
     `m=audio ${port} UDP/TLS/RTP/SAVPF ${parseInt(CODEC)}`, `c=${address}`, `a=mid:${mid}`,
     `a=ice-ufrag:${name}`, `a=ice-pwd:${name}`, `a=fingerprint:sha-256 ${fingerprint}`, 'a=setup:active',
     'a=rtcp-mux', 'a=rtcp-rsize', `a=rtpmap:${CODEC}`, 'a=ptime:10',
-    ...i ? ['a=recvonly'] : ['a=sendrecv', 'a=ssrc:1 cname:relay', `a=candidate:1 1 UDP 2130706431 ${ip} ${port} typ host`, 'a=end-of-candidates'],
+    ...i ? ['a=recvonly'] : ['a=sendrecv', 'a=ssrc:1 cname:relay', `a=${candidate(ip, port, FIRST)}`],
   ];
   return ['v=0', `o=- 1 1 ${address}`, 's=-', 't=0 0', 'a=ice-lite', `a=group:BUNDLE ${mids.join(' ')}`, ...mids.flatMap(section), ''].join('\r\n');
 }

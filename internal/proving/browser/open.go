@@ -91,11 +91,11 @@ func (w Window) command(ctx context.Context, name string, args ...string) *exec.
 	return cmd
 }
 
-// Neither browser may look up a name, so neither calls home. The lab's servers are known by their addresses.
+// Neither browser may look up a real name, so neither calls home. The tests' servers are known by their addresses, or under .test.
 func (w Window) chromiumArgs() []string {
 	args := []string{"--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server",
 		"--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage",
-		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 198.18.*", "--user-data-dir=" + w.Profile, "--enable-logging=stderr",
+		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 198.18.*, EXCLUDE *.test, EXCLUDE *.test.", "--user-data-dir=" + w.Profile, "--enable-logging=stderr",
 		"--use-fake-ui-for-media-stream", "--use-fake-device-for-media-stream=fps=30", "--autoplay-policy=no-user-gesture-required",
 		"--allow-loopback-in-peer-connection", "--disable-features=WebRtcHideLocalIpsWithMdns"}
 	if os.Geteuid() == 0 {

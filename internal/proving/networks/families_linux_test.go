@@ -29,13 +29,17 @@ func (n *internet) only(t *testing.T, l link, tls bool) {
 	n.drop(t, both, fmt.Sprintf("iif %s ipproto %s dport 7500-7599", l.port, map[bool]string{true: "udp", false: "tcp"}[tls]))
 }
 
-func TestAPartyBehindNAT64ReachesAClusterWithOnlyIPv4(t *testing.T) {
-	n := newInternet(t, ipv4)
+func (n *internet) startNAT64() {
 	n.daemon("tun-device nat64\nipv4-addr 198.18.64.1\ndynamic-pool 198.18.64.0/24\nprefix "+nat64+"\n",
 		"ip link show nat64", "tayga", "--nodetach", "--config")
 	n.router.sh("ip link set nat64 up; ip route add 198.18.64.0/24 dev nat64; ip route add %s dev nat64", nat64)
-	n.drop(t, ipv4, "from 198.18.64.0/24 to 198.19.0.0/16") // or the calls would go direct
-	n.drop(t, ipv4, "from 198.19.0.0/16 to 198.18.64.0/24")
+	n.drop(n.router.t, ipv4, "from 198.18.64.0/24 to 198.19.0.0/16") // or the calls would go direct
+	n.drop(n.router.t, ipv4, "from 198.19.0.0/16 to 198.18.64.0/24")
+}
+
+func TestAPartyBehindNAT64ReachesAClusterWithOnlyIPv4(t *testing.T) {
+	n := newInternet(t, ipv4)
+	n.startNAT64()
 	for name, c := range map[string]struct {
 		url   string
 		noUDP bool

@@ -1,6 +1,10 @@
 package networks
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"net"
 	"net/netip"
@@ -133,7 +137,7 @@ func newInternet(t *testing.T, relays ...family) *internet {
 	program := localtest.Binary(t)
 	for i := range 3 {
 		n.servers.start(n.servers.command(program, "coordinator", "--id", fmt.Sprint(i), "--peers", byIPv4, "--listen", fmt.Sprint(":", 7400+i),
-			"--keys", filepath.Join(n.keysDir, "coordinator"), "--data", t.TempDir(), "--bootstrap"))
+			"--keys", filepath.Join(n.keysDir, "coordinator"), "--data", t.TempDir(), "--bootstrap", "--web", fmt.Sprint(":", 7410+i)))
 	}
 	for i, f := range relays {
 		n.startRelay(program, fmt.Sprint("r", i), 7500+2*i, f)
@@ -149,13 +153,26 @@ func (n *internet) startRelay(program, id string, port int, f family) {
 		listen = at(map[family]string{ipv4: servers4, ipv6: servers6}[f])
 		about = []string{"--advertise", listen}
 	}
+	about = append(about, "--web-host", id+".test")
 	if out, err := exec.Command(program, append([]string{"keys", "relay", id, "--keys", n.keysDir}, about...)...).CombinedOutput(); err != nil {
 		n.router.t.Fatalf("%v: %s", err, out)
 	}
+	cert := untrustedCertificate(n.router.t)
 	relay := n.servers.command(append([]string{program, "relay", "--id", id, "--listen", listen, "--url", byIPv4, "--clock-within", "1ms",
-		"--browsers", "4", "--web-port", fmt.Sprint(port + 1), "--keys", filepath.Join(n.keysDir, "relays", id)}, about...)...)
+		"--web-cert", cert, "--web-key", cert, "--browsers", "4", "--web-port", fmt.Sprint(port + 1), "--keys", filepath.Join(n.keysDir, "relays", id)}, about...)...)
 	n.servers.start(relay)
 	n.relays = append(n.relays, relay)
+}
+
+// untrustedCertificate writes one with its key. No browser takes it, so none can fall back on a WebSocket.
+func untrustedCertificate(t *testing.T) (path string) {
+	public, private, _ := ed25519.GenerateKey(nil)
+	cert, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), public, private)
+	check(t, err)
+	key, _ := x509.MarshalPKCS8PrivateKey(private)
+	path = filepath.Join(t.TempDir(), "web.pem")
+	check(t, os.WriteFile(path, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	return path
 }
 
 func (n *internet) awaitReady() {

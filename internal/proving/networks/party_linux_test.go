@@ -68,7 +68,7 @@ func (p plan) play() error {
 	tell := func(n news) { json.NewEncoder(os.Stdout).Encode(n) }
 	go func() {
 		for f, err := call.Read(ctx); err == nil; f, err = call.Read(ctx) {
-			if !f.DecodeOnly {
+			if f.Kind == harborline.Video && !f.DecodeOnly {
 				tell(news{Captured: f.At.Add(-f.Age), Played: f.At})
 			}
 		}
@@ -171,23 +171,28 @@ func (n *internet) call(h *host, p plan, other *host) pair {
 	return parties
 }
 
-// play waits until each has played a second's worth of pictures that are captured from now on.
 func (parties pair) play() {
 	since := time.Now()
 	for _, p := range parties {
 		p.t.Helper()
-		left, longest := 30, time.Duration(0)
-		p.await("pictures", func(n news) bool {
-			if !n.Played.IsZero() {
-				longest, p.last = max(longest, n.Played.Sub(p.last)), n.Played
-			}
-			if n.Captured.After(since) {
-				left--
-			}
-			return left == 0
-		})
-		p.t.Logf("%s waited at most %v for a picture", p.name, longest.Round(time.Millisecond))
+		p.play(since)
 	}
+}
+
+// play waits for a second's worth of pictures that were captured since a time.
+func (p *party) play(since time.Time) {
+	p.t.Helper()
+	left, longest := 30, time.Duration(0)
+	p.await("pictures", func(n news) bool {
+		if !n.Played.IsZero() {
+			longest, p.last = max(longest, n.Played.Sub(p.last)), n.Played
+		}
+		if n.Captured.After(since) {
+			left--
+		}
+		return left == 0
+	})
+	p.t.Logf("%s waited at most %v for a picture", p.name, longest.Round(time.Millisecond))
 }
 
 // hangUp waits until both reports are stored.
