@@ -15,20 +15,26 @@ import (
 func keysCommand() *cobra.Command {
 	keys := &cobra.Command{Use: "keys", Short: "Make and rotate a cluster's keys"}
 	dir := cli.KeysFlag(keys.PersistentFlags(), new(string))
-	keys.AddCommand(&cobra.Command{
+	var from string
+	create := &cobra.Command{
 		Use:   "new",
 		Short: "Make the keys of a new cluster",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := auth.Generate(*dir); err != nil {
+			generate := auth.Generate
+			if from != "" {
+				generate = func(dir string) error { return auth.GenerateFrom(from, dir) }
+			}
+			if err := generate(*dir); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Give %[1]s/coordinator to the coordinators, %[1]s/backend to your application's server, and\n"+
 				"%[1]s/operator to those who may read reports. Make each relay's folder with `harborline keys relay`.\n", *dir)
 			return nil
 		},
-	})
-	keys.AddCommand(enrolCommand(dir), &cobra.Command{
+	}
+	create.Flags().StringVar(&from, "from", "", "keep the CA of this key `folder` of release 008c406, so that its waiting reports can be filed")
+	keys.AddCommand(create, enrolCommand(dir), &cobra.Command{
 		Use:   "revoke RELAY",
 		Short: "Bar a relay's id for good",
 		Args:  cobra.ExactArgs(1),

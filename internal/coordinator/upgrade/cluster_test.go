@@ -2,6 +2,7 @@ package upgrade_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -232,6 +233,24 @@ func TestEachReleasesDisksBucketAndOutboxOpenWhole(t *testing.T) {
 		c.reconcilesAsItDid()
 		c.files()
 	})
+}
+
+// Its acknowledgement was lost, so it is still in the outbox, without its number.
+func TestAReportThatWasStoredAsALaterStayIsNotStoredAgain(t *testing.T) {
+	need.TimeOrCI(t)
+	c := newCluster(t, upgrade.Unpack(t, "a965b38"))
+	c.start(0, 1, 2)
+	var waiting report.Report
+	must(t, json.Unmarshal(c.Reports[slices.IndexFunc(c.Reports, func(l client.Listed) bool { return l.ID == "twice/tech.2" })].Report, &waiting))
+	token, err := c.configs[0].Keys.JoinToken("twice", "tech", time.Now(), time.Hour)
+	must(t, err)
+	waiting.Stay = ""
+	must(t, c.client.Deliver(t.Context(), c.addrs, token, waiting))
+	waiting.Seconds++
+	if err := c.client.Deliver(t.Context(), c.addrs, token, waiting); !client.Final(err) {
+		t.Errorf("another report under that name got %v", err)
+	}
+	c.has(c.Reports)
 }
 
 func TestAnUpgradedStoreSealsOnAndTakesBackAnOldDisk(t *testing.T) {

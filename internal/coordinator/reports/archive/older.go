@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -159,6 +160,13 @@ func Renew(body []byte) []byte {
 	}
 	n, _ := strconv.Atoi(string(found[2]))
 	return fmt.Appendf(nil, `%s"%016x",%s`, found[1], n, body[len(found[0]):])
+}
+
+// WasNumbered reports whether a record is this report, as the SealingFormat stored it under a later stay's number.
+func (s Submission) WasNumbered(r Record) bool {
+	number, ok := strings.CutPrefix(r.ID, s.ID+".")
+	n, err := strconv.Atoi(number)
+	return ok && err == nil && bytes.Equal(bytes.Replace(r.Body, fmt.Appendf(nil, `"stay":"%016x",`, n), nil, 1), s.Body)
 }
 
 // EntryFormat returns the format of a log entry's command.
