@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -109,6 +110,8 @@ func (p *Peers) ask(ctx context.Context, id int) (a Answer, err error) {
 	}
 	if err != nil {
 		return a, err
+	} else if !bytes.Contains(b, []byte(`"led":`)) { // which is all that tells its answer from one of 833328a's
+		return a, errors.New("it runs release a965b38 or before: upgrade it")
 	} else if a.ID != id || a.Size != len(p.config.Peers) {
 		return a, fmt.Errorf("it says that it is number %d of %d", a.ID, a.Size)
 	}

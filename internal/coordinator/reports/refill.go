@@ -118,6 +118,9 @@ func fetchInOrder(ctx context.Context, pages, atOnce int, fetch func(n int) ([]b
 
 // absorb returns how many records the page held.
 func (s *Store) absorb(page fetched) (int, error) {
+	if _, other := errors.AsType[*archive.FormatError](page.err); other {
+		s.fail(page.err) // no retry would help
+	}
 	if page.err != nil {
 		return 0, page.err
 	} else if page.Cluster != s.disk.log.Standing().Cluster {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"reflect"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator"
+	"github.com/harborline/harborline/internal/coordinator/consensus/link"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
 	"github.com/harborline/harborline/internal/coordinator/upgrade"
@@ -290,6 +292,32 @@ func TestAnUpgradeNeedsOnlyMostOfTheDisks(t *testing.T) {
 		c.start(0, 1, 2)
 		c.has(r.Reports)
 	})
+}
+
+// If it joined their cluster, it could neither refill from them nor join the upgraded one.
+func TestAnEmptyCoordinatorWaitsForOlderOnesToBeUpgraded(t *testing.T) {
+	need.TimeOrCI(t)
+	r := upgrade.Unpack(t, "a965b38")
+	c := newCluster(t, r)
+	var older []*http.Server
+	for id := range 2 {
+		listener, err := net.Listen("tcp", c.addrs[id])
+		must(t, err)
+		var gatherer link.Gatherer
+		server := &http.Server{TLSConfig: c.configs[id].Keys.ServerTLS(), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			gatherer.Serve(w, r, func([]byte) ([]byte, error) {
+				return fmt.Appendf(nil, `{"cluster":7,"term":2,"last":{"term":2,"index":9},"members":["0","1","2"],"id":%d,"size":3,"fit":true,"applied":9,"committed":9}`, id), nil
+			})
+		})}
+		go server.ServeTLS(listener, "", "")
+		older = append(older, server)
+	}
+	c.wipe(2)
+	c.start(2)
+	c.says(2, "a965b38 or before")
+	must(t, errors.Join(older[0].Close(), older[1].Close()))
+	c.start(0, 1)
+	c.has(r.Reports)
 }
 
 func TestAnUpgradeWithMostDisksGoneWaitsForAnOperator(t *testing.T) {
