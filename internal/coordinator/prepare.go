@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -56,7 +57,7 @@ func prepare(ctx context.Context, c Config) error {
 		asker := client.ForNode(c.Keys, nil)
 		defer asker.Close()
 		ask := func(ctx context.Context, id int, q upgrade.Question) (a upgrade.Answer, err error) {
-			err = asker.AskPeer(ctx, c.Store.Peers[id], upgradePath, q, &a)
+			err = asker.AskPeer(ctx, c.Store.Peers[id], fmt.Sprint(upgradePath, "?", id), q, &a)
 			return a, err
 		}
 		doing := fmt.Sprintf("upgrading its folder, which is sound and of format %d", old.Format())
@@ -132,7 +133,10 @@ func (p *preparation) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "/v1/status":
 		body, refused = client.Status{ID: p.Store.ID, Why: refused.Message}, nil
 	case reports.PeerPrefix + upgradePath:
-		body, refused = forRole(auth.Coordinator, answerUpgrade(p.Store.Dir, p.old))(w, r)
+		// A disk must not be counted twice, whatever the asker's --peers.
+		if refused = malformed(fmt.Errorf("this is coordinator %d", p.Store.ID)); r.URL.RawQuery == strconv.Itoa(p.Store.ID) {
+			body, refused = forRole(auth.Coordinator, answerUpgrade(p.Store.Dir, p.old))(w, r)
+		}
 	}
 	w.Header().Set("Content-Type", "application/json")
 	if refused != nil {

@@ -30,3 +30,5 @@ To delete the old file is the attempt that failed above. To end each new file wh
 The digest in a file's name is now checked before it is parsed. `TestADamagedFileThatNoManifestVouchesForIsNotParsed` fails without that, and with real processes no leader then died.
 
 **Full files.** By an independent reading, a whole file is read only up to 48 MB, and one that was ended for its size is a little longer. It is then not reused, and its reports are sealed twice as before. That has no test. A higher limit on that read has not been tried.
+
+**Since replaced** by [one chain of files](../bucket-is-one-chain.md), which ends G8b. The tests named here went with the code that they tested.

@@ -213,3 +213,19 @@ func TestNothingIsSealedWhileOneCoordinatorNamesAnotherFolder(t *testing.T) {
 	r.start(2)
 	r.allSealed(storage)
 }
+
+func TestAnotherClustersFileIsNeverAdopted(t *testing.T) {
+	r, storage := unsealed(t)
+	r.submit(0, 3)
+	backup, cluster := r.backUp(), r.node(0).disk.archive.State().Cluster
+	r.useStorage(storage, time.Hour)
+	draft := sealed.NewDraft()
+	r.must(draft.Add(archive.Record{Position: 1, Stored: time.Now().UnixMilli(), ID: "call/stranger", Body: []byte("{}")}))
+	file, err := r.configs[0].Bucket.Put(t.Context(), draft, cluster^1<<lineageBits)
+	r.must(err)
+	r.restoreAlone(backup)
+	r.keeps(storage, []string{file.Name})
+	storage.Write(file.Name, nil)
+	r.allSealed(storage)
+	r.answersAsEver(0)
+}

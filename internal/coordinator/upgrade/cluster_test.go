@@ -320,6 +320,17 @@ func TestAnEmptyCoordinatorWaitsForOlderOnesToBeUpgraded(t *testing.T) {
 	c.has(r.Reports)
 }
 
+// Disk 0 lacks the last reports.
+func TestOneDiskDoesNotUpgradeAloneByAMistakeInItsPeers(t *testing.T) {
+	c := newCluster(t, upgrade.Unpack(t, "a965b38"))
+	for words, size := range map[string]int{"a cluster of 3": 1, "this is coordinator 0": 3} {
+		c.configs[0].Store.Peers = slices.Repeat(c.addrs[:1], size)
+		c.start(0)
+		c.says(0, words)
+		c.stop(0)
+	}
+}
+
 func TestAnUpgradeWithMostDisksGoneWaitsForAnOperator(t *testing.T) {
 	need.TimeOrCI(t)
 	r := upgrade.Unpack(t, "a965b38")

@@ -26,6 +26,8 @@ type oldDisk struct {
 	Answer
 	log, reports *pebble.DB
 	archive      archive.Older
+	// members is 0 if the log has no mark yet.
+	members int
 }
 
 // openOldDisk takes any error for damage. Whatever opens the folder next will tell of it.
@@ -84,7 +86,7 @@ func (d *oldDisk) close() {
 
 // readLog returns the entry up to which the reports must stand in for the log.
 func (d *oldDisk) readLog() (dropped uint64, err error) {
-	var mark raftlog.Point
+	var mark raft.SnapshotMeta
 	err = d.each([]byte("s"), []byte("t"), func(key, value []byte) error {
 		switch string(key[1:]) {
 		case "Cluster":
@@ -96,7 +98,7 @@ func (d *oldDisk) readLog() (dropped uint64, err error) {
 		}
 		return nil
 	})
-	d.Last = mark
+	d.Last, d.members = raftlog.Point{Term: mark.Term, Index: mark.Index}, len(mark.Configuration.Servers)
 	return mark.Index, errors.Join(err, d.entries(0, func(at raftlog.Point, command []byte) error {
 		if d.Last.Before(at) {
 			d.Last = at

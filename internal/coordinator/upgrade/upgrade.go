@@ -82,6 +82,9 @@ func AnswerOf(dir string) Answer {
 
 // Try upgrades the folder of one of some coordinators, or says why it cannot yet. It may then be called again.
 func (f *Folder) Try(ctx context.Context, id, size int, ask Ask) error {
+	if was := f.disk.members | 1; f.disk.members > 0 && was != size { // sizes are odd, and one node may be out
+		return fmt.Errorf("it is of a cluster of %d: give as many --peers, and change the size afterwards", was)
+	}
 	answers := make([]Answer, size)
 	for other := range size {
 		var err error
