@@ -355,7 +355,7 @@ func TestAPartyThatComesBackAfterANamesakeLeavesNoLedgerWaiting(t *testing.T) {
 		r, _ := d.Report()
 		reports = append(reports, r)
 	}
-	played, lost := 0, 0
+	played, lost := 0, -laptop.ticksBy(in[0].heard[laptop.label][0]) // it captured while it waited for the name
 	for _, a := range report.Reconcile("c", reports).Accounts {
 		if !a.Confirmed {
 			t.Errorf("every party filed its report, and yet: %+v", a)

@@ -27,10 +27,10 @@ type feedback struct {
 }
 
 func (e *Endpoint) takeFeedback(now time.Duration, p *peer, counter uint32, b []byte) error {
-	if len(b) > 0 && b[0] == body.TagTally {
-		t, _, err := body.ParseTally(b)
-		if err == nil && e.hear(now, p, t) {
-			p.heardLeave(t, now)
+	if len(b) > 0 && b[0] == body.TagGoodbye {
+		g, _, err := body.ParseGoodbye(b)
+		if err == nil {
+			e.hear(now, p.account, g, false)
 		}
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/secure"
+	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
@@ -35,10 +36,12 @@ func TestACopyOfATokenCannotHangUpForItsOwner(t *testing.T) {
 
 		keys := secure.NewIdentity(rand.New(rand.NewPCG(1, 1)))
 		keys.Enter(granted.Key, nil)
-		tally := body.Tally{For: uint32(runs[b]), Leaving: true, Ruled: true, Content: true, Captured: body.Counts{200, 200}, Lost: body.Counts{7, 7}}
+		goodbye := body.Goodbye{
+			For: report.Tag(runs[b]), Sent: body.Reading{At: 4 * time.Second}, Leaving: true, Left: body.Reading{At: 4 * time.Second}, Content: true,
+			Owed: &body.Owed{End: body.Counts{200, 200}, MayEnd: body.Counts{200, 200}, Total: body.Counts{200, 200}}, Verdicts: &body.Verdicts{Lost: body.Counts{7, 7}},
+		}
 		header := binary.BigEndian.AppendUint64(wire.Header{Counter: 1}.Append(nil), runs[a])
-		times := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(4*time.Second)), uint64(4*time.Second))
-		thief.hello.Note.Sealed = keys.Greeting(0, runs[a]).Seal(header, body.Postscript{}.Append(tally.Append(body.Introduction{}.Append(times))))
+		thief.hello.Note.Sealed = keys.Greeting(0, runs[a]).Seal(header, goodbye.Append(nil))
 		w.restart(0)
 		w.insist(thief)
 		if w.talk(w.Now()-time.Second, a, b); len(eventsOf[event.Ledger](b)) > 0 {

@@ -177,5 +177,5 @@ func (e *Endpoint) takeAnswer(now time.Duration, p *peer, r *run, door *door, me
 
 // rekey forgets all that was learnt under other keys, which may have been an impostor's.
 func (r *run) rekey(keys *secure.Pair, theirs, answer []byte) {
-	*r = run{id: r.id, follows: r.follows, greeted: r.greeted, lead: new(clock.Lead), keys: keys, theirs: slices.Clone(theirs), answer: answer}
+	*r = run{id: r.id, greeted: r.greeted, lead: new(clock.Lead), keys: keys, theirs: slices.Clone(theirs), answer: answer}
 }

@@ -165,9 +165,8 @@ func TestAStepInTheDateIsNoSleepThoughItsRelayIsGone(t *testing.T) {
 }
 
 // Nothing answers after the step, so the page sees just what it would have after an hour's sleep.
-func TestAStepInTheDateIsNoSleepThoughNothingIsHeardAfterIt(t *testing.T) {
+func TestAStepInTheDateThatNothingIsHeardAfterIsReportedAsUnsure(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "W2f")
 	w := newWorld(t, 1)
 	a := w.gather(two...)[0]
 	w.isolate(a)
@@ -175,8 +174,8 @@ func TestAStepInTheDateIsNoSleepThoughNothingIsHeardAfterIt(t *testing.T) {
 	a.Leap(a.now())
 	w.run(2 * time.Second)
 	a.Hangup(a.now())
-	if r := w.filed(20*time.Second, a)[0]; r.Seconds != 5 {
-		t.Errorf("a call of 5 s lasted %d, and was %+v", r.Seconds, r.Streams)
+	if r := w.filed(20*time.Second, a)[0]; r.Seconds-r.UnsureSeconds != 5 || r.Streams[0].BadSeconds-r.UnsureSeconds > 5 {
+		t.Errorf("a call of 5 s lasted %d, %d of them unsure, and was %+v", r.Seconds, r.UnsureSeconds, r.Streams)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/channel"
 	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/ledger"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
@@ -140,7 +141,7 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 		return ErrBacklog
 	}
 	e.messages++
-	leaving := slices.DeleteFunc(slices.Concat(e.peers[:], e.former), func(p *peer) bool { return p == nil || !p.account.TheyClosed })
+	leaving := slices.DeleteFunc(slices.Concat(e.peers[:], e.former), func(p *peer) bool { return p == nil || !p.account.Parting() })
 	for _, m := range e.mail {
 		if !has(to, m) && !has(leaving, m) {
 			m.missed++ // in case the same stay returns
@@ -290,6 +291,6 @@ func (e *Endpoint) pace(p *peer) {
 func (e *Endpoint) delivering(now time.Duration, p *peer) bool {
 	m := p.mail
 	m.trim(now)
-	return p.present() && !p.account.Closed && !e.ending.impatient && len(m.unacked) > 0 &&
-		now < min(e.ending.at+settleFor, cmp.Or(e.ending.deliverBy, never), p.heardAt+stalledAfter, max(m.movedAt, e.ending.at)+stalledAfter)
+	return p.present() && !p.account.Stopped() && !e.book.Impatient() && len(m.unacked) > 0 &&
+		now < min(e.ending.at+ledger.SettleFor, cmp.Or(e.ending.deliverBy, never), p.heardAt+stalledAfter, max(m.movedAt, e.ending.at)+stalledAfter)
 }

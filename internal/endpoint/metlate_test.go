@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/protocol/report"
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // a crashes and dials again as b hangs up. b may play one frame of it, and then gets no packet for a while, so it hears late where its ledgers start.
@@ -43,7 +42,6 @@ func TestAPartyMetAfterAHangUpIsOwedNothingMoreOfAKindThatNeverPlayed(t *testing
 
 // No packet passes for 6 s. Meanwhile a and b hang up, c dials, and another device of a's dials. When c meets the first a at last, the second takes its place.
 func TestAPartyThatIsReplacedWhileItSettlesWithANewcomerIsReconciled(t *testing.T) {
-	need.Fix(t, "L5")
 	for seed := range uint64(12) {
 		w := newWorld(t, seed)
 		w.lag = 40 * time.Millisecond

@@ -157,7 +157,7 @@ func TestFramesBetweenARejoinAndTheMeetingHaveVerdicts(t *testing.T) {
 	ledgers := w.filed(2*time.Second, a)[0].Ledgers
 	for _, l := range ledgers {
 		from := map[string]*device{"a": a, "b": b}[l.From]
-		if !l.Confirmed || l.First < from.ticksBy(dialled) || l.First > from.ticksBy(dialled+300*time.Millisecond) {
+		if !l.Confirmed || l.Unheard > 0 || l.First < from.ticksBy(dialled-4*hop) || l.First > from.ticksBy(dialled) {
 			t.Errorf("%d had been captured when a dialled again: %+v", from.ticksBy(dialled), l)
 		}
 	}
@@ -359,6 +359,39 @@ func TestARejoinWhoseQuestionIsNeverAnsweredIsNotSettledFromTheMeeting(t *testin
 					t.Errorf("slow notes: %v; a path for %v; frames from %d were owed: %+v", slowNotes, lasts, owed, l)
 				}
 			}
+		}
+	}
+}
+
+// An end can confirm only with the other's count, and any hang-up can be outlasted by a sleep.
+func TestAPartyWhosePeerSleepsThroughItsHangUpSaysUnconfirmedAndTheStoreSettles(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(two...)
+	a, b := in[0], in[1]
+	b.off = true
+	w.run(time.Second)
+	a.Hangup(w.now())
+	until := w.Now()
+	w.run(25 * time.Second)
+	b.off = false
+	w.run(5 * time.Second)
+	b.Hangup(w.now())
+	reports := w.filed(25*time.Second, in...)
+	if l := reports[0].Ledgers; len(l) != 4 || slices.ContainsFunc(l, func(l report.Ledger) bool { return l.Confirmed }) {
+		t.Errorf("a never had b's counts, and wrote %+v", l)
+	}
+	c := report.Reconcile("c", reports)
+	if !c.Reconciled || len(c.Accounts) != 4 {
+		t.Errorf("the accounts are %+v", c.Accounts)
+	}
+	for _, l := range c.Accounts {
+		from, to := a, b
+		if l.From == "b" {
+			from, to = b, a
+		}
+		if !brackets(l, 0, from.ticksBy(until), 5) || l.Unheard > 0 || l.Kind == "audio" && l.Played != len(to.heard[from.label]) {
+			t.Errorf("%d were owed, and %d sounds played: %+v", from.ticksBy(until), len(to.heard[from.label]), l)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (e *Endpoint) watchUnmet(now time.Duration) {
 // strangers yields those whom the coordinators have in the call but we have not met, and when we first heard of each.
 func (e *Endpoint) strangers(yield func(name string, since time.Duration) bool) {
 	for slot, p := range e.peers {
-		if !e.notes.strangers[slot] || p != nil && p.run != nil {
+		if a := e.notes.accounts[slot]; a == nil || a.Parting() || p != nil && p.run != nil {
 			continue
 		}
 		if name := e.notes.read[slot].Party; name != e.c.Party && !e.met(name) && !yield(name, e.notes.firstAt[slot]) {

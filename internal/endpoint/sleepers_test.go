@@ -74,27 +74,6 @@ func TestASleeperGivesAVerdictOnEachFrameOfANameThatRejoinedMeanwhile(t *testing
 	}
 }
 
-func TestLedgersSettleThoughOneEndSleepsThroughTheOthersHangUp(t *testing.T) {
-	need.Time(t)
-	need.Fix(t, "Z3")
-	w := newWorld(t, 1)
-	in := w.gather(two...)
-	in[1].off = true
-	w.run(time.Second)
-	in[0].Hangup(w.now())
-	w.run(25 * time.Second)
-	in[1].off = false
-	w.run(5 * time.Second)
-	in[1].Hangup(w.now())
-	for _, r := range w.filed(25*time.Second, in...) {
-		for _, l := range r.Ledgers {
-			if !l.Confirmed {
-				t.Errorf("both lived to hang up, and %s has %+v", r.Party, l)
-			}
-		}
-	}
-}
-
 // Nobody dials again.
 func TestPairsThatBeganApartJoinUpByThemselves(t *testing.T) {
 	need.Time(t)

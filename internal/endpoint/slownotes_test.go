@@ -44,7 +44,6 @@ func TestPartiesThatMeetAfterHangingUpSettleThoughTheirNotesAreSlow(t *testing.T
 }
 
 func TestPartiesThatNeverMeetSettleThoughTheirNotesAreSlow(t *testing.T) {
-	need.Fix(t, "W2i")
 	settleUnmet(t, 1, 400*time.Millisecond, false, two...)
 }
 

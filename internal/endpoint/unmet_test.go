@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -27,6 +28,14 @@ func (w *world) befall(dice *rand.Rand, in ...*device) (story string, leapt bool
 	d.poll()
 	w.run(time.Second)
 	return fmt.Sprintf("%s %s for %v; ", d.who.Party, []string{"freezes", "sleeps as a page", "waits, and its date steps", "is cut off", "waits"}[min(what, 4)], lasts), leapt
+}
+
+// brackets reports whether an account is true to the frames from start until end having been owed. Each is counted or
+// unheard, and no more than slack beyond either edge are counted.
+func brackets(a report.Account, start, end, slack int) bool {
+	mayFirst := a.First - a.UnheardBefore
+	counted := a.Captured == 0 || a.First >= start-slack && a.First+a.Captured <= end+slack
+	return counted && mayFirst <= start && mayFirst+a.Captured+a.Unheard >= end
 }
 
 // A ledger that is confirmed, by its ends or by the store, has all the frames of the time that the two shared, and few more.
@@ -62,13 +71,13 @@ func TestPartiesThatNeverMeetConfirmNoWrongCountWhateverBefallsThem(t *testing.T
 		for _, l := range report.Reconcile("c", w.filed(20*time.Second, in...)).Accounts {
 			d := map[string]*device{"a": in[0], "b": in[1]}[l.From]
 			start, end := d.ticksBy(from), d.ticksBy(until)
-			if l.Confirmed && (l.First > start+1 || l.First < start-80 || l.First+l.Lost < end || l.First+l.Lost > end+80) || l.State == report.Disputed {
+			if l.Confirmed && (!brackets(l, start, end, 80) || !leaps && l.Unheard > 0) || l.State == report.Disputed {
 				t.Errorf("seed %d: %sframes %d to %d were owed: %+v", seed, story, start, end, l)
 			} else if l.State == report.Agreed {
 				agreed++
 			}
 		}
-		if agreed != 4 && !leaps && (seed%4 != 0 || w.aged <= 0) {
+		if agreed != 4 {
 			t.Errorf("seed %d: %s%d of 4 ledgers agree", seed, story, agreed)
 		}
 	}
@@ -87,15 +96,16 @@ func TestALedgerStartsWhereTheSecondDialledThoughTheyMeetLate(t *testing.T) {
 		from := w.Now()
 		in = append(in, w.dial("b", "b's"))
 		w.run(time.Second)
-		after, _ := w.befall(dice, in...)
+		after, leapt := w.befall(dice, in...)
 		w.unrelayed = false
 		w.run(8 * time.Second)
+		until := w.Now()
 		for _, d := range in {
 			d.Hangup(d.now())
 		}
 		for _, l := range report.Reconcile("c", w.filed(2*time.Second, in...)).Accounts {
 			d := map[string]*device{"a": in[0], "b": in[1]}[l.From]
-			if start := d.ticksBy(from); l.State != report.Agreed || l.Played == 0 || l.First > start+15 || l.First < start-80 {
+			if start := d.ticksBy(from); l.State != report.Agreed || l.Played == 0 || !brackets(l, start, d.ticksBy(until), 80) || !leapt && l.Unheard > 0 {
 				t.Errorf("seed %d: %sb dials; %sframes from %d were owed: %+v", seed, before, after, start, l)
 			}
 		}
@@ -126,7 +136,6 @@ func TestACoordinatorThatAgesANoteCannotMoveAHangUpAcrossASleep(t *testing.T) {
 // Had b slept for that minute, it would be owed a minute more.
 func TestPartiesThatNeverMeetSettleThoughADateStepsWhileTheyWait(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "W2e")
 	w := newWorld(t, 1)
 	w.unrelayed = true
 	a, b := w.gather("a")[0], w.gather("b")[0]
@@ -135,7 +144,14 @@ func TestPartiesThatNeverMeetSettleThoughADateStepsWhileTheyWait(t *testing.T) {
 	w.run(time.Second)
 	a.Hangup(a.now())
 	b.Hangup(b.now())
-	if c := report.Reconcile("c", w.filed(5*time.Second, a, b)); !c.Reconciled {
+	c := report.Reconcile("c", w.filed(5*time.Second, a, b))
+	for _, l := range c.Accounts {
+		d := map[string]*device{"a": a, "b": b}[l.From]
+		if l.State != report.Agreed || !brackets(l, d.ticksBy(3*time.Second), d.ticksBy(7*time.Second), 15) {
+			t.Errorf("they shared the time from 3 s to 7 s: %+v", l)
+		}
+	}
+	if !c.Reconciled || len(c.Accounts) != 4 {
 		t.Errorf("the accounts are %+v", c.Accounts)
 	}
 }
@@ -160,8 +176,8 @@ func TestALedgerHasTheFramesFromBeforeAStepThatNoNotePreceded(t *testing.T) {
 	}
 }
 
-// The same, but either clock may leap, by a sleep or a step, and b may be a rejoin. A ledger whose start cannot be shown says so.
-func TestNoLedgerIsConfirmedWhoseStartALeapHasHidden(t *testing.T) {
+// The same, but either clock may leap, by a sleep or a step, and b may be a rejoin. Frames that may be from before b dialled are unheard.
+func TestFramesAreUnheardWhereALeapHasHiddenALedgersStart(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
 	for c := range 8 {
@@ -193,9 +209,9 @@ func TestNoLedgerIsConfirmedWhoseStartALeapHasHidden(t *testing.T) {
 			if l.From != "a" || l.Meeting != reports[1].Ledgers[0].Meeting {
 				continue
 			}
-			// Only a sender's sleep and a receiver's step add no frame to those that are owed in any case.
-			if provable := senders == sleeps; l.Played == 0 || l.First < start-75 ||
-				provable && (l.State != report.Agreed || l.First > start+15) || !provable && (l.Confirmed || !l.Unplaced) {
+			// Only after a sender's sleep or a receiver's step were all the frames that were owed surely so.
+			counted := l.First <= start+15
+			if l.State != report.Agreed || l.Played == 0 || !brackets(l, start, l.First+l.Captured, 75) || counted != (senders == sleeps) {
 				t.Errorf("case %d: frames from %d were owed: %+v", c, start, l)
 			}
 			for _, own := range slices.Concat(reports[0].Ledgers, reports[1].Ledgers) {
@@ -226,7 +242,6 @@ func TestACallReconcilesWhoseSecondPartyDialledWhileAPageSlept(t *testing.T) {
 // Both ends see just what they would if b's date had stepped, and it had dialled that much later.
 func TestCoordinatorsThatCallASleepAStepCannotMakeALedgerStartLate(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "W2j")
 	w := newWorld(t, 1)
 	a := w.gather("a")[0]
 	w.isolate(a)
@@ -240,7 +255,7 @@ func TestCoordinatorsThatCallASleepAStepCannotMakeALedgerStartLate(t *testing.T)
 	a.Hangup(a.now())
 	b.Hangup(b.now())
 	for _, l := range report.Reconcile("c", w.filed(2*time.Second, a, b)).Accounts {
-		if l.From == "a" && l.Confirmed && l.First > start+15 {
+		if l.State != report.Agreed || l.From == "a" && l.First-l.UnheardBefore > start {
 			t.Errorf("frames from %d were owed: %+v", start, l)
 		}
 	}
@@ -345,7 +360,7 @@ func dialsAsOthersLeave(t *testing.T, while time.Duration) {
 	w := newWorld(t, 1)
 	in := w.gather(two...)
 	w.run(8 * time.Second)
-	c := w.dial("c", "c's")
+	dialled, c := w.Now(), w.dial("c", "c's")
 	w.drops, in[0].cut = func(to netip.AddrPort, _ int) bool { return to == c.addr }, [3]bool{true, true, true}
 	w.After(while, func() { w.drops, in[0].cut = nil, [3]bool{} })
 	if w.run(300 * time.Millisecond); !c.Admitted() {
@@ -355,8 +370,14 @@ func dialsAsOthersLeave(t *testing.T, while time.Duration) {
 		d.Hangup(d.now())
 	}
 	call := report.Reconcile("c", w.filed(40*time.Second, in[0], in[1], c))
-	if !slices.ContainsFunc(call.Accounts, func(l report.Account) bool { return l.From == "a" && l.To == "c" }) {
-		t.Errorf("no account of a to c, and reconciled is %v with %d accounts", call.Reconciled, len(call.Accounts))
+	if !call.Reconciled || len(call.Accounts) != 12 {
+		t.Errorf("reconciled is %v with %d accounts", call.Reconciled, len(call.Accounts))
+	}
+	for _, l := range call.Accounts {
+		d := map[string]*device{"a": in[0], "b": in[1], "c": c}[l.From]
+		if (l.From == "c" || l.To == "c") && !brackets(l, d.ticksBy(dialled), d.ticksBy(dialled+300*time.Millisecond), 15) {
+			t.Errorf("c shared 300 ms with each: %+v", l)
+		}
 	}
 }
 
@@ -366,14 +387,13 @@ func TestAPartyThatDialsJustBeforeAnotherHangsUpHasAnAccountWithIt(t *testing.T)
 
 func TestAPartyThatDialsJustBeforeAnotherHangsUpUnheardHasAnAccountWithIt(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "L2")
 	dialsAsOthersLeave(t, 3*time.Second)
 }
 
-func TestARedialJustAfterAHangUpPutsNoFrameInTwoAccounts(t *testing.T) {
+// A stay plays on for 400 ms after it hangs up, so its next may be there for the same frames, as any other receiver might.
+func TestAccountsAreByStayAndEachHasItsOwnStaysVerdicts(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "E20")
-	for gap := time.Duration(0); gap < 300*time.Millisecond && !t.Failed(); gap += 20 * time.Millisecond {
+	for gap := time.Duration(0); gap < 300*time.Millisecond; gap += 20 * time.Millisecond {
 		w := newWorld(t, 1)
 		a, b := w.gather("a")[0], w.gather("b")[0]
 		w.run(3 * time.Second)
@@ -383,11 +403,24 @@ func TestARedialJustAfterAHangUpPutsNoFrameInTwoAccounts(t *testing.T) {
 		w.run(5 * time.Second)
 		a.Hangup(a.now())
 		again.Hangup(again.now())
-		accounts := report.Reconcile("c", w.filed(25*time.Second, a, b, again)).Accounts
-		for _, l := range accounts {
-			for _, next := range accounts {
-				if l.To == "b" && next.To == "b" && l.Kind == next.Kind && l.First < next.First && next.First < l.First+l.Captured {
-					t.Errorf("a redial after %v: %+v overlaps %+v", gap, l.Ledger, next.Ledger)
+		c := report.Reconcile("c", w.filed(25*time.Second, a, b, again))
+		if !c.Reconciled || len(c.Accounts) != 8 {
+			t.Errorf("a redial after %v: the accounts are %+v", gap, c.Accounts)
+		}
+		for _, l := range c.Accounts {
+			to := again
+			if l.Meeting == report.TagOf(a.Stay())^report.TagOf(b.Stay()) {
+				to = b
+			}
+			if l.To != "b" || l.Kind != "audio" {
+				continue
+			}
+			if played := len(to.heard[a.label]); l.Played != played || l.Captured != l.Played+l.Lost {
+				t.Errorf("a redial after %v: %s played %d: %+v", gap, to.label, played, l)
+			}
+			for n := l.First; l.State == report.Agreed && n < l.First+l.Captured; n++ {
+				if !to.ruled[fmt.Sprint(fmt.Sprint("a", 0, event.Audio), " ", n)] {
+					t.Fatalf("a redial after %v: %s gave frame %d no verdict: %+v", gap, to.label, n, l)
 				}
 			}
 		}

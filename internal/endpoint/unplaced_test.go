@@ -76,7 +76,7 @@ func TestAHangUpThatCannotBePlacedConfirmsNoFrameInDoubt(t *testing.T) {
 	for _, leaps := range [][2][2]time.Duration{{second, first}, {first, second}} {
 		owed, accounts := leapAround(t, leaps[0], leaps[1])
 		for _, l := range accounts {
-			if l.To == "a" && (l.State != report.Settled || l.Captured > owed || l.Captured+l.Unheard < owed) || l.To == "b" && l.State != report.Agreed {
+			if l.State != report.Agreed || l.To == "a" && (l.Captured > owed || l.Captured+l.Unheard < owed || l.Unheard > int(4200*time.Millisecond/tick)) {
 				t.Errorf("%v: %d were owed to a: %+v", leaps, owed, l)
 			}
 		}
@@ -85,7 +85,6 @@ func TestAHangUpThatCannotBePlacedConfirmsNoFrameInDoubt(t *testing.T) {
 
 func TestLedgersSettleThoughAHangUpLiesBetweenAStepInTheDateAndASleep(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "W2e")
 	_, accounts := leapAround(t, [2]time.Duration{1: 4 * time.Second}, [2]time.Duration{4 * time.Second})
 	for _, l := range accounts {
 		if l.State != report.Agreed {

@@ -30,7 +30,7 @@ func visits(t *testing.T) []report.Report {
 	return w.filed(25*time.Second, append(patients, clinic)...)
 }
 
-func TestACallReconcilesThoughAPartyMetMoreStaysThanItsReportHolds(t *testing.T) {
+func TestACallOfManyVisitsReconcilesOnlyWithEveryReport(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
 	reports := visits(t)
@@ -38,7 +38,7 @@ func TestACallReconcilesThoughAPartyMetMoreStaysThanItsReportHolds(t *testing.T)
 		t.Errorf("of %d accounts these are unconfirmed: %+v", len(c.Accounts), slices.DeleteFunc(c.Accounts, func(a report.Account) bool { return a.Confirmed }))
 	}
 	for i := range reports {
-		// Only the count of what the clinic left out is to show that the report is missing.
+		// Only the ledgers are to show that the report is missing.
 		rest := slices.Delete(slices.Clone(reports), i, i+1)
 		for j := range rest {
 			rest[j].Others = nil
@@ -52,7 +52,6 @@ func TestACallReconcilesThoughAPartyMetMoreStaysThanItsReportHolds(t *testing.T)
 func TestAReportHasEveryStayThatItsPartyMet(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "H5")
 	if r := visits(t)[43]; len(r.Ledgers) != 4*43 || len(r.Streams) != 43 {
 		t.Errorf("it has %d ledgers and %d streams of 43 stays", len(r.Ledgers), len(r.Streams))
 	}

@@ -51,9 +51,12 @@ func TestEveryBodyReadsBackAsWritten(t *testing.T) {
 	readPresence, err := ParsePresence(presence.Append(nil))
 	same(readPresence, presence, err)
 
-	tally := Tally{For: 5, At: time.Minute, Leaving: true, Ruled: true, Captured: Counts{3000, 1800}, Lost: Counts{1, 2}}
-	readTally, _, err := ParseTally(tally.Append(nil))
-	same(readTally, tally, err)
+	goodbye := Goodbye{
+		For: 5, Sent: Reading{time.Hour, time.Second}, Leaving: true, Left: Reading{At: time.Minute}, Heard: []Crossing{{Arrived: Reading{At: time.Second}}},
+		Owed: &Owed{End: Counts{3000, 1800}, MayEnd: Counts{3001, 1800}, Total: Counts{3002, 1800}}, Verdicts: &Verdicts{Lost: Counts{1, 2}, Assumed: Counts{3}},
+	}
+	readGoodbye, _, err := ParseGoodbye(goodbye.Append(nil))
+	same(readGoodbye, goodbye, err)
 
 	media, b := sampleMedia()
 	var readMedia Media
@@ -73,7 +76,7 @@ func TestTheLargestRepairFitsADatagram(t *testing.T) {
 func FuzzParsers(f *testing.F) {
 	report, presence := sampleReport(), samplePresence()
 	_, media := sampleMedia()
-	for _, seed := range [][]byte{report.Append(AppendReports(nil, 0)), presence.Append(nil), media, Tally{}.Append(nil), nil} {
+	for _, seed := range [][]byte{report.Append(AppendReports(nil, 0)), presence.Append(nil), media, Goodbye{}.Append(nil), nil} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -81,9 +84,7 @@ func FuzzParsers(f *testing.F) {
 		ParsePiece(b)
 		ParseVideo(b)
 		ParsePresence(b)
-		ParseIntroduction(b)
-		ParseTally(b)
-		ParsePostscript(b)
+		ParseGoodbye(b)
 		var r Report
 		if _, found, err := r.ParseFor(2, b); !found || err != nil {
 			return

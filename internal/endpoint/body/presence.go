@@ -2,7 +2,6 @@ package body
 
 import (
 	"encoding/binary"
-	"math"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/clock"
@@ -22,13 +21,14 @@ type Presence struct {
 	// Floor is the least that this packet spends on the writer's link, if that is declared long.
 	Floor time.Duration
 	// Leapt, unless it is 0, is when the writer's clock last leapt. Nothing that was learnt of it before then holds.
-	Leapt time.Duration
-	// Introduction is left out once the reader is known to have it, but for one that says only Unfiled.
+	// LeaptBy is how far it has leapt in all.
+	Leapt, LeaptBy time.Duration
+	// Introduction is left out once the reader is known to have it.
 	*Introduction
 	// Acquainted says that the writer has accepted the reader's run, and can time its frames.
 	Acquainted bool
-	// Returning says that the writer accepted another stay of the reader's name before this one.
-	Returning bool
+	// Leaving says that the writer has hung up.
+	Leaving bool
 	// Deaf says that the writer has long heard nothing from the reader.
 	Deaf  bool
 	Route []byte
@@ -43,41 +43,26 @@ type Echo struct {
 
 // An Introduction is what a party needs to know of another, once.
 type Introduction struct {
-	// Badge is a meet.Badge. A note needs none, since its coordinator says whose it is.
+	// Badge is a meet.Badge.
 	Badge       []byte
 	ReceiveOnly bool
-	// Follows says that the writer has known another run in the reader's slot.
-	Follows bool
-	// Uneven says that the writer has not captured at an even pace since it dialled, so that Captured does not show how many it had earlier.
-	Uneven bool
-	// Unfiled is as in a Tally, which the writer may have no time to deliver.
-	Unfiled  bool
-	Captured Counts
+	Captured    Counts
 }
 
 // Append appends the introduction.
 func (i Introduction) Append(b []byte) []byte {
-	return i.Captured.append(appendBytes(append(b, flags(i.ReceiveOnly, i.Follows, i.Uneven, i.Unfiled)), i.Badge))
+	return i.Captured.append(appendBytes(append(b, flags(i.ReceiveOnly)), i.Badge))
 }
 
 func (r *reader) introduction() *Introduction {
 	is := r.byte()
-	i := &Introduction{ReceiveOnly: is&1 != 0, Follows: is&2 != 0, Uneven: is&4 != 0, Unfiled: is&8 != 0, Badge: r.bytes(), Captured: r.counts()}
-	// No camera gets half way to wrapping in a year, so a stream that starts there cannot wrap either.
-	r.bad = r.bad || max(i.Captured[0], i.Captured[1]) > math.MaxUint32/2
+	i := &Introduction{ReceiveOnly: is&1 != 0, Badge: r.bytes(), Captured: r.counts()}
 	return i
-}
-
-// ParseIntroduction reads an introduction, and returns what follows it.
-func ParseIntroduction(b []byte) (*Introduction, []byte, error) {
-	r := reader{rest: b}
-	i := r.introduction()
-	return i, r.rest, r.err()
 }
 
 // Append appends the presence.
 func (p *Presence) Append(b []byte) []byte {
-	b = append(b, flags(p.Timed, p.Introduction != nil, p.Acquainted, p.Floor > 0, p.Returning, p.Leapt > 0, len(p.Echoes) > 0, p.Deaf))
+	b = append(b, flags(p.Timed, p.Introduction != nil, p.Acquainted, p.Floor > 0, p.Leaving, p.Leapt > 0, len(p.Echoes) > 0, p.Deaf))
 	b = appendTime(b, p.Sent, Tick)
 	for _, e := range p.Echoes {
 		b = appendTime(binary.BigEndian.AppendUint32(b, e.Run), e.Sent, Tick)
@@ -90,7 +75,7 @@ func (p *Presence) Append(b []byte) []byte {
 		b = appendTime(b, p.Floor, time.Millisecond)
 	}
 	if p.Leapt > 0 {
-		b = appendTime(b, p.Leapt, time.Millisecond)
+		b = appendTime(appendTime(b, p.Leapt, time.Millisecond), p.LeaptBy, Tick)
 	}
 	if p.Introduction != nil {
 		b = p.Introduction.Append(b)
@@ -102,7 +87,7 @@ func (p *Presence) Append(b []byte) []byte {
 func ParsePresence(b []byte) (Presence, error) {
 	r := reader{rest: b}
 	has := r.byte()
-	p := Presence{Timed: has&1 != 0, Acquainted: has&4 != 0, Returning: has&16 != 0, Deaf: has&128 != 0, Sent: r.time(Tick)}
+	p := Presence{Timed: has&1 != 0, Acquainted: has&4 != 0, Leaving: has&16 != 0, Deaf: has&128 != 0, Sent: r.time(Tick)}
 	if has&64 != 0 {
 		p.Echoes = append(p.Echoes, Echo{r.uint32(), r.time(Tick), clock.Claim{Lead: r.offset(), Declared: r.time(time.Millisecond)}})
 	}
@@ -114,7 +99,7 @@ func ParsePresence(b []byte) (Presence, error) {
 		p.Floor = r.time(time.Millisecond)
 	}
 	if has&32 != 0 {
-		p.Leapt = r.time(time.Millisecond)
+		p.Leapt, p.LeaptBy = r.time(time.Millisecond), r.time(Tick)
 	}
 	if has&2 != 0 {
 		p.Introduction = r.introduction()

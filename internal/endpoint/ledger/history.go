@@ -89,16 +89,3 @@ func (h *History) Before(t time.Duration, all body.Counts) body.Counts {
 	}
 	return all
 }
-
-// Even reports whether every frame was captured within so long of an even pace from time 0 until now.
-func (h *History) Even(now, within time.Duration) bool {
-	for _, kept := range h {
-		for _, s := range kept {
-			even := time.Duration(float64(now) * float64(s.number) / float64(kept[len(kept)-1].number+1))
-			if (s.at-even).Abs()+s.off > within {
-				return false
-			}
-		}
-	}
-	return true
-}

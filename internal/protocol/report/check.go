@@ -28,17 +28,23 @@ func (r Report) Check() error {
 	if err := errors.Join(CheckName("call", r.Call), CheckName("party", r.Party)); err != nil {
 		return err
 	}
-	if (r.Stay != "" || r.Issued != 0) && !validStay(r.Stay) {
+	if r.Format != 0 && r.Format != Format {
+		return fmt.Errorf("the report is of format %d, and this release reads formats up to %d", r.Format, Format)
+	}
+	if min(r.Part, r.Parts) < 0 || r.Format == 0 && r.Part+r.Parts+len(r.Unmet) != 0 {
+		return errors.New("part, parts and unmet need a format, and must not be negative")
+	}
+	if needed := r.Stay != "" || r.Issued != 0 || r.Format != 0; needed && !validStay(r.Stay) {
 		return errors.New("stay must be 16 hexadecimal digits, in lower case")
 	}
 	if r.Started.IsZero() || min(r.Seconds, r.UnsureSeconds) < 0 {
 		return errors.New("started must be set, and seconds must not be negative")
 	}
-	for i, l := range r.Ledgers {
+	for i, l := range slices.Concat(r.Ledgers, r.Unmet) {
 		switch {
 		case l.From != r.Party && l.To != r.Party:
 			return fmt.Errorf("ledger %d is neither from nor to %s", i, r.Party)
-		case min(l.First, l.Captured, l.Played, l.Lost) < 0:
+		case min(l.First, l.Captured, l.Played, l.Lost, l.UnheardBefore, l.Unheard-l.UnheardBefore, l.Total, l.PlayedAssumed) < 0:
 			return fmt.Errorf("ledger %d has a negative count", i)
 		}
 	}

@@ -2,10 +2,12 @@ package promises_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
@@ -42,7 +44,7 @@ core: [{between: [clinic, tech], blocked: true}]
 }
 
 // At 5 kbit/s these queues are 48 s and 160 s deep. Hangup has no deadline to speak of.
-func TestLedgersSettleHoweverDeepTheQueue(t *testing.T) {
+func TestLedgersSettleOrSayUnconfirmedHoweverDeepTheQueue(t *testing.T) {
 	need.Time(t)
 	for _, bytes := range []int{30_000, 100_000} {
 		thin, free := fmt.Sprintf("{trace: testdata/falls-to-5.csv, queue_bytes: %d}", bytes), "{kbps: 1000, delay: 25ms}"
@@ -50,9 +52,10 @@ func TestLedgersSettleHoweverDeepTheQueue(t *testing.T) {
 			t.Run(fmt.Sprint(bytes, way), func(t *testing.T) {
 				t.Parallel()
 				if bytes > 30_000 || way == "both" { // there and back takes longer than the minute that Hangup may
-					need.Fix(t, "E8b")
+					confirmsNothingWrong(t, behind(t, link[0], link[1]))
+				} else {
+					settlesBehind(t, link[0], link[1])
 				}
-				settlesBehind(t, link[0], link[1])
 			})
 		}
 	}
@@ -66,8 +69,8 @@ func TestLedgersSettleOnceADeepQueueIsLeftToDrain(t *testing.T) {
 	settlesBehind(t, free, thin)
 }
 
-func settlesBehind(t *testing.T, up, down string) {
-	verdict := simtest.StartWith(t, simtest.Load(t, fmt.Sprintf(`
+func behind(t *testing.T, up, down string) *simtest.Call {
+	return simtest.StartWith(t, simtest.Load(t, fmt.Sprintf(`
 name: trickle
 duration: 90s
 seed: 1
@@ -76,8 +79,36 @@ parties:
   - {id: clinic, region: eu, networks: [{name: g3, up: %s, down: %s}]}
   - {id: tech, region: eu, networks: [{name: dsl, up: {kbps: 1000, delay: 10ms}, down: {kbps: 3000, delay: 10ms}}]}
 core: [{between: [clinic, tech], blocked: true}]
-`, up, down)), sim.Options{Linger: 8 * time.Minute}).Verdict()
-	for _, broken := range verdict.Broken {
+`, up, down)), sim.Options{Linger: 8 * time.Minute})
+}
+
+// confirmsNothingWrong is for a call whose goodbyes may not all arrive. Each end still writes its ledgers, and any that it confirms are true.
+func confirmsNothingWrong(t *testing.T, call *simtest.Call) {
+	for _, broken := range call.Verdict().Broken {
+		unsaid, about := map[string]string{"accounted": "has 0 verdicts", "reconciled": "confirmed ledgers, expected 2"}[broken.Name]
+		if about && !strings.Contains(broken.What, unsaid) {
+			t.Fatal(broken.What)
+		}
+	}
+	wrote := map[[3]string][]record.Ledger{}
+	for _, party := range []string{"clinic", "tech"} {
+		for _, l := range record.All[record.Ledger](call.Records()[party]) {
+			stream := [3]string{l.From, l.To, l.Kind}
+			wrote[stream] = append(wrote[stream], l)
+		}
+	}
+	for _, both := range wrote {
+		if len(both) != 2 {
+			t.Errorf("the two ends wrote %+v", both)
+		}
+	}
+	if len(wrote) != 4 {
+		t.Errorf("the ledgers are %+v", wrote)
+	}
+}
+
+func settlesBehind(t *testing.T, up, down string) {
+	for _, broken := range behind(t, up, down).Verdict().Broken {
 		if broken.Name == "reconciled" || broken.Name == "accounted" {
 			t.Fatal(broken.Name, ": ", broken.What)
 		}
@@ -85,10 +116,9 @@ core: [{between: [clinic, tech], blocked: true}]
 }
 
 // At 5 kbit/s this queue is 48 s deep, which the run's hang-up does not outlast.
-func TestLedgersSettleBehindAQueueThatIsDeeperThanAHangUpIsLong(t *testing.T) {
+func TestLedgersSayUnconfirmedBehindAQueueThatIsDeeperThanAHangUpIsLong(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "E8b")
-	verdict := simtest.Start(t, `
+	call := simtest.Start(t, `
 name: trickle
 duration: 90s
 seed: 1
@@ -97,10 +127,12 @@ parties:
   - {id: clinic, region: eu, networks: [{name: g3, up: {trace: testdata/falls-to-5.csv, queue_bytes: 30000}, down: {kbps: 1000, delay: 25ms}}]}
   - {id: tech, region: eu, networks: [{name: dsl, up: {kbps: 1000, delay: 10ms}, down: {kbps: 3000, delay: 10ms}}]}
 core: [{between: [clinic, tech], blocked: true}]
-`).Verdict()
-	for _, broken := range verdict.Broken {
-		if broken.Name == "reconciled" {
-			t.Fatal(broken.What)
+`)
+	confirmsNothingWrong(t, call)
+	for _, l := range record.All[record.Ledger](call.Records()["tech"]) {
+		if !l.Confirmed {
+			return
 		}
 	}
+	t.Error("the tech confirmed every ledger, so the test shows nothing")
 }

@@ -1,0 +1,55 @@
+# One function settles a ledger
+
+This replaces the negotiation of [ledgers.md](ledgers.md).
+
+## The problem
+
+The two ends negotiated where a ledger starts and stops: by a proportion in the introduction, a question and answer in the channel, tallies that were cut once,
+and postscripts to notes, with relays' and coordinators' clocks as witnesses. Each failure had become another state, and when the states ran out the account waited for ever.
+Five known bugs were left (W2i, W2e, W2j, L2, L5), each with an entry that said that no fix was possible. All of those proofs assumed that a ledger must cover exactly the time that both were there, or else not be confirmed.
+An independent review pointed out that nobody had asked for that, and gave a model of the alternative.
+
+## The design
+
+A ledger may say that it does not know. The sender states which frames were surely owed and which may have been. The receiver states its verdicts. `report.Settle` widens the first to cover the second, and counts the rest as `unheard`.
+It cannot fail between honest ends, so it does not matter who calls it, or when.
+
+- **One kind of evidence.** A *crossing* says that one clock read this no later than the other read that. Packets, echoes, notes, being listed by a coordinator and vouched time all give crossings. A reading has the sum of the clock's leaps, so a duration is a range.
+- **An account belongs to a stay, not to a slot.** It is opened when a coordinator or a packet names the stay. Slots, keys and namesakes come and go without touching it, which ended L5, the resumed ledgers, and the accepting of peers by note.
+- **The later of two stays always knows of the earlier.** So the store needs nothing from the roster for L2. The earlier one files what it captured since a coordinator last listed the call.
+
+FIGURES
+
+## What failed, and wrong guesses
+
+- **Verdicts first.** The receiver's statement needs nothing from the sender, so at first it went in the first goodbye. Behind a deep queue the sender then confirmed 4,273 lost frames of which the receiver had announced 56. The count was true, but a confirmed ledger must match the receiver's own events.
+  Verdicts now follow the sender's word. That would add a trip to every hang-up, so a sender that has seen its peer still there within 400 ms of its own hang-up says what it owed at once.
+- **Frames from before dialling.** A restarted party writes the ticks that it missed, and they were owed a second time. They are now owed to nobody. That replaced the rule that a rejoin's ledger starts at its place.
+- **An exact start.** Two processes that start together dial a millisecond apart, and frame 0 then had no verdict. Two who dial within a second still answer for everything.
+- **The model found two errors of a millisecond,** both where a frame is captured at the instant of waking, when the time awake has not moved.
+- **Closing the oldest of 16 open accounts** shut out a sleeper that came back after 18 guests had crashed. There are now 256, and one that is closed for room is forgotten.
+- **I expected to need a message at the start** to say where the ledger begins. The echoes in each Presence already bound it. The few frames from before the first that played are announced as lost when the ledger is settled.
+
+## What it costs
+
+- A page whose clock leaps before it has exchanged a word with its peer used to get an exact start, by believing a coordinator's clock. Those frames are now `unheard`. That belief was W2j.
+- The doubt that counts as lost is 1.5 s at either end. For parties that had met it was 20 frames at the end.
+- A stay that waits 5 s for its name loses those frames, as any slow set-up does.
+- Where no packet has passed lately, or both directions are queued, settling takes three one-way trips where it took two.
+- A stay that never hears a word from a listed one has all its later frames `unheard` in that account, since nothing says when the other left.
+
+## Reports in parts
+
+A report had room for 40 stays and left out the rest (H5). Closed accounts now go to the outbox in parts, cut by size at a third of the limit, so long names cannot overflow one. The last part keeps the stay's id.
+Cutting at 40 meetings was the first plan, but with the longest names and the new counts 160 ledgers take 64 kB.
+A limit on the number of parts was rejected: it would lose data silently, whereas a part that finds no room under the token's 6.5 MB waits in the outbox.
+
+## Limits, with their proofs
+
+| | Why it cannot be known, or kept | What the product says |
+|---|---|---|
+| E8b, Z3 | An end confirms only with the other's count, and a sleep or a queue can outlast any bounded hang-up. | Unconfirmed. The store settles it. |
+| E4c | A sleeper looks like a crash, and memory is finite, so a sender must hold up the whole group or drop. | `Undelivered` and `Missed`. |
+| W2f | A sleep and a step in the date give a page the same readings. | `unsure_seconds`. |
+
+E20 was no wrong answer. Two stays of one name each give a frame one verdict, as two receivers would.
