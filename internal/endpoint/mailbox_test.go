@@ -421,3 +421,18 @@ func TestAPartyThatHasHungUpMissesNoMessageThatIsSentAfterwards(t *testing.T) {
 		t.Errorf("b was told %+v", missed)
 	}
 }
+
+func TestAPartyThatCrashedDoesNotStopTheOthersMessagesForGood(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	in := w.gather(three...)
+	in[2].off = true
+	var err error
+	for range 600 { // a reading of 200 bytes each second, for ten minutes
+		err = in[0].Send(w.now(), make([]byte, 200))
+		w.run(time.Second)
+	}
+	if err != nil {
+		t.Errorf("ten minutes after c crashed, Send gives %q, and b has had %d of 600", err, len(eventsOf[event.Message](in[1])))
+	}
+}
