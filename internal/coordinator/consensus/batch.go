@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/go-msgpack/v2/codec"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 )
@@ -30,7 +31,30 @@ type batch struct {
 	From int
 	// Term, if set, is the only one in which it may be committed.
 	Term      uint64
-	Proposals [][]byte
+	Proposals packed
+}
+
+// packed is a list of proposals, compressed. They are much alike, and every 2 kB is one more request to each far follower.
+type packed []byte
+
+var (
+	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(2*mostBatchBytes), zstd.WithEncoderConcurrency(2))
+	unpacker, _ = zstd.NewReader(nil)
+)
+
+func pack(proposals ...[]byte) packed {
+	if len(proposals) == 0 {
+		return nil
+	}
+	return packer.EncodeAll(encode(proposals), nil)
+}
+
+func (p packed) unpack() (proposals [][]byte, _ error) {
+	b, err := unpacker.DecodeAll(p, nil)
+	if err == nil && len(b) > 0 {
+		err = decode(b, &proposals)
+	}
+	return proposals, err
 }
 
 // An outcome has a result for each of a batch's proposals.
@@ -80,7 +104,7 @@ func (g *Group) ProposeInTerm(ctx context.Context, term uint64, data []byte) (re
 	go func() {
 		defer close(p.done)
 		var o outcome
-		if o, p.err = g.replica.commit(batch{From: g.config.ID, Term: term, Proposals: [][]byte{data}}); p.err == nil {
+		if o, p.err = g.replica.commit(batch{From: g.config.ID, Term: term, Proposals: pack(data)}); p.err == nil {
 			p.result = o.Results[0]
 		}
 	}()
@@ -167,10 +191,11 @@ func (g *Group) gather(p *proposal) (waiting []*proposal) {
 }
 
 func (g *Group) proposeBatch(waiting []*proposal) {
-	b, until := batch{From: g.config.ID}, time.Time{}
+	var proposals [][]byte
+	var until time.Time
 	for _, p := range waiting {
 		if p.data != nil {
-			b.Proposals = append(b.Proposals, p.data)
+			proposals = append(proposals, p.data)
 		}
 		if deadline, _ := p.ctx.Deadline(); deadline.After(until) {
 			until = deadline
@@ -180,12 +205,12 @@ func (g *Group) proposeBatch(waiting []*proposal) {
 	ctx, cancel := context.WithDeadline(n.ctx, until)
 	defer cancel()
 	var o outcome
-	answer, _, err := n.Propose(ctx, encode(b))
+	answer, _, err := n.Propose(ctx, encode(batch{From: g.config.ID, Proposals: pack(proposals...)}))
 	if err == nil {
 		err = decode(answer, &o)
 	}
-	if err == nil && len(o.Results) != len(b.Proposals) {
-		err = fmt.Errorf("the leader gave %d results for %d proposals", len(o.Results), len(b.Proposals))
+	if err == nil && len(o.Results) != len(proposals) {
+		err = fmt.Errorf("the leader gave %d results for %d proposals", len(o.Results), len(proposals))
 	}
 	for _, p := range waiting {
 		if p.index, p.err = o.Index, err; err == nil && p.data != nil {

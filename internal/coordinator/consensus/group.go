@@ -43,6 +43,9 @@ type Entry struct {
 // groupTuning has a follower sent all the batches that five nodes propose in half a second. A Group times its snapshots by size.
 var groupTuning = Tuning{EntriesAtOnce: 256, SnapshotAfter: math.MaxUint64, Pipelined: true}
 
+// reservedPieces carry a fleet's joins and leaves over a round trip of 150 ms.
+const reservedPieces = 64
+
 // A Group is one node of a state machine that lives in memory, with a synced log and snapshot (replica.go).
 //
 // It is for state that can be rebuilt, and that must not be waited for. Where a Node would stay shut though
@@ -79,6 +82,9 @@ func OpenGroup(c Config, m StateMachine) (*Group, error) {
 	g := &Group{config: c, queue: make(chan *proposal, mostQueued)}
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
 	g.peers, g.disk = NewPeers(g.ctx, c), NewDisk(c.FS, g.sleep, g.fail)
+	for _, to := range g.peers.Links {
+		to.Reserve(reservedPieces)
+	}
 	g.replica = newReplica(g, m)
 	g.node.Store(NewNode(g.ctx, c, g.disk, g.peers, g.replica))
 	g.changed.Store(new(time.Now()))

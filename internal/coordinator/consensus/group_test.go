@@ -58,7 +58,7 @@ func TestAProposalForOneTermIsAppliedInNoOther(t *testing.T) {
 		return err
 	})
 	// As if it had lost the lead and won it again, after it looked.
-	if _, err := r.node(leader).replica.commit(batch{Term: term - 1, Proposals: [][]byte{[]byte("late")}}); err == nil {
+	if _, err := r.node(leader).replica.commit(batch{Term: term - 1, Proposals: pack([]byte("late"))}); err == nil {
 		t.Error("a proposal of another term was taken")
 	}
 	r.agree()
@@ -121,7 +121,7 @@ func TestANodeThatTheLogHasLeftBehindTakesASnapshot(t *testing.T) {
 		done := make(chan error)
 		for range 500 {
 			go func() {
-				_, err := r.node(r.leader()).replica.commit(batch{Proposals: [][]byte{bytes.Repeat([]byte("x"), 200)}})
+				_, err := r.node(r.leader()).replica.commit(batch{Proposals: pack(bytes.Repeat([]byte("x"), 1000))})
 				done <- err
 			}()
 		}
@@ -230,5 +230,29 @@ func TestALateProbeDoesNotMakeANodeReadyThatHasJustMissed(t *testing.T) {
 	n.probe.Store(&probe{time.Now(), nil})
 	if n.Missed(); n.Unready() == nil {
 		t.Error("it is ready")
+	}
+}
+
+// The leader goes when only the returning node has heard that it may vote again. Its log is then the longest.
+func TestANodeThatWasJustLetBackCanBeElected(t *testing.T) {
+	need.TimeOrCI(t)
+	r := running(t, 3)
+	leader := r.leader()
+	back, other := (leader+1)%3, (leader+2)%3
+	name, lead := strconv.Itoa(back), r.node(leader).node.Load().raft.Load()
+	lead.DemoteVoter(raft.ServerID(name), 0, Patience).Error()
+	r.refuse(func(from, to int, path string) bool { return from == leader && to == other && path == "raft" })
+	time.Sleep(5 * resendEvery) // for what was on its way
+	lead.AddVoter(raft.ServerID(name), raft.ServerAddress(name), 0, Patience).Error()
+	r.eventually(func(context.Context) error {
+		if !r.node(back).node.Load().votes() {
+			return ErrBehind
+		}
+		return nil
+	})
+	before := r.state(leader).Foundings
+	r.stop(leader)
+	if r.propose(other, 1); r.state(other).Foundings != before {
+		t.Error("the two could not elect a leader")
 	}
 }

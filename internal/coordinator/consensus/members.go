@@ -120,6 +120,14 @@ func replaceable(own Answer, answers []Answer, better func(Answer) bool) bool {
 	return count > own.Size/2
 }
 
+// votes reports whether the node is a voter, by its own log.
+func (n *Node) votes() bool {
+	r := n.raft.Load()
+	return r != nil && slices.ContainsFunc(r.GetConfiguration().Configuration().Servers, func(m raft.Server) bool {
+		return m.ID == raft.ServerID(strconv.Itoa(n.config.ID)) && m.Suffrage == raft.Voter
+	})
+}
+
 // StepAside keeps the node from leading for a while.
 func (n *Node) StepAside() { n.aside.Store(new(time.Now())) }
 

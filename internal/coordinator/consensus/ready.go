@@ -22,9 +22,11 @@ type probe struct {
 // keepProbing opens the node at its first success, and keeps its readiness true to what a proposal would meet.
 func (n *Node) keepProbing() {
 	for pause := time.Duration(0); n.sleep(pause); {
+		votes := n.votes()
 		err := n.machine.Probe(n.ctx)
 		n.probe.Store(&probe{time.Now(), err})
-		if pause = PollEvery; err != nil {
+		// An operator who restarts the next node as soon as this one is ready must find it able to stand in.
+		if pause = PollEvery; err != nil || !votes && !n.CaughtUp() {
 			continue
 		}
 		if pause = ProbeEvery; !n.CaughtUp() {

@@ -12,10 +12,10 @@ import (
 
 const (
 	// A snapshot is due when the log since the last is as large as that was, so that snapshots at most double the
-	// writing and a restart replays little. leastLogged is about ten minutes of an idle group.
-	leastLogged = 1 << 20
-	// entryOverhead is about what an entry takes on the disk besides its data.
-	entryOverhead = 128
+	// work and a restart replays little. leastLogged is ten minutes of an idle group, or five seconds of a fleet's.
+	leastLogged = 8 << 20
+	// entryOverhead is what an entry costs to replay besides its proposals, as so many bytes.
+	entryOverhead = 1 << 10
 )
 
 // A replica is a Group's StateMachine as a Machine. Its snapshot is a file (snapshot.go).
@@ -59,27 +59,30 @@ func (r *replica) Progress() Progress {
 	return Progress{Cluster: at.Cluster, Applied: at.Applied, Date: time.UnixMilli(at.Date), Whole: true, Copying: r.copying.Load()}
 }
 
-// Apply returns an outcome, or ErrDeposed.
+// Apply returns an outcome, or an error.
 func (r *replica) Apply(entry *raft.Log) any {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	at, o := *r.at.Load(), outcome{Index: entry.Index, Term: entry.Term, Leader: r.group.config.ID}
 	if entry.Index <= at.Applied {
-		return o
+		return ErrBehind // a snapshot has brought it
 	}
 	var b batch
-	if r.group.disk.Note(decode(entry.Data, &b)) != nil {
+	err := decode(entry.Data, &b)
+	proposals, unread := b.Proposals.unpack()
+	if r.group.disk.Note(errors.Join(err, unread)) != nil {
 		return nil
 	}
 	term := termOf(at.Cluster, entry.Term)
 	at.Applied, at.Date = entry.Index, b.Date
 	defer r.term.Store(term)
 	defer r.at.Store(&at)
-	r.logged.Add(int64(len(entry.Data)) + entryOverhead)
+	r.logged.Add(entryOverhead)
 	if b.Term != 0 && b.Term != term {
 		return ErrDeposed
 	}
-	for _, data := range b.Proposals {
+	for _, data := range proposals {
+		r.logged.Add(int64(len(data)))
 		o.Results = append(o.Results, r.machine.Apply(Entry{entry.Index, term, time.UnixMilli(b.Date), b.From, data}))
 	}
 	return o
@@ -89,6 +92,8 @@ func (r *replica) Apply(entry *raft.Log) any {
 func (r *replica) Lead(proposal []byte, _ bool) ([]byte, error) {
 	var b batch
 	if err := decode(proposal, &b); err != nil {
+		return nil, err
+	} else if _, err := b.Proposals.unpack(); err != nil { // it would stop every node
 		return nil, err
 	}
 	o, err := r.commit(b)
@@ -103,9 +108,6 @@ func (r *replica) commit(b batch) (outcome, error) {
 		return outcome{}, refused
 	}
 	o, _ := applied.(outcome)
-	if err == nil && len(o.Results) != len(b.Proposals) {
-		err = ErrBehind // a refill had already brought it
-	}
 	return o, err
 }
 

@@ -91,9 +91,7 @@ func unpack(packed []byte) (_ position, state []byte, _ error) {
 	if err != nil {
 		return position{}, nil, err
 	}
-	d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
-	defer d.Close()
-	if state, err = d.DecodeAll(frame, nil); err != nil || len(frame) == 0 {
+	if state, err = unpacker.DecodeAll(frame, nil); err != nil || len(frame) == 0 {
 		return position{}, nil, errors.Join(errors.New("the snapshot is corrupt"), err)
 	}
 	return h.position, state, nil
@@ -138,9 +136,9 @@ func (r *replica) save(at position, write func(io.Writer) error) error {
 	line, _ := json.Marshal(header{groupFormat, at})
 	out := bufio.NewWriter(file)
 	out.Write(durable.AppendLine(nil, line)) // Flush returns its error
-	packer, _ := zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
-	state := countingWriter{Writer: packer}
-	if err := errors.Join(write(&state), packer.Close(), out.Flush(), file.Sync(), file.Close()); err != nil {
+	frame, _ := zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
+	state := countingWriter{Writer: frame}
+	if err := errors.Join(write(&state), frame.Close(), out.Flush(), file.Sync(), file.Close()); err != nil {
 		return err
 	} else if err := files.Rename(draft, r.path()); err != nil {
 		return err

@@ -89,6 +89,7 @@ func (t *transport) serve(message []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.vouch(requests[kind])
 	// The library would take a snapshot a second time, and go back to the members that it names.
 	if c, ok := requests[kind].(*raft.InstallSnapshotRequest); ok && c.LastLogIndex <= t.node.disk.Log.Dropped() {
 		term := t.node.disk.Log.Standing().Term
@@ -153,6 +154,22 @@ func (t *transport) admit(command any) error {
 		return errRefilling
 	}
 	return nil
+}
+
+// vouch puts this node's id on a candidate whose log is longer. The library refuses any that its own log has out, though
+// the entry that let it back may be just what this log lacks, and then neither could win. The vote is still cast for the address.
+func (t *transport) vouch(command any) {
+	var header *raft.RPCHeader
+	var last raftlog.Point
+	switch c := command.(type) {
+	case *raft.RequestVoteRequest:
+		header, last = &c.RPCHeader, raftlog.Point{Term: c.LastLogTerm, Index: c.LastLogIndex}
+	case *raft.RequestPreVoteRequest:
+		header, last = &c.RPCHeader, raftlog.Point{Term: c.LastLogTerm, Index: c.LastLogIndex}
+	}
+	if header != nil && t.node.disk.Log.Standing().Last.Before(last) && t.node.votes() {
+		header.ID = []byte(t.LocalAddr())
+	}
 }
 
 func (t *transport) mayVote(term, lastTerm, lastIndex uint64) error {

@@ -114,7 +114,13 @@ func (r *rig) remember(i int) (rollBack func()) {
 // eventually fails the test if try has no success within a minute.
 func (r *rig) eventually(try func(context.Context) error) {
 	r.t.Helper()
-	r.must(retry(r.t.Context(), try))
+	err := retry(r.t.Context(), try)
+	for i := range r.stores {
+		if s := r.node(i); s != nil && err != nil {
+			r.t.Logf("node %d: %+v\n%+v", i, s.Status(), s.node.Answer())
+		}
+	}
+	r.must(err)
 }
 
 func retry(ctx context.Context, try func(context.Context) error) error {

@@ -80,6 +80,10 @@ func New(ctx context.Context, url string, config *tls.Config) *Link {
 	return l
 }
 
+// Reserve keeps room for so many pieces at once, however slow the last were. It is for traffic that is
+// light but urgent, since a busy machine looks like a full link. It must be called before the link is used.
+func (l *Link) Reserve(pieces float64) { l.pieceWindow.least, l.pieceWindow.size = pieces, pieces }
+
 // Far reports whether the peer may be more than a few milliseconds away. On loopback it is
 // not, however slow it is: pieces would only be more work for a machine that has too much.
 func (l *Link) Far() bool { return !l.loopback && l.quickest.Load() > int64(nearby) }
