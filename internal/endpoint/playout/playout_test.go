@@ -40,7 +40,7 @@ func play(t *testing.T, ready []time.Duration, awake func(time.Duration) bool) (
 		}
 	}
 	s.Drop()
-	s.End(uint32(len(ready)))
+	s.ruleBefore(uint32(len(ready)), event.Incomplete)
 	if i := slices.IndexFunc(verdicts, func(n int) bool { return n != 1 }); i >= 0 {
 		t.Fatalf("frame %d has %d verdicts", i, verdicts[i])
 	}
