@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,5 +46,10 @@ func TestAToolsFramesSayThatNothingBoundsTheirAge(t *testing.T) {
 		if f, err := clinic.Read(t.Context()); err != nil || f.Assumed != harborline.Unbounded {
 			t.Fatalf("a frame has %v assumed (%v)", f.Assumed, err)
 		}
+	}
+	r, err := clinic.Hangup(t.Context())
+	i := slices.IndexFunc(r.Ledgers, func(l harborline.Ledger) bool { return l.Kind == "audio" })
+	if err != nil || i < 0 || r.Ledgers[i].Played < 20 || r.Ledgers[i].PlayedAssumed != r.Ledgers[i].Played {
+		t.Errorf("the ledgers are %+v (%v)", r.Ledgers, err)
 	}
 }

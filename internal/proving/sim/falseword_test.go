@@ -55,6 +55,18 @@ func TestAFrameThatAFalseDeclarationMadeLateSaysThatItMayBe(t *testing.T) {
 	if w.Finish(); late == 0 {
 		t.Error("no frame was late, so this shows nothing")
 	}
+	assumed := 0
+	for _, p := range w.parties {
+		r, _ := p.endpoint.Report()
+		for _, l := range r.Ledgers {
+			if l.To == p.id {
+				assumed += l.PlayedAssumed
+			}
+		}
+	}
+	if assumed < late {
+		t.Errorf("%d frames played late, and the ledgers doubt only %d", late, assumed)
+	}
 }
 
 func takenForGeostationary(t *testing.T, queueBytes int) (*World, *scenario.Scenario) {
