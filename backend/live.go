@@ -5,8 +5,8 @@ import "time"
 // A LivePage is the answer to GET /v1/live.
 type LivePage struct {
 	Calls []LiveCall `json:"calls"`
-	// CompleteSince is when the longest-running coordinator started, or one that has just lost its disk. It is now if one did not answer.
-	// A party that joined before then may be missing.
+	// CompleteSince is when the roster was founded: at the first start, a restore, or the loss of most disks.
+	// A party that joined before then may be missing, for five minutes after it.
 	CompleteSince time.Time `json:"complete_since"`
 	// Next, unless this is the last page, is the `after` of the next one.
 	Next string `json:"next,omitempty"`
@@ -16,7 +16,7 @@ type LivePage struct {
 type LiveCall struct {
 	Call    string      `json:"call"`
 	Parties []LiveParty `json:"parties"`
-	// Partial is set if a coordinator did not answer. A party that has reached only that one is missing.
+	// Deprecated: Partial is never set.
 	Partial bool `json:"partial,omitempty"`
 }
 
@@ -29,8 +29,9 @@ type LiveParty struct {
 	Silent bool `json:"silent,omitempty"`
 }
 
-// A Removal is the body of the 202 that answers a DELETE which is stored, but not yet in force everywhere.
+// A Removal was the body of a 202.
+//
+// Deprecated: a DELETE is never answered so.
 type Removal struct {
-	// Unreached are the ids of the coordinators that have yet to hear of it. One that is running may still take the void tokens.
 	Unreached []int `json:"unreached"`
 }

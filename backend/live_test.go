@@ -96,12 +96,14 @@ func (a *app) ask(node *local.Process, method, path string, answer any) int {
 	return resp.StatusCode
 }
 
-// remove asks until every coordinator has the removal, as docs/backend.md says to.
-func (a *app) remove(node *local.Process, what string) {
+// remove asks until it is acknowledged, as docs/backend.md says to.
+func (a *app) remove(node *local.Process, what string) { a.removeAsOf(node, what, time.Now()) }
+
+func (a *app) removeAsOf(node *local.Process, what string, asOf time.Time) {
 	a.Helper()
 	a.eventually("a 204 for "+what, func() bool {
-		status := a.ask(node, "DELETE", "/v1/live/"+what, nil)
-		if status != http.StatusNoContent && status != http.StatusAccepted && status != http.StatusServiceUnavailable {
+		status := a.ask(node, "DELETE", fmt.Sprint("/v1/live/", what, "?as_of=", asOf.Unix()), nil)
+		if status != http.StatusNoContent && status != http.StatusServiceUnavailable {
 			a.Fatal("removing gave", status)
 		}
 		return status == http.StatusNoContent
@@ -164,7 +166,7 @@ func TestABackendFollowsACallRemovesAPartyAndEndsIt(t *testing.T) {
 	for _, call := range calls {
 		hear(t, call)
 	}
-	a.restart(a.Coordinators[0]) // and so knows of nobody
+	a.restart(a.Coordinators[0])
 	lists("c1/doctor", "c1/guest", "c1/nurse", "c1/patient")
 	must(calls["nurse"].Hangup(t.Context()))
 	a.remove(a.Coordinators[1], "c1/guest")
@@ -191,12 +193,11 @@ func TestWebhooksOutlastAHungReceiverAndEveryCoordinator(t *testing.T) {
 	go clinic.Hangup(t.Context())
 	must(tech.Hangup(t.Context()))
 	a.eventually("both to leave", func() bool { return len(a.live(a.Coordinators[1]))+len(a.live(a.Coordinators[2])) == 0 })
-	time.Sleep(time.Second) // an event may be only in memory for a tenth of this
 	for _, node := range a.Coordinators {
 		node.Kill()
 	}
 	close(a.awake)
-	os.RemoveAll(filepath.Join(filepath.Dir(a.KeysDir()), a.Coordinators[0].Name, "webhooks"))
+	os.RemoveAll(filepath.Join(filepath.Dir(a.KeysDir()), a.Coordinators[0].Name, "roster"))
 	for _, node := range a.Coordinators {
 		a.restart(node)
 	}
@@ -212,23 +213,15 @@ func TestARemovalOutlastsTheCoordinatorThatTookIt(t *testing.T) {
 	ahead := must(a.Keys.JoinToken("c1", "early", time.Now().Add(time.Minute), time.Hour))
 	a.refusal(nodes[0], ahead)
 	nodes[2].Kill()
-	for _, party := range []string{"guest", "early"} {
-		status := 0
-		a.eventually("a leader", func() bool {
-			status = a.ask(nodes[0], "DELETE", "/v1/live/c1/"+party, nil)
-			return status != http.StatusServiceUnavailable
-		})
-		if status != http.StatusAccepted {
-			t.Fatal("removing with a majority gave", status)
-		}
-	}
+	a.remove(nodes[0], "c1/guest")
+	a.removeAsOf(nodes[0], "c1/early", time.Now().Add(time.Minute))
 	nodes[0].Kill()
 	a.restart(nodes[1])
-	a.eventually("a restart", func() bool { return a.ask(nodes[1], "GET", "/healthz", nil) == http.StatusOK })
-	if got := a.refusal(nodes[1], guest); got != meet.Removed {
-		t.Errorf("from its own disk, the only coordinator says %q", got)
+	a.eventually("a restart", func() bool { return a.ask(nodes[1], "GET", "/v1/status", nil) == http.StatusOK })
+	if w, _ := a.Client.Hello(t.Context(), nodes[1].Addr, guest, meet.Hello{}); w.Ticket != nil {
+		t.Error("the only coordinator lets it in")
 	}
-	if status := a.ask(nodes[1], "DELETE", "/v1/live/c2", nil); status != http.StatusServiceUnavailable {
+	if status := a.ask(nodes[1], "DELETE", fmt.Sprint("/v1/live/c2?as_of=", time.Now().Unix()), nil); status != http.StatusServiceUnavailable {
 		t.Error("ending a call with no majority gave", status)
 	}
 	a.restart(nodes[2])

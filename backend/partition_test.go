@@ -77,28 +77,24 @@ func TestACoordinatorThatIsAloneDoesNotDenyALiveCall(t *testing.T) {
 	}
 }
 
-func TestAMajorityDoesNotDenyACallThatOnlyAnotherCoordinatorKnows(t *testing.T) {
+func TestACallIsListedThoughTheOnlyCoordinatorThatHeardItIsLost(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
 	a := startQuietApp(t)
 	nodes := a.Coordinators
-	joined := time.Now()
-	a.dial(nodes[2].Addr, "tech") // it is on the minority's side of a partition
+	a.dial(nodes[2].Addr, "tech")
 	nodes[2].Kill()
-	if status := a.ask(nodes[0], "GET", "/v1/live/c1", nil); status != http.StatusServiceUnavailable {
-		t.Error("asking for the call gave", status)
+	listed := func(node *local.Process) {
+		var page backend.LivePage
+		a.eventually("a list", func() bool { return a.ask(node, "GET", "/v1/live", &page) == http.StatusOK })
+		if len(page.Calls) != 1 {
+			t.Errorf("%s lists %v", node.Name, page.Calls)
+		}
 	}
-	var page backend.LivePage
-	if asked := time.Now(); a.ask(nodes[0], "GET", "/v1/live", &page) == http.StatusOK && page.CompleteSince.Before(asked) {
-		t.Errorf("it lists %v, and says that the list is complete since %v", page.Calls, page.CompleteSince)
-	}
-
+	listed(nodes[0])
 	os.RemoveAll(filepath.Join(filepath.Dir(a.KeysDir()), nodes[2].Name))
 	a.restart(nodes[2])
-	a.eventually("a list", func() bool { return a.ask(nodes[2], "GET", "/v1/live", &page) == http.StatusOK })
-	if len(page.Calls) == 0 && page.CompleteSince.Before(joined) {
-		t.Error("back with an empty disk, it says that an empty list is complete since", page.CompleteSince)
-	}
+	listed(nodes[2])
 }
 
 // One coordinator is down while the party hangs up, and the two that hear of it then lose their disks in turn.

@@ -143,7 +143,7 @@ async function seesAfterRemoval(t, meanwhile, {watches = true} = {}) {
   await sees(guest);
   const headers = {authorization: `Bearer ${cluster.run('token', '--operator', 'audit')}`}, asked = Date.now();
   const {statusCode} = await new Promise((resolve, reject) =>
-    request(`https://${cluster.coordinators[0].flag('--peers').split(',')[0]}/v1/live/visit/guest`, {method: 'DELETE', headers, rejectUnauthorized: false}, resolve).on('error', reject).end());
+    request(`https://${cluster.coordinators[0].flag('--peers').split(',')[0]}/v1/live/visit/guest?as_of=${Math.floor(Date.now() / 1000)}`, {method: 'DELETE', headers, rejectUnauthorized: false}, resolve).on('error', reject).end());
   assert.ok([202, 204].includes(statusCode), `the removal got ${statusCode}`);
   await sleep(6000);
   const ms = Math.round((await paints(guest)).at(-1) - asked);

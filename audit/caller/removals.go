@@ -42,8 +42,9 @@ func Removals(cluster *api.Cluster, dir string, n int, back time.Duration) {
 				join("b", cluster.Token(name, "b", time.Hour))
 			}
 			time.Sleep(5*time.Second + time.Duration(i)*1500*time.Millisecond)
-			for status := 0; status != 204 && status != 202; time.Sleep(20 * time.Millisecond) {
-				status, _ = cluster.Ask(rand.N(3), "DELETE", "/v1/live/"+name+"/out", cluster.Operator, nil)
+			path := fmt.Sprint("/v1/live/", name, "/out?as_of=", time.Now().Unix())
+			for status := 0; status != 204; time.Sleep(20 * time.Millisecond) {
+				status, _ = cluster.Ask(rand.N(3), "DELETE", path, cluster.Operator, nil)
 			}
 			answered := diary.Now()
 			diary.SleepUntil(ctx, back)

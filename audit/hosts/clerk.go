@@ -85,10 +85,11 @@ func (c *clerk) Status(node int) (s struct {
 // Remove puts a party out, or with no name ends the call. It asks one coordinator after another until one has stored it.
 func (c *clerk) Remove(call, who string) {
 	nodes := len(c.rig.Coordinators)
+	path := fmt.Sprint(strings.TrimSuffix("/v1/live/"+call+"/"+who, "/"), "?as_of=", time.Now().Unix())
 	for node, tries := rand.N(nodes), 0; tries < 100; node, tries = (node+1)%nodes, tries+1 {
 		began := now()
-		status, _ := c.ask(node, "DELETE", strings.TrimSuffix("/v1/live/"+call+"/"+who, "/"), c.operator, nil, 2)
-		if c.out.put("remove", call, word(who), node, began, status); status == 204 || status == 202 {
+		status, _ := c.ask(node, "DELETE", path, c.operator, nil, 2)
+		if c.out.put("remove", call, word(who), node, began, status); status == 204 {
 			return
 		}
 		sleep(0.2)

@@ -179,12 +179,9 @@ type Bulletin struct {
 	Void     []meet.Summons `json:"void,omitempty"`
 	Removals meet.Cursor    `json:"removals"`
 	More     bool           `json:"more,omitempty"`
-	// Carry has the new ones among those removals, sealed, to be taken to the other coordinators.
-	Carry [][]byte `json:"carry,omitempty"`
+	// Census asks for the next Publication's Seats, at once.
+	Census bool `json:"census,omitempty"`
 }
-
-// MostCarried is for one Publication. Each takes under 512 bytes.
-const MostCarried = 100
 
 // A Publication is a relay's state, the Removals of its last Bulletin from that coordinator, and its answers to that one's rolls.
 type Publication struct {
@@ -192,8 +189,8 @@ type Publication struct {
 	Protocol int          `json:"protocol"`
 	Removals meet.Cursor  `json:"removals,omitzero"`
 	Quiet    []meet.Quiet `json:"quiet,omitempty"`
-	// Carried are from the other coordinators' Bulletins.
-	Carried [][]byte `json:"carried,omitempty"`
+	// Seats, if they were asked for, are all that it has lately heard.
+	Seats *[]uint32 `json:"seats,omitempty"`
 }
 
 // Publish gives one coordinator a relay's state. It needs ForNode.

@@ -16,7 +16,7 @@ func TestACoordinatorWhoseClockIsBehindVoidsTheTokensMadeBeforeADelete(t *testin
 	must(t, err)
 	calls, err := f.keys.Sign(backend.Claims{Scope: backend.Calls}, "app", trueNow, time.Minute)
 	must(t, err)
-	if status, body := f.ask("DELETE /v1/live/c1/guest", calls, ""); status != http.StatusNoContent {
+	if status, body := f.ask(deleting("c1/guest", trueNow), calls, ""); status != http.StatusNoContent {
 		t.Fatal(status, body)
 	}
 	w, err := f.Hello(t.Context(), f.addr, guest, meet.Hello{Key: make([]byte, 32)})

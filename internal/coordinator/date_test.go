@@ -18,7 +18,7 @@ func TestACoordinatorGoesByTheDateOnceItHasBeenCorrected(t *testing.T) {
 	dir := t.TempDir()
 	must(t, auth.Generate(dir))
 	keys, _ := auth.Load(dir, auth.Coordinator)
-	l := newLobby(keys, nil, nil)
+	l := newLobby(Config{Keys: keys})
 	*(*uint64)(unsafe.Pointer(&l.born)) -= 86400 << 30 // its date, but not its monotonic reading: a test may not set the clock
 	now := time.Duration(time.Now().UnixNano())
 	who, h := desk.Caller{Call: "c1", Party: "tech", Issued: now - 13*time.Hour, Expires: now - 12*time.Hour}, meet.Hello{Key: make([]byte, 32)}

@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"strings"
+	"net/http"
 	"testing"
 	"time"
 
@@ -9,29 +9,32 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-func TestAPartyThatFilesItsReportAndTalksOnIsListed(t *testing.T) {
+// It files its report while it talks, or before it has even joined.
+func TestFilingAReportEndsAStay(t *testing.T) {
 	need.TimeOrCI(t)
-	t.Parallel()
-	need.Fix(t, "S24")
-	s := layOut(t, 1, time.Hour)
+	s := newSite(t, 1, time.Hour)
 	s.startAll()
-	token, h := s.token("tech", 0), meet.Hello{Key: make([]byte, 32), Stay: 1}
-	greet := func() (w meet.Welcome) {
-		s.within(time.Minute, "the party has no answer", func() bool {
-			time.Sleep(100 * time.Millisecond)
-			w, _ = s.Hello(t.Context(), s.addr, token, h)
-			return w.Place != nil || w.Refused != "" || h.InTouch && w.InTouch
-		})
-		return w
-	}
-	h.Place = greet().Place
-	h.InTouch = true
-	greet()
-	must(t, s.Deliver(t.Context(), s.addrs, token, stayOf(token, 1)))
-	if greet().Refused != "" {
-		return
-	}
-	if _, body := s.ask("GET /v1/live/c1", s.operator, ""); !strings.Contains(body, `"tech"`) {
-		t.Error("it keeps its place, and is not listed:", body)
+	for party, first := range map[string]bool{"tech": false, "clinic": true} {
+		token, h := s.token(party, 0), meet.Hello{Key: make([]byte, 32), Stay: 1}
+		if first {
+			must(t, s.Deliver(t.Context(), s.addrs, token, stayOf(token, 1)))
+		}
+		w, err := s.Hello(t.Context(), s.addr, token, h)
+		must(t, err)
+		h.Place, h.InTouch = w.Place, true
+		if first {
+			s.within(time.Minute, "it stays", func() bool {
+				status, _ := s.ask("GET /v1/live/c1", s.operator, "")
+				return status == http.StatusNotFound
+			})
+		} else {
+			must(t, s.Deliver(t.Context(), s.addrs, token, stayOf(token, 1)))
+		}
+		if w, _ := s.Hello(t.Context(), s.addr, token, h); w.Refused != meet.Filed {
+			t.Errorf("%s keeps its place: %+v", party, w)
+		}
+		if status, body := s.ask("GET /v1/live/c1", s.operator, ""); status != http.StatusNotFound {
+			t.Error("it is listed:", body)
+		}
 	}
 }

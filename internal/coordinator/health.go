@@ -11,23 +11,21 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/ops/overview"
 )
 
-// healthy says that calls can be set up here.
+// healthy says that this coordinator has joined the others since it started, and can give good tickets.
 func (s *server) healthy(http.ResponseWriter, *http.Request) (any, *refusal) {
-	switch {
-	case s.outdated.Load():
-		return nil, unavailable(errOutdated)
-	case s.lobby.isNovice():
-		return nil, unavailable(errDoubted)
+	if err := cmp.Or(s.unfit(), s.unvetted()); err != nil {
+		return nil, unavailable(err)
 	}
 	return "ok", nil
 }
 
-// ready says that reports can be written and read here too.
+// ready says that calls can be set up here now, and reports written and read.
 func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
-	if err := cmp.Or(s.store.Status().Err, s.hooksUnready(), s.noviceUnready()); err != nil {
+	if err := cmp.Or(s.store.Status().Err, s.rosterUnready()); err != nil {
 		return nil, unavailable(err)
 	}
 	return "ok", nil
@@ -35,14 +33,10 @@ func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
 
 func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 	store := s.store.Status()
-	store.Err = cmp.Or(store.Err, s.hooksUnready(), s.noviceUnready())
-	status := client.Status{ID: s.id, Ready: store.Err == nil, Leader: store.Leader, Relays: len(s.lobby.table()), Troubles: s.troubles.list(), Trust: s.keys.TrustDigest()}
-	if s.outdated.Load() {
-		status.Ready, status.Why = false, errOutdated.Error()
-	} else if store.Err != nil {
-		status.Why = store.Err.Error()
-	} else if store.Storage != nil {
-		status.Why = store.Storage.Error()
+	err := cmp.Or(s.unfit(), store.Err, s.rosterUnready())
+	status := client.Status{ID: s.id, Ready: err == nil, Leader: store.Leader, Relays: len(s.lobby.table()), Troubles: s.troubles.list()}
+	if why := cmp.Or(err, store.Storage); why != nil {
+		status.Why = why.Error()
 	}
 	return status, nil
 }
@@ -79,13 +73,17 @@ func newMetrics(s *server) *metrics {
 	gauge("relays", "Relays in the table.", func() int { return len(s.lobby.table()) })
 	gauge("calls", "Calls whose notes are kept.", locked(s.lobby.desk.Calls))
 	gauge("waiting_parties", "Parties whose Hello is being held.", locked(s.lobby.waiting))
+	gauge("roster_calls", "Calls in the roster, those that have just ended among them.", func() int { return read(s.lobby, (*roster.State).Len) })
+	gauge("roster_ready", "1 while calls can be set up here.", func() int { return oneIf(s.rosterUnready() == nil) })
+	gauge("roster_leader", "1 on the roster's leader.", func() int { return oneIf(s.group.Status().Leader) })
+	gauge("roster_history", "Rises each time that the roster is founded anew.", func() int { return int(s.group.Status().History) })
 	gauge("store_ready", "1 while reports can be written and read here.", func() int { return oneIf(s.store.Status().Err == nil) })
 	gauge("store_leader", "1 on the leader.", func() int { return oneIf(s.store.Status().Leader) })
 	gauge("store_term", "Raft's term, which rises with each election.", func() int { return int(s.store.Status().Term) })
 	gauge("store_applied", "The last log entry that has been applied here.", func() int { return int(s.store.Status().Applied) })
 	gauge("store_queued", "Requests that wait for a batch.", func() int { return s.store.Status().Queued })
 	if h := s.hooks; h != nil {
-		gauge("webhooks_waiting_bytes", "Webhooks on the disk that have yet to be delivered.", func() int { return int(h.Waiting()) })
+		gauge("webhooks_waiting", "Webhooks that have yet to be delivered, on the roster's leader.", func() int { return int(h.Waiting()) })
 		for result, n := range map[string]*atomic.Int64{"delivered": &h.Delivered, "failed": &h.Failed, "dropped": &h.Dropped} {
 			add.NewCounterFunc(prometheus.CounterOpts{
 				Name: prefix + "webhooks_total", Help: "Webhooks that were taken, tries that failed, and webhooks given up on.", ConstLabels: prometheus.Labels{"result": result},

@@ -2,82 +2,52 @@ package coordinator
 
 import (
 	"context"
-	"errors"
-	"net/http"
 	"path"
 	"path/filepath"
-	"slices"
-	"time"
 
 	"github.com/harborline/harborline/backend"
-	"github.com/harborline/harborline/internal/coordinator/webhook"
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/coordinator/webhooks"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
-
-// webhookTurn is how long each coordinator leaves an event to the one before it.
-const webhookTurn = 2 * time.Second
-
-// savePatience is the most that a slow disk adds to a party's joining or leaving.
-const savePatience = 250 * time.Millisecond
 
 const webhookFolder = "webhooks"
 
 // openWebhooks leaves s.hooks nil if there is no receiver.
 func (s *server) openWebhooks(c Config) (err error) {
-	if c.Webhook == "" {
-		return nil
+	if c.Webhook != "" {
+		s.hooks, err = webhooks.Open(webhooks.Config{
+			URL: c.Webhook, Secret: backend.WebhookSecret(c.Keys.WebhookSecret), Dir: filepath.Join(c.Store.Dir, webhookFolder),
+			Outbox: s, Reports: s.store.Follow, NoteUntold: s.store.NoteUntold, Dates: s.group.Dates, Log: c.Log,
+		})
 	}
-	var others []webhook.Peer
-	for id, addr := range s.peers {
-		if id != s.id {
-			others = append(others, func(ctx context.Context, w webhook.Want) (h webhook.Handover, err error) {
-				err = s.asker.AskPeer(ctx, addr, "waiting", w, &h)
-				return h, err
-			})
-		}
-	}
-	s.hooks, err = webhook.Open(webhook.Config{
-		URL: c.Webhook, Secret: backend.WebhookSecret(c.Keys.WebhookSecret), Dir: filepath.Join(c.Store.Dir, webhookFolder),
-		Delay: time.Duration(s.id) * webhookTurn, Log: c.Log, Others: others, NoteUntold: s.store.NoteUntold,
-		Date:   func() time.Time { return s.store.Dates().Earliest },
-		Latest: func() time.Time { return s.store.Dates().Latest },
-		Elsewhere: func(ctx context.Context, ids []string) []string {
-			return slices.Concat(askOthers[[]string](ctx, s, "delivered", ids)...)
-		},
-	})
 	return err
 }
 
-// saveWebhooks keeps a party from hearing that it has joined or left, while a crash could still hide that from the backend.
-func (s *server) saveWebhooks(ctx context.Context) {
+// sendWebhooks lets the outbox drop its events if there is no receiver.
+func (s *server) sendWebhooks(ctx context.Context) {
 	if s.hooks != nil {
-		ctx, cancel := context.WithTimeout(ctx, savePatience)
-		defer cancel()
-		s.hooks.AwaitSave(ctx)
+		s.hooks.Run(ctx)
+		return
+	}
+	for wait.For(ctx, followEvery) {
+		upTo, progress := s.Webhooks()
+		last := read(s.lobby, (*roster.State).LastEvent)
+		if term, leads := s.Leading(); leads && last > upTo {
+			s.ProposeInTerm(ctx, term, roster.Entry{Delivered: &roster.Delivered{UpTo: last, Progress: progress}})
+		}
 	}
 }
 
-func (s *server) serveDelivered(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	var ids []string
-	if refused := readJSON(w, r, maxPeerBytes, &ids); refused != nil {
-		return nil, refused
-	} else if s.hooks == nil {
-		return []string{}, nil
-	}
-	return s.hooks.Known(ids), nil
+// Events is webhooks.Outbox's, as is Webhooks.
+func (s *server) Events(after uint64, most int) []roster.Event {
+	return read(s.lobby, func(all *roster.State) []roster.Event { return all.Events(after, most) })
 }
 
-func (s *server) serveWaiting(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	var want webhook.Want
-	if refused := readJSON(w, r, maxPeerBytes, &want); refused != nil {
-		return nil, refused
-	} else if s.hooks == nil {
-		return webhook.Handover{}, nil
-	}
-	h, err := s.hooks.Answer(r.Context(), want)
-	if err != nil {
-		return nil, unavailable(err)
-	}
-	return h, nil
+func (s *server) Webhooks() (upTo uint64, progress []byte) {
+	s.lobby.mu.Lock()
+	defer s.lobby.mu.Unlock()
+	return s.lobby.desk.Roster().Webhooks()
 }
 
 // waitingWebhooks yields the files that a backup must hold.
@@ -85,12 +55,4 @@ func (s *server) waitingWebhooks(yield func(string, []byte) bool) {
 	if s.hooks != nil {
 		s.hooks.Files(func(name string, text []byte) bool { return yield(path.Join(webhookFolder, name), text) })
 	}
-}
-
-// hooksUnready keeps an operator who replaces each disk in turn from going on to the next too soon.
-func (s *server) hooksUnready() error {
-	if s.hooks != nil && !s.hooks.Ready() {
-		return errors.New("copying the webhooks that wait at the other coordinators")
-	}
-	return nil
 }

@@ -1,10 +1,9 @@
 package coordinator
 
 import (
-	"context"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,22 +18,11 @@ func TestADeleteThatComesLateVoidsNoTokenFromAfterItsSecond(t *testing.T) {
 	s.startAll()
 	last, asked, next := s.token("tech", time.Minute), time.Now().Add(-30*time.Second), s.token("tech", 0)
 	s.admits(0, next)
-	s.putOut(fmt.Sprint("tech?as_of=", asked.Unix()))
+	s.putOutAsOf("tech", asked)
 	s.keepsOut(0, last)
 	s.admits(0, next)
 	if status, _ := s.ask("DELETE /v1/live/c1?as_of=soon", s.operator, ""); status != http.StatusBadRequest {
 		t.Errorf("one that names no second gave %d", status)
-	}
-}
-
-// It names no second, but its connection's end comes just behind it. This server has nothing to remove with.
-func TestADeleteWhoseClientHasGoneIsNotCarriedOut(t *testing.T) {
-	ctx, leave := context.WithCancel(t.Context())
-	leave()
-	r := httptest.NewRequestWithContext(ctx, "DELETE", "/v1/live/c1", nil)
-	r.SetPathValue("call", "c1")
-	if _, refused := new(server).remove(httptest.NewRecorder(), r); refused == nil {
-		t.Error("it was not refused")
 	}
 }
 
@@ -43,26 +31,57 @@ func TestEveryAskingOfADeleteHasTheSecondThatItNames(t *testing.T) {
 	need.TimeOrCI(t)
 	s := newSite(t, 1, time.Hour)
 	s.startAll()
-	s.putOut(fmt.Sprint("tech?as_of=", time.Now().Add(2*time.Minute).Unix()))
+	s.putOutAsOf("tech", time.Now().Add(2*time.Minute))
 	s.keepsOut(0, s.token("tech", -time.Minute))
 	if status, _ := s.ask(fmt.Sprint("DELETE /v1/live/c1?as_of=", time.Now().Add(time.Hour).Unix()), s.operator, ""); status != http.StatusBadRequest {
 		t.Errorf("one from an hour ahead gave %d", status)
 	}
 }
 
-// It names no second, was sent before the token was made, and a proxy held it up. To refuse it would pass.
-func TestALateDeleteThatNamesNoSecondVoidsNoLaterToken(t *testing.T) {
-	need.TimeOrCI(t)
-	need.Fix(t, "G20")
-	s := newSite(t, 1, time.Hour)
-	s.startAll()
-	next := s.token("tech", 0)
-	s.admits(0, next)
-	s.within(time.Minute, "it is neither carried out nor refused", func() bool {
-		status, _ := s.ask("DELETE /v1/live/c1", s.operator, "")
-		return status == http.StatusNoContent || status == http.StatusBadRequest
-	})
-	if w, _ := s.Hello(t.Context(), s.addrs[0], next, meet.Hello{}); w.Refused == meet.CallEnded {
-		t.Error("the next visit is ended")
+// It may have been sent before the token was made, and held up by a proxy.
+func TestADeleteThatNamesNoSecondIsRefusedAndVoidsNothing(t *testing.T) {
+	f := start(t, 1)
+	token := f.token("tech", 0)
+	for _, what := range []string{"c1", "c1/tech"} {
+		if status, body := f.ask("DELETE /v1/live/"+what, f.operator, ""); status != http.StatusBadRequest || !strings.Contains(body, "add ?as_of=") {
+			t.Errorf("it gave %d %s", status, body)
+		}
 	}
+	if w, err := f.Hello(t.Context(), f.addr, token, meet.Hello{}); w.Place == nil {
+		t.Errorf("the next visit got %+v, %v", w, err)
+	}
+}
+
+// The third coordinator is down, so neither of the two can tell which clock is wrong.
+func TestOneOfTwoClocksThatIsAheadLocksNobodyOut(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.stopAll()
+	s.configs[1].Store.Skew = 24 * time.Hour
+	s.start(0)
+	s.start(1)
+	s.awaitAnswer(0)
+	s.within(time.Minute, "it does not hear the other's clock", func() bool {
+		_, body := s.ask(deleting("c1/tech", time.Now()), s.operator, "")
+		time.Sleep(100 * time.Millisecond)
+		return !strings.Contains(body, "clocks")
+	})
+	s.startAll()
+	s.admits(0, s.token("tech", -time.Minute))
+}
+
+// It cannot tell whether as_of is too far ahead before it has heard any other clock.
+func TestALoneCoordinatorWhoseDateIsAheadLocksNobodyOut(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.operator, _ = s.keys.OperatorToken("test", time.Now(), 48*time.Hour)
+	s.configs[0].Store.Skew = 24 * time.Hour
+	s.start(0)
+	s.awaitAnswer(0)
+	if status, _ := s.ask(deleting("c1/tech", time.Now().Add(24*time.Hour)), s.operator, ""); status != http.StatusServiceUnavailable {
+		t.Fatalf("the DELETE gave %d", status)
+	}
+	s.startAll()
+	s.admits(1, s.token("tech", -time.Minute))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
@@ -34,7 +35,7 @@ func (s *server) forRelay(h func(http.ResponseWriter, *http.Request, auth.Grant)
 
 func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (any, *refusal) {
 	var said client.Publication
-	if refused := readJSON(w, r, maxEntry+512*client.MostCarried, &said); refused != nil {
+	if refused := readJSON(w, r, maxPublication, &said); refused != nil {
 		return nil, refused
 	}
 	if said.Protocol != meet.Protocol {
@@ -53,18 +54,22 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request, g auth.Grant) (
 			s.log.Warn("--distances leaves out this region, so it counts as the furthest from every other", "region", e.Region)
 		}
 	}
-	s.takeCarried(said.Carried)
-	page := s.removals.After(said.Removals)
-	s.lobby.mu.Lock()
-	err := s.lobby.desk.Relay(s.lobby.now(), e)
-	s.lobby.desk.Quiet(s.lobby.now(), e.ID, said.Quiet)
-	summoned, void := s.lobby.desk.Summoned(s.lobby.now()), s.lobby.desk.Void(page.Removals)
-	s.lobby.mu.Unlock()
+	b := client.Bulletin{Protocol: meet.Protocol}
+	var err error
+	s.lobby.with(func(d *desk.Desk, now time.Duration) {
+		err = d.Relay(now, e)
+		if d.Quiet(now, e.ID, said.Quiet); said.Seats != nil {
+			d.Seats(now, e.ID, *said.Seats)
+		}
+		var page []meet.Removal
+		page, b.Removals, b.More = d.Roster().RemovalsAfter(said.Removals, removalPage)
+		b.Relays, b.Summoned, b.Void, b.Census = d.Table(now), d.Summoned(now), d.Void(page), d.WantsSeats(now, e.ID)
+	})
 	if err != nil {
 		return nil, malformed(err)
 	}
 	s.inventory.Note(e)
-	return client.Bulletin{Protocol: meet.Protocol, Relays: s.lobby.table(), Summoned: summoned, Void: void, Removals: page.Next, More: page.More, Carry: s.sealRemovals(page.Removals)}, nil
+	return b, nil
 }
 
 func (s *server) renew(w http.ResponseWriter, r *http.Request, g auth.Grant) (any, *refusal) {
@@ -117,10 +122,6 @@ func (s *server) followTrust(ctx context.Context) {
 		if changed {
 			s.log.Info("the trusted keys or the revocations have changed", "revoked", s.keys.Revoked())
 		}
-		s.lobby.mu.Lock()
-		s.lobby.keepDate()
-		s.lobby.desk.Trust(s.lobby.now(), s.keys.Signers())
-		s.lobby.mu.Unlock()
 		for _, id := range s.keys.Revoked() {
 			s.unlist(id)
 		}

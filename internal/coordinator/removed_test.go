@@ -2,9 +2,12 @@ package coordinator
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"os"
+	"path"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,17 +18,27 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
+func deleting(what string, asOf time.Time) string {
+	return fmt.Sprint("DELETE /v1/live/", what, "?as_of=", asOf.Unix())
+}
+
 // putOut has the first coordinator acknowledge the removal of a party from call c1.
-func (s *site) putOut(party string) {
+func (s *site) putOut(party string) { s.putOutAsOf(party, time.Now()) }
+
+func (s *site) putOutAsOf(party string, asOf time.Time) { s.putOutAt(0, party, asOf) }
+
+func (s *site) putOutAt(id int, party string, asOf time.Time) {
 	s.t.Helper()
-	s.within(time.Minute, "the removal is not in force everywhere", func() bool {
-		status, _ := s.ask("DELETE /v1/live/c1/"+party, s.operator, "")
+	f := *s.fixture
+	f.addr = s.addrs[id]
+	s.within(time.Minute, "the removal is not acknowledged", func() bool {
+		status, _ := f.ask(deleting(path.Join("c1", party), asOf), s.operator, "")
 		return status == http.StatusNoContent
 	})
 }
@@ -112,8 +125,8 @@ func (s *site) endMany(n int) {
 			for i := worker; i < n; i += 8 {
 				f := *s.fixture
 				f.addr = s.addrs[i%len(s.addrs)]
-				for status := 0; status != http.StatusNoContent && status != http.StatusAccepted; {
-					status, _ = f.ask(fmt.Sprint("DELETE /v1/live/old-", i), s.operator, "")
+				for status := 0; status != http.StatusNoContent; {
+					status, _ = f.ask(deleting(fmt.Sprint("old-", i), time.Now()), s.operator, "")
 				}
 			}
 		})
@@ -150,7 +163,36 @@ func TestARemovalOutlastsEveryDiskAndEveryMemory(t *testing.T) {
 	}
 	s.stopAll()
 	s.start(1)
+	s.awaitAnswer(1)
+	s.admitsNobody(1, s.token("tech", time.Minute))
+	s.startAll()
 	s.keepsOut(1, s.token("tech", time.Minute))
+}
+
+// admitsNobody asks for a second.
+func (s *site) admitsNobody(id int, token string) {
+	s.t.Helper()
+	for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if w, _ := s.Hello(s.t.Context(), s.addrs[id], token, meet.Hello{Key: make([]byte, 32)}); len(w.Key) > 0 {
+			s.t.Fatalf("coordinator %d lets the party in", id)
+		}
+	}
+}
+
+// The store has it, as it does after an upgrade from a release that had no roster.
+func TestARemovalOutlastsTheLossOfTheRoster(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.putOut("tech")
+	s.stopAll()
+	for id, c := range s.configs {
+		must(t, os.RemoveAll(filepath.Join(c.Store.Dir, rosterFolder)))
+		s.start(id)
+	}
+	s.admitsNobody(0, s.token("tech", time.Minute))
+	s.admits(0, s.token("clinic", time.Minute))
+	s.keepsOut(0, s.token("tech", time.Minute))
 }
 
 // After a restore the two empty coordinators start first. Neither is any use to the other.
@@ -166,46 +208,34 @@ func TestTwoEmptyCoordinatorsDoNotVouchForEachOther(t *testing.T) {
 	}
 	s.awaitAnswer(1)
 	s.awaitAnswer(2)
-	for range 10 {
-		time.Sleep(100 * time.Millisecond)
-		if w, _ := s.Hello(t.Context(), s.addrs[1], s.token("tech", time.Minute), meet.Hello{Key: make([]byte, 32)}); len(w.Key) > 0 {
-			t.Fatal("the removed party is let in")
-		}
+	for range 15 { // which is long enough for them to found a roster
+		s.admitsNobody(1, s.token("tech", time.Minute))
 	}
 }
 
-// It needs no leader and no majority for that: one other that has been running will do.
-func TestARestartedCoordinatorTakesOlderTokensOnceItReachesAnother(t *testing.T) {
+// One is down and one has an empty disk, so the store is shut. Those two alone may have had a removal.
+func TestWithMostDisksGoneNewTokensJoinAndOlderOnesWaitForTheStore(t *testing.T) {
 	need.TimeOrCI(t)
 	s := newSite(t, 3, time.Hour)
 	s.startAll()
-	s.putOut("tech")
-	s.admits(0, s.token("nurse", time.Minute))
+	s.stop(0)
+	s.putOutAt(1, "tech", time.Now())
 	s.stop(1)
 	s.stop(2)
 	must(t, os.RemoveAll(s.configs[2].Store.Dir))
+	s.start(0)
 	s.start(2)
-	s.admits(2, s.token("clinic", time.Minute))
-	s.keepsOut(2, s.token("tech", time.Minute))
-}
-
-func TestADeleteNamesTheCoordinatorThatItHasNotReached(t *testing.T) {
-	need.TimeOrCI(t)
-	s := newSite(t, 3, time.Hour)
-	s.startAll()
-	s.stop(2) // which the others cannot tell from its being cut off
-	s.within(time.Minute, "no DELETE names it alone", func() bool {
-		status, body := s.ask("DELETE /v1/live/c1/tech", s.operator, "")
-		if status == http.StatusNoContent {
-			t.Fatal("the DELETE gave 204")
-		}
-		return status == http.StatusAccepted && strings.TrimSpace(body) == `{"unreached":[2]}`
+	s.within(time.Minute, "no new token is taken", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		w, _ := s.Hello(t.Context(), s.addrs[2], s.token("clinic", 0), meet.Hello{})
+		return w.Place != nil
 	})
+	s.admitsNobody(2, s.token("tech", time.Minute))
 	s.startAll()
-	s.putOut("tech")
+	s.keepsOut(2, s.token("tech", time.Minute))
+	s.admits(2, s.token("nurse", time.Minute))
 }
 
-// The token that asks is older than the one that is to be voided, so only the other coordinators' clocks can tell the date.
 func TestADeleteVoidsWhatItSaysWhateverOneCoordinatorsDate(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
@@ -233,7 +263,7 @@ func TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead(t *testi
 	s.startAll()
 	tech := s.token("tech", -2*time.Minute)
 	s.admits(0, tech)
-	s.putOut("tech")
+	s.putOutAsOf("tech", time.Now().Add(2*time.Minute))
 	s.keepsOut(0, tech)
 	s.wipeAll()
 	s.start(0)
@@ -243,22 +273,14 @@ func TestACoordinatorThatIsWipedAndAloneKeepsOutATokenThatWasDatedAhead(t *testi
 	}
 }
 
-// The same, but its disk is from before the removal. It must set up new calls, and cannot tell this token from one of theirs.
+// The same, but its disk is from before the removal.
 func TestACoordinatorThatIsAloneWithAnOldDiskKeepsOutATokenThatWasDatedAhead(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
-	need.Fix(t, "V2b")
 	s, tech := aloneWithAnOldDisk(t)
 	if w, _ := s.Hello(t.Context(), s.addr, tech, meet.Hello{Key: make([]byte, 32)}); len(w.Key) > 0 {
 		t.Error("the removed party is let in")
 	}
-}
-
-func TestACoordinatorThatRestartsAloneWithItsDiskSetsUpNewCalls(t *testing.T) {
-	need.TimeOrCI(t)
-	t.Parallel()
-	s, _ := aloneWithAnOldDisk(t)
-	s.admits(0, s.token("clinic", 0))
 }
 
 // aloneWithAnOldDisk returns a site at which only the first coordinator runs, and a removed token that it has forgotten.
@@ -271,7 +293,7 @@ func aloneWithAnOldDisk(t *testing.T) (_ *site, removed string) {
 	s.startAll()
 	removed = s.token("tech", -2*time.Minute)
 	s.admits(0, removed)
-	s.putOut("tech")
+	s.putOutAsOf("tech", time.Now().Add(2*time.Minute))
 	s.wipeAll()
 	must(t, os.CopyFS(dir, os.DirFS(old)))
 	s.start(0)
@@ -279,14 +301,43 @@ func aloneWithAnOldDisk(t *testing.T) (_ *site, removed string) {
 	return s, removed
 }
 
-// A page of 1,000 rooms, each with a month of removals, would be too much to come in time.
-func TestAListingDoesNotCarryRemovalsBetweenCoordinators(t *testing.T) {
-	s := &server{lobby: &lobby{born: time.Now(), date: time.Now, desk: desk.New(desk.Config{})}}
-	s.lobby.desk.Remove(s.lobby.now(), meet.Removal{Call: "c1", At: time.Now().Unix()})
-	if a := s.answerLive(t.Context(), liveQuery{Calls: []string{"c1"}}); len(a.Calls[0].Removals) > 0 {
-		t.Errorf("the answer is %+v", a)
+// It learns of the removal as it comes back, before it could give a place.
+func TestACoordinatorThatWasDownForADeleteKeepsThatPartyOut(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.stop(2)
+	s.putOut("tech")
+	s.stop(0)
+	s.stop(1)
+	s.start(2)
+	s.awaitAnswer(2)
+	s.admitsNobody(2, s.token("tech", time.Minute))
+	s.startAll()
+	s.keepsOut(2, s.token("tech", time.Minute))
+}
+
+func TestWithNoMajorityJoinSaysWhyItWaitsAndJoinsSoonAfterThereIsOne(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.stop(1)
+	s.stop(2)
+	call, err := harborline.Join(t.Context(), strings.Join(s.addrs, ","), s.token("tech", 0), harborline.Options{Outbox: t.TempDir()})
+	must(t, err)
+	defer call.Close()
+	accepted := func(within time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		return call.Accepted(ctx)
 	}
-	if a := s.answerLive(t.Context(), liveQuery{Calls: []string{"c1"}, Removals: true}); len(a.Calls[0].Removals) != 1 {
-		t.Errorf("the answer for a DELETE is %+v", a)
-	}
+	s.within(time.Minute, "it does not say why", func() bool {
+		err := accepted(time.Second)
+		if err == nil {
+			t.Fatal("it has a place")
+		}
+		return strings.Contains(err.Error(), "waiting for a majority of the coordinators")
+	})
+	s.startAll()
+	must(t, accepted(5*time.Second))
 }

@@ -6,40 +6,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
-	"github.com/harborline/harborline/internal/coordinator/removals"
+	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
-	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/proving/need"
 )
-
-func TestOneCoordinatorsKeysPutNobodyOutAndKeepNobodyIn(t *testing.T) {
-	now := time.Unix(1_800_000_000, 0)
-	never := backendKeys{}
-	has := never.updated([]string{"k"}, now)
-	lost := has.updated(nil, now)
-	for _, c := range []struct {
-		what    string
-		heard   []backendKeys
-		revoked bool
-	}{
-		{"only one has been given a new key", []backendKeys{has, never, never}, false},
-		{"and that one is down", []backendKeys{never, never}, false},
-		{"one has gone back to an old file", []backendKeys{lost, has, has}, false},
-		{"and is alone", []backendKeys{lost}, false},
-		{"it was put back", []backendKeys{lost.updated([]string{"k"}, now), has, lost}, false},
-		{"one still has the stolen key", []backendKeys{lost, lost, has}, true},
-		{"one is down, and one has an empty disk", []backendKeys{lost, never}, true},
-	} {
-		if revoked := len(revokedBy(c.heard, 3)) > 0; revoked != c.revoked {
-			t.Errorf("%s: revoked is %v", c.what, revoked)
-		}
-	}
-}
 
 // ownKeys gives each coordinator a folder of keys to itself, and returns their backends.pem.
 func (s *site) ownKeys() (files []string) {
@@ -59,7 +36,7 @@ func replaceKey(t *testing.T, file string) {
 	must(t, errors.Join(err, os.WriteFile(file, other, 0o600)))
 }
 
-// revocations has a party join, and returns a count of the coordinators that tell it of a revoked key.
+// revocations has a party join, and returns a count of the coordinators that tell it that it is out.
 func (s *site) revocations() func() int {
 	token, h := s.token("tech", 0), meet.Hello{Key: make([]byte, 32)}
 	w, err := s.Hello(s.t.Context(), s.addrs[len(s.addrs)-1], token, h)
@@ -68,14 +45,15 @@ func (s *site) revocations() func() int {
 	return func() (n int) {
 		time.Sleep(100 * time.Millisecond)
 		for _, addr := range s.addrs {
-			w, _ := s.Hello(s.t.Context(), addr, token, h)
-			n += len(w.Revoked)
+			if w, _ := s.Hello(s.t.Context(), addr, token, h); w.Refused == meet.Removed || len(w.Revoked) > 0 {
+				n++
+			}
 		}
 		return n
 	}
 }
 
-// The files of just under half still have the key throughout, so they go on taking its tokens.
+// The files of just under half still have the key throughout.
 func TestAKeyIsRevokedOnceMostCoordinatorsHaveLostIt(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
@@ -113,8 +91,28 @@ func TestAFileThatIsEmptyForAMomentRevokesNothing(t *testing.T) {
 	}
 }
 
-// Only the last coordinator has the key, and none has seen it go.
-func TestAKeyThatAPartyHasMetIsRevokedOnlyIfEveryCoordinatorLacksIt(t *testing.T) {
+// Only a key that a majority had can have let anyone in.
+func TestAKeyThatNoneSawGoIsRevokedThoughACoordinatorIsDown(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	s := layOut(t, 3, time.Hour)
+	s.startAll()
+	token := s.token("tech", 0)
+	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{})
+	must(t, err)
+	s.stop(2)
+	s.awaitReady(s.addrs[:2])
+	own := s.keys.Backends()[0]
+	for _, h := range []meet.Hello{meet.Hello{Place: w.Place}.Watching(2, own, "gone"), {Place: w.Place, Met: []string{own, "gone"}}} {
+		s.within(time.Minute, "the thief's peer is not told of just the one key", func() bool {
+			time.Sleep(100 * time.Millisecond)
+			w, _ := s.Hello(t.Context(), s.addr, token, h)
+			return slices.Equal(w.Revoked, []string{"gone"})
+		})
+	}
+}
+
+func TestAKeyThatOnlyOneCoordinatorHasLetsNobodyIn(t *testing.T) {
 	need.TimeOrCI(t)
 	s := newSite(t, 3, time.Hour)
 	for id, file := range s.ownKeys()[:2] {
@@ -123,58 +121,24 @@ func TestAKeyThatAPartyHasMetIsRevokedOnlyIfEveryCoordinatorLacksIt(t *testing.T
 		s.configs[id].Keys.Reload()
 	}
 	s.startAll()
-	token := s.token("tech", 0)
-	w, err := s.Hello(t.Context(), s.addrs[2], token, meet.Hello{})
-	must(t, err)
-	watch := meet.Hello{Place: w.Place}.Watching(2, s.keys.Backends()[0], "gone")
-	revoked := func() []string {
-		w, err := s.Hello(t.Context(), s.addr, token, watch)
-		must(t, err)
-		return w.Revoked
-	}
-	s.within(time.Minute, "not just the one is revoked", func() bool { return slices.Equal(revoked(), []string{"gone"}) })
-	for i, addr := range []string{s.addr, s.addrs[2]} { // the first does not trust its token
-		s.within(time.Minute, fmt.Sprint("an ordinary Hello is not told by ", 2*i), func() bool {
-			w, err := s.Hello(t.Context(), addr, token, meet.Hello{Place: w.Place, Met: watch.Met})
-			return err == nil && slices.Equal(w.Revoked, []string{"gone"})
-		})
-	}
-	if s.stop(2); len(revoked()) > 0 {
-		t.Error("a key is revoked that one which is down may have")
-	}
-}
-
-// To the two that run, this is the end of the test above.
-func TestAKeyThatNoneSawGoIsRevokedThoughACoordinatorIsDown(t *testing.T) {
-	need.TimeOrCI(t)
-	t.Parallel()
-	need.Fix(t, "U6b")
-	s := layOut(t, 3, time.Hour)
-	s.startAll()
-	token := s.token("tech", 0)
-	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{})
-	must(t, err)
-	s.stop(2)
-	if w, _ = s.Hello(t.Context(), s.addr, token, meet.Hello{Place: w.Place}.Watching(2, "gone")); len(w.Revoked) == 0 {
-		t.Error("the thief's peer is not told")
+	if w, err := s.Hello(t.Context(), s.addrs[2], s.token("tech", 0), meet.Hello{}); err == nil || !strings.Contains(err.Error(), "backends.pem at a majority") {
+		t.Errorf("it got %+v, %v", w, err)
 	}
 }
 
 func TestAThiefsRemovalsDoNotCountOnceItsKeyIsRevoked(t *testing.T) {
 	need.TimeOrCI(t)
-	keys := newSite(t, 1, time.Hour)
-	s := &server{
-		keys: keys.keys, peers: keys.addrs, log: keys.configs[0].Log, limits: newLimits(),
-		lobby: newLobby(keys.keys, table.Distances{}, nil), removals: removals.New(func(meet.Removal) {}),
-	}
-	for i, now := int64(0), time.Now().Unix(); i < mostRemovals; i++ {
-		s.removals.Add(meet.Removal{At: now, Until: now + i})
+	s := &server{limits: newLimits(), lobby: newLobby(newSite(t, 1, time.Hour).configs[0])}
+	all, now := s.lobby.desk.Roster(), s.lobby.now()
+	all.Apply(now, roster.Entry{Keys: &roster.Listed{Trusted: []string{"stolen"}}})
+	for i := range mostRemovals {
+		all.Apply(now, roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), At: seconds(now)}}})
 	}
 	may := func() bool { return s.chargeRemoval(auth.Claims{Scope: backend.Calls}) == nil }
 	if may() {
 		t.Fatal("there is no limit")
 	}
-	s.backends.Store(&backendKeys{"stolen": 0})
-	go s.followBackendKeys(t.Context())
-	keys.within(10*time.Second, "the new key may remove nobody", may)
+	if all.Apply(now, roster.Entry{Keys: &roster.Listed{Trusted: []string{"new"}}}); !may() {
+		t.Error("the new key may remove nobody")
+	}
 }

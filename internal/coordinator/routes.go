@@ -58,13 +58,13 @@ func (s *server) routes() http.Handler {
 		mux.Handle(pattern, s.serve(pattern, h))
 	}
 	for what, h := range map[string]handler{
-		"delivered": s.serveDelivered, "waiting": s.serveWaiting, "live": s.serveLive, "removals": s.serveRemovals,
-		"open-stays": s.serveOpenStays, "queued-stays": s.serveQueued,
+		"testimony": s.serveTestimony, "open-stays": s.serveOpenStays,
 		upgradePath: answerUpgrade(s.dir, nil),
 	} {
 		mux.Handle("POST "+reports.PeerPrefix+what, s.serve(reports.PeerPrefix+what, forRole(auth.Coordinator, h)))
 	}
 	mux.Handle(reports.PeerPrefix, s.serve(reports.PeerPrefix, forRole(auth.Coordinator, plainly(s.store))))
+	mux.Handle(reports.PeerPrefix+rosterPath, s.serve(reports.PeerPrefix+rosterPath, forRole(auth.Coordinator, plainly(s.group))))
 	return mux
 }
 

@@ -1,59 +1,156 @@
 package coordinator
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/harborline/harborline/internal/auth"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
-	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/sys/durable"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
-// If both ends of a stream crash, no ledger is left to miss them by. So every stay that is given a place
-// is recorded in the store until its report comes. On its way there it waits in its coordinator's queue.
+// If both ends of a stream crash, no ledger is left to miss them by. So every stay that is given a place is recorded
+// in the store until its report comes. The roster's leader copies it there from the outbox, and ends the stays of stored reports.
 
-const staysFolder = "stays"
+const (
+	// copyEvery batches the stays, and copyAtOnce events are four of the store's batches.
+	copyEvery, copyAtOnce, stayBatch = 100 * time.Millisecond, 2048, 512
+	// followEvery is how soon a stay ends whose coordinator stored its report and then failed.
+	followEvery = time.Second
+	// handOnPatience outlasts the other store's own, or a slow one would be sent the same stays again and again.
+	handOnPatience = 4 * time.Second
+	// endPatience is the most that the roster adds to a report's acknowledgement.
+	endPatience = time.Second
+	// pastTheEnd is after any report's position.
+	pastTheEnd = math.MaxInt64
+)
 
-// handOnPatience outlasts the other store's own, or a slow one would be sent the same stays again and again.
-const handOnPatience = 4 * time.Second
-
-func stayID(who auth.Claims, h meet.Hello) string {
-	return report.Prefix(who.Call, who.Party, who.Issued.Unix()) + report.StayName(h.Stay)
+// stayLine returns what the store should know of an event, if anything.
+func stayLine(e roster.Event) string {
+	switch {
+	case e.Claim == roster.Withdrawn:
+		return e.ReportID() + archive.Withdrawn
+	case e.Claim == roster.Claimed && e.Left != roster.Filed:
+		return e.ReportID() + archive.Shown
+	case e.Left == "":
+		return e.ReportID()
+	}
+	return ""
 }
 
-// recordOffer takes an offer for a stay, since its party may talk and never be heard from again.
-func (s *server) recordOffer(id string, h meet.Hello) {
-	if !h.Trial && !h.Left {
-		s.stays.Add(id)
-		s.stays.AwaitSave()
+func spillLine(call string) string { return archive.Overflow(call) + "spilled" + archive.Shown }
+
+// copyStays runs on every coordinator, and works on the leader.
+func (s *server) copyStays(ctx context.Context) {
+	var followed time.Time
+	for pause := copyEvery; wait.For(ctx, pause); {
+		term, leads := s.Leading()
+		if pause = copyEvery; !leads {
+			continue
+		}
+		was := read(s.lobby, (*roster.State).Copied)
+		next, events := was, s.Events(was.UpTo, copyAtOnce)
+		if s.storeEvents(ctx, events, was.Spilled) != nil {
+			continue
+		} else if len(events) > 0 {
+			next.UpTo = events[len(events)-1].Position
+		}
+		more := len(events) == copyAtOnce
+		if time.Since(followed) >= followEvery {
+			var behind bool
+			if next.Reports, behind = s.followReports(ctx, was.Reports); !behind {
+				followed = time.Now()
+			}
+			more = more || behind
+		}
+		changed := len(events)+len(was.Spilled) > 0 || next.Reports != was.Reports
+		if changed && s.ProposeInTerm(ctx, term, roster.Entry{Copied: &next}) == nil && more {
+			pause = 0
+		}
 	}
 }
 
-// recordShown takes a place that is shown, whoever gave it: that coordinator may have been lost.
-func (s *server) recordShown(id string, h meet.Hello) {
-	if !h.Trial {
-		s.stays.Add(id + archive.Shown)
+func (s *server) storeEvents(ctx context.Context, events []roster.Event, spilled []string) error {
+	var lines, joined []string
+	for _, e := range events {
+		if line := stayLine(e); line != "" {
+			lines = append(lines, line)
+		}
+		if e.Left == "" {
+			joined = append(joined, e.ReportID())
+		}
 	}
+	for _, call := range spilled {
+		lines = append(lines, spillLine(call))
+	}
+	var storing errgroup.Group
+	storing.SetLimit(copyAtOnce / stayBatch)
+	for some := range slices.Chunk(lines, stayBatch) {
+		storing.Go(func() error { return s.storeStays(ctx, []byte(strings.Join(some, "\n")+"\n")) })
+	}
+	if len(joined) > 0 { // a party may file before it joins
+		searching, cancel := context.WithTimeout(ctx, endPatience)
+		defer cancel()
+		held, _ := s.store.Holds(searching, joined)
+		s.endStays(ctx, held...)
+	}
+	return storing.Wait()
 }
 
-// recordWithdrawal takes a party's word that it ends with no place. Any coordinator may have offered it one, or be about to.
-func (s *server) recordWithdrawal(id string, h meet.Hello) {
-	if h.Left && h.Place == nil && !h.Trial {
-		s.stays.Add(id + archive.Withdrawn)
+// followReports ends the stays of a page of reports. Its cursor is one more than a position, or 0 to begin with the next to be stored.
+func (s *server) followReports(ctx context.Context, cursor uint64) (next uint64, behind bool) {
+	after := archive.Position(cmp.Or(cursor, pastTheEnd+1) - 1)
+	page, err := s.store.Follow(ctx, after)
+	if err != nil {
+		return cursor, false
+	} else if len(page.Records) == 0 {
+		return uint64(page.Last) + 1, false
 	}
+	var ids []string
+	for _, r := range page.Records {
+		ids, after = append(ids, r.ID), r.Position
+	}
+	if s.endStays(ctx, ids...) != nil {
+		return cursor, false
+	}
+	return uint64(after) + 1, !page.Final()
 }
 
-// storeStays goes through another coordinator if it must. One whose disk has failed still sets up calls.
+// endStays ends those of some stored reports that are not yet over.
+func (s *server) endStays(ctx context.Context, ids ...string) error {
+	entries := read(s.lobby, func(all *roster.State) (entries []roster.Entry) {
+		for _, id := range ids {
+			if all.Unfiled(id) != nil {
+				entries = append(entries, roster.Entry{Filed: id})
+			}
+		}
+		return entries
+	})
+	ctx, cancel := context.WithTimeout(ctx, endPatience)
+	defer cancel()
+	return s.commit(ctx, entries...)
+}
+
+// storeStays goes through another coordinator if it must, since the roster's leader may have a store that is shut.
 func (s *server) storeStays(ctx context.Context, lines []byte) error {
 	err := s.store.OpenStays(ctx, lines)
-	if others := s.others(); err != nil && !s.store.IsOpen() && len(others) > 0 {
+	if n := len(s.peers); err != nil && !s.store.IsOpen() && n > 1 {
 		ctx, cancel := context.WithTimeout(ctx, handOnPatience)
 		defer cancel()
-		return s.asker.AskPeer(ctx, s.peers[others[rand.N(len(others))]], "open-stays", lines, new(bool))
+		return s.asker.AskPeer(ctx, s.peers[(s.id+1+rand.N(n-1))%n], "open-stays", lines, new(bool))
 	}
 	return err
 }
@@ -69,30 +166,50 @@ func (s *server) serveOpenStays(w http.ResponseWriter, r *http.Request) (any, *r
 	return true, nil
 }
 
-// queued are the stays of a call that are on their way to the store, and whether those are all.
-type queued struct {
-	Stays []string
-	All   bool
+// storeQueued gives the store the stays that the first release left queued in a data folder.
+func (s *server) storeQueued(ctx context.Context, dir string) {
+	files, _ := filepath.Glob(filepath.Join(dir, "stays", "*"))
+	for _, name := range files {
+		text, err := os.ReadFile(name)
+		var lines []byte
+		for line := range bytes.Lines(text) {
+			if id := durable.ReadLine(line); id != nil { // the last may be torn
+				lines = append(append(lines, id...), '\n')
+			}
+		}
+		for len(lines) > 0 && s.storeStays(ctx, lines) != nil {
+			if !wait.For(ctx, followEvery) {
+				return
+			}
+		}
+		if err == nil {
+			err = os.Remove(name)
+		}
+		if err != nil {
+			s.log.Warn("cannot move a file of stays to the store", "file", name, "err", err)
+		}
+	}
 }
 
-func (s *server) serveQueued(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	var call string
-	if refused := readJSON(w, r, maxEntry, &call); refused != nil {
-		return nil, refused
+// uncopiedStays returns the stays of a call that the store may not know to be open, and whether those are surely all.
+func (s *server) uncopiedStays(ctx context.Context, call string) (stays []string, sure bool) {
+	sure = s.catchUp(ctx) == nil
+	events := read(s.lobby, func(all *roster.State) []roster.Event {
+		for m := range all.Call(call).Members() {
+			stays = append(stays, m.ReportID(call)+archive.Shown)
+		}
+		events, spilled := all.Uncopied(call)
+		if spilled {
+			stays = append(stays, spillLine(call))
+		}
+		return events
+	})
+	for _, e := range events {
+		if e.Call == call && stayLine(e) != "" {
+			stays = append(stays, stayLine(e))
+		}
 	}
-	stays, all := s.stays.Waiting(call)
-	return queued{stays, all}, nil
-}
-
-// askQueues needs every coordinator, since any one can set up a call alone.
-func (s *server) askQueues(ctx context.Context, call string) (q queued) {
-	answers := askOthers[queued](ctx, s, "queued-stays", call)
-	q.Stays, q.All = s.stays.Waiting(call)
-	for _, a := range answers {
-		q.Stays, q.All = append(q.Stays, a.Stays...), q.All && a.All
-	}
-	q.All = q.All && len(answers) == len(s.peers)-1
-	return q
+	return stays, sure
 }
 
 // mayLackFrames reports whether some stays with no report may have talked, with nobody left to tell of it.

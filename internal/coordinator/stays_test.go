@@ -1,14 +1,15 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/sys/durable"
 )
 
 // crash has two parties get places from one coordinator, and say no more. It returns their tokens.
@@ -82,44 +84,10 @@ func TestTwoStaysThatCrashedAreMissedThoughEveryDiskIsNew(t *testing.T) {
 		s.replaceDisk(id)
 	}
 	s.lacks(1, "with new disks")
-	must(t, s.Deliver(t.Context(), s.addrs, tokens[0], stayOf(tokens[0], 1)))
-	s.within(time.Minute, "one stay alone keeps the call from reconciling", func() bool { return s.account(2).Reconciled })
-}
-
-func TestTwoStaysThatCrashedWithNoMajorityAreMissedOnceThereIsOne(t *testing.T) {
-	need.TimeOrCI(t)
-	for _, size := range []int{3, 5} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			s := newSite(t, size, time.Hour)
-			s.startAll()
-			for id := 1; id < size; id++ {
-				s.stop(id)
-			}
-			s.crash(0)
-			s.stop(0)
-			for id := 1; id < size; id++ {
-				s.start(id)
-			}
-			os.Remove(s.configs[0].Store.Dir + "/" + placesFile) // as when the call was ended
-			s.start(0)
-			s.awaitReady(s.addrs)
-			s.visit()
-			s.lacks(1, "once it is back")
-		})
+	for _, token := range tokens {
+		must(t, s.Deliver(t.Context(), s.addrs, token, stayOf(token, 1)))
 	}
-}
-
-func TestNoCallIsSaidToReconcileWhileACoordinatorIsSilent(t *testing.T) {
-	need.TimeOrCI(t)
-	s := newSite(t, 3, time.Hour)
-	s.startAll()
-	s.visit()
-	s.stop(2)
-	if c := s.account(0); c.Reconciled || !c.Partial || len(c.Reports) != 1 {
-		t.Errorf("it may be setting up the call alone, and yet: %+v", c)
-	}
-	s.startAll()
-	s.within(time.Minute, "the call does not reconcile", func() bool { return s.account(0).Reconciled })
+	s.within(time.Minute, "their reports do not close them", func() bool { return s.account(2).Reconciled })
 }
 
 func TestTheStaysOfACoordinatorWithAFullDiskAreStoredByTheOthers(t *testing.T) {
@@ -131,56 +99,10 @@ func TestTheStaysOfACoordinatorWithAFullDiskAreStoredByTheOthers(t *testing.T) {
 	s.start(2)
 	s.crash(2)
 	s.visit()
-	s.stop(2) // which hands on what is left
+	s.stop(2)
 	s.lacks(0, "with that one gone")
 }
 
-// So no crash can lose it. Only an answer that ran out of patience is excused.
-func TestAStayIsOnDiskBeforeItsPartyIsTold(t *testing.T) {
-	need.TimeOrCI(t)
-	s := newSite(t, 3, time.Hour)
-	s.startAll()
-	s.crash(0)
-	s.stop(1)
-	s.stop(2)
-	for n := range 5 {
-		party, began := fmt.Sprint("party-", n), time.Now()
-		token, err := s.keys.JoinToken(party, party, began, time.Hour)
-		must(t, err)
-		if w, _ := s.Hello(t.Context(), s.addr, token, meet.Hello{}); w.Place == nil || time.Since(began) >= 100*time.Millisecond {
-			continue
-		}
-		names, _ := filepath.Glob(filepath.Join(s.configs[0].Store.Dir, staysFolder, "*"))
-		if !slices.ContainsFunc(names, func(name string) bool { text, _ := os.ReadFile(name); return bytes.Contains(text, []byte(party)) }) {
-			t.Errorf("a crash now would lose the stay of %s", party)
-		}
-	}
-}
-
-// So the loss of that one disk cannot hide it. A busy machine may run out of patience for some.
-func TestAStayIsInTheStoreBeforeItsPartyIsToldWhileThereIsAMajority(t *testing.T) {
-	need.TimeOrCI(t)
-	s := newSite(t, 3, time.Hour)
-	s.startAll()
-	s.crash(0)
-	peer, n, inARow := client.ForNode(s.keys, nil), 0, 0
-	defer peer.Close()
-	s.within(time.Minute, "stays still wait in the queue when their parties are told", func() bool {
-		n++
-		call := fmt.Sprint("call-", n)
-		token, err := s.keys.JoinToken(call, "tech", time.Now(), time.Hour)
-		must(t, err)
-		w, _ := s.Hello(t.Context(), s.addr, token, meet.Hello{})
-		var q queued
-		err = peer.AskPeer(t.Context(), s.addr, "queued-stays", call, &q)
-		if inARow++; w.Place == nil || err != nil || len(q.Stays) > 0 {
-			inARow = 0
-		}
-		return inARow == 8
-	})
-}
-
-// One waits, and the coordinator that alone hears the other is lost with its disk. Both then crash.
 func TestAStayThatTookItsPlaceIsMissedThoughNobodyKnowsWhomItMet(t *testing.T) {
 	need.TimeOrCI(t)
 	s := newSite(t, 3, time.Hour)
@@ -200,54 +122,6 @@ func TestAStayThatTookItsPlaceIsMissedThoughNobodyKnowsWhomItMet(t *testing.T) {
 	s.lacks(1, "with new disks")
 	must(t, s.Deliver(t.Context(), s.addrs, token, stayOf(token, 1)))
 	s.within(time.Minute, "its report does not close it", func() bool { return s.account(2).Reconciled })
-}
-
-// The coordinator that made the offers is down when their parties give up, and hands them to the store only afterwards.
-func TestOffersThatAreWithdrawnLeaveACallReconciled(t *testing.T) {
-	need.TimeOrCI(t)
-	s := newSite(t, 3, time.Hour)
-	s.startAll()
-	s.visit()
-	s.stop(1)
-	s.stop(2)
-	tokens := s.crash(0)
-	s.stop(0)
-	s.start(1)
-	s.start(2)
-	s.within(time.Minute, "it does not listen", func() bool { _, err := s.Status(t.Context(), s.addrs[1]); return err == nil })
-	for _, token := range tokens {
-		s.Hello(t.Context(), s.addrs[1], token, meet.Hello{Stay: 1}.Withdrawing()) // it may be refused, for doubts about removals
-	}
-	// Nor can a place that no desk gave keep the call open.
-	s.Hello(t.Context(), s.addrs[1], tokens[0], meet.Hello{Stay: 2, Place: make([]byte, 21), Left: true})
-	s.startAll()
-	s.within(time.Minute, "the call does not reconcile", func() bool { return s.account(2).Reconciled })
-}
-
-// Another coordinator may have offered it a place. With no majority, what it says stays in the queue.
-func TestAPartyThatIsTurnedAwayWithdraws(t *testing.T) {
-	need.TimeOrCI(t)
-	s := newSite(t, 3, time.Hour)
-	s.startAll()
-	s.stop(1)
-	s.stop(2)
-	expired, err := s.keys.JoinToken("c1", "tech", time.Now().Add(-2*time.Hour), time.Hour)
-	must(t, err)
-	peer := client.ForNode(s.keys, nil)
-	defer peer.Close()
-	s.within(time.Minute, "it says nothing", func() bool { // a busy machine may take longer than Close waits
-		call, err := harborline.Join(t.Context(), s.addr, expired, harborline.Options{Outbox: t.TempDir()})
-		must(t, err)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if call.Accepted(ctx) == nil {
-			t.Fatal("it is accepted")
-		}
-		call.Close()
-		var q queued
-		peer.AskPeer(t.Context(), s.addr, "queued-stays", "c1", &q)
-		return len(q.Stays) > 0 && strings.HasSuffix(q.Stays[0], archive.Withdrawn)
-	})
 }
 
 // A party that waits alone shows its place in a Hello that is held for 20 s, which its coordinator may not outlive.
@@ -284,4 +158,94 @@ func TestARetiredKeyWithdrawsNothing(t *testing.T) {
 		s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1}.Withdrawing())
 	}
 	s.lacks(0, "on the word of a retired key")
+}
+
+// The coordinator that gave the places loses its disk in the same moment, and the stores are shut until later.
+func TestTwoStaysThatCrashedAreMissedThoughTheStoreNeverHeardOfThem(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			s := newSite(t, size, time.Hour)
+			var full atomic.Bool
+			for id := range size {
+				s.sicken(id, func() error { return map[bool]error{true: syscall.ENOSPC}[full.Load()] })()
+			}
+			s.startAll()
+			s.visit()
+			full.Store(true)
+			s.crash(0)
+			s.stopAll()
+			full.Store(false)
+			s.replaceDisk(0)
+			s.lacks(1, "once the store is back")
+		})
+	}
+}
+
+func TestACallReconcilesWhileOneCoordinatorIsSilent(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.visit()
+	s.stop(2)
+	s.within(time.Minute, "the call does not reconcile", func() bool { return s.account(0).Reconciled })
+}
+
+// The coordinator that made the offers is down when their parties give up.
+func TestOffersThatAreWithdrawnLeaveACallReconciled(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.visit()
+	tokens := s.crash(0)
+	s.stop(0)
+	for _, token := range tokens {
+		_, err := s.Hello(t.Context(), s.addrs[1], token, meet.Hello{Stay: 1}.Withdrawing())
+		must(t, err)
+	}
+	// Nor can a place that no desk gave keep the call open.
+	s.Hello(t.Context(), s.addrs[1], tokens[0], meet.Hello{Stay: 2, Place: make([]byte, 25), Left: true})
+	s.within(time.Minute, "the call does not reconcile", func() bool { return s.account(2).Reconciled })
+}
+
+// Its Join may yet be committed, once there is a majority.
+func TestAPartyThatGivesUpWaitingWithdraws(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.visit()
+	s.stop(1)
+	s.stop(2)
+	call, err := harborline.Join(t.Context(), s.addr, s.token("tech", 0), harborline.Options{Outbox: t.TempDir()})
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if call.Accepted(ctx) == nil {
+		t.Fatal("it is accepted")
+	}
+	call.Close()
+	s.startAll()
+	s.within(time.Minute, "the call does not reconcile", func() bool { return s.account(0).Reconciled })
+}
+
+func TestStaysThatTheFirstReleaseLeftQueuedReachTheStore(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 1, time.Hour)
+	s.startAll()
+	s.visit()
+	s.stopAll()
+	file := filepath.Join(s.configs[0].Store.Dir, "stays", "0000000000000000")
+	line := durable.AppendLine(nil, []byte(report.Prefix("c1", "tech", 1)+report.StayName(1)+archive.Shown))
+	must(t, errors.Join(os.Mkdir(filepath.Dir(file), 0o700), os.WriteFile(file, line, 0o600)))
+	s.startAll()
+	s.within(time.Minute, "the file is still there", func() bool { _, err := os.Stat(file); return err != nil })
+	s.lacks(0, "after the upgrade")
+}
+
+func TestTheRosterAndTheStoreGroupCallsAlikeWhenTheOutboxOverflows(t *testing.T) {
+	sum := sha256.Sum256([]byte("c1"))
+	if line := spillLine("c1"); !strings.HasPrefix(line, fmt.Sprintf("*%x/", sum[:2])) || !mayLackFrames([]string{line}, nil) {
+		t.Errorf("it is marked by %q", line)
+	}
 }

@@ -89,6 +89,7 @@ func (s *server) tellWatches(ctx context.Context, send mirror.Send) {
 }
 
 const (
+	olderSuffix = ".older"
 	// watchesFile takes the place of the older one each turnEvery, in which every party has watched again.
 	watchesFile, turnEvery = "watches", meet.WatchEvery * 3 / 2
 	// recallAtOnce holds the lock for about a millisecond.

@@ -78,7 +78,7 @@ func TestAPagesHelloNeverSharesAConnectionWithItsWatch(t *testing.T) {
 	if _, by := say(h); by == watchBy {
 		t.Error("the Hello went by the watch's connection")
 	}
-	r, _ := http.NewRequestWithContext(ctx, "DELETE", "https://"+f.addr+"/v1/live/c1", nil)
+	r, _ := http.NewRequestWithContext(ctx, "DELETE", "https://"+f.addr+fmt.Sprint("/v1/live/c1?as_of=", time.Now().Unix()), nil)
 	r.Header.Set("Authorization", "Bearer "+f.operator)
 	ended, err := browser.RoundTrip(r)
 	must(t, err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -30,7 +31,8 @@ func TestARemovalsSummonsCannotBeAnsweredInAdvance(t *testing.T) {
 	in := w.gather(two...)
 	in[0].deaf = true
 	own := desk.New(desk.Config{Secret: []byte("a guess"), Fleet: fleet})
-	own.Remove(w.now(), meet.Removal{Call: "c", Party: "a", At: int64(w.now()/time.Second) + 1})
+	own.Apply(w.now(), w.now(), roster.Entry{Join: &roster.Join{Call: "c"}})
+	own.Apply(w.now(), w.now(), roster.Entry{Remove: []meet.Removal{{Call: "c", Party: "a", At: int64(w.now()/time.Second) + 1}}})
 	notice := wire.Notice{Why: wire.Summoned, Cookie: wire.Cookie{Tag: own.Summoned(w.now())[0].ID}}
 	w.carry(relayAddr, in[1].addr, wire.AppendControl(nil, wire.Header{Seat: w.desks[0].Seat("c")}, notice))
 	w.run(time.Second)
@@ -43,17 +45,16 @@ func TestARemovalsSummonsCannotBeAnsweredInAdvance(t *testing.T) {
 
 // withFalseRelays gives a new device a Welcome of its own making, from a real one. It heeds no other.
 func (w *world) withFalseRelays(d *device) {
-	var welcome meet.Welcome
-	h := d.Hello()
-	for _, n := range w.desks {
-		n.Hello(w.now(), d.who, h)
-		welcome = n.Welcome(w.now(), d.who, h)
-	}
+	h, cut := d.Hello(), d.cut
+	d.cut = [3]bool{true, true, true}
+	w.hello(0, d.who, h)
+	w.run(4 * hop)
+	welcome := w.desks[0].Welcome(w.now(), d.who, h)
 	welcome.Relays = falseRelays(welcome.Relays[0])
-	d.deaf = true
+	d.deaf, d.cut = true, cut
 	d.Welcome(w.now(), welcome)
-	for _, n := range w.desks {
-		n.Hello(w.now(), d.who, d.Hello())
+	for i := range w.desks {
+		w.hello(i, d.who, d.Hello())
 	}
 }
 
@@ -155,35 +156,18 @@ func TestAReplayByAnotherLaneIsNoSignOfLife(t *testing.T) {
 	}
 }
 
-// Whoever had the name before, or used its token first, keeps a place with any term that it likes, and can claim to be talking to someone.
+// Whoever had the name before, or used its token first, keeps a place, and can claim to be talking to someone.
 func TestAnOldPlaceCannotPutOutTheDeviceThatIsInTheCall(t *testing.T) {
 	for _, life := range []time.Duration{time.Hour, time.Second} {
 		throughEachTrouble(t, func(w *world, trouble func()) {
-			who := desk.Caller{Call: "c", Party: "a", Issued: w.now(), Expires: w.now() + life}
-			thief := meet.Hello{Device: []byte("the thief's"), Key: make([]byte, 32), InTouch: true}
-			var first meet.Hello
-			for thief.Stay = 1; thief.Stay < 5; thief.Stay++ { // each dial raises the term
-				thief.Place = nil
-				w.desks[0].Hello(w.now(), who, thief)
-				if thief.Place = w.desks[0].Welcome(w.now(), who, thief).Place; thief.Stay == 1 {
-					first = thief
-				}
-			}
-			thief.Stay--
-			w.desks[0].Hello(w.now(), who, first)
-			first.Left = true
-			w.desks[0].Hello(w.now(), who, first)
+			thief := w.keepPlace("a", 0, life)
 			w.run(15 * time.Second)
 
 			in := w.gather(two...)
 			trouble()
 			since := w.Now()
 			for range 100 {
-				thief.Note.Version++
-				for _, n := range w.desks {
-					answer, _ := n.Hello(w.now(), who, thief)
-					n.wake(answer.Wake)
-				}
+				w.say(thief)
 				w.run(100 * time.Millisecond)
 			}
 			w.talk(since, in...)
@@ -202,8 +186,7 @@ func TestAskingAgainAfterTheRollDoesNotFreeATokenOrASlot(t *testing.T) {
 			for w.Now() < since+9*time.Second {
 				for range 2 {
 					thief.Note.Version++
-					answer, _ := n.Hello(w.now(), who, thief)
-					if n.wake(answer.Wake); thief.Place == nil {
+					if w.hello(0, who, thief); thief.Place == nil {
 						thief.Place = n.Welcome(w.now(), who, thief).Place
 					}
 				}

@@ -35,9 +35,6 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 	if r.ignored {
 		return "token expired"
 	}
-	if r.heldOff && e.place.room.closed(now) {
-		return "slot in use"
-	}
 	if e.port.opened = b; o.paired && !r.window(h.Type, d).accept(h.Counter) {
 		if r == p.run && r.proven {
 			e.router.Repeated(now+e.dialled, d, h)

@@ -98,6 +98,9 @@ func TestAPartyMetAfterAHangUpIsOwedNothingMoreOfAKindThatNeverPlayed(t *testing
 		in[0].off = true
 		b, again := in[1], w.dial("a", "a's")
 		again.size = func(frame.Order) int { return 20 }
+		for again.Hello().Replaces == 0 { // it first learns which stay to replace
+			w.run(time.Millisecond)
+		}
 		w.run(gap)
 		b.Hangup(w.now())
 		b.read = func(f frame.Played) {

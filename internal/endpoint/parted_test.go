@@ -2,11 +2,9 @@ package endpoint_test
 
 import (
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -48,47 +46,11 @@ func TestOneWhoIsOnlyAwaitedKeepsNoPairApartAtARelay(t *testing.T) {
 	}
 }
 
-// A move fails, because the relay holds back the answer of its handshake. It passes that on when the party has long been back.
-func TestALateAnswerFromASlotThatWasLeftDoesNotPutItsPartyOut(t *testing.T) {
-	need.Time(t)
-	w := newWorld(t, 1)
-	a, b := w.dial("a", "a's"), w.dial("b", "b's")
-	for i, d := range []*device{a, b} {
-		d.cut = [3]bool{true, true, true}
-		d.Welcome(w.now(), w.blindGrant(d.who, d.Hello(), wire.Slot(3*i)))
-	}
-	w.run(5 * time.Second)
-	lure := w.lure(a)
-	var held [][]byte
-	w.tap = func(from *device, d wire.Datagram) {
-		h, _ := wire.ParseHeader(d.Data)
-		if from == a && h.Type == wire.Presence && h.From.Slot() == lure.Slot && d.Data[wire.HeaderSize+8] != 0 {
-			held = append(held, slices.Clone(d.Data))
-			d.Data[len(d.Data)-1]++
-		}
-	}
-	since := w.Now()
-	a.Welcome(w.now(), lure)
-	w.run(10 * time.Second)
-	if w.keptWithin(1500*time.Millisecond, since, a, b); len(held) == 0 || a.slot() != 0 {
-		t.Fatalf("%d were held back, and it is in slot %d", len(held), a.slot())
-	}
-	since = w.Now()
-	w.carry(relayAddr, b.addr, held[0])
-	w.run(8 * time.Second)
-	w.keptWithin(1500*time.Millisecond, since, a, b)
-}
-
-// The device's first stay had its place from a desk whose date was a minute ahead, and crashed. That desk is out of reach as it dials again.
+// The device's first stay had its place while the date was a minute ahead, and crashed. The desk that it asked is out of reach as it dials again.
 func TestAStayThatCrashedDoesNotReplaceItsSuccessor(t *testing.T) {
 	need.Time(t)
 	w := newWorld(t, 1)
-	first := w.dial("a", "a's")
-	first.cut = [3]bool{false, true, true}
-	ahead := desk.New(desk.Config{Secret: []byte("secret"), Fleet: fleet})
-	ahead.Hello(w.now()+time.Minute, first.who, first.Hello())
-	first.Welcome(w.now(), ahead.Welcome(w.now()+time.Minute, first.who, first.Hello()))
-	w.run(3 * time.Second)
+	first := w.dialAhead()
 	first.off = true
 	a, b := w.dial("a", "a's"), w.dial("b", "b's")
 	a.cut[0], b.cut[0] = true, true
@@ -103,12 +65,7 @@ func TestAStayThatCrashedDoesNotReplaceItsSuccessor(t *testing.T) {
 func TestAStayThatCrashedDoesNotReplaceASuccessorThatWaitsAlone(t *testing.T) {
 	need.Time(t)
 	w := newWorld(t, 1)
-	first := w.dial("a", "a's")
-	first.cut = [3]bool{false, true, true}
-	ahead := desk.New(desk.Config{Secret: []byte("secret"), Fleet: fleet})
-	ahead.Hello(w.now()+time.Minute, first.who, first.Hello())
-	first.Welcome(w.now(), ahead.Welcome(w.now()+time.Minute, first.who, first.Hello()))
-	w.run(3 * time.Second)
+	first := w.dialAhead()
 	first.off = true
 	a := w.dial("a", "a's")
 	a.cut[0] = true
@@ -127,7 +84,6 @@ func TestAStayThatCrashedReplacesNoSuccessorThatItsDeviceDialledLater(t *testing
 
 func TestAStayThatCrashedReplacesNoSuccessorThoughTheDevicesClockWasSetBackToo(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "P15b")
 	succeedACrashedStay(t, time.Hour)
 }
 
@@ -146,18 +102,13 @@ func succeedACrashedStay(t *testing.T, setBack time.Duration) {
 		},
 		"it talks, and a desk that was paused reads the first one's last Hello": func(w *world, first, _ *device) *device {
 			b := w.gather("b")[0]
-			w.desks[1].Hello(w.now(), first.who, first.Hello())
+			w.hello(1, first.who, first.Hello())
 			return b
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 1)
-			first := w.dial("a", "a's")
-			first.cut = [3]bool{false, true, true}
-			ahead := desk.New(desk.Config{Secret: []byte("secret"), Fleet: fleet})
-			ahead.Hello(w.now()+time.Minute, first.who, first.Hello())
-			first.Welcome(w.now(), ahead.Welcome(w.now()+time.Minute, first.who, first.Hello()))
-			w.run(3 * time.Second)
+			first := w.dialAhead()
 			first.off, w.behind = true, setBack
 			a := w.dial("a", "a's")
 			a.cut[0], w.behind = true, 0
@@ -219,4 +170,12 @@ func TestAMemberWithASecondTokenKeepsNoPairApartAtARelay(t *testing.T) {
 	m := &intruder{oldPlace: &oldPlace{in[2].who, h}, grant: w.blindGrant(in[2].who, meet.Hello{Key: h.Key, Device: h.Device, Stay: h.Stay}, in[2].slot())}
 	in[2].off = true
 	failOverPastAChain(w, in[0], in[1], m)
+}
+
+func (w *world) dialAhead() *device {
+	first := w.dial("a", "a's")
+	first.cut, w.group.Skew = [3]bool{false, true, true}, time.Minute
+	w.run(3 * time.Second)
+	w.group.Skew = 0
+	return first
 }

@@ -10,16 +10,37 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/quorum"
 )
 
 // troubles are what may have become of the coordinators when the next party dials.
 var troubles = map[string]func(*world){
-	"all well":               func(*world) {},
-	"one restarted":          func(w *world) { w.restart(0) },
-	"all restarted":          func(w *world) { w.restart(0); w.restart(1); w.restart(2) },
-	"one left":               func(w *world) { w.desks[0].down, w.desks[1].down = true, true },
-	"one left, with no past": func(w *world) { w.desks[0].down, w.desks[1].down = true, true; w.restart(2) },
+	"all well":      func(*world) {},
+	"one restarted": func(w *world) { w.restart(0); w.run(recovers) },
+	"all restarted": func(w *world) { w.reboot(0); w.reboot(1); w.reboot(2); w.run(recovers) },
+	"all lost":      func(w *world) { w.restart(0); w.restart(1); w.restart(2); w.recoverRoster() },
+	"one down":      func(w *world) { w.desks[0].down = true; w.run(recovers + outAfter) },
+	"one down, and the others lost": func(w *world) {
+		w.desks[0].down = true
+		w.restart(1)
+		w.restart(2)
+		w.run(outAfter)
+		w.recoverRoster()
+	},
 }
+
+// outAfter is how long the leader waits for the word of a coordinator that has gone, before it frees anyone's place.
+const outAfter = 10 * time.Second
+
+// recoverRoster waits for a new history. Its first newcomer to a call may also have to wait for a roll.
+func (w *world) recoverRoster() {
+	w.run(recovers)
+	w.roll = meet.FreeAfter
+}
+
+// recovers is how long the coordinators take to have a leader again.
+const recovers = quorum.Election + 100*time.Millisecond
 
 var long = os.Getenv("HARBORLINE_LONG") != ""
 
@@ -100,9 +121,9 @@ func TestATokenIsFreeAtOnceForTheSameDevice(t *testing.T) {
 		throughTrouble(t, three, func(w *world, in []*device) {
 			in[1].off = crashed
 			since, again := w.Now(), w.dial("b", "b's")
-			w.run(4 * time.Second)
+			w.run(4*time.Second + w.roll)
 			w.talk(since, in[0], in[2])
-			if w.talk(since+2500*time.Millisecond, in[0], again, in[2]); !crashed && in[1].Err() != endpoint.ErrReplaced {
+			if w.talk(since+w.roll+2500*time.Millisecond, in[0], again, in[2]); !crashed && in[1].Err() != endpoint.ErrReplaced {
 				w.t.Errorf("the stay that was replaced got %v", in[1].Err())
 			}
 		})
@@ -115,7 +136,7 @@ func TestAStayThatTheCoordinatorsForgotStillGivesWayToItsDevicesNext(t *testing.
 		w := newWorld(t, seed)
 		w.direct = true
 		in := w.gather(three...)
-		troubles["one left, with no past"](w)
+		troubles["one down, and the others lost"](w)
 		again := w.dial("b", "b's")
 		w.run(4 * time.Second)
 		if w.talk(w.Now()-time.Second, in[0], again, in[2]); in[1].Err() != endpoint.ErrReplaced {
@@ -219,7 +240,7 @@ func TestARemovedPartyHearsNothingMoreAndCannotComeBack(t *testing.T) {
 				w.talk(since, in[1:]...)
 
 				invited := w.dial("a", "another") // with a new token
-				w.run(5 * time.Second)
+				w.run(5*time.Second + w.roll)
 				w.talk(w.Now()-time.Second, append(in[1:], invited)...)
 			})
 		}
@@ -316,5 +337,34 @@ func (w *world) disturb() {
 		w.desks[n%3].down = !w.desks[n%3].down
 	default:
 		w.restart(n % 3)
+	}
+}
+
+// The leader waits for the word of the one that has gone, which may have been the only one to hear the holder.
+func TestANameIsFreeWithinTenSecondsThoughACoordinatorHasJustGone(t *testing.T) {
+	w := newWorld(t, 1)
+	w.gather(two...)[0].off, w.desks[0].down = true, true
+	next := w.dial("a", "another")
+	if w.run(outAfter + time.Second); !next.Admitted() {
+		t.Error("it is still waiting")
+	}
+}
+
+func TestWithNoMajorityACallFailsOverAndANewcomerJoinsOnceThereIsOne(t *testing.T) {
+	w := newWorld(t, 1)
+	w.standby = w.newRelay("b", spareAddr)
+	w.run(time.Second)
+	in := w.gather(two...)
+	w.desks[0].down, w.desks[1].down = true, true
+	since, late := w.Now(), w.dial("late", "phone")
+	w.run(10 * time.Second)
+	w.killBusiest(in[0])
+	w.run(10 * time.Second)
+	if w.keptWithin(1500*time.Millisecond, since, in...); late.Admitted() || late.Err() != nil {
+		t.Errorf("the newcomer is not waiting: %v", late.Err())
+	}
+	w.desks[0].down = false
+	if w.run(5 * time.Second); !late.Admitted() {
+		t.Error("it is still waiting")
 	}
 }

@@ -105,27 +105,23 @@ func TestTicketsThatWereLatelyRenewedDoNotHoldAStandby(t *testing.T) {
 	}
 }
 
-// endAt ends the call as far as some desks know.
-func (w *world) endAt(at time.Duration, desks ...int) {
-	for _, i := range desks {
-		w.desks[i].wake(w.desks[i].Remove(w.now(), meet.Removal{Call: "c", At: int64(at / time.Second)}))
-	}
+// endAt ends the call as of some time.
+func (w *world) endAt(at time.Duration) {
+	w.group.Remove(w.now(), meet.Removal{Call: "c", At: int64(at / time.Second)})
 }
 
-// One desk never hears of the ending, and is the only one that the first party of the next visit can reach.
+// One desk is cut off as the call is ended, and is the only one that the first party of the next visit can reach.
 func TestTheNextVisitMeetsThoughADeskMissedTheEnding(t *testing.T) {
 	need.Time(t)
 	eachSeed(t, 20, func(w *world) {
-		w.endAt(w.now(), 1, 2)
+		w.desks[0].isolated = true
+		w.run(2 * time.Second)
+		w.endAt(w.now())
 		w.run(2 * time.Second)
 		in := append(w.apart(0, "a"), w.gather("b", "c")...)
+		w.desks[0].isolated = false
 		w.run(3 * time.Second)
 		w.talk(w.Now()-time.Second, in...)
-		for _, d := range in {
-			if got := w.desks[1].Welcome(w.now(), d.who, d.Hello()); got.Place != nil && !got.Pending {
-				w.t.Errorf("%s is still in the visit that was ended", d.label)
-			}
-		}
 	})
 }
 
@@ -138,7 +134,7 @@ func TestThoseWhoTalkInAVisitThatWasEndedStayAndStillHearOfRemovals(t *testing.T
 		in := w.gather(two...)
 		w.run(2 * time.Second)
 		since := w.Now()
-		w.endAt(at, 0, 1, 2)
+		w.endAt(at)
 		w.run(2 * meet.MaxWait)
 		w.talk(since, in...)
 		in[0].deaf, since = true, w.Now()
@@ -162,7 +158,7 @@ func TestEveryVisitHearsOfItsEnding(t *testing.T) {
 		for i := range w.desks {
 			w.restart(i)
 			for _, at := range endings {
-				w.endAt(at, i)
+				w.endAt(at)
 			}
 		}
 		if w.run(3 * time.Second); in[0].Err() != endpoint.ErrCallEnded || in[1].Err() != endpoint.ErrCallEnded {

@@ -10,14 +10,11 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// usedRoom has had 500 removals, which each desk took in another order.
+// usedRoom has had 500 removals.
 func usedRoom(t *testing.T, party func(i int) string) *world {
 	w := newWorld(t, 1)
-	for step, n := range map[int]*node{1: w.desks[0], 3: w.desks[1], 7: w.desks[2]} {
-		for i := range 500 {
-			i = i * step % 500
-			n.Remove(w.now(), meet.Removal{Call: "c", Party: party(i), At: int64(w.now()/time.Second) - 5000 + int64(i)})
-		}
+	for i := range 500 {
+		w.group.Remove(w.now(), meet.Removal{Call: "c", Party: party(i), At: int64(w.now()/time.Second) - 5000 + int64(i)})
 	}
 	return w
 }
@@ -53,7 +50,7 @@ func TestARemovalDoesNotWaitBehindARoomsEarlierOnes(t *testing.T) {
 func firstWelcome(w *world) int {
 	a := w.dial("a", "a's")
 	h := a.Hello()
-	w.desks[0].Hello(w.now(), a.who, h)
+	w.run(time.Second)
 	text, _ := json.Marshal(w.desks[0].Welcome(w.now(), a.who, h))
 	return len(text)
 }

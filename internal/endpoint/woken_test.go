@@ -66,7 +66,6 @@ func TestSleepersWhoWakeToAFullCallMeetSoon(t *testing.T) {
 // About one seed in forty fails, so this takes many. It begins with one that did, to save time.
 func TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "Z8b")
 	for i := uint64(0); i < 300 && !t.Failed(); i++ {
 		seed := (30 + i) % 300
 		w := newWorld(t, seed)
@@ -97,10 +96,9 @@ func TestARelayThatHasDiedOrStartedHoldsUpANameForOnlyFiveSeconds(t *testing.T) 
 	}
 }
 
-// The relay that died may be the one that heard the holder last, so this cannot pass: see journal/bugs/newcomer-waits-for-a-sleeper.md.
+// A party that only the dead relay heard would have failed over by then.
 func TestANameThatHasLongBeenSilentIsFreeAtOnceThoughARelayHasDied(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "Z1b")
 	w := newWorld(t, 1)
 	w.standby = w.newRelay("b", spareAddr)
 	w.gather("a")[0].off = true
@@ -110,20 +108,6 @@ func TestANameThatHasLongBeenSilentIsFreeAtOnceThoughARelayHasDied(t *testing.T)
 	next := w.dial("a", "another")
 	if w.run(4 * time.Second); !next.Admitted() {
 		t.Error("it has waited for 4 s")
-	}
-}
-
-// Nobody who talks may be ended, so this cannot pass: see journal/bugs/slots-that-clash-at-a-restart.md.
-func TestGroupsThatBeganApartLeaveACallFourPartiesWithDifferentNames(t *testing.T) {
-	need.Time(t)
-	need.Fix(t, "Z6b")
-	w := newWorld(t, 1)
-	w.standby = w.newRelay("b", spareAddr)
-	in := append(w.apart(0, four[:3]...), w.apart(1, "a", "y")...)
-	w.heal()
-	w.run(15 * time.Second)
-	if !slices.ContainsFunc(in, func(d *device) bool { return d.Err() != nil }) {
-		t.Error("five parties are in the call, two of them with one name")
 	}
 }
 

@@ -14,6 +14,7 @@
 // # In virtual time
 //
 //   - sim runs a call, and fleet runs a fleet.
+//   - quorum stands for the roster's Raft group.
 //   - timeline is their clock, link their queues, loss and delay, and tcp their TCP.
 //   - sweep runs many calls and sums up their bad seconds.
 //   - faults runs calls with one relay fault each, and sorts their gaps by link and fault.
@@ -26,6 +27,7 @@
 //   - demo is one call through three troubles, with no need of root.
 //   - relaybench loads one relay, and reportlab loads and harms the report store.
 //   - security attacks a cluster as a stranger, and with each stolen key.
+//   - networks calls over IPv6, NAT64, dead name servers and proxies.
 //
 // # What came of it
 //

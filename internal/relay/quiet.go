@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"encoding/binary"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,16 +73,19 @@ func (r *Relay) Quiet(now time.Duration, asked []meet.Summons) (all []meet.Quiet
 			continue
 		}
 		var seated wire.Mask
+		q := meet.Quiet{Seat: s.Seat}
 		for _, seat := range r.seatsOf(s.Seat) {
 			seat.mu.Lock()
 			for m := seat.seated; m != 0; m &= m - 1 {
-				if seat.silence(now, first(m), r.config.Offload) < meet.FreeAfter {
+				silence, slot := seat.silence(now, first(m), r.config.Offload), first(m).Slot()
+				if silence < meet.FreeAfter && seated&slot.Lanes() == 0 {
+					holder := binary.BigEndian.Uint64(seat.parties[slot].holder[:])
+					q.Heard = append(q.Heard, meet.Silence{Holder: meet.Holder(holder), Ms: silence.Milliseconds()})
 					seated |= first(m).Mask()
 				}
 			}
 			seat.mu.Unlock()
 		}
-		q := meet.Quiet{Seat: s.Seat}
 		p.mu.Lock()
 		p.awake(now)
 		for slot, requests := range p.bySeat[s.Seat] {
@@ -92,4 +97,11 @@ func (r *Relay) Quiet(now time.Duration, asked []meet.Summons) (all []meet.Quiet
 		all = append(all, q)
 	}
 	return all
+}
+
+// HeardSeats lists the calls that have lately been heard here, seated or not.
+func (r *Relay) HeardSeats() []uint32 {
+	r.probers.mu.Lock()
+	defer r.probers.mu.Unlock()
+	return slices.Sorted(maps.Keys(r.probers.bySeat))
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 )
@@ -40,15 +41,15 @@ func (d *Desk) renewalDue(now time.Duration, who Caller, h meet.Hello) bool {
 	return !h.Leaving && !h.Left && d.currentUntil(who, h) < now+renewWithin
 }
 
-func (d *Desk) renew(now time.Duration, who Caller, h meet.Hello, p place) *meet.Renewal {
+func (d *Desk) renew(now time.Duration, who Caller, h meet.Hello, p roster.Place) *meet.Renewal {
 	r := &meet.Renewal{Lease: leaseOf(d.config.Secret, who, h, now+leaseFor)}
 	r.Ticket, r.Secret = d.ticket(who, h, p, now+leaseFor)
 	return r
 }
 
-func (d *Desk) ticket(who Caller, h meet.Hello, p place, until time.Duration) (_, secret []byte) {
+func (d *Desk) ticket(who Caller, h meet.Hello, p roster.Place, until time.Duration) (_, secret []byte) {
 	t := ticket.Ticket{
-		Call: d.Alias(who.Call), Seat: visit{who.Call, p.ended}.seat(d.config.Secret), Slot: p.slot,
+		Call: d.Alias(who.Call), Seat: visit{who.Call, p.Visit}.seat(d.config.Secret), Slot: p.Slot,
 		Expiry: min(until+ticket.Grace, ticket.LastExpiry), Token: d.token(who.Call, who.Party, seconds(who.Issued)),
 	}
 	binary.BigEndian.PutUint64(t.Holder[:], uint64(meet.HolderOf(who.Party, h.Device)))

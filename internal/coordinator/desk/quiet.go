@@ -1,8 +1,8 @@
 package desk
 
 import (
+	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -10,13 +10,25 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// A roll counts silence from when it begins, unless the relays know that the silence is older. That takes all of them:
-// the one that does not answer may be the one that heard the party, up to when its next report was due.
+// A roll counts silence from when it begins, unless the relays know that the silence is older. That takes all of them.
+
+// failsOverIn is how long a party whose relay has died may take to be heard by another, and that to say so.
+const failsOverIn = 3 * time.Second
+
+// relayWord is what the relays say of who is there.
+type relayWord struct {
+	// reported has when each last did.
+	reported map[string]time.Duration
+	// hushes are by seat.
+	hushes map[uint32]*hush
+	census census
+}
 
 // A hush is what the relays have lately said of a call whose roll is being called.
 type hush struct {
-	call    string
-	byRelay map[string]quiet
+	call         string
+	since, until time.Duration
+	byRelay      map[string]quiet
 }
 
 type quiet struct {
@@ -24,52 +36,111 @@ type quiet struct {
 	at    time.Duration
 }
 
+// callRoll has a call's parties say Hello each second, and the relays say whom they hear.
+func (d *Desk) callRoll(now time.Duration, call string) {
+	s := d.summon(now, call, uint32(now/time.Second), rollCallFor)
+	if s == nil {
+		return
+	}
+	for _, seat := range s.seats {
+		if d.relays.hushes[seat] == nil {
+			d.relays.hushes[seat] = &hush{call: call, since: now, byRelay: map[string]quiet{}}
+		}
+		d.relays.hushes[seat].until = s.until
+	}
+}
+
+// ask marks the summonses of the calls whose rolls are being called. They are in order of seat.
+func (r *relayWord) ask(now time.Duration, all []meet.Summons) {
+	maps.DeleteFunc(r.hushes, func(_ uint32, h *hush) bool { return h.until < now })
+	for i, s := range all {
+		all[i].Roll = r.hushes[s.Seat] != nil && (i == 0 || all[i-1].Seat != s.Seat)
+	}
+}
+
 // Quiet takes a relay's answers to the summonses for a roll, with each of its reports.
 func (d *Desk) Quiet(now time.Duration, relay string, all []meet.Quiet) {
-	d.reported[relay] = now
+	d.relays.reported[relay] = now
 	for _, q := range all {
-		h, asked := d.hushes[q.Seat]
-		c := d.board.get(h.call)
-		if !asked || c == nil {
+		h := d.relays.hushes[q.Seat]
+		if h == nil {
 			continue
 		}
-		h.byRelay[relay] = quiet{q.Lanes, now}
-		lanes := q.Lanes
-		for id, at := range d.reported {
-			if now-at > meet.FreeAfter+table.ReportEvery {
-				delete(d.reported, id)
-			} else if said := h.byRelay[id]; now-said.at > 2*table.ReportEvery {
-				lanes = 0
-			} else {
-				lanes &= said.lanes
-			}
+		if len(q.Heard) > 0 {
+			c := d.board.touch(now, h.call)
+			d.follow(now, c)
+			d.vouch(now, c, 0, q.Heard[:min(len(q.Heard), wire.MaxParties)])
+			d.board.settle(now, c)
 		}
-		for _, m := range c.slots {
-			if m != nil && lanes&m.slot.Lanes() != 0 && (visit{c.id, m.ended}).seat(d.config.Secret) == q.Seat {
-				m.quiet = now
-			}
+		if h.byRelay[relay] = (quiet{q.Lanes, now}); d.judge != nil && q.Seat == d.Seat(h.call) {
+			d.judge.Quiet(now, h.call, d.relays.agreed(now, h))
 		}
 	}
 }
 
-// askRelays marks the summonses of the calls in which somebody waits for a roll.
-func (d *Desk) askRelays(all []meet.Summons) {
-	waiting := map[uint32]string{}
-	for key, s := range d.summoned {
-		if c := d.board.get(key.call); key.lasts == rollCallFor && c != nil && slices.ContainsFunc(c.rolls, func(r *roll) bool { return r.waits }) {
-			for _, seat := range s.seats {
-				waiting[seat] = c.id
-			}
+// agreed returns the lanes that every relay says have long been silent.
+func (r *relayWord) agreed(now time.Duration, h *hush) wire.Mask {
+	lanes := ^wire.Mask(0)
+	for id, at := range r.reported {
+		switch said := h.byRelay[id]; {
+		case now-at > meet.FreeAfter+table.ReportEvery:
+			delete(r.reported, id)
+		case now-at > 2*table.ReportEvery && now >= h.since+failsOverIn: // it has died
+		case now-said.at > 2*table.ReportEvery:
+			lanes = 0
+		default:
+			lanes &= said.lanes
 		}
 	}
-	maps.DeleteFunc(d.hushes, func(seat uint32, _ hush) bool { return waiting[seat] == "" })
-	for i, s := range all {
-		if call := waiting[s.Seat]; call != "" {
-			if _, again := d.hushes[s.Seat]; !again {
-				d.hushes[s.Seat] = hush{call, map[string]quiet{}}
-			}
-			all[i].Roll = true
-			delete(waiting, s.Seat)
+	return lanes
+}
+
+// A roster that has just been founded may lack calls that are under way. So each relay is asked once which seats it hears,
+// and only a newcomer to one of those waits for a roll.
+const (
+	// censusTakes is for a relay's next report, and the one that it then sends at once.
+	censusTakes = 2 * table.ReportEvery
+	// censusLife is how long before a founding a census may have begun. One begins as a desk does, to save that time.
+	censusLife = 5 * time.Second
+)
+
+type census struct {
+	began, founded time.Duration
+	relays         map[string]bool
+	seats          map[uint32]bool
+}
+
+func newCensus(now time.Duration) census {
+	return census{began: now, relays: map[string]bool{}, seats: map[uint32]bool{}}
+}
+
+// WantsSeats reports whether a relay should be asked for all the seats that it hears.
+func (d *Desk) WantsSeats(now time.Duration, relay string) bool {
+	c := &d.relays.census
+	if d.roster.Recovering() || now < c.began+censusLife {
+		return !c.relays[relay]
+	} else if len(c.seats) > 0 {
+		c.seats = map[uint32]bool{}
+	}
+	return false
+}
+
+// Seats takes its answer.
+func (d *Desk) Seats(now time.Duration, relay string, seats []uint32) {
+	if c := &d.relays.census; d.WantsSeats(now, relay) {
+		c.relays[relay] = true
+		for _, seat := range seats {
+			c.seats[seat] = true
 		}
 	}
+}
+
+var errCounting = errors.New("the roster is new, and the relays have yet to say which calls are under way")
+
+// Counting returns an error while new calls must wait for that.
+func (d *Desk) Counting(now time.Duration) error {
+	if d.roster.Recovering() && now < d.relays.census.began+censusTakes {
+		return errCounting
+	}
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"time"
 )
 
 // A visit is one use of a call's name, from one ending of the call to the next. It has a seat and a key
@@ -24,59 +23,29 @@ func (v visit) derive(secret []byte, purpose string) []byte {
 
 func (v visit) seat(secret []byte) uint32 { return binary.BigEndian.Uint32(v.derive(secret, "seat")) }
 
-// visit returns a call's latest.
-func (d *Desk) visit(call string) visit {
-	v := visit{call: call}
-	if c := d.board.get(call); c != nil {
-		v.ended = c.ended
+// Seat returns the number that names a call at every relay, until it is next ended.
+func (d *Desk) Seat(call string) uint32 {
+	c := d.roster.Call(call)
+	if c.Empty() {
+		c.Visit = max(c.Visit, d.roster.LastEnding(call))
 	}
-	for _, r := range d.removals[call] {
-		if r.Party == "" {
-			v.ended = max(v.ended, uint32(r.At))
-		}
-	}
-	return v
+	return visit{call, c.Visit}.seat(d.config.Secret)
 }
 
-// catchUp offers the latest visit to the members that a desk put in an earlier one, because it had yet to hear of an ending.
-// One that is talking would not move.
-func (d *Desk) catchUp(now time.Duration, c *call) {
-	for _, m := range c.slots {
-		if m != nil && m.ended < c.ended && !m.inTouch && !m.leaving && m.left == 0 && !m.recalled() {
-			d.summon(now, c.id, c.ended, unseatedFor)
-			m.ended, m.taken = c.ended, false
-			m.note.Where, m.note.Sealed, m.note.Version = nil, nil, 0
-			c.wake(m)
-		}
-	}
-}
-
-// seats returns those at which a call's parties may be. After a removal that is also in any visit that has only just been ended.
-func (d *Desk) seats(now time.Duration, call string, removal bool) (seats []uint32) {
-	add := func(ended uint32) {
-		if seat := (visit{call, ended}).seat(d.config.Secret); !slices.Contains(seats, seat) {
-			seats = append(seats, seat)
-		}
-	}
-	add(d.visit(call).ended)
-	if c := d.board.get(call); c != nil {
-		for _, m := range c.slots {
-			if m != nil && m.left == 0 {
-				add(m.ended)
+// seats returns those at which a call's parties may be. If the roster may have lost some of them, that is in either of its last two visits.
+func (d *Desk) seats(call string) (seats []uint32) {
+	visits := []uint32{d.roster.Call(call).Visit}
+	if d.roster.Doubts(call) {
+		for _, r := range d.roster.Removals(call) {
+			if r.Party == "" {
+				visits = append(visits, uint32(r.At))
 			}
 		}
+		slices.Sort(visits)
+		visits = slices.Compact(visits)
 	}
-	if !removal {
-		return seats
+	for _, ended := range visits[max(len(visits)-2, 0):] {
+		seats = append(seats, visit{call, ended}.seat(d.config.Secret))
 	}
-	var before uint32
-	for _, r := range d.removals[call] {
-		if r.Party == "" && seconds(now)-r.At < seconds(recentRemoval) {
-			add(uint32(r.At))
-		} else if r.Party == "" {
-			before = max(before, uint32(r.At))
-		}
-	}
-	add(before)
 	return seats
 }

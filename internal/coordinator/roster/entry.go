@@ -77,19 +77,20 @@ type Sweep struct {
 	Earliest time.Duration `json:"earliest"`
 }
 
-// entryFormat begins each entry. Raise it for any that an earlier release would apply differently.
+// entryFormat begins each record. Raise it for any that an earlier release would apply differently.
 const entryFormat = 1
 
-// Encode returns the entry as the log holds it.
-func (e Entry) Encode() []byte {
-	text, _ := json.Marshal(e)
+// Encode returns some entries as one record of the log, which is committed whole or not at all.
+func Encode(entries ...Entry) []byte {
+	text, _ := json.Marshal(entries)
 	return append([]byte{entryFormat}, text...)
 }
 
 // Decode reads what Encode wrote.
-func Decode(b []byte) (e Entry, err error) {
+func Decode(b []byte) (entries []Entry, err error) {
 	if len(b) == 0 || b[0] != entryFormat {
-		return e, fmt.Errorf("the roster has an entry that is not of format %d: upgrade this coordinator", entryFormat)
+		return nil, fmt.Errorf("the roster has an entry that is not of format %d: upgrade this coordinator", entryFormat)
 	}
-	return e, json.Unmarshal(b[1:], &e)
+	err = json.Unmarshal(b[1:], &entries)
+	return entries, err
 }

@@ -32,7 +32,7 @@ const (
 
 // A life is what the leader has heard of a member.
 type life struct {
-	// spoke is when it last did, and seen when a peer or a relay last heard it.
+	// spoke is when it last did, and seen when a peer last heard it.
 	spoke, seen time.Duration
 	// joined is when it did, if that was in this term. quiet is when the relays last agreed that it has long been silent.
 	joined, quiet  time.Duration
@@ -44,6 +44,8 @@ type asker struct {
 	*Join
 	// It has asked without a break from since to asked.
 	since, asked, decided time.Duration
+	// quiet are the lanes that the relays last agreed on, since the roll had run for a while.
+	quiet wire.Mask
 }
 
 type lifeKey struct {
@@ -107,6 +109,11 @@ func (j *Judge) lifeOf(call string, stay Stay) *life {
 
 // Quiet takes the relays' word that they have heard nothing from some of a call's slots for meet.QuietAfter.
 func (j *Judge) Quiet(now time.Duration, call string, lanes wire.Mask) {
+	for _, a := range j.rolls[call] {
+		if now >= a.since+RollTime {
+			a.quiet = lanes
+		}
+	}
 	for m := range j.state.Call(call).Members() {
 		if lanes&m.Slot.Lanes() != 0 {
 			j.lifeOf(call, m.Stay()).quiet = now
@@ -249,7 +256,7 @@ func (j *Judge) judge(now time.Duration, call string, a *asker) (verdict []Entry
 	}
 	admit := Entry{Join: a.Join}
 	if j.state.Doubts(call) {
-		if j.known(now)-a.since < meet.FreeAfter {
+		if !j.counted(now, call, a) {
 			return nil
 		}
 		return []Entry{{Counted: call}, admit}
@@ -273,6 +280,20 @@ func (j *Judge) judge(now time.Duration, call string, a *asker) (verdict []Entry
 		return nil
 	}
 	return []Entry{{Leave: &Leave{Call: call, Stay: a.Stay(), Why: refusal}}}
+}
+
+// counted reports whether all who are in a call have had time to show their places, or every slot is accounted for.
+func (j *Judge) counted(now time.Duration, call string, a *asker) bool {
+	if j.known(now)-a.since >= meet.FreeAfter {
+		return true
+	}
+	for slot, m := range j.state.Call(call).Slots {
+		answered := m.Present() && j.lifeOf(call, m.Stay()).spoke > a.since
+		if !answered && a.quiet&wire.Slot(slot).Lanes() == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (j *Judge) timeOut(call string, m *Member, why Reason) Entry {

@@ -112,3 +112,6 @@ func agree(was Listed, files []Listed, cluster int) (l Listed) {
 }
 
 func (s *State) keysKnown() bool { return s.keys.Known == int64(s.Founded)+1 }
+
+// Excludes reports whether a majority has said which keys may sign a new token, and this is none of them.
+func (k Keys) Excludes(key string) bool { return k.Known != 0 && !slices.Contains(k.Signers, key) }

@@ -109,7 +109,6 @@ func (w *model) propose(c int, e Entry, then ...func()) {
 }
 
 func (w *model) apply(e Entry) {
-	e, _ = Decode(e.Encode())
 	for _, change := range w.state.Apply(w.date(), e) {
 		w.judge.Note(w.date(), change)
 	}

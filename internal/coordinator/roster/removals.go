@@ -90,7 +90,7 @@ func (s *State) Void(call string, b meet.Badge) (why Reason) {
 
 // Why a Join does nothing yet.
 var (
-	ErrUnseeded  = errors.New("the roster is new, and has yet to copy the removals that may cover this token from the store")
+	ErrUnseeded  = errors.New("the roster is new, and has yet to copy the removals from the store, so it takes only tokens that are newer than it")
 	ErrUntrusted = errors.New("the key that signed this token is not yet in backends.pem at a majority of the coordinators")
 )
 
@@ -148,4 +148,14 @@ func (s *State) RemovalsAfter(c meet.Cursor, most int) (page []meet.Removal, nex
 		page, c.Seq = append(page, n.Removal), n.Seq
 	}
 	return page, c, len(rest) > most
+}
+
+// Unready says what a roster that has just been founded still lacks, if anything.
+func (s *State) Unready() error {
+	if s.Unseeded {
+		return ErrUnseeded
+	} else if !s.keysKnown() {
+		return errors.New("the roster is new, and a majority have yet to say which backends' keys they have")
+	}
+	return nil
 }

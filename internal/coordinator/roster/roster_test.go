@@ -174,7 +174,7 @@ func TestWhatTheFirstReleaseStoredStillOpens(t *testing.T) {
 	var log, snapshot bytes.Buffer
 	for _, e := range everything() {
 		want.Apply(epoch, e)
-		log.Write(append(e.Encode(), '\n'))
+		log.Write(append(Encode(e), '\n'))
 	}
 	if want.Snapshot()(&snapshot); *rewrite {
 		os.WriteFile("testdata/format-1.log", log.Bytes(), 0o644)
@@ -191,7 +191,7 @@ func TestWhatTheFirstReleaseStoredStillOpens(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		replayed.Apply(epoch, e)
+		replayed.Apply(epoch, e[0])
 	}
 	for _, got := range []*State{restored, replayed} {
 		if got.date, got.changes = want.date, want.changes; !reflect.DeepEqual(got, want) || len(want.Events(0, 9)) != 2 {

@@ -20,7 +20,7 @@ type Word struct {
 	Stay Stay   `json:"stay"`
 	// Age is how long ago it was.
 	Age time.Duration `json:"age"`
-	// Own says that the party itself spoke, and not a peer or a relay for it. The rest are then what it said.
+	// Own says that the party itself spoke, to a coordinator or a relay, and not a peer for it. The rest are what it said.
 	Own     bool `json:"own,omitempty"`
 	Shown   bool `json:"shown,omitempty"`
 	Leaving bool `json:"leaving,omitempty"`

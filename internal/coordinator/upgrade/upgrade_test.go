@@ -15,10 +15,12 @@ import (
 	"testing"
 
 	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
-	"github.com/harborline/harborline/internal/coordinator/webhook"
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/coordinator/webhooks"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/sys/durable"
 )
@@ -128,7 +130,7 @@ func holdsAll(t *testing.T, r Release) {
 
 // waiting returns the webhooks that today's sender finds in a folder.
 func waiting(t *testing.T, dir string) (all []backend.Event) {
-	s, err := webhook.Open(webhook.Config{URL: "http://127.0.0.1:9", Secret: backend.WebhookSecret("whsec_" + strings.Repeat("A", 32)), Dir: dir + "/" + webhookFolder, Log: slog.New(slog.DiscardHandler)})
+	s, err := webhooks.Open(webhooks.Config{URL: "http://127.0.0.1:9", Secret: backend.WebhookSecret("whsec_" + strings.Repeat("A", 32)), Outbox: noOutbox{}, Dates: func() (d consensus.Dates) { return }, Dir: dir + "/" + webhookFolder, Log: slog.New(slog.DiscardHandler)})
 	Must(t, err)
 	for _, text := range s.Files {
 		var some []backend.Event
@@ -235,3 +237,8 @@ func TestAnOlderBackupThatIsCutShortIsRefused(t *testing.T) {
 		}
 	})
 }
+
+type noOutbox struct{ webhooks.Outbox }
+
+func (noOutbox) Webhooks() (uint64, []byte)        { return 0, nil }
+func (noOutbox) Events(uint64, int) []roster.Event { return nil }

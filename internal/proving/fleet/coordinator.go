@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
@@ -23,6 +24,8 @@ const (
 	reportTime    = 25 * time.Microsecond
 	// leastMachine is as far as a machine shrinks with the scale. Any further, and single requests would take long enough to show.
 	leastMachine = 0.1
+	// commitTime is a round trip between coordinators, and a write to disk.
+	commitTime = 2*coreDelay + 5*time.Millisecond
 	// electionTime is how long the store has no leader after losing one.
 	electionTime = 2 * time.Second
 	// tableLife is how long one copy of the table serves the relays that ask.
@@ -36,6 +39,7 @@ type coordinatorNode struct {
 	*island
 	condition
 	world *world
+	index int
 	addr  netip.AddrPort
 	desk  *desk.Desk
 	free  time.Duration // when its queue empties
@@ -60,8 +64,42 @@ type heldHello struct {
 
 func (c *coordinatorNode) start() {
 	c.condition = condition{mute: c.mute, deaf: c.deaf}
-	c.desk = desk.New(desk.Config{Secret: []byte("simulated calls"), Fleet: fleetKey, Distances: c.world.distances})
-	c.entries = nil
+	config := desk.Config{Secret: []byte("simulated calls"), Fleet: fleetKey, Distances: c.world.distances}
+	if c.desk != nil {
+		config.Roster = c.desk.Roster()
+	} else {
+		c.After(roster.TellEvery, c.tick)
+	}
+	c.desk, c.entries = desk.New(config), nil
+}
+
+// tick proposes again what was lost. No party of a fleet asks for another's place, so no desk needs to lead.
+func (c *coordinatorNode) tick() {
+	proposals, _ := c.desk.Tick(c.Now(), c.Now())
+	c.desk.Testify(c.Now())
+	c.propose(proposals)
+	c.After(roster.TellEvery, c.tick)
+}
+
+// propose takes the roster's log to have the store's leader. A coordinator that is down is given the entries all the same, as it would be before it answered.
+func (c *coordinatorNode) propose(entries []roster.Entry) {
+	if s := c.world.store; len(entries) > 0 {
+		c.call(s.island, c.Now()+coreDelay, func() {
+			if date := s.Now(); s.serving(c.index) {
+				for _, to := range s.coordinators {
+					s.call(to.island, date+commitTime+coreDelay, func() { to.apply(date, entries) })
+				}
+			}
+		})
+	}
+}
+
+func (c *coordinatorNode) apply(date time.Duration, entries []roster.Entry) {
+	for _, e := range entries {
+		for _, w := range c.desk.Apply(c.Now(), date, e).Wake {
+			c.release(seatOf{w.Call, w.Party})
+		}
+	}
 }
 
 func (c *coordinatorNode) takeEntry(e table.Entry) (_ []table.Entry, answered bool) {
@@ -95,7 +133,7 @@ func (c *coordinatorNode) hello(who desk.Caller, h meet.Hello, work time.Duratio
 		for _, party := range a.Wake {
 			c.release(seatOf{who.Call, party})
 		}
-		if a.Hold == 0 {
+		if c.propose(a.Propose); a.Hold == 0 {
 			answer(c.welcome(who, h))
 			return
 		}

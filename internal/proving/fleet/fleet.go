@@ -158,7 +158,7 @@ func newWorld(s *scenario.Scenario, o Options, bookings []crowd.Booking) *world 
 	w.survey()
 	// The coordinators' steps are the longest, so they are begun first.
 	for i := range s.Coordinators {
-		c := &coordinatorNode{island: w.sea.add(), world: w, addr: addrOf(coordinatorNet, i, basePort), held: map[seatOf]*heldHello{}}
+		c := &coordinatorNode{island: w.sea.add(), world: w, index: i, addr: addrOf(coordinatorNet, i, basePort), held: map[seatOf]*heldHello{}}
 		c.start()
 		w.coordinators = append(w.coordinators, c)
 	}

@@ -46,8 +46,8 @@ func (r *replica) Restore(from io.Reader) (err error) {
 }
 
 func (r *replica) Apply(e consensus.Entry) []byte {
-	entry, _ := roster.Decode(e.Data)
-	r.state.Apply(time.Duration(e.Date.UnixNano()), entry)
+	entries, _ := roster.Decode(e.Data)
+	r.state.Apply(time.Duration(e.Date.UnixNano()), entries[0])
 	return nil
 }
 
@@ -124,7 +124,7 @@ func BenchmarkJoins(b *testing.B) {
 	commit := func(e roster.Entry) {
 		for pause := time.Duration(0); wait.For(ctx, pause); pause = 50 * time.Millisecond {
 			g := groups[rand.N(len(groups))]
-			if _, index, err := g.Propose(ctx, e.Encode()); err == nil && g.Await(ctx, index) == nil {
+			if _, index, err := g.Propose(ctx, roster.Encode(e)); err == nil && g.Await(ctx, index) == nil {
 				return
 			}
 			retries.Add(1)

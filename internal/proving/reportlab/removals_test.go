@@ -128,7 +128,7 @@ func (s *stage) removeAllAlong() (check func()) {
 
 // remove returns the answer's status, or 0.
 func (o *operator) remove(ctx context.Context, addr, call string) int {
-	req, _ := http.NewRequestWithContext(ctx, http.MethodDelete, "https://"+addr+"/v1/live/"+call+"/tech", nil)
+	req, _ := http.NewRequestWithContext(ctx, http.MethodDelete, fmt.Sprint("https://", addr, "/v1/live/", call, "/tech?as_of=", time.Now().Unix()), nil)
 	req.Header.Set("Authorization", "Bearer "+o.samples.operator())
 	once := &http.Transport{TLSClientConfig: o.Keys.Pin.ClientTLS(auth.Coordinator), DisableKeepAlives: true}
 	resp, err := once.RoundTrip(req)

@@ -136,8 +136,11 @@ func TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewO
 	must(0, os.RemoveAll(disk))
 	must(0, os.CopyFS(disk, os.DirFS(old)))
 	c.Relay("r1").Kill()
+	must(0, os.RemoveAll(filepath.Join(filepath.Dir(c.KeysDir()), c.Coordinators[1].Name)))
 	must(0, c.Restart(lone))
+	must(0, c.Restart(c.Coordinators[1])) // with an empty disk, so the two found a roster that lacks the removal
 	must(0, c.Restart(c.Relay("r1")))
+	time.Sleep(10 * time.Second)
 	eventually(t, "a party in the guest's slot, so that the clinic gets another", func() bool {
 		w, _ := c.Client.Hello(t.Context(), lone.Addr, c.Token("visit", "nurse"), meet.Hello{})
 		return len(w.Relays) > 0

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -28,8 +29,9 @@ import (
 func putOut(t *testing.T, c localtest.Cluster, what string) {
 	t.Helper()
 	operator := must(c.Keys.OperatorToken("anna", time.Now(), time.Hour))
-	eventually(t, "a 204 for "+what, func() bool { // a coordinator that is a second late makes it 202
-		return anyone(t, c).ask(t.Context(), "DELETE", "/v1/live/"+what, operator, nil) == http.StatusNoContent
+	path := fmt.Sprint("/v1/live/", what, "?as_of=", time.Now().Unix())
+	eventually(t, "a 204 for "+what, func() bool {
+		return anyone(t, c).ask(t.Context(), "DELETE", path, operator, nil) == http.StatusNoContent
 	})
 }
 

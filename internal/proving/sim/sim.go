@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/ticket"
+	"github.com/harborline/harborline/internal/proving/quorum"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/timeline"
@@ -75,6 +76,7 @@ type World struct {
 	parties      []*party
 	relays       []*relayNode
 	coordinators []*coordinator
+	roster       *quorum.Group
 	store        store
 	// lastHit is what each relay-of: and coordinator:leader target last stood for.
 	lastHit map[scenario.Target][]node

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/harborline/internal/proving/quorum"
 	"github.com/harborline/harborline/internal/proving/record"
 )
 
 const (
 	heartbeat = 100 * time.Millisecond
-	// election is the longest gap in writes that was measured after a Raft leader died.
-	election = 1500 * time.Millisecond
+	election  = quorum.Election
 	// commit covers a round trip between coordinators and a write to disk.
 	commit = 2*backbone + 5*time.Millisecond
 )

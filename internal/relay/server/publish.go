@@ -37,7 +37,7 @@ func (s *Server) publish(ctx context.Context, addr string) {
 		pause := table.ReportEvery
 		err := s.publishOnce(ctx, c, addr, told, fits)
 		if fits = !errors.As(err, new(meet.Mismatch)); err == nil {
-			if told.More {
+			if told.More || told.Census {
 				pause = morePause
 			}
 			if failures >= complainAfter {
@@ -61,19 +61,16 @@ func (s *Server) publish(ctx context.Context, addr string) {
 func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string, last *client.Bulletin, fits bool) error {
 	ctx, cancel := context.WithTimeout(ctx, publishPatience)
 	defer cancel()
-	said := client.Publication{Entry: s.relay.Entry(), Removals: last.Removals, Quiet: s.relay.Quiet(s.clock.now(), last.Summoned), Carried: s.carrier.take(addr)}
+	said := client.Publication{Entry: s.relay.Entry(), Removals: last.Removals, Quiet: s.relay.Quiet(s.clock.now(), last.Summoned)}
+	if last.Census {
+		said.Seats = new(append([]uint32{}, s.relay.HeardSeats()...))
+	}
 	if !fits {
 		said.Load = table.Load{}
 	}
 	bulletin, err := c.Publish(ctx, addr, said)
 	if err != nil {
-		s.carrier.add(addr, said.Carried)
 		return err
-	}
-	for _, other := range s.config.Coordinators {
-		if other != addr {
-			s.carrier.add(other, bulletin.Carry)
-		}
 	}
 	now := s.clock.now()
 	*last = bulletin

@@ -1,0 +1,125 @@
+package desk
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/roster"
+)
+
+// oldNews is the age of an entry, read again after a restart, that no relay needs to hear of.
+const oldNews = 10 * time.Minute
+
+// Roster returns this desk's copy, to read.
+func (d *Desk) Roster() *roster.State { return d.roster }
+
+// A Waiter is a party whose Hello is held.
+type Waiter struct{ Call, Party string }
+
+// Applied says whose Welcome should be held no longer.
+type Applied struct {
+	Wake []Waiter
+	// Removed are the calls that have a new removal.
+	Removed []string
+	// Everyone is set if a key has been taken out.
+	Everyone bool
+}
+
+// Apply takes the log's next entry, and the leader's date of it.
+func (d *Desk) Apply(now, date time.Duration, e roster.Entry) (a Applied) {
+	was := d.roster.Keys()
+	changes := d.roster.Apply(date, e)
+	news := now-date < oldNews
+	if e.Keys != nil && news && d.lostKey(was) {
+		a.Everyone = true
+		d.summonAll(now)
+	}
+	for _, change := range changes {
+		if d.judge != nil {
+			d.judge.Note(now, change)
+		}
+		c := d.board.get(change.Call)
+		if c != nil {
+			d.follow(now, c)
+			d.answer(now, c)
+			if change.Removal || change.Waits != nil {
+				c.wakeAllBut(nil)
+			}
+			for _, party := range c.takeWoken() {
+				a.Wake = append(a.Wake, Waiter{c.id, party})
+			}
+			d.board.settle(now, c)
+		}
+		if news {
+			d.announce(now, change)
+		}
+		if change.Removal {
+			a.Removed = append(a.Removed, change.Call)
+		}
+	}
+	return a
+}
+
+func (d *Desk) lostKey(was roster.Keys) bool {
+	keys := d.roster.Keys()
+	return len(keys.Revoked) > len(was.Revoked) || slices.ContainsFunc(was.Signers, func(s string) bool { return !slices.Contains(keys.Signers, s) })
+}
+
+// Restore replaces the roster. Every Welcome should then be held no longer.
+func (d *Desk) Restore(now time.Duration, s *roster.State) {
+	if s.Founded != d.relays.census.founded && now > d.relays.census.began+censusLife {
+		d.relays.census = newCensus(now)
+	}
+	d.roster, d.judge, d.term, d.relays.census.founded = s, nil, 0, s.Founded
+	for _, a := range d.asking {
+		d.follow(now, a.call)
+		d.answer(now, a.call)
+	}
+}
+
+// Lead says in which term this coordinator leads, or 0 if it does not. It must have applied all that was committed before then.
+func (d *Desk) Lead(now time.Duration, term uint64) {
+	if term == d.term {
+		return
+	}
+	if d.term, d.judge = term, nil; term != 0 {
+		d.judge = roster.NewJudge(now, d.roster, d.config.Coordinators)
+	}
+}
+
+// List takes the backends' keys that this coordinator's files have.
+func (d *Desk) List(files roster.Listed) { d.witness.Files = &files }
+
+// Tick is for every roster.TellEvery. It returns what to propose and, at the leader, verdicts that must be committed
+// in order and in its term, or not at all. earliest is the earliest that the date may be.
+func (d *Desk) Tick(now, earliest time.Duration) (proposals, verdicts []roster.Entry) {
+	d.asking = slices.DeleteFunc(d.asking, func(a *asker) bool {
+		if !a.done && (now > a.until || d.settled(a)) {
+			a.call.dismiss(a)
+		} else if !a.done {
+			proposals = append(proposals, d.propose(now, a)...)
+		}
+		return a.done
+	})
+	if d.judge != nil {
+		verdicts = d.judge.Decide(now, earliest)
+		for _, call := range d.judge.Rolls() {
+			d.callRoll(now, call)
+		}
+	}
+	return proposals, verdicts
+}
+
+// Testify returns what to tell the leader's Hear, every roster.TellEvery and even if there is no leader.
+func (d *Desk) Testify(now time.Duration) roster.Testimony { return d.witness.Testify(now) }
+
+// Hear reports false if this coordinator does not lead.
+func (d *Desk) Hear(now time.Duration, t roster.Testimony) (roster.Receipt, bool) {
+	if d.judge == nil {
+		return roster.Receipt{}, false
+	}
+	return d.judge.Hear(now, t), true
+}
+
+// Receive takes what the leader's Hear returned.
+func (d *Desk) Receive(now time.Duration, r roster.Receipt) { d.witness.Take(now, r) }

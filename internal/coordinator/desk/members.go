@@ -1,0 +1,153 @@
+package desk
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// A member is the newest holder of a slot that this desk knows of, and what it has said here.
+type member struct {
+	roster.Member
+	// first is the version of its first place, and left, unless it is 0, the call's when it ended.
+	first, left time.Duration
+	// out says that it did not end by itself, and so is not here to settle.
+	out bool
+	// came says that it has shown some place, here. Otherwise no answer may ever have reached it, and then it files no report.
+	came    bool
+	inTouch bool
+	// These are by this desk's clock. heard is its last Hello. A peer said at witnessed that it last heard it at seen.
+	arrived, heard, witnessed, seen time.Duration
+
+	region string
+	said   uint64 // the version of its newest Hello
+	note   meet.Note
+	// sealedAt is when the sealed part of its note was written.
+	sealedAt time.Duration
+	waiting  bool
+}
+
+func (c *call) find(test func(*member) bool) *member {
+	for _, m := range c.slots {
+		if m != nil && !m.out && test(m) {
+			return m
+		}
+	}
+	return nil
+}
+
+func (c *call) member(stay roster.Stay) *member {
+	return c.find(func(m *member) bool { return m.Stay() == stay })
+}
+
+// follow brings a call's slots up to date with the roster.
+func (d *Desk) follow(now time.Duration, c *call) {
+	for slot, r := range d.roster.Call(c.id).Slots {
+		if r == nil {
+			continue
+		}
+		if c.outdoneBy(*r) {
+			c.seat(*r).arrived = now
+		}
+		switch m := c.slots[slot]; {
+		case m == nil || m.Version != r.Version || r.Left == "":
+		case r.Left == roster.HungUp || r.Left == roster.Filed:
+			c.leave(m, r.LeftAt)
+		default:
+			c.putOut(m, r.LeftAt)
+		}
+	}
+	for _, m := range c.slots {
+		if m != nil && d.roster.Void(c.id, m.Badge) != "" {
+			c.putOut(m, now)
+		}
+	}
+}
+
+// believe takes a place that is newer than any that this desk's roster has: that is behind, or has lost it.
+func (d *Desk) believe(c *call, who Caller, h meet.Hello, shown roster.Place) {
+	r := roster.Member{Badge: who.badge(h), Number: h.Stay, Place: shown}
+	end, ended := d.roster.Ended(c.id, r.Stay())
+	if lost := end.Final || ended && end.Returns >= shown.Returns; !lost && c.outdoneBy(r) {
+		c.seat(r)
+	}
+}
+
+// outdoneBy reports whether a place is newer than that of whoever has its slot or its name.
+func (c *call) outdoneBy(r roster.Member) bool {
+	for _, m := range c.slots {
+		if m != nil && (m.Slot == r.Slot || m.Party == r.Party) && m.Version >= r.Version {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *call) seat(r roster.Member) *member {
+	n := &member{Member: r, first: r.Version}
+	for _, m := range c.slots {
+		if m != nil && m.Stay() == r.Stay() {
+			n.first, n.came = m.first, m.came
+		}
+		if m != nil && (m.Slot == r.Slot || m.Party == r.Party) {
+			c.putOut(m, r.Version)
+		}
+	}
+	c.slots[r.Slot] = n
+	return n
+}
+
+func (c *call) putOut(m *member, at time.Duration) {
+	if m.out {
+		return
+	}
+	c.wake(m)
+	if m.out, m.left, m.note = true, cmp.Or(m.left, at), (meet.Note{}); m.came {
+		c.former = append(slices.Delete(c.former, 0, max(len(c.former)+1-mostFormer, 0)), former{m.Number, m.left})
+	}
+}
+
+// mostFormer are remembered of a call, at formerSize bytes each.
+const mostFormer, formerSize = 2 * wire.MaxParties, 16
+
+// A former is a stay that took a place, and whose note is gone.
+type former struct {
+	stay uint64
+	left time.Duration
+}
+
+// unheard names those that were in the call with m, which may have been out of touch for all of that time.
+func (c *call) unheard(m *member) (stays []string) {
+	for _, f := range c.former {
+		if f.left > m.first && c.find(func(o *member) bool { return o.Number == f.stay }) == nil {
+			stays = append(stays, report.StayName(f.stay))
+		}
+	}
+	return stays
+}
+
+// leave ends a stay that may still have something to say to its peers.
+func (c *call) leave(m *member, at time.Duration) {
+	if m.left != 0 {
+		return
+	}
+	if m.left = at; !m.came && m.note.Version != 0 { // its note now says Withdrawn
+		c.versions[m.Slot]++
+		m.note.Version = c.versions[m.Slot]
+		c.wakeAllBut(m)
+	}
+}
+
+// Silent reports whether a peer has told this desk that it has lost a member, and there has been no news of it since.
+func (d *Desk) Silent(call string, stay roster.Stay) bool {
+	if c := d.board.get(call); c != nil {
+		m := c.member(stay)
+		return m != nil && m.witnessed-max(m.seen, m.heard) >= meet.FreeAfter
+	}
+	return false
+}

@@ -1,0 +1,101 @@
+package desk
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/ticket"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// lacking returns those of a call's removals that a party may not have, and the sum that stands for them all.
+// A room can gather hundreds, and on a thin link the newest must not wait behind the rest.
+func (d *Desk) lacking(call string, h meet.Hello) (lacks []meet.Removal, sum uint64) {
+	all := d.roster.Removals(call)
+	lacks = all
+	for i, r := range all {
+		hash := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.At, r.Party))
+		if sum += binary.BigEndian.Uint64(hash[:]); slices.Contains(h.Removals, sum) {
+			lacks = all[i+1:]
+		}
+	}
+	return lacks, sum
+}
+
+// veiled returns the removals that a party lacks, as it is told them, and the sum. It leaves out those that a later one covers.
+func (d *Desk) veiled(call string, h meet.Hello) (told []meet.Removal, sum uint64) {
+	lacks, sum := d.lacking(call, h)
+	latest := map[string]int64{}
+	for _, r := range lacks {
+		latest[r.Party] = max(latest[r.Party], r.At)
+	}
+	for _, r := range lacks {
+		if r.At < max(latest[r.Party], latest[""]) {
+			continue
+		}
+		if r.Party != "" {
+			r.Alias = d.token(call, r.Party, r.At).Party
+		}
+		r.Call = ""
+		told = append(told, r.Veiled())
+	}
+	return told, sum
+}
+
+// tellVoid says in a Welcome whom its party must not talk to.
+func (d *Desk) tellVoid(w *meet.Welcome, who Caller, h meet.Hello) {
+	w.Removals, w.RemovalsSum = d.veiled(who.Call, h)
+	keys := d.roster.Keys()
+	w.Signers, w.Revoked, w.Doubts = keys.Signers, slices.Sorted(maps.Keys(keys.Revoked)), d.roster.DoubtsBefore()
+	if keys.Known != 0 && len(w.Signers) == 0 {
+		w.Signers = []string{"none"} // a Welcome with no list says nothing
+	}
+}
+
+// Removals is for a caller whose token is no longer good. If it shows a place, it is told whom not to talk to, and nothing else.
+func (d *Desk) Removals(who Caller, h meet.Hello) (meet.Welcome, bool) {
+	w := meet.Welcome{Answers: h.Note.Version, InTouch: h.InTouch, Refused: d.Removed(who)}
+	if w.Bare = w.Refused == ""; w.Bare {
+		d.tellVoid(&w, who, h)
+	}
+	return w, claimed(d.config.Secret, who, h) != nil
+}
+
+// Removed returns why a caller's token is void, if it is.
+func (d *Desk) Removed(who Caller) meet.Refusal {
+	switch d.roster.Void(who.Call, meet.Badge{Party: who.Party, Issued: seconds(who.Issued), Signer: who.Signer}) {
+	case "":
+		return ""
+	case roster.CallEnded:
+		return meet.CallEnded
+	}
+	return meet.Removed
+}
+
+// Void returns the tokens that relays must turn away, given some removals. In a call that has ended, the parties have yet to settle.
+func (d *Desk) Void(removals []meet.Removal) (all []meet.Summons) {
+	for _, r := range removals {
+		if r.Party != "" {
+			all = append(all, meet.Summons{Seat: d.Seat(r.Call), Void: []ticket.Token{d.token(r.Call, r.Party, r.At)}})
+		}
+	}
+	return all
+}
+
+func (d *Desk) token(call, party string, issued int64) ticket.Token {
+	return ticket.Token{Party: binary.BigEndian.Uint32(derive(d.config.Secret, "party", call+"/"+party)), Issued: uint32(issued)}
+}
+
+// WatchSecret is the key that each Welcome's WatchKey derives from.
+func WatchSecret(secret []byte) wire.Key { return wire.KeyFrom(derive(secret, "watches", "")) }
+
+// WatchKey is for one token at one seat.
+func (d *Desk) WatchKey(who Caller, seat uint32) []byte {
+	t := d.token(who.Call, who.Party, seconds(who.Issued))
+	return meet.Watch{Seat: seat, Token: uint64(t.Party)<<32 | uint64(t.Issued)}.Key(WatchSecret(d.config.Secret))
+}

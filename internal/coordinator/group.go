@@ -1,0 +1,272 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/consensus"
+	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/mirror"
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/sys/wait"
+)
+
+// The roster is a Raft group of its own, so that a store which is full, refilling or shut holds up no call.
+
+const (
+	rosterFolder, rosterPath = "roster", "roster/"
+	// commitPatience outlasts an election. testifyPatience is as long as the leader would still take a testimony.
+	commitPatience, testifyPatience = 3 * time.Second, 2 * time.Second
+	maxPeerBytes                    = 16 << 20
+)
+
+func (s *server) openGroup(c Config) (err error) {
+	s.group, err = consensus.OpenGroup(consensus.Config{
+		Name: "roster", Path: rosterPath, Dir: filepath.Join(c.Store.Dir, rosterFolder),
+		Peers: s.peers, ID: s.id, TLS: c.Keys.ClientTLS(auth.Coordinator), Log: c.Log, Skew: c.Store.Skew,
+	}, s.lobby)
+	return err
+}
+
+// Apply is consensus.StateMachine's, as are Snapshot, Restore and Found.
+func (l *lobby) Apply(record consensus.Entry) []byte {
+	entries, err := roster.Decode(record.Data)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unreadable = cmp.Or(l.unreadable, err); l.unreadable != nil {
+		return nil
+	}
+	for _, e := range entries {
+		applied := l.desk.Apply(l.now(), time.Duration(record.Date.UnixNano()), e)
+		if applied.Everyone {
+			l.wakeAll()
+		}
+		for _, w := range applied.Wake {
+			l.wake(place{w.Call, w.Party})
+		}
+		for _, call := range applied.Removed {
+			l.wake(place{call: call})
+			l.watches.with(func(all *mirror.Watches) { all.Summon(l.steady(), l.desk.SummonedByRemoval(call)) })
+		}
+	}
+	return nil
+}
+
+func (l *lobby) Snapshot() func(io.Writer) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.unreadable; err != nil {
+		return func(io.Writer) error { return err }
+	}
+	return l.desk.Roster().Snapshot()
+}
+
+func (l *lobby) Restore(r io.Reader) error {
+	state, err := roster.Restore(r)
+	if err == nil {
+		l.with(func(d *desk.Desk, now time.Duration) {
+			d.Restore(now, state)
+			l.unreadable = nil
+			l.wakeAll()
+		})
+	}
+	return err
+}
+
+func (l *lobby) Found(date time.Time) {
+	l.with(func(d *desk.Desk, now time.Duration) {
+		d.Roster().Found(time.Duration(date.UnixNano()))
+		d.Restore(now, d.Roster())
+	})
+}
+
+var (
+	errNoMajority = errors.New("waiting for a majority of the coordinators")
+	errOutdated   = errors.New("this coordinator's keys.json is old: another has retired the fleet key that it would make tickets with")
+)
+
+func noMajority(why error) error {
+	if why == nil {
+		return errNoMajority
+	}
+	return fmt.Errorf("%w: %w", errNoMajority, why)
+}
+
+// commit returns once some entries are in the log.
+func (s *server) commit(ctx context.Context, entries ...roster.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitPatience)
+	defer cancel()
+	_, _, err := s.group.Propose(ctx, roster.Encode(entries...))
+	if err != nil && !errors.Is(err, consensus.ErrBusy) {
+		return noMajority(err)
+	}
+	return err
+}
+
+// propose does not wait. The desk proposes again what is lost.
+func (s *server) propose(entries []roster.Entry) {
+	if len(entries) > 0 && s.group.Err() == nil {
+		go s.commit(context.Background(), entries...)
+	}
+}
+
+// catchUp returns once this coordinator's roster has all that was committed before.
+func (s *server) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, commitPatience)
+	defer cancel()
+	if err := s.group.CatchUp(ctx); err != nil {
+		return noMajority(err)
+	}
+	return s.lobby.behind()
+}
+
+func (l *lobby) behind() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.unreadable
+}
+
+// Leading returns the term in which this coordinator leads the roster, if it does.
+func (s *server) Leading() (term uint64, ok bool) {
+	leader, term := s.group.Leader()
+	return term, leader == s.id && s.lobby.behind() == nil
+}
+
+// ProposeInTerm commits an entry in that term, or not at all.
+func (s *server) ProposeInTerm(ctx context.Context, term uint64, e roster.Entry) error {
+	return s.decide(ctx, term, e)
+}
+
+func (s *server) decide(ctx context.Context, term uint64, entries ...roster.Entry) error {
+	ctx, cancel := context.WithTimeout(ctx, commitPatience)
+	defer cancel()
+	_, err := s.group.ProposeInTerm(ctx, term, roster.Encode(entries...))
+	return err
+}
+
+// tickDesk is the desk's timer.
+func (s *server) tickDesk(ctx context.Context) {
+	for filled := s.listKeys(time.Now()); wait.For(ctx, roster.TellEvery); filled = s.listKeys(filled) {
+		term, leads := s.Leading()
+		if !leads {
+			term = 0
+		}
+		earliest := time.Duration(s.group.Dates().Earliest.UnixNano())
+		var proposals, verdicts []roster.Entry
+		s.lobby.with(func(d *desk.Desk, _ time.Duration) {
+			s.lobby.keepDate()
+			d.Lead(s.lobby.now(), term)
+			proposals, verdicts = d.Tick(s.lobby.now(), earliest)
+		})
+		if s.propose(proposals); len(verdicts) > 0 {
+			go s.decide(ctx, term, verdicts...)
+		}
+	}
+}
+
+// A testimony and its receipt also carry the oldest generation of the fleet key that any coordinator still has in use.
+type testimony struct {
+	roster.Testimony
+	OldestKey uint8 `json:"oldest_key"`
+}
+
+type receipt struct {
+	roster.Receipt
+	OldestKey uint8 `json:"oldest_key"`
+}
+
+// testify tells the leader what this coordinator has heard.
+func (s *server) testify(ctx context.Context) {
+	for wait.For(ctx, roster.TellEvery) {
+		t, r := testimony{OldestKey: s.keys.Generations[0].ID}, receipt{}
+		s.lobby.with(func(d *desk.Desk, now time.Duration) { t.Testimony = d.Testify(now) })
+		var err error
+		switch leader, _ := s.group.Leader(); leader {
+		case consensus.Nobody:
+			continue
+		case s.id:
+			r, err = s.hear(t)
+		default:
+			asking, cancel := context.WithTimeout(ctx, testifyPatience)
+			if err = s.asker.AskPeer(asking, s.peers[leader], "testimony", t, &r); err == nil {
+				s.vet(r.OldestKey)
+			}
+			cancel()
+		}
+		if err == nil {
+			s.lobby.with(func(d *desk.Desk, now time.Duration) { d.Receive(now, r.Receipt) })
+		}
+	}
+}
+
+func (s *server) hear(t testimony) (r receipt, err error) {
+	leads := false
+	s.lobby.with(func(d *desk.Desk, now time.Duration) { r.Receipt, leads = d.Hear(now, t.Testimony) })
+	if !leads {
+		return r, errors.New("this coordinator does not lead the roster")
+	} else if t.From != s.id || len(s.peers) == 1 {
+		s.vet(t.OldestKey)
+	}
+	r.OldestKey = s.keys.Generations[0].ID + uint8(s.keysAhead.Load())
+	return r, nil
+}
+
+func (s *server) serveTestimony(w http.ResponseWriter, r *http.Request) (any, *refusal) {
+	var t testimony
+	if refused := readJSON(w, r, maxPeerBytes, &t); refused != nil {
+		return nil, refused
+	}
+	answer, err := s.hear(t)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	return answer, nil
+}
+
+// vet takes another coordinator's oldest fleet key. A party takes the first ticket that it is given, and no relay would take one made with a retired key.
+func (s *server) vet(oldest uint8) {
+	if ahead := int32(int8(oldest - s.keys.Generations[0].ID)); ahead > s.keysAhead.Load() {
+		s.keysAhead.Store(ahead)
+	}
+	if int8(oldest-s.keys.CurrentID) > 0 && !s.outdated.Swap(true) {
+		s.log.Error("setting up no more calls", "why", errOutdated.Error())
+	}
+	s.markVetted.Do(func() { close(s.vetted) })
+}
+
+// unvetted is set until this coordinator has heard another since it started.
+func (s *server) unvetted() error {
+	select {
+	case <-s.vetted:
+		return nil
+	default:
+		return noMajority(s.group.Err())
+	}
+}
+
+// unfit says why this coordinator must not answer a Hello, if it must not.
+func (s *server) unfit() error {
+	if s.outdated.Load() {
+		return errOutdated
+	}
+	return s.lobby.behind()
+}
+
+// rosterUnready says why a call could not be set up here now, if it could not.
+func (s *server) rosterUnready() (err error) {
+	if err := s.group.Err(); err != nil {
+		return fmt.Errorf("the roster: %w", err)
+	}
+	s.lobby.with(func(d *desk.Desk, now time.Duration) { err = cmp.Or(d.Roster().Unready(), d.Counting(now)) })
+	return cmp.Or(s.unvetted(), err)
+}
