@@ -83,6 +83,7 @@ func FuzzParsers(f *testing.F) {
 		new(Media).Parse(b)
 		ParsePiece(b)
 		ParseVideo(b)
+		ParsePauses(b)
 		ParsePresence(b)
 		ParseGoodbye(b)
 		var r Report
