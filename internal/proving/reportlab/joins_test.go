@@ -109,16 +109,20 @@ func BenchmarkJoins(b *testing.B) {
 		made = append(made, archive.Submission{ID: r.ID(), Born: time.Now().UnixMilli(), Body: body})
 	}
 	ctx := b.Context()
-	file := func(n int) {
-		for pause := time.Duration(0); wait.For(ctx, pause); {
-			store := stores[rand.N(len(stores))]
-			if pause = store.Wait(); pause == 0 || !*joinPaced {
-				if _, err := store.Submit(ctx, made[n]); err == nil {
-					return
-				}
-				pause = time.Second + rand.N(time.Second) // a busy coordinator's hint
+	var joins, filing sync.WaitGroup
+	// A report that waits has only a timer, since 120,000 stacks would be most of the collector's work.
+	var file func(n int)
+	file = func(n int) {
+		store := stores[rand.N(len(stores))]
+		pause := store.Wait()
+		if pause == 0 || !*joinPaced {
+			if _, err := store.Submit(ctx, made[n]); err == nil {
+				filing.Done()
+				return
 			}
+			pause = time.Second + rand.N(time.Second) // a busy coordinator's hint
 		}
+		time.AfterFunc(pause, func() { file(n) })
 	}
 	var retries atomic.Int64
 	commit := func(e roster.Entry) {
@@ -130,12 +134,12 @@ func BenchmarkJoins(b *testing.B) {
 			retries.Add(1)
 		}
 	}
-	var joins, filing sync.WaitGroup
+	filing.Add(len(made))
 	took, began := make([]time.Duration, total), time.Now()
 	filing.Go(func() {
 		for i := range *joinBurst {
 			time.Sleep(time.Until(began.Add(warm + time.Duration(i)*time.Second/time.Duration(*joinBurst))))
-			filing.Go(func() { file(total + i) })
+			go file(total + i)
 		}
 	})
 	for n := range total {
@@ -149,7 +153,7 @@ func BenchmarkJoins(b *testing.B) {
 			took[n] = time.Since(due)
 			commit(roster.Entry{Leave: &roster.Leave{Call: call, Stay: join.Stay(), Why: "hung_up"}})
 		})
-		filing.Go(func() { file(n) })
+		go file(n)
 		if n%*joinStays == 0 { // as the outbox's readers do
 			done := uint64(2 * max(n-*joinStays, 0))
 			joins.Go(func() {
@@ -161,6 +165,11 @@ func BenchmarkJoins(b *testing.B) {
 	joins.Wait()
 	filing.Wait()
 	took = took[int(warm.Seconds())**joinStays:]
+	var worst []int64
+	for second := range slices.Chunk(took, *joinStays) {
+		worst = append(worst, slices.Max(second).Milliseconds())
+	}
+	b.Log("the slowest of each second:", worst)
 	slices.Sort(took)
 	for name, percent := range map[string]int{"p50-ms": 50, "p99-ms": 99, "max-ms": 100} {
 		b.ReportMetric(took[(len(took)-1)*percent/100].Seconds()*1000, name)
