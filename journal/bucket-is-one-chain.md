@@ -36,3 +36,18 @@ A leader that finds the next file already there compares every byte and commits 
 | "Restored 0" of 100 | It counted only the unsealed. | `TestEachReleasesBackupsRestoreWhole` |
 | `AWS_REGION` beat the URL | The client puts its option first, and changes the host. The URL's region is now that option. | `TestTheRegionInAURLBeatsTheMachines` |
 | The unit hid the credentials file | `ProtectHome` stays. The manual says where to put the file. | None |
+
+## On real processes
+
+The review's `soak.py`, on SeaweedFS. Each run ends by restoring a backup from its middle over the same bucket.
+
+| Run | Acknowledged | Result |
+|---|---|---|
+| `2 170 50`, which had left files past the retention | 6,079 | Held. No object was left. |
+| `7 90` | 3,329 | **Broken.** Nothing was sealed, and the restored node waited for a bucket that could not be listed. No report was lost. |
+| `7 90`, after the mend below, and with no other SeaweedFS on the machine | 2,749 | Held, with 25 files. |
+
+The broken run had a second SeaweedFS beside it, and the two share sockets in `/tmp`, which probably explains the listing. But it showed a real fault of the new rule.
+The storage kept the name of the first upload and failed every read of it. The old leader would have written it again. The new one had to read it first, and so never sealed.
+A leader now writes over a file whose name has its own draft's digest. `TestAnUploadThatCannotBeReadBackIsWrittenAgain` fails without that.
+Any other file that can be listed but never read still holds up sealing, or a restore, and the status names it.

@@ -51,6 +51,7 @@ On real processes, with six writers, one node upgraded at a time, and a `kill -9
 | a965b38, sealing on SeaweedFS | 9,170; 12,363 | 21 | 0 | 0 |
 | a965b38, the same | 4,018; 7,179 | 17 | 0 | 0 |
 | 008c406 | 3,891; 6,822 | 17 | 0 | |
+| 833328a, which rolls and needs no copy | 5,191; 8,304 | 3 | 0 | 0 |
 
 The kills met every step. In the second run a party that was removed while one node was already upgraded was refused by all three afterwards.
 The review's `upgrade.py` now lists 100 of 100 at each step that a supported order reaches, and its restore says 100 and not 0.

@@ -52,7 +52,7 @@ func (d *disk) adoptFiles(ctx context.Context, c Config) (err error) {
 		}
 	}
 	for {
-		file, index, err := successor(ctx, c.Bucket, names, d.archive.State(), d.archive.MakeWay)
+		file, index, err := firstSound(ctx, c.Bucket, successors(names, d.archive.State()), d.archive.MakeWay)
 		if err != nil {
 			return err
 		} else if file == nil {
@@ -72,16 +72,20 @@ func (d *disk) adoptFiles(ctx context.Context, c Config) (err error) {
 // kin reports whether two ids are one cluster's, before and after any restores.
 func kin(a, b uint64) bool { return a>>lineageBits == b>>lineageBits }
 
-// successor returns the longest sound file that follows the sealed ones, if there is any, and visits its records.
-func successor(ctx context.Context, b *sealed.Bucket, names []sealed.Name, state archive.State, visit func([]archive.Record) error) (*archive.File, []byte, error) {
-	var next []sealed.Name
+// successors returns the files that follow the sealed ones, the longest first.
+func successors(names []sealed.Name, state archive.State) (next []sealed.Name) {
 	for _, n := range names {
 		if kin(n.Cluster, state.Cluster) && n.First == state.Sealed+1 {
 			next = append(next, n)
 		}
 	}
 	slices.SortStableFunc(next, func(a, b sealed.Name) int { return cmp.Compare(b.Last, a.Last) })
-	for _, name := range next {
+	return next
+}
+
+// firstSound visits the records of the first of some files that is not lost, if there is any.
+func firstSound(ctx context.Context, b *sealed.Bucket, names []sealed.Name, visit func([]archive.Record) error) (*archive.File, []byte, error) {
+	for _, name := range names {
 		if file, index, err := b.Inspect(ctx, name, visit); !sealed.Lost(err) {
 			return &file, index, err
 		}
@@ -92,8 +96,8 @@ func successor(ctx context.Context, b *sealed.Bucket, names []sealed.Name, state
 var errPutBack = errors.New("the bucket has reports that this store lacks, as after its disks were put back. " +
 	"Nothing more is sealed until they are taken in: see docs/sealed-reports.md")
 
-// adoptable returns the bucket's next file, which a leader that crashed may have left. It is an error if that has other reports than the store.
-func (s *Store) adoptable(state archive.State) (*archive.File, error) {
+// nextFile returns the file to commit next: the bucket's, which a leader that crashed may have left, or else the draft. Either may be nil.
+func (s *Store) nextFile(state archive.State, draft *sealed.Draft) (*archive.File, error) {
 	var last archive.File
 	var err error
 	if state.Sealed > 0 {
@@ -105,7 +109,20 @@ func (s *Store) adoptable(state archive.State) (*archive.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, _, err := successor(s.ctx, s.config.Bucket, names, state, func(run []archive.Record) error {
+	next, cluster := successors(names, state), state.Cluster
+	if len(next) > 0 && draft != nil && draft.Is(next[0]) {
+		// It is written again, since storage that crashed may keep a name and be unable to give its bytes.
+		cluster = next[0].Cluster
+	} else if file, err := s.adoptable(state, next); file != nil || err != nil || draft == nil {
+		return file, err
+	}
+	file, err := s.config.Bucket.Put(s.ctx, draft, cluster)
+	return &file, err
+}
+
+// adoptable returns an error for a file that has other reports than the store.
+func (s *Store) adoptable(state archive.State, next []sealed.Name) (*archive.File, error) {
+	file, _, err := firstSound(s.ctx, s.config.Bucket, next, func(run []archive.Record) error {
 		n, err := s.disk.archive.Agreeing(run)
 		if s.disk.note(err) == nil && n < len(run) {
 			return errPutBack

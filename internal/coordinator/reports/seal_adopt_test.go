@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -228,4 +230,23 @@ func TestAnotherClustersFileIsNeverAdopted(t *testing.T) {
 	storage.Write(file.Name, nil)
 	r.allSealed(storage)
 	r.answersAsEver(0)
+}
+
+// The storage crashes as it takes a file, and then fails every read of it.
+func TestAnUploadThatCannotBeReadBackIsWrittenAgain(t *testing.T) {
+	need.TimeOrCI(t)
+	r, storage := sealing(t, time.Hour)
+	var uploads atomic.Int32
+	storage.Harm(func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+		if isFile := strings.HasSuffix(req.URL.Path, ".parquet"); isFile && req.Method == http.MethodPut {
+			uploads.Add(1)
+		} else if isFile && uploads.Load() == 1 {
+			s3test.Refuse(http.StatusInternalServerError, "InternalError")(w, req, next)
+			return
+		}
+		next.ServeHTTP(w, req)
+	})
+	r.submit(0, 5)
+	r.allSealed(storage)
+	r.answersAsEver(1)
 }
