@@ -92,11 +92,13 @@ func printLinks(w io.Writer, c *local.Cluster) error {
 		return err
 	}
 	fmt.Fprintf(w, `
-The cluster is up. For a call, open each of these links in its own window. Wear headphones.
+The cluster is up. For a call, open each of these links in its own window. Wear headphones, or they will hear each other.
 
   tech:    http://%[1]s/#%[2]s
 
   clinic:  http://%[1]s/#%[3]s
-`, c.PageAddr, tech, clinic)
+
+In a page of your own: new Call({url: '%[4]s', token})
+`, c.PageAddr, tech, clinic, strings.Join(c.WebURLs, ","))
 	return nil
 }

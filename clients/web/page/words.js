@@ -56,6 +56,7 @@ export function deviceTrouble(microphone, camera) {
 const TROUBLES = {
   sound_blocked: 'Sound has stopped, and nobody can hear you. Tap anywhere to start it again.',
   no_coordinator: 'The call cannot be reached. Check your connection. Still trying…',
+  waiting: 'The service cannot let anyone in just now. Still trying…',
   cut_off: 'Nothing is getting through. Check your connection, or try another network. Still trying…',
   busy: 'The service is very busy. Waiting for a free line…',
   unproven: 'The connection is too slow for a live call. If it is by satellite, ask whoever invited you for a link that says so.',
@@ -70,6 +71,7 @@ export const trouble = (/** @type {keyof typeof TROUBLES} */ name) => TROUBLES[n
 export const STATUS = {
   offline: 'You are offline. The call will go on by itself when your connection is back.',
   unreachable: (/** @type {string[]} */ names) => `The connection to ${list(names)} was lost. Waiting for it to come back…`,
+  unreached: (/** @type {string[]} */ names) => `${list(names)} joined, but cannot be reached. One of you may need another network. Still trying…`,
   left: (/** @type {string[]} */ names) => `${list(names)} left the call.`,
   alone: (/** @type {string[]} */ names) => `${list(names)} left the call. You are the only one here now.`,
   replaced: (/** @type {MediaStreamTrack | null} */ track) => `Your ${track?.kind == 'audio' ? 'microphone' : 'camera'} has gone. Now using ${track?.label || 'another'}.`,
@@ -94,7 +96,6 @@ export const CHAT = {
  * @type {Record<string, string>}
  */
 const CAUSES = {
-  'processor': 'this device is too busy. Closing other programs may help',
   'random loss': 'the network is losing data',
   'late feedback': 'the connection keeps stalling',
   'uncertain': 'the connection is unsteady',
@@ -109,6 +110,7 @@ const SHARP_KBPS = 600;
  */
 export function quality({kbps, why}) {
   const cause = CAUSES[why] ?? 'the connection is slow';
+  if (why == 'processor') return 'This device is too busy, so sound and pictures may break up. Close other programs, or stop your video.';
   if (!why || why == 'full rate' || kbps >= SHARP_KBPS) return '';
   return kbps > 0 ? `Your picture is less sharp, because ${cause}. Sound comes first.` : `Your picture is paused, because ${cause}. Sound comes first.`;
 }

@@ -93,6 +93,22 @@ test('whoever leaves is asked first, and told how it ended, and the others are t
   await says(tech, 'did not accept the call’s report');
 });
 
+test('a party that is in the call and cannot be reached is named', async t => {
+  await enter(cluster, t, 'unmet', 'stranger', {options: {secret: new Uint8Array(16).fill(1)}});
+  const page = await joinPage(await cluster.device(t), cluster.link('unmet', 'tech'));
+  await says(page, 'stranger joined, but cannot be reached');
+  assert.equal(await page.getByText('Nobody else').isVisible(), false);
+});
+
+test('a join that the coordinators put off is said to be waiting, and then goes through', async t => {
+  const device = await cluster.device(t);
+  await device.route('**/v1/hello', route => route.fulfill({status: 503, json: {reason: 'unavailable', message: 'no majority'}, headers: {'Access-Control-Allow-Origin': '*'}}));
+  const page = await joinPage(device, cluster.link('put-off', 'tech'));
+  await says(page, 'cannot let anyone in just now');
+  await device.unrouteAll();
+  await says(page, 'Nobody else');
+});
+
 test('the fleet page lists a call that holds no seat, and a relay that has died', async t => {
   await enter(cluster, t, 'listed', 'tech');
   const page = await open(await cluster.device(t, {ignoreHTTPSErrors: true}), `${cluster.url.split(',')[0]}/fleet`);

@@ -1,8 +1,8 @@
 // Whether this device is short of CPU. To the endpoint that looks like a slow link, since its packets and their answers wait.
 
 const EVERY_MS = 50, WEIGHT = 1 / 60;
-// An idle Worker's timers are under a millisecond late. One long pause, such as a sleep, is no shortage.
-const HIGH_MS = 5, MOST_MS = 100;
+// In a healthy call the Worker's timers are 3 to 6 ms late on average, and with four parties on four cores 17 to 20. One long pause, such as a sleep, is no shortage.
+const HIGH_MS = 10, MOST_MS = 100;
 
 export class Strain {
   #late = 0;
