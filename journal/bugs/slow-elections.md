@@ -63,3 +63,18 @@ Beside 18 busy loops 3 of 48 took over 3 s, and the slowest 4.4. In two of those
 A node that had just granted a pre-vote was then made to wait two round trips more. Of five with two gone, 3 of 96 were still late, against 4. Beside the busy loops 14 of 48 were, in a run whose load was not controlled. It was taken out, and no other fix is known.
 
 **Tested.** An independent tester read the last change, and ran five real coordinators 200 ms apart on a busy machine, whose leader was killed, paused or cut off 12 times, thrice with another. No acknowledged report was lost or misread. The longest wait between acknowledgements was 5.7 s.
+
+**A later fix: agree on who stands, before the timeout is over.** Calls now wait for elections too. Turns cost one round trip for the first in line, and three if its log was too short, because each follower chose its turn knowing nothing of the others.
+But a far follower already asks its leader at half the timeout. It now asks everyone. No log grows while the leader is silent, so all rank each other alike, and the longest log stands with no wait.
+A voter whose own timeout is nearly over holds the question until it is, where it used to refuse. Again only timing changes.
+
+The three marked tests, with old and new running side by side on four cores, 24 elections each. Time until a report is acknowledged at a follower:
+
+| | Before: median, longest | Over 3 s | After | Over 3 s |
+|---|---|---|---|---|
+| Three, 120 ms | 1.87, 2.25 s | 0 | 1.62, 1.78 s | 0 |
+| Five with two gone, 120 ms | 1.94, 2.16 s | 0 | 1.62, 1.82 s | 0 |
+| Three, 300 ms | 3.63, 5.84 s | 12 | 2.65, 2.99 s | 0 |
+
+`TestAFullLinkBetweenFarCoordinatorsDoesNotStopTheStore` passed, in one run. The marks stay: 300 ms has no slack, and a machine that is short of CPU can miss any limit. That case was not run again.
+Taking the survey's answers for the pre-vote would save another round trip. It was not built, since on a full link a follower that is wrong about the silence would then depose a sound leader.

@@ -31,3 +31,10 @@ So either A and C must not acknowledge, which is this bug, or that restart must 
 Only a fourth disk could tell the two apart, such as the bucket's. But a bucket is optional, and it would be a fourth coordinator under another name: the restart would then fail whenever that was out of reach.
 
 Two of five that restart together beside two dead also wait, as does one that restarts within 10 s of a death: none can tell that its disk is not old.
+
+**Calls no longer wait.** The roster has the same gate, but [founds a new history](../roster-group.md) 1.5 s after it finds itself so. `TestAMajorityCommitsWhenOneNodeReturnsAsAnotherGoes` and `TestCallsAreSetUpThoughTheStoreIsShut` hold that.
+The proof above was tried again for the store, and stands. Letting the absent node back only through one named peer mends half of the cases, and ends that peer's restart beside a dead one. Letting it back only within seconds of the other's going
+needs a bound on clocks, and ends every restart that takes longer. Reports wait in their outboxes, and five coordinators meet this only with three down.
+
+**One form of it was a plain bug.** The library refuses its vote to a candidate that its own log has out. If the leader went when only the returning node had the entry that let it back, that node had the longest log and could get no vote, so two sound nodes elected nobody, for good.
+The transport now lets any longer log stand. `TestANodeThatWasJustLetBackCanBeElected` fails without that. A node is also ready only once it votes, so that a rolling restart does not walk into this.

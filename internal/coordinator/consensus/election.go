@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"context"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -12,6 +12,7 @@ import (
 // The library looks for a silent leader only every one to two timeouts, and no node gives a vote before it has looked.
 // One that stood too early, or with too short a log, then waits as long again. So an election took up to four timeouts.
 // Here every follower looks as soon as the timeout is over, and they stand in turn.
+// Far apart, turns are long, so the followers use the end of the timeout to agree that the longest log goes first.
 
 const (
 	// A turn is time for the other followers to notice too, or to win before the next node stands and splits the vote. Round trips are added.
@@ -41,17 +42,47 @@ func (n *Node) watchLeader() {
 
 // farLeaderAnswers asks on several connections at once. On a full link one lost packet often holds up the heartbeats
 // for over a timeout, and a follower that gives its leader up sends all of its batches again, into that link.
+// It asks the other followers too, so that all know who should stand by the time that the timeout is over.
 func (n *Node) farLeaderAnswers() bool {
 	leader := n.Leader()
 	if leader == Nobody || !n.peers.Links[leader].Far() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, ElectionTimeout/2)
-	defer cancel()
-	if a, err := n.peers.ask(ctx, leader); err == nil {
-		return a.Leader
+	own := n.Answer()
+	answers, errs := n.peers.askWithin(n.ctx, own, ElectionTimeout/2)
+	n.rank.Store(&rank{rankOf(own, answers, leader), time.Now()})
+	if errs[leader] == nil {
+		return slices.ContainsFunc(answers, func(a Answer) bool { return a.ID == leader && a.Leader })
 	}
 	return n.peers.Links[leader].HeardWithin(ElectionTimeout / 2)
+}
+
+// A rank is how many followers should stand before this one, as they were at some time.
+type rank struct {
+	before int
+	at     time.Time
+}
+
+// rankOf puts the longest log first. While their leader is silent no log grows, so all rank each other alike.
+func rankOf(own Answer, answers []Answer, leader int) (before int) {
+	for _, a := range answers {
+		able := a.Fit && !a.Starting && own.Members.HasID(a.ID)
+		ahead := own.Last.Before(a.Last) || a.Last == own.Last && a.ID < own.ID
+		if able && ahead && a.ID != leader {
+			before++
+		}
+	}
+	return before
+}
+
+// awaitSilence holds a candidate's question while this node is about to give its leader up too. A refusal would cost the election.
+func (n *Node) awaitSilence() {
+	r := n.raft.Load()
+	for end := time.Now().Add(ElectionTimeout / 2); time.Now().Before(end) && n.sleep(time.Millisecond); {
+		if leader := n.Leader(); leader == Nobody || leader == n.config.ID || time.Since(r.LastContact()) < ElectionTimeout/2 {
+			return
+		}
+	}
 }
 
 // awaitTurn holds back a candidate's first question to a peer, and reports whether it is still to be asked.
@@ -68,6 +99,11 @@ func (n *Node) awaitTurn() bool {
 		before = len(n.peers.Links) - 1
 	} else if last != nil && last.leader < n.config.ID {
 		before--
+	}
+	if r := n.rank.Load(); r != nil && time.Since(r.at) < ElectionTimeout {
+		if before = r.before; before == 0 {
+			return true
+		}
 	}
 	return n.sleep(turnAfter(before, len(n.peers.Links), trip)) && n.Leader() == Nobody
 }

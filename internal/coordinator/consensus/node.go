@@ -119,6 +119,8 @@ type Node struct {
 	awaiting sync.Mutex
 	// applying is when the entry that is being applied got its turn.
 	applying atomic.Pointer[time.Time]
+	// rank is from when a far leader last fell silent.
+	rank atomic.Pointer[rank]
 	// reign is the newest that the node has seen.
 	reign   atomic.Pointer[reign]
 	answers atomic.Pointer[[]Answer]

@@ -79,3 +79,17 @@ func TestAFailedDiskIsNeverCalledEmpty(t *testing.T) {
 		t.Error("they are taken for a new cluster")
 	}
 }
+
+// Node 0 led, and node 4 has the longest log but is at the gate.
+func TestTheFollowerThatCanWinStandsFirstAndNoTwoShareARank(t *testing.T) {
+	var answers []Answer
+	for id, last := range []uint64{99, 80, 90, 90, 95} {
+		s := raftlog.Standing{Last: raftlog.Point{Term: 3, Index: last}, Members: raftlog.Members{"0", "1", "2", "3", "4"}}
+		answers = append(answers, Answer{Standing: s, ID: id, Fit: true, Starting: id == 4})
+	}
+	for want, id := range []int{2, 3, 1} {
+		if got := rankOf(answers[id], answers, 0); got != want {
+			t.Errorf("node %d has %d before it, and not %d", id, got, want)
+		}
+	}
+}

@@ -89,7 +89,9 @@ func (t *transport) serve(message []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.vouch(requests[kind])
+	if t.vouch(requests[kind]); kind == preVoteKind {
+		t.node.awaitSilence()
+	}
 	// The library would take a snapshot a second time, and go back to the members that it names.
 	if c, ok := requests[kind].(*raft.InstallSnapshotRequest); ok && c.LastLogIndex <= t.node.disk.Log.Dropped() {
 		term := t.node.disk.Log.Standing().Term

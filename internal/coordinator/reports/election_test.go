@@ -33,7 +33,7 @@ func TestEveryFollowerNoticesASilentLeaderAsSoonAsTheTimeoutIsOver(t *testing.T)
 	t.Error("some are late every time, and give no vote until they have noticed")
 }
 
-// An election takes about 1.8 s, but now and then over 3 on a busy machine.
+// An election takes about 1.6 s, but may take over 3 on a machine that is short of CPU.
 func TestFarCoordinatorsReplaceALeaderWithinThreeSeconds(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
@@ -41,7 +41,7 @@ func TestFarCoordinatorsReplaceALeaderWithinThreeSeconds(t *testing.T) {
 	replaceFarLeaders(t, 60*time.Millisecond)
 }
 
-// After the timeout, it takes about seven round trips to stand in turn, to win, and to store a report.
+// After the timeout, it takes five or six round trips to win, and to store a report.
 func TestCoordinatorsHalfAWorldApartReplaceALeaderWithinThreeSeconds(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
