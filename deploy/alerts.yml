@@ -12,6 +12,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is down. Replace it before you restart another (docs/deploy.md)."}
+      - alert: CallsNotSetUp
+        expr: max(harborline_coordinator_roster_ready) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No majority of the coordinators can talk. Calls under way go on, but none can start."}
       - alert: ReportsNotStored
         expr: max(harborline_coordinator_store_ready) == 0
         for: 2m

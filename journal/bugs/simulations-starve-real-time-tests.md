@@ -52,3 +52,9 @@ Those did show other things. With four copies of the package running, 32 tests a
 An independent reading suggests that the first failure was U2: a node that had been slow to start was not yet a voter again. For the second, 2,000 files with dates near that one were all sealed.
 
 **What failed.** With eight tests at once, none of those three came in eight copies. But that lightens the load after a failure, so an independent review refused it, and CI runs as it did. The same review found the reordered test as strict.
+
+### Looked for again
+
+Neither came back, so neither is traced. Reading for them found [a deadlock](store-waits-though-a-majority-is-up.md) with the first one's symptom: a node that was slow to start is taken out and let back, the test hangs the leader's disk just then, and the two others elect nobody.
+It was reproduced on purpose and is mended, and a node no longer takes reports before it votes, so that test cannot now go on until all three do. Whether that is what happened in CI is not known.
+No cause was found for the second. When one of the store's tests now runs out of time, it logs every node's status and standing, so the next can be traced from its log.
