@@ -82,6 +82,7 @@ func newClient(config *tls.Config, dial Dialer) *Client {
 			if err != nil {
 				return nil, err
 			}
+			awaitVerdict(ctx, conn)
 			return mortalConn{conn, context.AfterFunc(life, func() { conn.Close() })}, nil
 		},
 		TLSClientConfig:     config,
@@ -269,7 +270,7 @@ func (c *Client) call(ctx context.Context, method, addr, path, token string, in,
 
 // open returns the body of a successful answer.
 func (c *Client) open(ctx context.Context, method, addr, path, token string, body []byte) (io.ReadCloser, error) {
-	req, err := http.NewRequestWithContext(ctx, method, "https://"+addr+path, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(passingVerdicts(ctx), method, "https://"+addr+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

@@ -1,12 +1,10 @@
 package driver
 
 import (
-	"crypto/tls"
 	"errors"
 	"slices"
 	"time"
 
-	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/sys/wait"
@@ -52,18 +50,11 @@ func (d *Driver) heardFromRelay() bool {
 
 // heardFromCoordinator counts a refusal too: the way is then not the trouble.
 func (d *Driver) heardFromCoordinator() bool {
-	return d.welcomed.isOpen() || slices.ContainsFunc(d.troubles(), func(err error) bool {
-		return errors.As(err, new(*client.Error)) || client.Hint(err) > 0
-	})
-}
-
-func (d *Driver) troubles() (all []error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, s := range d.meeting.with {
-		all = append(all, s.trouble)
-	}
-	return all
+	return d.welcomed.isOpen() || slices.ContainsFunc(d.meeting.with, func(s standing) bool {
+		return errors.As(s.trouble, new(*client.Error)) || client.Hint(s.trouble) > 0
+	})
 }
 
 func (d *Driver) tried() (lines []string) {
@@ -72,11 +63,6 @@ func (d *Driver) tried() (lines []string) {
 	}
 	for _, step := range d.config.Networks.Tried.Steps() {
 		lines = append(lines, step.String())
-	}
-	for _, err := range d.troubles() {
-		if errors.Is(err, auth.ErrForeign) || errors.As(err, new(tls.RecordHeaderError)) {
-			lines = append(lines, err.Error()) // something else answers there, which no step shows
-		}
 	}
 	return lines
 }

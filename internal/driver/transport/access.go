@@ -25,6 +25,7 @@ type Access struct {
 	Proxy        Proxy
 	Names        Names
 	Tried        Log
+	impostors    impostors
 }
 
 // List returns the interfaces that might lead to the coordinators, the first choice first.
@@ -54,16 +55,16 @@ var errNoNetwork = errors.New("no network is up")
 
 // Dial connects by whichever interface answers first, since the system's own
 // choice may be up and yet carry nothing.
-func (a *Access) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
+func (a *Access) Dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	a.Names.Await(ctx, addr)
 	var attempts []attempt
 	for _, in := range a.list(addr) {
-		attempts = append(attempts, func(ctx context.Context) (net.Conn, error) { return in.Dial(ctx, network, addr) })
+		attempts = append(attempts, func(ctx context.Context) (*conn, error) { return in.dial(ctx, addr) })
 	}
 	if len(attempts) == 0 {
 		return nil, errNoNetwork
 	}
-	return race(ctx, attempts...)
+	return orNil(race(ctx, attempts...))
 }
 
 // Mirrors returns an address for each coordinator's mirror. One that has a name gets a stand-in, from the range
@@ -84,8 +85,8 @@ func (a *Access) Mirrors() (all []netip.AddrPort) {
 
 var standIns = netip.MustParsePrefix("100::/64")
 
-// standsFor returns the present addresses of the coordinator that has a stand-in.
-func (a *Access) standsFor(standIn netip.AddrPort) []netip.Addr {
+// StandsFor returns the present addresses of the coordinator that has a stand-in.
+func (a *Access) StandsFor(standIn netip.AddrPort) []netip.Addr {
 	i := slices.Index(a.Mirrors(), standIn)
 	if i < 0 {
 		return nil

@@ -9,24 +9,29 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
-const (
-	// smallSegment is TCP's own default, which every path must carry. A queue that others keep full
-	// can have room for a packet that small when it never has any for a large one: see journal/jammed-reports.md.
-	smallSegment = 536
-	// doubtFor holds back the last good addresses once the name server has given others. They may be a stranger's by now,
-	// who must not win every race. Or the answer may be the false one of a Wi-Fi's sign-in page.
-	doubtFor = 2 * time.Second
-)
+// smallSegment is TCP's own default, which every path must carry. A queue that others keep full
+// can have room for a packet that small when it never has any for a large one: see journal/jammed-reports.md.
+const smallSegment = 536
 
 type control = func(network, addr string, c syscall.RawConn) error
 
 // Dial opens a TCP connection to a coordinator that leaves by this interface. Both ends keep to small segments.
 func (i Interface) Dial(ctx context.Context, _, addr string) (net.Conn, error) {
+	return orNil(i.dial(ctx, addr))
+}
+
+func orNil(c *conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (i Interface) dial(ctx context.Context, addr string) (*conn, error) {
 	return i.connect(ctx, addr, nil, func(network, addr string, c syscall.RawConn) error {
 		return errors.Join(i.bind(network, addr, c), c.Control(limitSegments))
 	})
@@ -50,14 +55,14 @@ func (i Interface) DialUDP(ctx context.Context, addr string) (net.Conn, error) {
 
 // connect goes by the proxy, if there is one, and also straight. A laptop's proxy is often on a network that it has left.
 // Besides are a server's other addresses, if it has no name.
-func (i Interface) connect(ctx context.Context, addr string, besides []netip.Addr, c control) (net.Conn, error) {
+func (i Interface) connect(ctx context.Context, addr string, besides []netip.Addr, c control) (*conn, error) {
 	return race(ctx,
-		func(ctx context.Context) (net.Conn, error) { return i.tunnel(ctx, addr, c) },
-		func(ctx context.Context) (net.Conn, error) { return i.direct(ctx, addr, besides, c) })
+		func(ctx context.Context) (*conn, error) { return i.tunnel(ctx, addr, c) },
+		func(ctx context.Context) (*conn, error) { return i.direct(ctx, addr, besides, c) })
 }
 
 // direct races what the system says of a name, the addresses that last worked, and what this network says.
-func (i Interface) direct(ctx context.Context, addr string, besides []netip.Addr, c control) (net.Conn, error) {
+func (i Interface) direct(ctx context.Context, addr string, besides []netip.Addr, c control) (*conn, error) {
 	host, port := split(addr)
 	d := dialling{Interface: i, port: port, control: c}
 	if literal, err := netip.ParseAddr(host); err == nil {
@@ -65,16 +70,16 @@ func (i Interface) direct(ctx context.Context, addr string, besides []netip.Addr
 	}
 	names := &i.access.Names
 	by := func(find func(context.Context) ([]netip.Addr, error)) attempt {
-		return func(ctx context.Context) (net.Conn, error) {
+		return func(ctx context.Context) (*conn, error) {
 			addrs, err := find(ctx)
 			if err != nil {
 				return nil, err
 			}
-			conn, err := d.any(ctx, addrs)
+			made, err := d.any(ctx, addrs)
 			if err == nil {
-				names.SetGood(host, addrs)
+				made.host, made.addrs = host, addrs
 			}
-			return conn, err
+			return made, err
 		}
 	}
 	return race(ctx,
@@ -86,7 +91,7 @@ func (i Interface) direct(ctx context.Context, addr string, besides []netip.Addr
 		by(func(ctx context.Context) ([]netip.Addr, error) {
 			good, answer := names.recall(host)
 			if len(good) > 0 && len(answer) > 0 && !slices.Contains(answer, good[0]) {
-				wait.For(ctx, doubtFor)
+				wait.For(ctx, doubtFor) // it has probably moved
 			}
 			return good, nil
 		}),
@@ -107,20 +112,24 @@ type dialling struct {
 	begun   sync.Map
 }
 
-func (d *dialling) any(ctx context.Context, addrs []netip.Addr) (net.Conn, error) {
+func (d *dialling) any(ctx context.Context, addrs []netip.Addr) (*conn, error) {
 	if d.Addr.Is6() && len(addrs) > 0 && !slices.ContainsFunc(addrs, netip.Addr.Is6) {
 		d.findNAT64(ctx)
 	}
 	var attempts []attempt
 	for _, a := range d.ways(addrs) {
-		attempts = append(attempts, func(ctx context.Context) (net.Conn, error) {
+		attempts = append(attempts, func(ctx context.Context) (*conn, error) {
 			if _, again := d.begun.LoadOrStore(a, true); again {
 				return nil, errNoWay
 			}
-			to := netip.AddrPortFrom(a, d.port).String()
-			ended := d.try(Step{How: TCP, To: to})
-			conn, err := d.dialer("tcp", a, d.control).DialContext(ctx, "tcp", to)
-			return conn, ended(err)
+			step := Step{How: TCP, To: netip.AddrPortFrom(a, d.port).String()}
+			d.hesitate(ctx, step)
+			ended := d.try(step)
+			made, err := d.dialer("tcp", a, d.control).DialContext(ctx, "tcp", step.To)
+			if ended(err) != nil {
+				return nil, err
+			}
+			return &conn{TCPConn: made.(*net.TCPConn), by: d.Interface, step: step}, nil
 		})
 	}
 	return race(ctx, attempts...)

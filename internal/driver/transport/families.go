@@ -145,7 +145,7 @@ func (s *Socket) remoteFor(d wire.Datagram, now time.Time) *remote {
 func (s *Socket) refresh(r *remote) {
 	addrs := []netip.Addr{r.addr.Addr(), r.addr6}
 	if standIns.Contains(addrs[0]) {
-		addrs = s.access.standsFor(r.addr)
+		addrs = s.access.StandsFor(r.addr)
 	}
 	var ways []netip.AddrPort
 	for _, a := range s.ways(addrs) {

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -171,10 +170,11 @@ func (s *Socket) connect(ctx context.Context, l *lane, unsent int) (*tls.Conn, e
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { tcp.Close() })
-	limited := &unqueued.Conn{TCPConn: tcp.(*net.TCPConn)}
+	limited := &unqueued.Conn{TCPConn: tcp.TCPConn}
 	limited.Limit(unsent)
 	conn := tls.Client(limited, s.trust)
-	if err = conn.HandshakeContext(dialling); err == nil {
+	err = conn.HandshakeContext(dialling)
+	if tcp.Handshook(err); err == nil {
 		_, err = conn.Write(l.tie.Framed())
 	}
 	return conn, err

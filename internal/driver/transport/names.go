@@ -31,6 +31,7 @@ type Names struct {
 	lookups map[question]*lookup
 	// prefixes are those of NAT64, by network.
 	prefixes map[string]netip.Prefix
+	closed   bool
 }
 
 // A question is asked by one network of one of the name servers, or with no network by the system.
@@ -39,15 +40,26 @@ type question struct {
 	server        int
 }
 
-// A lookup's other fields are set, under the lock, before done is closed.
+// A lookup's outcome is set, under the lock, before done is closed.
 type lookup struct {
-	done  chan struct{}
-	at    time.Time
-	addrs []netip.Addr
-	err   error
+	done   chan struct{}
+	cancel context.CancelFunc
+	at     time.Time
+	addrs  []netip.Addr
+	err    error
 }
 
-// Good returns the addresses that each name had when it was last connected to.
+// Close ends the look-ups, which would otherwise go on handing sockets to an application that has finished with them.
+func (n *Names) Close() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.closed = true
+	for _, l := range n.lookups {
+		l.cancel()
+	}
+}
+
+// Good returns the addresses that each name had when it last led to the cluster.
 func (n *Names) Good() map[string][]netip.Addr {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -112,11 +124,16 @@ func (n *Names) Await(ctx context.Context, servers ...string) {
 // ask shares a look-up that is under way, or has just succeeded.
 func (n *Names) ask(ctx context.Context, q question, by *net.Resolver) ([]netip.Addr, error) {
 	n.mu.Lock()
+	if n.closed {
+		n.mu.Unlock()
+		return nil, net.ErrClosed
+	}
 	l := n.lookups[q]
 	if l == nil || l.spent() {
-		l = &lookup{done: make(chan struct{})}
+		looking, cancel := context.WithTimeout(context.Background(), lookupLimit)
+		l = &lookup{done: make(chan struct{}), cancel: cancel}
 		put(&n.lookups, q, l)
-		go n.look(l, q.host, by)
+		go n.look(looking, l, q.host, by)
 	}
 	n.mu.Unlock()
 	select {
@@ -129,9 +146,8 @@ func (n *Names) ask(ctx context.Context, q question, by *net.Resolver) ([]netip.
 
 func (l *lookup) spent() bool { return l.err != nil || !l.at.IsZero() && time.Since(l.at) > answerLife }
 
-func (n *Names) look(l *lookup, host string, by *net.Resolver) {
-	ctx, cancel := context.WithTimeout(context.Background(), lookupLimit)
-	defer cancel()
+func (n *Names) look(ctx context.Context, l *lookup, host string, by *net.Resolver) {
+	defer l.cancel()
 	found, err := by.LookupNetIP(ctx, "ip", host)
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -174,7 +190,7 @@ func (i Interface) resolver(n int) *net.Resolver {
 		}
 		known := servers
 		mu.Unlock()
-		if n >= len(known) {
+		if n >= len(known) || ctx.Err() != nil {
 			return nil, errNoWay
 		}
 		conn, err := i.dialer(network, known[n].Addr(), i.bind).DialContext(ctx, network, known[n].String())

@@ -60,28 +60,31 @@ func (p Proxy) to(addr string) (*url.URL, error) {
 }
 
 // tunnel returns a TCP connection to the proxy, once that leads on to addr. The proxy looks up the name.
-func (i Interface) tunnel(ctx context.Context, addr string, c control) (net.Conn, error) {
+func (i Interface) tunnel(ctx context.Context, addr string, c control) (*conn, error) {
 	proxy, err := i.access.Proxy.to(addr)
 	if proxy == nil && err == nil {
 		return nil, errNoWay
 	}
-	ended := i.try(Step{How: Tunnel, To: addr})
+	step := Step{How: Tunnel, To: addr}
+	i.hesitate(ctx, step)
+	ended := i.try(step)
 	if err != nil {
 		return nil, ended(err)
 	}
-	conn, err := i.direct(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")), nil, c)
+	toProxy, err := i.direct(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")), nil, c)
 	if err != nil {
 		return nil, ended(fmt.Errorf("the proxy at %s: %w", proxy.Host, err))
 	}
-	letBe := context.AfterFunc(ctx, func() { conn.Close() })
-	if err = askProxy(conn, proxy.User, addr); !letBe() {
+	letBe := context.AfterFunc(ctx, func() { toProxy.Close() })
+	if err = askProxy(toProxy, proxy.User, addr); !letBe() {
 		err = ctx.Err()
 	}
 	if ended(err) != nil {
-		conn.Close()
+		toProxy.Close()
 		return nil, err
 	}
-	return conn, nil
+	toProxy.step = step // what the handshake shows is of the tunnel, and its success vouches for the proxy's address too
+	return toProxy, nil
 }
 
 // askProxy reads nothing of the server's, which says nothing until TLS has begun.

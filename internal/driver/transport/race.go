@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"net"
 	"time"
 )
 
@@ -11,25 +10,25 @@ import (
 const HeadStart = 250 * time.Millisecond
 
 // An attempt is one way to connect.
-type attempt func(context.Context) (net.Conn, error)
+type attempt func(context.Context) (*conn, error)
 
 // errNoWay is from an attempt that had nothing to try, so any other's error says more.
 var errNoWay = errors.New("there is no way to it")
 
 // race returns the first connection that is made. Each attempt begins HeadStart after
 // the one before it, or as soon as any has failed. If all fail, the error is the first's.
-func race(ctx context.Context, attempts ...attempt) (net.Conn, error) {
+func race(ctx context.Context, attempts ...attempt) (*conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	won, failed, errs := make(chan net.Conn), make(chan struct{}, len(attempts)), make([]error, len(attempts))
+	won, failed, errs := make(chan *conn), make(chan struct{}, len(attempts)), make([]error, len(attempts))
 	run := func(i int) {
-		conn, err := attempts[i](ctx)
+		c, err := attempts[i](ctx)
 		if err == nil {
 			select {
-			case won <- conn:
+			case won <- c:
 				return
 			case <-ctx.Done():
-				conn.Close()
+				c.Close()
 				err = ctx.Err()
 			}
 		}
@@ -43,8 +42,8 @@ func race(ctx context.Context, attempts ...attempt) (net.Conn, error) {
 			begun, next = begun+1, time.After(HeadStart)
 		}
 		select {
-		case conn := <-won:
-			return conn, nil
+		case c := <-won:
+			return c, nil
 		case <-failed:
 			over++
 		case <-next:

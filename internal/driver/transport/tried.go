@@ -70,7 +70,7 @@ func (l *Log) note(s Step) {
 	switch begins := s.Err == ErrSilent; {
 	case begins && i < 0 && len(l.steps) < maxSteps:
 		l.steps = append(l.steps, s)
-	case !begins && i >= 0:
+	case !begins && i >= 0 && (s.Err != nil || l.steps[i].Err != ErrImpostor): // each connection to one begins well
 		l.steps[i] = s
 	}
 }

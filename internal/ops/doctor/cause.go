@@ -29,7 +29,7 @@ func (f Findings) cause() string {
 		return "No network is up."
 	case proxy != "":
 		return proxy
-	case f.took(transport.TCP, is(nil)):
+	case f.took(transport.TCP, is(nil)), f.took(transport.TCP, is(transport.ErrImpostor)):
 		return "Something takes the connection, but does not answer as a coordinator. Check the port, and that no Wi-Fi sign-in page or firewall answers in its place."
 	case f.took(transport.TCP, is(syscall.ECONNREFUSED)):
 		return "The connection is refused. Check the port, and that the cluster is up."
@@ -50,6 +50,8 @@ func (f Findings) proxyFault() string {
 		return "The proxy wants a login. Put the right one in HTTPS_PROXY, as http://USER:PASSWORD@HOST:PORT. Only Basic logins work."
 	case f.took(transport.Tunnel, is(transport.ErrProxyRefused)):
 		return "The proxy will not connect to the cluster. Many allow only port 443: ask for the addresses above to be allowed."
+	case f.took(transport.Tunnel, is(transport.ErrImpostor)):
+		return "The proxy opens TLS, which calls do not allow. Ask for the addresses above to be let through as they are."
 	case f.took(transport.Tunnel, anyhow) && !f.took(transport.Tunnel, is(nil)):
 		return "The proxy in HTTPS_PROXY does not answer, or cannot reach the cluster."
 	}

@@ -79,6 +79,7 @@ func Examine(ctx context.Context, coordinators []string, token, region string) (
 	var f Findings
 	var welcome meet.Welcome
 	access := &transport.Access{Networks: transport.AnyOf{}, Coordinators: coordinators}
+	defer access.Names.Close()
 	if f.Coordinators, welcome, err = greet(ctx, claims.Pin, access, token, region); err != nil {
 		return f, err
 	}
@@ -94,6 +95,7 @@ func Examine(ctx context.Context, coordinators []string, token, region string) (
 		probing.Go(func() { f.Networks[i] = probe(ctx, in, claims, targets) })
 	}
 	probing.Wait()
+	f.nameMirrors(access)
 	f.steps = access.Tried.Steps()
 	for _, step := range f.steps {
 		if step.Err != nil {
@@ -101,6 +103,17 @@ func Examine(ctx context.Context, coordinators []string, token, region string) (
 		}
 	}
 	return f, ctx.Err()
+}
+
+// nameMirrors puts a real address in the place of each stand-in, so that coordinators on one host count as one.
+func (f *Findings) nameMirrors(access *transport.Access) {
+	for _, n := range f.Networks {
+		for i, w := range n.Ways {
+			if real := access.StandsFor(w.Addr); w.Relay == "" && len(real) > 0 {
+				n.Ways[i].Addr = netip.AddrPortFrom(real[0], w.Addr.Port())
+			}
+		}
+	}
 }
 
 // greet says Hello to every coordinator, and returns the Welcome with the most relays.

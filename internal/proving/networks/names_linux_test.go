@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func TestNamesHoldUpNoNetworkThatWorks(t *testing.T) {
@@ -42,4 +43,21 @@ func TestNamesHoldUpNoNetworkThatWorks(t *testing.T) {
 		ours.nameServers = []string{deadDNS}
 		n.call(ours, device, theirs).hangUp()
 	})
+}
+
+// A C program frees what its binder needs once the call is closed.
+func TestNoLookUpOutlivesItsCall(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	n := newInternet(t)
+	h, _ := n.home(t, ipv4)
+	h.nameServers = []string{deadDNS}
+	p := n.dial(h, newCall(), "tech", plan{Supplied: map[string]netip.Addr{"eth0": netip.MustParseAddr(deadDNS)}, Abandon: true})
+	p.awaitBlocked()
+	p.input.Close()
+	for n := range p.output {
+		if n.LateSocket {
+			t.Fatal("a socket was handed to the application over a second after Close")
+		}
+	}
 }

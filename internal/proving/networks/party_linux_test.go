@@ -41,23 +41,31 @@ type plan struct {
 	// Supplied, if set, has the name server of each interface that the application supplies.
 	Supplied map[string]netip.Addr
 	Env      []string
+	// Abandon closes the call in place of hanging up, and watches for late sockets.
+	Abandon bool
 }
 
 // news is a line of a party's output.
 type news struct {
 	// Captured and Played are set for a picture.
-	Captured, Played time.Time
-	Filed            bool
-	Blocked          *harborline.Blocked
+	Captured, Played  time.Time
+	Filed, LateSocket bool
+	Blocked           *harborline.Blocked
 }
+
+func tell(n news) { json.NewEncoder(os.Stdout).Encode(n) }
 
 // play sends blank pictures until its input ends, and then hangs up.
 func (p plan) play() error {
+	var closed atomic.Bool
 	if p.Supplied != nil {
 		p.Options.Supplied = new(harborline.Networks)
 	}
 	for device, server := range p.Supplied {
-		p.Options.Supplied.Up(device, func(socket uintptr) error { return syscall.BindToDevice(int(socket), device) })
+		p.Options.Supplied.Up(device, func(socket uintptr) error {
+			tell(news{LateSocket: closed.Load()})
+			return syscall.BindToDevice(int(socket), device)
+		})
 		p.Options.Supplied.SetNameServers(device, server)
 	}
 	ctx := context.Background()
@@ -65,7 +73,6 @@ func (p plan) play() error {
 	if err != nil {
 		return err
 	}
-	tell := func(n news) { json.NewEncoder(os.Stdout).Encode(n) }
 	go func() {
 		for f, err := call.Read(ctx); err == nil; f, err = call.Read(ctx) {
 			if f.Kind == harborline.Video && !f.DecodeOnly {
@@ -90,6 +97,13 @@ func (p plan) play() error {
 		}
 	}()
 	io.Copy(io.Discard, os.Stdin)
+	if p.Abandon {
+		call.Close()
+		time.Sleep(time.Second)
+		closed.Store(true)
+		time.Sleep(3 * time.Second) // a name server is asked again after two
+		return nil
+	}
 	_, err = call.Hangup(ctx)
 	tell(news{Filed: err == nil})
 	return err
