@@ -18,7 +18,31 @@ It cannot fail between honest ends, so it does not matter who calls it, or when.
 - **An account belongs to a stay, not to a slot.** It is opened when a coordinator or a packet names the stay. Slots, keys and namesakes come and go without touching it, which ended L5, the resumed ledgers, and the accepting of peers by note.
 - **The later of two stays always knows of the earlier.** So the store needs nothing from the roster for L2. The earlier one files what it captured since a coordinator last listed the call.
 
-FIGURES
+## Figures
+
+`go test ./internal/endpoint/ledger -run Brackets -v` is the review's model on two real books, with drift, and with parties that give up. Each row is 1,000 calls of up to 20 s, so 2,000 accounts at 50 frames a second.
+None was waiting or disputed, and none left out a frame that was owed.
+
+| World | `unheard`: median, p99 |
+|---|---|
+| Ordinary | 0, 718 |
+| No path, and notes take up to 4 s | 0, 786 |
+| Sleeps and steps in the date | 0, 602 |
+| All of that, with 90% loss | 177, 934 |
+| The same by packets | 96, 893 |
+
+The review's p99 for ordinary calls was 3. Ours includes stays that dial as the other leaves and never hear from it. Every ordinary call that shared over 2 s was agreed, with none unheard.
+
+| Check | Result |
+|---|---|
+| 600 random calls of real endpoints that redial, give up, sleep and lose their paths (`TestWhateverHappens...`, which runs 40) | Every account settled and true, once a list was allowed to lag (below) |
+| 200,000 random sets of reports with no format, against `833328a`'s `Reconcile` | The same accounts |
+| The judge, on 27 scenarios | No promise broken |
+| 500 calls of the population, seed 550101, against `837035af` | Bad seconds 13.2% to 13.3%: +0.10 ± 0.17 points |
+| 72 calls whose link falls to 5 to 40 kbit/s behind 10 to 100 kB of queue, with 30 s to hang up | 22 leave a ledger unconfirmed, where 20 did. Both new ones are queued both ways |
+
+The review expected 1,183 lines to become 550. They became about 1,690, which now includes the parts, the old format's 105 and what was spread over `presence.go`, `notes.go` and `peer.go`.
+The product grew by about 400 lines. The endpoint's top package went from 4,342 lines to 3,640, and `Endpoint` from 166 methods to 146. What shrank is the number of states, not the text.
 
 ## What failed, and wrong guesses
 
@@ -26,6 +50,10 @@ FIGURES
   Verdicts now follow the sender's word. That would add a trip to every hang-up, so a sender that has seen its peer still there within 400 ms of its own hang-up says what it owed at once.
 - **Frames from before dialling.** A restarted party writes the ticks that it missed, and they were owed a second time. They are now owed to nobody. That replaced the rule that a rejoin's ledger starts at its place.
 - **An exact start.** Two processes that start together dial a millisecond apart, and frame 0 then had no verdict. Two who dial within a second still answer for everything.
+- **Starting a receiver at the introduction's count** dropped the first 300 ms of sound in every call, since a sender passes on what is still in time. No test and no score showed it: a comparison of the records, line by line, did.
+  The introduction now counts only the frames that are too old to play.
+- **Ruling after closing.** A goodbye that came after its account had closed announced losses under another stay's number, in one of 400 random calls.
+- **A list of the call is not instant.** In 2 of 600 calls a coordinator left out a stay that another had just placed. A list now counts as a second old.
 - **The model found two errors of a millisecond,** both where a frame is captured at the instant of waking, when the time awake has not moved.
 - **Closing the oldest of 16 open accounts** shut out a sleeper that came back after 18 guests had crashed. There are now 256, and one that is closed for room is forgotten.
 - **I expected to need a message at the start** to say where the ledger begins. The echoes in each Presence already bound it. The few frames from before the first that played are announced as lost when the ledger is settled.
@@ -50,6 +78,7 @@ A limit on the number of parts was rejected: it would lose data silently, wherea
 |---|---|---|
 | E8b, Z3 | An end confirms only with the other's count, and a sleep or a queue can outlast any bounded hang-up. | Unconfirmed. The store settles it. |
 | E4c | A sleeper looks like a crash, and memory is finite, so a sender must hold up the whole group or drop. | `Undelivered` and `Missed`. |
+| E4d | A party that takes messages at the least pace does all that an honest slow listener does, so a sender must wait for it or drop them. | `ErrBacklog`, until it is removed. |
 | W2f | A sleep and a step in the date give a page the same readings. | `unsure_seconds`. |
 
 E20 was no wrong answer. Two stays of one name each give a frame one verdict, as two receivers would.

@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -91,6 +92,7 @@ func dial(now float64) bool {
 		tell(reflect.TypeOf(e).Name(), e)
 	}
 	c.Unheard = func(from string) int { return unheard[from] }
+	c.Part = func(r report.Report) { tell("Part", r) }
 	party = endpoint.New(duration(now), c)
 	return true
 }

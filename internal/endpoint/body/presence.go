@@ -46,7 +46,8 @@ type Introduction struct {
 	// Badge is a meet.Badge.
 	Badge       []byte
 	ReceiveOnly bool
-	Captured    Counts
+	// Captured counts the frames that are too old to play.
+	Captured Counts
 }
 
 // Append appends the introduction.

@@ -105,27 +105,12 @@ func (l *Lead) Latest(then time.Duration) (at time.Duration, known bool) {
 	return at, known
 }
 
-// Likely is Latest by the newest bound alone, as if our clock had since leapt only by time that passed.
-func (l *Lead) Likely(then time.Duration) (at time.Duration, known bool) {
-	for _, e := range slices.Backward(l.eras()) {
-		if at, known = e.place(then); known {
-			break
-		}
-	}
-	return at, known
-}
-
 func (l *Lead) eras() []era {
 	return append(slices.Clip(l.before), era{l.leapt, unbounded, unbounded, 0, l.least})
 }
 
 func (e era) place(then time.Duration) (by time.Duration, known bool) {
 	return then + e.least.valueAt(then+e.least.value, bothDrift) + rounding, e.least.known && then >= e.from && then < e.to
-}
-
-// Bounded reports whether there is a bound from the time that began with a leap of the peer's clock.
-func (l *Lead) Bounded(leapt time.Duration) bool {
-	return l.leapt == leapt && l.least.known || slices.ContainsFunc(l.before, func(e era) bool { return e.from == leapt && e.least.known })
 }
 
 // Heard reports whether there is anything to Claim.

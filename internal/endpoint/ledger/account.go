@@ -62,7 +62,7 @@ type Account struct {
 // answered reports whether the stay itself has been heard from, by any means.
 func (a *Account) answered() bool { return a.met || a.heard }
 
-// Meet takes the player that newPlayer makes for the stay, which had captured so many frames when it introduced itself.
+// Meet takes the player that newPlayer makes for the stay, from the first frame that its introduction says may play.
 // A stay that comes back goes on from its last verdict.
 func (a *Account) Meet(now time.Duration, who *body.Introduction, newPlayer func(first body.Counts, index int) Player) {
 	a.retire(now)

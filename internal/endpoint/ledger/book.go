@@ -81,6 +81,22 @@ func (b *Book) Capture(s event.Stream, at time.Duration) {
 	b.captured[s]++
 }
 
+// Expired counts the frames that are too old to play. A newcomer's verdicts start after them.
+func (b *Book) Expired(now time.Duration) body.Counts {
+	return b.countBy(b.leaps.awake(now-frame.Deadline).least-rounding, b.captured, b.history.Before)
+}
+
+// countBy counts, of all the frames, those that were captured by a time awake, or are owed to nobody.
+func (b *Book) countBy(t time.Duration, all body.Counts, by func(time.Duration, body.Counts) body.Counts) (n body.Counts) {
+	if t > 0 {
+		n = by(t, all)
+	}
+	for s := range n {
+		n[s] = max(n[s], b.beforeDialling[s])
+	}
+	return n
+}
+
 // Leap says that our clock has gone from one time to another, by a sleep or by a step.
 func (b *Book) Leap(from, to time.Duration) { b.leaps.add(from, to) }
 
@@ -262,7 +278,7 @@ func (b *Book) Draft(now time.Duration) report.Report {
 	if b.hungUp && b.listed >= b.left.Awake() {
 		return r
 	}
-	first := b.history.Before(b.listed-rounding, b.captured)
+	first := b.history.Before(b.listed-listLag, b.captured)
 	for kind := range event.Kinds {
 		if s := event.StreamOf(kind, 0); first[s] < b.captured[s] {
 			unknown := report.Ledger{From: b.Party, Kind: kind.String(), First: int(first[s]), Unheard: int(b.captured[s] - first[s])}

@@ -15,6 +15,8 @@ const (
 	tolerance = 1500 * time.Millisecond
 	// Two who dial within atOnce of each other answer for all of each other's frames.
 	atOnce = time.Second
+	// listLag is how long a coordinator may take to hear of a place that another gave.
+	listLag = time.Second
 )
 
 // end is when our side of the account ends: as a namesake took the other's place, as we hung up, or now.
@@ -41,7 +43,7 @@ func (a *Account) shared(now time.Duration) (joined, left bounds) {
 	last := a.end(now).Awake() + rounding
 	joined, left = a.overlap.joined, a.overlap.left.within(last)
 	if !a.answered() {
-		joined.least = a.listedAfter - rounding
+		joined.least = a.listedAfter - listLag
 		return joined.within(last), left
 	}
 	if joined = joined.within(last); joined.most <= min(atOnce, last-rounding) {
@@ -66,17 +68,10 @@ func (a *Account) owed(now time.Duration) *body.Owed {
 		all = b.history.By(end.Awake(), all)
 	}
 	count := func(t time.Duration, by func(time.Duration, body.Counts) body.Counts) body.Counts {
-		switch {
-		case t <= 0:
-			return b.beforeDialling
-		case t > end.Awake():
+		if t > end.Awake() {
 			return all
 		}
-		n := by(t, all)
-		for s := range n {
-			n[s] = max(n[s], b.beforeDialling[s])
-		}
-		return n
+		return b.countBy(t, all, by)
 	}
 	joined, left := a.shared(now)
 	o := &body.Owed{MayFirst: count(joined.least, b.history.Before), MayEnd: count(left.most, b.history.By), Total: b.captured}
