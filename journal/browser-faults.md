@@ -17,6 +17,8 @@ RTP's envelopes are frames of silence from the `AudioContext`, so they stop with
 | A link with no stock is not heard | Over 3 s, after failing over through each relay's stock |
 | **When one runs out with the card stopped, all RTP is dead, and the search for a path starts afresh** | 0.2 to 0.5 s in three runs |
 
+Once the card may run again, sound was back both ways in 0.42 s after a stop of 3 s, and 0.20 s after one of 12. After the whole tab was stopped for 5 s, or 25, everything was back in 0.26 s.
+
 The second was our first guess. But the endpoint waits 4 s before it tries TLS on a network that has worked, and 0.4 s on a new one.
 Not tried: silence from a `MediaStreamTrackGenerator`, which needs no card. It would keep RTP through an interruption, but only in Chromium, so the rule above would stay.
 
@@ -57,7 +59,7 @@ A codec is given up when it errs twice in 5 s, or has given nothing back within 
 so a late frame is forgiven if the codec's queue shows that it was busy. One that is given up goes to the back of the list, since what ailed it may pass.
 
 The receiver adds `bitstream_restriction` to an SPS that lacks it. Doing so there, and not at the sender, covers native parties and the gateway too.
-No hardware decoder was at hand: the test shows that the field is written, and that Chromium decodes the result.
+No hardware decoder was at hand: the test shows that the field is written, and that Chromium decodes the result. FFmpeg read four of x264's sets the same after it, and decoded the same pictures.
 
 ## Blaming the processor
 

@@ -4,8 +4,8 @@ import globals from 'globals';
 
 // These are older than the linter. Take one off the list when you rewrite it, and add none.
 const EXEMPT = [
-  'clients/web/src/{index,outbox,worker/links}.js',
-  'clients/web/test/{api,deadline,ending,hostile,page}.test.mjs',
+  'clients/web/src/{outbox,worker/links}.js',
+  'clients/web/test/{api,deadline,ending,hostile}.test.mjs',
   'internal/proving/browser/pages/{gateway,tap}.js',
 ];
 

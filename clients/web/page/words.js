@@ -23,6 +23,7 @@ const ENDINGS = {
   in_use: ['This link is in use on another device', `Leave the call there first. If that is not you: ${ASK}`, 'Try again'],
   replaced: ['You joined in another window', 'The call goes on there.', 'Use this window'],
   removed: ['You were taken out of the call', ASK],
+  filed: ['Your part in the call was ended', `Someone else used your link to close it. If that was not you: ${ASK}`, 'Join again'],
   call_ended: ['The call has ended', 'You can close this page.'],
 };
 

@@ -48,6 +48,23 @@ test('a device that goes is replaced by another, and with none left it stays off
   await shownAs(clinic, {muted: true});
 });
 
+test('when the chosen loudspeaker goes, the usual one plays', async t => {
+  const page = await enter(cluster, t, 'loudspeaker', 'tech', {before() {
+    self.AudioContext = class extends AudioContext {
+      constructor(options) { self.card = super(options); }
+    };
+  }});
+  assert.ok(await page.evaluate(async () => {
+    const devices = navigator.mediaDevices, all = await devices.enumerateDevices(), headset = all.findLast(({kind}) => kind == 'audiooutput');
+    await call.setSpeaker(headset.deviceId);
+    const chosen = self.card.sinkId;
+    devices.enumerateDevices = async () => all.filter(device => device != headset);
+    devices.dispatchEvent(new Event('devicechange'));
+    return chosen;
+  }));
+  await page.waitForFunction(() => self.card.sinkId === '' && self.card.state == 'running');
+});
+
 test('the lobby shows the microphone\'s level, and plays a test sound', async t => {
   const device = await cluster.device(t);
   await device.addInitScript(() => {

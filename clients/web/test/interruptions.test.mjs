@@ -41,6 +41,8 @@ test('sound comes back by itself after an interruption, and pictures go on throu
   await both();
   await clinic.waitForFunction(() => !call.parties.get('tech').muted);
   await tech.waitForFunction(() => call.trouble != 'sound_blocked');
+  const byRTP = () => tech.evaluate(async () => (await call.stats()).received.rtp), before = await byRTP();
+  await eventually('RTP again', async () => await byRTP() > before + 100);
 });
 
 test('the page asks for a tap when its sound is blocked, and any tap starts it', async t => {

@@ -57,10 +57,10 @@ test('sound from one microphone reaches the other loudspeaker, until it is muted
     };
   });
   const tech = await join(await cluster.device(t), cluster.link('sound', 'tech')), clinic = await join(device, cluster.link('sound', 'clinic'));
-  await eventually('a beep', () => clinic.evaluate(() => loudness() > 0.02));
+  await eventually('a beep', () => clinic.evaluate(() => self.loudness() > 0.02));
   await press(tech, 'Mute');
   await eventually('two seconds of silence', async () => {
-    for (let i = 0; i < 4; i++) if (await clinic.waitForTimeout(500), await clinic.evaluate(() => loudness() > 0.001)) return false;
+    for (let i = 0; i < 4; i++) if (await clinic.waitForTimeout(500), await clinic.evaluate(() => self.loudness() > 0.001)) return false;
     return true;
   });
 });

@@ -35,9 +35,10 @@ export class Reader {
     return value;
   }
 
-  number() {
+  /** Decoders read long numbers differently, and no real stream has any before its size. */
+  number(longest = 15) {
     let length = 0;
-    while (this.sound && !this.bits()) this.sound &&= ++length <= 15; // decoders read longer ones differently, and no real stream has any before its size
+    while (this.sound && !this.bits()) this.sound &&= ++length <= longest;
     return 2 ** length - 1 + this.bits(length);
   }
 
@@ -93,7 +94,7 @@ function readUsability(r) {
     if (!r.bits()) return false;
     const count = r.number() + 1;
     r.bits(8);
-    for (let i = 0; i < count && r.sound; i++) r.skipNumbers(2), r.bits();
+    for (let i = 0; i < count && r.sound; i++) r.number(31), r.number(31), r.bits();
     r.bits(20);
     return true;
   });
