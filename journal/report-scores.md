@@ -16,6 +16,9 @@ counted against the network, and an application was never told that the other pa
 
 ## Figures
 
+No report was out by more than a second in 1,000 calls of the population (`harborline sweep --population 1000 --seed 35001`), in 300 random calls with faults (`--chaos 300 --seed 33001`),
+or in 65 of the scenarios. Before the ledger told the score when a sender had left or vanished, 42 of 400 random calls were. The check leaves out a pair of which either party joined twice.
+
 390 streams of 120 calls of the population (seeds 34001 on), once. The two builds' senders differ a little, so each is set against its own records.
 
 | | Bad seconds in reports | Frozen or broken in the records | With the judge's mush | Streams that reported over 1 s fewer than were frozen or broken | Over 1 s more than the judge |
@@ -59,7 +62,7 @@ Two ages cannot be known, and the product used to assert them.
 - A satellite, and a short link with a standing queue and an offset clock, deliver the same packets at the same readings. `Frame.Assumed` is what the declaration took off `Age`, so their sum holds either way.
 - A delay before a WHIP tool's timestamp changes no byte that it sends. The gateway marks its frames *secondhand*, and their `Assumed` is `Unbounded`.
 
-A ledger's `played_assumed` counts the frames that were in time only by such a word.
+A ledger's `played_assumed` counts the frames that were in time only by such a word. A page hands over no frames, so that count is all that it shows.
 
 ## Limits
 
