@@ -1,5 +1,7 @@
 # Settling ledgers
 
+This design was replaced: see [settling.md](settling.md).
+
 **Problem.** Both ends must write the same count of captured, played and lost frames, although the call may end in an
 outage, with every relay dead, or with the parties never having reached each other.
 

@@ -18,3 +18,5 @@ An honest slow listener loses nothing by that. It ends a pause only when it has 
 
 **Review.** An independent review found that an honest slow listener was passed over after all, if the messages were small: it counts 128 bytes more for each than the sender did. Both now count alike.
 `TestASlowListenerOfSmallMessagesHoldsTheirSenderBack` fails without that.
+
+**Later.** What was still open here was mended, or became a stated limit, with [the one settling function](../settling.md).

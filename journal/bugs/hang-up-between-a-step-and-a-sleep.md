@@ -24,3 +24,5 @@ A relay's time could settle those calls in which the page did hear one between t
 The same doubt arises at the start of a ledger, [if a clock leaps before the two have a path](ledgers-of-parties-that-never-met.md). If they never find one, that account is not confirmed (`TestPartiesThatNeverMeetSettleThoughADateStepsWhileTheyWait`).
 That was tried with a coordinator's clock as the judge of the leap. The marked test then passed, but coordinators that took 5 s off their clocks had 196 lost frames confirmed of 450. It was not kept: an unconfirmed ledger is the lesser harm.
 If they do find a path, the ledger is right or [says that it is unplaced](ledgers-that-start-late.md). No fix is left to try.
+
+**Later.** What was still open here was mended, or became a stated limit, with [the one settling function](../settling.md).

@@ -44,3 +44,5 @@ The three tests fail without their mends. The review also found calls that [no l
 A third review ran 400 calls of two, half of them with an earlier stay, and half with every coordinator down from the meeting on. Every hang-up was over within 8 s of the second, and every account agreed, but some [started late](ledgers-that-start-late.md).
 
 **Still open.** What a leap leaves in doubt is [W2e](hang-up-between-a-step-and-a-sleep.md), and what a false clock can then do is [W2j](ledgers-that-start-late.md).
+
+**Later.** What was still open here was mended, or became a stated limit, with [the one settling function](../settling.md).

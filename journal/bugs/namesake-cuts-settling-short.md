@@ -16,3 +16,5 @@ Nothing played in that account, and the store confirms no wrong count.
 - Only while the earlier stay has hung up and was lately heard: 5 of the 12 still fail.
 
 **Left to try.** Keep settling with a stay that has lost its slot, beside its successor. That needs packets and notes for two runs in one slot.
+
+**Later.** What was still open here was mended, or became a stated limit, with [the one settling function](../settling.md).

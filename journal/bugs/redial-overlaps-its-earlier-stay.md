@@ -11,3 +11,5 @@ Each stay gives a frame one verdict, and each account is true to its stay, which
 The store cannot cut either account without contradicting a ledger. Not tried: having a device hand its next stay the end of its last verdicts.
 
 **Test.** `TestARedialJustAfterAHangUpPutsNoFrameInTwoAccounts`, marked.
+
+**Later.** What was still open here was mended, or became a stated limit, with [the one settling function](../settling.md).

@@ -17,3 +17,5 @@ The store settles those accounts from the other end's, and reconciles the call o
 A greater limit only moves that. What is left to try is filing a report in parts, which changes its id, the store's limits and every client's outbox.
 
 **Review.** An independent tester read the fix, and ran three rooms on real processes: 80 visitors two at a time, one name 46 times, and 45 visitors to a page and a native party that both stayed. All reconciled. No visitor crashed, and no sealed file was read.
+
+**Later.** What was still open here was mended, or became a stated limit, with [the one settling function](../settling.md).

@@ -23,3 +23,5 @@ No count that they could confirm would be sure to be right. If one's notes take 
 Only a clock that both trust can tell these apart. A coordinator's word was what gave the wrong counts, and an unconfirmed ledger is the lesser harm. No fix is left to try.
 
 **Tested.** An independent tester read the fix with vouched clocks, and ran 12 real calls of two or three that had no path, on links of up to 700 ms each way, four with a pause. All 72 accounts agreed. One ledger left out one frame, captured as the receiver dialled.
+
+**Later.** What was still open here was mended, or became a stated limit, with [the one settling function](../settling.md).
