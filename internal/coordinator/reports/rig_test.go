@@ -56,6 +56,13 @@ func newRig(t *testing.T, size int) *rig {
 		peers = append(peers, server.Listener.Addr().String())
 		t.Cleanup(func() { r.stop(i); server.Config.Close() })
 	}
+	t.Cleanup(func() { // before the nodes stop
+		for i := range size {
+			if s := r.node(i); s != nil && t.Failed() {
+				t.Logf("node %d: %+v\n%+v", i, s.Status(), s.node.Answer())
+			}
+		}
+	})
 	for i := range size {
 		r.configs = append(r.configs, Config{
 			Peers: peers, ID: i, Dir: fmt.Sprint(dir, "/", i), TLS: keys.ClientTLS(auth.Coordinator),
@@ -114,13 +121,7 @@ func (r *rig) remember(i int) (rollBack func()) {
 // eventually fails the test if try has no success within a minute.
 func (r *rig) eventually(try func(context.Context) error) {
 	r.t.Helper()
-	err := retry(r.t.Context(), try)
-	for i := range r.stores {
-		if s := r.node(i); s != nil && err != nil {
-			r.t.Logf("node %d: %+v\n%+v", i, s.Status(), s.node.Answer())
-		}
-	}
-	r.must(err)
+	r.must(retry(r.t.Context(), try))
 }
 
 func retry(ctx context.Context, try func(context.Context) error) error {
