@@ -65,14 +65,20 @@ func (n *Node) Answer() Answer {
 // SetLoad sets a number for the peers to see.
 func (n *Node) SetLoad(load int) { n.load.Store(int64(load)) }
 
-// Answers are the last that the peers gave, with the node's own.
+// Answers are the last that the peers gave, with the node's own. Of a peer that has since fallen silent, only the Bucket is left.
 func (n *Node) Answers() []Answer { return *n.answers.Load() }
 
 // survey asks after every peer, and judges the answers.
 func (n *Node) survey() ([]Answer, floor, error) {
 	own := n.Answer()
 	answers, errs := n.peers.askAll(n.ctx, own)
-	n.answers.Store(&answers)
+	known := slices.Clone(answers)
+	for _, last := range n.Answers() {
+		if errs[last.ID] != nil {
+			known = append(known, Answer{ID: last.ID, Bucket: last.Bucket})
+		}
+	}
+	n.answers.Store(&known)
 	for _, a := range answers {
 		if a.Cluster == own.Cluster {
 			n.disk.Log.Hear(a.ID, a.Writes)
