@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/desk"
@@ -44,7 +45,12 @@ func (l *lobby) Apply(record consensus.Entry) []byte {
 		return nil
 	}
 	for _, e := range entries {
-		applied := l.desk.Apply(l.now(), time.Duration(record.Date.UnixNano()), e)
+		date, last := time.Duration(record.Date.UnixNano()), l.desk.Roster().LastEvent()
+		applied := l.desk.Apply(l.now(), date, e)
+		if j := e.Join; j != nil && l.desk.Roster().LastEvent() > last {
+			token := auth.Claims{Scope: backend.Join, Call: j.Call, Party: j.Badge.Party, Issued: time.Unix(j.Badge.Issued, 0)}
+			l.joins.Spend(l.steady()-max(l.now()-date, 0), holderOf(token)) // the entry may be old
+		}
 		if applied.Everyone {
 			l.wakeAll()
 		}
