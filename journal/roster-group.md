@@ -35,6 +35,10 @@ and tokens from before it wait until the store has given its removals. So with t
 
 `TestFoundingsOnSoundDisksLoseNothing` forces two foundings at a time on five nodes that are being restarted and cut off: 3,016 commits through 59 foundings, and none lost.
 
+**What the first version got wrong.** It let any higher ballot win. Paxos allows that only while promises are kept, and a promise is lost with its disk. An independent review showed a running majority dropping its committed entries
+when one node came back with a history that they had forgotten, or that it had founded while it was started with the wrong `--peers`. A history that a majority have since gone on without now loses, and all found a new one from the majority's state (`outlived`; `strays_test.go`).
+Dates decide which went on, but only where a disk was lost: on sound disks such a history has committed nothing.
+
 Five real processes on four shared cores, in one run of `HARBORLINE_LONG=1 go test -v ./internal/proving/reportlab -run CallsAreSetUp`. The test asks in steps of a second, so each is up to a second too long.
 
 | Fault | A place after |

@@ -65,7 +65,7 @@ func (g *Group) keepReviewing() {
 		if g.node.Load() != n { // a peer's step came between
 			continue
 		}
-		if i := slices.IndexFunc(answers, func(a Answer) bool { return supersedes(a, own) }); i >= 0 {
+		if i := slices.IndexFunc(answers, func(a Answer) bool { return supersedes(a, own) && !outlived(a, answers) }); i >= 0 {
 			if g.take(step{Kind: joinStep, Ballot: ballotOf(answers[i].Cluster), From: answers[i].ID, Promised: own.Promised}) == nil {
 				continue
 			}
@@ -93,10 +93,28 @@ func supersedes(a, own Answer) bool {
 	case own.left() && ballot <= own.Promised:
 		return ballot == own.Promised
 	case lineageOf(a.Cluster) == lineageOf(own.Cluster):
-		return ballot > ballotOf(own.Cluster)
+		return ballot > ballotOf(own.Cluster) && !(own.Hears && own.outlives(a))
 	}
 	// Either disk may be another cluster's, and only a leader shows that a majority are in a history.
 	return a.Leader && !own.Hears
+}
+
+// outlives reports whether a node has gone on in its history since another, whose history outbids that one, last did.
+func (a Answer) outlives(o Answer) bool {
+	outbid := lineageOf(a.Cluster) == lineageOf(o.Cluster) && ballotOf(a.Cluster) < ballotOf(o.Cluster)
+	return outbid && a.holdsState() && a.AppliedAt.After(o.AppliedAt)
+}
+
+// outlived reports whether a majority have gone on without a node's history, though it outbids theirs. One of its founders
+// has lost its disk, or it was founded with other peers. On sound disks such a history has committed nothing, so no wrong date can lose an entry.
+func outlived(a Answer, answers []Answer) bool {
+	holders := map[uint64]int{}
+	for _, o := range answers {
+		if o.holdsState() {
+			holders[o.Cluster]++
+		}
+	}
+	return slices.ContainsFunc(answers, func(o Answer) bool { return holders[o.Cluster] > o.Size/2 && o.outlives(a) })
 }
 
 // patienceOf reports whether a majority could found a history and may need to, and how long a node should let that last.
@@ -107,7 +125,7 @@ func patienceOf(own Answer, answers []Answer) (limit time.Duration, stuck bool) 
 	}
 	best := bestOf(fit)
 	// A promise cannot be taken back, so its maker can only rejoin the others in a new history.
-	stranded := slices.ContainsFunc(fit, func(a Answer) bool { return a.left() && a.Promised > ballotOf(best.Cluster) })
+	stranded := slices.ContainsFunc(fit, func(a Answer) bool { return a.left() && a.Promised > ballotOf(best.Cluster) || outlived(a, fit) })
 	if !stranded && slices.ContainsFunc(fit, func(a Answer) bool { return a.Hears }) {
 		return 0, false
 	}
@@ -156,7 +174,7 @@ func bestOf(answers []Answer) Answer {
 		}
 	}
 	rank := func(a Answer) []uint64 {
-		if !a.holdsState() {
+		if !a.holdsState() || outlived(a, answers) {
 			return nil
 		}
 		return []uint64{uint64(kin[lineageOf(a.Cluster)]), uint64(ballotOf(a.Cluster)), a.Last.Term, a.Last.Index}
@@ -310,7 +328,7 @@ func (g *Group) begin(ballot uint32) error {
 	}
 	at.Cluster = cmp.Or(lineageOf(at.Cluster), 1+rand.Uint64N(1<<32-1))<<32 | uint64(ballot)
 	at.Began = max(at.Applied, raftlog.FirstMark)
-	at.Applied, at.Size = at.Began, len(g.config.Peers)
+	at.Applied, at.Size, at.Date = at.Began, len(g.config.Peers), date.UnixMilli()
 	r.machine.Found(date)
 	r.at.Store(&at)
 	r.mu.Unlock()
