@@ -35,6 +35,7 @@ type sweeper struct {
 	variant    invent.Population
 	gateFile   string
 	update     bool
+	commit     string
 
 	w      io.Writer
 	peers  check.Peers
@@ -80,8 +81,9 @@ func init() {
 	flags.BoolVarP(&s.verbose, "verbose", "v", false, "say which seconds were bad and why; of random calls, show and save the worst 5%")
 	flags.StringVar(&s.jsonFile, "json", "", "write a line for each call to this `FILE`")
 	flags.StringVar(&s.against, "against", "", "compare, call by call, with a `FILE` that --json wrote")
-	flags.StringVar(&s.gateFile, "gate", "", "fail only if the figures differ from those stored in this `FILE` by more than chance")
-	flags.BoolVar(&s.update, "update", false, "store the figures in --gate's file instead")
+	flags.StringVar(&s.gateFile, "gate", "", "fail only if the calls differ from those pinned in this `FILE` by more than chance")
+	flags.BoolVar(&s.update, "update", false, "pin this build's calls in --gate's file instead, unless they are worse")
+	flags.StringVar(&s.commit, "commit", "", "the `NAME` under which --update pins this build")
 	// This tells a change from chance. It is off so that runs repeat to the byte; give it when a figure or a test tips. Eight long tests failed
 	// under one now and then: journal/bugs/tests-pass-by-luck.md.
 	flags.Uint64Var(&s.placebo, "placebo", 0, "change nothing but chance, in the `N`th way, to see how far that moves the figures")
@@ -161,7 +163,7 @@ func (s *sweeper) run(cmd *cobra.Command, args []string) (err error) {
 	fmt.Fprintf(s.w, "%d calls, %d with a broken promise; avoidable bad seconds: worst 5%% %.2f%%, mean %.2f%%\n",
 		len(all), broken, all.Worst(sweep.Avoidable).Mean(sweep.Avoidable), all.Mean(sweep.Avoidable))
 	if err := cmd.Context().Err(); err == nil && s.gateFile != "" {
-		return s.gate(all.Calls().Standing())
+		return s.gate(all)
 	}
 	if broken > 0 {
 		return cli.Failure(errors.New("a promise was broken"))
@@ -169,16 +171,32 @@ func (s *sweeper) run(cmd *cobra.Command, args []string) (err error) {
 	return cmd.Context().Err()
 }
 
-func (s *sweeper) gate(now sweep.Standing) error {
-	if s.update {
-		return now.Save(s.gateFile)
-	}
-	stored, err := sweep.LoadStanding(s.gateFile)
+// gate holds the results to the pinned ones, and with --update pins them in their place.
+func (s *sweeper) gate(all sweep.Results) error {
+	now, err := all.Pin(s.commit)
 	if err != nil {
 		return err
 	}
-	if err := now.Keeps(stored); err != nil {
-		return cli.Failure(fmt.Errorf("%w\nif that is meant, run it again with --update", err))
+	pinned, err := sweep.LoadPin(s.gateFile)
+	if s.update && errors.Is(err, os.ErrNotExist) {
+		return now.Save(s.gateFile)
+	} else if err != nil {
+		return err
+	}
+	change, err := now.Since(pinned)
+	if err != nil {
+		return cli.Failure(err)
+	}
+	fmt.Fprintf(s.w, "against %s: %v\n", pinned.Commit, change)
+	verdict := change.Passes
+	if s.update {
+		verdict = change.MayBePinned
+	}
+	if err := verdict(); err != nil {
+		return cli.Failure(err)
+	}
+	if s.update {
+		return now.Save(s.gateFile)
 	}
 	return nil
 }

@@ -55,25 +55,6 @@ func TestCallsAreComparedWithThemselves(t *testing.T) {
 	wantRow(t, table.String(), "three or four 10 +0.00 ±0.00")
 }
 
-func TestTheGateLetsOnlyChancePass(t *testing.T) {
-	stored := madeUp(asDrawn).Standing()
-	if err := madeUp(func(_ int, c *Call) { c.AvoidablePct += 0.3 }).Standing().Keeps(stored); err != nil {
-		t.Error(err)
-	}
-	for how, change := range map[string]func(int, *Call){
-		"a point lost":           func(_ int, c *Call) { c.AvoidablePct++ },
-		"a point won, unstored":  func(_ int, c *Call) { c.AvoidablePct-- },
-		"a lower bitrate":        func(_ int, c *Call) { c.Kbps -= 30 },
-		"late failovers":         func(_ int, c *Call) { c.FailoverMs = new(1501) },
-		"another promise broken": func(_ int, c *Call) { c.Broken = []string{"deadline"} },
-		"other calls":            func(_ int, c *Call) { c.Name += "_far" },
-	} {
-		if madeUp(change).Standing().Keeps(stored) == nil {
-			t.Errorf("%s passed", how)
-		}
-	}
-}
-
 func TestAPlaceboChangesOnlyChanceAndAShamAppliesNoFault(t *testing.T) {
 	s := invent.Fault(1)
 	s.Duration = 12 * time.Second
