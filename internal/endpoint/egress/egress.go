@@ -83,6 +83,8 @@ type Scheduler struct {
 	control []wire.Datagram
 	arena   []byte
 	items   []Item
+	// backward flips with each packet. Receivers that each need an upload take turns to be first, so that they measure the uplink alike.
+	backward bool
 	// spent is until when each receiver's share of MostRate is.
 	spent [wire.MaxParties]leg.Seconds
 
@@ -209,12 +211,22 @@ func (s *Scheduler) room(it *Item) int {
 	return room
 }
 
+// copies reports that an item goes by a path only as a second copy. That is not charged to MostRate, or it would hold up the first.
+func (s *Scheduler) copies(it *Item, p *flight.Path) bool {
+	return (it == nil || it.By == nil) && p != s.Routes[p.Far.Lane.Slot()][0]
+}
+
 // transmit uploads an item, or audio alone, once for each near leg and relay that its receivers are reached by.
 func (s *Scheduler) transmit(now leg.Seconds, it *Item, to flight.Set, send func(wire.Datagram)) {
 	s.paths, s.tail = s.paths[:0], s.tail[:0]
 	var theirs wire.Mask
+	s.backward = !s.backward
 	for slot := range to.All {
-		s.paths, theirs = append(s.paths, s.Routes[slot]...), theirs|slot.Lanes()
+		at := len(s.paths)
+		if s.backward {
+			at = 0
+		}
+		s.paths, theirs = slices.Insert(s.paths, at, s.Routes[slot]...), theirs|slot.Lanes()
 	}
 	if len(s.paths) == 0 {
 		return
@@ -248,6 +260,9 @@ func (s *Scheduler) transmit(now leg.Seconds, it *Item, to flight.Set, send func
 			cargo.Board(packet)
 		}
 		for _, p := range s.upload {
+			if s.copies(it, p) {
+				continue
+			}
 			spent, bytes := &s.spent[p.Far.Lane.Slot()], packet.Bytes
 			if p.Fits > 0 {
 				bytes = max(bytes, leastCut)

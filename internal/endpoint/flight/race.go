@@ -33,7 +33,7 @@ func (l *Log) Race(now Seconds, by route.Path, sent uint16) {
 	r := &paths[i].race
 	r.at, r.sent, r.trails = now, sent, uint16(int64(now*1000))-sent
 	for _, direct := range paths {
-		if d := &direct.race; paths[i].bypasses(direct) && d.at > 0 && now-d.at < raceLasts {
+		if d := &direct.race; paths[i].Bypasses(direct) && d.at > 0 && now-d.at < raceLasts {
 			length := direct.Length + float64(int16(r.trails-d.trails))/1000
 			if r.length = min(r.length, length); int16(d.sent-sent) > 0 {
 				r.length = length

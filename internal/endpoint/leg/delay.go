@@ -60,6 +60,12 @@ func (d *delay) see(at, took Seconds, bytes float64, rate Rate, queued bool) {
 	d.ambient = min(d.ambient, took-d.floor+2*d.jitter)
 }
 
+// lengthen takes the news that so much of the delay is distance.
+func (d *delay) lengthen(by Seconds) {
+	d.least, d.floor, d.ambient = d.least+by, d.floor+by, max(d.ambient-by, 0)
+	d.next = max(d.next, d.least)
+}
+
 // meet takes the delay that a train met before its first byte. Alone says that none of it was our own queue.
 func (d *delay) meet(at, met Seconds, alone bool) {
 	off := min(max(met, d.floor)-d.base(), ambientStep)

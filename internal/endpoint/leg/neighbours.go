@@ -48,6 +48,9 @@ const ( // searched
 	crowdedCut   = 0.6
 	// While there is no queue, that wears off over forgiven.
 	forgiven = 3.0
+
+	// No queue stays within stillBy for stillFor while we cut our rate to stillCut, nor for stillAnyway at any rate.
+	stillBy, stillFor, stillCut, stillAnyway = 0.002, 0.4, 0.8, 2.0
 )
 
 const (
@@ -89,6 +92,9 @@ type neighbours struct {
 	widest Rate
 	// swing is how far the path's own delay has lately been seen to fall, as a satellite's does.
 	swing Seconds
+	// The queue has stood still at stillAt since stillFrom, when we sent stillSending.
+	stillAt, stillFrom Seconds
+	stillSending       Rate
 }
 
 // add takes a packet, and what is known of the leg.
@@ -109,6 +115,7 @@ func (n *neighbours) add(s Sample, d *delay, r *rate) {
 			n.queue, n.swing = queue, n.swing*(1-fade(passed, swingMemory))
 			if queue -= swingGain * n.swing; queue > standing+min(restlessQueue*r.noise*min(ample/r.level, 1), mostRestless) || n.yielding && queue > emptied {
 				n.yield(s.Entered, passed)
+				n.doubt(s.Entered, d)
 			} else {
 				n.climb(s.Entered, passed, queue)
 			}
@@ -188,6 +195,17 @@ func (n *neighbours) yield(now, passed Seconds) {
 	}
 	n.draining = !firm || crowded || n.firmness < 1 || n.growth < -grown
 	n.allowance = max(n.allowance, n.least())
+}
+
+// doubt ends the yielding if the queue does not answer to it. That is no queue, but a longer route.
+func (n *neighbours) doubt(now Seconds, d *delay) {
+	if now == n.began || math.Abs(n.shortest-n.stillAt) > stillBy || n.overflow() > 0 {
+		n.stillAt, n.stillFrom, n.stillSending = n.shortest, now, n.sending
+	}
+	if lasted := now - n.stillFrom; lasted > stillFor && n.sending < stillCut*n.stillSending || lasted > stillAnyway {
+		d.lengthen(min(n.shortest, n.stillAt))
+		n.allowance, n.yielding, n.draining, n.queue, n.growth = 0, false, false, 0, 0
+	}
 }
 
 // overflow is the share of packets lost beyond what chance explains.

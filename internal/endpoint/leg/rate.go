@@ -71,7 +71,7 @@ func (r *rate) add(at Seconds, bytes float64, took Seconds, inTrain bool) {
 	passed := clamp(at-r.at, 0, longestStep)
 	apart := clamp(at-r.at-took, passed, levelMemory) // a lone probe speaks for all the time since the last
 	if r.age == 0 {
-		passed, r.stallsCounted = longestStep, at
+		passed, apart, r.stallsCounted = longestStep, levelMemory, at
 	}
 	r.at, r.age = at, r.age+passed
 

@@ -1,5 +1,7 @@
 package leg
 
+import "math"
+
 const ( // searched
 	// A policer is rationed if the leg is over widerThanPolicer times as wide. On a thinner one, it may be severe loss that passes for it.
 	widerThanPolicer = 2.0
@@ -32,9 +34,20 @@ func (q *Queue) Learn(m Model) {
 		m = m.Within(q.ration)
 		m.Policer, m.Depth, m.Spread = q.ration, rationDepth, 0
 	}
-	if q.Model = m; q.unseen.heard < q.leastUntil {
-		q.Model = m.AtLeast(q.least)
+	m = q.aboveProof(m)
+	if q.Model = m; q.unseen.heard < q.vouched.until {
+		q.Model = q.vouched.amend(m)
 	}
+}
+
+// longestWait is the longest that a packet can wait in the leg. A policer drops what a queue would hold, so
+// the seconds of sharp picture that were sent before its late news are gone, and in nobody's way.
+func (q *Queue) longestWait() Seconds {
+	const policedWait = 0.3
+	if q.ration > 0 {
+		return policedWait
+	}
+	return math.Inf(1)
 }
 
 // TakeRation takes that of another leg, which crosses the same link, if this one is flooded with loss. Its own losses may never fit a bucket.
@@ -46,9 +59,11 @@ func (q *Queue) TakeRation(other *Queue) {
 
 // Rationed reports that the leg is held to a policer's rate or a proven one, by news that is too late to try for more.
 // One that is starved is not, as there is no picture left to lose by trying another.
-func (q *Queue) Rationed() bool {
-	return (q.ration > 0 || q.proof.rate > 0) && q.usualAge >= unaidedAge && !q.Starved()
-}
+func (q *Queue) Rationed() bool { return max(q.ration, q.proof.rate) > 0 && q.Late() && !q.starved() }
 
-// Starved reports that the leg has no room for the floor, and that its news is late.
-func (q *Queue) Starved() bool { return q.Level*(1-q.Loss) <= floorRoom && q.usualAge >= unaidedAge }
+func (q *Queue) starved() bool { return q.Level*(1-q.Loss) <= floorRoom }
+
+// Choked reports that the leg has no room for the floor, or that news of the given age is far later than usual.
+func (q *Queue) Choked(age Seconds) bool {
+	return q.starved() || q.news > 0 && !q.Late() && age > q.promptest+turnedLate
+}

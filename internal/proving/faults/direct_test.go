@@ -55,24 +55,37 @@ func TestDirectPathsThatShareAThinUplinkAllCarryAPicture(t *testing.T) {
 	}
 }
 
-// In about one such call in a hundred, the path that is sent less takes the other's queue for its own.
+// The path that is sent less must not take the other's queue for its own.
 func TestOneDirectPathNeverStarvesAnother(t *testing.T) {
 	need.Time(t)
-	need.FixOrLuck(t, "R15d")
 	call := simtest.StartWith(t, simtest.Load(t, groupWithOneRelay(900, 200*time.Millisecond)), sim.Options{Seed: 113})
 	call.Run(12 * time.Second)
 	allSeeEachOther(t, call, 5*time.Second, 12*time.Second)
 }
 
-// Given 40 s, that happens in about one call in three, and the picture may never come back.
 func TestNoDirectPathIsStarvedLaterInTheCall(t *testing.T) {
 	need.Time(t)
-	need.FixOrLuck(t, "R15d")
 	s := simtest.Load(t, groupWithOneRelay(900, 200*time.Millisecond))
 	s.Duration = 40 * time.Second
 	call := simtest.StartWith(t, s, sim.Options{Seed: 2})
 	call.Run(s.Duration)
 	allSeeEachOther(t, call, 5*time.Second, s.Duration-time.Second)
+}
+
+// With a bucket like the kernel's, the first upload of each packet passes at once and the second waits.
+func TestDirectPathsShareAShapedUplinkWithoutStoppingPictureOrSound(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := simtest.Load(t, groupWithOneRelay(700+200*int(seed%2), 200*time.Millisecond))
+		s.Duration = 30 * time.Second
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1, BucketBytes: 1600})
+		call.Run(s.Duration)
+		allSeeEachOther(t, call, 5*time.Second, s.Duration-time.Second)
+		if heard := call.Heard("p0", "p2").Between(5*time.Second, s.Duration-time.Second).PerSecond(); heard < 48 {
+			t.Errorf("seed %d: %.1f frames of sound a second", seed+1, heard)
+		}
+	}
 }
 
 // Each has been heard by the relay, but no path by it has opened yet.

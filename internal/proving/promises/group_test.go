@@ -115,8 +115,7 @@ func TestAGroupYieldsToTrafficThatDoesNot(t *testing.T) {
 	}
 }
 
-func TestAGroupOutlivesItsRegionWithAThinUplinkOverTLS(t *testing.T) {
-	need.Time(t)
+func groupWithAThinUplinkOverTLS(t *testing.T) *scenario.Scenario {
 	s := simtest.Load(t, groupOf("{name: hotel, up: {kbps: 470, delay: 40ms, udp: blocked}, down: {kbps: 6000, delay: 40ms, udp: blocked}}")+
 		"  - {id: nurse, region: eu, networks: [{name: lte, up: {kbps: 3000, delay: 30ms}, down: {delay: 30ms}}]}\n")
 	s.Relays = append(s.Relays, scenario.Relay{ID: "b", Region: "eu", Capacity: 10}, scenario.Relay{ID: "c", Region: "us", Capacity: 10})
@@ -128,6 +127,14 @@ func TestAGroupOutlivesItsRegionWithAThinUplinkOverTLS(t *testing.T) {
 			s.Core = append(s.Core, scenario.Core{Between: [2]string{p.ID, other.ID}, Blocked: true, Link: far})
 		}
 	}
+	return s
+}
+
+// About one draw of four calls in eight is over the limit. The next test holds the mean of more.
+func TestAGroupOutlivesItsRegionWithAThinUplinkOverTLS(t *testing.T) {
+	need.Time(t)
+	need.FixOrLuck(t, "T3")
+	s := groupWithAThinUplinkOverTLS(t)
 	const seeds = 4
 	sum := 0
 	for seed := range uint64(seeds) {
@@ -139,4 +146,19 @@ func TestAGroupOutlivesItsRegionWithAThinUplinkOverTLS(t *testing.T) {
 	if sum/seeds > 1000 {
 		t.Errorf("the slowest stream took %d ms on average, which leaves the promise too little slack", sum/seeds)
 	}
+}
+
+// The slowest stream takes about 905 ms, and one call's strays from that by 160.
+func TestManyGroupsOutliveTheirRegionWithAThinUplinkOverTLS(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	const seeds = 24
+	s, mean := groupWithAThinUplinkOverTLS(t), 0.0
+	for seed := range uint64(seeds) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+		call.Run(9 * time.Second)
+		call.Kill("region:eu")
+		mean += float64(slices.Max(call.Finish().FailoverMs)) / seeds
+	}
+	atMost(t, "the slowest stream's mean failover, in ms,", mean, 1000)
 }

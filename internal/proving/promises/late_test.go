@@ -3,7 +3,6 @@ package promises
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -63,12 +62,8 @@ func TestFeedbackThatIsLateFromTheStartOverfillsNoThinLink(t *testing.T) {
 func TestALateFirstReportOverstatesNoThinLink(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	stalls := []uint64{7, 15, 17, 31, 37, 39, 49, 53, 61, 71, 73, 75, 77, 91, 93, 95, 99}
 	for seed := uint64(1); seed <= 100; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if slices.Contains(stalls, seed) {
-				need.FixOrLuck(t, "J4")
-			}
 			startsWithLateFeedback(t, "{kbps: 600, delay: 25ms, queue_bytes: 30000}", seed)
 		})
 	}
@@ -109,11 +104,9 @@ func TestEveryCallWithLateFeedbackSoonLeavesADirectPathThatIsCut(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
 	t.Run("on a thin link", func(t *testing.T) {
-		need.FixOrLuck(t, "T3h")
 		leavesACutPath(t, "{kbps: 400, delay: 15ms}", sim.Options{Seed: 63016})
 	})
 	t.Run("on a wide link", func(t *testing.T) {
-		need.FixOrLuck(t, "T3h")
 		leavesACutPath(t, "{kbps: 2000, delay: 15ms}", sim.Options{Seed: 63057})
 	})
 }

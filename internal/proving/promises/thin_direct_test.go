@@ -14,7 +14,6 @@ import (
 func TestACallSoonLeavesADirectPathThatBecomesThin(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.FixOrLuck(t, "J6")
 	const link, falls = "{kbps: 3000, delay: 25ms, queue_bytes: 60000}", 8550 * time.Millisecond
 	s := nearAndFar(t, "{name: lte, up: "+link+", down: "+link+"}", fibre)
 	s.Duration, s.Core[0].Blocked, s.Core[0].Link.QueueBytes = 16*second, false, 30_000

@@ -88,6 +88,13 @@ func (w *World) newWay(name string, l scenario.Link) (_ *way, first bool) {
 	return w.ways[len(w.ways)-1], !known
 }
 
+// BlockUDP makes a link, named as in the records, carry only TCP from now on.
+func (w *World) BlockUDP(name string) {
+	for _, l := range w.ways {
+		l.udpBlocked = l.udpBlocked || l.name == name
+	}
+}
+
 // compete runs one bulk TCP flow over a link in each window.
 func (w *World) compete(windows scenario.Windows, forth, back *way) {
 	over := func(l *way, to *tcp.Conn) func(tcp.Segment) {

@@ -101,6 +101,9 @@ func (c *Call) Do(e scenario.Event) {
 	c.world.Apply(e)
 }
 
+// BlockUDP makes a link carry only TCP from now on. The scenario does not record that, so the call cannot be judged by it.
+func (c *Call) BlockUDP(link string) { c.world.BlockUDP(link) }
+
 // Kill kills a target now.
 func (c *Call) Kill(target scenario.Target) { c.Do(scenario.Event{Do: scenario.Kill, Target: target}) }
 
