@@ -27,6 +27,8 @@ type LiveParty struct {
 	Since time.Time `json:"since"`
 	// Silent is set if another party has said that it no longer hears this one.
 	Silent bool `json:"silent,omitempty"`
+	// Untold is set until it has told this coordinator that it knows of every removal from its call. It may still be talking to a party that was removed.
+	Untold bool `json:"untold,omitempty"`
 }
 
 // A Removal was the body of a 202.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -25,11 +26,19 @@ func (s *server) healthy(http.ResponseWriter, *http.Request) (any, *refusal) {
 
 // ready says that calls can be set up here now, and reports written and read.
 func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
-	if err := cmp.Or(s.store.Status().Err, s.rosterUnready()); err != nil {
+	err := s.store.Status().Err
+	if founded := read(s.lobby, func(all *roster.State) bool { return all.Founded != 0 }); founded || time.Since(s.lobby.born) < foundedWithin {
+		err = cmp.Or(err, s.rosterUnready())
+	}
+	if err != nil {
 		return nil, unavailable(err)
 	}
 	return "ok", nil
 }
+
+// foundedWithin is ample for a roster to be founded. If the store works and there is still none, most coordinators
+// are of the first release, which had no roster, and an operator who waits for this one to be ready must go on to the next.
+const foundedWithin = 15 * time.Second
 
 func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 	store := s.store.Status()

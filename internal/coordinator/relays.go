@@ -123,7 +123,8 @@ func (s *server) followTrust(ctx context.Context) {
 			s.log.Info("the trusted keys or the revocations have changed", "revoked", s.keys.Revoked())
 		}
 		for _, id := range s.keys.Revoked() {
-			s.unlist(id)
+			s.inventory.Forget(id)
+			s.lobby.with(func(d *desk.Desk, now time.Duration) { d.Revoke(now, id) })
 		}
 	}
 }

@@ -231,6 +231,9 @@ func TestWithMostDisksGoneNewTokensJoinAndOlderOnesWaitForTheStore(t *testing.T)
 		return w.Place != nil
 	})
 	s.admitsNobody(2, s.token("tech", time.Minute))
+	if status, body := s.ask("GET /v1/live", s.operator, ""); status != http.StatusServiceUnavailable {
+		t.Errorf("it lists parties that may have been removed: %s", body)
+	}
 	s.startAll()
 	s.keepsOut(2, s.token("tech", time.Minute))
 	s.admits(2, s.token("nurse", time.Minute))

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,12 +126,29 @@ func TestAWatchByUDPOutlastsARestartOfEveryCoordinator(t *testing.T) {
 	}
 }
 
-func TestAWatchByUDPOutlastsTheLossOfEveryDisk(t *testing.T) {
+func TestAPartyIsListedAsUntoldUntilItSaysThatItKnowsOfARemoval(t *testing.T) {
 	need.TimeOrCI(t)
-	t.Parallel()
-	need.Fix(t, "V1")
-	s := layOut(t, 3, time.Hour)
-	if !toldAfter(s, s.wipeAll, 2*time.Second) {
-		t.Error("the party is not told of the removal")
+	s := newSite(t, 1, time.Hour)
+	s.startAll()
+	token := s.token("clinic", 0)
+	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{})
+	must(t, err)
+	h := meet.Hello{Place: w.Place}
+	untold := func() bool {
+		_, body := s.ask("GET /v1/live/c1", s.operator, "")
+		return strings.Contains(body, `"untold":true`)
+	}
+	if untold() {
+		t.Error("it is untold of nothing")
+	}
+	s.putOut("tech")
+	s.stopAll()
+	s.startAll()
+	for _, want := range []bool{true, false} { // the first answer may be lost
+		w, err := s.Hello(t.Context(), s.addr, token, h)
+		if must(t, err); untold() != want {
+			t.Errorf("untold is not %v", want)
+		}
+		h.Removals = []uint64{w.RemovalsSum}
 	}
 }

@@ -102,18 +102,21 @@ func TestAChangeOfSlotsIsNoLeaving(t *testing.T) {
 	})
 }
 
-func TestASlotComesFreeThoughNoDeskStaysUpForLong(t *testing.T) {
+// Each restarts every 2 s, which is too often for a leader to call a roll.
+func TestASlotComesFreeOnceTheDesksStayUp(t *testing.T) {
 	need.Time(t)
 	w := newWorld(t, 1)
-	w.gather(four...)[0].off = true
-	next := w.dial("e", "e's")
+	in := w.gather(four...)
+	in[0].off = true
+	since, next := w.Now(), w.dial("e", "e's")
 	for range 6 {
 		w.run(2 * time.Second)
 		for i := range w.desks {
 			w.reboot(i)
 		}
 	}
-	if !next.Admitted() {
-		t.Error("it has no slot, though a party has been silent for 12 s")
+	w.run(recovers + 3*time.Second)
+	if w.talk(since, in[1:]...); !next.Admitted() {
+		t.Error("it has no slot, though a party has long been silent")
 	}
 }

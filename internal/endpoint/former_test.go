@@ -105,7 +105,7 @@ func TestAPartyWhoseTokenHasExpiredDoesNotLearnWhoComesNext(t *testing.T) {
 		next := w.dial("patient-miller", "phone")
 		next.cut = former.cut
 		next.Welcome(w.now(), w.blindGrant(next.who, next.Hello(), 1))
-		if w.run(5 * time.Second); len(eventsOf[event.Apart](next)) == 0 {
+		if w.run(5 * time.Second); next.Drops()["untrusted badge"] == 0 {
 			w.t.Error("they never shook hands")
 		}
 		if seen := eventsOf[event.Peer](former); len(seen) > 0 {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/route"
-	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
@@ -47,7 +46,6 @@ func (e *Endpoint) receive(now time.Duration, d wire.Datagram) (dropped string) 
 			e.router.Forget(now+e.dialled, p.slot)
 		}
 		if p.claim(r); p.present() && now-p.heardAt < aliveFor {
-			e.contested(now)
 			return "slot in use"
 		}
 	}
@@ -107,12 +105,7 @@ func (e *Endpoint) measure(now time.Duration, by route.Path, h wire.Header, d wi
 
 func (e *Endpoint) control(now time.Duration, h wire.Header, d wire.Datagram) (dropped string) {
 	if h.Type == wire.TypeNotice && e.Admitted() && h.Seat == e.port.seat {
-		if _, m, err := wire.ParseControl(d.Data); err == nil && m.(wire.Notice).Why == wire.Summoned {
-			if id := m.(wire.Notice).Cookie.Tag; id == meet.CutOff {
-				e.relayCutOff(now, d.Addr)
-			} else {
-				e.summoned(now, id)
-			}
+		if _, m, err := wire.ParseControl(d.Data); err == nil && e.notified(now, d.Addr, m.(wire.Notice)) {
 			return ""
 		}
 	}

@@ -6,45 +6,8 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
-	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
 )
-
-// failOverPastAChain has m and y sit at the standby, y in b's slot. They name each other, and m names a. Then the pair's relay dies.
-func failOverPastAChain(w *world, a, b *device, m *intruder) {
-	y := w.intruder(w.token("y", time.Hour), b.slot())
-	var join wire.Join
-	join.Hears[m.grant.Slot], join.Hears[b.slot()] = uint64(m.holder()), uint64(y.holder())
-	named := join
-	named.Hears[a.slot()] = uint64(meet.HolderOf(a.who.Party, a.Hello().Device))
-	home, since := map[bool]netip.AddrPort{true: relayAddr, false: spareAddr}[w.busiest(a)], w.Now()
-	for step := range 60 {
-		w.dead = home // they leave the pair's own relay alone
-		w.join(m, named)
-		if w.join(y, join); step < 10 {
-			w.dead = netip.AddrPort{}
-		}
-		w.run(100 * time.Millisecond)
-	}
-	w.keptWithin(1500*time.Millisecond, since, a, b)
-}
-
-// m leaves a note, and so is awaited, but never shows itself.
-func TestOneWhoIsOnlyAwaitedKeepsNoPairApartAtARelay(t *testing.T) {
-	need.Time(t)
-	for seed := range uint64(4) {
-		w := newWorld(t, seed)
-		w.standby = w.newRelay("b", spareAddr)
-		in := w.gather(two...)
-		m := w.intruder(w.token("m", time.Hour), 3)
-		m.hello.InTouch = false
-		for range 20 {
-			w.say(m.oldPlace)
-			w.run(100 * time.Millisecond)
-		}
-		failOverPastAChain(w, in[0], in[1], m)
-	}
-}
 
 // The device's first stay had its place while the date was a minute ahead, and crashed. The desk that it asked is out of reach as it dials again.
 func TestAStayThatCrashedDoesNotReplaceItsSuccessor(t *testing.T) {
@@ -157,19 +120,6 @@ func TestAStayThatComesBackIsReplacedByASuccessorThatAnswersNoRoll(t *testing.T)
 	if w.keptWithin(500*time.Millisecond, since, in...); first.Err() != meet.Replaced {
 		t.Errorf("the first stay got %v", first.Err())
 	}
-}
-
-// As in TestOneWhoIsOnlyAwaitedKeepsNoPairApartAtARelay, but m is in the call, and a hears it.
-func TestAMemberWithASecondTokenKeepsNoPairApartAtARelay(t *testing.T) {
-	need.Time(t)
-	w := newWorld(t, 1)
-	w.standby = w.newRelay("b", spareAddr)
-	in := w.gather(four[:3]...)
-	w.run(2 * time.Second)
-	h := in[2].Hello()
-	m := &intruder{oldPlace: &oldPlace{in[2].who, h}, grant: w.blindGrant(in[2].who, meet.Hello{Key: h.Key, Device: h.Device, Stay: h.Stay}, in[2].slot())}
-	in[2].off = true
-	failOverPastAChain(w, in[0], in[1], m)
 }
 
 func (w *world) dialAhead() *device {

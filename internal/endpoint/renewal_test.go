@@ -23,16 +23,14 @@ func TestOldTicketsKeepNobodyFromMeeting(t *testing.T) {
 	eachSeed(t, 8, func(w *world) {
 		w.direct, w.standby = false, w.newRelay("b", spareAddr)
 		var old []*intruder
-		var m wire.Join
 		for slot, name := range []string{"w", "x", "y", "z"} {
 			old = append(old, w.intruder(w.token(name, time.Second), wire.Slot(slot)))
-			m.Hears[slot] = uint64(old[slot].holder())
 		}
 		w.run(15 * time.Second)
 		var in []*device
 		for step := range 60 {
 			for _, i := range old {
-				w.join(i, m)
+				w.join(i, wire.Join{})
 			}
 			if w.run(100 * time.Millisecond); step == 10 {
 				in = []*device{w.dial("a", "a's"), w.dial("b", "b's")}
@@ -42,7 +40,7 @@ func TestOldTicketsKeepNobodyFromMeeting(t *testing.T) {
 	})
 }
 
-// The two are seated with tickets that have since lapsed. Those who want their slots have newer tokens, from a desk that knew nothing.
+// The two are seated with tickets that have since lapsed. Those who want their slots have newer tokens, and earlier grants.
 func TestRenewedTicketsKeepTheirSlotsAtTheRelaysAndFailOver(t *testing.T) {
 	need.Time(t)
 	eachSeed(t, 8, func(w *world) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // usedRoom has had 500 removals.
@@ -62,8 +61,21 @@ func TestARemovalThatWasAskedForAgainAndAgainIsToldOnce(t *testing.T) {
 }
 
 func TestACallStartsAsSoonInARoomWithManyRemovals(t *testing.T) {
-	need.Fix(t, "V3b")
 	if size := firstWelcome(usedRoom(t, patient)); size > 4000 {
 		t.Errorf("the first Welcome has %d bytes", size)
 	}
+}
+
+// It was removed before the newcomer joined, so the newcomer is not told of that. It heeds nobody, and no relay has been told.
+func TestANewcomerDoesNotMeetAPartyThatWasRemovedBeforeItJoined(t *testing.T) {
+	w := newWorld(t, 1)
+	w.unsummoned, w.lying = true, true
+	gone := w.gather("x")[0]
+	gone.deaf = true
+	w.remove("x")
+	w.run(2 * time.Second)
+	in := w.gather(two...)
+	w.run(10 * time.Second)
+	w.neverMet(gone, in...)
+	w.talk(w.Now()-8*time.Second, in...)
 }

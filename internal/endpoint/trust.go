@@ -21,6 +21,11 @@ type trust struct {
 	// doubts holds until some coordinator is sure of its removals.
 	doubts int64
 	sure   bool
+	// first is the version of our first place, and earlier are those from before it that were still in the call.
+	first   meet.Version
+	earlier []meet.Version
+	// over has the places whose stays have ended, with when we were told.
+	over map[meet.Version]time.Duration
 	// since is when we began to be shown badges that we do not trust, and askAt is the soonest that we ask again.
 	since, askAt time.Duration
 }
@@ -40,6 +45,39 @@ func (t *trust) take(w meet.Welcome) {
 	t.doubts, t.sure = max(t.doubts, w.Doubts), t.sure || w.Doubts == 0
 }
 
+// dropped is in over for a stay that talked on. A stay has partingFor to say goodbye first, and mostOver are remembered.
+const dropped, mostOver = -1, 64
+
+// list takes what a Welcome says of the other places.
+func (t *trust) list(now time.Duration, w meet.Welcome) {
+	for _, v := range w.Earlier {
+		if v < t.first && !slices.Contains(t.earlier, v) {
+			t.earlier = append(t.earlier, v)
+		}
+	}
+	for _, v := range w.Over {
+		if t.over == nil || len(t.over) >= mostOver {
+			t.over = map[meet.Version]time.Duration{}
+		}
+		if _, told := t.over[v]; !told {
+			t.over[v] = now
+		}
+	}
+}
+
+// dropOver puts out a peer that is still heard, with no goodbye, though it has said that it left or has filed its report.
+func (e *Endpoint) dropOver(now time.Duration, p *peer) {
+	if told, over := e.place.trust.over[p.Granted]; over && p.heardAt > told+partingFor {
+		e.place.trust.over[p.Granted] = dropped
+		e.putOut(now, p)
+	}
+}
+
+// listed reports whether a badge is of a place that was in the call when we joined, or came later. We are told of no removal from before then.
+func (t *trust) listed(b meet.Badge) bool {
+	return b.Granted > t.first || slices.Contains(t.earlier, b.Granted)
+}
+
 // allows reports whether a badge's wearer may meet anyone for the first time.
 func (t *trust) allows(b meet.Badge) bool {
 	return (t.signers == nil || slices.Contains(t.signers, b.Signer)) && (t.sure || b.Issued >= t.doubts)
@@ -47,7 +85,8 @@ func (t *trust) allows(b meet.Badge) bool {
 
 // trusts reports whether a run may be met, as far as the keys and the removals behind our badges go.
 func (e *Endpoint) trusts(r *run, b meet.Badge) bool {
-	return e.place.trust.allows(b) && e.place.trust.allows(e.place.own) || e.hasMet(r, b)
+	t := &e.place.trust
+	return t.listed(b) && t.allows(b) && t.allows(e.place.own) || e.hasMet(r, b)
 }
 
 // takeRevoked puts out the parties whose tokens were signed by keys that have been taken out, this one among them.
@@ -89,12 +128,12 @@ func (e *Endpoint) Met() []string {
 
 func (t *trust) revokes(b meet.Badge) bool { return slices.Contains(t.revoked, b.Signer) }
 
-// mistrust asks whether what we know is out of date: the key may be a new one.
-func (e *Endpoint) mistrust(now time.Duration) {
+// mistrust asks whether what we know is out of date: the key may be a new one, or the place one that a lost roster has just regained.
+func (e *Endpoint) mistrust(now time.Duration, b meet.Badge) {
 	if t := &e.place.trust; now >= t.askAt {
 		if t.askAt == 0 || now >= t.askAt+mistrustFor {
 			t.since = now
-		} else if now >= t.since+mistrustFor {
+		} else if now >= t.since+mistrustFor && t.listed(b) {
 			e.tellApart(now, meet.Outdated)
 		}
 		t.askAt = now + mistrustEvery

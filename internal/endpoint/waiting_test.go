@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint"
-	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// haunt is a party that reaches no desk, and takes a grant from one that knew nothing.
+// haunt is a party that reaches no desk, and has an earlier grant.
 func (w *world) haunt(party string, life time.Duration, slot wire.Slot) (wake func() *device) {
 	d := w.dial(party, "a haunt")
 	d.who.Expires, d.cut = w.now()+life, [3]bool{true, true, true}
@@ -28,8 +27,8 @@ func TestAnExpiredTokenDoesNotPutOutAPartyThatWaits(t *testing.T) {
 		wake := w.haunt("x", time.Second, 3)
 		a := w.outlive("a")[0]
 		former := wake()
-		if w.run(5 * time.Second); len(eventsOf[event.Apart](a)) == 0 || a.Err() != nil {
-			w.t.Fatalf("it was told %v, and got %v", a.events, a.Err())
+		if w.run(5 * time.Second); a.Drops()["untrusted badge"] == 0 || a.Err() != nil {
+			w.t.Fatalf("it dropped %v, and got %v", a.Drops(), a.Err())
 		}
 		former.off, w.since = true, epoch
 		b := w.dial("b", "b's")
@@ -53,7 +52,7 @@ func TestAVisitorThatHangsUpDoesNotLeaveAPartyToBePutOut(t *testing.T) {
 		}
 		w.restart(0)
 		insist(5 * time.Second)
-		visitor := w.haunt("m", time.Hour, 3)()
+		visitor := w.dial("m", "m's")
 		insist(12 * time.Second)
 		w.talk(w.Now()-time.Second, a, visitor)
 		visitor.Hangup(w.now())

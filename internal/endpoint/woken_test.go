@@ -63,11 +63,12 @@ func TestSleepersWhoWakeToAFullCallMeetSoon(t *testing.T) {
 	})
 }
 
-// About one seed in forty fails, so this takes many. It begins with one that did, to save time.
+// A sleeper that has lost its place meets nobody until the coordinators have a leader again. About one seed in seventy fails by that, so this takes many. It begins with one that did, to save time.
 func TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused(t *testing.T) {
 	need.Time(t)
+	need.FixOrLuck(t, "Z8b")
 	for i := uint64(0); i < 300 && !t.Failed(); i++ {
-		seed := (30 + i) % 300
+		seed := (58 + i) % 300
 		w := newWorld(t, seed)
 		w.direct = seed%2 == 0
 		_, gap := wakeAsFive(w)

@@ -99,9 +99,6 @@ func (f *front) observe(in intake) {
 
 // add takes what a seat's parties have sent since the last tick.
 func (in *intake) add(s *seat) {
-	if s.annex() != 0 { // or one call could fill a relay with parties that feign loss
-		return
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	before := len(in.losses)

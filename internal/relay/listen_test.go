@@ -68,7 +68,7 @@ func TestListeningGivesNothingThatAJoinWouldNot(t *testing.T) {
 
 // A run's number is no secret, and whoever has had a slot, or has asked for each in turn, keeps a ticket for it.
 func TestAnotherDeviceCannotPassForARunByNamingIt(t *testing.T) {
-	other := ticket.Ticket{Call: "c1", Seat: 1, Holder: [8]byte{1}, Token: ticket.Token{Party: 7, Issued: 1}, Expiry: epoch + time.Hour}
+	other := ticket.Ticket{Call: "c1", Seat: 1, Version: 1, Holder: [8]byte{1}, Token: ticket.Token{Party: 7, Issued: 1}, Expiry: epoch + time.Hour}
 	r := newRig(t, Config{Capacity: 1})
 	victim, peer, rival := r.seated(1, 0), r.seated(1, 1), r.holder(other, 1)
 	rival.lane = wire.NewLane(0, 1)

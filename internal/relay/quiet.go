@@ -74,7 +74,7 @@ func (r *Relay) Quiet(now time.Duration, asked []meet.Summons) (all []meet.Quiet
 		}
 		var seated wire.Mask
 		q := meet.Quiet{Seat: s.Seat}
-		for _, seat := range r.seatsOf(s.Seat) {
+		if seat := r.seats.find(s.Seat); seat != nil {
 			seat.mu.Lock()
 			for m := seat.seated; m != 0; m &= m - 1 {
 				silence, slot := seat.silence(now, first(m), r.config.Offload), first(m).Slot()

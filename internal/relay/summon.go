@@ -24,6 +24,8 @@ type summonses struct {
 	any    atomic.Bool // so that a probe seldom needs the lock
 	mu     sync.Mutex
 	bySeat map[uint32][]heardSummons
+	// revoked have the topics of relays for their ids.
+	revoked []heardSummons
 	// due is when some coordinator should have answered again, and tickDue when the relay should next run.
 	due, tickDue atomic.Int64
 }
@@ -37,7 +39,7 @@ type heardSummons struct {
 // The coordinator repeats them, so a Notice that is lost needs no repair.
 func (r *Relay) Summon(now time.Duration, all []meet.Summons, send Send) {
 	for _, s := range all {
-		for _, seat := range r.seatsOf(s.Seat) {
+		if seat := r.seats.find(s.Seat); seat != nil && s.Revoked == "" {
 			seat.mu.Lock()
 			seat.summon(seat.seated, s.ID, send)
 			seat.mu.Unlock()
@@ -54,11 +56,20 @@ func (r *Relay) Summon(now time.Duration, all []meet.Summons, send Send) {
 		k.bySeat = map[uint32][]heardSummons{}
 	}
 	for _, s := range all {
-		others := slices.DeleteFunc(k.bySeat[s.Seat], func(o heardSummons) bool { return o.id == s.ID })
-		k.bySeat[s.Seat] = append(others[max(len(others)+1-mostSummonses, 0):], heardSummons{s.ID, now + summonsLife})
+		if s.Revoked != "" {
+			k.revoked = withSummons(k.revoked, now, uint32(wire.TopicOf(s.Revoked)))
+		} else {
+			k.bySeat[s.Seat] = withSummons(k.bySeat[s.Seat], now, s.ID)
+		}
 	}
+	k.revoked = slices.DeleteFunc(k.revoked, func(s heardSummons) bool { return s.until < now })
 	maps.DeleteFunc(k.bySeat, func(_ uint32, heard []heardSummons) bool { return heard[len(heard)-1].until < now })
-	k.any.Store(len(k.bySeat) > 0)
+	k.any.Store(len(k.bySeat)+len(k.revoked) > 0)
+}
+
+func withSummons(heard []heardSummons, now time.Duration, id uint32) []heardSummons {
+	others := slices.DeleteFunc(heard, func(o heardSummons) bool { return o.id == id })
+	return append(others[max(len(others)+1-mostSummonses, 0):], heardSummons{id, now + summonsLife})
 }
 
 // cutOff reports whether the coordinators have stopped answering. A relay that has never been given summonses expects none.
@@ -96,7 +107,7 @@ func (r *Relay) tellCutOff(now time.Duration, send Send) {
 // summon needs the seat's lock.
 func (s *seat) summon(lanes wire.Mask, id uint32, send Send) {
 	for m := s.seated & lanes; m != 0; m &= m - 1 {
-		send(s.lane(first(m)).peer, summonsFor(wire.Header{From: first(m), Seat: s.of}, id))
+		send(s.lane(first(m)).peer, summonsFor(wire.Header{From: first(m), Seat: s.id}, id))
 	}
 }
 
@@ -110,11 +121,17 @@ func (r *Relay) passOn(q request, proof wire.Cookie) {
 		return
 	}
 	k.mu.Lock()
-	heard := slices.Clone(k.bySeat[q.header.Seat])
+	heard, revoked := slices.Clone(k.bySeat[q.header.Seat]), slices.Clone(k.revoked)
 	k.mu.Unlock()
 	for _, s := range heard {
 		if s.until >= q.now && r.proven(q, proof) {
 			q.send(q.from, summonsFor(wire.Header{From: q.header.From, Seat: q.header.Seat}, s.id))
+		}
+	}
+	for _, s := range revoked {
+		if s.until >= q.now && r.proven(q, proof) {
+			notice := wire.Notice{Why: wire.RelayRevoked, Cookie: wire.Cookie{Tag: s.id}}
+			q.send(q.from, wire.AppendControl(nil, wire.Header{From: q.header.From, Seat: q.header.Seat}, notice))
 		}
 	}
 }
@@ -169,10 +186,10 @@ func (r *Relay) void(now time.Duration, summons meet.Summons) {
 			v.untaken = append(v.untaken, meet.Summons{Seat: summons.Seat, Void: []ticket.Token{t}})
 		}
 	}
-	for _, s := range r.seatsOf(summons.Seat) {
+	if s := r.seats.find(summons.Seat); s != nil {
 		s.mu.Lock()
 		for slot, p := range s.parties {
-			if p != nil && v.has(s.of, p.token) {
+			if p != nil && v.has(s.id, p.token) {
 				r.unseat(now, s, wire.Slot(slot).Lanes(), "removed")
 			}
 		}

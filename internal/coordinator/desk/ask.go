@@ -16,7 +16,7 @@ const (
 	proposeAgain = time.Second
 	// behindFor is how long a desk waits for the log to bring a place that it has been shown, before it takes that to be lost.
 	behindFor = 300 * time.Millisecond
-	// leaveFor is how long a leave is proposed for. After that the stay ends by its report, or by its silence.
+	// leaveFor is how long a leave, or a place that has been shown, is proposed for. After that a report, a roll or a check-in does as well.
 	leaveFor = time.Minute
 	// mostAskers wait for one call, and mostAsking for all.
 	mostAskers, mostAsking = 8, 100_000
@@ -46,8 +46,10 @@ func (d *Desk) ask(now time.Duration, c *call, who Caller, h meet.Hello, shown *
 		return nil, hold
 	case h.Left:
 		n.until, hold = now+leaveFor, leaveHold
+	case placed && len(d.asking) >= mostAsking:
+		return nil, 0
 	case placed:
-		n.due = now + behindFor
+		n.due, n.until = now+behindFor, now+leaveFor
 	case shown == nil && d.predecessor(who, h) > h.Replaces:
 		return nil, 0
 	default:
@@ -146,9 +148,9 @@ func (d *Desk) answer(now time.Duration, c *call) {
 }
 
 // predecessor returns the version of the place that another stay of the caller's device has, or 0.
-func (d *Desk) predecessor(who Caller, h meet.Hello) int64 {
+func (d *Desk) predecessor(who Caller, h meet.Hello) meet.Version {
 	if m, stay := d.roster.Call(who.Call).Named(who.Party), who.stay(h); m != nil && m.Holder == stay.Holder && m.Number != stay.Number {
-		return int64(m.Version)
+		return meet.Version(m.Version)
 	}
 	return 0
 }

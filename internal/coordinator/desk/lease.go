@@ -48,8 +48,9 @@ func (d *Desk) renew(now time.Duration, who Caller, h meet.Hello, p roster.Place
 }
 
 func (d *Desk) ticket(who Caller, h meet.Hello, p roster.Place, until time.Duration) (_, secret []byte) {
+	until += time.Duration(p.Returns) * time.Second // a party that returns to its slot shows this as it does a renewal, so it must end later
 	t := ticket.Ticket{
-		Call: d.Alias(who.Call), Seat: visit{who.Call, p.Visit}.seat(d.config.Secret), Slot: p.Slot,
+		Call: d.Alias(who.Call), Seat: visit{who.Call, p.Visit}.seat(d.config.Secret), Slot: p.Slot, Version: uint64(p.Version),
 		Expiry: min(until+ticket.Grace, ticket.LastExpiry), Token: d.token(who.Call, who.Party, seconds(who.Issued)),
 	}
 	binary.BigEndian.PutUint64(t.Holder[:], uint64(meet.HolderOf(who.Party, h.Device)))

@@ -71,9 +71,11 @@ func (d *Desk) Restore(now time.Duration, s *roster.State) {
 		d.relays.census = newCensus(now)
 	}
 	d.roster, d.judge, d.term, d.relays.census.founded = s, nil, 0, s.Founded
-	for _, a := range d.asking {
-		d.follow(now, a.call)
-		d.answer(now, a.call)
+	for e := d.board.byAge.Front(); e != nil; e = e.Next() {
+		c := e.Value.(*call)
+		d.follow(now, c)
+		d.answer(now, c)
+		c.takeWoken()
 	}
 }
 

@@ -18,6 +18,8 @@ type member struct {
 	first, left time.Duration
 	// out says that it did not end by itself, and so is not here to settle.
 	out bool
+	// believed says that this desk has had it from the party, and not from its roster.
+	believed bool
 	// came says that it has shown some place, here. Otherwise no answer may ever have reached it, and then it files no report.
 	came    bool
 	inTouch bool
@@ -25,8 +27,10 @@ type member struct {
 	arrived, heard, witnessed, seen time.Duration
 
 	region string
-	said   uint64 // the version of its newest Hello
-	note   meet.Note
+	// sum stands for the removals that it has said it knows of.
+	sum  uint64
+	said uint64 // the version of its newest Hello
+	note meet.Note
 	// sealedAt is when the sealed part of its note was written.
 	sealedAt time.Duration
 	waiting  bool
@@ -47,6 +51,7 @@ func (c *call) member(stay roster.Stay) *member {
 
 // follow brings a call's slots up to date with the roster.
 func (d *Desk) follow(now time.Duration, c *call) {
+	was := c.slots
 	for slot, r := range d.roster.Call(c.id).Slots {
 		if r == nil {
 			continue
@@ -62,6 +67,13 @@ func (d *Desk) follow(now time.Duration, c *call) {
 			c.putOut(m, r.LeftAt)
 		}
 	}
+	for _, m := range was {
+		// This desk was behind, and told it that it had its place. It has no reason to ask again.
+		if m != nil && m.out && m.believed {
+			m.believed = false
+			d.summon(now, c.id, uint32(now), misledFor)
+		}
+	}
 	for _, m := range c.slots {
 		if m != nil && d.roster.Void(c.id, m.Badge) != "" {
 			c.putOut(m, now)
@@ -74,7 +86,7 @@ func (d *Desk) believe(c *call, who Caller, h meet.Hello, shown roster.Place) {
 	r := roster.Member{Badge: who.badge(h), Number: h.Stay, Place: shown}
 	end, ended := d.roster.Ended(c.id, r.Stay())
 	if lost := end.Final || ended && end.Returns >= shown.Returns; !lost && c.outdoneBy(r) {
-		c.seat(r)
+		c.seat(r).believed = true
 	}
 }
 
@@ -143,6 +155,27 @@ func (c *call) leave(m *member, at time.Duration) {
 	}
 }
 
+// others returns the places from before m's that it may meet, and those of stays that have ended since it joined.
+// A desk that has yet to apply m's join names none, since it may list one that was removed before then.
+func (d *Desk) others(c *call, m *member) (earlier, over []meet.Version) {
+	r := d.roster.Call(c.id)
+	if r.Slots[m.Slot] == nil || r.Slots[m.Slot].Version < m.Version {
+		return nil, nil
+	}
+	for _, o := range r.Slots {
+		if o == nil || o.Slot == m.Slot || !o.Present() && o.LeftAt < m.first {
+			continue
+		}
+		if o.Version < m.Version {
+			earlier = append(earlier, meet.Version(o.Version))
+		}
+		if o.Left == roster.HungUp || o.Left == roster.Filed {
+			over = append(over, meet.Version(o.Version))
+		}
+	}
+	return earlier, over
+}
+
 // Silent reports whether a peer has told this desk that it has lost a member, and there has been no news of it since.
 func (d *Desk) Silent(call string, stay roster.Stay) bool {
 	if c := d.board.get(call); c != nil {
@@ -150,4 +183,13 @@ func (d *Desk) Silent(call string, stay roster.Stay) bool {
 		return m != nil && m.witnessed-max(m.seen, m.heard) >= meet.FreeAfter
 	}
 	return false
+}
+
+// Stale reports whether a member is known only from a disk that may be old: it may have left since.
+func (d *Desk) Stale(call string, m *roster.Member) bool {
+	if !d.roster.Recovering() || m.Version >= d.roster.Founded {
+		return false
+	}
+	c := d.board.get(call)
+	return c == nil || c.member(m.Stay()) == nil || c.member(m.Stay()).heard < d.roster.Founded
 }

@@ -13,23 +13,36 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// lacking returns those of a call's removals that a party may not have, and the sum that stands for them all.
-// A room can gather hundreds, and on a thin link the newest must not wait behind the rest.
-func (d *Desk) lacking(call string, h meet.Hello) (lacks []meet.Removal, sum uint64) {
+// lacking returns those of a call's removals that a stay may need and not have, and the sum that stands for them all.
+// A room can gather hundreds. Those from before it joined it does not need, since it meets only the earlier places that it is told of.
+func (d *Desk) lacking(call string, stay roster.Stay, sums []uint64) (lacks []roster.Removal, sum uint64) {
 	all := d.roster.Removals(call)
 	lacks = all
 	for i, r := range all {
 		hash := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.At, r.Party))
-		if sum += binary.BigEndian.Uint64(hash[:]); slices.Contains(h.Removals, sum) {
+		if sum += binary.BigEndian.Uint64(hash[:]); slices.Contains(sums, sum) {
 			lacks = all[i+1:]
 		}
+	}
+	if m := d.roster.Call(call).Member(stay); m != nil && m.Returns == 0 && m.Version > d.roster.Founded {
+		lacks = slices.DeleteFunc(slices.Clone(lacks), func(r roster.Removal) bool { return r.Version < m.Version })
 	}
 	return lacks, sum
 }
 
+// Untold reports whether a member has yet to tell this desk that it knows of a removal.
+func (d *Desk) Untold(call string, stay roster.Stay) bool {
+	var sums []uint64
+	if c := d.board.get(call); c != nil && c.member(stay) != nil {
+		sums = []uint64{c.member(stay).sum}
+	}
+	lacks, _ := d.lacking(call, stay, sums)
+	return len(lacks) > 0
+}
+
 // veiled returns the removals that a party lacks, as it is told them, and the sum. It leaves out those that a later one covers.
-func (d *Desk) veiled(call string, h meet.Hello) (told []meet.Removal, sum uint64) {
-	lacks, sum := d.lacking(call, h)
+func (d *Desk) veiled(who Caller, h meet.Hello) (told []meet.Removal, sum uint64) {
+	lacks, sum := d.lacking(who.Call, who.stay(h), h.Removals)
 	latest := map[string]int64{}
 	for _, r := range lacks {
 		latest[r.Party] = max(latest[r.Party], r.At)
@@ -39,7 +52,7 @@ func (d *Desk) veiled(call string, h meet.Hello) (told []meet.Removal, sum uint6
 			continue
 		}
 		if r.Party != "" {
-			r.Alias = d.token(call, r.Party, r.At).Party
+			r.Alias = d.token(r.Call, r.Party, r.At).Party
 		}
 		r.Call = ""
 		told = append(told, r.Veiled())
@@ -49,7 +62,7 @@ func (d *Desk) veiled(call string, h meet.Hello) (told []meet.Removal, sum uint6
 
 // tellVoid says in a Welcome whom its party must not talk to.
 func (d *Desk) tellVoid(w *meet.Welcome, who Caller, h meet.Hello) {
-	w.Removals, w.RemovalsSum = d.veiled(who.Call, h)
+	w.Removals, w.RemovalsSum = d.veiled(who, h)
 	keys := d.roster.Keys()
 	w.Signers, w.Revoked, w.Doubts = keys.Signers, slices.Sorted(maps.Keys(keys.Revoked)), d.roster.DoubtsBefore()
 	if keys.Known != 0 && len(w.Signers) == 0 {

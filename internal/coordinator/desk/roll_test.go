@@ -221,3 +221,43 @@ func TestARosterThatIsLostIsPutTogetherBeforeAnyoneNewJoins(t *testing.T) {
 		}
 	}
 }
+
+// Its place had gone to another. A desk that had yet to read its log again took its word, so it thinks that all is well.
+func TestAPartyThatADeskBelievedIsSummonedOnceThatKnowsBetter(t *testing.T) {
+	c := newCluster(t, 0)
+	x := c.gather("x")[0]
+	c.dial("x", "another").enter()
+	answered := c.nodes[2].desk.Summoned(c.now())
+	c.boot(2, nil)
+	c.group.Wipe(2)
+	if x.at = 2; x.ask().Seat == 0 {
+		t.Fatal("it was not believed")
+	}
+	c.run(200 * time.Millisecond)
+	if !slices.ContainsFunc(c.nodes[2].desk.Summoned(c.now()), func(s meet.Summons) bool {
+		return !slices.ContainsFunc(answered, func(a meet.Summons) bool { return a.ID == s.ID })
+	}) {
+		t.Error("there is no new summons")
+	}
+}
+
+// The disk on which the roster is founded anew missed its hang-up.
+func TestAPartyThatOnlyAnOldDiskKnowsIsNotListed(t *testing.T) {
+	c := newCluster(t, 0)
+	in := c.gather("gone", "talks")
+	c.nodes[2].cut, in[0].Left = true, true
+	in[0].say()
+	for i := range 2 {
+		c.boot(i, nil)
+		c.group.Wipe(i)
+	}
+	c.nodes[2].cut = false
+	c.run(2 * time.Second)
+	in[1].say()
+	d := c.nodes[in[1].at].desk
+	for _, party := range []string{"gone", "talks"} {
+		if stale := d.Stale("c1", d.Roster().Call("c1").Named(party)); stale != (party == "gone") {
+			t.Errorf("%s is stale: %v", party, stale)
+		}
+	}
+}

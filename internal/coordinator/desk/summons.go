@@ -17,9 +17,12 @@ const (
 	// rollCallFor outlasts the gap between the probes of a party that holds no seat.
 	rollCallFor = 2500 * time.Millisecond
 	// unseatedFor is for a party that has lost its place, and may not know it.
-	unseatedFor = 10 * time.Second
+	// misledFor is for one that this desk has since told otherwise.
+	unseatedFor, misledFor = 10 * time.Second, 15 * time.Second
 	// removalSummonsFor covers an outage between the desks and the relays, or a party and its relay. It ends sooner if all have answered.
 	removalSummonsFor = time.Minute
+	// stayOnAfter is how long those who have not hung up too are left alone, before they are told that a stay is over. Most have by then.
+	stayOnAfter = 3 * time.Second
 	// maxSummons bounds what every relay is sent twice a second. Removals are exempt: only a backend makes them.
 	maxSummons = 1024
 )
@@ -47,6 +50,19 @@ type summonses struct {
 	// untold are the calls yet to be summoned since a key was taken out. Until keysUntil no new Hello is held, as it may be the answer to that.
 	untold    []string
 	keysUntil time.Duration
+	// left are the calls that a stay has lately left, oldest first.
+	left    []departure
+	revoked []revocation
+}
+
+type departure struct {
+	call string
+	at   time.Duration
+}
+
+type revocation struct {
+	relay string
+	until time.Duration
 }
 
 func (s *summoned) appendTo(all []meet.Summons) []meet.Summons {
@@ -86,15 +102,31 @@ func (d *Desk) announce(now time.Duration, change roster.Change) {
 		d.callRoll(now, change.Call)
 	case change.Removal && (change.PutOut || !c.Empty() || d.roster.Doubts(change.Call)):
 		d.announceRemoval(now, change.Call)
+	case change.Joined != (roster.Stay{}):
+		d.announceJoin(now, change.Call, c.Member(change.Joined))
 	case change.Left != (roster.Stay{}):
 		if end, _ := d.roster.Ended(change.Call, change.Left); end.Why == roster.Replaced || end.Why == roster.Timeout {
 			d.summon(now, change.Call, uint32(c.Version), unseatedFor)
+		} else if !c.Empty() && len(d.summonses.left) < mostAsking {
+			d.summonses.left = append(d.summonses.left, departure{change.Call, now})
 		}
 	}
 }
 
+// announceJoin summons those who are in a call, unless they have only just come or are waiting here. They need the newcomer's note, and it may need theirs.
+func (d *Desk) announceJoin(now time.Duration, name string, joined *roster.Member) {
+	c := cmp.Or(d.board.get(name), new(call))
+	away := func(o *roster.Member) bool {
+		m := c.member(o.Stay())
+		return o.Version < joined.Version-roster.RollTime && (m == nil || now-m.heard > meet.MaxWait || m.inTouch || m.witnessed != 0)
+	}
+	if joined != nil && d.roster.Call(name).Find(away) != nil {
+		d.summon(now, name, uint32(joined.Version), rollCallFor)
+	}
+}
+
 func (d *Desk) announceRemoval(now time.Duration, call string) {
-	lacks, sum := d.lacking(call, meet.Hello{})
+	lacks, sum := d.lacking(call, roster.Stay{}, nil)
 	s := d.summon(now, call, uint32(sum), removalSummonsFor)
 	if r := lacks[len(lacks)-1]; r.Party != "" {
 		s.void = append(slices.Clip(s.void), d.token(call, r.Party, r.At))
@@ -131,20 +163,11 @@ func (d *Desk) summonAll(now time.Duration) {
 	slices.Sort(k.untold)
 }
 
-// seek summons the others for a member that has yet to meet them.
+// seek summons the others again for a member that has yet to meet them. Two who talk directly find a third only at the relays that they watch.
 func (d *Desk) seek(now time.Duration, c *call, m *member) {
-	if m.inTouch || m.witnessed != 0 || m.left != 0 {
-		return
-	}
-	for _, o := range c.slots {
-		switch {
-		case o == nil || o.left != 0 || o == m:
-		case o.heard == 0 && o.Version < m.Version-roster.RollTime: // this desk has not got its note
-			d.summon(now, c.id, uint32(m.Version), rollCallFor)
-		case o.witnessed != 0 && now > m.arrived+rollCallFor && m.meets(o):
-			// Two who talk directly find a third at the relays that they watch. One that is still waiting may be at another.
-			d.summon(now, c.id, uint32(now/meet.MaxWait), rollCallFor)
-		}
+	unmet := !m.inTouch && m.witnessed == 0 && m.left == 0
+	if unmet && now > m.arrived+rollCallFor && c.find(func(o *member) bool { return o != m && o.left == 0 && m.meets(o) }) != nil {
+		d.summon(now, c.id, uint32(now/meet.MaxWait), rollCallFor)
 	}
 }
 
@@ -153,6 +176,11 @@ func (d *Desk) Summoned(now time.Duration) (all []meet.Summons) {
 	k := &d.summonses
 	for ; len(k.untold) > 0 && k.bounded < maxSummons/2; k.untold = k.untold[1:] {
 		d.summon(now, k.untold[0], uint32(now), rollCallFor)
+	}
+	for ; len(k.left) > 0 && now >= k.left[0].at+stayOnAfter; k.left = k.left[1:] {
+		if c := d.roster.Call(k.left[0].call); !c.Empty() && k.bounded < maxSummons/2 {
+			d.summon(now, k.left[0].call, uint32(c.Version), rollCallFor)
+		}
 	}
 	maps.DeleteFunc(k.all, func(key summons, s *summoned) bool {
 		if s.until < now && key.lasts != removalSummonsFor {
@@ -165,6 +193,10 @@ func (d *Desk) Summoned(now time.Duration) (all []meet.Summons) {
 	}
 	slices.SortFunc(all, func(a, b meet.Summons) int { return cmp.Or(cmp.Compare(a.Seat, b.Seat), cmp.Compare(a.ID, b.ID)) })
 	d.relays.ask(now, all)
+	k.revoked = slices.DeleteFunc(k.revoked, func(r revocation) bool { return r.until < now })
+	for _, r := range k.revoked {
+		all = append(all, meet.Summons{Revoked: r.relay})
+	}
 	return all
 }
 

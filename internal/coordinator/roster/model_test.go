@@ -424,7 +424,7 @@ func TestTheModelFailsWithoutEachRule(t *testing.T) {
 	}{
 		{"ended stays", "events", false, 0},
 		{"every coordinator's word", "heard", false, 184},
-		{"verdicts in their term", "heard", false, 1377},
+		{"verdicts in their term", "heard", false, 3371},
 		{"the outbox first", "reconciled", false, 0},
 		{"stored reports", "filed", false, 0},
 		{"the roll after a loss", "evicted", true, 0},
@@ -434,6 +434,7 @@ func TestTheModelFailsWithoutEachRule(t *testing.T) {
 			t.Parallel()
 			for seed := c.from; seed < c.from+10_000; seed++ {
 				if broke := runModel(seed, c.rule, c.losses); broke[c.breaks] && len(runModel(seed, "", c.losses)) == 0 {
+					t.Log("at seed", seed)
 					return
 				}
 			}

@@ -4,26 +4,28 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
-// A numbered is a removal, and where it comes among them all.
-type numbered struct {
-	Seq uint64
+// A Removal is one in the log. Seq is where it comes among them all, and Version where in its call.
+type Removal struct {
+	Seq     uint64
+	Version time.Duration
 	meet.Removal
 }
 
 // removals are never changed where they lie, so a snapshot or a Welcome may share them.
 type removals struct {
-	all    []numbered
+	all    []Removal
 	last   uint64
-	byCall map[string][]meet.Removal
+	byCall map[string][]Removal
 }
 
 // Covers reports whether the roster has a removal, or a later one of the same party.
 func (s *State) Covers(r meet.Removal) bool {
-	return slices.ContainsFunc(s.removals.byCall[r.Call], func(o meet.Removal) bool { return o.Party == r.Party && o.At >= r.At })
+	return slices.ContainsFunc(s.removals.byCall[r.Call], func(o Removal) bool { return o.Party == r.Party && o.At >= r.At })
 }
 
 func (s *State) remove(r meet.Removal) {
@@ -32,13 +34,17 @@ func (s *State) remove(r meet.Removal) {
 	}
 	r.Until = cmp.Or(r.Until, r.At+seconds(meet.RemovalLife))
 	s.removals.last++
-	s.removals.add(numbered{s.removals.last, r})
+	c, kept := s.calls[r.Call]
+	s.removals.add(Removal{s.removals.last, c.next(s.date), r})
+	if kept {
+		s.put(r.Call, c)
+	}
 	putOut := s.expel(r.Call)
 	s.changes = append(s.changes, Change{Call: r.Call, Removal: true, PutOut: putOut})
 }
 
-func (k *removals) add(n numbered) {
-	k.all, k.byCall[n.Call] = append(k.all, n), append(slices.Clip(k.byCall[n.Call]), n.Removal)
+func (k *removals) add(n Removal) {
+	k.all, k.byCall[n.Call] = append(k.all, n), append(slices.Clip(k.byCall[n.Call]), n)
 }
 
 // expel ends the stays of a call whose tokens are void, and reports whether there were any.
@@ -58,12 +64,12 @@ func (s *State) expel(call string) (some bool) {
 
 // forget drops those that have expired by a date, in seconds.
 func (k *removals) forget(date int64) {
-	expired := func(r meet.Removal) bool { return r.Until < date }
-	if !slices.ContainsFunc(k.all, func(n numbered) bool { return expired(n.Removal) }) {
+	expired := func(r Removal) bool { return r.Until < date }
+	if !slices.ContainsFunc(k.all, expired) {
 		return
 	}
-	k.all = slices.DeleteFunc(slices.Clone(k.all), func(n numbered) bool {
-		if !expired(n.Removal) {
+	k.all = slices.DeleteFunc(slices.Clone(k.all), func(n Removal) bool {
+		if !expired(n) {
 			return false
 		}
 		if k.byCall[n.Call] = slices.DeleteFunc(slices.Clone(k.byCall[n.Call]), expired); len(k.byCall[n.Call]) == 0 {
@@ -114,7 +120,7 @@ func (s *State) DoubtsBefore() int64 {
 }
 
 // Removals returns a call's, which must not be changed.
-func (s *State) Removals(call string) []meet.Removal { return s.removals.byCall[call] }
+func (s *State) Removals(call string) []Removal { return s.removals.byCall[call] }
 
 // LastEnding is when an operator last ended a call, in seconds, or 0.
 func (s *State) LastEnding(call string) (at uint32) {
@@ -142,7 +148,7 @@ func (s *State) RemovalsAfter(c meet.Cursor, most int) (page []meet.Removal, nex
 	if c.Boot != uint64(s.Founded) {
 		c = meet.Cursor{Boot: uint64(s.Founded)}
 	}
-	first, _ := slices.BinarySearchFunc(s.removals.all, c.Seq+1, func(n numbered, seq uint64) int { return cmp.Compare(n.Seq, seq) })
+	first, _ := slices.BinarySearchFunc(s.removals.all, c.Seq+1, func(n Removal, seq uint64) int { return cmp.Compare(n.Seq, seq) })
 	rest := s.removals.all[first:]
 	for _, n := range rest[:min(most, len(rest))] {
 		page, c.Seq = append(page, n.Removal), n.Seq

@@ -156,7 +156,7 @@ type State struct {
 
 // New returns a roster with no past.
 func New() *State {
-	return &State{calls: map[string]Call{}, removals: removals{byCall: map[string][]meet.Removal{}}}
+	return &State{calls: map[string]Call{}, removals: removals{byCall: map[string][]Removal{}}}
 }
 
 // A Change tells a desk which call to look at again.

@@ -27,7 +27,7 @@ type head struct {
 
 type chunk struct {
 	Calls    []storedCall
-	Removals []numbered
+	Removals []Removal
 	Events   []Event
 	// Ended has keys and values in turn, of the generation with that index.
 	Ended      []uint64

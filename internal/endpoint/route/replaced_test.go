@@ -9,7 +9,6 @@ import (
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
-	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/relay"
 )
 
@@ -96,9 +95,4 @@ func leavesARevokedRelay(t *testing.T, within time.Duration) {
 
 func TestACallLeavesARevokedRelayAtItsNextCheckIn(t *testing.T) {
 	leavesARevokedRelay(t, meet.CheckInEvery+10*time.Second)
-}
-
-func TestACallLeavesARevokedRelayAtOnce(t *testing.T) {
-	need.Fix(t, "J5")
-	leavesARevokedRelay(t, 20*time.Second)
 }

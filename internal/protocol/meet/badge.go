@@ -23,7 +23,7 @@ func HolderOf(party string, device []byte) Holder {
 
 // A Badge is a coordinator's word that a public key is a party's, in one slot of one call.
 //
-//	holder(8) issued(4) expires(4) since(4) alias(4) signature(64) party ["/" signer]
+//	holder(8) issued(4) expires(4) since(4) alias(4) version(8) signature(64) party ["/" signer]
 type Badge struct {
 	Party  string
 	Holder Holder
@@ -31,6 +31,8 @@ type Badge struct {
 	Issued, Expires, Since int64
 	// Alias is a keyed hash of the name, by which a removal is recognised in a badge that has none.
 	Alias uint32 `json:"-"`
+	// Granted is the roster's version of the grant.
+	Granted Version `json:"-"`
 	// Signer is the fingerprint of the backend's key that signed the token.
 	Signer string `json:",omitempty"`
 }
@@ -55,7 +57,7 @@ type Wearer struct {
 	Key     []byte
 }
 
-const badgeFields = 24
+const badgeFields = 32
 
 // ErrBadBadge is returned for a badge that no coordinator signed for its wearer.
 var ErrBadBadge = errors.New("the badge is not its wearer's")
@@ -71,7 +73,7 @@ func (b Badge) Sign(signer ed25519.PrivateKey, w Wearer) []byte {
 	for _, t := range []int64{b.Issued, b.Expires, b.Since} {
 		out = binary.BigEndian.AppendUint32(out, uint32(t))
 	}
-	out = binary.BigEndian.AppendUint32(out, b.Alias)
+	out = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(out, b.Alias), uint64(b.Granted))
 	names := strings.TrimSuffix(b.Party+"/"+b.Signer, "/")
 	return append(append(out, ed25519.Sign(signer, w.signed(out, names))...), names...)
 }
@@ -97,5 +99,6 @@ func ReadBadge(badge, signer []byte, w Wearer) (Badge, error) {
 		Party: party, Holder: Holder(binary.BigEndian.Uint64(fields)),
 		Issued: int64(binary.BigEndian.Uint32(fields[8:])), Expires: int64(binary.BigEndian.Uint32(fields[12:])),
 		Since: int64(binary.BigEndian.Uint32(fields[16:])), Alias: binary.BigEndian.Uint32(fields[20:]), Signer: backend,
+		Granted: Version(binary.BigEndian.Uint64(fields[24:])),
 	}, nil
 }

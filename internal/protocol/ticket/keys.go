@@ -26,7 +26,6 @@ const (
 	forPass
 	forSeat
 	forCookie
-	forAnnex
 )
 
 // A FleetKey issues tickets. Only coordinators hold it.

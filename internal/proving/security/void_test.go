@@ -173,8 +173,15 @@ func TestNoBadgeOutlivesTheMemoryOfItsRemoval(t *testing.T) {
 	h := meet.Hello{Key: make([]byte, 32)}
 	w := must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, must(c.Keys.JoinToken("room", "x", time.Now(), 365*24*time.Hour)), h))
 	badge := must(meet.ReadBadge(w.Badge, w.Signer, meet.Wearer{CallKey: w.Key, Slot: w.Slot, Key: h.Key}))
+	peer := c.Token("room", "y")
+	must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, peer, h))
 	putOut(t, c, "room/x")
-	removal := must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, c.Token("room", "y"), h)).Removals[0]
+	var told meet.Welcome
+	eventually(t, "its peer to be told", func() bool {
+		told = must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, peer, h))
+		return len(told.Removals) > 0
+	})
+	removal := told.Removals[0]
 	if later := removal.Until + 1; badge.Meets(meet.Badge{Expires: later + 3600}, later) {
 		t.Errorf("the badge still meets newcomers for %d days after its removal is forgotten", (badge.Expires-removal.Until)/86400)
 	} else if badge.Meets(meet.Badge{Issued: later, Expires: later + 3600, Since: removal.At}, later) {

@@ -299,8 +299,6 @@ int forward(struct __sk_buff *skb)
 	__u32 named = bpf_ntohs(f.header.to) & ~(((1 << LANES_PER_PARTY) - 1) << slot * LANES_PER_PARTY);
 	if (over_rate(&s->parties[slot], now, &f))
 		return drop(c, &f, OVER_RATE);
-	if (named & ONCE(s->parties[slot].diverted))
-		return PASS;
 	return fan_out(skb, c, &f, s, lane, type, named, now, clock);
 }
 

@@ -23,10 +23,9 @@ type (
 		tally relay.Tally
 	}
 	party struct {
-		key      wire.Key
-		due      atomic.Int64
-		diverted atomic.Uint32
-		_        [36]byte
+		key wire.Key
+		due atomic.Int64
+		_   [40]byte
 	}
 	seat struct {
 		parties   [wire.MaxParties]party

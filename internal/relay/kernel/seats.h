@@ -48,8 +48,7 @@ struct history {
 struct party {
 	__u64 key[2];
 	__u64 due;
-	__u32 diverted; // lanes that it may have in another seat of the call
-	__u8 pad[36];
+	__u8 pad[40];
 };
 
 // Each part fills whole cache lines, so that no core writes where another reads.

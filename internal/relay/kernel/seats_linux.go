@@ -96,15 +96,6 @@ func (s *seat) empty() bool {
 	return true
 }
 
-// Divert implements relay.Offload.
-func (f *Forwarder) Divert(id uint32, slot wire.Slot, lanes wire.Mask) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if place, known := f.placeOf[id]; known {
-		f.seats[place].parties[slot].diverted.Store(uint32(lanes))
-	}
-}
-
 // Silence implements relay.Offload.
 func (f *Forwarder) Silence(id uint32, lane wire.Lane) (time.Duration, bool) {
 	f.mu.Lock()

@@ -8,18 +8,16 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// squatters have good tokens, and any two slots. Until told to stop, they name each other at every relay.
+// squatters have good tokens, and any two slots. Until told to stop, they ask for those at every relay.
 func (w *world) squatters() (stop func()) {
 	slots := w.rand.Perm(wire.MaxParties)
 	x, y := w.intruder(w.token("x", time.Hour), wire.Slot(slots[0])), w.intruder(w.token("y", time.Hour), wire.Slot(slots[1]))
-	var m wire.Join
-	m.Hears[x.grant.Slot], m.Hears[y.grant.Slot] = uint64(x.holder()), uint64(y.holder())
 	stopped := false
 	var again func()
 	again = func() {
 		if !stopped {
-			w.join(x, m)
-			w.join(y, m)
+			w.join(x, wire.Join{})
+			w.join(y, wire.Join{})
 			w.After(20*time.Millisecond, again)
 		}
 	}
