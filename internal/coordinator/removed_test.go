@@ -19,7 +19,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/reports"
+	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -343,4 +345,29 @@ func TestWithNoMajorityJoinSaysWhyItWaitsAndJoinsSoonAfterThereIsOne(t *testing.
 	})
 	s.startAll()
 	must(t, accepted(5*time.Second))
+}
+
+// A coordinator of the first release puts it only in the store, after the upgraded ones have founded the roster.
+func TestARemovalThatOnlyTheStoreWasGivenComesIntoForce(t *testing.T) {
+	need.TimeOrCI(t)
+	c := newSite(t, 1, time.Hour).configs[0]
+	c.Store.TLS, c.Store.Log = c.Keys.ClientTLS(auth.Coordinator), c.Log
+	store, err := reports.Open(c.Store)
+	must(t, err)
+	defer store.Close()
+	s := &server{peers: c.Store.Peers, store: store, lobby: newLobby(c)}
+	must(t, s.openGroup(c))
+	defer s.group.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	var following sync.WaitGroup
+	defer following.Wait()
+	defer stop()
+	following.Go(func() { s.followRemovals(ctx) })
+	until := func(what string, done func(*roster.State) bool) {
+		(&site{fixture: &fixture{t: t}}).within(time.Minute, what, func() bool { return read(s.lobby, done) })
+	}
+	until("the roster is not seeded", func(all *roster.State) bool { return all.Founded != 0 && !all.Unseeded })
+	r := meet.Removal{Call: "c1", Party: "tech", At: time.Now().Unix(), Until: time.Now().Add(time.Hour).Unix()}
+	must(t, store.Remove(ctx, r))
+	until("it is not in force", func(all *roster.State) bool { return all.Covers(r) })
 }
