@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -65,10 +66,11 @@ func (a *attacker) barge() (err error) {
 	}
 	device := base64.StdEncoding.EncodeToString(noise(16))
 	granted := func(name string, length time.Duration) bool {
+		stay := rand.Uint32() // a refusal is final for its stay
 		for until := diary.Now() + length; diary.Now() < until; time.Sleep(100 * time.Millisecond) {
 			for node := range a.Coordinators {
 				var welcome struct{ Ticket []byte }
-				_, answer := a.Ask(node, "POST", "/v1/hello", a.Token(room.Name, name, time.Hour), fmt.Appendf(nil, `{"protocol":2,"stay":"77","device":%q}`, device))
+				_, answer := a.Ask(node, "POST", "/v1/hello", a.Token(room.Name, name, time.Hour), fmt.Appendf(nil, `{"protocol":2,"stay":"%d","device":%q}`, stay, device))
 				if json.Unmarshal(answer, &welcome); welcome.Ticket != nil {
 					return true
 				}

@@ -20,7 +20,7 @@ class Record(dict):
         ledgers = [dict(zip(("from", "to"), pair), kind=kind, captured=FRAMES, played=FRAMES, lost=0, confirmed=True, meeting=9) for pair in ("ab", "ba") for kind in ("audio", "video")]
         self.account = {"reconciled": True, "accounts": [dict(l, state="agreed") for l in ledgers]}
         self.live = {"complete_since": "1970-01-01T00:00:00+00:00", "calls": [{"call": "c", "parties": [{"party": "a"}, {"party": "b"}]}]}
-        self.reports = {who: {"call": "c", "party": who, "seconds": 20, "ledgers": [dict(l) for l in ledgers]} for who in "ab"}
+        self.reports = {who: {"call": "c", "party": who, "stay": "s", "seconds": 20, "ledgers": [dict(l) for l in ledgers]} for who in "ab"}
         for file, me, other, run in (A, "a", "b", 2), (B, "b", "a", 1):
             self[RIG].append([2, "dial", file[8:], "clean", "10.2.0.2", 0])
             self[file] = [[S - 9, "join"], [S - 5, "accepted"], [S - 4, "peer", other, 0], [21 * S, "stopping"], [21 * S, "hangup", 90000], [22 * S, "report", self.reports[me], "-", 0]]
@@ -31,6 +31,8 @@ class Record(dict):
             for n in range(3):
                 self[file] += [[(5 + n) * S, "sending", n, 5, "-," + other], [(5 + n) * S, "sent", n], [(6 + n) * S, "message", other, run, n, 5]]
             self[CLERK] += [[9, "webhook", "party." + what, "id", "c", me, "s", "-", 0, "-"] for what in ("joined", "left")]
+            self.place(me, "s", S - 6, 21 * S)
+            self.reports[me]["streams"] = [{"from": other, "frozen_seconds": 17}]  # ten frames a second are too few
         for id, body in ("made-0/p", "-"), ("c/a", self.reports["a"]), ("c/b", self.reports["b"]):
             self[CLERK] += [[50 * S, "listed", node, id, 7, body] for node in range(3)] + [[9, "webhook", "report.stored", "id", "-", "-", "-", id, 7, "-"]]
         for node in range(3):
@@ -39,6 +41,9 @@ class Record(dict):
 
     def line(self, file, what, nth=0):
         return [l for l in self[file] if l[1] == what][nth]
+
+    def place(self, who, stay, joined, left, returns=0):
+        self[CLERK] += [[9, "history", "party.joined", "c", who, stay, returns, "-", joined], [9, "history", "party.left", "c", who, stay, returns, "hung_up", left]]
 
     def video(self, n):
         return self.line(A, "play", 2 * n + 1)
@@ -201,6 +206,14 @@ SPOILERS = [
     ("C10 no fifth party is heard", Record.five),
     ("C10 no fifth party is heard", lambda r: r.swap(x_stops=2 * S)),
     ("C10 no fifth party is heard", lambda r: (r.swap(), r.add(A, S + 70 * MS, "play", "x", 3, 0, 0, 0, 0, -1, 5, 0, "direct", S, S, 80))),
+    ("C10 the history has at most four in a call, and no name twice", lambda r: r.place("a", "t", 2 * S, 3 * S)),
+    ("C10 the history has at most four in a call, and no name twice", lambda r: [r.place(who, "t", 2 * S, 3 * S) for who in "xyz"]),
+    ("C10 /v1/live has at most four in a call, and no name twice", lambda r: r.live["calls"][0]["parties"].append({"party": "a"})),
+    ("C10 /v1/live has at most four in a call, and no name twice", lambda r: r.live["calls"][0]["parties"].extend({"party": who} for who in "xyz")),
+    ("C10 S8 a leave's reason is true", lambda r: put(r.line(CLERK, "history", 1), 7, "removed")),
+    ("C10 S8 a leave's reason is true", lambda r: put(r.line(CLERK, "history", 1), slice(7, 9), ["timeout", 9 * S])),
+    ("C11 the history has no join by a removed token", lambda r: r.remove_b(5)),
+    ("C11 /v1/live omits who was removed", lambda r: r.remove_b(8 * S)),
     ("C11 a removal is acknowledged", lambda r: (r.remove_b(18 * S), put(r.line(CLERK, "remove"), 6, 503))),
     ("C11 removal", lambda r: r.remove_b(18 * S)),
     ("C11 a removed token does not let it back", lambda r: r.remove_b(5)),
@@ -212,6 +225,11 @@ SPOILERS = [
     ("C15 a state arrives", lambda r: r.add(B, 9 * S, "setstate", 1)),
     ("C17 set-up within 5 s", lambda r: r.blank(0, 6.1)),
     ("C17 set-up within 5 s", lambda r: r.blank(0, 99)),
+    ("C17 set-up within 5 s", lambda r: (r.fault("c0", "kill", 0.5, 9), r.blank(0, 6.1))),
+    ("C17 set-up within 5 s", lambda r: (r.fault("c0", "kill", 0.5, 9), r.fault("c1", "kill", 0.5, 3), r.blank(0, 8.1))),
+    ("C17 set-up within 5 s", lambda r: (r.fault("c0", "wipe", 0.5, 2), r.fault("c1", "wipe", 0.5, 2), r.blank(0, 17.1))),
+    ("C17 a place within 5 s of a majority", lambda r: (put(r.line(A, "accepted"), 0, 9 * S), r.fault("c0", "kill", 7, 8), r.fault("c1", "kill", 7, 8))),
+    ("C17 Join says why it waits", lambda r: (r.fault("c0", "kill", 0.5, 9), r.fault("c1", "kill", 0.5, 9), r.add(A, 6 * S, "waiting", "context_deadline_exceeded"))),
     ("C18 a drain causes no freeze", lambda r: (r.second_relay(), r.fault("east-0", "term", 5, 9), r.blank(6, 6.2))),
     ("C20 no seat is held at rest", lambda r: put(r.line(RIG, "seats"), 3, 1)),
     ("G1 no crash or hang", lambda r: r.add(RIG, S, "crash", "c0", "exit")),
@@ -221,6 +239,8 @@ SPOILERS = [
     ("G1 /v1/live omits who hung up", lambda r: r.add(CLERK, 30 * S, "live", 0, 29 * S, r.live, 30 * S)),
     ("G2 a listing that ends is whole", lambda r: put(r.line(CLERK, "page"), 7, "-")),
     ("G3 no report is left in an outbox", lambda r: r.add(RIG, 50 * S, "unsent", "refused")),
+    ("N1 a report leaves out no bad second", lambda r: r.reports["a"]["streams"].pop()),
+    ("N1 a report adds no bad second", lambda r: r.reports["a"]["streams"][0].update(broken_audio_seconds=2)),
     ("S2 a page is in its place", lambda r: put(r.line(CLERK, "page"), 7, "-,c/a")),
     ("S2 a listing can go on", lambda r: put(r.line(CLERK, "page"), 5, 410)),
     ("S2 the same listing everywhere", lambda r: r.drop(CLERK, "listed", 2)),
@@ -238,6 +258,10 @@ SPOILERS = [
     ("S8 each join is told", lambda r: r.drop(CLERK, "webhook", 0)),
     ("S8 each hang-up is told", lambda r: r.drop(CLERK, "webhook", 1)),
     ("S8 a leave pairs with a join", lambda r: put(r.line(CLERK, "webhook", 1), 6, "other")),
+    ("S8 a leave pairs with a join", lambda r: put(r.line(CLERK, "history", 1), 6, 1)),
+    ("S8 copies of a leave give one reason", lambda r: r.add(CLERK, *r.line(CLERK, "history", 1)[:7], "filed", 21 * S)),
+    ("S8 a stay leaves before it returns", lambda r: r.place("x", "t", 2 * S, 3 * S, returns=1)),
+    ("S8 a stay whose report is stored has left", lambda r: r.drop(CLERK, "history", 1)),
     ("S8 each stored report is told", lambda r: r.drop(CLERK, "webhook", 4)),
     ("X5 a tool is given what was sent, in order, once", lambda r: put(r.tools()[5], 4, 6)),
     ("X5 a tool is given what was sent, in order, once", lambda r: r.add("tools/c.b", *r.tools()[5])),

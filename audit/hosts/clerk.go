@@ -51,6 +51,9 @@ func newClerk(r *Rig) *clerk {
 			w.WriteHeader(http.StatusUnauthorized)
 		}
 		c.out.put("webhook", word(e.Type), word(e.ID), word(e.Data.Call), word(e.Data.Party), word(e.Data.Stay), word(e.Data.ReportID), digest(e.Data.Report), word(err))
+		if err == nil && e.Data.Stay != "" && e.Data.ReportID == "" {
+			c.out.put("history", e.Type, e.Data.Call, e.Data.Party, e.Data.Stay, e.Data.Returns, word(e.Data.Reason), micros(e.Timestamp))
+		}
 	}))
 	return c
 }
@@ -212,7 +215,7 @@ func (c *clerk) Work(rate int) {
 			if status, answer := c.ask(turn%nodes, "GET", "/v1/live", c.operator, nil, 5); status == 200 {
 				c.out.put("live", turn%nodes, began, compact(json.RawMessage(answer)), time.Now().UnixMicro())
 			}
-			sleep(1)
+			sleep(0.25)
 		}
 	})
 }

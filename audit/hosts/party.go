@@ -46,6 +46,11 @@ func party(spec string) {
 	var stopped atomic.Bool
 	orders := make(chan string, 8)
 	go func() {
+		soon, cancel := context.WithTimeout(bg, 5*time.Second)
+		defer cancel()
+		if err := call.Accepted(soon); err != nil && soon.Err() != nil {
+			r.put("waiting", word(err))
+		}
 		if err := call.Accepted(bg); err != nil {
 			r.put("unaccepted", word(err))
 			orders <- "hangup 90000"

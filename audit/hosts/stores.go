@@ -226,24 +226,13 @@ func disks(r *Rig) {
 	heal := r.Hit("island", c) // so that it lacks what only the lost disks had
 	sleep(3)
 	restart := r.Hit("kill", a, b)
-	for _, n := range []*Node{a, b} {
-		<-n.done
-		check(os.Rename(n.disk, n.disk+".true"))
-		r.log.put("fault", n.Name, "away", now())
-	}
+	r.mislay(a, b)
 	restart()
 	heal()
 	sleep(4)
 	comeBack(all[2], a).Wait()
 	sleep(4)
-	restart = r.Hit("kill", a, b)
-	for _, n := range []*Node{a, b} {
-		<-n.done
-		check(os.RemoveAll(n.disk))
-		check(os.Rename(n.disk+".true", n.disk))
-		r.log.put("mended", n.Name, "away")
-	}
-	restart()
+	r.find(a, b)
 	r.awaitStore(r.Coordinators...)
 	hangUp(all...)
 }
