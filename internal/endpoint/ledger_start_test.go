@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -257,5 +258,23 @@ func TestALedgerStartsNoLaterThanItsReceiverDialledThoughItsSenderPaused(t *test
 				}
 			}
 		}
+	}
+}
+
+// They meet within 400 ms of dialling, so the sound from before that is still in time.
+func TestSoundFromJustBeforeTwoPartiesMeetPlays(t *testing.T) {
+	w := newWorld(t, 1)
+	a, b := w.dial("a", "a's"), w.dial("b", "b's")
+	for len(b.Roster()) == 0 {
+		w.run(time.Millisecond)
+	}
+	before, first := len(a.captured), -1
+	b.read = func(f frame.Played) {
+		if first < 0 && f.Kind == event.Audio {
+			first = int(f.Number)
+		}
+	}
+	if w.run(time.Second); first < 0 || first > before-5 {
+		t.Errorf("%d ticks of sound were captured before they met, and the first to play was number %d", before, first)
 	}
 }
