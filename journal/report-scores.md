@@ -54,6 +54,7 @@ The packet's tag had two spare bits, and costs nothing. I also blamed that byte 
 
 **Announcing a party that was never met as a `Peer`.** Pages would have needed no change. But a `Peer` has proved its name, even against the coordinators, and `Send` reaches it. So it is a `Reach` with `Unmet`.
 No path and a wrong `Secret` get the same event, since a path that works one way also brings packets with which no keys are agreed.
+With a wrong `Secret` not even the other's goodbye can be read, so its stream is all bad and all unsure, and it is said to have `Left` only once its hang-up has given up waiting.
 
 ## What an age rests on
 

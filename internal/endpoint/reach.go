@@ -5,43 +5,77 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/ledger"
+	"github.com/harborline/harborline/internal/endpoint/receive"
+	"github.com/harborline/harborline/internal/protocol/report"
 )
 
-// unmetAfter is longer than two parties take to meet, even over a satellite or where UDP is blocked.
-const unmetAfter = 5 * time.Second
+const (
+	// unmetAfter is longer than two parties take to meet, even over a satellite or where UDP is blocked.
+	unmetAfter = 5 * time.Second
+	// mostStrangers are remembered for the report.
+	mostStrangers = 8
+)
 
-// watchUnmet tells the application of each party that the coordinators have in the call and that we have long failed to meet, and of what becomes of it.
-func (e *Endpoint) watchUnmet(now time.Duration) {
-	for name, since := range e.strangers {
-		if now-since >= unmetAfter && !e.ending.hungUp && !slices.Contains(e.unreached, name) {
-			e.unreached = append(e.unreached, name)
-			e.events(now, event.Reach{Party: name, Unmet: true})
-		}
-	}
-	e.unreached = slices.DeleteFunc(e.unreached, func(told string) bool {
-		for name := range e.strangers {
-			if name == told {
-				return false
-			}
-		}
-		met := e.met(told)
-		e.events(now, event.Reach{Party: told, Reachable: met, Unmet: !met, Left: !met})
-		return true
-	})
+// A stranger is a stay that the coordinators have had in the call from one time until another, and that we have not met.
+type stranger struct {
+	account     *ledger.Account
+	from, until time.Duration
+	// met says that it has been met after all.
+	met bool
 }
 
-// strangers yields those whom the coordinators have in the call but we have not met, and when we first heard of each.
-func (e *Endpoint) strangers(yield func(name string, since time.Duration) bool) {
-	for slot, p := range e.peers {
-		if a := e.notes.accounts[slot]; a == nil || a.Parting() || p != nil && p.run != nil {
+// watchUnmet tells the application of each stranger that we have long failed to meet, and of what becomes of it.
+func (e *Endpoint) watchUnmet(now time.Duration) {
+	for slot, a := range e.notes.accounts {
+		from := e.notes.firstAt[slot]
+		if e.ending.hungUp || now-from < unmetAfter || !e.strange(a) {
 			continue
 		}
-		if name := e.notes.read[slot].Party; name != e.c.Party && !e.met(name) && !yield(name, e.notes.firstAt[slot]) {
-			return
+		if !slices.Contains(e.unreached, a.Party) {
+			e.unreached = append(e.unreached, a.Party)
+			all := e.ending.strangers
+			if len(all) >= mostStrangers {
+				gone := slices.IndexFunc(all, func(s stranger) bool { return s.until != never })
+				all = slices.Delete(all, max(gone, 0), gone+1)
+			}
+			e.ending.strangers = append(all, stranger{account: a, from: from, until: never})
+			e.events(now, event.Reach{Party: a.Party, Unmet: true})
 		}
 	}
+	for i := range e.ending.strangers {
+		if s := &e.ending.strangers[i]; s.until == never && !e.strange(s.account) {
+			s.until, s.met = now, e.met(s.account.Party)
+			e.unreached = slices.DeleteFunc(e.unreached, func(name string) bool { return name == s.account.Party })
+			e.events(now, event.Reach{Party: s.account.Party, Reachable: s.met, Unmet: !s.met, Left: !s.met})
+		}
+	}
+}
+
+// strange reports whether an account, which may be nil, is that of a stranger who is still there. The note of one that has left names no run.
+func (e *Endpoint) strange(a *ledger.Account) bool {
+	slot := slices.Index(e.notes.accounts[:], a)
+	if a == nil || slot < 0 || e.notes.runs[slot] == 0 {
+		return false
+	}
+	if p := e.peers[slot]; p != nil && p.run != nil || slices.ContainsFunc(e.former, func(was *peer) bool { return was.account == a }) {
+		return false
+	}
+	return !a.Parting() && a.Party != e.c.Party && !e.met(a.Party)
 }
 
 func (e *Endpoint) met(name string) bool {
 	return slices.ContainsFunc(e.peers[:], func(p *peer) bool { return p.present() && p.Party == name && p.run.proven })
+}
+
+// scoreStrangers adds a stream for each stranger of whom not even a note could be read, as when its Secret is another. Nothing shows that it sent anything.
+func (e *Endpoint) scoreStrangers(streams []report.Stream, end time.Duration) []report.Stream {
+	for _, s := range e.ending.strangers {
+		if !s.met && !s.account.Parting() {
+			score := receive.Unmet(s.account.Party, s.from, min(s.until, end))
+			score.UnsureSeconds = score.BadSeconds
+			streams = append(slices.Clip(streams), score)
+		}
+	}
+	return streams
 }

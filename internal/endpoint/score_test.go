@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -65,5 +66,43 @@ func TestAnUnpluggedCameraDoesNotCountAgainstTheNetwork(t *testing.T) {
 	}
 	if s := w.filed(5*time.Second, in...)[0].Streams[0]; s.BadSeconds > 0 || s.CameraOffSeconds < 10 || s.CameraOffSeconds > 12 {
 		t.Errorf("%+v", s)
+	}
+}
+
+func TestAPartyWithAnotherSecretIsToldOfAndScored(t *testing.T) {
+	w := newWorld(t, 1)
+	a := w.dial("a", "a's")
+	w.secret = []byte("the other party has none")
+	b := w.dial("b", "b's")
+	w.run(12 * time.Second)
+	b.Hangup(w.now())
+	left := w.filed(30*time.Second, b)[0]
+	if want := []event.Reach{{Party: "b", Unmet: true}, {Party: "b", Unmet: true, Left: true}}; !slices.Equal(a.reach, want) {
+		t.Errorf("it was told %+v", a.reach)
+	}
+	a.Hangup(w.now())
+	for _, r := range append(w.filed(30*time.Second, a), left) {
+		if len(r.Streams) != 1 || r.Streams[0].Seconds < 9 || r.Streams[0].BadSeconds != r.Streams[0].Seconds {
+			t.Errorf("%s reports %+v", r.Party, r.Streams)
+		}
+	}
+}
+
+func TestAStepInTheDateBeforeAMeetingIsNotScored(t *testing.T) {
+	w := newWorld(t, 1)
+	b := w.dial("b", "b's")
+	w.run(40 * time.Second)
+	w.drops = func(to netip.AddrPort, _ int) bool { return to == b.addr }
+	a := w.dial("a", "a's")
+	w.run(2 * time.Second)
+	a.ahead += 30 * time.Second
+	a.Leap(a.now())
+	a.poll()
+	w.run(2 * time.Second)
+	w.drops = nil
+	w.run(10 * time.Second)
+	a.Hangup(a.now())
+	if r := w.filed(5*time.Second, a)[0]; r.UnsureSeconds != 0 || r.Streams[0].Seconds > r.Seconds {
+		t.Errorf("a call of %d s, with %d unsure, has %+v", r.Seconds, r.UnsureSeconds, r.Streams)
 	}
 }
