@@ -32,7 +32,7 @@ const (
 	// rankWait keeps two nodes from beginning at once, unless they cannot hear each other.
 	rankWait = 500 * time.Millisecond
 	// reviewEvery is how often a node with no leader asks after its peers.
-	reviewEvery = 50 * time.Millisecond
+	reviewEvery = 200 * time.Millisecond
 )
 
 // A history's id is a lineage, which is kept from the disk that it was founded on, and then its ballot.
@@ -61,6 +61,7 @@ func (g *Group) keepReviewing() {
 		own := n.Answer()
 		if pause = reviewEvery; own.Hears {
 			pause = WatchEvery / 2
+			g.futile.Store(0)
 		}
 		if g.node.Load() != n { // a peer's step came between
 			continue
@@ -72,9 +73,11 @@ func (g *Group) keepReviewing() {
 			pause = WatchEvery
 		}
 		limit, stuck := patienceOf(own, answers)
+		// On machines that are short of CPU, each founding would otherwise be cut short by the next.
+		rest := limit + min(time.Duration(g.futile.Load())*soonAfter, FoundAfter)
 		if changed := *g.changed.Load(); !stuck {
 			since = asked
-		} else if time.Since(since) >= limit && time.Since(changed) >= limit {
+		} else if time.Since(since) >= limit && time.Since(changed) >= rest {
 			if err := g.found(answers); err != nil && g.ctx.Err() == nil {
 				g.config.Log.Warn("could not found a new history of the "+g.config.Name, "why", err.Error())
 				pause = rankWait + rand.N(rankWait)
@@ -165,19 +168,21 @@ func asSeenFrom(cluster uint64, answers []Answer) []Answer {
 	return answers
 }
 
-// bestOf returns the node that is furthest on, in the lineage that most of them have.
+// bestOf returns the node that is furthest on, in the lineage that a majority have, or else that was last in use.
 func bestOf(answers []Answer) Answer {
-	kin := map[uint64]int{}
+	kin, used := map[uint64]int{}, map[uint64]int64{}
 	for _, a := range answers {
-		if a.holdsState() {
-			kin[lineageOf(a.Cluster)]++
+		if lineage := lineageOf(a.Cluster); a.holdsState() {
+			kin[lineage], used[lineage] = kin[lineage]+1, max(used[lineage], a.AppliedAt.UnixMilli())
 		}
 	}
 	rank := func(a Answer) []uint64 {
 		if !a.holdsState() || outlived(a, answers) {
 			return nil
 		}
-		return []uint64{uint64(kin[lineageOf(a.Cluster)]), uint64(ballotOf(a.Cluster)), a.Last.Term, a.Last.Index}
+		lineage := lineageOf(a.Cluster)
+		majority := kin[lineage] / (a.Size/2 + 1)
+		return []uint64{uint64(majority), uint64(used[lineage]), uint64(ballotOf(a.Cluster)), a.Last.Term, a.Last.Index}
 	}
 	best := slices.MaxFunc(answers, func(a, b Answer) int { return slices.Compare(rank(a), rank(b)) })
 	for _, a := range answers { // a snapshot that was copied may be ahead of every log
@@ -288,6 +293,7 @@ func (g *Group) take(s step) error {
 		return nil
 	case s.Kind == promiseStep && s.Ballot > max(own.Promised, ballotOf(own.Cluster)):
 		g.promised = s.Ballot
+		g.futile.Add(1)
 		return g.change(func() error { return g.disk.Log.Promise(s.Ballot) })
 	case s.Kind == foundStep && s.Ballot == g.promised:
 		return g.change(func() error { return g.begin(s.Ballot) })

@@ -31,7 +31,8 @@ func (g *gate) allows(term uint64, last raftlog.Point) bool {
 
 const (
 	// gateRetry is short, since a restarted node serves nothing until its peers have answered.
-	gateRetry = 50 * time.Millisecond
+	// It grows to slowestRetry, so that nodes which are short of CPU do not keep each other so.
+	gateRetry, slowestRetry = 50 * time.Millisecond, 250 * time.Millisecond
 	// WatchEvery is how often a running node asks after its peers.
 	WatchEvery = time.Second
 )
@@ -101,7 +102,7 @@ func (n *Node) passGate() bool {
 	if n.gate.floor.Load() != nil {
 		return true
 	}
-	for {
+	for pause := gateRetry; ; pause = min(pause*5/4, slowestRetry) {
 		err := n.tryGate()
 		if err == nil {
 			return true
@@ -109,7 +110,7 @@ func (n *Node) passGate() bool {
 		if lost, ok := errors.AsType[Loss](err); ok {
 			err = n.machine.Explain(lost)
 		}
-		if n.wait(err.Error()); !n.sleep(gateRetry) {
+		if n.wait(err.Error()); !n.sleep(pause) {
 			return false
 		}
 	}

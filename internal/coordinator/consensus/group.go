@@ -71,6 +71,8 @@ type Group struct {
 	promised uint32
 	// changed is when the last step was taken.
 	changed atomic.Pointer[time.Time]
+	// futile counts the promises made since there was last a leader.
+	futile atomic.Int64
 }
 
 // OpenGroup starts a node, which joins its peers in the background. A disk that is full or corrupt is no error here: Err tells of it.

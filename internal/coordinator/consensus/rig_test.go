@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -240,7 +241,7 @@ func (r *rig) propose(i, n int) {
 		})
 	}
 	wg.Wait()
-	r.must(errors.Join(errs...))
+	r.must(cmp.Or(errs...))
 }
 
 // haveAll requires that a consistent read at each node finds all that was committed.
