@@ -8,14 +8,14 @@
 #                       HARBORLINE_WEB_HOST=eu-1.example.com
 
 keys: /etc/harborline/keys
-url: [c0.example.com:7400, c1.example.com:7400, c2.example.com:7400]
+url: [c0.example.com:7400, c1.example.com:7400, c2.example.com:7400, c3.example.com:7400, c4.example.com:7400]
 
 # Browsers need a public certificate for this machine's own name. If no page will call, delete these two, and the lines for browsers below.
 web-cert: /etc/harborline/web/cert.pem
 web-key: /etc/harborline/web/key.pem
 
 coordinator:
-  peers: [c0.example.com:7400, c1.example.com:7400, c2.example.com:7400]
+  peers: [c0.example.com:7400, c1.example.com:7400, c2.example.com:7400, c3.example.com:7400, c4.example.com:7400]
   listen: ":7400"
   web: ":443" # for browsers
   data: /var/lib/harborline

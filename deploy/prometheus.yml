@@ -6,7 +6,7 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: harborline-coordinator
     static_configs:
-      - targets: [c0.example.com:9400, c1.example.com:9400, c2.example.com:9400]
+      - targets: [c0.example.com:9400, c1.example.com:9400, c2.example.com:9400, c3.example.com:9400, c4.example.com:9400]
   - job_name: harborline-relay
     static_configs:
       - targets: [eu-1.example.com:7590, eu-2.example.com:7590]

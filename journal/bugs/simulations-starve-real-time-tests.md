@@ -58,3 +58,10 @@ An independent reading suggests that the first failure was U2: a node that had b
 Neither came back, so neither is traced. Reading for them found [a deadlock](store-waits-though-a-majority-is-up.md) with the first one's symptom: a node that was slow to start is taken out and let back, the test hangs the leader's disk just then, and the two others elect nobody.
 It was reproduced on purpose and is mended, and a node no longer takes reports before it votes, so that test cannot now go on until all three do. Whether that is what happened in CI is not known.
 No cause was found for the second. When one of the store's tests now runs out of time, it logs every node's status and standing, so the next can be traced from its log.
+
+Three runs of the package under the race detector, 32 tests at once on four cores of a busy machine, did show other failures:
+
+- `TestNothingIsSealedWhileOneCoordinatorNamesAnotherFolder`, once. **That was a bug.** A leader that missed one answer forgot that peer's bucket, and sealed reports which it could not read. `TestACoordinatorWithAnotherBucketHoldsUpSealingThoughItFallsSilent` fails without the fix.
+- `TestAFileThatNoManifestNamesIsKeptUntilItsLastReportIsDue`, each time. Its upload had to beat a retention of 3 s, after which the file was rightly deleted. Its last report is now dated an hour ahead.
+- `TestOneCallsLargeReportsLeaveItsNeighboursAndTheListingReadable`, twice, with nothing sealed in a minute under a ready leader. That is the second failure's symptom. It was probably still compressing its 13 MB, but no stack was taken. It is unchanged.
+- `TestTwoLivingNodesCarryOnAfterAnOutageThatTheThirdDidNotSurvive`, once, untraced. It then passed 32 times of 32, 24 of them at once on two cores. It is unchanged.

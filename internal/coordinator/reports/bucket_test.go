@@ -96,7 +96,8 @@ func TestAFileThatNoManifestNamesIsKeptUntilItsLastReportIsDue(t *testing.T) {
 	})
 	draft := sealed.NewDraft()
 	for p := range archive.Position(2) {
-		r.must(draft.Add(archive.Record{Position: p + 1, Stored: time.Now().UnixMilli(), ID: fmt.Sprint("call/", p), Body: []byte("{}")}))
+		stored := time.Now().Add(time.Duration(p) * time.Hour) // the last is not due, however long the upload takes
+		r.must(draft.Add(archive.Record{Position: p + 1, Stored: stored.UnixMilli(), ID: fmt.Sprint("call/", p), Body: []byte("{}")}))
 	}
 	file, err := r.configs[0].Bucket.Put(t.Context(), draft, leader.disk.archive.State().Cluster)
 	r.must(err)
