@@ -38,7 +38,7 @@ The review's p99 for ordinary calls was 3. Ours includes stays that dial as the 
 | 600 random calls of real endpoints that redial, give up, sleep and lose their paths (`TestWhateverHappens...`, which runs 40) | Every account settled and true, once a list was allowed to lag (below) |
 | 200,000 random sets of reports with no format, against `833328a`'s `Reconcile` | The same accounts |
 | The judge, on 27 scenarios | No promise broken |
-| 500 calls of the population, seed 550101, against `837035af` | Bad seconds 13.2% to 13.3%: +0.10 ± 0.17 points |
+| 500 calls of the population, seed 550101, against `837035af` | Bad seconds 13.2% to 13.3%: +0.10 ± 0.17 points, before the first sound was mended (below) |
 | 72 calls whose link falls to 5 to 40 kbit/s behind 10 to 100 kB of queue, with 30 s to hang up | 22 leave a ledger unconfirmed, where 20 did. Both new ones are queued both ways |
 
 The review expected 1,183 lines to become 550. They became about 1,690, which now includes the parts, the old format's 105 and what was spread over `presence.go`, `notes.go` and `peer.go`.
@@ -64,7 +64,7 @@ The product grew by about 400 lines. The endpoint's top package went from 4,342 
 - The doubt that counts as lost is 1.5 s at either end. For parties that had met it was 20 frames at the end.
 - A stay that waits 5 s for its name loses those frames, as any slow set-up does.
 - Where no packet has passed lately, or both directions are queued, settling takes three one-way trips where it took two.
-- A stay that never hears a word from a listed one has all its later frames `unheard` in that account, since nothing says when the other left.
+- A stay that never hears a word from a listed one has its frames `unheard` in that account until a coordinator says that the other has gone, which may be at its next check-in.
 
 ## Reports in parts
 

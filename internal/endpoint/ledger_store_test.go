@@ -257,3 +257,32 @@ func TestAReportHasEveryStayThatItsPartyMet(t *testing.T) {
 		t.Errorf("it has %d ledgers and %d streams of 43 stays", len(r.Ledgers), len(r.Streams))
 	}
 }
+
+// a never hears of c, and files its report. Only the coordinators can tell c that a has gone, as they do when d dials.
+func TestAStrangerThatHasLeftIsNotWaitedForAndIsOwedNothingLater(t *testing.T) {
+	w := newWorld(t, 1)
+	a := w.gather("a")[0]
+	w.isolate(a)
+	c := w.dial("c", "c's")
+	w.run(time.Second)
+	a.GiveUp(a.now())
+	shared := len(c.captured)
+	w.run(time.Second)
+	w.loss, a.cut = 0, [3]bool{}
+	a.poll()
+	w.run(time.Second)
+	d := w.gather("d")[0]
+	known := len(c.captured)
+	w.run(5 * time.Second)
+	c.Hangup(c.now())
+	d.Hangup(d.now())
+	call := report.Reconcile("c", w.filed(3*time.Second, a, c, d))
+	if !call.Reconciled || len(call.Accounts) != 8 {
+		t.Errorf("3 s after the last hang-up the accounts are %+v", call.Accounts)
+	}
+	for _, l := range call.Accounts {
+		if l.From == "c" && l.To == "a" && (l.Captured > 0 || l.Unheard < shared || l.Unheard > known) {
+			t.Errorf("they shared %d frames, and by frame %d c knew that a had gone: %+v", shared, known, l)
+		}
+	}
+}

@@ -88,6 +88,16 @@ func (a *Account) Replace(now time.Duration) {
 	a.replaced, a.replacedAt = true, a.end(now)
 }
 
+// Unlist says that a coordinator no longer has the stay in the call. For one that was never heard from, that is all we shall
+// know of when it left, and Unlist reports true. The account may be nil.
+func (a *Account) Unlist(now time.Duration) bool {
+	if a == nil || a.answered() {
+		return false
+	}
+	a.Replace(now)
+	return true
+}
+
 // retire ends the player, and keeps what it ruled.
 func (a *Account) retire(now time.Duration) {
 	if a.player == nil {
