@@ -76,12 +76,8 @@ func (d *disk) note(err error) error {
 	return d.Note(err)
 }
 
-func (d *disk) change(write func() error) error { return d.Change(write) }
-func (d *disk) await(work func() error) error   { return d.Await(work) }
-func (d *disk) close() error                    { return d.CloseDBs() }
-
 // sync makes the archive survive a power cut.
-func (d *disk) sync() error { return d.note(d.change(d.archive.Sync)) }
+func (d *disk) sync() error { return d.note(d.Change(d.archive.Sync)) }
 
 // found starts a new history, which follows on from whatever the archive holds.
 func (d *disk) found(size int) error {

@@ -146,7 +146,7 @@ func TestAcceptingALossInMidRefillNamesNoTimeAfterWhatIsGone(t *testing.T) {
 	r.wipe(1)
 	d, err := openOffline(r.configs[1].Dir)
 	r.must(err)
-	r.must(errors.Join(d.archive.Absorb(page), d.close()))
+	r.must(errors.Join(d.archive.Absorb(page), d.CloseDBs()))
 	if after := r.mayBeGoneAfter(1); after.After(before) {
 		t.Errorf("it has one report, from before %v, and names %v", before, after)
 	}
@@ -161,7 +161,7 @@ func TestAcceptingALossNamesNoTimeOfAnEntryThatWasNeverCommitted(t *testing.T) {
 	r.must(err)
 	last := d.log.Standing().Last
 	entry := &raft.Log{Index: last.Index + 1, Term: last.Term, Type: raft.LogCommand, Data: archive.Command{Now: woke.UnixMilli()}.Encode()}
-	r.must(errors.Join(d.log.StoreLog(entry), d.close()))
+	r.must(errors.Join(d.log.StoreLog(entry), d.CloseDBs()))
 	if after := r.mayBeGoneAfter(0); after.After(time.Now()) {
 		t.Errorf("it names %v", after)
 	}

@@ -126,7 +126,7 @@ func (s *Store) absorb(page fetched) (int, error) {
 	} else if page.Cluster != s.disk.log.Standing().Cluster {
 		return 0, consensus.ErrStranger
 	}
-	if err := s.disk.change(func() error { return s.disk.archive.Absorb(page.Page) }); errors.Is(err, archive.ErrBehind) || s.disk.note(err) != nil {
+	if err := s.disk.Change(func() error { return s.disk.archive.Absorb(page.Page) }); errors.Is(err, archive.ErrBehind) || s.disk.note(err) != nil {
 		return 0, err
 	}
 	return len(page.Records), nil

@@ -40,7 +40,7 @@ func (r *RemovalReader) Read() (found []meet.Removal, complete bool) {
 	}
 	complete = s.node.CaughtUp() || len(s.config.Peers) == 1
 	var bodies [][]byte
-	if err := s.disk.await(func() (err error) { bodies, err = r.read(); return err }); s.disk.note(err) != nil {
+	if err := s.disk.Await(func() (err error) { bodies, err = r.read(); return err }); s.disk.note(err) != nil {
 		return nil, false
 	}
 	for _, body := range bodies {

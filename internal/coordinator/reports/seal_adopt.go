@@ -31,12 +31,12 @@ func AdoptFiles(ctx context.Context, c Config) error {
 	if err != nil {
 		return nil // Open tells of it
 	}
-	err = d.await(func() (err error) {
+	err = d.Await(func() (err error) {
 		// An earlier release may have run the folder since, and then the others have copies of it.
 		if d.log.Standing().Term == raftlog.FirstTerm {
 			err = d.adoptFiles(ctx, c)
 		}
-		return errors.Join(err, d.close())
+		return errors.Join(err, d.CloseDBs())
 	})
 	if err != nil {
 		return err

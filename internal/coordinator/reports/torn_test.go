@@ -51,7 +51,7 @@ func TestATornWriteDoesNotMakeASoundDiskCountAsBad(t *testing.T) {
 		if applied := d.archive.State().Applied; applied < d.log.Dropped() {
 			t.Errorf("cut %d: its reports end at entry %d, and its log has dropped %d", cuts, applied, d.log.Dropped())
 		}
-		r.must(d.close())
+		r.must(d.CloseDBs())
 	}
 	t.Logf("%d cuts, among %d reports", cuts, s.Status().Records)
 }
