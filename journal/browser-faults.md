@@ -24,7 +24,7 @@ Not tried: silence from a `MediaStreamTrackGenerator`, which needs no card. It w
 
 ## Large sound buffers
 
-A card asks for a whole buffer at once, and the worklet dated each quantum by `Date.now()`. So a burst of 170 ms had one time. The microphone's blocks were all due
+A card asks for a whole buffer at once, and the worklet dated each quantum by `Date.now()`. So a burst of 186 ms had one time. The microphone's blocks were all due
 together, and the loudspeaker's were over 80 ms late by the next burst: that was the half lost each way, which the review had not traced.
 
 The review proposed adding the burst to the cushion. That mends the clicks, but not the microphone's dates, and the Worker has to be told the burst.
@@ -35,7 +35,8 @@ We gave the worklet a clock: samples played, plus the least that the date has la
 | Clicks a second before, in the review's virtual card | 0 | 1.6 | 3.1 | 12.5 | 2.3 |
 | After | 0 | 0 | 0 | 0 | 0 |
 
-A burst at each end comes out of the 400 ms, so two cards of 170 ms leave no time for a network.
+In Chromium on PulseAudio, over 10 s, the sound played each way went from 51% to 100% with a buffer of 186 ms, and from 97% and 99.6% to 100% with 93 ms. Our first test of this passed
+on the old code too: Chromium's fake card ignores the buffer's size. A burst at each end comes out of the 400 ms, so two cards of 186 ms leave no time for a network.
 
 ## Echo
 

@@ -181,9 +181,10 @@ test('a decoder is told that no picture is reordered, though the encoder did not
   assert.deepEqual(await inWorker(clinic, () => self.told), {flags: '10000000011', reordered: 0});
 });
 
-test('sound goes both ways through a card that asks for 170 ms at a time', async t => {
-  const device = await cluster.apart(t, {args: ['--audio-buffer-size=8192']});
+test('sound goes both ways through a card that asks for 8,192 samples at a time', async t => {
+  const {device} = await cluster.inRoom(t, ['--audio-buffer-size=8192']);
   const pages = [await enter(cluster, t, 'bursts', 'clinic', {audio: RAW}), await enter(cluster, t, 'bursts', 'tech', {audio: RAW, device})];
+  assert.ok(await pages[1].evaluate(() => new AudioContext().baseLatency) > 0.16);
   // At least one frame in each burst was lost, so a second with none is enough, however busy the machine.
   await Promise.all(pages.map(page => eventually('a second of unbroken sound', () => page.evaluate(() => {
     const played = records.filter(({ev, kind}) => ev == 'play' && kind == 'audio').map(({frame}) => frame);

@@ -1,9 +1,6 @@
 // Nobody hears their own voice come back from a room with a loudspeaker. The room is PulseAudio's.
 import assert from 'node:assert/strict';
 import {spawn} from 'node:child_process';
-import {once} from 'node:events';
-import {existsSync, mkdtempSync} from 'node:fs';
-import {join} from 'node:path';
 import {after, before, test} from 'node:test';
 import {enter, eventually, start} from './harness.mjs';
 
@@ -11,14 +8,9 @@ let cluster;
 before(async () => cluster = await start());
 after(() => cluster.stop());
 
-/** Starts a sound server whose microphone hears its loudspeaker, at full strength. It resolves to its surroundings, and a meter of the room's power. */
+/** Resolves to a browser in a room, and a meter of the room's power. */
 async function room(t) {
-  const home = mkdtempSync(join(cluster.dir, 'room')), socket = join(home, 'sound'), env = {...process.env, HOME: home, XDG_RUNTIME_DIR: home, PULSE_SERVER: `unix:${socket}`};
-  const modules = ['null-sink sink_name=room rate=48000 channels=1', 'remap-source master=room.monitor source_name=microphone', `native-protocol-unix auth-anonymous=1 socket=${socket}`];
-  const server = spawn('pulseaudio', ['-n', '--exit-idle-time=-1', '--use-pid-file=no', ...modules.flatMap(module => ['-L', `module-${module}`])], {env, stdio: 'ignore'});
-  await once(server, 'spawn');
-  t.after(() => server.kill());
-  await eventually('the sound server', () => existsSync(socket));
+  const {env, device} = await cluster.inRoom(t, ['--allow-loopback-in-peer-connection']);
   const listener = spawn('parec', ['-d', 'room.monitor', '--format=s16le', '--channels=1', '--latency-msec=20'], {env, stdio: ['ignore', 'pipe', 'ignore']});
   t.after(() => listener.kill());
   let sum = 0, count = 0;
@@ -26,7 +18,7 @@ async function room(t) {
     for (let i = 0; i + 1 < bytes.length; i += 2, count++) sum += (bytes.readInt16LE(i) / 32768) ** 2;
   });
   const power = () => [sum / count, sum = count = 0][0];
-  return {env, power};
+  return {device, power};
 }
 
 // Speaks in syllables of buzz whose pitch wanders, and sums the power of that and of what comes back.
@@ -53,7 +45,7 @@ function speak() {
 const decibels = ratio => 10 * Math.log10(ratio + 1e-12);
 
 test('the echo is under -40 dB with the canceller that hears only WebRTC tracks', async t => {
-  const {env, power} = await room(t), device = await cluster.apart(t, {env, ignoreDefaultArgs: ['--mute-audio'], args: ['--allow-loopback-in-peer-connection']});
+  const {device, power} = await room(t);
   const [desk, field] = await Promise.all([enter(cluster, t, 'echo', 'desk'), enter(cluster, t, 'echo', 'field', {device})]);
   await desk.waitForFunction(() => call.parties.size);
   await desk.evaluate(speak);

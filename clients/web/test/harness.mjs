@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import {execFileSync, spawn} from 'node:child_process';
 import {once} from 'node:events';
-import {mkdirSync, mkdtempSync, rmSync, writeFileSync} from 'node:fs';
+import {existsSync, mkdirSync, mkdtempSync, rmSync, writeFileSync} from 'node:fs';
 import {readFile} from 'node:fs/promises';
 import {createServer} from 'node:http';
 import {tmpdir} from 'node:os';
@@ -40,13 +40,19 @@ export async function start() {
       return context;
     },
 
-    /** The same, in a browser that is started with other flags. With an env, it has the real devices that that names. */
-    async apart(t, {args = [], ...rest}, options) {
-      const own = await chromium.launch({...how, args: [...FLAGS.filter(flag => !rest.env || flag != FAKE), ...args], ...rest});
+    /** A browser with a sound card, which is PulseAudio's, and whose microphone hears its loudspeaker at full strength. env leads to that server. */
+    async inRoom(t, flags) {
+      const home = mkdtempSync(join(dir, 'room')), socket = join(home, 'sound'), env = {...process.env, HOME: home, XDG_RUNTIME_DIR: home, PULSE_SERVER: `unix:${socket}`};
+      const modules = ['null-sink sink_name=room rate=48000 channels=1', 'remap-source master=room.monitor source_name=microphone', `native-protocol-unix auth-anonymous=1 socket=${socket}`];
+      const server = spawn('pulseaudio', ['-n', '--exit-idle-time=-1', '--use-pid-file=no', ...modules.flatMap(module => ['-L', `module-${module}`])], {env, stdio: 'ignore'});
+      await once(server, 'spawn');
+      t.after(() => server.kill());
+      await eventually('the sound server', () => existsSync(socket));
+      const own = await chromium.launch({...how, env, ignoreDefaultArgs: ['--mute-audio'], args: [...FLAGS.filter(flag => flag != FAKE), ...flags]});
       t.after(() => own.close());
-      const context = await own.newContext({permissions: ['camera', 'microphone'], ...options});
-      context.setDefaultTimeout(PATIENCE_MS);
-      return context;
+      const device = await own.newContext({permissions: ['camera', 'microphone']});
+      device.setDefaultTimeout(PATIENCE_MS);
+      return {device, env};
     },
 
     /** A browser whose settings forbid sites to keep any data. */
