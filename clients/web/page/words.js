@@ -53,7 +53,7 @@ export function deviceTrouble(microphone, camera) {
   return `${explain(microphone, 'microphone', 'Unmute')} ${explain(camera, 'camera', 'Start video')}`.trim();
 }
 
-/** @type {Record<import('../src/index.js').Trouble, string>} */
+/** @type {Partial<Record<import('../src/index.js').Trouble, string>>} */
 const TROUBLES = {
   sound_blocked: 'Sound has stopped, and nobody can hear you. Tap anywhere to start it again.',
   no_coordinator: 'The call cannot be reached. Check your connection. Still trying…',
@@ -62,12 +62,11 @@ const TROUBLES = {
   busy: 'The service is very busy. Waiting for a free line…',
   unproven: 'The connection is too slow for a live call. If it is by satellite, ask whoever invited you for a link that says so.',
   apart: 'Someone may be here whose link has expired. To meet you they need a new one.',
-  split: 'Others are in this call who cannot see or hear you. To bring everyone together, press Leave and then Join again.',
   encoder_failed: 'This browser is failing to send your picture or sound, and is trying another way. If this stays, use a recent Chrome or Edge.',
   decoder_failed: 'This browser is failing to play a picture or sound, and is trying another way. If this stays, use a recent Chrome or Edge.',
 };
 
-export const trouble = (/** @type {keyof typeof TROUBLES} */ name) => TROUBLES[name];
+export const trouble = (/** @type {keyof typeof TROUBLES} */ name) => TROUBLES[name] ?? '';
 
 export const STATUS = {
   offline: 'You are offline. The call will go on by itself when your connection is back.',

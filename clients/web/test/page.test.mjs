@@ -235,30 +235,3 @@ test('the example makes a call', async t => {
   await press(pages[0], 'Leave');
   await says(pages[0], '"id": "example/a~');
 });
-
-// The coordinators' answers are made to say so. What makes them is tested in internal/endpoint.
-test('two who talk are told in plain words that the call has begun twice, and how to join up', async t => {
-  const device = await cluster.device(t), clinic = await join(await cluster.device(t), cluster.link('split', 'clinic'), {video: true});
-  let split = false;
-  await device.route('**/v1/hello*', async route => {
-    try {
-      const response = await route.fetch();
-      await route.fulfill({response, json: {...await response.json(), ...split && {apart: 'split'}}});
-    } catch { // it was cut short
-      await route.abort().catch(() => {});
-    }
-  });
-  const tech = await join(device, cluster.link('split', 'tech'));
-  await sees(tech, 'clinic');
-  split = true;
-  await join(await cluster.device(t), cluster.link('split', 'clinic')); // a second device, for which the roll is called
-  await says(tech, 'press Leave and then Join again');
-  split = false;
-  await press(tech, 'Leave');
-  await says(tech, 'You can close this page');
-  await press(tech, 'Join again');
-  await press(tech, 'Start video');
-  await press(tech, 'Join the call');
-  await Promise.all([sees(tech, 'clinic'), sees(clinic, 'tech')]);
-  await device.unrouteAll({behavior: 'ignoreErrors'});
-});

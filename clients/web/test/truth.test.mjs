@@ -1,7 +1,7 @@
 // What the call page says is so.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {enter, eventually, joinPage, open, pluggable, press, says, start} from './harness.mjs';
+import {enter, eventually, joinPage, open, pluggable, press, says, shoot, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -93,11 +93,13 @@ test('whoever leaves is asked first, and told how it ended, and the others are t
   await says(tech, 'did not accept the call’s report');
 });
 
-test('a party that is in the call and cannot be reached is named', async t => {
-  await enter(cluster, t, 'unmet', 'stranger', {options: {secret: new Uint8Array(16).fill(1)}});
+test('a party that is in the call and cannot be reached is named, until it leaves', async t => {
+  const stranger = await enter(cluster, t, 'unmet', 'stranger', {options: {secret: new Uint8Array(16).fill(1)}});
   const page = await joinPage(await cluster.device(t), cluster.link('unmet', 'tech'));
   await says(page, 'stranger joined, but cannot be reached');
   assert.equal(await page.getByText('Nobody else').isVisible(), false);
+  await stranger.evaluate(() => call.hangup());
+  await says(page, 'Nobody else');
 });
 
 test('a join that the coordinators put off is said to be waiting, and then goes through', async t => {
@@ -109,7 +111,7 @@ test('a join that the coordinators put off is said to be waiting, and then goes 
   await says(page, 'Nobody else');
 });
 
-test('the fleet page lists a call that holds no seat, and a relay that has died', async t => {
+test('the fleet page lists a call under way, and a relay that has died', async t => {
   await enter(cluster, t, 'listed', 'tech');
   const page = await open(await cluster.device(t, {ignoreHTTPSErrors: true}), `${cluster.url.split(',')[0]}/fleet`);
   await page.getByLabel('Token').fill('  ');
@@ -122,4 +124,5 @@ test('the fleet page lists a call that holds no seat, and a relay that has died'
   process.kill(relay, 'SIGSTOP');
   t.after(() => process.kill(relay, 'SIGCONT'));
   await says(page, 'is silent');
+  await shoot(page, 'fleet');
 });
