@@ -67,7 +67,7 @@ func TestTrainsThatPassInABucketDoNotMakeALegWide(t *testing.T) {
 }
 
 func TestWithLateNewsALegLearnsHowLargeItsBucketIs(t *testing.T) {
-	within(t, "the bucket of a plain queue", provenThin(0, late).proof.bucket.size(), 0, sizeError)
+	within(t, "the bucket of a plain queue", provenThin(0, late).proof.bucket.size(), 0, smallestBucket)
 	within(t, "a bucket of 1,600 bytes", provenThin(1600, late).proof.bucket.size(), 1000, trialBytes)
 	within(t, "a bucket of 32,000 bytes", provenThin(32_000, late).proof.bucket.size(), 32_000, largestBucket)
 }

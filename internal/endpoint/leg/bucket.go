@@ -3,8 +3,8 @@ package leg
 import "math"
 
 const ( // searched
-	// No bucket is taken to hold more than largestBucket bytes.
-	largestBucket = 48_000.0
+	// A bucket is taken to hold from smallestBucket to largestBucket bytes. An error in the leg's length hides a smaller one.
+	smallestBucket, largestBucket = 2000.0, 48_000.0
 	// A bucket surely fills at sureShare of the proven rate. What it would have saved counts from leastSaved bytes.
 	sureShare, leastSaved = 0.95, 3000.0
 	// A wait is real from leastWait, beyond the jitter. It shows the bytes that passed at once to within sizeError.
@@ -13,8 +13,8 @@ const ( // searched
 	leastRise = 0.005
 	// Each moves the size down by sizeWeight of the way.
 	sizeWeight = 0.4
-	// After plainAfter in a row that show none, the leg has no bucket.
-	plainAfter = 10
+	// After plainAfter in a row that show none, with no fast train between them, the leg has no bucket.
+	plainAfter = 20
 )
 
 // A bucket is what is known of the token bucket that a thin leg may have. A large one saves up all idle time. So if a packet
@@ -34,7 +34,7 @@ type bucket struct {
 	emptyAt Seconds
 }
 
-func (b *bucket) size() float64 { return largestBucket - b.smaller }
+func (b *bucket) size() float64 { return max(largestBucket-b.smaller, smallestBucket) }
 
 func (b *bucket) absent() bool { return b.plain > plainAfter }
 
@@ -47,8 +47,8 @@ func (b *bucket) enter(at Seconds, bytes float64, rate Rate) {
 	}
 }
 
-// left takes the news that the last of them left at the given time, after the given wait.
-func (b *bucket) left(at, waited, jitter Seconds, rate Rate) {
+// left takes the news that the last of them left at the given time, after the given wait, and the last rate that was measured.
+func (b *bucket) left(at, waited, jitter Seconds, last, rate Rate) {
 	passed := b.peak - b.unspent - rate*waited
 	if passed < -2*sizeError { // it waited behind bytes that were not counted, so the leg had no time to spare
 		b.unspent, b.peak, b.at = 0, 0, at
@@ -57,6 +57,9 @@ func (b *bucket) left(at, waited, jitter Seconds, rate Rate) {
 	empty := waited-b.least > leastWait+overdueGate*jitter
 	if empty {
 		b.emptyAt = at
+	}
+	if last > shapedGain*rate && !b.absent() {
+		b.plain = 0
 	}
 	if b.unspent < leastSaved {
 		return
