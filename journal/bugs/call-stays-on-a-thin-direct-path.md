@@ -22,3 +22,6 @@ Its estimate of the relay's path was then about 120 kbit/s with 28% loss or more
 
 **Still open.** The rule on old news mends this case, but was not kept: it came too late to be tested. No other test, and no real call, was run with it. As it stands it would also hold a relay's seat throughout most direct calls with late feedback, so it should ask whether the news is later than usual.
 `TestACallSoonLeavesADirectPathThatBecomesThin` is marked.
+
+**Mended later.** A relay is held open for as long as the direct path has no room for the floor, or its news is 0.3 s later than usual. That took the place of a longer try with late feedback.
+Of 600 streams on fresh seeds none stops for over 0.8 s, from 6 that stopped for up to 6.3 s. The test has lost its mark. It was not run with real processes.

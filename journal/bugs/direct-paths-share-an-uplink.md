@@ -39,3 +39,19 @@ The other: a direct path is measured as one leg, so two of them do not know that
 On the fresh seeds the pictures had 294 kbit/s, from 271. One real stream still played under 135 kbit/s for 12 s. The lines also apply to a direct path that has a copy or a detour beside it, so calls of two may change. All the long tests of `proving/promises`, `proving/faults` and `endpoint/send` pass with it, and the first marked test does too. So do the other long simulations, and the gate has 9.22% bad seconds for 9.17.
 But it makes a new bug. In an independent tester's 16 real calls, stops of the picture for 10 s or more fell from 7 to none, while gaps of 0.8 to 2.1 s in the sound rose from 11 to 95, and the gaps that break B5 stayed at 11. We would rather lose one picture than the sound.
 To take the wider of the two paths' rates for both also left none of the 40, but is one more rule, and would overstate a thin downlink.
+
+## The mend
+
+**Cause.** With a layer each, every direct path took the other's frames for a stranger's queue, and stood firm against them as it would against TCP. Behind a bucket like the kernel's, the first upload of each packet also passed at once, and the second waited. That is why real processes were worse.
+
+**Fix.** Direct paths within a factor of two share one layer, and take turns to be first. Each then measures exactly its half of the uplink, and is charged only with its own bytes. Another layer's bytes count at that path's rate, which the uplink must at least have.
+
+| Of 72 streams on fresh seeds, those that stop for over 1.5 s (the worst) | Before | After |
+|---|---|---|
+| A plain queue | 2 (7.1 s) | 0 (0.1 s) |
+| A bucket of 1.6 kB | 14 (34 s) | 0 (0.3 s) |
+| A bucket of 16 kB | 28 (30 s) | 6 (2.1 s) |
+
+Gaps of over 0.5 s in the sound behind 1.6 kB fell from 20 to none, and behind 16 kB rose from 29 to 37. Where one downlink is thin, bad seconds fell from 88% to 14%.
+Each part alone, behind 1.6 kB, of 84 streams: own bytes only left 4, one layer only 15, and both none. Taking turns matters from 3 kB. It was not run with real processes.
+Both tests have lost their marks, and `TestDirectPathsShareAShapedUplinkWithoutStoppingPictureOrSound` is new.

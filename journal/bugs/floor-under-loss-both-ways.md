@@ -96,3 +96,20 @@ It is the old bug: before that change 3 of 8 placebos fail the test, with 4 call
 | Calling news overdue 20 ms sooner | 3 of the 734 that were run, and seed 150 | 1,182 kbit/s |
 
 **Still open.** Seed 150 is now a subtest, marked F5 for its gap alone. The other 199 calls keep their limit, and all 200 are still held to every promise. An independent review confirmed both, and that no call has changed.
+
+## Another attempt at the brief's fall
+
+The floor allows 37 frames of sound to be lost. The stream that hears of the fall last loses 34 on average, and 25 of those were captured in the first 0.6 s. They wait behind the three or four frames that left before the first sign.
+
+| Attempt | Calls of 100 that break the floor |
+|---|---|
+| As it is | 19 to 27, by the set of seeds |
+| Hold sound that is expected to be late until its last chance | No change |
+| Send no such sound at all, which would silence a call whose way back alone had fallen | A third fewer |
+| Count losses in a deep queue as chance, once a deeper one has been passed | No change |
+| Pace each frame, and hold its rest back at the first sign | No change: the sign comes after it has left. Four times the gaps of over 1 s. |
+| Take a lag of 4 ms for that sign, in place of 10 | 16, for 20 |
+| Keep under 50 ms in the bottleneck; or value a copy of sound four times as much | 14; 15 |
+| A best picture of 2,280, 2,000 or 1,600 kbit/s | 8, 2 or 0 |
+
+So only a smaller best picture mends it, and the guard on a clean link asks for 2,250. This is not a proof that no sender could pass: one that stopped at the first packet to come 3 ms late would, and would stop all the time on a radio. F5 stays open.

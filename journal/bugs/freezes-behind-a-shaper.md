@@ -75,3 +75,20 @@ Capping the stake changed nothing. Steps of 30% stalled 8 of 96, against 5.
 
 **Still open (F2b).** In the simulator a few streams still stall for just over 1 s, and about half have 5 s under 135 kbit/s. With real processes, at 400 kbit/s behind 32 kB, an independent tester saw 8 of 16 stop for 2 to 3.7 s. Each time that the bucket runs out, a queue builds unseen, and frames are skipped until news of its end comes.
 A bucket hides its link's limit until it is empty, so only a sender that never tries for more could avoid that, and it would never leave the floor. `TestALargeBucketWithLateFeedbackLeavesTheFloor` is marked. [The policer](policer-with-late-feedback.md) has its own entry.
+
+## The thin spells of F2b
+
+We had argued that only a sender which never tries for more could avoid them. That was wrong.
+
+**Cause.** With late feedback, the sender never learnt which frame had last played, so every picture counted as having stood still. When the bucket ran out, the leg seemed to have collapsed too, and each frame then got three times its size in repair.
+
+**Fix.** No picture counts as standing still while feedback is late. That alone took thin streams from 64 of 84 to 9. The forecast also stays near the proven rate while nothing queues, and a queue of 25 ms is enough for a first proof. [The bucket is measured too](../beliefs.md).
+
+| Of 100 streams on fresh seeds | Thin for 5 s, before | After | Stop for over 1 s, before | After |
+|---|---|---|---|---|
+| Behind 32 kB | 78 | 0 | 2 | 0 |
+| Behind 8 kB | 41 | 2 | 0 | 2, for up to 4.6 s |
+| Behind 1.6 kB | 2 | 8 | 2 | 1 |
+| Behind 1.6 kB, with 12% loss | 22 | 34 | 0 | 2 |
+
+**Still open (F2b).** The last two rows, which are a little worse; the rare stops; and a policer with severe loss, where 82 of 100 are thin. It was not run with real processes.

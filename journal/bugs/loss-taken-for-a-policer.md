@@ -43,3 +43,10 @@ Nor did guessing after 1 s in which four packets are lost for each that passes, 
 Chance can still fit: one of the first 24 calls, with 90% loss, had 275 kbit/s 10 to 20 s later. That is above the floor.
 
 **Tested again.** An independent tester read the mends for F2f and F2g, and ran six real calls through 10 s of 80% loss, four of them with late feedback. Every stream had two thirds of its bitrate or more from 4 s after the loss, and all of it from 8 s. No policer was tried.
+
+## A policer holds no queue
+
+When a ration was set, the seconds of sharp picture in flight were replayed as a queue, and the picture waited 1.5 s for packets that the policer had dropped. A rationed leg's wait is now at most 0.3 s.
+On the seeds that were tuned on, 4 of 140 streams then stopped for over 1 s, from 10. **On fresh seeds that did not hold:** 13 of 200 did, from 6, though the worst was 3.2 s, from 5.1. So F2g stays open, since the 5 s that it takes to guess a policer are as they were.
+
+Chance still fits a policer after 4 s of ruinous loss, in 7 of 168 streams, as at `833328a`. `TestASpellOfRuinousLossIsNotTakenForAPolicer` had passed by luck, and is marked F2f. Another test holds the share.

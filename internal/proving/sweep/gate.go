@@ -13,7 +13,7 @@ import (
 	"go.yaml.in/yaml/v4"
 )
 
-// How far chance may move 1,000 calls from the same calls before. Under a placebo, the mean change in bad seconds has a deviation of about 0.13 points.
+// How far chance may move 1,000 calls from the same calls before. The mean change in bad seconds has a standard error of about 0.16 points.
 const (
 	mostRise = 0.4
 	// A larger gain must be pinned, since it would hide a later loss of its size.

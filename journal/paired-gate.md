@@ -1,0 +1,20 @@
+# A gate that cannot store a loss
+
+**The problem.** A fifth of the main figure was lost between two releases, and the gate saw half a point. It compared means with the last stored figure, with 0.5 points of slack.
+When shapers were added to its calls in the same step as a new rule, the worse figure was stored, since the two could not be told apart.
+
+| Option | |
+|---|---|
+| Build and run a pinned commit beside the new one | It doubles the gate's 12 core-minutes, and needs the history, which a shallow clone lacks. |
+| **Store each call's figures for the pinned commit** | A simulated call repeats to the byte, so this is the same comparison for 67 kB and no time. |
+| Run the gate on recordings | They show three times as much of such a loss, but may not be shipped. `sweep --against` does it for whoever has them. |
+
+The gate now fails at 0.4 points, or when calls that are 15 points worse outnumber those that much better by three deviations. `--update` refuses any rise at all.
+The pin holds a digest of the calls. When that changes, nothing can be compared or pinned until `--redraw` has run the pinned commit on the new calls.
+Deleting the file still starts afresh, which a review will see.
+
+Pairing helps less than we guessed. Any change draws a call's losses anew, so the mean's error on 1,000 calls is still 0.16 points, against 0.2.
+The two bad rules cost 0.83 ± 0.19 on these calls, and would have failed.
+
+**Counting rules.** A switch and a counter for each rule would have been more code than the rules. `scripts/fires` runs each call in a process of its own under Go's coverage,
+and prints the share of calls that reach each branch. [The first count](beliefs.md#which-rules-earn-their-keep) is with the beliefs.
