@@ -68,7 +68,7 @@ A second trial of 986 pairs had ten switches. The figures are the points that tu
 So `leg`, `plan`, `send` and `stream` did not end with fewer rules or constants. One brake and one constant of scouting went, and the bucket and its trial came.
 
 **The next belief to mend is that news is late.** It holds at some time in 59% of calls, though 3% have late feedback, and the unseen fall then fires in 42%. The mean age of news counts our own queue,
-and each of the reports that come together after a stall. With the queue taken off and the mean taken over time, 800 calls had 12.43%, against @B0@. That was not tried on links whose feedback really is late, so it is not in.
+and each of the reports that come together after a stall. With the queue taken off and the mean taken over time, 800 calls had 12.43%, against 12.61% with the review's patch alone, which is within chance. That was not tried on links whose feedback really is late, so it is not in.
 
 ## What failed
 
