@@ -59,13 +59,15 @@ func newCluster(t *testing.T, r upgrade.Release) *cluster {
 		c.storage.Write(name, data)
 		return err
 	}))
-	keys, err := auth.Load(r.Dir+"/keys", auth.Coordinator)
+	keysDir := r.Dir + "/keys"
+	keys, err := auth.Load(keysDir, auth.Coordinator)
 	if r.Name == "008c406" {
 		if !strings.Contains(fmt.Sprint(err), "keys new --from") {
 			t.Errorf("its keys give: %v", err)
 		}
-		must(t, auth.GenerateFrom(r.Dir+"/keys", r.Dir+"/new-keys"))
-		keys, err = auth.Load(r.Dir+"/new-keys", auth.Coordinator)
+		keysDir = r.Dir + "/new-keys"
+		must(t, auth.GenerateFrom(r.Dir+"/keys", keysDir))
+		keys, err = auth.Load(keysDir, auth.Coordinator)
 	}
 	must(t, err)
 	bucket, err := sealed.Open(c.storage.URL)
@@ -76,7 +78,9 @@ func newCluster(t *testing.T, r upgrade.Release) *cluster {
 	must(t, err)
 	c.client = client.New(keys.Pin, nil)
 	for id, addr := range c.addrs {
-		c.configs = append(c.configs, coordinator.Config{Listen: addr, MaxConnections: 100, Keys: keys, Log: slog.New(slog.DiscardHandler), Store: reports.Config{
+		own, err := auth.Load(keysDir, auth.Coordinator) // each reloads its own
+		must(t, err)
+		c.configs = append(c.configs, coordinator.Config{Listen: addr, MaxConnections: 100, Keys: own, Log: slog.New(slog.DiscardHandler), Store: reports.Config{
 			Peers: c.addrs, ID: id, Dir: fmt.Sprint(r.Dir, "/disk", id), Bootstrap: true, Bucket: bucket, SealAfter: forever, Retention: forever,
 		}})
 	}
