@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/harborline/audit/caller"
@@ -99,11 +101,14 @@ func (a *attacker) forgePlaces() (err error) {
 		Place, Ticket []byte
 		Notes         []any
 	}
+	var mu sync.Mutex
 	device, answered := noise(16), 0
 	hello := func(node int, token string, place []byte, left bool) (w welcome) {
-		a.sent++
 		body, _ := json.Marshal(map[string]any{"protocol": 2, "stay": "78", "device": device, "place": place, "in_touch": place != nil && !left, "left": left})
-		if status, answer := a.Ask(node%len(a.Coordinators), "POST", "/v1/hello", token, body); status == 200 || status == 401 {
+		status, answer := a.Ask(node%len(a.Coordinators), "POST", "/v1/hello", token, body)
+		mu.Lock()
+		defer mu.Unlock()
+		if a.sent++; status == 200 || status == 401 {
 			answered++
 			json.Unmarshal(answer, &w)
 		}
@@ -127,12 +132,19 @@ func (a *attacker) forgePlaces() (err error) {
 	for i, token := range tokens {
 		place := places[i]
 		forged := append(flips(func() []byte { return slices.Clone(place) }, 0, len(place)), places[(i+1)%3], places[(i+2)%3], noise(len(place)), place[:len(place)-1])
+		var tries []func() error // side by side, since a Hello that gets no place may be held for 2 s
 		for n, place := range forged {
-			w := hello(n, token, place, false)
-			if err = errors.Join(unless(w.Seat == 0 && w.Ticket == nil && w.Notes == nil, "token %d was let in by % x", i, place), together(room, parties)); err != nil {
-				return err
-			}
-			time.Sleep(20 * time.Millisecond)
+			tries = append(tries, meanwhile(func() error {
+				w := hello(n, token, place, false)
+				return errors.Join(unless(w.Seat == 0 && w.Ticket == nil && w.Notes == nil, "token %d was let in by % x", i, place), together(room, parties))
+			}))
+			time.Sleep(25 * time.Millisecond)
+		}
+		for _, try := range tries {
+			err = cmp.Or(err, try())
+		}
+		if err != nil {
+			return err
 		}
 	}
 	err = unless(hello(0, lapsing, places[0], false).Seat != 0, "a true place was not honoured")

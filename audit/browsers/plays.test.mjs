@@ -1,4 +1,4 @@
-// Annexes and watches, in Chromium, with every node a process of its own. Run by scripts/audit-browsers.
+// Places and watches, in Chromium, with every node a process of its own. Run by scripts/audit-browsers.
 import assert from 'node:assert/strict';
 import {execFileSync, spawn} from 'node:child_process';
 import {mkdtempSync, readFileSync, readlinkSync, rmSync, writeFileSync} from 'node:fs';
@@ -73,46 +73,36 @@ async function undisturbed(t, pages, what, act) {
   assert.ok(Math.max(...gaps) <= 1500, `B5: gaps of ${gaps} ms as ${what}`);
 }
 
-// The first pair stops answering the coordinators, so its names and slots are given to a second.
-test('two pairs with the same slots are carried apart, through a failover and until one leaves', async t => {
+// No coordinator hears the pair any more, so only their relay can say that they are there.
+test('a pair that only a relay hears keeps its names, and talks on through a failover', async t => {
   const cluster = await stage(t);
-  for (const [i, relay] of cluster.relays.entries()) await relay.restart('--metrics', `127.0.0.1:${9100 + i}`);
-  const seats = async relay => Number((await (await fetch(`http://${relay.flag('--metrics')}/metrics`)).text()).match(/^harborline_relay_calls (\d+)/m)[1]);
   const [only, spare, third] = cluster.relays;
   [spare, third].forEach(relay => relay.kill());
   await sleep(6000);
   let deaf = false;
-  const pair = async how => [await party(cluster, t, 'tech', how), await party(cluster, t, 'clinic', how)];
-  const first = await pair({muzzled: () => deaf});
-  await sees(...first);
+  const pair = [await party(cluster, t, 'tech', {muzzled: () => deaf}), await party(cluster, t, 'clinic', {muzzled: () => deaf})];
+  await sees(...pair);
   await sleep(3000);
   deaf = true;
-  let second;
-  await undisturbed(t, first, 'the second pair came', async () => sees(...second = await pair()));
-  const all = [...first, ...second];
-  await sleep(3000);
-  assert.equal(await seats(only), 2, 'the call has an annex');
+  await undisturbed(t, pair, 'namesakes knocked', async () => {
+    await sleep(11000);
+    for (const name of ['tech', 'clinic']) await assert.rejects(party(cluster, t, name), /another device|in.use/, 'C10');
+  });
   await only.restart(); // there is no path until then
-  await undisturbed(t, all, 'their relay restarted', () => sleep(6000));
-  assert.equal(await seats(only), 2, 'the call has an annex again');
+  await undisturbed(t, pair, 'their relay restarted', () => sleep(6000));
   await spare.restart();
   await sleep(15000);
-  const pathsInUse = () => Promise.all(all.map(page => page.evaluate(() => records.findLast(({ev}) => ev == 'play').path)));
-  const paths = await pathsInUse(), [hit, other] = paths.at(-1) == `relay:${spare.flag('--id')}` ? [spare, only] : [only, spare]; // they may have moved by themselves
-  await undisturbed(t, all, 'their relay was killed', () => (hit.kill(), sleep(6000)));
+  const pathsInUse = () => Promise.all(pair.map(page => page.evaluate(() => records.findLast(({ev}) => ev == 'play').path)));
+  const paths = await pathsInUse(), hit = paths.at(-1) == `relay:${spare.flag('--id')}` ? spare : only; // they may have moved by themselves
+  await undisturbed(t, pair, 'their relay was killed', () => (hit.kill(), sleep(6000)));
   t.diagnostic(`they played by ${paths}, and then by ${await pathsInUse()}`);
-  assert.equal(await seats(other), 2, 'the call has an annex at the other relay');
-  await Promise.all(all.map((page, i) => page.evaluate(text => call.send(text), `from ${i}`)));
+  await Promise.all(pair.map((page, i) => page.evaluate(text => call.send(text), `from ${i}`)));
   await sleep(2000);
-  assert.deepEqual(await Promise.all(all.map(page => page.evaluate(() => self.messages))), [['from 1'], ['from 0'], ['from 3'], ['from 2']], 'C9');
-  const hangUp = pages => Promise.all(pages.map(page => page.evaluate(() => call.hangup())));
-  let reports;
-  await undisturbed(t, second, 'the first pair left', async () => [reports] = await Promise.all([hangUp(first), sleep(10000)]));
-  for (const ends of [reports, await hangUp(second)]) {
-    const [ours, theirs] = ends.map(({ledgers}) => ledgers.filter(l => l.captured).map(l => `${l.from} ${l.kind} ${l.captured} ${l.played} ${l.lost} ${l.confirmed}`).sort());
-    assert.deepEqual(ours, theirs, 'B4');
-    assert.ok(ours.length == 4 && ours.every(l => l.endsWith('true')), `B4: ${ours}`);
-  }
+  assert.deepEqual(await Promise.all(pair.map(page => page.evaluate(() => self.messages))), [['from 1'], ['from 0']], 'C9');
+  const ends = await Promise.all(pair.map(page => page.evaluate(() => call.hangup())));
+  const [ours, theirs] = ends.map(({ledgers}) => ledgers.filter(l => l.captured).map(l => `${l.from} ${l.kind} ${l.captured} ${l.played} ${l.lost} ${l.confirmed}`).sort());
+  assert.deepEqual(ours, theirs, 'B4');
+  assert.ok(ours.length == 4 && ours.every(l => l.endsWith('true')), `B4: ${ours}`);
 });
 
 /** Builds a relay that passes on no summons and unseats nobody. */
@@ -144,7 +134,7 @@ async function seesAfterRemoval(t, meanwhile, {watches = true} = {}) {
   const headers = {authorization: `Bearer ${cluster.run('token', '--operator', 'audit')}`}, asked = Date.now();
   const {statusCode} = await new Promise((resolve, reject) =>
     request(`https://${cluster.coordinators[0].flag('--peers').split(',')[0]}/v1/live/visit/guest?as_of=${Math.floor(Date.now() / 1000)}`, {method: 'DELETE', headers, rejectUnauthorized: false}, resolve).on('error', reject).end());
-  assert.ok([202, 204].includes(statusCode), `the removal got ${statusCode}`);
+  assert.equal(statusCode, 204);
   await sleep(6000);
   const ms = Math.round((await paints(guest)).at(-1) - asked);
   t.diagnostic(`its last picture came ${ms} ms after the DELETE was sent`);
