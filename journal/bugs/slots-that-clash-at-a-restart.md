@@ -12,7 +12,7 @@
 Those who were not yet talking changed slots quickly enough. But each then went on speaking to the slot's last run, under keys that its successor lacked, for 1 to 3 s. Those who talked never changed slots.
 
 **Fix.** A slot whose run has moved away, or is unaccepted and silent, is hailed too. A hail from a run that was answered draws a hail, and so a new offer.
-And a party that talks now [makes room](../../docs/protocol.md#making-room) if the two groups make one call. It goes on counting as talking, goes back if it does not find its peers, and does so at most three times.
+And a party that talks now makes room if the two groups make one call. It goes on counting as talking, goes back if it does not find its peers, and does so at most three times.
 
 **Test.** `TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds` and `TestPairsThatBeganApartJoinUpByThemselves` failed, and pass. On 200 seeds of the first, 74 took over 5 s and the slowest 7.7 s; with the hails, none did.
 New: `TestPairsJoinUpAndLoseNoMessageOrVerdict`, `TestLiarsMoveThoseWhoTalkOnlyThreeTimes` and `TestAPartyThatMadeRoomInVainGoesBack`.

@@ -6,7 +6,7 @@
 
 **Cause.** A seat had room for one holder of each slot, so a relay had to judge between two pairs that look alike. [No rule can](old-tickets-hold-a-standby.md).
 
-**Fix.** It carries both. The second pair gets an [annex](../../docs/protocol.md#annexes), which is an ordinary seat with another number, so the kernel's program is unchanged.
+**Fix.** It carries both. The second pair gets an annex, which is an ordinary seat with another number, so the kernel's program is unchanged.
 Parties that name each other are moved into one seat, all at once and with no packet lost. Those who have yet to meet name the holders in their notes, so set-up works too.
 
 **Test.** `TestTicketsThatWereLatelyRenewedDoNotHoldAStandby`, the first case, failed and passes. New: `TestACallMeetsAndFailsOverThoughOthersHoldItsSlotsAtEveryRelay` and the relay's `annex_test.go`.
