@@ -39,7 +39,7 @@ The review's p99 for ordinary calls was 3. Ours includes stays that dial as the 
 | 200,000 random sets of reports with no format, against `833328a`'s `Reconcile` | The same accounts |
 | The judge, on 27 scenarios | No promise broken |
 | 500 calls of the population, seed 550101, against `837035af` | Bad seconds 13.2% to 13.3%: +0.10 ± 0.17 points, before the first sound was mended (below) |
-| 72 calls whose link falls to 5 to 40 kbit/s behind 10 to 100 kB of queue, with 30 s to hang up | 22 leave a ledger unconfirmed, where 20 did. Both new ones are queued both ways |
+| 72 calls whose link falls to 5 to 40 kbit/s behind 10 to 100 kB of queue, with 30 s to hang up | 20 leave a ledger unconfirmed, as before. Without offers (below) it was 22 |
 
 The review expected 1,183 lines to become 550. They became about 1,690, which now includes the parts, the old format's 105 and what was spread over `presence.go`, `notes.go` and `peer.go`.
 The product grew by about 400 lines. The endpoint's top package went from 4,342 lines to 3,640, and `Endpoint` from 166 methods to 146. What shrank is the number of states, not the text.
@@ -47,7 +47,8 @@ The product grew by about 400 lines. The endpoint's top package went from 4,342 
 ## What failed, and wrong guesses
 
 - **Verdicts first.** The receiver's statement needs nothing from the sender, so at first it went in the first goodbye. Behind a deep queue the sender then confirmed 4,273 lost frames of which the receiver had announced 56. The count was true, but a confirmed ledger must match the receiver's own events.
-  Verdicts now follow the sender's word. That would add a trip to every hang-up, so a sender that has seen its peer still there within 400 ms of its own hang-up says what it owed at once.
+  Verdicts now follow the sender's word. That adds a trip. At first only a sender that had just seen its peer said at once what it owed, but behind a queue one of the two cannot see that.
+  On a downlink of 20 kbit/s, 24 hang-ups then took 6 to 27 s, and one did not settle. Now a sender *offers* all its frames, and a receiver that knows it stayed takes that: 3 to 24 s, and all settle.
 - **Frames from before dialling.** A restarted party writes the ticks that it missed, and they were owed a second time. They are now owed to nobody. That replaced the rule that a rejoin's ledger starts at its place.
 - **An exact start.** Two processes that start together dial a millisecond apart, and frame 0 then had no verdict. Two who dial within a second still answer for everything.
 - **Starting a receiver at the introduction's count** dropped the first 300 ms of sound in every call, since a sender passes on what is still in time. No test and no score showed it: a comparison of the records, line by line, did.
@@ -63,7 +64,7 @@ The product grew by about 400 lines. The endpoint's top package went from 4,342 
 - A page whose clock leaps before it has exchanged a word with its peer used to get an exact start, by believing a coordinator's clock. Those frames are now `unheard`. That belief was W2j.
 - The doubt that counts as lost is 1.5 s at either end. For parties that had met it was 20 frames at the end.
 - A stay that waits 5 s for its name loses those frames, as any slow set-up does.
-- Where no packet has passed lately, or both directions are queued, settling takes three one-way trips where it took two.
+- Parties that never met, or whose start is in doubt, need one more trip to settle.
 - A stay that never hears a word from a listed one has its frames `unheard` in that account until a coordinator says that the other has gone, which may be at its next check-in.
 
 ## Reports in parts

@@ -63,9 +63,10 @@ type Goodbye struct {
 	// Timed says that the writer knew true time to be Sent plus Offset.
 	Timed  bool
 	Offset clock.Offset
-	// Each of these is nil until it is final.
+	// Each of these is nil until it is final. But an Owed that is only Offered holds if the reader stayed as long as its Until.
 	Owed     *Owed
 	Verdicts *Verdicts
+	Offered  bool
 	// Content says that the writer needs nothing more from the reader.
 	Content bool
 	// Unfiled says that the writer heard of the reader only after writing its report, which has no ledger of it.
@@ -75,7 +76,7 @@ type Goodbye struct {
 
 // Append appends the goodbye.
 func (g Goodbye) Append(b []byte) []byte {
-	b = append(b, TagGoodbye, flags(g.Leaving, g.Timed, g.Owed != nil, g.Verdicts != nil, g.Content, g.Unfiled, g.ReceiveOnly))
+	b = append(b, TagGoodbye, flags(g.Leaving, g.Timed, g.Owed != nil, g.Verdicts != nil, g.Content, g.Unfiled, g.ReceiveOnly, g.Offered))
 	b = appendNumber(g.Sent.append(binary.BigEndian.AppendUint32(b, g.For)), len(g.Heard))
 	for _, c := range g.Heard {
 		b = c.Arrived.append(c.Sent.append(b))
@@ -101,7 +102,7 @@ func ParseGoodbye(b []byte) (Goodbye, []byte, error) {
 	r.byte()
 	has := r.byte()
 	g := Goodbye{
-		Leaving: has&1 != 0, Timed: has&2 != 0, Content: has&16 != 0, Unfiled: has&32 != 0, ReceiveOnly: has&64 != 0,
+		Leaving: has&1 != 0, Timed: has&2 != 0, Content: has&16 != 0, Unfiled: has&32 != 0, ReceiveOnly: has&64 != 0, Offered: has&128 != 0,
 		For: r.uint32(), Sent: r.reading(),
 	}
 	for range r.upTo(MostCrossings) {

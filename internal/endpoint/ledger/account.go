@@ -222,7 +222,7 @@ func (a *Account) rule(now time.Duration) {
 		if !ok || a.receiveOnly || float64(l.Lost-ours.Lost) > maxRate*(now.Seconds()+10) {
 			continue
 		}
-		a.settled[s] = l
+		a.settled[s], a.mine.Verdicts.First[s], a.mine.Verdicts.Lost[s] = l, uint32(l.First), uint32(l.Lost)
 		for n := l.First; n < l.First+l.Captured; n++ {
 			if n < ours.First || n >= ours.First+ours.Played+ours.Lost {
 				a.book.Events(now, event.Lost{From: a.Party, Stay: a.index, Kind: kind, Frame: uint32(n), Why: event.Incomplete})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/frame"
 )
 
 const (
@@ -40,6 +41,8 @@ type Contact struct {
 // An exchange is how far two stays have got with their goodbyes. We stop playing, say what we owed, rule on what we were owed, and close.
 type exchange struct {
 	mine, theirs body.Goodbye
+	// offer is what we owe if the stay was there until we hung up. It knows that sooner than we can, which saves a trip.
+	offer *body.Owed
 	// heard says that a goodbye has come, the first at heardAt, and byNote that one came that way.
 	heard, byNote   bool
 	heardAt         time.Duration
@@ -86,6 +89,9 @@ func (a *Account) Hear(now time.Duration, g body.Goodbye, inNote bool) {
 	}
 	if g.Sent.At > t.Sent.At {
 		t.Sent, a.asked = g.Sent, a.asked || inNote && (g.Owed == nil || a.mine.Owed == nil)
+	}
+	if g.Offered && g.Owed != nil && a.overlap.theirClock(a.end(now))+frame.Deadline < g.Owed.Until {
+		g.Owed = nil
 	}
 	t.Owed, t.Verdicts = cmp.Or(t.Owed, g.Owed), cmp.Or(t.Verdicts, g.Verdicts)
 	t.Leaving, t.Content, t.Unfiled = t.Leaving || g.Leaving, t.Content || g.Content, t.Unfiled || g.Unfiled
@@ -146,6 +152,9 @@ func (a *Account) state(now time.Duration) {
 	if a.mine.Owed == nil && a.knowsEnough(now) {
 		a.mine.Owed = a.owed(now)
 	}
+	if a.offer == nil && a.mine.Owed == nil && a.book.hungUp {
+		a.offer = a.owedIfItStayed(now)
+	}
 }
 
 // final reports whether a goodbye has all that its writer will ever say of the ledgers.
@@ -162,9 +171,9 @@ func (a *Account) stop(now time.Duration) {
 func (a *Account) knowsEnough(now time.Duration) bool {
 	joined, left := a.shared(now)
 	switch {
-	case !a.heard: // if it was still there as we hung up, no goodbye can change the count
-		return a.met && joined.doubt() == 0 && a.overlap.left.least > a.together(now)
-	case a.theirs.Content, now > max(a.heardAt, a.since)+measureFor:
+	case !a.heard:
+		return false
+	case a.theirs.Content, a.theirs.Verdicts != nil, now > max(a.heardAt, a.since)+measureFor:
 		return true
 	}
 	return joined.doubt()+left.doubt() == 0 || a.overlap.roundTrip(a.book.leaps.read(now), a.theirs.Sent) <= tolerance
@@ -227,6 +236,9 @@ func (a *Account) goodbye(now time.Duration) body.Goodbye {
 	b, g := a.book, a.mine
 	g.For, g.Sent, g.Left, g.Heard, g.ReceiveOnly = a.Tag, b.leaps.read(now), b.left, slices.Clone(a.overlap.in), b.ReceiveOnly
 	g.Offset, g.Timed = b.TrueTime(now)
+	if g.Owed == nil && a.offer != nil {
+		g.Owed, g.Offered = a.offer, true
+	}
 	return g
 }
 

@@ -78,6 +78,9 @@ func (a *Account) owed(now time.Duration) *body.Owed {
 	if o.First = o.MayFirst; joined.doubt() > 0 {
 		o.First = count(joined.most, b.history.By)
 	}
+	if a.offer != nil { // the stay may have ruled from there
+		o.MayFirst, o.First = a.offer.First, a.offer.First
+	}
 	if o.End = o.MayEnd; left.doubt() > 0 {
 		o.End = count(left.least, b.history.Before)
 	}
@@ -89,6 +92,15 @@ func (a *Account) owed(now time.Duration) *body.Owed {
 		o.Until = end.At
 	}
 	return o
+}
+
+// owedIfItStayed returns nil while the start is in doubt.
+func (a *Account) owedIfItStayed(now time.Duration) *body.Owed {
+	if joined, _ := a.shared(now); !a.met || a.replaced || joined.doubt() > 0 {
+		return nil
+	}
+	first, all := a.owed(now).First, a.book.captured
+	return &body.Owed{MayFirst: first, First: first, End: all, MayEnd: all, Total: all, Until: a.book.left.At}
 }
 
 // sent is one stream's part of what a sender knows, as a report has it.
