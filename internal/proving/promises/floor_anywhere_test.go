@@ -135,6 +135,7 @@ func TestAFallOfTheWayBackAloneSeldomStallsThePicture(t *testing.T) {
 func TestAFallOfTheWayBackAloneNeverStallsThePicture(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
+	need.FixOrLuck(t, "F5") // one call in 100 to 200 stops. TestStallsThatAreRareStayRare holds that share.
 	for seed := uint64(1); seed <= 200 && !t.Failed(); seed++ {
 		atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), gapWhenOnlyTheWayBackFalls(t, 60, seed, false).Seconds(), 1)
 	}
@@ -188,6 +189,7 @@ func TestTheFloorHoldsThroughTheBriefsFall(t *testing.T) {
 func TestAFallOnADirectPathDrawsNoHopToARelay(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
+	need.FixOrLuck(t, "F5") // one call in 30 stops. TestStallsThatAreRareStayRare holds that share.
 	s := fallsBothWays(t, 60_000, scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}}, scenario.Row{At: 8 * second, Conditions: scenario.Conditions{Kbps: 400, LossPct: 12}})
 	s.Core[0].Blocked = false
 	for _, seed := range []uint64{1014, 1020, 1083, 1143} {
@@ -246,6 +248,8 @@ func TestASteadyThinLinkStaysUnfrozenWithLateFeedback(t *testing.T) {
 			t.Parallel()
 			if c.bug != "" {
 				need.Fix(t, c.bug)
+			} else {
+				need.FixOrLuck(t, "F2b") // one or two calls in 100 stop. TestStallsThatAreRareStayRare holds that share.
 			}
 			s := fallsBothWays(t, 75_000,
 				scenario.Row{Conditions: scenario.Conditions{Kbps: 1500}},

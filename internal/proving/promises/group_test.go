@@ -148,17 +148,26 @@ func TestAGroupOutlivesItsRegionWithAThinUplinkOverTLS(t *testing.T) {
 	}
 }
 
-// The slowest stream takes about 905 ms, and one call's strays from that by 160.
+// The slowest stream takes about 905 ms, and one call's strays from that by 160. About one call in a hundred is late.
 func TestManyGroupsOutliveTheirRegionWithAThinUplinkOverTLS(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
 	const seeds = 24
-	s, mean := groupWithAThinUplinkOverTLS(t), 0.0
+	s, mean, late := groupWithAThinUplinkOverTLS(t), 0.0, 0.0
 	for seed := range uint64(seeds) {
 		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
 		call.Run(9 * time.Second)
 		call.Kill("region:eu")
-		mean += float64(slices.Max(call.Finish().FailoverMs)) / seeds
+		verdict := call.Verdict()
+		if mean += float64(slices.Max(verdict.FailoverMs)) / seeds; len(verdict.Broken) > 0 {
+			late++
+		}
+		for _, f := range verdict.Broken {
+			if f.Stall == nil {
+				t.Errorf("seed %d: %s: %s", seed+1, f.Name, f.What)
+			}
+		}
 	}
+	atMost(t, "the number of calls that resumed late, of 24,", late, 2)
 	atMost(t, "the slowest stream's mean failover, in ms,", mean, 1000)
 }

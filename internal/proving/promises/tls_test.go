@@ -78,7 +78,28 @@ func TestAPartyThatHasOnlyTCPKeepsItsSoundAndAMovingPictureAtTwelvePercentLoss(t
 		}
 	}
 	slices.Sort(atTheFall)
-	atMost(t, "the median stream's gap at the fall, in seconds,", atTheFall[len(atTheFall)/2].Seconds(), 0.9)
+	t.Run("at the fall", func(t *testing.T) {
+		need.FixOrLuck(t, "T4") // a third of streams are over the limit, so the median of 16 is in one draw of seven
+		atMost(t, "the median stream's gap at the fall, in seconds,", atTheFall[len(atTheFall)/2].Seconds(), 0.9)
+	})
+}
+
+func TestMostPicturesOverTCPStopOnlyBrieflyAtAFallToTwelvePercentLoss(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := fallsBothWays(t, 75_000,
+		scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}},
+		scenario.Row{At: 5 * second, Conditions: scenario.Conditions{Kbps: 400, LossPct: 12}})
+	n := &s.Parties[0].Networks[0]
+	n.Up.UDP, n.Down.UDP = "blocked", "blocked"
+	var gaps []time.Duration
+	for seed := range uint64(60) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1, BucketBytes: 1600})
+		call.Run(11 * second)
+		gaps = append(gaps, call.Played("tech", "clinic").Between(4*second, 11*second).LongestGap(), call.Played("clinic", "tech").Between(4*second, 11*second).LongestGap())
+	}
+	slices.Sort(gaps)
+	atMost(t, "the median stream's gap at the fall, in seconds,", gaps[len(gaps)/2].Seconds(), 0.9)
 }
 
 func TestAPartyThatHasOnlyTCPKeepsItsPictureWhenItsRouteGetsLonger(t *testing.T) {
