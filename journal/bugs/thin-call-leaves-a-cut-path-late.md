@@ -35,3 +35,4 @@ In the other, late news of old probes made a wide uplink seem as thin as was vou
 **Mended later.** A direct path that is in doubt while a relay between the same networks is still heard now counts as 0.25 alive, since no access link can be to blame. The direct path also vouches for how little its links waver.
 Of 300 streams on fresh seeds, at 400 and 2,000 kbit/s, none stops for over 1.5 s, from 7 that did for up to 3.6 s. On the seeds that were tuned on, the first part alone took 6 of 56 to 1 of 112. Both calls have lost their marks.
 Behind a bucket of 32 kB about 2 streams in 100 still stop, for up to 2.3 s, which is listed with F2b.
+Behind a plain queue one stream in about 200 still stops for just over 1.5 s. One such call is in the test, so that case is marked, and another test holds the share.
