@@ -325,6 +325,16 @@ func TestAPolicerThatFitsNoBucketIsFoundSoon(t *testing.T) {
 	atMost(t, "the longest gap in seconds", gapBehindALossyPolicer(t, 29).Seconds(), 3)
 }
 
+// It takes 5 s of such loss to guess a policer whose losses fit no bucket.
+func TestAPolicerWithLossAndLateFeedbackNeverStopsThePictureForASecond(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.FixOrLuck(t, "F2g")
+	for seed := uint64(1); seed <= 100 && !t.Failed(); seed++ {
+		atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), gapBehindALossyPolicer(t, seed).Seconds(), 1)
+	}
+}
+
 // In these calls no stretch of the losses is ever even.
 func TestAPolicerThatFitsNoBucketIsFoundInTheEnd(t *testing.T) {
 	need.Time(t)

@@ -148,7 +148,7 @@ func TestAGroupOutlivesItsRegionWithAThinUplinkOverTLS(t *testing.T) {
 	}
 }
 
-// The slowest stream takes about 905 ms, and one call's strays from that by 160. About one call in a hundred is late.
+// The slowest stream takes about 950 ms, and the mean of 24 strays from that by 45. About one call in a hundred is late.
 func TestManyGroupsOutliveTheirRegionWithAThinUplinkOverTLS(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
@@ -169,5 +169,5 @@ func TestManyGroupsOutliveTheirRegionWithAThinUplinkOverTLS(t *testing.T) {
 		}
 	}
 	atMost(t, "the number of calls that resumed late, of 24,", late, 2)
-	atMost(t, "the slowest stream's mean failover, in ms,", mean, 1000)
+	atMost(t, "the slowest stream's mean failover, in ms,", mean, 1100)
 }

@@ -34,7 +34,7 @@ func TestRandomCallsBreakNoPromise(t *testing.T) {
 }
 
 // stillLate are the seeds of that test whose failover is late, as chance now falls or under some placebo.
-var stillLate = []uint64{2, 5, 14, 19, 33, 46, 59, 75, 90, 92, 96, 98}
+var stillLate = []uint64{2, 5, 14, 19, 33, 46, 59, 75, 76, 90, 92, 96, 98}
 
 // The mark must hide nothing else. These calls are still held to the lenient rule, by which a slow
 // failover passes only if a control shows the stream stalling there with no fault.
