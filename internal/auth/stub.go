@@ -51,6 +51,11 @@ func (k *Keys) VerifyStub(token string, now time.Time) (Claims, error) {
 	return k.verifyAnyAudience(token, now) // a waiting report must not be stranded by its token's aud
 }
 
+// IsStubOf reports whether a token is a stub that was given to a stay, which therefore had a place.
+func (k *Keys) IsStubOf(token, signer string, stay uint64) bool {
+	return hmac.Equal([]byte(markOf(token)), []byte(k.StubMark(token, signer, stay)))
+}
+
 func markOf(token string) string { return token[strings.LastIndexByte(token, '.')+1:] }
 
 func signedPart(token string) string { return token[:max(strings.LastIndexByte(token, '.'), 0)] }

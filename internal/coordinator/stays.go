@@ -10,11 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/report"
@@ -142,6 +144,26 @@ func (s *server) endStays(ctx context.Context, ids ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, endPatience)
 	defer cancel()
 	return s.commit(ctx, entries...)
+}
+
+// endLostStay tells of the leave of a stay that has filed, if the roster may never have had it: it began before an upgrade or a restore.
+// Its stub proves that it had a place. If its leave was told of after all, the event only comes again, with the same id.
+func (s *server) endLostStay(r *http.Request, who auth.Claims, id string) {
+	issued := who.Issued.Unix()
+	stay, err := strconv.ParseUint(strings.TrimPrefix(id, report.Prefix(who.Call, who.Party, issued)), 16, 64) // a part is not the end
+	if err != nil || !s.keys.IsStubOf(r.Header.Get("Authorization")[len("Bearer "):], who.Signer, stay) {
+		return
+	}
+	mayLack := func(all *roster.State) bool {
+		slots := all.Call(who.Call).Slots
+		return issued <= seconds(all.Founded) && !slices.ContainsFunc(slots[:], func(m *roster.Member) bool { return m != nil && m.ReportID(who.Call) == id })
+	}
+	if read(s.lobby, mayLack) {
+		ctx, cancel := context.WithTimeout(r.Context(), endPatience)
+		defer cancel()
+		lost := &roster.Lost{Party: who.Party, Issued: issued}
+		s.commit(ctx, roster.Entry{Leave: &roster.Leave{Call: who.Call, Stay: roster.Stay{Number: stay}, Why: roster.Filed, Lost: lost}})
+	}
 }
 
 // storeStays goes through another coordinator if it must, since the roster's leader may have a store that is shut.

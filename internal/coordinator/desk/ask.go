@@ -105,6 +105,8 @@ func (d *Desk) propose(now time.Duration, a *asker) []roster.Entry {
 		l := &roster.Leave{Call: who.Call, Stay: a.stay, Why: roster.HungUp}
 		if m := a.call.member(a.stay); a.shown == nil && (m == nil || !m.came) {
 			l.Claim = roster.Withdrawn
+		} else if a.shown != nil && a.shown.Version < d.roster.Founded {
+			l.Lost = &roster.Lost{Party: who.Party, Issued: seconds(who.Issued), Returns: a.shown.Returns}
 		}
 		a.due = now + proposeAgain
 		return []roster.Entry{{Leave: l}}
@@ -121,7 +123,8 @@ func (d *Desk) propose(now time.Duration, a *asker) []roster.Entry {
 	if m := a.call.find(func(m *member) bool { return m.Version == j.Replaces }); m != nil {
 		j.Unclaimed = m.heard != 0 && !m.came
 	}
-	j.Idle = d.roster.Doubts(who.Call) && a.shown == nil && !d.relays.census.seats[d.Seat(who.Call)]
+	heard := func(seat uint32) bool { return d.relays.census.seats[seat] }
+	j.Idle = d.roster.Doubts(who.Call) && a.shown == nil && !slices.ContainsFunc(d.seats(who.Call), heard)
 	a.due = now + proposeAgain
 	return []roster.Entry{{Join: j}}
 }

@@ -14,7 +14,7 @@ import (
 // A member is the newest holder of a slot that this desk knows of, and what it has said here.
 type member struct {
 	roster.Member
-	// first is the version of its first place, and left, unless it is 0, the call's when it ended.
+	// first is the version of its first place, as Joined is the date. left, unless it is 0, is the call's version when it ended.
 	first, left time.Duration
 	// out says that it did not end by itself, and so is not here to settle.
 	out bool
@@ -82,8 +82,8 @@ func (d *Desk) follow(now time.Duration, c *call) {
 }
 
 // believe takes a place that is newer than any that this desk's roster has: that is behind, or has lost it.
-func (d *Desk) believe(c *call, who Caller, h meet.Hello, shown roster.Place) {
-	r := roster.Member{Badge: who.badge(h), Number: h.Stay, Place: shown}
+func (d *Desk) believe(now time.Duration, c *call, who Caller, h meet.Hello, shown roster.Place) {
+	r := roster.Member{Badge: who.badge(h), Number: h.Stay, Place: shown, Joined: min(now, shown.Version)}
 	end, ended := d.roster.Ended(c.id, r.Stay())
 	if lost := end.Final || ended && end.Returns >= shown.Returns; !lost && c.outdoneBy(r) {
 		c.seat(r).believed = true
@@ -104,7 +104,7 @@ func (c *call) seat(r roster.Member) *member {
 	n := &member{Member: r, first: r.Version}
 	for _, m := range c.slots {
 		if m != nil && m.Stay() == r.Stay() {
-			n.first, n.came = m.first, m.came
+			n.first, n.Joined, n.came = m.first, m.Joined, m.came
 		}
 		if m != nil && (m.Slot == r.Slot || m.Party == r.Party) {
 			c.putOut(m, r.Version)

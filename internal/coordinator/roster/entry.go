@@ -57,6 +57,15 @@ type Leave struct {
 	// Version, unless it is 0, is the only place that is lost. The stay may then come back.
 	Version time.Duration `json:"version,omitempty"`
 	Claim   Claim         `json:"claim,omitempty"`
+	// Lost is set if its place is from an earlier history. The backend may have been told of a join that this one lacks.
+	Lost *Lost `json:"lost,omitempty"`
+}
+
+// Lost is the rest of what the event of such a leave needs.
+type Lost struct {
+	Party   string `json:"party"`
+	Issued  int64  `json:"issued"`
+	Returns int    `json:"returns,omitempty"`
 }
 
 // A Claim is what is known of whether a stay took the place that it was granted. The answer may have been lost.

@@ -12,6 +12,8 @@ func (s *State) join(j *Join) {
 	end, ended := s.Ended(j.Call, j.Stay())
 	if end.Final || s.Void(j.Call, j.Badge) != "" {
 		return
+	} else if j.Badge.Signer != "" && s.Lacks(j.Badge.Signer) { // the roster may have lost its revocation
+		return
 	}
 	lost := j.Shown != nil && (!ended || end.Returns < j.Shown.Returns) // by the roster, and not by its party
 	if lost && s.Recovering() && c.outdoneBy(j) {
@@ -137,10 +139,13 @@ func (s *State) vacate(call string, c *Call, m *Member, end End, claim Claim) {
 func (s *State) leave(l *Leave) {
 	c := s.calls[l.Call]
 	m, end := c.Member(l.Stay), End{Why: l.Why, Final: l.Version == 0}
-	switch was, _ := s.Ended(l.Call, l.Stay); {
+	switch was, ended := s.Ended(l.Call, l.Stay); {
 	case m == nil && end.Final && !was.Final: // it may have outrun its Join
 		s.ended.add(l.Call, l.Stay, end)
 		s.changes = append(s.changes, Change{Call: l.Call})
+		if lost := l.Lost; lost != nil && (!ended || was.Returns < lost.Returns) {
+			s.outbox.add(Event{At: s.date, Call: l.Call, Party: lost.Party, Stay: l.Stay.Number, Issued: lost.Issued, Returns: lost.Returns, Left: l.Why})
+		}
 	case m == nil, l.Why == InUse, l.Why == Full: // a refusal is too late for one that has got in
 	case end.Final || l.Version == m.Version:
 		s.vacate(l.Call, &c, m, end, l.Claim)
