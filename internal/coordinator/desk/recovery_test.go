@@ -1,10 +1,14 @@
 package desk_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // lose empties every disk, while a relay hears one seat.
@@ -72,5 +76,74 @@ func TestPartiesMeetInARoomThatWasLastLeftWhileTheDateWasAhead(t *testing.T) {
 	a.enter()
 	if w := b.enter(); len(w.Notes) != 1 || w.Apart != "" {
 		t.Errorf("it has %d notes, and is told %q", len(w.Notes), w.Apart)
+	}
+}
+
+// While the roster is new, it would put back any true place.
+func TestAPlaceThatIsAlteredOrAnothersIsNotPutBack(t *testing.T) {
+	c := newCluster(t, 0)
+	a := c.dial("a", "phone")
+	c.lose(a.enter().Seat)
+	lies := []func(*guest){
+		func(g *guest) { g.Call = "other" },
+		func(g *guest) { g.Party = "other" },
+		func(g *guest) { g.Stay++ },
+		func(g *guest) { g.Device = []byte("other") },
+		func(g *guest) { g.Key = []byte("other") },
+		func(g *guest) { g.Issued += time.Second },
+	}
+	for i := range a.Place {
+		lies = append(lies, func(g *guest) { g.Place = slices.Clone(g.Place); g.Place[i] ^= 1 })
+	}
+	for i, lie := range lies {
+		g := *a
+		lie(&g)
+		if _, shown := c.nodes[0].desk.Removals(g.Caller, g.Hello); shown {
+			t.Errorf("lie %d is believed", i)
+		}
+	}
+	if _, shown := desk.New(desk.Config{Secret: []byte("another cluster's")}).Removals(a.Caller, a.Hello); shown {
+		t.Error("another cluster believes it")
+	}
+	a.say()
+	c.run(time.Second)
+	c.wantTold("a", "joined 0")
+}
+
+// Its stay ended so long ago that the roster has forgotten how.
+func TestAnOldPlacePutsNobodyOutAfterTheRosterIsLost(t *testing.T) {
+	c := newCluster(t, 0)
+	old := c.dial("a", "phone")
+	old.enter()
+	c.run(30 * time.Minute)
+	in := c.gather("a", "b", "c", "d")
+	_, w := in[0].say()
+	c.lose(w.Seat)
+	old.say()
+	c.run(time.Second)
+	for _, g := range in {
+		g.say()
+	}
+	c.run(time.Second)
+	for _, g := range in {
+		if _, w := g.say(); w.Pending || w.Refused != "" || w.Place != nil {
+			t.Errorf("%s got %+v", g.Party, w)
+		}
+	}
+}
+
+// The other two coordinators know that the call is under way.
+func TestANamesakeDoesNotPutOutATalkerThroughADeskThatHearsNoRelay(t *testing.T) {
+	need.Fix(t, "RR1")
+	c := newCluster(t, 0)
+	a := c.dial("a", "phone")
+	seat := a.enter().Seat
+	c.wipe()
+	for _, n := range c.nodes[:2] {
+		n.desk.Seats(c.now(), "eu-0", []uint32{seat})
+	}
+	namesake := c.dial("a", "laptop")
+	if namesake.at = 2; namesake.ask(a).Refused != meet.InUse {
+		t.Errorf("the backend is told %q", c.told("a"))
 	}
 }
