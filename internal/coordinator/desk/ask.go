@@ -123,8 +123,7 @@ func (d *Desk) propose(now time.Duration, a *asker) []roster.Entry {
 	if m := a.call.find(func(m *member) bool { return m.Version == j.Replaces }); m != nil {
 		j.Unclaimed = m.heard != 0 && !m.came
 	}
-	heard := func(seat uint32) bool { return d.relays.census.seats[seat] }
-	j.Idle = d.roster.Doubts(who.Call) && a.shown == nil && !slices.ContainsFunc(d.seats(who.Call), heard)
+	j.Idle = d.roster.Doubts(who.Call) && a.shown == nil && d.relays.census.idle(d.seats(who.Call))
 	a.due = now + proposeAgain
 	return []roster.Entry{{Join: j}}
 }

@@ -113,7 +113,11 @@ func (d *Desk) Tick(now, earliest time.Duration) (proposals, verdicts []roster.E
 }
 
 // Testify returns what to tell the leader's Hear, every roster.TellEvery and even if there is no leader.
-func (d *Desk) Testify(now time.Duration) roster.Testimony { return d.witness.Testify(now) }
+func (d *Desk) Testify(now time.Duration) roster.Testimony {
+	t := d.witness.Testify(now)
+	t.Census = len(d.relays.census.relays)
+	return t
+}
 
 // Hear reports false if this coordinator does not lead.
 func (d *Desk) Hear(now time.Duration, t roster.Testimony) (roster.Receipt, bool) {
@@ -124,4 +128,7 @@ func (d *Desk) Hear(now time.Duration, t roster.Testimony) (roster.Receipt, bool
 }
 
 // Receive takes what the leader's Hear returned.
-func (d *Desk) Receive(now time.Duration, r roster.Receipt) { d.witness.Take(now, r) }
+func (d *Desk) Receive(now time.Duration, r roster.Receipt) {
+	d.witness.Take(now, r)
+	d.relays.census.most = r.Census
+}

@@ -3,6 +3,7 @@ package desk
 import (
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -108,6 +109,13 @@ type census struct {
 	began, founded time.Duration
 	relays         map[string]bool
 	seats          map[uint32]bool
+	// most is how many relays have answered the coordinator that has heard most.
+	most int
+}
+
+// idle reports whether no relay hears any of some seats. A desk that has missed a relay cannot say.
+func (c *census) idle(seats []uint32) bool {
+	return len(c.relays) >= c.most && !slices.ContainsFunc(seats, func(seat uint32) bool { return c.seats[seat] })
 }
 
 func newCensus(now time.Duration) census {

@@ -8,7 +8,6 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // lose empties every disk, while a relay hears one seat.
@@ -134,7 +133,6 @@ func TestAnOldPlacePutsNobodyOutAfterTheRosterIsLost(t *testing.T) {
 
 // The other two coordinators know that the call is under way.
 func TestANamesakeDoesNotPutOutATalkerThroughADeskThatHearsNoRelay(t *testing.T) {
-	need.Fix(t, "RR1")
 	c := newCluster(t, 0)
 	a := c.dial("a", "phone")
 	seat := a.enter().Seat
@@ -142,6 +140,7 @@ func TestANamesakeDoesNotPutOutATalkerThroughADeskThatHearsNoRelay(t *testing.T)
 	for _, n := range c.nodes[:2] {
 		n.desk.Seats(c.now(), "eu-0", []uint32{seat})
 	}
+	c.run(3 * roster.TellEvery)
 	namesake := c.dial("a", "laptop")
 	if namesake.at = 2; namesake.ask(a).Refused != meet.InUse {
 		t.Errorf("the backend is told %q", c.told("a"))

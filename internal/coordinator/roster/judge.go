@@ -60,6 +60,7 @@ type Judge struct {
 	began   time.Duration
 	through []time.Duration
 	files   []*Listed
+	census  int
 	lives   map[lifeKey]*life
 	rolls   map[string][]*asker
 	// suspects are the calls that are yet to have a roll called for a party that may have crashed.
@@ -77,7 +78,8 @@ func NewJudge(now time.Duration, s *State, coordinators int) *Judge {
 
 // Hear takes any coordinator's testimony, this one's too.
 func (j *Judge) Hear(now time.Duration, t Testimony) Receipt {
-	r := Receipt{Epoch: j.began, Now: now}
+	j.census = max(j.census, t.Census)
+	r := Receipt{Epoch: j.began, Now: now, Census: j.census}
 	if t.From < 0 || t.From >= len(j.through) {
 		return r
 	}

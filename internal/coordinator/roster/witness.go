@@ -35,6 +35,8 @@ type Testimony struct {
 	Words   []Word        `json:"words,omitempty"`
 	// Files, if set, are its backends' keys.
 	Files *Listed `json:"files,omitempty"`
+	// Census is how many relays have told it which seats they hear, since the history began.
+	Census int `json:"census,omitempty"`
 	// Count is how many words it has ever had, up to the last of these.
 	Count uint64 `json:"count"`
 }
@@ -44,6 +46,8 @@ type Receipt struct {
 	Epoch time.Duration `json:"epoch"`
 	Now   time.Duration `json:"now"`
 	Count uint64        `json:"count"`
+	// Census is the most that any coordinator has testified to.
+	Census int `json:"census,omitempty"`
 }
 
 // A Witness keeps what one coordinator hears until the leader has it.
