@@ -170,4 +170,9 @@ func TestManyGroupsOutliveTheirRegionWithAThinUplinkOverTLS(t *testing.T) {
 	}
 	atMost(t, "the number of calls that resumed late, of 24,", late, 2)
 	atMost(t, "the slowest stream's mean failover, in ms,", mean, 1100)
+	t.Run("none is late, and the mean leaves slack", func(t *testing.T) {
+		need.FixOrLuck(t, "T3")
+		atMost(t, "the number of calls that resumed late, of 24,", late, 0)
+		atMost(t, "the slowest stream's mean failover, in ms,", mean, 1000)
+	})
 }
