@@ -1,0 +1,85 @@
+# Are the replaced fault tests as strict?
+
+**The problem.** Since `833328a`, places are granted by [a roster](roster.md), webhooks come from the logs, and ledgers are [settled by one function](settling.md). About 130 test functions went or were renamed, and many more changed.
+A fault test may only be replaced by one as strict, so an independent review compared each at `833328a` with its successor. It had under half an hour.
+
+**The method.** Compare tests function by function, since most had moved. Then break each fix and run its test ("broken", below). For bugs that one seed held, draw fresh seeds at both commits.
+It found one successor that did not need the store's record of stays, and several guarantees that had lost their tests. The restored tests show no wrong answer and no lost data.
+Another review has meanwhile shown that **A5 and V2b are only narrowed,** in `coordinator/recovery_test.go`: both come back when most disks are lost.
+
+## Bugs that are called fixed
+
+| Id | The successor | Checked by |
+|---|---|---|
+| A5 | **Weaker than it looked.** No call reconciles while the roster lists a party of it, and its crashed parties were still listed. So it passed with nothing copied to the store, and only one other of the stays' tests failed. The endpoint's successor loses disks one by one, not at once, and applies a rule of its own. | Broken; two tests added |
+| K10b | As strict, for a crash, a restart and an outage. The lone coordinator's case is gone with C17. | Broken |
+| G12b, G4b, P15b, Z1b | The same faults and limits. | Broken |
+| S24 | As strict: the stay ends. A changed client is dropped within 8 s. | Broken |
+| P1b | Stricter in numbers. Thieves now have only earlier grants, as the roster gives no later one for a slot in use. | Broken |
+| J5 | The same 20 s, but the test called the desk itself, so nothing held the coordinator's part. | Broken; one test added |
+| G8b | Now through a whole restore. With adoption off, `TestARestoreRegains…/5` fails, but `TestAWrongRestore…/0` passes; why was not traced. | Broken |
+| W2e, W2j | Stricter in what must agree. Frames in doubt may now be `unheard`, by design. | Broken |
+| W2i, L5, H5, L2 | Unchanged or stricter, and they failed at `833328a`. | Read |
+| V2b | The same fault, but it passes only because a lone coordinator now admits nobody. So does its unmarked twin with an empty disk, which hid that two empty ones admit that token. | Read |
+| A11, U6b, V3b, Z6b | The same faults, as far as they can still be made. | Read |
+| G20, G13 | The request that caused them now gets a 400. | Read |
+| E23, S21b | As strict, and with more events. | Read |
+
+The sender's bugs were mostly held by one or two seeds, and any change draws those anew. These are failing calls of each test's own scenario and limit, from seed 770001.
+
+| Id | `833328a` | `61f7d55d` | Verdict |
+|---|---|---|---|
+| R15d | 13 of 40 | 0 | Fixed in this scenario. |
+| J4 | 26 of 200 | 0 | Fixed. |
+| T3h | 9 of 300 | 0, and 1 a few commits before | Much rarer, and still open. |
+| J6 | 2 of 120 | 0 | Too few to show a fix. |
+| F2b, behind 32 kB | 37 of 60 | 0, and 2 a few commits before | Much rarer. Behind 1.6 kB it still fails. |
+| F2g | 3 of 400 | 2, for 3.6 and 4.8 s | **Not fixed,** though its one seed passes. |
+| F2f | 8 of 120 | 5 | Its new mark is for an old bug. |
+
+## Bugs that became limits
+
+All were read, and V1's was broken.
+
+| Id | The successor |
+|---|---|
+| V1 | Two of three make the same fault, and require `untold`. The third wiped every disk, and now only restarts. After a wipe the party is not listed until it checks in, so only `complete_since` says anything. |
+| U2 | Unchanged, and still marked. |
+| M2b | The same call. Each frame's true age is within `Age + Assumed`, and some must be late. |
+| W4b | No tool is behind in it. It requires that every frame says that nothing bounds its age, which covers that. |
+| Z3, W2f, E4c, E4d | The same faults. They require what the product says, and no wrong count. |
+| E8b | The same queues, and no wrong count. That the store then settles is asserted only for Z3's sleep. |
+
+## Deleted or loosened
+
+| What | Verdict |
+|---|---|
+| The endpoint's `troubles` wait for an election before anyone dials, and keep a majority | Nothing justified the wait. **Restored** in `endpoint/election_test.go`, with C17's 5 and 15 s: a late, a fifth, a second and the same device, old places, and no majority. All pass, on three sets of seeds. |
+| A sleeper or its successor may win | **Restored** for a successor that has its place, through each upset. |
+| A slot comes free though every desk restarts each 2 s | Given up with C17: no leader lasts for a roll. **Restored** for one desk that does so. |
+| Pairs that join up lose no message or verdict | **Restored,** for parties that join as desks restart. |
+| The annexes' tests of races, replays and removals | They also held for plain slots. **Restored** in `relay/contest_test.go`. |
+| The rest of the annexes, rooms, lures, queues and spools | Gone with what they tested. |
+| No refusal disturbs those who talk | Changed with C10. A party now believes any one coordinator's refusal, and any later grant. No test gives it a spoilt one. |
+| A `DELETE` voids a token that was dated ahead | Gone with `as_of`. By a clock that is behind the token's, it gets 204 and the party stays. The manual says which clock to use. |
+| A coordinator that cannot save its places still sets up calls | No longer so if its roster's disk has failed. **S5 still promises it,** and is not among the changed promises. |
+| `TestManyGroupsOutliveTheirRegion…`, loosened after it failed | Against the rule. **Restored** as a subtest marked T3: one call of 24 is late, and the mean is 1,018 ms. |
+| `TestAPictureIsSharpSoonAfterItsLinkWidens`, from 14 of 24 to 11 | Not needed: its cases give 20 to 24, so 14 should be put back. |
+| A stray file's last report is dated an hour ahead | As strict. Its first report has still expired. |
+| F2g and F2b had no marks | Marked in `promises/leftover_test.go`. |
+
+## New marks on tests that passed
+
+No seed or limit of a test from `833328a` was changed among these, and each mark has a measured old rate. But a marked test can no longer fail, and the tests of shares beside them are looser.
+Three were measured again, from seed 880001. None is worse by two deviations alone, but each is worse in both independent samples, so these are probably small regressions. No cause was found.
+
+| | `833328a` | `1d2799a9` | The first sample |
+|---|---|---|---|
+| T3: a group's slowest failover, mean of 240 | 926 ± 12 ms | 958 ± 13 | 922, then 969 |
+| T4: streams over TCP that stop for over 0.9 s, of 800 | 223 | 256 | 51, then 69 of 200 |
+| F5: calls that stop when the way back falls, of 600 | 1 | 4 | 2, then 5 of 420 |
+
+## Not reached
+
+Nothing was run with real processes or browsers. The browsers' tests, the store's, the gateway's and the audit's were only read as differences. The relay server's annex tests and the deleted tests of stays' queues and removals were judged by name.
+The roster's model, the new tests of consensus and the upgrade's were not read. The old rates behind the other new marks (F5 on a direct path, F2b's stops, seed 76) were not measured again.
