@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,29 +42,29 @@ func TestNoCrashedStayIsForgottenThroughKillsCutsAndNewDisks(t *testing.T) {
 			last := size - 1
 
 			s.eachOther(last, func(o int) { s.Cut(last, o); s.Cut(o, last) })
+			p.isKeptWaiting(last)
+			s.Heal()
 			p.come(last)
 			s.Kill(last)
-			s.Heal()
 			s.carryOnWithout(last)
-			p.check("while the only one that knows is down", false)
-			os.Remove(s.data(last) + "/places.jsonl") // as after 12 hours
+			p.check("while the only one that heard them is down")
 			s.must(s.Start(last))
-			p.check("once it is back", true)
+			p.check("once it is back")
 
 			p.come(last)
 			s.eachOther(nobody, s.Kill)
 			p.startAll()
-			p.check("after a restart of all", true)
+			p.check("after a restart of all")
 
 			p.come(last)
-			p.check("with no fault", true)
+			p.check("with no fault")
 			s.eachOther(nobody, func(i int) { // with no warning, and before the last one's turn to send the joins
 				victim := last - i
 				s.must(s.Wipe(victim))
 				s.must(s.Start(victim))
 				p.awaitReady(victim)
 			})
-			p.check("with new disks", true)
+			p.check("with new disks")
 
 			for end := time.Now().Add(settleWithin); len(p.calls) > 0; time.Sleep(100 * time.Millisecond) {
 				if p.calls = slices.DeleteFunc(p.calls, func(c pair) bool {
@@ -115,6 +114,18 @@ func (p *pairs) come(node int) {
 	time.Sleep(time.Second)
 }
 
+// isKeptWaiting checks that a coordinator that is cut off gives no place, which the others could never know of.
+func (p *pairs) isKeptWaiting(node int) {
+	ctx, cancel := context.WithTimeout(p.t.Context(), 5*time.Second)
+	defer cancel()
+	r := report.Report{Call: "cut-off", Party: "a", Issued: p.epoch.Unix()}
+	for wait.For(ctx, 100*time.Millisecond) {
+		if w, _ := p.client.Hello(ctx, p.Addrs[node], p.token(r), meet.Hello{Stay: 1}); w.Place != nil {
+			p.t.Fatal("a coordinator that was cut off gave a place")
+		}
+	}
+}
+
 func (p *pairs) dial(ctx context.Context, node int, r report.Report) {
 	for {
 		if w, err := p.client.Hello(ctx, p.Addrs[node], p.token(r), meet.Hello{Stay: 1}); w.Place != nil {
@@ -126,8 +137,8 @@ func (p *pairs) dial(ctx context.Context, node int, r report.Report) {
 	}
 }
 
-// check files what is owed, and reads every call. One that crashed must never reconcile, and the rest must once the coordinators can be sure.
-func (p *pairs) check(when string, sure bool) {
+// check files what is owed, and reads every call. One that crashed must never reconcile, and the rest must.
+func (p *pairs) check(when string) {
 	ctx, cancel := context.WithTimeout(p.t.Context(), settleWithin)
 	defer cancel()
 	var reading sync.WaitGroup
@@ -146,8 +157,8 @@ func (p *pairs) check(when string, sure bool) {
 			c.owed = nil
 			for n := i; ; n++ {
 				got, err := p.client.Call(ctx, p.Addrs[n%len(p.Addrs)], p.samples.operator(), c.call)
-				if err == nil && (!got.Partial || !sure) || client.Final(err) || !wait.For(ctx, 50*time.Millisecond) {
-					if err != nil || got.Reconciled && c.crashed || sure && (got.Partial || got.Reconciled == c.crashed) {
+				if err == nil && !got.Partial || client.Final(err) || !wait.For(ctx, 50*time.Millisecond) {
+					if err != nil || got.Partial || got.Reconciled == c.crashed {
 						wrong.Add(1)
 					}
 					return
