@@ -47,7 +47,7 @@ func TestNoDocumentedProcedureLosesWhatWasAcknowledged(t *testing.T) {
 		o.awaitMore()
 		step.do()
 		o.check(step.name)
-		crashed.check("after "+step.name)
+		crashed.check("after " + step.name)
 	}
 	o.awaitMore()
 	o.stopLoad()
