@@ -66,6 +66,7 @@ All were read, and V1's was broken.
 | `TestManyGroupsOutliveTheirRegion…`, loosened after it failed | Against the rule. **Restored** as a subtest marked T3: one call of 24 is late, and the mean is 1,018 ms. |
 | `TestAPictureIsSharpSoonAfterItsLinkWidens`, from 14 of 24 to 11 | Not needed: its cases give 20 to 24, so 14 should be put back. |
 | A stray file's last report is dated an hour ahead | As strict. Its first report has still expired. |
+| `TestNoCrashedStayIsForgotten…` needed a cut-off coordinator to admit | Changed with C17, and stricter: that one must give no place, and no answer may be partial. Its crashed parties are still listed, so `coordinator/crashed_test.go` holds the store's part. Read, not run. |
 | F2g and F2b had no marks | Marked in `promises/leftover_test.go`. |
 
 ## New marks on tests that passed
