@@ -18,3 +18,5 @@ The two bad rules cost 0.83 ± 0.19 on these calls, and would have failed.
 
 **Counting rules.** A switch and a counter for each rule would have been more code than the rules. `scripts/fires` runs each call in a process of its own under Go's coverage,
 and prints the share of calls that reach each branch. [The first count](beliefs.md#which-rules-earn-their-keep) is with the beliefs.
+
+**A wrong guess.** The digest was first taken after the calls had run. A run writes to its scenario, so a change of the sender passed for a change of the calls. It is now taken before.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -127,6 +128,10 @@ func (s *sweeper) run(cmd *cobra.Command, args []string) (err error) {
 	if err != nil {
 		return err
 	}
+	scenarios, err := s.digest(sets)
+	if err != nil {
+		return err
+	}
 	sweep.TuneHeap(s.workers)
 	if s.profile != "" {
 		file, err := os.Create(s.profile)
@@ -163,7 +168,7 @@ func (s *sweeper) run(cmd *cobra.Command, args []string) (err error) {
 	fmt.Fprintf(s.w, "%d calls, %d with a broken promise; avoidable bad seconds: worst 5%% %.2f%%, mean %.2f%%\n",
 		len(all), broken, all.Worst(sweep.Avoidable).Mean(sweep.Avoidable), all.Mean(sweep.Avoidable))
 	if err := cmd.Context().Err(); err == nil && s.gateFile != "" {
-		return s.gate(all)
+		return s.gate(all.Calls().Pin(s.commit, scenarios))
 	}
 	if broken > 0 {
 		return cli.Failure(errors.New("a promise was broken"))
@@ -171,12 +176,20 @@ func (s *sweeper) run(cmd *cobra.Command, args []string) (err error) {
 	return cmd.Context().Err()
 }
 
-// gate holds the results to the pinned ones, and with --update pins them in their place.
-func (s *sweeper) gate(all sweep.Results) error {
-	now, err := all.Pin(s.commit)
-	if err != nil {
-		return err
+// digest identifies the calls for the gate, if there is one.
+func (s *sweeper) digest(sets []callSet) (string, error) {
+	if s.gateFile == "" {
+		return "", nil
 	}
+	var jobs []iter.Seq[sweep.Job]
+	for _, set := range sets {
+		jobs = append(jobs, s.jobs(set))
+	}
+	return sweep.Digest(jobs...)
+}
+
+// gate holds the results to the pinned ones, and with --update pins them in their place.
+func (s *sweeper) gate(now sweep.Pin) error {
 	pinned, err := sweep.LoadPin(s.gateFile)
 	if s.update && errors.Is(err, os.ErrNotExist) {
 		return now.Save(s.gateFile)

@@ -88,7 +88,7 @@ func TestAPictureIsSharpSoonAfterItsLinkWidens(t *testing.T) {
 					}
 				}
 			}
-			atLeast(t, "the number of sharp pictures, of 24,", sharp, 11) // 17 is usual behind a bucket with late feedback, and otherwise 19 to 24
+			atLeast(t, "the number of sharp pictures, of 24,", sharp, 14)
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"os"
 	"slices"
@@ -46,23 +47,26 @@ type Pinned struct {
 	OtherBroken  bool `json:"other_broken,omitzero"`
 }
 
-// Pin returns the results as those of the given commit.
-func (rs Results) Pin(commit string) (Pin, error) {
+// Digest identifies the jobs' scenarios. Take it before they run, which may write to them.
+func Digest(sets ...iter.Seq[Job]) (string, error) {
 	digest := sha256.New()
-	for _, r := range rs {
-		if err := yaml.NewEncoder(digest).Encode(r.Scenario); err != nil {
-			return Pin{}, err
-		}
-		for _, link := range r.Scenario.Links() {
-			if link.Trace != nil {
-				digest.Write(link.Trace.CSV())
+	for _, jobs := range sets {
+		for job := range jobs {
+			if err := yaml.NewEncoder(digest).Encode(job.Scenario); err != nil {
+				return "", err
+			}
+			for _, link := range job.Scenario.Links() {
+				if link.Trace != nil {
+					digest.Write(link.Trace.CSV())
+				}
 			}
 		}
 	}
-	return rs.Calls().pin(commit, fmt.Sprintf("%.8x", digest.Sum(nil))), nil
+	return fmt.Sprintf("%.8x", digest.Sum(nil)), nil
 }
 
-func (cs Calls) pin(commit, scenarios string) Pin {
+// Pin returns the calls as those of the given commit, on the scenarios with the given Digest.
+func (cs Calls) Pin(commit, scenarios string) Pin {
 	p := Pin{Commit: commit, Scenarios: scenarios}
 	for _, c := range cs {
 		lighter := onlyLighterFloor(c)

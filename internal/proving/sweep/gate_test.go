@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/harborline/harborline/internal/proving/check"
@@ -12,14 +13,14 @@ import (
 func changed(t *testing.T, change func(int, *Call)) Change {
 	t.Helper()
 	file := filepath.Join(t.TempDir(), "pin.json")
-	if err := madeUp(asDrawn).pin("old", "same").Save(file); err != nil {
+	if err := madeUp(asDrawn).Pin("old", "same").Save(file); err != nil {
 		t.Fatal(err)
 	}
 	pinned, err := LoadPin(file)
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, err := madeUp(change).pin("new", "same").Since(pinned)
+	c, err := madeUp(change).Pin("new", "same").Since(pinned)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,11 +62,11 @@ func TestOtherCallsOfTheSameNamesAreNotCompared(t *testing.T) {
 	pin := func(bucketBytes int) Pin {
 		s := invent.Population{}.Call(1)
 		s.Parties[0].Networks[0].Up.BucketBytes = bucketBytes
-		p, err := Results{{Job: Job{Scenario: s}, Verdict: new(check.Verdict)}}.Pin("")
+		digest, err := Digest(slices.Values([]Job{{Scenario: s}}))
 		if err != nil {
 			t.Fatal(err)
 		}
-		return p
+		return madeUp(asDrawn).Pin("", digest)
 	}
 	if _, err := pin(0).Since(pin(0)); err != nil {
 		t.Error(err)
