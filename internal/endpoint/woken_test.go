@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,18 +64,24 @@ func TestSleepersWhoWakeToAFullCallMeetSoon(t *testing.T) {
 	})
 }
 
-// A sleeper that has lost its place meets nobody until the coordinators have a leader again. About one seed in seventy fails by that, so this takes many. It begins with one that did, to save time.
+// A sleeper that has lost its place meets nobody until the coordinators have a leader again. About one seed in seventy fails by that, so this takes many, until one has failed.
 func TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused(t *testing.T) {
 	need.Time(t)
 	need.FixOrLuck(t, "Z8b")
-	for i := uint64(0); i < 300 && !t.Failed(); i++ {
-		seed := (58 + i) % 300
-		w := newWorld(t, seed)
-		w.direct = seed%2 == 0
-		_, gap := wakeAsFive(w)
-		if in := slices.DeleteFunc(w.devices, func(d *device) bool { return d.Err() != nil }); gap > 1500*time.Millisecond || len(in) != 4 {
-			t.Errorf("seed %d: %d are in the call, and two lost each other for %v", seed, len(in), gap)
-		}
+	var shown atomic.Bool
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if t.Parallel(); shown.Load() {
+				return
+			}
+			w := newWorld(t, seed)
+			w.direct = seed%2 == 0
+			_, gap := wakeAsFive(w)
+			if in := slices.DeleteFunc(w.devices, func(d *device) bool { return d.Err() != nil }); gap > 1500*time.Millisecond || len(in) != 4 {
+				shown.Store(true)
+				t.Errorf("%d are in the call, and two lost each other for %v", len(in), gap)
+			}
+		})
 	}
 }
 
