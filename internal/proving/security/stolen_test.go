@@ -103,6 +103,9 @@ func TestARelayRenewsItsIdentityAsItRunsAndTakesNewFleetKeys(t *testing.T) {
 	if bytes.Equal(shown.Raw, certificate(old)) || !bytes.Equal(shown.Raw, certificate(relayKeys(c, "r1"))) || time.Until(shown.NotAfter) > 24*time.Hour {
 		t.Errorf("the relay does not show a new certificate of a day: it lasts until %v", shown.NotAfter)
 	}
+	for _, p := range c.Coordinators { // one of them renews it, and another that is stopped before its program begins does not exit cleanly
+		eventually(t, p.Name+" to be back", func() bool { _, err := c.Client.Status(t.Context(), p.Addr); return err == nil })
+	}
 }
 
 func TestTheBackendsKeysNeitherReadNorEraseTheStore(t *testing.T) {
