@@ -25,7 +25,8 @@ A check is answered at once, which costs no state but a place in a queue, and te
 | `--cores 8 --calls 200 --surge 1500`, 3,500 browsers: admitted | 0; twice the set-up itself failed | 1,481, 1,500, 1,493, in 2.0 to 2.1 s | 1,500 in 1.2 to 1.3 s, three times |
 | The 200 calls' loss | 13% | 9, 5, 8% | 0 |
 
-The last column is from a busy machine. The calls' p99 during the crowd is still 28 to 130 ms, where 5 is wanted. Part of that is the collector, as each browser holds 110 kB of DTLS that it no longer needs.
+The last column is from a busy machine. On the idle one, at `7287aae9`, all 1,500 were admitted in 1.75, 1.21 and 1.39 s, and **the 200 calls lost 0.3, 0 and 0.2%.**
+Their p99 during the crowd is still 28 to 290 ms, where 5 is wanted. Part of that is probably the collector, as each browser holds 110 kB of DTLS that it no longer needs.
 
 ## Wrong guesses
 
