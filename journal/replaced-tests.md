@@ -84,3 +84,8 @@ Three were measured again, from seed 880001. None is worse by two deviations alo
 
 Nothing was run with real processes or browsers. The browsers' tests, the store's, the gateway's and the audit's were only read as differences. The relay server's annex tests and the deleted tests of stays' queues and removals were judged by name.
 The roster's model, the new tests of consensus and the upgrade's were not read. The old rates behind the other new marks (F5 on a direct path, F2b's stops, seed 76) were not measured again.
+
+## Two more, read afterwards
+
+- `TestARelayRenewsItsIdentityAsItRunsAndTakesNewFleetKeys` failed once in CI: it ended, and stopped a coordinator that it had just restarted, before that could catch the signal. It now waits for each to answer. Another independent review found that stricter, and no fault in the product.
+- The browsers' play of a pair that only a relay hears keeps the limits of the play of annexes that it replaced, but **is not as strict.** Nothing in it shows that the pair's Hellos were really blocked, and no play in a browser has a slot change hands any more.
