@@ -18,6 +18,8 @@ Seeds 731901 to 731903 of the outside population, 1,000 calls each, which nobody
 | kbit/s | 1,120, 1,118, 1,108 | 1,148, 1,149, 1,138 | | |
 | Late failovers | 0, 1, 0 | 0, 2, 0 | | |
 
+The first version, `3b7ce7a`, ran in turn with it too, on 300 calls each of seeds 731911 to 731913: 20.6, 21.2 and 21.2% bad seconds against 12.5, 12.7 and 12.5, and 16 to 17% blank calls against 5 to 8.
+
 Every must is missed. Nearly all of the gain is [the mend of the shapers' rules](beliefs.md).
 
 **Blank calls rose on all three seeds, and we do not know why.** They were first seen to rise as the ledgers changed, so we guessed at a call's start or end. That was wrong.
