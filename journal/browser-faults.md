@@ -91,3 +91,8 @@ as 9 MB of base64 or a second build. We chose an option, `files`, and an error t
 
 A wrong address that does not answer cannot be told from being offline, and `join` promises to keep trying. So that is a trouble, and only an address that is malformed or has another server is an error.
 Whether a link has expired is asked of the coordinators, since a phone's date may be wrong.
+
+## A starved page at full rate
+
+The test of a device that is short of CPU passed on four cores, and failed on 32 idle ones. There a Worker that is blocked for 120 ms of every 150 still sends 2,500 kbit/s, and `quality` said "full rate" of a picture that jerked.
+The processor was blamed only when the rate had fallen. It is now also blamed when the Worker's timers are late by more than a frame on average. The test is unchanged.

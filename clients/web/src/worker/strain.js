@@ -3,6 +3,8 @@
 const EVERY_MS = 50, WEIGHT = 1 / 60;
 // In a healthy call the Worker's timers are 3 to 6 ms late on average, and with four parties on four cores 17 to 20. One long pause, such as a sleep, is no shortage.
 const HIGH_MS = 10, MOST_MS = 100;
+// Timers that are late by more than a frame on average make the picture jerk, whatever its bitrate.
+const SEVERE_MS = 33;
 
 export class Strain {
   #late = 0;
@@ -13,6 +15,10 @@ export class Strain {
 
   get high() {
     return this.#late > HIGH_MS;
+  }
+
+  get severe() {
+    return this.#late > SEVERE_MS;
   }
 
   #wait() {
