@@ -154,16 +154,7 @@ func (s *server) endLostStay(r *http.Request, who auth.Claims, id string) {
 	if err != nil || !s.keys.IsStubOf(r.Header.Get("Authorization")[len("Bearer "):], who.Signer, stay) {
 		return
 	}
-	mayLack := func(all *roster.State) bool {
-		slots := all.Call(who.Call).Slots
-		return issued <= seconds(all.Founded) && !slices.ContainsFunc(slots[:], func(m *roster.Member) bool { return m != nil && m.ReportID(who.Call) == id })
-	}
-	if read(s.lobby, mayLack) {
-		ctx, cancel := context.WithTimeout(r.Context(), endPatience)
-		defer cancel()
-		lost := &roster.Lost{Party: who.Party, Issued: issued}
-		s.commit(ctx, roster.Entry{Leave: &roster.Leave{Call: who.Call, Stay: roster.Stay{Number: stay}, Why: roster.Filed, Lost: lost}})
-	}
+	s.tellFiled(r.Context(), id)
 }
 
 // storeStays goes through another coordinator if it must, since the roster's leader may have a store that is shut.
@@ -211,45 +202,4 @@ func (s *server) storeQueued(ctx context.Context, dir string) {
 			s.log.Warn("cannot move a file of stays to the store", "file", name, "err", err)
 		}
 	}
-}
-
-// uncopiedStays returns the stays of a call that the store may not know to be open, and whether those are surely all.
-func (s *server) uncopiedStays(ctx context.Context, call string) (stays []string, sure bool) {
-	sure = s.catchUp(ctx) == nil
-	events := read(s.lobby, func(all *roster.State) []roster.Event {
-		for m := range all.Call(call).Members() {
-			stays = append(stays, m.ReportID(call)+archive.Shown)
-		}
-		events, spilled := all.Uncopied(call)
-		if spilled {
-			stays = append(stays, spillLine(call))
-		}
-		return events
-	})
-	for _, e := range events {
-		if e.Call == call && stayLine(e) != "" {
-			stays = append(stays, stayLine(e))
-		}
-	}
-	return stays, sure
-}
-
-// mayLackFrames reports whether some stays with no report may have talked, with nobody left to tell of it.
-// One that took its place may have, if only to a stay that was lost with a disk. An offer may never have arrived, so of those it takes two.
-func mayLackFrames(stays []string, reports []report.Report) bool {
-	filed, parties := map[string]bool{}, map[string]bool{}
-	for _, r := range reports {
-		filed[r.ID()] = true
-	}
-	for _, open := range stays {
-		switch id, kind := archive.SplitStay(open); {
-		case filed[id]:
-		case kind == archive.Shown:
-			return true
-		case kind == "" && (archive.IsTooMany(id) || !slices.Contains(stays, id+archive.Withdrawn)):
-			_, party := report.Split(id)
-			parties[party] = true
-		}
-	}
-	return len(parties) > 1
 }

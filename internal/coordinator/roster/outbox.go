@@ -3,9 +3,13 @@ package roster
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/harborline/harborline/internal/protocol/report"
 )
 
 // mostEvents is about 600 MB: a quarter of an hour at 300,000 calls, or a week at 400.
@@ -28,6 +32,14 @@ type Event struct {
 
 // ReportID is the id that its stay's report will have.
 func (e Event) ReportID() string { return reportID(e.Call, e.Party, e.Issued, e.Stay) }
+
+// JoinOf returns the first join of the stay whose last report has an id, but for its time.
+func JoinOf(id string) (e Event, ok bool) {
+	e.Call, e.Party = report.Split(id)
+	_, numbers, _ := strings.Cut(id, report.StayMark)
+	fmt.Sscanf(numbers, "%d-%x", &e.Issued, &e.Stay)
+	return e, e.ReportID() == id
+}
 
 func (m *Member) event(call string, at time.Duration) Event {
 	return Event{At: at, Call: call, Party: m.Party, Stay: m.Number, Issued: m.Issued, Returns: m.Returns, Left: m.Left}

@@ -1,0 +1,78 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/report"
+)
+
+func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal) {
+	takeTime(w) // its reports may be in a thousand sealed files
+	call := r.PathValue("call")
+	uncopied, sure := s.uncopiedStays(r.Context(), call) // first, since stays move from there to the store
+	bodies, stays, err := s.store.Call(r.Context(), call)
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerTimeout))
+	all := make([]report.Report, len(bodies))
+	for i := 0; i < len(bodies) && err == nil; i++ {
+		err = json.Unmarshal(bodies[i], &all[i])
+	}
+	if err != nil {
+		return nil, unavailable(err)
+	} else if len(all) == 0 {
+		return nil, refuse(http.StatusNotFound, "not_found", "no report of call %s", call)
+	}
+	c := report.Reconcile(call, all)
+	if mayLackFrames(append(stays, uncopied...), all) {
+		c.Reconciled = false
+	} else if c.Reconciled && !sure {
+		c.Reconciled, c.Partial = false, true
+	}
+	return c, nil
+}
+
+// uncopiedStays returns the stays of a call that the store may not know to be open, and whether those are surely all.
+func (s *server) uncopiedStays(ctx context.Context, call string) (stays []string, sure bool) {
+	sure = s.catchUp(ctx) == nil
+	events := read(s.lobby, func(all *roster.State) []roster.Event {
+		for m := range all.Call(call).Members() {
+			stays = append(stays, m.ReportID(call)+archive.Shown)
+		}
+		events, spilled := all.Uncopied(call)
+		if spilled {
+			stays = append(stays, spillLine(call))
+		}
+		return events
+	})
+	for _, e := range events {
+		if e.Call == call && stayLine(e) != "" {
+			stays = append(stays, stayLine(e))
+		}
+	}
+	return stays, sure
+}
+
+// mayLackFrames reports whether some stays with no report may have talked, with nobody left to tell of it.
+// One that took its place may have, if only to a stay that was lost with a disk. An offer may never have arrived, so of those it takes two.
+func mayLackFrames(stays []string, reports []report.Report) bool {
+	filed, parties := map[string]bool{}, map[string]bool{}
+	for _, r := range reports {
+		filed[r.ID()] = true
+	}
+	for _, open := range stays {
+		switch id, kind := archive.SplitStay(open); {
+		case filed[id]:
+		case kind == archive.Shown:
+			return true
+		case kind == "" && (archive.IsTooMany(id) || !slices.Contains(stays, id+archive.Withdrawn)):
+			_, party := report.Split(id)
+			parties[party] = true
+		}
+	}
+	return len(parties) > 1
+}
