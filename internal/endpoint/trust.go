@@ -137,6 +137,6 @@ func (e *Endpoint) mistrust(now time.Duration, b meet.Badge) {
 			e.tellApart(now, meet.Outdated)
 		}
 		t.askAt = now + mistrustEvery
-		e.notes.version++
+		e.notes.askAll()
 	}
 }

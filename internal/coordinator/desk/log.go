@@ -25,6 +25,12 @@ type Applied struct {
 	Everyone bool
 }
 
+func (a *Applied) wake(c *call) {
+	for _, party := range c.takeWoken() {
+		a.Wake = append(a.Wake, Waiter{c.id, party})
+	}
+}
+
 // Apply takes the log's next entry, and the leader's date of it.
 func (d *Desk) Apply(now, date time.Duration, e roster.Entry) (a Applied) {
 	was := d.roster.Keys()
@@ -45,9 +51,7 @@ func (d *Desk) Apply(now, date time.Duration, e roster.Entry) (a Applied) {
 			if change.Removal || change.Waits != nil {
 				c.wakeAllBut(nil)
 			}
-			for _, party := range c.takeWoken() {
-				a.Wake = append(a.Wake, Waiter{c.id, party})
-			}
+			a.wake(c)
 			d.board.settle(now, c)
 		}
 		if news {
@@ -130,5 +134,5 @@ func (d *Desk) Hear(now time.Duration, t roster.Testimony) (roster.Receipt, bool
 // Receive takes what the leader's Hear returned.
 func (d *Desk) Receive(now time.Duration, r roster.Receipt) {
 	d.witness.Take(now, r)
-	d.relays.census.most = r.Census
+	d.relays.census.most, d.led = r.Census, now
 }

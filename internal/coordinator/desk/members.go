@@ -51,13 +51,13 @@ func (c *call) member(stay roster.Stay) *member {
 
 // follow brings a call's slots up to date with the roster.
 func (d *Desk) follow(now time.Duration, c *call) {
-	was := c.slots
+	defer d.summonMisled(now, c.id, c.slots)
 	for slot, r := range d.roster.Call(c.id).Slots {
 		if r == nil {
 			continue
 		}
 		if c.outdoneBy(*r) {
-			c.seat(*r).arrived = now
+			c.seat(now, *r)
 		}
 		switch m := c.slots[slot]; {
 		case m == nil || m.Version != r.Version || r.Left == "":
@@ -67,13 +67,6 @@ func (d *Desk) follow(now time.Duration, c *call) {
 			c.putOut(m, r.LeftAt)
 		}
 	}
-	for _, m := range was {
-		// This desk was behind, and told it that it had its place. It has no reason to ask again.
-		if m != nil && m.out && m.believed {
-			m.believed = false
-			d.summon(now, c.id, uint32(now), misledFor)
-		}
-	}
 	for _, m := range c.slots {
 		if m != nil && d.roster.Void(c.id, m.Badge) != "" {
 			c.putOut(m, now)
@@ -81,12 +74,23 @@ func (d *Desk) follow(now time.Duration, c *call) {
 	}
 }
 
-// believe takes a place that is newer than any that this desk's roster has: that is behind, or has lost it.
-func (d *Desk) believe(now time.Duration, c *call, who Caller, h meet.Hello, shown roster.Place) {
-	r := roster.Member{Badge: who.badge(h), Number: h.Stay, Place: shown, Joined: min(now, shown.Version)}
+// believe takes a place that is newer than any that this desk's roster has: that is behind, or has lost it. It returns nil for any other.
+func (d *Desk) believe(now time.Duration, c *call, r roster.Member) *member {
 	end, ended := d.roster.Ended(c.id, r.Stay())
-	if lost := end.Final || ended && end.Returns >= shown.Returns; !lost && c.outdoneBy(r) {
-		c.seat(r).believed = true
+	if lost := end.Final || ended && end.Returns >= r.Returns; lost || !c.outdoneBy(r) {
+		return nil
+	}
+	defer d.summonMisled(now, c.id, c.slots)
+	return c.seat(now, r)
+}
+
+// summonMisled is for those whom this desk, when it was behind, told that they had their places. They have no reason to ask again.
+func (d *Desk) summonMisled(now time.Duration, call string, were [wire.MaxParties]*member) {
+	for _, m := range were {
+		if m != nil && m.out && m.believed {
+			m.believed = false
+			d.summon(now, call, uint32(now), misledFor)
+		}
 	}
 }
 
@@ -100,8 +104,8 @@ func (c *call) outdoneBy(r roster.Member) bool {
 	return true
 }
 
-func (c *call) seat(r roster.Member) *member {
-	n := &member{Member: r, first: r.Version}
+func (c *call) seat(now time.Duration, r roster.Member) *member {
+	n := &member{Member: r, first: r.Version, arrived: now}
 	for _, m := range c.slots {
 		if m != nil && m.Stay() == r.Stay() {
 			n.first, n.Joined, n.came = m.first, m.Joined, m.came

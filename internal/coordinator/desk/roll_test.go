@@ -37,7 +37,7 @@ func TestADeskThatIsCutOffGivesNoPlaceButPassesNotes(t *testing.T) {
 	late.enter()
 	in[0].at, late.at, next.at = 2, 2, 2
 	in[0].say()
-	if _, w := late.say(); len(w.Notes) != 1 || w.Place != nil {
+	if _, w := late.say(); len(w.Notes) != 2 || w.Place != nil {
 		t.Errorf("a party that it has never heard of, but that has a place, got %+v", w)
 	}
 	if w := next.ask(); !w.Pending {

@@ -16,6 +16,8 @@ import (
 const (
 	// rollCallFor outlasts the gap between the probes of a party that holds no seat.
 	rollCallFor = 2500 * time.Millisecond
+	// notesFor does too, for those who need only read and leave notes.
+	notesFor = 2600 * time.Millisecond
 	// unseatedFor is for a party that has lost its place, and may not know it.
 	// misledFor is for one that this desk has since told otherwise.
 	unseatedFor, misledFor = 10 * time.Second, 15 * time.Second
@@ -89,7 +91,9 @@ func (d *Desk) summon(now time.Duration, call string, id uint32, lasts time.Dura
 	}
 	seats := append(s.seats[max(len(s.seats)-2, 0):], d.seats(call)...) // those who were summoned may be in an earlier visit
 	slices.Sort(seats)
-	s.id = binary.BigEndian.Uint32(derive(d.config.Secret, "summons", fmt.Sprint(key, id)))
+	if s.id = binary.BigEndian.Uint32(derive(d.config.Secret, "summons", fmt.Sprint(key, id))) &^ meet.Routine; lasts == notesFor {
+		s.id = s.id<<8 | meet.Routine
+	}
 	s.seats, s.from, s.until = slices.Compact(seats), now, now+lasts
 	return s
 }
@@ -121,7 +125,7 @@ func (d *Desk) announceJoin(now time.Duration, name string, joined *roster.Membe
 		return o.Version < joined.Version-roster.RollTime && (m == nil || now-m.heard > meet.MaxWait || m.inTouch || m.witnessed != 0)
 	}
 	if joined != nil && d.roster.Call(name).Find(away) != nil {
-		d.summon(now, name, uint32(joined.Version), rollCallFor)
+		d.summon(now, name, uint32(joined.Version), notesFor)
 	}
 }
 
@@ -167,7 +171,7 @@ func (d *Desk) summonAll(now time.Duration) {
 func (d *Desk) seek(now time.Duration, c *call, m *member) {
 	unmet := !m.inTouch && m.witnessed == 0 && m.left == 0
 	if unmet && now > m.arrived+rollCallFor && c.find(func(o *member) bool { return o != m && o.left == 0 && m.meets(o) }) != nil {
-		d.summon(now, c.id, uint32(now/meet.MaxWait), rollCallFor)
+		d.summon(now, c.id, uint32(now/meet.MaxWait), notesFor)
 	}
 }
 
@@ -179,7 +183,7 @@ func (d *Desk) Summoned(now time.Duration) (all []meet.Summons) {
 	}
 	for ; len(k.left) > 0 && now >= k.left[0].at+stayOnAfter; k.left = k.left[1:] {
 		if c := d.roster.Call(k.left[0].call); !c.Empty() && k.bounded < maxSummons/2 {
-			d.summon(now, k.left[0].call, uint32(c.Version), rollCallFor)
+			d.summon(now, k.left[0].call, uint32(c.Version), notesFor)
 		}
 	}
 	maps.DeleteFunc(k.all, func(key summons, s *summoned) bool {

@@ -94,8 +94,9 @@ func (g *Group) way(m Member) time.Duration {
 	return g.delay
 }
 
-// Propose commits some entries, unless the leader changes first.
+// Propose commits some entries, unless the leader changes first. Call it after each Hello, as it also passes on what that said.
 func (g *Group) Propose(from Member, entries []roster.Entry) {
+	g.share(from)
 	if term := g.term; len(entries) > 0 && g.Serves(from) {
 		g.after(g.way(from)+2*g.delay, func() {
 			if term == g.term && g.Serves(from) {
@@ -104,6 +105,26 @@ func (g *Group) Propose(from Member, entries []roster.Entry) {
 				g.after(g.delay, g.catchUpAll)
 			}
 		})
+	}
+}
+
+// share sends a member's batches to those that it can reach.
+func (g *Group) share(from Member) {
+	for i, to := range g.members {
+		if !from.Reachable() || !to.Reachable() {
+			continue
+		}
+		sender, receiver := from.Desk(), to.Desk()
+		if batch, ok := sender.Share(from.Now(), i); ok {
+			g.after(g.delay, func() {
+				if !to.Reachable() || to.Desk() != receiver {
+					sender.ShareAgain(i, batch)
+					return
+				}
+				to.Wake(to.Desk().Merge(to.Now(), batch))
+				g.share(to)
+			})
+		}
 	}
 }
 
@@ -142,6 +163,7 @@ func (g *Group) catchUp(i int) {
 		m.Desk().Restore(m.Now(), state)
 		m.Wake(desk.Applied{Everyone: true})
 	}
+	g.share(m)
 }
 
 // elect follows the members' conditions.
