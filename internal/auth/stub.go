@@ -25,7 +25,11 @@ func Stub(token, mark string) string {
 
 // StubMark returns the mark for one stay of a join token that Verify found to be signed by a key.
 func (k *Keys) StubMark(token, signer string, stay uint64) string {
-	return k.mark("stub", signer, token)[:tokenMarkSize] + k.mark("stay", strconv.FormatUint(stay, 16), token)[:stayMarkSize]
+	return k.stubMark("place", token, signer, stay)
+}
+
+func (k *Keys) stubMark(kind, token, signer string, stay uint64) string {
+	return k.mark("stub", signer, token)[:tokenMarkSize] + k.mark(kind, strconv.FormatUint(stay, 16), token)[:stayMarkSize]
 }
 
 func (k *Keys) mark(kind, of, token string) string {
@@ -53,7 +57,12 @@ func (k *Keys) VerifyStub(token string, now time.Time) (Claims, error) {
 
 // IsStubOf reports whether a token is a stub that was given to a stay, which therefore had a place.
 func (k *Keys) IsStubOf(token, signer string, stay uint64) bool {
-	return hmac.Equal([]byte(markOf(token)), []byte(k.StubMark(token, signer, stay)))
+	return hmac.Equal([]byte(markOf(token)), []byte(k.StubMark(token, signer, stay))) || k.IsKeylessStubOf(token, signer, stay)
+}
+
+// IsKeylessStubOf is IsStubOf for a stub from before stays signed their reports. No coordinator gives one now.
+func (k *Keys) IsKeylessStubOf(token, signer string, stay uint64) bool {
+	return hmac.Equal([]byte(markOf(token)), []byte(k.stubMark("stay", token, signer, stay)))
 }
 
 func markOf(token string) string { return token[strings.LastIndexByte(token, '.')+1:] }

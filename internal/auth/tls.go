@@ -65,6 +65,7 @@ func (k *Keys) ServerTLS() *tls.Config {
 		MinVersion:             tls.VersionTLS13,
 		CurvePreferences:       curves,
 		Certificates:           []tls.Certificate{k.cert},
+		GetCertificate:         k.formerCertificate,
 		ClientAuth:             tls.VerifyClientCertIfGiven,
 		ClientCAs:              ca,
 		SessionTicketsDisabled: true, // a party connects once

@@ -59,7 +59,7 @@ func ForHellos(pin auth.Pin, dial Dialer) *Client {
 
 func yielding(config *tls.Config, dial Dialer) *Client {
 	config = config.Clone()
-	config.NextProtos = []string{HelloProtocol}
+	config.NextProtos = append([]string{HelloProtocol}, config.NextProtos...)
 	return newClient(config, dial)
 }
 

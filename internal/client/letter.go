@@ -9,8 +9,8 @@ import (
 	"github.com/harborline/harborline/internal/protocol/report"
 )
 
-// letterFormat is in every letter but those of 833328a and before, which are otherwise the same.
-const letterFormat = 2
+// letterFormat is in every letter but those of 833328a and before, which are otherwise like those of 2. From 3 on they have a Signature.
+const letterFormat = 3
 
 // decode reads the format first, since a later release's letter may be of any other shape.
 func (l *Letter) decode(text []byte) error {
@@ -21,12 +21,27 @@ func (l *Letter) decode(text []byte) error {
 	return json.Unmarshal(text, l)
 }
 
+// Bearer returns what to send the report with.
+func (l Letter) Bearer() string {
+	if l.Signature == "" {
+		return l.Token
+	}
+	return l.Token + report.SignatureMark + l.Signature
+}
+
+// asKeyless is for an earlier release's stay that never had a place, and whose random id is by chance of the kind that signs.
+func (l Letter) asKeyless() report.Report {
+	stay, _ := report.StayOf(l.Report.ID())
+	l.Report.Stay = report.StayName(report.Keyless(stay))
+	return l.Report
+}
+
 // predatesStays reports whether a letter is of a965b38 or before. Its id is only its party's name, which an earlier stay may have taken.
 func (l Letter) predatesStays() bool { return l.Format == 0 && l.Report.Stay == "" }
 
 // asOwnStay gives such a letter's report an id of its own, which is the same each time.
 func (l Letter) asOwnStay() report.Report {
 	sum := sha256.Sum256(fmt.Append(nil, l.Token, " ", l.Report.Started.UnixNano()))
-	l.Report.Stay = report.StayName(binary.BigEndian.Uint64(sum[:]))
+	l.Report.Stay = report.StayName(report.Keyless(binary.BigEndian.Uint64(sum[:])))
 	return WithToken(l.Report, l.Token)
 }

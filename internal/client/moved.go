@@ -1,7 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,24 +16,51 @@ import (
 )
 
 // Coordinators may move while a report waits, so the outbox keeps the URL by which each cluster was last dialled.
-// A wrong one can do no harm: nothing is sent to a node that the report's own pin does not vouch for.
-const urlSuffix = ".url"
+// They may get new keys too, so it keeps the pin with which each address was last dialled.
+// Nothing is sent to a node that no token of the application's vouches for.
+const urlSuffix, pinSuffix = ".url", ".ca"
 
-func (o Outbox) urlPath(pin auth.Pin) string {
-	sum := sha256.Sum256(pin)
-	return filepath.Join(o.Dir, fmt.Sprintf("%x%s", sum[:12], urlSuffix))
+func (o Outbox) pathOf(key []byte, suffix string) string {
+	sum := sha256.Sum256(key)
+	return filepath.Join(o.Dir, fmt.Sprintf("%x%s", sum[:12], suffix))
 }
 
-// Dialled records where a cluster's coordinators are now.
+// Dialled records where a cluster's coordinators are now, and their pin.
 func (o Outbox) Dialled(pin auth.Pin, coordinators []string) error {
-	if slices.Equal(o.lastDialled(pin), coordinators) {
+	err := update(o.pathOf(pin, urlSuffix), []byte(strings.Join(coordinators, ",")))
+	for _, addr := range coordinators {
+		err = errors.Join(err, update(o.pathOf([]byte(addr), pinSuffix), pin))
+	}
+	return err
+}
+
+func update(path string, content []byte) error {
+	if was, _ := os.ReadFile(path); bytes.Equal(was, content) {
 		return nil
 	}
-	return durable.WriteFile(o.urlPath(pin), []byte(strings.Join(coordinators, ",")))
+	return durable.WriteFile(path, content)
+}
+
+// Client returns a client for one cluster's letters. It trusts their pin, and any with which their coordinators have been dialled since.
+func (o Outbox) Client(pin auth.Pin, coordinators []string, dial Dialer) *Client {
+	config := pin.ClientTLS(auth.Coordinator)
+	config.NextProtos = []string{pin.Protocol()}
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(s tls.ConnectionState) error {
+		vouches := func(addr string) bool {
+			later, _ := os.ReadFile(o.pathOf([]byte(addr), pinSuffix)) // only now, since a redial may overtake a hang-up
+			return auth.Pin(later).ClientTLS(auth.Coordinator).VerifyConnection(s) == nil
+		}
+		if err := verify(s); err != nil && !slices.ContainsFunc(coordinators, vouches) {
+			return err
+		}
+		return nil
+	}
+	return newClient(config, dial)
 }
 
 func (o Outbox) lastDialled(pin auth.Pin) []string {
-	url, _ := os.ReadFile(o.urlPath(pin))
+	url, _ := os.ReadFile(o.pathOf(pin, urlSuffix))
 	coordinators, _ := ParseURL(string(url)) // none, if it is missing or damaged
 	return coordinators
 }

@@ -10,13 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/report"
@@ -147,14 +145,12 @@ func (s *server) endStays(ctx context.Context, ids ...string) error {
 }
 
 // endLostStay tells of the leave of a stay that has filed, if the roster may never have had it: it began before an upgrade or a restore.
-// Its stub proves that it had a place. If its leave was told of after all, the event only comes again, with the same id.
-func (s *server) endLostStay(r *http.Request, who auth.Claims, id string) {
-	issued := who.Issued.Unix()
-	stay, err := strconv.ParseUint(strings.TrimPrefix(id, report.Prefix(who.Call, who.Party, issued)), 16, 64) // a part is not the end
-	if err != nil || !s.keys.IsStubOf(r.Header.Get("Authorization")[len("Bearer "):], who.Signer, stay) {
-		return
+// Its stub, or the store, proves that it had a place. If its leave was told of after all, the event only comes again, with the same id.
+func (s *server) endLostStay(ctx context.Context, who filer, id string) {
+	stay, last := report.StayOf(id) // a part is not the end
+	if id == last && (who.recorded || s.keys.IsStubOf(who.token, who.Signer, stay)) {
+		s.tellFiled(ctx, id)
 	}
-	s.tellFiled(r.Context(), id)
 }
 
 // storeStays goes through another coordinator if it must, since the roster's leader may have a store that is shut.

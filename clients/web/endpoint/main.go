@@ -46,6 +46,9 @@ const network = "browser"
 var (
 	party *endpoint.Endpoint
 	input []byte
+	// stayKey signs the reports of a token that was issued then.
+	stayKey *report.Key
+	issued  time.Time
 	// relays are those that take browsers. The host knows each by its place here.
 	relays    []netip.AddrPort
 	encodings []frame.Encoding
@@ -66,6 +69,12 @@ func tell(name string, what any) {
 	}
 }
 
+// tellSigned hands over a report that is ready to be filed.
+func tellSigned(name string, r report.Report) {
+	r = r.Dated(issued).Fitted()
+	tell(name, map[string]any{"report": r, "signature": stayKey.Sign(r)})
+}
+
 // buffer returns where to put the bytes for the next call.
 //
 //go:wasmexport buffer
@@ -76,7 +85,10 @@ func buffer(size uint32) unsafe.Pointer {
 
 //go:wasmexport dial
 func dial(now float64) bool {
-	var c endpoint.Config
+	var c struct {
+		endpoint.Config
+		Issued int64 // the token's iat
+	}
 	if json.Unmarshal(input, &c) != nil {
 		return false
 	}
@@ -92,8 +104,9 @@ func dial(now float64) bool {
 		tell(reflect.TypeOf(e).Name(), e)
 	}
 	c.Unheard = func(from string) int { return unheard[from] }
-	c.Part = func(r report.Report) { tell("Part", r) }
-	party = endpoint.New(duration(now), c)
+	stayKey, issued = report.NewKey(crand.Reader, c.Call, c.Party), time.Unix(c.Issued, 0)
+	c.Stay, c.Part = stayKey.Stay, func(r report.Report) { tellSigned("Part", r) }
+	party = endpoint.New(duration(now), c.Config)
 	return true
 }
 
@@ -183,7 +196,7 @@ func poll(now float64) float64 {
 	}
 	if r, ok := party.Report(); ok && !told.reported {
 		told.reported = true
-		tell("Settled", r.Fitted())
+		tellSigned("Settled", r)
 	}
 	if party.Done() && !told.done {
 		told.done = true

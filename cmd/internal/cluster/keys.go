@@ -46,6 +46,20 @@ func keysCommand() *cobra.Command {
 			return nil
 		},
 	})
+	keys.AddCommand(&cobra.Command{
+		Use:   "inherit OLD-KEYS",
+		Short: "Let devices that know only the replaced keys file their waiting reports",
+		Long: "Let devices that know only the replaced keys file their waiting reports. Without this, each does so when it next dials with a new token.\n" +
+			"It is safe after a theft: coordinators show the old certificate to those who ask, and trust nothing of the old keys.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := auth.Inherit(*dir, args[0]); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), "Give every coordinator its folder and restart it.")
+			return nil
+		},
+	})
 	step := func(use, short string, edit func(string) (auth.Ring, error)) {
 		keys.AddCommand(&cobra.Command{
 			Use: use, Short: short, Args: cobra.NoArgs,

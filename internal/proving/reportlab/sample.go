@@ -28,7 +28,7 @@ func (s samples) report(n, edition int) report.Report {
 	random := rand.New(rand.NewPCG(s.seed, uint64(n)))
 	name := func() string { return fmt.Sprintf("user-%06x", random.Uint32()>>8) }
 	r := report.Report{Call: fmt.Sprintf("%016x-%d", random.Uint64(), n), Party: name(), Started: s.epoch, Seconds: edition}
-	r.Stay, r.Issued = report.StayName(s.seed*uint64(2*n+1)), s.epoch.Unix()
+	r.Stay, r.Issued = report.StayName(report.Keyless(s.seed*uint64(2*n+1))), s.epoch.Unix()
 	r.Region = []string{"eu", "us", "asia"}[n%3]
 	others := 1
 	if share := random.IntN(100); share >= 87 {

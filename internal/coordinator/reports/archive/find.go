@@ -58,6 +58,12 @@ func (a *Archive) FindCall(call string) (Found, error) {
 	return found, err
 }
 
+// Expects reports whether a stay is open, given the id of its report.
+func (a *Archive) Expects(id string) (bool, error) {
+	stays, err := staysUnder(a.db, id)
+	return len(stays) > 0, err
+}
+
 // FindUnder looks for the reports whose ids begin with a prefix, which includes their call's name and slash.
 func (a *Archive) FindUnder(prefix string) (Found, error) {
 	return view(a, func(r pebble.Reader, s State) (Found, error) {
