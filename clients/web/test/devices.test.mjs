@@ -151,7 +151,7 @@ for (const [name, bad, how, good] of [
 test('a decoder is told that no picture is reordered, though the encoder did not say so', async t => {
   const [clinic, tech] = await Promise.all(['clinic', 'tech'].map(party => enter(cluster, t, 'sps', party)));
   await inWorker(tech, async () => { // as a phone's encoder may, it writes no VUI
-    const [{Endpoint}, {Reader, readSize, units}] = await Promise.all([import('./endpoint.js'), import('./sps.js')]), {writeVideo} = Endpoint.prototype;
+    const [{Endpoint}, {Reader, readSize, units}] = await Promise.all([import('./endpoint.js'), import('./video/sps.js')]), {writeVideo} = Endpoint.prototype;
     const strip = data => {
       const [{at}, next] = units(data), r = new Reader(data.subarray(at));
       readSize(r), r.bits();
@@ -164,7 +164,7 @@ test('a decoder is told that no picture is reordered, though the encoder did not
     };
   });
   await inWorker(clinic, async () => {
-    const {Reader, readSize, units} = await import('./sps.js');
+    const {Reader, readSize, units} = await import('./video/sps.js');
     self.EncodedVideoChunk = class extends EncodedVideoChunk {
       constructor(chunk) {
         super(chunk);

@@ -1,7 +1,7 @@
 // What is sent from a machine that is short of CPU, in virtual time.
 import assert from 'node:assert/strict';
 import {test} from 'node:test';
-import {Video} from '../src/worker/encode.js';
+import {Video} from '../src/worker/video/encode.js';
 import {now} from '../src/worker/endpoint.js';
 
 // Shares a still screen for 30 s, through an encoder that takes cost(height) ms for each picture, one after another.

@@ -61,7 +61,7 @@ function sequence(profile, ...fields) {
 }
 
 test('the size of a picture is read from any frame', async () => {
-  const {fits} = await import('../src/worker/size.js');
+  const {fits} = await import('../src/worker/video/size.js');
   const size = (wide, high, frames = '1') => [0, 2, 1, '0', wide - 1, high - 1, frames, '110'];
   const scaled = ['0', '1', '1', ...Array(16).fill(1), '00000', '1', 16, '0'];
   const hd = sequence(66, 0, ...size(120, 68));

@@ -1,7 +1,7 @@
 // Each pair is x264's parameters with their restriction taken out, and what FFmpeg's trace_headers read as the same with one put back.
 import assert from 'node:assert/strict';
 import {test} from 'node:test';
-import {unbuffered} from '../src/worker/sps.js';
+import {unbuffered} from '../src/worker/video/sps.js';
 
 const frame = parameters => new Uint8Array(Buffer.from(`0000000167${parameters}00000168cb83cb20`, 'hex'));
 

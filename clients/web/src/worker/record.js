@@ -50,6 +50,7 @@ export class Record {
     this.write(captured, 'capture', {kind: 'audio', frame, bytes: data.length, sum: sum(data)});
   }
 
+  /** @param {import('./frame.js').Frame} frame */
   played({from, kind, number: frame, layer, data, path, played, at}) {
     this.write(at, played ? 'play' : 'decode', {from, kind, frame, layer, bytes: data.length, sum: sum(data), path});
   }

@@ -1,8 +1,9 @@
 // @ts-nocheck
-// From camera and microphone to the endpoint, at the sizes that it orders.
-import {FPS, OPUS, videoConfig} from './codecs.js';
-import {leapt, now} from './endpoint.js';
-import {Watchdog} from './watchdog.js';
+// From a camera to the endpoint, at the sizes that it orders.
+import {leapt, now} from '../endpoint.js';
+import {bytesOf} from '../frame.js';
+import {Watchdog} from '../watchdog.js';
+import {FPS, videoConfig} from './codecs.js';
 
 const TICK_MS = 1000 / FPS;
 // The short side of the picture, and the kbit/s that it suits. A new size costs a key frame, so it waits for one
@@ -28,15 +29,8 @@ const SLOW_MS = 300, SLOW_WEIGHT = 1 / 6, MOST_SLOW = 0.5, LASTING_MS = 2000;
 const SATED_SHARE = 0.25;
 // Within the endpoint's limits.
 const MOST_BYTES = 1_000_000, OLDEST_REFERENCE = 2000;
-// Blocks of sound that an encoder may hold. A card with a large buffer gives it twenty at once.
-const MOST_BLOCKS = 25;
 
 const kbpsOf = ({byteLength}) => byteLength * FPS / 125;
-const bytesOf = chunk => {
-  const data = new Uint8Array(chunk.byteLength);
-  chunk.copyTo(data);
-  return data;
-};
 
 // A picture that Chromium's H.264 scales down to exactly its own shape is a key frame at each new bitrate. Two pixels fewer avoid that.
 function trim({visibleRect: {x, y, width, height}}, to) {
@@ -274,61 +268,5 @@ class Layer {
     const fit = (key || ref != null) && chunk.byteLength <= MOST_BYTES;
     this.#previous = job.number;
     if (!job.done(fit && {key, ref: key ? 0 : ref, data: bytesOf(chunk)}) || !fit) this.#previous = null;
-  }
-}
-
-/** The microphone's ticks, 50 a second. */
-export class Audio {
-  muted = true;
-
-  #endpoint;
-  #record;
-  #encoder;
-  #captured = [];
-  #number = 0;
-  #samples = 0;
-  #watchdog = new Watchdog();
-  #failed;
-
-  /** failed is told why, for as long as no encoder works. */
-  constructor(endpoint, record, failed) {
-    this.#endpoint = endpoint;
-    this.#record = record;
-    this.#failed = failed;
-  }
-
-  take(samples, captured) {
-    if (this.muted || this.#captured.length > MOST_BLOCKS || this.#encoder?.state == 'closed') this.stop();
-    if (this.muted) return this.#write(captured, new Uint8Array());
-    if (this.#watchdog.fed(now())) {
-      this.#watchdog = new Watchdog();
-      this.#failed?.('opus: it gives no sound back');
-    }
-    if (!this.#encoder) {
-      this.#encoder = new AudioEncoder({
-        output: chunk => {
-          this.#watchdog.gave(0, false);
-          if (this.#captured.length) this.#write(this.#captured.shift(), bytesOf(chunk));
-        },
-        error() {}, // the next block gets another
-      });
-      this.#encoder.configure({...OPUS, bitrate: 32000, bitrateMode: 'constant', opus: {frameDuration: 20000, application: 'voip', complexity: 5}});
-    }
-    const sound = new AudioData({...OPUS, format: 'f32', numberOfFrames: samples.length, data: samples, timestamp: this.#samples / OPUS.sampleRate * 1e6});
-    this.#samples += samples.length;
-    this.#captured.push(captured);
-    this.#encoder.encode(sound);
-    sound.close();
-  }
-
-  stop() {
-    if (this.#encoder?.state == 'configured') this.#encoder.close();
-    this.#encoder = null;
-    this.#captured.splice(0).forEach(captured => this.#write(captured, new Uint8Array()));
-  }
-
-  #write(captured, data) {
-    this.#record?.audio(this.#number++, captured, data);
-    this.#endpoint.call('writeAudio', data, captured);
   }
 }

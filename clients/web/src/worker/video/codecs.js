@@ -3,7 +3,7 @@
 
 /** In order of preference. H.264 obeys a new bitrate at once, where VP8 takes most of a second. */
 export const CODECS = {h264: 'avc1.42e01f', vp8: 'vp8'};
-export const OPUS = {codec: 'opus', sampleRate: 48000, numberOfChannels: 1};
+/** @typedef {keyof typeof CODECS} Codec */
 export const FPS = 30;
 // Ample for a slow phone to start an encoder.
 const TRIAL_MS = 1500;

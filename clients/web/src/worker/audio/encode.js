@@ -1,0 +1,78 @@
+// From a microphone to the endpoint.
+import {now} from '../endpoint.js';
+import {bytesOf} from '../frame.js';
+import {Watchdog} from '../watchdog.js';
+/** @import {Endpoint, Record} from '../frame.js' */
+
+export const OPUS = {codec: 'opus', sampleRate: 48000, numberOfChannels: 1};
+// Blocks of sound that an encoder may hold. A card with a large buffer gives it twenty at once.
+const MOST_BLOCKS = 25;
+
+/** The microphone's ticks, 50 a second. */
+export class Audio {
+  muted = true;
+
+  #endpoint;
+  #record;
+  /** @type {AudioEncoder | null} */
+  #encoder = null;
+  /** @type {number[]} */
+  #captured = [];
+  #number = 0;
+  #samples = 0;
+  #watchdog = new Watchdog();
+  #failed;
+
+  /**
+   * @param {Endpoint} endpoint
+   * @param {Record} [record]
+   * @param {(why: string) => void} [failed] Told for as long as no encoder works.
+   */
+  constructor(endpoint, record, failed) {
+    this.#endpoint = endpoint;
+    this.#record = record;
+    this.#failed = failed;
+  }
+
+  /** @type {(samples: Float32Array<ArrayBuffer>, captured: number) => void} */
+  take(samples, captured) {
+    if (this.muted || this.#captured.length > MOST_BLOCKS || this.#encoder?.state == 'closed') this.stop();
+    if (this.muted) return this.#write(captured, new Uint8Array());
+    if (this.#watchdog.fed(now())) {
+      this.#watchdog = new Watchdog();
+      this.#failed?.('opus: it gives no sound back');
+    }
+    this.#encoder ??= this.#open();
+    const sound = new AudioData({...OPUS, format: 'f32', numberOfFrames: samples.length, data: samples, timestamp: this.#samples / OPUS.sampleRate * 1e6});
+    this.#samples += samples.length;
+    this.#captured.push(captured);
+    this.#encoder.encode(sound);
+    sound.close();
+  }
+
+  stop() {
+    if (this.#encoder?.state == 'configured') this.#encoder.close();
+    this.#encoder = null;
+    this.#captured.splice(0).forEach(captured => this.#write(captured, new Uint8Array()));
+  }
+
+  #open() {
+    const encoder = new AudioEncoder({
+      output: chunk => {
+        this.#watchdog.gave(0, false);
+        const captured = this.#captured.shift();
+        if (captured !== undefined) this.#write(captured, bytesOf(chunk));
+      },
+      error() {}, // the next block gets another
+    });
+    const opus = {frameDuration: 20000, application: 'voip', complexity: 5};
+    encoder.configure({...OPUS, bitrate: 32000, bitrateMode: 'constant', opus});
+    return encoder;
+  }
+
+  /** @type {(captured: number, data: Uint8Array) => void} */
+  #write(captured, data) {
+    this.#record?.audio(this.#number++, captured, data);
+    this.#endpoint.call('writeAudio', data, captured);
+  }
+}

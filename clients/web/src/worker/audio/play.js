@@ -1,0 +1,134 @@
+// From the endpoint to the loudspeaker, for one stream of sound.
+import {now} from '../endpoint.js';
+import {DEADLINE_MS, MOST_FRAMES, REOPEN_MS, rule} from '../frame.js';
+import {Watchdog} from '../watchdog.js';
+import {OPUS} from './encode.js';
+/** @import {Frame, Host, Verdict} from '../frame.js' */
+
+// Time for sound to be decoded and to reach the card.
+const CUSHION_MS = 15;
+// A card asks for sound in bursts, so a block may start up to this long after it is due.
+const CARD_MS = 30;
+// Lips look right while the sound is under 45 ms early (ITU-R BT.1359). Half of that is spent.
+const EARLY_MS = 20;
+// Sound is speech if it is louder than 45 dB under full scale, and a pause in speech is shorter than this.
+const SPEECH_POWER = 10 ** -4.5, PAUSE_MS = 600;
+
+export class AudioPlayer {
+  /** How long the card takes to play what it is given, in milliseconds. */
+  static outputLatency = 0;
+
+  #from;
+  #host;
+  #pictureAge;
+  /** @type {AudioDecoder | undefined} */
+  #decoder;
+  /** @type {Frame[]} */
+  #decoding = [];
+  /** In the worklet, by id. @type {Map<number, {frame: Frame, loud: boolean}>} */
+  #sounding = new Map();
+  #lastId = 0;
+  #until = 0;
+  #opened = 0;
+  #spokeAt = 0;
+  #speaking = false;
+  #watchdog = new Watchdog();
+  #age = 0; // the recent peak of how old frames are when they are handed over
+
+  /**
+   * @param {string} from
+   * @param {Host} host
+   * @param {() => number} pictureAge How old the pictures are that go with this sound.
+   */
+  constructor(from, host, pictureAge) {
+    this.#from = from;
+    this.#host = host;
+    this.#pictureAge = pictureAge;
+    setInterval(() => this.#noteSpeaking(), PAUSE_MS / 2);
+  }
+
+  /** How long after its capture sound leaves the loudspeaker, or 0 while there is none. It waits for a picture that runs behind. */
+  get delay() {
+    if (now() >= this.#until) return 0;
+    const own = this.#age + CUSHION_MS + AudioPlayer.outputLatency;
+    return Math.max(own, Math.min(this.#pictureAge(), DEADLINE_MS) - EARLY_MS);
+  }
+
+  /** @param {Frame} frame */
+  take(frame) {
+    this.#age = Math.max(frame.age, this.#age + (frame.age - this.#age) / 15);
+    this.#until = frame.at + DEADLINE_MS;
+    if (this.#watchdog.fed(frame.at)) {
+      this.#watchdog = new Watchdog();
+      this.#close();
+      this.#host.failed?.('opus: it gives no sound back');
+    }
+    if (this.#decoder?.state != 'configured') {
+      this.#decoding.splice(0).forEach(frame => this.#rule(frame, 'undecodable'));
+      if (frame.at < this.#opened + REOPEN_MS) return this.#rule(frame, 'undecodable');
+      this.#opened = frame.at;
+      this.#decoder = new AudioDecoder({output: sound => this.#speak(sound), error() {}}); // the next frame stands alone
+      this.#decoder.configure(OPUS);
+    }
+    if (this.#decoding.length + this.#sounding.size >= MOST_FRAMES) return this.#rule(frame, 'late');
+    this.#decoding.push(frame);
+    this.#decoder.decode(new EncodedAudioChunk({type: 'key', timestamp: frame.number * 20000, data: frame.data}));
+  }
+
+  /**
+   * Takes the worklet's word on a block of sound.
+   * @param {{id: number, played: boolean}} word
+   */
+  sounded({id, played}) {
+    const block = this.#sounding.get(id);
+    if (!block) return;
+    this.#sounding.delete(id);
+    this.#rule(block.frame, played ? 'played' : 'late');
+    if (!played || !block.loud) return;
+    this.#spokeAt = now();
+    this.#noteSpeaking();
+  }
+
+  /** The page has a new Party, which has not been told that it speaks. */
+  listed() {
+    this.#speaking = false;
+  }
+
+  reset() {
+    this.#close();
+    this.#opened = 0;
+    this.#host.speaker.postMessage({from: this.#from});
+  }
+
+  #close() {
+    if (this.#decoder?.state == 'configured') this.#decoder.close();
+  }
+
+  /** @type {(frame: Frame, verdict: Verdict) => void} */
+  #rule(frame, verdict) {
+    rule(frame, verdict, this.#host.endpoint);
+    if (frame.played) this.#host.record?.played(frame);
+  }
+
+  #noteSpeaking() {
+    const speaking = now() - this.#spokeAt < PAUSE_MS;
+    if (speaking != this.#speaking) this.#host.page.postMessage({do: 'speaking', from: this.#from, speaking});
+    this.#speaking = speaking;
+  }
+
+  /** @param {AudioData} sound */
+  #speak(sound) {
+    const samples = new Float32Array(sound.numberOfFrames);
+    sound.copyTo(samples, {planeIndex: 0, format: 'f32-planar'});
+    sound.close();
+    const frame = this.#decoding.shift(), given = Date.now();
+    if (!frame) return;
+    const captured = given + frame.captured - now();
+    const latest = captured + DEADLINE_MS, due = Math.min(captured + this.delay - AudioPlayer.outputLatency, latest - CARD_MS);
+    if (!samples.length) return this.#rule(frame, 'undecodable');
+    this.#watchdog.gave(now() - frame.at, !!this.#decoder?.decodeQueueSize);
+    const loud = samples.reduce((sum, sample) => sum + sample * sample, 0) > SPEECH_POWER * samples.length;
+    this.#sounding.set(++this.#lastId, {frame, loud});
+    this.#host.speaker.postMessage({from: this.#from, id: this.#lastId, samples, given, due, latest}, [samples.buffer]);
+  }
+}

@@ -1,0 +1,148 @@
+// From the endpoint to a canvas, for one stream of pictures.
+import {now} from '../endpoint.js';
+import {DEADLINE_MS, rule} from '../frame.js';
+import {Decoder} from './decode.js';
+/** @import {Host, Verdict} from '../frame.js' */
+/** @typedef {import('../frame.js').Frame & {expiry?: number}} Frame */
+
+// Time for a picture to be drawn.
+const DRAW_MS = 5;
+// Drawing holds up sound and packets, which share the Worker. Where it usually takes longer than this, as in WebKitGTK, it gets a quarter of the time.
+const SLOW_DRAW_MS = 12, DRAW_WEIGHT = 0.1, REST = 3;
+// Lips look right while the sound is under 125 ms late (ITU-R BT.1359). Half of that is spent.
+const SOUND_LATE_MS = 60;
+// A picture that waits for its sound follows the last by no more than this, so that waiting never makes or lengthens a freeze.
+const SLOWEST_MS = 50;
+const FROZEN_MS = 2000, CHECK_MS = 300;
+// Until a key frame comes, asking again costs the sender one more.
+const ASK_AGAIN_MS = 1000;
+// How many decoded pictures one party can make us hold, waiting for their sound.
+const MOST_PICTURES = 12;
+
+export class VideoPlayer {
+  /** The mean of how old pictures are when they are handed over. */
+  age = 0;
+
+  #from;
+  #host;
+  #soundDelay;
+  /** @type {Decoder[]} */
+  #layers = [];
+  /** @type {Set<import('./codecs.js').Codec>} */
+  #inSoftware = new Set();
+  /** Pictures are recorded in the order of their decoding. @type {Frame[]} */
+  #unrecorded = [];
+  #stay = -1;
+  #shown = -1;
+  #asked = 0;
+  /** @type {OffscreenCanvasRenderingContext2D | null} */
+  #painter = null;
+  #paintedAt = 0;
+  #drawMs = 0;
+  #paintsAt = 0; // the newest picture, which may be waiting
+  #waiting = 0;
+  #frozen = true;
+
+  /**
+   * @param {string} from
+   * @param {Host} host
+   * @param {() => number} soundDelay How long after its capture the sound is heard that goes with these pictures, or 0.
+   */
+  constructor(from, host, soundDelay) {
+    this.#from = from;
+    this.#host = host;
+    this.#soundDelay = soundDelay;
+    setInterval(() => this.#noteFrozen(), CHECK_MS);
+  }
+
+  /** @param {OffscreenCanvas} canvas */
+  set canvas(canvas) {
+    this.#painter = canvas.getContext('2d', {alpha: false});
+    this.#frozen = true;
+    this.#paintedAt = 0;
+  }
+
+  /** @param {Frame} frame */
+  take(frame) {
+    this.#stay = frame.stay;
+    this.#unrecorded.push(frame);
+    if (frame.decodeOnly) {
+      this.#rule(frame, 'late');
+    } else {
+      frame.expiry = setTimeout(() => this.#rule(frame, 'late'), DEADLINE_MS - frame.age); // a decoder drops pictures without a word
+      this.age += (frame.age - this.age) / (this.age ? 30 : 1);
+    }
+    const decoder = this.#layers[frame.layer] ??= new Decoder(this.#host, this.#inSoftware, (frame, picture) => this.#decoded(frame, picture));
+    if (decoder.decode(frame)) return;
+    this.#rule(frame, 'undecodable');
+    if (decoder.codec && now() > this.#asked + ASK_AGAIN_MS) {
+      this.#asked = now();
+      this.#host.endpoint.call('askForKey', this.#from);
+    }
+  }
+
+  reset() {
+    this.#layers.splice(0).forEach(decoder => decoder.close());
+    this.#shown = -1;
+  }
+
+  /** @type {(frame: Frame, verdict: Verdict) => void} */
+  #rule(frame, verdict) {
+    clearTimeout(frame.expiry);
+    rule(frame, verdict, this.#host.endpoint);
+    for (; this.#unrecorded[0]?.ruled; this.#unrecorded.shift()) this.#host.record?.played(this.#unrecorded[0]);
+  }
+
+  #noteFrozen() {
+    const frozen = now() - this.#paintedAt > FROZEN_MS;
+    if (frozen != this.#frozen) this.#host.page.postMessage({do: 'frozen', from: this.#from, frozen});
+    this.#frozen = frozen;
+  }
+
+  /** @type {(frame: Frame, picture: VideoFrame) => void} */
+  #decoded(frame, picture) {
+    if (frame.ruled || this.#waiting >= MOST_PICTURES) return picture.close();
+    const t = now(), inStep = frame.captured + Math.min(this.#soundDelay(), DEADLINE_MS) - SOUND_LATE_MS;
+    this.#paintsAt = Math.max(Math.min(inStep, this.#paintsAt + SLOWEST_MS), t);
+    this.#waiting++;
+    if (this.#paintsAt > t + 1) setTimeout(() => this.#paint(frame, picture), this.#paintsAt - t);
+    else this.#paint(frame, picture);
+  }
+
+  /** @type {(frame: Frame, picture: VideoFrame) => void} */
+  #paint(frame, picture) {
+    this.#waiting--;
+    const wanted = !frame.ruled && frame.stay == this.#stay && frame.number > this.#shown;
+    if (wanted && this.#draw(frame, picture)) {
+      this.#shown = frame.number;
+      this.#rule(frame, now() - frame.captured < DEADLINE_MS ? 'played' : 'late');
+      this.#noteFrozen();
+      this.#host.record?.painted(this.#paintedAt, frame, sizeOf(picture));
+    }
+    picture.close();
+  }
+
+  /** @type {(frame: Frame, picture: VideoFrame) => boolean} */
+  #draw(frame, picture) {
+    const {width, height} = sizeOf(picture), painter = this.#painter;
+    if (!painter || painter.isContextLost?.()) return false;
+    if (this.#drawMs > SLOW_DRAW_MS && now() < this.#paintedAt + (1 + REST) * this.#drawMs) return false;
+    try {
+      if (painter.canvas.width != width || painter.canvas.height != height) Object.assign(painter.canvas, {width, height});
+      const t = now();
+      if (t - frame.captured >= DEADLINE_MS - DRAW_MS) return false;
+      painter.drawImage(picture, 0, 0, width, height);
+      this.#paintedAt = t;
+      this.#drawMs += (Math.min(now() - t, 4 * SLOW_DRAW_MS) - this.#drawMs) * DRAW_WEIGHT;
+      return true;
+    } catch {
+      return false;
+    }
+  }
+}
+
+/**
+ * A picture's own pixels. Its displayWidth rests on an aspect ratio, which a stream may make anything.
+ * @param {VideoFrame} picture
+ */
+const sizeOf = picture => /** @type {DOMRectReadOnly} */ (picture.visibleRect);
