@@ -24,6 +24,7 @@
 //
 //   - lab runs real processes behind the kernel's queues.
 //   - party plays one party through the SDK, load plays a crowd, and browser plays Chromium.
+//   - quality scores what two Chromiums show and play.
 //   - demo is one call through three troubles, with no need of root.
 //   - relaybench loads one relay, and reportlab loads and harms the report store.
 //   - security attacks a cluster as a stranger, and with each stolen key.

@@ -91,16 +91,21 @@ func (w Window) command(ctx context.Context, name string, args ...string) *exec.
 	return cmd
 }
 
-// Neither browser may look up a real name, so neither calls home. The tests' servers are known by their addresses, or under .test.
-func (w Window) chromiumArgs() []string {
-	args := []string{"--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server",
-		"--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage",
-		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 198.18.*, EXCLUDE *.test, EXCLUDE *.test.", "--user-data-dir=" + w.Profile, "--enable-logging=stderr",
-		"--use-fake-ui-for-media-stream", "--use-fake-device-for-media-stream=fps=30", "--autoplay-policy=no-user-gesture-required",
-		"--allow-loopback-in-peer-connection", "--disable-features=WebRtcHideLocalIpsWithMdns"}
+// ChromiumFlags are those of any Chromium in a test. Neither browser may look up a real name, so neither calls home.
+// The tests' servers are known by their addresses, or under .test.
+func ChromiumFlags(profile string) []string {
+	args := []string{"--disable-gpu", "--no-first-run", "--no-proxy-server", "--disable-background-networking", "--disable-component-update",
+		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 198.18.*, EXCLUDE *.test, EXCLUDE *.test.", "--user-data-dir=" + profile, "--enable-logging=stderr",
+		"--use-fake-ui-for-media-stream", "--autoplay-policy=no-user-gesture-required"}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // or it will not start
 	}
+	return args
+}
+
+func (w Window) chromiumArgs() []string {
+	args := append(ChromiumFlags(w.Profile), "--headless", "--disable-dev-shm-usage", "--use-fake-device-for-media-stream=fps=30",
+		"--allow-loopback-in-peer-connection", "--disable-features=WebRtcHideLocalIpsWithMdns")
 	if w.Film != "" {
 		args = append(args, "--use-file-for-fake-video-capture="+w.Film)
 	}

@@ -1,0 +1,50 @@
+// Quality plays a two-way call between two Chromiums, and records their screens and loudspeakers for score.py.
+// Run it through scripts/quality. docs/quality.md says what it measures.
+//
+// The party "field" is behind the traces, and "desk" has a clean link. The screens are Xvfb's frame
+// buffers, and the microphones and loudspeakers are PulseAudio's null sinks.
+package main
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"log"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+)
+
+type options struct {
+	binary, site, media, out string
+	up, down, query          string
+	fieldCores               string
+	warm, length             time.Duration
+	seed                     uint64
+	visit                    int
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.binary, "binary", "", "the harborline program")
+	flag.StringVar(&o.site, "site", "", "the folder that harborline web wrote")
+	flag.StringVar(&o.media, "media", "", "the folder that media.sh wrote")
+	flag.StringVar(&o.out, "out", "", "the folder to write")
+	flag.StringVar(&o.up, "up", "", "the trace of the field party's uplink")
+	flag.StringVar(&o.down, "down", "", "the trace of its downlink, if another")
+	flag.StringVar(&o.query, "query", "", "settings for page.js, such as codec=vp8&records=1")
+	flag.StringVar(&o.fieldCores, "field-cores", "", "confine the field party's browser to these cores, as taskset lists them")
+	flag.DurationVar(&o.warm, "warm", 15*time.Second, "how much of the call is not scored")
+	flag.DurationVar(&o.length, "for", time.Minute, "how long the call lasts")
+	flag.Uint64Var(&o.seed, "seed", 1, "for random loss")
+	flag.IntVar(&o.visit, "visit", 0, "1 or 2: the field party fetches the client over its link once the clock has started, on a first or a second visit")
+	flag.Parse()
+	o.down = cmp.Or(o.down, o.up)
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := play(ctx, o); err != nil {
+		log.Fatal(err)
+	}
+}
