@@ -83,7 +83,8 @@ func FuzzParsers(f *testing.F) {
 		new(Media).Parse(b)
 		ParsePiece(b)
 		ParseVideo(b)
-		ParsePauses(b)
+		ParseSources(b)
+		ParseWants(b)
 		ParsePresence(b)
 		ParseGoodbye(b)
 		var r Report

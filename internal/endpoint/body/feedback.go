@@ -3,6 +3,7 @@ package body
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/event"
@@ -17,6 +18,9 @@ const TagReport = 0
 // MaxAcks is how many bytes of acknowledgements one Report holds.
 const MaxAcks = 48
 
+// moreTracks is added to the length of the acknowledgements if the other video tracks follow the camera.
+const moreTracks = 64
+
 // A Report tells one sender what has arrived. It is sent even when nothing has, since that is news too.
 type Report struct {
 	For wire.Slot
@@ -25,7 +29,7 @@ type Report struct {
 	// Newest is the low bits of the highest counter that arrived. Bit n of Acks, from the lowest of the first byte, is for Newest-1-n.
 	Newest uint16
 	Acks   []byte
-	// Video is by track. Packets carry only number 0.
+	// Video is by track.
 	Video [event.Tracks]Picture
 	// Legs are the downlinks that the sender's packets have lately come by.
 	Legs []Leg
@@ -36,6 +40,29 @@ type Picture struct {
 	Layers [frame.MaxLayers]Layer
 	// NeedKey says that the receiver has lost its references.
 	NeedKey bool
+}
+
+func (v *Picture) flags() byte {
+	return flags(v.Layers[0].Usable != 0, v.Layers[1].Usable != 0, v.Layers[2].Usable != 0, v.NeedKey)
+}
+
+func (v *Picture) appendLayers(b []byte) []byte {
+	for _, l := range v.Layers {
+		if l.Usable != 0 {
+			b = appendNumber(appendNumber(b, l.Newest), ^l.Usable) // inverted, all usable is one byte
+		}
+	}
+	return b
+}
+
+func (r *reader) picture(flags byte) Picture {
+	v := Picture{NeedKey: flags&8 != 0}
+	for i := range v.Layers {
+		if flags>>i&1 != 0 {
+			v.Layers[i] = Layer{Newest: r.number(), Usable: ^r.number()}
+		}
+	}
+	return v
 }
 
 // A Leg is the receiver's estimate of one of its downlinks, with its rates cut to the sender's share.
@@ -67,13 +94,12 @@ func AppendReports(b []byte, at time.Duration) []byte {
 
 // Append appends the report.
 func (f *Report) Append(b []byte) []byte {
-	v := &f.Video[0]
-	b = append(b, flags(v.Layers[0].Usable != 0, v.Layers[1].Usable != 0, v.Layers[2].Usable != 0, v.NeedKey)|byte(f.For)<<4|byte(len(f.Legs))<<6)
-	b = appendBytes(binary.BigEndian.AppendUint16(appendTime(b, f.Now, time.Millisecond), f.Newest), f.Acks)
-	for _, l := range v.Layers {
-		if l.Usable != 0 {
-			b = appendNumber(appendNumber(b, l.Newest), ^l.Usable) // inverted, all usable is one byte
-		}
+	b = append(b, f.Video[0].flags()|byte(f.For)<<4|byte(len(f.Legs))<<6)
+	more := slices.ContainsFunc(f.Video[1:], func(v Picture) bool { return v.flags() != 0 })
+	b = append(binary.BigEndian.AppendUint16(appendTime(b, f.Now, time.Millisecond), f.Newest), byte(len(f.Acks))|flags(more)*moreTracks)
+	b = f.Video[0].appendLayers(append(b, f.Acks...))
+	for track := 1; more && track < event.Tracks; track++ {
+		b = f.Video[track].appendLayers(append(b, f.Video[track].flags()))
 	}
 	for i := range f.Legs {
 		l := &f.Legs[i]
@@ -103,15 +129,13 @@ func (f *Report) ParseFor(slot wire.Slot, b []byte) (at time.Duration, found boo
 
 func (f *Report) read(r *reader) {
 	has := r.byte()
-	*f = Report{
-		For: wire.Slot(has >> 4 & 3), Now: r.time(time.Millisecond), Newest: r.uint16(), Acks: r.take(int(r.upTo(MaxAcks))), Legs: f.Legs[:0],
-	}
-	v := &f.Video[0]
-	v.NeedKey = has&8 != 0
-	for i := range v.Layers {
-		if has>>i&1 != 0 {
-			v.Layers[i] = Layer{Newest: r.number(), Usable: ^r.number()}
-		}
+	*f = Report{For: wire.Slot(has >> 4 & 3), Now: r.time(time.Millisecond), Newest: r.uint16(), Legs: f.Legs[:0]}
+	acks := r.byte()
+	f.Acks = r.take(int(acks &^ moreTracks))
+	r.bad = r.bad || len(f.Acks) > MaxAcks
+	f.Video[0] = r.picture(has)
+	for track := 1; acks&moreTracks != 0 && track < event.Tracks; track++ {
+		f.Video[track] = r.picture(r.byte())
 	}
 	for range has >> 6 {
 		which := r.upTo(1<<20 - 1)

@@ -19,12 +19,42 @@ const (
 	mostFrames = math.MaxInt32 / 3
 )
 
-// Counts has a number for each event.Stream. Packets carry only the microphone's and the camera's.
+// Counts has a number for each event.Stream.
 type Counts [event.Streams]uint32
 
-func (c Counts) append(b []byte) []byte { return appendNumber(appendNumber(b, c[0]), c[1]) }
-func (r *reader) counts() Counts {
-	return Counts{uint32(r.upTo(mostFrames)), uint32(r.upTo(mostFrames))}
+// extent is how many streams after the camera a packet must carry, for all that any of the lists has.
+func extent[T comparable](lists ...[event.Streams]T) (n int) {
+	var zero T
+	for _, list := range lists {
+		for i, v := range list[firstNamed:] {
+			if v != zero {
+				n = max(n, i+1)
+			}
+		}
+	}
+	return n
+}
+
+func appendCounts(b []byte, extent int, all ...Counts) []byte {
+	for _, c := range all {
+		for _, n := range c[:int(firstNamed)+extent] {
+			b = appendNumber(b, n)
+		}
+	}
+	return b
+}
+
+// extent checks one that was read.
+func (r *reader) extent(n byte) event.Stream {
+	r.bad = r.bad || n > byte(event.Streams-firstNamed)
+	return min(event.Stream(n), event.Streams-firstNamed)
+}
+
+func (r *reader) counts(extent event.Stream) (c Counts) {
+	for id := range firstNamed + extent {
+		c[id] = uint32(r.upTo(mostFrames))
+	}
+	return c
 }
 
 // A Reading is a party's clock At some moment, and how far it had Leapt by then. Each leap may have been a sleep, or no time at all.
@@ -45,6 +75,7 @@ type Owed struct {
 	MayFirst, First, End, MayEnd, Total Counts
 	// Until is when the sender stopped, if it had heard no Goodbye.
 	Until time.Duration
+	Names Names
 }
 
 // Verdicts are a receiver's on the frames from First on. Assumed of the Played were in time only by a declaration.
@@ -77,7 +108,8 @@ type Goodbye struct {
 // Append appends the goodbye.
 func (g Goodbye) Append(b []byte) []byte {
 	b = append(b, TagGoodbye, flags(g.Leaving, g.Timed, g.Owed != nil, g.Verdicts != nil, g.Content, g.Unfiled, g.ReceiveOnly, g.Offered))
-	b = appendNumber(g.Sent.append(binary.BigEndian.AppendUint32(b, g.For)), len(g.Heard))
+	n := g.extent()
+	b = append(g.Sent.append(binary.BigEndian.AppendUint32(b, g.For)), byte(len(g.Heard)|n<<3))
 	for _, c := range g.Heard {
 		b = c.Arrived.append(c.Sent.append(b))
 	}
@@ -88,12 +120,25 @@ func (g Goodbye) Append(b []byte) []byte {
 		b = appendTime(appendOffset(b, g.Offset.Least), g.Offset.Most-g.Offset.Least, Tick)
 	}
 	if o := g.Owed; o != nil {
-		b = appendTime(o.Total.append(o.MayEnd.append(o.End.append(o.First.append(o.MayFirst.append(b))))), o.Until, time.Millisecond)
+		b = appendTime(appendCounts(b, n, o.MayFirst, o.First, o.End, o.MayEnd, o.Total), o.Until, time.Millisecond)
+		for _, name := range o.Names[firstNamed:][:n] {
+			b = appendBytes(b, []byte(name))
+		}
 	}
 	if v := g.Verdicts; v != nil {
-		b = v.Assumed.append(v.Lost.append(v.Played.append(v.First.append(b))))
+		b = appendCounts(b, n, v.First, v.Played, v.Lost, v.Assumed)
 	}
 	return b
+}
+
+func (g Goodbye) extent() (n int) {
+	if o := g.Owed; o != nil {
+		n = max(extent(o.Total), extent(o.Names))
+	}
+	if v := g.Verdicts; v != nil {
+		n = max(n, extent[uint32](v.First, v.Played, v.Lost, v.Assumed))
+	}
+	return n
 }
 
 // ParseGoodbye reads one goodbye, and returns what follows it.
@@ -105,7 +150,10 @@ func ParseGoodbye(b []byte) (Goodbye, []byte, error) {
 		Leaving: has&1 != 0, Timed: has&2 != 0, Content: has&16 != 0, Unfiled: has&32 != 0, ReceiveOnly: has&64 != 0, Offered: has&128 != 0,
 		For: r.uint32(), Sent: r.reading(),
 	}
-	for range r.upTo(MostCrossings) {
+	lengths := r.byte()
+	n := r.extent(lengths >> 3)
+	r.bad = r.bad || lengths&7 > MostCrossings
+	for range lengths & 7 {
 		g.Heard = append(g.Heard, Crossing{r.reading(), r.reading()})
 	}
 	if g.Leaving {
@@ -116,14 +164,17 @@ func ParseGoodbye(b []byte) (Goodbye, []byte, error) {
 		g.Offset.Most = g.Offset.Least + r.time(Tick)
 	}
 	if has&4 != 0 {
-		o := Owed{r.counts(), r.counts(), r.counts(), r.counts(), r.counts(), r.time(time.Millisecond)}
+		o := Owed{r.counts(n), r.counts(n), r.counts(n), r.counts(n), r.counts(n), r.time(time.Millisecond), Names{}}
+		for i := range n {
+			r.name(&o.Names, firstNamed+i)
+		}
 		for s := range o.Total {
 			r.bad = r.bad || !slices.IsSorted([]uint32{o.MayFirst[s], o.First[s], o.End[s], o.MayEnd[s], o.Total[s]})
 		}
 		g.Owed = &o
 	}
 	if has&8 != 0 {
-		g.Verdicts = &Verdicts{r.counts(), r.counts(), r.counts(), r.counts()}
+		g.Verdicts = &Verdicts{r.counts(n), r.counts(n), r.counts(n), r.counts(n)}
 	}
 	return g, r.rest, r.err()
 }

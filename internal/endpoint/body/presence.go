@@ -52,12 +52,13 @@ type Introduction struct {
 
 // Append appends the introduction.
 func (i Introduction) Append(b []byte) []byte {
-	return i.Captured.append(appendBytes(append(b, flags(i.ReceiveOnly)), i.Badge))
+	n := extent(i.Captured)
+	return appendCounts(appendBytes(append(b, flags(i.ReceiveOnly)|byte(n)<<1), i.Badge), n, i.Captured)
 }
 
 func (r *reader) introduction() *Introduction {
 	is := r.byte()
-	i := &Introduction{ReceiveOnly: is&1 != 0, Badge: r.bytes(), Captured: r.counts()}
+	i := &Introduction{ReceiveOnly: is&1 != 0, Badge: r.bytes(), Captured: r.counts(r.extent(is >> 1))}
 	return i
 }
 

@@ -45,14 +45,17 @@ type Encoding struct {
 type Played struct {
 	From string
 	Kind event.Kind
-	// Track is its track's number among those of its Kind.
-	Track int
+	// Track is its track's number among those of its Kind, and TrackName is empty for number 0.
+	Track     int
+	TrackName string
 	// Stay counts the times that a party of this name has joined before. Numbers start again with each.
 	Stay   int
 	Number uint32
 	Encoding
 	// Path is how its last piece arrived: "direct" or "relay:ID".
 	Path string
+	// Captured is by the sender's clock, since it dialled.
+	Captured time.Duration
 	// Age is an upper bound on the time since capture.
 	Age time.Duration
 	// Assumed is how much a declaration has taken off Age, or Unbounded. Age plus Assumed holds whatever was declared.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
@@ -32,6 +33,9 @@ type Player interface {
 	StopScoring(at time.Duration)
 	Vanished(at time.Duration)
 	Summary() report.Stream
+	// Tracks are those that the sender has told of. Only those that were wanted have TrackSummaries.
+	Tracks() *body.Tracks
+	TrackSummaries() []report.Stream
 }
 
 // An Account is our side of the ledgers with one other stay, whatever slots, keys or paths the two have had, or if they never met.
@@ -46,7 +50,8 @@ type Account struct {
 	met, receiveOnly bool
 	player           Player
 	verdicts         body.Verdicts
-	streams          []report.Stream
+	streams, tracks  []report.Stream
+	names            body.Names
 	scoredTo         time.Duration
 	// settled are the ledgers of what we received, once the stay has said what it owed.
 	settled map[event.Stream]report.Ledger
@@ -116,6 +121,10 @@ func (a *Account) retire(now time.Duration) {
 		}
 		v.Played[s], v.Lost[s], v.Assumed[s] = v.Played[s]+played[s], v.Lost[s]+lost[s], v.Assumed[s]+assumed[s]
 	}
+	a.learnNames(a.player.Tracks().Names())
+	for _, s := range a.player.TrackSummaries() {
+		a.addTrack(s)
+	}
 	a.streams, a.player = append(a.streams[max(len(a.streams)+1-mostReturns, 0):], a.player.Summary()), nil
 }
 
@@ -163,11 +172,13 @@ func (a *Account) compare(now time.Duration, g body.Goodbye, ours clock.Offset) 
 func (a *Account) entries(now time.Duration, owed *body.Owed) (r report.Report) {
 	b := a.book
 	filed := a.answered() && !(a.theirs.Unfiled && a.verdicts.Played == body.Counts{})
-	for kind := range event.Kinds {
-		s, name := event.StreamOf(kind, 0), a.name(b.Party, a.Party, kind)
+	for s := range event.Streams {
+		name := a.name(b.Party, a.Party, s, &owed.Names)
 		l := sent(name, s, owed)
 		if !filed {
-			r.Unmet = append(r.Unmet, l)
+			if exists(s, &owed.Names) {
+				r.Unmet = append(r.Unmet, l)
+			}
 			continue
 		}
 		if v := a.theirs.Verdicts; v != nil {
@@ -175,11 +186,11 @@ func (a *Account) entries(now time.Duration, owed *body.Owed) (r report.Report) 
 				l = settled
 			}
 		}
-		if !b.ReceiveOnly {
+		if !b.ReceiveOnly && exists(s, &owed.Names) {
 			r.Ledgers = append(r.Ledgers, l)
 		}
-		if !a.receiveOnly {
-			r.Ledgers = append(r.Ledgers, cmp.Or(a.settled[s], a.received(now, kind)))
+		if !a.receiveOnly && exists(s, &a.names) {
+			r.Ledgers = append(r.Ledgers, cmp.Or(a.settled[s], a.received(now, s)))
 		}
 	}
 	if !filed || a.receiveOnly {
@@ -189,16 +200,17 @@ func (a *Account) entries(now time.Duration, owed *body.Owed) (r report.Report) 
 		joined, left := a.shared(now)
 		r.Streams = []report.Stream{receive.Unmet(a.Party, b.leaps.at(joined.most), b.leaps.at(left.least))}
 	}
+	r.Streams = slices.Concat(r.Streams, a.tracks)
 	return r
 }
 
-func (a *Account) name(from, to string, kind event.Kind) report.Ledger {
-	return report.Ledger{From: from, To: to, Kind: kind.String(), Meeting: a.book.Tag ^ a.Tag}
+func (a *Account) name(from, to string, s event.Stream, names *body.Names) report.Ledger {
+	return report.Ledger{From: from, To: to, Kind: s.Kind().String(), Track: names[s], Meeting: a.book.Tag ^ a.Tag}
 }
 
-// received is what we know by ourselves of one kind of the stay's frames.
-func (a *Account) received(now time.Duration, kind event.Kind) report.Ledger {
-	l := received(a.name(a.Party, a.book.Party, kind), event.StreamOf(kind, 0), &a.verdicts)
+// received is what we know by ourselves of one of the stay's streams.
+func (a *Account) received(now time.Duration, s event.Stream) report.Ledger {
+	l := received(a.name(a.Party, a.book.Party, s, &a.names), s, &a.verdicts)
 	l.UntilMs = a.overlap.theirClock(a.end(now)).Milliseconds()
 	return l
 }
@@ -216,16 +228,17 @@ func (a *Account) rule(now time.Duration) {
 		a.index = a.book.nextIndex(a.Party)
 	}
 	a.mine.Verdicts, a.settled = new(a.verdicts), map[event.Stream]report.Ledger{}
-	for kind := range event.Kinds {
-		s, ours := event.StreamOf(kind, 0), a.received(now, kind)
-		l, ok := report.Settle(sent(a.name(ours.From, ours.To, kind), s, a.theirs.Owed), ours)
+	a.learnNames(a.theirs.Owed.Names)
+	for s := range event.Streams {
+		ours := a.received(now, s)
+		l, ok := report.Settle(sent(a.name(ours.From, ours.To, s, &a.names), s, a.theirs.Owed), ours)
 		if !ok || a.receiveOnly || float64(l.Lost-ours.Lost) > maxRate*(now.Seconds()+10) {
 			continue
 		}
 		a.settled[s], a.mine.Verdicts.First[s], a.mine.Verdicts.Lost[s] = l, uint32(l.First), uint32(l.Lost)
-		for n := l.First; n < l.First+l.Captured; n++ {
+		for n := l.First; n < l.First+l.Captured && a.wanted(s); n++ {
 			if n < ours.First || n >= ours.First+ours.Played+ours.Lost {
-				a.book.Events(now, event.Lost{From: a.Party, Stay: a.index, Kind: kind, Frame: uint32(n), Why: event.Incomplete})
+				a.book.Events(now, event.Lost{From: a.Party, Stay: a.index, Kind: s.Kind(), Track: a.names[s], Frame: uint32(n), Why: event.Incomplete})
 			}
 		}
 	}

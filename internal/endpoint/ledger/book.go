@@ -49,6 +49,7 @@ type Book struct {
 	history History
 	// Of all that were captured, some may be from long before we dialled until then, as after a restart. Those are owed to nobody.
 	captured, beforeDialling body.Counts
+	names                    body.Names
 	accounts                 []*Account // the oldest first
 	stays                    map[string]int
 
@@ -71,13 +72,16 @@ type Book struct {
 // New returns an empty book.
 func New(c Config) *Book { return &Book{Config: c, stays: map[string]int{}} }
 
+// Publish names one of our streams.
+func (b *Book) Publish(s event.Stream, name string) { b.names[s] = name }
+
 // Capture counts a stream's next frame.
 func (b *Book) Capture(s event.Stream, at time.Duration) {
 	stale := b.beforeDialling[s] > 0 || at < -atOnce
 	if at < 0 && stale && b.beforeDialling[s] == b.captured[s] {
 		b.beforeDialling[s]++
 	}
-	b.history.Note(s.Kind(), b.leaps.awake(max(at, 0)).most, b.captured[s])
+	b.history.Note(s, b.leaps.awake(max(at, 0)).most, b.captured[s])
 	b.captured[s]++
 }
 
@@ -270,7 +274,7 @@ func (b *Book) Draft(now time.Duration) report.Report {
 			size += add(&r, a.entries(now, a.owed(now)))
 		case a.player != nil && !a.receiveOnly:
 			r.Unfinished = true
-			size += add(&r, report.Report{Streams: []report.Stream{a.player.Summary()}})
+			size += add(&r, report.Report{Streams: append([]report.Stream{a.player.Summary()}, a.player.TrackSummaries()...)})
 		default:
 			r.Unfinished = true
 		}
@@ -279,9 +283,9 @@ func (b *Book) Draft(now time.Duration) report.Report {
 		return r
 	}
 	first := b.history.Before(b.listed-listLag, b.captured)
-	for kind := range event.Kinds {
-		if s := event.StreamOf(kind, 0); first[s] < b.captured[s] {
-			unknown := report.Ledger{From: b.Party, Kind: kind.String(), First: int(first[s]), Unheard: int(b.captured[s] - first[s])}
+	for s := range event.Streams {
+		if first[s] < b.captured[s] {
+			unknown := report.Ledger{From: b.Party, Kind: s.Kind().String(), Track: b.names[s], First: int(first[s]), Unheard: int(b.captured[s] - first[s])}
 			add(&r, report.Report{Unmet: []report.Ledger{unknown}})
 		}
 	}

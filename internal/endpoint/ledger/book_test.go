@@ -77,6 +77,8 @@ func (p *player) Awaits() bool                              { return false }
 func (p *player) DropUnconfirmed(time.Duration)             {}
 func (p *player) Counts() (first, played, lost body.Counts) { return p.first, p.played, p.lost }
 func (p *player) PlayedAssumed() body.Counts                { return p.assumed }
+func (p *player) Tracks() *body.Tracks                      { return new(body.Tracks) }
+func (p *player) TrackSummaries() []report.Stream           { return nil }
 func (p *player) Summary() report.Stream                    { return report.Stream{From: p.from} }
 
 func overTheWire(g body.Goodbye) body.Goodbye {

@@ -9,11 +9,11 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/event"
 )
 
-// samples is how many frames of each kind a History keeps. It keeps those at which the pace changed most.
+// samples is how many frames of each stream a History keeps. It keeps those at which the pace changed most.
 const samples = 128
 
 // A History is when the frames of a whole call were captured, which may be long before they were written. The zero value is empty.
-type History [event.Kinds][]sample
+type History [event.Streams][]sample
 
 type sample struct {
 	at     time.Duration
@@ -23,8 +23,8 @@ type sample struct {
 }
 
 // Note takes a frame's number, and the time of its capture.
-func (h *History) Note(kind event.Kind, at time.Duration, number uint32) {
-	all := h[kind]
+func (h *History) Note(s event.Stream, at time.Duration, number uint32) {
+	all := h[s]
 	if len(all) == samples {
 		least := 2
 		for i := least; i < samples; i++ {
@@ -40,8 +40,8 @@ func (h *History) Note(kind event.Kind, at time.Duration, number uint32) {
 	if len(all) > 0 {
 		at = max(at, all[len(all)-1].at)
 	}
-	h[kind] = append(all, sample{at: at, number: number})
-	price(h[kind], len(all))
+	h[s] = append(all, sample{at: at, number: number})
+	price(h[s], len(all))
 }
 
 // price works out what the i-th sample's off would be without the one before it.
@@ -56,7 +56,7 @@ func price(all []sample, i int) {
 
 // By returns how many of all the frames had been captured by a time, or a moment later.
 func (h *History) By(t time.Duration, all body.Counts) body.Counts {
-	for kind, kept := range h {
+	for id, kept := range h {
 		i := slices.IndexFunc(kept, func(s sample) bool { return s.at > t })
 		if i < 0 {
 			continue
@@ -67,14 +67,14 @@ func (h *History) By(t time.Duration, all body.Counts) body.Counts {
 			part := min(float64(t+b.off-a.at)/float64(b.at-a.at), 1)
 			n = min(n, a.number+1+uint32(math.Ceil(part*float64(b.number-a.number))))
 		}
-		all[kind] = min(all[kind], n)
+		all[id] = min(all[id], n)
 	}
 	return all
 }
 
 // Before returns how many of all the frames had surely been captured by a time. It errs the other way than By, for where a ledger starts.
 func (h *History) Before(t time.Duration, all body.Counts) body.Counts {
-	for kind, kept := range h {
+	for id, kept := range h {
 		i := slices.IndexFunc(kept, func(s sample) bool { return s.at > t })
 		if i < 0 {
 			continue
@@ -85,7 +85,7 @@ func (h *History) Before(t time.Duration, all body.Counts) body.Counts {
 			part := max(float64(t-b.off-a.at)/float64(b.at-a.at), 0)
 			n = min(n, a.number+1+uint32(part*float64(b.number-a.number)))
 		}
-		all[kind] = min(all[kind], n)
+		all[id] = min(all[id], n)
 	}
 	return all
 }

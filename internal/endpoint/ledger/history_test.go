@@ -20,7 +20,7 @@ func TestAHistoryNeverCountsTooFewAndSeldomManyMore(t *testing.T) {
 			at, every = at+time.Duration(dice.IntN(3))*time.Second, time.Second/time.Duration(10+dice.IntN(21))
 		}
 		times = append(times, at+time.Duration(dice.IntN(10))*time.Millisecond)
-		h.Note(event.Video, times[len(times)-1], uint32(len(times)-1))
+		h.Note(event.Camera, times[len(times)-1], uint32(len(times)-1))
 	}
 	for at := time.Duration(0); at < time.Hour+time.Second; at += 77 * time.Millisecond {
 		want, _ := slices.BinarySearch(times, at+1)

@@ -74,7 +74,7 @@ func (a *Account) owed(now time.Duration) *body.Owed {
 		return b.countBy(t, all, by)
 	}
 	joined, left := a.shared(now)
-	o := &body.Owed{MayFirst: count(joined.least, b.history.Before), MayEnd: count(left.most, b.history.By), Total: b.captured}
+	o := &body.Owed{MayFirst: count(joined.least, b.history.Before), MayEnd: count(left.most, b.history.By), Total: b.captured, Names: b.names}
 	if o.First = o.MayFirst; joined.doubt() > 0 {
 		o.First = count(joined.most, b.history.By)
 	}
@@ -100,7 +100,7 @@ func (a *Account) owedIfItStayed(now time.Duration) *body.Owed {
 		return nil
 	}
 	first, all := a.owed(now).First, a.book.captured
-	return &body.Owed{MayFirst: first, First: first, End: all, MayEnd: all, Total: all, Until: a.book.left.At}
+	return &body.Owed{MayFirst: first, First: first, End: all, MayEnd: all, Total: all, Until: a.book.left.At, Names: a.book.names}
 }
 
 // sent is one stream's part of what a sender knows, as a report has it.

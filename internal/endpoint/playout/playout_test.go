@@ -20,7 +20,7 @@ func play(t *testing.T, ready []time.Duration, awake func(time.Duration) bool) (
 	for now := ms; now < slices.Max(ready)+2*time.Second; now += ms {
 		for n, at := range ready {
 			if at.Truncate(ms) == now {
-				s.Offer(now, 0, Frame{Played: frame.Played{Number: uint32(n)}, Captured: time.Duration(n) * tickVideo})
+				s.Offer(now, 0, Frame{Played: frame.Played{Number: uint32(n), Captured: time.Duration(n) * tickVideo}})
 			}
 		}
 		for awake(now) {
@@ -108,7 +108,7 @@ func listen(takes func(kind event.Kind, captured time.Duration) time.Duration, l
 			captured := time.Duration(n) * ticks[kind]
 			if took := takes(kind, captured); took > 0 {
 				at := (captured + took).Truncate(ms)
-				arrivals[at] = append(arrivals[at], Frame{Played: frame.Played{Kind: kind, Number: n}, Captured: captured})
+				arrivals[at] = append(arrivals[at], Frame{Played: frame.Played{Kind: kind, Number: n, Captured: captured}})
 			}
 		}
 	}

@@ -18,7 +18,7 @@ func TestTheLastFrameNumberDoesNotWrap(t *testing.T) {
 	})
 	for i, number := range []uint32{math.MaxUint32 - 1, math.MaxUint32, math.MaxUint32} {
 		now := time.Duration(i+1) * time.Second
-		s.Offer(now, 0, Frame{Played: frame.Played{Kind: event.Audio, Number: number}, Captured: now})
+		s.Offer(now, 0, Frame{Played: frame.Played{Kind: event.Audio, Number: number, Captured: now}})
 		s.Read(now+frame.Deadline-time.Millisecond, 0)
 	}
 }

@@ -13,12 +13,20 @@ func (r *Receiver) score(now time.Duration, h handed) {
 	if h.assumed {
 		r.playedAssumed[h.of]++
 	}
-	switch h.of {
-	case event.Camera:
-		r.seconds.shown(now, h.bytes, h.sated)
-	case event.Microphone:
-		r.seconds.heard(r.onGrid(now, h.captured), h.number, h.skipped)
+	if s := r.scoreOf(r.tracks[h.of]); h.of.Kind() == event.Video {
+		s.shown(now, h.bytes, h.sated)
+	} else {
+		s.heard(r.onGrid(now, h.captured), h.number, h.skipped)
 	}
+	if h.of > event.Camera {
+		r.tracks[h.of].seconds.at(floor(now)).allBytes += int64(h.bytes)
+	}
+}
+
+// scoreOf returns the score of a track that has been wanted. All of a sender's are for the same time together.
+func (r *Receiver) scoreOf(t *track) *seconds {
+	t.seconds.together = r.seconds.together
+	return t.seconds
 }
 
 // placeDial narrows when the sender dialled, while the bounds on its clock are young enough to tighten.
@@ -55,15 +63,15 @@ func (r *Receiver) likelyLead(now time.Duration) time.Duration {
 	return r.lead.Least(now)
 }
 
-// Paused takes the sender's word on what it has nothing to send of. Those seconds are not bad.
-func (r *Receiver) Paused(now time.Duration, pauses body.Pauses) {
-	audio, video := now, now
-	if r.lead.Heard() {
-		audio = r.onGrid(now, pauses[event.Audio].Since)
-		video = min(max(pauses[event.Video].Since-r.likelyLead(now), 0), now)
+// ourTime returns where a score has a time of the sender's.
+func (r *Receiver) ourTime(now time.Duration, kind event.Kind, theirs time.Duration) time.Duration {
+	switch {
+	case !r.lead.Heard():
+		return now
+	case kind == event.Audio:
+		return r.onGrid(now, theirs)
 	}
-	r.seconds.pause(event.Audio, audio, pauses[event.Audio].On)
-	r.seconds.pause(event.Video, video, pauses[event.Video].On)
+	return min(max(theirs-r.likelyLead(now), 0), now)
 }
 
 // ScoreFrom leaves out of the Summary all that is before a time, and the set-up after it.
@@ -76,10 +84,35 @@ func (r *Receiver) StopScoring(at time.Duration) { r.seconds.end = min(r.seconds
 func (r *Receiver) Vanished(at time.Duration) { r.seconds.sureUntil = at }
 
 // Discount takes out of the score so much of the last leap of our clock, which never really passed.
-func (r *Receiver) Discount(unreal time.Duration) { r.seconds.discount(floor(unreal)) }
+func (r *Receiver) Discount(unreal time.Duration) {
+	for s := range r.scores {
+		s.discount(floor(unreal))
+	}
+}
 
-// Summary says how the stream has looked and sounded.
+// scores yields each of the sender's once.
+func (r *Receiver) scores(yield func(*seconds) bool) {
+	for _, t := range r.tracks[event.Camera:] {
+		if t.seconds != nil && !yield(r.scoreOf(t)) {
+			return
+		}
+	}
+}
+
+// Summary says how the camera has looked and the microphone sounded.
 func (r *Receiver) Summary() report.Stream { return r.seconds.summary(r.from, r.now) }
+
+// TrackSummaries says the same of each other track that has been wanted.
+func (r *Receiver) TrackSummaries() (all []report.Stream) {
+	for _, t := range r.tracks[event.Camera+1:] {
+		if t.seconds != nil {
+			s := r.scoreOf(t).summary(r.from, r.now)
+			s.Track, s.Content = r.sources.Tracks[t.id].Name, string(t.seconds.only)
+			all = append(all, s)
+		}
+	}
+	return all
+}
 
 // PlayedAssumed counts the played frames that only a declaration shows to have been in time.
 func (r *Receiver) PlayedAssumed() body.Counts { return r.playedAssumed }

@@ -18,6 +18,11 @@ type track struct {
 	id      event.Stream
 	layers  [frame.MaxLayers]*layer
 	needKey bool
+	// seconds is nil until it has been wanted. The microphone and the camera share theirs.
+	seconds *seconds
+	// wantedAt is from when it should be sent, and resuming says that nothing has played since it was not.
+	wantedAt time.Duration
+	resuming bool
 }
 
 // take adds a symbol to its layer, and passes on the frames that it makes usable.

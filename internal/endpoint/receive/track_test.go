@@ -18,6 +18,9 @@ func TestEachTrackHasItsOwnVerdicts(t *testing.T) {
 	lead.Claimed(now, now, clock.Claim{Lead: 10 * time.Millisecond})
 	var read, seq body.Counts
 	r := New(0, "tech", body.Counts{}, lead, func(time.Duration, event.Event) {})
+	for id := range event.Streams {
+		r.Want(now, id, true, 0)
+	}
 	for n := range uint32(frames + 20) {
 		for id := range event.Streams {
 			m := body.Media{Audio: []body.Audio{{Track: id.Track(), Number: n, Captured: now, Data: []byte{1}}}}

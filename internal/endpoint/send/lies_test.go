@@ -151,6 +151,6 @@ func BenchmarkForecastAndPlan(b *testing.B) {
 	c := newCall(0)
 	c.run(b, 3*time.Second+5*time.Millisecond)
 	for b.Loop() {
-		c.sender.Orders(c.now)
+		c.sender.Orders(c.now, 0)
 	}
 }

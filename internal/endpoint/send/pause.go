@@ -14,55 +14,61 @@ const (
 	asleepAfter = 500 * time.Millisecond
 )
 
-// sources follows whether the microphone and the camera have anything to give, so that receivers do not blame the network when they have not.
+// sources follows whether each track has anything to give, so that receivers do not blame the network when it has not.
 type sources struct {
 	pauses body.Pauses
+	tracks body.Tracks
 	// off is what the application has declared, and gaveAt when each last gave a frame or was excused.
-	off      [event.Kinds]bool
-	gaveAt   [event.Kinds]time.Duration
+	off      [event.Streams]bool
+	gaveAt   [event.Streams]time.Duration
 	lookedAt time.Duration
 	// declined says that the plan has ordered no picture for this tick.
-	declined bool
+	declined [event.Streams]bool
 }
 
-func (c *sources) set(kind event.Kind, on bool, since time.Duration) {
-	if c.pauses[kind].On != on {
-		c.pauses[kind] = body.Pause{On: on, Since: since}
+func (c *sources) set(id event.Stream, on bool, since time.Duration) {
+	if c.pauses[id].On != on {
+		c.pauses[id] = body.Pause{On: on, Since: since}
 	}
 }
 
 // tick takes a tick of a source, which gave a frame or did not.
-func (c *sources) tick(now time.Duration, kind event.Kind, gave bool) {
+func (c *sources) tick(now time.Duration, id event.Stream, gave bool) {
 	if gave {
-		c.set(kind, c.off[kind], now)
+		c.set(id, c.off[id], now)
 	}
-	if gave || kind == event.Video && c.declined {
-		c.gaveAt[kind] = now
+	if gave || c.declined[id] {
+		c.gaveAt[id] = now
 	}
-	c.declined = c.declined && kind != event.Video
+	c.declined[id] = false
 }
 
-// SetState takes the application's word on which sources are off.
-func (s *Sender) SetState(now time.Duration, state event.State) {
-	c := &s.sources
-	for kind, off := range [...]bool{event.Audio: state.Muted, event.Video: state.CameraOff} {
-		if off != c.off[kind] {
-			c.off[kind], c.gaveAt[kind] = off, now
-			c.set(event.Kind(kind), off, now)
-		}
+func (c *sources) has(id event.Stream) bool { return id <= event.Camera || c.tracks[id].Name != "" }
+
+// declare takes the application's word on whether a source is off.
+func (c *sources) declare(now time.Duration, id event.Stream, off bool) {
+	if off != c.off[id] || !c.has(id) {
+		c.off[id], c.gaveAt[id] = off, now
+		c.set(id, off, now)
 	}
+}
+
+// SetState takes the application's word on whether its microphone and its camera are off.
+func (s *Sender) SetState(now time.Duration, state event.State) {
+	s.sources.declare(now, event.Microphone, state.Muted)
+	s.sources.declare(now, event.Camera, state.CameraOff)
 }
 
 // Pauses says which sources are off, or have stopped giving frames. Ask at every poll.
 func (s *Sender) Pauses(now time.Duration) body.Pauses {
 	c := &s.sources
-	for kind := range event.Kinds {
+	for id := range event.Streams {
 		// Secondhand frames may be missing because of the network that they come by.
-		if now-c.lookedAt > asleepAfter && c.gaveAt[kind] > 0 || s.Secondhand {
-			c.gaveAt[kind] = now
+		if now-c.lookedAt > asleepAfter && c.gaveAt[id] > 0 || s.Secondhand {
+			c.gaveAt[id] = now
 		}
-		if now-c.gaveAt[kind] > pausesAfter {
-			c.set(kind, true, c.gaveAt[kind])
+		if c.has(id) && now-c.gaveAt[id] > pausesAfter {
+			c.set(id, true, c.gaveAt[id])
 		}
 	}
 	c.lookedAt = now

@@ -23,7 +23,7 @@ func Settle(sent, received Ledger) (_ Ledger, ok bool) {
 		may = owed
 	}
 	return Ledger{
-		From: sent.From, To: sent.To, Kind: sent.Kind, Meeting: sent.Meeting, Confirmed: ok,
+		From: sent.From, To: sent.To, Kind: sent.Kind, Track: sent.Track, Meeting: sent.Meeting, Confirmed: ok,
 		First: owed.first, Captured: owed.len(), Played: received.Played, Lost: owed.len() - received.Played,
 		Unheard: may.len() - owed.len(), UnheardBefore: owed.first - may.first, PlayedAssumed: received.PlayedAssumed,
 	}, ok

@@ -1,0 +1,106 @@
+package endpoint
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/frame"
+)
+
+// ErrNoTrack says that no party of a name is in the call, or that it has never published a track of that name.
+var ErrNoTrack = errors.New("no such track")
+
+// A Want says whether a track is to be sent to us. Unless Kbps is 0, a picture need be no better.
+type Want struct {
+	On   bool
+	Kbps int
+}
+
+// Want asks a party for a track, or to stop sending it. That holds for the rest of its stay.
+func (e *Endpoint) Want(now time.Duration, party, track string, w Want) error {
+	p, id, found := e.trackOf(party, track)
+	switch {
+	case !found:
+		return fmt.Errorf("%w: %.40q of %.70q", ErrNoTrack, track, party)
+	case w.Kbps < 0:
+		return fmt.Errorf("a want of %d kbit/s: 0 is for no limit", w.Kbps)
+	}
+	p.receiver.Want(now-e.dialled, id, w.On, uint16(min(w.Kbps, frame.MaxKbps)))
+	return nil
+}
+
+// AskForKey asks a party for a key frame of its camera.
+func (e *Endpoint) AskForKey(from string) { e.AskForTrackKey(from, event.CameraName) }
+
+// AskForTrackKey asks a party for a key frame of any picture that we want.
+func (e *Endpoint) AskForTrackKey(from, track string) {
+	if p, id, found := e.trackOf(from, track); found {
+		p.receiver.AskForKey(id)
+	}
+}
+
+func (e *Endpoint) trackOf(party, track string) (_ *peer, _ event.Stream, found bool) {
+	for _, p := range slices.Concat(e.peers[:], e.former) {
+		if p.present() && p.Party == party {
+			id, found := p.receiver.Tracks().Find(track)
+			return p, id, found
+		}
+	}
+	return nil, 0, false
+}
+
+// tellWants keeps a peer up to date. Each channel begins with the zero Wants.
+func (e *Endpoint) tellWants(p *peer) {
+	if w := p.receiver.Wants(); w != p.run.asked {
+		p.run.asked = w
+		p.run.channel.Send(w.Append([]byte{recordWants}))
+	}
+}
+
+func (e *Endpoint) takeWants(r *run, b []byte) {
+	if w, err := body.ParseWants(b); err != nil {
+		e.drops["bad wants"]++
+	} else {
+		r.wants = w
+	}
+}
+
+// takeSources takes a peer's tracks and pauses. A list that no honest party could send changes nothing.
+func (e *Endpoint) takeSources(now time.Duration, p *peer, r *run, b []byte) {
+	s, err := body.ParseSources(b)
+	was := *p.receiver.Tracks()
+	if err != nil || !s.Tracks.Follows(&was) {
+		e.drops["bad tracks"]++
+		return
+	}
+	r.sources = &s
+	p.receiver.SetSources(now, s)
+	e.showTracks(now, p, was)
+}
+
+// showTracks tells the application how a peer's tracks differ from those that it knows.
+func (e *Endpoint) showTracks(now time.Duration, p *peer, shown body.Tracks) {
+	for id, t := range p.receiver.Tracks() {
+		if t.Open() != shown[id].Open() {
+			e.events(now, event.TrackChange{Party: p.Party, Track: t.Track, Closed: t.Closed})
+		}
+	}
+}
+
+func (p *peer) openTracks() (open [event.Streams]event.Track) {
+	for id, t := range p.receiver.Tracks() {
+		if t.Open() {
+			open[id] = t.Track
+		}
+	}
+	return open
+}
+
+// Tracks lists those that the party has open, besides its camera and microphone.
+func (m Member) Tracks() []event.Track {
+	return slices.DeleteFunc(m.tracks[:], func(t event.Track) bool { return t.Name == "" })
+}
