@@ -104,3 +104,10 @@ func (p *peer) openTracks() (open [event.Streams]event.Track) {
 func (m Member) Tracks() []event.Track {
 	return slices.DeleteFunc(m.tracks[:], func(t event.Track) bool { return t.Name == "" })
 }
+
+func (m Member) String() string {
+	if tracks := m.Tracks(); len(tracks) > 0 {
+		return fmt.Sprintf("{%s %v %v %v}", m.Party, m.State, m.Reachable, tracks)
+	}
+	return fmt.Sprintf("{%s %v %v}", m.Party, m.State, m.Reachable)
+}
