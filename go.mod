@@ -36,7 +36,10 @@ require (
 
 require github.com/flynn/noise v1.1.0
 
-require github.com/andybalholm/brotli v1.3.0
+require (
+	github.com/andybalholm/brotli v1.3.0
+	github.com/safchain/ethtool v0.7.0
+)
 
 require (
 	github.com/dustin/go-humanize v1.0.1 // indirect

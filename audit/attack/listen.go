@@ -1,14 +1,13 @@
 package attack
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 )
 
 // listen is a Join that takes no seat, and leaves an address for when another party takes one.
 func (p *party) listen() []byte {
-	return p.seated.sign(p.packet(typeJoin, 0, p.cookie, binary.BigEndian.AppendUint64([]byte{2*failover + 1}, run), p.Ticket))
+	return p.joinWith(2*failover + 1)
 }
 
 // eavesdrop tries each way of leaving an address at which a call should not be heard.

@@ -85,7 +85,7 @@ func (a *attacker) forge() (err error) {
 	}
 	r := a.party(a.newCall(), 0)
 	size = len(r.join(failover))
-	for _, b := range flips(func() []byte { return r.join(failover) }, size-len(r.Ticket), size) {
+	for _, b := range flips(func() []byte { return r.join(failover) }, size-1-len(r.Ticket), size-1) {
 		err = errors.Join(err, unless(!r.admitted(r.seated.sign(b)), "admitted an altered ticket"))
 	}
 	r.seated = r.pass // as one who saw the ticket go by, and lacks its secret

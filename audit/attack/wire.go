@@ -167,8 +167,12 @@ func (p *party) packet(kind byte, to uint16, body ...[]byte) []byte {
 func (p *party) media() []byte { return p.seated.sign(p.packet(typeMedia, 0xffff, noise(200))) }
 func (p *party) leave() []byte { return p.seated.sign(p.packet(typeLeave, 0)) }
 
-func (p *party) join(priority byte) []byte {
-	return p.seated.sign(p.packet(typeJoin, 0, p.cookie, binary.BigEndian.AppendUint64([]byte{2 * priority}, run), p.Ticket))
+func (p *party) join(priority byte) []byte { return p.joinWith(2 * priority) }
+
+func (p *party) joinWith(terms byte) []byte {
+	const protocol = 2
+	runAndLength := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(nil, run), uint16(len(p.Ticket)))
+	return p.seated.sign(p.packet(typeJoin, 0, []byte{protocol}, p.cookie, runAndLength, p.Ticket, []byte{terms}))
 }
 
 func (p *party) send(packet []byte) {

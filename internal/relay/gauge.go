@@ -28,7 +28,7 @@ type gauge struct {
 	traffic  Traffic
 	// callsThen is how many calls made that traffic.
 	callsThen int
-	front     front
+	in, out   hiddenLimit
 }
 
 // Observe takes what the driver measured since it last called: the share of
@@ -55,10 +55,10 @@ func (r *Relay) Carry(t Traffic) {
 
 func (g *gauge) rounded() float64 {
 	health := math.Round(g.health*100) / 100
-	if g.front.crowded() {
+	if g.in.crowded() || g.out.crowded() {
 		return min(health, crowdedHealth)
 	}
-	if g.front.near(0) {
+	if g.in.near(0) || g.out.near(0) {
 		return min(health, nearHealth)
 	}
 	return health

@@ -13,7 +13,7 @@ None of 300 such stops then ended with an old packet, which is too few to prove 
 
 **Cost.** A reading of the clock for each batch, and for each packet on the other paths. It was not measured.
 
-**Still open.** A stop between that check and the call that sends: `TestARelayThatIsStoppedWithAPacketInHandDoesNotSendItAsItWakes` is marked. Receivers drop what is late or doubled.
+**A limit.** A stop between that check and the call that sends lets out one batch for each worker. `TestARelayThatIsStoppedAsItSendsSendsOnlyWhatItHadInHand` holds it to that, in place of a marked test that asked for none. Receivers drop what is late or doubled.
 No check in the process can close that, since the stop can always follow it. A kernel can drop a packet whose time has passed (`SO_TXTIME`), but only for UDP, and behind the `etf` queueing discipline, which takes privilege,
 and drops every packet that has no such time. The kernel that we test on lacks it, so that was not run. And a whole machine that is paused can hold a packet after any check, its kernel's too.
 

@@ -75,6 +75,9 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 	if h.Type.Late() || y == nil && near.TLS || y != nil && y.Link(&near.Lane) == nil {
 		return by
 	}
+	if y != nil && h.Type == wire.Media {
+		y.Link(&near.Lane).Took(r.Now, wire.ParseStamp(d.Data).Count)
+	}
 	if y != nil && y.Link(&near.Lane).State == seat.Standby {
 		r.seats.Overhear(r.Now, y.Link(&near.Lane), h.From)
 		return by

@@ -1,12 +1,16 @@
 package meet
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
 
 // Protocol numbers all that parties, relays and coordinators say to each other: packets, sealed bodies and this package.
-// A Hello, a Welcome and a relay's exchange with a coordinator each name theirs. One that names none is of protocol 1.
+// A Hello, a Welcome, a Join and a relay's exchange with a coordinator each name theirs. One that names none is of protocol 1.
 //
 // The packets' own wire.Version must not rise with it: a relay's kernel drops other versions, so nothing could refuse them.
-const Protocol = 2
+const Protocol = wire.Protocol
 
 // A Mismatch is the protocol that another node named, when that is not Protocol.
 type Mismatch int

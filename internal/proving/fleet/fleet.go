@@ -62,6 +62,8 @@ type Options struct {
 	RelayPackets float64
 	// Unseen has that limit lie before the machine, as a firewall's would, so that the relay does not learn of its losses.
 	Unseen bool
+	// AllowanceKbps, if set, is what a cloud lets each relay send. It drops the rest, and does not say so.
+	AllowanceKbps float64
 	// Follow names the calls whose stories are written to Story.
 	Follow []string
 	Story  io.Writer

@@ -39,7 +39,7 @@ type Counts struct {
 	Timed  uint64
 	Waited time.Duration
 	// Lost is what the host had no time or room for: Media that was shed, and
-	// packets that a network card missed or a queue refused.
+	// packets that a queue refused.
 	Lost uint64
 	// Drops is by reason, and includes those.
 	Drops map[string]uint64

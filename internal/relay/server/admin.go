@@ -87,6 +87,7 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	gauge("draining", "1 while calls are asked to leave.", flag[load.Draining])
 	counter("received_packets_total", "Packets in.", float64(t.in))
 	counter("over_share_total", "Calls refused because their address had its share of the seats.", float64(s.relay.OverShare()))
+	counter("over_allowance_packets_total", "Packets of the whole machine that its cloud queued or dropped, where the network card says so.", float64(t.overAllowance))
 	counter("kernel_packets_total", "Packets in that the kernel forwarded.", float64(t.inKernel))
 	counter("sent_packets_total", "Packets out.", float64(t.out))
 	counter("sent_bytes_total", "Bytes out, without IP and UDP headers.", float64(t.bytes))

@@ -122,20 +122,23 @@ func TestARelayThatIsStoppedAsItHandlesAPacketSendsNothingForIt(t *testing.T) {
 // A stoppingPort stands for a process that is stopped just as it is about to send a packet of some size.
 type stoppingPort struct {
 	plainPort
-	size int
+	size    int
+	stopped chan struct{}
 }
 
 func (p stoppingPort) send(to netip.AddrPort, packet []byte) error {
 	if len(packet) == p.size {
+		p.stopped <- struct{}{}
+		<-p.stopped
 		time.Sleep(2 * staleAfter)
 	}
 	return p.plainPort.send(to, packet)
 }
 
-func TestARelayThatIsStoppedWithAPacketInHandDoesNotSendItAsItWakes(t *testing.T) {
+// A stop can always follow the last look at the clock, so what is in hand then does go out.
+func TestARelayThatIsStoppedAsItSendsSendsOnlyWhatItHadInHand(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "R16")
 	const marked = 999
 	r := &rig{TB: t, world: loopback, keysDir: t.TempDir(), addr: netip.AddrPortFrom(loopback.v4, 0)}
 	r.must(auth.Generate(r.keysDir))
@@ -144,7 +147,8 @@ func TestARelayThatIsStoppedWithAPacketInHandDoesNotSendItAsItWakes(t *testing.T
 	r.must(err)
 	r.server, err = Listen(testConfig(r.keys, Plain, r.addr))
 	r.must(err)
-	r.addr, r.server.udp = r.server.Addr(), stoppingPort{r.server.udp.(plainPort), marked}
+	port := stoppingPort{r.server.udp.(plainPort), marked, make(chan struct{})}
+	r.addr, r.server.udp = r.server.Addr(), port
 	done := make(chan struct{})
 	go func() { r.server.Run(t.Context()); close(done) }()
 	t.Cleanup(func() { <-done })
@@ -152,8 +156,16 @@ func TestARelayThatIsStoppedWithAPacketInHandDoesNotSendItAsItWakes(t *testing.T
 	a.reach(wire.Media, 100, b)
 	for range 3 { // on a busy machine one may be stale before it is read
 		a.send(a.packet(wire.Media, marked, b.lane.Mask()))
-		b.gotNothing(a, func(p []byte) bool { return len(p) == marked })
+		select {
+		case <-port.stopped:
+			a.send(a.packet(wire.Media, marked+1, b.lane.Mask()))
+			port.stopped <- struct{}{}
+			b.gotNothing(a, func(p []byte) bool { return len(p) == marked+1 })
+			return
+		case <-time.After(patience / 3):
+		}
 	}
+	t.Error("it never sent")
 }
 
 func TestAKilledRelayLeavesNothingForwarding(t *testing.T) {

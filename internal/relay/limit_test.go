@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // crowdedTicks has each party of ten calls send 200 packets a tick, a tenth fewer after each in which the relay is crowded if they yield, and lose a share on the way.
@@ -48,13 +47,14 @@ func TestARelayIsCrowdedOnlyByLossThatAllShareAndThatFallsAsTheySlowDown(t *test
 		loss        func(tick, party int, rate float64) float64
 		least, most int
 	}{
-		"no loss":              {true, func(int, int, float64) float64 { return 0 }, 0, 0},
-		"most on bad networks": {true, func(_, party int, _ float64) float64 { return 0.3 * float64(min(party/4, 1)) }, 0, 0},
-		"short outages":        {true, func(tick, _ int, _ float64) float64 { return 0.6 * float64(tick%10/9) }, 0, 0},
-		"trying direct paths":  {true, func(tick, _ int, _ float64) float64 { return 0.05 * float64(1-min(tick/8, 1)) }, 0, 0},
-		"all on bad networks":  {true, func(int, int, float64) float64 { return 0.12 }, 1, 3},
-		"all at their floor":   {false, func(int, int, float64) float64 { return 0.12 }, 1, trialTicks},
-		"a limit":              {true, func(_, _ int, rate float64) float64 { return 1 - 100/rate }, 6, 7},
+		"no loss":             {true, func(int, int, float64) float64 { return 0 }, 0, 0},
+		"13 on bad networks":  {true, func(_, party int, _ float64) float64 { return 0.3 * float64(min(party/7, 1)) }, 0, 0},
+		"16 on bad networks":  {true, func(_, party int, _ float64) float64 { return 0.3 * float64(min(party/4, 1)) }, 1, 3},
+		"short outages":       {true, func(tick, _ int, _ float64) float64 { return 0.6 * float64(tick%10/9) }, 0, 0},
+		"trying direct paths": {true, func(tick, _ int, _ float64) float64 { return 0.05 * float64(1-min(tick/8, 1)) }, 0, 0},
+		"all on bad networks": {true, func(int, int, float64) float64 { return 0.12 }, 1, 3},
+		"all at their floor":  {false, func(int, int, float64) float64 { return 0.12 }, 1, trialTicks},
+		"a limit":             {true, func(_, _ int, rate float64) float64 { return 1 - 100/rate }, 6, 7},
 	} {
 		got, near := crowdedTicks(t, c.yield, c.loss)
 		if len(got) < c.least || len(got) > c.most {
@@ -86,11 +86,11 @@ func TestAFewCallsThatFeignLossCrowdNoRelay(t *testing.T) {
 }
 
 func TestALimitIsKeptInMindUntilMoreHasPassedOrTwoMinutesHave(t *testing.T) {
-	met := func() (f *front, tick func(packets, loss float64, times int)) {
-		f = new(front)
+	met := func() (f *hiddenLimit, tick func(packets, loss float64, times int)) {
+		f = new(hiddenLimit)
 		tick = func(packets, loss float64, times int) {
 			for range times {
-				f.observe(intake{calls: 4, packets: packets, losses: slices.Repeat([]float64{loss}, 8)})
+				f.observe(lossSurvey{calls: 4, packets: packets, losses: slices.Repeat([]float64{loss}, 8)}, 4)
 			}
 		}
 		tick(2000, 0.3, 4)
@@ -119,7 +119,7 @@ func TestALimitIsKeptInMindUntilMoreHasPassedOrTwoMinutesHave(t *testing.T) {
 
 func TestOneMemberCannotHoldARelayNearItsLimitBySkippingCounters(t *testing.T) {
 	r := newRig(t, Config{Capacity: 20})
-	r.gauge.front = front{limit: 100_000, known: knownTicks}
+	r.gauge.in = hiddenLimit{limit: 100_000, known: knownTicks}
 	c := r.seated(1, 0)
 	for tick := range 6 {
 		c.counter += 95_000
@@ -133,7 +133,6 @@ func TestOneMemberCannotHoldARelayNearItsLimitBySkippingCounters(t *testing.T) {
 }
 
 func TestARelaySeesALimitThatSparesAFifthOfItsParties(t *testing.T) {
-	need.Fix(t, "R4c")
 	crowded, _ := crowdedTicks(t, true, func(_, party int, rate float64) float64 { return (1 - 100/rate) * float64(min(party/4, 1)) })
 	if len(crowded) == 0 {
 		t.Error("it never asked its calls to slow down")

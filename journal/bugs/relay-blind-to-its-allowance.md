@@ -1,0 +1,36 @@
+# A relay lost half of what it sent, and said health 1 (and R4c)
+
+**How it showed.** An independent review policed a relay's output to 12 Mbit/s under ten calls, as a cloud does past a machine's allowance. Half was dropped for 35 s at health 1, and senders added 93% repair.
+
+**Cause.** No counter on the machine shows those drops. The relay looked for shared loss only [in what came in](relay-blind-to-its-firewall.md).
+
+**Fix.** A relay already numbers the Media that it sends to each lane. A party now counts the holes in the last 100, and says so in one byte of the Probe that it sends every 2 s. A second copy of the state machine that
+watches the way in (`relay/limit.go`) watches these reports. While it knows of a limit on the way out, the relay takes no more calls than it had, but for failover and one more each 30 s.
+
+Ten simulated calls on one relay, from 20 to 60 s, seeds 11 to 13 of `behindAllowance`. "Before" is seed 12 with no reports.
+
+| Allowance, Mbit/s | Dropped before | Dropped now | Time at full health while over a tenth is lost |
+|---|---|---|---|
+| 45 | not run | 0 to 1.4% | 0 to 5% |
+| 24 | 25% | 0, 0.1 and 8% | 95%, now 0, 0 and 18% |
+| 12 | 55% | 0, 0 and 12% | 100%, now 0 to 5% |
+| 6, which is under the calls' floor | not run | 60 to 64% | 3 to 8% |
+
+Bad seconds hardly move: 95% before and 91 to 96% now at 24 Mbit/s. We did not trace that. The link is too thin for these calls either way.
+With 12% loss of their own on every downlink, the calls were never slowed after 20 s, and had 0 to 2% bad seconds.
+
+On 500 ordinary calls (seed 550101) the longer Probe and Join cost +0.17 ± 0.18 points against `92e4461b`, which is noise.
+
+**What failed.** The state machine as it was gave up in five of the six runs at 6 and 12 Mbit/s. It puts loss down to the calls' own networks if fewer packets get through and the loss stays. At 75% loss senders
+stop and start by themselves, so it did that within a second, and then ignored that much loss for minutes. Now loss over a third is never put down to them. That was chosen on the seeds above. A limit that has passed one trial is also no longer tried again, which calls at their floor would fail.
+
+**R4c.** A queue spares the parties whose frames come while the others are silent, so nine in ten was too many to ask for. It is now two in three, of whom eight parties of four calls must have the loss, so it takes as many liars as before.
+Parties on TCP no longer count as losing nothing: a tenth of them used to hide any limit.
+
+Two old tests contradicted each other. In one, 16 of 20 parties lose 30% on their own networks, and the relay may never slow them. In the other they lose 50% to a limit, and it must. Only slowing them tells the two apart.
+The first now allows the 1 to 3 ticks that it always allowed when all 20 lose. A new case holds 13 of 20 to none.
+
+**Cards.** Full rings are now read from `rx_over_errors` (ENA) and `rx_no_buffers_posted` and `rx_queue_drop_cnt` (gVNIC), on every path. ENA's `*_allowance_exceeded` count packets that were queued *or* dropped, so they are
+a metric, and not part of health. All were tested on made-up counters, and no such card.
+
+**Limits.** With under four calls a relay cannot tell a limit from bad networks or liars. Shared loss on the way out that lasts 3 s or more, and ends just as the calls slow down, passes for a limit for two minutes.
