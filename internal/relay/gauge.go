@@ -8,8 +8,8 @@ import (
 // Traffic is what a relay sends in a second. Bits count whole IP packets.
 type Traffic struct{ Packets, Bits float64 }
 
-// TypicalCall is what a relay sends for one call of the fixed load, on average.
-var TypicalCall = Traffic{Packets: 940, Bits: 6.5e6}
+// TypicalCall is what a relay sends for one call of the population, on average.
+var TypicalCall = Traffic{Packets: 1040, Bits: 6.7e6}
 
 // Health falls from 1 to 0 as loss nears ruinousLoss, or as the wait inside the
 // relay goes from fineDelay to ruinousDelay, a quarter of a frame's deadline.

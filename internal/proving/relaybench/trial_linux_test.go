@@ -16,11 +16,24 @@ func TestTheLoadIsTheFixedOne(t *testing.T) {
 	c := &crowd{fleet: ticket.NewFleetKey(nil), rand: newRand(), seats: map[uint32]bool{}}
 	in, out := 0, 0
 	for _, p := range c.addCalls(1000, unevenWeights...) {
-		packets := (len(second) - 1) * p.weight
+		packets := (len(fixedSecond) - 1) * p.weight
 		in, out = in+packets, out+packets*(len(p.call)-1)
 	}
 	if in, out = in/evenWeight/1000, out/evenWeight/1000; in < 615 || in > 630 || out < 925 || out > 945 {
 		t.Errorf("the mean call has %d packets in and %d out, want about 620 and 940", in, out)
+	}
+}
+
+func TestTheRealLoadHasTheRealCallsPackets(t *testing.T) {
+	c := &crowd{fleet: ticket.NewFleetKey(nil), rand: newRand(), seats: map[uint32]bool{}}
+	in, out := 0, 0
+	for _, p := range c.addCalls(100, evenWeight) {
+		for _, b := range realSecond {
+			in, out = in+1, out+b.copies(p)
+		}
+	}
+	if in/100 != 841 || (out+500)/1000 != 104 {
+		t.Errorf("the mean call has %d packets in and %d out, want 841 and about 1,040", in/100, out/100)
 	}
 }
 
@@ -29,7 +42,7 @@ func TestASinkCatchesAPacketThatIsAlteredDoubledOrMisdelivered(t *testing.T) {
 	parties := c.addCalls(2, evenWeight)
 	from, to, stranger := parties[0], parties[1], parties[len(parties)-1]
 	s := &sink{crowd: c, newest: make([][wire.MaxParties][2]recent, len(parties))}
-	next := func() []byte { return from.appendSealed(nil, beat{wire.Media, 200}, 0, true) }
+	next := func() []byte { return from.appendSealed(nil, beat{wire.Media, 200, false}, 0, true) }
 	good, altered := next(), next()
 	altered[150]++
 	for i, delivery := range []struct {
