@@ -29,8 +29,9 @@ type Verdict struct {
 	BadPct       float64 `json:"bad_pct"`
 	AvoidablePct float64 `json:"avoidable_pct"`
 	// FailoverMs is how long each stream took to resume after each fault of its relay.
-	FailoverMs []int   `json:"failover_ms"`
-	Streams    []Score `json:"streams"`
+	FailoverMs []int        `json:"failover_ms"`
+	Streams    []Score      `json:"streams"`
+	Tracks     []TrackScore `json:"tracks,omitempty"`
 	// Broken are promises, and fail the run. Missed are guards, which keep the score honest.
 	Broken []Finding `json:"broken"`
 	Missed []Finding `json:"missed"`
@@ -170,6 +171,7 @@ func (c *checker) call() {
 		c.cleanLink(p, score)
 		c.calibrate(p)
 		c.reported(p)
+		c.tracks(p)
 	}
 	if c.kind.Peer != "" {
 		return

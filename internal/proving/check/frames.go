@@ -57,11 +57,11 @@ func (c *checker) real(s *stream) {
 			if h.Bytes == 0 || h.Bytes != from.Bytes || h.Sum != from.Sum {
 				c.breaks("real", "%v: frame %d differs from what was captured", s, h.Frame)
 			}
-			if s.kind == video && !from.Key && (from.Ref == nil || !decoded[encodingID{int(*from.Ref), h.Layer}]) {
+			if s.isVideo() && !from.Key && (from.Ref == nil || !decoded[encodingID{int(*from.Ref), h.Layer}]) {
 				c.breaks("real", "%v: frame %d was used before its reference", s, h.Frame)
 			}
 		}
-		if s.kind == video {
+		if s.isVideo() {
 			decoded[encodingID{h.Frame, h.Layer}] = true
 		}
 	}

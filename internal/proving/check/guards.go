@@ -36,7 +36,8 @@ const (
 // faultless reports whether the pair has one network each, full media, and no event to disturb it.
 func (c *checker) faultless(p pair) bool {
 	s := p.video
-	return len(c.scenario.Events) == 0 && len(s.sender.Networks) == 1 && len(s.receiver.Networks) == 1 && s.sender.Media.IsZero()
+	oneNetwork, plainMedia := len(s.sender.Networks) == 1 && len(s.receiver.Networks) == 1, s.sender.Media.IsZero() && len(p.named) == 0
+	return len(c.scenario.Events) == 0 && oneNetwork && plainMedia
 }
 
 // undisturbed reports whether the links alone shape the call.
@@ -102,7 +103,7 @@ func (c *checker) wire(pairs []pair) {
 func playedBySecond(pairs []pair) (all, ofVideo map[int]float64) {
 	all, ofVideo = map[int]float64{}, map[int]float64{}
 	for _, p := range pairs {
-		for _, s := range []*stream{p.video, p.audio} {
+		for _, s := range p.streams() {
 			for _, play := range s.onTime {
 				if from := play.capture; !from.tallied {
 					from.tallied = true

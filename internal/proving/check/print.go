@@ -18,6 +18,9 @@ func (v *Verdict) Print(w io.Writer) {
 			fmt.Fprintf(w, "%s: blank for %d s or more\n", s.Stream, blankSeconds)
 		}
 	}
+	for _, s := range v.Tracks {
+		fmt.Fprintf(w, "%s %s: %d of %d seconds bad, %d kbit/s, longest gap %d ms\n", s.Stream, s.Track, s.BadSeconds, s.Seconds, s.Kbps, s.LongestGapMs)
+	}
 	if len(v.FailoverMs) > 0 {
 		fmt.Fprintf(w, "slowest failover: %d ms\n", slices.Max(v.FailoverMs))
 	}

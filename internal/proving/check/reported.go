@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/harborline/harborline/internal/proving/record"
+	"github.com/harborline/harborline/internal/proving/scenario"
 )
 
 // reportedWithin is how many seconds a report may be out by.
@@ -13,7 +14,7 @@ const reportedWithin = 1
 // reported holds the score in a receiver's report against the records, where those have it and each party stayed once.
 // A report counts the whole seconds since its writer dialled, so the records are cut the same way. Its mush is only an estimate.
 func (c *checker) reported(p pair) {
-	said, ok := c.scoreInReport(p.video)
+	said, ok := c.scoreInReport(p.video, "")
 	if !ok {
 		return
 	}
@@ -24,21 +25,22 @@ func (c *checker) reported(p pair) {
 	for i := first; i < first+float64(said.Seconds-said.UnsureSeconds); i++ {
 		frozen += one(p.video.frozenIn(span{dialled + i, dialled + i + 1}, gaps))
 		from := theyDialled + i - math.Round(theyDialled-dialled)
-		missed, unsent := p.audio.missedIn(span{from, from + 1})
+		missed, unsent := p.audio.missedIn(span{from, from + 1}, p.audio.sender.Media.Muted)
 		broken, brokenOnTheWay = broken+one(missed > mostAudioMissed), brokenOnTheWay+one(missed-unsent > mostAudioMissed)
 	}
-	differs := func(what string, said, least, most int) {
-		if said < least-reportedWithin || said > most+reportedWithin {
-			c.Misreported = append(c.Misreported, Finding{Name: what, What: fmt.Sprintf("%s: the report has %d, and the records %d", p.video.name(), said, most)})
-		}
-	}
 	shared := max(int(p.video.end-dialled-first), 0)
-	differs("seconds", said.Seconds, shared, shared+said.UnsureSeconds)
-	differs("frozen-seconds", said.FrozenSeconds, frozen, frozen+said.UnsureSeconds)
-	differs("broken-audio-seconds", said.BrokenAudioSeconds, brokenOnTheWay, broken+said.UnsureSeconds)
+	c.differs(p.video.name(), "seconds", said.Seconds, shared, shared+said.UnsureSeconds)
+	c.differs(p.video.name(), "frozen-seconds", said.FrozenSeconds, frozen, frozen+said.UnsureSeconds)
+	c.differs(p.video.name(), "broken-audio-seconds", said.BrokenAudioSeconds, brokenOnTheWay, broken+said.UnsureSeconds)
 }
 
-func (c *checker) scoreInReport(s *stream) (said record.Score, ok bool) {
+func (c *checker) differs(stream, what string, said, least, most int) {
+	if said < least-reportedWithin || said > most+reportedWithin {
+		c.Misreported = append(c.Misreported, Finding{Name: what, What: fmt.Sprintf("%s: the report has %d, and the records %d", stream, said, most)})
+	}
+}
+
+func (c *checker) scoreInReport(s *stream, track string) (said record.Score, ok bool) {
 	for _, party := range [...]string{s.sender.ID, s.receiver.ID} {
 		stays := 0
 		for range record.All[record.Join](c.run[party]) {
@@ -53,7 +55,7 @@ func (c *checker) scoreInReport(s *stream) (said record.Score, ok bool) {
 			continue
 		}
 		for _, score := range *r.Scores {
-			if score.From == s.sender.ID {
+			if score.From == s.sender.ID && score.Track == track {
 				said.Seconds, said.UnsureSeconds = said.Seconds+score.Seconds, said.UnsureSeconds+score.UnsureSeconds
 				said.FrozenSeconds, said.BrokenAudioSeconds = said.FrozenSeconds+score.FrozenSeconds, said.BrokenAudioSeconds+score.BrokenAudioSeconds
 			}
@@ -77,9 +79,9 @@ func (s *stream) frozenIn(second span, gaps []span) bool {
 }
 
 // missedIn counts the frames of a second that were spoken and not heard, and those of them that the sender was too busy to send.
-func (s *stream) missedIn(second span) (missed, unsent int) {
+func (s *stream) missedIn(second span, muted scenario.Windows) (missed, unsent int) {
 	in := func(c *capture) bool {
-		return second.from <= c.t && c.t < second.to && !within(s.sender.Media.Muted, c.t)
+		return second.from <= c.t && c.t < second.to && !within(muted, c.t)
 	}
 	for _, c := range s.captures {
 		missed, unsent = missed+one(in(c)), unsent+one(in(c) && c.Bytes == 0)

@@ -17,10 +17,20 @@ const (
 // A pair is one sender and one receiver.
 type pair struct {
 	video, audio *stream
+	named        []named
 	offers       []offer   // of the best path, at each tick
 	room         []float64 // at each tick
 	dark         []bool    // by second
 	still        spans
+}
+
+// streams returns all of the pair's.
+func (p pair) streams() []*stream {
+	all := []*stream{p.video, p.audio}
+	for _, s := range p.named {
+		all = append(all, s.stream)
+	}
+	return all
 }
 
 // A stream is one kind of media between a pair.
@@ -45,6 +55,8 @@ type track struct {
 	captures []*capture
 	byID     map[encodingID]*capture
 }
+
+func (t *track) isVideo() bool { return strings.HasPrefix(t.kind, video) }
 
 type encodingID struct{ frame, layer int }
 
@@ -116,12 +128,16 @@ func (c *checker) pairs() (pairs []pair) {
 	for i := range parties {
 		sender := &parties[i]
 		camera, microphone := c.track(sender, video, media.VideoRate), c.track(sender, audio, media.AudioRate)
+		others := c.namedTracks(sender)
 		for j := range parties {
 			receiver := &parties[j]
 			if !sender.Send || i == j || sender.Call != receiver.Call {
 				continue
 			}
 			p := pair{video: c.stream(camera, sender, receiver), audio: c.stream(microphone, sender, receiver)}
+			for k, tr := range others {
+				p.named = append(p.named, c.named(tr, &sender.Tracks[k], sender, receiver))
+			}
 			p.offers = bestOffers(c.scenario, sender, receiver)
 			for _, o := range p.offers {
 				p.room = append(p.room, o.room())

@@ -55,6 +55,12 @@ type (
 		Frame int    `json:"frame"`
 		Why   string `json:"why"`
 	}
+	// Want says that the party has asked another for a track, or to stop sending it. It is an addition to the format.
+	Want struct {
+		From  string `json:"from"`
+		Track string `json:"track"`
+		On    bool   `json:"on"`
+	}
 	// Forecast is what the sender expects of a path.
 	Forecast struct {
 		To        string  `json:"to"`
@@ -116,6 +122,7 @@ type (
 // A Score is what a report says of how one sender looked and sounded.
 type Score struct {
 	From               string `json:"from"`
+	Track              string `json:"track,omitempty"`
 	Seconds            int    `json:"seconds"`
 	FrozenSeconds      int    `json:"frozen_seconds"`
 	MushSeconds        int    `json:"mush_seconds"`
@@ -217,6 +224,7 @@ func (Capture) ev() string  { return "capture" }
 func (Play) ev() string     { return "play" }
 func (Decode) ev() string   { return "decode" }
 func (Lost) ev() string     { return "lost" }
+func (Want) ev() string     { return "want" }
 func (Forecast) ev() string { return "forecast" }
 func (Decision) ev() string { return "decision" }
 func (Path) ev() string     { return "path" }

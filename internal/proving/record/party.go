@@ -18,10 +18,23 @@ func Sum(data []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
+// Kind is a line's kind for a track, such as "video:screen". The camera's and the microphone's have no name.
+func Kind(kind, track string) string {
+	if track == "" {
+		return kind
+	}
+	return kind + ":" + track
+}
+
 // Video records a tick of the camera: a line for each encoding, or an empty one
 // if there are none. Call it before the endpoint is given the frame.
 func (l *Log) Video(tick time.Duration, number uint32, encodings []frame.Encoding) {
-	line := Capture{Kind: event.Video.String(), Frame: int(number), Sum: Sum(nil)}
+	l.TrackVideo(tick, "", number, encodings)
+}
+
+// TrackVideo is Video for any track.
+func (l *Log) TrackVideo(tick time.Duration, track string, number uint32, encodings []frame.Encoding) {
+	line := Capture{Kind: Kind(event.Video.String(), track), Frame: int(number), Sum: Sum(nil)}
 	if len(encodings) == 0 {
 		l.Write(tick, line)
 	}
@@ -36,12 +49,17 @@ func (l *Log) Video(tick time.Duration, number uint32, encodings []frame.Encodin
 
 // Audio records a tick of the microphone, with no data if it was missed.
 func (l *Log) Audio(tick time.Duration, number uint32, data []byte) {
-	l.Write(tick, Capture{Kind: event.Audio.String(), Frame: int(number), Bytes: len(data), Sum: Sum(data)})
+	l.TrackAudio(tick, "", number, data)
+}
+
+// TrackAudio is Audio for any track.
+func (l *Log) TrackAudio(tick time.Duration, track string, number uint32, data []byte) {
+	l.Write(tick, Capture{Kind: Kind(event.Audio.String(), track), Frame: int(number), Bytes: len(data), Sum: Sum(data)})
 }
 
 // Played records a frame that was handed over at t.
 func (l *Log) Played(t time.Duration, f frame.Played) {
-	line := Play{f.From, f.Kind.String(), int(f.Number), f.Layer, len(f.Data), Sum(f.Data), f.Path}
+	line := Play{f.From, Kind(f.Kind.String(), f.TrackName), int(f.Number), f.Layer, len(f.Data), Sum(f.Data), f.Path}
 	if f.DecodeOnly {
 		l.Write(t, Decode(line))
 	} else {
@@ -53,7 +71,7 @@ func (l *Log) Played(t time.Duration, f frame.Played) {
 func (l *Log) Event(t time.Duration, e event.Event) {
 	switch e := e.(type) {
 	case event.Lost:
-		l.Write(t, Lost{e.From, e.Kind.String(), int(e.Frame), e.Why})
+		l.Write(t, Lost{e.From, Kind(e.Kind.String(), e.Track), int(e.Frame), e.Why})
 	case event.Forecast:
 		l.Write(t, Forecast{e.To, e.Path, e.Network, int(e.Horizon.Milliseconds()),
 			round(e.Kbps, 1), round(e.KbpsP05, 1), round(e.LossPct, 100), millis(e.Delay), millis(e.Age)})
@@ -66,7 +84,7 @@ func (l *Log) Event(t time.Duration, e event.Event) {
 	case event.Unproven:
 		l.Write(t, Unproven(e))
 	case event.Ledger:
-		l.Write(t, Ledger{e.From, e.To, e.Kind, e.First, e.Captured, e.Played, e.Lost, e.Confirmed})
+		l.Write(t, Ledger{e.From, e.To, Kind(e.Kind, e.Track), e.First, e.Captured, e.Played, e.Lost, e.Confirmed})
 	}
 }
 

@@ -117,7 +117,7 @@ func parseLine(file string, text []byte) (entry Entry, err error) {
 
 var parsers = map[string]func([]byte) (Line, error){
 	"join": parseAs[Join], "capture": parseAs[Capture], "play": parseAs[Play], "decode": parseAs[Decode],
-	"lost": parseAs[Lost], "forecast": parseAs[Forecast], "decision": parseAs[Decision], "path": parseAs[Path],
+	"lost": parseAs[Lost], "want": parseAs[Want], "forecast": parseAs[Forecast], "decision": parseAs[Decision], "path": parseAs[Path],
 	"refused": parseAs[Refused], "ledger": parseAs[Ledger], "report": parseAs[Report], "unproven": parseAs[Unproven],
 	"start": parseAs[Start], "event": parseAs[Event], "listing": parseAs[Listing],
 	"up": parseAs[Up], "admit": parseAs[Admit], "release": parseAs[Release], "refuse": parseAs[Refuse],

@@ -42,10 +42,14 @@ func (m Media) Since(t time.Duration) Media {
 }
 
 func (v *validator) media(p *Party) {
-	for _, windows := range []Windows{p.Media.Muted, p.Media.CameraOff, p.Media.VoiceOnly, p.Media.Still} {
-		v.windows(p.Source, "media", windows)
+	v.rising(p, "media", p.Media.Muted, p.Media.CameraOff, p.Media.VoiceOnly, p.Media.Still)
+}
+
+func (v *validator) rising(p *Party, of string, lists ...Windows) {
+	for _, windows := range lists {
+		v.windows(p.Source, of, windows)
 		for i := 1; i < len(windows); i++ {
-			v.want(p.Source, windows[i-1][1] <= windows[i][0], "the windows of media must rise, and not overlap")
+			v.want(p.Source, windows[i-1][1] <= windows[i][0], "the windows of %s must rise, and not overlap", of)
 		}
 	}
 }

@@ -106,6 +106,7 @@ func (v *validator) party(p *Party) {
 	v.want(p.Source, p.Clock == nil || max(p.Clock.DriftPPM, -p.Clock.DriftPPM) <= maxDriftPPM, "drift_ppm is at most %d either way", maxDriftPPM)
 	v.want(p.Source, p.Encoder.Lag >= 0, "an encoder's lag cannot be negative")
 	v.media(p)
+	v.tracks(p)
 	stay := v.Stay(p)
 	v.want(p.Source, p.Leave >= 0 && 0 <= stay[0] && stay[0] < stay[1] && stay[1] <= v.Duration, "%s needs 0 <= join < leave <= duration", p.ID)
 	v.want(p.Source, len(p.Networks) > 0, "%s has no networks", p.ID)

@@ -16,7 +16,7 @@ func (p *party) submit() {
 	scores := []record.Score{}
 	for _, s := range p.outbox.Streams {
 		scores = append(scores, record.Score{
-			From: s.From, Seconds: s.Seconds, UnsureSeconds: s.UnsureSeconds,
+			From: s.From, Track: s.Track, Seconds: s.Seconds, UnsureSeconds: s.UnsureSeconds,
 			FrozenSeconds: s.FrozenSeconds, MushSeconds: s.MushSeconds, BrokenAudioSeconds: s.BrokenAudioSeconds,
 		})
 	}
