@@ -16,7 +16,7 @@ type LivePage struct {
 type LiveCall struct {
 	Call    string      `json:"call"`
 	Parties []LiveParty `json:"parties"`
-	// Deprecated: Partial is never set.
+	// Partial is set if parties that joined before the LivePage's CompleteSince may be missing.
 	Partial bool `json:"partial,omitempty"`
 }
 
@@ -31,9 +31,10 @@ type LiveParty struct {
 	Untold bool `json:"untold,omitempty"`
 }
 
-// A Removal was the body of a 202.
-//
-// Deprecated: a DELETE is never answered so.
+// A Removal is the body of a 202: it is stored, but its as_of is still ahead of the coordinators' date.
 type Removal struct {
+	// RetryAfterMs is how much. Ask again then, for a 204.
+	RetryAfterMs int64 `json:"retry_after_ms,omitempty"`
+	// Unreached is always empty.
 	Unreached []int `json:"unreached"`
 }

@@ -101,12 +101,16 @@ func (a *app) remove(node *local.Process, what string) { a.removeAsOf(node, what
 
 func (a *app) removeAsOf(node *local.Process, what string, asOf time.Time) {
 	a.Helper()
-	a.eventually("a 204 for "+what, func() bool {
+	stored := http.StatusNoContent
+	if time.Until(asOf) > 30*time.Second {
+		stored = http.StatusAccepted
+	}
+	a.eventually("the removal of "+what, func() bool {
 		status := a.ask(node, "DELETE", fmt.Sprint("/v1/live/", what, "?as_of=", asOf.Unix()), nil)
-		if status != http.StatusNoContent && status != http.StatusServiceUnavailable {
+		if status != stored && status != http.StatusServiceUnavailable {
 			a.Fatal("removing gave", status)
 		}
-		return status == http.StatusNoContent
+		return status == stored
 	})
 }
 

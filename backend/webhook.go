@@ -19,6 +19,8 @@ const (
 	PartyJoined  = "party.joined"
 	PartyLeft    = "party.left"
 	ReportStored = "report.stored"
+	// EventsLost says that most coordinators have lost their disks, and some joins and leaves may never be told of.
+	EventsLost = "events.lost"
 )
 
 // An Event is the body of a webhook. It may come more than once, and in any order.
@@ -39,11 +41,14 @@ type EventData struct {
 	// Returns is how often the stay has come back after it was told to have left, as a device that slept may.
 	// It is in the call while any PartyJoined lacks the PartyLeft with the same Stay and Returns.
 	Returns int `json:"returns,omitempty"`
-	// Reason is why a party left: hung_up, filed, replaced, timeout, removed, call_ended or revoked. More may be added.
+	// Reason is why a party left: hung_up, filed, replaced, timeout, removed, call_ended, revoked or unknown. More may be added.
 	Reason string `json:"reason,omitempty"`
 	// ReportID and Report are for ReportStored.
 	ReportID string          `json:"report_id,omitempty"`
 	Report   json.RawMessage `json:"report,omitempty"`
+	// From and Until are for EventsLost, which has no call or party.
+	From  time.Time `json:"from,omitzero"`
+	Until time.Time `json:"until,omitzero"`
 }
 
 const (

@@ -16,11 +16,11 @@ func TestACoordinatorWhoseClockIsBehindVoidsTheTokensMadeBeforeADelete(t *testin
 	must(t, err)
 	calls, err := f.keys.Sign(backend.Claims{Scope: backend.Calls}, "app", trueNow, time.Minute)
 	must(t, err)
-	if status, body := f.ask(deleting("c1/guest", trueNow), calls, ""); status != http.StatusNoContent {
+	if status, body := f.ask(deleting("c1/guest", trueNow), calls, ""); status != http.StatusAccepted {
 		t.Fatal(status, body)
 	}
 	w, err := f.Hello(t.Context(), f.addr, guest, meet.Hello{Key: make([]byte, 32)})
 	if must(t, err); len(w.Ticket) > 0 {
-		t.Error("the DELETE got 204, and a token made a minute before it joins")
+		t.Error("the DELETE was accepted, and a token made a minute before it joins")
 	}
 }

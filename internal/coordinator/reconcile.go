@@ -16,11 +16,11 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 	takeTime(w) // its reports may be in a thousand sealed files
 	call := r.PathValue("call")
 	uncopied, sure := s.uncopiedStays(r.Context(), call) // first, since stays move from there to the store
-	bodies, stays, err := s.store.Call(r.Context(), call)
+	records, stays, err := s.store.Call(r.Context(), call)
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerTimeout))
-	all := make([]report.Report, len(bodies))
-	for i := 0; i < len(bodies) && err == nil; i++ {
-		err = json.Unmarshal(bodies[i], &all[i])
+	all := make([]report.Report, len(records))
+	for i := 0; i < len(records) && err == nil; i++ {
+		err = json.Unmarshal(records[i].Body, &all[i])
 	}
 	if err != nil {
 		return nil, unavailable(err)
@@ -28,12 +28,25 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 		return nil, refuse(http.StatusNotFound, "not_found", "no report of call %s", call)
 	}
 	c := report.Reconcile(call, all)
+	for _, g := range read(s.lobby, (*roster.State).Gaps) {
+		if gap := (report.Gap{From: dateOf(g.From), Until: dateOf(g.Until)}); s.lobby.date().Sub(gap.Until) < s.retention {
+			c.Gaps, sure = append(c.Gaps, gap), sure && !during(gap, records, all)
+		}
+	}
 	if mayLackFrames(append(stays, uncopied...), all) {
 		c.Reconciled = false
 	} else if c.Reconciled && !sure {
 		c.Reconciled, c.Partial = false, true
 	}
 	return c, nil
+}
+
+// during reports whether a gap touches a call, which lasts from its first token until its last report is stored.
+func during(g report.Gap, records []archive.Record, reports []report.Report) bool {
+	begun := slices.ContainsFunc(reports, func(r report.Report) bool { // a backend's clock may be ahead, and a device's anything
+		return r.Issued != 0 && r.Issued <= g.Until.Unix() || r.Started.Before(g.Until)
+	})
+	return begun && slices.ContainsFunc(records, func(r archive.Record) bool { return r.Stored >= g.From.UnixMilli() })
 }
 
 // uncopiedStays returns the stays of a call that the store may not know to be open, and whether those are surely all.
@@ -43,6 +56,7 @@ func (s *server) uncopiedStays(ctx context.Context, call string) (stays []string
 		for m := range all.Call(call).Members() {
 			stays = append(stays, m.ReportID(call)+archive.Shown)
 		}
+		sure = sure && !all.Unsettled()
 		events, spilled := all.Uncopied(call)
 		if spilled {
 			stays = append(stays, spillLine(call))

@@ -2,22 +2,241 @@ package coordinator
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
 	"slices"
+	"strings"
+	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus"
+	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
+// A roster that has been founded anew settles its gap here: see roster/gap.go. What it needs to know of the rosters
+// before it is in the store, as open stays under names that no call can have. So they are in every backup, and expire with the reports.
+
+const (
+	// checkpointFormat is a checkpoint's id, and filedPrefix comes before that of a report whose leave may be owed.
+	checkpointFormat, filedPrefix = "*roster/%d-%d-%d-%d-%d-", "*filed/"
+	// checkpointEvery is the most that a gap is widened by, if no disk of the roster is left.
+	checkpointEvery = 10 * time.Minute
+	// handInWithin is how long after the store has opened a coordinator may take to hand in its disk's events.
+	handInWithin = 10 * time.Second
+	// oldestOwed is how long webhooks wait for a receiver.
+	oldestOwed = 7 * 24 * time.Hour
+	// recoverAtOnce events are about 150 kB.
+	recoverAtOnce = 1000
+)
+
+// A checkpoint says that a history of the roster owed a history of the store no event from before From, and the backend none from before unsent.
+// With an Until, it is of a gap that remained.
+type checkpoint struct {
+	roster time.Duration
+	store  uint64
+	roster.Gap
+	unsent time.Duration
+}
+
+func (c checkpoint) line() []byte {
+	return fmt.Appendf(nil, checkpointFormat+"\n", c.roster, c.store, c.From, c.Until, c.unsent)
+}
+
+func parseCheckpoint(id string) (c checkpoint, ok bool) {
+	_, err := fmt.Sscanf(id, checkpointFormat, &c.roster, &c.store, &c.From, &c.Until, &c.unsent)
+	return c, err == nil
+}
+
+// A salvage is what a coordinator's disk had when it went over to another history.
+type salvage struct {
+	roster.Handed
+	events []roster.Event
+}
+
+// Abandon is consensus.StateMachine's.
+func (m *machine) Abandon(unapplied []consensus.Entry) { m.unapplied = unapplied }
+
+// keep takes the state that another history's has replaced.
+func (m *machine) keep(old *roster.State, history time.Duration) {
+	for _, record := range m.unapplied {
+		entries, _ := roster.Decode(record.Data)
+		for _, e := range entries {
+			old.Apply(time.Duration(record.Date.UnixNano()), e)
+		}
+	}
+	m.unapplied = nil
+	m.handIn(roster.Handed{History: history, Held: old.Founded}, old.Events(0, math.MaxInt))
+}
+
+func (m *machine) handIn(h roster.Handed, events []roster.Event) {
+	if earlier := m.salvaged.Load(); earlier != nil {
+		events = slices.Concat(earlier.events, events)
+	}
+	m.salvaged.Store(&salvage{h, events})
+}
+
+// recoverRoster runs on every coordinator, since the leader's store may be shut.
+func (s *server) recoverRoster(ctx context.Context) {
+	m, opened, checked := s.machine, time.Now(), time.Time{}
+	for wait.For(ctx, roster.TellEvery) {
+		if s.group.Err() != nil {
+			opened = time.Now()
+			continue
+		}
+		if found := m.salvaged.Load(); found != nil && s.handIn(ctx, *found) == nil {
+			m.salvaged.CompareAndSwap(found, nil)
+		}
+		var unseeded, unsettled, heard bool
+		s.lobby.with(func(d *desk.Desk, _ time.Duration) {
+			all := d.Roster()
+			unseeded, unsettled, heard = all.Unseeded, all.Unsettled(), all.Missing.Earlier == 0 || all.Missing.AllHeard(len(s.peers))
+		})
+		switch _, leads := s.Leading(); {
+		case unseeded:
+			opened = time.Now()
+		case unsettled:
+			if heard || time.Since(opened) >= handInWithin {
+				s.settle(ctx) // or at the next look
+			}
+		case leads && time.Since(checked) >= min(checkpointEvery, s.retention/2):
+			if s.checkpoint(ctx) == nil {
+				checked = time.Now()
+			}
+		}
+	}
+}
+
+func (s *server) handIn(ctx context.Context, found salvage) error {
+	for page := range slices.Chunk(found.events, recoverAtOnce) {
+		if err := s.recoverEvents(ctx, slices.Clone(page)); err != nil {
+			return err
+		}
+	}
+	found.By = s.id
+	return s.commit(ctx, roster.Entry{Handed: &found.Handed})
+}
+
+// recoverEvents gives the roster those of some events that it may have lost.
+func (s *server) recoverEvents(ctx context.Context, events []roster.Event) error {
+	events = read(s.lobby, func(all *roster.State) []roster.Event {
+		return slices.DeleteFunc(events, func(e roster.Event) bool { return !all.InGap(e.At) || e.Left == "" && all.Knows(e) })
+	})
+	if len(events) == 0 {
+		return nil
+	}
+	return s.commit(ctx, roster.Entry{Recovered: events})
+}
+
+// settle gives the roster the store's open stays, and decides whether a gap remains.
+func (s *server) settle(ctx context.Context) error {
+	var as roster.Settled
+	missing := read(s.lobby, func(all *roster.State) roster.Missing { as.History = all.Founded; return all.Missing })
+	var last checkpoint
+	store, err := s.store.EachOpenStay(ctx, func(page []archive.Record) error {
+		var events []roster.Event
+		for _, open := range page {
+			if e, ok := eventOf(open); ok && e.At > as.History-oldestOwed {
+				events = append(events, e)
+			} else if c, ok := parseCheckpoint(open.ID); !ok || c.roster == as.History {
+				continue
+			} else if c.Until == 0 {
+				last = c
+			} else {
+				as.Gaps = append(as.Gaps, c.Gap)
+			}
+		}
+		return s.recoverEvents(ctx, events)
+	})
+	if err != nil || missing == (roster.Missing{}) {
+		return err
+	}
+	first, _ := s.progress(store)
+	lines := first.line()
+	as.First = last.roster == 0 && missing.From == 0
+	// A store that has opened by itself has found most of the disks sound.
+	if closed := missing.Closed(len(s.peers)) && last.store == store; !closed && !as.First {
+		until := min(missing.Until, time.Duration(s.store.Dates().Latest.UnixNano())) // more clocks may have been heard since
+		as.Lost = &roster.Gap{From: min(max(missing.From, last.From), until), Until: until}
+		as.Unsent = max(missing.From, last.unsent)
+		lines = append(checkpoint{as.History, store, *as.Lost, as.Unsent}.line(), lines...)
+		s.log.Warn("joins and leaves may have been lost", "from", dateOf(as.Lost.From), "until", dateOf(as.Lost.Until))
+	}
+	if first.roster != as.History {
+		return errRefounded
+	} else if err := s.storeStays(ctx, lines); err != nil {
+		return err
+	}
+	return s.commit(ctx, roster.Entry{Settled: &as})
+}
+
+// eventOf returns the join or the leave that one of the store's open stays stands for.
+func eventOf(open archive.Record) (roster.Event, bool) {
+	id, _ := archive.SplitStay(open.ID)
+	id, filed := strings.CutPrefix(id, filedPrefix)
+	e, ok := roster.JoinOf(id)
+	if e.At, e.Claim = time.Duration(open.Stored)*time.Millisecond, roster.Unclaimed; filed {
+		e.Left = roster.Filed
+	}
+	return e, ok
+}
+
+var errRefounded = errors.New("the roster has been founded anew")
+
+// progress returns the roster's checkpoint, which holds only once its gap has been settled.
+func (s *server) progress(store uint64) (c checkpoint, settled bool) {
+	s.lobby.with(func(d *desk.Desk, _ time.Duration) {
+		c.roster, c.store, settled = d.Roster().Founded, store, d.Roster().Founded != 0 && !d.Roster().Unsettled()
+		c.From, c.unsent = d.Roster().OwedSince()
+	})
+	return c, settled
+}
+
+func (s *server) checkpoint(ctx context.Context) error {
+	page, err := s.store.Follow(ctx, pastTheEnd)
+	if err != nil {
+		return err
+	}
+	c, settled := s.progress(page.Cluster)
+	if !settled {
+		return errRefounded
+	}
+	return s.storeStays(ctx, c.line())
+}
+
+func dateOf(t time.Duration) time.Time { return time.Unix(0, int64(t)).UTC() }
+
 // tellFiled is given the report of a stay that is proved to have had a place, and tells of its leave if the roster may never have had it.
+// It goes on though the party hangs up, since that one need not ask again.
 func (s *server) tellFiled(ctx context.Context, id string) {
 	e, ok := roster.JoinOf(id)
-	mayLack := func(all *roster.State) bool {
-		slots := all.Call(e.Call).Slots
-		return e.Issued <= seconds(all.Founded) && !slices.ContainsFunc(slots[:], func(m *roster.Member) bool { return m != nil && m.ReportID(e.Call) == id })
+	var early, older bool
+	known := read(s.lobby, func(all *roster.State) bool {
+		early, older = all.Founded == 0 || all.Unsettled(), e.Issued <= seconds(all.Founded)
+		return all.Knows(e)
+	})
+	if !ok || known {
+		return
 	}
-	if ok && read(s.lobby, mayLack) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endPatience)
-		defer cancel()
-		lost := &roster.Lost{Party: e.Party, Issued: e.Issued}
-		s.commit(ctx, roster.Entry{Leave: &roster.Leave{Call: e.Call, Stay: roster.Stay{Number: e.Stay}, Why: roster.Filed, Lost: lost}})
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endPatience)
+	defer cancel()
+	if !older && !s.predatesRoster(ctx, id) {
+		return
+	} else if early && s.group.Err() != nil { // as it is while the first coordinators are upgraded
+		s.storeStays(ctx, []byte(filedPrefix+id+"\n"))
+		return
 	}
+	lost := &roster.Lost{Party: e.Party, Issued: e.Issued}
+	s.commit(ctx, roster.Entry{Leave: &roster.Leave{Call: e.Call, Stay: roster.Stay{Number: e.Stay}, Why: roster.Filed, Lost: lost}})
+}
+
+// predatesRoster reports whether a stored report is of a release that had none. Its last coordinator gives places until it is upgraded.
+func (s *server) predatesRoster(ctx context.Context, id string) bool {
+	var r report.Report
+	body, _ := s.store.Get(ctx, id)
+	return json.Unmarshal(body, &r) == nil && r.Format == 0
 }

@@ -32,6 +32,8 @@ type batch struct {
 	// Term, if set, is the only one in which it may be committed.
 	Term      uint64
 	Proposals packed
+	// Sure is the date of the last entry that the leader knew to be committed. It may since have been deposed.
+	Sure int64
 }
 
 // packed is a list of proposals, compressed. They are much alike, and every 2 kB is one more request to each far follower.

@@ -24,9 +24,11 @@ type StateMachine interface {
 	Snapshot() (write func(io.Writer) error)
 	// Restore replaces the whole state with a snapshot's.
 	Restore(io.Reader) error
-	// Found says that a new history begins from this state, which may lack entries that were committed.
+	// Found says that a new history begins from this state, which may lack entries that were committed since a time.
 	// Only the founder is told. The others restore its snapshot.
-	Found(date time.Time)
+	Found(since time.Time, now Dates)
+	// Abandon comes just before the Restore of another history, with the entries of this one that were never applied. Some may have been committed.
+	Abandon(unapplied []Entry)
 }
 
 // An Entry is a committed proposal.

@@ -102,7 +102,7 @@ func (r *replica) Lead(proposal []byte, _ bool) ([]byte, error) {
 
 func (r *replica) commit(b batch) (outcome, error) {
 	n := r.group.node.Load()
-	b.Date = n.Dates().Now.UnixMilli()
+	b.Date, b.Sure = n.Dates().Now.UnixMilli(), r.at.Load().Date
 	applied, err := n.Commit(encode(b))
 	if refused, ok := applied.(error); ok {
 		return outcome{}, refused

@@ -214,6 +214,8 @@ func (r *replica) copyFrom(ctx context.Context, peer int, wanted func(position) 
 	at, state, err := unpack(packed)
 	if err != nil {
 		return err
+	} else if at.Cluster != r.at.Load().Cluster {
+		r.abandon()
 	}
 	return r.restore(at, state)
 }

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -23,6 +24,9 @@ type relayWord struct {
 	// hushes are by seat.
 	hushes map[uint32]*hush
 	census census
+	// expected are the relays that the coordinator's disk listed as it started. If that was blank, there may be any.
+	expected       []string
+	expects, blank bool
 }
 
 // A hush is what the relays have lately said of a call whose roll is being called.
@@ -103,14 +107,24 @@ const (
 	censusTakes = 2 * table.ReportEvery
 	// censusLife is how long before a founding a census may have begun. One begins as a desk does, to save that time.
 	censusLife = 5 * time.Second
+	// relayPatience is how long a relay may be silent and still be waited for. Parties that are unheard for longer may lose their places.
+	relayPatience = 10 * time.Second
+	// recallAtOnce of a relay's calls are summoned together: 4,700 Hellos a second from 80 relays, which takes 150 s at 300,000 calls.
+	recallAtOnce = 64
 )
 
 type census struct {
 	began, founded time.Duration
-	relays         map[string]bool
+	relays         map[string]*recall
 	seats          map[uint32]bool
 	// most is how many relays have answered the coordinator that has heard most.
 	most int
+}
+
+// A recall is the seats that a relay heard and that have yet to be summoned. The first few are, until a time.
+type recall struct {
+	seats []uint32
+	until time.Duration
 }
 
 // idle reports whether no relay hears any of some seats. A desk that has missed a relay cannot say.
@@ -119,14 +133,14 @@ func (c *census) idle(seats []uint32) bool {
 }
 
 func newCensus(now time.Duration) census {
-	return census{began: now, relays: map[string]bool{}, seats: map[uint32]bool{}}
+	return census{began: now, relays: map[string]*recall{}, seats: map[uint32]bool{}}
 }
 
 // WantsSeats reports whether a relay should be asked for all the seats that it hears.
 func (d *Desk) WantsSeats(now time.Duration, relay string) bool {
 	c := &d.relays.census
 	if d.roster.Recovering() || now < c.began+censusLife {
-		return !c.relays[relay]
+		return c.relays[relay] == nil
 	} else if len(c.seats) > 0 {
 		c.seats = map[uint32]bool{}
 	}
@@ -136,7 +150,7 @@ func (d *Desk) WantsSeats(now time.Duration, relay string) bool {
 // Seats takes its answer.
 func (d *Desk) Seats(now time.Duration, relay string, seats []uint32) {
 	if c := &d.relays.census; d.WantsSeats(now, relay) {
-		c.relays[relay] = true
+		c.relays[relay] = &recall{seats: seats}
 		for _, seat := range seats {
 			c.seats[seat] = true
 		}
@@ -149,6 +163,54 @@ var errCounting = errors.New("the roster is new, and the relays have yet to say 
 func (d *Desk) Counting(now time.Duration) error {
 	if d.roster.Recovering() && now < d.relays.census.began+censusTakes {
 		return errCounting
+	} else if d.roster.MayLackParties() && now < d.roster.Founded+relayPatience && d.relays.awaits(now, d.config.Started) {
+		return errCounting
 	}
 	return nil
+}
+
+// Expect takes the relays that the coordinator's disk listed as it started, and whether that was blank.
+func (d *Desk) Expect(relays []string, blank bool) {
+	d.relays.expected, d.relays.expects, d.relays.blank = relays, true, blank
+}
+
+// awaits reports whether the census lacks a relay that may be alive.
+func (r *relayWord) awaits(now, started time.Duration) bool {
+	if !r.expects || now >= r.census.began+relayPatience {
+		return false
+	}
+	uncounted := func(id string) bool { return r.census.relays[id] == nil }
+	for id, at := range r.reported {
+		if uncounted(id) && now < at+relayPatience {
+			return true
+		}
+	}
+	return now < started+relayPatience && (r.blank || slices.ContainsFunc(r.expected, uncounted))
+}
+
+// Recall returns the summonses for a relay's next few calls, whose parties then show a new roster their places.
+func (d *Desk) Recall(now time.Duration, relay string) (all []meet.Summons) {
+	r := d.relays.census.relays[relay]
+	if r == nil || !d.roster.MayLackParties() || d.roster.Unseeded {
+		return nil
+	}
+	if r.until != 0 && now >= r.until {
+		r.seats = r.seats[min(recallAtOnce, len(r.seats)):]
+	}
+	if now >= r.until {
+		r.until = now + rollCallFor
+	}
+	id := binary.BigEndian.Uint32(derive(d.config.Secret, "recall", d.roster.Founded.String()))
+	for _, seat := range r.seats[:min(recallAtOnce, len(r.seats))] {
+		all = append(all, meet.Summons{Seat: seat, ID: id})
+	}
+	return all
+}
+
+// MayLack reports whether a call may have parties that the roster does not list.
+func (d *Desk) MayLack(now time.Duration, call string) bool {
+	if !d.roster.MayLackParties() || !d.roster.Doubts(call) {
+		return false
+	}
+	return d.Counting(now) != nil || !d.roster.Call(call).Empty() || !d.relays.census.idle(d.seats(call))
 }

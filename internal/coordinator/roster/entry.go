@@ -22,6 +22,13 @@ type Entry struct {
 	// Seeded names a history to which all of the store's removals have been added.
 	Seeded time.Duration `json:"seeded,omitempty"`
 	Sweep  *Sweep        `json:"sweep,omitempty"`
+	// Heard has a bit for each slot of some calls whose member has given a sign of life. The next leader counts silence from there.
+	Heard map[string]uint8 `json:"heard,omitempty"`
+
+	// Recovered are events of an earlier history, from the store or from a disk that was away.
+	Recovered []Event  `json:"recovered,omitempty"`
+	Handed    *Handed  `json:"handed,omitempty"`
+	Settled   *Settled `json:"settled,omitempty"`
 
 	Copied    *Copied    `json:"copied,omitempty"`
 	Delivered *Delivered `json:"delivered,omitempty"`

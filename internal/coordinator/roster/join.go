@@ -114,14 +114,14 @@ func (c *Call) next(date time.Duration) time.Duration {
 
 func (s *State) seat(j *Join, c Call, p Place, resumed bool) {
 	m := &Member{Badge: j.Badge, Number: j.Number, Place: p, Joined: min(s.date, p.Version)}
-	c.Slots[p.Slot] = m
+	c.Slots[p.Slot], c.Heard[p.Slot] = m, uint32(s.Sweeps)
 	s.put(j.Call, c)
 	s.changes = append(s.changes, Change{Call: j.Call, Joined: m.Stay()})
 	e := m.event(j.Call, m.Joined)
 	if !resumed {
 		e.Claim = Unclaimed
 	}
-	s.outbox.add(e)
+	s.tell(e)
 }
 
 // vacate takes a member's slot from it, in c.
@@ -133,7 +133,9 @@ func (s *State) vacate(call string, c *Call, m *Member, end End, claim Claim) {
 	s.changes = append(s.changes, Change{Call: call, Left: m.Stay()})
 	e := left.event(call, s.date)
 	e.Claim = claim
-	s.outbox.add(e)
+	if s.tell(e); end.Why == CallEnded {
+		s.await(call, left, untoldSweeps)
+	}
 }
 
 func (s *State) leave(l *Leave) {
@@ -144,7 +146,7 @@ func (s *State) leave(l *Leave) {
 		s.ended.add(l.Call, l.Stay, end)
 		s.changes = append(s.changes, Change{Call: l.Call})
 		if lost := l.Lost; lost != nil && (!ended || was.Returns < lost.Returns) {
-			s.outbox.add(Event{At: s.date, Call: l.Call, Party: lost.Party, Stay: l.Stay.Number, Issued: lost.Issued, Returns: lost.Returns, Left: l.Why})
+			s.tell(Event{At: s.date, Call: l.Call, Party: lost.Party, Stay: l.Stay.Number, Issued: lost.Issued, Returns: lost.Returns, Left: l.Why})
 		}
 	case m == nil, l.Why == InUse, l.Why == Full: // a refusal is too late for one that has got in
 	case end.Final || l.Version == m.Version:
@@ -156,6 +158,11 @@ func (s *State) leave(l *Leave) {
 // Unfiled returns the member whose report would have an id, or nil. One that has lost its place may be among them, since it could come back.
 func (s *State) Unfiled(id string) *Member {
 	call, _ := report.Split(id)
+	for _, a := range s.absent[call] {
+		if a.ReportID(call) == id {
+			return &a.Member
+		}
+	}
 	for _, m := range s.calls[call].Slots {
 		if m != nil && m.ReportID(call) == id {
 			if end, _ := s.Ended(call, m.Stay()); !end.Final {
@@ -169,6 +176,7 @@ func (s *State) Unfiled(id string) *Member {
 func (s *State) file(id string) {
 	if m := s.Unfiled(id); m != nil {
 		call, _ := report.Split(id)
+		s.release(call, Filed, func(a Absent) bool { return a.ReportID(call) == id })
 		s.leave(&Leave{Call: call, Stay: m.Stay(), Why: Filed})
 	}
 }

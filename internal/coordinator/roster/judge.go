@@ -56,8 +56,11 @@ type lifeKey struct {
 // A Judge is the leader's memory, for one term.
 type Judge struct {
 	state *State
-	// began is when the term did. Every silence starts afresh then.
-	began   time.Duration
+	// began is when the term did, after so many sweeps.
+	began  time.Duration
+	sweeps uint64
+	// heard is for the next entry.
+	heard   map[string]uint8
 	through []time.Duration
 	files   []*Listed
 	census  int
@@ -71,7 +74,7 @@ type Judge struct {
 // NewJudge is for a leader that has applied every earlier entry.
 func NewJudge(now time.Duration, s *State, coordinators int) *Judge {
 	return &Judge{
-		state: s, began: now, looked: now, swept: now, through: slices.Repeat([]time.Duration{now}, coordinators),
+		state: s, began: now, sweeps: s.Sweeps, heard: map[string]uint8{}, looked: now, swept: now, through: slices.Repeat([]time.Duration{now}, coordinators),
 		files: make([]*Listed, coordinators), lives: map[lifeKey]*life{}, rolls: map[string][]*asker{},
 	}
 }
@@ -88,8 +91,12 @@ func (j *Judge) Hear(now time.Duration, t Testimony) Receipt {
 	}
 	j.through[t.From], r.Count = max(j.through[t.From], min(t.Through, now)), t.Count
 	for _, w := range t.Words {
-		if j.state.Call(w.Call).Member(w.Stay) == nil {
+		c := j.state.Call(w.Call)
+		m := c.Member(w.Stay)
+		if m == nil {
 			continue
+		} else if w.Age < SweepEvery && uint64(c.Heard[m.Slot]) < j.state.Sweeps {
+			j.heard[w.Call] |= 1 << m.Slot
 		}
 		l, at := j.lifeOf(w.Call, w.Stay), now-max(w.Age, 0)
 		if l.shown, l.leaving = l.shown || w.Shown, l.leaving || w.Leaving; w.Own {
@@ -174,6 +181,9 @@ func (j *Judge) Decide(now, earliest time.Duration) (verdicts []Entry) {
 		j.swept = now
 		verdicts = append(verdicts, Entry{Sweep: &Sweep{j.state.Sweeps, earliest}})
 	}
+	if len(j.heard) > 0 {
+		verdicts, j.heard = append(verdicts, Entry{Heard: j.heard}), map[string]uint8{}
+	}
 	verdicts = append(verdicts, j.judgeKeys(now)...)
 	j.suspect(now)
 	for _, call := range j.Rolls() {
@@ -214,12 +224,13 @@ func (j *Judge) judgeKeys(now time.Duration) []Entry {
 // crashed reports whether nothing has been heard of a member for two check-ins.
 func (j *Judge) crashed(now time.Duration, call string, m *Member) bool {
 	l := cmp.Or(j.lives[lifeKey{call, m.Stay()}], new(life))
-	return now-max(l.spoke, l.seen, l.joined, j.began) >= crashedAfter
+	silent := j.sweeps - min(uint64(j.state.Call(call).Heard[m.Slot])+1, j.sweeps) // whole sweeps, under earlier leaders
+	return now-max(l.spoke, l.seen, l.joined, j.began-time.Duration(silent)*SweepEvery) >= crashedAfter
 }
 
 // suspect calls the roll where a party may have crashed.
 func (j *Judge) suspect(now time.Duration) {
-	if now >= j.looked+lookEvery && now >= j.began+crashedAfter && len(j.suspects) == 0 {
+	if now >= j.looked+lookEvery && len(j.suspects) == 0 {
 		j.looked = now
 		for name, c := range j.state.Calls() {
 			if c.Find(func(m *Member) bool { return j.crashed(now, name, m) }) != nil {

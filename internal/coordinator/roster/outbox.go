@@ -15,7 +15,7 @@ import (
 // mostEvents is about 600 MB: a quarter of an hour at 300,000 calls, or a week at 400.
 const mostEvents = 4_000_000
 
-// An Event is a join or a leave.
+// An Event is a join or a leave, or tells of a Gap.
 type Event struct {
 	// Position counts from 1.
 	Position uint64
@@ -121,6 +121,17 @@ func (o *outbox) after(position uint64) []Event {
 func (s *State) Events(after uint64, most int) []Event {
 	rest := s.outbox.after(after)
 	return slices.Clip(rest[:min(most, len(rest))])
+}
+
+// OwedSince returns the dates of the oldest events that the store and the backend may lack, or else that of the last entry.
+func (s *State) OwedSince() (store, backend time.Duration) {
+	since := func(position uint64) time.Duration {
+		if owed := s.outbox.after(position); len(owed) > 0 {
+			return owed[0].At
+		}
+		return max(s.date, s.Founded)
+	}
+	return since(s.outbox.Copied.UpTo), since(s.outbox.Delivered.UpTo)
 }
 
 // LastEvent is the position of the newest.

@@ -116,7 +116,7 @@ func (s *State) DoubtsBefore() int64 {
 	if !s.Unseeded {
 		return 0
 	}
-	return seconds(s.Founded) + 1
+	return seconds(max(s.Founded, s.Missing.Until)) + 1
 }
 
 // Removals returns a call's, which must not be changed.
@@ -160,6 +160,8 @@ func (s *State) RemovalsAfter(c meet.Cursor, most int) (page []meet.Removal, nex
 func (s *State) Unready() error {
 	if s.Unseeded {
 		return ErrUnseeded
+	} else if s.Unsettled() {
+		return errors.New("the roster is new, and has yet to learn from the store and the other disks what it lacks")
 	} else if !s.keysKnown() {
 		return errors.New("the roster is new, and a majority have yet to say which backends' keys they have")
 	}

@@ -22,7 +22,7 @@ func anyEntry(r *rand.Rand, s *State) Entry {
 	if m := s.Call(j.Call).Slots[r.IntN(wire.MaxParties)]; m != nil {
 		stay, version, j.Replaces = m.Stay(), m.Version*time.Duration(r.IntN(2)), m.Version
 	}
-	switch r.IntN(20) {
+	switch r.IntN(25) {
 	case 0, 1:
 		return Entry{Leave: &Leave{Call: j.Call, Stay: stay, Why: reasons[r.IntN(len(reasons))], Version: version}}
 	case 2:
@@ -40,6 +40,14 @@ func anyEntry(r *rand.Rand, s *State) Entry {
 		return Entry{Copied: &Copied{UpTo: r.Uint64N(s.LastEvent() + 2)}}
 	case 8:
 		return Entry{Delivered: &Delivered{UpTo: r.Uint64N(s.LastEvent() + 2)}}
+	case 11:
+		return Entry{Recovered: []Event{{Call: j.Call, Party: j.Badge.Party, Stay: stay.Number, Returns: j.Returns, Left: Reason(one("", "", "hung_up", "timeout"))}}}
+	case 12:
+		return Entry{Heard: map[string]uint8{"c": uint8(r.IntN(256)), "d": 1}}
+	case 13:
+		return Entry{Handed: &Handed{By: r.IntN(5), History: s.Founded, Held: s.Missing.Earlier}}
+	case 14:
+		return Entry{Settled: &Settled{History: s.Founded, Gaps: s.Gaps(), Lost: &s.Missing.Gap}}
 	case 9, 10:
 		j.Shown = &Place{wire.Slot(r.IntN(wire.MaxParties)), epoch + time.Duration(r.IntN(9000))*time.Second, r.Uint32N(2), r.IntN(2)}
 	}
@@ -79,7 +87,7 @@ func TestReplicasAgreeOnAnyLogWhereverTheyTookSnapshots(t *testing.T) {
 					t.Fatalf("seed %d: one replica has %+v, and the other %+v", seed, got, changes[i])
 				}
 			}
-			if !reflect.DeepEqual(a.calls, b.calls) || !slices.Equal(a.outbox.events, b.outbox.events) || fmt.Sprint(a.history, a.keys, a.ended, a.removals) != fmt.Sprint(b.history, b.keys, b.ended, b.removals) {
+			if !reflect.DeepEqual([]any{a.calls, a.absent}, []any{b.calls, b.absent}) || !slices.Equal(a.outbox.events, b.outbox.events) || fmt.Sprint(a.history, a.keys, a.ended, a.removals) != fmt.Sprint(b.history, b.keys, b.ended, b.removals) {
 				t.Fatalf("seed %d: they differ", seed)
 			}
 			for name, c := range a.Calls() {

@@ -80,6 +80,8 @@ const (
 	Removed   Reason = "removed"
 	CallEnded Reason = "call_ended"
 	Revoked   Reason = "revoked"
+	// Unknown is for a stay whose place the roster has lost.
+	Unknown Reason = "unknown"
 	// These two are for a stay that asked for a place in vain.
 	InUse Reason = "in_use"
 	Full  Reason = "full"
@@ -92,8 +94,9 @@ type Call struct {
 	Visit   uint32
 	// Counted is the history in which it is known to lack nobody: see Doubts.
 	Counted time.Duration
-	// Changed is the number of sweeps at its last change.
+	// Changed is the number of sweeps at its last change, and Heard at the last sign of life from each slot.
 	Changed uint64
+	Heard   [wire.MaxParties]uint32
 }
 
 // Members yields those that are present.
@@ -138,12 +141,17 @@ type history struct {
 	Sweeps, DoubtUntil uint64
 	// Unseeded is set until the store's removals have been added.
 	Unseeded bool
+	// Refounded is set unless this is known to be the first history.
+	Refounded bool
+	Missing   Missing
+	Kept      []Gap
 }
 
 // State is the roster of every call.
 type State struct {
 	history
 	calls    map[string]Call
+	absent   map[string][]Absent
 	ended    ended
 	removals removals
 	keys     Keys
@@ -156,7 +164,7 @@ type State struct {
 
 // New returns a roster with no past.
 func New() *State {
-	return &State{calls: map[string]Call{}, removals: removals{byCall: map[string][]Removal{}}}
+	return &State{calls: map[string]Call{}, absent: map[string][]Absent{}, removals: removals{byCall: map[string][]Removal{}}}
 }
 
 // A Change tells a desk which call to look at again.
@@ -190,18 +198,22 @@ func (s *State) Apply(date time.Duration, e Entry) []Change {
 		s.Unseeded = s.Unseeded && e.Seeded != s.Founded
 	case e.Sweep != nil:
 		s.sweep(*e.Sweep)
+	case e.Handed != nil:
+		s.hand(*e.Handed)
+	case e.Settled != nil:
+		s.settle(*e.Settled)
+	}
+	for _, event := range e.Recovered {
+		s.recover(event)
+	}
+	for call, slots := range e.Heard {
+		s.hear(call, slots)
 	}
 	for _, r := range e.Remove {
 		s.remove(r)
 	}
 	s.outbox.apply(e)
 	return s.changes
-}
-
-// Found begins a new history from this state, which may lack any number of entries.
-func (s *State) Found(date time.Duration) {
-	s.Founded = max(date, s.Founded+1)
-	s.DoubtUntil, s.Unseeded = s.Sweeps+doubtSweeps, true
 }
 
 // Recovering reports whether some parties may have places that the roster has lost, and have yet to show them.
@@ -232,12 +244,25 @@ func (s *State) put(name string, c Call) {
 	s.calls[name] = c
 }
 
+func (s *State) hear(call string, slots uint8) {
+	c, kept := s.calls[call]
+	for slot := range c.Heard {
+		if slots&(1<<slot) != 0 {
+			c.Heard[slot] = uint32(s.Sweeps)
+		}
+	}
+	if kept {
+		s.calls[call] = c
+	}
+}
+
 func (s *State) sweep(sweep Sweep) {
 	if sweep.Number != s.Sweeps {
 		return
 	}
 	s.Sweeps++
 	s.ended.age(s.Sweeps)
+	s.sweepAbsent()
 	s.removals.forget(seconds(sweep.Earliest))
 	s.keys = s.keys.without(seconds(sweep.Earliest - meet.RemovalLife))
 	maps.DeleteFunc(s.calls, func(_ string, c Call) bool {

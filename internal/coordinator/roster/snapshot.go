@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
 // A snapshot is this line, and then a stream of gobs: a head, and chunks up to one that says it is the last.
@@ -19,6 +21,7 @@ const chunkSize = 4096
 
 type head struct {
 	History      history
+	Date         time.Duration
 	Keys         Keys
 	Cursors      cursors
 	LastRemoval  uint64
@@ -27,6 +30,7 @@ type head struct {
 
 type chunk struct {
 	Calls    []storedCall
+	Absent   map[string][]Absent
 	Removals []Removal
 	Events   []Event
 	// Ended has keys and values in turn, of the generation with that index.
@@ -43,12 +47,14 @@ type storedCall struct {
 	Visit   uint32
 	Counted time.Duration
 	Changed uint64
+	Heard   [wire.MaxParties]uint32
 }
 
 // Snapshot returns a function that writes the state as it is now. That may run while later entries are applied.
 func (s *State) Snapshot() (write func(io.Writer) error) {
-	h := head{History: s.history, Keys: s.keys, Cursors: s.outbox.cursors, LastRemoval: s.removals.last}
+	h := head{History: s.history, Date: s.date, Keys: s.keys, Cursors: s.outbox.cursors, LastRemoval: s.removals.last}
 	h.Cursors.Spilled = maps.Clone(h.Cursors.Spilled)
+	absent := maps.Clone(s.absent)
 	calls, removals, events, ended := maps.Clone(s.calls), s.removals.all, s.outbox.events, slices.Clone(s.ended)
 	for i, generation := range ended {
 		if h.EndedLengths = append(h.EndedLengths, len(generation)); i == 0 {
@@ -68,6 +74,13 @@ func (s *State) Snapshot() (write func(io.Writer) error) {
 			var c chunk
 			for _, name := range names {
 				c.Calls = append(c.Calls, store(name, calls[name]))
+			}
+			put(c)
+		}
+		for names := range slices.Chunk(slices.Collect(maps.Keys(absent)), chunkSize) {
+			c := chunk{Absent: map[string][]Absent{}}
+			for _, name := range names {
+				c.Absent[name] = absent[name]
 			}
 			put(c)
 		}
@@ -94,7 +107,7 @@ func (s *State) Snapshot() (write func(io.Writer) error) {
 
 func store(name string, c Call) storedCall {
 	members := slices.DeleteFunc(c.Slots[:], func(m *Member) bool { return m == nil })
-	return storedCall{name, members, c.Version, c.Visit, c.Counted, c.Changed}
+	return storedCall{name, members, c.Version, c.Visit, c.Counted, c.Changed, c.Heard}
 }
 
 // Restore reads a snapshot.
@@ -109,6 +122,7 @@ func Restore(r io.Reader) (*State, error) {
 		return nil, fmt.Errorf("the roster's snapshot: %w", err)
 	}
 	s.history, s.keys, s.outbox.cursors, s.removals.last = h.History, h.Keys, h.Cursors, h.LastRemoval
+	s.date = h.Date
 	for _, n := range h.EndedLengths {
 		s.ended = append(s.ended, make(map[uint64]uint32, min(n, mostInGeneration)))
 	}
@@ -125,12 +139,13 @@ func Restore(r io.Reader) (*State, error) {
 
 func (s *State) absorb(c chunk) {
 	for _, stored := range c.Calls {
-		call := Call{Version: stored.Version, Visit: stored.Visit, Counted: stored.Counted, Changed: stored.Changed}
+		call := Call{Version: stored.Version, Visit: stored.Visit, Counted: stored.Counted, Changed: stored.Changed, Heard: stored.Heard}
 		for _, m := range stored.Members {
 			call.Slots[m.Slot] = m
 		}
 		s.calls[stored.Name] = call
 	}
+	maps.Copy(s.absent, c.Absent)
 	for _, n := range c.Removals {
 		s.removals.add(n)
 	}

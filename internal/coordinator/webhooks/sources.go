@@ -38,6 +38,11 @@ func kindOf(e roster.Event) string {
 }
 
 func stayEvent(e roster.Event) backend.Event {
+	if g, ok := e.Gap(); ok {
+		lost := newEvent(backend.EventsLost, time.Unix(0, int64(g.Until)), backend.EventData{Stay: g.Until.String()})
+		lost.Data = backend.EventData{From: time.Unix(0, int64(g.From)).UTC(), Until: lost.Timestamp}
+		return lost
+	}
 	return newEvent(kindOf(e), time.Unix(0, int64(e.At)), backend.EventData{Call: e.Call, Party: e.Party, Stay: report.StayName(e.Stay), Returns: e.Returns, Reason: string(e.Left)})
 }
 

@@ -38,7 +38,10 @@ var (
 type replica struct{ state *roster.State }
 
 func (r *replica) Snapshot() func(io.Writer) error { return r.state.Snapshot() }
-func (r *replica) Found(date time.Time)            { r.state.Found(time.Duration(date.UnixNano())) }
+func (r *replica) Found(_ time.Time, d consensus.Dates) {
+	r.state.Found(time.Duration(d.Now.UnixNano()))
+}
+func (r *replica) Abandon([]consensus.Entry) {}
 
 func (r *replica) Restore(from io.Reader) (err error) {
 	r.state, err = roster.Restore(from)

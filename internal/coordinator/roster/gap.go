@@ -1,0 +1,111 @@
+package roster
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// A new history begins from the best disk that answers, and cannot tell what the others had. So it begins with a gap:
+// the time for which it may lack entries. That is settled once the store has opened, and every coordinator
+// has handed in what its disk had, or has had time to. A gap that remains is told to the backend, and kept.
+
+// A Gap is a span of dates. From is 0 if there is no telling when it began.
+type Gap struct {
+	From  time.Duration `json:"from"`
+	Until time.Duration `json:"until"`
+}
+
+// mostGaps are kept apart. Older ones are merged.
+const mostGaps = 16
+
+// Missing is a gap that has yet to be settled.
+type Missing struct {
+	Gap
+	// Earlier is the history that this one follows, unless that had such a gap too.
+	Earlier time.Duration
+	// Heard has a bit for each coordinator that has handed in its disk's events, and Held for each whose disk had Earlier.
+	Heard, Held uint8
+}
+
+// Handed says that a coordinator has given a History all the events of the one that its disk Held.
+type Handed struct {
+	By      int           `json:"by"`
+	History time.Duration `json:"history"`
+	Held    time.Duration `json:"held"`
+}
+
+// Settled ends a History's Missing. Gaps are all that the store knows of, and First says that it knew no earlier roster.
+type Settled struct {
+	History time.Duration `json:"history"`
+	Gaps    []Gap         `json:"gaps,omitempty"`
+	// Lost is this history's own gap, if it remains. Events that were waiting for the backend may be as old as Unsent.
+	Unsent time.Duration `json:"unsent,omitempty"`
+	Lost   *Gap          `json:"lost,omitempty"`
+	First  bool          `json:"first,omitempty"`
+}
+
+// Found begins a new history from this state, which may lack any number of entries.
+func (s *State) Found(date time.Duration) { s.FoundAfter(date, Gap{s.date, date}) }
+
+// FoundAfter is Found, given the last entry that is known to have been committed and the latest that the date may be.
+func (s *State) FoundAfter(date time.Duration, g Gap) {
+	m := Missing{Gap: g, Earlier: s.Founded}
+	if s.Unsettled() {
+		m.From, m.Earlier = s.Missing.From, 0
+	} else if g.From > g.Until { // a date was wrong
+		m.From = min(s.Founded, g.Until)
+	}
+	s.Founded, s.Missing, s.Refounded = max(date, s.Founded+1), m, true
+	s.DoubtUntil, s.Unseeded = s.Sweeps+doubtSweeps, true
+}
+
+// Unsettled reports whether this history has yet to learn what it lacks.
+func (s *State) Unsettled() bool { return s.Missing != Missing{} }
+
+// MayLackParties reports whether an earlier history may have given places that this one has yet to be shown.
+func (s *State) MayLackParties() bool { return s.Refounded && s.Recovering() }
+
+// Gaps returns those that remained, oldest first. They must not be changed.
+func (s *State) Gaps() []Gap { return s.Kept }
+
+// InGap reports whether an entry of some date may have been lost.
+func (s *State) InGap(date time.Duration) bool {
+	has := func(g Gap) bool { return g.From <= date && date <= g.Until }
+	return has(s.Missing.Gap) || slices.ContainsFunc(s.Kept, has)
+}
+
+// AllHeard reports whether every one of some coordinators has handed in its disk's events.
+func (m Missing) AllHeard(coordinators int) bool { return bits.OnesCount8(m.Heard) >= coordinators }
+
+// Closed reports whether most of them also had the earlier history. If those disks were sound, each entry that was committed was on one.
+func (m Missing) Closed(coordinators int) bool {
+	return m.AllHeard(coordinators) && bits.OnesCount8(m.Held) > coordinators/2
+}
+
+func (s *State) hand(h Handed) {
+	if m := &s.Missing; s.Unsettled() && h.History == s.Founded {
+		if m.Heard |= 1 << uint(h.By); h.Held != 0 && h.Held == m.Earlier {
+			m.Held |= 1 << uint(h.By)
+		}
+	}
+}
+
+func (s *State) settle(as Settled) {
+	if !s.Unsettled() || as.History != s.Founded {
+		return
+	}
+	s.Missing, s.Refounded, s.Kept = Missing{}, !as.First, slices.Clone(as.Gaps)
+	if g := as.Lost; g != nil {
+		s.Kept = append(s.Kept, *g)
+		s.outbox.add(Event{At: g.Until, Issued: seconds(min(g.From, as.Unsent)), Left: Unknown, Claim: Unclaimed})
+	}
+	for ; len(s.Kept) > mostGaps; s.Kept = s.Kept[1:] {
+		s.Kept[1] = Gap{min(s.Kept[0].From, s.Kept[1].From), max(s.Kept[0].Until, s.Kept[1].Until)}
+	}
+}
+
+// Gap returns the one that an event tells of, if it is neither a join nor a leave.
+func (e Event) Gap() (Gap, bool) {
+	return Gap{time.Duration(e.Issued) * time.Second, e.At}, e.Left == Unknown && e.Call == ""
+}
