@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,9 @@ type stranger struct {
 
 // watchUnmet tells the application of each stranger that we have long failed to meet, and of what becomes of it.
 func (e *Endpoint) watchUnmet(now time.Duration) {
+	if e.ending.placed == 0 && e.Admitted() {
+		e.ending.placed = max(now, 1)
+	}
 	for slot, a := range e.notes.accounts {
 		from := e.notes.firstAt[slot]
 		if e.ending.hungUp || now-from < unmetAfter || !e.strange(a) {
@@ -78,4 +82,20 @@ func (e *Endpoint) scoreStrangers(streams []report.Stream, end time.Duration) []
 		}
 	}
 	return streams
+}
+
+// othersMayWait reports whether what long kept us from a place may still be keeping others, who dialled as early.
+func (e *Endpoint) othersMayWait(now time.Duration) bool {
+	return e.place.refused == "" && e.ending.placed > unmetAfter && now < e.ending.placed+unmetAfter
+}
+
+// scoreWait is for a party that has nobody's stream. While it waited for a place, it could not know who else had dialled.
+func (e *Endpoint) scoreWait(end time.Duration) []report.Stream {
+	waited := min(cmp.Or(e.ending.placed, end), end)
+	if turnedAway := !e.Admitted() && e.place.refused != ""; turnedAway || waited <= unmetAfter {
+		return nil
+	}
+	score := receive.Unmet("", 0, waited)
+	score.UnsureSeconds = score.BadSeconds
+	return []report.Stream{score}
 }

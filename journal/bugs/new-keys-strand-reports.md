@@ -1,4 +1,4 @@
-# New keys strand the reports that wait in outboxes (D20, open)
+# New keys strand the reports that wait in outboxes (D20)
 
 **How it showed.** Two parties hung up while the coordinators were down. Those came back with new keys, as after the theft of their folder. `Resubmit` said "this coordinator belongs to another cluster",
 and the store had no report of the call. With the old keys both were stored, and the call reconciled.
@@ -13,9 +13,4 @@ and file first under the id of a real one. New keys are meant to end that. Nor c
 **What was tried.** The backend can vouch afresh. With a new token of the same call, party and `iat` in each letter, the real processes stored both reports under their own ids, and the call reconciled.
 Such a token may have expired, so it opens nothing. [deploy.md](../../docs/deploy.md#keys) says how. The token of a redial will not do: `iat` is part of a report's id, so one whose acknowledgement was lost would be stored twice.
 
-**Not built.** A way for the SDK, the phones and the page to ask the application for that token. Or a letter that proves the backend's signature without holding it, with a new CA that the old one signs.
-Either would mend it, and either is a new design in every client.
-
-**Test.** `TestAReportThatWaitsIsStoredAfterTheClustersKeysAreReplaced` is expected to fail. `TestAfterNewKeysAReportIsKeptAndOnlyANewTokenFilesIt` holds that the old stub is refused, the letter kept, and a new token taken.
-
-**Review.** An independent tester read this, and saw the marked test fail for the reason given.
+**Fix.** It stayed open until [each stay signed its reports](../signed-reports.md), which has the options and the tests.

@@ -180,7 +180,7 @@ func (s Screen) Ledgers(reports ...report.Report) {
 func (s Screen) Report(r report.Report) {
 	for _, x := range r.Streams {
 		s.Say("  %s: %d s; saw %s at %d kbit/s, with %d bad seconds: %d frozen, %d of broken sound",
-			r.ID(), r.Seconds, x.From, x.Kbps, x.BadSeconds, x.FrozenSeconds, x.BrokenAudioSeconds)
+			r.ID(), r.Seconds, cmp.Or(x.From, "whoever else had dialled"), x.Kbps, x.BadSeconds, x.FrozenSeconds, x.BrokenAudioSeconds)
 	}
 	for _, m := range r.Moves {
 		fmt.Fprintln(s.w, s.paint(dim, "    at %4.1f s took %s: %s", float64(m.AtMs)/1000, m.Path, m.Why))
