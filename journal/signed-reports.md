@@ -29,6 +29,8 @@ The review expected signatures to replace stubs. They do not: after a restore th
 One in 4,096 of earlier releases' ids ends in `ace` by chance. Such a stay's stub tells it apart, since stubs are now made under another label. One with no stub never had a place,
 so nobody names it, and the SDK files it under the next id. An earlier SDK keeps that one in its outbox until it is upgraded.
 
+A ledger names its far end by half of its id, so a copy of a token could still file under a twin id, and have its counts settle that stay's accounts. `Reconcile` now leaves out a report whose twin another party names.
+
 ## Reaching the new keys
 
 A letter pins the old CA. A page does not, and needs none of this.
