@@ -23,3 +23,5 @@ The second is the truth as far as it can be known: a party that was alone, and o
 **Not covered.** In a group, a party that meets some of the others has no stream for one that never got a place. The `quorum` play was not run again.
 
 **Tests.** `internal/endpoint/lateplace_test.go`.
+
+**Ordinary calls.** 500 calls of seed 550101 had 13.2% avoidable bad seconds against 13.0% at 92e4461b (+0.21 ± 0.13), and two were over 15 points worse. That span has other changes too. This one acts only after a hang-up.
