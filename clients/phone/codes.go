@@ -24,6 +24,9 @@ const (
 	CodeUnacknowledged
 	CodeExpired
 	CodeOutdated
+	CodeTooManyTracks
+	CodeTrackClosed
+	CodeNoTrack
 )
 
 var errArgument = errors.New("bad argument")
@@ -33,6 +36,7 @@ var causes = [...]error{
 	CodeFull: harborline.ErrFull, CodeInUse: harborline.ErrInUse, CodeReplaced: harborline.ErrReplaced, CodeRemoved: harborline.ErrRemoved,
 	CodeCallEnded: harborline.ErrCallEnded, CodeBacklog: harborline.ErrBacklog, CodeUnacknowledged: harborline.ErrUnacknowledged,
 	CodeExpired: harborline.ErrExpired, CodeOutdated: harborline.ErrOutdated,
+	CodeTooManyTracks: harborline.ErrTooManyTracks, CodeTrackClosed: harborline.ErrTrackClosed, CodeNoTrack: harborline.ErrNoTrack,
 }
 
 // CodeOf says which of the SDK's errors an exception is.

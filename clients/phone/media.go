@@ -65,10 +65,14 @@ func (p *Picture) Add(layer int32, key bool, ref int64, data []byte) {
 
 // WriteVideo sends the camera's next tick, captured at a time by Now. Call it 30 times a second, with nil for one that was skipped.
 func (c *Call) WriteVideo(captured int64, p *Picture) error {
+	return c.call.WriteVideo(timeOf(captured), p.encodings()...)
+}
+
+func (p *Picture) encodings() []harborline.Encoding {
 	if p == nil {
-		p = new(Picture)
+		return nil
 	}
-	return c.call.WriteVideo(timeOf(captured), p.layers...)
+	return p.layers
 }
 
 // WriteAudio is WriteVideo for the microphone, 50 times a second.
@@ -92,6 +96,9 @@ type Frame struct {
 	DecodeOnly bool
 	// Assumed is the microseconds that have been taken off Age on somebody's word, as in the SDK. Age plus Assumed holds even if that is false.
 	Assumed int64
+	// Track is empty for the camera and the microphone. Captured is in microseconds by the sender's clock, since its Stay began.
+	Track    string
+	Captured int64
 }
 
 // Read waits for the next frame. Keep reading during Hangup, until the error is CodeEnded.
@@ -106,6 +113,7 @@ func (c *Call) Read(waitMs int32) (*Frame, error) {
 		From: f.From, Path: f.Path, Video: f.Kind == harborline.Video, Stay: int32(f.Stay), Number: int64(f.Number),
 		Layer: int32(f.Layer), Key: f.Key, Ref: int64(f.Ref), Data: f.Data,
 		At: micros(f.At), Age: f.Age.Microseconds(), DecodeOnly: f.DecodeOnly, Assumed: f.Assumed.Microseconds(),
+		Track: f.Track, Captured: f.Captured.Microseconds(),
 	}, nil
 }
 

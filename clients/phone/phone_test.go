@@ -116,14 +116,14 @@ func TestACProgramCallsAKotlinOne(t *testing.T) {
 			if found := regexp.MustCompile(`(?m)^report: (.*)`).FindSubmatch(out); found != nil {
 				json.Unmarshal(found[1], &report)
 			}
-			unsettled := len(report.Ledgers) != 4 || slices.ContainsFunc(report.Ledgers, func(l harborline.Ledger) bool { return !l.Confirmed || l.Played < 120 })
+			unsettled := len(report.Ledgers) != 6 || slices.ContainsFunc(report.Ledgers, func(l harborline.Ledger) bool { return !l.Confirmed || l.Played < 120 })
 			if err != nil || unsettled || slices.ContainsFunc(wanted, func(s string) bool { return !strings.Contains(string(out), s) }) {
-				t.Errorf("%s ended with %v. Want four confirmed ledgers and %q in:\n%s", party, err, wanted, out)
+				t.Errorf("%s ended with %v. Want six confirmed ledgers and %q in:\n%s", party, err, wanted, out)
 				cancel()
 			}
 		})
 	}
 	run("tech", []string{`"Party":"clinic"`, `"Network":"wifi"`, `"Network":"cell"`, "sockets on 2 networks", `"Type":"Reported"`}, filepath.Join(dir, "tech"))
-	run("clinic", []string{`"Type":"StateChange"`, `"Screen":true,"Reachable":true`, `"Acked":true`}, "java", "-Djava.library.path=.", "-cp", "classes:clinic.jar", "ClinicKt")
+	run("clinic", []string{`"Type":"StateChange"`, `"Screen":true,"Reachable":true,"Tracks":[{"Name":"exam","Content":"motion"}]`, `"Acked":true`}, "java", "-Djava.library.path=.", "-cp", "classes:clinic.jar", "ClinicKt")
 	running.Wait()
 }

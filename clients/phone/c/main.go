@@ -51,9 +51,9 @@ func code(err error) C.hl_code {
 }
 
 // with runs f on what a handle stands for, unless the handle is wrong or a pointer that f needs is null.
-func with[T any](h C.uint64_t, f func(*T) error, needed ...unsafe.Pointer) C.hl_code {
+func with[T any](h C.uint64_t, f func(T) error, needed ...unsafe.Pointer) C.hl_code {
 	found, _ := handles.Load(h)
-	it, ok := found.(*T)
+	it, ok := found.(T)
 	if !ok {
 		return code(errHandle)
 	}
@@ -66,8 +66,8 @@ func with[T any](h C.uint64_t, f func(*T) error, needed ...unsafe.Pointer) C.hl_
 }
 
 // do is with, for what cannot fail.
-func do[T any](h C.uint64_t, f func(*T), needed ...unsafe.Pointer) C.hl_code {
-	return with(h, func(it *T) error { f(it); return nil }, needed...)
+func do[T any](h C.uint64_t, f func(T), needed ...unsafe.Pointer) C.hl_code {
+	return with(h, func(it T) error { f(it); return nil }, needed...)
 }
 
 // withText is with, for what returns text.

@@ -13,7 +13,7 @@ import (
 const (
 	differences = (C.HL_MAX_AUDIO_BYTES ^ int64(phone.MaxAudioBytes)) | (C.HL_MAX_VIDEO_BYTES ^ int64(phone.MaxVideoBytes)) |
 		(C.HL_MAX_MESSAGE_BYTES ^ int64(phone.MaxMessageBytes)) | (C.HL_DEADLINE_US ^ phone.DeadlineMicros) |
-		(C.HL_UNACKNOWLEDGED ^ int64(phone.CodeUnacknowledged))
+		(C.HL_NO_TRACK ^ int64(phone.CodeNoTrack))
 	_ = uint(differences) + uint(-differences)
 )
 
@@ -22,7 +22,7 @@ func hl_orders(h C.hl_call, out *C.hl_order, count *C.size_t) C.hl_code {
 	if count != nil {
 		*count = 0
 	}
-	return do(h, func(c *phone.Call) {
+	return do(h, func(c source) {
 		orders, room := c.Orders(), unsafe.Slice(out, C.HL_MAX_LAYERS)
 		for i := range orders.Count() {
 			o := orders.Get(i)
@@ -37,7 +37,7 @@ func hl_orders(h C.hl_call, out *C.hl_order, count *C.size_t) C.hl_code {
 
 //export hl_write_video
 func hl_write_video(h C.hl_call, captured C.int64_t, encodings *C.const_encoding, count C.size_t) C.hl_code {
-	return with(h, func(c *phone.Call) error {
+	return with(h, func(c source) error {
 		picture, err := pictureOf(encodings, count)
 		if err != nil {
 			c.WriteVideo(int64(captured), nil) // as in the SDK, a frame that is refused counts as skipped
@@ -66,7 +66,7 @@ func pictureOf(encodings *C.const_encoding, count C.size_t) (*phone.Picture, err
 
 //export hl_write_audio
 func hl_write_audio(h C.hl_call, captured C.int64_t, data *C.const_byte, size C.size_t) C.hl_code {
-	return with(h, func(c *phone.Call) error {
+	return with(h, func(c source) error {
 		sound, err := borrow(data, size)
 		if unsent := c.WriteAudio(int64(captured), sound); err == nil {
 			return unsent
@@ -93,7 +93,7 @@ func hl_read(h C.hl_call, waitMs C.int32_t, out **C.hl_frame) C.hl_code {
 func newFrame(f *phone.Frame) *C.hl_frame {
 	block := append(make([]byte, C.sizeof_hl_frame), f.Data...)
 	from := len(block)
-	start := C.CBytes(append(block, f.From+"\x00"+f.Path+"\x00"...))
+	start := C.CBytes(append(block, f.From+"\x00"+f.Path+"\x00"+f.Track+"\x00"...))
 	frame := (*C.hl_frame)(start)
 	*frame = C.hl_frame{
 		from: (*C.char)(unsafe.Add(start, from)), path: (*C.char)(unsafe.Add(start, from+len(f.From)+1)),
@@ -101,6 +101,7 @@ func newFrame(f *phone.Frame) *C.hl_frame {
 		encoding: C.hl_encoding{layer: C.int32_t(f.Layer), key: C.bool(f.Key), ref: C.uint32_t(f.Ref),
 			data: (*C.uint8_t)(unsafe.Add(start, C.sizeof_hl_frame)), size: C.size_t(len(f.Data))},
 		at: C.int64_t(f.At), age: C.int64_t(f.Age), decode_only: C.bool(f.DecodeOnly), assumed: C.int64_t(f.Assumed),
+		track: (*C.char)(unsafe.Add(start, from+len(f.From)+len(f.Path)+2)), captured: C.int64_t(f.Captured),
 	}
 	return frame
 }

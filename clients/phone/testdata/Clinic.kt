@@ -5,6 +5,8 @@ import org.harborline.phone.*
 
 val pictures = AtomicInteger()
 val sounds = AtomicInteger()
+val examined = AtomicInteger()
+lateinit var chest: Track
 @Volatile var moved = false
 @Volatile var left = false
 
@@ -26,6 +28,7 @@ fun talk(call: Call, more: Boolean = true, enough: () -> Boolean = { true }) {
     while (more && (pictures.get() < wantedPictures || sounds.get() < wantedSounds) || !enough()) {
         if (heard * 20000 <= Phone.now() - start) {
             call.writeAudio(Phone.now(), ByteArray(80) { 'c'.toByte() })
+            chest.writeAudio(Phone.now(), ByteArray(80) { 'c'.toByte() })
             heard++
         }
         if (seen * 33333 <= Phone.now() - start) {
@@ -49,21 +52,23 @@ fun main(args: Array<String>) {
     networks.up("dead") { throw java.io.IOException("this network has just gone") }
     val call = Phone.join(args[0], args[1], args[2], networks)
     call.accepted(30000)
+    chest = call.publish("chest", "music", 0)
     val player = untilEnded {
         val frame = call.read(-1)
         check(frame.from == "tech" && frame.data.last() == 't'.toByte())
-        (if (frame.video) pictures else sounds).incrementAndGet()
+        (if (frame.track == "exam") examined else if (frame.video) pictures else sounds).incrementAndGet()
     }
     val listener = untilEnded {
         val event = call.nextEvent(-1)
         if ("\"bW92ZWQ=\"" in event) moved = true // "moved" in base64
+        if ("\"TrackChange\"" in event) call.want("tech", "exam", true, 0)
         if ("\"Left\":true" in event || "\"Settled\"" in event) left = true
         if ("\"Forecast\"" !in event && "\"Decision\"" !in event) println(event)
     }
     talk(call)
     call.send("wifi".toByteArray())
     talk(call, more = false) { moved }
-    talk(call)
+    talk(call) { examined.get() >= 150 }
     println(call.roster())
     call.send("cell".toByteArray())
     talk(call, more = false) { left }

@@ -32,6 +32,8 @@ static void misuse_handle(uint64_t h)
 	WRONG(hl_orders(h, orders, &count)), WRONG(hl_write_video(h, 0, NULL, 0)), WRONG(hl_write_audio(h, 0, NULL, 0));
 	WRONG(hl_read(h, 0, &frame)), WRONG(hl_ask_for_key(h, "x")), WRONG(hl_next_event(h, 0, &text)), WRONG(hl_roster(h, &text));
 	WRONG(hl_set_state(h, 0, 0, 0)), WRONG(hl_send(h, NULL, 0)), WRONG(hl_set_metered(h, "x", 0)), WRONG(hl_vouch(h, 0, 0)), WRONG(hl_drops(h, &text));
+	hl_track track;
+	WRONG(hl_publish(h, "x", "motion", 0, &track)), WRONG(hl_track_close(h)), WRONG(hl_want(h, "x", "x", 1, 0)), WRONG(hl_ask_for_track_key(h, "x", "x"));
 }
 
 // count_socket stands in for android_setsocknetwork. Both networks here are loopback.
@@ -57,11 +59,16 @@ static void misuse_pointers(const char *url, const char *token, hl_call c, hl_ne
 	WRONG(hl_next_event(c, 0, NULL)), WRONG(hl_roster(c, NULL)), WRONG(hl_drops(c, NULL)), WRONG(hl_set_metered(c, NULL, 0));
 	WRONG(hl_send(c, NULL, 1)), WRONG(hl_send(c, (uint8_t *)url, -1)), WRONG(hl_write_audio(c, hl_now(), NULL, 1));
 	WRONG(hl_write_video(c, hl_now(), NULL, 1)), WRONG(hl_write_video(c, hl_now(), &hollow, 1)), WRONG(hl_write_video(c, hl_now(), &hollow, 99));
+	WRONG(hl_publish(c, NULL, "motion", 0, &other)), WRONG(hl_publish(c, "x", NULL, 0, &other)), WRONG(hl_publish(c, "x", "motion", 0, NULL));
+	WRONG(hl_track_close(c)), WRONG(hl_want(c, NULL, "x", 1, 0)), WRONG(hl_want(c, "x", NULL, 1, 0)), WRONG(hl_ask_for_track_key(c, "x", NULL));
+	WANT(HL_FAILED, hl_publish(c, "x", "smell", 0, &other)), WANT(HL_FAILED, hl_publish(c, "x", "motion", 256, &other));
+	WANT(HL_NO_TRACK, hl_want(c, "clinic", "x", 1, 0));
 	hl_free(NULL);
 }
 
 static hl_call call;
-static atomic_int played[2], said_wifi, said_cell;
+static hl_track exam;
+static atomic_int played[3], said_wifi, said_cell;
 
 // Each frame is full of its sender's letter.
 static void *play(void *unused)
@@ -71,7 +78,7 @@ static void *play(void *unused)
 	while ((code = hl_read(call, -1, &f)) == HL_OK) {
 		assert(!strcmp(f->from, "clinic") && f->encoding.data[f->encoding.size - 1] == 'c');
 		assert(f->decode_only || f->age <= HL_DEADLINE_US);
-		played[f->video]++;
+		played[strcmp(f->track, "chest") ? f->video : 2]++;
 		hl_free(f);
 	}
 	WANT(HL_ENDED, code);
@@ -82,6 +89,8 @@ static void *listen_to(void *unused)
 {
 	for (char *event; hl_next_event(call, -1, &event) == HL_OK; hl_free(event)) {
 		said_wifi |= strstr(event, "\"d2lmaQ==\"") != NULL; // "wifi" in base64
+		if (strstr(event, "\"TrackChange\""))
+			MUST(hl_want(call, "clinic", "chest", true, 0));
 		said_cell |= strstr(event, "\"Y2VsbA==\"") != NULL;
 		if (!strstr(event, "\"Forecast\"") && !strstr(event, "\"Decision\""))
 			puts(event);
@@ -89,24 +98,29 @@ static void *listen_to(void *unused)
 	return unused;
 }
 
-// talk sends until 60 more pictures and 100 more sounds have come, and the other party has said that it has as many.
+// film writes one tick of the call's camera, or of a track.
+static void film(uint64_t source, const uint8_t *data)
+{
+	hl_order orders[HL_MAX_LAYERS];
+	hl_encoding made[HL_MAX_LAYERS];
+	size_t count;
+	MUST(hl_orders(source, orders, &count));
+	for (size_t i = 0; i < count; i++)
+		made[i] = (hl_encoding){orders[i].layer, orders[i].key, orders[i].ref, data, orders[i].kbps * 1000 / 8 / 30};
+	MUST(hl_write_video(source, hl_now(), made, count));
+}
+
+// talk sends until 60 more pictures and 100 more of each sound have come, and the other party has said that it has as many.
 static void talk(atomic_int *said)
 {
 	static uint8_t data[HL_MAX_VIDEO_BYTES];
 	memset(data, 't', sizeof(data));
-	int sounds = played[0] + 100, pictures = played[1] + 60;
-	for (int64_t start = hl_now(), heard = 0, seen = 0; played[0] < sounds || played[1] < pictures || !*said; usleep(2000)) {
+	int sounds = played[0] + 100, pictures = played[1] + 60, beats = played[2] + 100;
+	for (int64_t start = hl_now(), heard = 0, seen = 0; played[0] < sounds || played[1] < pictures || played[2] < beats || !*said; usleep(2000)) {
 		for (; heard * 20000 <= hl_now() - start; heard++)
 			MUST(hl_write_audio(call, hl_now(), data, 80));
-		for (; seen * 33333 <= hl_now() - start; seen++) {
-			hl_order orders[HL_MAX_LAYERS];
-			hl_encoding made[HL_MAX_LAYERS];
-			size_t count;
-			MUST(hl_orders(call, orders, &count));
-			for (size_t i = 0; i < count; i++)
-				made[i] = (hl_encoding){orders[i].layer, orders[i].key, orders[i].ref, data, orders[i].kbps * 1000 / 8 / 30};
-			MUST(hl_write_video(call, hl_now(), made, count));
-		}
+		for (; seen * 33333 <= hl_now() - start; seen++)
+			film(call, data), film(exam, data);
 	}
 }
 
@@ -130,6 +144,7 @@ int main(int argc, char **argv)
 	MUST(hl_join(argv[1], argv[2], argv[3], networks, &call));
 	misuse_handle(0), misuse_handle(networks), misuse_handle(-1), misuse_pointers(argv[1], argv[2], call, networks);
 	MUST(hl_accepted(call, 30000));
+	MUST(hl_publish(call, "exam", "motion", 0, &exam));
 	pthread_t player, listener;
 	pthread_create(&player, NULL, play, NULL);
 	pthread_create(&listener, NULL, listen_to, NULL);
@@ -153,7 +168,8 @@ int main(int argc, char **argv)
 	pthread_join(player, NULL);
 	pthread_join(listener, NULL);
 	MUST(hl_close(call));
-	misuse_handle(call);
+	MUST(hl_track_close(exam));
+	misuse_handle(call), misuse_handle(exam);
 	MUST(hl_networks_close(networks));
 	WRONG(hl_networks_close(networks));
 	return 0;

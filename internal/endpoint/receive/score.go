@@ -18,9 +18,6 @@ func (r *Receiver) score(now time.Duration, h handed) {
 	} else {
 		s.heard(r.onGrid(now, h.captured), h.number, h.skipped)
 	}
-	if h.of > event.Camera {
-		r.tracks[h.of].seconds.at(floor(now)).allBytes += int64(h.bytes)
-	}
 }
 
 // scoreOf returns the score of a track that has been wanted. All of a sender's are for the same time together.

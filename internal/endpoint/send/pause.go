@@ -22,7 +22,8 @@ type sources struct {
 	off      [event.Streams]bool
 	gaveAt   [event.Streams]time.Duration
 	lookedAt time.Duration
-	// declined says that the plan has ordered no picture for this tick.
+	// declined says that the plan has ordered no picture for this tick, and askedAt is when it was last asked to.
+	askedAt  [event.Streams]time.Duration
 	declined [event.Streams]bool
 }
 
@@ -30,6 +31,14 @@ func (c *sources) set(id event.Stream, on bool, since time.Duration) {
 	if c.pauses[id].On != on {
 		c.pauses[id] = body.Pause{On: on, Since: since}
 	}
+}
+
+// ask takes a request for orders. A source that begins to ask again has a picture, even if the network has no room for it.
+func (c *sources) ask(now time.Duration, id event.Stream, declined bool) {
+	if declined && now-c.askedAt[id] > pausesAfter {
+		c.set(id, c.off[id], now)
+	}
+	c.askedAt[id], c.declined[id] = now, declined
 }
 
 // tick takes a tick of a source, which gave a frame or did not.

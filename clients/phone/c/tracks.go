@@ -1,0 +1,51 @@
+package main
+
+// #include "glue.h"
+import "C"
+
+import (
+	"unsafe"
+
+	"github.com/harborline/harborline/clients/phone"
+)
+
+// A source is a call, for its camera and microphone, or a track.
+type source interface {
+	Orders() *phone.Orders
+	WriteVideo(captured int64, p *phone.Picture) error
+	WriteAudio(captured int64, data []byte) error
+}
+
+//export hl_publish
+func hl_publish(h C.hl_call, name, content *C.const_char, priority C.int32_t, out *C.hl_track) C.hl_code {
+	if out != nil {
+		*out = 0
+	}
+	return with(h, func(c *phone.Call) error {
+		t, err := c.Publish(C.GoString(name), C.GoString(content), int32(priority))
+		if err == nil {
+			*out = newHandle(t)
+		}
+		return err
+	}, unsafe.Pointer(name), unsafe.Pointer(content), unsafe.Pointer(out))
+}
+
+//export hl_track_close
+func hl_track_close(h C.hl_track) C.hl_code {
+	return do(h, func(t *phone.Track) {
+		handles.Delete(h)
+		t.Close()
+	})
+}
+
+//export hl_want
+func hl_want(h C.hl_call, party, track *C.const_char, on C.bool, kbps C.int32_t) C.hl_code {
+	return with(h, func(c *phone.Call) error {
+		return c.Want(C.GoString(party), C.GoString(track), bool(on), int32(kbps))
+	}, unsafe.Pointer(party), unsafe.Pointer(track))
+}
+
+//export hl_ask_for_track_key
+func hl_ask_for_track_key(h C.hl_call, from, track *C.const_char) C.hl_code {
+	return do(h, func(c *phone.Call) { c.AskForTrackKey(C.GoString(from), C.GoString(track)) }, unsafe.Pointer(from), unsafe.Pointer(track))
+}
