@@ -31,5 +31,5 @@ func (c *Confirmer) Confirm(from string, stay int, kind event.Kind, number uint3
 	if played {
 		lost = ""
 	}
-	c.driver.step(func(now time.Duration) { c.driver.endpoint.Confirm(now, from, stay, kind, number, lost) })
+	c.driver.step(func(now time.Duration) { c.driver.endpoint.Confirm(now, from, stay, kind, "", number, lost) })
 }
