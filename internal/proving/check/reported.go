@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
@@ -21,9 +22,10 @@ func (c *checker) reported(p pair) {
 	dialled, theyDialled := seconds(p.video.receiver.Join), seconds(p.video.sender.Join)
 	first := math.Round(p.video.begin-dialled) + setUp
 	var frozen, broken, brokenOnTheWay int
-	gaps := p.video.gaps()
+	video := p.video.asKnown()
+	gaps := video.gaps()
 	for i := first; i < first+float64(said.Seconds-said.UnsureSeconds); i++ {
-		frozen += one(p.video.frozenIn(span{dialled + i, dialled + i + 1}, gaps))
+		frozen += one(video.frozenIn(span{dialled + i, dialled + i + 1}, gaps))
 		from := theyDialled + i - math.Round(theyDialled-dialled)
 		missed, unsent := p.audio.missedIn(span{from, from + 1}, p.audio.sender.Media.Muted)
 		broken, brokenOnTheWay = broken+one(missed > mostAudioMissed), brokenOnTheWay+one(missed-unsent > mostAudioMissed)
@@ -32,6 +34,25 @@ func (c *checker) reported(p pair) {
 	c.differs(p.video.name(), "seconds", said.Seconds, shared, shared+said.UnsureSeconds)
 	c.differs(p.video.name(), "frozen-seconds", said.FrozenSeconds, frozen, frozen+said.UnsureSeconds)
 	c.differs(p.video.name(), "broken-audio-seconds", said.BrokenAudioSeconds, brokenOnTheWay, broken+said.UnsureSeconds)
+}
+
+// asKnown returns a stream with only the pauses that its parties can know of. A scenario's camera stops without a word, and
+// unless it then gives nothing for over a second, it has stuttered: the viewer saw a freeze, which the report must count.
+func (s *stream) asKnown() *stream {
+	const stutter = 1.0
+	known := *s
+	known.pauses = slices.DeleteFunc(slices.Clone(s.pauses), func(pause span) bool {
+		idle := span{math.Inf(-1), math.Inf(1)}
+		for _, c := range s.captures {
+			if c.Bytes > 0 && c.t < pause.from {
+				idle.from = max(idle.from, c.t)
+			} else if c.Bytes > 0 {
+				idle.to = min(idle.to, c.t)
+			}
+		}
+		return idle.length() < stutter+0.001
+	})
+	return &known
 }
 
 func (c *checker) differs(stream, what string, said, least, most int) {
