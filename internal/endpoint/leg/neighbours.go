@@ -199,7 +199,8 @@ func (n *neighbours) yield(now, passed Seconds) {
 
 // doubt ends the yielding if the queue does not answer to it. That is no queue, but a longer route.
 func (n *neighbours) doubt(now Seconds, d *delay) {
-	if now == n.began || math.Abs(n.shortest-n.stillAt) > stillBy || n.overflow() > 0 {
+	still := !math.IsInf(n.shortest, 1) && math.Abs(n.shortest-n.stillAt) <= stillBy // a round with no timed packet shows nothing
+	if now == n.began || !still || n.overflow() > 0 {
 		n.stillAt, n.stillFrom, n.stillSending = n.shortest, now, n.sending
 	}
 	if lasted := now - n.stillFrom; lasted > stillFor && n.sending < stillCut*n.stillSending || lasted > stillAnyway {
