@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -178,17 +179,10 @@ func (d *Downlinks) Leap() { d.links = nil }
 
 // Describe adds to a sender's report the downlinks that its packets have lately come by. Newest is its highest counter.
 func (d *Downlinks) Describe(at time.Duration, newest uint32, r *body.Report) {
-	now, latest := at.Seconds(), 0.0
-	for _, k := range d.links {
-		if s := &k.senders[r.For]; s.counter != 0 {
-			latest = max(latest, s.arrived)
-		}
-	}
-	for _, k := range slices.Backward(d.links) {
+	now := at.Seconds()
+	var room [mostDownlinks]*downlink
+	for _, k := range d.lately(room[:0], r.For, newest) {
 		s := &k.senders[r.For]
-		if s.counter == 0 || latest-s.arrived > lingers || newest-s.counter > math.MaxUint16 || len(r.Legs) == body.MaxLegs {
-			continue
-		}
 		m := k.Model()
 		whole := m.Level
 		if m.Limit > 0 {
@@ -208,6 +202,19 @@ func (d *Downlinks) Describe(at time.Duration, newest uint32, r *body.Report) {
 			Wait: time.Duration((s.wait + 0.0005) * 1e9), Since: time.Duration((now - s.arrived) * 1e9), Model: m,
 		})
 	}
+}
+
+// lately appends the downlinks that a sender's packets last came by, newest first, and no more than a report holds.
+func (d *Downlinks) lately(links []*downlink, from wire.Slot, newest uint32) []*downlink {
+	latest := 0.0
+	for _, k := range d.links {
+		if s := &k.senders[from]; s.counter != 0 && newest-s.counter <= math.MaxUint16 {
+			links, latest = append(links, k), max(latest, s.arrived)
+		}
+	}
+	links = slices.DeleteFunc(links, func(k *downlink) bool { return latest-k.senders[from].arrived > lingers })
+	slices.SortStableFunc(links, func(a, b *downlink) int { return cmp.Compare(b.senders[from].arrived, a.senders[from].arrived) })
+	return links[:min(len(links), body.MaxLegs)]
 }
 
 // share is the part of a rate that is one sender's: an equal part, and of what the others leave unused.
