@@ -1,0 +1,38 @@
+package leg
+
+import "testing"
+
+func TestAQueueOfOurOwnDoesNotMakeNewsLate(t *testing.T) {
+	k := newLink(400, 0, prompt)
+	k.run(300, 3)
+	k.run(2500, 0.4)
+	for range 100 {
+		if k.run(60, Horizon); k.Late() {
+			t.Fatalf("news counts as late behind a queue of %.1f s", k.waited)
+		}
+	}
+}
+
+func TestNewsIsLateOnlyForAsLongAsItIsHeldBack(t *testing.T) {
+	k := newLink(3000, 0, prompt)
+	k.run(1000, 3)
+	k.round = late
+	if k.run(1000, late+0.5); !k.Late() {
+		t.Error("news that is held back does not count as late")
+	}
+	k.round = prompt
+	if k.run(1000, 0.1); k.Late() {
+		t.Error("prompt news still counts as late")
+	}
+}
+
+func TestALegFallsWithAWayBackThatWasSteadyAndNotWithOneThatKeepsDipping(t *testing.T) {
+	for _, again := range []bool{false, true} {
+		k := newLink(3000, 0, late)
+		k.run(1000, 5)
+		k.Forecast(k.now, Doubt{Fall: 1, To: 400 * 125, At: k.now, Again: again}, &k.forecast)
+		if fell := k.expectedKbps() < 1000; fell == again {
+			t.Errorf("with an earlier fall %v, the leg is given as %.0f kbit/s", again, k.expectedKbps())
+		}
+	}
+}
