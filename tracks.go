@@ -16,6 +16,8 @@ var (
 	ErrTooManyTracks = endpoint.ErrTooManyTracks
 	// ErrTrackClosed is returned by the Write methods of a [Track] after its Close.
 	ErrTrackClosed = driver.ErrTrackClosed
+	// ErrForbiddenTrack is wrapped by the error of publishing or writing a track that the token does not allow.
+	ErrForbiddenTrack = endpoint.ErrForbiddenTrack
 	// ErrNoTrack is wrapped by the error of [Call.Want] if the party is not in the call, or has never published that track.
 	ErrNoTrack = endpoint.ErrNoTrack
 )
@@ -80,6 +82,9 @@ func (c *Call) Publish(name string, o TrackOptions) (*Track, error) {
 	}
 	return &Track{info, track}, nil
 }
+
+// MaySend reports whether the token allows a track of that name.
+func (c *Call) MaySend(track string) bool { return c.claims.Profile.Sends.Allow(track) }
 
 // Want asks a party for one of its tracks, or to stop sending it. At first only its [Camera] and [Microphone] are sent.
 // A want holds until that party leaves, even if the track is closed and published again.

@@ -27,6 +27,7 @@ const (
 	CodeTooManyTracks
 	CodeTrackClosed
 	CodeNoTrack
+	CodeForbiddenTrack
 )
 
 var errArgument = errors.New("bad argument")
@@ -37,6 +38,7 @@ var causes = [...]error{
 	CodeCallEnded: harborline.ErrCallEnded, CodeBacklog: harborline.ErrBacklog, CodeUnacknowledged: harborline.ErrUnacknowledged,
 	CodeExpired: harborline.ErrExpired, CodeOutdated: harborline.ErrOutdated,
 	CodeTooManyTracks: harborline.ErrTooManyTracks, CodeTrackClosed: harborline.ErrTrackClosed, CodeNoTrack: harborline.ErrNoTrack,
+	CodeForbiddenTrack: harborline.ErrForbiddenTrack,
 }
 
 // CodeOf says which of the SDK's errors an exception is.

@@ -13,8 +13,9 @@ import (
 
 // Why a track cannot be published.
 var (
-	ErrTooManyTracks = errors.New("too many tracks")
-	ErrReceiveOnly   = errors.New("the call was joined as ReceiveOnly")
+	ErrTooManyTracks  = errors.New("too many tracks")
+	ErrForbiddenTrack = errors.New("the token does not allow that track")
+	ErrReceiveOnly    = errors.New("the call was joined as ReceiveOnly")
 )
 
 // A Track is one picture or sound that this party sends, from when it is published until it is closed.
@@ -34,6 +35,8 @@ func (e *Endpoint) Publish(now time.Duration, t event.Track, priority share.Prio
 		return nil, err
 	case e.c.ReceiveOnly:
 		return nil, ErrReceiveOnly
+	case !e.c.MaySend.Allow(t.Name):
+		return nil, fmt.Errorf("%w: %q", ErrForbiddenTrack, t.Name)
 	case priority < share.Low || priority > share.High:
 		return nil, fmt.Errorf("priority %d: want %d to %d", priority, share.Low, share.High)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 // ErrNoTrack says that no party of a name is in the call, or that it has never published a track of that name.
@@ -47,10 +48,21 @@ func (e *Endpoint) trackOf(party, track string) (_ *peer, _ event.Stream, found 
 	for _, p := range slices.Concat(e.peers[:], e.former) {
 		if p.present() && p.Party == party {
 			id, found := p.receiver.Tracks().Find(track)
-			return p, id, found
+			return p, id, found && p.Profile.Sends.Allow(track)
 		}
 	}
 	return nil, 0, false
+}
+
+// restrict stops wanting the tracks that a peer's token forbids. Nothing of them is then taken, whatever it sends.
+func (p *peer) restrict(now time.Duration, rights meet.Rights) {
+	names := p.receiver.Tracks().Names()
+	names[event.Microphone], names[event.Camera] = event.MicrophoneName, event.CameraName
+	for id, name := range names {
+		if !rights.Allow(name) {
+			p.receiver.Want(now, event.Stream(id), false, 0)
+		}
+	}
 }
 
 // tellWants keeps a peer up to date. Each channel begins with the zero Wants.
@@ -73,7 +85,8 @@ func (e *Endpoint) takeWants(r *run, b []byte) {
 func (e *Endpoint) takeSources(now time.Duration, p *peer, r *run, b []byte) {
 	s, err := body.ParseSources(b)
 	was := *p.receiver.Tracks()
-	if err != nil || !s.Tracks.Follows(&was) {
+	forbidden := func(t body.Track) bool { return t.Name != "" && !p.Profile.Sends.Allow(t.Name) }
+	if err != nil || !s.Tracks.Follows(&was) || slices.ContainsFunc(s.Tracks[:], forbidden) {
 		e.drops["bad tracks"]++
 		return
 	}

@@ -49,3 +49,8 @@ func hl_want(h C.hl_call, party, track *C.const_char, on C.bool, kbps C.int32_t)
 func hl_ask_for_track_key(h C.hl_call, from, track *C.const_char) C.hl_code {
 	return do(h, func(c *phone.Call) { c.AskForTrackKey(C.GoString(from), C.GoString(track)) }, unsafe.Pointer(from), unsafe.Pointer(track))
 }
+
+//export hl_may_send
+func hl_may_send(h C.hl_call, track *C.const_char, may *C.bool) C.hl_code {
+	return do(h, func(c *phone.Call) { *may = C.bool(c.MaySend(C.GoString(track))) }, unsafe.Pointer(track), unsafe.Pointer(may))
+}

@@ -23,7 +23,7 @@ func HolderOf(party string, device []byte) Holder {
 
 // A Badge is a coordinator's word that a public key is a party's, in one slot of one call.
 //
-//	holder(8) issued(4) expires(4) since(4) alias(4) version(8) signature(64) party ["/" signer]
+//	holder(8) issued(4) expires(4) since(4) alias(4) version(8) signature(64) party ["/" signer ["/" role "/" rights "/" name]]
 type Badge struct {
 	Party  string
 	Holder Holder
@@ -35,6 +35,8 @@ type Badge struct {
 	Granted Version `json:"-"`
 	// Signer is the fingerprint of the backend's key that signed the token.
 	Signer string `json:",omitempty"`
+	// The Profile is never stored.
+	Profile Profile `json:"-"`
 }
 
 // meetWithin, in seconds, lets a party that joined at its token's last moment finish its handshakes.
@@ -75,12 +77,15 @@ func (b Badge) Sign(signer ed25519.PrivateKey, w Wearer) []byte {
 	}
 	out = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(out, b.Alias), uint64(b.Granted))
 	names := strings.TrimSuffix(b.Party+"/"+b.Signer, "/")
+	if p := b.Profile; p != (Profile{}) {
+		names = strings.Join([]string{b.Party, b.Signer, p.Role, string(p.Sends), p.Name}, "/")
+	}
 	return append(append(out, ed25519.Sign(signer, w.signed(out, names))...), names...)
 }
 
 // Nameless is what a party shows first. It is enough to tell whether two may meet, so a former party learns no name.
 func (b Badge) Nameless() Badge {
-	b.Party = ""
+	b.Party, b.Profile = "", Profile{}
 	return b
 }
 
@@ -91,7 +96,9 @@ func ReadBadge(badge, signer []byte, w Wearer) (Badge, error) {
 	}
 	fields, signature := badge[:badgeFields], badge[badgeFields:][:ed25519.SignatureSize]
 	names := string(badge[badgeFields+ed25519.SignatureSize:])
-	party, backend, _ := strings.Cut(names, "/")
+	var parts [5]string
+	copy(parts[:], strings.SplitN(names, "/", len(parts)))
+	party, backend := parts[0], parts[1]
 	if party != "" && report.CheckName("party", party) != nil || !ed25519.Verify(signer, w.signed(fields, names), signature) {
 		return Badge{}, ErrBadBadge
 	}
@@ -99,6 +106,6 @@ func ReadBadge(badge, signer []byte, w Wearer) (Badge, error) {
 		Party: party, Holder: Holder(binary.BigEndian.Uint64(fields)),
 		Issued: int64(binary.BigEndian.Uint32(fields[8:])), Expires: int64(binary.BigEndian.Uint32(fields[12:])),
 		Since: int64(binary.BigEndian.Uint32(fields[16:])), Alias: binary.BigEndian.Uint32(fields[20:]), Signer: backend,
-		Granted: Version(binary.BigEndian.Uint64(fields[24:])),
+		Granted: Version(binary.BigEndian.Uint64(fields[24:])), Profile: Profile{Role: parts[2], Sends: Rights(parts[3]), Name: parts[4]},
 	}, nil
 }

@@ -1,0 +1,54 @@
+package meet
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/harborline/harborline/internal/protocol/report"
+)
+
+// A Profile is what a party's token tells the others of it. Its limits, in bytes, leave a badge room in a handshake's packet.
+type Profile struct {
+	// Name is for showing to people, in any script.
+	Name, Role string
+	Sends      Rights
+}
+
+const maxDisplayName, maxRole, maxRights = 96, 32, 128
+
+// NewProfile checks a token's claims. Unless sends is nil, it names the only tracks that the party may send.
+func NewProfile(name, role string, sends []string) (Profile, error) {
+	p := Profile{name, role, RightsOf(sends)}
+	switch {
+	case len(name) > maxDisplayName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
+		return p, fmt.Errorf("party_name: use at most %d bytes of UTF-8, with no control characters", maxDisplayName)
+	case role != "" && (len(role) > maxRole || report.CheckName("role", role) != nil):
+		return p, fmt.Errorf("party_role: use at most %d letters, digits and - _ . @, with no dot first", maxRole)
+	case len(strings.Join(sends, ",")) > maxRights:
+		return p, fmt.Errorf("may_send: its names, with commas between them, are over %d bytes", maxRights)
+	}
+	var errs []error
+	for _, track := range sends {
+		errs = append(errs, report.CheckName("may_send: track", track))
+	}
+	return p, errors.Join(errs...)
+}
+
+// Rights say which tracks a party may send: each has a comma on either side. The zero value allows all.
+type Rights string
+
+// RightsOf allows only the named tracks, or all if they are nil.
+func RightsOf(tracks []string) Rights {
+	if tracks == nil {
+		return ""
+	}
+	return Rights("," + strings.Join(tracks, ",") + ",")
+}
+
+// Allow reports whether a track may be sent.
+func (r Rights) Allow(track string) bool {
+	return r == "" || strings.Contains(string(r), ","+track+",")
+}

@@ -1,0 +1,41 @@
+package meet
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestABadgeVouchesForAProfileOnlyWithItsName(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	p, err := NewProfile("a/b 李", "nurse", []string{})
+	if err != nil || p.Sends.Allow("camera") {
+		t.Fatalf("got %+v, %v", p, err)
+	}
+	badge := Badge{Party: "ann", Profile: p}
+	signed := badge.Sign(key, Wearer{})
+	if got, err := ReadBadge(signed, public, Wearer{}); got != badge {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if _, err := ReadBadge(signed[:badgeFields+ed25519.SignatureSize+len("ann")], public, Wearer{}); err == nil {
+		t.Error("took a badge whose rights were cut off")
+	}
+	if got, err := ReadBadge(badge.Nameless().Sign(key, Wearer{}), public, Wearer{}); err != nil || got != (Badge{}) {
+		t.Errorf("a nameless badge says %+v, %v", got, err)
+	}
+}
+
+func TestAProfileThatCannotBeCarriedIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		name, role string
+		sends      []string
+	}{
+		{name: strings.Repeat("李", 33)}, {name: "a\nb"}, {name: "\xff"}, {role: "a/b"}, {role: strings.Repeat("r", 33)},
+		{sends: []string{"a,camera"}}, {sends: []string{""}}, {sends: slices.Repeat([]string{"screen"}, 20)},
+	} {
+		if _, err := NewProfile(c.name, c.role, c.sends); err == nil {
+			t.Errorf("took %q", c)
+		}
+	}
+}
