@@ -4,6 +4,8 @@ const WISHES = {
   video: {width: {ideal: 1280}, height: {ideal: 720}, frameRate: {ideal: 30, max: 30}},
   audio: {echoCancellation: true, noiseSuppression: true, channelCount: 1},
 };
+// Each of these filters takes a steady or a low sound for noise.
+const UNPROCESSED = {echoCancellation: false, noiseSuppression: false, autoGainControl: false, voiceIsolation: false};
 
 export class Input extends EventTarget {
   /** @type {MediaStreamTrack | null} */
@@ -13,18 +15,20 @@ export class Input extends EventTarget {
   on = false;
 
   #kind;
+  #music;
   #wishes;
   #chosen = '';
   #turn = 0;
 
   /**
    * @param {'audio' | 'video'} kind
-   * @param {MediaTrackConstraints} [wishes]
+   * @param {MediaTrackConstraints & {music?: boolean}} [wishes]
    */
-  constructor(kind, wishes) {
+  constructor(kind, {music = false, ...wishes} = {}) {
     super();
     this.#kind = kind;
-    this.#wishes = {...WISHES[kind], ...wishes};
+    this.#music = music;
+    this.#wishes = {...WISHES[kind], ...music && UNPROCESSED, ...wishes};
   }
 
   async open(deviceId = this.#chosen) {
@@ -35,6 +39,7 @@ export class Input extends EventTarget {
       const track = await this.#first(deviceId, () => turn == this.#turn);
       if (turn != this.#turn) return track.stop();
       track.onended = () => this.track == track && this.#replace();
+      if (this.#music) track.contentHint = 'music';
       this.track = track;
     } catch (error) {
       if (turn != this.#turn) return;

@@ -1,8 +1,8 @@
 // A call's way to the sound card: the microphone in, and each other party out. It starts again by itself after an interruption.
 import {hearsOnlyWebRTC, Loopback, LOOPBACK_MS} from './loopback.js';
 
-// The worklet's first output has any party that the page has yet to hear of.
-const OUTPUTS = 8;
+// The worklet's first output has any party that the page has yet to hear of. The rest are for each track of three others.
+const INPUTS = 4, OUTPUTS = 1 + 3 * INPUTS;
 // A card that has not run for this long is waiting for a tap, and not just starting.
 const BLOCKED_MS = 1000;
 const RESUME_EVERY_MS = 500;
@@ -18,8 +18,8 @@ export class Sound {
   #life = new AbortController();
   /** @type {AudioWorkletNode | undefined} */
   #worklet;
-  /** @type {MediaStreamAudioSourceNode | undefined} */
-  #source;
+  /** By their numbers. @type {{source?: MediaStreamAudioSourceNode, track: MediaStreamTrack | null, music?: boolean}[]} */
+  #inputs = [];
   /** The parties, by their outputs. @type {(string | undefined)[]} */
   #outputs = [''];
   #direct = true;
@@ -48,7 +48,7 @@ export class Sound {
     const context = this.#context, {port1, port2} = new MessageChannel();
     await context.audioWorklet.addModule(url);
     this.#worklet = new AudioWorkletNode(context, 'harborline', {
-      channelCount: 1, channelCountMode: 'explicit', numberOfOutputs: OUTPUTS, outputChannelCount: Array(OUTPUTS).fill(1),
+      channelCount: 1, channelCountMode: 'explicit', numberOfInputs: INPUTS, numberOfOutputs: OUTPUTS, outputChannelCount: Array(OUTPUTS).fill(1),
     });
     this.#worklet.connect(this.#mix);
     this.#worklet.port.postMessage(null, [port1]);
@@ -72,11 +72,22 @@ export class Sound {
 
   /** @param {MediaStreamTrack | null} track */
   setMicrophone(track) {
-    this.#source?.disconnect();
-    if (!track || !this.#worklet) return void (this.#source = undefined); // muting leaves the route as it is
-    this.#source = this.#context.createMediaStreamSource(new MediaStream([track]));
-    this.#source.connect(this.#worklet);
-    this.#needsLoopback = hearsOnlyWebRTC(track);
+    this.setInput(0, track);
+    if (track) this.#needsLoopback = hearsOnlyWebRTC(track); // muting leaves the route as it is
+  }
+
+  /**
+   * From now on the Worker gets blocks under this number, of silence while there is no track.
+   * @param {number} number 0 is the microphone.
+   * @param {MediaStreamTrack | null} track
+   */
+  setInput(number, track) {
+    if (!this.#worklet) return;
+    this.#inputs[number]?.source?.disconnect();
+    const source = track ? this.#context.createMediaStreamSource(new MediaStream([track])) : undefined;
+    source?.connect(this.#worklet, 0, number);
+    this.#inputs[number] = {source, track};
+    this.#tellContents();
   }
 
   /** @param {string} id A loudspeaker's, or '' for the usual one. */
@@ -95,7 +106,7 @@ export class Sound {
     const heard = new GainNode(context), volume = new GainNode(context);
     const free = this.#outputs.indexOf(undefined), output = free < 0 ? this.#outputs.length : free;
     this.#outputs[output] = from;
-    worklet.port.postMessage(this.#outputs);
+    worklet.port.postMessage({outputs: this.#outputs});
     worklet.connect(heard, output).connect(volume).connect(this.#mix);
     /** @type {MediaStreamAudioDestinationNode | undefined} */
     let tap;
@@ -107,7 +118,7 @@ export class Sound {
       },
       release: () => {
         this.#outputs[output] = undefined;
-        worklet.port.postMessage(this.#outputs);
+        worklet.port.postMessage({outputs: this.#outputs});
         worklet.disconnect(output);
         volume.disconnect();
         tap?.stream.getTracks()[0].stop();
@@ -118,6 +129,7 @@ export class Sound {
   /** Call it several times a second. */
   poll() {
     const now = performance.now();
+    this.#tellContents();
     if (this.#context.state == 'running') {
       this.#ranAt = now;
       this.#chooseRoute();
@@ -130,6 +142,15 @@ export class Sound {
     this.#life.abort();
     this.#loopback?.close();
     this.#context.close();
+  }
+
+  // No event says that a hint has changed.
+  #tellContents() {
+    this.#inputs.forEach((input, track) => {
+      const music = input.track?.contentHint == 'music';
+      if (music !== input.music) this.#worklet?.port.postMessage({track, music});
+      input.music = music;
+    });
   }
 
   #resume() {

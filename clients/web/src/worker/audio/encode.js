@@ -5,6 +5,16 @@ import {Watchdog} from '../watchdog.js';
 /** @import {Endpoint, Record} from '../frame.js' */
 
 export const OPUS = {codec: 'opus', sampleRate: 48000, numberOfChannels: 1};
+// Opus for speech cuts what is under about 70 Hz. 'lowdelay' cuts nothing, and keeps to the mode for music, CELT. See journal/sound.md.
+const SPEECH = {bitrate: 32000, opus: {frameDuration: 20000, application: 'voip', signal: 'voice', complexity: 10}};
+const MUSIC = {bitrate: 64000, opus: {frameDuration: 20000, application: 'lowdelay', signal: 'music', complexity: 10}};
+
+/**
+ * Whether a packet is in the mode for music (RFC 6716, section 3.1).
+ * @param {Uint8Array} packet
+ */
+export const isMusic = packet => packet[0] >= 0x80;
+
 // Blocks of sound that an encoder may hold. A card with a large buffer gives it twenty at once.
 const MOST_BLOCKS = 25;
 
@@ -18,6 +28,7 @@ export class Audio {
   #encoder = null;
   /** @type {number[]} */
   #captured = [];
+  #settings = SPEECH;
   #number = 0;
   #samples = 0;
   #watchdog = new Watchdog();
@@ -34,8 +45,11 @@ export class Audio {
     this.#failed = failed;
   }
 
-  /** @type {(samples: Float32Array<ArrayBuffer>, captured: number) => void} */
-  take(samples, captured) {
+  /** @type {(samples: Float32Array<ArrayBuffer>, captured: number, music?: boolean) => void} */
+  take(samples, captured, music) {
+    const settings = music ? MUSIC : SPEECH;
+    if (settings != this.#settings) this.stop();
+    this.#settings = settings;
     if (this.muted || this.#captured.length > MOST_BLOCKS || this.#encoder?.state == 'closed') this.stop();
     if (this.muted) return this.#write(captured, new Uint8Array());
     if (this.#watchdog.fed(now())) {
@@ -65,8 +79,7 @@ export class Audio {
       },
       error() {}, // the next block gets another
     });
-    const opus = {frameDuration: 20000, application: 'voip', complexity: 5};
-    encoder.configure({...OPUS, bitrate: 32000, bitrateMode: 'constant', opus});
+    encoder.configure({...OPUS, ...this.#settings, bitrateMode: 'constant'});
     return encoder;
   }
 

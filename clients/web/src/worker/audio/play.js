@@ -2,15 +2,14 @@
 import {now} from '../endpoint.js';
 import {DEADLINE_MS, MOST_FRAMES, REOPEN_MS, rule} from '../frame.js';
 import {Watchdog} from '../watchdog.js';
-import {OPUS} from './encode.js';
+import {Delay} from './delay.js';
+import {isMusic, OPUS} from './encode.js';
 /** @import {Frame, Host, Verdict} from '../frame.js' */
 
-// Time for sound to be decoded and to reach the card.
-const CUSHION_MS = 15;
 // A card asks for sound in bursts, so a block may start up to this long after it is due.
 const CARD_MS = 30;
-// Lips look right while the sound is under 45 ms early (ITU-R BT.1359). Half of that is spent.
-const EARLY_MS = 20;
+// Lips look right while the sound is under 45 ms early (ITU-R BT.1359). So it waits for a picture that is further behind.
+const EARLY_MS = 45;
 // Sound is speech if it is louder than 45 dB under full scale, and a pause in speech is shorter than this.
 const SPEECH_POWER = 10 ** -4.5, PAUSE_MS = 600;
 
@@ -25,7 +24,7 @@ export class AudioPlayer {
   #decoder;
   /** @type {Frame[]} */
   #decoding = [];
-  /** In the worklet, by id. @type {Map<number, {frame: Frame, loud: boolean}>} */
+  /** In the worklet, by id. @type {Map<number, {frame: Frame, loud: boolean, delay: number}>} */
   #sounding = new Map();
   #lastId = 0;
   #until = 0;
@@ -33,7 +32,8 @@ export class AudioPlayer {
   #spokeAt = 0;
   #speaking = false;
   #watchdog = new Watchdog();
-  #age = 0; // the recent peak of how old frames are when they are handed over
+  #delay = new Delay();
+  #playedAfter = 0;
 
   /**
    * @param {string} from
@@ -47,16 +47,14 @@ export class AudioPlayer {
     setInterval(() => this.#noteSpeaking(), PAUSE_MS / 2);
   }
 
-  /** How long after its capture sound leaves the loudspeaker, or 0 while there is none. It waits for a picture that runs behind. */
+  /** How long after its capture sound leaves the loudspeaker, or 0 while there is none. */
   get delay() {
-    if (now() >= this.#until) return 0;
-    const own = this.#age + CUSHION_MS + AudioPlayer.outputLatency;
-    return Math.max(own, Math.min(this.#pictureAge(), DEADLINE_MS) - EARLY_MS);
+    return now() < this.#until ? this.#playedAfter + AudioPlayer.outputLatency : 0;
   }
 
   /** @param {Frame} frame */
   take(frame) {
-    this.#age = Math.max(frame.age, this.#age + (frame.age - this.#age) / 15);
+    if (frame.at >= this.#until) this.#playedAfter = frame.age;
     this.#until = frame.at + DEADLINE_MS;
     if (this.#watchdog.fed(frame.at)) {
       this.#watchdog = new Watchdog();
@@ -77,13 +75,14 @@ export class AudioPlayer {
 
   /**
    * Takes the worklet's word on a block of sound.
-   * @param {{id: number, played: boolean}} word
+   * @param {{id: number, played: boolean, late?: number}} word
    */
-  sounded({id, played}) {
+  sounded({id, played, late = 0}) {
     const block = this.#sounding.get(id);
     if (!block) return;
     this.#sounding.delete(id);
     this.#rule(block.frame, played ? 'played' : 'late');
+    if (played) this.#playedAfter = block.delay + late;
     if (!played || !block.loud) return;
     this.#spokeAt = now();
     this.#noteSpeaking();
@@ -123,12 +122,13 @@ export class AudioPlayer {
     sound.close();
     const frame = this.#decoding.shift(), given = Date.now();
     if (!frame) return;
-    const captured = given + frame.captured - now();
-    const latest = captured + DEADLINE_MS, due = Math.min(captured + this.delay - AudioPlayer.outputLatency, latest - CARD_MS);
     if (!samples.length) return this.#rule(frame, 'undecodable');
     this.#watchdog.gave(now() - frame.at, !!this.#decoder?.decodeQueueSize);
     const loud = samples.reduce((sum, sample) => sum + sample * sample, 0) > SPEECH_POWER * samples.length;
-    this.#sounding.set(++this.#lastId, {frame, loud});
-    this.#host.speaker.postMessage({from: this.#from, id: this.#lastId, samples, given, due, latest}, [samples.buffer]);
+    const age = now() - frame.captured, inStep = Math.min(this.#pictureAge(), DEADLINE_MS) - EARLY_MS - AudioPlayer.outputLatency;
+    this.#delay.note(frame.at, Math.max(age, inStep));
+    const delay = Math.min(this.#delay.ms, DEADLINE_MS - CARD_MS), times = {given, due: given - age + delay, latest: given - age + DEADLINE_MS};
+    this.#sounding.set(++this.#lastId, {frame, loud, delay});
+    this.#host.speaker.postMessage({from: this.#from, id: this.#lastId, number: frame.number, samples, ...times, music: isMusic(frame.data)}, [samples.buffer]);
   }
 }
