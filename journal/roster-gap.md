@@ -62,8 +62,20 @@ A and B now hold and hear exactly what they would with no removal. So one bad di
 - That the last entry's date, less 10 s, is where a gap begins. A leader that was paused for a minute adds an entry as it wakes. Each entry now has the date of the last that was known to be committed.
 - That one checkpoint serves the store and the backend. With the receiver down, a restore made every call since then `partial`: `TestNoDocumentedProcedureLosesWhatWasAcknowledged` found it. It has two dates, and a backup writes one first.
 - The first draft counted every open stay as lost that the roster did not know. After a long shut store that would have told again of the new history's own.
-- "A party that was never reached is never said to have left" was not the roster's. The Welcome named that stay, and the endpoint ignored it.
+- "A party that was never reached is never said to have left" was not the roster's. The endpoint ignored a Welcome that named that stay. Mending only that changed nothing: with no relay, each check-in replaced a held Hello just before its answer. A timeout now wakes those who wait.
+- That an empty disk must always wait 10 s for relays. With real processes that took 7 s where 5 are promised. It now takes the word of a coordinator that knows them.
+
+## With real processes
+
+`HARBORLINE_LONG=1 HARBORLINE_STRICT=1 go test -v ./internal/proving/reportlab -run CallsAreSetUp` now has a relay and a call under way beside its five coordinators.
+Through its ten faults the longest gap in the sound was 44 ms, in one run on three busy cores. After every roster was lost a new call waited 10.0 s, and the old one was listed by then. That wait was 1 s by design before: it is the price of the relays' census.
+
+## Removals at the cap
+
+Three coordinators and their load, in one process on three cores, answered 10,000 `DELETE`s with 204 in 2.7 s (one run). But a backend that ends 1,000 calls a second fills the million in 17 minutes.
+Tokens may last 30 days, so keeping them all would take 2.6 billion. The cap stays, with two mends: its last tenth is kept for `DELETE`s that name a party or end a live call, and a full roster is no longer searched at each request, under the desk's lock.
+A `DELETE` could say when its tokens expire. With tokens of two hours that would carry 140 a second, and it was not built.
 
 ## Not measured
 
-A recovery at full scale. 700,000 joins that are sent again would hold up new `party.joined` for three minutes, by calculation. The summons of a relay's calls is tested at the desk, not with real relays.
+A recovery at full scale. 700,000 joins that are sent again would hold up new `party.joined` for three minutes, by calculation.

@@ -97,7 +97,7 @@ func (s *server) recoverRoster(ctx context.Context) {
 			unseeded, unsettled, heard = all.Unseeded, all.Unsettled(), all.Missing.Earlier == 0 || all.Missing.AllHeard(len(s.peers))
 		})
 		switch _, leads := s.Leading(); {
-		case unseeded:
+		case unseeded, unsettled && !s.storeAnswers(ctx):
 			opened = time.Now()
 		case unsettled:
 			if heard || time.Since(opened) >= handInWithin {
@@ -109,6 +109,11 @@ func (s *server) recoverRoster(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (s *server) storeAnswers(ctx context.Context) bool {
+	_, err := s.store.Page(ctx, pastTheEnd)
+	return err == nil
 }
 
 func (s *server) handIn(ctx context.Context, found salvage) error {

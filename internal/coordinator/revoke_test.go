@@ -134,7 +134,9 @@ func TestAThiefsRemovalsDoNotCountOnceItsKeyIsRevoked(t *testing.T) {
 	for i := range mostRemovals {
 		all.Apply(now, roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), At: seconds(now)}}})
 	}
-	may := func() bool { return s.chargeRemoval(auth.Claims{Scope: backend.Calls}) == nil }
+	may := func() bool {
+		return s.chargeRemoval(auth.Claims{Scope: backend.Calls}, meet.Removal{Party: "eve"}) == nil
+	}
 	if may() {
 		t.Fatal("there is no limit")
 	}

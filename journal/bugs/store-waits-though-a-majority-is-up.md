@@ -38,3 +38,6 @@ needs a bound on clocks, and ends every restart that takes longer. Reports wait 
 
 **One form of it was a plain bug.** The library refuses its vote to a candidate that its own log has out. If the leader went when only the returning node had the entry that let it back, that node had the longest log and could get no vote, so two sound nodes elected nobody, for good.
 The transport now lets any longer log stand. `TestANodeThatWasJustLetBackCanBeElected` fails without that. A node is also ready only once it votes, so that a rolling restart does not walk into this.
+
+**Nor do older tokens.** They waited for the store's removals. But while the third was out, every commit needed the node that is still running, so its disk has them all (`InEveryQuorum`).
+`TestCallsAreSetUpThoughTheStoreIsShut` now joins with a token from before the fault, in 2.9 s. If the leader goes just after it has begun to let the third back, they still wait.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -176,6 +177,11 @@ func (g *Group) Leader() (id int, term uint64) {
 
 // Err says why a proposal would not be committed now, if it would not. It never blocks.
 func (g *Group) Err() error { return g.node.Load().Unready() }
+
+// Dial reaches a peer as the group does.
+func (g *Group) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	return g.peers.Dialer.DialContext(ctx, network, addr)
+}
 
 // Dates never blocks.
 func (g *Group) Dates() Dates { return g.node.Load().Dates() }

@@ -88,6 +88,7 @@ func (n *Node) reviewMembers(fit []time.Time, asked time.Time) {
 			case id == n.config.ID:
 			case i < 0 && lives:
 				n.config.Log.Info("letting a coordinator back in", "id", id)
+				n.lettingBack.Store(n.reign.Load())
 				step = r.AddNonvoter(name, address, 0, Patience)
 			case nonVoter && lives:
 				step = r.AddVoter(name, address, 0, Patience)
@@ -95,6 +96,7 @@ func (n *Node) reviewMembers(fit []time.Time, asked time.Time) {
 				step = r.RemoveServer(name, 0, Patience)
 			case dead && !lives && voters == len(fit) && living > len(fit)/2:
 				n.config.Log.Warn("taking out a coordinator that is silent or unfit, so that the others can restart without it", "id", id)
+				n.lettingBack.Store(nil)
 				step = r.DemoteVoter(name, 0, Patience)
 			}
 		}
@@ -135,4 +137,16 @@ func (n *Node) StepAside() { n.aside.Store(new(time.Now())) }
 func (n *Node) mayLead() bool {
 	aside := n.aside.Load()
 	return n.ctx.Err() == nil && !n.stalled() && (aside == nil || time.Since(*aside) > AsideFor)
+}
+
+// InEveryQuorum reports whether nothing can have been committed that is not in this node's log, whoever else is up.
+// That is so for each of two, while the third is out. Once it is on its way back, only the leader knows that it has no vote yet.
+func (n *Node) InEveryQuorum() bool {
+	r, last := n.raft.Load(), n.reign.Load()
+	if r == nil || !n.CaughtUp() || !n.votes() {
+		return false
+	}
+	returning := last != nil && last == n.lettingBack.Load()
+	mayVote := slices.DeleteFunc(slices.Clone(r.GetConfiguration().Configuration().Servers), func(m raft.Server) bool { return returning && m.Suffrage != raft.Voter })
+	return len(mayVote)-1 <= len(n.config.Peers)/2
 }

@@ -124,6 +124,8 @@ type Node struct {
 	// reign is the newest that the node has seen.
 	reign   atomic.Pointer[reign]
 	answers atomic.Pointer[[]Answer]
+	// lettingBack is its own reign, if its last step in that was to let a peer back and not to take one out.
+	lettingBack atomic.Pointer[reign]
 	// raft is nil until the gate has its floor.
 	raft atomic.Pointer[raft.Raft]
 	// waiting says why the node has not caught up yet, and is nil once it has.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -54,14 +55,15 @@ func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 type Peers struct {
 	config   Config
 	Links    []*link.Link
+	Dialer   *link.Dialer
 	Calendar Calendar
 }
 
 // NewPeers returns links that last until ctx ends.
 func NewPeers(ctx context.Context, c Config) *Peers {
-	p := &Peers{config: c}
+	p := &Peers{config: c, Dialer: link.NewDialer(filepath.Join(c.Dir, "peers.json"))}
 	for _, addr := range c.Peers {
-		p.Links = append(p.Links, link.New(ctx, "https://"+addr+PeerPrefix+c.Path, c.TLS))
+		p.Links = append(p.Links, link.New(ctx, "https://"+addr+PeerPrefix+c.Path, c.TLS, p.Dialer))
 	}
 	return p
 }

@@ -119,7 +119,7 @@ func (d *Desk) Tick(now, earliest time.Duration) (proposals, verdicts []roster.E
 // Testify returns what to tell the leader's Hear, every roster.TellEvery and even if there is no leader.
 func (d *Desk) Testify(now time.Duration) roster.Testimony {
 	t := d.witness.Testify(now)
-	t.Census = len(d.relays.census.relays)
+	t.Census, t.Complete = len(d.relays.census.relays), d.relays.expects && d.Counting(now) == nil
 	return t
 }
 
@@ -134,5 +134,6 @@ func (d *Desk) Hear(now time.Duration, t roster.Testimony) (roster.Receipt, bool
 // Receive takes what the leader's Hear returned.
 func (d *Desk) Receive(now time.Duration, r roster.Receipt) {
 	d.witness.Take(now, r)
+	d.relays.census.complete = d.relays.census.complete || r.Complete
 	d.relays.census.most, d.led = r.Census, now
 }

@@ -63,6 +63,9 @@ func (d *Desk) follow(now time.Duration, c *call) {
 		case m == nil || m.Version != r.Version || r.Left == "":
 		case r.Left == roster.HungUp || r.Left == roster.Filed:
 			c.leave(m, r.LeftAt)
+		case r.Left == roster.Timeout && !m.out: // one that waits to meet it may hear no summons
+			c.putOut(m, r.LeftAt)
+			c.wakeAllBut(m)
 		default:
 			c.putOut(m, r.LeftAt)
 		}

@@ -119,6 +119,8 @@ type census struct {
 	seats          map[uint32]bool
 	// most is how many relays have answered the coordinator that has heard most.
 	most int
+	// complete says that some coordinator waits for no more.
+	complete bool
 }
 
 // A recall is the seats that a relay heard and that have yet to be summoned. The first few are, until a time.
@@ -185,7 +187,8 @@ func (r *relayWord) awaits(now, started time.Duration) bool {
 			return true
 		}
 	}
-	return now < started+relayPatience && (r.blank || slices.ContainsFunc(r.expected, uncounted))
+	unknown := r.blank && !r.census.complete
+	return now < started+relayPatience && (unknown || slices.ContainsFunc(r.expected, uncounted))
 }
 
 // Recall returns the summonses for a relay's next few calls, whose parties then show a new roster their places.

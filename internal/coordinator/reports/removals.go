@@ -21,6 +21,11 @@ func (s *Store) Remove(ctx context.Context, r meet.Removal) error {
 	return s.enqueue(ctx, new(archive.Removal(body, r.Until*1000))).err
 }
 
+// HasAll reports whether this node's disk has all that had been acknowledged when it was called.
+func (s *Store) HasAll(ctx context.Context) bool {
+	return s.node.InEveryQuorum() || s.current(ctx) == nil
+}
+
 // A RemovalReader reads the removals on one node's disk, as they come. It is not safe for concurrent use.
 type RemovalReader struct {
 	store *Store

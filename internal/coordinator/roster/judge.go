@@ -60,12 +60,13 @@ type Judge struct {
 	began  time.Duration
 	sweeps uint64
 	// heard is for the next entry.
-	heard   map[string]uint8
-	through []time.Duration
-	files   []*Listed
-	census  int
-	lives   map[lifeKey]*life
-	rolls   map[string][]*asker
+	heard    map[string]uint8
+	through  []time.Duration
+	files    []*Listed
+	census   int
+	complete bool
+	lives    map[lifeKey]*life
+	rolls    map[string][]*asker
 	// suspects are the calls that are yet to have a roll called for a party that may have crashed.
 	suspects             []string
 	looked, swept, keyed time.Duration
@@ -81,8 +82,8 @@ func NewJudge(now time.Duration, s *State, coordinators int) *Judge {
 
 // Hear takes any coordinator's testimony, this one's too.
 func (j *Judge) Hear(now time.Duration, t Testimony) Receipt {
-	j.census = max(j.census, t.Census)
-	r := Receipt{Epoch: j.began, Now: now, Census: j.census}
+	j.census, j.complete = max(j.census, t.Census), j.complete || t.Complete
+	r := Receipt{Epoch: j.began, Now: now, Census: j.census, Complete: j.complete}
 	if t.From < 0 || t.From >= len(j.through) {
 		return r
 	}

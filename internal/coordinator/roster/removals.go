@@ -21,6 +21,8 @@ type removals struct {
 	all    []Removal
 	last   uint64
 	byCall map[string][]Removal
+	// suspect counts those that are dated up to the last revocation of a key.
+	suspect int
 }
 
 // Covers reports whether the roster has a removal, or a later one of the same party.
@@ -33,7 +35,9 @@ func (s *State) remove(r meet.Removal) {
 		return
 	}
 	r.Until = cmp.Or(r.Until, r.At+seconds(meet.RemovalLife))
-	s.removals.last++
+	if s.removals.last++; r.At <= s.keys.lastRevoked() {
+		s.removals.suspect++
+	}
 	c, kept := s.calls[r.Call]
 	s.removals.add(Removal{s.removals.last, c.next(s.date), r})
 	if kept {
@@ -133,14 +137,17 @@ func (s *State) LastEnding(call string) (at uint32) {
 }
 
 // HasRemovals reports whether n are kept that are dated after the last revocation of a key. Earlier ones may be its thief's doing.
-func (s *State) HasRemovals(n int) bool {
-	spare, after := len(s.removals.all)-n, s.keys.lastRevoked()
-	for i := 0; spare >= 0 && i < len(s.removals.all); i++ {
-		if s.removals.all[i].At <= after {
-			spare--
+func (s *State) HasRemovals(n int) bool { return len(s.removals.all)-s.removals.suspect >= n }
+
+// countSuspect is for when the keys have changed, or removals have been dropped.
+func (s *State) countSuspect() {
+	s.removals.suspect = 0
+	revoked := s.keys.lastRevoked()
+	for _, r := range s.removals.all {
+		if r.At <= revoked {
+			s.removals.suspect++
 		}
 	}
-	return spare >= 0
 }
 
 // RemovalsAfter returns the next few, and where they end. A cursor of another history stands for the start.

@@ -194,6 +194,7 @@ func (s *State) Apply(date time.Duration, e Entry) []Change {
 		s.put(e.Counted, c)
 	case e.Keys != nil:
 		s.trust(*e.Keys)
+		s.countSuspect()
 	case e.Seeded != 0:
 		s.Unseeded = s.Unseeded && e.Seeded != s.Founded
 	case e.Sweep != nil:
@@ -265,6 +266,7 @@ func (s *State) sweep(sweep Sweep) {
 	s.sweepAbsent()
 	s.removals.forget(seconds(sweep.Earliest))
 	s.keys = s.keys.without(seconds(sweep.Earliest - meet.RemovalLife))
+	s.countSuspect()
 	maps.DeleteFunc(s.calls, func(_ string, c Call) bool {
 		// A version that a wrong clock dated ahead must still be outdone.
 		return s.Sweeps > c.Changed+emptySweeps && c.Empty() && c.Version < s.date

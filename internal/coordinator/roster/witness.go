@@ -37,6 +37,8 @@ type Testimony struct {
 	Files *Listed `json:"files,omitempty"`
 	// Census is how many relays have told it which seats they hear, since the history began.
 	Census int `json:"census,omitempty"`
+	// Complete says that it waits for no more of them.
+	Complete bool `json:"complete,omitempty"`
 	// Count is how many words it has ever had, up to the last of these.
 	Count uint64 `json:"count"`
 }
@@ -46,8 +48,9 @@ type Receipt struct {
 	Epoch time.Duration `json:"epoch"`
 	Now   time.Duration `json:"now"`
 	Count uint64        `json:"count"`
-	// Census is the most that any coordinator has testified to.
-	Census int `json:"census,omitempty"`
+	// Census and Complete are the most that any coordinator has testified to.
+	Census   int  `json:"census,omitempty"`
+	Complete bool `json:"complete,omitempty"`
 }
 
 // A Witness keeps what one coordinator hears until the leader has it.

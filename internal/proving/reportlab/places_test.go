@@ -96,6 +96,9 @@ type crowd struct {
 	// ctx outlasts the faults, so that every move is answered.
 	ctx   context.Context
 	began time.Time
+	// talk may be nil. tokenAge is that of the tokens that tryJoin makes.
+	talk     *talk
+	tokenAge time.Duration
 
 	mu    sync.Mutex
 	moves map[string][]porcupine.Operation

@@ -23,7 +23,7 @@ func (c *crowd) tryJoin(limit time.Duration, nodes ...int) (why error) {
 	why = errors.New("no answer")
 	for end := time.Now().Add(limit); why != nil && time.Now().Before(end); {
 		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-		token := mustToken(c.Keys.JoinToken(fmt.Sprint("call-", rand.Uint64()), "tech", time.Now(), time.Hour))
+		token := mustToken(c.Keys.JoinToken(fmt.Sprint("call-", rand.Uint64()), "tech", time.Now().Add(-c.tokenAge), time.Hour))
 		c.greet(ctx, addrs, token, newHello(), func(w meet.Welcome, err error) bool {
 			if err != nil || w.Place != nil {
 				why = err
@@ -46,6 +46,7 @@ func (c *crowd) joins(what string, promised time.Duration, nodes ...int) {
 	if c.t.Logf("%s: a place after %v", what, took); took > promised && os.Getenv("HARBORLINE_STRICT") != "" {
 		c.t.Errorf("%s: %v is promised", what, promised)
 	}
+	c.talk.goesOn(what)
 }
 
 func (c *crowd) saysNoMajority(what string, nodes ...int) {
@@ -53,6 +54,7 @@ func (c *crowd) saysNoMajority(what string, nodes ...int) {
 	if err := c.tryJoin(outage, nodes...); err == nil || !strings.Contains(err.Error(), "majority") {
 		c.t.Errorf("%s: a join says %v", what, err)
 	}
+	c.talk.goesOn(what)
 }
 
 func formCrowd(t *testing.T, size int) *crowd {
@@ -78,6 +80,7 @@ const majorityBack, disksLost = 5 * time.Second, 15 * time.Second
 func TestCallsAreSetUpWhereverAMajorityCanTalkAndNowhereElse(t *testing.T) {
 	long(t)
 	c := formCrowd(t, 5)
+	c.talk = c.startTalk()
 	l := c.rosterLeader()
 	c.Kill(l)
 	c.joins("the leader is killed", majorityBack, l+1)
@@ -112,6 +115,12 @@ func TestCallsAreSetUpWhereverAMajorityCanTalkAndNowhereElse(t *testing.T) {
 	c.joins("at an empty disk", majorityBack, l)
 
 	c.leader()
+	c.each(plainly(c.Kill), 0, 1, 2, 3, 4)
+	c.each(func(i int) error { return errors.Join(os.RemoveAll(filepath.Join(c.data(i), "roster")), c.Start(i)) }, 0, 1, 2, 3, 4)
+	c.joins("every roster is lost, as in a restore", disksLost, 0)
+	c.talk.isListed()
+
+	c.leader()
 	c.each(c.Wipe, 0, 1, 2)
 	c.Kill(3)
 	c.each(c.Start, 0, 1, 2)
@@ -125,15 +134,17 @@ func TestCallsAreSetUpThoughTheStoreIsShut(t *testing.T) {
 	long(t)
 	c := formCrowd(t, 3)
 	c.Kill(2)
-	for log := ""; !strings.Contains(log, "taking out"); time.Sleep(time.Second) {
+	for log := ""; strings.Count(log, "taking out") < 2; time.Sleep(time.Second) { // of both groups
 		a, _ := os.ReadFile(c.LogPath(0))
 		b, _ := os.ReadFile(c.LogPath(1))
 		log = string(a) + string(b)
 	}
-	time.Sleep(outage) // for the other group too
+	time.Sleep(outage) // for the second step
 	c.Kill(1)
 	c.each(c.Start, 2)
+	c.tokenAge = time.Minute
 	c.joins("one of three returns as another goes", majorityBack, 2)
+	c.tokenAge = 0
 	c.each(c.Start, 1)
 
 	c.leader()
