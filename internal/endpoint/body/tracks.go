@@ -108,7 +108,12 @@ type Wants struct {
 	changed byte
 	// Kbps, unless it is 0, is the most that each video track need have.
 	Kbps [event.Tracks]uint16
+	// Limit, unless it is 0, is the most kbit/s of all the sender's packets.
+	Limit uint16
 }
+
+// MaxLimit is far more than any party sends.
+const MaxLimit = 50_000
 
 // Has reports whether a stream is wanted.
 func (w Wants) Has(id event.Stream) bool { return (w.changed>>id&1 != 0) != (id < firstNamed) }
@@ -126,7 +131,7 @@ func (w Wants) Append(b []byte) []byte {
 	for _, kbps := range w.Kbps {
 		b = appendNumber(b, int(kbps))
 	}
-	return b
+	return appendNumber(b, int(w.Limit))
 }
 
 // ParseWants reads wants.
@@ -136,5 +141,6 @@ func ParseWants(b []byte) (Wants, error) {
 	for i := range w.Kbps {
 		w.Kbps[i] = uint16(r.upTo(frame.MaxKbps))
 	}
+	w.Limit = uint16(r.upTo(MaxLimit))
 	return w, r.err()
 }

@@ -20,8 +20,7 @@ type track struct {
 	needKey bool
 	// seconds is nil until it has been wanted. The microphone and the camera share theirs.
 	seconds *seconds
-	// wantedAt is from when it should be sent, and resuming says that nothing has played since it was not.
-	wantedAt time.Duration
+	// resuming says that nothing has played since it was not wanted.
 	resuming bool
 }
 

@@ -19,9 +19,9 @@ func (r *Receiver) Wants() body.Wants { return r.wants }
 // SetSources takes the sender's word on its tracks, and on which of them it has nothing to send in. Those seconds are not bad.
 func (r *Receiver) SetSources(now time.Duration, s body.Sources) {
 	r.sources = s
-	for id := range event.Streams {
-		if id <= event.Camera || s.Tracks[id].Name != "" {
-			r.excuse(r.open(id, 0), r.ourTime(now, id.Kind(), s.Pauses[id].Since))
+	for _, t := range r.tracks {
+		if t.seconds != nil {
+			r.excuse(now, t)
 		}
 	}
 }
@@ -36,23 +36,21 @@ func (r *Receiver) Want(now time.Duration, id event.Stream, on bool, kbps uint16
 	}
 	r.wants.Set(id, on)
 	t := r.open(id, 0)
-	t.needKey, t.wantedAt = on && id.Kind() == event.Video, now+wantTakes // its decoder may be a new one
-	if t.resuming = true; t.seconds == nil {
+	t.resuming, t.needKey = true, on && id.Kind() == event.Video // its decoder may be a new one
+	if t.seconds == nil {
 		t.seconds = newTrackSeconds(r.sources.Tracks[id].Content)
+		r.excuse(now, t)
 	}
-	r.excuse(t, now)
+	if on {
+		now += wantTakes
+	}
+	r.scoreOf(t).want(id.Kind(), now, on)
 }
 
-// excuse leaves a track out of the score from a time on, or takes it in again, as its sender and the application have said.
-func (r *Receiver) excuse(t *track, at time.Duration) {
-	if t.seconds == nil {
-		return
-	}
-	paused := r.sources.Pauses[t.id].On || !r.wants.Has(t.id)
-	if !paused {
-		at = max(at, t.wantedAt)
-	}
-	r.scoreOf(t).pause(t.id.Kind(), at, paused)
+// excuse leaves a track out of its score, or takes it in again, as its sender has last said.
+func (r *Receiver) excuse(now time.Duration, t *track) {
+	kind, p := t.id.Kind(), r.sources.Pauses[t.id]
+	r.scoreOf(t).pause(kind, r.ourTime(now, kind, p.Since), p.On)
 }
 
 // lose tells the application of a frame that will not play, unless it has never asked for that track.

@@ -82,7 +82,9 @@ func (s *Sender) Close(now time.Duration, id event.Stream) {
 func (s *Sender) Tracks() *body.Tracks { return &s.sources.tracks }
 
 // SetWants takes what a receiver asks for.
-func (s *Sender) SetWants(slot wire.Slot, w body.Wants) { s.receivers.Wants[slot] = w }
+func (s *Sender) SetWants(slot wire.Slot, w body.Wants) {
+	s.receivers.Wants[slot], s.out.Limits[slot].Rate = w, 125*float64(w.Limit)
+}
 
 // rank lists the active pictures that anyone wants: those that move first, and then by priority.
 func (s *Sender) rank(now time.Duration) {

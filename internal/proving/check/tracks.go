@@ -12,7 +12,8 @@ import (
 )
 
 // In seconds: a want is given wantTakes to reach its sender, and a screen is frozen once its last frame is stale.
-const wantTakes, stale = 1, 2
+// A sender tells of a source that has given nothing for toldAfter.
+const wantTakes, stale, toldAfter = 1, 2, 1.05
 
 // A TrackScore is how one track, other than a camera or a microphone, looked or sounded to one receiver.
 type TrackScore struct {
@@ -30,6 +31,8 @@ type named struct {
 	*stream
 	spec   *scenario.Track
 	wanted bool
+	// declared are its pauses, less those that are too short for its sender to tell of.
+	declared spans
 }
 
 // namedTracks returns what a sender captured of each of its tracks.
@@ -60,7 +63,15 @@ func (c *checker) named(tr *track, spec *scenario.Track, sender, receiver *scena
 		}
 	}
 	always := []span{{math.Inf(-1), s.end}}
-	s.pauses = slices.Concat(felt(spec.Idle), published.cutFrom(always), wanted.cutFrom(always))
+	s.declared = slices.Concat(published.cutFrom(always), wanted.cutFrom(always))
+	s.pauses = slices.Concat(s.declared, felt(spec.Idle))
+	for _, w := range spec.Published(c.scenario.Stay(sender)) {
+		for _, idle := range spec.Idle {
+			if idle = (scenario.Window{max(idle[0], w[0]), min(idle[1], w[1])}); seconds(idle[1]-idle[0]) > toldAfter {
+				s.declared = append(s.declared, felt(scenario.Windows{idle})...)
+			}
+		}
+	}
 	return s
 }
 
@@ -156,7 +167,12 @@ func (c *checker) trackReported(s named) {
 	if !ok || c.faults.stopped(s.sender.ID) { // it then published and closed later than the scenario says
 		return
 	}
-	least, most := s.score(near), s.score(-near)
+	if down := c.faults.inForce(s.end - deadline); down[s.sender.ID] || down[s.receiver.ID] { // the receiver may never hear what became of the track
+		return
+	}
+	least := s.score(near)
+	s.pauses = s.declared
+	most := s.score(-near)
 	name := fmt.Sprint(s)
 	c.differs(name, "seconds", said.Seconds, least.Seconds, most.Seconds+said.UnsureSeconds)
 	c.differs(name, "bad-seconds", said.FrozenSeconds+said.BrokenAudioSeconds, least.BadSeconds, most.BadSeconds+said.UnsureSeconds)

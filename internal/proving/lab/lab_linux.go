@@ -44,8 +44,8 @@ type lab struct {
 
 // Run plays a scenario and leaves its records in o.Out.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
-	if s.HasTracks() {
-		return errors.New("only the simulator plays a scenario's tracks: run it with sim")
+	if s.NeedsSim() {
+		return errors.New("only the simulator plays a scenario's tracks and limits: run it with sim")
 	}
 	l := &lab{Options: o, scenario: s, nodes: map[string]*node{}, lastHit: map[scenario.Target][]*node{}}
 	if l.fabric, err = fabric.New(l.fabricConfig()); err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/event"
 )
 
-// A Track is a picture or a sound that a party sends beside its camera and microphone. Only the simulator plays them.
+// A Track is a picture or a sound that a party sends beside its camera and microphone.
 type Track struct {
 	Name    string        `yaml:"name"`
 	Content event.Content `yaml:"content"`
@@ -34,6 +34,12 @@ type Want struct {
 	Kbps   int     `yaml:"kbps,omitempty"`
 }
 
+// Limits are the most that a party sends and receives, or 0.
+type Limits struct {
+	SendKbps    int `yaml:"send_kbps,omitempty"`
+	ReceiveKbps int `yaml:"receive_kbps,omitempty"`
+}
+
 // Published returns the windows of a stay in which the track is.
 func (t *Track) Published(stay Window) (all Windows) {
 	if t.During == nil {
@@ -57,9 +63,9 @@ func (p *Party) WantsAt(t time.Duration, from, track string) (on bool, kbps int)
 	return true, 0
 }
 
-// HasTracks reports whether any party has.
-func (s *Scenario) HasTracks() bool {
-	return slices.ContainsFunc(s.Parties, func(p Party) bool { return len(p.Tracks) > 0 })
+// NeedsSim reports whether any party has tracks or limits, which only the simulator plays.
+func (s *Scenario) NeedsSim() bool {
+	return slices.ContainsFunc(s.Parties, func(p Party) bool { return len(p.Tracks) > 0 || p.Limits != Limits{} })
 }
 
 func (v *validator) tracks(p *Party) {
@@ -76,6 +82,9 @@ func (v *validator) tracks(p *Party) {
 		slides := 0 < t.Slides.Bytes && t.Slides.Bytes <= largestSlide && t.Slides.Every > 0
 		v.want(p.Source, slides == (t.Content == event.Detail), "a detail track, and no other, has slides: {bytes: 1 to %d, every: a time}", largestSlide)
 		v.rising(p, "a track", t.During, t.Idle)
+	}
+	for _, kbps := range []int{p.Limits.SendKbps, p.Limits.ReceiveKbps} {
+		v.want(p.Source, kbps == 0 || kbps >= 100, "a limit is at least 100 kbit/s")
 	}
 	for _, w := range p.Wants {
 		from := v.Party(w.From)

@@ -30,12 +30,13 @@ type publisher struct {
 }
 
 func (p *party) startTracks() {
-	if !p.world.scenario.HasTracks() {
+	if !p.world.scenario.NeedsSim() {
 		return
 	}
 	if p.tracks.recorded == nil {
 		p.tracks = tracks{map[string]uint32{}, map[record.Want]bool{}}
 	}
+	p.endpoint.SetLimits(endpoint.Limits(p.spec.Limits)) // the scenario was validated
 	for i := range p.spec.Tracks {
 		spec := &p.spec.Tracks[i]
 		(&publisher{party: p, spec: spec, windows: spec.Published(p.stay)}).run()
