@@ -1,11 +1,9 @@
 package driver
 
 import (
-	"errors"
 	"slices"
 	"time"
 
-	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
@@ -52,9 +50,7 @@ func (d *Driver) heardFromRelay() bool {
 func (d *Driver) heardFromCoordinator() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.welcomed.isOpen() || slices.ContainsFunc(d.meeting.with, func(s standing) bool {
-		return errors.As(s.trouble, new(*client.Error)) || client.Hint(s.trouble) > 0
-	})
+	return d.welcomed.isOpen() || slices.ContainsFunc(d.meeting.troubles, func(err error) bool { return telling(err) > 0 })
 }
 
 func (d *Driver) tried() (lines []string) {

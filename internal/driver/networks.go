@@ -9,13 +9,15 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/driver/transport"
 	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/endpoint/signalling"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
 // A network is one interface in use: its socket, and its talks with the coordinators.
 type network struct {
 	*transport.Socket
-	hush context.CancelFunc
+	driver *Driver
+	hush   context.CancelFunc
 	// reached is set by the first packet that is not a mirror's.
 	reached atomic.Bool
 }
@@ -38,6 +40,9 @@ func (d *Driver) toSocket(p wire.Datagram) {
 func (d *Driver) keepNetworks() {
 	d.running.Go(d.tellIfBlocked)
 	d.config.Networks.Watch(d.ctx, d.rescan)
+	d.mu.Lock()
+	d.greeter.Close()
+	d.mu.Unlock()
 	for _, n := range *d.sockets.Load() {
 		n.close()
 	}
@@ -67,7 +72,7 @@ func (d *Driver) rescan() {
 
 // open returns nil if the address cannot be bound yet. The next scan tries again.
 func (d *Driver) open(in transport.Interface) *network {
-	n := new(network)
+	n := &network{driver: d}
 	socket, err := transport.Open(in, d.config.Pin.ClientTLS(auth.Relay), func(p wire.Datagram) {
 		if !n.reached.Load() && !slices.Contains(d.config.Endpoint.Mirrors, p.Addr) {
 			n.reached.Store(true)
@@ -79,19 +84,20 @@ func (d *Driver) open(in transport.Interface) *network {
 	}
 	ctx, hush := context.WithCancel(d.ctx)
 	for i := range d.config.Coordinators {
-		d.running.Go(func() { d.newGreeter(i, in).run(ctx) })
-		d.running.Go(func() { greeter{Driver: d, index: i, on: in}.watchByUDP(ctx) })
+		d.running.Go(func() { d.watchByUDP(ctx, in, i) })
 	}
-	d.running.Go(func() { d.hedge(ctx, in) })
 	n.Socket, n.hush = socket, hush
 	return n
 }
 
 func (d *Driver) announceNetworks(now time.Duration) {
 	var list []route.Network
+	var ways []signalling.Network
 	for _, n := range *d.sockets.Load() {
 		list = append(list, route.Network{Name: n.Name, Addr: n.Local(), Metered: d.metered[n.Name]})
+		ways = append(ways, n)
 	}
+	d.greeter.SetNetworks(ways...)
 	d.endpoint.SetNetworks(now, list)
 }
 
@@ -101,10 +107,4 @@ func (d *Driver) SetMetered(name string, metered bool) {
 		d.metered[name] = metered
 		d.announceNetworks(now)
 	})
-}
-
-// isFirstChoice reports whether the system would use this interface, or there is no other.
-func (d *Driver) isFirstChoice(in transport.Interface) bool {
-	all := *d.sockets.Load()
-	return len(all) == 0 || all[0].Interface == in
 }

@@ -22,7 +22,7 @@ func TestForgedNoticesDoNotPutOffTheNextWatch(t *testing.T) {
 	defer d.Stop()
 	d.step(func(time.Duration) { d.meeting.watchKey = meet.Watch{Seat: 7}.Key(wire.Key{}) })
 	ours, theirs := net.Pipe()
-	go greeter{Driver: d}.watchFrom(t.Context(), ours)
+	go d.watchFrom(t.Context(), ours)
 	b := make([]byte, wire.MaxDatagram)
 	theirs.Read(b)
 	for n := range uint32(100) {
@@ -44,7 +44,7 @@ func TestForgedAnswersKeepNoWatchFromBeingTaken(t *testing.T) {
 	secret := wire.Key{1, 2}
 	d.step(func(time.Duration) { d.meeting.watchKey = meet.Watch{Seat: 7}.Key(secret) })
 	ours, theirs := net.Pipe()
-	go greeter{Driver: d}.watchFrom(t.Context(), ours)
+	go d.watchFrom(t.Context(), ours)
 	all, b := mirror.NewWatches(secret), make([]byte, wire.MaxDatagram)
 	theirs.SetDeadline(time.Now().Add(5 * time.Second))
 	for {

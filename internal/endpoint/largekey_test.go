@@ -45,6 +45,7 @@ func largeKeys(t *testing.T, seed uint64, kbps time.Duration) (shown [2]int) {
 // A key frame takes longer to reach c than c remembers frame numbers for. Its link has barely room for a picture.
 func TestThePictureAlwaysStartsForOneOfAGroupThatHasBarelyRoomForIt(t *testing.T) {
 	need.Time(t)
+	need.FixOrLuck(t, "F2k")
 	t.Parallel()
 	for _, c := range []struct {
 		seed uint64

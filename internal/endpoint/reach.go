@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/ledger"
 	"github.com/harborline/harborline/internal/endpoint/receive"
+	"github.com/harborline/harborline/internal/endpoint/signalling"
 	"github.com/harborline/harborline/internal/protocol/report"
 )
 
@@ -86,7 +87,7 @@ func (e *Endpoint) scoreStrangers(streams []report.Stream, end time.Duration) []
 
 // othersMayWait reports whether what long kept us from a place may still be keeping others, who dialled as early.
 func (e *Endpoint) othersMayWait(now time.Duration) bool {
-	return e.place.refused == "" && e.ending.placed > unmetAfter && now < e.ending.placed+unmetAfter
+	return e.place.refused == "" && e.ending.placed > unmetAfter && now < e.ending.placed+unmetAfter+signalling.LongestRetry
 }
 
 // scoreWait is for a party that has nobody's stream. While it waited for a place, it could not know who else had dialled.

@@ -3,7 +3,6 @@ package endpoint_test
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,25 +63,37 @@ func TestSleepersWhoWakeToAFullCallMeetSoon(t *testing.T) {
 	})
 }
 
-// A sleeper that has lost its place meets nobody until the coordinators have a leader again. About one seed in seventy fails by that, so this takes many, until one has failed.
+// A sleeper that has lost its place can have another only from a leader. So the time without one, which is 1.5 s at the least, does not count.
 func TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused(t *testing.T) {
 	need.Time(t)
-	need.FixOrLuck(t, "Z8b")
-	var shown atomic.Bool
-	for seed := range uint64(300) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if t.Parallel(); shown.Load() {
-				return
+	eachSeed(t, 300, func(w *world) {
+		var leaderless []time.Duration
+		var look func()
+		look = func() {
+			if !w.group.Serves(member{w, 0}) {
+				leaderless = append(leaderless, w.Now())
 			}
-			w := newWorld(t, seed)
-			w.direct = seed%2 == 0
-			_, gap := wakeAsFive(w)
-			if in := slices.DeleteFunc(w.devices, func(d *device) bool { return d.Err() != nil }); gap > 1500*time.Millisecond || len(in) != 4 {
-				shown.Store(true)
-				t.Errorf("%d are in the call, and two lost each other for %v", len(in), gap)
+			w.After(tick, look)
+		}
+		look()
+		wakeAsFive(w)
+		in, woke := slices.DeleteFunc(w.devices, func(d *device) bool { return d.Err() != nil }), w.Now()-9*time.Second
+		if len(in) != 4 {
+			w.t.Errorf("%d are in the call", len(in))
+		}
+		for _, d := range in {
+			for _, o := range in {
+				heard := append(slices.Clone(d.heard[o.label]), w.Now())
+				for i, from := range heard[:len(heard)-1] {
+					first, _ := slices.BinarySearch(leaderless, from)
+					last, _ := slices.BinarySearch(leaderless, heard[i+1])
+					if gap := heard[i+1] - from - time.Duration(last-first)*tick; from > woke && gap > 1000*time.Millisecond {
+						w.t.Errorf("%s lost %s for %v while there was a leader", d.label, o.label, gap)
+					}
+				}
 			}
-		})
-	}
+		}
+	})
 }
 
 func TestARelayThatHasDiedOrStartedHoldsUpANameForOnlyFiveSeconds(t *testing.T) {

@@ -22,9 +22,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/route"
-	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
-	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
@@ -44,18 +42,16 @@ func hostFrame(from, path string, kind, stay, number, layer uint32, key, decodeO
 const network = "browser"
 
 var (
-	party *endpoint.Endpoint
-	input []byte
+	party  *endpoint.Endpoint
+	input  []byte
+	random *rand.Rand
 	// stayKey signs the reports of a token that was issued then.
 	stayKey *report.Key
 	issued  time.Time
 	// relays are those that take browsers. The host knows each by its place here.
 	relays    []netip.AddrPort
 	encodings []frame.Encoding
-	told      struct {
-		version                        uint64
-		wait, admitted, reported, done bool
-	}
+	told      struct{ admitted, reported, done bool }
 )
 
 func main() {}
@@ -95,7 +91,8 @@ func dial(now float64) bool {
 	debug.SetGCPercent(400) // the heap is a few megabytes, and there is no spare thread to collect it
 	var seed [32]byte
 	crand.Read(seed[:])
-	c.Rand, c.KeyFramesOnly, c.Confirms, c.Leaps = rand.New(rand.NewChaCha8(seed)), true, true, true
+	random = rand.New(rand.NewChaCha8(seed))
+	c.Rand, c.KeyFramesOnly, c.Confirms, c.Leaps = random, true, true, true
 	c.Events = func(_ time.Duration, e event.Event) {
 		if from, weight := event.Weight(e); weight > 0 {
 			unheard[from] += weight
@@ -115,60 +112,6 @@ func dial(now float64) bool {
 //go:wasmexport online
 func online(now float64) { party.SetNetworks(duration(now), []route.Network{{Name: network}}) }
 
-// hello tells what to say to a coordinator. A first Hello does not wait.
-//
-//go:wasmexport hello
-func hello(mayWait bool) {
-	h := party.Hello()
-	h.Wait, h.Met = h.Wait && mayWait, party.Met()
-	say(h)
-}
-
-func say(h meet.Hello) {
-	h.Protocol = meet.Protocol
-	if b, err := json.Marshal(h); err == nil {
-		tell("Hello", string(b)) // as text, since its numbers are too wide for JavaScript's
-	}
-}
-
-// watch tells what to say to a coordinator whose last Welcome had room for a watch. It is "" unless the party is in its call.
-//
-//go:wasmexport watch
-func watch(offer uint32) {
-	if h := party.Hello(); h.Place != nil && !h.Leaving {
-		say(h.Watching(offer, party.Met()...))
-	} else {
-		tell("Hello", "")
-	}
-}
-
-// withdrawal tells what to say to the coordinators if the party ends with no place.
-//
-//go:wasmexport withdrawal
-func withdrawal(float64) { say(party.Hello().Withdrawing()) }
-
-//go:wasmexport welcome
-func welcome(now float64) bool {
-	var w meet.Welcome
-	if json.Unmarshal(input, &w) != nil || w.Protocol != meet.Protocol {
-		return false
-	}
-	w.Relays = slices.DeleteFunc(w.Relays, func(e table.Entry) bool { return e.Web == nil })
-	for _, e := range w.Relays {
-		if !slices.Contains(relays, e.Addr) {
-			relays = append(relays, e.Addr)
-		}
-		tell("Relay", struct {
-			Index int        `json:"index"`
-			IP    string     `json:"ip"`
-			IP6   netip.Addr `json:"ip6,omitzero"`
-			*table.Web
-		}{slices.Index(relays, e.Addr), e.Addr.Addr().String(), e.Addr6, e.Web})
-	}
-	party.Welcome(duration(now), w)
-	return true
-}
-
 //go:wasmexport receive
 func receive(now float64, relay uint32, tls bool) {
 	party.Receive(duration(now), wire.Datagram{Network: network, Addr: relays[relay], TLS: tls, Data: input})
@@ -186,9 +129,8 @@ func send(d wire.Datagram) {
 //go:wasmexport poll
 func poll(now float64) float64 {
 	next := party.Poll(duration(now), send)
-	if h := party.Hello(); h.Note.Version != told.version || h.Wait != told.wait {
-		tell("News", struct{ Changed, Wait bool }{h.Note.Version != told.version, h.Wait})
-		told.version, told.wait = h.Note.Version, h.Wait
+	if greeter != nil {
+		next = min(next, greeter.Poll(duration(now), party.Hello()))
 	}
 	if party.Admitted() && !told.admitted {
 		told.admitted = true

@@ -3,10 +3,12 @@ package crowd
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/endpoint/signalling"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -25,9 +27,8 @@ type World interface {
 	Addr(p *Party) netip.AddrPort
 	// Send must not keep d.Data.
 	Send(p *Party, d wire.Datagram)
-	// Hello calls answer once, or not at all if a later Hello replaces it. If the
-	// coordinator could not be reached, that is with nil, once it is time to try again.
-	Hello(p *Party, coordinator int, h meet.Hello, answer func(*meet.Welcome))
+	// Hello calls answer once, unless the returned function is called first. If there was no Welcome, that is with nil and the coordinator's hint.
+	Hello(p *Party, coordinator int, h meet.Hello, answer func(_ *meet.Welcome, hint time.Duration)) (cancel func())
 	// Submit offers a report until it is acknowledged, and then calls acked with its id.
 	Submit(p *Party, r report.Report, acked func(id string))
 	// Finished says that nothing more will happen to a call.
@@ -59,7 +60,7 @@ type Party struct {
 	// stalled is when its link will carry again, or 0 while it does.
 	stalled time.Duration
 
-	standings        []standing
+	greeter          *signalling.Greeter
 	submitted, acked bool
 	reportID         string
 }
@@ -68,7 +69,10 @@ func (p *Party) dial(now time.Duration) {
 	c := p.Call
 	p.source.Seed(c.stage.Scenario.Seed, spread(c.Index*wire.MaxParties+int(p.Slot)+1)+1)
 	p.random = rand.New(&p.source)
-	p.timer.Fire, p.standings = p.poll, make([]standing, len(c.stage.Mirrors))
+	own := rand.New(rand.NewPCG(c.stage.Scenario.Seed, uint64(c.Index*wire.MaxParties+int(p.Slot)))) // as a driver's is
+	p.timer.Fire, p.greeter = p.poll, signalling.New(signalling.Config{Coordinators: len(c.stage.Mirrors), Rand: own})
+	p.greeter.Prefer(own.IntN(len(c.stage.Mirrors))) // none is nearer than another
+	p.greeter.SetNetworks(network{p})
 	p.send = func(d wire.Datagram) {
 		if p.stalled == 0 {
 			c.follower.packet(p, "to", d)
@@ -113,8 +117,8 @@ func (p *Party) wake() {
 
 func (p *Party) poll() {
 	c := p.Call
-	c.stage.Timeline.Set(&p.timer, p.terminal.Poll(c.now(), p.send))
-	p.greet()
+	next := p.terminal.Poll(c.now(), p.send)
+	c.stage.Timeline.Set(&p.timer, min(next, p.greeter.Poll(c.now(), p.terminal.Hello())))
 	if !c.ended {
 		return
 	}
@@ -129,45 +133,45 @@ func (p *Party) poll() {
 	}
 }
 
-// A standing is where a party stands with one coordinator.
-type standing struct {
-	// version is of the newest note that the coordinator has, and asking of the one whose answer is awaited.
-	version, asking         uint64
-	answered, busy, waiting bool
+// network is a party's one signalling.Network.
+type network struct{ party *Party }
+
+func (n network) Conn(coordinator int) signalling.Conn { return &conn{party: n.party, to: coordinator} }
+
+// A conn has the requests that are under way, each with what cancels it.
+type conn struct {
+	party *Party
+	to    int
+	open  []request
 }
 
-// greet says Hello as the SDK does: a first one never waits, and news cuts short only one that does.
-func (p *Party) greet() {
-	h := p.terminal.Hello()
-	for i := range p.standings {
-		s := &p.standings[i]
-		free := !s.busy || s.waiting && s.asking != h.Note.Version
-		if free && (h.Wait || !s.answered || s.version < h.Note.Version) {
-			p.ask(i, h)
-		}
-	}
+type request struct {
+	*signalling.Request
+	cancel func()
 }
 
-func (p *Party) ask(coordinator int, h meet.Hello) {
-	s, stage, version := &p.standings[coordinator], p.Call.stage, h.Note.Version
-	h.Wait = h.Wait && s.answered
-	s.busy, s.waiting, s.asking = true, h.Wait, version
-	free := func() {
-		if s.asking == version && p.terminal != nil {
-			s.busy = false
-			p.wake()
-		}
-	}
-	stage.World.Hello(p, coordinator, h, func(w *meet.Welcome) {
-		if w == nil {
-			free()
+// Dial is not needed, since the party prefers a coordinator.
+func (c *conn) Dial() {}
+
+func (c *conn) Send(r *signalling.Request) {
+	p := c.party
+	cancel := p.Call.stage.World.Hello(p, c.to, r.Hello, func(w *meet.Welcome, hint time.Duration) {
+		c.open = slices.DeleteFunc(c.open, func(o request) bool { return o.Request == r })
+		if now := p.Call.now(); w == nil {
+			p.greeter.Failed(now, r, hint)
 		} else if p.terminal != nil {
-			s.answered, s.version = true, max(s.version, version)
-			p.terminal.Welcome(p.Call.now(), *w)
-			free()
-			p.wake()
+			p.greeter.Answered(now, r, *w)
+			p.terminal.Welcome(now, *w)
 		}
+		p.wake()
 	})
+	c.open = append(c.open, request{r, cancel})
+}
+
+func (c *conn) Close() {
+	for _, r := range c.open {
+		r.cancel()
+	}
 }
 
 // event counts what calls.jsonl wants to know of.

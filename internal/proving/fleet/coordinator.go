@@ -64,7 +64,7 @@ type heldHello struct {
 
 func (c *coordinatorNode) start() {
 	c.condition = condition{mute: c.mute, deaf: c.deaf}
-	config := desk.Config{Secret: []byte("simulated calls"), Fleet: fleetKey, Distances: c.world.distances}
+	config := desk.Config{ID: c.index, Coordinators: c.world.scenario.Coordinators, Secret: []byte("simulated calls"), Fleet: fleetKey, Distances: c.world.distances}
 	if c.desk != nil {
 		config.Roster = c.desk.Roster()
 	} else {
@@ -77,8 +77,24 @@ func (c *coordinatorNode) start() {
 func (c *coordinatorNode) tick() {
 	proposals, _ := c.desk.Tick(c.Now(), c.Now())
 	c.desk.Testify(c.Now())
+	if c.hears() && c.speaks() {
+		c.desk.Receive(c.Now(), roster.Receipt{})
+	}
 	c.propose(proposals)
+	c.share()
 	c.After(roster.TellEvery, c.tick)
+}
+
+// share sends the desk's batches to the coordinators that it can reach.
+func (c *coordinatorNode) share() {
+	for _, to := range c.world.coordinators {
+		if !c.speaks() || !to.hears() {
+			continue
+		}
+		if batch, ok := c.desk.Share(c.Now(), to.index); ok {
+			c.call(to.island, c.Now()+coreDelay, func() { to.wake(to.desk.Merge(to.Now(), batch)) })
+		}
+	}
 }
 
 // propose takes the roster's log to have the store's leader. A coordinator that is down is given the entries all the same, as it would be before it answered.
@@ -96,10 +112,15 @@ func (c *coordinatorNode) propose(entries []roster.Entry) {
 
 func (c *coordinatorNode) apply(date time.Duration, entries []roster.Entry) {
 	for _, e := range entries {
-		for _, w := range c.desk.Apply(c.Now(), date, e).Wake {
-			c.release(seatOf{w.Call, w.Party})
-		}
+		c.wake(c.desk.Apply(c.Now(), date, e))
 	}
+}
+
+func (c *coordinatorNode) wake(a desk.Applied) {
+	for _, w := range a.Wake {
+		c.release(seatOf{w.Call, w.Party})
+	}
+	c.share()
 }
 
 func (c *coordinatorNode) takeEntry(e table.Entry) (_ []table.Entry, answered bool) {
@@ -133,6 +154,7 @@ func (c *coordinatorNode) hello(who desk.Caller, h meet.Hello, work time.Duratio
 		for _, party := range a.Wake {
 			c.release(seatOf{who.Call, party})
 		}
+		c.share()
 		if c.propose(a.Propose); a.Hold == 0 {
 			answer(c.welcome(who, h))
 			return
@@ -141,10 +163,10 @@ func (c *coordinatorNode) hello(who desk.Caller, h meet.Hello, work time.Duratio
 	})
 }
 
-// hold keeps only a party's latest request: one that asks again has given up on the last.
+// hold keeps only a party's latest request, and answers the last.
 func (c *coordinatorNode) hold(h *heldHello, atMost time.Duration) {
 	key := seatOf{h.who.Call, h.who.Party}
-	c.take(key)
+	c.release(key)
 	c.held[key], h.timer.Fire = h, func() { c.release(key) }
 	c.Set(&h.timer, c.Now()+atMost)
 }

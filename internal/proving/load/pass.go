@@ -30,28 +30,17 @@ func (c clients) close() {
 type pass struct {
 	clients
 	token string
-	with  []greeting // by coordinator
-}
-
-// A greeting is a party's Hellos to one coordinator.
-type greeting struct {
-	pause client.Pause
-	// cutShort gives up on the one that is under way.
-	cutShort context.CancelFunc
-}
-
-func (g *greeting) stop() {
-	if g.cutShort != nil {
-		g.cutShort()
-		g.cutShort = nil
-	}
+	// ctx ends its Hellos when its call is over.
+	ctx context.Context
+	end context.CancelFunc
 }
 
 func (w *worker) pass(p *crowd.Party) *pass {
 	if have := w.passes[p]; have != nil {
 		return have
 	}
-	fresh := &pass{clients: w.shared, with: make([]greeting, len(w.Coordinators))}
+	fresh := &pass{clients: w.shared}
+	fresh.ctx, fresh.end = context.WithCancel(w.ctx)
 	// Signing fails only for a bad name, and then the coordinators' refusals will show in the counts.
 	fresh.token, _ = w.Keys.JoinToken(p.Call.Name(), p.Name(), time.Now(), w.Ramp+w.Scenario.Duration+time.Hour)
 	if w.OwnConnections {
@@ -62,13 +51,10 @@ func (w *worker) pass(p *crowd.Party) *pass {
 	return fresh
 }
 
-// Hello implements crowd.World. Like the SDK, it waits as long as a busy coordinator asks.
-func (w *worker) Hello(p *crowd.Party, coordinator int, h meet.Hello, answer func(*meet.Welcome)) {
+// Hello implements crowd.World.
+func (w *worker) Hello(p *crowd.Party, coordinator int, h meet.Hello, answer func(*meet.Welcome, time.Duration)) func() {
 	pass := w.pass(p)
-	g := &pass.with[coordinator]
-	g.stop()
-	ctx, cancel := context.WithCancel(w.ctx)
-	g.cutShort = cancel
+	ctx, cancel := context.WithCancel(pass.ctx)
 	w.hellos.Add(1)
 	go func() {
 		welcome, err := pass.hellos.Hello(ctx, w.Coordinators[coordinator], pass.token, h)
@@ -76,15 +62,16 @@ func (w *worker) Hello(p *crowd.Party, coordinator int, h meet.Hello, answer fun
 			if ctx.Err() != nil {
 				return
 			}
-			if g.stop(); err != nil {
+			if cancel(); err != nil {
 				w.failedHellos.Add(1)
-				w.timeline.At(w.now()+g.pause.After(err), func() { answer(nil) })
+				answer(nil, client.Hint(err))
 				return
 			}
-			g.pause, w.bySeat[welcome.Seat] = client.Pause{}, p.Call
-			answer(&welcome)
+			w.bySeat[welcome.Seat] = p.Call
+			answer(&welcome, 0)
 		})
 	}()
+	return cancel
 }
 
 // Submit implements crowd.World.
@@ -113,9 +100,7 @@ func (w *worker) Submit(p *crowd.Party, r report.Report, acked func(id string)) 
 func (w *worker) Finished(c *crowd.Call) {
 	for slot := range c.Callers {
 		if pass := w.passes[c.Party(slot)]; pass != nil {
-			for i := range pass.with {
-				pass.with[i].stop()
-			}
+			pass.end()
 		}
 		delete(w.passes, c.Party(slot))
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/endpoint/signalling"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/sys/wait"
@@ -53,16 +54,16 @@ func (f *flood) run(ctx context.Context, t Target) {
 
 func (f *flood) nag(ctx context.Context, c *client.Client, addr, token string, begin <-chan struct{}) {
 	<-begin
-	var backoff client.Pause
+	var backoff signalling.Backoff
 	for version, pause := uint64(1), rand.N(time.Second); wait.For(ctx, pause); version++ {
 		f.waiting.Add(1)
 		_, err := c.Hello(ctx, addr, token, meet.Hello{Note: meet.Note{Version: version, Where: make([]byte, 200)}})
 		if f.waiting.Add(-1); err == nil {
 			f.welcomed.Add(1)
-			backoff, pause = client.Pause{}, 20*time.Millisecond
+			backoff, pause = signalling.Backoff{}, 20*time.Millisecond
 		} else if ctx.Err() == nil {
 			f.failed.Add(1)
-			pause = backoff.After(err)
+			pause = backoff.After(rand.New(rand.NewPCG(rand.Uint64(), 0)), client.Hint(err))
 		}
 		if f.afresh {
 			c.Close()

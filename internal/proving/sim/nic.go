@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/endpoint/signalling"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/link"
 	"github.com/harborline/harborline/internal/proving/scenario"
@@ -20,9 +21,7 @@ type nic struct {
 	private  netip.AddrPort
 	lanes    map[netip.AddrPort]*lane
 	life     int       // rises when its sockets are replaced
-	clients  []*client // one for each coordinator
-	hedges   []*client
-	couriers []*client // and one each for the report
+	couriers []*client // for the report, one to each coordinator
 }
 
 func (p *party) newNIC(spec *scenario.Network, links duplex) *nic {
@@ -53,7 +52,6 @@ func (n *nic) toggle() {
 		n.off = off
 		n.open()
 		p.do(p.tellNetworks)
-		p.do(n.hedge)
 	}
 }
 
@@ -66,12 +64,12 @@ func (n *nic) open() {
 			s.close()
 		}
 	}
-	n.private, n.lanes, n.clients, n.couriers = w.newAddress(10, 0), map[netip.AddrPort]*lane{}, nil, nil
+	n.private, n.lanes, n.couriers = w.newAddress(10, 0), map[netip.AddrPort]*lane{}, nil
 	if w.publish(&n.port); n.nat == nil {
 		n.private = n.public
 	}
 	for _, c := range w.coordinators {
-		n.clients, n.couriers = append(n.clients, n.newClient(c)), append(n.couriers, n.newClient(c))
+		n.couriers = append(n.couriers, n.newClient(c))
 	}
 }
 
@@ -80,13 +78,17 @@ func (p *party) tellNetworks() {
 		return
 	}
 	var networks []route.Network
+	var ways []signalling.Network
 	for _, n := range p.nics {
 		if !n.off {
 			networks = append(networks, route.Network{Name: n.spec.Name, Addr: n.private, Metered: n.spec.Metered})
+			ways = append(ways, sockets{n, n.life})
 		}
 	}
 	p.endpoint.SetNetworks(p.now(), networks)
+	p.greeter.SetNetworks(ways...)
 	p.poll()
+	p.greet()
 }
 
 func (p *party) receive(d wire.Datagram) {

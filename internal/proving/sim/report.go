@@ -41,29 +41,10 @@ func (p *party) submit() {
 	p.after(first, func() { p.insist(turn, first) })
 }
 
-// parted reports whether the SDK's Hangup would have returned, once the report is acknowledged. As in hangup.go it
-// tells the coordinators that it has left, by the report's connections, until most of them know, and lingers for the others.
+// parted reports whether the SDK's Hangup would have returned, once the report is acknowledged.
+// That waits for the coordinators to know that it has left, and lingers for the others.
 func (p *party) parted() bool {
-	now := p.world.Now()
-	if p.farewellAt == 0 {
-		p.farewellAt = now
-		h := p.endpoint.Hello()
-		h.Wait = false
-		for _, n := range p.nics {
-			for i, c := range n.couriers {
-				if s := &p.standings[i]; !n.off && !s.toldLeft {
-					c.hello(h, s)
-				}
-			}
-		}
-	}
-	told := 0
-	for _, s := range p.standings {
-		if s.toldLeft {
-			told++
-		}
-	}
-	return told > len(p.standings)/2 && p.endpoint.Done() || now >= p.ackedAt+partingFor
+	return p.greeter.Told(p.endpoint.Hello().Note.Version) && p.endpoint.Done() || p.world.Now() >= p.ackedAt+partingFor
 }
 
 // insist opens one more connection now and then, as client/insist.go does.
@@ -90,7 +71,7 @@ func (c *client) submit() {
 		p.world.store.put(c.to, id, func(stored bool) {
 			server.write(headerBytes, func() {
 				if c.submitting, p.toldToWait = false, p.toldToWait || !stored; stored && !p.acked {
-					p.acked, p.ackedAt, p.farewellAt = true, p.world.Now(), 0
+					p.acked, p.ackedAt = true, p.world.Now()
 					p.log.Write(p.world.trueTime(), record.Report{ID: id, State: record.Acked})
 				}
 			})

@@ -29,7 +29,7 @@ type stream struct {
 
 	ready, closed bool
 	// These run in the process, and may be nil.
-	onReady, onWritable, onClose func()
+	onConnect, onReady, onWritable, onClose func()
 	// lane is set on a connection to a relay.
 	lane *lane
 }
@@ -41,19 +41,29 @@ type message struct {
 
 // dial opens a connection. One to an address that nobody has just never gets ready.
 func (w *World) dial(from *port, to netip.AddrPort, mss int) *stream {
+	s := w.dialTCP(from, to, mss)
+	s.handshake()
+	return s
+}
+
+// dialTCP leaves the handshake for later.
+func (w *World) dialTCP(from *port, to netip.AddrPort, mss int) *stream {
 	client, server := w.newStream(), w.newStream()
 	client.port, client.remote, client.peer = from, to, server
 	server.peer, server.server = client, true
 	client.conn.MSS, server.conn.MSS = mss, mss
 	from.host.streams = append(from.host.streams, client)
 	client.conn.Dial()
-	client.write(clientHelloBytes, func() {
-		server.write(serverHelloBytes, func() {
-			client.write(finishedBytes, server.open)
-			client.open()
+	return client
+}
+
+func (s *stream) handshake() {
+	s.write(clientHelloBytes, func() {
+		s.peer.write(serverHelloBytes, func() {
+			s.write(finishedBytes, s.peer.open)
+			s.open()
 		})
 	})
-	return client
 }
 
 func (w *World) newStream() *stream {
@@ -114,6 +124,10 @@ func (s *stream) arrive(p *packet) {
 		s.drop()
 	case known:
 		s.conn.Receive(p.segment)
+		if connected := s.onConnect; connected != nil {
+			s.onConnect = nil
+			s.port.host.do(connected)
+		}
 	case !p.reset:
 		s.send(p.src, tcp.Segment{}, true)
 	}
