@@ -130,14 +130,24 @@ function spoil({name, bad, how}) {
   };
 }
 
+// Has a party take AV1 or do without it, whatever the machine's speed.
+async function chooseAV1(wanted) {
+  const {Endpoint} = await import('./endpoint.js'), {Agreement} = await import('./video/agree.js'), {decodable} = Endpoint.prototype, AV1 = 4;
+  if (wanted) Agreement.prototype.rest = () => {};
+  else Endpoint.prototype.decodable = function () { return decodable.call(this) & ~AV1; };
+}
+const meet = (t, room, av1) => Promise.all(['clinic', 'tech'].map(party => enter(cluster, t, room, party, {loaded: page => inWorker(page, chooseAV1, av1)})));
+
 for (const [name, bad, how, good] of [
+  ['VideoEncoder', 'av01', 'throws', 'avc|vp8'],
+  ['VideoDecoder', 'av01', 'fails', 'avc|vp8'],
   ['VideoEncoder', 'avc.*no-preference', 'holds frames', 'avc.*software|vp8'],
   ['VideoEncoder', 'avc', 'throws', 'vp8'],
   ['VideoDecoder', 'avc.*no-preference', 'holds frames', 'avc.*software|vp8'],
   ['VideoDecoder', 'avc', 'fails', 'vp8'],
 ]) {
   test(`a ${name} that ${how} is replaced, and trouble says so`, async t => {
-    const room = `${name}-${how.length}`, [clinic, tech] = await Promise.all(['clinic', 'tech'].map(party => enter(cluster, t, room, party)));
+    const room = `${name}-${how.length}-${bad.length}`, [clinic, tech] = await meet(t, room, bad == 'av01');
     const [page, trouble] = name == 'VideoEncoder' ? [tech, 'encoder_failed'] : [clinic, 'decoder_failed'];
     await page.evaluate(() => (self.troubles = [], call.addEventListener('trouble', ({detail}) => self.troubles.push(detail))));
     await inWorker(page, spoil, {name, bad, how});
@@ -149,7 +159,7 @@ for (const [name, bad, how, good] of [
 }
 
 test('a decoder is told that no picture is reordered, though the encoder did not say so', async t => {
-  const [clinic, tech] = await Promise.all(['clinic', 'tech'].map(party => enter(cluster, t, 'sps', party)));
+  const [clinic, tech] = await meet(t, 'sps', false);
   await inWorker(tech, async () => { // as a phone's encoder may, it writes no VUI
     const [{Endpoint}, {Reader, readSize, units}] = await Promise.all([import('./endpoint.js'), import('./video/sps.js')]), {writeVideo} = Endpoint.prototype;
     const strip = data => {

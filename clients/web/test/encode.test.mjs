@@ -31,9 +31,9 @@ function share(t, cost, lag) {
   }});
   const heights = []; // of the pictures that could still be shown, after the first 10 s
   const writeVideo = (captured, [made]) => made && now() - captured < 350 && heights.push(made.data.length);
-  const video = Object.assign(new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo}), {screen: true, encoders: [{codec: 'vp8', obeys: true}]});
+  const video = Object.assign(new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo}, {encoder: {codec: 'vp8', obeys: true}, rest() {}}), {screen: true});
   video.blank();
-  const picture = {displayWidth: 1280, displayHeight: 720, close() {}};
+  const picture = {displayWidth: 1280, displayHeight: 720, clone: () => picture, close() {}};
   video.take(picture, now());
   for (let ms = 0; ms < 30000; ms++, awake++, date++) {
     if (ms == 10000) heights.length = 0;

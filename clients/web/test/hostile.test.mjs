@@ -37,7 +37,7 @@ async function sendLarge({codec, hidden}) {
   };
 }
 
-for (const codec of ['vp8', 'avc1.42e033']) {
+for (const codec of ['vp8', 'avc1.42e033', 'av01.0.12M.08']) {
   test(`a huge picture in ${codec} is never decoded, whether or not it is called a key frame`, async t => {
     for (const hidden of [false, true]) {
       const name = `huge-${codec.length}-${hidden}`, clinic = await enter(cluster, t, name, 'clinic');

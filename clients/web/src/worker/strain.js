@@ -8,8 +8,11 @@ const SEVERE_MS = 33;
 
 export class Strain {
   #late = 0;
+  #short;
 
-  constructor() {
+  /** @param {() => void} [short] Called for as long as the strain is high. */
+  constructor(short) {
+    this.#short = short;
     this.#wait();
   }
 
@@ -25,6 +28,7 @@ export class Strain {
     const due = performance.now() + EVERY_MS;
     setTimeout(() => {
       this.#late += (Math.min(performance.now() - due, MOST_MS) - this.#late) * WEIGHT;
+      if (this.high) this.#short?.();
       this.#wait();
     }, EVERY_MS);
   }

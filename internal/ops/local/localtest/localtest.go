@@ -71,7 +71,18 @@ func Start(t testing.TB, relays ...string) Cluster {
 // StartWith is Start with another program, such as one that can Run a party too.
 func StartWith(t testing.TB, program string, relays ...string) Cluster {
 	t.Helper()
-	config := local.Config{Binary: program, Dir: t.TempDir()}
+	return start(t, local.Config{Binary: program}, relays)
+}
+
+// StartForBrowsers is Start with ports for browsers too.
+func StartForBrowsers(t testing.TB, relays ...string) Cluster {
+	t.Helper()
+	return start(t, local.Config{Binary: Build(t, "harborlined", ""), Browsers: 100}, relays)
+}
+
+func start(t testing.TB, config local.Config, relays []string) Cluster {
+	t.Helper()
+	config.Dir = t.TempDir()
 	for _, id := range relays {
 		config.Relays = append(config.Relays, local.Relay{ID: id, Region: "test", Capacity: 100})
 	}

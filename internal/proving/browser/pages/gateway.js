@@ -54,11 +54,11 @@ export class Gateway {
     return {steer, end};
   }
 
-  // watch plays the first party to be heard in a video element, and returns a function that stops.
-  watch(video) {
+  // watch plays a party, or the first to be heard, in a video element, and returns a function that stops.
+  watch(video, from = '') {
     const pc = new RTCPeerConnection({bundlePolicy: 'max-bundle'});
     video.srcObject = new MediaStream(['video', 'audio'].map(kind => pc.addTransceiver(kind, {direction: 'recvonly'}).receiver.track));
-    return this.#connect('/whep', pc);
+    return this.#connect(`/whep?from=${encodeURIComponent(from)}`, pc);
   }
 
   // statuses yields the newest status at each change, until the call has ended.

@@ -2,8 +2,8 @@
 import {now} from '../endpoint.js';
 import {MOST_FRAMES, REOPEN_MS} from '../frame.js';
 import {Watchdog} from '../watchdog.js';
-import {acceleration, codecOf, CODECS} from './codecs.js';
-import {fits} from './size.js';
+import {decoderConfig} from './codecs.js';
+import {codecOf, fits} from './size.js';
 import {unbuffered} from './sps.js';
 /** @import {Frame, Host} from '../frame.js' */
 /** @import {Codec} from './codecs.js' */
@@ -22,7 +22,8 @@ export class Decoder {
   #software = false;
   /** @type {Frame[]} */
   #frames = [];
-  #opened = -Infinity;
+  /** @type {Map<Codec, number>} */
+  #opened = new Map();
   #watchdog = new Watchdog();
 
   /**
@@ -46,7 +47,7 @@ export class Decoder {
    */
   decode(frame) {
     const codec = frame.key ? codecOf(frame.data) : this.codec;
-    if (!fits(codec, frame.data)) this.#open();
+    if (!codec || !fits(codec, frame.data)) this.#open();
     else if (frame.key && (codec != this.codec || !this.#working)) this.#open(codec);
     if (this.#frames.length >= MOST_FRAMES || this.#frames.reduce((bytes, {data}) => bytes + data.length, 0) > MOST_BYTES) this.close();
     if (this.#working && this.#watchdog.fed(frame.at)) this.#giveUp('it gives no picture back in time');
@@ -70,14 +71,14 @@ export class Decoder {
     this.close();
     this.codec = codec;
     this.#frames = [];
-    if (!codec || now() < this.#opened + REOPEN_MS) return;
-    this.#opened = now();
+    if (!codec || now() < (this.#opened.get(codec) ?? 0) + REOPEN_MS) return;
+    this.#opened.set(codec, now());
     this.#decoder = new VideoDecoder({
       output: picture => this.#decoded(picture),
       error: error => this.#watchdog.erred(now(), error) && this.#giveUp(error),
     });
     this.#software = this.#inSoftware.has(codec);
-    this.#decoder.configure({codec: CODECS[codec], optimizeForLatency: true, hardwareAcceleration: acceleration(this.#software)});
+    this.#decoder.configure(decoderConfig(codec, this.#software));
   }
 
   /**

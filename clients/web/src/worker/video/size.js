@@ -1,6 +1,7 @@
 // How large a picture a frame asks its decoder for. A few bytes can ask for gigabytes, so this is read before decoding.
-import {codecOf} from './codecs.js';
+import {cut, FRAME, largest, SEQUENCE_HEADER, TEMPORAL_DELIMITER} from './av1.js';
 import {Reader, readSize, SEQUENCE_PARAMETERS, units} from './sps.js';
+/** @import {Codec} from './codecs.js' */
 
 // In macroblocks of 16 by 16: H.264's level 4.2, which holds 1920 by 1080 either way up. Its longest side is the level's too.
 const MOST_BLOCKS = 8704, LONGEST_SIDE = 263;
@@ -8,10 +9,37 @@ const MOST_BLOCKS = 8704, LONGEST_SIDE = 263;
 const modest = (wide, high) => wide * high <= MOST_BLOCKS && Math.max(wide, high) <= LONGEST_SIDE;
 
 /**
- * Whether a decoder may be given a frame. Any frame can change the size, whatever its sender said of it.
- * @type {(codec: string | undefined, data: Uint8Array) => boolean}
+ * Frames are as their encoder made them, whoever sent them, so a key frame's first bytes say which that was.
+ * @type {(data: Uint8Array) => Codec | undefined}
  */
-export const fits = (codec, data) => codec == 'vp8' ? vp8Fits(data) : codec != 'h264' || h264Fits(data);
+export function codecOf(data) {
+  /** @type {(at: number, ...bytes: number[]) => boolean} */
+  const has = (at, ...bytes) => bytes.every((byte, i) => data[at + i] == byte);
+  if (has(0, 0, 0, 1) || has(0, 0, 0, 0, 1)) return 'h264';
+  if (has(3, 0x9d, 0x01, 0x2a)) return 'vp8';
+  if (cut(data, TEMPORAL_DELIMITER)) return 'av1';
+}
+
+/**
+ * Whether a decoder may be given a frame. Any frame can change the size, whatever its sender said of it.
+ * @type {(codec: Codec, data: Uint8Array) => boolean}
+ */
+export const fits = (codec, data) => ({av1: av1Fits, h264: h264Fits, vp8: vp8Fits})[codec](data);
+
+/**
+ * It must be a delimiter, perhaps a sequence header, and one picture: a few bytes more for each would make thousands.
+ * @param {Uint8Array} data
+ */
+function av1Fits(data) {
+  const delimiter = cut(data, TEMPORAL_DELIMITER);
+  if (!delimiter || delimiter.body.length) return false;
+  const sequence = cut(delimiter.rest, SEQUENCE_HEADER);
+  if (sequence) {
+    const size = largest(sequence.body);
+    if (!size || !modest(size.wide, size.high)) return false;
+  }
+  return cut((sequence ?? delimiter).rest, FRAME)?.rest.length === 0;
+}
 
 /**
  * RFC 6386, section 9.1.

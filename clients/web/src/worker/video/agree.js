@@ -1,0 +1,69 @@
+// Which codec a party sends: the best that it has and that every other party decodes. See journal/av1.md.
+/** @import {Endpoint} from '../frame.js' */
+/** @import {Codec, Kind} from './codecs.js' */
+
+// As in internal/endpoint/codecs.go.
+const BITS = {h264: 1, vp8: 2, av1: 4};
+// How long a device that was short of CPU does without AV1. It doubles each time, since to find that out again costs a few pictures.
+const FIRST_REST_MS = 60_000, LONGEST_REST_MS = 3_600_000;
+
+export class Agreement {
+  #endpoint;
+  #encoders;
+  #decoders;
+  #resting = false;
+  #restMs = FIRST_REST_MS;
+
+  /**
+   * @param {Endpoint} endpoint
+   * @param {Kind[]} encoders Best first.
+   * @param {Codec[]} decoders
+   */
+  constructor(endpoint, encoders, decoders) {
+    this.#endpoint = endpoint;
+    this.#encoders = encoders;
+    this.#decoders = decoders.reduce((bits, codec) => bits | BITS[codec], 0);
+    this.#announce();
+  }
+
+  /** If no codec suits everyone, it is one that a native party expects. */
+  get encoder() {
+    const wanted = this.#affordable(this.#endpoint.decodable());
+    return /** @type {Kind} */ (this.#encoders.find(({codec}) => wanted & BITS[codec]) ?? this.#encoders.find(({codec}) => codec != 'av1'));
+  }
+
+  /**
+   * It goes to the back, since the others may be no better, and what ails it may pass.
+   * @param {Kind} failed
+   */
+  encoderFailed(failed) {
+    this.#encoders = [...this.#encoders.filter(kind => kind != failed), failed];
+  }
+
+  /** @param {Codec} codec */
+  decoderFailed(codec) {
+    this.#decoders &= ~BITS[codec];
+    this.#announce();
+  }
+
+  /** This device is short of CPU, so for a while it neither sends AV1 nor takes it. */
+  rest() {
+    if (this.#resting) return;
+    this.#resting = true;
+    this.#announce();
+    setTimeout(() => {
+      this.#resting = false;
+      this.#announce();
+    }, this.#restMs);
+    this.#restMs = Math.min(2 * this.#restMs, LONGEST_REST_MS);
+  }
+
+  /** @param {number} bits */
+  #affordable(bits) {
+    return this.#resting ? bits & ~BITS.av1 : bits;
+  }
+
+  #announce() {
+    this.#endpoint.call('setDecoders', null, this.#affordable(this.#decoders));
+  }
+}

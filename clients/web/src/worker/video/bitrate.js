@@ -1,0 +1,45 @@
+// Steers an encoder that has its own rate control: H.264 or VP8.
+/** @import {Control} from './layer.js' */
+
+// The short side of the picture, and the kbit/s that it suits. A new size costs a key frame, so it waits for one
+// that is due anyway, or until the bitrate has been out of that range for RESIZE_MS. Under least an encoder overshoots.
+const SIZES = [
+  {side: 240, suits: [0, 600], least: 0},
+  {side: 360, suits: [300, 1400], least: 0},
+  {side: 720, suits: [1000, Infinity], least: 400},
+];
+const RESIZE_MS = 3000;
+const RECENT_WEIGHT = 0.15, FIRST_KBPS = 600;
+// The sender has already paid for a key frame by skipping, but an encoder pays again, with a second of frames at a third of their
+// order. So its yield, made over asked for, is followed, and each order is divided by that. See journal/browser.md.
+const YIELD_WEIGHT = 0.3, LEAST_YIELD = 0.5, MOST_YIELD = 2;
+
+/** @implements {Control} */
+export class BitrateControl {
+  #size = 1;
+  #suited = Infinity; // when the size last suited the bitrate
+  #recent = FIRST_KBPS;
+  #yield = 1;
+
+  /** @type {Control['side']} */
+  side(kbps, key, now) {
+    this.#recent += (kbps - this.#recent) * RECENT_WEIGHT;
+    const {suits: [low, high], least} = SIZES[this.#size], step = Number(this.#recent > high) - Number(this.#recent < low || kbps < least);
+    const due = key || kbps < least || now - this.#suited > RESIZE_MS;
+    if (due) this.#size += step;
+    if (due || !step) this.#suited = now;
+    return SIZES[this.#size].side;
+  }
+
+  /** @type {Control['plan']} */
+  plan(kbps, key) {
+    return {kbps: key ? kbps : kbps / this.#yield};
+  }
+
+  /** @type {Control['made']} */
+  made(plan, kbps, key) {
+    const yielded = Math.min(Math.max(kbps / plan.kbps, LEAST_YIELD), MOST_YIELD);
+    if (!key) this.#yield *= (yielded / this.#yield) ** YIELD_WEIGHT;
+    return true;
+  }
+}
