@@ -19,6 +19,9 @@ Ten simulated calls on one relay, from 20 to 60 s, seeds 11 to 13 of `behindAllo
 Bad seconds hardly move: 95% before and 91 to 96% now at 24 Mbit/s. We did not trace that. The link is too thin for these calls either way.
 With 12% loss of their own on every downlink, the calls were never slowed after 20 s, and had 0 to 2% bad seconds.
 
+With real processes behind nftables at 12 Mbit/s, in one run each, 57% was dropped throughout at health 1, and now nothing after the first 5 s. The calls then stay near their floor, and under their share:
+the relay remembers a limit in packets, and slow calls send smaller ones.
+
 On 500 ordinary calls (seed 550101) the longer Probe and Join cost +0.17 ± 0.18 points against `92e4461b`, which is noise.
 
 **What failed.** The state machine as it was gave up in five of the six runs at 6 and 12 Mbit/s. It puts loss down to the calls' own networks if fewer packets get through and the loss stays. At 75% loss senders
