@@ -16,9 +16,10 @@ import (
 
 // A batchedPort shares one UDP port among workers, which share no socket. Each has
 // one for Media and one for all else, so that nothing else ever queues behind Media.
+// On the browsers' port each has just one, and the kernel keeps a browser to one of them.
 type batchedPort struct {
-	ipv6    bool
-	sockets []int // by worker, and then media before prompt
+	ipv6, browsers bool
+	sockets        []int // by worker, and then media before prompt
 	// closing is an eventfd that wakes the workers.
 	closing int
 	stopped atomic.Bool
@@ -27,16 +28,16 @@ type batchedPort struct {
 	closed bool
 }
 
-func listenBatched(addr netip.AddrPort, workers int) (port, error) {
+func listenBatched(addr netip.AddrPort, workers int, browsers bool) (port, error) {
 	closing, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	p := &batchedPort{ipv6: addr.Addr().Is6(), closing: closing}
-	for i := 0; i < 2*workers && err == nil; i++ {
+	p := &batchedPort{ipv6: addr.Addr().Is6(), browsers: browsers, closing: closing}
+	for i := 0; i < p.each()*workers && err == nil; i++ {
 		err = p.open(addr)
 	}
-	if err == nil {
+	if err == nil && !browsers {
 		err = steer(p.sockets[0], workers)
 	}
 	if err != nil {
@@ -44,6 +45,19 @@ func listenBatched(addr netip.AddrPort, workers int) (port, error) {
 		return nil, err
 	}
 	return p, nil
+}
+
+// each is how many sockets a worker has.
+func (p *batchedPort) each() int {
+	if p.browsers {
+		return 1
+	}
+	return 2
+}
+
+// socketsOf also serves the other port's workers, of which there may be more, to send by.
+func (p *batchedPort) socketsOf(worker int) []int {
+	return p.sockets[worker*p.each()%len(p.sockets):][:p.each()]
 }
 
 func (p *batchedPort) open(addr netip.AddrPort) error {
@@ -105,11 +119,10 @@ func steer(fd, workers int) error {
 
 func (p *batchedPort) serve(s *Server) {
 	var wg sync.WaitGroup
-	for i := range len(p.sockets) / 2 {
+	for i := range len(p.sockets) / p.each() {
 		wg.Go(newWorker(s, p, i).run)
 	}
 	wg.Wait()
-	p.release()
 }
 
 func (p *batchedPort) send(to netip.AddrPort, packet []byte) error {
@@ -118,7 +131,7 @@ func (p *batchedPort) send(to netip.AddrPort, packet []byte) error {
 	if p.closed {
 		return os.ErrClosed
 	}
-	return unix.Sendto(p.sockets[1], packet, 0, p.sockaddr(to))
+	return unix.Sendto(p.sockets[p.each()-1], packet, 0, p.sockaddr(to))
 }
 
 func (p *batchedPort) overflows() (n uint64) {
@@ -133,7 +146,7 @@ func (p *batchedPort) overflows() (n uint64) {
 	return n
 }
 
-// Close ends serve, which then closes the sockets.
+// Close ends serve.
 func (p *batchedPort) Close() error {
 	p.stopped.Store(true)
 	_, err := unix.Write(p.closing, []byte{1, 0, 0, 0, 0, 0, 0, 1})

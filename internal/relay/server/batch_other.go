@@ -4,4 +4,6 @@ package server
 
 import "net/netip"
 
-func listenBatched(addr netip.AddrPort, _ int) (port, error) { return listenPlain(addr) }
+func listenBatched(addr netip.AddrPort, _ int, browsers bool) (port, error) {
+	return listenPlain(addr, browsers)
+}

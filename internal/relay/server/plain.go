@@ -11,15 +11,19 @@ import (
 
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/relay"
+	"github.com/harborline/harborline/internal/relay/envelope"
 )
 
 // socketBuffer holds tens of milliseconds of a busy core's packets. The system may grant less.
 const socketBuffer = 8 << 20
 
 // A plainPort reads and writes one packet at a time, on one socket.
-type plainPort struct{ *net.UDPConn }
+type plainPort struct {
+	*net.UDPConn
+	browsers bool
+}
 
-func listenPlain(addr netip.AddrPort) (port, error) {
+func listenPlain(addr netip.AddrPort, browsers bool) (port, error) {
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
 	if err != nil {
 		return nil, err
@@ -28,27 +32,22 @@ func listenPlain(addr netip.AddrPort) (port, error) {
 	if err := setOption(conn, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return plainPort{conn}, nil
+	return plainPort{conn, browsers}, nil
 }
 
 func (p plainPort) serve(s *Server) {
-	packet, control := make([]byte, wire.MaxDatagram+1), make([]byte, stampSpace)
-	h := &hand{server: s}
-	for send := h.send; ; {
+	packet, control := make([]byte, envelope.MaxDatagram), make([]byte, stampSpace)
+	in := &intake{hand: hand{server: s}}
+	for in.out = in.send; ; {
 		n, controlLen, _, from, err := p.ReadMsgUDPAddrPort(packet, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
 			continue
 		}
-		h.took = time.Now()
-		waited := waitedUntil(h.took, control[:controlLen])
-		if waited > staleAfter {
-			s.meter.drop(stale, 1)
-			continue
+		if took := time.Now(); in.begin(took, 1, waitedUntil(took, control[:controlLen])) {
+			in.take(relay.Peer{Addr: wire.Unmapped(from), Browser: p.browsers}, packet[:n])
 		}
-		s.meter.received(1, waited)
-		s.relay.Receive(s.clock.now(), relay.Peer{Addr: wire.Unmapped(from)}, packet[:n], send)
 	}
 }
 

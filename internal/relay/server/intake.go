@@ -1,0 +1,64 @@
+package server
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/relay"
+)
+
+// An intake hands one goroutine's datagrams to the relay, out of their envelopes if they are a browser's.
+type intake struct {
+	hand
+	out relay.Send
+	now time.Duration
+	// shedding drops Media, to catch up.
+	shedding bool
+}
+
+// begin takes the time just after a read, and how long its n datagrams had waited. It reports whether they are fresh.
+func (in *intake) begin(took time.Time, n int, waited time.Duration) bool {
+	s := in.server
+	if waited > staleAfter {
+		s.meter.drop(stale, n)
+		return false
+	}
+	s.meter.received(n, time.Duration(n)*waited)
+	in.took, in.now = took, s.clock.at(took)
+	return true
+}
+
+func (in *intake) take(from relay.Peer, datagram []byte) {
+	if !from.Browser {
+		in.receive(from, datagram)
+		return
+	}
+	in.server.web.desk.Open(in.now, from.Addr, datagram, func(_ netip.AddrPort, packet []byte) bool { return in.receive(from, packet) })
+}
+
+func (in *intake) receive(from relay.Peer, packet []byte) (kept bool) {
+	if in.shedding && len(packet) > 0 && wire.Type(packet[0]) == wire.Media {
+		in.server.meter.drop(shed, 1)
+		return false
+	}
+	return in.server.relay.Receive(in.now, from, packet, in.out) == relay.Kept
+}
+
+// A queue is overloaded once its packets have been late for overloadAfter, which is longer than a hiccup, and until they have not been for as long.
+const late, overloadAfter = 10 * time.Millisecond, 100 * time.Millisecond
+
+// An overload watches a queue in which feedback and signs of life wait behind Media, as they do in envelopes, which all look alike.
+type overload struct{ first, last time.Duration }
+
+// sheds takes how long a full batch has waited, and reports whether to drop its Media.
+func (o *overload) sheds(now, waited time.Duration) bool {
+	if waited <= late {
+		return false
+	}
+	if now-o.last > overloadAfter {
+		o.first = now
+	}
+	o.last = now
+	return now-o.first > overloadAfter
+}
