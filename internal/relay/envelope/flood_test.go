@@ -21,7 +21,7 @@ func TestStrangersOpenSessionsOnlySoFast(t *testing.T) {
 		name := rand.Text()
 		check := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(name+":page"), stun.NewShortTermIntegrity(name))
 		d.Open(time.Hour+now, from, check.Raw, nil)
-		return d.find(from) != nil
+		return d.byAddr.find(from) != nil
 	}
 	flood := func(from func(i int) netip.AddrPort) (opened int) {
 		for i := range 8000 {

@@ -103,18 +103,18 @@ static __always_inline int readdress(struct __sk_buff *skb, int ipv6, const stru
 		ip->hop_limit = TTL;
 #pragma unroll
 		for (int i = 0; i < 4; i++)
-			change += replace((__u32 *)&ip->saddr + i, r->local.word[i]) + replace((__u32 *)&ip->daddr + i, r->peer.word[i]);
+			change += replace((__u32 *)&ip->saddr + i, r->hop.local.word[i]) + replace((__u32 *)&ip->daddr + i, r->peer.word[i]);
 	} else {
 		struct iphdr *ip = start + sizeof(struct ethhdr);
 		udp = start + UDP4;
 		if ((void *)(udp + 1) + sizeof(*stamped) > end)
 			return 0;
-		change = replace(&ip->saddr, r->local.word[3]) + replace(&ip->daddr, r->peer.word[3]);
+		change = replace(&ip->saddr, r->hop.local.word[3]) + replace(&ip->daddr, r->peer.word[3]);
 		ip->tos = 0, ip->id = 0, ip->frag_off = bpf_htons(DONT_FRAGMENT), ip->ttl = TTL, ip->check = 0;
 		__u32 *word = (__u32 *)ip;
 		ip->check = ~fold((__u64)word[0] + word[1] + word[2] + word[3] + word[4]);
 	}
-	__builtin_memcpy(start, r->ethernet, sizeof(r->ethernet));
+	__builtin_memcpy(start, r->hop.ethernet, sizeof(r->hop.ethernet));
 	__u64 within = replace((__u32 *)udp, own_port | (__u32)r->port << 16);
 #pragma unroll
 	for (int i = 0; i < sizeof(*stamped) / sizeof(__u32); i++)

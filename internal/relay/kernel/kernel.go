@@ -24,7 +24,9 @@ const MostWorkers = 64
 // Config is what a relay's program must know.
 type Config struct {
 	// Listen is the relay's UDP address, which may be unspecified.
-	Listen   netip.AddrPort
+	Listen netip.AddrPort
+	// WebPort is the browsers', at the same address, or 0.
+	WebPort  uint16
 	Capacity int
 	// Workers read the requests, each for the seats that leave its number when divided by Workers.
 	Workers int

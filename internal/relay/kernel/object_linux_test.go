@@ -44,7 +44,7 @@ func TestTheProcessAndTheProgramAgreeOnTheirMemory(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, ours := range []reflect.Type{reflect.TypeFor[route](), reflect.TypeFor[history](), reflect.TypeFor[party](),
-		reflect.TypeFor[seat](), reflect.TypeFor[truce](), reflect.TypeFor[core](), reflect.TypeFor[relay.Tally]()} {
+		reflect.TypeFor[hop](), reflect.TypeFor[flow](), reflect.TypeFor[seat](), reflect.TypeFor[truce](), reflect.TypeFor[core](), reflect.TypeFor[relay.Tally]()} {
 		var theirs *btf.Struct
 		if err := spec.Types.TypeByName(strings.ToLower(ours.Name()), &theirs); err != nil || uintptr(theirs.Size) != ours.Size() {
 			t.Fatalf("%s has %d bytes here, and is %v there (%v)", ours.Name(), ours.Size(), theirs, err)
@@ -67,7 +67,7 @@ func TestTheVerifierHasRoomToSpare(t *testing.T) {
 	need.Root(t)
 	var f Forwarder
 	own := netip.MustParseAddr("198.18.0.1")
-	if err := f.load(Config{Listen: netip.AddrPortFrom(own, 7500), Workers: 3, Now: monotonic}, []netip.Addr{own}); err != nil {
+	if err := f.load(Config{Listen: netip.AddrPortFrom(own, 7500), WebPort: 7501, Workers: 3, Now: monotonic}, []netip.Addr{own}); err != nil {
 		t.Fatal(err)
 	}
 	for _, program := range []*ebpf.Program{f.objects.Forward, f.objects.Learn} {

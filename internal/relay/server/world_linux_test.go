@@ -97,15 +97,20 @@ func TestTheKernelPathFollowsAChangeOfNextHop(t *testing.T) {
 		r.start()
 		a, b := r.seated(1, 0), r.seated(1, 1)
 		a.reachInKernel(b)
-		r.must(r.sides[1](func() error {
-			return netlink.LinkSetHardwareAddr(must(netlink.LinkByName("eth1")), net.HardwareAddr{2, 0, 0, 0, 0, 9})
-		}))
-		r.must(r.relay(func() error { // as its announcement would
-			for _, n := range must(netlink.NeighList(must(netlink.LinkByName("eth1")).Attrs().Index, netlink.FAMILY_ALL)) {
-				_ = netlink.NeighDel(&n)
-			}
-			return nil
-		}))
+		r.replaceGateway(net.HardwareAddr{2, 0, 0, 0, 0, 9})
 		a.reachInKernel(b) // though b asks nothing, and so gets no reply to learn from
 	})
+}
+
+// replaceGateway gives side 1 a new hardware address.
+func (r *rig) replaceGateway(with net.HardwareAddr) {
+	r.must(r.sides[1](func() error {
+		return netlink.LinkSetHardwareAddr(must(netlink.LinkByName("eth1")), with)
+	}))
+	r.must(r.relay(func() error { // as its announcement would
+		for _, n := range must(netlink.NeighList(must(netlink.LinkByName("eth1")).Attrs().Index, netlink.FAMILY_ALL)) {
+			_ = netlink.NeighDel(&n)
+		}
+		return nil
+	}))
 }

@@ -1,0 +1,64 @@
+package envelope
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"math/bits"
+	"net/netip"
+	"sync/atomic"
+)
+
+// addresses is a hash table with one writer, and readers that take no lock. It is read twice for every packet, and a sync.Map took a fourteenth of the core.
+type addresses struct {
+	seed    maphash.Seed // strangers choose the keys
+	buckets []atomic.Pointer[entry]
+}
+
+type entry struct {
+	at      netip.AddrPort
+	session *session
+	next    atomic.Pointer[entry]
+}
+
+func newAddresses(expected int) addresses {
+	return addresses{maphash.MakeSeed(), make([]atomic.Pointer[entry], 1<<bits.Len(uint(expected)))}
+}
+
+// link returns an address's entry, or nil, and the pointer that leads to it.
+func (t addresses) link(at netip.AddrPort) (*atomic.Pointer[entry], *entry) {
+	var key [18]byte
+	*(*[16]byte)(key[:]) = at.Addr().As16()
+	binary.LittleEndian.PutUint16(key[16:], at.Port())
+	link := &t.buckets[maphash.Bytes(t.seed, key[:])&uint64(len(t.buckets)-1)]
+	for {
+		a := link.Load()
+		if a == nil || a.at == at {
+			return link, a
+		}
+		link = &a.next
+	}
+}
+
+func (t addresses) find(at netip.AddrPort) *session {
+	if _, a := t.link(at); a != nil {
+		return a.session
+	}
+	return nil
+}
+
+// add takes an address that has no session. A session's first lies within it, which saves a miss in the cache.
+func (t addresses) add(at netip.AddrPort, s *session) {
+	a := &s.first
+	if a.session != nil {
+		a = new(entry)
+	}
+	a.at, a.session = at, s
+	link, _ := t.link(at)
+	link.Store(a)
+}
+
+func (t addresses) remove(at netip.AddrPort) {
+	if link, a := t.link(at); a != nil {
+		link.Store(a.next.Load())
+	}
+}

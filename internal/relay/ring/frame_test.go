@@ -1,0 +1,42 @@
+package ring
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+)
+
+func onesSum(b []byte) (sum uint32) {
+	for i, c := range b {
+		sum += uint32(c) << (8 - i%2*8)
+	}
+	return sum % 0xffff
+}
+
+func FuzzFramesAreReadAsTheyWereWritten(f *testing.F) {
+	f.Add([]byte("fromdest"), []byte("odd"))
+	f.Add(bytes.Repeat([]byte{0xfe}, 32), make([]byte, 1168))
+	f.Fuzz(func(t *testing.T, addresses, datagram []byte) {
+		parse(datagram)
+		from, ok := netip.AddrFromSlice(addresses[:len(addresses)/2])
+		to, _ := netip.AddrFromSlice(addresses[len(addresses)/2:])
+		if !ok || len(addresses)%2 != 0 || len(datagram) > 1500 {
+			return
+		}
+		hop := Hop{From: netip.AddrPortFrom(from, 443), To: netip.AddrPortFrom(to, 50000)}
+		h := hop.Headers()
+		frame := append(make([]byte, h.Size()), datagram...)
+		h.Put(frame)
+		ip, udp := frame[offloadSize+ethernetSize:], frame[h.Size()-udpSize:]
+		if source, port, got := parse(ip); source != hop.From || port != 50000 || !bytes.Equal(got, datagram) {
+			t.Errorf("it came from %v to port %d, as % x", source, port, got)
+		}
+		if from.Is4() && onesSum(ip[:ipv4Size]) != 0 {
+			t.Errorf("% x has a bad checksum", ip[:ipv4Size])
+		}
+		if onesSum(udp[6:8]) != onesSum(slices.Concat(addresses, []byte{0, protocolUDP}, udp[4:6])) {
+			t.Errorf("% x does not have its pseudo-header's sum", udp[:udpSize])
+		}
+	})
+}

@@ -1,0 +1,159 @@
+package server
+
+import (
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/relay"
+)
+
+func (r *rig) seatedBrowser(seat uint32, slot wire.Slot) *caller {
+	return r.caller(seat, wire.NewLane(slot, 0), 1).inBrowser().join()
+}
+
+// reachByRings is reach, and on the kernel path goes on until a packet has passed that the relay's UDP layer never saw.
+func (c *caller) reachByRings(size int, others ...*caller) {
+	c.Helper()
+	datagrams := func() (n uint64) {
+		c.must(c.relay(func() error {
+			for _, name := range []string{"snmp", "snmp6"} {
+				text, _ := os.ReadFile("/proc/thread-self/net/" + name)
+				lines := strings.Split(string(text), "\n")
+				n += udpCount(lines, "InDatagrams") + udpCount(lines, "OutDatagrams")
+			}
+			return nil
+		}))
+		return n
+	}
+	c.eventually("a packet to go by the rings", func() bool {
+		before := datagrams()
+		c.reach(wire.Media, size, others...)
+		return c.path != Kernel || datagrams() == before
+	})
+}
+
+func TestACallWithABrowserPassesTheUDPLayerByAndOutlastsBadEnvelopes(t *testing.T) {
+	onEveryPath(t, func(r *rig) {
+		r.start()
+		a, b, native := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1), r.seated(1, 2)
+		for _, size := range []int{wire.HeaderSize + wire.TagSize, 101, wire.MaxDatagram} {
+			a.reachByRings(size, b, native)
+			b.reachByRings(size, a, native)
+			native.reachByRings(size, a, b)
+		}
+		page := a.conn.(*browser)
+		const marked = 99
+		for range 200 {
+			sealed := page.seal(a.packet(wire.Media, marked, b.lane.Mask()))
+			page.socket.Load().Write(sealed[:rand.N(len(sealed))])
+			page.socket.Load().Write(slices.Concat(sealed, make([]byte, 1+rand.N(1400))))
+			sealed[rand.N(len(sealed))] ^= 1 << rand.N(8)
+			page.socket.Load().Write(sealed)
+		}
+		b.gotNothing(a, func(p []byte) bool { return len(p) == marked })
+	})
+}
+
+func TestAStoppedRelayReplaysNothingOfACallWithABrowser(t *testing.T) {
+	need.TimeOrCI(t)
+	onEveryPath(t, func(r *rig) {
+		process := r.startProcess().Process
+		a, b, native := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1), r.seated(1, 2)
+		a.reachByRings(100, b)
+		r.must(process.Signal(syscall.SIGSTOP))
+		_, err := syscall.Wait4(process.Pid, nil, syscall.WUNTRACED, nil)
+		r.must(err)
+		const marked = 999
+		for range 100 {
+			a.send(a.packet(wire.Media, marked, b.lane.Mask()))
+			native.send(native.packet(wire.Media, marked, b.lane.Mask()))
+		}
+		time.Sleep(2 * staleAfter)
+		r.must(process.Signal(syscall.SIGCONT))
+		for _, c := range []*caller{a, native} {
+			b.gotNothing(c, func(p []byte) bool { return len(p) == marked })
+		}
+	})
+}
+
+func TestTheRingsFollowAChangeOfNextHop(t *testing.T) {
+	need.TimeOrCI(t)
+	onEveryPath(t, func(r *rig) {
+		if r.path != Kernel {
+			return
+		}
+		r.start()
+		a, b := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1)
+		a.reachByRings(100, b)
+		r.replaceGateway(net.HardwareAddr{2, 0, 0, 0, 0, 9})
+		a.reachByRings(101, b)
+	})
+}
+
+// A heap is a source with a full batch that has waited.
+type heap struct {
+	source
+	from      relay.Peer
+	datagrams [batchSize][]byte
+	waited    time.Duration
+}
+
+func (h *heap) Waited(time.Time) time.Duration      { return h.waited }
+func (h *heap) Datagram(i int) (relay.Peer, []byte) { return h.from, h.datagrams[i] }
+
+// heapOf has Feedback and Media in turn.
+func heapOf(a, b *caller, waited time.Duration) *heap {
+	page := a.conn.(*browser)
+	h := &heap{from: relay.Peer{Addr: page.socket.Load().LocalAddr().(*net.UDPAddr).AddrPort(), Browser: true}, waited: waited}
+	for i := range h.datagrams {
+		h.datagrams[i] = page.seal(a.packet(wire.Media+wire.Type(i%2), 100, b.lane.Mask()))
+	}
+	return h
+}
+
+func TestAWorkerThatStaysBehindShedsMediaAndNothingElse(t *testing.T) {
+	r := loopbackRig(t)
+	a, b := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1)
+	w, start, sent := newWorker(r.server, r.server.web.udp.(*batchedPort), 0), time.Now(), map[wire.Type]int{}
+	w.out = func(_ relay.Peer, packet []byte) { sent[wire.Type(packet[0])]++ }
+	const half = batchSize / 2
+	for i, step := range []struct {
+		waited time.Duration
+		media  int
+	}{{2 * late, half}, {2 * late, half}, {2 * late, 0}, {0, half}, {0, half}, {2 * late, half}} {
+		clear(sent)
+		w.handle(heapOf(a, b, step.waited), batchSize, start.Add(time.Duration(i)*overloadAfter*2/3))
+		if sent[wire.Media] != step.media || sent[wire.Feedback] != half {
+			t.Errorf("batch %d: it sent %v, want %d of Media and all the Feedback", i, sent, step.media)
+		}
+	}
+	if lost := r.server.totals().lost; lost < half {
+		t.Errorf("its health counts %d as lost", lost)
+	}
+}
+
+func TestForwardingEnvelopesAllocatesNothing(t *testing.T) {
+	r := loopbackRig(t)
+	a, b := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1)
+	w := newWorker(r.server, r.server.web.udp.(*batchedPort), 0)
+	w.out = func(to relay.Peer, packet []byte) { w.add(to, packet); w.browsers.n = 0 } // unsent, since b would allocate
+	var heaps []*heap
+	for range 15 {
+		heaps = append(heaps, heapOf(a, b, 0))
+	}
+	least := float64(batchSize) // of several tries, as the relay's other goroutines count too
+	for range 5 {
+		least = min(least, testing.AllocsPerRun(2, func() { w.handle(heaps[0], batchSize, time.Now()); heaps = heaps[1:] }))
+	}
+	if least > 0 || w.browsers.payloads[0] == 0 {
+		t.Errorf("a batch took %v allocations, and its last envelope had %d bytes", least, w.browsers.payloads[0])
+	}
+}
