@@ -26,7 +26,7 @@ const (
 
 // layers places each folder and, unless they are listed too, the folders in it.
 var layers = map[string]int{
-	"internal/protocol": terms, "internal/sys/ration": terms,
+	"internal/protocol": terms, "internal/sys/ration": terms, "internal/sys/prefetch": terms,
 
 	"internal/endpoint": logic, "internal/relay": logic, "internal/coordinator/desk": logic, "internal/coordinator/roster": logic, "internal/coordinator/mirror": logic,
 

@@ -15,6 +15,8 @@ type intake struct {
 	now time.Duration
 	// shedding drops Media, to catch up.
 	shedding bool
+	// kept is the header of the last packet that the relay kept.
+	kept wire.Header
 }
 
 // begin takes the time just after a read, and how long its n datagrams had waited. It reports whether they are fresh.
@@ -38,11 +40,15 @@ func (in *intake) take(from relay.Peer, datagram []byte) {
 }
 
 func (in *intake) receive(from relay.Peer, packet []byte) (kept bool) {
-	if in.shedding && len(packet) > 0 && wire.Type(packet[0]) == wire.Media {
+	h, _ := wire.ParseHeader(packet) // first, as the relay stamps over it
+	if in.shedding && h.Type == wire.Media {
 		in.server.meter.drop(shed, 1)
 		return false
 	}
-	return in.server.relay.Receive(in.now, from, packet, in.out) == relay.Kept
+	if kept = in.server.relay.Receive(in.now, from, packet, in.out) == relay.Kept; kept {
+		in.kept = h
+	}
+	return kept
 }
 
 // A queue is overloaded once its packets have been late for overloadAfter, which is longer than a hiccup, and until they have not been for as long.

@@ -104,6 +104,14 @@ type hopKey struct {
 	port, from uint16
 }
 
+func (w *worker) hopKey(to relay.Peer) hopKey {
+	key := hopKey{to.Addr.Addr().As16(), to.Addr.Port(), w.server.config.Listen.Port()}
+	if to.Browser {
+		key.from = w.server.web.port
+	}
+	return key
+}
+
 type hop struct {
 	ring.Headers
 	expires, retry time.Duration
@@ -114,15 +122,11 @@ func (w *worker) headersFor(to relay.Peer) *ring.Headers {
 	if w.frames == nil {
 		return nil
 	}
-	s := w.server
-	key := hopKey{to.Addr.Addr().As16(), to.Addr.Port(), s.config.Listen.Port()}
-	if to.Browser {
-		key.from = s.web.port
-	}
+	key := w.hopKey(to)
 	h := w.hops.find(w.now, key)
 	if w.now >= h.retry {
 		h.retry = w.now + hopRetry
-		if seen, age, ok := s.kernel.Hop(key.from, to.Addr); ok && age < hopLife/2 {
+		if seen, age, ok := w.server.kernel.Hop(key.from, to.Addr); ok && age < hopLife/2 {
 			w.flush() // what went by the socket must not be overtaken
 			// Lives differ a little, or the hops of a crowd that came together would expire together.
 			h.Headers, h.expires = seen.Headers(), w.now+hopLife-age-time.Duration(key.port%512)*time.Millisecond
