@@ -67,6 +67,8 @@ func (s *sender) useAt(now leg.Seconds) leg.Rate {
 	return s.use * math.Exp(-min(now-s.arrived, longestGap)/useMemory)
 }
 
+func (s *sender) active(now leg.Seconds) bool { return s.use != 0 && now-s.arrived < lingers }
+
 func keyOf(by route.Path) route.Path {
 	if by.Relay != "" {
 		by.Far = route.Leg{}
@@ -183,17 +185,19 @@ func (d *Downlinks) Describe(at time.Duration, newest uint32, r *body.Report) {
 	var room [mostDownlinks]*downlink
 	for _, k := range d.lately(room[:0], r.For, newest) {
 		s := &k.senders[r.For]
+		k.Senders = 0
+		for i := range k.senders {
+			if k.senders[i].active(now) {
+				k.Senders++
+			}
+		}
 		m := k.Model()
 		whole := m.Level
 		if m.Limit > 0 {
 			whole = min(whole, m.Limit)
 		}
-		part := k.share(now, r.For, whole)
-		share := part * max(1-k.control/whole, 0.5)
+		share := k.share(now, r.For, whole) * max(1-k.control/whole, 0.5)
 		m.Last, m.Rate, m.Level, m.Usual, m.Limit = share*m.Last, share*m.Rate, share*m.Level, share*m.Usual, share*m.Limit
-		if part < 1 {
-			m = m.AtLeast(min(part*(k.Shown()-k.control), leg.LeastShare))
-		}
 		if m.Depth < leg.Guess().Depth { // it has overflowed, and the senders' frames may come all at once
 			m.Depth *= share
 		}
@@ -222,7 +226,7 @@ func (k *downlink) share(now leg.Seconds, of wire.Slot, rate leg.Rate) float64 {
 	var room [wire.MaxParties]float64
 	claims := room[:0]
 	for slot := range k.senders {
-		if s := &k.senders[slot]; wire.Slot(slot) != of && s.use != 0 && now-s.arrived < lingers {
+		if s := &k.senders[slot]; wire.Slot(slot) != of && s.active(now) {
 			s.claim = min(max(s.claim, headroom*s.useAt(now)/rate), 0.5)
 			claims = append(claims, s.claim)
 		}

@@ -105,7 +105,6 @@ events: [{at: 8s, do: `+fault+`, target: "relay-of:guest"}]
 func TestAGroupsSoundOutlastsTheFallOfADownlinkOverTCP(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	need.Fix(t, "T3g")
 	s := simtest.Load(t, `duration: 25s
 relays: [{id: a, region: eu, capacity: 10}, {id: b, region: eu, capacity: 10}]
 parties:
