@@ -7,10 +7,10 @@ import {codecOf, fits} from '../src/worker/video/size.js';
 
 const H264 = 1, VP8 = 2, AV1 = 4;
 
-function agreement() {
+function agreement(cores = 8) {
   const call = {others: H264 | VP8 | AV1}, all = ['av1', 'h264', 'vp8'];
   const endpoint = {decodable: () => call.others, call: (_, __, bits) => call.told = bits};
-  return [new Agreement(endpoint, all.map(codec => ({codec})), all), call];
+  return [new Agreement(endpoint, all.map(codec => ({codec})), all, cores), call];
 }
 
 test('a party sends the best codec that all the others decode', () => {
@@ -31,6 +31,11 @@ test('a slow device neither sends nor takes AV1, for twice as long each time', t
     t.mock.timers.tick(1);
     assert.deepEqual([ours.encoder.codec, call.told], ['av1', H264 | VP8 | AV1]);
   }
+});
+
+test('a device with two cores never tries AV1', () => {
+  const [ours, call] = agreement(2);
+  assert.deepEqual([ours.encoder.codec, call.told], ['h264', H264 | VP8]);
 });
 
 // Ten seconds through a model of an encoder, whose constants are not the control's. scene(tick) is {kbps, motion, detail}.

@@ -3,6 +3,7 @@ import assert from 'node:assert/strict';
 import {test} from 'node:test';
 import {Video} from '../src/worker/video/encode.js';
 import {now} from '../src/worker/endpoint.js';
+import {Layer} from '../src/worker/video/layer.js';
 
 // Shares a still screen for 30 s, through an encoder that takes cost(height) ms for each picture, one after another.
 // With lag, the screen moves, and its pictures are lag(ms) old as they come.
@@ -70,3 +71,23 @@ for (const held of [400, 4000]) {
     assert.deepEqual(new Set(share(t, () => 20, ms => ms > 5000 && ms < 5000 + held ? 400 : 0).heights), new Set([720]));
   });
 }
+
+// libvpx spends a second of its nominal bitrate before it heeds a fall, and takes each frame's share from when the frames end.
+test('an encoder that takes no new bitrate is told of a cliff at once, and has little to spend', () => {
+  const told = [];
+  let nominal, ended = 0;
+  Object.assign(globalThis, {VideoFrame: class {
+    constructor(_, times) { Object.assign(this, times); }
+    close() {}
+  }, VideoEncoder: class {
+    configure({bitrate}) { this.state = 'configured', nominal = bitrate / 1000; }
+    encode({timestamp, duration}) {
+      told.push(Math.round(nominal * (timestamp + duration - ended) * 30 / 1e6));
+      ended = timestamp + duration;
+    }
+  }});
+  const layer = new Layer({codec: 'vp8', obeys: false}, assert.fail), orders = [2500, 2500, 150, 150];
+  orders.forEach((kbps, number) => layer.encode({displayWidth: 320, displayHeight: 180}, {kbps, mostSide: 720}, number, assert.fail));
+  assert.deepEqual(told, orders);
+  assert.ok(nominal <= 150);
+});

@@ -105,7 +105,7 @@ func (c *call) serve(on *fabric.Node, h http.Handler) error {
 	})
 }
 
-// serveClient does as a static web server does that has each file in Brotli.
+// serveClient does as a static web server does that has each file in Brotli, and has browsers ask whether their copies are current.
 func (c *call) serveClient(w http.ResponseWriter, r *http.Request) {
 	name := filepath.Join(c.site, path.Clean("/"+r.URL.Path)+".br")
 	if file, err := os.Stat(name); err == nil {
@@ -113,5 +113,6 @@ func (c *call) serveClient(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", mime.TypeByExtension(path.Ext(r.URL.Path)))
 	w.Header().Set("Content-Encoding", "br")
+	w.Header().Set("Cache-Control", "no-cache")
 	http.ServeFile(w, r, name)
 }

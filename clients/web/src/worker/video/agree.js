@@ -6,6 +6,8 @@
 const BITS = {h264: 1, vp8: 2, av1: 4};
 // How long a device that was short of CPU does without AV1. It doubles each time, since to find that out again costs a few pictures.
 const FIRST_REST_MS = 60_000, LONGEST_REST_MS = 3_600_000;
+// A call in AV1 takes up to two cores, so a device with no more does not try.
+const LEAST_CORES = 3;
 
 export class Agreement {
   #endpoint;
@@ -19,10 +21,11 @@ export class Agreement {
    * @param {Kind[]} encoders Best first.
    * @param {Codec[]} decoders
    */
-  constructor(endpoint, encoders, decoders) {
+  constructor(endpoint, encoders, decoders, cores = navigator.hardwareConcurrency) {
     this.#endpoint = endpoint;
     this.#encoders = encoders;
     this.#decoders = decoders.reduce((bits, codec) => bits | BITS[codec], 0);
+    if (cores < LEAST_CORES) this.rest(Infinity);
     this.#announce();
   }
 
@@ -47,15 +50,16 @@ export class Agreement {
   }
 
   /** This device is short of CPU, so for a while it neither sends AV1 nor takes it. */
-  rest() {
+  rest(ms = this.#restMs) {
     if (this.#resting) return;
     this.#resting = true;
     this.#announce();
+    if (ms == Infinity) return;
     setTimeout(() => {
       this.#resting = false;
       this.#announce();
-    }, this.#restMs);
-    this.#restMs = Math.min(2 * this.#restMs, LONGEST_REST_MS);
+    }, ms);
+    this.#restMs = Math.min(2 * ms, LONGEST_REST_MS);
   }
 
   /** @param {number} bits */
