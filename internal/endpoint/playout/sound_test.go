@@ -25,4 +25,7 @@ func TestAnApplicationWithItsOwnBufferGetsSoundAsSoonAsItIsInOrder(t *testing.T)
 	if want := [...]time.Duration{30 * ms, 50 * ms, 110 * ms, 110 * ms, 111 * ms, 130 * ms}; read != want {
 		t.Errorf("frames were read at %v, want %v", read, want)
 	}
+	if s.pace.tardy > firstLeeway {
+		t.Errorf("a wait for a missing frame was taken for a reader that is %v late", s.pace.tardy)
+	}
 }
