@@ -57,6 +57,10 @@ test('the delay keeps still while a frame in each second comes 50 ms late', t =>
   near(Math.max(...settled), Math.min(...settled), 4);
 });
 
+test("a call's first frames, which are old, do not set its delay", t => {
+  near(listen(t, 5, number => Math.max(350 - 5 * number, 50)).delays.get(230), 65, 45);
+});
+
 test('after a stall speech catches up, at its own pitch, with no click and no frame dropped', t => {
   const {delays, between} = listen(t, 5, number => number == 100 ? 250 : 50);
   assert.ok(delays.get(100) >= 250);

@@ -4,6 +4,8 @@
 const HEADROOM_MS = 15, SPARE_MS = 35;
 // Recent is so many spells. The worst STALLS of them are left out once they are over, since one stall does not foretell another.
 const SPELL_MS = 500, SPELLS = 20, STALLS = 1;
+// A call's first frames waited for it to be set up, so what they need is soon forgotten.
+const SETTLE_MS = 2000;
 
 export class Delay {
   ms = 0;
@@ -11,16 +13,18 @@ export class Delay {
   /** The most that was needed in each spell, the newest first. @type {number[]} */
   #peaks = [];
   #until = -Infinity;
+  #settled = Infinity;
 
   /**
    * @param {number} now
    * @param {number} need The least delay at which a frame that has just come would play in time.
    */
   note(now, need) {
+    this.#settled = Math.min(this.#settled, now + SETTLE_MS);
     if (now >= this.#until) {
       const usual = this.#peaks.toSorted((a, b) => b - a)[STALLS] ?? 0, recent = Math.max(usual, this.#peaks[0] ?? 0);
       if (this.ms > recent + SPARE_MS) this.ms = recent + HEADROOM_MS;
-      this.#peaks = [need, ...this.#peaks.slice(0, SPELLS - 1)];
+      this.#peaks = now < this.#settled ? [need] : [need, ...this.#peaks.slice(0, SPELLS - 1)];
       this.#until = now + SPELL_MS;
     }
     this.#peaks[0] = Math.max(this.#peaks[0], need);
