@@ -34,7 +34,7 @@ function listen(t, seconds, ageOf, {sound = tone(VOICE_HZ), music = false, pictu
   processor.port.onmessage({ports: [worker]});
   for (let at = 0, number = 0; at < heard.length; at += QUANTUM, time += 1000 * QUANTUM / CARD_RATE) {
     for (let age; (age = time - began - 20 * number) >= (ageOf(number) ?? 0); number++) {
-      if (ageOf(number)) player.take({number, at: now(), age, captured: now() - age, data: Uint8Array.of(music ? 0xf8 : 0x78)});
+      if (ageOf(number)) player.take({number, at: now(), age, captured: now() - age, data: new Uint8Array(music ? 160 : 80).fill(music ? 0xf8 : 0x78)});
     }
     processor.process([[]], [[heard.subarray(at, at + QUANTUM)]]);
   }
@@ -100,10 +100,16 @@ test('sound waits for a picture that is far behind, and tells the picture its tr
 });
 
 test('music has no period cut or repeated, and no gap filled', t => {
-  const {delays, between} = listen(t, 6, number => number == 100 ? 250 : 50, {music: true});
-  assert.equal(decibels(between(2.08, 2.24)), -Infinity);
+  const {delays, between} = listen(t, 6, number => number == 100 ? 130 : 50, {music: true});
+  assert.equal(decibels(between(2.08, 2.13)), -Infinity);
   near(delays.get(280), delays.get(100) - 7, 6);
   near(pitch(between(2.4, 6)), VOICE_HZ, 0.4);
+});
+
+test('music that is far behind skips once', t => {
+  const {delays} = listen(t, 6, number => number == 100 ? 300 : 50, {music: true});
+  near(delays.get(280), 65, 45);
+  assert.equal([...delays.keys()].filter(number => number && !delays.has(number - 1)).length, 1);
 });
 
 test('sound is flat from 30 Hz to 16 kHz, to and from a card with a rate of its own', t => {
