@@ -4,6 +4,7 @@ package kernel
 
 import (
 	"errors"
+	"net"
 
 	"github.com/harborline/harborline/internal/relay"
 )
@@ -14,8 +15,8 @@ type Forwarder struct{ relay.Offload }
 // Attach always fails.
 func Attach(Config) (*Forwarder, error) { return nil, errors.New("eBPF needs Linux") }
 
-func (*Forwarder) Interfaces() []string { return nil }
-func (*Forwarder) Renew()               {}
-func (*Forwarder) CaughtUp(int)         {}
-func (*Forwarder) Counts() Counts       { return Counts{} }
-func (*Forwarder) Close()               {}
+func (*Forwarder) Interfaces() []net.Interface { return nil }
+func (*Forwarder) Renew()                      {}
+func (*Forwarder) CaughtUp(int)                {}
+func (*Forwarder) Counts() Counts              { return Counts{} }
+func (*Forwarder) Close()                      {}

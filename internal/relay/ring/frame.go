@@ -1,20 +1,22 @@
-// Package ring moves UDP datagrams through Linux's packet sockets, so that none crosses the kernel's IP and UDP layers.
+// Package ring moves UDP datagrams through memory that it shares with Linux, so that none crosses the kernel's IP and UDP layers: in by a packet socket, and out by AF_XDP.
+//
 // Package kernel's program chooses which come this way, and learns the next hops. It needs CAP_NET_RAW.
 package ring
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"net/netip"
 )
 
-// The sizes of the headers. The first is struct virtio_net_hdr, which asks the network card, or else the kernel, to finish the UDP checksum.
-const offloadSize, ethernetSize, ipv4Size, ipv6Size, udpSize = 10, 14, 20, 40, 8
+// The sizes of the headers.
+const ethernetSize, ipv4Size, ipv6Size, udpSize = 14, 20, 40, 8
 
 const (
 	typeIPv4, typeIPv6 = 0x0800, 0x86dd
 	protocolUDP, ttl   = 17, 64
 	dontFragment       = 0x4000
-	needsChecksum      = 1
 )
 
 var be = binary.BigEndian
@@ -29,17 +31,16 @@ type Hop struct {
 
 // Headers are all that goes before a datagram by one hop, but for lengths and checksums.
 type Headers struct {
-	bytes [offloadSize + ethernetSize + ipv6Size + udpSize]byte
+	bytes [ethernetSize + ipv6Size + udpSize]byte
 	size  uint16
 	// addresses is their part of both checksums.
 	addresses uint16
-	device    uint32
 }
 
 // Headers prepares them. The hop's addresses must be of one family.
 func (h Hop) Headers() Headers {
-	p := Headers{device: h.Device}
-	b := append(p.bytes[:offloadSize], h.Ethernet[:]...)
+	var p Headers
+	b := append(p.bytes[:0], h.Ethernet[:]...)
 	if h.To.Addr().Is4() {
 		b = append(be.AppendUint16(b, typeIPv4), 0x45, 0, 0, 0, 0, 0, dontFragment>>8, 0, ttl, protocolUDP, 0, 0)
 	} else {
@@ -48,39 +49,44 @@ func (h Hop) Headers() Headers {
 	start := len(b)
 	b, _ = h.From.Addr().AppendBinary(b)
 	b, _ = h.To.Addr().AppendBinary(b)
-	var sum uint32
-	for i := start; i < len(b); i += 2 {
-		sum += uint32(be.Uint16(b[i:]))
-	}
-	const checksumAt = 6
-	b[0] = needsChecksum
-	binary.NativeEndian.PutUint16(b[6:], uint16(len(b)-offloadSize))
-	binary.NativeEndian.PutUint16(b[8:], checksumAt)
-	p.size, p.addresses = uint16(len(b)+udpSize), fold(sum)
+	p.size, p.addresses = uint16(len(b)+udpSize), sum(0, b[start:])
 	be.AppendUint16(be.AppendUint16(b, h.From.Port()), h.To.Port())
 	return p
 }
 
-// Size is the room that they take.
-func (p *Headers) Size() int { return int(p.size) }
-
-// Put writes them at the start of a frame that ends with its datagram.
-func (p *Headers) Put(frame []byte) {
+// put writes them at the start of a frame that ends with its datagram.
+func (p *Headers) put(frame []byte) {
 	copy(frame, p.bytes[:p.size])
-	ip, udp := frame[offloadSize+ethernetSize:], frame[p.size-udpSize:]
+	ip, udp := frame[ethernetSize:], frame[p.size-udpSize:]
 	be.PutUint16(udp[4:], uint16(len(udp)))
-	be.PutUint16(udp[6:], fold(uint32(p.addresses)+protocolUDP+uint32(len(udp))))
+	be.PutUint16(udp[6:], cmp.Or(^sum(uint32(p.addresses)+protocolUDP+uint32(len(udp)), udp), 0xffff)) // 0 would mean that there is none
 	if len(ip)-len(udp) == ipv6Size {
 		be.PutUint16(ip[4:], uint16(len(udp)))
 		return
 	}
 	be.PutUint16(ip[2:], uint16(len(ip)))
-	be.PutUint16(ip[10:], ^fold(uint32(p.addresses)+0x4500+dontFragment+ttl<<8+protocolUDP+uint32(len(ip))))
+	be.PutUint16(ip[10:], ^sum(uint32(p.addresses)+0x4500+dontFragment+ttl<<8+protocolUDP+uint32(len(ip)), nil))
 }
 
-func fold(sum uint32) uint16 {
-	sum = sum>>16 + sum&0xffff
-	return uint16(sum + sum>>16)
+// sum adds bytes to a ones' complement sum (RFC 1071).
+func sum(start uint32, b []byte) uint16 {
+	le := binary.LittleEndian // the order of bytes only swaps those of the result
+	total, carry := uint64(bits.ReverseBytes32(start)), uint64(0)
+	for ; len(b) >= 32; b = b[32:] {
+		total, carry = bits.Add64(total, le.Uint64(b), 0)
+		total, carry = bits.Add64(total, le.Uint64(b[8:]), carry)
+		total, carry = bits.Add64(total, le.Uint64(b[16:]), carry)
+		total, carry = bits.Add64(total, le.Uint64(b[24:]), carry)
+		total, _ = bits.Add64(total, 0, carry)
+	}
+	total = total>>32 + total&0xffffffff
+	for i, c := range b {
+		total += uint64(c) << (i % 2 * 8)
+	}
+	for total > 0xffff {
+		total = total>>16 + total&0xffff
+	}
+	return bits.ReverseBytes16(uint16(total))
 }
 
 // parse reads an IP packet that the program has found to be plain UDP. It checks no checksum, as envelopes and sealed packets have tags.

@@ -16,7 +16,7 @@ func onesSum(b []byte) (sum uint32) {
 
 func FuzzFramesAreReadAsTheyWereWritten(f *testing.F) {
 	f.Add([]byte("fromdest"), []byte("odd"))
-	f.Add(bytes.Repeat([]byte{0xfe}, 32), make([]byte, 1168))
+	f.Add(bytes.Repeat([]byte{0xfe}, 32), bytes.Repeat([]byte{0xff}, 1168))
 	f.Fuzz(func(t *testing.T, addresses, datagram []byte) {
 		parse(datagram)
 		from, ok := netip.AddrFromSlice(addresses[:len(addresses)/2])
@@ -26,17 +26,17 @@ func FuzzFramesAreReadAsTheyWereWritten(f *testing.F) {
 		}
 		hop := Hop{From: netip.AddrPortFrom(from, 443), To: netip.AddrPortFrom(to, 50000)}
 		h := hop.Headers()
-		frame := append(make([]byte, h.Size()), datagram...)
-		h.Put(frame)
-		ip, udp := frame[offloadSize+ethernetSize:], frame[h.Size()-udpSize:]
+		frame := append(make([]byte, h.size), datagram...)
+		h.put(frame)
+		ip, udp := frame[ethernetSize:], frame[h.size-udpSize:]
 		if source, port, got := parse(ip); source != hop.From || port != 50000 || !bytes.Equal(got, datagram) {
 			t.Errorf("it came from %v to port %d, as % x", source, port, got)
 		}
 		if from.Is4() && onesSum(ip[:ipv4Size]) != 0 {
 			t.Errorf("% x has a bad checksum", ip[:ipv4Size])
 		}
-		if onesSum(udp[6:8]) != onesSum(slices.Concat(addresses, []byte{0, protocolUDP}, udp[4:6])) {
-			t.Errorf("% x does not have its pseudo-header's sum", udp[:udpSize])
+		if be.Uint16(udp[6:]) == 0 || onesSum(slices.Concat(addresses, []byte{0, protocolUDP}, udp[4:6], udp)) != 0 {
+			t.Errorf("% x has a bad checksum", udp[:udpSize])
 		}
 	})
 }

@@ -39,8 +39,6 @@ func (b *batch) init(fd int) {
 type outbox struct {
 	batch
 	hand *hand
-	// payloads are the packets' sizes, without any headers of a frame.
-	payloads [batchSize]uint16
 }
 
 func newOutbox(fd int, h *hand) *outbox {
@@ -53,8 +51,7 @@ func newOutbox(fd int, h *hand) *outbox {
 func (out *outbox) room() ([]byte, *sockaddr) { return out.packets[out.n][:0], &out.names[out.n] }
 
 // add takes what was appended to room.
-func (out *outbox) add(packet []byte, payload int) {
-	out.payloads[out.n] = uint16(payload)
+func (out *outbox) add(packet []byte) {
 	out.vectors[out.n].SetLen(len(packet))
 	if out.n++; out.n == batchSize {
 		out.flush()
@@ -72,8 +69,8 @@ func (out *outbox) flush() {
 			break
 		}
 		sent, err := mmsg.Send(out.fd, batch)
-		for _, size := range out.payloads[out.n-len(batch):][:sent] {
-			packets, bytes = packets+1, bytes+int(size)
+		for _, h := range batch[:sent] {
+			packets, bytes = packets+1, bytes+int(h.Len)
 		}
 		if errors.Is(err, unix.EAGAIN) {
 			break

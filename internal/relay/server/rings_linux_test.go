@@ -153,7 +153,25 @@ func TestForwardingEnvelopesAllocatesNothing(t *testing.T) {
 	for range 5 {
 		least = min(least, testing.AllocsPerRun(2, func() { w.handle(heaps[0], batchSize, time.Now()); heaps = heaps[1:] }))
 	}
-	if least > 0 || w.browsers.payloads[0] == 0 {
-		t.Errorf("a batch took %v allocations, and its last envelope had %d bytes", least, w.browsers.payloads[0])
+	if least > 0 || w.browsers.packets[0][0] == 0 {
+		t.Errorf("a batch took %v allocations, or sealed nothing", least)
+	}
+}
+
+func TestBrowsersPacketsObeyAnUplinkThatTheOperatorShapes(t *testing.T) {
+	need.Root(t)
+	t.Parallel()
+	r := routedRig(t, Kernel)
+	r.narrowUplink()
+	r.start()
+	a, b := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1)
+	r.eventually("the shaper to drop 200", func() bool {
+		for range 5 {
+			a.send(a.packet(wire.Media, 1000, b.lane.Mask()))
+		}
+		return r.server.totals().unsent > 200 || len(b.sealed) > 2000
+	})
+	if len(b.sealed) > 2000 {
+		t.Error("the packets passed the shaper by")
 	}
 }

@@ -55,7 +55,7 @@ func (w world) connect(i int) error {
 	parties := []*net.IPNet{ip("198.19.%d.9/32"), ip("2001:db8:f%d::9/128")}
 	return errors.Join(w.relay(func() error {
 		return errors.Join(
-			netlink.LinkAdd(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: name}, PeerName: name, PeerNamespace: netlink.NsFd(side.Fd())}),
+			netlink.LinkAdd(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: name, NumRxQueues: 3, NumTxQueues: 3}, PeerName: name, PeerNamespace: netlink.NsFd(side.Fd())}),
 			bringUp(name, near), plumb.SetFeature(name, unix.ETHTOOL_STXCSUM, 0))
 	}), w.sides[i](func() error {
 		return errors.Join(bringUp(name, append(parties, gateway...)), plumb.SetFeature(name, unix.ETHTOOL_STXCSUM, uint32(i)),
