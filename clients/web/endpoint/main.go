@@ -156,31 +156,8 @@ func read(now float64) bool {
 	}
 	f, ok := party.Read(duration(now))
 	if ok {
-		hostFrame(f.From, f.Path, uint32(f.Kind), uint32(f.Stay), f.Number, uint32(f.Layer), f.Key, f.DecodeOnly,
+		hostFrame(source(f), f.Path, uint32(f.Kind), uint32(f.Stay), f.Number, uint32(f.Layer), f.Key, f.DecodeOnly,
 			millis(f.Age), unsafe.Pointer(unsafe.SliceData(f.Data)), uint32(len(f.Data)))
 	}
 	return ok
 }
-
-//go:wasmexport orders
-func orders(now float64) {
-	for _, o := range party.Orders(duration(now)) {
-		hostOrder(uint32(o.Layer), o.Kbps, o.Key)
-	}
-}
-
-// encoded adds a layer to the tick that writeVideo will write.
-//
-//go:wasmexport encoded
-func encoded(layer uint32, key bool, ref uint32) {
-	encodings = append(encodings, frame.Encoding{Layer: int(layer), Key: key, Ref: ref, Data: slices.Clone(input)})
-}
-
-//go:wasmexport writeVideo
-func writeVideo(now, captured float64) {
-	party.WriteVideo(duration(now), duration(captured), encodings)
-	encodings = encodings[:0]
-}
-
-//go:wasmexport writeAudio
-func writeAudio(now, captured float64) { party.WriteAudio(duration(now), duration(captured), input) }

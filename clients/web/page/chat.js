@@ -24,7 +24,7 @@ export class Chat {
   constructor(call, changed) {
     this.#call = call;
     this.#changed = changed;
-    call.addEventListener('message', ({detail: {from, text}}) => this.#add(from, text));
+    call.addEventListener('message', ({detail: {from, text}}) => this.#add(call.parties.get(from)?.displayName ?? from, text));
     call.addEventListener('missed', ({detail: {from, messages}}) => this.#add(from, element('i', {}, CHAT.missed(messages))));
     call.addEventListener('undelivered', ({detail: {to, messages}}) => this.#warn(to, messages));
     this.#input.oninput = () => this.#refuse(this.#excess());

@@ -45,13 +45,13 @@ export class Device extends Input {
   }
 }
 
-/** Fills the three lists, and hides any that offers no choice at all. */
+/** Fills the lists, and hides any that offers no choice at all. */
 export async function listDevices() {
   const all = await navigator.mediaDevices.enumerateDevices();
-  for (const kind of ['videoinput', 'audioinput', 'audiooutput']) {
-    const select = $(kind, HTMLSelectElement), chosen = select.value;
+  for (const id of ['videoinput', 'audioinput', 'audiooutput', 'second-videoinput', 'second-audioinput']) {
+    const select = $(id, HTMLSelectElement), chosen = select.value, kind = id.replace('second-', '');
     const devices = all.filter(device => device.kind == kind && device.deviceId);
-    select.replaceChildren(...devices.map(({label, deviceId}, i) => new Option(label || `Device ${i + 1}`, deviceId, false, deviceId == chosen)));
+    select.replaceChildren(...kind == id ? [] : [new Option('Nothing', '')], ...devices.map(({label, deviceId}, i) => new Option(label || `Device ${i + 1}`, deviceId, false, deviceId == chosen)));
     select.closest('label')?.toggleAttribute('hidden', !devices.length || kind == 'audiooutput' && !AudioContext.prototype.setSinkId);
   }
 }

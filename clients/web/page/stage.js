@@ -1,10 +1,12 @@
-// The pictures: a tile for each party, one of which may be enlarged.
+// The pictures: a tile for each party and each of their other pictures, one of which may be enlarged.
 import {$, element, setText} from './dom.js';
 
 /** @typedef {import('../src/index.js').Party} Party */
-/** @typedef {Pick<Party, 'name' | 'muted' | 'cameraOff' | 'screen' | 'reachable' | 'frozen' | 'speaking'>} Shown */
+/** @typedef {Pick<Party, 'displayName' | 'muted' | 'cameraOff' | 'screen' | 'reachable' | 'frozen' | 'speaking'>} Shown */
 
-/** @type {Map<Party, Tile>} */
+const PLAIN = {muted: false, cameraOff: false, screen: false, reachable: true, frozen: false, speaking: false};
+
+/** @type {Map<object, Tile>} */
 const tiles = new Map();
 /** @type {Tile | undefined} */
 let enlarged;
@@ -26,7 +28,7 @@ class Tile {
 
   /** @param {Shown} party */
   draw(party) {
-    const {name, muted, screen, speaking} = party, cover = coverOf(party);
+    const {displayName: name, muted, screen, speaking} = party, cover = coverOf(party);
     for (const [mark, on] of Object.entries({muted, screen, speaking, covered: !!cover})) this.figure.classList.toggle(mark, on);
     setText(this.#cover, cover);
     setText(this.#caption, muted ? `Muted · ${name}` : name);
@@ -77,26 +79,49 @@ export function preview(track) {
 }
 
 /**
+ * What there is to show, each under its own key.
+ * @type {(parties: Party[], me: Shown, second: MediaStreamTrack | null) => Generator<[object, {shown: Shown, picture(): HTMLElement}]>}
+ */
+function* pictures(parties, me, second) {
+  for (const party of parties) {
+    yield [party, {shown: party, picture: () => party.video}];
+    for (const {name, content, frozen, video} of party.tracks.values()) {
+      const shown = {...PLAIN, displayName: `${party.displayName}: ${name.replaceAll('-', ' ')}`, screen: content == 'detail', reachable: party.reachable, frozen};
+      if (video) yield [video, {shown, picture: () => video}];
+    }
+  }
+  if (!second) return;
+  const picture = () => element('video', {muted: true, autoplay: true, playsInline: true, srcObject: new MediaStream([second])});
+  yield [second, {shown: {...PLAIN, displayName: `${me.displayName}: second camera`}, picture}];
+}
+
+/** @param {Shown & Partial<Pick<Party, 'tracks'>>} party */
+function rosterLine({displayName: name, muted, cameraOff, screen, reachable, tracks}) {
+  const notes = [muted && 'muted', cameraOff && 'camera off', (screen || tracks?.size) && 'sharing', !reachable && 'connection lost'].filter(Boolean);
+  return element('li', {}, element('bdi', {}, name), element('small', {}, notes.length ? ` ${notes.join(', ')}` : ''));
+}
+
+/**
  * @param {Shown} me
  * @param {ReadonlyMap<string, Party>} parties
+ * @param {MediaStreamTrack | null} second One's own second camera.
  */
-export function drawStage(me, parties) {
+export function drawStage(me, parties, second) {
   self.draw(me);
-  for (const [party, tile] of tiles) {
-    if (parties.get(party.name) == party) continue;
+  const wanted = new Map(pictures([...parties.values()], me, second));
+  for (const [key, tile] of tiles) {
+    if (wanted.has(key)) continue;
     if (tile == enlarged) enlarge(undefined);
     tile.figure.remove();
-    tiles.delete(party);
+    tiles.delete(key);
   }
-  for (const party of parties.values()) {
-    if (!tiles.has(party)) {
-      Object.assign(party.video, {role: 'img', ariaLabel: `Video from ${party.name}`});
-      tiles.set(party, new Tile($('others').appendChild(element('figure', {className: 'tile'}, party.video))));
+  for (const [key, {shown, picture}] of wanted) {
+    if (!tiles.has(key)) {
+      const labelled = Object.assign(picture(), {role: 'img', ariaLabel: `Video from ${shown.displayName}`});
+      tiles.set(key, new Tile($('others').appendChild(element('figure', {className: 'tile'}, labelled))));
     }
-    tiles.get(party)?.draw(party);
+    tiles.get(key)?.draw(shown);
   }
-  $('roster').replaceChildren(...[me, ...parties.values()].map(({name, muted, cameraOff, screen, reachable}) => {
-    const notes = [muted && 'muted', cameraOff && 'camera off', screen && 'sharing', !reachable && 'connection lost'].filter(Boolean);
-    return element('li', {}, element('bdi', {}, name), element('small', {}, notes.length ? ` ${notes.join(', ')}` : ''));
-  }));
+  $('stage').style.setProperty('--beside', String(Math.max(tiles.size, 3)));
+  $('roster').replaceChildren(...[me, ...parties.values()].map(rosterLine));
 }

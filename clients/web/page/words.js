@@ -76,6 +76,7 @@ export const STATUS = {
   alone: (/** @type {string[]} */ names) => `${list(names)} left the call. You are the only one here now.`,
   replaced: (/** @type {MediaStreamTrack | null} */ track) => `Your ${track?.kind == 'audio' ? 'microphone' : 'camera'} has gone. Now using ${track?.label || 'another'}.`,
   taken: 'Nobody can hear you: your microphone is switched off, or something else is using it.',
+  unsent: 'That device could not be opened. Another program may be using it.',
   unshared: 'Your screen is not being shared. If you meant to share it, this device’s settings may have to allow that.',
   noSpeaker: 'That loudspeaker could not be used.',
   saving: 'One moment: keep this page open while the call’s report is saved.',
@@ -99,6 +100,7 @@ const CAUSES = {
   'random loss': 'the network is losing data',
   'late feedback': 'the connection keeps stalling',
   'uncertain': 'the connection is unsteady',
+  'limit': 'a limit on data is set',
   'sharing': 'something else is using the connection',
 };
 // Under this the picture is visibly soft.

@@ -1,11 +1,17 @@
-// Someone else in the call. ../index.d.ts documents this.
+// Someone else in the call, and their tracks. ../index.d.ts documents this.
 
-export class Party {
-  video = document.createElement('canvas');
-  muted = false;
-  cameraOff = false;
-  screen = false;
-  reachable = true;
+/**
+ * What a Call lends. It knows a track as "party/track".
+ * @typedef {object} Host
+ * @property {(what: string, fields: object, transfer?: Transferable[]) => void} tell Its Worker.
+ * @property {import('./sound.js').Sound['voice']} voice
+ */
+
+// The endpoint takes no more for a picture.
+const MOST_KBPS = 2500;
+
+/** A picture, a sound or both. */
+class Source {
   frozen = true;
   speaking = false;
 
@@ -13,16 +19,20 @@ export class Party {
   #volume = 1;
 
   /**
-   * @param {string} name
-   * @param {ReturnType<import('./sound.js').Sound['voice']>} voice
+   * @param {Host} host
+   * @param {string} from
+   * @param {string[]} kinds
    */
-  constructor(name, voice) {
-    this.name = name;
-    this.#voice = voice;
+  constructor(host, from, kinds) {
+    if (kinds.includes('audio')) this.#voice = host.voice(from);
+    if (!kinds.includes('video')) return;
+    this.video = document.createElement('canvas');
+    const canvas = this.video.transferControlToOffscreen();
+    host.tell('canvas', {from, canvas}, [canvas]);
   }
 
   get audio() {
-    return this.#voice.track();
+    return this.#voice?.track();
   }
 
   get volume() {
@@ -31,6 +41,78 @@ export class Party {
 
   set volume(volume) {
     if (!(volume >= 0 && volume <= 1)) throw new RangeError('a volume is from 0 to 1');
-    this.#voice.volume.value = this.#volume = Number(volume);
+    this.#volume = Number(volume);
+    if (this.#voice) this.#voice.volume.value = this.#volume;
+  }
+
+  release() {
+    this.#voice?.release();
+  }
+}
+
+class Track extends Source {
+  #party;
+
+  /**
+   * @param {Host} host
+   * @param {Party} party
+   * @param {{name: string, content: string}} published
+   */
+  constructor(host, party, {name, content}) {
+    super(host, `${party.name}/${name}`, [['speech', 'music'].includes(content) ? 'audio' : 'video']);
+    this.name = name;
+    this.content = content;
+    this.#party = party;
+  }
+
+  /** @param {boolean | {kbps?: number}} [want] */
+  want(want) {
+    if (this.#party.tracks.get(this.name) == this) this.#party.want(this.name, want);
+  }
+}
+
+export class Party extends Source {
+  muted = false;
+  cameraOff = false;
+  screen = false;
+  reachable = true;
+  /** @type {Map<string, Track>} */
+  tracks = new Map();
+
+  #host;
+
+  /**
+   * @param {Host} host
+   * @param {{Party: string, Name?: string, Role?: string}} joined
+   */
+  constructor(host, {Party: name, Name = name, Role = ''}) {
+    super(host, name, ['audio', 'video']);
+    this.name = name;
+    this.displayName = Name;
+    this.role = Role;
+    this.#host = host;
+  }
+
+  /** @type {(name: string, want?: boolean | {kbps?: number}) => void} */
+  want(name, want = true) {
+    const {kbps = 0} = Object(want);
+    if (!['camera', 'microphone', ...this.tracks.keys()].includes(name)) throw new RangeError(`${this.name} has no track ${name}`);
+    if (!(kbps >= 0)) throw new RangeError('kbps must be a number that is not negative');
+    this.#host.tell('want', {from: `${this.name}/${name}`, on: !!want, kbps: Math.min(Math.ceil(kbps), MOST_KBPS)});
+  }
+
+  /** @param {{name: string, content: string, closed: boolean}} change */
+  changeTrack({name, content, closed}) {
+    this.tracks.get(name)?.want(false); // so that the next of its name is not sent unasked
+    this.tracks.get(name)?.release();
+    if (closed) this.tracks.delete(name);
+    else this.tracks.set(name, new Track(this.#host, this, {name, content}));
+  }
+
+  /** @override */
+  release() {
+    super.release();
+    this.tracks.forEach(track => track.release());
+    this.tracks.clear();
   }
 }

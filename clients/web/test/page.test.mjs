@@ -74,13 +74,14 @@ test('a shared screen is shown at 720p, even while it does not change', async t 
     return stream;
   });
   await press(tech, 'Share screen');
-  await sees(clinic, 'tech');
+  await sees(clinic, 'tech: screen');
   await clinic.waitForTimeout(3000); // longer than a picture may stand still
-  await sees(clinic, 'tech');
-  assert.deepEqual(await clinic.locator('canvas').evaluate(({width, height}) => [width, height]), [1280, 720]);
+  await sees(clinic, 'tech: screen');
+  assert.deepEqual(await clinic.locator('.enlarged canvas').evaluate(({width, height}) => [width, height]), [1280, 720]);
   await press(clinic, 'Messages');
   await says(clinic, 'sharing');
   await press(tech, 'Stop sharing');
+  await clinic.getByText('tech: screen').waitFor({state: 'detached'});
   await says(clinic.locator('#others'), 'Camera is off');
 });
 

@@ -9,3 +9,5 @@ await call.join().catch(error => error instanceof CallError && error.reason == '
 const reports: (Report | null)[] = [await call.hangup(), ...await resubmit()];
 // @ts-expect-error: the roster is the call's to change
 call.parties.clear();
+call.addEventListener('track', ({detail: {track}}) => track.want({kbps: track.video?.width}));
+call.publish(new MediaStreamTrack(), {name: 'chest', content: 'music'}).then(publication => publication.close());

@@ -35,7 +35,7 @@ export class Audio {
   #failed;
 
   /**
-   * @param {Endpoint} endpoint
+   * @param {Pick<Endpoint, 'call'>} endpoint
    * @param {Record} [record]
    * @param {(why: string) => void} [failed] Told for as long as no encoder works.
    */

@@ -19,6 +19,7 @@ export class AudioPlayer {
 
   #from;
   #host;
+  #timer;
   #pictureAge;
   /** @type {AudioDecoder | undefined} */
   #decoder;
@@ -44,7 +45,7 @@ export class AudioPlayer {
     this.#from = from;
     this.#host = host;
     this.#pictureAge = pictureAge;
-    setInterval(() => this.#noteSpeaking(), PAUSE_MS / 2);
+    this.#timer = setInterval(() => this.#noteSpeaking(), PAUSE_MS / 2);
   }
 
   /** How long after its capture sound leaves the loudspeaker, or 0 while there is none. */
@@ -91,6 +92,10 @@ export class AudioPlayer {
   /** The page has a new Party, which has not been told that it speaks. */
   listed() {
     this.#speaking = false;
+  }
+
+  stop() {
+    clearInterval(this.#timer);
   }
 
   reset() {

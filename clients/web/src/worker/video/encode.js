@@ -102,6 +102,8 @@ export class Video {
     this.take = picture => picture.close();
     this.#ticks.forEach(tick => tick.awaited = 0);
     this.#write();
+    this.#change();
+    this.#last?.close();
   }
 
   /** @type {(picture: VideoFrame | null, captured: number) => void} */

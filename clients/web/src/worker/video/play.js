@@ -25,6 +25,7 @@ export class VideoPlayer {
 
   #from;
   #host;
+  #timer;
   #soundDelay;
   /** @type {Decoder[]} */
   #layers = [];
@@ -52,7 +53,7 @@ export class VideoPlayer {
     this.#from = from;
     this.#host = host;
     this.#soundDelay = soundDelay;
-    setInterval(() => this.#noteFrozen(), CHECK_MS);
+    this.#timer = setInterval(() => this.#noteFrozen(), CHECK_MS);
   }
 
   /** @param {OffscreenCanvas} canvas */
@@ -79,6 +80,10 @@ export class VideoPlayer {
       this.#asked = now();
       this.#host.endpoint.call('askForKey', this.#from);
     }
+  }
+
+  stop() {
+    clearInterval(this.#timer);
   }
 
   reset() {
