@@ -34,7 +34,7 @@ function listen(t, seconds, ageOf, {sound = tone(VOICE_HZ), music = false, pictu
   processor.port.onmessage({ports: [worker]});
   for (let at = 0, number = 0; at < heard.length; at += QUANTUM, time += 1000 * QUANTUM / CARD_RATE) {
     for (let age; (age = time - began - 20 * number) >= (ageOf(number) ?? 0); number++) {
-      if (ageOf(number)) player.take({number, at: now(), age, captured: now() - age, data: new Uint8Array(music ? 160 : 80).fill(music ? 0xf8 : 0x78)});
+      if (ageOf(number)) player.take({number, at: now(), age, captured: now() - age, data: new Uint8Array(music ? 160 : 80).fill(0xf8)});
     }
     processor.process([[]], [[heard.subarray(at, at + QUANTUM)]]);
   }

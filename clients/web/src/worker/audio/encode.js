@@ -10,10 +10,10 @@ const SPEECH = {bitrate: 32000, opus: {frameDuration: 20000, application: 'voip'
 const MUSIC = {bitrate: 64000, opus: {frameDuration: 20000, application: 'lowdelay', signal: 'music', complexity: 10}};
 
 /**
- * Whether a packet is in the mode for music (RFC 6716, section 3.1).
+ * Whether a packet is in the mode for music (RFC 6716, section 3.1), at 48 kbit/s or more. Firefox turns to that mode for a mere hum.
  * @param {Uint8Array} packet
  */
-export const isMusic = packet => packet[0] >= 0x80;
+export const isMusic = packet => packet[0] >= 0x80 && packet.length >= 120;
 
 // Blocks of sound that an encoder may hold. A card with a large buffer gives it twenty at once.
 const MOST_BLOCKS = 25;
