@@ -12,6 +12,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,16 @@ type App struct {
 	ReadEvery                       time.Duration
 	KeysOnly, Voice, ReceiveOnly    bool
 	Phone                           bool // it goes by the phones' facade
+	Publishes, Wants                bool // tracks
+}
+
+func (a App) payload(size int) []byte {
+	b := make([]byte, max(size, 16))
+	for i := 0; i+8 <= len(b); i += 8 {
+		binary.LittleEndian.PutUint64(b[i:], rand.Uint64())
+	}
+	binary.BigEndian.PutUint32(b, a.Run)
+	return b
 }
 
 // party is one stay of one party. It obeys lines on standard input: "hangup MS", "close", "nap MS" and "send".
@@ -73,7 +84,7 @@ func party(spec string) {
 			if f.Key || f.Kind == harborline.Audio {
 				ref = -1
 			}
-			r.at(micros(f.At), "play", f.From, run, f.Stay, int(f.Kind), f.Number, f.Layer, ref, crc32.ChecksumIEEE(f.Data), bit(f.DecodeOnly), f.Path, back, f.Age.Microseconds(), len(f.Data))
+			r.at(micros(f.At), "play", f.From, run, f.Stay, streamOf(f.Kind, f.Track), f.Number, f.Layer, ref, crc32.ChecksumIEEE(f.Data), bit(f.DecodeOnly), f.Path, back, f.Age.Microseconds(), len(f.Data))
 		}
 	})
 	listeners.Go(func() {
@@ -81,7 +92,7 @@ func party(spec string) {
 			t := micros(at)
 			switch e := e.(type) {
 			case harborline.Lost:
-				r.at(t, "lost", e.From, e.Stay, int(e.Kind), e.Frame, e.Why)
+				r.at(t, "lost", e.From, e.Stay, streamOf(e.Kind, e.Track), e.Frame, e.Why)
 			case harborline.Message:
 				r.at(t, "message", e.From, binary.BigEndian.Uint32(e.Data), binary.BigEndian.Uint32(e.Data[4:]), crc32.ChecksumIEEE(e.Data))
 			case harborline.Refused:
@@ -94,6 +105,8 @@ func party(spec string) {
 				r.at(t, "reach", e.Party, bit(e.Reachable))
 			case harborline.StateChange:
 				r.at(t, "state", e.Party, bit(e.Muted))
+			case harborline.TrackChange:
+				r.at(t, "track", e.Party, slices.Index(published, e.Track), bit(!e.Closed))
 			case harborline.Settled:
 				r.at(t, "settled", compact(e.Ledger))
 			case harborline.Ended:
@@ -107,14 +120,6 @@ func party(spec string) {
 			}
 		}
 	})
-	payload := func(size int) []byte {
-		b := make([]byte, max(size, 16))
-		for i := 0; i+8 <= len(b); i += 8 {
-			binary.LittleEndian.PutUint64(b[i:], rand.Uint64())
-		}
-		binary.BigEndian.PutUint32(b, a.Run)
-		return b
-	}
 	every := func(rate time.Duration, tick func(n int, t time.Time) error) {
 		sources.Go(func() {
 			ticks := time.Tick(time.Second / rate)
@@ -122,35 +127,26 @@ func party(spec string) {
 				if <-ticks; stopped.Load() {
 					return
 				}
-				if err := tick(n, time.Now()); err != nil {
-					r.put("unwritten", int(rate), n, word(err))
+				if tick(n, time.Now()) != nil {
 					return
 				}
 			}
 		})
 	}
 	if !a.ReceiveOnly {
-		every(50, func(n int, t time.Time) error {
-			b := payload(80)
-			r.at(micros(t), "cap", 0, n, 0, -1, crc32.ChecksumIEEE(b))
-			return call.WriteAudio(t, b)
-		})
+		every(50, func(n int, t time.Time) error { return a.capture(r, call, 0, 0, n, t) })
 	}
 	if !a.ReceiveOnly && !a.Voice {
-		every(30, func(n int, t time.Time) error {
-			var layers []harborline.Encoding
-			line := []any{"cap", 1, n}
-			for _, o := range call.Orders() {
-				size, ref := min(o.Kbps, a.Kbps)*1000/8/30*(0.85+0.3*rand.Float64()), int(o.Ref)
-				if o.Key {
-					size, ref = 4*size, -1
-				}
-				b := payload(int(size))
-				layers, line = append(layers, harborline.Encoding{Layer: o.Layer, Key: o.Key, Ref: o.Ref, Data: b}), append(line, o.Layer, ref, crc32.ChecksumIEEE(b))
-			}
-			r.at(micros(t), line...)
-			return call.WriteVideo(t, layers...)
-		})
+		every(30, func(n int, t time.Time) error { return a.capture(r, call, 1, 0, n, t) })
+	}
+	direct, hasTracks := call.(*harborline.Call)
+	if a.Publishes && hasTracks && !a.ReceiveOnly {
+		for stream := chest; stream <= wound; stream++ {
+			every([]time.Duration{50, 30}[stream%2], a.publisher(r, direct, stream))
+		}
+	}
+	if a.Wants && hasTracks {
+		every(5, a.chooser(r, direct))
 	}
 	sent := uint32(0)
 	every(2, func(n int, _ time.Time) error {
@@ -159,7 +155,7 @@ func party(spec string) {
 			r.put("setstate", bit(muted))
 			call.SetState(harborline.State{Muted: muted})
 		}
-		b, to := payload(20+n%4*100), []string{"-"}
+		b, to := a.payload(20+n%4*100), []string{"-"}
 		binary.BigEndian.PutUint32(b[4:], sent)
 		for _, m := range call.Roster() {
 			to = append(to, m.Party)

@@ -42,6 +42,7 @@ type Rig struct {
 	seed    uint64
 	draws   atomic.Uint64
 	runs    atomic.Uint32
+	made    atomic.Uint32 // devices
 	parties sync.WaitGroup
 	calls   sync.Map
 }
@@ -314,6 +315,9 @@ type Device struct {
 func (r *Rig) Device(kind string, w Weather) *Device {
 	d := &Device{Host: newHost(2, &w, r.log), Kind: kind, Life: time.Hour, rig: r}
 	d.App = App{URL: r.URL(), Region: "east", Kbps: 600, Outbox: filepath.Join(r.Dir, "outboxes", d.Addr)}
+	if os.Getenv("TRACKS") != "" {
+		d.Publishes, d.Wants = r.made.Add(1)%3 == 1, true
+	}
 	return d
 }
 
