@@ -26,9 +26,8 @@ func misfit(ctx context.Context, h meet.Hello, mismatch error) (any, *refusal) {
 	if m, _ := errors.AsType[meet.Mismatch](mismatch); !m.Older() {
 		return nil, unavailable(fmt.Errorf("this coordinator speaks protocol %d, and needs an upgrade for a party of protocol %d", meet.Protocol, h.Protocol))
 	}
-	if h.Wait { // a party that is talking would ask again at once
-		wait.For(ctx, bareHold)
-	}
+	// A party that is talking would ask again at once. One that has just dialled may exit, before its waiting reports are filed.
+	wait.For(ctx, bareHold)
 	return meet.Welcome{Answers: h.Note.Version, InTouch: h.InTouch, Refused: meet.TooOld}, nil
 }
 

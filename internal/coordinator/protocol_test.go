@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/ops/overview"
@@ -28,6 +29,15 @@ func TestAPartyOfAnOlderProtocolIsRefusedAndTakesNoPlace(t *testing.T) {
 	w, err := f.Hello(t.Context(), f.addr, f.token("tech", 0), meet.Hello{Stay: 8, Device: []byte("new"), Key: make([]byte, 32)})
 	if err != nil || w.Ticket == nil {
 		t.Errorf("its upgraded successor got %+v, %v", w, err)
+	}
+}
+
+func TestAnOlderPartyHasTimeToFileItsWaitingReportsBeforeItIsRefused(t *testing.T) {
+	f := start(t, 1)
+	began := time.Now()
+	_, body := f.ask("POST /v1/hello", f.token("tech", 0), `{"stay":"7","device":"b2xk"}`)
+	if took := time.Since(began); took < bareHold || !strings.Contains(body, "outdated") {
+		t.Errorf("after %v it got %s", took, body)
 	}
 }
 
