@@ -5,12 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
@@ -52,34 +50,6 @@ func parseCheckpoint(id string) (c checkpoint, ok bool) {
 	return c, err == nil
 }
 
-// A salvage is what a coordinator's disk had when it went over to another history.
-type salvage struct {
-	roster.Handed
-	events []roster.Event
-}
-
-// Abandon is consensus.StateMachine's.
-func (m *machine) Abandon(unapplied []consensus.Entry) { m.unapplied = unapplied }
-
-// keep takes the state that another history's has replaced.
-func (m *machine) keep(old *roster.State, history time.Duration) {
-	for _, record := range m.unapplied {
-		entries, _ := roster.Decode(record.Data)
-		for _, e := range entries {
-			old.Apply(time.Duration(record.Date.UnixNano()), e)
-		}
-	}
-	m.unapplied = nil
-	m.handIn(roster.Handed{History: history, Held: old.Founded}, old.Events(0, math.MaxInt))
-}
-
-func (m *machine) handIn(h roster.Handed, events []roster.Event) {
-	if earlier := m.salvaged.Load(); earlier != nil {
-		events = slices.Concat(earlier.events, events)
-	}
-	m.salvaged.Store(&salvage{h, events})
-}
-
 // recoverRoster runs on every coordinator, since the leader's store may be shut.
 func (s *server) recoverRoster(ctx context.Context) {
 	m, opened, checked := s.machine, time.Now(), time.Time{}
@@ -88,8 +58,8 @@ func (s *server) recoverRoster(ctx context.Context) {
 			opened = time.Now()
 			continue
 		}
-		if found := m.salvaged.Load(); found != nil && s.handIn(ctx, *found) == nil {
-			m.salvaged.CompareAndSwap(found, nil)
+		if found := m.salvaged.pending(); found != nil && s.handIn(ctx, *found) == nil {
+			m.salvaged.handedIn(found)
 		}
 		var unseeded, unsettled, heard bool
 		s.lobby.with(func(d *desk.Desk, _ time.Duration) {
@@ -117,7 +87,7 @@ func (s *server) storeAnswers(ctx context.Context) bool {
 }
 
 func (s *server) handIn(ctx context.Context, found salvage) error {
-	for page := range slices.Chunk(found.events, recoverAtOnce) {
+	for page := range slices.Chunk(found.Events, recoverAtOnce) {
 		if err := s.recoverEvents(ctx, slices.Clone(page)); err != nil {
 			return err
 		}

@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"cmp"
+	"encoding/json"
+	"log/slog"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/consensus"
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/sys/durable"
+)
+
+// A coordinator that goes over to another history of the roster overwrites its own, which may have had the only copy of some events.
+// It saves those first, and keeps them until it has handed them in. If the file is lost, the gap remains, and is told of.
+const salvageFile = "salvage.json"
+
+// A salvage is what a coordinator's disk had when it went over.
+type salvage struct {
+	roster.Handed
+	Events []roster.Event `json:"events,omitempty"`
+}
+
+// Abandon is consensus.StateMachine's.
+func (m *machine) Abandon(unapplied []consensus.Entry) { m.unapplied = unapplied }
+
+// keep takes the state that another history's has replaced.
+func (m *machine) keep(old, next *roster.State) {
+	for _, record := range m.unapplied {
+		entries, _ := roster.Decode(record.Data)
+		for _, e := range entries {
+			old.Apply(time.Duration(record.Date.UnixNano()), e)
+		}
+	}
+	m.unapplied = nil
+	found := salvage{Handed: roster.Handed{History: next.Founded, Held: old.Founded}}
+	for _, e := range old.Events(0, math.MaxInt) {
+		if next.InGap(e.At) {
+			found.Events = append(found.Events, e)
+		}
+	}
+	m.salvaged.add(found)
+}
+
+// salvaged is what has yet to be handed in.
+type salvaged struct {
+	mu    sync.Mutex
+	found *salvage
+	path  string
+	log   *slog.Logger
+}
+
+func (s *salvaged) open(path string, log *slog.Logger) {
+	s.path, s.log = path, log
+	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &s.found) != nil {
+		s.found = nil
+	}
+}
+
+func (s *salvaged) add(found salvage) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	overwrites := found.Held != 0 // and is not just reading its disk as it starts
+	if earlier := s.found; earlier != nil {
+		if found.Events = slices.Concat(earlier.Events, found.Events); earlier.History == found.History {
+			found.Held = cmp.Or(found.Held, earlier.Held)
+		}
+	}
+	if s.found = &found; overwrites {
+		text, _ := json.Marshal(found)
+		if err := durable.WriteFile(s.path, text); err != nil {
+			s.log.Warn("cannot save the events of the roster's earlier history", "err", err)
+		}
+	}
+}
+
+func (s *salvaged) pending() *salvage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.found
+}
+
+// handedIn forgets what pending returned, unless more has been added since.
+func (s *salvaged) handedIn(found *salvage) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.found == found {
+		s.found = nil
+		os.Remove(s.path) // or it is only handed in again
+	}
+}
