@@ -106,6 +106,24 @@ class Record(dict):
                 self["tools/c." + who] += [[S + n * 100 * MS, "cap", kind, n, int(not kind or not n), 5], [S + n * 100 * MS + 50 * MS, "play", kind, n, 5, 9000 * n]]
         return [l for l in self["tools/c.b"] if l[1:3] == ["play", 1]]
 
+    def screen(self):
+        """B shares its screen with A throughout. It returns what A played of it."""
+        self.add(B, S - 3, "publish", 3, 1)
+        self[A] += [[S - 2, "track", "b", 3, 1], [S - 1, "want", "b", 3, 1]]
+        self[B] += [[l[0], "cap", 3, *l[3:]] for l in self[B] if l[1:3] == ["cap", 1]]
+        self[A] += [[*l[:5], 3, *l[6:]] for l in self[A] if l[1] == "play" and l[5] == 1]
+        for who in "ab":
+            self.reports[who]["ledgers"].append(dict(ledger(self, who), track="screen"))
+        self.account["accounts"].append(dict(ledger(self, "a"), track="screen", state="agreed"))
+        self.score = {"from": "b", "track": "screen", "seconds": 18}
+        self.reports["a"]["streams"].append(self.score)
+        return self[A][-FRAMES:]
+
+    def capped(self, kbps):
+        """A sends and is sent so much, under a limit of 100 kbit/s."""
+        self[RIG] += [[n * S, "bytes", "c.a.1", 100, n * kbps * 125, n * kbps * 125] for n in range(21)]
+        self.add(A, 22 * S, "used", 250_000, 250_000)
+
     def broken(self):
         word = lambda v: json.dumps(v, separators=(",", ":")) if isinstance(v, dict) else str(v)
         files = {name: [" ".join(map(word, l)) for l in sorted(lines, key=lambda l: l[0])] for name, lines in self.items()}
@@ -241,6 +259,24 @@ SPOILERS = [
     ("G3 no report is left in an outbox", lambda r: r.add(RIG, 50 * S, "unsent", "refused")),
     ("N1 a report leaves out no bad second", lambda r: r.reports["a"]["streams"].pop()),
     ("N1 a report adds no bad second", lambda r: r.reports["a"]["streams"][0].update(broken_audio_seconds=2)),
+    ("N5 a track's change is told once", lambda r: (r.screen(), r.add(A, 9 * S, "track", "b", 3, 1))),
+    ("N5 a track's change arrives", lambda r: (r.screen(), r.drop(A, "track"))),
+    ("N5 a track's change arrives", lambda r: (r.screen(), r.add(B, 5 * S, "publish", 3, 0), r.add(B, 12 * S, "publish", 3, 1))),
+    ("N5 only what is wanted plays", lambda r: (r.screen(), r.add(A, 9 * S, "want", "b", 3, 0))),
+    ("N5 B5 a wanted track has no gap over 1.5 s", lambda r: [put(l, 10, 1) for l in r.screen()[100:115]]),
+    ("N5 N1 a track's score leaves out no second", lambda r: (r.screen(), r.score.update(seconds=12))),
+    ("N5 N1 a track's score leaves out no second", lambda r: [put(l, 10, 1) for l in r.screen()[100:150]]),
+    ("N5 N1 a track's score adds no second", lambda r: (r.screen(), r.score.update(bad_seconds=2))),
+    ("N5 N1 a track has no camera to be off", lambda r: (r.screen(), r.score.update(camera_off_seconds=18))),
+    ("N5 a limit is kept", lambda r: r.capped(106)),
+    ("N5 Stats has the bytes used", lambda r: r.capped(90)),
+    ("B1 B6 in order, once", lambda r: r.add(A, *r.screen()[5])),
+    ("B2 deadline", lambda r: put(last := r.screen()[-1], 0, last[0] + 351 * MS)),
+    ("B3 every frame has a verdict", lambda r: put(r.screen()[5], 10, 1)),
+    ("C1 real", lambda r: put(r.screen()[5], 9, 6)),
+    ("C1 reference first", lambda r: put(r.screen()[5], 1, "unread")),
+    ("C4 a confirmed ledger is right", lambda r: (put(r.screen()[5], 10, 1), r.add(A, 9 * S, "lost", "b", 0, 3, 5))),
+    ("C5 a reconciled call leaves out no played frame", lambda r: (r.screen(), r.account["accounts"].pop())),
     ("S2 a page is in its place", lambda r: put(r.line(CLERK, "page"), 7, "-,c/a")),
     ("S2 a listing can go on", lambda r: put(r.line(CLERK, "page"), 5, 410)),
     ("S2 the same listing everywhere", lambda r: r.drop(CLERK, "listed", 2)),
@@ -268,6 +304,7 @@ SPOILERS = [
     ("X3 a key that is replaced keeps nobody in a call", lambda r: (r.add(RIG, 3, "expect", "c.b.2", "stolen"), r.add(RIG, 9 * S, "distrusted"))),
     ("X3 a key that is replaced lets nobody in", lambda r: (r.add(RIG, 3, "expect", "c.b.2", "stolen"), r.add(RIG, -S, "distrusted"))),
     ("X3 a key that is replaced files no report", lambda r: (r.add(RIG, 3, "expect", "c.b.2", "stolen"), r.add(RIG, 9 * S, "distrusted"))),
+    ("X3 a key that is replaced files no report", lambda r: (r.add(RIG, 3, "expect", "c.b.2", "stolen"), r.drop(B, "accepted"))),
     ("X5 a tool is given each reference first", lambda r: put(r.tools()[5], 1, "hidden")),
     ("X5 a tool is given nothing late", lambda r: put(r.tools()[29], 0, 4321 * MS)),
     ("X5 a tool's media resumes", lambda r: [put(l, 1, "hidden") for l in r.tools()[10:]]),
@@ -280,6 +317,8 @@ SPOILERS = [
 class TestCheck(unittest.TestCase):
     def test_a_sound_record_breaks_nothing(self):
         (r := Record()).tools()
+        r.screen()
+        r.capped(104)
         self.assertEqual(r.broken(), [])
 
     def test_one_that_takes_the_slot_of_one_that_has_ended_is_no_fifth(self):

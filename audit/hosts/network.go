@@ -55,8 +55,8 @@ type Host struct {
 	queues   [2]queue // up and down
 }
 
-// A queue counts the packets that one direction of a link was offered, and those that it had no room for.
-type queue struct{ offered, overflowed atomic.Int64 }
+// A queue counts the packets that one direction of a link was offered, and those that it had no room for, and the bytes of UDP.
+type queue struct{ offered, overflowed, bytes atomic.Int64 }
 
 // queuedUntil is when the last packet that any link has taken leaves its queue, in Unix nanoseconds.
 var queuedUntil atomic.Int64
@@ -149,6 +149,7 @@ func carry(from, to *os.File, weather *atomic.Pointer[Weather], q *queue, log re
 		if err != nil || size < 28 || buffer[0] != 0x45 || w.NoUDP && buffer[9] == syscall.IPPROTO_UDP || w.Loss >= 100 {
 			continue
 		}
+		q.bytes.Add(int64(size * bit(buffer[9] == syscall.IPPROTO_UDP)))
 		if free.Before(t) {
 			free = t
 		}

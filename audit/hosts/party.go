@@ -30,6 +30,7 @@ type App struct {
 	KeysOnly, Voice, ReceiveOnly    bool
 	Phone                           bool // it goes by the phones' facade
 	Publishes, Wants                bool // tracks
+	Limits                          harborline.Limits
 }
 
 func (a App) payload(size int) []byte {
@@ -144,6 +145,10 @@ func party(spec string) {
 		for stream := chest; stream <= wound; stream++ {
 			every([]time.Duration{50, 30}[stream%2], a.publisher(r, direct, stream))
 		}
+	}
+	if a.Limits != (harborline.Limits{}) {
+		check(direct.SetLimits(a.Limits))
+		defer func() { r.put("used", direct.Stats().SentBytes, direct.Stats().ReceivedBytes) }()
 	}
 	if a.Wants && hasTracks {
 		every(5, a.chooser(r, direct))

@@ -150,3 +150,28 @@ func tracks(r *Rig) {
 	hangUp(slices.Concat(calls...)...)
 	sleep(3)
 }
+
+// limits caps one party of each call, and counts the bytes on its link while relays fail.
+func limits(r *Rig) {
+	r.Start(4, 50)
+	var all, capped []*Party
+	for i, kinds := range [][]string{of("clean", "clean"), of("lossy", "lossy"), of("clean", "lossy", "clean"), of("direct", "direct", "direct")} {
+		devices, kbps := r.devices(kinds...), []int{300, 500, 600, 1000}[i]
+		devices[0].Limits = harborline.Limits{SendKbps: kbps, ReceiveKbps: kbps}
+		for _, d := range devices[:2] {
+			d.Publishes, d.Wants = i == 1, true
+		}
+		parties := dial(fmt.Sprint("call", i), devices)
+		all, capped = append(all, parties...), append(capped, parties[0])
+	}
+	go func() {
+		for range time.Tick(time.Second) {
+			for _, p := range capped {
+				r.log.put("bytes", p.Name, p.Device.Limits.SendKbps, p.queues[0].bytes.Load(), p.queues[1].bytes.Load())
+			}
+		}
+	}()
+	sleep(15)
+	r.harmRelays(1)
+	hangUp(all...)
+}
