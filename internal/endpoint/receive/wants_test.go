@@ -17,3 +17,11 @@ func TestAPauseCountsThoughItIsToldOfOnlyOnceTheTrackIsNoLongerWanted(t *testing
 		t.Errorf("nothing played for the 5 s that were owed, and the score is %+v", got)
 	}
 }
+
+func TestASoundHasNoCameraToBeOff(t *testing.T) {
+	s := newTrackSeconds(event.Music)
+	s.want(event.Audio, 0, true)
+	if got := s.summary("nurse", 10*time.Second); got.Seconds != 8 || got.CameraOffSeconds != 0 {
+		t.Errorf("the score is %+v", got)
+	}
+}

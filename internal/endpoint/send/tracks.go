@@ -23,6 +23,10 @@ const (
 	activeFor = 150 * time.Millisecond
 	// headersKbps is what the packets of one more moving picture add.
 	headersKbps = 25
+	// A detailed picture has trickleKbps even beside a camera at the floor, so that a still one goes on playing.
+	trickleKbps = 20
+	// A moving picture that had room within hadRoomFor of a failover resumes with the first.
+	hadRoomFor = 2 * time.Second
 	// A picture that is ahead of its part makes up for that over repayFrames, and skips frames when it is mostAhead of them ahead.
 	repayFrames, mostAhead = 8, 5
 	// roomWeight is that of one plan in a receiver's usual bitrate.
@@ -35,7 +39,8 @@ type picture struct {
 	priority share.Priority
 	// activeUntil is 0 for one that is closed.
 	activeUntil time.Duration
-	// crowdedOut is who has no room for it.
+	// crowdedOut is who has no room for it, and roomUntil until when each counts as having lately had.
+	roomUntil  [wire.MaxParties]time.Duration
 	crowdedOut flight.Set
 	parts      [frame.MaxLayers]part
 }
@@ -150,6 +155,27 @@ func (s *Sender) ordered(layer int) plan.Ordered {
 	return o
 }
 
+// resumes reports whether a moving picture is coming back to a receiver after a failover.
+func (s *Sender) resumes(v *picture, slot wire.Slot) bool {
+	return s.situation.Receivers[slot].Resuming && s.now < v.roomUntil[slot]
+}
+
+// resumeAll lets a receiver that is held back after a failover have the floor for each picture that it had, and not only for the first.
+func (s *Sender) resumeAll() {
+	for slot := range s.situation.Audience.All {
+		r, pictures := &s.situation.Receivers[slot], 0.0
+		for _, v := range s.ranked {
+			if s.resumes(v, slot) {
+				pictures++
+			}
+		}
+		if pictures > 1 && r.Most > 0 {
+			r.Most = max(r.Most, pictures*(frame.MinKbps+headersKbps))
+			s.situation.Prepare()
+		}
+	}
+}
+
 // makeRoom pauses, for each receiver, the moving pictures that its usual bitrate cannot hold beside the first.
 func (s *Sender) makeRoom() {
 	for slot := range s.situation.Audience.All {
@@ -159,10 +185,12 @@ func (s *Sender) makeRoom() {
 			if v.Detail || !v.Wanting().Has(slot) {
 				continue
 			}
-			moving++
+			if moving++; moving > 1 && s.resumes(v, slot) {
+				*room = max(*room, float64(moving*(share.ResumeKbps+1)))
+			}
 			fits := share.Fits(*room, moving, v.crowdedOut.Has(slot))
 			if v.crowdedOut |= flight.Only(slot); fits {
-				v.crowdedOut &^= flight.Only(slot)
+				v.crowdedOut, v.roomUntil[slot] = v.crowdedOut&^flight.Only(slot), s.now+hadRoomFor
 			}
 		}
 	}
@@ -208,7 +236,9 @@ func (s *Sender) divide(now time.Duration, layer int, kbps float64) {
 		} else {
 			p.Kbps, p.cost = max(min(p.Kbps, left-min(claims[0].Most, frame.MinKbps)), 0), s.cost(layer, to)
 		}
-		claims[i] = claim
+		if claims[i] = claim; v.Detail {
+			p.Kbps = max(p.Kbps, trickleKbps)
+		}
 	}
 }
 

@@ -39,14 +39,14 @@ func Part(kbps float64, claims []Claim, i int) float64 {
 	return min(level*claims[i].Weight, claims[i].Most)
 }
 
-// Moving pictures pause when they would have under pauseKbps each, and resume at resumeKbps each.
-const pauseKbps, resumeKbps = 135, 200
+// Moving pictures pause when they would have under pauseKbps each, and resume at ResumeKbps each.
+const pauseKbps, ResumeKbps = 135, 200
 
 // Fits reports whether a bitrate has room for so many moving pictures, the last of which may be paused now.
 func Fits(kbps float64, pictures int, paused bool) bool {
 	each := pauseKbps
 	if paused {
-		each = resumeKbps
+		each = ResumeKbps
 	}
 	return pictures == 1 || kbps > float64(each*pictures)
 }

@@ -147,3 +147,30 @@ func TestASecondCameraPausesOnAThinLinkAndIsScoredAsFrozen(t *testing.T) {
 	atLeast(t, "the first camera's kbit/s", float64(camera.Kbps), 135)
 	atLeast(t, "the second's bad seconds", float64(exam.BadSeconds), 15)
 }
+
+// A group's pictures are held back for a while after a failover, which must not starve all but the first.
+func TestAGroupsOtherPicturesResumeWithItsCameras(t *testing.T) {
+	need.Time(t)
+	var late, all [2]float64 // of the other pictures, and of cameras and microphones
+	for _, r := range judgeEach(t, func(seed uint64) *scenario.Scenario {
+		s := simtest.Load(t, "../../../scenarios/tracks/visit.yaml")
+		s.Seed, s.Duration, s.Events[0].At = seed, 12*second, 7*second
+		nurse, expert := &s.Parties[0], s.Parties[1]
+		still := scenario.Track{Name: "screen", Content: event.Detail, Slides: scenario.Slides{Bytes: 2000, Every: 60 * second}}
+		nurse.Tracks, s.Parties[1].Wants, expert.Wants, expert.ID = []scenario.Track{examCamera, still}, nil, nil, "expert"
+		nurse.Networks[0].Up.Kbps, nurse.Networks[0].Up.LossPct = 1500, 3
+		s.Parties, s.Core = append(s.Parties, expert), append(s.Core, scenario.Core{Between: [2]string{"nurse", "expert"}, Blocked: true})
+		return s
+	}) {
+		gaps := [2][]int{1: r.FailoverMs}
+		for _, s := range r.Tracks {
+			gaps[0] = append(gaps[0], s.LongestGapMs)
+		}
+		for i, of := range gaps {
+			all[i] += float64(len(of))
+			late[i] += float64(len(slices.DeleteFunc(of, func(ms int) bool { return ms <= 1500 })))
+		}
+	}
+	t.Logf("%v of %v stopped for over 1.5 s", late, all)
+	atMost(t, "the share of the other pictures that stopped for over 1.5 s", late[0]/all[0], 0.25)
+}
