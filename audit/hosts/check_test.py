@@ -255,6 +255,7 @@ SPOILERS = [
     ("G1 no crash or hang", lambda r: r.drop(RIG, "concluded")),
     ("G1 /v1/live lists who is in a call", lambda r: r.live["calls"][0]["parties"].pop()),
     ("G1 /v1/live omits who hung up", lambda r: r.add(CLERK, 30 * S, "live", 0, 29 * S, r.live, 30 * S)),
+    ("G1 only a lost disk loses events", lambda r: (r.fault("c0", "kill", 5, 6), r.add(CLERK, 9 * S, "webhook", "events.lost", "id", "-", "-", "-", "-", 0, "-"))),
     ("G2 a listing that ends is whole", lambda r: put(r.line(CLERK, "page"), 7, "-")),
     ("G3 no report is left in an outbox", lambda r: r.add(RIG, 50 * S, "unsent", "refused")),
     ("N1 a report leaves out no bad second", lambda r: r.reports["a"]["streams"].pop()),
