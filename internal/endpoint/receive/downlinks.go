@@ -26,7 +26,7 @@ const ( // searched
 	sizeWeight = 0.25
 	// A sender's use of a downlink is its mean over useMemory. It is left room to grow by headroom.
 	useMemory = 0.3
-	headroom  = 1.7
+	headroom  = 2.6
 	// What it has used is kept for it for claimMemory, since one that has paused for a queue will be back when that has drained.
 	claimMemory = 2.0
 )
