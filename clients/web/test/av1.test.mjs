@@ -24,7 +24,7 @@ test('a party sends the best codec that all the others decode', () => {
 test('a slow device neither sends nor takes AV1, for twice as long each time', t => {
   t.mock.timers.enable({apis: ['setTimeout']});
   const [ours, call] = agreement();
-  for (const ms of [60000, 120000]) {
+  for (const ms of [15000, 30000]) {
     ours.rest();
     t.mock.timers.tick(ms - 1);
     assert.deepEqual([ours.encoder.codec, call.told], ['h264', H264 | VP8]);

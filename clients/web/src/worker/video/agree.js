@@ -5,7 +5,7 @@
 // As in internal/endpoint/codecs.go.
 const BITS = {h264: 1, vp8: 2, av1: 4};
 // How long a device that was short of CPU does without AV1. It doubles each time, since to find that out again costs a few pictures.
-const FIRST_REST_MS = 60_000, LONGEST_REST_MS = 3_600_000;
+const FIRST_REST_MS = 15_000, LONGEST_REST_MS = 3_600_000;
 // A call in AV1 takes up to two cores, so a device with no more does not try.
 const LEAST_CORES = 3;
 

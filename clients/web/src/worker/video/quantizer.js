@@ -4,18 +4,22 @@
 
 // Any finer, and the bits go on the camera's noise.
 const FINEST = 40, COARSEST = 255;
-// A frame shrinks by a factor of e for so many steps of the quantizer. It grows as these powers of its pixels and, unless it is a key frame, of its motion.
-const STEPS = 55, KEY_STEPS = 70, PIXELS_POWER = 0.7, MOTION_POWER = 0.8;
+// A frame shrinks by a factor of e for so many steps of the quantizer. It grows as this power of its pixels.
+const STEPS = 45, KEY_STEPS = 70, PIXELS_POWER = 0.7;
 // A finer step than the picture has also sharpens all that stood still. That costs this share of the difference between their key frames.
-const SHARPENING = 0.6;
+const SHARPENING = 0.7;
 // What a key frame of 720 lines takes at step 0, and what any other does with no motion, until some have been made.
-const FIRST_DETAIL = 28000, FIRST_CHANGE = 1400, FIRST_MOTION = 2, CHANGE_WEIGHT = 0.45;
+const FIRST_DETAIL = 28000, FIRST_CHANGE = 2000, FIRST_MOTION = 2, CHANGE_WEIGHT = 0.35;
 
 // A receiver's delay follows the slowest frame for many seconds, so these are tight. All are in orders.
 // A key frame aims for KEY_ORDERS, and one takes the place of any frame that is over MOST_ORDERS.
 const KEY_ORDERS = 2.5, MOST_ORDERS = 5;
 // Each frame makes up for a share of what the last few took too much or too little. Beyond MOST_DEBT, up to two are left out.
-const REPAID = 0.3, MOST_CREDIT = 1, MOST_DEBT = 1.2, MOST_SKIPPED = 1.9;
+const REPAID = 0.2, MOST_CREDIT = 0.6, MOST_DEBT = 1.2, MOST_SKIPPED = 1.9;
+// The sender tries a link with a sudden high order. A frame aims for at most this many times the last few's, so that a wrong guess costs little.
+const MOST_RISE = 2, RECENT_WEIGHT = 0.2;
+// The cost of a finer step is the least certain part, since noise suddenly takes bits. So a frame sharpens by at most this many.
+const MOST_FINER = 15;
 
 // The short side of the picture, and the quantizers at which it looks better than its neighbours would with the same bits.
 const SIZES = [
@@ -38,6 +42,7 @@ export class QuantizerControl {
   #motion = FIRST_MOTION;
   #scale = 1;
   #sharpness = COARSEST; // the step that most of the picture was last coded with
+  #recent = 0; // what frames have lately aimed for
   #debt = 0;
   #dropped = false;
   #tick = 0; // of the last frame
@@ -67,11 +72,14 @@ export class QuantizerControl {
   }
 
   /** @type {Control['plan']} */
-  plan(kbps, key, pixels) {
+  plan(ordered, key, pixels) {
+    this.#recent ||= ordered;
+    const kbps = Math.min(ordered, MOST_RISE * this.#recent);
+    this.#recent += (kbps - this.#recent) * RECENT_WEIGHT;
     this.#scale = scaleOf(pixels);
     const room = kbps * (key ? KEY_ORDERS : 1 - REPAID * Math.min(this.#debt, MOST_DEBT));
     const sizeAt = (/** @type {number} */ step) => key ? this.#keyAt(step) : this.#deltaAt(step);
-    let quantizer = key ? Math.min(Math.round(this.#steady(kbps)), COARSEST) : FINEST;
+    let quantizer = key ? Math.min(Math.round(this.#steady(kbps)), COARSEST) : Math.max(Math.round(this.#sharpness) - MOST_FINER, FINEST);
     while (quantizer < COARSEST && sizeAt(quantizer) > room) quantizer++;
     const expected = sizeAt(quantizer), renewed = quantizer < this.#sharpness ? 1 : Math.min(expected / this.#keyAt(quantizer), 1);
     this.#sharpness += (quantizer - this.#sharpness) * renewed;
@@ -106,7 +114,7 @@ export class QuantizerControl {
 
   /** What the parts that have moved would take at step 0. */
   get #moved() {
-    return this.#change * this.#scale * (1 + this.#motion) ** MOTION_POWER;
+    return this.#change * this.#scale * (1 + this.#motion);
   }
 
   /**
