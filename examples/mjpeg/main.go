@@ -42,7 +42,10 @@ func main() {
 		captured := <-camera
 		var encodings []harborline.Encoding
 		if orders := call.Orders(); len(orders) > 0 {
-			encodings = e.encode(film(tick), orders[0].Kbps)
+			data := e.encode(film(tick), orders[0].Kbps)
+			for _, o := range orders { // the first is the thinnest, and this encoder gives every layer the same
+				encodings = append(encodings, harborline.Encoding{Layer: o.Layer, Key: true, Data: data})
+			}
 			if tick%perSecond == 0 {
 				fmt.Printf("asked for %.0f kbit/s: quality %d\n", orders[0].Kbps, e.quality)
 			}
@@ -65,7 +68,7 @@ type encoder struct {
 }
 
 // encode makes one frame, or none if even the lowest quality is over the target.
-func (e *encoder) encode(picture image.Image, kbps float64) []harborline.Encoding {
+func (e *encoder) encode(picture image.Image, kbps float64) []byte {
 	share := kbps * 1000 / 8 / perSecond
 	if e.debt > share {
 		e.debt -= share
@@ -78,7 +81,7 @@ func (e *encoder) encode(picture image.Image, kbps float64) []harborline.Encodin
 	// Fall fast and rise slowly, since only too many bytes can freeze the picture.
 	step := min(math.Floor(20*math.Log2(share/size)), 3)
 	e.quality = min(max(e.quality+int(step), 1), 95)
-	return []harborline.Encoding{{Key: true, Data: out.Bytes()}}
+	return out.Bytes()
 }
 
 // film stands in for a camera, with rings that spread.
