@@ -3,6 +3,8 @@ package driver
 import (
 	"context"
 	"net"
+	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +21,8 @@ type conn struct {
 	cancel context.CancelFunc
 	// early will bring what Dial has opened, or be closed. Whoever swaps it out owns that.
 	early atomic.Pointer[chan net.Conn]
+	// last is closed once the last request has its connection. Before that, the next would open another.
+	last latch
 }
 
 // Conn implements signalling.Network.
@@ -72,9 +76,16 @@ func discard(early *chan net.Conn) {
 }
 
 func (c *conn) Send(r *signalling.Request) {
-	d := c.driver
+	d, before, this := c.driver, c.last, make(latch)
+	c.last = this
 	d.running.Go(func() {
-		w, err := c.client.Hello(c.ctx, d.config.Coordinators[c.index], d.config.Token, r.Hello)
+		if before != nil {
+			<-before
+		}
+		connected := sync.OnceFunc(this.open)
+		ctx := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected() }})
+		w, err := c.client.Hello(ctx, d.config.Coordinators[c.index], d.config.Token, r.Hello)
+		connected()
 		c.step(func(now time.Duration) {
 			if err != nil {
 				d.greeter.Failed(now, r, client.Hint(err))

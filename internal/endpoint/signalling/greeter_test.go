@@ -71,6 +71,8 @@ func (c *conn) Dial() {
 func (c *conn) Send(r *signalling.Request) {
 	n, hold := &c.nodes[c.to], time.Second
 	switch {
+	case r.Hello.Scout:
+		hold = 0
 	case r.Hello.Watch != 0:
 		n.watches++
 	case r.Hello.Wait:
