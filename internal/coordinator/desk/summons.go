@@ -49,9 +49,8 @@ type summonses struct {
 	all map[summons]*summoned
 	// bounded counts those that are not for a removal.
 	bounded int
-	// untold are the calls yet to be summoned since a key was taken out. Until keysUntil no new Hello is held, as it may be the answer to that.
-	untold    []string
-	keysUntil time.Duration
+	// untold are the calls yet to be summoned since a key was taken out.
+	untold []string
 	// left are the calls that a stay has lately left, oldest first.
 	left    []departure
 	revoked []revocation
@@ -158,7 +157,7 @@ func (k *summonses) answered(now time.Duration, call string, stay roster.Stay) {
 // summonAll is for a key that has been taken out.
 func (d *Desk) summonAll(now time.Duration) {
 	k := &d.summonses
-	k.untold, k.keysUntil = nil, now+meet.CheckInEvery
+	k.untold = nil
 	for name, c := range d.roster.Calls() {
 		if slices.ContainsFunc(c.Slots[:], func(m *roster.Member) bool { return m.Present() || m != nil && m.Left == roster.Revoked }) {
 			k.untold = append(k.untold, name)

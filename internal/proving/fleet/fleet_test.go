@@ -134,14 +134,17 @@ func TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext(t *testing.T) {
 	need.Time(t)
 	s := withLateFeedback(only(small(t).Scaled(0.3), spoil("warsaw"), 6*time.Second))
 	s.Fleet.Access, s.Fleet.PartyMix = s.Fleet.Access[1:], map[int]float64{2: 1}
-	run, _ := play(t, s, Options{Whole: 60, WholeIn: "warsaw"})
 	var bad, calls float64
-	for _, call := range record.All[record.Call](run[record.CallsFile]) {
-		if call.Hit && call.Media == "packets" {
-			bad, calls = bad+call.BadPct, calls+1
+	for range 4 { // the mean of one seed's ten calls varies from 2 to 13%
+		run, _ := play(t, s, Options{Whole: 60, WholeIn: "warsaw"})
+		for _, call := range record.All[record.Call](run[record.CallsFile]) {
+			if call.Hit && call.Media == "packets" {
+				bad, calls = bad+call.BadPct, calls+1
+			}
 		}
+		s.Seed++
 	}
-	if calls < 5 || bad/calls > 10.5 { // about the one second in which the relay went bad
+	if calls < 20 || bad/calls > 10.5 { // about the one second in which the relay went bad
 		t.Errorf("%v whole calls were hit, and had %.1f%% bad seconds", calls, bad/calls)
 	}
 }
