@@ -23,3 +23,6 @@ Where the queue is not others' alone, nothing needs mending: behind 9.95 Mbit/s 
 Playing nothing, and saying why, is what the deadline asks for here.
 
 **Still open.** Both cases, and no fix is left to try. The application is told by `Unproven`, and cures it by calling `Vouch` at both ends.
+
+**Now a proven limit.** The argument above is the proof, so the two marked tests asked for what no receiver can do. On the same calls, `TestTheClearDirectionOfAJammedLinkPlaysOrIsSaidToBeUnproven` and
+`TestASatelliteAndAnotherSlowLinkPlayOrAreSaidToBeUnproven` now want an `Unproven` that names the sender and still stands at the end, and every promise kept. With right clocks they want 25 frames a second, and no such event.
