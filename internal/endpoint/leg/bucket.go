@@ -6,7 +6,7 @@ const ( // searched
 	// A bucket is taken to hold from smallestBucket to largestBucket bytes. An error in the leg's length hides a smaller one.
 	smallestBucket, largestBucket = 2000.0, 48_000.0
 	// A bucket surely fills at sureShare of the proven rate. What it would have saved counts from leastSaved bytes.
-	sureShare, leastSaved = 0.95, 3000.0
+	sureShare, leastSaved = 0.95, 8000.0
 	// A wait is real from leastWait, beyond the jitter. It shows the bytes that passed at once to within sizeError.
 	leastWait, sizeError = 0.008, 500.0
 	// The shortest is forgotten at leastRise seconds a second.

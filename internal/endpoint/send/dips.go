@@ -8,8 +8,8 @@ import (
 const ( // searched
 	// A dip is a queue of dipShare of the time that a frame has to spare, but from leastDip to mostDip.
 	dipShare, leastDip, mostDip = 0.5, 0.05, 0.16
-	// A path dips if it has done so twice within dipMemory, and dipsApart or more apart. Until dipsFrom, none does.
-	dipMemory, dipsApart, dipsFrom = 15.0, 1.0, 4.0
+	// A path dips if it has done so habit times, each from dipsApart to dipMemory after the last.
+	habit, dipsApart, dipMemory = 3, 1.0, 15.0
 	// Its picture is then worth no more past enoughKbps, and enoughCatchUp times what it has lately lacked of keptKbps.
 	enoughKbps, keptKbps, enoughCatchUp = 1400.0, 1200.0, 2.0
 )
@@ -17,19 +17,23 @@ const ( // searched
 // dips follows whether a receiver's path keeps dipping. All that is sent between a dip and its news must wait in the leg,
 // so on such a path bits beyond a sharp picture buy freezes.
 type dips struct {
-	// last is when the path last showed a queue, and until how long it counts as one that dips.
-	last, until leg.Seconds
+	// last is when the path last showed a queue, and count how many dips in a row that made.
+	last  leg.Seconds
+	count int
 }
 
 // enough takes the queue that the last news showed, and returns the bitrate past which a picture is worth no more, or 0 on a calm path.
 func (d *dips) enough(now, queued, transit leg.Seconds, recentKbps float64) float64 {
-	if queued > min(max(dipShare*(plan.Deadline-transit), leastDip), mostDip) {
-		again := d.last > 0 && now-d.last > dipsApart && now-d.last < dipMemory
-		if d.last = now; again && now > dipsFrom {
-			d.until = now + dipMemory
-		}
+	if now-d.last > dipMemory {
+		d.count = 0
 	}
-	if now >= d.until {
+	if queued > min(max(dipShare*(plan.Deadline-transit), leastDip), mostDip) {
+		if now-d.last > dipsApart {
+			d.count++
+		}
+		d.last = now
+	}
+	if d.count < habit {
 		return 0
 	}
 	return enoughKbps + enoughCatchUp*max(keptKbps-recentKbps, 0)
