@@ -39,6 +39,7 @@ About 0.25 of the last column is the new model of a leg over TCP.
 | Two dips held a picture to 1,400 kbit/s | That was the rule, and `TestTwoDipsToOneRateAreNotTakenForAShaper` forbids it. | It takes three. The figures above are for two. |
 | Behind 32 kB with late feedback, 8 streams of 100 stopped near a cut of the direct path. Before these changes 1 did. | A call that moved to a relay before its direct path was in doubt left its proof behind. And a move replayed the flight at the speed of a train, which a bucket flatters. | The proof goes along unless the direct path is starved, and bounds the replay: 1 of 80. |
 | A bucket of 32 kB was measured as 3 | A proven rate 9% too high made 3 kB of spare time out of nothing. | It takes 8 kB. Forgetting the size whenever the rate fell worked too, but a quarter of plain links were then slow to widen. |
+| Small buckets were then tried too seldom | Some were still taken for over 5 kB. | Up to 10 kB is tried. Behind 1.6 kB, 29 of 32 streams are sharp in 5 s, from 23. |
 
 These were mended on the seeds that failed, and the counts include those seeds.
 
