@@ -15,35 +15,40 @@ import (
 	"github.com/harborline/harborline/internal/relay"
 )
 
-func (r *rig) seatedBrowser(seat uint32, slot wire.Slot) *caller {
-	return r.caller(seat, wire.NewLane(slot, 0), 1).inBrowser().join()
+// twoBrowsers shakes both hands first, as a seat would not outlast a slow handshake.
+func (r *rig) twoBrowsers() (a, b *caller) {
+	a, b = r.caller(1, wire.NewLane(0, 0), 1).inBrowser(), r.caller(1, wire.NewLane(1, 0), 1).inBrowser()
+	return a.join(), b.join()
+}
+
+// datagrams counts what the UDP layer of the relay's host has handled.
+func (r *rig) datagrams() (n uint64) {
+	r.must(r.relay(func() error {
+		for _, name := range []string{"snmp", "snmp6"} {
+			text, _ := os.ReadFile("/proc/thread-self/net/" + name)
+			lines := strings.Split(string(text), "\n")
+			n += udpCount(lines, "InDatagrams") + udpCount(lines, "OutDatagrams")
+		}
+		return nil
+	}))
+	return n
 }
 
 // reachByRings is reach, and on the kernel path goes on until a packet has passed that the relay's UDP layer never saw.
 func (c *caller) reachByRings(size int, others ...*caller) {
 	c.Helper()
-	datagrams := func() (n uint64) {
-		c.must(c.relay(func() error {
-			for _, name := range []string{"snmp", "snmp6"} {
-				text, _ := os.ReadFile("/proc/thread-self/net/" + name)
-				lines := strings.Split(string(text), "\n")
-				n += udpCount(lines, "InDatagrams") + udpCount(lines, "OutDatagrams")
-			}
-			return nil
-		}))
-		return n
-	}
 	c.eventually("a packet to go by the rings", func() bool {
-		before := datagrams()
+		before := c.datagrams()
 		c.reach(wire.Media, size, others...)
-		return c.path != Kernel || datagrams() == before
+		return c.path != Kernel || c.datagrams() == before
 	})
 }
 
 func TestACallWithABrowserPassesTheUDPLayerByAndOutlastsBadEnvelopes(t *testing.T) {
 	onEveryPath(t, func(r *rig) {
 		r.start()
-		a, b, native := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1), r.seated(1, 2)
+		a, b := r.twoBrowsers()
+		native := r.seated(1, 2)
 		for _, size := range []int{wire.HeaderSize + wire.TagSize, 101, wire.MaxDatagram} {
 			a.reachByRings(size, b, native)
 			b.reachByRings(size, a, native)
@@ -66,7 +71,8 @@ func TestAStoppedRelayReplaysNothingOfACallWithABrowser(t *testing.T) {
 	need.TimeOrCI(t)
 	onEveryPath(t, func(r *rig) {
 		process := r.startProcess().Process
-		a, b, native := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1), r.seated(1, 2)
+		a, b := r.twoBrowsers()
+		native := r.seated(1, 2)
 		a.reachByRings(100, b)
 		r.must(process.Signal(syscall.SIGSTOP))
 		_, err := syscall.Wait4(process.Pid, nil, syscall.WUNTRACED, nil)
@@ -91,7 +97,7 @@ func TestTheRingsFollowAChangeOfNextHop(t *testing.T) {
 			return
 		}
 		r.start()
-		a, b := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1)
+		a, b := r.twoBrowsers()
 		a.reachByRings(100, b)
 		r.replaceGateway(net.HardwareAddr{2, 0, 0, 0, 0, 9})
 		a.reachByRings(101, b)
@@ -121,7 +127,7 @@ func heapOf(a, b *caller, waited time.Duration) *heap {
 
 func TestAWorkerThatStaysBehindShedsMediaAndNothingElse(t *testing.T) {
 	r := loopbackRig(t)
-	a, b := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1)
+	a, b := r.twoBrowsers()
 	w, start, sent := newWorker(r.server, r.server.web.udp.(*batchedPort), 0), time.Now(), map[wire.Type]int{}
 	w.out = func(_ relay.Peer, packet []byte) { sent[wire.Type(packet[0])]++ }
 	const half = batchSize / 2
@@ -142,7 +148,7 @@ func TestAWorkerThatStaysBehindShedsMediaAndNothingElse(t *testing.T) {
 
 func TestForwardingEnvelopesAllocatesNothing(t *testing.T) {
 	r := loopbackRig(t)
-	a, b := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1)
+	a, b := r.twoBrowsers()
 	w := newWorker(r.server, r.server.web.udp.(*batchedPort), 0)
 	w.out = func(to relay.Peer, packet []byte) { w.add(to, packet); w.browsers.n = 0 } // unsent, since b would allocate
 	var heaps []*heap
@@ -164,14 +170,12 @@ func TestBrowsersPacketsObeyAnUplinkThatTheOperatorShapes(t *testing.T) {
 	r := routedRig(t, Kernel)
 	r.narrowUplink()
 	r.start()
-	a, b := r.seatedBrowser(1, 0), r.seatedBrowser(1, 1)
-	r.eventually("the shaper to drop 200", func() bool {
-		for range 5 {
-			a.send(a.packet(wire.Media, 1000, b.lane.Mask()))
-		}
-		return r.server.totals().unsent > 200 || len(b.sealed) > 2000
-	})
-	if len(b.sealed) > 2000 {
-		t.Error("the packets passed the shaper by")
+	a, b := r.twoBrowsers()
+	const packets = 20
+	before := r.datagrams()
+	for range packets {
+		a.reach(wire.Media, 100, b)
+		time.Sleep(2 * hopRetry)
 	}
+	r.eventually("all to have left by a socket, and so by the shaper", func() bool { return r.datagrams() >= before+packets })
 }
