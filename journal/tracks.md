@@ -22,19 +22,28 @@ Each is ordered what it would get if it used all of its share, but the others ar
 A slide, which is any frame of a `detail` track over twice its order, leaves packet by packet as the meter allows. It gets resends and no mixes, since its deadline is lost anyway.
 Ordinary frames of such a track keep their mixes: with resends alone, moving content on a lossy link would always be late, and so never be shown. That is by reasoning, and was not tried.
 
-As built, on 100 calls that nothing was tuned on. Each row is one run, since the simulator repeats exactly:
+As built, at `f41f3d3e`, on 150 calls that nothing was tuned on. Each row is one run, since the simulator repeats exactly:
 
-    HARBORLINE_LONG=1 go test ./internal/proving/promises -v -run CameraFreezesNoMore -track-calls 100 -track-seed 20001
+    HARBORLINE_LONG=1 go test ./internal/proving/promises -v -run CameraFreezesNoMore -track-calls 150 -track-seed 30001
 
 | Beside the camera | Its time frozen | Sound lost | Its kbit/s | The other's kbit/s | The other's bad seconds |
 |---|---|---|---|---|---|
-| Nothing | 4.21% | 3.14% | 1,214 | | |
-| A second camera | 4.28% | 3.33% | 616 | 586 | 18.1%, with its pauses for lack of room |
-| Slides | 4.42% | 3.43% | 995 | 160 | 24.8% |
-| A second sound | 5.13% | 3.87% | 1,182 | 30 | 6.5% |
+| Nothing | 4.00% | 3.18% | 1,263 | | |
+| A second camera | 3.94% | 3.15% | 641 | 612 | 16.5%, with its pauses for lack of room |
+| Slides | 4.10% | 3.28% | 1,046 | 168 | 21.9% |
+| A second sound | 4.71% | 3.64% | 1,226 | 30 | 5.4% |
+
+The first version, on 100 other calls (seed 20001), added 0.07, 0.21 and 0.92 points.
 
 A second sound costs more than a second camera, because it never gives way. It is taken off the pictures' sum, but the planner's own allowance for sound is still a constant.
 Two equal cameras that tick at the same instant got 1,374 kbit/s of a steady 2,000, where one gets 1,661, and two that tick 16 ms apart, one held to 200, got 1,651. That was not traced.
+
+## After a failover
+
+An independent audit, with real processes, found that a group's screen and second camera stopped for 1.7 to 2.7 s after a relay failed. A group is then held to the floor for 1.8 s, and the lead took all of that.
+Now the hold allows the floor for each moving picture that had room just before, and a detailed picture always has 20 kbit/s. The two were not measured apart.
+In `TestAGroupsOtherPicturesResumeWithItsCameras` with 60 calls, 204 of 240 such pictures stopped for over 1.5 s before, and none after.
+In 150 random calls with a relay fault, no camera or microphone was late: alone, beside a second camera, or beside slides.
 
 ## State, not negotiation
 
@@ -62,5 +71,4 @@ An earlier run showed that a source which came back while the plan had no room f
 ## Left open
 
 - A slide is sent again whole when its receiver is moved to another layer.
-- For 1.8 s after a failover, a group's pictures are held to a tenth of the path, so on a thin one a second camera resumes later than the first.
 - A gateway passes on only the camera and the microphone. In a page, a second picture is not lined up with the voice.
