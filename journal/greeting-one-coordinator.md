@@ -51,6 +51,7 @@ The script copies the greeter's race and hedge, and does not run it.
 - **A batch could unseat a party that the desk had believed, in silence.** The summons for that was sent only when the log did it.
 - **A `partial` answer to an old, forgotten wait sent its party to all the others.** When every relay paused, Hellos rose from 50 to 450 a second. Only a party that still waits looks further.
 - **The cookie alone gained nothing** (+2 ± 2 ms): a seat is asked for only where a relay has answered since the grant. The early answer now counts as that.
+- **Behind a jam, too few fresh connections were tried,** and each was given up before it could finish. Of 1,200 calls on twelve overfilled links, 4 were not set up in time, where none had failed before. Hedging every 0.4 s until the first Welcome left 2, and giving each 15 s and not 5 left none, nor any of 1,200 more. That changed the first seconds of 5 of the 500 calls above, whose bad seconds went from 32 to 34%.
 - **Two tests rested on their seeds.** A thin downlink behind 1 MB key frames got no picture in 2 of 24 seeds before, and 3 now (F2k). A spoiled region had over 10.5% bad seconds in 2 of 12 before, and 2 now; that test now takes the mean of four.
 
 ## Sleepers
