@@ -1,4 +1,4 @@
-# Links that dip, news that is late, and forty things that gained nothing
+# Links that dip, news that is late, and much that gained nothing
 
 **The problem.** Bad seconds were 2.76 points under `833328a`, and had to be 3.5. News counted as late in 59% of calls, though 3% have late feedback.
 
@@ -17,10 +17,9 @@ With so many switches, an effect of two errors can be chance. Several that looke
 | On a path that keeps dipping, a picture is worth no more past 1,400 kbit/s. From an independent review; a dip is now measured against the time to spare. | −0.38 ± 0.15, hard | 60 kbit/s less on those calls |
 | A group's thin downlink gets only its own reports. From the same review. | −0.26 ± 0.15, hard; −0.8 ± 0.3 in groups | 49 kbit/s more room on a downlink of 900 |
 | Another sender's share of a downlink may grow 2.6 times, for 1.7 | −0.26 ± 0.15, hard | |
-| A copy of sound is worth 7, for 3. Its separate price under late feedback is deleted. | −0.23 ± 0.15, hard | |
 | A collapse needs a leg that was steady before it | −0.28 ± 0.14, hard, for a first form | That form took the spread during the fall, and tripled the stops on a real cliff. The one kept leaves those as they were, and was not weighed alone. |
 | Repair is not copied to standbys | −0.17 ± 0.15, hard; 0.0 ± 0.1, all | |
-| Deleted: two prices on other people's queue, and the bound on a policed leg's wait | 0.0 ± 0.2, hard; no change behind policers | RFC 8867's competing calls and TCP cases are as before. |
+| Deleted: two prices on other people's queue | 0.0 ± 0.2, hard | RFC 8867's competing calls and TCP cases are as before. |
 
 | `compare 92e4461b --seed 550101 --calls 500` | Before | The first four rows | All, with others' changes of that hour |
 |---|---|---|---|
@@ -40,8 +39,11 @@ About 0.25 of the last column is the new model of a leg over TCP.
 | Behind 32 kB with late feedback, 8 streams of 100 stopped near a cut of the direct path. Before these changes 1 did. | A call that moved to a relay before its direct path was in doubt left its proof behind. And a move replayed the flight at the speed of a train, which a bucket flatters. | The proof goes along unless the direct path is starved, and bounds the replay: 1 of 80. |
 | A bucket of 32 kB was measured as 3 | A proven rate 9% too high made 3 kB of spare time out of nothing. | It takes 8 kB. Forgetting the size whenever the rate fell worked too, but a quarter of plain links were then slow to widen. |
 | Small buckets were then tried too seldom | Some were still taken for over 5 kB. | Up to 10 kB is tried. Behind 1.6 kB, 29 of 32 streams are sharp in 5 s, from 23. |
+| The floor across an ocean had a window of 125 kbit/s | We had made a copy of sound worth 7, for 3, which gained 0.23 ± 0.15 on the hard calls. It took 10 kbit/s from the floor. | Undone |
+| After 10 s of 78% loss with late feedback, 2 streams of 32 kept a ration for good | The estimator had given up its policer without saying that the guess had lapsed. | The sender ends a ration that did not stop the loss, once that loss ends: 0 of 32. |
+| In that trace, the picture waited 3 s for packets that were long lost | We had deleted the bound on a policed leg's wait, since no mean moved without it. | Undone |
 
-These were mended on the seeds that failed, and the counts include those seeds.
+These were mended on the seeds that failed, and the counts include those seeds. The comparison above was made before them.
 
 ## What was not
 
