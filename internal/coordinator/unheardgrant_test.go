@@ -11,7 +11,7 @@ import (
 // Its Welcome never arrives, and a leader that did not see the grant gives its name to another device.
 func TestACallReconcilesThoughAStayNeverLearntOfItsPlace(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "A5b")
+	need.Fix(t, "A5e")
 	s := newSite(t, 1, time.Hour)
 	s.startAll()
 	token := s.token("tech", 0)
