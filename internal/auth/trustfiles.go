@@ -52,7 +52,9 @@ func (f *trustFile) publicKeys(text string) (keys []publicKey, _ error) {
 			switch piece = strings.TrimSpace(piece); {
 			case piece == "":
 			case strings.HasPrefix(piece, "-----BEGIN") && began == 0:
-				began, body = i+1, ""
+				if began, body = i+1, ""; piece != "-----BEGIN PUBLIC KEY-----" {
+					f.slips = append(f.slips, f.at(began, "this key is trusted whatever its label: call it PUBLIC KEY, or put # before each of its lines"))
+				}
 			case began == 0:
 				f.slips = append(f.slips, f.at(i+1, "this is not part of a key, and does nothing: put # before a note, or before each line of a key to take it out"))
 			case strings.HasPrefix(piece, "-----END"):

@@ -52,6 +52,7 @@ func TestAnEditedListOfKeysCountsAsMeantOrSaysWhy(t *testing.T) {
 		"only BEGIN commented":  {text: a + "# " + b, keys: 1, slip: "line 6"},
 		"in a block comment":    {text: a + "/*\n" + b + "*/\n", keys: 2, slip: "line 5"},
 		"commented out with //": {text: a + eachLine("// ", b), refusal: "line 5"},
+		"renamed":               {text: a + strings.ReplaceAll(b, "PUBLIC", "REVOKED PUBLIC"), keys: 2, slip: "line 5"},
 		"cut short":             {text: a + b[:60], refusal: "line 5"},
 		"no END between":        {text: a[:strings.Index(a, "-----END")] + b, refusal: "line 1"},
 		"a private key":         {text: a + string(asPEM("PRIVATE KEY", privateDER(newKey()))), refusal: "not a public key"},
@@ -69,6 +70,17 @@ func TestAnEditedListOfKeysCountsAsMeantOrSaysWhy(t *testing.T) {
 		if slips := strings.Join(k.Slips(), ""); (slips == "") != (c.slip == "") || !strings.Contains(slips, c.slip) {
 			t.Errorf("%s: the slips are %q, want %q", name, slips, c.slip)
 		}
+	}
+}
+
+func TestAnOperatorsKeyAmongTheRetiredIsSaidToStayTrusted(t *testing.T) {
+	dir, _ := newKeys(t)
+	dir = filepath.Join(dir, "coordinator")
+	if err := os.WriteFile(filepath.Join(dir, retiredFile), must(os.ReadFile(filepath.Join(dir, operatorsFile))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if slips := must(Load(dir, Coordinator)).Slips(); len(slips) != 1 || !strings.Contains(slips[0], operatorsFile) {
+		t.Errorf("the slips are %q", slips)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/ops/overview"
 )
 
@@ -30,4 +31,18 @@ func TestAnEditThatDoesNotCountFailsTheStatusUntilItIsMended(t *testing.T) {
 	await(false)
 	must(t, os.Remove(file))
 	await(true)
+}
+
+func TestAnEditThatOnlySomeCoordinatorsHaveFailsTheStatus(t *testing.T) {
+	s, edited := newSite(t, 3, time.Hour), t.TempDir()
+	must(t, os.CopyFS(edited, os.DirFS(filepath.Dir(s.configs[0].Store.Dir))))
+	must(t, auth.Revoke(edited, "r0"))
+	var err error
+	s.configs[2].Keys, err = auth.Load(edited, auth.Coordinator)
+	must(t, err)
+	s.startAll()
+	s.within(20*time.Second, "the status does not say that the files differ", func() bool {
+		troubles := overview.Gather(t.Context(), s.Client, s.addrs, s.operator).Troubles
+		return strings.Contains(strings.Join(troubles, "\n"), "trust different keys")
+	})
 }
