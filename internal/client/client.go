@@ -17,6 +17,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
@@ -73,12 +74,20 @@ func newClient(config *tls.Config, dial Dialer) *Client {
 		dial = new(net.Dialer).DialContext
 	}
 	life, end := context.WithCancel(context.Background())
-	return &Client{end: end, config: config.Clone(), dial: dial, transport: &http.Transport{
+	// net/http keeps a transport for seconds after a connection closes, and a dialer may hold a whole call.
+	var dialer atomic.Pointer[Dialer]
+	dialer.Store(&dial)
+	forget := func() { dialer.Store(nil); end() }
+	return &Client{end: forget, config: config.Clone(), dial: dial, transport: &http.Transport{
 		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			dial := dialer.Load()
+			if dial == nil {
+				return nil, context.Canceled
+			}
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 			defer cancel()
 			defer context.AfterFunc(life, cancel)()
-			conn, err := dial(ctx, network, addr)
+			conn, err := (*dial)(ctx, network, addr)
 			if err != nil {
 				return nil, err
 			}
