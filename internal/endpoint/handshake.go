@@ -36,7 +36,7 @@ const (
 
 // prefix appends what goes before the body of a Presence to r, which is nil if nobody has been heard there, and returns its sealer.
 func (e *Endpoint) prefix(now time.Duration, b []byte, p *peer, r *run) ([]byte, *wire.Sealer) {
-	if r != nil && r.keys != nil && r.answer == nil {
+	if r.keyed() && r.answer == nil {
 		return b, r.keys.Out
 	}
 	b = binary.BigEndian.AppendUint64(b, e.run)
@@ -45,9 +45,9 @@ func (e *Endpoint) prefix(now time.Duration, b []byte, p *peer, r *run) ([]byte,
 		r.hailed = false
 		return append(b, stepHail), e.place.greeting
 	// If our answer has had no effect for long, its offer may have gone to another run. A hail then draws a new one.
-	case r != nil && r.keys != nil && (now < r.answeredAt+answerFor || e.port.counters[wire.Presence-wire.Media]%3 != 0):
+	case r.keyed() && (now < r.answeredAt+answerFor || e.port.counters[wire.Presence-wire.Media]%3 != 0):
 		return append(append(b, stepAnswer), r.answer...), r.keys.Out
-	case p.slot > e.place.slot || r == nil && p.used || r != nil && r.keys != nil:
+	case p.slot > e.place.slot, r == nil && p.used, r.keyed():
 		return append(b, stepHail), e.place.greeting
 	case p.offer == nil:
 		p.offer = e.identity.Offer(e.place.slot, p.slot)
@@ -123,7 +123,7 @@ func (e *Endpoint) shake(now time.Duration, p *peer, s standing, counter uint32,
 	message := packet[max(offset-secure.MessageSize, 0):offset] // unless it is a hail
 	fresh, door := step != stepHail && !bytes.Equal(message, r.theirs), &p.doors[s]
 	switch {
-	case (r.proven || r.ousted) && (fresh || step != stepAnswer):
+	case r.met() && (fresh || step != stepAnswer):
 		return opening{}, "replayed"
 	case fresh && door.shookAt != 0 && now < door.shookAt+shakeEvery,
 		fresh && r.keyedBy == proved && s < proved && (higher || now < r.heardAt+answerFor),                 // it may be using those keys, however long its introduction takes

@@ -46,12 +46,10 @@ func (e *Endpoint) standingOf(d wire.Datagram, h wire.Header) (s standing, packe
 	return s, packet
 }
 
-func (e *Endpoint) anyPutOut() bool { return len(e.place.sums)+len(e.place.trust.revoked) > 0 }
-
 // proofKey returns nil until somebody has been put out, and for a slot with no note.
 func (e *Endpoint) proofKey(slot wire.Slot) *wire.Key {
 	n := &e.notes
-	if !e.anyPutOut() || n.read[slot].Key == nil {
+	if !e.trust.AnyPutOut() || n.read[slot].Key == nil {
 		return nil
 	}
 	if n.proofKeys[slot] == nil {
