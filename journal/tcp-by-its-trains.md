@@ -41,6 +41,19 @@ On the first 90 calls, 24 connections were 6.7 points worse than 8.
 On calls that nothing was tuned on, `compare 92e4461b --seed 550101 --calls 500`: UDP blocked 27.0 > 23.3%, their worst 5% 84 > 67, and all calls −0.42 ± 0.19. That build also had two small mends for late news.
 Those calls' `harmonic_fps` fell from 18.9 to 17.9, and `speaker_dry_pct` rose from 5.3 to 5.8: a sharper picture has more on the way when a link dips.
 
+## The fall got worse, and was mended
+
+With the first bound gone, more pictures stopped as the link fell into severe loss: a queue leaves in bunches, which overstate the leg. So a leg whose last 150 ms were full and thin is given as what it then delivered. The first packet that does not wait, in the next such window, ends that.
+
+| On a later commit | Streams that stop for over 1 s at the fall | Bad seconds, the first 90 calls |
+|---|--:|--:|
+| Without | 35% of 160 | 21.6% |
+| Any full leg, and severe loss noticed a little sooner | 23% of 112 | 23.6% |
+| **A full leg under 450 kbit/s** | 24% of 112 | 22.1% |
+| Any full leg, and 340 kbit/s for 3 s after a thin one with some holes | 18% of 112 | Not run |
+
+Only the 25 calls with UDP blocked of that `compare` were run again with it: 21.5%, with the same days' other changes.
+
 ## What eight connections can carry at 400 kbit/s with 12% loss
 
 One simulated call, from the party, once steady:
@@ -61,7 +74,7 @@ Holding the rate at 320 kbit/s in place of 280 played 103 for 128. So the room i
 |---|--:|--:|
 | Over UDP | 3 of 64 | 203 |
 | Before | 17 of 64 | 137 |
-| Now | 23 of 64 | 135 |
+| No first bound, until the fall was mended | 23 of 64 | 135 |
 | Before, and the connection with least unacknowledged takes each packet | 39 of 64 | 107 |
 | Before, and none that is resending or has a full window | 20 of 64 | 137 |
 | Before, and 16 connections, idle ones first | 57 of 64 | 87 |

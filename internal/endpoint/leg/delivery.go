@@ -18,9 +18,10 @@ type delivery struct {
 	// The present window began at from, and has had so many bytes, none of which waited under leastWait.
 	from, leastWait Seconds
 	bytes           float64
-	// thinFor is how much longer the leg counts as thin, and full says that the last window was.
+	// thinFor is how much longer the leg counts as thin, and full says that the last window was. That delivered at rate.
 	thinFor Seconds
 	full    bool
+	rate    Rate
 	// holes is the share of packets that were overtaken when the one before was not.
 	holes  float64
 	inHole bool
@@ -46,13 +47,14 @@ func (d *delivery) add(s Sample) {
 	}
 }
 
-// arrived takes a timed packet, whose bytes have been counted, and those of the last second.
-func (d *delivery) arrived(at, wait Seconds, carried Rate) {
+// arrived takes a timed packet, whose bytes have been counted.
+func (d *delivery) arrived(at, wait Seconds) {
 	lasted := math.Abs(at - d.from)
 	if d.leastWait = min(d.leastWait, wait); lasted < deliveryWindow {
 		return
 	}
-	if d.full, d.thinFor = d.leastWait > fullWait, d.thinFor-lasted; d.full && max(d.bytes/lasted, carried) < thinDelivery {
+	d.full, d.rate, d.thinFor = d.leastWait > fullWait, d.bytes/lasted, d.thinFor-lasted
+	if d.full && d.rate < thinDelivery {
 		d.thinFor = thinLasts
 	}
 	d.from, d.bytes, d.leastWait = at, 0, math.Inf(1)
@@ -60,10 +62,13 @@ func (d *delivery) arrived(at, wait Seconds, carried Rate) {
 
 // bound is the most to expect of a leg that has lately carried so much, from so many senders.
 func (d *delivery) bound(carried Rate, senders int) Rate {
-	if !d.severe {
-		return mostRate
+	most := Rate(mostRate)
+	if d.severe {
+		most = severeGain * carried
+	} else if d.full && d.rate < thinDelivery { // it has fallen, and its queue leaves in bunches that overstate it
+		most = d.rate
 	}
-	return max(severeGain*carried, floorRate*float64(max(senders, 1)))
+	return max(most, floorRate*float64(max(senders, 1)))
 }
 
 // Within returns the model of a leg that carries no more than the given rate.
