@@ -76,10 +76,6 @@ func readTrust(dir string) (*trust, error) {
 		}
 		t.slips = append(t.slips, file.slips[:min(len(file.slips), 1)]...)
 	}
-	misplaced := func(key string) bool { return t.isRetired(key) && !slices.Contains(fingerprints(t.backends), key) }
-	if slices.ContainsFunc(fingerprints(t.operators), misplaced) {
-		t.slips = append(t.slips, retiredFile+" has an operator's key, which is trusted until it is taken out of "+operatorsFile)
-	}
 	return t, nil
 }
 

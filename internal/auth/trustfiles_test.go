@@ -73,17 +73,6 @@ func TestAnEditedListOfKeysCountsAsMeantOrSaysWhy(t *testing.T) {
 	}
 }
 
-func TestAnOperatorsKeyAmongTheRetiredIsSaidToStayTrusted(t *testing.T) {
-	dir, _ := newKeys(t)
-	dir = filepath.Join(dir, "coordinator")
-	if err := os.WriteFile(filepath.Join(dir, retiredFile), must(os.ReadFile(filepath.Join(dir, operatorsFile))), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if slips := must(Load(dir, Coordinator)).Slips(); len(slips) != 1 || !strings.Contains(slips[0], operatorsFile) {
-		t.Errorf("the slips are %q", slips)
-	}
-}
-
 func TestAnEditedListOfRelaysCountsAsMeantOrSaysWhy(t *testing.T) {
 	want := []string{"r0", "r1"}
 	for _, text := range []string{"r0\nr1", byteOrderMark + "r0\nr1\n", utf16("r0\r\nr1\r\n"), "# stolen\n\n r0  # in May\n\"r1\"\n# r2\n"} {
