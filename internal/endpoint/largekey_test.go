@@ -45,14 +45,31 @@ func largeKeys(t *testing.T, seed uint64, kbps time.Duration) (shown [2]int) {
 // A key frame takes longer to reach c than c remembers frame numbers for. Its link has barely room for a picture.
 func TestThePictureAlwaysStartsForOneOfAGroupThatHasBarelyRoomForIt(t *testing.T) {
 	need.Time(t)
-	need.FixOrLuck(t, "F2k")
 	t.Parallel()
+	need.FixOrLuck(t, "F2k")
+	expectPicturesToStart(t, 0)
+}
+
+// At 160 kbit/s it never starts in about one seed of eight.
+func TestThePictureMostlyStartsForOneOfAGroupThatHasBarelyRoomForIt(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	expectPicturesToStart(t, 2)
+}
+
+// expectPicturesToStart lets c go without one in so many of the calls on the thinnest link.
+func expectPicturesToStart(t *testing.T, spared int) {
 	for _, c := range []struct {
 		seed uint64
 		kbps time.Duration
 	}{{0, 160}, {1, 160}, {2, 160}, {3, 160}, {0, 180}, {3, 200}} {
-		if shown := largeKeys(t, c.seed, c.kbps); shown[0] <= 9000 || shown[1] == 0 {
-			t.Errorf("seed %d at %d kbit/s: of 10,000 pictures, b played %d and c %d", c.seed, c.kbps, shown[0], shown[1])
+		shown := largeKeys(t, c.seed, c.kbps)
+		blank := shown[1] == 0
+		if blank && c.kbps == 160 && spared > 0 {
+			blank, spared = false, spared-1
+		}
+		if shown[0] <= 9000 || blank {
+			t.Fatalf("seed %d at %d kbit/s: of 10,000 pictures, b played %d and c %d", c.seed, c.kbps, shown[0], shown[1])
 		}
 	}
 }

@@ -77,9 +77,13 @@ func TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused(t *testing.T
 		}
 		look()
 		wakeAsFive(w)
+		a, b := w.devices[3], w.devices[4]
 		in, woke := slices.DeleteFunc(w.devices, func(d *device) bool { return d.Err() != nil }), w.Now()-9*time.Second
 		if len(in) != 4 {
 			w.t.Errorf("%d are in the call", len(in))
+		}
+		if gap := max(a.gap(b, woke), b.gap(a, woke)); gap > 1500*time.Millisecond {
+			w.t.Errorf("the two who were talking, and need no leader, lost each other for %v", gap)
 		}
 		for _, d := range in {
 			for _, o := range in {

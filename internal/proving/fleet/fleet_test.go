@@ -130,12 +130,23 @@ func TestLostRequestsDoNotScatterTheFailingOverOfAFullFleet(t *testing.T) {
 	}
 }
 
+// The mean of one seed's ten calls varies from 2 to 14%.
 func TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext(t *testing.T) {
 	need.Time(t)
+	expectOneBadSecond(t, 4)
+}
+
+func TestTheCallsOfOneSpoiledRegionHaveAboutOneBadSecond(t *testing.T) {
+	need.Time(t)
+	need.FixOrLuck(t, "T3s")
+	expectOneBadSecond(t, 1)
+}
+
+func expectOneBadSecond(t *testing.T, seeds int) {
 	s := withLateFeedback(only(small(t).Scaled(0.3), spoil("warsaw"), 6*time.Second))
 	s.Fleet.Access, s.Fleet.PartyMix = s.Fleet.Access[1:], map[int]float64{2: 1}
 	var bad, calls float64
-	for range 4 { // the mean of one seed's ten calls varies from 2 to 13%
+	for range seeds {
 		run, _ := play(t, s, Options{Whole: 60, WholeIn: "warsaw"})
 		for _, call := range record.All[record.Call](run[record.CallsFile]) {
 			if call.Hit && call.Media == "packets" {
@@ -144,7 +155,7 @@ func TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext(t *testing.T) {
 		}
 		s.Seed++
 	}
-	if calls < 20 || bad/calls > 10.5 { // about the one second in which the relay went bad
+	if int(calls) < 5*seeds || bad/calls > 10.5 { // about the one second in which the relay went bad
 		t.Errorf("%v whole calls were hit, and had %.1f%% bad seconds", calls, bad/calls)
 	}
 }
