@@ -34,16 +34,15 @@ type screen struct {
 	video, audio outlet
 	codec        string
 	payloads     rtp.Payloader
-	// chained says that the watcher has had every picture up to the last of a stay.
+	// chained says that the watcher has had every picture up to the last that was sent.
 	chained bool
-	stay    int
-	last    uint32
 	warned  bool
 }
 
 // An outlet numbers one track. Its timestamps and sequence numbers run on when a sender comes back.
 type outlet struct {
 	stay   int
+	track  string
 	number uint32
 	header rtp.Header
 }
@@ -71,12 +70,17 @@ func (s *screen) open(track webrtc.TrackLocal) error {
 	return nil
 }
 
+// precedes reports whether a picture refers to the last that was sent.
+func (o *outlet) precedes(f harborline.Frame) bool {
+	return f.Stay == o.stay && f.Track == o.track && f.Ref == o.number
+}
+
 // advance moves on to a frame, and returns how many ticks later it is.
 func (o *outlet) advance(f harborline.Frame, stampsPerTick uint32) (ticks uint32) {
-	if ticks = f.Number - o.number; f.Stay != o.stay || o.header.Version == 0 {
+	if ticks = f.Number - o.number; f.Stay != o.stay || f.Track != o.track || o.header.Version == 0 {
 		ticks = 1
 	}
-	o.stay, o.number, o.header.Version = f.Stay, f.Number, 2
+	o.stay, o.track, o.number, o.header.Version = f.Stay, f.Track, f.Number, 2
 	o.header.Timestamp += ticks * stampsPerTick
 	return ticks
 }
@@ -118,10 +122,9 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 		slog.Warn("a key frame came too late to show, and a watcher may see nothing until one is in time: have the sender make them smaller", "from", s.from, "bytes", len(f.Data))
 	}
 	lost := s.lost.Swap(false)
-	if s.chained = len(data) > 0 && (f.Key || s.chained && !lost && f.Stay == s.stay && f.Ref == s.last); !s.chained {
+	if s.chained = len(data) > 0 && (f.Key || s.chained && !lost && s.video.precedes(f)); !s.chained {
 		return false, true
 	}
-	s.stay, s.last = f.Stay, f.Number
 	s.video.advance(f, vp8.ClockRate/30)
 	header, pieces := &s.video.header, s.payloads.Payload(pieceBytes, data)
 	sent = !late

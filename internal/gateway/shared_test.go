@@ -1,0 +1,73 @@
+package gateway_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/gateway"
+	"github.com/harborline/harborline/internal/ops/local/localtest"
+)
+
+type picture interface {
+	Orders() []harborline.Order
+	WriteVideo(time.Time, ...harborline.Encoding) error
+}
+
+// roll writes small frames until the track or its call is closed.
+func roll(p picture) {
+	for range time.Tick(time.Second / 30) {
+		var made []harborline.Encoding
+		for _, o := range p.Orders() {
+			made = append(made, harborline.Encoding{Layer: o.Layer, Key: o.Key, Ref: o.Ref, Data: make([]byte, 200)})
+		}
+		if p.WriteVideo(time.Now(), made...) != nil {
+			return
+		}
+	}
+}
+
+func TestWatchersGetASharedScreenInPlaceOfTheCamera(t *testing.T) {
+	cluster := localtest.Start(t, "a")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	page, err := harborline.Join(ctx, cluster.URL(), cluster.Token("shared", "tech"), harborline.Options{Outbox: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer page.Close()
+	watcher, err := gateway.Dial(cluster.URL(), harborline.Options{Outbox: t.TempDir()})(ctx, cluster.Token("shared", "clinic"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer watcher.Close()
+	go func() {
+		for range watcher.Events() {
+		}
+	}()
+	// sees waits for a track, and then for a second key frame of it, with no other picture between.
+	sees := func(track string) {
+		for keys := 0; keys < 2; {
+			f, err := watcher.Read(ctx)
+			if err != nil || keys > 0 && f.Track != track {
+				t.Fatalf("after %d key frames of %q, read %q with %v", keys, track, f.Track, err)
+			}
+			if watcher.Confirm(f, true); f.Track == track && f.Key {
+				keys++
+			} else if keys > 0 {
+				watcher.AskForKey("tech")
+			}
+		}
+	}
+	go roll(page)
+	sees("")
+	screen, err := page.Publish("screen", harborline.TrackOptions{Content: harborline.Detail})
+	if err != nil {
+		t.Fatal(err)
+	}
+	go roll(screen)
+	sees("screen")
+	screen.Close()
+	sees("")
+}
