@@ -56,8 +56,11 @@ The script copies the greeter's race and hedge, and does not run it.
 
 ## Sleepers
 
-Z8b is a limit. In both of 150 seeds that showed it, two sleepers heard each other for 0.2 s on places that they had lost. One got a new place, and then every coordinator restarted. The other's needs a leader, and the gap was the election.
-A sleeper could keep silent until it is confirmed, but then a call under way would need a coordinator. The test now leaves out the time with no leader, and allows 1 s where it allowed 1.5: none of 300 seeds fails.
+Part of Z8b is a limit. In both of 150 seeds that showed it, two sleepers heard each other for 0.2 s on places that they had lost. One got a new place, and then every coordinator restarted. The other's needs a leader, and the gap was the election.
+A sleeper could keep silent until it is confirmed, but then a call under way would need a coordinator. The test now leaves out the time with no leader, and allows 1 s where it allowed 1.5.
+
+**I took that for all of it, and was wrong.** None of 300 seeds failed at first, but after later changes 3 of 60 did, with gaps of 2.4 to 3 s, of which 1 to 1.5 had a leader. There both had good places. A third sleeper still sent from the slot that one of them had been given,
+and they met again only once it was refused. I did not trace how it keeps them apart. Z8b stays open, and marked.
 
 Only a leader can tell a sleeper that it will not have its name back, too. In 60 seeds it was told 0.2 to 2.1 s after there was one. The longest wait between tries fell from 4.5 s to 3. The audit's `doors` was not run again for this.
 
