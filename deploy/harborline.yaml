@@ -28,7 +28,7 @@ relay:
   keys: /var/lib/harborline # it renews its identity there
   capacity: 500 # `harborline bench relay` prints what to put here
   capacity-mbps: 4000 # a cloud drops what is sent beyond its allowance, which for a small machine is 5,000
-  browsers: 400 # for browsers: parties, of which a core takes about 300, or 130 on the portable path
+  browsers: 400 # for browsers: parties, of which a core takes about 270, or 200 on the portable path
   web-port: 443 # for browsers
   grace: 60s
   metrics: ":7590" # no TLS: open it only to your own network

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 )
 
-// addresses is a hash table with one writer, and readers that take no lock. It is read twice for every packet, and a sync.Map took a fourteenth of the core.
+// addresses is a hash table with one writer, and readers that take no lock. Unlike a sync.Map's, its memory can be prefetched.
 type addresses struct {
 	seed    maphash.Seed // strangers choose the keys
 	buckets []atomic.Pointer[entry]
