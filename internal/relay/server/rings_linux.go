@@ -154,6 +154,10 @@ func (all *hops) find(now time.Duration, key hopKey) *hop {
 }
 
 func (w *worker) addFrame(h *ring.Headers, to relay.Peer, packet []byte) {
+	if trialWay != "" {
+		w.addTrial(h, to, packet)
+		return
+	}
 	room, name := w.frames.room()
 	if datagram := w.wrap(room[h.Size():h.Size()], to, packet); datagram != nil {
 		frame := room[:h.Size()+len(datagram)]
