@@ -19,7 +19,7 @@ With so many switches, an effect of two errors can be chance. Several that looke
 | Another sender's share of a downlink may grow 2.6 times, for 1.7 | −0.26 ± 0.15, hard | |
 | A collapse needs a leg that was steady before it | −0.28 ± 0.14, hard, for a first form | That form took the spread during the fall, and tripled the stops on a real cliff. The one kept leaves those as they were, and was not weighed alone. |
 | Repair is not copied to standbys | −0.17 ± 0.15, hard; 0.0 ± 0.1, all | |
-| Deleted: two prices on other people's queue | 0.0 ± 0.2, hard | RFC 8867's competing calls and TCP cases are as before. |
+| Deleted: two prices on other people's queue | 0.0 ± 0.2, hard | RFC 8867's cases are as before, but [twenty calls are worse](#what-is-still-open). |
 
 | `compare 92e4461b --seed 550101 --calls 500` | Before | The first four rows | All, with others' changes of that hour |
 |---|---|---|---|
@@ -63,10 +63,23 @@ These were mended on the seeds that failed, and the counts include those seeds. 
 
 ## What is still open
 
+**Twenty calls on one link have longer gaps than they had (F9).** We deleted the prices on other people's queue without running that test. Spare copies of sound, which came in at the same time, add to it.
+
+| The longest gap of each draw, ms | A queue of 75 kB | 3 MB |
+|---|---|---|
+| Before both | 615 to 866 | 133 to 225 |
+| Now | 640 to 1,263 | 137 to 2,157. Two of six are over the limit of 1,500. |
+| With the prices back | 826 to 2,199 | 133 to 203 |
+| With no spare copies | 502 to 923 | 133 to 544 |
+| With the prices, and no spare copies on a limited path (`7a9d1aad`) | 733, 862 | 166, 203 |
+
+Each row has two to six draws. The last then failed with a queue of 375 kB, at 2,073 ms in its one draw, so it is not in. It is the place to begin.
+
 **There is still no one mechanism that refutes every belief.** With late news, a lifted policer keeps its ration, and a link behind a bucket of 8 kB or more is not taken up in 5 s.
 A sender that is blind for 2 s can put about 12 kB at risk in each round trip, so an unknown bucket of 48 kB takes four. We would next keep the bucket empty with padding, which makes any shaper a plain queue.
 The rare stops behind a bucket that we traced were false refutations: the bucket was measured as 2 to 7 kB when it held 8 or 32.
 
 **The floor at the brief's fall cannot hold on a long path.** A clean link of 3,000 kbit/s must carry a picture of 2,250. If it falls to 400 at the receiver's end, a round trip `R` of that enters it before any sender can react, and takes `5.7 R` to drain.
 Sound has `0.4 s − R/2` to spare, so about `6.3 R − 0.48 s` of it is late. A spell of 15 s allows 0.75 s. So with `R` over 0.2 s and a queue of 50 kB, no sender keeps both the guard and the floor.
+At 30% loss, 2 of 600 fresh calls stop for just over 1 s, before these changes and after. Seed 127 of that test is now one, and is marked.
 On a short path there is no such proof. Four frames leave before the brake, the queue reaches 0.85 s, and 35 of the 37 frames of sound that may be lost go with it. A best picture of 2,300 kbit/s hardly changed that.
