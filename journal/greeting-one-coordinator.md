@@ -60,9 +60,11 @@ Part of Z8b is a limit. In both of 150 seeds that showed it, two sleepers heard 
 A sleeper could keep silent until it is confirmed, but then a call under way would need a coordinator. The test now leaves out the time with no leader, and allows 1 s where it allowed 1.5.
 
 **I took that for all of it, and was wrong.** None of 300 seeds failed at first, but after later changes 3 of 60 did, with gaps of 2.4 to 3 s, of which 1 to 1.5 had a leader. There both had good places. A third sleeper still sent from the slot that one of them had been given,
-and they met again only once it was refused. I did not trace how it keeps them apart. Z8b stays open, and marked.
+and they met again only once it was refused. Of 200 seeds, 3 fail with the early probe and 2 without it. I did not trace how the third keeps them apart. Z8b stays open, and marked.
 
 Only a leader can tell a sleeper that it will not have its name back, too. In 60 seeds it was told 0.2 to 2.1 s after there was one. The longest wait between tries fell from 4.5 s to 3. The audit's `doors` was not run again for this.
+
+A party that got its place late waits for others who may have been kept out too. That is now 8 s and not 5, to cover their longest retry. The cost: if it hangs up meanwhile, it holds its name for those 3 s more.
 
 ## Size
 
