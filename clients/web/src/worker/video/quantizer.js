@@ -24,7 +24,7 @@ const MOST_FINER = 15;
 // The short side of the picture, and the quantizers at which it looks better than its neighbours would with the same bits.
 const SIZES = [
   {side: 240, suits: [185, Infinity]},
-  {side: 360, suits: [155, 245]},
+  {side: 360, suits: [180, 245]},
   {side: 720, suits: [-Infinity, 245]},
 ];
 // A new size costs a key frame. So it waits for one that is due anyway, or until the steps by which frames were out of that range add up to this.
