@@ -89,3 +89,44 @@ The roster's model, the new tests of consensus and the upgrade's were not read. 
 
 - `TestARelayRenewsItsIdentityAsItRunsAndTakesNewFleetKeys` failed once in CI: it ended, and stopped a coordinator that it had just restarted, before that could catch the signal. It now waits for each to answer. Another independent review found that stricter, and no fault in the product.
 - The browsers' play of a pair that only a relay hears keeps the limits of the play of annexes that it replaced, but **is not as strict.** Nothing in it shows that the pair's Hellos were really blocked, and no play in a browser has a slot change hands any more.
+
+## Since `92e4461b`
+
+An independent review read the differences of the tests, helpers and checkers. It ran only simulated tests: nothing with real processes or browsers, and no play of the audit.
+
+**Weaker without a sound reason, and restored.**
+
+| Test | What had gone | Now |
+|---|---|---|
+| `TestASpoiledRelaysDelay…` | Its seed failed, with 11.0% for 10.5, so it took the mean of four. | That seed is a test again, marked T3s. Twenty other seeds give 7.2% before and 7.4% after. One of them has a late failover at both commits, of 1.6 s and then 2.7 s, which no test holds. |
+| `TestThePictureAlwaysStarts…` | F2k's mark, for one call, hid five more and the fast receiver. | Those are held with no mark, but for two of the four thinnest links. |
+| `TestSleepersWho…KeepEachOther…` | An election excused even the two who need no leader. | They have 1.5 s again. The test also failed in 3 seeds of 300 while there was a leader, so Z8b is no limit, and has its mark back. |
+| `TestTwentyCalls…`, 3 MB | F9's mark left no bound at all. | 3 s with no mark. |
+
+**Weaker, as the product now fails them.** Each keeps its seed and limit, under a mark. The rule asks for a fix.
+
+| Test | Limit | Measured | Held with no mark |
+|---|---|---|---|
+| Twenty calls behind 3 MB (F9), a regression | 1.5 s | 1.6 | 3 |
+| Sound alone leaves a dead relay (T3s), a regression | 0.37 s | 0.40 | 0.46 |
+| Sound over TCP at 12% loss (A4) | 95% | 90 in one stream | 15 streams of 16 |
+| Severe loss both ways (F5) | 1 s | Seed 127 is over too | 198 seeds of 200 |
+
+**Weaker, with a reason.**
+
+| Test | The reason, and what is left |
+|---|---|
+| The gate's pin, replaced by hand once it refused | [A chosen trade](dips-and-late-news.md), and no fault test. The 15.4 kbit/s are a real loss, with a standard error of 2.2. One more call breaks the floor. |
+| A removed token that was dated ahead (V2b) | Disks are now lost only after the 204. After a 202 the old fault remains, and the known issues say so. |
+| A relay that is stopped with a packet in hand (R16) | A stop can follow any look at the clock. The next packet is still held to the rule. |
+| A jam or a satellite, with wrong clocks (T5) | No receiver can tell which way is slow. It must say so, and play with right clocks. |
+| 16 of 20 parties on bad networks may crowd a relay for 3 ticks, not 0 | Until they slow down, that looks like R4c's limit. |
+| A report after new keys (D20) | It must be signed, and needs `keys inherit` or a new token. An unsigned one could be a thief's. |
+| The audit's B4 excuses a call in a gap | Its joins may be lost. But it takes the coordinator's word for which calls a gap touches: only `TestACallThatBeginsAfterALossReconciles` bounds that. |
+
+**As strict.**
+
+- `check/reported.go`: the manual already said that a camera is off only after a second. Both bounds move together, and the tolerance is the same. The checker's other changes affect only calls with named tracks.
+- `.ci/run` runs every package in each mode that it did, and the gateway's browser tests too. Its functions, given stand-ins, failed for a check that failed early, late or in the foreground, or was missing. Time limits for hangs are longer.
+- The page's two tests of greeting have successors in `endpoint/signalling`. The desk's test of a key that is taken out no longer shows that the answer is not held; three tests there fail if news is made to wait.
+- The refused report, the late report's leave, the 202s, the shut store's setup, the audit's reason `unknown`, the codecs' and the shared screen's tests, and the simulators' greeting. The rest follow renamed code or only add. The deleted `BenchmarkBrowsers` had no limit.
