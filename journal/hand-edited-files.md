@@ -43,4 +43,7 @@ the first draft refused that too, which would have stranded reports that wait in
 
 ## What cannot be known
 
-A misspelt id in `revoked.txt` looks like that of a relay that is gone. `status` still lists the relay that was meant.
+A misspelt id in `revoked.txt` looked like that of a relay that is gone, and `status` passed. So each coordinator now keeps the ids of the relays that it has known, and `status` fails for any other
+until it is mended, or confirmed with `--forget`. Looking only for ids that are like a live relay's would need no memory, but misses `r7` for `r1`, and fails for ever if `r0` replaces `R0`.
+
+A new disk cannot know the relays that were revoked before it. It takes those ids on trust, unless one differs from a listed relay's only by case or a folder.

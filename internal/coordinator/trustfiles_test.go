@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,7 +9,9 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/ops/overview"
+	"github.com/harborline/harborline/internal/protocol/table"
 )
 
 func TestAnEditThatDoesNotCountFailsTheStatusUntilItIsMended(t *testing.T) {
@@ -25,6 +28,7 @@ func TestAnEditThatDoesNotCountFailsTheStatusUntilItIsMended(t *testing.T) {
 			}
 		}
 	}
+	must(t, overview.Forget(t.Context(), f.Client, []string{f.addr}, f.operator, []string{"r0"})) // there was such a relay
 	must(t, os.WriteFile(file, []byte("r0 stolen\n"), 0o600))
 	await(true)
 	must(t, os.WriteFile(file, []byte("r0 # stolen\n"), 0o600))
@@ -45,4 +49,21 @@ func TestAnEditThatOnlySomeCoordinatorsHaveFailsTheStatus(t *testing.T) {
 		troubles := overview.Gather(t.Context(), s.Client, s.addrs, s.operator).Troubles
 		return strings.Contains(strings.Join(troubles, "\n"), "trust different keys")
 	})
+}
+
+func TestAMistypedRevocationFailsTheStatusUntilItIsMended(t *testing.T) {
+	f := start(t, 1)
+	relay := client.ForNode(f.relay, nil)
+	defer relay.End()
+	entry := table.Entry{ID: "a", Region: "eu", Addr: netip.MustParseAddrPort("127.0.0.1:9"), Boot: 1, Load: table.Load{Capacity: 10, Health: 1}}
+	_, err := relay.Publish(t.Context(), f.addr, client.Publication{Entry: entry})
+	must(t, err)
+	for _, id := range []string{"relays/a", "a"} {
+		must(t, os.WriteFile(filepath.Join(f.keysDir, "coordinator", "revoked.txt"), []byte(id), 0o600))
+		(&site{fixture: f}).within(time.Minute, "the status is wrong about "+id, func() bool {
+			time.Sleep(reloadEvery / 2)
+			troubles := overview.Gather(t.Context(), f.Client, []string{f.addr}, f.operator).Troubles
+			return strings.Contains(strings.Join(troubles, "\n"), "no such relay") == (id != "a")
+		})
+	}
 }

@@ -1,7 +1,7 @@
 // Package inventory remembers which relays ought to be there, so that a dead one stays an alarm.
 //
 // The table that calls are routed by lets go of a silent relay, and is empty after a restart. The inventory keeps
-// each relay, on disk, until it drains, is revoked, or an operator forgets it.
+// each relay, on disk, until it drains, is revoked, or an operator forgets it. Then it keeps the id, by which a mistyped revocation is told from an old one.
 package inventory
 
 import (
@@ -15,7 +15,9 @@ import (
 	"maps"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/harborline/harborline/internal/protocol/table"
@@ -36,6 +38,7 @@ type relay struct {
 type file struct {
 	Version int              `json:"version"`
 	Relays  map[string]relay `json:"relays"`
+	Gone    map[string]bool  `json:"gone"`
 }
 
 // An Inventory is safe for concurrent use.
@@ -45,10 +48,27 @@ type Inventory struct {
 
 	mu     sync.Mutex
 	relays map[string]relay
+	// gone has true for each relay that was forgotten, and false for each id that was already revoked when this record began.
+	gone map[string]bool
 }
 
 // Open reads the inventory at path. Living relays soon list themselves again, so it is usable, and empty, even with an error.
-func Open(path string) (*Inventory, error) {
+// A new one cannot know the relays that were revoked before it, so it takes their ids on trust.
+func Open(path string, revoked []string) (*Inventory, error) {
+	in, err := load(path)
+	if in.gone == nil {
+		in.gone = map[string]bool{}
+		for _, id := range revoked {
+			in.gone[id] = false
+		}
+		if len(in.relays) > 0 { // an earlier release wrote it
+			in.touch()
+		}
+	}
+	return in, err
+}
+
+func load(path string) (*Inventory, error) {
 	in := &Inventory{path: path, changed: make(chan struct{}, 1), relays: map[string]relay{}}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -62,6 +82,7 @@ func Open(path string) (*Inventory, error) {
 		return in, fmt.Errorf("%s has version %d, from a newer release", path, saved.Version)
 	}
 	maps.Copy(in.relays, saved.Relays)
+	in.gone = saved.Gone
 	return in, nil
 }
 
@@ -84,11 +105,43 @@ func (in *Inventory) Note(e table.Entry) {
 func (in *Inventory) Forget(id string) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if _, known := in.relays[id]; known {
+	in.forget(id)
+}
+
+func (in *Inventory) forget(id string) {
+	if _, listed := in.relays[id]; listed || !in.gone[id] {
 		delete(in.relays, id)
+		in.gone[id] = true
 		in.touch()
 	}
 }
+
+// Revoke forgets the relays that have some ids. It returns the ids that may be mistyped: those that no relay is known to have had,
+// and those that it took on trust but that differ from a listed relay's only by case or a folder.
+func (in *Inventory) Revoke(ids []string) (unknown []string) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, id := range ids {
+		if _, listed := in.relays[id]; listed {
+			in.forget(id)
+		}
+	}
+	listed := map[string]bool{}
+	for id := range in.relays {
+		listed[loosely(id)] = true
+	}
+	for _, id := range ids {
+		if sure, trusted := in.gone[id]; !trusted || !sure && listed[loosely(id)] {
+			unknown = append(unknown, id)
+		}
+	}
+	if len(in.gone) > most+len(ids) {
+		maps.DeleteFunc(in.gone, func(id string, _ bool) bool { return !slices.Contains(ids, id) })
+	}
+	return unknown
+}
+
+func loosely(id string) string { return strings.ToLower(filepath.Base(id)) }
 
 func (in *Inventory) touch() {
 	select {
@@ -126,7 +179,9 @@ func (in *Inventory) Save(ctx context.Context, log *slog.Logger) {
 				return
 			}
 		}
-		text, _ := json.Marshal(file{version, in.all()})
+		in.mu.Lock()
+		text, _ := json.Marshal(file{version, in.relays, in.gone})
+		in.mu.Unlock()
 		err := durable.WriteFile(in.path, text)
 		if unsaved = err != nil; unsaved {
 			log.Warn("the list of relays was not saved", "err", err)
