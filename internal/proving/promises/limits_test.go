@@ -89,3 +89,23 @@ func TestALimitIsKeptOnAnyLink(t *testing.T) {
 		t.Logf("%s: the busiest 10 s use a median %.3f of the limit, and at most %.3f; frozen %.2f%%", way, check.Percentile(used, 50), check.Percentile(used, 100), sum/float64(len(frozen)))
 	}
 }
+
+// TCP's acknowledgements and resends are not counted against a limit.
+func TestALimitIsKeptWhereUDPIsBlocked(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "A4c")
+	for seed, calls := uint64(20001), 0; calls < 6 && !t.Failed(); seed++ {
+		for _, way := range []string{"up", "down"} {
+			s := invent.Population{}.Call(seed)
+			if !strings.Contains(s.Name, "noudp") {
+				continue
+			}
+			calls++
+			kbps := 500 * (len(s.Parties) - 1)
+			s.Parties[0].Limits = limited(way, kbps)
+			call := simtest.StartWith(t, s, sim.Options{})
+			call.Verdict()
+			atMost(t, fmt.Sprintf("in call %d, the share of the limit that was used %s", seed, way), busiest(call, s, way)/float64(kbps), 1.05)
+		}
+	}
+}
