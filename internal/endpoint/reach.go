@@ -87,7 +87,11 @@ func (e *Endpoint) scoreStrangers(streams []report.Stream, end time.Duration) []
 
 // othersMayWait reports whether what long kept us from a place may still be keeping others, who dialled as early.
 func (e *Endpoint) othersMayWait(now time.Duration) bool {
-	return e.place.refused == "" && e.ending.placed > unmetAfter && now < e.ending.placed+unmetAfter+signalling.LongestRetry
+	until := e.ending.placed + unmetAfter
+	if e.notes.taken == 0 { // nobody else has got through yet, and may be backing off
+		until += signalling.LongestRetry
+	}
+	return e.place.refused == "" && e.ending.placed > unmetAfter && now < until
 }
 
 // scoreWait is for a party that has nobody's stream. While it waited for a place, it could not know who else had dialled.

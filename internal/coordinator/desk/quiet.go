@@ -37,8 +37,8 @@ type hush struct {
 }
 
 type quiet struct {
-	lanes wire.Mask
-	at    time.Duration
+	lanes, ceased wire.Mask
+	at            time.Duration
 }
 
 // callRoll has a call's parties say Hello each second, and the relays say whom they hear.
@@ -77,25 +77,30 @@ func (d *Desk) Quiet(now time.Duration, relay string, all []meet.Quiet) {
 			d.vouch(now, c, 0, q.Heard[:min(len(q.Heard), wire.MaxParties)])
 			d.board.settle(now, c)
 		}
-		if h.byRelay[relay] = (quiet{q.Lanes, now}); d.judge != nil && q.Seat == d.Seat(h.call) {
+		if h.byRelay[relay] = (quiet{q.Lanes, q.Ceased, now}); d.judge != nil && q.Seat == d.Seat(h.call) {
 			d.judge.Quiet(now, h.call, d.relays.agreed(now, h))
 		}
 	}
 }
 
 // agreed returns the lanes that every relay says have long been silent.
+// One that has just died may have been the only one that a party knew, so another must then have heard that party cease.
 func (r *relayWord) agreed(now time.Duration, h *hush) wire.Mask {
-	lanes := ^wire.Mask(0)
+	lanes, ceased, died := ^wire.Mask(0), wire.Mask(0), false
 	for id, at := range r.reported {
 		switch said := h.byRelay[id]; {
 		case now-at > meet.FreeAfter+table.ReportEvery:
 			delete(r.reported, id)
-		case now-at > 2*table.ReportEvery && now >= h.since+failsOverIn: // it has died
+		case now-at > 2*table.ReportEvery && now >= h.since+failsOverIn:
+			died = true
 		case now-said.at > 2*table.ReportEvery:
 			lanes = 0
 		default:
-			lanes &= said.lanes
+			lanes, ceased = lanes&said.lanes, ceased|said.ceased
 		}
+	}
+	if died {
+		return lanes & ceased
 	}
 	return lanes
 }
