@@ -80,7 +80,7 @@ func mayLackFrames(stays []string, reports []report.Report) bool {
 	}
 	for _, open := range stays {
 		switch id, kind := archive.SplitStay(open); {
-		case filed[id]:
+		case filed[id], slices.Contains(stays, id+archive.Disclaimed):
 		case kind == archive.Shown:
 			return true
 		case kind == "" && (archive.IsTooMany(id) || !slices.Contains(stays, id+archive.Withdrawn)):

@@ -15,8 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/sys/durable"
 	"github.com/harborline/harborline/internal/sys/wait"
@@ -150,6 +152,23 @@ func (s *server) endLostStay(ctx context.Context, who filer, id string) {
 	stay, last := report.StayOf(id) // a part is not the end
 	if id == last && (who.recorded || s.keys.IsStubOf(who.token, who.Signer, stay)) {
 		s.tellFiled(ctx, id)
+	}
+}
+
+// storeDisclaimer records a stay's signed word that the place which it was given never reached it.
+func (s *server) storeDisclaimer(ctx context.Context, c auth.Claims, h meet.Hello) {
+	if !h.Left || !report.Disclaims(c.Call, c.Party, h.Stay, h.Disclaimer) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOnPatience) // the party does not wait long
+	defer cancel()
+	id := report.Prefix(c.Call, c.Party, c.Issued.Unix()) + report.StayName(h.Stay)
+	had, err := s.hadPlace(ctx, id) // any line in the store would pass for a place
+	if had {
+		err = s.storeStays(ctx, []byte(id+archive.Disclaimed+"\n"))
+	}
+	if err != nil {
+		s.log.Debug("a withdrawal was not stored, so its call may never be reconciled", "stay", id, "err", err)
 	}
 }
 

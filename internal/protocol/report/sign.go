@@ -118,19 +118,43 @@ func (k *Key) Sign(r Report) string {
 	text, _ = read.Canonical()
 	s := k.blank
 	s.Digest = sha256.Sum256(text)
-	copy(s.Proof[:], ed25519.Sign(k.private, s.message(r.ID())))
+	return k.seal(s, s.message(r.ID()))
+}
+
+func (k *Key) seal(s signature, message []byte) string {
+	copy(s.Proof[:], ed25519.Sign(k.private, message))
 	b, _ := binary.Append(nil, binary.BigEndian, s)
 	return base64.RawURLEncoding.EncodeToString(b)
 }
 
 // Verify reports whether the stay that an ID names made a signature, for that ID. If so, the digest is of what it signed.
 func Verify(id, text string) (Digest, bool) {
-	var s signature
+	s, ok := parseSignature(text)
+	stay, _ := StayOf(id)
+	call, party := Split(id)
+	return s.Digest, ok && s.isBy(call, party, stay, s.message(id))
+}
+
+func parseSignature(text string) (s signature, ok bool) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(b) != binary.Size(s) {
-		return Digest{}, false
+		return s, false
 	}
 	binary.Decode(b, binary.BigEndian, &s)
-	stay, _ := StayOf(id)
-	return s.Digest, Signs(stay) && s.stay(Split(id)) == stay && ed25519.Verify(s.Public[:], s.message(id), s.Proof[:])
+	return s, true
+}
+
+func (s *signature) isBy(call, party string, stay uint64, message []byte) bool {
+	return Signs(stay) && s.stay(call, party) == stay && ed25519.Verify(s.Public[:], message, s.Proof[:])
+}
+
+const disclaimer = "harborline no place\x00"
+
+// Disclaim returns the stay's word that it has ended, and never had a place.
+func (k *Key) Disclaim() string { return k.seal(k.blank, []byte(disclaimer)) }
+
+// Disclaims reports whether a text is that word, from a stay.
+func Disclaims(call, party string, stay uint64, text string) bool {
+	s, ok := parseSignature(text)
+	return ok && s.isBy(call, party, stay, []byte(disclaimer))
 }

@@ -30,11 +30,13 @@ const (
 const (
 	// Shown: the party did take its place. Withdrawn: it has ended without one.
 	Shown, Withdrawn = "+", "!"
+	// Disclaimed: the stay has signed that it had none. That outweighs Shown, which a new leader can only assume.
+	Disclaimed = "^"
 )
 
 // SplitStay returns the id of an open stay's report, and what follows that.
 func SplitStay(id string) (report, kind string) {
-	report = strings.TrimRight(id, Shown+Withdrawn)
+	report = strings.TrimRight(id, Shown+Withdrawn+Disclaimed)
 	return report, id[len(report):]
 }
 
@@ -97,7 +99,7 @@ func (c *change) openStay(r Record) error {
 
 // closeStays is given the id of a report.
 func (c *change) closeStays(id string) error {
-	return errors.Join(c.closeStay(id), c.closeStay(id+Shown), c.closeStay(id+Withdrawn))
+	return errors.Join(c.closeStay(id), c.closeStay(id+Shown), c.closeStay(id+Withdrawn), c.closeStay(id+Disclaimed))
 }
 
 func (c *change) closeStay(id string) error {
