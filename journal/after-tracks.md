@@ -21,6 +21,8 @@ Seeds 842601 to 842603 of the outside population, 1,000 calls each, drawn once f
 
 The three that are met are met by less than chance could move them. Classes are means of the three seeds.
 
+The first version, `3b7ce7a`, ran in turn with `b51d5ae6` on 250 calls each of seeds 842611 to 842613: 20.5, 19.3 and 20.4% bad seconds against 11.0, 10.9 and 11.8.
+
 ## The relay
 
 `bench relay --cores 1 --compare=false --duration 1500ms`. The three rows ran at the same time, on 10 to 12 cores each, so they shared caches and memory.
@@ -33,6 +35,22 @@ The old relay was driven by the benchmark of the review's prototype, since today
 | Native, kernel | 697, 503, 639 | 594, 620, 620 | 0.97 | 1 |
 
 We had hoped that the 3.1 of [a busy machine](relay-browsers.md) would rise on an idle one. It did not.
+
+## The audit, after the last mends
+
+Eight of [the independent review's](audit-tracks.md) plays ran again at `b51d5ae6`, with seed 9105, beside CI, at a load of 20 to 42. None lost data, or confirmed a wrong count.
+
+| Play | Broken |
+|---|---|
+| `relays`, `tcp`, `chaos`, `history` | Nothing. The slowest of 1,359 failovers took 1,285 ms. |
+| `tracks` | A screen stopped for 1.6 to 1.7 s, three times. |
+| `doors` | Two streams of a sleeper had a gap of 3 s, which looks like Z8b. |
+| `hangups` | B3 76 and B4 144, all where an end hurried, slept or had no link, as before. |
+| `severe` | The floor: 12 streams over UDP, of which 2 stalled, and 16 over TCP, of which 7 did. Over TCP some had only 42 kbit/s. |
+
+## CI
+
+It took 45 minutes, with most cores idle for most of that. The tests in virtual time now run on half of the cores, beside the others, and three of the page's test files run at once. It takes 28.
 
 ## A test that hung
 
