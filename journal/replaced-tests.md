@@ -130,3 +130,9 @@ An independent review read the differences of the tests, helpers and checkers. I
 - `.ci/run` runs every package in each mode that it did, and the gateway's browser tests too. Its functions, given stand-ins, failed for a check that failed early, late or in the foreground, or was missing. Time limits for hangs are longer.
 - The page's two tests of greeting have successors in `endpoint/signalling`. The desk's test of a key that is taken out no longer shows that the answer is not held; three tests there fail if news is made to wait.
 - The refused report, the late report's leave, the 202s, the shut store's setup, the audit's reason `unknown`, the codecs' and the shared screen's tests, and the simulators' greeting. The rest follow renamed code or only add. The deleted `BenchmarkBrowsers` had no limit.
+
+## With files, recording and scale
+
+**The gap after a lost roster.** Its test failed once in CI, and the product was right. The test read the clock at 26.9992 s, slept 50 ms, and only then joined, but it took that reading for the first event's date.
+The gap was told to begin at 27.000 s, before any join could have been sent. It now reads the clock once the first party has its place, and lets a second pass before anything else happens.
+A gap begins at a whole second, so the old test could notice a late beginning only if a second turned during its 225 ms. With the gap made to begin half a second before its end, the new one failed 4 times in 4.

@@ -144,8 +144,10 @@ func (s *site) awaitCopy(id int, party string) {
 // The receiver was down, so both joins were waiting. Neither report has a stub that could prove its stay.
 func TestAfterALossTheBackendIsToldOfTheStaysInTheStoreAndOfTheGap(t *testing.T) {
 	s, r := hookedSite(t, 1)
+	s.takePlace(0, "tech")
 	began := time.Now()
-	tokens := s.crash(0)
+	time.Sleep(time.Second) // a gap begins at a whole second, so one that is dated by anything after the first join now shows
+	clinic := s.takePlace(0, "clinic")
 	s.awaitCopy(0, "clinic")
 	lost := time.Now()
 	s.loseRoster()
@@ -153,7 +155,7 @@ func TestAfterALossTheBackendIsToldOfTheStaysInTheStoreAndOfTheGap(t *testing.T)
 	if untold, _ := s.untold(); !slices.Contains(untold, "clinic") {
 		t.Errorf("those who may not know of the removal are %q", untold)
 	}
-	must(t, s.Deliver(t.Context(), s.addrs, tokens[1], stayOf(tokens[1], 1)))
+	must(t, s.Deliver(t.Context(), s.addrs, clinic, stayOf(clinic, 1)))
 	r.awaitBoth("clinic", 1, "filed")
 	s.within(time.Minute, "the gap is not told of", func() bool { return r.lost.Load() != nil })
 	if gap := r.lost.Load(); gap.From.After(began) || gap.From.Before(began.Add(-5*time.Minute)) || gap.Until.Before(lost) {

@@ -25,18 +25,17 @@ import (
 
 // crash has two parties get places from one coordinator, and say no more. It returns their tokens.
 func (s *site) crash(id int) (tokens []string) {
-	for _, party := range []string{"tech", "clinic"} {
-		s.within(30*time.Second, "the party has no place", func() bool {
-			time.Sleep(50 * time.Millisecond)
-			token := s.token(party, 0)
-			w, _ := s.Hello(s.t.Context(), s.addrs[id], token, meet.Hello{Stay: 1})
-			if w.Place != nil {
-				tokens = append(tokens, token)
-			}
-			return w.Place != nil
-		})
-	}
-	return tokens
+	return []string{s.takePlace(id, "tech"), s.takePlace(id, "clinic")}
+}
+
+func (s *site) takePlace(id int, party string) (token string) {
+	s.within(30*time.Second, "the party has no place", func() bool {
+		time.Sleep(50 * time.Millisecond)
+		token = s.token(party, 0)
+		w, _ := s.Hello(s.t.Context(), s.addrs[id], token, meet.Hello{Stay: 1})
+		return w.Place != nil
+	})
+	return token
 }
 
 // visit files a report that names nobody.
