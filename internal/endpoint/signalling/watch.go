@@ -1,0 +1,58 @@
+package signalling
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
+)
+
+// rewatchAfter is the first wait for an answer to a watch by UDP. It doubles, since a fleet's parties may all be waiting.
+const rewatchAfter = 500 * time.Millisecond
+
+// A Watch keeps one socket watching one coordinator by UDP. The zero value is due at once.
+type Watch struct {
+	// Due is when to call Next.
+	Due time.Duration
+
+	socket, counter uint32
+	cookie          uint64
+	patience        time.Duration
+	refused         bool
+	// sent is nil once it has been answered, so that nothing else that comes can put off the next.
+	key, sent []byte
+}
+
+// Next returns the datagram to send now.
+func (w *Watch) Next(now time.Duration, random *rand.Rand, key []byte) []byte {
+	if w.counter++; w.counter == 1 {
+		w.socket, w.patience = random.Uint32(), rewatchAfter
+	}
+	w.key, w.sent = key, meet.NewWatch(key, w.socket, w.counter, w.cookie)
+	w.Due = now + min(w.patience, meet.WatchEvery) - upTo(random, rewatchAfter/2)
+	if !w.Lost() {
+		w.patience *= 2
+	}
+	return w.sent
+}
+
+// Lost reports that the coordinator has long been silent.
+func (w *Watch) Lost() bool { return w.patience >= 4*meet.WatchEvery }
+
+// Receive reports whether a datagram was the answer.
+func (w *Watch) Receive(now time.Duration, random *rand.Rand, packet []byte) bool {
+	cookie, taken, ok := meet.ReadWatchAnswer(w.key, w.sent, packet)
+	if !ok {
+		return false
+	}
+	if w.cookie, w.sent = cookie, nil; taken {
+		w.Due, w.patience, w.refused = now+meet.WatchEvery-upTo(random, meet.WatchEvery/4), rewatchAfter, false
+	} else if w.refused = !w.refused; w.refused {
+		w.Due = now // to show the cookie at once, though not twice running
+	}
+	return true
+}
+
+func upTo(random *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(d)))
+}
