@@ -155,9 +155,9 @@ func (s *server) endLostStay(ctx context.Context, who filer, id string) {
 	}
 }
 
-// storeDisclaimer records a stay's signed word that the place which it was given never reached it.
-func (s *server) storeDisclaimer(ctx context.Context, c auth.Claims, h meet.Hello) {
-	if !h.Left || !report.Disclaims(c.Call, c.Party, h.Stay, h.Disclaimer) {
+// storeWithdrawal records a stay's word that its place never reached it. The roster has no event for that once the place has gone to another.
+func (s *server) storeWithdrawal(ctx context.Context, c auth.Claims, h meet.Hello) {
+	if !h.Left || h.Place != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOnPatience) // the party does not wait long
@@ -165,7 +165,7 @@ func (s *server) storeDisclaimer(ctx context.Context, c auth.Claims, h meet.Hell
 	id := report.Prefix(c.Call, c.Party, c.Issued.Unix()) + report.StayName(h.Stay)
 	had, err := s.hadPlace(ctx, id) // any line in the store would pass for a place
 	if had {
-		err = s.storeStays(ctx, []byte(id+archive.Disclaimed+"\n"))
+		err = s.storeStays(ctx, []byte(id+archive.Withdrawn+"\n"))
 	}
 	if err != nil {
 		s.log.Debug("a withdrawal was not stored, so its call may never be reconciled", "stay", id, "err", err)

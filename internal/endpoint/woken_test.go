@@ -123,21 +123,6 @@ func TestARelayThatHasDiedOrStartedHoldsUpANameForOnlyFiveSeconds(t *testing.T) 
 	}
 }
 
-// A party that only the dead relay heard would have failed over by then.
-func TestANameThatHasLongBeenSilentIsFreeAtOnceThoughARelayHasDied(t *testing.T) {
-	need.Time(t)
-	w := newWorld(t, 1)
-	w.standby = w.newRelay("b", spareAddr)
-	w.gather("a")[0].off = true
-	w.run(10 * time.Second)
-	w.dead = spareAddr
-	w.run(time.Second)
-	next := w.dial("a", "another")
-	if w.run(4 * time.Second); !next.Admitted() {
-		t.Error("it has waited for 4 s")
-	}
-}
-
 // A desk that knows nothing gives the sleeper's slot to another, who probes the relays from it until the other desks move it on.
 func TestOneWhoPassesThroughASleepersSlotDoesNotHideItsSilence(t *testing.T) {
 	need.Time(t)

@@ -16,20 +16,10 @@ import (
 // mostQuiet keeps a relay's report short. A roll that it leaves out takes its full time.
 const mostQuiet = 64
 
-// A call that has fallen silent is remembered until its parties would have timed out. mostSilent of those take about 3 MB.
-const silentFor, mostSilent = 2 * meet.CheckInEvery, 1 << 16
-
-// A silentCall has the lanes that used to probe.
-type silentCall struct {
-	lanes wire.Mask
-	until time.Duration
-}
-
 // probers has when each slot of a call last sent a Knock, a Probe or a Ping.
 type probers struct {
 	mu     sync.Mutex
 	bySeat map[uint32][wire.MaxParties]spell
-	silent map[uint32]silentCall
 	// since is from when nothing has been missed, ticked when the relay last ran, and swept when old ones were last dropped.
 	since, ticked, swept time.Duration
 }
@@ -42,17 +32,6 @@ const passing = time.Second
 
 func (s spell) quiet(now time.Duration) bool {
 	return now-s.heard >= meet.QuietAfter || s.heard-s.from < passing && now-s.heard >= passing
-}
-
-// probed returns the lanes of a call that have done more than pass through. It needs the lock.
-func (p *probers) probed(seat uint32) wire.Mask {
-	lanes := p.silent[seat].lanes
-	for slot, s := range p.bySeat[seat] {
-		if s.heard-s.from >= passing {
-			lanes |= wire.Slot(slot).Lanes()
-		}
-	}
-	return lanes
 }
 
 func (p *probers) hear(now time.Duration, h wire.Header) {
@@ -80,16 +59,9 @@ func (p *probers) tick(now time.Duration) {
 	defer p.mu.Unlock()
 	if p.awake(now); (now - p.swept).Abs() >= meet.QuietAfter {
 		p.swept = now
-		maps.DeleteFunc(p.silent, func(_ uint32, c silentCall) bool { return now >= c.until })
-		for seat, s := range p.bySeat {
-			if now-max(s[0].heard, s[1].heard, s[2].heard, s[3].heard) < meet.QuietAfter {
-				continue
-			}
-			if lanes := p.probed(seat); lanes != 0 && len(p.silent) < mostSilent {
-				p.silent[seat] = silentCall{lanes, now + silentFor}
-			}
-			delete(p.bySeat, seat)
-		}
+		maps.DeleteFunc(p.bySeat, func(_ uint32, s [wire.MaxParties]spell) bool {
+			return now-max(s[0].heard, s[1].heard, s[2].heard, s[3].heard) >= meet.QuietAfter
+		})
 	}
 }
 
@@ -121,7 +93,6 @@ func (r *Relay) Quiet(now time.Duration, asked []meet.Summons) (all []meet.Quiet
 				q.Lanes |= lanes
 			}
 		}
-		q.Ceased = q.Lanes & p.probed(s.Seat)
 		p.mu.Unlock()
 		all = append(all, q)
 	}

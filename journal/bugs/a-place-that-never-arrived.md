@@ -1,11 +1,16 @@
 # A place that never reached its party keeps a call from reconciling (A5e)
 
-**Cause.** A new leader cannot know whether a silent member ever took its place, so it records that a report is owed. The party files none. Its withdrawal could not undo that, since a copy of the token could send one for a stay that had talked and crashed.
+**Cause.** Whether a member had shown its place was in the leader's memory alone. A new leader could not know, so it recorded that a report was owed, and the party filed none.
+The same guess was made for a party that was removed, and for one whose device dialled again at another coordinator. Nobody had noticed those two.
 
-**Fix.** The SDK signs its withdrawal with the stay's key. The coordinator stores that beside the stay, if it had a place, and it outweighs the leader's guess. This gives a stay no new power: it could sign an empty report.
+| Option | Result |
+|---|---|
+| The SDK signs its withdrawal, and that outweighs the guess (187d41c1) | Mended programs that give up in good order. A crash leaves no word. A page cannot sign: it is given its withdrawal as it dials, and its Worker may have talked before the page knows. Deleted. |
+| **The log says who has shown a place** | Mends all of them. It rides in the entry that the leader already makes for signs of life, at most ten a second. Once the log has it, no withdrawal can undo it. |
 
-**Test.** `TestACallReconcilesOnceAStayHasSignedThatItHadNoPlace`.
+A place that was never shown is an offer. One offer cannot hide any frames: whoever it talked to names it in a report, or owes a report too, or was lost in a gap, which makes the call `partial`.
+So a showing that is lost with a leader, in the 200 ms before it is committed, gives no wrong answer either.
 
-**What failed.** The first draft signed in browsers too. But a page is given its withdrawal as it dials, and sends it if it closes before its Worker has said that it is in. The Worker may have talked by then, so the signed word could be false.
+**What cannot be known.** Two parties of one call that both crash with offers may have talked to each other. Their call is not `reconciled`, as for any crash.
 
-**Still open** for browsers, with the first test unchanged and marked. A party that crashes, or gives up while the store has no majority, leaves no word either.
+**Tests.** `TestACallReconcilesThoughAStayNeverLearntOfItsPlace` is unchanged, and has lost its mark. `TestOnlyAStayThatShowedItsPlaceOwesAReportWhicheverLeaderSawIt` has the four ways to end, with a place shown and not.

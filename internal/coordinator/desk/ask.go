@@ -112,7 +112,7 @@ func (d *Desk) propose(now time.Duration, a *asker) []roster.Entry {
 		return []roster.Entry{{Leave: l}}
 	}
 	j := &roster.Join{Call: who.Call, Badge: who.badge(h), Number: h.Stay, Prefer: h.Prefer, Shown: a.shown, Replaces: time.Duration(h.Replaces)}
-	if a.shown == nil && d.Defers(now, who, h) != nil {
+	if j.Offer = a.shown == nil; j.Offer && d.Defers(now, who, h) != nil {
 		return nil
 	} else if a.shown != nil {
 		j.Returns = a.shown.Returns + 1
@@ -120,8 +120,8 @@ func (d *Desk) propose(now time.Duration, a *asker) []roster.Entry {
 	if end, ended := d.roster.Ended(who.Call, a.stay); ended {
 		j.Returns = max(j.Returns, end.Returns+1)
 	}
-	if m := a.call.find(func(m *member) bool { return m.Version == j.Replaces }); m != nil {
-		j.Unclaimed = m.heard != 0 && !m.came
+	if m := a.call.find(func(m *member) bool { return m.Version == j.Replaces }); j.Replaces != 0 {
+		j.Unclaimed = m == nil || !m.came
 	}
 	j.Idle = d.roster.Doubts(who.Call) && a.shown == nil && d.relays.census.idle(d.seats(who.Call))
 	a.due = now + proposeAgain

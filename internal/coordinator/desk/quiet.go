@@ -14,8 +14,8 @@ import (
 
 // A roll counts silence from when it begins, unless the relays know that the silence is older. That takes all of them.
 
-// failsOverIn is how long a party whose relay has died may take to be heard by another, and that to say so.
-const failsOverIn = 3 * time.Second
+// deadFor is how long a relay still counts after its last report. It may have been the only one to hear a party, until just before the next was due.
+const deadFor = meet.FreeAfter + table.ReportEvery
 
 // relayWord is what the relays say of who is there.
 type relayWord struct {
@@ -37,8 +37,8 @@ type hush struct {
 }
 
 type quiet struct {
-	lanes, ceased wire.Mask
-	at            time.Duration
+	lanes wire.Mask
+	at    time.Duration
 }
 
 // callRoll has a call's parties say Hello each second, and the relays say whom they hear.
@@ -77,30 +77,28 @@ func (d *Desk) Quiet(now time.Duration, relay string, all []meet.Quiet) {
 			d.vouch(now, c, 0, q.Heard[:min(len(q.Heard), wire.MaxParties)])
 			d.board.settle(now, c)
 		}
-		if h.byRelay[relay] = (quiet{q.Lanes, q.Ceased, now}); d.judge != nil && q.Seat == d.Seat(h.call) {
-			d.judge.Quiet(now, h.call, d.relays.agreed(now, h))
+		if h.byRelay[relay] = (quiet{q.Lanes, now}); d.judge != nil && q.Seat == d.Seat(h.call) {
+			d.judge.Quiet(now, h.call, d.relays.agreed(now, d.config.Started, h))
 		}
 	}
 }
 
 // agreed returns the lanes that every relay says have long been silent.
-// One that has just died may have been the only one that a party knew, so another must then have heard that party cease.
-func (r *relayWord) agreed(now time.Duration, h *hush) wire.Mask {
-	lanes, ceased, died := ^wire.Mask(0), wire.Mask(0), false
+func (r *relayWord) agreed(now, started time.Duration, h *hush) wire.Mask {
+	unheard := func(id string) bool { return r.reported[id] == 0 }
+	if now-started <= deadFor && (r.blank || slices.ContainsFunc(r.expected, unheard)) { // one may have died as the coordinator started
+		return 0
+	}
+	lanes := ^wire.Mask(0)
 	for id, at := range r.reported {
 		switch said := h.byRelay[id]; {
-		case now-at > meet.FreeAfter+table.ReportEvery:
+		case now-at > deadFor:
 			delete(r.reported, id)
-		case now-at > 2*table.ReportEvery && now >= h.since+failsOverIn:
-			died = true
 		case now-said.at > 2*table.ReportEvery:
 			lanes = 0
 		default:
-			lanes, ceased = lanes&said.lanes, ceased|said.ceased
+			lanes &= said.lanes
 		}
-	}
-	if died {
-		return lanes & ceased
 	}
 	return lanes
 }

@@ -15,9 +15,7 @@ import (
 	"maps"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/harborline/harborline/internal/protocol/table"
@@ -48,28 +46,13 @@ type Inventory struct {
 
 	mu     sync.Mutex
 	relays map[string]relay
-	// gone has true for each relay that was forgotten, and false for each id that was already revoked when this record began.
+	// gone has true for each relay that was forgotten.
 	gone map[string]bool
 }
 
 // Open reads the inventory at path. Living relays soon list themselves again, so it is usable, and empty, even with an error.
-// A new one cannot know the relays that were revoked before it, so it takes their ids on trust.
-func Open(path string, revoked []string) (*Inventory, error) {
-	in, err := load(path)
-	if in.gone == nil {
-		in.gone = map[string]bool{}
-		for _, id := range revoked {
-			in.gone[id] = false
-		}
-		if len(in.relays) > 0 { // an earlier release wrote it
-			in.touch()
-		}
-	}
-	return in, err
-}
-
-func load(path string) (*Inventory, error) {
-	in := &Inventory{path: path, changed: make(chan struct{}, 1), relays: map[string]relay{}}
+func Open(path string) (*Inventory, error) {
+	in := &Inventory{path: path, changed: make(chan struct{}, 1), relays: map[string]relay{}, gone: map[string]bool{}}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return in, nil
@@ -82,7 +65,7 @@ func load(path string) (*Inventory, error) {
 		return in, fmt.Errorf("%s has version %d, from a newer release", path, saved.Version)
 	}
 	maps.Copy(in.relays, saved.Relays)
-	in.gone = saved.Gone
+	maps.Copy(in.gone, saved.Gone)
 	return in, nil
 }
 
@@ -116,9 +99,8 @@ func (in *Inventory) forget(id string) {
 	}
 }
 
-// Revoke forgets the relays that have some ids. It returns the ids that may be mistyped: those that no relay is known to have had,
-// and those that it took on trust but that differ from a listed relay's only by case or a folder.
-func (in *Inventory) Revoke(ids []string) (unknown []string) {
+// Revoke forgets the relays that have some ids.
+func (in *Inventory) Revoke(ids []string) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, id := range ids {
@@ -126,22 +108,20 @@ func (in *Inventory) Revoke(ids []string) (unknown []string) {
 			in.forget(id)
 		}
 	}
-	listed := map[string]bool{}
-	for id := range in.relays {
-		listed[loosely(id)] = true
-	}
-	for _, id := range ids {
-		if sure, trusted := in.gone[id]; !trusted || !sure && listed[loosely(id)] {
-			unknown = append(unknown, id)
-		}
-	}
 	if len(in.gone) > most+len(ids) {
 		maps.DeleteFunc(in.gone, func(id string, _ bool) bool { return !slices.Contains(ids, id) })
 	}
-	return unknown
 }
 
-func loosely(id string) string { return strings.ToLower(filepath.Base(id)) }
+// Unknown returns those of some ids that no relay is known to have had.
+func (in *Inventory) Unknown(ids []string) []string {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+		_, listed := in.relays[id]
+		return listed || in.gone[id]
+	})
+}
 
 func (in *Inventory) touch() {
 	select {

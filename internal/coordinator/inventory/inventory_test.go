@@ -16,13 +16,14 @@ func TestAMistypedRevocationIsToldFromAnOldOne(t *testing.T) {
 	var in *Inventory
 	start := func() {
 		var err error
-		if in, err = Open(path, revoked); err != nil {
+		if in, err = Open(path); err != nil {
 			t.Fatal(err)
 		}
 	}
 	doubts := func(want ...string) {
 		t.Helper()
-		if got := in.Revoke(revoked); !slices.Equal(got, want) {
+		in.Revoke(revoked)
+		if got := in.Unknown(revoked); !slices.Equal(got, want) {
 			t.Errorf("it doubts %q, want %q", got, want)
 		}
 	}
@@ -32,12 +33,12 @@ func TestAMistypedRevocationIsToldFromAnOldOne(t *testing.T) {
 		in.Note(e)
 	}
 	revoked = append(revoked, "stolen", "drained", "ro", "never-started")
-	doubts("relays/R0", "ro", "never-started")
+	doubts("older-than-the-disk", "relays/R0", "ro", "never-started")
 	in.Forget("never-started")
 
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	in.Save(stopped, slog.Default())
 	start()
-	doubts("relays/R0", "ro")
+	doubts("older-than-the-disk", "relays/R0", "ro")
 }

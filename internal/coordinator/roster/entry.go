@@ -24,6 +24,8 @@ type Entry struct {
 	Sweep  *Sweep        `json:"sweep,omitempty"`
 	// Heard has a bit for each slot of some calls whose member has given a sign of life. The next leader counts silence from there.
 	Heard map[string]uint8 `json:"heard,omitempty"`
+	// Taken has, by call, the numbers of some stays that have shown their places.
+	Taken map[string][]uint64 `json:"taken,omitempty"`
 
 	// Recovered are events of an earlier history, from the store or from a disk that was away.
 	Recovered []Event  `json:"recovered,omitempty"`
@@ -45,9 +47,11 @@ type Join struct {
 	Returns int `json:"returns,omitempty"`
 	// Shown is the place that the party has, if any.
 	Shown *Place `json:"shown,omitempty"`
+	// Offer says that the party owes no report until the log says that it has Taken the place.
+	Offer bool `json:"offer,omitempty"`
 	// Replaces is the version of the place of an earlier stay on the same device. The party must have named it, which one that has crashed cannot do.
 	Replaces time.Duration `json:"replaces,omitempty"`
-	// Unclaimed says that that stay never showed its place.
+	// Unclaimed says that that stay never showed its place to the desk that proposes this.
 	Unclaimed bool `json:"unclaimed,omitempty"`
 	// Idle says that no relay heard the call as this history began.
 	Idle bool `json:"idle,omitempty"`
@@ -79,7 +83,7 @@ type Lost struct {
 type Claim uint8
 
 const (
-	// Claimed: it did, or may have, and so owes a report.
+	// Claimed: it did, and so owes a report. Once the log has that, no other claim counts.
 	Claimed Claim = iota
 	// Unclaimed: it never said that it had.
 	Unclaimed

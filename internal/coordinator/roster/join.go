@@ -114,7 +114,7 @@ func (c *Call) next(date time.Duration) time.Duration {
 
 func (s *State) seat(j *Join, c Call, p Place, resumed bool) {
 	m := &Member{Badge: j.Badge, Number: j.Number, Place: p, Joined: min(s.date, p.Version)}
-	c.Slots[p.Slot], c.Heard[p.Slot] = m, uint32(s.Sweeps)
+	c.Slots[p.Slot], c.Heard[p.Slot], c.Offered[p.Slot] = m, uint32(s.Sweeps), j.Offer
 	s.put(j.Call, c)
 	s.changes = append(s.changes, Change{Call: j.Call, Joined: m.Stay()})
 	e := m.event(j.Call, m.Joined)
@@ -132,7 +132,9 @@ func (s *State) vacate(call string, c *Call, m *Member, end End, claim Claim) {
 	s.ended.add(call, m.Stay(), end)
 	s.changes = append(s.changes, Change{Call: call, Left: m.Stay()})
 	e := left.event(call, s.date)
-	e.Claim = claim
+	if c.Offered[m.Slot] {
+		e.Claim = claim
+	}
 	if s.tell(e); end.Why == CallEnded {
 		s.await(call, left, untoldSweeps)
 	}

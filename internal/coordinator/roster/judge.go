@@ -59,8 +59,9 @@ type Judge struct {
 	// began is when the term did, after so many sweeps.
 	began  time.Duration
 	sweeps uint64
-	// heard is for the next entry.
+	// heard and taken are for the next entry.
 	heard    map[string]uint8
+	taken    map[string][]uint64
 	through  []time.Duration
 	files    []*Listed
 	census   int
@@ -75,7 +76,8 @@ type Judge struct {
 // NewJudge is for a leader that has applied every earlier entry.
 func NewJudge(now time.Duration, s *State, coordinators int) *Judge {
 	return &Judge{
-		state: s, began: now, sweeps: s.Sweeps, heard: map[string]uint8{}, looked: now, swept: now, through: slices.Repeat([]time.Duration{now}, coordinators),
+		state: s, began: now, sweeps: s.Sweeps, heard: map[string]uint8{}, taken: map[string][]uint64{},
+		looked: now, swept: now, through: slices.Repeat([]time.Duration{now}, coordinators),
 		files: make([]*Listed, coordinators), lives: map[lifeKey]*life{}, rolls: map[string][]*asker{},
 	}
 }
@@ -98,6 +100,9 @@ func (j *Judge) Hear(now time.Duration, t Testimony) Receipt {
 			continue
 		} else if w.Age < SweepEvery && uint64(c.Heard[m.Slot]) < j.state.Sweeps {
 			j.heard[w.Call] |= 1 << m.Slot
+		}
+		if w.Shown && c.Offered[m.Slot] && !slices.Contains(j.taken[w.Call], m.Number) {
+			j.taken[w.Call] = append(j.taken[w.Call], m.Number)
 		}
 		l, at := j.lifeOf(w.Call, w.Stay), now-max(w.Age, 0)
 		if l.shown, l.leaving = l.shown || w.Shown, l.leaving || w.Leaving; w.Own {
@@ -182,8 +187,9 @@ func (j *Judge) Decide(now, earliest time.Duration) (verdicts []Entry) {
 		j.swept = now
 		verdicts = append(verdicts, Entry{Sweep: &Sweep{j.state.Sweeps, earliest}})
 	}
-	if len(j.heard) > 0 {
-		verdicts, j.heard = append(verdicts, Entry{Heard: j.heard}), map[string]uint8{}
+	if len(j.heard)+len(j.taken) > 0 {
+		verdicts = append(verdicts, Entry{Heard: j.heard, Taken: j.taken})
+		j.heard, j.taken = map[string]uint8{}, map[string][]uint64{}
 	}
 	verdicts = append(verdicts, j.judgeKeys(now)...)
 	j.suspect(now)
@@ -312,7 +318,7 @@ func (j *Judge) counted(now time.Duration, call string, a *asker) bool {
 
 func (j *Judge) timeOut(call string, m *Member, why Reason) Entry {
 	l := &Leave{Call: call, Stay: m.Stay(), Why: why, Version: m.Version}
-	if life := j.lifeOf(call, m.Stay()); life.joined != 0 && !life.shown {
+	if !j.lifeOf(call, m.Stay()).shown {
 		l.Claim = Unclaimed
 	}
 	return Entry{Leave: l}

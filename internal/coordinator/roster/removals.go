@@ -56,7 +56,7 @@ func (s *State) expel(call string) (some bool) {
 	c := s.calls[call]
 	for m := range c.Members() {
 		if why := s.Void(call, m.Badge); why != "" {
-			s.vacate(call, &c, m, End{Why: why, Final: true}, Claimed)
+			s.vacate(call, &c, m, End{Why: why, Final: true}, Unclaimed)
 			some = true
 		}
 	}

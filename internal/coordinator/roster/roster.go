@@ -8,6 +8,7 @@ package roster
 import (
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -97,6 +98,8 @@ type Call struct {
 	// Changed is the number of sweeps at its last change, and Heard at the last sign of life from each slot.
 	Changed uint64
 	Heard   [wire.MaxParties]uint32
+	// Offered is set for a slot until its member has shown a place. The grant may never have reached it.
+	Offered [wire.MaxParties]bool
 }
 
 // Members yields those that are present.
@@ -210,6 +213,9 @@ func (s *State) Apply(date time.Duration, e Entry) []Change {
 	for call, slots := range e.Heard {
 		s.hear(call, slots)
 	}
+	for call, numbers := range e.Taken {
+		s.take(call, numbers)
+	}
 	for _, r := range e.Remove {
 		s.remove(r)
 	}
@@ -254,6 +260,16 @@ func (s *State) hear(call string, slots uint8) {
 	}
 	if kept {
 		s.calls[call] = c
+	}
+}
+
+func (s *State) take(call string, numbers []uint64) {
+	c := s.calls[call]
+	for m := range c.Members() {
+		if slices.Contains(numbers, m.Number) {
+			c.Offered[m.Slot] = false
+			s.calls[call] = c
+		}
 	}
 }
 

@@ -48,6 +48,7 @@ type storedCall struct {
 	Counted time.Duration
 	Changed uint64
 	Heard   [wire.MaxParties]uint32
+	Offered [wire.MaxParties]bool
 }
 
 // Snapshot returns a function that writes the state as it is now. That may run while later entries are applied.
@@ -107,7 +108,7 @@ func (s *State) Snapshot() (write func(io.Writer) error) {
 
 func store(name string, c Call) storedCall {
 	members := slices.DeleteFunc(c.Slots[:], func(m *Member) bool { return m == nil })
-	return storedCall{name, members, c.Version, c.Visit, c.Counted, c.Changed, c.Heard}
+	return storedCall{name, members, c.Version, c.Visit, c.Counted, c.Changed, c.Heard, c.Offered}
 }
 
 // Restore reads a snapshot.
@@ -140,7 +141,7 @@ func Restore(r io.Reader) (*State, error) {
 
 func (s *State) absorb(c chunk) {
 	for _, stored := range c.Calls {
-		call := Call{Version: stored.Version, Visit: stored.Visit, Counted: stored.Counted, Changed: stored.Changed, Heard: stored.Heard}
+		call := Call{Version: stored.Version, Visit: stored.Visit, Counted: stored.Counted, Changed: stored.Changed, Heard: stored.Heard, Offered: stored.Offered}
 		for _, m := range stored.Members {
 			call.Slots[m.Slot] = m
 		}

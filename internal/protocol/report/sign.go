@@ -147,14 +147,3 @@ func parseSignature(text string) (s signature, ok bool) {
 func (s *signature) isBy(call, party string, stay uint64, message []byte) bool {
 	return Signs(stay) && s.stay(call, party) == stay && ed25519.Verify(s.Public[:], message, s.Proof[:])
 }
-
-const disclaimer = "harborline no place\x00"
-
-// Disclaim returns the stay's word that it has ended, and never had a place.
-func (k *Key) Disclaim() string { return k.seal(k.blank, []byte(disclaimer)) }
-
-// Disclaims reports whether a text is that word, from a stay.
-func Disclaims(call, party string, stay uint64, text string) bool {
-	s, ok := parseSignature(text)
-	return ok && s.isBy(call, party, stay, []byte(disclaimer))
-}

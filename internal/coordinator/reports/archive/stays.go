@@ -30,7 +30,7 @@ const (
 const (
 	// Shown: the party did take its place. Withdrawn: it has ended without one.
 	Shown, Withdrawn = "+", "!"
-	// Disclaimed: the stay has signed that it had none. That outweighs Shown, which a new leader can only assume.
+	// Disclaimed: the stay has signed that it had none. That outweighs Shown. Only older disks have it.
 	Disclaimed = "^"
 )
 

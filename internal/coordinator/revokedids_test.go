@@ -1,0 +1,29 @@
+package coordinator
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/ops/overview"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+func TestANewDiskDoubtsTheRevokedIdsThatNoCoordinatorKnows(t *testing.T) {
+	need.Time(t)
+	s := newSite(t, 3, time.Hour)
+	must(t, os.WriteFile(filepath.Join(filepath.Dir(s.configs[0].Store.Dir), "coordinator", "revoked.txt"), []byte("stloen\nstolen\n"), 0o600))
+	doubts := func(id int, ids string) {
+		s.within(time.Minute, "the status does not doubt just "+ids, func() bool {
+			status, _ := s.Status(t.Context(), s.addrs[id])
+			return strings.Contains(strings.Join(status.Troubles, "\n"), "names "+ids)
+		})
+	}
+	s.startAll()
+	doubts(2, `["stloen" "stolen"]`)
+	must(t, overview.Forget(t.Context(), s.Client, s.addrs[:1], s.operator, []string{"stolen"}))
+	s.replaceDisk(2)
+	doubts(2, `["stloen"]`)
+}
