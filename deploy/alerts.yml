@@ -48,6 +48,23 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Over a fifth of Hellos are refused. Look for a wrong clock, or a key rotation left half done."}
+  # Reports come as calls end, so these lag by about a call's length. Under an hour of streams, one bad call could decide them.
+  - name: harborline-calls
+    rules:
+      - alert: RelaysSpoilCalls
+        expr: |
+          sum by (region) (increase(harborline_coordinator_reported_bad_seconds_total{cause="relay"}[15m]))
+            > 0.01 * (sum by (region) (increase(harborline_coordinator_reported_seconds_total[15m])) > 3600)
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Relays spoil over 1% of the seconds of calls in {{ $labels.region }}. `harborline reports explain CALL` names them."}
+      - alert: CallsAreBad
+        expr: |
+          sum by (region, cause) (increase(harborline_coordinator_reported_bad_seconds_total[15m]))
+            > on (region) group_left 0.2 * (sum by (region) (increase(harborline_coordinator_reported_seconds_total[15m])) > 3600)
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Over a fifth of the seconds of calls in {{ $labels.region }} are bad for one cause: {{ $labels.cause }}."}
   - name: harborline-relays
     rules:
       - alert: RegionDown

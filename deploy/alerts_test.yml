@@ -60,3 +60,17 @@ tests:
       - {alertname: RelayLeftDraining, eval_time: 95m, exp_alerts: [exp_labels: {severity: ticket, instance: s, region: asia}]}
       - {alertname: RelayCannotRenew, eval_time: 30m}
       - {alertname: RelayCannotRenew, eval_time: 95m, exp_alerts: [exp_labels: {severity: page, instance: r, region: eu}]}
+  - name: bad calls, in a busy region and in one with a single call
+    interval: 1m
+    input_series:
+      - {series: 'harborline_coordinator_reported_seconds_total{instance="c0", region="eu"}', values: "0+3000x100"}
+      - {series: 'harborline_coordinator_reported_seconds_total{instance="c1", region="eu"}', values: "0+3000x100"}
+      - {series: 'harborline_coordinator_reported_bad_seconds_total{instance="c0", region="eu", cause="relay"}', values: "0+40x30 1300+100x70"}
+      - {series: 'harborline_coordinator_reported_bad_seconds_total{instance="c0", region="eu", cause="uplink"}', values: "0+900x30 28500+1500x70"}
+      - {series: 'harborline_coordinator_reported_seconds_total{instance="c0", region="us"}', values: "0+120x100"}
+      - {series: 'harborline_coordinator_reported_bad_seconds_total{instance="c0", region="us", cause="relay"}', values: "0+120x100"}
+    alert_rule_test:
+      - {alertname: RelaysSpoilCalls, eval_time: 30m}
+      - {alertname: RelaysSpoilCalls, eval_time: 45m, exp_alerts: [exp_labels: {severity: page, region: eu}]}
+      - {alertname: CallsAreBad, eval_time: 30m}
+      - {alertname: CallsAreBad, eval_time: 60m, exp_alerts: [exp_labels: {severity: ticket, region: eu, cause: uplink}]}

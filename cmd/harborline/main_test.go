@@ -79,7 +79,7 @@ func TestUnusableInputExitsWith2AndSaysWhatIsWrong(t *testing.T) {
 		"check call.yaml":     "harborline check SCENARIO DIR",
 		"sim --bogus":         "harborline sim --help",
 		"reports get c1#2":    `call "c1#2"`,
-		"reports get c1/a/b":  `party "a/b"`,
+		"reports get c1/a<b":  `party "a<b"`,
 		"sweep .harborline .": ".harborline holds no",
 
 		"sim call.yaml --out o --controller bold":                        "predictive or reactive",

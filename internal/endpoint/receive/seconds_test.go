@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func play(length time.Duration, bytes int, sated bool, plays func(s *seconds, no
 	}
 	s.end = length
 	score := s.summary("", forever)
-	score.Kbps = 0
+	score.Kbps, score.Spells = 0, nil
 	return score
 }
 
@@ -39,7 +40,7 @@ func TestEachSecondOfAnOutageIsCountedOnce(t *testing.T) {
 		if c.to-c.from > openSeconds*s && got.BrokenAudioSeconds == n-1 {
 			got.BrokenAudioSeconds++
 		}
-		if want := (report.Stream{Seconds: 398, BadSeconds: n, FrozenSeconds: n, BrokenAudioSeconds: n}); got != want {
+		if want := (report.Stream{Seconds: 398, BadSeconds: n, FrozenSeconds: n, BrokenAudioSeconds: n}); !reflect.DeepEqual(got, want) {
 			t.Errorf("nothing played from %v to %v: got %+v, want %+v", c.from, c.to, got, want)
 		}
 	}

@@ -11,21 +11,28 @@ import (
 // MaxSize is the most JSON that a report may be, in bytes.
 const MaxSize = 64 << 10
 
-// Fitted returns the report with as many of its first moves as MaxSize is sure to allow.
+// Fitted returns the report with as many of its first moves as MaxSize is sure to allow. If even none is too many, it joins spells.
 func (r Report) Fitted() Report {
-	for len(r.Moves) > 0 {
-		if b, _ := json.Marshal(r); len(b) <= MaxSize {
-			break
-		}
+	fits := func() bool {
+		b, _ := json.Marshal(r)
+		return len(b) <= MaxSize
+	}
+	for len(r.Moves) > 0 && !fits() {
 		keep := len(r.Moves) * 9 / 10
 		r.Moves, r.MovesOmitted = r.Moves[:keep], r.MovesOmitted+len(r.Moves)-keep
+	}
+	if !fits() {
+		r.Streams = slices.Clone(r.Streams)
+		for i, s := range r.Streams {
+			r.Streams[i].Spells = s.Spells.within(0)
+		}
 	}
 	return r
 }
 
 // Check rejects a report that no party could honestly have written.
 func (r Report) Check() error {
-	if err := errors.Join(CheckName("call", r.Call), CheckName("party", r.Party)); err != nil {
+	if err := errors.Join(CheckName("call", r.Call), CheckParty("party", r.Party)); err != nil {
 		return err
 	}
 	if r.Format != 0 && r.Format != Format {
@@ -53,7 +60,7 @@ func (r Report) Check() error {
 			return fmt.Errorf("stream %d has a negative count", i)
 		}
 	}
-	return nil
+	return r.checkSpells()
 }
 
 func validStay(s string) bool { return len(s) == 16 && strings.Trim(s, "0123456789abcdef") == "" }

@@ -1,0 +1,76 @@
+package coordinator
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/protocol/table"
+)
+
+// otherRegion stands for any that has never had a relay. A party may name what it likes, and each name would be a series.
+const otherRegion = "other"
+
+// quality counts the good and bad seconds in the reports that this coordinator has stored.
+type quality struct {
+	seconds, bad *prometheus.CounterVec
+	relays       func() []table.Entry
+
+	mu       sync.Mutex
+	regions  map[string]bool
+	listedAt time.Time
+}
+
+func newQuality(add promauto.Factory, prefix string, relays func() []table.Entry) *quality {
+	q := &quality{
+		relays: relays, regions: map[string]bool{},
+		seconds: add.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "reported_seconds_total", Help: "Seconds of the streams in the reports that were stored here, by the receiver's region.",
+		}, []string{"region"}),
+		bad: add.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "reported_bad_seconds_total", Help: "Those that were bad, by the cause that the receiver could tell.",
+		}, []string{"region", "cause"}),
+	}
+	q.add(otherRegion, 0, nil)
+	return q
+}
+
+func (q *quality) count(r report.Report) {
+	seconds, bad := 0.0, map[report.Cause]float64{}
+	for _, s := range r.Streams {
+		if s.Seconds == 0 { // of an older release, which does not say of how many the bad ones were
+			continue
+		}
+		seconds += float64(s.Seconds)
+		bad[report.Unknown] += float64(s.BadSeconds - s.Spells.Seconds())
+		for _, spell := range s.Spells {
+			bad[spell.Cause] += float64(spell.Seconds)
+		}
+	}
+	q.add(q.label(r.Region), seconds, bad)
+}
+
+func (q *quality) add(region string, seconds float64, bad map[report.Cause]float64) {
+	q.seconds.WithLabelValues(region).Add(seconds)
+	for _, cause := range report.Causes { // zeros too, or a rate would miss a cause's first seconds
+		q.bad.WithLabelValues(region, string(cause)).Add(bad[cause])
+	}
+}
+
+func (q *quality) label(region string) string {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.regions[region] && time.Since(q.listedAt) > time.Second {
+		q.listedAt = time.Now()
+		for _, e := range q.relays() {
+			q.regions[e.Region] = true
+		}
+	}
+	if region == "" || !q.regions[region] {
+		return otherRegion
+	}
+	return region
+}
