@@ -19,4 +19,4 @@ With 500 kbit/s for each other party, the busiest 10 s received were a median 0.
 On a clean link with a failover, the picture had 840 kbit/s of 1,000, 178 of 300, and nothing of 100, where 0.5% of the sound was lost. In Chromium a limit of 200 received 189, in one run.
 
 **What failed.** Receivers were first read from each packet's header, but on a direct path the stamp has overwritten those by then, and a limit was passed by half.
-Over TLS it is still passed, by 12% sent and up to 24% received in two calls. TCP's acknowledgements and resends are not counted, and are the likely cause.
+Over TLS it was passed by up to 24%, until [TCP's part was counted](bugs/limit-over-tcp.md).

@@ -17,5 +17,12 @@ func (d *Driver) SetLimits(l endpoint.Limits) (err error) {
 func (d *Driver) Stats() endpoint.Stats {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.countTCP(*d.sockets.Load()...)
 	return d.endpoint.Stats()
+}
+
+func (d *Driver) countTCP(networks ...*network) {
+	for _, n := range networks {
+		d.endpoint.CountTCP(n.TakeTCP())
+	}
 }

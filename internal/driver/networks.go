@@ -66,6 +66,7 @@ func (d *Driver) rescan() {
 	for _, n := range before {
 		if !slices.Contains(after, n) {
 			n.close()
+			d.step(func(time.Duration) { d.countTCP(n) })
 		}
 	}
 }

@@ -2,22 +2,20 @@ package endpoint
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/usage"
 )
 
 // Limits are the most that a party sends and receives, with all headers. 0 is no limit.
-type Limits struct{ SendKbps, ReceiveKbps int }
+type Limits usage.Limits
 
 // Stats count the bytes of a party's packets, with their headers.
-type Stats struct{ SentBytes, ReceivedBytes int64 }
+type Stats = usage.Bytes
 
-const (
-	// MinLimitKbps has room for sound between two parties.
-	MinLimitKbps = 100
-	// Of what we receive, relaysKbps are the answers of relays and coordinators, which no sender can count.
-	relaysKbps = 12
-)
+// MinLimitKbps has room for sound between two parties.
+const MinLimitKbps = 100
 
 // Check refuses limits that could not be kept.
 func (l Limits) Check() error {
@@ -34,17 +32,31 @@ func (e *Endpoint) SetLimits(l Limits) error {
 	err := l.Check()
 	if err == nil {
 		e.limits = l
-		e.sender.SetLimit(l.SendKbps)
+		e.sender.Limit().Rate = 125 * float64(e.limitsLeft().SendKbps)
 	}
 	return err
 }
 
 // Stats returns the bytes so far.
-func (e *Endpoint) Stats() Stats { return Stats{e.sender.Sent(), e.received} }
+func (e *Endpoint) Stats() Stats { return e.sender.Usage().Total() }
+
+// CountTCP takes what the system says that the connections to relays have carried since the last call. Without it, that is estimated.
+func (e *Endpoint) CountTCP(more Stats) { e.sender.Usage().CountTCP(more) }
+
+func (e *Endpoint) limitsLeft() usage.Limits { return e.sender.Usage().Leaves(usage.Limits(e.limits)) }
+
+// keepLimits charges TCP's acknowledgements and resends.
+func (e *Endpoint) keepLimits(now time.Duration) {
+	if extra, due := e.sender.Usage().Step(now, usage.Limits(e.limits)); due {
+		e.SetLimits(e.limits)
+		e.sender.Limit().Spend(now.Seconds(), extra)
+	}
+}
 
 // limitEach returns the kbit/s that each peer may send us, or 0 for no limit. They get equal parts.
 func (e *Endpoint) limitEach() uint16 {
-	if e.limits.ReceiveKbps == 0 {
+	kbps := e.limitsLeft().ReceiveKbps
+	if kbps == 0 {
 		return 0
 	}
 	peers := 0
@@ -53,5 +65,5 @@ func (e *Endpoint) limitEach() uint16 {
 			peers++
 		}
 	}
-	return uint16(min((e.limits.ReceiveKbps-relaysKbps)/max(peers, 1), body.MaxLimit))
+	return uint16(min(kbps/max(peers, 1), body.MaxLimit))
 }

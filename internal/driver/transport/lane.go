@@ -169,7 +169,7 @@ func (s *Socket) connect(ctx context.Context, l *lane, unsent int) (*tls.Conn, e
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { tcp.Close() })
+	s.running.Go(func() { s.count(ctx, tcp) })
 	limited := &unqueued.Conn{TCPConn: tcp.TCPConn}
 	limited.Limit(unsent)
 	conn := tls.Client(limited, s.trust)

@@ -6,12 +6,13 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/flight"
 	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/endpoint/usage"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// A limit can be saved up for limitSaved. Video waits while it is spent VideoAhead, and sound audioAhead.
-// So in any 10 s it is passed by about 4% at most. Control never waits.
-const limitSaved, VideoAhead, audioAhead = 0.05, 0.22, 0.33
+// A limit can be saved up for limitSaved. Video waits while it is spent VideoAhead, sound is dropped from audioAhead, and from
+// peersAhead so is all else but what keeps our seats. So in any 10 s it is passed by under 5%.
+const limitSaved, VideoAhead, audioAhead, peersAhead = 0.05, 0.22, 0.33, 0.38
 
 // A Limit is the most that an application lets be sent. The zero value is none.
 type Limit struct {
@@ -28,32 +29,19 @@ func (l *Limit) Ahead(now leg.Seconds, bytes float64) leg.Seconds {
 	return max(l.spent-now, -limitSaved) + bytes/l.Rate
 }
 
-func (l *Limit) spend(now leg.Seconds, bytes int) {
+// Spend counts bytes against it.
+func (l *Limit) Spend(now leg.Seconds, bytes int) {
 	if l.Rate > 0 {
 		l.spent = now + min(l.Ahead(now, float64(bytes)), 1)
 	}
 }
 
-// Size is what a datagram takes of a data plan, but for TCP's acknowledgements and resends.
-func Size(d wire.Datagram) int {
-	const ipv6, tls = 20, 48 // beyond IPv4 and UDP
-	size := len(d.Data) + wire.IPOverhead
-	if d.Addr.Addr().Unmap().Is6() {
-		size += ipv6
-	}
-	if d.TLS {
-		size += tls
-	}
-	return size
-}
-
 // emit sends a datagram, and counts it against our limit and its receivers'.
 func (s *Scheduler) emit(now leg.Seconds, d wire.Datagram, to wire.Mask, send func(wire.Datagram)) {
-	size := Size(d)
-	s.Sent += int64(size)
-	s.Limit.spend(now, size)
+	s.Usage.Sent(d)
+	s.Limit.Spend(now, usage.Size(d))
 	for slot := range wire.Slot(wire.MaxParties) {
-		s.Limits[slot].spend(now, size*bits.OnesCount(uint(to&slot.Lanes())))
+		s.Limits[slot].Spend(now, usage.PlainSize(d)*bits.OnesCount(uint(to&slot.Lanes())))
 	}
 	send(d)
 }
@@ -61,6 +49,11 @@ func (s *Scheduler) emit(now leg.Seconds, d wire.Datagram, to wire.Mask, send fu
 // ahead is for how long our limit or a receiver's is spent.
 func (s *Scheduler) ahead(now leg.Seconds, slot wire.Slot) leg.Seconds {
 	return max(s.Limit.Ahead(now, 0), s.Limits[slot].Ahead(now, 0))
+}
+
+// Spent reports that our limit or a receiver's has had more than video may take.
+func (s *Scheduler) Spent(now leg.Seconds, slot wire.Slot) bool {
+	return s.ahead(now, slot) > VideoAhead
 }
 
 // within returns the receivers for which no limit is spent further than so.
@@ -89,4 +82,14 @@ func (s *Scheduler) overLimit(now leg.Seconds, to flight.Set) (over flight.Set) 
 		}
 	}
 	return over
+}
+
+// exhausted reports that limits have no room for any packet to any of some lanes.
+func (s *Scheduler) exhausted(now leg.Seconds, to wire.Mask) bool {
+	for slot := range wire.Slot(wire.MaxParties) {
+		if to&slot.Lanes() != 0 && s.ahead(now, slot) <= peersAhead {
+			return false
+		}
+	}
+	return to != 0
 }

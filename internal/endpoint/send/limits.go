@@ -7,13 +7,14 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/egress"
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/endpoint/usage"
 )
 
-// SetLimit sets the most kbit/s to send in all, or 0 for no limit.
-func (s *Sender) SetLimit(kbps int) { s.out.Limit.Rate = 125 * float64(kbps) }
+// Limit is on all that is sent.
+func (s *Sender) Limit() *egress.Limit { return &s.out.Limit }
 
-// Sent counts the bytes that have left.
-func (s *Sender) Sent() int64 { return s.out.Sent }
+// Usage counts it.
+func (s *Sender) Usage() *usage.Meter { return &s.out.Usage }
 
 // allowed is the bitrate that a limit leaves for the next frame: less as it is spent, and nothing from a little before video would have to wait.
 // Whatever else is sent, in however many copies, so comes out of the picture.

@@ -67,9 +67,6 @@ func TestALimitIsKeptOnAnyLink(t *testing.T) {
 				t.Run(fmt.Sprint(*trackSeed+i), func(t *testing.T) {
 					t.Parallel()
 					s := invent.Population{}.Call(*trackSeed + i)
-					if strings.Contains(s.Name, "noudp") {
-						return // TCP's acknowledgements and resends come on top
-					}
 					kbps := 500 * (len(s.Parties) - 1)
 					s.Parties[0].Limits = limited(way, kbps)
 					call := simtest.StartWith(t, s, sim.Options{})
@@ -90,10 +87,8 @@ func TestALimitIsKeptOnAnyLink(t *testing.T) {
 	}
 }
 
-// TCP's acknowledgements and resends are not counted against a limit.
 func TestALimitIsKeptWhereUDPIsBlocked(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "A4c")
 	for seed, calls := uint64(20001), 0; calls < 6 && !t.Failed(); seed++ {
 		for _, way := range []string{"up", "down"} {
 			s := invent.Population{}.Call(seed)

@@ -128,6 +128,9 @@ func (n *nic) lane(to netip.AddrPort) *lane {
 		l := newLane(p.world.dial(&n.port, to, tcp.MSS), func(data []byte) {
 			p.receive(wire.Datagram{Network: n.spec.Name, Addr: to, TLS: true, Data: data})
 		})
+		if !p.world.options.UncountedTCP {
+			l.stream.count = p.endpoint.CountTCP
+		}
 		l.stream.onClose = func() {
 			l.close()
 			p.after(redialAfter/2+time.Duration(p.rand.Int64N(int64(redialAfter))), func() { delete(lanes, to) })

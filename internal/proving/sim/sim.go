@@ -54,6 +54,8 @@ type Options struct {
 	Placebo uint64
 	// NoNews erases the relays' news from held feedback too, as the lab does, so that only reports speak of an uplink.
 	NoNews bool
+	// UncountedTCP keeps from parties what their connections carried, as a browser does. It is off because Linux tells them. See journal/limits.md.
+	UncountedTCP bool
 	// Drops, if set, says which packets between two hosts are lost in the core.
 	Drops func(now time.Duration, from, to string, bytes int) bool
 	// Sham records the faults of relays and never applies them: the control for a count of late failovers.

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/harborline/harborline/internal/endpoint/usage"
 	"github.com/harborline/harborline/internal/proving/tcp"
 )
 
@@ -32,6 +33,9 @@ type stream struct {
 	onConnect, onReady, onWritable, onClose func()
 	// lane is set on a connection to a relay.
 	lane *lane
+	// count takes the bytes that Linux would count: each segment sent, each header received, and the data received once.
+	count func(usage.Bytes)
+	read  int
 }
 
 type message struct {
@@ -67,7 +71,7 @@ func (s *stream) handshake() {
 }
 
 func (w *World) newStream() *stream {
-	s := &stream{conn: tcp.New(&w.Timeline)}
+	s := &stream{conn: tcp.New(&w.Timeline), count: func(usage.Bytes) {}}
 	s.conn.Send = func(segment tcp.Segment) { s.send(s.remote, segment, false) }
 	s.conn.Readable = s.readable
 	s.conn.Writable = func() {
@@ -95,6 +99,8 @@ func (s *stream) write(size int, read func()) {
 }
 
 func (s *stream) readable(total int) {
+	s.count(usage.Bytes{ReceivedBytes: int64(total - s.read)})
+	s.read = total
 	for len(s.inbox) > 0 && s.inbox[0].end <= total && !s.closed {
 		m := s.inbox[0]
 		s.inbox = s.inbox[1:]
@@ -105,6 +111,7 @@ func (s *stream) readable(total int) {
 func (s *stream) send(to netip.AddrPort, segment tcp.Segment, reset bool) {
 	w := s.port.host.world
 	p := w.newPacket(s.port, to, segment.Size())
+	s.count(usage.Bytes{SentBytes: int64(p.size)})
 	p.stream, p.segment, p.reset = s.peer, segment, reset
 	w.step(p, (*World).leaveHost)
 }
@@ -123,6 +130,7 @@ func (s *stream) arrive(p *packet) {
 	case p.reset && known:
 		s.drop()
 	case known:
+		s.count(usage.Bytes{ReceivedBytes: tcp.HeaderBytes})
 		s.conn.Receive(p.segment)
 		if connected := s.onConnect; connected != nil {
 			s.onConnect = nil

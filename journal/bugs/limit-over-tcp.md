@@ -1,0 +1,22 @@
+# A cap on data counts what TCP adds
+
+**Problem (A4c).** Where UDP was blocked, a cap was passed by 11% sent and 19 to 24% received, and `Stats` were as far short.
+The guess was acknowledgements and resends. That was half of it: a sender on UDP also charged a receiver's cap 48 bytes too few for each packet, not knowing that the last leg was TLS.
+
+**Now.** The driver reads `TCP_INFO` ten times a second, and the difference from the datagrams spends the sender's bucket. Senders charge a receiver's cap a packet's size over plain IPv4.
+The receiver measures all else that it gets (headers, acknowledgements, relays' answers), and takes that off what it tells them.
+
+The busiest 10 s as a share of the cap, the worst of 16 population calls without UDP:
+
+| Each step added to the last | 100 up | 100 down | 200 up | 200 down | 500 up | 500 down |
+|---|---|---|---|---|---|---|
+| Acknowledgements and resends (seeds from 20001) | 1.15 | 1.35 | 1.03 | 1.16 | 1.02 | 1.07 |
+| The receiver measures the rest and repays a burst; reports slow down under a spent cap | 1.10 | 1.03 | 1.03 | 1.01 | 1.02 | 1.00 |
+| Beats and reports are dropped under a spent cap (fresh seeds, from 40001) | 1.08 | 1.16 | | | 1.02 | 1.00 |
+| 12 kbit/s kept for handshakes; the same dropping for a receiver's cap | 1.05 | 1.28 | | | | |
+
+At 100, the least, two calls of those 16 still pass a cap on receiving (1.13 and 1.28). The worse is in its third second, as the lane's other seven connections open. Sound does not fit in 100 over TCP
+anyway (up to 93% lost), so the manual says to allow 200.
+
+Only Linux gives the counts. Elsewhere each packet is taken to be acknowledged once, which counts up to 6% too much on a clean link; a cap of 500 was then kept in all 16 fresh calls (at most 1.02).
+With the first step alone, one call in 16 passed a cap of 1,500 by 16% that way. A page cannot see a WebSocket's resends.
