@@ -34,7 +34,7 @@ var layers = map[string]int{
 	"backend": drivers, "internal/auth": drivers, "internal/client": drivers, "internal/relay/envelope": drivers, "internal/relay/ring": drivers,
 	"internal/ops": drivers, "internal/sys": drivers,
 
-	"internal/gateway": programs, "internal/ops/local": programs, "clients": programs, "examples": programs, "audit": programs,
+	"internal/gateway": programs, "internal/recorder": programs, "internal/ops/local": programs, "clients": programs, "examples": programs, "audit": programs,
 
 	"internal/proving": proving,
 	"cmd":              commands,

@@ -43,7 +43,8 @@ func (e *Endpoint) Publish(now time.Duration, t event.Track, priority share.Prio
 	e.sender.Open(now-e.dialled, id, t, priority)
 	e.book.Publish(id, t.Name)
 	e.retellState()
-	return &Track{e: e, id: id, base: e.sender.Captured()[id]}, nil
+	e.place.pointing.bases[id] = e.sender.Captured()[id]
+	return &Track{e: e, id: id, base: e.place.pointing.bases[id]}, nil
 }
 
 func (e *Endpoint) streamFor(t event.Track) (event.Stream, error) {

@@ -66,6 +66,8 @@ fun main(args: Array<String>) {
         if ("\"Forecast\"" !in event && "\"Decision\"" !in event) println(event)
     }
     talk(call)
+    check(!call.recording())
+    call.point("""{"Party": "tech", "Frame": 9}""")
     call.send("wifi".toByteArray())
     talk(call, more = false) { moved }
     talk(call) { examined.get() >= 150 }

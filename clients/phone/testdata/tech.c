@@ -63,6 +63,8 @@ static void misuse_pointers(const char *url, const char *token, hl_call c, hl_ne
 	WRONG(hl_track_close(c)), WRONG(hl_want(c, NULL, "x", 1, 0)), WRONG(hl_want(c, "x", NULL, 1, 0)), WRONG(hl_ask_for_track_key(c, "x", NULL));
 	WANT(HL_FAILED, hl_publish(c, "x", "smell", 0, &other)), WANT(HL_FAILED, hl_publish(c, "x", "motion", 256, &other));
 	WANT(HL_NO_TRACK, hl_want(c, "clinic", "x", 1, 0));
+	WRONG(hl_recording(c, NULL)), WRONG(hl_point(c, NULL)), WRONG(hl_point(c, "{\"Prty\": \"clinic\"}"));
+	WANT(HL_NO_TRACK, hl_point(c, "{\"Party\": \"nobody\"}"));
 	hl_free(NULL);
 }
 
@@ -154,6 +156,10 @@ int main(int argc, char **argv)
 	MUST(hl_set_metered(call, "cell", true));
 	MUST(hl_networks_down(networks, "wifi"));
 	MUST(hl_set_state(call, false, false, true));
+	bool recording = true;
+	MUST(hl_recording(call, &recording));
+	assert(!recording);
+	MUST(hl_point(call, "{\"Party\": \"clinic\", \"Frame\": 7, \"Lines\": [[[0, 1]]]}"));
 	MUST(hl_send(call, (const uint8_t *)"moved", 5));
 	MUST(hl_ask_for_key(call, "clinic"));
 	MUST(hl_vouch(call, 0, 5000));

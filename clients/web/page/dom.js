@@ -33,3 +33,7 @@ export function element(tag, fields, ...children) {
 export function setText(target, text) {
   if (target && target.textContent != text) target.textContent = text;
 }
+
+export function leaveFullScreen() {
+  if (document.fullscreenElement) document.exitFullscreen().catch(() => {});
+}

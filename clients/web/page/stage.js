@@ -2,6 +2,7 @@
 import {$, element, setText} from './dom.js';
 
 /** @typedef {import('../src/index.js').Party} Party */
+/** @typedef {Pick<Party, 'freeze'>} Source */
 /** @typedef {Pick<Party, 'displayName' | 'muted' | 'cameraOff' | 'screen' | 'reachable' | 'frozen' | 'speaking'>} Shown */
 
 const PLAIN = {muted: false, cameraOff: false, screen: false, reachable: true, frozen: false, speaking: false};
@@ -18,10 +19,14 @@ class Tile {
   #full = element('button', {className: 'full', hidden: !document.fullscreenEnabled, onclick: () => this.#fill()});
   #screen = false;
 
-  /** @param {HTMLElement} figure It has the picture. */
-  constructor(figure) {
+  /**
+   * @param {HTMLElement} figure It has the picture.
+   * @param {() => void} [freeze]
+   */
+  constructor(figure, freeze) {
     this.figure = figure;
-    figure.append(this.#cover, this.#caption, element('div', {className: 'tools'}, this.#full, this.#size));
+    const point = freeze ? [element('button', {className: 'freeze', onclick: freeze}, 'Freeze')] : [];
+    figure.append(this.#cover, this.#caption, element('div', {className: 'tools'}, ...point, this.#full, this.#size));
     figure.onfullscreenchange = () => this.label();
     this.label();
   }
@@ -80,14 +85,15 @@ export function preview(track) {
 
 /**
  * What there is to show, each under its own key.
- * @type {(parties: Party[], me: Shown, second: MediaStreamTrack | null) => Generator<[object, {shown: Shown, picture(): HTMLElement}]>}
+ * @type {(parties: Party[], me: Shown, second: MediaStreamTrack | null) => Generator<[object, {shown: Shown, picture(): HTMLElement, source?: Source}]>}
  */
 function* pictures(parties, me, second) {
   for (const party of parties) {
-    yield [party, {shown: party, picture: () => party.video}];
-    for (const {name, content, frozen, video} of party.tracks.values()) {
+    if (!party.recorder) yield [party, {shown: party, picture: () => party.video, source: party}];
+    for (const source of party.tracks.values()) {
+      const {name, content, frozen, video} = source;
       const shown = {...PLAIN, displayName: `${party.displayName}: ${name.replaceAll('-', ' ')}`, screen: content == 'detail', reachable: party.reachable, frozen};
-      if (video) yield [video, {shown, picture: () => video}];
+      if (video) yield [video, {shown, picture: () => video, source}];
     }
   }
   if (!second) return;
@@ -95,9 +101,9 @@ function* pictures(parties, me, second) {
   yield [second, {shown: {...PLAIN, displayName: `${me.displayName}: second camera`}, picture}];
 }
 
-/** @param {Shown & Partial<Pick<Party, 'tracks'>>} party */
-function rosterLine({displayName: name, muted, cameraOff, screen, reachable, tracks}) {
-  const notes = [muted && 'muted', cameraOff && 'camera off', (screen || tracks?.size) && 'sharing', !reachable && 'connection lost'].filter(Boolean);
+/** @param {Shown & Partial<Pick<Party, 'tracks' | 'recorder'>>} party */
+function rosterLine({displayName: name, muted, cameraOff, screen, reachable, tracks, recorder}) {
+  const notes = recorder ? ['recording'] : [muted && 'muted', cameraOff && 'camera off', (screen || tracks?.size) && 'sharing', !reachable && 'connection lost'].filter(Boolean);
   return element('li', {}, element('bdi', {}, name), element('small', {}, notes.length ? ` ${notes.join(', ')}` : ''));
 }
 
@@ -105,8 +111,9 @@ function rosterLine({displayName: name, muted, cameraOff, screen, reachable, tra
  * @param {Shown} me
  * @param {ReadonlyMap<string, Party>} parties
  * @param {MediaStreamTrack | null} second One's own second camera.
+ * @param {(source: Source) => void} freeze
  */
-export function drawStage(me, parties, second) {
+export function drawStage(me, parties, second, freeze) {
   self.draw(me);
   const wanted = new Map(pictures([...parties.values()], me, second));
   for (const [key, tile] of tiles) {
@@ -115,10 +122,10 @@ export function drawStage(me, parties, second) {
     tile.figure.remove();
     tiles.delete(key);
   }
-  for (const [key, {shown, picture}] of wanted) {
+  for (const [key, {shown, picture, source}] of wanted) {
     if (!tiles.has(key)) {
       const labelled = Object.assign(picture(), {role: 'img', ariaLabel: `Video from ${shown.displayName}`});
-      tiles.set(key, new Tile($('others').appendChild(element('figure', {className: 'tile'}, labelled))));
+      tiles.set(key, new Tile($('others').appendChild(element('figure', {className: 'tile'}, labelled)), source && (() => freeze(source))));
     }
     tiles.get(key)?.draw(shown);
   }

@@ -5,6 +5,7 @@
  * @typedef {object} Host
  * @property {(what: string, fields: object, transfer?: Transferable[]) => void} tell Its Worker.
  * @property {import('./sound.js').Sound['voice']} voice
+ * @property {import('./marks.js').Marks['freeze']} freeze
  */
 
 // The endpoint takes no more for a picture.
@@ -17,6 +18,7 @@ class Source {
 
   #voice;
   #volume = 1;
+  #freeze;
 
   /**
    * @param {Host} host
@@ -24,6 +26,7 @@ class Source {
    * @param {string[]} kinds
    */
   constructor(host, from, kinds) {
+    this.#freeze = () => host.freeze(from);
     if (kinds.includes('audio')) this.#voice = host.voice(from);
     if (!kinds.includes('video')) return;
     this.video = document.createElement('canvas');
@@ -43,6 +46,10 @@ class Source {
     if (!(volume >= 0 && volume <= 1)) throw new RangeError('a volume is from 0 to 1');
     this.#volume = Number(volume);
     if (this.#voice) this.#voice.volume.value = this.#volume;
+  }
+
+  freeze() {
+    return this.#freeze();
   }
 
   release() {
@@ -83,13 +90,14 @@ export class Party extends Source {
 
   /**
    * @param {Host} host
-   * @param {{Party: string, Name?: string, Role?: string}} joined
+   * @param {{Party: string, Name?: string, Role?: string, Recorder?: boolean}} joined
    */
-  constructor(host, {Party: name, Name = name, Role = ''}) {
+  constructor(host, {Party: name, Name = name, Role = '', Recorder = false}) {
     super(host, name, ['audio', 'video']);
     this.name = name;
     this.displayName = Name;
     this.role = Role;
+    this.recorder = Recorder;
     this.#host = host;
   }
 

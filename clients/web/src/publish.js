@@ -41,7 +41,7 @@ export class Publication extends EventTarget {
     this.input = input;
     this.#host = host;
     this.#id = id;
-    host.tell('openTrack', {id, content, input});
+    host.tell('openTrack', {id, name, content, input});
   }
 
   /** @param {MediaStreamTrack | null} track */

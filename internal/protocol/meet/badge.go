@@ -23,7 +23,7 @@ func HolderOf(party string, device []byte) Holder {
 
 // A Badge is a coordinator's word that a public key is a party's, in one slot of one call.
 //
-//	holder(8) issued(4) expires(4) since(4) alias(4) version(8) signature(64) party ["/" signer ["/" role "/" rights "/" name]]
+//	holder(8) issued(4) expires(4) since(4) alias(4) version(8) signature(64) party ["/" signer ["/" role "/" rights "/" recorder "/" name]]
 type Badge struct {
 	Party  string
 	Holder Holder
@@ -78,7 +78,11 @@ func (b Badge) Sign(signer ed25519.PrivateKey, w Wearer) []byte {
 	out = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(out, b.Alias), uint64(b.Granted))
 	names := strings.TrimSuffix(b.Party+"/"+b.Signer, "/")
 	if p := b.Profile; p != (Profile{}) {
-		names = strings.Join([]string{b.Party, b.Signer, p.Role, string(p.Sends), p.Name}, "/")
+		recorder := ""
+		if p.Recorder {
+			recorder = "r"
+		}
+		names = strings.Join([]string{b.Party, b.Signer, p.Role, string(p.Sends), recorder, p.Name}, "/")
 	}
 	return append(append(out, ed25519.Sign(signer, w.signed(out, names))...), names...)
 }
@@ -96,7 +100,7 @@ func ReadBadge(badge, signer []byte, w Wearer) (Badge, error) {
 	}
 	fields, signature := badge[:badgeFields], badge[badgeFields:][:ed25519.SignatureSize]
 	names := string(badge[badgeFields+ed25519.SignatureSize:])
-	var parts [5]string
+	var parts [6]string
 	copy(parts[:], strings.SplitN(names, "/", len(parts)))
 	party, backend := parts[0], parts[1]
 	if party != "" && report.CheckName("party", party) != nil || !ed25519.Verify(signer, w.signed(fields, names), signature) {
@@ -106,6 +110,6 @@ func ReadBadge(badge, signer []byte, w Wearer) (Badge, error) {
 		Party: party, Holder: Holder(binary.BigEndian.Uint64(fields)),
 		Issued: int64(binary.BigEndian.Uint32(fields[8:])), Expires: int64(binary.BigEndian.Uint32(fields[12:])),
 		Since: int64(binary.BigEndian.Uint32(fields[16:])), Alias: binary.BigEndian.Uint32(fields[20:]), Signer: backend,
-		Granted: Version(binary.BigEndian.Uint64(fields[24:])), Profile: Profile{Role: parts[2], Sends: Rights(parts[3]), Name: parts[4]},
+		Granted: Version(binary.BigEndian.Uint64(fields[24:])), Profile: Profile{Role: parts[2], Sends: Rights(parts[3]), Recorder: parts[4] != "", Name: parts[5]},
 	}, nil
 }

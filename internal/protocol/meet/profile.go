@@ -15,14 +15,21 @@ type Profile struct {
 	// Name is for showing to people, in any script.
 	Name, Role string
 	Sends      Rights
+	// A Recorder is given no tile, so it may send nothing.
+	Recorder bool
 }
 
 const maxDisplayName, maxRole, maxRights = 96, 32, 128
 
 // NewProfile checks a token's claims. Unless sends is nil, it names the only tracks that the party may send.
-func NewProfile(name, role string, sends []string) (Profile, error) {
-	p := Profile{name, role, RightsOf(sends)}
+func NewProfile(name, role string, sends []string, recorder bool) (Profile, error) {
+	if recorder && sends == nil {
+		sends = []string{}
+	}
+	p := Profile{name, role, RightsOf(sends), recorder}
 	switch {
+	case recorder && len(sends) > 0:
+		return p, errors.New("may_send: a recorder sends no tracks")
 	case len(name) > maxDisplayName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
 		return p, fmt.Errorf("party_name: use at most %d bytes of UTF-8, with no control characters", maxDisplayName)
 	case role != "" && (len(role) > maxRole || report.CheckName("role", role) != nil):

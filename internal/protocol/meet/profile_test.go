@@ -9,7 +9,7 @@ import (
 
 func TestABadgeVouchesForAProfileOnlyWithItsName(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
-	p, err := NewProfile("a/b 李", "nurse", []string{})
+	p, err := NewProfile("a/b 李", "nurse", nil, true)
 	if err != nil || p.Sends.Allow("camera") {
 		t.Fatalf("got %+v, %v", p, err)
 	}
@@ -30,12 +30,14 @@ func TestAProfileThatCannotBeCarriedIsRefused(t *testing.T) {
 	for _, c := range []struct {
 		name, role string
 		sends      []string
+		recorder   bool
 	}{
 		{name: strings.Repeat("李", 33)}, {name: "a\nb"}, {name: "\xff"}, {role: "a/b"}, {role: strings.Repeat("r", 33)},
 		{sends: []string{"a,camera"}}, {sends: []string{""}}, {sends: slices.Repeat([]string{"screen"}, 20)},
+		{sends: []string{"microphone"}, recorder: true},
 	} {
-		if _, err := NewProfile(c.name, c.role, c.sends); err == nil {
-			t.Errorf("took %q", c)
+		if _, err := NewProfile(c.name, c.role, c.sends, c.recorder); err == nil {
+			t.Errorf("took %+v", c)
 		}
 	}
 }

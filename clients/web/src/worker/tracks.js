@@ -26,8 +26,9 @@ export class Encoders {
   /**
    * Takes a track that the endpoint has published.
    * @param {{id: number, content: string, input?: number}} track
+   * @param {import('./video/history.js').History} [history]
    */
-  open({id, content, input}) {
+  open({id, content, input}, history) {
     const endpoint = this.#endpoint, open = () => this.#all.has(id);
     if (input) {
       /** @type {Pick<Endpoint, 'call'>} */
@@ -37,7 +38,7 @@ export class Encoders {
     } else {
       /** @type {Pick<Endpoint, 'orders' | 'writeVideo'>} */
       const writer = {orders: () => open() ? endpoint.orders(id) : [], writeVideo: (captured, made) => open() && endpoint.writeVideo(captured, made, id)};
-      this.#all.set(id, Object.assign(new Video(writer, this.#agreement, undefined, this.#failed), {screen: content == 'detail'}));
+      this.#all.set(id, Object.assign(new Video(writer, this.#agreement, undefined, this.#failed), {screen: content == 'detail', history}));
       this.setGives(id, false); // which starts its ticks
     }
   }

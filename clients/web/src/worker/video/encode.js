@@ -31,6 +31,8 @@ const SATED_SHARE = 0.25;
 export class Video {
   /** A screen gives pictures only when it changes, and its text needs its pixels more than its frames do. */
   screen = false;
+  /** @type {import('./history.js').History | undefined} */
+  history;
 
   #endpoint;
   #agreement;
@@ -104,6 +106,7 @@ export class Video {
     this.#write();
     this.#change();
     this.#last?.close();
+    this.history?.close();
   }
 
   /** @type {(picture: VideoFrame | null, captured: number) => void} */
@@ -127,6 +130,7 @@ export class Video {
     /** @type {Tick} */
     const tick = {number: this.#number++, captured, begun: t, awaited: orders.length, encodings: []};
     this.#ticks.push(tick);
+    if (picture) this.history?.captured(picture, tick.number);
     if (picture && orders.length) this.#encode(picture.clone(), tick, orders, kind);
     this.#write();
   }
@@ -196,6 +200,7 @@ export class Video {
       if (thinnest) this.#small = kbpsOf(thinnest.data) < SATED_SHARE * thinnest.kbps ? this.#small + 1 : 0;
       if (this.screen && (thinnest || tick.awaited)) this.#noteDelay(tick);
       this.#record?.video(tick);
+      this.history?.sent(tick);
       this.#endpoint.writeVideo(tick.captured, tick.encodings);
     }
   }

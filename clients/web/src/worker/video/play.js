@@ -82,6 +82,11 @@ export class VideoPlayer {
     }
   }
 
+  /** The picture that is on the canvas, if that is of this stay. */
+  async freeze() {
+    if (this.#painter && this.#shown >= 0) return {frame: this.#shown, stay: this.#stay, picture: await createImageBitmap(this.#painter.canvas)};
+  }
+
   stop() {
     clearInterval(this.#timer);
   }
