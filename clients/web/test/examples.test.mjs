@@ -1,0 +1,103 @@
+// The examples, started as their README says, and used as people would.
+import assert from 'node:assert/strict';
+import {spawn} from 'node:child_process';
+import {once} from 'node:events';
+import {mkdtempSync, readdirSync, rmSync} from 'node:fs';
+import {tmpdir} from 'node:os';
+import {join} from 'node:path';
+import {after, before, test} from 'node:test';
+import {eventually, open, press, says, shoot, start} from './harness.mjs';
+import {decodes, probe} from './recorded.mjs';
+
+const PHONE = {viewport: {width: 390, height: 760}, hasTouch: true, isMobile: true};
+
+let browsers;
+before(async () => browsers = await start());
+after(() => browsers.stop());
+
+/** Small pictures, so that two cores can carry three of them. */
+function smallCameras() {
+  if (!navigator.mediaDevices) return; // a new tab's blank page
+  const open = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+  navigator.mediaDevices.getUserMedia = wish => open(wish.video ? {video: {...wish.video, width: 320, height: 180}} : wish);
+}
+
+async function run(t, example) {
+  const out = mkdtempSync(join(tmpdir(), 'harborline-recordings'));
+  const child = spawn('go', ['run', `./examples/${example}`, '--out', out], {cwd: new URL('../../..', import.meta.url), detached: true, stdio: ['ignore', 'pipe', 'inherit']});
+  const closed = once(child, 'close');
+  t.after(async () => {
+    process.kill(-child.pid, 'SIGINT'); // as Ctrl-C does
+    await closed;
+    rmSync(out, {recursive: true});
+  });
+  let said = '';
+  await Promise.race([closed, new Promise(ready => child.stdout.on('data', text => (said += text).includes('Ctrl-C') && ready()))]);
+  const file = () => join(out, readdirSync(out)[0]);
+  return {
+    async enter(role, options) {
+      const device = await browsers.device(t, options);
+      await device.addInitScript(smallCameras);
+      const page = await open(device, said.match(`${role}: +(\\S+)`)[1]);
+      await press(page, 'Join');
+      return page;
+    },
+    async finishRecording(page, tracks) {
+      await eventually('every track to be recorded', () => probe(file()).tracks.length >= tracks.length);
+      await press(page, 'Stop recording');
+      await says(page, 'Saved as');
+      assert.deepEqual(probe(file()).tracks, tracks);
+      decodes(file());
+    },
+  };
+}
+
+async function freezeAndDraw(page, caption) {
+  await page.locator('figure', {hasText: caption}).getByRole('button', {name: 'Freeze'}).click();
+  await page.locator('#frozen canvas').dragTo(page.locator('#frozen canvas'), {targetPosition: {x: 400, y: 200}});
+}
+
+test('a telehealth visit', async t => {
+  const example = await run(t, 'telehealth');
+  const doctor = await example.enter('doctor'), nurse = await example.enter('nurse', PHONE);
+  await press(doctor, 'Record');
+  await says(nurse, 'This call is being recorded');
+  await says(nurse, 'Dr Núñez (doctor)');
+  await says(nurse, 'MB used');
+  await press(nurse, 'Exam camera');
+  await press(nurse, 'Stethoscope');
+  await says(doctor, 'stethoscope on');
+
+  const interpreter = await example.enter('interpreter');
+  await says(interpreter, 'This call is being recorded');
+  assert.equal(await interpreter.getByRole('button', {name: /camera|record/i}).count(), 0);
+  assert.equal(await interpreter.evaluate(async () => (await fetch('/recorder', {method: 'DELETE', headers: {Invitation: location.hash.slice(1)}})).status), 403);
+  await shoot(doctor, 'telehealth-doctor');
+  await shoot(nurse, 'telehealth-nurse');
+
+  await freezeAndDraw(doctor, '李护士: exam');
+  await says(nurse, 'Frozen');
+  await press(doctor, 'Back to live');
+  await says(nurse, 'Dr Núñez (doctor)');
+  await example.finishRecording(doctor, [
+    'Dr Núñez (doctor): camera', 'Dr Núñez (doctor): microphone', 'Interpreter (interpreter): microphone',
+    ...['camera', 'exam', 'microphone', 'stethoscope'].map(track => `李护士 (nurse): ${track}`),
+  ]);
+});
+
+test('remote assistance', async t => {
+  const example = await run(t, 'assist');
+  const expert = await example.enter('expert'), technician = await example.enter('technician', PHONE);
+  await press(expert, 'Record');
+  await says(technician, 'This call is being recorded');
+  await says(technician, 'at up to 1000 kbit/s');
+  await shoot(technician, 'assist-live');
+  await freezeAndDraw(expert, 'Pump house 4 (technician)');
+  await says(technician, 'Frozen');
+  await shoot(expert, 'assist-expert');
+  await shoot(technician, 'assist-technician');
+  await example.finishRecording(expert, ['Help desk (expert): microphone', 'Pump house 4 (technician): camera', 'Pump house 4 (technician): microphone']);
+  await press(technician, 'Leave');
+  await says(technician, 'You have left');
+  await says(expert, 'Nobody else is here');
+});

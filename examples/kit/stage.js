@@ -1,0 +1,68 @@
+// A tile for each party and each of their pictures, and the frozen one in front of them.
+import {Board} from 'harborline';
+import {add, button, stage} from './dom.js';
+/** @import {Call, Party, Track} from 'harborline' */
+
+/** @type {(party: Party, source: Party | Track) => string} */
+function cover(party, source) {
+  if (!party.reachable) return 'Connection lost';
+  if (source == party && party.cameraOff) return 'Sound only';
+  return source.frozen ? 'Waiting for the picture…' : '';
+}
+
+/** @type {(party: Party, source: Party | Track) => string} */
+function caption(party, source) {
+  if (source != party) return `${party.displayName}: ${source.name}`;
+  const sounds = [...party.tracks.values()].filter(track => !track.video).map(track => `${track.name} on`);
+  return [`${party.displayName} (${party.role})`, ...party.muted ? ['muted'] : [], ...sounds].join(', ');
+}
+
+/** @param {Call} call */
+export function showPictures(call) {
+  const board = new Board(call), live = add(stage, 'div', {id: 'live'}), frozen = add(stage, 'div', {id: 'frozen', hidden: true});
+  frozen.append(board.canvas);
+  const hint = add(frozen, 'p');
+  button('Undo', () => board.undo(), frozen);
+  button('Back to live', () => board.close(), frozen);
+  board.addEventListener('change', () => {
+    live.hidden = !!board.still;
+    frozen.hidden = !board.still;
+    hint.textContent = board.still?.exact ? 'Frozen. Draw on it to point.' : 'Frozen a moment later, so marks may be out of place.';
+  });
+
+  /** @type {Map<Party | Track, {figure: HTMLElement, label: HTMLElement}>} */
+  const tiles = new Map();
+  const newTile = (/** @type {Party | Track} */ source) => {
+    const figure = add(live, 'figure');
+    figure.append(source.video ?? '');
+    button('Freeze', () => board.freeze(source), figure);
+    return {figure, label: add(figure, 'figcaption')};
+  };
+  call.addEventListener('track', ({detail}) => detail.track.want());
+  call.addEventListener('roster', () => {
+    const gone = new Set(tiles.keys());
+    for (const party of [...call.parties.values()].filter(party => !party.recorder)) {
+      for (const source of [party, ...party.tracks.values()].filter(source => source.video)) {
+        const tile = tiles.get(source) ?? newTile(source);
+        tiles.set(source, tile);
+        gone.delete(source);
+        tile.figure.dataset.cover = cover(party, source);
+        tile.label.textContent = caption(party, source);
+      }
+    }
+    for (const source of gone) {
+      tiles.get(source)?.figure.remove();
+      tiles.delete(source);
+    }
+  });
+
+  /** Returns a function that shows one of this party's own pictures, or with null hides it. */
+  return (/** @type {string} */ textContent) => {
+    const figure = add(live, 'figure', {className: 'own', hidden: true}), video = add(figure, 'video', {muted: true, autoplay: true, playsInline: true});
+    add(figure, 'figcaption', {textContent});
+    return (/** @type {MediaStreamTrack | null} */ track) => {
+      figure.hidden = track?.kind != 'video';
+      video.srcObject = track && new MediaStream([track]);
+    };
+  };
+}
