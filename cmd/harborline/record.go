@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/harborline/harborline/cmd/internal/cli"
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/recorder"
+	"github.com/harborline/harborline/internal/sys/durable"
 )
 
 // A recording is what the record command was asked for.
@@ -73,6 +75,9 @@ func (r recording) run(ctx context.Context) error {
 			os.Remove(r.out)
 		}
 	}()
+	if err := durable.SyncDir(filepath.Dir(r.out)); err != nil {
+		return err
+	}
 	call, err := r.join(ctx)
 	if err != nil {
 		return err

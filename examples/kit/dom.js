@@ -6,6 +6,7 @@ export const add = (parent, tag, fields) => parent.appendChild(Object.assign(doc
 export const recording = add(document.body, 'p', {id: 'recording', role: 'alert'});
 export const status = add(document.body, 'p', {id: 'status', role: 'status'});
 export const stage = add(document.body, 'main');
+export const voices = add(document.body, 'div', {id: 'voices'});
 export const notes = add(document.body, 'ul', {role: 'log'});
 export const controls = add(document.body, 'nav');
 

@@ -1,12 +1,11 @@
 // A tile for each party and each of their pictures, and the frozen one in front of them.
 import {Board} from 'harborline';
-import {add, button, stage} from './dom.js';
+import {add, button, stage, voices} from './dom.js';
 /** @import {Call, Party, Track} from 'harborline' */
 
 /** @type {(party: Party, source: Party | Track) => string} */
 function cover(party, source) {
   if (!party.reachable) return 'Connection lost';
-  if (source == party && party.cameraOff) return 'Sound only';
   return source.frozen ? 'Waiting for the picture…' : '';
 }
 
@@ -14,7 +13,7 @@ function cover(party, source) {
 function caption(party, source) {
   if (source != party) return `${party.displayName}: ${source.name}`;
   const sounds = [...party.tracks.values()].filter(track => !track.video).map(track => `${track.name} on`);
-  return [`${party.displayName} (${party.role})`, ...party.muted ? ['muted'] : [], ...sounds].join(', ');
+  return [`${party.displayName} (${party.role})`, ...party.muted ? ['muted'] : [], ...party.reachable ? sounds : ['connection lost']].join(', ');
 }
 
 /** @param {Call} call */
@@ -47,6 +46,8 @@ export function showPictures(call) {
         tiles.set(source, tile);
         gone.delete(source);
         tile.figure.dataset.cover = cover(party, source);
+        const home = source == party && party.cameraOff ? voices : live;
+        if (tile.figure.parentNode != home) home.append(tile.figure);
         tile.label.textContent = caption(party, source);
       }
     }

@@ -15,7 +15,7 @@ var page embed.FS
 func main() {
 	kit.App{Call: "visit", Page: page, People: []kit.Person{
 		{ID: "doctor", Name: "Dr Núñez", Role: "doctor", MaySend: []string{"microphone", "camera", "screen"}, MayRecord: true},
-		{ID: "nurse", Name: "李护士", Role: "nurse", MaySend: []string{"microphone", "camera", "exam", "stethoscope"}},
-		{ID: "interpreter", Name: "Interpreter", Role: "interpreter", MaySend: []string{"microphone"}},
+		{ID: "nurse", Name: "Олена", Role: "nurse", MaySend: []string{"microphone", "camera", "exam", "stethoscope"}},
+		{ID: "interpreter", Name: "Language line", Role: "interpreter", MaySend: []string{"microphone"}},
 	}}.Main()
 }

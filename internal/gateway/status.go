@@ -39,6 +39,7 @@ type Peer struct {
 	LossPct     int    `json:"loss_pct"`
 	DelayMs     int    `json:"delay_ms"`
 	Unreachable bool   `json:"unreachable"`
+	Recorder    bool   `json:"recorder,omitempty"`
 }
 
 // A board holds the latest Status, for readers that must never hold up the call. The zero value is ready.
@@ -94,7 +95,7 @@ func (b *board) note(e harborline.Event) {
 	switch e := e.(type) {
 	case harborline.Peer:
 		b.change(func(s *Status) {
-			if s.Peers[e.Party] = (Peer{}); e.Left {
+			if s.Peers[e.Party] = (Peer{Recorder: e.Recorder}); e.Left {
 				delete(s.Peers, e.Party)
 			}
 		})

@@ -75,13 +75,13 @@ test('a telehealth visit', async t => {
   await shoot(doctor, 'telehealth-doctor');
   await shoot(nurse, 'telehealth-nurse');
 
-  await freezeAndDraw(doctor, '李护士: exam');
+  await freezeAndDraw(doctor, 'Олена: exam');
   await says(nurse, 'Frozen');
   await press(doctor, 'Back to live');
   await says(nurse, 'Dr Núñez (doctor)');
   await example.finishRecording(doctor, [
-    'Dr Núñez (doctor): camera', 'Dr Núñez (doctor): microphone', 'Interpreter (interpreter): microphone',
-    ...['camera', 'exam', 'microphone', 'stethoscope'].map(track => `李护士 (nurse): ${track}`),
+    'Dr Núñez (doctor): camera', 'Dr Núñez (doctor): microphone', 'Language line (interpreter): microphone',
+    ...['camera', 'exam', 'microphone', 'stethoscope'].map(track => `Олена (nurse): ${track}`),
   ]);
 });
 
