@@ -277,6 +277,13 @@ func (c *Client) call(ctx context.Context, method, addr, path, token string, in,
 	return json.Unmarshal(b, out)
 }
 
+type originKey struct{}
+
+// AsPage has the requests that are made with a context pass for those of a page, for a load that stands in for browsers.
+func AsPage(ctx context.Context, origin string) context.Context {
+	return context.WithValue(ctx, originKey{}, origin)
+}
+
 // open returns the body of a successful answer.
 func (c *Client) open(ctx context.Context, method, addr, path, token string, body []byte) (io.ReadCloser, error) {
 	req, err := http.NewRequestWithContext(passingVerdicts(ctx), method, "https://"+addr+path, bytes.NewReader(body))
@@ -284,6 +291,9 @@ func (c *Client) open(ctx context.Context, method, addr, path, token string, bod
 		return nil, err
 	}
 	req.Header.Set("User-Agent", "")
+	if origin, ok := ctx.Value(originKey{}).(string); ok {
+		req.Header.Set("Origin", origin)
+	}
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}

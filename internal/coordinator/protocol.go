@@ -14,8 +14,7 @@ import (
 func (s *server) hello(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	answer, refused := s.greet(w, r)
 	if welcome, ok := answer.(meet.Welcome); ok {
-		welcome.Protocol = meet.Protocol
-		answer = welcome
+		answer = s.complete(r, welcome)
 	}
 	return answer, refused
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -54,6 +55,21 @@ func TestWatchesNeedAPlaceAndLeaveRoomForOtherRequests(t *testing.T) {
 	}
 }
 
+func TestAPageMayWatchAtOneCoordinatorUntilHalfOfItsConnectionsAreBusy(t *testing.T) {
+	s := &server{door: newDoor(100)}
+	offer := func(origin string) uint32 {
+		return s.complete(&http.Request{Header: http.Header{"Origin": {origin}}}, s.offerWatch(meet.Welcome{})).Watch
+	}
+	for busy := range byte(60) {
+		app, page := offer(""), offer("https://example.com")
+		got, want := [...]bool{app != 0, page != 0, meet.WatchesAlone(page)}, [...]bool{busy < 25, busy < 50, busy >= 25 && busy < 50}
+		if got != want {
+			t.Errorf("with %d busy, an application is offered %d and a page %d", busy, app, page)
+		}
+		s.door.occupy(&visit{from: netip.AddrFrom4([4]byte{192, 0, 2, busy})})
+	}
+}
+
 func TestAPagesHelloNeverSharesAConnectionWithItsWatch(t *testing.T) {
 	f := start(t, 1)
 	token := f.token("tech", 0)
@@ -84,7 +100,7 @@ func TestAPagesHelloNeverSharesAConnectionWithItsWatch(t *testing.T) {
 	ended, err := browser.RoundTrip(r)
 	must(t, err)
 	ended.Body.Close()
-	if must(t, json.NewDecoder(watch.Body).Decode(&w)); w.Refused != meet.CallEnded {
+	if must(t, json.NewDecoder(watch.Body).Decode(&w)); w.Refused != meet.CallEnded || w.Protocol != meet.Protocol { // a page takes no other for a Welcome
 		t.Errorf("the watch was answered with %+v", w)
 	}
 }

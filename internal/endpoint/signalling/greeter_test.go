@@ -245,6 +245,33 @@ func TestAPartyWatchesWhileThereIsRoomAndNewsDoesNotWaitBehindThat(t *testing.T)
 	r.wantTold()
 }
 
+func TestAnOfferForOneCoordinatorLeavesOneWatchWhichOutlivesIt(t *testing.T) {
+	for _, first := range []uint32{1, 2} {
+		r := newRig(t, 1)
+		watched := func() (at []*node) {
+			r.Run(r.Now() + 10*time.Second)
+			r.each(func(n *node) { n.watches = 0 })
+			r.say(10 * time.Second)
+			r.each(func(n *node) {
+				if n.watches > 0 && !n.down {
+					at = append(at, n)
+				}
+			})
+			return at
+		}
+		r.each(func(n *node) { n.welcome.Watch = first })
+		r.say(time.Second)
+		r.each(func(n *node) { n.welcome.Watch = 2 })
+		for lost := range 3 {
+			at := watched()
+			if len(at) != 1 {
+				t.Fatalf("after a first offer of %d, and %d losses, it watches at %d", first, lost, len(at))
+			}
+			at[0].down = true
+		}
+	}
+}
+
 func TestANetworkThatCarriesNothingDelaysAnotherOnlyByItsHeadStart(t *testing.T) {
 	r := newRig(t, 1)
 	r.SetNetworks(&network{r, true}, &network{r, false})

@@ -24,6 +24,9 @@ const (
 	watchKeySize = 28
 )
 
+// WatchesAlone reports whether a Welcome's Watch is for one coordinator only. Such offers are even, and those for all of them odd.
+func WatchesAlone(offer uint32) bool { return offer != 0 && offer%2 == 0 }
+
 // A Watch is one such datagram. Socket tells a party's networks apart, and Counter rises with each of a socket's.
 type Watch struct {
 	Seat            uint32

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -26,7 +26,7 @@ type Bench struct {
 	Burst int
 	// Fill, if set, is how many reports the store is given before all that.
 	Fill int
-	// Strangers gives each report its own connection and handshake, as one from a phone that has just woken.
+	// Strangers gives each report its own connection, handshake and signature, as one from a phone that has just woken.
 	Strangers bool
 	// Stays, if set, is how many are open all along: each report's party says Hello to every coordinator so many reports before it.
 	Stays int
@@ -40,6 +40,8 @@ type Bench struct {
 	samples samples
 	clients []*client.Client
 	sockets chan struct{}
+	// signed has the stays of the reports that are, by number.
+	signed sync.Map
 	// sent numbers the reports.
 	sent   int
 	failed atomic.Pointer[error]
@@ -125,9 +127,24 @@ func (b *Bench) deliver(ctx context.Context, n int, stranger bool) {
 		c = b.cluster.client()
 		defer c.Close()
 	}
-	if err := c.Deliver(ctx, b.addrs, b.samples.token(r), r); err != nil {
+	letter := client.Letter{Token: b.samples.token(r)}
+	if b.Strangers {
+		key := b.samples.sign(&r)
+		letter.Signature = key.Sign(r)
+		b.signed.Store(n, r.Stay)
+	}
+	if err := c.Deliver(ctx, b.addrs, letter.Bearer(), r); err != nil {
 		b.failed.Store(new(fmt.Errorf("report %s: %w", r.ID(), err)))
 	}
+}
+
+// report returns report n as it was sent.
+func (b *Bench) report(n int) report.Report {
+	r := b.samples.report(n, 1)
+	if stay, ok := b.signed.Load(n); ok {
+		r.Stay = stay.(string)
+	}
+	return r
 }
 
 // hello begins the stay of report n. It asks each coordinator once.
@@ -136,7 +153,10 @@ func (b *Bench) hello(ctx context.Context, n int) {
 	defer cancel()
 	r := b.samples.report(n, 1)
 	token := b.samples.token(r)
-	stay, _ := strconv.ParseUint(r.Stay, 16, 64)
+	if b.Strangers {
+		b.samples.sign(&r)
+	}
+	stay, _ := report.StayOf(r.ID())
 	var wg sync.WaitGroup
 	for _, addr := range b.addrs {
 		wg.Go(func() { b.clients[n%len(b.clients)].Hello(ctx, addr, token, meet.Hello{Stay: stay}) })
@@ -324,20 +344,20 @@ func (b *Bench) verifyAt(ctx context.Context, addr string) error {
 	listed := make([]bool, b.sent)
 	err := listAll(ctx, b.clients[0], addr, b.samples.operator(), true, func(l client.Listed) error {
 		n, ok := numberOf(l.ID)
-		if b.Remote != nil && l.ID != b.samples.report(n, 1).ID() {
+		if b.Remote != nil && l.ID != b.report(n).ID() {
 			return nil // of an earlier run
 		}
 		if !ok || n >= b.sent || listed[n] {
 			return fmt.Errorf("%s lists %s, which was not sent or is listed already", addr, l.ID)
 		}
 		listed[n] = true
-		if want, _ := json.Marshal(b.samples.report(n, 1)); !slices.Equal(want, []byte(l.Report)) {
+		if want, _ := json.Marshal(b.report(n)); !slices.Equal(want, []byte(l.Report)) {
 			return fmt.Errorf("%s has changed %s", addr, l.ID)
 		}
 		return nil
 	})
 	if n := slices.Index(listed, false); err == nil && n >= 0 {
-		return fmt.Errorf("%s has lost %s", addr, b.samples.report(n, 1).ID())
+		return fmt.Errorf("%s has lost %s", addr, b.report(n).ID())
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package reportlab
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -55,6 +56,13 @@ func (s samples) report(n, edition int) report.Report {
 		}
 	}
 	return r
+}
+
+// sign gives a report the id of a stay that signs, as the SDK's do, and returns that stay's key. That takes about 0.4 ms.
+func (s samples) sign(r *report.Report) *report.Key {
+	key := report.NewKey(rand.NewChaCha8(sha256.Sum256([]byte(r.ID()))), r.Call, r.Party)
+	r.Stay = report.StayName(key.Stay)
+	return key
 }
 
 func (s samples) token(r report.Report) string {
