@@ -12,7 +12,11 @@ import (
 type Limits usage.Limits
 
 // Stats count the bytes of a party's packets, with their headers.
-type Stats = usage.Bytes
+type Stats struct {
+	SentBytes, ReceivedBytes int64
+	// Estimated says that some went by TCP, whose acknowledgements are guessed and whose resends are left out, since the system does not tell.
+	Estimated bool
+}
 
 // MinLimitKbps has room for sound between two parties.
 const MinLimitKbps = 100
@@ -38,10 +42,13 @@ func (e *Endpoint) SetLimits(l Limits) error {
 }
 
 // Stats returns the bytes so far.
-func (e *Endpoint) Stats() Stats { return e.sender.Usage().Total() }
+func (e *Endpoint) Stats() Stats {
+	m := e.sender.Usage()
+	return Stats{m.Total().SentBytes, m.Total().ReceivedBytes, m.Estimated()}
+}
 
 // CountTCP takes what the system says that the connections to relays have carried since the last call. Without it, that is estimated.
-func (e *Endpoint) CountTCP(more Stats) { e.sender.Usage().CountTCP(more) }
+func (e *Endpoint) CountTCP(more usage.Bytes) { e.sender.Usage().CountTCP(more) }
 
 func (e *Endpoint) limitsLeft() usage.Limits { return e.sender.Usage().Leaves(usage.Limits(e.limits)) }
 

@@ -14,9 +14,12 @@ The busiest 10 s as a share of the cap, the worst of 16 population calls without
 | The receiver measures the rest and repays a burst; reports slow down under a spent cap | 1.10 | 1.03 | 1.03 | 1.01 | 1.02 | 1.00 |
 | Beats and reports are dropped under a spent cap (fresh seeds, from 40001) | 1.08 | 1.16 | | | 1.02 | 1.00 |
 | 12 kbit/s kept for handshakes; the same dropping for a receiver's cap | 1.05 | 1.28 | | | | |
+| One connection under 200; the other direction held lower; a debt of up to 5 s (40 calls from 40001) | 1.03 | 0.98 | | | | |
+| The same on 20 fresh calls, from 60001 | 1.03 | 0.99 | 1.02 | 1.01 | | |
 
-At 100, the least, two calls of those 16 still pass a cap on receiving (1.13 and 1.28). The worse is in its third second, as the lane's other seven connections open. Sound does not fit in 100 over TCP
-anyway (up to 93% lost), so the manual says to allow 200.
+I first took the excess at 100 for handshakes that nothing could avoid, and wrote "allow 200" in the manual. A trace showed otherwise. Acknowledgements of the party's own upload took half of its cap,
+since it was allowed 300 in small packets, spread over eight connections that each acknowledged alone. In the other call an outage's queue emptied, and the receiver forgave all but a second of that.
+With those mended, the sound that is lost at 100 fell from 60-77% to 0-3% in the plain hotel calls. The three changes were not measured apart.
 
-Only Linux gives the counts. Elsewhere each packet is taken to be acknowledged once, which counts up to 6% too much on a clean link; a cap of 500 was then kept in all 16 fresh calls (at most 1.02).
+Only Linux gives the counts. Elsewhere `Stats` say `Estimated`: each packet is taken to be acknowledged once, which counts up to 6% too much on a clean link; a cap of 500 was then kept in all 16 fresh calls (at most 1.02), and caps of 100 and 200 in all 20 (1.03), though 100 then loses up to half of the sound.
 With the first step alone, one call in 16 passed a cap of 1,500 by 16% that way. A page cannot see a WebSocket's resends.

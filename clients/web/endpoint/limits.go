@@ -14,5 +14,5 @@ func setLimits(_, sendKbps, receiveKbps float64) {
 //go:wasmexport stats
 func stats() {
 	s := party.Stats()
-	tell("Stats", map[string]int64{"sentBytes": s.SentBytes, "receivedBytes": s.ReceivedBytes})
+	tell("Stats", map[string]any{"estimated": s.Estimated, "sentBytes": s.SentBytes, "receivedBytes": s.ReceivedBytes})
 }

@@ -44,6 +44,8 @@ type lane struct {
 	// carried counts bytes of Media each way, and busy is closed as they pass wire.WidenAfter.
 	carried atomic.Int64
 	busy    chan struct{}
+	// thrifty is as the last packet asked. Nothing is counted meanwhile.
+	thrifty atomic.Bool
 }
 
 func newLane(d wire.Datagram) *lane {
@@ -53,6 +55,9 @@ func newLane(d wire.Datagram) *lane {
 }
 
 func (l *lane) count(bytes int) {
+	if l.thrifty.Load() {
+		return
+	}
 	if total := l.carried.Add(int64(bytes)); total > wire.WidenAfter && total-int64(bytes) <= wire.WidenAfter {
 		close(l.busy)
 	}
@@ -76,6 +81,7 @@ func (s *Socket) sendTLS(d wire.Datagram) {
 		s.lanes[d.Addr] = l
 		s.running.Go(func() { s.keep(l) })
 	}
+	l.thrifty.Store(d.Thrifty)
 	l.add(d.Data)
 }
 

@@ -43,6 +43,7 @@ func (s *Scheduler) emit(now leg.Seconds, d wire.Datagram, to wire.Mask, send fu
 	for slot := range wire.Slot(wire.MaxParties) {
 		s.Limits[slot].Spend(now, usage.PlainSize(d)*bits.OnesCount(uint(to&slot.Lanes())))
 	}
+	d.Thrifty = s.Usage.Thrifty
 	send(d)
 }
 

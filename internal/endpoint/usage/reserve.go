@@ -11,13 +11,17 @@ const ( // from journal/limits.md
 	// leastKbps is reserved for the answers of relays and coordinators.
 	leastKbps = 12
 	// Senders may be aheadBy seconds ahead of a limit. Any more, as when a queue on the way has emptied, is made up for in repayIn.
-	aheadBy, repayIn = 0.3, 1.5
+	// No more than mostDebt seconds are owed, since a sender may not be keeping the limit at all.
+	aheadBy, repayIn, mostDebt = 0.3, 1.5, 5
 	// unseen is the share of a limit that is kept for resends that cannot be counted: a receiver never sees the copy that was lost.
 	unseen = 0.08
 	// redialKbps is kept for the handshakes of a lane's connections, once in 10 s.
 	redialKbps = 12
-	// Acknowledgements are up to a tenth of what they answer. With the other direction held to otherWay times a limit, they leave most of it.
-	otherWay = 3
+	// Acknowledgements are up to a tenth of what they answer, and more of the small packets in the first smallKbps.
+	// With the other direction held to otherWay times what a limit has beyond that, they leave most of it.
+	otherWay, smallKbps = 3, 60
+	// Under thriftyKbps, a lane keeps to one connection.
+	thriftyKbps = 200
 )
 
 // A reserve is the part of a limit on receiving that senders must leave alone, since it goes on what they cannot count.
@@ -32,6 +36,8 @@ type reserve struct {
 	// kbps moves in steps, since the other parties are told of each.
 	kbps    float64
 	overTCP bool
+	// Thrifty is for the datagrams that are sent.
+	Thrifty bool
 }
 
 // Step returns how many bytes more than its datagrams TCP has sent since the last step, if another is due. That is negative if some were dropped unsent.
@@ -41,6 +47,7 @@ func (m *Meter) Step(now time.Duration, l Limits) (extraSent int, due bool) {
 		return 0, false
 	}
 	m.lookedAt, m.was = now, m.counts
+	m.Thrifty = lower(lower(l.SendKbps, l.ReceiveKbps), thriftyKbps) < thriftyKbps
 	follow := func(rate *float64, bytes int64) {
 		*rate += min(float64(took)/float64(memory), 1) * (float64(bytes)/took.Seconds() - *rate)
 	}
@@ -51,7 +58,7 @@ func (m *Meter) Step(now time.Duration, l Limits) (extraSent int, due bool) {
 	if m.tlsRate > m.udpRate/4 || m.tlsRate < m.udpRate/8 {
 		m.overTCP = m.tlsRate > m.udpRate/4
 	}
-	m.debt = min(max(m.debt+float64(received)-limit*took.Seconds(), 0), limit)
+	m.debt = min(max(m.debt+float64(received)-limit*took.Seconds(), 0), mostDebt*limit)
 	if kbps := (m.extraRate + max(m.debt-aheadBy*limit, 0)/repayIn) / 125; kbps > m.kbps || kbps < 0.7*m.kbps {
 		m.kbps = 1.15 * kbps
 	}
@@ -68,7 +75,7 @@ func (m *Meter) Leaves(l Limits) Limits {
 	if left.SendKbps = max(left.SendKbps-redialKbps, 0); m.estimates() {
 		left.SendKbps -= int(unseen * float64(l.SendKbps))
 	}
-	return Limits{lower(left.SendKbps, otherWay*l.ReceiveKbps), lower(left.ReceiveKbps, otherWay*l.SendKbps)}
+	return Limits{lower(left.SendKbps, otherWay*max(l.ReceiveKbps-smallKbps, 0)), lower(left.ReceiveKbps, otherWay*max(l.SendKbps-smallKbps, 0))}
 }
 
 // lower returns the lower of two limits.

@@ -80,6 +80,9 @@ func (m *Meter) count(d wire.Datagram, size, ack Bytes) {
 
 func (m *Meter) estimates() bool { return m.system == Bytes{} }
 
+// Estimated reports that some of the Total went by TCP, of which the system gives no count.
+func (m *Meter) Estimated() bool { return m.tls != Bytes{} && m.estimates() }
+
 // CountTCP adds what the system says that the connections have carried since the last call.
 func (m *Meter) CountTCP(more Bytes) {
 	m.system = m.system.plus(more)

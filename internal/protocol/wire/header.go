@@ -133,6 +133,8 @@ type Datagram struct {
 	// Addr6 is set on one that goes to a relay with two addresses. The driver may use either, but gives all that comes back as from Addr.
 	Addr6 netip.Addr
 	// TLS carries it on a TLS connection to Addr, opened on first use, in place of UDP.
-	TLS  bool
-	Data []byte
+	TLS bool
+	// Thrifty keeps that to one connection, since more cost their handshakes and more acknowledgements.
+	Thrifty bool
+	Data    []byte
 }

@@ -104,3 +104,15 @@ func TestALimitIsKeptWhereUDPIsBlocked(t *testing.T) {
 		}
 	}
 }
+
+// The first call opens its lanes at both ends at once. In the second, an outage's queue empties into a handover to TCP.
+func TestTheLeastLimitIsKeptWhereUDPIsBlocked(t *testing.T) {
+	need.Time(t)
+	for _, seed := range []uint64{40220, 40124} {
+		s := invent.Population{}.Call(seed)
+		s.Parties[0].Limits = limited("down", 100)
+		call := simtest.StartWith(t, s, sim.Options{})
+		call.Verdict()
+		atMost(t, fmt.Sprintf("in call %d, the kbit/s received", seed), busiest(call, s, "down"), 105)
+	}
+}

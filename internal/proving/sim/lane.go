@@ -28,6 +28,7 @@ type lane struct {
 	turn    int
 	// carried counts bytes of Media each way, until a party's end has opened the other strands.
 	carried  int
+	thrifty  bool
 	waiting  []parcel
 	throttle relay.Throttle
 	heard    time.Duration
@@ -55,7 +56,10 @@ func (l *lane) count(bytes int) {
 	if l.stream.server || l.stream.closed || l.carried > wire.WidenAfter {
 		return
 	}
-	if l.carried += bytes; l.carried <= wire.WidenAfter {
+	if !l.thrifty {
+		l.carried += bytes
+	}
+	if l.carried <= wire.WidenAfter {
 		return
 	}
 	tie := len(wire.Tie{}.Framed())

@@ -114,7 +114,9 @@ func (p *party) route(d wire.Datagram) {
 		switch {
 		case n.spec.Name != d.Network || n.off:
 		case d.TLS:
-			n.lane(d.Addr).send(d.Data)
+			l := n.lane(d.Addr)
+			l.thrifty = d.Thrifty
+			l.send(d.Data)
 		default:
 			p.world.sendUDP(&n.port, d.Addr, d.Data)
 		}

@@ -22,6 +22,9 @@ func TestTheBytesUsedOverTCPAreThoseThatTheLinkCarried(t *testing.T) {
 			carried[line.Link] += float64(line.OfferedBytes)
 		}
 		used := w.parties[0].endpoint.Stats()
+		if used.Estimated != estimated {
+			t.Errorf("estimated %v, but said to be %v", estimated, used.Estimated)
+		}
 		for link, bytes := range map[string]int64{"up": used.SentBytes, "down": used.ReceivedBytes} {
 			if share := float64(bytes) / carried[p.ID+"/"+n.Name+"/"+link]; share < 0.99 || share > 1+within {
 				t.Errorf("estimated %v: %.3f of what went %s was counted", estimated, share, link)
