@@ -1,5 +1,7 @@
 package relay
 
+import "cmp"
+
 const (
 	// crowdedLoss must be exceeded for crowdedAfter ticks in a row, which one short outage does not do.
 	crowdedLoss, crowdedAfter = ruinousLoss / 2, 3
@@ -26,17 +28,22 @@ const (
 
 // A hiddenLimit watches one direction for a limit outside the machine, such as a firewall's or a cloud's, whose drops no counter here shows.
 // Its sign is loss that most parties share. Bad networks can give that too, but their loss stays when the calls slow down.
+//
+// It keeps the limit in full packets' worth of bytes, as calls that slow down send smaller packets more than fewer.
+// If the limit is really on packets, they meet it again, and it is then learned for their size.
 type hiddenLimit struct {
 	// run counts the ticks in a row with too much loss, and loss is their recent mean.
 	run  int
 	loss float64
-	// limit is the packets that came in the tick that made it crowded, and before the loss then.
-	limit, before float64
+	// limit is the most that came in a tick while it was last crowded. News of loss is late, so the last such tick may have had far less.
+	limit float64
+	// packets came in the tick that began the trial, and before is the loss then.
+	packets, before float64
 	// usual is the loss that slowing down did not cure.
 	usual float64
 	// known counts down the ticks for which limit is kept in mind.
 	known int
-	// last is the packets of the last tick, and level the lesser of the last two: a call that comes back is counted twice for one.
+	// last is what came in the last tick, and level the lesser of the last two: a call that comes back is counted twice for one.
 	last, level float64
 	// coming is the packets that the calls which have just come will add.
 	coming float64
@@ -57,12 +64,12 @@ func (f *hiddenLimit) full(calls int) bool { return f.met() && calls >= int(f.se
 func (f *hiddenLimit) met() bool { return f.crowded() || f.known > 0 }
 
 func (f *hiddenLimit) observe(in lossSurvey, calls int) {
-	shared := in.shared()
+	shared, came := in.shared(), in.packets*cmp.Or(in.fill, 1)
 	if f.seats += seatsRegained; !f.met() {
 		f.seats = float64(calls)
 	}
 	f.usual *= usualFade
-	f.last, f.level = in.packets, min(in.packets, f.last)
+	f.last, f.level = came, min(came, f.last)
 	f.coming, f.known = f.coming*comingFade, max(f.known-1, 0)
 	if shared <= crowdedLoss+1.5*f.usual {
 		if f.crowded() {
@@ -75,12 +82,17 @@ func (f *hiddenLimit) observe(in lossSurvey, calls int) {
 	}
 	f.run++
 	f.loss += (shared - f.loss) / float64(min(f.run, crowdedAfter))
+	if f.run == crowdedAfter {
+		f.limit = came
+	} else if f.crowded() {
+		f.limit = max(f.limit, f.level)
+	}
 	trialEnds := f.run == crowdedAfter+trialTicks
 	switch {
 	case f.run < crowdedAfter:
 	case f.run == crowdedAfter, f.loss > mostUsual:
-		f.run, f.limit, f.before = crowdedAfter, in.packets, f.loss
-	case in.packets < steadyShare*f.limit && shared > f.loss/2, trialEnds && 1-f.loss < trialGain*(1-f.before):
+		f.run, f.packets, f.before = crowdedAfter, in.packets, f.loss
+	case in.packets < steadyShare*f.packets && shared > f.loss/2, trialEnds && 1-f.loss < trialGain*(1-f.before):
 		f.run, f.usual, f.known = 0, f.loss, 0
 	}
 }

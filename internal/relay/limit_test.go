@@ -138,3 +138,20 @@ func TestARelaySeesALimitThatSparesAFifthOfItsParties(t *testing.T) {
 		t.Error("it never asked its calls to slow down")
 	}
 }
+
+func TestCallsThatSlowedDownForALimitMayClimbBackToIt(t *testing.T) {
+	f := new(hiddenLimit)
+	tick := func(packets, fill, loss float64, times int) {
+		for range times {
+			f.observe(lossSurvey{calls: 4, packets: packets, fill: fill, losses: slices.Repeat([]float64{loss}, 8)}, 4)
+		}
+	}
+	tick(2000, 1, 0.6, 6)
+	tick(2000, 0.4, 0.6, 3) // they have slowed down, but their reports are older
+	if tick(2400, 0.6, 0, 2); f.near(0) {
+		t.Error("at 72% of the bytes that passed, it slows them down")
+	}
+	if tick(2400, 0.8, 0, 2); !f.near(0) {
+		t.Error("at 96% it does not")
+	}
+}

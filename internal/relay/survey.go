@@ -15,6 +15,8 @@ const (
 	triedShare, triedFor = 0.1, 3000
 	// mostSent is what a party's rate allows in a tick. Its counters can claim any number.
 	mostSent = uint32(tickEvery / LeastCost)
+	// fullPacket is about the mean size of a call's Media at full rate, in bytes on the wire.
+	fullPacket = 1000
 	// reportLife is a little over the time between a party's Probes.
 	reportLife = 2500 * time.Millisecond
 )
@@ -22,8 +24,8 @@ const (
 // A lossSurvey is what became of the Media that went one way in one tick.
 // Parties on TCP lose nothing that shows, so they have no say.
 type lossSurvey struct {
-	// packets got through, in all.
-	packets float64
+	// packets got through, in all, and fill is their mean size as a share of a full one's, or 0 if that is not known.
+	packets, fill float64
 	// losses has the share that each party lost, and calls counts those in which one lost over crowdedLoss.
 	losses []float64
 	calls  int
@@ -60,8 +62,9 @@ func (v *lossSurvey) add(s *seat, measure func(p *party, lanes wire.Mask) (packe
 // A downlink is what a lane's Probes say of the Media that is sent to it.
 type downlink struct {
 	probes sequence
-	// copies is the tally's count at the last tick, and sent what that tick added.
-	copies, sent uint32
+	// copies is the tally's at the last tick, which added so many packets.
+	copies uint64
+	sent   uint32
 	// arrived is how many packets a tick got through when loss was reported. Both hold for ticksLeft.
 	arrived, loss float32
 	ticksLeft     uint8
@@ -80,13 +83,22 @@ func (s *seat) hearLoss(q request, m wire.Loss) {
 	d.arrived = float32(d.sent) * (1 - d.loss)
 }
 
-// outward measures what a party gets. Its loss is that of the lane that is sent most.
-func (p *party) outward(lanes wire.Mask) (packets, loss float64, known bool) {
+// A volume is the Media that was sent in one tick.
+type volume struct{ packets, bytes float64 }
+
+// fill serves for the way in too, as the packets are the same.
+func (v *volume) fill() float64 { return v.bytes / max(v.packets, 1) / fullPacket }
+
+// outward measures what a party gets, and adds what it was sent. Its loss is that of the lane that is sent most.
+func (v *volume) outward(p *party, lanes wire.Mask) (packets, loss float64, known bool) {
 	var most uint32
 	for m := lanes; m != 0; m &= m - 1 {
 		l := p.lane(first(m))
 		d, copies := &l.downlink, l.tally().copies.Load()
-		d.copies, d.sent = copies, min(copies-d.copies, FreeCopies*mostSent)
+		added := copies - d.copies
+		d.copies, d.sent = copies, min(uint32(added), FreeCopies*mostSent)
+		v.packets += float64(d.sent)
+		v.bytes += float64(min(uint32(added>>32), d.sent*wire.MaxDatagram) + d.sent*wire.IPOverhead)
 		arrived := float32(d.sent)
 		if d.ticksLeft > 0 {
 			if d.ticksLeft--; d.loss > crowdedLoss {

@@ -15,9 +15,8 @@ type Tally struct {
 	// news is the lane's highest Media counter (32 bits), the clock when that came (16) and
 	// which came before it (16). It is one word so that no core reads half of a change.
 	news atomic.Uint64
-	// copies counts the Media sent to the lane.
-	copies atomic.Uint32
-	_      uint32
+	// copies counts the Media sent to the lane, in bytes (32 bits) and in packets (32).
+	copies atomic.Uint64
 	// spent has a ring for each type of packet. Each word is a block's number (32 bits), and which of its counters have been forwarded.
 	spent [wire.Presence - wire.Media + 1][spentBlocks]atomic.Uint64
 }
@@ -67,10 +66,10 @@ func mergeSpent(word *atomic.Uint64, with uint64) bool {
 }
 
 // stamp counts a packet that is about to go to the lane, and returns its stamp.
-func (t *Tally) stamp(kind wire.Type, clock uint32) wire.Stamp {
+func (t *Tally) stamp(kind wire.Type, size int, clock uint32) wire.Stamp {
 	count := t.copies.Load()
 	if kind == wire.Media {
-		count = t.copies.Add(1)
+		count = t.copies.Add(uint64(size)<<32 | 1)
 	}
 	news := t.news.Load()
 	return wire.Stamp{Clock: clock, Count: uint16(count), News: wire.News{Newest: uint16(news >> 32), At: uint16(news >> 16), Arrived: uint16(news)}}

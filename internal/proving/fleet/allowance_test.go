@@ -5,15 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/crowd"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/relay"
 )
 
-// An allowed is how ten calls fared on one relay from 20 to 60 s: the share of its packets that its cloud dropped, of the time that it asked
+// An allowed is how ten calls fared on one relay from 20 to 60 s: the share of its packets that its cloud dropped, of its allowance that was used, of the time that it asked
 // the calls to slow down, and of the time that it lost over a tenth at full health. Bad seconds are in percent, of the whole calls.
-type allowed struct{ dropped, slowed, blind, bad float64 }
+type allowed struct{ dropped, used, slowed, blind, bad float64 }
 
 func behindAllowance(t *testing.T, seed uint64, kbps, ownLossPct float64) (a allowed) {
 	s, err := scenario.Parse("cloud.yaml", fmt.Appendf(nil, `name: cloud
@@ -33,6 +35,12 @@ fleet:
 	const from, seconds = 20, 40
 	w.runTo(t.Context(), start+from*second)
 	n := w.relays[0]
+	n.send = func(to relay.Peer, packet []byte) {
+		policed := n.policed
+		if n.emit(to, packet); n.policed == policed {
+			a.used += float64(8*(len(packet)+wire.IPOverhead)) / (1000 * kbps * seconds)
+		}
+	}
 	for i := range time.Duration(seconds) {
 		n.sent, n.policed = 0, 0
 		w.runTo(t.Context(), start+(from+i+1)*second)
@@ -58,6 +66,9 @@ func TestCallsSlowDownForACloudThatDropsHalfOfWhatTheirRelaySends(t *testing.T) 
 	var dropped, blind float64
 	for seed := range uint64(seeds) {
 		a := behindAllowance(t, seed+1, 12_000, 0)
+		if a.used < 0.6 {
+			t.Errorf("the calls used %.0f%% of the allowance", 100*a.used)
+		}
 		dropped, blind = dropped+a.dropped/seeds, blind+a.blind/seeds
 	}
 	if dropped > 0.35 || blind > 0.6 {

@@ -40,9 +40,9 @@ static __always_inline int spend(struct tally *t, __u32 type, __u32 counter)
 }
 
 // stamp counts a packet that is about to go to a lane, and returns the header that it leaves with.
-static __always_inline struct header stamp(struct header h, struct tally *t, int media, __u32 clock)
+static __always_inline struct header stamp(struct header h, struct tally *t, int media, __u64 size, __u32 clock)
 {
-	__u32 count = media ? __sync_fetch_and_add(&t->copies, 1) + 1 : ONCE(t->copies);
+	__u32 count = media ? __sync_fetch_and_add(&t->copies, size << 32 | 1) + 1 : ONCE(t->copies);
 	__u64 news = ONCE(t->news);
 	h.to = bpf_htons(news >> 32);
 	h.seat = bpf_htonl(news);
