@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -51,20 +52,21 @@ func (in *intake) receive(from relay.Peer, packet []byte) (kept bool) {
 	return kept
 }
 
-// A queue is overloaded once its packets have been late for overloadAfter, which is longer than a hiccup, and until they have not been for as long.
+// A queue is overloaded once its packets have been late throughout overloadAfter, which is longer than a hiccup, and until it has shed none for as long.
 const late, overloadAfter = 10 * time.Millisecond, 100 * time.Millisecond
 
 // An overload watches a queue in which feedback and signs of life wait behind Media, as they do in envelopes, which all look alike.
-type overload struct{ first, last time.Duration }
+type overload struct{ lateSince, until time.Duration }
 
-// sheds takes how long a full batch has waited, and reports whether to drop its Media.
+// sheds takes how long each batch has waited, and reports whether to drop its Media.
 func (o *overload) sheds(now, waited time.Duration) bool {
 	if waited <= late {
+		o.lateSince = 0
 		return false
 	}
-	if now-o.last > overloadAfter {
-		o.first = now
+	if o.lateSince = cmp.Or(o.lateSince, now); now >= o.until && now-o.lateSince <= overloadAfter {
+		return false
 	}
-	o.last = now
-	return now-o.first > overloadAfter
+	o.until = now + overloadAfter
+	return true
 }
