@@ -51,6 +51,10 @@ func init() {
 	flags.DurationSliceVar(&options.PeerDelays, "peer-delay", nil, "have each peer send H.264, hold frames to about this `age`, and be scored as they are shown")
 	flags.StringVar(&options.Encoder, "encoder", "", "chromium, to carry its VP8 and Opus in place of synthetic media")
 	flags.StringSliceVar(&options.Browsers, "browsers", nil, "where each party runs: chromium, firefox or native; the last `name` serves for the rest")
+	flags.StringArrayVar(&options.RelayArgs, "relay-flag", nil, "pass a `flag` on to every relay")
+	// This shows that promises hold on busy relays. It is off because it takes about a core for each 100 calls. Give it after a change to
+	// forwarding. See journal/relay-under-load.md.
+	flags.IntVar(&options.RelayLoad, "relay-load", 0, "keep every relay busy with this many more `calls`, as bench relay makes them; its capacity must allow for them")
 	cmd.MarkFlagsMutuallyExclusive("peer", "encoder", "browsers")
 	cmd.MarkFlagRequired("out")
 	root.AddCommand(cmd)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/harborline/harborline/clients/web"
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/browser"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
@@ -72,12 +73,12 @@ func (l *lab) browserOf(p scenario.Party) string { return forParty(l, p, l.Brows
 // webArgs are what the servers add to their command lines, if any party is in a browser.
 func (l *lab) webArgs(n *node) []string {
 	switch {
-	case len(l.Browsers) == 0:
+	case len(l.Browsers) == 0 && l.RelayLoad <= 0:
 		return nil
 	case slices.Contains(l.coordinators, n):
 		return []string{"--web", n.webAddr()}
 	}
-	return []string{flag("web-port", webPort), flag("browsers", 100)}
+	return []string{flag("web-port", webPort), flag("browsers", 100+wire.MaxParties*max(l.RelayLoad, 0))}
 }
 
 // browserArgs are what a party adds to its command line.

@@ -57,10 +57,14 @@ func (l *lab) describeNodes() error {
 	for _, r := range l.scenario.AllRelays() {
 		n := l.nodes[r.ID]
 		n.args = func() []string {
-			return []string{"relay", "--id", r.ID, "--region", r.Region, "--capacity", strconv.Itoa(r.Capacity),
+			return append([]string{"relay", "--id", r.ID, "--region", r.Region, "--capacity", strconv.Itoa(r.Capacity),
 				"--listen", n.addr(), "--url", l.url(), "--keys", l.keysDir(), "--records", l.Out,
 				"--clock-within", "1ms", // the machine's clock is the true time of a scenario
-				"--address-share", "1"} // a region's whole crowd has one address here
+				"--address-share", "1"}, // a region's whole crowd has one address here
+				l.RelayArgs...)
+		}
+		if err := l.loadRelay(n, r.Capacity); err != nil {
+			return err
 		}
 	}
 	for _, n := range slices.Concat(l.coordinators, l.relays) {

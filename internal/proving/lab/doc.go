@@ -27,6 +27,10 @@ type Options struct {
 	PeerDelays []time.Duration
 	// Browsers are where the parties run, in their order: "chromium", "firefox" or "native".
 	Browsers []string
+	// RelayArgs are added to each relay's command line.
+	RelayArgs []string
+	// RelayLoad is how many calls of relaybench's browsers each relay carries besides.
+	RelayLoad int
 	// Path and Scale are the file that a fleet scenario came from, and how it was scaled.
 	Path  string
 	Scale float64

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/lab/fabric"
 	"github.com/harborline/harborline/internal/proving/lab/plumb"
 	"github.com/harborline/harborline/internal/proving/record"
+	"github.com/harborline/harborline/internal/proving/relaybench"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
@@ -40,6 +41,7 @@ type lab struct {
 	relays       []*node
 	parties      []*node // or a fleet's crowds
 	lastHit      map[scenario.Target][]*node
+	loads        []*relaybench.Background
 }
 
 // Run plays a scenario and leaves its records in o.Out.
@@ -143,6 +145,9 @@ const stallMs = 100
 func (l *lab) close() error {
 	for _, n := range l.nodes {
 		n.kill()
+	}
+	for _, load := range l.loads {
+		load.Close()
 	}
 	late := l.fabric.Close()
 	if p := late.Packets; p.WorstMs > stallMs || p.Over5ms > p.Count/100 {

@@ -19,6 +19,8 @@ type node struct {
 	binary string
 	// args is called at each start, since a party's include the scenario's start.
 	args func() []string
+	// started, if set, is told of each life.
+	started func(ended <-chan struct{})
 	// mayGiveUp is set for a party, which exits with 1 if its report is never acknowledged.
 	mayGiveUp bool
 	// cores, if set, is how many the process may use at once.
@@ -65,6 +67,9 @@ func (n *node) start() error {
 	}
 	p.Process = cmd.Process
 	n.process, n.paused = p, false
+	if n.started != nil {
+		n.started(p.ended)
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -18,12 +19,16 @@ import (
 // A network is the relay's namespace and the parties', with a veth pair between them and no way out.
 type network struct {
 	relay, parties *plumb.Space
+	// addr is where the relay listens.
+	addr netip.AddrPort
+	// plain leaves the veth as it is, and has its far end work in long turns. That costs far less, but measures nothing.
+	plain bool
 	// farEnd is the index of the parties' device.
 	farEnd int
 }
 
 func newNetwork(c cores) (_ *network, err error) {
-	n := new(network)
+	n := &network{addr: relayAddr}
 	if n.relay, err = plumb.NewSpace(); errors.Is(err, plumb.ErrPrivilege) {
 		return nil, errors.New("the relay benchmark makes network namespaces, which needs root: run it with sudo")
 	} else if err != nil {
@@ -53,12 +58,17 @@ func (n *network) connect(c cores) error {
 	far := fmt.Sprintf("h%06x", rand.N(1<<24))
 	near := &netlink.Veth{LinkAttrs: netlink.NewLinkAttrs(), PeerName: far, PeerNamespace: netlink.NsFd(there.Fd())}
 	queues := slices.Max(c.generators) + 1 // a raw socket picks the queue with its core's number
-	near.Name, near.HardwareAddr, near.NumRxQueues, near.NumTxQueues, near.TxQLen = "eth0", relayMAC, queues, queues, sendQueue
+	near.Name, near.HardwareAddr, near.NumRxQueues, near.NumTxQueues, near.TxQLen = "card0", relayMAC, queues, queues, sendQueue
 	if err := n.relay.Do(func() error {
 		if err := netlink.LinkAdd(near); err != nil {
 			return err
 		}
-		return errors.Join(imitateCard(near, c), addressRelay(near))
+		if !n.plain {
+			if err := imitateCard(near, c); err != nil {
+				return err
+			}
+		}
+		return addressRelay(near, n.addr.Addr())
 	}); err != nil {
 		return err
 	}
@@ -68,18 +78,33 @@ func (n *network) connect(c cores) error {
 			return err
 		}
 		n.farEnd = link.Attrs().Index
-		return errors.Join(netlink.AddrAdd(link, onLink(hostIP)), netlink.LinkSetUp(link), imitateWire(far, c.sinks))
+		if err := errors.Join(netlink.AddrAdd(link, onLink(hostIP)), netlink.LinkSetUp(link)); err != nil || n.plain {
+			return err
+		}
+		return imitateWire(far, c.sinks)
 	})
 }
 
 // addressRelay puts the relay behind a gateway, like any host.
-func addressRelay(eth netlink.Link) error {
+func addressRelay(eth netlink.Link, addr netip.Addr) error {
+	route := func(parties string) error {
+		_, to, _ := net.ParseCIDR(parties)
+		return netlink.RouteAdd(&netlink.Route{LinkIndex: eth.Attrs().Index, Dst: to, Gw: gatewayIP.AsSlice()})
+	}
 	return errors.Join(
-		netlink.AddrAdd(eth, onLink(relayAddr.Addr())),
+		netlink.AddrAdd(eth, &netlink.Addr{IPNet: netlink.NewIPNet(addr.AsSlice()), Peer: onLink(gatewayIP).IPNet, Broadcast: net.IPv4zero}),
 		netlink.LinkSetUp(eth),
 		netlink.NeighAdd(&netlink.Neigh{LinkIndex: eth.Attrs().Index, State: netlink.NUD_PERMANENT,
 			IP: gatewayIP.AsSlice(), HardwareAddr: gatewayMAC}),
-		netlink.RouteAdd(&netlink.Route{LinkIndex: eth.Attrs().Index, Gw: gatewayIP.AsSlice()}))
+		route("198.18.128.0/17"), route("198.19.0.0/16"))
+}
+
+// rest is how long the far end sleeps when nothing is due.
+func (n *network) rest() time.Duration {
+	if n.plain {
+		return 2 * time.Millisecond
+	}
+	return rest
 }
 
 func onLink(a netip.Addr) *netlink.Addr {

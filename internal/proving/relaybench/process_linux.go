@@ -65,8 +65,11 @@ func (p *process) wait(ctx context.Context) error {
 	return p.check()
 }
 
-// check returns an error with the end of its log if the process has ended.
+// check returns an error with the end of its log if the process has ended. A nil one is somebody else's to watch.
 func (p *process) check() error {
+	if p == nil {
+		return nil
+	}
 	select {
 	case <-p.exited:
 		log, _ := os.ReadFile(p.log)

@@ -41,7 +41,7 @@ func TestASinkCatchesAPacketThatIsAlteredDoubledOrMisdelivered(t *testing.T) {
 	c := &crowd{fleet: ticket.NewFleetKey(nil), rand: newRand(), seats: map[uint32]bool{}}
 	parties := c.addCalls(2, evenWeight)
 	from, to, stranger := parties[0], parties[1], parties[len(parties)-1]
-	s := &sink{crowd: c, newest: make([][wire.MaxParties][2]recent, len(parties))}
+	s := newSink(c, nil)
 	next := func() []byte { return from.appendSealed(nil, beat{wire.Media, 200, false}, 0, true) }
 	good, altered := next(), next()
 	altered[150]++
@@ -70,6 +70,21 @@ func TestUnderAFloodTwiceTheCapacityGetsExactlyTheCapacityAndNoPacketGoesAstray(
 		o, err := Run(t.Context(), Trial{Subject: Subject{Name: path, Binary: binary, Args: []string{"--path", path}},
 			Cores: 1, Calls: 9, Greedy: true, Flood: 5000, Capacity: 100, Surge: 190, Duration: time.Second})
 		if err != nil || o.Wrong != 0 || o.OutPPS == 0 || !slices.Equal([]int{o.Admitted, o.Refused, o.Unanswered}, []int{90, 100, 0}) {
+			t.Errorf("%s: %v (%v)", path, o, err)
+		}
+	}
+}
+
+func TestPartiesOfEveryKindShareCallsAndNoPacketGoesAstray(t *testing.T) {
+	need.Root(t)
+	need.Time(t)
+	if runtime.NumCPU() < 2 {
+		t.Skip("the benchmark needs two cores")
+	}
+	for _, path := range []string{"kernel", "portable"} {
+		o, err := Run(t.Context(), Trial{Subject: Subject{Name: path, Binary: localtest.Binary(t), Args: []string{"--path", path}},
+			Cores: 1, Calls: 10, Browsers: 50, TCP: 50, Real: true, Duration: 2 * time.Second})
+		if err != nil || o.Wrong != 0 || o.OutPPS == 0 {
 			t.Errorf("%s: %v (%v)", path, o, err)
 		}
 	}
