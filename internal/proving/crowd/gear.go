@@ -89,7 +89,7 @@ func (c *Call) shift(now time.Duration, idle bool) {
 		l := c.light(i)
 		l.router.SetBeat(now, c.pace(), now+c.transit)
 		l.nextBeat = now
-		c.parties[i].wake()
+		c.parties[i].Wake()
 	}
 }
 

@@ -3,12 +3,10 @@ package crowd
 import (
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/route"
-	"github.com/harborline/harborline/internal/endpoint/signalling"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -27,10 +25,8 @@ type World interface {
 	Addr(p *Party) netip.AddrPort
 	// Send must not keep d.Data.
 	Send(p *Party, d wire.Datagram)
-	// Hello calls answer once, unless the returned function is called first. If there was no Welcome, that is with nil and the coordinator's hint.
-	Hello(p *Party, coordinator int, h meet.Hello, answer func(_ *meet.Welcome, hint time.Duration)) (cancel func())
-	// Submit offers a report until it is acknowledged, and then calls acked with its id.
-	Submit(p *Party, r report.Report, acked func(id string))
+	// Line is called once, as the party dials.
+	Line(p *Party) Line
 	// Finished says that nothing more will happen to a call.
 	Finished(c *Call)
 }
@@ -60,19 +56,16 @@ type Party struct {
 	// stalled is when its link will carry again, or 0 while it does.
 	stalled time.Duration
 
-	greeter          *signalling.Greeter
+	line             Line
 	submitted, acked bool
 	reportID         string
 }
 
 func (p *Party) dial(now time.Duration) {
 	c := p.Call
-	p.source.Seed(c.stage.Scenario.Seed, spread(c.Index*wire.MaxParties+int(p.Slot)+1)+1)
+	p.source.Seed(c.stage.Scenario.Seed, spread(p.Number()+1)+1)
 	p.random = rand.New(&p.source)
-	own := rand.New(rand.NewPCG(c.stage.Scenario.Seed, uint64(c.Index*wire.MaxParties+int(p.Slot)))) // as a driver's is
-	p.timer.Fire, p.greeter = p.poll, signalling.New(signalling.Config{Coordinators: len(c.stage.Mirrors), Rand: own})
-	p.greeter.Prefer(own.IntN(len(c.stage.Mirrors))) // none is nearer than another
-	p.greeter.SetNetworks(network{p})
+	p.timer.Fire, p.line = p.poll, c.stage.World.Line(p)
 	p.send = func(d wire.Datagram) {
 		if p.stalled == 0 {
 			c.follower.packet(p, "to", d)
@@ -85,7 +78,7 @@ func (p *Party) dial(now time.Duration) {
 	} else {
 		p.terminal = newLight(now, p, networks)
 	}
-	p.wake()
+	p.Wake()
 }
 
 // Name is the party's id within its call.
@@ -94,7 +87,11 @@ func (p *Party) Name() string { return PartyName(int(p.Slot)) }
 // Caller is where the party sits.
 func (p *Party) Caller() Caller { return p.Call.Callers[p.Slot] }
 
-func (p *Party) region() string { return p.Call.stage.Scenario.Fleet.Regions[p.Caller().Region].Name }
+// Number is unique among the scenario's parties.
+func (p *Party) Number() int { return p.Call.Index*wire.MaxParties + int(p.Slot) }
+
+// Region names where the party sits.
+func (p *Party) Region() string { return p.Call.stage.Scenario.Fleet.Regions[p.Caller().Region].Name }
 
 // Receive takes a datagram, and does not keep its bytes.
 func (p *Party) Receive(d wire.Datagram) {
@@ -108,8 +105,8 @@ func (p *Party) Receive(d wire.Datagram) {
 	}
 }
 
-// wake polls the party as soon as what is running now has finished.
-func (p *Party) wake() {
+// Wake polls the party as soon as what is running now has finished.
+func (p *Party) Wake() {
 	if p.terminal != nil {
 		p.Call.stage.Timeline.Set(&p.timer, p.Call.now())
 	}
@@ -118,13 +115,13 @@ func (p *Party) wake() {
 func (p *Party) poll() {
 	c := p.Call
 	next := p.terminal.Poll(c.now(), p.send)
-	c.stage.Timeline.Set(&p.timer, min(next, p.greeter.Poll(c.now(), p.terminal.Hello())))
+	c.stage.Timeline.Set(&p.timer, min(next, p.line.Say(c.now(), p.terminal.Hello())))
 	if !c.ended {
 		return
 	}
 	if r, ok := p.terminal.Report(); ok && !p.submitted {
 		p.submitted = true
-		c.stage.World.Submit(p, r, func(id string) { p.acked, p.reportID = true, id; c.finish() })
+		p.line.Submit(r, func(id string) { p.acked, p.reportID = true, id; c.finish() })
 	}
 	if p.submitted && p.terminal.Done() {
 		p.terminal = nil
@@ -133,44 +130,11 @@ func (p *Party) poll() {
 	}
 }
 
-// network is a party's one signalling.Network.
-type network struct{ party *Party }
-
-func (n network) Conn(coordinator int) signalling.Conn { return &conn{party: n.party, to: coordinator} }
-
-// A conn has the requests that are under way, each with what cancels it.
-type conn struct {
-	party *Party
-	to    int
-	open  []request
-}
-
-type request struct {
-	*signalling.Request
-	cancel func()
-}
-
-// Dial is not needed, since the party prefers a coordinator.
-func (c *conn) Dial() {}
-
-func (c *conn) Send(r *signalling.Request) {
-	p := c.party
-	cancel := p.Call.stage.World.Hello(p, c.to, r.Hello, func(w *meet.Welcome, hint time.Duration) {
-		c.open = slices.DeleteFunc(c.open, func(o request) bool { return o.Request == r })
-		if now := p.Call.now(); w == nil {
-			p.greeter.Failed(now, r, hint)
-		} else if p.terminal != nil {
-			p.greeter.Answered(now, r, *w)
-			p.terminal.Welcome(now, *w)
-		}
-		p.wake()
-	})
-	c.open = append(c.open, request{r, cancel})
-}
-
-func (c *conn) Close() {
-	for _, r := range c.open {
-		r.cancel()
+// Welcome takes a coordinator's answer.
+func (p *Party) Welcome(w meet.Welcome) {
+	if p.terminal != nil {
+		p.terminal.Welcome(p.Call.now(), w)
+		p.Wake()
 	}
 }
 

@@ -37,8 +37,8 @@ func newWhole(now time.Duration, p *Party, networks []route.Network) *whole {
 	w := &whole{party: p, source: media.New(p.random.Uint64(), media.Options{}), log: c.records.Log(p.Name())}
 	w.log.Write(now, record.Join{Call: c.Name(), Party: p.Name()})
 	w.Endpoint = endpoint.New(now, endpoint.Config{
-		Call: c.Name(), Party: p.Name(), Region: p.region(), Mirrors: c.stage.Mirrors,
-		Reactive: c.stage.Reactive, Rand: p.random, Events: w.event,
+		Call: c.Name(), Party: p.Name(), Region: p.Region(), Mirrors: c.stage.Mirrors,
+		Stay: p.line.ID(), Reactive: c.stage.Reactive, Rand: p.random, Events: w.event,
 	})
 	w.SetNetworks(now, networks)
 	return w

@@ -3,7 +3,8 @@
 // can each play a part of the same schedule. It applies surges and hang-ups
 // itself; faults are for whoever runs the cluster to apply, on time.
 //
-// All of a call's parties live in one process, behind that machine's own link.
+// All of a call's parties live in one process, behind that machine's own link. Package throng lives their life toward
+// the coordinators. Their packets go to the relays one by one, or in bundles to a shim, which also stands for distance and faults.
 package load
 
 import (
@@ -19,9 +20,12 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/crowd"
+	"github.com/harborline/harborline/internal/proving/load/bundle"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
+	"github.com/harborline/harborline/internal/proving/throng"
 )
 
 const (
@@ -50,43 +54,32 @@ type Config struct {
 	Whole int
 	// Slack is by how much a fault may miss its time.
 	Slack time.Duration
-	// OwnConnections gives each party its own TLS connections, as real ones have. Otherwise they share a few.
-	OwnConnections bool
-	Reactive       bool
-	// FullPace has the thin calls beat as often as real media would.
-	FullPace bool
+	// ShimPort, if set, is where each relay's machine takes bundles.
+	ShimPort uint16
+	Reactive bool
+	// Paced is the share of the thin calls that beat as often as real media would.
+	Paced float64
 	// NoFinalReports spares the store the reports of all the calls that the scenario's end cuts short at once.
 	NoFinalReports bool
 	// Prefix starts each call's name, so that runs against one cluster do not share names.
 	Prefix string
 	// Progress, if set, is called each second.
-	Progress func(Counts)
-}
-
-// Counts are what a process has done so far.
-type Counts struct {
-	// Up is how many calls are under way.
-	Up, Dialled, Sent, Received, Hellos, FailedHellos, Acked int64
-	// Behind is the longest that any worker was busy for at a stretch, since the last Counts.
-	Behind time.Duration
+	Progress func(record.Pulse)
 }
 
 type counters struct {
-	finished, dialled, sent, received, hellos, failedHellos, acked, behind atomic.Int64
-}
-
-func (c *counters) read() Counts {
-	return Counts{
-		Up: c.dialled.Load() - c.finished.Load(), Dialled: c.dialled.Load(), Sent: c.sent.Load(), Received: c.received.Load(),
-		Hellos: c.hellos.Load(), FailedHellos: c.failedHellos.Load(), Acked: c.acked.Load(),
-		Behind: time.Duration(c.behind.Swap(0)),
-	}
+	up, dialled, sent, received, acked, deleted atomic.Int64
+	lag                                         bundle.Lag
+	// hellos had been answered at the last pulse.
+	hellos int64
 }
 
 // A run is what the workers share.
 type run struct {
 	Config
 	counters
+	site    *throng.Site
+	bundles *bundle.Socket // or nil
 	mirrors []netip.AddrPort
 	local   netip.Addr
 	// The steady clock read began when the wall clock did.
@@ -96,14 +89,27 @@ type run struct {
 func (r *run) now() time.Duration { return time.Duration(r.began.UnixNano()) + time.Since(r.began) }
 
 // Run plays the calls until their reports are acknowledged or Linger has passed, and writes a line for each.
-func Run(ctx context.Context, c Config, log *record.Log) error {
+func Run(ctx context.Context, c Config, log *record.Log) (_ Stays, err error) {
 	r := &run{Config: c, began: time.Now()}
 	if err := r.locate(); err != nil {
-		return err
+		return Stays{}, err
 	}
-	ctx, cancel := context.WithDeadline(ctx, c.Start.Add(c.Scenario.Duration+Linger))
+	if r.site, err = throng.Open(throng.Config{Coordinators: c.Coordinators, Keys: c.Keys}); err != nil {
+		return Stays{}, err
+	}
+	defer r.site.Close()
+	err = r.play(ctx, log)
+	return Stays{
+		Outcomes: r.site.Outcomes(), Failures: r.site.Failures(), Deleted: r.deleted.Load(),
+		Connections: r.site.Connections.Load(), Hellos: r.site.Hellos.Load(), Watches: r.site.Watches.Load(),
+	}, err
+}
+
+func (r *run) play(ctx context.Context, log *record.Log) (err error) {
+	ctx, cancel := context.WithDeadline(ctx, r.Start.Add(r.Scenario.Duration+Linger))
 	defer cancel()
 	var workers []*worker
+	byCall := map[int]*worker{}
 	for _, bookings := range r.share() {
 		w, err := newWorker(ctx, r, bookings)
 		if err != nil {
@@ -111,10 +117,21 @@ func Run(ctx context.Context, c Config, log *record.Log) error {
 		}
 		defer w.close()
 		workers = append(workers, w)
+		for _, b := range bookings {
+			byCall[b.Index] = w
+		}
 	}
-	if c.Progress != nil {
-		go r.report(ctx)
+	if r.ShimPort != 0 {
+		if r.bundles, err = bundle.Listen(netip.AddrPortFrom(r.local, 0)); err != nil {
+			return err
+		}
+		go r.bundles.Run(ctx, func(from *bundle.Peer, p bundle.Packet) {
+			if w := byCall[int(p.Party/wire.MaxParties)]; w != nil {
+				w.post(from.Addr().Addr(), p)
+			}
+		})
 	}
+	go takePulse(ctx, r.pulse, r.Progress)
 	var playing sync.WaitGroup
 	for _, w := range workers {
 		playing.Go(w.play)
@@ -122,7 +139,7 @@ func Run(ctx context.Context, c Config, log *record.Log) error {
 	playing.Wait()
 	for _, w := range workers {
 		for _, call := range w.calls {
-			log.Write(r.now(), *call.Line())
+			log.Write(r.now(), *call.TimedLine())
 		}
 	}
 	if err := ctx.Err(); !errors.Is(err, context.DeadlineExceeded) {
@@ -179,15 +196,17 @@ func (r *run) share() (hands [][]crowd.Booking) {
 	return hands
 }
 
-func (r *run) report(ctx context.Context) {
-	for tick := time.Tick(time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-			r.Progress(r.read())
-		}
+func (r *run) pulse() record.Pulse {
+	p := record.Pulse{
+		Calls: r.up.Load(), Dialled: r.dialled.Swap(0), Acked: r.acked.Swap(0),
+		ToRelays: r.sent.Swap(0), FromRelays: r.received.Swap(0), BehindMs: r.lag.Take().Milliseconds(),
 	}
+	p.Hellos = r.site.Hellos.Load() - r.hellos
+	r.hellos += p.Hellos
+	if r.bundles != nil {
+		p.Bundles, p.LostBundles = r.bundles.Came.Swap(0), r.bundles.Lost.Swap(0)
+	}
+	return p
 }
 
 // Conclude writes what a runner would: the start, each event as the scenario has it, and every coordinator's listing.
@@ -207,12 +226,17 @@ func Conclude(ctx context.Context, c Config, runner, store *record.Log) error {
 	}
 	api := client.New(c.Keys.Pin, nil)
 	defer api.Close()
+	var listing sync.WaitGroup
 	for i, addr := range c.Coordinators {
-		listing := record.Listing{Coordinator: i}
-		if listing.IDs, err = api.List(ctx, addr, token); err != nil {
-			listing.IDs, listing.Error = nil, err.Error()
-		}
-		store.Write(time.Duration(time.Now().UnixNano()), listing)
+		listing.Go(func() {
+			ids, err := api.List(ctx, addr, token)
+			line := record.Listing{Coordinator: i, IDs: ids}
+			if err != nil {
+				line.Error = err.Error()
+			}
+			store.Write(record.TrueTime(time.Now()), line)
+		})
 	}
+	listing.Wait()
 	return nil
 }

@@ -46,8 +46,10 @@ func TestPartsTogetherPlayEveryCallOnceOnARealCluster(t *testing.T) {
 	var own record.Memory
 	results := make(chan error)
 	for c.Part = range c.Parts {
-		c.OwnConnections = c.Part == 1
-		go func(c Config) { results <- Run(t.Context(), c, own.Log(record.CallsFile)) }(c)
+		go func(c Config) {
+			_, err := Run(t.Context(), c, own.Log(record.CallsFile))
+			results <- err
+		}(c)
 	}
 	if err := errors.Join(<-results, <-results, Conclude(t.Context(), c, own.Log(record.RunFile), own.Log(record.StoreFile))); err != nil {
 		t.Fatal(err)

@@ -59,23 +59,21 @@ func (s *socket) read(take func([]wire.Datagram)) {
 	}
 }
 
-// write queues a datagram, and returns how many it had to send to make room.
-func (s *socket) write(d wire.Datagram) (sent int) {
+// write queues a datagram.
+func (s *socket) write(d wire.Datagram) {
 	if s.waiting == len(s.out) {
-		sent = s.flush()
+		s.flush()
 	}
 	m := &s.out[s.waiting]
 	m.Buffers[0], m.Addr = append(m.Buffers[0][:0], d.Data...), net.UDPAddrFromAddrPort(d.Addr)
 	s.waiting++
-	return sent
 }
 
 // flush sends what is queued. A datagram that the system refuses is lost, as on any network.
-func (s *socket) flush() (sent int) {
+func (s *socket) flush() {
 	for at := 0; at < s.waiting; {
 		n, _ := s.conn.WriteBatch(s.out[at:s.waiting], 0)
-		sent, at = sent+max(n, 0), at+max(n, 1)
+		at += max(n, 1)
 	}
 	s.waiting = 0
-	return sent
 }

@@ -2,17 +2,19 @@ package load
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/crowd"
+	"github.com/harborline/harborline/internal/proving/load/bundle"
 	"github.com/harborline/harborline/internal/proving/timeline"
 )
 
 const (
 	// tick is the resolution of a worker's timers.
-	tick = time.Millisecond
+	tick = 2 * time.Millisecond
 	// backlog is how many batches and answers may wait for a worker.
 	backlog = 4096
 )
@@ -23,33 +25,38 @@ type worker struct {
 	*run
 	ctx      context.Context
 	timeline timeline.Timeline
-	stage    crowd.Stage
 	sockets  [wire.MaxParties]*socket
 	// inbox is how other goroutines get something done on the worker's.
-	inbox  chan func()
-	shared clients
+	inbox chan func()
+	// aside is done in order by another goroutine. A Line's lock may be held by one that is waiting for a core, and packets cannot wait for that.
+	aside chan func()
+	// arrivals came in bundles. Each one's data begins with the address of its relay's machine.
+	arrivals bundle.Queue
+	posting  []byte
 
 	calls  []*crowd.Call
 	open   int
 	bySeat map[uint32]*crowd.Call
 	// knocks are to mirrors, whose answers carry no seat, by counter.
 	knocks map[uint32]*crowd.Party
-	passes map[*crowd.Party]*pass
+	// lines are by their parties' numbers.
+	lines map[int]*line
+	// toRelays and fromRelays count the packets of one pass.
+	toRelays, fromRelays int64
 }
 
 func newWorker(ctx context.Context, r *run, bookings []crowd.Booking) (*worker, error) {
 	w := &worker{
-		run: r, ctx: ctx, inbox: make(chan func(), backlog), shared: newClients(r.Keys.Pin), open: len(bookings),
-		bySeat: map[uint32]*crowd.Call{}, knocks: map[uint32]*crowd.Party{}, passes: map[*crowd.Party]*pass{},
+		run: r, ctx: ctx, inbox: make(chan func(), backlog), aside: make(chan func(), backlog), open: len(bookings),
+		bySeat: map[uint32]*crowd.Call{}, knocks: map[uint32]*crowd.Party{}, lines: map[int]*line{},
 	}
 	start := time.Duration(r.Start.UnixNano())
-	w.stage = crowd.Stage{
+	thin := crowd.Stage{
 		Scenario: r.Scenario, World: w, Timeline: &w.timeline, Start: start, Mirrors: r.mirrors,
 		Media: crowd.Thin, Slack: r.Slack, Reactive: r.Reactive, Prefix: r.Prefix,
 	}
-	if r.FullPace {
-		w.stage.Media = crowd.Paced
-	}
+	paced := thin
+	paced.Media = crowd.Paced
 	for slot := range w.sockets {
 		s, err := listen(r.local)
 		if err != nil {
@@ -60,10 +67,15 @@ func newWorker(ctx context.Context, r *run, bookings []crowd.Booking) (*worker, 
 		go s.read(func(batch []wire.Datagram) { w.later(func() { w.receive(slot, batch) }) })
 	}
 	for i := range bookings {
+		stage := &thin
+		if int(float64(i)*r.Paced) != int(float64(i+1)*r.Paced) {
+			stage = &paced
+		}
 		w.timeline.At(start+bookings[i].Dial, func() {
-			c := crowd.NewCall(&w.stage, &bookings[i])
+			c := crowd.NewCall(stage, &bookings[i])
 			w.calls = append(w.calls, c)
 			w.dialled.Add(1)
+			w.up.Add(1)
 			c.Begin()
 		})
 	}
@@ -79,7 +91,6 @@ func newWorker(ctx context.Context, r *run, bookings []crowd.Booking) (*worker, 
 }
 
 func (w *worker) close() {
-	w.shared.close()
 	for _, s := range w.sockets {
 		if s != nil {
 			s.close()
@@ -95,9 +106,15 @@ func (w *worker) later(f func()) {
 }
 
 func (w *worker) play() {
+	defer close(w.aside)
+	go func() {
+		for f := range w.aside {
+			f()
+		}
+	}()
 	ticks := time.NewTicker(tick)
 	defer ticks.Stop()
-	for w.open > 0 {
+	for last := w.now(); w.open > 0; {
 		var first func()
 		select {
 		case <-w.ctx.Done():
@@ -113,18 +130,38 @@ func (w *worker) play() {
 		for range len(w.inbox) {
 			(<-w.inbox)()
 		}
+		w.unbundle()
 		w.timeline.Run(woke)
 		for _, s := range w.sockets {
-			w.sent.Add(int64(s.flush()))
+			s.flush()
 		}
-		if took := int64(w.now() - woke); took > w.behind.Load() {
-			w.behind.Store(took)
+		w.sent.Add(w.toRelays)
+		w.received.Add(w.fromRelays)
+		w.lag.Note(w.now() - last)
+		last, w.toRelays, w.fromRelays = woke, 0, 0
+	}
+}
+
+// post is for the one goroutine that reads bundles.
+func (w *worker) post(machine netip.Addr, p bundle.Packet) {
+	from := machine.As16()
+	w.posting = append(append(w.posting[:0], from[:]...), p.Data...)
+	p.Data = w.posting
+	w.arrivals.Put(p)
+}
+
+func (w *worker) unbundle() {
+	for p := range bundle.Packets(w.arrivals.Take()) {
+		w.fromRelays++
+		if l := w.lines[int(p.Party)]; l != nil {
+			machine := netip.AddrFrom16([net.IPv6len]byte(p.Data)).Unmap()
+			l.party.Receive(wire.Datagram{Addr: netip.AddrPortFrom(machine, p.Port), Data: p.Data[net.IPv6len:]})
 		}
 	}
 }
 
 func (w *worker) receive(slot int, batch []wire.Datagram) {
-	w.received.Add(int64(len(batch)))
+	w.fromRelays += int64(len(batch))
 	for _, d := range batch {
 		h, err := wire.ParseHeader(d.Data)
 		if err != nil {
@@ -163,8 +200,14 @@ func (w *worker) Send(p *crowd.Party, d wire.Datagram) {
 	if err != nil || d.TLS || direct && !p.Call.Direct {
 		return
 	}
-	if h.Type == wire.TypeKnock && h.Seat == 0 {
+	w.toRelays++
+	switch {
+	case h.Type == wire.TypeKnock && h.Seat == 0:
 		w.knocks[h.Counter] = p
+	case w.bundles != nil && !direct:
+		shim := w.bundles.Peer(netip.AddrPortFrom(d.Addr.Addr(), w.ShimPort))
+		shim.Send(bundle.Packet{Party: uint32(p.Number()), Region: uint8(p.Caller().Region), Port: d.Addr.Port(), Data: d.Data})
+		return
 	}
-	w.sent.Add(int64(w.sockets[p.Slot].write(d)))
+	w.sockets[p.Slot].write(d)
 }

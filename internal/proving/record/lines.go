@@ -217,6 +217,11 @@ type Call struct {
 	Dropped bool     `json:"dropped,omitempty"` // it lost its seat without being told
 	// EventMoves is the most of its Moves that fell between one event on relays and the next.
 	EventMoves int `json:"event_moves,omitempty"`
+	// Only a load generator writes these. From the scenario's start, it dialled at DialMs, and all its streams had played at FirstMs.
+	DialMs  int   `json:"dial_ms,omitempty"`
+	FirstMs int   `json:"first_ms,omitempty"`
+	Paced   bool  `json:"paced,omitempty"` // it is thin, but beats as often as real media
+	Hits    []Hit `json:"hits,omitempty"`
 }
 
 func (Join) ev() string     { return "join" }

@@ -119,7 +119,7 @@ var parsers = map[string]func([]byte) (Line, error){
 	"join": parseAs[Join], "capture": parseAs[Capture], "play": parseAs[Play], "decode": parseAs[Decode],
 	"lost": parseAs[Lost], "want": parseAs[Want], "forecast": parseAs[Forecast], "decision": parseAs[Decision], "path": parseAs[Path],
 	"refused": parseAs[Refused], "ledger": parseAs[Ledger], "report": parseAs[Report], "unproven": parseAs[Unproven],
-	"start": parseAs[Start], "event": parseAs[Event], "listing": parseAs[Listing],
+	"start": parseAs[Start], "event": parseAs[Event], "listing": parseAs[Listing], "pulse": parseAs[Pulse],
 	"up": parseAs[Up], "admit": parseAs[Admit], "release": parseAs[Release], "refuse": parseAs[Refuse],
 }
 

@@ -1,0 +1,81 @@
+package load
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/harborline/harborline/internal/proving/record"
+)
+
+// A row is a stretch of a run. Its pulses have the sum of the counts, and the greatest BehindMs and BusyPct.
+type row struct {
+	generators, shims          record.Pulse
+	admits, releases, refusals int
+	setUps                     millis
+}
+
+func (r *row) add(p record.Pulse) {
+	sum := &r.generators
+	if p.Shim {
+		sum = &r.shims
+	}
+	sum.Calls, sum.Acked, sum.Cores = sum.Calls+p.Calls, sum.Acked+p.Acked, sum.Cores+p.Cores
+	sum.ToRelays, sum.FromRelays, sum.LostBundles = sum.ToRelays+p.ToRelays, sum.FromRelays+p.FromRelays, sum.LostBundles+p.LostBundles
+	sum.Hellos += p.Hellos
+	sum.BehindMs, sum.BusyPct = max(sum.BehindMs, p.BehindMs), max(sum.BusyPct, p.BusyPct)
+}
+
+func (j *judge) rows(step time.Duration) map[int]*row {
+	rows := map[int]*row{}
+	at := func(t time.Duration) *row {
+		n := int(math.Floor(float64(t) / float64(step)))
+		if rows[n] == nil {
+			rows[n] = new(row)
+		}
+		return rows[n]
+	}
+	for _, entries := range j.run {
+		for _, e := range entries {
+			r := at(j.since(e.Micros))
+			switch line := e.Line.(type) {
+			case record.Pulse:
+				r.add(line)
+			case record.Admit:
+				r.admits++
+			case record.Release:
+				r.releases++
+			case record.Refuse:
+				r.refusals++
+			}
+		}
+	}
+	for _, c := range j.calls {
+		if r := at(time.Duration(c.DialMs) * time.Millisecond); c.DialMs >= 0 {
+			r.setUps = append(r.setUps, setUp(c))
+		}
+	}
+	return rows
+}
+
+// course prints the run from 0 s to its end.
+func (j *judge) course(step time.Duration) {
+	w := tabwriter.NewWriter(j.w, 0, 0, 1, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(w, "from\tcalls\tseats\tkpps up\tdown\tadmits\trefusals\thellos\treports\tset-up p99\tlost bundles\tgenerators' cores\tbusiest\tbehind\trelays' busiest\tbehind\t")
+	rows, seconds, seats := j.rows(step), int64(step/time.Second), 0
+	for _, n := range slices.Sorted(maps.Keys(rows)) {
+		r, from := rows[n], time.Duration(n)*step
+		if seats += r.admits - r.releases; from < 0 || from >= j.scenario.Duration {
+			continue
+		}
+		g := r.generators
+		fmt.Fprintf(w, "%.0f s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d ms\t%d\t%.1f\t%d%%\t%d ms\t%d%%\t%d ms\t\n", from.Seconds(), g.Calls/seconds, seats,
+			g.ToRelays/seconds/1000, g.FromRelays/seconds/1000, r.admits, r.refusals, g.Hellos, g.Acked, r.setUps.percentile(99), g.LostBundles+r.shims.LostBundles,
+			g.Cores/float64(seconds), g.BusyPct, g.BehindMs, r.shims.BusyPct, r.shims.BehindMs)
+	}
+	w.Flush()
+	fmt.Fprintln(j.w)
+}
