@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -175,10 +174,10 @@ func (s *server) storeWithdrawal(ctx context.Context, c auth.Claims, h meet.Hell
 // storeStays goes through another coordinator if it must, since the roster's leader may have a store that is shut.
 func (s *server) storeStays(ctx context.Context, lines []byte) error {
 	err := s.store.OpenStays(ctx, lines)
-	if n := len(s.peers); err != nil && !s.store.IsOpen() && n > 1 {
+	if err != nil && !s.store.IsOpen() && len(s.peers) > 1 {
 		ctx, cancel := context.WithTimeout(ctx, handOnPatience)
 		defer cancel()
-		return s.asker.AskPeer(ctx, s.peers[(s.id+1+rand.N(n-1))%n], "open-stays", lines, new(bool))
+		return s.asker.AskPeer(ctx, s.anyPeer(), "open-stays", lines, new(bool))
 	}
 	return err
 }

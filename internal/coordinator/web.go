@@ -71,7 +71,7 @@ func (s *server) checkToken(w http.ResponseWriter, r *http.Request) (any, *refus
 
 // fitFor spares a party that is in no browser the relays' ports for them, which would lengthen its Welcome by a packet.
 func fitFor(r *http.Request, w meet.Welcome) meet.Welcome {
-	if r.Header.Get("Origin") == "" {
+	if r.Header.Get("Origin") == "" && !fromCoordinator(r) {
 		w.Relays = slices.Clone(w.Relays)
 		for i := range w.Relays {
 			w.Relays[i].Web = nil

@@ -178,6 +178,9 @@ func (g *Group) Leader() (id int, term uint64) {
 // Err says why a proposal would not be committed now, if it would not. It never blocks.
 func (g *Group) Err() error { return g.node.Load().Unready() }
 
+// Stopped reports whether the node has left the group until it is restarted, as when its disk has failed.
+func (g *Group) Stopped() bool { return g.ctx.Err() != nil }
+
 // Dial reaches a peer as the group does.
 func (g *Group) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	return g.peers.Dialer.DialContext(ctx, network, addr)

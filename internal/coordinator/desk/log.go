@@ -133,6 +133,11 @@ func (d *Desk) Hear(now time.Duration, t roster.Testimony) (roster.Receipt, bool
 
 // Receive takes what the leader's Hear returned.
 func (d *Desk) Receive(now time.Duration, r roster.Receipt) {
+	if now-d.led > cutOffAfter { // what was proposed meanwhile is lost
+		for _, a := range d.asking {
+			a.due = min(a.due, now)
+		}
+	}
 	d.witness.Take(now, r)
 	d.relays.census.complete = d.relays.census.complete || r.Complete
 	d.relays.census.most, d.led = r.Census, now

@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+func TestACoordinatorWhoseDiskHasFailedStillSetsUpCalls(t *testing.T) {
+	need.Time(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.stop(2)
+	must(t, os.WriteFile(filepath.Join(s.configs[2].Store.Dir, rosterFolder, "snapshot"), []byte("rubbish"), 0o600))
+	s.start(2)
+	s.within(time.Minute, "its disk has not failed", func() bool {
+		status, _ := s.Status(t.Context(), s.addrs[2])
+		return strings.Contains(status.Why, "disk has failed")
+	})
+	call, err := harborline.Join(t.Context(), s.addrs[2], s.token("tech", 0), harborline.Options{Outbox: t.TempDir()})
+	must(t, err)
+	defer call.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must(t, call.Accepted(ctx))
+	clinic := s.token("clinic", 0)
+	s.within(time.Minute, "a second party is not told of the first", func() bool {
+		w, _ := s.Hello(t.Context(), s.addrs[2], clinic, meet.Hello{Stay: 1})
+		return len(w.Notes) == 1 && w.Notes[0].Party == "tech" && w.Partial
+	})
+	s.putOut("thief")
+	s.keepsOut(2, s.token("thief", time.Minute))
+}
