@@ -5,6 +5,8 @@ import "time"
 // A LivePage is the answer to GET /v1/live.
 type LivePage struct {
 	Calls []LiveCall `json:"calls"`
+	// Total is about how many calls there are in all.
+	Total int `json:"total"`
 	// CompleteSince is when the roster was founded: at the first start, a restore, or the loss of most disks.
 	// A party that joined before then may be missing, for five minutes after it.
 	CompleteSince time.Time `json:"complete_since"`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"time"
@@ -45,7 +46,13 @@ type Listed struct {
 
 // Page returns the listing from its start, or from after another page's Next.
 func (c *Client) Page(ctx context.Context, addr, token, after string, full bool) (p Page, err error) {
+	return c.Search(ctx, addr, token, after, full, nil)
+}
+
+// Search is Page for the reports that match a filter: party, since and until. A page may have none, and More.
+func (c *Client) Search(ctx context.Context, addr, token, after string, full bool, filter url.Values) (p Page, err error) {
 	query := url.Values{"after": {after}}
+	maps.Copy(query, filter)
 	if full {
 		query.Set("full", "true")
 	}

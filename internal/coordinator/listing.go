@@ -35,19 +35,29 @@ func (s *server) listReports(_ http.ResponseWriter, r *http.Request) (any, *refu
 			return nil, malformed(errors.New("after must be another page's next"))
 		}
 	}
+	query, err := queryOf(r)
+	if err != nil {
+		return nil, malformed(err)
+	}
 	found, err := s.pageAfter(r.Context(), after)
+	records, more := found.Records, !found.Final()
+	if err == nil && query != everything {
+		records, after, more, err = s.search(r.Context(), query, after)
+	} else if len(records) > 0 {
+		after = cursorAt(records[len(records)-1])
+	}
 	if err == errPutBack {
 		return nil, refuse(http.StatusConflict, "conflict", "%v", err)
 	} else if err != nil {
 		return nil, unavailable(err)
 	}
-	page, full := client.Page{Reports: []client.Listed{}, More: !found.Final()}, r.FormValue("full") == "true"
-	for _, rec := range found.Records {
+	page, full := client.Page{Reports: []client.Listed{}, More: more}, r.FormValue("full") == "true"
+	for _, rec := range records {
 		line := client.Listed{ID: rec.ID, Stored: time.UnixMilli(rec.Stored).UTC()}
 		if full {
 			line.Report = rec.Body
 		}
-		page.Reports, after = append(page.Reports, line), cursorAt(rec)
+		page.Reports = append(page.Reports, line)
 	}
 	page.Next = after.String()
 	return page, nil

@@ -85,12 +85,18 @@ func (t *Track) capturing() bool { return !t.closed && t.e.capturing() }
 
 func (t *Track) takes(kind event.Kind) bool { return t.id.Kind() == kind && t.capturing() }
 
+// ownCamera reports that it is the camera, and that its pictures come by no network that could be why they are late.
+func (t *Track) ownCamera() bool { return t.id == event.Camera && !t.e.c.Secondhand }
+
 // Orders says how to encode the next video frame: one order for each layer, and none to skip it. They are valid until any track's next.
 func (t *Track) Orders(now time.Duration) []frame.Order {
 	if !t.takes(event.Video) {
 		return nil
 	}
 	orders := t.e.sender.Orders(now-t.e.dialled, t.id.Track())
+	if t.ownCamera() {
+		t.e.blame.Asked(now-t.e.dialled, len(orders) > 0)
+	}
 	for i := 0; t.base > 0 && i < len(orders); i++ {
 		o := &orders[i]
 		o.Ref, o.Keep = o.Ref-min(o.Ref, t.base), slices.Clone(o.Keep)
@@ -114,6 +120,9 @@ func (t *Track) WriteVideo(now, captured time.Duration, encodings []frame.Encodi
 		for i := range encodings {
 			encodings[i].Ref += t.base
 		}
+	}
+	if t.ownCamera() && len(encodings) > 0 {
+		t.e.blame.Encoded(now-t.e.dialled, at)
 	}
 	t.e.sender.WriteVideo(now-t.e.dialled, t.id.Track(), at, encodings)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/sys/release"
 )
 
 //go:wasmimport host send
@@ -93,6 +94,7 @@ func dial(now float64) bool {
 	crand.Read(seed[:])
 	random = rand.New(rand.NewChaCha8(seed))
 	c.Rand, c.KeyFramesOnly, c.Confirms, c.Leaps = random, true, true, true
+	c.Client = "js " + release.Version() + " " + c.Client
 	c.Events = func(_ time.Duration, e event.Event) {
 		if from, weight := event.Weight(e); weight > 0 {
 			unheard[from] += weight

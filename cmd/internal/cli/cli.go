@@ -8,11 +8,11 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/harborline/internal/sys/release"
 	"github.com/harborline/harborline/internal/sys/settings"
 )
 
@@ -51,13 +51,8 @@ func Main(root *cobra.Command, chapters ...Chapter) {
 	os.Exit(2)
 }
 
-// version is the tag or the commit, which go build takes from git. Without one it is "(devel)".
 func version() string {
-	module := "(devel)"
-	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-		module = build.Main.Version
-	}
-	return fmt.Sprintf("%s, %s %s/%s", module, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s, %s %s/%s", release.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 // DieOnSignal is the PreRun of a command that has nothing to wind down, and so does not watch its context.

@@ -201,6 +201,11 @@ func (a *Account) entries(now time.Duration, owed *body.Owed) (r report.Report) 
 		r.Streams = []report.Stream{receive.Unmet(a.Party, b.leaps.at(joined.most), b.leaps.at(left.least))}
 	}
 	r.Streams = slices.Concat(r.Streams, a.tracks)
+	for i, s := range r.Streams {
+		if a.met && len(s.Spells) > 0 {
+			r.Streams[i].Meeting = b.Tag ^ a.Tag
+		}
+	}
 	return r
 }
 

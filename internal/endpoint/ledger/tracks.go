@@ -39,4 +39,8 @@ func (a *Account) addTrack(s report.Stream) {
 	for i, n := range sum.Counts() {
 		*n = max(*n+*counts[i], *n) // an int may have 32 bits
 	}
+	for _, spell := range s.Spells {
+		sum.Spells = sum.Spells.With(spell)
+	}
+	sum.Spells = sum.Spells.Totalling(sum.BadSeconds)
 }

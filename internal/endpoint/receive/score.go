@@ -22,7 +22,7 @@ func (r *Receiver) score(now time.Duration, h handed) {
 
 // scoreOf returns the score of a track that has been wanted. All of a sender's are for the same time together.
 func (r *Receiver) scoreOf(t *track) *seconds {
-	t.seconds.together = r.seconds.together
+	t.seconds.together, t.seconds.blame = r.seconds.together, &r.Blame
 	return t.seconds
 }
 
@@ -97,13 +97,21 @@ func (r *Receiver) scores(yield func(*seconds) bool) {
 }
 
 // Summary says how the camera has looked and the microphone sounded.
-func (r *Receiver) Summary() report.Stream { return r.seconds.summary(r.from, r.now) }
+func (r *Receiver) Summary() report.Stream { return r.summary(&r.seconds) }
+
+func (r *Receiver) summary(of *seconds) report.Stream {
+	s := of.summary(r.from, r.now)
+	if len(s.Spells) > 0 {
+		s.Dialled = int(r.shift / time.Second)
+	}
+	return s
+}
 
 // TrackSummaries says the same of each other track that has been wanted.
 func (r *Receiver) TrackSummaries() (all []report.Stream) {
 	for _, t := range r.tracks[event.Camera+1:] {
 		if t.seconds != nil {
-			s := r.scoreOf(t).summary(r.from, r.now)
+			s := r.summary(r.scoreOf(t))
 			s.Track, s.Content = r.sources.Tracks[t.id].Name, string(t.seconds.only)
 			all = append(all, s)
 		}

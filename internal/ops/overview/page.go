@@ -12,13 +12,16 @@ var (
 	//go:embed page.html
 	markup string
 	//go:embed page.js
-	script string
+	fleetScript string
+	//go:embed calls.js
+	callsScript string
 )
 
 // Page serves the fleet page. It holds no data: its script fetches /v1/fleet with
 // an operator's token, and writes what it gets as text, never as markup. The policy
 // lets no other script run, and makes the browser refuse innerHTML.
 func Page() http.Handler {
+	script := fleetScript + callsScript
 	sum := sha256.Sum256([]byte(script))
 	policy := "default-src 'none'; connect-src 'self'; style-src 'unsafe-inline'; frame-ancestors 'none'; form-action 'none'; " +
 		"require-trusted-types-for 'script'; script-src 'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"

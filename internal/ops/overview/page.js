@@ -1,5 +1,7 @@
+// @ts-nocheck
+/* global refreshCalls */
 "use strict";
-const everyMs = 2000, patienceMs = 8000, samples = 150, mostCalls = 24;
+const everyMs = 2000, patienceMs = 8000, samples = 150;
 const $ = id => document.getElementById(id);
 const count = n => n.toLocaleString("en");
 const past = new Map(); // each region's share of seats in use, oldest first
@@ -53,18 +55,6 @@ function draw({coordinators, regions, troubles, advice}) {
   $("regions").replaceChildren(...regions.map(regionCard));
 }
 
-function callCard({call, parties}) {
-  const row = p => el("div", "head", p.party, p.silent ? state("silent") : el("span", "dim", "since " + new Date(p.since).toLocaleTimeString()));
-  return el("section", "card", el("h3", "", call), ...parties.map(row));
-}
-
-function drawCalls({calls, next, message}) {
-  if (!calls) return $("calls").replaceChildren(el("div", "card bad", `The calls cannot be listed: ${message}`));
-  const more = next || calls.length > mostCalls ? "There are more. GET /v1/live lists them all." : "";
-  const note = calls.length ? more : "None.";
-  $("calls").replaceChildren(...calls.slice(0, mostCalls).map(callCard), ...note ? [el("div", "card dim", note)] : []);
-}
-
 function askForToken(why) {
   sessionStorage.removeItem("token");
   $("refusal").textContent = why;
@@ -73,7 +63,7 @@ function askForToken(why) {
   $("fleet").hidden = true;
 }
 
-const get = path => fetch(path, {headers: {Authorization: "Bearer " + encodeURIComponent(sessionStorage.token)}, signal: AbortSignal.timeout(patienceMs)});
+const get = (path, ms = patienceMs) => fetch(path, {headers: {Authorization: "Bearer " + encodeURIComponent(sessionStorage.token)}, signal: AbortSignal.timeout(ms)});
 
 async function refresh() {
   try {
@@ -83,7 +73,7 @@ async function refresh() {
     draw(body);
     Object.assign($("fleet"), {hidden: false, className: ""});
     Object.assign($("age"), {className: "dim", textContent: "live, " + new Date().toLocaleTimeString()});
-    drawCalls(await get("v1/live").then(listing => listing.json()).catch(error => error));
+    refreshCalls();
   } catch {
     $("fleet").className = "stale";
     Object.assign($("age"), {className: "bad", textContent: "This coordinator does not answer, so these figures are old. Trying again."});

@@ -24,6 +24,8 @@ func HolderOf(party string, device []byte) Holder {
 // A Badge is a coordinator's word that a public key is a party's, in one slot of one call.
 //
 //	holder(8) issued(4) expires(4) since(4) alias(4) version(8) signature(64) party ["/" signer ["/" role "/" rights "/" recorder "/" name]]
+//
+// A slash in the party is written as a backslash, which no party's name has.
 type Badge struct {
 	Party  string
 	Holder Holder
@@ -76,6 +78,7 @@ func (b Badge) Sign(signer ed25519.PrivateKey, w Wearer) []byte {
 		out = binary.BigEndian.AppendUint32(out, uint32(t))
 	}
 	out = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(out, b.Alias), uint64(b.Granted))
+	b.Party = strings.ReplaceAll(b.Party, "/", `\`)
 	names := strings.TrimSuffix(b.Party+"/"+b.Signer, "/")
 	if p := b.Profile; p != (Profile{}) {
 		recorder := ""
@@ -102,8 +105,8 @@ func ReadBadge(badge, signer []byte, w Wearer) (Badge, error) {
 	names := string(badge[badgeFields+ed25519.SignatureSize:])
 	var parts [6]string
 	copy(parts[:], strings.SplitN(names, "/", len(parts)))
-	party, backend := parts[0], parts[1]
-	if party != "" && report.CheckName("party", party) != nil || !ed25519.Verify(signer, w.signed(fields, names), signature) {
+	party, backend := strings.ReplaceAll(parts[0], `\`, "/"), parts[1]
+	if party != "" && report.CheckParty("party", party) != nil || !ed25519.Verify(signer, w.signed(fields, names), signature) {
 		return Badge{}, ErrBadBadge
 	}
 	return Badge{

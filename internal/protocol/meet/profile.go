@@ -44,6 +44,17 @@ func NewProfile(name, role string, sends []string, recorder bool) (Profile, erro
 	return p, errors.Join(errs...)
 }
 
+// CheckParty checks the name that goes in a badge with the profile. Beyond report.MaxName, it takes room that the profile leaves.
+func (p Profile) CheckParty(party string) error {
+	const room = report.MaxName + maxDisplayName + maxRole + maxRights
+	if err := report.CheckParty("party", party); err != nil {
+		return err
+	} else if len(party)+len(p.Name)+len(p.Role)+len(strings.Trim(string(p.Sends), ",")) > room {
+		return fmt.Errorf("sub, party_name, party_role and may_send are over %d bytes together", room)
+	}
+	return nil
+}
+
 // Rights say which tracks a party may send: each has a comma on either side. The zero value allows all.
 type Rights string
 

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -43,7 +44,7 @@ const (
 var Causes = []Cause{Uplink, Downlink, Relay, Processor, Device, Unknown}
 
 const (
-	// MostSpells are in one list. Nine streams in ten of the simulated population need no more.
+	// MostSpells are in one list. Few streams of the simulated population need more.
 	MostSpells = 12
 	// MaxText bounds a Leg, a Client and a Network, in bytes.
 	MaxText = 80
@@ -71,6 +72,28 @@ func (all Spells) With(s Spell) Spells {
 		return all
 	}
 	return append(all, s).within(MostSpells)
+}
+
+// Totalling returns spells of so many seconds. Any that are taken back were a leap of a clock.
+func (all Spells) Totalling(seconds int) Spells {
+	if lacking := seconds - all.Seconds(); lacking > 0 {
+		return slices.Concat(Spells{{Seconds: lacking, Cause: Unknown}}, all).within(MostSpells)
+	}
+	for all = slices.Clone(all); all.Seconds() > seconds; {
+		i := slices.Index(all, slices.MaxFunc(all, func(a, b Spell) int { return cmp.Compare(a.leap(), b.leap()) }))
+		if all[i].Seconds -= all.Seconds() - seconds; all[i].Seconds <= 0 {
+			all = slices.Delete(all, i, i+1)
+		}
+	}
+	return all
+}
+
+// leap ranks spells by how like a leap they are. That is first taken for the receiver's sleep.
+func (s Spell) leap() int64 {
+	if s.alike(Spell{Cause: Device, Leg: Receiver}) {
+		return int64(s.Seconds) + math.MaxInt32
+	}
+	return int64(s.Seconds)
 }
 
 func (s Spell) alike(o Spell) bool { return s.Cause == o.Cause && s.Leg == o.Leg }

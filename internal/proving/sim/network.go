@@ -32,6 +32,8 @@ type way struct {
 	name       string
 	own        link.Meter // since the Link may be shared
 	udpBlocked bool
+	// crossed, which only tests set, sees what becomes of each of the call's packets.
+	crossed func(p *packet, arrives time.Duration, fate link.Fate)
 }
 
 type duplex struct{ up, down *way }

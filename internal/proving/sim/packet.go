@@ -60,7 +60,11 @@ func (w *World) cross(p *packet, l *way, next func(*World, *packet)) {
 	if l.udpBlocked && p.stream == nil {
 		return
 	}
-	if arrives, fate := l.SendFor(&l.own, w.Now(), p.size); fate == link.Delivered {
+	arrives, fate := l.SendFor(&l.own, w.Now(), p.size)
+	if l.crossed != nil {
+		l.crossed(p, arrives, fate)
+	}
+	if fate == link.Delivered {
 		w.wait(p, arrives, next)
 	}
 }
