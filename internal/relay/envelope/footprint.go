@@ -21,13 +21,14 @@ func (d *Desk) Footprint(at netip.AddrPort, opening bool, list *prefetch.List) {
 		return
 	}
 	prefetch.Add(list, link)
-	list.AddBytes(uintptr(unsafe.Pointer(s)), unsafe.Offsetof(s.id))
-	key := s.out
+	list.AddBytes(uintptr(unsafe.Pointer(s)), unsafe.Offsetof(s.in))
+	key := &s.out
 	if opening {
-		key = s.in
+		key = &s.in
 		prefetch.Add(list, &s.sources[0])
 	}
-	if tables := reflect.ValueOf(key.aead); tables.Kind() == reflect.Pointer {
+	prefetch.Add(list, key)
+	if tables := reflect.ValueOf(key.aead.Standard()); tables.Kind() == reflect.Pointer {
 		list.AddBytes(tables.Pointer(), tables.Type().Elem().Size())
 	}
 }

@@ -1,0 +1,56 @@
+package gcm
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// agree holds one packet against Go's cipher, and then spoils the given bit of it.
+func agree(t *testing.T, secret [28]byte, plain, extra []byte, bit uint) {
+	key, nonce := [16]byte(secret[:]), (*[12]byte)(secret[16:])
+	ours, _ := New(key)
+	c, _ := aes.NewCipher(key[:])
+	theirs, _ := cipher.NewGCM(c)
+	want := theirs.Seal(slices.Clone(extra), nonce[:], plain, extra)
+
+	fence := bytes.Repeat([]byte{0xa5}, 64)
+	room := slices.Concat(extra, make([]byte, len(plain)+TagSize), fence)
+	got := ours.Seal(room[:len(extra)], nonce, plain, extra)
+	if !bytes.Equal(got, want) {
+		t.Fatalf("%d and %d bytes were sealed as %x, want %x", len(extra), len(plain), got, want)
+	}
+	if opened := ours.Open(nonce, got[len(extra):], extra); opened == nil || !bytes.Equal(opened, plain) {
+		t.Fatalf("%x opened as %x", plain, opened)
+	}
+	if !bytes.HasPrefix(room, extra) || !bytes.HasSuffix(room, fence) {
+		t.Fatalf("with %d and %d bytes, it wrote outside the packet", len(extra), len(plain))
+	}
+	want[bit/8%uint(len(want))] ^= 1 << (bit % 8)
+	if ours.Open(nonce, want[len(extra):], want[:len(extra)]) != nil || ours.Open(nonce, slices.Clone(plain), extra) != nil {
+		t.Fatalf("with %d and %d bytes, a forgery opened", len(extra), len(plain))
+	}
+}
+
+func TestEveryLengthAgreesWithGo(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for size := range 1600 {
+		for _, extra := range []int{0, 12, 16, 64, size % 150} {
+			b := make([]byte, 28+size+extra)
+			random.Read(b)
+			agree(t, [28]byte(b), b[28:28+size], b[28+size:], uint(random.Uint64()))
+		}
+	}
+}
+
+func FuzzAgreesWithGo(f *testing.F) {
+	f.Add([]byte("key"), []byte("packet"), []byte("header"), uint(7))
+	f.Fuzz(func(t *testing.T, key, plain, extra []byte, bit uint) {
+		var secret [28]byte
+		copy(secret[:], key)
+		agree(t, secret, plain, extra, bit)
+	})
+}
