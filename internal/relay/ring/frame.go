@@ -1,6 +1,6 @@
-// Package ring moves UDP datagrams through memory that it shares with Linux, so that none crosses the kernel's IP and UDP layers: in by a packet socket, and out by AF_XDP.
+// Package ring moves UDP datagrams through memory that it shares with Linux, so that none crosses the kernel's IP and UDP layers: in by eBPF ring buffers, and out by AF_XDP.
 //
-// Package kernel's program chooses which come this way, and learns the next hops. It needs CAP_NET_RAW.
+// Package kernel's program chooses which come this way, and learns the next hops. AF_XDP needs CAP_NET_RAW.
 package ring
 
 import (

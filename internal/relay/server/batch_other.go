@@ -15,5 +15,4 @@ func listenBatched(addr netip.AddrPort, _ int, browsers bool) (port, error) {
 type rings struct{}
 
 func (*Server) openRings() error { return errors.ErrUnsupported }
-func (*rings) overflows() uint64 { return 0 }
 func (*rings) release()          {}

@@ -8,11 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/harborline/internal/relay/envelope"
+	"github.com/harborline/harborline/internal/relay/ring"
 	"github.com/harborline/harborline/internal/sys/mmsg"
 )
 
 // batchSize is the most packets that one system call moves.
-const batchSize = 64
+const batchSize = ring.MostInHand
 
 // A batch is a socket, and room for packets on their way to or from it.
 type batch struct {

@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 
 	"github.com/harborline/harborline/internal/relay"
@@ -12,33 +11,36 @@ import (
 
 // rings carry the packets of calls with browsers past the kernel's IP and UDP layers. Handshakes, and whatever is unusual, keep to the sockets.
 type rings struct {
-	in  [][]*ring.Ring            // by family, and then by worker
+	in  []*ring.Ring              // by worker
 	out []map[uint32]*ring.Sender // by worker, and then by device
 }
 
 // openRings needs the kernel's program. Its error says why some or all keep to the sockets.
 func (s *Server) openRings() error {
 	r, workers := &s.web.rings, s.config.webWorkers()
-	mark := 1<<31 | rand.Uint32()<<8 // several relays may share a host
-	ipv4, ipv6 := s.kernel.Families()
-	for family, used := range []bool{ipv4, ipv6} {
-		if used {
-			in, err := ring.Open(family == 1, mark, workers)
-			if errors.Is(err, os.ErrPermission) {
-				return errors.New("packet rings need CAP_NET_RAW")
-			} else if err != nil {
-				return err
-			}
+	var err error
+	for len(r.in) < workers && err == nil {
+		var in *ring.Ring
+		if in, err = ring.Open(); err == nil {
 			r.in = append(r.in, in)
 		}
 	}
-	s.kernel.Divert(mark, workers)
+	if err == nil {
+		err = s.kernel.Divert(r.in)
+	}
+	if err != nil {
+		r.release()
+		r.in = nil
+		return err
+	}
 	var failed error
 	for range workers {
 		senders := map[uint32]*ring.Sender{}
 		for _, device := range s.kernel.Interfaces() {
 			if out, err := ring.OpenSender(device.Index); err == nil {
 				senders[uint32(device.Index)] = out
+			} else if errors.Is(err, os.ErrPermission) {
+				failed = errors.New("AF_XDP needs CAP_NET_RAW")
 			} else {
 				failed = fmt.Errorf("AF_XDP on %s: %w", device.Name, err)
 			}
@@ -48,20 +50,9 @@ func (s *Server) openRings() error {
 	return failed
 }
 
-func (r *rings) overflows() (n uint64) {
-	for _, family := range r.in {
-		for _, in := range family {
-			n += in.Drops()
-		}
-	}
-	return n
-}
-
 func (r *rings) release() {
-	for _, family := range r.in {
-		for _, in := range family {
-			in.Close()
-		}
+	for _, in := range r.in {
+		in.Close()
 	}
 	for _, senders := range r.out {
 		for _, out := range senders {
@@ -72,10 +63,8 @@ func (r *rings) release() {
 
 // equip gives one of the browsers' workers its share, if there are any.
 func (r *rings) equip(w *worker) {
-	for _, family := range r.in {
-		w.sources = append(w.sources, ringSource{family[w.index], w.server.web.port})
-	}
-	if r.out != nil {
+	if r.in != nil {
+		w.sources = append(w.sources, ringSource{r.in[w.index], w.server.web.port})
 		w.senders, w.hops = r.out[w.index], hops{byPeer: map[hopKey]*hop{}}
 	}
 }
@@ -84,6 +73,8 @@ type ringSource struct {
 	*ring.Ring
 	webPort uint16
 }
+
+func (r ringSource) FDs() []int { return []int{r.Maps()[0].FD(), r.Maps()[1].FD()} }
 
 func (r ringSource) Datagram(i int) (relay.Peer, []byte) {
 	from, port, datagram := r.Packet(i)
