@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"unsafe"
+
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/sys/prefetch"
 )
@@ -18,12 +20,15 @@ func (r *Relay) Footprint(call uint32, from wire.Lane, list *prefetch.List, rece
 	for m := s.seated; m != 0; m &= m - 1 {
 		slot, l := first(m).Slot(), s.lane(first(m))
 		prefetch.Add(list, s.parties[slot])
-		prefetch.Add(list, l)
-		if l.shared != nil {
-			prefetch.Add(list, l.shared)
-		}
+		list.AddBytes(uintptr(unsafe.Pointer(l)), unsafe.Offsetof(l.joins))
+		prefetch.Add(list, &l.tally().news)
 		if slot != from.Slot() {
 			receiver(l.peer)
+			continue
+		}
+		prefetch.Add(list, &l.tally().spent[0])
+		if due := s.parties[slot].sharedDue; due != nil {
+			prefetch.Add(list, due)
 		}
 	}
 }

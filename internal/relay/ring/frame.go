@@ -71,7 +71,23 @@ func (p *Headers) put(frame []byte) {
 // sum adds bytes to a ones' complement sum (RFC 1071).
 func sum(start uint32, b []byte) uint16 {
 	le := binary.LittleEndian // the order of bytes only swaps those of the result
-	total, carry := uint64(bits.ReverseBytes32(start)), uint64(0)
+	total, b := sumWide(b)
+	for total += uint64(bits.ReverseBytes32(start)); len(b) >= 4; b = b[4:] {
+		total += uint64(le.Uint32(b))
+	}
+	for i, c := range b {
+		total += uint64(c) << (i % 2 * 8)
+	}
+	total = total>>32 + total&0xffffffff
+	for range 3 {
+		total = total>>16 + total&0xffff
+	}
+	return bits.ReverseBytes16(uint16(total))
+}
+
+// sumPlain adds up 32-bit words, 32 bytes at a time, and returns what is left.
+func sumPlain(b []byte) (total uint64, rest []byte) {
+	le, carry := binary.LittleEndian, uint64(0)
 	for ; len(b) >= 32; b = b[32:] {
 		total, carry = bits.Add64(total, le.Uint64(b), 0)
 		total, carry = bits.Add64(total, le.Uint64(b[8:]), carry)
@@ -79,14 +95,7 @@ func sum(start uint32, b []byte) uint16 {
 		total, carry = bits.Add64(total, le.Uint64(b[24:]), carry)
 		total, _ = bits.Add64(total, 0, carry)
 	}
-	total = total>>32 + total&0xffffffff
-	for i, c := range b {
-		total += uint64(c) << (i % 2 * 8)
-	}
-	for total > 0xffff {
-		total = total>>16 + total&0xffff
-	}
-	return bits.ReverseBytes16(uint16(total))
+	return total>>32 + total&0xffffffff, b
 }
 
 // parse reads an IP packet that the program has found to be plain UDP. It checks no checksum, as envelopes and sealed packets have tags.

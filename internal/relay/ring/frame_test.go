@@ -2,6 +2,7 @@ package ring
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -39,4 +40,15 @@ func FuzzFramesAreReadAsTheyWereWritten(f *testing.F) {
 			t.Errorf("% x has a bad checksum", udp[:udpSize])
 		}
 	})
+}
+
+func TestEveryLengthHasTheRightSum(t *testing.T) {
+	b := make([]byte, 1500)
+	rand.NewChaCha8([32]byte{}).Read(b)
+	for n := range b {
+		plain, rest := sumPlain(b[:n])
+		if want := onesSum(b[:n]); uint32(sum(0, b[:n]))%0xffff != want || (uint32(plain<<8%0xffff)+onesSum(rest))%0xffff != want {
+			t.Fatalf("the sum of %d bytes is wrong", n)
+		}
+	}
 }

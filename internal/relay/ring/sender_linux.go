@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborline/harborline/internal/sys/prefetch"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	depth, chunkSize = 4096, 2048
 	// atOnce is the most frames that the kernel takes in one call. No more are shown to it, so that the rest can be taken back.
 	atOnce = 32
+	// usualFrame is how much of a chunk is fetched before its turn.
+	usualFrame = 1152
 )
 
 // A Sender hands whole frames to one of a network card's queues, by AF_XDP. They pass no queueing discipline or filter. It belongs to one goroutine.
@@ -77,6 +81,7 @@ func (s *Sender) share() (err error) {
 	if s.chunks, err = s.mmap(-1, 0, depth*chunkSize, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
 		return err
 	}
+	_ = unix.Madvise(s.chunks, unix.MADV_HUGEPAGE) // where there are any
 	for i := range uint64(depth) {
 		s.free = append(s.free, i*chunkSize)
 	}
@@ -130,6 +135,9 @@ func (s *Sender) Room(h *Headers) []byte {
 func (s *Sender) Add(now time.Duration, h *Headers, size int) {
 	at := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
+	if n := len(s.free); n > 1 {
+		prefetch.Value((*[usualFrame]byte)(s.chunks[s.free[n-2]:]))
+	}
 	frame := s.chunks[at:][:int(h.size)+size]
 	h.put(frame)
 	s.waiting[s.end%depth] = waiting{unix.XDPDesc{Addr: at, Len: uint32(len(frame))}, now}

@@ -26,9 +26,9 @@ func count(rounds *[11]block, nonce *[12]byte, first uint32, dst *byte, src []by
 // raise fills in the other powers from the last.
 //
 //go:noescape
-func raise(powers *[4]block)
+func raise(powers *[5]block)
 
 // hash is GHASH.
 //
 //go:noescape
-func hash(powers *[4]block, sum *block, extra, encrypted []byte)
+func hash(powers *[5]block, sum *block, extra, encrypted []byte)

@@ -114,33 +114,36 @@ last:
 	VZEROUPPER
 	RET
 
-// MULTIPLY is POLYVAL's product of each block in Z0 with the one in by, with the modulus in Z3. It folds the low
+// MULTIPLY is POLYVAL's product of each block in sum with the one in by, with the modulus in Z3. It folds the low
 // 64 bits into the middle of the product, and then the next 64 into its top.
-#define MULTIPLY(by) \
-	VPCLMULQDQ $0x00, by, Z0, Z4 \
-	VPCLMULQDQ $0x01, by, Z0, Z5 \
-	VPCLMULQDQ $0x10, by, Z0, Z6 \
-	VPCLMULQDQ $0x11, by, Z0, Z0 \
+#define MULTIPLY(by, sum) \
+	VPCLMULQDQ $0x00, by, sum, Z4 \
+	VPCLMULQDQ $0x01, by, sum, Z5 \
+	VPCLMULQDQ $0x10, by, sum, Z6 \
+	VPCLMULQDQ $0x11, by, sum, sum \
 	VPSHUFD    $0x4e, Z4, Z7     \
 	VPTERNLOGD $0x96, Z7, Z6, Z5 \
 	VPCLMULQDQ $0x00, Z3, Z4, Z4 \
 	VPXORD     Z4, Z5, Z5        \
 	VPSHUFD    $0x4e, Z5, Z7     \
 	VPCLMULQDQ $0x00, Z3, Z5, Z5 \
-	VPTERNLOGD $0x96, Z7, Z5, Z0
+	VPTERNLOGD $0x96, Z7, Z5, sum
 
-// func raise(powers *[4]block)
+// func raise(powers *[5]block)
 TEXT ·raise(SB), NOSPLIT, $0-8
 	MOVQ         powers+0(FP), AX
 	VPBROADCASTQ modulus<>(SB), Z3
 	VMOVDQU      48(AX), X0
 	VMOVDQU      48(AX), X1
-	MULTIPLY(Z1)
+	MULTIPLY(Z1, Z0)
 	VMOVDQU      X0, 32(AX)
-	MULTIPLY(Z1)
+	MULTIPLY(Z1, Z0)
 	VMOVDQU      X0, 16(AX)
-	MULTIPLY(Z1)
+	MULTIPLY(Z1, Z0)
 	VMOVDQU      X0, (AX)
+	VMOVDQU      X0, X1
+	MULTIPLY(Z1, Z0)
+	VMOVDQU      X0, 64(AX)
 	VZEROUPPER
 	RET
 
@@ -150,7 +153,7 @@ TEXT ·raise(SB), NOSPLIT, $0-8
 next:                                \
 	CMPQ            CX, $64          \
 	JLT             last             \
-	MULTIPLY(Z1)                     \
+	MULTIPLY(Z1, Z0)                 \
 	VMOVDQU64       (SI), Z8         \
 	VPSHUFB         Z2, Z8, Z8       \
 	VPXORD          Z8, Z0, Z0       \
@@ -164,7 +167,7 @@ last:                                \
 	SUBQ            CX, BX           \
 	ANDQ            $48, BX          \
 	VBROADCASTI32X4 (AX)(BX*1), Z9   \
-	MULTIPLY(Z9)                     \
+	MULTIPLY(Z9, Z0)                 \
 	MOVQ            $-1, DX          \
 	BZHIQ           CX, DX, DX       \
 	SHLXQ           BX, DX, DX       \
@@ -175,7 +178,7 @@ last:                                \
 	VPXORD          Z8, Z0, Z0       \
 done:
 
-// func hash(powers *[4]block, sum *block, extra, encrypted []byte)
+// func hash(powers *[5]block, sum *block, extra, encrypted []byte)
 TEXT ·hash(SB), NOSPLIT, $0-64
 	MOVQ            powers+0(FP), AX
 	VPXORD          Z0, Z0, Z0
@@ -189,10 +192,27 @@ TEXT ·hash(SB), NOSPLIT, $0-64
 	MOVQ            encrypted_base+40(FP), SI
 	MOVQ            encrypted_len+48(FP), CX
 	VMOVQ           CX, X10
+	VBROADCASTI32X4 64(AX), Z11
+
+	// Eight blocks at a time, so that two products overlap.
+eight:
+	CMPQ       CX, $128
+	JLT        next
+	VMOVDQU64  (SI), Z8
+	VMOVDQU64  64(SI), Z9
+	VPSHUFB    Z2, Z8, Z8
+	VPSHUFB    Z2, Z9, Z9
+	MULTIPLY(Z1, Z8)
+	MULTIPLY(Z11, Z0)
+	VPTERNLOGD $0x96, Z9, Z8, Z0
+	ADDQ       $128, SI
+	SUBQ       $128, CX
+	JMP        eight
+
 	ABSORB(next, last, done)
 
 	VMOVDQU64     (AX), Z1
-	MULTIPLY(Z1)
+	MULTIPLY(Z1, Z0)
 	VEXTRACTI64X4 $1, Z0, Y4
 	VPXOR         Y4, Y0, Y0
 	VEXTRACTI128  $1, Y0, X4
@@ -203,7 +223,7 @@ TEXT ·hash(SB), NOSPLIT, $0-64
 	VPSLLQ  $3, X10, X10
 	VPXOR   X10, X0, X0
 	VMOVDQU 48(AX), X1
-	MULTIPLY(Z1)
+	MULTIPLY(Z1, Z0)
 	VPSHUFB X2, X0, X0
 	MOVQ    sum+8(FP), DI
 	VMOVDQU X0, (DI)
