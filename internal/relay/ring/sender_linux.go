@@ -17,7 +17,7 @@ const (
 	// atOnce is the most frames that the kernel takes in one call. No more are shown to it, so that the rest can be taken back.
 	atOnce = 32
 	// usualFrame is how much of a chunk is fetched before its turn.
-	usualFrame = 1152
+	usualFrame = 1280
 )
 
 // A Sender hands whole frames to one of a network card's queues, by AF_XDP. They pass no queueing discipline or filter. It belongs to one goroutine.
