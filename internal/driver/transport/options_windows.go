@@ -10,3 +10,15 @@ func bindToDevice(fd uintptr, _ bool, i Interface) {
 
 // limitSegments has no option to set: Windows lets the size be read, but not set.
 func limitSegments(uintptr) {}
+
+func forbidFragments(fd uintptr, ipv6, forbid bool) error {
+	const dontFragment = 14 // IP_DONTFRAGMENT, and IPV6_DONTFRAG
+	level, value := windows.IPPROTO_IP, 0
+	if ipv6 {
+		level = windows.IPPROTO_IPV6
+	}
+	if forbid {
+		value = 1
+	}
+	return windows.SetsockoptInt(windows.Handle(fd), level, dontFragment, value)
+}

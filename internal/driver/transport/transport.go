@@ -49,6 +49,8 @@ type Socket struct {
 type port struct {
 	*net.UDPConn
 	raw syscall.RawConn
+	// whole says that it forbids fragments.
+	whole atomic.Bool
 }
 
 // Open starts passing what arrives on an interface to receive, which is called
@@ -125,7 +127,7 @@ func (s *Socket) sendTo(to netip.AddrPort, packet []byte) {
 	if p == nil {
 		return
 	}
-	err := p.send(to, packet)
+	err := p.sendWhole(to, packet)
 	if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ENOTCONN) {
 		s.broken.Store(true)
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// Max is the longest body that fits a datagram.
-const Max = wire.MaxDatagram - wire.HeaderSize - wire.MostTags
+// Max is the longest body that fits a datagram on an ordinary path. Media may be Wider by so much on one that has passed that.
+const Max, Wider = wire.BaseDatagram - wire.HeaderSize - wire.MostTags, wire.MaxDatagram - wire.BaseDatagram
 
 // Overhead is what a body costs on the wire beyond its own length.
 const Overhead = wire.IPOverhead + wire.HeaderSize + wire.TagSize

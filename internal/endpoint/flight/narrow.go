@@ -16,6 +16,8 @@ const (
 	fitsSooner = 2
 	// They are never cut to less than leastFits bytes. Each try at a larger size is fitsStep times the last that passed.
 	leastFits, fitsStep = 300, 1.3
+	// Larger packets than usual are tried once a picture has wideKbps, which is three packets a frame, and again after widenAgain.
+	wideKbps, widenAgain = 700, 0.5
 	// Fates are remembered for siftsFor, and looked through every siftEvery at most.
 	siftsFor, siftEvery = 1.5, 0.1
 )
@@ -26,6 +28,10 @@ type sieve struct {
 	// lost says that one has been since they were last looked through, at lookedAt.
 	lost     bool
 	lookedAt Seconds
+	// wide says that the largest packet has passed. Until then one is tried at widenAt, as so many have been.
+	wide    bool
+	widenAt Seconds
+	widened int
 }
 
 type fate struct {
@@ -51,6 +57,9 @@ func (p *Packet) sift(slot wire.Slot, arrived bool) {
 	s.fates, s.lost = slices.Insert(s.fates, i, fate{p.Sent, p.Bytes, arrived}), s.lost || !arrived
 	for p.Sent-s.fates[0].sent > siftsFor {
 		s.fates = s.fates[1:]
+	}
+	if p.Bytes >= WideProbe+body.Overhead && p.Sent > path.cutAt && len(p.paths) == 1 {
+		s.wide = s.wide || arrived
 	}
 	if arrived && path.Fits > 0 && p.Bytes > path.Fits && p.Sent > path.cutAt && len(p.paths) == 1 {
 		if path.Fits = p.Bytes; p.Bytes >= body.MaxPiece+body.Overhead {
@@ -111,7 +120,7 @@ func (p *Path) Sift(now Seconds) (narrow bool) {
 	p.sieve.lost, p.sieve.lookedAt = false, now
 	r := p.sieve.longest()
 	if fits := max(r.fits, leastFits); r.largeLost > 0 && (p.Fits == 0 || r.fails <= p.Fits && fits < p.Fits) {
-		p.Fits, p.cutAt = fits, now
+		p.Fits, p.cutAt, p.sieve.wide = fits, now, false
 	}
 	if narrow = r.shows(1) && r.fails <= p.Fits; narrow {
 		p.sieve.fates = p.sieve.fates[:0]
@@ -121,10 +130,29 @@ func (p *Path) Sift(now Seconds) (narrow bool) {
 
 // Room is the most that a packet's body may hold.
 func (p *Path) Room() int {
-	if p.Fits == 0 {
-		return body.Max
+	switch {
+	case p.Fits > 0:
+		return int(p.Fits) - body.Overhead
+	case p.sieve.wide:
+		return body.Max + body.Wider
 	}
-	return int(p.Fits) - body.Overhead
+	return body.Max
+}
+
+// WideProbe is the padding that fills the largest body.
+const WideProbe = body.Max + body.Wider - 3
+
+// Widen reports whether to try the largest packet now, under a picture of this bitrate. Each try waits twice as long as the last.
+func (p *Path) Widen(now Seconds, kbps float64) bool {
+	s := &p.sieve
+	if !wire.MayWiden || p.TLS || p.Room() != body.Max {
+		return false
+	}
+	if kbps < wideKbps || now < s.widenAt {
+		return false
+	}
+	s.widenAt, s.widened = now+math.Ldexp(widenAgain, s.widened), s.widened+1
+	return true
 }
 
 // NextRoom is the size of body to try, while there is less room than usual.

@@ -15,8 +15,10 @@ import (
 // Sizes, in bytes.
 const (
 	HeaderSize = 16
-	// MaxDatagram fits the smallest IPv6 MTU, 1280, even inside the RTP that a browser wraps it in.
-	MaxDatagram = 1140
+	// BaseDatagram fits the smallest IPv6 MTU, 1280, even inside the RTP that a browser wraps it in.
+	BaseDatagram = 1140
+	// MaxDatagram is for Media, on a path that has passed one. Over IPv4 it fits the 1,420 of WireGuard, and of most mobile networks.
+	MaxDatagram = 1392
 	// IPOverhead is what IPv4 and UDP add to a datagram, and in a browser its envelope.
 	IPOverhead = 28 + envelopeSize
 )

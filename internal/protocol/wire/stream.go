@@ -47,7 +47,7 @@ const (
 	WidenAfter = 2000
 	// FirstUnsent is what the kernel may hold unsent for a lane's first connection, so that small packets share
 	// a segment while it is alone and its window is small. The others are given a packet only once they have sent the last.
-	FirstUnsent = 2 * MaxDatagram
+	FirstUnsent = 2 * BaseDatagram
 )
 
 // MediaBytes is what a packet counts toward WidenAfter. A standby's lane, which the relay would not widen, carries none.

@@ -77,6 +77,7 @@ func (p *batchedPort) open(addr netip.AddrPort) error {
 	_ = set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 	if p.ipv6 {
 		_ = set(unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0)
+		_ = set(unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE) // or a party's trial of larger packets would pass in fragments
 	}
 	if err := errors.Join(set(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1), set(unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)); err != nil {
 		return err
