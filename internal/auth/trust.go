@@ -32,6 +32,8 @@ type trust struct {
 	slips                        []string
 	// text is the files as they were read.
 	text [4]string
+	// seen goes with it, so that a key which is taken out vouches for nothing more.
+	seen seen
 }
 
 type publicKey struct {

@@ -235,6 +235,15 @@ func (c *Client) AskPeer(ctx context.Context, addr, what string, in, out any) er
 	return c.call(ctx, http.MethodPost, addr, "/peer/"+what, "", in, out)
 }
 
+// TellPeer is AskPeer for a body that is not JSON, and needs no answer.
+func (c *Client) TellPeer(ctx context.Context, addr, what string, body []byte) error {
+	answer, err := c.open(ctx, http.MethodPost, addr, "/peer/"+what, "", body)
+	if err != nil {
+		return err
+	}
+	return answer.Close()
+}
+
 // A Status is what a coordinator says of its part in the report store.
 type Status struct {
 	ID int `json:"id"`

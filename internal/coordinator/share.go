@@ -59,7 +59,7 @@ func (s *server) shareWith(ctx context.Context, to int) {
 func (s *server) sendBatch(ctx context.Context, to int, batch desk.Batch) error {
 	ctx, cancel := context.WithTimeout(ctx, sharePatience)
 	defer cancel()
-	return s.asker.AskPeer(ctx, s.peers[to], notesPath, batch, nil)
+	return s.asker.TellPeer(ctx, s.peers[to], notesPath, batch.Encode())
 }
 
 func (l *lobby) markQueued(to int) {
@@ -70,14 +70,19 @@ func (l *lobby) markQueued(to int) {
 }
 
 func (s *server) serveNotes(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	var batch desk.Batch
-	if refused := readJSON(w, r, maxPeerBytes, &batch); refused != nil {
+	body, refused := readBody(w, r, maxPeerBytes)
+	if refused != nil {
 		return nil, refused
+	}
+	batch, err := desk.ParseBatch(body)
+	if err != nil {
+		return nil, malformed(err)
 	}
 	s.lobby.with(func(d *desk.Desk, now time.Duration) {
 		for _, w := range d.Merge(now, batch).Wake {
 			s.lobby.wake(place{w.Call, w.Party})
 		}
 	})
-	return struct{}{}, nil
+	w.WriteHeader(http.StatusNoContent)
+	return nil, nil
 }

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +37,7 @@ func coordinatorCommand() *cobra.Command {
 			if err := f.complete(); err != nil {
 				return err
 			}
-			go cli.PaceCollector(cmd.Context(), 128<<20)
+			go cli.PaceCollector(cmd.Context(), 1<<30)
 			return coordinator.Run(cmd.Context(), f.Config)
 		},
 	}
@@ -55,6 +56,9 @@ func coordinatorCommand() *cobra.Command {
 	// times, and none was missing; the gain over polling was not measured. See journal/doors.md.
 	flags.StringVar(&f.Webhook, "webhook", "", "the `URL` to tell of joins, leaves and stored reports; the same at every coordinator")
 	flags.IntVar(&f.MaxConnections, "max-connections", coordinator.DefaultMaxConnections, "how many to keep open, at about 70 kB each")
+	// With three hours or less, a backend can end 1,000 calls a second for ever; with the default, 6. It is off because it refuses tokens that
+	// were made days ahead. Give it if the backend ends every call, and there are more than that. See journal/removals-for-ever.md.
+	flags.DurationVar(&f.TokenLife, "token-life", 0, "how long after it was made a token can join, and so how long removals are kept; the same at every coordinator (default: 30 days)")
 	cli.KeysFlag(flags, &f.keys)
 	flags.StringVar(&f.Store.Dir, "data", "", "the `folder` for reports (required)")
 	// Only this or a restore forms a cluster. It is off so that one which has lost every disk waits for its restore, and does not start afresh. Give it for
@@ -89,6 +93,9 @@ func (f *coordinatorFlags) complete() (err error) {
 	}
 	if f.MaxConnections < 1 {
 		return errors.New("--max-connections must be positive")
+	}
+	if f.TokenLife != 0 && (f.TokenLife < time.Minute || f.TokenLife > coordinator.MaxTokenLife) {
+		return errors.New("--token-life must be from 1m to 720h")
 	}
 	if u, err := url.Parse(f.Webhook); f.Webhook != "" && (err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http") {
 		return errors.New("--webhook must be an https or http URL")

@@ -41,6 +41,9 @@ func (d *Desk) seats(call string) (seats []uint32) {
 				visits = append(visits, uint32(r.At))
 			}
 		}
+		if last := d.roster.LastEnding(call); last != 0 {
+			visits = append(visits, last)
+		}
 		slices.Sort(visits)
 		visits = slices.Compact(visits)
 	}

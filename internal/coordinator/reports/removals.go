@@ -36,7 +36,10 @@ type RemovalReader struct {
 // Removals returns a reader that has read none.
 func (s *Store) Removals() *RemovalReader { return &RemovalReader{store: s} }
 
-// Read returns the removals that are new since the last Read. If complete, all that were acknowledged
+// removalsAtOnce bounds the memory of one Read, since the disk may have millions.
+const removalsAtOnce = 50_000
+
+// Read returns some of the removals that are new since the last Read. If complete, all that were acknowledged
 // before the node started have now been returned, whatever had become of its disk.
 func (r *RemovalReader) Read() (found []meet.Removal, complete bool) {
 	s := r.store
@@ -53,7 +56,7 @@ func (r *RemovalReader) Read() (found []meet.Removal, complete bool) {
 			found = append(found, removal)
 		}
 	}
-	return found, complete
+	return found, complete && len(bodies) < removalsAtOnce
 }
 
 func (r *RemovalReader) read() (bodies [][]byte, _ error) {
@@ -69,7 +72,7 @@ func (r *RemovalReader) read() (bodies [][]byte, _ error) {
 		}
 	}
 	r.began = true
-	for s := d.archive.State(); max(r.after, s.Lapsed) < s.Removals; s = d.archive.State() {
+	for s := d.archive.State(); max(r.after, s.Lapsed) < s.Removals && len(bodies) < removalsAtOnce; s = d.archive.State() {
 		page, err := d.archive.Removals(r.after)
 		if err != nil {
 			return nil, err

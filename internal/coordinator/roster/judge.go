@@ -240,7 +240,9 @@ func (j *Judge) suspect(now time.Duration) {
 	if now >= j.looked+lookEvery && len(j.suspects) == 0 {
 		j.looked = now
 		for name, c := range j.state.Calls() {
-			if c.Find(func(m *Member) bool { return j.crashed(now, name, m) }) != nil {
+			// Sweeps are never quicker than SweepEvery, so they rule out nearly all with no search.
+			unheard := func(m *Member) bool { return j.state.Sweeps >= uint64(c.Heard[m.Slot])+doubtSweeps }
+			if c.Find(func(m *Member) bool { return unheard(m) && j.crashed(now, name, m) }) != nil {
 				j.suspects = append(j.suspects, name)
 			}
 		}

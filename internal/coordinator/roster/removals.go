@@ -23,10 +23,16 @@ type removals struct {
 	byCall map[string][]Removal
 	// suspect counts those that are dated up to the last revocation of a key.
 	suspect int
+	folded  folded
+	// forgotten is the latest At of those that were dropped before meet.RemovalLife.
+	forgotten int64
 }
 
 // Covers reports whether the roster has a removal, or a later one of the same party.
 func (s *State) Covers(r meet.Removal) bool {
+	if _, ended := s.removals.folded.latest(r.Call, r.At); ended && r.Party == "" {
+		return true
+	}
 	return slices.ContainsFunc(s.removals.byCall[r.Call], func(o Removal) bool { return o.Party == r.Party && o.At >= r.At })
 }
 
@@ -45,6 +51,10 @@ func (s *State) remove(r meet.Removal) {
 	}
 	putOut := s.expel(r.Call)
 	s.changes = append(s.changes, Change{Call: r.Call, Removal: true, PutOut: putOut})
+	if s.Unseeded && s.removals.last%foldAfter == 0 { // the store gives a new history millions between two sweeps
+		s.tidyRemovals(min(seconds(s.date), r.At))
+		s.countSuspect()
+	}
 }
 
 func (k *removals) add(n Removal) {
@@ -66,27 +76,73 @@ func (s *State) expel(call string) (some bool) {
 	return some
 }
 
-// forget drops those that have expired by a date, in seconds.
-func (k *removals) forget(date int64) {
-	expired := func(r Removal) bool { return r.Until < date }
-	if !slices.ContainsFunc(k.all, expired) {
+// concerns reports whether a stay from before a removal may have yet to be told of it.
+func (s *State) concerns(r Removal) bool {
+	earlier := func(m *Member) bool { return m.Version < r.Version }
+	return s.calls[r.Call].Find(earlier) != nil || slices.ContainsFunc(s.absent[r.Call], func(a Absent) bool { return earlier(&a.Member) })
+}
+
+// tidyRemovals drops those that have expired by a date, in seconds, and folds endings if there are many.
+func (s *State) tidyRemovals(date int64) {
+	k := &s.removals
+	for len(k.folded) > 0 {
+		i := slices.IndexFunc(k.folded, func(r run) bool { return r.Until < date })
+		if i < 0 {
+			break
+		}
+		k.forget(k.folded[i].Latest, k.folded[i].Until)
+		k.folded = slices.Concat(k.folded[:i], k.folded[i+1:])
+	}
+	var folding []Removal
+	gone, folds := make([]bool, len(k.all)), len(k.all) > foldAfter && k.folded.len() < mostFolded
+	for i, r := range k.all {
+		expired, old := r.Until < date, folds && r.Party == "" && r.At < date-foldAge
+		if gone[i] = (expired || old) && !s.concerns(r); !gone[i] {
+			continue
+		} else if expired {
+			k.forget(r.At, r.Until)
+		} else {
+			folding = append(folding, r)
+		}
+		if own := k.byCall[r.Call]; len(own) == 1 {
+			delete(k.byCall, r.Call)
+		} else {
+			k.byCall[r.Call] = slices.DeleteFunc(slices.Clone(own), func(o Removal) bool { return o.Seq == r.Seq })
+		}
+	}
+	if !slices.Contains(gone, true) {
 		return
 	}
-	k.all = slices.DeleteFunc(slices.Clone(k.all), func(n Removal) bool {
-		if !expired(n) {
-			return false
+	kept := make([]Removal, 0, len(k.all))
+	for i, r := range k.all {
+		if !gone[i] {
+			kept = append(kept, r)
 		}
-		if k.byCall[n.Call] = slices.DeleteFunc(slices.Clone(k.byCall[n.Call]), expired); len(k.byCall[n.Call]) == 0 {
-			delete(k.byCall, n.Call)
-		}
-		return true
-	})
+	}
+	k.all, k.folded = kept, k.folded.with(date, folding)
+}
+
+// forget notes that a removal has been dropped.
+func (k *removals) forget(at, until int64) {
+	if until < at+seconds(meet.RemovalLife) {
+		k.forgotten = max(k.forgotten, at)
+	}
+}
+
+// Forgets reports whether a token may have been void by a removal that was kept only for a short life of tokens.
+// That keeps it out if the life is made longer. A removal that is dated in the future was dropped by clocks that have since been put right.
+func (s *State) Forgets(now, issued time.Duration) bool {
+	last := s.removals.forgotten
+	return last != 0 && seconds(issued) <= last && last < seconds(now)
 }
 
 // Void returns why a token is, if it is: Removed, CallEnded or Revoked.
 func (s *State) Void(call string, b meet.Badge) (why Reason) {
 	if _, revoked := s.keys.Revoked[b.Signer]; revoked {
 		return Revoked
+	}
+	if _, ended := s.removals.folded.latest(call, b.Issued); ended {
+		why = CallEnded
 	}
 	for _, r := range s.removals.byCall[call] {
 		if r.Voids(b.Party, b.Issued) && r.Party != "" {
@@ -123,7 +179,7 @@ func (s *State) DoubtsBefore() int64 {
 	return seconds(max(s.Founded, s.Missing.Until)) + 1
 }
 
-// Removals returns a call's, which must not be changed.
+// Removals returns a call's, which must not be changed. It leaves out the endings that have been folded.
 func (s *State) Removals(call string) []Removal { return s.removals.byCall[call] }
 
 // LastEnding is when an operator last ended a call, in seconds, or 0.
@@ -133,10 +189,11 @@ func (s *State) LastEnding(call string) (at uint32) {
 			at = max(at, uint32(r.At))
 		}
 	}
-	return at
+	earlier, _ := s.removals.folded.latest(call, int64(at))
+	return max(at, uint32(earlier))
 }
 
-// HasRemovals reports whether n are kept that are dated after the last revocation of a key. Earlier ones may be its thief's doing.
+// HasRemovals reports whether n are kept whole that are dated after the last revocation of a key. Earlier ones may be its thief's doing.
 func (s *State) HasRemovals(n int) bool { return len(s.removals.all)-s.removals.suspect >= n }
 
 // countSuspect is for when the keys have changed, or removals have been dropped.

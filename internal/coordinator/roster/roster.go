@@ -280,7 +280,7 @@ func (s *State) sweep(sweep Sweep) {
 	s.Sweeps++
 	s.ended.age(s.Sweeps)
 	s.sweepAbsent()
-	s.removals.forget(seconds(sweep.Earliest))
+	s.tidyRemovals(seconds(sweep.Earliest))
 	s.keys = s.keys.without(seconds(sweep.Earliest - meet.RemovalLife))
 	s.countSuspect()
 	maps.DeleteFunc(s.calls, func(_ string, c Call) bool {

@@ -26,6 +26,7 @@ type head struct {
 	Cursors      cursors
 	LastRemoval  uint64
 	EndedLengths []int
+	Forgotten    int64
 }
 
 type chunk struct {
@@ -36,6 +37,7 @@ type chunk struct {
 	// Ended has keys and values in turn, of the generation with that index.
 	Ended      []uint64
 	Generation int
+	Folded     folded
 	Last       bool
 }
 
@@ -53,9 +55,9 @@ type storedCall struct {
 
 // Snapshot returns a function that writes the state as it is now. That may run while later entries are applied.
 func (s *State) Snapshot() (write func(io.Writer) error) {
-	h := head{History: s.history, Date: s.date, Keys: s.keys, Cursors: s.outbox.cursors, LastRemoval: s.removals.last}
+	h := head{History: s.history, Date: s.date, Keys: s.keys, Cursors: s.outbox.cursors, LastRemoval: s.removals.last, Forgotten: s.removals.forgotten}
 	h.Cursors.Spilled = maps.Clone(h.Cursors.Spilled)
-	absent := maps.Clone(s.absent)
+	absent, runs := maps.Clone(s.absent), s.removals.folded
 	calls, removals, events, ended := maps.Clone(s.calls), s.removals.all, s.outbox.events, slices.Clone(s.ended)
 	for i, generation := range ended {
 		if h.EndedLengths = append(h.EndedLengths, len(generation)); i == 0 {
@@ -87,6 +89,9 @@ func (s *State) Snapshot() (write func(io.Writer) error) {
 		}
 		for some := range slices.Chunk(removals, chunkSize) {
 			put(chunk{Removals: some})
+		}
+		for one := range slices.Chunk(runs, 1) {
+			put(chunk{Folded: one})
 		}
 		for some := range slices.Chunk(events, chunkSize) {
 			put(chunk{Events: some})
@@ -123,7 +128,7 @@ func Restore(r io.Reader) (*State, error) {
 		return nil, fmt.Errorf("the roster's snapshot: %w", err)
 	}
 	s.history, s.keys, s.outbox.cursors, s.removals.last = h.History, h.Keys, h.Cursors, h.LastRemoval
-	s.date = h.Date
+	s.date, s.removals.forgotten = h.Date, h.Forgotten
 	for _, n := range h.EndedLengths {
 		s.ended = append(s.ended, make(map[uint64]uint32, min(n, mostInGeneration)))
 	}
@@ -151,6 +156,7 @@ func (s *State) absorb(c chunk) {
 	for _, n := range c.Removals {
 		s.removals.add(n)
 	}
+	s.removals.folded = append(s.removals.folded, c.Folded...)
 	s.outbox.events = append(s.outbox.events, c.Events...)
 	for i := 0; i+1 < len(c.Ended); i += 2 {
 		s.ended[c.Generation][c.Ended[i]] = uint32(c.Ended[i+1])

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// newAtOnce requests carry 3,800 events of one type a second to a receiver that takes 50 ms. Retries have their own, and so hold up nothing new.
-	newAtOnce, retriesAtOnce = 192, 64
+	// newAtOnce requests carry 6,400 events of one type a second to a receiver that takes 50 ms. Retries have their own, and so hold up nothing new.
+	newAtOnce, retriesAtOnce = 320, 64
 	// What was not taken waits from firstRetry, doubling, up to lastRetry.
 	firstRetry, lastRetry = time.Second, time.Minute
 	// refusedPause keeps a retry's place after it fails, so that a dead receiver gets 256 of them a second, however many wait.

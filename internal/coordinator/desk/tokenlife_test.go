@@ -1,0 +1,38 @@
+package desk_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
+)
+
+func TestARemovalThatIsKeptForAShortLifeOfTokensStillLetsNobodyBack(t *testing.T) {
+	const life, later = 61 * time.Minute, noon + 2*time.Hour
+	c := newCluster(t, 0)
+	talker, removed, unused := c.dial("a", "a's"), c.dial("b", "b's"), c.dial("b", "another")
+	talker.enter()
+	removed.enter()
+	all := c.nodes[0].desk.Roster()
+	all.Apply(noon, roster.Entry{Remove: []meet.Removal{{Call: "c1", Party: "b", At: 12 * 3600, Until: 13.5 * 3600}}})
+	all.Apply(noon, roster.Entry{Leave: &roster.Leave{Call: "c1", Stay: roster.Stay{Holder: talker.holder(), Number: talker.Stay}, Why: roster.HungUp}})
+	talker = c.dial("c", "c's")
+	talker.Call = "c2"
+	talker.enter()
+	if all.Apply(later, roster.Entry{Sweep: &roster.Sweep{Number: all.Sweeps, Earliest: later}}); len(all.Removals("c1")) > 0 {
+		t.Fatal("the removal is still kept")
+	}
+	for _, life := range []time.Duration{life, 0} { // which is then made longer
+		d := newDesk(desk.Config{Roster: all, TokenLife: life}, later)
+		for g, want := range map[*guest]error{talker: nil, removed: desk.ErrExpired, unused: desk.ErrExpired} {
+			if life == 0 {
+				g.Expires = noon + day
+			}
+			if _, err := d.Hello(later, g.Caller, g.Hello); err != want {
+				t.Errorf("with a life of %v, %s's device gets %v", life, g.Device, err)
+			}
+		}
+	}
+}
