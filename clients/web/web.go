@@ -25,12 +25,15 @@ import (
 	"time"
 
 	"github.com/andybalholm/brotli"
+
+	"github.com/harborline/harborline/clients/web/strip"
 )
 
 //go:embed src page index.html example.html
 var sources embed.FS
 
-const module = "src/worker/endpoint.wasm"
+// Module is the endpoint's path in a Site.
+const Module = "src/worker/endpoint.wasm"
 
 // A Site is files by their paths. Any static web server can serve it.
 type Site map[string][]byte
@@ -48,7 +51,7 @@ func Build(ctx context.Context) (Site, error) {
 		}
 		return err
 	})
-	site[module] = wasm
+	site[Module] = wasm
 	return site, err
 }
 
@@ -75,7 +78,14 @@ func compile(ctx context.Context) ([]byte, error) {
 	if said, err := cmd.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("the browser's endpoint is compiled from source, which needs Go and a clone of Harborline: %w\n%s", err, said)
 	}
-	return os.ReadFile(out)
+	wasm, err := os.ReadFile(out)
+	if err == nil {
+		wasm, err = strip.Module(wasm)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return strip.Pack(wasm)
 }
 
 // Compress adds each file's .br and .gz, for servers that can use them. It takes many seconds.
