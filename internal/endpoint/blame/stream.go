@@ -30,6 +30,7 @@ type Stream struct {
 		at      time.Duration
 		counter uint32
 		sent    uint16
+		lost    int // by its downlink, in all
 	}
 	left use
 	// newest is the highest counter, and sound the microphone's newest frame.
@@ -92,10 +93,10 @@ func (s *Stream) Take(now time.Duration, p Packet) {
 		s.up.take(&s.signs, theirUplink, now-down-up, now, 1+max(missing, 0), harmOf(up)+lossHarm*float64(missing))
 	}
 	if carries && p.Counter > s.last.counter {
-		if s.endSilence(now, p, lost); p.By.Relay != s.last.by.Relay {
+		if s.endSilence(now, p, counted.lost-s.last.lost); p.By.Relay != s.last.by.Relay {
 			s.left = use{s.last.by, s.last.at, now}
 		}
-		s.last.by, s.last.at, s.last.counter, s.last.sent = p.By, now, p.Counter, p.Sent
+		s.last.by, s.last.at, s.last.counter, s.last.sent, s.last.lost = p.By, now, p.Counter, p.Sent, counted.lost
 	}
 }
 
@@ -127,7 +128,7 @@ func (s *Stream) endSilence(now time.Duration, p Packet, lost int) {
 	}
 	where := theirUplink
 	switch was := s.last.by; {
-	case (p.By != was || lost > 0) && s.Receiver.deaf(s.last.at, now), p.By.Near != was.Near:
+	case p.By != was && s.Receiver.deaf(s.last.at, now), p.By.Near != was.Near:
 		where = ourDownlink
 	case p.By.Far != was.Far:
 	case time.Duration(sent)*silence < gap:
