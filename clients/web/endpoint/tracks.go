@@ -33,17 +33,17 @@ func writerOf(id uint32) writer {
 	return tracks[id]
 }
 
-// source is what the host knows a frame's sender by: "nurse" for her camera and microphone, and "nurse/screen" for a track.
+// source is what the host knows a frame's sender by: "nurse" for her camera and microphone, and "nurse screen" for a track. No name has a space.
 func source(f frame.Played) string {
 	if f.TrackName == "" {
 		return f.From
 	}
-	return f.From + "/" + f.TrackName
+	return f.From + " " + f.TrackName
 }
 
 // inputSource reads one from the input.
 func inputSource() (from, track string) {
-	from, track, _ = strings.Cut(string(input), "/")
+	from, track, _ = strings.Cut(string(input), " ")
 	return from, track
 }
 

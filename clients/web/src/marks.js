@@ -34,7 +34,7 @@ export class Marks {
 
   /** @type {(from: string) => Promise<Still | null>} */
   async freeze(from) {
-    const [party, track = 'camera'] = from.split('/'), found = await this.#find({party, track});
+    const [party, track = 'camera'] = from.split(' '), found = await this.#find({party, track});
     return found ? {party, track, ...found, exact: true} : null;
   }
 

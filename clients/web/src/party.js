@@ -1,7 +1,7 @@
 // Someone else in the call, and their tracks. ../index.d.ts documents this.
 
 /**
- * What a Call lends. It knows a track as "party/track".
+ * What a Call lends. It knows a track as "party track".
  * @typedef {object} Host
  * @property {(what: string, fields: object, transfer?: Transferable[]) => void} tell Its Worker.
  * @property {import('./sound.js').Sound['voice']} voice
@@ -66,7 +66,7 @@ class Track extends Source {
    * @param {{name: string, content: string}} published
    */
   constructor(host, party, {name, content}) {
-    super(host, `${party.name}/${name}`, [['speech', 'music'].includes(content) ? 'audio' : 'video']);
+    super(host, `${party.name} ${name}`, [['speech', 'music'].includes(content) ? 'audio' : 'video']);
     this.name = name;
     this.content = content;
     this.#party = party;
@@ -106,7 +106,7 @@ export class Party extends Source {
     const {kbps = 0} = Object(want);
     if (!['camera', 'microphone', ...this.tracks.keys()].includes(name)) throw new RangeError(`${this.name} has no track ${name}`);
     if (!(kbps >= 0)) throw new RangeError('kbps must be a number that is not negative');
-    this.#host.tell('want', {from: `${this.name}/${name}`, on: !!want, kbps: Math.min(Math.ceil(kbps), MOST_KBPS)});
+    this.#host.tell('want', {from: `${this.name} ${name}`, on: !!want, kbps: Math.min(Math.ceil(kbps), MOST_KBPS)});
   }
 
   /** @param {{name: string, content: string, closed: boolean}} change */

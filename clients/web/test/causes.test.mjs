@@ -2,16 +2,10 @@
 import assert from 'node:assert/strict';
 import {after, test} from 'node:test';
 import {platform} from '../src/worker/platform.js';
-import {enter, eventually, inWorker, open, press, says, shoot, start} from './harness.mjs';
+import {enter, eventually, inWorker, open, plays, press, says, shoot, start} from './harness.mjs';
 
 const cluster = await start();
 after(() => cluster.stop());
-
-/** Waits for so many more frames of sound to be played or lost. A busy machine may lose them all. */
-async function rulesOn(page, frames) {
-  const count = () => page.evaluate(() => records.filter(({ev, kind}) => kind == 'audio' && ['play', 'lost'].includes(ev)).length), before = await count();
-  await eventually('sound', async () => await count() >= before + frames);
-}
 
 test('a report names the browser and its system, and the network only if that is told', () => {
   const android = 'Mozilla/5.0 (Linux; Android 10; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Mobile Safari/537.36';
@@ -31,11 +25,11 @@ test('a Worker that is held up is blamed, and support finds that by the person\'
   await press(fleet, 'Filter');
   await says(fleet.locator('#calls'), anna);
 
-  await rulesOn(tech, 200);
+  await Promise.all([tech, clinic].map(page => plays(page, 'audio', 200)));
   await inWorker(tech, () => {
     for (const until = performance.now() + 2000; performance.now() < until;);
   });
-  await rulesOn(tech, 200);
+  await Promise.all([tech, clinic].map(page => plays(page, 'audio', 200)));
   await Promise.all([tech, clinic].map(page => page.evaluate(() => call.hangup())));
   await eventually('both reports', () => JSON.parse(cluster.reports('get', 'held')).reports.length == 2);
   assert.ok(JSON.parse(cluster.reports('export', '--party', anna)).troubles.some(({cause}) => cause == 'processor'));

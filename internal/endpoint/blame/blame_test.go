@@ -77,6 +77,22 @@ func TestFramesThatCameInTimeAndWereDroppedAreTheProcessors(t *testing.T) {
 	want(t, s, 0, map[int64]report.Cause{162: report.Unknown, 169: report.Processor})
 }
 
+func TestPacketsThatWaitedForTheReceiverAreNotItsDownlinks(t *testing.T) {
+	s := &Stream{Receiver: new(Party)}
+	for n := uint32(1); n < 500; n++ {
+		sent := time.Duration(n) * tick
+		now := sent
+		if 250 < n && n < 350 {
+			now = 350 * tick
+		}
+		s.Take(now, Packet{Media: &body.Media{Sent: uint16(sent.Milliseconds()), Tail: body.Source}, By: route.Path{Relay: "a"}, Counter: n, Stamp: wire.Stamp{Clock: wire.StampClock(sent), Count: uint16(n)}})
+		s.Receiver.Ran(now, now+tick, true)
+	}
+	if w := s.weigh(0, 500*tick); w[ourDownlink] > slight || w[weStalled] < 1.9 {
+		t.Errorf("got %v", w)
+	}
+}
+
 func TestASleepOfYearsIsJudgedAtOnce(t *testing.T) {
 	const years = 100_000_000
 	s := &Stream{Receiver: new(Party)}

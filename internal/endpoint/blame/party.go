@@ -15,6 +15,8 @@ type Party struct {
 	signs signs
 	// next is when it has asked to be polled.
 	next time.Duration
+	// It was last held up from heldFrom to heldTo.
+	heldFrom, heldTo time.Duration
 
 	downlinks recent[route.Path, downlink]
 	probes    recent[[2]string, probed]
@@ -61,15 +63,30 @@ func (p *Party) count(by route.Path, stamp uint16) downlink {
 
 // Ran says that the party has been polled, when it asks to be next, and whether it has any network.
 func (p *Party) Ran(now, next time.Duration, online bool) {
-	const usual = 30 * time.Millisecond // a busy page's timers are 20 ms late, and a frame's time is 33
-	if p.next != 0 && now-p.next > usual {
-		p.signs.add(weStalled, p.next, now, 1)
-	}
+	p.wake(now)
 	if !online {
 		p.signs.add(offline, now, next, 1)
 	}
 	p.next = next
 	p.noteTroubles(now - time.Second) // by when its signs are in
+}
+
+// wake notes whether the party has been held up until now.
+func (p *Party) wake(now time.Duration) {
+	const usual = 30 * time.Millisecond // a busy page's timers are 20 ms late, and a frame's time is 33
+	if p.next != 0 && now-p.next > usual {
+		p.signs.add(weStalled, p.next, now, 1)
+		if p.next-p.heldTo > usual {
+			p.heldFrom = p.next
+		}
+		p.heldTo = now
+	}
+}
+
+// outside returns how much of a packet's delay it cannot have spent waiting for this party to run.
+func (p *Party) outside(now, delay time.Duration) time.Duration {
+	p.wake(now)
+	return delay - max(p.heldTo-max(p.heldFrom, now-delay), 0)
 }
 
 // Slept says that the clock leapt from one time to another.
@@ -87,7 +104,7 @@ func (p *Party) Probed(t route.RoundTrip) {
 	if out > prompt {
 		p.signs.add(slowOut, t.Sent-around, t.Sent+out+around, 1)
 	}
-	if back > prompt {
+	if p.outside(t.Returned, back) > prompt {
 		p.signs.add(slowBack, t.Returned-back-around, t.Returned+around, 1)
 	} else if known {
 		p.signs.add(promptBack, t.Returned-around, t.Returned+around, 1)

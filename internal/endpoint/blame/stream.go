@@ -74,7 +74,7 @@ func (s *Stream) Take(now time.Duration, p Packet) {
 	expected := (k.sent + now - k.at).Milliseconds()
 	k.at, k.sent, k.downlink = now, time.Duration(expected+int64(int16(p.Sent-uint16(expected))))*time.Millisecond, counted
 	stamped := time.Duration(p.Stamp.Clock) * wire.StampTick
-	up, down := k.up.over(now, stamped-k.sent, stampSpan), k.down.over(now, now-stamped, stampSpan)
+	up, down := k.up.over(now, stamped-k.sent, stampSpan), s.Receiver.outside(now, k.down.over(now, now-stamped, stampSpan))
 
 	carries := p.Tail != body.Padding || len(p.Audio) > 0
 	if moved := carries && p.By != s.last.by; moved || lost != 0 || p.TLS { // a relay drops what a connection has no room for

@@ -52,11 +52,11 @@ export class Record {
 
   /** @param {import('./frame.js').Frame} frame */
   played({from, kind, number: frame, layer, data, path, played, at}) {
-    this.write(at, played ? 'play' : 'decode', {from, kind, frame, layer, bytes: data.length, sum: sum(data), path});
+    this.write(at, played ? 'play' : 'decode', {from: from.replace(' ', '/'), kind, frame, layer, bytes: data.length, sum: sum(data), path});
   }
 
   /** A picture that was handed over has been decoded, lined up with its sound, and drawn. */
   painted(at, {from, number: frame}, {width, height}) {
-    this.write(at, 'paint', {from, frame, width, height});
+    this.write(at, 'paint', {from: from.replace(' ', '/'), frame, width, height});
   }
 }

@@ -137,6 +137,6 @@ export class Pictures {
   /** @param {{party: string, track: string, frame: number}} name */
   async find({party, track, frame}) {
     if (party == this.#party) return this.#histories.get(track)?.find(frame);
-    return this.#players.get(track == 'camera' ? party : `${party}/${track}`)?.video.freeze();
+    return this.#players.get(track == 'camera' ? party : `${party} ${track}`)?.video.freeze();
   }
 }
