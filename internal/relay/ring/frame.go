@@ -49,40 +49,48 @@ func (h Hop) Headers() Headers {
 	start := len(b)
 	b, _ = h.From.Addr().AppendBinary(b)
 	b, _ = h.To.Addr().AppendBinary(b)
-	p.size, p.addresses = uint16(len(b)+udpSize), sum(0, b[start:])
+	p.size, p.addresses = uint16(len(b)+udpSize), sum(b[start:])
 	be.AppendUint16(be.AppendUint16(b, h.From.Port()), h.To.Port())
 	return p
 }
 
-// put writes them at the start of a frame that ends with its datagram.
+// put writes them at the start of a frame that ends with its datagram. It leaves the UDP checksum for finish, as Linux does for a card.
 func (p *Headers) put(frame []byte) {
 	copy(frame, p.bytes[:p.size])
 	ip, udp := frame[ethernetSize:], frame[p.size-udpSize:]
 	be.PutUint16(udp[4:], uint16(len(udp)))
-	be.PutUint16(udp[6:], cmp.Or(^sum(uint32(p.addresses)+protocolUDP+uint32(len(udp)), udp), 0xffff)) // 0 would mean that there is none
+	be.PutUint16(udp[6:], fold(uint64(p.addresses)+protocolUDP+uint64(len(udp))))
 	if len(ip)-len(udp) == ipv6Size {
 		be.PutUint16(ip[4:], uint16(len(udp)))
 		return
 	}
 	be.PutUint16(ip[2:], uint16(len(ip)))
-	be.PutUint16(ip[10:], ^sum(uint32(p.addresses)+0x4500+dontFragment+ttl<<8+protocolUDP+uint32(len(ip)), nil))
+	be.PutUint16(ip[10:], ^fold(uint64(p.addresses)+0x4500+dontFragment+ttl<<8+protocolUDP+uint64(len(ip))))
 }
 
-// sum adds bytes to a ones' complement sum (RFC 1071).
-func sum(start uint32, b []byte) uint16 {
+func finish(udp []byte) {
+	be.PutUint16(udp[6:], cmp.Or(^sum(udp), 0xffff)) // 0 would mean that there is none
+}
+
+// sum is the ones' complement sum (RFC 1071).
+func sum(b []byte) uint16 {
 	le := binary.LittleEndian // the order of bytes only swaps those of the result
 	total, b := sumWide(b)
-	for total += uint64(bits.ReverseBytes32(start)); len(b) >= 4; b = b[4:] {
+	for ; len(b) >= 4; b = b[4:] {
 		total += uint64(le.Uint32(b))
 	}
 	for i, c := range b {
 		total += uint64(c) << (i % 2 * 8)
 	}
+	return bits.ReverseBytes16(fold(total))
+}
+
+func fold(total uint64) uint16 {
 	total = total>>32 + total&0xffffffff
 	for range 3 {
 		total = total>>16 + total&0xffff
 	}
-	return bits.ReverseBytes16(uint16(total))
+	return uint16(total)
 }
 
 // sumPlain adds up 32-bit words, 32 bytes at a time, and returns what is left.

@@ -30,6 +30,7 @@ func FuzzFramesAreReadAsTheyWereWritten(f *testing.F) {
 		frame := append(make([]byte, h.size), datagram...)
 		h.put(frame)
 		ip, udp := frame[ethernetSize:], frame[h.size-udpSize:]
+		finish(udp)
 		if source, port, got := parse(ip); source != hop.From || port != 50000 || !bytes.Equal(got, datagram) {
 			t.Errorf("it came from %v to port %d, as % x", source, port, got)
 		}
@@ -47,7 +48,7 @@ func TestEveryLengthHasTheRightSum(t *testing.T) {
 	rand.NewChaCha8([32]byte{}).Read(b)
 	for n := range b {
 		plain, rest := sumPlain(b[:n])
-		if want := onesSum(b[:n]); uint32(sum(0, b[:n]))%0xffff != want || (uint32(plain<<8%0xffff)+onesSum(rest))%0xffff != want {
+		if want := onesSum(b[:n]); uint32(sum(b[:n]))%0xffff != want || (uint32(plain<<8%0xffff)+onesSum(rest))%0xffff != want {
 			t.Fatalf("the sum of %d bytes is wrong", n)
 		}
 	}

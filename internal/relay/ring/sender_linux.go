@@ -38,6 +38,7 @@ type Sender struct {
 type waiting struct {
 	unix.XDPDesc
 	since time.Duration
+	udp   uint16 // where its header starts
 }
 
 // A circle is a ring that the socket shares with the kernel. at is our own end of it.
@@ -140,7 +141,7 @@ func (s *Sender) Add(now time.Duration, h *Headers, size int) {
 	}
 	frame := s.chunks[at:][:int(h.size)+size]
 	h.put(frame)
-	s.waiting[s.end%depth] = waiting{unix.XDPDesc{Addr: at, Len: uint32(len(frame))}, now}
+	s.waiting[s.end%depth] = waiting{unix.XDPDesc{Addr: at, Len: uint32(len(frame))}, now, h.size - udpSize}
 	s.end++
 }
 
@@ -151,7 +152,9 @@ func (s *Sender) Flush(oldest func() time.Duration) (dropped int, behind bool) {
 			s.free, dropped = append(s.free, s.waiting[s.first%depth].Addr), dropped+1
 		}
 		for ; s.first != s.end && s.out.at-taken < atOnce; s.first, s.out.at = s.first+1, s.out.at+1 {
-			s.out.slots[s.out.at%depth] = s.waiting[s.first%depth].XDPDesc
+			next := &s.waiting[s.first%depth]
+			finish(s.chunks[next.Addr:][next.udp:next.Len]) // in Add, this would wait for the cipher's last stores
+			s.out.slots[s.out.at%depth] = next.XDPDesc
 		}
 		s.out.producer.Store(s.out.at)
 		unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), 0, 0, unix.MSG_DONTWAIT, 0, 0)
