@@ -61,9 +61,9 @@ func relayCommand(adapt RelayHook) *cobra.Command {
 	// holds.
 	flags.Float64Var(&r.Limit.Packets, "capacity-pps", 0, "admit no call past this many `packets` sent a second")
 	flags.Float64Var(&f.mbps, "capacity-mbps", 0, "admit no call past this many `Mbit/s` sent")
-	// This lets pages use the relay. It is off because they need another port, and cost far more than the kernel's path: 120 take 61% of a core
+	// This lets pages use the relay. It is off because they need another port, and cost up to twice what native parties do
 	// (docs/results.md). Give it wherever people call from browsers. See journal/browser.md.
-	flags.IntVar(&r.Web.Seats, "browsers", 0, "the most `parties` in browsers, whose packets never take the kernel's path")
+	flags.IntVar(&r.Web.Seats, "browsers", 0, "the most `parties` in browsers, which cost more than others")
 	flags.Uint16Var(&r.Web.Port, "web-port", 7501, "the `port` for browsers, UDP and TCP, at --listen's address")
 	flags.StringVar(&r.Web.Host, "web-host", "", "the `name` on the public certificate")
 	publicFlags(flags, &f.Public)
@@ -135,10 +135,9 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 	if err := f.resolve(cmd); err != nil {
 		return err
 	}
-	// Workers wait in system calls. With none to spare, Go would keep handing their
-	// places from thread to thread, and timers and TLS lanes would wait for that.
+	// Each core may have a worker for either port, and a busy one keeps its place in Go's scheduler. The third is for handshakes and TLS lanes.
 	f.Cores = runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(f.Cores + 2)
+	runtime.GOMAXPROCS(3 * f.Cores)
 	s, err := server.Listen(f.Config)
 	if err != nil {
 		return err
