@@ -3,8 +3,10 @@ package cluster
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"net/url"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -37,7 +39,13 @@ func coordinatorCommand() *cobra.Command {
 			if err := f.complete(); err != nil {
 				return err
 			}
-			go cli.PaceCollector(cmd.Context(), 1<<30)
+			// With GOMEMLIMIT the heap may grow to four times what is live, which saves a tenth of the CPU. It is off because only the operator
+			// knows what memory there is to spare. Set it above 100,000 calls. See journal/coordinators-at-scale.md.
+			if debug.SetMemoryLimit(-1) < math.MaxInt64 && os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(300)
+			} else {
+				go cli.PaceCollector(cmd.Context(), 1<<30)
+			}
 			return coordinator.Run(cmd.Context(), f.Config)
 		},
 	}

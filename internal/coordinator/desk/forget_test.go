@@ -3,6 +3,9 @@ package desk_test
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/roster"
 )
 
 func TestTheNotesOfCallsThatAreOverGoBeforeThoseOfOneThatTalks(t *testing.T) {
@@ -19,4 +22,19 @@ func TestTheNotesOfCallsThatAreOverGoBeforeThoseOfOneThatTalks(t *testing.T) {
 		t.Errorf("a newcomer is given %d notes", len(w.Notes))
 	}
 	c.wantTold("a", "joined 0")
+}
+
+func TestAnEndedCallIsSummonedOnlyUntilItsReportsHaveCome(t *testing.T) {
+	c := newCluster(t, 0)
+	c.run(10 * time.Minute) // until then a new roster may lack somebody
+	c.dial("a", "a's").enter()
+	d := c.nodes[1].desk
+	id := d.Roster().Call("c1").Named("a").ReportID("c1")
+	c.remove("", c.now())
+	if c.run(5 * time.Second); len(d.Summoned(c.now())) != 1 {
+		t.Fatal("a party that may talk on is not summoned")
+	}
+	if d.Apply(c.now(), c.now(), roster.Entry{Filed: id}); len(d.Summoned(c.now())) != 0 {
+		t.Error("it is summoned after its report")
+	}
 }

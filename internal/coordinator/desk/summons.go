@@ -27,6 +27,8 @@ const (
 	stayOnAfter = 3 * time.Second
 	// maxSummons bounds what every relay is sent twice a second. Removals are exempt: only a backend makes them.
 	maxSummons = 1024
+	// A list of longList or more serves all the relays that report within listLife.
+	longList, listLife = 256, 50 * time.Millisecond
 )
 
 // A summons is one reason for a call's parties to say Hello. Each kind, known by how long it lasts, has
@@ -54,6 +56,9 @@ type summonses struct {
 	// left are the calls that a stay has lately left, oldest first.
 	left    []departure
 	revoked []revocation
+	// list is what Summoned made at listed.
+	list   []meet.Summons
+	listed time.Duration
 }
 
 type departure struct {
@@ -174,9 +179,12 @@ func (d *Desk) seek(now time.Duration, c *call, m *member) {
 	}
 }
 
-// Summoned lists what the relays should pass on to parties.
+// Summoned lists what the relays should pass on to parties. It must not be changed.
 func (d *Desk) Summoned(now time.Duration) (all []meet.Summons) {
 	k := &d.summonses
+	if len(k.list) >= longList && now < k.listed+listLife {
+		return k.list
+	}
 	for ; len(k.untold) > 0 && k.bounded < maxSummons/2; k.untold = k.untold[1:] {
 		d.summon(now, k.untold[0], uint32(now), rollCallFor)
 	}
@@ -189,7 +197,7 @@ func (d *Desk) Summoned(now time.Duration) (all []meet.Summons) {
 		if s.until < now && key.lasts != removalSummonsFor {
 			k.bounded--
 		}
-		return s.until < now
+		return s.until < now || now > s.from+rollCallFor && d.allFiled(key.call, s)
 	})
 	for _, s := range k.all {
 		all = s.appendTo(all)
@@ -200,7 +208,16 @@ func (d *Desk) Summoned(now time.Duration) (all []meet.Summons) {
 	for _, r := range k.revoked {
 		all = append(all, meet.Summons{Revoked: r.relay})
 	}
-	return all
+	k.list, k.listed = slices.Clip(all), now
+	return k.list
+}
+
+// allFiled reports whether a summons waits only for the parties of a call that was ended, who have all since filed their reports.
+func (d *Desk) allFiled(call string, s *summoned) bool {
+	if len(s.awaited) == 0 || len(s.void) > 0 {
+		return false
+	}
+	return d.roster.Call(call).Empty() && len(d.roster.Absent(call)) == 0 && !d.roster.Doubts(call)
 }
 
 // SummonedByRemoval is the part of Summoned that a call's latest removal has caused.
