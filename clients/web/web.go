@@ -27,6 +27,7 @@ import (
 	"github.com/andybalholm/brotli"
 
 	"github.com/harborline/harborline/clients/web/strip"
+	"github.com/harborline/harborline/internal/sys/release"
 )
 
 //go:embed src page index.html example.html
@@ -69,8 +70,8 @@ func compile(ctx context.Context) ([]byte, error) {
 	}
 	defer os.RemoveAll(out)
 	out = filepath.Join(out, "endpoint.wasm")
-	cmd := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", out,
-		"github.com/harborline/harborline/clients/web/endpoint")
+	cmd := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false", "-o", out,
+		"-ldflags=-s -w -X github.com/harborline/harborline/internal/sys/release.builder="+release.Version(), "github.com/harborline/harborline/clients/web/endpoint")
 	cmd.Env = append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0", "GOFLAGS=")
 	if _, file, _, _ := runtime.Caller(0); filepath.IsAbs(file) {
 		cmd.Dir = filepath.Dir(file)

@@ -51,7 +51,7 @@ func (p *Party) noteTroubles(before time.Duration) {
 		at, edge := p.judged, p.signs.nextEdge(time.Duration(p.judged)*time.Second)
 		p.judged = min(max(int64(edge/time.Second), at+1), end)
 		s := report.Spell{At: int(at), Seconds: int(p.judged - at), Cause: p.trouble(at)}
-		if s.Cause == "" {
+		if s.Cause == "" || s.End() <= 2 { // a camera is slow to start, and nobody scores those seconds
 			continue
 		}
 		if n := len(p.troubles); n == report.MostSpells { // the last may be about to grow

@@ -168,7 +168,7 @@ func TestNothingIsConfirmedWithAPeerWhoseReportIsWrittenAlready(t *testing.T) {
 // Half of the visitors crash, and their accounts stay open in case they come back.
 func TestALongReportIsFiledInPartsThatFitAndLeaveNothingOut(t *testing.T) {
 	const visits = 700
-	name := func(n int) string { return fmt.Sprintf("%s%04d", strings.Repeat("x", report.MaxName-4), n) }
+	name := func(n int) string { return fmt.Sprintf("%s%04d", strings.Repeat("x", report.MaxParty-4), n) }
 	p, now := newParty(name(visits), visits+1), 1000*time.Hour
 	for n := range visits {
 		a := p.Open(now, Who{Party: name(n), Tag: uint32(n)})

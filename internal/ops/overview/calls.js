@@ -16,7 +16,7 @@ const failure = (/** @type {any} */ error) => note(error.message, "bad");
 /** @type {(path: string, query?: Record<string, string>) => Promise<any>} */
 async function ask(path, query = {}) {
   const answer = await get(`${path}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`, 60000);
-  const body = await answer.json().catch(() => ({message: `This port does not serve that (${answer.status}). Reports are read by the coordinator's TLS port.`}));
+  const body = await answer.json().catch(() => ({message: `The coordinator answered ${answer.status}.`}));
   if (!answer.ok) throw new Error(body.message);
   return body;
 }

@@ -19,7 +19,7 @@ func TestWhichPartiesAreAccepted(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	for _, party := range []string{"", "..", "/", "Dr Anna", "José", "a\n", "<b>", `a\b`, "tech~1-0123456789abcdef", strings.Repeat("a", MaxParty+1)} {
+	for _, party := range []string{"", "..", "/", "Dr Anna", "José", "a\n", "<b>", `a\b`, "tech~1-0123456789abcdef", strings.Repeat("a", MaxParty+1), strings.Repeat("&", 43)} {
 		if CheckParty("sub", party) == nil {
 			t.Errorf("%q was accepted", party)
 		}

@@ -3,7 +3,6 @@ package report
 import "slices"
 
 // Resolve returns a copy of a call's reports, in which a sender's Troubles explain the seconds that they spoilt. Its receivers could not see them.
-// A stream may then have more than MostSpells.
 func Resolve(reports []Report) []Report {
 	troubles := map[stay]Spells{}
 	for _, r := range withoutTwins(reports) {
@@ -17,7 +16,9 @@ func Resolve(reports []Report) []Report {
 		for j, s := range r.Streams {
 			var spells Spells
 			for _, spell := range s.Spells {
-				spells = append(spells, spell.explainedBy(troubles[stay{s.From, s.Meeting ^ r.stay().tag}], s.Dialled)...)
+				for _, part := range spell.explainedBy(troubles[stay{s.From, s.Meeting ^ r.stay().tag}], s.Dialled) {
+					spells = spells.With(part)
+				}
 			}
 			reports[i].Streams[j].Spells = spells
 		}

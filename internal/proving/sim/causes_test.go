@@ -32,7 +32,7 @@ func accused(from, to string, s report.Spell) culprit {
 }
 
 // filed runs a world to its end, and returns the reports, each of which must account for all its bad seconds.
-func filed(t *testing.T, w *World) (all []report.Report) {
+func filed(t testing.TB, w *World) (all []report.Report) {
 	w.Finish()
 	for _, p := range w.parties {
 		if p.outbox == nil {

@@ -7,6 +7,9 @@ import (
 	"sync"
 )
 
+// builder is set by the linker, in a page's endpoint, to the version of the program that compiled it.
+var builder string
+
 // Version returns the module's tag or commit, which go build takes from git or from go.mod. Without one it is "(devel)".
 var Version = sync.OnceValue(func() (version string) {
 	if build, ok := debug.ReadBuildInfo(); ok {
@@ -16,5 +19,5 @@ var Version = sync.OnceValue(func() (version string) {
 			}
 		}
 	}
-	return cmp.Or(version, "(devel)")
+	return cmp.Or(builder, version, "(devel)")
 })
