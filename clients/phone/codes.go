@@ -28,6 +28,14 @@ const (
 	CodeTrackClosed
 	CodeNoTrack
 	CodeForbiddenTrack
+	CodeFileTooLarge
+	CodeTooManyFiles
+	CodeNoOffer
+	CodeFileRefused
+	CodeFileNotTaken
+	CodeFileCancelled
+	CodeFilePartyLeft
+	CodeFileCorrupt
 )
 
 var errArgument = errors.New("bad argument")
@@ -38,7 +46,9 @@ var causes = [...]error{
 	CodeCallEnded: harborline.ErrCallEnded, CodeBacklog: harborline.ErrBacklog, CodeUnacknowledged: harborline.ErrUnacknowledged,
 	CodeExpired: harborline.ErrExpired, CodeOutdated: harborline.ErrOutdated,
 	CodeTooManyTracks: harborline.ErrTooManyTracks, CodeTrackClosed: harborline.ErrTrackClosed, CodeNoTrack: harborline.ErrNoTrack,
-	CodeForbiddenTrack: harborline.ErrForbiddenTrack,
+	CodeForbiddenTrack: harborline.ErrForbiddenTrack, CodeFileTooLarge: harborline.ErrFileTooLarge, CodeTooManyFiles: harborline.ErrTooManyFiles,
+	CodeNoOffer: harborline.ErrNoOffer, CodeFileRefused: harborline.ErrFileRefused, CodeFileNotTaken: harborline.ErrFileNotTaken,
+	CodeFileCancelled: harborline.ErrFileCancelled, CodeFilePartyLeft: harborline.ErrFilePartyLeft, CodeFileCorrupt: harborline.ErrFileCorrupt,
 }
 
 // CodeOf says which of the SDK's errors an exception is.

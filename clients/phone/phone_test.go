@@ -123,7 +123,7 @@ func TestACProgramCallsAKotlinOne(t *testing.T) {
 			}
 		})
 	}
-	run("tech", []string{`"Party":"clinic"`, `"Party":"tech","Track":"","Stay":0,"Frame":9`, `"Network":"wifi"`, `"Network":"cell"`, "sockets on 2 networks", `"Type":"Reported"`}, filepath.Join(dir, "tech"))
+	run("tech", []string{`"Party":"clinic"`, `"Party":"tech","Track":"","Stay":0,"Frame":9`, `"Network":"wifi"`, `"Network":"cell"`, "sockets on 2 networks", "file: a scan, signed", `"Type":"Reported"`}, filepath.Join(dir, "tech"))
 	run("clinic", []string{`"Type":"StateChange"`, `"Frame":7,"Lines":[[[0,1]]]`, `"Screen":true,"Reachable":true,"Tracks":[{"Name":"exam","Content":"motion"}]`, `"Acked":true`}, "java", "-Djava.library.path=.", "-cp", "classes:clinic.jar", "ClinicKt")
 	running.Wait()
 }

@@ -56,6 +56,7 @@ func init() {
 	f.Func("media", "when it is muted or has no moving picture: a scenario's media as `JSON`, timed from its start", func(text string) error {
 		return json.Unmarshal([]byte(text), &s.Encoder.Media)
 	})
+	f.Func("extras", "its limits, tracks, wants and files, as `JSON`", func(text string) error { return json.Unmarshal([]byte(text), &s.Extras) })
 	f.StringSliceVar(&s.Options.Metered, "metered", nil, "the interfaces that are metered")
 	f.StringSliceVar(&s.Options.LongLinks, "long-link", nil, "the interfaces that are satellite links")
 	f.DurationVar(&s.Options.LongDelay, "long-delay", 0, "the least that either direction of those takes")

@@ -60,17 +60,23 @@ func (e *Endpoint) keepLimits(now time.Duration) {
 	}
 }
 
-// limitEach returns the kbit/s that each peer may send us, or 0 for no limit. They get equal parts.
-func (e *Endpoint) limitEach() uint16 {
+// limitFor returns the kbit/s that a peer may send us, or 0 for no limit. They get equal parts, but for those that only listen.
+func (e *Endpoint) limitFor(p *peer) uint16 {
+	const listenerKbps = 40 // for its reports, and its signs of life
 	kbps := e.limitsLeft().ReceiveKbps
 	if kbps == 0 {
 		return 0
 	}
-	peers := 0
-	for _, p := range e.peers {
-		if p.present() {
-			peers++
+	listens := func(o *peer) bool { return o.receiveOnly && !e.filesOf(o).Receiving() }
+	peers, listeners := 0, 0
+	for _, o := range e.peers {
+		if o.present() {
+			peers, listeners = peers+1, listeners+int(bit(listens(o)))
 		}
 	}
-	return uint16(min(kbps/max(peers, 1), body.MaxLimit))
+	part := min(kbps/max(peers, 1), listenerKbps)
+	if !listens(p) {
+		part = (kbps - listeners*part) / max(peers-listeners, 1)
+	}
+	return uint16(min(part, body.MaxLimit))
 }

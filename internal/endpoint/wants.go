@@ -68,7 +68,7 @@ func (p *peer) restrict(now time.Duration, rights meet.Rights) {
 // tellWants keeps a peer up to date. Each channel begins with the zero Wants.
 func (e *Endpoint) tellWants(p *peer) {
 	w := p.receiver.Wants()
-	if w.Limit = e.limitEach(); w != p.run.asked {
+	if w.Limit = e.limitFor(p); w != p.run.asked {
 		p.run.asked = w
 		p.run.channel.Send(w.Append([]byte{recordWants}))
 	}

@@ -70,6 +70,28 @@ func do[T any](h C.uint64_t, f func(T), needed ...unsafe.Pointer) C.hl_code {
 	return with(h, func(it T) error { f(it); return nil }, needed...)
 }
 
+// openHandle gives a handle to what open returns.
+func openHandle[T any](h C.hl_call, out *C.uint64_t, open func(*phone.Call) (T, error), needed ...unsafe.Pointer) C.hl_code {
+	if out != nil {
+		*out = 0
+	}
+	return with(h, func(c *phone.Call) error {
+		it, err := open(c)
+		if err == nil {
+			*out = newHandle(it)
+		}
+		return err
+	}, append(needed, unsafe.Pointer(out))...)
+}
+
+// closeHandle closes what a handle stands for, and frees it.
+func closeHandle[T interface{ Close() }](h C.uint64_t) C.hl_code {
+	return do(h, func(it T) {
+		handles.Delete(h)
+		it.Close()
+	})
+}
+
 // withText is with, for what returns text.
 func withText(h C.hl_call, out **C.char, f func(*phone.Call) (string, error)) C.hl_code {
 	if out != nil {

@@ -18,25 +18,13 @@ type source interface {
 
 //export hl_publish
 func hl_publish(h C.hl_call, name, content *C.const_char, priority C.int32_t, out *C.hl_track) C.hl_code {
-	if out != nil {
-		*out = 0
-	}
-	return with(h, func(c *phone.Call) error {
-		t, err := c.Publish(C.GoString(name), C.GoString(content), int32(priority))
-		if err == nil {
-			*out = newHandle(t)
-		}
-		return err
-	}, unsafe.Pointer(name), unsafe.Pointer(content), unsafe.Pointer(out))
+	return openHandle(h, out, func(c *phone.Call) (*phone.Track, error) {
+		return c.Publish(C.GoString(name), C.GoString(content), int32(priority))
+	}, unsafe.Pointer(name), unsafe.Pointer(content))
 }
 
 //export hl_track_close
-func hl_track_close(h C.hl_track) C.hl_code {
-	return do(h, func(t *phone.Track) {
-		handles.Delete(h)
-		t.Close()
-	})
-}
+func hl_track_close(h C.hl_track) C.hl_code { return closeHandle[*phone.Track](h) }
 
 //export hl_want
 func hl_want(h C.hl_call, party, track *C.const_char, on C.bool, kbps C.int32_t) C.hl_code {

@@ -44,6 +44,16 @@ fun talk(call: Call, more: Boolean = true, enough: () -> Boolean = { true }) {
     }
 }
 
+fun signAndReturn(call: Call, id: Int) {
+    val incoming = call.acceptFile(id)
+    var text = ByteArray(0)
+    while (true) text += incoming.read(1000, -1)?.takeIf { it.isNotEmpty() } ?: break
+    text += ", signed".toByteArray()
+    val outgoing = call.offerFile("tech", "signed.txt", "", text.size.toLong())
+    outgoing.write(text, -1)
+    outgoing.delivered(-1)
+}
+
 fun main(args: Array<String>) {
     Thread.setDefaultUncaughtExceptionHandler { _, e -> e.printStackTrace(); System.exit(1) }
     val sockets = AtomicInteger()
@@ -62,6 +72,7 @@ fun main(args: Array<String>) {
         val event = call.nextEvent(-1)
         if ("\"bW92ZWQ=\"" in event) moved = true // "moved" in base64
         if ("\"TrackChange\"" in event) call.want("tech", "exam", true, 0)
+        if ("\"FileOffer\"" in event) signAndReturn(call, event.substringAfter("\"ID\":").substringBefore(",").toInt())
         if ("\"Left\":true" in event || "\"Settled\"" in event) left = true
         if ("\"Forecast\"" !in event && "\"Decision\"" !in event) println(event)
     }

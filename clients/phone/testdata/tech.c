@@ -33,6 +33,11 @@ static void misuse_handle(uint64_t h)
 	WRONG(hl_read(h, 0, &frame)), WRONG(hl_ask_for_key(h, "x")), WRONG(hl_next_event(h, 0, &text)), WRONG(hl_roster(h, &text));
 	WRONG(hl_set_state(h, 0, 0, 0)), WRONG(hl_send(h, NULL, 0)), WRONG(hl_set_metered(h, "x", 0)), WRONG(hl_vouch(h, 0, 0)), WRONG(hl_drops(h, &text));
 	hl_track track;
+	uint8_t byte;
+	int64_t bytes;
+	WRONG(hl_offer_file(h, "x", "x", NULL, 1, &track)), WRONG(hl_outgoing_write(h, NULL, 0, 0, &count)), WRONG(hl_outgoing_delivered(h, 0));
+	WRONG(hl_outgoing_progress(h, &bytes)), WRONG(hl_outgoing_hurry(h, 1)), WRONG(hl_outgoing_close(h));
+	WRONG(hl_accept_file(h, 1, &track)), WRONG(hl_refuse_file(h, 1)), WRONG(hl_incoming_read(h, &byte, 1, 0, &count)), WRONG(hl_incoming_close(h));
 	WRONG(hl_publish(h, "x", "motion", 0, &track)), WRONG(hl_track_close(h)), WRONG(hl_want(h, "x", "x", 1, 0)), WRONG(hl_ask_for_track_key(h, "x", "x"));
 }
 
@@ -65,6 +70,8 @@ static void misuse_pointers(const char *url, const char *token, hl_call c, hl_ne
 	WANT(HL_NO_TRACK, hl_want(c, "clinic", "x", 1, 0));
 	WRONG(hl_recording(c, NULL)), WRONG(hl_point(c, NULL)), WRONG(hl_point(c, "{\"Prty\": \"clinic\"}"));
 	WANT(HL_NO_TRACK, hl_point(c, "{\"Party\": \"nobody\"}"));
+	WRONG(hl_offer_file(c, NULL, "x", NULL, 1, &other)), WRONG(hl_offer_file(c, "x", NULL, NULL, 1, &other)), WRONG(hl_accept_file(c, 1, NULL));
+	WANT(HL_FILE_PARTY_LEFT, hl_offer_file(c, "nobody", "x", NULL, 1, &other)), WANT(HL_NO_OFFER, hl_refuse_file(c, 99));
 	hl_free(NULL);
 }
 
@@ -87,12 +94,39 @@ static void *play(void *unused)
 	return unused;
 }
 
+static void send_file(void)
+{
+	hl_outgoing file;
+	size_t taken;
+	int64_t arrived;
+	MUST(hl_offer_file(call, "clinic", "scan.txt", "text/plain", 6, &file));
+	MUST(hl_outgoing_hurry(file, true));
+	MUST(hl_outgoing_write(file, (const uint8_t *)"a scan", 6, -1, &taken));
+	MUST(hl_outgoing_delivered(file, -1));
+	MUST(hl_outgoing_progress(file, &arrived));
+	assert(taken == 6 && arrived == 6);
+	MUST(hl_outgoing_close(file));
+}
+
+static void show_file(int id)
+{
+	hl_incoming file;
+	uint8_t text[32] = {0};
+	MUST(hl_accept_file(call, id, &file));
+	for (size_t have = 0, size = 1; size > 0; have += size)
+		MUST(hl_incoming_read(file, text + have, 4, -1, &size));
+	MUST(hl_incoming_close(file));
+	printf("file: %s\n", text);
+}
+
 static void *listen_to(void *unused)
 {
 	for (char *event; hl_next_event(call, -1, &event) == HL_OK; hl_free(event)) {
 		said_wifi |= strstr(event, "\"d2lmaQ==\"") != NULL; // "wifi" in base64
 		if (strstr(event, "\"TrackChange\""))
 			MUST(hl_want(call, "clinic", "chest", true, 0));
+		if (strstr(event, "\"FileOffer\""))
+			show_file(atoi(strstr(event, "\"ID\":") + 5));
 		said_cell |= strstr(event, "\"Y2VsbA==\"") != NULL;
 		if (!strstr(event, "\"Forecast\"") && !strstr(event, "\"Decision\""))
 			puts(event);
@@ -160,6 +194,7 @@ int main(int argc, char **argv)
 	MUST(hl_recording(call, &recording));
 	assert(!recording);
 	MUST(hl_point(call, "{\"Party\": \"clinic\", \"Frame\": 7, \"Lines\": [[[0, 1]]]}"));
+	send_file();
 	MUST(hl_send(call, (const uint8_t *)"moved", 5));
 	MUST(hl_ask_for_key(call, "clinic"));
 	MUST(hl_vouch(call, 0, 5000));

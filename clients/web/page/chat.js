@@ -24,8 +24,8 @@ export class Chat {
   constructor(call, changed) {
     this.#call = call;
     this.#changed = changed;
-    call.addEventListener('message', ({detail: {from, text}}) => this.#add(call.parties.get(from)?.displayName ?? from, text));
-    call.addEventListener('missed', ({detail: {from, messages}}) => this.#add(from, element('i', {}, CHAT.missed(messages))));
+    call.addEventListener('message', ({detail: {from, text}}) => this.add(call.parties.get(from)?.displayName ?? from, text));
+    call.addEventListener('missed', ({detail: {from, messages}}) => this.add(from, element('i', {}, CHAT.missed(messages))));
     call.addEventListener('undelivered', ({detail: {to, messages}}) => this.#warn(to, messages));
     this.#input.oninput = () => this.#refuse(this.#excess());
     $('compose').onsubmit = event => {
@@ -57,7 +57,7 @@ export class Chat {
     input.value = '';
     try {
       await this.#call.send(text);
-      this.#sent.set(this.#add('You', text), new Set());
+      this.#sent.set(this.add('You', text), new Set());
     } catch {
       input.value = `${text} ${input.value}`.trim();
       this.#refuse(CHAT.unsent);
@@ -82,7 +82,7 @@ export class Chat {
    * @param {string} from
    * @param {Node | string} text
    */
-  #add(from, text) {
+  add(from, text) {
     const line = this.#list.appendChild(element('li', {dir: 'auto'}, element('b', {}, from), text));
     if (this.#list.children.length > MOST_MESSAGES) this.#list.firstElementChild?.remove();
     this.#show();

@@ -101,6 +101,7 @@ const CAUSES = {
   'late feedback': 'the connection keeps stalling',
   'uncertain': 'the connection is unsteady',
   'limit': 'a limit on data is set',
+  'file': 'a file is being hurried',
   'sharing': 'something else is using the connection',
 };
 // Under this the picture is visibly soft.
@@ -116,3 +117,22 @@ export function quality({kbps, why}) {
   if (!why || why == 'full rate' || kbps >= SHARP_KBPS) return '';
   return kbps > 0 ? `Your picture is less sharp, because ${cause}. Sound comes first.` : `Your picture is paused, because ${cause}. Sound comes first.`;
 }
+
+export const FILES = {
+  to: (/** @type {string} */ name) => `You, to ${name}`,
+  size: (/** @type {number} */ bytes) => bytes < 1e6 ? `${Math.ceil(bytes / 1e3)} kB` : `${(bytes / 1e6).toFixed(1)} MB`,
+  accept: 'Accept', decline: 'Decline', cancel: 'Cancel', save: 'Save', hurry: 'Hurry', hurryCosts: 'Your picture is less sharp meanwhile.',
+  outgoing: {offered: 'Waiting to be accepted.', done: 'Delivered.'},
+  incoming: {done: 'Received.'},
+  /** @type {Record<string, string>} */
+  failed: {
+    file_too_large: 'It is too large. The limit is 1 GB.',
+    too_many_files: 'Not sent: 16 files are on their way already.',
+    file_refused: 'Declined.',
+    file_not_taken: 'It was not accepted within two minutes.',
+    file_cancelled: 'Cancelled.',
+    file_left: 'Stopped, because one of you left the call.',
+    file_corrupt: 'It was damaged on the way.',
+    bad_file: 'It could not be read, or its name cannot be used.',
+  },
+};

@@ -32,6 +32,7 @@ type Verdict struct {
 	FailoverMs []int        `json:"failover_ms"`
 	Streams    []Score      `json:"streams"`
 	Tracks     []TrackScore `json:"tracks,omitempty"`
+	Files      []FileScore  `json:"files,omitempty"`
 	// Broken are promises, and fail the run. Missed are guards, which keep the score honest.
 	Broken []Finding `json:"broken"`
 	Missed []Finding `json:"missed"`
@@ -176,6 +177,7 @@ func (c *checker) call() {
 	if c.kind.Peer != "" {
 		return
 	}
+	c.files()
 	c.relays(streams)
 	c.reports()
 	c.eventsApplied(streams)

@@ -75,7 +75,7 @@ func (c *checker) wire(pairs []pair) {
 	for i := range c.scenario.Parties {
 		sender := &c.scenario.Parties[i]
 		own := slices.DeleteFunc(slices.Clone(pairs), func(p pair) bool { return p.video.sender != sender })
-		if len(own) == 0 {
+		if len(own) == 0 || len(sender.Files) > 0 { // whose bytes are not played
 			continue
 		}
 		played, playedVideo := playedBySecond(own)

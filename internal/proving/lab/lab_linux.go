@@ -46,8 +46,8 @@ type lab struct {
 
 // Run plays a scenario and leaves its records in o.Out.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
-	if s.NeedsSim() {
-		return errors.New("only the simulator plays a scenario's tracks and limits: run it with sim")
+	if inBrowser := o.Peer != "" || len(o.Browsers) > 0; inBrowser && s.HasExtras() {
+		return errors.New("only native parties play a scenario's tracks, limits and files")
 	}
 	l := &lab{Options: o, scenario: s, nodes: map[string]*node{}, lastHit: map[scenario.Target][]*node{}}
 	if l.fabric, err = fabric.New(l.fabricConfig()); err != nil {

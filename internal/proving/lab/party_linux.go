@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/harborline/internal/proving/extras"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
@@ -41,6 +42,10 @@ func (l *lab) partyArgs(p scenario.Party, token, disk string) []string {
 	if !p.Media.IsZero() {
 		windows, _ := json.Marshal(p.Media.Since(stay[0])) // lists of numbers cannot fail
 		args = append(args, flag("media", string(windows)))
+	}
+	if l.scenario.HasExtras() {
+		script, _ := json.Marshal(extras.ScriptOf(l.scenario, &p))
+		args = append(args, flag("extras", string(script)))
 	}
 	if p.Encoder != (scenario.Encoder{}) {
 		args = append(args, flag("encoder-lag", p.Encoder.Lag), flag("key-frames-only", p.Encoder.KeyFramesOnly))

@@ -5,7 +5,6 @@ package party
 import (
 	"context"
 	"errors"
-	"hash/crc32"
 	"math"
 	"slices"
 	"sync"
@@ -14,6 +13,8 @@ import (
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/driver"
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/extras"
 	"github.com/harborline/harborline/internal/proving/media"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/sys/wait"
@@ -45,6 +46,8 @@ type Script struct {
 	Encoder media.Options
 	// Capture, if set, replaces the synthetic media. It writes and records frames until its context ends.
 	Capture func(context.Context, *harborline.Call)
+	// Extras, if set, are its limits, tracks, wants and files.
+	Extras *extras.Script
 	// Vouch tells the SDK that the system's clock is good.
 	Vouch bool
 
@@ -93,7 +96,12 @@ func Perform(ctx context.Context, call *harborline.Call, s Script) (harborline.R
 		defer ended()
 		s.watch(call)
 	})
-	beside.Go(func() { s.listen(call) })
+	offers := make(chan harborline.FileOffer, wire.MaxParties*harborline.MaxOpenFiles)
+	beside.Go(func() { s.listen(call, offers) })
+	if s.Extras != nil {
+		call.SetLimits(harborline.Limits(s.Extras.Limits)) // the scenario was validated
+		beside.Go(func() { s.playExtras(capturing, playing, extrasCall{Call: call, offers: offers}) })
+	}
 	if s.Vouch {
 		call.Vouch(0, goodClock)
 		beside.Go(func() { keepVouching(playing, call) })
@@ -103,7 +111,7 @@ func Perform(ctx context.Context, call *harborline.Call, s Script) (harborline.R
 		defer cut()
 		s.Capture(filming, call)
 	} else if !s.Options.ReceiveOnly {
-		s.capture(capturing, call, media.New(s.Seed<<32|uint64(crc32.ChecksumIEEE([]byte(call.Party()))), s.Encoder))
+		s.capture(capturing, call, media.New(s.seed(call.Party()), s.Encoder))
 	}
 	sleepUntil(capturing, s.end())
 	if ctx.Err() != nil {
@@ -130,13 +138,16 @@ func (s Script) watch(call *harborline.Call) {
 			return
 		}
 		s.Log.Played(record.TrueTime(f.At), frame.Played{
-			From: f.From, Kind: f.Kind, Number: f.Number, Encoding: f.Encoding, Path: f.Path, DecodeOnly: f.DecodeOnly,
+			From: f.From, Kind: f.Kind, TrackName: f.Track, Number: f.Number, Encoding: f.Encoding, Path: f.Path, DecodeOnly: f.DecodeOnly,
 		})
 	}
 }
 
-func (s Script) listen(call *harborline.Call) {
+func (s Script) listen(call *harborline.Call, offers chan<- harborline.FileOffer) {
 	for at, e := range call.Events() {
+		if offer, ok := e.(harborline.FileOffer); ok && len(offers) < cap(offers) {
+			offers <- offer
+		}
 		if s.Hear != nil {
 			s.Hear(e)
 		}

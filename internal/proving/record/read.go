@@ -118,7 +118,7 @@ func parseLine(file string, text []byte) (entry Entry, err error) {
 var parsers = map[string]func([]byte) (Line, error){
 	"join": parseAs[Join], "capture": parseAs[Capture], "play": parseAs[Play], "decode": parseAs[Decode],
 	"lost": parseAs[Lost], "want": parseAs[Want], "forecast": parseAs[Forecast], "decision": parseAs[Decision], "path": parseAs[Path],
-	"refused": parseAs[Refused], "ledger": parseAs[Ledger], "report": parseAs[Report], "unproven": parseAs[Unproven],
+	"refused": parseAs[Refused], "ledger": parseAs[Ledger], "report": parseAs[Report], "unproven": parseAs[Unproven], "file": parseAs[File],
 	"start": parseAs[Start], "event": parseAs[Event], "listing": parseAs[Listing], "pulse": parseAs[Pulse],
 	"up": parseAs[Up], "admit": parseAs[Admit], "release": parseAs[Release], "refuse": parseAs[Refuse],
 }

@@ -57,6 +57,7 @@ type Party struct {
 	Tracks  []Track `yaml:"tracks,omitempty,flow"`
 	Wants   []Want  `yaml:"wants,omitempty,flow"`
 	Limits  Limits  `yaml:"limits,omitempty,flow"`
+	Files   []File  `yaml:"files,omitempty,flow"`
 	// Join is when the party dials; its frame n is captured n ticks after that.
 	Join time.Duration `yaml:"join,omitempty"`
 	// Leave is when it hangs up, or zero to stay to the end. See Scenario.Stay.

@@ -53,19 +53,24 @@ func (t *Track) Published(stay Window) (all Windows) {
 	return all
 }
 
-// WantsAt returns what the party asks of another's track at t.
-func (p *Party) WantsAt(t time.Duration, from, track string) (on bool, kbps int) {
+// WantOf returns what the party asks of another's track.
+func (p *Party) WantOf(from, track string) Want {
 	for _, w := range p.Wants {
 		if w.From == from && w.Track == track {
-			return w.During == nil || w.During.Contain(t), w.Kbps
+			return w
 		}
 	}
-	return true, 0
+	return Want{From: from, Track: track}
 }
 
-// NeedsSim reports whether any party has tracks or limits, which only the simulator plays.
-func (s *Scenario) NeedsSim() bool {
-	return slices.ContainsFunc(s.Parties, func(p Party) bool { return len(p.Tracks) > 0 || p.Limits != Limits{} })
+// HasExtras reports whether any party has tracks, limits or files.
+func (s *Scenario) HasExtras() bool {
+	return s.HasFiles() || slices.ContainsFunc(s.Parties, func(p Party) bool { return len(p.Tracks) > 0 || p.Limits != Limits{} })
+}
+
+// HasFiles reports whether any party sends one.
+func (s *Scenario) HasFiles() bool {
+	return slices.ContainsFunc(s.Parties, func(p Party) bool { return len(p.Files) > 0 })
 }
 
 func (v *validator) tracks(p *Party) {
@@ -86,6 +91,7 @@ func (v *validator) tracks(p *Party) {
 	for _, kbps := range []int{p.Limits.SendKbps, p.Limits.ReceiveKbps} {
 		v.want(p.Source, kbps == 0 || kbps >= 100, "a limit is at least 100 kbit/s")
 	}
+	v.files(p)
 	for _, w := range p.Wants {
 		from := v.Party(w.From)
 		known := from != nil && slices.ContainsFunc(from.Tracks, func(t Track) bool { return t.Name == w.Track })
