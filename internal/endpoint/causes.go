@@ -11,9 +11,6 @@ import (
 
 // watchCauses notes what may later explain a bad second, at the end of a poll.
 func (e *Endpoint) watchCauses(now, next time.Duration) {
-	if e.ending.hungUp {
-		return
-	}
 	e.blame.Ran(now, next, len(e.networks) > 0 || !e.Admitted())
 	for _, p := range e.peers {
 		if p.present() {
