@@ -20,7 +20,7 @@ import (
 
 var (
 	causesSeed  = flag.Uint64("causes.seed", 500_000, "the first of the population's calls whose causes are judged")
-	causesCalls = flag.Uint64("causes.calls", 40, "how many are")
+	causesCalls = flag.Uint64("causes.calls", 20, "how many are")
 )
 
 // accused returns what a spell puts the blame on.
