@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -14,10 +15,14 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/proving/crowd"
+	"github.com/harborline/harborline/internal/proving/fleet"
 	"github.com/harborline/harborline/internal/proving/load"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
+
+// wholeMemory holds two minutes of a whole call's records.
+const wholeMemory = 32 << 20
 
 // runFlags are those that all the processes of one run must agree on.
 type runFlags struct {
@@ -173,6 +178,13 @@ func (f *loadFlags) play(cmd *cobra.Command) error {
 	defer pulses.Close()
 	if f.Progress = f.progress(cmd, f.Start, pulses); !f.quiet {
 		fmt.Fprintf(cmd.OutOrStdout(), "0 s is at --start-us %d\n", f.Start.UnixMicro())
+	}
+	if calls := f.Scenario.Fleet.Calls / f.Parts; f.ShimPort != 0 {
+		// The collector runs only when this heap is full, and so gives none of it back.
+		heap := 256<<20 + 2*calls*callMemory + f.Whole/f.Parts*wholeMemory
+		debug.SetGCPercent(-1)
+		fleet.HoldHugePages(heap)
+		debug.SetMemoryLimit(int64(heap + heap/4))
 	}
 	stays, err := load.Run(cmd.Context(), f.Config, log)
 	if err := errors.Join(err, log.Close(), stays.Save(f.out, name)); err != nil {

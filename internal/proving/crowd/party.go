@@ -99,7 +99,11 @@ func (p *Party) Receive(d wire.Datagram) {
 		d.Network = NetworkName
 		p.Call.follower.packet(p, "from", d)
 		p.terminal.Receive(p.Call.now(), d)
-		if l, ok := p.terminal.(*light); !ok || !l.canWait(wire.Type(d.Data[0])) {
+		switch l, ok := p.terminal.(*light); {
+		case ok && l.canWait(wire.Type(d.Data[0])):
+		case p.Call.stage.Batches:
+			p.Call.stage.Timeline.Set(&p.timer, 0)
+		default:
 			p.poll()
 		}
 	}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"runtime"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
@@ -11,4 +12,11 @@ import (
 func UseHugePages(bytes int) {
 	_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // only advice
 	debug.FreeOSMemory()
+}
+
+// HoldHugePages is UseHugePages for a run in real time, and touches them now. A fresh virtual machine stalls at each first touch.
+func HoldHugePages(bytes int) {
+	heap := make([]byte, bytes)
+	_, _ = unix.Madvise(heap, unix.MADV_HUGEPAGE), unix.Madvise(heap, unix.MADV_POPULATE_WRITE)
+	runtime.GC()
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// tick is the resolution of a worker's timers.
 	tick = 2 * time.Millisecond
+	// stride is the most time whose timers a worker that is behind fires before it looks for packets again.
+	stride = 10 * time.Millisecond
 	// backlog is how many batches and answers may wait for a worker.
 	backlog = 4096
 )
@@ -53,7 +55,7 @@ func newWorker(ctx context.Context, r *run, bookings []crowd.Booking) (*worker, 
 	start := time.Duration(r.Start.UnixNano())
 	thin := crowd.Stage{
 		Scenario: r.Scenario, World: w, Timeline: &w.timeline, Start: start, Mirrors: r.mirrors,
-		Media: crowd.Thin, Slack: r.Slack, Reactive: r.Reactive, Prefix: r.Prefix,
+		Media: crowd.Thin, Batches: true, Slack: r.Slack, Reactive: r.Reactive, Prefix: r.Prefix,
 	}
 	paced := thin
 	paced.Media = crowd.Paced
@@ -114,32 +116,28 @@ func (w *worker) play() {
 	}()
 	ticks := time.NewTicker(tick)
 	defer ticks.Stop()
-	for last := w.now(); w.open > 0; {
-		var first func()
-		select {
-		case <-w.ctx.Done():
-			return
-		case first = <-w.inbox:
-		case <-ticks.C:
+	for w.timeline.Run(w.now()); w.open > 0 && w.ctx.Err() == nil; w.pass() {
+		if w.now() < w.timeline.Now()+stride {
+			<-ticks.C
 		}
-		// What has arrived comes before the timers, which would take it for lost.
-		woke := w.now()
-		if first != nil {
-			first()
-		}
-		for range len(w.inbox) {
-			(<-w.inbox)()
-		}
-		w.unbundle()
-		w.timeline.Run(woke)
-		for _, s := range w.sockets {
-			s.flush()
-		}
-		w.sent.Add(w.toRelays)
-		w.received.Add(w.fromRelays)
-		w.lag.Note(w.now() - last)
-		last, w.toRelays, w.fromRelays = woke, 0, 0
 	}
+}
+
+// pass takes what has arrived before it fires timers, which would take that for lost.
+func (w *worker) pass() {
+	from := w.timeline.Now()
+	for range len(w.inbox) {
+		(<-w.inbox)()
+	}
+	w.unbundle()
+	w.timeline.Run(min(w.now(), from+stride))
+	for _, s := range w.sockets {
+		s.flush()
+	}
+	w.sent.Add(w.toRelays)
+	w.received.Add(w.fromRelays)
+	w.toRelays, w.fromRelays = 0, 0
+	w.lag.Note(w.now() - from)
 }
 
 // post is for the one goroutine that reads bundles.
