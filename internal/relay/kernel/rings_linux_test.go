@@ -1,0 +1,81 @@
+package kernel
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/cilium/ebpf"
+
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/relay/ring"
+)
+
+// envelopeOf is the nth of a browser's datagrams, whose sizes run through all that a frame holds.
+func envelopeOf(n int) []byte {
+	b := bytes.Repeat(binary.BigEndian.AppendUint32([]byte{2 << 6}, uint32(n)), 300)
+	return b[:16+n*37%1457]
+}
+
+func TestARingKeepsPacketsWholeAndInOrderThroughBothItsBuffersAndCountsWhatOverflows(t *testing.T) {
+	need.Root(t)
+	var f Forwarder
+	own := netip.MustParseAddr("198.18.0.1")
+	if err := f.load(Config{Listen: netip.AddrPortFrom(own, 7500), WebPort: 7501, Workers: 1, Now: monotonic}, []netip.Addr{own}); err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	r, err := ring.Open()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	if err := f.Divert([]*ring.Ring{r}); err != nil {
+		t.Fatal(err)
+	}
+	f.Renew()
+	sent, taken := 0, 0
+	send := func(n int) {
+		for range n {
+			frame := append([]byte{12: 8, 14: 0x45, 23: 17, 26: 198, 18, 0, 2, 198, 18, 0, 1, 0, 9, 7501 >> 8, 7501 & 0xff, 41: 0}, envelopeOf(sent)...)
+			binary.BigEndian.PutUint16(frame[16:], uint16(len(frame)-14))
+			binary.BigEndian.PutUint16(frame[38:], uint16(len(frame)-34))
+			if _, err := f.objects.Forward.Run(&ebpf.RunOptions{Data: frame}); err != nil {
+				t.Fatal(err)
+			}
+			sent++
+		}
+	}
+	take := func(batches int) {
+		for range batches {
+			for i := range r.Fill(ring.MostInHand) {
+				if from, port, got := r.Packet(i); from.String() != "198.18.0.2:9" || port != 7501 || !bytes.Equal(got, envelopeOf(taken)) {
+					t.Fatalf("packet %d came from %v to %d as %x", taken, from, port, got)
+				}
+				if taken++; r.Waited(time.Now()) > time.Hour {
+					t.Fatalf("packet %d has no time", taken)
+				}
+			}
+		}
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 80 { // the first buffer holds about 220, and the second 7,000
+		send(random.IntN(700))
+		take(random.IntN(14))
+	}
+	if take(200); taken != sent {
+		t.Fatalf("%d of %d came", taken, sent)
+	}
+	before := sent
+	send(10_000)
+	kept := 0
+	for n := 1; n > 0; kept += n {
+		n = r.Fill(ring.MostInHand)
+	}
+	if lost := int(f.Counts().Lost); kept < 6000 || kept+lost != sent-before || lost == 0 {
+		t.Errorf("of 10,000 at once, %d were kept and %d counted as lost", kept, lost)
+	}
+}
