@@ -25,7 +25,7 @@ These were weighed on paper, and only the last was built.
 | MPEG-TS, which can add streams | Has no VP8 |
 | Fragmented MP4, or ebml-go's own block writer | Wants every track before the first frame |
 | Spool, and write the container at the end | A killed recorder leaves nothing that plays |
-| **Matroska by ebml-go's encoder, with 90 kB of room for tracks** | Tracks and the length are filled in as it grows |
+| **Matroska by ebml-go's encoder, with 100 kB of room for tracks** | Tracks and the length are filled in as it grows |
 
 Frames are not decoded. mediacommon reads H.264's and AV1's headers. `harborline mix` composes afterwards, with ffmpeg.
 

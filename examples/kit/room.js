@@ -1,6 +1,7 @@
 // What both examples' pages do: get a token, join, show the others, record, pass files and leave.
 import {Call, Input} from 'harborline';
 import {add, button, controls, note, recording, status} from './dom.js';
+import {passFiles} from './files.js';
 import {showPictures} from './stage.js';
 
 /** @type {(method: string, path: string) => Promise<any>} */
@@ -57,6 +58,7 @@ export async function enter(wishes) {
   device('Microphone', new Input('audio'), track => call.setAudio(track));
   device('Camera', new Input('video', wishes), track => (call.setVideo(track), showCamera(track)));
   showRecording(call, mayRecord);
+  passFiles(call);
   button('Leave', () => call.hangup()).id = 'leave';
 
   return {

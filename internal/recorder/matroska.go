@@ -20,7 +20,7 @@ type Disk interface {
 
 // Matroska lists its tracks before any frame, and parties come at any time. So the file begins with room for them, and for its length,
 // which are filled in as it grows. It can be played after any write, and after any part of one.
-const infoRoom, tracksRoom = 512, MaxTracks * (maxPrivate + 384)
+const infoRoom, tracksRoom = 512, MaxTracks * (maxPrivate + 512)
 
 // Unfinished ends a file's title until its recorder has stopped in good order.
 const Unfinished = " (unfinished)"

@@ -112,6 +112,8 @@ func listen(call *harborline.Call, say func(format string, args ...any)) {
 		switch e := e.(type) {
 		case harborline.TrackChange:
 			call.Want(e.Party, e.Name, harborline.Want{On: true}) // it fails only if the party has left
+		case harborline.FileOffer:
+			call.RefuseFile(e.ID)
 		case harborline.Peer:
 			if e.Left {
 				say("%s left.", e.Party)

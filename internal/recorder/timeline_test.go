@@ -206,7 +206,7 @@ func TestWhatCannotBeRecordedIsNamedAndSpoilsNothingElse(t *testing.T) {
 	s.send(stay{party: "jpeg"}, picture, [][]byte{{0xff, 0xd8, 0xff}}, 0, 1)
 	beep := beep(t)
 	for i := range MaxTracks + 1 {
-		s.send(stay{party: fmt.Sprintf("%0200d", i)}, sound, beep, 1, 2)
+		s.send(stay{party: fmt.Sprintf("%0390d", i)}, sound, beep, 1, 2)
 	}
 	file := create(t)
 	line, err := s.record(file)

@@ -2,25 +2,18 @@
 import assert from 'node:assert/strict';
 import {spawn} from 'node:child_process';
 import {once} from 'node:events';
-import {mkdtempSync, readdirSync, rmSync} from 'node:fs';
+import {mkdtempSync, readdirSync, readFileSync, rmSync} from 'node:fs';
 import {tmpdir} from 'node:os';
 import {join} from 'node:path';
 import {after, before, test} from 'node:test';
-import {eventually, open, press, says, shoot, start} from './harness.mjs';
+import {eventually, launch, open, press, says, shoot, smallCameras} from './harness.mjs';
 import {decodes, probe} from './recorded.mjs';
 
 const PHONE = {viewport: {width: 390, height: 760}, hasTouch: true, isMobile: true};
 
 let browsers;
-before(async () => browsers = await start());
-after(() => browsers.stop());
-
-/** Small pictures, so that two cores can carry three of them. */
-function smallCameras() {
-  if (!navigator.mediaDevices) return; // a new tab's blank page
-  const open = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
-  navigator.mediaDevices.getUserMedia = wish => open(wish.video ? {video: {...wish.video, width: 320, height: 180}} : wish);
-}
+before(async () => browsers = await launch());
+after(() => browsers.close());
 
 async function run(t, example) {
   const out = mkdtempSync(join(tmpdir(), 'harborline-recordings'));
@@ -42,8 +35,9 @@ async function run(t, example) {
       await press(page, 'Join');
       return page;
     },
+    recorded: track => eventually(track, () => said.includes(`${track}, `)),
     async finishRecording(page, tracks) {
-      await eventually('every track to be recorded', () => probe(file()).tracks.length >= tracks.length);
+      for (const track of tracks) await this.recorded(track);
       await press(page, 'Stop recording');
       await says(page, 'Saved as');
       assert.deepEqual(probe(file()).tracks, tracks);
@@ -57,28 +51,45 @@ async function freezeAndDraw(page, caption) {
   await page.locator('#frozen canvas').dragTo(page.locator('#frozen canvas'), {targetPosition: {x: 400, y: 200}});
 }
 
+async function passFile(from, to, file) {
+  const [chooser] = await Promise.all([from.waitForEvent('filechooser'), press(from, 'Send a file')]);
+  await chooser.setFiles(file);
+  const [download] = await Promise.all([to.waitForEvent('download'), to.getByRole('link', {name: 'Save'}).click()]);
+  assert.deepEqual([download.suggestedFilename(), readFileSync(await download.path())], [file.name, file.buffer]);
+  await says(from, 'has arrived');
+}
+
+// Each device is turned off once it is in the recording, since two cores cannot carry them all.
 test('a telehealth visit', async t => {
   const example = await run(t, 'telehealth');
-  const doctor = await example.enter('doctor'), nurse = await example.enter('nurse', PHONE);
+  const turnOff = (page, button, track) => example.recorded(track).then(() => press(page, button));
+  const doctor = await example.enter('doctor');
   await press(doctor, 'Record');
-  await says(nurse, 'This call is being recorded');
-  await says(nurse, 'Dr Núñez (doctor)');
-  await says(nurse, 'MB used');
-  await press(nurse, 'Exam camera');
+  await turnOff(doctor, /^Camera/, '(doctor): camera');
+  await turnOff(doctor, 'Microphone', '(doctor): microphone');
+
+  const nurse = await example.enter('nurse', PHONE);
+  for (const text of ['This call is being recorded', 'Dr Núñez (doctor), muted', 'MB used']) await says(nurse, text);
+  await turnOff(nurse, /^Camera/, '(nurse): camera');
+  await turnOff(nurse, 'Microphone', '(nurse): microphone');
   await press(nurse, 'Stethoscope');
   await says(doctor, 'stethoscope on');
+  await turnOff(nurse, 'Stethoscope', 'stethoscope');
+  await passFile(nurse, doctor, {name: 'wound.png', mimeType: 'image/png', buffer: await nurse.screenshot()});
+
+  await press(nurse, 'Exam camera');
+  await freezeAndDraw(doctor, 'Олена: exam');
+  await says(nurse, 'Frozen');
+  await shoot(doctor, 'telehealth-doctor');
+  await press(doctor, 'Back to live');
+  await says(nurse, 'You: exam');
+  await shoot(nurse, 'telehealth-nurse');
+  await turnOff(nurse, 'Exam camera', 'exam');
 
   const interpreter = await example.enter('interpreter');
   await says(interpreter, 'This call is being recorded');
   assert.equal(await interpreter.getByRole('button', {name: /camera|record/i}).count(), 0);
   assert.equal(await interpreter.evaluate(async () => (await fetch('/recorder', {method: 'DELETE', headers: {Invitation: location.hash.slice(1)}})).status), 403);
-  await shoot(doctor, 'telehealth-doctor');
-  await shoot(nurse, 'telehealth-nurse');
-
-  await freezeAndDraw(doctor, 'Олена: exam');
-  await says(nurse, 'Frozen');
-  await press(doctor, 'Back to live');
-  await says(nurse, 'Dr Núñez (doctor)');
   await example.finishRecording(doctor, [
     'Dr Núñez (doctor): camera', 'Dr Núñez (doctor): microphone', 'Language line (interpreter): microphone',
     ...['camera', 'exam', 'microphone', 'stethoscope'].map(track => `Олена (nurse): ${track}`),
@@ -91,6 +102,7 @@ test('remote assistance', async t => {
   await press(expert, 'Record');
   await says(technician, 'This call is being recorded');
   await says(technician, 'at up to 1000 kbit/s');
+  await passFile(expert, technician, {name: 'manual.pdf', mimeType: 'application/pdf', buffer: Buffer.alloc(10000, 'pump')});
   await shoot(technician, 'assist-live');
   await freezeAndDraw(expert, 'Pump house 4 (technician)');
   await says(technician, 'Frozen');

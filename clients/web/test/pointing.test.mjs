@@ -1,7 +1,7 @@
 // Freezing a picture, and drawing on it.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {enter, eventually, joinPage, plays, press, says, sees, shoot, start} from './harness.mjs';
+import {enter, eventually, joinPage, press, says, sees, shoot, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -35,25 +35,23 @@ const listen = page => page.evaluate(() => call.addEventListener('mark', ({detai
 for (const codec of [undefined, 'vp8']) test(`a mark lands on the very picture, sent as ${codec ?? 'usual'}, and says so when it cannot`, async t => {
   const name = `point-${codec}`, how = {before: numbered, loaded: listen};
   const tech = await enter(cluster, t, name, 'tech', {...how, video: true, options: {pointing: true, codec}}), expert = await enter(cluster, t, name, 'expert', how);
-  const freeze = () => expert.evaluate(async () => self.numberOf((self.still = await call.parties.get('tech').freeze()).picture));
-  const point = async () => {
-    const frame = await expert.evaluate(() => (call.point(self.still, [[[0, 1]]]), self.still.frame));
+  const point = async which => {
+    const frame = await expert.evaluate(which => (call.point(self[which], [[[0, 1]]]), self[which].frame), which);
     await eventually('the mark', () => tech.evaluate(frame => self.mark.still.frame == frame, frame));
-    return tech.evaluate(() => ({...self.mark, still: self.numberOf(self.mark.still.picture), exact: self.mark.still.exact}));
+    return tech.evaluate(() => self.mark.still.exact);
   };
-  for (const frames of [20, 150]) { // the second is long after its key frame
-    let frozen, landed;
-    await eventually('an exact mark', async () => {
-      await plays(expert, 'video', frames);
-      frozen = await freeze();
-      return (landed = await point()).exact;
-    });
-    assert.deepEqual(landed, {from: 'expert', lines: [[[0, 1]]], still: frozen, exact: true});
+  const freezeAfter = ticks => eventually('a later picture', () => expert.evaluate(async ticks => {
+    const still = await call.parties.get('tech').freeze();
+    self.first ??= still;
+    return still.frame > (self.still ?? self.first).frame + ticks && !!(self.still = still);
+  }, ticks));
+  for (const ticks of [10, 150]) { // the second is long after its key frame
+    await freezeAfter(ticks);
+    for (let tries = 0; !await point('still'); await freezeAfter(10)) assert.ok(++tries < 10, 'no mark was exact');
+    assert.deepEqual(await tech.evaluate(() => ({...self.mark, still: self.numberOf(self.mark.still.picture)})),
+      {from: 'expert', lines: [[[0, 1]]], still: await expert.evaluate(() => self.numberOf(self.still.picture))});
   }
-  const old = await freeze();
-  await plays(expert, 'video', 240);
-  const landed = await point();
-  assert.ok(!landed.exact && landed.still != old);
+  assert.equal(await point('first'), false);
 
   for (const lines of [[[]], [[[2, 0]]], [[[0]]], [Array(501).fill([0, 0])]]) await assert.rejects(expert.evaluate(lines => call.point(self.still, lines), lines), /RangeError/);
   await expert.evaluate(() => call.hangup());

@@ -2,10 +2,10 @@
 import assert from 'node:assert/strict';
 import {spawn} from 'node:child_process';
 import {once} from 'node:events';
-import {existsSync, readFileSync, statSync, writeFileSync} from 'node:fs';
+import {existsSync, readFileSync, writeFileSync} from 'node:fs';
 import {join} from 'node:path';
 import {after, before, test} from 'node:test';
-import {eventually, joinPage, says, shoot, start} from './harness.mjs';
+import {eventually, joinPage, says, shoot, smallCameras, start} from './harness.mjs';
 import {decodes, probe} from './recorded.mjs';
 
 const NOTICE = 'This call is being recorded';
@@ -20,13 +20,18 @@ function record(t, call, name, {flags = [], token = cluster.run('token', '--reco
   t.after(() => child.kill('SIGKILL'));
   let said = '';
   child.stdout.on('data', text => said += text);
-  return {file, child, ended: once(child, 'close').then(([code]) => `${said}exit ${code}`)};
+  return {file, child, said: () => said, ended: once(child, 'close').then(([code]) => `${said}exit ${code}`)};
 }
 
 test('a page is told of a recorder and gives it no tile, and the file plays however the recorder ends', async t => {
-  const page = await joinPage(await cluster.device(t, {viewport: {width: 390, height: 760}}), cluster.link('taped', 'nurse', '--name', '李'), {video: true});
+  const phone = await cluster.device(t, {viewport: {width: 390, height: 760}});
+  await phone.addInitScript(smallCameras);
+  const page = await joinPage(phone, cluster.link('taped', 'nurse', '--name', '李'), {video: true});
   const tracks = ['李 (nurse): camera', '李 (nurse): microphone'];
-  const hasBoth = ({file}) => eventually('both tracks', () => probe(file).tracks.length == 2 && probe(file).seconds > 3);
+  const hasBoth = async ({file, said}) => {
+    await eventually('both tracks', () => tracks.every(track => said().includes(track)));
+    await eventually('them to be written', () => probe(file).tracks.length == 2);
+  };
 
   const killed = record(t, 'taped', 'killed.mkv');
   await says(page, NOTICE);
@@ -37,7 +42,7 @@ test('a page is told of a recorder and gives it no tile, and the file plays howe
   killed.child.kill('SIGKILL');
   await killed.ended;
 
-  const full = record(t, 'taped', 'full.mkv', {mostBlocks: Math.ceil(statSync(killed.file).size / 512) + 1000});
+  const full = record(t, 'taped', 'full.mkv', {mostBlocks: 400});
   assert.match(await full.ended, /cut short: .*file too large.* can be played\nexit 1$/);
 
   const whole = record(t, 'taped', 'whole.mkv');
