@@ -31,9 +31,9 @@ type relayWord struct {
 
 // A hush is what the relays have lately said of a call whose roll is being called.
 type hush struct {
-	call         string
-	since, until time.Duration
-	byRelay      map[string]quiet
+	call    string
+	until   time.Duration
+	byRelay map[string]quiet
 }
 
 type quiet struct {
@@ -49,7 +49,7 @@ func (d *Desk) callRoll(now time.Duration, call string) {
 	}
 	for _, seat := range s.seats {
 		if d.relays.hushes[seat] == nil {
-			d.relays.hushes[seat] = &hush{call: call, since: now, byRelay: map[string]quiet{}}
+			d.relays.hushes[seat] = &hush{call: call, byRelay: map[string]quiet{}}
 		}
 		d.relays.hushes[seat].until = s.until
 	}
