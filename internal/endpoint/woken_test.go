@@ -66,7 +66,6 @@ func TestSleepersWhoWakeToAFullCallMeetSoon(t *testing.T) {
 // A sleeper that has lost its place can have another only from a leader. So the time without one, which is 1.5 s at the least, does not count.
 func TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused(t *testing.T) {
 	need.Time(t)
-	need.FixOrLuck(t, "Z8b")
 	eachSeed(t, 300, func(w *world) {
 		if t.Failed() {
 			return
