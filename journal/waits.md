@@ -23,7 +23,9 @@ That holds for a sleeper too, which is told that its name has gone only by a lea
 | After | 0.36 s | 0.54 | 1.34 |
 
 I expected the sleeper's pauses between tries, of up to 3 s, to be the cause of the 9 s that a review saw. But the election hides half of the longest.
-That review's play kills most coordinators about every 7 s, and each kill costs a start, an election and a new roll. So 9 s is probably two such in a row: that run was not traced.
+That review's play kills most coordinators about every 7 s, and each kill costs a start, an election and a new roll. So the wait has no bound while the kills go on. That run was not traced, but I ran the play again (`doors`, seed 4711), on cores so crowded that they stalled 582 times, for up to 0.5 s.
+It failed six kinds of check: 58 gaps, 42 late set-ups, 8 late resumptions, 20 scores and one refusal. In the stretch that I traced, the roster was open for about 1 s of 14, through three kills. One newcomer waited 25 s, and another was told `full` after 18, the sleepers having woken meanwhile.
+The other failures were not traced, and the play has yet to be run on a quiet machine.
 The tests are `TestAJoinThatMetNoLeaderIsCommittedAsSoonAsThereIsOne`, which fails without the change, and `TestASleeperIsToldThatItLostItsNameSoonAfterThereIsALeader`.
 
 ## Limits

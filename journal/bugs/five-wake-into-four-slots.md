@@ -56,7 +56,22 @@ The party now waits for the roll of the slot that it shows (`TestAFullDeskLeaves
 It is then given a new grant. To let it keep the one that it shows had 3 and 12 without forwarding, and 4 and 10 with it, but led into [Z8c](sleeper-whose-keys-were-forgotten.md).
 To free, besides, the old slot of a party as soon as it shows another saved no refusal (4 of 300 either way). Neither was kept.
 
-**Still open.** Z8b: that last row (`TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused`). Two coordinators each refuse another sleeper, as they heard the three in different orders or the third has just moved.
+**Left open, before the roster.** Z8b: that last row (`TestSleepersWhoWakeToAFullCallKeepEachOtherAndOnlyOneIsRefused`). Two coordinators each refuse another sleeper, as they heard the three in different orders or the third has just moved.
 Either can dial again. Coordinators that confer would not do this, but each must be able to decide alone.
 In the gap that was traced, a sleeper moved into the slot of another, whom their peer rightly kept until a roll had refused it, and for 300 ms more. The two gaps of 4.5 s did not come again in these seeds, and remain untraced.
 The first run also failed C10's check 12 times, where a party played a sleeper and then its successor within 50 ms. No case of four at once was seen.
+
+**With the roster** only one is refused, but two lost each other for up to 3 s, in 3 of 300 seeds.
+
+**Cause.** All three had direct paths. One sleeper was given the slot of another, and the coordinators restarted before that other was told. The third still heard it directly,
+and dropped every greeting of its successor as "slot in use", without reading the badge. That rule is from when a slot went to whoever was talking. The roster's rule, that the later grant wins, stood behind it and was never reached.
+We had suspected the early probes and the greeting of one coordinator. A table of each party's slot, drops and whom it heard, every 200 ms, showed it at once.
+
+**Fix.** A greeting that comes by a relay is read, since a relay seats only the newer ticket. One that comes directly is dropped as before, as anyone who ever had the call's key can send those. To drop the rule altogether was not tried.
+
+| A gap while there is a leader | Before | After |
+|---|---|---|
+| Over 1 s, from seed 0 | 3 of 300 | 0 of 600 |
+| Over 0.6 s, from seed 9000 | not run | 0 of 600 |
+
+The test is unchanged, and has lost its mark. A sleeper that has lost its place still needs a leader for another.
