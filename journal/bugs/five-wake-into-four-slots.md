@@ -75,3 +75,4 @@ We had suspected the early probes and the greeting of one coordinator. A table o
 | Over 0.6 s, from seed 9000 | not run | 0 of 600 |
 
 The test is unchanged, and has lost its mark. A sleeper that has lost its place still needs a leader for another.
+The records of 20 scenarios are the same byte for byte. On 500 calls of the population (seed 550101), bad seconds changed by +0.01 ± 0.02 points against ac4ebfca, with the other changes since then.
