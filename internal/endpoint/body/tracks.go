@@ -62,6 +62,17 @@ type Sources struct {
 	Tracks Tracks
 }
 
+// Give reports whether any stream of a kind is both wanted and not paused.
+func (s *Sources) Give(kind event.Kind, w Wants) bool {
+	for track := range event.Tracks {
+		id := event.StreamOf(kind, track)
+		if exists := track == 0 || s.Tracks[id].Open(); exists && w.Has(id) && !s.Pauses[id].On {
+			return true
+		}
+	}
+	return false
+}
+
 // A Pause says that Since a time a sender has had nothing to send in a stream, or has had something again.
 type Pause struct {
 	On    bool

@@ -31,6 +31,14 @@ type pulse struct {
 	theirPatience time.Duration
 	// silent says that our patience has run out, and flowing that media has come at all.
 	silent, flowing bool
+	idle            bool
+}
+
+// SetIdle says whether neither we nor a peer have any media for the other. A failure then loses none, so we wait longer, and it sends fewer beats.
+func (r *Router) SetIdle(slot wire.Slot, idle bool) {
+	if p := r.peer(slot); p != nil && p.idle != idle {
+		p.idle, r.Due = idle, 0
+	}
 }
 
 func (r *Router) take(p *peer) {
@@ -50,7 +58,7 @@ func (r *Router) patience(p *peer) time.Duration {
 	switch {
 	case r.config.Beat > beat:
 		return missed(r.config.Beat)
-	case !p.everOpen:
+	case !p.everOpen, p.idle:
 		return slowest
 	}
 	return min(max(quickest, p.gap+p.gap/2+beat/4), slowest)

@@ -21,6 +21,9 @@ func (v *Verdict) Print(w io.Writer) {
 	for _, s := range v.Tracks {
 		fmt.Fprintf(w, "%s %s: %d of %d seconds bad, %d kbit/s, longest gap %d ms\n", s.Stream, s.Track, s.BadSeconds, s.Seconds, s.Kbps, s.LongestGapMs)
 	}
+	for _, f := range v.Files {
+		fmt.Fprintf(w, "%s>%s %s: %d of %d bytes in %g s\n", f.From, f.To, f.Name, f.Bytes, f.Size, f.Seconds)
+	}
 	if len(v.FailoverMs) > 0 {
 		fmt.Fprintf(w, "slowest failover: %d ms\n", slices.Max(v.FailoverMs))
 	}
