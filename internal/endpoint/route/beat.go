@@ -120,7 +120,7 @@ func (r *Router) keepAlive(p *peer, out Output) {
 	// A peer that has learned to wait longer needs fewer, and one that has long been lost only needs to find us.
 	every := r.config.Beat
 	if every == beat {
-		every = min(max(beat, p.theirPatience/4), slowest/4)
+		every = min(max(beat+3*time.Millisecond, p.theirPatience/4), slowest/4)
 	}
 	if p.silent {
 		every = max(every, min((r.Now-p.heard)/8, presentEvery))
