@@ -20,13 +20,14 @@ type FileOffer struct {
 	Ended byte
 	// Accepted says that it has heard so. Until then it describes the File, and afterwards gives its Sum, once it has that.
 	Accepted bool
+	Hurry    bool
 	event.File
 	Sum []byte
 }
 
 // Append appends the offer.
 func (o FileOffer) Append(b []byte) []byte {
-	b = append(appendNumber(append(b, TagFileOffer), o.Number), o.Ended, flags(o.Accepted))
+	b = append(appendNumber(append(b, TagFileOffer), o.Number), o.Ended, flags(o.Accepted, o.Hurry))
 	if o.Accepted {
 		return appendBytes(b, o.Sum)
 	}
@@ -36,8 +37,9 @@ func (o FileOffer) Append(b []byte) []byte {
 // ParseFileOffer reads a body that starts with TagFileOffer. The Sum refers to b.
 func ParseFileOffer(b []byte) (FileOffer, error) {
 	r := reader{rest: b[1:]}
-	o := FileOffer{Number: r.number(), Ended: r.byte(), Accepted: r.byte() != 0}
-	if o.Accepted {
+	o := FileOffer{Number: r.number(), Ended: r.byte()}
+	is := r.byte()
+	if o.Accepted, o.Hurry = is&1 != 0, is&2 != 0; o.Accepted {
 		o.Sum = r.bytes()
 	} else {
 		o.Size, o.Name, o.Type = int64(r.upTo(math.MaxInt64)), string(r.bytes()), string(r.bytes())

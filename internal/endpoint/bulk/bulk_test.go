@@ -33,7 +33,7 @@ func newEnd() *end {
 // talk passes offers one way, and statuses back.
 func talk(now time.Duration, from, to *end) {
 	from.Poll(now, func(b []byte) { to.TakeOffer(now, b) })
-	to.Poll(now, func(b []byte) { from.TakeStatus(now, b) })
+	to.Poll(now, func(b []byte) { from.TakeStatus(b) })
 }
 
 func accepted(t testing.TB, size int64) (from, to *end, out *Outgoing, in *Incoming) {
@@ -96,7 +96,7 @@ func TestAFileThatIsNotReadHoldsItsSenderToAWindow(t *testing.T) {
 
 func TestAReceiverCannotClaimWhatWasNeverSent(t *testing.T) {
 	from, _, out, _ := accepted(t, 100)
-	from.TakeStatus(0, body.FileStatus{Number: uint32(out.ID), Ended: byte(Done), Arrived: 100, Read: 100}.Append(nil))
+	from.TakeStatus(body.FileStatus{Number: uint32(out.ID), Ended: byte(Done), Arrived: 100, Read: 100}.Append(nil))
 	if out.Outcome.Err() == nil {
 		t.Errorf("it ended as %q", out.Outcome)
 	}
@@ -168,7 +168,7 @@ func FuzzAPeersWord(f *testing.F) {
 		from.Next(Chance{Room: body.Max})
 		if len(offer) > 0 && len(status) > 0 {
 			to.TakeOffer(0, offer)
-			from.TakeStatus(0, status)
+			from.TakeStatus(status)
 		}
 		to.TakeChunk(chunk)
 		from.Next(Chance{Room: 200})

@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// An offer with news in it is repeated after firstRetry, and then ever less often. Any other is after lastRetry of silence.
+// An offer with news in it is repeated after firstRetry, and then ever less often. Any other is after lastRetry.
 const firstRetry, lastRetry = 150 * time.Millisecond, time.Second
 
 // An Outgoing is a file that we send.
@@ -69,15 +69,15 @@ func (o *Outgoing) end(how Outcome) {
 
 func (o *Outgoing) ask(now time.Duration) body.FileOffer {
 	o.retry = min(max(o.retry+o.retry/2, firstRetry), lastRetry)
-	o.askAt = now + o.retry
-	offer := body.FileOffer{Number: uint32(o.ID), Ended: byte(o.Outcome), Accepted: o.accepted, File: o.File}
+	o.askAt, o.hurried = now+o.retry, o.Hurry
+	offer := body.FileOffer{Number: uint32(o.ID), Ended: byte(o.Outcome), Accepted: o.accepted, Hurry: o.Hurry, File: o.File}
 	if o.Unwritten() == 0 {
 		offer.Sum = o.hash.Sum(nil)
 	}
 	return offer
 }
 
-func (o *Outgoing) take(now time.Duration, s body.FileStatus) {
+func (o *Outgoing) take(s body.FileStatus) {
 	if o.Outcome != Open {
 		return
 	}
@@ -93,7 +93,7 @@ func (o *Outgoing) take(now time.Duration, s body.FileStatus) {
 	case s.Ended != 0:
 		o.end(failure(s.Ended))
 	case s.HasSum || o.Unwritten() > 0:
-		o.askAt = now + lastRetry
+		o.retry = lastRetry
 	}
 }
 

@@ -52,8 +52,10 @@ type transfer struct {
 	// arrived counts the bytes that the receiver has with no gap, and read those that its application has taken.
 	arrived, read int64
 	accepted      bool
-	offeredAt     time.Duration
-	shared        *Shared
+	// hurried is as its last offer said.
+	hurried   bool
+	offeredAt time.Duration
+	shared    *Shared
 }
 
 // Progress counts the bytes that have arrived.
@@ -111,7 +113,7 @@ func (p *Pair) TakeOffer(now time.Duration, b []byte) error {
 		if in.takeSum(o.Sum); o.Ended != 0 {
 			p.withdraw(now, in, failure(o.Ended))
 		}
-		p.Moved = true
+		p.Moved, in.hurried = true, o.Hurry
 		return nil
 	}
 	status := body.FileStatus{Number: o.Number}
@@ -142,7 +144,7 @@ func (p *Pair) hear(now time.Duration, o body.FileOffer) {
 	}
 	p.offersUntil, o.Name = max(p.offersUntil, now)+offerEvery, safeName(o.Name)
 	in := &Incoming{transfer: p.newTransfer(now, o.File), number: o.Number, owed: 1}
-	p.in = append(p.in, in)
+	p.in, in.hurried = append(p.in, in), o.Hurry
 	p.Events(now, event.FileOffer{ID: in.ID, From: p.Party, File: in.File})
 }
 
@@ -161,10 +163,10 @@ func (p *Pair) remember(s body.FileStatus) {
 }
 
 // TakeStatus takes a receiver's word.
-func (p *Pair) TakeStatus(now time.Duration, b []byte) error {
+func (p *Pair) TakeStatus(b []byte) error {
 	s, err := body.ParseFileStatus(b)
 	if i := slices.IndexFunc(p.out, func(o *Outgoing) bool { return uint32(o.ID) == s.Number }); i >= 0 && err == nil {
-		if p.out[i].take(now, s); s.Ended != 0 {
+		if p.out[i].take(s); s.Ended != 0 {
 			p.out = slices.Delete(p.out, i, i+1)
 		}
 		p.Moved = true
@@ -195,7 +197,7 @@ func (p *Pair) Poll(now time.Duration, send func([]byte)) (next time.Duration) {
 		if o.expired(now) {
 			o.end(NotTaken)
 		}
-		if now >= o.askAt {
+		if now >= o.askAt || o.Hurry != o.hurried {
 			say(o.ask(now))
 		}
 		next = min(next, o.askAt)
@@ -246,6 +248,11 @@ func (p *Pair) Sending() (some, hurried bool) {
 // Receiving reports whether any file that we have accepted has yet to arrive.
 func (p *Pair) Receiving() bool {
 	return slices.ContainsFunc(p.in, func(in *Incoming) bool { return in.underWay() })
+}
+
+// Hurried reports whether any of those is in a hurry.
+func (p *Pair) Hurried() bool {
+	return slices.ContainsFunc(p.in, func(in *Incoming) bool { return in.underWay() && in.hurried })
 }
 
 func (t *transfer) underWay() bool { return t.accepted && t.Outcome == Open && t.arrived < t.Size }

@@ -29,6 +29,8 @@ const ( // searched
 	headroom  = 2.6
 	// What it has used is kept for it for claimMemory, since one that has paused for a queue will be back when that has drained.
 	claimMemory = 2.0
+	// A file that yields leaves the others yieldRoom times what they use, but has leastYielded of the leg.
+	yieldRoom, leastYielded = 1.15, 0.05
 )
 
 // Downlinks estimates a party's downlinks from the stamps on all that comes by them, whoever sent it,
@@ -61,6 +63,8 @@ type sender struct {
 	use           leg.Rate
 	// claim is the largest part of the leg that it has lately used.
 	claim float64
+	// Until yieldsUntil it is sending a file that may have only what the others leave. That is no part of its use.
+	yieldsUntil leg.Seconds
 }
 
 func (s *sender) useAt(now leg.Seconds) leg.Rate {
@@ -129,11 +133,20 @@ func (d *Downlinks) Media(at time.Duration, by route.Path, counter uint32, stamp
 	base, _ := k.Base()
 	s := &k.senders[by.Far.Lane.Slot()]
 	*s = sender{
-		counter: counter, stamp: uint16(stamp.Clock), wait: max(now-entered-base, 0), arrived: now,
+		counter: counter, stamp: uint16(stamp.Clock), wait: max(now-entered-base, 0), arrived: now, yieldsUntil: s.yieldsUntil,
 		use:   s.useAt(now) + float64(bytes*(1+min(missing, 1)))/useMemory,
 		claim: s.claim * math.Exp(-min(now-s.arrived, longestGap)/claimMemory),
 	}
 	return missing > 0
+}
+
+// Yield says that so many bytes, which Media has just taken, were of a file that is in no hurry.
+func (d *Downlinks) Yield(by route.Path, bytes int) {
+	for _, k := range d.links {
+		if s := &k.senders[by.Far.Lane.Slot()]; k.key == keyOf(by) {
+			s.use, s.yieldsUntil = max(s.use-float64(bytes)/useMemory, 1), s.arrived+lingers
+		}
+	}
 }
 
 // link returns a downlink. A new one starts from what another relay has shown of the same network.
@@ -224,17 +237,20 @@ func (d *Downlinks) lately(links []*downlink, from wire.Slot, newest uint32) []*
 // share is the part of a rate that is one sender's: an equal part, and of what the others leave unused.
 func (k *downlink) share(now leg.Seconds, of wire.Slot, rate leg.Rate) float64 {
 	var room [wire.MaxParties]float64
-	claims := room[:0]
+	claims, unused := room[:0], 1.0
 	for slot := range k.senders {
 		if s := &k.senders[slot]; wire.Slot(slot) != of && s.active(now) {
 			s.claim = min(max(s.claim, headroom*s.useAt(now)/rate), 0.5)
-			claims = append(claims, s.claim)
+			claims, unused = append(claims, s.claim), unused-yieldRoom*s.useAt(now)/rate
 		}
 	}
 	slices.Sort(claims)
 	left := 1.0
 	for i, claim := range claims {
 		left -= min(claim, left/float64(len(claims)-i+1))
+	}
+	if s := &k.senders[of]; now < s.yieldsUntil {
+		return min(left, max(unused, headroom*s.useAt(now)/rate, leastYielded))
 	}
 	return left
 }

@@ -41,6 +41,19 @@ func TestAGroupsFilesOutlastAFailover(t *testing.T) {
 	}
 }
 
+func TestOnlyAHurriedFileTakesFromAThirdPartysPicture(t *testing.T) {
+	t.Parallel()
+	for hurry, least := range map[bool]struct{ kbps, kBps float64 }{false: {1300, 5}, true: {600, 80}} { // alone, the picture has 1,540
+		s := simtest.Load(t, "../../../scenarios/files/shared-downlink.yaml")
+		s.Parties[2].Files[0].Hurry = hurry
+		verdict := simtest.StartWith(t, s, sim.Options{}).Finish()
+		picture := verdict.Streams[slices.IndexFunc(verdict.Streams, func(s check.Score) bool { return s.Stream == "doctor>nurse" })]
+		t.Logf("hurried %v: %.0f kB/s, beside %d kbit/s", hurry, kBps(verdict.Files[0]), picture.Kbps)
+		atLeast(t, "the picture's kbit/s", float64(picture.Kbps), least.kbps)
+		atLeast(t, "the file's kB/s", kBps(verdict.Files[0]), least.kBps)
+	}
+}
+
 func TestAFileKeepsToALimitAndStillMoves(t *testing.T) {
 	t.Parallel()
 	for hurry, least := range map[bool]float64{false: 1, true: 25} {
