@@ -56,7 +56,7 @@ func TestWatchesNeedAPlaceAndLeaveRoomForOtherRequests(t *testing.T) {
 }
 
 func TestAPageMayWatchAtOneCoordinatorUntilHalfOfItsConnectionsAreBusy(t *testing.T) {
-	s := &server{door: newDoor(100)}
+	s := &server{door: newDoor(100), turns: newTurnstile(nil)}
 	offer := func(origin string) uint32 {
 		return s.complete(&http.Request{Header: http.Header{"Origin": {origin}}}, s.offerWatch(meet.Welcome{})).Watch
 	}

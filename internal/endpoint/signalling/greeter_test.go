@@ -245,6 +245,18 @@ func TestAPartyWatchesWhileThereIsRoomAndNewsDoesNotWaitBehindThat(t *testing.T)
 	r.wantTold()
 }
 
+func TestACoordinatorThatSaysItIsBusyHasLongerToAnswer(t *testing.T) {
+	r := newRig(t, 1)
+	r.nodes[0].welcome.Busy = true
+	r.say(time.Second)
+	r.nodes[0].paused = true
+	if r.say(2500 * ms); r.Told(r.hello.Note.Version) {
+		t.Error("another was asked")
+	}
+	r.Run(r.Now() + time.Second)
+	r.wantTold()
+}
+
 func TestAnOfferForOneCoordinatorLeavesOneWatchWhichOutlivesIt(t *testing.T) {
 	for _, first := range []uint32{1, 2} {
 		r := newRig(t, 1)
