@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"net"
 	"net/http"
 	"os"
@@ -50,6 +51,11 @@ func (r *rig) openStreams() error {
 		if r.crowd.rand.IntN(100) < r.TCP {
 			p.stream = &stream{webSocket: r.crowd.rand.IntN(100) < r.Browsers}
 		}
+	}
+	// With no loss, Reno is as most machines' CUBIC. BBR, the default of some, paces packets, and that would pass for the relay's delay.
+	reno := func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_congestion_control", []byte("reno"), 0) }
+	if err := errors.Join(r.network.relay.Do(reno), r.network.parties.Do(reno)); err != nil {
+		return err
 	}
 	identity, err := envelope.Identity([]byte("public"))
 	if err != nil {
