@@ -5,4 +5,4 @@ package wire
 const envelopeSize = 0
 
 // MayWiden says that this build may try packets larger than BaseDatagram.
-const MayWiden = false
+const MayWiden = true
