@@ -20,7 +20,8 @@ func (g *gaps) before(p Packet) int {
 	}
 	g.counter, g.skipped = p.Counter, min(g.skipped+p.Counter-g.counter-1, most)
 	media := g.soundBefore(p)
-	isPiece := p.Tail == body.Source && p.Track == 0 && (p.Layer != g.layer || p.Seq > g.piece)
+	resent := p.Layer == g.layer && p.Seq <= g.piece
+	isPiece := p.Tail == body.Source && p.Track == 0 && !resent
 	if isPiece && p.Layer == g.layer && !p.Group { // in a group, some frames of a layer are only for others
 		media += p.Seq - g.piece - 1
 	}

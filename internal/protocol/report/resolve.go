@@ -44,7 +44,7 @@ func (s Spell) explainedBy(troubles Spells, dialled int) (parts Spells) {
 			continue
 		}
 		if from > s.At {
-			parts = append(parts, Spell{At: s.At, Seconds: from - s.At, Cause: Unknown, Leg: s.Leg})
+			parts = append(parts, Spell{At: s.At, Seconds: from - s.At, Cause: s.Cause, Leg: s.Leg})
 		}
 		parts = parts.With(Spell{At: from, Seconds: to - from, Cause: t.Cause, Leg: Sender})
 		if s.At, s.Seconds = to, s.End()-to; s.Seconds == 0 {

@@ -60,3 +60,10 @@ func TestAReportWithManySpellsIsMadeToFit(t *testing.T) {
 		t.Errorf("%d bytes, %v, and the original has %d spells", len(text), r.Check(), len(s.Spells))
 	}
 }
+
+func TestASendersTroubleLeavesTheRestOfASpellItsCause(t *testing.T) {
+	got := Spell{Seconds: 30, Cause: Downlink, Leg: Receiver}.explainedBy(Spells{{At: 20, Seconds: 1, Cause: Processor}}, 5)
+	if want := (Spells{{0, 24, 0, Downlink, Receiver}, {24, 3, 0, Processor, Sender}, {27, 3, 0, Downlink, Receiver}}); !slices.Equal(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}
