@@ -55,6 +55,17 @@ func TestAnOutageIsTheDownlinksThoughPaddingIsFirstThroughIt(t *testing.T) {
 	want(t, s, 0, map[int64]report.Cause{150: report.Downlink, 151: report.Downlink, 152: report.Downlink})
 }
 
+func TestCopiesToOtherRelaysAreNoLossButMissingPiecesAre(t *testing.T) {
+	s := relayed(func(sent time.Duration, p *Packet) (_, _ time.Duration, _ bool) {
+		if p.Seq = p.Counter; sent > 170*time.Second {
+			p.Seq += p.Counter / 5
+		}
+		p.Counter *= 3
+		return
+	})
+	want(t, s, 0, map[int64]report.Cause{160: report.Unknown, 175: report.Uplink})
+}
+
 func TestJitterThatGoodSecondsHaveTooExplainsNothing(t *testing.T) {
 	s := relayed(func(sent time.Duration, p *Packet) (up, _ time.Duration, _ bool) {
 		if up = time.Duration(p.Counter%3) * 15 * time.Millisecond; sent > 175*time.Second {

@@ -33,8 +33,7 @@ type Stream struct {
 		lost    int // by its downlink, in all
 	}
 	left use
-	// newest is the highest counter, and sound the microphone's newest frame.
-	newest, sound uint32
+	gaps gaps
 	// doubtfulUntil is when a missing packet can next be put down to the sender's uplink.
 	doubtfulUntil             time.Duration
 	up, down, direct, dropped meter
@@ -80,7 +79,7 @@ func (s *Stream) Take(now time.Duration, p Packet) {
 	if moved := carries && p.By != s.last.by; moved || lost != 0 || p.TLS { // a relay drops what a connection has no room for
 		s.doubtfulUntil = now + elsewhere
 	}
-	missing := s.missingBefore(p)
+	missing := s.gaps.before(p)
 	if now < s.doubtfulUntil {
 		missing = 0
 	}
@@ -98,26 +97,6 @@ func (s *Stream) Take(now time.Duration, p Packet) {
 		}
 		s.last.by, s.last.at, s.last.counter, s.last.sent, s.last.lost = p.By, now, p.Counter, p.Sent, counted.lost
 	}
-}
-
-// missingBefore counts what should have come just before a packet. One that was overtaken gives -1.
-func (s *Stream) missingBefore(p Packet) int {
-	const most = 8 // more is a silence
-	if p.Counter <= s.newest {
-		return -1
-	}
-	missing := min(p.Counter-s.newest-1, most)
-	if s.newest = p.Counter; !p.Group {
-		return int(missing)
-	}
-	// Those may have been for others. But every receiver is sent all of the sound.
-	had, accounted := s.sound, uint32(0)
-	for _, a := range p.Audio {
-		if a.Track == 0 && a.Number > had {
-			s.sound, accounted = max(s.sound, a.Number), accounted+1+a.Skipped
-		}
-	}
-	return int(min(missing, s.sound-had-min(s.sound-had, accounted)))
 }
 
 // endSilence says where the silence was that a packet ends, if any, given how many our downlink lost meanwhile.

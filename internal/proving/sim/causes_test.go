@@ -66,14 +66,13 @@ func (a agreement) String() string {
 	return fmt.Sprintf("of %.0f, %.1f%% agree, %.1f%% are unknown and %.1f%% differ", 100*all, float64(a.right)/all, float64(a.unknown)/all, float64(a.wrong)/all)
 }
 
-// Some calls have a hundred spells and most have none, so the limit is on the mean of the calls, which one of them cannot move far.
+// Some calls have a hundred spells and most have none, so the limits are far from what many calls give: see journal/causes.md.
 func TestSpellsHaveTheirTrueCauses(t *testing.T) {
 	need.Time(t)
 	var (
 		mu              sync.Mutex
 		running         errgroup.Group
 		spells, seconds agreement
-		shares, calls   float64
 		sizes           struct{ reports, bytes, bytesOfCauses, streams, full int }
 	)
 	running.SetLimit(runtime.GOMAXPROCS(0))
@@ -86,12 +85,10 @@ func TestSpellsHaveTheirTrueCauses(t *testing.T) {
 			truth, reports := watchTruth(w), filed(t, w)
 			mu.Lock()
 			defer mu.Unlock()
-			var call agreement
 			for i, r := range report.Resolve(reports) {
 				for j, s := range r.Streams {
 					for _, spell := range s.Spells {
 						said, truly := accused(s.From, r.Party, spell), truth.worst(s.From, r.Party, spell)
-						call.add(said, truly, 1)
 						spells.add(said, truly, 1)
 						seconds.add(said, truly, spell.Seconds)
 					}
@@ -103,15 +100,12 @@ func TestSpellsHaveTheirTrueCauses(t *testing.T) {
 				without, _ := json.Marshal(r)
 				sizes.reports, sizes.bytes, sizes.bytesOfCauses = sizes.reports+1, sizes.bytes+len(with), sizes.bytesOfCauses+len(with)-len(without)
 			}
-			if all := call.right + call.unknown + call.wrong; all > 0 {
-				shares, calls = shares+float64(call.right)/float64(all), calls+1
-			}
 			return nil
 		})
 	}
 	err := running.Wait()
-	t.Logf("spells: %v\nseconds: %v\nthe mean of %.0f calls with any: %.1f%%\n%+v", spells, seconds, calls, 100*shares/calls, sizes)
-	if err != nil || !(shares/calls >= 0.7) {
+	t.Logf("spells: %v\nseconds: %v\n%+v", spells, seconds, sizes)
+	if err != nil || seconds.right <= 4*seconds.wrong || seconds.right <= 2*seconds.unknown {
 		t.Error("too few agree", err)
 	}
 }
