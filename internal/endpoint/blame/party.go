@@ -68,7 +68,7 @@ func (p *Party) Ran(now, next time.Duration, online bool) {
 		p.signs.add(offline, now, next, 1)
 	}
 	p.next = next
-	p.noteTroubles(now - time.Second) // by when its signs are in
+	p.noteTroubles(now - 10*time.Second) // by when even a slow probe is back
 }
 
 // wake notes whether the party has been held up until now.
@@ -97,12 +97,15 @@ const around = 250 * time.Millisecond
 
 // Probed takes a round trip to a relay.
 func (p *Party) Probed(t route.RoundTrip) {
-	const prompt = 40 * time.Millisecond
+	const prompt, jammed = 40 * time.Millisecond, time.Second
 	k := p.probes.of([2]string{t.Network, t.Relay})
 	known := k.out.known
 	out, back := k.out.over(t.Returned, t.Clock-t.Sent, forever/2), k.back.over(t.Returned, t.Returned-t.Clock, forever/2)
 	if out > prompt {
 		p.signs.add(slowOut, t.Sent-around, t.Sent+out+around, 1)
+	}
+	if known && out < 2*prompt && p.outside(t.Returned, back) > jammed {
+		p.signs.add(onlyBackJammed, t.Sent+jammed/2, t.Returned, 1)
 	}
 	if p.outside(t.Returned, back) > prompt {
 		p.signs.add(slowBack, t.Returned-back-around, t.Returned+around, 1)

@@ -28,6 +28,8 @@ const (
 	slowOut
 	slowBack
 	promptBack
+	// One got there at once, and took so long to come back that feedback can have been of no use.
+	onlyBackJammed
 	relayDown
 	relayFled
 	offline

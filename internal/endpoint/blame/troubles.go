@@ -41,6 +41,8 @@ func (p *Party) trouble(second int64) report.Cause {
 		return report.Uplink
 	case w[cameraSlow] > freeze:
 		return report.Device
+	case w[onlyBackJammed] > 2*freeze && w[slowOut] == 0:
+		return report.Downlink
 	}
 	return ""
 }

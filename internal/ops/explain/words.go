@@ -28,6 +28,8 @@ func describe(s report.Spell, from, to string) (culprit, what string) {
 		return to + "'s uplink", "it held up the feedback that the sender needs"
 	case at{report.Downlink, report.Receiver}:
 		return to + "'s downlink", poor
+	case at{report.Downlink, report.Sender}:
+		return from + "'s downlink", "it held up the feedback that the sender needs"
 	case at{report.Processor, report.Sender}:
 		return from + "'s processor", "the program was held up, or its encoder fell behind"
 	case at{report.Processor, report.Receiver}:
