@@ -30,4 +30,4 @@ events:
   - {at: 15s, do: cut, target: "coordinator:0"}
   - {at: 40s, do: heal, target: "region:virginia"}
   - {at: 40s, do: heal, target: "coordinator:0"}
-  - {at: 75s, do: degrade, target: "region:warsaw", loss_pct: 20, delay: 150ms}
+  - {at: 75s, do: degrade, target: "region:warsaw", delay: 600ms}

@@ -20,6 +20,8 @@ const (
 	raggedOdds  = 12
 	stalledOdds = 5.5
 	raggedFor   = 1500 * time.Millisecond
+	// lossyOdds is two holes close together, which one stall does not make.
+	lossyOdds = 3
 	// Sound that has come too late for lateFor is more than one burst after a stall.
 	lateFor = 100 * time.Millisecond
 )
@@ -65,7 +67,13 @@ func (r *Router) Piece(now time.Duration, by Path, layer int, number uint32) {
 	if by.Relay != in.relay {
 		in.relay, in.odds = by.Relay, 0
 	}
-	if in.take(r.Now, layer, number) && in.ragged(r.Now) {
+	if !in.take(r.Now, layer, number) {
+		return
+	}
+	if in.odds >= lossyOdds {
+		r.seats.Lossy(r.Now)
+	}
+	if in.ragged(r.Now) {
 		if home := r.seats.Home(); home != nil && home.ID() == by.Relay {
 			r.seats.Ragged(r.Now)
 		}

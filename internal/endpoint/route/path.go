@@ -103,6 +103,9 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 			return by
 		}
 	}
+	if y != nil && h.Type == wire.Media {
+		y.Brought(r.Now, r.config.Beat)
+	}
 	p.flowing = p.flowing || h.Type == wire.Media
 	r.hear(p, w)
 	return by

@@ -129,6 +129,7 @@ func (p *Party) Stall(length time.Duration) {
 		return
 	}
 	c.Alert()
+	p.remember("stalls for", length.String())
 	p.stalled = max(p.stalled, c.now()+length)
 	c.noteStalls()
 	c.stage.Timeline.At(p.stalled, func() {

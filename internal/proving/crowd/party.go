@@ -149,6 +149,9 @@ func (p *Party) event(_ time.Duration, e event.Event) {
 	switch e := e.(type) {
 	case event.Refused:
 		p.Call.refused(now)
+		p.remember("is refused by", e.Relay)
+	case event.Path:
+		p.remember(e.State, e.Path)
 	case event.Decision:
 		p.Call.stream(p.Slot, slotOf(e.To)).chose(now, p.Call, e.Path)
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/check"
@@ -54,6 +55,7 @@ func Judge(w io.Writer, s *scenario.Scenario, dir string, parts int, step time.D
 			j.calls = append(j.calls, call)
 		}
 	}
+	j.stories()
 	j.course(step)
 	verdict.Print(w)
 	fmt.Fprintln(w)
@@ -74,6 +76,18 @@ func Judge(w io.Writer, s *scenario.Scenario, dir string, parts int, step time.D
 	j.goal("promises", broken == nil, "broken: %v", broken)
 	j.rig(parts)
 	return j.missed, nil
+}
+
+// stories prints a few. The rest are in the records.
+func (j *judge) stories() {
+	const most, lastSteps = 3, 80
+	told := 0
+	for _, c := range j.calls {
+		if c.Story != nil && told < most {
+			fmt.Fprintf(j.w, "%s, in %s: %s\n\n", c.Call, c.Region, strings.Join(c.Story[max(len(c.Story)-lastSteps, 0):], "; "))
+			told++
+		}
+	}
 }
 
 func (j *judge) goal(name string, met bool, format string, args ...any) {

@@ -55,7 +55,7 @@ func newWorker(ctx context.Context, r *run, bookings []crowd.Booking) (*worker, 
 	start := time.Duration(r.Start.UnixNano())
 	thin := crowd.Stage{
 		Scenario: r.Scenario, World: w, Timeline: &w.timeline, Start: start, Mirrors: r.mirrors,
-		Media: crowd.Thin, Batches: true, Slack: r.Slack, Reactive: r.Reactive, Prefix: r.Prefix,
+		Media: crowd.Thin, Batches: true, Stories: true, Slack: r.Slack, Reactive: r.Reactive, Prefix: r.Prefix,
 	}
 	paced := thin
 	paced.Media = crowd.Paced

@@ -1,0 +1,53 @@
+# Why one thin call in two hundred was late when a region was lost
+
+**Problem.** In small real runs of `scenarios/fleet/worldwide-eighth.yaml`, a few calls took over 2 s to resume, with no refusal. The simulator showed the same, and `--follow` gave each cause.
+Unless it says otherwise, a figure here is **simulated**, over seeds 1 to 5, with `--thin --whole 0` and the ramp cut to 12 s. We looked for the causes on those same seeds.
+
+## A region is cut off
+
+`worldwide.yaml` at `--scale 0.008`, cut at 5 s and ended at 12 s. About 2,490 calls are hit.
+
+| Cause | Mend | Calls with a gap over 1.5 s |
+|---|---|---|
+| | | 13 |
+| After a stall, a party had said that its UDP lane was dead. Its peers went on believing that at the new relay, though its media came by that lane. | A lane that is heard is offered. | |
+| A thin group spent more than its budget for Presence even when calm, so it could not correct that. | The tight budget holds only in congestion. | 6, with the row above |
+| Parties met at two relays, each sending by its own. When the search ended each left the other's, before its invitation had come. | A party stays where a peer's media arrives. | |
+| A stall of its own link had used up a thin party's budget for Pings, and the relay died soon after. | That budget too binds only in congestion: for a minute after two holes in the media. | 0, with the row above |
+
+The first and third are the product's, and need only a lost Presence to hit a real call. The budgets bind only thin calls.
+
+## A region turns slow
+
+With 20% loss and 150 ms, as in `herd`, thin calls do not move at once: six packets a second show too few holes. In a real run 87 of 136 left, in a median of 5 s.
+So `worldwide.yaml` adds 600 ms, at which nothing plays and every call must go. We chose that after trying 450 ms, which often raises no alarm in a thin call, as it would in a real one.
+
+`worldwide-eighth.yaml` at `--scale 0.05`, slowed at 4 s and ended at 20 s. 990 calls are hit.
+
+| Each row adds to the last | Gaps over 1.5 s; the longest, at 450 ms | At 600 ms |
+|---|---|---|
+| The mends above | 79; 14.8 s | |
+| A light party tells its router of late media, as an endpoint does | 55; 15.4 s | |
+| **A call in which nothing plays may flee again** after 3 s, not 15 | 32; 7.8 s | 9; 5.7 s |
+| A light party stops preferring a relay by which beats come too late, as the planner would | | 1; 1,528 ms |
+
+## The gaps in `scripts/swamp`
+
+62 of 577 real calls had a gap over 1.5 s. **The script's relays declare more than their machines can take.** Each has 80 seats, and a firewall that passes 1,350 packets a second, which is 56 calls.
+The cut fills the nearest to 80, and 44% of all packets are dropped for as long as it lasts. Thin media has no repair, and cannot slow down. Of the simulated calls that we looked at, most had not been hit.
+
+| Packets a second that a machine takes | Calls with such a gap, on five seeds |
+|---|---|
+| 1,400, before the router's mends | 24, 36, 6, 11, 20 |
+| 1,400, after them | **56, 46, 37, 31, 37** |
+| 1,400, if requests from before the congestion do not count | 78, 61, 53, 52, 53 |
+| 1,400, with no budget for Pings at all (one seed) | 231 |
+| 2,000, which is what 80 seats need | 0, 0, 0, 0, 0 |
+
+So the mend is the operator's: declare what the machine carries. **Our change doubles these gaps,** since the budgets now begin a second or so into a swamp. We took that, because it costs no real call
+anything, and thin calls now fail over by the same rules as real ones. When congestion was remembered for only 10 s, the swamped fleet still dropped 7% of its packets 35 s after the heal, and its test failed. With a minute all five seeds drop none.
+
+## Checks
+
+On a seed that we had not looked at (77), at `--scale 0.08`, 5,115 calls were hit by the cut. None was late: p50, p99 and slowest were 703, 975 and 1,220 ms.
+On 500 whole calls over recorded links (seed 550101), bad seconds changed by +0.07 ± 0.07 points against `ac4ebfca`, other work since then included.
