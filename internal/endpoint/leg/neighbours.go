@@ -46,8 +46,12 @@ const ( // searched
 	crowdedQueue = 0.33
 	patience     = 1.3
 	crowdedCut   = 0.6
+	// Nor would it send crowdedExcess more than the leg carries.
+	crowdedExcess = 3_000_000 / 8
 	// While there is no queue, that wears off over forgiven.
 	forgiven = 3.0
+	// Neighbours bring the queue back within comesBack. A brief one with none so soon before it was a dip, and the allowance ends with it.
+	comesBack = 6.0
 
 	// No queue stays within stillBy for stillFor while we cut our rate to stillCut, nor for stillAnyway at any rate.
 	stillBy, stillFor, stillCut, stillAnyway = 0.002, 0.4, 0.8, 2.0
@@ -79,8 +83,8 @@ type neighbours struct {
 	yielding, draining bool
 	// firmness multiplies firmShare.
 	firmness float64
-	// Yielding began at began. The queue has been crowded since roomAt, and up to peak. While we stood firm it fell to trough.
-	began, roomAt, peak, trough Seconds
+	// Yielding began at began, and last ended at ended. The queue has been crowded since roomAt, and up to peak. While we stood firm it fell to trough.
+	began, ended, roomAt, peak, trough Seconds
 
 	// The present round, and the queue in the last.
 	from, shortest, queue Seconds
@@ -99,6 +103,9 @@ type neighbours struct {
 
 // add takes a packet, and what is known of the leg.
 func (n *neighbours) add(s Sample, d *delay, r *rate) {
+	if n.packets == 0 { // a new call may have joined a crowd
+		n.ended = s.Entered
+	}
 	if passed := s.Entered - n.from; passed > round || n.packets == 0 {
 		// A call whose frames always follow another's meets more than the other does, but the least wait of a round
 		// is the same for both. That may be our own queue, so the ambient delay must bear it out.
@@ -143,9 +150,20 @@ func (n *neighbours) bunched(bytes float64, apart, gap Seconds) {
 	}
 }
 
+// end takes the news that the queue has emptied.
+func (n *neighbours) end(now Seconds) {
+	if now-n.began < polite {
+		n.firmness = min(n.firmness, max(n.firmness-politeCut, 1))
+		if n.began-n.ended > comesBack {
+			n.allowance = 0
+		}
+	}
+	n.ended = now
+}
+
 func (n *neighbours) climb(now, passed, queue Seconds) {
-	if n.yielding && now-n.began < polite && n.firmness > 1 {
-		n.firmness = max(n.firmness-politeCut, 1)
+	if n.yielding {
+		n.end(now)
 	}
 	n.firmness += max(1-n.firmness, 0) * fade(passed, forgiven)
 	n.yielding, n.draining = false, false
@@ -192,6 +210,9 @@ func (n *neighbours) yield(now, passed Seconds) {
 		n.trough = n.queue
 	} else if n.queue > n.trough+grown {
 		n.firmness, n.trough = min(n.firmness+firmRise, firmest), n.queue
+	}
+	if n.growth*n.widest > crowdedExcess { // as many calls do, if each stands firm against the others
+		n.firmness *= min(n.allowance/n.least(), 1)
 	}
 	n.draining = !firm || crowded || n.firmness < 1 || n.growth < -grown
 	n.allowance = max(n.allowance, n.least())

@@ -6,8 +6,8 @@ import (
 )
 
 const ( // searched
-	// A dip is a queue of dipShare of the time that a frame has to spare, but from leastDip to mostDip.
-	dipShare, leastDip, mostDip = 0.5, 0.05, 0.16
+	// A dip is a queue of dipShare of the time that a frame has to spare, and at least leastDip.
+	dipShare, leastDip = 0.3, 0.05
 	// A path dips if it has done so habit times, each from dipsApart to dipMemory after the last.
 	habit, dipsApart, dipMemory = 3, 1.0, 15.0
 	// Its picture is then worth no more past enoughKbps, and enoughCatchUp times what it has lately lacked of keptKbps.
@@ -27,7 +27,7 @@ func (d *dips) enough(now, queued, transit leg.Seconds, recentKbps float64) floa
 	if now-d.last > dipMemory {
 		d.count = 0
 	}
-	if queued > min(max(dipShare*(plan.Deadline-transit), leastDip), mostDip) {
+	if queued > max(dipShare*(plan.Deadline-transit), leastDip) {
 		if now-d.last > dipsApart {
 			d.count++
 		}

@@ -22,13 +22,7 @@ func TestTwentyCallsBehindOneLossyLinkHaveNoLongGap(t *testing.T) {
 			for _, stream := range simtest.StartWith(t, s, sim.Options{}).Finish().Streams {
 				longest = max(longest, stream.LongestGapMs)
 			}
-			atMost(t, "the longest gap in ms", float64(longest), 3000) // what the mark does not excuse
-			t.Run("the gap", func(t *testing.T) {
-				if queueBytes == 3_000_000 {
-					need.FixOrLuck(t, "F9") // about one draw in three has a longer one
-				}
-				atMost(t, "the longest gap in ms", float64(longest), 1500)
-			})
+			atMost(t, "the longest gap in ms", float64(longest), 1500)
 		})
 	}
 }

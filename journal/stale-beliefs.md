@@ -1,0 +1,97 @@
+# Beliefs that outlived their evidence
+
+**The problem.** Pictures stopped on links that had room, and four of the musts of [the last comparison](after-tracks.md) were missed.
+
+All is simulated. We printed each frame's forecast beside the simulator's true rate and queue, and read about fifty bad calls.
+
+## Where the bad seconds were
+
+These are the 252 calls with over 15%, among 1,000 of seed 762894. Each second counts under the first cause that held.
+
+| What was true | Points, of 11.3 | In calls with over 40% |
+|---|--:|--:|
+| UDP was blocked | 0.7 | 9.1 |
+| A queue of over 250 ms: a dip, or somebody's TCP | 2.0 | 8.2 |
+| By the safe bound on the clocks, the path took over 340 ms | 0.6 | 10.1 |
+| A queue of 120 to 250 ms | 0.6 | 3.6 |
+| Caution after a move, or copies to standbys | 0.3 | 1.8 |
+| A limit for other traffic, of which half had none | 0.5 | 2.8 |
+| The way back had stalled | 0.6 | 3.1 |
+| A group, and none of these: mostly two layers on one uplink | 0.6 | 5.1 |
+
+Of the 33 blank calls, about 12 were behind somebody's TCP. We read 17 of the others. In 13 the sender had had no fresh news for seconds when its link dipped.
+
+## Method
+
+Each call ran with a random half of a trial's switches on, and then with the other half. Effects were fitted by least squares, over up to four trials.
+The calls were the 386 of that seed with over 9% bad seconds, and 146 with late feedback. An effect on these is about twice that on all calls.
+**With some 80 switches, the best of them look better than they are.** Those that we kept add up to over 3 points here, and [fresh calls](#on-fresh-calls) show far less.
+
+## What was kept
+
+| The wrong belief | The mend | Points, alone |
+|---|---|---|
+| News is late, when a queue on the way back only holds it up | That lag is taken off its age. | −0.35 ± 0.12 |
+| A radio has collapsed, because the way back has | Only a steady leg falls unseen. | −0.45 ± 0.14, for a first form |
+| A fall of the way back with one chance in 20 is the low future | A restless leg needs more of a sign. | −0.18 ± 0.12, when every leg did |
+| One brief queue is a neighbour, who must be given room for 4 s | The limit ends with it, unless there was another in the last 6 s. | −0.29 ± 0.14, before a call's first 6 s were left out |
+| A dip of 0.3 s is a shaper for 20 s | With prompt news a proof lapses, by how long it was borne out. | −0.18 ± 0.10 |
+| A swing in the rate has lasted all the 2 s since its news | It is gone after about 0.6 s. | −0.20 ± 0.23 |
+| A queue holds whatever is sent | It holds 0.8 s, or a little more than has been seen. | −0.31 ± 0.23. Pacing had a replay of its own; with that bounded too, a fall unseen for 2 s stops the picture for 2.3 s, from 3.6. |
+| | Sharp at 1,200 kbit/s, for 1,250 | −0.30 ± 0.14 for 1,150, at which a fleet with late feedback had too much mush |
+| | A restless leg's queue is dearer | −0.35 ± 0.14, for a larger step |
+| | A dip is 30% of the time to spare, for 50% | −0.34 ± 0.14, and 14 kbit/s |
+| | Small frames go in one packet sooner | −0.34 ± 0.14, and −0.06 ± 0.29 in a later trial |
+| | Half as many frames lean on an old one | −0.33 ± 0.14, and +0.07 ± 0.29 later |
+
+These are for rare links. Each row is 30 to 200 calls on seeds that we explored on, so all the mends count in it.
+
+| Link | Cause | Before | After |
+|---|---|---|---|
+| Twenty calls behind 3 MB (F9) | Each took the others for TCP, and stood firm at 2,090 kbit/s: 42 Mbit/s in 30. Firmness now gives way to a queue that grows by over 3 Mbit/s. | A gap of 1.6 s | 0.15 s, by that alone |
+| The brief's fall (F5) | A direct call hopped to a relay behind the same link, as the peer's media came by it, and that leg knew of no queue. | 10 streams of 200 stop, and 14 are thin | 13 of 400, and 4 |
+| The same with late feedback | The same hop, for the loss that we had only assumed, or on news from before the fall. And a "fall" to 5,700 kbit/s made the real one a habit. | 14 of 80 stop | 5 |
+| 400 kbit/s behind a small bucket, with late feedback (F2b) | A rate 15% too low, applied to 2 s of packets, is a queue of 0.3 s. The proven rate is now the least too. | 8 of 80 are thin | 0 |
+| 400 kbit/s with 12% loss and late feedback | Reports and repair took the floor's bytes. Fewer reports gave 12 kbit/s, and less repair 8. | 140 kbit/s | About 160 |
+| An uplink of 600 kbit/s that hears nothing | Every packet went three times. A second standby now needs room. | 9 frames a second | 26 |
+
+## What was deleted
+
+None of these gained beyond chance: the two frames a second of a stalled and deaf sender, the pull toward the usual rate,
+the chance of failing together once news has come, and the rule for a very thin way back. Two did harm: spacing reports behind a queue (0.31 ± 0.14), and a low future that sank with age (0.26 ± 0.14).
+
+Suspicion of a relay after a stall, and the risk of a late frame's holes, gained nothing either. We put them back, as calls that fled a spoiled relay had 11.4% bad seconds without them.
+
+**So `leg`, `plan`, `send` and `stream` still have more constants and branches than at `833328a`:** about 450 and 620, for 415 and 520.
+
+## On fresh calls
+
+An early form, without the new measure of a dip, had **no gain** on 500 calls of seed 550101: +0.03 ± 0.18 points, and −2.0 ± 1.1 with late feedback.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| A queue's cost is linear from 0.15 s, for 0.4 | −0.22 ± 0.14, but at the brief's fall 28 streams of 120 stopped, for 2. |
+| Stand firm at a third of a leg, for 0.27 | −0.21 ± 0.14 and −0.75 ± 0.29, the largest prize left. But competing calls went from 0 to 26%. |
+| A higher bar for yielding on a restless leg | −0.25 ± 0.14, and then +0.51 ± 0.29 |
+| Repair that allows for runs of losses | +0.33 ± 0.20 on 589 calls with such loss. Any more repair ahead was worse, by up to 0.9. We had been sure that those calls lacked repair. |
+| Count a fall of the way back only behind a real queue; end an unseen fall when the way back reads wide | +0.42 ± 0.20; +0.57 ± 0.23 |
+| Call every loose fit of a policer a guess (F2f) | 2 of 80 pictures stayed thin after ruinous loss, for 8. But behind a real policer 10 were thin, for 3. |
+| Raise a ration by the loss under it (F2g) | 3 kbit/s more, and 7 streams of 80 stopped, for 3 |
+| At the fall: bundle sound, copy it after a collapse, value it at 10, heed a lag of 4 ms | Calls of 100 that lose too much sound: 26, 19, 21 and 18, for 25, and 16 with all. The second was nothing in 200 more. |
+| Rest the picture while sound alone fails over (T3s); give such a leg its whole rate | A gap of 0.42 and 0.38 s, for 0.38 |
+| About 30 other constants | Within chance |
+
+## What is still open, and what bounds it
+
+**Packets of 1,392 bytes came in meanwhile, and made F5 worse,** perhaps since the first sign of a fall is a whole packet: 34 calls of 100 broke the floor, for 26. With these mends 25 do, and 10 streams of 200 stop, for 12.
+
+**F5 is not a limit on a short path.** Through a relay, the first sign of the fall takes 50 ms to reach the far sender, whose frames take 25 ms to reach the link.
+One that stopped at that sign would have about three frames there, and lose about 20 frames of sound, of the 37 allowed. Ours often sends a fourth, loses 24 to 33 behind them, and about 8 more to chance. A fifth of calls still miss.
+
+**There is still no one mechanism that refutes every belief.** A proof and a limit now lapse when nothing bears them out. With late news a lapse is a stall of 4 s whenever the belief was right: 3 streams of 80 behind a large bucket, for 1.
+So a large bucket with late news, and a lifted policer, are as slow as they were (F2w). So is a group that goes direct behind a large bucket (F2s). Each now has a marked test.
+
+**The worst 5%.** Over half of their points have a path near the deadline, TCP, or a queue that was built before any news could come. No belief of the sender's is behind more than 3.
+**Blank calls** are bounded likewise: a deaf sender can be blank through a dip, or mush all the time. **Groups** on a radio's uplink need two layers of half the room each.
