@@ -32,6 +32,9 @@ type StateMachine interface {
 	Abandon(unapplied []Entry)
 }
 
+// A BatchApplier is a StateMachine that is given each batch whole, in place of Apply. Its proposals have no results.
+type BatchApplier interface{ ApplyAll([]Entry) }
+
 // An Entry is a committed proposal.
 type Entry struct {
 	// Index is shared by a batch. Term belongs to one leader, whatever the history.

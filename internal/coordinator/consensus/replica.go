@@ -81,9 +81,17 @@ func (r *replica) Apply(entry *raft.Log) any {
 	if b.Term != 0 && b.Term != term {
 		return ErrDeposed
 	}
-	for _, data := range proposals {
+	entries := make([]Entry, len(proposals))
+	for i, data := range proposals {
 		r.logged.Add(int64(len(data)))
-		o.Results = append(o.Results, r.machine.Apply(Entry{entry.Index, term, time.UnixMilli(b.Date), b.From, data}))
+		entries[i], o.Results = Entry{entry.Index, term, time.UnixMilli(b.Date), b.From, data}, append(o.Results, nil)
+	}
+	if whole, ok := r.machine.(BatchApplier); ok {
+		whole.ApplyAll(entries)
+		return o
+	}
+	for i, e := range entries {
+		o.Results[i] = r.machine.Apply(e)
 	}
 	return o
 }

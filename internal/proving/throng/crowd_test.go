@@ -3,7 +3,9 @@
 package throng_test
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -17,7 +19,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/throng"
 )
 
-// play has 60 calls hang up or be ended within seconds, and about as many begin. If deaf, the receiver takes the first webhook and forgets it.
+// play has 60 calls hang up or be ended within seconds, and about as many begin. If deaf, the receiver forgets every copy of the first join.
 func play(t *testing.T, deaf bool) (string, error) {
 	need.TimeOrCI(t)
 	must := func(err error) {
@@ -26,9 +28,14 @@ func play(t *testing.T, deaf bool) (string, error) {
 		}
 	}
 	var receiver atomic.Pointer[throng.Receiver]
-	var came atomic.Int64
+	var lost atomic.Pointer[string]
 	app := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if came.Add(1) > 1 || !deaf {
+		body, _ := io.ReadAll(r.Body)
+		id := r.Header.Get("Webhook-Id")
+		if r.Body = io.NopCloser(bytes.NewReader(body)); deaf && bytes.Contains(body, []byte(`"party.joined"`)) {
+			lost.CompareAndSwap(nil, &id)
+		}
+		if first := lost.Load(); first == nil || *first != id {
 			receiver.Load().ServeHTTP(w, r)
 		}
 	}))
