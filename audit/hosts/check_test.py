@@ -7,7 +7,7 @@ CHECK = os.path.join(os.path.dirname(os.path.abspath(__file__)), "check.py")
 SOURCE = open(CHECK).read()
 CODE = compile(SOURCE, CHECK, "exec")
 A, B, FRAMES = "parties/c.a.1", "parties/c.b.2", 200  # ten a second, from 1 s
-RIG, CLERK = "rig.log", "clerk.log"
+RIG, CLERK, FILM = "rig.log", "clerk.log", "recordings/c.r"
 
 
 class Record(dict):
@@ -123,6 +123,28 @@ class Record(dict):
         """A sends and is sent so much, under a limit of 100 kbit/s."""
         self[RIG] += [[n * S, "bytes", "c.a.1", 100, n * kbps * 125, n * kbps * 125] for n in range(21)]
         self.add(A, 22 * S, "used", 250_000, 250_000)
+
+    def file(self):
+        """B sends A a file. It returns the lines: offer, take, taken and offered."""
+        lines = [[2 * S, "offer", "2-0", "a", 9, "sum", "plain"], [3 * S, "take", "2-0", "b", 9], [4 * S, "taken", "2-0", "whole", 9, "sum"], [5 * S, "offered", "2-0", "whole"]]
+        for file, line in zip((B, A, A, B), lines):
+            self[file].append(line)
+        return lines
+
+    def recording(self):
+        """A recorder has all of the call, whose frames now differ. It returns B's pictures in the file."""
+        self.add(RIG, S, "recorder", "c.r")
+        self[FILM] = []
+        for file, who in (A, "a"), (B, "b"):
+            self.add(file, S, "recorder", "r")
+            for l in self[file]:
+                if l[1] == "cap":
+                    l[6] = l[3]
+                    self.add(FILM, l[0], "kept", who, ["microphone", "camera"][l[2]], l[6])
+                elif l[1] == "play":
+                    l[9] = l[6]
+        self.reports["b"]["ledgers"].append({"from": "b", "to": "r", "kind": "video", "captured": FRAMES, "played": FRAMES, "lost": 0, "confirmed": True})
+        return [l for l in self[FILM] if l[2:4] == ["b", "camera"]]
 
     def broken(self):
         word = lambda v: json.dumps(v, separators=(",", ":")) if isinstance(v, dict) else str(v)
@@ -311,6 +333,25 @@ SPOILERS = [
     ("X5 a tool's media resumes", lambda r: [put(l, 1, "hidden") for l in r.tools()[10:]]),
     ("X5 a tool's media resumes", lambda r: [l.append(1) for l in r.tools()[10:]]),
     ("X5 a tool's report is stored once", lambda r: (r.tools(), r.drop(CLERK, "listed", 3))),
+    ("N5 each end is told how a file ended", lambda r: (r.file(), r.drop(B, "offered"))),
+    ("N5 each end is told how a file ended", lambda r: (r.file(), r.drop(A, "taken"))),
+    *[("N5 a file fails only for a true reason", lambda r, how=how: put(r.file()[3], 3, how)) for how in ("left", "refused", "cancelled", "checksum")],
+    ("N5 a file does not stall", lambda r: put(r.file()[0], 0, -60 * S)),
+    ("N5 a file is offered once, as it was sent", lambda r: r.add(A, *r.file()[1])),
+    ("N5 a file is offered once, as it was sent", lambda r: put(r.file()[0], 3, "x")),
+    ("N5 a file is offered once, as it was sent", lambda r: put(r.file()[1], 3, "x")),
+    ("N5 a file is whole, or short and failed", lambda r: put(r.file()[2], 4, 8)),
+    ("N5 a file is whole, or short and failed", lambda r: put(r.file()[2], 5, "other")),
+    ("N5 a file is whole, or short and failed", lambda r: put(r.file()[2], 3, "left")),
+    ("N5 a file that is said to be sent was read", lambda r: put(r.file()[2], slice(3, 5), ["cancelled", 4])),
+    ("N6 a recording has only what its party captured", lambda r: put(r.recording()[5], 4, 999)),
+    ("N6 a recording has only what its party captured", lambda r: put(r.recording()[5], 2, "x")),
+    ("N6 a recording is in order, once", lambda r: put(r.recording()[5], 4, 4)),
+    ("N6 a party is told before it is recorded", lambda r: (r.recording(), put(r.line(B, "recorder"), 0, S + 401 * MS))),
+    ("N6 a party is told before it is recorded", lambda r: (r.recording(), r.add(B, 20 * S, "peer", "r", 1))),
+    ("N6 a recording has all that its ledger says was played", lambda r: (r.recording(), r[FILM].pop())),
+    ("N6 B5 a recording has no gap over 1.5 s", lambda r: (r.recording(), put(r, FILM, r[FILM][:-32]))),
+    *[("N6 sound and picture are in step", lambda r, ms=ms: [put(l, 0, l[0] + ms * MS) for l in r.recording()]) for ms in (46, -126)],
     ("the record has something to check", lambda r: [put(r, file, [l for l in r[file] if l[1] not in ("cap", "play")]) for file in (A, B)]),
 ]
 
@@ -320,6 +361,11 @@ class TestCheck(unittest.TestCase):
         (r := Record()).tools()
         r.screen()
         r.capped(104)
+        self.assertEqual(r.broken(), [])
+
+    def test_a_sound_file_and_recording_break_nothing(self):
+        (r := Record()).file()
+        r.recording()
         self.assertEqual(r.broken(), [])
 
     def test_one_that_takes_the_slot_of_one_that_has_ended_is_no_fifth(self):

@@ -30,6 +30,7 @@ type App struct {
 	KeysOnly, Voice, ReceiveOnly    bool
 	Phone                           bool // it goes by the phones' facade
 	Publishes, Wants                bool // tracks
+	Files                           bool
 	Limits                          harborline.Limits
 }
 
@@ -40,6 +41,14 @@ func (a App) payload(size int) []byte {
 	}
 	binary.BigEndian.PutUint32(b, a.Run)
 	return b
+}
+
+// frameHead reads both as 20 ms of Opus and as a VP8 picture of 320 by 240, so a recorder keeps what begins with it.
+const frameHead = "\xf8\x00\x00\x9d\x01\x2a\x40\x01\xf0\x00"
+
+func (a App) frame(size int) []byte {
+	b := a.payload(size)
+	return append([]byte(frameHead), b...)[:len(b)]
 }
 
 // party is one stay of one party. It obeys lines on standard input: "hangup MS", "close", "nap MS" and "send".
@@ -79,8 +88,8 @@ func party(spec string) {
 				return
 			}
 			back, run, ref := now(), uint32(0), int(f.Ref)
-			if len(f.Data) >= 4 {
-				run = binary.BigEndian.Uint32(f.Data)
+			if len(f.Data) >= len(frameHead)+4 {
+				run = binary.BigEndian.Uint32(f.Data[len(frameHead):])
 			}
 			if f.Key || f.Kind == harborline.Audio {
 				ref = -1
@@ -102,6 +111,11 @@ func party(spec string) {
 				r.at(t, "path", e.State, e.Path)
 			case harborline.Peer:
 				r.at(t, "peer", e.Party, bit(e.Left))
+				if e.Recorder {
+					r.at(t, "recorder", e.Party)
+				}
+			case harborline.FileOffer:
+				listeners.Go(func() { takeFile(r, call.(*harborline.Call), e) })
 			case harborline.Reach:
 				r.at(t, "reach", e.Party, bit(e.Reachable))
 			case harborline.StateChange:
@@ -152,6 +166,10 @@ func party(spec string) {
 	}
 	if a.Wants && hasTracks {
 		every(5, a.chooser(r, direct))
+	}
+	if a.Files {
+		every(2, a.offerer(r, direct))
+		defer sources.Wait()
 	}
 	sent := uint32(0)
 	every(2, func(n int, _ time.Time) error {

@@ -17,7 +17,7 @@ var plays = map[string]func(*Rig){
 	"partial": partial, "fleet": fleet, "doors": doors, "split": split, "leavers": leavers, "tcploss": tcploss, "severetcp": severetcp, "latecomers": latecomers,
 	"five": five, "resize": resize, "restore": restore, "disks": disks, "sealing": sealing, "evictions": evictions,
 	"dates": dates, "nodedates": nodedates, "shaper": shaper, "late": late, "handover": handover, "starved": starved, "narrow": narrow, "keys": keys, "phones": phones, "gateways": gateways,
-	"power": power, "region": region, "congestion": congestion, "steps": steps, "history": history, "quorum": quorum, "amnesia": amnesia, "tracks": tracks, "limits": limits,
+	"power": power, "region": region, "congestion": congestion, "steps": steps, "history": history, "quorum": quorum, "amnesia": amnesia, "tracks": tracks, "limits": limits, "files": files,
 }
 
 // The links. Each has room for a picture.

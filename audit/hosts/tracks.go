@@ -42,7 +42,7 @@ func (a App) capture(r record, to source, stream, base, n int, t time.Time) (err
 		}
 	}()
 	if stream%2 == 0 {
-		b := a.payload(80)
+		b := a.frame(80)
 		r.at(micros(t), "cap", stream, n, 0, -1, crc32.ChecksumIEEE(b))
 		return to.WriteAudio(t, b)
 	}
@@ -56,7 +56,7 @@ func (a App) capture(r record, to source, stream, base, n int, t time.Time) (err
 		if stream == screen {
 			size = 100 + 20_000*float64(bit(o.Key || n%90 == 0))
 		}
-		b := a.payload(int(size))
+		b := a.frame(int(size))
 		layers, line = append(layers, harborline.Encoding{Layer: o.Layer, Key: o.Key, Ref: o.Ref, Data: b}), append(line, o.Layer, ref, crc32.ChecksumIEEE(b))
 	}
 	r.at(micros(t), line...)
