@@ -22,4 +22,4 @@ since it was allowed 300 in small packets, spread over eight connections that ea
 With those mended, the sound that is lost at 100 fell from 60-77% to 0-3% in the plain hotel calls. The three changes were not measured apart.
 
 Only Linux gives the counts. Elsewhere `Stats` say `Estimated`: each packet is taken to be acknowledged once, which counts up to 6% too much on a clean link; a cap of 500 was then kept in all 16 fresh calls (at most 1.02), and caps of 100 and 200 in all 20 (1.03), though 100 then loses up to half of the sound.
-With the first step alone, one call in 16 passed a cap of 1,500 by 16% that way. A page cannot see a WebSocket's resends.
+A cap of 1,500 on sending is still passed that way in 2 calls of 30 (from 20001), by 10% and 16%. A page cannot see a WebSocket's resends.

@@ -130,3 +130,15 @@ func TestEveryFileArrivesWholeOrBothEndsAreToldWhateverHappens(t *testing.T) {
 		atLeast(t, name+": the share of files that arrived", done/all, 0.25)
 	}
 }
+
+func TestAListenerTakesLittleOfALimitUnlessItSendsAFile(t *testing.T) {
+	t.Parallel()
+	s := simtest.Load(t, "../../../scenarios/files/shared-downlink.yaml")
+	s.Parties[0].Limits, s.Parties[2].Files = limited("down", 1000), []scenario.File{{At: 17 * second, To: "nurse", Bytes: 60_000, Hurry: true}}
+	call := simtest.StartWith(t, s, sim.Options{})
+	verdict := call.Finish()
+	picture := verdict.Streams[slices.IndexFunc(verdict.Streams, func(s check.Score) bool { return s.Stream == "doctor>nurse" })]
+	atLeast(t, "the picture's kbit/s", float64(picture.Kbps), 600)
+	atLeast(t, "the file's bytes", float64(verdict.Files[0].Bytes), 60_000)
+	atMost(t, "the kbit/s received", busiest(call, s, "down"), 1050)
+}
