@@ -29,4 +29,4 @@ P-256's table is dropped only if no function that could use it is linked, and a 
 | More streams: calls, addresses, memory offsets | -1 to -3 |
 
 **Left.** The 55 JavaScript files and the page take 84 kB, where three minified bundles would take 34. That is about a second, for a build step. Functions' names are 25 kB.
-At 21 s a megabyte, the module may grow by 90 kB before the target is missed.
+Files and reports that explain have since made the module 1,003 kB, and the first picture 23.9 s in each of two runs. At 21 s a megabyte, 50 kB more would miss the target.

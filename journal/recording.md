@@ -51,6 +51,9 @@ On a full tmpfs of 400 kB the recorder said so, and its 3.6 s decoded with no co
 **Recording is not free for the call.** The 13 two-party scenarios of `scenarios/calls` were run with and without a wired third party that only listens, one seed each.
 The talkers' bad seconds went from 2.8% to 4.0%. Three quarters of that is `relay-fails` (0 and 2.6% to 10.5 and 15.8%, none of it frozen), so a group seems to regain its bitrate more slowly after a failover. That was not traced.
 
+The first version lost frames in silence: an independent review stopped a recorder for 4 s, and it said only how long its file was.
+The same review found 671 pictures in a file where 679 had played, after a return to an earlier layer. Both are now counted and said.
+
 ## Not done
 
 A recorder keeps the 400 ms deadline, though it could wait for repair. Marks, messages and files are not recorded. There is no index for seeking; ffmpeg makes its own. No player but ffmpeg was tried.

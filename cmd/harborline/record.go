@@ -85,6 +85,9 @@ func (r recording) run(ctx context.Context) error {
 	defer r.hangUp(call)
 	r.say("Recording call %s to %s. Ctrl-C stops.", call.ID(), r.out)
 	result, err = recorder.Record(ctx, call, file, r.idle, r.say)
+	for _, lost := range result.Lost {
+		r.say("%s.", lost)
+	}
 	length := result.Length.Round(100 * time.Millisecond)
 	switch {
 	case result.Length == 0:

@@ -26,6 +26,8 @@ type Result struct {
 	Length time.Duration
 	// Omitted names the pictures and sounds that came, but of which something could not be recorded.
 	Omitted []string
+	// Lost says how much each picture and sound lacks because it did not come in time, or in an order that can be played.
+	Lost []string
 }
 
 // Record writes until ctx or the call ends, the disk fails, or nobody else has been in the call for idle.
@@ -35,7 +37,8 @@ func Record(ctx context.Context, call *harborline.Call, disk Disk, idle time.Dur
 	if err != nil {
 		return Result{}, err
 	}
-	go listen(call, say)
+	line := timeline{name: func(party string) string { return nameOf(call, party) }, askForKey: call.AskForTrackKey, say: say}
+	go listen(call, &line.lost, say)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	clusters, written := make(chan cluster, mostStall/flushEvery), make(chan error)
@@ -56,12 +59,12 @@ func Record(ctx context.Context, call *harborline.Call, disk Disk, idle time.Dur
 	}()
 	write := func(c cluster) {
 		began := time.Now()
-		if clusters <- c; time.Since(began) > flushEvery {
+		if clusters <- c; time.Since(began) > harborline.Deadline {
 			say("The disk is too slow, so %.1f s of the call are lost.", time.Since(began).Seconds())
+			line.omitted = append(line.omitted, "the call at "+began.Format(time.TimeOnly))
 		}
 	}
 
-	line := timeline{name: func(party string) string { return nameOf(call, party) }, askForKey: call.AskForTrackKey, say: say}
 	var ended error
 	for company := time.Now(); ctx.Err() == nil && ended == nil; line.flush(time.Now(), write) {
 		if ended = readAwhile(ctx, call, line.add); len(call.Roster()) > 0 {
@@ -80,7 +83,7 @@ func Record(ctx context.Context, call *harborline.Call, disk Disk, idle time.Dur
 	if err = cmp.Or(<-written, ended); err == nil {
 		err = file.finish()
 	}
-	return Result{file.length, line.omitted}, err
+	return Result{file.length, line.omitted, line.lost.list()}, err
 }
 
 // readAwhile returns why the call has ended, if it has.
@@ -107,17 +110,23 @@ func nameOf(call *harborline.Call, party string) string {
 }
 
 // listen asks for every track, and tells of whatever keeps a party out of the recording.
-func listen(call *harborline.Call, say func(format string, args ...any)) {
+func listen(call *harborline.Call, lost *losses, say func(format string, args ...any)) {
+	states := map[string]harborline.State{}
 	for _, e := range call.Events() {
 		switch e := e.(type) {
 		case harborline.TrackChange:
 			call.Want(e.Party, e.Name, harborline.Want{On: true}) // it fails only if the party has left
+		case harborline.Lost:
+			lost.note(e, states[e.From])
+		case harborline.StateChange:
+			states[e.Party] = e.State
 		case harborline.FileOffer:
 			call.RefuseFile(e.ID)
 		case harborline.Peer:
 			if e.Left {
 				say("%s left.", e.Party)
 			} else {
+				delete(states, e.Party)
 				say("%s joined.", e.Party)
 			}
 		case harborline.Reach:

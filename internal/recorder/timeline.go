@@ -62,6 +62,11 @@ type sourceID struct {
 	kind         harborline.Kind
 }
 
+func sourceOf(party, track string, kind harborline.Kind) sourceID {
+	usual := [...]string{harborline.Audio: harborline.Microphone, harborline.Video: harborline.Camera}
+	return sourceID{party, cmp.Or(track, usual[kind]), kind}
+}
+
 // A source is one party's picture or sound.
 type source struct {
 	title  string
@@ -97,14 +102,14 @@ type timeline struct {
 	waiting      []block
 	// omitted are the sources of which something could not be recorded.
 	omitted []string
+	lost    losses
 }
 
 func (l *timeline) add(f harborline.Frame) {
 	if l.sources == nil {
 		l.zero, l.clocks, l.sources = f.At.Add(-harborline.Deadline), map[string]*clock{}, map[sourceID]*source{}
 	}
-	usual := map[harborline.Kind]string{harborline.Audio: harborline.Microphone, harborline.Video: harborline.Camera}
-	id := sourceID{f.From, cmp.Or(f.Track, usual[f.Kind]), f.Kind}
+	id := sourceOf(f.From, f.Track, f.Kind)
 	if l.sources[id] == nil {
 		l.sources[id] = &source{title: l.name(f.From) + ": " + id.track, tracks: map[Codec]*track{}}
 	}
@@ -142,6 +147,8 @@ func (l *timeline) addSound(s *source, f harborline.Frame, at time.Duration) {
 	}
 	if s.last = f; t.next-at <= soundLate {
 		l.put(t, block{at: t.next, key: true, data: f.Data}, lasts)
+	} else {
+		l.lost.add(sourceOf(f.From, f.Track, f.Kind), 1)
 	}
 }
 
@@ -174,6 +181,11 @@ func (l *timeline) addPicture(s *source, f harborline.Frame, at time.Duration) {
 		}
 	}
 	stuck, due := !follows && !f.DecodeOnly, f.At.Sub(s.keyAt) > keyEvery
+	if id := sourceOf(f.From, f.Track, f.Kind); stuck {
+		l.lost.add(id, 1)
+	} else if follows && f.DecodeOnly {
+		l.lost.add(id, -1) // it was ruled lost, as too late to show
+	}
 	if (stuck || due) && !f.At.Before(s.askAt) {
 		s.askAt = f.At.Add(askAgain)
 		l.askForKey(f.From, f.Track)

@@ -182,7 +182,7 @@ func TestAPictureThatItsTracksDecoderCouldNotFollowWaitsForAKeyFrame(t *testing.
 	line, asked := newTimeline(), 0
 	line.askForKey = func(string, string) { asked++ }
 	f := picture
-	f.Data = []byte{0, 0, 0, 0x9d, 0x01, 0x2a, 16, 0, 16, 0}
+	f.From, f.Data = "ann", []byte{0, 0, 0, 0x9d, 0x01, 0x2a, 16, 0, 16, 0}
 	send := func(frames, layer int, key bool, wantKept, wantAsked int) {
 		t.Helper()
 		for range frames {
@@ -198,6 +198,14 @@ func TestAPictureThatItsTracksDecoderCouldNotFollowWaitsForAKeyFrame(t *testing.
 	send(15, 1, false, 1, 2)
 	send(1, 1, true, 2, 2)
 	send(605, 1, false, 607, 3) // and after a minute, for seeking
+
+	for _, why := range []string{"late", "skipped", "incomplete"} {
+		line.lost.note(harborline.Lost{From: "ann", Why: why}, harborline.State{CameraOff: true})
+		line.lost.note(harborline.Lost{From: "ann", Why: why}, harborline.State{Muted: true})
+	}
+	if got := line.lost.list(); !slices.Equal(got, []string{"ann's camera lacks about 15 of the pictures", "ann's microphone lacks about 40ms"}) {
+		t.Errorf("it says %q", got)
+	}
 }
 
 func TestWhatCannotBeRecordedIsNamedAndSpoilsNothingElse(t *testing.T) {
