@@ -11,7 +11,8 @@ These were counted at the simulator's relays from 10 s on, in the 176 relayed ca
 | Reports every 50 ms on a calm relayed path | 606 | 119 | 93 | 24 | **843** | 12.9 | 5.5 |
 
 On 500 other calls (seed 550101), both together and with other work since `ac4ebfca`, bad seconds moved by −0.02 ± 0.17 points, and the worst 5% from 55.0 to 52.5.
-**Blank calls rose there too, from 4.2 to 5.4%.** That is nine calls in 700, at the edge of chance.
+**Blank calls rose there too, from 4.2 to 5.4%.** That is nine calls in 700, at the edge of chance. Two of the three new ones in the first draw had late feedback.
+On ten more seeds each, those two were blank 5 times without larger packets, and 3 times with them.
 
 ## Larger packets
 
