@@ -10,7 +10,12 @@ const PrefixSize = 2
 
 // Framed returns a copy of a packet behind its length.
 func Framed(packet []byte) []byte {
-	return append(be.AppendUint16(make([]byte, 0, PrefixSize+len(packet)), uint16(len(packet))), packet...)
+	return AppendFramed(make([]byte, 0, PrefixSize+len(packet)), packet)
+}
+
+// AppendFramed appends what Framed returns.
+func AppendFramed(b, packet []byte) []byte {
+	return append(be.AppendUint16(b, uint16(len(packet))), packet...)
 }
 
 // A Stream reads Framed packets. It is not safe for concurrent use.

@@ -38,11 +38,19 @@ type waiting struct {
 	framed []byte
 }
 
+type frameRoom [wire.PrefixSize + wire.MaxDatagram]byte
+
+// spareFrames keeps the collector from running, which would hold up every lane.
+var spareFrames = sync.Pool{New: func() any { return new(frameRoom) }}
+
+// recycle takes what pop returned, once it has been written.
+func recycle(framed []byte) { spareFrames.Put((*frameRoom)(framed[:cap(framed)])) }
+
 func newBacklog() *backlog { return &backlog{ready: make(chan struct{}, 1)} }
 
 // push copies a packet in, and reports false if that pushed the oldest out.
 func (b *backlog) push(now time.Duration, packet []byte) bool {
-	framed := wire.Framed(packet)
+	framed := wire.AppendFramed(spareFrames.Get().(*frameRoom)[:0], packet)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	queue := &b.signals
@@ -79,7 +87,8 @@ func (b *backlog) pop(now time.Duration) (framed []byte, dropped int) {
 			return nil, dropped
 		}
 	}
-	framed, *queue = (*queue)[0].framed, (*queue)[1:]
+	framed = (*queue)[0].framed
+	*queue = slices.Delete(*queue, 0, 1)
 	b.unacknowledged += len(framed)
 	b.throttle.Wrote(now, len(framed))
 	if len(b.signals)+len(b.media) > 0 {

@@ -16,7 +16,7 @@ const mostRequest = 16 << 10
 
 // acceptWebSocket returns the bytes of a WebSocket's messages as a stream, so that a browser's
 // lane is a TLS lane in all but its dress. Pages of any origin may come: a ticket is what admits them.
-func acceptWebSocket(conn net.Conn, secure *tls.Config) (net.Conn, error) {
+func acceptWebSocket(conn net.Conn, secure *tls.Config) (io.ReadWriter, error) {
 	if secure != nil {
 		conn = tls.Server(conn, secure)
 	}
@@ -29,7 +29,35 @@ func acceptWebSocket(conn net.Conn, secure *tls.Config) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return websocket.NetConn(context.Background(), socket, websocket.MessageBinary), nil
+	socket.SetReadLimit(-1) // nothing is kept of a message but one packet
+	return &messages{socket: socket}, nil
+}
+
+// messages is websocket.NetConn without its deadlines, which take a fifth of a lane's time. Those of the connection beneath serve.
+type messages struct {
+	socket  *websocket.Conn
+	reading io.Reader
+}
+
+func (m *messages) Read(b []byte) (n int, err error) {
+	for n == 0 && err == nil {
+		if m.reading == nil {
+			if _, m.reading, err = m.socket.Reader(context.Background()); err != nil {
+				return 0, err
+			}
+		}
+		if n, err = m.reading.Read(b); err == io.EOF {
+			m.reading, err = nil, nil
+		}
+	}
+	return n, err
+}
+
+func (m *messages) Write(b []byte) (int, error) {
+	if err := m.socket.Write(context.Background(), websocket.MessageBinary, b); err != nil {
+		return 0, err
+	}
+	return len(b), nil
 }
 
 // An upgrade is as much of an HTTP server as one answer needs.
