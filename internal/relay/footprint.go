@@ -17,11 +17,16 @@ func (r *Relay) Footprint(call uint32, from wire.Lane, list *prefetch.List, rece
 	defer s.mu.Unlock()
 	prefetch.Add(list, r.seats.bucket(call))
 	prefetch.Add(list, s)
+	list.Written()
 	for m := s.seated; m != 0; m &= m - 1 {
 		slot, l := first(m).Slot(), s.lane(first(m))
 		prefetch.Add(list, s.parties[slot])
 		list.AddBytes(uintptr(unsafe.Pointer(l)), unsafe.Offsetof(l.joins))
+		if slot == from.Slot() {
+			list.Written()
+		}
 		prefetch.Add(list, &l.tally().news)
+		list.Written()
 		if slot != from.Slot() {
 			receiver(l.peer)
 			continue

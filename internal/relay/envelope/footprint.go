@@ -22,6 +22,7 @@ func (d *Desk) Footprint(at netip.AddrPort, opening bool, list *prefetch.List) {
 	}
 	prefetch.Add(list, link)
 	list.AddBytes(uintptr(unsafe.Pointer(s)), unsafe.Offsetof(s.in))
+	list.Written()
 	key := &s.out
 	if opening {
 		key = &s.in

@@ -1,3 +1,5 @@
 package prefetch
 
 func lines(at, n uintptr)
+
+func own(at, n uintptr)
