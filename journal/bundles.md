@@ -33,6 +33,10 @@ Those goroutines starved the routers, so new parties could not meet, so they wai
 Now the ramp's parties share connections until 0 s and decline watches by TCP, as nearly all would at full size. Those that will file no report make no key.
 A worker never waits for a connection's lock, and reads packets between its overdue timers. Only the first of these was measured alone: from 31 s behind to 0.45 s.
 
+On virtual machines of 8 cores, 6,000 calls took 60% of a generator. One machine with ten relays carried 18,000 calls, or 440,000 packets a second in and 560,000 out, at 75%: 2.3 cores were the shim's.
+When twelve whole calls had joined it fell behind, and never recovered. The shim's queue could hold 20 s, so every answer was late, and the calls searched at 3.5 times their calm rate.
+That queue now holds about 150 ms, and several cores share a relay's parties. Allow 6 cores for each full relay, and 8 for 5,000 calls.
+
 ## What such a run does not show
 
 - **Media.** A thin call sends 25 small packets a second, and a real one about 700 large ones. Nothing is learnt of relays' forwarding limits, bandwidth or the kernel's path.

@@ -49,7 +49,7 @@ type worker struct {
 
 func newWorker(ctx context.Context, r *run, bookings []crowd.Booking) (*worker, error) {
 	w := &worker{
-		run: r, ctx: ctx, inbox: make(chan func(), backlog), aside: make(chan func(), backlog), open: len(bookings),
+		run: r, ctx: ctx, inbox: make(chan func(), backlog), aside: make(chan func(), backlog), arrivals: bundle.Queue{Limit: socketBuffer}, open: len(bookings),
 		bySeat: map[uint32]*crowd.Call{}, knocks: map[uint32]*crowd.Party{}, lines: map[int]*line{},
 	}
 	start := time.Duration(r.Start.UnixNano())

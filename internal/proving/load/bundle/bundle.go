@@ -63,20 +63,20 @@ func Packets(b []byte) iter.Seq[Packet] {
 	}
 }
 
-// A Queue passes packets from any goroutine to one. Its zero value is ready.
+// A Queue passes packets from any goroutine to one.
 type Queue struct {
+	// Limit is how many bytes may wait. Packets beyond it are dropped.
+	Limit int
+
 	mu             sync.Mutex
 	filling, taken []byte
 }
-
-// longestQueue is seconds of a core's work, so a run that fills it is void already.
-const longestQueue = 64 << 20
 
 // Put copies a packet in.
 func (q *Queue) Put(p Packet) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.filling) < longestQueue {
+	if len(q.filling) < q.Limit {
 		q.filling = p.Append(q.filling)
 	}
 }

@@ -5,15 +5,20 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
 
 // step is the resolution of the delays.
 const step = 2 * time.Millisecond
+
+// longestArrivals is about 150 ms of a link's work, so a run that fills it is void. A longer queue would keep an overload going.
+const longestArrivals = 3 << 19
 
 // A Relay is one that listens on the shim's machine, at 127.0.0.1.
 type Relay struct {
@@ -32,14 +37,16 @@ type Shim struct {
 	Lag     Lag
 
 	start time.Time
-	links map[uint16]*link
+	// links share out each relay's parties. byPort has the same.
+	links  []*link
+	byPort map[uint16][]*link
 	// homes has where each party's packets last came from. Only the pages that are touched take memory.
 	homes []atomic.Uint32
 	// peers are numbered in homes, from 1.
 	peers [1 << 12]*Peer
 }
 
-// A link is one relay's part of a shim, and has a goroutine of its own.
+// A link carries some of one relay's parties, and has a goroutine of its own.
 type link struct {
 	Relay
 	loopback *loopback
@@ -50,14 +57,17 @@ type link struct {
 
 // NewShim listens for bundles. start is the scenario's 0 s. Run must follow.
 func NewShim(addr netip.AddrPort, start time.Time, relays []Relay) (s *Shim, err error) {
-	s = &Shim{start: start, links: map[uint16]*link{}, homes: make([]atomic.Uint32, 1<<24)}
+	s = &Shim{start: start, byPort: map[uint16][]*link{}, homes: make([]atomic.Uint32, 1<<24)}
 	for _, r := range relays {
-		k := &link{Relay: r}
-		if k.loopback, err = openLoopback(r.Port); err != nil {
-			s.close()
-			return nil, err
+		// One core carries about 200,000 packets a second each way, and a failover brings a full relay more.
+		for range max(runtime.GOMAXPROCS(0)*2/3/len(relays), 1) {
+			k := &link{Relay: r, arrivals: Queue{Limit: longestArrivals}}
+			if k.loopback, err = openLoopback(r.Port); err != nil {
+				s.close()
+				return nil, err
+			}
+			s.links, s.byPort[r.Port] = append(s.links, k), append(s.byPort[r.Port], k)
 		}
-		s.links[r.Port] = k
 	}
 	if s.Socket, err = Listen(addr); err != nil {
 		s.close()
@@ -90,8 +100,8 @@ func (s *Shim) Run(ctx context.Context) {
 		if home := number<<8 | uint32(p.Region); s.homes[p.Party].Load() != home {
 			s.homes[p.Party].Store(home)
 		}
-		if k := s.links[p.Port]; k != nil {
-			k.arrivals.Put(p)
+		if shared := s.byPort[p.Port]; shared != nil {
+			shared[int(p.Party/wire.MaxParties)%len(shared)].arrivals.Put(p)
 		}
 	})
 }
