@@ -2,12 +2,14 @@
 
 **Problem.** A relay's cost is nearly all by the packet, and a real call made it send 1,040 a second. The must was 900, and the aim 730, with no more bad seconds.
 
+**Choice.** Neither way is on, so **the must is missed.** It is met only with `wire.MayWiden`. Larger packets make a falling link worse, and that matters more. They also spare only native calls, which are the cheap ones.
+
 These were counted at the simulator's relays from 10 s on, in the 176 relayed calls of `population --calls 200 --seed 1000 --plain-encoder`. Each row adds to the one above.
 
 | Packets out a second | Media of 900 bytes or more | Other Media | Feedback | The rest | All | Avoidable bad % | Blank % |
 |---|---|---|---|---|---|---|---|
 | Before | 705 | 151 | 151 | 24 | 1,032 | 13.3 | 4.0 |
-| Packets of up to 1,392 bytes | 602 | 123 | 150 | 24 | **900** | 13.2 | 5.5 |
+| Packets of up to 1,392 bytes (off) | 602 | 123 | 150 | 24 | **900** | 13.2 | 5.5 |
 | Reports every 50 ms on a calm relayed path (not kept) | 606 | 119 | 93 | 24 | 843 | 12.9 | 5.5 |
 
 On 500 other calls (seed 550101), both together and with other work since `ac4ebfca`, bad seconds moved by −0.02 ± 0.17 points, and the worst 5% from 55.0 to 52.5.
@@ -23,14 +25,14 @@ Each path proves itself, so a failover or a change of family starts at 1,140. A 
 
 **They cost a little as a link falls.** In 2,400 streams that fell from 3,000 kbit/s to 400 with 12% loss, 86.6% of the next 5 s of sound played, against 87.2: a frame and a half less.
 The picture stopped for over a second in 114, against 90. By the floor's own rule, 34 such calls of 100 broke it, against 26. We guess that news of the fall comes later, as each packet then takes 28 ms and not 23.
-Going back to small packets under 700 kbit/s hardly helped (86.8%, and 106), and nor did allowing for larger ones among the lost (86.6%, and 114). `wire.MayWiden` turns them off.
+Going back to small packets under 700 kbit/s hardly helped (86.8%, and 106), and nor did allowing for larger ones among the lost (86.6%, and 114).
 
 Pages receive such packets, but do not send them: they cannot forbid fragments, and no browser promises to send so large a frame of sound. Nor do TLS lanes. So a call of browsers gains nothing from this.
 
 ## Not kept: fewer reports
 
 They cost the population nothing. But in that fall, with one other change, 16 streams of 200 stopped against 12, and reports every 40 ms cost hard calls 0.25 ± 0.14 points.
-Neither is beyond chance, but the must was met without them, and calls come first. They are in `4d2cd176`.
+Neither is beyond chance, but both point the wrong way. They are in `4d2cd176`.
 
 ## Not built: feedback that rides in media
 

@@ -18,7 +18,11 @@ Nanoseconds for each packet out, with its 0.67 in, from profiles of the relay's 
 | The checksum 64 bytes at a time | `c7cbb145` | The checksum | 100 to 170 | 165 to 210 |
 | And as the frame is sent | `c63f8fd9` | The checksum | 170, 210 | 36, 18 |
 
-After them, a search held 288 calls before the load's three cores gave out, and 300 held with a p99 of 1.5 ms. Before them, 200 lost 16% on the same cores.
+| `bench relay --cores 1 --browsers 100 --duration 1500ms`, in turn | Calls | Median |
+|---|---|---|
+| `833328a` | 74, 61, 55 | 61 |
+| Now | 365, 337, 346 | **346: 5.7 times,** or 4.7 times the 73 of an idle machine |
+
 Sealing and opening 1,082 bytes took 634 ns with Go's cipher, then 374, and now 238.
 
 **Our own cipher** is 200 lines of assembly. Go's has no VAES, and a library in C would bring cgo. Tests hold every length to 1,600 against Go's, and pion's SRTP against ours. Other processors, FIPS mode and the tag `purego` use Go's.

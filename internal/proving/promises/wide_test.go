@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
@@ -13,9 +14,15 @@ import (
 // tunnel is the MTU of a path that passes ordinary packets, and no larger.
 const tunnel = 1280
 
+// widen is for a test that is not parallel.
+func widen(t *testing.T) {
+	wire.MayWiden = true
+	t.Cleanup(func() { wire.MayWiden = false })
+}
+
 func TestLargerPacketsAreUsedOnlyWhereTheyPass(t *testing.T) {
 	need.Time(t)
-	t.Parallel()
+	widen(t)
 	for _, c := range []struct {
 		narrowsAt        time.Duration
 		least, most, gap float64
@@ -40,7 +47,7 @@ func TestLargerPacketsAreUsedOnlyWhereTheyPass(t *testing.T) {
 
 func TestACallWithLargerPacketsFailsOverToARelayBehindATunnel(t *testing.T) {
 	need.Time(t)
-	t.Parallel()
+	widen(t)
 	for seed := range uint64(4) {
 		call := simtest.StartWith(t, nearAndFar(t, mobile, fibre), sim.Options{Seed: seed + 1, Drops: func(now time.Duration, _, to string, bytes int) bool {
 			if to == "near" {
