@@ -1,0 +1,94 @@
+# Coordinators under the whole life of a party
+
+## The problem
+
+An independent review found seven limits at about 300,000 calls. The earlier run of 100,000 had met none, because its parties shared connections and never watched or checked in.
+`proving/throng` now drives the SDK's own greeter, connections and watches, and checks every webhook and the listing. A party's notes and timings are modelled: it is not a whole endpoint.
+It makes about 12 Hellos and 10 TCP connections in its life, with a tenth of parties in browsers and a fifth of calls ended while they talk.
+
+**The target was not reached on one machine,** since the load needs as many cores as the coordinators. Unless it says otherwise, each figure is from one run, with one core for each of five coordinators and four for the load.
+That machine was shared, and its host took up to a quarter of its time. The same herd took 13 s in one run and 18 in the next.
+
+## The seven limits
+
+| Limit | Now | Shown by |
+|---|---|---|
+| Talking calls were forgotten | The roster refuses new ones. Their notes could still be pushed out by finished calls', which now go first | No false `party.left` in any run; `desk/forget_test.go` |
+| A full door stalled | It does not stall. A herd is still slow: see below | |
+| 60 `DELETE`s a second | [1,000, for ever](removals-for-ever.md), with `--token-life` | |
+| Webhooks fell behind | 320 of each type at once, which is 6,400 a second at 50 ms by calculation | 650 a second: p99 0.4 s, none late |
+| A restart listed a ninth | All | `RESTART=10 scripts/throng 0.05`: 34,558 of 34,558, and no set-up over 2.7 s |
+| 24,576 could wait | Each holds one coordinator, so five times that | `scripts/throng 0.06 --calls 3000 --wait 60s --duration 60s`: none refused |
+| 8,192 pages could watch | 80,000, each at one coordinator. **The rest still depend on their relays,** and so does one whose coordinator is cut off from the others | `watch_test.go`, `greeter_test.go` |
+
+The answer to a page's watch also lacked its protocol. So the page took each for a failure, and waited up to 3 s before it watched again.
+
+## Calm
+
+| Calls | Cores that each had | Used | Set-up p99 |
+|---|---|---|---|
+| 7,500 | 1 | 0.52 | |
+| 30,000, before | 1 | 0.94, and overloaded | 14 s |
+| 30,000, after | 1 | 0.83 | 0.63 s |
+| 60,000, on an idle machine, before the last four changes under "A herd" | 4 | 2.5, and the leader 3.0 | 0.07 s |
+
+About 0.4 of a core goes on batches and heartbeats, whatever the load. That leaves 4.7 cores at the target by the third row, and 11 by the fourth. A full core batches its wake-ups, and half-idle ones pay for each.
+**We wanted 5, and have not shown it.**
+
+**The roofline.** At the target each coordinator has about 3,300 handshakes, 5,000 Hellos and 40,000 watches a second, and applies 10,000 entries and 2,500 reports.
+By estimate, the keys and signatures take 0.5 of a core, the kernel's TCP and UDP 1.0, and the two state machines 0.6. The rest is `net/http`, its goroutines and its garbage. No function of ours has over 3% to itself.
+
+| Change | Its share of the profile | Setting up 6,000 calls |
+|---|---|---|
+| Before | | 14.0 s |
+| Check a token's signature once | 8.1% to 3.6 | 9.2 |
+| Pass notes in binary | 8.2% to 4.4 | 6.0 |
+| Allow 1 GB of garbage, not 128 MB | 9.2% to 8.6: this heap was too small to gain | 5.4 |
+| `GOMEMLIMIT`, with 30,000 calls | Collecting: 10% to about 1 | 30.7 to 25.9 |
+| One list of summonses for 50 ms of relays; no search for the crashed among those lately heard | Not measured. Both were under the desk's lock, and the first grew with the square | |
+
+## A herd
+
+How long until all were in, in seconds:
+
+| | 6,000 | 10,000 | 9,000, with the five sharing three cores |
+|---|---|---|---|
+| Before | 31 | | |
+| No watches are offered once half of the door is taken | 16 | | |
+| Hellos go ahead of handshakes, and none is spent on a client that has gone | 12 | | |
+| The changes under "Calm" | 9 | 30 | 22 |
+| Turns go through the network's queue | | 13, 18 | 13, 17 |
+| So does accepting | | 11 | 18 |
+| A party hedges after 3 s, if its coordinator is busy | | 30, while the host was taking its time | 35, likewise |
+| Each batch of the log takes the lock once | | 16 | 16 |
+| That, without the later hedge | | 16 | 17 |
+
+So a core lets in about 600 a second, and 120,000 would take 24 s on 8 cores each, if that scales. **We wanted 20.** Before the last four changes it did not scale: 30,000 took 26 s on four idle cores each.
+
+- **Go starves the network while it has work.** It then looks at 128 sockets every 10 ms, however many cores it has. The turnstile kept its queue short but never empty, so Raft's messages waited behind parties' sockets. We inferred that from the runtime's design, and the mend's gain is the only evidence.
+- **The log queued among the Hellos.** Each proposal took the desk's lock. A dump showed 40 batches waiting on a lone coordinator with idle cores, which said that it had no majority. Such refusals went from 2,000 in a herd to none.
+- **The later hedge does nothing for a herd,** most of whose hedges come before any answer. At 300 calls a second, three times what a core is good for, it cut set-up's p99 from 4.5 s to 2.6, and the overload was over 2.4 s after its end, not 5.8.
+
+## What failed, and wrong guesses
+
+- **A door that never stops accepting** (`63eba978`) kept an eighth of its places from Hellos, and closed connections that had sent nothing. It was to let peers and reports past a herd. The herds above took 37 and 31 s: every refusal is a new connection, and slow clients were closed as fast as they could dial.
+  The kernel's queue is the cheap place to wait. So **a new connection from a peer or a backend still waits behind a herd,** and reports took up to 9 s. With a kernel queue that was too long for the door, a leader once stepped aside.
+- **I measured on one core for too long.** Both of the limits above showed only with several.
+- **The load swamped its own start.** It kept so many calls on their way that each took over 0.4 s, and so hedged. A run of 120,000 calls never began.
+- A herd of 15,000 took 38 and 53 s, but the load's own timers were then over 10 s late, so those runs say little.
+
+## Ten times, on paper
+
+Three million calls are 10,000 a second, and 7 million parties.
+
+| Part | At the target | At ten times | Needs |
+|---|---|---|---|
+| Connections and Hellos, which divide among coordinators | 3 to 8 cores each | 150 to 400 in all | Front ends that hold no vote |
+| The desk's lock | Half of a core | 5 | Rosters split by call. One cannot pass about twice the target |
+| Notes and the roster's log, which every coordinator reads | 0.4 of a core, 3 GB | 4 cores, 30 GB | The same split. A roster holds a million calls |
+| Applying reports, on one thread | 0.4 of a core | 4; and only 7,500 a second are let in | Stores split by call |
+| Watches by UDP, on one socket | Half of a core | 5 | Only the call's own roster is watched |
+| Webhooks, from one leader | 7,000 a second | 70,000 | One leader for each roster |
+| The relays' table | 160 answers a second | 1,600, each ten times as long | A digest for each region |
+
+So it is ten clusters like today's, with a backend that picks one by the call's name. Nothing in a token or a URL need change for that, but their relays would be separate fleets.
