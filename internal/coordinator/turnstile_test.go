@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"net"
+	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -58,4 +59,26 @@ func TestAHerdIsOfferedNoWatches(t *testing.T) {
 	if d.roomy() {
 		t.Error("a door that is half full of newcomers has room for watches")
 	}
+}
+
+func TestADoorThatAHerdHasJustFilledStillAcceptsConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, refused := newDoor(1024), 0
+		d.limit = 1024 // whatever the limit on files
+		for n := range 5 * d.limit {
+			if !d.makeRoom() {
+				t.Fatalf("connection %d waits in the kernel's queue", n)
+			}
+			v := visitOf(d.enter(t.Context(), &connFrom{host: byte(n / 2)}))
+			if n%2 == 0 { // the rest only race to find the nearest coordinator
+				continue
+			} else if d.stir(v); !d.roomForHellos() {
+				d.track(v.conn, http.StateClosed)
+				refused++
+			}
+		}
+		if refused == 0 {
+			t.Error("no Hello was turned away")
+		}
+	})
 }

@@ -25,6 +25,8 @@ const (
 type party struct {
 	call *call
 	name string
+	// key, if set, was made ahead, since a real herd's devices each have a CPU.
+	key *report.Key
 	// answered is closed once it has a place, or has been refused one.
 	answered chan struct{}
 
@@ -53,9 +55,11 @@ func (p *party) await(ctx context.Context) bool {
 
 // dial for a call that is to be under way already skips all that leaves no trace, and has the next check-in come at any time.
 func (p *party) dial(underWay bool) {
-	k, key := p.call, &report.Key{Stay: report.Keyless(rand.Uint64())}
-	if files := !underWay || k.lasts <= k.crowd.plan.Duration; files {
-		key = report.NewKey(crand.Reader, k.name, p.name)
+	k, key := p.call, p.key
+	if underWay && k.lasts > k.crowd.plan.Duration { // it will file nothing
+		key = &report.Key{Stay: report.Keyless(rand.Uint64())}
+	} else if key == nil {
+		key = p.newKey()
 	}
 	line := k.crowd.site.dial(k.name, p.name, key, p.welcome, p.notice)
 	k.locked(func() {
@@ -68,6 +72,8 @@ func (p *party) dial(underWay bool) {
 	})
 	p.step(func(time.Duration) {})
 }
+
+func (p *party) newKey() *report.Key { return report.NewKey(crand.Reader, p.call.name, p.name) }
 
 func noise(size int) []byte {
 	b := make([]byte, size)
