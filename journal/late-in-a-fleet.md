@@ -51,3 +51,9 @@ anything, and thin calls now fail over by the same rules as real ones. When cong
 
 On a seed that we had not looked at (77), at `--scale 0.08`, 5,115 calls were hit by the cut. None was late: p50, p99 and slowest were 703, 975 and 1,220 ms.
 On 500 whole calls over recorded links (seed 550101), bad seconds changed by +0.07 ± 0.07 points against `ac4ebfca`, other work since then included.
+
+**The slow region is not wholly mended.** With that seed and scale, 3,387 calls were hit, and resumed in 685 and 921 ms at p50 and p99. Three had a gap of 2 to 2.8 s. We did not trace them.
+
+The outside `region-loss`, `herd` and `surge` were run once each, at `--scale 0.05` with seed 21, and kept every promise. The slowest failovers were 1,245 ms of 3,299, and 905 ms of 2,401.
+In `surge` set-up took 1,738 ms at p99, and one call was never seated. **They were not run at full scale.** Each took 550 to 670 core-seconds, so about 3.5 core-hours in full.
+Thin calls cost more than fluid ones, not less, since their ramp is 180 s and they never slow down.
