@@ -3,6 +3,7 @@
 package main
 
 import (
+	"encoding/binary"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -149,7 +150,8 @@ func carry(from, to *os.File, weather *atomic.Pointer[Weather], q *queue, log re
 		if err != nil || size < 28 || buffer[0] != 0x45 || w.NoUDP && buffer[9] == syscall.IPPROTO_UDP || w.Loss >= 100 {
 			continue
 		}
-		q.bytes.Add(int64(size * bit(buffer[9] == syscall.IPPROTO_UDP)))
+		request := binary.BigEndian.Uint16(buffer[20:]) == 7400 || binary.BigEndian.Uint16(buffer[22:]) == 7400 // to or from a coordinator
+		q.bytes.Add(int64(size * bit(buffer[9] == syscall.IPPROTO_UDP || !request)))
 		if free.Before(t) {
 			free = t
 		}

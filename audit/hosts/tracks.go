@@ -155,8 +155,8 @@ func tracks(r *Rig) {
 func limits(r *Rig) {
 	r.Start(4, 50)
 	var all, capped []*Party
-	for i, kinds := range [][]string{of("clean", "clean"), of("lossy", "lossy"), of("clean", "lossy", "clean"), of("direct", "direct", "direct")} {
-		devices, kbps := r.devices(kinds...), []int{300, 500, 600, 1000}[i]
+	for i, kinds := range [][]string{of("clean", "clean"), of("lossy", "lossy"), of("clean", "lossy", "clean"), of("direct", "direct", "direct"), of("tcp", "clean"), of("tcp-lossy", "clean")} {
+		devices, kbps := r.devices(kinds...), []int{300, 500, 600, 1000, 300, 500}[i]
 		devices[0].Limits = harborline.Limits{SendKbps: kbps, ReceiveKbps: kbps}
 		for _, d := range devices[:2] {
 			d.Publishes, d.Wants = i == 1, true

@@ -1,0 +1,27 @@
+package roster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// The coordinators restart again before the store has opened, so the second history is never settled.
+func TestTwoFoundingsInARowOnSoundDisksLeaveNoGap(t *testing.T) {
+	need.Fix(t, "A5f")
+	const coordinators = 3
+	s := New()
+	s.Found(time.Hour)
+	s.Apply(s.Founded, Entry{Settled: &Settled{History: s.Founded, First: true}})
+	for founding := range 2 {
+		held := s.Founded
+		s.Found(held + time.Second)
+		for id := range coordinators {
+			s.Apply(s.Founded, Entry{Handed: &Handed{By: id, History: s.Founded, Held: held}})
+		}
+		if !s.Missing.Closed(coordinators) {
+			t.Fatalf("after founding %d, the backend would be told that events were lost", founding+1)
+		}
+	}
+}
