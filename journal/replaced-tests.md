@@ -136,3 +136,15 @@ An independent review read the differences of the tests, helpers and checkers. I
 **The gap after a lost roster.** Its test failed once in CI, and the product was right. The test read the clock at 26.9992 s, slept 50 ms, and only then joined, but it took that reading for the first event's date.
 The gap was told to begin at 27.000 s, before any join could have been sent. It now reads the clock once the first party has its place, and lets a second pass before anything else happens.
 A gap begins at a whole second, so the old test could notice a late beginning only if a second turned during its 225 ms. With the gap made to begin half a second before its end, the new one failed 4 times in 4.
+
+An independent review read every change to an existing test since ac4ebfca.
+
+| Test | Verdict |
+|---|---|
+| The gap after a lost roster, above | Stricter. It now excuses only a gap that begins between the first join and its answer. |
+| A name after a relay's death | **Looser by 1.3 s, and rightly.** The coordinators hear the same of a sleeper as of one who talked to the dead relay until its end, so the old limit demanded a wrong answer for the second. The successor has 20 seeds for one, and a lower limit. It kills the call's relay, where the old one killed the standby. |
+| A stay that had no place | **One guard is gone, with its feature.** The old test showed that a copy of the token could not withdraw such a stay, and now it can. A roster test shows that no withdrawal undoes a place that was shown. Its wait went from 3 s to a minute, which was never a promise, and it no longer goes through the driver. |
+| Mistyped revocations; caps on any link; a cloud's allowance; long reports; the marks taken off A4c, A5e, F9 and Z8b | Stricter, with the same seeds and limits. |
+| A trial with a lost webhook | As strict, and no longer a matter of luck. |
+| `check`'s guard on wasted bytes | It skips a sender of files, which no older scenario has. So nothing guards that sender's overhead. |
+| The load's parts; the endpoint's world; sealed rows; a bad name on the command line | As strict. They follow an option that is gone, tracks, the size of a group, and the new rule for names. The rest only add. |
