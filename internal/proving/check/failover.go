@@ -51,8 +51,13 @@ func (c *checker) timed(s *stream, f fault, took float64) {
 }
 
 // strikes reports whether a fault silenced a relay that the stream was on, or restarted one that was running.
+// The loss of an address family counts too, there or at either end.
 func (c *checker) strikes(f fault, s *stream) bool {
-	if strings.HasPrefix(f.Do, scenario.Restart) {
+	if f.Do == scenario.CutFamily {
+		if slices.Contains(f.Hit, s.sender.ID) || slices.Contains(f.Hit, s.receiver.ID) {
+			return true
+		}
+	} else if strings.HasPrefix(f.Do, scenario.Restart) {
 		down := c.faults.inForce(f.t - 1e-6)
 		if !slices.ContainsFunc(f.Hit, func(id string) bool { return !down[id] }) {
 			return false

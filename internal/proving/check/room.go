@@ -111,25 +111,34 @@ func coreHops(s *scenario.Scenario, nodes ...string) (hops []hop, ok bool) {
 	return hops, true
 }
 
-// paths returns a stream's ways between each two networks: direct, and by each relay that has seats.
+// paths returns a stream's ways between each two networks: direct, and by each relay that has seats, where their families allow.
 func paths(s *scenario.Scenario, sender, receiver *scenario.Party) (found []path) {
-	add := func(relay string, nodes ...string) {
+	add := func(relay scenario.Relay, nodes ...string) {
 		route, ok := coreHops(s, nodes...)
 		for i := 0; ok && i < len(sender.Networks); i++ {
 			for j := range receiver.Networks {
 				p := newPath(s, &sender.Networks[i], &receiver.Networks[j], route)
-				p.relay = relay
-				found = append(found, p)
+				if p.relay = relay.ID; p.passable(relay.Family) {
+					found = append(found, p)
+				}
 			}
 		}
 	}
-	add("", sender.ID, receiver.ID)
+	add(scenario.Relay{}, sender.ID, receiver.ID)
 	for _, r := range s.Relays {
 		if r.Capacity > 0 {
-			add(r.ID, sender.ID, r.ID, receiver.ID)
+			add(r, sender.ID, r.ID, receiver.ID)
 		}
 	}
 	return found
+}
+
+// passable reports whether both ends can reach the path's relay, which has this family, or else each other.
+func (p path) passable(relay scenario.Family) bool {
+	if p.relay == "" {
+		return p.near.Family.Meets(p.far.Family) && !p.near.Proxy && !p.far.Proxy
+	}
+	return p.near.Family.Meets(relay) && p.far.Family.Meets(relay)
 }
 
 // newPath joins two networks of a stream by a route.

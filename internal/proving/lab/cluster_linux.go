@@ -50,18 +50,22 @@ func (l *lab) describeNodes() error {
 	}
 	for i, n := range l.coordinators {
 		n.args = func() []string {
-			return append([]string{"coordinator", "--id", strconv.Itoa(i), "--peers", l.coordinatorList(""),
-				"--keys", l.keysDir(), "--data", n.disk, "--bootstrap"}, distances...)
+			args := []string{"coordinator", "--id", strconv.Itoa(i), "--peers", l.coordinatorList(""),
+				"--keys", l.keysDir(), "--data", n.disk, "--bootstrap"}
+			if n.Addr6.IsValid() {
+				args = append(args, flag("listen", bothFamilies))
+			}
+			return append(args, distances...)
 		}
 	}
 	for _, r := range l.scenario.AllRelays() {
 		n := l.nodes[r.ID]
 		n.args = func() []string {
-			return append([]string{"relay", "--id", r.ID, "--region", r.Region, "--capacity", strconv.Itoa(r.Capacity),
-				"--listen", n.addr(), "--url", l.url(), "--keys", l.keysDir(), "--records", l.Out,
+			return slices.Concat([]string{"relay", "--id", r.ID, "--region", r.Region, "--capacity", strconv.Itoa(r.Capacity),
+				"--url", l.url(), "--keys", l.keysDir(), "--records", l.Out,
 				"--clock-within", "1ms", // the machine's clock is the true time of a scenario
 				"--address-share", "1"}, // a region's whole crowd has one address here
-				l.RelayArgs...)
+				n.listenArgs(r.Family), l.RelayArgs)
 		}
 		if err := l.loadRelay(n, r.Capacity); err != nil {
 			return err

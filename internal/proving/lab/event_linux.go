@@ -79,6 +79,10 @@ func (l *lab) applyTo(n *node, e scenario.Event) error {
 		n.Cut(e.OneWay)
 	case scenario.Heal:
 		n.Heal()
+	case scenario.CutFamily:
+		n.CutFamily(e.Family == scenario.IPv6, true, !e.OneWay)
+	case scenario.HealFamily:
+		n.CutFamily(e.Family == scenario.IPv6, false, false)
 	case scenario.Degrade:
 		return n.Degrade(link.Spec{Kbps: e.Kbps, LossPct: e.LossPct, Delay: e.Delay, QueueBytes: scenario.Clean().QueueBytes})
 	case scenario.Drain:

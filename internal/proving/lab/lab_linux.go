@@ -42,19 +42,22 @@ type lab struct {
 	parties      []*node // or a fleet's crowds
 	lastHit      map[scenario.Target][]*node
 	loads        []*relaybench.Background
+	services     []func() // each stops a program of a router's
 }
 
 // Run plays a scenario and leaves its records in o.Out.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	if inBrowser := o.Peer != "" || len(o.Browsers) > 0; inBrowser && s.HasExtras() {
 		return errors.New("only native parties play a scenario's tracks, limits and files")
+	} else if inBrowser && s.HasAddressing() {
+		return errors.New("only native parties play a scenario's family, dns and proxy")
 	}
 	l := &lab{Options: o, scenario: s, nodes: map[string]*node{}, lastHit: map[scenario.Target][]*node{}}
 	if l.fabric, err = fabric.New(l.fabricConfig()); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, l.close()) }()
-	for _, step := range []func() error{l.prepareFolder, l.prepareBrowser, l.build, l.describeNodes} {
+	for _, step := range []func() error{l.prepareFolder, l.prepareBrowser, l.build, l.buildAddressing, l.describeNodes} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -148,6 +151,9 @@ func (l *lab) close() error {
 	}
 	for _, load := range l.loads {
 		load.Close()
+	}
+	for _, stop := range l.services {
+		stop()
 	}
 	late := l.fabric.Close()
 	if p := late.Packets; p.WorstMs > stallMs || p.Over5ms > p.Count/100 {

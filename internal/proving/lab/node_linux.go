@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/harborline/harborline/internal/proving/lab/fabric"
+	"github.com/harborline/harborline/internal/proving/lab/isp"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,6 +28,8 @@ type node struct {
 	cores     int
 	disk, log string
 	ports     map[string]*fabric.Port
+	// nameServers, if set, replace the machine's, and env replaces its environment.
+	nameServers, env []string
 
 	process *process
 	paused  bool
@@ -50,6 +53,10 @@ func (n *node) start() error {
 		return err
 	}
 	cmd := exec.Command(n.binary, n.args()...)
+	if n.nameServers != nil {
+		cmd = isp.Command(n.disk+".resolv", n.nameServers, cmd.Args...)
+		cmd.Env = append(cmd.Env, n.env...)
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	if n.cores > 0 {
 		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", n.cores))

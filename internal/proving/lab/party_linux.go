@@ -29,7 +29,7 @@ func (l *lab) describeParties() error {
 
 func (l *lab) partyArgs(p scenario.Party, token, disk string) []string {
 	stay := l.scenario.Stay(&p)
-	args := []string{"party", "--url", l.url(), "--token", token, "--region", p.Region,
+	args := []string{"party", "--url", l.partyURL(), "--token", token, "--region", p.Region,
 		flag("start-us", l.start.Add(stay[0]).UnixMicro()), flag("duration", stay[1]-stay[0]),
 		flag("linger", l.scenario.Duration+linger-stay[1]), flag("seed", l.scenario.Seed),
 		flag("controller", l.controller()), "--record", l.recordPath(p.ID), "--state", disk}

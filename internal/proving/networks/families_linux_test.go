@@ -3,6 +3,8 @@ package networks
 import (
 	"fmt"
 	"testing"
+
+	"github.com/harborline/harborline/internal/proving/lab/isp"
 )
 
 func TestEveryFamilyCallsEveryOtherThroughARelayWithBoth(t *testing.T) {
@@ -30,11 +32,9 @@ func (n *internet) only(t *testing.T, l link, tls bool) {
 }
 
 func (n *internet) startNAT64() {
-	n.daemon("tun-device nat64\nipv4-addr 198.18.64.1\ndynamic-pool 198.18.64.0/24\nprefix "+nat64+"\n",
-		"ip link show nat64", "tayga", "--nodetach", "--config")
-	n.router.sh("ip link set nat64 up; ip route add 198.18.64.0/24 dev nat64; ip route add %s dev nat64", nat64)
-	n.drop(n.router.t, ipv4, "from 198.18.64.0/24 to 198.19.0.0/16") // or the calls would go direct
-	n.drop(n.router.t, ipv4, "from 198.19.0.0/16 to 198.18.64.0/24")
+	n.keep(n.routerWith("tayga").StartNAT64())
+	n.drop(n.router.t, ipv4, "from "+isp.NAT64Pool+" to 198.19.0.0/16") // or the calls would go direct
+	n.drop(n.router.t, ipv4, "from 198.19.0.0/16 to "+isp.NAT64Pool)
 }
 
 func TestAPartyBehindNAT64ReachesAClusterWithOnlyIPv4(t *testing.T) {

@@ -16,11 +16,10 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
-
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/lab/isp"
 	"github.com/harborline/harborline/internal/proving/lab/plumb"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -33,7 +32,6 @@ const (
 	servers4, servers6 = "198.18.0.2", "2001:db8::2"
 	dns4, dns6, dns64  = "198.18.53.53", "2001:db8:53::53", "2001:db8:53::64"
 	deadDNS            = "198.18.53.0"
-	nat64              = "2001:db8:64::/96"
 
 	byName = "c0.test:7400,c1.test:7401,c2.test:7402"
 	byIPv4 = servers4 + ":7400," + servers4 + ":7401," + servers4 + ":7402"
@@ -85,21 +83,13 @@ func newHost(t *testing.T, nameServers ...string) *host {
 
 func (h *host) sh(format string, args ...any) {
 	h.t.Helper()
-	script := fmt.Sprintf(format, args...)
-	check(h.t, h.space.Do(func() error {
-		if out, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
-			return fmt.Errorf("%s: %w: %s", script, err, out)
-		}
-		return nil
-	}))
+	check(h.t, isp.Shell(h.space, format, args...))
 }
 
 // command has the host's name servers, and none of this machine's proxies.
 func (h *host) command(args ...string) *exec.Cmd {
-	conf := filepath.Join(h.t.TempDir(), "resolv.conf")
-	check(h.t, os.WriteFile(conf, []byte("nameserver "+strings.Join(h.nameServers, "\nnameserver ")+"\n"), 0o644))
-	cmd := exec.Command("unshare", append([]string{"--mount", "sh", "-ec", `mount --bind "$0" /etc/resolv.conf; exec "$@"`, conf}, args...)...)
-	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "GOMAXPROCS=2"}
+	cmd := isp.Command(filepath.Join(h.t.TempDir(), "resolv.conf"), h.nameServers, args...)
+	cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
 	return cmd
 }
 
@@ -249,54 +239,22 @@ func (n *internet) unplug(t *testing.T, l link) {
 
 // serveNames answers for the servers' host under .test. At dns64 it has only IPv4, as has ipv4only.arpa.
 func (n *internet) serveNames(at string) {
-	var conn net.PacketConn
-	check(n.router.t, n.router.space.Do(func() (err error) {
-		conn, err = net.ListenPacket("udp", net.JoinHostPort(at, "53"))
-		return err
-	}))
-	n.router.t.Cleanup(func() { conn.Close() })
-	go func() {
-		for b := make([]byte, 1500); ; {
-			size, from, err := conn.ReadFrom(b)
-			if err != nil {
-				return
-			}
-			if m := new(dnsmessage.Message); m.Unpack(b[:size]) == nil && len(m.Questions) == 1 {
-				reply, _ := answer(m, at == dns64).Pack()
-				conn.WriteTo(reply, from)
-			}
+	n.keep(isp.NameServer{DNS64: at == dns64, Find: func(name string) (four, six netip.Addr) {
+		if strings.HasSuffix(name, ".test.") {
+			four, six = netip.MustParseAddr(servers4), netip.MustParseAddr(servers6)
 		}
-	}()
+		return four, six
+	}}.Start(n.router.space, at))
 }
 
-func answer(m *dnsmessage.Message, translate bool) *dnsmessage.Message {
-	q := m.Questions[0]
-	m.Response, m.RecursionAvailable, m.Additionals = true, true, nil
-	four, six := netip.MustParseAddr(servers4), netip.MustParseAddr(servers6)
-	if name := q.Name.String(); name == "ipv4only.arpa." {
-		four, six = netip.MustParseAddr("192.0.0.170"), netip.Addr{}
-	} else if !strings.HasSuffix(name, ".test.") {
-		m.RCode = dnsmessage.RCodeNameError
-		return m
-	}
-	if translate {
-		six = netip.MustParseAddr(strings.TrimSuffix(nat64, "/96") + four.String())
-	}
-	header := dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}
-	if q.Type == dnsmessage.TypeA {
-		m.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AResource{A: four.As4()}}}
-	} else if q.Type == dnsmessage.TypeAAAA && six.IsValid() {
-		m.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AAAAResource{AAAA: six.As16()}}}
-	}
-	return m
+// keep runs a service of the router's until the test ends.
+func (n *internet) keep(stop func(), err error) {
+	check(n.router.t, err)
+	n.router.t.Cleanup(stop)
 }
 
-// daemon starts a program of the router's, with a file of settings, and waits until a condition of the shell's holds.
-func (n *internet) daemon(settings, ready string, args ...string) {
-	t := n.router.t
-	need.Program(t, args[0])
-	file := filepath.Join(t.TempDir(), "settings")
-	check(t, os.WriteFile(file, []byte(settings), 0o644))
-	n.router.start(n.router.command(append(args, file)...))
-	n.router.sh("for i in $(seq 600); do %s && exit; sleep 0.1; done; exit 1", ready)
+// routerWith returns the router, for a test that needs one of its programs.
+func (n *internet) routerWith(program string) isp.Router {
+	need.Program(n.router.t, program)
+	return isp.Router{Space: n.router.space, Dir: n.router.t.TempDir(), NameServer: dns4}
 }

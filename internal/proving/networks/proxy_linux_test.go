@@ -1,17 +1,18 @@
 package networks
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/proving/lab/isp"
 )
 
 // The router runs a real proxy, which wants a login.
 const proxyAt = dns4 + ":3128"
 
 func (n *internet) startProxy() {
-	n.daemon("Port 3128\nListen "+dns4+"\nBasicAuth anna sesame\nConnectPort 7400\nConnectPort 7401\nConnectPort 7402\nConnectPort 7500\nMaxClients 1000\nLogLevel Critical\n",
-		"ss -ltn | grep -q "+proxyAt, "tinyproxy", "-d", "-c")
+	n.keep(n.routerWith("tinyproxy").StartProxy(netip.MustParseAddrPort(proxyAt), 7400, 7401, 7402, 7500))
 }
 
 // walled is a host that reaches nothing but the proxy: not even a name server.
@@ -25,7 +26,7 @@ func (n *internet) walled(t *testing.T) *host {
 func TestACallGoesThroughAProxyWithALogin(t *testing.T) {
 	n := newInternet(t, ipv4)
 	n.startProxy()
-	const url = "http://anna:sesame@" + proxyAt
+	const url = "http://" + isp.ProxyUser + ":" + isp.ProxyPassword + "@" + proxyAt
 	for name, p := range map[string]plan{
 		"from the environment": {Env: []string{"HTTPS_PROXY=" + url}},
 		"from the options":     {Options: harborline.Options{Proxy: url}},

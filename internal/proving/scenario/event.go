@@ -18,6 +18,8 @@ const (
 	Degrade      = "degrade"
 	Drain        = "drain"
 	Rebind       = "rebind"
+	CutFamily    = "cut-family"
+	HealFamily   = "heal-family"
 	Surge        = "surge"  // fleets only
 	Hangup       = "hangup" // fleets only
 )
@@ -29,7 +31,8 @@ type Event struct {
 	Do     string        `yaml:"do"`
 	Target Target        `yaml:"target"`
 
-	OneWay bool `yaml:"one_way,omitempty"` // cut: the target hears, but is not heard
+	OneWay bool   `yaml:"one_way,omitempty"` // cut, cut-family: the target hears, but is not heard
+	Family Family `yaml:"family,omitempty"`  // cut-family, heal-family
 
 	LossPct float64       `yaml:"loss_pct,omitempty"` // degrade
 	Delay   time.Duration `yaml:"delay,omitempty"`    // degrade
@@ -42,7 +45,7 @@ type Event struct {
 
 // Undoes reports whether the event ends a fault, and so hits whatever its target last stood for.
 func (e Event) Undoes() bool {
-	return e.Do == Resume || e.Do == Heal || strings.HasPrefix(e.Do, Restart)
+	return e.Do == Resume || strings.HasPrefix(e.Do, Heal) || strings.HasPrefix(e.Do, Restart)
 }
 
 // A Target names what an event hits.

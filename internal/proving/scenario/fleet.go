@@ -49,7 +49,7 @@ func (a *Access) setDefaults() { a.Up, a.Down = Clean(), Clean() }
 func (f *Fleet) Relays() (relays []Relay) {
 	for _, r := range f.Regions {
 		for n := range r.Relays {
-			relays = append(relays, Relay{r.Source, fmt.Sprintf("%s-%d", r.Name, n), r.Name, r.Capacity})
+			relays = append(relays, Relay{Source: r.Source, ID: fmt.Sprintf("%s-%d", r.Name, n), Region: r.Name, Capacity: r.Capacity})
 		}
 	}
 	return relays

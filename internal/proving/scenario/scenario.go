@@ -38,6 +38,7 @@ type Relay struct {
 	ID       string `yaml:"id"`
 	Region   string `yaml:"region"`
 	Capacity int    `yaml:"capacity"`
+	Family   Family `yaml:"family,omitempty"` // Harborline's addition to the format
 }
 
 // A Party is one end of a call.
@@ -89,7 +90,11 @@ type Network struct {
 	// The rest are Harborline's additions to the format.
 	Metered bool `yaml:"metered,omitempty"`
 	// NAT is "none", "cone" or "symmetric", or empty for the runner's choice.
-	NAT string `yaml:"nat,omitempty"`
+	NAT    string `yaml:"nat,omitempty"`
+	Family Family `yaml:"family,omitempty"`
+	DNS    *DNS   `yaml:"dns,omitempty,flow"` // nil answers at once
+	// Proxy says that nothing leaves the network but through an HTTP proxy, which wants a login.
+	Proxy bool `yaml:"proxy,omitempty"`
 }
 
 func (n *Network) setDefaults() { n.Up, n.Down = Clean(), Clean() }

@@ -86,6 +86,7 @@ func (v *validator) call() {
 	for _, r := range v.Relays {
 		v.name(r.Source, "id", r.ID, v.nodes)
 		v.want(r.Source, r.Capacity >= 0, "capacity cannot be negative")
+		v.want(r.Source, slices.Contains([]Family{"", IPv4, IPv6, Both}, r.Family), "family is %q, want ipv4, ipv6 or both", r.Family)
 	}
 	for i := range v.Parties {
 		v.party(&v.Parties[i])
@@ -115,6 +116,7 @@ func (v *validator) party(p *Party) {
 		v.name(n.Source, "name", n.Name, names)
 		v.want(n.Source, slices.Contains([]string{"", "none", "cone", "symmetric"}, n.NAT), "nat is %q, want none, cone or symmetric", n.NAT)
 		v.windows(n.Source, "available", n.Available)
+		v.addressing(n)
 	}
 }
 
@@ -172,16 +174,20 @@ func (v *validator) event(e Event) {
 	kind, name := e.Target.Split()
 	v.want(e.Source, v.exists(kind, name), "target %q is nothing in this scenario", e.Target)
 	isParty := kind == Node && v.Party(name) != nil
+	v.want(e.Source, e.Family == "" || e.Do == CutFamily || e.Do == HealFamily, "family goes with cut-family and heal-family")
 	switch e.Do {
 	case Kill, Pause, Resume, Cut, Heal, Restart, RestartEmpty, RestartOld:
 	case Degrade, Drain:
 		v.want(e.Source, !isParty && kind != Coordinator, "%s applies to relays", e.Do)
 	case Rebind:
 		v.want(e.Source, isParty, "rebind applies to a party")
+	case CutFamily, HealFamily:
+		v.want(e.Source, e.Family == IPv4 || e.Family == IPv6, "%s needs a family of ipv4 or ipv6", e.Do)
+		v.want(e.Source, v.HasAddressing(), "%s needs networks or relays with a family", e.Do)
 	case Surge, Hangup:
 		v.want(e.Source, v.Fleet != nil && kind == InRegion, "%s applies to a region of a fleet", e.Do)
 	default:
-		v.want(e.Source, false, "do is %q, want kill, pause, resume, cut, heal, restart, restart-empty, restart-old, degrade, drain, rebind, surge or hangup", e.Do)
+		v.want(e.Source, false, "do is %q, want kill, pause, resume, cut, heal, restart, restart-empty, restart-old, degrade, drain, rebind, cut-family, heal-family, surge or hangup", e.Do)
 	}
 }
 

@@ -98,6 +98,9 @@ func New(s *scenario.Scenario, o Options) (*World, error) {
 	if s.Fleet != nil {
 		return nil, errors.New("a fleet scenario is not a single call")
 	}
+	if what := labOnly(s); what != "" {
+		return nil, errors.New("the simulator cannot play " + what + ": use `harborline lab`")
+	}
 	o.Seed, o.Linger = cmp.Or(o.Seed, s.Seed), cmp.Or(o.Linger, linger)
 	w := &World{scenario: s, options: o, fleetKey: ticket.NewFleetKey([]byte("simulated")), lastHit: map[scenario.Target][]node{}}
 	w.write(record.RunFile, record.Start{})

@@ -181,7 +181,7 @@ func (f *Fabric) read(on *loop, tap *plumb.Tap, take func(*packet)) {
 			if data == nil {
 				return
 			}
-			if isIPv4(data) {
+			if isIPv4(data) || isIPv6Unicast(data) {
 				take(&packet{data: bytes.Clone(data), at: f.clock.uptime()})
 			}
 		}

@@ -18,14 +18,15 @@ const unshapedKbps = 100000
 type Node struct {
 	*plumb.Space
 	ID string
-	// Addr is its address, unless it is a party behind access links.
-	Addr netip.Addr
+	// Addr is its address, unless it is a party behind access links. Addr6 is set by AddIPv6.
+	Addr, Addr6 netip.Addr
 
-	fabric     *Fabric
-	loop       *loop
-	party      bool
-	networks   int
-	mute, deaf atomic.Bool
+	fabric   *Fabric
+	loop     *loop
+	party    bool
+	networks int
+	cut
+	cut4, cut6 cut
 	degraded   atomic.Pointer[Link]
 	// These belong to the loop. A nil core link is a blocked one.
 	core  map[*Node]*Link

@@ -14,7 +14,7 @@ import (
 // leave takes a packet that the node sent from this port.
 func (from *Port) leave(p *packet) {
 	switch {
-	case from.node.mute.Load():
+	case from.node.mute.Load(), from.node.familyCut(p.is6()).mute.Load():
 	case from.Up == nil:
 		from.cross(p)
 	default:
@@ -76,7 +76,7 @@ func (to *Port) descend(p *packet) {
 }
 
 func (to *Port) arrive(p *packet) {
-	if to.available.Load() && !to.node.deaf.Load() {
+	if to.available.Load() && !to.node.deaf.Load() && !to.node.familyCut(p.is6()).deaf.Load() {
 		to.node.fabric.fail(to.tap.Write(p.data))
 	}
 }

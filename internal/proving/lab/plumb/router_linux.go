@@ -3,7 +3,6 @@ package plumb
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 
 	"github.com/google/nftables"
@@ -23,7 +22,7 @@ type Router struct {
 	*Tap
 	own, party *Space
 	dev        netlink.Link
-	addr       netip.Addr
+	addrs      []netip.Addr // the party's
 }
 
 // NewRouter gives party its nth interface, which is down. Until Translate, addr is its public address too.
@@ -37,15 +36,15 @@ func NewRouter(party *Space, name string, n int, addr netip.Addr) (*Router, erro
 		own.Close()
 		return nil, err
 	}
-	r := &Router{Tap: tap, own: own, party: party, addr: addr}
-	if err := r.cable(name, n); err != nil {
+	r := &Router{Tap: tap, own: own, party: party}
+	if err := r.cable(name, n, addr); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("making interface %q: %w", name, err)
 	}
 	return r, nil
 }
 
-func (r *Router) cable(name string, n int) error {
+func (r *Router) cable(name string, n int, addr netip.Addr) error {
 	// The index also serves as the interface's metric and routing table. It differs
 	// from the peer's, or the kernel would take up to a second to notice a carrier.
 	attrs := netlink.NewLinkAttrs()
@@ -60,31 +59,57 @@ func (r *Router) cable(name string, n int) error {
 	if err != nil {
 		return err
 	}
+	return errors.Join(r.own.Do(func() error { return sysctl("ipv4/ip_forward", "1") }), r.own.netlink.LinkSetUp(inside), r.assign(inside, addr))
+}
+
+func gatewayOf(addr netip.Addr) netip.Addr {
+	if addr.Is6() {
+		return gateway6
+	}
+	return routerAddr
+}
+
+// assign routes one more address to the party's interface, and what comes from that address by it.
+func (r *Router) assign(inside netlink.Link, addr netip.Addr) error {
+	r.addrs = append(r.addrs, addr)
 	bySource := netlink.NewRule()
-	bySource.Src, bySource.Table = alone(r.addr), attrs.Index
+	bySource.Src, bySource.Table = alone(addr), r.dev.Attrs().Index
 	return errors.Join(
 		r.party.netlink.RuleAdd(bySource),
-		r.own.Do(func() error { return sysctl("ipv4/ip_forward", "1") }),
-		r.own.netlink.AddrAdd(inside, &netlink.Addr{IPNet: alone(routerAddr)}),
-		r.own.netlink.LinkSetUp(inside),
-		r.own.netlink.RouteAdd(&netlink.Route{LinkIndex: inside.Attrs().Index, Dst: alone(r.addr), Scope: netlink.SCOPE_LINK}))
+		r.own.netlink.AddrAdd(inside, &netlink.Addr{IPNet: alone(gatewayOf(addr))}),
+		r.own.netlink.RouteAdd(&netlink.Route{LinkIndex: inside.Attrs().Index, Dst: alone(addr), Scope: netlink.SCOPE_LINK}))
 }
 
-// Up brings the party's interface up, with its address and a default route.
+// Space returns the router's own namespace.
+func (r *Router) Space() *Space { return r.own }
+
+// StopForwarding has the router drop the party's IPv4 packets, unless they are for the router itself.
+func (r *Router) StopForwarding() error {
+	return r.own.Do(func() error { return sysctl("ipv4/ip_forward", "0") })
+}
+
+// Up brings the party's interface up, with its addresses and default routes.
 func (r *Router) Up() error {
 	index := r.dev.Attrs().Index
-	route := func(table int) error {
-		return r.party.netlink.RouteAdd(&netlink.Route{
-			LinkIndex: index, Gw: net.IP(routerAddr.AsSlice()), Flags: unix.RTNH_F_ONLINK, Priority: index, Table: table})
+	err := r.party.netlink.LinkSetUp(r.dev)
+	for _, addr := range r.addrs {
+		route := func(table int) error {
+			return r.party.netlink.RouteAdd(&netlink.Route{
+				LinkIndex: index, Gw: gatewayOf(addr).AsSlice(), Flags: unix.RTNH_F_ONLINK, Priority: index, Table: table})
+		}
+		// The address comes last, since it is what the party looks for.
+		err = errors.Join(err, route(unix.RT_TABLE_MAIN), route(index), r.party.netlink.AddrAdd(r.dev, &netlink.Addr{IPNet: alone(addr)}))
 	}
-	// The address comes last, since it is what the party looks for.
-	return errors.Join(r.party.netlink.LinkSetUp(r.dev), route(unix.RT_TABLE_MAIN), route(index),
-		r.party.netlink.AddrAdd(r.dev, &netlink.Addr{IPNet: alone(r.addr)}))
+	return err
 }
 
-// Down takes the party's interface down, and its address and routes with it.
+// Down takes the party's interface down, and its addresses and routes with it.
 func (r *Router) Down() error {
-	return errors.Join(r.party.netlink.LinkSetDown(r.dev), r.party.netlink.AddrDel(r.dev, &netlink.Addr{IPNet: alone(r.addr)}))
+	err := r.party.netlink.LinkSetDown(r.dev)
+	if first := r.addrs[0]; first.Is4() { // the kernel removes only those of IPv6
+		err = errors.Join(err, r.party.netlink.AddrDel(r.dev, &netlink.Addr{IPNet: alone(first)}))
+	}
+	return err
 }
 
 // A NAT is how a router translates. It lets in only replies from the very address and port that was sent to.
@@ -106,6 +131,8 @@ func (r *Router) Translate(nat NAT) error {
 	chain := conn.AddChain(&nftables.Chain{Name: "out", Table: table, Type: nftables.ChainTypeNAT,
 		Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityNATSource})
 	conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1},
+		&expr.Cmp{Register: 1, Data: []byte("eth0\x00")},
 		&expr.Immediate{Register: 1, Data: nat.Public.AsSlice()},
 		&expr.Immediate{Register: 2, Data: binaryutil.BigEndian.PutUint16(nat.FirstPort)},
 		&expr.Immediate{Register: 3, Data: binaryutil.BigEndian.PutUint16(nat.LastPort)},

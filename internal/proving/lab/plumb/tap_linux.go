@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -24,7 +25,8 @@ var (
 	tapGateway = net.IPv4(169, 254, 0, 2)
 	tapMAC     = net.HardwareAddr{2, 0, 0, 0, 0, 1}
 	gatewayMAC = net.HardwareAddr{2, 0, 0, 0, 0, 2}
-	inbound    = append(append(append([]byte{}, tapMAC...), gatewayMAC...), 0x08, 0x00)
+	inbound4   = slices.Concat(tapMAC, gatewayMAC, []byte{0x08, 0x00})
+	inbound6   = slices.Concat(tapMAC, gatewayMAC, []byte{0x86, 0xdd})
 )
 
 // A Tap is the far end of a namespace's Ethernet cable. Being Ethernet, it
@@ -73,6 +75,10 @@ func (t *Tap) Read() []byte {
 
 // Write delivers an IP packet to the namespace. It is safe for concurrent use.
 func (t *Tap) Write(packet []byte) error {
+	inbound := inbound4
+	if len(packet) > 0 && packet[0]>>4 == 6 {
+		inbound = inbound6
+	}
 	_, err := unix.Writev(t.fd, [][]byte{inbound, packet})
 	return err
 }
@@ -109,5 +115,5 @@ func (s *Space) openTun(name string, kind uint16) (fd int, dev netlink.Link, err
 
 // alone returns the network that holds only addr.
 func alone(addr netip.Addr) *net.IPNet {
-	return &net.IPNet{IP: addr.AsSlice(), Mask: net.CIDRMask(32, 32)}
+	return &net.IPNet{IP: addr.AsSlice(), Mask: net.CIDRMask(addr.BitLen(), addr.BitLen())}
 }

@@ -1,0 +1,25 @@
+# A party behind NAT64 uses relays that have only IPv4, while they and a coordinator fail.
+name: nat64
+duration: 24s
+relays:
+  - {id: paris, region: eu, capacity: 100, family: ipv4}
+  - {id: milan, region: eu, capacity: 100, family: ipv4}
+  - {id: ghent, region: eu, capacity: 100, family: ipv4}
+parties:
+  - id: nurse
+    region: eu
+    clock: {offset: -90s, drift_ppm: 150}
+    networks:
+      - {name: cell, family: nat64, up: {kbps: 2500, loss_pct: 1, delay: 25ms}, down: {kbps: 8000, delay: 25ms}}
+  - id: doctor
+    region: eu
+    networks:
+      - {name: wire, family: both, up: {kbps: 25000, delay: 4ms}, down: {kbps: 80000, delay: 4ms}}
+core:
+  - {between: [nurse, doctor], blocked: true}
+events:
+  - {at: 6s, do: kill, target: "relay-of:nurse"}
+  - {at: 9s, do: restart, target: "relay-of:nurse"}
+  - {at: 12s, do: kill, target: "coordinator:leader"}
+  - {at: 14s, do: rebind, target: nurse}
+  - {at: 18s, do: cut, target: "relay-of:nurse"}

@@ -1,0 +1,23 @@
+# Each relay has one family, so each failover is a change of family.
+name: other-family
+duration: 24s
+relays:
+  - {id: paris, region: eu, capacity: 100, family: ipv4}
+  - {id: milan, region: eu, capacity: 100, family: ipv6}
+parties:
+  - id: nurse
+    region: eu
+    clock: {offset: -90s, drift_ppm: 150}
+    networks:
+      - {name: cell, family: both, up: {kbps: 2500, loss_pct: 1, delay: 25ms}, down: {kbps: 8000, delay: 25ms}}
+  - id: doctor
+    region: eu
+    networks:
+      - {name: wire, family: both, up: {kbps: 25000, delay: 4ms}, down: {kbps: 80000, delay: 4ms}}
+core:
+  - {between: [nurse, doctor], blocked: true}
+events:
+  - {at: 6s, do: kill, target: "relay-of:nurse"}
+  - {at: 9s, do: restart, target: "relay-of:nurse"}
+  - {at: 12s, do: kill, target: "coordinator:leader"}
+  - {at: 18s, do: cut, target: "relay-of:nurse"}
