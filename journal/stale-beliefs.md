@@ -19,13 +19,13 @@ These are the 252 calls with over 15%, among 1,000 of seed 762894. Each second c
 | The way back had stalled | 0.6 | 3.1 |
 | A group, and none of these: mostly two layers on one uplink | 0.6 | 5.1 |
 
-Of the 33 blank calls, about 12 were behind somebody's TCP. We read 17 of the others. In 13 the sender had had no fresh news for seconds when its link dipped.
+Of the 33 blank calls, about 12 were behind somebody's TCP. We read about 18 of the others. In most the sender had had no fresh news for seconds when the picture stopped.
 
 ## Method
 
 Each call ran with a random half of a trial's switches on, and then with the other half. Effects were fitted by least squares, over up to four trials.
 The calls were the 386 of that seed with over 9% bad seconds, and 146 with late feedback. An effect on these is about twice that on all calls.
-**With some 80 switches, the best of them look better than they are.** Those that we kept add up to over 3 points here, and [fresh calls](#on-fresh-calls) show far less.
+**With some 80 switches, the best of them look better than they are.** Those that we kept add up to about 3 points here, and [fresh calls](#on-fresh-calls) show far less.
 
 ## What was kept
 
@@ -38,9 +38,7 @@ The calls were the 386 of that seed with over 9% bad seconds, and 146 with late 
 | A dip of 0.3 s is a shaper for 20 s | With prompt news a proof lapses, by how long it was borne out. | −0.18 ± 0.10 |
 | A swing in the rate has lasted all the 2 s since its news | It is gone after about 0.6 s. | −0.20 ± 0.23 |
 | A queue holds whatever is sent | It holds 0.8 s, or a little more than has been seen. | −0.31 ± 0.23. Pacing had a replay of its own; with that bounded too, a fall unseen for 2 s stops the picture for 2.3 s, from 3.6. |
-| | Sharp at 1,200 kbit/s, for 1,250 | −0.30 ± 0.14 for 1,150, at which a fleet with late feedback had too much mush |
-| | A restless leg's queue is dearer | −0.35 ± 0.14, for a larger step |
-| | A dip is 30% of the time to spare, for 50% | −0.34 ± 0.14, and 14 kbit/s |
+| | A dip is 40% of the time to spare, for 50% | −0.34 ± 0.14 and 14 kbit/s, for 30% |
 | | Small frames go in one packet sooner | −0.34 ± 0.14, and −0.06 ± 0.29 in a later trial |
 | | Half as many frames lean on an old one | −0.33 ± 0.14, and +0.07 ± 0.29 later |
 
@@ -62,17 +60,27 @@ the chance of failing together once news has come, and the rule for a very thin 
 
 Suspicion of a relay after a stall, and the risk of a late frame's holes, gained nothing either. We put them back, as calls that fled a spoiled relay had 11.4% bad seconds without them.
 
-**So `leg`, `plan`, `send` and `stream` still have more constants and branches than at `833328a`:** about 450 and 620, for 415 and 520.
+**So `leg`, `plan`, `send` and `stream` still have more constants and branches than at `833328a`:** 462 and 646, for 415 and 520.
 
 ## On fresh calls
 
 An early form, without the new measure of a dip, had **no gain** on 500 calls of seed 550101: +0.03 ± 0.18 points, and −2.0 ± 1.1 with late feedback.
+
+`compare ac4ebfca --seed 550101 --calls 500`, shortly before `3f529801`, gave −0.31 ± 0.18. That build had packets of 1,392 bytes, dips of 30%, and three constants that were later taken back, so it may overstate what is left.
+
+| | Bad seconds, % | Worst 5% | Groups | Two networks | Late feedback | Blank calls, % | kbit/s |
+|---|---|---|---|---|---|---|---|
+| `ac4ebfca` | 12.0 | 55.0 | 14.0 | 8.3 | 22.0 | 4.2 | 1,103 |
+| That build | 11.7 | 53.6 | 13.7 | 8.2 | 19.6 | 5.0 | 1,081 |
+
+Nothing was run with `--plain-encoder`, in the lab, or for a party's CPU.
 
 ## What failed
 
 | Idea | Result |
 |---|---|
 | A queue's cost is linear from 0.15 s, for 0.4 | −0.22 ± 0.14, but at the brief's fall 28 streams of 120 stopped, for 2. |
+| A restless leg's queue is dearer; a picture is sharp at 1,150 kbit/s | −0.35 and −0.30, ± 0.14. Smaller steps of both were in `3f529801`. Calls that fled a spoiled relay then had too much mush, and a call moved between near-equal networks. |
 | Stand firm at a third of a leg, for 0.27 | −0.21 ± 0.14 and −0.75 ± 0.29, the largest prize left. But competing calls went from 0 to 26%. |
 | A higher bar for yielding on a restless leg | −0.25 ± 0.14, and then +0.51 ± 0.29 |
 | Repair that allows for runs of losses | +0.33 ± 0.20 on 589 calls with such loss. Any more repair ahead was worse, by up to 0.9. We had been sure that those calls lacked repair. |
@@ -85,13 +93,16 @@ An early form, without the new measure of a dip, had **no gain** on 500 calls of
 
 ## What is still open, and what bounds it
 
-**Packets of 1,392 bytes came in meanwhile, and made F5 worse,** perhaps since the first sign of a fall is a whole packet: 34 calls of 100 broke the floor, for 26. With these mends 25 do, and 10 streams of 200 stop, for 12.
+**Packets of 1,392 bytes were in for a while, and made F5 worse,** perhaps since the first sign of a fall is a whole packet: 34 calls of 100 broke the floor, for 26. With these mends 25 did.
 
 **F5 is not a limit on a short path.** Through a relay, the first sign of the fall takes 50 ms to reach the far sender, whose frames take 25 ms to reach the link.
 One that stopped at that sign would have about three frames there, and lose about 20 frames of sound, of the 37 allowed. Ours often sends a fourth, loses 24 to 33 behind them, and about 8 more to chance. A fifth of calls still miss.
 
 **There is still no one mechanism that refutes every belief.** A proof and a limit now lapse when nothing bears them out. With late news a lapse is a stall of 4 s whenever the belief was right: 3 streams of 80 behind a large bucket, for 1.
 So a large bucket with late news, and a lifted policer, are as slow as they were (F2w). So is a group that goes direct behind a large bucket (F2s). Each now has a marked test.
+
+**Two more were seen, and not mended.** Over TCP, severe loss holds a leg to 1.05 times what it carries, and that confirms itself: in calls `0479` and `0216` an uplink of 3,000 kbit/s sank to under 450 for up to 10 s.
+And with late feedback, loss on a party's own link makes a call flee to a relay that is 80 ms further.
 
 **The worst 5%.** Over half of their points have a path near the deadline, TCP, or a queue that was built before any news could come. No belief of the sender's is behind more than 3.
 **Blank calls** are bounded likewise: a deaf sender can be blank through a dip, or mush all the time. **Groups** on a radio's uplink need two layers of half the room each.

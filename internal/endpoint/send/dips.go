@@ -7,7 +7,7 @@ import (
 
 const ( // searched
 	// A dip is a queue of dipShare of the time that a frame has to spare, and at least leastDip.
-	dipShare, leastDip = 0.3, 0.05
+	dipShare, leastDip = 0.4, 0.05
 	// A path dips if it has done so habit times, each from dipsApart to dipMemory after the last.
 	habit, dipsApart, dipMemory = 3, 1.0, 15.0
 	// Its picture is then worth no more past enoughKbps, and enoughCatchUp times what it has lately lacked of keptKbps.
