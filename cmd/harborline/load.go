@@ -71,8 +71,8 @@ func (f *runFlags) scenario(cmd *cobra.Command, path string) (*scenario.Scenario
 func (f *runFlags) progress(cmd *cobra.Command, start time.Time, log *record.Log) func(record.Pulse) {
 	return func(p record.Pulse) {
 		if log.Write(record.TrueTime(time.Now()), p); !f.quiet {
-			fmt.Fprintf(cmd.OutOrStdout(), "%4.0f s: %d calls up; %d dialled, %d hellos, %d reports, %d packets to relays, %d back, %d bundles, %d lost; %.2f cores, machine %d%%; behind %d ms\n",
-				time.Since(start).Seconds(), p.Calls, p.Dialled, p.Hellos, p.Acked, p.ToRelays, p.FromRelays, p.Bundles, p.LostBundles, p.Cores, p.BusyPct, p.BehindMs)
+			fmt.Fprintf(cmd.OutOrStdout(), "%4.0f s: %d calls up; %d dialled, %d hellos, %d reports, %d packets to relays, %d back, %d bundles, %d lost; %.2f cores, machine %d%%; behind %d ms; failed so far %v\n",
+				time.Since(start).Seconds(), p.Calls, p.Dialled, p.Hellos, p.Acked, p.ToRelays, p.FromRelays, p.Bundles, p.LostBundles, p.Cores, p.BusyPct, p.BehindMs, p.Failures)
 		}
 	}
 }

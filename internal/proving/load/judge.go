@@ -55,6 +55,9 @@ func Judge(w io.Writer, s *scenario.Scenario, dir string, parts int, step time.D
 			j.calls = append(j.calls, call)
 		}
 	}
+	if j.calls == nil {
+		return nil, fmt.Errorf("no generator's calls are in %s: see their logs", dir)
+	}
 	j.stories()
 	j.course(step)
 	verdict.Print(w)
@@ -246,5 +249,5 @@ func (j *judge) rig(parts int) {
 	lateStart := j.named(func(c record.Call) bool { return c.DialMs < 0 && (!c.Seated || c.FirstMs > 0) })
 	j.goal("all there", generators == parts && heard == len(relays) && lateStart == nil, "records of %d generators of %d, and %d relays of %d; calls of the ramp that were not up at 0 s: %s",
 		generators, parts, heard, len(relays), counted(lateStart))
-	j.goal("not void", behind == nil, "a generator or shim was at most %d ms behind; seconds in which one was over %d: %s", worst, voidMs, counted(behind))
+	j.goal("not void", behind == nil && generators == parts, "a generator or shim was at most %d ms behind; seconds in which one was over %d: %s", worst, voidMs, counted(behind))
 }

@@ -201,7 +201,7 @@ func (r *run) pulse() record.Pulse {
 		Calls: r.up.Load(), Dialled: r.dialled.Swap(0), Acked: r.acked.Swap(0),
 		ToRelays: r.sent.Swap(0), FromRelays: r.received.Swap(0), BehindMs: r.lag.Take().Milliseconds(),
 	}
-	p.Hellos = r.site.Hellos.Load() - r.hellos
+	p.Hellos, p.Failures = r.site.Hellos.Load()-r.hellos, r.site.Failures()
 	r.hellos += p.Hellos
 	if r.bundles != nil {
 		p.Bundles, p.LostBundles = r.bundles.Came.Swap(0), r.bundles.Lost.Swap(0)

@@ -12,6 +12,8 @@ type Pulse struct {
 	FromRelays  int64 `json:"from_relays"`
 	Bundles     int64 `json:"bundles,omitempty"`
 	LostBundles int64 `json:"lost_bundles,omitempty"`
+	// Failures counts all the Hellos so far that had no Welcome, by reason.
+	Failures map[string]int `json:"failures,omitempty"`
 	// BehindMs is the longest that a packet or a timer may have waited for the process.
 	BehindMs int64 `json:"behind_ms"`
 	// Cores is what the process used, and BusyPct how much of the whole machine was used, or taken by its host.
