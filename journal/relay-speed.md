@@ -23,6 +23,12 @@ Nanoseconds for each packet out, with its 0.67 in, from profiles of the relay's 
 | `833328a` | 74, 61, 55 | 61 |
 | Now | 365, 337, 346 | **346: 5.7 times,** or 4.7 times the 73 of an idle machine |
 
+| The other paths, in turn on a still busier machine | `833328a` | Now | Times |
+|---|---|---|---|
+| Browsers, no privilege | 61, 88, 61 | 153, 101, 139 | 2.3 |
+| Native, kernel | 587, 600, 587 | 787, 537, 600 | 1.0 |
+| Native, portable | 61, 182, 146 | 182, 190, 178 | 1.2, which may be noise |
+
 Sealing and opening 1,082 bytes took 634 ns with Go's cipher, then 374, and now 238.
 
 **Our own cipher** is 200 lines of assembly. Go's has no VAES, and a library in C would bring cgo. Tests hold every length to 1,600 against Go's, and pion's SRTP against ours. Other processors, FIPS mode and the tag `purego` use Go's.
