@@ -34,7 +34,7 @@ Longest freeze when IPv4 is cut, at a round trip of 80 ms, in ms, six calls each
 | Inward | 659 to 745 | 651 to 739 |
 | Outward | 705 to 798 | 611 to 831 |
 
-A change takes several round trips, so I expect it to miss 1.5 s beyond a round trip of about 250 ms. That was not measured.
+A change takes several round trips, so I expect it to miss 1.5 s beyond a round trip of about 250 ms. [The lab](networks-in-the-lab.md) later showed that it can from 140 ms.
 These runs used `internal/proving/networks` with a delay line, which is in the commit "Keep the delay line that timed changes of family".
 
 ## The review's rows

@@ -41,3 +41,10 @@ func TestPartiesOnEveryKindOfNetworkHearEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAFarPartyChangesFamilyInTime(t *testing.T) {
+	need.Time(t)
+	need.Root(t)
+	need.FixOrLuck(t, "T3v")
+	keepsPromises(t, "far-family-fails")
+}
