@@ -37,6 +37,8 @@ func (c *sources) set(id event.Stream, on bool, since time.Duration) {
 func (c *sources) ask(now time.Duration, id event.Stream, declined bool) {
 	if declined && now-c.askedAt[id] > pausesAfter {
 		c.set(id, c.off[id], now)
+	}
+	if declined {
 		c.gaveAt[id] = now
 	}
 	c.askedAt[id], c.declined[id] = now, declined

@@ -29,3 +29,28 @@ func TestACameraThatReturnsInAnOutageIsNotOffUntilThatEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAStarvedCameraIsNotOffForTheRestOfAnOutage(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for before := range 15 {
+		for encoding := range 15 {
+			var s Sender
+			var now time.Duration
+			wait := func(steps int) {
+				for range steps {
+					now += step
+					s.Pauses(now)
+				}
+			}
+			for _, steps := range [][2]int{{1, 0}, {before, encoding}, {1, 0}} {
+				wait(steps[0])
+				s.sources.ask(now, event.Camera, true)
+				wait(steps[1])
+				s.sources.tick(now, event.Camera, false)
+			}
+			if s.Pauses(now)[event.Camera].On {
+				t.Fatalf("it stays off after waiting %d steps for orders, and %d more for the tick", before, encoding)
+			}
+		}
+	}
+}
