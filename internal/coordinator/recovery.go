@@ -112,6 +112,7 @@ func (s *server) settle(ctx context.Context) error {
 	var as roster.Settled
 	missing := read(s.lobby, func(all *roster.State) roster.Missing { as.History = all.Founded; return all.Missing })
 	var last checkpoint
+	untold := false // a history since Earlier stored its gap, and may have ended before it told the backend
 	store, err := s.store.EachOpenStay(ctx, func(page []archive.Record) error {
 		var events []roster.Event
 		for _, open := range page {
@@ -122,7 +123,7 @@ func (s *server) settle(ctx context.Context) error {
 			} else if c.Until == 0 {
 				last = c
 			} else {
-				as.Gaps = append(as.Gaps, c.Gap)
+				as.Gaps, untold = append(as.Gaps, c.Gap), untold || c.roster > missing.Earlier
 			}
 		}
 		return s.recoverEvents(ctx, events)
@@ -134,7 +135,7 @@ func (s *server) settle(ctx context.Context) error {
 	lines := first.line()
 	as.First = last.roster == 0 && missing.From == 0
 	// A store that has opened by itself has found most of the disks sound.
-	if closed := missing.Closed(len(s.peers)) && last.store == store; !closed && !as.First {
+	if closed := missing.Closed(len(s.peers)) && last.store == store && !untold; !closed && !as.First {
 		until := min(missing.Until, time.Duration(s.store.Dates().Latest.UnixNano())) // more clocks may have been heard since
 		as.Lost = &roster.Gap{From: min(max(missing.From, last.From), until), Until: until}
 		as.Unsent = max(missing.From, last.unsent)

@@ -25,6 +25,16 @@ type salvage struct {
 	Events []roster.Event `json:"events,omitempty"`
 }
 
+// mostBefore histories are remembered. To forget one can only keep a gap open.
+const mostBefore = 256
+
+// before returns the histories that led to the one that the disk has, oldest first. A crash may have kept the disk from going over to the last.
+// There are none if it has one that was never noted here, since the events of some history may then not have been saved.
+func (s *salvage) before(history time.Duration) []time.Duration {
+	all := slices.Concat(s.Before, []time.Duration{s.Held, s.History})
+	return all[:max(slices.Index(all, history), 0)]
+}
+
 // Abandon is consensus.StateMachine's.
 func (m *machine) Abandon(unapplied []consensus.Entry) { m.unapplied = unapplied }
 
@@ -66,8 +76,12 @@ func (s *salvaged) add(found salvage) {
 	defer s.mu.Unlock()
 	overwrites := found.Held != 0 // and is not just reading its disk as it starts
 	if earlier := s.found; earlier != nil {
-		if found.Events = slices.Concat(earlier.Events, found.Events); earlier.History == found.History {
-			found.Held = cmp.Or(found.Held, earlier.Held)
+		found.Events = slices.Concat(earlier.Events, found.Events)
+		had := earlier.before(cmp.Or(found.Held, found.History))
+		if overwrites {
+			found.Before = had[max(len(had)-mostBefore, 0):]
+		} else if last := len(had) - 1; last >= 0 {
+			found.Held, found.Before = had[last], had[:last]
 		}
 	}
 	if s.found = &found; overwrites {

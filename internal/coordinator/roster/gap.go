@@ -19,20 +19,54 @@ type Gap struct {
 // mostGaps are kept apart. Older ones are merged.
 const mostGaps = 16
 
-// Missing is a gap that has yet to be settled.
+// mostUnsettled histories in a row can be accounted for. After more, the gap remains.
+const mostUnsettled = 32
+
+// Missing is a gap that has yet to be settled. journal/bugs/foundings-in-a-row.md proves when it may close.
 type Missing struct {
 	Gap
-	// Earlier is the history that this one follows, unless that had such a gap too.
+	// Earlier is the last settled history that this one descends from. If it is 0, the gap cannot close.
 	Earlier time.Duration
 	// Heard has a bit for each coordinator that has handed in its disk's events, and Held for each whose disk had Earlier.
 	Heard, Held uint8
+	// Between are the histories from Earlier to this one, but for those that were still Idle. The rest of it is zero.
+	Between [mostUnsettled]ancestor
+	// Idle is set until this history's first entry. Until then, it may be that only its founder has it.
+	Idle bool
 }
 
-// Handed says that a coordinator has given a History all the events of the one that its disk Held.
+// An ancestor is a history that was never settled. Held has a bit for each coordinator that has handed in what it had of it.
+type ancestor struct {
+	History time.Duration
+	Held    uint8
+}
+
+// after returns what is missing once the history that m is of has been left unsettled.
+// What was handed in is part of the state, so it still counts. Every coordinator must be heard again.
+func (m Missing) after(history, until time.Duration) Missing {
+	m.Until, m.Heard = until, 0
+	if m.Idle {
+		return m
+	}
+	if free := slices.Index(m.Between[:], ancestor{}); free >= 0 {
+		m.Between[free].History = history
+	} else {
+		m.Earlier, m.Held = 0, 0
+	}
+	m.Idle = true
+	return m
+}
+
+// Handed says that a coordinator has given a History all the events of the one that its disk Held, and of those that it had Before, oldest first.
 type Handed struct {
-	By      int           `json:"by"`
-	History time.Duration `json:"history"`
-	Held    time.Duration `json:"held"`
+	By      int             `json:"by"`
+	History time.Duration   `json:"history"`
+	Held    time.Duration   `json:"held"`
+	Before  []time.Duration `json:"before,omitempty"`
+}
+
+func (h Handed) covers(history time.Duration) bool {
+	return history != 0 && (h.Held == history || slices.Contains(h.Before, history))
 }
 
 // Settled ends a History's Missing. Gaps are all that the store knows of, and First says that it knew no earlier roster.
@@ -50,9 +84,9 @@ func (s *State) Found(date time.Duration) { s.FoundAfter(date, Gap{s.date, date}
 
 // FoundAfter is Found, given the last entry that is known to have been committed and the latest that the date may be.
 func (s *State) FoundAfter(date time.Duration, g Gap) {
-	m := Missing{Gap: g, Earlier: s.Founded}
+	m := Missing{Gap: g, Earlier: s.Founded, Idle: true}
 	if s.Unsettled() {
-		m.From, m.Earlier = s.Missing.From, 0
+		m = s.Missing.after(s.Founded, g.Until)
 	} else if g.From > g.Until { // a date was wrong
 		m.From = min(s.Founded, g.Until)
 	}
@@ -78,15 +112,23 @@ func (s *State) InGap(date time.Duration) bool {
 // AllHeard reports whether every one of some coordinators has handed in its disk's events.
 func (m Missing) AllHeard(coordinators int) bool { return bits.OnesCount8(m.Heard) >= coordinators }
 
-// Closed reports whether most of them also had the earlier history. If those disks were sound, each entry that was committed was on one.
+// Closed reports whether most of them also had the earlier history, and most had each one since. If those disks were sound, each entry that was committed was on one.
 func (m Missing) Closed(coordinators int) bool {
-	return m.AllHeard(coordinators) && bits.OnesCount8(m.Held) > coordinators/2
+	most := func(held uint8) bool { return bits.OnesCount8(held&(1<<coordinators-1)) > coordinators/2 }
+	lacking := func(a ancestor) bool { return a.History != 0 && !most(a.Held) }
+	return m.AllHeard(coordinators) && most(m.Held) && !slices.ContainsFunc(m.Between[:], lacking)
 }
 
 func (s *State) hand(h Handed) {
 	if m := &s.Missing; s.Unsettled() && h.History == s.Founded {
-		if m.Heard |= 1 << uint(h.By); h.Held != 0 && h.Held == m.Earlier {
-			m.Held |= 1 << uint(h.By)
+		by := uint8(1) << uint(h.By)
+		if m.Heard |= by; h.covers(m.Earlier) {
+			m.Held |= by
+		}
+		for i, a := range m.Between {
+			if h.covers(a.History) {
+				m.Between[i].Held |= by
+			}
 		}
 	}
 }

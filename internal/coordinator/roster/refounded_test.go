@@ -3,13 +3,10 @@ package roster
 import (
 	"testing"
 	"time"
-
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // The coordinators restart again before the store has opened, so the second history is never settled.
 func TestTwoFoundingsInARowOnSoundDisksLeaveNoGap(t *testing.T) {
-	need.Fix(t, "A5f")
 	const coordinators = 3
 	s := New()
 	s.Found(time.Hour)

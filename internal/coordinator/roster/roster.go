@@ -183,7 +183,7 @@ type Change struct {
 
 // Apply takes the next entry of the log, with the leader's date. To apply one twice changes nothing that matters.
 func (s *State) Apply(date time.Duration, e Entry) []Change {
-	s.date, s.changes = date, nil
+	s.date, s.changes, s.Missing.Idle = date, nil, false
 	switch {
 	case e.Join != nil:
 		s.join(e.Join)

@@ -1,0 +1,67 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// awaitNoGap returns once the roster has settled, and requires that it found nothing lost.
+func (s *site) awaitNoGap() {
+	s.t.Helper()
+	s.within(time.Minute, "the call is still partial", func() bool {
+		c := s.account(0)
+		if len(c.Gaps) > 0 {
+			s.t.Fatalf("no disk was lost, and there are gaps: %+v", c.Gaps)
+		}
+		return !c.Partial
+	})
+}
+
+// restartTwo leaves the third stopped, so that they found a roster and the store stays shut.
+// A join shows that they have. It is to a new call, which has no roll to wait for.
+func (s *site) restartTwo(call string) {
+	s.stopAll()
+	s.start(0)
+	s.start(1)
+	s.within(time.Minute, "the two give no place", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		token, err := s.keys.JoinToken(call, "tech", time.Now(), time.Hour)
+		must(s.t, err)
+		w, _ := s.Hello(s.t.Context(), s.addr, token, meet.Hello{Stay: 1})
+		return w.Place != nil
+	})
+}
+
+func TestTwoCoordinatorsThatRestartTwiceBeforeTheThirdLeaveNoGap(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.visit()
+	s.awaitNoGap()
+	s.restartTwo("c2")
+	s.restartTwo("c3")
+	s.startAll()
+	s.awaitNoGap()
+}
+
+func TestAGapThatWasStoredButNeverToldOfIsToldOfByTheNextHistory(t *testing.T) {
+	need.TimeOrCI(t)
+	s, r := hookedSite(t, 3)
+	r.open.Store(true)
+	s.visit()
+	s.awaitNoGap()
+	now := time.Duration(time.Now().UnixNano())
+	stored := checkpoint{roster: now + time.Second, Gap: roster.Gap{From: now - time.Minute, Until: now}}
+	peer := client.ForNode(s.keys, nil)
+	s.within(time.Minute, "the gap cannot be stored", func() bool {
+		return peer.AskPeer(t.Context(), s.addr, "open-stays", stored.line(), new(bool)) == nil
+	})
+	s.restartTwo("c2")
+	s.startAll()
+	s.within(time.Minute, "the gap is not told of", func() bool { return r.lost.Load() != nil })
+}
