@@ -6,7 +6,7 @@ import "github.com/harborline/harborline/internal/endpoint"
 type Limits = endpoint.Limits
 
 // Stats count the SentBytes and ReceivedBytes of a party's packets, with their headers.
-// They are Estimated once some have gone by TCP, on a system that does not tell of its acknowledgements and resends.
+// They are Estimated once some have gone by TCP, on a system that does not count its acknowledgements.
 type Stats = endpoint.Stats
 
 // SetLimits caps the call's data, from now on. Pictures give way first. docs/tracks.md says how closely a limit is kept.

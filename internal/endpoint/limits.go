@@ -14,7 +14,7 @@ type Limits usage.Limits
 // Stats count the bytes of a party's packets, with their headers.
 type Stats struct {
 	SentBytes, ReceivedBytes int64
-	// Estimated says that some went by TCP, whose acknowledgements are guessed and whose resends are left out, since the system does not tell.
+	// Estimated says that some went by TCP, whose acknowledgements are guessed, since the system does not tell. In a page, its resends are left out too.
 	Estimated bool
 }
 
@@ -48,7 +48,7 @@ func (e *Endpoint) Stats() Stats {
 }
 
 // CountTCP takes what the system says that the connections to relays have carried since the last call. Without it, that is estimated.
-func (e *Endpoint) CountTCP(more usage.Bytes) { e.sender.Usage().CountTCP(more) }
+func (e *Endpoint) CountTCP(more usage.TCP) { e.sender.Usage().CountTCP(more) }
 
 func (e *Endpoint) limitsLeft() usage.Limits { return e.sender.Usage().Leaves(usage.Limits(e.limits)) }
 

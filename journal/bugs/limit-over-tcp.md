@@ -23,3 +23,20 @@ With those mended, the sound that is lost at 100 fell from 60-77% to 0-3% in the
 
 Only Linux gives the counts. Elsewhere `Stats` say `Estimated`: each packet is taken to be acknowledged once, which counts up to 6% too much on a clean link; a cap of 500 was then kept in all 16 fresh calls (at most 1.02), and caps of 100 and 200 in all 20 (1.03), though 100 then loses up to half of the sound.
 A cap of 1,500 on sending is still passed that way in 2 calls of 30 (from 20001), by 10% and 16%. A page cannot see a WebSocket's resends.
+
+## Apple and Windows
+
+They now give their resends, by `TCP_CONNECTION_INFO` and `SIO_TCP_INFO`. I expected whole counts, as on Linux. But Windows counts no segments, and in what I read of Apple's kernel a segment is counted as sent where it has data.
+To take either for the whole would have dropped the acknowledgements. So the resends are added to the estimate, and `Stats` still say `Estimated`. On Windows their headers are counted as if each segment was full, which is a little short.
+Both were only cross-compiled. The simulator's `CountOnlyResends` plays their part.
+
+The busiest 10 s as a share of a cap of 1,500 on sending, in the worst of 30 calls without UDP:
+
+| Seeds from | Resends unseen, as in a page | Resends counted |
+|---|---|---|
+| 20001 | 1.16 | 1.01 |
+| 80001 (fresh) | 1.01 | 1.01 |
+
+This time one call passed the cap, not two. With resends counted, that call uses 0.85. The 8% that is kept in hand could go on these systems, once the counts have been seen on a real one.
+
+    HARBORLINE_LONG=1 go test ./internal/proving/promises -run OnlyResends -v -resends.calls 30 -resends.seed 20001 -resends.seen=false

@@ -1,4 +1,5 @@
 // The ways to the relays.
+import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
 import {enter, eventually, inWorker, start} from './harness.mjs';
 
@@ -20,6 +21,7 @@ test('a browser that drops only large envelopes turns to the WebSocket', async t
   await eventually('a picture', pictures);
   await inWorker(tech, dropLarge);
   await eventually('the WebSocket to be in use', () => tech.evaluate(async () => (await call.stats()).received.webSocket > 100));
+  assert.equal(await tech.evaluate(async () => (await call.stats()).estimated), true, 'a page cannot see what TCP sends again, and must say so');
   const before = await pictures();
   await eventually('pictures', async () => await pictures() > before + 30);
 });

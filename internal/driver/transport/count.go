@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/usage"
@@ -14,18 +15,30 @@ const countEvery = 100 * time.Millisecond
 // count adds up what a connection carries until ctx ends, and then closes it.
 func (s *Socket) count(ctx context.Context, conn *conn) {
 	defer conn.Close()
-	var was usage.Bytes
+	var was usage.TCP
 	for open := true; open; {
 		open = wait.For(ctx, countEvery)
 		if is, known := carried(conn.TCPConn); known {
 			s.sentTCP.Add(is.SentBytes - was.SentBytes)
 			s.receivedTCP.Add(is.ReceivedBytes - was.ReceivedBytes)
+			s.resentTCP.Add(max(is.ResentBytes-was.ResentBytes, 0)) // the count wraps on Windows
 			was = is
 		}
 	}
 }
 
+// carried returns what the system says of a connection's bytes so far.
+func carried(conn *net.TCPConn) (all usage.TCP, known bool) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return all, false
+	}
+	far, _ := conn.RemoteAddr().(*net.TCPAddr)
+	raw.Control(func(fd uintptr) { all, known = systemCount(fd, usage.SegmentSize(far.AddrPort().Addr().Unmap().Is6())) })
+	return all, known
+}
+
 // TakeTCP returns what the connections to relays have carried since the last call. It is nothing where the system does not say.
-func (s *Socket) TakeTCP() usage.Bytes {
-	return usage.Bytes{SentBytes: s.sentTCP.Swap(0), ReceivedBytes: s.receivedTCP.Swap(0)}
+func (s *Socket) TakeTCP() usage.TCP {
+	return usage.TCP{SentBytes: s.sentTCP.Swap(0), ReceivedBytes: s.receivedTCP.Swap(0), ResentBytes: s.resentTCP.Swap(0)}
 }

@@ -1,11 +1,7 @@
-//go:build !linux
+//go:build !linux && !darwin && !windows
 
 package transport
 
-import (
-	"net"
+import "github.com/harborline/harborline/internal/endpoint/usage"
 
-	"github.com/harborline/harborline/internal/endpoint/usage"
-)
-
-func carried(*net.TCPConn) (all usage.Bytes, known bool) { return all, false }
+func systemCount(uintptr, int64) (all usage.TCP, known bool) { return all, false }

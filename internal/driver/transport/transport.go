@@ -33,8 +33,8 @@ type Socket struct {
 	trust    *tls.Config
 	receive  func(wire.Datagram)
 	broken   atomic.Bool
-	// sentTCP and receivedTCP wait for TakeTCP.
-	sentTCP, receivedTCP atomic.Int64
+	// sentTCP, receivedTCP and resentTCP wait for TakeTCP.
+	sentTCP, receivedTCP, resentTCP atomic.Int64
 
 	ctx     context.Context // ends with the socket
 	cancel  context.CancelFunc

@@ -80,12 +80,16 @@ func (m *Meter) count(d wire.Datagram, size, ack Bytes) {
 
 func (m *Meter) estimates() bool { return m.system == Bytes{} }
 
-// Estimated reports that some of the Total went by TCP, of which the system gives no count.
+// Estimated reports that some of the Total went by TCP, of which the system gives no full count.
 func (m *Meter) Estimated() bool { return m.tls != Bytes{} && m.estimates() }
 
+// TCP is what a system says that connections carried. One that cannot count all that was sent and received may give the ResentBytes instead.
+type TCP struct{ SentBytes, ReceivedBytes, ResentBytes int64 }
+
 // CountTCP adds what the system says that the connections have carried since the last call.
-func (m *Meter) CountTCP(more Bytes) {
-	m.system = m.system.plus(more)
+func (m *Meter) CountTCP(more TCP) {
+	m.tcp.SentBytes += more.ResentBytes
+	m.system = m.system.plus(Bytes{more.SentBytes, more.ReceivedBytes})
 	m.tcp = Bytes{max(m.tcp.SentBytes, m.system.SentBytes), max(m.tcp.ReceivedBytes, m.system.ReceivedBytes)}
 }
 

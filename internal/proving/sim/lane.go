@@ -65,7 +65,7 @@ func (l *lane) count(bytes int) {
 	tie := len(wire.Tie{}.Framed())
 	for range wire.Strands - 1 {
 		s := l.stream.port.host.world.dial(l.stream.port, l.stream.remote, tcp.MSS)
-		l.strands, s.count = append(l.strands, s), l.stream.count
+		l.strands, s.count, s.countResent = append(l.strands, s), l.stream.count, l.stream.countResent
 		s.onReady = func() {
 			s.write(tie, func() {
 				s.peer.write(tie, func() { s.lane, s.onWritable = l, l.flush })

@@ -16,12 +16,22 @@ import (
 // A nic is one of a party's network interfaces, with the sockets that are open on it.
 type nic struct {
 	port
-	party    *party
-	spec     *scenario.Network
-	private  netip.AddrPort
-	lanes    map[netip.AddrPort]*lane
-	life     int       // rises when its sockets are replaced
-	couriers []*client // for the report, one to each coordinator
+	party       *party
+	spec        *scenario.Network
+	private     netip.AddrPort
+	lanes       map[netip.AddrPort]*lane
+	life        int       // rises when its sockets are replaced
+	couriers    []*client // for the report, one to each coordinator
+	onlyResends bool
+}
+
+// CountOnlyResends tells parties no more of their new connections than what TCP sent again, as Apple's systems and Windows do.
+func (w *World) CountOnlyResends() {
+	for _, p := range w.parties {
+		for _, n := range p.nics {
+			n.onlyResends = true
+		}
+	}
 }
 
 func (p *party) newNIC(spec *scenario.Network, links duplex) *nic {
@@ -130,7 +140,9 @@ func (n *nic) lane(to netip.AddrPort) *lane {
 		l := newLane(p.world.dial(&n.port, to, tcp.MSS), func(data []byte) {
 			p.receive(wire.Datagram{Network: n.spec.Name, Addr: to, TLS: true, Data: data})
 		})
-		if !p.world.options.UncountedTCP {
+		if n.onlyResends {
+			l.stream.countResent = p.endpoint.CountTCP
+		} else if !p.world.options.UncountedTCP {
 			l.stream.count = p.endpoint.CountTCP
 		}
 		l.stream.onClose = func() {

@@ -34,8 +34,10 @@ type stream struct {
 	// lane is set on a connection to a relay.
 	lane *lane
 	// count takes the bytes that Linux would count: each segment sent, each header received, and the data received once.
-	count func(usage.Bytes)
-	read  int
+	count func(usage.TCP)
+	// countResent, if set, takes those that Apple and Windows would. unsent is the number of the first segment that has never been sent.
+	countResent  func(usage.TCP)
+	read, unsent int
 }
 
 type message struct {
@@ -71,7 +73,7 @@ func (s *stream) handshake() {
 }
 
 func (w *World) newStream() *stream {
-	s := &stream{conn: tcp.New(&w.Timeline), count: func(usage.Bytes) {}}
+	s := &stream{conn: tcp.New(&w.Timeline), count: func(usage.TCP) {}}
 	s.conn.Send = func(segment tcp.Segment) { s.send(s.remote, segment, false) }
 	s.conn.Readable = s.readable
 	s.conn.Writable = func() {
@@ -99,7 +101,7 @@ func (s *stream) write(size int, read func()) {
 }
 
 func (s *stream) readable(total int) {
-	s.count(usage.Bytes{ReceivedBytes: int64(total - s.read)})
+	s.count(usage.TCP{ReceivedBytes: int64(total - s.read)})
 	s.read = total
 	for len(s.inbox) > 0 && s.inbox[0].end <= total && !s.closed {
 		m := s.inbox[0]
@@ -111,7 +113,13 @@ func (s *stream) readable(total int) {
 func (s *stream) send(to netip.AddrPort, segment tcp.Segment, reset bool) {
 	w := s.port.host.world
 	p := w.newPacket(s.port, to, segment.Size())
-	s.count(usage.Bytes{SentBytes: int64(p.size)})
+	s.count(usage.TCP{SentBytes: int64(p.size)})
+	if number, hasData := segment.Number(); hasData && s.countResent != nil {
+		if number < s.unsent {
+			s.countResent(usage.TCP{ResentBytes: int64(p.size)})
+		}
+		s.unsent = max(s.unsent, number+1)
+	}
 	p.stream, p.segment, p.reset = s.peer, segment, reset
 	w.step(p, (*World).leaveHost)
 }
@@ -130,7 +138,7 @@ func (s *stream) arrive(p *packet) {
 	case p.reset && known:
 		s.drop()
 	case known:
-		s.count(usage.Bytes{ReceivedBytes: tcp.HeaderBytes})
+		s.count(usage.TCP{ReceivedBytes: tcp.HeaderBytes})
 		s.conn.Receive(p.segment)
 		if connected := s.onConnect; connected != nil {
 			s.onConnect = nil

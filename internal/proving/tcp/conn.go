@@ -37,6 +37,9 @@ type span struct{ from, to int }
 // Size returns the segment's IP bytes.
 func (s Segment) Size() int { return HeaderBytes + s.bytes }
 
+// Number returns the place of a segment with data, which is the same when it is sent again.
+func (s Segment) Number() (number int, hasData bool) { return s.number, s.bytes > 0 }
+
 // IsSyn reports whether the segment asks to open a connection.
 func (s Segment) IsSyn() bool { return s.syn }
 

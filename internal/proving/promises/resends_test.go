@@ -1,0 +1,43 @@
+package promises
+
+import (
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/harborline/harborline/internal/proving/invent"
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/sim"
+	"github.com/harborline/harborline/internal/proving/simtest"
+)
+
+var (
+	resendSeed  = flag.Uint64("resends.seed", 20001, "the first seed to search for calls without UDP")
+	resendCalls = flag.Int("resends.calls", 4, "how many of those to play")
+	resendsSeen = flag.Bool("resends.seen", true, "false plays them as a page would")
+)
+
+func TestALimitIsKeptWhereTheSystemCountsOnlyResends(t *testing.T) {
+	need.Time(t)
+	for seed, calls := *resendSeed, 0; calls < *resendCalls; seed++ {
+		s := invent.Population{}.Call(seed)
+		if !strings.Contains(s.Name, "noudp") {
+			continue
+		}
+		calls++
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			const kbps = 1500
+			s.Parties[0].Limits = limited("up", kbps)
+			call := simtest.StartWith(t, s, sim.Options{UncountedTCP: true})
+			if *resendsSeen {
+				call.CountOnlyResends()
+			}
+			call.Verdict()
+			used := busiest(call, s, "up") / kbps
+			t.Logf("call %d used %.3f", seed, used)
+			atMost(t, "the share of the limit that was used", used, 1.05)
+		})
+	}
+}
