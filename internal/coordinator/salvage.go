@@ -32,6 +32,7 @@ const mostBefore = 256
 // There are none if it has one that was never noted here, since the events of some history may then not have been saved.
 func (s *salvage) before(history time.Duration) []time.Duration {
 	all := slices.Concat(s.Before, []time.Duration{s.Held, s.History})
+	all = slices.DeleteFunc(all, func(h time.Duration) bool { return h == 0 })
 	return all[:max(slices.Index(all, history), 0)]
 }
 
