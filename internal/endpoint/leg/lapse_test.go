@@ -4,7 +4,7 @@ import "testing"
 
 func TestOneBriefQueueLeavesNoAllowanceButASecondDoes(t *testing.T) {
 	k := newLink(12000, 0, prompt)
-	k.run(2000, 3)
+	k.run(2000, comesBack+1)
 	for _, limited := range []bool{false, true} {
 		length := k.length
 		for !k.estimator.others.yielding {
