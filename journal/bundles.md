@@ -31,7 +31,8 @@ Half of the rest is the product's router, waiting for memory. **We had hoped for
 Our first runs collapsed, with generators up to 50 s behind, and so did six of six at 15,000 calls on 32 cores. Each party of the ramp opened five TLS watches while the doors had room.
 Those goroutines starved the routers, so new parties could not meet, so they waited at all five coordinators, on more connections.
 Now the ramp's parties share connections until 0 s and decline watches by TCP, as nearly all would at full size. Those that will file no report make no key.
-A worker never waits for a connection's lock, and reads packets between its overdue timers. Only the first of these was measured alone: from 31 s behind to 0.45 s.
+A worker never waits for a connection's lock. Only the first of these was measured alone: from 31 s behind to 0.45 s.
+A wrong guess was to fire at most 10 ms of overdue timers between readings of packets (`7fa9a95d`). A worker whose packets took longer than that then never caught up.
 
 On virtual machines of 8 cores, 6,000 calls took 60% of a generator. One machine with ten relays carried 18,000 calls, or 440,000 packets a second in and 560,000 out, at 75%: 2.3 cores were the shim's.
 When twelve whole calls had joined it fell behind, and never recovered. The shim's queue could hold 20 s, so every answer was late, and the calls searched at 3.5 times their calm rate.

@@ -15,8 +15,6 @@ import (
 const (
 	// tick is the resolution of a worker's timers.
 	tick = 2 * time.Millisecond
-	// stride is the most time whose timers a worker that is behind fires before it looks for packets again.
-	stride = 10 * time.Millisecond
 	// backlog is how many batches and answers may wait for a worker.
 	backlog = 4096
 )
@@ -117,20 +115,18 @@ func (w *worker) play() {
 	ticks := time.NewTicker(tick)
 	defer ticks.Stop()
 	for w.timeline.Run(w.now()); w.open > 0 && w.ctx.Err() == nil; w.pass() {
-		if w.now() < w.timeline.Now()+stride {
-			<-ticks.C
-		}
+		<-ticks.C
 	}
 }
 
 // pass takes what has arrived before it fires timers, which would take that for lost.
 func (w *worker) pass() {
-	from := w.timeline.Now()
+	from, woke := w.timeline.Now(), w.now()
 	for range len(w.inbox) {
 		(<-w.inbox)()
 	}
 	w.unbundle()
-	w.timeline.Run(min(w.now(), from+stride))
+	w.timeline.Run(woke)
 	for _, s := range w.sockets {
 		s.flush()
 	}
