@@ -40,7 +40,7 @@ func TestPartsTogetherPlayEveryCallOnceOnARealCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer cluster.Stop()
-	c := Config{Scenario: s, Keys: cluster.Keys, Start: time.Now().Add(Settle), Parts: 2, Whole: 1}
+	c := Config{Scenario: s, Keys: cluster.Keys, Ramp: Settle, Start: time.Now().Add(2 * Settle), Parts: 2, Whole: 1}
 	c.Coordinators, _ = client.ParseURL(cluster.URL())
 
 	var own record.Memory
