@@ -72,6 +72,22 @@ An early form, without the new measure of a dip, had **no gain** on 500 calls of
 |---|---|---|---|---|---|---|---|
 | `ac4ebfca` | 12.0 | 55.0 | 14.0 | 8.3 | 22.0 | 4.2 | 1,103 |
 | That build | 11.7 | 53.6 | 13.7 | 8.2 | 19.6 | 5.0 | 1,081 |
+| `9c8fcff6`, by our own checker | 11.7 (−0.27 ± 0.16) | 53.6 | 14.0 | 8.2 | 20.5 | 4.4 | 1,101 |
+
+We read six of those calls on the way. **The gate's 1,000 calls gained nothing:** +0.09 ± 0.22 points and 11 kbit/s less, against its pin, which stays.
+
+| On fresh seeds, from 77000 | `ac4ebfca` | `9c8fcff6` |
+|---|---|---|
+| The brief's fall: calls of 200 that break the floor; streams that stop; that are thin | 41; 22; 17 | **44; 22;** 3 |
+| With late feedback: streams of 120 that stop | 19 | 12 |
+| Behind a small bucket, with late feedback: streams of 120 that are thin | 9 | 0 |
+| With 12% loss and no bucket: thin; kbit/s | 56; 141 | 23; 158 |
+| A fall behind a large bucket, with late feedback: sound lost, % | 9.6 | **15.8** |
+
+So the stops at the brief's fall are not mended. The last row is a cost: a bucket makes a leg read as restless, so it no longer falls unseen.
+
+The tests then found two faults. The bound on a replayed wait ended all pacing on a very thin leg. And on a path with next to no round trip, news was never fresh enough for a train. Both are mended.
+The change also drew one set-up test again, whose seed 9 now fails and is marked (Z8c). Of 150 seeds 4 failed before, and 6 do now.
 
 Nothing was run with `--plain-encoder`, in the lab, or for a party's CPU.
 
