@@ -32,6 +32,8 @@ The answer to a page's watch also lacked its protocol. So the page took each for
 | 30,000, after | 1 | 0.83 | 0.63 s |
 | 60,000, on an idle machine, before the last four changes under "A herd" | 4 | 2.5, and the leader 3.0 | 0.07 s |
 
+Two later runs of the third row shared their cores with other tests. Both were overloaded, with a p99 of 9 and 14 s, and took 15 and 26 s to drain. No answer was wrong. So that row has little slack, and it is from before the last four changes too.
+
 About 0.4 of a core goes on batches and heartbeats, whatever the load. That leaves 4.7 cores at the target by the third row, and 11 by the fourth. A full core batches its wake-ups, and half-idle ones pay for each.
 **We wanted 5, and have not shown it.**
 
@@ -68,6 +70,19 @@ So a core lets in about 600 a second, and 120,000 would take 24 s on 8 cores eac
 - **Go starves the network while it has work.** It then looks at 128 sockets every 10 ms, however many cores it has. The turnstile kept its queue short but never empty, so Raft's messages waited behind parties' sockets. We inferred that from the runtime's design, and the mend's gain is the only evidence.
 - **The log queued among the Hellos.** Each proposal took the desk's lock. A dump showed 40 batches waiting on a lone coordinator with idle cores, which said that it had no majority. Such refusals went from 2,000 in a herd to none.
 - **The later hedge does nothing for a herd,** most of whose hedges come before any answer. At 300 calls a second, three times what a core is good for, it cut set-up's p99 from 4.5 s to 2.6, and the overload was over 2.4 s after its end, not 5.8.
+
+### From a few addresses
+
+On many machines, with eight source addresses and a door of 4,096, answers fell to a third within seconds and never recovered. A full door closed the oldest connection of an address that was over its share, however new that was.
+So each newcomer pushed out a handshake that was under way. A carrier's NAT would do the same. The door now closes that address's newest, unless it has over half of all that are idle.
+Without that exception four tests failed, since a flood then keeps out a party that shares its address. So a herd behind a single address still pushes itself out.
+
+| From eight addresses, on loopback, with a door of 1,024 | Oldest | Newest |
+|---|---|---|
+| 3,000 are in after (4.5 s from their own addresses) | 7.5 s | 4.9 |
+| 6,000 | 33 s, with 288,000 failed tries | 14, with 52,000 |
+
+That this was the whole cause on many machines is not shown. A connection that is closed carries no hint, so its party tries every coordinator again within 3 s.
 
 ## What failed, and wrong guesses
 
