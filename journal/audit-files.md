@@ -20,7 +20,7 @@ The reviewer wrote none of that code. The machine's load was 70 to 210 throughou
 - **An outage was reported as a camera that was off.** [Mended](bugs/camera-off-through-an-outage.md). Only starved processes showed it, so a busy machine was of use.
 - **A sender's short trouble erased a known cause.** The part of an `uplink` or `downlink` spell before it became `unknown`. Mended.
 - **A recorder did not say what it lacked:** frames that the network lost, and those between a change of layer and the next key frame (8 of 679 that it had played). It now says how much.
-- **`events.lost` came with no disk lost** (A5f), in both runs of `doors`. Two coordinators that restart 1.5 s before the third found a new history. If that happened again before the first was settled, its gap could never close.
+- **`events.lost` came with no disk lost** (A5f), in both runs of `doors`. Two coordinators that restart 1.5 s before the third found a new history. If that happened again before the first was settled, its gap could never close. Mended, though no play has run since.
 - A test of a lost webhook could have failed by luck, since it dropped only the first copy. Mended.
 
 ## The breaches in `doors`
@@ -44,4 +44,6 @@ The checker still fails them all, and now names the circumstances of the first t
 | `limits` | 2 | 0 | C6, above. With six tracks under 500 kbit/s, a screen stood still for over 1.5 s twelve times, and a second picture for as long as 12 s |
 | `doors` | 4711 | 5,130 | C10, A5f and limits of time. 62 reports were still in outboxes when the rig's minute for them ended |
 | `doors` | 4711 | 2,006 | The above, and ledgers and messages that hurried hang-ups left. Four leaves came again as `filed`. The shell that started it hung up on 13 stopped parties |
-| `evictions` | 3 | | Nothing |
+| `evictions`, `disks` | 3 | | Nothing |
+| `history`, `relays` | 3 | 3,692 and 5,660 | Limits of time, and four streams' messages that had not arrived. N1 showed that the camera's first fix was not enough |
+| `relays`, on one core, after the second fix | 3 | 7,058 | Limits of time. None of 144 checks of N1 |

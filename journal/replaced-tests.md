@@ -144,7 +144,11 @@ An independent review read every change to an existing test since ac4ebfca.
 | The gap after a lost roster, above | Stricter. It now excuses only a gap that begins between the first join and its answer. |
 | A name after a relay's death | **Looser by 1.3 s, and rightly.** The coordinators hear the same of a sleeper as of one who talked to the dead relay until its end, so the old limit demanded a wrong answer for the second. The successor has 20 seeds for one, and a lower limit. It kills the call's relay, where the old one killed the standby. |
 | A stay that had no place | **One guard is gone, with its feature.** The old test showed that a copy of the token could not withdraw such a stay, and now it can. A roster test shows that no withdrawal undoes a place that was shown. Its wait went from 3 s to a minute, which was never a promise, and it no longer goes through the driver. |
-| Mistyped revocations; caps on any link; a cloud's allowance; long reports; the marks taken off A4c, A5e, F9 and Z8b | Stricter, with the same seeds and limits. |
+| Mistyped revocations; caps on any link; a cloud's allowance; long reports; the marks taken off A4c, A5e, A5f, F9 and Z8b | Stricter, with the same seeds and limits. |
 | A trial with a lost webhook | As strict, and no longer a matter of luck. |
 | `check`'s guard on wasted bytes | It skips a sender of files, which no older scenario has. So nothing guards that sender's overhead. |
-| The load's parts; the endpoint's world; sealed rows; a bad name on the command line | As strict. They follow an option that is gone, tracks, the size of a group, and the new rule for names. The rest only add. |
+| Four who dial as the desks restart | **Looser.** Seed 9 is marked Z8c, and nothing bounds how late that call meets. The other seeds and the limit are the same. |
+| The load's parts | **An easier workload,** with the same assertions. Its calls now dial over a ramp, so it no longer tries them all in one instant, nor with connections of their own. |
+| One brief queue (`leg`) | Its warm-up now follows the estimator's constant. The assertions are the same. |
+| `check`'s address families | As strict. Failover is not owed by a relay that an end's family cannot reach, and the loss of a family is now timed. |
+| The endpoint's world; sealed rows; a bad name on the command line | As strict. They follow tracks, another row of the same group, and the new rule for names. The rest only add. |
