@@ -32,7 +32,7 @@ The answer to a page's watch also lacked its protocol. So the page took each for
 | 30,000, after | 1 | 0.83 | 0.63 s |
 | 60,000, on an idle machine, before the last four changes under "A herd" | 4 | 2.5, and the leader 3.0 | 0.07 s |
 
-Two later runs of the third row shared their cores with other tests. Both were overloaded, with a p99 of 9 and 14 s, and took 15 and 26 s to drain. No answer was wrong. So that row has little slack, and it is from before the last four changes too.
+Two later runs of the third row shared their cores with other tests. Both were overloaded, with a p99 of 9 and 14 s, and took 15 and 26 s to drain. No answer was wrong. So that row has little slack.
 
 About 0.4 of a core goes on batches and heartbeats, whatever the load. That leaves 4.7 cores at the target by the third row, and 11 by the fourth. A full core batches its wake-ups, and half-idle ones pay for each.
 **We wanted 5, and have not shown it.**
@@ -48,6 +48,19 @@ By estimate, the keys and signatures take 0.5 of a core, the kernel's TCP and UD
 | Allow 1 GB of garbage, not 128 MB | 9.2% to 8.6: this heap was too small to gain | 5.4 |
 | `GOMEMLIMIT`, with 30,000 calls | Collecting: 10% to about 1 | 30.7 to 25.9 |
 | One list of summonses for 50 ms of relays; no search for the crashed among those lately heard | Not measured. Both were under the desk's lock, and the first grew with the square | |
+
+## Fewer coordinators for each party
+
+Across real round trips, 37,500 calls took 1.9 cores of each coordinator, and watches by UDP were many of its packets. A party already waits and checks in at only one.
+
+| Cut | Gain | |
+|---|---|---|
+| **Watch a majority by UDP,** and all once one is silent | 19,400 watches a second became 11,200, at 30,000 calls. CPU did not move: 0.75 and 0.79 of a core, with disks in memory | Built. One of any majority has each removal. A party that loses all three at once depends on its relays for up to 22 s |
+| Watch only one | Twice that gain | Not built. One fault would leave a fifth of all parties to their relays for 20 s, and for good if their coordinator answers but is cut off from the rest |
+| Race TCP to fewer | 4 of a party's 10 connections, but none has a handshake | Not built. It is how the nearest is found, and it serves the hedges on lossy links |
+| File the report by the last Hello's connection | One handshake of about seven | Not built. A report would wait behind Hellos |
+| Answer a removal's summons at one | 0.8 of seven | Not built. That one may lack the removal |
+| Let a page keep its watch's connection | 1.5 of seven | Not built. [Its Hellos would then go by dead connections](bugs/hello-on-a-dead-connection.md) |
 
 ## A herd
 

@@ -21,10 +21,17 @@ const afterICMP = 20 * time.Millisecond
 // noticeUnwatched follows each answer or failure.
 func (d *Driver) noticeUnwatched() {
 	for index, l := range d.meeting.unwatched {
-		if d.meeting.watchKey != nil && d.greeter.Unwatched(index) {
+		if d.meeting.watchKey != nil && d.greeter.WatchesByUDP(index) {
 			l.open()
 		}
 	}
+}
+
+func (d *Driver) watchAll() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.greeter.WatchAll()
+	d.noticeUnwatched()
 }
 
 // watchByUDP begins when the coordinator first has no room for this party, or fails it, and goes on for as long as the network does.
@@ -37,6 +44,7 @@ func (d *Driver) watchByUDP(ctx context.Context, on transport.Interface, index i
 		if conn, err := on.DialUDP(ctx, d.config.Coordinators[index]); err == nil {
 			d.watchFrom(ctx, conn)
 		} else {
+			d.watchAll()
 			wait.For(ctx, meet.WatchEvery)
 		}
 	}
@@ -56,7 +64,9 @@ func (d *Driver) watchFrom(ctx context.Context, conn net.Conn) {
 			d.mu.Lock()
 			key := d.meeting.watchKey
 			d.mu.Unlock()
-			conn.Write(watch.Next(now, random, key))
+			if conn.Write(watch.Next(now, random, key)); watch.Silent() {
+				d.watchAll()
+			}
 		}
 		conn.SetReadDeadline(began.Add(watch.Due))
 		switch n, err := conn.Read(b); {

@@ -19,6 +19,7 @@ type Watch struct {
 	cookie          uint64
 	patience        time.Duration
 	refused         bool
+	unanswered      int
 	// sent is nil once it has been answered, so that nothing else that comes can put off the next.
 	key, sent []byte
 }
@@ -28,6 +29,7 @@ func (w *Watch) Next(now time.Duration, random *rand.Rand, key []byte) []byte {
 	if w.counter++; w.counter == 1 {
 		w.socket, w.patience = random.Uint32(), rewatchAfter
 	}
+	w.unanswered++
 	w.key, w.sent = key, meet.NewWatch(key, w.socket, w.counter, w.cookie)
 	w.Due = now + min(w.patience, meet.WatchEvery) - upTo(random, rewatchAfter/2)
 	if !w.Lost() {
@@ -35,6 +37,9 @@ func (w *Watch) Next(now time.Duration, random *rand.Rand, key []byte) []byte {
 	}
 	return w.sent
 }
+
+// Silent reports that two in a row have not been taken.
+func (w *Watch) Silent() bool { return w.unanswered > 2 }
 
 // Lost reports that the coordinator has long been silent.
 func (w *Watch) Lost() bool { return w.patience >= 4*meet.WatchEvery }
@@ -46,7 +51,8 @@ func (w *Watch) Receive(now time.Duration, random *rand.Rand, packet []byte) boo
 		return false
 	}
 	if w.cookie, w.sent = cookie, nil; taken {
-		w.Due, w.patience, w.refused = now+meet.WatchEvery-upTo(random, meet.WatchEvery/4), rewatchAfter, false
+		w.Due = now + meet.WatchEvery - upTo(random, meet.WatchEvery/4)
+		w.patience, w.refused, w.unanswered = rewatchAfter, false, 0
 	} else if w.refused = !w.refused; w.refused {
 		w.Due = now // to show the cookie at once, though not twice running
 	}
