@@ -14,7 +14,7 @@ That machine was shared, and its host took up to a quarter of its time. The same
 | Limit | Now | Shown by |
 |---|---|---|
 | Talking calls were forgotten | The roster refuses new ones. Their notes could still be pushed out by finished calls', which now go first | No false `party.left` in any run; `desk/forget_test.go` |
-| A full door stalled | It does not stall. A herd is still slow: see below | |
+| A full door stalled | Better, and not gone: see below | |
 | 60 `DELETE`s a second | [1,000, for ever](removals-for-ever.md), with `--token-life` | |
 | Webhooks fell behind | 320 of each type at once, which is 6,400 a second at 50 ms by calculation | 650 a second: p99 0.4 s, none late |
 | A restart listed a ninth | All | `RESTART=10 scripts/throng 0.05`: 34,558 of 34,558, and no set-up over 2.7 s |
@@ -83,6 +83,21 @@ So a core lets in about 600 a second, and 120,000 would take 24 s on 8 cores eac
 - **Go starves the network while it has work.** It then looks at 128 sockets every 10 ms, however many cores it has. The turnstile kept its queue short but never empty, so Raft's messages waited behind parties' sockets. We inferred that from the runtime's design, and the mend's gain is the only evidence.
 - **The log queued among the Hellos.** Each proposal took the desk's lock. A dump showed 40 batches waiting on a lone coordinator with idle cores, which said that it had no majority. Such refusals went from 2,000 in a herd to none.
 - **The later hedge does nothing for a herd,** most of whose hedges come before any answer. At 300 calls a second, three times what a core is good for, it cut set-up's p99 from 4.5 s to 2.6, and the overload was over 2.4 s after its end, not 5.8.
+
+### When the clients are slow too
+
+After those changes, a herd of 30,000 on four idle cores each **did not end in 70 s**, where it had taken 26 to 34. Every door was full, and half of the CPU idle.
+We saw the like only by starving the load, and then with the earlier coordinator too. A slow client's connection is closed to make room, and dialling again makes it slower. That this was the cause there is not shown.
+
+| | 14,000 | 9,000, with two cores for the load: in after about 55 s |
+|---|---|---|
+| The coordinator from before those changes | 41 s | 7,468 |
+| After them | 32 | 7,906 |
+| A party closes its raced connections once one says that it is busy (not kept) | 36 | 4,447 |
+| **A full door spares a connection for 5 s, not 2.5** | 19 | 8,715 |
+| Both | 30 | 8,993 |
+
+2.5 s was less than the 3 s after which a party shows its place again.
 
 ### From a few addresses
 
