@@ -31,6 +31,20 @@ So `worldwide.yaml` adds 600 ms, at which nothing plays and every call must go. 
 | **A call in which nothing plays may flee again** after 3 s, not 15 | 32; 7.8 s | 9; 5.7 s |
 | A light party stops preferring a relay by which beats come too late, as the planner would | | 1; 1,528 ms |
 
+## On separate machines, a tenth were late
+
+With all that, 37,500 real calls on ten relays rode out the cut with none late. But 497 of the 4,618 in the slow region were late, by up to 25 s, and the region that had come back refused 800 moves a second.
+Our simulated runs had slowed a region with no cut before it, and their refuges were never busy.
+
+| Cause | Mend | Simulated |
+|---|---|---|
+| A relay remembers a seat for a while. It took all that a returning call had sent elsewhere for its own loss, and so kept a limit in mind for two minutes. Thin calls send too little to outvote those that return. | A party's sample begins afresh when it is seated again. | 1,086 refusals by that region, and then 0 |
+| A refuge that lagged for a moment under the herd was fled, for the only other relay with a seat: the slow one. | A relay that has lagged too is no refuge. | |
+| The call asked only once in a spell of late media whether its relay was to blame. | It asks every 3 s. | 38 long gaps in 990 calls, and 5 with both |
+
+For the last two, two other regions lag by 120 ms for a second, just after the flight. We inferred them from the late calls' stories, and did not measure them apart. The second has no test of its own.
+On the 500 calls of seed 550101, bad seconds were 0.24 ± 0.16 points under `ac4ebfca`'s, where they had been 0.27 under shortly before.
+
 ## The gaps in `scripts/swamp`
 
 62 of 577 real calls had a gap over 1.5 s. **The script's relays declare more than their machines can take.** Each has 80 seats, and a firewall that passes 1,350 packets a second, which is 56 calls.
@@ -52,7 +66,7 @@ anything, and thin calls now fail over by the same rules as real ones. When cong
 On a seed that we had not looked at (77), at `--scale 0.08`, 5,115 calls were hit by the cut. None was late: p50, p99 and slowest were 703, 975 and 1,220 ms.
 On 500 whole calls over recorded links (seed 550101), bad seconds changed by +0.07 ± 0.07 points against `ac4ebfca`, other work since then included.
 
-**The slow region is not wholly mended.** With that seed and scale, 3,387 calls were hit, and resumed in 685 and 921 ms at p50 and p99. Three had a gap of 2 to 2.8 s. We did not trace them.
+**The slow region is not wholly mended.** With that seed and scale, 3,387 calls were hit, and resumed in 685 and 921 ms at p50 and p99. Three had a gap of 2 to 2.8 s. One had just begun, one had a stall at that moment, and one was a group of four. We did not mend them.
 
 The outside `region-loss`, `herd` and `surge` were run once each, at `--scale 0.05` with seed 21, and kept every promise. The slowest failovers were 1,245 ms of 3,299, and 905 ms of 2,401.
 In `surge` set-up took 1,738 ms at p99, and one call was never seated. **They were not run at full scale.** Each took 550 to 670 core-seconds, so about 3.5 core-hours in full.

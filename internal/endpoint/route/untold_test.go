@@ -93,3 +93,23 @@ func TestACallThatHasJustFledLeavesItsRefugeTooIfNothingPlaysThere(t *testing.T)
 		}
 	})
 }
+
+func TestACallInWhichNothingPlaysAsksAgainUntilAStandbyIsPrompt(t *testing.T) {
+	settled(t, nil, func(w *world, phone, clinic *party) {
+		w.lateBy = time.Minute // so that probes show nothing
+		for _, y := range w.relays {
+			y.away += 200 * ms
+		}
+		for turn := range 450 {
+			if w.run(20 * ms); turn == 200 {
+				w.relays[2].away -= 200 * ms
+			}
+			for p, by := range map[*party]route.Path{phone: phone.using[clinic.slot], clinic: clinic.using[phone.slot]} {
+				p.Timely(w.now, by, turn > 200 && by.Relay == "c")
+			}
+		}
+		if on := phone.using[clinic.slot].Relay; on != "c" {
+			w.t.Errorf("5 s after c turned prompt, the call is on %s", on)
+		}
+	})
+}
