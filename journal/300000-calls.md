@@ -21,3 +21,27 @@ So, on borrowed machines, each step only if the last leaves it open:
 1. Five machines: what do a generator, a relay's machine and the network between them carry? That sizes the rest.
 2. An eighth of the relays, each as full as at the target.
 3. The target, on the fewest machines that the first two allow.
+
+## The runs
+
+They were virtual machines of 4 to 8 cores, each process limited to 20,000 files. Their traffic went through tunnels that used their own cores, and their hosts took up to 30% of their CPU at times.
+[Thin calls and bundles](bundles.md) leave much unshown.
+
+**1. Five machines, 18,000 calls, `10a9e8ca`. Void.** A calm call sent 24.5 packets a second, as was predicted. But one machine with all ten relays was three quarters full at 440,000 a second, and tipped over before the cut.
+The shim then queued for 20 s, so every call searched, and sent 3.5 times as much. We had guessed that a machine would hold four full relays. It holds one or two, and a generator 4,000 calls.
+
+**2. An eighth: 37,500 calls on 23 machines, `cb901f31`. Void.** We gave the coordinators 4 cores and 4,096 connections, and ramped in 30 s, not seeing that this is 1,250 calls a second: more than the whole target.
+Their machines stayed full while they answered fewer and fewer Hellos, and under 13,000 calls got a seat. One cause was the product's: at a full door, a crowd from a few addresses closed its own handshakes.
+The judge also passed several goals on no records at all.
+
+**3. The same on 25 machines, with 8 cores for each coordinator and a ramp of 140 s.** Generators or shims were over 100 ms behind in three seconds, by up to 136, so by our own rule it is void too.
+
+| | |
+|---|---|
+| The cut | 7,839 calls resumed, none late. p99 1,038 ms, slowest 1,241 |
+| The degraded region | **497 of 4,618 were late, by up to 25 s,** and 115 other calls had a gap |
+| Set-up, p99 | 1,277 ms; 1,699 in the worst 5 s; 2,982 around the election |
+| 31,595 reports and 180,678 webhooks | None lost, doubled, false or late. No relay was over capacity |
+| A coordinator | 1.9 cores, and 0.7 more in its tunnel |
+
+The region that had returned refused moves for minutes, so the next fault found too few seats. [The causes](late-in-a-fleet.md) were the product's.
