@@ -8,6 +8,9 @@ import (
 
 // For waits for d, and reports false if ctx ended first.
 func For(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 		return false
