@@ -45,3 +45,36 @@ The judge also passed several goals on no records at all.
 | A coordinator | 1.9 cores, and 0.7 more in its tunnel |
 
 The region that had returned refused moves for minutes, so the next fault found too few seats. [The causes](late-in-a-fleet.md) were the product's.
+
+**4. The same with those mended, on 27 machines, `86be3587`, another seed. Void:** the host took 30% of one generator's CPU, and the rig fell up to 3.7 s behind.
+
+| | |
+|---|---|
+| The cut | 8,124 calls resumed, none late. p99 1,126 ms, slowest 1,364 |
+| The degraded region | 34 of 4,320 were late, by up to 3.2 s |
+| Other gaps over 1.5 s | 3,298. We take most for that generator's, but did not trace them |
+| Set-up, p99 | 3,126 ms |
+| 31,513 reports and 180,792 webhooks | None lost, doubled, false or late. No relay was over capacity |
+
+The four runs took 49 core-hours.
+
+## Why the target was not run
+
+It could not have answered the question.
+
+- **The coordinators would not fit.** At an eighth, each used 2 cores and 0.8 in its tunnel, and these machines have at most 8. Longer calls would ask less of them: we reckon that 150,000 would then fit.
+- **One slow machine voids a run,** and among a hundred there would be several. A short trial must first find and replace them.
+- **The eighth has yet to pass.**
+
+## The coordinators alone
+
+Five of 4 cores each on one idle machine, with the load on 12 more, in turn. `ea915732` has the first of [the mends](coordinators-at-scale.md), and `cea33c31` all.
+
+| | `ea915732` | `cea33c31` |
+|---|---|---|
+| 75,000 calls (`scripts/throng 0.25`): cores each; set-up p99 | 2.98; 1,102 ms | 2.79; 403 ms |
+| A herd of 30,000: all are in | 31, 34 s | **43, 41 s** |
+| False answers of "no majority" in that herd | 25,696; 241 | none |
+
+**So the later mends made this herd slower,** though they made smaller ones faster on one core. Every door stayed full, at 16,384 connections, and 57,000 to 73,000 tries failed to connect.
+At `1287bc51`, between the two, neither that herd nor 90,000 calls finished in 70 s. Each party still opens a connection to all five.
