@@ -35,3 +35,8 @@ Seeds 953701 to 953703 of the outside population, 1,000 calls each, drawn once f
 | Late failovers | 3, 3, 2 | 4, 3, 1 | | |
 
 These are other seeds than [the last round's](after-tracks.md), so much of the difference from its 3.56 may be the draw. Paired with it on 500 calls, the gain is 0.24 ± 0.16.
+
+## The audit, after the last mends
+
+`SEED=953 scripts/audit-hosts files doors relays history tcp evictions`, at `bae2c023`, on four cores each. Five plays broke no promise.
+In `doors`, two groups of sleepers had gaps, of 1.6 and 3.2 s. They are not traced, so Z8b may have a second cause.
