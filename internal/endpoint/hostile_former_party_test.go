@@ -113,3 +113,85 @@ func TestAPartyWhoseTokenHasExpiredDoesNotLearnWhoComesNext(t *testing.T) {
 		}
 	})
 }
+
+// Nobody has had the lowest slot. A party whose token has expired greets from it as a new run each second, and lists relays that it made up.
+func TestAFormerPartyCannotLeadThoseWhoTalkAstray(t *testing.T) {
+	need.Time(t)
+	eachSeed(t, 4, func(w *world) {
+		w.standby = w.newRelay("b", spareAddr)
+		made := falseRelays(w.relay.Entry())
+		var haunts []func()
+		for range 15 {
+			d := w.dial("x", "x's")
+			d.who.Expires, d.cut, d.off = w.now()+time.Second, [3]bool{true, true, true}, true
+			grant := w.blindGrant(d.who, d.Hello(), 0)
+			haunts = append(haunts, func() {
+				grant.Relays = append(made, grant.Relays...)
+				d.off = false
+				d.Welcome(w.now(), grant)
+				w.run(time.Second)
+				d.off = true
+			})
+		}
+		w.run(15 * time.Second)
+		var in []*device
+		for s, n := range []string{"b", "c"} {
+			d := w.dial(n, n)
+			d.Welcome(w.now(), w.blindGrant(d.who, d.Hello(), wire.Slot(s+1)))
+			in = append(in, d)
+		}
+		w.run(5 * time.Second)
+		since, astray := w.Now(), 0
+		for i, haunt := range haunts {
+			if i == 7 {
+				w.killBusiest(in[0])
+			}
+			w.tap = func(from *device, d wire.Datagram) {
+				if from.who.Party != "x" && d.Addr.Addr() == made[0].Addr.Addr() {
+					astray++
+				}
+			}
+			haunt()
+		}
+		if gap := max(in[0].gap(in[1], since), in[1].gap(in[0], since)); gap > 1500*time.Millisecond || astray > 0 {
+			w.t.Errorf("a gap of %v, and %d packets went to relays that it made up", gap, astray)
+		}
+	})
+}
+
+// The thief has a copy of a's token, and no accomplice. It has seen the two runs, which are in the clear in every Join. One coordinator restarts.
+func TestACopyOfATokenCannotHangUpForItsOwner(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(t, seed)
+		token := w.token("a", time.Hour)
+		thief, granted := w.hoard(token, 0)
+		for _, i := range []int{0, 1, 2} { // so that a is given the same slot
+			w.restart(i)
+		}
+		runs := map[*device]uint64{}
+		w.tap = func(from *device, d wire.Datagram) {
+			if _, m, _ := wire.ParseControl(d.Data); m != nil && m.Type() == wire.TypeJoin {
+				runs[from] = m.(wire.Join).Run
+			}
+		}
+		a := w.dial("a", "a's")
+		a.who = token
+		w.run(time.Second)
+		b := w.gather("b")[0]
+		w.talk(w.Now()-time.Second, a, b)
+
+		keys := secure.NewIdentity(rand.New(rand.NewPCG(1, 1)))
+		keys.Enter(granted.Key, nil)
+		goodbye := body.Goodbye{
+			For: report.Tag(runs[b]), Sent: body.Reading{At: 4 * time.Second}, Leaving: true, Left: body.Reading{At: 4 * time.Second}, Content: true,
+			Owed: &body.Owed{End: body.Counts{200, 200}, MayEnd: body.Counts{200, 200}, Total: body.Counts{200, 200}}, Verdicts: &body.Verdicts{Lost: body.Counts{7, 7}},
+		}
+		header := binary.BigEndian.AppendUint64(wire.Header{Counter: 1}.Append(nil), runs[a])
+		thief.hello.Note.Sealed = keys.Greeting(0, runs[a]).Seal(header, goodbye.Append(nil))
+		w.restart(0)
+		w.insist(thief)
+		if w.talk(w.Now()-time.Second, a, b); len(eventsOf[event.Ledger](b)) > 0 {
+			t.Errorf("b wrote %+v", eventsOf[event.Ledger](b))
+		}
+	}
+}
