@@ -8,17 +8,13 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// Their Welcomes never arrive, and a leader that did not see the grants gives their names to other devices.
-// The two may have talked for all that it knows. One alone had nobody to talk to, so it may crash with no word.
-func TestACallReconcilesOnceAllButOneOfThoseWhoNeverLearntOfAPlaceHaveWithdrawn(t *testing.T) {
-	need.Time(t)
-	s := newSite(t, 1, time.Hour)
-	s.startAll()
-	tokens := []string{s.token("tech", 0), s.token("clinic", 0)}
+// supersedeUnaware grants places whose Welcomes never arrive, and has a leader that did not see the grants give the names to other devices.
+// It returns the first stays' Hello.
+func (s *site) supersedeUnaware(tokens ...string) meet.Hello {
 	join := func(h meet.Hello) {
 		for _, token := range tokens {
 			s.within(time.Minute, "it has no place", func() bool {
-				w, _ := s.Hello(t.Context(), s.addr, token, h)
+				w, _ := s.Hello(s.t.Context(), s.addr, token, h)
 				return w.Place != nil
 			})
 		}
@@ -28,6 +24,16 @@ func TestACallReconcilesOnceAllButOneOfThoseWhoNeverLearntOfAPlaceHaveWithdrawn(
 	s.stopAll()
 	s.startAll()
 	join(meet.Hello{Stay: 2, Device: []byte("laptop")})
+	return unaware
+}
+
+// The two may have talked for all that it knows. One alone had nobody to talk to, so it may crash with no word.
+func TestACallReconcilesOnceAllButOneOfThoseWhoNeverLearntOfAPlaceHaveWithdrawn(t *testing.T) {
+	need.Time(t)
+	s := newSite(t, 1, time.Hour)
+	s.startAll()
+	tokens := []string{s.token("tech", 0), s.token("clinic", 0)}
+	unaware := s.supersedeUnaware(tokens...)
 	for _, token := range tokens {
 		must(t, s.Deliver(t.Context(), s.addrs, token, stayOf(token, 2)))
 	}
@@ -43,17 +49,7 @@ func TestACallReconcilesThoughAStayNeverLearntOfItsPlace(t *testing.T) {
 	s := newSite(t, 1, time.Hour)
 	s.startAll()
 	token := s.token("tech", 0)
-	join := func(h meet.Hello) {
-		s.within(time.Minute, "it has no place", func() bool {
-			w, _ := s.Hello(t.Context(), s.addr, token, h)
-			return w.Place != nil
-		})
-	}
-	unaware := meet.Hello{Stay: 1, Device: []byte("phone")}
-	join(unaware)
-	s.stopAll()
-	s.startAll()
-	join(meet.Hello{Stay: 2, Device: []byte("laptop")})
+	unaware := s.supersedeUnaware(token)
 	_, err := s.Hello(t.Context(), s.addr, token, unaware.Withdrawing())
 	must(t, err)
 	must(t, s.Deliver(t.Context(), s.addrs, token, stayOf(token, 2)))

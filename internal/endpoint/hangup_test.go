@@ -189,11 +189,7 @@ func TestAPartyThatSleepsInItsHangUpStillSettles(t *testing.T) {
 	a.poll()
 	w.run(5 * time.Second)
 	b.Hangup(w.now())
-	for _, l := range report.Reconcile("c", w.filed(2*time.Second, a, b)).Accounts {
-		if l.State != report.Agreed {
-			t.Errorf("%+v", l)
-		}
-	}
+	allAgreed(t, w.filed(2*time.Second, a, b))
 }
 
 // b's packets keep coming, but they say that it hears nothing. Neither reaches a coordinator.

@@ -51,11 +51,7 @@ func TestTwoStepsInTheDateSpoilNoCountThatIsStillOnItsWay(t *testing.T) {
 	step()
 	w.run(3 * time.Second)
 	b.Hangup(w.now())
-	for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
-		if l.State != report.Agreed {
-			t.Errorf("%+v", l)
-		}
-	}
+	allAgreed(t, w.filed(25*time.Second, a, b))
 }
 
 // The peer is away from before the first step until after the second, so it never has a bound for the time of the hang-up.
@@ -242,11 +238,7 @@ func TestAPartyThatHangsUpAsItWakesWaitsForItsPeer(t *testing.T) {
 	b.off = false
 	w.run(3 * time.Second)
 	b.Hangup(b.now())
-	for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
-		if l.State != report.Agreed {
-			t.Errorf("%+v", l)
-		}
-	}
+	allAgreed(t, w.filed(25*time.Second, a, b))
 }
 
 // The bounds on a's clock cannot say whether it hung up before b fell asleep or after, but its tally can.

@@ -39,11 +39,7 @@ func TestBothEndsNameAMeetingAlikeAfterAChangeOfSlots(t *testing.T) {
 			d.Hangup(w.now())
 		}
 		w.run(25 * time.Second)
-		var reports []report.Report
-		for _, d := range w.devices {
-			r, _ := d.Report()
-			reports = append(reports, r)
-		}
+		reports := w.reportsNow()
 		for _, a := range report.Reconcile("c", reports).Accounts {
 			if a.State == report.Waiting && a.Played > 0 {
 				t.Errorf("seed %d: every party filed its report, and yet this waits for ever: %+v", seed, a)
@@ -70,11 +66,7 @@ func TestAPartyThatComesBackAfterANamesakeLeavesNoLedgerWaiting(t *testing.T) {
 		d.Hangup(w.now())
 	}
 	w.run(3 * time.Second)
-	var reports []report.Report
-	for _, d := range w.devices {
-		r, _ := d.Report()
-		reports = append(reports, r)
-	}
+	reports := w.reportsNow()
 	played, lost := 0, -laptop.ticksBy(in[0].heard[laptop.label][0]) // it captured while it waited for the name
 	for _, a := range report.Reconcile("c", reports).Accounts {
 		if !a.Confirmed {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/report"
@@ -20,6 +21,25 @@ func (w *world) filed(limit time.Duration, all ...*device) []report.Report {
 		}
 	}
 	return reports
+}
+
+// reportsNow is every device's report as it stands.
+func (w *world) reportsNow() (reports []report.Report) {
+	for _, d := range w.devices {
+		r, _ := d.Report()
+		reports = append(reports, r)
+	}
+	return reports
+}
+
+// allAgreed wants both ends to agree on every account.
+func allAgreed(t *testing.T, reports []report.Report) {
+	t.Helper()
+	for _, l := range report.Reconcile("c", reports).Accounts {
+		if l.State != report.Agreed {
+			t.Errorf("%+v", l)
+		}
+	}
 }
 
 // ticksBy counts the frames of each kind that a device had captured by a time.

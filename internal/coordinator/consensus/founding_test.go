@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/nodetest"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -18,7 +19,7 @@ import (
 func (r *rig) commitsSoon(i int) {
 	r.t.Helper()
 	began := time.Now()
-	if err := retry(r.t.Context(), FoundAfter, func(ctx context.Context) error { return r.offer(ctx, i) }); err != nil {
+	if err := nodetest.Retry(r.t.Context(), FoundAfter, func(ctx context.Context) error { return r.offer(ctx, i) }); err != nil {
 		r.t.Fatalf("a majority is up, with sound disks, and node %d says: %v", i, err)
 	}
 	r.t.Logf("committed after %v", time.Since(began).Round(time.Millisecond))

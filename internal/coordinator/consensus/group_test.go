@@ -18,6 +18,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/nodetest"
 	"github.com/harborline/harborline/internal/sys/durable"
 )
 
@@ -73,7 +74,7 @@ func TestAMinorityCommitsNothingAndSaysWhy(t *testing.T) {
 	leader := r.leader()
 	other := (leader + 1) % 5
 	r.isolate(leader, other)
-	if retry(t.Context(), FoundAfter+2*soonAfter, func(ctx context.Context) error { return r.offer(ctx, other) }) == nil {
+	if nodetest.Retry(t.Context(), FoundAfter+2*soonAfter, func(ctx context.Context) error { return r.offer(ctx, other) }) == nil {
 		t.Fatal("two of five committed")
 	}
 	if err := r.node(other).CatchUp(t.Context()); !errors.Is(err, ErrNoLeader) {

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/nodetest"
 	"github.com/harborline/harborline/internal/proving/s3test"
 )
 
@@ -123,7 +124,7 @@ func TestANewDiskJoinsThoughAFileAndItsIndexAreBothLost(t *testing.T) {
 	r.start(2)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*deadAfter)
 	defer cancel()
-	r.must(retry(ctx, func(ctx context.Context) error {
+	r.must(nodetest.Retry(ctx, time.Minute, func(ctx context.Context) error {
 		_, err := r.node(2).Submit(ctx, submission("new/call"))
 		return err
 	}))

@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/consensus/link"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/nodetest"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -75,7 +76,7 @@ func (r *rig) try(i int, id string) bool {
 	ctx, cancel := context.WithTimeout(r.t.Context(), 4*consensus.ElectionTimeout)
 	defer cancel()
 	report := submission(id)
-	return retry(ctx, func(ctx context.Context) error { _, err := r.node(i).Submit(ctx, report); return err }) == nil
+	return nodetest.Retry(ctx, time.Minute, func(ctx context.Context) error { _, err := r.node(i).Submit(ctx, report); return err }) == nil
 }
 
 // oneIsOut waits until some nodes all have four members.

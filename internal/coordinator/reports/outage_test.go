@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/nodetest"
 )
 
 // acknowledgesSoon allows as long as the audit does.
@@ -15,7 +16,7 @@ func (r *rig) acknowledgesSoon(i int) {
 	ctx, cancel := context.WithTimeout(r.t.Context(), 10*time.Second)
 	defer cancel()
 	report := submission("sound/majority")
-	if err := retry(ctx, func(ctx context.Context) error { _, err := r.node(i).Submit(ctx, report); return err }); err != nil {
+	if err := nodetest.Retry(ctx, time.Minute, func(ctx context.Context) error { _, err := r.node(i).Submit(ctx, report); return err }); err != nil {
 		r.t.Errorf("a majority is up, with sound disks, and node %d says: %v", i, r.node(i).Status().Err)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
-// An independent review found each of these broken. Finish holds a call to every promise.
+// Finish holds a call to every promise.
 
 // unvouched is a call from a party that does not know the time.
 func unvouched(t *testing.T, network string) *scenario.Scenario {

@@ -74,7 +74,7 @@ func (c *crowd) each(do func(int) error, nodes ...int) {
 
 func plainly(do func(int)) func(int) error { return func(i int) error { do(i); return nil } }
 
-// These are C17's limits.
+// These are the limits that are promised for a call's set-up.
 const majorityBack, disksLost = 5 * time.Second, 15 * time.Second
 
 func TestCallsAreSetUpWhereverAMajorityCanTalkAndNowhereElse(t *testing.T) {

@@ -3,7 +3,6 @@
 package raftlog
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -20,6 +19,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/harborline/harborline/internal/coordinator/consensus/counted"
+	"github.com/harborline/harborline/internal/sys/kv"
 )
 
 // A Point is a log entry's place in history.
@@ -204,7 +204,7 @@ func (l *Log) GetLog(index uint64, out *raft.Log) (err error) {
 			}
 		}
 	}()
-	value, err := l.get(entryKey(index))
+	value, err := kv.Get(l.db, entryKey(index))
 	if err != nil {
 		return l.check(err)
 	} else if len(value) < entryHeader {
@@ -330,7 +330,7 @@ func membersOf(c raft.Configuration) (m Members) {
 	return m
 }
 
-func (l *Log) setting(name []byte) ([]byte, error) { return l.get(settingKey(name)) }
+func (l *Log) setting(name []byte) ([]byte, error) { return kv.Get(l.db, settingKey(name)) }
 
 func encode(b *pebble.Batch, name []byte, from any) error {
 	value, err := json.Marshal(from)
@@ -343,17 +343,6 @@ func (l *Log) decode(name []byte, into any) error {
 		return err
 	}
 	return json.Unmarshal(value, into)
-}
-
-func (l *Log) get(key []byte) ([]byte, error) {
-	value, closer, err := l.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer closer.Close()
-	return bytes.Clone(value), nil
 }
 
 func encodeNumber(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }

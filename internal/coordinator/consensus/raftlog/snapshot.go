@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/harborline/harborline/internal/sys/kv"
 	"github.com/hashicorp/raft"
 )
 
@@ -82,7 +83,7 @@ func (l *Log) mark(meta raft.SnapshotMeta) error {
 			return nil
 		}
 		s.snapshot = meta
-		entry, err := l.get(entryKey(meta.Index))
+		entry, err := kv.Get(l.db, entryKey(meta.Index))
 		if number(entry) != meta.Term {
 			err = errors.Join(err, b.DeleteRange(entryKey(0), entryKey(meta.Index), nil), putStandIn(b, meta),
 				b.DeleteRange(membersKey(0), membersKey(math.MaxUint64), nil))

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/harborline/harborline/internal/sys/kv"
 )
 
 // A restored archive takes in the files that were sealed after its backup, before any other copy is made of it. Where it has
@@ -42,7 +43,7 @@ func (a *Archive) MakeWay(run []Record) error {
 	}
 	return a.update(a.db.NewBatch(), func(c *change) error {
 		for _, r := range run[n:] {
-			parked, err := get(a.db, idKey(r.ID))
+			parked, err := kv.Get(a.db, idKey(r.ID))
 			if bytes.HasPrefix(parked, []byte("w")) {
 				err = errors.Join(c.batch.Delete(parked, nil), c.batch.Delete(idKey(r.ID), nil))
 			}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/harborline/harborline/internal/sys/kv"
 )
 
 // ErrIncomplete refuses a question that this copy cannot answer yet. It is no fault of the disk.
@@ -125,11 +126,11 @@ func partsUnder(r pebble.Reader, s State, call, report []byte) (found Found, err
 
 // find returns a record, or one at position 0 if there is none.
 func find(r pebble.Reader, id string) (Record, error) {
-	key, err := get(r, idKey(id))
+	key, err := kv.Get(r, idKey(id))
 	if key == nil {
 		return Record{}, err
 	}
-	value, err := get(r, key)
+	value, err := kv.Get(r, key)
 	if err != nil {
 		return Record{}, err
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/harborline/harborline/internal/sys/kv"
 )
 
 // This file reads what earlier releases wrote, into an archive of today's format that no cluster uses yet.
@@ -66,7 +67,7 @@ type Older struct {
 
 // OpenOlder changes nothing in db.
 func OpenOlder(db pebble.Reader) (Older, error) {
-	state, err := get(db, stateKey)
+	state, err := kv.Get(db, stateKey)
 	if state == nil {
 		return Older{}, err
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/harborline/harborline/internal/sys/kv"
 )
 
 // A stay is open from when a coordinator gives it a place until its report is stored, or would have expired. It is a Record
@@ -84,10 +85,10 @@ func (c *change) submitStays(now int64, lines []byte) error {
 
 // knows reports whether a stay is open, or its report is among the records.
 func knows(r pebble.Reader, id string) (bool, error) {
-	key, err := get(r, stayIDKey(id))
+	key, err := kv.Get(r, stayIDKey(id))
 	if key == nil && err == nil {
 		report, _ := SplitStay(id)
-		key, err = get(r, idKey(report))
+		key, err = kv.Get(r, idKey(report))
 	}
 	return key != nil, err
 }
@@ -103,7 +104,7 @@ func (c *change) closeStays(id string) error {
 }
 
 func (c *change) closeStay(id string) error {
-	key, err := get(c.read, stayIDKey(id))
+	key, err := kv.Get(c.read, stayIDKey(id))
 	if key == nil {
 		return err
 	}
