@@ -11,9 +11,11 @@ import (
 
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func TestAFileArrivesWholeOrBothEndsAreToldWhy(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	cluster := localtest.Start(t, "a")
 	nurse, doctor := caller{name: "tech", options: harborline.Options{ReceiveOnly: true}}.join(t, cluster), clinic.join(t, cluster)

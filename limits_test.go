@@ -6,9 +6,11 @@ import (
 
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func TestAPartySendsNoMoreThanItsLimitAndCountsItsBytes(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	const kbps = 200 // its camera makes 360
 	cluster := localtest.Start(t, "a")

@@ -93,6 +93,7 @@ func TestABadSettingExitsWith2AndNamesItsLine(t *testing.T) {
 
 // The nodes start from deploy/harborline.yaml, with only the places changed.
 func TestTheDashboardAndAlertsNameOnlyMetricsThatNodesExport(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	cluster, exported := localtest.Start(t), ""
 	start := func(role string, args ...string) (admin string) {

@@ -12,9 +12,11 @@ import (
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func TestPartiesNamedBySignInSystemsTalkAreRemovedAndReport(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	cluster, ctx := localtest.Start(t, "a"), limited(t)
 	addr, annas, bobs := cluster.Coordinators[0].Addr, "https://id.example.org/~anna/../?a=%2F&b#c", "auth0|"+strings.Repeat("+/=", 83)

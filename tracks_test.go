@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func publish(t *testing.T, call *harborline.Call, name string, content harborline.Content) *harborline.Track {
@@ -23,6 +24,7 @@ func publish(t *testing.T, call *harborline.Call, name string, content harborlin
 }
 
 func TestATrackGoesToThoseWhoWantItAndIsInTheStoredReports(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	cluster := localtest.Start(t, "a")
 	nurse, doctor := tech.join(t, cluster), clinic.join(t, cluster)

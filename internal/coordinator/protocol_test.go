@@ -13,9 +13,11 @@ import (
 	"github.com/harborline/harborline/internal/ops/overview"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func TestAPartyOfAnOlderProtocolIsRefusedAndTakesNoPlace(t *testing.T) {
+	need.TimeOrCI(t)
 	f := start(t, 1)
 	status, body := f.ask("POST /v1/hello", f.token("tech", 0), `{"stay":"7","device":"b2xk","note":{"version":3}}`)
 	var w meet.Welcome
@@ -33,6 +35,7 @@ func TestAPartyOfAnOlderProtocolIsRefusedAndTakesNoPlace(t *testing.T) {
 }
 
 func TestAnOlderPartyHasTimeToFileItsWaitingReportsBeforeItIsRefused(t *testing.T) {
+	need.TimeOrCI(t)
 	f := start(t, 1)
 	began := time.Now()
 	_, body := f.ask("POST /v1/hello", f.token("tech", 0), `{"stay":"7","device":"b2xk"}`)

@@ -114,6 +114,7 @@ func TestATokenThatWasDatedAheadStaysRemovedThoughMostDisksAreLost(t *testing.T)
 }
 
 func TestADeleteThatIsDatedAheadWaitsForItsSecondOrSaysWhenToAskAgain(t *testing.T) {
+	need.TimeOrCI(t)
 	f := start(t, 1)
 	asOf := time.Now().Add(time.Second).Truncate(time.Second)
 	if status, _ := f.ask(deleting("c1", asOf), f.operator, ""); status != http.StatusNoContent || time.Now().Before(asOf) {

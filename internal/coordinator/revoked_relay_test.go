@@ -10,10 +10,12 @@ import (
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // The other relays then tell its calls, which would not ask a coordinator until their next check-in.
 func TestRevokingARelaySummonsItsCallsThroughTheOthers(t *testing.T) {
+	need.TimeOrCI(t)
 	f := start(t, 1)
 	publish := func(keys *auth.Keys, id string) client.Bulletin {
 		relay := client.ForNode(keys, nil)

@@ -12,9 +12,11 @@ import (
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/ops/overview"
 	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func TestAnEditThatDoesNotCountFailsTheStatusUntilItIsMended(t *testing.T) {
+	need.TimeOrCI(t)
 	f := start(t, 1)
 	file := filepath.Join(f.keysDir, "coordinator", "revoked.txt")
 	await := func(named bool) {
@@ -38,6 +40,7 @@ func TestAnEditThatDoesNotCountFailsTheStatusUntilItIsMended(t *testing.T) {
 }
 
 func TestAnEditThatOnlySomeCoordinatorsHaveFailsTheStatus(t *testing.T) {
+	need.TimeOrCI(t)
 	s, edited := newSite(t, 3, time.Hour), t.TempDir()
 	must(t, os.CopyFS(edited, os.DirFS(filepath.Dir(s.configs[0].Store.Dir))))
 	must(t, auth.Revoke(edited, "r0"))
@@ -52,6 +55,7 @@ func TestAnEditThatOnlySomeCoordinatorsHaveFailsTheStatus(t *testing.T) {
 }
 
 func TestAMistypedRevocationFailsTheStatusUntilItIsMended(t *testing.T) {
+	need.TimeOrCI(t)
 	f := start(t, 1)
 	relay := client.ForNode(f.relay, nil)
 	defer relay.End()

@@ -53,6 +53,7 @@ func TestNoSecondAfterAHangUpIsBadForAPartyThatSlept(t *testing.T) {
 
 // Hangup "returns when the report is stored", and it also waits for Done.
 func TestAPartyThatLeavesALossyCallIsSoonDone(t *testing.T) {
+	need.TimeOrCI(t)
 	const calls = 100
 	slow, slowest := 0, time.Duration(0)
 	for seed := range uint64(calls) {

@@ -146,6 +146,7 @@ func (w *world) busiest(d *device) bool {
 
 // The next visit has the same call name, and the last two have not hung up.
 func TestTwoWhoStayOnKeepTheirSlotsUntilTheCallIsEnded(t *testing.T) {
+	need.TimeOrCI(t)
 	throughTroubleExpired(t, two, func(w *world, in []*device, trouble func()) {
 		visit := func() (next []*device) {
 			for _, party := range []string{"c", "d"} {

@@ -12,6 +12,7 @@ import (
 
 // A page's clock goes forward by so much, whether that is the time that it slept, or a step in its date, or both.
 func TestAClockThatLeapsMakesNobodyPlayLateAndTheCallGoesOn(t *testing.T) {
+	need.TimeOrCI(t)
 	for seed, c := range []struct {
 		slept, leapt time.Duration
 		loss         float64

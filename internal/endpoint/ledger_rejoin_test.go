@@ -17,6 +17,7 @@ import (
 
 // Three lose their network, two others join, the desks restart, and the three come back. Some must then change slots.
 func TestBothEndsNameAMeetingAlikeAfterAChangeOfSlots(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	for seed := range uint64(5) {
 		w := newWorld(t, seed)

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // One call through all that honest parties do, with a fresh token each time, and some trouble for the coordinators before each step.
 func TestHonestComingsAndGoingsPutNobodyOutAndKeepNobodyOut(t *testing.T) {
+	need.TimeOrCI(t)
 	seeds := uint64(2)
 	if long {
 		seeds = 200

@@ -38,6 +38,7 @@ func (w *world) insist(places ...*oldPlace) {
 
 // They may make a party change slots, but then it must be talking again.
 func TestTheLastVisitsPlacesPutNobodyOut(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	for _, c := range []struct{ old, live []string }{
 		{[]string{"a", "x"}, two},

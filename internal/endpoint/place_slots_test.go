@@ -15,6 +15,7 @@ import (
 
 // Parties that dial together are often given one slot by two desks, and one of them then moves.
 func TestPartiesThatDialTogetherAnswerForEveryFrame(t *testing.T) {
+	need.TimeOrCI(t)
 	seeds := []uint64{0, 1, 28, 110} // in the last two, a pair forgets each other as both move
 	if long {
 		seeds = nil
@@ -55,6 +56,7 @@ func TestPartiesThatDialTogetherAnswerForEveryFrame(t *testing.T) {
 
 // A party that changes slots seems to leave for a moment, and its channels start again.
 func TestMessagesOutlastAChangeOfSlots(t *testing.T) {
+	need.TimeOrCI(t)
 	seeds := uint64(6)
 	if long {
 		seeds = 200

@@ -8,10 +8,12 @@ import (
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // The recorder's endpoint does not know what its token says, so it has no part in the telling.
 func TestEachPartyIsToldOfARecorderBeforeThatGetsAnyOfItsMedia(t *testing.T) {
+	need.TimeOrCI(t)
 	for seed := range uint64(10) {
 		w := newWorld(t, seed)
 		parties := map[string]*device{"early": w.gather("early")[0]}

@@ -182,6 +182,7 @@ func TestAnOldPlaceCannotPutOutTheDeviceThatIsInTheCall(t *testing.T) {
 
 // Parties in a call speak to no coordinator unless the roll is called, so their silence at other times means nothing.
 func TestAskingAgainAfterTheRollDoesNotFreeATokenOrASlot(t *testing.T) {
+	need.TimeOrCI(t)
 	for _, name := range []string{"a", "e"} {
 		for _, every := range []time.Duration{250 * time.Millisecond, 8 * time.Second} {
 			w := newWorld(t, 1)

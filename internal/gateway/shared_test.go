@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/gateway"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 type picture interface {
@@ -29,6 +30,7 @@ func roll(p picture) {
 }
 
 func TestWatchersGetASharedScreenInPlaceOfTheCamera(t *testing.T) {
+	need.TimeOrCI(t)
 	cluster := localtest.Start(t, "a")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

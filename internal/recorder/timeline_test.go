@@ -101,6 +101,7 @@ func wantAt(t *testing.T, line *timeline, what any, got []time.Duration, within 
 var sound, picture = harborline.Frame{Kind: harborline.Audio}, harborline.Frame{Kind: harborline.Video}
 
 func TestEverySoundAndPictureIsInStepThroughLossMutesAndChanges(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	nurse, doctor, again := stay{party: "nurse"}, stay{party: "doctor", from: 6}, stay{party: "doctor", number: 1, from: 11}
 	screen, otherLayer, beep := picture, picture, beep(t)
@@ -247,6 +248,7 @@ func (d *failing) Truncate(size int64) error {
 }
 
 func TestAFilePlaysAndSaysThatItIsUnfinishedWhereverItsWritingStops(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	var s script
 	s.send(stay{party: "nurse"}, sound, beep(t), 0, 6)

@@ -144,6 +144,7 @@ func TestALeaderWithNoRoomForItsArchiveIsReplaced(t *testing.T) {
 }
 
 func TestFullDisksCarryOnByThemselvesOnceCleared(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	r := newRig(t, 3)
 	var full atomic.Bool

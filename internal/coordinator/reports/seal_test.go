@@ -149,6 +149,7 @@ func TestNewCallsAreStoredWhileTheStorageIsDownAndAWipedNodeDoesNotGuess(t *test
 }
 
 func TestAMissingOrCorruptFileIsAnErrorAndNeverNotFound(t *testing.T) {
+	need.TimeOrCI(t)
 	r, storage := sealing(t, time.Hour)
 	r.submit(0, 1)
 	r.allSealed(storage)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // The model runs one call's real State, Judge and Witnesses in virtual time. It takes Raft as given: there is one committed order.
@@ -416,6 +417,7 @@ func TestTheRosterKeepsItsPromisesUnderEveryFault(t *testing.T) {
 }
 
 func TestTheModelFailsWithoutEachRule(t *testing.T) {
+	need.TimeOrCI(t)
 	for _, c := range []struct {
 		rule, breaks string
 		losses       bool

@@ -20,6 +20,7 @@ import (
 const refused = http.StatusInternalServerError
 
 func TestAFleetsEventsKeepUpWithAReceiverThatTakes50ms(t *testing.T) {
+	need.TimeOrCI(t)
 	simulate(t, func(r *rig) {
 		r.answer = func(backend.Event, http.Header) int { time.Sleep(50 * time.Millisecond); return http.StatusOK }
 		r.start()

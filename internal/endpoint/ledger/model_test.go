@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 const ms = time.Millisecond
@@ -144,6 +145,7 @@ func (m model) talk(now time.Duration, s, other *stay, a *Account, send func(fun
 
 // The frames that both were there for are each played, lost or unheard, and only those near an edge are lost without having been owed.
 func TestEveryAccountBracketsTheTruthWhateverIsLateOrLostOrLeaps(t *testing.T) {
+	need.TimeOrCI(t)
 	for _, m := range []model{
 		{name: "ordinary", delay: 150 * ms, loss: 0.05},
 		{name: "no path, and notes take up to 4 s", delay: 4 * time.Second, loss: 0.3, noPath: true},

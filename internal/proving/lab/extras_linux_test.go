@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/harborline/harborline/internal/proving/check"
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
 func TestPartiesPlayTheirTracksLimitsAndFiles(t *testing.T) {
+	need.TimeOrCI(t)
 	run := keepsPromises(t, "extras")
 	verdict, err := check.Run(simtest.Load(t, "testdata/extras.yaml"), run)
 	if err != nil {

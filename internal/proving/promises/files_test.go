@@ -55,6 +55,7 @@ func TestOnlyAHurriedFileTakesFromAThirdPartysPicture(t *testing.T) {
 }
 
 func TestAFileKeepsToALimitAndStillMoves(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	for hurry, least := range map[bool]float64{false: 1, true: 25} {
 		for _, way := range []string{"up", "down"} {

@@ -36,6 +36,7 @@ func limited(way string, kbps int) scenario.Limits {
 }
 
 func TestALimitIsKeptThroughAFailoverAndTheCallGoesOn(t *testing.T) {
+	need.TimeOrCI(t)
 	t.Parallel()
 	for _, way := range []string{"up", "down"} {
 		for _, kbps := range []int{100, 300, 1000} {

@@ -26,6 +26,7 @@ func eachHabit(t *testing.T, test func(t *testing.T, s *scenario.Scenario)) {
 }
 
 func TestSendingLessDoesNotLookLikeAJam(t *testing.T) {
+	need.TimeOrCI(t)
 	eachHabit(t, func(t *testing.T, s *scenario.Scenario) {
 		s.Duration, s.Events = 20*second, nil
 		call := simtest.StartWith(t, s, sim.Options{})
@@ -44,6 +45,7 @@ func TestSendingLessDoesNotLookLikeAJam(t *testing.T) {
 }
 
 func TestSendingLessTakesNoMoreSeats(t *testing.T) {
+	need.TimeOrCI(t)
 	eachHabit(t, func(t *testing.T, s *scenario.Scenario) {
 		call := simtest.StartWith(t, s, sim.Options{})
 		call.Run(19 * second)

@@ -58,6 +58,7 @@ func TestALinkThatIsOnlyJustOverfilledIsNotTakenForALongOne(t *testing.T) {
 }
 
 func TestEveryPromiseHoldsBehindRandomJams(t *testing.T) {
+	need.TimeOrCI(t)
 	// These are fast links that are only just overfilled, or just drain, and each has passed for a satellite under some rule.
 	seeds, calls := []uint64{441, 493, 502, 1989, 2917, 16191593, 16197142, 16199392}, uint64(12)
 	// These are so overfilled that a large packet never fits. They have held up a Welcome or a report for good.

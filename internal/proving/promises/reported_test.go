@@ -27,6 +27,7 @@ func scores(t *testing.T, call *simtest.Call, verdict *check.Verdict, party stri
 }
 
 func TestSendingLessIsNotReportedAsBad(t *testing.T) {
+	need.TimeOrCI(t)
 	eachHabit(t, func(t *testing.T, s *scenario.Scenario) {
 		s.Events = nil
 		call := simtest.StartWith(t, s, sim.Options{})

@@ -111,6 +111,7 @@ func TestSpellsHaveTheirTrueCauses(t *testing.T) {
 }
 
 func TestEachKindOfTroubleIsNamedWithItsTime(t *testing.T) {
+	need.TimeOrCI(t)
 	const s = time.Second
 	dip := func(c scenario.Conditions) *scenario.Trace {
 		usual := scenario.Conditions{Kbps: 1000}

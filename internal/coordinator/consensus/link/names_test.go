@@ -7,10 +7,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // The first run reaches the peer as localhost, which needs no name server. Its file is then given a name that does.
 func TestAPeerIsReachedAfterARestartThoughTheNameServerIsSilent(t *testing.T) {
+	need.TimeOrCI(t)
 	peer, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
