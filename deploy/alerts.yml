@@ -11,7 +11,7 @@ groups:
         expr: up{job="harborline-coordinator"} == 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} is down. Replace it before you restart another (docs/deploy.md)."}
+        annotations: {summary: "{{ $labels.instance }} is down. Replace it before you restart another (docs/coordinators.md)."}
       - alert: CallsNotSetUp
         expr: max(harborline_coordinator_roster_ready) == 0
         for: 1m

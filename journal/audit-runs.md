@@ -206,7 +206,7 @@ Three more were seen by reading, and have been mended. [A later review](security
 
 These are **open**:
 
-- What [a party or a former party can still do](../docs/protocol.md#what-is-left-to-a-party), until it is removed or the call is ended.
+- What [a party or a former party can still do](../docs/security.md#what-is-left-to-a-party), until it is removed or the call is ended.
 - A browser's own list of visited pages may keep the link as it was opened. The page also keeps the token in its tab's session storage, for a reload.
 
 The review also checked each fault test that was replaced or cut down. Three had become less strict, and were tightened: new keys beside a relay's own, the mirror's

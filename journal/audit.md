@@ -47,7 +47,7 @@ the collector's pace and the gateway's places. It added the `walled` run, since 
 | 9 | A satellite's proof vouched for the party's other network, which was jammed. Frames played late in 23 of 24 such calls, and in 15 at 113dd09. | Reading, then `sweep` | Fixed in 02ea6fb. |
 | 10 | The same on one interface, when the router behind it left the satellite for a jammed link: 2 of 6. | Reading that fix | Fixed in e4b30c4. |
 | 11 | Connections for held Hellos outlived `Hangup`, until a coordinator closed them 10 s later: 7 in one process, and then 12. | 10 virtual machines | Fixed in ee204a5. The audit now logs the goroutines that are left. |
-| 12 | An older coordinator cannot read a compressed batch. | Reading | Stated in [deploy.md](../docs/deploy.md#upgrade). |
+| 12 | An older coordinator cannot read a compressed batch. | Reading | Stated in [deploy.md](../docs/upgrading.md). |
 
 Only separate machines showed 11, though 30 lone calls that hang up repeat it on one. Findings 9 and 10 lay outside what `--jams` draws,
 which is one network that never changes its kind.
@@ -90,7 +90,7 @@ Its last runs, at a642b0e, had no wrong answer. These came before, and failed:
 |---|---|---|
 | `faults` at b5370ca | Accounted, on one pair; three gaps; and ten false alarms | A slot given twice makes the next party in it look like a later stay, so its ledger starts at the meeting. **Open.** The gaps were on a saturated machine. The checker still forbade any confirmed ledger after a crash; it now matches ledgers by meeting, and checks the new stay's frame by frame. |
 | `rough` and `removals`, abandoned | Almost no report was acknowledged | The machine stopped the process that carries the packets for 75 s of 170. An earlier `rough` died on draining a relay from another machine, which is refused. |
-| `rough`, abandoned | The store opened with one old disk and one empty, and so forgot 3 s of reports | The third node had been paused when the old disk was copied: the case in which [nobody can tell](../docs/reports.md#what-is-promised). It now hears 6 s more first, and the store stays shut until the disks are back. |
+| `rough`, abandoned | The store opened with one old disk and one empty, and so forgot 3 s of reports | The third node had been paused when the old disk was copied: the case in which [nobody can tell](../docs/promises.md#reports). It now hears 6 s more first, and the store stays shut until the disks are back. |
 | `removals` | Two calls in which one party never met the others | Its parties stood on the audit's router, where each interface reaches one node. They are now behind links. |
 | `rough` and `removals` at 5cc58ca | 135 gaps and late failovers; rejoining took up to 7.6 s; one removal took 2.8 s; 18 ledgers seemed wrong | The machine stopped them for up to 3 s, and a region's loss left too few seats. The ledgers were right: a party was killed inside `Hangup`, after it had settled and submitted. |
 | Virtual machines at 5cc58ca | One gap of 1.7 s; one set-up of 13.6 s; 1,469 reads got 429 | The first two are unexplained. A 429 with a retry hint is now taken as the error that it is. |

@@ -113,3 +113,58 @@ while the person looks at the preview, and makes three connections while it gree
 - Two browsers and their lab need 3.3 cores. With fewer, pictures are dropped, the encoder takes the jumps for new scenes, and bad seconds rise by half or more, which spoiled three rounds of tuning. A slow phone will meet the same: the only remedy so far is to give up 720p.
 
 The figures are in [results.md](results-to-833328a.md#browsers).
+
+## How it works, at `52c6befe`
+
+```
+page:    camera, microphone, loudspeaker; the peer connections; the outbox
+Worker:  WebCodecs <-> endpoint.wasm <-> RTP or WebSocket ==== relay
+```
+
+A browser sends the same packets to a relay's web port. Over UDP each is the payload of an SRTP packet (AES-GCM, payload type 0; the relay's
+SSRC is 1). A session begins with an ICE check whose username and password are one random name, and the relay is then DTLS's client. Over TCP each is a
+WebSocket message, behind its length. Neither says who the browser is: its tickets do. So a browser at a new address must Join again, as any party must.
+An SRTP payload that begins with a zero is sent back, up to ten times a second, once its session has shown a ticket.
+
+**Packets ride inside RTP.** A page has no UDP socket, and each transport that it does have brings a congestion control that fights
+ours, except WebRTC's audio. So the page connects to each relay with eight senders of silence. A standard encoded transform holds their
+frames as empty envelopes, and the Worker sends a packet by putting it in one. No offer is sent: the page makes up the relay's answer from
+its address and fingerprint. Where that brings no reply within 0.9 s the endpoint also tries a WebSocket, as a native party tries TLS, and it goes back to
+RTP when that works. It does the same if 12 times in a row the smallest envelope brings an echo and the largest none, which is tried every 20 s.
+A link that has not answered for 400 ms is dialled again. The journal compares the transports, and says what happens if a browser stops allowing this.
+
+**Video** has 240, 360 or 720 lines, and an encoder for each layer. Each party says which codecs it decodes, and sends the first of these that all the others do.
+It changes at once, with a key frame, when someone joins or leaves.
+
+| Codec | Is used | Its size follows |
+|---|---|---|
+| AV1 | Among browsers that are not short of CPU. Each frame is given its own quantizer, which keeps 720 lines down to about 250 kbit/s. | The quantizer |
+| H.264, in Annex B | With a slow device, a native party or the gateway. A decoder is told that no picture is reordered, unless the stream says otherwise. | The bitrate |
+| VP8 | By Firefox, and where H.264 fails. | The bitrate |
+
+**Sound** is Opus, in 20 ms frames at 32 kbit/s. A native party sees and hears
+a browser if it has H.264, VP8 and Opus. Sound's delay keeps still, at what the last 10 s needed, and changes by whole periods of the voice, in a pause if it can.
+A gap is concealed for 60 ms, and still counts as lost. Music has 64 kbit/s, and is neither spliced nor concealed; a native sender gets that with Opus's CELT mode at 48 kbit/s or more.
+Sound waits for a picture that runs more than 45 ms behind, and the picture for sound that runs more than 60 behind.
+
+**Played** means drawn on the party's canvas, or begun on the sound card, within 400 ms of capture. The endpoint hands a frame over at least 35 ms early, and waits to be told.
+What the decoder, the canvas or the worklet drops is lost, in both ends' ledgers. A page cannot know whether the canvas is in view, or the loudspeaker turned up.
+
+**A sleep, or a step forward in the date,** look the same to a page. After either, both ends forget what they knew of its clock, and its picture starts again with a key frame.
+
+**The report** is saved in IndexedDB, with strict durability, every two seconds, and stays there until it is acknowledged. One that is refused is offered again by each new page.
+The event `saved` says that the final report is on disk: ask the person to keep the page open until that comes, or `hangup()` resolves. If the tab is closed in a call, the page offers the last draft
+as it goes, and again the next time that it is opened. A draft has no ledger for a party that was still there, so it is `unfinished`, and those accounts stay `waiting`.
+
+### Limits
+
+- There is no direct path, and one network: the browser chooses between Wi-Fi and 4G. After a change, the call is silent for 400 ms and a handshake.
+- A browser reaches only the relays that a coordinator has named to it, and not those that it hears of from other relays.
+- The deadline runs from when the page gets a picture to when the other draws it. The camera, the screen and the sound card's own latency are not in it: sound is given to the card in time, and a wireless headset or the way round an echo adds its delay after that.
+- A step forward in the date is kept out of the report by the clock of a relay, a peer or a coordinator. If none is heard both before and after it, it counts as a sleep would, and the report has it in `unsure_seconds`.
+- A picture of more than 8,704 macroblocks, which hold 1920 by 1080, is lost without being decoded. So is H.264 other than Baseline, Main or High in 8 bits, and AV1 other than 8-bit Main whose sizes fit in 11 and 10 bits.
+- A message has at most 4,096 bytes, and a longer one is refused. The page shows the newest 1,000. One that is frozen holds their senders back, and the events `missed` and `undelivered` say what did not get through.
+- WebCodecs cannot be told which reference to use, so a loss that repair does not cover costs a key frame.
+- Firefox cannot safely be asked how long its loudspeaker takes, so lip sync there assumes 40 ms.
+- A screen goes at 720 lines, or at 360 for a minute if for 2 s its encoder is too slow for it to be seen at all.
+- A screen or second camera is not lined up with the voice, as the camera is.

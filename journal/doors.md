@@ -16,7 +16,7 @@ A party must be able to fail over to a relay that it has only just heard of, wit
 | **A fleet key in 64 parts, 12 to a relay** | A Join is checked in 0.85 µs and a ticket made in 2 (`go test ./internal/protocol/ticket -bench .`). The routing did not change. It withstands a few thieves, not many. |
 
 Only the last was built: the others are ruled out by estimates, not by measurements. It is the multicast authentication of Canetti and
-others. Its price is a secret of 512 bytes in the first Welcome, and [a bound](../docs/protocol.md#stolen-keys): thirteen stolen relays, a whole region, expose
+others. Its price is a secret of 512 bytes in the first Welcome, and [a bound](../docs/security.md#stolen-keys): thirteen stolen relays, a whole region, expose
 43% of the others until the fleet key is rotated. Before, one exposed all.
 
 **A wrong guess:** that 4 bytes a part would do, since a thief lacks about ten of another relay's twelve (`9661faa`). But a stolen relay can name
@@ -59,3 +59,28 @@ The desk first kept one for 48 hours, after which a longer token would have join
 
 Stored reports are read back from the store, since a coordinator can die between storing one and saying so. The list of live calls first came from one desk,
 which knows of nobody after a restart. It now merges all that answer, and says since when it is complete.
+
+## Every limit, at `52c6befe`
+
+An address is an IPv4 address or an IPv6 /48, and a token stands for all those made for one party of one call in one second. At a coordinator one
+address may use all the room while there is plenty, so a hospital or a carrier is not held back.
+
+| | Limit | Past it |
+|---|---|---|
+| A coordinator's connections | `max-connections`, 32,768 | The address with most connections that have shown no token, or are idle, loses its oldest. If several each have over a sixteenth, and all of those are new, they lose their newest. Up to a quarter go to parties that watch for removals. The rest watch by UDP. Pages cannot, and may have up to half, each at one coordinator: 80,000 among five. Further pages hear of removals from their relays. |
+| Parties that wait for a peer | Three quarters of the connections, each at one coordinator: 120,000 among five | 503, and the party asks again within 16 s |
+| Those in use by one address | A sixteenth, once half of all are | 503 |
+| Handshakes and signatures | Each address takes turns with the others | 503, after 2 s |
+| Requests that have shown no token yet | 16,384; then two for each connection | 503 |
+| Reports on their way in | 128 MB; then 128 kB for each address | 503 |
+| A join token, or a relay | 16 requests open; 200 at once, then 20 a second | 429 |
+| A join token's joins | 100 at once, then one in 10 s, in the whole cluster | 429 |
+| A join token's reports | 64 kB each, as stored; 100 through each coordinator, then one in 5 minutes; 6.5 MB that are not yet sealed | 413; 429; 403 |
+| An operator's or backend's token | 256 requests open | 429 |
+| Removals | 2,000 at once, then 2,000 a second, through each coordinator; as many kept as fit, counted afresh when a key is taken out | 429 |
+| A relay's seats opened by one address | `address-share`, a quarter, but at least 16; and that share of the reserve. Loopback is exempt. | Refused as full, and the call tries another relay |
+| Calls that leave their address at a relay, as their standby | Four for each seat; `address-share` of those for one address | Ignored, and that call fails over more slowly |
+| A relay's connections with no seat | 1,024 | The address with most loses its oldest. |
+| New connections to a relay's TLS or WebSocket port | 2,048 at once from one address, then 200 a second | Closed before the handshake |
+| New sessions with browsers over UDP | 1,024 at once from one address, then 100 a second; 4,000 a second in all | Ignored, and the browser asks again |
+| A ticket at a relay | One seat, four lanes, 10 Mbit/s over UDP and as much over TLS | Dropped |

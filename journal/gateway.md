@@ -85,3 +85,26 @@ Browsers became [parties by themselves](browser.md), so the page went. Its half 
   It puts the newest parameter sets in front of a key frame that lacks them, so that a late watcher can start.
 - **GStreamer** failed on the default address, which had only a loopback candidate. Media now has a port on every address; requests stay on loopback.
 - **Other origins** are all allowed. There are no cookies, so a page can do nothing without a token of its own.
+
+## How a tool's frames are dated and counted, at `52c6befe`
+
+**A tool's frames are dated by its RTCP sender reports,** which give a timestamp its date by this machine's clock. They are only the tool's word, so
+receivers get `Frame.Assumed` as `Unbounded`, and ledgers count these frames in `played_assumed`. Until a report has come, or while by them a frame is over 400 ms old, nothing is sent, and `/status` and the log say why. A browser is asked for a report, and
+sends it at once. FFmpeg and GStreamer send one within about a second. A GStreamer program must handle latency messages, as `gst-launch` and the script do, or its reports are wrong.
+
+Many tools report a backlog as fresh while they send it. So a frame is also at least as old as it is behind the one that came soonest, by their timestamps.
+A backlog that a tool begins with shows by coming faster than its timestamps run, so nothing is sent for the first 200 ms, nor until 200 ms after frames last did that.
+If they gain less than a tenth, but over a fiftieth, that shows only after some seconds. Nothing is then sent until a second after they stop gaining.
+Timestamps may step back, start again or jump: that neither makes a backlog nor clears one.
+A tool whose timestamps fall 400 ms behind the clock for good, as when it stops them while muted, must be started again. A browser's may, since they count samples:
+its reports are believed once its frames have been behind for a second.
+
+**A frame counts as played if it was sent within 400 ms of capture** to a watcher that is connected, asked for its kind, offered its codec, and was sent all that it refers to.
+Any other is lost, in both ends' ledgers: with no watcher, every frame is. That is all that the gateway can know. WebRTC does not say what a tool decodes or shows, or when,
+and a tool that is killed looks connected for up to 5 s.
+
+- A picture that is too late to show, but that later ones refer to, is sent as VP8 with `show_frame` cleared, so that no decoder puts it out. Chromium then asks for a key frame; Firefox and GStreamer need none.
+  H.264 cannot say so: there it is not sent, and the picture stands until a key frame comes in time. So on a long or thin link use VP8, and keep key frames small.
+- A tool that is behind by the same time from its first frame on, and reports otherwise, sends the same packets as one that is in time. So does one that catches up by under a fiftieth of the time.
+- A browser's sender reports may lag by as long as its machine has slept. Its page must then be opened again.
+- A tool whose own connection to the gateway has failed must make a new offer, since there is no ICE restart. Chromium's fails if the gateway is paused for about 17 s. With a new offer the picture was back in a second.

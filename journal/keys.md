@@ -55,3 +55,42 @@ of every packet's room. But four parties make only four audiences, so a sender k
 A party of the call, or one that was, can spoil a newcomer's handshake if it can send to it directly. It learns nothing by that.
 Keys are not renewed during a stay while nobody comes or goes, so one taken from a party's memory opens that stay from its start.
 Without `Options.Secret`, whoever runs the coordinators can sign a false badge. Go does not let us wipe a key from memory.
+
+## The handshake in full, at `52c6befe`
+
+Each two parties run `Noise_IXpsk0_25519_AESGCM_SHA256`, from flynn/noise. The higher slot begins. The pre-shared key
+derives from the *call key*, which coordinators give to the call's parties, and from the application's own secret if it has one. It only keeps strangers out.
+The messages ride on the Presence packets that find a path, in a clear prefix:
+
+| Step | Prefix | The body is sealed with |
+|---|---|---|
+| hail | run(8) 0 | the run's *greeting key*, from the pre-shared key, the slot and the run |
+| offer | run(8) 1 for-run(4, or 0 for any) message(96) | the same |
+| answer | run(8) 2 message(96) | the pair's new keys |
+| all later packets | none | the pair's keys, or a group's |
+
+A greeting holds only the router's part, with no whereabouts, and, in an offer, a second badge that has no name. A party shows its name only under the pair's keys, and only once the other's badge says that they may meet.
+While the run in a slot is unaccepted and silent, or has moved away, the slot is hailed too, and a hail from a run that was answered draws a hail: either end may have been speaking to the other's predecessor.
+A run that has been met, has been silent for 5 s, and then greets with a newer counter may have forgotten the keys. It is answered like a new run, and the old keys are kept until its badge comes under new ones.
+A greeting's *standing* is one for being of the run in the slot's note, and one for coming by a relay. A removed party has neither notes nor relays, but it can forge both signs.
+So once a call has a removal, a party that has the slot's note adds 128 to the step, and ends the packet with a *proof* (8): SipHash-2-4 of `from`, the counter and all that follows the header,
+under a key from X25519 of its own key and the note's. A greeting with a good proof has the highest standing, and only a new note then changes the slot's whereabouts. Each standing has its own limit on
+handshakes and its own replay counter, and once greetings of one have been coming for 1 s, those of a lower one are dropped. An offer that was answered within that second is replaced only by one of a higher standing, which is at least two.
+Any party of the call could have made a greeting, so it sets no clock bound, and is no sign of life of the party that has the slot. A run is accepted when it shows, under the pair's keys, a badge
+for the key that it proved in the handshake. No media goes to it, or is taken from it, before that. Keys belong to the parties and not to a path, so a failover needs no handshake.
+
+### Sealing
+
+The nonce is the type and the counter. The type, `from` and any prefix are authenticated too. For a direct path, `from` is sealed and opened with 128 added, so a relayed packet opens only if it comes from a relay's address. A receiver accepts each counter of Presence once, and of Media and Feedback once by each of its lanes. Only the first copy is a sign of life.
+
+| A packet for | is encrypted with | and has | bytes |
+|---|---|---|---|
+| one party | AES-128-GCM, under the pair's key for that direction | its tag | 12 |
+| two | AES-128-CTR, under the sender's key for just those slots | for each receiver, in order of slot, 48 bits of SipHash-2-4 under a key that only the sender and that receiver have | 12 |
+| three | the same | the same | 18 |
+
+So no receiver can pose as the sender to another. Nothing says which key a packet is under: the receiver tries the last one first.
+
+A sender has a key for each set of two or three other slots, and gives it to the parties in that set, even while its other slots are empty. When a party joins, the rest already hold
+the keys that include it, which have sealed nothing. When it leaves, they already hold those that do not. Before its slot is used again, every key that it held is replaced, and
+its successor's media waits until the others have the new ones.

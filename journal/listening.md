@@ -2,7 +2,7 @@
 
 **Problem.** At `79c94dc`, 11.4% of realistic calls whose relay was hit resumed late, against 6.5% when the fault was written down but not applied (the *sham*).
 238 of 2,000 random calls were late. The last rules had been chosen on calls that failed a test, and had gained nothing on fresh ones.
-[docs/failing-over.md](../docs/failing-over.md) says how it works now, and [docs/results.md](../docs/results.md) has the final figures.
+[docs/sender.md](../docs/sender.md) says how it works now, and [docs/results.md](../docs/results.md) has the final figures.
 
 **Method.** We drew each late stream as a strip, one letter for the fate of each frame, and read those that were late with the fault but not with the sham.
 There were two tuning sets:

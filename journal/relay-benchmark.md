@@ -67,3 +67,18 @@ gave 4.4 to 6.7 times coturn, with a median of 5.7. The README's 6.5 was near th
 It would take the driver's time for each packet, in place of the veth's, and would need to carry 32 Gbit/s. In the
 relay's favour, buffers would be made and freed on its own core, where here three cores touch each, and on bare metal an
 interrupt costs a small part of 20 µs. A card's hash spreads parties less evenly than our feeds do. We have not run one.
+
+## Cores for 5,000 calls, at `52c6befe`
+
+| Cores to declare 5,000 calls | Kernel path | Portable path |
+|---|---|---|
+| Native parties | 13 | 43 |
+| Browsers | 46 | 55 or more |
+| All on TLS or WebSockets | 160 | 160 |
+
+That machine also needs a card of 40 Gbit/s, as the calls send 34, and 4 GB of memory.
+
+**All of this is extrapolated,** from virtual machines. Browsers on the kernel path are from eight cores, which lost nothing up to 1,400 calls, with 99% within 8 ms.
+The rest are from one core. A core alone carries nearly twice the browsers of one among eight, so measure at the size that you will run.
+
+A relay shakes hands with about 450 browsers a second for each core, so that a crowd does not stall the calls that it has. The rest wait their turn.

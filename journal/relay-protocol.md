@@ -24,3 +24,20 @@ stop until its socket has once been emptied, which depends on no timing.
 An independent review found that a replayed Join took a seat once more than twice the capacity had come and gone, as the
 memory of freed seats is bounded. Forgetting one early now makes every older cookie stale, which costs an honest party a
 round trip. Each seat is remembered once, so a single call cannot bring that about.
+
+## Seats in full, at `52c6befe`
+
+A seat is one call. Its first Join takes it, and the call's other lanes are then always admitted. Priority 2, failover, may
+take any free seat, even while the relay drains. Priority 1, an optional move, must leave the reserve (a twentieth of the
+seats by default, and one at least of five). Priority 0, a new call, must leave a fifth more. Only failover is admitted while health is under 25%.
+Anyone can claim a failover, so one address (with IPv6, one /48) may open only a quarter of the seats, and a quarter of the reserve.
+Of two tickets for a slot, the higher version wins. The lower is refused as `slot taken`, unless the other has been silent there for 4 s.
+A seated party shows a renewed ticket in a Join that listens, every 7 s, and keeps the key that it joined with. A device that joins in another slot gives up its last.
+A party that was removed is unseated, and its tickets are refused as `expired`. They name it by a keyed hash, and say when its token was issued.
+
+A seat is freed when its last lane leaves, or when all its lanes have been silent for 4 s. One silent lane of a call that
+goes on is kept for 15 s. Each lane that is dropped gets a Notice, and can come back with one Join.
+
+Replays change nothing. A lane's Joins and Leaves must have rising counters, and so must the Pings that keep it. A run is one device's, whoever else names it. A new run
+replaces an old one only with a newer cookie. A Join that only leaves an address needs a cookie of at most 15 s. Freed seats are remembered for as long as their cookies last, up to twice the
+capacity. Past that the oldest is forgotten, and any cookie from before its release counts as stale.

@@ -43,3 +43,7 @@ two hiccups of 10 ms within 100 ms of each other passed for a standing queue. On
 | `4caf6654` | 1,110, 1,131 | 0, 0 | 8, 19 |
 
 In a third run of each the host took the CPUs away. The first then lost 10%, and the second 0.2% and took 1,766 ms.
+
+## A relay's health, at `52c6befe`
+
+It is 1, falling to 0 as the relay's own loss nears 5% or its delay 100 ms. At 0.5 or less its calls slow down, and under 0.25 it admits only failover. Its loss is that of its sockets, and its share of the network cards' rings and queues. What a firewall or a cloud drops shows as loss that two in three parties share, on the way in or out, and then health is at most 0.4. That takes eight parties, of four calls. If slowing down cures it, the relay keeps the limit in mind for two minutes, and near it health is 0.5. A limit on the way in keeps out moves, and one on the way out new calls too.

@@ -117,3 +117,139 @@ The estimate of 600 lines for the roster left out its snapshot, its outbox, the 
 
 A party still greets every coordinator, so each proposes its join and its leave, and notes are not passed between them. More coordinators therefore add no capacity.
 Probing does not overlap the commit. A copy of a party's token that also knows its stay's id, as a peer does, can end that stay by filing its report.
+
+## The rules in full, at `52c6befe`
+
+| The party greets | when |
+|---|---|
+| the first to take a TCP connection | it dials. It also asks for a trial ticket, and with that fetches two relays' cookies while its join is committed. |
+| the next as well, and keeps to whichever answers first | one has failed, has not answered in 0.4 to 2 s (3 s if it last said `busy`), or says `partial`: it hears no leader, or no relay. |
+| all of them | it is summoned for anything but notes, is shown a badge that it does not trust, or has waited 2 s for a peer. |
+
+News is answered at once. A party that waits for others' news does so in a second request, which is held for up to 20 s.
+
+### The roster
+
+Who is in each call is one fact, in a Raft log that the coordinators share (`internal/coordinator/roster`). A coordinator proposes an entry, and answers from its own copy once that is applied.
+So a new place needs a majority. Without one the answer is 503 `no_majority`. Notes, relay lists and renewals need none.
+
+| Entry | Rule |
+|---|---|
+| join | Gives the slot that the name last had, or else the one vacant for longest. It waits if the name is in use or all four slots are. |
+| join, replacing | A device that dials again is told the version of its earlier stay, and names it. A late Hello of a stay that has crashed cannot. |
+| leave | Has a reason. A stay that lost its place by silence may come back. Ended stays are remembered for an hour, so a late join revives none. |
+| filed | A stored report ends its stay. |
+| remove | See Removal. |
+| keys | The backends' keys that a majority's files list. |
+
+Each grant has a *version*: the date in nanoseconds, or one more than the call's last if that is greater. With it come a ticket, a badge and a *place*, and all three hold the version.
+Relays and peers give a slot or a name to the higher version, and ask nobody. The party shows its place in each Hello, so a coordinator that is behind or cut off still serves it.
+
+A party first meets only a badge that is later than its own first grant, or that a Welcome has listed. So it need not be told of earlier removals.
+Absence from a list puts nobody out.
+
+### Silence
+
+Liveness is not in the log. Each coordinator tells the leader what it hears, ten times a second. When a name or a slot is asked for, or a party has not been heard of for ten minutes,
+the leader *calls the roll*: the call is summoned, each party says when it last heard the others, and each relay says whom it has seated.
+
+| The newcomer | when |
+|---|---|
+| is refused as `in_use` or `full` | the holder, or all four, have answered or been heard since it asked. An expired token's own answer keeps out no good one. |
+| is let in | 5 s have passed with no such news, or since it asked for the place of one that is hanging up. Or, after 1 s, every relay says that it has not heard that slot for 7 s; after 3 s if a relay has just died. |
+
+Silence counts only up to the oldest word of any coordinator heard in the last 10 s, and starts afresh with each leader. So a name can take 10 s to come free if a coordinator has just gone.
+A party that loses its place is summoned and told, even if it is talking. That can happen to two who talk directly and reach no coordinator.
+
+### A roster that is lost
+
+If a majority is up but most of their disks are empty or old, they found a new roster from the best that they have. So do a first start and a restore. Then:
+
+- It takes the store's removals. Until it has all of them it takes only tokens that are newer than itself, and its Welcomes have `doubts`, that second.
+- Each relay lists the seats that it hears. For six minutes, the first newcomer to one of those waits for a roll, of 2 to 5 s.
+- Parties that show their places get them back, and the higher version wins.
+
+### Summonses
+
+A party in a call needs no connection to a coordinator. One that has news of a call lists the call's seat, with an id, in its answer to each relay's report.
+The relay sends a Notice to the lanes seated there, and to any of the call's that probes it. The party then says Hello, once for each id.
+A Notice proves nothing, so a party answers at most four a second, and ids derive from the coordinators' secret, so that none can be answered in advance.
+
+A summons is sent for a roll; for 10 s to a party that lost its place; after a removal, until those in the call have answered or for a minute; when a stay ends and its peers stay on; for a newcomer whose peers' notes the coordinator lacks, or that still has not met them; and by a relay, to the run whose slot a new one takes there.
+
+For a minute after a relay is revoked, the others name it in a Notice to whoever probes them. A party that uses it, or would fail over to it, says Hello and is told to leave it.
+
+A party also *checks in* unasked, with a Hello every four to five minutes. While no relay has answered it for 20 s it does so every 20 s, and once more when one does.
+So one that missed a removal's summons still learns of it. A relay that has heard no coordinator for a second says so, in Notices with the id 0.
+For 6 s after each, the party keeps a Hello waiting at every coordinator, unless the call does not use that relay, and one that it does use answers.
+It does so too once only one relay has answered it for 6 s, since that one may have been stolen.
+
+Stolen relays could still say that there is no news. So while under a quarter of a coordinator's connections are busy, its Welcomes offer a *watch*, and a party with nothing to say keeps one at every coordinator:
+a Hello with only its place, which is held until its call has a new removal, or for 20 s. It changes nothing at the desk. A party that is answered without the offer stops until its next Hello. The offer also ends once half of the connections are taken. Until half are busy, a page is then offered an even number, which is a watch at one coordinator alone. If that one fails, the page moves to the next. A page watches only over TLS, as HTTP/1 leaves a browser six connections. Its watch is sent a GOAWAY at once, so that no Hello goes by a connection which may have died unseen.
+
+Once a coordinator has made no such offer, or has failed to answer, a party that is not a page watches there by UDP too, every 15 to 20 s for the rest of its stay. It does so only at a majority, drawn at random, until one of those has been silent for 1.5 s. One of any majority has each removal.
+
+    watch key = seat(4) token(8) key(16)            in a Welcome
+    watch     = header(16) token(8) socket(4) cookie(8)   type 9b, with a MAC under that key
+    answer    = the watch's header(16) cookie(8) taken(1) MAC(8)   under that key too
+
+A watch is taken only with a cookie that this coordinator gave that address in the last 20 to 40 s. Any other draws only the answer, which is shorter. The coordinator keeps the address for a minute, for up to four sockets of a token. A socket's counters must rise. When the call has a removal it sends the summons there, as a relay would, up to four times.
+It saves the watches, unsynced, so that they outlast a restart. One that has lost its disk cannot tell a party until that one's next watch. A key that is revoked is not told this way.
+
+### Expiry
+
+Parties that have met stay together past their tokens' expiry, through any outage or failover. But two first meet only if each one's token is good: it expired
+at most 10 s ago, or after the other's `since`, by which the backend says when the visit began. Both times are in the badges, so the two decide alike, with no coordinator. Nobody can speak for another's token.
+
+Two that may not meet get none of each other's notes, and ignore each other from 2 s after they have seen the badges. They are told `Apart`. If only one's token has expired, and that one
+has no other peer, or none heard for five minutes, it ends as `token_expired`.
+A coordinator that remembers that a stay hung up refuses it once its token has expired.
+
+### Renewal
+
+A ticket is current until its token expires, and relays accept it for a day more, so that a call fails over while no coordinator answers.
+Once under ten minutes are left, each Hello of a party that holds its place brings a ticket that is current for eleven. With it comes a *lease*, which proves that date to any coordinator.
+So a call can last for as long as its parties check in once a day, and the tickets of a stay that is over lapse within eleven minutes, or with its token.
+
+### Removal
+
+A removal voids a party's tokens that were issued up to that second, or everyone's, which ends the call. A Welcome lists the call's removals, each with a hash in place of the name.
+It leaves out those from before the party joined, those that a later one covers, and those that the party has: a Hello returns the last few `removals_sum`s, each of which stands for all that a coordinator had.
+A party that shows a place gets them whatever has become of its token, unless it is void itself.
+A peer then drops its keys for that party at once, and refuses its badge from then on, so the party's consent is not needed.
+It still has the call key, so after a removal nobody heeds the router's part of a greeting. Its nameless badge is known by its `alias`, a keyed hash of the name.
+
+The seat and the call key derive from the call's name and the time of its last ending. So the parties of a call that was ended hold no ticket and no key for the next call of that name.
+They change only once the call is empty, so an ending that comes late parts nobody.
+
+A removal is kept in the roster and the store for 31 days, and no badge or ticket that it voids is of use for longer. With `--token-life` it goes sooner, and such a ticket may hold a seat for up to a day more. Each relay is told of them all,
+a thousand at a time, and keeps the void tokens in its folder. At one that has yet to be told, a removed party can hold a seat, and be heard by nobody.
+
+### A backend's key that is taken out
+
+A badge names the backend's key that signed its token, and a Welcome lists those that a majority of the coordinators have in `backends.pem` and not in `retired.pem`. Two first meet only if both of their keys are listed, by any coordinator that answered the party's newest Hello.
+A party that is shown a key that it does not know says Hello again, since the key may be new, and after 5 s it is told `Apart`.
+When a key goes, each coordinator summons its calls, about 200 a second. So a call that is under way knows within a few seconds, or in a large cluster by its next check-in.
+
+A *retired* key's parties keep their places and their peers, and are renewed. A key that is taken out of `backends.pem` is *revoked*, which removes every party whose token it signed:
+Welcomes list it, and peers drop its badges for good. That takes a majority that lack it.
+So one coordinator's old file puts nobody out, and keeps nobody in. A file with no key at all counts only after 10 s, since a copy empties it first.
+In case the roster has been lost since, each Hello and watch names the keys that its party has met, and is told of those that a majority lack.
+
+### Founding a new history
+
+The roster is in memory, with its log and a snapshot in the folder `roster/`. It holds at most a million calls, a million removals and four million unsent webhooks.
+A restarted coordinator catches up before it votes, as in the store. But where the store would stay shut though a majority is up, the roster **founds a new history** from the best of their disks, by itself:
+
+| The majority that is up | Calls start after |
+|---|---|
+| has sound disks, but has restarted beside coordinators that are still away | about 3 s |
+| needs an empty or old disk to be a majority, while others are away | about 12 s |
+
+The log says "founding a new history", and `harborline_coordinator_roster_history` rises. The disks that are away may have had more, so:
+
+- Tokens dated before the founding wait until the store is open, since they may have been removed. A new token joins at once.
+- The parties of calls under way are asked to show their places. That may hold up a join to such a call for 5 s, and any join for 10 s while a relay has yet to be heard.
+- Joins and leaves are taken back from the store, and from each disk that returns.
+
+If the store opens by itself, every coordinator is back within 10 s of that, and most disks were sound, nothing was lost. Otherwise a *gap* remains: calls that it touches are `partial`, and your backend gets `events.lost`.

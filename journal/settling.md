@@ -83,3 +83,44 @@ A limit on the number of parts was rejected: it would lose data silently, wherea
 | W2f | A sleep and a step in the date give a page the same readings. | `unsure_seconds`. |
 
 E20 was no wrong answer. Two stays of one name each give a frame one verdict, as two receivers would.
+
+## The rules in full, at `52c6befe`
+
+A *goodbye* is a Feedback body with all that one stay has to tell another when either hangs up. `for` is the high half of the reader's stay id, which its runs share.
+`sent`, `arrived` and `left` are each a time, and how far that clock had leapt by then. A leap may have been a sleep or no time at all, so every duration is a range.
+
+1. **When the receiver was there.** Nothing arrives before it was sent. So each Presence, echo and goodbye narrows the times, by the sender's clock, at which the
+   receiver dialled and hung up. A goodbye lists up to four of the quickest arrivals for that, and true time if it is vouched for. No coordinator's clock is consulted.
+2. **What it was owed.** The sender turns those times into frames, once: from `first` until `end` surely, and from `may-first` until `may-end` perhaps. A doubt of up to 1.5 s
+   counts as owed, and so does all that it captured if the two dialled within 1 s, or hung up within 400 ms. For a greater doubt it waits up to 5 s for a quicker round trip.
+   Until then, one that has hung up *offers* all its frames, and a receiver that knows it stayed as long takes that.
+3. **What it played.** The receiver widens the sure range to cover its verdicts, calls the rest of that range lost, and then sends the verdicts. Frames that only may have been owed are *unheard*.
+   The sender makes the same ledger with the same function, `report.Settle`, and so does the store if a goodbye never arrives.
+
+Each side repeats its goodbye until the other says that it is content. After 1.5 s without that, or at once if the two never met, it is also sealed into the writer's note at the coordinators.
+A note that is not yet final is answered by a fresh one. Notes are read whatever their version, and once two parties have sealed one, their Hellos are held for only 2 s.
+
+A ledger is written unconfirmed after 18 s, once the peer has been silent for that long or its Presence says that we have been (flag 128), and in any case after a minute. Time in which we did not run does not count.
+A party says Hello as it hangs up, and waits up to 1.5 s for the answer, to learn of anyone who had just dialled. One that turns up after the report is written is told *unfiled*.
+A stay whose place a namesake takes is owed no later frames, unless it comes back. Its ledgers are written when we hang up.
+
+Behind a queue of 3 s, a party sends only two packets of each type a second, and behind one of 16 s one in 2 s, so that its own signs of life do not keep the goodbyes waiting.
+
+An account has the `captured` frames from `first` on, each `played` or `lost`. They are those of the time that both stays were in the call, and at most 1.5 s more at each end.
+Where nobody can tell whether the receiver was there, the frames are `unheard`: `unheard_before` of them come before `first`, and the rest after the last. So the true loss lies between `lost` and `lost + unheard`.
+That takes a stay that gave no word of its hang-up, a page whose clock leapt, or a path that took seconds throughout.
+
+**Accounts are by stay.** A party that rejoins starts new ones, under another `meeting`, and files another report. Each of its stays gives a frame one verdict, as two receivers would, so a quick redial can have a few frames in both.
+Two stays that shared the call have accounts even if they never heard from each other: a report lists under `unmet` what was captured meanwhile.
+
+**A long report comes in parts.** After about 40 stays, a party files their ledgers and streams as `ID.1`, then `ID.2`, and so on, each with its `part`. The last has the plain id and says how many `parts` came before. It is the one that `Hangup` returns.
+Reports with no `format` are from earlier releases. They give the accounts that they always did, and may have `ledgers_omitted`, `unanswered` and `unplaced`.
+
+The call is `reconciled` when every account is agreed or settled, and every stay that anyone knows of has filed its whole report. If both ends of a stream crash, no ledger is left
+to miss, so each report names the `others` that it heard of from the coordinators, and those that left a mark in its device's outbox when they first met somebody.
+The store also records every stay that is given a place, until its report comes or would have expired. While one that took its place is recorded the call is not `reconciled`, so neither is one that is under way, nor ever one in which a party crashed or was closed without hanging up, even if it met nobody.
+A party that never hears of its place files no report, and tells the coordinators so as it gives up. If it cannot, it may have talked for all that they know, so two such parties also keep a call from being `reconciled`.
+
+A call that would be `reconciled` is `partial` if the roster cannot vouch for all of its stays. Its reports and accounts are all there.
+That passes once the roster has a majority, unless one of the answer's `gaps` falls between the call's first token and its last report. A gap is a time whose joins may have been lost.
+Parties that used a call's name only within one, and crashed, may have left no trace.

@@ -31,3 +31,16 @@ simulator's Cubic had 61% before. Its bitrate rose from 1,774 and 1,877 kbit/s t
 
 **What failed.** At first any lane that had sent a Join could have more connections, and an independent review took all of a relay's with one ticket.
 They now go only to the lane that holds a place in a seat. A relay has one for each seat and 64 more, which is enough for one call in seven.
+
+## The rules in full, at `52c6befe`
+
+A TLS connection may begin with a *tie*: a zero and 16 secret bytes, framed like a packet, which the relay echoes. Once a lane has
+carried 2 kB of Media, the party opens seven more connections with the same tie (and tries a refused one again while media flows), and each end gives a packet to whichever has room. The first has room while under two packets wait unsent in the kernel, and the others only while nothing does. The relay
+takes them all for the first, and closes them with it. It refuses them until the lane has sent a sealed packet from its seat, and past one for each
+seat that the relay has. A tied lane ends when another takes its place, so one ticket holds at most 28.
+The party uses none until its tie is echoed.
+
+A packet that waited more than 300 ms to be read, or as long after that to be sent, is `stale`, so a relay that was stopped replays nothing when it wakes. On
+the way to a TLS lane, Media goes after everything else, and is dropped (`tls_backlog`) once it has waited 150 ms. It also waits while the lane's connections have more
+unacknowledged than they were given in about the last round trip and 20 ms, and 4 kB besides. A connection that is resending
+is not counted: most of what it holds has arrived, or it is dead. The round trip is the least of their smoothed ones, and does not rise within 300 ms of a resend.

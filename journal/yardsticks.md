@@ -50,3 +50,25 @@ We hoped for a factor. The profile (`sweep --cpu-profile`) put about 70% of a ca
 records, 6% in `check`, and 6% in collecting garbage. Cutting payloads from one block of noise, and copying less in `check`, took the simulator and `check` from 21% to 19%.
 On a busy machine 60 calls took 56 and 63 core-seconds before, and 56 and 60 after, with the same results: within noise.
 Profile-guided compilation gave 56 and 60 too, and was not kept.
+
+## What `check` scores, at `52c6befe`
+
+| Field | The application | `check` leaves out |
+|---|---|---|
+| `muted` | Writes each audio tick with no data | Audio loss, the loudspeaker, and audio's failover |
+| `camera_off` | Writes each video tick with no encodings, and asks for no orders | Freezes, mush, frame rate, and video's failover |
+| `voice_only` | Writes no video ticks, so later frames have lower numbers | The same |
+| `still` | Makes 60 kbit/s whatever is ordered, except that key frames keep their size | Mush |
+
+What is left out lasts until 400 ms after the window, when its first frame is due. A second in which nothing is sent is not counted,
+and one with no picture is dark only if audio has no room. The floor and the guards for a clean link do not apply to such a sender.
+`relay-of:` follows the voice of a party with no picture. A frame made in a window that has none breaks `run`.
+
+A call counts as its worst stream, figure by figure. These have no threshold to sit under, and change no bad second:
+
+| Figure | Meaning |
+|---|---|
+| `harmonic_fps` | The sum of the gaps between pictures over the sum of their squares. Even play gives 30. |
+| `speaker_dry_pct` | How much of the time a model loudspeaker has nothing to play. It catches up at 10%, and drops what would sound over 400 ms late. |
+| `speaker_delay_ms` | The mean time from capture to that loudspeaker. |
+| blank | No video played in three seconds running that were not dark. |

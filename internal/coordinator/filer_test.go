@@ -66,7 +66,7 @@ func (s *site) holdsOnly(letters ...client.Letter) {
 	}
 }
 
-// replaceKeys does what docs/deploy.md says to after a theft, and returns the new keys' folder. They inherit from old, unless that is "".
+// replaceKeys does what docs/keys.md says to after a theft, and returns the new keys' folder. They inherit from old, unless that is "".
 func (s *site) replaceKeys(old string) string {
 	s.stopAll()
 	fresh := layOut(s.t, 1, time.Hour)

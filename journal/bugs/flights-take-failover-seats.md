@@ -20,4 +20,4 @@ It found [one new bug](refused-move-holds-up-a-failover.md). Of 200 fresh fleets
 
 **Small relays.** A twentieth of under twenty seats was no reserve, so the first case still took 1.75 s: the calls that fled held two seats each, and the fleet was full for 0.8 s.
 A relay of five seats or more now keeps one at least, which costs new calls that seat. `TestCallsThatFleeTakeNoSeatFromAFailoverAtSmallRelays` is the first case, and has lost its mark. A smaller relay has a reserve only with `--reserve`.
-An independent review read this. Such a reserve is one seat, so one address's share of it is the whole: a member that claims a failover can hold it. A relay cannot check the claim, and any smaller share is none, so that is [left to a member](../../docs/protocol.md#what-is-left-to-a-party).
+An independent review read this. Such a reserve is one seat, so one address's share of it is the whole: a member that claims a failover can hold it. A relay cannot check the claim, and any smaller share is none, so that is [left to a member](../../docs/security.md#what-is-left-to-a-party).

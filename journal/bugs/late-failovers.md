@@ -11,7 +11,7 @@
 |---|---|---|
 | A deaf sender copies its media to the standbys. It addressed every copy to every receiver, so in a group a thin downlink got all three layers. | A copy goes only to those whom the packet is for. | `TestADeafSendersCopiesDoNotFloodAThinReceiver` |
 | A TLS lane opened its other connections only after 30 kB, so the first second at a new relay hung on one. And a standby's lane passed that mark with probes alone, was refused for having no seat, and never asked again. | Only Media counts, 2 kB is enough, and a refused connection is tried again while media flows. | `TestAStandbysLaneSpreadsOnceItHasASeat` |
-| The picture came back and froze again. The senders made up what was owed and probed, into links that the move had just filled. Or they skipped frames for a queue that was only forecast, or changed a lagging encoder's layer. | For 1.8 s the picture is [*resuming*](../../docs/failing-over.md#what-a-move-keeps). | `TestAPictureThatHasResumedDoesNotFreezeAgain`: all of its 12 calls are late without it |
+| The picture came back and froze again. The senders made up what was owed and probed, into links that the move had just filled. Or they skipped frames for a queue that was only forecast, or changed a lagging encoder's layer. | For 1.8 s the picture is [*resuming*](../failover-on-one-objective.md#what-a-move-keeps). | `TestAPictureThatHasResumedDoesNotFreezeAgain`: all of its 12 calls are late without it |
 | The simulator's own fault: its relay woke from a pause and forwarded all that had waited. The real one drops what is over 300 ms old. | The simulated driver does so too, for UDP. | `TestARelayThatWakesDoesNotFloodTheCallsThatLeftIt` |
 
 **Test.** On seeds that nothing was tuned on. "After" also has the same days' other fixes, such as those for TCP and shapers.

@@ -11,6 +11,6 @@ and the store had no report of the call. With the old keys both were stored, and
 and file first under the id of a real one. New keys are meant to end that. Nor can a client tell the new cluster from a stranger at its address, whose acknowledgement would delete the report.
 
 **What was tried.** The backend can vouch afresh. With a new token of the same call, party and `iat` in each letter, the real processes stored both reports under their own ids, and the call reconciled.
-Such a token may have expired, so it opens nothing. [deploy.md](../../docs/deploy.md#keys) says how. The token of a redial will not do: `iat` is part of a report's id, so one whose acknowledgement was lost would be stored twice.
+Such a token may have expired, so it opens nothing. [deploy.md](../../docs/keys.md) says how. The token of a redial will not do: `iat` is part of a report's id, so one whose acknowledgement was lost would be stored twice.
 
 **Fix.** It stayed open until [each stay signed its reports](../signed-reports.md), which has the options and the tests.

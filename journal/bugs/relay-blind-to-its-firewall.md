@@ -21,7 +21,7 @@ The relay reads up to seven words for each lane twice a second. No format change
 So four such calls that began together could make a quiet relay look crowded. Loss of 2.5 to 10% in a party's first 3,000 packets no longer counts, so a mild limit is seen that much later in new calls.
 And two calls could feign it, by skipping counters. It now takes four, and annexes do not count. The case "trying direct paths" and `TestAFewCallsThatFeignLossCrowdNoRelay` fail without these.
 Members who are nine in ten of a relay's senders can still feign loss, and a tenth can hide it. A stranger can do neither, as only signed packets are counted.
-A counter that is skipped cannot be told from one that was dropped, nor a packet that was sent twice from one on a clean path, so both are [left to members](../../docs/protocol.md#what-is-left-to-a-party).
+A counter that is skipped cannot be told from one that was dropped, nor a packet that was sent twice from one on a clean path, so both are [left to members](../../docs/security.md#what-is-left-to-a-party).
 
 **What was left.** Neither a relay nor a call remembered the limit, so calls climbed or moved back into it. That has [since been mended](relay-forgets-its-limit.md).
 On six further seeds, 12 calls lost 2 to 6% on average where the limit was 64 to 86% of their full rate, and 12 and 22% where it was close to what they send at the floor.

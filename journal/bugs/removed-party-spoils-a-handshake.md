@@ -1,6 +1,6 @@
 # A removed party keeps others from meeting, and learns a newcomer's name (P11, P11b, P12)
 
-**How it showed.** [The protocol](../../docs/protocol.md#what-is-left-to-a-party) admitted both, and the README listed neither.
+**How it showed.** [The protocol](../../docs/security.md#what-is-left-to-a-party) admitted both, and the README listed neither.
 
 - P11. It knows the address of a party that waits, and sends it 200 offers a second from each free slot, as ever new runs. A second party then dials, and 6 s later the two have not met.
 - P12. Its token has not expired, and it reaches the newcomer by a relay that has not been told of the removal. It is shown the newcomer's name.
@@ -11,7 +11,7 @@
 And the first badge has no name, by which a removal could be recognised, so the newcomer shows its own first.
 
 **Fix.** For P12, a badge carries the keyed hash of its name that tickets already had, and a Welcome's removals carry it too. So a nameless badge is known to be void before any name is shown.
-For P11, a greeting has a [standing](../../docs/protocol.md), by whether a note names its run and whether a relay carried it. Those of a lower standing cannot use up the handshakes, counters or room of a higher, and give way to it after 1 s.
+For P11, a greeting has a [standing](../keys.md), by whether a note names its run and whether a relay carried it. Those of a lower standing cannot use up the handshakes, counters or room of a higher, and give way to it after 1 s.
 
 **Test.** `TestARemovedPartyDoesNotLearnWhoComesNext` failed, and passes. `TestARemovedPartyCannotKeepTwoOthersFromMeeting` did too.
 In `TestARemovedPartyCannotKeepTwoFromMeetingByPosingAsThem` it knows both addresses and both runs, and sends hails, offers and answers as either party.

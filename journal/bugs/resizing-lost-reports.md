@@ -6,7 +6,7 @@
 
 **Cause.** The page said to back up, stop and restore. A backup needs a running cluster, which goes on acknowledging.
 
-**Fix.** [Another procedure](../../docs/reports.md#change-between-three-and-five-coordinators): stop all but a bare majority, so that nothing is acknowledged without each of the rest, and found the new cluster on one of their folders.
+**Fix.** [Another procedure](../../docs/coordinators.md#change-between-three-and-five-coordinators): stop all but a bare majority, so that nothing is acknowledged without each of the rest, and found the new cluster on one of their folders.
 
 **Test.** `TestChangingTheNumberOfCoordinatorsLosesNoReport`, whose `carryOver` is the procedure and changed with it. With the old one it lost 8 of 64.
 `TestNoDocumentedProcedureLosesWhatWasAcknowledged` goes from three real processes to five and back, under reports, joins and removals, with sealing on.

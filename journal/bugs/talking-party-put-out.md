@@ -40,4 +40,4 @@ Its own attackers [put out a party that waits](waiting-party-put-out.md) in two 
 A third attacked changes of slot, annexes and `replaced` with attackers of its own. It [ended a party that talked](crashed-stay-replaces-its-successor.md) by a wrong date, and parted pairs by [a failed move](failed-move-parts-a-pair.md) and by [a chain of names](chain-keeps-a-pair-apart.md).
 All but the last, where the liar is in the call and has three more tokens, are mended. By reading, it found no way to enter or overhear one.
 
-**Still open.** What [is left to a party](../../docs/protocol.md#what-is-left-to-a-party) that lies.
+**Still open.** What [is left to a party](../../docs/security.md#what-is-left-to-a-party) that lies.

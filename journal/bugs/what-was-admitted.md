@@ -22,7 +22,7 @@ A later one, which wrote no fix, went through them again. Where an id is given, 
 | The page keeps its token | What it saves is now [a stub](refused-reports.md). The tab keeps the token for a reload, and a link is a token. No promise says otherwise. |
 | UDP and TLS get twice the rate; forged media at a relay's start | [U3](twice-the-rate.md); [U7](forged-media-shuts-a-new-relay.md) |
 | Nothing limits the gateway's requests | [Mended](gateway-unlimited-requests.md) |
-| An older coordinator refuses a report for good | [Mended](refused-reports.md). Sealed packets still have no version, and [none is promised](../../docs/deploy.md#upgrade) to work with another. |
+| An older coordinator refuses a report for good | [Mended](refused-reports.md). Sealed packets still have no version, and [none is promised](../../docs/upgrading.md) to work with another. |
 | `GOGC` grows a coordinator to gigabytes | [Mended](memory-with-gogc-set.md) |
 | Two partitions in a row stop the store | [U2](store-waits-though-a-majority-is-up.md) |
 | At 7,000 reports a second, 2.5% take over a second | **Not run again.** It was on a busy machine, and no promise bounds it. |

@@ -1,5 +1,5 @@
 // @ts-nocheck
-// A WebRTC connection to a relay, which the Worker uses only for its RTP packets. See docs/browser.md.
+// A WebRTC connection to a relay, which the Worker uses only for its RTP packets. See journal/browser.md.
 
 // Each sender makes 100 envelopes a second, and three layers of video with their repair need about 800.
 const SENDERS = 8;

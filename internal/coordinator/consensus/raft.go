@@ -54,7 +54,7 @@ func (n *Node) startRaft(t Tuning) (*raft.Raft, error) {
 	c.NoSnapshotRestoreOnStart, c.ShutdownOnRemove = true, false
 
 	if size := n.disk.Log.Standing().Members.Size(); size > 0 && size != len(n.config.Peers) {
-		return nil, fmt.Errorf("its data is of a cluster of %d; docs/reports.md says how to change the size", size)
+		return nil, fmt.Errorf("its data is of a cluster of %d; docs/coordinators.md says how to change the size", size)
 	}
 	n.transport.pipelined = t.Pipelined
 	r, err := raft.NewRaft(c, fsm{n}, n.disk.Log, n.disk.Log, n.disk.Log, n.transport)

@@ -1,7 +1,3 @@
-// Package body encodes what is sealed inside the packets between parties.
-//
-// Numbers are varints and times count from the writer's own dialling, so
-// nothing wraps and a short call spends few bytes on either.
 package body
 
 import (

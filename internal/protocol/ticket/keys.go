@@ -11,7 +11,7 @@ import (
 
 // The fleet key is in parts, and a relay holds only the few that its id selects. A ticket's
 // secret is one MAC of the ticket under each part. This is the multicast authentication of
-// Canetti and others (Infocom 1999); docs/protocol.md says how many stolen relays it withstands.
+// Canetti and others (Infocom 1999); docs/security.md says how many stolen relays it withstands.
 const (
 	allParts  = 64
 	heldParts = 12

@@ -10,7 +10,7 @@ import (
 )
 
 // A Population draws calls like the customer's: a minute long, two-way, with at least one party
-// on a bad link and few clocks that anybody vouches for. docs/testing-formats.md lists the shares.
+// on a bad link and few clocks that anybody vouches for. journal/paired-gate.md lists the shares.
 // Its variants change nothing else about a call.
 type Population struct {
 	// PlainEncoder gives everyone an encoder like a browser's: two frames late, and deaf to references.

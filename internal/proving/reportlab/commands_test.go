@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/harborline/internal/sys/ports"
 )
 
-// It follows docs/reports.md, with the commands that an operator would type.
+// It follows docs/reports.md and docs/coordinators.md, with the commands that an operator would type.
 func TestAnOperatorCanReplaceANodeAndRestoreABackup(t *testing.T) {
 	long(t)
 	cluster, err := Layout{Size: 3}.Form(t.Context(), build(t, ""), t.TempDir())

@@ -26,7 +26,7 @@ import (
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
-// It follows docs/reports.md and docs/deploy.md, with the commands that an operator would type, and must change with them.
+// It follows docs/coordinators.md and docs/keys.md, with the commands that an operator would type, and must change with them.
 // Reports, joins and removals come all the while. The webhooks' receiver is down until the end, so all of those are still to be sent.
 func TestNoDocumentedProcedureLosesWhatWasAcknowledged(t *testing.T) {
 	long(t)
