@@ -15,9 +15,11 @@ import (
 // a NAT that has given the party a new address. See journal/address-families.md.
 
 const (
-	// A change of way costs a round trip of media, so loss alone must not bring one about. When the second way answers a request that the
-	// first did not, it is sent by both, copies times. The second wins with enough answers to the first's none.
+	// A change of way costs a round trip of media, so loss alone must not bring one about. The two race: a request
+	// is sent by both, copies times, and the second wins with enough answers to the first's none.
 	copies, enough = 6, 3
+	// Pings start a race once in raceEvery at most, which is 3.6 kbit/s.
+	raceEvery = 2 * time.Second
 	// grace is how much longer the first may take. The figure is that of RFC 8305's resolution delay.
 	grace = 50 * time.Millisecond
 	// A server that is sent nothing for forgetAfter has long forgotten us too. It outlasts the 20 s between knocks at a mirror.
@@ -68,21 +70,28 @@ type remote struct {
 	addr6 netip.Addr
 	// ways has one or two, and the first is in use.
 	ways []netip.AddrPort
-	used time.Time
+	// used is when it was last sent anything, carried a sealed packet, and raced a Ping that started a race.
+	used, carried, raced time.Time
 	// doubt is nil while the first way owes no answer.
 	doubt *doubt
 	// copied is the counter of the last request that went by the first way again. The endpoint must see that one as lost, not as slow.
 	copied uint32
 }
 
-// A doubt is the oldest request that a first way has not answered.
+// A doubt is a request that a first way has not answered.
 type doubt struct {
 	request []byte
 	counter uint32
 	// asked is when it went, and repeated when it last did by either way.
 	asked, repeated time.Time
-	// answers counts the second way's.
+	// answers counts the second way's, since it began racing.
+	racing  bool
 	answers int
+}
+
+// undecided reports that a race may be about to be won, which a new one would undo.
+func (o *doubt) undecided(now time.Time) bool {
+	return o != nil && o.racing && now.Sub(o.asked) < raceEvery
 }
 
 func isControl(packet []byte) bool { return len(packet) > 0 && !wire.Type(packet[0]).Sealed() }
@@ -104,8 +113,8 @@ func (s *Socket) isPlain(d wire.Datagram) bool {
 }
 
 // sendMapped sends a datagram by the way in use. A request that is overdue there tries the other.
-func (s *Socket) sendMapped(d wire.Datagram) {
-	now := time.Now()
+// The relay that carries a call is sent a Ping only when something is amiss. That starts a race at once, as a failover has no time to wait.
+func (s *Socket) sendMapped(now time.Time, d wire.Datagram) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.remoteFor(d, now)
@@ -119,8 +128,15 @@ func (s *Socket) sendMapped(d wire.Datagram) {
 	if len(r.ways) > 0 {
 		s.sendTo(r.ways[0], d.Data)
 	}
+	if !isControl(d.Data) {
+		r.carried = now
+	}
+	alarm := owed && wire.Type(d.Data[0]) == wire.TypePing && now.Sub(r.carried) < raceEvery
 	switch o := r.doubt; {
 	case len(r.ways) < 2:
+	case alarm && now.Sub(r.raced) >= raceEvery && !o.undecided(now):
+		r.raced, r.doubt = now, &doubt{request: bytes.Clone(d.Data), counter: counter, asked: now, repeated: now}
+		s.race(r)
 	case owed && (o == nil || now.Sub(o.asked) > wire.SeatTimeout):
 		r.doubt = &doubt{request: bytes.Clone(d.Data), counter: counter, asked: now, repeated: now}
 	case o != nil && now.Sub(o.repeated) >= HeadStart:
@@ -189,16 +205,20 @@ func (s *Socket) unroute(from netip.AddrPort, packet []byte) (netip.AddrPort, bo
 	return r.addr, false // its cookie is good only for the way that it came by
 }
 
+// race sends the doubted request by both ways, unless the system has no route for the second.
+func (s *Socket) race(r *remote) {
+	r.doubt.racing = true
+	for n := 0; n < copies && s.sendTo(r.ways[1], r.doubt.request); n++ {
+		s.sendTo(r.ways[0], r.doubt.request)
+	}
+}
+
 func (s *Socket) answeredBySecond(r *remote, answer []byte) {
 	o := r.doubt
-	switch o.answers++; {
-	case o.answers == 1:
+	if !o.racing {
 		r.copied = o.counter
-		for range copies {
-			s.sendTo(r.ways[0], o.request)
-			s.sendTo(r.ways[1], o.request)
-		}
-	case o.answers == 1+enough && s.ctx.Err() == nil:
+		s.race(r)
+	} else if o.answers++; o.answers == enough && s.ctx.Err() == nil {
 		answer := bytes.Clone(answer)
 		s.running.Go(func() {
 			if wait.For(s.ctx, grace) && s.change(r, o) {

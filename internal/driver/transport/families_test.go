@@ -52,6 +52,44 @@ func TestLossAloneChangesNoFamily(t *testing.T) {
 	}
 }
 
+// To wait for the Ping, and then for one answer by the other family, would cost a round trip and 250 ms.
+func TestAPingToTheRelayInUseRacesTheFamiliesAtOnce(t *testing.T) {
+	s, arrived := open(t, nil)
+	four, six := netip.MustParseAddrPort("127.0.0.1:0"), netip.MustParseAddrPort("[::1]:0")
+	start := time.Now()
+	send := func(at time.Duration, packet []byte) {
+		s.sendMapped(start.Add(at), wire.Datagram{Addr: four, Addr6: six.Addr(), Data: packet})
+	}
+	pong := func(n uint32) []byte { return wire.AppendControl(nil, wire.Header{Counter: n}, wire.Pong{}) }
+	races := func(at time.Duration, n uint32) bool {
+		send(at, wire.AppendControl(nil, wire.Header{Counter: n}, wire.Ping{}))
+		return s.remotes[0].doubt.racing
+	}
+	if races(0, 1) {
+		t.Error("a Ping to a standby began a race")
+	}
+	media := []byte{byte(wire.Media)}
+	if send(0, media); !races(0, 2) {
+		t.Fatal("a Ping to the relay in use began no race")
+	}
+	if _, passed := s.unroute(four, pong(2)); !passed {
+		t.Error("the endpoint did not get a prompt answer")
+	}
+	if races(raceEvery/2, 3) {
+		t.Error("a second race followed too soon")
+	}
+	send(raceEvery, media)
+	races(raceEvery, 4)
+	for range enough {
+		s.unroute(six, pong(4))
+	}
+	select {
+	case <-arrived:
+	case <-time.After(time.Minute):
+		t.Error("IPv6 won, and the endpoint did not get its answer")
+	}
+}
+
 func TestASocketWhoseReadsFailForEverIsBroken(t *testing.T) {
 	s, _ := open(t, nil)
 	s.own.SetReadDeadline(time.Now())

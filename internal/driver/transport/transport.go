@@ -115,17 +115,17 @@ func (s *Socket) Send(d wire.Datagram) {
 	case s.isPlain(d):
 		s.sendTo(d.Addr, d.Data)
 	default:
-		s.sendMapped(d)
+		s.sendMapped(time.Now(), d)
 	}
 }
 
-func (s *Socket) sendTo(to netip.AddrPort, packet []byte) {
+func (s *Socket) sendTo(to netip.AddrPort, packet []byte) (left bool) {
 	p := s.own
 	if to.Addr().Is4() != s.Addr.Is4() {
 		p = s.six
 	}
 	if p == nil {
-		return
+		return false
 	}
 	err := p.sendWhole(to, packet)
 	if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ENOTCONN) {
@@ -136,6 +136,7 @@ func (s *Socket) sendTo(to netip.AddrPort, packet []byte) {
 			ended(err)
 		}
 	}
+	return err == nil
 }
 
 // Close returns once receive will not be called again.
