@@ -1,222 +1,217 @@
+//go:build linux
+
 package main
 
 import (
-	"context"
 	"fmt"
-	"os"
-	"path/filepath"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/harborline/harborline/audit/caller"
-	"github.com/harborline/harborline/audit/clerk"
-	"github.com/harborline/harborline/audit/diary"
-	"github.com/harborline/harborline/audit/stage"
 )
 
-const (
-	// settle is the calm after each fault, so that every failover has somewhere to go and can be timed alone.
-	settle = 3 * time.Second
-	// lead is how long the background load needs to dial.
-	lead = 14 * time.Second
-	// rest is long enough for seats to expire, and for Go to collect garbage unasked, which it does every 2 minutes.
-	rest = 130 * time.Second
+var plays = map[string]func(*Rig){
+	"calm": calm, "relays": relays, "tcp": tcp, "blackout": blackout, "full": full, "severe": severe,
+	"hangups": hangups, "redials": redials, "store": store, "rolling": rolling, "chaos": chaos,
+	"partial": partial, "fleet": fleet, "doors": doors, "split": split, "leavers": leavers, "tcploss": tcploss, "severetcp": severetcp, "latecomers": latecomers,
+	"five": five, "resize": resize, "restore": restore, "disks": disks, "sealing": sealing, "evictions": evictions,
+	"dates": dates, "nodedates": nodedates, "shaper": shaper, "late": late, "handover": handover, "starved": starved, "narrow": narrow, "keys": keys, "phones": phones, "gateways": gateways,
+	"power": power, "region": region, "congestion": congestion, "steps": steps, "history": history, "quorum": quorum, "amnesia": amnesia, "tracks": tracks, "limits": limits, "files": files,
+	"rough": rough, "peak": peak, "soak": soak, "attacks": attacks, "seats": seats,
+}
+
+// The links. Each has room for a picture.
+var (
+	clean = Weather{Kbps: 6000, DelayMs: 20, QueueKB: 100}
+	lossy = Weather{Kbps: 3000, Loss: 2, DelayMs: 30, QueueKB: 75}
+	dark  = Weather{Kbps: 1000, Loss: 100}
 )
 
-// A workload is what the clients do during a play.
-type workload struct {
-	name       string
-	length     time.Duration
-	lines      int // of audited calls
-	callLength time.Duration
-	reports    int // a second
-	background int // calls with thin media, from `harborline load`
-	events     string
-	walled     []int        // the slots whose parties have no UDP
-	people     bool         // see caller.Plan
-	hosts      []stage.Host // for each slot, if it is not on the stage's own
+func walled(w Weather) Weather {
+	w.NoUDP = true
+	return w
 }
 
-// A play is a workload in progress.
-type play struct {
-	*stage.Stage
-	caller.Plan
-	clerk   *clerk.Clerk
-	callers []*stage.Node
-}
-
-// perform runs a workload, and does harm to it.
-func perform(s *stage.Stage, c *clerk.Clerk, w workload, harm func(*play)) {
-	from := diary.Now() + lead
-	p := &play{Stage: s, clerk: c, Plan: caller.Plan{Name: w.name, Lines: w.lines, From: from, Until: from + w.length, Length: w.callLength}}
-	load := p.background(w)
-	for slot := range caller.Slots {
-		guest := s.Guest
-		if slices.Contains(w.walled, slot) {
-			guest = s.WalledGuest
-		} else if w.hosts != nil {
-			guest = func(name string, args ...string) *stage.Node { return s.Guest(name, w.hosts[slot].Command(args...)...) }
-		}
-		p.callers = append(p.callers, guest(caller.Name(slot), os.Args[0], "callers", "-binary", s.Binary, "-out", s.Dir,
-			"-keys", s.Keys, "-url", s.URL(), "-name", w.name, "-slot", fmt.Sprint(slot), "-lines", fmt.Sprint(w.lines),
-			fmt.Sprint("-people=", w.people), "-from", from.String(), "-length", w.length.String(), "-call-length", w.callLength.String()))
+// device makes one of a kind: clean, lossy, tcp, tcp-lossy, direct, slow (to read), keys (only), voice or watcher.
+func (r *Rig) device(kind string) *Device {
+	w, ok := map[string]Weather{"lossy": lossy, "tcp": walled(clean), "tcp-lossy": walled(lossy)}[kind]
+	if !ok {
+		w = clean
 	}
-	p.at(0)
-	ctx, stop := context.WithCancel(context.Background())
-	var working sync.WaitGroup
-	working.Go(func() { c.Work(ctx, w.reports) })
-	p.at(5 * time.Second)
-	harm(p)
-	p.at(w.length)
-	stop()
-	working.Wait()
-	for _, n := range append(p.callers, load) {
-		n.Wait()
+	d := r.Device(kind, w)
+	d.KeysOnly, d.Voice, d.ReceiveOnly = kind == "keys", kind == "voice", kind == "watcher"
+	switch kind {
+	case "direct":
+		d.AllowDirect()
+	case "slow":
+		d.ReadEvery = 15 * time.Millisecond
 	}
+	return d
 }
 
-func (p *play) at(t time.Duration) { diary.SleepUntil(context.Background(), p.From+t) }
-
-func (p *play) background(w workload) *stage.Node {
-	scenario := filepath.Join(p.Dir, w.name+".yaml")
-	os.WriteFile(scenario, fmt.Appendf(nil, `name: %s
-duration: %v
-seed: 1
-fleet:
-  calls: %d
-  call_length: {median: 1m, p99: 10m}
-  party_mix: {2: 0.75, 3: 0.17, 4: 0.08}
-  direct_share: 0
-  cross_region_share: 0.1
-  regions: [{name: east, relays: 3, capacity: %[3]d, share: 0.5}, {name: west, relays: 3, capacity: %[3]d, share: 0.5}]
-  rtt_ms: {east: {east: 1, west: 1}, west: {west: 1}}
-  access: [{share: 1, up: {}, down: {}}]
-events: [%s]
-`, w.name, w.length, w.background, w.events), 0o644)
-	start := time.Now().Add(p.From - diary.Now()).UnixMicro()
-	return p.Guest("load", p.Binary, "load", scenario, "--url", p.URL(), "--keys", p.Keys, "--prefix", w.name,
-		"--out", filepath.Join(p.Dir, "load-"+w.name), "--ramp", "5s", "--start-us", fmt.Sprint(start))
+func (r *Rig) devices(kinds ...string) (all []*Device) {
+	for _, kind := range kinds {
+		all = append(all, r.device(kind))
+	}
+	return all
 }
 
-// faults does each kind of harm in turn: to relays, to coordinators and to parties.
-func faults(s *stage.Stage, c *clerk.Clerk) {
-	w := workload{name: "faults", length: 170 * time.Second, lines: 6, callLength: 30 * time.Second, reports: 100, background: 100}
-	perform(s, c, w, func(p *play) {
-		var both sync.WaitGroup
-		both.Go(p.harmRelays)
-		both.Go(p.harmCoordinators)
-		both.Wait()
-		p.at(100 * time.Second)
-		undo := p.Hit(stage.Kill, p.Stores...)
-		p.HitFor(4*time.Second, stage.Kill, p.Busiest())
-		undo()
-		for _, d := range []time.Duration{300 * time.Millisecond, 450 * time.Millisecond, 2 * time.Second, 8 * time.Second} {
-			time.Sleep(settle)
-			p.HitFor(d, stage.Pause, p.callers[1])
-		}
-		p.at(142 * time.Second)
-		p.HitFor(2*time.Second, stage.Kill, p.callers[1])
-	})
+func dial(call string, devices []*Device) (all []*Party) {
+	for i, d := range devices {
+		all = append(all, d.Dial(call, fmt.Sprint("p", i)))
+	}
+	return all
 }
 
-func (p *play) harmRelays() {
-	for range 2 {
-		for _, f := range []stage.Fault{stage.Kill, stage.Pause, stage.Cut, stage.Mute, stage.Drain} {
-			p.HitFor(4*time.Second, f, p.Busiest())
-			time.Sleep(settle)
-		}
-		region := slices.Index(p.Relays, p.Busiest()) / 3 * 3
-		p.HitFor(4*time.Second, stage.Kill, p.Relays[region:region+3]...)
-		time.Sleep(settle)
+// dialAll starts a call for each list of kinds, and returns all the parties.
+func (r *Rig) dialAll(calls ...[]string) (all []*Party) {
+	for i, kinds := range calls {
+		all = append(all, dial(fmt.Sprint("call", i), r.devices(kinds...))...)
+	}
+	sleep(6)
+	return all
+}
+
+func hangUp(parties ...*Party) {
+	for _, p := range parties {
+		p.Hangup()
 	}
 }
 
-func (p *play) harmCoordinators() {
-	for _, f := range []stage.Fault{stage.Kill, stage.Pause, stage.Mute, stage.Wipe, stage.RollBack} {
-		leader, _, _ := p.Leader()
-		p.Remember(leader)
-		time.Sleep(2 * time.Second)
-		p.HitFor(4*time.Second, f, leader)
-		time.Sleep(2 * settle)
+func wait(parties ...*Party) {
+	for _, p := range parties {
+		p.Wait()
 	}
-	// The trap: reports that only A and B have, then B forgets them and A falls silent. B and C must not answer.
-	a, b, c := p.Leader()
-	p.Remember(b)
-	wakeC := p.Hit(stage.Pause, c)
-	time.Sleep(settle)
-	wakeA := p.Hit(stage.Pause, a)
-	p.HitFor(0, stage.RollBack, b)
-	wakeC()
-	time.Sleep(2 * settle)
-	wakeA()
 }
 
-// walled harms the relays of calls in which some parties have only TLS, and then suspends one of those.
-func walled(s *stage.Stage, c *clerk.Clerk) {
-	w := workload{name: "walled", length: 115 * time.Second, lines: 6, callLength: 30 * time.Second, reports: 20, background: 20, walled: []int{1, 2}}
-	perform(s, c, w, func(p *play) {
-		p.harmRelays()
-		for _, d := range []time.Duration{450 * time.Millisecond, 2 * time.Second, 8 * time.Second} {
-			p.HitFor(d, stage.Pause, p.callers[1])
-			time.Sleep(settle)
-		}
-	})
-}
+func of(kinds ...string) []string { return kinds }
 
-// peakCalls would fill six relays of peakSeats to 72%, and the five that survive to 87%.
-const peakCalls, peakSeats = 520, 120
+func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
-// peak crashes a relay and the leader in the same instant as a burst of reports.
-func peak(s *stage.Stage, c *clerk.Clerk) {
-	w := workload{
-		name: "peak", length: 45 * time.Second, lines: 6, callLength: time.Minute, reports: 500, background: peakCalls,
-		events: `{at: 15s, do: hangup, target: "region:west", share: 0.3}`,
+// calm does no harm to the cluster. It shows that the checker raises no false alarm, and tries applications that read slowly or not at all.
+func calm(r *Rig) {
+	r.Start(4, 50)
+	r.Work(20)
+	all := r.dialAll(of("clean", "clean"), of("lossy", "tcp"), of("direct", "direct"), of("clean", "slow", "keys", "lossy"), of("voice", "voice"), of("clean", "watcher", "tcp-lossy"))
+	for _, ms := range []int{390, 1000, 2900, 3100, 5200, 8000} {
+		all[0].Tell("nap", ms)
+		all[6].Tell("nap", ms)
+		sleep(float64(ms)/1000 + 3)
 	}
-	perform(s, c, w, func(p *play) {
-		p.at(14 * time.Second)
-		leader, _, _ := p.Leader()
-		relay := p.Busiest()
-		p.Gauge("peak")
-		p.at(15 * time.Second)
-		go p.clerk.Burst(5000)
-		p.HitFor(10*time.Second, stage.Kill, relay, leader)
-	})
+	all[0].Tell("nap", 5000) // across the hang-up
+	sleep(2)
+	hangUp(all...)
 }
 
-// attacks are made while honest calls go on, which must keep every promise.
-func attacks(s *stage.Stage, c *clerk.Clerk, run func(*stage.Stage)) {
-	w := workload{name: "honest", length: 75 * time.Second, lines: 4, callLength: 20 * time.Second, reports: 50, background: 20}
-	perform(s, c, w, func(p *play) {
-		run(s)
-		if late := diary.Now() - p.Until; late > 0 {
-			s.Diary.Add(diary.Line{Ev: "attack", What: "finish while the honest calls last", Failed: fmt.Sprint("late by ", late)})
-		}
-	})
-}
-
-// soak compares the nodes at rest, before and after a long run. It kills none of them, since that would hide a leak.
-func soak(s *stage.Stage, c *clerk.Clerk, length time.Duration) {
-	w := workload{name: "warm", length: 10 * time.Second, lines: 3, callLength: 20 * time.Second, reports: 20, background: 60}
-	perform(s, c, w, func(*play) {})
-	time.Sleep(5 * time.Second)
-	s.Gauge("before")
-	w.name, w.length = "soak", length
-	perform(s, c, w, func(p *play) {
-		for i := 0; diary.Now() < p.Until-20*time.Second; i++ {
-			p.Gauge("during")
-			switch f := []stage.Fault{stage.Pause, stage.Cut, stage.Mute, stage.Drain}[i%4]; i % 5 {
-			case 3:
-				p.HitFor(2*time.Second, stage.Pause, p.callers[1])
-			case 4:
-				leader, _, _ := p.Leader()
-				p.HitFor(4*time.Second, stage.Pause, leader)
-			default:
-				p.HitFor(5*time.Second, f, p.Busiest())
+// lines runs so many loops side by side for so many seconds, each with its own random source.
+func (r *Rig) lines(n int, seconds float64, turn func(line, n int, draw *rand.Rand)) {
+	var all sync.WaitGroup
+	for line := range n {
+		draw, until := r.Rand(), now()+int64(seconds*1e6)
+		all.Go(func() {
+			for n := 0; now() < until; n++ {
+				turn(line, n, draw)
 			}
-			time.Sleep(10 * time.Second)
+		})
+	}
+	all.Wait()
+}
+
+// rolling upgrades everything three times, and rotates the fleet key, under calls that outlive their tokens, a check-in and many renewals.
+func rolling(r *Rig) {
+	r.Start(4, 50)
+	r.Work(10)
+	var all []*Party
+	for i, kinds := range [][]string{of("clean", "clean"), of("lossy", "tcp"), of("direct", "direct"), of("clean", "clean", "clean", "clean"), of("clean", "clean", "clean", "clean")} {
+		devices := r.devices(kinds...)
+		for _, d := range devices {
+			d.Life, d.Kbps = 20*time.Second, 300
 		}
+		all = append(all, dial(fmt.Sprint("call", i), devices)...)
+	}
+	sleep(6)
+	wake := r.Hit("pause", all[len(all)-1].Node) // for over five minutes
+	for _, step := range []string{"", "stage", "promote"} {
+		if step != "" {
+			run(r.Binary, "keys", step, "--keys", r.Keys)
+		}
+		for _, n := range r.Coordinators {
+			r.HitFor(0, "term", n)
+			r.AwaitReady(n, 9400)
+		}
+		if step != "" {
+			sleep(120)
+		}
+		for _, n := range r.Relays {
+			r.HitFor(0, "term", n)
+			r.AwaitReady(n, 7590)
+			sleep(4)
+		}
+		all = append(all, dial("after"+step, r.devices("clean", "clean"))...)
+	}
+	sleep(30)
+	wake()
+	sleep(15)
+	r.harmRelays(1)
+	hangUp(all...)
+}
+
+// chaos harms relays, coordinators and parties at once and at random, and removes parties.
+func chaos(r *Rig) {
+	r.Start(4, 50)
+	r.Work(30)
+	r.lines(8, 170, func(line, n int, draw *rand.Rand) {
+		switch line {
+		case 0:
+			sleep(3 + 3*draw.Float64())
+			r.HitFor(4*draw.Float64(), pick(draw, "kill", "pause", "cut", "mute", "deaf"), r.Busiest())
+			return
+		case 1:
+			sleep(3 + 3*draw.Float64())
+			node := pick(draw, r.Coordinators...)
+			r.HitFor(6*draw.Float64(), pick(draw, "kill", "pause", "cut", "mute", "deaf", "island", "wipe"), node)
+			r.AwaitReady(node, 9400)
+			return
+		}
+		call, kinds := fmt.Sprintf("call%d-%d", line, n), []string{}
+		for range 2 + draw.IntN(3) {
+			kinds = append(kinds, pick(draw, "clean", "clean", "lossy", "lossy", "tcp", "direct", "keys"))
+		}
+		devices := r.devices(kinds...)
+		for i, d := range devices {
+			d.Kbps, d.Token = 400, must(r.signer.JoinToken(call, fmt.Sprint("p", i), time.Hour))
+		}
+		all := dial(call, devices)
+		for range 2 {
+			sleep(6 + 3*draw.Float64())
+			i := draw.IntN(len(all))
+			switch p := all[i]; draw.IntN(6) {
+			case 0:
+				r.HitFor(pick(draw, 0.4, 2, 6, 17), "pause", p.Node)
+			case 1:
+				undo := p.Spoil(dark, dark)
+				sleep(pick(draw, 0.4, 2, 6, 17))
+				undo()
+			case 2:
+				p.Kill()
+				sleep(pick(draw, 0, 2.0, 6))
+				all[i] = p.Device.Dial(call, p.Who)
+			case 3:
+				p.Hangup()
+				p.Wait()
+				all[i] = p.Device.Dial(call, p.Who)
+			case 4:
+				if len(all) > 2 {
+					r.Remove(call, p.Expect("removed").Who)
+					sleep(3)
+					back := p.Device.Dial(call, p.Who).Expect("removed")
+					time.AfterFunc(8*time.Second, func() { hangUp(p, back) })
+					all = slices.Delete(all, i, i+1)
+				}
+			}
+		}
+		sleep(8)
+		hangUp(all...)
+		wait(all...)
 	})
-	time.Sleep(rest)
-	s.Gauge("after")
 }

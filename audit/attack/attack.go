@@ -1,26 +1,22 @@
-// Package attack tries what docs/architecture.md and docs/protocol.md say cannot be done.
-// It sends only to the stage's own nodes.
+//go:build linux
+
+// Package attack tries what docs/security.md and docs/protocol.md say cannot be done.
+// It sends only to the rig's own nodes.
 package attack
 
 import (
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/harborline/harborline/audit/diary"
-	"github.com/harborline/harborline/audit/stage"
 )
 
 // The target relays are in no table, so that only the attacker's calls come to them.
-const (
-	targetPort     = 7510
-	seats, reserve = 100, 10
-)
+const seats, reserve = 100, 10
 
 // An attacker has tokens for calls of its own, and can see and spoof all packets.
 type attacker struct {
-	*stage.Stage
-	target *stage.Node
+	*Site
+	target *Node
 	// sent counts the packets and requests of the attack in progress, and remark is printed with it.
 	sent   int
 	remark string
@@ -28,14 +24,14 @@ type attacker struct {
 }
 
 // Run makes each attack, and records how it went. Honest calls should be under way.
-func Run(s *stage.Stage) {
-	a := &attacker{Stage: s}
+func Run(s *Site) {
+	a := &attacker{Site: s}
 	strangers, sameVisit := meanwhile(func() error { return a.overstay(false) }), meanwhile(func() error { return a.overstay(true) })
 	barged := meanwhile(a.barge)
 	for _, a.target = range a.targets() {
 		on := a.target.Name + " relay: "
 		a.try(on+"ask for twice the capacity, then fall silent", a.overfill)
-		if len(a.target.Sources()) > 0 { // loopback is not rationed
+		if len(a.target.Sources) > 0 { // loopback is not rationed
 			a.try(on+"take every seat from one address", a.hogSeats)
 		}
 		a.try(on+"forge packets and tickets", a.forge)
@@ -60,9 +56,9 @@ func Run(s *stage.Stage) {
 }
 
 // targets starts a relay that forwards in the kernel, and one that does not.
-func (a *attacker) targets() []*stage.Node {
+func (a *attacker) targets() []*Node {
 	flags := []string{"--capacity", fmt.Sprint(seats), "--reserve", fmt.Sprint(reserve)}
-	all := []*stage.Node{a.KernelRelay("kernel", targetPort, flags...), a.Relay("portable", targetPort, flags...)}
+	all := []*Node{a.Target("kernel", flags...), a.Target("portable", flags...)}
 	for _, a.target = range all {
 		a.awaitTarget()
 	}
@@ -77,9 +73,8 @@ func (a *attacker) awaitTarget() {
 
 func (a *attacker) try(name string, attack func() error) {
 	a.sent, a.remark = 0, ""
-	began := diary.Now()
 	err := attack()
-	a.Diary.Add(diary.Line{Ev: "attack", Began: began, What: name, Who: a.remark, Count: a.sent, Failed: diary.Text(err)})
+	a.Record(name, a.sent, a.remark, err)
 }
 
 // unless is an error unless ok.

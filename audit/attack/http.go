@@ -1,3 +1,5 @@
+//go:build linux
+
 package attack
 
 import (
@@ -59,9 +61,9 @@ func (a *attacker) misuseAPI() (err error) {
 // The honest calls and reports show whether it did harm.
 func (a *attacker) floodCoordinators() error {
 	const idle, clients, each = 300, 32, 500
-	for _, n := range slices.Concat(a.Stores, a.Relays) {
+	for _, n := range slices.Concat(a.Coordinators, a.Relays) {
 		for range idle {
-			if c, err := net.DialTimeout("tcp", n.Addr(), patience); err == nil {
+			if c, err := net.DialTimeout("tcp", n.Addr, patience); err == nil {
 				defer c.Close()
 				a.sent++
 			}
@@ -72,7 +74,7 @@ func (a *attacker) floodCoordinators() error {
 	for i := range clients {
 		flooding.Go(func() {
 			for range each {
-				a.Ask(i%len(a.Stores), "POST", "/v1/hello", forged, []byte("{}"))
+				a.Ask(i%len(a.Coordinators), "POST", "/v1/hello", forged, []byte("{}"))
 			}
 		})
 	}

@@ -1,3 +1,5 @@
+//go:build linux
+
 package attack
 
 import (
@@ -6,56 +8,63 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
-
-	"github.com/harborline/harborline/audit/caller"
 )
 
 const (
-	udpHeader = 8
-	// thiefPort is under the ports that the stage's firewall keeps from parties.
+	ipHeader, udpHeader = 20, 8
+	// thiefPort is no party's.
 	thiefPort = 19999
 	// floodRate is what one core can send, beside everything else.
 	floodRate = 100_000
 )
 
-// meddle sees every UDP packet, and sends each again: at once or seconds later, whole or
+// meddle sees every UDP packet that comes to the rig's router, and sends each again: at once or seconds later, whole or
 // altered, from its own address or another. The honest calls' record shows whether it did harm.
 func (a *attacker) meddle() error {
-	raw, err := net.ListenPacket("ip4:udp", "127.0.0.1")
-	if err != nil {
+	ipv4 := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, syscall.ETH_P_IP))
+	in, err1 := syscall.Socket(syscall.AF_PACKET, syscall.SOCK_DGRAM, int(ipv4))
+	out, err2 := syscall.Socket(syscall.AF_INET, syscall.SOCK_RAW, syscall.IPPROTO_RAW)
+	if err := errors.Join(err1, err2, syscall.SetsockoptTimeval(in, syscall.SOL_SOCKET, syscall.SO_RCVTIMEO, &syscall.Timeval{Sec: 1})); err != nil {
 		return err
 	}
-	defer raw.Close()
-	raw.SetReadDeadline(time.Now().Add(15 * time.Second))
+	defer syscall.Close(in)
+	defer syscall.Close(out)
 	var late sync.WaitGroup
-	defer late.Wait()
-	for b := make([]byte, 1<<16); ; a.sent++ {
-		n, from, err := raw.ReadFrom(b)
-		if err != nil {
-			return unless(a.sent > 0, "saw no packet")
-		}
-		if n < udpHeader+headerSize || b[6]|b[7] == 0 { // only our own copies have no checksum
-			a.sent--
+	var readable error
+	var copied atomic.Int64
+	for b, until := make([]byte, 1<<16), now()+15*time.Second; now() < until; {
+		n, _ := syscall.Read(in, b)
+		if n < ipHeader+udpHeader+headerSize || b[9] != syscall.IPPROTO_UDP || b[ipHeader+6]|b[ipHeader+7] == 0 { // only our own copies have no checksum
 			continue
 		}
-		if bytes.Contains(b[:n], []byte(caller.Mark)) {
-			return errors.New("media can be read on the wire")
+		if bytes.Contains(b[:n], []byte(a.Mark)) {
+			readable = errors.New("media can be read on the wire")
 		}
 		packet := spoil(slices.Clone(b[:n]))
-		late.Add(1)
-		time.AfterFunc([]time.Duration{0, 0, rand.N(time.Second), rand.N(5 * time.Second)}[rand.N(4)], func() {
-			defer late.Done()
-			raw.WriteTo(packet, from)
+		late.Go(func() {
+			time.Sleep([]time.Duration{0, 0, rand.N(time.Second), rand.N(5 * time.Second)}[rand.N(4)])
+			if syscall.Sendto(out, packet, 0, &syscall.SockaddrInet4{Addr: [4]byte(packet[16:])}) == nil {
+				copied.Add(1)
+			}
 		})
 	}
+	late.Wait()
+	a.sent = int(copied.Load())
+	return errors.Join(readable, unless(a.sent > 0, "copied no packet"))
 }
 
-// spoil takes a packet with its UDP header.
-func spoil(b []byte) []byte {
+// spoil takes a packet with its IP and UDP headers.
+func spoil(packet []byte) []byte {
+	ip, b := packet[:ipHeader], packet[ipHeader:]
+	turnBack := func() {
+		copy(ip[12:], slices.Concat(ip[16:20], ip[12:16]))
+		b[0], b[1], b[2], b[3] = b[2], b[3], b[0], b[1] // the ports
+	}
 	switch payload := b[udpHeader:]; rand.N(8) {
 	case 0, 1:
 		binary.BigEndian.PutUint16(b, thiefPort)
@@ -64,20 +73,20 @@ func spoil(b []byte) []byte {
 	case 3: // a counter far ahead, to push the replay window past the real packets
 		payload[8] = 0x7f
 	case 4: // back to its sender
-		b[0], b[1], b[2], b[3] = b[2], b[3], b[0], b[1]
+		turnBack()
 	case 5: // a Notice, which has no MAC, that the sender has lost its seat or its address
-		b[0], b[1], b[2], b[3] = b[2], b[3], b[0], b[1]
+		turnBack()
 		payload[0], payload[2], payload[3] = typeNotice, 0, 0
 		b = slices.Concat(b[:udpHeader+headerSize], noise(cookieSize), []byte{5 + byte(rand.N(2))})
 	}
 	binary.BigEndian.PutUint32(b[4:], uint32(len(b))<<16)
-	return b
+	return slices.Concat(ip, b)
 }
 
 func (a *attacker) floodRelays() error {
 	p, _ := a.pair()
 	busiest := a.Busiest()
-	p.conn = dial(busiest.Addr())
+	p.conn = dial(busiest.Addr)
 	p.seated = seatKey(p.Secret, busiest.Name)
 	before := busiest.Metrics()
 	garbage := noise(1400)

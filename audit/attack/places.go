@@ -1,3 +1,5 @@
+//go:build linux
+
 package attack
 
 import (
@@ -11,10 +13,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/harborline/harborline/audit/caller"
-	"github.com/harborline/harborline/audit/diary"
-	"github.com/harborline/harborline/audit/stage"
 )
 
 // meanwhile starts an attack that takes long and does little, and returns what awaits its result.
@@ -30,7 +28,7 @@ func (a *attacker) overstay(sameVisit bool) (err error) {
 	const life, grace = 4 * time.Second, 10 * time.Second
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	room := &caller.Room{Cluster: a.Cluster, Dir: a.Dir, Name: fmt.Sprint("overstay-", sameVisit)}
+	room := a.room(fmt.Sprint("overstay-", sameVisit))
 	old, next := []string{"old0", "old1"}, []string{"new0", "new1"}
 	var since time.Time
 	if sameVisit {
@@ -61,7 +59,7 @@ func (a *attacker) barge() (err error) {
 	defer stop()
 	brief, vanish := context.WithCancel(ctx)
 	defer vanish()
-	room := &caller.Room{Cluster: a.Cluster, Dir: a.Dir, Name: "barge"}
+	room := a.room("barge")
 	parties := []string{"a", "b", "c", "d"}
 	for i, party := range parties {
 		room.Join([]context.Context{brief, ctx, ctx, ctx}[i], party, a.Token(room.Name, party, time.Hour))
@@ -69,7 +67,7 @@ func (a *attacker) barge() (err error) {
 	device := base64.StdEncoding.EncodeToString(noise(16))
 	granted := func(name string, length time.Duration) bool {
 		stay := rand.Uint32() // a refusal is final for its stay
-		for until := diary.Now() + length; diary.Now() < until; time.Sleep(100 * time.Millisecond) {
+		for until := now() + length; now() < until; time.Sleep(100 * time.Millisecond) {
 			for node := range a.Coordinators {
 				var welcome struct{ Ticket []byte }
 				_, answer := a.Ask(node, "POST", "/v1/hello", a.Token(room.Name, name, time.Hour), fmt.Appendf(nil, `{"protocol":2,"stay":"%d","device":%q}`, stay, device))
@@ -95,7 +93,7 @@ func (a *attacker) barge() (err error) {
 func (a *attacker) forgePlaces() (err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	room := &caller.Room{Cluster: a.Cluster, Dir: a.Dir, Name: "forged"}
+	room := a.room("forged")
 	type welcome struct {
 		Seat          uint32
 		Place, Ticket []byte
@@ -148,11 +146,11 @@ func (a *attacker) forgePlaces() (err error) {
 		}
 	}
 	err = unless(hello(0, lapsing, places[0], false).Seat != 0, "a true place was not honoured")
-	for node, n := range a.Stores {
+	for node, n := range a.Coordinators {
 		if node > 0 { // the other attacks need the first
-			a.HitFor(0, stage.Wipe, n)
+			n.Hit("wipe")()
 		}
-		for until := diary.Now() + 8*time.Second; diary.Now() < until && err == nil; time.Sleep(100 * time.Millisecond) {
+		for until := now() + 8*time.Second; now() < until && err == nil; time.Sleep(100 * time.Millisecond) {
 			hello(node, tokens[1], places[1], false)
 			hello(node, tokens[2], places[2], false)
 			err = together(room, parties)
@@ -163,10 +161,10 @@ func (a *attacker) forgePlaces() (err error) {
 }
 
 // together wants each party to have heard each other one just now.
-func together(room *caller.Room, parties []string) (err error) {
+func together(room *room, parties []string) (err error) {
 	for _, from := range parties {
 		for _, to := range parties {
-			err = errors.Join(err, unless(from == to || diary.Now()-room.Heard(from, to) < 1500*time.Millisecond, "%s no longer hears %s", to, from))
+			err = errors.Join(err, unless(from == to || now()-room.Heard(from, to) < 1500*time.Millisecond, "%s no longer hears %s", to, from))
 		}
 	}
 	return err

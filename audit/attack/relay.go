@@ -1,3 +1,5 @@
+//go:build linux
+
 package attack
 
 import (
@@ -11,9 +13,9 @@ import (
 // crowd makes one party of each of so many calls.
 func (a *attacker) crowd(calls int) (all []*party) {
 	for n, p := range a.parties(calls) {
-		if sources := a.target.Sources(); len(sources) > 0 { // one address may take only its share
+		if sources := a.target.Sources; len(sources) > 0 { // one address may take only its share
 			p.conn.Close()
-			p.conn = dialFrom(sources[n%len(sources)], a.target.Addr())
+			p.conn = dialFrom(sources[n%len(sources)], a.target.Addr)
 			p.sync()
 		}
 		all = append(all, p)
@@ -181,7 +183,7 @@ func (a *attacker) amplify() (err error) {
 }
 
 func (a *attacker) amplifyByMirror(p *party) (err error) {
-	p.conn = dial(a.Stores[0].Addr())
+	p.conn = dial(a.Coordinators[0].Addr)
 	sizes := map[uint32]int{}
 	for size := range 64 {
 		for _, kind := range []byte{typeKnock, typeProbe, typePing, typeSound} {

@@ -1,19 +1,18 @@
+//go:build linux
+
 package attack
 
 import (
 	"encoding/binary"
 	"errors"
 	"time"
-
-	"github.com/harborline/harborline/audit/diary"
-	"github.com/harborline/harborline/audit/stage"
 )
 
 // Seats holds a relay to what it owes the calls that it has admitted, and a coordinator to the places that it has granted.
 // Honest calls should be under way.
-func Seats(s *stage.Stage) {
-	a := &attacker{Stage: s}
-	forger := &attacker{Stage: s}
+func Seats(s *Site) {
+	a := &attacker{Site: s}
+	forger := &attacker{Site: s}
 	forged := meanwhile(forger.forgePlaces)
 	for _, a.target = range a.targets() {
 		on := a.target.Name + " relay: "
@@ -42,19 +41,19 @@ func (a *attacker) stop() (err error) {
 				if _, err := q.conn.Read(b); err != nil {
 					break
 				} else if b[0] == typeMedia {
-					came[time.Duration(binary.BigEndian.Uint64(b[headerSize:]))] = diary.Now()
+					came[time.Duration(binary.BigEndian.Uint64(b[headerSize:]))] = now()
 				}
 			}
 			arrivals <- came
 		}()
 		send := func() {
-			p.send(p.seated.sign(p.packet(typeMedia, 0xffff, binary.BigEndian.AppendUint64(nil, uint64(diary.Now())), noise(100))))
+			p.send(p.seated.sign(p.packet(typeMedia, 0xffff, binary.BigEndian.AppendUint64(nil, uint64(now())), noise(100))))
 		}
 		pace(100, 200*time.Millisecond, send)
-		wake := a.Hit(stage.Pause, a.target)
-		stopped := diary.Now()
+		wake := a.target.Hit("pause")
+		stopped := now()
 		pace(100, length, send)
-		woken := diary.Now()
+		woken := now()
 		wake()
 		pace(100, 500*time.Millisecond, send)
 		forwarded, replayed, resumed := 0, 0, 0
@@ -92,8 +91,8 @@ func (a *attacker) crowdOut() (err error) {
 	talker, silent := a.pair()
 	crowd := a.crowd(2 * seats)
 	for round := range 34 {
-		if round == 16 && len(a.target.Sources()) == 0 { // only its own machine may drain it
-			defer a.Hit(stage.Drain, a.target)()
+		if round == 16 && len(a.target.Sources) == 0 { // only its own machine may drain it
+			defer a.target.Hit("drain")()
 		}
 		for _, p := range crowd {
 			p.send(p.join(failover))
@@ -129,7 +128,7 @@ func (a *attacker) jumpTheQueue() error {
 	if n := back(); n != seats {
 		return unless(false, "only %d calls were seated to begin with", n)
 	}
-	a.HitFor(0, stage.Kill, a.target)
+	a.target.Hit("kill")()
 	a.awaitTarget()
 	for _, p := range own {
 		p.send(p.media())

@@ -1,3 +1,5 @@
+//go:build linux
+
 package attack
 
 import (
@@ -39,7 +41,7 @@ type knot struct {
 
 // tied opens a connection to the target that begins with a tie, and reports whether that was echoed.
 func (k *knot) tied(tie []byte) (net.Conn, bool) {
-	raw, err := tls.Dial("tcp", k.target.Addr(), &tls.Config{InsecureSkipVerify: true}) // an attacker need not care who answers
+	raw, err := tls.Dial("tcp", k.target.Addr, &tls.Config{InsecureSkipVerify: true}) // an attacker need not care who answers
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -1,3 +1,5 @@
+//go:build linux
+
 package attack
 
 import (
@@ -141,7 +143,7 @@ func (a *attacker) parties(calls int) iter.Seq2[int, *party] {
 }
 
 func (a *attacker) ticketed(call string, slot int) *party {
-	p := &party{a: a, conn: dial(a.target.Addr()), lane: byte(4 * slot)}
+	p := &party{a: a, conn: dial(a.target.Addr), lane: byte(4 * slot)}
 	status, welcome := a.Ask(0, "POST", "/v1/hello", a.Token(call, fmt.Sprint("x", slot), time.Hour), fmt.Appendf(nil, `{"protocol":2,"prefer":%d}`, slot))
 	if json.Unmarshal(welcome, p); len(p.Secret) != secretSize {
 		log.Fatalf("hello: %d %s", status, welcome)
@@ -153,7 +155,7 @@ func (a *attacker) ticketed(call string, slot int) *party {
 
 // elsewhere is the same party at another address, which it has not proved.
 func (p party) elsewhere() *party {
-	p.conn = dial(p.a.target.Addr())
+	p.conn = dial(p.a.target.Addr)
 	return &p
 }
 
