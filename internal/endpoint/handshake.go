@@ -103,6 +103,18 @@ func (e *Endpoint) waking(now time.Duration) bool {
 	return now-e.port.now > frozenFor || e.timing.woke != 0 && now < e.timing.woke+aliveFor
 }
 
+// keepsKeys reports that a new handshake of that standing may not yet replace the run's own.
+func (r *run) keepsKeys(now time.Duration, s standing, higher bool) bool {
+	// It may be using keys that it has proved, however long its introduction takes.
+	betterProved, inUse := r.keyedBy == proved && s < proved, higher || now < r.heardAt+answerFor
+	if betterProved && inUse {
+		return true
+	}
+	// Whoever has our answer will offer no more.
+	justAnswered := r.answer != nil && now < r.answeredAt+answerFor
+	return justAnswered && (s < notedAndRelayed || s <= r.keyedBy)
+}
+
 func (e *Endpoint) shake(now time.Duration, p *peer, s standing, counter uint32, packet []byte) (_ opening, dropped string) {
 	r, step, higher := p.greeter(now, binary.BigEndian.Uint64(packet[wire.HeaderSize:]), counter), packet[stepAt]&^withProof, p.slot > e.place.slot
 	offset := stepAt + 1
@@ -125,9 +137,7 @@ func (e *Endpoint) shake(now time.Duration, p *peer, s standing, counter uint32,
 	switch {
 	case r.met() && (fresh || step != stepAnswer):
 		return opening{}, "replayed"
-	case fresh && door.shookAt != 0 && now < door.shookAt+shakeEvery,
-		fresh && r.keyedBy == proved && s < proved && (higher || now < r.heardAt+answerFor),                 // it may be using those keys, however long its introduction takes
-		fresh && r.answer != nil && (s < notedAndRelayed || s <= r.keyedBy) && now < r.answeredAt+answerFor: // whoever has our answer will offer no more
+	case fresh && door.shookAt != 0 && now < door.shookAt+shakeEvery, fresh && r.keepsKeys(now, s, higher):
 		return opening{}, "too many handshakes"
 	case step == stepAnswer:
 		return e.takeAnswer(now, p, r, door, message, fresh, packet, offset)

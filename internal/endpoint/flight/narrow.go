@@ -61,7 +61,7 @@ func (p *Packet) sift(slot wire.Slot, arrived bool) {
 	if p.Bytes >= WideProbe+body.Overhead && p.Sent > path.cutAt && len(p.paths) == 1 {
 		s.wide = s.wide || arrived
 	}
-	if arrived && path.Fits > 0 && p.Bytes > path.Fits && p.Sent > path.cutAt && len(p.paths) == 1 {
+	if outgrown := arrived && path.Fits > 0 && p.Bytes > path.Fits; outgrown && p.Sent > path.cutAt && len(p.paths) == 1 {
 		if path.Fits = p.Bytes; p.Bytes >= body.MaxPiece+body.Overhead {
 			path.Fits = 0
 		}
@@ -78,7 +78,8 @@ type run struct {
 
 // shows reports whether the run has a part of the evidence for a narrow path.
 func (r run) shows(part int) bool {
-	return r.span*float64(part) >= narrowFor && r.largeLost*part >= narrowRun && r.passed*part >= narrowPassed && r.passed > 4*r.smallLost
+	smallPass := r.passed*part >= narrowPassed && r.passed > 4*r.smallLost
+	return r.span*float64(part) >= narrowFor && r.largeLost*part >= narrowRun && smallPass
 }
 
 // longest returns the run that reaches furthest back, of those that show half of the evidence.
@@ -119,7 +120,8 @@ func (p *Path) Sift(now Seconds) (narrow bool) {
 	}
 	p.sieve.lost, p.sieve.lookedAt = false, now
 	r := p.sieve.longest()
-	if fits := max(r.fits, leastFits); r.largeLost > 0 && (p.Fits == 0 || r.fails <= p.Fits && fits < p.Fits) {
+	fits := max(r.fits, leastFits)
+	if narrower := p.Fits == 0 || r.fails <= p.Fits && fits < p.Fits; narrower && r.largeLost > 0 {
 		p.Fits, p.cutAt, p.sieve.wide = fits, now, false
 	}
 	if narrow = r.shows(1) && r.fails <= p.Fits; narrow {

@@ -191,7 +191,8 @@ func (l *Log) Report(now Seconds, slot wire.Slot, r *body.Report) {
 func (p *peer) nothingSince(now Seconds, newest *Packet, at Seconds) {
 	for _, path := range p.paths {
 		flight := path.down.Flight()
-		if path.heardAt == now && len(flight) > 0 && (newest == nil || flight[0].Counter > newest.Counter) {
+		allUnheard := len(flight) > 0 && (newest == nil || flight[0].Counter > newest.Counter)
+		if path.heardAt == now && allUnheard {
 			path.down.Quiet(min(at, now)-path.Transit-longestGuess, path.Relay)
 		}
 	}

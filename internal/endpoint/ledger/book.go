@@ -151,7 +151,8 @@ func (b *Book) Name(stay string) {
 	}
 	known := slices.ContainsFunc(b.accounts, func(a *Account) bool { return a.Tag == tag })
 	// If it is news that has no account, it may have come and gone between two lists.
-	b.missed = b.missed || b.everListed && !known && len(b.page.Others) > had
+	news := !known && len(b.page.Others) > had
+	b.missed = b.missed || b.everListed && news
 }
 
 // Listed says that a coordinator has named all who were in the call at a time.

@@ -88,7 +88,8 @@ func (a *Account) Hear(now time.Duration, g body.Goodbye, inNote bool) {
 		a.compare(now, g, ours)
 	}
 	if g.Sent.At > t.Sent.At {
-		t.Sent, a.asked = g.Sent, a.asked || inNote && (g.Owed == nil || a.mine.Owed == nil)
+		unsettled := g.Owed == nil || a.mine.Owed == nil
+		t.Sent, a.asked = g.Sent, a.asked || inNote && unsettled
 	}
 	if g.Offered && g.Owed != nil && a.overlap.theirClock(a.end(now))+frame.Deadline < g.Owed.Until {
 		g.Owed = nil

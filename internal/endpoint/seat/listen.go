@@ -23,8 +23,10 @@ func (s *Seats) Standbys() []*Relay { return s.order[:min(len(s.order), watched)
 // listen leaves our address at a standby, along with a probe or a round of Pings.
 func (s *Seats) listen(y *Relay, k *Link, probe, round bool, send func(wire.Datagram)) {
 	again := OnBeat(k.listened, listenEvery, s.phase*(listenEvery/time.Second)/(probeEvery/time.Second))
-	due := k.listened == 0 || probe && s.Now >= again || round && s.Now >= k.listened+listenDeaf && s.order[0].Unheard(s.Now)
-	if due && k.State == Standby && s.call.Begun && !s.call.Direct && k.hasCookie(s.Now) && slices.Contains(s.Standbys(), y) {
+	routine := k.listened == 0 || probe && s.Now >= again
+	homeUnheard := round && s.Now >= k.listened+listenDeaf && s.order[0].Unheard(s.Now)
+	due := s.relayed() && (routine || homeUnheard)
+	if due && k.canJoin(s.Now) && slices.Contains(s.Standbys(), y) {
 		s.request(y, k, wire.Join{Listen: true, Cookie: k.cookie}, send)
 		k.listened = s.Now
 	}

@@ -84,9 +84,11 @@ func (s *Seats) listOffers() {
 // Views appends ours to list. Measurements stay as they were in old until they have changed enough to matter.
 func (s *Seats) Views(list, old []View) []View {
 	for rank, y := range s.order {
-		v := View{ID: y.ID(), Addr: y.Addr(), Addr6: y.Addr6(), Barred: s.unreachable(y), Shunned: (!s.call.Led || s.move.refuge != nil) && s.Shunned(y) && y.Held()}
+		mayShun := !s.call.Led || s.move.refuge != nil
+		v := View{ID: y.ID(), Addr: y.Addr(), Addr6: y.Addr6(), Barred: s.unreachable(y), Shunned: mayShun && s.Shunned(y) && y.Held()}
 		v.Narrow = y == s.probes.narrow && s.Now < s.probes.narrowUntil
-		v.Invites = y.claim == invite && !v.Barred && (y.seated() || s.search.refusals == 0)
+		seatLikely := y.seated() || s.search.refusals == 0
+		v.Invites = y.claim == invite && !v.Barred && seatLikely
 		if rank < watched && !v.Barred && s.call.Begun {
 			v.Longer, v.Measured = s.longer(y)
 			v.Loss = s.lossier(y)
@@ -97,7 +99,8 @@ func (s *Seats) Views(list, old []View) []View {
 				v.Loss = 0
 			}
 		}
-		if rank < announced || len(list) < MaxViews && (v.Invites || v.Shunned || s.Now < y.excluded) {
+		notable := v.Invites || v.Shunned || s.Now < y.excluded
+		if rank < announced || len(list) < MaxViews && notable {
 			list = append(list, v)
 		}
 	}
