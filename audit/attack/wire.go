@@ -144,9 +144,14 @@ func (a *attacker) parties(calls int) iter.Seq2[int, *party] {
 
 func (a *attacker) ticketed(call string, slot int) *party {
 	p := &party{a: a, conn: dial(a.target.Addr), lane: byte(4 * slot)}
-	status, welcome := a.Ask(0, "POST", "/v1/hello", a.Token(call, fmt.Sprint("x", slot), time.Hour), fmt.Appendf(nil, `{"protocol":2,"prefer":%d}`, slot))
-	if json.Unmarshal(welcome, p); len(p.Secret) != secretSize {
-		log.Fatalf("hello: %d %s", status, welcome)
+	for tries := 0; len(p.Secret) != secretSize; tries++ {
+		status, welcome := a.Ask(0, "POST", "/v1/hello", a.Token(call, fmt.Sprint("x", slot), time.Hour), fmt.Appendf(nil, `{"protocol":2,"prefer":%d}`, slot))
+		var answer struct{ Pending bool }
+		json.Unmarshal(welcome, &answer)
+		askAgain := answer.Pending && tries < 3
+		if json.Unmarshal(welcome, p); len(p.Secret) != secretSize && !askAgain {
+			log.Fatalf("hello: %d %s", status, welcome)
+		}
 	}
 	p.seated = seatKey(p.Secret, a.target.Name)
 	p.pass = p.seated.derive(1)
