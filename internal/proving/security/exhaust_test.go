@@ -1,9 +1,9 @@
 package security
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
@@ -95,75 +94,46 @@ func TestAStoredReportIsNoLargerThanTheLimit(t *testing.T) {
 	}
 }
 
-// endless is a body whose end never comes.
-func endless(body []byte) io.ReadCloser {
-	end, _ := io.Pipe()
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.MultiReader(bytes.NewReader(body), end), end}
-}
-
 // ceilingMB is how much more memory an attack may cost. One token once took 6,000.
 const ceilingMB = 500
 
-// It does not run beside the others: under the race detector they slow its own 8,000 requests several times over.
+// It does not run beside the others, which its 8,000 requests would keep from the cores.
 func TestOneExpiredTokenCannotExhaustACoordinator(t *testing.T) {
 	need.TimeOrCI(t)
-	const connections, streams = 2, 4000
+	const streams = 4000
 	c := localtest.Start(t)
 	pid := c.Coordinators[0].Pid()
 	before := peakMB(t, pid)
 	for _, days := range []int{365, 1} { // only the first is too old to report with
 		token := must(c.Keys.JoinToken("old", "p", time.Now().AddDate(0, 0, -days), time.Minute))
-		ctx, stop := context.WithCancel(t.Context())
-		var all sync.WaitGroup
-		var open atomic.Int64
+		head := headOf("PUT", "/v1/reports/old/p", [2]string{"authorization", "Bearer " + token})
 		body := must(io.ReadAll(reportOf("old", bloat(mostMoves))))
-		for range connections {
-			a := anyone(t, c)
-			a.ask(ctx, "GET", "/healthz", "", nil)
-			for range streams {
-				open.Add(1)
-				all.Go(func() {
-					a.ask(ctx, "PUT", "/v1/reports/old/p", token, endless(body))
-					open.Add(-1)
-				})
-			}
-		}
+		one, other := startFlood(t, c, streams, head, body), startFlood(t, c, streams, head, body)
+		open := func() int { return one.unanswered() + other.unanswered() }
 		if err := honest(t, c, fmt.Sprint("during-", days)); err != nil {
 			t.Error("an honest report:", err)
 		}
-		for began := time.Now(); open.Load() > 16 && time.Since(began) < patience && peakMB(t, pid) <= before+ceilingMB; {
+		for began := time.Now(); open() > 16 && time.Since(began) < patience && peakMB(t, pid) <= before+ceilingMB; {
 			time.Sleep(20 * time.Millisecond)
 		}
-		held, peak := open.Load(), peakMB(t, pid)
-		stop()
-		all.Wait()
+		held, peak := open(), peakMB(t, pid)
+		ended := errors.Join(one.stop(), other.stop())
 		if held > 16 || peak > before+ceilingMB {
-			t.Fatalf("a token %d days old held %d requests open, and took the coordinator from %d to %d MB", days, held, before, peak)
+			t.Fatalf("a token %d days old held %d requests open, and took the coordinator from %d to %d MB; its connections ended with: %v", days, held, before, peak, ended)
 		}
+		t.Logf("%d days old: %d held, from %d to %d MB", days, held, before, peak)
 	}
 }
 
 // neverRead opens a connection full of requests, and leaves no room for their answers.
 func neverRead(t *testing.T, c localtest.Cluster) {
-	var head strings.Builder
-	for _, field := range [][2]string{{":method", "GET"}, {":scheme", "https"}, {":authority", "x"}, {":path", "/healthz"}} {
-		hpack.NewEncoder(&head).WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
-	}
-	config := c.Keys.Pin.ClientTLS(auth.Coordinator)
-	config.NextProtos = []string{"h2"}
-	conn := must(tls.Dial("tcp", c.Coordinators[0].Addr, config))
-	t.Cleanup(func() { conn.Close() })
+	conn := dialFrames(t, c, http2.Setting{ID: http2.SettingInitialWindowSize})
 	conn.SetDeadline(time.Now().Add(patience))
-	io.WriteString(conn, http2.ClientPreface)
-	frames := http2.NewFramer(conn, conn)
-	frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+	head, frames := headOf("GET", "/healthz"), http2.NewFramer(conn, nil)
 	const streams = 4000
 	go func() {
 		for n := range uint32(streams) {
-			frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*n + 1, BlockFragment: []byte(head.String()), EndStream: true, EndHeaders: true})
+			frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*n + 1, BlockFragment: head, EndStream: true, EndHeaders: true})
 		}
 	}()
 	for begun, in := 0, http2.NewFramer(nil, conn); begun < streams; {
