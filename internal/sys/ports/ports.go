@@ -30,9 +30,10 @@ func Free(n int) (addrs []string, err error) {
 		end = min(max(end, lowest+leastChoice), usualEnd)
 	}
 	for range draws {
-		if addrs, err = From(lowest+rand.N(end-n-lowest), n); err != nil {
+		first := lowest + rand.N(end-n-lowest)
+		if err = claim(first, n); err != nil { // before it is tried, which would take it from its node for a moment
 			continue
-		} else if err = claim(addrs); err == nil {
+		} else if addrs, err = From(first, n); err == nil {
 			return addrs, nil
 		}
 	}
@@ -44,8 +45,9 @@ var claims sync.Map
 
 // claim keeps Free, in any process, from giving out addresses again while their nodes are down.
 // Only Linux has names for sockets that go with their process, and are a network namespace's own.
-func claim(addrs []string) error {
-	for _, addr := range addrs {
+func claim(first, n int) error {
+	for port := first; port < first+n; port++ {
+		addr := loopback(port)
 		if runtime.GOOS != "linux" {
 			break
 		} else if conn, err := net.ListenPacket("unixgram", "@harborline-"+addr); err == nil {
@@ -60,7 +62,7 @@ func claim(addrs []string) error {
 // From returns n addresses in a row from port first, if all are free.
 func From(first, n int) (addrs []string, err error) {
 	for port := first; port < first+n; port++ {
-		addr := fmt.Sprint("127.0.0.1:", port)
+		addr := loopback(port)
 		if err := try(addr); err != nil {
 			return nil, err
 		}
@@ -68,6 +70,8 @@ func From(first, n int) (addrs []string, err error) {
 	}
 	return addrs, nil
 }
+
+func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
 func try(addr string) error {
 	tcp, err := net.Listen("tcp", addr)
