@@ -143,9 +143,10 @@ func TestARestoredStoreOpensThoughAFileAndItsIndexAreBothLost(t *testing.T) {
 	var backup bytes.Buffer
 	r.eventually(func(ctx context.Context) error { return r.node(0).Backup(ctx, &backup) })
 	r.wipe(0, 1, 2)
-	lost := storage.Files()[0]
-	storage.Write(lost, nil)
-	storage.Write("_index/"+strings.TrimSuffix(lost, ".parquet"), nil)
+	for _, lost := range storage.Files() { // there are two if a second ended among the reports
+		storage.Write(lost, nil)
+		storage.Write("_index/"+strings.TrimSuffix(lost, ".parquet"), nil)
+	}
 	_, err := Restore(r.configs[0].Dir, 3, &backup)
 	r.must(err)
 	r.start(0, 1, 2)

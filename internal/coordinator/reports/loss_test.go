@@ -95,6 +95,9 @@ func TestARefillingNodeDoesNotVote(t *testing.T) {
 	r.wipe(wiped)
 	r.start(wiped)
 	time.Sleep(elections)
+	if r.leader() == sound { // those two may hold an election at any time
+		leader, sound = sound, leader
+	}
 	r.stop(leader)
 	for end := time.Now().Add(elections); time.Now().Before(end); time.Sleep(consensus.PollEvery) {
 		if r.node(sound).Status().Leader {

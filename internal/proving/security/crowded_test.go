@@ -30,7 +30,7 @@ func TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoCoordinatorHasRoom(
 		for n := range 40 {
 			by, token := client.New(c.Keys.Pin, nil), c.Token(fmt.Sprint("other-", i, "-", n), "tech")
 			t.Cleanup(by.End)
-			h := meet.Hello{Place: must(by.Hello(t.Context(), p.Addr, token, meet.Hello{})).Place, Wait: true}
+			h := meet.Hello{Place: welcome(t, by, p.Addr, token, meet.Hello{}).Place, Wait: true}
 			go func() {
 				for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
 					by.Hello(t.Context(), p.Addr, token, h)

@@ -99,7 +99,7 @@ func recordingStaysShut(t *testing.T, c localtest.Cluster) {
 
 	// A token made after the call brings the one key that derives from the cluster's.
 	thief := secure.NewIdentity(rand.New(rand.NewPCG(1, 1)))
-	w := must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, c.Token(name, "patient-2"), meet.Hello{Key: thief.Public()}))
+	w := welcome(t, c.Client, c.Coordinators[0].Addr, c.Token(name, "patient-2"), meet.Hello{Key: thief.Public()})
 	if thief.Enter(w.Key, nil); len(w.Notes) > 0 {
 		t.Errorf("a later party is told of %+v", w.Notes)
 	}

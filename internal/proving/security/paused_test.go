@@ -23,7 +23,7 @@ func TestACoordinatorThatWasPausedTakesNoTokenThatWasRemovedMeanwhile(t *testing
 	for round := range 3 {
 		call := fmt.Sprint("visit-", round)
 		token := c.Token(call, "guest")
-		must(c.Client.Hello(t.Context(), paused.Addr, c.Token(call, "clinic"), meet.Hello{}))
+		welcome(t, c.Client, paused.Addr, c.Token(call, "clinic"), meet.Hello{})
 		paused.Signal(syscall.SIGSTOP)
 		putOut(t, c, call+"/guest")
 		time.AfterFunc(200*time.Millisecond, func() { paused.Signal(syscall.SIGCONT) })
@@ -39,7 +39,7 @@ func TestACoordinatorThatIsStillCutOffTakesNoTokenThatWasRemoved(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t)
 	cut, token := c.Coordinators[2], c.Token("visit", "guest")
-	must(c.Client.Hello(t.Context(), cut.Addr, c.Token("visit", "clinic"), meet.Hello{}))
+	welcome(t, c.Client, cut.Addr, c.Token("visit", "clinic"), meet.Hello{})
 	cut.Signal(syscall.SIGSTOP)
 	putOut(t, c, "visit/guest")
 	c.Coordinators[0].Kill()

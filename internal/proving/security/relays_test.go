@@ -43,7 +43,7 @@ func TestARelayThatRestartsLongAfterARemovalKeepsThatPartyOut(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "r1")
 	grant := func(party string) meet.Grant {
-		return must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, c.Token("visit", party), meet.Hello{})).Grant
+		return welcome(t, c.Client, c.Coordinators[0].Addr, c.Token("visit", party), meet.Hello{}).Grant
 	}
 	guest, clinic := grant("guest"), grant("clinic")
 	putOut(t, c, "visit/guest")
@@ -85,7 +85,7 @@ func TestARelayThatRestartsWithNoCoordinatorKeepsARemovedPartyOut(t *testing.T) 
 	need.TimeOrCI(t)
 	t.Parallel()
 	c := localtest.Start(t, "r1")
-	guest := must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, c.Token("visit", "guest"), meet.Hello{})).Grant
+	guest := welcome(t, c.Client, c.Coordinators[0].Addr, c.Token("visit", "guest"), meet.Hello{}).Grant
 	putOut(t, c, "visit/guest")
 	eventually(t, "the relay to save it", func() bool {
 		_, err := os.Stat(filepath.Join(c.KeysDir(), "relays", "r1", "voided"))

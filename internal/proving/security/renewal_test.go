@@ -18,12 +18,12 @@ func TestAPartyIsStillRenewedOnceItsBackendsKeyIsRetired(t *testing.T) {
 	c := localtest.Start(t)
 	addr, token := c.Coordinators[0].Addr, must(c.Keys.JoinToken("room", "x", time.Now(), 5*time.Minute))
 	h := meet.Hello{Key: make([]byte, 32), InTouch: true}
-	h.Place = must(c.Client.Hello(t.Context(), addr, token, h)).Place
-	if must(c.Client.Hello(t.Context(), addr, token, h)).Renewal == nil {
+	h.Place = welcome(t, c.Client, addr, token, h).Place
+	if welcome(t, c.Client, addr, token, h).Renewal == nil {
 		t.Fatal("no renewal is due")
 	}
 	retireKeys(t, c, must(os.ReadFile(filepath.Join(c.KeysDir(), "coordinator", "backends.pem"))), token)
-	if must(c.Client.Hello(t.Context(), addr, token, h)).Renewal == nil {
+	if welcome(t, c.Client, addr, token, h).Renewal == nil {
 		t.Error("its ticket is no longer renewed")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 )
 
@@ -45,6 +47,22 @@ func eventually(t *testing.T, what string, done func() bool) {
 			t.Fatalf("waited in vain for %s", what)
 		}
 	}
+}
+
+// welcome says a Hello that must be answered. As a party does, it waits out an election, which a stall may bring at any time.
+func welcome(t *testing.T, by *client.Client, addr, token string, h meet.Hello) (w meet.Welcome) {
+	t.Helper()
+	eventually(t, "a Welcome", func() bool {
+		var err error
+		w, err = by.Hello(t.Context(), addr, token, h)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Reason == "no_majority" {
+			return false
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		return !w.Pending
+	})
+	return w
 }
 
 // peakMB is the most memory that a process has held.

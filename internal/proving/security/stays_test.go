@@ -85,7 +85,7 @@ func TestARetiredKeyOpensNothingNew(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t)
 	addr, token, h := c.Coordinators[0].Addr, c.Token("room", "x"), meet.Hello{Key: make([]byte, 32)}
-	h.Place = must(c.Client.Hello(t.Context(), addr, token, h)).Place
+	h.Place = welcome(t, c.Client, addr, token, h).Place
 	retireKeys(t, c, must(os.ReadFile(filepath.Join(c.KeysDir(), "coordinator", "backends.pem"))), token)
 	trial := h
 	trial.Trial = true

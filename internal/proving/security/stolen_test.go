@@ -29,7 +29,7 @@ func relayKeys(c localtest.Cluster, id string) *auth.Keys {
 // offered returns the relays that a new call is told of.
 func offered(t *testing.T, c localtest.Cluster) map[string]table.Entry {
 	all := map[string]table.Entry{}
-	for _, e := range must(c.Client.Hello(t.Context(), c.Coordinators[0].Addr, c.Token(time.Now().Format("c150405.000000"), "p"), meet.Hello{})).Relays {
+	for _, e := range welcome(t, c.Client, c.Coordinators[0].Addr, c.Token(time.Now().Format("c150405.000000"), "p"), meet.Hello{}).Relays {
 		all[e.ID] = e
 	}
 	return all

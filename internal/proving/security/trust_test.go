@@ -33,6 +33,7 @@ func lurker(t *testing.T, c localtest.Cluster, token string, shows *atomic.Bool)
 	ctx := driver.WithRig(t.Context(), driver.Rig{Inbound: gate, Outbound: gate})
 	call := must(harborline.Join(ctx, distant(t, c, 0, &deaf), token, harborline.Options{Outbox: t.TempDir()}))
 	t.Cleanup(call.Close)
+	must(0, call.Accepted(within(t, patience)))
 	time.Sleep(time.Second)
 	deaf.Store(true)
 	return call
@@ -159,16 +160,16 @@ func TestAnOldPlaceReadsNoNamesOfRemovedParties(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t)
 	addr, token, h := c.Coordinators[0].Addr, c.Token("room", "former"), meet.Hello{Key: make([]byte, 32)}
-	h.Place = must(c.Client.Hello(t.Context(), addr, token, h)).Place
+	h.Place = welcome(t, c.Client, addr, token, h).Place
 	putOut(t, c, "room/mrs-smith")
 	unsigned := token[:strings.LastIndexByte(token, '.')] + ".AAAA"
-	w := must(c.Client.Hello(t.Context(), addr, unsigned, h))
+	w := welcome(t, c.Client, addr, unsigned, h)
 	if len(w.Removals) != 1 || !w.Removals[0].Voids("mrs-smith", w.Removals[0].At) || strings.Contains(string(must(json.Marshal(w))), "smith") {
 		t.Errorf("it is told %+v", w.Removals)
 	}
 
 	putOut(t, c, "room")
-	if w := must(c.Client.Hello(t.Context(), addr, unsigned, h)); w.Refused != meet.CallEnded || len(w.Removals) > 0 {
+	if w := welcome(t, c.Client, addr, unsigned, h); w.Refused != meet.CallEnded || len(w.Removals) > 0 {
 		t.Errorf("once its call has ended, it is told %+v", w)
 	}
 	later := must(c.Keys.JoinToken("room", "former", time.Now().Add(time.Minute), time.Hour))
