@@ -177,7 +177,7 @@ func TestOneBadDiskBesideACoordinatorThatWasAwayLosesNothing(t *testing.T) {
 	s.stop(0)
 	full.Store(true)
 	for _, token := range s.crash(1) {
-		_, err := s.Hello(t.Context(), s.addrs[1], token, meet.Hello{Stay: 1}.Withdrawing())
+		_, err := s.greet(t.Context(), s.addrs[1], token, meet.Hello{Stay: 1}.Withdrawing())
 		must(t, err)
 	}
 	s.within(time.Minute, "they are still listed", func() bool {
@@ -192,7 +192,7 @@ func TestOneBadDiskBesideACoordinatorThatWasAwayLosesNothing(t *testing.T) {
 	s.start(0)
 	s.start(2)
 	s.admits(0, s.token("newer", -time.Minute))
-	_, err := s.Hello(t.Context(), s.addr, s.token("newer", -time.Minute), meet.Hello{}.Withdrawing())
+	_, err := s.greet(t.Context(), s.addr, s.token("newer", -time.Minute), meet.Hello{}.Withdrawing())
 	must(t, err)
 	s.startAll()
 	r.awaitBoth("tech", 1, "hung_up")

@@ -39,7 +39,7 @@ func replaceKey(t *testing.T, file string) {
 // revocations has a party join, and returns a count of the coordinators that tell it that it is out.
 func (s *site) revocations() func() int {
 	token, h := s.token("tech", 0), meet.Hello{Key: make([]byte, 32)}
-	w, err := s.Hello(s.t.Context(), s.addrs[len(s.addrs)-1], token, h)
+	w, err := s.greet(s.t.Context(), s.addrs[len(s.addrs)-1], token, h)
 	must(s.t, err)
 	h.Place = w.Place
 	return func() (n int) {
@@ -98,7 +98,7 @@ func TestAKeyThatNoneSawGoIsRevokedThoughACoordinatorIsDown(t *testing.T) {
 	s := layOut(t, 3, time.Hour)
 	s.startAll()
 	token := s.token("tech", 0)
-	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{})
+	w, err := s.greet(t.Context(), s.addr, token, meet.Hello{})
 	must(t, err)
 	s.stop(2)
 	s.awaitReady(s.addrs[:2])

@@ -108,11 +108,11 @@ func TestAStayThatTookItsPlaceIsMissedThoughNobodyKnowsWhomItMet(t *testing.T) {
 	s.startAll()
 	s.visit()
 	token := s.token("tech", 0)
-	w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1})
+	w, err := s.greet(t.Context(), s.addr, token, meet.Hello{Stay: 1})
 	must(t, err)
-	_, err = s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1, Place: w.Place})
+	_, err = s.greet(t.Context(), s.addr, token, meet.Hello{Stay: 1, Place: w.Place})
 	must(t, err)
-	_, err = s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: 1}.Withdrawing()) // which is a lie
+	_, err = s.greet(t.Context(), s.addr, token, meet.Hello{Stay: 1}.Withdrawing()) // which is a lie
 	must(t, err)
 	s.lacks(1, "at once")
 	for id := range s.addrs {
@@ -200,7 +200,7 @@ func TestOffersThatAreWithdrawnLeaveACallReconciled(t *testing.T) {
 	tokens := s.crash(0)
 	s.stop(0)
 	for _, token := range tokens {
-		_, err := s.Hello(t.Context(), s.addrs[1], token, meet.Hello{Stay: 1}.Withdrawing())
+		_, err := s.greet(t.Context(), s.addrs[1], token, meet.Hello{Stay: 1}.Withdrawing())
 		must(t, err)
 	}
 	// Nor can a place that no desk gave keep the call open.

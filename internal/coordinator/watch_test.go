@@ -108,7 +108,7 @@ func TestAPagesHelloNeverSharesAConnectionWithItsWatch(t *testing.T) {
 // toldAfter has a party watch the first coordinator by UDP, as it does every 20 s. Then come a fault, a start and a removal.
 func toldAfter(s *site, fault func(), within time.Duration) bool {
 	s.startAll()
-	w, err := s.Hello(s.t.Context(), s.addr, s.token("clinic", 0), meet.Hello{})
+	w, err := s.greet(s.t.Context(), s.addr, s.token("clinic", 0), meet.Hello{})
 	must(s.t, err)
 	conn, err := net.Dial("udp", s.addr)
 	must(s.t, err)

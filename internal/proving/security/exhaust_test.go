@@ -198,13 +198,18 @@ func TestOneTokenIsSlowedAndOthersAreNot(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t)
 	a, token := anyone(t, c), c.Token("mine", "p")
+	var refused atomic.Bool
 	eventually(t, "a refusal", func() bool {
-		for range 100 {
-			if a.ask(t.Context(), "POST", "/v1/hello", token, strings.NewReader(`{"protocol":2}`)) == http.StatusTooManyRequests {
-				return true
-			}
+		var asking sync.WaitGroup
+		for range 12 { // fewer than it may have open. One at a time, each waiting for the log, is hardly over its rate.
+			asking.Go(func() {
+				if a.ask(t.Context(), "POST", "/v1/hello", token, strings.NewReader(`{"protocol":2}`)) == http.StatusTooManyRequests {
+					refused.Store(true)
+				}
+			})
 		}
-		return false
+		asking.Wait()
+		return refused.Load()
 	})
 	sayHello(t, c)
 }
