@@ -112,7 +112,7 @@ func newInternet(t *testing.T, relays ...family) *internet {
 	need.Program(t, "unshare")
 	n := &internet{router: newHost(t, dns4), servers: newHost(t, dns4), keysDir: filepath.Join(t.TempDir(), "keys")}
 	n.router.sh(`echo 1 >/proc/sys/net/ipv4/ip_forward; echo 1 >/proc/sys/net/ipv6/conf/all/forwarding
-		for a in %s %s %s; do ip addr add $a dev lo; done; ip route add blackhole %s
+		for a in %s %s %s; do ip addr add $a dev lo nodad; done; ip route add blackhole %s
 		ip rule add pref 100 from 198.19.0.0/16 to 198.19.0.0/16 blackhole
 		ip -6 rule add pref 100 from 2001:db8:19::/48 to 2001:db8:19::/48 iif lo lookup main
 		ip -6 rule add pref 101 from 2001:db8:19::/48 to 2001:db8:19::/48 blackhole`, dns4, dns6, dns64, deadDNS)
