@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -80,8 +81,13 @@ func StartForBrowsers(t testing.TB, relays ...string) Cluster {
 	return start(t, local.Config{Binary: Build(t, "harborlined", ""), Browsers: 100}, relays)
 }
 
+// starting has room for the clusters that may start at once. Thirty together starve each other's elections, and the calls beside them.
+var starting = make(chan struct{}, max(2, runtime.NumCPU()/4))
+
 func start(t testing.TB, config local.Config, relays []string) Cluster {
 	t.Helper()
+	starting <- struct{}{}
+	defer func() { <-starting }()
 	config.Dir = t.TempDir()
 	for _, id := range relays {
 		config.Relays = append(config.Relays, local.Relay{ID: id, Region: "test", Capacity: 100})
