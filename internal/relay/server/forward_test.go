@@ -128,8 +128,10 @@ func TestAGreedyPartyIsLimitedAndOtherCallsAreNot(t *testing.T) {
 	onEveryPath(t, func(r *rig) {
 		r.start()
 		greedy, b, c, d := r.seated(1, 0), r.seated(1, 1), r.seated(2, 0), r.seated(2, 1)
+		burst := 0
 		r.dropped(relay.OverRate, func() {
-			for range 20 {
+			burst += 20 // so that a sender which is kept waiting is greedy too
+			for range burst {
 				greedy.send(greedy.packet(wire.Media, wire.MaxDatagram, 0xfff0))
 			}
 			c.send(c.packet(wire.Presence, 50, d.lane.Mask())) // keeps its seat

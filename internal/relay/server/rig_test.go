@@ -2,11 +2,11 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -245,9 +245,8 @@ func (c *caller) join() *caller {
 func (c *caller) packet(kind wire.Type, size int, to wire.Mask) []byte {
 	c.counters[kind-wire.Media]++
 	packet := wire.Header{Type: kind, From: c.lane, To: to, Seat: c.seat, Counter: c.counters[kind-wire.Media]}.Append(nil)
-	for len(packet) < size {
-		packet = append(packet, byte(rand.Uint32()))
-	}
+	packet = append(packet, make([]byte, size-len(packet))...)
+	rand.Read(packet[wire.HeaderSize:])
 	c.bearer.Sign(packet)
 	return packet
 }

@@ -26,8 +26,8 @@ func TestAnEarlierTicketForItsSlotEndsNoConnectionOfAPartyThatTalks(t *testing.T
 	t.Parallel()
 	r := loopbackRig(t)
 	a, b := r.device(1, 0).dial("tcp", r.addr).sit(), r.device(2, 1).sit()
-	a.reach(wire.Media, 200, b)
 	for range 3 {
+		a.reach(wire.Media, 200, b)
 		if x := r.device(3, 0).dial("tcp", r.addr); await[wire.Refuse](x, x.askForSeat).Why != wire.SlotTaken {
 			t.Error("it was not refused for that")
 		}
@@ -53,7 +53,10 @@ func TestATicketForItsSlotEndsNoSessionOfABrowserThatTalks(t *testing.T) {
 	a, b := r.device(1, 0).inBrowser().sit(), r.device(2, 1).sit()
 	for range 5 {
 		x := r.device(3, 0).inBrowser()
-		await[wire.Pong](x, func() { x.request(wire.Ping{}) })
+		await[wire.Pong](x, func() {
+			a.reach(wire.Media, 200, b)
+			x.request(wire.Ping{})
+		})
 	}
 	a.reach(wire.Media, 200, b)
 	b.reach(wire.Media, 200, a)
