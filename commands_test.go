@@ -24,12 +24,12 @@ import (
 
 // These tests run the commands that are built on the SDK. They are here to share its binary.
 
+// It runs alone, since its parties must start and meet by a timetable, which thirty clusters that start beside them would upset.
 func TestASuspendedPartyPlaysNothingLateAndAccountsForEveryFrame(t *testing.T) {
 	need.TimeOrCI(t)
-	t.Parallel()
 	const length, nap = 5 * time.Second, 1500 * time.Millisecond
 	cluster, dir := localtest.StartWith(t, localtest.Binary(t), "a"), t.TempDir()
-	start := time.Now().Add(time.Second)
+	start := time.Now().Add(3 * time.Second)
 	var parties []*local.Process
 	for slot, name := range []string{"tech", "clinic"} {
 		p, err := cluster.Run(name, "party", "--url", cluster.URL(), "--token", cluster.Token("c1", name),
