@@ -43,8 +43,7 @@ test('a device that goes is replaced by another, and with none left it stays off
     self.opening = () => Promise.reject(new DOMException('', 'NotFoundError'));
     self.unplug('audio');
   });
-  await press(tech, 'Close this notice');
-  await says(tech, 'The microphone is missing');
+  await says(tech, 'The microphone is missing'); // once the last notice has passed
   await shownAs(clinic, {muted: true});
 });
 
