@@ -24,6 +24,10 @@ Right behind a frame the queue is at its longest, so a chunk is dear there. Betw
 A file costs more than freezes: sound lost went from 2.51% to 2.68%, and avoidable bad seconds from 8.0% to 9.0%. Hurried, those are 55%, since a third of the link scores as mush.
 
 On an idle 5 Mbit/s link with 80 ms there and back (`scenarios/files/idle.yaml`), 10 MB went at 571 kB/s, in the simulator and once in the lab. Headers, sound and reports leave about 578.
+
+Between two Chromiums on those links, with sound and no picture, it went at 555 and 556 kB/s. A message took a median of 58 ms meanwhile (at most 65), against 43 and 45 with no file.
+Three calls at once on six cores, with 5 Mbit/s at both ends, were starved: two got 337 and 344 kB/s, one did not finish in 30 s, and messages took up to 500 ms.
+The page that times them is in `aa562800`. There, run `harborline lab internal/proving/lab/testdata/browser-file.yaml --browsers chromium --out DIR`, and `grep bench DIR/clinic.jsonl`.
 A message there came at most 22 ms later than with no file. On 16 population calls, of 1,774 messages, the median was no later and the 95th percentile 44 ms; the 5th was 38 ms sooner, which is the noise.
 
     HARBORLINE_LONG=1 go test ./internal/proving/sim -v -run 'TestAFile.*Delays' -message-calls 16
@@ -36,4 +40,4 @@ A repeated offer and a repeated status need neither. That other way was not buil
 **A third party's picture.** A receiver divides its downlink by what each sender uses. I left that alone at first, though the design had warned of it.
 In `scenarios/files/shared-downlink.yaml` a listener's file then took 118 kB/s, and cut the doctor's picture from 1,540 kbit/s to 790. Now only a hurried file counts as use. Any other is told of what the rest leave: 12 kB/s, beside 1,540.
 
-**Not done.** A file for three parties is uploaded three times, since each accepts and reads at its own pace. A file does not resume in a party's next stay. A browser's rate was not measured.
+**Not done.** A file for three parties is uploaded three times, since each accepts and reads at its own pace. A file does not resume in a party's next stay.
