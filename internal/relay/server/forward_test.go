@@ -63,7 +63,7 @@ func TestAPacketReachesNoOtherLaneOrCall(t *testing.T) {
 		r.start()
 		a, b, unnamed := r.seated(1, 0), r.seated(1, 1), r.seated(1, 2)
 		own := r.caller(1, wire.NewLane(0, 1), 1).dial("udp", r.addr).join()
-		elsewhere, itsPeer := r.seated(2, 1), r.seated(2, 0)
+		elsewhere, itsPeer := r.seated(2, 1), r.seated(2, 0).keepSeat()
 		r.eventually("a packet for lanes that have not all joined", func() bool {
 			packet := a.packet(wire.Media, 100, ^unnamed.lane.Mask())
 			a.send(packet)
@@ -80,7 +80,7 @@ func TestAPacketReachesNoOtherLaneOrCall(t *testing.T) {
 func TestBadPacketsAreDroppedUnderTheirReasons(t *testing.T) {
 	onEveryPath(t, func(r *rig) {
 		r.start()
-		a, b := r.seated(1, 0), r.seated(1, 1)
+		a, b := r.seated(1, 0).keepSeat(), r.seated(1, 1)
 		const marked = 99 // the size of the bad packets
 		spoiled := func(at int) func() {
 			return func() {
@@ -127,7 +127,7 @@ func TestAPacketThatWasOvertakenStillPasses(t *testing.T) {
 func TestAGreedyPartyIsLimitedAndOtherCallsAreNot(t *testing.T) {
 	onEveryPath(t, func(r *rig) {
 		r.start()
-		greedy, b, c, d := r.seated(1, 0), r.seated(1, 1), r.seated(2, 0), r.seated(2, 1)
+		greedy, b, c, d := r.seated(1, 0), r.seated(1, 1), r.seated(2, 0).keepSeat(), r.seated(2, 1)
 		burst := 0
 		r.dropped(relay.OverRate, func() {
 			burst += 20 // so that a sender which is kept waiting is greedy too

@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/ticket"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/relay"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // The tests wait this long for what must happen, and try again this often: a busy machine may drop a packet.
@@ -154,6 +155,17 @@ func (r *rig) caller(seat uint32, lane wire.Lane, run uint64) *caller {
 // seated returns the first lane of a party that has joined over UDP.
 func (r *rig) seated(seat uint32, slot wire.Slot) *caller {
 	return r.caller(seat, wire.NewLane(slot, 0), 1).dial("udp", r.addr).join()
+}
+
+// keepSeat gives the party a last lane that sends keep-alives, for a test in which its call may be silent for seconds.
+func (c *caller) keepSeat() *caller {
+	keeper := c.caller(c.seat, wire.NewLane(c.lane.Slot(), 3), 1).dial("udp", c.addr).join()
+	go func() {
+		for wait.For(keeper.Context(), wire.SeatTimeout/8) {
+			keeper.request(wire.Ping{})
+		}
+	}()
+	return c
 }
 
 // dial gives the caller a new socket, and so a new address.
