@@ -26,6 +26,7 @@ func seats(r *Rig) { r.besiege(attack.Seats) }
 func (r *Rig) besiege(attacks func(*attack.Site)) {
 	r.Loaded, r.Near = true, true
 	r.Start(6, 120)
+	run("nft", "add rule ip outside in iif lo udp sport > 20000 udp dport > 20000 drop") // the attacks' own calls have no direct path either
 	defer r.Load(20, 75, "")()
 	r.Work(50)
 	var over atomic.Bool

@@ -26,7 +26,9 @@ func (s *Site) room(name string) *room {
 
 // Join has a party talk until ctx ends, and then vanish with no hang-up.
 func (r *room) Join(ctx context.Context, party, token string) {
-	call, err := harborline.Join(ctx, r.site.URL, token, harborline.Options{Region: "east", Outbox: filepath.Join(r.site.Dir, r.Name, party)})
+	var one harborline.Networks // and not the router's dozens of interfaces, each of which leads to one host
+	one.Up("router", func(uintptr) error { return nil })
+	call, err := harborline.Join(ctx, r.site.URL, token, harborline.Options{Region: "east", Supplied: &one, Outbox: filepath.Join(r.site.Dir, r.Name, party)})
 	if err != nil {
 		return
 	}
