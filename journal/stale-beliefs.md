@@ -122,3 +122,82 @@ And with late feedback, loss on a party's own link makes a call flee to a relay 
 
 **The worst 5%.** Over half of their points have a path near the deadline, TCP, or a queue that was built before any news could come. No belief of the sender's is behind more than 3.
 **Blank calls** are bounded likewise: a deaf sender can be blank through a dip, or mush all the time. **Groups** on a radio's uplink need two layers of half the room each.
+
+## Later: why calls go blank
+
+**The problem.** A call is blank if a stream plays no video for three seconds that are not dark. [The last comparison](after-files.md) had as many as `833328a`,
+where 1.1 points fewer are wanted, and more with late feedback. The worst 5% gained 13.8 points, for 14.
+
+All is simulated, on the outside population. We traced one stream each of 21 of the 23 blank calls among 500 of seed 550101: every frame's forecast, beside the true room each way.
+
+### The causes
+
+| Cause | Calls, of 23 | Evidence | Could a sender avoid it? |
+|---|---|---|---|
+| Somebody's TCP keeps a queue that is longer than the deadline | `0116`, `0279`, `0330`, `0394` | In three, no video was sent for 3 to 8 s, and the path still took 420 to 750 ms. In `0330` it took 410 to 450 ms at the floor. | No. For `0330` that is likely, not shown. |
+| UDP is blocked and the way back is dark | `0177`, `0309` | TCP needs acknowledgements. In `0309` not even sound arrived for 10 s. | Not over TCP. In `0177` a little got through. |
+| The call was set up late | `0290`, `0298`, `0460` | The first path came at about 5, 2.5 and 8.5 s. | Not by its rate. Why they were late is not traced. |
+| A direct path fell silent, and was copied through a relay | `0005`, `0006`, `0496` | Frames of 250 kbit/s, doubled by an old reference and again by the copy, on a leg believed to have 600. | **Yes** |
+| The way back was dark, and the way out then sank | `0028`, `0160`, `0192`, `0219`, `0335`, `0480` | News was 2 to 14 s old. `0219` sent 1,350 kbit/s into 1,100 on a reading of 2,600. In `0192` the room went from 1,700 to 200. | Some. A fall to an eighth is met only by mush in every such silence. |
+| Others, with a way back that was dark or nearly | `0313`, `0334`, `0489` | No report for 7 s from the start; key frames sent by one path after another; a rate of 180 kbit/s that was 7 s old. | Perhaps |
+| Not traced | `0154`, `0408` | | |
+
+So four to six of the 23, about one point of 4.6, are beyond any sender, and three more are not a matter of rate.
+
+**Our guesses were wrong.** We expected key frames that never fit, resuming, and rates that confirm themselves. Key frames figure in one call, and we saw neither of the others.
+In every blank that a sender could avoid, it was short of news.
+
+**The loss with late feedback is too small to show a cause.** It is one call more in each draw, of about 30 to 40. On seed 550101, seven builds from `833328a` on had 24, 25, 27, 28, 28, 21 and 23 blank calls.
+Eighteen calls were blank in `833328a` and in `52c6befe`, 6 only in the first, and 5 only in the second. Three of those five are the copies.
+
+### What each mend gains
+
+These are 99 calls of two parties from seeds 550101 and 550102: those with an empty second, and bad ones with late feedback. **They were picked for being bad, so any change flatters itself here.**
+Before, 20 were blank, and they had 288 empty seconds. The switches are in `cd0e86b6`.
+
+| Switch | Mend | Blank | Empty seconds | Bad seconds, points | kbit/s |
+|---|---|--:|--:|---|--:|
+| A | A copy behind the same access links is priced as sharing them | 17 | 247 | −0.31 ± 0.25 | +2 |
+| E | The low future sinks with the root of the news's age, from 0.4 s to 2.4 | 15 | 238 | −0.05 ± 0.43 | −3 |
+| B | An old rate above the usual one falls back to it | 19 | 257 | −0.08 ± 0.52 | −5 |
+| C | With old news, a picture counts as sharp sooner | 18 | 271 | +0.28 ± 0.44 | −4 |
+| D | A queue holds whatever is sent, as it once did | 17 | 264 | −0.47 ± 0.34 | −2 |
+| H | The expected rate sinks with age too | 17 | 246 | +0.25 ± 0.46 | −6 |
+| **A, E** | | **14** | 221 | −0.50 ± 0.51 | −2 |
+| A, B, E | | 16 | 208 | +0.02 ± 0.49 | −4 |
+| A, D, E | | 15 | 227 | −0.06 ± 0.44 | −2 |
+| A, B, D, E | | 16 | 200 | −0.14 ± 0.45 | −3 |
+
+A low future that sank with age was deleted for costing 0.26 points. That one began at once, and so taxed every call. E leaves prompt news and steady legs alone.
+The first form of A changed nearly nothing: it looked for one direct path and one relayed, but the planner is shown the copy with the legs of the path in use.
+
+### A and E together, which were not taken in
+
+That build is `3e3ee105`. **Most of its gain is on the calls that we had traced.**
+
+| Against `52c6befe` | Blank calls, % | Bad seconds, points | Worst 5% | kbit/s |
+|---|---|---|---|---|
+| `compare --seed 550101 --calls 500`, which we traced | 3.4, for 4.6 | 0.00 ± 0.15 | 54.5, for 53.5 | 1,101, as before |
+| Its 18 calls with late feedback | 5.6, as before | +1.8 | | 920, for 935 |
+| 281 calls of seed 550102 on radios or with late feedback, some of them among the 99 | 4.3, for 5.0 | +0.08 ± 0.13 | | 1 more |
+| The gate's 1,000, which we never looked at, against `9c8fcff6` | 3.1, for 3.2 | 0.00 | 51.6, for 51.9 | 1,191, as before |
+
+The gate passed, and so did all the long simulated tests but two. Both are of the floor, which is a promise:
+
+- `TestTheFloorHoldsOnAnyPathAndWithLateFeedback`, across an ocean: one seed of ten had 129 kbit/s in its worst 5 s, for 135.
+- `TestAThinLinkStaysUnfrozenBehindAnyShaper`, with late feedback and loss: gaps of 1.05 and 4.25 s in eight calls, for 1 s.
+
+We guess that E is to blame, since news is always old there and the floor has nothing to give. Chance is not ruled out.
+
+**A alone is `e235186d`, with a test.** It mends a plain error in a cost and adds no constant. The long tests and the gate were not run on it, so it is not in either. Take it first.
+Then try E again, for only those legs that have room beyond the floor.
+
+### What bounds each miss
+
+**Blank calls.** Take away those that no rate could mend, and about 3 points of 4.6 are left. A removed three of the 20 above.
+The rest need a deaf sender to send less. It now aims at 0.6 of the room that it last heard of, and under 0.5 is mush, so it has a sixth to give.
+Most of those links fell by half or more. No caution that we tried gained bad seconds beyond chance. So 1.1 points is not shown to be out of reach, but nothing here reaches it on fresh calls.
+
+**The worst 5%.** Nothing here moved it. The miss of 0.2 points is far inside chance: the three draws gained 11.7, 15.3 and 14.4. Its causes are as they were.
+
+**Fewer constants, and F5.** Neither was worked on. There are still 462 constants, for 415; the sections above have what was tried for both.
