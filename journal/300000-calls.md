@@ -58,6 +58,8 @@ The region that had returned refused moves for minutes, so the next fault found 
 
 The four runs took 49 core-hours.
 
+**5. The question that run 4 left:** were its 3,298 gaps and 34 late calls the rig's, or the product's? One machine holds a fifth of that load. So the eighth is run once more, on another seed, with 14 generators in place of 12.
+
 ## Why the target was not run
 
 It could not have answered the question.
