@@ -7,7 +7,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/record"
 )
 
-// It leaves the verdict aside, since one cut leaves its party no way at all. scripts/audit-networks times such calls.
+// It leaves the verdict aside, since one cut leaves its party no way at all. scripts/audit times such calls.
 func TestPartiesOnEveryKindOfNetworkHearEachOther(t *testing.T) {
 	need.Time(t)
 	for _, program := range []string{"ip", "unshare", "tayga", "tinyproxy"} {
@@ -47,4 +47,5 @@ func TestAFarPartyChangesFamilyInTime(t *testing.T) {
 	need.Root(t)
 	need.FixOrLuck(t, "T3v")
 	keepsPromises(t, "far-family-fails")
+	keepsPromises(t, "far-families-fail-in-turn")
 }

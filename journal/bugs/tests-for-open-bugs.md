@@ -1,0 +1,33 @@
+# Tests for the open bugs that had none
+
+Most had been seen once or twice, with real processes. We looked for each in virtual time. These figures are from the first seed that showed it, at 9b93e497.
+All are marked `FixOrLuck`, since any change to the sender draws their calls anew. None is mended.
+
+| Id | The test's call | What it showed |
+|---|---|---|
+| T4b | TCP, 3 Mbit/s and 12% loss, with one second at 300 kbit/s | 1,234 kbit/s before, and 202 from 3 to 13 s after |
+| T3w | TCP under a cap of 300 kbit/s, and the relay dies | 1,851 ms |
+| T3x | Late feedback, and 15% loss on a party's own uplink | 8 s of sound crossed an ocean |
+| T3y | A listener is there when the relay dies | 34% of the bitrate in the next 3 s, against 57% without |
+| T3z | A slide of 20 kB meets a failover, at 600 kbit/s | 1.6 s. At 1,000 kbit/s, at most 1.1 in 24 calls |
+| T3z | Six tracks under a cap of 500 kbit/s | 14 s, where the audit saw 6 |
+| T3r | The busiest region of a fleet of 450 calls turns 600 ms slower | One call was refused five times, and took 1,502 ms: only just late |
+| Z8d | Three wake with direct paths, after two more have joined. One of those leaves, and there is no leader for 4 s | Sleepers heard each other, and then not for 4.2 s |
+| Z8e | The same with nobody leaving, and no leader for 9 s | Nobody is told within 5 s that the call is full |
+
+**Z8d's cause.** A sleeper's slot has gone to a newcomer. The other sleepers still hear it directly, until they meet its successor, whose later grant wins.
+It needs a leader for another slot, and had one within 0.8 s of there being one. So this is the wait that [Z8b's fix](five-wake-into-four-slots.md) left, whose test does not count time without a leader.
+To mend it, a party would have to take a slot without the roster. It fits the gaps of 1.6 and 3.2 s in the play `doors`, but we no longer had those records, so that is an inference.
+
+**T4b's cause,** by reading. In `leg/delivery.go`, loss becomes severe only on a leg that is thin, but stays so until the loss ends. Meanwhile the leg is given 1.05 times what it carries.
+To let that lapse with the thinness is one line. It was not tried: the same bound holds the floor on a link that really is thin, so it needs the floor's tests over many seeds.
+
+## Still without a test
+
+| Bug | What was tried |
+|---|---|
+| A group fails over to two relays when seats are scarce | 27 fleets of 45 to 90 groups, with 7 or 14 seats a relay. None was late. |
+| A call with late feedback is slow to leave a spoiled region | 27 fleets of 135 calls. None was late. |
+| A call dials into a region that was just lost | 9 fleets with 30 or 40 such calls. None took 2 s. We did not see to it that the leader was lost too. |
+| Nagle's algorithm in a proxy; BBR at a relay | Nothing: the simulator has neither. `scenarios/networks/proxy.yaml` shows the first in the lab. |
+| 30,000 dial at once | Nothing: virtual time does not count CPU. |
