@@ -39,8 +39,8 @@ func (r *room) Join(ctx context.Context, party, token string) {
 			r.mu.Unlock()
 		}
 	}()
+	context.AfterFunc(ctx, func() { call.Close() }) // at once, or it may still answer for its name
 	go func() {
-		defer call.Close()
 		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			call.WriteAudio(time.Now(), noise(80))
 		}
