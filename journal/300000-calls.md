@@ -56,9 +56,19 @@ The region that had returned refused moves for minutes, so the next fault found 
 | Set-up, p99 | 3,126 ms |
 | 31,513 reports and 180,792 webhooks | None lost, doubled, false or late. No relay was over capacity |
 
-The four runs took 49 core-hours.
-
 **5. The question that run 4 left:** were its 3,298 gaps and 34 late calls the rig's, or the product's? One machine holds a fifth of that load. So the eighth is run once more, on another seed, with 14 generators in place of 12.
+
+**It was void again, and worse** (29 machines, `e63909b3`). We had guessed that the generators were short, but the busiest relay's machine was 80 to 94% full throughout. A generator or shim was over 100 ms behind in 51 seconds of 100, by up to 828.
+
+| | |
+|---|---|
+| The cut | **32 of 8,032 were late.** p99 1,364 ms, slowest 1,817 |
+| The degraded region | **42 of 4,176 were late,** by up to 5.3 s |
+| Other gaps over 1.5 s | **1,319.** The three calls that the judge printed all used one relay, `oregon-1`, and found the others full. The rest were not traced |
+| Set-up, p99 | 3,832 ms |
+| 31,276 reports and 179,466 webhooks | None lost, doubled, false or late. No relay was over capacity, and no call was dropped untold |
+
+So the question is still open. A next run should give each shim a machine apart from its relay's, so that the rig takes none of the relay's CPU. The five runs took about 75 core-hours.
 
 ## Why the target was not run
 
