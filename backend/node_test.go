@@ -31,7 +31,7 @@ func must[T any](v T, err error) T {
 // node runs one of the scripts that use npm's libraries and none of ours.
 func node(t *testing.T, script string, args ...string) (string, error) {
 	_, err := os.Stat("testdata/node/node_modules")
-	need.That(t, err == nil, "`npm install --no-package-lock` in backend/testdata/node")
+	need.That(t, err == nil, "`npm ci` in backend/testdata/node")
 	out, err := exec.Command(need.Program(t, "node"), append([]string{"testdata/node/" + script}, args...)...).Output()
 	return strings.TrimSpace(string(out)), err
 }
