@@ -2,10 +2,10 @@ package reports
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/harborline/internal/proving/need"
-	"github.com/harborline/harborline/internal/proving/nodetest"
 )
 
 // spreadOut puts a delay each way between the nodes. While the result is set, they get no new connections through.
@@ -67,21 +66,9 @@ func copyLate(to io.WriteCloser, from io.Reader, delay time.Duration) {
 	}
 }
 
-func TestCoordinatorsOnDifferentContinentsKeepUpWithAFleet(t *testing.T) {
-	need.Time(t) // under the race detector it would time the CPU
-	offerAFleetsReports(t, func(ctx context.Context, once func(context.Context) error) error { return once(ctx) })
-}
-
-func TestCoordinatorsOnDifferentContinentsStoreAFleetsReportsInTheEnd(t *testing.T) {
-	need.TimeOrCI(t)
-	offerAFleetsReports(t, func(ctx context.Context, once func(context.Context) error) error {
-		return nodetest.Retry(ctx, time.Minute, once)
-	})
-}
-
-// steadyDisk takes 2 ms for each sync. A shared one may stall for a second, which rightly costs an election.
-func steadyDisk() vfs.FS {
-	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+// slowToSync adds 2 ms to each sync, since the tests' files may be in memory.
+func slowToSync() vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 			time.Sleep(2 * time.Millisecond)
 		}
@@ -89,13 +76,13 @@ func steadyDisk() vfs.FS {
 	}))
 }
 
-// offerAFleetsReports requires each to be acknowledged, in as many tries as offer makes.
-func offerAFleetsReports(t *testing.T, offer func(context.Context, func(context.Context) error) error) {
+func TestCoordinatorsOnDifferentContinentsKeepUpWithAFleet(t *testing.T) {
+	need.TimeOrCI(t)
 	const oneWay, perSecond, seconds, size = 80 * time.Millisecond, 1000, 6, 2000
 	r := newRig(t, 3)
 	r.spreadOut(oneWay)
 	for i := range r.configs {
-		r.configs[i].FS = steadyDisk()
+		r.configs[i].FS = slowToSync()
 	}
 	r.start(0, 1, 2)
 	follower := (r.leader() + 1) % 3
@@ -103,20 +90,23 @@ func offerAFleetsReports(t *testing.T, offer func(context.Context, func(context.
 
 	var failed atomic.Int32
 	var wg sync.WaitGroup
-	began := time.Now()
+	began, took := time.Now(), make([]time.Duration, perSecond*seconds)
 	for i := range perSecond * seconds {
 		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / perSecond)))
 		wg.Go(func() {
 			report := submission(fmt.Sprint("far/", i))
 			report.Body = bytes.Repeat(report.Body, size/len(report.Body))
-			if offer(t.Context(), func(ctx context.Context) error { _, err := r.node(follower).Submit(ctx, report); return err }) != nil {
+			offered := time.Now()
+			if _, err := r.node(follower).Submit(t.Context(), report); err != nil {
 				failed.Add(1)
 			}
+			took[i] = time.Since(offered)
 		})
 	}
 	if wg.Wait(); failed.Load() > 0 {
-		t.Errorf("%d of %d reports were not acknowledged", failed.Load(), perSecond*seconds)
+		t.Errorf("%d of %d reports were not acknowledged at the first try", failed.Load(), perSecond*seconds)
 	}
+	t.Logf("the slowest took %v", slices.Max(took))
 }
 
 func TestALeaderIsReplacedThoughPartiesHaveTakenEveryConnection(t *testing.T) {

@@ -128,7 +128,7 @@ func TestAGreedyPartyIsLimitedAndOtherCallsAreNot(t *testing.T) {
 	onEveryPath(t, func(r *rig) {
 		r.start()
 		greedy, b, c, d := r.seated(1, 0), r.seated(1, 1), r.seated(2, 0).keepSeat(), r.seated(2, 1)
-		burst := 0
+		burst, began := 0, time.Now()
 		r.dropped(relay.OverRate, func() {
 			burst += 20 // so that a sender which is kept waiting is greedy too
 			for range burst {
@@ -137,6 +137,12 @@ func TestAGreedyPartyIsLimitedAndOtherCallsAreNot(t *testing.T) {
 			c.send(c.packet(wire.Presence, 50, d.lane.Mask())) // keeps its seat
 		})
 		c.reach(wire.Media, wire.MaxDatagram, d)
+		passed := 0
+		b.gotNothing(greedy, func(packet []byte) bool { passed += len(packet) / wire.MaxDatagram; return false })
+		const cost = wire.MaxDatagram * relay.ByteCost * 12 / relay.FreeCopies // each names twelve lanes
+		if allowed := 1 + int((time.Since(began)+relay.MediaBurst)/cost); passed > allowed || passed == 0 {
+			r.Errorf("%d of its packets passed, and its rate allows %d", passed, allowed)
+		}
 		greedy.reach(wire.Feedback, 100, b)
 	})
 }

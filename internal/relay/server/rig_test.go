@@ -144,8 +144,11 @@ type caller struct {
 	sealed, replies chan []byte
 }
 
+// ticketsIssued dates every ticket, so that two callers of one party always have the same.
+var ticketsIssued = time.Now()
+
 func (r *rig) caller(seat uint32, lane wire.Lane, run uint64) *caller {
-	t := ticket.Ticket{Call: fmt.Sprint("c", seat), Seat: seat, Slot: lane.Slot(), Expiry: time.Duration(time.Now().Add(time.Hour).Truncate(time.Hour).Add(time.Hour).UnixNano())}
+	t := ticket.Ticket{Call: fmt.Sprint("c", seat), Seat: seat, Slot: lane.Slot(), Expiry: time.Duration(ticketsIssued.Add(2 * time.Hour).UnixNano())}
 	issued, secret := ticket.NewFleetKey(r.keys.Current().Fleet).Issue(t)
 	bearer, err := ticket.NewBearer(issued, secret, "a", run)
 	r.must(err)

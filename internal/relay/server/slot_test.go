@@ -13,7 +13,7 @@ func (r *rig) device(n byte, slot wire.Slot) *caller {
 	c := r.caller(1, wire.NewLane(slot, 0), 1)
 	issued, secret := ticket.NewFleetKey(r.keys.Current().Fleet).Issue(ticket.Ticket{
 		Call: "c1", Seat: 1, Slot: slot, Version: 100 - uint64(n), Holder: [8]byte{7: n}, Token: ticket.Token{Party: uint32(n), Issued: 1},
-		Expiry: time.Duration(time.Now().Add(2 * ticket.Grace).Truncate(time.Hour).UnixNano()),
+		Expiry: time.Duration(ticketsIssued.Add(2 * ticket.Grace).UnixNano()),
 	})
 	var err error
 	c.bearer, err = ticket.NewBearer(issued, secret, "a", uint64(n))
