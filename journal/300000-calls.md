@@ -70,6 +70,8 @@ The region that had returned refused moves for minutes, so the next fault found 
 
 So the question is still open. A next run should give each shim a machine apart from its relay's, so that the rig takes none of the relay's CPU. The five runs took about 75 core-hours.
 
+**6. The question that run 5 left:** does the eighth hold when no relay's machine is full? One machine holds a fifth of that load. Each relay and its shim now get 8 cores, and the generators go back to 12.
+
 ## Why the target was not run
 
 It could not have answered the question.
