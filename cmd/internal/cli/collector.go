@@ -21,6 +21,8 @@ const (
 	usualPercent, leastPercent = 100, 50
 	// Go never aims below 4 MB times the percentage, so a smaller heap counts as that.
 	leastLive = 4 << 20
+	// largeHeap is the largest that may double.
+	largeHeap = 1 << 30
 )
 
 // A pace says how much garbage Go may keep. Go's own rule, to wait until the heap has doubled,
@@ -28,7 +30,7 @@ const (
 // doubles a large one just when memory is short. So a process may keep two seconds of its garbage,
 // up to a limit. When it is quiet that is less than Go's rule allows, and the memory goes back.
 type pace struct {
-	most      float64 // garbage, unless half the live heap is more
+	most      float64 // garbage, unless the size of the heap allows more
 	allocated uint64  // in all, at the last look
 	busy      float64 // bytes for each look
 }
@@ -37,11 +39,11 @@ type pace struct {
 func (p *pace) percent(allocated, live uint64) int {
 	p.busy, p.allocated = max(float64(allocated-p.allocated), calming*p.busy), allocated
 	heap := float64(max(live, leastLive))
-	garbage := min(max(garbageLooks*p.busy, heap), p.most)
+	garbage := max(min(garbageLooks*p.busy, p.most), min(heap, largeHeap))
 	return max(int(100*garbage/heap), leastPercent)
 }
 
-// PaceCollector keeps to a pace that allows at most so many bytes of garbage. GOGC can make it quicker, but never
+// PaceCollector keeps to a pace that allows a small heap so many bytes of garbage. GOGC can make it quicker, but never
 // slower: pooled buffers count as live, so with a high one each collection raises the next one's goal.
 func PaceCollector(ctx context.Context, garbage uint64) {
 	slowest := math.MaxInt

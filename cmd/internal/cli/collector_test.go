@@ -24,7 +24,10 @@ func TestTheCollectorWaitsInABurstAndGivesTheMemoryBackAfterIt(t *testing.T) {
 	if got := garbageAfter(paceEvery, 200e6, live); got != most {
 		t.Errorf("as a burst begins it keeps %d, want %d", got, most)
 	}
-	if got := garbageAfter(time.Second, 200e6, 1<<30); got != 1<<29 {
+	if got := garbageAfter(time.Second, 2e9, 200<<20); got != 200<<20 {
+		t.Errorf("in a flood a heap of 200 MB keeps %d, want as much again", got)
+	}
+	if got := garbageAfter(time.Second, 200e6, 2<<30); got != 1<<30 {
 		t.Errorf("with a large heap it keeps %d, want half of that", got)
 	}
 	if got := garbageAfter(4*time.Second, 1e6, live); got != live {

@@ -44,7 +44,7 @@ func coordinatorCommand() *cobra.Command {
 			if debug.SetMemoryLimit(-1) < math.MaxInt64 && os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(300)
 			} else {
-				go cli.PaceCollector(cmd.Context(), 1<<30)
+				go cli.PaceCollector(cmd.Context(), 128<<20) // any stranger can make garbage. See journal/bugs/a-flood-bought-garbage.md.
 			}
 			return coordinator.Run(cmd.Context(), f.Config)
 		},
