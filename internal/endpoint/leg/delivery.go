@@ -40,9 +40,9 @@ func (d *delivery) add(s Sample) {
 		d.holes += holeWeight
 	}
 	d.inHole = lost
-	if d.holes < severeUntil {
+	if d.holes < severeUntil || d.thinFor <= 0 {
 		d.severe = false
-	} else if d.holes > severeFrom && d.thinFor > 0 {
+	} else if d.holes > severeFrom {
 		d.severe = true
 	}
 }
