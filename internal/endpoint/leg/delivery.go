@@ -40,9 +40,9 @@ func (d *delivery) add(s Sample) {
 		d.holes += holeWeight
 	}
 	d.inHole = lost
-	if d.holes < severeUntil || d.thinFor <= 0 {
+	if d.holes < severeUntil {
 		d.severe = false
-	} else if d.holes > severeFrom {
+	} else if d.holes > severeFrom && d.thinFor > 0 {
 		d.severe = true
 	}
 }

@@ -24,3 +24,13 @@ func TestAThinSpellDoesNotHideTheNextFall(t *testing.T) {
 		t.Error("news that is 70 ms older than on the wide link should be overdue, and no other")
 	}
 }
+
+func TestOnlyALegThatWaversIsTrustedEverLessAsItsNewsAges(t *testing.T) {
+	for spread, want := range map[float64]float64{0: 1, 0.2: 0.5} {
+		m := leg.Guess()
+		m.Spread = spread
+		if left := unheardRoom(&leg.Forecast{Model: m, Age: 8}) / unheardRoom(&leg.Forecast{Model: m, Age: 4}); left != want {
+			t.Errorf("with a spread of %g, news twice as old leaves %g of the room, want %g", spread, left, want)
+		}
+	}
+}

@@ -28,6 +28,21 @@ func wholeCall(t *testing.T, s *scenario.Scenario, seed uint64) *simtest.Call {
 	return call
 }
 
+// A leg that has once looked thin under severe loss is given little more than it carries, and so goes on looking thin.
+func TestALossyUplinkOverTCPComesBackFromADip(t *testing.T) {
+	s := relayed(t, 30*second, "{kbps: 3000, delay: 15ms, loss_pct: 12, udp: blocked}", "{kbps: 8000, delay: 15ms, udp: blocked}")
+	s.Parties[0].Networks[0].Up.Trace = rows(scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}},
+		scenario.Row{At: 8 * second, Conditions: scenario.Conditions{Kbps: 300}},
+		scenario.Row{At: 9 * second, Conditions: scenario.Conditions{Kbps: 3000}},
+		scenario.Row{At: 60 * second, Conditions: scenario.Conditions{Kbps: 3000}})
+	untilItShows(t, "T4b", s, func(call *simtest.Call) {
+		seen := call.Played("tech", "clinic")
+		if seen.Between(4*second, 8*second).Kbps() > 600 {
+			atLeast(t, "kbit/s from 3 to 13 s after the dip", seen.Between(12*second, 22*second).Kbps(), 450)
+		}
+	})
+}
+
 // visitWith is a call whose relay dies at 10 s.
 func visitWith(t *testing.T, tracks ...scenario.Track) *scenario.Scenario {
 	s := simtest.Load(t, "../../../scenarios/tracks/visit.yaml")

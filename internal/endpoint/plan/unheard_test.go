@@ -1,0 +1,18 @@
+package plan
+
+import (
+	"testing"
+
+	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/endpoint/leg"
+)
+
+func TestOnlyFreshNewsOfADipKeepsAPictureStopped(t *testing.T) {
+	sent := func(age leg.Seconds) float64 {
+		r := by(direct(0, 70, 0))
+		r.Skipped, r.Paths[0].Down.Age = StoppedAfter, age
+		return planned(r).gets(0)
+	}
+	within(t, "kbit/s on fresh news", sent(0.1), 0, 0)
+	within(t, "kbit/s on news of 2 s ago", sent(2), frame.MinKbps, frame.MinKbps)
+}
