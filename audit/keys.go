@@ -11,7 +11,7 @@ import (
 )
 
 // keys replaces a stolen backend key, as docs/keys.md says, while the thief is in a call. Its tokens then try each coordinator,
-// before and after a restart.
+// before and after a restart. Then the file of keys is mistyped.
 func keys(r *Rig) {
 	r.Start(4, 50)
 	stolen, fresh := r.signer, filepath.Join(r.Dir, "fresh")
@@ -46,6 +46,11 @@ func keys(r *Rig) {
 		r.HitFor(0, "kill", r.Coordinators...)
 		r.awaitStore(r.Coordinators...)
 	}
+	r.status("sound")
+	check(os.WriteFile(trusted, append(next, "not a key\n"...), 0o600))
+	sleep(2)
+	r.status("bad-edit")
+	check(os.WriteFile(trusted, next, 0o600))
 	r.HitFor(3, "kill", r.Busiest())
 	for _, p := range thieves {
 		p.Tell("close")

@@ -118,6 +118,40 @@ func (r *Rig) spoilTwoDisks() {
 	r.find(a, b)
 }
 
+// removals puts a party out of each of twelve calls on bad links, while leaders fail. Their tokens return once every node has restarted.
+func removals(r *Rig) {
+	r.Loaded = true
+	r.Start(6, 20)
+	defer r.Load(20, 70, "")()
+	r.Work(20)
+	began := now()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for i := range 12 {
+		call, devices := fmt.Sprint("call", i), r.devices(slices.Repeat(of("lossy"), 3-i%2)...)
+		for _, d := range devices {
+			d.Voice = true
+		}
+		devices[0].Token = must(r.signer.JoinToken(call, "p0", time.Hour))
+		calls.Go(func() {
+			all := dial(call, devices)
+			sleep(5 + 1.5*float64(i))
+			r.Remove(call, all[0].Expect("removed").Who)
+			sleepUntil(began + 55e6)
+			comeBack(all[0]).Wait()
+			hangUp(all...)
+		})
+	}
+	sleep(9)
+	for _, fault := range []string{"kill", "cut", "wipe"} {
+		leader, _, _ := r.Leader()
+		r.HitFor(4, fault, leader)
+		sleep(3)
+	}
+	sleepUntil(began + 45e6)
+	r.HitFor(1, "kill", slices.Concat(r.Coordinators, r.Relays)...)
+}
+
 // peak crashes a relay and the leader in the same instant as a burst of reports. Its calls fill six relays to 72%, and the five that survive to 87%.
 func peak(r *Rig) {
 	r.Loaded, r.Near = true, true

@@ -17,7 +17,7 @@ var plays = map[string]func(*Rig){
 	"five": five, "resize": resize, "restore": restore, "disks": disks, "sealing": sealing, "evictions": evictions,
 	"dates": dates, "nodedates": nodedates, "shaper": shaper, "late": late, "handover": handover, "starved": starved, "narrow": narrow, "keys": keys, "phones": phones, "gateways": gateways,
 	"power": power, "region": region, "congestion": congestion, "steps": steps, "history": history, "quorum": quorum, "amnesia": amnesia, "tracks": tracks, "limits": limits, "files": files,
-	"rough": rough, "peak": peak, "soak": soak, "attacks": attacks, "seats": seats,
+	"rough": rough, "peak": peak, "soak": soak, "attacks": attacks, "seats": seats, "removals": removals, "upgrade": upgrade,
 }
 
 // The links. Each has room for a picture.

@@ -18,6 +18,16 @@ func (r *Rig) harmRelays(rounds int) {
 	}
 }
 
+// suspend stops a party for less than the deadline, and for more and more. Nothing harms the hang-ups that follow.
+func (r *Rig) suspend(p *Party) {
+	r.log.put("unhurried")
+	for _, seconds := range []float64{0.3, 0.45, 2, 8} {
+		r.HitFor(seconds, "pause", p.Node)
+		sleep(3)
+	}
+	sleep(3)
+}
+
 // relays does each fault to the busiest relay, then pauses one for longer than any seat or cookie lasts, and needs it as it wakes.
 func relays(r *Rig) {
 	r.Start(4, 50)
@@ -29,6 +39,7 @@ func relays(r *Rig) {
 	sleep(0.5)
 	r.HitFor(6, "kill", slices.DeleteFunc(slices.Clone(r.Relays), func(n *Node) bool { return n == sleeper })...)
 	sleep(5)
+	r.suspend(all[7])
 	hangUp(all...)
 }
 
@@ -38,6 +49,8 @@ func tcp(r *Rig) {
 	r.Work(10)
 	all := r.dialAll(of("tcp", "clean"), of("tcp", "tcp"), of("tcp-lossy", "clean"), of("tcp-lossy", "tcp-lossy"), of("tcp", "clean", "clean", "clean"), of("tcp-lossy", "lossy", "lossy", "lossy"))
 	r.harmRelays(3)
+	r.HitFor(4, "drain", r.Busiest())
+	r.suspend(all[8])
 	hangUp(all...)
 }
 

@@ -27,7 +27,7 @@ type attacker struct {
 func Run(s *Site) {
 	a := &attacker{Site: s}
 	strangers, sameVisit := meanwhile(func() error { return a.overstay(false) }), meanwhile(func() error { return a.overstay(true) })
-	barged := meanwhile(a.barge)
+	barged := a.aside((*attacker).barge)
 	for _, a.target = range a.targets() {
 		on := a.target.Name + " relay: "
 		a.try(on+"ask for twice the capacity, then fall silent", a.overfill)
@@ -75,6 +75,17 @@ func (a *attacker) try(name string, attack func() error) {
 	a.sent, a.remark = 0, ""
 	err := attack()
 	a.Record(name, a.sent, a.remark, err)
+}
+
+// aside starts an attack by another attacker, and returns what awaits it and takes over its count and remark.
+func (a *attacker) aside(attack func(*attacker) error) func() error {
+	other := &attacker{Site: a.Site}
+	await := meanwhile(func() error { return attack(other) })
+	return func() error {
+		err := await()
+		a.sent, a.remark = other.sent, other.remark
+		return err
+	}
 }
 
 // unless is an error unless ok.

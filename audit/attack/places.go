@@ -65,26 +65,46 @@ func (a *attacker) barge() (err error) {
 		room.Join([]context.Context{brief, ctx, ctx, ctx}[i], party, a.Token(room.Name, party, time.Hour))
 	}
 	device := base64.StdEncoding.EncodeToString(noise(16))
-	granted := func(name string, length time.Duration) bool {
-		stay := rand.Uint32() // a refusal is final for its stay
+	// ask has a new stay ask for a time, or until it has an answer that it heeds. A refusal is final for its stay.
+	ask := func(name string, length time.Duration, heeds ...string) (last string) {
+		hello := fmt.Appendf(nil, `{"protocol":2,"stay":"%d","device":%q}`, rand.Uint32(), device)
 		for until := now() + length; now() < until; time.Sleep(100 * time.Millisecond) {
 			for node := range a.Coordinators {
-				var welcome struct{ Ticket []byte }
-				_, answer := a.Ask(node, "POST", "/v1/hello", a.Token(room.Name, name, time.Hour), fmt.Appendf(nil, `{"protocol":2,"stay":"%d","device":%q}`, stay, device))
-				if json.Unmarshal(answer, &welcome); welcome.Ticket != nil {
-					return true
+				if last = answerOf(a.Ask(node, "POST", "/v1/hello", a.Token(room.Name, name, time.Hour), hello)); slices.Contains(heeds, last) {
+					return last
 				}
 			}
 		}
-		return false
+		return last
 	}
-	for _, ask := range []struct{ pause, length time.Duration }{{5, 1}, {6, 1}, {2, 7}} {
-		time.Sleep(ask.pause * time.Second)
-		fifth := meanwhile(func() error { return unless(!granted("e", ask.length*time.Second), "a fifth party got a place") })
-		err = errors.Join(err, unless(!granted("a", ask.length*time.Second), "a second device got a place"), fifth(), together(room, parties))
+	granted := func(name string, length time.Duration) bool { return ask(name, length, "granted") == "granted" }
+	for _, turn := range []struct{ pause, length time.Duration }{{5, 1}, {6, 1}, {2, 7}} {
+		time.Sleep(turn.pause * time.Second)
+		fifth := meanwhile(func() error { return unless(!granted("e", turn.length*time.Second), "a fifth party got a place") })
+		err = errors.Join(err, unless(!granted("a", turn.length*time.Second), "a second device got a place"), fifth(), together(room, parties))
 	}
 	vanish()
-	return errors.Join(err, unless(granted("a", 8*time.Second), "the name of a party that vanished is not free"), together(room, parties[1:]))
+	const limit = 8 * time.Second
+	vanished, answer := now(), ""
+	for stay := 1; stay <= 2 && answer != "granted"; stay++ { // the first asks within moments of the party's last packet, so it may be refused
+		answer = ask("a", vanished+limit-now(), "granted", "in_use")
+		a.remark += fmt.Sprintf("stay %d for the vanished name: %s after %v; ", stay, cmp.Or(answer, "no time left"), (now() - vanished).Round(time.Millisecond))
+	}
+	return errors.Join(err, unless(answer == "granted", "the name of a party that vanished is not free"), together(room, parties[1:]))
+}
+
+// answerOf names the answer to a Hello.
+func answerOf(status int, body []byte) string {
+	var welcome struct {
+		Ticket  []byte
+		Refused string
+	}
+	if json.Unmarshal(body, &welcome); welcome.Ticket != nil {
+		return "granted"
+	} else if status != 200 {
+		return fmt.Sprint("status ", status)
+	}
+	return cmp.Or(welcome.Refused, "pending")
 }
 
 // forgePlaces takes true places, and shows the coordinators every one-bit change of them, and those of other names and calls.

@@ -12,19 +12,14 @@ import (
 // Honest calls should be under way.
 func Seats(s *Site) {
 	a := &attacker{Site: s}
-	forger := &attacker{Site: s}
-	forged := meanwhile(forger.forgePlaces)
+	forged := a.aside((*attacker).forgePlaces)
 	for _, a.target = range a.targets() {
 		on := a.target.Name + " relay: "
 		a.try(on+"C19 have a stopped relay forward, or replay when it wakes", a.stop)
 		a.try(on+"B9 have admitted calls dropped untold, by a crowd, a drain or silence", a.crowdOut)
 	}
 	a.try("C8 take a restarted relay's seats ahead of its calls", a.jumpTheQueue)
-	a.try("C10 get in, or put a party out, with forged and earlier places", func() error {
-		err := forged()
-		a.sent, a.remark = forger.sent, forger.remark
-		return err
-	})
+	a.try("C10 get in, or put a party out, with forged and earlier places", forged)
 }
 
 // stop sends Media that says when it was sent, while the relay is stopped for longer and longer.

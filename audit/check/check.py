@@ -245,9 +245,11 @@ def check_flow(sender, to):
     for node, fault, began, t, mended in faults:
         i = bisect.bisect(times, began)
         recent = plays[bisect.bisect(times, began - S // 2):i]
-        if node not in relays or not any(p.path == "relay:" + node for p in recent) or t + 2.5 * S > end:
+        if node not in relays or not any(p.path == "relay:" + node for p in recent):
             continue
-        if any(x < t + 2.5 * S and y > began for x, y in away + no_relay):
+        if unhurried:  # where no relay is left, the time runs from the first one's return
+            t = max([t] + [y for x, y in no_relay if x < t + 1.5 * S and y > began])
+        if any(x < t + 2.5 * S and y > began for x, y in away + no_relay * (not unhurried)) or t + 2.5 * S > end:
             continue
         if fault == "term":
             gap = max(b - a for a, b in zip(times[i - 1:], times[i:] + [end]) if a < mended + S)
@@ -631,6 +633,9 @@ def check_stay(s):
     else:
         hold("B12 B13 a stay's report is stored once", len(copies) == 1, f"{s.name}: {len(copies)} times")
     hold("C13 it is stored under the id that Hangup gave", s.error != "-" or [r.get("stay") for r in copies] == [s.report.get("stay")], s.name)
+    for copy in copies if s.error == "-" else []:
+        differ = [k for k in {*copy, *s.report} if (copy.get(k) or None) != (s.report.get(k) or None)]
+        hold("B10 a report is stored as Hangup returned it", not differ, f"{s.name}: {differ}")
     spans["hang-up"].append(s.reported - s.hung_up)
     for t, what in s.events["event"]:
         if "Acked:true" in what and not harmed(s.name, t, s.reported, "pause"):
@@ -644,6 +649,14 @@ def check_stay(s):
             truly = truly_played(s.call, l)
             hold("C4 a confirmed ledger is right", l["played"] in truly, f"{s.name}: {l}, but {truly} played")
         hold("C4 a confirmed ledger adds up", not l["confirmed"] or l["captured"] == l["played"] + l["lost"], f"{s.name}: {l}")
+
+
+def bears_out(ledger, account):
+    """A receiver that could not confirm may not have heard of the first or the last frames."""
+    (first, played, lost), (begin, *settled) = ([x.get(k, 0) for k in ("first", "played", "lost")] for x in (ledger, account))
+    if ledger["confirmed"]:
+        return [first, played, lost] == [begin, *settled]
+    return played == settled[0] and (not played + lost or begin <= first and first + played + lost <= begin + account["captured"])
 
 
 def check_account(node, call, body):
@@ -662,7 +675,8 @@ def check_account(node, call, body):
             owed = max([sum(t <= to.last + S for t, _ in sender.caps[kind].values()) for sender, to, kind in pairs(call, a)], default=0)
             hold("C5 a confirmed account loses only frames that were owed", a.get("first", 0) + a["captured"] <= owed or not a["captured"], f"{name}: {a}, but its receiver was gone after {owed}")
             hold("C5 a confirmed account adds up", a["captured"] == a["played"] + a["lost"], f"{name}: {a}")
-            wrote = any(same_stream(a, l) for s in calls[call] if s.who == a["to"] for l in ledgers(s))
+            wrote = [l for s in calls[call] if s.who == a["to"] for l in ledgers(s) if same_stream(a, l)]
+            hold("C5 a confirmed account has the frames of its receiver's ledger", not wrote or any(bears_out(l, a) for l in wrote), f"{name}: {a} and {wrote}")
             hold("C5 a confirmed account is one that its receiver wrote", wrote or not unhurried or (a["state"], a["played"]) == ("settled", 0), f"{name}: {a}")
             left[key] = left.get(key, 0) - a["played"]
     hold("C5 a reconciled call leaves out no played frame", not answer["reconciled"] or not any(left.values()), f"{name} is reconciled without {sum(left.values())} frames")
@@ -756,6 +770,19 @@ for _, attack, sent, remark, error in rig["attack"]:
     print(f"attack: {attack} ({sent}) {remark.strip('-')}".replace("_", " "))
     hold("X1 X2 X4 an attack fails", error == "-", f"{attack}: {error}".replace("_", " "))
 
+for call, who in removed if unhurried else []:
+    hold("C11 a party that is removed had been playing", any(s.plays for s in calls[call] if s.who == who), f"{call}/{who}")
+
+# What an operator, or the user of an old build, is told.
+for t, label, code, said in rig["ran"]:
+    text = f"{label} at {at(t)} gave {code}: {said[-300:]}"
+    if label == "sound":
+        hold("N4 status passes a sound cluster", code == "0", text)
+    elif label == "bad-edit":
+        hold("N4 status names an edit that does not count", int(code) > 0 and "backends.pem" in said, text)
+    else:
+        hold("N3 a relay or party of another version is said to be so", int(code) > 0 and {"older-relay": "protocol", "older-party": "outdated"}[label] in said, text)
+
 # Leaks. The leader has goroutines that the others lack, so if the lead has passed, each of the two is held to what the other began with.
 gauges = {(label, name): list(map(int, f)) for _, label, name, *f in rig["gauges"]}
 leaders = [name for (_, name), (*_, leads) in gauges.items() if leads]
@@ -801,7 +828,7 @@ for verb in "put", "get":
         elif status == "409":
             hold("S3 409 only for other content", content.get(id) not in (None, total), name)
         elif status != "0" and not (verb == "get" and status == "401" and misdated("c" + node, int(began), t)):
-            hold("B11 G2 an error with a retry hint, never not found", status in ("503", "429") and int(hint) > 0 or status == "404" and known.get(id, FOREVER) > int(began), name)
+            hold("B11 G2 an error with a retry hint, never not found", status in ("503", "429") and int(hint) > 0 or (verb, status) == ("get", "404") and known.get(id, FOREVER) > int(began), name)
         if verb == "get" and status == "200" and harmed("c" + node, int(began), int(began)):
             counts["reads begun at a harmed coordinator that gave the report"] += 1
 for id in {f[1] for f in clerk["put"]}:

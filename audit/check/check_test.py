@@ -78,6 +78,11 @@ class Record(dict):
         self.add(RIG, 2, "dial", "c.a.0", "clean", "10.2.0.2", 0)
         self["parties/c.a.0"] = [[3, "join"], [4, "stopping"]]
 
+    def meet_late(self, first):
+        """A's name has been in the call before, and A has no verdict on B's pictures before one."""
+        self.earlier_a()
+        self[A] = [l for l in self[A] if not (l[1] == "play" and l[5] == 1 and l[6] < first)]
+
     def crowd(self):
         """Another call plays on the same relay at the same time, at the audio's true rate."""
         for run, call in (3, "d"), (5, "e"):
@@ -222,6 +227,7 @@ SPOILERS = [
     ("B3 never two verdicts", lambda r: (r.drop(B, "report"), r.add(A, 9 * S, "lost", "b", 0, 1, 5))),
     ("B3 no verdict on what was not captured", lambda r: r.add(A, 9 * S, "lost", "b", 0, 1, FRAMES)),
     ("B3 every frame has a verdict", lambda r: r.drop(A, "play", 10)),
+    ("B3 every frame has a verdict", lambda r: r.meet_late(60)),
     ("B4 both lived, and reconcile", lambda r: ledger(r, "a").update(confirmed=False)),
     ("B4 no account is disputed", lambda r: r.account["accounts"][0].update(state="disputed")),
     ("B4 a call in which all lived reconciles in the store", lambda r: r.account.update(reconciled=False)),
@@ -236,6 +242,8 @@ SPOILERS = [
     ("B10 G3 kept", lambda r: rivals(r, id="made-1/p")),
     ("B10 G3 kept", lambda r: rivals(r, sum=8)),
     ("B10 G3 kept", lambda r: (r.add(RIG, 6 * S, "backup", 6 * S), r.add(RIG, 7 * S, "restored"), rivals(r, id="made-1/p"))),
+    ("B10 a report is stored as Hangup returned it", lambda r: put(r.line(A, "report"), 2, dict(r.reports["a"], region="west"))),
+    ("B11 G2 an error with a retry hint, never not found", lambda r: rivals(r, began=S, status=404)),
     ("B10 S4 only a majority acknowledges", lambda r: (r.fault("c1", "kill", 0.5, 9), r.fault("c2", "pause", 0.5, 9))),
     ("B11 read as it was written", lambda r: rivals(r, verb="get", sum=8)),
     ("B11 G2 an error with a retry hint, never not found", lambda r: rivals(r, verb="get", status=404)),
@@ -272,9 +280,13 @@ SPOILERS = [
     ("C4 both ends wrote what one confirms", lambda r: (r.unhurried(), r.drop(B, "report"))),
     ("C5 a confirmed account adds up", lambda r: r.account["accounts"][0].update(lost=1)),
     ("C5 a confirmed account is one that its receiver wrote", lambda r: (r.unhurried(), r.account["accounts"].append(dict(r.account["accounts"][0], captured=0, played=0, meeting=0)))),
+    ("C5 a confirmed account has the frames of its receiver's ledger", lambda r: r.account["accounts"][3].update(first=1)),
+    ("C5 a confirmed account has the frames of its receiver's ledger", lambda r: r.account["accounts"][3].update(captured=FRAMES + 1, lost=1)),
+    ("C5 a confirmed account has the frames of its receiver's ledger", lambda r: (ledger(r, "a").update(confirmed=False), r.account["accounts"][3].update(first=1))),
     ("C5 a confirmed account loses only frames that were owed", lambda r: r.account["accounts"][0].update(captured=FRAMES + 40, lost=40)),
     ("C5 a reconciled call leaves out no played frame", lambda r: r.account["accounts"].pop()),
     ("C6 steady within 1.5 s", lambda r: (r.second_relay(), r.fault("east-0", "kill", 5, 9), r.blank(5, 5.8), r.blank(6.2, 6.6))),
+    ("C6 steady within 1.5 s", lambda r: (r.unhurried(), r.fault("east-0", "kill", 5, 5.5), r.blank(5, 6.3), r.blank(6.7, 7.1))),
     ("C7 resumes within 5 s", lambda r: (r.fault("c.b.2", "pause", 5, 6), r.blank(5, 11.1))),
     ("C9 messages once, in order, unaltered", lambda r: r.add(A, *r.line(A, "message", 2))),
     ("C9 messages once, in order, unaltered", lambda r: put(r.line(A, "message"), 5, 6)),
@@ -295,6 +307,7 @@ SPOILERS = [
     ("C11 the history has no join by a removed token", lambda r: r.remove_b(5)),
     ("C11 /v1/live omits who was removed", lambda r: r.remove_b(8 * S)),
     ("C11 a removal is acknowledged", lambda r: (r.remove_b(18 * S), put(r.line(CLERK, "remove"), 6, 503))),
+    ("C11 a party that is removed had been playing", lambda r: (r.unhurried(), r.add(CLERK, S, "remove", "c", "x", 0, 1, 204))),
     ("C11 removal", lambda r: r.remove_b(18 * S)),
     ("C11 a removed token does not let it back", lambda r: r.remove_b(5)),
     ("C13 Hangup returns in time", lambda r: put(r.line(A, "report"), 0, 88 * S)),
@@ -325,6 +338,9 @@ SPOILERS = [
     ("G3 no report is left in an outbox", lambda r: r.add(RIG, 50 * S, "unsent", "refused")),
     ("N1 a report leaves out no bad second", lambda r: r.reports["a"]["streams"].pop()),
     ("N1 a report adds no bad second", lambda r: r.reports["a"]["streams"][0].update(broken_audio_seconds=2)),
+    *[("N3 a relay or party of another version is said to be so", lambda r, ran=ran: r.add(RIG, S, "ran", *ran)) for ran in (["older-relay", 0, "protocol"], ["older-party", 1, "timeout"])],
+    ("N4 status passes a sound cluster", lambda r: r.add(RIG, S, "ran", "sound", 1, "-")),
+    ("N4 status names an edit that does not count", lambda r: r.add(RIG, S, "ran", "bad-edit", 0, "backends.pem")),
     ("N5 a track's change is told once", lambda r: (r.screen(), r.add(A, 9 * S, "track", "b", 3, 1))),
     ("N5 a track's change arrives", lambda r: (r.screen(), r.drop(A, "track"))),
     ("N5 a track's change arrives", lambda r: (r.screen(), r.add(B, 5 * S, "publish", 3, 0), r.add(B, 12 * S, "publish", 3, 1))),
@@ -357,6 +373,8 @@ SPOILERS = [
     ("S7 each row is in its place, once", lambda r: setattr(r, "rows", [(1, "made-0/p")] * 2)),
     ("S7 each row is in its place, once", lambda r: setattr(r, "rows", [(1, "c/a")])),
     ("S8 webhooks are signed and right", lambda r: put(r.line(CLERK, "webhook"), 9, "unsigned")),
+    ("S7 no sealed report is missing", lambda r: setattr(r, "rows", [])),
+    ("S8 webhooks are signed and right", lambda r: put(r.line(CLERK, "webhook", 4), 8, 8)),
     ("S8 each join is told", lambda r: r.drop(CLERK, "webhook", 0)),
     ("S8 each hang-up is told", lambda r: r.drop(CLERK, "webhook", 1)),
     ("S8 a leave pairs with a join", lambda r: put(r.line(CLERK, "webhook", 1), 6, "other")),
@@ -420,6 +438,21 @@ class TestCheck(unittest.TestCase):
         (r := Record()).goroutines([-101, 95, 94], [93, -101, 93])
         r.unhurried()
         self.assertEqual(r.broken(), [])
+
+    def test_the_time_with_no_relay_is_added_to_a_failover(self):
+        (r := Record()).unhurried()
+        r.fault("east-0", "kill", 5, 5.5)
+        r.blank(5, 6.9)
+        self.assertEqual([name for name in r.broken() if name[:3] in ("B5 ", "C6 ")], [])
+
+    def test_a_name_that_rejoins_has_five_seconds_to_meet(self):
+        (r := Record()).meet_late(40)
+        self.assertEqual([name for name in r.broken() if name.startswith("B3 ")], [])
+
+    def test_an_empty_record_of_the_lab_is_caught(self):
+        with tempfile.TemporaryDirectory() as folder:
+            lab.convert(folder, folder + "/audit")
+            self.assertEqual(broken(folder + "/audit"), ["the record has something to check"])
 
     def test_the_labs_spoiled_records_are_caught(self):
         self.assertEqual(broken_in_the_lab(lambda play: [play]), [])

@@ -76,6 +76,20 @@ func TestASleeperGivesAVerdictOnEachFrameOfANameThatRejoinedMeanwhile(t *testing
 	}
 }
 
+// Three reach only one desk, and two only another, of whom one has a name of the three.
+func TestGroupsThatDialAtDifferentDesksMakeOneCallWithNoNameTwice(t *testing.T) {
+	need.Time(t)
+	w := newWorld(t, 1)
+	w.standby = w.newRelay("b", spareAddr)
+	first, later := w.apart(0, three...), w.apart(1, "a", "y")
+	w.heal()
+	w.run(15 * time.Second)
+	if later[0].Admitted() || later[0].Err() == nil {
+		t.Error("the second device was not refused")
+	}
+	w.talk(w.Now()-time.Second, append(first, later[1])...)
+}
+
 // Nobody dials again.
 func TestPairsThatBeganApartJoinUpByThemselves(t *testing.T) {
 	need.Time(t)

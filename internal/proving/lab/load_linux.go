@@ -19,6 +19,7 @@ func (l *lab) loadRelay(n *node, capacity int) error {
 		return err
 	}
 	l.loads = append(l.loads, load)
+	n.cores = 1 // its card has one queue, so a second worker could not send by AF_XDP
 	n.started = func(ended <-chan struct{}) {
 		load.Start(l.RelayLoad, ended, func(o relaybench.Outcome, err error) {
 			if err != nil {
