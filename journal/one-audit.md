@@ -23,7 +23,7 @@ so the plays under load never looked at scores, states or the history of places.
 I read the older checker's spoiled records against `check.py`. It lacked these, and now has a check and a spoiler for each: a hand-over stamped before `Read` was called; a relay's refusal with no hint;
 a message that nobody sent; an account that does not add up; an attack that worked; leaks; and the lab's records.
 Four more hold only where no hang-up is hurried or cut off, which is in the plays that came from the older rig: a party that lives hangs up, `Hangup` gives no error, both ends wrote what one confirms, and an account's receiver wrote a ledger for it.
-The last is looser than before, since it does not compare the first frame. The successors have not been read by anyone else.
+The last was looser than before, since it did not compare the first frame. [An independent review](successors.md) has since restored that, and more.
 
 ## Trials
 
@@ -39,4 +39,4 @@ All had two cores, often shared, where five are wanted. So they show that the pl
 | `rough` | Broken both times, with 864 stalls in the better run. Places took up to 20 s after a majority was back, and 27 streams were not steady within 1.5 s of a failover. Seven leaves came with two reasons, one of which was traced to the two spoiled disks. |
 
 **Wrong guess.** I blamed the machine for stalls in `attacks`, but in one run only the rig stalled, and only while the attacks' own twelve parties lived. They saw the router's twenty interfaces. With one supplied network the stalls went.
-The attack that still failed wants a vanished party's name to be free. My port closed that party up to 20 ms late, so that it could perhaps still answer for its name. It now closes at once, as before. That has not been run.
+The attack that still failed wants a vanished party's name to be free. My port closed that party up to 20 ms late, so that it could perhaps still answer for its name. It now closes at once, as before. [That was not the whole cause](successors.md#the-rigs-own-faults).

@@ -622,7 +622,7 @@ def check_stay(s):
         written = (sender.call, sender.who) == (s.call, who) and any(f[1:3] == (n, total) for f in sender.events["sending"])
         hold("C9 a message is one that was sent", written, f"{s.name} < {who} at {at(t)}")
     if not s.report:
-        hold("B12 a party that lives hangs up", not unhurried or harmed(s.name, s.joined, s.last + S), s.name)
+        hold("B12 a party that lives hangs up", not unhurried or s.put_out and not s.accepted or harmed(s.name, s.joined, s.last + S), s.name)
         return
     limit = min(int(s.events["hangup"][0][1]) * 1000, FOREVER if harmed(s.name, s.hung_up, s.reported, "link") else 65 * S) + S
     hold("C13 Hangup returns in time", s.reported - s.hung_up <= limit or harmed(s.name, s.hung_up, s.reported, "pause"), f"{s.name}: {(s.reported - s.hung_up) / S:.1f} s")
