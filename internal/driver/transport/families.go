@@ -11,8 +11,8 @@ import (
 )
 
 // The endpoint knows a server by one address. A Socket may have two ways to it: IPv4 and IPv6, or IPv6 and NAT64.
-// It uses one until that stops answering and the other answers. To the relay and the endpoint, that is like
-// a NAT that has given the party a new address. See journal/address-families.md.
+// It uses one until that stops answering and the other answers. To the relay, that is like a NAT
+// that has given the party a new address. To the endpoint it is a failover. See journal/address-families.md.
 
 const (
 	// A change of way costs a round trip of media, so loss alone must not bring one about. The two race: a request
@@ -222,7 +222,7 @@ func (s *Socket) answeredBySecond(r *remote, answer []byte) {
 		answer := bytes.Clone(answer)
 		s.running.Go(func() {
 			if wait.For(s.ctx, grace) && s.change(r, o) {
-				s.receive(wire.Datagram{Network: s.Name, Addr: r.addr, Data: answer})
+				s.receive(wire.Datagram{Network: s.Name, Addr: r.addr, Switched: true, Data: answer})
 			}
 		})
 	}

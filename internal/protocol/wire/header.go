@@ -138,5 +138,7 @@ type Datagram struct {
 	TLS bool
 	// Thrifty keeps that to one connection, since more cost their handshakes and more acknowledgements.
 	Thrifty bool
-	Data    []byte
+	// Switched marks the answer at which the driver took to the other address family.
+	Switched bool
+	Data     []byte
 }

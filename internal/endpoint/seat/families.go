@@ -1,0 +1,14 @@
+package seat
+
+import "time"
+
+// Unheard says that a relay has stopped getting our media, and reports whether that makes a Ping due. At a Ping the driver
+// races the address families. With only one there is nothing to try, and the peer's alarm is soon enough.
+func (s *Seats) Unheard(now time.Duration, y *Relay, k *Link) bool {
+	twoWays := y.Addr6().IsValid() && !k.Lane.TLS
+	if !twoWays || k.State != Seated || now < k.last+keepAlive {
+		return false
+	}
+	k.last, s.Due = 0, 0
+	return true
+}
