@@ -18,8 +18,8 @@ const (
 	// A change of way costs a round trip of media, so loss alone must not bring one about. The two race: a request
 	// is sent by both, copies times, and the second wins with enough answers to the first's none.
 	copies, enough = 6, 3
-	// Pings start a race once in raceEvery at most, which is 3.6 kbit/s.
-	raceEvery = 2 * time.Second
+	// Pings start a race once in raceEvery at most, which is 3.6 kbit/s. They may run spareRaces ahead of that, so that a false alarm does not slow a true one.
+	raceEvery, spareRaces = 2 * time.Second, 2
 	// grace is how much longer the first may take. The figure is that of RFC 8305's resolution delay.
 	grace = 50 * time.Millisecond
 	// A server that is sent nothing for forgetAfter has long forgotten us too. It outlasts the 20 s between knocks at a mirror.
@@ -70,7 +70,7 @@ type remote struct {
 	addr6 netip.Addr
 	// ways has one or two, and the first is in use.
 	ways []netip.AddrPort
-	// used is when it was last sent anything, carried a sealed packet, and raced a Ping that started a race.
+	// used is when it was last sent anything, and carried a sealed packet. The races so far are paid for by raced.
 	used, carried, raced time.Time
 	// doubt is nil while the first way owes no answer.
 	doubt *doubt
@@ -134,8 +134,9 @@ func (s *Socket) sendMapped(now time.Time, d wire.Datagram) {
 	alarm := owed && wire.Type(d.Data[0]) == wire.TypePing && now.Sub(r.carried) < raceEvery
 	switch o := r.doubt; {
 	case len(r.ways) < 2:
-	case alarm && now.Sub(r.raced) >= raceEvery && !o.undecided(now):
-		r.raced, r.doubt = now, &doubt{request: bytes.Clone(d.Data), counter: counter, asked: now, repeated: now}
+	case alarm && r.raced.Sub(now) <= spareRaces*raceEvery && !o.undecided(now):
+		r.raced = now.Add(max(r.raced.Sub(now), 0) + raceEvery)
+		r.doubt = &doubt{request: bytes.Clone(d.Data), counter: counter, asked: now, repeated: now}
 		s.race(r)
 	case owed && (o == nil || now.Sub(o.asked) > wire.SeatTimeout):
 		r.doubt = &doubt{request: bytes.Clone(d.Data), counter: counter, asked: now, repeated: now}

@@ -75,16 +75,25 @@ func TestAPingToTheRelayInUseRacesTheFamiliesAtOnce(t *testing.T) {
 	if _, passed := s.unroute(four, pong(2)); !passed {
 		t.Error("the endpoint did not get a prompt answer")
 	}
-	if races(raceEvery/2, 3) {
-		t.Error("a second race followed too soon")
+	for _, n := range []uint32{3, 4} {
+		if !races(raceEvery/4, n) {
+			t.Error("a false alarm held up the next race")
+		}
+		s.unroute(four, pong(n))
+	}
+	if races(raceEvery-time.Millisecond, 5) {
+		t.Error("a fourth race followed too soon")
 	}
 	send(raceEvery, media)
-	races(raceEvery, 4)
+	races(raceEvery, 6)
 	for range enough {
-		s.unroute(six, pong(4))
+		s.unroute(six, pong(6))
 	}
 	select {
-	case <-arrived:
+	case d := <-arrived:
+		if !d.Switched {
+			t.Error("the endpoint was not told of the change")
+		}
 	case <-time.After(time.Minute):
 		t.Error("IPv6 won, and the endpoint did not get its answer")
 	}

@@ -6,7 +6,8 @@ import "time"
 // races the address families. With only one there is nothing to try, and the peer's alarm is soon enough.
 func (s *Seats) Unheard(now time.Duration, y *Relay, k *Link) bool {
 	twoWays := y.Addr6().IsValid() && !k.Lane.TLS
-	if !twoWays || k.State != Seated || now < k.last+keepAlive {
+	asking := k.asked != 0 || now < k.last+max(k.AnswerTime(), roundEvery)
+	if !twoWays || k.State != Seated || asking {
 		return false
 	}
 	k.last, s.Due = 0, 0
