@@ -175,6 +175,9 @@ func (s *Socket) connect(ctx context.Context, l *lane, unsent int) (*tls.Conn, e
 	if err != nil {
 		return nil, err
 	}
+	if first := unsent == wire.FirstUnsent; first && tcp.step.How == Tunnel {
+		l.tie.MarkProxied()
+	}
 	s.running.Go(func() { s.count(ctx, tcp) })
 	limited := &unqueued.Conn{TCPConn: tcp.TCPConn}
 	limited.Limit(unsent)

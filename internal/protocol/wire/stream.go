@@ -66,6 +66,15 @@ func MediaBytes(packet []byte) int {
 // A Tie is a secret that the connections of one lane share. Each begins with it, and the relay echoes it.
 type Tie [16]byte
 
+// proxyMark leaves a Tie 104 secret bits.
+const proxyMark = "via"
+
+// MarkProxied says that the lane goes through a proxy, which may hold each packet until the last is acknowledged.
+func (t *Tie) MarkProxied() { copy(t[:], proxyMark) }
+
+// Proxied reports whether it is so marked.
+func (t Tie) Proxied() bool { return string(t[:len(proxyMark)]) == proxyMark }
+
 // Framed returns it behind a zero, which is no packet's Type.
 func (t Tie) Framed() []byte { return Framed(append([]byte{0}, t[:]...)) }
 

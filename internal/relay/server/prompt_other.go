@@ -1,0 +1,6 @@
+//go:build !linux
+
+package server
+
+// acknowledge has no option to set.
+func acknowledge(uintptr) {}
