@@ -23,7 +23,7 @@ const LighterFloor = "floor-from-10"
 // The floor's numbers.
 const (
 	severeSurvival  = 0.8 // a path that spares fewer packets has severe loss
-	lighterSurvival = 0.9 // the floor is owed from here on, as at the brief's 12% loss
+	lighterSurvival = 0.9 // the floor is owed from here on, as it is at 12% loss
 	hopeless        = 0.65
 	severeSeconds   = 10
 	floorRoomKbps   = 250 // room for the floor and its repair

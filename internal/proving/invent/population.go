@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
 
-// A Population draws calls like the customer's: a minute long, two-way, with at least one party
+// A Population draws calls like those in the field: a minute long, two-way, with at least one party
 // on a bad link and few clocks that anybody vouches for. journal/paired-gate.md lists the shares.
 // Its variants change nothing else about a call.
 type Population struct {

@@ -141,7 +141,7 @@ func TestStallsThatAreRareStayRare(t *testing.T) {
 	steady.Duration = 35 * second
 	for name, longestGap := range map[string]func(*testing.T, uint64) time.Duration{
 		"only the way back falls":            func(t *testing.T, seed uint64) time.Duration { return gapWhenOnlyTheWayBackFalls(t, 60, seed, false) },
-		"the brief's fall, on a direct path": gap(falls(3000, scenario.Conditions{Kbps: 400, LossPct: 12}), 3000, 4*second),
+		"the severe cliff, on a direct path": gap(falls(3000, scenario.Conditions{Kbps: 400, LossPct: 12}), 3000, 4*second),
 		"a large bucket":                     gap(falls(1500, thin), 32_000, 9*second),
 		"a large bucket, and late feedback":  gap(withLateFeedback(steady), 32_000, 17*second),
 	} {

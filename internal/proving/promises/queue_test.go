@@ -106,7 +106,7 @@ parties:
 	}
 }
 
-// No measurement tells this from a satellite. It was once taken for one, and frames played at 437 ms.
+// No measurement tells this from a satellite. Taken for one, it would play frames at 437 ms.
 func TestALinkThatIsFarOneWayAndJammedTheOtherPlaysNothingLate(t *testing.T) {
 	simtest.Start(t, "../../../audit/open/lopsided-jam.yaml").Finish()
 }
