@@ -19,7 +19,7 @@ func main() {
 	root.AddCommand(cluster.Commands(recordSeats)...)
 	cli.Main(root,
 		cli.Chapter{Title: "Try it on this machine:", Commands: []string{"demo", "up"}},
-		cli.Chapter{Title: "Make calls:", Commands: []string{"call", "doctor", "gateway", "mix", "record", "token"}},
+		cli.Chapter{Title: "Make calls:", Commands: []string{"call", "doctor", "gateway", "mix", "record", "token", "web"}},
 		cli.Chapter{Title: "Run a cluster, as harborlined does:", Commands: []string{"coordinator", "drain", "keys", "relay", "reports", "status"}},
 		cli.Chapter{Title: "Test and measure:", Commands: []string{"bench", "check", "lab", "load", "sim", "sweep", "trace", "view"}},
 	)
