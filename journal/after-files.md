@@ -12,7 +12,7 @@
 | Browsers, no privilege | 85, 72, 67 | 129, 149, 126 | 1.8 | 1.7 |
 | Native, kernel | 693, 618, 600 | 712, 600, 600 | 0.97 | 1 |
 
-That processor has no AVX-512, so [our own cipher](relay-speed.md) was not in use. With no privilege, [the last round](after-tracks.md) had 137 to 154 on another machine.
+That processor has no AVX-512, so [our own cipher](relay-speed.md) was not in use. With no privilege, [the previous measurement](after-tracks.md) had 137 to 154 on another machine.
 
 **Eight cores are not hyperthreads.** OpenSSL's AES ran 7.6 times as fast on them as on one. In profiles of one core at 280 calls and eight at 1,400, `handle_softirqs` took 6.5% and 14.2%,
 so 3.5 times as much for each packet. No lock showed. That is the veth handing packets between cores, we guess, and a real card might not have it.
@@ -34,7 +34,7 @@ Seeds 953701 to 953703 of the outside population, 1,000 calls each, drawn once f
 | kbit/s | 1,125, 1,126, 1,139 | 1,127, 1,123, 1,142 | | |
 | Late failovers | 3, 3, 2 | 4, 3, 1 | | |
 
-These are other seeds than [the last round's](after-tracks.md), so much of the difference from its 3.56 may be the draw. Paired with it on 500 calls, the gain is 0.24 ± 0.16.
+These are other seeds than [the previous measurement's](after-tracks.md), so much of the difference from its 3.56 may be the draw. Paired with it on 500 calls, the gain is 0.24 ± 0.16.
 
 ## The audit, after the last mends
 

@@ -1,6 +1,6 @@
 # An independent review of files, recording, causes and names
 
-The reviewer wrote none of that code. The machine's load was 70 to 210 throughout, so only a run with no stalls says anything of time.
+The review wrote none of that code. The machine's load was 70 to 210 throughout, so only a run with no stalls says anything of time.
 
 ## What is promised, and how it was tried
 

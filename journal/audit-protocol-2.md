@@ -1,7 +1,7 @@
 # An independent review of protocol 2
 
 **Problem.** Within an hour, places came to be granted by a roster, webhooks got a new sender, ledgers a new way to settle, and reports a new score.
-Someone who wrote none of it played the audit against each as it landed, and held the records against [the promises](../audit/PROMISES.md), with their new C10, C17 and N1 to N4.
+An independent review that wrote none of it played the audit against each as it landed, and held the records against [the promises](../audit/PROMISES.md), with their new C10, C17 and N1 to N4.
 
 **Outcome.** No acknowledged report was lost, doubled or altered, no confirmed count was wrong, and no frame played late, twice or out of order, in any run that is not marked void below.
 The review found a lost removal, a wrong list of live calls, a split call, a frozen picture and an upgrade that hung. All five were mended. [Six smaller things](#still-open) are open.

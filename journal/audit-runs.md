@@ -4,7 +4,7 @@
 
 ## Every run since a965b38
 
-There were 471 runs, of which 338 broke nothing. They are by eight reviewers who wrote none of the fixes, but for T3c's: the first ran beside them, so an early run may show what a later commit mended. The second began at 7acb3ea, the third at 7d8ade5, the fourth at 324df1d, the fifth at 7347648, the sixth at 5e34a02, the seventh at 4196dc9, and the eighth at 38ea1fa.
+There were 471 runs, of which 338 broke nothing. They are by eight reviews that wrote none of the fixes, but for T3c's: the first ran beside them, so an early run may show what a later commit mended. The second began at 7acb3ea, the third at 7d8ade5, the fourth at 324df1d, the fifth at 7347648, the sixth at 5e34a02, the seventh at 4196dc9, and the eighth at 38ea1fa.
 Each is given as commit/seed, and numbers count breaches. Plays are those of `scripts/audit-hosts`, unless they name a program. Seeds were new, but for a few reruns of a case that had failed.
 Up to 7acb3ea a run had two to five cores of a busy machine. From then on it had two or three, and at 7d8ade5 three or four runs shared eight. From 324df1d each had three, or five beside the soak, though simulations ran on them too, mostly at idle priority.
 From 7347648 up to five runs shared eight cores, which were at times all busy. From 5e34a02 each again had three, or five beside the soak. At 4196dc9 it was four beside the soak, which simulations shared for the first ten minutes. From 38ea1fa each had two to five, which a run of CI shared, as at times did other plays and simulations.
@@ -51,7 +51,7 @@ Five more runs were stopped early to free their cores, and were not checked: one
 | `power` | 6b59571/76120, 7d8ade5/75695, 9cdb984/83381, 7347648/110717, 5e34a02/230870, 4196dc9/367940, 38ea1fa/625269 |  |
 | `redials` | 8f2eab5/1846, 53d2871/60268, 7d8ade5/75695, f5bf0a8/86876, 7347648/130809, 5e34a02/230870, 77062e3/241903, 4196dc9/367940, 3d64000/517981 |  |
 | `region` | 6b59571/76120, 7d8ade5/75695, f5bf0a8/84602, 7347648/111881, 5e34a02/230870, 4196dc9/367940, 38ea1fa/625269 |  |
-| `relays` | c27cff6/20346, 53d2871/59057, 7d8ade5/75695, f5bf0a8/86947, 7347648/101249, 5e34a02/230870, bf83e6f/367940 | **4196dc9/367940** G1: 3; C20: 3 (the auditor's fault: the binary was deleted while it ran, so three relays could not restart)<br>**38ea1fa/625269** B5 (gap): 25; C6: 5 (the machine stalled 380 times, for up to 374 ms) |
+| `relays` | c27cff6/20346, 53d2871/59057, 7d8ade5/75695, f5bf0a8/86947, 7347648/101249, 5e34a02/230870, bf83e6f/367940 | **4196dc9/367940** G1: 3; C20: 3 (the audit's fault: the binary was deleted while it ran, so three relays could not restart)<br>**38ea1fa/625269** B5 (gap): 25; C6: 5 (the machine stalled 380 times, for up to 374 ms) |
 | `resize` | 65add39/7196, 53d2871/58774, 7d8ade5/75695, f5bf0a8/84093, 7347648/104439, 5e34a02/230870, 4196dc9/367940, 38ea1fa/625269, 20d9c25/830417 |  |
 | `restore` | 65add39/15509, 53d2871/59763, 7d8ade5/75695, f5bf0a8/81609, 7347648/112549, 5e34a02/230870, 4196dc9/367940, 38ea1fa/625269, 20d9c25/830417 |  |
 | `rolling` | bb03b71/27273, 53d2871/60051, 065fd11/75695, 324df1d/81537, 4a1ab34/127049, 5e34a02/230870, 4196dc9/367940, 38ea1fa/625269 | **616d2ff/87** C9 messages arrive: 3; C9 no message is skipped: 3<br>**7d8ade5/75695** C18 a drain causes no freeze: 2 (R9b)<br>**7347648/127049** C18 a drain causes no freeze: 8 (R9e) |
@@ -70,13 +70,13 @@ Five more runs were stopped early to free their cores, and were not checked: one
 ## What was checked
 
 **The last whole check was of 38ea1fa and 3d64000,** each with a new seed. 3d64000 has the last fixes of the ledgers, and no other change of code. It had `hangups`, `doors`, `redials`, `latecomers`, `leavers`, `chaos`, `walled` and `scripts/audit-browsers`.
-One change came after it, 20d9c25, which checks a sealed file's digest. A developer who had not written it ran `restore` and `resize` on that.
+One change came after it, 20d9c25, which checks a sealed file's digest. An independent review ran `restore` and `resize` on that.
 38ea1fa had the other 33 plays, all of `scripts/audit` with a soak of 15 minutes, and `scripts/swamp`. Of those 51 runs, 38 broke nothing, and [the rest are below](#what-is-still-broken). Four more compared these commits with 4196dc9.
 No frame was doubled, out of order or altered, no confirmed count was wrong, no acknowledged report was lost, nobody got in, and nobody was wrongly put out. None was late at `Frame.At`, but a flooded gateway passed on two late.
 L1, L2 and L3 did not show. The machine was busy throughout, so the runs say less about failover than earlier ones. The frozen `check.py` did not read these records.
 Later commits have only their own tests, unless a run above names them.
 
-The check of 4196dc9 had all 39 plays, all of `scripts/audit` with a soak of 15 minutes, and `scripts/swamp`. Of those 48 runs, 39 broke nothing, five met only [known issues](#what-is-still-broken), and two were spoiled by the auditor.
+The check of 4196dc9 had all 39 plays, all of `scripts/audit` with a soak of 15 minutes, and `scripts/swamp`. Of those 48 runs, 39 broke nothing, five met only [known issues](#what-is-still-broken), and two were spoiled by the audit.
 `walled` and `hangups` found three bugs in the ledgers that were not listed, L1 to L3, and each was then repeated in virtual time. [L1](bugs/ledger-starts-one-way-late.md) and [L3](bugs/ledgers-written-twice-after-a-move.md) are mended, and [L2](bugs/newcomer-misses-a-hang-up.md) in part.
 At bf83e6f, on quiet cores, `scripts/audit-browsers`, the two spoiled plays and `walled` broke nothing. That was before any fix of the three, which `walled` meets only by chance.
 No frame was late, doubled, out of order or altered, no acknowledged report was lost, nobody got in, and nobody was wrongly put out.
@@ -184,7 +184,7 @@ Two kinds of stall were [the audit's own doing](bugs/audit-blamed-the-product.md
 
 ## The handshake and keys: an independent review
 
-A reviewer who wrote none of it read the handshake, the group keys, slots, removal, tokens, relays' identities, the limits, the web ports and the
+A review that wrote none of it read the handshake, the group keys, slots, removal, tokens, relays' identities, the limits, the web ports and the
 call page, and attacked them in the endpoint's virtual-time world. It found no way to open a recording, to speak as another party, to repeat a nonce,
 or to make one key do another's job. Those four are from reading. Each finding below that names a test failed it first.
 

@@ -1,7 +1,7 @@
 # An independent review of tracks, signed reports and the roster's gaps
 
 **Problem.** Since [the last review](audit-protocol-2.md), stays sign their reports, a roster that is founded anew knows its gaps, a party greets one coordinator, and calls have tracks and limits.
-Someone who wrote none of that played the audit against it, with real processes, and held the records against [the promises](../audit/PROMISES.md). The reviewer also made most of the mends below, and nobody else has checked those.
+An independent review that wrote none of that played the audit against it, with real processes, and held the records against [the promises](../audit/PROMISES.md). The review also made most of the mends below, and nobody else has checked those.
 
 **Outcome.** No acknowledged report or removal was lost, doubled or altered, no confirmed count was wrong, and no frame of any track played late, twice or out of order, in any run that is not void.
 

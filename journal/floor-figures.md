@@ -41,7 +41,7 @@ In the one that was traced, the sender went to a relay and back, and then spent 
 
 Behind 3 kB, on the 240 streams that were tuned on, 11 stopped. Carrying the loss over a move left 11, giving the relay's legs the direct path's proof 11, or its rate as a proof 8, and sharing its legs whatever the probes said 8.
 
-An independent tester read that mend, and ran six real direct calls through the brief's fall. All stayed direct, and the longest gap was 1.0 s. Where only the direct way fell, to 100 to 250 kbit/s, 11 of 48 streams stopped for 1 to 3.6 s though a relay had room, and 3 of 16 without this mend.
+An independent review read that mend, and ran six real direct calls through the brief's fall. All stayed direct, and the longest gap was 1.0 s. Where only the direct way fell, to 100 to 250 kbit/s, 11 of 48 streams stopped for 1 to 3.6 s though a relay had room, and 3 of 16 without this mend.
 
 **Causes.** At a fall, the sharp frames that left before its first sign fill the thin link for about a second. With late feedback all repair must go ahead, which leaves the brief's link barely room for the floor, so any pause makes a thin spell.
 A bucket hides a link's limit until a queue has built. The attempts are in the entries that the table links to. The one that works at a fall is a smaller best picture, which every good call would pay for.

@@ -40,7 +40,7 @@ Dropping every frame that was four times its order and slow to send cost 3 point
 
 **A wrong guess.** We expected a quicker estimate of loss to cure the last of these. Shortening its memory when the rate falls changed nothing.
 
-## Second round: both ways, outright
+## Second attempt: both ways, outright
 
     harborline sweep --cliffs 4000 --seed 700001
 
@@ -68,7 +68,7 @@ Each row is on 100 to 700 tuning calls, and includes those above it. The gap is 
 | Frames sent at the cliff lean on a safe one; a restart is protected at once, and earlier frames are given up (`send/restart.go`) | 776 | 180 |
 | A smaller frame at the first hint of the cliff | 658 | 177, over 30 s |
 
-These replace the restart of one frame in three, and the rule for stuck feedback, of the first round.
+These replace the restart of one frame in three, and the rule for stuck feedback, of the first attempt.
 
 **What failed.**
 

@@ -39,7 +39,7 @@ So a policer behind a link that is not much faster could pass for 25 to 60% of r
 
 **A second test** (`forecast/trickle.go`) needs no spacing. An empty bucket passes bytes along a straight line, and chance lets them wander by about 1.2 deviations.
 Under half a deviation, over 30 losses, is a policer. A bar of 0.7 broke the floor in 12 calls of 100. Dropping the limit when loss went on cost a point.
-On 200 fresh calls, against the start of the round: bad seconds 4.0% to 4.3%, the wire guard missed in 6 and then 3, the overflow guard in 56 and then 52.
+On 200 fresh calls, against the start of this work: bad seconds 4.0% to 4.3%, the wire guard missed in 6 and then 3, the overflow guard in 56 and then 52.
 So it stops the lasting flood, and no more. A policer under TLS is still not found, and a lifted one still takes 20 s.
 
 ## A shallow queue (`forecast/brim.go`)

@@ -30,7 +30,7 @@ We did not make the calls gentler, and `sweep` counts both kinds as broken. The 
 what the control excuses. It long failed, and was kept out of CI, beside a narrower one that an independent review did not accept in its place.
 It now passes unchanged and runs in CI. **That is partly luck:** 121 of the 10,000 would fail it, so any change may turn up a seed that has to be mended.
 
-[Beacons](beacons.md) has the last round, a count of the causes, and a bound on what rate control can do about them.
+[Beacons](beacons.md) has the last attempt, a count of the causes, and a bound on what rate control can do about them.
 
 ## What nearly halved it, and what is left
 
@@ -48,7 +48,7 @@ The gain came from [the queues that a failover builds](hidden-queues.md), from [
 
 The examples were read at commits between `9c1a964` and `28b0475`. So the goal cannot be met with these calls as they are judged, but the last three kinds are plain bugs.
 
-## An earlier round, which gained nothing
+## An earlier attempt, which gained nothing
 
 We traced about 35 failures at `113dd09`, counting each party's bytes by packet type, and found these causes:
 

@@ -1,7 +1,7 @@
 # Reading the tree as a newcomer
 
 **Problem.** The people who write code cannot see what is obscure in it, and they call their own commands only in the right way.
-So someone who had written none of it read the tree, and used the commands as a new user would.
+So an independent review read the tree, and used the commands as a new user would.
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # More browsers on a core, and why eight cores do not add up
 
-**Problem.** A core held 227 calls of browsers, 3.1 times `833328a`'s 73. The must was 4 times, and the aim 6. [The last round](relay-browsers.md) left three fifths of the time in the kernel.
+**Problem.** A core held 227 calls of browsers, 3.1 times `833328a`'s 73. The must was 4 times, and the aim 6. [The earlier work](relay-browsers.md) left three fifths of the time in the kernel.
 
 **Figures for one core are from a virtual machine whose other cores were overloaded,** and the same build's time varied by half within minutes. Those for eight are from an idle one. All are over a veth.
 
@@ -41,7 +41,7 @@ Sealing and opening 1,082 bytes took 634 ns with Go's cipher, then 374, and now 
 
 | | Cipher | Our code | Kernel | All | Calls on a core |
 |---|---|---|---|---|---|
-| Last round, at 220 calls | 740 | 960 | 2,500 | 4,200 | 255 |
+| Before, at 220 calls | 740 | 960 | 2,500 | 4,200 | 255 |
 | Now, at 300, in the better of two runs | 180 | 620 | 1,480, and about 300 of interrupts | 2,600 | 410 |
 | With a card that needs no copies, estimated | 180 | 620 | 150 | 950 | 1,100 |
 

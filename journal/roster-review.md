@@ -1,6 +1,6 @@
 # An independent review of the roster
 
-The [roster](roster.md) and [its group](roster-group.md) were read line by line by someone who wrote neither, at `3f9b031c` and again at `3eaf0495`.
+The [roster](roster.md) and [its group](roster-group.md) were read line by line by an independent review, at `3f9b031c` and again at `3eaf0495`.
 Each suspicion was then put to a test. Kills, pauses and cuts of real processes were left to the audit; this looked for what those would miss.
 Nearly everything that broke needs a roster that has been founded anew, which random faults seldom cause twice.
 

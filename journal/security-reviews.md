@@ -1,13 +1,13 @@
 # Reviews of the keys, and of the tests that changed
 
 The first review's findings are in [doors](doors.md) and [keys](keys.md), and the second's in [the promises](audit-runs.md#the-handshake-and-keys-an-independent-review).
-This is the third, at `bf632f0`, by a reviewer who wrote none of the code. It read the handshake, group keys, expiry, slots, removal, settling and the relay's admission,
+This is the third, at `bf632f0`, by a review that wrote none of the code. It read the handshake, group keys, expiry, slots, removal, settling and the relay's admission,
 and attacked them in the endpoint's and the relay's virtual time. It did not attack the store, the web ports or the kernel's path again.
 
 ## What it found
 
 Nothing opened media, let one party speak as another, let an expired token meet anyone new, or kept a removed party listening. That is from reading, and from the existing tests.
-But six things let a token harm its call or a relay. Each test failed before its mend. The reviewer made these mends. [The audit](audit.md#the-sixth-review) has since tried all six, and got round the second.
+But six things let a token harm its call or a relay. Each test failed before its mend. The review made these mends. [The audit](audit.md#the-sixth-review) has since tried all six, and got round the second.
 
 | Harm | Way in | Mend | Test |
 |---|---|---|---|

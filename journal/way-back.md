@@ -51,7 +51,7 @@ Against TCP, our own packets arrive spaced by TCP's. We counted those gaps as th
 looked. Only trains now measure a shared link. On 2 Mbit/s with a queue of 200 ms, bad seconds fell from 11.5% to 0.3% (10 seeds).
 Its test had passed on a lucky seed; it failed after an unrelated change, and 60 seeds showed that the fault was old.
 
-## Second round
+## Second attempt
 
 We sorted the bad seconds of `--two-way` again. A third of the calls cross a Starlink recording and have 36%; the rest have 13%. Of those 13 points, 3.5 are the second
 after an outage, 3.0 a dark way back, 1.4 set-up, and 4.6 dips too short to be dark. Clocks that nobody vouches for cost 1.6 points there, and 3.8 on Starlink.

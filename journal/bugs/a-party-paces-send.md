@@ -2,7 +2,7 @@
 
 **How it showed.** In a call of three, one party took a few messages every 46 s, and `Send` refused most of those that the other was ready for.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** A party is passed over after a minute in which it takes nothing, and any one message began that minute again.
 

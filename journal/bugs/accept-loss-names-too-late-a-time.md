@@ -3,7 +3,7 @@
 **How it showed.** On a coordinator that was refilling when the other disks were lost, it said that reports after 05:47:20 might be gone. So were 11,851 from before that.
 On a leader that had been paused, it named the time of its waking, in 2 of 10 runs.
 
-**Found by** an independent tester of the operator's tools, with real processes.
+**Found by** an independent review of the operator's tools, with real processes.
 
 **Cause.** It gave the date in the summary, which a refill copies first. And it read that after applying the entries that were never committed, one of which can be newer than reports that the node missed.
 
@@ -13,4 +13,4 @@ On a leader that had been paused, it named the time of its waking, in 2 of 10 ru
 
 **Cost.** The time may be earlier than it need be.
 
-**Tried.** An independent tester read the change, and found nothing. It ran no attack.
+**Tried.** An independent review read the change, and found nothing. It ran no attack.

@@ -3,7 +3,7 @@
 **How it showed.** Every hang-up had 0.6 s of the peer's later frames confirmed as lost, and a freeze of a second just after it had 2 s. A page that slept within 0.4 s of Leave had all of its sleep counted so.
 Two parties that met only by their notes confirmed 1,034 lost frames for 500 captured, if a note had waited 10 s.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** An account ended when its ends happened to close it, and so later by every freeze, outage and wait. [Earlier fixes](reconciled.md) took back those that they could see, if they were over a second.
 

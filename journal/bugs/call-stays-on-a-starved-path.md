@@ -13,4 +13,4 @@ And a scout lasts 1.5 s, which is over before late news of it comes.
 
 **Cost.** If it is the party's own link that has fallen, the probes are in vain. With 19 s at 130 kbit/s in a call of 50 s, four calls lost 37% of their sound, from 25. It was 30 at `7347648`.
 
-**Tested.** An independent tester read the mend for late feedback, and found nothing. No starved direct path was run.
+**Tested.** An independent review read the mend for late feedback, and found nothing. No starved direct path was run.

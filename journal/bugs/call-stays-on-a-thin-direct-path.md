@@ -4,7 +4,7 @@
 With real processes 11 of 48 streams stopped for 1 to 3.6 s, and 6 played 50 to 110 kbit/s for 4 to 10 s. One of the three runs was on a machine that stalled, and had 2 of those stops. An earlier build had 3 of 32, which is too few to tell the two apart.
 In the simulator, at a fall to 100 kbit/s, 4 of 120 streams stop, for 3.1 to 6.3 s.
 
-**Found by** an independent tester of the sender.
+**Found by** an independent review of the sender.
 
 **Cause.** In the two simulated calls that were traced, one party began to try the relay within 0.2 s of the fall. But that path opened only about 3 s later, just after the other party tried it too.
 The other's reports waited in the direct path's queue of 2.4 s, so it still took that path for 3 Mbit/s, and `Sender.want` saw no reason to try. By then the first party's 1.5 s were over, and its next try was 10 s away.

@@ -38,7 +38,7 @@ Against P16b, the direct way was shunned for 8 s, and twice as long each time. T
 
 Each halves the harm and none ends it. The first two shun an honest path whose sender pauses for 100 ms. The last sends every direct call to a relay after any outage, and failed three of `route`'s tests. None was kept.
 
-**Review.** An independent tester read the fix, and ran real calls behind a NAT that moved to another host, or showed the peer another host than the mirrors, while relays were killed or dropped large packets. Those kept their promises. But with that second NAT, and relays that became 220 ms away or were held to 150 kbit/s, 4 of 4 calls had no picture one way for 23 s though the direct path worked. With the far relays, the commit before had no gap. No eavesdropper was run.
+**Review.** An independent review read the fix, and ran real calls behind a NAT that moved to another host, or showed the peer another host than the mirrors, while relays were killed or dropped large packets. Those kept their promises. But with that second NAT, and relays that became 220 ms away or were held to 150 kbit/s, 4 of 4 calls had no picture one way for 23 s though the direct path worked. With the far relays, the commit before had no gap. No eavesdropper was run.
 
 **Still open.** P16b (`TestCopiesFromTheSendersOwnAddressStallNoCall`, marked): an attacker that can send from a party's own host, or from anywhere while no relay works, can still become the direct path, and drop what it likes.
 Until it does so, its packets are exactly those of a good direct path, so no rule can refuse it without refusing those. It then costs a failover, which only sending all media by a relay as well would hide. Shunning can only make that rarer.

@@ -24,4 +24,4 @@ It costs nothing while the device's clock is right. If that was set back between
 A coordinator that has restarted, and not heard the other stay since, calls that roll too.
 To end such a successor now takes two wrong clocks at once, a coordinator's and the device's own. Nothing else then says which dial was the later. That is P15b, and `TestAStayThatCrashedReplacesNoSuccessorThoughTheDevicesClockWasSetBackToo` is marked. An independent review found that it differs from its unmarked sibling only by the device's clock, and fails in all three ways.
 
-**Tested.** An independent tester read the third change, and ran 16 real calls with right clocks, in which the earlier stay woke after its device had dialled again: as they were, after every coordinator had restarted, with no relay, and with the successor paused. No successor was ended. With a restart and a paused successor, the earlier stay was let back in until that woke, and in 3 of 3 calls a ledger was then left unconfirmed. No wrong clock was tried.
+**Tested.** An independent review read the third change, and ran 16 real calls with right clocks, in which the earlier stay woke after its device had dialled again: as they were, after every coordinator had restarted, with no relay, and with the successor paused. No successor was ended. With a restart and a paused successor, the earlier stay was let back in until that woke, and in 3 of 3 calls a ledger was then left unconfirmed. No wrong clock was tried.

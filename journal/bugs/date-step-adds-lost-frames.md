@@ -12,6 +12,6 @@
 
 **Cost.** A page's real sleep leaves no skipped pictures in its ledger either. Its bad seconds go by the time, as before.
 
-**Review.** An independent tester read the fix, and stepped a sharing page's `Date.now` by an hour, once, against real processes: the ledger had 1,562 pictures in 52 s.
+**Review.** An independent review read the fix, and stepped a sharing page's `Date.now` by an hour, once, against real processes: the ledger had 1,562 pictures in 52 s.
 
-**Review.** An independent tester stepped a Chromium page's date eight times, from a minute back to 31 years on, with its camera on and off. Both ends confirmed the same ledgers, of about 30 pictures a second. A real sleep was not tried.
+**Review.** An independent review stepped a Chromium page's date eight times, from a minute back to 31 years on, with its camera on and off. Both ends confirmed the same ledgers, of about 30 pictures a second. A real sleep was not tried.

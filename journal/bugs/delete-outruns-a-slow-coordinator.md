@@ -15,4 +15,4 @@ And a `DELETE` that got 503 had put the party out, in memory. Its repeat then fo
 
 **Cost.** A `DELETE` gets 202 while any coordinator takes over 750 ms to answer, and until one that had been silent is heard again.
 
-**Tried.** An independent tester ran 20 removals on real processes, half of tokens dated ahead, with coordinators paused, restarted or wiped: a paused one gave 202, and each removed party was put out. But the removals that the answers now carry made `GET /v1/live` give 503 on new connections, 9 times of 9, for 999 rooms with 90 each, 150 ms apart.
+**Tried.** An independent review ran 20 removals on real processes, half of tokens dated ahead, with coordinators paused, restarted or wiped: a paused one gave 202, and each removed party was put out. But the removals that the answers now carry made `GET /v1/live` give 503 on new connections, 9 times of 9, for 999 rooms with 90 each, 150 ms apart.

@@ -2,7 +2,7 @@
 
 **How it showed.** When the calls were drawn anew, one case of `TestAGroupsPicturesGoDirectWhenItsRelayIsTooFar` had a gap of 2.6 s. It had passed by luck: with uplinks of 900 kbit/s and a relay that is too far, 16 of 48 fresh calls have a gap of over 1.5 s, and the worst 4.6 s.
 
-**Found by** the developers, in a run of the tests.
+**Found** in development, in a run of the tests.
 
 **Cause.** There are two. The commoner: a direct path's limit is measured on its own bytes, with the other path's as cross traffic, but the planner charged it with the bytes of both. No frame was then worth sending.
 
@@ -24,7 +24,7 @@ The other: a direct path is measured as one leg, so two of them do not know that
 
 **Still open.** The other cause, which is common in longer calls. Of 20 simulated calls of 40 s, with uplinks of 700 and 900 kbit/s, 7 have a gap of 6 to 27 s. `TestOneDirectPathNeverStarvesAnother` and `TestNoDirectPathIsStarvedLaterInTheCall` are marked.
 
-**Tested.** An independent tester read the fix, and ran its case with real processes for 24 and 36 s. In 7 of 8 calls a picture stopped until the hang-up, for up to 20 s, mostly after the 12 s that the tests run. That was 11 of 48 streams. Without the fix 4 of 48 did, all in one of two runs, which is too few to tell the two apart. In the simulator, 3 of 10 calls of 40 s had a gap of 6 to 26 s. With a near relay, or a dead one, none of 8 real calls had any.
+**Tested.** An independent review read the fix, and ran its case with real processes for 24 and 36 s. In 7 of 8 calls a picture stopped until the hang-up, for up to 20 s, mostly after the 12 s that the tests run. That was 11 of 48 streams. Without the fix 4 of 48 did, all in one of two runs, which is too few to tell the two apart. In the simulator, 3 of 10 calls of 40 s had a gap of 6 to 26 s. With a near relay, or a dead one, none of 8 real calls had any.
 
 **A trace of a long stop.** On an uplink of 900 kbit/s, one path's rate was taken for about 900 throughout. The other's fell from 500 to 100 in 10 s, which is about what the first left over. Yet `Situation.value` charges each direct path's queue with the bytes of both, so the first's are counted twice. The thinner path loses its frames, the other grows into the room, and the estimate never recovers.
 
@@ -34,10 +34,10 @@ The other: a direct path is measured as one leg, so two of them do not know that
 |---|---|---|
 | 40 simulated calls of 40 s, at 700 and 900 kbit/s | 13 | 0 |
 | 36 on fresh seeds, at 700 to 1,300 kbit/s | 7 | 0 |
-| Streams of the tester's real calls | 11 of 48 | 0 of 48 |
+| Streams of the review's real calls | 11 of 48 | 0 of 48 |
 
 On the fresh seeds the pictures had 294 kbit/s, from 271. One real stream still played under 135 kbit/s for 12 s. The lines also apply to a direct path that has a copy or a detour beside it, so calls of two may change. All the long tests of `proving/promises`, `proving/faults` and `endpoint/send` pass with it, and the first marked test does too. So do the other long simulations, and the gate has 9.22% bad seconds for 9.17.
-But it makes a new bug. In an independent tester's 16 real calls, stops of the picture for 10 s or more fell from 7 to none, while gaps of 0.8 to 2.1 s in the sound rose from 11 to 95, and the gaps that break B5 stayed at 11. We would rather lose one picture than the sound.
+But it makes a new bug. In an independent review's 16 real calls, stops of the picture for 10 s or more fell from 7 to none, while gaps of 0.8 to 2.1 s in the sound rose from 11 to 95, and the gaps that break B5 stayed at 11. We would rather lose one picture than the sound.
 To take the wider of the two paths' rates for both also left none of the 40, but is one more rule, and would overstate a thin downlink.
 
 ## The mend

@@ -12,4 +12,4 @@
 
 **Cost.** A coordinator whose archive has met such an error may take 3 s longer to stop.
 
-**Review.** An independent tester made a real leader's archive folder immutable. The old build died, 2 of 2. The new one stopped only its store, set up a call and lost nothing, as it did with its log folder immutable, its file system shut down, or full. A restore onto too small a disk ended with its error in 3 s, at seven sizes.
+**Review.** An independent review made a real leader's archive folder immutable. The old build died, 2 of 2. The new one stopped only its store, set up a call and lost nothing, as it did with its log folder immutable, its file system shut down, or full. A restore onto too small a disk ended with its error in 3 s, at seven sizes.

@@ -2,7 +2,7 @@
 
 **How it shows.** A changed client files its stay's report and goes on talking. The backend gets `party.left`, and `/v1/live` leaves it out. Its peer is not told that it has left, and a `DELETE` still puts it out at once. Seen with real processes.
 
-**Found by** an independent tester of the coordinators, by reading.
+**Found by** an independent review of the coordinators, by reading.
 
 **Cause.** A stored report counts as the end of its stay, since every desk may have missed the last Hello. That is the party's own word, and nothing holds it to it.
 

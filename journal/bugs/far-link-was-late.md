@@ -2,7 +2,7 @@
 
 **How it showed.** On three cores of a busy machine, beside nine busy loops, `TestAFullLinkBetweenFarCoordinatorsDoesNotStopTheStore` failed 2 of 8 runs, and `TestReportsAreStoredAndListedDuringAFloodOfHellos` 3 of 3.
 
-**Found by** the developers, in a run of the tests.
+**Found** in development, in a run of the tests.
 
 **Cause.** The tests' own rigs. The far link's packets were carried by the process that also made 4,000 requests a second, and waited behind its goroutines. In the failed runs they were up to 480 and 1,135 ms late each way.
 Those that had waited to be read then entered the link's queue at once, and were dropped, though the link was half empty.

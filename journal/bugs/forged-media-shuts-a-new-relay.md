@@ -2,7 +2,7 @@
 
 **How it showed.** Three forged packets to a relay that had just started, and it refused a new call.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** A relay that restarts keeps its seats for the calls that held them. It told a restart by media for seats that it did not hold, and has no key to check such media by.
 

@@ -3,7 +3,7 @@
 **How it showed.** Nobody had had the lowest slot. A former party greeted from it as a new run each second, and listed relays that it made up.
 The pair took it for their leader, and sent 125 to 226 packets to those addresses in 15 s: 8 of 8 simulated calls. The longest gap, through a failover, was still only 153 ms.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** A greeting's route was believed until its run's badge had been turned away, and a run need never show one.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A party whose token had expired sat at the relay, in a call that nobody had ended. The next caller greeted it, and it sent straight to that caller's address.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** Greetings, which the call key opens, carried whereabouts. And a party sent probes, from its own address, to any address that a greeting named.
 

@@ -73,7 +73,7 @@ With prompt feedback too, a call that had fled to a relay moved back to its dire
 **What failed.** Of 160 streams with late feedback behind buckets of 8 and 32 kB, 34 stalled. Measuring the proven rate from the bytes that left during the queue made that 48. Never forecasting under that rate gave 30, and nothing once the rest was in.
 Capping the stake changed nothing. Steps of 30% stalled 8 of 96, against 5.
 
-**Still open (F2b).** In the simulator a few streams still stall for just over 1 s, and about half have 5 s under 135 kbit/s. With real processes, at 400 kbit/s behind 32 kB, an independent tester saw 8 of 16 stop for 2 to 3.7 s. Each time that the bucket runs out, a queue builds unseen, and frames are skipped until news of its end comes.
+**Still open (F2b).** In the simulator a few streams still stall for just over 1 s, and about half have 5 s under 135 kbit/s. With real processes, at 400 kbit/s behind 32 kB, an independent review saw 8 of 16 stop for 2 to 3.7 s. Each time that the bucket runs out, a queue builds unseen, and frames are skipped until news of its end comes.
 A bucket hides its link's limit until it is empty, so only a sender that never tries for more could avoid that, and it would never leave the floor. `TestALargeBucketWithLateFeedbackLeavesTheFloor` is marked. [The policer](policer-with-late-feedback.md) has its own entry.
 
 ## The thin spells of F2b

@@ -2,7 +2,7 @@
 
 **How it showed.** The store was out for 30 s as a tool hung up. Its report was still in the outbox 90 s after the store was back, and after a restart of the gateway. It went only when another tool dialled.
 
-**Found by** an independent tester of the clients.
+**Found by** an independent review of the clients.
 
 **Cause.** Only `Join` sent what the outbox held.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A report that every coordinator refuses is offered again as often.
 
-**Review.** An independent tester read the fix, and reran the first case on real processes: the report was stored and the outbox empty when looked at 90 s after the store came back, with no restart or dial.
+**Review.** An independent review read the fix, and reran the first case on real processes: the report was stored and the outbox empty when looked at 90 s after the store came back, with no restart or dial.

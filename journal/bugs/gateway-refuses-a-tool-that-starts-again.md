@@ -3,7 +3,7 @@
 **How it showed.** A tool ended its session and offered again with the same token. It got 409 for 1.5 s, or for 19 s if its peer was out of reach.
 In the same run, a peer's report had every second of a gateway's party as bad, since that sent no video. A page would have waited for its picture for ever.
 
-**Found by** an independent tester of the clients.
+**Found by** an independent review of the clients.
 
 **Cause.** The token stayed with the party that was hanging up. And the gateway never told the others its party's state.
 
@@ -14,8 +14,8 @@ A party is muted, or has its camera off, while no WHIP session offers that strea
 
 **Cost.** None.
 
-**Review.** An independent tester read the fix, and restarted a tool 24 times on real processes, also with its peer or two coordinators paused: each offer was taken, and the calls reconciled. A page was told the right state through six changes. But with the `DELETE` and the new offer in flight together, 3 of 16 offers got 409, and only a second was taken.
+**Review.** An independent review read the fix, and restarted a tool 24 times on real processes, also with its peer or two coordinators paused: each offer was taken, and the calls reconciled. A page was told the right state through six changes. But with the `DELETE` and the new offer in flight together, 3 of 16 offers got 409, and only a second was taken.
 
 Such an offer now dials afresh (`TestAToolCanStartAgainThoughItsStopOvertakesItsOffer`), and 16 of 16 were then taken.
 
-Another independent tester read that, and had 16 of 16 such offers taken on real processes. The call reconciled.
+Another independent review read that, and had 16 of 16 such offers taken on real processes. The call reconciled.

@@ -2,7 +2,7 @@
 
 **How it showed.** After two steps back of 210 ms, a tool that was in time was refused until it was started again. Enough steps of any size from 25 to 990 ms did the same.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** A step was noticed only if it was over 200 ms, and smaller ones added up to a backlog. Even one that was noticed added a frame's time.
 

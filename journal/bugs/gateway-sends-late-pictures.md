@@ -2,7 +2,7 @@
 
 **How it showed.** Up to 1 picture in 100 reached a WHEP tool after its deadline, since later ones referred to it. Chromium put such pictures out like any other: 81 pictures where 78 were in time.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** RTP cannot say "decode, but do not show". The gateway stamped a late picture 11 µs before the next, and relied on the tool to go by timestamps.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Many tools report what they last sent as fresh. One that had captured for 3 s while it connected had its whole backlog passed on as fresh: 149 to 446 frames of sound, by how fast it caught up.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** A frame was taken to be no older than it was behind the soonest so far. While a backlog is worked off, each frame is the soonest so far.
 

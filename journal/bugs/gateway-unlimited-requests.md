@@ -2,7 +2,7 @@
 
 **How it showed.** By reading: any page could have it make WebRTC connections, and dial, as fast as it asked.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** Only the number of parties was bounded.
 

@@ -38,4 +38,4 @@ With 400, 600 and 1,000 ms more, the longest gap in 30 fresh simulated calls was
 **What failed.** To count the queue in a relay's length once the picture had stopped left stalls of 2.2 s, and would have sent a group direct behind a real queue.
 Without the last part of the fix, the probes took the longer way for a leg of 15 kbit/s, and a group stayed direct, at half its rate, for good.
 
-**Tested.** An independent tester read the mend for R15c, and ran 8 real calls, four of them groups, whose relays became 600 ms longer. The direct paths were then cut as the relays healed, and a relay was killed. While there was a path, no picture stopped for over 0.9 s.
+**Tested.** An independent review read the mend for R15c, and ran 8 real calls, four of them groups, whose relays became 600 ms longer. The direct paths were then cut as the relays healed, and a relay was killed. While there was a path, no picture stopped for over 0.9 s.

@@ -2,7 +2,7 @@
 
 **How it showed.** In drawn fleet 5100485, which has hardly a free seat, three of a call of four found one at a relay that a refusal had named. The fourth had not heard of that relay, and took a seat at another. They were still apart when the run ended, 14 s after the fault.
 
-**Found by** the developers, in the simulator.
+**Found** in development, in the simulator.
 
 **Cause.** Those who have each other search for a lost party for only 5 s, and then leave it to find them. But it may not know their relay, or may have found another who is lost, and stopped too. With twelve relays the coordinators are asked only after 25 to 120 s.
 

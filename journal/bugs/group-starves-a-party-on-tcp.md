@@ -34,6 +34,6 @@ A window that is full for want of room looks like one that is full for a timeout
 | Is capped at what three senders need | 42 | 0 |
 | Is capped, and wears off in every full window | 46; but on 12 other calls 44.6, from 44.7 | 0 |
 
-**Tested.** An independent tester read the mend for T3d, and ran one real call of three whose party on TCP fell to 700 kbit/s with 2% loss. It played 88% or more of the pictures in every 4 s, and no promise was broken.
+**Tested.** An independent review read the mend for T3d, and ran one real call of three whose party on TCP fell to 700 kbit/s with 2% loss. It played 88% or more of the pictures in every 4 s, and no promise was broken.
 
 **Mended later (T3g).** [The bound that made the first bug is gone](../tcp-by-its-trains.md), and this fix with it. Both tests pass, and the second has lost its mark.

@@ -2,7 +2,7 @@
 
 **How it showed.** On links of 5 to 30 kbit/s, 42 of 144 calls ended unconfirmed though both ends lived and `Hangup` had no deadline. So did a call whose party slept for 18 s in its own hang-up, or throughout its peer's.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** Patience was counted from the last echo, and ended after a minute. Behind a deep queue there is no echo for as long as the queue holds, though packets arrive all the while, so a slow peer was taken for a dead one.
 Our own sleep was counted as the peer's silence. And behind such a queue a tally shared its two turns a second with the beats, which could take them all.

@@ -2,7 +2,7 @@
 
 **How it showed.** A page watched at a real coordinator over TLS. Its connections then stopped carrying anything, as when a firewall forgets them, while new ones worked. Its next Hello was answered after 15 s in Chromium, and 61 s in Firefox.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** A [watch](removals-and-relays.md) keeps its connection open, and a browser sends every request by the one that it has, until it gives that up. A page cannot ask for another.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With its file system frozen and 80 joins a second at the others, it held 3,290 requests after 40 s and grew by 1.4 MB a second. It would have run out of memory, where it should go on setting up calls.
 
-**Found by** an independent tester of the coordinators, by reading.
+**Found by** an independent review of the coordinators, by reading.
 
 **Cause.** Each waited for the spool's lock, long after its sender had given up.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Events whose request found no turn in 2 s are not kept there later. Their sender already counted them as not kept.
 
-**Review.** An independent tester froze one real coordinator's disk under 80 joins a second, with the receiver down, and restarted and then wiped the others in turn. It stayed at about 270 goroutines, and all 2,885 joins were told.
+**Review.** An independent review froze one real coordinator's disk under 80 joins a second, with the receiver down, and restarted and then wiped the others in turn. It stayed at about 270 goroutines, and all 2,885 joins were told.

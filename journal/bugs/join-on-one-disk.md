@@ -2,7 +2,7 @@
 
 **How it showed.** Only one coordinator heard a party, and its disk was lost before its turn to send the webhook, which is up to 8 s later. The webhook never came.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** The others copied an event only once the receiver had failed it. And nothing told of a stay afresh, though its party had outlived the disk.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With key frames of 1 MB on a link of 120 kbit/s, no picture played in 150 s.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** A receiver remembers 2,048 frame numbers, and the sender keeps every frame that waits behind a large one. Both limits were kept as an age, though it is the later frames that use them up. Those could never have played.
 
@@ -40,4 +40,4 @@ The two tests that were made one are as strict, now that it wants over 9,000 pic
 
 **What remains.** Such a link has barely room for a picture at all, so few of its frames are sent: 66 to 319 of 10,000 at 160 kbit/s. With key frames of 3 kB it played a sixth of them at 180 kbit/s, and next to none at 140.
 
-**Tested.** An independent tester read the last mend, and ran four real calls of three with frames of 8 to 200 kB, far over their orders, while a relay was killed. Nothing played late, out of order or without its reference, and all ledgers agreed. The fast receivers had no long gap. Those at 500 kbit/s had gaps of many seconds; in three of the calls the encoder made more than their links could carry.
+**Tested.** An independent review read the last mend, and ran four real calls of three with frames of 8 to 200 kB, far over their orders, while a relay was killed. Nothing played late, out of order or without its reference, and all ledgers agreed. The fast receivers had no long gap. Those at 500 kbit/s had gaps of many seconds; in three of the calls the encoder made more than their links could carry.

@@ -2,7 +2,7 @@
 
 **How it showed.** [The first study](../browser.md) named it as the worst case: probes pass, no picture does, and the WebSocket is never tried. A network with a small MTU would do the same.
 
-**Found by** the developers, whose documents had admitted it.
+**Found** in development. The documents had admitted it.
 
 **Cause.** Only small packets were ever answered.
 

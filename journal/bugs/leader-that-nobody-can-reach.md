@@ -2,7 +2,7 @@
 
 **How it showed.** When the leader took no requests, as behind a firewall's wrong rule, the other two acknowledged no report, for as long as that lasted. Nothing was lost.
 
-**Found by** a new test of [V2c](delete-outruns-a-slow-coordinator.md), whose first form held up one coordinator's answers, and hung, presumably when that one led. An independent tester of the coordinators found it too, with a firewall.
+**Found by** a new test of [V2c](delete-outruns-a-slow-coordinator.md), whose first form held up one coordinator's answers, and hung, presumably when that one led. An independent review of the coordinators found it too, with a firewall.
 
 **Cause.** A leader's heartbeats go by its own connections, so it kept its followers. They pass it their reports by theirs.
 
@@ -13,4 +13,4 @@ With real processes, and the packets to or from the port dropped, a follower ack
 
 **Cost.** None was seen. The store waits about 5 s in this case, which is longer than after a crash.
 
-**Tried.** An independent tester closed the leader's port on real processes for 45 s: reports waited once, for 4.8 s. No leader stepped aside when a follower's port was closed, or one of three or of five was paused.
+**Tried.** An independent review closed the leader's port on real processes for 45 s: reports waited once, for 4.8 s. No leader stepped aside when a follower's port was closed, or one of three or of five was paused.

@@ -24,6 +24,6 @@ And with nobody lying, a call whose second party dials while a page sleeps then 
 **Still open (W2j).** A false clock can have the later start confirmed, as it always was before: 252 frames are left out in `TestCoordinatorsThatCallASleepAStepCannotMakeALedgerStartLate`, which is marked.
 Both ends then see just what they would in an honest call that began later, so they must confirm both calls or neither.
 
-**Tested.** An independent tester ran real calls with no leap, and found two faults. A stay that came back after another device had used its name was never asked where its ledger starts, so 6 of 6 calls stayed `unplaced`. And where the sender began to capture late, 4 of 4 agreed ledgers left out the 2 to 9 frames that followed the receiver's dial. Leaps were tried only in virtual time, as sleeps in about 160 random calls: no confirmed count was wrong, and every unplaced one that was looked into had that first cause.
+**Tested.** An independent review ran real calls with no leap, and found two faults. A stay that came back after another device had used its name was never asked where its ledger starts, so 6 of 6 calls stayed `unplaced`. And where the sender began to capture late, 4 of 4 agreed ledgers left out the 2 to 9 frames that followed the receiver's dial. Leaps were tried only in virtual time, as sleeps in about 160 random calls: no confirmed count was wrong, and every unplaced one that was looked into had that first cause.
 
 **Later.** What was still open here was mended, or became a stated limit, with [the one settling function](../settling.md).

@@ -3,7 +3,7 @@
 **How it showed.** Three parties dialled together, were given clashing slots, and hung up at once. Two settled, one moved, and they met and settled again. The call never reconciled.
 In virtual time that befell 9 calls of 300, and in three of them one end confirmed 14 frames and the other none.
 
-**Found by** the outside check's play `hangups`, and by an independent tester in the same play.
+**Found by** the outside check's play `hangups`, and by an independent review in the same play.
 
 **Cause.** A stay that turned up in another slot got its account back only if that was still open, and only if both runs had keys, which one known by its note has not.
 Otherwise a second account began. The other end could take its tally as the verdict on the first.
@@ -17,4 +17,4 @@ A party that hangs up also waits for one that it has heard since, and that lost 
 
 **What was left.** Of 1,000 calls of four, one had an account `waiting`, for [another reason](newcomer-never-hears-unfiled.md) (N23).
 
-**Review.** An independent tester ran 78 calls on real processes that hung up as they dialled, many with one coordinator each at first, and all 636 accounts agreed. Of 574 simulated endings with outages, sleeps and crashes, three had an account `waiting` or `disputed` though both its ends lived. Like cases came before this fix too. They are [L4](disputed-after-one-kind-played.md), N23 and [L5](namesake-cuts-settling-short.md).
+**Review.** An independent review ran 78 calls on real processes that hung up as they dialled, many with one coordinator each at first, and all 636 accounts agreed. Of 574 simulated endings with outages, sleeps and crashes, three had an account `waiting` or `disputed` though both its ends lived. Like cases came before this fix too. They are [L4](disputed-after-one-kind-played.md), N23 and [L5](namesake-cuts-settling-short.md).

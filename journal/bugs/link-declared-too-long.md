@@ -3,7 +3,7 @@
 **How it showed.** The deadline has had this condition since a run in which 46 of 200 calls played late, but the known issues did not list it.
 A link of 25 ms that is declared to take 238, with a queue standing on it, plays frames at 483 ms.
 
-**Found by** the developers, whose documents had admitted it.
+**Found** in development. The documents had admitted it.
 
 **Cause.** Where a clock is not vouched for, the declaration is all that says how a long round trip is split between the two directions.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A party's last Hello was lost, and its report was acknowledged. Two coordinators then restarted with full disks while the third was down, and listed the party.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** With most stores shut, the list took the desks' word wherever they agreed, though they can all miss a leave. And a store that was open denied a report that was in its log but not yet applied, as it is during an election.
 

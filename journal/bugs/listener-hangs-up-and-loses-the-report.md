@@ -2,7 +2,7 @@
 
 **How it showed.** A page called `hangup()` from its `state` listener, to await the report however the call ends. No report was stored, the peer was never told, and the call never reconciled.
 
-**Found by** an independent tester of the clients.
+**Found by** an independent review of the clients.
 
 **Cause.** `hangup()` changed the state before it had kept its promise, so the listener's call took the call for one that had never begun, and ended the Worker.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** An independent tester read the fix, and in Chromium against real processes had 20 of 60 calls hang up again from a listener. Every call reconciled.
+**Review.** An independent review read the fix, and in Chromium against real processes had 20 of 60 calls hang up again from a listener. Every call reconciled.

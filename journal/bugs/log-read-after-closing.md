@@ -2,7 +2,7 @@
 
 **How it showed.** Once, in the store's tests on an overloaded machine: "pebble: closed".
 
-**Found by** the developers, while stressing those tests.
+**Found** in development, while stressing those tests.
 
 **Cause.** The Raft library reads the oldest entry for its metrics every 10 s, and its shutdown does not wait for that.
 

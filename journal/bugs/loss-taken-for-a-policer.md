@@ -18,7 +18,7 @@
 So a leg that has been swamped for 5 s is again taken to be policed, with no fit. Every such call now gets its picture back: `TestAPolicerThatFitsNoBucketIsFoundInTheEnd` fails without that.
 The price was that a spell of ruinous loss of over 5 s again held a picture near the floor (F2f). And 8 of those 120 calls still had a gap of 3 to 5.8 s (F2g).
 
-**Tested.** An independent tester read both mends, and ran two real calls with late feedback through 3 s and 8 s of 80% loss. Each had its frame rate back within about 8 s, and no promise was broken. Sharpness was not judged, and no policer was run.
+**Tested.** An independent review read both mends, and ran two real calls with late feedback through 3 s and 8 s of 80% loss. Each had its frame rate back within about 8 s, and no promise was broken. Sharpness was not judged, and no policer was run.
 
 ## A guess that lapses, and a policer that is shared
 
@@ -42,7 +42,7 @@ Nor did guessing after 1 s in which four packets are lost for each that passes, 
 
 Chance can still fit: one of the first 24 calls, with 90% loss, had 275 kbit/s 10 to 20 s later. That is above the floor.
 
-**Tested again.** An independent tester read the mends for F2f and F2g, and ran six real calls through 10 s of 80% loss, four of them with late feedback. Every stream had two thirds of its bitrate or more from 4 s after the loss, and all of it from 8 s. No policer was tried.
+**Tested again.** An independent review read the mends for F2f and F2g, and ran six real calls through 10 s of 80% loss, four of them with late feedback. Every stream had two thirds of its bitrate or more from 4 s after the loss, and all of it from 8 s. No policer was tried.
 
 ## A policer holds no queue
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With wrong clocks, a party on a declared link of 290 ms and one on a link of 25 ms played nothing, though a frame takes about 335 ms.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** The credit for a declared link was at most half its round trip less 25 ms, and at most 275, in case the declaration is too long. But the rest of the path is counted as wholly lopsided, which is a margin already. The two added up.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** One that had inherited `GOGC=400` [grew to 11.8 GB](../store-thirty-days.md#the-files). The documents only warned of it.
 
-**Found by** the developers, whose documents had admitted it.
+**Found** in development. The documents had admitted it.
 
 **Cause.** Any `GOGC` turned off the coordinator's own pace of garbage collection. We still only guess why that grows so far: a read's pooled buffers count as live, so each collection raises the next one's goal.
 

@@ -3,7 +3,7 @@
 **How it showed.** N21: a party sent a message, and fell asleep before the acknowledgement came. Sixteen other stays came and went. When it woke, its peer got the message again.
 N22: a party that had just hung up got `Missed` for each message that the others sent in the next half second.
 
-**Found by** an independent tester of the latest fixes: the first by reading, the second in records.
+**Found by** an independent review of the latest fixes: the first by reading, the second in records.
 
 **Cause.** N21: the count of a stay's messages was dropped with its mailbox. N22: a message is counted as missed for each stay that is not there, in case it returns, and that included one which was settling.
 
@@ -13,4 +13,4 @@ N22: a party that had just hung up got `Missed` for each message that the others
 
 **Cost.** Under 100 bytes for each such stay.
 
-**Review.** An independent tester read it, and ran two calls on real processes in which 17 stays used each sleeper's name. No message came twice, and each gap was told exactly. The loss of an acknowledgement was not forced, and N22 was only read.
+**Review.** An independent review read it, and ran two calls on real processes in which 17 stays used each sleeper's name. No message came twice, and each gap was told exactly. The loss of an acknowledgement was not forced, and N22 was only read.

@@ -38,4 +38,4 @@ An independent review had 17 other devices take the sleeper's own name in turn. 
 A further review found that a receiver which had itself forgotten the sender earlier, and was forgotten in turn, was told of too many: it had taken a count of letters for twice a count of messages.
 The count now comes with the number of messages before it, which costs a byte or two once in a channel. `TestAStayThatForgotItsSenderAndIsForgottenInTurnIsToldWhatItMissed` fails without that: 3 too many were said to be missed.
 
-**Tested.** An independent tester read the last mend, and ran real calls in which up to 17 stays used the name of a party that was paused or cut off, in two of them at each end in turn. All 31 gaps were told exactly, and no message came twice. A party that had just hung up was sometimes told that it had missed one.
+**Tested.** An independent review read the last mend, and ran real calls in which up to 17 stays used the name of a party that was paused or cut off, in two of them at each end in turn. All 31 gaps were told exactly, and no message came twice. A party that had just hung up was sometimes told that it had missed one.

@@ -2,7 +2,7 @@
 
 **How it showed.** After an unrelated change drew its calls anew, `TestASenderKeepsItsNetworkWhenTheQueueIsAReceivers` counted four moves, for its limit of three. The bug was older: 30 seeds had 10 moves before that change, and 7 after.
 
-**Found by** the developers, in a run of the tests.
+**Found** in development, in a run of the tests.
 
 **Cause.** Time that a frame spends in its uplink is not charged again to the downlink. So an uplink with a queue made a receiver's thin downlink look emptier, and so cheaper, than the idle uplink in use did. The picture moved there, and came back 0.3 s later.
 

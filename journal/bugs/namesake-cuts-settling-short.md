@@ -4,7 +4,7 @@
 c never learns where its ledger starts, and writes none, so the first a's stays `waiting`. In one call of 12 the first a then comes back, takes a second account's verdicts for the first's, and one direction is `disputed`.
 Nothing played in that account, and the store confirms no wrong count.
 
-**Found by** an independent tester, in one of 574 simulated endings with faults.
+**Found by** an independent review, in one of 574 simulated endings with faults.
 
 **Cause.** A party keeps one open account with each name and slot. A later stay closes the earlier one's as it stands.
 

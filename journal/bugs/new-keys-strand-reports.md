@@ -3,7 +3,7 @@
 **How it showed.** Two parties hung up while the coordinators were down. Those came back with new keys, as after the theft of their folder. `Resubmit` said "this coordinator belongs to another cluster",
 and the store had no report of the call. With the old keys both were stored, and the call reconciled.
 
-**Found by** an independent tester of the operator's tools, by reading, and then shown with real processes.
+**Found by** an independent review of the operator's tools, by reading, and then shown with real processes.
 
 **Cause.** A letter pins the old CA, and proves whose it is by a [stub](refused-reports.md), which is made with the coordinators' old secret.
 

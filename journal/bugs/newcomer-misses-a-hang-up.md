@@ -15,6 +15,6 @@
 **Still open.** A party that hears of the newcomer from nobody in that time: `TestAPartyThatDialsJustBeforeAnotherHangsUpUnheardHasAnAccountWithIt` is marked. A longer wait only moves that, since a report must be written with no coordinator too, and never changes.
 The store could refuse to reconcile such a call, but only a clock that both trust could tell it from one whose newcomer came just after the hang-up, and those waited for ever [before](confirmed-but-never-filed.md).
 
-**Review.** An independent tester ran 78 calls on real processes whose parties dialled and hung up within moments of each other. All reconciled; whether each newcomer had an account was left to the audit's checker, which found nothing.
+**Review.** An independent review ran 78 calls on real processes whose parties dialled and hung up within moments of each other. All reconciled; whether each newcomer had an account was left to the audit's checker, which found nothing.
 
 **Later.** What was still open here was mended, or became a stated limit, with [the one settling function](../settling.md).

@@ -2,7 +2,7 @@
 
 **How it showed.** In a relayed call, the way back fell to under 150 kbit/s behind a deep queue. The healthy picture and its sound stopped for up to 12 s, with prompt feedback too.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** The relay's clock in news wraps after 6.5 s. Older news was read one turn too late, so the uplink seemed to have a queue of 6.5 s, and the sender stopped. Two smaller causes lay behind that.
 While a way back stayed thin, the sender waited for its own leg to prove that it had not fallen too, by news that could not come. And a sender with no news uploads each packet twice, which overflowed an uplink that it knew only roughly.

@@ -2,7 +2,7 @@
 
 **How it showed.** A link flowed for under 10 ms at a time, and was then sound again. In 7 of 300 such calls the picture stayed away for 1.5 to 5 s, or more.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** The stutter left the leg's rate at 17 to 25 kbit/s, which is less than the sound takes. The packets in flight were then always forecast to queue, though each arrived at once.
 No picture is sent into such a queue, and no train of probes either, since a queue is taken to keep a leg measured. Lone packets of sound measure nothing. So the wrong rate kept away all that could have corrected it.

@@ -2,7 +2,7 @@
 
 **How it showed.** At 50 messages a second, in one call of six, one message that was sent while the page listed a party neither came nor raised `undelivered`.
 
-**Found by** an independent tester of the clients, while checking W21.
+**Found by** an independent review of the clients, while checking W21.
 
 **Cause.** The page's roster lags its Worker's. A message could cross the news that a party had left, and the endpoint no longer answered for that party.
 
@@ -12,4 +12,4 @@
 
 **Cost.** By reading: if the party was dropped because it lost its slot, the endpoint keeps such a message for its return. It may then still come, or be reported a second time.
 
-**Review.** An independent tester reran the six calls on real processes. The messages that came and those reported undelivered added up to those sent while the party was listed, and in one call to one more.
+**Review.** An independent review reran the six calls on real processes. The messages that came and those reported undelivered added up to those sent while the party was listed, and in one call to one more.

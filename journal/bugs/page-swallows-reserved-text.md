@@ -2,7 +2,7 @@
 
 **How it showed.** A native party's message that began with `\0undecodable ` never reached a page, and nobody was told. [A page's own](page-hangs-up-as-it-is-let-in.md) was refused.
 
-**Found by** an independent tester of the clients, for pages, and by reading while mending that.
+**Found by** an independent review of the clients, for pages, and by reading while mending that.
 
 **Cause.** One Worker tells another in a message that it cannot decode a codec, and marked that with words that any text could begin with.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A page from before this and one from after do not understand each other's mark. A page takes only text: bytes that are not UTF-8 come altered, as before, or with this mark not at all.
 
-**Review.** An independent tester read the fix, and broke one page's H.264 decoder in Chromium. The sender changed to VP8, and no message reached it as an event. The changed test is stricter than it was.
+**Review.** An independent review read the fix, and broke one page's H.264 decoder in Chromium. The sender changed to VP8, and no message reached it as an event. The changed test is stricter than it was.

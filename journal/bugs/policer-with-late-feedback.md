@@ -2,7 +2,7 @@
 
 **How it showed.** On a steady link that is policed to 400 kbit/s with a small burst, and with feedback 1 to 2 s late, nearly every stream stalled, and some had no picture for over 20 s.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** There were four.
 
@@ -24,4 +24,4 @@ Assuming a policer from 60% loss found false ones on a link with 40%.
 
 **Still open.** With 12% random loss as well, the rate that is seen is what survives, and the picture has about 120 kbit/s. When the path fails too, it may stall for 2 s. Both are listed with F2b.
 
-**Tested.** An independent tester read the smaller steps, and ran seven real calls on a steady 400 kbit/s with a plain queue and late feedback. Each lost its picture for 1.7 to 2.6 s as it began, as did 6 of 6 before the change, and none later. No bucket or policer was run.
+**Tested.** An independent review read the smaller steps, and ran seven real calls on a steady 400 kbit/s with a plain queue and late feedback. Each lost its picture for 1.7 to 2.6 s as it began, as did 6 of 6 before the change, and none later. No bucket or policer was run.

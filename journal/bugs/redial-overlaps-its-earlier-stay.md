@@ -3,7 +3,7 @@
 **How it showed.** In virtual time, a device hung up and dialled again 40 to 100 ms later. One to three frames were in the accounts of both its stays. It does so before `bdf417fe` too, which moved some ledgers' starts earlier.
 Each stay gives a frame one verdict, and each account is true to its stay, which is all that the audit asks. But whoever adds up a party's accounts counts those frames twice, and [a rejoin's ledger](verdicts-after-a-rejoin.md) is meant never to reach into an earlier one.
 
-**Found by** the developers, in a trial while mending L1.
+**Found** in development, in a trial while mending L1.
 
 **Cause.** A stay that has hung up goes on playing for up to 400 ms, and its ledger has what it played. The next stay's starts where that got its place, or after the earlier ledger if that is confirmed. Here the earlier stay is replaced before its verdicts reach the sender, so only the store learns where they end.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With 64 MB of joins waiting that the receiver refused, no report was told, though it would have taken them.
 
-**Found by** an independent tester of the coordinators, by reading.
+**Found by** an independent review of the coordinators, by reading.
 
 **Cause.** Reports are left in the store while the spool is large, and that went by all that it held.
 
@@ -15,4 +15,4 @@
 **Still open (S21b).** 64 MB of *reports* that are always refused still stop later ones, until the receiver takes them or their seven days are over: `TestReportsThatAreAlwaysRefusedStopNoLaterOne`, marked.
 No fix was tried. More room only puts it off, and takes it from joins and leaves, which are nowhere else. A refused report could wait as its position alone, and be read from the store for each try.
 
-**Review.** An independent tester read the fix, and had a receiver refuse one webhook in five while real coordinators' disks filled: all of 16,407 reports and 6,011 joins were told. It did not fill the 64 MB. The tests' rig is as strict as it was.
+**Review.** An independent review read the fix, and had a receiver refuse one webhook in five while real coordinators' disks filled: all of 16,407 reports and 6,011 joins were told. It did not fill the 64 MB. The tests' rig is as strict as it was.

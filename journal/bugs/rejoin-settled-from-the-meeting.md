@@ -13,4 +13,4 @@ The store settled both directions from the moment that they met: 220 lost frames
 
 **Cost.** Such a call never reconciles, which is listed with W2i. No packet changes.
 
-**Review.** An independent tester read it, and ran the play `redials` on real processes, with 40 crashes of parties. No promise was broken. A path that lasts only a moment was not tried.
+**Review.** An independent review read it, and ran the play `redials` on real processes, with 40 crashes of parties. No promise was broken. A path that lasts only a moment was not tried.

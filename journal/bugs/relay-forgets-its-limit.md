@@ -2,7 +2,7 @@
 
 **How it showed.** Twelve whole calls slowed down for relays that were swamped, and about every 20 s swamped one again. Up to a quarter was lost for a few seconds.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** A relay [saw its limit](relay-blind-to-its-firewall.md) only while it was losing packets. Once the calls had slowed down it reported full health, so they sped up, and those that had fled came home.
 It also took a real limit for the calls' own networks if fewer packets came in the tick before the last holes had passed, and then ignored that much loss for minutes.

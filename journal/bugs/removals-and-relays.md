@@ -2,7 +2,7 @@
 
 **How it showed.** A relay that restarted over a minute after a removal seated that party again. And if a call's relay answered but heard no coordinator, a removed party went on hearing for up to five minutes.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** Relays heard of a removal only by its summons, which lasts a minute. Parties took a relay's answer to mean that it would pass one on.
 

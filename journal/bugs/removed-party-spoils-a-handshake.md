@@ -5,7 +5,7 @@
 - P11. It knows the address of a party that waits, and sends it 200 offers a second from each free slot, as ever new runs. A second party then dials, and 6 s later the two have not met.
 - P12. Its token has not expired, and it reaches the newcomer by a relay that has not been told of the removal. It is shown the newcomer's name.
 
-**Found by** the developers, whose documents had admitted it.
+**Found** in development. The documents had admitted it.
 
 **Cause.** The call key changes only when the call is ended, so a removed party can still seal greetings. A slot gets one handshake in 20 ms, whoever asks.
 And the first badge has no name, by which a removal could be recognised, so the newcomer shows its own first.
@@ -42,4 +42,4 @@ That kept 1 of 60 pairs apart at 10% loss, and 10 of 120 with copies from the re
 `TestARemovedPartyCannotReplaceKeysDuringAnOutage` fails without the mend: the one who answers never gives proved keys up to a lower standing.
 All 88 then meet, as do 240 more pairs, some with loss or no relay. Calls with no removal are unchanged.
 
-**Tested.** An independent tester read the mend for P11d, and ran about 60 random calls in virtual time that had a removal, with loss, outages during handshakes and no coordinator. No honest pair was kept apart. That build had a trial mend of another bug. No forger was run, and no real process.
+**Tested.** An independent review read the mend for P11d, and ran about 60 random calls in virtual time that had a removal, with loss, outages during handshakes and no coordinator. No honest pair was kept apart. That build had a trial mend of another bug. No forger was run, and no real process.

@@ -17,4 +17,4 @@ And the removals that a start read back were applied before there was anywhere t
 One does so at a restart 12 hours after the call's last line, or after 50,000 newer lines (`TestACrashedPartysLeaveIsToldThoughTheDeskWasDownWhenItWasDue`, marked).
 To tell of all such parties at a start was not built: a coordinator that had been down for a day would say that those in a standing room had left.
 
-**Tried.** An independent tester killed a party, removed it, and killed every coordinator as the answer came, four times on real processes: its `party.left` came each time, and none for the party that stayed.
+**Tried.** An independent review killed a party, removed it, and killed every coordinator as the answer came, four times on real processes: its `party.left` came each time, and none for the party that stayed.

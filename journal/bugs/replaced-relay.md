@@ -2,14 +2,14 @@
 
 **How it showed.** With real processes, the idle relays were replaced during a call, and 15 s later the one in use was killed. With a new id at the old address, as after `keys revoke`, the call often never played again (J1). With the old id at a new address, it stopped for 1.6 to 7.4 s (J2). With new ids and addresses for 5 to 19 relays, it stopped for 8 to 14 s.
 
-**Found by** an independent tester of operations.
+**Found by** an independent review of operations.
 
 **Cause.** A reply was checked only with the key of the first relay that a party knew at its address, so the newcomer could never answer. And a relay's news cannot move another relay, since it may be a lie, but the party asked no coordinator until the failover had failed. News of new relays comes one at a time, and not at all once ten are known.
 
 **Fix.** A reply that fails that check is tried with any other relay at the address, and the one that signed it has the address from then on. A party asks its home about a standby that has been silent for 5 s.
 If a silent relay is said to be elsewhere, it counts as unhealthy, and the party says Hello within 2 s, without waiting for news. So it does if it knows over three relays, and only its home has answered for 5 s. It does so again after 10 s at the soonest, and then ever less often.
 
-**Test.** Both cases of `TestACallFailsOverToARelayThatWasReplacedMeanwhile` fail without the fix, and so does `TestACallFailsOverThoughAllItsOtherRelaysWereReplaced`. With the tester's real processes and 2 to 20 relays, the longest gap in 3, 16 and 4 runs of the three cases was 266 ms.
+**Test.** Both cases of `TestACallFailsOverToARelayThatWasReplacedMeanwhile` fail without the fix, and so does `TestACallFailsOverThoughAllItsOtherRelaysWereReplaced`. With the review's real processes and 2 to 20 relays, the longest gap in 3, 16 and 4 runs of the three cases was 266 ms.
 
 **Cost.** A relay that moves draws one Hello from each party that hears of it, and so does the loss of both of a call's standbys. A stolen relay can draw one from its own parties every 10 s, for a while.
 
@@ -17,4 +17,4 @@ If a silent relay is said to be elsewhere, it counts as unhealthy, and the party
 
 **What remains.** Only a coordinator can move a relay. So one that moved within about 10 s, or while no coordinator answers, is as good as dead to calls under way. A new id needs no coordinator: any relay's news brings it.
 
-**Tested.** An independent tester read both mends, and ran 10 real calls, over UDP and TLS, while the busiest of two relays was killed and replaced every 16 s: four times with a new id at its address, and four with its id at a new one. No picture stopped for over 0.8 s. More than three relays were not tried.
+**Tested.** An independent review read both mends, and ran 10 real calls, over UDP and TLS, while the busiest of two relays was killed and replaced every 16 s: four times with a new id at its address, and four with its id at a new one. No picture stopped for over 0.8 s. More than three relays were not tried.

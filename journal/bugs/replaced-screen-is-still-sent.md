@@ -12,4 +12,4 @@
 
 **Cost.** None. Viewers keep the last picture that they had, as in any freeze.
 
-**Review.** An independent tester changed tracks 12 times in Chromium, among cameras, still screens and their clones. The viewer saw each new picture, and the call reconciled. A clone that gave no picture was shown as frozen.
+**Review.** An independent review changed tracks 12 times in Chromium, among cameras, still screens and their clones. The viewer saw each new picture, and the call reconciled. A clone that gave no picture was shown as frozen.

@@ -2,7 +2,7 @@
 
 **How it showed.** A clinic stayed in its room while 42 patients came and went. Its report lacked the first two, nothing said so, and the call never reconciled.
 
-**Found by** an independent tester of the clients.
+**Found by** an independent review of the clients.
 
 **Cause.** A report may be 64 kB, and so [keeps the last 40 stays](../sdk.md).
 
@@ -16,6 +16,6 @@ The store settles those accounts from the other end's, and reconciles the call o
 **Still open.** The report still lacks them, and the bad seconds of the oldest streams: `TestAReportHasEveryStayThatItsPartyMet` is marked. The call does not reconcile if the other end's ledger is unconfirmed, or if over 40 of the party's own are.
 A greater limit only moves that. What is left to try is filing a report in parts, which changes its id, the store's limits and every client's outbox.
 
-**Review.** An independent tester read the fix, and ran three rooms on real processes: 80 visitors two at a time, one name 46 times, and 45 visitors to a page and a native party that both stayed. All reconciled. No visitor crashed, and no sealed file was read.
+**Review.** An independent review read the fix, and ran three rooms on real processes: 80 visitors two at a time, one name 46 times, and 45 visitors to a page and a native party that both stayed. All reconciled. No visitor crashed, and no sealed file was read.
 
 **Later.** What was still open here was mended, or became a stated limit, with [the one settling function](../settling.md).

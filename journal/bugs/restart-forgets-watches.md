@@ -16,4 +16,4 @@
 or after an outage of over a minute, in which it takes a new socket. Then no coordinator knows where the party is, and with every relay stolen nobody else can be trusted to tell it. So nothing can be sent to it before it next sends, and no change to the coordinators can pass that test.
 A shorter period only narrows the gap: to watch every second would be 600,000 packets a second at each.
 
-**Tried.** An independent tester read the change, and found nothing. It ran no attack with watches by UDP.
+**Tried.** An independent review read the change, and found nothing. It ran no attack with watches by UDP.

@@ -2,7 +2,7 @@
 
 **How it showed.** A party whose microphone had started late slept while another device used its name, and came back. All hung up on clean links, but its ledger was `unplaced`, and the call never reconciled. With an even start it took two such visits.
 
-**Found by** an independent tester of the latest fixes.
+**Found by** an independent review of the latest fixes.
 
 **Cause.** The peer begins new ledgers for a stay that comes back, but remembered having asked that run where they start, and the sender remembered having answered.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** An independent tester ran 11 calls with such visits on real processes. All reconciled, and the ledgers of sound joined up and added up to what had played.
+**Review.** An independent review ran 11 calls with such visits on real processes. All reconciled, and the ledgers of sound joined up and added up to what had played.

@@ -3,7 +3,7 @@
 **How it showed.** In one run under the race detector, `TestOneExpiredTokenCannotExhaustACoordinator` had not had its refusals after 20 s, and a lone coordinator timed out on a read in `TestAReportIsReadByItsIDAndAPartysFirstByItsName`.
 Alone, the two take 6 s and 0.7 s.
 
-**Found by** the developers, in a run of the tests.
+**Found** in development, in a run of the tests.
 
 **Cause.** Probably want of CPU; neither failure was traced. CI starts 32 packages at once, and each of those in virtual time then runs 32 simulations side by side. Both failures came in those first minutes, and neither in a run that started 14 packages at a time.
 

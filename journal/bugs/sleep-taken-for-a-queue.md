@@ -2,7 +2,7 @@
 
 **How it showed.** Once the trickle behind a deep queue had been made slower, a party that woke after 20 s waited 2.3 to 2.6 s for its group's picture in over a quarter of 60 placebos. The worst had been 1.7 s.
 
-**Found by** the developers, in a run of the tests.
+**Found** in development, in a run of the tests.
 
 **Cause.** An answer that spans a sleep looks like a queue as deep as the sleep was long, so the slowest trickle began at once.
 
@@ -14,4 +14,4 @@
 
 **Review.** An independent review only read this fix. It feared that a second sleep would still be believed if no prompt echo had come since the first. `TestASecondSleepIsNotTakenForAQueue` has 10 to 200 ms between two sleeps of 20 s, and passed with no further change.
 
-Another independent tester only read that test, which came with no change to the code.
+Another independent review only read that test, which came with no change to the code.

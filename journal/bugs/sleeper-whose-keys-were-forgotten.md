@@ -18,5 +18,5 @@ On 16 more seeds, with and without direct paths and a removal, the sleeper had m
 
 **What failed.** To wait until such greetings had been coming for 1 s. The 16 then took 2 to 5 s, and one had not met after 10 s.
 
-**Review.** An independent tester ran it on real processes, and found that [old packets delayed it](old-packets-delay-a-forgotten-sleeper.md), and that each new handshake [showed a muted peer as unmuted](state-forgotten-after-a-namesake.md). Both are mended.
+**Review.** An independent review ran it on real processes, and found that [old packets delayed it](old-packets-delay-a-forgotten-sleeper.md), and that each new handshake [showed a muted peer as unmuted](state-forgotten-after-a-namesake.md). Both are mended.
 Of 10 sleepers that were cut off instead, two took 6.9 and 9.9 s, and one more had not met after 9 s. Those were not run again.

@@ -3,7 +3,7 @@
 **How it showed.** `TestNothingThatOtherTokensDoDisturbsTwoWhoTalk` was run on new seeds. Of 2,000 squatted failovers, six took 1.7 to 2.6 s, though no copy of a token took part.
 In a seventh (2149) the pair was kept apart for over 5 s, and another device with a good token for the same name then took the party's place.
 
-**Found by** the developers, in a run of the tests.
+**Found** in development, in a run of the tests.
 
 **Cause.** There were three, all in [annexes](two-pairs-in-one-seat.md). A party that is moved leaves a trace, which keeps its slot empty for 4 s.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** In `bench reports`, once [the election timeout was a second](full-link-stopped-the-store.md). Writes must resume within 3 s.
 
-**Found by** the developers, in `bench reports`.
+**Found** in development, in `bench reports`.
 
 **Cause.** The library looks for a silent leader only every one to two timeouts, and a node gives no vote before it has looked. So an election waited for the later of two draws from 1 to 3 s, and 1 to 2 s more if the longer log had stood first.
 Reports that had by then waited 1.5 s were refused as `busy`, which sends their senders away for seconds.
@@ -62,7 +62,7 @@ So can three, on a busy machine. `TestFarCoordinatorsReplaceALeaderWithinThreeSe
 Beside 18 busy loops 3 of 48 took over 3 s, and the slowest 4.4. In two of those the first to stand won, but each exchange took several times its 120 ms. The other was a split vote.
 A node that had just granted a pre-vote was then made to wait two round trips more. Of five with two gone, 3 of 96 were still late, against 4. Beside the busy loops 14 of 48 were, in a run whose load was not controlled. It was taken out, and no other fix is known.
 
-**Tested.** An independent tester read the last change, and ran five real coordinators 200 ms apart on a busy machine, whose leader was killed, paused or cut off 12 times, thrice with another. No acknowledged report was lost or misread. The longest wait between acknowledgements was 5.7 s.
+**Tested.** An independent review read the last change, and ran five real coordinators 200 ms apart on a busy machine, whose leader was killed, paused or cut off 12 times, thrice with another. No acknowledged report was lost or misread. The longest wait between acknowledgements was 5.7 s.
 
 **A later fix: agree on who stands, before the timeout is over.** Calls now wait for elections too. Turns cost one round trip for the first in line, and three if its log was too short, because each follower chose its turn knowing nothing of the others.
 But a far follower already asks its leader at half the timeout. It now asks everyone. No log grows while the leader is silent, so all rank each other alike, and the longest log stands with no wait.

@@ -22,6 +22,6 @@ Their calls stayed `waiting` for good. So did two whose notes were slower, thoug
 No count that they could confirm would be sure to be right. If one's notes take 2 s and the other's none, they see just what they would if it were the other way about and one had dialled and hung up 2 s later, and the frames that they shared differ by that much.
 Only a clock that both trust can tell these apart. A coordinator's word was what gave the wrong counts, and an unconfirmed ledger is the lesser harm. No fix is left to try.
 
-**Tested.** An independent tester read the fix with vouched clocks, and ran 12 real calls of two or three that had no path, on links of up to 700 ms each way, four with a pause. All 72 accounts agreed. One ledger left out one frame, captured as the receiver dialled.
+**Tested.** An independent review read the fix with vouched clocks, and ran 12 real calls of two or three that had no path, on links of up to 700 ms each way, four with a pause. All 72 accounts agreed. One ledger left out one frame, captured as the receiver dialled.
 
 **Later.** What was still open here was mended, or became a stated limit, with [the one settling function](../settling.md).

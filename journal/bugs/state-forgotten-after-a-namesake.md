@@ -3,7 +3,7 @@
 **How it showed.** A party that was muted, with its camera off, slept while another device used its name. Once it was back, its peer had it as unmuted for the rest of the call.
 And each new handshake with the same stay told the application "unmuted", and a moment later "muted".
 
-**Found by** an independent tester of the latest fixes.
+**Found by** an independent review of the latest fixes.
 
 **Cause.** The peer began its record of that party afresh, but their channel went on, so the sender had nothing new to tell. At a new channel the state was cleared, since only a state that is not the default was ever sent.
 
@@ -13,4 +13,4 @@ And each new handshake with the same stay told the application "unmuted", and a 
 
 **Cost.** One record of two bytes in some new channels.
 
-**Review.** An independent tester ran 15 calls with such visits on real processes, and 60 random ones in the simulator. Each muted party was shown as muted at the end.
+**Review.** An independent review ran 15 calls with such visits on real processes, and 60 random ones in the simulator. Each muted party was shown as muted at the end.

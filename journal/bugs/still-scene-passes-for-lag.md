@@ -2,7 +2,7 @@
 
 **How it showed.** With only TCP, a perfect link and an encoder that made 200 kbit/s whatever was ordered, 21 of 24 drains stopped the picture for 270 ms.
 
-**Found by** an independent tester of the operator's tools, with real processes.
+**Found by** an independent review of the operator's tools, with real processes.
 
 **Cause.** Small frames fit the oldest of a run of rising orders best, so the sender learned the greatest lag, 12 frames. A new TCP connection is given 680 kbit/s.
 The next 12 frames were then thought bound to be 1,600 kbit/s, as had been ordered, and were skipped. The first guess, that the new leg's forecast had no room for any frame, was wrong.
@@ -13,4 +13,4 @@ The next 12 frames were then thought bound to be 1,600 kbit/s, as had been order
 
 **Cost.** If the encoder does lag, and its link falls just as a still scene begins to move, one frame that is too large may be sent. A drain within 13 frames of a key frame may still skip some.
 
-**Review.** An independent tester only read the change, and found nothing.
+**Review.** An independent review only read the change, and found nothing.

@@ -17,4 +17,4 @@ None of 300 such stops then ended with an old packet, which is too few to prove 
 No check in the process can close that, since the stop can always follow it. A kernel can drop a packet whose time has passed (`SO_TXTIME`), but only for UDP, and behind the `etf` queueing discipline, which takes privilege,
 and drops every packet that has no such time. The kernel that we test on lacks it, so that was not run. And a whole machine that is paused can hold a packet after any check, its kernel's too.
 
-**Review.** An independent tester read the fix, and stopped real relays 54 times, for 60 to 1,100 ms, under a call of pages and a native party, one page without WebRTC. All messages came in order, the ledgers agreed, and no less sound played than before the fix. That looked for harm, and not for old packets on the wire.
+**Review.** An independent review read the fix, and stopped real relays 54 times, for 60 to 1,100 ms, under a call of pages and a native party, one page without WebRTC. All messages came in order, the ledgers agreed, and no less sound played than before the fix. That looked for harm, and not for old packets on the wire.

@@ -2,7 +2,7 @@
 
 **How it showed.** In two ways. One of three is silent for over 10 s, and comes back just as another goes. Or two of five are dead, and a third restarts. Nothing is acknowledged until one more is back. Nothing is lost, and calls are set up.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** A node that starts cannot tell that its disk is old, so it must hear from every peer that may hold what it has forgotten. [Taking a silent node out](../store-two-disks.md) lets the others restart without it, and so it cannot stand in for one of them.
 

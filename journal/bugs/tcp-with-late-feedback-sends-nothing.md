@@ -37,4 +37,4 @@ Telling which leg fell mends it: 9 streams of 80 stop, as at first, for 44. See 
 **Still open (A4).** At 12% the call takes its own link's loss for its relay's, and flees to another region for 20 s. With 100 ms more, TCP resends nothing in time. With no such relay, 8 streams of 32 stop, for 1.5 s at most.
 The two faults look alike until feedback comes. We kept the failover, which is promised. The case stays marked in `TestASteadyThinLinkStaysUnfrozenWithLateFeedback`.
 
-**Tested.** An independent tester read the change that tells which leg has fallen, and ran one real call, with prompt feedback, in which a party with UDP fell to 400 kbit/s with 12% loss opposite one with TCP. The longest gap was 0.4 s, and the worst 5 s had 106 kbit/s. Late feedback was not run with it.
+**Tested.** An independent review read the change that tells which leg has fallen, and ran one real call, with prompt feedback, in which a party with UDP fell to 400 kbit/s with 12% loss opposite one with TCP. The longest gap was 0.4 s, and the worst 5 s had 106 kbit/s. Late feedback was not run with it.

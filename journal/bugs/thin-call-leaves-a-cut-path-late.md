@@ -3,7 +3,7 @@
 **How it showed.** In trials of the floor. A party has 400 kbit/s and late feedback, and its direct path is cut. Behind a policer about half of 24 streams stop for over 1.5 s, and at worst for 2.7. Behind a bucket of 32 kB 9 of 24 do, for up to 3.6 s.
 With prompt feedback behind that bucket none of 24 did, though an earlier trial saw two of 48, for up to 4.4 s.
 
-**Found by** the developers, in the simulator.
+**Found** in development, in the simulator.
 
 **Cause.** There were three.
 
@@ -30,7 +30,7 @@ To take that rate as proven at every move, and not only at a failure, stalled 9 
 **Still open.** `TestEveryCallWithLateFeedbackSoonLeavesADirectPathThatIsCut` has the two calls that were traced, each with its own mark. In one the peer already sent by the relay, so the direct path's silence meant nothing, and it counted as 0.9 alive though the peer no longer heard it.
 In the other, late news of old probes made a wide uplink seem as thin as was vouched for.
 
-**Tested.** An independent tester read the fix, and cut the direct paths of 16 real calls with late feedback. Behind a plain queue no stream of 16 stopped for over 1 s at the cut. Behind a bucket of 32 kB, 3 of 16 stopped for 1.5 to 1.9 s, where 6 had for 1.5 to 1.8 s. A run on overloaded cores had longer gaps. No policer was tried.
+**Tested.** An independent review read the fix, and cut the direct paths of 16 real calls with late feedback. Behind a plain queue no stream of 16 stopped for over 1 s at the cut. Behind a bucket of 32 kB, 3 of 16 stopped for 1.5 to 1.9 s, where 6 had for 1.5 to 1.8 s. A run on overloaded cores had longer gaps. No policer was tried.
 
 **Mended later.** A direct path that is in doubt while a relay between the same networks is still heard now counts as 0.25 alive, since no access link can be to blame. The direct path also vouches for how little its links waver.
 Of 300 streams on fresh seeds, at 400 and 2,000 kbit/s, none stops for over 1.5 s, from 7 that did for up to 3.6 s. On the seeds that were tuned on, the first part alone took 6 of 56 to 1 of 112. Both calls have lost their marks.

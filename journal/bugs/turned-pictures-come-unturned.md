@@ -2,7 +2,7 @@
 
 **How it showed.** In Chromium, with generated frames that had a `rotation`, in H.264 and VP8. A phone's camera may give such frames, but none was tried.
 
-**Found by** an independent tester of the clients.
+**Found by** an independent review of the clients.
 
 **Cause.** The size was taken from the turned picture, but an encoder does not turn pixels. It gives their orientation in `decoderConfig`, which is not sent.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One more copy of each such picture, which was not measured. Others are untouched.
 
-**Review.** An independent tester sent turned pictures from Chromium, from 2 by 2 to 1920 by 1080 pixels, as a camera and as a still screen, and killed the GPU process. Each came in its turned shape, and the call went on.
+**Review.** An independent review sent turned pictures from Chromium, from 2 by 2 to 1920 by 1080 pixels, as a camera and as a still screen, and killed the GPU process. Each came in its turned shape, and the call went on.

@@ -2,7 +2,7 @@
 
 **How it showed.** On the kernel's path, a party that sent by both got 1,733 packets through a relay where 868 were allowed.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** The kernel's program and the process each kept the party's rate.
 

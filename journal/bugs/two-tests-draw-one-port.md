@@ -15,4 +15,4 @@
 **It came back** once in CI, on a busy machine: a coordinator that was started just after it had stopped found its UDP port in use. That was not reproduced. By reading, either its own last socket outlived its closing for a moment, or another test was trying that port.
 A coordinator now waits up to a second for a port, which covers both: `TestACoordinatorWaitsAMomentForItsPort`. One whose port is really taken says so a second later.
 
-**Review.** An independent tester read that, and 11 times restarted three real coordinators without waiting for the killed or stopped ones to end. All came up.
+**Review.** An independent review read that, and 11 times restarted three real coordinators without waiting for the killed or stopped ones to end. All came up.

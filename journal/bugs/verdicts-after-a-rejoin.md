@@ -2,7 +2,7 @@
 
 **How it showed.** While a party slept, another device took its peer's name. The sleeper woke, and gave no verdict on what that device had captured before they met. With no sleeper, the same befell the frames between any rejoin and the meeting.
 
-**Found by** a developer or a reviewer, during the fixes. The notes do not say which.
+**Found** during the fixes or their review.
 
 **Cause.** A receiver estimates where its ledger starts, a second early. After a rejoin that could reach into an earlier stay's ledger, so it started at the meeting instead.
 

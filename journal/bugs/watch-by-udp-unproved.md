@@ -20,4 +20,4 @@ The answer now ends in a MAC under the watch's key, which costs 8 bytes and leav
 By reading, one who gets its copy of each watch to the coordinator, and the true answer to that back, before the party's own can still do it. That is the race of [P16](copies-that-come-first.md).
 The replaced test is as strict for every address that has not proved itself, but for the one shorter answer.
 
-**Tested.** An independent tester read the signed answer and reran the watch's own tests, and found nothing. It was not attacked on real processes.
+**Tested.** An independent review read the signed answer and reran the watch's own tests, and found nothing. It was not attacked on real processes.
