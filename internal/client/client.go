@@ -53,6 +53,9 @@ func New(pin auth.Pin, dial Dialer) *Client { return newClient(pin.ClientTLS(aut
 // HelloProtocol is offered in a TLS handshake, and never chosen. It says that the connection may wait behind others.
 const HelloProtocol = "harborline-hello"
 
+// HedgeProtocol is offered beside it by a newcomer that waits for another coordinator too.
+const HedgeProtocol = "hedge"
+
 // ForHellos returns a client for a party's Hellos alone, which a busy coordinator can turn away before the handshake.
 func ForHellos(pin auth.Pin, dial Dialer) *Client {
 	return yielding(pin.ClientTLS(auth.Coordinator), dial)

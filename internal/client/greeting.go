@@ -16,7 +16,8 @@ import (
 type Greeting struct {
 	addr    string
 	dial    Dialer
-	client  *Client
+	pin     auth.Pin
+	client  *Client // nil until the first Hello, which most never carry
 	running *sync.WaitGroup
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -28,9 +29,8 @@ type Greeting struct {
 
 // NewGreeting opens nothing yet. running counts its goroutines.
 func NewGreeting(ctx context.Context, running *sync.WaitGroup, pin auth.Pin, addr string, dial Dialer) *Greeting {
-	g := &Greeting{addr: addr, dial: dial, running: running}
+	g := &Greeting{addr: addr, dial: dial, pin: pin, running: running}
 	g.ctx, g.cancel = context.WithCancel(ctx)
-	g.client = ForHellos(pin, g.open)
 	return g
 }
 
@@ -71,8 +71,15 @@ func discard(early *chan net.Conn) {
 	}
 }
 
-// Hello says h, whatever others are under way.
-func (g *Greeting) Hello(token string, h meet.Hello, done func(meet.Welcome, error)) {
+// Hello says h, whatever others are under way. If the first is a hedge, a swamped coordinator puts off the handshake.
+func (g *Greeting) Hello(token string, h meet.Hello, hedge bool, done func(meet.Welcome, error)) {
+	if g.client == nil {
+		config := g.pin.ClientTLS(auth.Coordinator)
+		if hedge {
+			config.NextProtos = []string{HedgeProtocol}
+		}
+		g.client = yielding(config, g.open)
+	}
 	before, this := g.last, make(chan struct{})
 	g.last = this
 	g.running.Go(func() {
@@ -93,8 +100,11 @@ func (g *Greeting) Closed() bool { return g.ctx.Err() != nil }
 // Close fails the requests that are under way.
 func (g *Greeting) Close() {
 	g.cancel()
+	used := g.client
 	g.running.Go(func() {
-		g.client.End()
+		if used != nil {
+			used.End()
+		}
 		discard(g.early.Swap(nil))
 	})
 }

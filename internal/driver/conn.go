@@ -36,7 +36,7 @@ func (c *conn) Dial() {
 
 func (c *conn) Send(r *signalling.Request) {
 	d := c.driver
-	c.Hello(d.config.Token, r.Hello, func(w meet.Welcome, err error) {
+	c.Hello(d.config.Token, r.Hello, r.Hedge, func(w meet.Welcome, err error) {
 		c.step(func(now time.Duration) {
 			if err != nil {
 				d.greeter.Failed(now, r, client.Hint(err))

@@ -32,6 +32,7 @@ type node struct {
 	// has is the newest version that it has answered.
 	has                  uint64
 	asks, waits, watches int
+	hedged               bool
 }
 
 type network struct {
@@ -70,6 +71,7 @@ func (c *conn) Dial() {
 
 func (c *conn) Send(r *signalling.Request) {
 	n, hold := &c.nodes[c.to], time.Second
+	n.hedged = n.hedged || r.Hedge
 	switch {
 	case r.Hello.Scout:
 		hold = 0
