@@ -100,7 +100,7 @@ func Run(ctx context.Context, c Config, log *record.Log) (_ Stays, err error) {
 	defer r.site.Close()
 	err = r.play(ctx, log)
 	return Stays{
-		Outcomes: r.site.Outcomes(), Failures: r.site.Failures(), Deleted: r.deleted.Load(),
+		Outcomes: r.site.Conclude(), Failures: r.site.Failures(), Deleted: r.deleted.Load(),
 		Connections: r.site.Connections.Load(), Hellos: r.site.Hellos.Load(), Watches: r.site.Watches.Load(),
 	}, err
 }

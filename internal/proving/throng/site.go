@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -54,9 +53,8 @@ type Site struct {
 	// shared carry the Hellos that set up calls which are to be under way already.
 	shared [4]*client.Client
 
-	mu       sync.Mutex
-	outcomes []*Outcome
-	failures map[string]int
+	logbook  logbook
+	failures sync.Map // of an *atomic.Int64 for each reason
 }
 
 // Open returns a Site, which must be closed.
@@ -65,7 +63,7 @@ func Open(c Config) (*Site, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Site{Backend: backend, config: c, began: time.Now(), failures: map[string]int{}}
+	s := &Site{Backend: backend, config: c, began: time.Now()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	for i := range s.shared {
 		s.shared[i] = client.ForHellos(c.Keys.Pin, nil)
@@ -104,12 +102,6 @@ func (s *Site) dialer() client.Dialer {
 	}
 }
 
-func (s *Site) locked(f func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	f()
-}
-
 func (s *Site) failed(err error) {
 	why := "connection"
 	if e, ok := errors.AsType[*client.Error](err); ok {
@@ -119,37 +111,15 @@ func (s *Site) failed(err error) {
 	} else if errors.Is(err, syscall.EMFILE) {
 		why = "load_out_of_files"
 	}
-	s.locked(func() { s.failures[why]++ })
+	n, _ := s.failures.LoadOrStore(why, new(atomic.Int64))
+	n.(*atomic.Int64).Add(1)
 }
 
 // Failures counts the Hellos that had no Welcome, by reason.
-func (s *Site) Failures() (all map[string]int) {
-	s.locked(func() { all = maps.Clone(s.failures) })
+func (s *Site) Failures() map[string]int {
+	all := map[string]int{}
+	for why, n := range s.failures.Range {
+		all[why.(string)] = int(n.(*atomic.Int64).Load())
+	}
 	return all
-}
-
-// An Outcome is what has become of one stay. Its times are in Unix milliseconds, and 0 for what has not happened.
-type Outcome struct {
-	Stay    uint64 `json:"stay,string"`
-	Dialled int64  `json:"dialled"`
-	Placed  int64  `json:"placed,omitempty"`
-	// Ended is when it hung up, or when the backend asked for its call to be ended.
-	Ended int64 `json:"ended,omitempty"`
-	Filed int64 `json:"filed,omitempty"`
-	Acked int64 `json:"acked,omitempty"`
-}
-
-// Outcomes has one for each Line that was ever dialled.
-func (s *Site) Outcomes() (all []Outcome) {
-	s.locked(func() {
-		for _, o := range s.outcomes {
-			all = append(all, *o)
-		}
-	})
-	return all
-}
-
-// stamp sets one of an Outcome's times, unless it is set.
-func (s *Site) stamp(at *int64) {
-	s.locked(func() { *at = cmp.Or(*at, time.Now().UnixMilli()) })
 }
