@@ -71,7 +71,7 @@ func discard(early *chan net.Conn) {
 	}
 }
 
-// Hello says h, whatever others are under way. If the first is a hedge, a swamped coordinator puts off the handshake.
+// Hello says h, whatever others are under way. If the first is a hedge, a swamped coordinator refuses the handshake.
 func (g *Greeting) Hello(token string, h meet.Hello, hedge bool, done func(meet.Welcome, error)) {
 	if g.client == nil {
 		config := g.pin.ClientTLS(auth.Coordinator)

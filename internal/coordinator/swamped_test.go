@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"testing"
@@ -35,25 +36,28 @@ func TestADoorThatWasLatelyFullAsksForNoHedgesAndOffersNoWatches(t *testing.T) {
 	})
 }
 
-func TestOnlyASwampedCoordinatorPutsOffAHandshakeAndOnlyAHedges(t *testing.T) {
+func TestOnlyASwampedCoordinatorTurnsAwayAHandshakeAndOnlyAHedges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		requests := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "requests"}, []string{"route", "result"})
 		s := &server{door: newDoor(64), turns: newTurnstile(nil), metrics: &metrics{requests: requests}}
-		takes := func(protocols ...string) time.Duration {
+		turnedAway := func(protocols ...string) bool {
 			ours, theirs := net.Pipe()
 			defer ours.Close()
-			go tls.Client(theirs, &tls.Config{ServerName: "coordinator", NextProtos: protocols}).Handshake()
-			began := time.Now()
+			told := make(chan error)
+			go func() {
+				told <- tls.Client(theirs, &tls.Config{ServerName: "coordinator", NextProtos: protocols}).Handshake()
+			}()
 			// It goes no further than its turn, for want of a certificate.
-			tls.Server(ours, &tls.Config{GetConfigForClient: s.handshake}).HandshakeContext(s.door.enter(t.Context(), &connFrom{}))
-			return time.Since(began)
+			err := tls.Server(ours, &tls.Config{GetConfigForClient: s.handshake}).HandshakeContext(s.door.enter(t.Context(), &connFrom{}))
+			_, refused := errors.AsType[*refusal](err)
+			return client.Hint(<-told) >= time.Second && refused
 		}
-		if took := takes(client.HelloProtocol, client.HedgeProtocol); took != 0 {
-			t.Errorf("a hedge waited %v at a calm one", took)
+		if turnedAway(client.HelloProtocol, client.HedgeProtocol) {
+			t.Error("a calm one turned away a hedge")
 		}
 		s.door.full = time.Now()
-		if first, hedge := takes(client.HelloProtocol), takes(client.HelloProtocol, client.HedgeProtocol); first != 0 || hedge != hedgeWait {
-			t.Errorf("a first try waited %v, and a hedge %v", first, hedge)
+		if first, hedge := turnedAway(client.HelloProtocol), turnedAway(client.HelloProtocol, client.HedgeProtocol); first || !hedge {
+			t.Errorf("a first try was turned away: %v, and a hedge: %v", first, hedge)
 		}
 	})
 }

@@ -25,10 +25,10 @@ type rig struct {
 }
 
 type node struct {
-	// One that is down refuses connections. One that is paused takes them, and says nothing.
-	down, paused bool
-	hint         time.Duration
-	welcome      meet.Welcome
+	// One that is down refuses connections. One that is paused takes them, and says nothing. One that is swamped turns hedges away.
+	down, paused, swamped bool
+	hint                  time.Duration
+	welcome               meet.Welcome
 	// has is the newest version that it has answered.
 	has                  uint64
 	asks, waits, watches int
@@ -44,6 +44,8 @@ type conn struct {
 	*network
 	to            int
 	closed, stuck bool
+	// hedged is as lasting as in a client.Greeting.
+	hedged bool
 }
 
 func (n *network) Conn(to int) signalling.Conn {
@@ -71,7 +73,7 @@ func (c *conn) Dial() {
 
 func (c *conn) Send(r *signalling.Request) {
 	n, hold := &c.nodes[c.to], time.Second
-	n.hedged = n.hedged || r.Hedge
+	n.hedged, c.hedged = n.hedged || r.Hedge, c.hedged || r.Hedge
 	switch {
 	case r.Hello.Scout:
 		hold = 0
@@ -85,6 +87,8 @@ func (c *conn) Send(r *signalling.Request) {
 	c.after(c.trip()+hold, func() {
 		if n.down || n.hint > 0 {
 			c.Failed(c.Now(), r, n.hint)
+		} else if n.swamped && c.hedged {
+			c.Failed(c.Now(), r, time.Second)
 		} else if !n.paused {
 			n.has = max(n.has, r.Hello.Note.Version)
 			c.Answered(c.Now(), r, n.welcome)

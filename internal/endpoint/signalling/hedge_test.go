@@ -48,3 +48,24 @@ func TestOnlyANewcomersSecondHopeIsMarkedAsAHedge(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerWhoseHedgesAreTurnedAwayWaitsForItsFirstAskButNotForEver(t *testing.T) {
+	r := newRig(t, 1)
+	r.each(func(n *node) { n.swamped = true })
+	r.nodes[0].paused = true
+	r.say(3 * time.Second)
+	r.wantAsks(1, 1, 1, 1, 1)
+	r.Run(3100 * ms)
+	r.wantAsks(1, 2, 1, 1, 1)
+	r.wantTold()
+}
+
+func TestAPartyWaitsLongerForItsPeerAtABusyCoordinatorBeforeItDoesAtAll(t *testing.T) {
+	r := newRig(t, 1)
+	r.each(func(n *node) { n.welcome.Busy = true })
+	r.hello.Wait, r.hello.Seen[1] = true, 1
+	r.say(9 * time.Second)
+	r.wantAsks(1, 0, 0, 0, 0)
+	r.Run(11 * time.Second)
+	r.wantAsks(1, 1, 1, 1, 1)
+}
