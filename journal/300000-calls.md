@@ -72,6 +72,18 @@ So the question is still open. A next run should give each shim a machine apart 
 
 **6. The question that run 5 left:** does the eighth hold when no relay's machine is full? One machine holds a fifth of that load. Each relay and its shim now get 8 cores, and the generators go back to 12.
 
+**It was void, but this time the misses were traced** (28 machines, `885941cb`), since every machine logged the CPU that its host took. We had guessed that spare cores would help. They do not when half are taken away.
+
+| | | Cause |
+|---|---|---|
+| The cut | **337 of 7,717 were late.** p99 1,821 ms, slowest 2,167 | 336 of them had turned to `mumbai-1`, whose host took 46% of its CPU in those seconds |
+| The degraded region | **4 of 4,097 were late,** by up to 2.6 s | Not traced |
+| Other gaps over 1.5 s | **163,** of up to 12 s | 156 had left `oregon-1`, whose host then took 47%, for the degraded relay. That choice was [the product's bug](late-in-a-fleet.md#a-call-left-an-ailing-relay-for-a-useless-one) |
+| Set-up, p99 | 921 ms; 2,535 in the worst 5 s; 4,636 around the election | |
+| 31,369 reports and 179,974 webhooks | None lost, doubled, false or late. No relay was over capacity | |
+
+**7. The question that run 6 left:** what is the largest size that holds on such machines? One machine was void at 7,500 calls. At half of the eighth, 18,750 calls, a relay's machine can lose half of its CPU and still keep up.
+
 ## Why the target was not run
 
 It could not have answered the question.

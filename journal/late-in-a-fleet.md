@@ -45,6 +45,21 @@ Our simulated runs had slowed a region with no cut before it, and their refuges 
 For the last two, two other regions lag by 120 ms for a second, just after the flight. We inferred them from the late calls' stories, and did not measure them apart. The second has no test of its own.
 On the 500 calls of seed 550101, bad seconds were 0.24 ± 0.16 points under `ac4ebfca`'s, where they had been 0.27 under shortly before.
 
+## A call left an ailing relay for a useless one
+
+In the sixth run across machines, one relay lost half its CPU and said that its health was low. Its calls still played. The only relay with room was the one that had been slowed by 600 ms, which knew nothing of that and had full health.
+156 calls went there, and had gaps of up to 12 s. Simulated relays never ail beside a slow region, so we had not seen it.
+
+There were two ways there, and neither looked at the round trip that the call had just measured.
+
+| Option | `TestACallLeavesAnAilingRelayOnlyForOneWhereItCanPlay` |
+|---|---|
+| Better health counts only if the other relay is near enough to play | Still fails. The call tries the ailing relay's neighbour, shuns the one that it left, is refused, and takes whatever is not shunned. The real calls' stories had that refusal too, and we had read past it. |
+| **The same test also when a refused move looks for the next relay** | Passes. A call still moves to a relay 120 ms away, and no longer to one at 200 or 330. |
+| The test for every move | Not built. A party reckons the way from its own round trip, which overstates it when the relay is beside the peer, and a flight across an ocean must not be held up by that. |
+
+On 100 calls over recorded links (seed 550101), no figure changed.
+
 ## The gaps in `scripts/swamp`
 
 62 of 577 real calls had a gap over 1.5 s. **The script's relays declare more than their machines can take.** Each has 80 seats, and a firewall that passes 1,350 packets a second, which is 56 calls.
