@@ -57,6 +57,11 @@ test('the delay keeps still while a frame in each second comes 50 ms late', t =>
   near(Math.max(...settled), Math.min(...settled), 4);
 });
 
+test('a rare resend makes no gap in sound, if the picture already waits that long', t => {
+  const {delays} = listen(t, 5, number => number == 200 ? 220 : 70, {pictureAge: 210});
+  near(delays.get(200), delays.get(199), 4);
+});
+
 test("a call's first frames, which are old, do not set its delay", t => {
   near(listen(t, 5, number => Math.max(350 - 5 * number, 50)).delays.get(230), 65, 45);
 });

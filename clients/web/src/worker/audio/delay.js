@@ -1,7 +1,7 @@
 // How long after its capture sound should be given to the card. The figures behind this are in journal/sound.md.
 
 // Each change is heard. So the delay rises by HEADROOM_MS more than it must, and falls only when it is SPARE_MS over what recent frames needed.
-const HEADROOM_MS = 15, SPARE_MS = 60;
+const HEADROOM_MS = 5, SPARE_MS = 35;
 // Recent is so many spells. The worst STALLS of them are left out once they are over, since one stall does not foretell another.
 const SPELL_MS = 500, SPELLS = 20, STALLS = 1;
 // A call's first frames waited for it to be set up, so what they need is soon forgotten.

@@ -8,8 +8,9 @@ import {isMusic, OPUS} from './encode.js';
 
 // A card asks for sound in bursts, so a block may start up to this long after it is due.
 const CARD_MS = 30;
-// Lips look right while the sound is under 45 ms early (ITU-R BT.1359). So it waits for a picture that is further behind.
-const EARLY_MS = 45;
+// Sound keeps this far behind its picture, which lips allow, and which is too little for the picture to wait.
+// The picture's delay covers a resend, so the sound's then does too. See journal/sound.md.
+const BEHIND_MS = 25;
 // Sound is speech if it is louder than 45 dB under full scale, and a pause in speech is shorter than this.
 const SPEECH_POWER = 10 ** -4.5, PAUSE_MS = 600;
 
@@ -130,7 +131,7 @@ export class AudioPlayer {
     if (!samples.length) return this.#rule(frame, 'undecodable');
     this.#watchdog.gave(now() - frame.at, !!this.#decoder?.decodeQueueSize);
     const loud = samples.reduce((sum, sample) => sum + sample * sample, 0) > SPEECH_POWER * samples.length;
-    const age = now() - frame.captured, inStep = Math.min(this.#pictureAge(), DEADLINE_MS) - EARLY_MS - AudioPlayer.outputLatency;
+    const age = now() - frame.captured, inStep = Math.min(this.#pictureAge(), DEADLINE_MS) + BEHIND_MS - AudioPlayer.outputLatency;
     this.#delay.note(frame.at, Math.max(age, inStep));
     const delay = Math.min(this.#delay.ms, DEADLINE_MS - CARD_MS), times = {given, due: given - age + delay, latest: given - age + DEADLINE_MS};
     this.#sounding.set(++this.#lastId, {frame, loud, delay});

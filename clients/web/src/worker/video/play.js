@@ -9,7 +9,7 @@ import {Decoder} from './decode.js';
 const DRAW_MS = 5;
 // Drawing holds up sound and packets, which share the Worker. Where it usually takes longer than this, as in WebKitGTK, it gets a quarter of the time.
 const SLOW_DRAW_MS = 12, DRAW_WEIGHT = 0.1, REST = 3;
-// Lips look right while the sound is under 125 ms late (ITU-R BT.1359). Half of that is spent.
+// Lips look right while the sound is under 125 ms late (ITU-R BT.1359). The other half passes before its capture is stamped.
 const SOUND_LATE_MS = 60;
 // A picture that waits for its sound follows the last by no more than this, so that waiting never makes or lengthens a freeze.
 const SLOWEST_MS = 50;
