@@ -28,4 +28,6 @@
 
 **A wrong guess.** Stopping the processes was expected to fail several of the page's tests. Nearly all of them wait for a condition, for a minute.
 
-The npm packages that we name have exact versions. Those that they depend on do not, since there is no lock file.
+The npm packages that we name have exact versions. Those that they depend on had none then, for want of a lock file.
+
+What this made less strict [has since been restored](margins-of-real-time-tests.md).

@@ -46,3 +46,5 @@ The envelopes' and the transport's passed 200 runs under the race detector. The 
 When starved and paused at once, four of the SDK's tests each ran out of their minute once, while still making progress: those of files, limits, tracks and large packets. They are unchanged.
 The relay's other tests still lose their seats if a step takes 4 s. A setting that lets the rig's relay keep silent seats for longer covered them all, and passed, but came too late to go in.
 There was time for only a few harsh runs after the changes, so no rate is known for them.
+
+What this made less strict [has since been restored](margins-of-real-time-tests.md).
