@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // The roster trusts the backends' keys that a majority of the coordinators have in backends.pem. One that a majority
@@ -33,8 +34,16 @@ func (s *server) forgotten(ctx context.Context, met []string) []string {
 	unknown := func(all *roster.State) []string {
 		return slices.DeleteFunc(slices.Clone(met), func(key string) bool { return !all.Lacks(key) || all.Keys().Revoked[key] != 0 })
 	}
-	if len(met) == 0 || len(read(s.lobby, unknown)) == 0 || s.catchUp(ctx) != nil { // the key may be a new one
+	if len(met) == 0 || len(read(s.lobby, unknown)) == 0 {
 		return nil
+	}
+	// The key may be a new one. An election is waited out, since the party may not ask again for a whole hold.
+	ctx, cancel := context.WithTimeout(ctx, commitPatience)
+	defer cancel()
+	for s.catchUp(ctx) != nil {
+		if !wait.For(ctx, roster.TellEvery) {
+			return nil
+		}
 	}
 	return read(s.lobby, unknown)
 }
