@@ -19,7 +19,7 @@ const (
 	PartyJoined  = "party.joined"
 	PartyLeft    = "party.left"
 	ReportStored = "report.stored"
-	// EventsLost says that most coordinators have lost their disks, and some joins and leaves may never be told of.
+	// EventsLost says that some joins and leaves may have been lost with the coordinators' disks. It may be that none was.
 	EventsLost = "events.lost"
 )
 
@@ -43,12 +43,17 @@ type EventData struct {
 	Returns int `json:"returns,omitempty"`
 	// Reason is why a party left: hung_up, filed, replaced, timeout, removed, call_ended, revoked or unknown. More may be added.
 	Reason string `json:"reason,omitempty"`
+	// Unsure says that the coordinators may have lost the record of this, so its Timestamp is a guess and its Reason is unknown.
+	// Presumed is then the reason that they saw last. A copy that is not Unsure has the truth.
+	Unsure   bool   `json:"unsure,omitempty"`
+	Presumed string `json:"presumed,omitempty"`
 	// ReportID and Report are for ReportStored.
 	ReportID string          `json:"report_id,omitempty"`
 	Report   json.RawMessage `json:"report,omitempty"`
-	// From and Until are for EventsLost, which has no call or party.
-	From  time.Time `json:"from,omitzero"`
-	Until time.Time `json:"until,omitzero"`
+	// From, Until and Message are for EventsLost, which has no call or party and is always Unsure.
+	From    time.Time `json:"from,omitzero"`
+	Until   time.Time `json:"until,omitzero"`
+	Message string    `json:"message,omitempty"`
 }
 
 const (

@@ -143,7 +143,7 @@ func (c *chain) leave(id int) {
 func (c *chain) handIn(id int) {
 	if found := c.disks[id].found; found != nil {
 		handed := found.Handed
-		if handed.By = id; c.commit(id, roster.Entry{Recovered: found.Events}) && c.commit(id, roster.Entry{Handed: &handed}) {
+		if handed.By, handed.Of = id, len(c.disks); c.commit(id, roster.Entry{Recovered: found.Events}) && c.commit(id, roster.Entry{Handed: &handed}) {
 			c.disks[id].found = nil
 		}
 	}

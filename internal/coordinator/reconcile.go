@@ -29,7 +29,7 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 	}
 	c := report.Reconcile(call, all)
 	for _, g := range read(s.lobby, (*roster.State).Gaps) {
-		if gap := (report.Gap{From: dateOf(g.From), Until: dateOf(g.Until)}); s.lobby.date().Sub(gap.Until) < s.retention {
+		if gap := (report.Gap{From: dateOf(g.From), Until: dateOf(g.Until), Message: report.MayBeLost}); s.lobby.date().Sub(gap.Until) < s.retention {
 			c.Gaps, sure = append(c.Gaps, gap), sure && !during(gap, records, all)
 		}
 	}

@@ -45,6 +45,12 @@ func (c checkpoint) line() []byte {
 	return fmt.Appendf(nil, checkpointFormat+"\n", c.roster, c.store, c.From, c.Until, c.unsent)
 }
 
+// bearsOut reports whether the store's last checkpoint lets a gap close. A store that has opened by itself has found most of the disks sound.
+// A roster that began from nothing is known to have been the first only if it got as far as a checkpoint.
+func (c checkpoint) bearsOut(m roster.Missing, store uint64) bool {
+	return c.store == store && (m.From != 0 || c.roster == m.Earlier)
+}
+
 func parseCheckpoint(id string) (c checkpoint, ok bool) {
 	_, err := fmt.Sscanf(id, checkpointFormat, &c.roster, &c.store, &c.From, &c.Until, &c.unsent)
 	return c, err == nil
@@ -92,7 +98,7 @@ func (s *server) handIn(ctx context.Context, found salvage) error {
 			return err
 		}
 	}
-	found.By = s.id
+	found.By, found.Of = s.id, len(s.peers)
 	return s.commit(ctx, roster.Entry{Handed: &found.Handed})
 }
 
@@ -123,7 +129,7 @@ func (s *server) settle(ctx context.Context) error {
 			} else if c.Until == 0 {
 				last = c
 			} else {
-				as.Gaps, untold = append(as.Gaps, c.Gap), untold || c.roster > missing.Earlier
+				as.Gaps, untold = append(as.Gaps, c.Gap), untold || c.roster > missing.Earlier || missing.From == 0
 			}
 		}
 		return s.recoverEvents(ctx, events)
@@ -134,8 +140,7 @@ func (s *server) settle(ctx context.Context) error {
 	first, _ := s.progress(store)
 	lines := first.line()
 	as.First = last.roster == 0 && missing.From == 0
-	// A store that has opened by itself has found most of the disks sound.
-	if closed := missing.Closed(len(s.peers)) && last.store == store && !untold; !closed && !as.First {
+	if closed := missing.Closed(len(s.peers)) && last.bearsOut(missing, store) && !untold; !closed && !as.First {
 		until := min(missing.Until, time.Duration(s.store.Dates().Latest.UnixNano())) // more clocks may have been heard since
 		as.Lost = &roster.Gap{From: min(max(missing.From, last.From), until), Until: until}
 		as.Unsent = max(missing.From, last.unsent)
@@ -155,7 +160,7 @@ func eventOf(open archive.Record) (roster.Event, bool) {
 	id, _ := archive.SplitStay(open.ID)
 	id, filed := strings.CutPrefix(id, filedPrefix)
 	e, ok := roster.JoinOf(id)
-	if e.At, e.Claim = time.Duration(open.Stored)*time.Millisecond, roster.Unclaimed; filed {
+	if e.At, e.Claim, e.Unsure = time.Duration(open.Stored)*time.Millisecond, roster.Unclaimed, true; filed {
 		e.Left = roster.Filed
 	}
 	return e, ok

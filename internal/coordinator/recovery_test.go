@@ -36,7 +36,7 @@ func TestAStayThatFilesIsToldOfThoughTheRosterHasLostIt(t *testing.T) {
 	for _, stay := range []int{2, 1} {
 		must(t, s.Deliver(t.Context(), s.addrs, auth.Stub(token, w.Stub), stayOf(token, stay)))
 	}
-	r.awaitBoth("tech", 1, "filed")
+	r.awaitBoth("tech", 1, "unknown, presumably filed")
 	if _, told := r.has(backend.PartyLeft, "tech", 2); told {
 		t.Error("the backend is told of a stay that never was")
 	}
@@ -157,7 +157,7 @@ func TestAfterALossTheBackendIsToldOfTheStaysInTheStoreAndOfTheGap(t *testing.T)
 		t.Errorf("those who may not know of the removal are %q", untold)
 	}
 	must(t, s.Deliver(t.Context(), s.addrs, clinic, stayOf(clinic, 1)))
-	r.awaitBoth("clinic", 1, "filed")
+	r.awaitBoth("clinic", 1, "unknown, presumably filed")
 	s.within(time.Minute, "the gap is not told of", func() bool { return r.lost.Load() != nil })
 	if gap := r.lost.Load(); gap.From.After(began) || gap.From.Before(began.Add(-5*time.Minute)) || gap.Until.Before(lost) {
 		t.Errorf("the gap is from %v until %v, and events were lost from %v until %v", gap.From, gap.Until, began, lost)
@@ -195,7 +195,7 @@ func TestOneBadDiskBesideACoordinatorThatWasAwayLosesNothing(t *testing.T) {
 	_, err := s.greet(t.Context(), s.addr, s.token("newer", -time.Minute), meet.Hello{}.Withdrawing())
 	must(t, err)
 	s.startAll()
-	r.awaitBoth("tech", 1, "hung_up")
+	r.awaitBoth("tech", 1, "unknown, presumably hung_up")
 	s.within(time.Minute, "the call does not reconcile", func() bool { return s.account(0).Reconciled })
 	if gap := r.lost.Load(); gap != nil {
 		t.Errorf("the backend is told of a gap: %+v", gap)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -64,4 +65,40 @@ func TestAGapThatWasStoredButNeverToldOfIsToldOfByTheNextHistory(t *testing.T) {
 	s.restartTwo("c2")
 	s.startAll()
 	s.within(time.Minute, "the gap is not told of", func() bool { return r.lost.Load() != nil })
+}
+
+// Nothing was lost, but no disk is left that could show it.
+func TestAGapSaysOnlyThatEventsMayHaveBeenLost(t *testing.T) {
+	s, r := hookedSite(t, 1)
+	r.open.Store(true)
+	s.visit()
+	s.loseRoster()
+	s.doubts(0)
+	s.within(time.Minute, "the gap is not told of", func() bool { return r.lost.Load() != nil })
+	for _, said := range []string{r.lost.Load().Message, s.account(0).Gaps[0].Message} {
+		if !strings.Contains(said, "may have been lost") || !r.lost.Load().Unsure {
+			t.Errorf("it says %q, and the webhook is %+v", said, r.lost.Load())
+		}
+	}
+}
+
+// The first history was founded anew before it could commit that it was the first.
+func TestTheGapOfARosterThatBeganFromNothingClosesOnlyByItsOwnCheckpoint(t *testing.T) {
+	const first, store = time.Hour, 7
+	s := roster.New()
+	for _, held := range []time.Duration{0, first} {
+		s.Found(first + held)
+		for id := range 3 {
+			s.Apply(s.Founded, roster.Entry{Handed: &roster.Handed{By: id, Of: 3, History: s.Founded, Held: held}})
+		}
+	}
+	for last, want := range map[checkpoint]bool{
+		{roster: first, store: store}:     true,
+		{roster: first, store: store + 1}: false, // a restore
+		{roster: first - 1, store: store}: false, // every disk of an earlier roster was lost
+	} {
+		if closed := s.Missing.Closed(3) && last.bearsOut(s.Missing, store); closed != want {
+			t.Errorf("after %+v, closed is %v", last, closed)
+		}
+	}
 }

@@ -41,6 +41,7 @@ func (m *machine) Abandon(unapplied []consensus.Entry) { m.unapplied = unapplied
 
 // keep takes the state that another history's has replaced.
 func (m *machine) keep(old, next *roster.State) {
+	committed := old.LastEvent()
 	for _, record := range m.unapplied {
 		entries, _ := roster.Decode(record.Data)
 		for _, e := range entries {
@@ -50,7 +51,7 @@ func (m *machine) keep(old, next *roster.State) {
 	m.unapplied = nil
 	found := salvage{Handed: roster.Handed{History: next.Founded, Held: old.Founded}}
 	for _, e := range old.Events(0, math.MaxInt) {
-		if next.InGap(e.At) {
+		if e.Unsure = e.Unsure || e.Position > committed; next.InGap(e.At) {
 			found.Events = append(found.Events, e)
 		}
 	}

@@ -19,17 +19,17 @@ type Gap struct {
 // mostGaps are kept apart. Older ones are merged.
 const mostGaps = 16
 
-// mostUnsettled histories in a row can be accounted for. After more, the gap remains.
+// mostUnsettled histories that no majority has yet vouched for can be accounted for. After more, the gap remains.
 const mostUnsettled = 32
 
 // Missing is a gap that has yet to be settled. journal/bugs/foundings-in-a-row.md proves when it may close.
 type Missing struct {
 	Gap
-	// Earlier is the last settled history that this one descends from. If it is 0, the gap cannot close.
+	// Earlier is the last settled history that this one descends from, or with no From the first of them all. If it is 0, the gap cannot close.
 	Earlier time.Duration
 	// Heard has a bit for each coordinator that has handed in its disk's events, and Held for each whose disk had Earlier.
 	Heard, Held uint8
-	// Between are the histories from Earlier to this one, but for those that were still Idle. The rest of it is zero.
+	// Between are the histories from Earlier to this one, but for those that were still Idle or that most have vouched for. The rest of it is zero.
 	Between [mostUnsettled]ancestor
 	// Idle is set until this history's first entry. Until then, it may be that only its founder has it.
 	Idle bool
@@ -48,7 +48,9 @@ func (m Missing) after(history, until time.Duration) Missing {
 	if m.Idle {
 		return m
 	}
-	if free := slices.Index(m.Between[:], ancestor{}); free >= 0 {
+	if m.Earlier == 0 && m.From == 0 {
+		m.Earlier = history
+	} else if free := slices.Index(m.Between[:], ancestor{}); free >= 0 {
 		m.Between[free].History = history
 	} else {
 		m.Earlier, m.Held = 0, 0
@@ -63,6 +65,8 @@ type Handed struct {
 	History time.Duration   `json:"history"`
 	Held    time.Duration   `json:"held"`
 	Before  []time.Duration `json:"before,omitempty"`
+	// Of is how many coordinators there are, unless it is 0.
+	Of int `json:"of,omitempty"`
 }
 
 func (h Handed) covers(history time.Duration) bool {
@@ -92,7 +96,11 @@ func (s *State) FoundAfter(date time.Duration, g Gap) {
 	}
 	s.Founded, s.Missing, s.Refounded = max(date, s.Founded+1), m, true
 	s.DoubtUntil, s.Unseeded = s.Sweeps+doubtSweeps, true
+	s.outbox.doubtAfter(g.From)
 }
+
+// mayHaveLeft reports whether a member's leave may be among the entries that some founder lacked.
+func (s *State) mayHaveLeft(m *Member) bool { return m.Joined <= max(s.Missing.Until, s.Lacked) }
 
 // Unsettled reports whether this history has yet to learn what it lacks.
 func (s *State) Unsettled() bool { return s.Missing != Missing{} }
@@ -114,9 +122,12 @@ func (m Missing) AllHeard(coordinators int) bool { return bits.OnesCount8(m.Hear
 
 // Closed reports whether most of them also had the earlier history, and most had each one since. If those disks were sound, each entry that was committed was on one.
 func (m Missing) Closed(coordinators int) bool {
-	most := func(held uint8) bool { return bits.OnesCount8(held&(1<<coordinators-1)) > coordinators/2 }
-	lacking := func(a ancestor) bool { return a.History != 0 && !most(a.Held) }
-	return m.AllHeard(coordinators) && most(m.Held) && !slices.ContainsFunc(m.Between[:], lacking)
+	lacking := func(a ancestor) bool { return a.History != 0 && !mostOf(coordinators, a.Held) }
+	return m.AllHeard(coordinators) && mostOf(coordinators, m.Held) && !slices.ContainsFunc(m.Between[:], lacking)
+}
+
+func mostOf(coordinators int, some uint8) bool {
+	return bits.OnesCount8(some&(1<<uint(coordinators)-1)) > coordinators/2
 }
 
 func (s *State) hand(h Handed) {
@@ -129,6 +140,9 @@ func (s *State) hand(h Handed) {
 			if h.covers(a.History) {
 				m.Between[i].Held |= by
 			}
+			if mostOf(h.Of, m.Between[i].Held) {
+				m.Between[i] = ancestor{}
+			}
 		}
 	}
 }
@@ -139,7 +153,7 @@ func (s *State) settle(as Settled) {
 	}
 	s.Missing, s.Refounded, s.Kept = Missing{}, !as.First, slices.Clone(as.Gaps)
 	if g := as.Lost; g != nil {
-		s.Kept = append(s.Kept, *g)
+		s.Kept, s.Lacked = append(s.Kept, *g), max(s.Lacked, g.Until)
 		s.outbox.add(Event{At: g.Until, Issued: seconds(min(g.From, as.Unsent)), Left: Unknown, Claim: Unclaimed})
 	}
 	for ; len(s.Kept) > mostGaps; s.Kept = s.Kept[1:] {

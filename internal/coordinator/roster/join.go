@@ -132,7 +132,7 @@ func (s *State) vacate(call string, c *Call, m *Member, end End, claim Claim) {
 	s.ended.add(call, m.Stay(), end)
 	s.changes = append(s.changes, Change{Call: call, Left: m.Stay()})
 	e := left.event(call, s.date)
-	if c.Offered[m.Slot] {
+	if e.Unsure = s.mayHaveLeft(m); c.Offered[m.Slot] {
 		e.Claim = claim
 	}
 	if s.tell(e); end.Why == CallEnded {
@@ -148,7 +148,7 @@ func (s *State) leave(l *Leave) {
 		s.ended.add(l.Call, l.Stay, end)
 		s.changes = append(s.changes, Change{Call: l.Call})
 		if lost := l.Lost; lost != nil && (!ended || was.Returns < lost.Returns) {
-			s.tell(Event{At: s.date, Call: l.Call, Party: lost.Party, Stay: l.Stay.Number, Issued: lost.Issued, Returns: lost.Returns, Left: l.Why})
+			s.tell(Event{At: s.date, Call: l.Call, Party: lost.Party, Stay: l.Stay.Number, Issued: lost.Issued, Returns: lost.Returns, Left: l.Why, Unsure: true})
 		}
 	case m == nil, l.Why == InUse, l.Why == Full: // a refusal is too late for one that has got in
 	case end.Final || l.Version == m.Version:

@@ -28,6 +28,8 @@ type Event struct {
 	// Left is empty for a join.
 	Left  Reason
 	Claim Claim
+	// Unsure says that it may have happened at another time, and for another reason. A lost history may have told of those.
+	Unsure bool `json:",omitempty"`
 }
 
 // ReportID is the id that its stay's report will have.
@@ -88,6 +90,17 @@ func (o *outbox) add(e Event) {
 			o.Spilled[spillOf(lost.Call)] = lost.Call
 		}
 		o.events = o.events[1:]
+	}
+}
+
+// doubtAfter marks the events that are later than a date.
+func (o *outbox) doubtAfter(date time.Duration) {
+	later := func(e Event) bool { return e.At > date }
+	if first := slices.IndexFunc(o.events, later); first >= 0 {
+		o.events = slices.Clone(o.events)
+		for i := first; i < len(o.events); i++ {
+			o.events[i].Unsure = true
+		}
 	}
 }
 

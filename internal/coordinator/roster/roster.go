@@ -148,6 +148,8 @@ type history struct {
 	Refounded bool
 	Missing   Missing
 	Kept      []Gap
+	// Lacked is the end of the last gap that remained, or that others had to fill.
+	Lacked time.Duration
 }
 
 // State is the roster of every call.

@@ -171,6 +171,9 @@ func TestWhatTheFirstReleaseStoredStillOpens(t *testing.T) {
 	want, replayed := New(), New()
 	want.Found(epoch - time.Minute)
 	replayed.Found(epoch - time.Minute)
+	settled := Entry{Settled: &Settled{History: want.Founded, First: true}} // the stored snapshot has no gap
+	want.Apply(epoch, settled)
+	replayed.Apply(epoch, settled)
 	var log, snapshot bytes.Buffer
 	for _, e := range everything() {
 		want.Apply(epoch, e)
@@ -193,9 +196,6 @@ func TestWhatTheFirstReleaseStoredStillOpens(t *testing.T) {
 		}
 		replayed.Apply(epoch, e[0])
 	}
-	settled := Entry{Settled: &Settled{History: want.Founded, First: true}} // the stored snapshot has no gap
-	want.Apply(epoch, settled)
-	replayed.Apply(epoch, settled)
 	for _, got := range []*State{restored, replayed} {
 		if got.date, got.changes = want.date, want.changes; !reflect.DeepEqual(got, want) || len(want.Events(0, 9)) != 2 {
 			t.Errorf("it opens as\n%+v, want\n%+v", got, want)

@@ -46,3 +46,20 @@ func TestAGapClosesOnlyIfMostDisksHadEachHistorySinceTheLastThatWasSettled(t *te
 		}
 	}
 }
+
+func TestAGapClosesAfterAnyNumberOfHistoriesThatMostVouchFor(t *testing.T) {
+	s := New()
+	s.Found(time.Hour)
+	s.Apply(s.Founded, Entry{Settled: &Settled{History: s.Founded, First: true}})
+	for range 10 * mostUnsettled {
+		held := s.Founded
+		s.Found(held + time.Second)
+		for id := range 2 {
+			s.Apply(s.Founded, Entry{Handed: &Handed{By: id, Of: 3, History: s.Founded, Held: held}})
+		}
+	}
+	s.Apply(s.Founded, Entry{Handed: &Handed{By: 2, Of: 3, History: s.Founded, Held: time.Hour}})
+	if !s.Missing.Closed(3) {
+		t.Error("the backend would be told that events may have been lost")
+	}
+}

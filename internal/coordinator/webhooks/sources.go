@@ -40,10 +40,14 @@ func kindOf(e roster.Event) string {
 func stayEvent(e roster.Event) backend.Event {
 	if g, ok := e.Gap(); ok {
 		lost := newEvent(backend.EventsLost, time.Unix(0, int64(g.Until)), backend.EventData{Stay: g.Until.String()})
-		lost.Data = backend.EventData{From: time.Unix(0, int64(g.From)).UTC(), Until: lost.Timestamp}
+		lost.Data = backend.EventData{From: time.Unix(0, int64(g.From)).UTC(), Until: lost.Timestamp, Unsure: true, Message: report.MayBeLost}
 		return lost
 	}
-	return newEvent(kindOf(e), time.Unix(0, int64(e.At)), backend.EventData{Call: e.Call, Party: e.Party, Stay: report.StayName(e.Stay), Returns: e.Returns, Reason: string(e.Left)})
+	d := backend.EventData{Call: e.Call, Party: e.Party, Stay: report.StayName(e.Stay), Returns: e.Returns, Reason: string(e.Left), Unsure: e.Unsure}
+	if e.Unsure && e.Left != "" && e.Left != roster.Unknown {
+		d.Reason, d.Presumed = string(roster.Unknown), d.Reason
+	}
+	return newEvent(kindOf(e), time.Unix(0, int64(e.At)), d)
 }
 
 func storedEvent(r archive.Record) backend.Event {
