@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -101,4 +102,24 @@ func TestTheGapOfARosterThatBeganFromNothingClosesOnlyByItsOwnCheckpoint(t *test
 			t.Errorf("after %+v, closed is %v", last, closed)
 		}
 	}
+}
+
+// Only 1 and 2 have a removal. The store stays shut, and both tokens are made before the roster is founded anew.
+func TestATokenThatIsMadeAfterADiskWasReplacedNeedNotWaitForTheStore(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.stop(0)
+	removed := s.token("tech", 0)
+	s.putOutAt(1, "tech", time.Now())
+	s.stopAll()
+	must(t, os.RemoveAll(s.configs[2].Store.Dir))
+	for _, id := range []int{0, 2} {
+		s.start(id)
+		s.awaitAnswer(id)
+	}
+	time.Sleep(time.Second) // tokens are dated in whole seconds
+	s.admits(2, s.token("clinic", 0))
+	s.admitsNobody(2, removed)
 }

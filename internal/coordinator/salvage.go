@@ -49,7 +49,7 @@ func (m *machine) keep(old, next *roster.State) {
 		}
 	}
 	m.unapplied = nil
-	found := salvage{Handed: roster.Handed{History: next.Founded, Held: old.Founded}}
+	found := salvage{Handed: roster.Handed{History: next.Founded, Held: old.Founded, More: next.MayLackEntriesOf(old)}}
 	for _, e := range old.Events(0, math.MaxInt) {
 		if e.Unsure = e.Unsure || e.Position > committed; next.InGap(e.At) {
 			found.Events = append(found.Events, e)
@@ -78,7 +78,7 @@ func (s *salvaged) add(found salvage) {
 	defer s.mu.Unlock()
 	overwrites := found.Held != 0 // and is not just reading its disk as it starts
 	if earlier := s.found; earlier != nil {
-		found.Events = slices.Concat(earlier.Events, found.Events)
+		found.Events, found.More = slices.Concat(earlier.Events, found.Events), earlier.More || found.More
 		had := earlier.before(cmp.Or(found.Held, found.History))
 		if overwrites {
 			found.Before = had[max(len(had)-mostBefore, 0):]

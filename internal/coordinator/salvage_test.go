@@ -39,3 +39,24 @@ func TestWhatOnlyOneDiskHadOutlivesARestartUntilItIsHandedIn(t *testing.T) {
 		t.Errorf("it would hand in again %+v", found)
 	}
 }
+
+// The backend has had the leave, so it is in no outbox.
+func TestADiskSaysThatItHadMoreThanTheFounderThoughItHasNoEventLeft(t *testing.T) {
+	for _, more := range []bool{false, true} {
+		old, next := roster.New(), roster.New()
+		for _, s := range []*roster.State{old, next} {
+			s.Found(time.Hour)
+			s.Apply(time.Hour, roster.Entry{Settled: &roster.Settled{History: time.Hour, First: true}})
+			s.Apply(2*time.Hour, roster.Entry{Counted: "c1"})
+		}
+		if more {
+			old.Apply(3*time.Hour, roster.Entry{Delivered: &roster.Delivered{UpTo: 1}})
+		}
+		next.FoundAfter(4*time.Hour, roster.Gap{From: time.Hour, Until: 4 * time.Hour}, 0)
+		m := &machine{salvaged: salvaged{path: filepath.Join(t.TempDir(), salvageFile)}}
+		m.keep(old, next)
+		if m.keep(roster.New(), next); m.salvaged.pending().More != more { // it has restarted
+			t.Errorf("it had more: %v, and hands in %+v", more, m.salvaged.pending())
+		}
+	}
+}

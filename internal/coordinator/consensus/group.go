@@ -26,8 +26,8 @@ type StateMachine interface {
 	// Restore replaces the whole state with a snapshot's.
 	Restore(io.Reader) error
 	// Found says that a new history begins from this state, which may lack entries that were committed since a time.
-	// Only the founder is told. The others restore its snapshot.
-	Found(since time.Time, now Dates)
+	// It lacks none that were proposed less than steady ago. Only the founder is told. The others restore its snapshot.
+	Found(since time.Time, steady time.Duration, now Dates)
 	// Abandon comes just before the Restore of another history, with the entries of this one that were never applied. Some may have been committed.
 	Abandon(unapplied []Entry)
 }
@@ -75,8 +75,8 @@ type Group struct {
 	stopNode func()
 	// promised is the last ballot that this process has promised, so its disk cannot be older than that history.
 	promised uint32
-	// changed is when the last step was taken.
-	changed atomic.Pointer[time.Time]
+	// changed is when the last step was taken, and entered when this process came to have its history.
+	changed, entered atomic.Pointer[time.Time]
 	// futile counts the promises made since there was last a leader.
 	futile atomic.Int64
 }
@@ -96,6 +96,7 @@ func OpenGroup(c Config, m StateMachine) (*Group, error) {
 	g.replica = newReplica(g, m)
 	g.node.Store(NewNode(g.ctx, c, g.disk, g.peers, g.replica))
 	g.changed.Store(new(time.Now()))
+	g.entered.Store(new(time.Now()))
 	g.changing.Lock() // until there is a node to stop
 	err := g.disk.OpenSoon(&g.workers, func() error {
 		defer g.changing.Unlock()

@@ -37,6 +37,9 @@ type Answer struct {
 	// Committed is the last entry that it knows any node to have applied.
 	Committed uint64 `json:"committed"`
 
+	// Steady is given with a promise. It is how long that process has had its history, and so can have forgotten nothing.
+	Steady time.Duration `json:"steady,omitempty"`
+
 	// Load is whatever its machine last gave SetLoad.
 	Load int `json:"load,omitempty"`
 

@@ -73,7 +73,6 @@ func (s *State) Knows(e Event) bool {
 
 // recover takes an event of an earlier history. The backend may have had it, and knows it again by its id.
 func (s *State) recover(e Event) {
-	s.Lacked = max(s.Lacked, s.Missing.Until)
 	m := s.calls[e.Call].Find(func(m *Member) bool { return m.is(e.Party, e.Stay) && m.Returns == e.Returns })
 	switch {
 	case e.Left == "" && !s.Knows(e):

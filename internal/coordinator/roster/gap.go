@@ -27,6 +27,8 @@ type Missing struct {
 	Gap
 	// Earlier is the last settled history that this one descends from, or with no From the first of them all. If it is 0, the gap cannot close.
 	Earlier time.Duration
+	// Last is the date of the founder's last entry.
+	Last time.Duration
 	// Heard has a bit for each coordinator that has handed in its disk's events, and Held for each whose disk had Earlier.
 	Heard, Held uint8
 	// Between are the histories from Earlier to this one, but for those that were still Idle or that most have vouched for. The rest of it is zero.
@@ -65,6 +67,8 @@ type Handed struct {
 	History time.Duration   `json:"history"`
 	Held    time.Duration   `json:"held"`
 	Before  []time.Duration `json:"before,omitempty"`
+	// More says that it had entries which the founder may have lacked. Their events may have been sent, and dropped.
+	More bool `json:"more,omitempty"`
 	// Of is how many coordinators there are, unless it is 0.
 	Of int `json:"of,omitempty"`
 }
@@ -84,18 +88,20 @@ type Settled struct {
 }
 
 // Found begins a new history from this state, which may lack any number of entries.
-func (s *State) Found(date time.Duration) { s.FoundAfter(date, Gap{s.date, date}) }
+func (s *State) Found(date time.Duration) { s.FoundAfter(date, Gap{s.date, date}, 0) }
 
 // FoundAfter is Found, given the last entry that is known to have been committed and the latest that the date may be.
-func (s *State) FoundAfter(date time.Duration, g Gap) {
+// The state lacks no entry that was proposed less than steady ago.
+func (s *State) FoundAfter(date time.Duration, g Gap, steady time.Duration) {
 	m := Missing{Gap: g, Earlier: s.Founded, Idle: true}
 	if s.Unsettled() {
 		m = s.Missing.after(s.Founded, g.Until)
 	} else if g.From > g.Until { // a date was wrong
 		m.From = min(s.Founded, g.Until)
 	}
+	m.Last = s.date
 	s.Founded, s.Missing, s.Refounded = max(date, s.Founded+1), m, true
-	s.DoubtUntil, s.Unseeded = s.Sweeps+doubtSweeps, true
+	s.DoubtUntil, s.Unseeded, s.Steady = s.Sweeps+doubtSweeps, true, steady
 	s.outbox.doubtAfter(g.From)
 }
 
@@ -117,6 +123,11 @@ func (s *State) InGap(date time.Duration) bool {
 	return has(s.Missing.Gap) || slices.ContainsFunc(s.Kept, has)
 }
 
+// MayLackEntriesOf reports whether a state that this one replaces went on into the gap, and not just as the founder's did.
+func (s *State) MayLackEntriesOf(old *State) bool {
+	return old.date > s.Missing.From && old.date != s.Missing.Last
+}
+
 // AllHeard reports whether every one of some coordinators has handed in its disk's events.
 func (m Missing) AllHeard(coordinators int) bool { return bits.OnesCount8(m.Heard) >= coordinators }
 
@@ -132,6 +143,9 @@ func mostOf(coordinators int, some uint8) bool {
 
 func (s *State) hand(h Handed) {
 	if m := &s.Missing; s.Unsettled() && h.History == s.Founded {
+		if h.More {
+			s.Lacked = max(s.Lacked, m.Until)
+		}
 		by := uint8(1) << uint(h.By)
 		if m.Heard |= by; h.covers(m.Earlier) {
 			m.Held |= by

@@ -156,7 +156,7 @@ func (s *State) Void(call string, b meet.Badge) (why Reason) {
 
 // Why a Join does nothing yet.
 var (
-	ErrUnseeded  = errors.New("the roster is new, and has yet to copy the removals from the store, so it takes only tokens that are newer than it")
+	ErrUnseeded  = errors.New("the roster is new, and has yet to copy the removals from the store, so it takes only tokens made since the coordinators restarted")
 	ErrUntrusted = errors.New("the key that signed this token is not yet in backends.pem at a majority of the coordinators")
 )
 
@@ -176,7 +176,7 @@ func (s *State) DoubtsBefore() int64 {
 	if !s.Unseeded {
 		return 0
 	}
-	return seconds(max(s.Founded, s.Missing.Until)) + 1
+	return seconds(max(s.Founded, s.Missing.Until)-s.Steady) + 1
 }
 
 // Removals returns a call's, which must not be changed. It leaves out the endings that have been folded.

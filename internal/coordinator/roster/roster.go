@@ -142,13 +142,14 @@ type history struct {
 	Founded time.Duration
 	// Sweeps counts them, and calls are in doubt until there have been DoubtUntil.
 	Sweeps, DoubtUntil uint64
-	// Unseeded is set until the store's removals have been added.
+	// Unseeded is set until the store's removals have been added. Even so, it lacks none from the last Steady before it was founded.
 	Unseeded bool
+	Steady   time.Duration
 	// Refounded is set unless this is known to be the first history.
 	Refounded bool
 	Missing   Missing
 	Kept      []Gap
-	// Lacked is the end of the last gap that remained, or that others had to fill.
+	// Lacked is the end of the last gap that remained, or in which another disk had entries.
 	Lacked time.Duration
 }
 

@@ -30,14 +30,14 @@ func (s *State) lastLeave(t *testing.T) Event {
 
 func TestALeaveIsUnsureIfALostHistoryMayHaveHadAnother(t *testing.T) {
 	closed := Entry{Settled: &Settled{History: refounded}}
-	removed := Entry{Recovered: []Event{{At: epoch + time.Second, Call: "c", Party: "a", Stay: 1, Left: Removed}}}
+	filled := Entry{Handed: &Handed{History: refounded, More: true}}
 	for gap, c := range map[string]struct {
 		since  []Entry
 		unsure bool
 	}{
 		"is unsettled": {nil, true},
 		"remained":     {[]Entry{{Settled: &Settled{History: refounded, Lost: &Gap{epoch, refounded}}}}, true},
-		"was filled":   {[]Entry{removed, closed}, true},
+		"was filled":   {[]Entry{filled, closed}, true},
 		"was empty":    {[]Entry{closed}, false},
 	} {
 		_, j := withOneParty()
@@ -76,7 +76,7 @@ func TestALeaveThatMayNeverHaveBeenCommittedIsUnsure(t *testing.T) {
 	for _, committed := range []time.Duration{epoch, left} {
 		s, j := withOneParty()
 		s.Apply(left, Entry{Leave: &Leave{Call: "c", Stay: j.Stay(), Why: HungUp}})
-		s.FoundAfter(refounded, Gap{committed, refounded})
+		s.FoundAfter(refounded, Gap{committed, refounded}, 0)
 		if e := s.lastLeave(t); e.Unsure != (committed < left) || s.Events(0, 1)[0].Unsure {
 			t.Errorf("committed until %v, the events are %+v", committed, s.Events(0, 2))
 		}

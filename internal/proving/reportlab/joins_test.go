@@ -38,7 +38,7 @@ var (
 type replica struct{ state *roster.State }
 
 func (r *replica) Snapshot() func(io.Writer) error { return r.state.Snapshot() }
-func (r *replica) Found(_ time.Time, d consensus.Dates) {
+func (r *replica) Found(_ time.Time, _ time.Duration, d consensus.Dates) {
 	r.state.Found(time.Duration(d.Now.UnixNano()))
 }
 func (r *replica) Abandon([]consensus.Entry) {}
