@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -104,22 +105,23 @@ func TestTheGapOfARosterThatBeganFromNothingClosesOnlyByItsOwnCheckpoint(t *test
 	}
 }
 
-// Only 1 and 2 have a removal. The store stays shut, and both tokens are made before the roster is founded anew.
+// 0 lacks a removal, 1 is away, and the other disks are empty. The store stays shut, and both tokens are made before the roster is founded anew.
 func TestATokenThatIsMadeAfterADiskWasReplacedNeedNotWaitForTheStore(t *testing.T) {
 	need.TimeOrCI(t)
-	t.Parallel()
-	s := newSite(t, 3, time.Hour)
+	s := newSite(t, 5, time.Hour)
 	s.startAll()
 	s.stop(0)
 	removed := s.token("tech", 0)
 	s.putOutAt(1, "tech", time.Now())
 	s.stopAll()
-	must(t, os.RemoveAll(s.configs[2].Store.Dir))
-	for _, id := range []int{0, 2} {
+	for _, c := range s.configs[2:] {
+		must(t, os.RemoveAll(c.Store.Dir))
+	}
+	for _, id := range []int{2, 3, 0, 4} {
 		s.start(id)
 		s.awaitAnswer(id)
 	}
-	time.Sleep(time.Second) // tokens are dated in whole seconds
+	time.Sleep(consensus.FoundAfter / 2)
 	s.admits(2, s.token("clinic", 0))
 	s.admitsNobody(2, removed)
 }

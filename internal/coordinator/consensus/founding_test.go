@@ -199,7 +199,7 @@ func TestHowLongAMajorityWaitsBeforeItFounds(t *testing.T) {
 		"another has a leader":             {[]Answer{sound(0, true), led}, never},
 		"an election can succeed":          {[]Answer{sound(0, false), sound(1, false)}, FoundAfter},
 		"one cannot pass the gate":         {[]Answer{sound(0, false), sound(1, true)}, soonAfter},
-		"the silent one may have the most": {[]Answer{sound(0, false), empty(1)}, FoundAfter},
+		"the silent one may have the most": {[]Answer{sound(0, false), empty(1)}, soonAfter},
 		"the silent one may have all":      {[]Answer{empty(0), empty(1)}, FoundAfter},
 		"two are empty, and none silent":   {[]Answer{empty(0), empty(1), sound(2, false)}, 0},
 	} {
