@@ -32,7 +32,12 @@ func misfit(ctx context.Context, h meet.Hello, mismatch error) (any, *refusal) {
 
 // misfitRelay keeps a relay of another protocol off the list, and tells the operator.
 func (s *server) misfitRelay(id string, protocol int) *refusal {
+	subject := "the protocol of " + id
+	if protocol == meet.Protocol {
+		s.troubles.mended(subject)
+		return nil
+	}
 	text := fmt.Sprintf("relay %q is not used: it speaks protocol %d, and this coordinator speaks %d", id, max(protocol, 1), meet.Protocol)
-	s.troubles.note("relay "+id, text)
+	s.troubles.note(subject, text)
 	return refuse(http.StatusConflict, string(meet.TooOld), "%s", text)
 }

@@ -66,4 +66,9 @@ func TestARelayOfAnotherProtocolIsNotListedAndTheStatusSaysWhy(t *testing.T) {
 			t.Errorf("protocol %d: the status is %+v", protocol, fleet)
 		}
 	}
+	_, err := client.ForNode(f.relay, nil).Publish(t.Context(), f.addr, client.Publication{Entry: entry, Protocol: meet.Protocol})
+	must(t, err)
+	if fleet := overview.Gather(t.Context(), f.Client, []string{f.addr}, f.operator); strings.Contains(strings.Join(fleet.Troubles, "\n"), "is not used") {
+		t.Errorf("it has been upgraded, and the troubles are %q", fleet.Troubles)
+	}
 }

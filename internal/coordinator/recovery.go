@@ -155,15 +155,15 @@ func (s *server) settle(ctx context.Context) error {
 	return s.commit(ctx, roster.Entry{Settled: &as})
 }
 
-// eventOf returns the join or the leave that one of the store's open stays stands for.
+// eventOf returns the join or the leave that one of the store's open stays stands for. A withdrawal is neither.
 func eventOf(open archive.Record) (roster.Event, bool) {
-	id, _ := archive.SplitStay(open.ID)
+	id, kind := archive.SplitStay(open.ID)
 	id, filed := strings.CutPrefix(id, filedPrefix)
 	e, ok := roster.JoinOf(id)
 	if e.At, e.Claim, e.Unsure = time.Duration(open.Stored)*time.Millisecond, roster.Unclaimed, true; filed {
 		e.Left = roster.Filed
 	}
-	return e, ok
+	return e, ok && (kind == "" || kind == archive.Shown)
 }
 
 var errRefounded = errors.New("the roster has been founded anew")

@@ -230,3 +230,12 @@ func TestThePartiesOfACallThatWasEndedAreUntoldUntilTheyFile(t *testing.T) {
 		}
 	}
 }
+
+// The release before the roster stored one for each party that it turned away.
+func TestAWithdrawalInTheStoreIsNoJoin(t *testing.T) {
+	for kind, want := range map[string]bool{"": true, archive.Shown: true, archive.Withdrawn: false, archive.Disclaimed: false} {
+		if e, ok := eventOf(archive.Record{ID: report.Prefix("c1", "tech", 1) + report.StayName(1) + kind}); ok != want {
+			t.Errorf("a stay marked %q gives %+v, %v", kind, e, ok)
+		}
+	}
+}

@@ -46,6 +46,12 @@ func (t *troubles) note(subject, text string) {
 	t.current[subject] = trouble{text, time.Now()}
 }
 
+func (t *troubles) mended(subject string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.current, subject)
+}
+
 func (t *troubles) list() (texts []string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
