@@ -170,7 +170,8 @@ func playChain(t *testing.T, seed uint64, harm chainFault) (closed, lost bool) {
 	for range 3 + seed%2*2 {
 		c.disks = append(c.disks, chainDisk{chainHistory: new(chainHistory)})
 	}
-	c.commit(0, roster.Entry{Settled: &roster.Settled{History: c.reunite().Founded, First: true}})
+	stored := checkpoint{roster: c.reunite().Founded}
+	c.commit(0, roster.Entry{Settled: &roster.Settled{History: stored.roster, First: true}})
 	var past [][]chainDisk
 	for range c.IntN(50) {
 		past = append(past, slices.Clone(c.disks))
@@ -199,7 +200,7 @@ func playChain(t *testing.T, seed uint64, harm chainFault) (closed, lost bool) {
 	for _, e := range s.Events(0, math.MaxInt) {
 		c.committed = slices.DeleteFunc(c.committed, func(stay uint64) bool { return stay == e.Stay })
 	}
-	return s.Missing.Closed(len(c.disks)), len(c.committed) > 0
+	return s.Missing.Closed(len(c.disks)) && stored.bearsOut(s.Missing, stored.store), len(c.committed) > 0
 }
 
 func playChains(t *testing.T, from, chains uint64) {

@@ -31,7 +31,7 @@ func TestWhatOnlyOneDiskHadOutlivesARestartUntilItIsHandedIn(t *testing.T) {
 	boot(next)
 	m := boot(next)
 	found := m.salvaged.pending()
-	if !reflect.DeepEqual(found.Handed, roster.Handed{History: refounded, Held: founded, Before: []time.Duration{}}) || len(found.Events) != 1 || found.Events[0] != old.Events(0, 1)[0] {
+	if !reflect.DeepEqual(found.Handed, roster.Handed{History: refounded, Held: founded, Before: []time.Duration{}, More: true}) || len(found.Events) != 1 || found.Events[0] != old.Events(0, 1)[0] {
 		t.Fatalf("after two restarts it would hand in %+v", found)
 	}
 	m.salvaged.handedIn(found)
