@@ -60,7 +60,7 @@ One run of each, with seed 40917 on three cores:
 | The roster opens, after a wipe | 11.3 s | 3.1 s, by the first change |
 | A call whose token is of the second after the restart | 38.8 s | 3.0 s, by both |
 | One whose token is of the restart's own second | 38.9 s | 38.9 s |
-| Calls that wait 8 s in `store` | 2 | 1, which dialled as the disk was replaced |
+| Calls that wait 8 s in `store` | 2 | 1, which dialled 0.2 s before the wipe |
 
 What is left is [the proven limit](roster-gap.md#what-cannot-be-known): tokens and removals are dated in whole seconds, so a token of that second may be void by a removal that only the silent coordinator has. The audit still reports it.
 The last check's 17 s was not seen again, and its records were gone. By reading, one late answer from a peer begins the wait anew, which cost up to 10 s and now costs up to 1.5.
