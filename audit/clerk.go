@@ -55,10 +55,18 @@ func newClerk(r *Rig, webhooks string) *clerk {
 		}
 		c.out.put("webhook", word(e.Type), word(e.ID), word(e.Data.Call), word(e.Data.Party), word(e.Data.Stay), word(e.Data.ReportID), digest(e.Data.Report), word(err))
 		if err == nil && e.Data.Stay != "" && e.Data.ReportID == "" {
-			c.out.put("history", e.Type, e.Data.Call, e.Data.Party, e.Data.Stay, e.Data.Returns, word(e.Data.Reason), micros(e.Timestamp))
+			c.out.put("history", e.Type, e.Data.Call, e.Data.Party, e.Data.Stay, e.Data.Returns, word(reasonOf(e.Data)), micros(e.Timestamp))
 		}
 	}))
 	return c
+}
+
+// reasonOf puts a question mark after one that is only presumed.
+func reasonOf(d backend.EventData) string {
+	if d.Reason == "unknown" && d.Presumed != "" {
+		return d.Presumed + "?"
+	}
+	return d.Reason
 }
 
 // ask returns status 0 if no whole answer came.

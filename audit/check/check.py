@@ -903,10 +903,14 @@ for call, ss in calls.items():
         hold("S8 a leave pairs with a join", left <= joined, f"{call}/{who}: {left - joined}")
 
 # The history of places, as the webhooks tell it. A place is a call, a name, a stay and how often that has returned.
-joins, leaves = {}, {}
+joins, leaves, asserted = {}, {}, {}
 for _, kind, *place, why, when in clerk["history"]:
-    first = (joins if kind == "party.joined" else leaves).setdefault(tuple(place), (int(when), why))
-    hold("S8 copies of a leave give one reason" + " (the majority was lost for a time)" * bool(no_majority), first[1] == why, f"{place}: {first[1]} and {why}")
+    (joins if kind == "party.joined" else leaves).setdefault(tuple(place), (int(when), why.rstrip("?")))  # a presumed reason must be true too
+    if why.endswith("?") or why == "unknown":
+        hold("S8 a reason is unknown only after the majority was lost", no_majority or rig["restored"] or rig["size"], f"{place}: {why}")
+    elif kind == "party.left":
+        first = asserted.setdefault(tuple(place), why)
+        hold("S8 copies of a leave give one reason", first == why, f"{place}: {first} and {why}")
 by_name = {(s.call, s.who): [o for o in calls[s.call] if o.who == s.who] for s in stays.values()}
 by_id = {(s.call, s.who, s.report.get("stay")): s for s in stays.values() if s.report}
 for place, (t, _) in joins.items():

@@ -379,6 +379,7 @@ SPOILERS = [
     ("S8 each hang-up is told", lambda r: r.drop(CLERK, "webhook", 1)),
     ("S8 a leave pairs with a join", lambda r: put(r.line(CLERK, "webhook", 1), 6, "other")),
     ("S8 a leave pairs with a join", lambda r: put(r.line(CLERK, "history", 1), 6, 1)),
+    ("S8 a reason is unknown only after the majority was lost", lambda r: put(r.line(CLERK, "history", 1), 7, "hung_up?")),
     ("S8 copies of a leave give one reason", lambda r: r.add(CLERK, *r.line(CLERK, "history", 1)[:7], "filed", 21 * S)),
     ("S8 a stay leaves before it returns", lambda r: r.place("x", "t", 2 * S, 3 * S, returns=1)),
     ("S8 a stay whose report is stored has left", lambda r: r.drop(CLERK, "history", 1)),
