@@ -28,7 +28,7 @@ The design asked for a wait of 10 s. That would break C17's 5 s whenever a major
 |---|---|
 | is everybody, and the gate finds the disks empty or lost | not at all |
 | has sound disks, and too few may vote | 1.5 s |
-| needs a disk that is known to be bad, or could still elect | 10 s |
+| needs a disk that is known to be bad, or could still elect | 10 s; [now 1.5 s](unsure-leaves.md) if a minority of the disks are bad |
 
 **The price.** A disk that is old without anyone's knowing, beside a silent peer, now loses the roster's last entries after 1.5 s, where the store would wait. Every founding is treated as such a loss: the parties are asked for their places,
 and tokens from before it wait until the store has given its removals. So with the store shut too, only new tokens start calls.

@@ -9,8 +9,8 @@ Most tests of `coordinator`, `reports`, `security` and `reportlab` were also rea
 
 **A thief stayed in its call for over 20 s** (`TestAThiefIsPutOutThoughNoCoordinatorHasSeenItsKeyGo`, 3 of about 20 runs of its package with pauses). When every disk is new, a party learns of a revoked key only by naming it in a request.
 That is looked at once, as the request comes. One that comes before the roster knows its keys, or during an election, is held for 20 s. Logs of passing runs show such watches, and that a later Hello saves the party by luck.
-**This is still open.** `c73186dc`, which is kept but not in force, answers held requests when the keys become known, and waits out an election for 3 s.
-With it `security` passed. The one run of `coordinator`, on two shared cores, had four timeouts in a minute in which every test crawled. Those four passed alone, but no whole run has.
+`c73186dc` answers held requests when the keys become known, and waits out an election for 3 s.
+With it `security` passed. The one run of `coordinator`, on two shared cores, had four timeouts in a minute in which every test crawled. Those four passed alone, so it was kept out of force until whole long runs of both had passed, as they now have.
 
 | That test alone, with pauses | Failed so |
 |---|---|

@@ -34,7 +34,7 @@ A history that only its founder had has no entry, and so is not in the chain.
 
 **What is assumed.** As before, only 3 speaks against a majority of old disks, or old and emptied ones together. Disks that are put back to a moment since which the store has not changed look the same as disks on which nothing happened.
 A gap also remains where there is no proof: one disk is emptied and another never had some history of the chain, or over 32 histories with entries go unsettled in a row.
-And it remains if a cluster's very first history is founded anew between its first checkpoint and its `Settled`, which looks like the loss of every roster.
+And it remains if a cluster's very first history is founded anew between its first checkpoint and its `Settled`, which looks like the loss of every roster. The last two were [mended later](../unsure-leaves.md#gaps-where-nothing-was-lost).
 
 ## Options
 
