@@ -75,3 +75,8 @@ And `status` went on saying for 3 s that an upgraded relay was not used. That tr
 
 Both need a sleeper to be given a slot, or to be refused for good, with no leader. The two tests differ only in whether a third party hangs up meanwhile, which only the log can settle.
 A coordinator that decides that alone is [the old design](roster.md). Nothing was tried.
+
+## Tests that failed on crowded cores
+
+The long tests of `reportlab` first ran on three cores beside the floods of `security`. Seven failed by timeouts or rates, and only one of those logged a founding. Its tests of faults then passed one at a time.
+The flood of Hellos and the full link failed beside three simulations of a fleet, and passed on three quiet cores. The old code was not run under the same crowding.
