@@ -41,6 +41,7 @@ func (m *machine) Abandon(unapplied []consensus.Entry) { m.unapplied = unapplied
 
 // keep takes the state that another history's has replaced.
 func (m *machine) keep(old, next *roster.State) {
+	committed := old.LastEvent()
 	for _, record := range m.unapplied {
 		entries, _ := roster.Decode(record.Data)
 		for _, e := range entries {
@@ -48,9 +49,9 @@ func (m *machine) keep(old, next *roster.State) {
 		}
 	}
 	m.unapplied = nil
-	found := salvage{Handed: roster.Handed{History: next.Founded, Held: old.Founded}}
+	found := salvage{Handed: roster.Handed{History: next.Founded, Held: old.Founded, More: next.MayLackEntriesOf(old)}}
 	for _, e := range old.Events(0, math.MaxInt) {
-		if next.InGap(e.At) {
+		if e.Unsure = e.Unsure || e.Position > committed; next.InGap(e.At) {
 			found.Events = append(found.Events, e)
 		}
 	}
@@ -77,7 +78,7 @@ func (s *salvaged) add(found salvage) {
 	defer s.mu.Unlock()
 	overwrites := found.Held != 0 // and is not just reading its disk as it starts
 	if earlier := s.found; earlier != nil {
-		found.Events = slices.Concat(earlier.Events, found.Events)
+		found.Events, found.More = slices.Concat(earlier.Events, found.Events), earlier.More || found.More
 		had := earlier.before(cmp.Or(found.Held, found.History))
 		if overwrites {
 			found.Before = had[max(len(had)-mostBefore, 0):]

@@ -44,7 +44,7 @@ func (s *State) release(call string, why Reason, which func(Absent) bool) {
 			rest = append(rest, a)
 		} else if a.Present() && why != "" {
 			e := a.event(call, s.date)
-			e.Left, e.Claim = why, Unclaimed
+			e.Left, e.Claim, e.Unsure = why, Unclaimed, true
 			s.outbox.add(e)
 		}
 	}
