@@ -84,6 +84,21 @@ So the question is still open. A next run should give each shim a machine apart 
 
 **7. The question that run 6 left:** what is the largest size that holds on such machines? One machine was void at 7,500 calls. At half of the eighth, 18,750 calls, a relay's machine can lose half of its CPU and still keep up.
 
+**Void again** (23 machines, `299e234e`). The hosts were busier than before: they took up to 36% of a relay's CPU and 55% of a generator's, and the rig was over 100 ms behind 44 times, by up to 317.
+
+| | |
+|---|---|
+| The cut | **1 of 4,000 was late,** by 6.3 s. p99 1,081 ms. The 32 whole or paced calls took at most 818 |
+| The degraded region | **4 of 1,966 were late,** by up to 5.5 s |
+| Other gaps over 1.5 s | **8,** of up to 15 s |
+| Set-up, p99 | **2,523 ms,** and 1,816 around the election. Of the 83 other calls that took over 2 s, 82 had been refused by a relay, while the cut left 20,000 seats for 18,800 calls. For calls that were not refused it was 633 |
+| 15,631 reports and 90,031 webhooks | None lost, doubled, false or late. No relay was over capacity |
+
+The records of 13 calls had such a gap, and we read seven. Six went to the degraded relay, stayed there or went back to it. One of those had left an ailing relay, so that mend is not whole: it acts only once the far relay has answered.
+The seventh asked no other relay for 5.5 s after the cut. It had just had a stall of 2 s, and we guess that it had spent a thin call's budget for requests.
+
+We stopped there. Halving the calls did not buy a valid run, since what the hosts take varies more than that. The last two runs took 35 core-hours.
+
 ## Why the target was not run
 
 It could not have answered the question.
