@@ -40,5 +40,5 @@ Starting the contest at once would save one. I did not build that: it would add 
 | No proxy, and UDP blocked, one run | 1,622 | 0 |
 | `tinyproxy` with `TCP_NODELAY` forced on its sockets, two runs | 1,594 and 1,619 | 0 and 5 |
 
-So the cause is Nagle's algorithm in the proxy. Probably the sender takes the wait for a queue. No promise breaks, and it is not mended.
+So the cause is Nagle's algorithm in the proxy. Probably the sender takes the wait for a queue. No promise breaks, and it was [partly mended later](nagle-and-bbr.md).
 The lab keeps the proxy as Debian ships it, since users have that one.

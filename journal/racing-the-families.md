@@ -32,7 +32,7 @@ The six scenarios of `scenarios/networks` broke no promise with seed 83.
 
 **So T3v is narrowed, not gone.** In the last row, sound stopped for at most 1.5 s and the picture for 1.75. Mostly the picture then froze again for 0.2 to 0.7 s, which undoes the steady second that the promise wants.
 At that distance no resend is in time, and three of the four calls also froze before any fault. The second freeze was not traced. A relay's death on the same link costs 419 to 459 ms in the simulator.
-To match that, a party would need a cookie for the other family in hand, as it has for a standby relay.
+To match that, a party would need a cookie for the other family in hand, as it has for a standby relay. [The causes proved to be others](family-change-is-a-failover.md).
 
 ## No default for `--advertise6`
 

@@ -29,5 +29,5 @@ To let that lapse with the thinness is one line. It was not tried: the same boun
 | A group fails over to two relays when seats are scarce | 27 fleets of 45 to 90 groups, with 7 or 14 seats a relay. None was late. |
 | A call with late feedback is slow to leave a spoiled region | 27 fleets of 135 calls. None was late. |
 | A call dials into a region that was just lost | 9 fleets with 30 or 40 such calls. None took 2 s. We did not see to it that the leader was lost too. |
-| Nagle's algorithm in a proxy; BBR at a relay | Nothing: the simulator has neither. `scenarios/networks/proxy.yaml` shows the first in the lab. |
+| Nagle's algorithm in a proxy; BBR at a relay | The simulator has neither. Each has since got [a test in the lab](../nagle-and-bbr.md). |
 | 30,000 dial at once | Nothing: virtual time does not count CPU. |
