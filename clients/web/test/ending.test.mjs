@@ -50,3 +50,11 @@ test('a hang-up with no limit does not give up at once', async t => {
   });
   assert.deepEqual(said.filter(what => ['hangup', 'giveUp'].includes(what)), ['hangup']);
 });
+
+test('a trouble ends with the call, and its listeners are told', async t => {
+  const page = await enter(cluster, t, 'untroubled', 'tech');
+  await page.evaluate(() => call.addEventListener('trouble', ({detail}) => self.told = detail));
+  await inWorker(page, () => postMessage({do: 'Unproven', From: 'clinic', Advice: 'a trouble that lasts'}));
+  await page.waitForFunction(() => self.told == 'unproven');
+  assert.deepEqual(await page.evaluate(() => call.hangup().then(() => [call.trouble, self.told])), [undefined, null]);
+});
