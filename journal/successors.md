@@ -14,7 +14,7 @@ It did not break the product's fixes again. The new play `upgrade` found two wro
 |---|---|---|
 | A sound record; a lead that passes; three things that are not excused | As strict | |
 | The lab's spoiled records | It lacked the empty record. | A test |
-| Each spoiled record (26 cases); each check can fail (29) | All are caught, but some by a looser check. A webhook with other content had no spoiler. | The checks below, and two spoilers |
+| Each spoiled record (26 cases); each check can fail (33) | All are caught, but some by a looser check. A webhook with other content had no spoiler. | The checks below, and two spoilers |
 | Only the time with no relay is added to a failover | **Looser.** With no relay left it asked only for a frame, and not for steady play. Nothing showed that a timely return passes. | Both, in plays with unhurried hang-ups |
 | Stays are read in the order of time | Stays are numbered now. But nothing tested the 5 s in which a name that rejoins must meet. | A spoiler, and its sound twin |
 
