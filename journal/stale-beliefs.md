@@ -189,8 +189,8 @@ The gate passed, and so did all the long simulated tests but two. Both are of th
 
 We guess that E is to blame, since news is always old there and the floor has nothing to give. Chance is not ruled out.
 
-**A alone is `e235186d`, with a test.** It mends a plain error in a cost and adds no constant. The long tests and the gate were not run on it, so it is not in either. Take it first.
-Then try E again, for only those legs that have room beyond the floor.
+**A alone is `e235186d`, with a test.** It mends a plain error in a cost and adds no constant. It passed the long tests and the gate later, and is in force.
+[The next entry](deaf-sender.md) tries E again, and measures the bound below.
 
 ### What bounds each miss
 
