@@ -6,7 +6,7 @@ frame moved it. The worklet followed by changing the pitch, and only faded a gap
 **Design.**
 
 - The endpoint hands a browser its sound as soon as that is in order (`playout/pace.go`), so there is one buffer and not two.
-- The delay is the second worst of the last twenty half-second peaks (`audio/delay.js`). It rises at once, and falls only when it is 60 ms too high.
+- The delay is the second worst of the last twenty half-second peaks (`audio/delay.js`). It rises at once, and falls only when it is 35 ms too high (60, until it was kept [behind the picture](#behind-the-picture)).
 - The worklet follows by cutting or repeating a period: in a pause, or in speech when it is 40 ms out. A gap gets the last period, fading over 60 ms. Only a real block is ever told of as played.
 - Under random loss, spare copies ride in the next packets (`stream/audio.go`).
 - Music is CELT at 64 kbit/s, which the listener sees from the packet. It is played up to 0.3% faster or slower, or skips once. Its gaps stay silent, since a repeated heart sound could mislead.
@@ -52,6 +52,28 @@ The sinc that replaced linear resampling gains no PESQ. It keeps music's treble 
 | **Only over 5% loss, with sound arriving promptly and little queue** | 4.02, 3.73 (with AV1) | 325, 290 | +0.01 ± 0.10 |
 
 The second row is `4c6bb0ed`. Without the limit of 5%, copies pushed the picture under its floor in two tests of severe loss.
+
+## Behind the picture
+
+At 12% loss three calls scored 3.64, 3.86 and 3.75. Their records showed sound coming within about 130 ms, but for one frame every 5 to 10 s at 200 to 250, which we take for a resend after all its copies were lost.
+The delay forgets a lone stall, so each made a gap, a rise and a fall. The picture meanwhile stood at about 210 ms, because its own resends are common. Sound could have waited that long at no cost to it.
+
+We replayed the arrivals of ten calls as above, scoring 44 s each way. Each cell is PESQ, the sound's ms to the card, and the picture's to the canvas. The rows with a star had only the first call of each of the last three links, where the first row had 3.65, 217, 203; 3.55, 274, 262; and 4.35, 206, 193.
+
+| | Clean | 12% loss, 3 calls | Cliff, 2 | 4G, 2 | 500 kbit/s, 2 |
+|---|---|---|---|---|---|
+| As it was: up to 45 ms ahead of the picture, 15 of headroom, falls at 60 | 4.05, 170, 166 | 3.86, 192, 215 | 3.61, 214, 202 | 3.41, 261, 254 | 4.05, 228, 215 |
+| Level with the picture* | | 3.69, 219, 216 (first call, which had 3.69, 191, 216) | 3.66, 222, 207 | 3.61, 274, 263 | 4.34, 200, 200 |
+| 25 ms behind it* | | 3.96, 236, 225 (the same) | 3.63, 234, 219 | 3.73, 296, 271 | 4.34, 214, 209 |
+| Falls at 30, alone* | | 3.61, 191, 215 (the same) | 3.58, 212, 189 | 3.61, 274, 252 | 4.27, 187, 190 |
+| Forgets no stall* | | 3.75, 250, 236 (the same) | 3.72, 216, 201 | 3.66, 284, 279 | 4.30, 198, 194 |
+| Also holds the third worst stall of 30 s* | 4.10, 175, 171 | 3.97, 213, 217 | 3.71, 219, 205 | 3.87, 306, 287 | 4.37, 224, 210 |
+| Falls at 35, but no lower than the picture | 4.13, 164, 165 | 4.10, 221, 215 | 3.55, 210, 192 | 3.49, 269, 255 | 3.99, 221, 215 |
+| The same, with a memory of 40 s | 4.09, 165, 167 | 4.10, 216, 215 | 3.75, 222, 207 | 3.79, 299, 279 | 4.24, 254, 241 |
+| **25 ms behind, 5 of headroom, falls at 35** | 4.11, 172, 168 | 4.08, 215, 216 | 3.65, 221, 206 | 3.56, 273, 256 | 4.05, 228, 215 |
+
+The last loses no PESQ anywhere, costs the picture at most 4 ms, and changes only constants. A long memory scores more, but the picture then waits 25 ms longer on the two links where it is already late.
+The price is 23 ms of sound's delay at 12% loss, and lips that are that much further out. Played as music, five of these calls jumped 38 times, against 45 before.
 
 ## What bounds it
 
