@@ -120,6 +120,25 @@ That this was the whole cause on many machines is not shown. A connection that i
 - **The load swamped its own start.** It kept so many calls on their way that each took over 0.4 s, and so hedged. A run of 120,000 calls never began.
 - A herd of 15,000 took 38 and 53 s, but the load's own timers were then over 10 s late, so those runs say little.
 
+## What bounds each miss
+
+After [the change to hedges](hedges-in-a-herd.md), a party of a herd with quick clients costs the five coordinators 4.4 to 6.1 ms in all, with 1.5 handshakes and about six Hellos. The shares are from two profiles of herds, under that entry's first design.
+
+| | Share | Of 5.5 ms |
+|---|---|---|
+| Key exchange, and the signatures of the handshake, the token and the badge | 6% | 0.35 |
+| System calls, which on loopback do some of the client's work too | 17% | 0.9 |
+| The desk and the two state machines, on all five | 10% | 0.5 |
+| The rest: HTTP/2's goroutines and their stacks, TLS records, JSON, garbage, and refusing | 67% | 3.7 |
+
+| Target | By extrapolation | Roofline | What is between them |
+|---|---|---|---|
+| 120,000 in 20 s, on 25 cores | 21 to 29 s, with no other calls | 9 s, by the first three rows | The last row |
+| 5 cores each | 5 to 7 from 3,000 and 12,000 calls on full cores (0.31; 0.46 and 0.52), and 10 from 75,000 on half-idle ones | 2.1, as estimated above | The same, and wake-ups |
+| Twice the target | 10 to 20 cores each | About twice, by the desk's lock | Nothing: it needs the split below to have any slack |
+
+**So the hardware bounds neither of the first two.** We found no cheap gain: the largest single items are growing stacks, at 4%, and decoding JSON, at 3%. Closing the gap would take a server for Hellos that is not `net/http`, which was not built.
+
 ## Ten times, on paper
 
 Three million calls are 10,000 a second, and 7 million parties.
