@@ -139,6 +139,16 @@ After [the change to hedges](hedges-in-a-herd.md), a party of a herd with quick 
 
 **So the hardware bounds neither of the first two.** We found no cheap gain: the largest single items are growing stacks, at 4%, and decoding JSON, at 3%. Closing the gap would take a server for Hellos that is not `net/http`, which was not built.
 
+## The simulated fleets
+
+**They were not run at full scale,** which takes about 3.5 core-hours each. We stopped one `region-loss` unfinished after 75 core-minutes. These are at `0801f43c`, with `--scale 0.03` and the fresh seed 4101. The judge found no promise broken.
+
+| | Calls hit | Failover: p99; slowest | Set-up, p99 | |
+|---|---|---|---|---|
+| `region-loss` | 1,992 | 926; 1,147 ms | 975 ms | |
+| `herd` | 1,399 | 372; 882 ms | 1,070 ms | **Hit calls had 3.9 points more bad seconds,** where we wanted 3. Moves were 3 at p99, and 2 for one event |
+| `surge` | | | **1,939 ms,** where we wanted 1,500 | Three calls were never seated, and were not traced |
+
 ## Ten times, on paper
 
 Three million calls are 10,000 a second, and 7 million parties.
