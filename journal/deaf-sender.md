@@ -58,8 +58,7 @@ G and S, which act only once news is 1 s overdue, or 2.4 s old. V, O and R would
 | Seed 550101: `833328a` | 47 | 15.19 | 68.7 | 1,102 |
 | The base | 42 | 11.29 | 54.7 | 1,105 |
 | `4bd6283f` | 35 | 11.30 | 53.9 | 1,105 |
-| Seed 550102: `833328a` | OLD2 |
-| The base | 88 | 11.03 | 52.8 | 1,111 |
+| Seed 550102: the base | 88 | 11.03 | 52.8 | 1,111 |
 | `4bd6283f` | 79 | 11.11 | 53.5 | 1,112 |
 | The gate's 1,000, not tuned on: the base | 33 | 8.09 | 50.9 | 1,192 |
 | `4bd6283f` | 31 | 8.14 | 50.9 | 1,192 |
@@ -89,4 +88,15 @@ A lossy leg over TCP that was once thin is held to 1.05 times what it carries. `
 But a leg that keeps to the bound has no queue, so it stops looking thin after 3 s, and is overfilled again. On a link that really is thin, with 12% loss, the picture then stopped for 1.0 to 1.55 s three times in eight calls, and a stream played 83% of its sound, where 95 are promised.
 We put that down to this line by reasoning: the test was not run with it alone. The floor is a promise and a sharp picture is not, so T4b stays. A mend must try the leg with a burst that is too short to stall it.
 
-F5 was not worked on.
+## The sender's other targets
+
+One run each, with this change in force.
+
+| | Now | Target | What bounds it |
+|---|---|---|---|
+| `longer-route-three`, `throttled-direct`, `swelling-core`, `drop-late-news` | 0, 0, 1.7, 8.3% | 3, 4, 2, 12 | Met |
+| Broken in `sweep --chaos 1000 --seed 71000001` | **60** | 55 | No sender could pass 3, and 29 stall with no fault too. [Much was tried](bugs/late-failovers.md), but 55 is not shown to be out of reach. |
+| Late in `sweep --faults`, from seed 71100001 | 0 in 2,418, where we stopped it | 0 in 10,000 | That is too few to tell from the earlier 3 in 10,000. |
+| F5; fewer constants than `833328a` | Not worked on | | [Nothing does](stale-beliefs.md). This change adds one constant. |
+
+`--plain-encoder`, the lab and a party's CPU were not measured again.

@@ -20,7 +20,7 @@ It needs a leader for another slot, and had one within 0.8 s of there being one.
 To mend it, a party would have to take a slot without the roster. It fits the gaps of 1.6 and 3.2 s in the play `doors`, but we no longer had those records, so that is an inference.
 
 **T4b's cause,** by reading. In `leg/delivery.go`, loss becomes severe only on a leg that is thin, but stays so until the loss ends. Meanwhile the leg is given 1.05 times what it carries.
-To let that lapse with the thinness is one line. It was not tried: the same bound holds the floor on a link that really is thin, so it needs the floor's tests over many seeds.
+To let that lapse with the thinness is one line. But the same bound holds the floor on a link that really is thin, and [that broke when we tried it](../deaf-sender.md#t4b-the-one-line-does-not-do).
 
 ## Still without a test
 
