@@ -99,4 +99,4 @@ One run each, with this change in force.
 | Late in `sweep --faults`, from seed 71100001 | 0 in 2,418, where we stopped it | 0 in 10,000 | That is too few to tell from the earlier 3 in 10,000. |
 | F5; fewer constants than `833328a` | Not worked on | | [Nothing does](stale-beliefs.md). This change adds one constant. |
 
-`--plain-encoder`, the lab and a party's CPU were not measured again.
+With `--plain-encoder`, 250 calls of seed 550101 gain 3.8 ± 0.5 points on `833328a`, where the default gains 3.9. The lab and a party's CPU were not measured again.
