@@ -1,17 +1,73 @@
 # The last outside check
 
+The audit was played at `3b69601f` with seed 58213, which no run had used, on 14 cores in all. An independent review read the records as they came.
+No play lost a report or a removal, played a frame late, twice or out of order, confirmed a wrong count, let a removed token back in, or gave a leave two reasons.
+**There was not time for every play.** The same review had [made the checker stricter, and added two plays](successors.md), before it began.
+
+## What was played
+
+Most plays had two or three cores, where three are wanted.
+
+| | |
+|---|---|
+| Nothing broken | `upgrade`, `history`, `store`, `rough`, `rolling`, `removals`, `redials`, `chaos`, `evictions`, `five`, `split`, `resize`, `restore`, `disks`, `power`, `latecomers`, `relays`, `attacks`; the six network scenarios; the browsers' `busy` |
+| Something broken | `amnesia`, `quorum`, `doors`, `keys`, `tcp` |
+| No result yet | The rest |
+
+## Browsers on busy relays
+
+Chromium called Firefox while their relay was paused, drained and killed, beside 20 other calls on each relay. Neither checker found a breach, on eight cores or earlier on four.
+
+| | Rings | Sockets | WebSocket |
+|---|---|---|---|
+| Slowest failover, ms | 546 | 407 | 518 |
+| Bad seconds, each way | 9, 12% | 12, 12% | 15, 12% |
+| The same on four cores, with seed 11 and older code | 44, 29% | 56, 38% | 62, 41% |
+
+## Findings
+
+| Play | Finding | Kind | Evidence |
+|---|---|---|---|
+| `amnesia` | C17: new calls waited 39 to 40 s, and a second device and a fifth party as long for an answer. | A proven limit | Both new calls' tokens were made about 0.3 s after the restart, within its second. The roster was founded 1.8 s after the restart. `Join` said why it waited, and joined 4.1 s after the silent coordinator woke. The other two dialled just before them. |
+| `quorum` | C17: two parties waited 13.3 s. | The same limit | They dialled before two disks were taken away, and joined 4.0 s after those came back. |
+| `doors` | B5: six gaps of 1.5 to 1.8 s, in two calls. | Z8d | In the call that was read, a sleeper had lost its place, and every coordinator was killed 40 ms after it woke. |
+| `keys` | X3: two stays that a stolen key had let in filed reports. | A proven limit | Both joined before the key was taken out. |
+| `tcp` | B5: three pictures stopped for 1.55 to 2.04 s. | **New to the known issues** | In each, sound went on, and the sender encoded next to no pictures. One began 1.4 s after a relay's fault, one 2.7 s after, and one 0.8 s before the next. Why the sender held back was not traced. It had two cores. |
+
+## Plays on crowded cores
+
+The first runs of `amnesia`, `quorum` and `doors` shared their cores with other work, and their processes stalled for up to 26, 81 and 1.5 s. Each was played again with the same seed, for the results above.
+The first runs broke checks of time and delivery (B3 to B5, C7, C9, C15, C17 and S5), which were not traced singly. They too lost nothing that was acknowledged, and confirmed no wrong count.
+
+That run of `doors` broke two more. Two parties that waited 19 and 23 s for a place were refused, since others had by then taken them (C10).
+And some reports had no stream from a sleeper that had lost its place (N1). In the one that was read, the newcomer had never met it.
+
+## Tests that were replaced meanwhile
+
+The review read each beside the one that it replaced.
+
+| Test | Verdict |
+|---|---|
+| Five real-time tests, in `074ea7f2` | As strict as before they were loosened. The far store's first try times the CPU under the race detector again: its slowest report took 0.9 s. |
+| The collector's pace; the rate of the families' races; how long a majority waits to found | Each follows a change of design, pins the new figure exactly, and reads no clock. |
+| Three leaves that are now "unknown, presumably…", and the audit's check of them | Stricter. The presumed reason must be true, and two asserted reasons are never excused. |
+| The first release's roster; the model of foundings; what a disk hands in | As strict |
+
+## The check before it
+
 The audit was played at `ca878ea8` with seed 40917, several plays at once, on 3 to 5 cores each. An independent review then read the records.
 No play reported a lost report, a frame that was late, doubled or out of order, a wrong confirmed count, or a removed token let back in.
 The review changed neither the product nor the checker, and added no test.
+Since then the vanished name [has been traced to the rig](successors.md#the-rigs-own-faults), and the second reasons [have been mended](unsure-leaves.md).
 
-## What was played
+### What was played
 
 The plays of [the audit](../audit/README.md), the six network scenarios, `scripts/swamp`, and the `lab` and `pages` parts of `scripts/audit-browsers`.
 `starved`, `steps`, `store`, `tcp`, `tcploss` and `tracks` came in a second batch, with `attacks` again.
 
 **The browsers' `busy` part did not run.** The script's header lists it among the defaults, but with no argument it plays only `lab` and `pages`.
 
-## Findings
+### Findings
 
 | Play | Finding | Kind | Evidence |
 |---|---|---|---|
@@ -24,7 +80,7 @@ The plays of [the audit](../audit/README.md), the six network scenarios, `script
 | browsers | B5: one gap of 3.06 s. | Probably the machine | It began 4 s after the last fault had ended. Meanwhile the receiver captured 33 to 42 frames of sound a second in place of 50, and the other direction lost most of its frames. The lab's router ran up to 90 ms late in that run. With the browsers swapped there was no gap. |
 | `limits` | C6: two failovers took 1.70 and 1.75 s. N5: a screen stopped for up to 5.6 s. | Known issues | Only TCP under a cap, and a screen among many tracks under a cap. That call's second moving picture paused for up to 25 s, for lack of room. |
 
-## What was not traced
+### What was not traced
 
 These were only matched to the [known issues](../docs/known-issues.md), by the checker's lines.
 
