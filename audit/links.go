@@ -42,7 +42,7 @@ func (r *Rig) pairs(w Weather, kinds ...string) (all, first []*Party) {
 	return all, first
 }
 
-// shaper is the brief's cliff with the kernel's token bucket, whose bursts and deep queues have fooled estimators. Every other time it has no loss.
+// shaper is the severe cliff with the kernel's token bucket, whose bursts and deep queues have fooled estimators. Every other time it has no loss.
 func shaper(r *Rig) {
 	r.Start(4, 50)
 	wide := Weather{Kbps: 20000, DelayMs: 25, QueueKB: 200}
@@ -71,7 +71,7 @@ func shaper(r *Rig) {
 	hangUp(all...)
 }
 
-// late holds feedback for 1 to 2 s: on a good link, while a relay dies, and under the brief's cliff.
+// late holds feedback for 1 to 2 s: on a good link, while a relay dies, and under the severe cliff.
 func late(r *Rig) {
 	r.Start(4, 50)
 	good, draw := Weather{Kbps: 3000, DelayMs: 25, QueueKB: 60}, r.Rand()
@@ -207,7 +207,7 @@ func handover(r *Rig) {
 
 func (h *Host) gateway() string { return netip.MustParseAddr(h.Addr).Prev().String() }
 
-// severe drops links from 3 Mbit/s to 400 kbit/s with 12% loss, both ways at once, as the brief has it.
+// severe drops links from 3 Mbit/s to 400 kbit/s with 12% loss, both ways at once.
 func severe(r *Rig) { r.cliffs("severe", "severe", "severe-direct", "severe-tcp") }
 
 // severetcp is the same for parties that have only TCP. Half of their links keep their 3 Mbit/s.
