@@ -85,3 +85,17 @@ func TestYearsOfNothingAreScoredAtOnce(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestSoundLostInTheLastMillisecondOfASecondCountsInIt(t *testing.T) {
+	const last = 10*time.Second - time.Millisecond
+	for before := range int32(50) {
+		for after := range int32(50) {
+			s := newSeconds()
+			s.heardAt, s.numbered = last-time.Duration(before)*audioTick, true
+			s.heard(last+time.Duration(after+1)*audioTick, uint32(before+after+1), 0)
+			if got := [2]int32{s.at(9).audioOff, s.at(10).audioOff}; got != [2]int32{before, after} {
+				t.Errorf("%d frames were lost in one second and %d in the next: counted %v", before, after, got)
+			}
+		}
+	}
+}

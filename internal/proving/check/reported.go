@@ -19,21 +19,33 @@ func (c *checker) reported(p pair) {
 	if !ok {
 		return
 	}
-	dialled, theyDialled := seconds(p.video.receiver.Join), seconds(p.video.sender.Join)
+	dialled := seconds(p.video.receiver.Join)
 	first := math.Round(p.video.begin-dialled) + setUp
 	var frozen, broken, brokenOnTheWay int
 	video := p.video.asKnown()
 	gaps := video.gaps()
 	for i := first; i < first+float64(said.Seconds-said.UnsureSeconds); i++ {
-		frozen += one(video.frozenIn(span{dialled + i, dialled + i + 1}, gaps))
-		from := theyDialled + i - math.Round(theyDialled-dialled)
-		missed, unsent := p.audio.missedIn(span{from, from + 1}, p.audio.sender.Media.Muted)
+		frozen += one(video.frozenIn(video.reportedSecond(i), gaps))
+		missed, unsent := p.audio.missedIn(p.audio.reportedSecond(i), p.audio.sender.Media.Muted)
 		broken, brokenOnTheWay = broken+one(missed > mostAudioMissed), brokenOnTheWay+one(missed-unsent > mostAudioMissed)
 	}
 	shared := max(int(p.video.end-dialled-first), 0)
 	c.differs(p.video.name(), "seconds", said.Seconds, shared, shared+said.UnsureSeconds)
 	c.differs(p.video.name(), "frozen-seconds", said.FrozenSeconds, frozen, frozen+said.UnsureSeconds)
 	c.differs(p.video.name(), "broken-audio-seconds", said.BrokenAudioSeconds, brokenOnTheWay, broken+said.UnsureSeconds)
+}
+
+// reportedSecond returns the true times of a report's second i. A picture counts by its receiver's clock, and sound by its sender's,
+// moved by whole seconds. Neither party can know how its clock drifts: see journal/bugs/seconds-of-a-drifting-clock.md.
+func (s *stream) reportedSecond(i float64) span {
+	by, pace := s.receiver, 1.0
+	if !s.isVideo() {
+		by, i = s.sender, i-math.Round(seconds(s.sender.Join-s.receiver.Join))
+	}
+	if by.Clock != nil {
+		pace += by.Clock.DriftPPM / 1e6
+	}
+	return span{seconds(by.Join) + i/pace, seconds(by.Join) + (i+1)/pace}
 }
 
 // asKnown returns a stream with only the pauses that its parties can know of. A scenario's camera stops without a word, and

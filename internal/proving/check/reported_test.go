@@ -64,3 +64,47 @@ func TestAReportCountsAStutterAndNotAPause(t *testing.T) {
 		}
 	}
 }
+
+// Three times, a freeze ends 1 ms into a true second, and that second's first six sounds are lost. By a slow clock
+// the freeze ends in the second before, and so does the first of the sounds. A picture goes by the receiver's clock, and sound by the sender's.
+func TestAReportsSecondsAreThoseOfThePartiesClocks(t *testing.T) {
+	const length = 15
+	spoilt := func(second int) bool { return second == 6 || second == 9 || second == 12 }
+	slow := &scenario.Clock{DriftPPM: -500}
+	for name, tc := range map[string]struct {
+		sender, receiver *scenario.Clock
+		frozen, broken   int
+	}{
+		"true clocks":   {nil, nil, 6, 3},
+		"slow receiver": {nil, slow, 3, 3},
+		"slow sender":   {slow, nil, 6, 0},
+	} {
+		sender, receiver := &scenario.Party{ID: "tech", Clock: tc.sender}, &scenario.Party{ID: "clinic", Clock: tc.receiver}
+		without := func(kind string, lost func(second, tick int) bool) *stream {
+			s := &stream{track: &track{kind: kind}, sender: sender, receiver: receiver, end: length}
+			for n := range length * 50 {
+				made := &capture{Capture: record.Capture{Bytes: 100}, t: float64(n) / 50}
+				if s.captures = append(s.captures, made); !lost(n/50, n%50) {
+					s.onTime = append(s.onTime, handover{t: made.t + 0.001, capture: made})
+				}
+			}
+			return s
+		}
+		p := pair{
+			video: without(video, func(second, tick int) bool { return spoilt(second+1) && tick >= 35 }),
+			audio: without(audio, func(second, tick int) bool { return spoilt(second) && tick < 6 }),
+		}
+		for _, frozen := range []int{3, 6} {
+			for _, broken := range []int{0, 3} {
+				said := []record.Score{{From: "tech", Seconds: length - setUp, FrozenSeconds: frozen, BrokenAudioSeconds: broken}}
+				c := checker{run: record.Run{
+					"tech":   {{Line: record.Join{}}},
+					"clinic": {{Line: record.Join{}}, {Line: record.Report{Scores: &said}}},
+				}}
+				if c.reported(p); len(c.Misreported) != one(frozen != tc.frozen)+one(broken != tc.broken) {
+					t.Errorf("%s: of %d frozen and %d broken seconds, found %v", name, frozen, broken, c.Misreported)
+				}
+			}
+		}
+	}
+}

@@ -126,15 +126,11 @@ func (c *checker) trackLedgers(s named) {
 // score counts the receiver's whole seconds that are at least so far from any pause. Sound counts by its sender's seconds, as in a report.
 func (s named) score(margin float64) TrackScore {
 	score := TrackScore{Stream: s.name(), Track: s.spec.Name}
-	dialled, theyDialled := seconds(s.receiver.Join), seconds(s.sender.Join)
+	dialled := seconds(s.receiver.Join)
 	gaps, used, bytes := s.gaps(), slices.Concat(s.onTime, s.decodes), 0
 	for i := math.Round(s.begin-dialled) + setUp; dialled+i+1 <= s.end; i++ {
-		from := dialled + i
-		if !s.isVideo() {
-			from = theyDialled + i - math.Round(theyDialled-dialled)
-		}
-		second := span{from, from + 1}
-		if s.pauses.touch(span{from - margin, from + 1 + margin}) {
+		second := s.reportedSecond(i)
+		if s.pauses.touch(span{second.from - margin, second.to + margin}) {
 			continue
 		}
 		score.Seconds, score.BadSeconds = score.Seconds+1, score.BadSeconds+one(s.pauses.touch(second) || s.badIn(second, gaps))
