@@ -44,6 +44,7 @@ So a stall of a second still fails it. A process that slept for 10 ms at a time 
 
 ## Other luck that is gone
 
+- "the call page sends a second camera and a second sound" left without waiting for that sound to play, and failed in 1 of 2 runs on four cores. Starved, it had played none in 2 of 3, with every account agreed. It now waits for it.
 - Every npm package now has its version and hash in a lock file. Debian's browsers are still whatever is current.
 - The relay's test tickets changed on the hour, so two callers of one party could differ. That was found by reading.
 

@@ -1,7 +1,7 @@
 // A screen, a second camera and a stethoscope, beside a camera and a microphone.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {enter, eventually, joinPage, open, plays, press, says, sees, shoot, start} from './harness.mjs';
+import {enter, eventually, hears, joinPage, open, plays, press, says, sees, shoot, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -113,6 +113,7 @@ test('the call page sends a second camera and a second sound', async t => {
   await Promise.all([shoot(nurse, 'second-camera-sent'), shoot(doctor, 'second-camera')]);
   await nurse.getByLabel('Also show').selectOption('');
   await doctor.getByText('nurse: second camera').waitFor({state: 'detached'});
+  await hears(doctor, 'second-sound');
   await Promise.all([nurse, doctor].map(page => press(page, 'Leave')));
   await eventually('the store to reconcile both tracks', () => {
     const {reconciled, accounts} = JSON.parse(cluster.reports('get', 'page'));
