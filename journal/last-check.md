@@ -1,7 +1,8 @@
 # The last outside check
 
 The audit was played at `3b69601f` with seed 58213, which no run had used, on 14 cores in all. An independent review read the records as they came.
-No play lost a report or a removal, played a frame late, twice or out of order, confirmed a wrong count, let a removed token back in, or gave a leave two reasons.
+No play lost a report or a removal, played a frame twice or out of order, confirmed a wrong count, let a removed token back in, or asserted two reasons for a leave.
+The only late frames were two that a flooded gateway's tool got.
 **There was not time for every play.** The same review had [made the checker stricter, and added two plays](successors.md), before it began.
 
 ## What was played
@@ -10,9 +11,11 @@ Most plays had two or three cores, where three are wanted.
 
 | | |
 |---|---|
-| Nothing broken | `upgrade`, `history`, `store`, `rough`, `rolling`, `removals`, `redials`, `chaos`, `evictions`, `five`, `split`, `resize`, `restore`, `disks`, `power`, `latecomers`, `relays`, `attacks`; the six network scenarios; the browsers' `busy` |
-| Something broken | `amnesia`, `quorum`, `doors`, `keys`, `tcp` |
-| No result yet | The rest |
+| Nothing broken | `upgrade`, `history`, `store`, `rough`, `rolling`, `removals`, `redials`, `chaos`, `evictions`, `five`, `split`, `resize`, `restore`, `disks`, `power`, `latecomers`, `relays`, `attacks`, `seats`, `phones`, `congestion`, `handover`, `dates`, `calm`, and `soak` for 3 minutes; the six network scenarios; the browsers' `busy` and `lab` |
+| Something broken | `amnesia`, `quorum`, `doors`, `keys`, `tcp`, `region`, `gateways`, `severe`, `late`, `hangups`, `files`, `tracks`, `limits` |
+| **Not played** | `blackout`, `fleet`, `full`, `leavers`, `narrow`, `nodedates`, `partial`, `peak`, `sealing`, `severetcp`, `shaper`, `starved`, `steps`, `tcploss`; the browsers' `pages`; `scripts/swamp` |
+
+That is 38 plays of 52. Of the promises, only S9 had no play, but B7 and B8 lacked their hardest. One change came later and was only read: a page's `trouble` ends with its call.
 
 ## Browsers on busy relays
 
@@ -32,7 +35,21 @@ Chromium called Firefox while their relay was paused, drained and killed, beside
 | `quorum` | C17: two parties waited 13.3 s. | The same limit | They dialled before two disks were taken away, and joined 4.0 s after those came back. |
 | `doors` | B5: six gaps of 1.5 to 1.8 s, in two calls. | Z8d | In the call that was read, a sleeper had lost its place, and every coordinator was killed 40 ms after it woke. |
 | `keys` | X3: two stays that a stolen key had let in filed reports. | A proven limit | Both joined before the key was taken out. |
-| `tcp` | B5: three pictures stopped for 1.55 to 2.04 s. | **New to the known issues** | In each, sound went on, and the sender encoded next to no pictures. One began 1.4 s after a relay's fault, one 2.7 s after, and one 0.8 s before the next. Why the sender held back was not traced. It had two cores. |
+| `tcp` | B5: three pictures stopped for 1.55 to 2.04 s. | **New to the known issues** | In each, sound went on, and the sender encoded next to no pictures. One began 1.4 s after a relay's fault, one 2.7 s after, and one 6.6 s after. Why the sender held back was not traced. That was on two cores. The same seed on four broke nothing, which points to the CPU, but does not clear the first run. |
+| `region` | B5: 21 gaps. C6: six failovers of up to 13.6 s. B15: a call that was spared stopped for 1.4 s. | Probably the machine; **not cleared** | Its 28 parties, nine nodes and router had two cores, and there were 546 stalls of up to 265 ms. In the stream that was read, the path had moved within a second. Sound then played at the edge of the deadline, and the sender encoded next to no pictures. There was no time to play it again. |
+| `gateways` | X5: a tool got one frame of sound at 505 ms, and one picture at 520. | **New to the known issues,** though [seen before](audit-runs.md) | The gateway was being flooded with offers, on two cores. Each came after 0.2 s in which the tool got nothing, and the later frames that were late were dropped or hidden. Whether the gateway or the tool had lost its CPU is not known. |
+| `severe` | B14 over UDP: of 48 spells, 10 stopped for 1.0 to 1.7 s, and 15 had too little picture or sound. | F5, but **more often than it said** | The known issues had only the simulator's 5 or 6 stops in 100. [Eight earlier runs](audit-runs.md) had 3 to 9 of 48, so one run cannot show a regression. Five of the ten were within 20 ms of the limit. |
+
+These were only matched to the documents, by the checker's lines and the times of the faults.
+
+| Play | Finding | Matches |
+|---|---|---|
+| `severe` | B14 over TCP: all 16 spells were thin, and 9 stopped. | A4, T4 |
+| `late` | B14: of 24 spells, 21 had too little picture or sound, and 6 stopped for up to 3.8 s. | F5, which said 1 in 10 |
+| `hangups` | B3 62 times, and B4 154. In each, one end hurried, was paused or had no link. | A ledger can stay unconfirmed. |
+| `files` | N6: a recording lacks 5 of 2,063 pictures of a sender with several layers. | [Recording](../docs/recording.md): a change of layer waits. The recorder said that it lacked pictures. |
+| `tracks` | N5: as a relay failed, a screen stopped for 2.06 s. As another did, a second moving picture stopped for 2.2 s. | T3z, which said 1.8 s |
+| `limits` | C6: two failovers over TCP took 1.75 and 1.88 s. N5: under a cap, a screen stopped 8 times, and a second moving picture 12. | T3w, T3z |
 
 ## Plays on crowded cores
 
