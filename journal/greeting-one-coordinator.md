@@ -45,6 +45,29 @@ So greeting one costs a little on lossy links, where the best of three handshake
 **The step from 337 to 300 is the script's, not the product's.** Python offered a curve that the server does not prefer, and paid a round trip that no party pays. The floor is 274: three round trips to the nearest, one to the leader and one to its majority.
 The script copies the greeter's race and hedge, and does not run it.
 
+## The first picture, against `833328a`
+
+The target was no longer than at `833328a` on an ordinary network. **It is missed by up to 21 ms on clean links, and the roster's commit is the cause.**
+
+An independent review ran `harborline sim` of that commit and of `49085d72` on `scenarios/calls/calm.yaml`, cut to 4 s. It varied the nurse's link, and whether the direct path is blocked.
+Each figure is the mean time from dialling to the first played picture, of both parties and seeds 1 to 40, in ms. Differences are paired, with 95% limits. The first ten seeds alone gave much the same.
+
+| Path | The nurse's link, each way | `833328a` | `49085d72` | Difference | The same, with a commit that takes next to no time |
+|---|---|---|---|---|---|
+| Relayed | 5 ms | 252 | 274 | **+21 ± 5** | 0 |
+| | 30 ms | 544 | 544 | 0 | 0 |
+| | 60 ms | 891 | 891 | 0 | 0 |
+| | 30 ms, 1% loss | 546 | 568 | +22 ± 26 | +22 ± 26 |
+| Direct | 5 ms | 252 | 247 | -5 ± 4 | -27 |
+| | 30 ms | 467 | 471 | +4 ± 4 | -22 ± 5 |
+| | 60 ms | 747 | 757 | **+10 ± 6** | -22 ± 5 |
+| | 30 ms, 1% loss | 473 | 500 | +27 ± 26 | +3 ± 26 |
+
+The last column is from a throwaway build whose roster's members are 0.1 ms apart, and not 10. No clean row is then slower. A place [waits for a majority](roster.md), so coordinators that are farther apart will cost more.
+
+With loss the difference is at the edge of chance, and mostly two seeds': the slowest relayed call took 925 ms, against 731. That fits one handshake in place of the best of three, but was not traced.
+The simulator replaces the transport, so this says nothing of names, proxies or families. [With real sockets](names-and-proxies.md), racing the ways to dial cost nothing.
+
 ## What failed, and wrong guesses
 
 - **A batch can outrun the log,** and the first version took any place in one as true. That desk then granted the place before it had applied the join, with no list of earlier places, and 4 redials in 60 met nobody for 3 s or more. It now takes only a place that the party has shown.

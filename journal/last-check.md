@@ -70,6 +70,24 @@ The review read each beside the one that it replaced.
 | Three leaves that are now "unknown, presumably…", and the audit's check of them | Stricter. The presumed reason must be true, and two asserted reasons are never excused. |
 | The first release's roster; the model of foundings; what a disk hands in | As strict |
 
+## Three more changes
+
+An independent review read these afterwards. None loosens a check.
+
+| Change | Verdict |
+|---|---|
+| `83ff0285`: the checker [cuts a report's seconds by the parties' clocks](bugs/seconds-of-a-drifting-clock.md) | As strict. It still allows one second, and takes the drift from the scenario, never from a party. With no drift its seconds are the same as before. Its test also requires that the other clock's counts are refused. The score's own edge moved by half a millisecond, after the audit above. The whole population was not run again. |
+| `42330eaf`: the page's test of tracks waits for the second sound | Stricter. Every assertion stays, and that sound must now reach the loudspeaker within the usual patience. With no track named, `hears` means what it did. |
+| `68dfc624`: [leave an ailing relay only for one that is near enough to play](late-in-a-fleet.md) | No fault found, and no older test changed. Its test wants both the move and the stay, and failed when the review took out either half of the mend. A far relay is passed over only for a near one that is the home or carries the call, and a move from a draining home does not look at distance. The limit of 350 ms has no margin, and the test has no relay close to it. |
+
+## What was asked for and has no record
+
+The same review looked for these in the journal and the tests, and did not find them.
+
+- **In real browsers:** the first camera's time frozen beside another track or a file, bad seconds with and without the code for tracks, a hurried file on field links, and the cost of voices and of silence. Those figures are only simulated.
+- **An independent attempt to break** the mends of [the page](bugs/page-said-what-was-not-so.md), of [the stranded report](bugs/stranded-report.md), and of settings, scenarios and traces.
+- **A second run of the scripts** that showed the faults of settings, of a bucket's folder and of trust files. Trust files were [tried independently](audit-tracks.md) with other scripts.
+
 ## The check before it
 
 The audit was played at `ca878ea8` with seed 40917, several plays at once, on 3 to 5 cores each. An independent review then read the records.

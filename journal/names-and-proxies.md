@@ -20,6 +20,7 @@ answer, the last good addresses and the network's own answer; then addresses. An
 | Nothing passes but tinyproxy, with a login | 714 to 782 |
 
 On an ordinary network the median of 15 went from 84 to 82 ms by name (which takes 20 ms), and from 51 to 50 ms by address.
+With the roster too, a simulated first picture on a clean link is [up to 21 ms later](greeting-one-coordinator.md) than at `833328a`.
 
 **Why the proxy is raced.** The last release ignored `HTTPS_PROXY`, and many proxies allow only port 443. Obeying it alone would have ended calls that worked.
 
