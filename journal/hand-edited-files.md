@@ -47,3 +47,32 @@ A misspelt id in `revoked.txt` looked like that of a relay that is gone, and `st
 until it is mended, or confirmed with `--forget`. Looking only for ids that are like a live relay's would need no memory, but misses `r7` for `r1`, and fails for ever if `r0` replaces `R0`.
 
 A new disk cannot know the relays that were revoked before it. It takes those ids on trust, unless one differs from a listed relay's only by case or a folder.
+
+## A second review
+
+An independent review ran the first one's scripts again at `b29ccb3a`, unchanged and once each, with real processes and MinIO. The machine was busy, so times were not judged.
+
+| Script | Outcome |
+|---|---|
+| Trust files | All 12 edits worked as meant, and no call ended. |
+| Settings, changed one coordinator at a time | All 15 steps held. Each of 150 reports was listed by every coordinator, and had its webhook. |
+| An operator's slips | Copied, swapped and replaced disks lost nothing. With another folder in one `--bucket`, `status` now fails. One coordinator's listing still gets 503, and the other two are whole. |
+
+It then tried variants of its own: encodings, line ends, comments, tabs, semicolons and trailing spaces. Scenarios and traces were compared by their records, and settings by a running relay's capacity.
+
+| File | Worked as meant | Refused, or `status` failed | Misread in silence |
+|---|---|---|---|
+| `backends.pem` | 10 | 10 | 0 |
+| `revoked.txt` | 6 | 10 | 0 |
+| Settings | 17 | 7 | 0 |
+| Scenarios | 15 | 8 | 0 |
+| Traces | 21 | 6 | 3 |
+
+It found two bugs. Both are open, with no test.
+
+- **Traces can be misread after all.** `3,000` between semicolons and `3.000` between tabs give the records of 3 kbit/s. The first does so even with `1.5` in the same row. `traceReader.number` doubts only a dot between semicolons.
+- **A slip can still end a good key's calls.** With the first dash of its `BEGIN` line lost, a key counts as text outside any key. That is a slip and not an error, so the file takes effect without it: the call ended in 2 runs of 2. So does UTF-16 with no mark, after the 10 s that a file with no key is given. `status` fails, but the calls do not come back. An `END` with no `BEGIN`, or a zero byte, could be an error instead.
+
+YAML with a Latin-1 letter in a comment is refused, with "invalid trailing UTF-8 octet". For settings, that names no line.
+
+Not tried: `retired.pem`, `operators.pem`, the table of distances, fleet scenarios, the two small faults of restores, and files saved by a real editor or spreadsheet. All variants were generated.

@@ -85,8 +85,9 @@ An independent review read these afterwards. None loosens a check.
 The same review looked for these in the journal and the tests, and did not find them.
 
 - **In real browsers:** the first camera's time frozen beside another track or a file, bad seconds with and without the code for tracks, a hurried file on field links, and the cost of voices and of silence. Those figures are only simulated.
-- **An independent attempt to break** the mends of [the page](bugs/page-said-what-was-not-so.md), of [the stranded report](bugs/stranded-report.md), and of settings, scenarios and traces.
-- **A second run of the scripts** that showed the faults of settings, of a bucket's folder and of trust files. Trust files were [tried independently](audit-tracks.md) with other scripts.
+- **An independent attempt to break** the mends of [the page](bugs/page-said-what-was-not-so.md).
+
+A later review ran the scripts again for [the stranded report](bugs/stranded-report.md) and for [files that people edit](hand-edited-files.md#a-second-review), and tried to break those mends. It found two bugs, which are open.
 
 ## The check before it
 
