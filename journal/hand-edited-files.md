@@ -68,10 +68,14 @@ It then tried variants of its own: encodings, line ends, comments, tabs, semicol
 | Scenarios | 15 | 8 | 0 |
 | Traces | 21 | 6 | 3 |
 
-It found two bugs. Both are open, with no test.
+It found two bugs.
 
 - **Traces can be misread after all.** `3,000` between semicolons and `3.000` between tabs give the records of 3 kbit/s. The first does so even with `1.5` in the same row. `traceReader.number` doubts only a dot between semicolons.
 - **A slip can still end a good key's calls.** With the first dash of its `BEGIN` line lost, a key counts as text outside any key. That is a slip and not an error, so the file takes effect without it: the call ended in 2 runs of 2. So does UTF-16 with no mark, after the 10 s that a file with no key is given. `status` fails, but the calls do not come back. An `END` with no `BEGIN`, or a zero byte, could be an error instead.
+
+Both are mended, each with a test that fails without that. Nobody independent has tried the mends.
+Between semicolons or tabs, a number that could be either is refused, unless it is a loss, which has no thousands. So a delay with exactly three decimals is refused there too.
+A mangled `BEGIN` or a zero byte makes the file an error. An `END` with no `BEGIN` does not: someone who comments out only the first line of a stolen key means to take it out.
 
 YAML with a Latin-1 letter in a comment is refused, with "invalid trailing UTF-8 octet". For settings, that names no line.
 

@@ -87,7 +87,7 @@ The same review looked for these in the journal and the tests, and did not find 
 - **In real browsers:** the first camera's time frozen beside another track or a file, bad seconds with and without the code for tracks, a hurried file on field links, and the cost of voices and of silence. Those figures are only simulated.
 - **An independent attempt to break** the mends of [the page](bugs/page-said-what-was-not-so.md).
 
-A later review ran the scripts again for [the stranded report](bugs/stranded-report.md) and for [files that people edit](hand-edited-files.md#a-second-review), and tried to break those mends. It found two bugs, which are open.
+A later review ran the scripts again for [the stranded report](bugs/stranded-report.md) and for [files that people edit](hand-edited-files.md#a-second-review), and tried to break those mends. It found two bugs, which were then mended.
 
 ## The check before it
 

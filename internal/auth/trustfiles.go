@@ -32,7 +32,9 @@ var (
 	comment = regexp.MustCompile(`(^|\s)#.*`)
 	// pemMarker may share its line, as when one file is appended to another that has no last newline.
 	pemMarker = regexp.MustCompile(`-----(BEGIN|END) [A-Z0-9 ]+-----`)
-	plainID   = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.@:/-]*$`)
+	// mangledBegin is a first line whose dashes have been lost or changed.
+	mangledBegin = regexp.MustCompile(`^\pP*BEGIN [A-Z0-9 ]*KEY\pP*$`)
+	plainID      = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.@:/-]*$`)
 )
 
 // lines returns a text's lines, with no comments and no space around them. An old Mac's line ends count too.
@@ -51,10 +53,14 @@ func (f *trustFile) publicKeys(text string) (keys []publicKey, _ error) {
 		for piece := range strings.SplitSeq(pemMarker.ReplaceAllString(line, "\n$0\n"), "\n") {
 			switch piece = strings.TrimSpace(piece); {
 			case piece == "":
+			case strings.ContainsRune(piece, 0):
+				return nil, errors.New(f.at(i+1, "this has zero bytes, as UTF-16 does: save the file as UTF-8"))
 			case strings.HasPrefix(piece, "-----BEGIN") && began == 0:
 				if began, body = i+1, ""; piece != "-----BEGIN PUBLIC KEY-----" {
 					f.slips = append(f.slips, f.at(began, "this key is trusted whatever its label: call it PUBLIC KEY, or put # before each of its lines"))
 				}
+			case began == 0 && mangledBegin.MatchString(piece):
+				return nil, errors.New(f.at(i+1, "this line is damaged: want -----BEGIN PUBLIC KEY-----"))
 			case began == 0:
 				f.slips = append(f.slips, f.at(i+1, "this is not part of a key, and does nothing: put # before a note, or before each line of a key to take it out"))
 			case strings.HasPrefix(piece, "-----END"):

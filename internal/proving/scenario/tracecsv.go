@@ -24,8 +24,8 @@ var (
 	traceLimits  = [4]float64{1e11, 1e9, 100, 1e9}
 	// headerLine names the first column, and is no comment.
 	headerLine = regexp.MustCompile(`(?im)^[^#\n]*\bt_ms\b.*$`)
-	// grouped is a number whose dot may separate thousands, as it does where spreadsheets use semicolons.
-	grouped = regexp.MustCompile(`^[1-9]\d{0,2}\.\d{3}$`)
+	// grouped is a number whose dot or comma may separate thousands, depending on the spreadsheet's language.
+	grouped = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 )
 
 // LoadTrace reads a trace file.
@@ -136,10 +136,10 @@ func (r *traceReader) takeRow(cells []string) (err error) {
 // number takes a comma for the decimal point between semicolons, and no separator of thousands.
 func (r *traceReader) number(column int, cell string) (float64, error) {
 	name, limit, digits := traceColumns[column], traceLimits[column], cell
+	if r.separator != ',' && limit >= 1000 && grouped.MatchString(cell) {
+		return 0, fmt.Errorf("%s is %q, which may be thousands or a fraction: leave out the separator, or add a fourth decimal", name, cell)
+	}
 	if r.separator == ';' {
-		if grouped.MatchString(cell) {
-			return 0, fmt.Errorf("%s is %q, which may be thousands or a fraction: leave out the dot, or write a comma", name, cell)
-		}
 		digits = strings.Replace(cell, ",", ".", 1)
 	}
 	v, err := strconv.ParseFloat(digits, 64)
