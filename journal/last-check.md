@@ -17,6 +17,16 @@ Most plays had two or three cores, where three are wanted.
 
 That is 38 plays of 52. Of the promises, only S9 had no play, but B7 and B8 lacked their hardest. One change came later and was only read: a page's `trouble` ends with its call.
 
+## The remaining plays
+
+The other 14 plays, `pages`, `region` and `gateways` were then played at `6e0b0383` with the same seed, on three to six cores each. Only the checker's lines were read, and not independently. `scripts/swamp` was not run.
+
+`region` and `gateways` now broke nothing, which points to the CPU but does not clear their first runs. Three plays broke a check:
+
+- `blackout`: one stream, to a party with only TCP, resumed 1.87 s after a relay's return. It was not traced.
+- `shaper`: 19 spells were thin and 9 stalled, which is F5.
+- `severetcp`: 32 were thin and 23 stalled, which is A4 and T4.
+
 ## Browsers on busy relays
 
 Chromium called Firefox while their relay was paused, drained and killed, beside 20 other calls on each relay. Neither checker found a breach, on eight cores or earlier on four.
