@@ -80,3 +80,9 @@ A coordinator that decides that alone is [the old design](roster.md). Nothing wa
 
 The long tests of `reportlab` first ran on three cores beside the floods of `security`. Seven failed by timeouts or rates, and only one of those logged a founding. Its tests of faults then passed one at a time.
 The flood of Hellos and the full link failed beside three simulations of a fleet, and passed on three quiet cores. The old code was not run under the same crowding.
+
+## A needless doubt in a new cluster
+
+`TestAReportTellsOfNoStayButItsOwn` then failed once. In 168 of 256 crowded runs its receiver got "unknown, presumably filed", though no disk had been lost.
+We guessed twice that `mayHaveLeft` doubted a first join, but a print showed that it never did. So we infer a second, unsure copy, probably from the store's open stays, which a new history reads (`eventOf`).
+The receiver kept whichever copy came last. It now keeps a sure one, which the test still requires, and passed 96 of 96. Nobody independent has checked that change.
