@@ -1,0 +1,46 @@
+package endpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/receive"
+)
+
+// An Attendee is a stay that is in the call, with all that it may be sending.
+type Attendee struct {
+	Party, Name string
+	Recorder    bool
+	// Unmet says that only the coordinators have told of it. Nothing is then known but its Party, and how long ago that was.
+	Unmet bool
+	// Stay is as in its frames.
+	Stay int
+	// Stayed is the time since it dialled, and Silent since it was last heard.
+	Stayed, Silent time.Duration
+	Sources        []receive.Source
+}
+
+// Attendance is the Roster for a party that must account for all that it did not get.
+func (e *Endpoint) Attendance(now time.Duration) (all []Attendee) {
+	now -= e.dialled
+	for _, p := range slices.Concat(e.peers[:], e.former) {
+		if !p.present() || p.unseated && p.listedUntil == 0 {
+			continue
+		}
+		a := Attendee{Party: p.Party, Name: p.Profile.Name, Recorder: p.Profile.Recorder, Stay: p.stay, Silent: now - p.heardAt}
+		a.Sources, a.Stayed = p.receiver.Sources(now)
+		a.Sources = slices.DeleteFunc(a.Sources, func(s receive.Source) bool {
+			usual := [...]string{event.Audio: event.MicrophoneName, event.Video: event.CameraName}
+			return p.receiveOnly || !p.Profile.Sends.Allow(cmp.Or(s.Track, usual[s.Kind]))
+		})
+		all = append(all, a)
+	}
+	for _, s := range e.ending.strangers {
+		if s.until == never {
+			all = append(all, Attendee{Party: s.account.Party, Unmet: true, Stayed: now - s.from})
+		}
+	}
+	return all
+}
