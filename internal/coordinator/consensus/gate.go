@@ -42,12 +42,13 @@ func (n *Node) Answer() Answer {
 	c, f := n.config, n.gate.floor.Load()
 	a := Answer{ID: c.ID, Size: len(c.Peers), Bootstrap: c.Bootstrap, Starting: f == nil, Failed: true, Led: Nobody, Now: time.Now().Add(c.Skew), Retention: c.Retention, Bucket: c.Bucket}
 	if !n.disk.Opened() {
+		a.Opening = !n.disk.HasFailed()
 		return a
 	}
 	// The mark is read first: the state is always at or past it, unless it was lost.
 	dropped, state := n.disk.Log.Dropped(), n.machine.Progress()
 	a.Standing, a.Failed = n.disk.Log.Standing(), n.disk.HasFailed()
-	a.Blank, a.Hollow = a.Cluster == 0, state.Applied < dropped
+	a.Blank, a.Hollow, a.Inherited = a.Cluster == 0, state.Applied < dropped, n.inherited.Load()
 	a.Cluster = cmp.Or(a.Cluster, state.Cluster)
 	a.Leader, a.Fit, a.WriteTime = n.Leader() == c.ID, !a.Failed && !n.stalled(), n.disk.Log.WriteTime()
 	a.Hears, a.Copying, a.Load = n.Leader() != Nobody, state.Copying, int(n.load.Load())
@@ -151,7 +152,7 @@ func (n *Node) tryGate() error {
 // watchPeers keeps the peers' clocks fresh, reviews who is a member and who should lead, notices a loss, and lowers a floor that nobody can reach.
 //
 // The longest log may end in entries that were never committed. If its disk is
-// then lost, no candidate will ever match it. Asking all of the peers again is
+// then lost, full or hung, no candidate will match it. Asking all of the peers again is
 // as safe as restarting, so the floor follows the newest answers that pass judge.
 func (n *Node) watchPeers() {
 	fit := slices.Repeat([]time.Time{time.Now()}, len(n.config.Peers))
@@ -177,10 +178,15 @@ func (n *Node) watchPeers() {
 			n.loss.Store(new(n.machine.Explain(lost)))
 			continue
 		}
-		n.loss.Store(nil)
-		if f := *n.gate.floor.Load(); err == nil && fresh.last.Before(f.last) {
-			f.last = fresh.last
+		f := *n.gate.floor.Load()
+		if last := fresh.withinReach(answers); err == nil && last.Before(f.last) {
+			f.last = last
 			n.gate.floor.Store(&f)
+		}
+		if why := f.awaited(answers); why != nil {
+			n.loss.Store(&why)
+		} else {
+			n.loss.Store(nil)
 		}
 	}
 }

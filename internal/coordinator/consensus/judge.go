@@ -26,8 +26,11 @@ type Answer struct {
 	// Fit is set while its disk works, and WriteTime is how long that usually takes.
 	Fit       bool          `json:"fit"`
 	WriteTime time.Duration `json:"write_time"`
-	// Failed is set once its disk is corrupt or cannot be read.
-	Failed bool `json:"failed"`
+	// Failed is set once its disk is corrupt or cannot be read, and while it is Opening, which waits for room.
+	Failed  bool `json:"failed"`
+	Opening bool `json:"opening,omitempty"`
+	// Inherited is where its log ended when it last started. Release d32179ec does not say.
+	Inherited *raftlog.Point `json:"inherited,omitempty"`
 	// Blank is set if its log has never been part of the cluster, and Hollow if it lacks entries that its log has dropped.
 	Blank  bool `json:"blank"`
 	Hollow bool `json:"hollow"`
@@ -96,10 +99,55 @@ func judge(answers []Answer) (f floor, err error) {
 	if len(f.bad) <= answers[0].Size/2 && f.last.Index >= f.committed {
 		return f, nil
 	}
+	if opening := idsOf(answers, func(a Answer) bool { return a.Opening }); len(opening) > 0 {
+		return f, fmt.Errorf("waiting for coordinators %v to open their disks: make room on any that is full", opening)
+	}
 	if longest.Hollow || longest.Applied == 0 || longest.Last.Index < fullest.Applied {
 		longest = fullest
 	}
-	return f, Loss{f.bad, longest, f.committed}
+	return f, Loss{Bad: f.bad, Failed: idsOf(answers, func(a Answer) bool { return a.Failed }), Best: longest, Committed: f.committed}
+}
+
+func idsOf(answers []Answer, chosen func(Answer) bool) (ids []int) {
+	for _, a := range answers {
+		if chosen(a) {
+			ids = append(ids, a.ID)
+		}
+	}
+	return ids
+}
+
+// canWin reports whether a node's disk lets it win an election, for which it must write three times.
+func (a Answer) canWin() bool { return a.Fit && a.WriteTime < ElectionTimeout/4 }
+
+// withinReach returns the floor's last entry, less those that only sick disks have and that surely were not committed.
+// It is given the answers that passed judge.
+//
+// A node that has not restarted since it wrote an entry knows how far the logs had got of the leader that sent it, or of the followers
+// that it counted. If no disk is bad, those still have the entry. journal/sick-disks.md has what is lost without each condition.
+func (f floor) withinReach(answers []Answer) (last raftlog.Point) {
+	for _, a := range answers {
+		if !a.canWin() && a.Inherited != nil && a.Inherited.Before(a.Last) {
+			a.Last = *a.Inherited
+		}
+		if last.Before(a.Last) {
+			last = a.Last
+		}
+	}
+	if len(f.bad) > 0 || last.Index < max(f.committed, raftlog.FirstMark) {
+		return f.last
+	}
+	return last
+}
+
+// awaited says whom an election must wait for, if only unfit nodes reach the floor.
+func (f floor) awaited(answers []Answer) error {
+	reaches := func(a Answer) bool { return !a.Last.Before(f.last) }
+	ids := idsOf(answers, reaches)
+	if len(ids) == 0 || slices.ContainsFunc(answers, func(a Answer) bool { return a.Fit && reaches(a) }) {
+		return nil
+	}
+	return fmt.Errorf("waiting for the disks of coordinators %v, which are full or hang: no other is sure to have all that was committed", ids)
 }
 
 // mostWrites returns how far a node's log is known to have got. A disk that shows less has been rolled back.
@@ -112,12 +160,18 @@ type Loss struct {
 	// Bad are the nodes whose disks are failed, empty or old, and Best is the one that has the most.
 	Bad  []int
 	Best Answer
+	// Failed are those of the Bad whose contents are unknown.
+	Failed []int
 	// Committed is the last entry that any node is known to have applied.
 	Committed uint64
 }
 
 func (l Loss) Error() string {
-	return fmt.Sprintf("the disks of coordinators %v are failed, empty or old", l.Bad)
+	what := fmt.Sprintf("the disks of coordinators %v are failed, empty or old", l.Bad)
+	if len(l.Failed) > 0 {
+		what += fmt.Sprintf(" (those of %v gave errors, and may hold more than any other: first try to mend and restart them, and keep their folders)", l.Failed)
+	}
+	return what
 }
 
 // founder returns the one node that forms a cluster of empty nodes.

@@ -198,6 +198,8 @@ func (t *transport) call(to raft.ServerAddress, kind int, request, response any)
 	} else if !t.node.mayLead() {
 		return ErrUnfit
 	}
+	id, _ := strconv.Atoi(string(to))
+	starts := t.node.starts[id].Load()
 	b, err := t.wrap(kind, request)
 	if err == nil {
 		b, err = way.Send(t.node.ctx, "raft?"+string(to), b)
@@ -205,7 +207,18 @@ func (t *transport) call(to raft.ServerAddress, kind int, request, response any)
 	if err == nil {
 		_, err = t.unwrap(b, response)
 	}
+	if err == nil && t.node.starts[id].Load() != starts {
+		return errGate
+	}
 	return err
+}
+
+// noteStart is called before a peer at its gate is told how far its log had got. An answer of its last process
+// that is still on its way no longer counts, since its disk may have gone back to just before that answer.
+func (n *Node) noteStart(peer string) {
+	if id, err := strconv.Atoi(peer); err == nil && uint(id) < raftlog.MostNodes {
+		n.starts[id].Add(1)
+	}
 }
 
 // RequestVote implements raft.Transport. A candidate votes for itself, so the gate works both ways.

@@ -1,0 +1,54 @@
+package reports
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// fillable starts three nodes, and returns the room that is left on the disk of each.
+func fillable(t *testing.T) (*rig, *[3]atomic.Uint64) {
+	t.Parallel()
+	r, free := newRig(t, 3), new([3]atomic.Uint64)
+	for i := range free {
+		free[i].Store(rosterRoom)
+		r.configs[i].FS = gaugedFS{vfs.Default, &free[i]}
+	}
+	r.start(0, 1, 2)
+	r.submit(0, 20)
+	r.haveAll(0, 1, 2)
+	return r, free
+}
+
+func TestTwoSoundNodesElectALeaderThoughAFullOneHasALongerLog(t *testing.T) {
+	need.TimeOrCI(t)
+	r, free := fillable(t)
+	sick := r.leader()
+	a, b := (sick+1)%3, (sick+2)%3
+	r.stop(a, b)
+	r.node(sick).Submit(t.Context(), submission("never/committed"))
+	free[sick].Store(0)
+	r.start(a, b)
+	r.submit(a, 5)
+	r.haveAll(a, b)
+	free[sick].Store(rosterRoom)
+	r.haveAll(sick)
+}
+
+func TestDisksThatWaitForRoomAreNotCalledLost(t *testing.T) {
+	need.TimeOrCI(t)
+	r, free := fillable(t)
+	r.stop(2)
+	r.submit(0, 5)
+	r.stop(0, 1)
+	free[0].Store(0)
+	free[1].Store(0)
+	r.start(0, 1, 2)
+	r.says(2, "waiting for coordinators [0 1] to open their disks")
+	free[0].Store(rosterRoom)
+	free[1].Store(rosterRoom)
+	r.haveAll(0, 1, 2)
+}

@@ -1,0 +1,24 @@
+# An election beside a full or hung disk
+
+**Problem.** A restarted node votes as if it had the longest log of all. If that log ended in an entry that was never committed, and its disk was full or hung,
+two sound nodes elected nobody (DI4). The suggested mend was to leave an unfit node's log out of the floor, as a failed one's is.
+
+But a full disk has lost nothing, so it must not use up the one bad disk that three nodes may have. The gate had no model. `gate_model_test.go` is now one:
+the real rules over a model of Raft, with restarts, old disks, late answers, and any number of sick disks.
+
+| Leave out a sick disk's log | The model, with three nodes |
+|---|---|
+| Though another disk is known to be old | Loses an entry at seed 0: only the sick disk still has it. |
+| Also the entries that it had before it last started | Loses one at seed 2,395. A leader saves what it has heard of a follower only with its next write. After a restart it cannot see that the follower has gone back by one. |
+| While a follower's answer may still be on its way | Loses one at seed 105. The follower goes back and passes the gate as sound, and then its answer is counted. |
+| **With none of those** | No loss in 20,000 plays of three nodes, nor in as many of five. CI plays 5,000 of each. |
+
+So each node says where its log ended when it started. A node at its gate names itself when it asks, and its peers then drop the answers of its last process.
+The floor at the gate itself is as it was. It is lowered a second later, by the rule that already lowered it for a failed disk.
+
+**The wait is kept** where the model shows a loss: when another disk is bad too, or the sick node has restarted since it wrote the entry and fell sick before an election.
+It is also kept for a sick node of release `d32179ec`, which does not say. The status then names the disk that is waited for.
+
+**Not modelled:** taking a member out and letting it back. Whom the gate must hear from is still judged by the longest log, sick or not.
+
+**Not done:** letting a store use the roster's reserve to open (DI2). A node that restarts on a full disk would then be one of those that are waited for. Unopened, it counts as the one bad disk, and the others go on.
