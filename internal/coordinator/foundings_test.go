@@ -37,6 +37,8 @@ type chainDisk struct {
 	applied  int
 	promised time.Duration
 	found    *salvage
+	// writing is a history that it has founded, and whose snapshot waits for its disk. The others go on without it.
+	writing *chainHistory
 }
 
 func (c *chain) tick() time.Duration { c.now += time.Second; return c.now }
@@ -63,6 +65,7 @@ func (c *chain) onMachine(id int, do func(*machine)) {
 }
 
 func (c *chain) restart(id int) {
+	c.disks[id].writing = nil
 	if d := c.disks[id]; d.founded != 0 {
 		c.onMachine(id, func(m *machine) { m.keep(roster.New(), c.state(d)) })
 	}
@@ -70,7 +73,7 @@ func (c *chain) restart(id int) {
 
 // majority draws one from the disks that are fit, or returns nil.
 func (c *chain) majority(fit func(chainDisk) bool) []int {
-	ids, least := slices.DeleteFunc(c.Perm(len(c.disks)), func(id int) bool { return !fit(c.disks[id]) }), len(c.disks)/2+1
+	ids, least := slices.DeleteFunc(c.Perm(len(c.disks)), func(id int) bool { return c.disks[id].writing != nil || !fit(c.disks[id]) }), len(c.disks)/2+1
 	if len(ids) < least {
 		return nil
 	}
@@ -101,9 +104,26 @@ func (c *chain) found(crashes bool) int {
 	return best
 }
 
+// stall founds a history on a disk that is full or hung, once any other such disk works again.
+func (c *chain) stall() {
+	c.unstall()
+	before := slices.Clone(c.disks)
+	id := c.found(false)
+	d := &c.disks[id]
+	d.writing, d.chainHistory, d.applied = d.chainHistory, before[id].chainHistory, before[id].applied
+}
+
+func (c *chain) unstall() {
+	for id := range c.disks {
+		if d := &c.disks[id]; d.writing != nil {
+			d.chainHistory, d.applied, d.writing = d.writing, 0, nil
+		}
+	}
+}
+
 func (c *chain) join(id, from int, crashes bool) {
 	d, next := &c.disks[id], c.disks[from]
-	if next.founded <= d.founded || next.founded < d.promised {
+	if next.founded <= d.founded || next.founded < d.promised || d.writing != nil {
 		return
 	} else if d.founded == 0 {
 		next.applied = len(next.entries) // an empty disk catches up
@@ -151,6 +171,7 @@ func (c *chain) handIn(id int) {
 
 // reunite founds a history that all go over to and hand in to, and returns its state.
 func (c *chain) reunite() *roster.State {
+	c.unstall()
 	founder := c.found(false)
 	for id := range c.disks {
 		c.join(id, founder, false)
@@ -205,7 +226,8 @@ func playChain(t *testing.T, seed uint64, harm chainFault) (closed, lost bool) {
 
 func playChains(t *testing.T, from, chains uint64) {
 	for name, harm := range map[string]chainFault{
-		"sound": func(*chain, int, chainDisk) {},
+		"sound":             func(*chain, int, chainDisk) {},
+		"a founder stalled": func(c *chain, _ int, _ chainDisk) { c.stall() },
 		"emptied": func(c *chain, id int, _ chainDisk) {
 			c.disks[id] = chainDisk{chainHistory: new(chainHistory), promised: c.disks[id].promised}
 		},
@@ -223,7 +245,7 @@ func playChains(t *testing.T, from, chains uint64) {
 				closed, lost := playChain(t, seed, harm)
 				if outcomes[[2]bool{closed, lost}]++; closed && lost {
 					t.Errorf("seed %d: the gap closed over a leave that was lost", seed)
-				} else if name == "sound" && !closed {
+				} else if (name == "sound" || name == "a founder stalled") && !closed {
 					t.Errorf("seed %d: a gap remains, though no disk was harmed", seed)
 				}
 			}

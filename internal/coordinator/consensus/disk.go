@@ -39,6 +39,7 @@ type Disk struct {
 	opened  atomic.Bool
 	full    atomic.Int32
 	reserve *reserve // or nil
+	pending pending
 	// sleep reports false if a write should not wait for room.
 	sleep func(time.Duration) bool
 	// writing is shared by all changes to files, and taken for good by release. locks are those on the folders.

@@ -61,6 +61,7 @@ func (d *Disk) checkRoom() error {
 
 // withRoom repeats a write while the disk is full, until the node stops.
 func (d *Disk) withRoom(write func() error) error {
+	defer d.pending.begin()()
 	try := func() error {
 		d.writing.RLock()
 		defer d.writing.RUnlock()
@@ -81,7 +82,7 @@ func (p patientFS) file(name string, open func() (vfs.File, error)) (file vfs.Fi
 	if p.disk.withRoom(func() error { file, err = open(); return err }) != nil {
 		return nil, err
 	}
-	if file = (patientFile{file, p.disk}); strings.HasSuffix(name, ".log") {
+	if file = (patientFile{timedFile{file, &p.disk.pending}, p.disk}); strings.HasSuffix(name, ".log") {
 		file = aheadLog{file, p.disk}
 	}
 	return file, nil
@@ -93,6 +94,23 @@ func (p patientFS) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error
 
 func (p patientFS) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	return p.file(name, func() (vfs.File, error) { return p.FS.ReuseForWrite(old, name, c) })
+}
+
+func (p patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return p.toRead(func() (vfs.File, error) { return p.FS.Open(name, options...) })
+}
+
+func (p patientFS) OpenDir(name string) (vfs.File, error) {
+	return p.toRead(func() (vfs.File, error) { return p.FS.OpenDir(name) })
+}
+
+func (p patientFS) toRead(open func() (vfs.File, error)) (vfs.File, error) {
+	defer p.disk.pending.begin()()
+	file, err := open()
+	if err != nil {
+		return nil, err
+	}
+	return timedFile{file, &p.disk.pending}, nil
 }
 
 func (p patientFS) Rename(old, name string) error {

@@ -79,6 +79,8 @@ type Group struct {
 	changed, entered atomic.Pointer[time.Time]
 	// futile counts the promises made since there was last a leader.
 	futile atomic.Int64
+	// joinFailure is why it last could not join a history, if it has had no leader since.
+	joinFailure atomic.Pointer[error]
 }
 
 // OpenGroup starts a node, which joins its peers in the background. A disk that is full or corrupt is no error here: Err tells of it.
@@ -180,7 +182,13 @@ func (g *Group) Leader() (id int, term uint64) {
 }
 
 // Err says why a proposal would not be committed now, if it would not. It never blocks.
-func (g *Group) Err() error { return g.node.Load().Unready() }
+func (g *Group) Err() error {
+	err := g.node.Load().Unready()
+	if why := g.joinFailure.Load(); err != nil && why != nil {
+		return fmt.Errorf("%w; %v", err, *why)
+	}
+	return err
+}
 
 // Stopped reports whether the node has left the group until it is restarted, as when its disk has failed.
 func (g *Group) Stopped() bool { return g.ctx.Err() != nil }

@@ -112,11 +112,11 @@ func (n *Node) settle(future raft.Future) error {
 	}
 }
 
-// stalled reports whether a write to the log or the state has hung, or waits for room.
-// The log cannot speak for both: while an entry waits for the state, Raft soon stops writing to it.
+// stalled reports whether anything on the disk has hung, or waits for room.
+// The log cannot speak for the state: while an entry waits for the state, Raft soon stops writing to it.
 func (n *Node) stalled() bool {
 	since := n.applying.Load()
-	return n.disk.Log.Stalled() >= stallLimit || since != nil && time.Since(*since) >= stallLimit
+	return max(n.disk.Log.Stalled(), n.disk.pending.longest()) >= stallLimit || since != nil && time.Since(*since) >= stallLimit
 }
 
 // An fsm is a node's machine as Raft sees it.

@@ -13,6 +13,9 @@ const (
 	probeLife = Patience - ProbeEvery
 )
 
+// ErrHung is the state of a node whose disk has stopped answering.
+var ErrHung = errors.New("this coordinator's disk hangs; it will carry on when that answers")
+
 // A probe is an empty request that went the way of any proposal, and was applied here.
 type probe struct {
 	ended time.Time
@@ -53,6 +56,8 @@ func (n *Node) Shut() error {
 	}
 	if n.disk.Full() {
 		return ErrFull
+	} else if n.disk.Opened() && n.stalled() {
+		return ErrHung
 	}
 	if why, lost := n.waiting.Load(), n.loss.Load(); why != nil && lost != nil {
 		return *lost

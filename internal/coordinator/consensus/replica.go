@@ -34,6 +34,8 @@ type replica struct {
 	logged, size atomic.Int64
 	// copying is set while a peer's snapshot is on its way, or a new history's is being written.
 	copying atomic.Bool
+	// asked is set when a peer asks for the file, until that has been checked.
+	asked atomic.Bool
 }
 
 // A position says which entries a state reflects.
@@ -132,6 +134,9 @@ func (r *replica) Refill(peer int) {
 // keepSaving has Raft take a snapshot whenever one is due.
 func (g *Group) keepSaving() {
 	for r := g.replica; g.sleep(WatchEvery); {
+		if r.asked.Swap(false) {
+			r.mend()
+		}
 		if r.logged.Load() > max(r.size.Load(), leastLogged) {
 			g.node.Load().Snapshot() // or at the next look
 		}

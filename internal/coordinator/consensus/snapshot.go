@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -151,6 +152,48 @@ func (r *replica) save(at position, write func(io.Writer) error) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
+// check reads the whole file, and keeps none of it.
+func (r *replica) check() error {
+	file, err := r.group.disk.FS.Open(r.path())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	in := bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64))
+	line, err := in.ReadSlice('\n')
+	if err != nil {
+		return err
+	} else if _, _, err := readHeader(line); err != nil {
+		return err
+	} else if _, err := in.Peek(1); err != nil {
+		return err
+	}
+	frame, _ := zstd.NewReader(in, zstd.WithDecoderConcurrency(1))
+	defer frame.Close()
+	_, err = frame.WriteTo(io.Discard)
+	return err
+}
+
+// mend writes the file again if it is damaged or gone. If that does not help, the disk has failed.
+func (r *replica) mend() {
+	g, damage := r.group, r.check()
+	if damage == nil {
+		return
+	}
+	g.changing.Lock() // in the middle of a step, the state is of no history
+	defer g.changing.Unlock()
+	if r.at.Load().Cluster == 0 {
+		return
+	}
+	g.config.Log.Warn("writing the "+g.config.Name+"'s snapshot again, as it cannot be read", "why", damage.Error())
+	r.saving.Lock()
+	r.saved = position{}
+	r.saving.Unlock()
+	if r.Sync() == nil {
+		g.disk.Note(r.check())
+	}
+}
+
 type countingWriter struct {
 	io.Writer
 	n int64
@@ -167,6 +210,7 @@ func (r *replica) servePiece(query string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.asked.CompareAndSwap(false, offset == 0)
 	file, err := r.group.disk.FS.Open(r.path())
 	if err != nil {
 		return nil, err
