@@ -38,6 +38,22 @@ func newQuality(add promauto.Factory, prefix string, relays func() []table.Entry
 	return q
 }
 
+const (
+	// streamsAtOnce is more than a party can receive: three others, each with eight tracks.
+	streamsAtOnce = 32
+	// aheadBy allows for a backend's clock.
+	aheadBy = time.Minute
+)
+
+// plausible reports whether a report's seconds can have passed since its token was issued. If not, its writer lied or its clock leapt, and it is not counted.
+func plausible(r report.Report, tokenAge time.Duration) bool {
+	claimed := 0.0
+	for _, s := range r.Streams {
+		claimed += float64(max(s.Seconds, s.BadSeconds))
+	}
+	return claimed <= streamsAtOnce*(max(tokenAge, 0)+aheadBy).Seconds()
+}
+
 func (q *quality) count(r report.Report) {
 	seconds, bad := 0.0, map[report.Cause]float64{}
 	for _, s := range r.Streams {

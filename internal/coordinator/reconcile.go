@@ -17,15 +17,14 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 	call := r.PathValue("call")
 	uncopied, sure := s.uncopiedStays(r.Context(), call) // first, since stays move from there to the store
 	records, stays, err := s.store.Call(r.Context(), call)
-	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerTimeout))
-	all := make([]report.Report, len(records))
-	for i := 0; i < len(records) && err == nil; i++ {
-		err = json.Unmarshal(records[i].Body, &all[i])
-	}
 	if err != nil {
 		return nil, unavailable(err)
-	} else if len(all) == 0 {
+	} else if len(records) == 0 {
 		return nil, refuse(http.StatusNotFound, "not_found", "no report of call %s", call)
+	}
+	all, omitted, err := s.decodeCall(r.Context(), records)
+	if http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerTimeout)); err != nil {
+		return nil, unavailable(err)
 	}
 	c := report.Reconcile(call, all)
 	for _, g := range read(s.lobby, (*roster.State).Gaps) {
@@ -33,12 +32,41 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 			c.Gaps, sure = append(c.Gaps, gap), sure && !during(gap, records, all)
 		}
 	}
-	if mayLackFrames(append(stays, uncopied...), all) {
+	if c.Omitted = omitted; len(omitted) > 0 || mayLackFrames(append(stays, uncopied...), all) {
 		c.Reconciled = false
 	} else if c.Reconciled && !sure {
 		c.Reconciled, c.Partial = false, true
 	}
 	return c, nil
+}
+
+// A call with over largeCall bytes of reports takes one of largeCallsAtOnce turns, since its answer takes several times their memory.
+const largeCall, largeCallsAtOnce = 1 << 20, 2
+
+// decodeCall returns the reports that an answer has room for, and counts the rest by party. Any turn is held until ctx ends.
+func (s *server) decodeCall(ctx context.Context, records []archive.Record) (all []report.Report, omitted map[string]int, _ error) {
+	size := 0
+	for _, r := range archive.Thin(records, archive.CallBytes) {
+		size += len(r.Body)
+	}
+	if size > largeCall {
+		if err := s.limits.largeCalls.Acquire(ctx, 1); err != nil {
+			return nil, nil, err
+		}
+		context.AfterFunc(ctx, func() { s.limits.largeCalls.Release(1) })
+	}
+	all, omitted = []report.Report{}, map[string]int{}
+	for _, r := range records {
+		var one report.Report
+		if _, party := report.Split(r.ID); r.Body == nil {
+			omitted[party]++
+		} else if err := json.Unmarshal(r.Body, &one); err != nil {
+			return nil, nil, err
+		} else {
+			all = append(all, one)
+		}
+	}
+	return all, omitted, nil
 }
 
 // during reports whether a gap touches a call, which lasts from its first token until its last report is stored.
@@ -74,16 +102,19 @@ func (s *server) uncopiedStays(ctx context.Context, call string) (stays []string
 // mayLackFrames reports whether some stays with no report may have talked, with nobody left to tell of it.
 // One that took its place may have, if only to a stay that was lost with a disk. An offer may never have arrived, so of those it takes two.
 func mayLackFrames(stays []string, reports []report.Report) bool {
-	filed, parties := map[string]bool{}, map[string]bool{}
+	filed, listed, parties := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, line := range stays {
+		listed[line] = true
+	}
 	for _, r := range reports {
 		filed[r.ID()] = true
 	}
 	for _, open := range stays {
 		switch id, kind := archive.SplitStay(open); {
-		case filed[id], slices.Contains(stays, id+archive.Disclaimed):
+		case filed[id], listed[id+archive.Disclaimed]:
 		case kind == archive.Shown:
 			return true
-		case kind == "" && (archive.IsTooMany(id) || !slices.Contains(stays, id+archive.Withdrawn)):
+		case kind == "" && (archive.IsTooMany(id) || !listed[id+archive.Withdrawn]):
 			_, party := report.Split(id)
 			parties[party] = true
 		}

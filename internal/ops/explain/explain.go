@@ -46,7 +46,8 @@ type Spell struct {
 func Explain(c report.Call) Call {
 	out := Call{Call: c.Call, Stays: []Stay{}}
 	seconds, bad, blamed := 0, 0, map[string]int{}
-	for _, r := range stays(report.Resolve(c.Reports)) {
+	resolved := report.Resolve(c.Reports)
+	for _, r := range stays(resolved) {
 		stay := Stay{Party: r.Party, Started: r.Started, Seconds: r.Seconds, About: about(r), Streams: []Stream{}}
 		for _, s := range r.Streams {
 			if r.Format == 0 && s.Seconds == 0 { // an older release gave only the stay's
@@ -64,7 +65,9 @@ func Explain(c report.Call) Call {
 		}
 		out.Stays = append(out.Stays, stay)
 	}
-	if out.Summary = verdict(seconds, bad, blamed); !c.Reconciled && !c.Partial {
+	if out.Summary = verdict(seconds, bad, blamed); len(resolved) < len(c.Reports) || len(c.Omitted) > 0 {
+		out.Summary = append(out.Summary, "That leaves out some reports, which are too many or cannot be true.")
+	} else if !c.Reconciled && !c.Partial {
 		out.Summary = append(out.Summary, "The call is not reconciled, so a party's report may be missing: it is still there, or ended without hanging up.")
 	}
 	return out

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -60,7 +61,7 @@ func (r Report) Check() error {
 			return fmt.Errorf("stream %d has a negative count", i)
 		}
 	}
-	return r.checkSpells()
+	return cmp.Or(r.checkBounds(), r.checkSpells())
 }
 
 func validStay(s string) bool { return len(s) == 16 && strings.Trim(s, "0123456789abcdef") == "" }

@@ -11,8 +11,9 @@ import (
 // format1Accounts returns the accounts of such reports, and whether every ledger that they left out is in one.
 func format1Accounts(reports []Report) (all []Account, whole bool) {
 	omitted, found, streams := map[string]int{}, map[string]int{}, streams{}
+	filed := map[string]bool{}
 	for _, r := range reports {
-		if r.LedgersOmitted > 0 {
+		if filed[r.Party] = true; r.LedgersOmitted > 0 {
 			omitted[r.Party] += r.LedgersOmitted
 		}
 		for i, l := range r.Ledgers {
@@ -20,9 +21,6 @@ func format1Accounts(reports []Report) (all []Account, whole bool) {
 				streams.add(r.Party, l)
 			}
 		}
-	}
-	filed := func(party string) bool {
-		return slices.ContainsFunc(reports, func(r Report) bool { return r.Party == party })
 	}
 	for _, e := range streams {
 		if l, other, ok := e.only(); ok && l.Confirmed && omitted[other] > 0 { // the two agreed on it, and the other had no room
@@ -35,7 +33,7 @@ func format1Accounts(reports []Report) (all []Account, whole bool) {
 			continue
 		}
 		for _, l := range slices.Concat(e.sent, e.received) {
-			if !l.Unanswered || !filed(l.From) || !filed(l.To) { // or the two never met
+			if !l.Unanswered || !filed[l.From] || !filed[l.To] { // or the two never met
 				all = append(all, Account{Ledger: l, State: Waiting})
 			}
 		}

@@ -2,15 +2,16 @@ package report
 
 import "slices"
 
-// Resolve returns a copy of a call's reports, in which a sender's Troubles explain the seconds that they spoilt. Its receivers could not see them.
+// Resolve returns a copy of a call's Bounded reports, in which a sender's Troubles explain the seconds that they spoilt. Its receivers could not see them.
 func Resolve(reports []Report) []Report {
 	troubles := map[stay]Spells{}
-	for _, r := range withoutTwins(reports) {
+	sure, _ := sift(reports)
+	for _, r := range sure {
 		if r.Part == 0 {
 			troubles[r.stay()] = r.Troubles
 		}
 	}
-	reports = slices.Clone(reports)
+	reports = slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return !r.Bounded() })
 	for i, r := range reports {
 		reports[i].Streams = slices.Clone(r.Streams)
 		for j, s := range r.Streams {
