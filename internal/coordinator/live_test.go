@@ -1,20 +1,30 @@
 package coordinator
 
 import (
-	"slices"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
-// With many calls, the last index took long to make.
-func TestAListingHasACallThatBeganJustBeforeIt(t *testing.T) {
+func TestEveryPageIsOfThePresentRoster(t *testing.T) {
 	l := &lobby{desk: desk.New(desk.Config{})}
-	x := index{stale: time.Now().Add(50 * time.Millisecond)}
-	l.desk.Roster().Apply(time.Hour, roster.Entry{Join: &roster.Join{Call: "c1"}})
-	if names := x.get(l, time.Now()); !slices.Equal(names, []string{"c1"}) {
-		t.Errorf("it has %q", names)
+	join := func(call, party string) {
+		l.desk.Roster().Apply(time.Hour, roster.Entry{Join: &roster.Join{Call: call, Badge: meet.Badge{Party: party}}})
+	}
+	for i := range 5 * livePage {
+		join(fmt.Sprint("c", i), "bob")
+	}
+	annas := liveFilter{party: "anna", limit: 2}
+	annas.page(l, "")
+	for _, call := range []string{"a", "b", "d", "e", "f"} {
+		join(call, "anna")
+	}
+	l.desk.Roster().Apply(time.Hour, roster.Entry{Leave: &roster.Leave{Call: "d", Why: roster.HungUp}})
+	if page := annas.page(l, "a"); len(page.Calls) != 2 || page.Next != "e" || page.Total != 5*livePage+4 {
+		t.Errorf("it has %+v", page)
 	}
 }

@@ -26,36 +26,22 @@ func liveFilterOf(r *http.Request) (f liveFilter, err error) {
 	return f, nil
 }
 
-// page lists the calls that follow a name, given all their names in order.
-func (f liveFilter) page(l *lobby, all []string, after string) backend.LivePage {
-	first, _ := slices.BinarySearch(all, max(after+"\x00", f.prefix))
-	end, _ := slices.BinarySearch(all, f.prefix+"\xff")
-	names := all[first:max(first, end)]
-	if f.party != "" {
-		names = f.withParty(l, names)
+// page lists the calls that follow a name. It looks at livePage of them at a time, so that Hellos pass in between.
+func (f liveFilter) page(l *lobby, after string) backend.LivePage {
+	var names []string
+	for more := true; more && len(names) < f.limit; {
+		names = append(names, read(l, func(all *roster.State) []string {
+			some := all.Live(max(after+"\x00", f.prefix), f.prefix+"\xff", livePage)
+			if more = len(some) == livePage; more {
+				after = some[livePage-1]
+			}
+			return slices.DeleteFunc(some, func(name string) bool { return f.party != "" && all.Call(name).Named(f.party) == nil })
+		})...)
 	}
 	names = names[:min(f.limit, len(names))]
 	page := l.liveCalls(names...)
-	if page.Total = len(all); len(names) == f.limit {
+	if page.Total = read(l, (*roster.State).LiveLen); len(names) == f.limit {
 		page.Next = names[f.limit-1]
 	}
 	return page
-}
-
-// withParty looks at a page of calls at a time, so that Hellos pass in between.
-func (f liveFilter) withParty(l *lobby, names []string) (found []string) {
-	for some := range slices.Chunk(names, livePage) {
-		found = read(l, func(all *roster.State) []string {
-			for _, name := range some {
-				for m := range all.Call(name).Members() {
-					if m.Party == f.party {
-						found = append(found, name)
-						break
-					}
-				}
-			}
-			return found
-		})
-	}
-	return found
 }

@@ -90,14 +90,13 @@ func crowded(calls int) *lobby {
 
 func TestLiveCallsAreFilteredAPageAtATime(t *testing.T) {
 	l := crowded(3000)
-	all := new(index).get(l, time.Now())
 	for filter, want := range map[liveFilter]string{
 		{"", "p7", 2}: "c1007 c2007 c7", {"c2", "p7", 1}: "c2007", {"d", "", 5}: "",
 		{"c299", "", 4}: "c299 c2990 c2991 c2992 c2993 c2994 c2995 c2996 c2997 c2998 c2999",
 	} {
 		var got []string
 		for after, more := "", true; more; more = after != "" {
-			page := filter.page(l, all, after)
+			page := filter.page(l, after)
 			for _, c := range page.Calls {
 				got = append(got, c.Call)
 			}
@@ -116,7 +115,7 @@ func BenchmarkLiveCalls(b *testing.B) {
 	for name, filter := range map[string]liveFilter{"page": {"c2", "", 24}, "party": {"", "nobody", 24}} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				filter.page(l, new(index).get(l, time.Now()), "")
+				filter.page(l, "")
 			}
 		})
 	}

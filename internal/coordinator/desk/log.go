@@ -48,7 +48,7 @@ func (d *Desk) Apply(now, date time.Duration, e roster.Entry) (a Applied) {
 		if c != nil {
 			d.follow(now, c)
 			d.answer(now, c)
-			if change.Removal || change.Waits != nil {
+			if change.Removal != nil || change.Waits != nil {
 				c.wakeAllBut(nil)
 			}
 			a.wake(c)
@@ -57,7 +57,7 @@ func (d *Desk) Apply(now, date time.Duration, e roster.Entry) (a Applied) {
 		if news {
 			d.announce(now, change)
 		}
-		if change.Removal {
+		if change.Removal != nil {
 			a.Removed = append(a.Removed, change.Call)
 		}
 	}

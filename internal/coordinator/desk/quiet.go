@@ -134,7 +134,11 @@ type recall struct {
 
 // idle reports whether no relay hears any of some seats. A desk that has missed a relay cannot say.
 func (c *census) idle(seats []uint32) bool {
-	return len(c.relays) >= c.most && !slices.ContainsFunc(seats, func(seat uint32) bool { return c.seats[seat] })
+	return len(c.relays) >= c.most && !c.hears(seats)
+}
+
+func (c *census) hears(seats []uint32) bool {
+	return slices.ContainsFunc(seats, func(seat uint32) bool { return c.seats[seat] })
 }
 
 func newCensus(now time.Duration) census {

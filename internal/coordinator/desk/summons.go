@@ -27,6 +27,11 @@ const (
 	stayOnAfter = 3 * time.Second
 	// maxSummons bounds what every relay is sent twice a second. Removals are exempt: only a backend makes them.
 	maxSummons = 1024
+	// A new roster doubts every call, and is given a month's removals at once. So of the calls that it takes to be
+	// empty it summons only the latest. The rest that a relay hears are recalled in their turn.
+	mostHeard, mostUnheard = maxSummons, 128
+	// mostVoid tokens go with a summons. Relays also read every removal from the roster.
+	mostVoid = 16
 	// A list of longList or more serves all the relays that report within listLife.
 	longList, listLife = 256, 50 * time.Millisecond
 )
@@ -45,12 +50,16 @@ type summoned struct {
 	// For a removal, void are the tokens and awaited the stays that have yet to answer.
 	void    []ticket.Token
 	awaited []roster.Stay
+	// guess says that nobody is known to be in the call.
+	guess bool
 }
 
 type summonses struct {
 	all map[summons]*summoned
 	// bounded counts those that are not for a removal.
 	bounded int
+	// heard and unheard are the calls that were summoned as a guess, oldest first, by whether a relay has heard them.
+	heard, unheard []string
 	// untold are the calls yet to be summoned since a key was taken out.
 	untold []string
 	// left are the calls that a stay has lately left, oldest first.
@@ -108,8 +117,10 @@ func (d *Desk) announce(now time.Duration, change roster.Change) {
 	switch {
 	case change.Waits != nil:
 		d.callRoll(now, change.Call)
-	case change.Removal && (change.PutOut || !c.Empty() || d.roster.Doubts(change.Call)):
-		d.announceRemoval(now, change.Call)
+	case change.Removal != nil && (change.PutOut || !c.Empty()):
+		d.announceRemoval(now, *change.Removal).guess = false
+	case change.Removal != nil && d.roster.Doubts(change.Call):
+		d.guessAt(now, *change.Removal)
 	case change.Joined != (roster.Stay{}):
 		d.announceJoin(now, change.Call, c.Member(change.Joined))
 	case change.Left != (roster.Stay{}):
@@ -133,11 +144,33 @@ func (d *Desk) announceJoin(now time.Duration, name string, joined *roster.Membe
 	}
 }
 
-func (d *Desk) announceRemoval(now time.Duration, call string) {
-	lacks, sum := d.lacking(call, roster.Stay{}, nil)
-	s := d.summon(now, call, uint32(sum), removalSummonsFor)
-	if r := lacks[len(lacks)-1]; r.Party != "" {
-		s.void = append(slices.Clip(s.void), d.token(call, r.Party, r.At))
+// guessAt announces a removal to a call whose parties the roster may have lost.
+func (d *Desk) guessAt(now time.Duration, r roster.Removal) {
+	k := &d.summonses
+	_, again := k.all[summons{r.Call, removalSummonsFor}]
+	s := d.announceRemoval(now, r)
+	if s.guess = s.guess || !again; !s.guess {
+		return
+	}
+	calls, most := &k.unheard, mostUnheard
+	if d.relays.census.hears(s.seats) {
+		calls, most = &k.heard, mostHeard
+	}
+	if same := func(call string) bool { return call == r.Call }; again {
+		k.heard, k.unheard = slices.DeleteFunc(k.heard, same), slices.DeleteFunc(k.unheard, same)
+	}
+	for *calls = append(*calls, r.Call); len(*calls) > most; *calls = (*calls)[1:] {
+		if oldest := (summons{(*calls)[0], removalSummonsFor}); k.all[oldest] != nil && k.all[oldest].guess {
+			delete(k.all, oldest)
+		}
+	}
+}
+
+func (d *Desk) announceRemoval(now time.Duration, r roster.Removal) *summoned {
+	call := r.Call
+	s := d.summon(now, call, uint32(r.Version)+uint32(r.Seq), removalSummonsFor)
+	if r.Party != "" {
+		s.void = append(slices.Clip(s.void[max(len(s.void)+1-mostVoid, 0):]), d.token(call, r.Party, r.At))
 	}
 	for _, m := range d.roster.Call(call).Slots {
 		// A party that is put out need not answer. One whose call has ended must, or it would talk on.
@@ -145,9 +178,10 @@ func (d *Desk) announceRemoval(now time.Duration, call string) {
 			s.awaited = append(s.awaited, m.Stay())
 		}
 	}
-	if d.roster.Doubts(call) {
+	if d.roster.Doubts(call) && !slices.Contains(s.awaited, roster.Stay{}) {
 		s.awaited = append(s.awaited, roster.Stay{})
 	}
+	return s
 }
 
 // answered notes a Hello. Its party goes on asking until it has the Welcome.
@@ -199,6 +233,8 @@ func (d *Desk) Summoned(now time.Duration) (all []meet.Summons) {
 		}
 		return s.until < now || now > s.from+rollCallFor && d.allFiled(key.call, s)
 	})
+	over := func(call string) bool { return k.all[summons{call, removalSummonsFor}] == nil }
+	k.heard, k.unheard = slices.DeleteFunc(k.heard, over), slices.DeleteFunc(k.unheard, over)
 	for _, s := range k.all {
 		all = s.appendTo(all)
 	}

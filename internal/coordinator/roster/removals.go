@@ -45,12 +45,13 @@ func (s *State) remove(r meet.Removal) {
 		s.removals.suspect++
 	}
 	c, kept := s.calls[r.Call]
-	s.removals.add(Removal{s.removals.last, c.next(s.date), r})
+	added := Removal{s.removals.last, c.next(s.date), r}
+	s.removals.add(added)
 	if kept {
 		s.put(r.Call, c)
 	}
 	putOut := s.expel(r.Call)
-	s.changes = append(s.changes, Change{Call: r.Call, Removal: true, PutOut: putOut})
+	s.changes = append(s.changes, Change{Call: r.Call, Removal: &added, PutOut: putOut})
 	if s.Unseeded && s.removals.last%foldAfter == 0 { // the store gives a new history millions between two sweeps
 		s.tidyRemovals(min(seconds(s.date), r.At))
 		s.countSuspect()
@@ -58,7 +59,7 @@ func (s *State) remove(r meet.Removal) {
 }
 
 func (k *removals) add(n Removal) {
-	k.all, k.byCall[n.Call] = append(k.all, n), append(slices.Clip(k.byCall[n.Call]), n)
+	k.all, k.byCall[n.Call] = append(k.all, n), append(k.byCall[n.Call], n)
 }
 
 // expel ends the stays of a call whose tokens are void, and reports whether there were any.
@@ -94,6 +95,7 @@ func (s *State) tidyRemovals(date int64) {
 		k.folded = slices.Concat(k.folded[:i], k.folded[i+1:])
 	}
 	var folding []Removal
+	relisted := map[string]bool{} // the calls that may lose only some of theirs
 	gone, folds := make([]bool, len(k.all)), len(k.all) > foldAfter && k.folded.len() < mostFolded
 	for i, r := range k.all {
 		expired, old := r.Until < date, folds && r.Party == "" && r.At < date-foldAge
@@ -104,11 +106,10 @@ func (s *State) tidyRemovals(date int64) {
 		} else {
 			folding = append(folding, r)
 		}
-		if own := k.byCall[r.Call]; len(own) == 1 {
-			delete(k.byCall, r.Call)
-		} else {
-			k.byCall[r.Call] = slices.DeleteFunc(slices.Clone(own), func(o Removal) bool { return o.Seq == r.Seq })
+		if len(k.byCall[r.Call]) > 1 {
+			relisted[r.Call] = true
 		}
+		delete(k.byCall, r.Call)
 	}
 	if !slices.Contains(gone, true) {
 		return
@@ -117,6 +118,9 @@ func (s *State) tidyRemovals(date int64) {
 	for i, r := range k.all {
 		if !gone[i] {
 			kept = append(kept, r)
+		}
+		if !gone[i] && relisted[r.Call] {
+			k.byCall[r.Call] = append(k.byCall[r.Call], r)
 		}
 	}
 	k.all, k.folded = kept, k.folded.with(date, folding)
@@ -180,7 +184,7 @@ func (s *State) DoubtsBefore() int64 {
 }
 
 // Removals returns a call's, which must not be changed. It leaves out the endings that have been folded.
-func (s *State) Removals(call string) []Removal { return s.removals.byCall[call] }
+func (s *State) Removals(call string) []Removal { return slices.Clip(s.removals.byCall[call]) }
 
 // LastEnding is when an operator last ended a call, in seconds, or 0.
 func (s *State) LastEnding(call string) (at uint32) {

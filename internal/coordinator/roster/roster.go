@@ -9,7 +9,10 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/RaduBerinde/btreemap"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
@@ -25,6 +28,8 @@ const (
 	doubtSweeps = uint64(meet.CheckInEvery/SweepEvery) + 1
 	// MostCalls is over twice what 300,000 calls need, and takes about a gigabyte.
 	MostCalls = 1_000_000
+	// liveDegree gives so many calls a tree of four levels.
+	liveDegree = 32
 )
 
 // A Stay is one dial of one device. The other parties know its number, but cannot speak for its Holder.
@@ -156,7 +161,9 @@ type history struct {
 // State is the roster of every call.
 type State struct {
 	history
-	calls    map[string]Call
+	calls map[string]Call
+	// live has the names of the calls that are not empty.
+	live     *btreemap.BTreeMap[string, struct{}]
 	absent   map[string][]Absent
 	ended    ended
 	removals removals
@@ -170,7 +177,10 @@ type State struct {
 
 // New returns a roster with no past.
 func New() *State {
-	return &State{calls: map[string]Call{}, absent: map[string][]Absent{}, removals: removals{byCall: map[string][]Removal{}}}
+	return &State{
+		calls: map[string]Call{}, live: btreemap.New[string, struct{}](liveDegree, strings.Compare),
+		absent: map[string][]Absent{}, removals: removals{byCall: map[string][]Removal{}},
+	}
 }
 
 // A Change tells a desk which call to look at again.
@@ -180,8 +190,9 @@ type Change struct {
 	Joined, Left Stay
 	// Waits, if set, is a Join that only the Judge can settle.
 	Waits *Join
-	// Removal is set if the call has a new one, and PutOut if that ended a stay.
-	Removal, PutOut bool
+	// Removal is the call's new one, which may have been folded since. PutOut is set if a stay was ended.
+	Removal *Removal
+	PutOut  bool
 }
 
 // Apply takes the next entry of the log, with the leader's date. To apply one twice changes nothing that matters.
@@ -243,6 +254,19 @@ func (s *State) Calls() iter.Seq2[string, Call] { return maps.All(s.calls) }
 // Len is how many those are.
 func (s *State) Len() int { return len(s.calls) }
 
+// Live returns, in order, the first few calls that somebody is in, from one name and before another.
+func (s *State) Live(from, before string, most int) (names []string) {
+	for name := range s.live.Ascend(btreemap.GE(from), btreemap.LT(before)) {
+		if names = append(names, name); len(names) == most {
+			break
+		}
+	}
+	return names
+}
+
+// LiveLen is how many calls somebody is in.
+func (s *State) LiveLen() int { return s.live.Len() }
+
 // HasRoom reports whether a Join to a call may be proposed. A call that is under way is never forgotten to make room.
 func (s *State) HasRoom(call string) bool {
 	_, kept := s.calls[call]
@@ -251,7 +275,15 @@ func (s *State) HasRoom(call string) bool {
 
 func (s *State) put(name string, c Call) {
 	c.Changed = s.Sweeps
-	s.calls[name] = c
+	s.keep(name, c)
+}
+
+func (s *State) keep(name string, c Call) {
+	if s.calls[name] = c; c.Empty() {
+		s.live.Delete(name)
+	} else {
+		s.live.ReplaceOrInsert(name, struct{}{})
+	}
 }
 
 func (s *State) hear(call string, slots uint8) {

@@ -197,7 +197,10 @@ func TestWhatTheFirstReleaseStoredStillOpens(t *testing.T) {
 		replayed.Apply(epoch, e[0])
 	}
 	for _, got := range []*State{restored, replayed} {
-		if got.date, got.changes = want.date, want.changes; !reflect.DeepEqual(got, want) || len(want.Events(0, 9)) != 2 {
+		if live := got.Live("", "z", 9); !slices.Equal(live, []string{"c"}) {
+			t.Errorf("the live calls are %q", live)
+		}
+		if got.date, got.changes, got.live = want.date, want.changes, want.live; !reflect.DeepEqual(got, want) || len(want.Events(0, 9)) != 2 {
 			t.Errorf("it opens as\n%+v, want\n%+v", got, want)
 		}
 	}

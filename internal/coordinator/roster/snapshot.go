@@ -150,7 +150,7 @@ func (s *State) absorb(c chunk) {
 		for _, m := range stored.Members {
 			call.Slots[m.Slot] = m
 		}
-		s.calls[stored.Name] = call
+		s.keep(stored.Name, call)
 	}
 	maps.Copy(s.absent, c.Absent)
 	for _, n := range c.Removals {
