@@ -211,6 +211,10 @@ func (s *server) tellFiled(ctx context.Context, id string) {
 		s.storeStays(ctx, []byte(filedPrefix+id+"\n"))
 		return
 	}
+	// This copy may only have been behind.
+	if s.catchUp(ctx) != nil || read(s.lobby, func(all *roster.State) bool { return all.Knows(e) }) {
+		return
+	}
 	lost := &roster.Lost{Party: e.Party, Issued: e.Issued}
 	s.commit(ctx, roster.Entry{Leave: &roster.Leave{Call: e.Call, Stay: roster.Stay{Number: e.Stay}, Why: roster.Filed, Lost: lost}})
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/roster"
-	"github.com/harborline/harborline/internal/sys/wait"
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 // The roster trusts the backends' keys that a majority of the coordinators have in backends.pem. One that a majority
@@ -28,22 +28,29 @@ func (s *server) listKeys(filled time.Time) time.Time {
 	return filled
 }
 
-// forgotten returns those of a party's keys that were revoked, though the roster has no record of it: its disks may all be new.
-// That party has met a badge with each, so it was trusted once. It may lie, so only it is told.
-func (s *server) forgotten(ctx context.Context, met []string) []string {
-	unknown := func(all *roster.State) []string {
-		return slices.DeleteFunc(slices.Clone(met), func(key string) bool { return !all.Lacks(key) || all.Keys().Revoked[key] != 0 })
-	}
-	if len(met) == 0 || len(read(s.lobby, unknown)) == 0 {
+// unrecorded returns those of a party's keys that this copy of the roster neither trusts nor lists as revoked.
+func (l *lobby) unrecorded(met []string) []string {
+	if len(met) == 0 {
 		return nil
 	}
-	// The key may be a new one. An election is waited out, since the party may not ask again for a whole hold.
-	ctx, cancel := context.WithTimeout(ctx, commitPatience)
-	defer cancel()
-	for s.catchUp(ctx) != nil {
-		if !wait.For(ctx, roster.TellEvery) {
-			return nil
-		}
+	return read(l, func(all *roster.State) []string {
+		return slices.DeleteFunc(slices.Clone(met), func(key string) bool { return !all.Lacks(key) || all.Keys().Revoked[key] != 0 })
+	})
+}
+
+// tellForgotten adds to a Welcome those of a party's keys that were revoked, though the roster has no record of it: its disks may all be new.
+// That party has met a badge with each, so it was trusted once. It may lie, so only it is told.
+func (s *server) tellForgotten(ctx context.Context, w *meet.Welcome, met []string) *refusal {
+	if w.Refused != "" || len(s.lobby.unrecorded(met)) == 0 {
+		return nil
 	}
-	return read(s.lobby, unknown)
+	// The key may be a new one. A party that is refused asks again, where one that was told nothing might not for five minutes.
+	if err := s.catchUp(ctx); err != nil {
+		return unavailable(err)
+	}
+	w.Revoked = read(s.lobby, func(all *roster.State) []string {
+		gone := slices.DeleteFunc(slices.Clone(met), func(key string) bool { return !all.Lacks(key) || slices.Contains(w.Revoked, key) })
+		return slices.Concat(w.Revoked, gone)
+	})
+	return nil
 }

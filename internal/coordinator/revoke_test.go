@@ -144,3 +144,17 @@ func TestAThiefsRemovalsDoNotCountOnceItsKeyIsRevoked(t *testing.T) {
 		t.Error("the new key may remove nobody")
 	}
 }
+
+func TestACoordinatorThatCannotTellWhetherAKeyWasRevokedSaysSo(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	token := s.token("tech", 0)
+	w, err := s.greet(t.Context(), s.addr, token, meet.Hello{})
+	must(t, err)
+	s.stop(1)
+	s.stop(2)
+	if w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{Place: w.Place, Met: []string{"gone"}}); err == nil {
+		t.Errorf("it says that the revoked keys are %q", w.Revoked)
+	}
+}

@@ -40,7 +40,7 @@ func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case n.raft.Load() == nil:
 			return nil, errors.New("not through the gate yet")
 		case path == "propose":
-			return n.machine.Lead(message, true)
+			return n.leadFor(r.URL.RawQuery, message)
 		case path == "raft" && r.URL.RawQuery != strconv.Itoa(n.config.ID):
 			// Its address may have been another's, and it must not be counted twice.
 			return nil, fmt.Errorf("this is coordinator %d, not %s", n.config.ID, r.URL.RawQuery)
@@ -49,6 +49,22 @@ func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		return nil, fmt.Errorf("no such path as %q", path)
 	})
+}
+
+// history is how a proposal names the one that it is for.
+func (n *Node) history() string { return strconv.FormatUint(n.disk.Log.Standing().Cluster, 10) }
+
+// leadFor takes a proposal from a peer, which would read another history's index as one of its own. Earlier releases name none.
+func (n *Node) leadFor(history string, proposal []byte) ([]byte, error) {
+	ours := func() bool { return history == "" || history == n.history() }
+	if !ours() {
+		return nil, ErrStranger
+	}
+	answer, err := n.machine.Lead(proposal, true)
+	if !ours() { // a founding came between
+		return nil, ErrStranger
+	}
+	return answer, err
 }
 
 // Peers is the asking side of ServeHTTP.

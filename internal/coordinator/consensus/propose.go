@@ -59,7 +59,7 @@ func (n *Node) proposeTo(ctx context.Context, leader int, proposal []byte) ([]by
 		if leader == n.config.ID {
 			answer, err = n.machine.Lead(proposal, false)
 		} else {
-			answer, err = n.peers.Links[leader].Send(ctx, "propose", proposal)
+			answer, err = n.forward(ctx, leader, proposal)
 		}
 		done <- err
 	}()
@@ -73,11 +73,17 @@ func (n *Node) proposeTo(ctx context.Context, leader int, proposal []byte) ([]by
 	return nil, ErrNoLeader
 }
 
+func (n *Node) forward(ctx context.Context, leader int, proposal []byte) ([]byte, error) {
+	return n.peers.Links[leader].Send(ctx, "propose?"+n.history(), proposal)
+}
+
 // Await returns once the node has applied an entry.
 func (n *Node) Await(ctx context.Context, index uint64) error {
 	select {
 	case <-n.applied(index):
-		return nil
+		if n.ctx.Err() == nil { // or the state may be another history's by now
+			return nil
+		}
 	case <-ctx.Done():
 	case <-n.ctx.Done():
 	}
