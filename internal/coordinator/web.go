@@ -32,6 +32,9 @@ func (s *server) serveWeb(c Config, failed chan<- error) (*http.Server, error) {
 	return web, nil
 }
 
+// storedHeader names the report that an answer acknowledges. A page cannot otherwise tell ours from a proxy's or a service worker's.
+const storedHeader = "Harborline-Stored"
+
 // webRoutes answers pages of any origin, since it is a token that lets a party in, and never a cookie.
 func (s *server) webRoutes() http.Handler {
 	mux := http.NewServeMux()
@@ -44,6 +47,7 @@ func (s *server) webRoutes() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		if r.Method != http.MethodOptions {
+			w.Header().Set("Access-Control-Expose-Headers", storedHeader)
 			mux.ServeHTTP(w, r)
 			return
 		}

@@ -286,3 +286,18 @@ func TestAStrangerThatHasLeftIsNotWaitedForAndIsOwedNothingLater(t *testing.T) {
 		}
 	}
 }
+
+func TestADraftFromBeforeAMeetingConfirmsNoCount(t *testing.T) {
+	w := newWorld(t, 1)
+	anna := w.gather("anna")[0]
+	draft := anna.Draft(anna.now())
+	ben := w.gather("ben")[0]
+	anna.off = true
+	ben.GiveUp(ben.now())
+	w.run(time.Second)
+	his, _ := ben.Report()
+	accounts := report.Reconcile("c", []report.Report{draft, his}).Accounts
+	if len(accounts) == 0 || slices.ContainsFunc(accounts, func(a report.Account) bool { return a.State != report.Waiting }) {
+		t.Errorf("want accounts that wait for her report: %+v", accounts)
+	}
+}

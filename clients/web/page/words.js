@@ -79,7 +79,7 @@ export const STATUS = {
   unsent: 'That device could not be opened. Another program may be using it.',
   unshared: 'Your screen is not being shared. If you meant to share it, this device’s settings may have to allow that.',
   noSpeaker: 'That loudspeaker could not be used.',
-  saving: 'One moment: keep this page open while the call’s report is saved.',
+  saving: 'One moment: keep this page open until the call’s report is saved. That may need a connection.',
   reporting: 'One moment: the call’s report is being sent. If you close this page, it is sent the next time.',
   refused: 'The service did not accept the call’s report. Tell whoever invited you.',
 };
