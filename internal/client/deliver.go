@@ -26,6 +26,11 @@ const (
 // Deliver submits a report to one coordinator after another, until it is
 // acknowledged, every coordinator has refused it for good, or ctx ends.
 func (c *Client) Deliver(ctx context.Context, addrs []string, token string, r report.Report) error {
+	return c.deliver(ctx, addrs, token, r, func() {})
+}
+
+// deliver calls refused whenever a coordinator refuses for good.
+func (c *Client) deliver(ctx context.Context, addrs []string, token string, r report.Report, refused func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var extra insistence
@@ -34,7 +39,13 @@ func (c *Client) Deliver(ctx context.Context, addrs []string, token string, r re
 		defer fresh.End()
 		return fresh.Submit(ctx, addr, token, r)
 	}, cancel)
-	err := deliver(ctx, addrs, func(ctx context.Context, addr string) error { return extra.heed(c.Submit(ctx, addr, token, r)) })
+	err := deliver(ctx, addrs, func(ctx context.Context, addr string) error {
+		err := extra.heed(c.Submit(ctx, addr, token, r))
+		if Final(err) {
+			refused()
+		}
+		return err
+	})
 	if extra.acked.Load() {
 		return nil
 	}
