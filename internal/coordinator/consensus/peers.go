@@ -34,6 +34,7 @@ func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n.gatherer.Serve(w, r, func(message []byte) ([]byte, error) {
 		switch {
 		case path == "standing":
+			n.noteStart(r.URL.RawQuery)
 			return json.Marshal(n.Answer())
 		case n.ctx.Err() != nil:
 			return nil, context.Cause(n.ctx)
@@ -100,7 +101,7 @@ func (p *Peers) askWithin(ctx context.Context, own Answer, limit time.Duration) 
 	var wg sync.WaitGroup
 	for id := range own.Size {
 		if answers[id] = own; id != own.ID {
-			wg.Go(func() { answers[id], errs[id] = p.ask(ctx, id) })
+			wg.Go(func() { answers[id], errs[id] = p.ask(ctx, id, own.Starting) })
 		}
 	}
 	wg.Wait()
@@ -120,9 +121,12 @@ func rootCause(err error) error {
 	return err
 }
 
-func (p *Peers) ask(ctx context.Context, id int) (a Answer, err error) {
-	asked := time.Now()
-	b, err := p.Links[id].Ask(ctx, "standing")
+func (p *Peers) ask(ctx context.Context, id int, starting bool) (a Answer, err error) {
+	asked, question := time.Now(), "standing"
+	if starting {
+		question += fmt.Sprint("?", p.config.ID)
+	}
+	b, err := p.Links[id].Ask(ctx, question)
 	if err == nil {
 		err = json.Unmarshal(b, &a)
 	}
