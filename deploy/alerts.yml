@@ -17,6 +17,16 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No majority of the coordinators can talk. Calls under way go on, but none can start."}
+      - alert: RosterNotReady
+        expr: harborline_coordinator_roster_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot set up calls. Mend it before you restart another. `harborlined status` says why."}
+      - alert: CoordinatorInTrouble
+        expr: harborline_coordinator_troubles > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has something to be mended, such as stuck webhooks or a bad trust file. `harborlined status` names it."}
       - alert: ReportsNotStored
         expr: max(harborline_coordinator_store_ready) == 0
         for: 2m
@@ -31,7 +41,7 @@ groups:
         expr: harborline_coordinator_store_storage_failing == 1
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} cannot use the object storage, so old reports fill the disks. `harborlined reports status` says why."}
+        annotations: {summary: "{{ $labels.instance }} cannot use the object storage, so sealed reports cannot be read, or old ones fill the disks. `harborlined reports status` says why."}
       - alert: SealedReportsUnreadable
         expr: increase(harborline_coordinator_store_unreadable_total[15m]) > 0
         labels: {severity: ticket}

@@ -20,12 +20,17 @@ tests:
     input_series:
       - {series: 'harborline_coordinator_store_ready{instance="c0"}', values: "1x30 0x70"}
       - {series: 'harborline_coordinator_roster_ready{instance="c0"}', values: "1x30 0x70"}
+      - {series: 'harborline_coordinator_troubles{instance="c0"}', values: "0x30 1x70"}
       - {series: 'harborline_coordinator_store_storage_failing{instance="c0"}', values: "0x30 1x70"}
       - {series: 'harborline_coordinator_store_unreadable_total{instance="c0"}', values: "0x30 1+1x70"}
       - {series: 'harborline_coordinator_store_term{instance="c0"}', values: "3x30 4+1x70"}
       - {series: 'harborline_coordinator_requests_total{route="POST /v1/hello", result="ok"}', values: "0+100x30 3100+100x70"}
       - {series: 'harborline_coordinator_requests_total{route="POST /v1/hello", result="token_expired"}', values: "0+10x30 350+50x70"}
     alert_rule_test:
+      - {alertname: RosterNotReady, eval_time: 30m}
+      - {alertname: RosterNotReady, eval_time: 50m, exp_alerts: [exp_labels: {severity: ticket, instance: c0}]}
+      - {alertname: CoordinatorInTrouble, eval_time: 30m}
+      - {alertname: CoordinatorInTrouble, eval_time: 50m, exp_alerts: [exp_labels: {severity: ticket, instance: c0}]}
       - {alertname: CallsNotSetUp, eval_time: 30m}
       - {alertname: CallsNotSetUp, eval_time: 50m, exp_alerts: [exp_labels: {severity: page}]}
       - {alertname: ReportsNotStored, eval_time: 30m}

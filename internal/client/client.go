@@ -247,10 +247,12 @@ func (c *Client) TellPeer(ctx context.Context, addr, what string, body []byte) e
 	return answer.Close()
 }
 
-// A Status is what a coordinator says of its part in the report store.
+// A Status is what a coordinator says of itself.
 type Status struct {
 	ID int `json:"id"`
-	// Ready is set while it can take and return reports. If not, Why says why; if so, Why may say why they cannot be sealed.
+	// Size is how many coordinators its cluster has, or 0 if it does not say.
+	Size int `json:"size,omitempty"`
+	// Ready is set while it can set up calls, and take and return reports. If not, Why says why; if so, Why may say what is wrong with the object storage.
 	Ready  bool   `json:"ready"`
 	Why    string `json:"why,omitempty"`
 	Leader bool   `json:"leader"`

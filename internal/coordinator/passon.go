@@ -11,13 +11,13 @@ import (
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
-// A coordinator whose disk has failed has no roster to answer from. It passes each Hello on to another, since its party may reach no other.
+// A coordinator whose disk has failed, is full or hangs has no roster to answer from. It passes each Hello on to another, since its party may reach no other.
 
 func fromCoordinator(r *http.Request) bool { return auth.PeerRole(r.TLS) == auth.Coordinator }
 
 // passesOn is false for a Hello that has been passed on once.
 func (s *server) passesOn(r *http.Request) bool {
-	return s.group.Stopped() && len(s.peers) > 1 && !fromCoordinator(r)
+	return s.group.Sick() && len(s.peers) > 1 && !fromCoordinator(r)
 }
 
 // passOn tries one peer. If that fails, the party asks again.

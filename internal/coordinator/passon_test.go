@@ -2,13 +2,16 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -37,4 +40,28 @@ func TestACoordinatorWhoseDiskHasFailedStillSetsUpCalls(t *testing.T) {
 	})
 	s.putOut("thief")
 	s.keepsOut(2, s.token("thief", time.Minute))
+}
+
+func TestACoordinatorWhoseDiskHangsStillSetsUpCalls(t *testing.T) {
+	need.Time(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	// A peer asks for the snapshot, and opening a pipe hangs until that has a writer.
+	snapshot := filepath.Join(s.configs[2].Store.Dir, rosterFolder, "snapshot")
+	must(t, errors.Join(os.Remove(snapshot), syscall.Mkfifo(snapshot, 0o600)))
+	defer func() {
+		pipe, err := os.OpenFile(snapshot, os.O_RDWR, 0)
+		must(t, errors.Join(err, os.Remove(snapshot), pipe.Close()))
+	}()
+	go client.ForNode(s.keys, nil).AskPeer(t.Context(), s.addrs[2], rosterPath+"snapshot?1", nil, nil)
+	s.within(time.Minute, "its disk does not hang", func() bool {
+		status, _ := s.Status(t.Context(), s.addrs[2])
+		return strings.Contains(status.Why, "disk hangs")
+	})
+	tech := s.token("tech", 0)
+	s.within(time.Minute, "no other coordinator was asked for the place", func() bool {
+		w, _ := s.Hello(t.Context(), s.addrs[2], tech, meet.Hello{Stay: 1})
+		_, page := s.ask("GET /metrics", s.operator, "")
+		return w.Place != nil && !strings.Contains(page, `{result="ok",route="POST /v1/hello"} 0`)
+	})
 }

@@ -14,6 +14,11 @@ import (
 func (s *server) hello(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	answer, refused := s.greet(w, r)
 	if welcome, ok := answer.(meet.Welcome); ok {
+		if welcome.Trial && !s.passesOn(r) {
+			if err := s.whyNoCalls(); err != nil {
+				welcome.NoPlace = err.Error()
+			}
+		}
 		answer = s.complete(r, welcome)
 	}
 	return answer, refused

@@ -23,6 +23,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/server"
+	"github.com/harborline/harborline/internal/sys/ports"
 )
 
 const defaultCapacity = 500
@@ -147,9 +148,9 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 		if err != nil {
 			return fmt.Errorf("%w: choose another address with --metrics", err)
 		}
-		admin := &http.Server{Handler: s.Admin(), ReadHeaderTimeout: 5 * time.Second}
+		admin := &http.Server{Handler: s.Admin(), ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second}
 		defer admin.Close()
-		go admin.Serve(listener)
+		go admin.Serve(ports.ForOperators(listener))
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {

@@ -1,8 +1,10 @@
 package cluster
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -30,10 +32,13 @@ func statusCommand() *cobra.Command {
 		if err := operator.connect(cmd.OutOrStdout()); err != nil {
 			return err
 		}
-		if err := overview.Forget(cmd.Context(), operator.client, operator.addrs, operator.token, *forget); err != nil {
-			return cli.Failure(err)
+		fleet := operator.survey(cmd.Context())
+		if len(*forget) > 0 {
+			if err := overview.Forget(cmd.Context(), operator.client, fleet.Addrs(), operator.token, *forget); err != nil {
+				return cli.Failure(err)
+			}
+			fleet = operator.survey(cmd.Context())
 		}
-		fleet := overview.Gather(cmd.Context(), operator.client, operator.addrs, operator.token)
 		if !slices.ContainsFunc(fleet.Coordinators, func(c overview.Coordinator) bool { return c.Refusal == nil }) {
 			return fleet.Coordinators[0].Refusal
 		}
@@ -48,4 +53,29 @@ func statusCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+func (r *reportReader) survey(ctx context.Context) overview.Fleet {
+	return overview.Survey(ctx, r.client, r.addrs, r.token)
+}
+
+// coordinators is `reports status`: the status command without the relays.
+func (r *reportReader) coordinators(ctx context.Context, _ []string) error {
+	var troubles []string
+	fleet := r.survey(ctx)
+	if fleet.Unknown != "" {
+		troubles = append(troubles, fleet.Unknown)
+	}
+	for _, c := range fleet.Coordinators {
+		state := map[string]string{"leader": "ready, leader", "ready": "ready", "not ready": "not ready: " + c.Why, "unreachable": c.Why}[c.State]
+		if c.Ready() && c.Why != "" {
+			state += ", but " + c.Why
+		}
+		fmt.Fprintf(r.out, "%s  %s\n", c.Addr, state)
+		troubles = append(troubles, c.Complaints()...)
+	}
+	if len(troubles) > 0 {
+		return errors.New(strings.Join(troubles, "; "))
+	}
+	return nil
 }

@@ -79,10 +79,10 @@ func (d *Disk) withRoom(write func() error) error {
 }
 
 func (p patientFS) file(name string, open func() (vfs.File, error)) (file vfs.File, err error) {
-	if p.disk.withRoom(func() error { file, err = open(); return err }) != nil {
+	if p.disk.withRoom(func() error { file, err = p.opened(open); return err }) != nil {
 		return nil, err
 	}
-	if file = (patientFile{timedFile{file, &p.disk.pending}, p.disk}); strings.HasSuffix(name, ".log") {
+	if file = (patientFile{file, p.disk}); strings.HasSuffix(name, ".log") {
 		file = aheadLog{file, p.disk}
 	}
 	return file, nil
@@ -97,16 +97,20 @@ func (p patientFS) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs
 }
 
 func (p patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return p.toRead(func() (vfs.File, error) { return p.FS.Open(name, options...) })
+	return p.opened(func() (vfs.File, error) { return p.FS.Open(name, options...) })
 }
 
 func (p patientFS) OpenDir(name string) (vfs.File, error) {
-	return p.toRead(func() (vfs.File, error) { return p.FS.OpenDir(name) })
+	return p.opened(func() (vfs.File, error) { return p.FS.OpenDir(name) })
 }
 
-func (p patientFS) toRead(open func() (vfs.File, error)) (vfs.File, error) {
+// opened waits while the process has too many files open, which is no fault of the disk.
+func (p patientFS) opened(open func() (vfs.File, error)) (vfs.File, error) {
 	defer p.disk.pending.begin()()
 	file, err := open()
+	for (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)) && p.disk.sleep(roomEvery) {
+		file, err = open()
+	}
 	if err != nil {
 		return nil, err
 	}

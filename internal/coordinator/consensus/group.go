@@ -78,7 +78,8 @@ type Group struct {
 	// changed is when the last step was taken, and entered when this process came to have its history.
 	changed, entered atomic.Pointer[time.Time]
 	// futile counts the promises made since there was last a leader.
-	futile atomic.Int64
+	futile    atomic.Int64
+	premature atomic.Bool
 	// joinFailure is why it last could not join a history, if it has had no leader since.
 	joinFailure atomic.Pointer[error]
 }
@@ -192,6 +193,14 @@ func (g *Group) Err() error {
 
 // Stopped reports whether the node has left the group until it is restarted, as when its disk has failed.
 func (g *Group) Stopped() bool { return g.ctx.Err() != nil }
+
+// Sick reports whether the node's own disk keeps it from taking part.
+func (g *Group) Sick() bool {
+	return g.Stopped() || g.disk.Full() || g.node.Load().stalled()
+}
+
+// Premature reports whether the node is sound, and most are of a release that has no such group.
+func (g *Group) Premature() bool { return g.premature.Load() && !g.Sick() }
 
 // Dial reaches a peer as the group does.
 func (g *Group) Dial(ctx context.Context, network, addr string) (net.Conn, error) {

@@ -115,6 +115,9 @@ func (n *Node) settle(future raft.Future) error {
 // stalled reports whether anything on the disk has hung, or waits for room.
 // The log cannot speak for the state: while an entry waits for the state, Raft soon stops writing to it.
 func (n *Node) stalled() bool {
+	if !n.disk.Opened() {
+		return false
+	}
 	since := n.applying.Load()
 	return max(n.disk.Log.Stalled(), n.disk.pending.longest()) >= stallLimit || since != nil && time.Since(*since) >= stallLimit
 }

@@ -14,7 +14,7 @@ const (
 )
 
 // ErrHung is the state of a node whose disk has stopped answering.
-var ErrHung = errors.New("this coordinator's disk hangs; it will carry on when that answers")
+var ErrHung = errors.New("this coordinator's disk hangs, or it has too many files open; it will carry on when that ends")
 
 // A probe is an empty request that went the way of any proposal, and was applied here.
 type probe struct {
@@ -56,7 +56,7 @@ func (n *Node) Shut() error {
 	}
 	if n.disk.Full() {
 		return ErrFull
-	} else if n.disk.Opened() && n.stalled() {
+	} else if n.stalled() {
 		return ErrHung
 	}
 	if why, lost := n.waiting.Load(), n.loss.Load(); why != nil && lost != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -12,8 +13,9 @@ func (g *Group) keepReviewing() {
 	vacant, failed := vacancy{looked: time.Now()}, failedJoins{}
 	for pause := time.Duration(0); g.sleep(pause); {
 		n := g.node.Load()
-		answers, _ := g.peers.askWithin(g.ctx, n.Answer(), AskTimeout)
+		answers, errs := g.peers.askWithin(g.ctx, n.Answer(), AskTimeout)
 		own, answered := n.Answer(), time.Now()
+		g.premature.Store(len(slices.DeleteFunc(errs, func(err error) bool { return !lacksGroup(err) })) > own.Size/2)
 		if pause = reviewEvery; own.Hears {
 			pause = WatchEvery / 2
 			g.futile.Store(0)
@@ -48,6 +50,9 @@ func (g *Group) keepReviewing() {
 		}
 	}
 }
+
+// lacksGroup reports whether an error is the answer of a peer whose release has no such group. Errors cross the network as text.
+func lacksGroup(err error) bool { return err != nil && strings.Contains(err.Error(), "no such path") }
 
 // A vacancy adds up the time for which a majority have been seen to be stuck. A peer that misses a question only interrupts it.
 type vacancy struct {

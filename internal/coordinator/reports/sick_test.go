@@ -2,9 +2,11 @@ package reports
 
 import (
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -51,4 +53,18 @@ func TestDisksThatWaitForRoomAreNotCalledLost(t *testing.T) {
 	free[0].Store(rosterRoom)
 	free[1].Store(rosterRoom)
 	r.haveAll(0, 1, 2)
+}
+
+func TestRunningOutOfOpenFilesCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	r, refusals := newRig(t, 1), new(atomic.Int64)
+	r.configs[0].FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && refusals.Add(-1) >= 0 {
+			return syscall.EMFILE
+		}
+		return nil
+	}))
+	refusals.Store(2)
+	r.start(0)
+	r.submit(0, 5)
 }

@@ -30,7 +30,9 @@ const (
 type Findings struct {
 	Coordinators []Coordinator `json:"coordinators"`
 	// Relays is how many were tried, of those that a call would be offered.
-	Relays   int       `json:"relays"`
+	Relays int `json:"relays"`
+	// Full says that none of those has a seat for a new call. Otherwise only relays that have one were tried.
+	Full     bool      `json:"full,omitempty"`
 	Networks []Network `json:"networks"`
 	// Clocks says which of the relays that a call would be offered vouch for no time, if any.
 	Clocks string `json:"clocks,omitempty"`
@@ -44,6 +46,8 @@ type Coordinator struct {
 	Addr  string `json:"addr"`
 	Ms    int64  `json:"ms"`
 	Error string `json:"error,omitempty"`
+	// NoPlace is why it could not start a call, though it answered.
+	NoPlace string `json:"no_place,omitempty"`
 	// Foreign says that it answered, but is not of the token's cluster.
 	Foreign bool `json:"foreign,omitempty"`
 }
@@ -83,11 +87,13 @@ func Examine(ctx context.Context, coordinators []string, token, region string) (
 	if f.Coordinators, welcome, err = greet(ctx, claims.Pin, access, token, region); err != nil {
 		return f, err
 	}
+	f.Clocks = table.ClockAdvice(welcome.Relays)
+	welcome.Relays, f.Full = withSeats(welcome.Relays)
 	targets, err := targetsOf(access.Mirrors(), welcome)
 	if err != nil {
 		return f, err
 	}
-	f.Relays, f.Clocks = min(len(welcome.Relays), maxRelays), table.ClockAdvice(welcome.Relays)
+	f.Relays = min(len(welcome.Relays), maxRelays)
 	interfaces := access.List()
 	f.Networks = make([]Network, len(interfaces))
 	var probing sync.WaitGroup
@@ -103,6 +109,15 @@ func Examine(ctx context.Context, coordinators []string, token, region string) (
 		}
 	}
 	return f, ctx.Err()
+}
+
+// withSeats returns the relays that would seat a new call, or all of them if they are full.
+func withSeats(relays []table.Entry) (_ []table.Entry, full bool) {
+	open := slices.DeleteFunc(slices.Clone(relays), func(e table.Entry) bool { return e.Admits(table.NewCall) == 0 })
+	if len(open) == 0 {
+		return relays, len(relays) > 0
+	}
+	return open, false
 }
 
 // nameMirrors puts a real address in the place of each stand-in, so that coordinators on one host count as one.
@@ -128,7 +143,7 @@ func greet(ctx context.Context, pin auth.Pin, access *transport.Access, token, r
 		greeting.Go(func() {
 			began := time.Now()
 			welcomes[i], errs[i] = c.Hello(ctx, addr, token, meet.Hello{Region: region, Trial: true})
-			found[i] = Coordinator{Addr: addr, Ms: time.Since(began).Milliseconds(), Foreign: errors.Is(errs[i], auth.ErrForeign)}
+			found[i] = Coordinator{Addr: addr, Ms: time.Since(began).Milliseconds(), NoPlace: welcomes[i].NoPlace, Foreign: errors.Is(errs[i], auth.ErrForeign)}
 			if errors.Is(errs[i], context.DeadlineExceeded) {
 				found[i].Error = "no answer"
 			} else if errs[i] != nil {

@@ -24,8 +24,12 @@ func TestFindingsAreExplainedInPlainWords(t *testing.T) {
 		"180 ms longer":            {func(_ *Findings, udp, _, _ *Way) { udp.SlowMs = 200 }, true},
 		"Only 1 of 2":              {func(f *Findings, _, _, _ *Way) { f.Coordinators[0].Error = "down" }, true},
 		"but no relay":             {func(_ *Findings, udp, tls, _ *Way) { udp.Works, tls.Works = false, false }, false},
-		"offers no relay":          {func(f *Findings, _, _, _ *Way) { f.Relays = 0 }, false},
-		"no call can start":        {func(f *Findings, _, _, _ *Way) { f.Coordinators = []Coordinator{{Error: "down"}} }, false},
+		"no majority": {func(f *Findings, _, _, _ *Way) {
+			f.Coordinators = []Coordinator{{Error: "down"}, {NoPlace: "no majority"}}
+		}, false},
+		"No relay has a seat": {func(f *Findings, _, _, _ *Way) { f.Full = true }, false},
+		"offers no relay":     {func(f *Findings, _, _, _ *Way) { f.Relays = 0 }, false},
+		"no call can start":   {func(f *Findings, _, _, _ *Way) { f.Coordinators = []Coordinator{{Error: "down"}} }, false},
 	} {
 		ways := []Way{
 			{Relay: "a", Addr: addr("203.0.113.1:7500"), Works: true, RTTMs: 20, Public: addr("192.0.2.1:9")},

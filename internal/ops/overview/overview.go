@@ -27,6 +27,8 @@ type Fleet struct {
 	Coordinators []Coordinator `json:"coordinators"`
 	Regions      []Region      `json:"regions"`
 	Troubles     []string      `json:"troubles"`
+	// Unknown is the one of the Troubles that says why some coordinators are not listed, if any are not.
+	Unknown string `json:"-"`
 	// Advice is for what makes calls worse, but stops none.
 	Advice string `json:"advice,omitempty"`
 }
@@ -37,11 +39,31 @@ type Coordinator struct {
 	Addr  string `json:"addr"`
 	State string `json:"state"`
 	Why   string `json:"why,omitempty"`
+	// Troubles are what an operator must mend there, though it carries on.
+	Troubles []string `json:"troubles,omitempty"`
 	// Refusal is set if it would not show its table to this token.
 	Refusal  error `json:"-"`
 	table    []table.Entry
-	troubles []string
 	trust    string
+	id, size int
+	// dialled is where the operator reached it, if Addr is what its peers know it by.
+	dialled string
+}
+
+// Ready reports whether it can set up calls and store reports.
+func (c Coordinator) Ready() bool { return c.State != "not ready" && c.State != "unreachable" }
+
+// Complaints returns all that is wrong with it, as far as it can tell by itself.
+func (c Coordinator) Complaints() (all []string) {
+	for _, text := range c.Troubles {
+		all = append(all, fmt.Sprintf("coordinator %s: %s", c.Addr, text))
+	}
+	if !c.Ready() {
+		return append(all, fmt.Sprintf("coordinator %s is %s", c.Addr, c.State))
+	} else if c.Why != "" {
+		return append(all, fmt.Sprintf("coordinator %s cannot use the object storage", c.Addr))
+	}
+	return all
 }
 
 // A Region adds up those of its relays that are not silent. A call that has a
@@ -78,7 +100,8 @@ func Gather(ctx context.Context, c *client.Client, addrs []string, token string)
 func ask(ctx context.Context, c *client.Client, addr, token string) Coordinator {
 	answer := Coordinator{Addr: addr, State: "ready"}
 	status, err := c.Status(ctx, addr)
-	if answer.troubles, answer.trust = status.Troubles, status.Trust; err == nil {
+	answer.id, answer.size = status.ID, status.Size
+	if answer.Troubles, answer.trust = status.Troubles, status.Trust; err == nil {
 		answer.table, err = c.Relays(ctx, addr, token)
 	}
 	switch {
@@ -102,17 +125,8 @@ func combine(coordinators []Coordinator) Fleet {
 	relays := newest(coordinators)
 	heard := func(e table.Entry) bool { return e.Health > 0 }
 	for _, c := range coordinators {
-		for _, text := range c.troubles {
-			trouble("coordinator %s: %s", c.Addr, text)
-		}
-		if c.State == "not ready" || c.State == "unreachable" {
-			trouble("coordinator %s is %s", c.Addr, c.State)
-			continue
-		}
-		if c.Why != "" {
-			trouble("coordinator %s cannot use the object storage", c.Addr)
-		}
-		if slices.ContainsFunc(relays, heard) && !slices.ContainsFunc(c.table, heard) {
+		f.Troubles = append(f.Troubles, c.Complaints()...)
+		if c.Ready() && slices.ContainsFunc(relays, heard) && !slices.ContainsFunc(c.table, heard) {
 			trouble("coordinator %s hears no relay: is it in their --url?", c.Addr)
 		}
 	}
@@ -147,7 +161,7 @@ func (r *Region) add(relay Relay) {
 	if relay.State != "silent" {
 		r.Seated += relay.Calls
 		r.Capacity += relay.Capacity
-		r.Free += relay.Free(table.NewCall)
+		r.Free += relay.Admits(table.NewCall)
 	}
 }
 
@@ -177,7 +191,7 @@ func stateOf(l table.Load) string {
 		return "draining"
 	case l.Health < poorHealth:
 		return "unhealthy"
-	case l.Free(table.NewCall) == 0:
+	case l.Admits(table.NewCall) == 0:
 		return "full"
 	}
 	return "ok"

@@ -155,3 +155,25 @@ func (l Load) Free(p Purpose) int {
 	}
 	return max(free, 0)
 }
+
+const (
+	// leastHealth is the health under which a relay admits only failover.
+	leastHealth = 0.25
+	// moveShare is the fraction of the reserve that is held back again, for moves against new calls.
+	moveShare = 5
+)
+
+// Admits is how many more calls with a purpose the relay itself would seat.
+func (l Load) Admits(p Purpose) int {
+	free := l.Capacity - l.Calls
+	switch {
+	case p == Failover:
+	case l.Draining || l.Health < leastHealth:
+		return 0
+	case p == Move:
+		free -= l.Reserve
+	default:
+		free -= l.Reserve + l.Reserve/moveShare
+	}
+	return max(free, 0)
+}

@@ -1,0 +1,77 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/consensus"
+	"github.com/harborline/harborline/internal/ops/overview"
+)
+
+// A condition is whether a coordinator can do its job. /readyz, the status, the gauges and a trial's Welcome all tell of it, and judge nothing themselves.
+type condition struct {
+	// calls is why none can be set up here now, and reports why none can be written or read.
+	calls, reports error
+	// storage and troubles need an operator, though the coordinator carries on, and restarting the next one is safe.
+	storage  error
+	troubles []string
+	leader   bool
+}
+
+func (s *server) condition() condition {
+	store := s.store.Status()
+	// Such a leader has been replaced, and cannot learn of it until its disk works.
+	sick := errors.Is(store.Err, consensus.ErrFull) || errors.Is(store.Err, consensus.ErrHung)
+	return condition{calls: s.whyNoCalls(), reports: store.Err, storage: store.Storage, troubles: s.troubles.list(), leader: store.Leader && !sick}
+}
+
+func (s *server) whyNoCalls() error { return cmp.Or(s.unfit(), s.rosterUnready()) }
+
+// unready gives both reasons if they differ in kind, since each may need its own mend.
+func (c condition) unready() error {
+	if c.reports != nil && c.calls != nil && !strings.HasSuffix(c.calls.Error(), c.reports.Error()) {
+		return fmt.Errorf("%w; %v", c.reports, c.calls)
+	}
+	return cmp.Or(c.reports, c.calls)
+}
+
+// healthy says that this coordinator has joined the others since it started, and can give good tickets.
+func (s *server) healthy(http.ResponseWriter, *http.Request) (any, *refusal) {
+	if err := cmp.Or(s.unfit(), s.unvetted()); err != nil {
+		return nil, unavailable(err)
+	}
+	return "ok", nil
+}
+
+// ready says that calls can be set up here now, and reports written and read.
+func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
+	c := s.condition()
+	if s.group.Premature() { // an operator who upgrades from 833328a must go on to the next one
+		c.calls = s.unfit()
+	}
+	if err := c.unready(); err != nil {
+		return nil, unavailable(err)
+	}
+	return "ok", nil
+}
+
+func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
+	c := s.condition()
+	status := client.Status{
+		ID: s.id, Size: len(s.peers), Ready: c.unready() == nil, Leader: c.leader,
+		Relays: len(s.lobby.table()), Troubles: c.troubles, Trust: s.keys.TrustDigest(),
+	}
+	if why := cmp.Or(c.unready(), c.storage); why != nil {
+		status.Why = why.Error()
+	}
+	return status, nil
+}
+
+// fleet asks every coordinator, this one too, as `harborline status` does.
+func (s *server) fleet(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
+	return overview.Gather(r.Context(), s.asker, s.peers, ""), nil
+}

@@ -1,0 +1,52 @@
+package coordinator
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/ops/overview"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+func TestACoordinatorWhoseRosterIsCorruptIsNeverReady(t *testing.T) {
+	need.Time(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	s.stop(0)
+	must(t, os.WriteFile(filepath.Join(s.configs[0].Store.Dir, rosterFolder, "snapshot"), []byte("rubbish"), 0o600))
+	s.start(0)
+	s.within(time.Minute, "its disk has not failed", func() bool {
+		status, _ := s.Status(t.Context(), s.addr)
+		return strings.Contains(status.Why, "disk has failed")
+	})
+	for end := time.Now().Add(17 * time.Second); time.Now().Before(end); time.Sleep(500 * time.Millisecond) { // it once gave up on its roster after 15 s
+		if status, _ := s.ask("GET /readyz", "", ""); status != 503 {
+			t.Fatalf("/readyz gives %d", status)
+		}
+	}
+}
+
+func TestOneAddressIsEnoughToLearnThatOtherCoordinatorsAreDown(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	trial := func(placed bool) func() bool {
+		return func() bool {
+			w, err := s.Hello(t.Context(), s.addr, s.token("doctor", 0), meet.Hello{Trial: true})
+			return err == nil && (w.NoPlace == "") == placed
+		}
+	}
+	s.startAll()
+	s.within(time.Minute, "a trial is told that there is no place", trial(true))
+	s.stop(2)
+	s.within(time.Minute, "the status does not name it", func() bool {
+		fleet := overview.Survey(t.Context(), s.Client, s.addrs[:1], s.operator)
+		return slices.Contains(fleet.Troubles, "coordinator "+s.addrs[2]+" is unreachable") && slices.Equal(fleet.Addrs(), s.addrs)
+	})
+	s.stop(1)
+	s.within(time.Minute, "a trial is not told that there is no place", trial(false))
+}
