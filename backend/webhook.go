@@ -19,7 +19,7 @@ const (
 	PartyJoined  = "party.joined"
 	PartyLeft    = "party.left"
 	ReportStored = "report.stored"
-	// EventsLost says that some joins and leaves may have been lost with the coordinators' disks. It may be that none was.
+	// EventsLost says that some events may never come: they were lost with the coordinators' disks, or given up. It may be that none was.
 	EventsLost = "events.lost"
 )
 

@@ -174,6 +174,9 @@ func (s *server) progress(store uint64) (c checkpoint, settled bool) {
 		c.roster, c.store, settled = d.Roster().Founded, store, d.Roster().Founded != 0 && !d.Roster().Unsettled()
 		c.From, c.unsent = d.Roster().OwedSince()
 	})
+	if oldest, ok := s.hooks.OldestFiled(); ok {
+		c.unsent = min(c.unsent, oldest)
+	}
 	return c, settled
 }
 

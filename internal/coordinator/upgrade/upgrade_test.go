@@ -130,13 +130,14 @@ func holdsAll(t *testing.T, r Release) {
 
 // waiting returns the webhooks that today's sender finds in a folder.
 func waiting(t *testing.T, dir string) (all []backend.Event) {
-	s, err := webhooks.Open(webhooks.Config{URL: "http://127.0.0.1:9", Secret: backend.WebhookSecret("whsec_" + strings.Repeat("A", 32)), Outbox: noOutbox{}, Dates: func() (d consensus.Dates) { return }, Dir: dir + "/" + webhookFolder, Log: slog.New(slog.DiscardHandler)})
+	s, err := webhooks.Open(webhooks.Config{URL: "http://127.0.0.1:9", Secret: backend.WebhookSecret("whsec_" + strings.Repeat("A", 32)), Outbox: noOutbox{}, Coordinators: 1, Dates: func() (d consensus.Dates) { return }, Dir: dir + "/" + webhookFolder, Log: slog.New(slog.DiscardHandler)})
 	Must(t, err)
-	for _, text := range s.Files {
+	Must(t, s.Files(t.Context(), func(_ string, text []byte) bool {
 		var some []backend.Event
 		Must(t, json.Unmarshal(durable.ReadLine(text), &some))
 		all = append(all, some...)
-	}
+		return true
+	}))
 	return all
 }
 

@@ -2,116 +2,228 @@ package webhooks
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"maps"
+	"math"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/harborline/backend"
-	"github.com/harborline/harborline/internal/sys/durable"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
-// A backup holds the joins and leaves that wait, in files. The coordinator that it is restored to sends them itself.
-// Releases before the roster kept all of their events in such files, so theirs are sent alike.
+// Events wait in files once a log can keep them no longer, and so do those of a backup or of a release before the roster.
+// Every coordinator copies the files that it lacks from the others. The leader sends them.
 
-// A filed event is one of a file's, which is a checksummed line with a JSON array of them.
-type filed struct {
-	backend.Event
-	// Position is set for a report, which is read from the store instead.
-	Position uint64 `json:"position,omitempty"`
-	// Told is the latest that it can have happened, in Unix seconds.
-	Told int64 `json:"told,omitempty"`
+const (
+	// A file has about fileBytes, if an event is eventBytes besides its report. So mostFiles are 130 GB.
+	fileBytes, eventBytes, mostFiles = 4 << 20, 256, 1 << 15
+	// filesAtOnce bounds the memory that sending them takes.
+	filesAtOnce = 8
+)
+
+func (s *Sender) hasRoom() bool { return len(s.spool.list()) < mostFiles && s.config.HasRoom() }
+
+func (s *Sender) filedEvents() int64 { return s.spool.sum().count }
+
+// OldestFiled returns the date of the oldest event that waits in this coordinator's files, since the Unix epoch.
+func (s *Sender) OldestFiled() (_ time.Duration, ok bool) {
+	all := s.spool.sum()
+	return time.Duration(all.from) * time.Second, all.count > 0
 }
 
-func encodeFile(events []filed) []byte {
-	text, _ := json.Marshal(events)
-	return durable.AppendLine(nil, text)
+// file returns once some events are on the disks of a majority.
+func (s *Sender) file(ctx context.Context, events []filed) error {
+	if len(events) == 0 {
+		return nil
+	}
+	q := Question{File: labelOf(events).String(), Text: encodeFile(events)}
+	err := s.atMost(ctx, func(id int) error {
+		_, err := s.ask(ctx, id, filePatience, q)
+		return err
+	})
+	if err != nil {
+		s.spool.finish(q.File) // their log still has them
+	}
+	return err
 }
 
-func (s *Sender) fileNames() (names []string) {
-	entries, _ := os.ReadDir(s.config.Dir) // usually there is none
-	for _, e := range entries {
-		if filepath.Ext(e.Name()) == ".json" {
-			names = append(names, e.Name())
+// fileNames lists the files that any coordinator is known to have: those that are still owed, oldest first, and the rest.
+func (s *Sender) fileNames() (owed, finished []string) {
+	all, done := map[string]bool{}, map[string]bool{}
+	for _, p := range append(s.peers.list(), peer{Answer: s.spool.describe(0)}) {
+		for _, name := range p.Held {
+			all[name] = true
+		}
+		for _, name := range p.Finished {
+			done[name] = true
 		}
 	}
-	return names
-}
-
-// Files yields the joins and leaves that may still have to be sent, as far as this coordinator's roster knows, as files for Dir.
-func (s *Sender) Files(yield func(name string, text []byte) bool) {
-	for _, name := range s.fileNames() {
-		if text, err := os.ReadFile(filepath.Join(s.config.Dir, name)); err == nil && !yield(name, text) {
-			return
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		if done[name] {
+			finished = append(finished, name)
+		} else {
+			owed = append(owed, name)
 		}
 	}
-	p, now := s.committed(), s.config.Dates().Latest
-	cursors := map[string]cursor{backend.PartyJoined: p.Joined, backend.PartyLeft: p.Left}
-	for after := min(p.Joined.done(), p.Left.done()); ; {
-		events := s.config.Outbox.Events(after, outboxPage)
-		var owed []filed
-		for _, e := range events {
-			if c := cursors[kindOf(e)]; e.Position > c.Tried || c.Owed.has(e.Position) {
-				owed = append(owed, filed{Event: stayEvent(e), Told: now.Unix()})
+	return owed, finished
+}
+
+// fetch returns a sound copy of a file from wherever there is one, or nothing if it is done with.
+// It returns errNoCopy only if every coordinator has said that it has none.
+func (s *Sender) fetch(ctx context.Context, name string) (text []byte, failed error) {
+	failed = errNoCopy
+	peers := s.peers.list()
+	ids := slices.SortedFunc(s.others, func(a, b int) int { return peers[b].heard.Compare(peers[a].heard) })
+	for _, id := range slices.Insert(ids, 0, s.config.ID) {
+		if a, err := s.ask(ctx, id, filePatience, Question{File: name}); err != nil {
+			failed = err
+		} else if len(a.Text)+len(a.Finished) > 0 {
+			return a.Text, nil
+		}
+	}
+	return nil, failed
+}
+
+// copyFiles keeps this coordinator's files like the others'.
+func (s *Sender) copyFiles(ctx context.Context) {
+	for wait.For(ctx, watchEvery/2) {
+		owed, finished := s.fileNames()
+		for _, name := range finished {
+			if held, _ := s.spool.state(name); held {
+				s.spool.finish(name)
 			}
-			after = e.Position
 		}
-		if len(owed) > 0 && !yield(fmt.Sprintf("%016x-%d.json", now.UnixNano(), after), encodeFile(owed)) || len(events) < outboxPage {
-			return
-		}
-	}
-}
-
-// sendFiles returns once there are none.
-func (s *Sender) sendFiles(ctx context.Context) {
-	for names, pause := s.fileNames(), firstRetry; len(names) > 0; pause = min(2*pause, lastRetry) {
-		names = slices.DeleteFunc(names, func(name string) bool { return ctx.Err() != nil || s.sendFile(ctx, filepath.Join(s.config.Dir, name)) })
-		if len(names) > 0 && !wait.For(ctx, pause) {
-			return
+		for _, name := range owed {
+			if held, _ := s.spool.state(name); held {
+				continue
+			} else if ctx.Err() != nil || !s.hasRoom() {
+				break
+			} else if text, _ := s.fetch(ctx, name); text != nil {
+				s.Answer(ctx, Question{File: name, Text: text}) // or at the next look
+			}
 		}
 	}
 }
 
-// sendFile leaves in a file what was refused, and reports whether it is done with.
-func (s *Sender) sendFile(ctx context.Context, path string) bool {
+// uncopied returns an error while a file is on this coordinator's disk, and is not known to be on a majority's.
+func (s *Sender) uncopied() error {
+	copies := map[string]int{}
+	for _, p := range s.peers.list() {
+		for _, name := range slices.Concat(p.Held, p.Finished) {
+			copies[name]++
+		}
+	}
+	for _, name := range s.found {
+		if held, _ := s.spool.state(name); held && copies[name] < s.config.Coordinators/2 {
+			return errors.New("webhooks wait on this coordinator's disk that the others have yet to copy")
+		}
+	}
+	return nil
+}
+
+// Files yields every event which may still have to be sent and is not in the store, as files for Dir.
+// The roster must be current. It is read first, since events move from there to the files.
+func (s *Sender) Files(ctx context.Context, yield func(name string, text []byte) bool) error {
+	events, p, now := s.config.Outbox.Events(0, math.MaxInt), s.committed(), s.config.Dates().Latest.Unix()
+	if err := s.atMost(ctx, func(id int) error { return s.askAfter(ctx, id) }); err != nil {
+		return fmt.Errorf("a majority of the coordinators have not said which webhooks wait: %w", err)
+	}
+	names, _ := s.fileNames()
+	cursors := map[string]*cursor{backend.PartyJoined: &p.Joined, backend.PartyLeft: &p.Left}
+	if notice := []filed{{Event: p.Lost.event(), Told: now}}; p.Lost.Owed && !yield(labelOf(notice).String(), encodeFile(notice)) {
+		return nil
+	}
+	for _, name := range names {
+		text, err := s.fetch(ctx, name)
+		if err != nil && err != errNoCopy {
+			return err
+		} else if text == nil && err == nil {
+			continue
+		} else if !yield(name, text) { // an empty one is told of as lost
+			return nil
+		}
+	}
+	for some := range slices.Chunk(events, fileBytes/eventBytes) {
+		var owed []filed
+		for _, e := range some {
+			if cursors[kindOf(e)].needs(e.Position) {
+				owed = append(owed, filed{Event: stayEvent(e), Told: now})
+			}
+		}
+		if len(owed) > 0 && !yield(labelOf(owed).String(), encodeFile(owed)) {
+			break
+		}
+	}
+	return nil
+}
+
+// sendFiles tries them all, in rounds.
+func (l *leader) sendFiles(ctx context.Context, h *headway) {
+	for pause := commitEvery; wait.For(ctx, pause); {
+		names, _ := l.fileNames()
+		if pause = min(2*pause, lastRetry); len(names) == 0 {
+			pause = firstRetry
+			h.note()
+		}
+		var files, requests errgroup.Group
+		files.SetLimit(filesAtOnce)
+		requests.SetLimit(retriesAtOnce)
+		for _, name := range names {
+			if ctx.Err() == nil {
+				files.Go(func() error { l.sendFile(ctx, name, &requests, h); return nil })
+			}
+		}
+		files.Wait()
+	}
+}
+
+// sendFile leaves in a file what was refused. It gives that up once all of it is too old.
+func (l *leader) sendFile(ctx context.Context, name string, requests *errgroup.Group, h *headway) {
 	var events []filed
-	text, err := os.ReadFile(path)
-	if err == nil && json.Unmarshal(durable.ReadLine(text), &events) != nil {
-		err = errors.New("it is damaged")
+	text, err := l.fetch(ctx, name)
+	if text != nil {
+		events, err = decodeFile(text)
 	}
 	if err != nil {
-		s.Dropped.Add(1)
-		s.config.Log.Error("a file of webhooks cannot be read, and is left where it is", "file", path, "err", err)
-		return true
+		if f, _ := parseLabel(name); err == errNoCopy {
+			l.config.Log.Error("no coordinator has a sound copy of a file of webhooks", "file", name)
+			l.abandon(name, f)
+		}
+		return
 	}
-	var requests errgroup.Group
-	requests.SetLimit(retriesAtOnce)
+	var sent sync.WaitGroup
 	refused := make([]bool, len(events))
 	for i, e := range events {
+		sent.Add(1)
 		requests.Go(func() error {
-			if refused[i] = e.Position == 0 && !s.post(ctx, e.Event) && (ctx.Err() != nil || !s.givesUp(e.Event, e.Told)); refused[i] {
+			defer sent.Done()
+			if refused[i] = e.Position == 0 && !l.post(ctx, e.Event); refused[i] {
 				wait.For(ctx, refusedPause)
+			} else {
+				h.note()
 			}
 			return nil
 		})
 	}
-	requests.Wait()
+	sent.Wait()
 	var left []filed
+	young := ctx.Err() != nil
 	for i, e := range events {
 		if refused[i] {
-			left = append(left, e)
+			left, young = append(left, e), young || !l.tooOld(e.Event, e.Told)
 		}
 	}
-	// If either fails, some are only sent again.
-	if len(left) == 0 {
-		os.Remove(path)
-	} else if len(left) < len(events) {
-		durable.WriteFile(path, encodeFile(left))
+	switch {
+	case len(left) == 0:
+		l.spool.finish(name)
+	case !young:
+		l.abandon(name, labelOf(left))
+	case len(left) < len(events):
+		l.spool.write(name, encodeFile(left)) // or some are only sent again
 	}
-	return len(left) == 0
 }

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/harborline/harborline/backend"
@@ -19,11 +21,16 @@ const (
 	answerPatience = 30 * time.Second
 	// mostQuiet bounds a Retry-After, so that one mistake does not outlast the outbox.
 	mostQuiet = 10 * time.Minute
+	// An HTTP/2 connection that is silent for pingAfter is pinged, and closed after as long again. A request's timeout would leave it in use.
+	pingAfter = 10 * time.Second
+	// Once nothing has been taken for detourAfter, one refused event in each detourEvery is tried through another coordinator.
+	detourAfter, detourEvery = 2 * time.Second, time.Second
 )
 
 func newClient() *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 3*newAtOnce
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
 	return &http.Client{
 		Transport: transport, Timeout: answerPatience,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -37,7 +44,7 @@ func (s *Sender) post(ctx context.Context, e backend.Event) bool {
 			return false
 		}
 	}
-	err := s.request(ctx, e)
+	err := s.byAnyRoute(ctx, e)
 	if err == nil {
 		s.Delivered.Add(1)
 		return true
@@ -45,36 +52,100 @@ func (s *Sender) post(ctx context.Context, e backend.Event) bool {
 		return false
 	}
 	s.Failed.Add(1)
-	if last := s.complained.Load(); (last == nil || time.Since(*last) > lastRetry) && s.complained.CompareAndSwap(last, new(time.Now())) {
-		s.config.Log.Warn("a webhook was not taken, and will be sent again", "waiting", s.Waiting(), "err", err)
-	}
+	s.complain("a webhook was not taken, and will be sent again", err)
 	return false
 }
 
-func (s *Sender) request(ctx context.Context, e backend.Event) error {
+func (s *Sender) complain(what string, err error) {
+	if last, ok := s.complained.LoadOrStore(what, time.Now()); !ok || time.Since(last.(time.Time)) > lastRetry && s.complained.CompareAndSwap(what, last, time.Now()) {
+		s.config.Log.Warn(what, "waiting", s.Waiting(), "err", err)
+	}
+}
+
+// A route is which coordinator makes the requests. The leader may be cut off from the receiver, or have the wrong settings.
+type route struct {
+	mu sync.Mutex
+	// via made the last request that was taken.
+	via             int
+	taken, detoured time.Time
+	detours         int
+}
+
+// first returns the one to try among those that have a receiver.
+func (r *route) first(with []int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if slices.Contains(with, r.via) {
+		return r.via
+	}
+	return with[0]
+}
+
+// detour returns another to try after a failure, if that is due.
+func (r *route) detour(others []int) (int, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(others) == 0 || time.Since(r.taken) < detourAfter || time.Since(r.detoured) < detourEvery {
+		return 0, false
+	}
+	r.detoured = time.Now()
+	r.detours++
+	return others[r.detours%len(others)], true
+}
+
+func (r *route) worked(via int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.via, r.taken = via, time.Now()
+}
+
+func (s *Sender) byAnyRoute(ctx context.Context, e backend.Event) error {
+	with, _ := s.receivers()
+	if len(with) == 0 {
+		return errors.New("no coordinator that has --webhook is in reach")
+	}
+	for via := s.route.first(with); ; {
+		a, err := s.ask(ctx, via, answerPatience+heardFor, Question{Post: &e})
+		if err == nil && a.Refusal == "" {
+			s.route.worked(via)
+			return nil
+		} else if err == nil {
+			err = errors.New(a.Refusal)
+		}
+		if a.Pause > 0 {
+			s.quietUntil.Store(new(time.Now().Add(min(a.Pause, mostQuiet))))
+			return err
+		}
+		with = slices.DeleteFunc(with, func(id int) bool { return id == via })
+		next, due := s.route.detour(with)
+		if via = next; !due {
+			return err
+		}
+	}
+}
+
+// request also returns how long the receiver has asked to be left alone.
+func (s *Sender) request(ctx context.Context, e backend.Event) (time.Duration, error) {
 	body, err := json.Marshal(e)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, s.config.URL, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	req.Header.Set("Content-Type", "application/json")
 	s.config.Secret.Sign(req.Header, e.ID, time.Now(), body) // Open has tried the secret
 	resp, err := s.client.Do(req)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer resp.Body.Close()
 	io.CopyN(io.Discard, resp.Body, 4<<10) // so that the connection can be used again
 	if resp.StatusCode/100 == 2 {
-		return nil
+		return 0, nil
 	}
-	if pause := retryAfter(resp); pause > 0 {
-		s.quietUntil.Store(new(time.Now().Add(min(pause, mostQuiet))))
-	}
-	return errors.New(resp.Status)
+	return retryAfter(resp), errors.New(resp.Status)
 }
 
 // retryAfter returns how long a receiver that is overloaded or down has asked to be left alone.
@@ -88,14 +159,4 @@ func retryAfter(resp *http.Response) time.Duration {
 	}
 	date, _ := http.ParseTime(text) // or it is long past
 	return time.Until(date)
-}
-
-// givesUp drops a refused event that is old. In case its date is too early, it must have been refused since long ago too, in Unix seconds.
-func (s *Sender) givesUp(e backend.Event, since int64) bool {
-	date := s.config.Dates().Earliest
-	if min(date.Sub(e.Timestamp), date.Sub(time.Unix(since, 0))) <= giveUpAfter {
-		return false
-	}
-	s.Dropped.Add(1)
-	return true
 }

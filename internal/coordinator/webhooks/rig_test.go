@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/coordinator/consensus"
+	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 )
@@ -38,6 +40,12 @@ type rig struct {
 	store      archive.Summary
 	stored     int64
 	skew       time.Duration
+	// lost are the notices that were taken, and unreadable the reports whose file is missing.
+	lost       []backend.EventData
+	unreadable span
+	// nodes are the coordinators that are up, and leads is the one that does in term.
+	nodes [3]*Sender
+	leads int
 }
 
 func simulate(t *testing.T, test func(*rig)) {
@@ -46,6 +54,8 @@ func simulate(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{T: t, got: map[string]int{}, term: 1, store: archive.Summary{Cluster: 7}, stored: time.Now().UnixMilli()}
 		r.config = Config{URL: "http://backend.test", Secret: secret, Outbox: r, Reports: r.page, Dir: dir, Log: slog.New(slog.DiscardHandler)}
+		r.config.Retention, r.config.Coordinators, r.config.Ask = 30*24*time.Hour, 1, r.ask
+		r.config.HasRoom = func() bool { return true }
 		r.config.NoteUntold = func(p archive.Position) { r.locked(func() { r.store.Untold = max(r.store.Untold, p) }) }
 		r.config.Dates = func() consensus.Dates {
 			now := time.Now().Add(r.skew)
@@ -61,23 +71,80 @@ func (r *rig) locked(f func()) {
 	f()
 }
 
-func (r *rig) start() (_ *Sender, stop func()) {
-	s, err := Open(r.config)
+func (r *rig) start() (_ *Sender, stop func()) { return r.startWith(r.config) }
+
+// node returns the settings of one of three coordinators, with an empty disk.
+func (r *rig) node(id int) Config {
+	c := r.config
+	c.ID, c.Coordinators, c.Dir, c.Outbox = id, len(r.nodes), r.TempDir(), replica{r, id}
+	return c
+}
+
+type replica struct {
+	*rig
+	id int
+}
+
+func (r replica) Leading() (term uint64, ok bool) {
+	r.locked(func() { term, ok = r.term, r.leads == r.id })
+	return term, ok
+}
+
+func (r *rig) ask(ctx context.Context, id int, q Question) (Answer, error) {
+	var s *Sender
+	if r.locked(func() { s = r.nodes[id] }); s == nil {
+		return Answer{}, errors.New("it is down")
+	}
+	return s.Answer(ctx, q)
+}
+
+// smallOutbox is as many events as the outbox holds in the tests that have it overflow.
+const smallOutbox = 400
+
+// flood adds joins and leaves for some seconds, and has the outbox drop the oldest as the roster's does.
+func (r *rig) flood(seconds int) (count int) {
+	for range seconds {
+		r.tell("in", smallOutbox/8, "")
+		r.tell("out", smallOutbox/8, roster.HungUp)
+		r.locked(func() { r.events = r.events[max(len(r.events)-smallOutbox, 0):] })
+		time.Sleep(time.Second)
+	}
+	return seconds * smallOutbox / 4
+}
+
+// hasLost requires a notice that spans two dates.
+func (r *rig) hasLost(from, until time.Time) {
+	r.Helper()
+	r.locked(func() {
+		if !slices.ContainsFunc(r.lost, func(d backend.EventData) bool { return !d.From.After(from) && !d.Until.Before(until) }) {
+			r.Errorf("no notice spans %v to %v: %+v", from, until, r.lost)
+		}
+	})
+}
+
+func (r *rig) startWith(c Config) (_ *Sender, stop func()) {
+	s, err := Open(c)
 	if err != nil {
 		r.Fatal(err)
 	}
-	s.client.Transport = r
+	if s.client.Transport = r; c.Coordinators > 1 {
+		s.mostKept = smallOutbox / 4
+	}
+	r.locked(func() { r.nodes[c.ID] = s })
 	ctx, cancel := context.WithCancel(r.Context())
 	var running sync.WaitGroup
 	running.Go(func() { s.Run(ctx) })
 	r.Cleanup(running.Wait)
-	return s, func() { cancel(); running.Wait() }
+	return s, func() { cancel(); running.Wait(); r.locked(func() { r.nodes[c.ID] = nil }) }
 }
 
 // hang is an answer that never comes.
 const hang = 0
 
 func (r *rig) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.URL.Host != "backend.test" {
+		return nil, errors.New("no route to host")
+	}
 	e, err := backend.WebhookSecret(secret).Read(req)
 	if err != nil {
 		r.Error(err)
@@ -93,7 +160,13 @@ func (r *rig) RoundTrip(req *http.Request) (*http.Response, error) {
 		<-req.Context().Done()
 		return nil, req.Context().Err()
 	case http.StatusOK:
-		r.locked(func() { r.got[e.Data.Party]++ })
+		r.locked(func() {
+			if e.Type == backend.EventsLost {
+				r.lost = append(r.lost, e.Data)
+			} else {
+				r.got[e.Data.Party]++
+			}
+		})
 	}
 	return w.Result(), nil
 }
@@ -190,7 +263,10 @@ func (r *rig) ProposeInTerm(_ context.Context, term uint64, e roster.Entry) erro
 }
 
 func (r *rig) page(_ context.Context, after archive.Position) (p archive.Page, _ error) {
-	r.locked(func() { p.Summary = r.store })
+	var bad span
+	if r.locked(func() { p.Summary, bad = r.store, r.unreadable }); (spans{bad}).has(uint64(after) + 1) {
+		return archive.Page{}, reports.Unreadable{Cluster: p.Cluster, UpTo: archive.Position(bad[1])}
+	}
 	for n := max(after, p.Expired) + 1; n <= p.Last && len(p.Records) < 100; n++ {
 		p.Records = append(p.Records, archive.Record{Position: n, Stored: r.stored, ID: fmt.Sprint("c/", n), Body: fmt.Appendf(nil, `{"call":"c","party":"reporter-%d-%d"}`, p.Cluster, n)})
 	}

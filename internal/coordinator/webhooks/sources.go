@@ -5,11 +5,13 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"time"
 
 	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/report"
@@ -19,6 +21,8 @@ const (
 	// The outbox is in memory. Each look at the store is an entry in its log.
 	outboxEvery, storeEvery = 20 * time.Millisecond, 250 * time.Millisecond
 	outboxPage              = 1024
+	// mostInOutbox is a quarter of what the roster can hold. The rest is ten minutes of slack at 300,000 calls.
+	mostInOutbox = 1_000_000
 	// lookBack is where webhooks begin, in a store that has never had a receiver.
 	lookBack   = 1000
 	pastTheEnd = math.MaxInt64
@@ -30,6 +34,15 @@ func newEvent(kind string, at time.Time, d backend.EventData) backend.Event {
 	return backend.Event{ID: "evt_" + hex.EncodeToString(sum[:16]), Type: kind, Timestamp: at.UTC(), Data: d}
 }
 
+// lostEvent has an id that derives from a name.
+func lostEvent(name string, from, until time.Time, message string) backend.Event {
+	e := newEvent(backend.EventsLost, until, backend.EventData{Stay: name})
+	e.Data = backend.EventData{From: from.UTC(), Until: e.Timestamp, Unsure: true, Message: message}
+	return e
+}
+
+func seconds(t time.Duration) int64 { return int64(t / time.Second) }
+
 func kindOf(e roster.Event) string {
 	if e.Left != "" {
 		return backend.PartyLeft
@@ -39,9 +52,7 @@ func kindOf(e roster.Event) string {
 
 func stayEvent(e roster.Event) backend.Event {
 	if g, ok := e.Gap(); ok {
-		lost := newEvent(backend.EventsLost, time.Unix(0, int64(g.Until)), backend.EventData{Stay: g.Until.String()})
-		lost.Data = backend.EventData{From: time.Unix(0, int64(g.From)).UTC(), Until: lost.Timestamp, Unsure: true, Message: report.MayBeLost}
-		return lost
+		return lostEvent(g.Until.String(), time.Unix(0, int64(g.From)), time.Unix(0, int64(g.Until)), report.MayBeLost)
 	}
 	d := backend.EventData{Call: e.Call, Party: e.Party, Stay: report.StayName(e.Stay), Returns: e.Returns, Reason: string(e.Left), Unsure: e.Unsure}
 	if e.Unsure && e.Left != "" && e.Left != roster.Unknown {
@@ -59,27 +70,25 @@ func storedEvent(r archive.Record) backend.Event {
 	return e
 }
 
-// gone gives up on some positions that their log no longer has.
-func (s *Sender) gone(lost span, counted bool) []item {
+// gone is the item for some positions that their log no longer has, if there are any.
+func gone(lost span) []item {
 	if lost[1] <= lost[0] {
 		return nil
-	} else if counted {
-		s.Dropped.Add(int64(lost[1] - lost[0]))
 	}
-	return []item{{span: lost}}
+	return []item{{span: lost, gone: true}}
 }
 
 // stays is the source of the joins, or of the leaves.
 func (s *Sender) stays(kind string) source {
-	return func(_ context.Context, _, after uint64) (p page, _ error) {
+	read := func(_ context.Context, _, after uint64) (p page, _ error) {
 		events := s.config.Outbox.Events(after, outboxPage)
 		if len(events) == 0 {
 			return p, nil
 		}
-		p.items, after = s.gone(span{after, events[0].Position - 1}, kind == backend.PartyJoined), events[0].Position-1
+		p.items, after = gone(span{after, events[0].Position - 1}), events[0].Position-1
 		for i, e := range events {
 			if kindOf(e) == kind {
-				p.items, after = append(p.items, item{span{after, e.Position}, func() backend.Event { return stayEvent(e) }}), e.Position
+				p.items, after = append(p.items, item{span: span{after, e.Position}, at: seconds(e.At), event: func() backend.Event { return stayEvent(e) }}), e.Position
 			} else if i == len(events)-1 {
 				p.items = append(p.items, item{span: span{after, e.Position}})
 			}
@@ -89,16 +98,28 @@ func (s *Sender) stays(kind string) source {
 		}
 		return p, nil
 	}
+	return source{read, outboxEvery, func(it item) bool { return len(s.config.Outbox.Events(it.span[1]+s.mostKept, 1)) > 0 }}
 }
 
-// reports reads them back from the store, rather than telling of them as they are submitted:
+// reports is the source of those. The store keeps them for long enough, unless its retention is short.
+func (s *Sender) reports() source {
+	from := source{read: s.readReports, every: storeEvery}
+	if half := s.config.Retention / 2; half < giveUpAfter {
+		from.pressing = func(it item) bool { return s.config.Dates().Latest.Sub(time.Unix(it.at, 0)) > half }
+	}
+	return from
+}
+
+// readReports reads them back from the store, rather than telling of them as they are submitted:
 // a coordinator may die between storing a report and answering, and its party may never ask again.
-func (s *Sender) reports(ctx context.Context, log, after uint64) (p page, _ error) {
+func (s *Sender) readReports(ctx context.Context, log, after uint64) (p page, _ error) {
 	if log == 0 {
 		after = pastTheEnd
 	}
 	listed, err := s.config.Reports(ctx, archive.Position(after))
-	if err != nil {
+	if bad, ok := errors.AsType[reports.Unreadable](err); ok && bad.Cluster == log {
+		return page{[]item{{span: span{after, uint64(bad.UpTo)}, later: true}}, uint64(bad.UpTo)}, nil
+	} else if err != nil {
 		return p, err // the store says for itself what is wrong
 	}
 	p.last = uint64(listed.Last)
@@ -109,11 +130,11 @@ func (s *Sender) reports(ctx context.Context, log, after uint64) (p page, _ erro
 		}
 		return p, moved{listed.Cluster, uint64(first - 1)}
 	} else if len(listed.Records) == 0 {
-		return page{s.gone(span{after, p.last}, true), p.last}, nil
+		return page{gone(span{after, p.last}), p.last}, nil
 	}
-	p.items = s.gone(span{after, uint64(listed.Records[0].Position - 1)}, true)
+	p.items = gone(span{after, uint64(listed.Records[0].Position - 1)})
 	for _, r := range listed.Records {
-		p.items = append(p.items, item{span{uint64(r.Position - 1), uint64(r.Position)}, func() backend.Event { return storedEvent(r) }})
+		p.items = append(p.items, item{span: span{uint64(r.Position - 1), uint64(r.Position)}, at: r.Stored / 1000, event: func() backend.Event { return storedEvent(r) }})
 	}
 	return p, nil
 }
@@ -123,11 +144,17 @@ func (s *Sender) firstUntold(ctx context.Context, store archive.Summary) (archiv
 	if store.Untold > 0 {
 		return min(store.Untold, store.Last+1), nil
 	}
-	for back := archive.Position(lookBack); back < store.Last; back *= 2 {
-		page, err := s.config.Reports(ctx, store.Last-back)
-		if err != nil || len(page.Records) == 0 || page.Records[0].Stored < s.began.Add(-time.Minute).UnixMilli() {
-			return store.Last - back + 1, err
+	for back := archive.Position(lookBack); ; back *= 2 {
+		after := store.Last - min(back, store.Last)
+		page, err := s.config.Reports(ctx, after)
+		if _, bad := errors.AsType[reports.Unreadable](err); bad {
+			return after + 1, nil
+		} else if err != nil || len(page.Records) == 0 {
+			return store.Last + 1, err
+		}
+		// Those that have expired were owed to nobody.
+		if first := page.Records[0]; after == 0 || first.Stored < s.began.Add(-time.Minute).UnixMilli() {
+			return first.Position, nil
 		}
 	}
-	return 1, nil
 }

@@ -22,6 +22,14 @@ func (s spans) has(position uint64) bool {
 	return i < len(s) && s[i][0] < position
 }
 
+// count returns how many of a span's positions there are.
+func (s spans) count(within span) (n int64) {
+	for i := s.from(within[0]); i < len(s) && s[i][0] < within[1]; i++ {
+		n += int64(min(s[i][1], within[1]) - max(s[i][0], within[0]))
+	}
+	return n
+}
+
 // add takes a span that is past all the others.
 func (s *spans) add(next span) {
 	if last := len(*s) - 1; last >= 0 && (*s)[last][1] == next[0] {
@@ -75,15 +83,22 @@ type cursor struct {
 	Owed  spans  `json:"owed,omitempty"`
 	// Since is the latest that the oldest of those can first have been refused, in Unix seconds.
 	Since int64 `json:"since,omitempty"`
+	// Oldest is a second that no event which is still needed is from before, or 0.
+	Oldest int64 `json:"oldest,omitempty"`
+}
+
+func (c *cursor) needs(position uint64) bool { return position > c.Tried || c.Owed.has(position) }
+
+// next returns the position before the first that is needed after another.
+func (c *cursor) next(after uint64) uint64 {
+	if i := c.Owed.from(after); i < len(c.Owed) {
+		return max(after, c.Owed[i][0])
+	}
+	return max(after, c.Tried)
 }
 
 // done returns the position up to which no event is needed any more.
-func (c *cursor) done() uint64 {
-	if len(c.Owed) > 0 {
-		return c.Owed[0][0]
-	}
-	return c.Tried
-}
+func (c *cursor) done() uint64 { return c.next(0) }
 
 func (c *cursor) skipTo(position uint64) {
 	c.Tried = max(c.Tried, position)

@@ -2,13 +2,16 @@
 //
 // Events are read from two replicated logs: joins and leaves from the roster's outbox, and reports from the store (sources.go).
 // The roster's leader sends them, each type in a lane of its own (lane.go), and commits how far it has got and
-// which were refused (spans.go). So nothing waits on one coordinator's disk, but for what a restore or an upgrade left there (files.go).
+// which were refused (leader.go, spans.go). It sends through another coordinator if it must (post.go).
+// What a log is about to drop is moved to files, which every coordinator copies (files.go, spool.go, peers.go).
+// An event that is given up all the same is told of (loss.go).
 package webhooks
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -38,6 +41,7 @@ type Outbox interface {
 
 // Config describes one coordinator's webhooks.
 type Config struct {
+	// URL is empty if this coordinator has no receiver. Another may.
 	URL    string
 	Secret backend.WebhookSecret
 	Outbox Outbox
@@ -47,9 +51,15 @@ type Config struct {
 	NoteUntold func(archive.Position)
 	// Dates are by all the coordinators' clocks. By its own, one that is a week ahead would give up on every event.
 	Dates func() consensus.Dates
-	// Dir is where Files are put back by a restore.
-	Dir string
-	Log *slog.Logger
+	// Retention is how long the store keeps a report.
+	Retention time.Duration
+	// Dir holds the files. HasRoom reports whether its disk can spare room for another.
+	Dir     string
+	HasRoom func() bool
+	// ID is which of how many Coordinators this is. Ask returns another's Answer.
+	ID, Coordinators int
+	Ask              func(ctx context.Context, id int, q Question) (Answer, error)
+	Log              *slog.Logger
 }
 
 // A Sender is safe for concurrent use.
@@ -60,29 +70,61 @@ type Sender struct {
 	config Config
 	client *http.Client
 	began  time.Time
-	// quietUntil is when the receiver has asked to be tried next, and complained is when a refusal was last logged.
-	quietUntil, complained atomic.Pointer[time.Time]
-	waiting                atomic.Int64
+	spool  *spool
+	// found are the files that it started with, which may be a restore's only copies.
+	found []string
+	peers peers
+	route route
+	// mostKept is mostInOutbox, but in tests.
+	mostKept uint64
+	// running is all that Run waits for.
+	running sync.WaitGroup
+	// quietUntil is when the receiver has asked to be tried next, and complained has when each complaint was last logged.
+	quietUntil atomic.Pointer[time.Time]
+	complained sync.Map
+	waiting    atomic.Int64
+	// stuck is set while this coordinator leads, and some kind of event has long made no headway.
+	stuck atomic.Pointer[error]
 	// store is the cluster that the last page of reports was of.
 	store atomic.Uint64
 }
 
 // Open checks a configuration.
 func Open(c Config) (*Sender, error) {
-	if err := c.Secret.Sign(http.Header{}, "", time.Time{}, nil); err != nil {
+	if err := c.Secret.Sign(http.Header{}, "", time.Time{}, nil); err != nil && c.URL != "" {
 		return nil, err
 	}
-	return &Sender{config: c, client: newClient(), began: time.Now()}, nil
+	s := &Sender{config: c, client: newClient(), began: time.Now(), spool: openSpool(c.Dir, c.Log), mostKept: mostInOutbox}
+	s.found, s.peers.all, s.route.via = s.spool.list(), make([]peer, c.Coordinators), c.ID
+	return s, nil
 }
 
 // Waiting is about how many events have yet to be delivered. It is 0 but on the leader.
 func (s *Sender) Waiting() int64 { return s.waiting.Load() }
+
+// Trouble says what an operator must know of the webhooks, if anything. It waits for no disk and no peer.
+func (s *Sender) Trouble() error {
+	all := []error{s.uncopied()}
+	if stuck := s.stuck.Load(); stuck != nil {
+		all = append(all, *stuck)
+	}
+	if p := s.committed(); !p.Off && p.Lost.isNews(s.config.Dates().Now) {
+		all = append(all, p.Lost)
+	}
+	if with, _ := s.receivers(); s.config.URL == "" && len(with) > 0 {
+		all = append(all, fmt.Errorf("this coordinator has no --webhook, and coordinator %d has one", with[0]))
+	}
+	return errors.Join(all...)
+}
 
 // progress is what is committed. A release that cannot read it only sends some events again.
 type progress struct {
 	Joined cursor `json:"joined"`
 	Left   cursor `json:"left"`
 	Stored cursor `json:"stored"`
+	Lost   loss   `json:"lost,omitzero"`
+	// Off says that the cluster has had a receiver, and now has none.
+	Off bool `json:"off,omitempty"`
 }
 
 func (s *Sender) committed() (p progress) {
@@ -97,41 +139,16 @@ func (s *Sender) committed() (p progress) {
 
 // Run runs on every coordinator until ctx ends, and sends while that one leads.
 func (s *Sender) Run(ctx context.Context) {
-	var running sync.WaitGroup
 	defer s.client.CloseIdleConnections()
-	defer running.Wait()
-	running.Go(func() { s.sendFiles(ctx) })
-	running.Go(func() { s.noteUntold(ctx) })
+	defer s.running.Wait()
+	s.running.Go(func() { s.copyFiles(ctx) })
+	s.running.Go(func() { s.noteUntold(ctx) })
+	for id := range s.others {
+		s.running.Go(func() { s.watch(ctx, id) })
+	}
 	for wait.For(ctx, outboxEvery) {
 		if term, ok := s.config.Outbox.Leading(); ok {
 			s.lead(ctx, term)
-		}
-	}
-}
-
-// lead sends until a term ends.
-func (s *Sender) lead(ctx context.Context, term uint64) {
-	ctx, stop := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	defer s.waiting.Store(0)
-	defer running.Wait()
-	defer stop()
-	p := s.committed()
-	joined, left := s.newLane(p.Joined, s.stays(backend.PartyJoined), outboxEvery), s.newLane(p.Left, s.stays(backend.PartyLeft), outboxEvery)
-	stored := s.newLane(p.Stored, s.reports, storeEvery)
-	for _, l := range []*lane{joined, left, stored} {
-		running.Go(func() { l.run(ctx) })
-	}
-	for last := []byte(nil); wait.For(ctx, commitEvery); {
-		if now, ok := s.config.Outbox.Leading(); !ok || now != term {
-			return
-		}
-		s.waiting.Store(max(joined.waiting(), left.waiting()) + stored.waiting())
-		p := progress{joined.saved(), left.saved(), stored.saved()}
-		text, _ := json.Marshal(p)
-		entry := roster.Entry{Delivered: &roster.Delivered{UpTo: min(p.Joined.done(), p.Left.done()), Progress: text}}
-		if !bytes.Equal(text, last) && s.config.Outbox.ProposeInTerm(ctx, term, entry) == nil {
-			last = text
 		}
 	}
 }

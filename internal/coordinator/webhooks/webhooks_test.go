@@ -183,9 +183,10 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 func TestAnEventIsGivenUpAfterAWeekOfRefusalsWhateverItsDate(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.skew = 45 * 24 * time.Hour // so the event is dated that much too early
-		r.refuse(refused, all)
+		r.refuse(refused, func(e backend.Event) bool { return e.Type != backend.EventsLost })
 		s, stop := r.start()
 		r.tell("p", 1, "")
+		defer r.hasLost(time.Now(), time.Now())
 		if time.Sleep(5 * lastRetry); s.Dropped.Load() > 0 {
 			r.Error("it gave up on a new event")
 		}
@@ -205,6 +206,7 @@ func TestWhatTheLogsNoLongerHaveIsCountedAsDropped(t *testing.T) {
 		s, _ := r.start()
 		r.tell("p", 10, "")
 		r.file(10)
+		defer r.hasLost(time.Now(), time.Now())
 		time.Sleep(5 * time.Second)
 		r.locked(func() { r.events, r.store.Expired, r.answer = r.events[3:], 4, nil })
 		r.hasGot(13, lastRetry)
@@ -241,13 +243,11 @@ func TestABackupHoldsTheJoinsAndLeavesThatWait(t *testing.T) {
 		r.tell("waits", 5, "removed")
 		r.hasGot(5, time.Second)
 		stop()
-		for name, text := range s.Files {
-			os.WriteFile(filepath.Join(r.config.Dir, name), text, 0o600)
-		}
+		r.restore(s, r.config.Dir)
 		r.events, r.last, r.delivered, r.answer = nil, 0, roster.Delivered{}, nil
 		s, _ = r.start()
 		r.hasGot(outboxPage+10, time.Second)
-		if r.isAtRest(0); len(s.fileNames()) > 0 {
+		if r.isAtRest(0); len(s.spool.list()) > 0 {
 			r.Error("files are left")
 		}
 	})
@@ -261,7 +261,6 @@ func TestAnEarlierReleasesSpoolIsSentUnlessItIsDamaged(t *testing.T) {
 		text := durable.AppendLine(nil, []byte(spooled))
 		os.WriteFile(filepath.Join(r.config.Dir, "18a0c0ffee000000-0.json"), text, 0o600)
 		os.WriteFile(filepath.Join(r.config.Dir, "18a0c0ffee000001-0.json"), bytes.Replace(text, []byte("bed-8"), []byte("bed-9"), 1), 0o600)
-		r.term = 0
 		r.refuse(refused, func(e backend.Event) bool { return e.ID == "evt_2" })
 		_, stop := r.start()
 		r.hasGot(1, lastRetry)
@@ -269,9 +268,10 @@ func TestAnEarlierReleasesSpoolIsSentUnlessItIsDamaged(t *testing.T) {
 		r.recover()
 		s, _ := r.start()
 		r.hasGot(2, lastRetry)
-		if r.got["bed-8"] != 1 || len(s.fileNames()) != 1 {
-			r.Errorf("got %v, and left %v", r.got, s.fileNames())
+		if r.got["bed-8"] != 1 || len(s.spool.list()) > 0 {
+			r.Errorf("got %v, and left %v", r.got, s.spool.list())
 		}
+		r.hasLost(time.Unix(946632600, 0), time.Unix(946632660, 0))
 	})
 }
 
