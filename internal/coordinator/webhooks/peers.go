@@ -54,7 +54,7 @@ func (s *Sender) Answer(ctx context.Context, q Question) (a Answer, err error) {
 	switch _, finished := s.spool.state(q.File); {
 	case q.Post != nil:
 		if a.Pause, err = s.request(ctx, *q.Post); err != nil {
-			a.Refusal, err = err.Error(), nil
+			a.Refusal, err = withoutURL(err).Error(), nil
 		}
 	case q.File == "":
 		a = s.spool.describe(q.Seen)

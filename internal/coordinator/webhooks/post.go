@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"sync"
@@ -146,6 +147,14 @@ func (s *Sender) request(ctx context.Context, e backend.Event) (time.Duration, e
 		return 0, nil
 	}
 	return retryAfter(resp), errors.New(resp.Status)
+}
+
+// withoutURL keeps a key in the receiver's address out of the log.
+func withoutURL(err error) error {
+	if u, ok := errors.AsType[*url.Error](err); ok {
+		return u.Err
+	}
+	return err
 }
 
 // retryAfter returns how long a receiver that is overloaded or down has asked to be left alone.

@@ -2,6 +2,7 @@ package webhooks
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -160,6 +161,19 @@ func TestAStoreThatIsNeverTheSameIsAskedAtTheUsualPace(t *testing.T) {
 		r.start()
 		if time.Sleep(10 * time.Second); asked.Load() > 200 {
 			r.Errorf("it was asked %d times", asked.Load())
+		}
+	})
+}
+
+func TestAKeyInTheReceiversAddressIsNotLogged(t *testing.T) {
+	simulate(t, func(r *rig) {
+		var log strings.Builder
+		r.config.URL, r.config.Log = "http://cut-off.test/?key=hunter2", slog.New(slog.NewTextHandler(&log, nil))
+		_, stop := r.start()
+		r.tell("p", 1, "")
+		time.Sleep(time.Second)
+		if stop(); log.Len() == 0 || strings.Contains(log.String(), "hunter2") {
+			r.Errorf("the log has %q", log.String())
 		}
 	})
 }
