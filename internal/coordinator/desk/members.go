@@ -109,6 +109,11 @@ func (c *call) outdoneBy(r roster.Member) bool {
 
 func (c *call) seat(now time.Duration, r roster.Member) *member {
 	n := &member{Member: r, first: r.Version, arrived: now}
+	if i := slices.IndexFunc(c.former, func(f former) bool { return f.stay == r.Stay() }); i >= 0 {
+		n.Joined = c.former[i].joined
+	} else if r.Returns > 0 { // this desk cannot tell when it first joined, so it leaves it to the parties to know whom they have met
+		n.Joined = min(r.Joined, time.Duration(r.Issued)*time.Second)
+	}
 	for _, m := range c.slots {
 		if m != nil && m.Stay() == r.Stay() {
 			n.first, n.Joined, n.came = m.first, m.Joined, m.came
@@ -127,24 +132,24 @@ func (c *call) putOut(m *member, at time.Duration) {
 	}
 	c.wake(m)
 	if m.out, m.left, m.note = true, cmp.Or(m.left, at), (meet.Note{}); m.came {
-		c.former = append(slices.Delete(c.former, 0, max(len(c.former)+1-mostFormer, 0)), former{m.Number, m.left})
+		c.former = append(slices.Delete(c.former, 0, max(len(c.former)+1-mostFormer, 0)), former{m.Stay(), m.Joined, m.left})
 	}
 }
 
 // mostFormer are remembered of a call, at formerSize bytes each.
-const mostFormer, formerSize = 2 * wire.MaxParties, 16
+const mostFormer, formerSize = 2 * wire.MaxParties, 32
 
 // A former is a stay that took a place, and whose note is gone.
 type former struct {
-	stay uint64
-	left time.Duration
+	stay         roster.Stay
+	joined, left time.Duration
 }
 
 // unheard names those that were in the call with m, which may have been out of touch for all of that time.
 func (c *call) unheard(m *member) (stays []string) {
 	for _, f := range c.former {
-		if f.left > m.first && c.find(func(o *member) bool { return o.Number == f.stay }) == nil {
-			stays = append(stays, report.StayName(f.stay))
+		if f.left > m.first && c.find(func(o *member) bool { return o.Number == f.stay.Number }) == nil {
+			stays = append(stays, report.StayName(f.stay.Number))
 		}
 	}
 	return stays
