@@ -59,7 +59,7 @@ func seconds(text string) time.Duration {
 
 // flashes decodes a stream, and returns when a part of its picture turns white.
 func flashes(t *testing.T, file string, stream int, part string) (at []time.Duration) {
-	out := ffmpeg(t, "-copyts -reinit_filter 0 -i %s -map 0:%d -vf scale=64:64,crop=%s,signalstats,metadata=print:key=lavfi.signalstats.YAVG:file=- -vsync 0 -enc_time_base 1/1000 -f null -", file, stream, part)
+	out := ffmpeg(t, "-copyts -reinit_filter 0 -i %s -map 0:%d -vf scale=64:64,crop=%s,signalstats,metadata=print:key=lavfi.signalstats.YAVG:file=- -fps_mode passthrough -enc_time_base 1/1000 -f null -", file, stream, part)
 	wasWhite := false
 	for _, frame := range regexp.MustCompile(`pts_time:(\S+)\s+\S+=(\d+)`).FindAllStringSubmatch(string(out), -1) {
 		luma, _ := strconv.Atoi(frame[2])
