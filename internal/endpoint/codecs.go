@@ -22,11 +22,10 @@ func (d decoders) codecs() Codecs  { return d.unusual ^ usualCodecs }
 func (e *Endpoint) SetDecoders(c Codecs) { e.decoders = decodersOf(c) }
 
 // Decodable returns the codecs that every other party decodes. Ask after Orders, which may be for a newcomer.
-// A recorder takes whatever comes, so it has no say.
 func (e *Endpoint) Decodable() Codecs {
 	all := ^Codecs(0)
 	for _, p := range e.peers {
-		if p.present() && !p.Profile.Recorder {
+		if p.present() {
 			all &= p.run.decoders.codecs()
 		}
 	}

@@ -35,12 +35,32 @@ func TestEachPartyIsToldOfARecorderBeforeThatGetsAnyOfItsMedia(t *testing.T) {
 	}
 }
 
-func TestARecorderDoesNotCostACallItsBestCodec(t *testing.T) {
+func TestARecordersTokenSaysNothingOfWhatItDecodes(t *testing.T) {
 	w := newWorld(t, 1)
 	in := w.gather("a", "b")
-	in[1].SetDecoders(endpoint.AV1)
-	w.dial("recorder", "recorder's").who.Profile.Recorder = true
-	if w.run(3 * time.Second); len(in[0].Roster()) != 2 || in[0].Decodable() != endpoint.AV1 {
+	const all = endpoint.H264 | endpoint.VP8 | endpoint.AV1
+	in[1].SetDecoders(all)
+	recorder := w.dial("recorder", "recorder's")
+	recorder.who.Profile.Recorder = true
+	if w.run(3 * time.Second); in[0].Decodable() != all&^endpoint.AV1 {
 		t.Errorf("%v decode %03b", in[0].Roster(), in[0].Decodable())
+	}
+	recorder.SetDecoders(all)
+	if w.run(time.Second); in[0].Decodable() != all {
+		t.Errorf("once the recorder has spoken, they decode %03b", in[0].Decodable())
+	}
+}
+
+func TestAttendanceSaysSinceWhenEachSourceHasBeenOnOrOff(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("a", "recorder")
+	in[0].SetState(in[0].now(), event.State{Muted: true})
+	w.run(2 * time.Second)
+	in[0].off = true
+	w.run(3 * time.Second)
+	a := in[1].Attendance(in[1].now())[0]
+	microphone, camera := a.Sources[event.Microphone], a.Sources[event.Camera]
+	if a.Silent.Round(time.Second) != 3*time.Second || microphone.On || microphone.For.Round(time.Second) != 5*time.Second || !camera.On {
+		t.Errorf("got %+v", a)
 	}
 }

@@ -3,9 +3,9 @@ package recorder
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
 )
@@ -57,12 +57,8 @@ func pictureFormat(key []byte) (f format, ok bool) {
 
 // h264Format makes the avcC of ISO 14496-15.
 func h264Format(key []byte) format {
-	var units h264.AnnexB
-	if units.Unmarshal(key) != nil {
-		return format{}
-	}
 	byType := map[h264.NALUType][]byte{}
-	for _, unit := range units {
+	for unit := range h264Units(key) {
 		byType[h264.NALUType(unit[0]&0x1f)] = unit
 	}
 	sps, pps := byType[h264.NALUTypeSPS], byType[h264.NALUTypePPS]
@@ -75,39 +71,29 @@ func h264Format(key []byte) format {
 	return format{codec: H264, private: private, width: parsed.Width(), height: parsed.Height()}
 }
 
-// av1Format makes the av1C of AV1's binding to ISOBMFF.
-func av1Format(key []byte) format {
-	var units av1.Bitstream
-	var h av1.SequenceHeader
-	if units.Unmarshal(key) != nil {
-		return format{}
-	}
-	i := slices.IndexFunc(units, func(unit []byte) bool { return av1.OBUType(unit[0]>>3) == av1.OBUTypeSequenceHeader })
-	if i < 0 || h.Unmarshal(units[i]) != nil {
-		return format{}
-	}
-	c := h.ColorConfig
-	flags := byte(c.ChromaSamplePosition)
-	for bit, set := range []bool{h.SeqTier[0], c.HighBitDepth, c.TwelveBit, c.MonoChrome, c.SubsamplingX, c.SubsamplingY} {
-		if set {
-			flags |= 0x80 >> bit
+// h264Units yields those of a byte stream (Annex B). The library takes at most 50, and an encoder may make one for each packet.
+func h264Units(frame []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		startCode := []byte{0, 0, 1}
+		_, units, _ := bytes.Cut(frame, startCode)
+		for unit := range bytes.SplitSeq(units, startCode) {
+			if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 && !yield(unit) {
+				return
+			}
 		}
 	}
-	header, _ := units[i : i+1].Marshal()
-	return format{codec: AV1, private: append([]byte{0x81, h.SeqProfile<<5 | h.SeqLevelIdx[0], flags, 0}, header...), width: h.Width(), height: h.Height()}
 }
 
-// stored turns a frame as it is sent into one as Matroska keeps it.
-func (c Codec) stored(frame []byte) ([]byte, error) {
+// stored turns a frame as it is sent into one as Matroska keeps it. That is empty if the frame is not of this codec.
+func (c Codec) stored(frame []byte) (data []byte) {
 	switch c {
 	case H264:
-		var units h264.AnnexB
-		if err := units.Unmarshal(frame); err != nil {
-			return nil, err
+		for unit := range h264Units(frame) {
+			data = append(binary.BigEndian.AppendUint32(data, uint32(len(unit))), unit...)
 		}
-		return h264.AVCC(units).Marshal()
+		return data
 	case AV1:
-		return bytes.TrimPrefix(frame, []byte{0x12, 0}), nil // the temporal delimiter
+		return bytes.TrimPrefix(frame, []byte{0x12, 0}) // the temporal delimiter
 	}
-	return frame, nil
+	return frame
 }

@@ -3,47 +3,149 @@ package recorder
 import (
 	"fmt"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"github.com/harborline/harborline"
 )
 
-// losses counts the frames that were sent, but are not in the file. It is safe for concurrent use, and the zero value is ready.
+const (
+	// A sender declares a pause once it has had nothing to send for a second. So a longer gap between two frames
+	// is a loss, whatever the verdicts on it say. Before the first frame and after the last, a gap of edgeGap is.
+	longGap, edgeGap = 1500 * time.Millisecond, time.Second
+	// verdictWithin is how long after a frame the verdicts on those before it may still be heard.
+	verdictWithin = 2 * time.Second
+	// mostSpans are listed for one source. The last then takes in all that follow.
+	mostSpans = 200
+)
+
+type span struct{ from, until time.Time }
+
+// A run is the frames of a stay from one number until another. A frame that was captured at some time showed them to be missing.
+type run struct {
+	stay        int
+	from, until uint32
+	at          time.Time
+}
+
+// losses holds one picture or sound in the file against the time for which it was on.
 type losses struct {
-	mu     sync.Mutex
-	frames map[sourceID]int
+	// All before since is in the file, among the spans, or was off. Before covered, it is one of the first two.
+	since, covered time.Time
+	// listed is when it was last in the attendance, or zero once it has gone from that.
+	listed time.Time
+	off    bool
+	spans  []span
+	// lacks is the spans' length, and wasOn the part of it that began while the source was on.
+	lacks, wasOn time.Duration
+
+	// last has the newest frame in the file. A short gap waits for the verdicts on which of it was skipped, and the rest adds to frames.
+	last          run
+	gaps, skipped []run
+	frames        int
 }
 
-func (l *losses) add(id sourceID, frames int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.frames == nil {
-		l.frames = map[sourceID]int{}
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
 	}
-	l.frames[id] += frames
+	return b
 }
 
-// note needs the sender's state, since only a later frame can say that one was skipped.
-func (l *losses) note(e harborline.Lost, s harborline.State) {
-	off := e.Track == "" && [...]bool{harborline.Audio: s.Muted, harborline.Video: s.CameraOff}[e.Kind]
-	if e.Why != "skipped" && !off {
-		l.add(sourceOf(e.From, e.Track, e.Kind), 1)
-	}
-}
-
-func (l *losses) list() (all []string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for id, n := range l.frames {
-		amount := fmt.Sprint(n, " of the pictures")
-		if id.kind == harborline.Audio {
-			amount = fmt.Sprint(time.Duration(n) * soundTick)
+// pass moves on to a time, up to which the file has nothing more.
+func (l *losses) pass(until time.Time, least time.Duration) {
+	if gap := until.Sub(l.since); gap >= least {
+		if len(l.spans) < mostSpans {
+			l.spans = append(l.spans, span{from: l.since})
 		}
-		if n > 0 {
-			all = append(all, fmt.Sprintf("%s's %s lacks about %s", id.party, id.track, amount))
+		if l.spans[len(l.spans)-1].until, l.covered, l.lacks = until, until, l.lacks+gap; !l.off {
+			l.wasOn += gap
 		}
 	}
-	slices.Sort(all)
-	return all
+	l.since = later(l.since, until)
+}
+
+// told takes the word of a sender that was last heard at some time: the source has been on, or off, since it changed.
+func (l *losses) told(on bool, changed, heard time.Time) {
+	switch {
+	case on && l.off && changed.Before(l.since):
+		l.since = later(changed, l.covered)
+	case on:
+	case l.off:
+		l.pass(heard, longGap) // it may have been on while its sender was not heard
+	default:
+		l.pass(changed, edgeGap)
+		l.since = later(l.since, heard)
+	}
+	l.off = !on
+}
+
+// end is for a source that has gone from the call.
+func (l *losses) end() {
+	if !l.listed.IsZero() {
+		l.pass(l.listed, edgeGap)
+	}
+	l.listed = time.Time{}
+}
+
+// keep notes a frame that is in the file.
+func (l *losses) keep(f harborline.Frame) {
+	captured := f.At.Add(-f.Age)
+	if unbroken := f.Stay == l.last.stay && captured.Sub(l.last.at) < longGap; !unbroken {
+		l.pass(captured, edgeGap)
+	} else if f.Number > l.last.until {
+		l.gaps = append(l.gaps, run{f.Stay, l.last.until, f.Number, captured})
+	}
+	l.last = run{f.Stay, f.Number, f.Number + 1, captured}
+	l.since, l.covered = later(l.since, captured), later(l.covered, captured)
+}
+
+// skip notes a tick at which nothing was sent.
+func (l *losses) skip(stay int, number uint32) {
+	if n := len(l.skipped) - 1; n >= 0 && l.skipped[n].stay == stay && l.skipped[n].until == number {
+		l.skipped[n].until++
+	} else {
+		l.skipped = append(l.skipped, run{stay: stay, from: number, until: number + 1})
+	}
+}
+
+// settle counts the short gaps that ended before a time.
+func (l *losses) settle(before time.Time) {
+	for ; len(l.gaps) > 0 && l.gaps[0].at.Before(before); l.gaps = l.gaps[1:] {
+		gap := l.gaps[0]
+		l.frames += int(gap.until - gap.from)
+		for _, s := range l.skipped {
+			if from, until := max(gap.from, s.from), min(gap.until, s.until); s.stay == gap.stay && from < until {
+				l.frames -= int(until - from)
+			}
+		}
+	}
+	const mostRuns = int((verdictWithin + longGap) / soundTick)
+	l.skipped = slices.Delete(l.skipped, 0, max(len(l.skipped)-mostRuns, 0))
+}
+
+// describe says what is lacking, and where in a file that begins at zero. It is empty if nothing is.
+func (l *losses) describe(kind harborline.Kind, zero time.Time) string {
+	var parts, places []string
+	for _, s := range l.spans {
+		places = append(places, s.in(zero))
+	}
+	if len(places) > 0 {
+		parts = append(parts, fmt.Sprintf("up to %.1fs (%s)", l.lacks.Seconds(), strings.Join(places, ", ")))
+	}
+	if l.frames > 0 && kind == harborline.Audio {
+		parts = append(parts, fmt.Sprintf("about %v in short gaps", time.Duration(l.frames)*soundTick))
+	} else if l.frames > 0 {
+		parts = append(parts, fmt.Sprintf("about %d of the pictures in short gaps", l.frames))
+	}
+	return strings.Join(parts, " and ")
+}
+
+// in gives the whole seconds around a span, as a player shows them.
+func (s span) in(zero time.Time) string {
+	shown := func(t time.Time) string {
+		seconds := int(max(t.Sub(zero), 0).Seconds())
+		return fmt.Sprintf("%d:%02d:%02d", seconds/3600, seconds/60%60, seconds%60)
+	}
+	return shown(s.from) + " to " + shown(s.until.Add(time.Second-1))
 }

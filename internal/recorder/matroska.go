@@ -33,6 +33,8 @@ type matroska struct {
 	length time.Duration
 	// These are where the next of each is to be written, and where the tracks' room ends.
 	infoAt, trackAt, clusterAt, tracksEnd int64
+	// quietAt is where the silence after the last frame begins, which is no part of the length.
+	quietAt int64
 }
 
 // element encodes one. Only a type that the library cannot encode would fail.
@@ -64,7 +66,7 @@ func newMatroska(disk Disk, title string) (*matroska, error) {
 	}{}, head)
 	all := slices.Concat(head.Bytes(), m.info(Unfinished), element("Tracks", struct{ Void []byte }{make([]byte, tracksRoom-voidHead)}, longSizes))
 	m.infoAt, m.tracksEnd = int64(head.Len()), int64(len(all))
-	m.trackAt, m.clusterAt = m.tracksEnd-tracksRoom, m.tracksEnd
+	m.trackAt, m.clusterAt, m.quietAt = m.tracksEnd-tracksRoom, m.tracksEnd, m.tracksEnd
 	return m, m.put(all, 0)
 }
 
@@ -115,13 +117,16 @@ func (m *matroska) write(c cluster) error {
 	if err := m.put(encoded, m.clusterAt); err != nil {
 		return errors.Join(err, m.disk.Truncate(m.clusterAt))
 	}
-	m.clusterAt, m.date, m.length = m.clusterAt+int64(len(encoded)), c.zero, c.blocks[len(c.blocks)-1].at+soundTick
+	if m.clusterAt += int64(len(encoded)); c.quiet {
+		return nil
+	}
+	m.quietAt, m.date, m.length = m.clusterAt, c.zero, c.blocks[len(c.blocks)-1].at+soundTick
 	return m.put(m.info(Unfinished), m.infoAt)
 }
 
 // finish says that the file is whole, once all of it is on the disk.
 func (m *matroska) finish() error {
-	if err := m.disk.Sync(); err != nil {
+	if err := errors.Join(m.disk.Truncate(m.quietAt), m.disk.Sync()); err != nil {
 		return err
 	}
 	return errors.Join(m.put(m.info(""), m.infoAt), m.disk.Sync())

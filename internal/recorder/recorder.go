@@ -1,6 +1,7 @@
 // Package recorder writes all that a party receives to one Matroska file, as it was encoded.
 //
 // timeline.go puts the frames on one clock, codec.go reads what a player must be told of them, and matroska.go writes them.
+// visit.go says who is recorded and until when, and account.go and losses.go what the file lacks.
 // mix.go has ffmpeg make an ordinary film of such a file.
 package recorder
 
@@ -8,10 +9,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/driver"
 )
 
 const (
@@ -24,21 +26,37 @@ const (
 // A Result says what is in a file.
 type Result struct {
 	Length time.Duration
-	// Omitted names the pictures and sounds that came, but of which something could not be recorded.
+	// Omitted names the parties, pictures and sounds that are wholly missing, and those that came but could not all be recorded.
 	Omitted []string
-	// Lost says how much each picture and sound lacks because it did not come in time, or in an order that can be played.
+	// Lost says how much each picture and sound lacks, and where.
 	Lost []string
+
+	known map[string]bool // the parties that those account for
 }
 
-// Record writes until ctx or the call ends, the disk fails, or nobody else has been in the call for idle.
-// After an error the file still plays, for the Result's Length. It leaves the call to its caller to hang up.
-func Record(ctx context.Context, call *harborline.Call, disk Disk, idle time.Duration, say func(format string, args ...any)) (Result, error) {
+// A Call is one that has been joined to be recorded.
+type Call struct {
+	*harborline.Call
+	*driver.Recorder
+}
+
+// Join is [harborline.Join] for a recorder.
+func Join(ctx context.Context, url, token string, o harborline.Options) (Call, error) {
+	o.ReceiveOnly = true
+	ctx, recorder := driver.WithRecorder(ctx)
+	call, err := harborline.Join(ctx, url, token, o)
+	return Call{call, recorder}, err
+}
+
+// Record writes until ctx, the call or its visit ends, the disk fails, or nobody has been heard for idle. Say must not wait.
+// After an error the file still plays, for the Result's Length. It leaves the call to its caller to hang up, and to Complete the Result.
+func Record(ctx context.Context, call Call, disk Disk, idle time.Duration, say func(format string, args ...any)) (Result, error) {
 	file, err := newMatroska(disk, call.ID())
 	if err != nil {
 		return Result{}, err
 	}
-	line := timeline{name: func(party string) string { return nameOf(call, party) }, askForKey: call.AskForTrackKey, say: say}
-	go listen(call, &line.lost, say)
+	line, books := timeline{askForKey: call.AskForTrackKey, say: say}, newAccount(time.Now())
+	go listen(call, books, say)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	clusters, written := make(chan cluster, mostStall/flushEvery), make(chan error)
@@ -65,16 +83,29 @@ func Record(ctx context.Context, call *harborline.Call, disk Disk, idle time.Dur
 		}
 	}
 
+	look := func() { books.look(time.Now(), call.Attendance()) }
+	take := func(f harborline.Frame) {
+		if line.behind(f) {
+			line.flush(f.At, write)
+		}
+		if books.title(f) == "" {
+			look()
+		}
+		if who := books.title(f); who != "" && line.add(who, f) {
+			books.keep(f)
+		}
+	}
+
 	var ended error
-	for company := time.Now(); ctx.Err() == nil && ended == nil; line.flush(time.Now(), write) {
-		if ended = readAwhile(ctx, call, line.add); len(call.Roster()) > 0 {
-			company = time.Now()
-		} else if time.Since(company) > idle {
-			say("Nobody else has been in the call for %v.", idle)
+	for ; ctx.Err() == nil && ended == nil; line.flush(time.Now(), write) {
+		ended = readAwhile(ctx, call, take)
+		look()
+		if why := books.over(time.Now(), idle); why != "" && ended == nil {
+			say("Stopping: %s.", why)
 			stop()
 		}
 	}
-	line.flush(time.Now().Add(time.Minute), write)
+	line.finish(write)
 	close(clusters)
 	if errors.Is(ended, harborline.ErrCallEnded) || errors.Is(ended, harborline.ErrRemoved) { // which is how a backend stops a recorder
 		say("Stopping: %v.", ended)
@@ -83,11 +114,13 @@ func Record(ctx context.Context, call *harborline.Call, disk Disk, idle time.Dur
 	if err = cmp.Or(<-written, ended); err == nil {
 		err = file.finish()
 	}
-	return Result{file.length, line.omitted, line.lost.list()}, err
+	result := books.close(line.zero)
+	result.Length, result.Omitted = file.length, slices.Compact(slices.Sorted(slices.Values(append(result.Omitted, line.omitted...))))
+	return result, err
 }
 
 // readAwhile returns why the call has ended, if it has.
-func readAwhile(ctx context.Context, call *harborline.Call, take func(harborline.Frame)) error {
+func readAwhile(ctx context.Context, call Call, take func(harborline.Frame)) error {
 	ctx, cancel := context.WithTimeout(ctx, flushEvery)
 	defer cancel()
 	for ctx.Err() == nil {
@@ -100,33 +133,21 @@ func readAwhile(ctx context.Context, call *harborline.Call, take func(harborline
 	return nil
 }
 
-func nameOf(call *harborline.Call, party string) string {
-	for _, m := range call.Roster() {
-		if m.Party == party && m.Name != "" {
-			return fmt.Sprintf("%s (%s)", m.Name, party)
-		}
-	}
-	return party
-}
-
 // listen asks for every track, and tells of whatever keeps a party out of the recording.
-func listen(call *harborline.Call, lost *losses, say func(format string, args ...any)) {
-	states := map[string]harborline.State{}
+func listen(call Call, books *account, say func(format string, args ...any)) {
 	for _, e := range call.Events() {
+		books.note(e)
 		switch e := e.(type) {
 		case harborline.TrackChange:
 			call.Want(e.Party, e.Name, harborline.Want{On: true}) // it fails only if the party has left
-		case harborline.Lost:
-			lost.note(e, states[e.From])
-		case harborline.StateChange:
-			states[e.Party] = e.State
+		case harborline.Apart:
+			say("Somebody in the call is not being recorded, since their token or the recorder's has expired. Give tokens the claim \"since\".")
 		case harborline.FileOffer:
 			call.RefuseFile(e.ID)
 		case harborline.Peer:
 			if e.Left {
 				say("%s left.", e.Party)
 			} else {
-				delete(states, e.Party)
 				say("%s joined.", e.Party)
 			}
 		case harborline.Reach:

@@ -34,16 +34,17 @@ func TestARecorderGoesOnWhileItsDiskStallsAndStopsOnceItIsAlone(t *testing.T) {
 	cluster := localtest.Start(t, "a")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	join := func(party string, recorder bool) *harborline.Call {
-		token, _ := cluster.Keys.Sign(backend.Claims{Call: "c1", Recorder: recorder}, party, time.Now(), time.Hour)
-		call, err := harborline.Join(ctx, cluster.URL(), token, harborline.Options{Outbox: t.TempDir(), ReceiveOnly: recorder})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(call.Close)
-		return call
+	nurse, err := harborline.Join(ctx, cluster.URL(), cluster.Token("c1", "nurse"), harborline.Options{Outbox: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
 	}
-	nurse, recorder := join("nurse", false), join("recorder", true)
+	defer nurse.Close()
+	token, _ := cluster.Keys.Sign(backend.Claims{Call: "c1", Recorder: true}, "recorder", time.Now(), time.Hour)
+	recorder, err := Join(ctx, cluster.URL(), token, harborline.Options{Outbox: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer recorder.Close()
 	for ctx.Err() == nil && (!nurse.Recording() || len(recorder.Roster()) == 0) {
 		time.Sleep(soundTick)
 	}

@@ -55,16 +55,21 @@ type cluster struct {
 	zero   time.Time
 	tracks []track
 	blocks []block
+	// quiet says that it has only the silence after the last frame so far.
+	quiet bool
 }
 
+// A sourceID has a person's title, since several people may use one party's name in turn.
 type sourceID struct {
-	party, track string
-	kind         harborline.Kind
+	who, track string
+	kind       harborline.Kind
 }
 
-func sourceOf(party, track string, kind harborline.Kind) sourceID {
+func (id sourceID) String() string { return id.who + ": " + id.track }
+
+func sourceOf(who, track string, kind harborline.Kind) sourceID {
 	usual := [...]string{harborline.Audio: harborline.Microphone, harborline.Video: harborline.Camera}
-	return sourceID{party, cmp.Or(track, usual[kind]), kind}
+	return sourceID{who, cmp.Or(track, usual[kind]), kind}
 }
 
 // A source is one party's picture or sound.
@@ -87,8 +92,7 @@ type clock struct {
 
 // A timeline puts every party's frames on one clock, in an order that can be played. It does no I/O.
 type timeline struct {
-	// name returns what to call a party. askForKey is the call's, and say tells the operator.
-	name      func(party string) string
+	// askForKey is the call's, and say tells the operator.
 	askForKey func(party, track string)
 	say       func(format string, args ...any)
 
@@ -102,22 +106,21 @@ type timeline struct {
 	waiting      []block
 	// omitted are the sources of which something could not be recorded.
 	omitted []string
-	lost    losses
 }
 
-func (l *timeline) add(f harborline.Frame) {
+// add takes somebody's frame, and reports whether it will be in the file.
+func (l *timeline) add(who string, f harborline.Frame) (kept bool) {
 	if l.sources == nil {
 		l.zero, l.clocks, l.sources = f.At.Add(-harborline.Deadline), map[string]*clock{}, map[sourceID]*source{}
 	}
-	id := sourceOf(f.From, f.Track, f.Kind)
+	id := sourceOf(who, f.Track, f.Kind)
 	if l.sources[id] == nil {
-		l.sources[id] = &source{title: l.name(f.From) + ": " + id.track, tracks: map[Codec]*track{}}
+		l.sources[id] = &source{title: id.String(), tracks: map[Codec]*track{}}
 	}
 	if f.Kind == harborline.Audio {
-		l.addSound(l.sources[id], f, l.timeOf(f))
-	} else {
-		l.addPicture(l.sources[id], f, l.timeOf(f))
+		return l.addSound(l.sources[id], f, l.timeOf(f))
 	}
+	return l.addPicture(l.sources[id], f, l.timeOf(f))
 }
 
 // timeOf goes by the sender's clock, which keeps its tracks in step whatever each met on its way.
@@ -132,24 +135,23 @@ func (l *timeline) timeOf(f harborline.Frame) time.Duration {
 	return f.Captured + c.offset
 }
 
-func (l *timeline) addSound(s *source, f harborline.Frame, at time.Duration) {
+func (l *timeline) addSound(s *source, f harborline.Frame, at time.Duration) (kept bool) {
 	lasts := time.Duration(opus.PacketDuration2(f.Data)) * time.Second / sampleRate
 	if lasts == 0 || lasts > 120*time.Millisecond { // RFC 6716, 3.4
 		l.omit(s, "it is not Opus")
-		return
+		return false
 	}
 	t := l.track(s, soundFormat(f.Data), at)
 	if t == nil {
-		return
+		return false
 	}
 	if unbroken := f.Stay == s.last.Stay && f.Number == s.last.Number+1; !unbroken || at-t.next > soundEarly {
 		l.hush(t, at-soundTick/2)
 	}
-	if s.last = f; t.next-at <= soundLate {
+	if s.last, kept = f, t.next-at <= soundLate; kept {
 		l.put(t, block{at: t.next, key: true, data: f.Data}, lasts)
-	} else {
-		l.lost.add(sourceOf(f.From, f.Track, f.Kind), 1)
 	}
+	return kept
 }
 
 func (l *timeline) hush(t *track, until time.Duration) {
@@ -159,8 +161,8 @@ func (l *timeline) hush(t *track, until time.Duration) {
 }
 
 // addPicture follows one layer from each key frame to the next, since a track has one decoder.
-func (l *timeline) addPicture(s *source, f harborline.Frame, at time.Duration) {
-	if f.Key {
+func (l *timeline) addPicture(s *source, f harborline.Frame, at time.Duration) (kept bool) {
+	if passed := f.Stay == s.last.Stay && f.Number < s.last.Number; f.Key && !passed { // that of a layer which has been left may come late
 		s.open, s.last, s.keyAt = nil, f, f.At
 		if format, ok := pictureFormat(f.Data); ok {
 			s.open = l.track(s, format, at)
@@ -173,23 +175,20 @@ func (l *timeline) addPicture(s *source, f harborline.Frame, at time.Duration) {
 	}
 	follows := s.open != nil && f.Stay == s.last.Stay && f.Layer == s.last.Layer
 	if follows {
-		if data, err := s.open.codec.stored(f.Data); err == nil {
+		data := s.open.codec.stored(f.Data)
+		if kept = len(data) > 0; kept {
 			l.put(s.open, block{at: max(at, s.open.next, l.flushed), key: f.Key, data: data}, time.Millisecond)
 		} else {
+			l.omit(s, fmt.Sprintf("a frame is not %v, as its key frame was", s.open.codec))
 			s.open = nil
-			l.omit(s, err.Error())
 		}
 	}
 	stuck, due := !follows && !f.DecodeOnly, f.At.Sub(s.keyAt) > keyEvery
-	if id := sourceOf(f.From, f.Track, f.Kind); stuck {
-		l.lost.add(id, 1)
-	} else if follows && f.DecodeOnly {
-		l.lost.add(id, -1) // it was ruled lost, as too late to show
-	}
 	if (stuck || due) && !f.At.Before(s.askAt) {
 		s.askAt = f.At.Add(askAgain)
 		l.askForKey(f.From, f.Track)
 	}
+	return kept
 }
 
 // track returns a source's track for a codec, or nil if there is no room for it.
@@ -219,11 +218,26 @@ func (l *timeline) omit(s *source, why string) {
 	}
 }
 
-// flush passes on what no frame that comes after now should precede. While nobody sends, that is nothing.
+// flush passes on what no frame that comes after now should precede. Silence goes as time does, so that there is none to catch up on when a word comes.
 func (l *timeline) flush(now time.Time, write func(cluster)) {
-	for until := min(now.Sub(l.zero)-hold, l.end); l.flushed < until; {
+	if len(l.tracks) > 0 {
+		l.flushUntil(now.Sub(l.zero)-hold, write)
+	}
+}
+
+// behind reports whether a frame comes long after the last flush, as when the recorder was suspended.
+func (l *timeline) behind(f harborline.Frame) bool { return f.At.Sub(l.zero)-l.flushed > clusterSpan }
+
+// finish passes on the rest.
+func (l *timeline) finish(write func(cluster)) { l.flushUntil(l.end, write) }
+
+func (l *timeline) flushUntil(until time.Duration, write func(cluster)) {
+	for l.flushed < until {
+		c := cluster{zero: l.zero, quiet: l.flushed >= l.end}
 		l.flushed = min(until, l.flushed+clusterSpan)
-		c := cluster{zero: l.zero}
+		if !c.quiet {
+			l.flushed = min(l.flushed, l.end)
+		}
 		for i, t := range l.tracks {
 			if t.codec == Opus {
 				l.hush(t, l.flushed)

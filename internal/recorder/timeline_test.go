@@ -50,7 +50,7 @@ func (s *script) send(by stay, like harborline.Frame, clip [][]byte, from, until
 }
 
 func newTimeline() *timeline {
-	return &timeline{name: func(party string) string { return party }, askForKey: func(string, string) {}, say: func(string, ...any) {}}
+	return &timeline{askForKey: func(string, string) {}, say: func(string, ...any) {}}
 }
 
 // record returns the timeline, and the first error of the disk.
@@ -64,11 +64,11 @@ func (s script) record(disk Disk) (*timeline, error) {
 		}
 	}
 	for i, f := range s {
-		if line.add(f); i%20 == 0 {
+		if line.add(f.From, f); i%20 == 0 {
 			line.flush(f.At, write)
 		}
 	}
-	if line.flush(began.AddDate(0, 0, 1), write); err == nil {
+	if line.finish(write); err == nil {
 		err = file.finish()
 	}
 	return line, err
@@ -171,7 +171,7 @@ func TestSoundKeepsInStepThoughItsSendersClocksDrift(t *testing.T) {
 		for f := sound; f.Number < 50*length; f.Number++ {
 			f.Captured, f.Data = time.Duration(float64(f.Number)*float64(soundTick)*(1-drift)), silence
 			f.At = began.Add(f.Captured)
-			line.add(f)
+			line.add(f.From, f)
 			if late := line.zero.Add(line.end - soundTick).Sub(f.At); late < -45*time.Millisecond || late > 65*time.Millisecond {
 				t.Fatalf("a sound card that gains %v is %v late after %v", drift, late, f.Captured)
 			}
@@ -189,7 +189,7 @@ func TestAPictureThatItsTracksDecoderCouldNotFollowWaitsForAKeyFrame(t *testing.
 		for range frames {
 			f.Captured += 100 * time.Millisecond
 			f.At, f.Layer, f.Key = began.Add(f.Captured), layer, key
-			line.add(f)
+			line.add(f.From, f)
 		}
 		if len(line.waiting) != wantKept || asked != wantAsked {
 			t.Fatalf("kept %d and asked %d times, want %d and %d", len(line.waiting), asked, wantKept, wantAsked)
@@ -199,13 +199,59 @@ func TestAPictureThatItsTracksDecoderCouldNotFollowWaitsForAKeyFrame(t *testing.
 	send(15, 1, false, 1, 2)
 	send(1, 1, true, 2, 2)
 	send(605, 1, false, 607, 3) // and after a minute, for seeking
+}
 
-	for _, why := range []string{"late", "skipped", "incomplete"} {
-		line.lost.note(harborline.Lost{From: "ann", Why: why}, harborline.State{CameraOff: true})
-		line.lost.note(harborline.Lost{From: "ann", Why: why}, harborline.State{Muted: true})
+func TestAFrameMayHaveAnyNumberOfUnits(t *testing.T) {
+	t.Parallel()
+	var s script
+	s.send(stay{party: "ann"}, picture, packets(t, "color=s=64x1088:r=30:d=1,negate=enable='between(n,15,17)' -c:v libx264 -tune zerolatency -sc_threshold 0 -x264-params slice-max-mbs=4"), 0, 2)
+	padded := flash(t, AV1, "64x64")
+	padded[0] = slices.Concat(padded[0][:2], bytes.Repeat([]byte{0x7a, 1, 0x80}, 20), padded[0][2:])
+	s.send(stay{party: "bob"}, picture, padded, 0, 2)
+	s.send(stay{party: "cat"}, picture, packets(t, "color=s=64x64:r=30:d=1,negate=enable='between(n,15,17)' -c:v libaom-av1 -cpu-used 8 -lag-in-frames 0 -aom-params timing-info=model"), 0, 2)
+	file := create(t)
+	line, err := s.record(file)
+	if err != nil || len(line.omitted) > 0 {
+		t.Fatal(err, line.omitted)
 	}
-	if got := line.lost.list(); !slices.Equal(got, []string{"ann's camera lacks about 15 of the pictures", "ann's microphone lacks about 40ms"}) {
-		t.Errorf("it says %q", got)
+	for i, track := range line.tracks {
+		wantAt(t, line, track, flashes(t, file.Name(), i, "64:64"), 2*time.Millisecond, 0, 1)
+	}
+}
+
+func TestAV1IsDescribedAsFFmpegDescribesIt(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"yuv420p -usage realtime", "yuv420p10le -aom-params timing-info=model", "yuv444p -aom-params timing-info=constant", "yuv422p12le", "gray"} {
+		how = "color=s=96x64:d=0.1 -c:v libaom-av1 -cpu-used 8 -lag-in-frames 0 -pix_fmt " + how
+		f, _ := pictureFormat(packets(t, how)[0])
+		file := filepath.Join(t.TempDir(), "theirs.mkv")
+		ffmpeg(t, "-f lavfi -i %s %s", how, file)
+		if theirs, _ := os.ReadFile(file); f.width != 96 || f.height != 64 || !bytes.Contains(theirs, f.private[:5]) {
+			t.Errorf("%s: got %+v", how, f)
+		}
+	}
+}
+
+func TestALongSilenceIsWrittenAsItPassesAndLeftOffTheEnd(t *testing.T) {
+	t.Parallel()
+	disk, line, now := create(t), newTimeline(), began
+	file, _ := newMatroska(disk, "c1")
+	write := func(c cluster) { file.write(c) }
+	for i := range 2 {
+		f := sound
+		f.At, f.Captured, f.Number, f.Data = now, now.Sub(began), uint32(3000*i), silence
+		if line.add("ann", f); len(line.waiting) > 100 {
+			t.Fatalf("a word after a minute's silence left %d blocks to sort", len(line.waiting))
+		}
+		for range time.Minute / flushEvery {
+			now = now.Add(flushEvery)
+			line.flush(now, write)
+		}
+	}
+	line.finish(write)
+	err := file.finish()
+	if ms := len(ffmpeg(t, "-i %s -ar 1000 -f u8 -", disk.Name())); err != nil || ms/1000 != 60 || file.length/time.Second != 60 {
+		t.Errorf("it plays for %d ms, and says %v: %v", ms, file.length, err)
 	}
 }
 
@@ -286,7 +332,7 @@ func FuzzAnyFrameIsRecordedOrLeftOut(f *testing.F) {
 		for _, frame := range []harborline.Frame{sound, picture} {
 			frame.At, frame.Key, frame.Data = began, true, data
 			line := newTimeline()
-			if line.add(frame); len(line.waiting)+len(line.omitted) != 1 {
+			if line.add("ann", frame); len(line.waiting)+len(line.omitted) != 1 {
 				t.Errorf("kept %v, and left out %v", line.waiting, line.omitted)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,17 @@ import (
 
 const aboutSettings = "Any flag can also be set in the environment, as HARBORLINE_MAX_CONNECTIONS sets --max-connections,\n" +
 	"or in the file named by --config. A flag beats the environment, which beats the file."
+
+// The lasting commands print only a log, and so outlive whatever reads it.
+var lasting = []string{"call", "coordinator", "gateway", "record", "relay", "up", "web"}
+
+// stopSignals make a command wind down. The loss of its terminal is one, except under nohup.
+func stopSignals() []os.Signal {
+	if signal.Ignored(syscall.SIGHUP) {
+		return []os.Signal{os.Interrupt, syscall.SIGTERM}
+	}
+	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
+}
 
 type failure struct{ error }
 
@@ -33,11 +45,14 @@ func Main(root *cobra.Command, chapters ...Chapter) {
 	var applied settings.Applied
 	root.PersistentFlags().String(settings.FileFlag, "", "a YAML `file` of settings, named as the flags are")
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if cmd.Parent() == root && slices.Contains(lasting, cmd.Name()) {
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // the write then only fails. Children would inherit an Ignore.
+		}
 		applied, err = settings.Apply(cmd)
 		settings.Forget(root, "token") // which some commands take in place of an argument
 		return err
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals()...)
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err == nil {
@@ -56,4 +71,4 @@ func version() string {
 }
 
 // DieOnSignal is the PreRun of a command that has nothing to wind down, and so does not watch its context.
-func DieOnSignal(*cobra.Command, []string) { signal.Reset(os.Interrupt, syscall.SIGTERM) }
+func DieOnSignal(*cobra.Command, []string) { signal.Reset(stopSignals()...) }

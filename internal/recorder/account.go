@@ -1,0 +1,157 @@
+package recorder
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/endpoint"
+)
+
+// startWithin is longer than a track takes to be asked for, and to begin with a key frame.
+const startWithin = 2 * time.Second
+
+// An account works out what a file lacks, from who was in the call and what was kept. It does no I/O, and is safe for concurrent use.
+type account struct {
+	mu    sync.Mutex
+	began time.Time
+	visit visit
+	// tracks are those of the visit's people. absent has the others, for as long as they were known to be in the call.
+	tracks map[sourceID]*losses
+	absent map[string]span
+	apart  bool
+}
+
+func newAccount(now time.Time) *account {
+	return &account{began: now, visit: visit{heard: now, people: map[string]*person{}}, tracks: map[sourceID]*losses{}, absent: map[string]span{}}
+}
+
+// look takes the attendance, a few times a second.
+func (c *account) look(now time.Time, all []endpoint.Attendee) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	in, out := c.visit.look(now, all)
+	for _, a := range out {
+		from := later(now.Add(-a.Stayed), c.began)
+		if s, ok := c.absent[a.Party]; ok {
+			from = s.from
+		}
+		c.absent[a.Party] = span{from, now}
+	}
+	for _, a := range in {
+		if s, ok := c.absent[a.Party]; ok && now.Sub(s.from) < a.Stayed+edgeGap {
+			delete(c.absent, a.Party) // its tracks are due from when it dialled
+		}
+		p := c.visit.people[a.Party]
+		for _, s := range a.Sources {
+			c.track(p, s.Track, s.Kind).told(s.On, now.Add(-s.For), p.heard)
+			c.track(p, s.Track, s.Kind).listed = now
+		}
+	}
+	for _, l := range c.tracks {
+		if l.settle(now.Add(-verdictWithin)); l.listed.Before(now) {
+			l.end()
+		}
+	}
+}
+
+// track returns a person's. One that is new may have been on since that person was last heard without it.
+func (c *account) track(p *person, name string, kind harborline.Kind) *losses {
+	id := sourceOf(p.title, name, kind)
+	if c.tracks[id] == nil {
+		c.tracks[id] = new(losses)
+	}
+	l := c.tracks[id]
+	if l.listed.IsZero() {
+		from := later(later(p.heardBefore, c.began), l.covered)
+		l.listed, l.since, l.covered, l.off = from, from, from, false
+	}
+	return l
+}
+
+// title returns what to call a frame's sender, or nothing if it is not of the visit.
+func (c *account) title(f harborline.Frame) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.visit.of(f.From, f.Stay); p != nil {
+		return p.title
+	}
+	return ""
+}
+
+// keep notes a frame that is in the file.
+func (c *account) keep(f harborline.Frame) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.track(c.visit.people[f.From], f.Track, f.Kind).keep(f)
+}
+
+// note takes the few events that add to the attendance.
+func (c *account) note(e harborline.Event) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch e := e.(type) {
+	case harborline.Apart:
+		c.apart = true
+	case harborline.Lost:
+		if p := c.visit.of(e.From, e.Stay); p != nil && e.Why == "skipped" {
+			c.track(p, e.Track, e.Kind).skip(e.Stay, e.Frame)
+		}
+	}
+}
+
+// over says why the recording should end, or nothing.
+func (c *account) over(now time.Time, idle time.Duration) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.visit.over(now, idle)
+}
+
+// close states what a file lacks, up to the last look. The file begins at zero.
+func (c *account) close(zero time.Time) Result {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if zero.IsZero() {
+		zero = c.began
+	}
+	r := Result{known: map[string]bool{}}
+	for id, l := range c.tracks {
+		l.end()
+		l.settle(l.last.at.Add(verdictWithin))
+		if lacks := l.describe(id.kind, zero); lacks != "" {
+			r.Lost = append(r.Lost, fmt.Sprintf("%s's %s lacks %s", id.who, id.track, lacks))
+		}
+		if l.last.at.IsZero() && l.wasOn >= startWithin {
+			r.Omitted = append(r.Omitted, id.String())
+		}
+	}
+	for party := range c.visit.people {
+		r.known[party] = true
+	}
+	for party, s := range c.absent {
+		if c.visit.endedBefore(s.from) {
+			r.Lost = append(r.Lost, party+" came after everybody had left, and so was not recorded")
+		} else if r.Lost = append(r.Lost, fmt.Sprintf("%s was in the call, but was not recorded (%s)", party, s.in(zero))); !r.known[party] {
+			r.Omitted = append(r.Omitted, party)
+		}
+		r.known[party] = true
+	}
+	if c.apart {
+		r.Omitted = append(r.Omitted, "those whom an expired token kept from the recorder")
+	}
+	slices.Sort(r.Lost)
+	slices.Sort(r.Omitted)
+	return r
+}
+
+// Complete adds the parties that only the recorder's report knows of, since they came and went while it was cut off.
+func (r *Result) Complete(report harborline.Report) {
+	for _, l := range report.Ledgers {
+		unseen := l.To == report.Party && !r.known[l.From] && !slices.Contains(r.Omitted, l.From)
+		if unseen && l.Captured+l.Unheard >= int(startWithin/soundTick) {
+			r.Omitted = append(r.Omitted, l.From)
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package recorder
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/endpoint"
+	"github.com/harborline/harborline/internal/endpoint/receive"
+)
+
+// A room is a call of microphones, as a recorder sees it, in virtual time.
+type room struct {
+	*account
+	now     time.Time
+	talkers []*talker
+	stays   map[string]int
+	// kept counts frames by title, until the recording has ended for some reason.
+	kept  map[string]int
+	ended string
+}
+
+type talker struct {
+	endpoint.Attendee
+	dialled, heard, changed, toldChanged time.Time
+	// cut loses all that it sends, and skips has it send no frames though it is not muted.
+	muted, toldMuted, cut, skips bool
+}
+
+func (r *room) join(party string) *talker {
+	r.leave(party)
+	t := &talker{Attendee: endpoint.Attendee{Party: party, Stay: r.stays[party]}, dialled: r.now, heard: r.now, changed: r.now}
+	r.talkers, r.stays[party] = append(r.talkers, t), t.Stay+1
+	return t
+}
+
+func (r *room) leave(parties ...string) {
+	r.talkers = slices.DeleteFunc(r.talkers, func(t *talker) bool { return slices.Contains(parties, t.Party) })
+}
+
+func (r *room) mute(t *talker, muted bool) { t.muted, t.changed = muted, r.now }
+
+func (r *room) attend() {
+	var all []endpoint.Attendee
+	for _, t := range r.talkers {
+		t.Stayed, t.Silent, t.Sources = r.now.Sub(t.dialled), r.now.Sub(t.heard), []receive.Source{{On: !t.toldMuted, For: r.now.Sub(t.toldChanged)}}
+		all = append(all, t.Attendee)
+	}
+	r.look(r.now, all)
+}
+
+func (r *room) run(seconds float64) {
+	for i := 0; i < int(50*seconds) && r.ended == ""; i++ {
+		r.now = r.now.Add(soundTick)
+		for _, t := range r.talkers {
+			if !t.cut && !t.Unmet {
+				t.heard, t.toldMuted, t.toldChanged = r.now, t.muted, t.changed
+				r.hear(t)
+			}
+		}
+		if r.now.Sub(began)%(10*soundTick) == 0 {
+			r.attend()
+			r.ended = r.over(r.now, 10*time.Minute)
+		}
+	}
+}
+
+func (r *room) hear(t *talker) {
+	f := harborline.Frame{From: t.Party, Stay: t.Stay, Number: uint32(r.now.Sub(t.dialled) / soundTick), At: r.now}
+	if r.title(f) == "" {
+		r.attend()
+	}
+	if t.muted || t.skips {
+		r.note(harborline.Lost{From: f.From, Stay: f.Stay, Frame: f.Number, Why: "skipped"})
+	} else if who := r.title(f); who != "" {
+		r.kept[who]++
+		r.keep(f)
+	}
+}
+
+// newRoom has had so many talk for ten seconds, and returns the first of them too.
+func newRoom(parties ...string) (*room, *talker) {
+	r := &room{account: newAccount(began), now: began, stays: map[string]int{}, kept: map[string]int{}}
+	for _, party := range parties {
+		r.join(party)
+	}
+	r.run(10)
+	return r, r.talkers[0]
+}
+
+func TestARecordingStatesWhatItLacks(t *testing.T) {
+	const twelve = "ann's microphone lacks up to 12.0s (0:00:10 to 0:00:2"
+	cut := func(r *room, ann *talker, seconds float64) { ann.cut = true; r.run(seconds); ann.cut = false }
+	for name, c := range map[string]struct {
+		play          func(r *room, ann *talker)
+		lost, omitted string
+	}{
+		"a mute":                 {play: func(r *room, ann *talker) { r.mute(ann, true); r.run(30); r.mute(ann, false); r.run(5) }},
+		"a pause between words":  {play: func(r *room, ann *talker) { ann.skips = true; r.run(0.4); ann.skips = false; r.run(5) }},
+		"a hang-up and a return": {play: func(r *room, _ *talker) { r.leave("ann"); r.run(30); r.join("ann"); r.run(5) }},
+		"a few frames":           {func(r *room, ann *talker) { cut(r, ann, 0.2); r.run(1) }, "ann's microphone lacks about 200ms in short gaps", ""},
+		"a cut that ends":        {func(r *room, ann *talker) { cut(r, ann, 12); r.run(5) }, twelve, ""},
+		"a cut until the end":    {func(r *room, ann *talker) { cut(r, ann, 12) }, twelve, ""},
+		"a cut and a mute":       {func(r *room, ann *talker) { cut(r, ann, 12); r.mute(ann, true); cut(r, ann, 5); r.run(5) }, twelve, ""},
+		"a cut within a mute":    {func(r *room, ann *talker) { r.mute(ann, true); r.run(0.2); cut(r, ann, 11.8); r.run(5) }, twelve, ""},
+		"a cut and a redial":     {func(r *room, ann *talker) { cut(r, ann, 12); r.join("ann"); r.run(5) }, twelve, ""},
+		"a cut and a hang-up":    {func(r *room, ann *talker) { cut(r, ann, 12); r.leave("ann"); r.run(5) }, twelve, ""},
+		"a track with no frames": {func(r *room, _ *talker) { r.join("cat").skips = true; r.run(5) }, "cat's microphone lacks up to 5.0s", "cat: microphone"},
+		"a party that is unmet":  {func(r *room, _ *talker) { r.join("cat").Unmet = true; r.run(9) }, "cat was in the call, but was not recorded (0:00:10 to 0:00:19)", "cat"},
+		"a party that is met late": {func(r *room, _ *talker) {
+			cat := r.join("cat")
+			cat.Unmet = true
+			r.run(9)
+			cat.Unmet = false
+			r.run(5)
+		}, "cat's microphone lacks up to 9.0s", ""},
+		"a newcomer during a cut": {func(r *room, ann *talker) {
+			r.leave("bob")
+			r.mute(ann, true)
+			cut(r, ann, 2)
+			r.leave("ann")
+			r.join("cat")
+			r.run(3)
+		}, "ann's", "cat"},
+		"an expired token": {func(r *room, _ *talker) { r.note(harborline.Apart{}) }, "", "those whom an expired token kept from the recorder"},
+	} {
+		r, ann := newRoom("ann", "bob")
+		c.play(r, ann)
+		got := r.close(began)
+		if (len(got.Lost) == 0) != (c.lost == "") || !strings.HasPrefix(strings.Join(got.Lost, ""), c.lost) || strings.Join(got.Omitted, ",") != c.omitted {
+			t.Errorf("%s: it lacks %q and omits %q, want %q and %q", name, got.Lost, got.Omitted, c.lost, c.omitted)
+		}
+	}
+}
+
+func TestAPartyThatOnlyTheReportKnowsOfIsMissing(t *testing.T) {
+	r, _ := newRoom("ann")
+	got := r.close(began)
+	got.Complete(harborline.Report{Party: "r", Ledgers: []harborline.Ledger{{From: "ann", To: "r", Captured: 500}, {From: "bob", To: "r", Unheard: 500}, {From: "cat", To: "r"}}})
+	if !slices.Equal(got.Omitted, []string{"bob"}) {
+		t.Errorf("it omits %q", got.Omitted)
+	}
+}
+
+func TestARecordingEndsWithItsVisit(t *testing.T) {
+	crash := func(r *room, seconds float64) {
+		for _, t := range r.talkers {
+			t.cut = true
+		}
+		r.run(seconds)
+	}
+	for name, c := range map[string]struct {
+		parties string
+		play    func(*room)
+		// ended begins the reason, if it ends. Nothing after the first ten seconds is then recorded.
+		ended string
+	}{
+		"all hang up, and one comes back":         {"ann bob", func(r *room) { r.leave("ann", "bob"); r.run(0.4); r.join("ann") }, "everybody"},
+		"a second recorder stays":                 {"ann bob", func(r *room) { r.join("other").Recorder = true; r.leave("ann", "bob") }, "everybody"},
+		"one leaves, and another comes":           {"ann", func(r *room) { r.leave("ann"); r.run(2); r.join("bob") }, "everybody"},
+		"one leaves, and another takes her name":  {"ann", func(r *room) { r.leave("ann"); r.run(2); r.join("ann").Name = "Dr Carol" }, "everybody"},
+		"all crash":                               {"ann bob", func(r *room) { crash(r, 1) }, "nobody"},
+		"all crash, and others come":              {"ann bob", func(r *room) { crash(r, 2); r.join("cat") }, "those"},
+		"all crash, and one comes much later":     {"ann bob", func(r *room) { crash(r, 120); r.join("ann") }, "those"},
+		"all crash, and one dials again":          {"ann bob", func(r *room) { crash(r, 20); r.join("ann") }, ""},
+		"one waits alone, and reloads":            {"ann", func(r *room) { r.leave("ann"); r.run(10); r.join("ann") }, ""},
+		"each is relieved":                        {"ann", func(r *room) { r.join("bob"); r.run(1); r.leave("ann") }, ""},
+		"after a cut, a latecomer is heard first": {"ann", func(r *room) { crash(r, 120); r.join("bob"); r.run(2); r.talkers[0].cut = false }, ""},
+	} {
+		r, _ := newRoom(strings.Fields(c.parties)...)
+		clear(r.kept)
+		c.play(r)
+		r.run(700)
+		if word, _, _ := strings.Cut(r.ended, " "); word != c.ended || (len(r.kept) > 0) != (c.ended == "") {
+			t.Errorf("%s: it went on to record %v, and ended with %q", name, r.kept, r.ended)
+		}
+	}
+}
+
+func TestEachStayIsRecordedUnderItsOwnName(t *testing.T) {
+	r, _ := newRoom("nurse")
+	for _, name := range []string{"Dr Bob", "Dr Carol"} {
+		r.join("doctor").Name = name
+		if r.run(1); r.kept[name+" (doctor)"] != 50 {
+			t.Errorf("it has %v", r.kept)
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package recorder
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint"
+)
+
+const (
+	// outOfReach is how long a party is silent before the SDK says so too.
+	outOfReach = 1500 * time.Millisecond
+	// reloadWithin is time enough to reload a page, and returnWithin to start an application again.
+	reloadWithin, returnWithin = 15 * time.Second, time.Minute
+	// meetWithin is how much later than a newcomer the others may be heard again, when the recorder was cut off from them all.
+	meetWithin = 5 * time.Second
+)
+
+// A visit says whom a recording is of, and when it is over. A call's name may be used again, and the next visit must not be recorded.
+//
+// It begins with the first party that is met, and takes in each stay that dialled while somebody of the visit was there. A party
+// whose connection broke may also dial again into an empty call, and so may one that has been alone from the start. Recorders count for nothing.
+type visit struct {
+	// heard is when any of its people last was, or when the recorder began.
+	heard  time.Time
+	people map[string]*person
+	// stranger is since when somebody has been met who is not of the visit, or zero.
+	stranger time.Time
+}
+
+// A person is a party's latest stay in a visit.
+type person struct {
+	title string
+	stay  int
+	// heard is when it last was, and heardBefore the same by the look before.
+	heard, heardBefore time.Time
+	listed, silent     bool
+}
+
+// look takes the attendance, and returns who is of the visit and who is not, or not yet.
+func (v *visit) look(now time.Time, all []endpoint.Attendee) (in, out []endpoint.Attendee) {
+	listed, strangers := map[string]bool{}, false
+	for _, a := range all {
+		if p := v.of(a.Party, a.Stay); p != nil && !a.Unmet {
+			v.heard = later(v.heard, now.Add(-a.Silent))
+		}
+	}
+	for _, a := range all {
+		if a.Recorder {
+			continue
+		}
+		if a.Unmet || !v.admit(now, a) {
+			out, strangers = append(out, a), strangers || !a.Unmet
+			continue
+		}
+		p := v.people[a.Party]
+		p.heardBefore, p.heard, p.silent = p.heard, now.Add(-a.Silent), a.Silent >= outOfReach
+		in, listed[a.Party], v.heard = append(in, a), true, later(v.heard, p.heard)
+	}
+	for party, p := range v.people {
+		p.listed = listed[party]
+	}
+	if !strangers {
+		v.stranger = time.Time{}
+	} else if v.stranger.IsZero() {
+		v.stranger = now
+	}
+	return in, out
+}
+
+// of returns the person whose stay that is, or nil if it is not of the visit.
+func (v *visit) of(party string, stay int) *person {
+	if p := v.people[party]; p != nil && p.stay == stay {
+		return p
+	}
+	return nil
+}
+
+func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
+	if v.of(a.Party, a.Stay) != nil {
+		return true
+	}
+	title, dialled, was := a.Party, now.Add(-a.Stayed), v.people[a.Party]
+	if a.Name != "" {
+		title = fmt.Sprintf("%s (%s)", a.Name, a.Party)
+	}
+	returns := was != nil && was.title == title && v.awaits(was, dialled)
+	if len(v.people) > 0 && dialled.After(v.heard) && !returns {
+		return false
+	}
+	v.people[a.Party] = &person{title: title, stay: a.Stay, heard: dialled}
+	return true
+}
+
+// awaits reports whether a person who dials again at some time goes on with the visit, though nobody else is there.
+func (v *visit) awaits(p *person, at time.Time) bool {
+	if p.hungUp() {
+		return len(v.people) == 1 && at.Sub(p.heard) < reloadWithin
+	}
+	return at.Sub(p.heard) < returnWithin
+}
+
+func (p *person) hungUp() bool { return !p.listed && !p.silent }
+
+// endedBefore reports whether the visit is sure to have: everybody has hung up, but for those whom the others had long gone on without.
+func (v *visit) endedBefore(t time.Time) bool {
+	for _, p := range v.people {
+		if !p.hungUp() && v.awaits(p, v.heard) {
+			return false
+		}
+	}
+	return len(v.people) > 0 && t.After(v.heard)
+}
+
+// over says why the visit is, or nothing while it is not.
+func (v *visit) over(now time.Time, idle time.Duration) string {
+	quiet, empty := now.Sub(v.heard), len(v.people) > 0
+	for _, p := range v.people {
+		empty = empty && !p.listed && !v.awaits(p, now)
+	}
+	switch {
+	case empty && quiet > hold:
+		return "everybody has left"
+	case quiet > max(idle, outOfReach):
+		return fmt.Sprintf("nobody else has been in the call for %v", idle)
+	case quiet > returnWithin && !v.stranger.IsZero() && now.Sub(v.stranger) > meetWithin:
+		return "those who were recorded have gone, and the next visit has begun"
+	}
+	return ""
+}

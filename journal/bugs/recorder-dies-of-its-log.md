@@ -1,0 +1,14 @@
+# The recorder died of a line that it could not log (ME7)
+
+**Found** by an independent test of media.
+
+**How it showed.** Whatever read its output went away, and SIGPIPE killed it at its next line. SIGHUP left the file unfinished.
+
+**Cause.** Only SIGINT and SIGTERM were handled. The log was also written from the loop that reads frames.
+
+**Fix.** Every command that stays running outlives a broken pipe, and all take SIGHUP as SIGTERM, except under `nohup`. Commands that print results still die of SIGPIPE, as `| head` expects.
+The recorder's log has a queue and a goroutine of its own.
+
+**Cost.** A reader that falls 10,000 lines behind loses lines, and is told how many.
+
+**Tests.** `TestARecorderOutlivesItsLogAndFinishesWhenItsTerminalGoes`, `TestALogThatIsNotReadHoldsNobodyUp`.

@@ -1,0 +1,16 @@
+# The recorder exited with 0, and said little or nothing, with a party or 12 s of speech missing (CO2, CO4, CO11, US6)
+
+**Found** by independent tests of the connectors, and of ordinary surroundings.
+
+**How it showed.** A party whose token had expired was not in the file, nor was a camera that gave only skipped frames, and nothing said so. A cut of 12 s was stated as 100 ms or not at all, if a stop, a mute or a redial followed it.
+A second person under one party's name was filed under the first one's.
+
+**Cause.** The statement was a count of `Lost` events, which come only with later frames. A name was looked up once.
+
+**Fix.** Four times a second the recorder takes the endpoint's `Attendance`: each stay, when it dialled and was last heard, and since when each of its sources has been on or off.
+Any time that is neither in the file nor known to have been off is stated, with its place. Verdicts now only excuse the skipped ticks of short gaps.
+A party that was unmet or apart, or is only in the recorder's report, and a track with no frame, exit with 1. Names go by stay.
+
+**Cost.** A party that is muted while it cannot be reached is stated too, as "up to". The coordinators do not name a party that is apart, so neither can the recorder.
+
+**Tests.** `TestARecordingStatesWhatItLacks`, `TestAPartyThatOnlyTheReportKnowsOfIsMissing`, `TestEachStayIsRecordedUnderItsOwnName`.

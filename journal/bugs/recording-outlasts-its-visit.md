@@ -1,0 +1,14 @@
+# A recording took in the next visit, or never ended (PG1, ME12)
+
+**Found** by independent tests of the examples on screen, and of media.
+
+**How it showed.** Everybody left, and the next visit in that call, 20 s later, went into the same file. With a crashed party or a second recorder, `--idle` never came.
+
+**Cause.** The recorder knew only the call's name, waited ten minutes alone, and took any entry of the roster for company.
+
+**Fix.** `recorder/visit.go` takes in a stay only if it dialled while somebody of the visit was there, and ends once all have hung up. Going by when it dialled lets a latecomer be heard first after a cut.
+Ending at the first empty moment would have lost a visit whenever a patient who waits alone reloads, or a clinic's link breaks. So the first has 15 s to come back, and the second a minute.
+
+**Cost.** A recording no longer spans a break in which everybody hangs up. A next visit that begins with the same person within those times is taken for the same one.
+
+**Test.** `TestARecordingEndsWithItsVisit`.
