@@ -47,12 +47,12 @@ func (k *Keys) VerifyStub(token string, now time.Time) (Claims, error) {
 		for _, signer := range k.Backends() {
 			if hmac.Equal([]byte(mark[:tokenMarkSize]), []byte(k.StubMark(token, signer, 0)[:tokenMarkSize])) {
 				c, err := Peek(token)
-				c.Signer = signer
+				c.Signer, c.Foreign = signer, false // a coordinator once took it
 				return c, err
 			}
 		}
 	}
-	return k.verifyAnyAudience(token, now) // a waiting report must not be stranded by its token's aud
+	return k.verifyAnyAudience(token, now) // the caller must see that a Foreign one's stay had a place
 }
 
 // IsStubOf reports whether a token is a stub that was given to a stay, which therefore had a place.

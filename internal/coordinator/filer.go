@@ -61,7 +61,15 @@ func (s *server) filerOf(r *http.Request, id string) (f filer, _ *refusal) {
 	}
 	if f.Scope != backend.Join || !report.Owns(f.Call, f.Party, f.Issued.Unix(), id) {
 		return f, notItsOwn()
-	} else if f.signed == nil {
+	}
+	if f.Foreign { // as earlier releases let join
+		if had, unsure := s.hadPlace(r.Context(), id); !had && unsure != nil {
+			return f, unavailable(unsure)
+		} else if !had {
+			return f, refuseToken(auth.ErrAudience)
+		}
+	}
+	if f.signed == nil {
 		return f, s.checkUnsigned(r.Context(), f, id)
 	}
 	return f, nil

@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
@@ -68,6 +70,8 @@ func (s *server) checkToken(w http.ResponseWriter, r *http.Request) (any, *refus
 		return nil, refuseToken(err)
 	} else if claims.Scope != backend.Join {
 		return nil, refuse(http.StatusForbidden, "forbidden", "this needs a join token")
+	} else if s.lobby.date().Sub(claims.Issued) >= cmp.Or(s.lobby.tokenLife, MaxTokenLife) {
+		return nil, refuseToken(auth.ErrExpired)
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	return "ok", nil

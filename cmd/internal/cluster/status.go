@@ -43,7 +43,8 @@ func statusCommand() *cobra.Command {
 			return fleet.Coordinators[0].Refusal
 		}
 		if *asJSON {
-			json.NewEncoder(operator.out).Encode(fleet)
+			text, _ := json.Marshal(fleet)
+			fmt.Fprintln(operator.out, inert(text))
 		} else {
 			fleet.Print(operator.out)
 		}
