@@ -39,12 +39,21 @@ func (s *server) listReports(_ http.ResponseWriter, r *http.Request) (any, *refu
 	if err != nil {
 		return nil, malformed(err)
 	}
-	found, err := s.pageAfter(r.Context(), after)
+	incomplete := s.store.Incomplete(r.Context()) // first, since the reports may be regained in between
+	var found archive.Page
+	if query == everything || after.position > 0 { // a search need not begin with the oldest file, which may be lost
+		found, err = s.pageAfter(r.Context(), after)
+	}
 	records, more := found.Records, !found.Final()
 	if err == nil && query != everything {
 		records, after, more, err = s.search(r.Context(), query, after)
 	} else if len(records) > 0 {
 		after = cursorAt(records[len(records)-1])
+	}
+	if err == nil && incomplete != nil && !more { // it has no end until then
+		if more = true; len(records) == 0 {
+			err = incomplete
+		}
 	}
 	if err == errPutBack {
 		return nil, refuse(http.StatusConflict, "conflict", "%v", err)

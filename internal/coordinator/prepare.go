@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/upgrade"
 	"github.com/harborline/harborline/internal/sys/wait"
@@ -67,7 +68,12 @@ func prepare(ctx context.Context, c Config) error {
 		c.Log.Info("upgraded the data folder; delete the old files once every coordinator is ready", "old_files", old.Kept())
 	}
 	if c.Store.Log = c.Log; reports.JustFounded(c.Store.Dir) {
-		p.persist(ctx, "taking in the reports that the bucket has and its folder lacks", func() error { return reports.AdoptFiles(ctx, c.Store) })
+		p.persist(ctx, "taking in the reports that the bucket has and its folder lacks", func() error {
+			if err := reports.AdoptFiles(ctx, c.Store); !errors.Is(err, consensus.ErrUnusableDir) {
+				return err
+			}
+			return nil // opening the store tells of it, and ends the process
+		})
 	}
 	return nil
 }

@@ -102,7 +102,7 @@ func TestAFileThatNoManifestNamesIsKeptUntilItsLastReportIsDue(t *testing.T) {
 	}
 	file, err := r.configs[0].Bucket.Put(t.Context(), draft, leader.disk.archive.State().Cluster)
 	r.must(err)
-	r.must(r.configs[0].Bucket.Sweep(t.Context(), leader.unwanted))
+	r.sweep()
 	if !slices.Contains(storage.Files(), file.Name) {
 		t.Error("it was deleted with its first report")
 	}

@@ -2,9 +2,11 @@ package reports
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +16,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // The databases' folders.
@@ -45,6 +48,16 @@ func newDisk(files vfs.FS, sleep func(time.Duration) bool, onFailure func(error)
 func openOffline(dir string) (*disk, error) {
 	d := newDisk(nil, func(time.Duration) bool { return false }, func(error) {})
 	return d, d.open(dir)
+}
+
+// withDisk opens a folder for some work that comes before a node's start. It waits for room, as the node would.
+func withDisk(ctx context.Context, c Config, work func(*disk) error) error {
+	d := newDisk(c.FS, func(pause time.Duration) bool { return wait.For(ctx, pause) }, func(error) {})
+	err := d.open(c.Dir)
+	if err == nil {
+		err = d.Await(func() error { return work(d) })
+	}
+	return cmp.Or(err, d.Close(new(sync.WaitGroup)), d.Failure())
 }
 
 // open returns an error that wraps consensus.ErrUnusableDir if the process should not start. Any other is the disk's failure.

@@ -19,7 +19,27 @@ func (s *Store) expire() {
 		if more = false; s.leader() != s.config.ID {
 			continue
 		}
-		outcome, err := s.commit(archive.Command{Expire: true, Lapse: s.Dates().Earliest.UnixMilli(), Untold: archive.Position(s.untold.Load())}, nil)
+		outcome, err := s.commit(archive.Command{Expire: true, Lapse: s.noLaterThanBucket(s.Dates().Earliest.UnixMilli()), Untold: archive.Position(s.untold.Load())}, nil)
 		more = err == nil && outcome.MoreExpired
 	}
+}
+
+// retention is the one that the coordinators agree on, in milliseconds.
+func (s *Store) retention() int64 {
+	now, horizon := s.peers.Calendar.Times(s.config.Retention)
+	return now - horizon
+}
+
+// horizon returns the date before which reports expire.
+func (s *Store) horizon() int64 {
+	now, horizon := s.peers.Calendar.Times(s.config.Retention)
+	return s.noLaterThanBucket(now) - (now - horizon)
+}
+
+// noLaterThanBucket bounds a date by the storage's clock, which is the only witness if most of the coordinators' are ahead.
+func (s *Store) noLaterThanBucket(date int64) int64 {
+	if s.config.Bucket == nil {
+		return date
+	}
+	return min(date, s.config.Bucket.Now())
 }

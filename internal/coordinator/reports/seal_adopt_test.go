@@ -31,6 +31,7 @@ func (r *rig) restoreAlone(backup []byte) {
 	_, err := Restore(r.configs[0].Dir, 1, bytes.NewReader(backup))
 	r.must(err)
 	r.must(AdoptFiles(r.t.Context(), r.configs[0]))
+	r.endLeases()
 	r.start(0)
 }
 
@@ -43,9 +44,28 @@ func unsealed(t *testing.T) (*rig, *s3test.Storage) {
 	return r, s3test.Start(t, nil)
 }
 
+// sweep does so at once, whoever has claimed the folder.
+func (r *rig) sweep() {
+	r.eventually(func(context.Context) error {
+		k := &keeper{Store: r.node(r.leader())}
+		return errors.Join(k.account(), k.sweep())
+	})
+}
+
+// endLeases saves waiting for the claims of clusters that have stopped.
+func (r *rig) endLeases() {
+	bucket := r.configs[0].Bucket
+	survey, err := bucket.Survey(r.t.Context())
+	r.must(err)
+	for cluster, claim := range survey.Claims {
+		claim.Lease = 0
+		r.must(bucket.Claim(r.t.Context(), cluster, claim))
+	}
+}
+
 func (r *rig) keeps(storage *s3test.Storage, files []string) {
 	r.t.Helper()
-	r.must(r.configs[0].Bucket.Sweep(r.t.Context(), r.node(r.leader()).unwanted))
+	r.sweep()
 	for _, name := range files {
 		if storage.Read(name) == nil {
 			r.t.Errorf("%s was deleted long before it expired", name)
@@ -110,7 +130,7 @@ func TestAWrongRestoreAndThenTheRightOneLeaveEveryReportInTheBucketOnce(t *testi
 }
 
 // The bucket then has the only copy of what was sealed since.
-func TestAClusterThatIsPutBackFromSnapshotsSaysSoAndRegainsEverySealedReport(t *testing.T) {
+func TestAClusterThatIsPutBackFromSnapshotsRegainsEverySealedReport(t *testing.T) {
 	need.TimeOrCI(t)
 	r, storage := sealing(t, time.Hour)
 	r.submit(0, 5)
@@ -132,21 +152,9 @@ func TestAClusterThatIsPutBackFromSnapshotsSaysSoAndRegainsEverySealedReport(t *
 		r.must(os.CopyFS(c.Dir, os.DirFS(fmt.Sprint(images, "/", i))))
 	}
 	r.start(0, 1, 2)
+	r.reads(2, r.acked...)
 	r.submit(0, 20)
-	r.eventually(func(context.Context) error {
-		if err := r.node(r.leader()).Status().Storage; !errors.Is(err, errPutBack) {
-			return fmt.Errorf("the leader says: %v", err)
-		}
-		return nil
-	})
-	r.keeps(storage, files)
-
-	r.wipe(1, 2)
-	r.stop(0)
-	_, err := AcceptLoss(r.configs[0].Dir, 3)
-	r.must(errors.Join(err, AdoptFiles(t.Context(), r.configs[0])))
-	r.start(0, 1, 2)
-	r.allSealed(storage)
+	r.settles()
 	r.answersAsEver(1)
 	r.keeps(storage, files)
 }
@@ -165,13 +173,13 @@ func TestARestoreWaitsForItsBucket(t *testing.T) {
 	}
 }
 
-// They follow a gap, so no restore takes them in, and the store's positions never reach them.
 func TestFilesThatNoManifestNamesExpireByTheirDates(t *testing.T) {
 	r, storage := unsealed(t)
 	r.stop(0)
 	r.useStorage(storage, time.Minute)
 	r.start(0)
 	store := r.node(r.leader())
+	r.must(r.configs[0].Bucket.Claim(t.Context(), store.disk.archive.State().Cluster^1, sealed.Claim{Renewed: time.Now().UnixMilli(), Retention: 60_000}))
 	var kept string
 	for i, age := range []time.Duration{72 * time.Hour, 2 * time.Minute, 0} {
 		draft := sealed.NewDraft()
@@ -181,7 +189,7 @@ func TestFilesThatNoManifestNamesExpireByTheirDates(t *testing.T) {
 			r.must(err)
 		}
 	}
-	r.must(r.configs[0].Bucket.Sweep(t.Context(), store.unwanted))
+	r.sweep()
 	if left := storage.Files(); !slices.Equal(left, []string{kept}) {
 		t.Errorf("the files are %q", left)
 	}

@@ -27,6 +27,9 @@ func sealing(t *testing.T, retention time.Duration) (*rig, *s3test.Storage) {
 	r.useStorage(storage, retention)
 	r.start(0, 1, 2)
 	r.leader()
+	for i := range 3 {
+		r.eventually(r.node(i).Incomplete)
+	}
 	return r, storage
 }
 
@@ -169,7 +172,7 @@ func TestAMissingOrCorruptFileIsAnErrorAndNeverNotFound(t *testing.T) {
 	r.answersAsEver(1)
 }
 
-// The steps are the index and the file being written, each being read back, and the sweep that follows the commit.
+// The steps are the file and the index being written, each being read back, and the claim that follows the commit.
 func TestALeaderThatCrashesAtAnyStepOfSealingLeavesEachReportOnce(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
@@ -179,7 +182,8 @@ func TestALeaderThatCrashesAtAnyStepOfSealingLeavesEachReportOnce(t *testing.T) 
 			var steps atomic.Int32
 			reached, crashed := make(chan struct{}), make(chan struct{})
 			storage.Harm(func(w http.ResponseWriter, req *http.Request, next http.Handler) {
-				if (req.Method == http.MethodPut || steps.Load() > 0) && steps.Add(1) == step+1 {
+				isStep := strings.Contains(req.URL.Path, "day=") || req.Method == http.MethodPut && steps.Load() > 0
+				if isStep && steps.Add(1) == step+1 {
 					w = httptest.NewRecorder()
 					defer func() { close(reached); <-crashed }()
 				}

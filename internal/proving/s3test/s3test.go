@@ -59,6 +59,19 @@ var Faults = map[string]Fault{
 	},
 }
 
+// Impostors are what a proxy answers while the storage behind it is away.
+var Impostors = map[string]Fault{
+	"a bare 404": func(w http.ResponseWriter, r *http.Request, _ http.Handler) { http.NotFound(w, r) },
+	"a web page": func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		fmt.Fprint(w, "<html><body>Back soon</body></html>")
+	},
+	"half an error": func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		w.Header().Set("Content-Length", "100")
+		w.WriteHeader(http.StatusInternalServerError)
+		fmt.Fprint(w, "<Error><Code>Inter")
+	},
+}
+
 // A Storage is an empty folder in a bucket.
 type Storage struct {
 	// URL is for --bucket, and passes through the fault.

@@ -36,10 +36,8 @@ func (a *Archive) MakeWay(run []Record) error {
 	if err != nil || n == len(run) {
 		return err
 	}
-	for from := run[n].Position; a.State().Last >= from; {
-		if err := a.update(a.db.NewBatch(), func(c *change) error { return c.park(max(from, c.Last-min(c.Last, atOnce))) }); err != nil {
-			return err
-		}
+	if err := a.parkFrom(run[n].Position); err != nil {
+		return err
 	}
 	return a.update(a.db.NewBatch(), func(c *change) error {
 		for _, r := range run[n:] {
@@ -55,6 +53,13 @@ func (a *Archive) MakeWay(run []Record) error {
 	})
 }
 
+func (a *Archive) parkFrom(from Position) (err error) {
+	for a.State().Last >= from && err == nil {
+		err = a.update(a.db.NewBatch(), func(c *change) error { return c.park(max(from, c.Last-min(c.Last, atOnce))) })
+	}
+	return err
+}
+
 // park takes the records from a position on out of the order.
 func (c *change) park(from Position) (failed error) {
 	err := scan(c.read, from-1, c.Last, func(r Record) bool {
@@ -66,14 +71,46 @@ func (c *change) park(from Position) (failed error) {
 	return errors.Join(err, failed)
 }
 
+// Expire forgets all that was stored before a time, and leaves no sealed record untidied.
+func (a *Archive) Expire(horizon int64) (err error) {
+	for more := true; more && err == nil; {
+		err = a.update(a.db.NewBatch(), func(c *change) (err error) {
+			// The log's time may have been left in a jump back, so each report goes by its own date.
+			jumpedAt := c.JumpedAt
+			c.JumpedAt = 0
+			more, err = c.expire(a.db, horizon)
+			c.JumpedAt = jumpedAt
+			return err
+		})
+	}
+	return errors.Join(err, a.tidyAll())
+}
+
+// PassOver makes a gap of the positions from the last sealed one up to another, with one of a gap's names. It expires as a file of that date would.
+func (a *Archive) PassOver(last Position, name string, newest int64) error {
+	first := a.State().Sealed + 1
+	if err := a.parkFrom(first); err != nil {
+		return err
+	}
+	return a.Adopt(File{Name: name, First: first, Last: last, Newest: newest}, nil, newest, 0)
+}
+
 // Adopt makes a file the next sealed one, once MakeWay has had all of its records.
-func (a *Archive) Adopt(f File, index []byte) error {
+// It is told the earliest of their dates, and the most that any is before an earlier record's.
+func (a *Archive) Adopt(f File, index []byte, oldest, setback int64) error {
 	if err := a.tidyAll(); err != nil {
 		return err
 	}
-	err := a.update(a.db.NewBatch(), func(c *change) error {
+	before, err := a.FileAt(a.State().Sealed)
+	if err != nil {
+		return err
+	}
+	err = a.update(a.db.NewBatch(), func(c *change) error {
 		c.Sealed, c.Last, c.Records = f.Last, max(c.Last, f.Last), max(c.Records, f.Last)
 		c.Now, c.Until = max(c.Now, f.Newest), max(c.Until, f.Newest)
+		if c.JumpedTo = max(c.JumpedTo, c.Now); max(before.Newest-oldest, setback) > jump {
+			c.JumpedAt = c.Last
+		}
 		return c.addFile(f)
 	})
 	if err := errors.Join(err, a.tidyAll()); err != nil {
@@ -90,7 +127,13 @@ func (a *Archive) Unpark() (err error) {
 			return each(a.db, []byte("w"), []byte("x"), func(key, value []byte) (bool, error) {
 				d := decoder{rest: value}
 				c.Last, left = c.Last+1, left-1
-				return left > 0, errors.Join(c.add(d.record(c.Last)), d.finish(), c.batch.Delete(key, nil))
+				r, until := d.record(c.Last), c.Until
+				if r.Stored < c.Now-jump { // a search must not take the dates to be in order
+					c.JumpedAt, c.JumpedTo = c.Last, max(c.JumpedTo, c.Now)
+				}
+				err := errors.Join(c.add(r), d.finish(), c.batch.Delete(key, nil))
+				c.Until = until
+				return left > 0, err
 			})
 		})
 	}

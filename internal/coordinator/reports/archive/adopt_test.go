@@ -46,7 +46,7 @@ func TestAdoptionThatIsInterruptedAnywhereKeepsEachReportOnce(t *testing.T) {
 				must(t, a.MakeWay(run))
 			}
 			if len(reached) == len(rows) {
-				must(t, a.Adopt(File{Name: "f", First: rows[0].Position, Last: rows[len(rows)-1].Position}, index.Encode()))
+				must(t, a.Adopt(File{Name: "f", First: rows[0].Position, Last: rows[len(rows)-1].Position}, index.Encode(), 100, 0))
 			}
 			a, err = Open(a.db)
 			must(t, err)
@@ -66,5 +66,24 @@ func TestAdoptionThatIsInterruptedAnywhereKeepsEachReportOnce(t *testing.T) {
 		if !slices.EqualFunc(got.Records, want, func(a, b Record) bool { return a.ID == b.ID }) || int(got.Last) != len(filed)+len(want) {
 			t.Fatalf("seed %d: after %d in files come %v, want %v", seed, len(filed), got, want)
 		}
+	}
+}
+
+func TestParkedReportsAreFoundByDate(t *testing.T) {
+	const day = 86_400_000
+	a := newArchive(t)
+	_, err := a.Apply(1, Command{Now: day, Reports: []Submission{{ID: "own/a"}}})
+	must(t, err)
+	for p := Position(1); p < 5; p++ {
+		r := Record{Position: p, Stored: int64(p+1) * day, ID: fmt.Sprint("filed/", p)}
+		must(t, a.MakeWay([]Record{r}))
+		must(t, a.Adopt(File{Name: "f", First: p, Last: p, Newest: r.Stored}, nil, r.Stored, 0))
+	}
+	must(t, a.Unpark())
+	for run := (Run{Last: 1}); len(run.Records) == 0; must(t, err) {
+		if run.UpTo >= run.Last {
+			t.Fatal("the search ended without it")
+		}
+		run, err = a.Search(Query{Until: day + 1}, run.UpTo)
 	}
 }

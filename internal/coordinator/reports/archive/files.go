@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -35,6 +36,22 @@ type File struct {
 	// Sums are the checksums of its blocks, and IndexSum is that of its index.
 	Sums     []byte `json:"sums"`
 	IndexSum uint32 `json:"index_sum"`
+}
+
+// A gap is a manifest with no file, for positions that a restore had to pass over. It has one of these names.
+const (
+	// Missing stands for files of which there was no trace, so it may have held any report.
+	Missing = "missing"
+	// Vacant stands for reports that are known: they have expired, or have other positions, or their files will be accounted for.
+	Vacant = "vacant"
+)
+
+// IsGap reports whether there is no such file.
+func (f File) IsGap() bool { return f.Name == Missing || f.Name == Vacant }
+
+// Manifests returns all of them, in order.
+func (a *Archive) Manifests() ([]File, error) {
+	return view(a, func(r pebble.Reader, s State) ([]File, error) { return files(r, s.Expired, math.MaxInt) })
 }
 
 // A Part is one of a file's groups of rows.
@@ -150,13 +167,32 @@ func (x *FileIndex) Encode() (b []byte) {
 	return b
 }
 
-// Index loads the encoded index of the first file that is not indexed.
+// LostIndex stands in for the index of a file that is lost with it. Its one line goes into backups and to peers as any other does.
+var LostIndex = make([]byte, lineBytes)
+
+// Unindexed returns the first parts of the files that were given LostIndex.
+func (a *Archive) Unindexed() ([]Part, error) { return a.partsOf(hash{}) }
+
+// SealedParts returns the parts that may hold a report, of the files that are indexed so far.
+func (a *Archive) SealedParts(id string) ([]Part, error) { return a.partsOf(hashOf(id)) }
+
+func (a *Archive) partsOf(h hash) ([]Part, error) {
+	return view(a, func(r pebble.Reader, s State) ([]Part, error) {
+		s.Indexed = s.Dropped
+		found, err := partsUnder(r, s, h[:callBytes], h[callBytes:])
+		return found.Parts, err
+	})
+}
+
+// Index loads the encoded index of the first file that is not indexed, or of one that was given LostIndex.
 func (a *Archive) Index(f File, index []byte) error {
 	batch := a.db.NewBatch()
 	defer batch.Close()
+	if err := batch.Delete(indexKey(hash{}, f.First), nil); err != nil {
+		return err
+	}
 	for line := range slices.Chunk(index, lineBytes) {
-		row := Position(binary.BigEndian.Uint32(line[lineBytes-4:]) & 0xffffff)
-		if err := batch.Set(indexKey(hash(line), f.PartAt(f.First+row).First), nil, nil); err != nil {
+		if err := batch.Set(indexKey(hash(line), f.PartAt(f.First+rowOf(line)).First), nil, nil); err != nil {
 			return err
 		}
 	}

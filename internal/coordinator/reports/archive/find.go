@@ -145,16 +145,20 @@ func find(r pebble.Reader, id string) (Record, error) {
 // List returns the records after a position until their bodies pass size bytes, or else the part of a file where they begin.
 func (a *Archive) List(after Position, size int) (Found, error) {
 	return view(a, func(r pebble.Reader, s State) (found Found, err error) {
-		switch after, found.Last = max(after, s.Expired), s.Last; {
-		case !s.Whole():
-			err = ErrIncomplete
-		case after < s.Dropped:
-			var f File
-			f, err = fileAt(r, after+1)
-			found.Parts = []Part{f.PartAt(after + 1)}
-		default:
-			found.Records, err = records(r, after, s.Last, size)
+		if after, found.Last = max(after, s.Expired), s.Last; !s.Whole() {
+			return found, ErrIncomplete
 		}
+		for after < s.Dropped {
+			f, err := fileAt(r, after+1)
+			if err != nil {
+				return found, err
+			} else if !f.IsGap() {
+				found.Parts = []Part{f.PartAt(after + 1)}
+				return found, nil
+			}
+			after = f.Last
+		}
+		found.Records, err = records(r, after, s.Last, size)
 		return found, err
 	})
 }

@@ -3,16 +3,19 @@ package sealed
 import (
 	"crypto/rand"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/s3test"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // Every string in these is short and sound, so no limit on strings would keep them out.
@@ -50,4 +53,32 @@ func TestLargeReportsDoNotMakeTheirNeighboursCostlyToRead(t *testing.T) {
 	if again, err := b.Reindex(t.Context(), f); err != nil || !reflect.DeepEqual(again, index) {
 		t.Errorf("the file gives another index, %v", err)
 	}
+}
+
+func TestASlowDownloadGoesOnWhileBytesCome(t *testing.T) {
+	t.Setenv("AWS_REGION", "test")
+	synctest.Test(t, func(t *testing.T) {
+		b, err := Open("http://127.0.0.1:9/reports")
+		must(t, err)
+		for pause, ends := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+			b.transport.RoundTripper = trickle(pause)
+			if _, err := b.get(t.Context(), "file", 0, 0); (err == nil) != ends {
+				t.Errorf("with %v between pieces: %v", pause, err)
+			}
+		}
+	})
+}
+
+// A trickle answers in a hundred pieces, so far apart.
+type trickle time.Duration
+
+func (pause trickle) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, w := io.Pipe()
+	go func() {
+		for n := 0; n < 100 && wait.For(r.Context(), time.Duration(pause)); n++ {
+			w.Write(make([]byte, 50_000))
+		}
+		w.CloseWithError(r.Context().Err())
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: body, Header: http.Header{"Last-Modified": {time.Now().UTC().Format(http.TimeFormat)}}}, nil
 }

@@ -15,8 +15,10 @@ type partyAndTime struct {
 
 // Search returns about a page of the records in a file that follow a position and match a query, and how far it has looked.
 func (b *Bucket) Search(ctx context.Context, f archive.File, after archive.Position, q archive.Query) (found []archive.Record, upTo archive.Position, _ error) {
-	if b == nil {
-		return nil, 0, errNoBucket
+	if f.IsGap() || f.Newest < q.From {
+		return nil, f.Last, nil
+	} else if b == nil {
+		return nil, 0, ErrNoBucket
 	}
 	blocks := b.blocksOf(ctx, f)
 	if q.Party != "" { // it is likely to need some of every block
