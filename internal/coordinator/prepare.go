@@ -42,10 +42,17 @@ func prepare(ctx context.Context, c Config) error {
 		return err
 	}
 	old, err := upgrade.Open(c.Store.Dir)
-	if err != nil || old == nil && !reports.JustFounded(c.Store.Dir) {
+	if err != nil {
 		return err
-	} else if old != nil {
+	}
+	resumed := upgrade.OpenResumed(c.Store.Dir)
+	switch {
+	case old != nil:
 		defer old.Close()
+	case resumed != nil:
+		defer resumed.Close()
+	case !reports.JustFounded(c.Store.Dir):
+		return nil
 	}
 	p := &preparation{Config: c, old: old}
 	p.why.Store(new("starting"))
@@ -61,11 +68,19 @@ func prepare(ctx context.Context, c Config) error {
 			err = asker.AskPeer(ctx, c.Store.Peers[id], fmt.Sprint(upgradePath, "?", id), q, &a)
 			return a, err
 		}
+		old.Copy = func(ctx context.Context, draft string, peer int, founded uint64) error {
+			store := c.Store
+			store.Dir, store.Log, store.TLS = draft, c.Log, c.Keys.ClientTLS(auth.Coordinator)
+			return reports.Copy(ctx, store, peer, founded)
+		}
 		doing := fmt.Sprintf("upgrading its folder, which is sound and of format %d", old.Format())
 		if !p.persist(ctx, doing, func() error { return old.Try(ctx, c.Store.ID, len(c.Store.Peers), ask) }) {
 			return nil
 		}
 		c.Log.Info("upgraded the data folder; delete the old files once every coordinator is ready", "old_files", old.Kept())
+	}
+	if resumed != nil && !p.persist(ctx, "reading what the old release has stored since the upgrade", func() error { return resumed.Hand(ctx) }) {
+		return nil
 	}
 	if c.Store.Log = c.Log; reports.JustFounded(c.Store.Dir) {
 		p.persist(ctx, "taking in the reports that the bucket has and its folder lacks", func() error {

@@ -93,12 +93,12 @@ func (s *Store) anyMayBeMissed(ctx context.Context) error {
 	if why == errNotCompared {
 		why = cmp.Or(a.trouble, why)
 	}
-	return cmp.Or(why, s.lacksBucket(), s.unindexed())
+	return cmp.Or(why, s.unmerged(), s.lacksBucket(), s.unindexed())
 }
 
 // Incomplete says why a listing that has come to its end may lack reports, if it may.
 func (s *Store) Incomplete(ctx context.Context) error {
-	if err := s.shut(); err != nil {
+	if err := cmp.Or(s.shut(), s.unmerged()); err != nil {
 		return err
 	}
 	a := s.firstAccounts(ctx)

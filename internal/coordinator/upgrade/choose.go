@@ -18,11 +18,13 @@ func (h History) holds(other History) bool {
 	return other.Last.Empty() || other.Cluster == h.Cluster && !h.Last.Before(other.Last)
 }
 
-// An Answer is what a coordinator says of its folder. All but Format and Upgraded is about one of an earlier format.
+// An Answer is what a coordinator says of its folder. All but the first three fields are about one of an earlier format.
 type Answer struct {
 	Format uint64 `json:"format"`
 	// Upgraded is the history that its cluster was upgraded from.
 	Upgraded *History `json:"upgraded,omitempty"`
+	// Founded is as in its label.
+	Founded uint64 `json:"founded,omitempty"`
 
 	History
 	// Tally is empty in the first format.

@@ -17,6 +17,10 @@ const labelFile = "FORMAT"
 type label struct {
 	Format   uint64   `json:"format"`
 	Upgraded *History `json:"upgraded,omitempty"`
+	// Founded is the index at which the new store's log began.
+	Founded uint64 `json:"founded,omitempty"`
+	// Resumed is how far the old release had gone on in keptFolder, when its reports were last taken from there.
+	Resumed *History `json:"resumed,omitempty"`
 }
 
 // readLabel reports false if there is none that can be read.
@@ -46,8 +50,8 @@ var oldFiles = []string{logFolder, archiveFolder, removalsFile, webhookFolder}
 // rename is replaced by tests, to stop at each step.
 var rename = durable.Rename
 
-// replace closes the folder if it succeeds. fill adds to the new files.
-func (f *Folder) replace(h History, fill func(draft string) error) error {
+// replace closes the folder if it succeeds. fill adds to the new files, and returns the label's Founded.
+func (f *Folder) replace(h History, fill func(draft string) (uint64, error)) error {
 	if exists(f.dir, readyFolder) || exists(f.dir, movingFolder) {
 		return install(f.dir)
 	} else if exists(f.dir, keptFolder) {
@@ -56,7 +60,8 @@ func (f *Folder) replace(h History, fill func(draft string) error) error {
 	draft := filepath.Join(f.dir, draftFolder)
 	err := os.RemoveAll(draft)
 	if err == nil {
-		err = errors.Join(fill(draft), copyWebhooks(f.dir, draft), label{archive.Format, &h}.write(draft))
+		founded, unfilled := fill(draft)
+		err = errors.Join(unfilled, copyWebhooks(f.dir, draft), label{Format: archive.Format, Upgraded: &h, Founded: founded}.write(draft))
 	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(draft))

@@ -2,8 +2,8 @@
 //
 // A folder of 833328a is already in it. Those of earlier releases cannot each be changed in place, since three disks
 // that got differently far would number their reports differently. So once every coordinator runs this release, the one
-// with the longest log copies its reports into a new store, as if from a backup, and the others refill from that.
-// Until then no disk is changed. Afterwards each keeps its old files in a folder of their own.
+// with the longest log copies its reports into a new store, as if from a backup, and each of the others copies that.
+// No disk is changed until its own new copy is whole. Afterwards each keeps its old files in a folder of their own.
 package upgrade
 
 import (
@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 )
@@ -32,6 +33,9 @@ type Ask func(ctx context.Context, id int, q Question) (Answer, error)
 
 // A Folder is a data folder of an earlier format.
 type Folder struct {
+	// Copy is reports.Copy, into a draft. Without it, a folder that does not found starts empty.
+	Copy func(ctx context.Context, draft string, peer int, founded uint64) error
+
 	dir  string
 	disk *oldDisk
 }
@@ -49,7 +53,7 @@ func Open(dir string) (*Folder, error) {
 	}
 	disk := openOldDisk(dir)
 	if disk.Format == archive.FirstFormat || disk.Format == archive.SealingFormat {
-		return &Folder{dir, disk}, nil
+		return &Folder{dir: dir, disk: disk}, nil
 	}
 	disk.close()
 	if disk.Format != 0 && disk.Format != archive.Format {
@@ -77,7 +81,7 @@ func (f *Folder) Answer(q Question) (a Answer, err error) {
 // AnswerOf is the Answer of a folder that Open has found to be of today's format.
 func AnswerOf(dir string) Answer {
 	l, _ := readLabel(dir)
-	return Answer{Format: archive.Format, Upgraded: l.Upgraded}
+	return Answer{Format: archive.Format, Upgraded: l.Upgraded, Founded: l.Founded}
 }
 
 // Try upgrades the folder of one of some coordinators, or says why it cannot yet. It may then be called again.
@@ -99,7 +103,7 @@ func (f *Folder) Try(ctx context.Context, id, size int, ask Ask) error {
 	if err != nil {
 		return err
 	} else if !p.founds {
-		return f.replace(p.history, func(string) error { return nil })
+		return f.join(ctx, p.history, answers)
 	}
 	// A removal was acknowledged once any majority had it.
 	var removals []Removal
@@ -112,6 +116,25 @@ func (f *Folder) Try(ctx context.Context, id, size int, ask Ask) error {
 		}
 	}
 	return f.found(ctx, p.history, size, removals)
+}
+
+// join copies the new store from any coordinator that has it. Until then this folder can still found another, should they be lost.
+func (f *Folder) join(ctx context.Context, h History, answers []Answer) (failed error) {
+	for peer, a := range answers {
+		if a.Founded == 0 || f.Copy == nil {
+			continue
+		}
+		err := f.replace(h, func(draft string) (uint64, error) { return a.Founded, f.Copy(ctx, draft, peer, a.Founded) })
+		if err == nil {
+			return nil
+		}
+		failed = fmt.Errorf("copying the reports of coordinator %d: %w", peer, err)
+	}
+	if failed != nil {
+		return failed
+	}
+	// Release d32179ec upgraded the others, and this one is as a replacement to them.
+	return f.replace(h, func(string) (uint64, error) { return 0, nil })
 }
 
 func askWithin(ctx context.Context, limit time.Duration, ask Ask, id int, q Question) (Answer, error) {
@@ -137,19 +160,25 @@ func Alone(ctx context.Context, dir string, size int) error {
 }
 
 func (f *Folder) found(ctx context.Context, h History, size int, others []Removal) error {
+	return f.replace(h, func(draft string) (founded uint64, err error) {
+		_, err = reports.Found(draft, size, func(a *archive.Archive) error {
+			err := f.fill(ctx, a, others)
+			founded = max(a.State().Applied, raftlog.FirstMark)
+			return err
+		})
+		return founded, err
+	})
+}
+
+// fill gives an empty archive all that the folder has, and some other removals.
+func (f *Folder) fill(ctx context.Context, a *archive.Archive, others []Removal) error {
 	own, err := readRemovals(f.dir)
 	if err != nil {
 		return err
-	}
-	return f.replace(h, func(draft string) error {
-		_, err := reports.Found(draft, size, func(a *archive.Archive) error {
-			if err := f.disk.copyTo(ctx, a); err != nil {
-				return err
-			}
-			return carryOver(a, distinct(append(own, others...)), firstUntold(f.dir))
-		})
+	} else if err := f.disk.copyTo(ctx, a); err != nil {
 		return err
-	})
+	}
+	return carryOver(a, distinct(append(own, others...)), firstUntold(f.dir))
 }
 
 // carryOver puts into the store what used to be kept beside it.

@@ -10,6 +10,11 @@ import (
 
 // WriteFile replaces a file that only its owner may read, making its folder if need be.
 func WriteFile(path string, data []byte) error {
+	return Replace(path, func(f *os.File) error { _, err := f.Write(data); return err })
+}
+
+// Replace is WriteFile with whatever fill writes. If that fails, the old file stays.
+func Replace(path string, fill func(*os.File) error) error {
 	dir := filepath.Dir(path)
 	if err := MakeDir(dir); err != nil {
 		return err
@@ -19,8 +24,7 @@ func WriteFile(path string, data []byte) error {
 		return err
 	}
 	defer os.Remove(f.Name())
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(fill(f), f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	return Rename(f.Name(), path)

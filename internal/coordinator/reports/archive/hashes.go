@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -70,4 +71,19 @@ func (a *Archive) Lacking(x Hashes) (Hashes, error) {
 		})
 		return slices.SortedFunc(maps.Keys(left), compareHashes), err
 	})
+}
+
+// RemovalSet returns a test of whether the archive had a removal when it was called. It holds 16 bytes of each.
+func (a *Archive) RemovalSet() (func(Record) bool, error) {
+	held := map[[16]byte]bool{}
+	sumOf := func(r Record) [16]byte { sum := sha256.Sum256(r.Body); return [16]byte(sum[:]) }
+	for after := Position(0); ; {
+		page, err := a.Removals(after)
+		if err != nil || len(page) == 0 {
+			return func(r Record) bool { return held[sumOf(r)] }, err
+		}
+		for _, r := range page {
+			held[sumOf(r)], after = true, r.Position
+		}
+	}
 }
