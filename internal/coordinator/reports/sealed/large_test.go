@@ -2,6 +2,8 @@ package sealed
 
 import (
 	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -81,4 +83,30 @@ func (pause trickle) RoundTrip(r *http.Request) (*http.Response, error) {
 		w.CloseWithError(r.Context().Err())
 	}()
 	return &http.Response{StatusCode: http.StatusOK, Body: body, Header: http.Header{"Last-Modified": {time.Now().UTC().Format(http.TimeFormat)}}}, nil
+}
+
+func TestLongStringsStayOutOfTheFooterAndALongOneTakesOneRequest(t *testing.T) {
+	records := someRecords(40)
+	for n := range records {
+		noise := make([]byte, 30_000)
+		rand.Read(noise)
+		r := report.Report{Call: "c", Party: "p", Region: hex.EncodeToString(noise), Started: time.Unix(1e9, 0).UTC(), Ledgers: []report.Ledger{}}
+		records[n].ID = r.ID()
+		records[n].Body, _ = json.Marshal(r)
+	}
+	storage := s3test.Start(t, nil)
+	b, f, err := put(t, storage, records)
+	must(t, err)
+	data := storage.Read(f.Name)
+	if footer := binary.LittleEndian.Uint32(data[len(data)-8:]); footer > 50_000 {
+		t.Errorf("the footer has %d bytes", footer)
+	}
+	var requests atomic.Int32
+	storage.Harm(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		requests.Add(1)
+		next.ServeHTTP(w, r)
+	})
+	if _, err := b.blocksOf(t.Context(), f).ReadAt(data, 0); err != nil || requests.Load() > 1 || f.Size <= blockBytes {
+		t.Errorf("%d bytes took %d requests: %v", f.Size, requests.Load(), err)
+	}
 }
