@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/distances"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
+	"github.com/harborline/harborline/internal/sys/settings"
 )
 
 // coordinatorFlags are what the command reads into a coordinator.Config.
@@ -32,9 +33,10 @@ type coordinatorFlags struct {
 func coordinatorCommand() *cobra.Command {
 	var f coordinatorFlags
 	cmd := &cobra.Command{
-		Use:   "coordinator",
-		Short: "Run one coordinator, which sets up calls and stores their reports",
-		Args:  cobra.NoArgs,
+		Use:         "coordinator",
+		Short:       "Run one coordinator, which sets up calls and stores their reports",
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{settings.Strict: ""},
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := f.complete(); err != nil {
 				return err
@@ -46,6 +48,7 @@ func coordinatorCommand() *cobra.Command {
 			} else {
 				go cli.PaceCollector(cmd.Context(), 128<<20) // any stranger can make garbage. See journal/bugs/a-flood-bought-garbage.md.
 			}
+			f.Log.Info("keeping reports", "retention", f.Store.Retention, "bucket", f.Store.Bucket.Folder())
 			return coordinator.Run(cmd.Context(), f.Config)
 		},
 	}

@@ -33,6 +33,11 @@ func EnvName(flag string) string {
 
 // Apply sets those of cmd's flags that the command line left alone.
 func Apply(cmd *cobra.Command) (Applied, error) {
+	if _, strict := cmd.Annotations[Strict]; strict {
+		if err := checkEnvironment(cmd.Root()); err != nil {
+			return nil, err
+		}
+	}
 	flags, found := cmd.Flags(), Applied{}
 	path, _ := flags.GetString(FileFlag)
 	if !flags.Changed(FileFlag) {

@@ -100,3 +100,19 @@ func FuzzFile(f *testing.F) {
 		}
 	})
 }
+
+func TestANodeRefusesAMisspeltNameInItsEnvironment(t *testing.T) {
+	for name, refused := range map[string]bool{
+		"HARBORLINE_REGOIN": true, "HARBORLINE_CAPACITY-PPS": true, "harborline_region": true,
+		"HARBORLINE_REGION": false, "HARBORLINE_SECRET": false, "HARBORLINE_SERVICE_HOST": false, "HARBORLINE_RELAY_PORT_443_TCP": false,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv(name, "1")
+			_, relay := program()
+			relay.Annotations = map[string]string{Strict: ""}
+			if _, err := Apply(relay); strings.Contains(fmt.Sprint(err), name) != refused {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}

@@ -1,0 +1,31 @@
+package settings
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// Strict is the annotation of a command that refuses a misspelt name in the environment, where a default in its place could lose data.
+const Strict = "strict-environment"
+
+// otherNames are no flags: a backend's secret, those that Kubernetes gives every pod for a service of our name, and those of the tests.
+var otherNames = regexp.MustCompile(`^HARBORLINE_(SECRET|(.+_)?(SERVICE_.+|PORT(_\d.*)?)|TEST_.+|LONG|STRICT|SOAK|FLOOD|SEALED)$`)
+
+// checkEnvironment refuses a name that stands for no flag of any command.
+func checkEnvironment(root *cobra.Command) error {
+	known := map[string]bool{EnvName(FileFlag): true}
+	for flag := range flagsUnder(root) {
+		known[EnvName(flag)] = true
+	}
+	for _, entry := range os.Environ() {
+		name, _, _ := strings.Cut(entry, "=")
+		if strings.HasPrefix(strings.ToUpper(name), EnvName("")) && !known[name] && !otherNames.MatchString(name) {
+			return fmt.Errorf("the environment has %s, and %s has no such setting; see --help", name, root.Name())
+		}
+	}
+	return nil
+}
