@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/upgrade"
+	"github.com/harborline/harborline/internal/sys/ports"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -83,7 +84,11 @@ func prepare(ctx context.Context, c Config) error {
 		return nil
 	}
 	if c.Store.Log = c.Log; reports.JustFounded(c.Store.Dir) {
-		p.persist(ctx, "taking in the reports that the bucket has and its folder lacks", func() error {
+		doing := "opening the folder that begins a new cluster"
+		if c.Store.Bucket != nil {
+			doing = "taking in the reports that the bucket has and its folder lacks"
+		}
+		p.persist(ctx, doing, func() error {
 			if err := reports.AdoptFiles(ctx, c.Store); !errors.Is(err, consensus.ErrUnusableDir) {
 				return err
 			}
@@ -141,7 +146,7 @@ func (p *preparation) listen() (stop func(), _ error) {
 			return nil, explainListen(err, "--metrics")
 		}
 		listeners = append(listeners, metrics)
-		go plain.Serve(metrics)
+		go plain.Serve(ports.ForOperators(metrics))
 	}
 	return stop, nil
 }
