@@ -3,6 +3,10 @@ package reports
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,10 +43,16 @@ func TestTwoWipedDisksKeepTheStoreShutUntilAnOperatorDecides(t *testing.T) {
 	r.start(0, 1, 2)
 	r.staysShut()
 
-	r.stop(2)
+	r.stop(0, 2)
+	for _, why := range []string{"coordinator 2 had more", "holds no reports"} {
+		if _, err := AcceptLoss(r.configs[0].Dir, 3); !strings.Contains(fmt.Sprint(err), why) {
+			t.Fatalf("accepting the loss at an empty node gives %v", err)
+		}
+		os.Remove(filepath.Join(r.configs[0].Dir, fullerFile))
+	}
 	_, err := AcceptLoss(r.configs[2].Dir, 3)
 	r.must(err)
-	r.start(2)
+	r.start(0, 2)
 	r.acked = kept
 	r.submit(0, 30)
 	r.haveAll(0, 1, 2)
@@ -129,9 +139,9 @@ func TestANodeIsNotReadyWhileItsReportsGetNowhere(t *testing.T) {
 
 // mayBeGoneAfter accepts the loss at a stopped node, and returns the time that it names.
 func (r *rig) mayBeGoneAfter(i int) time.Time {
-	after, err := AcceptLoss(r.configs[i].Dir, 3)
+	kept, err := AcceptLoss(r.configs[i].Dir, 3)
 	r.must(err)
-	return after
+	return kept.Until
 }
 
 func TestAcceptingALossInMidRefillNamesNoTimeAfterWhatIsGone(t *testing.T) {

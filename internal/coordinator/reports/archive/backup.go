@@ -47,12 +47,50 @@ func eachPage(r pebble.Reader, s State, visit func(Page) error) error {
 	}
 }
 
+// CheckBackup reads any release's backup, and says if Import would find it cut short or damaged.
+func CheckBackup(backup io.Reader) error {
+	for got := (State{}); got.Cluster == 0 || !got.Whole(); {
+		format, d, err := readFrame(backup)
+		if err != nil {
+			return cutShort(err)
+		} else if format == FirstFormat {
+			if _, _, last, err := d.firstPage(); last || err != nil {
+				return err
+			}
+			continue
+		}
+		p, err := d.pageOf(format)
+		if err != nil {
+			return err
+		} else if got.Cluster == 0 {
+			got = State{Summary: p.Summary, Files: p.Expired, Records: p.Sealed, Removals: p.Lapsed}
+		}
+		for _, f := range p.Files {
+			got.Files = f.Last
+		}
+		got.Records, got.Removals, got.Stays = got.Records+Position(len(p.Records)), got.Removals+Position(len(p.Removals)), p.StaysUpTo
+	}
+	return nil
+}
+
+func cutShort(err error) error { return fmt.Errorf("the backup is cut short or damaged (%w)", err) }
+
+func (d *decoder) pageOf(format uint64) (Page, error) {
+	switch format {
+	case SealingFormat:
+		return d.sealingPage()
+	case Format:
+		return d.page()
+	}
+	return Page{}, &FormatError{"the backup", format}
+}
+
 // Import fills an empty archive from any release's backup, and gives each companion to keep.
 func (a *Archive) Import(backup io.Reader, keep func(name string, text []byte) error) error {
 	for done := false; !done; {
 		format, d, err := readFrame(backup)
 		if err != nil {
-			return fmt.Errorf("the backup is cut short or damaged (%w)", err)
+			return cutShort(err)
 		}
 		if done, err = a.importFrame(format, d, keep); err != nil {
 			return err
@@ -62,17 +100,10 @@ func (a *Archive) Import(backup io.Reader, keep func(name string, text []byte) e
 }
 
 func (a *Archive) importFrame(format uint64, d *decoder, keep func(string, []byte) error) (last bool, err error) {
-	var p Page
-	switch format {
-	case FirstFormat:
+	if format == FirstFormat {
 		return a.importFirst(d)
-	case SealingFormat:
-		p, err = d.sealingPage()
-	case Format:
-		p, err = d.page()
-	default:
-		err = &FormatError{"the backup", format}
 	}
+	p, err := d.pageOf(format)
 	if err != nil {
 		return false, err
 	} else if p.Cluster != 0 {

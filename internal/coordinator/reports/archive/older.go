@@ -127,12 +127,16 @@ func (a *Archive) appendFirst(s firstState, records []Record) error {
 
 // importFirst takes one page of a backup, and reports whether it was the last.
 func (a *Archive) importFirst(d *decoder) (last bool, _ error) {
-	s := d.firstState()
-	found := d.records()
-	if err := d.finish(); err != nil {
+	s, found, last, err := d.firstPage()
+	if err != nil {
 		return false, err
 	}
-	return len(found) == 0 || found[len(found)-1].Position == s.last, a.appendFirst(s, found)
+	return last, a.appendFirst(s, found)
+}
+
+func (d *decoder) firstPage() (s firstState, found []Record, last bool, _ error) {
+	s, found = d.firstState(), d.records()
+	return s, found, len(found) == 0 || found[len(found)-1].Position == s.last, d.finish()
 }
 
 func (d *decoder) sealingPage() (Page, error) {
