@@ -26,10 +26,10 @@ func ConfirmerOf(ctx context.Context) *Confirmer {
 }
 
 // Confirm gives the verdict on a frame that was read.
-func (c *Confirmer) Confirm(from string, stay int, kind event.Kind, number uint32, played bool) {
+func (c *Confirmer) Confirm(from string, stay int, kind event.Kind, track string, number uint32, played bool) {
 	lost := event.Undecodable
 	if played {
 		lost = ""
 	}
-	c.driver.step(func(now time.Duration) { c.driver.endpoint.Confirm(now, from, stay, kind, "", number, lost) })
+	c.driver.step(func(now time.Duration) { c.driver.endpoint.Confirm(now, from, stay, kind, track, number, lost) })
 }

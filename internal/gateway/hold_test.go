@@ -22,6 +22,7 @@ func (c *orderly) Orders() []harborline.Order {
 }
 
 func (*orderly) WriteVideo(time.Time, ...harborline.Encoding) error { return nil }
+func (*orderly) MaySend(string) bool                                { return true }
 func (*orderly) WriteAudio(time.Time, []byte) error                 { return nil }
 
 func TestOneSkippedFrameDoesNotHoldACameraThatHasRunAhead(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"iter"
@@ -40,7 +41,7 @@ func staged(t *testing.T) (*gateway.Gateway, *stage) {
 func (s *stage) Read(context.Context) (harborline.Frame, error) {
 	select {
 	case f := <-s.frames:
-		f.At = time.Now()
+		f.At = cmp.Or(f.At, time.Now())
 		return f, nil
 	case <-s.closed:
 		return harborline.Frame{}, harborline.ErrEnded
@@ -54,6 +55,7 @@ func (s *stage) WriteAudio(_ time.Time, data []byte) error {
 }
 func (s *stage) Close()                                                { close(s.closed) }
 func (*stage) Accepted(context.Context) error                          { return nil }
+func (*stage) MaySend(string) bool                                     { return true }
 func (*stage) Orders() []harborline.Order                              { return nil }
 func (*stage) WriteVideo(time.Time, ...harborline.Encoding) error      { return nil }
 func (*stage) SetState(harborline.State)                               {}
@@ -65,6 +67,10 @@ func (*stage) Events() iter.Seq2[time.Time, harborline.Event] {
 
 // tool connects a client that sends no RTCP of its own accord.
 func tool(t *testing.T, g *gateway.Gateway, request string, prepare func(*webrtc.PeerConnection)) *webrtc.PeerConnection {
+	return toolWith(t, g, request, "token", prepare)
+}
+
+func toolWith(t *testing.T, g *gateway.Gateway, request, token string, prepare func(*webrtc.PeerConnection)) *webrtc.PeerConnection {
 	var settings webrtc.SettingEngine
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetInterfaceFilter(func(name string) bool { return name == "lo" || name == "lo0" })
@@ -76,7 +82,7 @@ func tool(t *testing.T, g *gateway.Gateway, request string, prepare func(*webrtc
 	prepare(pc)
 	offer, _ := pc.CreateOffer(nil)
 	pc.SetLocalDescription(offer)
-	answer := ask(g, request, "token", offer.SDP).Body.String()
+	answer := ask(g, request, token, offer.SDP).Body.String()
 	if err := pc.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: answer}); err != nil {
 		t.Fatalf("%v: %s", err, answer)
 	}

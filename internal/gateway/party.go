@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -26,7 +27,8 @@ const (
 type party struct {
 	call    Call
 	dialled time.Time
-	page    bool // a browser's page dialled
+	page    bool   // a browser's page dialled
+	name    string // of its call and itself
 	board   board
 	studio  *studio
 	leaving context.Context
@@ -67,8 +69,12 @@ func (p *party) announce() {
 func (p *party) run() {
 	var carrying sync.WaitGroup
 	carrying.Go(p.play)
+	var putOut string
 	carrying.Go(func() {
 		for _, e := range p.call.Events() {
+			if e, ok := e.(harborline.Ended); ok {
+				putOut = "The party is out of the call (" + e.Why + "). "
+			}
 			p.board.note(e)
 		}
 	})
@@ -89,7 +95,7 @@ func (p *party) run() {
 	}
 	p.call.Close()
 	carrying.Wait()
-	p.board.change(func(s *Status) { s.Ended = ended })
+	p.board.change(func(s *Status) { s.Ended = putOut + ended })
 }
 
 func (p *party) hangUp() (outcome string) {
@@ -112,16 +118,18 @@ func (p *party) play() {
 		if err != nil {
 			return
 		}
-		played := false
+		played, unshown := false, ""
 		for _, s := range p.all() {
 			if s.screen == nil {
 				continue
 			}
 			sent, needsKey := s.screen.show(f)
+			unshown = cmp.Or(unshown, s.screen.unshown)
 			if played = played || sent; needsKey {
 				p.call.AskForKey(f.From)
 			}
 		}
+		p.board.set(func(s *Status) *string { return &s.Unshown }, unshown)
 		p.call.Confirm(f, played)
 	}
 }

@@ -20,12 +20,18 @@ type picture struct {
 	follows bool
 }
 
-// codecOf names a key frame's codec, since a call does not. Those of VP8 have a start code (RFC 6386, section 9.1).
+// otherCodec is any that the gateway cannot pass on, such as AV1.
+const otherCodec = "neither H.264 nor VP8"
+
+// codecOf names a key frame's codec, since a call does not. Both have a start code (RFC 6386, section 9.1, and H.264's Annex B).
 func codecOf(key []byte) string {
-	if len(key) >= 6 && bytes.Equal(key[3:6], []byte{0x9d, 0x01, 0x2a}) {
+	switch rest := bytes.TrimLeft(key, "\x00"); {
+	case len(key) >= 6 && bytes.Equal(key[3:6], []byte{0x9d, 0x01, 0x2a}):
 		return webrtc.MimeTypeVP8
+	case len(key)-len(rest) >= 2 && bytes.HasPrefix(rest, []byte{1}):
+		return webrtc.MimeTypeH264
 	}
-	return webrtc.MimeTypeH264
+	return otherCodec
 }
 
 // unshown returns a picture that decodes as this one does, for later ones to refer to, but that no decoder puts out.

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
+	opuspacket "github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 	"github.com/pion/rtp/codecs"
@@ -21,11 +23,16 @@ const pieceBytes = 1150
 // a watcher would take a step of over 11 minutes' sound for one back, and drop what follows as replays.
 const longestGap = 10
 
+// soundSlip is how far unbroken sound may stray from its times of capture, which jitter, before its timestamps are set right.
+const soundSlip = 60 * time.Millisecond
+
 // A screen sends one other party's frames to a watcher.
 type screen struct {
 	pc      *webrtc.PeerConnection
 	picture videoTrack
 	sound   audioTrack
+	// began is the time of capture at which both tracks' timestamps are 0.
+	began time.Time
 	// lost is set when the watcher's decoder asks to start again.
 	lost atomic.Bool
 
@@ -37,6 +44,8 @@ type screen struct {
 	// chained says that the watcher has had every picture up to the last that was sent.
 	chained bool
 	warned  bool
+	// unshown says why the watcher cannot be given the pictures.
+	unshown string
 }
 
 // An outlet numbers one track. Its timestamps and sequence numbers run on when a sender comes back.
@@ -45,11 +54,13 @@ type outlet struct {
 	track  string
 	number uint32
 	header rtp.Header
+	// at is the last frame's time, and lasts its length if it is sound.
+	at, lasts time.Duration
 }
 
 // newScreen gives each track a stream of its own, or a browser would delay the picture to match the sound's buffer.
 func newScreen(pc *webrtc.PeerConnection, from string) (_ *screen, err error) {
-	s := &screen{pc: pc, from: from}
+	s := &screen{pc: pc, from: from, began: time.Now().Add(-harborline.Deadline)}
 	if s.sound.TrackLocalStaticRTP, err = webrtc.NewTrackLocalStaticRTP(opus, "audio", "audio"); err != nil {
 		return nil, err
 	}
@@ -75,14 +86,28 @@ func (o *outlet) precedes(f harborline.Frame) bool {
 	return f.Stay == o.stay && f.Track == o.track && f.Ref == o.number
 }
 
-// advance moves on to a frame, and returns how many ticks later it is.
-func (o *outlet) advance(f harborline.Frame, stampsPerTick uint32) (ticks uint32) {
+// advance moves on to a frame that was captured at some time, and returns how many ticks later it is.
+func (o *outlet) advance(f harborline.Frame, at time.Duration) (ticks uint32) {
 	if ticks = f.Number - o.number; f.Stay != o.stay || f.Track != o.track || o.header.Version == 0 {
 		ticks = 1
 	}
 	o.stay, o.track, o.number, o.header.Version = f.Stay, f.Track, f.Number, 2
-	o.header.Timestamp += ticks * stampsPerTick
+	rate := vp8.ClockRate
+	if f.Kind == harborline.Audio {
+		if unbroken := o.at + time.Duration(ticks)*o.lasts; (at - unbroken).Abs() < soundSlip {
+			at = unbroken
+		}
+		rate, o.lasts = opus.ClockRate, lengthOf(f.Data)
+	}
+	const step = 500 * time.Microsecond // a whole number of timestamps at either rate, and of any Opus packet
+	o.at = max(at.Round(step), o.at+time.Millisecond)
+	o.header.Timestamp = uint32(o.at/step) * (rate / uint32(time.Second/step))
 	return ticks
+}
+
+// lengthOf returns that of a packet of Opus.
+func lengthOf(packet []byte) time.Duration {
+	return time.Duration(opuspacket.PacketDuration2(packet)) * time.Second / time.Duration(opus.ClockRate)
 }
 
 // show reports whether a frame was sent in time to a watcher that can decode it, and whether its sender must be asked for a key frame.
@@ -94,12 +119,13 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 		return false, false
 	}
 	late := f.DecodeOnly || f.Age+time.Since(f.At) > harborline.Deadline
+	captured := f.At.Sub(s.began) - f.Age
 	if f.Kind == harborline.Audio {
 		if late || !s.sound.bound.Load() {
 			return false, false
 		}
 		// A gap in the sequence makes the browser conceal the loss.
-		s.audio.header.SequenceNumber += uint16(min(s.audio.advance(f, opus.ClockRate/50), longestGap))
+		s.audio.header.SequenceNumber += uint16(min(s.audio.advance(f, captured), longestGap))
 		return s.sound.WriteRTP(&rtp.Packet{Header: s.audio.header, Payload: f.Data}) == nil, false
 	}
 	if f.Key {
@@ -110,7 +136,8 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 		return false, false // it asked only for sound
 	}
 	payloadType, offered := track.payloadType(s.codec)
-	if s.codec != "" && !offered {
+	if s.unshown = ""; s.codec != "" && !offered {
+		s.chained, s.unshown = false, fmt.Sprintf("The picture from %s is %s. The gateway passes on only H.264 and VP8, and only if the tool has offered that.", s.from, s.codec)
 		return false, false // no key frame would help
 	}
 	data := f.Data
@@ -125,9 +152,9 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 	if s.chained = len(data) > 0 && (f.Key || s.chained && !lost && s.video.precedes(f)); !s.chained {
 		return false, true
 	}
-	s.video.advance(f, vp8.ClockRate/30)
+	s.video.advance(f, captured)
 	header, pieces := &s.video.header, s.payloads.Payload(pieceBytes, data)
-	sent = !late
+	sent = !late && len(pieces) > 0
 	for i, piece := range pieces {
 		header.SequenceNumber++
 		header.PayloadType, header.Marker = payloadType, i == len(pieces)-1
@@ -140,7 +167,7 @@ func (s *screen) learnCodec(codec string) {
 	if codec == s.codec {
 		return
 	}
-	slog.Info("a watcher's video needs this codec in its offer", "from", s.from, "codec", codec)
+	slog.Info("a watcher's picture comes in this codec", "from", s.from, "codec", codec)
 	if s.codec, s.payloads = codec, new(codecs.H264Payloader); codec == webrtc.MimeTypeVP8 {
 		s.payloads = &codecs.VP8Payloader{EnablePictureID: true}
 	}

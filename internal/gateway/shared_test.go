@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +32,12 @@ func roll(p picture) {
 
 func TestWatchersGetASharedScreenInPlaceOfTheCamera(t *testing.T) {
 	need.TimeOrCI(t)
+	for _, content := range []harborline.Content{harborline.Detail, harborline.Motion} {
+		t.Run(string(content), func(t *testing.T) { watchAScreen(t, content) })
+	}
+}
+
+func watchAScreen(t *testing.T, content harborline.Content) {
 	cluster := localtest.Start(t, "a")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
@@ -49,11 +56,15 @@ func TestWatchersGetASharedScreenInPlaceOfTheCamera(t *testing.T) {
 		}
 	}()
 	// sees waits for a track, and then for a second key frame of it, with no other picture between.
+	played := map[string]int{}
 	sees := func(track string) {
 		for keys := 0; keys < 2; {
 			f, err := watcher.Read(ctx)
 			if err != nil || keys > 0 && f.Track != track {
 				t.Fatalf("after %d key frames of %q, read %q with %v", keys, track, f.Track, err)
+			}
+			if !f.DecodeOnly {
+				played[f.Track]++
 			}
 			if watcher.Confirm(f, true); f.Track == track && f.Key {
 				keys++
@@ -64,7 +75,7 @@ func TestWatchersGetASharedScreenInPlaceOfTheCamera(t *testing.T) {
 	}
 	go roll(page)
 	sees("")
-	screen, err := page.Publish("screen", harborline.TrackOptions{Content: harborline.Detail})
+	screen, err := page.Publish("screen", harborline.TrackOptions{Content: content})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -72,4 +83,9 @@ func TestWatchersGetASharedScreenInPlaceOfTheCamera(t *testing.T) {
 	sees("screen")
 	screen.Close()
 	sees("")
+	report, err := page.Hangup(ctx)
+	i := slices.IndexFunc(report.Ledgers, func(l harborline.Ledger) bool { return l.Track == "screen" })
+	if err != nil || i < 0 || report.Ledgers[i].Played != played["screen"] {
+		t.Errorf("it played %v, and the ledgers are %+v (%v)", played, report.Ledgers, err)
+	}
 }

@@ -18,11 +18,13 @@ type Status struct {
 	Peers map[string]Peer `json:"peers"`
 	// Unproven says what to set, while frames cannot be shown to be in time.
 	Unproven string `json:"unproven,omitempty"`
-	// Unsent says why the tool's own frames of each kind cannot be shown to be in time, and so are not sent.
+	// Unsent says why nothing is being sent of a kind that the tool has offered.
 	Unsent struct {
 		Audio string `json:"audio,omitempty"`
 		Video string `json:"video,omitempty"`
 	} `json:"unsent,omitzero"`
+	// Unshown says why a tool that watches is not given the pictures that come for it.
+	Unshown string `json:"unshown,omitempty"`
 	// Keyless says what to do about a tool that does not make a key frame when it is asked to.
 	Keyless string `json:"keyless,omitempty"`
 	// Apart says why the call has parties that this one cannot meet, if it has had any: "split" or "token_expired".
@@ -79,6 +81,15 @@ func (b *board) change(f func(*Status)) {
 	if f(&b.status); b.changed != nil {
 		close(b.changed)
 		b.changed = nil
+	}
+}
+
+// set changes one sentence, and wakes nobody if that stays as it is.
+func (b *board) set(field func(*Status) *string, to string) {
+	b.mu.Lock()
+	same := *field(&b.status) == to
+	if b.mu.Unlock(); !same {
+		b.change(func(s *Status) { *field(s) = to })
 	}
 }
 

@@ -39,7 +39,7 @@ func (t *videoTrack) Unbind(webrtc.TrackLocalContext) error {
 // payloadType returns the number that the watcher gave a codec, unless it did not offer it.
 func (b *binding) payloadType(mimeType string) (uint8, bool) {
 	for _, codec := range b.codecs {
-		if strings.EqualFold(codec.MimeType, mimeType) {
+		if strings.EqualFold(codec.MimeType, mimeType) && !strings.Contains(codec.SDPFmtpLine, wholeUnitsOnly) {
 			return uint8(codec.PayloadType), true
 		}
 	}

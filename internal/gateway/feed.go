@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/pion/webrtc/v4"
+)
+
+// giveUpAfter is far longer than a tool takes to work off a backlog.
+const giveUpAfter = 10 * time.Second
+
+const nothingComes = "No whole frame has come from the tool for some seconds. If it is sending, it must keep to one SSRC for each track, or else make a new offer, and keep its packets under 8,000 bytes."
+
+func refusalOf(err error) string {
+	if err == nil {
+		return ""
+	}
+	return "The call does not take the tool's frames: " + err.Error() + "."
+}
+
+// A feed follows the newest session that sends, and has the status say why any of its tracks is not being sent.
+type feed struct {
+	from   *session
+	tracks map[webrtc.RTPCodecType]*flow
+	// sent is when any frame last was.
+	sent time.Time
+}
+
+// A flow has when a track's last frame came, and why none has been sent since some time.
+type flow struct {
+	came, since time.Time
+	why         string
+	warned      bool
+}
+
+func (f *feed) begin(now time.Time, from *session, b *board) {
+	*f = feed{from: from, tracks: map[webrtc.RTPCodecType]*flow{}, sent: now}
+	for _, kind := range []webrtc.RTPCodecType{webrtc.RTPCodecTypeAudio, webrtc.RTPCodecTypeVideo} {
+		if b.setUnsent(kind, ""); from.has(kind) {
+			f.tracks[kind] = &flow{came: now}
+		}
+	}
+}
+
+// came takes a whole frame, which was sent unless there is a reason why not.
+func (f *feed) came(now time.Time, from *session, kind webrtc.RTPCodecType, why string, b *board) {
+	if t := f.tracks[kind]; from == f.from && t != nil {
+		if t.came = now; why == "" {
+			f.sent = now
+		}
+		t.explain(now, kind, why, b)
+	}
+}
+
+// watch notices the tracks of which nothing comes. It ends a session that has fallen behind for good and sends
+// nothing, so that its tool offers again: its frames look just like a backlog's, and only new timestamps can mend that.
+func (f *feed) watch(now time.Time, b *board) {
+	for kind, t := range f.tracks {
+		if now.Sub(t.came) > warnAfter {
+			t.explain(now, kind, nothingComes, b)
+		}
+		if t.why == fellBehind && min(now.Sub(t.since), now.Sub(f.sent)) > giveUpAfter {
+			go f.from.close()
+			f.tracks = nil
+		}
+	}
+}
+
+func (t *flow) explain(now time.Time, kind webrtc.RTPCodecType, why string, b *board) {
+	if why != t.why {
+		t.why, t.since = why, now
+		b.setUnsent(kind, why)
+	}
+	if why != "" && !t.warned && now.Sub(t.since) > warnAfter {
+		t.warned = true
+		slog.Warn("a tool's frames are not sent", "kind", kind.String(), "why", why)
+	}
+}
+
+func (b *board) setUnsent(kind webrtc.RTPCodecType, why string) {
+	b.set(func(s *Status) *string {
+		if kind == webrtc.RTPCodecTypeAudio {
+			return &s.Unsent.Audio
+		}
+		return &s.Unsent.Video
+	}, why)
+}

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pion/webrtc/v4"
+
+	"github.com/harborline/harborline"
+)
+
+func TestTheStatusSaysWhyEachTrackIsNotSentAndAHopelessSessionEnds(t *testing.T) {
+	const audio, video = webrtc.RTPCodecTypeAudio, webrtc.RTPCodecTypeVideo
+	pc, _ := webrtc.NewPeerConnection(webrtc.Configuration{})
+	defer pc.Close()
+	pc.AddTransceiverFromKind(audio)
+	pc.AddTransceiverFromKind(video)
+	closed := make(chan struct{})
+	pc.OnConnectionStateChange(func(webrtc.PeerConnectionState) { close(closed) })
+	f, b, now, tool := new(feed), new(board), time.Now(), &session{pc: pc}
+	f.begin(now, tool, b)
+	run := func(frames map[webrtc.RTPCodecType]string, wantAudio, wantVideo string) {
+		t.Helper()
+		for range 20 {
+			now = now.Add(time.Second)
+			for kind, why := range frames {
+				f.came(now, tool, kind, why, b)
+			}
+			f.watch(now, b)
+		}
+		if got := b.status.Unsent; got.Audio != wantAudio || got.Video != wantVideo {
+			t.Fatalf("it says %+v", got)
+		}
+	}
+	run(map[webrtc.RTPCodecType]string{audio: ""}, "", nothingComes)
+	run(map[webrtc.RTPCodecType]string{audio: fellBehind, video: ""}, fellBehind, "")
+	run(map[webrtc.RTPCodecType]string{audio: fellBehind, video: fellBehind}, fellBehind, fellBehind)
+	select {
+	case <-closed:
+	case <-time.After(time.Minute):
+		t.Error("its tool was not made to offer again")
+	}
+}
+
+func TestAWatchersTimestampsFollowTheTimeOfCapture(t *testing.T) {
+	const ms = time.Millisecond
+	var sound, picture outlet
+	for _, c := range []struct {
+		to       *outlet
+		frame    harborline.Frame
+		at, want time.Duration
+	}{
+		{&sound, harborline.Frame{Number: 0}, 1000 * ms, 1000 * ms},
+		{&sound, harborline.Frame{Number: 1}, 1017 * ms, 1010 * ms}, // each lasts 10 ms, and is dated with jitter
+		{&sound, harborline.Frame{Number: 3}, 1025 * ms, 1030 * ms},
+		{&sound, harborline.Frame{Stay: 1}, 9000 * ms, 9000 * ms},
+		{&picture, harborline.Frame{Kind: harborline.Video}, 1000 * ms, 1000 * ms},
+		{&picture, harborline.Frame{Kind: harborline.Video, Number: 1}, 1016 * ms, 1016 * ms},
+		{&picture, harborline.Frame{Kind: harborline.Video, Track: "screen"}, 9000 * ms, 9000 * ms},
+		{&picture, harborline.Frame{Kind: harborline.Video, Number: 2}, 8990 * ms, 9001 * ms},
+	} {
+		c.frame.Data = []byte{0xf0}
+		c.to.advance(c.frame, c.at)
+		if got := time.Duration(c.to.header.Timestamp) * ms / [...]time.Duration{48, 90}[c.frame.Kind]; got != c.want {
+			t.Errorf("%+v is stamped %v, want %v", c.frame, got, c.want)
+		}
+	}
+}

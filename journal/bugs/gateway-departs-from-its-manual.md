@@ -1,0 +1,18 @@
+# The gateway did not do as its manual said, and `/status` did not say why (US6, US8, CO13, CO15, ME15, W4d)
+
+**Found** by independent tests of the connectors, of media, and of ordinary surroundings.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Packets of 1,500 bytes were dropped, and key frames were blamed. | Pion's buffer | It takes 8,192 bytes. Missing packets have their own advice. |
+| After a new SSRC, or with a token that bars the camera, no picture went and no reason was given. | `unsent` was set only by a frame's date. | One `feed` follows each offered track, and gives silence and the call's refusals as reasons too. |
+| A second token of a name put the first tool out. | All tokens shared one device. | Each is a device, so the coordinators refuse it. A party whose tools have gone gives way. |
+| A file waited two minutes. | Nobody answered. | It is refused. |
+| A `screen` of `motion` was not shown. | Its content was compared. | Only its name and kind are. |
+| A tool whose timestamps had stopped was refused for good. | They look like a backlog. | After 10 s with nothing to send, its session is ended, so that it offers again. |
+
+**Cost.** A killed tool that starts again with a new token waits up to 7 s. A name in use takes 12 s to be refused.
+
+**Still open.** If only one track falls behind, the session is kept, since FFmpeg would not offer again and would lose the other too. `/status` says what to do.
+
+**Tests.** `TestAToolsPacketsMayBeLargerThanEthernets`, `TestTheStatusSaysWhyEachTrackIsNotSentAndAHopelessSessionEnds`, `TestASecondTokenOfAToolsNameWaitsUntilThatToolHasGone`, `TestAGatewayRefusesFiles`, `TestWatchersGetASharedScreenInPlaceOfTheCamera`.
