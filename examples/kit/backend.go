@@ -67,7 +67,7 @@ func (a App) serve(ctx context.Context, port int, out string) error {
 		return err
 	}
 	defer c.stop()
-	r := &recorder{cluster: c, call: a.Call, folder: out, outbox: dir}
+	r := &recorder{cluster: c, app: a, folder: out, outbox: dir}
 	defer r.stop()
 
 	// A secret in each link stands in for your sign-in.
@@ -105,7 +105,7 @@ func (a App) routes(c *cluster, r *recorder, invited map[string]Person) http.Han
 	route("POST /token", anyone, func(p Person) (any, error) {
 		claims := backend.Claims{Call: a.Call, PartyName: p.Name, PartyRole: p.Role, MaySend: p.MaySend}
 		claims.Subject = p.ID
-		token, err := c.signer.Sign(claims, time.Now(), tokenLife)
+		token, err := c.sign(claims)
 		return map[string]any{"url": c.webURL, "token": token, "role": p.Role, "mayRecord": p.MayRecord}, err
 	})
 	route("PUT /recorder", mayRecord, func(Person) (any, error) { return nil, r.start() })

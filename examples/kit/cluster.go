@@ -6,12 +6,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/harborline/harborline/backend"
 )
@@ -22,12 +26,14 @@ type cluster struct {
 	url, webURL string
 	site        *url.URL
 	signer      *backend.Signer
+	client      *http.Client
+	began       time.Time
 	binary      string
 	process     *exec.Cmd
 }
 
 func startCluster(ctx context.Context, dir string) (*cluster, error) {
-	c := &cluster{binary: filepath.Join(dir, "harborline")}
+	c := &cluster{binary: filepath.Join(dir, "harborline"), began: time.Now()}
 	if said, err := exec.CommandContext(ctx, "go", "build", "-o", c.binary, "github.com/harborline/harborline/cmd/harborline").CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("run this in a clone of Harborline: %w\n%s", err, said)
 	}
@@ -49,7 +55,18 @@ func startCluster(ctx context.Context, dir string) (*cluster, error) {
 	if c.signer, err = backend.Load(filepath.Join(dir, "keys", "backend")); err != nil {
 		return nil, errors.Join(err, c.stop())
 	}
+	ca, err := os.ReadFile(filepath.Join(dir, "keys", "backend", "ca.pem"))
+	if err != nil {
+		return nil, errors.Join(err, c.stop())
+	}
+	c.client = newClient(ca)
 	return c, nil
+}
+
+// sign makes a join token that also meets those whose own have expired. A real backend knows when each visit began.
+func (c *cluster) sign(claims backend.Claims) (string, error) {
+	claims.Since = jwt.NewNumericDate(c.began)
+	return c.signer.Sign(claims, time.Now(), tokenLife)
 }
 
 func (c *cluster) stop() error {

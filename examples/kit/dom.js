@@ -19,15 +19,15 @@ export function note(textContent) {
 
 /**
  * A button that waits for what it does, and says if that fails.
- * @type {(textContent: string, action: () => unknown, parent?: Element) => HTMLButtonElement}
+ * @type {(textContent: string, action: (click: MouseEvent) => unknown, parent?: Element) => HTMLButtonElement}
  */
 export function button(textContent, action, parent = controls) {
   const made = add(parent, 'button', {textContent});
-  made.onclick = async () => {
+  made.onclick = async click => {
     if (made.ariaDisabled) return;
     made.ariaDisabled = 'true';
     try {
-      await action();
+      await action(click);
     } catch (error) {
       note(`${textContent}: ${Object(error).message}`);
     }

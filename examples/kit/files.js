@@ -1,42 +1,84 @@
 // Photos and manuals. These people trust each other, so a file of a fair size is taken without asking.
-import {add, button, controls, note} from './dom.js';
+import {add, button, controls, note, stage} from './dom.js';
 /** @import {Call, IncomingFile, OutgoingFile} from 'harborline' */
 
-const MOST_BYTES = 20e6;
+const MOST_BYTES = 20e6, TOO_LARGE = `is over the limit of ${MOST_BYTES / 1e6} MB`;
 
-/** @type {(text: string, file: IncomingFile | OutgoingFile) => HTMLElement} */
-function follow(text, file) {
-  const line = note(text), bar = add(line, 'progress', {max: file.size}), cancel = button('Cancel', () => file.cancel(), line), outcome = add(line, 'span');
+/** @type {Partial<Record<import('harborline').Reason, string>>} */
+const FAILURES = {
+  file_refused: 'was refused', file_cancelled: 'was cancelled', file_not_taken: 'was not taken', file_left: 'stopped, because one of you left',
+  file_corrupt: 'was damaged on the way', too_many_files: 'was not sent: 16 files are on their way already',
+};
+
+/** A name that cannot turn round what follows it, or hide its own ending. @param {string} name */
+const plain = name => name.replace(/\p{Bidi_Control}/gu, '');
+
+/** @type {(name: string, rest: string) => HTMLElement} */
+const about = (name, rest) => note(`\u2068${plain(name)}\u2069${rest}`);
+
+/** @type {(whose: string, file: IncomingFile | OutgoingFile) => HTMLElement} */
+function follow(whose, file) {
+  const line = about(file.name, `, ${whose}`), bar = add(line, 'progress', {max: file.size}), cancel = button('Cancel', () => file.cancel(), line), outcome = add(line, 'span');
   const draw = () => {
     bar.value = file.progress;
     bar.hidden = cancel.hidden = !['offered', 'moving'].includes(file.state);
-    if (bar.hidden) outcome.textContent = file.error ? `failed: ${file.error.message}` : 'has arrived';
+    if (bar.hidden) outcome.textContent = file.error ? FAILURES[file.error.reason] ?? 'could not be sent' : 'has arrived';
   };
   file.addEventListener('change', draw);
   draw();
+  line.scrollIntoView({block: 'end'});
   return line;
+}
+
+/**
+ * Nothing goes until its sender has said to whom: an interpreter need not see a wound.
+ * @type {(call: Call, files: File[]) => void}
+ */
+function address(call, files) {
+  const people = [...call.parties.values()].filter(party => !party.recorder);
+  const line = about(files.map(file => file.name).join(', '), people.length ? '' : ': nobody is here to take it.');
+  for (const {name, displayName} of people) {
+    const choice = button(`Send to ${displayName}`, () => {
+      choice.remove();
+      if (!line.children.length) line.remove();
+      for (const file of files) {
+        // Someone is waiting to look at a photo, so it may take some of the live picture's sharpness.
+        follow(`for ${displayName}`, call.sendFile(file, {to: name, name: file.name.replaceAll('\\', '_'), hurry: file.type.startsWith('image/')}));
+      }
+    }, line);
+  }
+  line.scrollIntoView({block: 'end'});
+}
+
+/** It covers the pictures, but no control. @type {(src: string, alt: string) => void} */
+function enlarge(src, alt) {
+  const photo = add(stage, 'img', {src, alt, className: 'large', onclick: () => photo.remove()});
 }
 
 /** @param {Call} call */
 export function passFiles(call) {
-  const picker = add(controls, 'input', {type: 'file', hidden: true});
+  const picker = add(controls, 'input', {type: 'file', hidden: true}), unsaved = new Set();
   button('Send a file', () => picker.click());
   picker.onchange = () => {
-    const people = [...call.parties.values()].filter(party => !party.recorder);
-    if (!people.length) note('Nobody is here to take it.');
-    for (const file of picker.files ?? []) {
-      // Someone is waiting to look at a photo, so it may take some of the live picture's sharpness.
-      for (const party of people) follow(`${file.name}, for ${party.displayName}`, call.sendFile(file, {to: party.name, hurry: file.type.startsWith('image/')}));
-    }
+    const files = [...picker.files ?? []].filter(file => file.size <= MOST_BYTES || void about(file.name, ` ${TOO_LARGE}`));
+    if (files.length) address(call, files);
     picker.value = '';
   };
   call.addEventListener('file', ({detail: file}) => {
-    const line = follow(`${file.name}, from ${call.parties.get(file.from)?.displayName}`, file);
-    if (file.size > MOST_BYTES) return file.cancel();
+    const from = `from ${call.parties.get(file.from)?.displayName}`;
+    if (file.size > MOST_BYTES) {
+      about(file.name, `, ${from}, ${TOO_LARGE}`);
+      return file.cancel();
+    }
+    const line = follow(from, file);
     file.accept().then(blob => {
       const href = URL.createObjectURL(blob);
-      if (blob.type.startsWith('image/')) add(line, 'img', {src: href, alt: file.name, onclick: ({target}) => Object(target).classList.toggle('large')});
-      add(line, 'a', {href, download: file.name, textContent: 'Save'}).scrollIntoView();
+      unsaved.add(file);
+      if (blob.type.startsWith('image/')) add(line, 'img', {src: href, alt: file.name, onclick: () => enlarge(href, file.name)});
+      add(line, 'a', {href, download: plain(file.name), textContent: 'Save', onclick: () => void unsaved.delete(file)}).scrollIntoView();
     }, () => {}); // its line says why
   });
+  call.addEventListener('state', () => call.state == 'ended' && unsaved.size && note('First save the files that you were sent. They go when this page is closed.'));
+  addEventListener('beforeunload', event => unsaved.size && event.preventDefault());
+  addEventListener('keydown', ({key}) => key == 'Escape' && stage.querySelectorAll('.large').forEach(photo => photo.remove()));
 }

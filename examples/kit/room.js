@@ -3,6 +3,10 @@ import {Call, Input} from 'harborline';
 import {add, button, controls, note, recording, status} from './dom.js';
 import {passFiles} from './files.js';
 import {showPictures} from './stage.js';
+import {describe} from './words.js';
+
+// Longer than a double click, whose second half would undo the first.
+const SETTLE_MS = 1500;
 
 /** @type {(method: string, path: string) => Promise<any>} */
 async function ask(method, path) {
@@ -12,20 +16,26 @@ async function ask(method, path) {
 }
 
 /** @param {Call} call */
-function describe({state, error, trouble, parties, displayName}) {
-  if (error) return `The call ended: ${error.message}`;
-  if (trouble) return trouble == 'sound_blocked' ? 'Tap anywhere for sound.' : `Trouble: ${trouble.replaceAll('_', ' ')}. Still trying.`;
-  const joined = [...parties.values()].some(party => !party.recorder) ? '' : 'Nobody else is here.';
-  return {new: `${document.title}, as ${displayName}`, joining: 'Joining…', joined, leaving: 'Leaving…', ended: 'You have left. Reload to join again.'}[state];
+function tellWhoLeaves(call) {
+  /** @type {import('harborline').Party[]} */
+  let people = [];
+  call.addEventListener('roster', () => {
+    if (call.state != 'joined' && call.state != 'joining') return;
+    for (const {name, displayName} of people) if (!call.parties.has(name)) note(`${displayName} has left.`);
+    people = [...call.parties.values()].filter(party => !party.recorder);
+  });
 }
+
+const stopRecording = async () => note(`Saved as ${await ask('DELETE', '/recorder')}`);
 
 /** @type {(call: Call, mayRecord: boolean) => void} */
 function showRecording(call, mayRecord) {
-  const record = button('Record', async () => call.recording ? note(`Saved as ${await ask('DELETE', '/recorder')}`) : ask('PUT', '/recorder'));
+  const record = button('Record', () => Promise.all([call.recording ? stopRecording() : ask('PUT', '/recorder'), new Promise(wake => setTimeout(wake, SETTLE_MS))]));
   record.hidden = !mayRecord;
   call.addEventListener('recording', () => {
     recording.textContent = call.recording ? 'This call is being recorded' : '';
     record.textContent = call.recording ? 'Stop recording' : 'Record';
+    if (!call.recording && call.state == 'joined') note('The recording has stopped.');
   });
 }
 
@@ -59,7 +69,9 @@ export async function enter(wishes) {
   device('Camera', new Input('video', wishes), track => (call.setVideo(track), showCamera(track)));
   showRecording(call, mayRecord);
   passFiles(call);
-  button('Leave', () => call.hangup()).id = 'leave';
+  tellWhoLeaves(call);
+  // It may appear under the second half of a double tap on Join.
+  button('Leave', ({detail}) => detail < 2 && Promise.all([mayRecord && call.recording && stopRecording(), call.hangup()])).id = 'leave';
 
   return {
     role,
@@ -83,10 +95,12 @@ export async function enter(wishes) {
     /** @param {{sendKbps: number, receiveKbps: number}} limits */
     cap(limits) {
       call.setLimits(limits);
-      const used = add(controls, 'small');
+      // The count goes on through a reload, for as long as the tab does.
+      const used = add(controls, 'small'), key = `used${location.hash}`, before = Number(sessionStorage.getItem(key));
       setInterval(async () => {
-        const {sentBytes, receivedBytes} = await call.stats();
-        used.textContent = `${((sentBytes + receivedBytes) / 1e6).toFixed(1)} MB used, at up to ${limits.sendKbps + limits.receiveKbps} kbit/s`;
+        const {sentBytes, receivedBytes} = await call.stats(), bytes = before + sentBytes + receivedBytes;
+        sessionStorage.setItem(key, String(bytes));
+        used.textContent = `${(bytes / 1e6).toFixed(1)} MB used, at up to ${limits.sendKbps + limits.receiveKbps} kbit/s`;
       }, 1000);
     },
   };

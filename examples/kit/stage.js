@@ -21,9 +21,21 @@ export function showPictures(call) {
   const board = new Board(call), live = add(stage, 'div', {id: 'live'}), frozen = add(stage, 'div', {id: 'frozen', hidden: true});
   frozen.append(board.canvas);
   const hint = add(frozen, 'p');
-  button('Undo', () => board.undo(), frozen);
-  button('Back to live', () => board.close(), frozen);
+  let lines = 0;
+  /** @type {(now: number) => void} */
+  const count = now => undo.disabled = !(lines = now);
+  const undo = button('Undo', () => (board.undo(), count(lines - 1)), frozen);
+  board.canvas.addEventListener('gotpointercapture', () => count(lines + 1));
+  // A board closes for everyone only where it was frozen, so a message asks the others to close theirs.
+  const closing = () => JSON.stringify(['back to live', board.still?.party, board.still?.track, board.still?.frame]);
+  button('Back to live', () => {
+    const message = closing();
+    board.close();
+    return call.send(message);
+  }, frozen);
+  call.addEventListener('message', ({detail}) => detail.text == closing() && board.close());
   board.addEventListener('change', () => {
+    count(0);
     live.hidden = !!board.still;
     frozen.hidden = !board.still;
     hint.textContent = board.still?.exact ? 'Frozen. Draw on it to point.' : 'Frozen a moment later, so marks may be out of place.';

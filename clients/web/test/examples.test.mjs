@@ -35,6 +35,7 @@ async function run(t, example) {
       await press(page, 'Join');
       return page;
     },
+    recorder: () => Number([...said.matchAll(/recorder is process (\d+)/g)].at(-1)[1]),
     recorded: track => eventually(track, () => said.includes(`${track}, `)),
     async finishRecording(page, tracks) {
       for (const track of tracks) await this.recorded(track);
@@ -51,9 +52,14 @@ async function freezeAndDraw(page, caption) {
   await page.locator('#frozen canvas').dragTo(page.locator('#frozen canvas'), {targetPosition: {x: 400, y: 200}});
 }
 
-async function passFile(from, to, file) {
-  const [chooser] = await Promise.all([from.waitForEvent('filechooser'), press(from, 'Send a file')]);
+async function pick(page, file) {
+  const [chooser] = await Promise.all([page.waitForEvent('filechooser'), press(page, 'Send a file')]);
   await chooser.setFiles(file);
+}
+
+async function passFile(from, to, file) {
+  await pick(from, file);
+  await press(from, 'Send to');
   const [download] = await Promise.all([to.waitForEvent('download'), to.getByRole('link', {name: 'Save'}).click()]);
   assert.deepEqual([download.suggestedFilename(), readFileSync(await download.path())], [file.name, file.buffer]);
   await says(from, 'has arrived');
@@ -81,7 +87,9 @@ test('a telehealth visit', async t => {
   await freezeAndDraw(doctor, 'Олена: exam');
   await says(nurse, 'Frozen');
   await shoot(doctor, 'telehealth-doctor');
-  await press(doctor, 'Back to live');
+  assert.deepEqual(await Promise.all([doctor, nurse].map(page => page.getByRole('button', {name: 'Undo'}).isEnabled())), [true, false]);
+  await press(nurse, 'Back to live');
+  await doctor.locator('#frozen').waitFor({state: 'hidden'});
   await says(nurse, 'You: exam');
   await shoot(nurse, 'telehealth-nurse');
   await turnOff(nurse, 'Exam camera', 'exam');
@@ -94,6 +102,40 @@ test('a telehealth visit', async t => {
     'Dr Núñez (doctor): camera', 'Dr Núñez (doctor): microphone', 'Language line (interpreter): microphone',
     ...['camera', 'exam', 'microphone', 'stethoscope'].map(track => `Олена (nurse): ${track}`),
   ]);
+});
+
+test('a file goes only to whom its sender chose, and a recording ends with its recorder or its doctor', async t => {
+  const example = await run(t, 'telehealth'), pages = [];
+  for (const role of ['doctor', 'nurse', 'interpreter']) pages.push(await example.enter(role));
+  const [doctor, nurse, interpreter] = pages, notice = nurse.getByText('This call is being recorded');
+  for (const page of [doctor, nurse]) await page.getByRole('button', {name: /^Camera/, pressed: true}).click();
+  for (const text of ['(doctor)', '(interpreter)']) await says(nurse, text);
+
+  await pick(nurse, {name: 'large.png', mimeType: 'image/png', buffer: Buffer.alloc(21e6)});
+  await says(nurse, 'over the limit of 20 MB');
+  await pick(nurse, {name: 'left\\wound\u202e.txt', mimeType: 'text/plain', buffer: Buffer.from('deep')});
+  await press(nurse, 'Send to Dr Núñez');
+  await says(nurse, 'has arrived');
+  await says(doctor, /left_wound[^\u202e]?\.txt/);
+  assert.equal(await interpreter.getByText('wound').count(), 0);
+
+  await press(doctor, 'Record');
+  await notice.waitFor();
+  process.kill(example.recorder(), 'SIGKILL');
+  await says(nurse, 'The recording has stopped');
+  await press(doctor, /^Record/);
+  await says(doctor, 'Stop recording');
+  await notice.waitFor();
+  await press(doctor, 'Leave');
+  await notice.waitFor({state: 'hidden'});
+  await says(nurse, 'Dr Núñez has left');
+  await says(doctor, 'First save the files');
+
+  const used = async () => parseFloat(await nurse.getByText('MB used').textContent());
+  await eventually('some data to be used', async () => await used() >= 0.2);
+  await nurse.reload();
+  await press(nurse, 'Join');
+  assert.ok(await used() >= 0.2);
 });
 
 test('remote assistance', async t => {
