@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/report"
@@ -57,7 +58,19 @@ func (c *Client) Search(ctx context.Context, addr, token, after string, full boo
 		query.Set("full", "true")
 	}
 	err = c.call(ctx, http.MethodGet, addr, "/v1/reports?"+query.Encode(), token, nil, &p)
+	// Coordinators of 833328a and before ignore the filter.
+	p.Reports = slices.DeleteFunc(p.Reports, func(l Listed) bool { return !l.matches(filter) })
 	return p, err
+}
+
+func (l Listed) matches(filter url.Values) bool {
+	if _, party := report.Split(l.ID); filter.Has("party") && party != filter.Get("party") {
+		return false
+	}
+	since, _ := time.Parse(time.RFC3339, filter.Get("since"))
+	until, open := time.Parse(time.RFC3339, filter.Get("until"))
+	stored := l.Stored.UnixMilli()
+	return stored >= since.UnixMilli() && (open != nil || stored < until.UnixMilli())
 }
 
 // List returns the id of every report, including all that were acknowledged before it began.
