@@ -28,6 +28,7 @@ func (s *server) openWebhooks(c Config) (err error) {
 	s.hooks, err = webhooks.Open(webhooks.Config{
 		URL: c.Webhook, Secret: backend.WebhookSecret(c.Keys.WebhookSecret), Dir: filepath.Join(c.Store.Dir, webhookFolder),
 		Outbox: s, Reports: s.store.Follow, NoteUntold: s.store.NoteUntold, Dates: s.group.Dates, Log: c.Log,
+		Findings:  func() roster.Findings { return read(s.lobby, (*roster.State).Findings) },
 		Retention: s.retention, ID: s.id, Coordinators: len(s.peers),
 		Ask: func(ctx context.Context, id int, q webhooks.Question) (a webhooks.Answer, err error) {
 			err = s.asker.AskPeer(ctx, s.peers[id], webhookPath, q, &a)

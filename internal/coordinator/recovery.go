@@ -97,6 +97,13 @@ func (s *server) handIn(ctx context.Context, found salvage) error {
 		if err := s.recoverEvents(ctx, slices.Clone(page)); err != nil {
 			return err
 		}
+		// The store has had those from before the gap, but the backend may not.
+		older := read(s.lobby, func(all *roster.State) []roster.Event {
+			return slices.DeleteFunc(slices.Clone(page), func(e roster.Event) bool { return all.InGap(e.At) })
+		})
+		if err := s.hooks.Keep(ctx, older); err != nil { // the gap's events.lost reaches back to them
+			s.log.Warn("webhooks that waited on this disk cannot be given to the others", "err", err)
+		}
 	}
 	found.By, found.Of = s.id, len(s.peers)
 	return s.commit(ctx, roster.Entry{Handed: &found.Handed})

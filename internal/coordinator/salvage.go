@@ -41,18 +41,31 @@ func (m *machine) Abandon(unapplied []consensus.Entry) { m.unapplied = unapplied
 
 // keep takes the state that another history's has replaced.
 func (m *machine) keep(old, next *roster.State) {
+	found := salvage{Handed: roster.Handed{History: next.Founded, Held: old.Founded}}
 	committed := old.LastEvent()
+	lacks, exact := next.Succeeds(old)
+	var lacked []roster.Event
 	for _, record := range m.unapplied {
 		entries, _ := roster.Decode(record.Data)
 		for _, e := range entries {
-			old.Apply(time.Duration(record.Date.UnixNano()), e)
+			last := old.LastEvent()
+			if old.Apply(time.Duration(record.Date.UnixNano()), e); exact && lacks(pointOf(record)) {
+				lacked = append(lacked, old.Events(last, math.MaxInt)...)
+			}
 		}
 	}
 	m.unapplied = nil
-	found := salvage{Handed: roster.Handed{History: next.Founded, Held: old.Founded, More: next.MayLackEntriesOf(old)}}
-	for _, e := range old.Events(0, math.MaxInt) {
-		if e.Unsure = e.Unsure || e.Position > committed; next.InGap(e.At) {
-			found.Events = append(found.Events, e)
+	if !exact {
+		// A roster that began from less than this disk has none of the events that were waiting here, however old.
+		unrelated := slices.ContainsFunc(next.Gaps(), func(g roster.Gap) bool { return g.Until > old.Founded && !slices.Contains(old.Gaps(), g) })
+		lacked = slices.DeleteFunc(slices.Clone(old.Events(0, math.MaxInt)), func(e roster.Event) bool { return !unrelated && !next.InGap(e.At) })
+		found.More = next.MayLackEntriesOf(old)
+	}
+	for _, e := range lacked {
+		e, _ = old.Findings().Review(e)
+		e.Unsure, e.Since = e.Unsure || e.Position > committed, 0
+		if found.Events = append(found.Events, e); exact && e.Left != "" {
+			found.Left = append(found.Left, e.Stay)
 		}
 	}
 	m.salvaged.add(found)
@@ -79,6 +92,7 @@ func (s *salvaged) add(found salvage) {
 	overwrites := found.Held != 0 // and is not just reading its disk as it starts
 	if earlier := s.found; earlier != nil {
 		found.Events, found.More = slices.Concat(earlier.Events, found.Events), earlier.More || found.More
+		found.Left = slices.Concat(earlier.Left, found.Left)
 		had := earlier.before(cmp.Or(found.Held, found.History))
 		if overwrites {
 			found.Before = had[max(len(had)-mostBefore, 0):]

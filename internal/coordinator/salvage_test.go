@@ -1,12 +1,16 @@
 package coordinator
 
 import (
+	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"reflect"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 )
 
@@ -59,4 +63,62 @@ func TestADiskSaysThatItHadMoreThanTheFounderThoughItHasNoEventLeft(t *testing.T
 			t.Errorf("it had more: %v, and hands in %+v", more, m.salvaged.pending())
 		}
 	}
+}
+
+// A busy leader's log always ends in entries that no other has.
+func TestOnlyTheStaysThatADisksLastEntriesEndedAreInDoubt(t *testing.T) {
+	leave := func(stay uint64) roster.Entry {
+		return roster.Entry{Leave: &roster.Leave{Call: fmt.Sprint(stay), Stay: roster.Stay{Number: stay}, Why: roster.HungUp}}
+	}
+	old, next := roster.New(), roster.New()
+	for _, s := range []*roster.State{old, next} {
+		s.Found(time.Hour)
+		s.Reach(roster.Point{Term: 1, Index: 1})
+		s.Apply(time.Hour, roster.Entry{Settled: &roster.Settled{History: time.Hour, First: true}})
+		s.Apply(time.Hour, roster.Entry{Seeded: time.Hour})
+		for stay := range uint64(3) {
+			s.Apply(2*time.Hour, roster.Entry{Join: &roster.Join{Call: fmt.Sprint(stay), Number: stay, Idle: true}})
+		}
+	}
+	m := &machine{salvaged: salvaged{path: filepath.Join(t.TempDir(), salvageFile)}}
+	for stay := range uint64(2) {
+		m.unapplied = append(m.unapplied, consensus.Entry{Term: 1, Index: 2 + stay, Date: dateOf(3*time.Hour + time.Duration(stay)), Data: roster.Encode(leave(stay))})
+	}
+	next.Reach(roster.Point{Term: 1, Index: 2})
+	next.Apply(3*time.Hour, leave(0))
+	next.FoundAfter(4*time.Hour, roster.Gap{From: 2 * time.Hour, Until: 4 * time.Hour}, 0)
+	next.Apply(4*time.Hour, leave(1))
+	next.Apply(4*time.Hour, leave(2))
+	before := next.Findings()
+	m.keep(old, next)
+	found := m.salvaged.pending()
+	next.Apply(4*time.Hour, roster.Entry{Handed: &found.Handed})
+	next.Apply(4*time.Hour, roster.Entry{Settled: &roster.Settled{History: 4 * time.Hour}})
+	if len(found.Events) != 1 || next.LastEvent() != 6 {
+		t.Errorf("it hands in %+v, to %d events", found.Events, next.LastEvent())
+	}
+	for _, e := range next.Events(3, 3) {
+		_, waited := before.Review(e)
+		if e, waits := next.Findings().Review(e); !waited || waits || e.Unsure != (e.Stay == 1) {
+			t.Errorf("%+v waited: %v, and waits: %v", e, waited, waits)
+		}
+	}
+}
+
+// So it is in a resize, if the coordinator with the data starts last.
+func TestEventsThatWaitedOnADiskComeThoughTheOthersBeganWithoutIt(t *testing.T) {
+	old, next := roster.New(), roster.New()
+	old.Found(time.Hour)
+	old.Apply(2*time.Hour, roster.Entry{Leave: &roster.Leave{Call: "c1", Why: roster.HungUp, Lost: &roster.Lost{Party: "tech"}}})
+	next.Found(4 * time.Hour)
+	next.Apply(4*time.Hour, roster.Entry{Settled: &roster.Settled{History: 4 * time.Hour, Lost: &roster.Gap{From: 3 * time.Hour, Until: 4 * time.Hour}}})
+	m := &machine{salvaged: salvaged{path: filepath.Join(t.TempDir(), salvageFile)}}
+	m.keep(old, next)
+
+	s, r := hookedSite(t, 1)
+	r.open.Store(true)
+	s.stopAll()
+	must(t, os.Rename(m.salvaged.path, filepath.Join(s.configs[0].Store.Dir, rosterFolder, salvageFile)))
+	s.startAll()
+	s.within(time.Minute, "the leave has not come", func() bool { _, ok := r.has(backend.PartyLeft, "tech", 0); return ok })
 }

@@ -109,8 +109,13 @@ func (d *Desk) Tick(now, earliest time.Duration) (proposals, verdicts []roster.E
 	})
 	if d.judge != nil {
 		verdicts = d.judge.Decide(now, earliest)
+		if d.summonses.rolls >= maxSummons { // as they stay, if no relay reports here
+			d.expireSummonses(now)
+		}
 		for _, call := range d.judge.Rolls() {
-			d.callRoll(now, call)
+			if !d.callRoll(now, call) {
+				d.judge.Uncalled(now, call)
+			}
 		}
 	}
 	return proposals, verdicts
@@ -119,6 +124,7 @@ func (d *Desk) Tick(now, earliest time.Duration) (proposals, verdicts []roster.E
 // Testify returns what to tell the leader's Hear, every roster.TellEvery and even if there is no leader.
 func (d *Desk) Testify(now time.Duration) roster.Testimony {
 	t := d.witness.Testify(now)
+	t.Relays = d.relays.sum(now)
 	t.Census, t.Complete = len(d.relays.census.relays), d.relays.expects && d.Counting(now) == nil
 	return t
 }

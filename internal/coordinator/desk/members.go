@@ -25,6 +25,8 @@ type member struct {
 	inTouch bool
 	// These are by this desk's clock. heard is its last Hello. A peer said at witnessed that it last heard it at seen.
 	arrived, heard, witnessed, seen time.Duration
+	// heardIn is the roster's history when it last said Hello here.
+	heardIn time.Duration
 
 	region string
 	// sum stands for the removals that it has said it knows of.
@@ -181,7 +183,7 @@ func (d *Desk) others(c *call, m *member) (earlier, over []meet.Version) {
 		if o.Version < m.Version {
 			earlier = append(earlier, meet.Version(o.Version))
 		}
-		if o.Left == roster.HungUp || o.Left == roster.Filed {
+		if o.Left == roster.HungUp || o.Left == roster.Filed || o.Left == roster.Revoked {
 			over = append(over, meet.Version(o.Version))
 		}
 	}
@@ -198,10 +200,10 @@ func (d *Desk) Silent(call string, stay roster.Stay) bool {
 }
 
 // Stale reports whether a member is known only from a disk that may be old: it may have left since.
-func (d *Desk) Stale(call string, m *roster.Member) bool {
-	if !d.roster.Recovering() || m.Version >= d.roster.Founded {
+func (d *Desk) Stale(name string, m *roster.Member) bool {
+	if !d.roster.Inherited(name, m) {
 		return false
 	}
-	c := d.board.get(call)
-	return c == nil || c.member(m.Stay()) == nil || c.member(m.Stay()).heard < d.roster.Founded
+	own := cmp.Or(d.board.get(name), new(call)).member(m.Stay())
+	return own == nil || max(own.heard, own.heardIn) < d.roster.Founded
 }

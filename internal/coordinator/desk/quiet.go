@@ -3,6 +3,7 @@ package desk
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
@@ -41,11 +42,11 @@ type quiet struct {
 	at    time.Duration
 }
 
-// callRoll has a call's parties say Hello each second, and the relays say whom they hear.
-func (d *Desk) callRoll(now time.Duration, call string) {
+// callRoll has a call's parties say Hello each second, and the relays say whom they hear. It reports false if there are too many.
+func (d *Desk) callRoll(now time.Duration, call string) bool {
 	s := d.summon(now, call, uint32(now/time.Second), rollCallFor)
 	if s == nil {
-		return
+		return false
 	}
 	for _, seat := range s.seats {
 		if d.relays.hushes[seat] == nil {
@@ -53,6 +54,7 @@ func (d *Desk) callRoll(now time.Duration, call string) {
 		}
 		d.relays.hushes[seat].until = s.until
 	}
+	return true
 }
 
 // ask marks the summonses of the calls whose rolls are being called. They are in order of seat.
@@ -66,6 +68,7 @@ func (r *relayWord) ask(now time.Duration, all []meet.Summons) {
 // Quiet takes a relay's answers to the summonses for a roll, with each of its reports.
 func (d *Desk) Quiet(now time.Duration, relay string, all []meet.Quiet) {
 	d.relays.reported[relay] = now
+	judges := d.judge != nil && len(all) > 0 && d.judge.HearsAll(now, d.relays.sum(now))
 	for _, q := range all {
 		h := d.relays.hushes[q.Seat]
 		if h == nil {
@@ -77,10 +80,20 @@ func (d *Desk) Quiet(now time.Duration, relay string, all []meet.Quiet) {
 			d.vouch(now, c, 0, q.Heard[:min(len(q.Heard), wire.MaxParties)])
 			d.board.settle(now, c)
 		}
-		if h.byRelay[relay] = (quiet{q.Lanes, now}); d.judge != nil && q.Seat == d.Seat(h.call) {
+		if h.byRelay[relay] = (quiet{q.Lanes, now}); judges && q.Seat == d.Seat(h.call) {
 			d.judge.Quiet(now, h.call, d.relays.agreed(now, d.config.Started, h))
 		}
 	}
+}
+
+// sum stands for the relays that still count.
+func (r *relayWord) sum(now time.Duration) (sum uint32) {
+	for id, at := range r.reported {
+		if now-at <= deadFor {
+			sum += crc32.ChecksumIEEE([]byte(id))
+		}
+	}
+	return sum
 }
 
 // agreed returns the lanes that every relay says have long been silent.

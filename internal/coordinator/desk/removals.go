@@ -72,11 +72,19 @@ func (d *Desk) tellVoid(w *meet.Welcome, who Caller, h meet.Hello) {
 
 // Removals is for a caller whose token is no longer good. If it shows a place, it is told whom not to talk to, and nothing else.
 func (d *Desk) Removals(who Caller, h meet.Hello) (meet.Welcome, bool) {
-	w := meet.Welcome{Answers: h.Note.Version, InTouch: h.InTouch, Refused: d.Removed(who)}
+	w := meet.Welcome{Answers: h.Note.Version, InTouch: h.InTouch, Refused: d.putOut(who, h)}
 	if w.Bare = w.Refused == ""; w.Bare {
 		d.tellVoid(&w, who, h)
 	}
 	return w, claimed(d.config.Secret, who, h) != nil
+}
+
+// putOut is Removed for one stay. A key that is put back makes its tokens good again, but not the stays that it ended.
+func (d *Desk) putOut(who Caller, h meet.Hello) meet.Refusal {
+	if end, _ := d.roster.Ended(who.Call, who.stay(h)); end.Why == roster.Revoked {
+		return meet.Removed
+	}
+	return d.Removed(who)
 }
 
 // Removed returns why a caller's token is void, if it is.

@@ -18,6 +18,8 @@ const (
 	rollCallFor = 2500 * time.Millisecond
 	// notesFor does too, for those who need only read and leave notes.
 	notesFor = 2600 * time.Millisecond
+	// keysFor does too, for those who must hear that a key has gone.
+	keysFor = 2550 * time.Millisecond
 	// unseatedFor is for a party that has lost its place, and may not know it.
 	// misledFor is for one that this desk has since told otherwise.
 	unseatedFor, misledFor = 10 * time.Second, 15 * time.Second
@@ -25,7 +27,7 @@ const (
 	removalSummonsFor = time.Minute
 	// stayOnAfter is how long those who have not hung up too are left alone, before they are told that a stay is over. Most have by then.
 	stayOnAfter = 3 * time.Second
-	// maxSummons bounds what every relay is sent twice a second. Removals are exempt: only a backend makes them.
+	// maxSummons for rolls, and as many others, bound what every relay is sent twice a second. Removals are exempt: only a backend makes them.
 	maxSummons = 1024
 	// A new roster doubts every call, and is given a month's removals at once. So of the calls that it takes to be
 	// empty it summons only the latest. The rest that a relay hears are recalled in their turn.
@@ -56,8 +58,8 @@ type summoned struct {
 
 type summonses struct {
 	all map[summons]*summoned
-	// bounded counts those that are not for a removal.
-	bounded int
+	// rolls counts those for a roll, and others the rest that are not for a removal.
+	rolls, others int
 	// heard and unheard are the calls that were summoned as a guess, oldest first, by whether a relay has heard them.
 	heard, unheard []string
 	// untold are the calls yet to be summoned since a key was taken out.
@@ -68,6 +70,17 @@ type summonses struct {
 	// list is what Summoned made at listed.
 	list   []meet.Summons
 	listed time.Duration
+}
+
+// countOf returns the count that bounds a summons, or nil. Rolls have their own, since a place depends on each.
+func (k *summonses) countOf(s summons) *int {
+	switch s.lasts {
+	case removalSummonsFor:
+		return nil
+	case rollCallFor:
+		return &k.rolls
+	}
+	return &k.others
 }
 
 type departure struct {
@@ -92,11 +105,11 @@ func (s *summoned) appendTo(all []meet.Summons) []meet.Summons {
 func (d *Desk) summon(now time.Duration, call string, id uint32, lasts time.Duration) *summoned {
 	k, key := &d.summonses, summons{call, lasts}
 	s := k.all[key]
-	if s == nil && lasts != removalSummonsFor {
-		if k.bounded >= maxSummons {
+	if count := k.countOf(key); s == nil && count != nil {
+		if *count >= maxSummons {
 			return nil
 		}
-		k.bounded++
+		*count++
 	}
 	if s == nil {
 		s = new(summoned)
@@ -219,20 +232,15 @@ func (d *Desk) Summoned(now time.Duration) (all []meet.Summons) {
 	if len(k.list) >= longList && now < k.listed+listLife {
 		return k.list
 	}
-	for ; len(k.untold) > 0 && k.bounded < maxSummons/2; k.untold = k.untold[1:] {
-		d.summon(now, k.untold[0], uint32(now), rollCallFor)
+	for ; len(k.untold) > 0 && k.others < maxSummons/2; k.untold = k.untold[1:] {
+		d.summon(now, k.untold[0], uint32(now), keysFor)
 	}
 	for ; len(k.left) > 0 && now >= k.left[0].at+stayOnAfter; k.left = k.left[1:] {
-		if c := d.roster.Call(k.left[0].call); !c.Empty() && k.bounded < maxSummons/2 {
+		if c := d.roster.Call(k.left[0].call); !c.Empty() && k.others < maxSummons/2 {
 			d.summon(now, k.left[0].call, uint32(c.Version), notesFor)
 		}
 	}
-	maps.DeleteFunc(k.all, func(key summons, s *summoned) bool {
-		if s.until < now && key.lasts != removalSummonsFor {
-			k.bounded--
-		}
-		return s.until < now || now > s.from+rollCallFor && d.allFiled(key.call, s)
-	})
+	d.expireSummonses(now)
 	over := func(call string) bool { return k.all[summons{call, removalSummonsFor}] == nil }
 	k.heard, k.unheard = slices.DeleteFunc(k.heard, over), slices.DeleteFunc(k.unheard, over)
 	for _, s := range k.all {
@@ -246,6 +254,15 @@ func (d *Desk) Summoned(now time.Duration) (all []meet.Summons) {
 	}
 	k.list, k.listed = slices.Clip(all), now
 	return k.list
+}
+
+func (d *Desk) expireSummonses(now time.Duration) {
+	maps.DeleteFunc(d.summonses.all, func(key summons, s *summoned) bool {
+		if count := d.summonses.countOf(key); s.until < now && count != nil {
+			*count--
+		}
+		return s.until < now || now > s.from+rollCallFor && d.allFiled(key.call, s)
+	})
 }
 
 // allFiled reports whether a summons waits only for the parties of a call that was ended, who have all since filed their reports.

@@ -29,6 +29,8 @@ type Missing struct {
 	Earlier time.Duration
 	// Last is the date of the founder's last entry.
 	Last time.Duration
+	// End is the last entry of Earlier that the founder had, if that is known.
+	End Point
 	// Heard has a bit for each coordinator that has handed in its disk's events, and Held for each whose disk had Earlier.
 	Heard, Held uint8
 	// Between are the histories from Earlier to this one, but for those that were still Idle or that most have vouched for. The rest of it is zero.
@@ -69,6 +71,8 @@ type Handed struct {
 	Before  []time.Duration `json:"before,omitempty"`
 	// More says that it had entries which the founder may have lacked. Their events may have been sent, and dropped.
 	More bool `json:"more,omitempty"`
+	// Left is in place of More, if it can tell which entries those were. It has the numbers of the stays that they ended.
+	Left []uint64 `json:"left,omitempty"`
 	// Of is how many coordinators there are, unless it is 0.
 	Of int `json:"of,omitempty"`
 }
@@ -93,16 +97,16 @@ func (s *State) Found(date time.Duration) { s.FoundAfter(date, Gap{s.date, date}
 // FoundAfter is Found, given the last entry that is known to have been committed and the latest that the date may be.
 // The state lacks no entry that was proposed less than steady ago.
 func (s *State) FoundAfter(date time.Duration, g Gap, steady time.Duration) {
-	m := Missing{Gap: g, Earlier: s.Founded, Idle: true}
+	m := Missing{Gap: g, Earlier: s.Founded, End: s.at, Idle: true}
 	if s.Unsettled() {
 		m = s.Missing.after(s.Founded, g.Until)
 	} else if g.From > g.Until { // a date was wrong
 		m.From = min(s.Founded, g.Until)
 	}
-	m.Last = s.date
+	m.Last, s.at = s.date, Point{}
 	s.Founded, s.Missing, s.Refounded = max(date, s.Founded+1), m, true
 	s.DoubtUntil, s.Unseeded, s.Steady = s.Sweeps+doubtSweeps, true, steady
-	s.outbox.doubtAfter(g.From)
+	s.outbox.doubtAfter(g.From, g.Until)
 }
 
 // mayHaveLeft reports whether a member's leave may be among the entries that some founder lacked.
@@ -143,7 +147,7 @@ func mostOf(coordinators int, some uint8) bool {
 
 func (s *State) hand(h Handed) {
 	if m := &s.Missing; s.Unsettled() && h.History == s.Founded {
-		if h.More {
+		if s.doubt(h.Left); h.More {
 			s.Lacked = max(s.Lacked, m.Until)
 		}
 		by := uint8(1) << uint(h.By)

@@ -113,7 +113,7 @@ func (c *Call) next(date time.Duration) time.Duration {
 }
 
 func (s *State) seat(j *Join, c Call, p Place, resumed bool) {
-	m := &Member{Badge: j.Badge, Number: j.Number, Place: p, Joined: min(s.date, p.Version)}
+	m := &Member{Badge: j.Badge, Number: j.Number, Place: p, Joined: min(s.date, p.Version), History: s.Founded}
 	c.Slots[p.Slot], c.Heard[p.Slot], c.Offered[p.Slot] = m, uint32(s.Sweeps), j.Offer
 	s.put(j.Call, c)
 	s.changes = append(s.changes, Change{Call: j.Call, Joined: m.Stay()})
@@ -132,7 +132,10 @@ func (s *State) vacate(call string, c *Call, m *Member, end End, claim Claim) {
 	s.ended.add(call, m.Stay(), end)
 	s.changes = append(s.changes, Change{Call: call, Left: m.Stay()})
 	e := left.event(call, s.date)
-	if e.Unsure = s.mayHaveLeft(m); c.Offered[m.Slot] {
+	if s.mayHaveLeft(m) {
+		e.Unsure, e.Since = true, m.Joined
+	}
+	if c.Offered[m.Slot] {
 		e.Claim = claim
 	}
 	if s.tell(e); end.Why == CallEnded {

@@ -64,6 +64,7 @@ type Judge struct {
 	taken    map[string][]uint64
 	through  []time.Duration
 	files    []*Listed
+	relays   []uint32
 	census   int
 	complete bool
 	lives    map[lifeKey]*life
@@ -78,7 +79,8 @@ func NewJudge(now time.Duration, s *State, coordinators int) *Judge {
 	return &Judge{
 		state: s, began: now, sweeps: s.Sweeps, heard: map[string]uint8{}, taken: map[string][]uint64{},
 		looked: now, swept: now, through: slices.Repeat([]time.Duration{now}, coordinators),
-		files: make([]*Listed, coordinators), lives: map[lifeKey]*life{}, rolls: map[string][]*asker{},
+		files: make([]*Listed, coordinators), relays: make([]uint32, coordinators),
+		lives: map[lifeKey]*life{}, rolls: map[string][]*asker{},
 	}
 }
 
@@ -89,7 +91,7 @@ func (j *Judge) Hear(now time.Duration, t Testimony) Receipt {
 	if t.From < 0 || t.From >= len(j.through) {
 		return r
 	}
-	if j.files[t.From] = t.Files; t.Epoch != j.began || now-t.Through > staleAfter {
+	if j.files[t.From], j.relays[t.From] = t.Files, t.Relays; t.Epoch != j.began || now-t.Through > staleAfter {
 		return r
 	}
 	j.through[t.From], r.Count = max(j.through[t.From], min(t.Through, now)), t.Count
@@ -120,6 +122,16 @@ func (j *Judge) lifeOf(call string, stay Stay) *life {
 		j.lives[key] = new(life)
 	}
 	return j.lives[key]
+}
+
+// HearsAll reports whether some relays are those that every coordinator hears. Otherwise one that the leader takes for dead may carry a call.
+func (j *Judge) HearsAll(now time.Duration, relays uint32) bool {
+	for id, theirs := range j.relays {
+		if theirs != 0 && theirs != relays && j.through[id] > now-outAfter {
+			return false
+		}
+	}
+	return true
 }
 
 // Quiet takes the relays' word that they have heard nothing from some of a call's slots for meet.QuietAfter.
@@ -168,6 +180,13 @@ func (a *asker) issued() int64 {
 
 // Rolls lists the calls whose parties must be summoned.
 func (j *Judge) Rolls() []string { return slices.Sorted(maps.Keys(j.rolls)) }
+
+// Uncalled says that one of those could not be. Nobody is silent who has not been asked, so its roll begins again.
+func (j *Judge) Uncalled(now time.Duration, call string) {
+	for _, a := range j.rolls[call] {
+		a.since = now
+	}
+}
 
 // known is the time up to which silence is: the oldest word of any coordinator that is not out.
 func (j *Judge) known(now time.Duration) time.Duration {

@@ -30,6 +30,8 @@ type Event struct {
 	Claim Claim
 	// Unsure says that it may have happened at another time, and for another reason. A lost history may have told of those.
 	Unsure bool `json:",omitempty"`
+	// Since, unless it is 0, says that it is sure after all if no entry has been lost since then.
+	Since time.Duration `json:"-"`
 }
 
 // ReportID is the id that its stay's report will have.
@@ -93,13 +95,15 @@ func (o *outbox) add(e Event) {
 	}
 }
 
-// doubtAfter marks the events that are later than a date.
-func (o *outbox) doubtAfter(date time.Duration) {
+// doubtAfter marks the events that are later than the start of a gap.
+func (o *outbox) doubtAfter(date, until time.Duration) {
 	later := func(e Event) bool { return e.At > date }
 	if first := slices.IndexFunc(o.events, later); first >= 0 {
 		o.events = slices.Clone(o.events)
 		for i := first; i < len(o.events); i++ {
-			o.events[i].Unsure = true
+			if e := &o.events[i]; !e.Unsure {
+				e.Unsure, e.Since = true, min(date, until)
+			}
 		}
 	}
 }

@@ -56,6 +56,8 @@ type Member struct {
 	Place
 	// Joined is the date of the grant.
 	Joined time.Duration
+	// History names the one that gave it its place, or was shown that. Desks do not pass it on.
+	History time.Duration `json:"-"`
 	// Left says why it no longer has the slot, and LeftAt is the call's version then.
 	Left   Reason
 	LeftAt time.Duration
@@ -156,6 +158,8 @@ type history struct {
 	Kept      []Gap
 	// Lacked is the end of the last gap that remained, or in which another disk had entries.
 	Lacked time.Duration
+	// Doubted are the stays, in order, that such entries ended, where Lacked does not cover them.
+	Doubted []uint64
 }
 
 // State is the roster of every call.
@@ -170,8 +174,9 @@ type State struct {
 	keys     Keys
 	outbox   outbox
 
-	// date and changes are those of the entry that is being applied.
+	// date, at and changes are those of the entry that is being applied.
 	date    time.Duration
+	at      Point
 	changes []Change
 }
 
@@ -243,6 +248,12 @@ func (s *State) Recovering() bool { return s.Sweeps < s.DoubtUntil }
 // Doubts reports whether a call may have such parties. Nobody new joins it until its roll has been called.
 func (s *State) Doubts(call string) bool {
 	return s.Recovering() && s.calls[call].Counted != s.Founded
+}
+
+// Inherited reports whether a member is from an earlier history, and this one's log has had no sign of its life.
+// Dates alone cannot tell, since a founder's clock may have been ahead.
+func (s *State) Inherited(call string, m *Member) bool {
+	return m.History != s.Founded && m.Version < s.Founded && uint64(s.calls[call].Heard[m.Slot])+doubtSweeps <= s.DoubtUntil
 }
 
 // Call returns a call's roster.

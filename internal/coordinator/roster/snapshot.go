@@ -22,6 +22,7 @@ const chunkSize = 4096
 type head struct {
 	History      history
 	Date         time.Duration
+	At           Point
 	Keys         Keys
 	Cursors      cursors
 	LastRemoval  uint64
@@ -55,7 +56,7 @@ type storedCall struct {
 
 // Snapshot returns a function that writes the state as it is now. That may run while later entries are applied.
 func (s *State) Snapshot() (write func(io.Writer) error) {
-	h := head{History: s.history, Date: s.date, Keys: s.keys, Cursors: s.outbox.cursors, LastRemoval: s.removals.last, Forgotten: s.removals.forgotten}
+	h := head{History: s.history, Date: s.date, At: s.at, Keys: s.keys, Cursors: s.outbox.cursors, LastRemoval: s.removals.last, Forgotten: s.removals.forgotten}
 	h.Cursors.Spilled = maps.Clone(h.Cursors.Spilled)
 	absent, runs := maps.Clone(s.absent), s.removals.folded
 	calls, removals, events, ended := maps.Clone(s.calls), s.removals.all, s.outbox.events, slices.Clone(s.ended)
@@ -128,7 +129,7 @@ func Restore(r io.Reader) (*State, error) {
 		return nil, fmt.Errorf("the roster's snapshot: %w", err)
 	}
 	s.history, s.keys, s.outbox.cursors, s.removals.last = h.History, h.Keys, h.Cursors, h.LastRemoval
-	s.date, s.removals.forgotten = h.Date, h.Forgotten
+	s.date, s.at, s.removals.forgotten = h.Date, h.At, h.Forgotten
 	for _, n := range h.EndedLengths {
 		s.ended = append(s.ended, make(map[uint64]uint32, min(n, mostInGeneration)))
 	}

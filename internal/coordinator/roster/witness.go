@@ -39,6 +39,8 @@ type Testimony struct {
 	Census int `json:"census,omitempty"`
 	// Complete says that it waits for no more of them.
 	Complete bool `json:"complete,omitempty"`
+	// Relays stands for those that report to it, unless it is 0.
+	Relays uint32 `json:"relays,omitempty"`
 	// Count is how many words it has ever had, up to the last of these.
 	Count uint64 `json:"count"`
 }

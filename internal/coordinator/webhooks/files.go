@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -50,6 +51,18 @@ func (s *Sender) file(ctx context.Context, events []filed) error {
 		s.spool.finish(q.File) // their log still has them
 	}
 	return err
+}
+
+// Keep returns once some events that are in no log are on the disks of a majority, unless most coordinators have no receiver.
+func (s *Sender) Keep(ctx context.Context, events []roster.Event) error {
+	if _, without := s.receivers(); !s.wanted() && without > s.config.Coordinators/2 {
+		return nil
+	}
+	var all []filed
+	for _, e := range events {
+		all = append(all, filed{Event: stayEvent(e), Told: s.config.Dates().Latest.Unix()})
+	}
+	return s.file(ctx, all)
 }
 
 // fileNames lists the files that any coordinator is known to have: those that are still owed, oldest first, and the rest.
@@ -134,6 +147,7 @@ func (s *Sender) Files(ctx context.Context, yield func(name string, text []byte)
 		return fmt.Errorf("a majority of the coordinators have not said which webhooks wait: %w", err)
 	}
 	names, _ := s.fileNames()
+	findings := s.config.Findings()
 	cursors := map[string]*cursor{backend.PartyJoined: &p.Joined, backend.PartyLeft: &p.Left}
 	if notice := []filed{{Event: p.Lost.event(), Told: now}}; p.Lost.Owed && !yield(labelOf(notice).String(), encodeFile(notice)) {
 		return nil
@@ -151,7 +165,7 @@ func (s *Sender) Files(ctx context.Context, yield func(name string, text []byte)
 	for some := range slices.Chunk(events, fileBytes/eventBytes) {
 		var owed []filed
 		for _, e := range some {
-			if cursors[kindOf(e)].needs(e.Position) {
+			if e, _ = findings.Review(e); cursors[kindOf(e)].needs(e.Position) {
 				owed = append(owed, filed{Event: stayEvent(e), Told: now})
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,8 @@ const (
 	newAtOnce, retriesAtOnce = 320, 64
 	// What was not taken waits from firstRetry, doubling, up to lastRetry.
 	firstRetry, lastRetry = time.Second, time.Minute
+	// What could not be sent at all waits only up to lookAgain.
+	lookAgain = 4 * time.Second
 	// refusedPause keeps a retry's place after it fails, so that a dead receiver gets 256 of them a second, however many wait.
 	refusedPause = 250 * time.Millisecond
 	// A lane remembers mostSpans runs of refused events, and commits mostSaved. Beyond those, some that were taken are sent again.
@@ -230,30 +233,36 @@ func (l *lane) retryInRounds(ctx context.Context) {
 		if l.locked(func() { upTo, l.earliest = l.Tried, l.latest }); !wait.For(ctx, pause) {
 			return
 		}
-		l.retry(ctx, span{0, upTo})
+		longest := lookAgain
+		if l.retry(ctx, span{0, upTo}) {
+			longest = lastRetry
+		}
 		l.locked(func() {
-			if pause = min(2*pause, lastRetry); l.done() >= upTo {
+			if pause = min(2*pause, longest); l.done() >= upTo {
 				pause, l.Since, l.Oldest = 2*firstRetry, 0, max(l.Oldest, l.earliest)
 			}
 		})
 	}
 }
 
-// retry tries once more whatever is owed within a span.
-func (l *lane) retry(ctx context.Context, within span) {
+// retry tries once more whatever is owed within a span, and reports whether any was refused.
+func (l *lane) retry(ctx context.Context, within span) bool {
+	var refused atomic.Bool
 	requests := new(errgroup.Group)
 	requests.SetLimit(retriesAtOnce)
-	defer requests.Wait()
 	for it := range l.needed(ctx, within) {
 		if l.claim(it) {
 			requests.Go(func() error {
 				if l.send(ctx, it) {
+					refused.Store(true)
 					wait.For(ctx, refusedPause)
 				}
 				return nil
 			})
 		}
 	}
+	requests.Wait()
+	return refused.Load()
 }
 
 // needed yields the pages of items that have what is still needed within a span, for as long as the log can be read.

@@ -88,7 +88,7 @@ func (l *leader) noteStuck(joined, left, stored, files *headway) {
 	kinds := []string{backend.PartyJoined, backend.PartyLeft, backend.ReportStored, "older"}
 	for i, h := range []*headway{joined, left, stored, files} {
 		if h.stuck() {
-			l.stuck.Store(new(fmt.Errorf("%s webhooks have been held up for over a minute: the receiver takes none, or they cannot be read", kinds[i])))
+			l.stuck.Store(new(fmt.Errorf("%s webhooks have been held up for over a minute: the receiver takes none, they cannot be read, or they wait for a coordinator that is away", kinds[i])))
 			return
 		}
 	}

@@ -136,7 +136,7 @@ func (s *Sender) request(ctx context.Context, e backend.Event) (time.Duration, e
 		return 0, err
 	}
 	req.Header.Set("Content-Type", "application/json")
-	s.config.Secret.Sign(req.Header, e.ID, time.Now(), body) // Open has tried the secret
+	s.config.Secret.Sign(req.Header, e.ID, s.config.Dates().Now, body) // Open has tried the secret
 	resp, err := s.client.Do(req)
 	if err != nil {
 		return 0, err
@@ -146,7 +146,7 @@ func (s *Sender) request(ctx context.Context, e backend.Event) (time.Duration, e
 	if resp.StatusCode/100 == 2 {
 		return 0, nil
 	}
-	return retryAfter(resp), errors.New(resp.Status)
+	return retryAfter(resp, s.config.Dates().Now), errors.New(resp.Status)
 }
 
 // withoutURL keeps a key in the receiver's address out of the log.
@@ -158,7 +158,7 @@ func withoutURL(err error) error {
 }
 
 // retryAfter returns how long a receiver that is overloaded or down has asked to be left alone.
-func retryAfter(resp *http.Response) time.Duration {
+func retryAfter(resp *http.Response, now time.Time) time.Duration {
 	if resp.StatusCode != http.StatusTooManyRequests && resp.StatusCode != http.StatusServiceUnavailable {
 		return 0
 	}
@@ -167,5 +167,5 @@ func retryAfter(resp *http.Response) time.Duration {
 		return time.Duration(seconds) * time.Second
 	}
 	date, _ := http.ParseTime(text) // or it is long past
-	return time.Until(date)
+	return date.Sub(now)
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 )
 
@@ -174,6 +175,25 @@ func TestAKeyInTheReceiversAddressIsNotLogged(t *testing.T) {
 		time.Sleep(time.Second)
 		if stop(); log.Len() == 0 || strings.Contains(log.String(), "hunter2") {
 			r.Errorf("the log has %q", log.String())
+		}
+	})
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestAWebhookIsSignedByTheClustersDate(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.config.Dates = func() consensus.Dates { return consensus.Dates{Now: time.Unix(1_800_000_000, 0)} }
+		s, _ := Open(r.config)
+		var signed string
+		s.client.Transport = roundTripper(func(req *http.Request) (*http.Response, error) {
+			signed = req.Header.Get("Webhook-Timestamp")
+			return nil, net.ErrClosed
+		})
+		if s.post(r.Context(), loss{}.event()); signed != "1800000000" {
+			r.Errorf("it is dated %q", signed)
 		}
 	})
 }

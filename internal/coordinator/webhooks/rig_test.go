@@ -59,7 +59,7 @@ func simulate(t *testing.T, test func(*rig)) {
 		r.config.NoteUntold = func(p archive.Position) { r.locked(func() { r.store.Untold = max(r.store.Untold, p) }) }
 		r.config.Dates = func() consensus.Dates {
 			now := time.Now().Add(r.skew)
-			return consensus.Dates{Now: now, Earliest: now, Latest: now}
+			return consensus.Dates{Now: time.Now(), Earliest: now, Latest: now}
 		}
 		test(r)
 	})

@@ -23,6 +23,8 @@ const (
 	outboxPage              = 1024
 	// mostInOutbox is a quarter of what the roster can hold. The rest is ten minutes of slack at 300,000 calls.
 	mostInOutbox = 1_000_000
+	// holdFor is how long an event waits to be cleared of doubt, as it is once a coordinator that was away is back.
+	holdFor = 5 * time.Minute
 	// lookBack is where webhooks begin, in a store that has never had a receiver.
 	lookBack   = 1000
 	pastTheEnd = math.MaxInt64
@@ -86,8 +88,11 @@ func (s *Sender) stays(kind string) source {
 			return p, nil
 		}
 		p.items, after = gone(span{after, events[0].Position - 1}), events[0].Position-1
+		findings, now := s.config.Findings(), time.Duration(s.config.Dates().Now.UnixNano())
 		for i, e := range events {
-			if kindOf(e) == kind {
+			if e, pending := findings.Review(e); kindOf(e) == kind && pending && (now-e.At).Abs() < holdFor {
+				p.items, after = append(p.items, item{span: span{after, e.Position}, later: true}), e.Position
+			} else if kindOf(e) == kind {
 				p.items, after = append(p.items, item{span: span{after, e.Position}, at: seconds(e.At), event: func() backend.Event { return stayEvent(e) }}), e.Position
 			} else if i == len(events)-1 {
 				p.items = append(p.items, item{span: span{after, e.Position}})

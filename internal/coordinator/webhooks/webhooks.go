@@ -45,6 +45,8 @@ type Config struct {
 	URL    string
 	Secret backend.WebhookSecret
 	Outbox Outbox
+	// Findings, if set, is as in roster.State.
+	Findings func() roster.Findings
 	// Reports lists the store, in the order that reports came.
 	Reports func(ctx context.Context, after archive.Position) (archive.Page, error)
 	// NoteUntold is given the first report whose webhook may still have to be sent. The store keeps that, in case the roster is lost.
@@ -93,6 +95,9 @@ type Sender struct {
 func Open(c Config) (*Sender, error) {
 	if err := c.Secret.Sign(http.Header{}, "", time.Time{}, nil); err != nil && c.URL != "" {
 		return nil, err
+	}
+	if c.Findings == nil {
+		c.Findings = roster.New().Findings
 	}
 	s := &Sender{config: c, client: newClient(), began: time.Now(), spool: openSpool(c.Dir, c.Log), mostKept: mostInOutbox}
 	s.found, s.peers.all, s.route.via = s.spool.list(), make([]peer, c.Coordinators), c.ID

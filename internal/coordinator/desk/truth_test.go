@@ -1,0 +1,139 @@
+package desk_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// A sole desk leads, and commits each entry at once.
+type sole struct {
+	*desk.Desk
+	now time.Duration
+}
+
+func newSole() *sole {
+	s := &sole{newDesk(desk.Config{Started: noon}, noon), noon}
+	s.Lead(noon, 1)
+	return s
+}
+
+func (s *sole) commit(entries ...roster.Entry) {
+	for _, e := range entries {
+		s.Apply(s.now, s.now, e)
+	}
+}
+
+func (s *sole) step() {
+	s.now += time.Second / 2
+	receipt, _ := s.Hear(s.now, s.Testify(s.now))
+	s.Receive(s.now, receipt)
+	proposals, verdicts := s.Tick(s.now, s.now)
+	s.commit(append(proposals, verdicts...)...)
+}
+
+// say is a Hello of the party "a", from one of its devices.
+func (s *sole) say(call string, device byte) meet.Welcome {
+	who := desk.Caller{Call: call, Party: "a", Issued: noon, Expires: noon + day}
+	h := meet.Hello{Stay: uint64(device), Device: []byte{device}}
+	a, _ := s.Hello(s.now, who, h)
+	s.commit(a.Propose...)
+	return s.Welcome(s.now, who, h)
+}
+
+func (s *sole) found(date time.Duration) {
+	s.Roster().Found(date)
+	s.Restore(s.now, s.Roster())
+	s.Lead(s.now, 2)
+	s.commit(roster.Entry{Seeded: date})
+}
+
+func (s *sole) lists(call string) bool {
+	m := s.Roster().Call(call).Named("a")
+	return m != nil && !s.Stale(call, m)
+}
+
+func TestAPartyWhoseLeaveWasLostIsNeverListedAgain(t *testing.T) {
+	s := newSole()
+	s.say("left", 1)
+	s.say("talks", 1)
+	s.step()
+	for s.found(s.now); s.now < noon+12*time.Minute; s.step() {
+		if s.say("talks", 1); s.lists("left") || !s.lists("talks") {
+			t.Fatalf("after %v, the leaver is listed: %v, and the talker: %v", s.now-noon, s.lists("left"), s.lists("talks"))
+		}
+	}
+}
+
+func TestPartiesAreListedThoughTheFoundersClockWasAhead(t *testing.T) {
+	s := newSole()
+	s.say("old", 1)
+	s.found(noon + 2*time.Hour)
+	s.now += time.Minute
+	for _, call := range []string{"old", "new"} {
+		if s.say(call, 1); !s.lists(call) {
+			t.Errorf("the %s call is not listed", call)
+		}
+	}
+}
+
+// Each talker says Hello only when it is summoned.
+func TestNobodyLosesItsPlaceInARollThatThereWasNoRoomToCall(t *testing.T) {
+	s, calls := newSole(), map[uint32]string{}
+	for n := range 1100 {
+		calls[s.say(fmt.Sprint(n), 1).Seat] = fmt.Sprint(n)
+	}
+	for ; s.now < noon+8*time.Second; s.step() {
+		for n := range len(calls) {
+			device := byte(2)
+			if n < 1024 { // these never stop dialling
+				device += byte((s.now - noon) / time.Second)
+			}
+			s.say(fmt.Sprint(n), device)
+		}
+		for _, summons := range slices.Clone(s.Summoned(s.now)) {
+			s.say(calls[summons.Seat], 1)
+		}
+	}
+	if events := s.Roster().LastEvent(); events != uint64(len(calls)) {
+		t.Errorf("%d calls have had %d joins and leaves", len(calls), events)
+	}
+}
+
+func TestAStayThatWentWithItsKeyIsToldSoThoughTheKeyIsPutBack(t *testing.T) {
+	s := newSole()
+	keys := func(all ...string) { s.commit(roster.Entry{Keys: &roster.Listed{Trusted: all, Signers: all}}) }
+	keys("k")
+	who, h := desk.Caller{Call: "c", Party: "a", Signer: "k", Expires: noon + day}, meet.Hello{}
+	a, _ := s.Hello(s.now, who, h)
+	s.commit(a.Propose...)
+	h.Place = s.Welcome(s.now, who, h).Place
+	keys()
+	keys("k")
+	if watched, _ := s.Removals(who, h); watched.Refused != meet.Removed || s.Welcome(s.now, who, h).Refused != meet.Removed {
+		t.Errorf("its watch is told %q", watched.Refused)
+	}
+}
+
+func TestALeaderThatHearsOnlySomeRelaysDoesNotTakeTheirSilenceForAll(t *testing.T) {
+	c := newCluster(t, 0)
+	a, next := c.dial("a", "phone"), c.dial("a", "laptop")
+	seat := a.enter().Seat
+	c.run(time.Minute)
+	for range 8 {
+		next.say()
+		c.nodes[0].desk.Summoned(c.now())
+		c.nodes[1].desk.Quiet(c.now(), "us-0", nil)
+		for _, n := range c.nodes {
+			n.desk.Quiet(c.now(), "eu-0", []meet.Quiet{{Seat: seat, Lanes: ^wire.Mask(0)}})
+		}
+		c.run(500 * time.Millisecond)
+	}
+	c.wantTold("a", "joined 0")
+}

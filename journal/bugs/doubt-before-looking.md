@@ -1,0 +1,23 @@
+# The roster told of doubt before it had looked (K19, K99, PR6)
+
+**Found by** the project's own audit (K19, K99), and an independent test of the operator's procedures (PR6).
+
+**How it showed.** If two coordinators restarted 1.5 s before the third, calls under way left as `unknown`, often for good, though no disk was lost.
+In a resize whose coordinator with the data started last, joins and leaves that waited for the receiver never came (PR6).
+
+**Cause.** A leave was sent while its gap was still open. And a returning disk said that it "had more" if its last entry had another date than the founder's, which a busy leader's always has.
+It also handed in only the events dated in the gap, though a roster that began without it lacks the older ones too.
+
+**Fix.** An event notes the date that its doubt rests on. The sender holds it for up to five minutes, passing over it, and then asks what has become of the gap.
+The roster notes the term and index of its last entry. An entry that comes no later than the founder's last was in the founder's log or was never committed, so it casts no doubt. A later one casts doubt only on the stays that it ended.
+A disk that had *applied* a later one, or whose position is unknown, is judged by dates as before. Older events are given to the webhooks' files.
+
+Doubt is lifted as an event is read, and not as the log is applied, so a coordinator of `d32179ec` has the same members and events.
+
+**Test.** `TestALeaveIsSureOnceACoordinatorThatRestartedLateIsBack`, `TestOnlyTheStaysThatADisksLastEntriesEndedAreInDoubt` and `TestEventsThatWaitedOnADiskComeThoughTheOthersBeganWithoutIt`.
+
+**Cost.** Such leaves come up to five minutes late while a coordinator is away. Snapshots and one entry gained fields.
+
+**What is left.** A leave that the old leader was committing as all stopped is still `unknown`: its disk looks the same as if that had been committed and another disk put back.
+So is a leave if the coordinator is away for over five minutes, or after foundings in a row.
+If a coordinator of `d32179ec` leads after a founding, it does not know of the doubt on single stays, and tells their leaves as sure.
