@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -64,7 +65,7 @@ func (c *Client) Search(ctx context.Context, addr, token, after string, full boo
 }
 
 func (l Listed) matches(filter url.Values) bool {
-	if _, party := report.Split(l.ID); filter.Has("party") && party != filter.Get("party") {
+	if _, party := report.Split(l.ID); party != cmp.Or(filter.Get("party"), party) {
 		return false
 	}
 	since, _ := time.Parse(time.RFC3339, filter.Get("since"))

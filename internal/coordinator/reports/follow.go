@@ -19,6 +19,7 @@ type Unreadable struct {
 func (s *Store) Follow(ctx context.Context, after archive.Position) (archive.Page, error) {
 	best, err := s.Page(ctx, after)
 	if err == nil {
+		best.Expired = s.disk.archive.State().Expired
 		return best, nil
 	} else if s.shut() == nil {
 		if found, _ := s.disk.archive.List(after, 1); len(found.Parts) > 0 && found.Parts[0].Last > after {

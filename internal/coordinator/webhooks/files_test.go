@@ -1,10 +1,13 @@
 package webhooks
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 )
 
 // restore puts what a backup would hold in a folder.
@@ -130,6 +133,19 @@ func TestADamagedFileIsReadFromAnotherDisk(t *testing.T) {
 		time.Sleep(time.Second)
 		r.recover()
 		r.hasGot(count, 2*lastRetry)
+		r.lostNothing()
+	})
+}
+
+func TestPositionsThatARestoreLeftUnusedAreNoLoss(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.config.Reports = func(ctx context.Context, after archive.Position) (archive.Page, error) {
+			return r.page(ctx, max(after, 5))
+		}
+		r.store.Untold = 1
+		r.file(10)
+		r.startThree(asUsual)
+		r.hasGot(5, time.Second)
 		r.lostNothing()
 	})
 }

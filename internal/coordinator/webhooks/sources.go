@@ -80,6 +80,15 @@ func gone(lost span) []item {
 	return []item{{span: lost, gone: true}}
 }
 
+// skipped is gone for the store, where the positions that have not expired are those that a restore left unused.
+func skipped(s span, expired archive.Position) []item {
+	end := min(max(uint64(expired), s[0]), s[1])
+	if end == s[1] {
+		return gone(s)
+	}
+	return append(gone(span{s[0], end}), item{span: span{end, s[1]}})
+}
+
 // stays is the source of the joins, or of the leaves.
 func (s *Sender) stays(kind string) source {
 	read := func(_ context.Context, _, after uint64) (p page, _ error) {
@@ -135,9 +144,9 @@ func (s *Sender) readReports(ctx context.Context, log, after uint64) (p page, _ 
 		}
 		return p, moved{listed.Cluster, uint64(first - 1)}
 	} else if len(listed.Records) == 0 {
-		return page{gone(span{after, p.last}), p.last}, nil
+		return page{skipped(span{after, p.last}, listed.Expired), p.last}, nil
 	}
-	p.items = gone(span{after, uint64(listed.Records[0].Position - 1)})
+	p.items = skipped(span{after, uint64(listed.Records[0].Position - 1)}, listed.Expired)
 	for _, r := range listed.Records {
 		p.items = append(p.items, item{span: span{uint64(r.Position - 1), uint64(r.Position)}, at: r.Stored / 1000, event: func() backend.Event { return storedEvent(r) }})
 	}
