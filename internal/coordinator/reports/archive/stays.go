@@ -22,7 +22,8 @@ const (
 	// pageStays is about 150 kB, and sweptAtOnce a second is far more than crash.
 	pageStays, sweptAtOnce = 2048, 512
 	// One token has at most mostOpen stays of each kind. Any more are one that never closes, named tooMany.
-	mostOpen, tooMany = 64, "more"
+	// That is above the 100 joins that a token may make at once.
+	mostOpen, tooMany = 128, "more"
 	// staysID is no report's.
 	staysID = "+"
 )

@@ -120,3 +120,19 @@ func TestAReportClosesAllThatIsKnownOfItsStayButNoOverflow(t *testing.T) {
 		t.Errorf("%v are left open", openIn(t, a, "c"))
 	}
 }
+
+func TestAllTheStaysThatATokenMayBeginAtOnceCanClose(t *testing.T) {
+	a := newArchive(t)
+	var opened, filed Command
+	for n := range 100 {
+		id := fmt.Sprintf("c/p~1-%016x", n)
+		opened.Reports, filed.Reports = append(opened.Reports, Stays([]byte(id+"\n"))), append(filed.Reports, Submission{ID: id})
+	}
+	for i, c := range []Command{opened, filed} {
+		_, err := a.Apply(uint64(i+1), c)
+		must(t, err)
+	}
+	if open := openIn(t, a, "c"); len(open) > 0 {
+		t.Errorf("%q stay open", open)
+	}
+}
