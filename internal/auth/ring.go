@@ -2,6 +2,8 @@ package auth
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,6 +51,19 @@ func (r Ring) Generation(id uint8) (Generation, bool) {
 func (r Ring) Current() Generation {
 	g, _ := r.Generation(r.CurrentID)
 	return g
+}
+
+// Digests has one for each secret, by its name. Two coordinators may hold different generations, but not different secrets of one name.
+func (r Ring) Digests() map[string]string {
+	digest := func(secret []byte) string {
+		sum := sha256.Sum256(append([]byte("harborline digest\x00"), secret...))
+		return hex.EncodeToString(sum[:6])
+	}
+	all := map[string]string{"secret": digest(r.Secret)}
+	for _, g := range r.Generations {
+		all[fmt.Sprint("generation ", g.ID)] = digest(g.Fleet)
+	}
+	return all
 }
 
 // The fleet key is rotated in three steps, so that no relay ever meets a ticket that it cannot

@@ -202,6 +202,8 @@ type Publication struct {
 	Protocol int          `json:"protocol"`
 	Removals meet.Cursor  `json:"removals,omitzero"`
 	Quiet    []meet.Quiet `json:"quiet,omitempty"`
+	// Knock asks the coordinator to try the relay's advertised address.
+	Knock bool `json:"knock,omitempty"`
 	// Seats, if they were asked for, are all that it has lately heard.
 	Seats *[]uint32 `json:"seats,omitempty"`
 }
@@ -260,6 +262,8 @@ type Status struct {
 	Relays int `json:"relays"`
 	// Trust stands for the keys and relays that it trusts.
 	Trust string `json:"trust,omitempty"`
+	// Secrets stand for those in its keys.json.
+	Secrets map[string]string `json:"secrets,omitempty"`
 	// Troubles are what an operator must mend, though it carries on.
 	Troubles []string `json:"troubles,omitempty"`
 }

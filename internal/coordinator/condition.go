@@ -63,7 +63,7 @@ func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 	c := s.condition()
 	status := client.Status{
 		ID: s.id, Size: len(s.peers), Ready: c.unready() == nil, Leader: c.leader,
-		Relays: len(s.lobby.table()), Troubles: c.troubles, Trust: s.keys.TrustDigest(),
+		Relays: len(s.lobby.table()), Troubles: c.troubles, Trust: s.keys.TrustDigest(), Secrets: s.keys.Digests(),
 	}
 	if why := cmp.Or(c.unready(), c.storage); why != nil {
 		status.Why = why.Error()

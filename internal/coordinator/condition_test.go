@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,8 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/ops/overview"
 	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -49,4 +53,26 @@ func TestOneAddressIsEnoughToLearnThatOtherCoordinatorsAreDown(t *testing.T) {
 	})
 	s.stop(1)
 	s.within(time.Minute, "a trial is not told that there is no place", trial(false))
+}
+
+func TestARelayThatDoesNotAnswerAndKeysThatLetNobodyJoinAreTroubles(t *testing.T) {
+	need.Time(t)
+	s := newSite(t, 1, time.Hour)
+	s.startAll()
+	deaf, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer deaf.Close()
+	e := table.Entry{ID: "a", Region: "eu", Addr: deaf.LocalAddr().(*net.UDPAddr).AddrPort(), Load: table.Load{Capacity: 10, Health: 1}}
+	identity, err := s.keys.Enrol(auth.Grant{ID: e.ID, Region: e.Region, Addr: e.Addr, Capacity: 10}, time.Now())
+	must(t, err)
+	relay := client.ForNode(identity, nil)
+	defer relay.Close()
+	must(t, os.WriteFile(filepath.Join(s.firstKeys(), "coordinator", "backends.pem"), nil, 0o600))
+	s.within(time.Minute, "it does not have both troubles", func() bool {
+		time.Sleep(100 * time.Millisecond) // a relay may ask only so often
+		relay.Publish(t.Context(), s.addr, client.Publication{Entry: e, Knock: true})
+		status, _ := s.Status(t.Context(), s.addr)
+		all := strings.Join(status.Troubles, " ")
+		return strings.Contains(all, "does not answer by UDP") && strings.Contains(all, "no call can start")
+	})
 }

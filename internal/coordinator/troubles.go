@@ -18,6 +18,8 @@ const (
 // troubles are what an operator must mend, though the coordinator carries on. The status lists each until it stops being noted.
 type troubles struct {
 	log *slog.Logger
+	// knocks find the relays that are in trouble.
+	knocks knocks
 
 	mu      sync.Mutex
 	current map[string]trouble // by subject
@@ -29,7 +31,7 @@ type trouble struct {
 }
 
 func newTroubles(log *slog.Logger) *troubles {
-	return &troubles{log: log, current: map[string]trouble{}}
+	return &troubles{log: log, knocks: knocks{byRelay: map[string]knocked{}}, current: map[string]trouble{}}
 }
 
 func (t *troubles) note(subject, text string) {

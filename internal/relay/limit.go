@@ -24,6 +24,8 @@ const (
 	callPackets, comingFade = 360, 0.75
 	// seatsRegained a tick is one in 30 s, so that parties who feign a limit cannot keep out the honest ones who would outvote them.
 	seatsRegained = 1.0 / 60
+	// seatsTried is one in 4 s, after calmTicks. Loss that came once may have been a router's bad moment, and only more calls can show that.
+	seatsTried, calmTicks = 1.0 / 8, 30
 )
 
 // A hiddenLimit watches one direction for a limit outside the machine, such as a firewall's or a cloud's, whose drops no counter here shows.
@@ -49,6 +51,8 @@ type hiddenLimit struct {
 	coming float64
 	// seats is how many calls there were when the limit was met, and a few more as time passes.
 	seats float64
+	// again is set once it has been crowded a second time, while the first was kept in mind.
+	again bool
 }
 
 func (f *hiddenLimit) crowded() bool { return f.run >= crowdedAfter }
@@ -61,12 +65,25 @@ func (f *hiddenLimit) fitsAnother() bool { return !f.near(f.coming + callPackets
 // full reports that the limit has lately been met with no more calls than these.
 func (f *hiddenLimit) full(calls int) bool { return f.met() && calls >= int(f.seats) }
 
+// keptBack returns how many of some seats it leaves only to failover.
+func (f *hiddenLimit) keptBack(capacity int) int {
+	if !f.met() {
+		return 0
+	}
+	return capacity - int(f.seats)
+}
+
 func (f *hiddenLimit) met() bool { return f.crowded() || f.known > 0 }
 
 func (f *hiddenLimit) observe(in lossSurvey, calls int) {
 	shared, came := in.shared(), in.packets*cmp.Or(in.fill, 1)
-	if f.seats += seatsRegained; !f.met() {
+	switch f.again = f.known > 0 && (f.again || f.crowded()); {
+	case !f.met():
 		f.seats = float64(calls)
+	case f.again || f.run > 0 || f.known > knownTicks-calmTicks:
+		f.seats += seatsRegained
+	default:
+		f.seats += seatsTried
 	}
 	f.usual *= usualFade
 	f.last, f.level = came, min(came, f.last)

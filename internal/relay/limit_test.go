@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
@@ -153,5 +155,18 @@ func TestCallsThatSlowedDownForALimitMayClimbBackToIt(t *testing.T) {
 	}
 	if tick(2400, 0.8, 0, 2); !f.near(0) {
 		t.Error("at 96% it does not")
+	}
+}
+
+func TestSeatsThatAHiddenLimitKeepsBackAreNotOfferedAndSoonTriedAgain(t *testing.T) {
+	r := newRig(t, Config{Capacity: 100, Reserve: 5})
+	r.gauge.out = hiddenLimit{known: knownTicks, seats: 2}
+	for call := range uint32(4) {
+		if offered := r.Entry().Admits(table.NewCall); offered != max(2-int(call), 0) || admitted(r.caller(call, 0).join(wire.NewCall)) != (offered > 0) {
+			t.Fatalf("call %d was offered %d seats", call, offered)
+		}
+	}
+	if r.wait(40 * time.Second); r.Entry().Admits(table.NewCall) < 5 {
+		t.Errorf("after 40 s with no loss it offers %+v", r.Entry().Load)
 	}
 }

@@ -45,6 +45,7 @@ type Coordinator struct {
 	Refusal  error `json:"-"`
 	table    []table.Entry
 	trust    string
+	secrets  map[string]string
 	id, size int
 	// dialled is where the operator reached it, if Addr is what its peers know it by.
 	dialled string
@@ -100,7 +101,7 @@ func Gather(ctx context.Context, c *client.Client, addrs []string, token string)
 func ask(ctx context.Context, c *client.Client, addr, token string) Coordinator {
 	answer := Coordinator{Addr: addr, State: "ready"}
 	status, err := c.Status(ctx, addr)
-	answer.id, answer.size = status.ID, status.Size
+	answer.id, answer.size, answer.secrets = status.ID, status.Size, status.Secrets
 	if answer.Troubles, answer.trust = status.Troubles, status.Trust; err == nil {
 		answer.table, err = c.Relays(ctx, addr, token)
 	}
@@ -122,7 +123,8 @@ func ask(ctx context.Context, c *client.Client, addr, token string) Coordinator 
 func combine(coordinators []Coordinator) Fleet {
 	f := Fleet{Coordinators: coordinators, Regions: []Region{}, Troubles: []string{}}
 	trouble := func(format string, args ...any) { f.Troubles = append(f.Troubles, fmt.Sprintf(format, args...)) }
-	relays := newest(coordinators)
+	// One that fell silent as it drained has left on purpose.
+	relays := slices.DeleteFunc(newest(coordinators), func(e table.Entry) bool { return e.Draining && e.Health == 0 })
 	heard := func(e table.Entry) bool { return e.Health > 0 }
 	for _, c := range coordinators {
 		f.Troubles = append(f.Troubles, c.Complaints()...)
@@ -134,6 +136,7 @@ func combine(coordinators []Coordinator) Fleet {
 	if i := slices.IndexFunc(answered, func(c Coordinator) bool { return c.trust != answered[0].trust }); i > 0 {
 		trouble("coordinators %s and %s trust different keys or relays: give every one the same trust files", answered[0].Addr, answered[i].Addr)
 	}
+	f.Troubles = append(f.Troubles, secretsDiffer(coordinators)...)
 	f.Advice = table.ClockAdvice(relays)
 	for _, e := range relays {
 		if n := len(f.Regions); n == 0 || f.Regions[n-1].Name != e.Region {
@@ -154,6 +157,19 @@ func combine(coordinators []Coordinator) Fleet {
 		trouble("no relay is listed")
 	}
 	return f
+}
+
+func secretsDiffer(coordinators []Coordinator) []string {
+	holders := map[string]Coordinator{}
+	for _, c := range coordinators {
+		for name, digest := range c.secrets {
+			if other, ok := holders[name]; ok && other.secrets[name] != digest {
+				return []string{fmt.Sprintf("coordinators %s and %s have different secrets in keys.json: change it in one folder, and give that to every one", other.Addr, c.Addr)}
+			}
+			holders[name] = c
+		}
+	}
+	return nil
 }
 
 func (r *Region) add(relay Relay) {

@@ -70,3 +70,15 @@ func TestACoordinatorThatCannotSealIsATrouble(t *testing.T) {
 		t.Errorf("troubles are %q, and it is %+v", f.Troubles, f.Coordinators[0])
 	}
 }
+
+func TestARelayThatDrainedAndLeftIsNoTroubleButDifferentSecretsAre(t *testing.T) {
+	gone := entry("b", 1, 0, 0)
+	gone.Draining = true
+	for digest, troubles := range map[string]int{"x": 0, "y": 1} {
+		relays := []table.Entry{entry("a", 1, 0, 1), gone}
+		f := combine([]Coordinator{{table: relays, secrets: map[string]string{"1": "w", "2": "x"}}, {table: relays, secrets: map[string]string{"2": digest}}})
+		if len(f.Troubles) != troubles {
+			t.Errorf("with %s: %q", digest, f.Troubles)
+		}
+	}
+}

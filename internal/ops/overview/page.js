@@ -66,6 +66,7 @@ function askForToken(why) {
 const get = (path, ms = patienceMs) => fetch(path, {headers: {Authorization: "Bearer " + encodeURIComponent(sessionStorage.token)}, signal: AbortSignal.timeout(ms)});
 
 async function refresh() {
+  if (!isSecureContext) return askForToken("This address would send the token in the clear. Open the page at localhost, through a tunnel, or by HTTPS.");
   try {
     const answer = await get("v1/fleet");
     const body = await answer.json();

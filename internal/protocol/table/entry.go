@@ -177,3 +177,9 @@ func (l Load) Admits(p Purpose) int {
 	}
 	return max(free, 0)
 }
+
+// Keeping returns the load with a reserve that keeps so many seats from new calls, if its own does not.
+func (l Load) Keeping(seats int) Load {
+	l.Reserve = max(l.Reserve, seats-seats/(moveShare+1))
+	return l
+}

@@ -47,7 +47,7 @@ func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 
 func (s *Server) serveLoad(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
-	json.NewEncoder(w).Encode(s.relay.Load())
+	json.NewEncoder(w).Encode(s.relay.Offer())
 }
 
 // serveDrain is kept from whoever else may reach the port to scrape it.
@@ -77,9 +77,10 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.CounterValue, value)
 	}
 	flag := map[bool]float64{true: 1}
-	load, t := s.relay.Load(), s.totals()
+	load, t := s.relay.Offer(), s.totals()
 	gauge("calls", "Calls that hold a seat.", float64(load.Calls))
 	gauge("capacity", "Seats, as told to the table.", float64(load.Capacity))
+	gauge("free_seats", "How many more new calls it would seat now.", float64(load.Admits(table.NewCall)))
 	gauge("browsers", "Parties in browsers that are seated.", float64(s.relay.Browsers()))
 	gauge("browser_capacity", "The most that may be.", float64(s.config.Relay.Web.Seats))
 	gauge("health", "From 0, unusable, to 1, no drops and no delay.", load.Health)

@@ -39,7 +39,8 @@ func (b *batch) init(fd int) {
 // An outbox gathers packets for one socket.
 type outbox struct {
 	batch
-	hand *hand
+	hand      *hand
+	ifRefused [batchSize]loss
 }
 
 func newOutbox(fd int, h *hand) *outbox {
@@ -52,7 +53,8 @@ func newOutbox(fd int, h *hand) *outbox {
 func (out *outbox) room() ([]byte, *sockaddr) { return out.packets[out.n][:0], &out.names[out.n] }
 
 // add takes what was appended to room.
-func (out *outbox) add(packet []byte) {
+func (out *outbox) add(packet []byte, ifRefused loss) {
+	out.ifRefused[out.n] = ifRefused
 	out.vectors[out.n].SetLen(len(packet))
 	if out.n++; out.n == batchSize {
 		out.flush()
@@ -66,7 +68,6 @@ func (out *outbox) flush() {
 	var packets, bytes int
 	for batch := out.headers[:out.n]; len(batch) > 0; {
 		if out.hand.drops(len(batch)) {
-			out.n -= len(batch)
 			break
 		}
 		sent, err := mmsg.Send(out.fd, batch)
@@ -74,17 +75,23 @@ func (out *outbox) flush() {
 			packets, bytes = packets+1, bytes+int(h.Len)
 		}
 		if errors.Is(err, unix.EAGAIN) {
+			out.refuse(out.n-len(batch), out.n)
 			break
 		} else if err != nil {
 			sent = 1 // only this one's address is at fault
+			out.refuse(out.n-len(batch), out.n-len(batch)+1)
 		}
 		batch = batch[sent:]
 	}
 	out.hand.server.meter.sent(packets, bytes)
-	if packets < out.n {
-		out.hand.server.meter.drop(unsent, out.n-packets)
-	}
 	out.n = 0
+}
+
+// refuse counts some of its packets, which the kernel would not take.
+func (out *outbox) refuse(first, end int) {
+	for _, why := range out.ifRefused[first:end] {
+		out.hand.server.meter.drop(why, 1)
+	}
 }
 
 // A sockaddr holds the kernel's sockaddr_in or sockaddr_in6.

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -45,31 +46,50 @@ func (d *Dialer) DialContext(ctx context.Context, network, addr string) (net.Con
 	d.mu.Lock()
 	last := d.reached[addr]
 	d.mu.Unlock()
+	type result struct {
+		conn net.Conn
+		err  error
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	var byAddress net.Conn
-	var trying sync.WaitGroup
-	trying.Go(func() {
-		if last == "" || !wait.For(ctx, headStart) {
-			return
+	results := make(chan result)
+	deliver := func(r result) {
+		select {
+		case results <- r:
+		case <-ctx.Done():
+			if r.conn != nil {
+				r.conn.Close()
+			}
 		}
-		if byAddress, _ = d.Dialer.DialContext(ctx, network, last); byAddress != nil {
-			stop()
+	}
+	// The name is followed to its end even if the last address is quicker, since that may now be a stranger's.
+	go func() {
+		conn, err := d.Dialer.DialContext(context.WithoutCancel(ctx), network, addr)
+		if err == nil && conn.RemoteAddr().String() != last {
+			d.keep(addr, conn.RemoteAddr().String())
 		}
-	})
-	byName, err := d.Dialer.DialContext(ctx, network, addr)
-	if err == nil {
-		stop()
+		deliver(result{conn, err})
+	}()
+	go func() {
+		var r result
+		if last != "" && wait.For(ctx, headStart) {
+			r.conn, _ = d.Dialer.DialContext(ctx, network, last)
+		}
+		deliver(r)
+	}()
+	var err error
+	for range 2 {
+		select {
+		case r := <-results:
+			if r.conn != nil {
+				return r.conn, nil
+			}
+			err = cmp.Or(err, r.err)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
-	if trying.Wait(); byAddress != nil && err != nil {
-		return byAddress, nil
-	} else if byAddress != nil {
-		byAddress.Close()
-	}
-	if err == nil && byName.RemoteAddr().String() != last {
-		d.keep(addr, byName.RemoteAddr().String())
-	}
-	return byName, err
+	return nil, err
 }
 
 func (d *Dialer) keep(name, addr string) {

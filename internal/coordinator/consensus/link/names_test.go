@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -38,4 +40,32 @@ func TestAPeerIsReachedAfterARestartThoughTheNameServerIsSilent(t *testing.T) {
 	if !reaches("c1.test") {
 		t.Errorf("it is not reached, given %s", text)
 	}
+}
+
+func TestAFarPeerIsReachedThoughAStrangerHasItsLastAddress(t *testing.T) {
+	need.TimeOrCI(t)
+	var addrs []string
+	for range 2 {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		addrs = append(addrs, l.Addr().String())
+	}
+	peer, name := addrs[0], strings.Replace(addrs[0], "127.0.0.1", "localhost", 1)
+	d := NewDialer("\x00/peers.json") // which cannot be written
+	d.reached[name] = addrs[1]
+	d.Control = func(_, to string, _ syscall.RawConn) error {
+		if to == peer {
+			time.Sleep(2 * headStart)
+		}
+		return nil
+	}
+	for range 20 {
+		if conn, err := d.DialContext(t.Context(), "tcp4", name); err == nil && conn.Close() == nil && conn.RemoteAddr().String() == peer {
+			return
+		}
+	}
+	t.Error("only the stranger is reached")
 }
