@@ -33,6 +33,10 @@ func notItsOwn() *refusal {
 	return refuse(http.StatusForbidden, "forbidden", "a party may write only its own report")
 }
 
+func owns(c auth.Claims, id string) bool {
+	return c.Scope == backend.Join && report.Owns(c.Call, c.Party, c.Issued.Unix(), id)
+}
+
 // filerOf checks a request's credentials, and admits it.
 func (s *server) filerOf(r *http.Request, id string) (f filer, _ *refusal) {
 	claims, err := s.claimsBy(r, func(bearer string, now time.Time) (auth.Claims, error) {
@@ -49,7 +53,10 @@ func (s *server) filerOf(r *http.Request, id string) (f filer, _ *refusal) {
 		}
 		if had, unsure := s.hadPlace(r.Context(), id); had {
 			f.recorded = true
-			return auth.Peek(token) // all that is used of it must match the id
+			if claims, err = auth.Peek(token); err == nil && !owns(claims, id) { // or it would spend the allowance of whomever it names
+				return auth.Claims{}, notItsOwn()
+			}
+			return claims, err
 		} else if unsure != nil {
 			return auth.Claims{}, unavailable(unsure)
 		}
@@ -59,7 +66,7 @@ func (s *server) filerOf(r *http.Request, id string) (f filer, _ *refusal) {
 	if f.Claims = claims; err != nil && !errors.Is(err, auth.ErrExpired) {
 		return f, refuseToken(err)
 	}
-	if f.Scope != backend.Join || !report.Owns(f.Call, f.Party, f.Issued.Unix(), id) {
+	if !owns(f.Claims, id) {
 		return f, notItsOwn()
 	}
 	if f.Foreign { // as earlier releases let join

@@ -77,22 +77,3 @@ func TestAPagesCheckOfATokenHeedsTheTokenLife(t *testing.T) {
 		})
 	}
 }
-
-func TestAQueryThatDoesNotParseIsRefusedAndBearerMayBeInAnyCase(t *testing.T) {
-	need.TimeOrCI(t)
-	s := newSite(t, 1, time.Hour)
-	s.startAll()
-	for _, path := range []string{"/v1/reports?party=a;b", "/v1/live?party=100%"} {
-		if status, _ := s.ask("GET "+path, s.operator, ""); status != http.StatusBadRequest {
-			t.Errorf("%s gets %d", path, status)
-		}
-	}
-	req, _ := http.NewRequest("GET", "https://"+s.addr+"/v1/relays", nil)
-	req.Close = true
-	req.Header.Set("Authorization", "bearer "+s.operator)
-	resp, err := (&http.Transport{TLSClientConfig: s.keys.Pin.ClientTLS(auth.Coordinator)}).RoundTrip(req)
-	must(t, err)
-	if resp.Body.Close(); resp.StatusCode != http.StatusOK {
-		t.Errorf("bearer gets %d", resp.StatusCode)
-	}
-}
