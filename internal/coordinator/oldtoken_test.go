@@ -1,0 +1,26 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/report"
+)
+
+func TestATokenThatIsOlderThanTheRetentionFilesForTheStayThatItHad(t *testing.T) {
+	t.Parallel()
+	s, issued := layOut(t, 1, time.Hour), time.Now().Add(-2*time.Hour)
+	s.startAll()
+	token, err := s.keys.JoinToken("c1", "tech", issued, 24*time.Hour)
+	must(t, err)
+	s.stubFor(token, 7)
+	r := report.Report{Call: "c1", Party: "tech", Issued: issued.Unix(), Stay: report.StayName(7), Started: time.Now()}
+	for range 2 {
+		must(t, s.Deliver(t.Context(), s.addrs, token, r))
+	}
+	r.Stay = report.StayName(8)
+	if err := s.Deliver(t.Context(), s.addrs, token, r); !client.Final(err) {
+		t.Errorf("a stay that it never had gets %v", err)
+	}
+}
