@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/report"
@@ -54,6 +55,16 @@ func (c checkpoint) bearsOut(m roster.Missing, store uint64) bool {
 func parseCheckpoint(id string) (c checkpoint, ok bool) {
 	_, err := fmt.Sscanf(id, checkpointFormat, &c.roster, &c.store, &c.From, &c.Until, &c.unsent)
 	return c, err == nil
+}
+
+// unknownHistory stands for any that the cluster had after a backup which has no checkpoint.
+const unknownHistory = 1
+
+// restoredFrom reads the open stay in which a restore notes its backup's date.
+func restoredFrom(id string) (time.Duration, bool) {
+	var ms time.Duration
+	_, err := fmt.Sscanf(id, reports.RestoredFormat, &ms)
+	return ms * time.Millisecond, err == nil
 }
 
 // recoverRoster runs on every coordinator, since the leader's store may be shut.
@@ -122,6 +133,9 @@ func (s *server) recoverEvents(ctx context.Context, events []roster.Event) error
 
 // settle gives the roster the store's open stays, and decides whether a gap remains.
 func (s *server) settle(ctx context.Context) error {
+	if err := s.recallForgotten(ctx); err != nil {
+		return err
+	}
 	var as roster.Settled
 	missing := read(s.lobby, func(all *roster.State) roster.Missing { as.History = all.Founded; return all.Missing })
 	var last checkpoint
@@ -131,6 +145,8 @@ func (s *server) settle(ctx context.Context) error {
 		for _, open := range page {
 			if e, ok := eventOf(open); ok && e.At > as.History-oldestOwed {
 				events = append(events, e)
+			} else if at, ok := restoredFrom(open.ID); ok && last.roster == 0 {
+				last = checkpoint{roster: unknownHistory, Gap: roster.Gap{From: at}, unsent: at}
 			} else if c, ok := parseCheckpoint(open.ID); !ok || c.roster == as.History {
 				continue
 			} else if c.Until == 0 {
@@ -196,7 +212,7 @@ func (s *server) checkpoint(ctx context.Context) error {
 	if !settled {
 		return errRefounded
 	}
-	return s.storeStays(ctx, c.line())
+	return s.storeStays(ctx, append(c.line(), s.forgettingLines()...))
 }
 
 func dateOf(t time.Duration) time.Time { return time.Unix(0, int64(t)).UTC() }

@@ -132,7 +132,7 @@ func TestAThiefsRemovalsDoNotCountOnceItsKeyIsRevoked(t *testing.T) {
 	all, now := s.lobby.desk.Roster(), s.lobby.now()
 	all.Apply(now, roster.Entry{Keys: &roster.Listed{Trusted: []string{"stolen"}}})
 	for i := range mostRemovals {
-		all.Apply(now, roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), At: seconds(now)}}})
+		all.Apply(now, roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), Party: "p", At: seconds(now)}}})
 	}
 	may := func() bool {
 		return s.chargeRemoval(auth.Claims{Scope: backend.Calls}, meet.Removal{Party: "eve"}) == nil
@@ -156,5 +156,17 @@ func TestACoordinatorThatCannotTellWhetherAKeyWasRevokedSaysSo(t *testing.T) {
 	s.stop(2)
 	if w, err := s.Hello(t.Context(), s.addr, token, meet.Hello{Place: w.Place, Met: []string{"gone"}}); err == nil {
 		t.Errorf("it says that the revoked keys are %q", w.Revoked)
+	}
+}
+
+func TestNoNumberOfEndedCallsKeepsABackendFromRemovingAParty(t *testing.T) {
+	need.TimeOrCI(t)
+	s := &server{limits: newLimits(), lobby: newLobby(newSite(t, 1, time.Hour).configs[0])}
+	for i := range mostRemovals {
+		s.lobby.desk.Roster().Apply(s.lobby.now(), roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), At: 1}}})
+	}
+	who := auth.Claims{Scope: backend.Calls}
+	if s.chargeRemoval(who, meet.Removal{}) == nil || s.chargeRemoval(who, meet.Removal{Party: "eve"}) != nil {
+		t.Error("endings have no limit, or a party cannot be removed")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 // oldNews is the age of an entry, read again after a restart, that no relay needs to hear of.
@@ -21,8 +22,9 @@ type Applied struct {
 	Wake []Waiter
 	// Removed are the calls that have a new removal.
 	Removed []string
-	// Everyone is set if a key has been taken out.
+	// Everyone is set if a key has been taken out, and Revoked is then for the calls that had its parties.
 	Everyone bool
+	Revoked  []meet.Summons
 }
 
 func (a *Applied) wake(c *call) {
@@ -37,8 +39,7 @@ func (d *Desk) Apply(now, date time.Duration, e roster.Entry) (a Applied) {
 	changes := d.roster.Apply(date, e)
 	news := now-date < oldNews
 	if e.Keys != nil && news && d.lostKey(was) {
-		a.Everyone = true
-		d.summonAll(now)
+		a.Everyone, a.Revoked = true, d.summonAll()
 	}
 	for _, change := range changes {
 		if d.judge != nil {

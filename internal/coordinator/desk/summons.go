@@ -100,8 +100,12 @@ func (s *summoned) appendTo(all []meet.Summons) []meet.Summons {
 	return all
 }
 
-// summon hides its id under the secret. Anyone can forge a Notice, and a party that had answered one in advance would ignore the real one.
-// It returns nil if there are too many.
+// summonsID hides an id under the secret. Anyone can forge a Notice, and a party that had answered one in advance would ignore the real one.
+func (d *Desk) summonsID(key summons, id uint32) uint32 {
+	return binary.BigEndian.Uint32(derive(d.config.Secret, "summons", fmt.Sprint(key, id))) &^ meet.Routine
+}
+
+// summon returns nil if there are too many.
 func (d *Desk) summon(now time.Duration, call string, id uint32, lasts time.Duration) *summoned {
 	k, key := &d.summonses, summons{call, lasts}
 	s := k.all[key]
@@ -117,7 +121,7 @@ func (d *Desk) summon(now time.Duration, call string, id uint32, lasts time.Dura
 	}
 	seats := append(s.seats[max(len(s.seats)-2, 0):], d.seats(call)...) // those who were summoned may be in an earlier visit
 	slices.Sort(seats)
-	if s.id = binary.BigEndian.Uint32(derive(d.config.Secret, "summons", fmt.Sprint(key, id))) &^ meet.Routine; lasts == notesFor {
+	if s.id = d.summonsID(key, id); lasts == notesFor {
 		s.id = s.id<<8 | meet.Routine
 	}
 	s.seats, s.from, s.until = slices.Compact(seats), now, now+lasts
@@ -206,16 +210,26 @@ func (k *summonses) answered(now time.Duration, call string, stay roster.Stay) {
 	}
 }
 
-// summonAll is for a key that has been taken out.
-func (d *Desk) summonAll(now time.Duration) {
+// summonAll is for a key that has been taken out. The calls that had its parties come first, and it returns their summonses for the watches.
+func (d *Desk) summonAll() (urgent []meet.Summons) {
 	k := &d.summonses
 	k.untold = nil
+	var robbed []string
 	for name, c := range d.roster.Calls() {
-		if slices.ContainsFunc(c.Slots[:], func(m *roster.Member) bool { return m.Present() || m != nil && m.Left == roster.Revoked }) {
+		if slices.ContainsFunc(c.Slots[:], func(m *roster.Member) bool { return m != nil && m.Left == roster.Revoked }) {
+			robbed = append(robbed, name)
+		} else if !c.Empty() {
 			k.untold = append(k.untold, name)
 		}
 	}
+	slices.Sort(robbed)
 	slices.Sort(k.untold)
+	k.untold = slices.Concat(robbed, k.untold)
+	for _, name := range robbed {
+		c := d.roster.Call(name)
+		urgent = append(urgent, meet.Summons{Seat: visit{name, c.Visit}.seat(d.config.Secret), ID: d.summonsID(summons{name, keysFor}, uint32(c.Version))})
+	}
+	return urgent
 }
 
 // seek summons the others again for a member that has yet to meet them. Two who talk directly find a third only at the relays that they watch.

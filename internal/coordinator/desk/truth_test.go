@@ -137,3 +137,27 @@ func TestALeaderThatHearsOnlySomeRelaysDoesNotTakeTheirSilenceForAll(t *testing.
 	}
 	c.wantTold("a", "joined 0")
 }
+
+func TestTheCallsOfAStolenKeyAreToldFirst(t *testing.T) {
+	s, keys := newSole(), []string{"good", "stolen"}
+	s.commit(roster.Entry{Keys: &roster.Listed{Trusted: keys, Signers: keys}})
+	for n := range 2000 {
+		s.commit(roster.Entry{Join: &roster.Join{Call: fmt.Sprint(n), Badge: meet.Badge{Signer: "good"}}})
+	}
+	s.commit(roster.Entry{Join: &roster.Join{Call: "robbed", Badge: meet.Badge{Signer: "stolen"}}})
+	s.commit(roster.Entry{Keys: &roster.Listed{Trusted: keys[:1], Signers: keys[:1]}})
+	if !slices.ContainsFunc(s.Summoned(s.now), func(o meet.Summons) bool { return o.Seat == s.Seat("robbed") }) {
+		t.Error("it waits behind the calls of other keys")
+	}
+}
+
+func TestAStaysNumberIsNotTakenAgainFromAnotherDevice(t *testing.T) {
+	c := newCluster(t, 0)
+	first, next := c.dial("a", "phone"), c.dial("a", "laptop")
+	first.enter()
+	first.Left, next.Stay = true, first.Stay
+	first.say()
+	if _, err := c.nodes[0].desk.Hello(c.now(), next.Caller, next.Hello); err == nil {
+		t.Error("its join would have the id of the first")
+	}
+}

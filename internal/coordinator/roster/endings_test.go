@@ -30,7 +30,7 @@ func TestAThousandEndingsASecondNeverFillTheRoster(t *testing.T) {
 	const rate, minutes, kept = 1000, 26, 6 * time.Minute
 	s := New()
 	s.endCalls(rate, minutes, kept, func() {
-		if s.HasRemovals(200_000) || s.removals.folded.len() > rate*int(seconds(kept))+runLength {
+		if whole, _ := s.WholeRemovals(); whole >= 200_000 || s.removals.folded.len() > rate*int(seconds(kept))+runLength {
 			t.Fatalf("%d are whole, and %d folded", len(s.removals.all), s.removals.folded.len())
 		}
 	})

@@ -21,7 +21,9 @@ type Entry struct {
 	Counted string `json:"counted,omitempty"`
 	// Seeded names a history to which all of the store's removals have been added.
 	Seeded time.Duration `json:"seeded,omitempty"`
-	Sweep  *Sweep        `json:"sweep,omitempty"`
+	// Forgotten is a second up to which the store may have dropped removals early.
+	Forgotten int64  `json:"forgotten,omitempty"`
+	Sweep     *Sweep `json:"sweep,omitempty"`
 	// Heard has a bit for each slot of some calls whose member has given a sign of life. The next leader counts silence from there.
 	Heard map[string]uint8 `json:"heard,omitempty"`
 	// Taken has, by call, the numbers of some stays that have shown their places.

@@ -21,9 +21,9 @@ type removals struct {
 	all    []Removal
 	last   uint64
 	byCall map[string][]Removal
-	// suspect counts those that are dated up to the last revocation of a key.
-	suspect int
-	folded  folded
+	// These count those that are dated after the last revocation of a key. Earlier ones may be its thief's doing.
+	endings, named int
+	folded         folded
 	// forgotten is the latest At of those that were dropped before meet.RemovalLife.
 	forgotten int64
 }
@@ -41,9 +41,8 @@ func (s *State) remove(r meet.Removal) {
 		return
 	}
 	r.Until = cmp.Or(r.Until, r.At+seconds(meet.RemovalLife))
-	if s.removals.last++; r.At <= s.keys.lastRevoked() {
-		s.removals.suspect++
-	}
+	s.removals.last++
+	s.removals.count(r, s.keys.lastRevoked())
 	c, kept := s.calls[r.Call]
 	added := Removal{s.removals.last, c.next(s.date), r}
 	s.removals.add(added)
@@ -54,7 +53,7 @@ func (s *State) remove(r meet.Removal) {
 	s.changes = append(s.changes, Change{Call: r.Call, Removal: &added, PutOut: putOut})
 	if s.Unseeded && s.removals.last%foldAfter == 0 { // the store gives a new history millions between two sweeps
 		s.tidyRemovals(min(seconds(s.date), r.At))
-		s.countSuspect()
+		s.recount()
 	}
 }
 
@@ -133,6 +132,11 @@ func (k *removals) forget(at, until int64) {
 	}
 }
 
+// Forgotten returns the latest second of a removal that has been dropped early, and whether there has ever been any removal.
+func (s *State) Forgotten() (second int64, some bool) {
+	return s.removals.forgotten, s.removals.last > 0
+}
+
 // Forgets reports whether a token may have been void by a removal that was kept only for a short life of tokens.
 // That keeps it out if the life is made longer. A removal that is dated in the future was dropped by clocks that have since been put right.
 func (s *State) Forgets(now, issued time.Duration) bool {
@@ -197,17 +201,25 @@ func (s *State) LastEnding(call string) (at uint32) {
 	return max(at, uint32(earlier))
 }
 
-// HasRemovals reports whether n are kept whole that are dated after the last revocation of a key. Earlier ones may be its thief's doing.
-func (s *State) HasRemovals(n int) bool { return len(s.removals.all)-s.removals.suspect >= n }
+// WholeRemovals counts the endings and the removals of parties that are kept whole, and are dated after the last revocation of a key.
+func (s *State) WholeRemovals() (endings, named int) { return s.removals.endings, s.removals.named }
 
-// countSuspect is for when the keys have changed, or removals have been dropped.
-func (s *State) countSuspect() {
-	s.removals.suspect = 0
+func (k *removals) count(r meet.Removal, revoked int64) {
+	if r.At <= revoked {
+		return
+	} else if r.Party == "" {
+		k.endings++
+	} else {
+		k.named++
+	}
+}
+
+// recount is for when the keys have changed, or removals have been dropped.
+func (s *State) recount() {
+	s.removals.endings, s.removals.named = 0, 0
 	revoked := s.keys.lastRevoked()
 	for _, r := range s.removals.all {
-		if r.At <= revoked {
-			s.removals.suspect++
-		}
+		s.removals.count(r.Removal, revoked)
 	}
 }
 

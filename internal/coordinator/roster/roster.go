@@ -216,7 +216,7 @@ func (s *State) Apply(date time.Duration, e Entry) []Change {
 		s.put(e.Counted, c)
 	case e.Keys != nil:
 		s.trust(*e.Keys)
-		s.countSuspect()
+		s.recount()
 	case e.Seeded != 0:
 		s.Unseeded = s.Unseeded && e.Seeded != s.Founded
 	case e.Sweep != nil:
@@ -238,6 +238,7 @@ func (s *State) Apply(date time.Duration, e Entry) []Change {
 	for _, r := range e.Remove {
 		s.remove(r)
 	}
+	s.removals.forgotten = max(s.removals.forgotten, e.Forgotten)
 	s.outbox.apply(e)
 	return s.changes
 }
@@ -328,7 +329,7 @@ func (s *State) sweep(sweep Sweep) {
 	s.sweepAbsent()
 	s.tidyRemovals(seconds(sweep.Earliest))
 	s.keys = s.keys.without(seconds(sweep.Earliest - meet.RemovalLife))
-	s.countSuspect()
+	s.recount()
 	maps.DeleteFunc(s.calls, func(_ string, c Call) bool {
 		// A version that a wrong clock dated ahead must still be outdone.
 		return s.Sweeps > c.Changed+emptySweeps && c.Empty() && c.Version < s.date

@@ -138,7 +138,7 @@ func Restore(r io.Reader) (*State, error) {
 		if err := in.Decode(&c); err != nil {
 			return nil, fmt.Errorf("the roster's snapshot: %w", err)
 		} else if c.Last {
-			s.countSuspect()
+			s.recount()
 			return s, nil
 		}
 		s.absorb(c)

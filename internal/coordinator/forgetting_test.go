@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+func (s *site) longToken(party string, age time.Duration) string {
+	token, err := s.keys.JoinToken("c1", party, time.Now().Add(-age), 24*time.Hour)
+	must(s.t, err)
+	return token
+}
+
+// The removal is made two hours ago, by the coordinators' clocks.
+func TestARemovedTokenStaysOutThoughTheRosterIsLostAndTokensLiveLonger(t *testing.T) {
+	need.TimeOrCI(t)
+	const ago = 2 * time.Hour
+	s := newSite(t, 1, 24*time.Hour)
+	s.configs[0].TokenLife, s.configs[0].Store.Skew = time.Minute, -ago
+	s.operator, _ = s.keys.OperatorToken("test", time.Now().Add(-ago), 2*ago)
+	s.startAll()
+	removed := s.longToken("tech", ago+time.Second)
+	s.putOutAsOf("tech", time.Now().Add(-ago))
+	s.within(time.Minute, "there is no checkpoint", func() bool { return s.Backup(context.Background(), s.addr, s.operator, new(bytes.Buffer)) == nil })
+	s.stopAll()
+	s.configs[0].TokenLife, s.configs[0].Store.Skew = 0, 0
+	s.loseRoster()
+	if w, err := s.greet(t.Context(), s.addr, removed, meet.Hello{}); !client.Final(err) && w.Refused == "" {
+		t.Errorf("it has a place: %v, and is told %v", w.Place != nil, err)
+	}
+	s.admits(0, s.longToken("clinic", ago/2))
+}
