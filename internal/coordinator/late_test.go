@@ -58,6 +58,7 @@ func TestOneOfTwoClocksThatIsAheadLocksNobodyOut(t *testing.T) {
 	s := newSite(t, 3, time.Hour)
 	s.startAll()
 	s.stopAll()
+	s.operator, _ = s.keys.OperatorToken("test", time.Now(), 48*time.Hour) // good by both clocks
 	s.configs[1].Store.Skew = 24 * time.Hour
 	s.start(0)
 	s.start(1)

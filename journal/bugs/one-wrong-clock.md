@@ -11,3 +11,4 @@
 **Test.** `TestAWebhookIsSignedByTheClustersDate`, `TestATokenThatHasExpiredByOneOfTwoClocksDoesNotJoin` and `TestATokenThatHasExpiredByOneOfTwoClocksReadsNothing`.
 
 **Cost.** If the wrong one of two clocks is ahead by more than a token has left, that token works nowhere until the third coordinator is back. Two clocks cannot show which is right.
+So `TestOneOfTwoClocksThatIsAheadLocksNobodyOut` now makes its `DELETE` with a token that is good by both clocks. What it requires afterwards is unchanged.
