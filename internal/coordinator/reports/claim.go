@@ -31,8 +31,11 @@ func (k *keeper) folderIsFree() (free bool, _ error) {
 			continue
 		}
 		earlier := k.claimed == 0 || cmp.Or(cmp.Compare(c.Since, k.claimed), cmp.Compare(other, own)) < 0
-		if k.rivals[other] = cmp.Or(k.rivals[other], c.Renewed); !earlier || c.Renewed+c.Lease < k.config.Bucket.Now() {
+		if !earlier || c.Renewed+c.Lease < k.config.Bucket.Now() {
 			continue
+		} else if k.rivals[other] == 0 {
+			k.rivals[other] = c.Renewed
+			k.config.Log.Info("sealing waits, in case the cluster that this one came from still runs", "until", time.UnixMilli(c.Renewed+c.Lease))
 		}
 		if free = false; c.Renewed != k.rivals[other] {
 			return false, fmt.Errorf("the cluster %016x, which this one is a copy of, still seals into %s, so this one only reads there", other, k.config.Bucket.Folder())
