@@ -75,7 +75,7 @@ func (k *keeper) round() (more bool, err error) {
 		k.sealing.Store(nil)
 		return more, nil
 	}
-	if last := k.sealing.Swap(&err); last == nil || (*last).Error() != err.Error() {
+	if last := k.sealing.Swap(new(err)); last == nil || (*last).Error() != err.Error() {
 		k.config.Log.Error("old reports cannot be sealed, and stay on the coordinators' disks", "why", err.Error())
 	}
 	if more {

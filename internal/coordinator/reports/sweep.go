@@ -55,7 +55,7 @@ func (k *keeper) forget(drop func(sealed.Survey)) {
 
 // superseded reports whether a stray is a deposed leader's, in whose place a file of the same reports was committed.
 func (k *keeper) superseded(s standing, committed archive.File) bool {
-	samePlace := committed.First == s.First && committed.Last == s.Last
+	samePlace := committed.First == s.First && committed.Last == s.Last && committed.Newest == s.Latest
 	if !s.spare || !samePlace || s.Cluster != k.disk.archive.State().Cluster {
 		return false
 	}
