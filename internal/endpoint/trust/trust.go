@@ -76,17 +76,32 @@ func (t *Trust) listed(b meet.Badge) bool {
 	return b.Granted > t.first || slices.Contains(t.earlier, b.Granted)
 }
 
-// allows reports whether a badge's wearer may meet anyone for the first time.
-func (t *Trust) allows(b meet.Badge) bool {
-	known := t.signers == nil || slices.Contains(t.signers, b.Signer)
+// allows reports whether a badge's wearer may meet another's for the first time.
+func (t *Trust) allows(b, other meet.Badge) bool {
+	known := t.signs(b) || t.signs(other) && continues(other, b)
 	return known && (t.sure || b.Issued >= t.doubts)
+}
+
+func (t *Trust) signs(b meet.Badge) bool {
+	return t.signers == nil || slices.Contains(t.signers, b.Signer)
+}
+
+// continues reports whether a newcomer's token is for the visit that an earlier party is in. It then vouches for one whose key has since been retired.
+func continues(newcomer, earlier meet.Badge) bool {
+	sameVisit := earlier.Since == newcomer.Since || int64(time.Duration(earlier.Granted)/time.Second) >= newcomer.Since
+	return newcomer.Since != 0 && sameVisit && earlier.Granted < newcomer.Granted
 }
 
 // Placed takes the version of a grant.
 func (t *Trust) Placed(v meet.Version) { t.first = cmp.Or(t.first, v) }
 
 // Allows reports whether the wearers of two badges may meet for the first time. One is our own.
-func (t *Trust) Allows(own, b meet.Badge) bool { return t.listed(b) && t.allows(b) && t.allows(own) }
+func (t *Trust) Allows(own, b meet.Badge) bool {
+	if !t.signs(b) && !slices.Contains(t.earlier, b.Granted) { // the roster lists nobody whose key was taken out
+		return false
+	}
+	return t.listed(b) && t.allows(b, own) && t.allows(own, b)
+}
 
 // Doubt takes a badge that was not allowed. What we know may be out of date: the key may be a new one, or the place one that
 // a lost roster has just regained. So it reports whether to ask the coordinators, and whether it is time to tell the application.

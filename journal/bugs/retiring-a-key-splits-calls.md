@@ -1,0 +1,11 @@
+# Retiring a key split the calls that were under way (PR11)
+
+**Found by** an independent test of the operator's procedures.
+
+**How it showed.** A key was retired during a call. One party then dialled again, with a new key's token that had `since`. Both had places, and never met.
+
+**Cause.** A party whose key may no longer sign met nobody new, so that it could not lurk for the next visit. That made no exception for its own visit.
+
+**Fix.** It meets a newcomer whose key is good, if that token's `since` is its own or is from before it joined, and the roster lists its place. `TestARetiredKeysPartyMeetsOnlyNewcomersToItsOwnVisit` shows it.
+
+**Cost.** Both parties need the new SDK. Without `since` they still cannot meet, and are told so.
