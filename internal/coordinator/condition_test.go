@@ -71,8 +71,7 @@ func TestARelayThatDoesNotAnswerAndKeysThatLetNobodyJoinAreTroubles(t *testing.T
 	s.within(time.Minute, "it does not have both troubles", func() bool {
 		time.Sleep(100 * time.Millisecond) // a relay may ask only so often
 		relay.Publish(t.Context(), s.addr, client.Publication{Entry: e, Knock: true})
-		status, _ := s.Status(t.Context(), s.addr)
-		all := strings.Join(status.Troubles, " ")
-		return strings.Contains(all, "does not answer by UDP") && strings.Contains(all, "no call can start")
+		all := strings.Join(overview.Survey(t.Context(), s.Client, s.addrs, s.operator).Troubles, " ")
+		return strings.Contains(all, "does not answer by UDP") && strings.Contains(all, "has no seat") && strings.Contains(all, "no call can start")
 	})
 }

@@ -38,17 +38,17 @@ type knocked struct {
 }
 
 // note is given each word of a relay's. It calls knock in the background if that is due, and reports whether the relay is out of reach.
-func (k *knocks) note(e table.Entry, knock func() (answered bool)) (unreached bool) {
+func (k *knocks) note(relay string, wanted bool, knock func() (answered bool)) (unreached bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if e.Calls > 0 || e.Draining {
-		delete(k.byRelay, e.ID)
+	if !wanted {
+		delete(k.byRelay, relay)
 		return false
 	}
-	last := k.byRelay[e.ID]
+	last := k.byRelay[relay]
 	if time.Since(last.at) > knockEvery && k.open < knocksAtOnce {
 		next := knocked{time.Now(), last.unanswered}
-		k.byRelay[e.ID] = next
+		k.byRelay[relay] = next
 		k.open++
 		go func() {
 			if next.unanswered++; knock() {
@@ -56,15 +56,28 @@ func (k *knocks) note(e table.Entry, knock func() (answered bool)) (unreached bo
 			}
 			k.mu.Lock()
 			defer k.mu.Unlock()
-			k.byRelay[e.ID] = next
+			k.byRelay[relay] = next
 			k.open--
 		}()
 	}
 	return last.unanswered >= mostUnanswered
 }
 
-func (s *server) checkReach(e table.Entry) {
-	if subject := "the address of " + e.ID; s.troubles.knocks.note(e, func() bool { return s.knock(e.ID, e.Addr) }) {
+// mark takes the health from the relays that are out of reach, so that an operator is not shown their seats as free.
+func (k *knocks) mark(relays []table.Entry) []table.Entry {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for i, e := range relays {
+		if k.byRelay[e.ID].unanswered >= mostUnanswered {
+			relays[i].Health = 0
+		}
+	}
+	return relays
+}
+
+func (s *server) checkReach(e table.Entry, asked bool) {
+	wanted := asked && e.Calls == 0 && !e.Draining
+	if subject := "the address of " + e.ID; s.troubles.knocks.note(e.ID, wanted, func() bool { return s.knock(e.ID, e.Addr) }) {
 		s.troubles.note(subject, fmt.Sprintf("relay %q has no call, and does not answer by UDP at its --advertise address: check that, and the firewalls", e.ID))
 	} else {
 		s.troubles.mended(subject)
