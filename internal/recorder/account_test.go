@@ -97,18 +97,19 @@ func TestARecordingStatesWhatItLacks(t *testing.T) {
 		play          func(r *room, ann *talker)
 		lost, omitted string
 	}{
-		"a mute":                 {play: func(r *room, ann *talker) { r.mute(ann, true); r.run(30); r.mute(ann, false); r.run(5) }},
-		"a pause between words":  {play: func(r *room, ann *talker) { ann.skips = true; r.run(0.4); ann.skips = false; r.run(5) }},
-		"a hang-up and a return": {play: func(r *room, _ *talker) { r.leave("ann"); r.run(30); r.join("ann"); r.run(5) }},
-		"a few frames":           {func(r *room, ann *talker) { cut(r, ann, 0.2); r.run(1) }, "ann's microphone lacks about 200ms in short gaps", ""},
-		"a cut that ends":        {func(r *room, ann *talker) { cut(r, ann, 12); r.run(5) }, twelve, ""},
-		"a cut until the end":    {func(r *room, ann *talker) { cut(r, ann, 12) }, twelve, ""},
-		"a cut and a mute":       {func(r *room, ann *talker) { cut(r, ann, 12); r.mute(ann, true); cut(r, ann, 5); r.run(5) }, twelve, ""},
-		"a cut within a mute":    {func(r *room, ann *talker) { r.mute(ann, true); r.run(0.2); cut(r, ann, 11.8); r.run(5) }, twelve, ""},
-		"a cut and a redial":     {func(r *room, ann *talker) { cut(r, ann, 12); r.join("ann"); r.run(5) }, twelve, ""},
-		"a cut and a hang-up":    {func(r *room, ann *talker) { cut(r, ann, 12); r.leave("ann"); r.run(5) }, twelve, ""},
-		"a track with no frames": {func(r *room, _ *talker) { r.join("cat").skips = true; r.run(5) }, "cat's microphone lacks up to 5.0s", "cat: microphone"},
-		"a party that is unmet":  {func(r *room, _ *talker) { r.join("cat").Unmet = true; r.run(9) }, "cat was in the call, but was not recorded (0:00:10 to 0:00:19)", "cat"},
+		"a mute":                   {play: func(r *room, ann *talker) { r.mute(ann, true); r.run(30); r.mute(ann, false); r.run(5) }},
+		"a pause between words":    {play: func(r *room, ann *talker) { ann.skips = true; r.run(0.4); ann.skips = false; r.run(5) }},
+		"a hang-up and a return":   {play: func(r *room, _ *talker) { r.leave("ann"); r.run(30); r.join("ann"); r.run(5) }},
+		"a few frames":             {func(r *room, ann *talker) { cut(r, ann, 0.2); r.run(1) }, "ann's microphone lacks about 200ms in short gaps", ""},
+		"a second that is skipped": {func(r *room, ann *talker) { ann.skips = true; r.run(1.2); ann.skips = false; r.run(1) }, "ann's microphone lacks up to 1.2s", ""},
+		"a cut that ends":          {func(r *room, ann *talker) { cut(r, ann, 12); r.run(5) }, twelve, ""},
+		"a cut until the end":      {func(r *room, ann *talker) { cut(r, ann, 12) }, twelve, ""},
+		"a cut and a mute":         {func(r *room, ann *talker) { cut(r, ann, 12); r.mute(ann, true); cut(r, ann, 5); r.run(5) }, twelve, ""},
+		"a cut within a mute":      {func(r *room, ann *talker) { r.mute(ann, true); r.run(0.2); cut(r, ann, 11.8); r.run(5) }, twelve, ""},
+		"a cut and a redial":       {func(r *room, ann *talker) { cut(r, ann, 12); r.join("ann"); r.run(5) }, twelve, ""},
+		"a cut and a hang-up":      {func(r *room, ann *talker) { cut(r, ann, 12); r.leave("ann"); r.run(5) }, twelve, ""},
+		"a track with no frames":   {func(r *room, _ *talker) { r.join("cat").skips = true; r.run(5) }, "cat's microphone lacks up to 5.0s", "cat: microphone"},
+		"a party that is unmet":    {func(r *room, _ *talker) { r.join("cat").Unmet = true; r.run(9) }, "cat was in the call, but was not recorded (0:00:10 to 0:00:19)", "cat"},
 		"a party that is met late": {func(r *room, _ *talker) {
 			cat := r.join("cat")
 			cat.Unmet = true

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A sender declares a pause once it has had nothing to send for a second. So a longer gap between two frames
-	// is a loss, whatever the verdicts on it say. Before the first frame and after the last, a gap of edgeGap is.
-	longGap, edgeGap = 1500 * time.Millisecond, time.Second
+	// A sender declares a pause once it has had nothing to send for a second. So a longer gap between two frames is a loss, whatever the
+	// verdicts on it say. A pause within a gap of under seenGap may fall between two looks. Before the first frame and after the last, edgeGap is a loss.
+	longGap, seenGap, edgeGap = 1100 * time.Millisecond, 1500 * time.Millisecond, time.Second
 	// verdictWithin is how long after a frame the verdicts on those before it may still be heard.
 	verdictWithin = 2 * time.Second
 	// mostSpans are listed for one source. The last then takes in all that follow.
@@ -26,6 +26,7 @@ type run struct {
 	stay        int
 	from, until uint32
 	at          time.Time
+	lasted      time.Duration
 }
 
 // losses holds one picture or sound in the file against the time for which it was on.
@@ -34,8 +35,10 @@ type losses struct {
 	since, covered time.Time
 	// listed is when it was last in the attendance, or zero once it has gone from that.
 	listed time.Time
-	off    bool
-	spans  []span
+	// changed is when it last went on or off.
+	changed time.Time
+	off     bool
+	spans   []span
 	// lacks is the spans' length, and wasOn the part of it that began while the source was on.
 	lacks, wasOn time.Duration
 
@@ -55,14 +58,21 @@ func later(a, b time.Time) time.Time {
 // pass moves on to a time, up to which the file has nothing more.
 func (l *losses) pass(until time.Time, least time.Duration) {
 	if gap := until.Sub(l.since); gap >= least {
-		if len(l.spans) < mostSpans {
-			l.spans = append(l.spans, span{from: l.since})
-		}
-		if l.spans[len(l.spans)-1].until, l.covered, l.lacks = until, until, l.lacks+gap; !l.off {
+		l.lack(span{l.since, until})
+		if l.covered = until; !l.off {
 			l.wasOn += gap
 		}
 	}
 	l.since = later(l.since, until)
+}
+
+func (l *losses) lack(s span) {
+	l.lacks += s.until.Sub(s.from)
+	l.spans = append(l.spans, s)
+	slices.SortFunc(l.spans, func(a, b span) int { return a.from.Compare(b.from) })
+	if len(l.spans) > mostSpans {
+		l.spans[mostSpans-1].until, l.spans = l.spans[mostSpans].until, l.spans[:mostSpans]
+	}
 }
 
 // told takes the word of a sender that was last heard at some time: the source has been on, or off, since it changed.
@@ -77,7 +87,7 @@ func (l *losses) told(on bool, changed, heard time.Time) {
 		l.pass(changed, edgeGap)
 		l.since = later(l.since, heard)
 	}
-	l.off = !on
+	l.off, l.changed = !on, changed
 }
 
 // end is for a source that has gone from the call.
@@ -91,12 +101,12 @@ func (l *losses) end() {
 // keep notes a frame that is in the file.
 func (l *losses) keep(f harborline.Frame) {
 	captured := f.At.Add(-f.Age)
-	if unbroken := f.Stay == l.last.stay && captured.Sub(l.last.at) < longGap; !unbroken {
+	if unbroken := f.Stay == l.last.stay && captured.Sub(l.last.at) < seenGap; !unbroken {
 		l.pass(captured, edgeGap)
-	} else if f.Number > l.last.until {
-		l.gaps = append(l.gaps, run{f.Stay, l.last.until, f.Number, captured})
+	} else if lasted := captured.Sub(l.last.at); f.Number > l.last.until || lasted >= longGap {
+		l.gaps = append(l.gaps, run{f.Stay, min(l.last.until, f.Number), f.Number, captured, lasted})
 	}
-	l.last = run{f.Stay, f.Number, f.Number + 1, captured}
+	l.last = run{f.Stay, f.Number, f.Number + 1, captured, 0}
 	l.since, l.covered = later(l.since, captured), later(l.covered, captured)
 }
 
@@ -113,6 +123,10 @@ func (l *losses) skip(stay int, number uint32) {
 func (l *losses) settle(before time.Time) {
 	for ; len(l.gaps) > 0 && l.gaps[0].at.Before(before); l.gaps = l.gaps[1:] {
 		gap := l.gaps[0]
+		if from := gap.at.Add(-gap.lasted); gap.lasted >= longGap && l.changed.Before(from) {
+			l.lack(span{from, gap.at})
+			continue
+		}
 		l.frames += int(gap.until - gap.from)
 		for _, s := range l.skipped {
 			if from, until := max(gap.from, s.from), min(gap.until, s.until); s.stay == gap.stay && from < until {
@@ -120,7 +134,7 @@ func (l *losses) settle(before time.Time) {
 			}
 		}
 	}
-	const mostRuns = int((verdictWithin + longGap) / soundTick)
+	const mostRuns = int((verdictWithin + seenGap) / soundTick)
 	l.skipped = slices.Delete(l.skipped, 0, max(len(l.skipped)-mostRuns, 0))
 }
 
