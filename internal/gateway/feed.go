@@ -10,7 +10,7 @@ import (
 // giveUpAfter is far longer than a tool takes to work off a backlog.
 const giveUpAfter = 10 * time.Second
 
-const nothingComes = "No whole frame has come from the tool for some seconds. If it is sending, it must keep to one SSRC for each track, or else make a new offer, and keep its packets under 8,000 bytes."
+const nothingComes = "No whole frame has come from the tool for some seconds. If it is sending, it must keep to one SSRC for each track, or else make a new offer, and keep its packets under 8,000 bytes and its pictures under 1 MB."
 
 func refusalOf(err error) string {
 	if err == nil {

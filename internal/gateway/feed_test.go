@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -13,8 +14,10 @@ func TestTheStatusSaysWhyEachTrackIsNotSentAndAHopelessSessionEnds(t *testing.T)
 	const audio, video = webrtc.RTPCodecTypeAudio, webrtc.RTPCodecTypeVideo
 	pc, _ := webrtc.NewPeerConnection(webrtc.Configuration{})
 	defer pc.Close()
-	pc.AddTransceiverFromKind(audio)
-	pc.AddTransceiverFromKind(video)
+	for _, kind := range []webrtc.RTPCodecType{audio, video} {
+		offered, _ := pc.AddTransceiverFromKind(kind)
+		offered.SetMid(kind.String())
+	}
 	closed := make(chan struct{})
 	pc.OnConnectionStateChange(func(webrtc.PeerConnectionState) { close(closed) })
 	f, b, now, tool := new(feed), new(board), time.Now(), &session{pc: pc}
@@ -64,5 +67,17 @@ func TestAWatchersTimestampsFollowTheTimeOfCapture(t *testing.T) {
 		if got := time.Duration(c.to.header.Timestamp) * ms / [...]time.Duration{48, 90}[c.frame.Kind]; got != c.want {
 			t.Errorf("%+v is stamped %v, want %v", c.frame, got, c.want)
 		}
+	}
+}
+
+// A refusing call takes no frame.
+type refusing struct{ Call }
+
+func (refusing) MaySend(string) bool { return false }
+
+func TestAPictureThatTheTokenBarsHasThatForItsReason(t *testing.T) {
+	why := refusalOf(newStudio(refusing{}, new(board)).film(time.Now(), picture{key: true}))
+	if !strings.Contains(why, harborline.ErrForbiddenTrack.Error()) {
+		t.Errorf("it says %q", why)
 	}
 }

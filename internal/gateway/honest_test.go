@@ -56,6 +56,7 @@ func (s *stage) WriteAudio(_ time.Time, data []byte) error {
 func (s *stage) Close()                                                { close(s.closed) }
 func (*stage) Accepted(context.Context) error                          { return nil }
 func (*stage) MaySend(string) bool                                     { return true }
+func (*stage) Watch([]gateway.Watcher)                                 {}
 func (*stage) Orders() []harborline.Order                              { return nil }
 func (*stage) WriteVideo(time.Time, ...harborline.Encoding) error      { return nil }
 func (*stage) SetState(harborline.State)                               {}
@@ -235,6 +236,15 @@ func TestWithNoWatcherNothingCountsAsPlayedAtEitherEnd(t *testing.T) {
 		clinic.WriteAudio(time.Now(), []byte{0})
 		sent += len(clinic.Roster())
 		return sent > 50
+	})
+	unordered := 0
+	repeat(t, "the camera to be unwanted", func() bool {
+		if unordered++; len(clinic.Orders()) > 0 {
+			unordered = 0
+		}
+		clinic.WriteAudio(time.Now(), []byte{0})
+		clinic.WriteVideo(time.Now())
+		return unordered > 50
 	})
 	report, err := clinic.Hangup(t.Context())
 	if err != nil || len(report.Ledgers) == 0 {

@@ -56,13 +56,21 @@ func newParty(call Call) *party {
 	return p
 }
 
-// announce tells the others what no tool sends, or they would wait for it and score its absence. Its caller holds mu, or has yet to share p.
+// announce tells the others what no tool sends, or they would wait for it and score its absence, and what tools watch.
+// Its caller holds mu, or has yet to share p.
 func (p *party) announce() {
 	state := harborline.State{Muted: true, CameraOff: true}
 	if s := p.sessions[p.publisher]; s != nil {
 		state.Muted, state.CameraOff = !s.has(webrtc.RTPCodecTypeAudio), !s.has(webrtc.RTPCodecTypeVideo)
 	}
 	p.call.SetState(state)
+	var watchers []Watcher
+	for _, s := range p.sessions {
+		if s.screen != nil {
+			watchers = append(watchers, Watcher{s.screen.from, s.has(webrtc.RTPCodecTypeAudio), s.has(webrtc.RTPCodecTypeVideo)})
+		}
+	}
+	p.call.Watch(watchers)
 }
 
 // run carries media until the party leaves, and then hangs up.
@@ -122,6 +130,12 @@ func (p *party) play() {
 		for _, s := range p.all() {
 			if s.screen == nil {
 				continue
+			}
+			if s.screen.from == "" {
+				p.mu.Lock()
+				s.screen.from = f.From
+				p.announce()
+				p.mu.Unlock()
 			}
 			sent, needsKey := s.screen.show(f)
 			unshown = cmp.Or(unshown, s.screen.unshown)

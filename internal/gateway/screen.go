@@ -35,9 +35,10 @@ type screen struct {
 	began time.Time
 	// lost is set when the watcher's decoder asks to start again.
 	lost atomic.Bool
+	// from is the party that is watched, or empty until one has been heard. The goroutine that calls show sets it, under its party's lock.
+	from string
 
 	// The rest belong to the goroutine that calls show.
-	from         string // if empty, the first to be heard
 	video, audio outlet
 	codec        string
 	payloads     rtp.Payloader
@@ -112,9 +113,6 @@ func lengthOf(packet []byte) time.Duration {
 
 // show reports whether a frame was sent in time to a watcher that can decode it, and whether its sender must be asked for a key frame.
 func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
-	if s.from == "" {
-		s.from = f.From
-	}
 	if f.From != s.from || s.pc.ConnectionState() != webrtc.PeerConnectionStateConnected {
 		return false, false
 	}

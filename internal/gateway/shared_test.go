@@ -51,6 +51,7 @@ func watchAScreen(t *testing.T, content harborline.Content) {
 		t.Fatal(err)
 	}
 	defer watcher.Close()
+	watcher.Watch([]gateway.Watcher{{Picture: true}})
 	go func() {
 		for range watcher.Events() {
 		}

@@ -139,6 +139,7 @@ func (f *feed) Hangup(context.Context) (r harborline.Report, err error) { return
 func (f *feed) Accepted(context.Context) error                          { return nil }
 func (f *feed) Confirm(harborline.Frame, bool)                          {}
 func (f *feed) SetState(harborline.State)                               {}
+func (*feed) Watch([]gateway.Watcher)                                   {}
 func (*feed) MaySend(string) bool                                       { return true }
 func (f *feed) AskForKey(string)                                        {}
 func (f *feed) Close()                                                  { close(f.closed) }
