@@ -108,7 +108,7 @@ type timeline struct {
 	omitted []string
 }
 
-// add takes somebody's frame, and reports whether it will be in the file.
+// add takes somebody's frame, and reports whether it will be in the file at its own time.
 func (l *timeline) add(who string, f harborline.Frame) (kept bool) {
 	if l.sources == nil {
 		l.zero, l.clocks, l.sources = f.At.Add(-harborline.Deadline), map[string]*clock{}, map[sourceID]*source{}
@@ -175,8 +175,8 @@ func (l *timeline) addPicture(s *source, f harborline.Frame, at time.Duration) (
 	}
 	follows := s.open != nil && f.Stay == s.last.Stay && f.Layer == s.last.Layer
 	if follows {
-		data := s.open.codec.stored(f.Data)
-		if kept = len(data) > 0; kept {
+		if data := s.open.codec.stored(f.Data); len(data) > 0 {
+			kept = l.flushed-at < step // or it only flashes by, for later ones to refer to
 			l.put(s.open, block{at: max(at, s.open.next, l.flushed), key: f.Key, data: data}, time.Millisecond)
 		} else {
 			l.omit(s, fmt.Sprintf("a frame is not %v, as its key frame was", s.open.codec))
