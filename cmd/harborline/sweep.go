@@ -12,6 +12,7 @@ import (
 	"runtime/pprof"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,7 @@ type sweeper struct {
 	peersFile, out, jsonFile, against, profile                           string
 	reactive, verbose, sham, lenient                                     bool
 
+	jitter     time.Duration
 	fleets     int
 	population int
 	variant    invent.Population
@@ -76,6 +78,9 @@ func init() {
 	flags.IntVar(&s.satellites, "satellites", 0, "run `N` calls from a link that really is long")
 	controllerFlag(flags, &s.reactive)
 	flags.IntVar(&s.bucketBytes, "bucket-bytes", 0, "the burst that an idle link lets through, as the kernel's tbf does")
+	// This is off so that a scenario means what it always has, and runs compare with stored ones. Give 2ms after any change to the sender, whose
+	// rules for cliffs were once all switched off by that much. See journal/jitter.md.
+	flags.DurationVar(&s.jitter, "jitter", 0, "the mean of a random delay for each packet on a party's own links; real processes have 1ms to 2ms")
 	flags.StringVar(&s.peersFile, "peers", "", "a `TSV` of Chromium's figures, to check the guards against")
 	flags.IntVar(&s.workers, "jobs", runtime.GOMAXPROCS(0), "how many calls to simulate at once")
 	flags.StringVar(&s.out, "out", filepath.Join("out", "sweep"), "the `DIR` for random scenarios that break a promise")
@@ -321,7 +326,7 @@ func (s *sweeper) sweep(cmd *cobra.Command, set callSet) (results sweep.Results,
 func (s *sweeper) jobs(set callSet) func(func(sweep.Job) bool) {
 	job := func(call *scenario.Scenario, seed uint64) sweep.Job {
 		j := sweep.Job{Scenario: call, Control: !s.sham && !sweep.InPopulation(call.Name)}
-		j.Options = sim.Options{Seed: seed, Reactive: s.reactive, BucketBytes: s.bucketBytes, Placebo: s.placebo, Sham: s.sham}
+		j.Options = sim.Options{Seed: seed, Reactive: s.reactive, BucketBytes: s.bucketBytes, Jitter: s.jitter, Placebo: s.placebo, Sham: s.sham}
 		if s.lenient {
 			j.Rule = check.Lenient
 		}
