@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -79,4 +80,23 @@ func (e *Endpoint) limitFor(p *peer) uint16 {
 		part = (kbps - listeners*part) / max(peers-listeners, 1)
 	}
 	return uint16(min(part, body.MaxLimit))
+}
+
+// channelRate is the bytes a second that messages and marks for a peer may take of our limit and its own, or 0 for any number.
+// They leave ahead of media, so the rest is all that sound and picture have.
+func (e *Endpoint) channelRate(p *peer) float64 {
+	const (
+		share = 0.1  // which leaves a picture of 135 kbit/s under a limit of 300
+		least = 1500 // a party that took much less would count as stuck: see package messages
+	)
+	peers := 0
+	for _, o := range e.peers {
+		peers += int(bit(o.present()))
+	}
+	ours, theirs := e.sender.Limit().Rate/float64(max(peers, 1)), 125*float64(p.run.wants.Limit)
+	limit := min(cmp.Or(ours, theirs), cmp.Or(theirs, ours))
+	if keysWait := !p.run.channel.Delivered(p.run.rekeyed); limit == 0 || keysWait || e.ending.hungUp {
+		return 0
+	}
+	return max(share*limit, least)
 }

@@ -2,7 +2,8 @@
 //
 // Each segment holds the oldest bytes that are not acknowledged, so segments may be lost,
 // repeated or reordered, and nothing is put together out of order. That limits a channel to one
-// segment for each round trip, which keeps it from crowding out media.
+// segment for each round trip, which keeps it from crowding media out of a thin link. A cap
+// on data makes no round trip longer, so there it has a Rate.
 //
 //	segment = have(varint) [from(varint) bytes]
 //	bytes   = a run of records, each after its length (varint)
@@ -37,6 +38,9 @@ type Channel struct {
 	sentAt, trip time.Duration
 	// Tries counts the segments since the other end last acknowledged anything.
 	Tries int
+	// Rate is the most bytes that it sends in a second, beyond one segment, or 0 for no limit. Those so far take until spent.
+	Rate  float64
+	spent time.Duration
 
 	in   []byte // the start of a record
 	have uint64
@@ -68,6 +72,18 @@ func (c *Channel) Due() time.Duration {
 }
 
 func (c *Channel) dataDue() time.Duration {
+	if c.Rate == 0 {
+		return c.turn()
+	}
+	return max(c.turn(), c.spent-c.takes(window-(c.end()-c.acked)))
+}
+
+func (c *Channel) takes(bytes uint64) time.Duration {
+	return time.Duration(float64(bytes) / c.Rate * float64(time.Second))
+}
+
+// turn is when data is due, but for the Rate.
+func (c *Channel) turn() time.Duration {
 	switch {
 	case len(c.out) == 0:
 		return never
@@ -88,7 +104,9 @@ func (c *Channel) AppendSegment(now time.Duration, b []byte) []byte {
 		return b
 	}
 	c.sent, c.sentAt = c.end(), now
-	c.Tries++
+	if c.Tries++; c.Rate > 0 {
+		c.spent = max(c.spent, now) + c.takes(c.sent-c.acked)
+	}
 	return append(binary.AppendUvarint(b, c.acked), c.out[:c.sent-c.acked]...)
 }
 
