@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 )
 
 // Networks says which interfaces a party may use: [AnyOf] the system's, or a [Supply].
@@ -25,14 +26,20 @@ type Access struct {
 	Proxy        Proxy
 	Names        Names
 	Tried        Log
-	impostors    impostors
+	doubts       doubts
+	// farRelay is one that a socket on loopback was asked to reach. It shows that the cluster is not all on this machine.
+	farRelay atomic.Pointer[netip.Addr]
 }
 
-// List returns the interfaces that might lead to the coordinators, the first choice first.
-func (a *Access) List() []Interface { return a.list(a.Coordinators...) }
+// List returns the interfaces that might lead to the cluster, the first choice first.
+func (a *Access) List() []Interface {
+	if relay := a.farRelay.Load(); relay != nil {
+		return a.list([]netip.Addr{*relay}, a.Coordinators...)
+	}
+	return a.list(nil, a.Coordinators...)
+}
 
-func (a *Access) list(servers ...string) []Interface {
-	var cluster []netip.Addr
+func (a *Access) list(cluster []netip.Addr, servers ...string) []Interface {
 	for _, server := range servers {
 		host, _ := split(server)
 		cluster = append(cluster, a.Names.known(host)...)
@@ -58,7 +65,7 @@ var errNoNetwork = errors.New("no network is up")
 func (a *Access) Dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	a.Names.Await(ctx, addr)
 	var attempts []attempt
-	for _, in := range a.list(addr) {
+	for _, in := range a.list(nil, addr) {
 		attempts = append(attempts, func(ctx context.Context) (*conn, error) { return in.dial(ctx, addr) })
 	}
 	if len(attempts) == 0 {

@@ -113,26 +113,39 @@ type dialling struct {
 }
 
 func (d *dialling) any(ctx context.Context, addrs []netip.Addr) (*conn, error) {
-	if d.Addr.Is6() && len(addrs) > 0 && !slices.ContainsFunc(addrs, netip.Addr.Is6) {
-		d.findNAT64(ctx)
+	if allLocal(addrs) || len(addrs) == 0 || slices.ContainsFunc(addrs, netip.Addr.Is6) {
+		return race(ctx, d.attempts(addrs)...)
 	}
-	var attempts []attempt
+	translated := func(ctx context.Context) (*conn, error) {
+		if !d.routesIPv6() {
+			return nil, errNoWay
+		}
+		d.findNAT64(ctx)
+		return race(ctx, d.attempts(addrs)...)
+	}
+	if d.Addr.Is6() {
+		return translated(ctx)
+	}
+	return race(ctx, append(d.attempts(addrs), translated)...) // our IPv4 address may lead nowhere
+}
+
+func (d *dialling) attempts(addrs []netip.Addr) (attempts []attempt) {
 	for _, a := range d.ways(addrs) {
 		attempts = append(attempts, func(ctx context.Context) (*conn, error) {
 			if _, again := d.begun.LoadOrStore(a, true); again {
 				return nil, errNoWay
 			}
 			step := Step{How: TCP, To: netip.AddrPortFrom(a, d.port).String()}
-			d.hesitate(ctx, step)
 			ended := d.try(step)
 			made, err := d.dialer("tcp", a, d.control).DialContext(ctx, "tcp", step.To)
-			if ended(err) != nil {
-				return nil, err
+			if err != nil {
+				return nil, ended(err)
 			}
-			return &conn{TCPConn: made.(*net.TCPConn), by: d.Interface, step: step}, nil
+			ended(ErrUnanswered)
+			return (&conn{TCPConn: made.(*net.TCPConn), by: d.Interface}).leadsBy(step), nil
 		})
 	}
-	return race(ctx, attempts...)
+	return attempts
 }
 
 // dialer leaves by this interface, unless it is for a proxy or a name server on this machine.

@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
-// The endpoint knows a server by one address. A Socket may have two ways to it: IPv4 and IPv6, or IPv6 and NAT64.
+// The endpoint knows a server by one address. A Socket may have two ways to it: any two of IPv4, IPv6 and NAT64.
 // It uses one until that stops answering and the other answers. To the relay, that is like a NAT
 // that has given the party a new address. To the endpoint it is a failover. See journal/address-families.md.
 
@@ -30,16 +30,19 @@ const (
 
 // ways orders a server's addresses for this interface. IPv4 comes first, since a relay's kernel copies packets only within a family.
 func (i Interface) ways(addrs []netip.Addr) []netip.Addr {
-	if i.Addr.Is4() {
-		return alternate(addrs)
-	}
 	fours, sixes := byFamily(addrs)
+	prefix, translates := i.nat64()
 	for _, four := range fours {
-		if four.IsLoopback() {
+		translated := embed(prefix, four)
+		switch {
+		case isLocal(four) && i.Addr.Is6():
 			sixes = append(sixes, four)
-		} else if translated := embed(i.nat64(), four); !slices.Contains(sixes, translated) {
+		case !isLocal(four) && translates && !slices.Contains(sixes, translated):
 			sixes = append(sixes, translated)
 		}
+	}
+	if i.Addr.Is4() {
+		return alternate(append(fours, sixes...))
 	}
 	return sixes
 }
@@ -109,7 +112,11 @@ func request(packet []byte) (counter uint32, ok bool) {
 // isPlain reports whether a datagram's address is the only way, and needs no mapping.
 func (s *Socket) isPlain(d wire.Datagram) bool {
 	to := d.Addr.Addr()
-	return !d.Addr6.IsValid() && !standIns.Contains(to) && (to.Is6() || s.Addr.Is4())
+	if d.Addr6.IsValid() || standIns.Contains(to) {
+		return false
+	}
+	_, translates := s.nat64()
+	return to.Is6() || !translates
 }
 
 // sendMapped sends a datagram by the way in use. A request that is overdue there tries the other.

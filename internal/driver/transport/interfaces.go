@@ -52,34 +52,49 @@ func (only AnyOf) List(cluster []netip.Addr) []Interface {
 			return []Interface{{Name: "default", Addr: addr}}
 		}
 	}
-	preferred := sourceFor(slices.Concat(cluster, anywhere), nil)
-	var found []Interface
+	preferred := sourceFor(beyond(cluster), nil)
+	var found, loopback []Interface
 	for _, in := range all {
 		const usable = net.FlagUp | net.FlagRunning
-		if in.Flags&usable != usable || len(only) > 0 && !slices.Contains(only, in.Name) {
+		named := slices.Contains(only, in.Name)
+		if in.Flags&usable != usable || len(only) > 0 && !named {
 			continue
 		}
-		addrs := addresses(in)
-		addr, ok := pick(addrs, preferred)
-		if slices.Contains(addrs, preferred) {
-			found = slices.Insert(found, 0, Interface{Name: in.Name, Index: in.Index, Addr: addr})
-		} else if ok && !preferred.IsLoopback() && (len(only) > 0 || !isVirtual(in.Name)) {
-			found = append(found, Interface{Name: in.Name, Index: in.Index, Addr: addr})
+		i, addrs := Interface{Name: in.Name, Index: in.Index}, addresses(in)
+		switch {
+		case slices.Contains(addrs, preferred):
+			i.Addr = i.pick(addrs, cluster, preferred)
+			found = slices.Insert(found, 0, i)
+		case in.Flags&net.FlagLoopback != 0:
+			i.Addr = sourceFor(slices.DeleteFunc(slices.Clone(cluster), isFar), nil)
+			loopback = append(loopback, i)
+		case named || !preferred.IsLoopback() && !isVirtual(in.Name):
+			i.Addr = i.pick(addrs, cluster, netip.Addr{})
+			found = append(found, i)
 		}
 	}
-	return found
+	return slices.DeleteFunc(append(found, loopback...), func(i Interface) bool { return !i.Addr.IsValid() })
+}
+
+func isLocal(a netip.Addr) bool { return a.IsLoopback() || a.IsUnspecified() }
+
+func isFar(a netip.Addr) bool { return a.IsValid() && !isLocal(a) }
+
+func allLocal(addrs []netip.Addr) bool { return len(addrs) > 0 && !slices.ContainsFunc(addrs, isFar) }
+
+// beyond leaves out the servers on this machine, which say nothing of the way to the others, unless there are no others.
+func beyond(cluster []netip.Addr) []netip.Addr {
+	if allLocal(cluster) {
+		return cluster
+	}
+	return slices.DeleteFunc(slices.Concat(cluster, anywhere), isLocal)
 }
 
 // anywhere stands for a cluster whose names are yet to be looked up (RFC 5737, RFC 3849). Nothing is sent to it.
 var anywhere = []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}
 
 // probes are what to ask the routes about, to find a network's Addr without a list of its addresses.
-func probes(cluster []netip.Addr) []netip.Addr {
-	if !slices.ContainsFunc(cluster, netip.Addr.IsLoopback) {
-		cluster = slices.Concat(cluster, anywhere)
-	}
-	return slices.Concat(byFamily(cluster))
-}
+func probes(cluster []netip.Addr) []netip.Addr { return slices.Concat(byFamily(beyond(cluster))) }
 
 // sourceFor asks the routing table which address it would use. No packet is sent.
 func sourceFor(cluster []netip.Addr, bind control) netip.Addr {
@@ -108,16 +123,25 @@ func addresses(in net.Interface) (list []netip.Addr) {
 	return list
 }
 
-// pick chooses a routable address: IPv4 if there is one, and within a family the system's own choice.
-func pick(addrs []netip.Addr, preferred netip.Addr) (netip.Addr, bool) {
-	routable := slices.DeleteFunc(slices.Clone(addrs), func(a netip.Addr) bool { return !a.IsGlobalUnicast() })
-	if slices.Contains(addrs, preferred) {
-		routable = slices.Insert(routable, 0, preferred)
+// pick chooses one of the interface's addresses: IPv4 if there is one, and within a family the one that the system would
+// reach the cluster from. It is a routable one, or else the one that the default route is known to use.
+func (i Interface) pick(addrs, cluster []netip.Addr, inUse netip.Addr) netip.Addr {
+	family, sixes := byFamily(slices.DeleteFunc(slices.Clone(addrs), func(a netip.Addr) bool { return a != inUse && !a.IsGlobalUnicast() }))
+	if len(family) == 0 {
+		family = sixes
 	}
-	if len(routable) == 0 {
-		return netip.Addr{}, false
+	switch {
+	case len(family) == 0:
+		return netip.Addr{}
+	case slices.Contains(family, inUse):
+		return inUse
+	case len(family) > 1:
+		alike := slices.DeleteFunc(probes(cluster), func(a netip.Addr) bool { return a.Is4() != family[0].Is4() })
+		if chosen := sourceFor(alike, i.bind); slices.Contains(family, chosen) {
+			return chosen
+		}
 	}
-	return alternate(routable)[0], true
+	return family[0]
 }
 
 func isVirtual(name string) bool {

@@ -46,10 +46,15 @@ type lane struct {
 	busy    chan struct{}
 	// thrifty is as the last packet asked. Nothing is counted meanwhile.
 	thrifty atomic.Bool
+
+	ctx context.Context
+	end context.CancelFunc
+	vigil
 }
 
-func newLane(d wire.Datagram) *lane {
+func (s *Socket) newLane(d wire.Datagram) *lane {
 	l := &lane{to: d.Addr, to6: d.Addr6, waiting: make(chan parcel, maxWaiting), busy: make(chan struct{})}
+	l.ctx, l.end = context.WithCancel(s.ctx)
 	secret.Read(l.tie[:])
 	return l
 }
@@ -77,10 +82,11 @@ func (s *Socket) sendTLS(d wire.Datagram) {
 		if s.ctx.Err() != nil || len(s.lanes) >= maxLanes {
 			return
 		}
-		l = newLane(d)
+		l = s.newLane(d)
 		s.lanes[d.Addr] = l
-		s.running.Go(func() { s.keep(l) })
+		s.running.Go(func() { s.keep(l, nil) })
 	}
+	s.watch(l, d)
 	l.thrifty.Store(d.Thrifty)
 	l.add(d.Data)
 }
@@ -96,23 +102,27 @@ func (l *lane) add(packet []byte) {
 	l.waiting <- parcel{time.Now(), wire.Framed(packet)}
 }
 
-// keep runs a lane and then forgets it, so that the next packet dials again.
-func (s *Socket) keep(l *lane) {
-	s.carry(l)
+// keep runs a lane and then forgets it, so that the next packet dials again. It may be a rival to an old one.
+func (s *Socket) keep(l, old *lane) {
+	s.carry(l, old)
 	wait.For(s.ctx, redialAfter/2+rand.N(redialAfter))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.lanes, l.to)
+	if s.lanes[l.to] == l {
+		l.dismissRival()
+		delete(s.lanes, l.to)
+	}
 }
 
-func (s *Socket) carry(l *lane) {
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
+func (s *Socket) carry(l, old *lane) {
+	ctx := l.ctx
+	defer l.end()
 	first, err := s.connect(ctx, l, wire.FirstUnsent)
-	if err != nil {
+	if err != nil || old != nil && !s.replace(old, l) {
 		return
 	}
 	heard := func(packet []byte) {
+		l.dismissRival()
 		first.SetReadDeadline(time.Now().Add(silenceLimit))
 		if _, isTie := wire.ParseTie(packet); !isTie {
 			l.count(wire.MediaBytes(packet))
@@ -120,7 +130,7 @@ func (s *Socket) carry(l *lane) {
 		}
 	}
 	s.running.Go(func() {
-		defer cancel()
+		defer l.end()
 		l.write(ctx, first)
 	})
 	s.running.Go(func() {
@@ -182,8 +192,10 @@ func (s *Socket) connect(ctx context.Context, l *lane, unsent int) (*tls.Conn, e
 	limited := &unqueued.Conn{TCPConn: tcp.TCPConn}
 	limited.Limit(unsent)
 	conn := tls.Client(limited, s.trust)
+	began := time.Now()
 	err = conn.HandshakeContext(dialling)
 	if tcp.Handshook(err); err == nil {
+		l.trip.CompareAndSwap(nil, new(time.Since(began)))
 		_, err = conn.Write(l.tie.Framed())
 	}
 	return conn, err

@@ -149,6 +149,10 @@ func (l *lookup) spent() bool { return l.err != nil || !l.at.IsZero() && time.Si
 func (n *Names) look(ctx context.Context, l *lookup, host string, by *net.Resolver) {
 	defer l.cancel()
 	found, err := by.LookupNetIP(ctx, "ip", host)
+	found = slices.DeleteFunc(found, func(a netip.Addr) bool { return a.Unmap().IsUnspecified() })
+	if err == nil && len(found) == 0 {
+		err = &net.DNSError{Err: "the name server withholds its address", Name: host, IsNotFound: true}
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, a := range alternate(found) {

@@ -47,14 +47,19 @@ func prefixIn(answer []netip.Addr) netip.Prefix {
 	return wellKnown
 }
 
-func (i Interface) nat64() netip.Prefix {
+// nat64 returns the prefix to try, if any. A network that has IPv4 too has one only once findNAT64 has had reason to look.
+func (i Interface) nat64() (_ netip.Prefix, worthTrying bool) {
 	n := &i.access.Names
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if prefix, ok := n.prefixes[i.Name]; ok {
-		return prefix
+		return prefix, true
 	}
-	return wellKnown
+	return wellKnown, i.Addr.Is6()
+}
+
+func (i Interface) routesIPv6() bool {
+	return i.Addr.Is6() || sourceFor([]netip.Addr{wellKnown.Addr()}, i.bind).IsGlobalUnicast()
 }
 
 // findNAT64 reports whether a name server has answered. Where a network cannot ask for itself, as on iOS, the system does.
@@ -66,11 +71,12 @@ func (i Interface) findNAT64(ctx context.Context) bool {
 	if err != nil {
 		answer, err = n.ask(ctx, question{host: onlyIPv4}, net.DefaultResolver)
 	}
-	if dns, ok := err.(*net.DNSError); err != nil && !(ok && dns.IsNotFound) {
-		return false
-	}
+	dns, ok := err.(*net.DNSError)
+	answered := err == nil || ok && dns.IsNotFound
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	put(&n.prefixes, i.Name, prefixIn(answer))
-	return true
+	if answered || !n.prefixes[i.Name].IsValid() {
+		put(&n.prefixes, i.Name, prefixIn(answer))
+	}
+	return answered
 }

@@ -66,7 +66,6 @@ func (i Interface) tunnel(ctx context.Context, addr string, c control) (*conn, e
 		return nil, errNoWay
 	}
 	step := Step{How: Tunnel, To: addr}
-	i.hesitate(ctx, step)
 	ended := i.try(step)
 	if err != nil {
 		return nil, ended(err)
@@ -75,16 +74,17 @@ func (i Interface) tunnel(ctx context.Context, addr string, c control) (*conn, e
 	if err != nil {
 		return nil, ended(fmt.Errorf("the proxy at %s: %w", proxy.Host, err))
 	}
+	i.try(toProxy.step)(nil) // it is not the cluster that is to answer there
 	letBe := context.AfterFunc(ctx, func() { toProxy.Close() })
-	if err = askProxy(toProxy, proxy.User, addr); !letBe() {
+	if err = askProxy(toProxy.TCPConn, proxy.User, addr); !letBe() {
 		err = ctx.Err()
 	}
-	if ended(err) != nil {
+	if err != nil {
 		toProxy.Close()
-		return nil, err
+		return nil, ended(err)
 	}
-	toProxy.step = step // what the handshake shows is of the tunnel, and its success vouches for the proxy's address too
-	return toProxy, nil
+	ended(ErrUnanswered)
+	return toProxy.leadsBy(step), nil // what the handshake shows is of the tunnel, and its success vouches for the proxy's address too
 }
 
 // askProxy reads nothing of the server's, which says nothing until TLS has begun.

@@ -15,8 +15,8 @@ type attempt func(context.Context) (*conn, error)
 // errNoWay is from an attempt that had nothing to try, so any other's error says more.
 var errNoWay = errors.New("there is no way to it")
 
-// race returns the first connection that is made. Each attempt begins HeadStart after
-// the one before it, or as soon as any has failed. If all fail, the error is the first's.
+// race returns the first connection that is made by a way that is not in doubt. Failing that, within doubtFor, it returns the one whose way
+// failed longest ago. Each attempt begins HeadStart after the one before it, or as soon as any is over. If all fail, the error is the first's.
 func race(ctx context.Context, attempts ...attempt) (*conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -35,6 +35,8 @@ func race(ctx context.Context, attempts ...attempt) (*conn, error) {
 		errs[i] = err
 		failed <- struct{}{}
 	}
+	var spare *conn
+	var settle <-chan time.Time
 	for begun, over := 0, 0; over < len(attempts); {
 		var next <-chan time.Time
 		if begun < len(attempts) {
@@ -43,11 +45,19 @@ func race(ctx context.Context, attempts ...attempt) (*conn, error) {
 		}
 		select {
 		case c := <-won:
-			return c, nil
+			if spare = likelier(spare, c); spare.doubted.IsZero() {
+				return spare, nil
+			}
+			over, settle = over+1, time.After(max(time.Until(spare.made.Add(doubtFor)), overdue))
+		case <-settle:
+			return spare, nil
 		case <-failed:
 			over++
 		case <-next:
 		}
+	}
+	if spare != nil {
+		return spare, nil
 	}
 	for _, err := range errs {
 		if err != errNoWay {
@@ -55,4 +65,15 @@ func race(ctx context.Context, attempts ...attempt) (*conn, error) {
 		}
 	}
 	return nil, errNoWay
+}
+
+// likelier keeps one of two connections, of which the first may be nil, and closes the other.
+func likelier(a, b *conn) *conn {
+	if a == nil || b.doubted.Before(a.doubted) {
+		a, b = b, a
+	}
+	if b != nil {
+		b.Close()
+	}
+	return a
 }

@@ -91,7 +91,7 @@ func (s *Supply) addrOf(n *supplied, cluster []netip.Addr) netip.Addr {
 	s.mu.Lock()
 	addr := n.addr
 	s.mu.Unlock()
-	if !addr.IsValid() {
+	if !addr.IsValid() || addr.IsLoopback() && !allLocal(cluster) {
 		addr = sourceFor(probes(cluster), Interface{supplied: n}.bind)
 		s.mu.Lock()
 		n.addr = addr

@@ -108,7 +108,10 @@ func (s *Socket) Broken() bool { return s.broken.Load() }
 // Send never waits and never fails: a packet that cannot leave now is lost, as
 // it would be further along. It does not keep the data.
 func (s *Socket) Send(d wire.Datagram) {
-	switch d.Addr = wire.Unmapped(d.Addr); {
+	if d.Addr = wire.Unmapped(d.Addr); s.Addr.IsLoopback() && isForFarServer(d) {
+		s.access.farRelay.CompareAndSwap(nil, new(d.Addr.Addr()))
+	}
+	switch {
 	case !d.Addr.IsValid():
 	case d.TLS:
 		s.sendTLS(d)
@@ -117,6 +120,10 @@ func (s *Socket) Send(d wire.Datagram) {
 	default:
 		s.sendMapped(time.Now(), d)
 	}
+}
+
+func isForFarServer(d wire.Datagram) bool {
+	return isControl(d.Data) && isFar(d.Addr.Addr()) && !standIns.Contains(d.Addr.Addr())
 }
 
 func (s *Socket) sendTo(to netip.AddrPort, packet []byte) (left bool) {

@@ -210,11 +210,11 @@ func TestAnInterfacesOwnAddressIsIPv4IfItHasAny(t *testing.T) {
 	v4, v6 := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")
 	both := []netip.Addr{netip.MustParseAddr("fe80::1"), v6, v4}
 	for like, want := range map[netip.Addr]netip.Addr{v4: v4, v6: v4, {}: v4} {
-		if got, _ := pick(both, like); got != want {
+		if got := (Interface{}).pick(both, nil, like); got != want {
 			t.Errorf("like %v: picked %v, want %v", like, got, want)
 		}
 	}
-	if got, ok := pick(both[:1], v6); ok {
+	if got := (Interface{}).pick(both[:1], nil, v6); got.IsValid() {
 		t.Errorf("picked %v, which leads nowhere", got)
 	}
 }

@@ -31,6 +31,11 @@ type Step struct {
 	Err              error
 }
 
+// Connected reports whether something took the connection, be it the cluster or not.
+func (s Step) Connected() bool {
+	return s.Err == nil || s.Err == ErrImpostor || errors.Is(s.Err, ErrUnanswered)
+}
+
 func (s Step) String() string {
 	outcome := "works"
 	if dns, ok := errors.AsType[*net.DNSError](s.Err); ok {
@@ -70,7 +75,8 @@ func (l *Log) note(s Step) {
 	switch begins := s.Err == ErrSilent; {
 	case begins && i < 0 && len(l.steps) < maxSteps:
 		l.steps = append(l.steps, s)
-	case !begins && i >= 0 && (s.Err != nil || l.steps[i].Err != ErrImpostor): // each connection to one begins well
+	case begins || i < 0:
+	case s.Err != ErrUnanswered || !l.steps[i].Connected(): // a handshake says more than the next connection
 		l.steps[i] = s
 	}
 }

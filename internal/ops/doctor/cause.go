@@ -29,7 +29,7 @@ func (f Findings) cause() string {
 		return "No network is up."
 	case proxy != "":
 		return proxy
-	case f.took(transport.TCP, is(nil)), f.took(transport.TCP, is(transport.ErrImpostor)):
+	case f.took(transport.TCP, is(nil)), f.took(transport.TCP, is(transport.ErrImpostor)), f.took(transport.TCP, is(transport.ErrUnanswered)):
 		return "Something takes the connection, but does not answer as a coordinator. Check the port, and that no Wi-Fi sign-in page or firewall answers in its place."
 	case f.took(transport.TCP, is(syscall.ECONNREFUSED)):
 		return "The connection is refused. Check the port, and that the cluster is up."

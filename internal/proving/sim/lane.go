@@ -17,6 +17,8 @@ const (
 	handshakeLimit = 5 * time.Second
 	silenceLimit   = 5 * time.Second
 	redialAfter    = 300 * time.Millisecond
+	rivalAfter     = 100 * time.Millisecond
+	usedFor        = 2 * time.Second
 )
 
 // A lane is one end of the connections that carry a party's packets. It gives the
@@ -33,6 +35,9 @@ type lane struct {
 	throttle relay.Throttle
 	heard    time.Duration
 	receive  func(data []byte)
+	// A party's end also has the round trip of its handshake, and until when it counts as in use.
+	trip, usedUntil time.Duration
+	alarm           *alarm
 }
 
 type parcel struct {

@@ -126,6 +126,7 @@ func (p *party) route(d wire.Datagram) {
 		case d.TLS:
 			l := n.lane(d.Addr)
 			l.thrifty = d.Thrifty
+			n.heed(l, d)
 			l.send(d.Data)
 		default:
 			p.world.sendUDP(&n.port, d.Addr, d.Data)
@@ -135,22 +136,70 @@ func (p *party) route(d wire.Datagram) {
 
 // lane returns the connection to a relay, and dials it on first use.
 func (n *nic) lane(to netip.AddrPort) *lane {
-	p, lanes := n.party, n.lanes
-	if lanes[to] == nil {
-		l := newLane(p.world.dial(&n.port, to, tcp.MSS), func(data []byte) {
-			p.receive(wire.Datagram{Network: n.spec.Name, Addr: to, TLS: true, Data: data})
-		})
-		if n.onlyResends {
-			l.stream.countResent = p.endpoint.CountTCP
-		} else if !p.world.options.UncountedTCP {
-			l.stream.count = p.endpoint.CountTCP
-		}
-		l.stream.onClose = func() {
-			l.close()
-			p.after(redialAfter/2+time.Duration(p.rand.Int64N(int64(redialAfter))), func() { delete(lanes, to) })
-		}
-		l.watch(handshakeLimit)
-		lanes[to] = l
+	if n.lanes[to] == nil {
+		n.lanes[to] = n.dialLane(to)
 	}
-	return lanes[to]
+	return n.lanes[to]
+}
+
+func (n *nic) dialLane(to netip.AddrPort) (l *lane) {
+	p, lanes, dialled := n.party, n.lanes, n.party.world.Now()
+	l = newLane(p.world.dial(&n.port, to, tcp.MSS), func(data []byte) {
+		l.dismissRival()
+		p.receive(wire.Datagram{Network: n.spec.Name, Addr: to, TLS: true, Data: data})
+	})
+	if n.onlyResends {
+		l.stream.countResent = p.endpoint.CountTCP
+	} else if !p.world.options.UncountedTCP {
+		l.stream.count = p.endpoint.CountTCP
+	}
+	l.stream.onReady = func() {
+		l.trip = (l.now() - dialled) / 2 // TCP's, and then TLS's
+		if old := lanes[to]; old != nil && old.alarm != nil && old.alarm.rival == l {
+			lanes[to], old.alarm = l, nil
+			old.close()
+		}
+		l.flush()
+	}
+	l.stream.onClose = func() {
+		l.close()
+		if lanes[to] == l {
+			p.after(redialAfter/2+time.Duration(p.rand.Int64N(int64(redialAfter))), func() {
+				if l.dismissRival(); lanes[to] == l {
+					delete(lanes, to)
+				}
+			})
+		}
+	}
+	l.watch(handshakeLimit)
+	return l
+}
+
+// An alarm is a Ping that a lane in use has yet to answer. Once that is overdue a rival is dialled, which takes over if it is ready first.
+type alarm struct{ rival *lane }
+
+// heed sees each packet for a lane.
+func (n *nic) heed(l *lane, d wire.Datagram) {
+	kind := wire.Type(d.Data[0])
+	if kind.Sealed() {
+		l.usedUntil = l.now() + usedFor
+	}
+	running, alarmed := l.stream.ready && !l.stream.closed, l.alarm != nil && (l.alarm.rival == nil || !l.alarm.rival.stream.closed)
+	if amiss := kind == wire.TypePing && l.now() < l.usedUntil; !amiss || !running || alarmed {
+		return
+	}
+	raised := new(alarm)
+	l.alarm = raised
+	n.party.after(l.trip+rivalAfter, func() {
+		if l.alarm == raised && n.lanes[d.Addr] == l && n.party.endpoint != nil {
+			raised.rival = n.dialLane(d.Addr)
+		}
+	})
+}
+
+func (l *lane) dismissRival() {
+	if l.alarm != nil && l.alarm.rival != nil {
+		l.alarm.rival.close()
+	}
+	l.alarm = nil
 }
