@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/event"
 )
 
-// Blocked is the [Event] that says, within 5 s of dialling, that no way to the Servers works: "coordinators", or "relays".
+// Blocked is the [Event] that says, within 5 s of dialling or 9 s of being cut off, that no way to the Servers works: "coordinators", or "relays".
 // Tried has a line for each thing that was, and what came of it. The call keeps trying, and another says when that is Over.
 type Blocked = event.Blocked
 

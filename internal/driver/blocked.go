@@ -14,16 +14,37 @@ const (
 	// relaysLag is the least that the relays are given once a coordinator has named them.
 	relaysLag    = 2 * time.Second
 	blockedEvery = 250 * time.Millisecond
+	// A party that waits asks its relays every 2 s. So cutOffAfter is four rounds, as in a page, and what is tried is noted from the second.
+	noteAfter, cutOffAfter = 3 * time.Second, 8 * time.Second
 )
 
-// tellIfBlocked follows a call until it first has a way for media. After that, Reach tells of each party.
+// tellIfBlocked follows a call's ways to the servers. Reach tells of each party.
 func (d *Driver) tellIfBlocked() {
 	defer d.config.Networks.Tried.Close()
 	due := time.Now().Add(blockedAfter)
 	d.awaitServers("coordinators", due, d.heardFromCoordinator)
 	d.await(d.ctx, d.admitted)
 	d.awaitServers("relays", slices.MaxFunc([]time.Time{due, time.Now().Add(relaysLag)}, time.Time.Compare), d.heardFromRelay)
+	for d.config.Networks.Tried.Close(); d.awaitSilence(); d.config.Networks.Tried.Close() {
+		d.config.Networks.Tried.Reopen()
+		d.awaitServers("relays", time.Now().Add(cutOffAfter-noteAfter), d.heardFromRelay)
+	}
 }
+
+// awaitSilence reports false if the call has no more need of relays. It counts its own turns, so a sleep is no silence.
+func (d *Driver) awaitSilence() bool {
+	for silent := time.Duration(0); silent < noteAfter; silent += blockedEvery {
+		if !d.stillCalling() {
+			return false
+		} else if d.heardFromRelay() {
+			silent = 0
+		}
+	}
+	return true
+}
+
+// stillCalling waits for the next turn.
+func (d *Driver) stillCalling() bool { return wait.For(d.ctx, blockedEvery) && !d.settled.isOpen() }
 
 func (d *Driver) awaitServers(servers string, due time.Time, heard func() bool) {
 	told := false
@@ -32,7 +53,7 @@ func (d *Driver) awaitServers(servers string, due time.Time, heard func() bool) 
 			told = true
 			d.Events.Add(event.Blocked{Servers: servers, Tried: d.tried()})
 		}
-		if !wait.For(d.ctx, blockedEvery) {
+		if !d.stillCalling() {
 			return
 		}
 	}
@@ -41,9 +62,12 @@ func (d *Driver) awaitServers(servers string, due time.Time, heard func() bool) 
 	}
 }
 
-// heardFromRelay counts a peer too, whom a direct path may reach.
-func (d *Driver) heardFromRelay() bool {
-	return slices.ContainsFunc(*d.sockets.Load(), func(n *network) bool { return n.reached.Load() })
+// heardFromRelay reports whether one has been heard since it was last called. It counts a peer too, whom a direct path may reach.
+func (d *Driver) heardFromRelay() (heard bool) {
+	for _, n := range *d.sockets.Load() {
+		heard = n.reached.Swap(false) || heard
+	}
+	return heard
 }
 
 // heardFromCoordinator counts a refusal too: the way is then not the trouble.

@@ -18,7 +18,7 @@ type network struct {
 	*transport.Socket
 	driver *Driver
 	hush   context.CancelFunc
-	// reached is set by the first packet that is not a mirror's.
+	// reached is set by each packet that is not a mirror's.
 	reached atomic.Bool
 }
 

@@ -58,6 +58,14 @@ type Log struct {
 // Close spares the work of noting more.
 func (l *Log) Close() { l.closed.Store(true) }
 
+// Reopen begins afresh.
+func (l *Log) Reopen() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.steps = nil
+	l.closed.Store(false)
+}
+
 func (l *Log) open() bool { return !l.closed.Load() }
 
 // Steps are in the order that they were first taken.

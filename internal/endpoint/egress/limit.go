@@ -69,8 +69,12 @@ func (s *Scheduler) within(now leg.Seconds, to flight.Set, most leg.Seconds) fli
 
 // mayProbe returns those of a probe's receivers whose limits have room for it. While a limit binds, the path in use need not be shown to be wider.
 func (s *Scheduler) mayProbe(now leg.Seconds, it *Item, to flight.Set) flight.Set {
-	if routes := s.Routes[it.By.Far.Lane.Slot()]; len(routes) > 0 && routes[0] == it.By {
+	switch routes := s.Routes[it.By.Far.Lane.Slot()]; {
+	case len(routes) == 0:
+	case routes[0] == it.By:
 		return s.within(now, to, 0)
+	case routes[0].Metered && !it.By.Metered: // it is worth some of a picture at the floor, which keeps a limit spent for half of VideoAhead
+		return s.within(now, to, VideoAhead*3/4)
 	}
 	return s.within(now, to, VideoAhead/2)
 }

@@ -17,6 +17,8 @@ const ( // searched
 	// Over TLS a loss holds up all behind it. Several receivers of a direct path would each need an upload.
 	tlsToll   = 0.6
 	groupToll = 4.0
+	// However small its frames, a call must gain more than changeMargin by leaving a metered network.
+	meteredToll = changeMargin + 0.05
 )
 
 // Alive is the chance that a path reaches the receiver.
@@ -46,7 +48,7 @@ func Toll(c route.Candidate, receivers int) (toll float64) {
 		toll    float64
 	}{
 		{c.Relay != "", seatToll}, {c.Relay != "" && !c.Home, awayToll}, {c.Leaving, leavingToll},
-		{c.TLS, tlsToll}, {c.Relay == "" && receivers > 1, groupToll},
+		{c.TLS, tlsToll}, {c.Relay == "" && receivers > 1, groupToll}, {c.Metered, meteredToll},
 	} {
 		if due.applies {
 			toll += due.toll

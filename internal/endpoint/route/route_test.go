@@ -251,6 +251,22 @@ func TestHandoverIgnoresNetworksThatCarryNothing(t *testing.T) {
 	})
 }
 
+func TestNetworksThatHaveDiedGiveUpTheirLanes(t *testing.T) {
+	settled(t, nil, func(w *world, phone, _ *party) {
+		phone.plug("cable", 5*ms)
+		w.run(5 * time.Second)
+		phone.networks[0].blockUDP, phone.networks[1].blockUDP = true, true
+		w.run(12 * time.Second)
+		phone.networks[0].dead, phone.networks[1].dead = true, true
+		w.run(3 * time.Second)
+		phone.plug("4g", 25*ms)
+		w.run(2 * time.Second)
+		w.expectGaps(5 * time.Second)
+		w.run(2 * time.Second)
+		w.expectGaps(130 * ms)
+	})
+}
+
 func TestBlockedUDPFallsBackToTLSAndReturns(t *testing.T) {
 	calls(t, nil, func(w *world, phone, clinic *party) {
 		phone.networks[0].blockUDP = true

@@ -25,7 +25,11 @@ const (
 // call starts a call from a technician with the given networks to a clinic on fibre.
 func call(t *testing.T, length time.Duration, networks, rest string) *simtest.Call {
 	t.Parallel()
-	return simtest.Start(t, fmt.Sprintf(`name: paths
+	return simtest.StartWith(t, pathsScenario(t, length, networks, rest), sim.Options{})
+}
+
+func pathsScenario(t *testing.T, length time.Duration, networks, rest string) *scenario.Scenario {
+	return simtest.Load(t, fmt.Sprintf(`name: paths
 duration: %v
 seed: 1
 relays: [{id: a, region: eu, capacity: 9}, {id: b, region: eu, capacity: 9}, {id: c, region: us, capacity: 9}]
@@ -225,4 +229,19 @@ func TestADirectPathIsLeftWhileItIsSourAndTakenBackAfter(t *testing.T) {
 		t.Errorf("a seat is still held, after moves to %q", moves(c, "tech", 0))
 	}
 	c.Finish()
+}
+
+func TestACappedCallLeavesAMeteredNetworkThatNoLongerHelps(t *testing.T) {
+	t.Parallel()
+	s := pathsScenario(t, 24*time.Second, lte+`, metered: true},
+      {name: wifi, up: {trace: testdata/fails.csv}, down: {trace: testdata/fails.csv}}`, relayed)
+	s.Parties[0].Limits = scenario.Limits{SendKbps: 300, ReceiveKbps: 300}
+	c := simtest.StartWith(t, s, sim.Options{})
+	c.Finish()
+	for _, way := range []string{"up", "down"} {
+		metered, free := c.Link("tech/lte/"+way, 19*time.Second, s.Duration).OfferedBytes, c.Link("tech/wifi/"+way, 19*time.Second, s.Duration).OfferedBytes
+		if metered > free/5 {
+			t.Errorf("%s: %d bytes were metered, and %d free", way, metered, free)
+		}
+	}
 }

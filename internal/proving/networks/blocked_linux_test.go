@@ -94,4 +94,8 @@ func TestACallThatWasBlockedSaysWhenThatIsOver(t *testing.T) {
 	want("relays", false)
 	n.undrop(t, toRelays)
 	want("relays", true)
+	n.drop(t, ipv4, toAll) // while it waits for somebody
+	want("relays", false)
+	n.undrop(t, toAll)
+	want("relays", true)
 }
