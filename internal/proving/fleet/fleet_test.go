@@ -133,6 +133,12 @@ func TestLostRequestsDoNotScatterTheFailingOverOfAFullFleet(t *testing.T) {
 // The mean of one seed's ten calls varies from 2 to 14%.
 func TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext(t *testing.T) {
 	need.Time(t)
+	expectOneBadSecond(t, 16)
+}
+
+func TestTheCallsOfFourSpoiledRegionsHaveAboutOneBadSecond(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "T3s")
 	expectOneBadSecond(t, 4)
 }
 

@@ -1,6 +1,9 @@
 package promises
 
 import (
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,15 +52,33 @@ func TestARelayThatWakesDoesNotFloodTheCallsThatLeftIt(t *testing.T) {
 func TestAPictureThatHasResumedDoesNotFreezeAgain(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	late := 0.0
+	expectAThirdAtMostToFreezeAgain(t, 30)
+}
+
+// Over a quarter still do, so a few draws can have more than a third.
+func TestAPictureThatHasResumedDoesNotFreezeAgainInAFewDraws(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "T3")
+	expectAThirdAtMostToFreezeAgain(t, 3)
+}
+
+func expectAThirdAtMostToFreezeAgain(t *testing.T, draws uint64) {
+	var late atomic.Int32
+	var calls sync.WaitGroup
 	for _, seed := range []uint64{569, 681, 1427, 2077} {
-		for placebo := range uint64(3) {
-			if simtest.StartWith(t, invent.Chaos(seed), sim.Options{Seed: seed, Placebo: placebo}).Verdict().Err() != nil {
-				late++
+		calls.Go(func() {
+			for placebo := range draws {
+				t.Run(fmt.Sprint("seed ", seed, ", placebo ", placebo), func(t *testing.T) {
+					if simtest.StartWith(t, invent.Chaos(seed), sim.Options{Seed: seed, Placebo: placebo}).Verdict().Err() != nil {
+						late.Add(1)
+					}
+				})
 			}
-		}
+		})
 	}
-	atMost(t, "the number of calls that broke a promise, of 12,", late, 4)
+	calls.Wait()
+	atMost(t, fmt.Sprint("the number of calls that broke a promise, of ", 4*draws, ","), float64(late.Load()), float64(4*draws/3))
 }
 
 // The clinic sends only sound across a failover, and its feedback is late. Its uplink was then taken
