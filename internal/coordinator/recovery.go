@@ -223,7 +223,7 @@ func (s *server) tellFiled(ctx context.Context, id string) {
 	e, ok := roster.JoinOf(id)
 	var early, older bool
 	known := read(s.lobby, func(all *roster.State) bool {
-		early, older = all.Founded == 0 || all.Unsettled(), e.Issued <= seconds(all.Founded)
+		early, older = all.Founded == 0 || all.Unsettled(), e.Issued <= seconds(all.CompleteSince())
 		return all.Knows(e)
 	})
 	if !ok || known {

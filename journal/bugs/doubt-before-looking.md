@@ -12,6 +12,9 @@ It also handed in only the events dated in the gap, though a roster that began w
 The roster notes the term and index of its last entry. An entry that comes no later than the founder's last was in the founder's log or was never committed, so it casts no doubt. A later one casts doubt only on the stays that it ended.
 A disk that had *applied* a later one, or whose position is unknown, is judged by dates as before. Older events are given to the webhooks' files.
 
+Once a gap has closed, `/v1/live` lists the parties that have yet to check in, and a late report no longer brings a second, `unknown` leave (the rest of K18):
+`TestEverybodyIsListedOnceAFoundingIsKnownToHaveLostNothing` and `TestALateReportBringsNoSecondLeaveAfterAFoundingThatLostNothing`.
+
 Doubt is lifted as an event is read, and not as the log is applied, so a coordinator of `d32179ec` has the same members and events.
 
 **Test.** `TestALeaveIsSureOnceACoordinatorThatRestartedLateIsBack`, `TestOnlyTheStaysThatADisksLastEntriesEndedAreInDoubt` and `TestEventsThatWaitedOnADiskComeThoughTheOthersBeganWithoutIt`.
@@ -19,5 +22,6 @@ Doubt is lifted as an event is read, and not as the log is applied, so a coordin
 **Cost.** Such leaves come up to five minutes late while a coordinator is away. Snapshots and one entry gained fields.
 
 **What is left.** A leave that the old leader was committing as all stopped is still `unknown`: its disk looks the same as if that had been committed and another disk put back.
-So is a leave if the coordinator is away for over five minutes, or after foundings in a row.
+On real processes, three such restarts with the leader 10 s late gave 7 `unknown` copies among 658 stays, in one run. They were not traced one by one.
+A leave is also `unknown` if the coordinator is away for over five minutes, or after foundings in a row.
 If a coordinator of `d32179ec` leads after a founding, it does not know of the doubt on single stays, and tells their leaves as sure.

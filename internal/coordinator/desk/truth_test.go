@@ -161,3 +161,13 @@ func TestAStaysNumberIsNotTakenAgainFromAnotherDevice(t *testing.T) {
 		t.Error("its join would have the id of the first")
 	}
 }
+
+func TestEverybodyIsListedOnceAFoundingIsKnownToHaveLostNothing(t *testing.T) {
+	s := newSole()
+	s.say("quiet", 1)
+	s.step()
+	s.found(s.now)
+	if s.commit(roster.Entry{Settled: &roster.Settled{History: s.now}}); !s.lists("quiet") {
+		t.Error("a party that has yet to check in is missing")
+	}
+}

@@ -112,6 +112,14 @@ func (s *State) FoundAfter(date time.Duration, g Gap, steady time.Duration) {
 // mayHaveLeft reports whether a member's leave may be among the entries that some founder lacked.
 func (s *State) mayHaveLeft(m *Member) bool { return m.Joined <= max(s.Missing.Until, s.Lacked) }
 
+// CompleteSince returns the date since which the roster has had every join. A founding whose gap has closed lost none.
+func (s *State) CompleteSince() time.Duration {
+	if s.Unsettled() || !s.Refounded {
+		return s.Founded
+	}
+	return s.Lacked
+}
+
 // Unsettled reports whether this history has yet to learn what it lacks.
 func (s *State) Unsettled() bool { return s.Missing != Missing{} }
 

@@ -251,9 +251,12 @@ func (s *State) Doubts(call string) bool {
 	return s.Recovering() && s.calls[call].Counted != s.Founded
 }
 
-// Inherited reports whether a member is from an earlier history, and this one's log has had no sign of its life.
+// Inherited reports whether a member may have left in an earlier history, and this one's log has had no sign of its life.
 // Dates alone cannot tell, since a founder's clock may have been ahead.
 func (s *State) Inherited(call string, m *Member) bool {
+	if _, doubted := slices.BinarySearch(s.Doubted, m.Number); !doubted && !s.mayHaveLeft(m) {
+		return false
+	}
 	return m.History != s.Founded && m.Version < s.Founded && uint64(s.calls[call].Heard[m.Slot])+doubtSweeps <= s.DoubtUntil
 }
 
