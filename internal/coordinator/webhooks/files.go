@@ -179,9 +179,9 @@ func (s *Sender) Files(ctx context.Context, yield func(name string, text []byte)
 // sendFiles tries them all, in rounds.
 func (l *leader) sendFiles(ctx context.Context, h *headway) {
 	for pause := commitEvery; wait.For(ctx, pause); {
+		before := h.at.Load()
 		names, _ := l.fileNames()
-		if pause = min(2*pause, lastRetry); len(names) == 0 {
-			pause = firstRetry
+		if len(names) == 0 {
 			h.note()
 		}
 		var files, requests errgroup.Group
@@ -193,6 +193,9 @@ func (l *leader) sendFiles(ctx context.Context, h *headway) {
 			}
 		}
 		files.Wait()
+		if pause = min(2*pause, lastRetry); h.at.Load() != before {
+			pause = firstRetry
+		}
 	}
 }
 
