@@ -32,3 +32,4 @@ The claim also holds its retention, which binds everybody's sweeps, and its last
 
 **What failed.** The first sweep went by the standing that a file had at the start of its round. A stray that was adopted in that same round was deleted as a spare.
 `TestAClusterThatIsPutBackFromSnapshotsRegainsEverySealedReport` showed it. The manifest is now read just before each deletion.
+Seeds on SeaweedFS showed two more. A stray with the same ids in the same places, but other dates, was deleted as a spare. And the leader kept a pointer to its own result, and could panic at a later failure.

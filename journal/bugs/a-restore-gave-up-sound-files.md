@@ -1,6 +1,6 @@
 # A restore gave up sound files
 
-DI1 (US1, OU2), OU1, OP3, OP4, OP11, OP14, OP16, OP18, DI5, K3, K44, K45. Found by independent tests of the operator's tools, of bad disks and buckets, and of other people's software. The K ids were known.
+DI1 (US1, OU2), OU1, OP3, OP4, OP11, OP14, OP16, OP18, DI5, PR10, K3, K44, K45. Found by independent tests of the operator's tools, of bad disks and buckets, and of other people's software. The K ids were known.
 
 **How it showed.** After a restore, sealed reports were 404 though their files were sound, mostly while `status` exited 0.
 
@@ -16,5 +16,5 @@ DI1 (US1, OU2), OU1, OP3, OP4, OP11, OP14, OP16, OP18, DI5, K3, K44, K45. Found 
 | OP18 | That no `--bucket` means nothing to read | A miss is 503, and `status` fails. | `TestARestoreThatStartedWithoutItsBucketRegainsEveryReportWithItsDate` |
 | K44 | That a store cannot open without every index | One line stands in for the index, and makes each miss a 503. | `TestAnUpgradedStoreOpensThoughAFileAndItsIndexAreLost` |
 | OP11 | That dates are in order after parking | Adoption marks where they are not. | `TestParkedReportsAreFoundByDate` |
-| OP16 | That a folder which would not open needs no adoption | It waits for room, and any other failure is tried again. | `TestARestoreWaitsForRoomOnItsDisk` |
+| OP16, PR10 | That a folder which would not open needs no adoption | It waits for room, and any other failure is tried again. | `TestARestoreWaitsForRoomOnItsDisk` |
 | DI5 | That any file comes in 10 s | A read ends only when bytes stop coming. | `TestASlowDownloadGoesOnWhileBytesCome` |

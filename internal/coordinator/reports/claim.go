@@ -21,7 +21,7 @@ func (k *keeper) folderIsFree() (free bool, _ error) {
 	own, claims := k.disk.archive.State().Cluster, maps.Clone(k.survey.Claims)
 	k.claimed = cmp.Or(claims[own].Since, k.claimed)
 	for _, e := range k.survey.Entries {
-		if k.survey.Claims[e.Cluster].Renewed == 0 { // releases up to d32179ec make no claim, and show only by their files
+		if c := k.survey.Claims[e.Cluster]; c.Renewed+c.Lease < e.Written.UnixMilli() { // releases up to d32179ec make no claim, and show only by their files
 			claims[e.Cluster] = sealed.Claim{Renewed: max(claims[e.Cluster].Renewed, e.Written.UnixMilli()), Lease: k.lease()}
 		}
 	}
