@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -18,10 +18,14 @@ import (
 // files waits until a report gets some status.
 func (s *site) files(token string, r report.Report, want int) {
 	s.t.Helper()
-	body, _ := json.Marshal(r)
 	s.within(time.Minute, fmt.Sprint("a report does not get ", want), func() bool {
-		status, _ := s.ask("PUT /v1/reports/"+r.ID(), token, string(body))
-		return status == want
+		err := s.Submit(s.t.Context(), s.addr, token, r)
+		if err == nil {
+			return want == http.StatusNoContent
+		}
+		time.Sleep(50 * time.Millisecond) // a token may ask only so often
+		refused, ok := errors.AsType[*refusal](err)
+		return ok && refused.Status == want
 	})
 }
 
