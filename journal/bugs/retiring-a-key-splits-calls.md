@@ -1,6 +1,6 @@
-# Retiring a key split the calls that were under way (PR11)
+# Retiring a key split the calls that were under way (PR11, CR13)
 
-**Found by** an independent test of the operator's procedures.
+**Found by** independent tests of the operator's procedures and of the core.
 
 **How it showed.** A key was retired during a call. One party then dialled again, with a new key's token that had `since`. Both had places, and never met.
 

@@ -6,5 +6,5 @@
 
 **Fix, in part.** A Hello with the number of its name's last stay, from another device, gets 400 while the roster keeps that slot. `TestAStaysNumberIsNotTakenAgainFromAnotherDevice` shows it. It cost nothing.
 
-**What is left.** A party can still do it on purpose, after another stay or once its call has been empty for three minutes.
+**What is left.** A party can still do it on purpose, after another stay or once its call has been empty for three minutes (`TestAStaysNumberIsNotTakenAgainOnceItsCallIsForgotten`, marked).
 To put the device in the id would give one event two ids across an upgrade, or when it is recovered from the store, which lacks the device. To refuse every number ever used needs the store at each join. Neither was built.

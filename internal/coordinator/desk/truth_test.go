@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // A sole desk leads, and commits each entry at once.
@@ -169,5 +170,20 @@ func TestEverybodyIsListedOnceAFoundingIsKnownToHaveLostNothing(t *testing.T) {
 	s.found(s.now)
 	if s.commit(roster.Entry{Settled: &roster.Settled{History: s.now}}); !s.lists("quiet") {
 		t.Error("a party that has yet to check in is missing")
+	}
+}
+
+func TestAStaysNumberIsNotTakenAgainOnceItsCallIsForgotten(t *testing.T) {
+	need.Fix(t, "CR3")
+	c := newCluster(t, 0)
+	first := c.dial("a", "phone")
+	first.enter()
+	first.Left = true
+	first.say()
+	c.run(5 * time.Minute)
+	next := c.dial("a", "laptop")
+	next.Stay = first.Stay
+	if _, err := c.nodes[0].desk.Hello(c.now(), next.Caller, next.Hello); err == nil {
+		t.Error("its join would have the id of the first")
 	}
 }
