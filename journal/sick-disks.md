@@ -21,4 +21,8 @@ It is also kept for a sick node of release `d32179ec`, which does not say. The s
 
 **Not modelled:** taking a member out and letting it back. Whom the gate must hear from is still judged by the longest log, sick or not.
 
-**Not done:** letting a store use the roster's reserve to open (DI2). A node that restarts on a full disk would then be one of those that are waited for. Unopened, it counts as the one bad disk, and the others go on.
+## A node that restarts on a full disk
+
+It cannot open its log, and we first left it to count as the one bad disk, as it always had. An independent test of this change then lost 50 acknowledged reports (GA1): another disk was rolled back,
+and only the full one knew. The model had missed that, since its sick nodes always answered in full. Now the log is first opened read-only, so the real ones do too, and the model loses entries without that.
+The price is one more way into the wait above: a leader that restarts on a full disk, with an entry that the others lack, while they restart too.

@@ -40,6 +40,8 @@ type Disk struct {
 	full    atomic.Int32
 	reserve *reserve // or nil
 	pending pending
+	// peeked is what the log held before it was opened, or nil if it is blank or cannot be read.
+	peeked atomic.Pointer[raftlog.Standing]
 	// sleep reports false if a write should not wait for room.
 	sleep func(time.Duration) bool
 	// writing is shared by all changes to files, and taken for good by release. locks are those on the folders.
@@ -64,6 +66,7 @@ func NewDisk(files vfs.FS, sleep func(time.Duration) bool, onFailure func(error)
 // Open opens the log, and then has openState open the rest.
 func (d *Disk) Open(dir string, openState func() error) error {
 	err := d.Await(func() error {
+		d.peek(dir)
 		err := d.openLog(dir)
 		if err == nil {
 			err = openState()
@@ -115,6 +118,26 @@ func (d *Disk) Opened() bool { return d.opened.Load() }
 
 // Full reports whether a write waits for room.
 func (d *Disk) Full() bool { return d.full.Load() > 0 }
+
+// peek reads the log without writing, since opening it needs room. A full disk has lost nothing, and may be the only one to know that another is old.
+// Any error is left for the opening to meet.
+func (d *Disk) peek(dir string) {
+	d.Change(func() error {
+		db, err := pebble.Open(d.FS.PathJoin(dir, LogFolder), &pebble.Options{
+			ReadOnly: true, FS: d.FS.(patientFS).FS, Logger: pebbleLog{d}, Merger: counted.Merger,
+			EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+		})
+		if err != nil {
+			return err
+		}
+		defer db.Close()
+		log, err := raftlog.Open(db, d.Check)
+		if err == nil && log.Standing().Cluster != 0 {
+			d.peeked.Store(new(log.Standing()))
+		}
+		return err
+	})
+}
 
 func (d *Disk) openLog(dir string) error {
 	db, err := d.OpenDB(dir, LogFolder, &pebble.Options{CacheSize: logCache, MemTableSize: logMemTable})

@@ -61,7 +61,6 @@ func (d *Disk) checkRoom() error {
 
 // withRoom repeats a write while the disk is full, until the node stops.
 func (d *Disk) withRoom(write func() error) error {
-	defer d.pending.begin()()
 	try := func() error {
 		d.writing.RLock()
 		defer d.writing.RUnlock()
@@ -71,6 +70,7 @@ func (d *Disk) withRoom(write func() error) error {
 	if noRoom(err) {
 		d.full.Add(1)
 		defer d.full.Add(-1)
+		defer d.pending.begin()()
 	}
 	for noRoom(err) && d.sleep(roomEvery) {
 		err = try()
@@ -97,6 +97,7 @@ func (p patientFS) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs
 }
 
 func (p patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	defer p.disk.pending.begin()()
 	return p.opened(func() (vfs.File, error) { return p.FS.Open(name, options...) })
 }
 
@@ -106,7 +107,6 @@ func (p patientFS) OpenDir(name string) (vfs.File, error) {
 
 // opened waits while the process has too many files open, which is no fault of the disk.
 func (p patientFS) opened(open func() (vfs.File, error)) (vfs.File, error) {
-	defer p.disk.pending.begin()()
 	file, err := open()
 	for (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)) && p.disk.sleep(roomEvery) {
 		file, err = open()

@@ -43,6 +43,9 @@ func (n *Node) Answer() Answer {
 	a := Answer{ID: c.ID, Size: len(c.Peers), Bootstrap: c.Bootstrap, Starting: f == nil, Failed: true, Led: Nobody, Now: time.Now().Add(c.Skew), Retention: c.Retention, Bucket: c.Bucket}
 	if !n.disk.Opened() {
 		a.Opening = !n.disk.HasFailed()
+		if peeked := n.disk.peeked.Load(); a.Opening && peeked != nil {
+			a.Standing, a.Failed = *peeked, false
+		}
 		return a
 	}
 	// The mark is read first: the state is always at or past it, unless it was lost.

@@ -96,8 +96,11 @@ func (m *gateModel) survey(id int) {
 			a.Inherited = new(raftlog.Point)
 		}
 		a.Mending = a.Mending && m.without != "bad"
+		if m.without == "peek" && a.Starting && o.sick {
+			a = Answer{ID: i, Size: a.Size, Failed: true}
+		}
 		answers = append(answers, a)
-		n.hear(i, o.Writes)
+		n.hear(i, a.Writes)
 	}
 	switch f, err := judge(answers); {
 	case err != nil:
@@ -233,7 +236,7 @@ func TestLeavingASickDisksLogOutOfTheFloorLosesNothing(t *testing.T) {
 
 func TestTheGatesModelLosesEntriesWithoutEachSafeguard(t *testing.T) {
 	need.Time(t)
-	for _, without := range []string{"bad", "inherited", "fence"} {
+	for _, without := range []string{"bad", "inherited", "fence", "peek"} {
 		seed := uint64(0)
 		for ; !playGate(seed, 3, without).lost; seed++ {
 			if seed == gateSeeds {

@@ -26,7 +26,7 @@ type Answer struct {
 	// Fit is set while its disk works, and WriteTime is how long that usually takes.
 	Fit       bool          `json:"fit"`
 	WriteTime time.Duration `json:"write_time"`
-	// Failed is set once its disk is corrupt or cannot be read, and while it is Opening, which waits for room.
+	// Failed is set once its disk is corrupt or cannot be read. While it is Opening, which waits for room, only its Standing is known, or else it is Failed too.
 	Failed  bool `json:"failed"`
 	Opening bool `json:"opening,omitempty"`
 	// Inherited is where its log ended when it last started. Release d32179ec does not say.

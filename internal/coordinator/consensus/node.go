@@ -98,6 +98,8 @@ type Progress struct {
 	Whole bool
 	// Copying is set while a Group's snapshot is on its way.
 	Copying bool
+	// Stuck is set if that snapshot has long been waiting for this node's disk.
+	Stuck bool
 }
 
 // A Node is safe for concurrent use.

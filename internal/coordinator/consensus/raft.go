@@ -112,11 +112,13 @@ func (n *Node) settle(future raft.Future) error {
 	}
 }
 
-// stalled reports whether anything on the disk has hung, or waits for room.
+// stalled reports whether anything that the node needs of its disk has hung, or waits for room.
 // The log cannot speak for the state: while an entry waits for the state, Raft soon stops writing to it.
 func (n *Node) stalled() bool {
 	if !n.disk.Opened() {
 		return false
+	} else if n.machine.Progress().Stuck {
+		return true
 	}
 	since := n.applying.Load()
 	return max(n.disk.Log.Stalled(), n.disk.pending.longest()) >= stallLimit || since != nil && time.Since(*since) >= stallLimit

@@ -34,6 +34,8 @@ type replica struct {
 	logged, size atomic.Int64
 	// copying is set while a peer's snapshot is on its way, or a new history's is being written.
 	copying atomic.Bool
+	// moved is when the writing of the file last got further, or nil.
+	moved atomic.Pointer[time.Time]
 	// asked is set when a peer asks for the file, until that has been checked.
 	asked atomic.Bool
 }
@@ -57,8 +59,9 @@ func newReplica(g *Group, m StateMachine) *replica {
 }
 
 func (r *replica) Progress() Progress {
-	at := r.at.Load()
-	return Progress{Cluster: at.Cluster, Applied: at.Applied, Date: time.UnixMilli(at.Date), Whole: true, Copying: r.copying.Load()}
+	at, moved, copying := r.at.Load(), r.moved.Load(), r.copying.Load()
+	stuck := copying && moved != nil && time.Since(*moved) > DeadAfter // a large snapshot takes seconds to sync
+	return Progress{Cluster: at.Cluster, Applied: at.Applied, Date: time.UnixMilli(at.Date), Whole: true, Copying: copying, Stuck: stuck}
 }
 
 // Apply returns an outcome, or an error.

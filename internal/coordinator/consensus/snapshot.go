@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
@@ -129,6 +130,9 @@ func (r *replica) Sync() error {
 }
 
 func (r *replica) save(at position, write func(io.Writer) error) error {
+	move := func() { r.moved.Store(new(time.Now())) }
+	move()
+	defer r.moved.Store(nil)
 	files, draft := r.group.disk.FS, r.path()+".new"
 	file, err := files.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -138,7 +142,7 @@ func (r *replica) save(at position, write func(io.Writer) error) error {
 	out := bufio.NewWriter(file)
 	out.Write(durable.AppendLine(nil, line)) // Flush returns its error
 	frame, _ := zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
-	state := countingWriter{Writer: frame}
+	state := countingWriter{Writer: frame, move: move}
 	if err := errors.Join(write(&state), frame.Close(), out.Flush(), file.Sync(), file.Close()); err != nil {
 		return err
 	} else if err := files.Rename(draft, r.path()); err != nil {
@@ -196,10 +200,12 @@ func (r *replica) mend() {
 
 type countingWriter struct {
 	io.Writer
-	n int64
+	n    int64
+	move func()
 }
 
 func (w *countingWriter) Write(b []byte) (int, error) {
+	w.move()
 	w.n += int64(len(b))
 	return w.Writer.Write(b)
 }

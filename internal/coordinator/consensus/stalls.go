@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// pending are the times at which the file operations that are under way began, oldest first.
+// pending are the times at which the reads and the waits for room that are under way began, oldest first.
 type pending struct {
 	mu    sync.Mutex
 	began linked.List
@@ -35,7 +35,7 @@ func (p *pending) longest() time.Duration {
 	return 0
 }
 
-// A timedFile counts its reads and syncs as pending. Writes and opens are counted with their wait for room.
+// A timedFile counts its reads as pending. A slow write matters only to whoever waits for it, and Pebble makes most in the background.
 type timedFile struct {
 	vfs.File
 	pending *pending
@@ -49,14 +49,4 @@ func (f timedFile) Read(b []byte) (int, error) {
 func (f timedFile) ReadAt(b []byte, offset int64) (int, error) {
 	defer f.pending.begin()()
 	return f.File.ReadAt(b, offset)
-}
-
-func (f timedFile) Sync() error {
-	defer f.pending.begin()()
-	return f.File.Sync()
-}
-
-func (f timedFile) SyncData() error {
-	defer f.pending.begin()()
-	return f.File.SyncData()
 }

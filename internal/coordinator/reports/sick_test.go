@@ -1,14 +1,17 @@
 package reports
 
 import (
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/nodetest"
 )
 
 // fillable starts three nodes, and returns the room that is left on the disk of each.
@@ -49,7 +52,7 @@ func TestDisksThatWaitForRoomAreNotCalledLost(t *testing.T) {
 	free[0].Store(0)
 	free[1].Store(0)
 	r.start(0, 1, 2)
-	r.says(2, "waiting for coordinators [0 1] to open their disks")
+	r.says(2, "which are full or hang")
 	free[0].Store(rosterRoom)
 	free[1].Store(rosterRoom)
 	r.haveAll(0, 1, 2)
@@ -67,4 +70,42 @@ func TestRunningOutOfOpenFilesCostsOnlyTime(t *testing.T) {
 	refusals.Store(2)
 	r.start(0)
 	r.submit(0, 5)
+}
+
+func TestANodeThatRestartsOnAFullDiskStillShowsUpAnOldOne(t *testing.T) {
+	need.TimeOrCI(t)
+	r, free := fillable(t)
+	r.stop(0, 1, 2)
+	putBack := nodetest.Image(t, r.configs[1].Dir)
+	free[2].Store(0) // so that it saves nothing of what follows
+	r.start(0, 1, 2)
+	r.submit(0, 5)
+	r.stop(0, 1, 2)
+	free[2].Store(rosterRoom)
+	r.wipe(1)
+	putBack()
+	free[0].Store(0)
+	r.start(0, 1, 2)
+	r.says(1, "waiting for the disks of coordinators [0]")
+	free[0].Store(rosterRoom)
+	r.haveAll(0, 1, 2)
+}
+
+func TestATableThatIsSlowToSyncShutsNothing(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	r, slow := newRig(t, 1), new(atomic.Bool)
+	r.configs[0].FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".sst") && slow.CompareAndSwap(true, false) {
+			time.Sleep(3 * time.Second)
+			r.submit(0, 1) // while the sync has yet to return
+		}
+		return nil
+	}))
+	r.start(0)
+	r.submit(0, 5)
+	slow.Store(true)
+	if r.must(r.node(0).disk.db.Flush()); slow.Load() {
+		t.Error("no table was synced")
+	}
 }

@@ -1,0 +1,10 @@
+# A full disk hid another's rollback, and slow background syncs shut the store (GA1, GA2)
+
+**Found by** an independent test of the changes to the gate.
+
+**GA1.** One disk was rolled back while another coordinator restarted on a full one. The store opened without 50 acknowledged reports. A log that waited for room to open told its peers nothing, and only it knew
+that the other was old. It is now read before it is opened, which needs no room. [The design](../sick-disks.md) has the cost: a wait where there was a loss, and a log that is read twice at each start.
+`TestANodeThatRestartsOnAFullDiskStillShowsUpAnOldOne` shows it.
+
+**GA2.** With tables that took 2.5 s to sync, nothing was acknowledged for seconds at a time. The mend of DI3 had made a node unfit for any slow file operation, though nobody waits for those.
+Only reads and waits for room now count, and a new history's snapshot after 10 s. So a founder whose writes hang is given up 8 s later. `TestATableThatIsSlowToSyncShutsNothing` shows it.
