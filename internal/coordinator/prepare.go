@@ -74,7 +74,7 @@ func prepare(ctx context.Context, c Config) error {
 			store.Dir, store.Log, store.TLS = draft, c.Log, c.Keys.ClientTLS(auth.Coordinator)
 			return reports.Copy(ctx, store, peer, founded)
 		}
-		doing := fmt.Sprintf("upgrading its folder, which is sound and of format %d", old.Format())
+		doing := fmt.Sprintf("upgrading its folder, which is of format %d", old.Format())
 		if !p.persist(ctx, doing, func() error { return old.Try(ctx, c.Store.ID, len(c.Store.Peers), ask) }) {
 			return nil
 		}

@@ -44,8 +44,11 @@ const (
 	keptFolder = "before-upgrade"
 )
 
-// oldFiles are all that an earlier release kept.
-var oldFiles = []string{logFolder, archiveFolder, removalsFile, webhookFolder}
+// damagedFile marks old files that could not be read. It outlasts a restart, since another coordinator may have begun to found.
+const damagedFile = "DAMAGED"
+
+// oldFiles are all that an earlier release kept, and that mark.
+var oldFiles = []string{logFolder, archiveFolder, removalsFile, webhookFolder, damagedFile}
 
 // rename is replaced by tests, to stop at each step.
 var rename = durable.Rename

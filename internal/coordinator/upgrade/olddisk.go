@@ -84,6 +84,28 @@ func (d *oldDisk) close() {
 	d.log, d.reports = nil, nil
 }
 
+// readAll returns the first error in reading every block.
+func (d *oldDisk) readAll(ctx context.Context) error {
+	return guarded(func() error {
+		for _, db := range []*pebble.DB{d.log, d.reports} {
+			if db == nil {
+				continue
+			}
+			it, err := db.NewIter(nil)
+			if err != nil {
+				return err
+			}
+			for it.First(); it.Valid() && cmp.Or(err, ctx.Err()) == nil; it.Next() {
+				_, err = it.ValueAndErr()
+			}
+			if err := errors.Join(err, it.Close()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // readLog returns the entry up to which the reports must stand in for the log.
 func (d *oldDisk) readLog() (dropped uint64, err error) {
 	var mark raft.SnapshotMeta

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -63,5 +64,22 @@ func TestUpgradingAgainKeepsWhatBothReleasesStoredSinceTheFirstTime(t *testing.T
 				t.Errorf("it has %d reports for %d, or with other dates; %d were early", len(got), len(want), early)
 			}
 		})
+	}
+}
+
+func TestAnUpgradePassesOverAFounderWithABadBlock(t *testing.T) {
+	need.TimeOrCI(t)
+	c := newCluster(t, upgrade.Unpack(t, "a965b38"))
+	tables, _ := filepath.Glob(c.Dir + "/disk1/reports/*.sst")
+	for _, table := range tables {
+		data, err := os.ReadFile(table)
+		must(t, err)
+		data[200] ^= 1
+		must(t, os.WriteFile(table, data, 0o600))
+	}
+	c.start(0, 1, 2)
+	c.has(c.Reports)
+	if _, err := os.Stat(c.Dir + "/disk1/before-upgrade/DAMAGED"); err != nil {
+		t.Error("the damage did not stop it from founding:", err)
 	}
 }

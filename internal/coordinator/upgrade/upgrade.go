@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/sys/durable"
 )
 
 // askTimeout is for a new connection across an ocean. The removals may be 100 MB.
@@ -72,10 +73,16 @@ func (f *Folder) Format() uint64 { return f.disk.Format }
 
 // Answer is for another coordinator. It is safe for concurrent use.
 func (f *Folder) Answer(q Question) (a Answer, err error) {
-	if a = f.disk.Answer; q.Removals {
+	if a = f.standing(); q.Removals {
 		a.Removals, err = readRemovals(f.dir)
 	}
 	return a, err
+}
+
+func (f *Folder) standing() Answer {
+	a := f.disk.Answer
+	a.Whole = a.Whole && !exists(f.dir, damagedFile)
+	return a
 }
 
 // AnswerOf is the Answer of a folder that Open has found to be of today's format.
@@ -92,7 +99,7 @@ func (f *Folder) Try(ctx context.Context, id, size int, ask Ask) error {
 	answers := make([]Answer, size)
 	for other := range size {
 		var err error
-		if answers[other] = f.disk.Answer; other != id {
+		if answers[other] = f.standing(); other != id {
 			answers[other], err = askWithin(ctx, askTimeout, ask, other, Question{})
 		}
 		if err != nil {
@@ -115,7 +122,13 @@ func (f *Folder) Try(ctx context.Context, id, size int, ask Ask) error {
 			removals = distinct(append(removals, a.Removals...))
 		}
 	}
-	return f.found(ctx, p.history, size, removals)
+	if err = f.found(ctx, p.history, size, removals); err == nil {
+		return nil
+	} else if damage := f.disk.readAll(ctx); damage != nil {
+		mark := filepath.Join(f.dir, damagedFile)
+		return errors.Join(fmt.Errorf("its old files cannot be read, and do not count while there is a %s: %w", mark, damage), durable.WriteFile(mark, nil))
+	}
+	return err
 }
 
 // join copies the new store from any coordinator that has it. Until then this folder can still found another, should they be lost.
