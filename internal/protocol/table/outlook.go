@@ -12,6 +12,8 @@ const (
 	ShortListSize = 12
 	// homeSeats is how many of them go to the call's own region, when others have enough to fill the rest.
 	homeSeats = 3
+	// ableSeats take browsers, and as many IPv6, where the fleet has so many. Some parties can use no other.
+	ableSeats = 3
 	// The Near ring could seat Home's calls and a margin more, for what changes while a
 	// call holds its list, and as many standard deviations again of what chance sends each relay.
 	margin     = 0.05
@@ -129,7 +131,7 @@ func nearShares(others []region, need float64) map[string]float64 {
 }
 
 // ShortList returns a call's candidates, best first: its best few at
-// home, its best in each other region, and then the best of the rest.
+// home, its best in each other region, a few for browsers and for IPv6, and then the best of the rest.
 func (o *Outlook) ShortList(seat uint32) []Entry {
 	bids := make([]bid, 0, 128) // on the stack, for most fleets
 	for _, offer := range o.offers {
@@ -149,6 +151,15 @@ func (o *Outlook) ShortList(seat uint32) []Entry {
 	}
 	take(homeSeats, func(e *Entry) bool { return e.Ring == Home })
 	take(ShortListSize-homeSeats, func(e *Entry) bool { return perRegion[e.Region] == 0 })
+	for _, can := range [...]func(*Entry) bool{(*Entry).takesBrowsers, (*Entry).takesIPv6} {
+		able, lacking := func(e *Entry) bool { return e.Health > 0 && can(e) }, ableSeats
+		for i, b := range bids {
+			if chosen[i] && able(b.entry) {
+				lacking--
+			}
+		}
+		take(min(n+lacking, ShortListSize), able)
+	}
 	take(ShortListSize, func(e *Entry) bool { return e.Ring != Home })
 	take(ShortListSize, func(*Entry) bool { return true })
 
@@ -160,3 +171,6 @@ func (o *Outlook) ShortList(seat uint32) []Entry {
 	}
 	return list
 }
+
+func (e *Entry) takesBrowsers() bool { return e.Web != nil && e.Web.Taken < e.Web.Seats }
+func (e *Entry) takesIPv6() bool     { return e.Addr6.IsValid() || e.Addr.Addr().Is6() }
