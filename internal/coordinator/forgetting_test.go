@@ -36,3 +36,21 @@ func TestARemovedTokenStaysOutThoughTheRosterIsLostAndTokensLiveLonger(t *testin
 	}
 	s.admits(0, s.longToken("clinic", ago/2))
 }
+
+func TestAStayThatCanNeverComeBackIsToldThatItsNameHasGone(t *testing.T) {
+	need.TimeOrCI(t)
+	const ago = 2 * time.Hour
+	s := newSite(t, 1, 24*time.Hour)
+	s.configs[0].TokenLife, s.configs[0].Store.Skew = 30*time.Minute, -ago
+	s.startAll()
+	old := s.longToken("tech", ago)
+	first, err := s.greet(t.Context(), s.addr, old, meet.Hello{Stay: 1, Device: []byte("phone")})
+	must(t, err)
+	s.stopAll()
+	s.configs[0].Store.Skew = 0
+	s.startAll()
+	s.admits(0, s.token("tech", 0))
+	if w, err := s.greet(t.Context(), s.addr, old, meet.Hello{Stay: 1, Device: []byte("phone"), Place: first.Place}); w.Refused != meet.Replaced {
+		t.Errorf("it is told %q, %v", string(w.Refused), err)
+	}
+}

@@ -36,3 +36,23 @@ func TestARemovalThatIsKeptForAShortLifeOfTokensStillLetsNobodyBack(t *testing.T
 		}
 	}
 }
+
+func TestAStayOlderThanTheLifeOfTokensComesBackIfAPeerHasKeptItsCallsRemovals(t *testing.T) {
+	const later = noon + 2*time.Hour
+	for _, removed := range []bool{false, true} {
+		c := newCluster(t, 0)
+		sleeper := c.dial("a", "a's")
+		sleeper.enter()
+		c.dial("b", "b's").enter()
+		all := c.nodes[0].desk.Roster()
+		m := all.Call("c1").Named("a")
+		if all.Apply(c.now(), roster.Entry{Leave: &roster.Leave{Call: "c1", Stay: m.Stay(), Why: roster.Timeout, Version: m.Version}}); removed {
+			all.Apply(c.now(), roster.Entry{Remove: []meet.Removal{{Call: "c1", Party: "a", At: 12 * 3600, Until: 13.5 * 3600}}})
+		}
+		all.Apply(later, roster.Entry{Sweep: &roster.Sweep{Number: all.Sweeps, Earliest: later}})
+		d := newDesk(desk.Config{Roster: all, TokenLife: 61 * time.Minute}, later)
+		if a, err := d.Hello(later, sleeper.Caller, sleeper.Hello); (len(a.Propose) == 0) != removed {
+			t.Errorf("removed: %v, and it has %d joins proposed: %v", removed, len(a.Propose), err)
+		}
+	}
+}
