@@ -1,0 +1,1 @@
+# Cliffs, with the jitter of real processes
