@@ -1,12 +1,14 @@
 package harborline_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func TestAWaitingReportFollowsItsCoordinatorsToNewAddresses(t *testing.T) {
@@ -26,5 +28,19 @@ func TestAWaitingReportFollowsItsCoordinatorsToNewAddresses(t *testing.T) {
 	operator, _ := cluster.Keys.OperatorToken("test", time.Now(), time.Hour)
 	if _, err := cluster.Client.Get(limited(t), cluster.Coordinators[0].Addr, operator, letter.Report.ID()); err != nil {
 		t.Errorf("it is not stored: %v", err)
+	}
+}
+
+// After new keys, the cluster is dialled under another pin, and still shows the old one's certificate to those who ask for it.
+func TestAWaitingReportFindsCoordinatorsThatHaveMovedAndHaveAnotherPin(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	cluster, outbox := localtest.Start(t), client.Outbox{Dir: t.TempDir()}
+	_, err := outbox.Put([]string{"127.0.0.1:0"}, cluster.Token("earlier", "tech"), harborline.Report{Call: "earlier", Party: "tech", Started: time.Now()})
+	if err := errors.Join(err, outbox.Dialled([]byte("a later pin"), []string{cluster.Coordinators[0].Addr})); err != nil {
+		t.Fatal(err)
+	}
+	if acked, err := harborline.Resubmit(limited(t), outbox.Dir); len(acked) != 1 {
+		t.Error(err)
 	}
 }

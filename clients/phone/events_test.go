@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/driver"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -132,6 +133,18 @@ func TestAPhonePlaysNothingOld(t *testing.T) {
 		}
 		if time.Now().After(end) {
 			t.Fatalf("only %d fresh frames were heard", fresh)
+		}
+	}
+}
+
+func TestAWaitOfNothingGetsEveryEventThatIsThere(t *testing.T) {
+	c := &Call{events: new(driver.Events)}
+	for range 1000 {
+		c.events.Add(harborline.Message{})
+	}
+	for n := range 1000 {
+		if _, err := c.NextEvent(0); err != nil {
+			t.Fatalf("after %d: %v", n, err)
 		}
 	}
 }

@@ -8,7 +8,10 @@ import (
 )
 
 // An OutgoingFile is one that this party has offered. It is safe for concurrent use.
-type OutgoingFile struct{ file *harborline.OutgoingFile }
+type OutgoingFile struct {
+	Serial int64
+	file   *harborline.OutgoingFile
+}
 
 // OfferFile offers a file to one party. Its name is not a path, and its media type may be empty. Then Write its bytes, and ask whether it is Delivered.
 func (c *Call) OfferFile(to, name, mediaType string, size int64) (*OutgoingFile, error) {
@@ -16,7 +19,7 @@ func (c *Call) OfferFile(to, name, mediaType string, size int64) (*OutgoingFile,
 	if err != nil {
 		return nil, err
 	}
-	return &OutgoingFile{file}, nil
+	return &OutgoingFile{serial(), file}, nil
 }
 
 // Write returns how many of the bytes it took: all, unless the wait ended first. If it took none by then, the error is CodeTimeout.
@@ -47,7 +50,10 @@ func (f *OutgoingFile) Hurry(on bool) { f.file.Hurry(on) }
 func (f *OutgoingFile) Close() { f.file.Cancel() }
 
 // An IncomingFile is one that was accepted. It is safe for concurrent use.
-type IncomingFile struct{ file *harborline.IncomingFile }
+type IncomingFile struct {
+	Serial int64
+	file   *harborline.IncomingFile
+}
 
 // AcceptFile asks for the file of a FileOffer event.
 func (c *Call) AcceptFile(id int32) (*IncomingFile, error) {
@@ -55,7 +61,7 @@ func (c *Call) AcceptFile(id int32) (*IncomingFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &IncomingFile{file}, nil
+	return &IncomingFile{serial(), file}, nil
 }
 
 // RefuseFile tells its sender that it is not wanted.

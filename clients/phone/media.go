@@ -15,10 +15,13 @@ const (
 )
 
 // Orders say how to encode the next video frame: one for each layer, and none if it is to be skipped.
-type Orders struct{ all []harborline.Order }
+type Orders struct {
+	Serial int64
+	all    []harborline.Order
+}
 
 // Orders is to be asked once for each tick, just before encoding.
-func (c *Call) Orders() *Orders { return &Orders{c.call.Orders()} }
+func (c *Call) Orders() *Orders { return &Orders{serial(), c.call.Orders()} }
 
 // Count returns how many there are.
 func (o *Orders) Count() int32 { return int32(len(o.all)) }
@@ -53,10 +56,13 @@ func (o *Order) Keep(i int32) int64 {
 }
 
 // A Picture is what the encoder made of one tick of the camera. It is for one thread at a time.
-type Picture struct{ layers []harborline.Encoding }
+type Picture struct {
+	Serial int64
+	layers []harborline.Encoding
+}
 
 // NewPicture has no layers.
-func NewPicture() *Picture { return new(Picture) }
+func NewPicture() *Picture { return &Picture{Serial: serial()} }
 
 // Add copies one layer. Key and ref say what the encoder really did.
 func (p *Picture) Add(layer int32, key bool, ref int64, data []byte) {

@@ -7,7 +7,10 @@ import (
 )
 
 // A Track is a picture or a sound that this party sends beside its camera and microphone. It is safe for concurrent use.
-type Track struct{ track *harborline.Track }
+type Track struct {
+	Serial int64
+	track  *harborline.Track
+}
 
 // Publish starts a track. Its content is "motion", "detail", "speech" or "music", and its priority -1, 0 or 1.
 func (c *Call) Publish(name, content string, priority int32) (*Track, error) {
@@ -16,7 +19,7 @@ func (c *Call) Publish(name, content string, priority int32) (*Track, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Track{track}, nil
+	return &Track{serial(), track}, nil
 }
 
 // MaySend reports whether the token allows a track of that name.
@@ -31,7 +34,7 @@ func (c *Call) Want(party, track string, on bool, kbps int32) error {
 func (c *Call) AskForTrackKey(from, track string) { c.call.AskForTrackKey(from, track) }
 
 // Orders is a Call's, for this track.
-func (t *Track) Orders() *Orders { return &Orders{t.track.Orders()} }
+func (t *Track) Orders() *Orders { return &Orders{serial(), t.track.Orders()} }
 
 // WriteVideo is a Call's, for this track.
 func (t *Track) WriteVideo(captured int64, p *Picture) error {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/sys/durable"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // Coordinators may move while a report waits, so the outbox keeps the URL by which each cluster was last dialled.
@@ -60,7 +62,11 @@ func (o Outbox) Client(pin auth.Pin, coordinators []string, dial Dialer) *Client
 }
 
 func (o Outbox) lastDialled(pin auth.Pin) []string {
-	url, _ := os.ReadFile(o.pathOf(pin, urlSuffix))
+	return coordinatorsIn(o.pathOf(pin, urlSuffix))
+}
+
+func coordinatorsIn(path string) []string {
+	url, _ := os.ReadFile(path)
 	coordinators, _ := ParseURL(string(url)) // none, if it is missing or damaged
 	return coordinators
 }
@@ -70,4 +76,23 @@ func (o Outbox) readdressed(l Letter, pin auth.Pin) []string {
 	all := slices.Concat(l.Coordinators, o.lastDialled(pin))
 	slices.Sort(all)
 	return slices.Compact(all)
+}
+
+// sendToHeir is for a cluster that has both moved and got new keys. Once a letter's own coordinators have had their turn, it is offered at
+// the other addresses that this device has dialled. They must show a certificate under the letter's pin, which only its cluster's heir has.
+func (o Outbox) sendToHeir(ctx context.Context, dial Dialer, l Letter, pin auth.Pin) (stored bool) {
+	if wait.For(ctx, insistAfter); ctx.Err() != nil {
+		return false
+	}
+	var others []string
+	files, _ := os.ReadDir(o.Dir)
+	for _, f := range files {
+		if strings.HasSuffix(f.Name(), urlSuffix) {
+			others = append(others, coordinatorsIn(filepath.Join(o.Dir, f.Name()))...)
+		}
+	}
+	l.Coordinators = slices.DeleteFunc(others, func(addr string) bool { return slices.Contains(l.Coordinators, addr) })
+	c := o.Client(pin, nil, dial)
+	defer c.End()
+	return o.Send(ctx, c, l) == nil
 }

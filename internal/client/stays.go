@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
@@ -52,4 +53,27 @@ func (o Outbox) marked(token string) (stays []string) {
 		}
 	}
 	return stays
+}
+
+// leavingLife is the longest that a hang-up settles for. An older sign of one is from a crash.
+const leavingLife = time.Minute
+
+func (o Outbox) leavingPath(c auth.Claims) string {
+	return o.pathOf(fmt.Append(nil, c.Pin, c.Call, " ", c.Party), ".leaving")
+}
+
+// Leaving shows every process of this device that a party is hanging up, until settled is called. It does not wait for the disk.
+func (o Outbox) Leaving(c auth.Claims) (settled func()) {
+	var writing sync.WaitGroup
+	writing.Go(func() { os.WriteFile(o.leavingPath(c), nil, 0o600) }) // or a redial does not wait
+	return func() {
+		writing.Wait()
+		os.Remove(o.leavingPath(c))
+	}
+}
+
+// IsLeaving reports whether one is.
+func (o Outbox) IsLeaving(c auth.Claims) bool {
+	info, err := os.Stat(o.leavingPath(c))
+	return err == nil && time.Since(info.ModTime()).Abs() < leavingLife
 }

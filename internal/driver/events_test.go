@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"context"
 	"testing"
 
 	"github.com/harborline/harborline/internal/endpoint/event"
@@ -81,5 +82,26 @@ func TestAListenerThatIsFarBehindMissesNoMessageAndIsToldOfTheRest(t *testing.T)
 	}
 	if verdicts != 2*rounds || others != rounds || messages != rounds/1024 || peers != 1 || q.Unheard("clinic") != 0 {
 		t.Errorf("it knows of %d verdicts, %d forecasts, %d messages and %d joins", verdicts, others, messages, peers)
+	}
+}
+
+func TestARecorderIsUntoldUntilAListenerHasTakenItsEvent(t *testing.T) {
+	var q Events
+	q.Add(event.Decision{})
+	q.Add(event.Peer{Party: "recorder", Recorder: true})
+	if q.Untold() {
+		t.Error("an application that does not listen is waited for")
+	}
+	defer q.Listen()()
+	over, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 2 {
+		untold := q.Untold()
+		if _, _, err := q.Take(over); err != nil || !untold {
+			t.Fatal(untold, err)
+		}
+	}
+	if _, _, err := q.Take(over); err != context.Canceled || q.Untold() {
+		t.Error(q.Untold(), err)
 	}
 }

@@ -25,10 +25,7 @@ type Attendee struct {
 // Attendance is the Roster for a party that must account for all that it did not get.
 func (e *Endpoint) Attendance(now time.Duration) (all []Attendee) {
 	now -= e.dialled
-	for _, p := range slices.Concat(e.peers[:], e.former) {
-		if !p.present() || p.unseated && p.listedUntil == 0 {
-			continue
-		}
+	for _, p := range e.peersThat((*peer).inCall) {
 		a := Attendee{Party: p.Party, Name: p.Profile.Name, Recorder: p.Profile.Recorder, Stay: p.stay, Silent: now - p.heardAt}
 		a.Sources, a.Stayed = p.receiver.Sources(now)
 		a.Sources = slices.DeleteFunc(a.Sources, func(s receive.Source) bool {

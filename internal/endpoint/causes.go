@@ -21,7 +21,7 @@ func (e *Endpoint) watchCauses(now, next time.Duration) {
 
 // inGroup reports whether there is any peer but this one.
 func (e *Endpoint) inGroup(p *peer) bool {
-	return slices.ContainsFunc(e.peers[:], func(o *peer) bool { return o != p && o.present() })
+	return slices.ContainsFunc(e.peers[:], func(o *peer) bool { return o != p && o.inCall() })
 }
 
 // describe says in a report what wrote it, and by what kinds of network that sent.

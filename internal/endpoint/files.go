@@ -35,12 +35,10 @@ func (e *Endpoint) filesOf(p *peer) *bulk.Pair {
 	return e.files.pairs[i].Pair
 }
 
-// listed reports that the application takes the peer, which may be nil, to be in the call.
-func (p *peer) listed() bool {
-	if !p.accepted() || p.closed {
-		return false
-	}
-	return !p.unseated || p.listedUntil != 0
+// endFiles fails a peer's. If it comes back, it learns so by asking after them.
+func (e *Endpoint) endFiles(now time.Duration, p *peer) {
+	e.filesOf(p).Close(now)
+	e.files.pairs = slices.DeleteFunc(e.files.pairs, func(f filePair) bool { return f.account == p.account })
 }
 
 // OfferFile begins to send a file to a party. Poll after each call of the result's methods too.
@@ -75,9 +73,6 @@ func (e *Endpoint) tellFiles(now time.Duration) time.Duration {
 	e.sender.Files = [wire.MaxParties]*bulk.Pair{}
 	e.files.pairs = slices.DeleteFunc(e.files.pairs, func(f filePair) bool {
 		p := e.peerOf(f.account)
-		if !p.listed() || e.ending.hungUp {
-			f.Close(now)
-		}
 		if p.listed() && !p.unseated {
 			e.sender.Files[p.slot] = f.Pair
 			next = min(next, f.Poll(now, func(b []byte) {

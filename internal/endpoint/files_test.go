@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -144,6 +145,24 @@ func TestAFileIsOfferedOnlyToAPartyOfTheCall(t *testing.T) {
 	for _, to := range []string{"a", "c", ""} {
 		if _, err := a.OfferFile(w.now(), to, event.File{Name: "x"}); !errors.Is(err, bulk.ErrLeft) {
 			t.Errorf("to %q: %v", to, err)
+		}
+	}
+}
+
+func TestNoneOfManySmallFilesIsLeftBehind(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	in := w.gather("a", "b")
+	var open []*transfer
+	for sent := 0; sent < 600 || len(open) > 0; w.run(tick) {
+		open = slices.DeleteFunc(open, func(x *transfer) bool {
+			if x.out.Outcome != bulk.Open {
+				x.mustArrive(t)
+			}
+			return x.out.Outcome != bulk.Open
+		})
+		for ; len(open) < bulk.MaxOpen && sent < 600; sent++ {
+			open = append(open, in[0].sendFile(in[1], 100))
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (e *Endpoint) limitFor(p *peer) uint16 {
 	listens := func(o *peer) bool { return o.receiveOnly && !e.filesOf(o).Receiving() }
 	peers, listeners := 0, 0
 	for _, o := range e.peers {
-		if o.present() {
+		if o.inCall() {
 			peers, listeners = peers+1, listeners+int(bit(listens(o)))
 		}
 	}

@@ -20,15 +20,69 @@ var ErrBacklog = messages.ErrBacklog
 
 // mailboxes returns those of the peers that pass a test, in a slot or lately so.
 func (e *Endpoint) mailboxes(test func(*peer) bool) (all []*messages.Mailbox) {
-	for _, p := range slices.Concat(e.peers[:], e.former) {
-		if p != nil && test(p) {
-			all = append(all, p.mail)
-		}
+	for _, p := range e.peersThat(test) {
+		all = append(all, p.mail)
 	}
 	return all
 }
 
-// Send queues a message for every party that is in the call now, or may just be changing slots. It does not keep the data.
+// An earlyMail holds the messages for a stay that the coordinators have in the call, until we meet it.
+type earlyMail struct {
+	*messages.Mailbox
+	account *ledger.Account
+}
+
+// withEarlyMail adds those mailboxes to some others.
+func (e *Endpoint) withEarlyMail(all []*messages.Mailbox) []*messages.Mailbox {
+	for _, m := range e.early {
+		all = append(all, m.Mailbox)
+	}
+	return all
+}
+
+// expects reports whether an account, which may be nil, is of a stay that we are yet to meet.
+func (e *Endpoint) expects(a *ledger.Account) bool {
+	if a == nil || a.Party == e.c.Party {
+		return false
+	}
+	return e.noted(a) && !a.Answered() && !a.Closed()
+}
+
+func (e *Endpoint) earlyMailOf(a *ledger.Account) int {
+	return slices.IndexFunc(e.early, func(m earlyMail) bool { return m.account == a })
+}
+
+// mailboxOf is for a peer that has just proved itself. A recorder gets nothing that was written before then.
+func (e *Endpoint) mailboxOf(p *peer) *messages.Mailbox {
+	if i := e.earlyMailOf(p.account); i >= 0 && !p.Profile.Recorder {
+		e.early[i].Name(p.run.keys.Key)
+		e.early = slices.Delete(e.early, i, i+1)
+	}
+	return e.mailbox(p.run.keys.Key)
+}
+
+func (e *Endpoint) mailbox(key []byte) *messages.Mailbox {
+	return e.mail.Of(key, e.withEarlyMail(e.mailboxes((*peer).present)))
+}
+
+// watchEarlyMail gives up on the stays that were never met.
+func (e *Endpoint) watchEarlyMail(now time.Duration) {
+	e.early = slices.DeleteFunc(e.early, func(m earlyMail) bool {
+		if e.expects(m.account) {
+			return false
+		}
+		e.tellUndelivered(now, m.account.Party, m.Mailbox)
+		return true
+	})
+}
+
+func (e *Endpoint) tellUndelivered(now time.Duration, to string, m *messages.Mailbox) {
+	if n := m.Doubt(now); n > 0 {
+		e.events(now, event.Undelivered{To: to, Messages: n})
+	}
+}
+
+// Send queues a message for every party that is in the call now, even if it is changing slots or is yet to be met. It does not keep the data.
 func (e *Endpoint) Send(now time.Duration, data []byte) error {
 	if len(data) > MaxMessage {
 		return fmt.Errorf("a message of %d bytes is over the limit of %d", len(data), MaxMessage)
@@ -37,24 +91,32 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 	for _, m := range e.mailboxes((*peer).present) {
 		m.Trim(now)
 	}
-	listed := func(p *peer) bool { return p.present() && (!p.unseated || now-p.heardAt < meet.FreeAfter) }
+	listed := func(p *peer) bool { return p.inCall() && (!p.unseated || now-p.heardAt < meet.FreeAfter) }
 	if err := messages.Room(e.mailboxes(listed)); err != nil {
 		return err
 	}
-	record := e.mail.Write(data, e.mailboxes(func(p *peer) bool { return p.present() || p.account.Parting() }))
-	for _, p := range slices.Concat(e.peers[:], e.former) {
-		if !p.present() {
-			continue
+	for _, a := range e.notes.accounts {
+		if e.expects(a) && e.earlyMailOf(a) < 0 {
+			e.early = append(e.early, earlyMail{e.mailbox(fmt.Append(nil, a.Who, now)), a})
 		}
+	}
+	addressed := func(p *peer) bool { return p.present() && !e.unawares(now, p) }
+	record := e.mail.Write(data, e.withEarlyMail(e.mailboxes(func(p *peer) bool { return addressed(p) || p.account.Parting() })))
+	for _, m := range e.early {
+		if !m.Post(record) {
+			e.events(now, event.Undelivered{To: m.account.Party, Messages: 1})
+		}
+	}
+	for _, p := range e.peersThat(addressed) {
 		if !p.unseated {
 			e.tellState(p)
 		}
-		if !p.mail.Post(record) && !p.unseated {
+		if !p.mail.Post(record) && p.listed() {
 			e.events(now, event.Undelivered{To: p.Party, Messages: 1})
 		}
 	}
 	for _, p := range e.peers {
-		if p.accepted() && !p.closed && !p.present() { // it is leaving, which the application has yet to be told
+		if p.listed() && !p.present() { // it is leaving, which the application has yet to be told
 			e.events(now, event.Undelivered{To: p.Party, Messages: 1})
 		}
 	}
@@ -73,7 +135,7 @@ func (e *Endpoint) unheard(p *peer) int {
 // It does while they move, and leaves most of the time to settle by way of the coordinators if they do not.
 func (e *Endpoint) delivering(now time.Duration, p *peer) bool {
 	p.mail.Trim(now)
-	if !p.present() || p.account.Stopped() || e.book.Impatient() {
+	if !p.inCall() || p.account.Stopped() || e.book.Impatient() {
 		return false
 	}
 	return p.mail.Moving(now, e.ending.at) && now < min(e.ending.at+ledger.SettleFor, cmp.Or(e.ending.deliverBy, never), p.heardAt+messages.StalledAfter)

@@ -22,6 +22,12 @@ type pointing struct {
 // A toldMark is the version that was last put in a channel, and where it ends there.
 type toldMark struct{ version, end uint64 }
 
+// A peerMark is a peer's newest, as it came. It is shown only while we know of its picture.
+type peerMark struct {
+	body.Mark
+	shown bool
+}
+
 // Point replaces this party's mark. The zero Mark takes it away.
 func (e *Endpoint) Point(m event.Mark) error {
 	if err := event.CheckLines(m.Lines); err != nil {
@@ -71,13 +77,14 @@ func (e *Endpoint) ownMark(m body.Mark) event.Mark {
 	return own
 }
 
-func (e *Endpoint) tellMark(r *run) {
+func (e *Endpoint) tellMark(now time.Duration, p *peer) {
+	r := p.run
 	if at := e.place.pointing.at; at.Party != "" {
 		if _, found := e.shareMark(at); !found {
 			e.Point(event.Mark{})
 		}
 	}
-	if r.toldMark.version != e.place.pointing.version && r.channel.Delivered(r.toldMark.end) {
+	if r.toldMark.version != e.place.pointing.version && r.channel.Delivered(r.toldMark.end) && !e.unawares(now, p) {
 		r.channel.Send(e.place.pointing.record)
 		r.toldMark = toldMark{e.place.pointing.version, r.channel.Mark()}
 	}
@@ -87,6 +94,22 @@ func (e *Endpoint) takeMark(now time.Duration, p *peer, b []byte) {
 	if m, err := body.ParseMark(b); err != nil {
 		e.drops["bad mark"]++
 	} else {
-		e.events(now, event.MarkChange{From: p.Party, Mark: e.ownMark(m)})
+		p.mark.Mark = m
+		e.showMark(now, p)
+	}
+}
+
+func (e *Endpoint) showMark(now time.Duration, p *peer) {
+	own := e.ownMark(p.mark.Mark)
+	p.mark.shown = own.Party != ""
+	e.events(now, event.MarkChange{From: p.Party, Mark: own})
+}
+
+// showMarks tells of those whose pictures have come or gone.
+func (e *Endpoint) showMarks(now time.Duration) {
+	for _, p := range e.peersThat((*peer).listed) {
+		if found := e.ownMark(p.mark.Mark).Party != ""; found != p.mark.shown {
+			e.showMark(now, p)
+		}
 	}
 }

@@ -140,10 +140,11 @@ func (t *Track) WriteAudio(now, captured time.Duration, data []byte) {
 }
 
 // capture counts a tick. The wire cannot date one from before we dialled, which would look younger than it is.
+// Such a tick is sent empty, as is one that a recorder must not have.
 func (t *Track) capture(now, captured time.Duration) (at time.Duration, dated bool) {
 	at = min(captured, now) - t.e.dialled
 	t.e.book.Capture(t.id, at)
-	return max(at, 0), captured >= t.e.dialled
+	return max(at, 0), at >= 0 && !t.e.predatesRecorder(now-t.e.dialled, at)
 }
 
 // Orders is the camera's.

@@ -7,9 +7,9 @@ import (
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
-// dropOver puts out a peer that is still heard, with no goodbye, though it has said that it left or has filed its report.
+// dropOver puts out a peer whose goodbye has not come, though it has told a coordinator that it left or has filed its report.
 func (e *Endpoint) dropOver(now time.Duration, p *peer) {
-	if e.trust.Drop(p.Granted, p.heardAt-partingFor) {
+	if e.trust.Drop(p.Granted, now-partingFor) {
 		e.putOut(now, p)
 	}
 }
@@ -24,7 +24,7 @@ func (e *Endpoint) takeRevoked(now time.Duration, keys []string) {
 	e.trust.Revoke(keys)
 	for _, was := range e.former {
 		if e.trust.Revokes(was.Badge) {
-			e.unlist(now, was)
+			e.depart(now, was)
 		}
 	}
 	for _, p := range e.peers {
@@ -74,7 +74,7 @@ func (e *Endpoint) takeRemovals(now time.Duration, all []meet.Removal) {
 	for _, r := range e.trust.Removals() {
 		for _, was := range e.former {
 			if r.Voids(was.Party, was.Issued) {
-				e.unlist(now, was)
+				e.depart(now, was)
 			}
 		}
 		for _, p := range e.peers {

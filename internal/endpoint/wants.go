@@ -21,7 +21,7 @@ type Want struct {
 	Kbps int
 }
 
-// Want asks a party for a track, or to stop sending it. That holds for the rest of its stay.
+// Want asks a party for a track, or to stop sending it. That holds until it leaves.
 func (e *Endpoint) Want(now time.Duration, party, track string, w Want) error {
 	p, id, found := e.trackOf(party, track)
 	switch {
@@ -46,7 +46,7 @@ func (e *Endpoint) AskForTrackKey(from, track string) {
 
 func (e *Endpoint) trackOf(party, track string) (_ *peer, _ event.Stream, found bool) {
 	for _, p := range slices.Concat(e.peers[:], e.former) {
-		if p.present() && p.Party == party {
+		if p.inCall() && p.Party == party {
 			id, found := p.receiver.Tracks().Find(track)
 			return p, id, found && p.Profile.Sends.Allow(track)
 		}
@@ -103,6 +103,7 @@ func (e *Endpoint) showTracks(now time.Duration, p *peer, shown body.Tracks) {
 			e.events(now, event.TrackChange{Party: p.Party, Track: t.Track, Closed: t.Closed})
 		}
 	}
+	e.showMarks(now)
 }
 
 func (p *peer) openTracks() (open [event.Streams]event.Track) {

@@ -13,9 +13,15 @@ import (
 // A change of status is told repeats times, and no oftener than tellEvery.
 const repeats, tellEvery = 3, 100 * time.Millisecond
 
+// askAfter is how long a sender may leave a file unmentioned before it is asked. It may have given the file up while we slept.
+const askAfter = 3 * lastRetry
+
 // An Incoming is a file that we were offered.
 type Incoming struct {
 	transfer
+	// Confirms is for a reader that passes the bytes on, and so says by Confirm when they have got there.
+	Confirms bool
+
 	number uint32
 	// ring holds a window from read on, and has marks its blocks that lie beyond arrived.
 	ring []byte
@@ -66,10 +72,20 @@ func (in *Incoming) Read(b []byte) (n int) {
 	if n += copy(b[n:], in.ring); n > 0 {
 		in.read, in.owed = in.read+int64(n), repeats
 	}
-	if in.whole && in.read == in.Size {
-		in.end(Done)
+	if !in.Confirms {
+		in.Confirm()
 	}
 	return n
+}
+
+// AllRead reports whether Read has given the whole file.
+func (in *Incoming) AllRead() bool { return in.whole && in.read == in.Size }
+
+// Confirm tells the sender that the file is Done, if it is AllRead.
+func (in *Incoming) Confirm() {
+	if in.AllRead() {
+		in.end(Done)
+	}
 }
 
 func (in *Incoming) take(c body.Chunk) error {
@@ -112,10 +128,13 @@ func (in *Incoming) verify() {
 }
 
 func (in *Incoming) due() time.Duration {
-	if in.owed == 0 {
-		return never
+	switch {
+	case in.owed > 0:
+		return in.toldAt + tellEvery
+	case in.Outcome == Open && !in.whole:
+		return in.toldAt + askAfter
 	}
-	return in.toldAt + tellEvery
+	return never
 }
 
 func (in *Incoming) status() body.FileStatus {

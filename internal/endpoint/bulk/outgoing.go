@@ -26,6 +26,8 @@ type Outgoing struct {
 	hash   hash.Hash
 
 	askAt, retry time.Duration
+	// heard says that its receiver has answered.
+	heard bool
 }
 
 // A chunk is bytes that are on their way, in its cargo. With none, they are to be sent again.
@@ -78,7 +80,7 @@ func (o *Outgoing) ask(now time.Duration) body.FileOffer {
 }
 
 func (o *Outgoing) take(s body.FileStatus) {
-	if o.Outcome != Open {
+	if o.heard = true; o.Outcome != Open {
 		return
 	}
 	o.accepted = o.accepted || s.Accepted

@@ -38,11 +38,14 @@ type Pair struct {
 	// offersUntil is how far its allowance of offers is spent.
 	offersUntil time.Duration
 	// answers are owed about files that are not open.
-	answers []body.FileStatus
+	answers []word
 	closed  bool
 	turn    int
 	scratch []byte
 }
+
+// A word is an offer or a status.
+type word interface{ Append([]byte) []byte }
 
 // A transfer is what the two ends of a file have alike.
 type transfer struct {
@@ -131,10 +134,14 @@ func (p *Pair) TakeOffer(now time.Duration, b []byte) error {
 		p.hear(now, o)
 		return nil
 	}
-	if len(p.answers) < MaxOpen {
-		p.answers = append(p.answers, status)
-	}
+	p.answer(status)
 	return err
+}
+
+func (p *Pair) answer(w word) {
+	if len(p.answers) < MaxOpen {
+		p.answers = append(p.answers, w)
+	}
 }
 
 // hear tells the application of a new offer, if there is room for it now.
@@ -149,6 +156,9 @@ func (p *Pair) hear(now time.Duration, o body.FileOffer) {
 }
 
 func (p *Pair) withdraw(now time.Duration, in *Incoming, why Outcome) {
+	if why == Left && in.whole {
+		return
+	}
 	if in.Outcome == Open && !in.accepted {
 		p.Events(now, event.FileWithdrawn{ID: in.ID, From: p.Party, Why: why.String()})
 	}
@@ -170,6 +180,8 @@ func (p *Pair) TakeStatus(b []byte) error {
 			p.out = slices.Delete(p.out, i, i+1)
 		}
 		p.Moved = true
+	} else if err == nil && s.Ended == 0 {
+		p.answer(body.FileOffer{Number: s.Number, Ended: byte(Left), Accepted: true})
 	}
 	return err
 }
@@ -185,7 +197,7 @@ func (p *Pair) TakeChunk(b []byte) error {
 
 // Poll passes the offers and statuses that are due to send, and returns when to poll again. Each is valid only during that call.
 func (p *Pair) Poll(now time.Duration, send func([]byte)) (next time.Duration) {
-	say := func(what interface{ Append([]byte) []byte }) {
+	say := func(what word) {
 		p.scratch = what.Append(p.scratch[:0])
 		send(p.scratch)
 	}
@@ -193,6 +205,10 @@ func (p *Pair) Poll(now time.Duration, send func([]byte)) (next time.Duration) {
 		say(s)
 	}
 	p.answers, next = p.answers[:0], never
+	// A receiver hears only so many offers a second. The oldest goes ahead of any other, or it could wait until its number is forgotten.
+	if slices.ContainsFunc(p.out, func(o *Outgoing) bool { return !o.heard && now >= o.askAt }) {
+		p.out[slices.IndexFunc(p.out, func(o *Outgoing) bool { return !o.heard })].askAt = now
+	}
 	for _, o := range p.out {
 		if o.expired(now) {
 			o.end(NotTaken)
@@ -207,7 +223,7 @@ func (p *Pair) Poll(now time.Duration, send func([]byte)) (next time.Duration) {
 			p.withdraw(now, in, NotTaken)
 		}
 		if now >= in.due() {
-			in.owed, in.toldAt = in.owed-1, now
+			in.owed, in.toldAt = max(in.owed-1, 0), now
 			say(in.status())
 		}
 		over := in.Outcome != Open && in.owed == 0
@@ -229,9 +245,7 @@ func (p *Pair) Close(now time.Duration) {
 		o.end(Left)
 	}
 	for _, in := range p.in {
-		if !in.whole {
-			p.withdraw(now, in, Left)
-		}
+		p.withdraw(now, in, Left)
 	}
 }
 

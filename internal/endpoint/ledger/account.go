@@ -64,8 +64,8 @@ type Account struct {
 	exchange
 }
 
-// answered reports whether the stay itself has been heard from, by any means.
-func (a *Account) answered() bool { return a.met || a.heard }
+// Answered reports whether the stay itself has been heard from, by any means.
+func (a *Account) Answered() bool { return a.met || a.heard }
 
 // Meet takes the player that newPlayer makes for the stay, from the first frame that its introduction says may play.
 // A stay that comes back goes on from its last verdict.
@@ -96,7 +96,7 @@ func (a *Account) Replace(now time.Duration) {
 // Unlist says that a coordinator no longer has the stay in the call. For one that was never heard from, that is all we shall
 // know of when it left, and Unlist reports true. The account may be nil.
 func (a *Account) Unlist(now time.Duration) bool {
-	if a == nil || a.answered() {
+	if a == nil || a.Answered() {
 		return false
 	}
 	a.Replace(now)
@@ -171,7 +171,7 @@ func (a *Account) compare(now time.Duration, g body.Goodbye, ours clock.Offset) 
 // entries returns what a report has of the account. Each ledger is confirmed if the other end's word on it has come.
 func (a *Account) entries(now time.Duration, owed *body.Owed) (r report.Report) {
 	b := a.book
-	filed := a.answered() && !(a.theirs.Unfiled && a.verdicts.Played == body.Counts{})
+	filed := a.Answered() && !(a.theirs.Unfiled && a.verdicts.Played == body.Counts{})
 	for s := range event.Streams {
 		name := a.name(b.Party, a.Party, s, &owed.Names)
 		l := sent(name, s, owed)

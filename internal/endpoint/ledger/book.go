@@ -140,7 +140,7 @@ func (b *Book) Find(who Who) *Account {
 
 // Forget drops the account of a stay that turns out never to have been in our call. It may be nil.
 func (b *Book) Forget(a *Account) {
-	b.accounts = slices.DeleteFunc(b.accounts, func(o *Account) bool { return o == a && !a.answered() && !a.closed })
+	b.accounts = slices.DeleteFunc(b.accounts, func(o *Account) bool { return o == a && !a.Answered() && !a.closed })
 }
 
 // Name records another stay, which should file a report.
@@ -233,7 +233,7 @@ func (b *Book) Closed() bool {
 // Needed reports whether a stay that we have heard from may still lack our last word.
 func (b *Book) Needed(now time.Duration) bool {
 	return slices.ContainsFunc(b.accounts, func(a *Account) bool {
-		return a.answered() && !a.theirs.Content && b.Contact(now, a).Awaited
+		return a.Answered() && !a.theirs.Content && b.Contact(now, a).Awaited
 	})
 }
 
@@ -271,7 +271,7 @@ func (b *Book) Draft(now time.Duration) report.Report {
 		case a.closed || a.mine.Unfiled:
 		case size > 2*partSize:
 			r.Unfinished = true
-		case a.replaced || !a.answered():
+		case a.replaced || !a.Answered():
 			size += add(&r, a.entries(now, a.owed(now)))
 		case a.player != nil && !a.receiveOnly:
 			r.Unfinished = true

@@ -186,7 +186,7 @@ func (a *Account) overdue(now time.Duration, c Contact) bool {
 	switch {
 	case b.impatient, waited > settleAtMost, !c.Awaited && !a.heard:
 		return true
-	case !a.answered():
+	case !a.Answered():
 		return now-b.left.At-b.slept > SettleFor
 	case c.Seated && cmp.Or(b.left.At, now)-max(c.HeardAt, b.woke) > Vanished && !a.byNote:
 		return waited > Linger

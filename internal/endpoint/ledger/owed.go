@@ -42,7 +42,7 @@ func (a *Account) together(now time.Duration) time.Duration {
 func (a *Account) shared(now time.Duration) (joined, left bounds) {
 	last := a.end(now).Awake() + rounding
 	joined, left = a.overlap.joined, a.overlap.left.within(last)
-	if !a.answered() {
+	if !a.Answered() {
 		joined.least = a.listedAfter - listLag
 		return joined.within(last), left
 	}

@@ -43,6 +43,8 @@ type bookmark struct {
 type letter struct {
 	record []byte
 	mark   uint64
+	// doubted says that Doubt has counted it.
+	doubted bool
 }
 
 // messages returns how many it stands for.
@@ -104,11 +106,15 @@ func (m *Mailbox) Trim(now time.Duration) {
 	}
 }
 
-// Waiting counts the messages that the party has not acknowledged.
-func (m *Mailbox) Waiting(now time.Duration) (n int) {
+// Name gives a mailbox that was made before its stay was met that stay's key.
+func (m *Mailbox) Name(key []byte) { m.key = slices.Clone(key) }
+
+// Doubt counts the messages that the party has not acknowledged, but none twice. They are still kept for it.
+func (m *Mailbox) Doubt(now time.Duration) (n int) {
 	m.Trim(now)
-	for _, l := range m.unacked {
-		if l.record[0] == RecordMessage {
+	for i, l := range m.unacked {
+		if l.record[0] == RecordMessage && !l.doubted {
+			m.unacked[i].doubted = true
 			n++
 		}
 	}

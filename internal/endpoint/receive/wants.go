@@ -47,6 +47,13 @@ func (r *Receiver) Want(now time.Duration, id event.Stream, on bool, kbps uint16
 	r.scoreOf(t).want(id.Kind(), now, on)
 }
 
+// ResetWants goes back to the microphone and the camera.
+func (r *Receiver) ResetWants(now time.Duration) {
+	for id := range event.Streams {
+		r.Want(now, id, body.Wants{}.Has(id), 0)
+	}
+}
+
 // excuse leaves a track out of its score, or takes it in again, as its sender has last said.
 func (r *Receiver) excuse(now time.Duration, t *track) {
 	kind, p := t.id.Kind(), r.sources.Pauses[t.id]

@@ -1,0 +1,233 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint"
+	"github.com/harborline/harborline/internal/endpoint/bulk"
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// listed replays the Peer events, checks them against the Roster, and returns the names in order.
+func (d *device) listed() (names []string) {
+	d.w.t.Helper()
+	for _, e := range eventsOf[event.Peer](d) {
+		if slices.Contains(names, e.Party) != e.Left {
+			d.w.t.Errorf("%s was told %+v, with %v listed", d.label, e, names)
+		}
+		if names = slices.DeleteFunc(names, func(name string) bool { return name == e.Party }); !e.Left {
+			names = append(names, e.Party)
+		}
+		if len(names) > 3 {
+			d.w.t.Errorf("%s had %v listed", d.label, names)
+		}
+	}
+	if all := d.Roster(); len(all) != len(names) || slices.ContainsFunc(all, func(m endpoint.Member) bool { return !slices.Contains(names, m.Party) }) {
+		d.w.t.Errorf("%s was told of %v, and its roster is %v", d.label, names, all)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// loseHerPlace has a device sleep while a visitor takes its place in a full call, and leaves.
+func (w *world) loseHerPlace(d *device) {
+	d.off = true
+	visitor := w.dial("visitor", "visitor's")
+	w.run(15 * time.Second)
+	visitor.Hangup(w.now())
+	w.run(5 * time.Second)
+	d.off = false
+}
+
+// Each way is something that happens to b. It returns the stay that then has b's name, if any.
+var waysOfAStay = map[string]struct {
+	happen func(w *world, b *device) *device
+	// departs says that the others see b leave.
+	departs bool
+}{
+	"hanging up": {func(w *world, b *device) *device { b.Hangup(w.now()); return nil }, true},
+	"a lost goodbye": {func(w *world, b *device) *device {
+		b.mute = true
+		b.GiveUp(w.now())
+		w.run(25 * time.Second)
+		return nil
+	}, true},
+	"a crash": {func(w *world, b *device) *device {
+		need.TimeOrCI(w.t)
+		b.off = true
+		for _, d := range w.devices {
+			d.slow = true
+			defer func() { d.slow = false }()
+		}
+		w.run(13 * time.Minute)
+		return nil
+	}, true},
+	"a redial": {func(w *world, b *device) *device { b.off = true; return w.dial("b", "b's") }, true},
+	"a sleep": {func(w *world, b *device) *device {
+		b.off = true
+		w.run(20 * time.Second)
+		b.off = false
+		return b
+	}, false},
+	"a lost place":     {func(w *world, b *device) *device { w.loseHerPlace(b); return b }, true},
+	"a removal":        {func(w *world, b *device) *device { w.remove("b"); return nil }, true},
+	"an expired token": {func(w *world, b *device) *device { w.run(b.who.Expires - w.now()); return b }, false},
+}
+
+func TestEveryFeatureFollowsEveryWayThatAStayBeginsPausesOrEnds(t *testing.T) {
+	for name, way := range waysOfAStay {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1)
+			in := w.gather("a", "c", "d")
+			a, c := &writer{device: in[0]}, in[1]
+			onC := event.Mark{Party: "c", Frame: 5}
+			a.point(onC)
+
+			w.tokenLife = time.Minute
+			b := w.gather("b")[0] // which joins late
+			b.wantMark(onC)
+			onB := event.Mark{Party: "b", Frame: 7}
+			c.point(onB)
+			a.Want(w.now(), "b", event.CameraName, endpoint.Want{})
+			files := []*transfer{a.sendFile(b, 3_000_000), b.sendFile(a.device, 3_000_000)}
+			w.run(500 * time.Millisecond)
+			a.wantMark(onB)
+			for range 10 {
+				a.write(4000)
+			}
+
+			back := way.happen(w, b)
+			w.run(25 * time.Second)
+			pictures := 0
+			a.read = func(f frame.Played) {
+				if f.From == "b" && f.Kind == event.Video {
+					pictures++
+				}
+			}
+			w.run(time.Second)
+
+			if has := slices.Contains(a.listed(), "b"); has != (back != nil) {
+				t.Errorf("a lists %v", a.listed())
+			}
+			if left := slices.Contains(eventsOf[event.Peer](a.device), event.Peer{Party: "b", Left: true}); left != way.departs {
+				t.Errorf("a was told %v", eventsOf[event.Peer](a.device))
+			}
+			if afresh := way.departs && back != nil; (pictures > 0) != afresh {
+				t.Errorf("%d pictures came of a camera that was not wanted before", pictures)
+			}
+			if got := len(eventsOf[event.Message](b)); got+a.undelivered("b") < a.sent || max(got, a.undelivered("b")) > a.sent {
+				t.Errorf("of %d messages, %d arrived and %d were undelivered", a.sent, got, a.undelivered("b"))
+			}
+			ends, want := []bulk.Outcome{files[0].out.Outcome, files[1].in.Outcome}, bulk.Done
+			if !b.off {
+				ends = append(ends, files[0].in.Outcome, files[1].out.Outcome)
+			}
+			if way.departs {
+				want, onB = bulk.Left, event.Mark{}
+			}
+			if slices.ContainsFunc(ends, func(o bulk.Outcome) bool { return o != want }) {
+				t.Errorf("the files ended as %q, want %q", ends, want)
+			}
+			a.wantMark(onB)
+			a.Hangup(w.now())
+			if w.run(4 * time.Second); !a.Done() {
+				t.Error("the hang-up still waits")
+			}
+		})
+	}
+}
+
+func TestASleeperThatWakesInAnotherSlotNeverListsFourOthers(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("a", "b", "c", "d")
+	in[0].off = true
+	w.dial("e", "e's")
+	w.run(15 * time.Second)
+	in[1].Hangup(w.now())
+	w.run(5 * time.Second)
+	in[0].off = false
+	if w.run(10 * time.Second); fmt.Sprint(in[0].listed()) != "[c d e]" {
+		t.Error(in[0].listed())
+	}
+}
+
+func TestAMessageThatIsSentOnBeingLetInArrivesOrIsUndelivered(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("here", "crashed")
+	in[1].off = true
+	late := &writer{device: w.dial("late", "late's")}
+	for !late.Admitted() {
+		w.run(time.Millisecond)
+	}
+	late.stream(4, 20*time.Millisecond, 2*time.Second)
+	late.Hangup(w.now())
+	w.run(30 * time.Second)
+	if missed := late.accountedFor(in[0]); missed+late.undelivered("here") > 0 || late.undelivered("crashed") != late.sent {
+		t.Errorf("%d were missed, and of %d these were undelivered: %v", missed, late.sent, eventsOf[event.Undelivered](late.device))
+	}
+}
+
+func TestAPartysTroubleEndsWhenItLeaves(t *testing.T) {
+	w := newWorld(t, 1)
+	w.lag = 250 * time.Millisecond
+	in := w.gather("a", "b")
+	w.run(15 * time.Second)
+	in[1].Hangup(w.now())
+	w.run(15 * time.Second)
+	told := slices.DeleteFunc(eventsOf[event.Unproven](in[0]), func(u event.Unproven) bool { return u.From != "b" })
+	if len(told) != 2 || !told[1].Over {
+		t.Errorf("a was told %+v", told)
+	}
+}
+
+func TestALatecomerGetsAMarkOnThePictureOfOneThatItMeetsLast(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("tech", "expert")
+	m := event.Mark{Party: "tech", Frame: 5}
+	in[1].point(m)
+	in[0].off = true
+	late := w.gather("late")[0]
+	in[0].off = false
+	w.run(5 * time.Second)
+	late.wantMark(m)
+}
+
+func TestARecorderGetsNothingFromBeforeTheApplicationWasTold(t *testing.T) {
+	for _, lag := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second} { // of the encoders
+		w := newWorld(t, 1)
+		a := w.gather("a")[0]
+		a.slow, a.untold = true, true
+		recorder, read := w.dial("recorder", "recorder's"), 0
+		recorder.who.Profile.Recorder = true
+		recorder.read = func(f frame.Played) {
+			if read++; string(f.Data) != "told" {
+				t.Fatalf("with a lag of %v, %v %d was recorded", lag, f.Kind, f.Number)
+			}
+		}
+		say := func(what string, lag, lasting time.Duration) {
+			for range lasting / tick {
+				var made []frame.Encoding
+				for _, o := range a.Orders(w.now()) {
+					made = append(made, frame.Encoding{Layer: o.Layer, Key: true, Data: []byte(what)})
+				}
+				a.WriteVideo(w.now(), w.now()-lag, made)
+				a.WriteAudio(w.now(), w.now()-lag, []byte(what))
+				a.poll()
+				w.run(tick)
+			}
+		}
+		say("untold", lag, 3*time.Second)
+		a.Send(w.now(), []byte("untold"))
+		a.untold = false
+		say("untold", lag, lag)
+		if say("told", 0, 2*time.Second); read < 50 || len(eventsOf[event.Message](recorder)) > 0 {
+			t.Errorf("with a lag of %v, it got %d frames and %v", lag, read, eventsOf[event.Message](recorder))
+		}
+	}
+}
