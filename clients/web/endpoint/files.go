@@ -16,7 +16,7 @@ var (
 	incoming = map[int32]*bulk.Incoming{}
 )
 
-// A fileState is what the page is told of a file. Its State is "offered", "moving", "done" or "failed".
+// A fileState is what the page is told of a file. Its State is "offered", "moving", "read", "done" or "failed".
 type fileState struct {
 	State    string `json:"state"`
 	Progress int64  `json:"progress"`
@@ -61,7 +61,7 @@ func offerFile(now float64, id int32) {
 func acceptFile(id int32) {
 	in, err := party.OfferedFile(int(id))
 	if err == nil {
-		incoming[id] = in
+		incoming[id], in.Confirms = in, true
 		in.Accept()
 	}
 	fileState{State: "moving"}.tell(bulk.Open, err)
@@ -70,7 +70,11 @@ func acceptFile(id int32) {
 //go:wasmexport fileState
 func tellFileState(id int32) {
 	if in := incoming[id]; in != nil {
-		fileState{State: "moving", Progress: in.Progress()}.tell(in.Outcome, in.Outcome.Err())
+		state := "moving"
+		if in.AllRead() {
+			state = "read"
+		}
+		fileState{State: state, Progress: in.Progress()}.tell(in.Outcome, in.Outcome.Err())
 		return
 	}
 	out, state := outgoing[id], "offered"
@@ -89,6 +93,15 @@ func writeFile(_ float64, id int32) { outgoing[id].Write(input) }
 //
 //go:wasmexport readFile
 func readFile(id int32) uint32 { return uint32(incoming[id].Read(input)) }
+
+// confirmFile says that the page has all of it.
+//
+//go:wasmexport confirmFile
+func confirmFile(_ float64, id int32) {
+	if in := incoming[id]; in != nil {
+		in.Confirm()
+	}
+}
 
 //go:wasmexport hurryFile
 func hurryFile(_ float64, id int32, on bool) {

@@ -96,13 +96,22 @@ func dial(now float64) bool {
 	c.Rand, c.KeyFramesOnly, c.Confirms, c.Leaps = random, true, true, true
 	c.Client = "js " + release.Version() + " " + c.Client
 	c.Events = func(_ time.Duration, e event.Event) {
+		if lost, ok := e.(event.Lost); ok {
+			losses.add(lost)
+			return
+		}
+		losses.tell()
 		if from, weight := event.Weight(e); weight > 0 {
 			unheard[from] += weight
 			weights = append(weights, weighed{from, weight})
 		}
+		if p, ok := e.(event.Peer); ok && p.Recorder {
+			recorders++
+		}
 		tell(reflect.TypeOf(e).Name(), e)
 	}
 	c.Unheard = func(from string) int { return unheard[from] }
+	c.Untold = func() bool { return recorders > 0 }
 	stayKey, issued = report.NewKey(crand.Reader, c.Call, c.Party), time.Unix(c.Issued, 0)
 	c.Stay, c.Part = stayKey.Stay, func(r report.Report) { tellSigned("Part", r) }
 	party = endpoint.New(duration(now), c.Config)
@@ -131,6 +140,7 @@ func send(d wire.Datagram) {
 //go:wasmexport poll
 func poll(now float64) float64 {
 	next := party.Poll(duration(now), send)
+	losses.tell()
 	if greeter != nil {
 		next = min(next, greeter.Poll(duration(now), party.Hello()))
 	}

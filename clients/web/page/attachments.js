@@ -3,6 +3,9 @@ import {$, element, setText} from './dom.js';
 import {CHAT, FILES} from './words.js';
 /** @import {Call, IncomingFile, OutgoingFile} from '../src/index.js' */
 
+/** The files that have been received, and exist only in this page. @type {Set<Element>} */
+export const unsaved = new Set();
+
 /**
  * @param {Call} call
  * @param {import('./chat.js').Chat} chat
@@ -18,7 +21,7 @@ export function attachments(call, chat) {
     }
     picker.value = '';
   };
-  call.addEventListener('file', ({detail: file}) => chat.add(call.parties.get(file.from)?.displayName ?? file.from, incoming(file)));
+  call.addEventListener('file', ({detail: file}) => chat.add(chat.nameOf(file.from), incoming(file)));
 }
 
 /** @type {(text: string, onclick: () => void) => HTMLButtonElement} */
@@ -36,7 +39,8 @@ function incoming(file) {
   const keep = (/** @type {Blob} */ blob) => {
     const href = URL.createObjectURL(blob);
     if (blob.type.startsWith('image/')) shown.append(element('a', {href, target: '_blank'}, element('img', {src: href, alt: file.name})));
-    shown.append(element('a', {href, download: file.name}, FILES.save));
+    shown.append(element('a', {href, download: file.name, onclick: () => void unsaved.delete(shown)}, FILES.save));
+    unsaved.add(shown);
   };
   const shown = line(file, FILES.incoming, {
     offered: [button(FILES.accept, () => file.accept().then(keep, () => {})), button(FILES.decline, () => file.cancel())],
@@ -56,7 +60,9 @@ function line(file, words, buttons) {
   const draw = () => {
     Object.assign(bar, {value: file.progress, hidden: file.state != 'moving'});
     setText(status, file.error ? FILES.failed[file.error.reason] ?? FILES.failed.bad_file : words[file.state] ?? '');
-    if (drawn != file.state) actions.replaceChildren(...buttons[drawn = file.state] ?? []);
+    if (drawn == file.state) return;
+    actions.replaceChildren(...buttons[drawn = file.state] ?? []);
+    if (drawn == 'moving') actions.scrollIntoView({block: 'nearest'}); // the bar has pushed them down
   };
   file.addEventListener('change', draw);
   draw();

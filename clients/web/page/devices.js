@@ -1,12 +1,10 @@
 // The camera, the microphone and the loudspeaker: choosing them, and trying them.
 import {Input} from '../src/index.js';
+import {choices, remember} from './choices.js';
 import {$} from './dom.js';
 
 // The meter spans this many decibels, up to full scale.
 const RANGE_DB = 60, METER_MS = 80;
-
-/** What the person chose. It is kept in the tab's history, which outlives a reload even where storage is forbidden. */
-const choices = () => /** @type {Record<string, {on?: boolean, id?: string} | undefined>} */ (history.state ?? {});
 
 /** One of the two inputs, with its list. */
 export class Device extends Input {
@@ -17,7 +15,7 @@ export class Device extends Input {
     super(kind);
     const select = $(this.#name = `${kind}input`, HTMLSelectElement);
     select.onchange = () => {
-      this.#remember({id: select.value});
+      remember(this.#name, {id: select.value});
       if (this.on) this.open(select.value);
     };
     this.addEventListener('change', async () => {
@@ -36,12 +34,7 @@ export class Device extends Input {
   async toggle() {
     if (this.on) this.close();
     else this.open(choices()[this.#name]?.id);
-    this.#remember({on: this.on});
-  }
-
-  /** @param {{on?: boolean, id?: string}} choice */
-  #remember(choice) {
-    history.replaceState({...choices(), [this.#name]: {...choices()[this.#name], ...choice}}, '');
+    remember(this.#name, {on: this.on});
   }
 }
 

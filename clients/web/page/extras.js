@@ -17,6 +17,7 @@ export class Extra {
   /** @type {Promise<Publication | void>} */
   #published = Promise.resolve();
   #turn = 0;
+  #paused = false;
 
   /**
    * @param {Call} call
@@ -39,15 +40,24 @@ export class Extra {
       const [track] = (await open()).getTracks();
       await this.#published; // the last is closed by then
       if (turn != this.#turn) return track.stop(), true;
+      track.enabled = !this.#paused;
       const published = this.#call.publish(this.track = track, this.#options);
       this.#published = published.catch(() => {});
-      (await published).addEventListener('close', () => turn == this.#turn && this.stop());
+      const publication = await published;
+      if (publication.closed) throw new Error('it has ended already');
+      publication.addEventListener('close', () => turn == this.#turn && this.stop());
       this.#changed();
       return true;
     } catch {
       if (turn == this.#turn) this.stop();
       return false;
     }
+  }
+
+  /** @param {boolean} paused This holds for its later tracks too. */
+  pause(paused) {
+    this.#paused = paused;
+    if (this.track) this.track.enabled = !paused;
   }
 
   stop() {

@@ -17,7 +17,7 @@ class Tile {
   #caption = element('figcaption');
   #size = element('button', {onclick: () => enlarge(enlarged == this ? undefined : this)});
   #full = element('button', {className: 'full', hidden: !document.fullscreenEnabled, onclick: () => this.#fill()});
-  #screen = false;
+  screen = false;
 
   /**
    * @param {HTMLElement} figure It has the picture.
@@ -37,10 +37,10 @@ class Tile {
     for (const [mark, on] of Object.entries({muted, screen, speaking, covered: !!cover})) this.figure.classList.toggle(mark, on);
     setText(this.#cover, cover);
     setText(this.#caption, muted ? `Muted · ${name}` : name);
-    const began = screen && !this.#screen, stopped = this.#screen && !screen;
-    this.#screen = screen;
+    const began = screen && !this.screen, stopped = this.screen && !screen;
+    this.screen = screen;
     if (began && this != self) enlarge(this);
-    if (stopped && this == enlarged) enlarge(undefined);
+    if (stopped && this == enlarged) enlarge(otherScreen());
   }
 
   label() {
@@ -65,6 +65,8 @@ function coverOf({reachable, cameraOff, frozen}) {
   if (cameraOff) return 'Camera is off';
   return frozen ? 'Waiting for the picture…' : '';
 }
+
+const otherScreen = () => [...tiles.values()].findLast(tile => tile.screen && tile != enlarged);
 
 /** @param {Tile | undefined} tile */
 function enlarge(tile) {
@@ -118,7 +120,7 @@ export function drawStage(me, parties, second, freeze) {
   const wanted = new Map(pictures([...parties.values()], me, second));
   for (const [key, tile] of tiles) {
     if (wanted.has(key)) continue;
-    if (tile == enlarged) enlarge(undefined);
+    if (tile == enlarged) enlarge(otherScreen());
     tile.figure.remove();
     tiles.delete(key);
   }

@@ -76,6 +76,7 @@ export const STATUS = {
   alone: (/** @type {string[]} */ names) => `${list(names)} left the call. You are the only one here now.`,
   replaced: (/** @type {MediaStreamTrack | null} */ track) => `Your ${track?.kind == 'audio' ? 'microphone' : 'camera'} has gone. Now using ${track?.label || 'another'}.`,
   taken: 'Nobody can hear you: your microphone is switched off, or something else is using it.',
+  bothMuted: 'You are muted, so your stethoscope or other sound is not heard either.',
   unsent: 'That device could not be opened. Another program may be using it.',
   unshared: 'Your screen is not being shared. If you meant to share it, this device’s settings may have to allow that.',
   noSpeaker: 'That loudspeaker could not be used.',
@@ -88,6 +89,7 @@ export const CHAT = {
   tooLong: 'This message is too long to send. Shorten it, or send it in parts.',
   unsent: 'That message was not sent, as the connection is behind. Try again in a moment.',
   unheard: 'Nobody else is here to read that message.',
+  garbled: 'Part of this message is not text, and cannot be shown.',
   missed: (/** @type {number} */ n) => `${n == 1 ? 'A message' : `${n} messages`} could not be delivered to you.`,
   undelivered: (/** @type {string} */ name) => `This may not have reached ${name}.`,
 };
@@ -123,6 +125,7 @@ export const FILES = {
   size: (/** @type {number} */ bytes) => bytes < 1e6 ? `${Math.ceil(bytes / 1e3)} kB` : `${(bytes / 1e6).toFixed(1)} MB`,
   accept: 'Accept', decline: 'Decline', cancel: 'Cancel', save: 'Save', hurry: 'Hurry', hurryCosts: 'Your picture is less sharp meanwhile.',
   outgoing: {offered: 'Waiting to be accepted.', done: 'Delivered.'},
+  unsaved: 'First save the files that you were sent. They go when this page is closed.',
   incoming: {done: 'Received.'},
   /** @type {Record<string, string>} */
   failed: {

@@ -8,6 +8,10 @@ const MINE = '#ffe14d', THEIRS = '#ff4dc4', EDGE = '#000';
 const WIDTH = 0.007, STEP = 0.006;
 // Lines stay sharp on a picture that has fewer pixels than this on its longer side.
 const LEAST_SIDE = 1280;
+// Two freezes that are this close may have crossed on the way.
+const CROSSING_MS = 1500;
+// Lines may still be on their way for so many of the last pictures.
+const MOST_PAST = 8;
 
 export class Board extends EventTarget {
   canvas = document.createElement('canvas');
@@ -20,6 +24,11 @@ export class Board extends EventTarget {
   #mine = [];
   /** @type {Map<string, Mark>} */
   #theirs = new Map();
+  /** The pictures that others have frozen and not withdrawn, the newest last. @type {Map<string, Still>} */
+  #freezes = new Map();
+  /** @type {Omit<Still, 'picture'>[]} */
+  #past = [];
+  #frozeAt = -Infinity;
   /** The pointer that is drawing. @type {number | undefined} */
   #pointer;
 
@@ -40,6 +49,8 @@ export class Board extends EventTarget {
   async freeze(source) {
     const still = await source.freeze();
     if (!still) return;
+    this.#frozeAt = performance.now();
+    this.#freezes.clear();
     this.#show(still, this.#call.party);
     this.#share();
   }
@@ -61,20 +72,40 @@ export class Board extends EventTarget {
 
   /** @param {Mark} mark */
   #take(mark) {
-    const {from, still} = mark;
-    if (still) this.#theirs.set(from, mark);
-    else this.#theirs.delete(from);
-    if (!still && from == this.by) this.close();
-    else if (still?.picture && !sameFrame(still, this.still)) this.#show(still, from);
+    const {from, still, lines} = mark, moved = !sameFrame(still, this.#theirs.get(from)?.still ?? null);
+    if (moved) this.#freezes.delete(from);
+    if (!still?.picture) {
+      this.#theirs.delete(from);
+      const [by, last] = [...this.#freezes].at(-1) ?? ['', null];
+      return from == this.by ? this.#show(last, by) : this.#draw();
+    }
+    this.#theirs.set(from, mark);
+    const onlyDraws = !moved || lines.length > 0 && this.#past.some(past => sameFrame(past, still));
+    if (!onlyDraws) this.#follow(still, from);
+    else if (!this.still || moved && from == this.by) this.#show(still, from);
     else this.#draw();
+  }
+
+  /**
+   * Of two parties whose freezes cross, the one with the later name gives way. The other waits to see whether it does.
+   * @type {(still: Still, by: string) => void}
+   */
+  #follow(still, by) {
+    const {party} = this.#call, crossed = this.by == party && performance.now() - this.#frozeAt < CROSSING_MS;
+    this.#freezes.set(by, still);
+    if (crossed && party < by) setTimeout(() => [...this.#freezes.values()].at(-1) == still && this.#show(still, by), CROSSING_MS);
+    else this.#show(still, by);
   }
 
   /** @type {(still: Still | null, by: string) => void} */
   #show(still, by) {
-    if (this.still) this.#call.point(null);
+    if (!sameFrame(still, this.still) || this.by == this.#call.party) {
+      if (this.still) this.#call.point(null);
+      this.#mine = [];
+      this.#pointer = undefined;
+    }
+    if (still) this.#past = [...this.#past, {...still, picture: null}].slice(-MOST_PAST);
     Object.assign(this, {still, by});
-    this.#mine = [];
-    this.#pointer = undefined;
     this.#draw();
     this.dispatchEvent(new Event('change'));
   }

@@ -6,6 +6,9 @@ const SENDERS = 8;
 // G.711 costs least to encode. What it encodes is never sent.
 const CODEC = '0 PCMU/8000';
 
+// Any more than a second's worth are from before the connection was in trouble.
+const MOST_CHECKS = 20;
+
 // Chrome before 141 has only its own forerunner of the standard transform.
 const standard = () => !!self.RTCRtpScriptTransform;
 
@@ -22,6 +25,7 @@ export class Connection {
   #pc = new RTCPeerConnection({bundlePolicy: 'max-bundle', encodedInsertableStreams: !standard()});
   #silence;
   #offered;
+  #checks = 0;
 
   constructor(worker, id, silence) {
     this.#silence = silence;
@@ -50,6 +54,13 @@ export class Connection {
   /** Starts or stops the making of envelopes. */
   fill(on) {
     for (const sender of this.#pc.getSenders()) sender.replaceTrack(on ? this.#silence : null).catch(() => {});
+  }
+
+  /** Resolves to how many ICE checks the browser has sent lately. */
+  async newChecks() {
+    const stats = await this.#pc.getReceivers()[0].getStats().catch(() => new Map()), before = this.#checks;
+    this.#checks = [...stats.values()].reduce((sum, {requestsSent = 0}) => sum + requestsSent, 0);
+    return Math.min(Math.max(this.#checks - before, 0), MOST_CHECKS);
   }
 
   close() {

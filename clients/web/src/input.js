@@ -19,6 +19,7 @@ export class Input extends EventTarget {
   #wishes;
   #chosen = '';
   #turn = 0;
+  #enabled = true; // a track that takes the place of a disabled one must not unmute its party
 
   /**
    * @param {'audio' | 'video'} kind
@@ -40,7 +41,7 @@ export class Input extends EventTarget {
       if (turn != this.#turn) return track.stop();
       track.onended = () => this.track == track && this.#replace();
       if (this.#music) track.contentHint = 'music';
-      this.track = track;
+      this.track = Object.assign(track, {enabled: this.#enabled});
     } catch (error) {
       if (turn != this.#turn) return;
       // It stays off, so that nobody who was shown as muted is heard when a device turns up.
@@ -57,15 +58,18 @@ export class Input extends EventTarget {
     return this.on ? this.close() : this.open();
   }
 
-  /** @param {boolean} on */
-  #reset(on) {
+  /** @type {(on: boolean, error?: Error | null) => void} */
+  #reset(on, error = null) {
     this.#turn++;
+    this.#enabled = !on || (this.track?.enabled ?? this.#enabled);
     this.track?.stop();
-    Object.assign(this, {on, track: null, error: null});
+    Object.assign(this, {on: on && !error, track: null, error});
     this.dispatchEvent(new Event('change'));
   }
 
+  // The room's microphone is no stand-in for a stethoscope.
   async #replace() {
+    if (this.#music) return this.#reset(true, new DOMException('the device has gone', 'NotFoundError'));
     await this.open();
     if (this.track) this.dispatchEvent(new Event('replaced'));
   }
@@ -85,7 +89,7 @@ export class Input extends EventTarget {
       } catch (error) {
         failure = /** @type {Error} */ (error);
       }
-      if (failure.name == 'NotAllowedError') break;
+      if (failure.name == 'NotAllowedError' || this.#music) break;
       if (!id) for (const {deviceId} of await listed()) left.add(deviceId);
       if (!wanted()) break;
     }

@@ -22,6 +22,8 @@ export class Marks {
   #stills = new Map();
   /** The newest mark of each party for which a picture is being looked for. @type {Map<string, MarkChange>} */
   #unshown = new Map();
+  /** Those that were shown with no picture. @type {Map<string, MarkChange>} */
+  #bare = new Map();
 
   /**
    * @param {import('./party.js').Host['tell']} tell
@@ -50,12 +52,19 @@ export class Marks {
   async take(change) {
     const {From: from} = change, busy = this.#unshown.has(from);
     this.#unshown.set(from, change);
+    this.#bare.delete(from);
     if (busy) return;
     const still = change.Party ? await this.#stillOf(change) : null, newest = this.#unshown.get(from) ?? change;
     this.#unshown.delete(from);
     if (still) this.#stills.set(from, still);
     if (still || this.#stills.delete(from)) this.#emit({from, still, lines: change.Lines ?? []});
     if (newest != change) this.take(newest);
+    else if (still && !still.picture) this.#bare.set(from, change);
+  }
+
+  /** Some track has its first picture, which a mark may be waiting for. */
+  painted() {
+    for (const change of [...this.#bare.values()]) this.take(change);
   }
 
   /** @param {string} party */
@@ -76,7 +85,7 @@ export class Marks {
 
   /** @type {(change: MarkChange) => Promise<Still>} */
   async #stillOf({Party: party, Track, Stay: stay, Frame: frame}) {
-    const name = {party, track: Track || 'camera', stay, frame}, held = [...this.#stills.values()].find(still => sameFrame(still, name));
+    const name = {party, track: Track || 'camera', stay, frame}, held = [...this.#stills.values()].find(still => still?.picture && sameFrame(still, name));
     if (held) return held;
     const found = await this.#find(name);
     return {...name, picture: found?.picture ?? null, exact: found?.frame == frame && found.stay == stay};

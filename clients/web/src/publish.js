@@ -48,11 +48,12 @@ export class Publication extends EventTarget {
   setTrack(track) {
     if (track && track.kind != (this.input ? 'audio' : 'video')) throw new CallError('bad_track', `${this.name} is ${this.content}, and takes no ${track.kind}`);
     if (this.closed) return;
+    if (track?.readyState == 'ended') return this.close();
     this.film?.stop();
     this.#setGives(false); // or a screen's last picture would stand in for the next one's
     this.track = track;
     if (this.input) this.#host.setInput(this.input, track);
-    else this.film = track && film(track, picture => this.#take(track, picture));
+    else this.film = track && film(track, (picture, display) => this.#take(track, picture, display));
     this.#host.keepBeat();
     this.poll();
   }
@@ -68,6 +69,7 @@ export class Publication extends EventTarget {
   poll() {
     if (this.track?.readyState == 'ended') this.close();
     else this.#setGives(gives({track: this.track, screen: this.content == 'detail'}));
+    this.film?.poll?.();
   }
 
   /** @param {boolean} gives */
@@ -75,9 +77,9 @@ export class Publication extends EventTarget {
     if (gives != this.#gave) this.#host.tell('trackGives', {id: this.#id, gives: this.#gave = gives});
   }
 
-  /** @type {(track: MediaStreamTrack, picture: VideoFrame) => void} */
-  #take(track, picture) {
-    if (this.track == track && track.enabled) this.#host.tell('picture', {id: this.#id, picture, at: Date.now()}, [picture]);
+  /** @type {(track: MediaStreamTrack, picture: VideoFrame, display: boolean) => void} */
+  #take(track, picture, display) {
+    if (this.track == track && track.enabled) this.#host.tell('picture', {id: this.#id, picture, display, at: Date.now()}, [picture]);
     else picture.close();
   }
 }

@@ -79,6 +79,8 @@ class IncomingFile extends Transfer {
   #order;
   /** @type {ReadableStreamDefaultController<Uint8Array> | undefined} */
   #stream;
+  /** What accept makes of the stream. @type {Promise<Blob> | undefined} */
+  #blob;
 
   /**
    * @param {{from: string, name: string, type: string, size: number}} about
@@ -94,27 +96,41 @@ class IncomingFile extends Transfer {
     if (this.state != 'offered') throw this.error ?? new CallError('bad_file', 'the file has been accepted already');
     this.#order('accept', {});
     this.take({state: 'moving'});
-    let cancelled = false;
     return new ReadableStream({
       start: stream => {
         this.#stream = stream;
-        this.done.then(() => cancelled || stream.close(), error => stream.error(error));
+        this.done.catch(error => stream.error(error));
       },
       pull: () => this.#order('pull', {}),
-      cancel: () => {
-        cancelled = true;
-        this.cancel();
-      },
+      cancel: () => this.cancel(),
     });
   }
 
   async accept() {
     const headers = {'Content-Type': HARMLESS.test(this.type) ? this.type : 'application/octet-stream'};
-    return new Response(this.stream(), {headers}).blob().catch(error => {
+    const blob = await (this.#blob = new Response(this.stream(), {headers}).blob()).catch(error => {
       const why = this.error ?? new CallError('bad_file', `the browser could not keep it: ${error}`);
       this.cancel();
       throw why;
     });
+    await this.done;
+    return blob;
+  }
+
+  /**
+   * The page, and not its Worker, says when a file is done. So the sender never hears that of one which has failed here.
+   * @override
+   * @param {News} news
+   */
+  take(news) {
+    if (news.state != 'read' || !this.open) return super.take(news);
+    const confirm = () => {
+      if (this.open) this.#order('confirm', {});
+      super.take({...news, state: 'done'});
+    };
+    this.#stream?.close();
+    if (this.#blob) this.#blob.then(confirm, () => {});
+    else confirm();
   }
 
   /** @param {Uint8Array} piece */

@@ -21,6 +21,11 @@ test('a party sends the best codec that all the others decode', () => {
   assert.equal(call.told, VP8 | AV1);
 });
 
+test('a screen is never sent as AV1', () => {
+  const [ours, call] = agreement();
+  assert.deepEqual([H264 | VP8 | AV1, VP8 | AV1].map(others => (call.others = others, ours.screenEncoder.codec)), ['h264', 'vp8']);
+});
+
 test('a slow device neither sends nor takes AV1, for twice as long each time', t => {
   t.mock.timers.enable({apis: ['setTimeout']});
   const [ours, call] = agreement();

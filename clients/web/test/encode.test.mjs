@@ -32,7 +32,7 @@ function share(t, cost, lag) {
   }});
   const heights = []; // of the pictures that could still be shown, after the first 10 s
   const writeVideo = (captured, [made]) => made && now() - captured < 350 && heights.push(made.data.length);
-  const video = Object.assign(new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo}, {encoder: {codec: 'vp8', obeys: true}, rest() {}}), {screen: true});
+  const video = Object.assign(new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo}, {screenEncoder: {codec: 'vp8', obeys: true}, rest() {}}), {screen: true});
   video.blank();
   const picture = {displayWidth: 1280, displayHeight: 720, clone: () => picture, close() {}};
   video.take(picture, now());

@@ -51,6 +51,13 @@ for (const codec of [undefined, 'vp8']) test(`a mark lands on the very picture, 
     assert.deepEqual(await tech.evaluate(() => ({...self.mark, still: self.numberOf(self.mark.still.picture)})),
       {from: 'expert', lines: [[[0, 1]]], still: await expert.evaluate(() => self.numberOf(self.still.picture))});
   }
+  for (let tries = 0; ; assert.ok(++tries < 10, 'no mark was exact after one on a later frame')) {
+    await freezeAfter(0);
+    await expert.evaluate(() => void (self.earlier = self.still));
+    await freezeAfter(0);
+    if (await point('still') && await point('earlier')) break;
+  }
+  assert.equal(await tech.evaluate(() => self.numberOf(self.mark.still.picture)), await expert.evaluate(() => self.numberOf(self.earlier.picture)));
   assert.equal(await point('first'), false);
 
   for (const lines of [[[]], [[[2, 0]]], [[[0]]], [Array(501).fill([0, 0])]]) await assert.rejects(expert.evaluate(lines => call.point(self.still, lines), lines), /RangeError/);

@@ -19,7 +19,10 @@ export class Record {
   constructor(endpoint, page) {
     this.#page = page;
     const note = (name, ev, fields) => endpoint.on(name, e => this.write(now(), ev, fields(e)));
-    note('Lost', 'lost', e => ({from: e.Track ? `${e.From}/${e.Track}` : e.From, kind: ['audio', 'video'][e.Kind], frame: e.Frame, why: e.Why}));
+    endpoint.on('Lost', e => {
+      const from = e.Track ? `${e.From}/${e.Track}` : e.From, kind = ['audio', 'video'][e.Kind], t = now();
+      for (let i = 0; i < e.Frames; i++) this.write(t, 'lost', {from, kind, frame: e.Frame + i, why: e.Why});
+    });
     note('Decision', 'decision', e => ({to: e.To, video_kbps: e.VideoKbps, fec_ratio: e.RepairRatio, path: e.Path, network: e.Network, why: e.Why}));
     note('Forecast', 'forecast', e => ({
       to: e.To, path: e.Path, network: e.Network, horizon_ms: Math.round(e.Horizon / 1e6),

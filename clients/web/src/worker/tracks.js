@@ -50,10 +50,10 @@ export class Encoders {
     else if (!gives) encoder?.blank();
   }
 
-  /** @type {(id: number, picture: VideoFrame, captured: number) => void} */
-  takePicture(id, picture, captured) {
+  /** @type {(id: number, picture: VideoFrame, captured: number, display: boolean) => void} */
+  takePicture(id, picture, captured, display) {
     const encoder = this.#all.get(id);
-    if (encoder instanceof Video) encoder.take(picture, captured);
+    if (encoder instanceof Video) encoder.take(picture, captured, display);
     else picture.close();
   }
 

@@ -45,6 +45,12 @@ export class Transfers {
   }
 
   /** @param {{id: number}} file */
+  confirm({id}) {
+    this.#endpoint.call('confirmFile', null, id);
+    this.close({id});
+  }
+
+  /** @param {{id: number}} file */
   close({id}) {
     this.#open.delete(id);
     this.#endpoint.call('closeFile', null, id);

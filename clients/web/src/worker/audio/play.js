@@ -11,6 +11,8 @@ const CARD_MS = 30;
 // Sound keeps this far behind its picture, which lips allow, and which is too little for the picture to wait.
 // The picture's delay covers a resend, so the sound's then does too. See journal/sound.md.
 const BEHIND_MS = 25;
+// A decoder whose queue is this old gets no more until it has caught up, or all that follows would be late too.
+const QUEUED_MS = 200;
 // Sound is speech if it is louder than 45 dB under full scale, and a pause in speech is shorter than this.
 const SPEECH_POWER = 10 ** -4.5, PAUSE_MS = 600;
 
@@ -70,7 +72,8 @@ export class AudioPlayer {
       this.#decoder = new AudioDecoder({output: sound => this.#speak(sound), error() {}}); // the next frame stands alone
       this.#decoder.configure(OPUS);
     }
-    if (this.#decoding.length + this.#sounding.size >= MOST_FRAMES) return this.#rule(frame, 'late');
+    const behind = this.#decoder.decodeQueueSize > 0 && frame.at - this.#decoding[0]?.at > QUEUED_MS;
+    if (behind || this.#decoding.length + this.#sounding.size >= MOST_FRAMES) return this.#rule(frame, 'late');
     this.#decoding.push(frame);
     this.#decoder.decode(new EncodedAudioChunk({type: 'key', timestamp: frame.number * 20000, data: frame.data}));
   }

@@ -29,9 +29,20 @@ export class Agreement {
     this.#announce();
   }
 
-  /** If no codec suits everyone, it is one that a native party expects. */
   get encoder() {
-    const wanted = this.#affordable(this.#endpoint.decodable());
+    return this.#best(this.#affordable(this.#endpoint.decodable()));
+  }
+
+  /** Chromium's real-time AV1 can take a change in flat shapes for none, and so show a clean but wrong digit. See journal/bugs/screen-shows-wrong-digits.md. */
+  get screenEncoder() {
+    return this.#best(this.#endpoint.decodable() & ~BITS.av1);
+  }
+
+  /**
+   * If no codec suits everyone, it is one that a native party expects.
+   * @param {number} wanted
+   */
+  #best(wanted) {
     return /** @type {Kind} */ (this.#encoders.find(({codec}) => wanted & BITS[codec]) ?? this.#encoders.find(({codec}) => codec != 'av1'));
   }
 

@@ -1,5 +1,6 @@
 // Which codecs this browser really has. Asking is not enough: Firefox on Linux offers an H.264 that holds frames back for seconds.
 import {bytesOf} from '../frame.js';
+import {VP8_COLOURS} from './colour.js';
 import {fits} from './size.js';
 
 /** In order of preference. AV1 keeps the most detail, and H.264 takes the least CPU. VP8 takes most of a second to obey a new bitrate. */
@@ -20,7 +21,9 @@ const TRIAL_MS = 1500;
 const acceleration = software => software ? 'prefer-software' : 'no-preference';
 
 /** @type {(codec: Codec, software: boolean) => VideoDecoderConfig} */
-export const decoderConfig = (codec, software) => ({codec: CODECS[codec], optimizeForLatency: true, hardwareAcceleration: acceleration(software)});
+export const decoderConfig = (codec, software) => ({
+  codec: CODECS[codec], optimizeForLatency: true, hardwareAcceleration: acceleration(software), ...codec == 'vp8' && {colorSpace: VP8_COLOURS},
+});
 
 /**
  * With no kbps, each frame must be given its quantizer.

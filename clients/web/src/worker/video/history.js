@@ -15,6 +15,19 @@ const MOST_BEHIND = 10 * KEPT;
 // For a slow device to decode all that is kept, and for a camera to give its next picture.
 const DECODE_MS = 10000, NEXT_MS = 1000;
 
+/** @type {(picture: VideoFrame, frame: number) => Promise<Found | undefined>} */
+const found = (picture, frame) => createImageBitmap(picture).then(picture => ({frame, stay: 0, picture}), () => undefined);
+
+/**
+ * Resolves to a function that makes the picture again. A decoder has few of its own to lend.
+ * @param {VideoFrame} picture
+ */
+async function copy(picture) {
+  const {format, timestamp, visibleRect, colorSpace} = picture, pixels = new Uint8Array(picture.allocationSize());
+  const shape = {format, timestamp, codedWidth: visibleRect?.width, codedHeight: visibleRect?.height, colorSpace: colorSpace.toJSON(), layout: await picture.copyTo(pixels)};
+  return () => new VideoFrame(pixels, /** @type {VideoFrameBufferInit} */ (shape));
+}
+
 /** Promises of pictures, by their numbers. */
 class Awaited {
   /** @type {Map<number, PromiseWithResolvers<Found | undefined>>} */
@@ -29,7 +42,7 @@ class Awaited {
 
   /** @type {(number: number, picture: VideoFrame, frame?: number) => void} */
   offer(number, picture, frame = number) {
-    this.#all.get(number)?.resolve(createImageBitmap(picture).then(picture => ({frame, stay: 0, picture}), () => undefined));
+    this.#all.get(number)?.resolve(found(picture, frame));
   }
 }
 
@@ -39,30 +52,48 @@ class Trail {
   frames = [];
 
   #awaited = new Awaited();
+  /** How many of the frames it has had too, on its way to a mark's. */
+  #ahead = 0;
+  /** Their pictures, until they are too old. @type {Map<number, Promise<(() => VideoFrame) | void>>} */
+  #early = new Map();
   /** @type {VideoDecoder | undefined} */
   #decoder;
 
   /** @param {Sent} frame */
   add(frame) {
-    if (this.frames.push(frame) > KEPT) this.#decodeOldest();
+    if (this.frames.push(frame) <= KEPT) return;
+    const [oldest] = this.frames.splice(0, 1);
+    this.#early.delete(oldest.number);
+    if (this.#ahead) this.#ahead--;
+    else this.#decode(oldest);
   }
 
   /** @param {number} number */
   async find(number) {
-    while (this.frames[0]?.number <= number) this.#decodeOldest();
-    if (this.#decoder?.state == 'configured') return this.#awaited.wait(number, DECODE_MS);
+    while (this.frames[this.#ahead]?.number <= number) this.#decode(this.frames[this.#ahead++]);
+    if (!this.#early.has(number)) return this.#decoder?.state == 'configured' ? this.#awaited.wait(number, DECODE_MS) : undefined;
+    const picture = (await this.#early.get(number))?.();
+    return picture && found(picture, number).finally(() => picture.close());
   }
 
   close() {
     if (this.#decoder?.state == 'configured') this.#decoder.close();
   }
 
-  #decodeOldest() {
-    const [{number, key, data}] = this.frames.splice(0, 1), codec = key && codecOf(data);
+  /** @param {VideoFrame} picture */
+  async #decoded(picture) {
+    const number = picture.timestamp;
+    this.#awaited.offer(number, picture);
+    if (number >= this.frames[0].number) await this.#early.set(number, copy(picture).catch(() => {})).get(number);
+    picture.close();
+  }
+
+  /** @param {Sent} frame */
+  #decode({number, key, data}) {
+    const codec = key && codecOf(data);
     if (codec || Number(this.#decoder?.decodeQueueSize) > MOST_BEHIND) this.close();
     if (codec) {
-      const output = (/** @type {VideoFrame} */ picture) => (this.#awaited.offer(picture.timestamp, picture), picture.close());
-      this.#decoder = new VideoDecoder({output, error() {}}); // an error closes it
+      this.#decoder = new VideoDecoder({output: picture => this.#decoded(picture), error() {}}); // an error closes it
       this.#decoder.configure(decoderConfig(codec, false));
     }
     if (this.#decoder?.state != 'configured') return;

@@ -4,6 +4,7 @@ import {bytesOf} from '../frame.js';
 import {Watchdog} from '../watchdog.js';
 import {BitrateControl} from './bitrate.js';
 import {encoderConfig, FPS, frameOptions} from './codecs.js';
+import {Converter, suitsVP8} from './colour.js';
 import {QuantizerControl} from './quantizer.js';
 /** @import {Kind} from './codecs.js' */
 
@@ -69,6 +70,8 @@ export class Layer {
   #ended = 0; // the last frame, by the encoder's clock
   #number = 0;
   #failed;
+  /** @type {Converter | undefined} */
+  #converter;
   /** @type {unknown} */
   #error;
 
@@ -104,8 +107,9 @@ export class Layer {
       const timestamp = this.#ended + (obeys ? duration * Math.max(number - this.#number - 1, 0) : 0);
       this.#ended = timestamp + duration;
       // Left to work out the display size from a visibleRect, Chromium gets 0 for a camera that it scales.
-      const {displayWidth, displayHeight} = picture;
-      const frame = new VideoFrame(picture, {timestamp, duration, displayWidth, displayHeight, visibleRect: codec == 'h264' ? trim(picture, config) : undefined});
+      const source = this.#converter?.convert(picture, width, height) ?? picture, {displayWidth, displayHeight} = source;
+      const frame = new VideoFrame(source, {timestamp, duration, displayWidth, displayHeight, visibleRect: codec == 'h264' ? trim(picture, config) : undefined});
+      if (source != picture) source.close();
       this.#number = number;
       try {
         encoder.encode(frame, frameOptions(key, plan.quantizer));
@@ -128,13 +132,17 @@ export class Layer {
     this.close();
     this.#previous = null;
     return this.#encoder = new VideoEncoder({
-      output: chunk => this.#output(chunk),
+      output: (chunk, about) => this.#output(chunk, about?.decoderConfig?.colorSpace),
       error: error => this.#watchdog.erred(now(), error) && this.#failed(error),
     });
   }
 
-  /** @param {EncodedVideoChunk} chunk */
-  #output(chunk) {
+  /** @type {(chunk: EncodedVideoChunk, colours?: VideoColorSpaceInit) => void} */
+  #output(chunk, colours = {}) {
+    if (this.kind.codec == 'vp8' && !this.#converter && !suitsVP8(colours)) {
+      this.#converter = new Converter();
+      return this.close();
+    }
     while (this.#jobs.length && this.#jobs[0].timestamp < chunk.timestamp) this.#jobs.shift()?.done(); // dropped
     const job = this.#jobs.shift(), key = chunk.type == 'key', ref = key ? 0 : this.#previous;
     if (!job) return;

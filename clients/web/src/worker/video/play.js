@@ -35,6 +35,7 @@ export class VideoPlayer {
   #unrecorded = [];
   #stay = -1;
   #shown = -1;
+  #cleared = false; // the canvas, since that was drawn
   #asked = 0;
   /** @type {OffscreenCanvasRenderingContext2D | null} */
   #painter = null;
@@ -59,7 +60,8 @@ export class VideoPlayer {
   /** @param {OffscreenCanvas} canvas */
   set canvas(canvas) {
     this.#painter = canvas.getContext('2d', {alpha: false});
-    this.#frozen = true;
+    canvas.oncontextlost = () => this.#cleared = true;
+    this.#frozen = this.#cleared = true;
     this.#paintedAt = 0;
   }
 
@@ -84,7 +86,7 @@ export class VideoPlayer {
 
   /** The picture that is on the canvas, if that is of this stay. */
   async freeze() {
-    if (this.#painter && this.#shown >= 0) return {frame: this.#shown, stay: this.#stay, picture: await createImageBitmap(this.#painter.canvas)};
+    if (this.#painter && this.#shown >= 0 && !this.#cleared) return {frame: this.#shown, stay: this.#stay, picture: await createImageBitmap(this.#painter.canvas)};
   }
 
   stop() {
@@ -137,11 +139,13 @@ export class VideoPlayer {
     const {width, height} = sizeOf(picture), painter = this.#painter;
     if (!painter || painter.isContextLost?.()) return false;
     if (this.#drawMs > SLOW_DRAW_MS && now() < this.#paintedAt + (1 + REST) * this.#drawMs) return false;
+    const t = now();
+    if (t - frame.captured >= DEADLINE_MS - DRAW_MS) return false;
     try {
+      this.#cleared = true;
       if (painter.canvas.width != width || painter.canvas.height != height) Object.assign(painter.canvas, {width, height});
-      const t = now();
-      if (t - frame.captured >= DEADLINE_MS - DRAW_MS) return false;
       painter.drawImage(picture, 0, 0, width, height);
+      this.#cleared = false;
       this.#paintedAt = t;
       this.#drawMs += (Math.min(now() - t, 4 * SLOW_DRAW_MS) - this.#drawMs) * DRAW_WEIGHT;
       return true;

@@ -1,0 +1,68 @@
+// The Worker's players and links, and the page's films, against stand-ins for the browser.
+import assert from 'node:assert/strict';
+import {test} from 'node:test';
+import {film} from '../src/camera.js';
+import {AudioPlayer} from '../src/worker/audio/play.js';
+import {now} from '../src/worker/endpoint.js';
+import {Links} from '../src/worker/links.js';
+
+/** Returns a function that lets time pass, and does something at each step of 20 ms. */
+function virtualTime(t) {
+  t.mock.timers.enable({apis: ['setTimeout', 'setInterval']});
+  let awake = performance.now(), date = Date.now();
+  t.mock.method(performance, 'now', () => awake);
+  t.mock.method(Date, 'now', () => date);
+  return (ms, step) => {
+    for (; ms > 0; ms -= 20, awake += 20, date += 20) {
+      step();
+      t.mock.timers.tick(20);
+    }
+  };
+}
+
+test('a relay that was long away is dialled at once when no other works', t => {
+  const pass = virtualTime(t), up = [true, false], sockets = [];
+  globalThis.self = globalThis;
+  globalThis.WebSocket = class {
+    constructor(url) { sockets.push(Object.assign(this, {relay: url.at(-1)})); }
+    send() { this.onmessage({data: new ArrayBuffer(3)}); }
+    close() {}
+  };
+  const heard = new Set(), links = new Links({postMessage() {}}, relay => heard.add(relay));
+  up.forEach((_, index) => links.learn({index, ip: '127.0.0.1', port: index}));
+  const step = () => {
+    for (const socket of sockets) {
+      if (!up[socket.relay]) socket.onclose();
+      else if (!socket.tried) socket.onopen();
+      socket.tried = true;
+    }
+    up.forEach((_, index) => links.send(index, true, new Uint8Array(1)));
+  };
+  pass(20000, step);
+  up.reverse();
+  pass(500, step);
+  assert.ok(heard.has(1));
+});
+
+test('a decoder of sound that has fallen behind is given no more', t => {
+  const pass = virtualTime(t);
+  let queued = 0;
+  Object.assign(globalThis, {EncodedAudioChunk: class {}, AudioDecoder: class {
+    state = 'configured';
+    configure() {}
+    decode() { this.decodeQueueSize = ++queued; }
+  }});
+  const player = new AudioPlayer('a', {}, () => 0);
+  pass(1500, () => player.take({at: now(), age: 50, captured: now() - 50}));
+  assert.ok(queued < 20, `${queued} frames wait, which is beyond the deadline`);
+});
+
+test('a still screen is read afresh once it is enabled again', () => {
+  let readers = 0;
+  globalThis.self = globalThis;
+  globalThis.MediaStreamTrackProcessor = class {
+    readable = {getReader: () => (readers++, {read: () => new Promise(() => {})})};
+  };
+  const track = {enabled: true, getSettings: () => ({})}, {poll} = film(track, () => {});
+  assert.deepEqual([true, false, true, true].map(enabled => (track.enabled = enabled, poll(), readers)), [1, 1, 2, 2]);
+});

@@ -1,0 +1,16 @@
+# A page waited to redial, passed its cap, and stalled
+
+NE3, BR16, ME5 and K47, found by independent tests of networks, the browser client and media, and by a trial of the manual.
+
+| Id | How it showed | Cause | Fix |
+|---|---|---|---|
+| NE3 | A call resumed 8 to 12 s after it could have. | The pause between dials doubled to 16 s, whatever the need. | It is 1 s while no link works, and starts afresh when a peer is lost. |
+| BR16 | A dead relay took a page 11 to 33% over its cap. | Nothing charged the browser's ICE checks. | Those of a link in trouble are read from `getStats`, and charged. That left 4 to 7%, so each connection pays 2.5 kbit/s for its upkeep too. |
+| ME5 | Unmuting stopped the others' Workers for seconds. | Each skipped frame was an event in JSON. | A run of them is one. |
+| K47 | A page that was short of CPU played no sound for 20 s. | 150 frames could wait in the decoder. | It gets no more while its queue is 200 ms old. |
+
+Closing the decoder, for K47, was not chosen: a slow machine might never finish opening one.
+
+**Cost.** A page that is cut off dials each relay a second after each failure. A browser whose statistics lack `requestsSent` still charges nothing.
+
+**Tests.** `clients/web/test/worker.test.mjs`.
