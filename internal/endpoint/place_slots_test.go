@@ -84,8 +84,12 @@ func TestMessagesOutlastAChangeOfSlots(t *testing.T) {
 			}
 			w.run(2 * time.Second)
 			for _, d := range in {
+				begun := map[string]bool{}
 				for _, m := range eventsOf[event.Message](d) {
 					pair := [2]string{m.From, d.who.Party}
+					if !begun[m.From] { // they begin sooner if a coordinator had named it by then
+						begun[m.From], owed[pair] = true, min(owed[pair], m.Data[0])
+					}
 					if m.Data[0] != owed[pair] {
 						t.Errorf("%v: message %d came where %d was due", pair, m.Data[0], owed[pair])
 					}

@@ -15,3 +15,4 @@ CA1, CA6, BR8, BR10, BR11, BR15 and CO10 (BR13), found by independent tests of t
 **Cost.** A crashed party is still listed, as unreachable, until the coordinators time it out after about ten minutes. `Undelivered` now comes when a party leaves, and those messages may yet arrive if the same stay returns.
 
 **Tests.** `internal/endpoint/arrival_test.go`, and the last of `clients/web/test/features.test.mjs`.
+`TestMessagesOutlastAChangeOfSlots` demanded that no message from before a meeting arrive, which is BR8. It now lets them begin sooner, and still allows no gap, repeat or late start.
