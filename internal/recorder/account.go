@@ -133,7 +133,7 @@ func (c *account) close(zero time.Time) Result {
 	for party, s := range c.absent {
 		if c.visit.endedBefore(s.from) {
 			r.Lost = append(r.Lost, party+" came after everybody had left, and so was not recorded")
-		} else if r.Lost = append(r.Lost, fmt.Sprintf("%s was in the call, but was not recorded (%s)", party, s.in(zero))); !r.known[party] {
+		} else if r.Lost = append(r.Lost, fmt.Sprintf("%s was in the call, but was not recorded (%s), unless it had crashed and was only still listed", party, s.in(zero))); !r.known[party] {
 			r.Omitted = append(r.Omitted, party)
 		}
 		r.known[party] = true

@@ -85,9 +85,7 @@ func Record(ctx context.Context, call Call, disk Disk, idle time.Duration, say f
 
 	look := func() { books.look(time.Now(), call.Attendance()) }
 	take := func(f harborline.Frame) {
-		if line.behind(f) {
-			line.flush(f.At, write)
-		}
+		line.catchUp(f.At, write)
 		if books.title(f) == "" {
 			look()
 		}

@@ -96,6 +96,10 @@ type timeline struct {
 	askForKey func(party, track string)
 	say       func(format string, args ...any)
 
+	// ranAt is when it was last told to flush, and heldUp says that it let that turn go by.
+	ranAt  time.Time
+	heldUp bool
+
 	zero    time.Time
 	clocks  map[string]*clock
 	sources map[sourceID]*source
@@ -112,6 +116,7 @@ type timeline struct {
 func (l *timeline) add(who string, f harborline.Frame) (kept bool) {
 	if l.sources == nil {
 		l.zero, l.clocks, l.sources = f.At.Add(-harborline.Deadline), map[string]*clock{}, map[sourceID]*source{}
+		l.ranAt = f.At
 	}
 	id := sourceOf(who, f.Track, f.Kind)
 	if l.sources[id] == nil {
@@ -219,14 +224,20 @@ func (l *timeline) omit(s *source, why string) {
 }
 
 // flush passes on what no frame that comes after now should precede. Silence goes as time does, so that there is none to catch up on when a word comes.
+// Just after the recorder has been held up it lets one turn go by, since frames of that time are still to be read.
 func (l *timeline) flush(now time.Time, write func(cluster)) {
-	if len(l.tracks) > 0 {
+	l.heldUp = !l.heldUp && now.Sub(l.ranAt) > hold
+	if l.ranAt = now; len(l.tracks) > 0 && !l.heldUp {
 		l.flushUntil(now.Sub(l.zero)-hold, write)
 	}
 }
 
-// behind reports whether a frame comes long after the last flush, as when the recorder was suspended.
-func (l *timeline) behind(f harborline.Frame) bool { return f.At.Sub(l.zero)-l.flushed > clusterSpan }
+// catchUp precedes a frame that may come after a long suspension, so that no more than mostStall of silence ever waits.
+func (l *timeline) catchUp(now time.Time, write func(cluster)) {
+	if len(l.tracks) > 0 {
+		l.flushUntil(now.Sub(l.zero)-mostStall, write)
+	}
+}
 
 // finish passes on the rest.
 func (l *timeline) finish(write func(cluster)) { l.flushUntil(l.end, write) }

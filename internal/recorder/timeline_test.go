@@ -205,8 +205,12 @@ func TestAPictureThatComesTooLateForItsPlaceDoesNotCountAsKept(t *testing.T) {
 	line, f := newTimeline(), picture
 	f.At, f.Key, f.Data = began, true, []byte{0, 0, 0, 0x9d, 0x01, 0x2a, 16, 0, 16, 0}
 	line.add("ann", f)
+	line.flush(f.At, func(cluster) {})
 	f.At, f.Age, f.Key, f.DecodeOnly = began.Add(3*time.Second), 3*time.Second, false, true
-	if line.flush(f.At, func(cluster) {}); line.add("ann", f) || len(line.waiting) != 1 {
+	if line.flush(f.At, func(cluster) {}); !line.add("ann", f) {
+		t.Error("what waited while the recorder was held up has lost its place")
+	}
+	if line.flush(f.At.Add(flushEvery), func(cluster) {}); line.add("ann", f) || len(line.waiting) != 1 {
 		t.Errorf("it should be stated as lacking, and yet be there for later ones to refer to: %v", line.waiting)
 	}
 }

@@ -11,6 +11,9 @@ A second person under one party's name was filed under the first one's.
 Any time that is neither in the file nor known to have been off is stated, with its place. Verdicts now only excuse the skipped ticks of short gaps.
 A party that was unmet or apart, or is only in the recorder's report, and a track with no frame, exit with 1. Names go by stay.
 
-**Cost.** A party that is muted while it cannot be reached is stated too, as "up to". The coordinators do not name a party that is apart, so neither can the recorder.
+**What failed.** Held against what each party had on, the first version left 27 of 2,547 seconds unstated. After the recorder was paused, pictures from its socket were kept, but all at one instant.
+They now get their own places, or else are stated.
+
+**Cost.** A stay that crashed before the recorder came, and is still listed, counts as missing. A party that is muted while it cannot be reached is stated too, as "up to". The coordinators do not name a party that is apart, so neither can the recorder.
 
 **Tests.** `TestARecordingStatesWhatItLacks`, `TestAPartyThatOnlyTheReportKnowsOfIsMissing`, `TestEachStayIsRecordedUnderItsOwnName`.
