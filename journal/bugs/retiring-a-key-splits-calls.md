@@ -9,3 +9,5 @@
 **Fix.** It meets a newcomer whose key is good, if that token's `since` is its own or is from before it joined, and the roster lists its place. `TestARetiredKeysPartyMeetsOnlyNewcomersToItsOwnVisit` shows it.
 
 **Cost.** Both parties need the new SDK. Without `since` they still cannot meet, and are told so.
+
+**What is left (EV4).** A party of a retired key that loses its place and comes back does not meet one who joined meanwhile. Its new place is not among those that the newcomer was told of, which is what shows that its key was not taken out.

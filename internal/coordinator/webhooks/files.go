@@ -2,7 +2,6 @@ package webhooks
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -77,7 +76,9 @@ func (s *Sender) fileNames() (owed, finished []string) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		if done[name] {
+		if _, ok := parseLabel(name); !ok {
+			continue
+		} else if done[name] {
 			finished = append(finished, name)
 		} else {
 			owed = append(owed, name)
@@ -100,43 +101,6 @@ func (s *Sender) fetch(ctx context.Context, name string) (text []byte, failed er
 		}
 	}
 	return nil, failed
-}
-
-// copyFiles keeps this coordinator's files like the others'.
-func (s *Sender) copyFiles(ctx context.Context) {
-	for wait.For(ctx, watchEvery/2) {
-		owed, finished := s.fileNames()
-		for _, name := range finished {
-			if held, _ := s.spool.state(name); held {
-				s.spool.finish(name)
-			}
-		}
-		for _, name := range owed {
-			if held, _ := s.spool.state(name); held {
-				continue
-			} else if ctx.Err() != nil || !s.hasRoom() {
-				break
-			} else if text, _ := s.fetch(ctx, name); text != nil {
-				s.Answer(ctx, Question{File: name, Text: text}) // or at the next look
-			}
-		}
-	}
-}
-
-// uncopied returns an error while a file is on this coordinator's disk, and is not known to be on a majority's.
-func (s *Sender) uncopied() error {
-	copies := map[string]int{}
-	for _, p := range s.peers.list() {
-		for _, name := range slices.Concat(p.Held, p.Finished) {
-			copies[name]++
-		}
-	}
-	for _, name := range s.found {
-		if held, _ := s.spool.state(name); held && copies[name] < s.config.Coordinators/2 {
-			return errors.New("webhooks wait on this coordinator's disk that the others have yet to copy")
-		}
-	}
-	return nil
 }
 
 // Files yields every event which may still have to be sent and is not in the store, as files for Dir.

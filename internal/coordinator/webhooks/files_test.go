@@ -149,3 +149,24 @@ func TestPositionsThatARestoreLeftUnusedAreNoLoss(t *testing.T) {
 		r.lostNothing()
 	})
 }
+
+func TestAnEmptiedCoordinatorIsReadyOnlyOnceItHasEveryFile(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.refuse(refused, all)
+		stops := r.startThree(asUsual)
+		r.flood(6)
+		stops[2]()
+		slow := r.node(2)
+		slow.Ask = func(ctx context.Context, id int, q Question) (Answer, error) {
+			time.Sleep(time.Second)
+			return r.ask(ctx, id, q)
+		}
+		s, _ := r.startWith(slow)
+		for s.Unready() != nil {
+			time.Sleep(outboxEvery)
+		}
+		if has, want := len(s.spool.list()), len(r.nodes[0].spool.list()); has != want || want == 0 {
+			r.Errorf("it is ready with %d files of %d", has, want)
+		}
+	})
+}

@@ -121,7 +121,7 @@ type peers struct {
 
 type peer struct {
 	Answer
-	heard time.Time
+	heard, failed time.Time
 }
 
 func (p *peers) list() []peer {
@@ -142,14 +142,15 @@ func (s *Sender) askAfter(ctx context.Context, id int) error {
 	}
 	last := s.peers.list()[id].Answer
 	a, err := s.ask(ctx, id, heardFor, Question{Seen: last.Version})
+	s.peers.mu.Lock()
+	defer s.peers.mu.Unlock()
 	if err != nil {
+		s.peers.all[id].failed = time.Now()
 		return err
 	} else if a.Version == last.Version {
 		a = last
 	}
-	s.peers.mu.Lock()
-	defer s.peers.mu.Unlock()
-	s.peers.all[id] = peer{a, time.Now()}
+	s.peers.all[id] = peer{Answer: a, heard: time.Now()}
 	return nil
 }
 

@@ -24,7 +24,7 @@ const (
 	mostQuiet = 10 * time.Minute
 	// An HTTP/2 connection that is silent for pingAfter is pinged, and closed after as long again. A request's timeout would leave it in use.
 	pingAfter = 10 * time.Second
-	// Once nothing has been taken for detourAfter, one refused event in each detourEvery is tried through another coordinator.
+	// Once every request has failed for detourAfter, one refused event in each detourEvery is tried through another coordinator.
 	detourAfter, detourEvery = 2 * time.Second, time.Second
 )
 
@@ -66,10 +66,12 @@ func (s *Sender) complain(what string, err error) {
 // A route is which coordinator makes the requests. The leader may be cut off from the receiver, or have the wrong settings.
 type route struct {
 	mu sync.Mutex
-	// via made the last request that was taken.
-	via             int
-	taken, detoured time.Time
-	detours         int
+	// via made the last request that was taken, at taken. The first to fail since then began at failing.
+	via            int
+	taken, failing time.Time
+	// These are when another coordinator, and this one in place of via, were last tried.
+	detoured, returned time.Time
+	detours            int
 }
 
 // first returns the one to try among those that have a receiver.
@@ -83,10 +85,15 @@ func (r *route) first(with []int) int {
 }
 
 // detour returns another to try after a failure, if that is due.
-func (r *route) detour(others []int) (int, bool) {
+func (r *route) detour(began time.Time, others []int) (int, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(others) == 0 || time.Since(r.taken) < detourAfter || time.Since(r.detoured) < detourEvery {
+	if r.failing.IsZero() && !began.Before(r.taken) {
+		r.failing = began
+	}
+	if r.failing.IsZero() {
+		return 0, false
+	} else if len(others) == 0 || time.Since(r.failing) < detourAfter || time.Since(r.detoured) < detourEvery {
 		return 0, false
 	}
 	r.detoured = time.Now()
@@ -94,10 +101,22 @@ func (r *route) detour(others []int) (int, bool) {
 	return others[r.detours%len(others)], true
 }
 
-func (r *route) worked(via int) {
+// worked reports whether it is time to try the leader's own way again, which depends on no other coordinator.
+func (r *route) worked(via, own int) (tryOwn bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.via, r.taken = via, time.Now()
+	r.via, r.taken, r.failing = via, time.Now(), time.Time{}
+	if tryOwn = via != own && time.Since(r.returned) > detourAfter; tryOwn {
+		r.returned = time.Now()
+	}
+	return tryOwn
+}
+
+// tryOwnRoute sends a copy of an event that has been taken, so that none waits if that way is still dead.
+func (s *Sender) tryOwnRoute(ctx context.Context, e backend.Event) {
+	if _, err := s.request(ctx, e); err == nil {
+		s.route.worked(s.config.ID, s.config.ID)
+	}
 }
 
 func (s *Sender) byAnyRoute(ctx context.Context, e backend.Event) error {
@@ -105,10 +124,12 @@ func (s *Sender) byAnyRoute(ctx context.Context, e backend.Event) error {
 	if len(with) == 0 {
 		return errors.New("no coordinator that has --webhook is in reach")
 	}
-	for via := s.route.first(with); ; {
+	for via, began := s.route.first(with), time.Now(); ; {
 		a, err := s.ask(ctx, via, answerPatience+heardFor, Question{Post: &e})
 		if err == nil && a.Refusal == "" {
-			s.route.worked(via)
+			if s.route.worked(via, s.config.ID) && s.config.URL != "" {
+				s.running.Go(func() { s.tryOwnRoute(ctx, e) })
+			}
 			return nil
 		} else if err == nil {
 			err = errors.New(a.Refusal)
@@ -118,7 +139,7 @@ func (s *Sender) byAnyRoute(ctx context.Context, e backend.Event) error {
 			return err
 		}
 		with = slices.DeleteFunc(with, func(id int) bool { return id == via })
-		next, due := s.route.detour(with)
+		next, due := s.route.detour(began, with)
 		if via = next; !due {
 			return err
 		}

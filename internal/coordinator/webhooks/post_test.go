@@ -197,3 +197,24 @@ func TestAWebhookIsSignedByTheClustersDate(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLeaderGoesBackToItsOwnRouteOnceThatWorks(t *testing.T) {
+	simulate(t, func(r *rig) {
+		var detours atomic.Int64
+		r.config.Ask = func(ctx context.Context, id int, q Question) (Answer, error) {
+			if q.Post != nil {
+				detours.Add(1)
+				r.recover() // just then
+			}
+			return r.ask(ctx, id, q)
+		}
+		r.refuse(refused, all)
+		r.startThree(asUsual)
+		r.tell("p", 1, "")
+		r.hasGot(1, lastRetry)
+		r.tell("p", 10, "")
+		if r.hasGot(11, time.Second); detours.Load() != 1 {
+			r.Errorf("%d events went through another coordinator", detours.Load())
+		}
+	})
+}

@@ -74,9 +74,10 @@ type Sender struct {
 	began  time.Time
 	spool  *spool
 	// found are the files that it started with, which may be a restore's only copies.
-	found []string
-	peers peers
-	route route
+	found   []string
+	peers   peers
+	route   route
+	copying copying
 	// mostKept is mostInOutbox, but in tests.
 	mostKept uint64
 	// running is all that Run waits for.
@@ -101,6 +102,7 @@ func Open(c Config) (*Sender, error) {
 	}
 	s := &Sender{config: c, client: newClient(), began: time.Now(), spool: openSpool(c.Dir, c.Log), mostKept: mostInOutbox}
 	s.found, s.peers.all, s.route.via = s.spool.list(), make([]peer, c.Coordinators), c.ID
+	s.copying.begin()
 	return s, nil
 }
 

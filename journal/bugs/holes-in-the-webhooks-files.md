@@ -1,0 +1,10 @@
+# Replacing the disks lost filed webhooks, and a detour never ended (EV1, EV2)
+
+**Found by** an independent test of [the fixes to the webhooks](webhooks-given-up-in-silence.md). EV2 was caused by them.
+
+| Id | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| EV1 | Each disk was replaced as soon as the last was ready, and 2,144 of 5,000 events were lost. | Readiness did not wait for the files to be copied. | It does, unless there is no room, or none has come for a minute. Those fail `status`. | `TestAnEmptiedCoordinatorIsReadyOnlyOnceItHasEveryFile` |
+| EV2 | After one 500, a paused follower held up all events for 11 s. | One refusal moved the route to a peer, for good. | It takes 2 s of failures, and the leader then tries its own way every 2 s with a copy. | `TestTheLeaderGoesBackToItsOwnRouteOnceThatWorks` |
+
+**Cost.** A receiver gets one more copy of an event as a detour ends. A replaced coordinator is ready later, though it sets up calls meanwhile.
