@@ -55,6 +55,7 @@ test('a page that is held up confirms no file, and is not recorded until it has 
   await holds(nurse, 'the file to arrive', () => self.file.progress == self.file.size);
 
   const recorder = await enter(cluster, t, 'held', 'recorder', {options: {token: cluster.run('token', '--recorder', 'held', 'recorder')}});
+  assert.equal(await recorder.evaluate(() => call.maySend('camera')), false);
   const hasDoctor = () => records.some(({ev, from}) => ev == 'play' && from == 'doctor');
   await holds(recorder, 'both parties', () => call.parties.size == 2);
   await plays(recorder, 'audio', 100);

@@ -5,6 +5,7 @@ import {film} from '../src/camera.js';
 import {AudioPlayer} from '../src/worker/audio/play.js';
 import {now} from '../src/worker/endpoint.js';
 import {Links} from '../src/worker/links.js';
+import {Decoder} from '../src/worker/video/decode.js';
 
 /** Returns a function that lets time pass, and does something at each step of 20 ms. */
 function virtualTime(t) {
@@ -65,4 +66,28 @@ test('a still screen is read afresh once it is enabled again', () => {
   };
   const track = {enabled: true, getSettings: () => ({})}, {poll} = film(track, () => {});
   assert.deepEqual([true, false, true, true].map(enabled => (track.enabled = enabled, poll(), readers)), [1, 1, 2, 2]);
+});
+
+test('Firefox opens few WebSockets to a relay that is away, and one as soon as it is back', async t => {
+  const pass = virtualTime(t);
+  let opened = 0;
+  Object.defineProperty(globalThis, 'navigator', {value: {userAgent: 'Firefox'}});
+  Object.assign(globalThis, {self: globalThis, fetch: () => Promise.reject(new Error('refused')), WebSocket: class {
+    constructor() { setTimeout(() => (opened++, this.onclose())); }
+    close() {}
+  }});
+  const links = new Links({postMessage() {}}), during = async seconds => {
+    for (opened = 0; (seconds -= 0.1) > 0; await new Promise(setImmediate)) pass(100, () => links.send(0, true, new Uint8Array(1)));
+    return opened;
+  };
+  links.learn({index: 0, ip: '127.0.0.1', port: 1});
+  assert.ok(await during(55) < 6);
+  globalThis.fetch = async () => {};
+  assert.ok(await during(2) > 0);
+});
+
+test('a picture that a page will not decode is a trouble', () => {
+  const told = [];
+  new Decoder({failed: why => told.push(why)}, new Set()).decode({key: true, data: new Uint8Array(20).fill(255)});
+  assert.match(String(told), /a page decodes only/);
 });

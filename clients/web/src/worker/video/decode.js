@@ -47,7 +47,7 @@ export class Decoder {
    */
   decode(frame) {
     const codec = frame.key ? codecOf(frame.data) : this.codec;
-    if (!codec || !fits(codec, frame.data)) this.#open();
+    if (!codec || !fits(codec, frame.data)) this.#refuse(frame.key && (codec ?? 'an unknown codec'));
     else if (frame.key && (codec != this.codec || !this.#working)) this.#open(codec);
     if (this.#frames.length >= MOST_FRAMES || this.#frames.reduce((bytes, {data}) => bytes + data.length, 0) > MOST_BYTES) this.close();
     if (this.#working && this.#watchdog.fed(frame.at)) this.#giveUp('it gives no picture back in time');
@@ -64,6 +64,12 @@ export class Decoder {
 
   close() {
     this.#working?.close();
+  }
+
+  /** @param {string | false} keyFrameIn */
+  #refuse(keyFrameIn) {
+    this.#open();
+    if (keyFrameIn) this.#host.failed?.(`${keyFrameIn}: a page decodes only AV1, H.264 and VP8, in 8-bit 4:2:0, up to about 1920 by 1080`);
   }
 
   /** @param {Codec} [codec] */
