@@ -58,7 +58,7 @@ func (e *Endpoint) depart(now time.Duration, p *peer) {
 	p.restrict(now, p.Profile.Sends)
 	e.endFiles(now, p)
 	e.tellUndelivered(now, p.Party, p.mail)
-	if p.doubt.told {
+	if p.doubt.told && !e.ending.hungUp { // or the call has ended in that trouble
 		e.events(now, event.Unproven{From: p.Party, Over: true})
 	}
 	p.doubt, p.mark.shown = doubt{}, false
