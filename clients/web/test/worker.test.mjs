@@ -73,7 +73,7 @@ test('Firefox opens few WebSockets to a relay that is away, and one as soon as i
   let opened = 0;
   Object.defineProperty(globalThis, 'navigator', {value: {userAgent: 'Firefox'}});
   Object.assign(globalThis, {self: globalThis, fetch: () => Promise.reject(new Error('refused')), WebSocket: class {
-    constructor() { setTimeout(() => (opened++, this.onclose())); }
+    constructor() { setTimeout(() => (opened++, this.onclose()), 1); }
     close() {}
   }});
   const links = new Links({postMessage() {}}), during = async seconds => {
