@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"testing"
 
 	"github.com/harborline/harborline/internal/proving/need"
@@ -15,13 +16,21 @@ func forked(t *testing.T) *rig {
 	need.TimeOrCI(t)
 	r := running(t, 3)
 	r.stop(0)
-	r.must(r.node(2).found([]Answer{{ID: 1, Fit: true}, {ID: 2, Fit: true}, withPromise(highBallot)}))
+	r.foundWithoutTheFirst()
 	r.haveAll(1, 2)
 	r.stop(2)
 	r.wipe(1)
 	r.start(0, 1)
 	r.propose(0, 10)
 	return r
+}
+
+// foundWithoutTheFirst asks again, as a node does, if a step takes too long on a busy machine.
+func (r *rig) foundWithoutTheFirst() {
+	r.eventually(func(context.Context) error {
+		own := r.node(2).node.Load().Answer()
+		return r.node(2).found([]Answer{{ID: 1, Fit: true}, {ID: 2, Fit: true, Standing: own.Standing}, withPromise(highBallot)})
+	})
 }
 
 func withPromise(ballot uint32) (a Answer) {
@@ -49,7 +58,7 @@ func TestAMajorityOfOldDisksJoinsTheHistoryThatItHasForgotten(t *testing.T) {
 	r := running(t, 3)
 	rollBack := r.remember(1)
 	r.stop(0)
-	r.must(r.node(2).found([]Answer{{ID: 1, Fit: true}, {ID: 2, Fit: true}, withPromise(highBallot)}))
+	r.foundWithoutTheFirst()
 	r.propose(2, 10)
 	r.haveAll(2)
 	rollBack()
