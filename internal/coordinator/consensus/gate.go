@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/raft"
+
 	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 )
 
@@ -44,7 +46,7 @@ func (n *Node) Answer() Answer {
 	if !n.disk.Opened() {
 		a.Opening = !n.disk.HasFailed()
 		if peeked := n.disk.peeked.Load(); a.Opening && peeked != nil {
-			a.Standing, a.Failed = *peeked, false
+			a.Standing, a.Inherited, a.Failed = *peeked, new(peeked.Unwitnessed()), false
 		}
 		return a
 	}
@@ -186,10 +188,23 @@ func (n *Node) watchPeers() {
 			f.last = last
 			n.gate.floor.Store(&f)
 		}
-		if why := f.awaited(answers); why != nil {
+		if why := f.awaited(answers); why != nil && !own.Hears {
 			n.loss.Store(&why)
 		} else {
 			n.loss.Store(nil)
 		}
+		n.attest()
+	}
+}
+
+// attest has a node with no leader save what it has heard, so that it need not be waited for if it restarts on a sick disk.
+// It can count no more answers until it leads again, and by then its log is longer.
+func (n *Node) attest() {
+	own, r := n.disk.Log.Standing(), n.raft.Load()
+	if r == nil || n.Leader() != Nobody || own.Unwitnessed() == *n.inherited.Load() {
+		return
+	}
+	if state := r.State(); state == raft.Follower || state == raft.Candidate {
+		n.disk.Log.Attest(raftlog.Witness{From: *n.inherited.Load(), Last: own.Last})
 	}
 }

@@ -66,7 +66,15 @@ func (n *modelNode) allows(term uint64, last raftlog.Point) bool {
 
 func (m *gateModel) restart(id int) {
 	n := m.nodes[id]
-	n.modelProcess = modelProcess{inherited: n.last(), heard: n.Heard}
+	n.modelProcess = modelProcess{inherited: raftlog.Standing{Last: n.last(), Tally: n.Tally}.Unwitnessed(), heard: n.Heard}
+}
+
+// attest follows a leader's giving up.
+func (m *gateModel) attest(id int) {
+	if n := m.nodes[id]; n.works() {
+		n.leads, n.Witness = n.leads && m.without == "giving up", raftlog.Witness{From: n.inherited, Last: n.last()}
+		n.write()
+	}
 }
 
 func (m *gateModel) rollBack(id int) {
@@ -202,12 +210,18 @@ func playGate(seed uint64, size int, without string) *gateModel {
 		}
 	}
 	sicken := func(id int) { m.nodes[id].sick = true }
+	sickenLongest := func(id int) {
+		m.nodes[id].sick = !slices.ContainsFunc(m.nodes, func(o *modelNode) bool { return m.nodes[id].last().Before(o.last()) })
+	}
+	count := everyone(func(id int) { m.count(id) })
 	heal := func(id int) { m.nodes[id].sick = false }
 	both := func(first, then func(int)) func(int) { return func(id int) { first(id); then(id) } }
 	steps := []func(int){
 		both(m.rollBack, m.survey), both(sicken, both(everyone(m.survey), everyone(m.stand))), both(everyone(heal), everyone(m.propose)),
+		both(everyone(m.attest), both(count, both(everyone(m.restart), m.rollBack))),
+		both(everyone(m.survey), both(everyone(sickenLongest), both(everyone(m.survey), everyone(m.stand)))),
 		m.restart, m.rollBack, sicken, everyone(heal), m.survey, everyone(m.survey),
-		m.stand, m.stand, everyone(m.propose), everyone(func(id int) { m.count(id) }),
+		m.attest, m.stand, m.stand, everyone(m.propose), count,
 	}
 	for i := 0; i < 200 && !m.lost; i++ {
 		steps[m.IntN(len(steps))](m.IntN(size))
@@ -236,7 +250,7 @@ func TestLeavingASickDisksLogOutOfTheFloorLosesNothing(t *testing.T) {
 
 func TestTheGatesModelLosesEntriesWithoutEachSafeguard(t *testing.T) {
 	need.Time(t)
-	for _, without := range []string{"bad", "inherited", "fence", "peek"} {
+	for _, without := range []string{"bad", "inherited", "fence", "peek", "giving up"} {
 		seed := uint64(0)
 		for ; !playGate(seed, 3, without).lost; seed++ {
 			if seed == gateSeeds {

@@ -29,7 +29,7 @@ type Answer struct {
 	// Failed is set once its disk is corrupt or cannot be read. While it is Opening, which waits for room, only its Standing is known, or else it is Failed too.
 	Failed  bool `json:"failed"`
 	Opening bool `json:"opening,omitempty"`
-	// Inherited is where its log ended when it last started. Release d32179ec does not say.
+	// Inherited is the last of its entries of which a restart has made it forget who else had it. Release d32179ec does not say.
 	Inherited *raftlog.Point `json:"inherited,omitempty"`
 	// Blank is set if its log has never been part of the cluster, and Hollow if it lacks entries that its log has dropped.
 	Blank  bool `json:"blank"`
@@ -123,7 +123,7 @@ func (a Answer) canWin() bool { return a.Fit && a.WriteTime < ElectionTimeout/4 
 // withinReach returns the floor's last entry, less those that only sick disks have and that surely were not committed.
 // It is given the answers that passed judge.
 //
-// A node that has not restarted since it wrote an entry knows how far the logs had got of the leader that sent it, or of the followers
+// For each entry that it has not Inherited, a node knows how far the logs had got of the leader that sent it, or of the followers
 // that it counted. If no disk is bad, those still have the entry. journal/sick-disks.md has what is lost without each condition.
 func (f floor) withinReach(answers []Answer) (last raftlog.Point) {
 	for _, a := range answers {
@@ -140,14 +140,14 @@ func (f floor) withinReach(answers []Answer) (last raftlog.Point) {
 	return last
 }
 
-// awaited says whom an election must wait for, if only unfit nodes reach the floor.
+// awaited says whom an election must wait for, if only sick nodes reach the floor.
 func (f floor) awaited(answers []Answer) error {
 	reaches := func(a Answer) bool { return !a.Last.Before(f.last) }
 	ids := idsOf(answers, reaches)
-	if len(ids) == 0 || slices.ContainsFunc(answers, func(a Answer) bool { return a.Fit && reaches(a) }) {
+	if len(ids) == 0 || slices.ContainsFunc(answers, func(a Answer) bool { return a.canWin() && reaches(a) }) {
 		return nil
 	}
-	return fmt.Errorf("waiting for the disks of coordinators %v, which are full or hang: no other is sure to have all that was committed", ids)
+	return fmt.Errorf("waiting for the disks of coordinators %v, which are slow, full or hung: no other is sure to have all that was committed", ids)
 }
 
 // mostWrites returns how far a node's log is known to have got. A disk that shows less has been rolled back.

@@ -133,7 +133,7 @@ type Node struct {
 	// waiting says why the node has not caught up yet, and is nil once it has.
 	waiting atomic.Pointer[string]
 	probe   atomic.Pointer[probe]
-	// inherited is where the log ended before the node ran. starts counts each peer's questions from its gate.
+	// inherited is as in its Answer. starts counts each peer's questions from its gate.
 	inherited atomic.Pointer[raftlog.Point]
 	starts    [raftlog.MostNodes]atomic.Uint64
 	// loss is set while the peers' answers show that committed entries may be gone, or out of reach.
@@ -161,7 +161,7 @@ func NewNode(ctx context.Context, c Config, disk *Disk, peers *Peers, m Machine)
 func (n *Node) Run(t Tuning, fail func(error)) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	if n.inherited.Store(new(n.disk.Log.Standing().Last)); !n.passGate() {
+	if n.inherited.Store(new(n.disk.Log.Standing().Unwitnessed())); !n.passGate() {
 		return
 	}
 	workers.Go(n.watchPeers)

@@ -1,6 +1,8 @@
 package reports
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -43,6 +45,26 @@ func TestTwoSoundNodesElectALeaderThoughAFullOneHasALongerLog(t *testing.T) {
 	r.haveAll(sick)
 }
 
+func TestTwoSoundNodesElectALeaderThoughThatOneHasRestartedToo(t *testing.T) {
+	need.TimeOrCI(t)
+	r, free := fillable(t)
+	sick := r.leader()
+	a, b := (sick+1)%3, (sick+2)%3
+	r.stop(a, b)
+	r.node(sick).Submit(t.Context(), submission("never/committed"))
+	r.eventually(func(context.Context) error {
+		if own := r.node(sick).node.Answer(); own.Leader || own.Unwitnessed() == own.Last {
+			return errors.New("it has yet to save what it has heard")
+		}
+		return nil
+	})
+	r.stop(sick)
+	free[sick].Store(0)
+	r.start(0, 1, 2)
+	r.submit(a, 5)
+	r.haveAll(a, b)
+}
+
 func TestDisksThatWaitForRoomAreNotCalledLost(t *testing.T) {
 	need.TimeOrCI(t)
 	r, free := fillable(t)
@@ -52,7 +74,7 @@ func TestDisksThatWaitForRoomAreNotCalledLost(t *testing.T) {
 	free[0].Store(0)
 	free[1].Store(0)
 	r.start(0, 1, 2)
-	r.says(2, "which are full or hang")
+	r.says(2, "which are slow, full or hung")
 	free[0].Store(rosterRoom)
 	free[1].Store(rosterRoom)
 	r.haveAll(0, 1, 2)

@@ -70,6 +70,21 @@ type Tally struct {
 	Mending bool `json:"mending"`
 	// Promised is the ballot of a history that is being founded, if the node has left its own for it.
 	Promised uint32 `json:"promised,omitempty"`
+	Witness  Witness `json:"witness,omitzero"`
+}
+
+// A Witness says that Heard covers every answer that the node has counted for the entries after From, as long as its log ends at Last.
+type Witness struct {
+	From Point `json:"from"`
+	Last Point `json:"last"`
+}
+
+// Unwitnessed returns the last entry of which a node that starts from this disk cannot say who else had it.
+func (s Standing) Unwitnessed() Point {
+	if s.Witness.Last == s.Last {
+		return s.Witness.From
+	}
+	return s.Last
 }
 
 var (
@@ -167,6 +182,11 @@ func (l *Log) Join(cluster, term, writes uint64, mending bool) error {
 // Promise records a ballot, until the next Found.
 func (l *Log) Promise(ballot uint32) error {
 	return l.write(func(_ *pebble.Batch, s *summary) error { s.tally.Promised = ballot; return nil }, nil)
+}
+
+// Attest saves a Witness, and with it all that the node has heard.
+func (l *Log) Attest(w Witness) error {
+	return l.write(func(_ *pebble.Batch, s *summary) error { s.tally.Witness = w; return nil }, nil)
 }
 
 // Mended records that the node has caught up.
