@@ -16,7 +16,7 @@ the real rules over a model of Raft, with restarts, old disks, late answers, and
 So each node says where its log ended when it started. A node at its gate names itself when it asks, and its peers then drop the answers of its last process.
 The floor at the gate itself is as it was. It is lowered a second later, by the rule that already lowered it for a failed disk.
 
-**The wait is kept** where the model shows a loss: when another disk is bad too, or the sick node was stopped while it still led or followed, and fell sick before an election.
+**The wait is kept** where the model shows a loss: when another disk is bad too, or the sick node crashed, or could not write, while it still led or followed, and fell sick before an election.
 It is also kept for a sick node of release `d32179ec`, which does not say. The status then names the disk that is waited for.
 
 **Not modelled:** taking a member out and letting it back. Whom the gate must hear from is still judged by the longest log, sick or not.
@@ -25,10 +25,10 @@ It is also kept for a sick node of release `d32179ec`, which does not say. The s
 
 It cannot open its log, and we first left it to count as the one bad disk, as it always had. An independent test of this change then lost 50 acknowledged reports (GA1): another disk was rolled back,
 and only the full one knew. The model had missed that, since its sick nodes always answered in full. Now the log is first opened read-only, so the real ones do too, and the model loses entries without that.
-The price is one more way into the wait above: a leader that restarts on a full disk, with an entry that the others lack, while they restart too.
+The price is one more way into the wait above: a leader that crashes and restarts on a full disk, with an entry that the others lack, while they restart too.
 
 ## A node that has had time to save what it heard
 
-The same test met that wait by plain means (GA3, GA4): stop the followers, then the leader, and start that on a full or slow disk. So a node that has no leader now writes once more, within a second,
+The same test met that wait by plain means (GA3, GA4): stop the followers, then the leader, and start that on a full or slow disk. So a node that has no leader now writes once more, within a second, as does one that is told to stop,
 to save what it has heard and to say that it has. That holds until its log grows, which it must before the node can count an answer again. In the model, a node that writes it while it still leads loses entries.
 Release `d32179ec` drops that mark at its first write, which is safe.

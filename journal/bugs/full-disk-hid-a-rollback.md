@@ -1,4 +1,4 @@
-# A full disk hid another's rollback, and slow background syncs shut the store (GA1, GA2, GA3, GA4)
+# A full disk hid another's rollback, and slow background syncs shut the store (GA1, GA2, GA3, GA4, GA5, GA6, GA7)
 
 **Found by** an independent test of the changes to the gate.
 
@@ -9,5 +9,10 @@ that the other was old. It is now read before it is opened, which needs no room.
 **GA2.** With tables that took 2.5 s to sync, nothing was acknowledged for seconds at a time. The mend of DI3 had made a node unfit for any slow file operation, though nobody waits for those.
 Only reads and waits for room now count, and a new history's snapshot after 10 s. So a founder whose writes hang is given up 8 s later. `TestATableThatIsSlowToSyncShutsNothing` shows it.
 
-**GA3, GA4.** After all three restarted, two sound nodes waited for the old leader's full or slow disk, and did not name a slow one. A restart made a node forget who had its last entries.
-It now saves that once it has no leader, which costs one write. `TestTwoSoundNodesElectALeaderThoughThatOneHasRestartedToo` shows it. The wait remains if it had no time to, or if another disk is bad.
+**GA3, GA4, GA5.** After all three restarted, two sound nodes waited for the old leader's full or slow disk, and did not name a slow one. A restart made a node forget who had its last entries.
+The mend of GA1 made that commoner. It now saves that as it stops, or once it has no leader, which costs one write. `TestTwoSoundNodesElectALeaderThoughThatOneHasRestartedToo` shows it. The wait remains if it crashed or could not write first, or if another disk is bad.
+
+**GA6.** GA1 came back if there was no room even to take the folder's lock. That first reading now does without it. GA1's test covers this.
+
+**GA7.** No call started while a founder hung in a file of the roster's own, which nothing timed. All of a founder's or joiner's work on a snapshot now is.
+`TestAFounderWhoseMachineHangsHoldsUpNoSoundMajority` shows it.

@@ -124,7 +124,7 @@ func (d *Disk) Full() bool { return d.full.Load() > 0 }
 func (d *Disk) peek(dir string) {
 	d.Change(func() error {
 		db, err := pebble.Open(d.FS.PathJoin(dir, LogFolder), &pebble.Options{
-			ReadOnly: true, FS: d.FS.(patientFS).FS, Logger: pebbleLog{d}, Merger: counted.Merger,
+			ReadOnly: true, FS: peekingFS{d.FS.(patientFS).FS}, Logger: pebbleLog{d}, Merger: counted.Merger,
 			EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 		})
 		if err != nil {
@@ -137,6 +137,17 @@ func (d *Disk) peek(dir string) {
 		}
 		return err
 	})
+}
+
+// A peekingFS does without a lock that there is no room to take.
+type peekingFS struct{ vfs.FS }
+
+func (p peekingFS) Lock(name string) (io.Closer, error) {
+	lock, err := p.FS.Lock(name)
+	if noRoom(err) {
+		return io.NopCloser(nil), nil
+	}
+	return lock, err
 }
 
 func (d *Disk) openLog(dir string) error {

@@ -59,6 +59,9 @@ func (d *Disk) checkRoom() error {
 	return nil
 }
 
+// writable reports whether a write is likely to succeed.
+func (d *Disk) writable() bool { return !d.HasFailed() && !d.Full() && d.checkRoom() == nil }
+
 // withRoom repeats a write while the disk is full, until the node stops.
 func (d *Disk) withRoom(write func() error) error {
 	try := func() error {

@@ -193,18 +193,16 @@ func (n *Node) watchPeers() {
 		} else {
 			n.loss.Store(nil)
 		}
-		n.attest()
+		if r := n.raft.Load(); r != nil && !own.Hears && slices.Contains([]raft.RaftState{raft.Follower, raft.Candidate}, r.State()) {
+			n.attest(own.Standing)
+		}
 	}
 }
 
-// attest has a node with no leader save what it has heard, so that it need not be waited for if it restarts on a sick disk.
-// It can count no more answers until it leads again, and by then its log is longer.
-func (n *Node) attest() {
-	own, r := n.disk.Log.Standing(), n.raft.Load()
-	if r == nil || n.Leader() != Nobody || own.Unwitnessed() == *n.inherited.Load() {
-		return
-	}
-	if state := r.State(); state == raft.Follower || state == raft.Candidate {
-		n.disk.Log.Attest(raftlog.Witness{From: *n.inherited.Load(), Last: own.Last})
+// attest saves what the node has heard, so that it need not be waited for if it restarts on a sick disk.
+// It must have been seen not to lead since it had that standing. It then counts no answer until it leads again, and by then its log is longer.
+func (n *Node) attest(own raftlog.Standing) {
+	if from := *n.inherited.Load(); own.Unwitnessed() != from {
+		n.disk.Log.Attest(raftlog.Witness{From: from, Last: own.Last})
 	}
 }

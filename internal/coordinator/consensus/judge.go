@@ -140,9 +140,12 @@ func (f floor) withinReach(answers []Answer) (last raftlog.Point) {
 	return last
 }
 
-// awaited says whom an election must wait for, if only sick nodes reach the floor.
+// awaited says whom an election must wait for, if most are unfit or only sick nodes reach the floor.
 func (f floor) awaited(answers []Answer) error {
 	reaches := func(a Answer) bool { return !a.Last.Before(f.last) }
+	if unfit := idsOf(answers, func(a Answer) bool { return !a.Fit }); len(unfit) > answers[0].Size/2 {
+		return fmt.Errorf("waiting for the disks of coordinators %v, which are failed, full or hung: the others are no majority", unfit)
+	}
 	ids := idsOf(answers, reaches)
 	if len(ids) == 0 || slices.ContainsFunc(answers, func(a Answer) bool { return a.canWin() && reaches(a) }) {
 		return nil

@@ -183,6 +183,9 @@ func (n *Node) Run(t Tuning, fail func(error)) {
 	n.wait("catching up with the other coordinators")
 	n.keepProbing()
 	r.Shutdown().Error()
+	if context.Cause(n.ctx) == ErrClosed && n.disk.writable() && !n.stalled() {
+		n.attest(n.disk.Log.Standing())
+	}
 }
 
 // sleep reports false if the node has stopped.

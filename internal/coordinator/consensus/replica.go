@@ -34,7 +34,7 @@ type replica struct {
 	logged, size atomic.Int64
 	// copying is set while a peer's snapshot is on its way, or a new history's is being written.
 	copying atomic.Bool
-	// moved is when the writing of the file last got further, or nil.
+	// moved is when work on a snapshot last got further, or nil.
 	moved atomic.Pointer[time.Time]
 	// asked is set when a peer asks for the file, until that has been checked.
 	asked atomic.Bool
@@ -63,6 +63,14 @@ func (r *replica) Progress() Progress {
 	stuck := copying && moved != nil && time.Since(*moved) > DeadAfter // a large snapshot takes seconds to sync
 	return Progress{Cluster: at.Cluster, Applied: at.Applied, Date: time.UnixMilli(at.Date), Whole: true, Copying: copying, Stuck: stuck}
 }
+
+// watch times some work that may hang on the disk. The machine may have files of its own.
+func (r *replica) watch() (end func()) {
+	r.move()
+	return func() { r.moved.Store(nil) }
+}
+
+func (r *replica) move() { r.moved.Store(new(time.Now())) }
 
 // Apply returns an outcome, or an error.
 func (r *replica) Apply(entry *raft.Log) any {

@@ -46,14 +46,7 @@ func TestASickFounderHoldsUpNoSoundMajority(t *testing.T) {
 			r.propose(0, 20)
 			r.haveAll(r.all()...)
 
-			ballot := r.node(0).Status().History + 1
-			r.refuse(func(int, int, string) bool { return true })
-			for id := range 3 {
-				r.must(r.node(id).take(step{Ballot: ballot}))
-			}
-			ill.Store(true)
-			go r.node(0).take(step{Kind: foundStep, Ballot: ballot})
-			r.isolate()
+			r.foundAtTheFirst(func() { ill.Store(true) })
 			r.propose(1, 5)
 			r.haveAll(1, 2)
 			if cure(); c.err == syscall.EIO { // which is final
@@ -107,4 +100,37 @@ func TestAMissedQuestionDoesNotBeginAFoundingsWaitAgain(t *testing.T) {
 	if look(time.Minute, false, false); look(time.Second, true, false) != time.Second {
 		t.Error("a minute with no majority did not end the wait")
 	}
+}
+
+// A hangingList writes a file of its own as it is founded.
+type hangingList struct {
+	*list
+	cured chan struct{}
+}
+
+func (l hangingList) Found(time.Time, time.Duration, Dates) { <-l.cured }
+
+func TestAFounderWhoseMachineHangsHoldsUpNoSoundMajority(t *testing.T) {
+	need.Time(t)
+	r, cured := running(t, 3), make(chan struct{})
+	defer close(cured)
+	founder := r.node(0).replica
+	founder.mu.Lock()
+	founder.machine = hangingList{founder.machine.(*list), cured}
+	founder.mu.Unlock()
+	r.foundAtTheFirst(func() {})
+	r.propose(1, 5)
+	r.haveAll(1, 2)
+}
+
+// foundAtTheFirst has all promise, and then has node 0 begin the history.
+func (r *rig) foundAtTheFirst(between func()) {
+	ballot := r.node(0).Status().History + 1
+	r.refuse(func(int, int, string) bool { return true })
+	for id := range 3 {
+		r.must(r.node(id).take(step{Ballot: ballot}))
+	}
+	between()
+	go r.node(0).take(step{Kind: foundStep, Ballot: ballot})
+	r.isolate()
 }

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"math"
 	"strconv"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
@@ -130,9 +129,7 @@ func (r *replica) Sync() error {
 }
 
 func (r *replica) save(at position, write func(io.Writer) error) error {
-	move := func() { r.moved.Store(new(time.Now())) }
-	move()
-	defer r.moved.Store(nil)
+	defer r.watch()()
 	files, draft := r.group.disk.FS, r.path()+".new"
 	file, err := files.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -142,7 +139,7 @@ func (r *replica) save(at position, write func(io.Writer) error) error {
 	out := bufio.NewWriter(file)
 	out.Write(durable.AppendLine(nil, line)) // Flush returns its error
 	frame, _ := zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
-	state := countingWriter{Writer: frame, move: move}
+	state := countingWriter{Writer: frame, move: r.move}
 	if err := errors.Join(write(&state), frame.Close(), out.Flush(), file.Sync(), file.Close()); err != nil {
 		return err
 	} else if err := files.Rename(draft, r.path()); err != nil {
@@ -261,6 +258,7 @@ func (r *replica) copyFrom(ctx context.Context, peer int, wanted func(position) 
 	if err := fetching.Wait(); err != nil {
 		return err
 	}
+	defer r.watch()()
 	at, state, err := unpack(packed)
 	if err != nil {
 		return err

@@ -51,18 +51,27 @@ func TestTwoSoundNodesElectALeaderThoughThatOneHasRestartedToo(t *testing.T) {
 	sick := r.leader()
 	a, b := (sick+1)%3, (sick+2)%3
 	r.stop(a, b)
-	r.node(sick).Submit(t.Context(), submission("never/committed"))
-	r.eventually(func(context.Context) error {
-		if own := r.node(sick).node.Answer(); own.Leader || own.Unwitnessed() == own.Last {
-			return errors.New("it has yet to save what it has heard")
-		}
-		return nil
-	})
+	soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond) // before it gives up leading
+	defer cancel()
+	r.node(sick).Submit(soon, submission("never/committed"))
 	r.stop(sick)
 	free[sick].Store(0)
 	r.start(0, 1, 2)
 	r.submit(a, 5)
 	r.haveAll(a, b)
+}
+
+// So it need not be waited for after a crash either.
+func TestANodeWithNoLeaderSavesWhatItHasHeard(t *testing.T) {
+	need.TimeOrCI(t)
+	r, _ := fillable(t)
+	r.stop(1, 2)
+	r.eventually(func(context.Context) error {
+		if own := r.node(0).node.Answer(); own.Unwitnessed() == own.Last {
+			return errors.New("it has not")
+		}
+		return nil
+	})
 }
 
 func TestDisksThatWaitForRoomAreNotCalledLost(t *testing.T) {
@@ -74,7 +83,7 @@ func TestDisksThatWaitForRoomAreNotCalledLost(t *testing.T) {
 	free[0].Store(0)
 	free[1].Store(0)
 	r.start(0, 1, 2)
-	r.says(2, "which are slow, full or hung")
+	r.says(2, "waiting for the disks of coordinators [0 1]")
 	free[0].Store(rosterRoom)
 	free[1].Store(rosterRoom)
 	r.haveAll(0, 1, 2)
@@ -107,6 +116,12 @@ func TestANodeThatRestartsOnAFullDiskStillShowsUpAnOldOne(t *testing.T) {
 	r.wipe(1)
 	putBack()
 	free[0].Store(0)
+	r.configs[0].FS = errorfs.Wrap(r.configs[0].FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpLock && free[0].Load() == 0 { // as where every change is a copy
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
 	r.start(0, 1, 2)
 	r.says(1, "waiting for the disks of coordinators [0]")
 	free[0].Store(rosterRoom)

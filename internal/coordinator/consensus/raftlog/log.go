@@ -69,7 +69,7 @@ type Tally struct {
 	// Mending is set from when the disk was found to be empty or old, until the node has caught up.
 	Mending bool `json:"mending"`
 	// Promised is the ballot of a history that is being founded, if the node has left its own for it.
-	Promised uint32 `json:"promised,omitempty"`
+	Promised uint32  `json:"promised,omitempty"`
 	Witness  Witness `json:"witness,omitzero"`
 }
 
