@@ -12,3 +12,5 @@
 
 **Cost.** Direct calls hold a request at each coordinator while they have no relay. NE1 and ME6 need the new SDK.
 After a restart, a desk may pass notes between a stay that has come back and a party whose token was good when that stay's was made, though they never met. They still cannot talk.
+
+The first form of NE1's fix went by the relays' answers alone. Those can be 3 s apart, so half of all relayed calls opened connections to every coordinator for nothing, which `TestALimitIsKeptThroughAFailoverAndTheCallGoesOn` caught. A party that hears a peer through a relay now does not listen.
