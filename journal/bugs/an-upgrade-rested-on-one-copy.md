@@ -11,6 +11,6 @@ At each start, old files that have gone on are converted to a file in the data f
 
 **What was weighed.** Refusing to start would have left the operator to choose between two copies, each with reports of its own. So would upgrading afresh.
 
-**What it cost.** A copy that is interrupted begins again. A coordinator that was down while the old release ran on knows nothing of those reports, and says 404 for them until the others are ready.
+**What it cost.** A copy that is interrupted begins again.
 
 **Tests.** `TestAnUpgradeSurvivesTheLossOfItsFounder`, `TestUpgradingAgainKeepsWhatBothReleasesStoredSinceTheFirstTime`.

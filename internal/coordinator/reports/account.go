@@ -68,7 +68,8 @@ func (k *keeper) account() error {
 	}
 	for _, f := range manifests {
 		if f.Name == archive.Missing && !cover(strays, f.First, f.Last) {
-			found.add(doubt{why: fmt.Errorf("the sealed files of reports %d to %d are missing, so a report that is not found may be in them: put them back", f.First, f.Last)})
+			what := fmt.Errorf("the sealed files of reports %d to %d are missing", f.First, f.Last)
+			found.add(doubt{why: k.unlessGivenUp(fmt.Sprintf("%d-%d-%d", f.First, f.Last, f.Newest), what)})
 		} else if !f.IsGap() && f.Last <= sealedBefore && !latest.Entries[f.Name].Listed {
 			found.trouble = cmp.Or(found.trouble, fmt.Errorf("the sealed file %s is missing: put it back", f.Name))
 		}
@@ -166,8 +167,8 @@ func (k *keeper) examine(s *standing) error {
 
 // examineIndex is examine for a file that could not be read. It is tried again in each round, however it failed.
 func (k *keeper) examineIndex(s *standing, unread error) error {
-	s.awaited, s.why = "", fmt.Errorf("%s may have reports that this store lacks, and cannot be read: put it back, or give them up by deleting it and its index (%w)", s.Path, unread)
-	if s.Latest < forgottenBy(k.survey, s.Cluster) {
+	s.awaited, s.why = "", k.unlessGivenUp(s.Path, fmt.Errorf("a sealed file cannot be read (%w)", unread))
+	if s.why == nil || s.Latest < forgottenBy(k.survey, s.Cluster) {
 		s.doubt = doubt{}
 		return nil
 	} else if s.only != nil && s.settled == k.settled {
@@ -186,6 +187,15 @@ func (k *keeper) examineIndex(s *standing, unread error) error {
 		s.only = archive.Hashes{}
 	}
 	return nil
+}
+
+// unlessGivenUp says what to do about a loss, or returns nil if an operator has accepted it.
+func (k *keeper) unlessGivenUp(name string, loss error) error {
+	mark := sealed.GivenUpName(name)
+	if k.survey.GivenUp[mark] {
+		return nil
+	}
+	return fmt.Errorf("this store may lack reports, since %w. Put back what is lost, or give it up with an empty object named %s in the bucket's folder", loss, mark)
 }
 
 // wrongFolder is an error if the folder has nothing of this cluster's lineage.

@@ -259,6 +259,10 @@ func TestANodeThatCannotListItsBucketCallsNoReportAbsentAndTakesNewOnes(t *testi
 	if _, err := r.node(0).Get(t.Context(), "no/such"); !strings.Contains(fmt.Sprint(err), "object storage") {
 		t.Error(err)
 	}
+	r.eventually(func(ctx context.Context) error { _, err := r.node(0).Submit(ctx, submission("new/a")); return err })
+	if _, _, err := r.node(0).Call(t.Context(), "new"); err == nil {
+		t.Error("it takes a call to have no sealed report")
+	}
 }
 
 func TestARestoreWaitsForRoomOnItsDisk(t *testing.T) {

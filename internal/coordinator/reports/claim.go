@@ -16,28 +16,52 @@ import (
 // The rest is for an election.
 func (s *Store) lease() int64 { return (2*s.period() + 5*time.Second).Milliseconds() }
 
-// folderIsFree reports whether this cluster may write there. It is an error only once another has been seen to do so.
-func (k *keeper) folderIsFree() (free bool, _ error) {
+// leastWatch is ample for a cluster to renew its claim once the storage is back.
+const leastWatch = 5 * sealRetry
+
+// otherClaims returns those of the lineage's other clusters.
+func (k *keeper) otherClaims() map[uint64]sealed.Claim {
 	own, claims := k.disk.archive.State().Cluster, maps.Clone(k.survey.Claims)
-	k.claimed = cmp.Or(claims[own].Since, k.claimed)
 	for _, e := range k.survey.Entries {
 		if c := k.survey.Claims[e.Cluster]; c.Renewed+c.Lease < e.Written.UnixMilli() { // releases up to d32179ec make no claim, and show only by their files
 			claims[e.Cluster] = sealed.Claim{Renewed: max(claims[e.Cluster].Renewed, e.Written.UnixMilli()), Lease: k.lease()}
 		}
 	}
+	maps.DeleteFunc(claims, func(other uint64, _ sealed.Claim) bool { return other == own || !kin(other, own) })
+	return claims
+}
+
+// watchClaims follows each survey.
+func (k *keeper) watchClaims() {
+	k.watching = cmp.Or(k.watching, k.config.Bucket.Now())
+	k.claimed = cmp.Or(k.survey.Claims[k.disk.archive.State().Cluster].Since, k.claimed)
+	for other, c := range k.otherClaims() {
+		if _, seen := k.rivals[other]; seen {
+			continue
+		}
+		if k.rivals[other] = c.Renewed; k.claimed == 0 {
+			k.config.Log.Info("sealing waits, in case a cluster that this one came from still runs", "for", time.Duration(c.Lease)*time.Millisecond)
+		}
+	}
+}
+
+// folderIsFree reports whether this cluster may write there. It is an error only once another has been seen to do so.
+func (k *keeper) folderIsFree() (free bool, _ error) {
+	own := k.disk.archive.State().Cluster
 	free = true
-	for other, c := range claims {
-		if other == own || !kin(other, own) {
+	for other, c := range k.otherClaims() {
+		earlier := cmp.Or(cmp.Compare(c.Since, k.claimed), cmp.Compare(other, own)) < 0
+		ranBeside, until := c.Renewed != k.rivals[other], c.Renewed+c.Lease
+		if k.claimed == 0 { // nobody can renew a claim while the storage is away
+			earlier, until = true, max(until, k.watching+min(c.Lease, leastWatch.Milliseconds()))
+		}
+		if ranBeside { // so this is a trial, and lets that one's heir go first
+			until += c.Lease
+		}
+		if !earlier || until < k.config.Bucket.Now() {
 			continue
 		}
-		earlier := k.claimed == 0 || cmp.Or(cmp.Compare(c.Since, k.claimed), cmp.Compare(other, own)) < 0
-		if !earlier || c.Renewed+c.Lease < k.config.Bucket.Now() {
-			continue
-		} else if k.rivals[other] == 0 {
-			k.rivals[other] = c.Renewed
-			k.config.Log.Info("sealing waits, in case the cluster that this one came from still runs", "until", time.UnixMilli(c.Renewed+c.Lease))
-		}
-		if free = false; c.Renewed != k.rivals[other] {
+		if free = false; ranBeside {
 			return false, fmt.Errorf("the cluster %016x, which this one is a copy of, still seals into %s, so this one only reads there", other, k.config.Bucket.Folder())
 		}
 	}
@@ -56,6 +80,8 @@ func (k *keeper) renewClaim() error {
 	}
 	if err = k.config.Bucket.Claim(k.ctx, state.Cluster, claim); err == nil {
 		k.claimed = claim.Since
+	} else {
+		k.watching = 0
 	}
 	return err
 }

@@ -92,10 +92,23 @@ func (d *disk) note(err error) error {
 // sync makes the archive survive a power cut.
 func (d *disk) sync() error { return d.note(d.Change(d.archive.Sync)) }
 
+// restoredMark is the last byte of the id of a history that follows another, unless a release up to d32179ec began it.
+const restoredMark = 0x5e
+
+// mayBeTrial is false for those releases' histories, which have always deleted files by their own retention.
+func mayBeTrial(cluster uint64) bool { return byte(cluster) == restoredMark }
+
 // found starts a new history, which follows on from whatever the archive holds.
 func (d *disk) found(size int) error {
-	state := d.archive.State()
-	cluster, index := cmp.Or(state.Cluster, rand.Uint64())>>lineageBits<<lineageBits|uint64(rand.Uint32()), max(state.Applied, raftlog.FirstMark)
+	cluster := rand.Uint64()
+	if earlier := d.archive.State().Cluster; earlier != 0 {
+		cluster = earlier>>lineageBits<<lineageBits | uint64(rand.Uint32()<<8) | restoredMark
+	}
+	return d.foundAs(cluster, size)
+}
+
+func (d *disk) foundAs(cluster uint64, size int) error {
+	index := max(d.archive.State().Applied, raftlog.FirstMark)
 	if err := errors.Join(d.archive.Found(cluster, index), d.archive.Sync()); err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type keeper struct {
 	// claimed is when this cluster first claimed the folder, and rivals is when each other one had last been there when it was first seen.
 	claimed int64
 	rivals  map[uint64]int64
+	// watching is since when the storage has worked, as far as this node has seen.
+	watching int64
 	// failures counts the rounds in a row that have failed.
 	failures int
 }
@@ -107,11 +109,13 @@ func (k *keeper) lead() (more bool, err error) {
 func (k *keeper) look() (latest sealed.Survey, err error) {
 	for again := true; again; again = len(k.recent) < 2 {
 		if latest, err = k.config.Bucket.Survey(k.ctx); err != nil {
+			k.watching = 0
 			return latest, err
 		}
 		k.recent = append(k.recent[max(len(k.recent)+1-readTries, 0):], latest)
 	}
 	k.survey = sealed.Merge(k.recent...)
+	k.watchClaims()
 	return latest, nil
 }
 

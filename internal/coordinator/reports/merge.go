@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,7 +21,10 @@ import (
 // mergingFile has reports and removals that the cluster acknowledged outside this store, until a majority has them.
 const mergingFile = "MERGING"
 
-var errMerging = errors.New("taking in the reports that the old release stored since the upgrade")
+// KeptFolder is where an upgrade leaves the old files. While a node has one, so may the others, and have something to merge from it.
+const KeptFolder = "before-upgrade"
+
+var errMerging = errors.New("taking in any reports that the old release has stored since the upgrade")
 
 // LeaveForMerging has the node of a folder, when it next runs, store whatever another archive has and it lacks. Files are left to the keeper.
 func LeaveForMerging(dir string, other *archive.Archive) error {
@@ -31,7 +35,7 @@ func (s *Store) keepMerging() {
 	for s.merging.Load() != nil && s.sleep(watchEvery/4) {
 		if s.shut() != nil {
 			continue
-		} else if err := s.merge(); err != nil {
+		} else if err := cmp.Or(s.merge(), s.othersMerge()); err != nil {
 			s.merging.Store(new(fmt.Errorf("%w: %v", errMerging, err)))
 			s.sleep(watchEvery)
 		} else {
@@ -45,7 +49,9 @@ func (s *Store) unmerged() error { return *cmp.Or(s.merging.Load(), new(error)) 
 
 func (s *Store) merge() error {
 	file, err := os.Open(filepath.Join(s.config.Dir, mergingFile))
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
@@ -60,6 +66,27 @@ func (s *Store) merge() error {
 		}
 	}
 	return err
+}
+
+// othersMerge names a peer that says that it has a mergingFile. A majority had each report, so one that is up does.
+func (s *Store) othersMerge() error {
+	for _, a := range s.node.Answers() {
+		if a.ID == s.config.ID || !a.Fit {
+			continue
+		}
+		answer, err := s.peers.Links[a.ID].Download(s.ctx, "merging")
+		if _, unheard := errors.AsType[net.Error](err); len(answer) > 0 || unheard { // release d32179ec refuses the question
+			return fmt.Errorf("waiting for coordinator %d", a.ID)
+		}
+	}
+	return nil
+}
+
+func (s *Store) serveMerging() []byte {
+	if exists(s.config.Dir, mergingFile) {
+		return []byte(mergingFile)
+	}
+	return nil
 }
 
 // mergedAtOnce reports take the leader about a second between continents.

@@ -20,7 +20,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/s3test"
 )
 
-var procedureSeeds = flag.Uint64("procedures", 4, "how many sequences of the operator's procedures to draw")
+var procedureSeeds = flag.Uint64("procedures", 10, "how many sequences of the operator's procedures to draw")
 
 // An operator does what the manual allows, in any order, to a cluster whose bucket fails now and then.
 type operator struct {

@@ -22,9 +22,11 @@ func (k *keeper) sweep() error {
 		}
 	}
 	for _, s := range k.files {
-		delete(spent, s.Cluster)
+		if s.Listed {
+			delete(spent, s.Cluster)
+		}
 		keep := longest
-		if s.Cluster != own && k.survey.Claims[s.Cluster].Renewed == 0 { // its retention is unknown
+		if mayBeTrial(own) && s.Cluster != own && k.survey.Claims[s.Cluster].Renewed == 0 { // its retention is unknown
 			keep = max(keep, DefaultRetention.Milliseconds())
 		}
 		committed, err := k.disk.archive.FileAt(s.First) // asked anew, since a stray may just have been adopted

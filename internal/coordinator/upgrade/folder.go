@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/sys/durable"
 )
@@ -41,7 +42,7 @@ const (
 	// While there is a readyFolder the old files move to keptFolder, and while there is a movingFolder the new ones move in.
 	readyFolder, movingFolder = "upgrade-ready", "upgrade-moving"
 	// keptFolder is a whole data folder of the earlier release. Nothing here deletes it.
-	keptFolder = "before-upgrade"
+	keptFolder = reports.KeptFolder
 )
 
 // damagedFile marks old files that could not be read. It outlasts a restart, since another coordinator may have begun to found.

@@ -56,7 +56,7 @@ func TestUpgradingAgainKeepsWhatBothReleasesStoredSinceTheFirstTime(t *testing.T
 				must(t, errors.Join(os.RemoveAll(kept), os.CopyFS(kept, os.DirFS(fmt.Sprint(later.Dir, "/disk", id)))))
 			}
 			c.start(0, 1, 2)
-			got, byID := c.listing(1), func(a, b client.Listed) int { return strings.Compare(a.ID, b.ID) }
+			got, byID := c.listing(0), func(a, b client.Listed) int { return strings.Compare(a.ID, b.ID) }
 			c.has(got)
 			slices.SortFunc(got, byID)
 			slices.SortFunc(want, byID)

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,8 +18,13 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 )
 
-// claimFolder starts with an underscore, as indexFolder does.
-const claimFolder = "_owner/"
+// These start with an underscore, as indexFolder does.
+const claimFolder, givenUpFolder = "_owner/", "_given-up/"
+
+// GivenUpName returns the name of the object by which an operator gives up a lost file. Deleting it is not enough, since a loss looks the same.
+func GivenUpName(file string) string {
+	return givenUpFolder + strings.TrimSuffix(path.Base(file), ".parquet")
+}
 
 // A Claim is what a cluster that seals into the folder says of itself there. Its times are milliseconds, by the storage's clock.
 type Claim struct {
@@ -57,6 +64,8 @@ type Entry struct {
 type Survey struct {
 	Entries map[string]Entry
 	Claims  map[uint64]Claim
+	// GivenUp has each GivenUpName that is there.
+	GivenUp map[string]bool
 }
 
 // Survey lists the whole folder, since services differ in how they begin a listing in the middle.
@@ -73,6 +82,8 @@ func (b *Bucket) Survey(ctx context.Context) (Survey, error) {
 			if cluster, err := strconv.ParseUint(id, 16, 64); err == nil {
 				s.Claims[cluster] = Claim{}
 			}
+		} else if strings.HasPrefix(key, givenUpFolder) {
+			s.GivenUp[key] = true
 		} else if file, ok := strings.CutPrefix(key, indexFolder); ok {
 			s.note(file+".parquet", Entry{})
 		} else {
@@ -93,7 +104,8 @@ func (b *Bucket) readClaims(ctx context.Context, s Survey) error {
 	}
 	for cluster := range listed {
 		text, err := b.get(ctx, ClaimName(cluster), 0, 0)
-		if Lost(err) && !listed[cluster] {
+		// To a key that may list only one folder, S3 does not say that an object is absent.
+		if refusal, _ := errors.AsType[minio.ErrorResponse](err); !listed[cluster] && (Lost(err) || refusal.Code == minio.AccessDenied) {
 			continue
 		} else if err != nil {
 			return err
@@ -124,9 +136,10 @@ func (s Survey) note(path string, more Entry) {
 
 // Merge returns all that any of some surveys saw, given oldest first. One listing does not show that a file is not there.
 func Merge(surveys ...Survey) Survey {
-	all := Survey{map[string]Entry{}, map[uint64]Claim{}}
+	all := Survey{map[string]Entry{}, map[uint64]Claim{}, map[string]bool{}}
 	for _, s := range surveys {
 		maps.Copy(all.Claims, s.Claims)
+		maps.Copy(all.GivenUp, s.GivenUp)
 		for path, e := range s.Entries {
 			all.note(path, e)
 		}

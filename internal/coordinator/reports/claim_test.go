@@ -1,0 +1,74 @@
+package reports
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
+)
+
+func TestAnOperatorCanGiveUpLostFilesAsTheStatusSays(t *testing.T) {
+	r, storage, backup := threeFiles(t)
+	files := storage.Files()
+	lose(storage, files[0], indexOf(files[0]), files[2], indexOf(files[2]))
+	r.restoreAlone(backup)
+	r.eventually(func(ctx context.Context) error {
+		err := r.node(0).Incomplete(ctx)
+		if named := regexp.MustCompile(`empty object named (\S+)`).FindStringSubmatch(fmt.Sprint(err)); named != nil {
+			storage.Write(named[1], []byte("\n"))
+		}
+		return err
+	})
+	r.acked = r.acked[1:2]
+	r.settles()
+	r.answersAsEver(0)
+}
+
+func TestAClaimRunsOutOnlyWhileItIsWatchedAndLastForATrial(t *testing.T) {
+	r, storage := unsealed(t)
+	r.stop(0)
+	r.useStorage(storage, time.Hour)
+	r.start(0)
+	s := r.node(r.leader())
+	r.eventually(s.Incomplete)
+	const hour = 3600_000
+	now, live := s.config.Bucket.Now(), s.disk.archive.State().Cluster^1
+	for _, c := range []struct {
+		watchedFor, firstSeen int64
+		free                  bool
+	}{{3 * hour, 3 * hour, true}, {1000, 3 * hour, false}, {9 * hour, 9 * hour, false}} {
+		k := &keeper{Store: s, watching: now - c.watchedFor, rivals: map[uint64]int64{live: now - c.firstSeen}}
+		k.survey.Claims = map[uint64]sealed.Claim{live: {Renewed: now - 3*hour, Lease: 2 * hour}}
+		if free, _ := k.folderIsFree(); free != c.free {
+			t.Errorf("%+v: free is %v", c, free)
+		}
+	}
+}
+
+func TestOnlyAClusterThatMayBeATrialKeepsAnEarlierReleasesFilesPastItsRetention(t *testing.T) {
+	t.Parallel()
+	for _, mark := range []uint64{restoredMark, 0} {
+		t.Run(fmt.Sprint(mark), func(t *testing.T) {
+			r, storage := unsealed(t)
+			r.wipe(0)
+			d, err := openOffline(r.configs[0].Dir)
+			r.must(err)
+			r.must(d.foundAs(7<<lineageBits|mark, 1))
+			r.must(d.CloseDBs())
+			r.useStorage(storage, time.Hour)
+			draft := sealed.NewDraft()
+			r.must(draft.Add(archive.Record{Position: 1, Stored: time.Now().Add(-72 * time.Hour).UnixMilli(), ID: "call/a", Body: []byte("{}")}))
+			_, err = r.configs[0].Bucket.Put(t.Context(), draft, 7<<lineageBits|1)
+			r.must(err)
+			r.start(0)
+			r.sweep()
+			if kept := len(storage.Files()) > 0; kept != (mark != 0) {
+				t.Errorf("kept: %v", kept)
+			}
+		})
+	}
+}
