@@ -9,6 +9,8 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/s3test"
 )
 
 func TestAnOperatorCanGiveUpLostFilesAsTheStatusSays(t *testing.T) {
@@ -70,5 +72,25 @@ func TestOnlyAClusterThatMayBeATrialKeepsAnEarlierReleasesFilesPastItsRetention(
 				t.Errorf("kept: %v", kept)
 			}
 		})
+	}
+}
+
+func TestADiskThatIsPutBackWhileTheStorageIsAwayTakesNoRivalOfASealedReport(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "BU4")
+	r, storage, _ := threeFiles(t)
+	rollBack := r.remember(0)
+	r.submit(0, 1)
+	r.allSealed(storage)
+	rollBack()
+	storage.Harm(s3test.Faults["refuses key"])
+	r.start(0)
+	rival := submission(r.acked[3])
+	rival.Body = []byte("other")
+	r.leader()
+	for range 20 { // one try may run out of patience
+		if verdict, err := r.node(0).Submit(t.Context(), rival); err == nil && verdict != archive.Conflict {
+			t.Fatal("it was acknowledged")
+		}
 	}
 }
