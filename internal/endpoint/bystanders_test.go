@@ -72,3 +72,15 @@ func TestMarksAndMessagesLeaveRoomForMediaUnderACap(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeOfStateDoesNotWaitBehindRationedMessages(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("a", "b")
+	in[0].SetLimits(endpoint.Limits{SendKbps: 200})
+	in[0].Send(in[0].now(), make([]byte, endpoint.MaxMessage))
+	w.run(tick)
+	in[0].SetState(in[0].now(), event.State{Muted: true})
+	if w.run(600 * time.Millisecond); len(eventsOf[event.StateChange](in[1])) == 0 {
+		t.Error("the other party has yet to learn of it")
+	}
+}

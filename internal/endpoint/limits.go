@@ -95,7 +95,7 @@ func (e *Endpoint) channelRate(p *peer) float64 {
 	}
 	ours, theirs := e.sender.Limit().Rate/float64(max(peers, 1)), 125*float64(p.run.wants.Limit)
 	limit := min(cmp.Or(ours, theirs), cmp.Or(theirs, ours))
-	if keysWait := !p.run.channel.Delivered(p.run.rekeyed); limit == 0 || keysWait || e.ending.hungUp {
+	if limit == 0 || e.ending.hungUp {
 		return 0
 	}
 	return max(share*limit, least)

@@ -85,7 +85,7 @@ func (e *Endpoint) tellMark(now time.Duration, p *peer) {
 		}
 	}
 	if r.toldMark.version != e.place.pointing.version && r.channel.Delivered(r.toldMark.end) && !e.unawares(now, p) {
-		r.channel.Send(e.place.pointing.record)
+		r.channel.SendRationed(e.place.pointing.record)
 		r.toldMark = toldMark{e.place.pointing.version, r.channel.Mark()}
 	}
 }

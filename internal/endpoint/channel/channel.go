@@ -41,14 +41,22 @@ type Channel struct {
 	// Rate is the most bytes that it sends in a second, beyond one segment, or 0 for no limit. Those so far take until spent.
 	Rate  float64
 	spent time.Duration
+	// urgent is where the last record ends that must not wait for that.
+	urgent uint64
 
 	in   []byte // the start of a record
 	have uint64
 	owed bool
 }
 
-// Send queues a record.
+// Send queues a record that the Rate does not hold back. It takes along those ahead of it.
 func (c *Channel) Send(record []byte) {
+	c.SendRationed(record)
+	c.urgent = c.Mark()
+}
+
+// SendRationed queues a record that keeps to the Rate.
+func (c *Channel) SendRationed(record []byte) {
 	c.out = append(binary.AppendUvarint(c.out, uint64(len(record))), record...)
 }
 
@@ -72,7 +80,7 @@ func (c *Channel) Due() time.Duration {
 }
 
 func (c *Channel) dataDue() time.Duration {
-	if c.Rate == 0 {
+	if c.Rate == 0 || !c.Delivered(c.urgent) {
 		return c.turn()
 	}
 	return max(c.turn(), c.spent-c.takes(window-(c.end()-c.acked)))

@@ -84,7 +84,7 @@ func (m *Mailbox) Feed(now time.Duration) {
 	m.ownUp()
 	for ; m.queued < len(m.unacked) && !m.link.paused && m.link.Channel.Backlog() < mostQueued; m.queued++ {
 		l := &m.unacked[m.queued]
-		m.link.Channel.Send(l.record)
+		m.link.Channel.SendRationed(l.record)
 		l.mark = m.link.Channel.Mark()
 	}
 }
