@@ -40,6 +40,7 @@ require (
 	github.com/andybalholm/brotli v1.3.0
 	github.com/at-wat/ebml-go v0.19.4
 	github.com/bluenviron/mediacommon/v2 v2.11.0
+	github.com/gofrs/flock v0.13.2
 	github.com/safchain/ethtool v0.7.0
 )
 

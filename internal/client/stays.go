@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/sys/durable"
 )
@@ -55,25 +57,27 @@ func (o Outbox) marked(token string) (stays []string) {
 	return stays
 }
 
-// leavingLife is the longest that a hang-up settles for. An older sign of one is from a crash.
-const leavingLife = time.Minute
-
 func (o Outbox) leavingPath(c auth.Claims) string {
 	return o.pathOf(fmt.Append(nil, c.Pin, c.Call, " ", c.Party), ".leaving")
 }
 
 // Leaving shows every process of this device that a party is hanging up, until settled is called. It does not wait for the disk.
+// The sign is a lock, which ends with a process that is killed.
 func (o Outbox) Leaving(c auth.Claims) (settled func()) {
 	var writing sync.WaitGroup
-	writing.Go(func() { os.WriteFile(o.leavingPath(c), nil, 0o600) }) // or a redial does not wait
+	lock := flock.New(o.leavingPath(c))
+	writing.Go(func() { lock.RLock() }) // or a redial does not wait
 	return func() {
 		writing.Wait()
-		os.Remove(o.leavingPath(c))
+		lock.Close()
+		os.Remove(lock.Path())
 	}
 }
 
 // IsLeaving reports whether one is.
 func (o Outbox) IsLeaving(c auth.Claims) bool {
-	info, err := os.Stat(o.leavingPath(c))
-	return err == nil && time.Since(info.ModTime()).Abs() < leavingLife
+	lock := flock.New(o.leavingPath(c), flock.SetFlag(os.O_RDWR))
+	defer lock.Close()
+	free, err := lock.TryLock()
+	return !free && err == nil
 }

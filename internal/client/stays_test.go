@@ -37,3 +37,10 @@ func TestADevicesNextReportOfACallNamesItsStayThatCrashed(t *testing.T) {
 		t.Errorf("two letters wait, and the outbox has %v", files)
 	}
 }
+
+func TestAHangupThatWasKilledHoldsUpNoRedial(t *testing.T) {
+	box, who := Outbox{Dir: t.TempDir()}, auth.Claims{Call: "c1", Party: "tech"}
+	if err := os.WriteFile(box.leavingPath(who), nil, 0o600); err != nil || box.IsLeaving(who) {
+		t.Error("what it left behind is waited for", err)
+	}
+}

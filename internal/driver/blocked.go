@@ -21,6 +21,7 @@ const (
 // tellIfBlocked follows a call's ways to the servers. Reach tells of each party.
 func (d *Driver) tellIfBlocked() {
 	defer d.config.Networks.Tried.Close()
+	d.outlastPredecessor()
 	due := time.Now().Add(blockedAfter)
 	d.awaitServers("coordinators", due, d.heardFromCoordinator)
 	d.await(d.ctx, d.admitted)

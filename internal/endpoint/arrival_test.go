@@ -173,6 +173,20 @@ func TestAMessageThatIsSentOnBeingLetInArrivesOrIsUndelivered(t *testing.T) {
 	}
 }
 
+func TestAPartyThatIsAboutToBeMetHoldsTheSenderBack(t *testing.T) {
+	w := newWorld(t, 1)
+	w.gather("here")
+	late := &writer{device: w.dial("late", "late's")}
+	for !late.Admitted() {
+		w.run(time.Millisecond)
+	}
+	for late.write(4000) == nil {
+		if late.sent > 20 {
+			t.Fatal("Send takes more than its backlog")
+		}
+	}
+}
+
 func TestAPartysTroubleEndsWhenItLeaves(t *testing.T) {
 	w := newWorld(t, 1)
 	w.lag = 250 * time.Millisecond

@@ -92,7 +92,13 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 		m.Trim(now)
 	}
 	listed := func(p *peer) bool { return p.inCall() && (!p.unseated || now-p.heardAt < meet.FreeAfter) }
-	if err := messages.Room(e.mailboxes(listed)); err != nil {
+	awaited := e.mailboxes(listed)
+	for _, m := range e.early {
+		if !slices.Contains(e.unreached, m.account.Party) {
+			awaited = append(awaited, m.Mailbox)
+		}
+	}
+	if err := messages.Room(awaited); err != nil {
 		return err
 	}
 	for _, a := range e.notes.accounts {

@@ -6,7 +6,7 @@ CA1, CA6, BR8, BR10, BR11, BR15 and CO10 (BR13), found by independent tests of t
 |---|---|---|---|
 | CA1 | After a lost goodbye or a crash, a party kept its place in the roster, its part of a cap and its hold on `Send`. | Only a goodbye, a removal or a successor ended a peer. | So does a coordinator's word. |
 | CA6 | A sleeper that woke listed four others for 5 s. | It took all its old peers to be changing slots. | One of those departs before a fourth arrives. |
-| BR8 | A message that was sent on being let in reached nobody. | Only peers that had been met had mailboxes. | Each stay in the coordinators' notes gets one, or an `Undelivered` if it is never met. |
+| BR8 | A message that was sent on being let in reached nobody. | Only peers that had been met had mailboxes. | Each stay in the coordinators' notes gets one, or an `Undelivered` if it is never met. It holds `Send` back like any other until it is said to be unmet; a test of the fix found that missing (PA2). |
 | BR10 | A returning party's stethoscope played unasked. | Its wants outlived `Peer{Left}`. | `depart` resets them. |
 | BR11 | `unproven` never ended. | Nothing ended a leaver's doubt. | `depart` does. |
 | BR15 | Each visitor leaked a canvas. | The Worker kept a party's own player. | It goes with its tracks'. |
