@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/nodetest"
 )
@@ -51,9 +52,15 @@ func TestTwoSoundNodesElectALeaderThoughThatOneHasRestartedToo(t *testing.T) {
 	sick := r.leader()
 	a, b := (sick+1)%3, (sick+2)%3
 	r.stop(a, b)
-	soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond) // before it gives up leading
-	defer cancel()
-	r.node(sick).Submit(soon, submission("never/committed"))
+	leader := r.node(sick)
+	before := leader.node.Answer().Last
+	go leader.commit(archive.Command{}, nil)
+	r.eventually(func(context.Context) error {
+		if own := leader.node.Answer(); own.Leader && own.Last == before {
+			return errors.New("its log is no longer than the others'")
+		}
+		return nil
+	})
 	r.stop(sick)
 	free[sick].Store(0)
 	r.start(0, 1, 2)
