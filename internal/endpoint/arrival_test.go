@@ -238,7 +238,9 @@ func TestARecorderGetsNothingFromBeforeTheApplicationWasTold(t *testing.T) {
 		}
 		say("untold", lag, 3*time.Second)
 		a.Send(w.now(), []byte("untold"))
-		a.untold = false
+		if a.untold = false; len(eventsOf[event.Undelivered](a)) != 1 {
+			t.Error("a message was withheld without a word")
+		}
 		say("untold", lag, lag)
 		if say("told", 0, 2*time.Second); read < 50 || len(eventsOf[event.Message](recorder)) > 0 {
 			t.Errorf("with a lag of %v, it got %d frames and %v", lag, read, eventsOf[event.Message](recorder))

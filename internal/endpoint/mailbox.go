@@ -122,7 +122,7 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 		}
 	}
 	for _, p := range e.peers {
-		if p.listed() && !p.present() { // it is leaving, which the application has yet to be told
+		if p.listed() && !addressed(p) { // it is leaving or recording, which the application has yet to be told
 			e.events(now, event.Undelivered{To: p.Party, Messages: 1})
 		}
 	}

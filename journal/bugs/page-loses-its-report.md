@@ -22,10 +22,10 @@ A stay's letters now have one owner, `src/filing.js`. The Go client does not hav
 
 - A call no longer reconciles if one of its tabs was closed without a hang-up, even after the others had left. Its accounts that were settled are still confirmed.
 - Offline, and without persistent storage, the call page asks to be kept open.
-- A page needs coordinators of its own release or later to see its report acknowledged. That was already the order of an upgrade.
+- A page needs coordinators of its own release or later to see its report acknowledged. That was already the order of an upgrade. With older ones `hangup()` at first never settled (PA4, from a test of the fix). It now rejects with `report_refused`, saying that the report may be stored, and keeps the letter.
 - A draft is resent 2 s later.
 - A tab that is frozen, Worker and all, after its site's data was cleared can still have its draft filed.
 
 ## Tests
 
-`TestADraftFromBeforeAMeetingConfirmsNoCount`, and the last five of `clients/web/test/outbox.test.mjs`.
+`TestADraftFromBeforeAMeetingConfirmsNoCount`, and the last six of `clients/web/test/outbox.test.mjs`.
