@@ -3,36 +3,43 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/auth"
-	outboxes "github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
-
-// Each token is a device of its own, so the coordinators refuse a second under a name that is in use, and it puts nobody out.
 
 // lostWithin is a little over the time in which a session is found to have lost its tool.
 const lostWithin = 7 * time.Second
 
-// machineOf returns the gateway's own secret. Without one that lasts, a tool must wait 5 s after the gateway has crashed.
-func machineOf(o harborline.Options) []byte {
-	if dir, err := outboxes.OutboxDir(o.Outbox); len(o.Device) == 0 && err == nil {
-		o.Device, _ = outboxes.Outbox{Dir: dir}.Device()
+// A deviceKey has, in a dial's context, the device to be in place of the gateway's own.
+type deviceKey struct{}
+
+// deviceFor returns the device as which to dial under a name, or nothing for the gateway's own. It leaves the decision to the coordinators,
+// who check the token: the device of a party whose tools have gone takes over from that, and any other is refused. Its caller holds mu.
+func (g *Gateway) deviceFor(name string) (device string) {
+	var deserted *party
+	for _, p := range g.parties {
+		switch {
+		case p.name != name:
+		case p.inUse():
+			return rand.Text()
+		case !p.admitted.Load():
+			device = rand.Text()
+		case deserted == nil || p.dialled.After(deserted.dialled):
+			deserted = p
+		}
 	}
-	if len(o.Device) == 0 {
-		return []byte(rand.Text())
+	if deserted != nil {
+		return deserted.device
 	}
-	return o.Device
+	return device
 }
 
-func deviceOf(machine []byte, token string) []byte {
-	sum := sha256.Sum256(slices.Concat(machine, []byte(token)))
-	return sum[:]
+func (p *party) inUse() bool {
+	return p.leaving.Err() == nil && slices.ContainsFunc(p.all(), (*session).alive)
 }
 
 // nameIn returns the call and party that a token claims, or the token if it has none.
@@ -44,7 +51,7 @@ func nameIn(token string) string {
 	return claims.Call + "/" + claims.Party
 }
 
-// giveWay lets the parties of a token's name hang up whose tools have gone: one may just have been started again, with a new token.
+// giveWay waits a little for the parties of a token's name to go: a tool may just have been killed, and started again.
 func (g *Gateway) giveWay(ctx context.Context, token string) {
 	g.mu.Lock()
 	all := maps.Clone(g.parties)
@@ -59,12 +66,9 @@ func (g *Gateway) giveWay(ctx context.Context, token string) {
 		if p.name != name {
 			continue
 		}
-		for p.admitted.Load() && p.leaving.Err() == nil && wait.For(ctx, remindEvery) {
-			if !slices.ContainsFunc(p.all(), (*session).alive) {
-				p.leave()
-			}
+		for p.inUse() && wait.For(ctx, remindEvery) {
 		}
-		if p.leaving.Err() != nil {
+		if p == all[token] {
 			select {
 			case <-p.gone:
 			case <-time.After(partingWait):

@@ -29,6 +29,7 @@ type party struct {
 	dialled time.Time
 	page    bool   // a browser's page dialled
 	name    string // of its call and itself
+	device  string // if it is not the gateway's own
 	board   board
 	studio  *studio
 	leaving context.Context
