@@ -15,6 +15,8 @@ type Attendee struct {
 	Recorder    bool
 	// Unmet says that only the coordinators have told of it. Nothing is then known but its Party, and how long ago that was.
 	Unmet bool
+	// HungUp says that it has lately left, and has been Silent since. It has no Sources.
+	HungUp bool
 	// Stay is as in its frames.
 	Stay int
 	// Stayed is the time since it dialled, and Silent since it was last heard.
@@ -34,8 +36,14 @@ func (e *Endpoint) Attendance(now time.Duration) (all []Attendee) {
 		})
 		all = append(all, a)
 	}
+	for _, p := range e.peersThat((*peer).hasReceiver) {
+		if at, left := p.account.HungUpAt(); left {
+			_, stayed := p.receiver.Sources(now)
+			all = append(all, Attendee{Party: p.Party, Recorder: p.Profile.Recorder, HungUp: true, Stay: p.stay, Stayed: stayed, Silent: max(stayed-at, 0)})
+		}
+	}
 	for _, s := range e.ending.strangers {
-		if s.until == never {
+		if slot := slices.Index(e.notes.accounts[:], s.account); s.until == never && (slot < 0 || !e.notes.receiveOnly[slot]) {
 			all = append(all, Attendee{Party: s.account.Party, Unmet: true, Stayed: now - s.from})
 		}
 	}

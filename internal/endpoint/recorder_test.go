@@ -64,3 +64,33 @@ func TestAttendanceSaysSinceWhenEachSourceHasBeenOnOrOff(t *testing.T) {
 		t.Errorf("got %+v", a)
 	}
 }
+
+func TestAttendanceSaysWhenAPartyHungUpThoughThatIsHeardLate(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("a", "recorder")
+	in[1].off = true
+	w.run(2 * time.Second)
+	in[0].Hangup(in[0].now())
+	w.run(time.Second)
+	in[1].off = false
+	w.run(3 * time.Second)
+	if all := in[1].Attendance(in[1].now()); len(all) != 1 || !all[0].HungUp || all[0].Silent.Round(time.Second) != 4*time.Second {
+		t.Errorf("got %+v", all)
+	}
+}
+
+func TestAttendanceMissesAnUnmetPartyOnlyIfThatMaySend(t *testing.T) {
+	for _, receiveOnly := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.gather("a")
+		crashed := w.dial("crashed", "its own")
+		crashed.SetReceiveOnly(receiveOnly)
+		w.run(3 * time.Second)
+		crashed.off = true
+		recorder := w.dial("recorder", "recorder's")
+		w.run(8 * time.Second)
+		if all := recorder.Attendance(recorder.now()); (len(all) == 1) != receiveOnly {
+			t.Errorf("receive only: %v; it lists %+v", receiveOnly, all)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -46,29 +47,30 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 		}
 		p := c.visit.people[a.Party]
 		for _, s := range a.Sources {
-			c.track(p, s.Track, s.Kind).told(s.On, now.Add(-s.For), p.heard)
-			c.track(p, s.Track, s.Kind).listed = now
+			changed := now.Add(-s.For)
+			l := c.track(p, s.Track, s.Kind)
+			if l.listed.IsZero() {
+				from := later(later(p.unseenSince(changed), c.began), l.covered)
+				l.since, l.covered, l.off = from, from, false
+			}
+			l.told(s.On, changed, p.heard)
+			l.listed = now
 		}
 	}
 	for _, l := range c.tracks {
 		if l.settle(now.Add(-verdictWithin)); l.listed.Before(now) {
-			l.end()
+			l.end(now)
 		}
 	}
 }
 
-// track returns a person's. One that is new may have been on since that person was last heard without it.
+// track returns a person's.
 func (c *account) track(p *person, name string, kind harborline.Kind) *losses {
 	id := sourceOf(p.title, name, kind)
 	if c.tracks[id] == nil {
 		c.tracks[id] = new(losses)
 	}
-	l := c.tracks[id]
-	if l.listed.IsZero() {
-		from := later(later(p.heardBefore, c.began), l.covered)
-		l.listed, l.since, l.covered, l.off = from, from, from, false
-	}
-	return l
+	return c.tracks[id]
 }
 
 // title returns what to call a frame's sender, or nothing if it is not of the visit.
@@ -79,6 +81,14 @@ func (c *account) title(f harborline.Frame) string {
 		return p.title
 	}
 	return ""
+}
+
+// expects reports whether a frame's track was in the last attendance. If not, take that again before the frame.
+func (c *account) expects(f harborline.Frame) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := c.visit.of(f.From, f.Stay)
+	return p != nil && !c.track(p, f.Track, f.Kind).listed.IsZero()
 }
 
 // keep notes a frame that is in the file.
@@ -116,9 +126,9 @@ func (c *account) close(zero time.Time) Result {
 	if zero.IsZero() {
 		zero = c.began
 	}
-	r := Result{known: map[string]bool{}}
+	r := Result{known: map[string]int{}}
 	for id, l := range c.tracks {
-		l.end()
+		l.end(l.listed)
 		l.settle(l.last.at.Add(verdictWithin))
 		if lacks := l.describe(id.kind, zero); lacks != "" {
 			r.Lost = append(r.Lost, fmt.Sprintf("%s's %s lacks %s", id.who, id.track, lacks))
@@ -127,16 +137,16 @@ func (c *account) close(zero time.Time) Result {
 			r.Omitted = append(r.Omitted, id.String())
 		}
 	}
-	for party := range c.visit.people {
-		r.known[party] = true
+	for party, p := range c.visit.people {
+		r.known[party] = p.stays
 	}
 	for party, s := range c.absent {
 		if c.visit.endedBefore(s.from) {
 			r.Lost = append(r.Lost, party+" came after everybody had left, and so was not recorded")
-		} else if r.Lost = append(r.Lost, fmt.Sprintf("%s was in the call, but was not recorded (%s), unless it had crashed and was only still listed", party, s.in(zero))); !r.known[party] {
+		} else if r.Lost = append(r.Lost, fmt.Sprintf("%s was in the call, but was not recorded (%s), unless it had crashed and was only still listed", party, s.in(zero))); r.known[party] == 0 {
 			r.Omitted = append(r.Omitted, party)
 		}
-		r.known[party] = true
+		r.known[party] = math.MaxInt
 	}
 	if c.apart {
 		r.Omitted = append(r.Omitted, "those whom an expired token kept from the recorder")
@@ -146,12 +156,27 @@ func (c *account) close(zero time.Time) Result {
 	return r
 }
 
-// Complete adds the parties that only the recorder's report knows of, since they came and went while it was cut off.
+// Complete adds the stays that only the recorder's report knows of, since they came and went while it was cut off.
 func (r *Result) Complete(report harborline.Report) {
+	type stay struct {
+		party   string
+		meeting uint32
+	}
+	stays, frames, played := map[string]int{}, map[stay]int{}, map[stay]int{}
 	for _, l := range report.Ledgers {
-		unseen := l.To == report.Party && !r.known[l.From] && !slices.Contains(r.Omitted, l.From)
-		if unseen && l.Captured+l.Unheard >= int(startWithin/soundTick) {
-			r.Omitted = append(r.Omitted, l.From)
+		if s := (stay{l.From, l.Meeting}); l.To == report.Party {
+			frames[s], played[s] = max(frames[s], l.Captured+l.Unheard), played[s]+l.Played
 		}
 	}
+	for s := range frames {
+		stays[s.party]++
+	}
+	for s, n := range frames {
+		unseen := played[s] == 0 && stays[s.party] > r.known[s.party]
+		if unseen && n >= int(startWithin/soundTick) {
+			r.Omitted = append(r.Omitted, s.party)
+		}
+	}
+	slices.Sort(r.Omitted)
+	r.Omitted = slices.Compact(r.Omitted)
 }

@@ -27,6 +27,9 @@ type talker struct {
 	dialled, heard, changed, toldChanged time.Time
 	// cut loses all that it sends, and skips has it send no frames though it is not muted.
 	muted, toldMuted, cut, skips bool
+	kind                         harborline.Kind
+	// closed is when it closed a screen, if it has told of one.
+	closed time.Time
 }
 
 func (r *room) join(party string) *talker {
@@ -40,12 +43,26 @@ func (r *room) leave(parties ...string) {
 	r.talkers = slices.DeleteFunc(r.talkers, func(t *talker) bool { return slices.Contains(parties, t.Party) })
 }
 
+func (r *room) hangUp(t *talker, ago time.Duration) {
+	t.HungUp, t.cut, t.heard = true, true, r.now.Add(-ago)
+}
+
+func (r *room) film(party string) *talker {
+	t := r.join(party)
+	t.kind = harborline.Video
+	r.run(1)
+	return t
+}
+
 func (r *room) mute(t *talker, muted bool) { t.muted, t.changed = muted, r.now }
 
 func (r *room) attend() {
 	var all []endpoint.Attendee
 	for _, t := range r.talkers {
-		t.Stayed, t.Silent, t.Sources = r.now.Sub(t.dialled), r.now.Sub(t.heard), []receive.Source{{On: !t.toldMuted, For: r.now.Sub(t.toldChanged)}}
+		t.Stayed, t.Silent, t.Sources = r.now.Sub(t.dialled), r.now.Sub(t.heard), []receive.Source{{Kind: t.kind, On: !t.toldMuted, For: r.now.Sub(t.toldChanged)}}
+		if !t.closed.IsZero() {
+			t.Sources = append(t.Sources, receive.Source{Kind: harborline.Video, Track: "screen", For: r.now.Sub(t.closed)})
+		}
 		all = append(all, t.Attendee)
 	}
 	r.look(r.now, all)
@@ -68,12 +85,12 @@ func (r *room) run(seconds float64) {
 }
 
 func (r *room) hear(t *talker) {
-	f := harborline.Frame{From: t.Party, Stay: t.Stay, Number: uint32(r.now.Sub(t.dialled) / soundTick), At: r.now}
-	if r.title(f) == "" {
+	f := harborline.Frame{From: t.Party, Kind: t.kind, Stay: t.Stay, Number: uint32(r.now.Sub(t.dialled) / soundTick), At: r.now}
+	if !r.expects(f) {
 		r.attend()
 	}
 	if t.muted || t.skips {
-		r.note(harborline.Lost{From: f.From, Stay: f.Stay, Frame: f.Number, Why: "skipped"})
+		r.note(harborline.Lost{From: f.From, Kind: t.kind, Stay: f.Stay, Frame: f.Number, Why: "skipped"})
 	} else if who := r.title(f); who != "" {
 		r.kept[who]++
 		r.keep(f)
@@ -102,14 +119,29 @@ func TestARecordingStatesWhatItLacks(t *testing.T) {
 		"a hang-up and a return":   {play: func(r *room, _ *talker) { r.leave("ann"); r.run(30); r.join("ann"); r.run(5) }},
 		"a few frames":             {func(r *room, ann *talker) { cut(r, ann, 0.2); r.run(1) }, "ann's microphone lacks about 200ms in short gaps", ""},
 		"a second that is skipped": {func(r *room, ann *talker) { ann.skips = true; r.run(1.2); ann.skips = false; r.run(1) }, "ann's microphone lacks up to 1.2s", ""},
-		"a cut that ends":          {func(r *room, ann *talker) { cut(r, ann, 12); r.run(5) }, twelve, ""},
-		"a cut until the end":      {func(r *room, ann *talker) { cut(r, ann, 12) }, twelve, ""},
-		"a cut and a mute":         {func(r *room, ann *talker) { cut(r, ann, 12); r.mute(ann, true); cut(r, ann, 5); r.run(5) }, twelve, ""},
-		"a cut within a mute":      {func(r *room, ann *talker) { r.mute(ann, true); r.run(0.2); cut(r, ann, 11.8); r.run(5) }, twelve, ""},
-		"a cut and a redial":       {func(r *room, ann *talker) { cut(r, ann, 12); r.join("ann"); r.run(5) }, twelve, ""},
-		"a cut and a hang-up":      {func(r *room, ann *talker) { cut(r, ann, 12); r.leave("ann"); r.run(5) }, twelve, ""},
-		"a track with no frames":   {func(r *room, _ *talker) { r.join("cat").skips = true; r.run(5) }, "cat's microphone lacks up to 5.0s", "cat: microphone"},
-		"a party that is unmet":    {func(r *room, _ *talker) { r.join("cat").Unmet = true; r.run(9) }, "cat was in the call, but was not recorded (0:00:10 to 0:00:19)", "cat"},
+		"a few pictures":           {func(r *room, ann *talker) { r.mute(ann, true); cut(r, r.film("cat"), 0.3); r.run(1) }, "cat's camera lacks about 15 of the pictures in short gaps", ""},
+		"a camera that is off": {play: func(r *room, _ *talker) {
+			cat := r.film("cat")
+			r.mute(cat, true)
+			r.run(9)
+			r.mute(cat, false)
+			r.run(1)
+		}},
+		"a screen during a cut": {func(r *room, ann *talker) {
+			cut(r, ann, 12)
+			r.run(1)
+			ann.closed = r.now.Add(-2 * time.Second)
+			r.run(1)
+		}, twelve, "ann: screen"},
+		"a pause and a hang-up":  {func(r *room, _ *talker) { r.now = r.now.Add(11800 * time.Millisecond); r.leave("ann"); r.run(1) }, twelve, ""},
+		"a cut that ends":        {func(r *room, ann *talker) { cut(r, ann, 12); r.run(5) }, twelve, ""},
+		"a cut until the end":    {func(r *room, ann *talker) { cut(r, ann, 12) }, twelve, ""},
+		"a cut and a mute":       {func(r *room, ann *talker) { cut(r, ann, 12); r.mute(ann, true); cut(r, ann, 5); r.run(5) }, twelve, ""},
+		"a cut within a mute":    {func(r *room, ann *talker) { r.mute(ann, true); r.run(0.2); cut(r, ann, 11.8); r.run(5) }, twelve, ""},
+		"a cut and a redial":     {func(r *room, ann *talker) { cut(r, ann, 12); r.join("ann"); r.run(5) }, twelve, ""},
+		"a cut and a hang-up":    {func(r *room, ann *talker) { cut(r, ann, 11.8); r.leave("ann"); r.run(5) }, twelve, ""},
+		"a track with no frames": {func(r *room, _ *talker) { r.join("cat").skips = true; r.run(5) }, "cat's microphone lacks up to 5.0s", "cat: microphone"},
+		"a party that is unmet":  {func(r *room, _ *talker) { r.join("cat").Unmet = true; r.run(9) }, "cat was in the call, but was not recorded (0:00:10 to 0:00:19)", "cat"},
 		"a party that is met late": {func(r *room, _ *talker) {
 			cat := r.join("cat")
 			cat.Unmet = true
@@ -143,6 +175,10 @@ func TestAPartyThatOnlyTheReportKnowsOfIsMissing(t *testing.T) {
 	if !slices.Equal(got.Omitted, []string{"bob"}) {
 		t.Errorf("it omits %q", got.Omitted)
 	}
+	got.Complete(harborline.Report{Party: "r", Ledgers: []harborline.Ledger{{From: "ann", To: "r", Captured: 500, Played: 500}, {From: "ann", To: "r", Meeting: 1, Captured: 500}}})
+	if !slices.Contains(got.Omitted, "ann") {
+		t.Errorf("with a second stay of hers, it omits %q", got.Omitted)
+	}
 }
 
 func TestARecordingEndsWithItsVisit(t *testing.T) {
@@ -158,15 +194,29 @@ func TestARecordingEndsWithItsVisit(t *testing.T) {
 		// ended begins the reason, if it ends. Nothing after the first ten seconds is then recorded.
 		ended string
 	}{
-		"all hang up, and one comes back":         {"ann bob", func(r *room) { r.leave("ann", "bob"); r.run(0.4); r.join("ann") }, "everybody"},
-		"a second recorder stays":                 {"ann bob", func(r *room) { r.join("other").Recorder = true; r.leave("ann", "bob") }, "everybody"},
-		"one leaves, and another comes":           {"ann", func(r *room) { r.leave("ann"); r.run(2); r.join("bob") }, "everybody"},
-		"one leaves, and another takes her name":  {"ann", func(r *room) { r.leave("ann"); r.run(2); r.join("ann").Name = "Dr Carol" }, "everybody"},
-		"all crash":                               {"ann bob", func(r *room) { crash(r, 1) }, "nobody"},
-		"all crash, and others come":              {"ann bob", func(r *room) { crash(r, 2); r.join("cat") }, "those"},
-		"all crash, and one comes much later":     {"ann bob", func(r *room) { crash(r, 120); r.join("ann") }, "those"},
-		"all crash, and one dials again":          {"ann bob", func(r *room) { crash(r, 20); r.join("ann") }, ""},
-		"one waits alone, and reloads":            {"ann", func(r *room) { r.leave("ann"); r.run(10); r.join("ann") }, ""},
+		"all hang up, and one comes back":        {"ann bob", func(r *room) { r.leave("ann", "bob"); r.run(0.4); r.join("ann") }, "everybody"},
+		"a second recorder stays":                {"ann bob", func(r *room) { r.join("other").Recorder = true; r.leave("ann", "bob") }, "everybody"},
+		"one leaves, and another comes":          {"ann", func(r *room) { r.leave("ann"); r.run(2); r.join("bob") }, "everybody"},
+		"one leaves, and another takes her name": {"ann", func(r *room) { r.leave("ann"); r.run(2); r.join("ann").Name = "Dr Carol" }, "everybody"},
+		"all crash":                              {"ann bob", func(r *room) { crash(r, 1) }, "nobody"},
+		"all crash, and others come":             {"ann bob", func(r *room) { crash(r, 2); r.join("cat") }, "those"},
+		"all crash, and one comes much later":    {"ann bob", func(r *room) { crash(r, 120); r.join("ann") }, "those"},
+		"all crash, and one dials again":         {"ann bob", func(r *room) { crash(r, 20); r.join("ann") }, ""},
+		"one waits alone, and reloads":           {"ann", func(r *room) { r.leave("ann"); r.run(10); r.join("ann") }, ""},
+		"all hang up during a cut": {"ann bob", func(r *room) {
+			crash(r, 3)
+			r.hangUp(r.talkers[0], time.Second)
+			r.hangUp(r.talkers[1], time.Second)
+			r.run(10)
+			r.join("ann")
+		}, "everybody"},
+		"one is relieved during a cut": {"ann", func(r *room) {
+			crash(r, 1)
+			bob := r.join("bob")
+			crash(r, 5)
+			r.hangUp(r.talkers[0], time.Second)
+			bob.cut = false
+		}, ""},
 		"each is relieved":                        {"ann", func(r *room) { r.join("bob"); r.run(1); r.leave("ann") }, ""},
 		"after a cut, a latecomer is heard first": {"ann", func(r *room) { crash(r, 120); r.join("bob"); r.run(2); r.talkers[0].cut = false }, ""},
 	} {

@@ -90,10 +90,10 @@ func (l *losses) told(on bool, changed, heard time.Time) {
 	l.off, l.changed = !on, changed
 }
 
-// end is for a source that has gone from the call.
-func (l *losses) end() {
+// end is for a source that has gone from the call, by some time.
+func (l *losses) end(by time.Time) {
 	if !l.listed.IsZero() {
-		l.pass(l.listed, edgeGap)
+		l.pass(by, edgeGap)
 	}
 	l.listed = time.Time{}
 }

@@ -31,7 +31,7 @@ type Result struct {
 	// Lost says how much each picture and sound lacks, and where.
 	Lost []string
 
-	known map[string]bool // the parties that those account for
+	known map[string]int // how many stays of each party those account for
 }
 
 // A Call is one that has been joined to be recorded.
@@ -86,7 +86,7 @@ func Record(ctx context.Context, call Call, disk Disk, idle time.Duration, say f
 	look := func() { books.look(time.Now(), call.Attendance()) }
 	take := func(f harborline.Frame) {
 		line.catchUp(f.At, write)
-		if books.title(f) == "" {
+		if !books.expects(f) {
 			look()
 		}
 		if who := books.title(f); who != "" && line.add(who, f) {

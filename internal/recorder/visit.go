@@ -31,10 +31,21 @@ type visit struct {
 // A person is a party's latest stay in a visit.
 type person struct {
 	title string
-	stay  int
+	// stays counts its party's in the visit, and stay names the latest.
+	stays, stay int
 	// heard is when it last was, and heardBefore the same by the look before.
 	heard, heardBefore time.Time
 	listed, silent     bool
+	// outage is the last time for which it was out of reach.
+	outage span
+}
+
+// unseenSince returns since when a track may have been on that it has only now told of, and which last went on or off at some time.
+func (p *person) unseenSince(changed time.Time) time.Time {
+	if changed.After(p.outage.from) && changed.Before(p.outage.until.Add(meetWithin)) {
+		return p.outage.from
+	}
+	return p.heardBefore
 }
 
 // look takes the attendance, and returns who is of the visit and who is not, or not yet.
@@ -42,11 +53,14 @@ func (v *visit) look(now time.Time, all []endpoint.Attendee) (in, out []endpoint
 	listed, strangers := map[string]bool{}, false
 	for _, a := range all {
 		if p := v.of(a.Party, a.Stay); p != nil && !a.Unmet {
+			if a.HungUp {
+				p.heard, p.listed, p.silent = now.Add(-a.Silent), false, false
+			}
 			v.heard = later(v.heard, now.Add(-a.Silent))
 		}
 	}
 	for _, a := range all {
-		if a.Recorder {
+		if a.Recorder || a.HungUp {
 			continue
 		}
 		if a.Unmet || !v.admit(now, a) {
@@ -55,6 +69,9 @@ func (v *visit) look(now time.Time, all []endpoint.Attendee) (in, out []endpoint
 		}
 		p := v.people[a.Party]
 		p.heardBefore, p.heard, p.silent = p.heard, now.Add(-a.Silent), a.Silent >= outOfReach
+		if p.heard.Sub(p.heardBefore) >= outOfReach {
+			p.outage = span{p.heardBefore, p.heard}
+		}
 		in, listed[a.Party], v.heard = append(in, a), true, later(v.heard, p.heard)
 	}
 	for party, p := range v.people {
@@ -88,7 +105,10 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 	if len(v.people) > 0 && dialled.After(v.heard) && !returns {
 		return false
 	}
-	v.people[a.Party] = &person{title: title, stay: a.Stay, heard: dialled}
+	v.people[a.Party] = &person{title: title, stays: 1, stay: a.Stay, heard: dialled}
+	if was != nil {
+		v.people[a.Party].stays += was.stays
+	}
 	return true
 }
 

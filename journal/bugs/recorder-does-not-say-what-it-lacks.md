@@ -12,7 +12,9 @@ Any time that is neither in the file nor known to have been off is stated, with 
 A party that was unmet or apart, or is only in the recorder's report, and a track with no frame, exit with 1. Names go by stay.
 
 **What failed.** Held against what each party had on, the first version left 27 of 2,547 seconds unstated. After the recorder was paused, pictures from its socket were kept, but all at one instant.
-They now get their own places, or else are stated.
+They now get their own places, or else are stated. The audit then found a recorder that missed its killed predecessor, so a party's note now says if it only receives.
+An independent test found a screen unstated that was shown only during a cut (RE3). A track that is first told of after an outage is now due from its start.
+It also found a second stay unstated that fell within a cut (RE6), so the report is read by stay.
 
 **Cost.** A stay that crashed before the recorder came, and is still listed, counts as missing. A party that is muted while it cannot be reached is stated too, as "up to". The coordinators do not name a party that is apart, so neither can the recorder.
 

@@ -9,6 +9,9 @@
 **Fix.** `recorder/visit.go` takes in a stay only if it dialled while somebody of the visit was there, and ends once all have hung up. Going by when it dialled lets a latecomer be heard first after a cut.
 Ending at the first empty moment would have lost a visit whenever a patient who waits alone reloads, or a clinic's link breaks. So the first has 15 s to come back, and the second a minute.
 
+**What failed (RE1, RE2).** At first a party that went after a silence was taken to have crashed. An independent test cut the recorder off over a hang-up: it recorded the next patient, or never took in one who had come meanwhile.
+The attendance now says who hung up, and when.
+
 **Cost.** A recording no longer spans a break in which everybody hangs up. A next visit that begins with the same person within those times is taken for the same one.
 
 **Test.** `TestARecordingEndsWithItsVisit`.

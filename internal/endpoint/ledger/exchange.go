@@ -77,6 +77,7 @@ func (a *Account) Hear(now time.Duration, g body.Goodbye, inNote bool) {
 	b, t, before := a.book, &a.theirs, progressOf(a.theirs)
 	if g.Leaving {
 		a.overlap.stayed(b.leaps, g.Left, true)
+		t.Left = g.Left
 	}
 	a.Arrived(now, g.Sent, g.Leaving)
 	for _, c := range g.Heard {
