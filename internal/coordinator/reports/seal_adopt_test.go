@@ -155,7 +155,20 @@ func TestAClusterThatIsPutBackFromSnapshotsRegainsEverySealedReport(t *testing.T
 	r.reads(2, r.acked...)
 	r.submit(0, 20)
 	r.settles()
-	r.answersAsEver(1)
+	for i := range 3 {
+		r.answersAsEver(i) // from the committed files alone, which so have each report once
+		own := r.node(i).disk.archive
+		if s := own.State(); int(s.Last) != len(r.acked) || s.Dropped != s.Last {
+			t.Errorf("node %d, of %d reports: %+v", i, len(r.acked), s)
+		}
+		manifests, err := own.Manifests()
+		r.must(err)
+		for _, name := range storage.Files() {
+			if !slices.Contains(files, name) && !slices.ContainsFunc(manifests, func(f archive.File) bool { return f.Name == name }) {
+				t.Errorf("%s is neither committed nor from before", name)
+			}
+		}
+	}
 	r.keeps(storage, files)
 }
 

@@ -134,6 +134,42 @@ func TestFailingStorageDelaysSealingRaisesAnAlertAndLosesNothing(t *testing.T) {
 	}
 }
 
+func TestStorageThatFailsFromTheStartCostsOnlyTheAnswersThatNeedIt(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	for _, name := range []string{"down", "refuses key", "hangs"} {
+		t.Run(name, func(t *testing.T) {
+			r, storage := sealing(t, time.Hour)
+			r.stop(0, 1, 2)
+			storage.Harm(s3test.Faults[name])
+			r.start(0, 1, 2)
+			r.submit(0, 20)
+			r.tellsOfStorage(r.leader(), "object storage")
+			r.submit(1, 20)
+			r.haveAll(2)
+			r.reads(2, r.acked...)
+			rival := submission(r.acked[0])
+			rival.Body = []byte("other")
+			r.eventually(func(ctx context.Context) error {
+				again, err1 := r.node(2).Submit(ctx, submission(rival.ID))
+				other, err2 := r.node(2).Submit(ctx, rival)
+				err := errors.Join(err1, err2)
+				if err == nil && (again != archive.Repeated || other != archive.Conflict) {
+					t.Errorf("verdicts %d and %d", again, other)
+				}
+				return err
+			})
+			_, miss := r.node(2).Get(t.Context(), "call/none")
+			if _, _, call := r.node(2).Call(t.Context(), "call"); miss == nil || call == nil {
+				t.Errorf("a miss gives %v, and a call %v", miss, call)
+			}
+			storage.Harm(nil)
+			r.allSealed(storage)
+			r.answersAsEver(2)
+		})
+	}
+}
+
 func TestNewCallsAreStoredWhileTheStorageIsDownAndAWipedNodeDoesNotGuess(t *testing.T) {
 	need.TimeOrCI(t)
 	r, storage := sealing(t, time.Hour)

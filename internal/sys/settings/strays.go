@@ -12,8 +12,8 @@ import (
 // Strict is the annotation of a command that refuses a misspelt name in the environment, where a default in its place could lose data.
 const Strict = "strict-environment"
 
-// otherNames are no flags: a backend's secret, those that Kubernetes gives every pod for a service of our name, and those of the tests.
-var otherNames = regexp.MustCompile(`^HARBORLINE_(SECRET|(.+_)?(SERVICE_.+|PORT(_\d.*)?)|TEST_.+|LONG|STRICT|SOAK|FLOOD|SEALED)$`)
+// otherNames are no flags: a backend's secret, those that Kubernetes and Docker's links make for a service of our name, and those of the tests.
+var otherNames = regexp.MustCompile(`^HARBORLINE_(SECRET|(.+_)?(SERVICE_.+|NAME|ENV_.+|PORT(_\d.*)?)|TEST_.+|LONG|STRICT|SOAK|FLOOD|SEALED)$`)
 
 // checkEnvironment refuses a name that stands for no flag of any command.
 func checkEnvironment(root *cobra.Command) error {
