@@ -128,20 +128,23 @@ func TestAKeyThatOnlyOneCoordinatorHasLetsNobodyIn(t *testing.T) {
 
 func TestAThiefsRemovalsDoNotCountOnceItsKeyIsRevoked(t *testing.T) {
 	need.TimeOrCI(t)
-	s := &server{limits: newLimits(), lobby: newLobby(newSite(t, 1, time.Hour).configs[0])}
-	all, now := s.lobby.desk.Roster(), s.lobby.now()
-	all.Apply(now, roster.Entry{Keys: &roster.Listed{Trusted: []string{"stolen"}}})
-	for i := range mostRemovals {
-		all.Apply(now, roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), Party: "p", At: seconds(now)}}})
-	}
-	may := func() bool {
-		return s.chargeRemoval(auth.Claims{Scope: backend.Calls}, meet.Removal{Party: "eve"}) == nil
-	}
-	if may() {
-		t.Fatal("there is no limit")
-	}
-	if all.Apply(now, roster.Entry{Keys: &roster.Listed{Trusted: []string{"new"}}}); !may() {
-		t.Error("the new key may remove nobody")
+	config := newSite(t, 1, time.Hour).configs[0]
+	for _, party := range []string{"", "eve"} {
+		s := &server{limits: newLimits(), lobby: newLobby(config)}
+		all, now := s.lobby.desk.Roster(), s.lobby.now()
+		all.Apply(now, roster.Entry{Keys: &roster.Listed{Trusted: []string{"stolen"}}})
+		for i := range mostRemovals {
+			all.Apply(now, roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), Party: party, At: seconds(now)}}})
+		}
+		may := func() bool {
+			return s.chargeRemoval(auth.Claims{Scope: backend.Calls}, meet.Removal{Party: party}) == nil
+		}
+		if may() {
+			t.Fatalf("there is no limit for %q", party)
+		}
+		if all.Apply(now, roster.Entry{Keys: &roster.Listed{Trusted: []string{"new"}}}); !may() {
+			t.Errorf("the new key may not remove %q", party)
+		}
 	}
 }
 

@@ -52,9 +52,9 @@ func (s *Sender) file(ctx context.Context, events []filed) error {
 	return err
 }
 
-// Keep returns once some events that are in no log are on the disks of a majority, unless most coordinators have no receiver.
+// Keep returns once some events that are in no log are on the disks of a majority, unless the cluster has no receiver.
 func (s *Sender) Keep(ctx context.Context, events []roster.Event) error {
-	if _, without := s.receivers(); !s.wanted() && without > s.config.Coordinators/2 {
+	if s.unwanted() {
 		return nil
 	}
 	var all []filed
@@ -107,6 +107,7 @@ func (s *Sender) fetch(ctx context.Context, name string) (text []byte, failed er
 // The roster must be current. It is read first, since events move from there to the files.
 func (s *Sender) Files(ctx context.Context, yield func(name string, text []byte) bool) error {
 	events, p, now := s.config.Outbox.Events(0, math.MaxInt), s.committed(), s.config.Dates().Latest.Unix()
+	s.askAfterAll(ctx) // just after a restore, a file is on only one
 	if err := s.atMost(ctx, func(id int) error { return s.askAfter(ctx, id) }); err != nil {
 		return fmt.Errorf("a majority of the coordinators have not said which webhooks wait: %w", err)
 	}

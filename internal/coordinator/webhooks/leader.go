@@ -39,9 +39,9 @@ func (h *headway) stuck() bool { return time.Since(*h.at.Load()) > stuckAfter }
 func (s *Sender) lead(ctx context.Context, term uint64) {
 	p := s.committed()
 	l := &leader{Sender: s, term: term, lost: p.Lost}
-	if _, without := s.receivers(); s.wanted() {
+	if s.wanted() {
 		l.send(ctx, p)
-	} else if without > s.config.Coordinators/2 {
+	} else if s.unwanted() {
 		l.discard(ctx, p)
 		wait.For(ctx, watchEvery)
 	}
@@ -51,6 +51,13 @@ func (s *Sender) lead(ctx context.Context, term uint64) {
 func (s *Sender) wanted() bool {
 	with, without := s.receivers()
 	return len(with) > 0 || without < s.config.Coordinators && s.hadReceiver()
+}
+
+// unwanted reports whether it is known to have none. A coordinator that is yet to be heard is waited for a while.
+func (s *Sender) unwanted() bool {
+	_, without := s.receivers()
+	most := without > s.config.Coordinators/2 && time.Since(s.began) > stuckAfter
+	return !s.wanted() && (most || without == s.config.Coordinators)
 }
 
 func (s *Sender) hadReceiver() bool {

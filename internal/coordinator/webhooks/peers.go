@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"sync"
 	"time"
@@ -32,7 +33,8 @@ type Question struct {
 
 // An Answer has the fields that its Question calls for.
 type Answer struct {
-	// Receives says that the coordinator has a receiver.
+	// Receives says that the coordinator has a receiver, and Receiver stands for its URL.
+	Receiver uint32   `json:"receiver,omitempty"`
 	Receives bool     `json:"receives,omitempty"`
 	Version  uint64   `json:"version,omitempty"`
 	Held     []string `json:"held,omitempty"`
@@ -58,7 +60,7 @@ func (s *Sender) Answer(ctx context.Context, q Question) (a Answer, err error) {
 		}
 	case q.File == "":
 		a = s.spool.describe(q.Seen)
-		a.Receives = s.config.URL != ""
+		a.Receives, a.Receiver = s.config.URL != "", s.receiver()
 	case finished:
 		a.Finished = []string{q.File}
 	case len(q.Text) == 0:
@@ -136,6 +138,17 @@ func (s *Sender) watch(ctx context.Context, id int) {
 	}
 }
 
+// askAfterAll waits a moment for every coordinator's answer.
+func (s *Sender) askAfterAll(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, watchEvery)
+	defer cancel()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for id := range s.others {
+		asking.Go(func() { s.askAfter(ctx, id) })
+	}
+}
+
 func (s *Sender) askAfter(ctx context.Context, id int) error {
 	if id == s.config.ID {
 		return nil
@@ -169,4 +182,26 @@ func (s *Sender) receivers() (with []int, without int) {
 		}
 	}
 	return with, without
+}
+
+func (s *Sender) receiver() uint32 { return crc32.ChecksumIEEE([]byte(s.config.URL)) }
+
+// routes returns the coordinators in reach that have the commonest URL, and whether any has another. One that is wrong may take events too.
+// In a tie, this coordinator's own counts.
+func (s *Sender) routes() (with []int, differ bool) {
+	all, votes := s.peers.list(), map[uint32]int{}
+	all[s.config.ID].Answer = Answer{Receives: s.config.URL != "", Receiver: s.receiver()}
+	for _, p := range all {
+		if p.Receives {
+			votes[p.Receiver]++
+		}
+	}
+	best := s.receiver()
+	for _, p := range all {
+		if votes[p.Receiver] > votes[best] {
+			best = p.Receiver
+		}
+	}
+	with, _ = s.receivers()
+	return slices.DeleteFunc(with, func(id int) bool { return all[id].Receiver != best }), len(votes) > 1
 }

@@ -120,9 +120,9 @@ func (s *Sender) tryOwnRoute(ctx context.Context, e backend.Event) {
 }
 
 func (s *Sender) byAnyRoute(ctx context.Context, e backend.Event) error {
-	with, _ := s.receivers()
+	with, _ := s.routes()
 	if len(with) == 0 {
-		return errors.New("no coordinator that has --webhook is in reach")
+		return errors.New("no coordinator that has the cluster's --webhook is in reach")
 	}
 	for via, began := s.route.first(with), time.Now(); ; {
 		a, err := s.ask(ctx, via, answerPatience+heardFor, Question{Post: &e})

@@ -15,9 +15,10 @@ import (
 )
 
 func TestEventsComeThoughTheLeaderHasNoReceiverOrCannotReachIt(t *testing.T) {
-	for _, url := range []string{"", "http://cut-off.test"} {
+	for _, url := range []string{"", "http://backend.test"} {
 		t.Run(url, func(t *testing.T) {
 			simulate(t, func(r *rig) {
+				r.cutOff = []int{0, 1}
 				r.startThree(func(c *Config) {
 					if c.ID < 2 {
 						c.URL = url
@@ -216,5 +217,41 @@ func TestTheLeaderGoesBackToItsOwnRouteOnceThatWorks(t *testing.T) {
 		if r.hasGot(11, time.Second); detours.Load() != 1 {
 			r.Errorf("%d events went through another coordinator", detours.Load())
 		}
+	})
+}
+
+func TestNoEventGoesToTheURLThatOnlyOneCoordinatorHas(t *testing.T) {
+	for odd := range 3 {
+		t.Run("", func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.refuse(refused, all)
+				r.startThree(func(c *Config) {
+					if c.ID == odd {
+						c.URL = "http://staging.test"
+					}
+				})
+				time.Sleep(2 * watchEvery)
+				r.tell("p", 10, "")
+				time.Sleep(20 * time.Second)
+				r.recover()
+				if r.hasGot(10, lastRetry); r.nodes[0].Trouble() == nil {
+					r.Error("it is no trouble")
+				}
+			})
+		})
+	}
+}
+
+func TestEventsWaitForTheOnlyCoordinatorWithAReceiverToStart(t *testing.T) {
+	simulate(t, func(r *rig) {
+		for id := range 2 {
+			c := r.node(id)
+			c.URL = ""
+			r.startWith(c)
+		}
+		r.tell("p", 10, "")
+		time.Sleep(10 * time.Second)
+		r.startWith(r.node(2))
+		r.hasGot(10, 5*time.Second)
 	})
 }

@@ -46,6 +46,8 @@ type rig struct {
 	// nodes are the coordinators that are up, and leads is the one that does in term.
 	nodes [3]*Sender
 	leads int
+	// cutOff are those that cannot reach the receiver.
+	cutOff []int
 }
 
 func simulate(t *testing.T, test func(*rig)) {
@@ -130,6 +132,9 @@ func (r *rig) startWith(c Config) (_ *Sender, stop func()) {
 	if s.client.Transport = r; c.Coordinators > 1 {
 		s.mostKept = smallOutbox / 4
 	}
+	if slices.Contains(r.cutOff, c.ID) {
+		s.client.Transport = roundTripper(func(*http.Request) (*http.Response, error) { return nil, errors.New("no route to host") })
+	}
 	r.locked(func() { r.nodes[c.ID] = s })
 	ctx, cancel := context.WithCancel(r.Context())
 	var running sync.WaitGroup
@@ -142,7 +147,9 @@ func (r *rig) startWith(c Config) (_ *Sender, stop func()) {
 const hang = 0
 
 func (r *rig) RoundTrip(req *http.Request) (*http.Response, error) {
-	if req.URL.Host != "backend.test" {
+	if req.URL.Host == "staging.test" {
+		return httptest.NewRecorder().Result(), nil
+	} else if req.URL.Host != "backend.test" {
 		return nil, errors.New("no route to host")
 	}
 	e, err := backend.WebhookSecret(secret).Read(req)

@@ -121,6 +121,9 @@ func (s *Sender) Trouble() error {
 	if with, _ := s.receivers(); s.config.URL == "" && len(with) > 0 {
 		all = append(all, fmt.Errorf("this coordinator has no --webhook, and coordinator %d has one", with[0]))
 	}
+	if _, differ := s.routes(); differ {
+		all = append(all, errors.New("the coordinators differ in their --webhook, and events go to the one that most have"))
+	}
 	return errors.Join(all...)
 }
 
