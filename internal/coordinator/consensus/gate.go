@@ -45,8 +45,8 @@ func (n *Node) Answer() Answer {
 	a := Answer{ID: c.ID, Size: len(c.Peers), Bootstrap: c.Bootstrap, Starting: f == nil, Failed: true, Led: Nobody, Now: time.Now().Add(c.Skew), Retention: c.Retention, Bucket: c.Bucket}
 	if !n.disk.Opened() {
 		a.Opening = !n.disk.HasFailed()
-		if peeked := n.disk.peeked.Load(); a.Opening && peeked != nil {
-			a.Standing, a.Inherited, a.Failed = *peeked, new(peeked.Unwitnessed()), false
+		if peeked := n.disk.peeked.Load(); peeked != nil {
+			a.Standing, a.Inherited, a.Failed = *peeked, new(peeked.Unwitnessed()), !a.Opening
 		}
 		return a
 	}

@@ -110,8 +110,8 @@ func TestRunningOutOfOpenFilesCostsOnlyTime(t *testing.T) {
 	r.submit(0, 5)
 }
 
-func TestANodeThatRestartsOnAFullDiskStillShowsUpAnOldOne(t *testing.T) {
-	need.TimeOrCI(t)
+// withAnOldDisk returns three stopped nodes. Only node 0 has the last reports, and knows that node 1 has gone back.
+func withAnOldDisk(t *testing.T) (*rig, *[3]atomic.Uint64) {
 	r, free := fillable(t)
 	r.stop(0, 1, 2)
 	putBack := nodetest.Image(t, r.configs[1].Dir)
@@ -122,6 +122,12 @@ func TestANodeThatRestartsOnAFullDiskStillShowsUpAnOldOne(t *testing.T) {
 	free[2].Store(rosterRoom)
 	r.wipe(1)
 	putBack()
+	return r, free
+}
+
+func TestANodeThatRestartsOnAFullDiskStillShowsUpAnOldOne(t *testing.T) {
+	need.TimeOrCI(t)
+	r, free := withAnOldDisk(t)
 	free[0].Store(0)
 	r.configs[0].FS = errorfs.Wrap(r.configs[0].FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpLock && free[0].Load() == 0 { // as where every change is a copy
@@ -152,4 +158,22 @@ func TestATableThatIsSlowToSyncShutsNothing(t *testing.T) {
 	if r.must(r.node(0).disk.db.Flush()); slow.Load() {
 		t.Error("no table was synced")
 	}
+}
+
+func TestADiskThatFailsAsItOpensStillShowsUpAnOldOne(t *testing.T) {
+	need.TimeOrCI(t)
+	r, _ := withAnOldDisk(t)
+	sound := r.configs[0].FS
+	r.configs[0].FS = errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	r.start(0, 1, 2)
+	r.says(2, "may hold more than any other")
+	r.stop(0)
+	r.configs[0].FS = sound
+	r.start(0)
+	r.haveAll(0, 1, 2)
 }
