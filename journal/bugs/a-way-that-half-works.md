@@ -11,6 +11,7 @@ NE4, NE5, NE8 and NE9, found by an independent test of a party's networks, and D
 
 **What was not done.** Racing whole handshakes would double them at a coordinator that is slow because of a crowd. Widening the old rule, a pause of 2 s before a doubted way, would have slowed a party with only one way after any refused handshake. So a doubted way connects at once, and its connection is held in reserve.
 
-**Cost.** Behind a silent portal a report takes about 3 s. A doubted way waits about 2 s if another way neither connects nor fails.
+**Cost.** Behind a silent portal a report takes about 3 s. A doubted way to a coordinator waits about 2 s if another way neither connects nor fails.
+At first so did one to a relay, and an independent test of the fix found failovers of 2 to 4 s to a relay that had lately hung (PA6). A lane now does the handshake of a doubted way within the race: `TestARelayThatOnceHungDoesNotWaitForAWayThatNeverAnswers`.
 
 **Test.** `TestNothingThatHalfWorksHidesAWayThatDoes` pairs each with a good network, and wants the call and its report. Eleven of its 14 cases fail without the fix; the others have the good network first.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/harborline/harborline/internal/sys/wait"
 )
@@ -18,6 +19,26 @@ import (
 const smallSegment = 536
 
 type control = func(network, addr string, c syscall.RawConn) error
+
+// A manner is how a server's connections are made.
+type manner struct {
+	control control
+	// shake, if set, does a connection's handshake. A way that is in doubt then proves itself at once, and waits for no other.
+	shake func(context.Context, *conn) error
+}
+
+// made is the last thing that an attempt does.
+func (m manner) made(ctx context.Context, c *conn) (*conn, error) {
+	if m.shake == nil || c.doubted.IsZero() {
+		return c, nil
+	}
+	if err := m.shake(ctx, c); err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.doubted = time.Time{}
+	return c, nil
+}
 
 // Dial opens a TCP connection to a coordinator that leaves by this interface. Both ends keep to small segments.
 func (i Interface) Dial(ctx context.Context, _, addr string) (net.Conn, error) {
@@ -32,9 +53,9 @@ func orNil(c *conn, err error) (net.Conn, error) {
 }
 
 func (i Interface) dial(ctx context.Context, addr string) (*conn, error) {
-	return i.connect(ctx, addr, nil, func(network, addr string, c syscall.RawConn) error {
+	return i.connect(ctx, addr, nil, manner{control: func(network, addr string, c syscall.RawConn) error {
 		return errors.Join(i.bind(network, addr, c), c.Control(limitSegments))
-	})
+	}})
 }
 
 // DialUDP opens a socket that speaks only to one coordinator, by this interface.
@@ -55,16 +76,16 @@ func (i Interface) DialUDP(ctx context.Context, addr string) (net.Conn, error) {
 
 // connect goes by the proxy, if there is one, and also straight. A laptop's proxy is often on a network that it has left.
 // Besides are a server's other addresses, if it has no name.
-func (i Interface) connect(ctx context.Context, addr string, besides []netip.Addr, c control) (*conn, error) {
+func (i Interface) connect(ctx context.Context, addr string, besides []netip.Addr, m manner) (*conn, error) {
 	return race(ctx,
-		func(ctx context.Context) (*conn, error) { return i.tunnel(ctx, addr, c) },
-		func(ctx context.Context) (*conn, error) { return i.direct(ctx, addr, besides, c) })
+		func(ctx context.Context) (*conn, error) { return i.tunnel(ctx, addr, m) },
+		func(ctx context.Context) (*conn, error) { return i.direct(ctx, addr, besides, m) })
 }
 
 // direct races what the system says of a name, the addresses that last worked, and what this network says.
-func (i Interface) direct(ctx context.Context, addr string, besides []netip.Addr, c control) (*conn, error) {
+func (i Interface) direct(ctx context.Context, addr string, besides []netip.Addr, m manner) (*conn, error) {
 	host, port := split(addr)
-	d := dialling{Interface: i, port: port, control: c}
+	d := dialling{Interface: i, port: port, manner: m}
 	if literal, err := netip.ParseAddr(host); err == nil {
 		return d.any(ctx, append([]netip.Addr{literal.Unmap()}, besides...))
 	}
@@ -107,9 +128,9 @@ func (i Interface) direct(ctx context.Context, addr string, besides []netip.Addr
 // A dialling tries each of a server's addresses once, however many sources name it.
 type dialling struct {
 	Interface
-	port    uint16
-	control control
-	begun   sync.Map
+	manner
+	port  uint16
+	begun sync.Map
 }
 
 func (d *dialling) any(ctx context.Context, addrs []netip.Addr) (*conn, error) {
@@ -142,7 +163,7 @@ func (d *dialling) attempts(addrs []netip.Addr) (attempts []attempt) {
 				return nil, ended(err)
 			}
 			ended(ErrUnanswered)
-			return (&conn{TCPConn: made.(*net.TCPConn), by: d.Interface}).leadsBy(step), nil
+			return d.made(ctx, (&conn{TCPConn: made.(*net.TCPConn), by: d.Interface}).leadsBy(step))
 		})
 	}
 	return attempts

@@ -43,6 +43,8 @@ type conn struct {
 	// made is when it was, and doubted when its way had last failed by then, if it had.
 	made, doubted time.Time
 	greeted       sync.Once
+	// secured is set once a lane has done its handshake.
+	secured *tls.Conn
 }
 
 // leadsBy says which step the connection is the outcome of.

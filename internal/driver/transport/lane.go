@@ -181,7 +181,18 @@ func (s *Socket) strand(ctx context.Context, l *lane, heard func(packet []byte))
 func (s *Socket) connect(ctx context.Context, l *lane, unsent int) (*tls.Conn, error) {
 	dialling, stop := context.WithTimeout(ctx, handshakeLimit)
 	defer stop()
-	tcp, err := s.Interface.connect(dialling, l.to.String(), []netip.Addr{l.to6}, s.bind)
+	shake := func(ctx context.Context, tcp *conn) error {
+		limited := &unqueued.Conn{TCPConn: tcp.TCPConn}
+		limited.Limit(unsent)
+		secured, began := tls.Client(limited, s.trust), time.Now()
+		err := secured.HandshakeContext(ctx)
+		if tcp.Handshook(err); err == nil {
+			tcp.secured = secured
+			l.trip.CompareAndSwap(nil, new(time.Since(began)))
+		}
+		return err
+	}
+	tcp, err := s.Interface.connect(dialling, l.to.String(), []netip.Addr{l.to6}, manner{s.bind, shake})
 	if err != nil {
 		return nil, err
 	}
@@ -189,16 +200,13 @@ func (s *Socket) connect(ctx context.Context, l *lane, unsent int) (*tls.Conn, e
 		l.tie.MarkProxied()
 	}
 	s.running.Go(func() { s.count(ctx, tcp) })
-	limited := &unqueued.Conn{TCPConn: tcp.TCPConn}
-	limited.Limit(unsent)
-	conn := tls.Client(limited, s.trust)
-	began := time.Now()
-	err = conn.HandshakeContext(dialling)
-	if tcp.Handshook(err); err == nil {
-		l.trip.CompareAndSwap(nil, new(time.Since(began)))
-		_, err = conn.Write(l.tie.Framed())
+	if tcp.secured == nil {
+		if err = shake(dialling, tcp); err != nil {
+			return nil, err
+		}
 	}
-	return conn, err
+	_, err = tcp.secured.Write(l.tie.Framed())
+	return tcp.secured, err
 }
 
 // write sends the packets that are still fresh when the connection has room for them.

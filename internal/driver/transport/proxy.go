@@ -60,7 +60,7 @@ func (p Proxy) to(addr string) (*url.URL, error) {
 }
 
 // tunnel returns a TCP connection to the proxy, once that leads on to addr. The proxy looks up the name.
-func (i Interface) tunnel(ctx context.Context, addr string, c control) (*conn, error) {
+func (i Interface) tunnel(ctx context.Context, addr string, m manner) (*conn, error) {
 	proxy, err := i.access.Proxy.to(addr)
 	if proxy == nil && err == nil {
 		return nil, errNoWay
@@ -70,7 +70,7 @@ func (i Interface) tunnel(ctx context.Context, addr string, c control) (*conn, e
 	if err != nil {
 		return nil, ended(err)
 	}
-	toProxy, err := i.direct(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")), nil, c)
+	toProxy, err := i.direct(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")), nil, manner{control: m.control})
 	if err != nil {
 		return nil, ended(fmt.Errorf("the proxy at %s: %w", proxy.Host, err))
 	}
@@ -84,7 +84,7 @@ func (i Interface) tunnel(ctx context.Context, addr string, c control) (*conn, e
 		return nil, ended(err)
 	}
 	ended(ErrUnanswered)
-	return toProxy.leadsBy(step), nil // what the handshake shows is of the tunnel, and its success vouches for the proxy's address too
+	return m.made(ctx, toProxy.leadsBy(step)) // what the handshake shows is of the tunnel, and its success vouches for the proxy's address too
 }
 
 // askProxy reads nothing of the server's, which says nothing until TLS has begun.
