@@ -13,5 +13,6 @@ NE4, NE5, NE8 and NE9, found by an independent test of a party's networks, and D
 
 **Cost.** Behind a silent portal a report takes about 3 s. A doubted way to a coordinator waits about 2 s if another way neither connects nor fails.
 At first so did one to a relay, and an independent test of the fix found failovers of 2 to 4 s to a relay that had lately hung (PA6). A lane now does the handshake of a doubted way within the race: `TestARelayThatOnceHungDoesNotWaitForAWayThatNeverAnswers`.
+That alone left gaps of 4.8 s, since a refusal by a restarting relay waited for the silent way to time out. It is now tried again meanwhile: `TestAServerThatIsRestartingIsTriedAgainWhileAnotherWayHangs`.
 
 **Test.** `TestNothingThatHalfWorksHidesAWayThatDoes` pairs each with a good network, and wants the call and its report. Eleven of its 14 cases fail without the fix; the others have the good network first.

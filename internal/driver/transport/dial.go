@@ -152,8 +152,12 @@ func (d *dialling) any(ctx context.Context, addrs []netip.Addr) (*conn, error) {
 
 func (d *dialling) attempts(addrs []netip.Addr) (attempts []attempt) {
 	for _, a := range d.ways(addrs) {
+		ours := sync.OnceValue(func() bool {
+			_, anothers := d.begun.LoadOrStore(a, true)
+			return !anothers
+		})
 		attempts = append(attempts, func(ctx context.Context) (*conn, error) {
-			if _, again := d.begun.LoadOrStore(a, true); again {
+			if !ours() {
 				return nil, errNoWay
 			}
 			step := Step{How: TCP, To: netip.AddrPortFrom(a, d.port).String()}

@@ -3,7 +3,10 @@ package transport
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
+
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // HeadStart lets one way answer before the next spends a handshake on the same question. The figure is RFC 8305's.
@@ -20,20 +23,25 @@ var errNoWay = errors.New("there is no way to it")
 func race(ctx context.Context, attempts ...attempt) (*conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	decided := make(chan struct{})
+	defer close(decided)
 	won, failed, errs := make(chan *conn), make(chan struct{}, len(attempts)), make([]error, len(attempts))
 	run := func(i int) {
 		c, err := attempts[i](ctx)
+		if err != nil {
+			errs[i] = err
+			failed <- struct{}{}
+		}
+		for mayPass(err) && wait.For(ctx, HeadStart) {
+			c, err = attempts[i](ctx)
+		}
 		if err == nil {
 			select {
 			case won <- c:
-				return
-			case <-ctx.Done():
+			case <-decided:
 				c.Close()
-				err = ctx.Err()
 			}
 		}
-		errs[i] = err
-		failed <- struct{}{}
 	}
 	var spare *conn
 	var settle <-chan time.Time
@@ -76,4 +84,9 @@ func likelier(a, b *conn) *conn {
 		b.Close()
 	}
 	return a
+}
+
+// mayPass reports an error that a server gives while it restarts. Its way is tried again for as long as any other keeps the race open.
+func mayPass(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET)
 }
