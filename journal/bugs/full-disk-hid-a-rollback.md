@@ -17,5 +17,5 @@ The mend of GA1 made that commoner. It now saves that as it stops, or once it ha
 **GA7.** No call started while a founder hung in a file of the roster's own, which nothing timed. All of a founder's or joiner's work on a snapshot now is.
 `TestAFounderWhoseMachineHangsHoldsUpNoSoundMajority` shows it.
 
-**WI1.** A second independent test lost the same reports when a sync failed as the disk opened, since a failed node kept back what it had read. It now tells that too, and the store stays shut.
+**WI1.** A second independent test lost the same reports when the disk was read-only, or a sync failed as it opened, since a failed node kept back what it had read. It now tells that too, and the store stays shut.
 `TestADiskThatFailsAsItOpensStillShowsUpAnOldOne` shows it.

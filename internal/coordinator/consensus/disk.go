@@ -139,12 +139,12 @@ func (d *Disk) peek(dir string) {
 	})
 }
 
-// A peekingFS does without a lock that there is no room to take.
+// A peekingFS does without a lock that cannot be written, as on a disk that is full or read-only.
 type peekingFS struct{ vfs.FS }
 
 func (p peekingFS) Lock(name string) (io.Closer, error) {
 	lock, err := p.FS.Lock(name)
-	if noRoom(err) {
+	if noRoom(err) || errors.Is(err, syscall.EROFS) {
 		return io.NopCloser(nil), nil
 	}
 	return lock, err

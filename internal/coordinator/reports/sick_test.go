@@ -165,8 +165,8 @@ func TestADiskThatFailsAsItOpensStillShowsUpAnOldOne(t *testing.T) {
 	r, _ := withAnOldDisk(t)
 	sound := r.configs[0].FS
 	r.configs[0].FS = errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
-			return syscall.ENOSPC
+		if op.Kind == errorfs.OpLock {
+			return syscall.EROFS
 		}
 		return nil
 	}))
