@@ -186,8 +186,8 @@ func (s *Sender) receivers() (with []int, without int) {
 
 func (s *Sender) receiver() uint32 { return crc32.ChecksumIEEE([]byte(s.config.URL)) }
 
-// routes returns the coordinators in reach that have the commonest URL, and whether any has another. One that is wrong may take events too.
-// In a tie, this coordinator's own counts.
+// routes returns the coordinators in reach whose URL is not outvoted, and whether any is. A wrong receiver may take events too.
+// If each has its own way to the receiver, all count.
 func (s *Sender) routes() (with []int, differ bool) {
 	all, votes := s.peers.list(), map[uint32]int{}
 	all[s.config.ID].Answer = Answer{Receives: s.config.URL != "", Receiver: s.receiver()}
@@ -196,12 +196,10 @@ func (s *Sender) routes() (with []int, differ bool) {
 			votes[p.Receiver]++
 		}
 	}
-	best := s.receiver()
-	for _, p := range all {
-		if votes[p.Receiver] > votes[best] {
-			best = p.Receiver
-		}
+	most, least := 0, len(all)
+	for _, n := range votes {
+		most, least = max(most, n), min(least, n)
 	}
 	with, _ = s.receivers()
-	return slices.DeleteFunc(with, func(id int) bool { return all[id].Receiver != best }), len(votes) > 1
+	return slices.DeleteFunc(with, func(id int) bool { return votes[all[id].Receiver] < most }), least < most
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,13 +16,13 @@ import (
 )
 
 func TestEventsComeThoughTheLeaderHasNoReceiverOrCannotReachIt(t *testing.T) {
-	for _, url := range []string{"", "http://backend.test"} {
+	for _, url := range []string{"", "http://backend.test", "http://backend.test/ID"} {
 		t.Run(url, func(t *testing.T) {
 			simulate(t, func(r *rig) {
 				r.cutOff = []int{0, 1}
 				r.startThree(func(c *Config) {
 					if c.ID < 2 {
-						c.URL = url
+						c.URL = strings.Replace(url, "ID", strconv.Itoa(c.ID), 1)
 					}
 				})
 				r.tell("p", 10, "")
