@@ -4,7 +4,7 @@ ME2, found by an independent test of media. `931209679640` was shown as a clean 
 
 Chromium's real-time AV1 encoder skips a block in which one half darkens by as much as the other lightens. Plain WebCodecs does the same, and H.264 and VP8 do not.
 
-A picture is no longer sent as AV1 if it is `detail`, a `screen`, or a capture of a display under any content. The tester also found that `latencyMode: 'quality'` with `contentHint: 'text'` mends it; that was not taken, since that mode may hold frames back.
+A picture is no longer sent as AV1 if it is `detail`, a `screen`, or a capture of a display under any content. The independent test also found that `latencyMode: 'quality'` with `contentHint: 'text'` mends it; that was not taken, since that mode may hold frames back.
 
 **Cost.** Screens lose AV1's 1 to 4 dB. A camera, or a canvas that is sent as one, is still AV1.
 
