@@ -14,9 +14,9 @@ Tests in real time mostly wait, and miss their limits when they cannot get a cor
 
 **In the first half** the gate, the race detector, the long tests, the 32-bit tests and the linters all run together, since only their total work counts.
 
-**In the second,** a third as many packages run at once as there are cores, since each starts clusters of its own. `coordinator`, `consensus`, `reports` and `security` follow one at a time.
+**In the second,** everything is compiled first. Then a third as many packages run at once as there are cores, since each starts clusters of its own. `coordinator`, `consensus`, `reports` and `security` follow one at a time.
 A stall of a second costs a cluster its leader, and the floods need cores. The browsers come last, and alone.
 
 **Files are in memory** where `/dev/shm` has 48 GB. Linking one test program could hold up another's sync for a second. So in CI a sync costs next to nothing, and a test that needs a slow or failing disk makes one.
 
-**The cost** is a machine that is mostly idle for 26 minutes, and only three minutes to spare.
+**The cost** is a machine that is mostly idle for the second half.
