@@ -96,7 +96,7 @@ func (r *Relay) tellCutOff(now time.Duration, send Send) {
 	for seat := range r.seats.all {
 		seat.mu.Lock()
 		for m := seat.seated; m != 0; m &= m - 1 {
-			if now-seat.lane(first(m)).heard < table.ReportEvery {
+			if seat.catchUp(now, first(m), r.config.Offload); now-seat.lane(first(m)).heard < table.ReportEvery {
 				seat.summon(first(m).Mask(), meet.CutOff, send)
 			}
 		}

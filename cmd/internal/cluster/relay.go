@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -143,34 +144,49 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	var routes atomic.Value
+	routes.Store(s.Admin())
 	if f.metrics != "" {
 		listener, err := net.Listen("tcp", f.metrics)
 		if err != nil {
 			return fmt.Errorf("%w: choose another address with --metrics", err)
 		}
-		admin := &http.Server{Handler: s.Admin(), ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second}
+		serve := func(w http.ResponseWriter, r *http.Request) { routes.Load().(http.Handler).ServeHTTP(w, r) }
+		admin := &http.Server{Handler: http.HandlerFunc(serve), ReadTimeout: 5 * time.Second, WriteTimeout: 30 * time.Second}
 		defer admin.Close()
 		go admin.Serve(ports.ForOperators(listener))
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	go func() {
-		defer stop()
-		f.obeySignals(cmd.Context(), s, drain)
-	}()
-	s.Run(ctx)
+	for f.serve(cmd.Context(), s, drain); cmd.Context().Err() == nil; f.serve(cmd.Context(), s, drain) {
+		if s, err = s.Again(); err != nil {
+			return err
+		}
+		routes.Store(s.Admin())
+	}
 	return nil
 }
 
-// obeySignals returns when the relay should exit.
-func (f *relayFlags) obeySignals(ctx context.Context, s *server.Server, drain <-chan os.Signal) {
-	for ctx.Err() == nil {
-		select {
-		case <-drain:
-		case <-ctx.Done():
+// serve runs a relay until ctx has ended and its calls have had their grace, or until it must start again.
+func (f *relayFlags) serve(ctx context.Context, s *server.Server, drain <-chan os.Signal) {
+	running, stop := context.WithCancel(context.Background())
+	go func() {
+		for {
+			select {
+			case <-drain:
+				s.Drain(true)
+			case <-running.Done():
+				return
+			}
+		}
+	}()
+	go func() {
+		defer stop()
+		if s.AwaitStep(ctx) {
+			return
 		}
 		s.Drain(true)
-	}
-	grace, cancel := context.WithTimeout(context.Background(), f.grace)
-	defer cancel()
-	s.WaitEmpty(grace)
+		grace, cancel := context.WithTimeout(context.Background(), f.grace)
+		defer cancel()
+		s.WaitEmpty(grace)
+	}()
+	s.Run(running)
 }

@@ -16,6 +16,7 @@ type Forwarder struct{ relay.Offload }
 func Attach(Config) (*Forwarder, error) { return nil, errors.New("eBPF needs Linux") }
 
 func (*Forwarder) Interfaces() []net.Interface { return nil }
+func (*Forwarder) Follow() ([]string, error)   { return nil, nil }
 func (*Forwarder) Renew()                      {}
 func (*Forwarder) CaughtUp(int)                {}
 func (*Forwarder) Counts() Counts              { return Counts{} }

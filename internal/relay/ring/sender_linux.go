@@ -2,10 +2,13 @@ package ring
 
 import (
 	"errors"
+	"math"
+	"net"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
+	"github.com/safchain/ethtool"
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/harborline/internal/sys/prefetch"
@@ -33,6 +36,7 @@ type Sender struct {
 	// waiting holds the frames from first to end that the kernel has yet to be shown.
 	waiting    [depth]waiting
 	first, end uint32
+	broken     bool
 }
 
 type waiting struct {
@@ -48,8 +52,8 @@ type circle[T any] struct {
 	at                 uint32
 }
 
-// OpenSender takes the first of a device's queues that no other has.
-func OpenSender(device int) (_ *Sender, err error) {
+// OpenSender takes the first of a device's queues for sending that no other has.
+func OpenSender(device net.Interface) (_ *Sender, err error) {
 	s := new(Sender)
 	if s.fd, err = unix.Socket(unix.AF_XDP, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0); err != nil {
 		return nil, err
@@ -65,17 +69,31 @@ func OpenSender(device int) (_ *Sender, err error) {
 }
 
 // ErrNoQueue says that other Senders have all of a device's queues.
-var ErrNoQueue = errors.New("the network card has fewer queues than the relay has workers")
+var ErrNoQueue = errors.New("the network card has fewer queues for sending than the relay has workers")
 
-func (s *Sender) bind(device int) error {
-	for queue := uint32(0); ; queue++ {
-		err := unix.Bind(s.fd, &unix.SockaddrXDP{Flags: unix.XDP_COPY, Ifindex: uint32(device), QueueID: queue})
+// sendQueues is how many queues a device sends by, if its driver says. Linux also lets a socket bind to one that only receives.
+func sendQueues(device string) uint32 {
+	tool, err := ethtool.NewEthtool()
+	if err != nil {
+		return math.MaxUint32
+	}
+	defer tool.Close()
+	if c, err := tool.GetChannels(device); err == nil && c.TxCount+c.CombinedCount > 0 {
+		return c.TxCount + c.CombinedCount
+	}
+	return math.MaxUint32
+}
+
+func (s *Sender) bind(device net.Interface) error {
+	for queue := range sendQueues(device.Name) {
+		err := unix.Bind(s.fd, &unix.SockaddrXDP{Flags: unix.XDP_COPY, Ifindex: uint32(device.Index), QueueID: queue})
 		if errors.Is(err, unix.EINVAL) && queue > 0 {
 			return ErrNoQueue
 		} else if !errors.Is(err, unix.EBUSY) {
 			return err
 		}
 	}
+	return ErrNoQueue
 }
 
 func (s *Sender) share() (err error) {
@@ -157,8 +175,9 @@ func (s *Sender) Flush(oldest func() time.Duration) (dropped int, behind bool) {
 			s.out.slots[s.out.at%depth] = next.XDPDesc
 		}
 		s.out.producer.Store(s.out.at)
-		unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), 0, 0, unix.MSG_DONTWAIT, 0, 0)
+		_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), 0, 0, unix.MSG_DONTWAIT, 0, 0)
 		behind, taken = taken == s.out.consumer.Load(), s.out.consumer.Load()
+		s.broken = behind && (errno == 0 || errno == unix.ENXIO) // a card that is only busy, or down, says so
 	}
 	for end := s.done.producer.Load(); s.done.at != end; s.done.at++ {
 		s.free = append(s.free, s.done.slots[s.done.at%depth])
@@ -166,6 +185,12 @@ func (s *Sender) Flush(oldest func() time.Duration) (dropped int, behind bool) {
 	s.done.consumer.Store(s.done.at)
 	return dropped, behind
 }
+
+// Broken reports that the last Flush found the queue or its device gone.
+func (s *Sender) Broken() bool { return s.broken }
+
+// Waiting counts the frames that the card has not taken.
+func (s *Sender) Waiting() int { return int(s.end - s.first + s.out.at - s.out.consumer.Load()) }
 
 // Close gives up the queue.
 func (s *Sender) Close() {

@@ -14,13 +14,13 @@ const stepPatience = 30 * time.Second
 type date struct {
 	// promised, unless it is 0, is the operator's word, and replaces the others'.
 	promised time.Duration
-	system   steady.System
+	system   func() (time.Duration, bool)
 	chrony   *steady.Chrony
 }
 
-// settledDate returns once the date has been set, since the relay's clock cannot follow a step.
+// settledDate returns once the date has been set, since only a restart makes the relay's clock follow a step.
 func settledDate(promised time.Duration) *date {
-	d := &date{promised: promised}
+	d := &date{promised: promised, system: new(steady.System).Within}
 	if promised == 0 {
 		d.chrony = steady.LocalChrony()
 	}
@@ -38,5 +38,10 @@ func (d *date) within() (time.Duration, bool) {
 	if within, ok := d.chrony.Within(); ok {
 		return within, true
 	}
-	return d.system.Within()
+	return d.system()
+}
+
+// outdoes reports whether a date of a stated error is surely better than a clock that is so far off it. A step disproves the operator's word, so that does not count.
+func (d *date) outdoes(stated, off time.Duration) bool {
+	return d.promised == 0 && off > max(stated, harmlessStep)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/harborline/harborline/internal/relay/ring"
 )
 
-// A next hop is good for hopLife. Then packets go by a socket, so that the host routes them afresh, and each hopRetry the program is asked what it saw.
+// A next hop is good for hopLife, or until the host's routes change. Then packets go by a socket, so that the host routes them afresh, and each hopRetry the program is asked what it saw.
 const hopLife, hopRetry = 2 * time.Second, 2 * time.Millisecond
 
 // hops are one worker's.
@@ -33,8 +33,8 @@ func (w *worker) hopKey(to relay.Peer) hopKey {
 
 type hop struct {
 	ring.Headers
-	by             *ring.Sender
-	expires, retry time.Duration
+	by                      *ring.Sender
+	learned, expires, retry time.Duration
 }
 
 // hopTo returns nil if the packet must go by a socket.
@@ -44,9 +44,14 @@ func (w *worker) hopTo(to relay.Peer) *hop {
 	}
 	key := w.hopKey(to)
 	h := w.hops.find(w.now, key)
+	changed := w.server.web.rings.routes.changedAt()
+	if h.by != nil && (h.learned < changed || h.by.Broken()) {
+		*h = hop{}
+	}
 	if w.now >= h.retry {
 		h.retry = w.now + hopRetry
-		if seen, age, ok := w.server.kernel.Hop(key.from, to.Addr); ok && age < hopLife/2 {
+		if seen, age, ok := w.server.kernel.Hop(key.from, to.Addr); ok && age < min(hopLife/2, w.now-changed) {
+			h.learned = w.now - age
 			// Lives differ a little, or the hops of a crowd that came together would expire together.
 			h.expires = w.now + hopLife - age - time.Duration(key.port%512)*time.Millisecond
 			h.Headers, h.by, h.retry = seen.Headers(), w.senders[seen.Device], h.expires+hopRetry
@@ -91,10 +96,15 @@ func (w *worker) flushFrames() (waiting bool) {
 		s.meter.sent(w.frames, w.framedBytes)
 		w.frames, w.framedBytes = 0, 0
 	}
-	for _, out := range w.senders {
+	for device, out := range w.senders {
 		dropped, behind := out.Flush(func() time.Duration { return s.clock.now() - staleAfter })
 		if waiting = waiting || behind; dropped > 0 {
 			s.meter.drop(stale, dropped)
+		}
+		if out.Broken() {
+			delete(w.senders, device)
+			s.meter.drop(cardBehind, out.Waiting())
+			s.config.Log.Warn(bySockets, "why", "a queue of the network card is gone")
 		}
 	}
 	return waiting

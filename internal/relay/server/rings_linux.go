@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 
 	"github.com/harborline/harborline/internal/relay"
@@ -11,8 +12,9 @@ import (
 
 // rings carry the packets of calls with browsers past the kernel's IP and UDP layers. Handshakes, and whatever is unusual, keep to the sockets.
 type rings struct {
-	in  []*ring.Ring              // by worker
-	out []map[uint32]*ring.Sender // by worker, and then by device
+	in     []*ring.Ring              // by worker
+	out    []map[uint32]*ring.Sender // by worker, and then by device
+	routes *routes
 }
 
 // openRings needs the kernel's program. Its error says why some or all keep to the sockets.
@@ -26,18 +28,21 @@ func (s *Server) openRings() error {
 		}
 	}
 	if err == nil {
+		r.routes, err = watchRoutes(s.clock.now)
+	}
+	if err == nil {
 		err = s.kernel.Divert(r.in)
 	}
 	if err != nil {
 		r.release()
-		r.in = nil
+		*r = rings{}
 		return err
 	}
 	var failed error
 	for range workers {
 		senders := map[uint32]*ring.Sender{}
 		for _, device := range s.kernel.Interfaces() {
-			if out, err := ring.OpenSender(device.Index); err == nil {
+			if out, err := ring.OpenSender(device); err == nil {
 				senders[uint32(device.Index)] = out
 			} else if errors.Is(err, os.ErrPermission) {
 				failed = errors.New("AF_XDP needs CAP_NET_RAW")
@@ -51,6 +56,7 @@ func (s *Server) openRings() error {
 }
 
 func (r *rings) release() {
+	r.routes.close()
 	for _, in := range r.in {
 		in.Close()
 	}
@@ -65,7 +71,7 @@ func (r *rings) release() {
 func (r *rings) equip(w *worker) {
 	if r.in != nil {
 		w.sources = append(w.sources, ringSource{r.in[w.index], w.server.web.port})
-		w.senders, w.hops = r.out[w.index], hops{byPeer: map[hopKey]*hop{}}
+		w.senders, w.hops = maps.Clone(r.out[w.index]), hops{byPeer: map[hopKey]*hop{}}
 	}
 }
 

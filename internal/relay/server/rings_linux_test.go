@@ -100,6 +100,16 @@ func TestTheRingsFollowAChangeOfNextHop(t *testing.T) {
 		a, b := r.twoBrowsers()
 		a.reachByRings(100, b)
 		r.replaceGateway(net.HardwareAddr{2, 0, 0, 0, 0, 9})
+		lost := 0
+		for ; lost < 10; lost++ {
+			packet := a.packet(wire.Media, 101, b.lane.Mask())
+			if a.send(packet); b.gets(packet) {
+				break
+			}
+		}
+		if lost == 10 {
+			r.Error("frames still go to the old hop, a second after the host forgot it")
+		}
 		a.reachByRings(101, b)
 	})
 }

@@ -1,0 +1,60 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/safchain/ethtool"
+	"github.com/vishvananda/netlink"
+
+	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+// keepOneSendQueue leaves each of the relay's cards its three queues for receiving.
+func (r *rig) keepOneSendQueue() {
+	for _, name := range []string{"eth0", "eth1"} {
+		r.must(r.relay(func() error {
+			tool := must(ethtool.NewEthtool())
+			defer tool.Close()
+			channels := must(tool.GetChannels(name))
+			channels.TxCount = 1
+			_, err := tool.SetChannels(name, channels)
+			return err
+		}))
+	}
+}
+
+func TestEveryBrowserIsServedByACardWithFewQueuesForSending(t *testing.T) {
+	need.Root(t)
+	need.TimeOrCI(t)
+	t.Parallel()
+	r := routedRig(t, Kernel)
+	r.keepOneSendQueue()
+	r.start()
+	if senders := r.server.web.rings.out; len(senders[0]) != 2 || len(senders[1]) != 0 {
+		t.Errorf("two workers have %d and %d senders", len(senders[0]), len(senders[1]))
+	}
+	for seat := range uint32(6) { // enough for some to fall to the other workers
+		a, b := r.caller(seat+1, wire.NewLane(0, 0), 1).inBrowser(), r.caller(seat+1, wire.NewLane(1, 0), 1).inBrowser()
+		a, b = a.join().keepSeat(), b.join()
+		for range 10 {
+			a.reach(wire.Media, 100, b)
+			b.reach(wire.Media, 100, a)
+			time.Sleep(2 * hopRetry)
+		}
+	}
+}
+
+func TestTheKernelPathComesBackToAnInterfaceThatIsMadeAnew(t *testing.T) {
+	need.Root(t)
+	need.TimeOrCI(t)
+	t.Parallel()
+	r := routedRig(t, Kernel)
+	r.startProcess()
+	r.must(r.relay(func() error { return netlink.LinkDel(must(netlink.LinkByName("eth1"))) }))
+	r.must(r.connect(1))
+	a, b := r.seated(1, 0), r.seated(1, 1)
+	b.reachByRings(100, a)
+	a.reachByRings(100, b)
+}
