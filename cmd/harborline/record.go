@@ -53,9 +53,12 @@ func init() {
 		if r.idle <= 0 {
 			return errors.New("--idle must be positive")
 		}
-		log := newAside(cmd.OutOrStdout())
-		defer log.close()
-		r.options.Secret, r.say = []byte(os.Getenv("HARBORLINE_SECRET")), log.say
+		log := cli.NewLog(cmd.OutOrStdout())
+		defer log.Close()
+		r.options.Secret = []byte(os.Getenv("HARBORLINE_SECRET"))
+		r.say = func(format string, args ...any) {
+			fmt.Fprintln(log, time.Now().Format(time.TimeOnly), fmt.Sprintf(format, args...))
+		}
 		return r.run(cmd.Context())
 	}
 	root.AddCommand(cmd)

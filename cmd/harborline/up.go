@@ -86,7 +86,8 @@ For a call with no browser, run each of these in its own terminal:
   harborline call%[1]s $(harborline token%[2]s c1 tech)
   harborline call%[1]s $(harborline token%[2]s c1 clinic)
 
+The fleet is at http://%[3]s/fleet, with a token from: harborline token%[2]s --operator
 Ctrl-C stops the cluster.
-`, url, keys)
+`, url, keys, c.MetricsAddr)
 	return nil
 }

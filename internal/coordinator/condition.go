@@ -29,7 +29,14 @@ func (s *server) condition() condition {
 	return condition{calls: s.whyNoCalls(), reports: store.Err, storage: store.Storage, troubles: s.troubles.list(), leader: store.Leader && !sick}
 }
 
-func (s *server) whyNoCalls() error { return cmp.Or(s.unfit(), s.rosterUnready()) }
+func (s *server) whyNoCalls() error { return cmp.Or(s.unfit(), s.rosterUnready(), s.noSigner()) }
+
+func (s *server) noSigner() error {
+	if len(s.keys.Signers()) == 0 {
+		return errors.New("no call can start, since backends.pem has no key that is not in retired.pem")
+	}
+	return nil
+}
 
 // unready gives both reasons if they differ in kind, since each may need its own mend.
 func (c condition) unready() error {
@@ -51,7 +58,7 @@ func (s *server) healthy(http.ResponseWriter, *http.Request) (any, *refusal) {
 func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
 	c := s.condition()
 	if s.group.Premature() { // an operator who upgrades from 833328a must go on to the next one
-		c.calls = s.unfit()
+		c.calls = cmp.Or(s.unfit(), s.noSigner())
 	}
 	if err := c.unready(); err != nil {
 		return nil, unavailable(err)

@@ -74,4 +74,10 @@ func TestARelayThatDoesNotAnswerAndKeysThatLetNobodyJoinAreTroubles(t *testing.T
 		all := strings.Join(overview.Survey(t.Context(), s.Client, s.addrs, s.operator).Troubles, " ")
 		return strings.Contains(all, "does not answer by UDP") && strings.Contains(all, "has no seat") && strings.Contains(all, "no call can start")
 	})
+	if status, body := s.ask("GET /readyz", "", ""); status != 503 || !strings.Contains(body, "no call can start") {
+		t.Errorf("/readyz gives %d %s", status, body)
+	}
+	if told, err := relay.Publish(t.Context(), s.addr, client.Publication{Entry: e, Knock: true}); err != nil || told.Relays[0].Shun < 0.9 {
+		t.Errorf("calls are still sent to it: %+v, %v", told.Relays, err)
+	}
 }

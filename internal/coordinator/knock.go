@@ -75,13 +75,15 @@ func (k *knocks) mark(relays []table.Entry) []table.Entry {
 	return relays
 }
 
-func (s *server) checkReach(e table.Entry, asked bool) {
+func (s *server) checkReach(e table.Entry, asked bool) (unreached bool) {
 	wanted := asked && e.Calls == 0 && !e.Draining
-	if subject := "the address of " + e.ID; s.troubles.knocks.note(e.ID, wanted, func() bool { return s.knock(e.ID, e.Addr) }) {
+	unreached = s.troubles.knocks.note(e.ID, wanted, func() bool { return s.knock(e.ID, e.Addr) })
+	if subject := "the address of " + e.ID; unreached {
 		s.troubles.note(subject, fmt.Sprintf("relay %q has no call, and does not answer by UDP at its --advertise address: check that, and the firewalls", e.ID))
 	} else {
 		s.troubles.mended(subject)
 	}
+	return unreached
 }
 
 // knock reports false only if it could send, and no answer came. A coordinator with no route to that address cannot tell.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -45,6 +46,24 @@ func TestTheFleetPageGetsItsDataOnTheMetricsPort(t *testing.T) {
 	for token, want := range map[string]int{"": http.StatusUnauthorized, operator: http.StatusOK} {
 		if got, err := get("/v1/fleet", token); got != want {
 			t.Errorf("got %d, %v; want %d", got, err, want)
+		}
+	}
+}
+
+func TestTheMetricsPortSendsNoReportAcrossTheNetworkInTheClear(t *testing.T) {
+	s := &server{lobby: newLobby(Config{Keys: layOut(t, 1, time.Hour).keys})}
+	s.metrics = newMetrics(s)
+	for _, path := range []string{"/v1/fleet", "/v1/live", "/v1/reports", "/v1/calls/c/explanation"} {
+		answer := httptest.NewRecorder()
+		if s.plainRoutes().ServeHTTP(answer, httptest.NewRequest("GET", path, nil)); answer.Code != http.StatusForbidden {
+			t.Errorf("%s gives %d to another machine", path, answer.Code)
+		}
+	}
+	for name, value := range map[string]string{"X-Forwarded-Proto": "https", "Sec-Fetch-Site": "same-origin"} {
+		r := httptest.NewRequest("GET", "/v1/fleet", nil)
+		r.Header.Set(name, value)
+		if _, refused := notInTheClear(plainly(http.NotFoundHandler()))(httptest.NewRecorder(), r); refused != nil {
+			t.Errorf("with %s: %v", name, refused)
 		}
 	}
 }

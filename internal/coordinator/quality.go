@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/sys/ration"
 )
 
 // otherRegion stands for any that has never had a relay. A party may name what it likes, and each name would be a series.
@@ -18,6 +19,8 @@ const otherRegion = "other"
 type quality struct {
 	seconds, bad *prometheus.CounterVec
 	relays       func() []table.Entry
+	// weights are what each token has added, in lots.
+	weights ration.Rate[holder]
 
 	mu       sync.Mutex
 	regions  map[string]bool
@@ -27,6 +30,7 @@ type quality struct {
 func newQuality(add promauto.Factory, prefix string, relays func() []table.Entry) *quality {
 	q := &quality{
 		relays: relays, regions: map[string]bool{},
+		weights: ration.Rate[holder]{Every: lot / streamsAtOnce, Burst: int(heaviest / lot)},
 		seconds: add.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "reported_seconds_total", Help: "Seconds of the streams in the reports that were stored here, by the receiver's region.",
 		}, []string{"region"}),
@@ -43,6 +47,8 @@ const (
 	streamsAtOnce = 32
 	// aheadBy allows for a backend's clock.
 	aheadBy = time.Minute
+	// Nobody can check what a party says that it saw. So a token adds only heaviest at once, which is beyond nearly any call, and then what time allows.
+	heaviest, lot = 24 * time.Hour, 10 * time.Minute
 )
 
 // plausible reports whether a report's seconds can have passed since its token was issued. If not, its writer lied or its clock leapt, and it is not counted.
@@ -54,7 +60,7 @@ func plausible(r report.Report, tokenAge time.Duration) bool {
 	return claimed <= streamsAtOnce*(max(tokenAge, 0)+aheadBy).Seconds()
 }
 
-func (q *quality) count(r report.Report) {
+func (q *quality) count(now time.Duration, by holder, r report.Report) {
 	seconds, bad := 0.0, map[report.Cause]float64{}
 	for _, s := range r.Streams {
 		if s.Seconds == 0 { // of an older release, which does not say of how many the bad ones were
@@ -66,7 +72,19 @@ func (q *quality) count(r report.Report) {
 			bad[spell.Cause] += float64(spell.Seconds)
 		}
 	}
-	q.add(q.label(r.Region), seconds, bad)
+	counted := q.allow(now, by, seconds)
+	for cause := range bad {
+		bad[cause] = min(bad[cause], seconds) * counted / seconds
+	}
+	q.add(q.label(r.Region), counted, bad)
+}
+
+// allow returns how many of a report's seconds count.
+func (q *quality) allow(now time.Duration, by holder, seconds float64) (allowed float64) {
+	for ; allowed < seconds && q.weights.Wait(now, by) == 0; allowed += lot.Seconds() {
+		q.weights.Spend(now, by)
+	}
+	return min(allowed, seconds)
 }
 
 func (q *quality) add(region string, seconds float64, bad map[report.Cause]float64) {

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -39,7 +42,9 @@ type estate struct {
 	*site
 	storage   *s3test.Storage
 	relayAddr netip.AddrPort
-	stopRelay func()
+	// advertised, if set, is what the relay says in place of relayAddr.
+	advertised netip.AddrPort
+	stopRelay  func()
 	// full is for two of the stores' disks, and refusing for the receiver. told has the bodies that it took.
 	full, refusing atomic.Bool
 	told           sync.Map
@@ -85,7 +90,7 @@ func newEstate(t *testing.T) *estate {
 
 func (e *estate) startRelay() {
 	server, err := relayserver.Listen(relayserver.Config{
-		Relay: relay.Config{ID: "a", Region: "eu", Capacity: 100}, Keys: e.keys, Listen: e.relayAddr,
+		Relay: relay.Config{ID: "a", Region: "eu", Addr: e.advertised, Capacity: 100}, Keys: e.keys, Listen: e.relayAddr,
 		Coordinators: e.addrs, Path: relayserver.Plain, ClockWithin: time.Millisecond, Log: slog.New(slog.DiscardHandler),
 	})
 	must(e.t, err)
@@ -94,6 +99,29 @@ func (e *estate) startRelay() {
 	running.Go(func() { server.Run(ctx) })
 	e.stopRelay = func() { cancel(); running.Wait() }
 	e.t.Cleanup(e.stopRelay)
+}
+
+// misplaceRelay has it advertise an address at which nothing answers.
+func (e *estate) misplaceRelay() {
+	deaf, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(e.t, err)
+	e.t.Cleanup(func() { deaf.Close() })
+	e.advertise(deaf.LocalAddr().(*net.UDPAddr).AddrPort())
+}
+
+func (e *estate) advertise(addr netip.AddrPort) {
+	e.stopRelay()
+	e.advertised = addr
+	e.startRelay()
+}
+
+// retire puts the only backend key in retired.pem, or takes it out.
+func (e *estate) retire(on bool) {
+	keys, err := os.ReadFile(filepath.Join(e.firstKeys(), "coordinator", "backends.pem"))
+	if must(e.t, err); !on {
+		keys = nil
+	}
+	must(e.t, os.WriteFile(filepath.Join(e.firstKeys(), "coordinator", "retired.pem"), keys, 0o600))
 }
 
 // until gives each try some seconds, and all of them longer than webhooks take to count as stuck.
@@ -191,6 +219,8 @@ func TestStatusFailsWhileABrokenPartFailsAUserAndPassesOnceItIsMended(t *testing
 		"coordinators": {func(e *estate) { e.stop(1); e.stop(2) }, (*estate).startAll, []string{"call", "report", "webhook"}, "is unreachable"},
 		"disks":        {func(e *estate) { e.full.Store(true) }, func(e *estate) { e.full.Store(false) }, []string{"report", "webhook"}, "is not ready"},
 		"relay":        {func(e *estate) { e.stopRelay() }, (*estate).startRelay, []string{"call"}, "is silent"},
+		"address":      {(*estate).misplaceRelay, func(e *estate) { e.advertise(e.relayAddr) }, []string{"call"}, "does not answer"},
+		"keys":         {func(e *estate) { e.retire(true) }, func(e *estate) { e.retire(false) }, []string{"call"}, "no call can start"},
 		"bucket":       {func(e *estate) { e.storage.Harm(s3test.Faults["refuses key"]) }, func(e *estate) { e.storage.Harm(nil) }, []string{"sealed read"}, "object storage"},
 		"receiver":     {func(e *estate) { e.refusing.Store(true) }, func(e *estate) { e.refusing.Store(false) }, []string{"webhook"}, "webhooks"},
 	} {

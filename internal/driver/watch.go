@@ -40,8 +40,8 @@ func (d *Driver) watchByUDP(ctx context.Context, on transport.Interface, index i
 	case <-d.meeting.unwatched[index]:
 	case <-ctx.Done():
 	}
-	for ctx.Err() == nil {
-		if conn, err := on.DialUDP(ctx, d.config.Coordinators[index]); err == nil {
+	for try := 0; ctx.Err() == nil; try++ {
+		if conn, err := on.DialUDP(ctx, d.config.Coordinators[index], try); err == nil {
 			d.watchFrom(ctx, conn)
 		} else {
 			d.watchAll()

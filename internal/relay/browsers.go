@@ -21,10 +21,7 @@ func (r *Relay) roomForBrowser(from Peer, p wire.Priority) bool {
 	if share := r.config.AddressShare; share > 0 && !source.IsLoopback() && r.browsers.bySource[source] >= max(int(share*float64(limit)), fewSeats) {
 		return false
 	}
-	if p != wire.Failover {
-		limit -= DefaultReserve(limit)
-	}
-	return r.browsers.taken < limit
+	return table.Web{Seats: limit, Taken: r.browsers.taken}.Admits(table.Purpose(p)) > 0
 }
 
 // countBrowser follows a change in a slot's lanes. The caller holds both locks.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
 	"runtime"
@@ -20,7 +21,7 @@ import (
 const aboutSettings = "Any flag can also be set in the environment, as HARBORLINE_MAX_CONNECTIONS sets --max-connections,\n" +
 	"or in the file named by --config. A flag beats the environment, which beats the file."
 
-// The lasting commands print only a log, and so outlive whatever reads it.
+// The lasting commands print only a log, and so outlive whatever reads it, and never wait for that.
 var lasting = []string{"call", "coordinator", "gateway", "record", "relay", "up", "web"}
 
 // stopSignals make a command wind down. The loss of its terminal is one, except under nohup.
@@ -42,11 +43,14 @@ func Main(root *cobra.Command, chapters ...Chapter) {
 	root.Long += "\n\n" + aboutSettings
 	root.Version, root.SilenceUsage, root.SilenceErrors = version(), true, true
 	arrangeHelp(root, chapters)
+	stderr := NewLog(os.Stderr)
 	var applied settings.Applied
 	root.PersistentFlags().String(settings.FileFlag, "", "a YAML `file` of settings, named as the flags are")
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cmd.Parent() == root && slices.Contains(lasting, cmd.Name()) {
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // the write then only fails. Children would inherit an Ignore.
+			root.SetErr(stderr)
+			log.SetOutput(stderr) // and so slog's default
 		}
 		applied, err = settings.Apply(cmd)
 		settings.Forget(root, "token") // which some commands take in place of an argument
@@ -55,15 +59,17 @@ func Main(root *cobra.Command, chapters ...Chapter) {
 	ctx, stop := signal.NotifyContext(context.Background(), stopSignals()...)
 	err := root.ExecuteContext(ctx)
 	stop()
-	if err == nil {
-		return
-	}
+	status := 0
 	if errors.As(err, new(failure)) {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
-		os.Exit(1)
+		status = 1
+	} else if err != nil {
+		status, err = 2, applied.Blame(err)
 	}
-	fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), applied.Blame(err))
-	os.Exit(2)
+	if status != 0 {
+		fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", root.Name(), err)
+		defer os.Exit(status)
+	}
+	stderr.Close()
 }
 
 func version() string {

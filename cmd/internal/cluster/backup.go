@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -107,9 +106,9 @@ func acceptLossCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Kept %d reports, counting any that are sealed. Reports acknowledged after %s may be gone. "+
+		fmt.Fprintf(cmd.OutOrStdout(), "Kept %d reports, counting any that are sealed. Reports acknowledged %s may be gone. "+
 			"Move the other coordinators' folders aside, and start them all. Delete nothing until all are ready.\n",
-			kept.Reports, kept.Until.UTC().Format(time.RFC3339))
+			kept.Reports, reports.After(kept.Until))
 		return nil
 	}
 	return cmd

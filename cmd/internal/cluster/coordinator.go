@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"log"
 	"log/slog"
 	"math"
 	"net/url"
@@ -118,7 +119,7 @@ func (f *coordinatorFlags) complete() (err error) {
 	if f.verbose {
 		level = slog.LevelDebug
 	}
-	f.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	f.Log = slog.New(slog.NewTextHandler(log.Writer(), &slog.HandlerOptions{Level: level}))
 	if f.distances != "" {
 		if f.Distances, err = distances.Load(f.distances); err != nil {
 			return err

@@ -53,7 +53,7 @@ func (a *Access) list(cluster []netip.Addr, servers ...string) []Interface {
 
 // Watch calls rescan at the start and whenever the List may have changed, until ctx ends.
 func (a *Access) Watch(ctx context.Context, rescan func()) {
-	a.Names.Await(ctx, a.Coordinators...)
+	a.await(ctx, a.Coordinators...)
 	rescan()
 	a.Networks.Watch(ctx, rescan)
 }
@@ -63,7 +63,7 @@ var errNoNetwork = errors.New("no network is up")
 // Dial connects by whichever interface answers first, since the system's own
 // choice may be up and yet carry nothing.
 func (a *Access) Dial(ctx context.Context, _, addr string) (net.Conn, error) {
-	a.Names.Await(ctx, addr)
+	a.await(ctx, addr)
 	var attempts []attempt
 	for _, in := range a.list(nil, addr) {
 		attempts = append(attempts, func(ctx context.Context) (*conn, error) { return in.dial(ctx, addr) })

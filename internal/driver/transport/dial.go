@@ -58,12 +58,12 @@ func (i Interface) dial(ctx context.Context, addr string) (*conn, error) {
 	}})
 }
 
-// DialUDP opens a socket that speaks only to one coordinator, by this interface.
-func (i Interface) DialUDP(ctx context.Context, addr string) (net.Conn, error) {
+// DialUDP opens a socket that speaks only to one coordinator, by this interface. Each try takes the next of the ways there.
+func (i Interface) DialUDP(ctx context.Context, addr string, try int) (net.Conn, error) {
 	host, port := split(addr)
 	asking, cancel := context.WithTimeout(ctx, serverLimit)
 	defer cancel()
-	addrs, err := i.access.Names.ask(asking, question{host: host}, net.DefaultResolver)
+	addrs, err := i.access.lookUp(asking, host)
 	if err != nil {
 		addrs = i.access.Names.known(host)
 	}
@@ -71,7 +71,8 @@ func (i Interface) DialUDP(ctx context.Context, addr string) (net.Conn, error) {
 	if len(ways) == 0 {
 		return nil, errNoWay
 	}
-	return i.dialer("udp", ways[0], i.bind).DialContext(ctx, "udp", netip.AddrPortFrom(ways[0], port).String())
+	way := ways[try%len(ways)]
+	return i.dialer("udp", way, i.bind).DialContext(ctx, "udp", netip.AddrPortFrom(way, port).String())
 }
 
 // connect goes by the proxy, if there is one, and also straight. A laptop's proxy is often on a network that it has left.
@@ -106,7 +107,7 @@ func (i Interface) direct(ctx context.Context, addr string, besides []netip.Addr
 	return race(ctx,
 		by(func(ctx context.Context) ([]netip.Addr, error) {
 			ended := i.try(Step{How: LookUp, To: host})
-			addrs, err := names.ask(ctx, question{host: host}, net.DefaultResolver)
+			addrs, err := i.access.lookUp(ctx, host)
 			return addrs, ended(err)
 		}),
 		by(func(ctx context.Context) ([]netip.Addr, error) {

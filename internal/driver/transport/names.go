@@ -101,28 +101,31 @@ func (n *Names) recall(host string) (good, answer []netip.Addr) {
 	return n.good[host], answer
 }
 
-// Await gives the system a head start to find any of some servers, unless one is known. Which interface is the first choice depends on it.
-func (n *Names) Await(ctx context.Context, servers ...string) {
+// await gives the system a head start to find any of some servers, unless one is known. Which interface is the first choice depends on it.
+func (a *Access) await(ctx context.Context, servers ...string) {
 	ctx, cancel := context.WithTimeout(ctx, HeadStart)
 	defer cancel()
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for _, server := range servers {
 		host, _ := split(server)
-		if len(n.known(host)) > 0 {
+		if len(a.Names.known(host)) > 0 {
 			cancel()
 			return
 		}
 		asking.Go(func() {
-			if _, err := n.ask(ctx, question{host: host}, net.DefaultResolver); err == nil {
+			if _, err := a.lookUp(ctx, host); err == nil {
 				cancel()
 			}
 		})
 	}
 }
 
+// A resolver is as [net.Resolver.LookupNetIP].
+type resolver func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
 // ask shares a look-up that is under way, or has just succeeded.
-func (n *Names) ask(ctx context.Context, q question, by *net.Resolver) ([]netip.Addr, error) {
+func (n *Names) ask(ctx context.Context, q question, by resolver) ([]netip.Addr, error) {
 	n.mu.Lock()
 	if n.closed {
 		n.mu.Unlock()
@@ -146,10 +149,10 @@ func (n *Names) ask(ctx context.Context, q question, by *net.Resolver) ([]netip.
 
 func (l *lookup) spent() bool { return l.err != nil || !l.at.IsZero() && time.Since(l.at) > answerLife }
 
-func (n *Names) look(ctx context.Context, l *lookup, host string, by *net.Resolver) {
+func (n *Names) look(ctx context.Context, l *lookup, host string, by resolver) {
 	defer l.cancel()
-	found, err := by.LookupNetIP(ctx, "ip", host)
-	found = slices.DeleteFunc(found, func(a netip.Addr) bool { return a.Unmap().IsUnspecified() })
+	found, err := by(ctx, "ip", host)
+	found = slices.DeleteFunc(slices.Clone(found), func(a netip.Addr) bool { return a.Unmap().IsUnspecified() })
 	if err == nil && len(found) == 0 {
 		err = &net.DNSError{Err: "the name server withholds its address", Name: host, IsNotFound: true}
 	}
@@ -165,13 +168,21 @@ func (n *Names) look(ctx context.Context, l *lookup, host string, by *net.Resolv
 // lookUp asks every name server at once, by this interface alone. The system asks one after
 // another by its default route, which may be up and yet carry nothing.
 func (i Interface) lookUp(ctx context.Context, host string) ([]netip.Addr, error) {
+	servers := i.nameServers()
+	return firstAnswer(ctx, maxServers, func(ctx context.Context, n int) ([]netip.Addr, error) {
+		return i.access.Names.ask(ctx, question{host, i.Name, n}, i.resolver(servers, n).LookupNetIP)
+	})
+}
+
+// firstAnswer asks in so many ways at once.
+func firstAnswer(ctx context.Context, ways int, ask func(ctx context.Context, way int) ([]netip.Addr, error)) ([]netip.Addr, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers, errs := make([][]netip.Addr, maxServers), make([]error, maxServers)
+	answers, errs := make([][]netip.Addr, ways), make([]error, ways)
 	var asking sync.WaitGroup
-	for n := range maxServers {
+	for n := range ways {
 		asking.Go(func() {
-			if answers[n], errs[n] = i.access.Names.ask(ctx, question{host, i.Name, n}, i.resolver(n)); errs[n] == nil {
+			if answers[n], errs[n] = ask(ctx, n); errs[n] == nil {
 				cancel()
 			}
 		})
@@ -181,10 +192,9 @@ func (i Interface) lookUp(ctx context.Context, host string) ([]netip.Addr, error
 	return answers[first], errs[first]
 }
 
-// resolver speaks only to the network's nth name server. Package net reads the system's, and offers them in turn.
-func (i Interface) resolver(n int) *net.Resolver {
+// resolver speaks only to the network's nth name server. With none given, package net reads the system's, and offers them in turn.
+func (i Interface) resolver(servers []netip.AddrPort, n int) *net.Resolver {
 	var mu sync.Mutex
-	servers := i.supplied.nameServers()
 	supplied := len(servers) > 0
 	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, offered string) (net.Conn, error) {
 		to, _ := netip.ParseAddrPort(offered)

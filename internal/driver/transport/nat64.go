@@ -69,7 +69,7 @@ func (i Interface) findNAT64(ctx context.Context) bool {
 	n := &i.access.Names
 	answer, err := i.lookUp(ctx, onlyIPv4)
 	if err != nil {
-		answer, err = n.ask(ctx, question{host: onlyIPv4}, net.DefaultResolver)
+		answer, err = i.access.lookUp(ctx, onlyIPv4)
 	}
 	dns, ok := err.(*net.DNSError)
 	answered := err == nil || ok && dns.IsNotFound

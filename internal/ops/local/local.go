@@ -59,6 +59,8 @@ type Cluster struct {
 	// With Browsers, WebURLs are the coordinators', and PageAddr is a free address to serve a page on.
 	WebURLs  []string
 	PageAddr string
+	// MetricsAddr, with Browsers, is the first coordinator's, which has the fleet page.
+	MetricsAddr string
 
 	config Config
 	peers  []string
@@ -72,14 +74,14 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	nodes := Coordinators + len(config.Relays)
 	count := nodes
 	if config.Browsers > 0 {
-		count += nodes + 1
+		count += nodes + 2
 	}
 	addrs, err := addresses(config.Port, count)
 	if err != nil {
 		return nil, err
 	}
 	if config.Browsers > 0 {
-		c.web, c.PageAddr = addrs[nodes:2*nodes], addrs[2*nodes]
+		c.web, c.PageAddr, c.MetricsAddr = addrs[nodes:2*nodes], addrs[2*nodes], addrs[2*nodes+1]
 	}
 	if err := c.makeKeys(); err != nil {
 		return nil, err
@@ -121,6 +123,9 @@ func (c *Cluster) startNodes(relayAddrs []string) error {
 		name := fmt.Sprint("coordinator-", i)
 		args := []string{"coordinator", "--id", fmt.Sprint(i), "--peers", peers,
 			"--keys", filepath.Join(c.KeysDir(), string(auth.Coordinator)), "--data", filepath.Join(c.config.Dir, name), "--bootstrap"}
+		if i == 0 && c.MetricsAddr != "" {
+			args = append(args, "--metrics", c.MetricsAddr)
+		}
 		if c.config.Webhook != "" {
 			args = append(args, "--webhook", c.config.Webhook)
 		}

@@ -151,6 +151,8 @@ func combine(coordinators []Coordinator) Fleet {
 	for _, r := range f.Regions {
 		if r.Free == 0 {
 			trouble("region %q has no seat for a new call", r.Name)
+		} else if r.shutToBrowsers() {
+			trouble("region %q has no seat for another browser: add a relay, or raise --browsers", r.Name)
 		}
 	}
 	if len(f.Regions) == 0 {
@@ -179,6 +181,13 @@ func (r *Region) add(relay Relay) {
 		r.Capacity += relay.Capacity
 		r.Free += relay.Admits(table.NewCall)
 	}
+}
+
+// shutToBrowsers reports that some of its relays take browsers, and none would take one more.
+func (r Region) shutToBrowsers() bool {
+	takes := func(e Relay) bool { return e.Web != nil }
+	seats := func(e Relay) bool { return takes(e) && min(e.Web.Admits(table.NewCall), e.Admits(table.NewCall)) > 0 }
+	return slices.ContainsFunc(r.Relays, takes) && !slices.ContainsFunc(r.Relays, seats)
 }
 
 // newest returns each relay once, by region. A relay is silent only if no

@@ -28,6 +28,8 @@ type Entry struct {
 	Advice
 	// Untimed says that nothing vouches for the relay's clock, so that parties do not go by it.
 	Untimed bool `json:"untimed,omitempty"`
+	// Unreached is a coordinator's own finding that the relay does not answer at Addr.
+	Unreached bool `json:"-"`
 	// Web is nil if the relay takes no browsers.
 	Web *Web `json:"web,omitempty"`
 }
@@ -57,6 +59,17 @@ type Web struct {
 	Seats int `json:"seats"`
 	Taken int `json:"taken"`
 }
+
+// Admits is how many more parties in browsers the relay would seat. It keeps a reserve for failover, as it does of calls.
+func (w Web) Admits(p Purpose) int {
+	if p != Failover {
+		w.Seats -= DefaultReserve(w.Seats)
+	}
+	return max(w.Seats-w.Taken, 0)
+}
+
+// DefaultReserve is a twentieth of the seats, and one at least if there are five.
+func DefaultReserve(capacity int) int { return max(capacity/20, min(capacity/5, 1)) }
 
 // Load is the part of an Entry that changes.
 type Load struct {

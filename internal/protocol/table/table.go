@@ -83,7 +83,7 @@ func (r *row) update(now time.Duration, e Entry) {
 	r.Entry, r.heard = e, now
 }
 
-// Entries lists the relays by ID. A silent one has no Health, and one that came back lately is partly shunned.
+// Entries lists the relays by ID. A silent one has no Health, and one that came back lately or is Unreached is partly shunned.
 func (t *Table) Entries(now time.Duration) []Entry {
 	t.rows = slices.DeleteFunc(t.rows, func(r row) bool { return now-r.heard > ForgetAfter })
 	entries := make([]Entry, len(t.rows))
@@ -94,6 +94,9 @@ func (t *Table) Entries(now time.Duration) []Entry {
 		if r.lapses > 0 {
 			served := float64(now-r.returned) / float64(probation<<(r.lapses-1))
 			r.Shun = coarse(maxShun * max(1-served, 0))
+		}
+		if r.Unreached { // it may be only the coordinator that cannot reach it, so calls still get it before any further away
+			r.Shun = maxShun
 		}
 		r.growth = (float64(r.Calls) - r.lately) * float64(horizon/trend)
 		entries[i] = r.Entry

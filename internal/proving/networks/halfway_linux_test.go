@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/harborline/harborline"
@@ -13,9 +14,10 @@ import (
 
 // pretenders take a connection, and fail its handshake without a certificate.
 var pretenders = map[string]func(net.Conn){
-	"closes":         func(c net.Conn) { c.Read(make([]byte, 4096)) },
-	"sends an alert": func(c net.Conn) { c.Read(make([]byte, 4096)); io.WriteString(c, "\x15\x03\x03\x00\x02\x02\x70") },
-	"is silent":      func(c net.Conn) { io.Copy(io.Discard, c) },
+	"closes":            func(c net.Conn) { c.Read(make([]byte, 4096)) },
+	"sends an alert":    func(c net.Conn) { c.Read(make([]byte, 4096)); io.WriteString(c, "\x15\x03\x03\x00\x02\x02\x70") },
+	"speaks plain HTTP": func(c net.Conn) { c.Read(make([]byte, 4096)); io.WriteString(c, "HTTP/1.1 302 Found\r\n\r\n") },
+	"is silent":         func(c net.Conn) { io.Copy(io.Discard, c) },
 }
 
 // serve takes connections at an address of the host until the test ends.
@@ -82,17 +84,18 @@ func TestNothingThatHalfWorksHidesAWayThatDoes(t *testing.T) {
 			return plan{URL: "127.0.1.1:7400"}
 		},
 	}
+	dropping := func(what string) func(*host) {
+		return func(h *host) { n.drop(h.t, ipv4, "from "+n.plug(h, "wlan0", ipv4).ip4+" "+what) }
+	}
+	broken := map[string]func(*host){
+		"one that carries nothing":    func(h *host) { n.unplug(h.t, n.plug(h, "wlan0", both)) },
+		"one with no UDP":             dropping("ipproto 17"),
+		"one with no TCP":             dropping("ipproto 6"),
+		"one with no gateway":         func(h *host) { n.plug(h, "wlan0", ipv4); h.sh("ip route del default dev wlan0") },
+		"one with a dead name server": func(h *host) { n.plug(h, "wlan0", ipv4); h.nameServers = []string{deadDNS, dns4} },
+	}
 	for how, pretend := range pretenders {
-		cases["a portal "+how+", before a good network"] = func(h *host) plan {
-			n.behindPortal(h, pretend)
-			n.plug(h, "wwan0", ipv4)
-			return plan{URL: byIPv4}
-		}
-		cases["a portal "+how+", after a good network"] = func(h *host) plan {
-			n.plug(h, "wwan0", ipv4)
-			n.behindPortal(h, pretend)
-			return plan{URL: byIPv4}
-		}
+		broken["a portal "+how] = func(h *host) { n.behindPortal(h, pretend) }
 		cases["a proxy agrees, and "+how] = func(h *host) plan {
 			n.plug(h, "eth0", ipv4)
 			h.serve("127.0.0.1:3128", func(c net.Conn) {
@@ -101,6 +104,22 @@ func TestNothingThatHalfWorksHidesAWayThatDoes(t *testing.T) {
 				pretend(c)
 			})
 			return plan{Options: harborline.Options{Proxy: "127.0.0.1:3128"}}
+		}
+	}
+	for what, plug := range broken {
+		url := byName
+		if strings.HasPrefix(what, "a portal") {
+			url = byIPv4 // or its want of a name server would keep it out of the race
+		}
+		cases[what+", before a good network"] = func(h *host) plan {
+			plug(h)
+			n.plug(h, "wwan0", ipv4)
+			return plan{URL: url}
+		}
+		cases[what+", after a good network"] = func(h *host) plan {
+			n.plug(h, "wwan0", ipv4)
+			plug(h)
+			return plan{URL: url}
 		}
 	}
 	for name, prepare := range cases {

@@ -61,3 +61,22 @@ func TestNoLookUpOutlivesItsCall(t *testing.T) {
 		}
 	}
 }
+
+func TestANetworkThatIsRuledOutCarriesNothing(t *testing.T) {
+	t.Parallel()
+	n := newInternet(t, ipv4)
+	for name, only := range map[string]plan{
+		"by name":            {Options: harborline.Options{Networks: []string{"wlan0"}}},
+		"by the application": {Supplied: map[string]netip.Addr{"wlan0": netip.MustParseAddr(dns4)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ours := newHost(t, dns4)
+			n.plug(ours, "wwan0", ipv4)
+			n.plug(ours, "wlan0", ipv4)
+			theirs, _ := n.home(t, ipv4)
+			n.call(ours, only, theirs).hangUp()
+			ours.sh(`test -z "$(ip -4 neigh show dev wwan0)"`) // anything that left by it would have had to find its gateway
+		})
+	}
+}

@@ -3,7 +3,6 @@ package server
 import (
 	"encoding/json"
 	"net/http"
-	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/sys/ports"
 )
 
 // Admin returns the operator's endpoints:
@@ -52,18 +52,12 @@ func (s *Server) serveLoad(w http.ResponseWriter, _ *http.Request) {
 
 // serveDrain is kept from whoever else may reach the port to scrape it.
 func (s *Server) serveDrain(w http.ResponseWriter, r *http.Request) {
-	if !fromThisMachine(r) {
+	if !ports.FromThisMachine(r) {
 		http.Error(w, "run harborline drain on the relay's own machine", http.StatusForbidden)
 		return
 	}
 	s.Drain(r.Method == http.MethodPut)
 	s.serveLoad(w, r)
-}
-
-func fromThisMachine(r *http.Request) bool {
-	remote, err := netip.ParseAddrPort(r.RemoteAddr)
-	local, ok := r.Context().Value(http.LocalAddrContextKey).(interface{ AddrPort() netip.AddrPort })
-	return err == nil && (remote.Addr().IsLoopback() || ok && local.AddrPort().Addr().Unmap() == remote.Addr())
 }
 
 func (s *Server) collect(out chan<- prometheus.Metric) {

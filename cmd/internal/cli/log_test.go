@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"io"
@@ -10,12 +10,12 @@ import (
 func TestALogThatIsNotReadHoldsNobodyUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, w := io.Pipe()
-		log := newAside(w)
-		for range 2 * asideLines {
-			log.say("somebody joined")
+		log := NewLog(w)
+		for range 2 * logLines {
+			io.WriteString(log, "somebody joined\n")
 		}
 		go func() {
-			log.close()
+			log.Close()
 			w.Close()
 		}()
 		if all, _ := io.ReadAll(r); !strings.Contains(string(all), "lines are missing") {

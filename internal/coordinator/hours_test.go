@@ -1,0 +1,80 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/relay"
+	relayserver "github.com/harborline/harborline/internal/relay/server"
+	"github.com/harborline/harborline/internal/sys/ports"
+)
+
+func TestOnlyTheHoursThatACoordinatorRanCountAgainstAnIdentity(t *testing.T) {
+	var h hours
+	now := time.Unix(1e9, 0)
+	run := func(d time.Duration) {
+		for end := now.Add(d); now.Before(end); now = now.Add(61 * time.Second) {
+			h.note(now)
+		}
+	}
+	if run(time.Minute); h.excuses(now.Add(-time.Hour)) {
+		t.Error("a new disk excuses an identity from before its time")
+	}
+	if run(72 * time.Hour); h.excuses(now) {
+		t.Error("one that expired as it ran is excused")
+	}
+	lapsed, last := now, now.Add(auth.IdentityLife)
+	now = now.Add(90 * 24 * time.Hour)
+	if run(12 * time.Hour); !h.excuses(last) || h.excuses(lapsed) {
+		t.Errorf("after an outage: %v for the last identity, and %v for one that had expired", h.excuses(last), h.excuses(lapsed))
+	}
+	if run(12 * time.Hour); h.excuses(last) {
+		t.Error("it is still excused a day later")
+	}
+}
+
+func TestARelayReturnsWithItsClusterAfterDays(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	addrs, err := ports.Free(1)
+	must(t, err)
+	then, grant := time.Now().Add(-72*time.Hour), auth.Grant{ID: "a", Addr: netip.MustParseAddrPort(addrs[0]), Capacity: 10}
+	identity, err := s.keys.Enrol(grant, then)
+	must(t, err)
+	wasDown := func(id int) {
+		s.stop(id)
+		must(t, os.WriteFile(filepath.Join(s.configs[id].Store.Dir, hoursFile), new(hours).note(then), 0o600))
+		s.startAll()
+	}
+	plead := func(old *auth.Keys) error {
+		_, err := old.Renew(func(key []byte) (auth.Credentials, error) { return client.Plead(t.Context(), s.addr, old, key) })
+		return err
+	}
+	s.startAll()
+	if wasDown(0); !client.Final(plead(identity)) {
+		t.Fatal("one coordinator's absence excuses the relay")
+	}
+	wasDown(1)
+	server, err := relayserver.Listen(relayserver.Config{
+		Relay: relay.Config{ID: "a", Capacity: 10}, Keys: identity, Listen: grant.Addr, Coordinators: s.addrs, Path: relayserver.Plain, Log: slog.New(slog.DiscardHandler),
+	})
+	must(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { server.Run(ctx) })
+	s.within(time.Minute, "the relay is not listed", func() bool {
+		status, _ := s.Status(t.Context(), s.addrs[2])
+		return status.Relays == 1
+	})
+}
