@@ -220,7 +220,7 @@ func TestStatusFailsWhileABrokenPartFailsAUserAndPassesOnceItIsMended(t *testing
 		"disks":        {func(e *estate) { e.full.Store(true) }, func(e *estate) { e.full.Store(false) }, []string{"report", "webhook"}, "is not ready"},
 		"relay":        {func(e *estate) { e.stopRelay() }, (*estate).startRelay, []string{"call"}, "is silent"},
 		"address":      {(*estate).misplaceRelay, func(e *estate) { e.advertise(e.relayAddr) }, []string{"call"}, "does not answer"},
-		"keys":         {func(e *estate) { e.retire(true) }, func(e *estate) { e.retire(false) }, []string{"call"}, "no call can start"},
+		"keys":         {func(e *estate) { e.retire(true) }, func(e *estate) { e.retire(false) }, []string{"call", "report", "webhook"}, "no call can start"},
 		"bucket":       {func(e *estate) { e.storage.Harm(s3test.Faults["refuses key"]) }, func(e *estate) { e.storage.Harm(nil) }, []string{"sealed read"}, "object storage"},
 		"receiver":     {func(e *estate) { e.refusing.Store(true) }, func(e *estate) { e.refusing.Store(false) }, []string{"webhook"}, "webhooks"},
 	} {
