@@ -58,6 +58,9 @@ func TestReportsAreFiledAfterAllOfAClustersKeysAreReplaced(t *testing.T) {
 	check(exec.Command(localtest.Binary(t), "keys", "new", "--keys", cluster.KeysDir()).Run())
 	check(exec.Command(localtest.Binary(t), "keys", "inherit", stolen, "--keys", cluster.KeysDir()).Run())
 	start()
+	if _, err := underWay.Read(limited(t)); !errors.Is(err, harborline.ErrRemoved) {
+		t.Errorf("a party of the old keys is told %v", err)
+	}
 	settled, cancel := context.WithTimeout(t.Context(), 2*time.Minute) // it may wait for the one that hurried
 	defer cancel()
 	_, err = underWay.Hangup(settled)

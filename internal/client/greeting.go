@@ -75,8 +75,9 @@ func discard(early *chan net.Conn) {
 func (g *Greeting) Hello(token string, h meet.Hello, hedge bool, done func(meet.Welcome, error)) {
 	if g.client == nil {
 		config := g.pin.ClientTLS(auth.Coordinator)
+		config.NextProtos = []string{g.pin.Protocol()} // or a cluster with new keys could not tell the party that it is out
 		if hedge {
-			config.NextProtos = []string{HedgeProtocol}
+			config.NextProtos = append(config.NextProtos, HedgeProtocol)
 		}
 		g.client = yielding(config, g.open)
 	}

@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 // Every disk is new, and a party's watch comes before the roster knows the keys. It may be talking to a thief.
@@ -22,6 +24,20 @@ func TestAWatchIsAnsweredOnceANewRosterKnowsItsKeys(t *testing.T) {
 		}
 		if woken != want {
 			t.Errorf("the keys are news: %v; the watch is answered: %v", want, woken)
+		}
+	}
+}
+
+func TestOnlyAPartyOfThisClustersFormerKeysIsToldThatItIsOut(t *testing.T) {
+	s := &server{lobby: newLobby(newSite(t, 1, time.Hour).configs[0])}
+	for _, key := range []string{"old", "new"} {
+		s.lobby.Apply(consensus.Entry{Date: time.Now(), Data: roster.Encode(roster.Entry{Keys: &roster.Listed{Trusted: []string{key}}})})
+	}
+	sdk, page := &http.Request{}, &http.Request{Header: http.Header{"Origin": {"https://app.example"}}}
+	for key, want := range map[string][2]bool{"old": {true, true}, "unheard of": {true, false}, "new": {}} {
+		h := meet.Hello{Place: []byte("of another secret"), Met: []string{key}}
+		if got := [2]bool{s.ofFormerKeys(sdk, desk.Caller{}, h), s.ofFormerKeys(page, desk.Caller{}, h)}; got != want {
+			t.Errorf("with the %s key, the SDK and a page are put out: %v", key, got)
 		}
 	}
 }

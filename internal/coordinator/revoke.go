@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"time"
 
@@ -53,4 +54,18 @@ func (s *server) tellForgotten(ctx context.Context, w *meet.Welcome, met []strin
 		return slices.Concat(w.Revoked, gone)
 	})
 	return nil
+}
+
+// ofFormerKeys reports whether a party with an untrusted token joined before all the keys were replaced. Nothing is left to check its place with.
+// The SDK speaks only to its own cluster. A page may have been given another's address, so its keys must be known to have been ours.
+func (s *server) ofFormerKeys(r *http.Request, who desk.Caller, h meet.Hello) bool {
+	if h.Place == nil || len(h.Met) == 0 {
+		return false
+	} else if _, ours := s.lobby.removals(who, h); ours {
+		return false
+	}
+	page := r.Header.Get("Origin") != ""
+	return read(s.lobby, func(all *roster.State) bool {
+		return !slices.ContainsFunc(h.Met, func(key string) bool { return !all.Lacks(key) || page && all.Keys().Revoked[key] == 0 })
+	})
 }

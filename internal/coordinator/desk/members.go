@@ -190,6 +190,21 @@ func (d *Desk) others(c *call, m *member) (earlier, over []meet.Version) {
 	return earlier, over
 }
 
+// returned lists the later places whose keys are retired, of stays that began in m's visit. Their badges show only when they came back.
+func (d *Desk) returned(c *call, m *member) (places []meet.Version) {
+	for o := range d.roster.Call(c.id).Members() {
+		back := c.member(o.Stay())
+		if back == nil || o.Returns == 0 || o.Version <= m.first {
+			continue
+		}
+		retired := o.Signer != "" && d.roster.Keys().Excludes(o.Signer)
+		if retired && m.Continues(o.Badge, seconds(back.Joined)) {
+			places = append(places, meet.Version(o.Version))
+		}
+	}
+	return places
+}
+
 // Silent reports whether a peer has told this desk that it has lost a member, and there has been no news of it since.
 func (d *Desk) Silent(call string, stay roster.Stay) bool {
 	if c := d.board.get(call); c != nil {

@@ -30,3 +30,17 @@ func TestARetiredKeysPartyMeetsOnlyNewcomersToItsOwnVisit(t *testing.T) {
 		}
 	}
 }
+
+func TestARetiredKeysPartyThatComesBackMeetsThoseWhoJoinedItsVisitMeanwhile(t *testing.T) {
+	first, back := meet.Version(100*time.Second), meet.Badge{Signer: "retired", Granted: meet.Version(300 * time.Second)}
+	for since, meets := range map[int64]bool{90: true, 150: false, 0: false} {
+		next := meet.Badge{Signer: "new", Since: since, Granted: meet.Version(200 * time.Second)}
+		theirs, ours := Trust{signers: []string{"new"}, first: first}, Trust{signers: []string{"new"}, first: next.Granted}
+		if meets {
+			ours.List(0, meet.Welcome{Returned: []meet.Version{back.Granted}})
+		}
+		if ours.Allows(next, back) != meets || theirs.Allows(back, next) != meets {
+			t.Errorf("since %d: the newcomer says %v, and the other %v", since, ours.Allows(next, back), theirs.Allows(back, next))
+		}
+	}
+}

@@ -29,6 +29,8 @@ type Trust struct {
 	// first is the version of our first place, and earlier are those from before it that were still in the call.
 	first   meet.Version
 	earlier []meet.Version
+	// returned are the last few later places that are of our visit, though their keys are retired.
+	returned []meet.Version
 	// over has the places whose stays have ended, with when we were told.
 	over map[meet.Version]time.Duration
 	// since is when we began to be shown badges that we do not trust, and askAt is the soonest that we ask again.
@@ -61,6 +63,11 @@ func (t *Trust) List(now time.Duration, w meet.Welcome) {
 			t.earlier = append(t.earlier, v)
 		}
 	}
+	for _, v := range w.Returned {
+		if !slices.Contains(t.returned, v) {
+			t.returned = append(t.returned[max(len(t.returned)+1-mostOver, 0):], v)
+		}
+	}
 	for _, v := range w.Over {
 		if t.over == nil || len(t.over) >= mostOver {
 			t.over = map[meet.Version]time.Duration{}
@@ -76,20 +83,8 @@ func (t *Trust) listed(b meet.Badge) bool {
 	return b.Granted > t.first || slices.Contains(t.earlier, b.Granted)
 }
 
-// allows reports whether a badge's wearer may meet another's for the first time.
-func (t *Trust) allows(b, other meet.Badge) bool {
-	known := t.signs(b) || t.signs(other) && continues(other, b)
-	return known && (t.sure || b.Issued >= t.doubts)
-}
-
 func (t *Trust) signs(b meet.Badge) bool {
 	return t.signers == nil || slices.Contains(t.signers, b.Signer)
-}
-
-// continues reports whether a newcomer's token is for the visit that an earlier party is in. It then vouches for one whose key has since been retired.
-func continues(newcomer, earlier meet.Badge) bool {
-	sameVisit := earlier.Since == newcomer.Since || int64(time.Duration(earlier.Granted)/time.Second) >= newcomer.Since
-	return newcomer.Since != 0 && sameVisit && earlier.Granted < newcomer.Granted
 }
 
 // Placed takes the version of a grant.
@@ -97,10 +92,21 @@ func (t *Trust) Placed(v meet.Version) { t.first = cmp.Or(t.first, v) }
 
 // Allows reports whether the wearers of two badges may meet for the first time. One is our own.
 func (t *Trust) Allows(own, b meet.Badge) bool {
-	if !t.signs(b) && !slices.Contains(t.earlier, b.Granted) { // the roster lists nobody whose key was taken out
-		return false
+	undoubted := t.sure || min(own.Issued, b.Issued) >= t.doubts
+	return undoubted && t.listed(b) && t.keysAllow(own, b)
+}
+
+// keysAllow lets a newcomer whose key is good vouch for an earlier party of its visit, whose key has since been retired.
+// The roster lists nobody whose key was taken out.
+func (t *Trust) keysAllow(own, b meet.Badge) bool {
+	second := func(v meet.Version) int64 { return int64(time.Duration(v) / time.Second) }
+	switch {
+	case !t.signs(own):
+		return t.signs(b) && t.first < b.Granted && b.Continues(own, second(t.first))
+	case t.signs(b), slices.Contains(t.returned, b.Granted):
+		return true
 	}
-	return t.listed(b) && t.allows(b, own) && t.allows(own, b)
+	return slices.Contains(t.earlier, b.Granted) && own.Continues(b, second(b.Granted))
 }
 
 // Doubt takes a badge that was not allowed. What we know may be out of date: the key may be a new one, or the place one that

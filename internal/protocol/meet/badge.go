@@ -54,6 +54,11 @@ func (b Badge) Meets(other Badge, now int64) bool {
 	return b.GoodFor(other, now) && other.GoodFor(b, now)
 }
 
+// Continues reports whether b's token is for the visit of an earlier party, which first joined at some second.
+func (b Badge) Continues(earlier Badge, joined int64) bool {
+	return b.Since != 0 && (earlier.Since == b.Since || joined >= b.Since)
+}
+
 // A Wearer is what a badge is signed for, but does not carry: whoever checks it knows these already.
 type Wearer struct {
 	CallKey []byte
