@@ -2,50 +2,54 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"strings"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 )
 
-// With a short life of tokens, removals are dropped early. If the life is then made longer, only the date of the last that was dropped keeps
-// their tokens out. So each checkpoint tells the store of that too, as an open stay, in case the roster is lost.
+// Removals may be dropped early: by a short life of tokens, or to make room. Only the date of the last that was dropped
+// then keeps out a token that lives longer. So the store is told of that too, in open stays, in case the roster is lost.
 
-// forgettingFormat says that removals up to a second may be dropped once they are so many seconds old.
-const forgettingFormat = "*forgetting/%d-%d-"
+// forgettingPrefix comes before a second and an age. Removals up to that second may be dropped once they are so many seconds old.
+const forgettingPrefix = "*forgetting/"
 
-func (s *server) forgettingLines() (lines []byte) {
-	var last int64
-	removes := read(s.lobby, func(all *roster.State) (some bool) { last, some = all.Forgotten(); return some })
-	now := s.lobby.date()
-	if last != 0 {
-		lines = fmt.Appendf(lines, forgettingFormat+"\n", last, max(now.Unix()-last, 0)) // a line that is new does not expire with the last
+// forgottenLine is for each checkpoint.
+func (s *server) forgottenLine() []byte {
+	if last := read(s.lobby, (*roster.State).Forgotten); last != 0 {
+		return reports.ForgottenLine(last, s.lobby.date().Unix())
 	}
-	if life := s.lobby.tokenLife; life != 0 && removes {
-		lines = fmt.Appendf(lines, forgettingFormat+"\n", now.Add(2*checkpointEvery).Unix(), seconds(life+pastLife))
-	}
-	return lines
+	return nil
 }
 
-// recallForgotten tells a new roster which removals the store may have dropped.
+// noteForgetting comes before the store is given a removal of some second.
+func (s *server) noteForgetting(ctx context.Context, second int64) error {
+	life := s.lobby.tokenLife
+	if life == 0 || second <= s.lobby.forgetting.Load() {
+		return nil
+	}
+	upTo := second + seconds(checkpointEvery)
+	err := s.store.OpenStays(ctx, fmt.Appendf(nil, forgettingPrefix+"%d-%d-\n", upTo, seconds(life+roster.PastLife)))
+	if err == nil {
+		s.lobby.forgetting.Store(upTo)
+	}
+	return err
+}
+
+// recallForgotten tells a new roster which removals this coordinator's store may have dropped.
 func (s *server) recallForgotten(ctx context.Context) error {
-	now, last := s.lobby.date().Unix(), int64(0)
+	now := s.lobby.date().Unix()
 	// The founder has the earlier removals, or knows that it dropped them.
 	lacksFrom := read(s.lobby, func(all *roster.State) time.Duration { return all.Missing.From })
-	_, err := s.store.EachOpenStay(ctx, func(page []archive.Record) error {
-		for _, open := range page {
-			var upTo, age int64
-			if !strings.HasPrefix(open.ID, "*") {
-				continue
-			} else if _, err := fmt.Sscanf(open.ID, forgettingFormat, &upTo, &age); err == nil {
-				last = max(last, min(upTo, now-age))
-			}
+	last, err := s.store.Forgotten(now)
+	err = errors.Join(err, s.store.EachPair(forgettingPrefix, func(upTo, age int64) {
+		if dropped := min(upTo, now-age); dropped > seconds(lacksFrom) {
+			last = max(last, dropped)
 		}
-		return nil
-	})
-	if err != nil || last <= max(seconds(lacksFrom), 0) {
+	}))
+	if err != nil || last <= 0 {
 		return err
 	}
 	return s.commit(ctx, roster.Entry{Forgotten: last})

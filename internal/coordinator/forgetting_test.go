@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
-	"context"
 	"testing"
 	"time"
 
@@ -27,7 +25,6 @@ func TestARemovedTokenStaysOutThoughTheRosterIsLostAndTokensLiveLonger(t *testin
 	s.startAll()
 	removed := s.longToken("tech", ago+time.Second)
 	s.putOutAsOf("tech", time.Now().Add(-ago))
-	s.within(time.Minute, "there is no checkpoint", func() bool { return s.Backup(context.Background(), s.addr, s.operator, new(bytes.Buffer)) == nil })
 	s.stopAll()
 	s.configs[0].TokenLife, s.configs[0].Store.Skew = 0, 0
 	s.loseRoster()

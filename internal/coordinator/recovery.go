@@ -212,7 +212,7 @@ func (s *server) checkpoint(ctx context.Context) error {
 	if !settled {
 		return errRefounded
 	}
-	return s.storeStays(ctx, append(c.line(), s.forgettingLines()...))
+	return s.storeStays(ctx, append(c.line(), s.forgottenLine()...))
 }
 
 func dateOf(t time.Duration) time.Time { return time.Unix(0, int64(t)).UTC() }

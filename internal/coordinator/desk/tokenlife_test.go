@@ -37,7 +37,7 @@ func TestARemovalThatIsKeptForAShortLifeOfTokensStillLetsNobodyBack(t *testing.T
 	}
 }
 
-func TestAStayOlderThanTheLifeOfTokensComesBackIfAPeerHasKeptItsCallsRemovals(t *testing.T) {
+func TestAStayOlderThanTheLifeOfTokensComesBackToItsPeer(t *testing.T) {
 	const later = noon + 2*time.Hour
 	for _, removed := range []bool{false, true} {
 		c := newCluster(t, 0)
@@ -54,5 +54,34 @@ func TestAStayOlderThanTheLifeOfTokensComesBackIfAPeerHasKeptItsCallsRemovals(t 
 		if a, err := d.Hello(later, sleeper.Caller, sleeper.Hello); (len(a.Propose) == 0) != removed {
 			t.Errorf("removed: %v, and it has %d joins proposed: %v", removed, len(a.Propose), err)
 		}
+	}
+}
+
+func TestPartiesThatWereAllOutOfReachComeBackUnlessTheyWereRemoved(t *testing.T) {
+	c := newCluster(t, 0)
+	kept, removed := c.dial("a", "a's"), c.dial("b", "b's")
+	kept.enter()
+	removed.enter()
+	c.run(15 * time.Minute)
+	c.group.Remove(c.now(), meet.Removal{Call: "c1", Party: "b", At: 12 * 3600, Until: 13.5 * 3600})
+	c.run(2 * time.Hour)
+	all := c.nodes[0].desk.Roster()
+	if all.Len()+len(all.Removals("c1")) > 0 {
+		t.Fatal("the call or its removal is still kept")
+	}
+	d := newDesk(desk.Config{Roster: all, TokenLife: 61 * time.Minute}, c.now())
+	for g, want := range map[*guest]error{kept: nil, removed: desk.ErrExpired} {
+		if a, err := d.Hello(c.now(), g.Caller, g.Hello); err != want || (len(a.Propose) == 1) != (want == nil) {
+			t.Errorf("%s gets %v, and %d joins are proposed", g.Party, err, len(a.Propose))
+		}
+	}
+}
+
+func TestATokenThatIsTurnedAwayForItsAgeHasRemovalsKeptForLonger(t *testing.T) {
+	s := newSole()
+	s.commit(roster.Entry{Forgotten: 3600})
+	a, err := s.Hello(s.now, desk.Caller{Call: "c", Party: "a", Expires: day}, meet.Hello{})
+	if s.commit(a.Propose...); err != desk.ErrExpired || s.Roster().LongestLife() != 24*3600 {
+		t.Errorf("it gets %v, and tokens are taken to last %d s", err, s.Roster().LongestLife())
 	}
 }

@@ -15,11 +15,13 @@ func (s *Store) NoteUntold(first archive.Position) { s.untold.Store(uint64(first
 // expire has the leader delete old reports, through the log so that all nodes delete the same ones.
 // The same entry says how far its webhooks have got.
 func (s *Store) expire() {
+	removals := lapser{store: s}
 	for more := false; more || s.sleep(expireEvery); {
 		if more = false; s.leader() != s.config.ID {
 			continue
 		}
-		outcome, err := s.commit(archive.Command{Expire: true, Lapse: s.noLaterThanBucket(s.Dates().Earliest.UnixMilli()), Untold: archive.Position(s.untold.Load())}, nil)
+		lapse := removals.lapse(s.noLaterThanBucket(s.Dates().Earliest.UnixMilli()))
+		outcome, err := s.commit(archive.Command{Expire: true, Lapse: lapse, Untold: archive.Position(s.untold.Load())}, nil)
 		more = err == nil && outcome.MoreExpired
 	}
 }

@@ -12,8 +12,8 @@ import (
 const (
 	// foldAfter removals are kept whole, and so are those of the last foldAge seconds.
 	foldAfter, foldAge = 100_000, 120
-	// mostFolded take 200 MB, and last 4.4 hours at 1,000 a second.
-	mostFolded = 16_000_000
+	// mostFolded take 600 MB, and last nearly 14 hours at 1,000 a second.
+	mostFolded = 50_000_000
 	// A run takes no more once it has runLength, or is runSeconds old.
 	runLength, runSeconds = 1_000_000, 24 * 60 * 60
 )
@@ -69,7 +69,7 @@ func (f folded) latest(call string, from int64) (at int64, found bool) {
 }
 
 // with returns a copy that also has some more endings.
-func (f folded) with(date int64, more []Removal) folded {
+func (f folded) with(date int64, more []Removal, runLength int) folded {
 	if len(more) == 0 {
 		return f
 	}

@@ -22,7 +22,9 @@ type Entry struct {
 	// Seeded names a history to which all of the store's removals have been added.
 	Seeded time.Duration `json:"seeded,omitempty"`
 	// Forgotten is a second up to which the store may have dropped removals early.
-	Forgotten int64  `json:"forgotten,omitempty"`
+	Forgotten int64 `json:"forgotten,omitempty"`
+	// TokenLife is that of a token which was turned away for its age, in seconds.
+	TokenLife int64  `json:"token_life,omitempty"`
 	Sweep     *Sweep `json:"sweep,omitempty"`
 	// Heard has a bit for each slot of some calls whose member has given a sign of life. The next leader counts silence from there.
 	Heard map[string]uint8 `json:"heard,omitempty"`
@@ -97,6 +99,10 @@ const (
 type Sweep struct {
 	Number   uint64        `json:"number"`
 	Earliest time.Duration `json:"earliest"`
+	// Release is the oldest that any coordinator runs.
+	Release int `json:"release,omitempty"`
+	// Forget, unless it is 0, is a second up to which removals are dropped though they are not due.
+	Forget int64 `json:"forget,omitempty"`
 }
 
 // entryFormat begins each record. Raise it for any that an earlier release would apply differently.

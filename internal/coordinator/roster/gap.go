@@ -180,6 +180,7 @@ func (s *State) settle(as Settled) {
 	s.Missing, s.Refounded, s.Kept = Missing{}, !as.First, slices.Clone(as.Gaps)
 	if g := as.Lost; g != nil {
 		s.Kept, s.Lacked = append(s.Kept, *g), max(s.Lacked, g.Until)
+		s.sleepers = sleepers{}
 		s.outbox.add(Event{At: g.Until, Issued: seconds(min(g.From, as.Unsent)), Left: Unknown, Claim: Unclaimed})
 	}
 	for ; len(s.Kept) > mostGaps; s.Kept = s.Kept[1:] {

@@ -116,6 +116,8 @@ func (s *State) seat(j *Join, c Call, p Place, resumed bool) {
 	m := &Member{Badge: j.Badge, Number: j.Number, Place: p, Joined: min(s.date, p.Version), History: s.Founded}
 	c.Slots[p.Slot], c.Heard[p.Slot], c.Offered[p.Slot] = m, uint32(s.Sweeps), j.Offer
 	s.put(j.Call, c)
+	s.noteLife(m.Expires - m.Issued)
+	s.sleepers.wake(j.Call, m.Stay())
 	s.changes = append(s.changes, Change{Call: j.Call, Joined: m.Stay()})
 	e := m.event(j.Call, m.Joined)
 	if !resumed {
@@ -129,7 +131,9 @@ func (s *State) vacate(call string, c *Call, m *Member, end End, claim Claim) {
 	left := *m
 	left.Left, left.LeftAt, end.Returns = end.Why, c.next(s.date), m.Returns
 	c.Slots[m.Slot] = &left
-	s.ended.add(call, m.Stay(), end)
+	if s.ended.add(call, m.Stay(), end); !end.Final {
+		s.sleepers.add(call, m, s.Sweeps)
+	}
 	s.changes = append(s.changes, Change{Call: call, Left: m.Stay()})
 	e := left.event(call, s.date)
 	if s.mayHaveLeft(m) {
@@ -149,6 +153,7 @@ func (s *State) leave(l *Leave) {
 	switch was, ended := s.Ended(l.Call, l.Stay); {
 	case m == nil && end.Final && !was.Final: // it may have outrun its Join
 		s.ended.add(l.Call, l.Stay, end)
+		s.sleepers.wake(l.Call, l.Stay)
 		s.changes = append(s.changes, Change{Call: l.Call})
 		if lost := l.Lost; lost != nil && (!ended || was.Returns < lost.Returns) {
 			s.tell(Event{At: s.date, Call: l.Call, Party: lost.Party, Stay: l.Stay.Number, Issued: lost.Issued, Returns: lost.Returns, Left: l.Why, Unsure: true})

@@ -65,6 +65,7 @@ type Judge struct {
 	through  []time.Duration
 	files    []*Listed
 	relays   []uint32
+	releases []int
 	census   int
 	complete bool
 	lives    map[lifeKey]*life
@@ -80,7 +81,8 @@ func NewJudge(now time.Duration, s *State, coordinators int) *Judge {
 		state: s, began: now, sweeps: s.Sweeps, heard: map[string]uint8{}, taken: map[string][]uint64{},
 		looked: now, swept: now, through: slices.Repeat([]time.Duration{now}, coordinators),
 		files: make([]*Listed, coordinators), relays: make([]uint32, coordinators),
-		lives: map[lifeKey]*life{}, rolls: map[string][]*asker{},
+		releases: slices.Repeat([]int{s.oldest}, coordinators),
+		lives:    map[lifeKey]*life{}, rolls: map[string][]*asker{},
 	}
 }
 
@@ -91,6 +93,7 @@ func (j *Judge) Hear(now time.Duration, t Testimony) Receipt {
 	if t.From < 0 || t.From >= len(j.through) {
 		return r
 	}
+	j.releases[t.From] = t.Release
 	if j.files[t.From], j.relays[t.From] = t.Files, t.Relays; t.Epoch != j.began || now-t.Through > staleAfter {
 		return r
 	}
@@ -204,7 +207,7 @@ func (j *Judge) known(now time.Duration) time.Duration {
 func (j *Judge) Decide(now, earliest time.Duration) (verdicts []Entry) {
 	if now >= j.swept+SweepEvery {
 		j.swept = now
-		verdicts = append(verdicts, Entry{Sweep: &Sweep{j.state.Sweeps, earliest}})
+		verdicts = append(verdicts, Entry{Sweep: j.sweep(earliest)})
 	}
 	if len(j.heard)+len(j.taken) > 0 {
 		verdicts = append(verdicts, Entry{Heard: j.heard, Taken: j.taken})
@@ -227,6 +230,14 @@ func (j *Judge) Decide(now, earliest time.Duration) (verdicts []Entry) {
 		}
 	}
 	return verdicts
+}
+
+func (j *Judge) sweep(earliest time.Duration) *Sweep {
+	s := &Sweep{Number: j.state.Sweeps, Earliest: earliest, Release: slices.Min(j.releases)}
+	if s.Release > 0 {
+		s.Forget = j.state.surplus(seconds(earliest))
+	}
+	return s
 }
 
 func (j *Judge) judgeKeys(now time.Duration) []Entry {

@@ -26,6 +26,8 @@ type removals struct {
 	folded         folded
 	// forgotten is the latest At of those that were dropped before meet.RemovalLife.
 	forgotten int64
+	// shrink, if it is not 0, divides the bounds on their numbers.
+	shrink int
 }
 
 // Covers reports whether the roster has a removal, or a later one of the same party.
@@ -46,13 +48,14 @@ func (s *State) remove(r meet.Removal) {
 	c, kept := s.calls[r.Call]
 	added := Removal{s.removals.last, c.next(s.date), r}
 	s.removals.add(added)
+	s.sleepers.drop(r.Call, func(z sleeper) bool { return r.Voids(z.Party, z.Issued) })
 	if kept {
 		s.put(r.Call, c)
 	}
 	putOut := s.expel(r.Call)
 	s.changes = append(s.changes, Change{Call: r.Call, Removal: &added, PutOut: putOut})
 	if s.Unseeded && s.removals.last%foldAfter == 0 { // the store gives a new history millions between two sweeps
-		s.tidyRemovals(min(seconds(s.date), r.At))
+		s.tidyRemovals(min(seconds(s.date), r.At), 0)
 		s.recount()
 	}
 }
@@ -82,26 +85,27 @@ func (s *State) concerns(r Removal) bool {
 	return s.calls[r.Call].Find(earlier) != nil || slices.ContainsFunc(s.absent[r.Call], func(a Absent) bool { return earlier(&a.Member) })
 }
 
-// tidyRemovals drops those that have expired by a date, in seconds, and folds endings if there are many.
-func (s *State) tidyRemovals(date int64) {
+// tidyRemovals drops those that have expired by a date or are from no later than forget, in seconds, and folds endings if there are many.
+func (s *State) tidyRemovals(date, forget int64) {
 	k := &s.removals
+	due := func(at, until int64) bool { return until < date || forget != 0 && at <= forget }
 	for len(k.folded) > 0 {
-		i := slices.IndexFunc(k.folded, func(r run) bool { return r.Until < date })
+		i := slices.IndexFunc(k.folded, func(r run) bool { return due(r.Latest, r.Until) })
 		if i < 0 {
 			break
 		}
-		k.forget(k.folded[i].Latest, k.folded[i].Until)
+		k.forget(k.folded[i].Latest, min(k.folded[i].Until, date))
 		k.folded = slices.Concat(k.folded[:i], k.folded[i+1:])
 	}
 	var folding []Removal
 	relisted := map[string]bool{} // the calls that may lose only some of theirs
-	gone, folds := make([]bool, len(k.all)), len(k.all) > foldAfter && k.folded.len() < mostFolded
+	gone, folds := make([]bool, len(k.all)), len(k.all) > k.scaled(foldAfter) && s.hasRoomToFold()
 	for i, r := range k.all {
-		expired, old := r.Until < date, folds && r.Party == "" && r.At < date-foldAge
+		expired, old := due(r.At, r.Until), folds && r.Party == "" && r.At < date-foldAge
 		if gone[i] = (expired || old) && !s.concerns(r); !gone[i] {
 			continue
 		} else if expired {
-			k.forget(r.At, r.Until)
+			k.forget(r.At, min(r.Until, date))
 		} else {
 			folding = append(folding, r)
 		}
@@ -122,7 +126,7 @@ func (s *State) tidyRemovals(date int64) {
 			k.byCall[r.Call] = append(k.byCall[r.Call], r)
 		}
 	}
-	k.all, k.folded = kept, k.folded.with(date, folding)
+	k.all, k.folded = kept, k.folded.with(date, folding, k.scaled(runLength))
 }
 
 // forget notes that a removal has been dropped.
@@ -132,13 +136,11 @@ func (k *removals) forget(at, until int64) {
 	}
 }
 
-// Forgotten returns the latest second of a removal that has been dropped early, and whether there has ever been any removal.
-func (s *State) Forgotten() (second int64, some bool) {
-	return s.removals.forgotten, s.removals.last > 0
-}
+// Forgotten returns the latest second of a removal that has been dropped early.
+func (s *State) Forgotten() int64 { return s.removals.forgotten }
 
 // Forgets reports whether a token may have been void by a removal that was kept only for a short life of tokens.
-// That keeps it out if the life is made longer. A removal that is dated in the future was dropped by clocks that have since been put right.
+// That keeps out one whose life is longer. A removal that is dated in the future was dropped by clocks that have since been put right.
 func (s *State) Forgets(now, issued time.Duration) bool {
 	last := s.removals.forgotten
 	return last != 0 && seconds(issued) <= last && last < seconds(now)

@@ -35,7 +35,7 @@ func anyEntry(r *rand.Rand, s *State) Entry {
 	case 5:
 		return Entry{Seeded: s.Founded}
 	case 6:
-		return Entry{Sweep: &Sweep{s.Sweeps, epoch + time.Duration(r.IntN(33))*24*time.Hour}}
+		return Entry{Sweep: &Sweep{Number: s.Sweeps, Earliest: epoch + time.Duration(r.IntN(33))*24*time.Hour}}
 	case 7:
 		return Entry{Copied: &Copied{UpTo: r.Uint64N(s.LastEvent() + 2)}}
 	case 8:

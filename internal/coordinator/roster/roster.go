@@ -173,6 +173,10 @@ type State struct {
 	removals removals
 	keys     Keys
 	outbox   outbox
+	// lives and sleepers only bear on what is proposed, so a copy may lack them. oldest is the last Sweep's Release.
+	lives    tokenLives
+	sleepers sleepers
+	oldest   int
 
 	// date, at and changes are those of the entry that is being applied.
 	date    time.Duration
@@ -185,6 +189,7 @@ func New() *State {
 	return &State{
 		calls: map[string]Call{}, live: btreemap.New[string, struct{}](liveDegree, strings.Compare),
 		absent: map[string][]Absent{}, removals: removals{byCall: map[string][]Removal{}},
+		lives: tokenLives{}, sleepers: sleepers{},
 	}
 }
 
@@ -238,7 +243,10 @@ func (s *State) Apply(date time.Duration, e Entry) []Change {
 	for _, r := range e.Remove {
 		s.remove(r)
 	}
-	s.removals.forgotten = max(s.removals.forgotten, e.Forgotten)
+	if e.Forgotten > s.removals.forgotten {
+		s.removals.forgotten, s.sleepers = e.Forgotten, sleepers{}
+	}
+	s.noteLife(e.TokenLife)
 	s.outbox.apply(e)
 	return s.changes
 }
@@ -330,7 +338,10 @@ func (s *State) sweep(sweep Sweep) {
 	s.Sweeps++
 	s.ended.age(s.Sweeps)
 	s.sweepAbsent()
-	s.tidyRemovals(seconds(sweep.Earliest))
+	s.oldest = sweep.Release
+	s.tidyRemovals(seconds(sweep.Earliest), sweep.Forget)
+	s.lives.age(seconds(sweep.Earliest))
+	s.sleepers.age(s.Sweeps)
 	s.keys = s.keys.without(seconds(sweep.Earliest - meet.RemovalLife))
 	s.recount()
 	maps.DeleteFunc(s.calls, func(_ string, c Call) bool {

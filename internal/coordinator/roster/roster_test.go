@@ -25,7 +25,7 @@ func (s *State) admit(j *Join) *Member {
 
 func (s *State) sweeps(n int, date time.Duration) {
 	for range n {
-		s.Apply(date, Entry{Sweep: &Sweep{s.Sweeps, date}})
+		s.Apply(date, Entry{Sweep: &Sweep{Number: s.Sweeps, Earliest: date}})
 	}
 }
 
@@ -162,7 +162,7 @@ func everything() []Entry {
 		{Remove: []meet.Removal{{Call: "d", Party: "x", At: seconds(epoch)}}, Seeded: epoch - time.Minute},
 		{Join: a}, {Join: b}, {Counted: "d"},
 		{Leave: &Leave{Call: "c", Stay: b.Stay(), Why: Timeout, Version: b.Shown.Version}},
-		{Filed: "c/z~1-0000000000000003"}, {Sweep: &Sweep{0, epoch}},
+		{Filed: "c/z~1-0000000000000003"}, {Sweep: &Sweep{Number: 0, Earliest: epoch}},
 		{Copied: &Copied{UpTo: 1, Reports: 7}}, {Delivered: &Delivered{2, []byte("progress")}},
 	}
 }

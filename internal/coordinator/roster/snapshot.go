@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -28,11 +29,14 @@ type head struct {
 	LastRemoval  uint64
 	EndedLengths []int
 	Forgotten    int64
+	Lives        tokenLives
+	Release      int
 }
 
 type chunk struct {
 	Calls    []storedCall
 	Absent   map[string][]Absent
+	Sleepers sleepers
 	Removals []Removal
 	Events   []Event
 	// Ended has keys and values in turn, of the generation with that index.
@@ -58,7 +62,8 @@ type storedCall struct {
 func (s *State) Snapshot() (write func(io.Writer) error) {
 	h := head{History: s.history, Date: s.date, At: s.at, Keys: s.keys, Cursors: s.outbox.cursors, LastRemoval: s.removals.last, Forgotten: s.removals.forgotten}
 	h.Cursors.Spilled = maps.Clone(h.Cursors.Spilled)
-	absent, runs := maps.Clone(s.absent), s.removals.folded
+	h.Lives, h.Release = maps.Clone(s.lives), s.oldest
+	absent, asleep, runs := maps.Clone(s.absent), maps.Clone(s.sleepers), s.removals.folded
 	calls, removals, events, ended := maps.Clone(s.calls), s.removals.all, s.outbox.events, slices.Clone(s.ended)
 	for i, generation := range ended {
 		if h.EndedLengths = append(h.EndedLengths, len(generation)); i == 0 {
@@ -81,12 +86,11 @@ func (s *State) Snapshot() (write func(io.Writer) error) {
 			}
 			put(c)
 		}
-		for names := range slices.Chunk(slices.Collect(maps.Keys(absent)), chunkSize) {
-			c := chunk{Absent: map[string][]Absent{}}
-			for _, name := range names {
-				c.Absent[name] = absent[name]
-			}
-			put(c)
+		for some := range inChunks(absent) {
+			put(chunk{Absent: some})
+		}
+		for some := range inChunks(asleep) {
+			put(chunk{Sleepers: some})
 		}
 		for some := range slices.Chunk(removals, chunkSize) {
 			put(chunk{Removals: some})
@@ -112,6 +116,20 @@ func (s *State) Snapshot() (write func(io.Writer) error) {
 	}
 }
 
+func inChunks[V any](all map[string]V) iter.Seq[map[string]V] {
+	return func(yield func(map[string]V) bool) {
+		for names := range slices.Chunk(slices.Collect(maps.Keys(all)), chunkSize) {
+			some := make(map[string]V, len(names))
+			for _, name := range names {
+				some[name] = all[name]
+			}
+			if !yield(some) {
+				return
+			}
+		}
+	}
+}
+
 func store(name string, c Call) storedCall {
 	members := slices.DeleteFunc(c.Slots[:], func(m *Member) bool { return m == nil })
 	return storedCall{name, members, c.Version, c.Visit, c.Counted, c.Changed, c.Heard, c.Offered}
@@ -129,7 +147,8 @@ func Restore(r io.Reader) (*State, error) {
 		return nil, fmt.Errorf("the roster's snapshot: %w", err)
 	}
 	s.history, s.keys, s.outbox.cursors, s.removals.last = h.History, h.Keys, h.Cursors, h.LastRemoval
-	s.date, s.at, s.removals.forgotten = h.Date, h.At, h.Forgotten
+	s.date, s.at, s.removals.forgotten, s.oldest = h.Date, h.At, h.Forgotten, h.Release
+	maps.Copy(s.lives, h.Lives)
 	for _, n := range h.EndedLengths {
 		s.ended = append(s.ended, make(map[uint64]uint32, min(n, mostInGeneration)))
 	}
@@ -154,6 +173,7 @@ func (s *State) absorb(c chunk) {
 		s.keep(stored.Name, call)
 	}
 	maps.Copy(s.absent, c.Absent)
+	maps.Copy(s.sleepers, c.Sleepers)
 	for _, n := range c.Removals {
 		s.removals.add(n)
 	}

@@ -29,6 +29,8 @@ type Word struct {
 // A Testimony is all that a coordinator has heard, through a time. That is by the leader's clock, and never later than the truth.
 type Testimony struct {
 	From int `json:"from"`
+	// Release is its ThisRelease.
+	Release int `json:"release,omitempty"`
 	// Epoch names that clock.
 	Epoch   time.Duration `json:"epoch"`
 	Through time.Duration `json:"through"`
@@ -84,7 +86,7 @@ func (w *Witness) Testify(now time.Duration) Testimony {
 		w.drop(len(w.words))
 	}
 	n := min(len(w.words), mostWords)
-	t := Testimony{From: w.ID, Epoch: w.epoch, Through: now + w.ahead, Files: w.Files, Count: w.dropped + uint64(n)}
+	t := Testimony{From: w.ID, Release: ThisRelease, Epoch: w.epoch, Through: now + w.ahead, Files: w.Files, Count: w.dropped + uint64(n)}
 	if n < len(w.words) {
 		t.Through = w.words[n].noted + w.ahead
 	}

@@ -63,3 +63,6 @@ func (c *change) forgetRemovals(last Position) (err error) {
 	c.Lapsed, c.Removals = last, max(c.Removals, last)
 	return err
 }
+
+// StaysUnder returns the ids of the open stays that begin with a prefix.
+func (a *Archive) StaysUnder(prefix string) ([]string, error) { return staysUnder(a.db, prefix) }

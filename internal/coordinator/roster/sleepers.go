@@ -1,0 +1,53 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/ticket"
+)
+
+// A sleeper is a stay that lost its place, may come back, and has not been removed. That may be known for longer than removals are kept.
+type sleeper struct {
+	Stay   Stay
+	Party  string
+	Issued int64
+	// Until is the last sweep that keeps it.
+	Until uint64
+}
+
+// sleeperSweeps outlast a last lease and its grace.
+const sleeperSweeps = uint64((ticket.Grace + time.Hour) / SweepEvery)
+
+// sleepers are by call: at most mostAbsent of each, and of MostCalls calls. They are never changed where they lie.
+type sleepers map[string][]sleeper
+
+// Sleeps reports whether a stay is one.
+func (s *State) Sleeps(call string, stay Stay) bool {
+	return !s.Unseeded && slices.ContainsFunc(s.sleepers[call], func(z sleeper) bool { return z.Stay == stay })
+}
+
+func (all sleepers) add(call string, m *Member, sweeps uint64) {
+	if some := all[call]; len(all) < MostCalls {
+		all[call] = append(slices.Clip(some[max(len(some)+1-mostAbsent, 0):]), sleeper{m.Stay(), m.Party, m.Issued, sweeps + sleeperSweeps})
+	}
+}
+
+func (all sleepers) wake(call string, stay Stay) {
+	all.drop(call, func(z sleeper) bool { return z.Stay == stay })
+}
+
+func (all sleepers) age(sweeps uint64) {
+	for call := range all {
+		all.drop(call, func(z sleeper) bool { return sweeps > z.Until })
+	}
+}
+
+func (all sleepers) drop(call string, which func(sleeper) bool) {
+	if !slices.ContainsFunc(all[call], which) {
+		return
+	}
+	if all[call] = slices.DeleteFunc(slices.Clone(all[call]), which); len(all[call]) == 0 {
+		delete(all, call)
+	}
+}
