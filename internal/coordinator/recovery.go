@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
@@ -49,6 +51,9 @@ func (c checkpoint) line() []byte {
 // bearsOut reports whether the store's last checkpoint lets a gap close. A store that has opened by itself has found most of the disks sound.
 // A roster that began from nothing is known to have been the first only if it got as far as a checkpoint.
 func (c checkpoint) bearsOut(m roster.Missing, store uint64) bool {
+	if m.Whole != 0 && c.roster == m.Whole { // a change of size gives the store a new history too
+		return true
+	}
 	return c.store == store && (m.From != 0 || c.roster == m.Earlier)
 }
 
@@ -70,6 +75,9 @@ func restoredFrom(id string) (time.Duration, bool) {
 // recoverRoster runs on every coordinator, since the leader's store may be shut.
 func (s *server) recoverRoster(ctx context.Context) {
 	m, opened, checked := s.machine, time.Now(), time.Time{}
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	noting.Go(func() { s.noteLastOut(ctx) })
 	for wait.For(ctx, roster.TellEvery) {
 		if s.group.Err() != nil {
 			opened = time.Now()
@@ -77,18 +85,21 @@ func (s *server) recoverRoster(ctx context.Context) {
 		}
 		if found := m.salvaged.pending(); found != nil && s.handIn(ctx, *found) == nil {
 			m.salvaged.handedIn(found)
+			os.Remove(s.lastOutPath())
 		}
-		var unseeded, unsettled, heard bool
+		var unseeded, unsettled bool
+		var missing roster.Missing
 		s.lobby.with(func(d *desk.Desk, _ time.Duration) {
 			all := d.Roster()
-			unseeded, unsettled, heard = all.Unseeded, all.Unsettled(), all.Missing.Earlier == 0 || all.Missing.AllHeard(len(s.peers))
+			unseeded, unsettled, missing = all.Unseeded, all.Unsettled(), all.Missing
 		})
 		switch _, leads := s.Leading(); {
 		case unseeded, unsettled && !s.storeAnswers(ctx):
 			opened = time.Now()
 		case unsettled:
-			if heard || time.Since(opened) >= handInWithin {
-				s.settle(ctx) // or at the next look
+			heard := missing.AllHeard(len(s.peers)) || time.Since(opened) >= handInWithin
+			if heard || missing.Earlier == 0 {
+				s.settle(ctx, heard) // or at the next look
 			}
 		case leads && time.Since(checked) >= min(checkpointEvery, s.retention/2):
 			if s.checkpoint(ctx) == nil {
@@ -116,7 +127,7 @@ func (s *server) handIn(ctx context.Context, found salvage) error {
 			s.log.Warn("webhooks that waited on this disk cannot be given to the others", "err", err)
 		}
 	}
-	found.By, found.Of = s.id, len(s.peers)
+	found.By, found.Of, found.Whole = s.id, len(s.peers), s.machine.whole
 	return s.commit(ctx, roster.Entry{Handed: &found.Handed})
 }
 
@@ -131,8 +142,8 @@ func (s *server) recoverEvents(ctx context.Context, events []roster.Event) error
 	return s.commit(ctx, roster.Entry{Recovered: events})
 }
 
-// settle gives the roster the store's open stays, and decides whether a gap remains.
-func (s *server) settle(ctx context.Context) error {
+// settle gives the roster the store's open stays, and decides whether a gap remains. None does until all have been heard, or have had time to be.
+func (s *server) settle(ctx context.Context, heard bool) error {
 	if err := s.recallForgotten(ctx); err != nil {
 		return err
 	}
@@ -164,6 +175,9 @@ func (s *server) settle(ctx context.Context) error {
 	lines := first.line()
 	as.First = last.roster == 0 && missing.From == 0
 	if closed := missing.Closed(len(s.peers)) && last.bearsOut(missing, store) && !untold; !closed && !as.First {
+		if !heard {
+			return nil
+		}
 		until := min(missing.Until, time.Duration(s.store.Dates().Latest.UnixNano())) // more clocks may have been heard since
 		as.Lost = &roster.Gap{From: min(max(missing.From, last.From), until), Until: until}
 		as.Unsent = max(missing.From, last.unsent)

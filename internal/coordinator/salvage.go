@@ -59,7 +59,9 @@ func (m *machine) keep(old, next *roster.State) {
 		// A roster that began from less than this disk has none of the events that were waiting here, however old.
 		unrelated := slices.ContainsFunc(next.Gaps(), func(g roster.Gap) bool { return g.Until > old.Founded && !slices.Contains(old.Gaps(), g) })
 		lacked = slices.DeleteFunc(slices.Clone(old.Events(0, math.MaxInt)), func(e roster.Event) bool { return !unrelated && !next.InGap(e.At) })
-		found.More = next.MayLackEntriesOf(old)
+		if found.More = next.MayLackEntriesOf(old); old.Founded == m.whole { // only those who may come back could be given a second leave
+			found.More, found.Left = false, old.Sleepers()
+		}
 	}
 	for _, e := range lacked {
 		e, _ = old.Findings().Review(e)

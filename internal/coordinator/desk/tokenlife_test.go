@@ -71,9 +71,12 @@ func TestPartiesThatWereAllOutOfReachComeBackUnlessTheyWereRemoved(t *testing.T)
 	}
 	d := newDesk(desk.Config{Roster: all, TokenLife: 61 * time.Minute}, c.now())
 	for g, want := range map[*guest]error{kept: nil, removed: desk.ErrExpired} {
-		if a, err := d.Hello(c.now(), g.Caller, g.Hello); err != want || (len(a.Propose) == 1) != (want == nil) {
-			t.Errorf("%s gets %v, and %d joins are proposed", g.Party, err, len(a.Propose))
+		if _, err := d.Hello(c.now(), g.Caller, g.Hello); err != want {
+			t.Errorf("%s gets %v", g.Party, err)
 		}
+	}
+	if joins, _ := d.Tick(c.now()+time.Second, 0); len(joins) != 1 || joins[0].Join.Badge.Party != "a" {
+		t.Errorf("it proposes %+v", joins)
 	}
 }
 

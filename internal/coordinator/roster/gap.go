@@ -35,6 +35,8 @@ type Missing struct {
 	Heard, Held uint8
 	// Between are the histories from Earlier to this one, but for those that were still Idle or that most have vouched for. The rest of it is zero.
 	Between [mostUnsettled]ancestor
+	// Whole is a history that one disk had all of, and has handed in.
+	Whole time.Duration
 	// Idle is set until this history's first entry. Until then, it may be that only its founder has it.
 	Idle bool
 }
@@ -73,6 +75,8 @@ type Handed struct {
 	More bool `json:"more,omitempty"`
 	// Left is in place of More, if it can tell which entries those were. It has the numbers of the stays that they ended.
 	Left []uint64 `json:"left,omitempty"`
+	// Whole, unless it is 0, is one of those histories, of which its disk had every entry.
+	Whole time.Duration `json:"whole,omitempty"`
 	// Of is how many coordinators there are, unless it is 0.
 	Of int `json:"of,omitempty"`
 }
@@ -144,9 +148,12 @@ func (s *State) MayLackEntriesOf(old *State) bool {
 func (m Missing) AllHeard(coordinators int) bool { return bits.OnesCount8(m.Heard) >= coordinators }
 
 // Closed reports whether most of them also had the earlier history, and most had each one since. If those disks were sound, each entry that was committed was on one.
+// After a change of size, the one disk that was kept stands for all.
 func (m Missing) Closed(coordinators int) bool {
 	lacking := func(a ancestor) bool { return a.History != 0 && !mostOf(coordinators, a.Held) }
-	return m.AllHeard(coordinators) && mostOf(coordinators, m.Held) && !slices.ContainsFunc(m.Between[:], lacking)
+	kept := m.Whole != 0 && (m.Earlier == m.Whole || m.Earlier == 0)
+	held := kept || mostOf(coordinators, m.Held)
+	return m.AllHeard(coordinators) && held && !slices.ContainsFunc(m.Between[:], lacking)
 }
 
 func mostOf(coordinators int, some uint8) bool {
@@ -157,6 +164,9 @@ func (s *State) hand(h Handed) {
 	if m := &s.Missing; s.Unsettled() && h.History == s.Founded {
 		if s.doubt(h.Left); h.More {
 			s.Lacked = max(s.Lacked, m.Until)
+		}
+		if h.covers(h.Whole) {
+			m.Whole = h.Whole
 		}
 		by := uint8(1) << uint(h.By)
 		if m.Heard |= by; h.covers(m.Earlier) {

@@ -27,6 +27,16 @@ func (s *State) Sleeps(call string, stay Stay) bool {
 	return !s.Unseeded && slices.ContainsFunc(s.sleepers[call], func(z sleeper) bool { return z.Stay == stay })
 }
 
+// Sleepers returns their numbers, in no order.
+func (s *State) Sleepers() (numbers []uint64) {
+	for _, some := range s.sleepers {
+		for _, z := range some {
+			numbers = append(numbers, z.Stay.Number)
+		}
+	}
+	return numbers
+}
+
 func (all sleepers) add(call string, m *Member, sweeps uint64) {
 	if some := all[call]; len(all) < MostCalls {
 		all[call] = append(slices.Clip(some[max(len(some)+1-mostAbsent, 0):]), sleeper{m.Stay(), m.Party, m.Issued, sweeps + sleeperSweeps})
