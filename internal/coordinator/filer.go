@@ -41,7 +41,7 @@ func owns(c auth.Claims, id string) bool {
 func (s *server) filerOf(r *http.Request, id string) (f filer, _ *refusal) {
 	claims, err := s.claimsBy(r, func(bearer string, now time.Time) (auth.Claims, error) {
 		token, signature, isSigned := strings.Cut(bearer, report.SignatureMark)
-		claims, err := s.keys.VerifyStub(token, now)
+		claims, err := s.unlessRevoked(s.keys.VerifyStub(token, now))
 		if f.token = token; !isSigned {
 			return claims, err
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/coordinator/desk"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -27,6 +29,24 @@ func (s *server) listKeys(filled time.Time) time.Time {
 	}
 	s.lobby.with(func(d *desk.Desk, _ time.Duration) { d.List(files) })
 	return filled
+}
+
+// unlessRevoked is given this coordinator's verdict on a token, and overrules it if the others have taken its key out.
+func (s *server) unlessRevoked(c auth.Claims, err error) (auth.Claims, error) {
+	if c.Scope != backend.Operator && read(s.lobby, (*roster.State).Keys).Revoked[c.Signer] != 0 {
+		return auth.Claims{}, auth.ErrForged
+	}
+	return c, err
+}
+
+// stillTrusted checks a request's key again, by a roster that has just caught up.
+func (s *server) stillTrusted(r *http.Request) *refusal {
+	if err := s.catchUp(r.Context()); err != nil {
+		return unavailable(err)
+	} else if _, err := s.unlessRevoked(requestOf(r).who, nil); err != nil {
+		return refuseToken(err)
+	}
+	return nil
 }
 
 // unrecorded returns those of a party's keys that this copy of the roster neither trusts nor lists as revoked.

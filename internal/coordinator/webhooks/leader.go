@@ -38,6 +38,7 @@ func (h *headway) stuck() bool { return time.Since(*h.at.Load()) > stuckAfter }
 // lead does what a leader should, until that changes. It does nothing while it has heard too few coordinators to tell.
 func (s *Sender) lead(ctx context.Context, term uint64) {
 	p := s.committed()
+	s.agreed.Store(p.Receiver)
 	l := &leader{Sender: s, term: term, lost: p.Lost}
 	if s.wanted() {
 		l.send(ctx, p)
@@ -86,7 +87,7 @@ func (l *leader) send(ctx context.Context, from progress) {
 		}
 		l.waiting.Store(max(joined.waiting(), left.waiting()) + stored.waiting() + l.filedEvents())
 		l.noteStuck(&joined.headway, &left.headway, &stored.headway, files)
-		p := progress{Joined: joined.saved(), Left: left.saved(), Stored: stored.saved()}
+		p := progress{Joined: joined.saved(), Left: left.saved(), Stored: stored.saved(), Receiver: l.agree()}
 		last = l.commit(ctx, p, last)
 	}
 }

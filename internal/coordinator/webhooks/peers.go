@@ -186,16 +186,36 @@ func (s *Sender) receivers() (with []int, without int) {
 
 func (s *Sender) receiver() uint32 { return crc32.ChecksumIEEE([]byte(s.config.URL)) }
 
-// routes returns the coordinators in reach whose URL is not outvoted, and whether any is. A wrong receiver may take events too.
-// If each has its own way to the receiver, all count.
-func (s *Sender) routes() (with []int, differ bool) {
-	all, votes := s.peers.list(), map[uint32]int{}
-	all[s.config.ID].Answer = Answer{Receives: s.config.URL != "", Receiver: s.receiver()}
+// votes counts the coordinators that have each URL. One that has yet to be heard is taken to have that which most last had.
+func (s *Sender) votes() (all []peer, votes map[uint32]int) {
+	all, votes = s.peers.list(), map[uint32]int{}
+	all[s.config.ID] = peer{Answer: Answer{Receives: s.config.URL != "", Receiver: s.receiver()}, heard: s.began}
 	for _, p := range all {
-		if p.Receives {
+		if last := s.agreed.Load(); p.heard.IsZero() && last != 0 {
+			votes[last]++
+		} else if p.Receives {
 			votes[p.Receiver]++
 		}
 	}
+	return all, votes
+}
+
+// agree notes and returns the URL that most have, or 0.
+func (s *Sender) agree() (receiver uint32) {
+	_, votes := s.votes()
+	for url, n := range votes {
+		if n > s.config.Coordinators/2 {
+			receiver = url
+		}
+	}
+	s.agreed.Store(receiver)
+	return receiver
+}
+
+// routes returns the coordinators in reach whose URL is not outvoted, and whether any is. A wrong receiver may take events too.
+// If each has its own way to the receiver, all count.
+func (s *Sender) routes() (with []int, differ bool) {
+	all, votes := s.votes()
 	most, least := 0, len(all)
 	for _, n := range votes {
 		most, least = max(most, n), min(least, n)

@@ -124,10 +124,11 @@ func (s *Sender) byAnyRoute(ctx context.Context, e backend.Event) error {
 	if len(with) == 0 {
 		return errors.New("no coordinator that has the cluster's --webhook is in reach")
 	}
+	ownCounts := slices.Contains(with, s.config.ID)
 	for via, began := s.route.first(with), time.Now(); ; {
 		a, err := s.ask(ctx, via, answerPatience+heardFor, Question{Post: &e})
 		if err == nil && a.Refusal == "" {
-			if s.route.worked(via, s.config.ID) && s.config.URL != "" {
+			if s.route.worked(via, s.config.ID) && ownCounts {
 				s.running.Go(func() { s.tryOwnRoute(ctx, e) })
 			}
 			return nil

@@ -256,3 +256,25 @@ func TestEventsWaitForTheOnlyCoordinatorWithAReceiverToStart(t *testing.T) {
 		r.hasGot(10, 5*time.Second)
 	})
 }
+
+func TestAnOutvotedURLIsSentNothingThoughOneOfTheOthersIsLateToRestart(t *testing.T) {
+	simulate(t, func(r *rig) {
+		wrong := r.node(0)
+		wrong.URL = "http://staging.test"
+		r.startWith(r.node(1))
+		_, stopThird := r.startWith(r.node(2))
+		_, stop := r.startWith(wrong)
+		r.tell("before", 10, "")
+		r.hasGot(10, 10*time.Second)
+		stop()
+		stopThird()
+		r.tell("after", 10, "")
+		r.startWith(wrong)
+		r.hasGot(20, 10*time.Second)
+		r.locked(func() {
+			if r.strayed > 0 {
+				r.Errorf("it was sent %d", r.strayed)
+			}
+		})
+	})
+}

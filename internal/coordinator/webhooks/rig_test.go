@@ -33,6 +33,8 @@ type rig struct {
 	// got counts the events that were taken, by party, and tries all requests.
 	got   map[string]int
 	tries int
+	// strayed counts the requests to a wrong receiver.
+	strayed int
 	// The outbox drops events as the roster's does. term is 0 while nobody leads.
 	events     []roster.Event
 	last, term uint64
@@ -148,6 +150,7 @@ const hang = 0
 
 func (r *rig) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.URL.Host == "staging.test" {
+		r.locked(func() { r.strayed++ })
 		return httptest.NewRecorder().Result(), nil
 	} else if req.URL.Host != "backend.test" {
 		return nil, errors.New("no route to host")

@@ -88,6 +88,8 @@ type Sender struct {
 	waiting    atomic.Int64
 	// stuck is set while this coordinator leads, and some kind of event has long made no headway.
 	stuck atomic.Pointer[error]
+	// agreed is progress's Receiver, as of when this coordinator last led.
+	agreed atomic.Uint32
 	// store is the cluster that the last page of reports was of.
 	store atomic.Uint64
 }
@@ -133,6 +135,8 @@ type progress struct {
 	Left   cursor `json:"left"`
 	Stored cursor `json:"stored"`
 	Lost   loss   `json:"lost,omitzero"`
+	// Receiver stands for the URL that most coordinators have, unless it is 0.
+	Receiver uint32 `json:"receiver,omitempty"`
 	// Off says that the cluster has had a receiver, and now has none.
 	Off bool `json:"off,omitempty"`
 }
