@@ -55,7 +55,9 @@ func (s *server) noteLastOut(ctx context.Context) {
 
 // wholeHistory returns the roster's, if this coordinator has all of it and all of the store, or else 0.
 func (s *server) wholeHistory(ctx context.Context) time.Duration {
-	if c, settled := s.progress(0); settled && s.group.Err() == nil && s.catchUp(ctx) == nil && s.store.HasAll(ctx) {
+	if c, settled := s.progress(0); !settled || s.group.Err() != nil {
+		return 0
+	} else if s.catchUp(ctx) == nil && s.store.HasAll(ctx) {
 		return c.roster
 	}
 	return 0

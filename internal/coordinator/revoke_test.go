@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -171,5 +173,26 @@ func TestNoNumberOfEndedCallsKeepsABackendFromRemovingAParty(t *testing.T) {
 	who := auth.Claims{Scope: backend.Calls}
 	if s.chargeRemoval(who, meet.Removal{}) == nil || s.chargeRemoval(who, meet.Removal{Party: "eve"}) != nil {
 		t.Error("endings have no limit, or a party cannot be removed")
+	}
+}
+
+func TestARevokedKeyOpensNothingAtACoordinatorWhoseFileIsOld(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	files := s.ownKeys()
+	s.startAll()
+	calls, err := s.keys.Sign(backend.Claims{Scope: backend.Calls}, "thief", time.Now(), time.Hour)
+	must(t, err)
+	saying := s.revocations()
+	replaceKey(t, files[1])
+	replaceKey(t, files[2])
+	s.within(time.Minute, "not all say that it is revoked", func() bool { return saying() == 3 })
+	for _, request := range []string{"GET /v1/live", deleting("c1", time.Now())} {
+		if status, _ := s.ask(request, calls, ""); status != http.StatusUnauthorized {
+			t.Errorf("%s gets %d", request, status)
+		}
+	}
+	if token := s.token("invented", 0); !client.Final(s.Deliver(t.Context(), s.addrs[:1], token, stayOf(token, 1))) {
+		t.Error("its report is stored")
 	}
 }

@@ -94,7 +94,7 @@ func (d *Desk) summonMisled(now time.Duration, call string, were [wire.MaxPartie
 	for _, m := range were {
 		if m != nil && m.out && m.believed {
 			m.believed = false
-			d.summon(now, call, uint32(now), misledFor)
+			d.summonInTurn(now, call, uint32(now), misledFor)
 		}
 	}
 }
@@ -134,17 +134,17 @@ func (c *call) putOut(m *member, at time.Duration) {
 	}
 	c.wake(m)
 	if m.out, m.left, m.note = true, cmp.Or(m.left, at), (meet.Note{}); m.came {
-		c.former = append(slices.Delete(c.former, 0, max(len(c.former)+1-mostFormer, 0)), former{m.Stay(), m.Joined, m.left})
+		c.former = append(slices.Delete(c.former, 0, max(len(c.former)+1-mostFormer, 0)), former{m.Stay(), m.Joined, m.left, m.Version})
 	}
 }
 
 // mostFormer are remembered of a call, at formerSize bytes each.
-const mostFormer, formerSize = 2 * wire.MaxParties, 32
+const mostFormer, formerSize = 2 * wire.MaxParties, 40
 
 // A former is a stay that took a place, and whose note is gone.
 type former struct {
-	stay         roster.Stay
-	joined, left time.Duration
+	stay                  roster.Stay
+	joined, left, version time.Duration
 }
 
 // unheard names those that were in the call with m, which may have been out of touch for all of that time.
@@ -185,6 +185,13 @@ func (d *Desk) others(c *call, m *member) (earlier, over []meet.Version) {
 		}
 		if o.Left == roster.HungUp || o.Left == roster.Filed || o.Left == roster.Revoked {
 			over = append(over, meet.Version(o.Version))
+		}
+	}
+	for _, f := range c.former { // while its device has a later stay here, that one takes over from it
+		end, _ := d.roster.Ended(c.id, f.stay)
+		hidden := end.Final && r.Find(func(o *roster.Member) bool { return o.Holder == f.stay.Holder }) == nil
+		if v := meet.Version(f.version); hidden && f.left > m.first && !slices.Contains(over, v) {
+			over = append(over, v)
 		}
 	}
 	return earlier, over

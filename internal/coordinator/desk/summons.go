@@ -64,6 +64,8 @@ type summonses struct {
 	heard, unheard []string
 	// untold are the calls yet to be summoned since a key was taken out.
 	untold []string
+	// owed found no room, oldest first.
+	owed []debt
 	// left are the calls that a stay has lately left, oldest first.
 	left    []departure
 	revoked []revocation
@@ -81,6 +83,11 @@ func (k *summonses) countOf(s summons) *int {
 		return &k.rolls
 	}
 	return &k.others
+}
+
+type debt struct {
+	summons
+	id uint32
 }
 
 type departure struct {
@@ -128,6 +135,13 @@ func (d *Desk) summon(now time.Duration, call string, id uint32, lasts time.Dura
 	return s
 }
 
+// summonInTurn is for news that is told only once.
+func (d *Desk) summonInTurn(now time.Duration, call string, id uint32, lasts time.Duration) {
+	if k := &d.summonses; d.summon(now, call, id, lasts) == nil && len(k.owed) < mostAsking {
+		k.owed = append(k.owed, debt{summons{call, lasts}, id})
+	}
+}
+
 // announce summons those who should hear of a change.
 func (d *Desk) announce(now time.Duration, change roster.Change) {
 	c := d.roster.Call(change.Call)
@@ -142,7 +156,7 @@ func (d *Desk) announce(now time.Duration, change roster.Change) {
 		d.announceJoin(now, change.Call, c.Member(change.Joined))
 	case change.Left != (roster.Stay{}):
 		if end, _ := d.roster.Ended(change.Call, change.Left); end.Why == roster.Replaced || end.Why == roster.Timeout {
-			d.summon(now, change.Call, uint32(c.Version), unseatedFor)
+			d.summonInTurn(now, change.Call, uint32(c.Version), unseatedFor)
 		} else if !c.Empty() && len(d.summonses.left) < mostAsking {
 			d.summonses.left = append(d.summonses.left, departure{change.Call, now})
 		}
@@ -157,7 +171,7 @@ func (d *Desk) announceJoin(now time.Duration, name string, joined *roster.Membe
 		return o.Version < joined.Version-roster.RollTime && (m == nil || now-m.heard > meet.MaxWait || m.inTouch || m.witnessed != 0)
 	}
 	if joined != nil && d.roster.Call(name).Find(away) != nil {
-		d.summon(now, name, uint32(joined.Version), notesFor)
+		d.summonInTurn(now, name, uint32(joined.Version), notesFor)
 	}
 }
 
@@ -246,11 +260,14 @@ func (d *Desk) Summoned(now time.Duration) (all []meet.Summons) {
 	if len(k.list) >= longList && now < k.listed+listLife {
 		return k.list
 	}
+	for ; len(k.owed) > 0 && k.others < maxSummons; k.owed = k.owed[1:] {
+		d.summon(now, k.owed[0].call, k.owed[0].id, k.owed[0].lasts)
+	}
 	for ; len(k.untold) > 0 && k.others < maxSummons/2; k.untold = k.untold[1:] {
 		d.summon(now, k.untold[0], uint32(now), keysFor)
 	}
-	for ; len(k.left) > 0 && now >= k.left[0].at+stayOnAfter; k.left = k.left[1:] {
-		if c := d.roster.Call(k.left[0].call); !c.Empty() && k.others < maxSummons/2 {
+	for ; len(k.left) > 0 && now >= k.left[0].at+stayOnAfter && k.others < maxSummons/2; k.left = k.left[1:] {
+		if c := d.roster.Call(k.left[0].call); !c.Empty() {
 			d.summon(now, k.left[0].call, uint32(c.Version), notesFor)
 		}
 	}

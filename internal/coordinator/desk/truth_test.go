@@ -187,3 +187,35 @@ func TestAStaysNumberIsNotTakenAgainOnceItsCallIsForgotten(t *testing.T) {
 		t.Error("its join would have the id of the first")
 	}
 }
+
+func TestPeersAreToldThatAStayIsOverThoughItsSuccessorCameAndWent(t *testing.T) {
+	c := newCluster(t, 0)
+	peer, next := c.dial("a", "a's"), c.dial("m", "m's")
+	peer.enter()
+	hidden := c.dial("m", "m's").enter()
+	next.enter()
+	next.Left = true
+	next.say()
+	if _, w := peer.say(); !slices.Contains(w.Over, hidden.Version) {
+		t.Errorf("the stays that are over are %v, and not %v", w.Over, hidden.Version)
+	}
+}
+
+func TestEveryCallIsToldOfAJoinThoughTooManyAreAtOnce(t *testing.T) {
+	s, untold := newSole(), map[uint32]bool{}
+	for n := range 3000 {
+		untold[s.say(fmt.Sprint(n), 1).Seat] = true
+	}
+	s.now += time.Minute
+	for n := range 3000 {
+		s.commit(roster.Entry{Join: &roster.Join{Call: fmt.Sprint(n), Badge: meet.Badge{Party: "b"}, Number: 2}})
+	}
+	for ; s.now < noon+90*time.Second; s.step() {
+		for _, summons := range s.Summoned(s.now) {
+			delete(untold, summons.Seat)
+		}
+	}
+	if len(untold) > 0 {
+		t.Errorf("%d were not summoned", len(untold))
+	}
+}
