@@ -32,6 +32,8 @@ var ErrUnusableDir = errors.New("cannot use the data folder")
 // A Disk is a node's log, and the files of its state. After any error it is trusted no more.
 type Disk struct {
 	Log *raftlog.Log
+	// PeekState, if set, says how far the state has got, without writing.
+	PeekState func() Progress
 	// FS waits for room.
 	FS  vfs.FS
 	dbs []*pebble.DB
@@ -42,6 +44,8 @@ type Disk struct {
 	pending pending
 	// peeked is what the log held before it was opened, or nil if it is blank or cannot be read.
 	peeked atomic.Pointer[raftlog.Standing]
+	// peekedState is how far the state had got, if the log could not say.
+	peekedState atomic.Pointer[Progress]
 	// sleep reports false if a write should not wait for room.
 	sleep func(time.Duration) bool
 	// writing is shared by all changes to files, and taken for good by release. locks are those on the folders.
@@ -118,37 +122,6 @@ func (d *Disk) Opened() bool { return d.opened.Load() }
 
 // Full reports whether a write waits for room.
 func (d *Disk) Full() bool { return d.full.Load() > 0 }
-
-// peek reads the log without writing, since opening it needs room. A full disk has lost nothing, and may be the only one to know that another is old.
-// Any error is left for the opening to meet.
-func (d *Disk) peek(dir string) {
-	d.Change(func() error {
-		db, err := pebble.Open(d.FS.PathJoin(dir, LogFolder), &pebble.Options{
-			ReadOnly: true, FS: peekingFS{d.FS.(patientFS).FS}, Logger: pebbleLog{d}, Merger: counted.Merger,
-			EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
-		})
-		if err != nil {
-			return err
-		}
-		defer db.Close()
-		log, err := raftlog.Open(db, d.Check)
-		if err == nil && log.Standing().Cluster != 0 {
-			d.peeked.Store(new(log.Standing()))
-		}
-		return err
-	})
-}
-
-// A peekingFS does without a lock that cannot be written, as on a disk that is full or read-only.
-type peekingFS struct{ vfs.FS }
-
-func (p peekingFS) Lock(name string) (io.Closer, error) {
-	lock, err := p.FS.Lock(name)
-	if noRoom(err) || errors.Is(err, syscall.EROFS) {
-		return io.NopCloser(nil), nil
-	}
-	return lock, err
-}
 
 func (d *Disk) openLog(dir string) error {
 	db, err := d.OpenDB(dir, LogFolder, &pebble.Options{CacheSize: logCache, MemTableSize: logMemTable})

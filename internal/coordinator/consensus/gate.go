@@ -48,6 +48,9 @@ func (n *Node) Answer() Answer {
 		if peeked := n.disk.peeked.Load(); peeked != nil {
 			a.Standing, a.Inherited, a.Failed = *peeked, new(peeked.Unwitnessed()), !a.Opening
 		}
+		if state := n.disk.peekedState.Load(); state != nil {
+			a.Cluster, a.Committed = state.Cluster, state.Applied
+		}
 		return a
 	}
 	// The mark is read first: the state is always at or past it, unless it was lost.
@@ -147,12 +150,30 @@ func (n *Node) tryGate() error {
 	}
 	mending := slices.Contains(f.bad, n.config.ID)
 	if mending {
+		if err := n.dropFirstState(answers); err != nil {
+			return err
+		}
 		n.config.Log.Warn("this coordinator's disk is empty or old; it will copy what it lacks")
 	}
 	err = n.disk.Log.Join(f.cluster, f.term, mostWrites(answers, n.config.ID), mending)
 	n.gate.floor.Store(&f)
 	return err
 }
+
+// dropFirstState is for a disk that has gone back to before its history's first election. A founder may rearrange its state until it
+// first passes the gate. It may now have done that again, and otherwise, so a refill cannot build on what it has.
+func (n *Node) dropFirstState(answers []Answer) error {
+	if own := n.Answer(); n.gate.refounds || !own.unproven() || own.Applied == 0 {
+		return nil
+	}
+	if !slices.ContainsFunc(answers, func(a Answer) bool { return a.Applied > 0 && !a.Failed && !a.unproven() }) {
+		return errors.New("this coordinator's disk has gone back, and no other has a whole copy yet; if that lasts, move the others' folders aside")
+	}
+	return n.machine.Discard()
+}
+
+// unproven reports whether a node's state may not be the one that its history began from.
+func (a Answer) unproven() bool { return a.Starting && a.Term == raftlog.FirstTerm && !a.Last.Empty() }
 
 // watchPeers keeps the peers' clocks fresh, reviews who is a member and who should lead, notices a loss, and lowers a floor that nobody can reach.
 //

@@ -81,6 +81,8 @@ type Machine interface {
 	Refill(peer int)
 	// Found starts a history of some size, which follows on from the state.
 	Found(size int) error
+	// Discard empties the state, for a refill to replace.
+	Discard() error
 	// Explain says what a loss means to an operator.
 	Explain(Loss) error
 	// Lead is given each proposal at the leader, and commits it. One that a peer forwarded has yet to be checked.

@@ -71,9 +71,11 @@ func (n *Node) sources() (ids []int) {
 	for _, a := range n.Answers() {
 		if a.Leader {
 			leaders = append(leaders, a.ID)
-		} else if a.ID != n.config.ID && a.Applied > 0 {
+		} else if a.ID != n.config.ID && a.Applied > 0 && n.mayCopy(a) {
 			ids = append(ids, a.ID)
 		}
 	}
 	return append(ids, leaders...)
 }
+
+func (n *Node) mayCopy(a Answer) bool { return n.gate.refounds || !a.unproven() }

@@ -135,6 +135,7 @@ func (r *replica) commit(b batch) (outcome, error) {
 func (r *replica) Probe(ctx context.Context) error { return r.group.catchUp(ctx) }
 func (r *replica) Explain(l Loss) error            { return l }
 func (r *replica) Found(int) error                 { return errors.ErrUnsupported } // the Group does that
+func (r *replica) Discard() error                  { return errors.ErrUnsupported } // a ballot names one state
 
 // Refill takes a peer's snapshot, if that is further on in the same history.
 func (r *replica) Refill(peer int) {

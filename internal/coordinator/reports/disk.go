@@ -62,6 +62,14 @@ func withDisk(ctx context.Context, c Config, work func(*disk) error) error {
 
 // open returns an error that wraps consensus.ErrUnusableDir if the process should not start. Any other is the disk's failure.
 func (d *disk) open(dir string) error {
+	d.PeekState = func() (p consensus.Progress) {
+		d.PeekDB(dir, archiveFolder, func(db *pebble.DB) {
+			if a, err := archive.Open(db); err == nil {
+				p = consensus.Progress{Cluster: a.State().Cluster, Applied: a.State().Applied}
+			}
+		})
+		return p
+	}
 	return d.Open(dir, func() (err error) {
 		options := &pebble.Options{
 			CacheSize: archiveCache, MemTableSize: archiveMemTable,
@@ -91,6 +99,10 @@ func (d *disk) note(err error) error {
 
 // sync makes the archive survive a power cut.
 func (d *disk) sync() error { return d.note(d.Change(d.archive.Sync)) }
+
+func (m machine) Discard() error {
+	return errors.Join(m.disk.note(m.disk.Change(m.disk.archive.Discard)), m.disk.sync())
+}
 
 // restoredMark is the last byte of the id of a history that follows another, unless a release up to d32179ec began it.
 const restoredMark = 0x5e

@@ -3,6 +3,8 @@ package reports
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -118,6 +120,7 @@ func withAnOldDisk(t *testing.T) (*rig, *[3]atomic.Uint64) {
 	free[2].Store(0) // so that it saves nothing of what follows
 	r.start(0, 1, 2)
 	r.submit(0, 5)
+	r.haveAll(0)
 	r.stop(0, 1, 2)
 	free[2].Store(rosterRoom)
 	r.wipe(1)
@@ -174,6 +177,23 @@ func TestADiskThatFailsAsItOpensStillShowsUpAnOldOne(t *testing.T) {
 	r.says(2, "may hold more than any other")
 	r.stop(0)
 	r.configs[0].FS = sound
+	r.start(0)
+	r.haveAll(0, 1, 2)
+}
+
+func TestANodeWhoseLogIsDamagedStillShowsUpAnOldDisk(t *testing.T) {
+	need.TimeOrCI(t)
+	r, _ := withAnOldDisk(t)
+	manifests, _ := filepath.Glob(filepath.Join(r.configs[0].Dir, logFolder, "MANIFEST-*"))
+	for _, name := range manifests {
+		r.must(os.Rename(name, name+".away"))
+	}
+	r.start(0, 1, 2)
+	r.says(2, "may hold more than any other")
+	r.stop(0)
+	for _, name := range manifests {
+		r.must(os.Rename(name+".away", name))
+	}
 	r.start(0)
 	r.haveAll(0, 1, 2)
 }
