@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -115,6 +116,7 @@ func (s *server) storeAnswers(ctx context.Context) bool {
 }
 
 func (s *server) handIn(ctx context.Context, found salvage) error {
+	found = found.without(s.Events(0, math.MaxInt))
 	for page := range slices.Chunk(found.Events, recoverAtOnce) {
 		if err := s.recoverEvents(ctx, slices.Clone(page)); err != nil {
 			return err

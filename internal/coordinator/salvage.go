@@ -36,6 +36,35 @@ func (s *salvage) before(history time.Duration) []time.Duration {
 	return all[:max(slices.Index(all, history), 0)]
 }
 
+// without leaves out the leaves that are among some events too, for the same reason. Whichever was committed first, that reason is true.
+func (s salvage) without(told []roster.Event) salvage {
+	if len(s.Left) == 0 {
+		return s
+	}
+	bare := func(e roster.Event) roster.Event {
+		return roster.Event{Call: e.Call, Party: e.Party, Stay: e.Stay, Returns: e.Returns, Left: e.Left}
+	}
+	again, doubts := map[roster.Event]bool{}, map[uint64]int{}
+	for _, stay := range s.Left {
+		doubts[stay]++
+	}
+	for _, e := range told {
+		if e.Left != "" && doubts[e.Stay] > 0 {
+			again[bare(e)] = true
+		}
+	}
+	var events []roster.Event
+	for _, e := range s.Events {
+		if again[bare(e)] {
+			doubts[e.Stay]--
+		} else {
+			events = append(events, e)
+		}
+	}
+	s.Events, s.Left = events, slices.DeleteFunc(slices.Clone(s.Left), func(stay uint64) bool { return doubts[stay] <= 0 })
+	return s
+}
+
 // Abandon is consensus.StateMachine's.
 func (m *machine) Abandon(unapplied []consensus.Entry) { m.unapplied = unapplied }
 

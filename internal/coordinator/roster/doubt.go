@@ -26,7 +26,7 @@ func (s *State) Reach(p Point) { s.at = p }
 // One that comes no later than the founder's last was either in the founder's log, or never committed.
 func (s *State) Succeeds(old *State) (lacks func(Point) bool, ok bool) {
 	end := s.Missing.End
-	known := end != Point{} && old.at != Point{}
+	known := end != Point{} && (old.at != Point{} || old.Missing.Idle) // a history's first snapshot is from before any entry
 	return func(p Point) bool { return p.after(end) }, known && old.Founded == s.Missing.Earlier && !old.at.after(end)
 }
 

@@ -109,7 +109,8 @@ func (s *State) FoundAfter(date time.Duration, g Gap, steady time.Duration) {
 	}
 	m.Last, s.at = s.date, Point{}
 	s.Founded, s.Missing, s.Refounded = max(date, s.Founded+1), m, true
-	s.DoubtUntil, s.Unseeded, s.Steady = s.Sweeps+doubtSweeps, true, steady
+	ahead := max(s.Founded-max(date, g.Until), 0) // as it stays, once a wrong clock has founded a history
+	s.DoubtUntil, s.Unseeded, s.Steady = s.Sweeps+doubtSweeps, true, steady+ahead
 	s.outbox.doubtAfter(g.From, g.Until)
 }
 

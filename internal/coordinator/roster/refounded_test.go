@@ -3,6 +3,8 @@ package roster
 import (
 	"testing"
 	"time"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 // The coordinators restart again before the store has opened, so the second history is never settled.
@@ -20,5 +22,14 @@ func TestTwoFoundingsInARowOnSoundDisksLeaveNoGap(t *testing.T) {
 		if !s.Missing.Closed(coordinators) {
 			t.Fatalf("after founding %d, the backend would be told that events were lost", founding+1)
 		}
+	}
+}
+
+func TestAFoundingByAClockThatWasAheadKeepsNoNewTokenOutOfTheNext(t *testing.T) {
+	s := New()
+	s.Found(epoch + 3*time.Hour)
+	s.Found(epoch)
+	if old, fresh := (meet.Badge{Issued: seconds(epoch)}), (meet.Badge{Issued: seconds(epoch) + 1}); s.Defers(old, false) == nil || s.Defers(fresh, false) != nil {
+		t.Errorf("tokens wait for the store up to %d s after the founding", s.DoubtsBefore()-seconds(epoch))
 	}
 }
