@@ -32,3 +32,21 @@ The price is one more way into the wait above: a leader that crashes and restart
 The same test met that wait by plain means (GA3, GA4): stop the followers, then the leader, and start that on a full or slow disk. So a node that has no leader now writes once more, within a second, as does one that is told to stop,
 to save what it has heard and to say that it has. That holds until its log grows, which it must before the node can count an answer again. In the model, a node that writes it while it still leads loses entries.
 Release `d32179ec` drops that mark at its first write, which is safe.
+
+## Copying the end of the sick disk's log
+
+All of the above tries to prove that the sick disk's last entries were not committed. After a crash that cannot be done (WI2): the disks are the same if a follower had the entry, the leader acknowledged it, and that follower then went back by one write.
+
+| Option | |
+|---|---|
+| Leave the log out all the same, as `d32179ec` did | That is GA1. The model loses entries. |
+| Have the leader save each answer before it acknowledges | A second fsync in every commit. Not built. |
+| Pass the entries to a running Raft as if from a leader | It could undo a real leader's entries in a race. Not built. |
+| **Copy them at the gate, before Raft starts** | Chosen. No loss in 5,000 plays of three nodes, nor of five. |
+
+A full disk can be read, and the reading before a log is opened now keeps its last 1,024 entries, or 8 MB. A node at its gate that hears of no sound leader fetches them, and makes its log a copy in one write.
+It then reaches the floor, which is not lowered, so this also works beside an old disk. Keeping its own entries where they differ loses some in the model, at seed 11.
+It costs a request and a write at a start with no leader, and 2 s if that disk's reads hang.
+
+**The wait that is left cannot be removed.** It needs last entries that may have been committed, by the argument above, on a disk that will not give them: its reads hang, or it runs `d32179ec`. Going on would lose them.
+The one exception is a log that is more than that far ahead of both others, which takes a rolled-back disk as well.

@@ -19,3 +19,9 @@ The mend of GA1 made that commoner. It now saves that as it stops, or once it ha
 
 **WI1.** A second independent test lost the same reports when the disk was read-only, or a sync failed as it opened, since a failed node kept back what it had read. It now tells that too, and the store stays shut.
 `TestADiskThatFailsAsItOpensStillShowsUpAnOldOne` shows it.
+
+**A log too damaged to read** hid the rollback in the same way. The reports are in another database, which says how much was committed. That is now read when the log cannot be, and the store stays shut.
+`TestANodeWhoseLogIsDamagedStillShowsUpAnOldDisk` shows it.
+
+**What no design can mend.** If both databases are unreadable, or the node runs `d32179ec` on a full disk, it says only that it has failed. Take a power cut at the moment of the snapshot, which ruins that one disk.
+The other two disks and every message are then the same as after the rollback. The store must open in that case, since one disk is all that was lost, and so it opens in both.

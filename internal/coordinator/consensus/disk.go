@@ -44,6 +44,8 @@ type Disk struct {
 	pending pending
 	// peeked is what the log held before it was opened, or nil if it is blank or cannot be read.
 	peeked atomic.Pointer[raftlog.Standing]
+	// peekedTail is how it ended, until it is open.
+	peekedTail atomic.Pointer[raftlog.Tail]
 	// peekedState is how far the state had got, if the log could not say.
 	peekedState atomic.Pointer[Progress]
 	// sleep reports false if a write should not wait for room.
@@ -83,6 +85,7 @@ func (d *Disk) Open(dir string, openState func() error) error {
 	switch {
 	case err == nil:
 		d.opened.Store(true)
+		d.peekedTail.Store(nil)
 	case errors.Is(err, syscall.EAGAIN):
 		return fmt.Errorf("%w: another coordinator is running in %s", ErrUnusableDir, dir)
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.ENOTDIR):

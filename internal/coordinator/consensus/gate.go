@@ -155,7 +155,9 @@ func (n *Node) tryGate() error {
 		}
 		n.config.Log.Warn("this coordinator's disk is empty or old; it will copy what it lacks")
 	}
-	err = n.disk.Log.Join(f.cluster, f.term, mostWrites(answers, n.config.ID), mending)
+	if err = n.disk.Log.Join(f.cluster, f.term, mostWrites(answers, n.config.ID), mending); err == nil {
+		err = n.reachFloor(f, answers)
+	}
 	n.gate.floor.Store(&f)
 	return err
 }

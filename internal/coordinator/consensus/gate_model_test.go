@@ -20,6 +20,8 @@ type gateModel struct {
 	// without names a safeguard to leave out.
 	without       string
 	lost, lowered bool
+	// tails is unset among nodes that cannot copy each other's. copied is set once a sick disk's has been.
+	tails, copied bool
 }
 
 type modelDisk struct {
@@ -120,6 +122,24 @@ func (m *gateModel) survey(id int) {
 		n.term, n.Writes, n.Mending = f.term, max(n.Writes, mostWrites(answers, id)), slices.Contains(f.bad, id)
 		n.floor = &f
 		n.write()
+		m.reachFloor(n)
+	}
+}
+
+// reachFloor copies the longest log, unless that is out of reach.
+func (m *gateModel) reachFloor(n *modelNode) {
+	if !m.tails || m.IntN(4) == 0 {
+		return
+	}
+	for _, o := range m.nodes {
+		if o.last() == n.floor.last && n.last().Before(o.last()) {
+			kept := 0
+			if m.without == "matching" {
+				kept = min(len(n.log), len(o.log)-1)
+			}
+			n.log, n.inherited, m.copied = slices.Concat(n.log[:kept], o.log[kept:]), o.last(), m.copied || o.sick
+			n.write()
+		}
 	}
 }
 
@@ -195,8 +215,8 @@ func (m *gateModel) count(id int) bool {
 	return have > len(m.nodes)/2
 }
 
-func playGate(seed uint64, size int, without string) *gateModel {
-	m := &gateModel{Rand: rand.New(rand.NewPCG(seed, 0)), without: without}
+func playGate(seed uint64, size int, without string, tails bool) *gateModel {
+	m := &gateModel{Rand: rand.New(rand.NewPCG(seed, 0)), without: without, tails: tails}
 	for id := range size {
 		m.nodes = append(m.nodes, &modelNode{modelDisk: modelDisk{term: 2, log: []uint64{1, 1, 2}}})
 		m.nodes[id].write()
@@ -236,7 +256,7 @@ func TestLeavingASickDisksLogOutOfTheFloorLosesNothing(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		lowered := 0
 		for seed := range uint64(gateSeeds) {
-			if m := playGate(seed, size, ""); m.lost {
+			if m := playGate(seed, size, "", false); m.lost {
 				t.Fatalf("%d nodes, seed %d: a committed entry was lost", size, seed)
 			} else if m.lowered {
 				lowered++
@@ -248,11 +268,29 @@ func TestLeavingASickDisksLogOutOfTheFloorLosesNothing(t *testing.T) {
 	}
 }
 
+func TestCopyingTheLongestLogAtTheGateLosesNothing(t *testing.T) {
+	need.Time(t)
+	for _, size := range []int{3, 5} {
+		copied := 0
+		for seed := range uint64(gateSeeds) {
+			m := playGate(seed, size, "", true)
+			if m.lost {
+				t.Fatalf("%d nodes, seed %d: a committed entry was lost", size, seed)
+			} else if m.copied {
+				copied++
+			}
+		}
+		if copied < gateSeeds/10 {
+			t.Errorf("%d nodes: a sick disk's log was copied in only %d plays", size, copied)
+		}
+	}
+}
+
 func TestTheGatesModelLosesEntriesWithoutEachSafeguard(t *testing.T) {
 	need.Time(t)
-	for _, without := range []string{"bad", "inherited", "fence", "peek", "giving up"} {
+	for _, without := range []string{"bad", "inherited", "fence", "peek", "giving up", "matching"} {
 		seed := uint64(0)
-		for ; !playGate(seed, 3, without).lost; seed++ {
+		for ; !playGate(seed, 3, without, without == "matching").lost; seed++ {
 			if seed == gateSeeds {
 				t.Fatalf("nothing is lost without %q, so the model does not test it", without)
 			}

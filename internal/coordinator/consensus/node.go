@@ -1,7 +1,7 @@
 // Package consensus replicates a state machine among the coordinators: Raft, behind
 // a gate that keeps a node with an old or empty disk from voting.
 //
-// A Node is one member of one history. It passes the gate (gate.go, judge.go), fetches
+// A Node is one member of one history. It passes the gate (gate.go, judge.go, tail.go), fetches
 // what the log has dropped (refill.go), and then runs Raft (raft.go, transport.go) over a synced log (raftlog).
 // It takes silent peers out (members.go), shortens elections (election.go), and carries proposals to the leader (propose.go).
 package consensus
@@ -163,7 +163,7 @@ func NewNode(ctx context.Context, c Config, disk *Disk, peers *Peers, m Machine)
 func (n *Node) Run(t Tuning, fail func(error)) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	if n.inherited.Store(new(n.disk.Log.Standing().Unwitnessed())); !n.passGate() {
+	if n.inherit(); !n.passGate() {
 		return
 	}
 	workers.Go(n.watchPeers)

@@ -18,7 +18,8 @@ func (d *Disk) peek(dir string) {
 	d.PeekDB(dir, LogFolder, func(db *pebble.DB) {
 		log, err := raftlog.Open(db, func(err error) error { return err })
 		if err == nil && log.Standing().Cluster != 0 {
-			d.peeked.Store(new(log.Standing()))
+			defer d.peeked.Store(new(log.Standing())) // last, and whatever the entries are like
+			d.peekedTail.Store(new(log.Tail(raftlog.Point{})))
 		}
 	})
 	if d.peeked.Load() == nil && d.PeekState != nil {

@@ -31,6 +31,11 @@ var ErrStranger = errors.New("that coordinator is of another cluster")
 func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n.unasked.Store(0)
 	path := strings.TrimPrefix(r.URL.Path, PeerPrefix+n.config.Path)
+	if path == "tail" {
+		tail, err := n.serveTail(r.URL.RawQuery)
+		link.Answer(w, tail, err)
+		return
+	}
 	n.gatherer.Serve(w, r, func(message []byte) ([]byte, error) {
 		switch {
 		case path == "standing":

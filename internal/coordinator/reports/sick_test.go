@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/nodetest"
@@ -40,6 +41,7 @@ func TestTwoSoundNodesElectALeaderThoughAFullOneHasALongerLog(t *testing.T) {
 	a, b := (sick+1)%3, (sick+2)%3
 	r.stop(a, b)
 	r.node(sick).Submit(t.Context(), submission("never/committed"))
+	r.refused.Store("tail") // as if its reads hung too
 	free[sick].Store(0)
 	r.start(a, b)
 	r.submit(a, 5)
@@ -48,11 +50,10 @@ func TestTwoSoundNodesElectALeaderThoughAFullOneHasALongerLog(t *testing.T) {
 	r.haveAll(sick)
 }
 
-func TestTwoSoundNodesElectALeaderThoughThatOneHasRestartedToo(t *testing.T) {
-	need.TimeOrCI(t)
-	r, free := fillable(t)
-	sick := r.leader()
-	a, b := (sick+1)%3, (sick+2)%3
+// outrun stops both followers, and gives the leader an entry that they lack.
+func (r *rig) outrun() (sick, a, b int) {
+	sick = r.leader()
+	a, b = (sick+1)%3, (sick+2)%3
 	r.stop(a, b)
 	leader := r.node(sick)
 	before := leader.node.Answer().Last
@@ -63,11 +64,46 @@ func TestTwoSoundNodesElectALeaderThoughThatOneHasRestartedToo(t *testing.T) {
 		}
 		return nil
 	})
+	return sick, a, b
+}
+
+func TestTwoSoundNodesElectALeaderThoughThatOneHasRestartedToo(t *testing.T) {
+	need.TimeOrCI(t)
+	r, free := fillable(t)
+	sick, a, b := r.outrun()
 	r.stop(sick)
 	free[sick].Store(0)
+	r.refused.Store("tail")
 	r.start(0, 1, 2)
 	r.submit(a, 5)
 	r.haveAll(a, b)
+}
+
+// crashedOnAFullDisk returns three stopped nodes. The one with the longest log could not save what it had heard.
+func crashedOnAFullDisk(t *testing.T) (_ *rig, a, b int) {
+	r, free := fillable(t)
+	sick, a, b := r.outrun()
+	r.stop(sick)
+	r.must(withDisk(t.Context(), r.configs[sick], func(d *disk) error { return d.log.Attest(raftlog.Witness{}) }))
+	free[sick].Store(0)
+	return r, a, b
+}
+
+func TestTwoSoundNodesCopyTheLongestLogFromAFullDiskAfterACrash(t *testing.T) {
+	need.TimeOrCI(t)
+	r, a, b := crashedOnAFullDisk(t)
+	r.start(0, 1, 2)
+	r.submit(a, 5)
+	r.haveAll(a, b)
+}
+
+func TestReportsThatOnlyAFullDiskHasAreCopiedFromIt(t *testing.T) {
+	need.TimeOrCI(t)
+	r, free := withAnOldDisk(t)
+	free[0].Store(0)
+	r.start(0, 1, 2)
+	r.submit(1, 5)
+	r.haveAll(1, 2)
 }
 
 // So it need not be waited for after a crash either.
@@ -138,6 +174,7 @@ func TestANodeThatRestartsOnAFullDiskStillShowsUpAnOldOne(t *testing.T) {
 		}
 		return nil
 	}))
+	r.refused.Store("tail")
 	r.start(0, 1, 2)
 	r.says(1, "waiting for the disks of coordinators [0]")
 	free[0].Store(rosterRoom)

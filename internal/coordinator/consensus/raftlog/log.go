@@ -224,7 +224,11 @@ func (l *Log) GetLog(index uint64, out *raft.Log) (err error) {
 			}
 		}
 	}()
-	value, err := kv.Get(l.db, entryKey(index))
+	return l.read(l.db, index, out)
+}
+
+func (l *Log) read(r pebble.Reader, index uint64, out *raft.Log) error {
+	value, err := kv.Get(r, entryKey(index))
 	if err != nil {
 		return l.check(err)
 	} else if len(value) < entryHeader {
@@ -239,23 +243,29 @@ func (l *Log) StoreLog(entry *raft.Log) error { return l.StoreLogs([]*raft.Log{e
 
 // StoreLogs implements raft.LogStore.
 func (l *Log) StoreLogs(entries []*raft.Log) error {
-	return l.write(func(b *pebble.Batch, s *summary) (err error) {
-		for _, e := range entries {
-			err = errors.Join(err, putEntry(b, e))
-			s.first, s.last = cmp.Or(s.first, e.Index), Point{e.Term, e.Index}
-			if e.Type == raft.LogConfiguration {
-				s.members, err = membersOf(raft.DecodeConfiguration(e.Data)), errors.Join(err, b.Set(membersKey(e.Index), e.Data, nil))
-			}
+	return l.write(func(b *pebble.Batch, s *summary) error { return s.store(b, entries) }, nil)
+}
+
+func (s *summary) store(b *pebble.Batch, entries []*raft.Log) (err error) {
+	for _, e := range entries {
+		err = errors.Join(err, putEntry(b, e))
+		s.first, s.last = cmp.Or(s.first, e.Index), Point{e.Term, e.Index}
+		if e.Type == raft.LogConfiguration {
+			s.members, err = membersOf(raft.DecodeConfiguration(e.Data)), errors.Join(err, b.Set(membersKey(e.Index), e.Data, nil))
 		}
-		return err
-	}, nil)
+	}
+	return err
 }
 
 // DeleteRange implements raft.LogStore.
 func (l *Log) DeleteRange(first, last uint64) error {
 	return l.write(func(b *pebble.Batch, _ *summary) error {
-		return errors.Join(b.DeleteRange(entryKey(first), entryKey(last+1), nil), b.DeleteRange(membersKey(first), membersKey(last+1), nil))
+		return deleteEntries(b, first, last+1)
 	}, l.findEnds)
+}
+
+func deleteEntries(b *pebble.Batch, first, below uint64) error {
+	return errors.Join(b.DeleteRange(entryKey(first), entryKey(below), nil), b.DeleteRange(membersKey(first), membersKey(below), nil))
 }
 
 // Get implements raft.StableStore.

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,5 +53,47 @@ func TestALogThatIsReadAfterItsDatabaseHasClosedGivesAnError(t *testing.T) {
 	db.Close()
 	if l.GetLog(1, new(raft.Log)) == nil {
 		t.Error("it was read")
+	}
+}
+
+// logOf has an entry of each term, from index 1.
+func logOf(t *testing.T, terms []uint64) *Log {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { db.Close() })
+	l, _ := Open(db, func(err error) error { return err })
+	for i, term := range terms {
+		l.StoreLog(&raft.Log{Index: uint64(i + 1), Term: term})
+	}
+	return l
+}
+
+func TestASpliceCopiesOnlyALogThatIsAheadAndThatItsTailTiesToThisOne(t *testing.T) {
+	type terms = []uint64
+	for name, c := range map[string]struct {
+		own, other terms
+		from       Point
+		copies     bool
+	}{
+		"longer":                {terms{1, 2}, terms{1, 2, 2, 3}, Point{2, 2}, true},
+		"shorter, and later":    {terms{1, 2, 2, 2}, terms{1, 2, 3}, Point{2, 4}, true},
+		"longer, and earlier":   {terms{1, 3}, terms{1, 2, 2}, Point{3, 2}, false},
+		"beyond its tail":       {terms{1}, terms{1, 2, 2, 2}, Point{2, 2}, false},
+		"other from before its": {terms{1, 2, 2}, terms{1, 3, 3, 3}, Point{3, 2}, false},
+	} {
+		l, want := logOf(t, c.own), c.own
+		if c.copies {
+			want = c.other
+		}
+		err := l.Splice(logOf(t, c.other).Tail(c.from))
+		var got terms
+		for _, e := range l.Tail(Point{}) {
+			got = append(got, e.Term)
+		}
+		if err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s: %v, %v", name, got, err)
+		}
 	}
 }
