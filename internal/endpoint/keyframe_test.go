@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/rare"
 )
 
 // largeKeys has a send key frames of 1 MB to b, whose link is fast, and to c. It returns how many of 10,000 pictures each played.
@@ -45,21 +46,20 @@ func largeKeys(t *testing.T, seed uint64, kbps time.Duration) (shown [2]int) {
 
 // A key frame takes longer to reach c than c remembers frame numbers for. Its link has barely room for a picture.
 func TestThePictureAlwaysStartsForOneOfAGroupThatHasBarelyRoomForIt(t *testing.T) {
-	need.Time(t)
-	t.Parallel()
-	need.FixOrLuck(t, "F2k")
-	expectPicturesToStart(t, 0)
+	rare.Bug(t, "F2k", 8, func(t *testing.T, seed uint64) rare.Reading {
+		shown := largeKeys(t, seed-1, 160)
+		if shown[0] <= 9000 {
+			t.Errorf("of 10,000 pictures, b played %d", shown[0])
+		}
+		return rare.AtLeast("the number of pictures that c played", float64(shown[1]), 1)
+	})
 }
 
 // At 160 kbit/s it never starts in about one seed of eight.
 func TestThePictureMostlyStartsForOneOfAGroupThatHasBarelyRoomForIt(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	expectPicturesToStart(t, 2)
-}
-
-// expectPicturesToStart lets c go without one in so many of the calls on the thinnest link.
-func expectPicturesToStart(t *testing.T, spared int) {
+	spared := 2 // of the calls on the thinnest link
 	for _, c := range []struct {
 		seed uint64
 		kbps time.Duration

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/rare"
 )
 
 // wakeLeaderless has three sleep while two more join. They wake as two coordinators stop for a while.
@@ -31,34 +31,33 @@ func wakeLeaderless(w *world, lasting time.Duration) (sleepers []*device) {
 // The sleepers still hear each other directly. One has lost its slot, and is dropped when the others meet its successor.
 // A slot has come free, but only a leader can give it.
 func TestSleepersKeepEachOtherWhileThereIsNoLeader(t *testing.T) {
-	need.Time(t)
-	need.FixOrLuck(t, "Z8d")
-	for seed := uint64(0); seed < 6 && !t.Failed(); seed++ {
-		w := newWorld(t, seed)
+	rare.Bug(t, "Z8d", 40, func(t *testing.T, seed uint64) rare.Reading {
+		w := newWorld(t, seed-1)
 		w.direct = true
 		sleepers := wakeLeaderless(w, 3*time.Second)
 		woke := w.Now()
 		w.devices[3].Hangup(w.now())
 		w.run(9 * time.Second)
 		in := slices.DeleteFunc(sleepers, func(d *device) bool { return d.Err() != nil })
+		var gap time.Duration
 		for _, d := range in {
 			for _, o := range in {
 				heard := d.heard[o.label]
-				if i, _ := slices.BinarySearch(heard, woke); i < len(heard) && d.gap(o, heard[i]) > 1500*time.Millisecond {
-					t.Errorf("seed %d: %s heard %s, and then lost it for %v", seed, d.label, o.label, d.gap(o, heard[i]))
+				if i, _ := slices.BinarySearch(heard, woke); i < len(heard) {
+					gap = max(gap, d.gap(o, heard[i]))
 				}
 			}
 		}
-	}
+		return rare.AtMost("the longest that one lost another that it had heard, in seconds,", gap.Seconds(), 1.5)
+	})
 }
 
 func TestASleeperThatLostItsPlaceIsToldWithoutALeader(t *testing.T) {
-	need.Time(t)
-	need.FixOrLuck(t, "Z8e")
-	w := newWorld(t, 1)
-	sleepers := wakeLeaderless(w, 9*time.Second)
-	w.run(5 * time.Second)
-	if !slices.ContainsFunc(sleepers, func(d *device) bool { return d.Err() != nil }) {
-		t.Error("five have been in the call for 5 s, and none has been told that it is full")
-	}
+	rare.Bug(t, "Z8e", 20, func(t *testing.T, seed uint64) rare.Reading {
+		w := newWorld(t, seed)
+		sleepers := wakeLeaderless(w, 9*time.Second)
+		w.run(5 * time.Second)
+		told := slices.DeleteFunc(sleepers, func(d *device) bool { return d.Err() == nil })
+		return rare.AtLeast("of five that have been in the call for 5 s, the number told that it is full", float64(len(told)), 1)
+	})
 }

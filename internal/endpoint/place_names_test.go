@@ -1,13 +1,13 @@
 package endpoint_test
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/rare"
 )
 
 // The five seconds are counted from when its holder fell silent, which only the relays know.
@@ -103,9 +103,8 @@ func TestPairsThatBeganApartJoinUpByThemselves(t *testing.T) {
 
 // The desks have just restarted. Each party's pauses between tries bring it to one after about 2 s, and to the others 1.5 s later.
 func TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds(t *testing.T) {
-	need.Time(t)
-	for seed := range uint64(10) {
-		w := newWorld(t, seed)
+	rare.Bug(t, "Z8c", 600, func(t *testing.T, seed uint64) rare.Reading {
+		w := newWorld(t, seed-1)
 		w.standby, w.loss = w.newRelay("b", spareAddr), 0.04
 		for i, name := range four {
 			d := w.dial(name, name+"'s")
@@ -115,17 +114,12 @@ func TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds(t *testing.T) {
 			}
 		}
 		w.run(5 * time.Second)
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			if seed == 9 { // about one call in 30 is slower
-				need.FixOrLuck(t, "Z8c")
-			}
-			for _, d := range w.devices {
-				if len(d.heard) < 3 {
-					t.Errorf("%s has heard %d of the 3 others", d.label, len(d.heard))
-				}
-			}
-		})
-	}
+		fewest := 3
+		for _, d := range w.devices {
+			fewest = min(fewest, len(d.heard))
+		}
+		return rare.AtLeast("the fewest others that a party has heard", float64(fewest), 3)
+	})
 }
 
 // The other relay started after the holder had joined, so it has never heard a probe of that one's.

@@ -1,7 +1,7 @@
 # Tests for the open bugs that had none
 
 Most had been seen once or twice, with real processes. We looked for each in virtual time. These figures are from the first seed that showed it, at 9b93e497.
-All are marked `FixOrLuck`, since any change to the sender draws their calls anew. None is mended.
+Any change to the sender draws their calls anew, so they are [searched for and counted](../rare-bugs.md). None is mended.
 
 | Id | The test's call | What it showed |
 |---|---|---|

@@ -21,8 +21,10 @@ func groupWithOneRelay(upKbps int, toRelay time.Duration) string {
 	return "name: one-relay\nduration: 20s\nrelays: [{id: a, region: eu, capacity: 10}]\n" + parties + core
 }
 
+var streamsOfThree = [][2]string{{"p0", "p1"}, {"p0", "p2"}, {"p1", "p0"}, {"p1", "p2"}, {"p2", "p0"}, {"p2", "p1"}}
+
 func allSeeEachOther(t *testing.T, call *simtest.Call, from, to time.Duration) {
-	for _, ends := range [][2]string{{"p0", "p1"}, {"p0", "p2"}, {"p1", "p0"}, {"p1", "p2"}, {"p2", "p0"}, {"p2", "p1"}} {
+	for _, ends := range streamsOfThree {
 		if gap := call.Played(ends[0], ends[1]).Between(from, to).LongestGap(); gap > 1500*time.Millisecond {
 			t.Errorf("%s saw nothing of %s for %v", ends[1], ends[0], gap)
 		}

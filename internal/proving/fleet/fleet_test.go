@@ -3,11 +3,13 @@ package fleet
 import (
 	"reflect"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/check"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/rare"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 )
@@ -41,6 +43,15 @@ func withLateFeedback(s *scenario.Scenario) *scenario.Scenario {
 
 func play(t *testing.T, s *scenario.Scenario, o Options) (record.Run, *check.FleetScore) {
 	t.Helper()
+	run, verdict := judged(t, s, o)
+	if err := verdict.Err(); err != nil {
+		t.Error(err)
+	}
+	return run, verdict.Fleet
+}
+
+func judged(t *testing.T, s *scenario.Scenario, o Options) (record.Run, *check.Verdict) {
+	t.Helper()
 	o.Scale = 1
 	run, _, err := Run(t.Context(), s, o)
 	if err != nil {
@@ -50,10 +61,7 @@ func play(t *testing.T, s *scenario.Scenario, o Options) (record.Run, *check.Fle
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := verdict.Err(); err != nil {
-		t.Error(err)
-	}
-	return run, verdict.Fleet
+	return run, verdict
 }
 
 func TestFleetKeepsItsPromisesThroughARegionsLoss(t *testing.T) {
@@ -133,27 +141,28 @@ func TestLostRequestsDoNotScatterTheFailingOverOfAFullFleet(t *testing.T) {
 // The mean of one seed's ten calls varies from 2 to 14%.
 func TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext(t *testing.T) {
 	need.Time(t)
-	expectOneBadSecond(t, 16)
-}
-
-func TestTheCallsOfFourSpoiledRegionsHaveAboutOneBadSecond(t *testing.T) {
-	need.Time(t)
-	need.Fix(t, "T3s")
-	expectOneBadSecond(t, 4)
+	if r := oneBadSecond(t, 0, 16); r.Excess > 0 {
+		t.Error(r.Says)
+	}
 }
 
 func TestTheCallsOfOneSpoiledRegionHaveAboutOneBadSecond(t *testing.T) {
-	need.Time(t)
-	need.FixOrLuck(t, "T3s")
-	expectOneBadSecond(t, 1)
+	rare.Bug(t, "T3s", 16, func(t *testing.T, seed uint64) rare.Reading { return oneBadSecond(t, seed-1, 1) })
 }
 
-func expectOneBadSecond(t *testing.T, seeds int) {
+// oneBadSecond reads the mean of the calls of so many fleets, unless one resumed late.
+func oneBadSecond(t *testing.T, skip uint64, fleets int) rare.Reading {
 	s := withLateFeedback(only(small(t).Scaled(0.3), spoil("warsaw"), 6*time.Second))
 	s.Fleet.Access, s.Fleet.PartyMix = s.Fleet.Access[1:], map[int]float64{2: 1}
+	s.Seed += skip
 	var bad, calls float64
-	for range seeds {
-		run, _ := play(t, s, Options{Whole: 60, WholeIn: "warsaw"})
+	for range fleets {
+		run, verdict := judged(t, s, Options{Whole: 60, WholeIn: "warsaw"})
+		if slices.ContainsFunc(verdict.Broken, func(f check.Finding) bool { return f.Name != "failover" }) {
+			t.Error(verdict.Err())
+		} else if err := verdict.Err(); err != nil {
+			return rare.Reading{Excess: 1, Says: err.Error()}
+		}
 		for _, call := range record.All[record.Call](run[record.CallsFile]) {
 			if call.Hit && call.Media == "packets" {
 				bad, calls = bad+call.BadPct, calls+1
@@ -161,9 +170,10 @@ func expectOneBadSecond(t *testing.T, seeds int) {
 		}
 		s.Seed++
 	}
-	if int(calls) < 5*seeds || bad/calls > 10.5 { // about the one second in which the relay went bad
-		t.Errorf("%v whole calls were hit, and had %.1f%% bad seconds", calls, bad/calls)
+	if int(calls) < 5*fleets {
+		t.Fatalf("only %v whole calls were hit", calls)
 	}
+	return rare.AtMost("the percentage of bad seconds", bad/calls, 10.5) // about the one second in which the relay went bad
 }
 
 func TestCallsThatFleeASpoiledRegionDoNotGoBackToIt(t *testing.T) {

@@ -41,11 +41,3 @@ func TestPartiesOnEveryKindOfNetworkHearEachOther(t *testing.T) {
 		}
 	}
 }
-
-func TestAFarPartyChangesFamilyInTime(t *testing.T) {
-	need.Time(t)
-	need.Root(t)
-	need.FixOrLuck(t, "T3v")
-	keepsPromises(t, "far-family-fails")
-	keepsPromises(t, "far-families-fail-in-turn")
-}

@@ -21,17 +21,6 @@ func Strict() bool { return os.Getenv("HARBORLINE_STRICT") == "1" }
 // It may mark a subtest, whose parent then runs again in that process and so should do no work of its own.
 func Fix(t *testing.T, bug string) {
 	t.Helper()
-	expectFailure(t, bug, t.Fatalf)
-}
-
-// FixOrLuck is Fix for a test that can pass though its bug is still there: it is in real time, or any change draws its calls anew.
-func FixOrLuck(t *testing.T, bug string) {
-	t.Helper()
-	expectFailure(t, bug, t.Skipf)
-}
-
-func expectFailure(t *testing.T, bug string, passed func(string, ...any)) {
-	t.Helper()
 	if Strict() {
 		return
 	}
@@ -53,7 +42,7 @@ func expectFailure(t *testing.T, bug string, passed func(string, ...any)) {
 	case ended("SKIP"):
 		t.Skipf("known bug %s was not looked for:\n%s", bug, gist(out))
 	case ended("PASS") && err == nil:
-		passed("known bug %s did not show: if it is mended, take the mark off this test", bug)
+		t.Fatalf("known bug %s did not show: if it is mended, take the mark off this test", bug)
 	}
 	t.Fatalf("this is marked for known bug %s, but went wrong in another way (%v):\n%s", bug, err, out)
 }

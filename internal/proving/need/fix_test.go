@@ -22,11 +22,7 @@ func TestMarked(t *testing.T) {
 }
 
 func marked(t *testing.T, does string) {
-	if does == "pass by luck" {
-		FixOrLuck(t, "X1")
-	} else {
-		Fix(t, "X1")
-	}
+	Fix(t, "X1")
 	switch does {
 	case "fail":
 		t.Error("the complaint")
@@ -47,7 +43,6 @@ func TestAMarkExcusesAFailureAndNothingElse(t *testing.T) {
 		{"fail", "1", false, "the complaint"},
 		{"pass", "", false, "take the mark off"},
 		{"pass", "1", true, "PASS"},
-		{"pass by luck", "", true, "known bug X1 did not show"},
 		{"panic", "", false, "not the bug"},
 		{"lack", "", false, "a program"},
 	} {

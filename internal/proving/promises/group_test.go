@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/rare"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
@@ -130,49 +131,45 @@ func groupWithAThinUplinkOverTLS(t *testing.T) *scenario.Scenario {
 	return s
 }
 
-// About one draw of four calls in eight is over the limit. The next test holds the mean of more.
-func TestAGroupOutlivesItsRegionWithAThinUplinkOverTLS(t *testing.T) {
-	need.Time(t)
-	need.FixOrLuck(t, "T3")
+// groupsLoseTheirRegion returns the mean failover of each call's slowest stream, and how many calls resumed late. Nothing else may be broken.
+func groupsLoseTheirRegion(t *testing.T, firstSeed, calls uint64) (meanMs, late float64) {
 	s := groupWithAThinUplinkOverTLS(t)
-	const seeds = 4
-	sum := 0
-	for seed := range uint64(seeds) {
-		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
+	for seed := firstSeed; seed < firstSeed+calls; seed++ {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed})
 		call.Run(9 * time.Second)
 		call.Kill("region:eu")
-		sum += slices.Max(call.Finish().FailoverMs)
+		verdict := call.Verdict()
+		if meanMs += float64(slices.Max(verdict.FailoverMs)) / float64(calls); len(verdict.Broken) > 0 {
+			late++
+		}
+		for _, f := range verdict.Broken {
+			if f.Stall == nil {
+				t.Errorf("seed %d: %s: %s", seed, f.Name, f.What)
+			}
+		}
 	}
-	if sum/seeds > 1000 {
-		t.Errorf("the slowest stream took %d ms on average, which leaves the promise too little slack", sum/seeds)
-	}
+	return meanMs, late
+}
+
+func TestAGroupOutlivesItsRegionWithAThinUplinkOverTLS(t *testing.T) {
+	rare.Bug(t, "T3", 24, func(t *testing.T, seed uint64) rare.Reading {
+		_, late := groupsLoseTheirRegion(t, seed, 1)
+		return rare.AtMost("the number of calls that resumed late", late, 0)
+	})
+}
+
+func TestAnyFourGroupsOutliveTheirRegionWithSlack(t *testing.T) {
+	rare.Bug(t, "T3", 8, func(t *testing.T, seed uint64) rare.Reading {
+		mean, _ := groupsLoseTheirRegion(t, 4*seed-3, 4)
+		return rare.AtMost("the slowest stream's mean failover, in ms,", mean, 1000)
+	})
 }
 
 // The slowest stream takes about 950 ms, and the mean of 24 strays from that by 45. About one call in a hundred is late.
 func TestManyGroupsOutliveTheirRegionWithAThinUplinkOverTLS(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	const seeds = 24
-	s, mean, late := groupWithAThinUplinkOverTLS(t), 0.0, 0.0
-	for seed := range uint64(seeds) {
-		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
-		call.Run(9 * time.Second)
-		call.Kill("region:eu")
-		verdict := call.Verdict()
-		if mean += float64(slices.Max(verdict.FailoverMs)) / seeds; len(verdict.Broken) > 0 {
-			late++
-		}
-		for _, f := range verdict.Broken {
-			if f.Stall == nil {
-				t.Errorf("seed %d: %s: %s", seed+1, f.Name, f.What)
-			}
-		}
-	}
+	mean, late := groupsLoseTheirRegion(t, 1, 24)
 	atMost(t, "the number of calls that resumed late, of 24,", late, 2)
 	atMost(t, "the slowest stream's mean failover, in ms,", mean, 1100)
-	t.Run("none is late, and the mean leaves slack", func(t *testing.T) {
-		need.FixOrLuck(t, "T3")
-		atMost(t, "the number of calls that resumed late, of 24,", late, 0)
-		atMost(t, "the slowest stream's mean failover, in ms,", mean, 1000)
-	})
 }

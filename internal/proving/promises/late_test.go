@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/rare"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
@@ -86,21 +87,23 @@ func TestAThinCallWithLateFeedbackSoonLeavesADirectPathThatIsCut(t *testing.T) {
 	for name, c := range map[string]struct {
 		link        string
 		bucketBytes int
-		rare        bool
 	}{
 		"behind a policer":      {link: "{kbps: 20000, delay: 15ms, policer: {kbps: 400, burst_bytes: 1500}}"},
 		"behind a large bucket": {link: "{kbps: 400, delay: 15ms}", bucketBytes: 32_000},
-		"behind a plain queue":  {link: "{kbps: 400, delay: 15ms}", rare: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if t.Parallel(); c.rare {
-				need.FixOrLuck(t, "T3h") // about one stream in 200 stops for just too long
-			}
+			t.Parallel()
 			for seed := uint64(1); seed <= 12 && !t.Failed(); seed++ {
 				leavesACutPath(t, c.link, sim.Options{Seed: seed, BucketBytes: c.bucketBytes})
 			}
 		})
 	}
+}
+
+func TestACallBehindAPlainQueueSoonLeavesADirectPathThatIsCut(t *testing.T) {
+	rare.Bug(t, "T3h", 300, func(t *testing.T, seed uint64) rare.Reading {
+		return rare.AtMost("the longest gap in seconds", gapAtACutPath(t, "{kbps: 400, delay: 15ms}", sim.Options{Seed: seed}).Seconds(), 1.5)
+	})
 }
 
 func TestEveryCallWithLateFeedbackSoonLeavesADirectPathThatIsCut(t *testing.T) {

@@ -6,21 +6,11 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/event"
-	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/rare"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
-
-// untilItShows marks a test of an open bug, and judges a scenario's whole calls until one fails.
-func untilItShows(t *testing.T, bug string, s *scenario.Scenario, judge func(*simtest.Call)) {
-	need.Time(t)
-	t.Parallel()
-	need.FixOrLuck(t, bug)
-	for seed := uint64(1); seed <= 24 && !t.Failed(); seed++ {
-		judge(wholeCall(t, s, seed))
-	}
-}
 
 func wholeCall(t *testing.T, s *scenario.Scenario, seed uint64) *simtest.Call {
 	call := simtest.StartWith(t, s, sim.Options{Seed: seed})
@@ -35,11 +25,13 @@ func TestALossyUplinkOverTCPComesBackFromADip(t *testing.T) {
 		scenario.Row{At: 8 * second, Conditions: scenario.Conditions{Kbps: 300}},
 		scenario.Row{At: 9 * second, Conditions: scenario.Conditions{Kbps: 3000}},
 		scenario.Row{At: 60 * second, Conditions: scenario.Conditions{Kbps: 3000}})
-	untilItShows(t, "T4b", s, func(call *simtest.Call) {
+	rare.Bug(t, "T4b", 24, func(t *testing.T, seed uint64) rare.Reading {
+		call := wholeCall(t, s, seed)
 		seen := call.Played("tech", "clinic")
 		if seen.Between(4*second, 8*second).Kbps() > 600 {
-			atLeast(t, "kbit/s from 3 to 13 s after the dip", seen.Between(12*second, 22*second).Kbps(), 450)
+			return rare.AtLeast("kbit/s from 3 to 13 s after the dip", seen.Between(12*second, 22*second).Kbps(), 450)
 		}
+		return rare.Reading{} // it was thin before the dip
 	})
 }
 
@@ -56,8 +48,9 @@ func TestACappedCallOverTCPFailsOverInTime(t *testing.T) {
 	nurse := &s.Parties[0]
 	nurse.Limits = scenario.Limits{SendKbps: 300, ReceiveKbps: 300}
 	nurse.Networks[0].Up.UDP, nurse.Networks[0].Down.UDP = "blocked", "blocked"
-	untilItShows(t, "T3w", s, func(call *simtest.Call) {
-		atMost(t, "the slowest failover in ms", float64(slices.Max(call.Verdict().FailoverMs)), 1500)
+	rare.Bug(t, "T3w", 24, func(t *testing.T, seed uint64) rare.Reading {
+		call := wholeCall(t, s, seed)
+		return rare.AtMost("the slowest failover in ms", float64(slices.Max(call.Verdict().FailoverMs)), 1500)
 	})
 }
 
@@ -67,9 +60,10 @@ func TestLossOnItsOwnLinkSendsNoCallToAFartherRelay(t *testing.T) {
 	s.Parties[0].Networks[0].Up.Trace = rows(scenario.Row{Conditions: scenario.Conditions{Kbps: 3500}},
 		scenario.Row{At: 10 * second, Conditions: scenario.Conditions{Kbps: 3500, LossPct: 15}},
 		scenario.Row{At: 60 * second, Conditions: scenario.Conditions{Kbps: 3500}})
-	untilItShows(t, "T3x", s, func(call *simtest.Call) {
+	rare.Bug(t, "T3x", 24, func(t *testing.T, seed uint64) rare.Reading {
+		call := wholeCall(t, s, seed)
 		far := slices.DeleteFunc(call.Heard("nurse", "doctor").Frames, func(f simtest.Frame) bool { return f.Path != "relay:ohio" })
-		atMost(t, "frames of sound that crossed the ocean", float64(len(far)), 50)
+		return rare.AtMost("frames of sound that crossed the ocean", float64(len(far)), 50)
 	})
 }
 
@@ -82,27 +76,28 @@ func TestAListenerDoesNotSlowTheRecoveryFromAFailover(t *testing.T) {
 		seen := call.Played("nurse", "doctor")
 		return seen.Between(10*second, 13*second).Kbps() / seen.Between(7*second, 10*second).Kbps()
 	}
-	untilItShows(t, "T3y", s, func(call *simtest.Call) {
-		atLeast(t, "the share of its bitrate that the picture has for 3 s", regained(call), 0.8*regained(wholeCall(t, pair, 1)))
+	rare.Bug(t, "T3y", 24, func(t *testing.T, seed uint64) rare.Reading {
+		call := wholeCall(t, s, seed)
+		return rare.AtLeast("the share of its bitrate that the picture has for 3 s", regained(call), 0.8*regained(wholeCall(t, pair, seed)))
 	})
 }
 
 var slides = scenario.Track{Name: "screen", Content: event.Detail, Slides: scenario.Slides{Bytes: 20_000, Every: 2 * second}}
 
-func screenResumes(t *testing.T, s *scenario.Scenario) {
-	untilItShows(t, "T3z", s, func(call *simtest.Call) {
-		atMost(t, "the screen's longest gap in ms", float64(call.Verdict().Tracks[0].LongestGapMs), 1500)
-	})
+func screenResumes(s *scenario.Scenario) rare.Draw {
+	return func(t *testing.T, seed uint64) rare.Reading {
+		return rare.AtMost("the screen's longest gap in ms", float64(wholeCall(t, s, seed).Verdict().Tracks[0].LongestGapMs), 1500)
+	}
 }
 
 func TestASlideThatMeetsAFailoverIsShownInTime(t *testing.T) {
 	s := visitWith(t, slides, examCamera)
 	s.Parties[0].Networks[0].Up.Kbps, s.Events[0].At = 600, 10*second-50*time.Millisecond
-	screenResumes(t, s)
+	rare.Bug(t, "T3z", 24, screenResumes(s))
 }
 
 func TestAScreenAmongSixTracksUnderACapResumesInTime(t *testing.T) {
 	s := visitWith(t, slides, examCamera, scenario.Track{Name: "room", Content: event.Motion}, scenario.Track{Name: "stethoscope", Content: event.Music})
 	s.Parties[0].Limits.SendKbps = 500
-	screenResumes(t, s)
+	rare.Bug(t, "T3z", 24, screenResumes(s))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/check"
 	"github.com/harborline/harborline/internal/proving/invent"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/rare"
 	"github.com/harborline/harborline/internal/proving/sim"
 )
 
@@ -43,12 +44,9 @@ func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
 	for _, seed := range stillLate {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			t.Run("lenient", func(t *testing.T) {
-				if seed == 2 { // about one draw in three fails
-					need.FixOrLuck(t, "T3")
-				}
+			if seed != 2 { // which has the next test
 				breaksNoPromise(t, leniently(seed, 0))
-			})
+			}
 			for _, f := range (Job{Scenario: invent.Chaos(seed), Options: sim.Options{Seed: seed}}).Run().Broken {
 				if f.Stall == nil {
 					t.Errorf("%s: %s", f.Name, f.What)
@@ -58,12 +56,21 @@ func TestRandomCallsThatAreStillLateBreakNothingElse(t *testing.T) {
 	}
 }
 
-// This call has a party on TCP, and fails the lenient rule too, in a draw or two of a hundred.
+func TestTheSecondRandomCallKeepsTheLenientRule(t *testing.T) {
+	rare.Bug(t, "T3", 12, underPlacebos(2))
+}
+
+// This call has a party on TCP.
 func TestTheLatestRandomCallKeepsTheLenientRule(t *testing.T) {
-	need.Time(t)
-	need.FixOrLuck(t, "T3")
-	for placebo := uint64(0); placebo < 64 && !t.Failed(); placebo++ {
-		breaksNoPromise(t, leniently(33, placebo))
+	rare.Bug(t, "T3", 16, underPlacebos(33))
+}
+
+func underPlacebos(call uint64) rare.Draw {
+	return func(t *testing.T, seed uint64) rare.Reading {
+		if err := breach(t, leniently(call, seed-1)); err != nil {
+			return rare.Reading{Excess: 1, Says: err.Error()}
+		}
+		return rare.Reading{}
 	}
 }
 
@@ -72,10 +79,17 @@ func leniently(seed, placebo uint64) Job {
 }
 
 func breaksNoPromise(t *testing.T, job Job) {
+	if err := breach(t, job); err != nil {
+		t.Error(err)
+	}
+}
+
+func breach(t *testing.T, job Job) error {
 	for r := range Run(t.Context(), slices.Values([]Job{job}), 1) {
 		if err := r.Err(); err != nil && !r.Hopeless {
 			file := filepath.Join(t.ArtifactDir(), r.Scenario.Name+".yaml")
-			t.Errorf("%s: %v (saving it: %v)", file, err, r.Scenario.Save(file))
+			return fmt.Errorf("%s: %w (saving it: %v)", file, err, r.Scenario.Save(file))
 		}
 	}
+	return nil
 }
