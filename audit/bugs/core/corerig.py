@@ -1,7 +1,7 @@
-"""../calls/rig.py, with tokens that are signed here and stays that speak only the HTTP API of docs/openapi.yaml."""
+"""../networks/rig.py, with tokens that are signed here and stays that speak only the HTTP API of docs/openapi.yaml."""
 import base64, os, random, sys
 sys.dont_write_bytecode = True
-sys.path += [os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", d) for d in ("calls", "store")]
+sys.path += [os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", d) for d in ("networks", "store")]
 from rig import *
 from cluster import Signer, quote
 
