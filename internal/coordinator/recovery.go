@@ -146,7 +146,9 @@ func (s *server) recoverEvents(ctx context.Context, events []roster.Event) error
 
 // settle gives the roster the store's open stays, and decides whether a gap remains. None does until all have been heard, or have had time to be.
 func (s *server) settle(ctx context.Context, heard bool) error {
-	if err := s.recallForgotten(ctx); err != nil {
+	if err := s.catchUp(ctx); err != nil { // or a coordinator that was paused would store a gap that has closed
+		return err
+	} else if err := s.recallForgotten(ctx); err != nil {
 		return err
 	}
 	var as roster.Settled

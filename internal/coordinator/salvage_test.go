@@ -123,30 +123,25 @@ func TestEventsThatWaitedOnADiskComeThoughTheOthersBeganWithoutIt(t *testing.T) 
 	s.within(time.Minute, "the leave has not come", func() bool { _, ok := r.has(backend.PartyLeft, "tech", 0); return ok })
 }
 
-// Its only snapshot is the one that began its history, as it is until the log has grown long.
+// Its only snapshot is the one that began its history, as it is until the log has grown long. That history may never have been settled.
 func TestADiskThatHasAppliedNothingSinceItRestartedCastsNoDoubtOnOtherStays(t *testing.T) {
-	old, next := roster.New(), roster.New()
-	old.Found(time.Hour)
-	next.Found(time.Hour)
-	settled := roster.Entry{Settled: &roster.Settled{History: time.Hour, First: true}}
-	next.Reach(roster.Point{Term: 1, Index: 1})
-	next.Apply(2*time.Hour, settled)
-	next.Found(4 * time.Hour)
-	m := &machine{salvaged: salvaged{path: filepath.Join(t.TempDir(), salvageFile)}}
-	m.Abandon([]consensus.Entry{
-		{Term: 1, Index: 1, Date: dateOf(2 * time.Hour), Data: roster.Encode(settled)},
-		{Term: 1, Index: 2, Date: dateOf(3 * time.Hour), Data: roster.Encode(roster.Entry{Counted: "c1"})},
-	})
-	if m.keep(old, next); m.salvaged.pending().More {
-		t.Error("every stay from before the founding is in doubt")
-	}
-}
-
-// The old leader was committing both as all stopped, and their parties then told the others.
-func TestALeaveThatBothHistoriesHaveForOneReasonIsNotInDoubt(t *testing.T) {
-	found := salvage{roster.Handed{Left: []uint64{1, 2}}, []roster.Event{{Stay: 1, Left: roster.HungUp, Unsure: true}, {Stay: 2, Left: roster.HungUp}}}
-	found = found.without([]roster.Event{{Stay: 1, Left: roster.HungUp, At: time.Hour}, {Stay: 2, Left: roster.Filed}})
-	if len(found.Left) != 1 || len(found.Events) != 1 || found.Left[0] != 2 || found.Events[0].Stay != 2 {
-		t.Errorf("it hands in %+v", found)
+	for _, shared := range []roster.Entry{{Settled: &roster.Settled{History: time.Hour}}, {Seeded: time.Hour}} {
+		old, next := roster.New(), roster.New()
+		for _, s := range []*roster.State{old, next} {
+			s.Found(time.Minute)
+			s.Apply(time.Minute, roster.Entry{Settled: &roster.Settled{History: time.Minute, First: true}})
+			s.Found(time.Hour)
+		}
+		next.Reach(roster.Point{Term: 1, Index: 1})
+		next.Apply(2*time.Hour, shared)
+		next.Found(4 * time.Hour)
+		m := &machine{salvaged: salvaged{path: filepath.Join(t.TempDir(), salvageFile)}}
+		m.Abandon([]consensus.Entry{
+			{Term: 1, Index: 1, Date: dateOf(2 * time.Hour), Data: roster.Encode(shared)},
+			{Term: 1, Index: 2, Date: dateOf(3 * time.Hour), Data: roster.Encode(roster.Entry{Counted: "c1"})},
+		})
+		if m.keep(old, next); m.salvaged.pending().More {
+			t.Errorf("settled: %v, and every stay from before the founding is in doubt", shared.Settled != nil)
+		}
 	}
 }

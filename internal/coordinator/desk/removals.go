@@ -13,11 +13,14 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
+// mostSums is more than an honest Hello has. Each is compared with each of its call's removals.
+const mostSums = 16
+
 // lacking returns those of a call's removals that a stay may need and not have, and the sum that stands for them all.
 // A room can gather hundreds. Those from before it joined it does not need, since it meets only the earlier places that it is told of.
 func (d *Desk) lacking(call string, stay roster.Stay, sums []uint64) (lacks []roster.Removal, sum uint64) {
 	all := d.roster.Removals(call)
-	lacks = all
+	lacks, sums = all, sums[:min(len(sums), mostSums)]
 	for i, r := range all {
 		hash := sha256.Sum256(fmt.Appendf(nil, "%d %s", r.At, r.Party))
 		if sum += binary.BigEndian.Uint64(hash[:]); slices.Contains(sums, sum) {

@@ -2,6 +2,7 @@ package desk_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -217,5 +218,59 @@ func TestEveryCallIsToldOfAJoinThoughTooManyAreAtOnce(t *testing.T) {
 	}
 	if len(untold) > 0 {
 		t.Errorf("%d were not summoned", len(untold))
+	}
+}
+
+func TestNoPartyMakesItsSuccessorsNotesSeemOld(t *testing.T) {
+	c := newCluster(t, 0)
+	peer, first := c.dial("a", "a's"), c.dial("b", "b's")
+	peer.enter()
+	first.enter()
+	first.Note = note(math.MaxUint64)
+	first.say()
+	_, before := peer.say()
+	c.dial("b", "b's").enter()
+	if _, after := peer.say(); after.Notes[0].Version <= before.Notes[0].Version {
+		t.Errorf("note %d follows note %d", after.Notes[0].Version, before.Notes[0].Version)
+	}
+}
+
+func TestATokenThatExpiredLongAgoWritesNothingToTheLog(t *testing.T) {
+	for age, want := range map[time.Duration]int{time.Minute: 1, 2 * day: 0} {
+		if a, _ := newSole().Hello(noon+age, desk.Caller{Call: "c", Party: "a", Expires: noon}, meet.Hello{}.Withdrawing()); len(a.Propose) != want {
+			t.Errorf("%v after it expired, it proposes %+v", age, a.Propose)
+		}
+	}
+}
+
+func TestACallHasANewKeyOnceAThiefHasBeenPutOutOfIt(t *testing.T) {
+	need.Fix(t, "K53")
+	s := newSole()
+	keyOf := func(signer string) string {
+		s.commit(roster.Entry{Keys: &roster.Listed{Trusted: []string{signer}, Signers: []string{signer}}})
+		who, h := desk.Caller{Call: "room", Party: signer, Signer: signer, Expires: noon + day}, meet.Hello{Key: []byte(signer)}
+		a, _ := s.Hello(s.now, who, h)
+		s.commit(a.Propose...)
+		return string(s.Welcome(s.now, who, h).Key)
+	}
+	if keyOf("stolen") == keyOf("new") {
+		t.Error("the next visit has the key that the thief was given")
+	}
+}
+
+// It lost its name while it was silent, and has kept away from the coordinators since.
+func TestAPartyThatAPeerHearsIsListedOrPutOut(t *testing.T) {
+	need.Fix(t, "CB4")
+	c := newCluster(t, 0)
+	peer, hider, next := c.dial("a", "a's"), c.dial("m", "phone"), c.dial("m", "laptop")
+	peer.enter()
+	hidden := hider.enter()
+	next.enter(peer)
+	next.Left = true
+	next.say()
+	peer.Peers[hidden.Slot] = meet.Silence{Holder: hider.holder(), Ms: 20}
+	c.talk(6, peer)
+	if _, w := peer.say(); !slices.Contains(w.Over, hidden.Version) && c.nodes[0].desk.Roster().Call("c1").Named("m") == nil {
+		t.Error("it talks on unlisted")
 	}
 }

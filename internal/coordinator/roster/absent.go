@@ -8,7 +8,7 @@ import (
 )
 
 // An Absent is a stay that has no place, and may be talking all the same. Either the roster has lost its place, and
-// owes the backend its leave; or it has Left with CallEnded, and has yet to file its report.
+// owes the backend its leave; or it has Left with CallEnded or Revoked, and has yet to file its report.
 type Absent struct {
 	// Member has no slot or holder if its place was lost.
 	Member

@@ -25,9 +25,18 @@ func (s *State) Reach(p Point) { s.at = p }
 // Succeeds reports whether this history's founder had all that another state has applied. It then returns a test for that state's later entries.
 // One that comes no later than the founder's last was either in the founder's log, or never committed.
 func (s *State) Succeeds(old *State) (lacks func(Point) bool, ok bool) {
-	end := s.Missing.End
+	end := s.Missing.endOf(old.Founded)
 	known := end != Point{} && (old.at != Point{} || old.Missing.Idle) // a history's first snapshot is from before any entry
-	return func(p Point) bool { return p.after(end) }, known && old.Founded == s.Missing.Earlier && !old.at.after(end)
+	return func(p Point) bool { return p.after(end) }, known && !old.at.after(end)
+}
+
+func (m Missing) endOf(history time.Duration) Point {
+	if history == m.Earlier {
+		return m.End
+	} else if i := slices.IndexFunc(m.Ends[:], func(e historyEnd) bool { return e.History == history }); i >= 0 {
+		return m.Ends[i].End
+	}
+	return Point{}
 }
 
 // doubt notes the numbers of some stays whose leaves another disk had.

@@ -31,6 +31,8 @@ type Missing struct {
 	Last time.Duration
 	// End is the last entry of Earlier that the founder had, if that is known.
 	End Point
+	// Ends are the same of the last few histories, newest first.
+	Ends [8]historyEnd
 	// Heard has a bit for each coordinator that has handed in its disk's events, and Held for each whose disk had Earlier.
 	Heard, Held uint8
 	// Between are the histories from Earlier to this one, but for those that were still Idle or that most have vouched for. The rest of it is zero.
@@ -39,6 +41,11 @@ type Missing struct {
 	Whole time.Duration
 	// Idle is set until this history's first entry. Until then, it may be that only its founder has it.
 	Idle bool
+}
+
+type historyEnd struct {
+	History time.Duration
+	End     Point
 }
 
 // An ancestor is a history that was never settled. Held has a bit for each coordinator that has handed in what it had of it.
@@ -107,7 +114,8 @@ func (s *State) FoundAfter(date time.Duration, g Gap, steady time.Duration) {
 	} else if g.From > g.Until { // a date was wrong
 		m.From = min(s.Founded, g.Until)
 	}
-	m.Last, s.at = s.date, Point{}
+	copy(m.Ends[1:], m.Ends[:])
+	m.Ends[0], m.Last, s.at = historyEnd{s.Founded, s.at}, s.date, Point{}
 	s.Founded, s.Missing, s.Refounded = max(date, s.Founded+1), m, true
 	ahead := max(s.Founded-max(date, g.Until), 0) // as it stays, once a wrong clock has founded a history
 	s.DoubtUntil, s.Unseeded, s.Steady = s.Sweeps+doubtSweeps, true, steady+ahead

@@ -142,7 +142,7 @@ func (s *State) vacate(call string, c *Call, m *Member, end End, claim Claim) {
 	if c.Offered[m.Slot] {
 		e.Claim = claim
 	}
-	if s.tell(e); end.Why == CallEnded {
+	if s.tell(e); end.Why == CallEnded || end.Why == Revoked && s.oldest > 0 {
 		s.await(call, left, untoldSweeps)
 	}
 }

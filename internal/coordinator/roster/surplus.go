@@ -18,7 +18,7 @@ const (
 	leastLife, lifeStep = time.Hour, 10 * time.Minute
 )
 
-// ThisRelease numbers what a coordinator can apply. d32179ec is 0, and 1 has Sweep.Forget.
+// ThisRelease numbers what a coordinator can apply. d32179ec is 0, and 1 has Sweep.Forget and keeps Revoked stays as Absent.
 const ThisRelease = 1
 
 // tokenLives has the longest life of each step that has lately been seen.
