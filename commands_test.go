@@ -6,9 +6,11 @@ import (
 	"bufio"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -126,7 +128,9 @@ func startUp(t *testing.T, up *exec.Cmd) (pids []int, calls []string) {
 	if err := up.Start(); err != nil {
 		t.Fatal(err)
 	}
-	for lines := bufio.NewScanner(out); len(calls) < 2 && lines.Scan(); {
+	var fleet string
+	for lines := bufio.NewScanner(out); fleet == "" && lines.Scan(); {
+		fleet = regexp.MustCompile(`http://\S+/fleet`).FindString(lines.Text())
 		if words := strings.Fields(lines.Text()); len(words) > 2 {
 			if pid, err := strconv.Atoi(words[2]); err == nil {
 				pids = append(pids, pid)
@@ -137,6 +141,10 @@ func startUp(t *testing.T, up *exec.Cmd) (pids []int, calls []string) {
 	}
 	if len(pids) != 4 || len(calls) != 2 {
 		t.Fatalf("up printed the processes %v and the commands %q", pids, calls)
+	}
+	page, err := http.Get(fleet)
+	if err != nil || page.Body.Close() != nil || page.StatusCode != http.StatusOK {
+		t.Errorf("there is no fleet page at %q: %v", fleet, err)
 	}
 	return pids, calls
 }

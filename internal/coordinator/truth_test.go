@@ -148,8 +148,16 @@ func (e *estate) newCall(parties ...string) (tokens []string) {
 	return tokens
 }
 
-// talk has one party hear another, with no direct path between them.
 func (e *estate) talk(ctx context.Context) error {
+	listener, err := e.dial(ctx)
+	if err == nil {
+		_, err = listener.Read(ctx)
+	}
+	return err
+}
+
+// dial has one party speak to another until ctx ends, with no direct path between them.
+func (e *estate) dial(ctx context.Context) (listener *harborline.Call, _ error) {
 	rig := driver.Rig{Outbound: func(d wire.Datagram, pass func(wire.Datagram)) {
 		if d.Addr == e.relayAddr {
 			pass(d)
@@ -159,9 +167,11 @@ func (e *estate) talk(ctx context.Context) error {
 	for _, token := range e.newCall("tech", "clinic") {
 		call, err := harborline.Join(driver.WithRig(ctx, rig), strings.Join(e.addrs, ","), token, harborline.Options{Outbox: e.t.TempDir()})
 		if err != nil {
-			return err
+			return nil, err
 		}
-		defer call.Close()
+		closeCall := sync.OnceFunc(call.Close)
+		context.AfterFunc(ctx, closeCall)
+		e.t.Cleanup(closeCall)
 		calls = append(calls, call)
 	}
 	go func() {
@@ -169,8 +179,7 @@ func (e *estate) talk(ctx context.Context) error {
 			calls[0].WriteAudio(time.Now(), make([]byte, 80))
 		}
 	}()
-	_, err := calls[1].Read(ctx)
-	return err
+	return calls[1], nil
 }
 
 func (e *estate) file(ctx context.Context) (id string, _ error) {

@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+func TestAFullDoorTellsAPartyWhenToComeBackAndServesEveryoneElse(t *testing.T) {
+	need.TimeOrCI(t)
+	need.That(t, runtime.GOOS == "linux", "many addresses on loopback")
+	s := newSite(t, 1, time.Hour)
+	s.configs[0].MaxConnections = porchPer
+	s.startAll()
+	party := client.ForHellos(s.keys.Pin, nil)
+	defer party.End()
+	hello := func(ctx context.Context) error {
+		defer party.Close()
+		_, err := party.Hello(ctx, s.addr, s.token("tech", 0), meet.Hello{Trial: true})
+		return err
+	}
+	// The crowd may be closed after loiterAfter, so a slow machine needs another.
+	s.within(time.Minute, "the party gets no hint, or the operator no answer", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), loiterAfter/2)
+		defer cancel()
+		s.Client.Close()
+		for host := range byte(porchPer - porchPlaces + 2) {
+			conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, host+1)}}).Dial("tcp", s.addr)
+			must(t, err)
+			defer conn.Close()
+		}
+		hint := client.Hint(hello(ctx))
+		_, err := s.Status(ctx, s.addr)
+		return hint >= time.Second && err == nil
+	})
+	s.within(time.Minute, "it is not let in once the crowd has gone", func() bool { return hello(t.Context()) == nil })
+}
