@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator/consensus"
@@ -26,10 +27,27 @@ func (s *server) condition() condition {
 	store := s.store.Status()
 	// Such a leader has been replaced, and cannot learn of it until its disk works.
 	sick := errors.Is(store.Err, consensus.ErrFull) || errors.Is(store.Err, consensus.ErrHung)
-	return condition{calls: s.whyNoCalls(), reports: store.Err, storage: store.Storage, troubles: s.troubles.list(), leader: store.Leader && !sick}
+	troubles := s.troubles.list()
+	if d := s.group.Dates(); d.Witnesses < d.Clocks {
+		troubles = append(troubles, fmt.Sprintf("the coordinators' clocks differ by over a minute: this one says %s", time.Now().UTC().Format(time.RFC3339)))
+	}
+	return condition{calls: s.whyNoCalls(), reports: store.Err, storage: store.Storage, troubles: troubles, leader: store.Leader && !sick}
 }
 
-func (s *server) whyNoCalls() error { return cmp.Or(s.unfit(), s.rosterUnready(), s.noSigner()) }
+func (s *server) whyNoCalls() error {
+	return cmp.Or(s.unfit(), undated(s.group.Dates()), s.rosterUnready(), s.noSigner())
+}
+
+// shortToken is about the least that a backend's tokens last.
+const shortToken = 10 * time.Minute
+
+// undated fails when doubtExpiry may refuse even fresh tokens.
+func undated(d consensus.Dates) error {
+	if gap := d.Latest.Sub(d.Earliest); d.Earliest.Unix() > 0 && gap > shortToken {
+		return fmt.Errorf("the clocks of the coordinators that are up differ by %v, and none outvotes another: set the wrong one", gap.Round(time.Minute))
+	}
+	return nil
+}
 
 func (s *server) noSigner() error {
 	if len(s.keys.Signers()) == 0 {

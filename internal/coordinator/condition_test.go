@@ -81,3 +81,21 @@ func TestARelayThatDoesNotAnswerAndKeysThatLetNobodyJoinAreTroubles(t *testing.T
 		t.Errorf("calls are still sent to it: %+v, %v", told.Relays, err)
 	}
 }
+
+func TestAWrongClockIsATroubleAndEndsReadinessOnceNobodyOutvotesIt(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.configs[1].Store.Skew = 3 * time.Hour
+	s.startAll()
+	s.within(time.Minute, "the wrong clock is no trouble", func() bool {
+		status, _ := s.Status(t.Context(), s.addr)
+		return status.Ready && strings.Contains(strings.Join(status.Troubles, ""), "clocks differ")
+	})
+	s.stopAll()
+	s.start(0)
+	s.start(1)
+	s.within(time.Minute, "/readyz does not tell of the clocks", func() bool {
+		status, _ := s.Status(t.Context(), s.addr)
+		return !status.Ready && strings.Contains(status.Why, "none outvotes")
+	})
+}

@@ -15,6 +15,17 @@ import (
 func TestAFullDoorTellsAPartyWhenToComeBackAndServesEveryoneElse(t *testing.T) {
 	need.TimeOrCI(t)
 	need.That(t, runtime.GOOS == "linux", "many addresses on loopback")
+	answersPastACrowd(t, porchPer-porchPlaces+2, time.Minute)
+}
+
+func TestAPorchFullOfSilentConnectionsKeepsNoOperatorWaiting(t *testing.T) {
+	need.Time(t)
+	need.That(t, runtime.GOOS == "linux", "many addresses on loopback")
+	need.Fix(t, "K41")
+	answersPastACrowd(t, porchPer+2, time.Second)
+}
+
+func answersPastACrowd(t *testing.T, crowd int, patience time.Duration) {
 	s := newSite(t, 1, time.Hour)
 	s.configs[0].MaxConnections = porchPer
 	s.startAll()
@@ -26,12 +37,12 @@ func TestAFullDoorTellsAPartyWhenToComeBackAndServesEveryoneElse(t *testing.T) {
 		return err
 	}
 	// The crowd may be closed after loiterAfter, so a slow machine needs another.
-	s.within(time.Minute, "the party gets no hint, or the operator no answer", func() bool {
+	s.within(patience, "the party gets no hint, or the operator no answer", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), loiterAfter/2)
 		defer cancel()
 		s.Client.Close()
-		for host := range byte(porchPer - porchPlaces + 2) {
-			conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, host+1)}}).Dial("tcp", s.addr)
+		for host := range crowd {
+			conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(host>>8), byte(host))}}).Dial("tcp", s.addr)
 			must(t, err)
 			defer conn.Close()
 		}

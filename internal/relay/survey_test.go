@@ -5,13 +5,18 @@ import (
 	"testing"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // reporting has each party of ten calls send 200 packets a tick, a tenth fewer after each in which the relay asks for that, and report its loss every 2 s.
 // It returns in how many ticks the relay asked, and the last loss of the last party.
 func (r *rig) reporting(loss func(tick, party int, rate float64) float64) (slowed int, last float64) {
+	return r.callsReporting(10, loss)
+}
+
+func (r *rig) callsReporting(calls int, loss func(tick, party int, rate float64) float64) (slowed int, last float64) {
 	var parties []*caller
-	for n := range 20 {
+	for n := range 2 * calls {
 		parties = append(parties, r.seated(uint32(n/2), wire.Slot(n%2)))
 	}
 	for tick := range 30 {
@@ -75,4 +80,11 @@ func TestAJoinOfAnotherProtocolIsRefusedAsOutdated(t *testing.T) {
 		}
 	}
 	c.mustJoin()
+}
+
+func TestARelayWithThreeCallsNoticesThatItsOutputIsPoliced(t *testing.T) {
+	need.Fix(t, "R4c")
+	if slowed, last := newRig(t, Config{Capacity: 100}).callsReporting(3, func(_, _ int, rate float64) float64 { return 1 - 100/rate }); slowed == 0 {
+		t.Errorf("its health is 1 while its calls lose %.2f", last)
+	}
 }

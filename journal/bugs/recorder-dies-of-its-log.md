@@ -7,8 +7,8 @@
 **Cause.** Only SIGINT and SIGTERM were handled. The log was also written from the loop that reads frames.
 
 **Fix.** Every command that stays running outlives a broken pipe, and all take SIGHUP as SIGTERM, except under `nohup`. Commands that print results still die of SIGPIPE, as `| head` expects.
-The recorder's log has a queue and a goroutine of its own.
+The logs of the recorder, the gateway and the nodes have a queue and a goroutine of their own. While the reader keeps up, a line still waits up to 10 ms to be written, so that it precedes a crash.
 
 **Cost.** A reader that falls 10,000 lines behind loses lines, and is told how many.
 
-**Tests.** `TestARecorderOutlivesItsLogAndFinishesWhenItsTerminalGoes`, `TestALogThatIsNotReadHoldsNobodyUp`.
+**Tests.** `TestARecorderOutlivesItsLogAndFinishesWhenItsTerminalGoes`, `TestALogThatIsNotReadHoldsNobodyUp`, `TestANodeWhoseLogIsNotReadCarriesOn`.

@@ -11,7 +11,7 @@
 
 **What failed.** Giving seats back at once let calls into a real limit, in `TestARelayWhoseOutputIsPolicedSlowsItsCallsAndAdmitsOnlyFailover`.
 
-**Still so.** A Pong does not tell of a hidden limit, since parties believe it for too long. A relay that does not answer is still offered to calls. Its TLS, IPv6 and browser ports are not tried.
+**Still so.** A Pong does not tell of a hidden limit, since parties believe it for too long. A relay's TLS, IPv6 and browser ports are not tried.
 
 **Cost.** A real limit is met once more before it is believed. Coordinators must be allowed to reach the relays by UDP, or `status` fails while one is idle.
 

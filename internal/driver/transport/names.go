@@ -168,14 +168,22 @@ func (n *Names) look(ctx context.Context, l *lookup, host string, by resolver) {
 // lookUp asks every name server at once, by this interface alone. The system asks one after
 // another by its default route, which may be up and yet carry nothing.
 func (i Interface) lookUp(ctx context.Context, host string) ([]netip.Addr, error) {
+	return firstAnswer(ctx, maxServers, i.asker(host))
+}
+
+// An asker asks a question in the nth of some ways.
+type asker func(ctx context.Context, n int) ([]netip.Addr, error)
+
+// asker has a way for each name server.
+func (i Interface) asker(host string) asker {
 	servers := i.nameServers()
-	return firstAnswer(ctx, maxServers, func(ctx context.Context, n int) ([]netip.Addr, error) {
+	return func(ctx context.Context, n int) ([]netip.Addr, error) {
 		return i.access.Names.ask(ctx, question{host, i.Name, n}, i.resolver(servers, n).LookupNetIP)
-	})
+	}
 }
 
 // firstAnswer asks in so many ways at once.
-func firstAnswer(ctx context.Context, ways int, ask func(ctx context.Context, way int) ([]netip.Addr, error)) ([]netip.Addr, error) {
+func firstAnswer(ctx context.Context, ways int, ask asker) ([]netip.Addr, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers, errs := make([][]netip.Addr, ways), make([]error, ways)

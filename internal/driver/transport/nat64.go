@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -67,12 +68,21 @@ func (i Interface) findNAT64(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, prefixLimit)
 	defer cancel()
 	n := &i.access.Names
-	answer, err := i.lookUp(ctx, onlyIPv4)
-	if err != nil {
+	ask, plain := i.asker(onlyIPv4), new(atomic.Bool)
+	answer, err := firstAnswer(ctx, maxServers, func(ctx context.Context, server int) ([]netip.Addr, error) {
+		answer, err := ask(ctx, server)
+		if err == nil && !slices.ContainsFunc(answer, netip.Addr.Is6) { // this one has no DNS64, but a slower one may
+			plain.Store(true)
+			return nil, errNoWay
+		}
+		return answer, err
+	})
+	if err != nil && !plain.Load() {
 		answer, err = i.access.lookUp(ctx, onlyIPv4)
 	}
 	dns, ok := err.(*net.DNSError)
 	answered := err == nil || ok && dns.IsNotFound
+	answered = answered || plain.Load()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if answered || !n.prefixes[i.Name].IsValid() {

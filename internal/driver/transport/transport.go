@@ -134,14 +134,16 @@ func (s *Socket) sendTo(to netip.AddrPort, packet []byte) (left bool) {
 	if p == nil {
 		return false
 	}
+	var ended func(error) error
+	if isControl(packet) && s.access.Tried.open() { // first, or this would write over a quick answer
+		ended = s.try(Step{How: UDP, To: to.String()})
+	}
 	err := p.sendWhole(to, packet)
 	if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ENOTCONN) {
 		s.broken.Store(true)
 	}
-	if isControl(packet) && s.access.Tried.open() {
-		if ended := s.try(Step{How: UDP, To: to.String()}); err != nil {
-			ended(err)
-		}
+	if ended != nil && err != nil {
+		ended(err)
 	}
 	return err == nil
 }

@@ -3,8 +3,10 @@ package networks
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/proving/lab/isp"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -79,4 +81,17 @@ func TestANetworkThatIsRuledOutCarriesNothing(t *testing.T) {
 			ours.sh(`test -z "$(ip -4 neigh show dev wwan0)"`) // anything that left by it would have had to find its gateway
 		})
 	}
+}
+
+func TestAQuickNameServerWithNoDNS64HidesNoPrefix(t *testing.T) {
+	t.Parallel()
+	n := newInternet(t, ipv4)
+	n.startNAT64()
+	const slow = "2001:db8:53::65"
+	n.router.sh("ip addr add %s dev lo nodad", slow)
+	n.keep(isp.NameServer{DNS64: true, Delay: 100 * time.Millisecond, Find: func(string) (_, _ netip.Addr) { return }}.Start(n.router.space, slow))
+	ours, _ := n.home(t, ipv6)
+	ours.nameServers = []string{dns6, slow}
+	theirs, _ := n.home(t, ipv4)
+	n.call(ours, plan{URL: byIPv4}, theirs).hangUp()
 }

@@ -103,7 +103,7 @@ func FuzzFile(f *testing.F) {
 
 func TestANodeRefusesAMisspeltNameInItsEnvironment(t *testing.T) {
 	for name, refused := range map[string]bool{
-		"HARBORLINE_REGOIN": true, "HARBORLINE_CAPACITY-PPS": true, "harborline_region": true,
+		"HARBORLINE_REGOIN": true, "HARBORLINE_CAPACITY-PPS": true, "harborline_region": true, "HARBORLINE_BUCKET_NAME": true,
 		"HARBORLINE_REGION": false, "HARBORLINE_SECRET": false, "HARBORLINE_ENV_PATH": false, "HARBORLINE_SERVICE_HOST": false, "HARBORLINE_RELAY_PORT_443_TCP": false,
 	} {
 		t.Run(name, func(t *testing.T) {

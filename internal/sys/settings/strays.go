@@ -13,7 +13,7 @@ import (
 const Strict = "strict-environment"
 
 // otherNames are no flags: a backend's secret, those that Kubernetes and Docker's links make for a service of our name, and those of the tests.
-var otherNames = regexp.MustCompile(`^HARBORLINE_(SECRET|(.+_)?(SERVICE_.+|NAME|ENV_.+|PORT(_\d.*)?)|TEST_.+|LONG|STRICT|SOAK|FLOOD|SEALED)$`)
+var otherNames = regexp.MustCompile(`^HARBORLINE_(SECRET|(.+_)?(SERVICE_.+|ENV_.+|PORT(_\d.*)?)|TEST_.+|LONG|STRICT|SOAK|FLOOD|SEALED)$`)
 
 // checkEnvironment refuses a name that stands for no flag of any command.
 func checkEnvironment(root *cobra.Command) error {
@@ -22,7 +22,10 @@ func checkEnvironment(root *cobra.Command) error {
 		known[EnvName(flag)] = true
 	}
 	for _, entry := range os.Environ() {
-		name, _, _ := strings.Cut(entry, "=")
+		name, value, _ := strings.Cut(entry, "=")
+		if strings.HasSuffix(name, "_NAME") && strings.HasPrefix(value, "/") {
+			continue // a Docker link's
+		}
 		if strings.HasPrefix(strings.ToUpper(name), EnvName("")) && !known[name] && !otherNames.MatchString(name) {
 			return fmt.Errorf("the environment has %s, and %s has no such setting; see --help", name, root.Name())
 		}

@@ -1,0 +1,33 @@
+# A full door gave no hint, and the metrics port gave too much (K41, K67, K69, PG21)
+
+**Known** from load tests and reviews. An independent test of the pages found PG21, and one of bad input the open folders.
+
+| | How it showed, and why | Fix | Test |
+|---|---|---|---|
+| K41 | At a full door everyone waited in the kernel's queue, untold. | A sixteenth of the places are a porch. A native party there is turned away before any key is made, which is a hint. Others are served. | `TestAFullDoorTellsAPartyWhenToComeBackAndServesEveryoneElse` |
+| K67 | The metrics port sent reports to other machines in the clear. | It refuses them, unless a tunnel or a proxy gave TLS. | `TestTheMetricsPortSendsNoReportAcrossTheNetworkInTheClear` |
+| K69 | 128 idle connections kept every probe from a metrics port. | The address with most loses its oldest. | `TestIdleConnectionsKeepNoProbeFromAMetricsPort` |
+| PG21 | `up` had no `/fleet`. | It opens one metrics port, and prints the address. | `TestUpPrintsCommandsThatMakeACallAndThenStopsEveryNode` |
+| | A data folder that was made beforehand showed the reports to every user. | The databases' folders are closed to others. | `TestADataFolderThatWasMadeOpenShowsNothingToOtherUsers` |
+
+## The porch
+
+`scripts/throng 0.03 --calls 100 --rate 4 --length 10s --herd 2500 --herd-at 1s --duration 4s`, with five coordinators and the load on three cores of a shared machine. Every run is listed.
+
+| | All are in, s | Slowest report, s | Failed connections |
+|---|---|---|---|
+| No change | 20.6, 16.0, 12.6, 19.6, 16.0 | 9.7, 7.3, 8.3, 8.3, 8.1 | 519, 178, 63, 540, 295 |
+| Silent connections left to the kernel, by `TCP_DEFER_ACCEPT` | 28.0, 16.1 | 10.3, 11.1 | 743, 195 |
+| That, and a porch beyond the limit | 25.1, 14.7 | 9.7, 7.3 | 145, 2 |
+| A porch beyond the limit | 18.2, 10.1 | 8.5, 4.9 | 161, 0 |
+| **A porch within it** | 12.4, 14.7, 16.0 | 7.0, 6.8, 7.6 | 20, 100, 73 |
+
+We had expected most from `TCP_DEFER_ACCEPT`, and it gave nothing. Unlike [an earlier try](../coordinators-at-scale.md), the porch closes no slow client.
+
+**Cost.** The median party got in 0.5 to 1.8 s later. A door of under 256 has no porch.
+
+## Still open
+
+- K41: connections that say nothing can fill the porch too, and a page gets no hint. `TestAPorchFullOfSilentConnectionsKeepsNoOperatorWaiting` is expected to fail. The herd of 30,000 was not run again.
+- K69: pages of many origins keep another page from the gateway, which cannot check a token without dialling. `TestPagesOfManyOriginsKeepNoOtherPageOut` is expected to fail.
+- The gateway has no TLS. It listens on loopback unless it is told otherwise, which a container needs.

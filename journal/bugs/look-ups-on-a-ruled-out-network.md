@@ -1,0 +1,14 @@
+# Names were looked up by a network that was ruled out (NE12)
+
+**Found by** an independent test of networks, which saw the coordinators' names on `cell0` when only `wlan0` was allowed.
+
+**Cause.** Four places asked the system, which goes by its own routes.
+
+**Fix.** One function asks it, and only if the routes to its name servers leave by allowed networks. Otherwise those networks ask, past systemd's stub if there is one.
+
+**Cost.** A party whose only name server is on a ruled-out network must have addresses, or remember them. Another local forwarder, and a phone whose application names no server, are still asked.
+
+**Beside it.** The prefix of NAT64 came from the quickest name server, which may have no DNS64: a slower one's is now awaited, for up to a second.
+Two more were mended from reading, and have no test. A watch by UDP tried only its first way, and a quick answer could be noted as none.
+
+**Tests.** `TestANetworkThatIsRuledOutCarriesNothing` and `TestAQuickNameServerWithNoDNS64HidesNoPrefix`. No test has systemd's stub.

@@ -1,0 +1,17 @@
+# Readiness, status and the metrics said what was not so (EV3, CB5, NE2, NE7, SS7)
+
+**Found by** independent tests of events, of the core, of networks and of bad input.
+
+| | How it showed, and why | Fix |
+|---|---|---|
+| EV3 | `/readyz` passed though no backend key could sign. That was only a trouble. | It is part of the condition. |
+| CB5 | Two coordinators whose clocks were hours apart refused every token, and were ready. Nothing had warned of the clock. | Clocks a minute apart are a trouble. Ten minutes, with nobody to outvote one, end readiness. At one minute, a balancer would drop nodes that still take most tokens. |
+| NE2 | `status` passed for a region that refused every browser. It counted only calls. | Such a region is a trouble, by the rule that the relay admits by. |
+| NE7 | Calls were offered a relay that answered no knock. Only the operator's list knew. | It is shunned in the table. It is not left out, since the fault may be a firewall in front of the coordinators. |
+| SS7 | A month-old token could add years of bad seconds. | A token adds at most 24 hours of streams at once. A longer report is scaled down. What a party says that it saw cannot be checked. |
+| | A loss was dated 1970-01-01, for a disk that had applied nothing. | It says "at any time". |
+
+**Tests.** `TestARelayThatDoesNotAnswerAndKeysThatLetNobodyJoinAreTroubles`, `TestAWrongClockIsATroubleAndEndsReadinessOnceNobodyOutvotesIt`, `TestARegionThatRefusesEveryBrowserIsATrouble`,
+`TestOneTokenCannotOutweighARegionInTheQualityMetrics` and `TestALossOnADiskThatHasAppliedNothingHasNoDate`. `TestStatusFailsWhileABrokenPartFailsAUserAndPassesOnceItIsMended` also breaks the keys and a relay's address.
+
+**Still open (R4c).** With under four calls, a limit outside the machine looks like bad networks, or liars, who could then close any quiet relay. `TestARelayWithThreeCallsNoticesThatItsOutputIsPoliced` is expected to fail.

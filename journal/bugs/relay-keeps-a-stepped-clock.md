@@ -1,0 +1,16 @@
+# A relay kept its old time after the date was stepped (K49)
+
+**Known** from the work on relays' clocks.
+
+**How it showed.** The relay vouched for no time until it was restarted, so calls over long distances froze.
+
+**Cause.** Parties time frames by a relay's clock, so it may not jump, and it was read only at the start.
+
+**Fix.** When chronyd or ntpd vouches for a date that is over 10 ms off, and over its own stated error, the relay drains for up to 3 s and starts again within its process. A busy one first waits for up to two minutes, at random, so that a fleet does not drain together.
+Exiting would have ended a relay that has no service manager.
+
+**Not for `--clock-within`.** A step shows that word to be false either before or after, and nothing says which. To follow it could make frames play late.
+
+**Cost.** A lone relay takes no new call for 3 s, and its calls see a restart.
+
+**Test.** `TestARelayWhoseDateWasSteppedStartsAgainWithTheRightTime`, with a stand-in for the system's word. It has not been tried with a real chronyd.

@@ -1,0 +1,13 @@
+# After days without coordinators, every relay needed a new identity (K48)
+
+**Known** from the manual.
+
+**Cause.** An identity lasts a day, and only a coordinator can renew it.
+
+**Fix.** Each coordinator notes the hours in which it runs, in `hours.json`. A relay whose identity has expired signs its next key with the old one. It is renewed if most coordinators ran before the expiry, and have not run for a day since the issue. Revocation still holds.
+
+**What stays.** A relay that was itself away for a day cannot be told from a thief with its discarded disk, which the day is there to stop. Empty disks excuse nothing.
+
+**Cost.** If most disks are put back from snapshots, an identity from that time can be renewed for a day, unless it is revoked.
+
+**Tests.** `TestARelayReturnsWithItsClusterAfterDays`, `TestOnlyTheHoursThatACoordinatorRanCountAgainstAnIdentity` and `TestAPleaNeedsTheOldKeyOfThisClustersUnrevokedRelay`.
