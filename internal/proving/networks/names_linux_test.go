@@ -93,5 +93,10 @@ func TestAQuickNameServerWithNoDNS64HidesNoPrefix(t *testing.T) {
 	ours, _ := n.home(t, ipv6)
 	ours.nameServers = []string{dns6, slow}
 	theirs, _ := n.home(t, ipv4)
-	n.call(ours, plan{URL: byIPv4}, theirs).hangUp()
+	began := time.Now()
+	parties := n.call(ours, plan{URL: byIPv4}, theirs)
+	if took := time.Since(began); took > 15*time.Second { // it can start by luck in the end
+		t.Errorf("the call took %v to start", took)
+	}
+	parties.hangUp()
 }
