@@ -28,10 +28,11 @@ func (s *site) crash(id int) (tokens []string) {
 	return []string{s.takePlace(id, "tech"), s.takePlace(id, "clinic")}
 }
 
+// takePlace keeps to one token, as a party does: a Hello that got no place may have been committed all the same.
 func (s *site) takePlace(id int, party string) (token string) {
+	token = s.token(party, 0)
 	s.within(30*time.Second, "the party has no place", func() bool {
 		time.Sleep(50 * time.Millisecond)
-		token = s.token(party, 0)
 		w, _ := s.Hello(s.t.Context(), s.addrs[id], token, meet.Hello{Stay: 1})
 		return w.Place != nil
 	})
