@@ -11,17 +11,9 @@ import (
 )
 
 // awaitKey reads for a while, and reports whether a key frame came, and how many other pictures.
-// The while is counted in a camera's ticks, of which a process that is kept waiting makes fewer.
 func awaitKey(t *testing.T, call *harborline.Call, within time.Duration) (came bool, others int) {
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), within)
 	defer cancel()
-	const tick = time.Second / 30
-	go every(tick, func(time.Time) error {
-		if within -= tick; within < 0 {
-			cancel()
-		}
-		return ctx.Err()
-	})
 	for {
 		f, err := call.Read(ctx)
 		if err != nil || f.Kind == harborline.Video && f.Key {

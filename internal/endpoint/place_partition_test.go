@@ -102,9 +102,19 @@ func TestAChangeOfSlotsIsNoLeaving(t *testing.T) {
 	})
 }
 
-// Each restarts every 2 s, which is too often for a leader to call a roll.
 func TestASlotComesFreeOnceTheDesksStayUp(t *testing.T) {
 	need.Time(t)
+	expectASlotAfterRestarts(t, recovers+3*time.Second)
+}
+
+func TestASlotComesFreeThoughEveryDeskRestartsEachTwoSeconds(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "K120")
+	expectASlotAfterRestarts(t, 0)
+}
+
+// expectASlotAfterRestarts restarts each desk every 2 s, which is too often for a leader to call a roll.
+func expectASlotAfterRestarts(t *testing.T, within time.Duration) {
 	w := newWorld(t, 1)
 	in := w.gather(four...)
 	in[0].off = true
@@ -115,7 +125,7 @@ func TestASlotComesFreeOnceTheDesksStayUp(t *testing.T) {
 			w.reboot(i)
 		}
 	}
-	w.run(recovers + 3*time.Second)
+	w.run(within)
 	if w.talk(since, in[1:]...); !next.Admitted() {
 		t.Error("it has no slot, though a party has long been silent")
 	}

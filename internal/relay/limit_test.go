@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // crowdedTicks has each party of ten calls send 200 packets a tick, a tenth fewer after each in which the relay is crowded if they yield, and lose a share on the way.
@@ -168,5 +169,13 @@ func TestSeatsThatAHiddenLimitKeepsBackAreNotOfferedAndSoonTriedAgain(t *testing
 	}
 	if r.wait(40 * time.Second); r.Entry().Admits(table.NewCall) < 5 {
 		t.Errorf("after 40 s with no loss it offers %+v", r.Entry().Load)
+	}
+}
+
+func TestPartiesOnBadNetworksCrowdNoRelayWhileOthersLoseNothing(t *testing.T) {
+	need.Fix(t, "K118")
+	sixteen := func(_, party int, _ float64) float64 { return 0.3 * float64(min(party/4, 1)) }
+	if got, _ := crowdedTicks(t, true, sixteen); len(got) > 0 {
+		t.Errorf("crowded after ticks %v", got)
 	}
 }

@@ -29,6 +29,14 @@ fleet:
 
 func TestPartsTogetherPlayEveryCallOnceOnARealCluster(t *testing.T) {
 	need.TimeOrCI(t)
+	t.Run("over a ramp", func(t *testing.T) { playInParts(t, Settle) })
+	t.Run("in one instant", func(t *testing.T) {
+		need.Time(t) // under the race detector, so many handshakes would time the CPU
+		playInParts(t, 0)
+	})
+}
+
+func playInParts(t *testing.T, ramp time.Duration) {
 	s, err := scenario.Parse("two-relays.yaml", []byte(twoRelays))
 	if err != nil {
 		t.Fatal(err)
@@ -40,7 +48,7 @@ func TestPartsTogetherPlayEveryCallOnceOnARealCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer cluster.Stop()
-	c := Config{Scenario: s, Keys: cluster.Keys, Ramp: Settle, Start: time.Now().Add(2 * Settle), Parts: 2, Whole: 1}
+	c := Config{Scenario: s, Keys: cluster.Keys, Ramp: ramp, Start: time.Now().Add(ramp + Settle), Parts: 2, Whole: 1}
 	c.Coordinators, _ = client.ParseURL(cluster.URL())
 
 	var own record.Memory
