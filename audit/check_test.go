@@ -11,7 +11,15 @@ import (
 
 func TestEachCheckCatchesItsSpoiledRecord(t *testing.T) {
 	need.Time(t)
-	if out, err := exec.Command(need.Program(t, "python3"), "-B", "check/check_test.py").CombinedOutput(); err != nil {
+	python(t, "check/check_test.py")
+}
+
+func TestAPlayPassesOnlyWithItsExpectedBreaches(t *testing.T) {
+	python(t, "check/expect_test.py")
+}
+
+func python(t *testing.T, script string) {
+	if out, err := exec.Command(need.Program(t, "python3"), "-B", script).CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, out)
 	}
 }

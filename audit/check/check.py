@@ -593,6 +593,10 @@ same = lambda a, b: all((a.get(k) or None) == (b.get(k) or None) for k in ("seco
 same_stream = lambda a, b: all(a.get(k) == b.get(k) for k in ("from", "to", "kind", "track", "meeting"))
 
 
+def reason(error):
+    return error.replace("context_deadline_exceeded", "").strip(":_")
+
+
 def check_stay(s):
     for _, why in s.events["ended"][:1]:
         inside = {o.who for o in calls[s.call] if (o.accepted or FOREVER) < s.stopped < o.last}
@@ -612,9 +616,10 @@ def check_stay(s):
         edges = sorted([s.joined, answered] + [t for span in no_majority for t in span if s.joined < t < answered])
         wait = max([y - x for x, y in zip(edges, edges[1:]) if not any(a < y and b > x for a, b in no_majority)], default=0)
         hold("C17 a place within 5 s of a majority", wait <= 5 * S, f"{s.name}: it waited {wait / S:.1f} s more, having dialled at {at(s.joined)}{stalled(s.joined, answered)}")
+        hold("C17 Join says why it waits", wait <= 10 * S or any(reason(why) for _, why in s.events["waiting"]), s.name)
     for t, why in s.events["waiting"]:
         if any(x < s.joined + S and t < y for x, y in no_majority):
-            hold("C17 Join says why it waits", why.replace("context_deadline_exceeded", "").strip(":_"), f"{s.name}: {why}")
+            hold("C17 Join says why it waits", reason(why), f"{s.name}: {why}")
     for _, relay, ms in s.events["refused"]:
         hold("B8 a refusal has a retry hint", int(ms) > 0, f"{s.name} at {relay}")
     for t, who, run, n, total in s.events["message"]:
@@ -683,6 +688,8 @@ def check_account(node, call, body):
     whole = all(s.report and "stolen" not in s.expect or not s.accepted for s in calls[call])
     whole &= not any(harmed(f"{call}.{who}", 0, FOREVER, "kill") for _, who in recorders)
     in_gap = answer.get("partial") and answer.get("gaps") and any(f[1] == "events.lost" for f in clerk["webhook"])
+    losses = [x[4] for x in faults if x[1] in ("wipe", "old", "away")] + [end for _, end in no_majority] + [f[0] for f in rig["restored"] + rig["size"]]
+    in_gap = in_gap and any(s.joined < t + 15 * S for s in calls[call] for t in losses)  # by when C17 has the roster open again
     counts["calls in a gap"] += bool(in_gap)
     hold("B4 a call in which all lived reconciles in the store", answer["reconciled"] or in_gap or not whole, lambda: f"{name}: {[a for a in answer['accounts'] if not a['confirmed']][:1]}")
 

@@ -450,6 +450,14 @@ class TestCheck(unittest.TestCase):
         (r := Record()).meet_late(40)
         self.assertEqual([name for name in r.broken() if name.startswith("B3 ")], [])
 
+    def test_a_gap_excuses_only_a_call_that_a_loss_could_have_touched(self):
+        for lost in True, False:
+            (r := Record()).account.update(reconciled=False, partial=True, gaps=[{}])
+            r.add(CLERK, 9, "webhook", "events.lost", "id", "-", "-", "-", "-", 0, "-")
+            if lost:
+                r.fault("c0", "wipe", 5, 6)
+            self.assertEqual("B4 a call in which all lived reconciles in the store" in r.broken(), not lost)
+
     def test_an_empty_record_of_the_lab_is_caught(self):
         with tempfile.TemporaryDirectory() as folder:
             lab.convert(folder, folder + "/audit")
