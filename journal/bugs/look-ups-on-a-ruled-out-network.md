@@ -11,4 +11,7 @@
 **Beside it.** The prefix of NAT64 came from the quickest name server, which may have no DNS64: a slower one's is now awaited, for up to a second.
 Two more were mended from reading, and have no test. A watch by UDP tried only its first way, and a quick answer could be noted as none.
 
-**Tests.** `TestANetworkThatIsRuledOutCarriesNothing` and `TestAQuickNameServerWithNoDNS64HidesNoPrefix`. No test has systemd's stub.
+**Tests.** `TestANetworkThatIsRuledOutCarriesNothing` and `TestAQuickNameServerWithNoDNS64HidesNoPrefix`.
+
+**Review (HE1 to HE3).** An independent test with a real systemd-resolved broke the first fix three ways. Only three of its servers were asked. It asks each by that server's own network, whatever the routes say, so it is now passed by whenever a ruled-out network is up.
+And a forwarder at another of the machine's addresses passed for one on a ruled-out network. `TestAPartyThatRulesOutANetworkPassesSystemdsStubByAndNoOtherForwarder` has all three.

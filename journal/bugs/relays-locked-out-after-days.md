@@ -11,3 +11,6 @@
 **Cost.** If most disks are put back from snapshots, an identity from that time can be renewed for a day, unless it is revoked.
 
 **Tests.** `TestARelayReturnsWithItsClusterAfterDays`, `TestOnlyTheHoursThatACoordinatorRanCountAgainstAnIdentity` and `TestAPleaNeedsTheOldKeyOfThisClustersUnrevokedRelay`.
+
+**Review (HE4, HE5).** An independent test found that an expired relay, which used to exit and be restarted, now stayed up and never read the identity from `keys relay`. It now looks in its folder before each try: `TestARelayWhoseIdentityHasExpiredTakesANewOneFromItsFolder`.
+It also found that a relay waits while one coordinator ran throughout, a second is back and the third is still down. That stays, since nobody can know that the third did not run too.

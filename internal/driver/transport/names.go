@@ -168,16 +168,17 @@ func (n *Names) look(ctx context.Context, l *lookup, host string, by resolver) {
 // lookUp asks every name server at once, by this interface alone. The system asks one after
 // another by its default route, which may be up and yet carry nothing.
 func (i Interface) lookUp(ctx context.Context, host string) ([]netip.Addr, error) {
-	return firstAnswer(ctx, maxServers, i.asker(host))
+	ways, ask := i.asker(host)
+	return firstAnswer(ctx, ways, ask)
 }
 
 // An asker asks a question in the nth of some ways.
 type asker func(ctx context.Context, n int) ([]netip.Addr, error)
 
 // asker has a way for each name server.
-func (i Interface) asker(host string) asker {
+func (i Interface) asker(host string) (ways int, _ asker) {
 	servers := i.nameServers()
-	return func(ctx context.Context, n int) ([]netip.Addr, error) {
+	return max(len(servers), maxServers), func(ctx context.Context, n int) ([]netip.Addr, error) {
 		return i.access.Names.ask(ctx, question{host, i.Name, n}, i.resolver(servers, n).LookupNetIP)
 	}
 }

@@ -68,8 +68,9 @@ func (i Interface) findNAT64(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, prefixLimit)
 	defer cancel()
 	n := &i.access.Names
-	ask, plain := i.asker(onlyIPv4), new(atomic.Bool)
-	answer, err := firstAnswer(ctx, maxServers, func(ctx context.Context, server int) ([]netip.Addr, error) {
+	var plain atomic.Bool
+	ways, ask := i.asker(onlyIPv4)
+	answer, err := firstAnswer(ctx, ways, func(ctx context.Context, server int) ([]netip.Addr, error) {
 		answer, err := ask(ctx, server)
 		if err == nil && !slices.ContainsFunc(answer, netip.Addr.Is6) { // this one has no DNS64, but a slower one may
 			plain.Store(true)

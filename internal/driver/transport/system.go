@@ -25,20 +25,25 @@ func (a *Access) lookUp(ctx context.Context, host string) ([]netip.Addr, error) 
 	})
 }
 
-// systemStrays reports whether the route to one of the system's name servers leaves by none of the allowed networks.
-// It is false if those know no name server, as on a phone whose application has named none, since only the system can ask there.
+// systemStrays reports whether the system would ask a name server by a network that is not allowed.
+// It is false if those know no name server, as behind a forwarder on this machine or on a phone whose application has named none, since only the system can ask there.
 func (a *Access) systemStrays() (allowed []Interface, _ bool) {
 	if only, ok := a.Networks.(AnyOf); ok && len(only) == 0 {
 		return nil, false
 	}
-	allowed, servers := a.List(), systemServers()
-	if len(servers) == 0 {
-		if len(allowed) > 0 && !slices.ContainsFunc(allowed, Interface.mayKnowServers) {
-			return nil, false
-		}
-		servers = anywhere
+	allowed, system := a.List(), systemServers()
+	switch {
+	case system.stub:
+		return allowed, slices.ContainsFunc(AnyOf{}.List(nil), func(up Interface) bool {
+			return !slices.ContainsFunc(allowed, func(i Interface) bool { return i.Name == up.Name || i.Addr == up.Addr })
+		})
+	case len(system.far) > 0:
+	case len(system.local) > 0, len(allowed) > 0 && !slices.ContainsFunc(allowed, Interface.mayKnowServers):
+		return nil, false
+	default:
+		system.far = anywhere
 	}
-	return allowed, slices.ContainsFunc(servers, func(server netip.Addr) bool {
+	return allowed, slices.ContainsFunc(system.far, func(server netip.Addr) bool {
 		to := []netip.Addr{server}
 		from := sourceFor(to, nil)
 		return from.IsValid() && !slices.ContainsFunc(allowed, func(i Interface) bool { return sourceFor(to, i.bind) == from })
@@ -49,22 +54,39 @@ func (i Interface) mayKnowServers() bool {
 	return i.supplied == nil || len(i.supplied.nameServers()) > 0
 }
 
-// systemServers returns the name servers beyond this machine, where a file has them. The second has those behind systemd's stub.
-func systemServers() (servers []netip.Addr) {
-	for _, path := range []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"} {
-		text, _ := os.ReadFile(path)
-		for line := range strings.Lines(string(text)) {
-			if words := strings.Fields(line); len(words) > 1 && words[0] == "nameserver" {
-				if server, _ := netip.ParseAddr(words[1]); isFar(server) {
-					servers = append(servers, server)
-				}
-			}
-		}
-		if len(servers) > 0 {
-			break
+var systemdStub = netip.MustParseAddr("127.0.0.53")
+
+// servers are the system's name servers, beyond this machine and on it.
+type servers struct {
+	far, local []netip.Addr
+	// stub is set if systemd asks them, which it does each by its own network, whatever the routes say.
+	stub bool
+}
+
+func systemServers() servers {
+	s := serversIn("/etc/resolv.conf")
+	if slices.Contains(s.local, systemdStub) {
+		if behind := serversIn("/run/systemd/resolve/resolv.conf"); len(behind.far) > 0 {
+			s.far, s.stub = append(s.far, behind.far...), true
 		}
 	}
-	return servers
+	return s
+}
+
+func serversIn(path string) (s servers) {
+	text, _ := os.ReadFile(path)
+	for line := range strings.Lines(string(text)) {
+		words := strings.Fields(line)
+		if len(words) < 2 || words[0] != "nameserver" {
+			continue
+		}
+		if server, err := netip.ParseAddr(words[1]); isFar(server) && sourceFor([]netip.Addr{server}, nil) != server {
+			s.far = append(s.far, server)
+		} else if err == nil {
+			s.local = append(s.local, server)
+		}
+	}
+	return s
 }
 
 // nameServers returns those that a network must ask in place of the ones that package net offers, if any.
@@ -75,7 +97,7 @@ func (i Interface) nameServers() []netip.AddrPort {
 		return servers
 	}
 	if _, strays := i.access.systemStrays(); strays {
-		for _, server := range systemServers() {
+		for _, server := range systemServers().far {
 			servers = append(servers, netip.AddrPortFrom(server, 53))
 		}
 	}

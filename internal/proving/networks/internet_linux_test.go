@@ -62,6 +62,8 @@ type host struct {
 	// keeper is a process that does nothing, by which ip can name the namespace.
 	keeper      *exec.Cmd
 	nameServers []string
+	// behindStub are those that systemd would list.
+	behindStub []string
 }
 
 func check(t *testing.T, err error) {
@@ -88,6 +90,10 @@ func (h *host) sh(format string, args ...any) {
 
 // command has the host's name servers, and none of this machine's proxies.
 func (h *host) command(args ...string) *exec.Cmd {
+	if h.behindStub != nil { // the mount is the program's alone
+		const script = `mount -t tmpfs none /run; mkdir -p /run/systemd/resolve; printf 'nameserver %s\n' $0 >/run/systemd/resolve/resolv.conf; exec "$@"`
+		args = append([]string{"sh", "-ec", script, strings.Join(h.behindStub, " ")}, args...)
+	}
 	cmd := isp.Command(filepath.Join(h.t.TempDir(), "resolv.conf"), h.nameServers, args...)
 	cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
 	return cmd

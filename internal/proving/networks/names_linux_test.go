@@ -2,6 +2,7 @@ package networks
 
 import (
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -99,4 +100,29 @@ func TestAQuickNameServerWithNoDNS64HidesNoPrefix(t *testing.T) {
 		t.Errorf("the call took %v to start", took)
 	}
 	parties.hangUp()
+}
+
+func TestAPartyThatRulesOutANetworkPassesSystemdsStubByAndNoOtherForwarder(t *testing.T) {
+	t.Parallel()
+	n := newInternet(t, ipv4)
+	for at, wanted := range map[string]bool{"127.0.0.53": false, "172.17.0.1": true} {
+		t.Run(at, func(t *testing.T) {
+			t.Parallel()
+			ours := newHost(t, at)
+			ours.behindStub = []string{deadDNS, deadDNS, deadDNS, dns4}
+			n.plug(ours, "wlan0", ipv4)
+			n.plug(ours, "wwan0", ipv4)
+			ours.sh("ip link add docker0 type bridge; ip addr add 172.17.0.1/16 dev docker0; ip link set docker0 up")
+			var asked atomic.Bool
+			n.keep(isp.NameServer{Find: func(string) (four, _ netip.Addr) {
+				asked.Store(true)
+				return netip.MustParseAddr(servers4), netip.Addr{}
+			}}.Start(ours.space, at))
+			theirs, _ := n.home(t, ipv4)
+			n.call(ours, plan{Options: harborline.Options{Networks: []string{"wlan0"}}}, theirs).hangUp()
+			if asked.Load() != wanted {
+				t.Errorf("asked is %v", !wanted)
+			}
+		})
+	}
 }

@@ -69,3 +69,29 @@ func TestOneCoordinatorWhoseDateIsBehindCostsNoRelayItsIdentity(t *testing.T) {
 		t.Errorf("the relay no longer starts: %v", err)
 	}
 }
+
+func TestARelayWhoseIdentityHasExpiredTakesANewOneFromItsFolder(t *testing.T) {
+	t.Parallel()
+	r := &rig{TB: t, keysDir: t.TempDir()}
+	r.must(auth.Generate(r.keysDir))
+	var err error
+	r.keys, err = auth.Load(r.keysDir, auth.Coordinator)
+	r.must(err)
+	grant := auth.Grant{ID: "a", Addr: netip.MustParseAddrPort("127.0.0.1:9"), Capacity: 300}
+	folder, err := auth.EnrolIn(r.keysDir, grant)
+	r.must(err)
+	keys, err := auth.Load(folder, auth.Relay)
+	r.must(err)
+	keys, err = keys.Renew(func(key []byte) (auth.Credentials, error) {
+		return r.keys.Certify(grant, key, time.Now().Add(-3*auth.IdentityLife))
+	})
+	r.must(err)
+	c := testConfig(keys, Plain, netip.MustParseAddrPort("127.0.0.1:0"))
+	c.Relay.Addr, c.Coordinators = grant.Addr, []string{r.renewer(0)}
+	s, err := Listen(c)
+	r.must(err)
+	done := make(chan struct{})
+	go func() { defer close(done); s.Run(t.Context()) }()
+	t.Cleanup(func() { <-done })
+	r.eventually("it to take the one in its folder", func() bool { return time.Now().Before(s.identity.Load().Expires()) })
+}
