@@ -100,6 +100,9 @@ func TestBadPacketsAreDroppedUnderTheirReasons(t *testing.T) {
 		}
 		copied, old := a.reach(wire.Media, 100, b), a.packet(wire.Feedback, marked, b.lane.Mask())
 		a.counters[wire.Feedback-wire.Media] += 63
+		if r.path == Kernel { // whose lease may lapse between the two, so that only the ring which it shares with the process has both
+			a.counters[wire.Feedback-wire.Media] += 192
+		}
 		a.reach(wire.Feedback, 101, b)
 		r.dropped(relay.Replayed, func() { a.send(old) })
 		r.dropped(relay.Replayed, func() { a.send(copied) })
