@@ -59,7 +59,9 @@ func serveGateway(cmd *cobra.Command, addr, media string, dial gateway.Dialer) e
 	}
 	server := &http.Server{Handler: g, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 	defer context.AfterFunc(cmd.Context(), func() { server.Close() })()
-	fmt.Fprintf(cmd.OutOrStdout(), "Send to http://%[1]s/whip, and watch from http://%[1]s/whep. Ctrl-C hangs up.\n", listener.Addr())
+	out := cli.NewLog(cmd.OutOrStdout())
+	defer out.Close()
+	fmt.Fprintf(out, "Send to http://%[1]s/whip, and watch from http://%[1]s/whep. Ctrl-C hangs up.\n", listener.Addr())
 	if err = server.Serve(listener); errors.Is(err, http.ErrServerClosed) {
 		err = nil
 	}

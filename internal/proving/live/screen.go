@@ -50,6 +50,12 @@ func NewScreen(w io.Writer) Screen {
 	return s
 }
 
+// Through returns the screen, written to by way of w.
+func (s Screen) Through(w io.Writer) Screen {
+	s.w = w
+	return s
+}
+
 // paint also strips control characters, since names come from other machines.
 func (s Screen) paint(how style, format string, a ...any) string {
 	text := printable(fmt.Sprintf(format, a...))

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"testing"
@@ -31,9 +32,16 @@ func TestANodeWhoseLogIsNotReadCarriesOn(t *testing.T) {
 	defer relay.Process.Kill()
 	for end := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
 		if status, _ := c.Client.Status(t.Context(), c.Coordinators[0].Addr); status.Relays > 0 {
-			return
+			break
 		} else if time.Now().After(end) {
 			t.Fatal("the relay is never listed")
 		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	call := exec.CommandContext(ctx, localtest.Binary(t), "call", "--url", c.URL(), "--outbox", t.TempDir(), "--duration", "2s", c.Token("c", "a"))
+	call.Stdout = log
+	if call.Run(); ctx.Err() != nil {
+		t.Error("a call never hangs up")
 	}
 }
