@@ -21,7 +21,10 @@ type Attendee struct {
 	Stay int
 	// Stayed is the time since it dialled, and Silent since it was last heard.
 	Stayed, Silent time.Duration
-	Sources        []receive.Source
+	// Visit is its token's claim "since", or 0 with none. By that claim, it got its place so far Into the visit.
+	Visit   int64
+	Into    time.Duration
+	Sources []receive.Source
 }
 
 // Attendance is the Roster for a party that must account for all that it did not get.
@@ -29,6 +32,9 @@ func (e *Endpoint) Attendance(now time.Duration) (all []Attendee) {
 	now -= e.dialled
 	for _, p := range e.peersThat((*peer).inCall) {
 		a := Attendee{Party: p.Party, Name: p.Profile.Name, Recorder: p.Profile.Recorder, Stay: p.stay, Silent: now - p.heardAt}
+		if p.Since != 0 {
+			a.Visit, a.Into = p.Since, time.Duration(p.Granted)-time.Duration(p.Since)*time.Second
+		}
 		a.Sources, a.Stayed = p.receiver.Sources(now)
 		a.Sources = slices.DeleteFunc(a.Sources, func(s receive.Source) bool {
 			usual := [...]string{event.Audio: event.MicrophoneName, event.Video: event.CameraName}

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -22,11 +23,13 @@ type account struct {
 	// tracks are those of the visit's people. absent has the others, for as long as they were known to be in the call.
 	tracks map[sourceID]*losses
 	absent map[string]span
-	apart  bool
+	// unheard has, by title, when each person was not. A track that was sent only then may never be told of.
+	unheard map[string]*losses
+	apart   bool
 }
 
 func newAccount(now time.Time) *account {
-	return &account{began: now, visit: visit{heard: now, people: map[string]*person{}}, tracks: map[sourceID]*losses{}, absent: map[string]span{}}
+	return &account{began: now, visit: visit{heard: now, people: map[string]*person{}}, tracks: map[sourceID]*losses{}, absent: map[string]span{}, unheard: map[string]*losses{}}
 }
 
 // look takes the attendance, a few times a second.
@@ -42,10 +45,11 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 		c.absent[a.Party] = span{from, now}
 	}
 	for _, a := range in {
-		if s, ok := c.absent[a.Party]; ok && now.Sub(s.from) < a.Stayed+edgeGap {
+		if s, ok := c.absent[a.Party]; ok && now.Sub(s.from) < a.Stayed+longGap {
 			delete(c.absent, a.Party) // its tracks are due from when it dialled
 		}
 		p := c.visit.people[a.Party]
+		c.hear(now, p)
 		for _, s := range a.Sources {
 			changed := now.Add(-s.For)
 			l := c.track(p, s.Track, s.Kind)
@@ -57,11 +61,24 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 			l.listed = now
 		}
 	}
-	for _, l := range c.tracks {
+	for _, l := range slices.AppendSeq(slices.Collect(maps.Values(c.tracks)), maps.Values(c.unheard)) {
 		if l.settle(now.Add(-verdictWithin)); l.listed.Before(now) {
 			l.end(now)
 		}
 	}
+}
+
+// hear notes that a person is listed, and when it was last heard.
+func (c *account) hear(now time.Time, p *person) {
+	if c.unheard[p.title] == nil {
+		c.unheard[p.title] = new(losses)
+	}
+	l := c.unheard[p.title]
+	if l.listed.IsZero() {
+		l.since = later(later(p.heardBefore, c.began), l.covered)
+	}
+	l.pass(p.heard)
+	l.listed = now
 }
 
 // track returns a person's.
@@ -141,7 +158,9 @@ func (c *account) close(zero time.Time) Result {
 		r.known[party] = p.stays
 	}
 	for party, s := range c.absent {
-		if c.visit.endedBefore(s.from) {
+		if party == c.visit.next {
+			r.Lost = append(r.Lost, party+" came for the next visit, and so was not recorded")
+		} else if c.visit.endedBefore(s.from) {
 			r.Lost = append(r.Lost, party+" came after everybody had left, and so was not recorded")
 		} else if r.Lost = append(r.Lost, fmt.Sprintf("%s was in the call, but was not recorded (%s), unless it had crashed and was only still listed", party, s.in(zero))); r.known[party] == 0 {
 			r.Omitted = append(r.Omitted, party)
@@ -152,6 +171,12 @@ func (c *account) close(zero time.Time) Result {
 		r.Omitted = append(r.Omitted, "those whom an expired token kept from the recorder")
 	}
 	slices.Sort(r.Lost)
+	for _, who := range slices.Sorted(maps.Keys(c.unheard)) {
+		l := c.unheard[who]
+		if l.end(l.listed); l.lacks > 0 {
+			r.Lost = append(r.Lost, fmt.Sprintf("any other track of %s's lacks %s", who, l.describe(harborline.Video, zero)))
+		}
+	}
 	slices.Sort(r.Omitted)
 	return r
 }

@@ -133,6 +133,15 @@ func TestARecordingStatesWhatItLacks(t *testing.T) {
 			ann.closed = r.now.Add(-2 * time.Second)
 			r.run(1)
 		}, twelve, "ann: screen"},
+		"over a second, and then a mute": {func(r *room, ann *talker) {
+			ann.skips = true
+			r.run(1.3)
+			ann.skips = false
+			r.run(0.4)
+			r.mute(ann, true)
+			r.run(5)
+		}, "ann's microphone lacks up to 1.3s", ""},
+		"just over a second":     {func(r *room, ann *talker) { cut(r, ann, 1.04); r.run(1) }, "ann's microphone lacks up to 1.1s", ""},
 		"a pause and a hang-up":  {func(r *room, _ *talker) { r.now = r.now.Add(11800 * time.Millisecond); r.leave("ann"); r.run(1) }, twelve, ""},
 		"a cut that ends":        {func(r *room, ann *talker) { cut(r, ann, 12); r.run(5) }, twelve, ""},
 		"a cut until the end":    {func(r *room, ann *talker) { cut(r, ann, 12) }, twelve, ""},
@@ -164,6 +173,24 @@ func TestARecordingStatesWhatItLacks(t *testing.T) {
 		got := r.close(began)
 		if (len(got.Lost) == 0) != (c.lost == "") || !strings.HasPrefix(strings.Join(got.Lost, ""), c.lost) || strings.Join(got.Omitted, ",") != c.omitted {
 			t.Errorf("%s: it lacks %q and omits %q, want %q and %q", name, got.Lost, got.Omitted, c.lost, c.omitted)
+		}
+	}
+}
+
+// She may have shown a screen, and the recorder is never told of it.
+func TestARecordingStatesWhenItCannotKnowAPartysTracks(t *testing.T) {
+	for name, end := range map[string]func(*room, *talker){
+		"the end":   func(*room, *talker) {},
+		"a redial":  func(r *room, _ *talker) { r.join("ann"); r.run(5) },
+		"a hang-up": func(r *room, ann *talker) { r.hangUp(ann, time.Second); r.run(5) },
+		"a return":  func(r *room, ann *talker) { ann.cut = false; r.run(5) },
+	} {
+		r, ann := newRoom("ann", "bob")
+		ann.cut = true
+		r.run(11.4)
+		end(r, ann)
+		if lost, want := r.close(began).Lost, "any other track of ann's lacks up to 11"; len(lost) != 2 || !strings.HasPrefix(lost[1], want) || !strings.HasSuffix(lost[1], "(0:00:10 to 0:00:22)") {
+			t.Errorf("a cut until %s: it lacks %q", name, lost)
 		}
 	}
 }
@@ -226,6 +253,39 @@ func TestARecordingEndsWithItsVisit(t *testing.T) {
 		r.run(700)
 		if word, _, _ := strings.Cut(r.ended, " "); word != c.ended || (len(r.kept) > 0) != (c.ended == "") {
 			t.Errorf("%s: it went on to record %v, and ended with %q", name, r.kept, r.ended)
+		}
+	}
+}
+
+func TestTokensSayWhereOneVisitEndsAndTheNextBegins(t *testing.T) {
+	for name, c := range map[string]struct {
+		parties, leaves, comes string
+		// since is in the token of who comes at 20 s. The others' say 0, and one of them leaves at 10 s.
+		since time.Duration
+		ends  bool
+	}{
+		"the nurse stays for the next doctor":   {"ann bob", "bob", "cat", 15 * time.Second, true},
+		"the same two begin another visit":      {"ann bob", "bob", "bob", 15 * time.Second, true},
+		"one who was alone begins another":      {"ann", "ann", "ann", 15 * time.Second, true},
+		"a handover":                            {"ann bob", "bob", "cat", 0, false},
+		"a reload":                              {"ann", "ann", "ann", 0, false},
+		"a handover, with a time that is rough": {"ann bob", "bob", "cat", 5 * time.Second, false},
+		"one waits for her visit":               {"ann", "", "cat", 15 * time.Second, false},
+		"a third is called in":                  {"ann bob", "", "cat", 20 * time.Second, false},
+	} {
+		r := &room{account: newAccount(began), now: began, stays: map[string]int{}, kept: map[string]int{}}
+		for party := range strings.FieldsSeq(c.parties) {
+			r.join(party).Visit = began.Unix()
+		}
+		r.run(10)
+		r.leave(c.leaves)
+		r.run(10)
+		clear(r.kept)
+		next := r.join(c.comes)
+		next.Visit, next.Into = began.Add(c.since).Unix(), r.now.Sub(began)-c.since
+		r.run(5)
+		if got := r.close(began); (r.ended != "") != c.ends || (r.kept[c.comes] == 0) != c.ends || len(got.Omitted) > 0 {
+			t.Errorf("%s: it recorded %v, omits %q, and ended with %q", name, r.kept, got.Omitted, r.ended)
 		}
 	}
 }

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// A sender declares a pause once it has had nothing to send for a second. So a longer gap between two frames is a loss, whatever the
-	// verdicts on it say. A pause within a gap of under seenGap may fall between two looks. Before the first frame and after the last, edgeGap is a loss.
-	longGap, seenGap, edgeGap = 1100 * time.Millisecond, 1500 * time.Millisecond, time.Second
+	// A sender declares a pause once it has had nothing to send for a second. So a longGap is otherwise a loss, whatever the
+	// verdicts on it say. A pause within a gap of under seenGap may fall between two looks.
+	longGap, seenGap = time.Second, 1500 * time.Millisecond
+	// resumesWithin is how far the end of a pause may seem to be from the capture of the frame that ended it.
+	resumesWithin = 100 * time.Millisecond
 	// verdictWithin is how long after a frame the verdicts on those before it may still be heard.
 	verdictWithin = 2 * time.Second
 	// mostSpans are listed for one source. The last then takes in all that follow.
@@ -56,8 +58,8 @@ func later(a, b time.Time) time.Time {
 }
 
 // pass moves on to a time, up to which the file has nothing more.
-func (l *losses) pass(until time.Time, least time.Duration) {
-	if gap := until.Sub(l.since); gap >= least {
+func (l *losses) pass(until time.Time) {
+	if gap := until.Sub(l.since); gap >= longGap {
 		l.lack(span{l.since, until})
 		if l.covered = until; !l.off {
 			l.wasOn += gap
@@ -82,9 +84,9 @@ func (l *losses) told(on bool, changed, heard time.Time) {
 		l.since = later(changed, l.covered)
 	case on:
 	case l.off:
-		l.pass(heard, longGap) // it may have been on while its sender was not heard
+		l.pass(heard) // it may have been on while its sender was not heard
 	default:
-		l.pass(changed, edgeGap)
+		l.pass(changed)
 		l.since = later(l.since, heard)
 	}
 	l.off, l.changed = !on, changed
@@ -93,7 +95,7 @@ func (l *losses) told(on bool, changed, heard time.Time) {
 // end is for a source that has gone from the call, by some time.
 func (l *losses) end(by time.Time) {
 	if !l.listed.IsZero() {
-		l.pass(by, edgeGap)
+		l.pass(by)
 	}
 	l.listed = time.Time{}
 }
@@ -102,7 +104,7 @@ func (l *losses) end(by time.Time) {
 func (l *losses) keep(f harborline.Frame) {
 	captured := f.At.Add(-f.Age)
 	if unbroken := f.Stay == l.last.stay && captured.Sub(l.last.at) < seenGap; !unbroken {
-		l.pass(captured, edgeGap)
+		l.pass(captured)
 	} else if lasted := captured.Sub(l.last.at); f.Number > l.last.until || lasted >= longGap {
 		l.gaps = append(l.gaps, run{f.Stay, min(l.last.until, f.Number), f.Number, captured, lasted})
 	}
@@ -123,8 +125,8 @@ func (l *losses) skip(stay int, number uint32) {
 func (l *losses) settle(before time.Time) {
 	for ; len(l.gaps) > 0 && l.gaps[0].at.Before(before); l.gaps = l.gaps[1:] {
 		gap := l.gaps[0]
-		if from := gap.at.Add(-gap.lasted); gap.lasted >= longGap && l.changed.Before(from) {
-			l.lack(span{from, gap.at})
+		if paused := !l.off && l.changed.Sub(gap.at).Abs() < resumesWithin; gap.lasted >= longGap && !paused {
+			l.lack(span{gap.at.Add(-gap.lasted), gap.at})
 			continue
 		}
 		l.frames += int(gap.until - gap.from)

@@ -20,12 +20,15 @@ const (
 //
 // It begins with the first party that is met, and takes in each stay that dialled while somebody of the visit was there. A party
 // whose connection broke may also dial again into an empty call, and so may one that has been alone from the start. Recorders count for nothing.
+// Who is there cannot tell those cases, or a handover, from the next visit. Tokens can, by their claim "since".
 type visit struct {
 	// heard is when any of its people last was, or when the recorder began.
 	heard  time.Time
 	people map[string]*person
 	// stranger is since when somebody has been met who is not of the visit, or zero.
 	stranger time.Time
+	// next is the party that came with a token of a later visit, if one has.
+	next string
 }
 
 // A person is a party's latest stay in a visit.
@@ -33,6 +36,8 @@ type person struct {
 	title string
 	// stays counts its party's in the visit, and stay names the latest.
 	stays, stay int
+	// visit is its token's.
+	visit int64
 	// heard is when it last was, and heardBefore the same by the look before.
 	heard, heardBefore time.Time
 	listed, silent     bool
@@ -101,15 +106,34 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 	if a.Name != "" {
 		title = fmt.Sprintf("%s (%s)", a.Name, a.Party)
 	}
+	if v.precedes(a, dialled) {
+		v.next = a.Party
+		return false
+	}
 	returns := was != nil && was.title == title && v.awaits(was, dialled)
 	if len(v.people) > 0 && dialled.After(v.heard) && !returns {
 		return false
 	}
-	v.people[a.Party] = &person{title: title, stays: 1, stay: a.Stay, heard: dialled}
+	v.people[a.Party] = &person{title: title, stays: 1, stay: a.Stay, visit: a.Visit, heard: dialled}
 	if was != nil {
 		v.people[a.Party].stays += was.stays
 	}
 	return true
+}
+
+// precedes reports whether a stay's token is of a visit that began only after this one's people had parted, or its only one had gone.
+// A claim that merely differs proves nothing, since it may have been worked out afresh for each token.
+func (v *visit) precedes(a endpoint.Attendee, dialled time.Time) bool {
+	begins, stayed := dialled.Add(-max(a.Into, 0)), 0
+	for party, p := range v.people {
+		if p.visit == 0 || p.visit >= a.Visit {
+			return false
+		}
+		if gone := party == a.Party || !p.listed || p.silent; !gone || !begins.After(p.heard) {
+			stayed++
+		}
+	}
+	return stayed < min(len(v.people), 2)
 }
 
 // awaits reports whether a person who dials again at some time goes on with the visit, though nobody else is there.
@@ -139,6 +163,8 @@ func (v *visit) over(now time.Time, idle time.Duration) string {
 		empty = empty && !p.listed && !v.awaits(p, now)
 	}
 	switch {
+	case v.next != "":
+		return fmt.Sprintf("the token of %s says that the next visit has begun", v.next)
 	case empty && quiet > hold:
 		return "everybody has left"
 	case quiet > max(idle, outOfReach):

@@ -16,6 +16,14 @@ They now get their own places, or else are stated. The audit then found a record
 An independent test found a screen unstated that was shown only during a cut (RE3). A track that is first told of after an outage is now due from its start.
 It also found a second stay unstated that fell within a cut (RE6), so the report is read by stay.
 
+**What an hour left.** An hour with faults left 8 of 10,847 seconds unstated. A harsher repeat, with a mute, a screen or a redial every 4 s, gave three causes:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A screen of 2.9 s was not mentioned. | It was shown while the recorder was paused, and its party left before that was told of. | The times at which each party was not heard are stated, for "any other track". |
+| 1.3 s of a screen, just before it closed | Any change in the next 2 s passed for a pause within the gap. | Only a pause that ended with the gap excuses it. |
+| 1.04 s of speech had no place. | A gap needed 1.1 s. | It needs 1 s, as the manual says. |
+
 **Cost.** A stay that crashed before the recorder came, and is still listed, counts as missing. A party that is muted while it cannot be reached is stated too, as "up to". The coordinators do not name a party that is apart, so neither can the recorder.
 
-**Tests.** `TestARecordingStatesWhatItLacks`, `TestAPartyThatOnlyTheReportKnowsOfIsMissing`, `TestEachStayIsRecordedUnderItsOwnName`.
+**Tests.** `TestARecordingStatesWhatItLacks`, `TestARecordingStatesWhenItCannotKnowAPartysTracks`, `TestAPartyThatOnlyTheReportKnowsOfIsMissing`, `TestEachStayIsRecordedUnderItsOwnName`.

@@ -12,6 +12,10 @@ Ending at the first empty moment would have lost a visit whenever a patient who 
 **What failed (RE1, RE2).** At first a party that went after a silence was taken to have crashed. An independent test cut the recorder off over a hang-up: it recorded the next patient, or never took in one who had come meanwhile.
 The attendance now says who hung up, and when.
 
-**Cost.** A recording no longer spans a break in which everybody hangs up. A next visit that begins with the same person within those times is taken for the same one.
+**Cost.** A recording no longer spans a break in which everybody hangs up. A next visit that begins with the same person within those times is taken for the same one, unless tokens say otherwise.
 
-**Test.** `TestARecordingEndsWithItsVisit`.
+**The rest: one party stays on, or soon dials again.** Who comes and goes is then just as in a handover or a reload, so no rule on that can be right for both. The backend already says when a visit began, in the claim `since`, which every badge carries.
+The recording now ends when a stay comes whose visit began after this one's people had parted. Ending on any later `since` was rejected: `token --since 10m` gives each token a slightly different one, and a recording that ends too soon cannot be made again.
+A backend that puts the present time in every token's `since`, against the manual, ends a recording at a reload.
+
+**Tests.** `TestARecordingEndsWithItsVisit`, `TestTokensSayWhereOneVisitEndsAndTheNextBegins`.
