@@ -247,3 +247,18 @@ func TestARecorderGetsNothingFromBeforeTheApplicationWasTold(t *testing.T) {
 		}
 	}
 }
+
+func TestAStayThatCannotBeMetIsToldOfThoughItHasALeaversSlot(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("a", "b", "c", "d")
+	w.lag = time.Hour
+	w.run(3 * time.Second)
+	in[1].Hangup(w.now())
+	w.run(3 * time.Second)
+	w.dial("b", "b's")
+	w.run(8 * time.Second)
+	unmet := slices.ContainsFunc(in[0].Attendance(w.now()), func(a endpoint.Attendee) bool { return a.Party == "b" && a.Unmet })
+	if told := in[0].reach; !unmet || !slices.Contains(told, event.Reach{Party: "b", Unmet: true}) {
+		t.Errorf("a was told %+v, and its attendance is %+v", told, in[0].Attendance(w.now()))
+	}
+}

@@ -48,9 +48,9 @@ func (e *Endpoint) Attendance(now time.Duration) (all []Attendee) {
 			all = append(all, Attendee{Party: p.Party, Recorder: p.Profile.Recorder, HungUp: true, Stay: p.stay, Stayed: stayed, Silent: max(stayed-at, 0)})
 		}
 	}
-	for _, s := range e.ending.strangers {
-		if slot := slices.Index(e.notes.accounts[:], s.account); s.until == never && (slot < 0 || !e.notes.receiveOnly[slot]) {
-			all = append(all, Attendee{Party: s.account.Party, Unmet: true, Stayed: now - s.from})
+	for slot, a := range e.notes.accounts {
+		if e.strange(a) && !e.notes.receiveOnly[slot] {
+			all = append(all, Attendee{Party: a.Party, Unmet: true, Stayed: now - e.notes.firstAt[slot]})
 		}
 	}
 	return all

@@ -38,6 +38,9 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 	defer c.mu.Unlock()
 	in, out := c.visit.look(now, all)
 	for _, a := range out {
+		if a.Unmet && a.Stayed < meetWithin {
+			continue
+		}
 		from := later(now.Add(-a.Stayed), c.began)
 		if s, ok := c.absent[a.Party]; ok {
 			from = s.from

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/receive"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // A room is a call of microphones, as a recorder sees it, in virtual time.
@@ -195,6 +196,17 @@ func TestARecordingStatesWhenItCannotKnowAPartysTracks(t *testing.T) {
 	}
 }
 
+func TestAPartyThatCrashedBeforeTheRecorderCameIsNotMissing(t *testing.T) {
+	need.Fix(t, "CO2")
+	r, _ := newRoom("ann")
+	cat := r.join("cat")
+	cat.Unmet, cat.dialled = true, began
+	r.run(9)
+	if omitted := r.close(began).Omitted; len(omitted) > 0 {
+		t.Errorf("it omits %q", omitted)
+	}
+}
+
 func TestAPartyThatOnlyTheReportKnowsOfIsMissing(t *testing.T) {
 	r, _ := newRoom("ann")
 	got := r.close(began)
@@ -244,6 +256,22 @@ func TestARecordingEndsWithItsVisit(t *testing.T) {
 			r.hangUp(r.talkers[0], time.Second)
 			bob.cut = false
 		}, ""},
+		"each dials again in turn, during a cut": {"ann bob", func(r *room) {
+			crash(r, 3)
+			r.hangUp(r.talkers[0], 0)
+			r.run(1)
+			ann := r.join("ann")
+			ann.Unmet = true
+			r.run(2)
+			r.hangUp(r.talkers[0], 0)
+			r.run(5)
+			ann.Unmet = false
+		}, ""},
+		"all hang up, beside one that had crashed": {"ann bob", func(r *room) {
+			cat := r.join("cat")
+			cat.Unmet, cat.dialled = true, began
+			r.leave("ann", "bob")
+		}, "everybody"},
 		"each is relieved":                        {"ann", func(r *room) { r.join("bob"); r.run(1); r.leave("ann") }, ""},
 		"after a cut, a latecomer is heard first": {"ann", func(r *room) { crash(r, 120); r.join("bob"); r.run(2); r.talkers[0].cut = false }, ""},
 	} {

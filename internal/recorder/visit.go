@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint"
@@ -27,6 +28,9 @@ type visit struct {
 	people map[string]*person
 	// stranger is since when somebody has been met who is not of the visit, or zero.
 	stranger time.Time
+	// began is when it met its first person, and expects says that somebody who would be of it has dialled, and is yet to be met.
+	began   time.Time
+	expects bool
 	// next is the party that came with a token of a later visit, if one has.
 	next string
 }
@@ -82,12 +86,21 @@ func (v *visit) look(now time.Time, all []endpoint.Attendee) (in, out []endpoint
 	for party, p := range v.people {
 		p.listed = listed[party]
 	}
+	if v.began.IsZero() && len(in) > 0 {
+		v.began = now
+	}
+	v.expects = slices.ContainsFunc(out, func(a endpoint.Attendee) bool { return a.Unmet && v.cameDuring(a.Party, now.Add(-a.Stayed)) })
 	if !strangers {
 		v.stranger = time.Time{}
 	} else if v.stranger.IsZero() {
 		v.stranger = now
 	}
 	return in, out
+}
+
+// cameDuring reports whether a party was first listed while the visit went on. One that was listed from the start may have crashed long before.
+func (v *visit) cameDuring(party string, at time.Time) bool {
+	return !at.After(v.heard) && (v.people[party] != nil || at.After(v.began))
 }
 
 // of returns the person whose stay that is, or nil if it is not of the visit.
@@ -158,7 +171,7 @@ func (v *visit) endedBefore(t time.Time) bool {
 
 // over says why the visit is, or nothing while it is not.
 func (v *visit) over(now time.Time, idle time.Duration) string {
-	quiet, empty := now.Sub(v.heard), len(v.people) > 0
+	quiet, empty := now.Sub(v.heard), len(v.people) > 0 && !v.expects
 	for _, p := range v.people {
 		empty = empty && !p.listed && !v.awaits(p, now)
 	}

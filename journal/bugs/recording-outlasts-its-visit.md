@@ -12,6 +12,9 @@ Ending at the first empty moment would have lost a visit whenever a patient who 
 **What failed (RE1, RE2).** At first a party that went after a silence was taken to have crashed. An independent test cut the recorder off over a hang-up: it recorded the next patient, or never took in one who had come meanwhile.
 The attendance now says who hung up, and when.
 
+**What failed again (CL2).** In an outage of media, each of two parties dialled again in turn, and the recorder stopped with "everybody has left". An independent test found it.
+It took no account of a stay that was listed but unmet, and the SDK did not tell of one in a leaver's slot. Both are mended (`TestAStayThatCannotBeMetIsToldOfThoughItHasALeaversSlot`).
+
 **Cost.** A recording no longer spans a break in which everybody hangs up. A next visit that begins with the same person within those times is taken for the same one, unless tokens say otherwise.
 
 **The rest: one party stays on, or soon dials again.** Who comes and goes is then just as in a handover or a reload, so no rule on that can be right for both. The backend already says when a visit began, in the claim `since`, which every badge carries.
