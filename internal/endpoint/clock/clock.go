@@ -149,13 +149,23 @@ func (l *Lead) Claimed(now, sent time.Duration, c Claim) {
 }
 
 // Compared takes what both parties know of true time: ours now, and the peer's at sent, by its clock.
+// It is ignored if a packet would then have arrived before it was sent, since somebody has vouched wrongly.
 func (l *Lead) Compared(now time.Duration, ours Offset, sent time.Duration, theirs Offset) {
 	if !l.most.known {
 		return
 	}
 	since := min(sent-l.most.valueAt(now, bothDrift), now)
-	l.most.tighten(now, bothDrift, ours.Most-theirs.Least, since)
-	l.least.tighten(now, bothDrift, theirs.Most-ours.Least, since)
+	most, least := limit{ours.Most - theirs.Least, since, true}, limit{theirs.Most - ours.Least, since, true}
+	if contradict(now, most, l.quickest) || contradict(now, l.most, least) {
+		return
+	}
+	l.most.tighten(now, bothDrift, most.value, since)
+	l.least.tighten(now, bothDrift, least.value, since)
+}
+
+// contradict reports whether a bound on the lead and one on its negative cannot both be true.
+func contradict(now time.Duration, most, least limit) bool {
+	return least.known && most.valueAt(now, bothDrift)+least.valueAt(now, bothDrift) < -2*rounding
 }
 
 // Most returns the most that the lead can be, if anything bounds it yet.

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 const ms = time.Millisecond
@@ -210,4 +212,34 @@ func TestAVouchWithNoBoundOnItsErrorPromisesNothing(t *testing.T) {
 			t.Errorf("it is taken to promise %+v", o)
 		}
 	}
+}
+
+// One party's time server smears a leap second, and both state an error of 5 ms.
+func TestAStatedErrorThatPacketsDisproveIsNotBelieved(t *testing.T) {
+	for _, wrong := range []time.Duration{500 * ms, -500 * ms} {
+		if short := shortfall(wrong); short > 0 {
+			t.Errorf("with a clock that is off by %v, frames are taken to be %v younger than they are", wrong, short)
+		}
+	}
+}
+
+func TestAStatedErrorThatIsWrongByLessThanATripMakesNoFrameLate(t *testing.T) {
+	need.Fix(t, "K33")
+	if short := shortfall(30 * ms); short > 0 {
+		t.Errorf("frames are taken to be %v younger than they are", short)
+	}
+}
+
+// shortfall is the most by which either of two parties, 40 ms apart, understates a frame's age, if one has vouched so wrongly.
+func shortfall(wrong time.Duration) time.Duration {
+	var a, b party
+	a.local.Vouch(0, wrong, 5*ms)
+	b.local.Vouch(0, 0, 5*ms)
+	for at := time.Duration(0); at < time.Second; at += 100 * ms {
+		a.tell(&b, at, 40*ms, 0)
+		b.tell(&a, at+50*ms, 40*ms, 0)
+	}
+	ofB, _ := a.lead.Most(time.Second)
+	ofA, _ := b.lead.Most(time.Second)
+	return -min(ofA, ofB)
 }
