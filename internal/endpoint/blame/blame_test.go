@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -83,7 +84,7 @@ func TestJitterThatGoodSecondsHaveTooExplainsNothing(t *testing.T) {
 func TestFramesThatCameInTimeAndWereDroppedAreTheProcessors(t *testing.T) {
 	s := relayed(func(time.Duration, *Packet) (_, _ time.Duration, _ bool) { return })
 	for now := 160 * time.Second; now < 170*time.Second; now += tick {
-		s.Confirmed(now-tick, now, now < 168*time.Second)
+		s.Confirmed(now-tick, now, map[bool]string{false: event.Late}[now < 168*time.Second])
 	}
 	want(t, s, 0, map[int64]report.Cause{162: report.Unknown, 169: report.Processor})
 }
@@ -132,5 +133,17 @@ func TestASenderKeepsItsLongestTroubles(t *testing.T) {
 	got, longest := p.Troubles(200*time.Second), report.Spells{{At: 10, Seconds: 10, Cause: report.Device}, {At: 50, Seconds: 10, Cause: report.Processor}}
 	if len(got) != report.MostSpells || !slices.Equal(got[:2], longest) || got.Seconds() != 20+report.MostSpells-2 {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestOnlyFramesThatWereLateAreBlamedOnTheReceiversProcessor(t *testing.T) {
+	for lost, want := range map[string]report.Cause{event.Late: report.Processor, event.Undecodable: report.Unknown} {
+		s := Stream{Receiver: new(Party)}
+		for now := time.Duration(0); now < 10*time.Second; now += tick {
+			s.Confirmed(now, now+tick, lost)
+		}
+		if got, _, _ := s.Cause(5, 0); got != want {
+			t.Errorf("frames that were %s are put down to %s", lost, got)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -137,10 +138,11 @@ func (s *Stream) WatchRelays(now time.Duration, r *route.Router) {
 // Unread says that a frame was due all through a time, and the application did not read it.
 func (s *Stream) Unread(from, to time.Duration) { s.signs.add(weDropped, from, to, 1) }
 
-// Confirmed takes the application's word on whether it played a frame that it was handed in time.
-func (s *Stream) Confirmed(handed, now time.Duration, played bool) {
+// Confirmed takes the application's word on why it did not play a frame that it was handed in time, if it did not.
+// One that it cannot decode says nothing of its processor.
+func (s *Stream) Confirmed(handed, now time.Duration, lost string) {
 	harm := 1.0
-	if played {
+	if lost == "" || lost == event.Undecodable {
 		harm = 0
 	}
 	s.dropped.take(&s.signs, weDropped, handed, now, 1, harm)

@@ -43,7 +43,7 @@ func (r *Receiver) dropReadBy(now, by time.Duration) {
 }
 
 func (r *Receiver) rule(now time.Duration, h handed, lost string) {
-	r.Blame.Confirmed(h.at, now, lost == "")
+	r.Blame.Confirmed(h.at, now, lost)
 	if r.advance(now); lost != "" {
 		r.tracks[h.of].Retract(h.number, lost)
 	} else {

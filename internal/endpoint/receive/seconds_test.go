@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/protocol/report"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // play scores a call of the given length, in which sound and a picture of so many bytes play whenever plays says.
@@ -97,5 +98,26 @@ func TestSoundLostInTheLastMillisecondOfASecondCountsInIt(t *testing.T) {
 				t.Errorf("%d frames were lost in one second and %d in the next: counted %v", before, after, got)
 			}
 		}
+	}
+}
+
+// Its ticks are dropped, so the frames' numbers have no gap.
+func TestSoundIsBrokenWhileItsSenderIsHeldUp(t *testing.T) {
+	for _, held := range []time.Duration{600 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(held.String(), func(t *testing.T) {
+			if held < numbersLag {
+				need.Fix(t, "K26")
+			}
+			s, n := newSeconds(), uint32(0)
+			for now := time.Duration(0); now < 10*time.Second; now, n = now+audioTick, n+1 {
+				if now == 5*time.Second {
+					now += held
+				}
+				s.heard(now, n, 0)
+			}
+			if got := s.summary("", 9*time.Second); got.BrokenAudioSeconds != 1 {
+				t.Errorf("got %+v", got)
+			}
+		})
 	}
 }

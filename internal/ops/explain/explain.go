@@ -53,10 +53,10 @@ func Explain(c report.Call) Call {
 			if r.Format == 0 && s.Seconds == 0 { // an older release gave only the stay's
 				s.Seconds = r.Seconds
 			}
-			stream := Stream{Summary: sumUp(s), Spells: []Spell{}}
+			stream := Stream{Summary: sumUp(s) + dark(s), Spells: []Spell{}}
 			for _, spell := range s.Spells {
 				culprit, what := describe(spell, s.From, r.Party)
-				stream.Spells = append(stream.Spells, Spell{spell, when(spell), culprit + ": " + what})
+				stream.Spells = append(stream.Spells, Spell{spell, when(spell), hedged(culprit) + ": " + what})
 				blamed[culprit] += spell.Seconds
 			}
 			seconds, bad = seconds+max(s.Seconds, s.BadSeconds), bad+s.BadSeconds
@@ -105,5 +105,5 @@ func verdict(seconds, bad int, blamed map[string]int) []string {
 	if rest > 0 {
 		causes = append(causes, fmt.Sprintf("%d to other causes", rest))
 	}
-	return []string{fmt.Sprintf("Bad seconds, over all that the parties received: %s.", share(bad, seconds)), "The reports put down " + list(causes) + "."}
+	return []string{fmt.Sprintf("Bad seconds, over all that the parties received: %s.", share(bad, seconds)), "As far as the reports can tell, they put down " + list(causes) + "."}
 }

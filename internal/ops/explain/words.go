@@ -47,6 +47,14 @@ func describe(s report.Spell, from, to string) (culprit, what string) {
 	return unknownCause, "nothing that was measured shows where"
 }
 
+// hedged is there because every cause is an inference, and some in a hundred are wrong.
+func hedged(culprit string) string {
+	if culprit == unknownCause {
+		return culprit
+	}
+	return "probably " + culprit
+}
+
 func when(s report.Spell) string {
 	if s.Over != 0 {
 		return fmt.Sprintf("%s to %s, %d s on and off", clock(s.At), clock(s.End()), s.Seconds)
@@ -91,6 +99,14 @@ func sumUp(s report.Stream) string {
 		text += " Its client does not say when or why."
 	}
 	return text
+}
+
+// dark tells of the seconds whose picture was not judged. A receiver cannot tell why none was sent.
+func dark(s report.Stream) string {
+	if s.CameraOffSeconds == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" For %d s there was no picture to judge: the camera was off or not wanted, or it or its encoder had failed.", s.CameraOffSeconds)
 }
 
 func about(r report.Report) string {

@@ -186,3 +186,21 @@ func TestASenderThatVanishesIsBlamedOnNothing(t *testing.T) {
 		t.Errorf("got %+v by %q", spells, r.Network)
 	}
 }
+
+// The copies that a sender makes when it has no feedback queue in its uplink.
+func TestASendersDownlinkIsNotTakenForItsUplink(t *testing.T) {
+	need.Fix(t, "K29")
+	for seed := range uint64(6) {
+		call, usual := plainCall(), scenario.Conditions{Kbps: 1000}
+		call.Duration = 20 * time.Second
+		call.Parties[0].Networks[0].Down.Trace = &scenario.Trace{Rows: []scenario.Row{
+			{Conditions: usual}, {At: 8 * time.Second, Conditions: scenario.Conditions{Kbps: 90}}, {At: 14 * time.Second, Conditions: usual}, {At: time.Hour, Conditions: usual},
+		}}
+		w, _ := New(call, Options{Seed: seed + 1, Unrecorded: true})
+		for _, spell := range report.Resolve(filed(t, w))[1].Streams[0].Spells {
+			if spell.Cause == report.Uplink {
+				t.Errorf("seed %d: no uplink was touched, but it has %+v", seed+1, spell)
+			}
+		}
+	}
+}
