@@ -39,4 +39,11 @@ The busiest 10 s as a share of a cap of 1,500 on sending, in the worst of 30 cal
 
 This time one call passed the cap, not two. With resends counted, that call uses 0.85. The 8% that is kept in hand could go on these systems, once the counts have been seen on a real one.
 
-    HARBORLINE_LONG=1 go test ./internal/proving/promises -run OnlyResends -v -resends.calls 30 -resends.seed 20001 -resends.seen=false
+    HARBORLINE_LONG=1 go test ./internal/proving/promises -run OnlyResends -v -resends.calls 30 -resends.seed 20001
+
+## Pages
+
+A page still saw no resends, and kept only 8% in hand. A sender that has never been told of a resend now keeps 22%. The worst of 40 calls from seed 20001 fell from 1.14 to 1.01, and a real page with 12% loss used 0.83 of its cap.
+That costs a capped page without UDP a seventh of its rate. Resends of over about a quarter would still pass the cap, and nothing in a page shows them.
+
+    HARBORLINE_LONG=1 go test ./internal/proving/promises -run AsInAPage -v -resends.calls 40

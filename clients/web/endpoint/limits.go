@@ -19,7 +19,7 @@ func setLimits(_, sendKbps, receiveKbps float64) {
 //go:wasmexport countChecks
 func countChecks(_ float64, checks uint32) {
 	const size = 156 // Chromium's, with our name of 32 letters, UDP and IPv4
-	party.CountTCP(usage.TCP{ResentBytes: size * int64(checks)})
+	party.CountTCP(usage.TCP{CheckBytes: size * int64(checks)})
 }
 
 //go:wasmexport stats

@@ -15,6 +15,8 @@ const ( // from journal/limits.md
 	aheadBy, repayIn, mostDebt = 0.3, 1.5, 5
 	// unseen is the share of a limit that is kept for resends that cannot be counted: a receiver never sees the copy that was lost.
 	unseen = 0.08
+	// A sender that sees none of its resends, as in a page, keeps blind. See journal/bugs/limit-over-tcp.md.
+	blind = 0.22
 	// redialKbps is kept for the handshakes of a lane's connections, once in 10 s.
 	redialKbps = 12
 	// Acknowledgements are up to a tenth of what they answer, and more of the small packets in the first smallKbps.
@@ -72,8 +74,10 @@ func (m *Meter) Leaves(l Limits) Limits {
 		return left
 	}
 	left.ReceiveKbps -= min(int(unseen*float64(l.ReceiveKbps))+redialKbps, left.ReceiveKbps/2)
-	if left.SendKbps = max(left.SendKbps-redialKbps, 0); m.estimates() {
+	if left.SendKbps = max(left.SendKbps-redialKbps, 0); m.estimates() && m.seesResends {
 		left.SendKbps -= int(unseen * float64(l.SendKbps))
+	} else if m.estimates() {
+		left.SendKbps -= int(blind * float64(l.SendKbps))
 	}
 	return Limits{lower(left.SendKbps, otherWay*max(l.ReceiveKbps-smallKbps, 0)), lower(left.ReceiveKbps, otherWay*max(l.SendKbps-smallKbps, 0))}
 }

@@ -47,6 +47,8 @@ type Meter struct {
 	counts
 	// system is the system's own count of tcp. Until it gives one, each datagram is taken to be sent once, and acknowledged once.
 	system Bytes
+	// seesResends says that the system has counted one.
+	seesResends bool
 	reserve
 }
 
@@ -84,11 +86,13 @@ func (m *Meter) estimates() bool { return m.system == Bytes{} }
 func (m *Meter) Estimated() bool { return m.tls != Bytes{} && m.estimates() }
 
 // TCP is what a system says that connections carried. One that cannot count all that was sent and received may give the ResentBytes instead.
-type TCP struct{ SentBytes, ReceivedBytes, ResentBytes int64 }
+// A browser also sends CheckBytes of its own, beside a party's datagrams.
+type TCP struct{ SentBytes, ReceivedBytes, ResentBytes, CheckBytes int64 }
 
 // CountTCP adds what the system says that the connections have carried since the last call.
 func (m *Meter) CountTCP(more TCP) {
-	m.tcp.SentBytes += more.ResentBytes
+	m.tcp.SentBytes += more.ResentBytes + more.CheckBytes
+	m.seesResends = m.seesResends || more.ResentBytes > 0
 	m.system = m.system.plus(Bytes{more.SentBytes, more.ReceivedBytes})
 	m.tcp = Bytes{max(m.tcp.SentBytes, m.system.SentBytes), max(m.tcp.ReceivedBytes, m.system.ReceivedBytes)}
 }

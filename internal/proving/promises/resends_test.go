@@ -15,10 +15,13 @@ import (
 var (
 	resendSeed  = flag.Uint64("resends.seed", 20001, "the first seed to search for calls without UDP")
 	resendCalls = flag.Int("resends.calls", 4, "how many of those to play")
-	resendsSeen = flag.Bool("resends.seen", true, "false plays them as a page would")
 )
 
-func TestALimitIsKeptWhereTheSystemCountsOnlyResends(t *testing.T) {
+func TestALimitIsKeptWhereTheSystemCountsOnlyResends(t *testing.T) { limitOverUncountedTCP(t, true) }
+
+func TestALimitIsKeptWhereResendsAreUnseenAsInAPage(t *testing.T) { limitOverUncountedTCP(t, false) }
+
+func limitOverUncountedTCP(t *testing.T, resendsSeen bool) {
 	need.Time(t)
 	for seed, calls := *resendSeed, 0; calls < *resendCalls; seed++ {
 		s := invent.Population{}.Call(seed)
@@ -31,7 +34,7 @@ func TestALimitIsKeptWhereTheSystemCountsOnlyResends(t *testing.T) {
 			const kbps = 1500
 			s.Parties[0].Limits = limited("up", kbps)
 			call := simtest.StartWith(t, s, sim.Options{UncountedTCP: true})
-			if *resendsSeen {
+			if resendsSeen {
 				call.CountOnlyResends()
 			}
 			call.Verdict()
