@@ -43,6 +43,8 @@ func TestTheStatusSaysWhyEachTrackIsNotSentAndAHopelessSessionEnds(t *testing.T)
 	case <-time.After(time.Minute):
 		t.Error("its tool was not made to offer again")
 	}
+	f.begin(now, tool, b)
+	run(nil, "", "") // nothing is due from a session that has ended
 }
 
 func TestAWatchersTimestampsFollowTheTimeOfCapture(t *testing.T) {
@@ -79,5 +81,24 @@ func TestAPictureThatTheTokenBarsHasThatForItsReason(t *testing.T) {
 	why := refusalOf(newStudio(refusing{}, new(board)).film(time.Now(), picture{key: true}))
 	if !strings.Contains(why, harborline.ErrForbiddenTrack.Error()) {
 		t.Errorf("it says %q", why)
+	}
+}
+
+func TestTheStatusWarnsOfAToolsPace(t *testing.T) {
+	const video, opus10, opus20 = webrtc.RTPCodecTypeVideo, 0xf0, 0xf8
+	for _, c := range []struct {
+		pictures time.Duration
+		opus     byte
+		want     string
+	}{{30, opus20, ""}, {15, opus20, ""}, {50, opus20, tooManyPictures}, {30, opus10, oddSound}} {
+		tool, b, now := new(session), new(board), time.Now()
+		f := feed{from: tool, tracks: map[webrtc.RTPCodecType]*flow{video: {came: now}}}
+		for n := range 60 * c.pictures {
+			f.came(now.Add(n/10*10*time.Second/c.pictures), tool, video, "", b) // in bursts
+			f.heard(tool, []byte{c.opus}, b)
+		}
+		if b.status.Unfit != c.want {
+			t.Errorf("%+v: it says %q", c, b.status.Unfit)
+		}
 	}
 }

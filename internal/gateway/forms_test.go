@@ -45,6 +45,16 @@ func TestAWatcherThatTakesNoFragmentsIsRefused(t *testing.T) {
 	}
 }
 
+// By RFC 6184, that is mode 0. It must be refused, or else the answer must say what will be sent.
+func TestAWatcherThatNamesNoModeIsNotSentFragmentsUnawares(t *testing.T) {
+	need.Fix(t, "OU9")
+	g, _ := staged(t)
+	offer := strings.NewReplacer("sendonly", "recvonly", "VP8/", "H261/", "packetization-mode=1;", "", "packetization-mode=0;", "").Replace(publishersOffer(t))
+	if w := ask(g, "POST /whep", "token", offer); w.Code == http.StatusCreated && !strings.Contains(w.Body.String(), "packetization-mode=1") {
+		t.Error("it is answered in mode 0")
+	}
+}
+
 func TestAToolsPacketsMayBeLargerThanEthernets(t *testing.T) {
 	g, _ := staged(t)
 	camera, _ := webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8, ClockRate: 90000}, "video", "video")

@@ -27,6 +27,8 @@ type Status struct {
 	Unshown string `json:"unshown,omitempty"`
 	// Keyless says what to do about a tool that does not make a key frame when it is asked to.
 	Keyless string `json:"keyless,omitempty"`
+	// Unfit says what to change in a tool whose frames do not come at the pace that a call plans for.
+	Unfit string `json:"unfit,omitempty"`
 	// Apart says why the call has parties that this one cannot meet, if it has had any: "split" or "token_expired".
 	Apart string `json:"apart,omitempty"`
 	// Ended says what became of the report, once the party has hung up.

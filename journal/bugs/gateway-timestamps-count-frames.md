@@ -8,6 +8,8 @@
 
 **Fix.** Both tracks are stamped with the time of capture, by one clock. Unbroken sound goes by its packets' lengths while that is within 60 ms, so that jitter makes no clicks.
 
+`/status` also says, in `unfit`, if a tool sends over 30 pictures a second, or Opus in frames other than 20 ms (`TestTheStatusWarnsOfAToolsPace`).
+
 **Cost.** None known.
 
 **Test.** `TestAWatchersTimestampsFollowTheTimeOfCapture`.
