@@ -1,11 +1,17 @@
 package harborline_test
 
 import (
+	"encoding/json"
 	"errors"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -42,5 +48,33 @@ func TestAWaitingReportFindsCoordinatorsThatHaveMovedAndHaveAnotherPin(t *testin
 	}
 	if acked, err := harborline.Resubmit(limited(t), outbox.Dir); len(acked) != 1 {
 		t.Error(err)
+	}
+}
+
+// A page cannot ask for a former certificate, so it must be told.
+func TestAPageIsToldWhichPinsAClusterHasInherited(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	cluster, old := localtest.StartForBrowsers(t), filepath.Join(t.TempDir(), "keys")
+	for _, args := range [][]string{{"keys", "new", "--keys", old}, {"keys", "inherit", old, "--keys", cluster.KeysDir()}} {
+		if said, err := exec.Command(localtest.Binary(t), args...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+	}
+	was, err := auth.Load(old, auth.Coordinator)
+	cluster.Coordinators[0].Kill()
+	if err := errors.Join(err, cluster.Restart(cluster.Coordinators[0])); err != nil {
+		t.Fatal(err)
+	}
+	ask, _ := http.NewRequestWithContext(limited(t), http.MethodGet, cluster.WebURLs[0]+"/v1/hello", nil)
+	ask.Header.Set("Authorization", "Bearer "+cluster.Token("c1", "tech"))
+	var told struct{ Former []string }
+	for ; !slices.Contains(told.Former, was.Pin.Protocol()); time.Sleep(50 * time.Millisecond) {
+		if answer, err := http.DefaultClient.Do(ask); err == nil {
+			json.NewDecoder(answer.Body).Decode(&told)
+			answer.Body.Close()
+		} else if ask.Context().Err() != nil {
+			t.Fatalf("it names %q", told.Former)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,6 +52,9 @@ func Inherit(dir, old string) error {
 	}
 	return nil
 }
+
+// Former names the pins that these keys have inherited, each by its Protocol.
+func (k *Keys) Former() []string { return slices.Sorted(maps.Keys(k.former)) }
 
 func (k *Keys) loadFormer() error {
 	k.former = map[string]tls.Certificate{}

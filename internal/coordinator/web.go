@@ -61,7 +61,7 @@ func (s *server) webRoutes() http.Handler {
 }
 
 // checkToken says whether a token could join now, and changes nothing. A page asks while its person looks at the preview,
-// since its own clock may be wrong.
+// since its own clock may be wrong. It cannot ask for a former certificate, so the answer tells it which of its waiting reports are ours.
 func (s *server) checkToken(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	if refused := s.otherTurns.pass(r.Context()); refused != nil {
 		return nil, refused
@@ -74,7 +74,7 @@ func (s *server) checkToken(w http.ResponseWriter, r *http.Request) (any, *refus
 		return nil, refuseToken(auth.ErrExpired)
 	}
 	w.Header().Set("Cache-Control", "no-store")
-	return "ok", nil
+	return map[string][]string{"former": s.keys.Former()}, nil
 }
 
 // fitFor spares a party that is in no browser the relays' ports for them, which would lengthen its Welcome by a packet.

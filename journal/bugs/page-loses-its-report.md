@@ -10,6 +10,9 @@ BR1, BR3, BR4, BR5 and ME8, found by independent tests of the browser client.
 | BR5 | Another tab filed a live call's draft, which ended the call. | After `Clear-Site-Data`, new tabs do not see the Web Lock. | Before it files a draft, a tab also asks by `BroadcastChannel`. The Worker answers, so a dialog does not matter. |
 | ME8 | `hangup()` rejected for an old part before the final report was written. | `Promise.all` | It waits for every letter. |
 
+A tab that was frozen, Worker and all, gave no answer, and its draft was still filed. So was a new tab's, by a tab from before the clearing: a page keeps the set of locks that it first used.
+A new frame always gets the present set. The writer now takes a lock through one whenever it finds its draft missing, and a reader looks through one.
+
 A stay's letters now have one owner, `src/filing.js`. The Go client does not have BR4: its TLS is pinned to the cluster's coordinators.
 
 ## What was rejected
@@ -24,8 +27,8 @@ A stay's letters now have one owner, `src/filing.js`. The Go client does not hav
 - Offline, and without persistent storage, the call page asks to be kept open.
 - A page needs coordinators of its own release or later to see its report acknowledged. That was already the order of an upgrade. With older ones `hangup()` at first never settled (PA4, from a test of the fix). It now rejects with `report_refused`, saying that the report may be stored, and keeps the letter.
 - A draft is resent 2 s later.
-- A tab that is frozen, Worker and all, after its site's data was cleared can still have its draft filed.
+- During a call the page has one empty frame in its `head`.
 
 ## Tests
 
-`TestADraftFromBeforeAMeetingConfirmsNoCount`, and the last six of `clients/web/test/outbox.test.mjs`.
+`TestADraftFromBeforeAMeetingConfirmsNoCount`, and the last six of `clients/web/test/outbox.test.mjs`, and "a frozen tab's draft is not filed" in `reports.test.mjs`.

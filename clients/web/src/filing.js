@@ -1,6 +1,7 @@
 // One stay's report, from its first draft until the coordinators have all of it.
 import {sleep} from './http.js';
 import {deliver, hold, keep, toss} from './outbox.js';
+import {claim} from './writer.js';
 
 /** @typedef {{urls: string[], token: string, report: {part?: number}, signature: string}} Letter */
 
@@ -10,9 +11,11 @@ const ASK_AFTER_MS = 3000;
 export class Filing {
   /** In the outbox. */
   name = crypto.randomUUID();
-  /** Lets other tabs send what is there. @type {() => void} */
-  release = hold(this.name);
 
+  #unlock = hold(this.name);
+  #unclaim = () => {};
+  /** @type {Promise<void>} */
+  #released = new Promise(resolve => this.#unclaim = resolve);
   /** @type {Letter | undefined} */
   #newest;
   #writing = false;
@@ -28,8 +31,14 @@ export class Filing {
     this.#newest = letter;
     if (this.#writing) return; // or a slow disk would fall ever further behind
     this.#writing = true;
-    await keep(this.name, letter);
+    if (await keep(this.name, letter) == 'new') claim(this.name, this.#released); // as it is again once the site's data has been cleared
     this.#writing = false;
+  }
+
+  /** Lets other tabs send what is in the outbox. */
+  release() {
+    this.#unlock();
+    this.#unclaim();
   }
 
   /** @param {Letter} letter */
@@ -62,7 +71,7 @@ export class Filing {
   /** @type {(name: string, letter: Letter) => void} */
   #post(name, letter) {
     let isKept = false;
-    const kept = keep(name, letter).then(kept => isKept = kept), stored = deliver(name, letter, () => isKept);
+    const kept = keep(name, letter).then(kept => isKept = !!kept), stored = deliver(name, letter, () => isKept);
     stored.catch(() => {}); // until finish asks
     this.#posted.push({kept, stored});
   }

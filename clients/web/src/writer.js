@@ -1,4 +1,5 @@
-// Whether a draft's call is still going on. A Web Lock says so too, but other tabs stop seeing that once the site's data is cleared.
+// Whether a draft's call is still going on. Its Worker says so unless the tab is frozen, and a Web Lock does even then.
+// But a page shares no locks with one from the other side of a clearing of the site's data. A new frame always has the present ones.
 
 const CHANNEL = 'harborline.draft.';
 // A Worker that is busy for two seconds still answers in time.
@@ -13,8 +14,28 @@ export function answerFor(name) {
   channel.onmessage = ({data}) => data == 'who' && channel.postMessage('here');
 }
 
+/** @type {<T>(use: (locks: LockManager) => Promise<T>) => Promise<T | undefined>} */
+async function withPresentLocks(use) {
+  const frame = globalThis.document?.createElement('iframe');
+  try {
+    document.head.append(frame);
+    return await use(/** @type {Window} */ (frame.contentWindow).navigator.locks);
+  } catch { // there is no document, or storage is forbidden
+    return undefined;
+  } finally {
+    frame?.remove();
+  }
+}
+
+/**
+ * Shows every tab that a draft is being written, until ended resolves or the tab goes.
+ * @type {(name: string, ended: Promise<unknown>) => Promise<unknown>}
+ */
+export const claim = (name, ended) => withPresentLocks(locks => locks.request(CHANNEL + name, {ifAvailable: true}, lock => lock && ended));
+
 /** @param {string} name */
 export async function isBeingWritten(name) {
+  if ((await withPresentLocks(locks => locks.query()))?.held?.some(lock => lock.name == CHANNEL + name)) return true;
   const channel = new BroadcastChannel(CHANNEL + name);
   let answered = false;
   channel.onmessage = ({data}) => answered ||= data == 'here';
