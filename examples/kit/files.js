@@ -19,9 +19,12 @@ const about = (name, rest) => note(`\u2068${plain(name)}\u2069${rest}`);
 /** @type {(whose: string, file: IncomingFile | OutgoingFile) => HTMLElement} */
 function follow(whose, file) {
   const line = about(file.name, `, ${whose}`), bar = add(line, 'progress', {max: file.size}), cancel = button('Cancel', () => file.cancel(), line), outcome = add(line, 'span');
+  const slow = add(line, 'span', {textContent: 'It gets only what the pictures leave. '});
+  button('Hurry', () => (Object.assign(file, {hurry: true}), draw()), slow);
   const draw = () => {
     bar.value = file.progress;
     bar.hidden = cancel.hidden = !['offered', 'moving'].includes(file.state);
+    slow.hidden = bar.hidden || !('hurry' in file) || file.hurry;
     if (bar.hidden) outcome.textContent = file.error ? FAILURES[file.error.reason] ?? 'could not be sent' : 'has arrived';
   };
   file.addEventListener('change', draw);

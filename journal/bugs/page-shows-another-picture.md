@@ -1,13 +1,14 @@
 # A page showed no picture, an old one, a black one or the wrong colours
 
-BR2, BR12, BR17, DE3, ME10 and US4, found by independent tests of the browser client, of media and of ordinary surroundings.
+BR2, BR12, BR17, CL3, DE3, ME10 and US4, found by independent tests of the browser client, of media and of ordinary surroundings.
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|
 | BR2 | Firefox sent no screen or second camera. | Only the camera's film got the Worker's beats. | Every film does. |
 | BR12 | A screen that was enabled again stayed old. | A still screen gives a picture only to a new reader. | A film takes a new reader then. |
+| CL3 | In Firefox, a still slide stayed black after a pause. | BR12 mended only Chromium's film. | The element gets a new stream then. |
 | BR17 | `publish` of an ended track never settled. | It threw inside a message's handler. | It resolves to a closed publication. |
-| DE3 | Firefox sent a stopped picture as live. | Each beat copied the element, new or not. | Beats are skipped while the page is drawn and the element gets nothing. A hidden tab cannot tell: `mozPresentedFrames` and the like stay at 0. |
+| DE3 | Firefox sent a stopped picture as live. | Each beat copied the element, new or not. | Beats are skipped while the page is drawn and the element gets nothing. In a hidden tab `mozPresentedFrames` and the like stay at 0, so all pixels are compared three times a second, but for a display's. |
 | ME10 | `freeze` gave a black picture as exact. | The canvas was resized, and so cleared, for a frame that was then late. | The deadline comes first, and a cleared canvas gives no still. |
 | US4 | VP8's colours were off by up to 26 of 255. | VP8 names no colour space. Firefox sends BT.601, Chromium its source's, and receivers assumed BT.709. | All decode as limited BT.601. A sender whose encoder reports anything else converts first, but for Firefox, whose report is false. |
 

@@ -6,6 +6,9 @@ Chromium's real-time AV1 encoder skips a block in which one half darkens by as m
 
 A picture is no longer sent as AV1 if it is `detail`, a `screen`, or a capture of a display under any content. The independent test also found that `latencyMode: 'quality'` with `contentHint: 'text'` mends it; that was not taken, since that mode may hold frames back.
 
-**Cost.** Screens lose AV1's 1 to 4 dB. A camera, or a canvas that is sent as one, is still AV1.
+A canvas that was sent as a camera still had the fault. In plain WebCodecs, 78 of 600 such pictures were wrong, 4 with `contentHint: 'detail'`, and none with noise of 2 or 6 in 255, as a sensor gives.
+So only a camera's own track is now sent as AV1, and not if its `contentHint` is `detail` or `text`. A capture card or a virtual camera has no noise, and looks like any camera.
 
-**Test.** "a screen is never sent as AV1", in `av1.test.mjs`.
+**Cost.** Screens lose AV1's 1 to 4 dB, and so does a camera that an application passes through a canvas.
+
+**Test.** "a screen is never sent as AV1", in `av1.test.mjs`, and "only a camera's pictures may be sent as AV1", in `worker.test.mjs`.

@@ -5,6 +5,8 @@ import {CHAT, FILES} from './words.js';
 
 /** The files that have been received, and exist only in this page. @type {Set<Element>} */
 export const unsaved = new Set();
+/** Those that were being sent, until somebody left. @type {Set<Element>} */
+export const cutShort = new Set();
 
 /**
  * @param {Call} call
@@ -31,7 +33,9 @@ const button = (text, onclick) => element('button', {type: 'button', onclick}, t
 function outgoing(file) {
   const hurry = button(FILES.hurry, () => hurry.ariaPressed = String(file.hurry = !file.hurry));
   Object.assign(hurry, {ariaPressed: 'false', title: FILES.hurryCosts});
-  return line(file, FILES.outgoing, {offered: [button(FILES.cancel, () => file.cancel())], moving: [hurry, button(FILES.cancel, () => file.cancel())]});
+  const shown = line(file, FILES.outgoing, {offered: [button(FILES.cancel, () => file.cancel())], moving: [hurry, button(FILES.cancel, () => file.cancel())]});
+  file.done.catch(({reason}) => reason == 'file_left' && cutShort.add(shown));
+  return shown;
 }
 
 /** @param {IncomingFile} file */

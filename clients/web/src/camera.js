@@ -10,12 +10,12 @@ const STALLED_MS = 300;
 
 /**
  * Gives each picture to take, which must close it, until it is stopped. If it has a beat, that must be called 30 times a second.
- * Its poll must be called now and then. Each picture comes with whether it is of a display.
- * @type {(track: MediaStreamTrack, take: (picture: VideoFrame, display: boolean) => void) => Film}
+ * Its poll must be called now and then. Each picture comes with whether it was drawn, as on a display or a canvas, and not filmed.
+ * @type {(track: MediaStreamTrack, take: (picture: VideoFrame, drawn: boolean) => void) => Film}
  */
 export function film(track, take) {
-  const display = !!track.getSettings().displaySurface;
-  return ('MediaStreamTrackProcessor' in self ? fromProcessor : fromElement)(track, picture => take(picture, display));
+  const {displaySurface, groupId} = track.getSettings(), drawn = !!displaySurface || !groupId || ['detail', 'text'].includes(track.contentHint);
+  return ('MediaStreamTrackProcessor' in self ? fromProcessor : fromElement)(track, picture => take(picture, drawn));
 }
 
 /**
@@ -54,23 +54,44 @@ function read(track, take) {
 
 /**
  * A page hears of an element's new pictures only while its tab is in view, so the Worker says when to take one.
- * While it does hear, a source that has stopped is not passed off as live.
+ * A source that has stopped is not passed off as live. Out of view only its pixels show that, and a display's are too many to read.
  * @type {typeof fromProcessor}
  */
 function fromElement(track, take) {
   const element = Object.assign(document.createElement('video'), {muted: true, playsInline: true, srcObject: new MediaStream([track])});
-  let fresh = true, stopped = false, newAt = 0, drawnAt = 0;
+  let fresh = true, disabled = false, stopped = false, newAt = 0, drawnAt = 0;
   const onPicture = () => (fresh = true, newAt = performance.now(), element.requestVideoFrameCallback(onPicture));
   const onDraw = () => (drawnAt = performance.now(), stopped || requestAnimationFrame(onDraw));
   if ('requestVideoFrameCallback' in HTMLVideoElement.prototype) element.requestVideoFrameCallback(() => (onPicture(), onDraw()));
-  const stalled = () => drawnAt - newAt > STALLED_MS && performance.now() - drawnAt < STALLED_MS;
+  const unchanged = track.getSettings().displaySurface ? () => false : watchPixels(element);
+  const stalled = () => performance.now() - drawnAt < STALLED_MS ? drawnAt - newAt > STALLED_MS : unchanged();
   return {
     beat() {
+      if (disabled && track.enabled) element.srcObject = new MediaStream([track]); // or a source that is still would stay black
+      disabled = !track.enabled;
       if (element.paused) element.play().catch(() => {}); // an interruption pauses it too, and its last picture is not live
       if (element.paused || element.readyState < element.HAVE_CURRENT_DATA) return;
       if (fresh || !stalled()) take(new VideoFrame(element, {timestamp: 0}));
       fresh = !track.enabled;
     },
     stop: () => (stopped = true, Object.assign(element, {srcObject: null})),
+  };
+}
+
+/**
+ * Returns a function that says whether an element's last two samples were alike in every pixel.
+ * @param {HTMLVideoElement} element
+ */
+function watchPixels(element) {
+  let last = new Uint32Array(), sampledAt = -Infinity, alike = false;
+  return () => {
+    if (performance.now() - sampledAt < STALLED_MS || !element.videoWidth) return alike;
+    const {videoWidth: width, videoHeight: height} = element;
+    const pen = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(width, height).getContext('2d', {willReadFrequently: true}));
+    pen.drawImage(element, 0, 0);
+    const pixels = new Uint32Array(pen.getImageData(0, 0, width, height).data.buffer);
+    alike = pixels.every((pixel, i) => pixel == last[i]);
+    [last, sampledAt] = [pixels, performance.now()];
+    return alike;
   };
 }

@@ -53,7 +53,7 @@ export class Publication extends EventTarget {
     this.#setGives(false); // or a screen's last picture would stand in for the next one's
     this.track = track;
     if (this.input) this.#host.setInput(this.input, track);
-    else this.film = track && film(track, (picture, display) => this.#take(track, picture, display));
+    else this.film = track && film(track, (picture, drawn) => this.#take(track, picture, drawn));
     this.#host.keepBeat();
     this.poll();
   }
@@ -77,9 +77,9 @@ export class Publication extends EventTarget {
     if (gives != this.#gave) this.#host.tell('trackGives', {id: this.#id, gives: this.#gave = gives});
   }
 
-  /** @type {(track: MediaStreamTrack, picture: VideoFrame, display: boolean) => void} */
-  #take(track, picture, display) {
-    if (this.track == track && track.enabled) this.#host.tell('picture', {id: this.#id, picture, display, at: Date.now()}, [picture]);
+  /** @type {(track: MediaStreamTrack, picture: VideoFrame, drawn: boolean) => void} */
+  #take(track, picture, drawn) {
+    if (this.track == track && track.enabled) this.#host.tell('picture', {id: this.#id, picture, drawn, at: Date.now()}, [picture]);
     else picture.close();
   }
 }

@@ -45,6 +45,63 @@ for (const browser of ['Firefox', 'Chromium']) test(`${browser} sends a screen i
   await holds(doctor, 'a camera that has stopped to be frozen', () => self.nurse().frozen);
 });
 
+test('Firefox sends no stopped camera from a tab that is out of view', async t => {
+  const [nurse, doctor] = await Promise.all([enter(cluster, t, 'hidden', 'nurse', {before: props, device: await firefox(cluster, t)}), enter(cluster, t, 'hidden', 'doctor', {before: props})]);
+  await nurse.evaluate(() => {
+    self.requestAnimationFrame = HTMLVideoElement.prototype.requestVideoFrameCallback = () => {}; // as in such a tab
+    call.setVideo(self.picture('red'));
+  });
+  await plays(doctor, 'video', 60);
+  await nurse.evaluate(() => clearInterval(self.drawing));
+  await holds(doctor, 'a camera that has stopped to be frozen', () => self.nurse().frozen);
+});
+
+test('in Firefox, a still slide comes back after a pause', async t => {
+  const [nurse, doctor] = await Promise.all([enter(cluster, t, 'slide', 'nurse', {device: await firefox(cluster, t)}), enter(cluster, t, 'slide', 'doctor', {before: props})]);
+  const shows = colour => holds(doctor, colour, colour => self.colourOf(self.nurse().tracks.get('screen')) == colour, colour);
+  await doctor.evaluate(() => call.addEventListener('track', ({detail}) => detail.track.want()));
+  await nurse.evaluate(async () => {
+    const slide = document.createElement('canvas');
+    (self.paint = fillStyle => Object.assign(slide.getContext('2d'), {fillStyle}).fillRect(0, 0, 300, 150))('red');
+    await call.publish(self.track = slide.captureStream().getTracks()[0], {name: 'screen', content: 'detail'});
+  });
+  await shows('red');
+  await nurse.evaluate(() => (self.track.enabled = false, self.paint('lime'), setTimeout(() => self.track.enabled = true, 1000)));
+  await shows('lime');
+});
+
+test('a page that was held up is then told of a track and of a mark, and shows them', async t => {
+  const [nurse, doctor] = await Promise.all(['nurse', 'doctor'].map(party => enter(cluster, t, 'later', party, {before: props, options: {pointing: true}})));
+  await doctor.evaluate(() => {
+    call.addEventListener('track', ({detail}) => detail.track.want());
+    call.addEventListener('mark', ({detail}) => self.mark = detail);
+    call.setVideo(self.picture('red'));
+  });
+  await holds(nurse, 'a still', async () => self.still = await call.parties.get('doctor').freeze());
+  const dialog = await holdUp(doctor);
+  await nurse.evaluate(async () => {
+    (await call.publish(self.picture('lime'), {name: 'exam'})).close();
+    await call.publish(self.picture('blue'), {name: 'screen', content: 'detail'});
+    call.point(self.still, [[[0, 1]]]);
+    await new Promise(wake => setTimeout(wake, 3000));
+  });
+  await dialog.accept();
+  await holds(doctor, 'the mark', () => self.mark.lines == '0,1');
+  await holds(doctor, 'the screen alone', () => [...self.nurse().tracks.values()].map(self.colourOf) == 'blue');
+});
+
+test('a long mute is one event in the others\' Workers', async t => {
+  const [nurse, doctor] = await Promise.all([enter(cluster, t, 'mute', 'nurse', {before: props}), enter(cluster, t, 'mute', 'doctor')]);
+  await nurse.evaluate(() => call.setAudio(self.voice = self.tone(440)));
+  await plays(doctor, 'audio');
+  await inWorker(doctor, () => {
+    const {parse} = JSON;
+    JSON.parse = text => (self.longest = Math.max(self.longest ?? 0, text.match(/"Frames":(\d+)/)?.[1] ?? 0), parse(text));
+  });
+  await nurse.evaluate(() => (call.setAudio(null), setTimeout(() => call.setAudio(self.voice), 4000)));
+  await eventually('a run of skipped frames', () => inWorker(doctor, () => self.longest > 50));
+});
+
 test('a page that is held up confirms no file, and is not recorded until it has been told', async t => {
   const [nurse, doctor] = await Promise.all([enter(cluster, t, 'held', 'nurse', {audio: true}), enter(cluster, t, 'held', 'doctor', {audio: true})]);
   await doctor.evaluate(() => call.addEventListener('file', ({detail}) => self.file = detail));

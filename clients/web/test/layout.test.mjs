@@ -2,6 +2,7 @@
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
 import {enter, joinPage, open, press, says, sees, shoot, start} from './harness.mjs';
+import {props} from './props.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -91,4 +92,34 @@ test('a notice can be closed', async t => {
   await atEachSize(page, 'blocked', where => shows(page, '#close-status', [40, 44], where));
   await press(page, 'Close this notice');
   assert.equal(await page.locator('#status').textContent(), '');
+});
+
+test('on a phone, a second tap on Join does not hang up', async t => {
+  const page = await open(await cluster.device(t, {viewport: {width: 390, height: 720}}), cluster.link('taps', 'tech'));
+  await press(page, 'Stop video');
+  await page.evaluate(() => new Promise(resolve => {
+    document.getElementById('join').click();
+    setTimeout(() => resolve(document.getElementById('leave').click()), 500);
+  }));
+  await says(page, 'Nobody else');
+  await press(page, 'Leave');
+  await says(page, 'You have left the call');
+});
+
+test('on a phone, a notice covers no picture\'s buttons, and a second screen is enlarged when the first stops', async t => {
+  const page = await open(await cluster.device(t, {permissions: [], viewport: {width: 390, height: 720}}), cluster.link('two', 'tech'));
+  await press(page, 'Join the call');
+  const share = async party => {
+    const other = await enter(cluster, t, 'two', party, {before: props});
+    await other.evaluate(() => call.setVideo(self.picture('red'), {screen: true}));
+    await page.locator('.enlarged', {hasText: party}).waitFor();
+    return other;
+  };
+  await share('ann');
+  const bo = await share('bo');
+  await says(page, 'blocked');
+  await page.locator('.enlarged').hover();
+  for (const name of ['Freeze', 'Shrink']) await page.locator('.enlarged').getByRole('button', {name}).click({trial: true});
+  await bo.evaluate(() => call.setVideo(null));
+  await page.locator('.enlarged', {hasText: 'ann'}).waitFor();
 });

@@ -64,10 +64,30 @@ test('messages keep their lines, and the last screen has those in doubt and the 
   await says(page, 'Received.');
   await inWorker(ben, async () => void ((await import('./endpoint.js')).Endpoint.prototype.receive = () => {}));
   await write('Stop the drip');
+  await page.setInputFiles('#picker', {name: 'scan.pdf', mimeType: 'application/pdf', buffer: Buffer.from('x')});
   await press(page, 'Leave');
   await says(page, 'This may not have reached Dr ben');
   await says(page, 'First save the files');
+  await says(page, 'scan.pdf');
   await shoot(page, 'loose-ends');
   await Promise.all([page.waitForEvent('download'), page.getByRole('link', {name: 'Save'}).click()]);
   await page.getByText('First save the files').waitFor({state: 'hidden'});
+});
+
+for (const kind of ['device', 'forgetful']) test(`a tab keeps no token after the call, and can still join again${kind == 'forgetful' ? ', with site data blocked' : ''}`, async t => {
+  const page = await joinPage(await cluster[kind](t), cluster.link(`token-${kind}`, 'nurse'));
+  await press(page, 'Leave');
+  await says(page, 'You can close this page');
+  assert.doesNotMatch(await page.evaluate(stores => location.href + (stores ? JSON.stringify(sessionStorage) : ''), kind == 'device'), /eyJ/);
+  await press(page, 'Join again');
+  await press(page, 'Join the call');
+  await says(page, 'Nobody else');
+});
+
+test('somebody who may only be reloading is not at once said to have left', async t => {
+  const [nurse, doctor] = await Promise.all(['nurse', 'doctor'].map(async party => joinPage(await cluster.device(t), cluster.link('reload', party))));
+  await says(doctor.locator('#others'), 'nurse');
+  await press(nurse, 'Leave'); // a reload says the same goodbye, if it has the time
+  await says(doctor, 'or may be reloading');
+  await says(doctor, 'You are the only one here now');
 });

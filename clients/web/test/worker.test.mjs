@@ -6,6 +6,8 @@ import {AudioPlayer} from '../src/worker/audio/play.js';
 import {now} from '../src/worker/endpoint.js';
 import {Links} from '../src/worker/links.js';
 import {Decoder} from '../src/worker/video/decode.js';
+import {VideoPlayer} from '../src/worker/video/play.js';
+import {needsFix} from './harness.mjs';
 
 /** Returns a function that lets time pass, and does something at each step of 20 ms. */
 function virtualTime(t) {
@@ -86,8 +88,72 @@ test('Firefox opens few WebSockets to a relay that is away, and one as soon as i
   assert.ok(await during(2) > 0);
 });
 
+test('Firefox does without knocks that are blocked, as on a page with an embedder policy', async t => {
+  const pass = virtualTime(t), sockets = [];
+  Object.assign(globalThis, {fetch: () => Promise.reject(new Error('blocked')), WebSocket: class {
+    constructor() { setTimeout(() => (sockets.push(this), this.onopen()), 1); }
+    send() {}
+    close() {}
+  }});
+  const links = new Links({postMessage() {}});
+  links.learn({index: 0, ip: '127.0.0.1', port: 1});
+  for (let i = 0; i < 100; i++, await new Promise(setImmediate)) {
+    pass(100, () => links.send(0, true, new Uint8Array(1)));
+    sockets.at(-1)?.onclose();
+  }
+  assert.ok(navigator.userAgent == 'Firefox' && sockets.length > 4, `it opened ${sockets.length}`);
+});
+
 test('a picture that a page will not decode is a trouble', () => {
   const told = [];
   new Decoder({failed: why => told.push(why)}, new Set()).decode({key: true, data: new Uint8Array(20).fill(255)});
   assert.match(String(told), /a page decodes only/);
 });
+
+test('only a camera\'s pictures may be sent as AV1, and not if they are said to be text', async () => {
+  globalThis.MediaStreamTrackProcessor = class {
+    reads = [Promise.resolve({value: {}}), new Promise(() => {})];
+    readable = {getReader: () => ({read: () => this.reads.shift()})};
+  };
+  const drawn = ([settings, contentHint]) => new Promise(resolve => film({contentHint, getSettings: () => settings}, (_, drawn) => resolve(drawn)));
+  const sources = [[{groupId: 'a'}], [{groupId: 'a'}, 'text'], [{deviceId: 'a canvas'}], [{displaySurface: 'window'}]];
+  assert.deepEqual(await Promise.all(sources.map(drawn)), [false, true, true, true]);
+});
+
+test('a late picture of another size leaves the canvas as it was, and one that cannot be drawn leaves no still', async t => {
+  const pass = virtualTime(t);
+  let output, shows, width = 0;
+  const painter = {drawImage: picture => shows = picture.colour(), canvas: {get width() { return width; }, set width(to) { [width, shows] = [to, 'black']; }}};
+  Object.assign(globalThis, {createImageBitmap: async () => shows, EncodedVideoChunk: class {
+    constructor(fields) { Object.assign(this, fields); }
+  }, VideoDecoder: class {
+    state = 'configured';
+    constructor(calls) { this.decode = ({timestamp}) => output = picture => calls.output({timestamp, ...picture}); }
+    configure() {}
+    close() {}
+  }});
+  const player = new VideoPlayer('a', {page: {postMessage() {}}, endpoint: {confirm() {}}}, () => 0);
+  player.canvas = {getContext: () => painter};
+  const show = async (number, width, decodesIn, colour) => {
+    player.take({key: true, data: Uint8Array.of(0x10, 0, 0, 0x9d, 1, 0x2a, width, 0, 64, 0), layer: 0, stay: 0, number, at: now(), age: 16, captured: now() - 16});
+    pass(decodesIn, () => {});
+    output({visibleRect: {width, height: 64}, codedWidth: width, codedHeight: 64, colour, close() {}});
+    return (await player.freeze())?.picture;
+  };
+  assert.equal(await show(0, 64, 20, () => 'white'), 'white');
+  assert.equal(await show(1, 80, 380, () => 'red'), 'white');
+  assert.equal(await show(2, 96, 20, assert.fail), undefined);
+});
+
+test('sound must leave a slow card by its deadline', needsFix('W5', t => {
+  virtualTime(t);
+  Object.assign(globalThis, {EncodedAudioChunk: class {}, AudioDecoder: class {
+    constructor({output}) { this.decode = () => output({numberOfFrames: 960, copyTo() {}, close() {}}); }
+    configure() {}
+  }});
+  let block;
+  AudioPlayer.outputLatency = 200;
+  t.after(() => AudioPlayer.outputLatency = 0);
+  new AudioPlayer('a', {speaker: {postMessage: sent => block = sent}}, () => 0).take({at: now(), age: 300, captured: now() - 300, data: Uint8Array.of(0xf8)});
+  assert.ok(block.latest < block.given, 'it is played 500 ms after its capture');
+}));

@@ -50,10 +50,10 @@ export class Encoders {
     else if (!gives) encoder?.blank();
   }
 
-  /** @type {(id: number, picture: VideoFrame, captured: number, display: boolean) => void} */
-  takePicture(id, picture, captured, display) {
+  /** @type {(id: number, picture: VideoFrame, captured: number, drawn: boolean) => void} */
+  takePicture(id, picture, captured, drawn) {
     const encoder = this.#all.get(id);
-    if (encoder instanceof Video) encoder.take(picture, captured, display);
+    if (encoder instanceof Video) encoder.take(picture, captured, drawn);
     else picture.close();
   }
 

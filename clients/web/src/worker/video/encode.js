@@ -45,7 +45,7 @@ export class Video {
   /** Not yet written. @type {Tick[]} */
   #ticks = [];
   #number = 0;
-  #display = false; // its pictures are of one, whatever it was published as
+  #drawn = false; // its pictures are no camera's, whatever it was published as
   #encoded = 0; // the newest tick that the encoders have had
   #motion = new Motion();
   /** When the next tick is due. @type {number | undefined} */
@@ -83,10 +83,10 @@ export class Video {
 
   /**
    * Takes a picture, which it closes.
-   * @type {(picture: VideoFrame, captured: number, display?: boolean) => void}
+   * @type {(picture: VideoFrame, captured: number, drawn?: boolean) => void}
    */
-  take(picture, captured, display = false) {
-    this.#display = display;
+  take(picture, captured, drawn = false) {
+    this.#drawn = drawn;
     picture = this.#upright(picture);
     this.#last?.close();
     this.#last = this.screen ? picture : null; // a camera has few to lend
@@ -127,7 +127,7 @@ export class Video {
     const behind = this.#ticks.filter(tick => tick.awaited).length;
     if (picture) this.#noteStrain(behind);
     const orders = picture && behind < MOST_BEHIND ? this.#endpoint.orders() : [];
-    const kind = this.screen || this.#display ? this.#agreement.screenEncoder : this.#agreement.encoder; // after the orders, which may be for a newcomer
+    const kind = this.screen || this.#drawn ? this.#agreement.screenEncoder : this.#agreement.encoder; // after the orders, which may be for a newcomer
     if (kind != this.#kind) this.#change(kind);
     /** @type {Tick} */
     const tick = {number: this.#number++, captured, begun: t, awaited: orders.length, encodings: []};
