@@ -9,4 +9,9 @@ OP5, DI11, DI12, PR3, PR5. Found by independent tests of the operator's tools, o
 | PR3, PR5 | An export never ended on a slow link, and a backup hung with a disk. | One had 5 s for a page, and the other no limit. | Both go on while bytes come, and turn to the next coordinator when none do. | `TestAnAnswerIsWaitedForOnlyWhileItComes` |
 | DI12 | The manual's install left out inherited certificates. | `install` skips folders. | The line copies every file under the folder. | None in the repository |
 
-**What it cost.** A backup reads its file once more. One that is killed leaves a `.writing-*` file.
+**What it cost.** A backup reads its file once more.
+
+**Two backups at once (OT4).** An independent test paused one backup while a second ran. The first then replaced the newer file, and both exited 0. A writer now fails if the file has changed since it began.
+A lock would have let a hung backup block every later one. `TestASlowWriterDoesNotReplaceWhatALaterOneWrote` shows it.
+
+**A backup that was killed** left a hidden `.writing-*` file. On Linux it now has no name until it is whole, where the file system allows that. `TestAWriterThatIsKilledWouldLeaveNothing` shows it.

@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -10,24 +11,56 @@ import (
 
 // WriteFile replaces a file that only its owner may read, making its folder if need be.
 func WriteFile(path string, data []byte) error {
-	return Replace(path, func(f *os.File) error { _, err := f.Write(data); return err })
+	return replace(path, named, func(f *os.File) error {
+		_, err := f.Write(data)
+		return errors.Join(err, f.Sync())
+	})
 }
 
-// Replace is WriteFile with whatever fill writes. If that fails, the old file stays.
+// Replace is WriteFile with whatever fill writes, which may take long. If that fails, the old file stays.
+// So does one that another writer has put there meanwhile, since it may be the newer.
 func Replace(path string, fill func(*os.File) error) error {
+	before, _ := os.Stat(path)
+	return replace(path, unnamed, func(f *os.File) error {
+		if err := errors.Join(fill(f), f.Sync()); err != nil {
+			return err
+		}
+		if now, err := os.Stat(path); err == nil && !(os.SameFile(now, before) && now.ModTime().Equal(before.ModTime())) {
+			return fmt.Errorf("something else has written %s meanwhile, and that is kept", path)
+		}
+		return nil
+	})
+}
+
+// A draft is a file that is being written. It has a name once link has returned that.
+type draft struct {
+	*os.File
+	link func() (string, error)
+}
+
+const draftPrefix = ".writing-"
+
+func named(dir string) (draft, error) {
+	f, err := os.CreateTemp(dir, draftPrefix+"*")
+	return draft{f, func() (string, error) { return f.Name(), nil }}, err
+}
+
+func replace(path string, create func(dir string) (draft, error), fill func(*os.File) error) error {
 	dir := filepath.Dir(path)
 	if err := MakeDir(dir); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(dir, ".writing-*")
+	f, err := create(dir)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(f.Name())
-	if err := errors.Join(fill(f), f.Sync(), f.Close()); err != nil {
+	err = fill(f.File)
+	name, unlinked := f.link()
+	defer os.Remove(name)
+	if err := errors.Join(err, unlinked, f.Close()); err != nil {
 		return err
 	}
-	return Rename(f.Name(), path)
+	return Rename(name, path)
 }
 
 // MakeDir makes a folder and its parents.

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package durable
+
+func unnamed(dir string) (draft, error) { return named(dir) }
