@@ -10,4 +10,20 @@ BU1 to BU5. Found by an independent test of [the new accounts](../every-file-is-
 | BU4 | With snapshots put back and the storage away, a call lacked a sealed report. | Only an empty answer was doubted. | Calls get 503 until the bucket has been seen. | `TestANodeThatCannotListItsBucketCallsNoReportAbsentAndTakesNewOnes` |
 | BU5 | Going forward again, a node with nothing to merge said 404. | It did not ask the others. | While it has old files, it does. | `TestUpgradingAgainKeepsWhatBothReleasesStoredSinceTheFirstTime` |
 
-**What is left.** In BU4's case, other content for a sealed id is still taken. Such a node cannot tell it from an ordinary restart, so refusing would stop all reports whenever a cluster restarts while its storage is down.
+## Other content for a sealed id (the rest of BU4, and OT6)
+
+A second independent test found the same after a plain restore, while a file was away with its index (OT6). A doubt that could be about any report stopped reads, and no write.
+Refusing every report would stop them all whenever a cluster restarts while its storage is down. Two facts narrow that.
+
+- An id holds its token's date, so a report cannot be in a file that is older than its token. Each such doubt now has a date, and only reports from before it wait.
+- What the disks lack was stored after their snapshots, and was sealed `--seal-after` later. So a node notes in `memo.json` when it last ran, and after a shorter stop nothing waits. It does not renew that date while it is in doubt, or a second restart would clear it.
+
+**The cost** is one small synced file every 30 s. With the storage away, a node that has been down for a day, or has a new disk or release, gives 503 to reports whose tokens are over a day old.
+It assumes that the clocks and `--seal-after` were not put back with the disks. The ids of `a965b38` hold no date, so a new token can still file a rival of one of those.
+
+**Tests.** `TestADiskThatIsPutBackWhileTheStorageIsAwayTakesNoRivalOfASealedReport`, `TestAShortStopWhileTheStorageIsAwayHoldsUpNoReport`, and that of OT5.
+
+## A lost file left no trace once every disk was put back (OT5)
+
+That test also got 404 for the reports of such a file, while `status` passed. Only a restore looked for holes between files. And the cluster soon sealed into those positions, and wrote over the claim that named its last file.
+Every node now looks for holes, and the leader lists them in its claim before it seals. `TestAFileThatWasSealedLaterAndIsLostWithItsIndexIsMissedUntilItIsBack` shows it.

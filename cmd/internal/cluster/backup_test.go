@@ -26,12 +26,12 @@ func sending(frames [][]byte) func(io.Writer) error {
 }
 
 func TestABackupReplacesItsFileOnlyWithAWholeOne(t *testing.T) {
-	path, want := filepath.Join(t.TempDir(), "reports.bak"), backupOf(2)
+	path, older, want := filepath.Join(t.TempDir(), "reports.bak"), backupOf(2), backupOf(4)
 	err := saveBackup(path, func(to io.Writer) error { // another run overtakes it
-		return errors.Join(sending(want[:1])(to), saveBackup(path, sending(backupOf(3))), sending(want[1:])(to))
+		return errors.Join(sending(older[:1])(to), saveBackup(path, sending(want)), sending(older[1:])(to))
 	})
-	if err != nil {
-		t.Fatal(err)
+	if err == nil {
+		t.Error("the older one was not told that the file is another's")
 	}
 	for frames := range 3 {
 		if saveBackup(path, sending(backupOf(3)[:frames])) == nil {

@@ -21,6 +21,8 @@ type standing struct {
 	doubt
 	// awaited is the last of those, if the file can be read.
 	awaited string
+	// read is set if Latest is from the file itself.
+	read bool
 	// spare is set if the store has all its reports in the same places.
 	spare bool
 	// settled is the keeper's count, when the file's index was compared with the store.
@@ -58,23 +60,26 @@ func (k *keeper) account() error {
 	k.mendIndex()
 	var found accounts
 	if len(manifests) > 0 {
-		found.add(doubt{why: k.wrongFolder(k.survey)})
+		found.add(doubt{why: k.wrongFolder(k.survey), until: k.began - k.config.SealAfter.Milliseconds()})
 	}
 	found.knowsFolder = found.trouble == nil
 	var strays []sealed.Entry
 	for _, s := range k.strays() {
-		found.add(s.doubt)
+		found.add(doubt{s.why, s.only, min(s.Latest, k.began)})
 		strays = append(strays, s.Entry)
 	}
 	for _, f := range manifests {
 		if f.Name == archive.Missing && !cover(strays, f.First, f.Last) {
-			what := fmt.Errorf("the sealed files of reports %d to %d are missing", f.First, f.Last)
-			found.add(doubt{why: k.unlessGivenUp(fmt.Sprintf("%d-%d-%d", f.First, f.Last, f.Newest), what)})
+			found.add(k.doubtOf(sealed.Hole{First: f.First, Last: f.Last, Newest: f.Newest}))
 		} else if !f.IsGap() && f.Last <= sealedBefore && !latest.Entries[f.Name].Listed {
 			found.trouble = cmp.Or(found.trouble, fmt.Errorf("the sealed file %s is missing: put it back", f.Name))
 		}
 	}
-	found.trouble = cmp.Or(found.trouble, k.unindexed(), strangerIn(k.survey, state.Cluster, k.horizon()))
+	for _, h := range k.findHoles(state) {
+		found.add(k.doubtOf(h))
+	}
+	found.unindexedUntil = k.unindexedUntil()
+	found.trouble = cmp.Or(found.trouble, k.unindexed(), strangerIn(k.survey, state.Cluster, k.horizon()), k.overdue())
 	k.publish(found)
 	return nil
 }
@@ -138,7 +143,7 @@ func (k *keeper) examine(s *standing) error {
 			return nil
 		}
 	}
-	fresh := standing{Entry: s.Entry, spare: true}
+	fresh := standing{Entry: s.Entry, read: true, spare: true}
 	from := k.keptFrom()
 	file, err := k.config.Bucket.Inspect(k.ctx, s.Name, func(run []archive.Record) error {
 		for _, r := range run {

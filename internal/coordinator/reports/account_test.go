@@ -103,18 +103,23 @@ func threeFiles(t *testing.T) (_ *rig, _ *s3test.Storage, backup []byte) {
 	r.stop(0)
 	r.useStorage(storage, time.Hour)
 	r.start(0)
-	for range 3 {
+	r.sealSingly(storage, 3)
+	return r, storage, backup
+}
+
+// sealSingly seals some reports, each in a file of its own.
+func (r *rig) sealSingly(storage *s3test.Storage, n int) {
+	for range n {
 		r.submit(0, 1)
 		r.allSealed(storage)
 	}
 	r.eventually(func(ctx context.Context) error {
 		survey, err := r.configs[0].Bucket.Survey(ctx)
-		if survey.Claims[r.node(0).disk.archive.State().Cluster].File != storage.Files()[2] {
+		if survey.Claims[r.node(0).disk.archive.State().Cluster].File != storage.Files()[len(r.acked)-1] {
 			return cmp.Or(err, errors.New("the claim does not name the last file"))
 		}
 		return nil
 	})
-	return r, storage, backup
 }
 
 func TestARestoreGoesOnPastALostFileAndRegainsItWhenItComesBack(t *testing.T) {

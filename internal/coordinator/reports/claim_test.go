@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
-	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/s3test"
 )
 
@@ -44,6 +43,7 @@ func TestAClaimRunsOutOnlyWhileItIsWatchedAndLastForATrial(t *testing.T) {
 		free                  bool
 	}{{3 * hour, 3 * hour, true}, {1000, 3 * hour, false}, {9 * hour, 9 * hour, false}} {
 		k := &keeper{Store: s, watching: now - c.watchedFor, rivals: map[uint64]int64{live: now - c.firstSeen}}
+		k.firstRead = map[uint64]int64{live: now - 3*hour} // so it was first seen by a file
 		k.survey.Claims = map[uint64]sealed.Claim{live: {Renewed: now - 3*hour, Lease: 2 * hour}}
 		if free, _ := k.folderIsFree(); free != c.free {
 			t.Errorf("%+v: free is %v", c, free)
@@ -75,22 +75,75 @@ func TestOnlyAClusterThatMayBeATrialKeepsAnEarlierReleasesFilesPastItsRetention(
 	}
 }
 
-func TestADiskThatIsPutBackWhileTheStorageIsAwayTakesNoRivalOfASealedReport(t *testing.T) {
-	need.TimeOrCI(t)
-	need.Fix(t, "BU4")
-	r, storage, _ := threeFiles(t)
-	rollBack := r.remember(0)
+// doAsStatusSays makes the object that node 0's status names.
+func (r *rig) doAsStatusSays(storage *s3test.Storage) {
+	r.t.Helper()
+	r.eventually(func(context.Context) error {
+		why := r.node(0).Status().Storage
+		named := regexp.MustCompile(`empty object named (\S+)`).FindStringSubmatch(fmt.Sprint(why))
+		if named == nil {
+			return fmt.Errorf("the status names no object: %v", why)
+		}
+		storage.Write(named[1], []byte("\n"))
+		return nil
+	})
+}
+
+// findsFolderFree is what a keeper of node 0 would make of the folder, after watching it for long.
+func (r *rig) findsFolderFree() bool {
+	k := r.node(r.leader()).newKeeper()
+	r.eventually(func(context.Context) error { k.watching = 1; return k.account() })
+	free, _ := k.folderIsFree()
+	return free
+}
+
+func TestATrialThatHasSeenTheLiveClusterSealsOnlyOnceItIsToldThatThatIsGone(t *testing.T) {
+	r, storage, backup := threeFiles(t)
+	trial := r.trialOf(storage, backup)
+	trial.tellsOfStorage(0, "only reads")
+	r.stop(0)
+	trial.savesInMemo("beside")
+	trial.stop(0)
+	trial.endLeases()
+	trial.useStorage(storage, time.Hour)
+	trial.start(0)
+	if trial.findsFolderFree() {
+		t.Fatal("it would take the folder")
+	}
+	trial.doAsStatusSays(storage)
+	trial.acknowledgesSoon(0)
+	trial.sealsAll()
+}
+
+func TestAFileThatIsPutBackIsNoSignThatItsClusterRuns(t *testing.T) {
+	r, storage, backup := threeFiles(t)
+	files := storage.Files()
+	r.restoreAlone(backup)
 	r.submit(0, 1)
-	r.allSealed(storage)
-	rollBack()
-	storage.Harm(s3test.Faults["refuses key"])
-	r.start(0)
-	rival := submission(r.acked[3])
-	rival.Body = []byte("other")
-	r.leader()
-	for range 20 { // one try may run out of patience
-		if verdict, err := r.node(0).Submit(t.Context(), rival); err == nil && verdict != archive.Conflict {
-			t.Fatal("it was acknowledged")
+	r.sealsAll()
+	lose(storage, files...)()
+	if !r.findsFolderFree() {
+		t.Error("sealing stops")
+	}
+}
+
+func TestFilesThatOutliveAShortenedRetentionAreToldOfAndGoAsTheStatusSays(t *testing.T) {
+	r, storage, backup := threeFiles(t)
+	r.restoreAlone(backup)
+	r.submit(0, 1)
+	r.sealsAll()
+	for id := range 2 { // as after a restart of each in turn
+		r.node(0).peers.Calendar.Hear(1+id, time.Now(), 3*time.Second, 0)
+	}
+	for _, left := range []int{3, 0} {
+		r.eventually(func(context.Context) error {
+			if files := storage.Files(); len(files) != left {
+				return fmt.Errorf("the bucket has %q", files)
+			}
+			return nil
+		})
+		if left > 0 {
+			r.doAsStatusSays(storage)
 		}
 	}
 }

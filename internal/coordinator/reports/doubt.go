@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
@@ -16,11 +17,15 @@ type doubt struct {
 	why error
 	// only are the reports that it is about, or nil if it may be about any.
 	only archive.Hashes
+	// until is the latest that one of them was stored, or 0 if the store cannot lack any.
+	until int64
 }
 
 // accounts are what a node last made of the bucket. They do not change once they are published.
 type accounts struct {
 	doubts []doubt
+	// unindexedUntil is the date of the last manifest whose file is lost with its index, and has not been given up.
+	unindexedUntil int64
 	// trouble is for the status.
 	trouble error
 	// knowsFolder is set unless the folder may be another than the one that the cluster sealed into.
@@ -30,7 +35,45 @@ type accounts struct {
 var errNotCompared = errors.New("this coordinator has yet to compare the bucket's files with its own")
 
 // unknown are the accounts of a node that has just started. It cannot tell that every disk was not put back.
-var unknown = accounts{doubts: []doubt{{why: errNotCompared}}}
+//
+// But whatever the disks then lack was stored after the memo, and had to be SealAfter old to be sealed. So a short stop holds up no report.
+func (s *Store) unknown() *accounts {
+	d := doubt{why: errNotCompared}
+	if due := s.began - s.config.SealAfter.Milliseconds(); due+s.slack() >= s.memo.Current {
+		d.until = due
+	}
+	return &accounts{doubts: []doubt{d}}
+}
+
+// slack is for clocks that differ. By default it is more than a token may be dated ahead.
+func (s *Store) slack() int64 { return s.period().Milliseconds() / 10 }
+
+func (a *accounts) mayBePutBack() bool {
+	return len(a.doubts) > 0 && a.doubts[0].why == errNotCompared && a.doubts[0].until != 0
+}
+
+func (a *accounts) lackNothing() bool {
+	return a.unindexedUntil == 0 && !slices.ContainsFunc(a.doubts, func(d doubt) bool { return d.until != 0 })
+}
+
+// mayBeSealed says why a report that the store cannot find must wait, if a file that it knows nothing of may have that id.
+// An id has its token's date in it, so the report that was sealed is no older than this one was born.
+func (s *Store) mayBeSealed(ctx context.Context, born int64) error {
+	born -= s.slack()
+	a := s.accounts.Load()
+	if a.mayBePutBack() && born <= a.doubts[0].until {
+		a = s.firstAccounts(ctx)
+	}
+	for _, d := range a.doubts {
+		if d.only == nil && d.until != 0 && born <= d.until {
+			return fmt.Errorf("this report may be sealed already: %w", d.why)
+		}
+	}
+	if born <= a.unindexedUntil {
+		return s.unindexed()
+	}
+	return nil
+}
 
 func (a *accounts) add(d doubt) {
 	if d.why != nil {

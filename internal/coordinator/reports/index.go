@@ -77,7 +77,8 @@ func (s *Store) unindexed() error {
 	if s.disk.note(err) != nil || len(parts) == 0 {
 		return err
 	}
-	return fmt.Errorf("%s is lost with its index, so a report that is not found may be in it: put it back", parts[0].File.Name)
+	return fmt.Errorf("%s is lost with its index, so a report that is not found may be in it: put it back. "+
+		"Reports of tokens as old wait for that, or for an empty object named %s in the bucket's folder", parts[0].File.Name, sealed.GivenUpName(parts[0].File.Name))
 }
 
 // mendIndex indexes any such file that has come back.

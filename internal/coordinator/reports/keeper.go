@@ -32,6 +32,7 @@ type keeper struct {
 	survey sealed.Survey
 	// files are those of this cluster's lineage, by name.
 	files map[string]standing
+	holes []sealed.Hole
 	// settled counts the files whose reports have been regained.
 	settled int
 	// claimed is when this cluster first claimed the folder, and rivals is when each other one had last been there when it was first seen.
@@ -39,12 +40,18 @@ type keeper struct {
 	rivals  map[uint64]int64
 	// watching is since when the storage has worked, as far as this node has seen.
 	watching int64
+	// firstRead is when each claim had been renewed when it was first read.
+	firstRead map[uint64]int64
 	// failures counts the rounds in a row that have failed.
 	failures int
 }
 
+func (s *Store) newKeeper() *keeper {
+	return &keeper{Store: s, rivals: map[uint64]int64{}, firstRead: map[uint64]int64{}}
+}
+
 func (s *Store) keepBucket() {
-	k := &keeper{Store: s, rivals: map[uint64]int64{}}
+	k := s.newKeeper()
 	for pause := time.Duration(0); s.sleep(pause); {
 		if pause = 5 * consensus.PollEvery; s.shut() != nil || !s.disk.archive.State().Searchable() {
 			continue
@@ -60,10 +67,12 @@ func (s *Store) keepBucket() {
 		case slices.ContainsFunc(k.strays(), standing.regainable):
 			pause = watchEvery
 		default:
-			pause = min(max(s.period()/10, watchEvery), surveyEvery)
+			pause = s.surveyPause()
 		}
 	}
 }
+
+func (s *Store) surveyPause() time.Duration { return min(max(s.period()/10, watchEvery), surveyEvery) }
 
 // round reports whether there is more to do at once.
 func (k *keeper) round() (more bool, err error) {

@@ -47,7 +47,7 @@ func unsealed(t *testing.T) (*rig, *s3test.Storage) {
 // sweep does so at once, whoever has claimed the folder.
 func (r *rig) sweep() {
 	r.eventually(func(context.Context) error {
-		k := &keeper{Store: r.node(r.leader()), rivals: map[uint64]int64{}}
+		k := r.node(r.leader()).newKeeper()
 		return errors.Join(k.account(), k.sweep())
 	})
 }

@@ -1,6 +1,8 @@
 package reports
 
 import (
+	"fmt"
+
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
 )
@@ -9,26 +11,18 @@ import (
 // It goes by dates alone, since a position means other reports in another history.
 func (k *keeper) sweep() error {
 	bucket, own := k.config.Bucket, k.disk.archive.State().Cluster
-	longest := k.retention()
-	now := k.horizon() + longest
+	now := k.horizon() + k.retention()
 	spent := map[uint64]bool{}
 	for other, c := range k.survey.Claims {
-		if other == own || !kin(other, own) {
-			continue
-		} else if c.Renewed+c.Retention < now {
+		if other != own && kin(other, own) && c.Renewed+c.Retention < now {
 			spent[other] = true
-		} else {
-			longest = max(longest, c.Retention)
 		}
 	}
 	for _, s := range k.files {
 		if s.Listed {
 			delete(spent, s.Cluster)
 		}
-		keep := longest
-		if mayBeTrial(own) && s.Cluster != own && k.survey.Claims[s.Cluster].Renewed == 0 { // its retention is unknown
-			keep = max(keep, DefaultRetention.Milliseconds())
-		}
+		keep, _ := k.keptFor(s, now)
 		committed, err := k.disk.archive.FileAt(s.First) // asked anew, since a stray may just have been adopted
 		if k.disk.note(err) != nil && err != archive.ErrIncomplete {
 			return err
@@ -45,6 +39,42 @@ func (k *keeper) sweep() error {
 			return err
 		}
 		k.forget(func(seen sealed.Survey) { delete(seen.Claims, other) })
+	}
+	return nil
+}
+
+// keptFor returns the longest retention of the clusters that may need a file, and whose that is.
+func (k *keeper) keptFor(s standing, now int64) (keep int64, whose uint64) {
+	own := k.disk.archive.State().Cluster
+	keep, whose = k.retention(), own
+	heed := func(other uint64, retention int64) {
+		if other != own && retention > keep && !k.isGone(other) {
+			keep, whose = retention, other
+		}
+	}
+	for other, c := range k.survey.Claims {
+		neverSaw := s.Cluster == own && c.Renewed < k.claimed
+		if kin(other, own) && c.Renewed+c.Retention >= now && !neverSaw {
+			heed(other, c.Retention)
+		}
+	}
+	if mayBeTrial(own) && k.survey.Claims[s.Cluster].Renewed == 0 { // its retention is unknown
+		heed(s.Cluster, DefaultRetention.Milliseconds())
+	}
+	return keep, whose
+}
+
+// overdue tells of a file that the folder's owner would have deleted, but for another cluster.
+func (k *keeper) overdue() error {
+	horizon := k.horizon()
+	now := horizon + k.retention()
+	for _, s := range k.strays() {
+		if k.claimed == 0 || !s.Listed || s.Latest >= horizon {
+			continue
+		} else if keep, whose := k.keptFor(s, now); s.Latest >= now-keep && whose != k.disk.archive.State().Cluster {
+			return fmt.Errorf("files that have expired are kept for the cluster %016x, which this one came from, and whose --retention was longer. "+
+				"If that one is gone for good, put an empty object named %s in the bucket's folder", whose, goneName(whose))
+		}
 	}
 	return nil
 }

@@ -39,6 +39,15 @@ type Claim struct {
 	// Expired and Forgotten are as in its archive.Summary.
 	Expired   archive.Position `json:"expired"`
 	Forgotten int64            `json:"forgotten"`
+	// Holes are where it has found files to be missing.
+	Holes []Hole `json:"holes,omitempty"`
+}
+
+// A Hole is a run of positions that were sealed once. None was stored after Newest.
+type Hole struct {
+	First  archive.Position `json:"first"`
+	Last   archive.Position `json:"last"`
+	Newest int64            `json:"newest"`
 }
 
 // ClaimName returns the name of a cluster's claim, within the folder.
