@@ -33,7 +33,25 @@ Three things keep a forgotten removal from letting anybody back:
 
 ## What it costs
 
-- With a short life, a sleeper whose token is older, and who has lost its place, needs a new token.
 - Once its ending is forgotten, a room goes back to its first seat. A ticket from that visit can hold a seat there for up to a day, though nobody hears it.
-- The date of the last early drop is only in the roster. If most disks are lost and the life is also made longer, old tokens are good again.
 - If most disks are lost during a call that has outlived its room's last ending, the new roster looks for that call at the wrong seat until its parties are recalled.
+
+## With default settings
+
+An option that is off fixes nothing (K42). The roster now notes how long the tokens that join last, for a month.
+
+| Option | Why not |
+|---|---|
+| Give each new removal a short life, once there are many | The store drops them in order, so the first, long ones hold 400 GB behind them. At 7 a second, a month would fall to hours at once. |
+| And blank the due ones where they lie | 2.7 billion empty records, in every refill and backup |
+| Or write the long ones again at the end | Twice the writes, and a command that is applied twice loses removals |
+| **Drop the oldest, once there are too many and they have outlasted every token in use** | |
+
+Only the last was built. We had missed that once any removal is dropped early, every older token is refused, so the long ones before it are of no use. No format changes.
+
+The leader names a second in its sweep, but only while every coordinator has said that it can apply that. The next checkpoint tells the store, whose leader raises the date of its expiry to that of a removal which must stay.
+That one stops the command, so one that is applied late or twice drops nothing more.
+
+It costs 600 MB in place of 200, for tokens of 12 hours. In a cluster past 16 million endings, a token of a kind that has not been seen for a month is refused if it is older than what was dropped. Its life is then noted, and removals are kept for it.
+So one token of 30 days brings back the 429 for a backend that ends over 18 calls a second, and that backend still needs `--token-life`.
+A coordinator that goes back to `d32179ec` after a drop keeps what the others dropped since its last snapshot, and may give a reused name another seat.

@@ -145,3 +145,12 @@ func TestADiskThatHasAppliedNothingSinceItRestartedCastsNoDoubtOnOtherStays(t *t
 		}
 	}
 }
+
+// The old leader was committing both as all stopped, and their parties then told the others.
+func TestALeaveThatBothHistoriesHaveForOneReasonIsNotInDoubt(t *testing.T) {
+	found := salvage{roster.Handed{Left: []uint64{1, 2}}, []roster.Event{{Stay: 1, Left: roster.HungUp, Unsure: true}, {Stay: 2, Left: roster.HungUp}}}
+	found = found.without([]roster.Event{{Stay: 1, Left: roster.HungUp, At: time.Hour}, {Stay: 2, Left: roster.Filed}})
+	if len(found.Left) != 1 || len(found.Events) != 1 || found.Left[0] != 2 || found.Events[0].Stay != 2 {
+		t.Errorf("it hands in %+v", found)
+	}
+}

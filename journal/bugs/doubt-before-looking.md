@@ -21,7 +21,16 @@ Doubt is lifted as an event is read, and not as the log is applied, so a coordin
 
 **Cost.** Such leaves come up to five minutes late while a coordinator is away. Snapshots and one entry gained fields.
 
-**What is left.** A leave that the old leader was committing as all stopped is still `unknown`: its disk looks the same as if that had been committed and another disk put back.
-On real processes, three such restarts with the leader 10 s late gave 7 `unknown` copies among 658 stays, in one run. They were not traced one by one.
-A leave is also `unknown` if the coordinator is away for over five minutes, or after foundings in a row.
+## The rest
+
+Three restarts of real processes, with the leader 10 s late, still gave 7 `unknown` among 658 stays. We guessed that those were the leaves that the leader was committing. That was wrong.
+
+Five such restarts under 24 clients gave 69 among 2,363, and the returning disks' files showed that *none* had been judged by position. A coordinator restarts from its last snapshot, which in a young history is the founder's, from before any entry.
+That was read as "position unknown", so dates decided, and one entry more put every stay in doubt. Such a snapshot now counts as the start of the log. The same run then gave 0 among 2,378.
+
+Two smaller causes were mended from reading. The founder now notes where each of the last eight histories ended, for foundings in a row. And a leave that the old leader was committing casts no doubt if the new history has it for the same reason.
+
+The tests are `TestADiskThatHasAppliedNothingSinceItRestartedCastsNoDoubtOnOtherStays` and `TestALeaveThatBothHistoriesHaveForOneReasonIsNotInDoubt`.
+
+**What cannot be known.** A leave is `unknown` if the coordinator stays away for over five minutes, or if its disk has another reason for that leave. Either way, that disk may have the one that was committed.
 If a coordinator of `d32179ec` leads after a founding, it does not know of the doubt on single stays, and tells their leaves as sure.

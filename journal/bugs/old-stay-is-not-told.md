@@ -4,8 +4,12 @@
 
 **Cause.** Its removal might have been dropped meanwhile, so it was given no place. But it was not refused either, since parties that have met may stay together.
 
-**Fix.** The roster keeps a removal while any earlier member is in the call. If such a peer is there, the stay comes back as any other does. If not, and a later stay has its name or slot, it is told so.
+**What failed.** At first it came back only if an earlier peer was still listed, since the roster keeps a call's removals for that one. That did nothing if all had been out of reach.
 
-**Test.** `TestAStayOlderThanTheLifeOfTokensComesBackIfAPeerHasKeptItsCallsRemovals` and `TestAStayThatCanNeverComeBackIsToldThatItsNameHasGone`. It cost nothing.
+**Fix.** The roster notes each stay that loses its place and may return, for 25 hours. A removal strikes it out, so one that is still noted comes back as any other does. If a later stay has its name, it is told so.
 
-**What is left.** If *all* of a call's parties were out of reach for that long, they talk on unlisted. They still hear of removals.
+**Test.** `TestPartiesThatWereAllOutOfReachComeBackUnlessTheyWereRemoved`, `TestAStayOlderThanTheLifeOfTokensComesBackToItsPeer` and `TestAStayThatCanNeverComeBackIsToldThatItsNameHasGone`.
+
+**Cost.** Memory for each such stay, in at most a million calls. The notes only bear on what is proposed, so `d32179ec` applies the same log alike.
+
+**What is left.** Parties still talk on unlisted if all were out of reach for a day past their tokens and leases, or if most disks were lost meanwhile. They still hear of removals.

@@ -11,7 +11,16 @@
 
 **Cost.** Removals can take twice the memory, about 900 MB besides the folded ones. A new roster reads the store's open stays twice more.
 
-**What is left.** Without `--token-life`, over 6 *endings* a second still get 429 in the end. The life could be learnt from the tokens that join, but the store drops removals only in order, and a refill needs them without holes.
-So the first ones, kept for 31 days, would hold 400 GB behind them, and a 429 would become a full disk. That was judged by reading, and not built.
+## The rest
 
-K55 needs one checkpoint after a cluster's first removal, which takes up to ten minutes. A thief keeps the key of each call name that it joined, until that call is ended. For K22 the `DELETE` still gets 204, and an old direct call is unseen.
+| Id | What was left | Fix | Test |
+|---|---|---|---|
+| K42 | With default settings, over 6 endings a second got 429 in the end. | [The oldest removals go](../removals-for-ever.md#with-default-settings) once they have outlasted the tokens in use. | `TestRemovalsNeverFillTheRosterIfTokensLastForHours`, `TestTheStoreDropsTheRemovalsThatTheRosterHasAndNoOthers` |
+| K55 | The store was told only at the next checkpoint, and a roster that was seeded from a shut store did not ask. | It is told before the removal is stored, and is read from the disk that had the removals. | The same test, without its checkpoint |
+| K22 | An old party was unseen if no old relay reported. | Its own Hello makes its call `partial` at that coordinator. | `TestACallIsPartialOnceAPartyOfAnotherProtocolSaysThatItTalksThere` |
+
+For K22 the `DELETE` still gets 204, which means stored. An old party that reaches no node cannot be known of.
+
+**K53 is open** (`TestACallHasANewKeyOnceAThiefHasBeenPutOutOfIt`, marked). A thief keeps the key of each call name that it joined, until that call is ended. That key opens no media, but lets it spoil a handshake.
+Two fixes were judged by reading, and not built. A revocation could begin a new visit of every empty call, but a coordinator that went back to `d32179ec` would give other seats than the rest, and so would a roster that had lost the revocation. Calls would be split after any ordinary change of key.
+Or the thief's calls could be ended for it, but that voids honest tokens, and the roster has forgotten most of the names.

@@ -10,4 +10,6 @@
 
 **Cost.** Both parties need the new SDK. Without `since` they still cannot meet, and are told so.
 
-**What is left (EV4).** A party of a retired key that loses its place and comes back does not meet one who joined meanwhile. Its new place is not among those that the newcomer was told of, which is what shows that its key was not taken out.
+**The same, for one that comes back (EV4).** A party of a retired key that lost its place did not meet one who had joined meanwhile. Its new badge shows only when it came back, which a lurker from an earlier visit could show too.
+The desk knows when it first joined, so the Welcome now lists such places in `returned`, and the party judges itself by its first place.
+The tests are `TestANewcomerIsToldOfARetiredKeysPartyThatComesBackToItsVisit` and `TestARetiredKeysPartyThatComesBackMeetsThoseWhoJoinedItsVisitMeanwhile`.

@@ -8,3 +8,5 @@
 
 **What is left.** A party can still do it on purpose, after another stay or once its call has been empty for three minutes (`TestAStaysNumberIsNotTakenAgainOnceItsCallIsForgotten`, marked).
 To put the device in the id would give one event two ids across an upgrade, or when it is recovered from the store, which lacks the device. To refuse every number ever used needs the store at each join. Neither was built.
+The id lacks the token's date too, so even the store would have to search a name's sealed files. The roster could remember each number for an hour, at 300 MB more, but a party would only wait that out.
+A reuser whose first stay has filed, with the same token, is put out at once.

@@ -11,3 +11,5 @@
 **Test.** `TestNobodyLosesItsPlaceInARollThatThereWasNoRoomToCall` and `TestALeaderThatHearsOnlySomeRelaysDoesNotTakeTheirSilenceForAll`.
 
 **Cost.** Relays may be sent twice as many summonses. Past 1,024 rolls at once, a newcomer waits its turn. While the coordinators hear different relays, a name that has long been silent takes the full 5 s to be free.
+
+**The rest of CR1.** Any other summons that found no room was dropped, so news of a join or a leave waited for the next check-in. Up to 100,000 now wait their turn: `TestEveryCallIsToldOfAJoinThoughTooManyAreAtOnce`.

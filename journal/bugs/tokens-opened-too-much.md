@@ -14,3 +14,6 @@
 **Cost.** A backend that sends `aud: []` must leave it out. A waiting report of a release before stubs, whose token has another audience and whose stay the cluster has no record of, stays on its device.
 
 **Tests.** `tokens_test.go` in `internal/coordinator`, `TestFarDatesAnEmptyAudienceAndCriticalHeadersAreReadAsJWTSays` and `TestTheCommandsPrintNoControlsOfAPartysAndNoUselessToken`.
+
+**K56 is open** (`TestACopyOfATokenCannotSpoilACallWithAStayThatNeverHadAPlace`, marked). To refuse a report whose stay the cluster has no record of would lose honest ones: from a party that never got a place, from an older release, or after a loss of disks.
+And while the token is good, its copy can take a real place and lie all the same. Nothing was built.
