@@ -15,6 +15,8 @@ type Attendee struct {
 	Recorder    bool
 	// Unmet says that only the coordinators have told of it. Nothing is then known but its Party, and how long ago that was.
 	Unmet bool
+	// Undated says that its clock is not known yet, so that Stayed is only since it was met. None of its frames can play.
+	Undated bool
 	// HungUp says that it has lately left, and has been Silent since. It has no Sources.
 	HungUp bool
 	// Stay is as in its frames.
@@ -32,6 +34,7 @@ func (e *Endpoint) Attendance(now time.Duration) (all []Attendee) {
 	now -= e.dialled
 	for _, p := range e.peersThat((*peer).inCall) {
 		a := Attendee{Party: p.Party, Name: p.Profile.Name, Recorder: p.Profile.Recorder, Stay: p.stay, Silent: now - p.heardAt}
+		a.Undated = !p.receiver.Dated(now)
 		if p.Since != 0 {
 			a.Visit, a.Into = p.Since, time.Duration(p.Granted)-time.Duration(p.Since)*time.Second
 		}

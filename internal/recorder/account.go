@@ -57,7 +57,7 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 			changed := now.Add(-s.For)
 			l := c.track(p, s.Track, s.Kind)
 			if l.listed.IsZero() {
-				from := later(later(p.unseenSince(changed), c.began), l.covered)
+				from := later(later(p.unseenSince(s.On, changed), c.began), l.covered)
 				l.since, l.covered, l.off = from, from, false
 			}
 			l.told(s.On, changed, p.heard)

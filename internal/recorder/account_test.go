@@ -159,6 +159,13 @@ func TestARecordingStatesWhatItLacks(t *testing.T) {
 			cat.Unmet = false
 			r.run(5)
 		}, "cat's microphone lacks up to 9.0s", ""},
+		"a party whose clock is known only after it is met": {func(r *room, _ *talker) {
+			cat := r.join("cat")
+			cat.Undated, cat.cut = true, true
+			r.run(0.4)
+			cat.Undated, cat.cut, cat.dialled = false, false, r.now.Add(-9*time.Second)
+			r.run(5)
+		}, "cat's microphone lacks up to 9.0s", ""},
 		"a newcomer during a cut": {func(r *room, ann *talker) {
 			r.leave("bob")
 			r.mute(ann, true)
@@ -192,6 +199,23 @@ func TestARecordingStatesWhenItCannotKnowAPartysTracks(t *testing.T) {
 		end(r, ann)
 		if lost, want := r.close(began).Lost, "any other track of ann's lacks up to 11"; len(lost) != 2 || !strings.HasPrefix(lost[1], want) || !strings.HasSuffix(lost[1], "(0:00:10 to 0:00:22)") {
 			t.Errorf("a cut until %s: it lacks %q", name, lost)
+		}
+	}
+}
+
+func TestATrackThatIsToldOfLateIsDueFromWhenItMayHaveBegun(t *testing.T) {
+	at := func(seconds time.Duration) time.Time { return began.Add(seconds * time.Second) }
+	for name, c := range map[string]struct {
+		outage        span
+		changed, want time.Time
+	}{
+		"after an outage, with no date": {span{at(40), at(58)}, began, at(40)},
+		"long after one":                {span{at(10), at(20)}, began, at(60)},
+		"with its date":                 {span{}, at(58), at(58)},
+	} {
+		p := person{heard: at(60), heardBefore: at(60), outage: c.outage}
+		if got := p.unseenSince(true, c.changed); !got.Equal(c.want) {
+			t.Errorf("%s: it is due from %v", name, got.Sub(began))
 		}
 	}
 }

@@ -50,9 +50,13 @@ type person struct {
 }
 
 // unseenSince returns since when a track may have been on that it has only now told of, and which last went on or off at some time.
-func (p *person) unseenSince(changed time.Time) time.Time {
-	if changed.After(p.outage.from) && changed.Before(p.outage.until.Add(meetWithin)) {
+func (p *person) unseenSince(on bool, changed time.Time) time.Time {
+	lately := p.heard.Add(-meetWithin)
+	if p.outage.until.After(lately) && (on || changed.After(p.outage.from)) { // one that has never been off may be dated from its party's dial
 		return p.outage.from
+	}
+	if changed.After(lately) && changed.Before(p.heardBefore) {
+		return changed
 	}
 	return p.heardBefore
 }
@@ -72,6 +76,7 @@ func (v *visit) look(now time.Time, all []endpoint.Attendee) (in, out []endpoint
 		if a.Recorder || a.HungUp {
 			continue
 		}
+		a.Unmet = a.Unmet || a.Undated && v.of(a.Party, a.Stay) == nil
 		if a.Unmet || !v.admit(now, a) {
 			out, strangers = append(out, a), strangers || !a.Unmet
 			continue

@@ -16,11 +16,13 @@ They now get their own places, or else are stated. The audit then found a record
 An independent test found a screen unstated that was shown only during a cut (RE3). A track that is first told of after an outage is now due from its start.
 It also found a second stay unstated that fell within a cut (RE6), so the report is read by stay.
 
-**What an hour left.** An hour with faults left 8 of 10,847 seconds unstated. A harsher repeat, with a mute, a screen or a redial every 4 s, gave three causes:
+**What an hour left.** An hour with faults left 8 of 10,847 seconds unstated. A harsher repeat, with a mute, a screen or a redial every 4 s and a fault every 10, left 143 of 36,301, from five causes:
 
 | How it showed | Cause | Fix |
 |---|---|---|
 | A screen of 2.9 s was not mentioned. | It was shown while the recorder was paused, and its party left before that was told of. | The times at which each party was not heard are stated, for "any other track". |
+| 19 s of a party that dialled during a cut | Until its clock is known, a stay seems to have dialled as it was met. | It counts as unmet until then. |
+| Up to 20 s of a screen that began during a cut | A track that has never been off is dated from its party's dial, which was before the cut. | Any that is first told of just after an outage is due from its start. |
 | 1.3 s of a screen, just before it closed | Any change in the next 2 s passed for a pause within the gap. | Only a pause that ended with the gap excuses it. |
 | 1.04 s of speech had no place. | A gap needed 1.1 s. | It needs 1 s, as the manual says. |
 

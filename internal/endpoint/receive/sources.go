@@ -16,6 +16,12 @@ type Source struct {
 	For time.Duration
 }
 
+// Dated reports whether anything is known of the sender's clock.
+func (r *Receiver) Dated(now time.Duration) bool {
+	_, known := r.lead.Most(now)
+	return known
+}
+
 // Sources lists the sender's, and says how long ago it dialled.
 func (r *Receiver) Sources(now time.Duration) (all []Source, stayed time.Duration) {
 	stayed = now - r.metAt
