@@ -14,3 +14,6 @@ Exiting would have ended a relay that has no service manager.
 **Cost.** A lone relay takes no new call for 3 s, and its calls see a restart.
 
 **Test.** `TestARelayWhoseDateWasSteppedStartsAgainWithTheRightTime`, with a stand-in for the system's word. It has not been tried with a real chronyd.
+
+**Review (HE7).** An independent test, with a mock of chronyd, saw gaps of 0.06 s with two relays and 0.5 s with one. A relay whose certificate had been moved failed to start again, and passed for drained, so `status` did not miss it.
+It now tells the coordinators that it is full, and does not begin without its certificate. One restart in two with a page lost AF_XDP, probably since Linux had yet to free the queues, so it waits 0.2 s for that. No test shows that one.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 )
@@ -50,8 +51,9 @@ func (a *Access) systemStrays() (allowed []Interface, _ bool) {
 	})
 }
 
+// mayKnowServers is for a system that has no file of them. On Windows, package net reads each adapter's.
 func (i Interface) mayKnowServers() bool {
-	return i.supplied == nil || len(i.supplied.nameServers()) > 0
+	return runtime.GOOS == "windows" || len(i.supplied.nameServers()) > 0
 }
 
 var systemdStub = netip.MustParseAddr("127.0.0.53")

@@ -37,6 +37,9 @@ func TestARelayWhoseDateWasSteppedStartsAgainWithTheRightTime(t *testing.T) {
 	if stop(); !stepped || !first.relay.Entry().Untimed {
 		t.Fatal("the step went unnoticed")
 	}
+	if e := first.entry(); e.Draining || e.Reserve < e.Capacity {
+		t.Errorf("it must take no call, and be missed if it stays away, but tells the coordinators %+v", e.Load)
+	}
 	second, err := first.Again()
 	r.must(err)
 	defer run(second)()
