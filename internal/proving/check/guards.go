@@ -70,12 +70,12 @@ func meanOf(values []int) float64 {
 	return float64(sum) / float64(len(values))
 }
 
-// wire compares each sender's bytes on the wire with those of its encodings that anyone played.
+// wire compares each sender's bytes on the wire with those of its encodings that anyone played, and of its files that anyone read.
 func (c *checker) wire(pairs []pair) {
 	for i := range c.scenario.Parties {
 		sender := &c.scenario.Parties[i]
 		own := slices.DeleteFunc(slices.Clone(pairs), func(p pair) bool { return p.video.sender != sender })
-		if len(own) == 0 || len(sender.Files) > 0 { // whose bytes are not played
+		if len(own) == 0 {
 			continue
 		}
 		played, playedVideo := playedBySecond(own)
@@ -85,6 +85,11 @@ func (c *checker) wire(pairs []pair) {
 			sent, used = sent+offered[second], used+played[second]
 			if playedVideo[second]/125 > nearFloorKbps {
 				sentAbove, usedAbove = sentAbove+offered[second], usedAbove+played[second]
+			}
+		}
+		for _, f := range c.Files {
+			if f.From == sender.ID {
+				used, usedAbove = used+float64(f.Bytes), usedAbove+float64(f.Bytes)
 			}
 		}
 		if used > 0 || sender.Media.IsZero() {
