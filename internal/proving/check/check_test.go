@@ -226,6 +226,16 @@ func TestEachMissedGuardIsCaught(t *testing.T) {
 	}
 }
 
+func TestASenderOfFilesMayNotWasteBytesEither(t *testing.T) {
+	s := oneLink(t, "{}")
+	run := ideal.run(s)
+	s.Parties[0].Files = make([]scenario.File, 1)
+	edit(run, record.LinksFile, -1, func(l *record.Link, _ *int64) { l.OfferedBytes *= 2 })
+	if v := verdictOf(t, s, run); !slices.Contains(Names(v.Missed), "wire") {
+		t.Errorf("missed only %v", v.Missed)
+	}
+}
+
 func TestForecastsAreHeldAgainstTheTrueLink(t *testing.T) {
 	s := oneLink(t, "{kbps: 2000}")
 	run := ideal.run(s)
