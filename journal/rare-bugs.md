@@ -18,7 +18,7 @@ All of these tests together take 14 minutes of CPU, which is under half a minute
 
 ## The first pins
 
-Scenarios and limits are those of the marked tests. Where a limit was on a mean or a median, a draw is a batch of the same size.
+Scenarios and limits are those of the marked tests. That of the lossy policer's floor is new, since the old ones hardly show F2b. Where a limit was on a mean or a median, a draw is a batch of the same size.
 
 | Bug | Test | Showed | Its count allows | Of those, past the worst |
 |---|---|---|---|---|
@@ -55,7 +55,7 @@ Scenarios and limits are those of the marked tests. Where a limit was on a mean 
 
 Under three breaches give no rate, so those tests only count. F2k was 1 call in 8, and F5 through a relay at 30% loss 1 in 300. Neither showed; what mended them was not traced.
 
-**Looser than before.** Three tests held every seed but their marked ones, by luck that a redraw would end: 198 seeds of severe loss, 9 of four who dial, and the one fleet of T3s. They now allow the counts above.
+**Looser than before.** Two tests held every seed but their marked ones, by luck that a redraw could end: 198 seeds of severe loss, and 9 of four who dial. They now allow the counts above.
 **Dropped.** The mean of four spoiled fleets, whose first batch failed by luck, and whose search would take an hour of CPU; the tests of one fleet and of 16 stay. And the mean of 24 groups at 1,000 ms, since the mean of four is held to the same.
 
 ## In real time
