@@ -55,3 +55,5 @@ That one stops the command, so one that is applied late or twice drops nothing m
 It costs 600 MB in place of 200, for tokens of 12 hours. In a cluster past 16 million endings, a token of a kind that has not been seen for a month is refused if it is older than what was dropped. Its life is then noted, and removals are kept for it.
 So one token of 30 days brings back the 429 for a backend that ends over 18 calls a second, and that backend still needs `--token-life`.
 A coordinator that goes back to `d32179ec` after a drop keeps what the others dropped since its last snapshot, and may give a reused name another seat.
+
+Three real coordinators took 1,150,000 removals of parties, dated over three days, which is past the old bound. The oldest left the roster and the store, and their tokens stayed out after every roster was deleted. Endings were played only in virtual time, at a thousandth of the scale.

@@ -86,7 +86,7 @@ func (s *server) recoverRoster(ctx context.Context) {
 		}
 		if found := m.salvaged.pending(); found != nil && s.handIn(ctx, *found) == nil {
 			m.salvaged.handedIn(found)
-			os.Remove(s.lastOutPath())
+			os.Remove(inRoster(s.dir, resizedFile))
 		}
 		var unseeded, unsettled bool
 		var missing roster.Missing

@@ -3,6 +3,9 @@ package coordinator
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
 	"math/bits"
 	"os"
 	"path/filepath"
@@ -12,24 +15,35 @@ import (
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
-// A change of size keeps one disk, as the loss of most does. The two are told apart by how that coordinator stopped:
-// the others had become too few to commit without it, it had caught up, and it was the last to go.
+// A change of size keeps one disk, as the loss of most does. It takes two things to tell them apart. The coordinator notes how it stopped:
+// the others had become too few to commit without it, it had caught up, and it was the last to go. And the operator
+// says that the cluster has not run since, which no disk can show.
 
 const (
-	lastOutFile = "last-out.json"
-	countEvery  = 250 * time.Millisecond
-	// resizeWithin keeps an old copy of a folder from passing for the whole.
-	resizeWithin = 6 * time.Hour
+	// lastOutFile is copied to resizedFile on the operator's word.
+	lastOutFile, resizedFile = "last-out.json", "resized.json"
+	countEvery               = 250 * time.Millisecond
 )
 
-// A lastOut says that its disk had all of a History, of so many Coordinators, At some date.
+// A lastOut says that its disk had all of a History, of so many Coordinators.
 type lastOut struct {
 	History      time.Duration `json:"history"`
 	Coordinators int           `json:"coordinators"`
-	At           time.Time     `json:"at"`
 }
 
-func (s *server) lastOutPath() string { return filepath.Join(s.dir, rosterFolder, lastOutFile) }
+func inRoster(dir, file string) string { return filepath.Join(dir, rosterFolder, file) }
+
+// KeepWhole marks a stopped coordinator's folder as having all that its cluster ever had.
+func KeepWhole(dir string) error {
+	text, err := os.ReadFile(inRoster(dir, lastOutFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is not known to have everything, as its coordinator was not the last of a bare majority to stop. "+
+			"Start the cluster as it was and begin again, or run `harborline reports accept-loss`", dir)
+	} else if err != nil {
+		return err
+	}
+	return durable.WriteFile(inRoster(dir, resizedFile), text)
+}
 
 // noteLastOut writes one as ctx ends, if that is true.
 func (s *server) noteLastOut(ctx context.Context) {
@@ -47,8 +61,8 @@ func (s *server) noteLastOut(ctx context.Context) {
 	if sound := !s.group.Stopped() && s.store.IsOpen(); whole == 0 || !sound || s.group.Answering() != 0 {
 		return
 	}
-	text, _ := json.Marshal(lastOut{whole, len(s.peers), s.lobby.date()})
-	if err := durable.WriteFile(s.lastOutPath(), text); err != nil {
+	text, _ := json.Marshal(lastOut{whole, len(s.peers)})
+	if err := durable.WriteFile(inRoster(s.dir, lastOutFile), text); err != nil {
 		s.log.Warn("a change of size from this folder would be taken for a loss", "err", err)
 	}
 }
@@ -65,11 +79,12 @@ func (s *server) wholeHistory(ctx context.Context) time.Duration {
 
 // resizedFrom returns the history that this disk has all of, if the cluster has just changed size, or else 0.
 func (s *server) resizedFrom() time.Duration {
+	os.Remove(inRoster(s.dir, lastOutFile))
 	var last lastOut
-	text, _ := os.ReadFile(s.lastOutPath())
-	if json.Unmarshal(text, &last) == nil && last.Coordinators != len(s.peers) && s.lobby.date().Sub(last.At).Abs() < resizeWithin {
+	text, _ := os.ReadFile(inRoster(s.dir, resizedFile))
+	if json.Unmarshal(text, &last) == nil && last.Coordinators != len(s.peers) {
 		return last.History
 	}
-	os.Remove(s.lastOutPath())
+	os.Remove(inRoster(s.dir, resizedFile))
 	return 0
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/coordinator/webhooks"
 	"github.com/harborline/harborline/internal/sys/durable"
 )
 
@@ -88,8 +89,10 @@ func (m *machine) keep(old, next *roster.State) {
 		// A roster that began from less than this disk has none of the events that were waiting here, however old.
 		unrelated := slices.ContainsFunc(next.Gaps(), func(g roster.Gap) bool { return g.Until > old.Founded && !slices.Contains(old.Gaps(), g) })
 		lacked = slices.DeleteFunc(slices.Clone(old.Events(0, math.MaxInt)), func(e roster.Event) bool { return !unrelated && !next.InGap(e.At) })
-		if found.More = next.MayLackEntriesOf(old); old.Founded == m.whole { // only those who may come back could be given a second leave
-			found.More, found.Left = false, old.Sleepers()
+		if found.More = next.MayLackEntriesOf(old); m.whole != 0 && old.Founded == m.whole {
+			found.More, found.Left = old.Overflowed(), old.Sleepers() // only those could be given a second leave
+			_, progress := old.Webhooks()
+			lacked = append(lacked, webhooks.OwedNotices(progress)...)
 		}
 	}
 	for _, e := range lacked {

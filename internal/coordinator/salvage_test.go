@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -152,5 +153,21 @@ func TestALeaveThatBothHistoriesHaveForOneReasonIsNotInDoubt(t *testing.T) {
 	found = found.without([]roster.Event{{Stay: 1, Left: roster.HungUp, At: time.Hour}, {Stay: 2, Left: roster.Filed}})
 	if len(found.Left) != 1 || len(found.Events) != 1 || found.Left[0] != 2 || found.Events[0].Stay != 2 {
 		t.Errorf("it hands in %+v", found)
+	}
+}
+
+func TestANoticeOfLossThatWasOwedOutlastsAChangeOfSize(t *testing.T) {
+	old, next := roster.New(), roster.New()
+	old.Found(time.Hour)
+	old.Apply(2*time.Hour, roster.Entry{Delivered: &roster.Delivered{Progress: []byte(`{"lost":{"from":4000,"until":4999,"owed":true}}`)}})
+	next.Found(4 * time.Hour)
+	m := &machine{whole: time.Hour, salvaged: salvaged{path: filepath.Join(t.TempDir(), salvageFile)}}
+	m.keep(old, next)
+	next.Apply(4*time.Hour, roster.Entry{Recovered: m.salvaged.pending().Events})
+	if !slices.ContainsFunc(next.Events(0, 9), func(e roster.Event) bool {
+		g, ok := e.Gap()
+		return ok && g == roster.Gap{From: 4000 * time.Second, Until: 5000 * time.Second}
+	}) {
+		t.Errorf("the new roster has %+v", next.Events(0, 9))
 	}
 }

@@ -1,4 +1,4 @@
-# A resize was taken for a loss of most disks (OP13)
+# A resize was taken for a loss of most disks (OP13, RO2, RO3)
 
 **Found by** an independent test of the operator's procedures.
 
@@ -6,11 +6,12 @@
 
 **Cause.** The steps keep one disk and run `accept-loss`, just as after a real loss. A gap closes only if most disks had the old history.
 
-**Options.** A `resize` command would take the operator's word, and leave the released steps as wrong as they were. A new size alone proves nothing, since one may shrink a cluster after losing three of five.
-
 **Fix.** A coordinator notes, as it stops, that the others had become too few to commit without it, that it had caught up with both logs, and that none answers any more.
-If it next starts within six hours at another size, its disk stands for all of the old history. A roster that began from nothing now waits for every disk, or 10 s, before it tells of a gap.
+`reports resize` takes only such a folder, and its disk then stands for all of the old history. A roster that began from nothing now waits for every disk, or 10 s, before it tells of a gap.
 
-**Test.** `TestAChangeOfSizeIsTakenForALossOnlyIfItMayBeOne`.
+**What failed.** To keep the released steps, we first believed the note alone, if the size changed within six hours. An independent test of that fix ran the cluster on after the stop and lost those disks, and events were lost with no `events.lost` (RO2).
+The kept disk is the same in both cases, so only the operator can say. The same test found that a notice which was still owed vanished if the kept disk started last (RO3). It is now handed in with the events.
 
-**Cost.** Each coordinator asks after its peers four more times a second. The note is wrong if the others were only cut off from it, or were started again without it, and then lost.
+**Test.** `TestAChangeOfSizeIsTakenForALossOnlyIfItMayBeOne` and `TestANoticeOfLossThatWasOwedOutlastsAChangeOfSize`.
+
+**Cost.** A new command. The old steps still work, and still tell of a gap. Each coordinator asks after its peers four more times a second.

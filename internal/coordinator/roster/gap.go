@@ -174,7 +174,7 @@ func (s *State) hand(h Handed) {
 		if s.doubt(h.Left); h.More {
 			s.Lacked = max(s.Lacked, m.Until)
 		}
-		if h.covers(h.Whole) {
+		if h.covers(h.Whole) && !h.More {
 			m.Whole = h.Whole
 		}
 		by := uint8(1) << uint(h.By)
@@ -200,11 +200,16 @@ func (s *State) settle(as Settled) {
 	if g := as.Lost; g != nil {
 		s.Kept, s.Lacked = append(s.Kept, *g), max(s.Lacked, g.Until)
 		s.sleepers = sleepers{}
-		s.outbox.add(Event{At: g.Until, Issued: seconds(min(g.From, as.Unsent)), Left: Unknown, Claim: Unclaimed})
+		s.outbox.add(Gap{min(g.From, as.Unsent), g.Until}.Event())
 	}
 	for ; len(s.Kept) > mostGaps; s.Kept = s.Kept[1:] {
 		s.Kept[1] = Gap{min(s.Kept[0].From, s.Kept[1].From), max(s.Kept[0].Until, s.Kept[1].Until)}
 	}
+}
+
+// Event returns the one that tells of it.
+func (g Gap) Event() Event {
+	return Event{At: g.Until, Issued: seconds(g.From), Left: Unknown, Claim: Unclaimed}
 }
 
 // Gap returns the one that an event tells of, if it is neither a join nor a leave.

@@ -151,6 +151,12 @@ func (s *State) OwedSince() (store, backend time.Duration) {
 	return since(s.outbox.Copied.UpTo), since(s.outbox.Delivered.UpTo)
 }
 
+// Overflowed reports whether events have been dropped that the store or the backend may lack.
+func (s *State) Overflowed() bool {
+	o := &s.outbox
+	return len(o.Spilled) > 0 || o.Last-uint64(len(o.events)) > min(o.Copied.UpTo, o.Delivered.UpTo)
+}
+
 // LastEvent is the position of the newest.
 func (s *State) LastEvent() uint64 { return s.outbox.Last }
 

@@ -2,10 +2,12 @@ package webhooks
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"time"
 
 	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -39,6 +41,15 @@ func (o loss) Error() string {
 
 func (o loss) event() backend.Event {
 	return lostEvent(fmt.Sprint(o.From, o.Until), time.Unix(o.From, 0), time.Unix(o.Until+1, 0), givenUp)
+}
+
+// OwedNotices returns any that a roster's progress still owes, as an event for another roster.
+func OwedNotices(text []byte) []roster.Event {
+	var p progress
+	if json.Unmarshal(text, &p) != nil || !p.Lost.Owed {
+		return nil
+	}
+	return []roster.Event{roster.Gap{From: time.Duration(p.Lost.From) * time.Second, Until: time.Duration(p.Lost.Until+1) * time.Second}.Event()}
 }
 
 // giveUp is the only way for an event to be done with untaken. It takes their first and last seconds, and about how many they are.
