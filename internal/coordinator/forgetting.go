@@ -7,14 +7,12 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/reports"
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 )
 
 // Removals may be dropped early: by a short life of tokens, or to make room. Only the date of the last that was dropped
 // then keeps out a token that lives longer. So the store is told of that too, in open stays, in case the roster is lost.
-
-// forgettingPrefix comes before a second and an age. Removals up to that second may be dropped once they are so many seconds old.
-const forgettingPrefix = "*forgetting/"
 
 // forgottenLine is for each checkpoint.
 func (s *server) forgottenLine() []byte {
@@ -24,14 +22,14 @@ func (s *server) forgottenLine() []byte {
 	return nil
 }
 
-// noteForgetting comes before the store is given a removal of some second.
+// noteForgetting comes before the store is given a removal of some second. Its line says that those up to a second may be dropped at an age.
 func (s *server) noteForgetting(ctx context.Context, second int64) error {
 	life := s.lobby.tokenLife
 	if life == 0 || second <= s.lobby.forgetting.Load() {
 		return nil
 	}
 	upTo := second + seconds(checkpointEvery)
-	err := s.store.OpenStays(ctx, fmt.Appendf(nil, forgettingPrefix+"%d-%d-\n", upTo, seconds(life+roster.PastLife)))
+	err := s.store.OpenStays(ctx, fmt.Appendf(nil, archive.ForgettingPrefix+"%d-%d-\n", upTo, seconds(life+roster.PastLife)))
 	if err == nil {
 		s.lobby.forgetting.Store(upTo)
 	}
@@ -44,7 +42,7 @@ func (s *server) recallForgotten(ctx context.Context) error {
 	// The founder has the earlier removals, or knows that it dropped them.
 	lacksFrom := read(s.lobby, func(all *roster.State) time.Duration { return all.Missing.From })
 	last, err := s.store.Forgotten(now)
-	err = errors.Join(err, s.store.EachPair(forgettingPrefix, func(upTo, age int64) {
+	err = errors.Join(err, s.store.EachPair(archive.ForgettingPrefix, func(upTo, age int64) {
 		if dropped := min(upTo, now-age); dropped > seconds(lacksFrom) {
 			last = max(last, dropped)
 		}

@@ -91,6 +91,7 @@ func (m *machine) keep(old, next *roster.State) {
 		lacked = slices.DeleteFunc(slices.Clone(old.Events(0, math.MaxInt)), func(e roster.Event) bool { return !unrelated && !next.InGap(e.At) })
 		if found.More = next.MayLackEntriesOf(old); m.whole != 0 && old.Founded == m.whole {
 			found.More, found.Left = old.Overflowed(), old.Sleepers() // only those could be given a second leave
+			committed = old.LastEvent()
 			_, progress := old.Webhooks()
 			lacked = append(lacked, webhooks.OwedNotices(progress)...)
 		}

@@ -17,6 +17,7 @@
 |---|---|---|---|
 | K42 | With default settings, over 6 endings a second got 429 in the end. | [The oldest removals go](../removals-for-ever.md#with-default-settings) once they have outlasted the tokens in use. | `TestRemovalsNeverFillTheRosterIfTokensLastForHours`, `TestTheStoreDropsTheRemovalsThatTheRosterHasAndNoOthers` |
 | K55 | The store was told only at the next checkpoint, and a roster that was seeded from a shut store did not ask. | It is told before the removal is stored, and is read from the disk that had the removals. | The same test, without its checkpoint |
+| RO1 | An independent test of those fixes restored a backup that was older than a short retention. The store's note expired before the new roster read it, and a removed token joined. | The note lasts 31 days, whatever the retention. | `TestWhatStandsForDroppedRemovalsOutlastsAShortRetention` |
 | K22 | An old party was unseen if no old relay reported. | Its own Hello makes its call `partial` at that coordinator. | `TestACallIsPartialOnceAPartyOfAnotherProtocolSaysThatItTalksThere` |
 
 For K22 the `DELETE` still gets 204, which means stored. An old party that reaches no node cannot be known of.

@@ -12,16 +12,14 @@ import (
 // The roster may drop removals before they are due, and then refuses every token that is as old. It says so here, in an open stay,
 // and the store drops them too. A new roster reads the same stay.
 
-const forgottenPrefix = "*forgotten/"
-
 // ForgottenLine says that removals up to a second are not needed. Its date makes it new, so that it does not expire with the last.
 func ForgottenLine(upTo, date int64) []byte {
-	return fmt.Appendf(nil, forgottenPrefix+"%d-%d-\n", upTo, date)
+	return fmt.Appendf(nil, archive.ForgottenPrefix+"%d-%d-\n", upTo, date)
 }
 
 // Forgotten returns the latest such second on this node's disk, of those before a date. Any other was by a wrong clock.
 func (s *Store) Forgotten(date int64) (last int64, _ error) {
-	err := s.EachPair(forgottenPrefix, func(upTo, _ int64) {
+	err := s.EachPair(archive.ForgottenPrefix, func(upTo, _ int64) {
 		if upTo < date {
 			last = max(last, upTo)
 		}

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 // Removals are a run of their own, numbered 1, 2, 3 and so on, since they are never sealed and outlast a short retention.
@@ -13,6 +16,15 @@ import (
 
 // pageRemovals is about 150 kB.
 const pageRemovals = 1000
+
+// Open stays under these prefixes stand for removals that were dropped early, or may have been.
+const ForgottenPrefix, ForgettingPrefix = "*forgotten/", "*forgetting/"
+
+// standsForRemovals reports whether one must be kept, as they would have been, however short the retention is.
+func standsForRemovals(stay Record, now int64) bool {
+	marks := strings.HasPrefix(stay.ID, ForgottenPrefix) || strings.HasPrefix(stay.ID, ForgettingPrefix)
+	return marks && now < stay.Stored+meet.RemovalLife.Milliseconds()
+}
 
 // Removal returns the Submission that keeps a removal until the given time.
 func Removal(body []byte, until int64) Submission { return Submission{Born: until, Body: body} }

@@ -140,7 +140,7 @@ func (a *Archive) sweepStays(c *change, cmd Command) error {
 		a.swept = 0
 	}
 	for _, r := range found {
-		if r.Stored < cmd.Horizon {
+		if r.Stored < cmd.Horizon && !standsForRemovals(r, cmd.Now) {
 			err = errors.Join(err, c.closeStay(r.ID))
 		} else if r.Stored > cmd.Now+jump {
 			r.Stored = cmd.Now
