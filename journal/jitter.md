@@ -47,9 +47,50 @@ On 1,000 calls over recorded links, bad seconds moved by +0.03 ± 0.11 points, a
 With 2 ms of jitter a sharp picture loses 5 to 8%, to false alarms of the brake. A bar at 99% gives back 2% of the picture, and 10 calls break for 6, so it was not taken.
 Our own population lost 29 kbit/s, and `scripts/gate` allows 15. So its pin was replaced by hand.
 
+## Late feedback, and the drain
+
+Traces of the longest stops with late feedback had four causes. Jitter made a wide wired leg pass for a radio, whose falls are ignored. A peer that braked at once left no queue to show the fall.
+The sender assumed 30% loss for seconds, where there was 12. And afterwards its estimate of that 12 kept dipping under the 10 at which repair is sent ahead.
+
+Each gain is from leaving that one change out of a build with all the candidates, which broke 66 calls of 200 and stopped 12 streams of 400 when feedback turned late at the fall. The seeds are from 6620001, with 2 ms of jitter.
+
+| Change | Without it: broken; stops |
+|---|---|
+| A radio must also have held a packet for 70 ms | 75; 27 |
+| A peer's picture that shrinks and then pauses counts as a fall | 66; 17, and the worst 5.9 s for 4.1 |
+| The peer's pieces measure the loss and the rate (`leg/tally.go`) | 114; 14 |
+| A sign from the far end is 40 ms older | 54; 18 |
+| Repair goes ahead from 6% loss | 110; 14 |
+| Fewer reports into a backlog | 67; 12. On a direct path with prompt feedback, 68 for 53, and 23 for 13 |
+
+As they landed, on seeds from 7450001 that nothing was tuned on, against `c28e5136`:
+
+| With 2 ms of jitter | Broken of 200, before | After | Stops of 400, before | After |
+|---|--:|--:|--:|--:|
+| Relayed | 11 | 9 | 4 | 3 |
+| Direct | 85 | **67** | 29 | 17 |
+| Only the downlink falls | 65 | **48** | 39 | 26 |
+| Feedback is always late | 180 | **99** | 62 | 7 |
+| Feedback turns late at the fall | 170 | **95** | 51 | 24 |
+
+### What failed
+
+| Idea | Result |
+|---|---|
+| Absorb twice the jitter before any gap moves the rate | At 15 ms, 60 broken calls in 100 became 47. But a direct cliff went from 33 to 70: a calmer estimate sends more into the fall |
+| After a full queue, no gap raises the rate past 1.7 times what it delivered, and the level drops at once | A direct cliff broke 15 to 20 calls in 100. With the rest it cost +0.69 ± 0.12 points, against +0.13 without, since radios recover late. Only at a first fall in 15 s: 21 to 30 calls, +0.26 points, and worse at 15 ms |
+| The level alone drops at once | 66 broken for 84 when feedback turns late. But behind a large bucket 37 calls of 300 stopped, for 9 |
+| Let the peer's trains raise the fallen rate too | With no jitter, 44 streams of 48 stopped. They now only lower it |
+| Count any picture that shrinks as a fall | Two who both brake for late news each take the other's for one, and a failover came late |
+| Flinch whenever the peer does | When only the downlink falls, 20 broken of 150 for 29. It costs 8% of a sharp picture |
+| A path that is chosen on its sibling's forecast starts from that, and needs a fresh train to seem wider | 53 for 57: chance |
+| Believe less of a rise; begin a new episode after a false alarm; keep the doubt until news passes the fall | Chance |
+| Over TCP, resend an overtaken packet at once; give it 330 kbit/s; lean longer on overdue frames | Every call still thin, at 97 to 110 kbit/s for 111, and the first two lost more sound |
+
 ## What is left
 
-- **A direct path** and the relay beside it still keep separate estimates of one link. They should share a queue.
-- **With late feedback** the picture is thin in most calls, since the sender assumes 30% loss where there is 12.
-- **At 15 ms** a link of 3,000 kbit/s carries about 300. Jitter should be measured apart from `Spread`, and arrivals timed by the kernel.
+- **On a direct path, and when only the downlink falls,** most broken calls had over 35 kB in the link before any sign could be told from jitter. Only a smaller picture or more false alarms would lower that.
+- **With late feedback** nothing corrects a backlog that was guessed too short, so a few pictures still stand for 2 to 5 s.
+- **At 15 ms** a link of 3,000 kbit/s carries about 300. The jitter is measured only from trains that look steady, and so reads 1 or 2 ms.
 - **Over TCP** nothing was gained at a cliff.
+- **Calls with 3 s of no picture** (K83). Of 42 in 1,000 over recorded links, 14 began while a TCP transfer shared the link. Nine of those were traced, and its queue stood at 0.2 to 0.9 s. Another 13 began in a call's first 5 s. Those and the rest are untraced.
