@@ -57,7 +57,6 @@ Each gain is from leaving that one change out of a build with all the candidates
 | Change | Without it: broken; stops |
 |---|---|
 | A radio must also have held a packet for 70 ms | 75; 27 |
-| A peer's picture that shrinks and then pauses counts as a fall | 66; 17, and the worst 5.9 s for 4.1 |
 | The peer's pieces measure the loss and the rate (`leg/tally.go`) | 114; 14 |
 | A sign from the far end is 40 ms older | 54; 18 |
 | Repair goes ahead from 6% loss | 110; 14 |
@@ -81,7 +80,7 @@ As they landed, on seeds from 7450001 that nothing was tuned on, against `c28e51
 | After a full queue, no gap raises the rate past 1.7 times what it delivered, and the level drops at once | A direct cliff broke 15 to 20 calls in 100. With the rest it cost +0.69 ± 0.12 points, against +0.13 without, since radios recover late. Only at a first fall in 15 s: 21 to 30 calls, +0.26 points, and worse at 15 ms |
 | The level alone drops at once | 66 broken for 84 when feedback turns late. But behind a large bucket 37 calls of 300 stopped, for 9 |
 | Let the peer's trains raise the fallen rate too | With no jitter, 44 streams of 48 stopped. They now only lower it |
-| Count any picture that shrinks as a fall | Two who both brake for late news each take the other's for one, and a failover came late |
+| Count it as a fall when the peer's picture shrinks and then pauses | 12 stops for 17. But an independent test of the sender showed that a still scene at the far end then froze our picture for 0.8 s (SE1), so it was taken out |
 | Flinch whenever the peer does | When only the downlink falls, 20 broken of 150 for 29. It costs 8% of a sharp picture |
 | A path that is chosen on its sibling's forecast starts from that, and needs a fresh train to seem wider | 53 for 57: chance |
 | Believe less of a rise; begin a new episode after a false alarm; keep the doubt until news passes the fall | Chance |
@@ -90,7 +89,7 @@ As they landed, on seeds from 7450001 that nothing was tuned on, against `c28e51
 ## What is left
 
 - **On a direct path, and when only the downlink falls,** most broken calls had over 35 kB in the link before any sign could be told from jitter. Only a smaller picture or more false alarms would lower that.
-- **With late feedback** nothing corrects a backlog that was guessed too short, so a few pictures still stand for 2 to 5 s.
+- **With late feedback** a peer's quick brake still hides a fall, and nothing corrects a backlog that was guessed too short. So a few pictures stand for 2 to 6 s.
 - **At 15 ms** a link of 3,000 kbit/s carries about 300. The jitter is measured only from trains that look steady, and so reads 1 or 2 ms.
 - **Over TCP** nothing was gained at a cliff.
 - **Calls with 3 s of no picture** (K83). Of 42 in 1,000 over recorded links, 14 began while a TCP transfer shared the link. Nine of those were traced, and its queue stood at 0.2 to 0.9 s. Another 13 began in a call's first 5 s. Those and the rest are untraced.

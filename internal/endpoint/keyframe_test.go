@@ -46,7 +46,7 @@ func largeKeys(t *testing.T, seed uint64, kbps time.Duration) (shown [2]int) {
 
 // A key frame takes longer to reach c than c remembers frame numbers for. Its link has barely room for a picture.
 func TestThePictureAlwaysStartsForOneOfAGroupThatHasBarelyRoomForIt(t *testing.T) {
-	rare.Bug(t, "F2k", 8, func(t *testing.T, seed uint64) rare.Reading {
+	rare.Bug(t, "", 8, func(t *testing.T, seed uint64) rare.Reading {
 		shown := largeKeys(t, seed-1, 160)
 		if shown[0] <= 9000 {
 			t.Errorf("of 10,000 pictures, b played %d", shown[0])
@@ -55,7 +55,6 @@ func TestThePictureAlwaysStartsForOneOfAGroupThatHasBarelyRoomForIt(t *testing.T
 	})
 }
 
-// At 160 kbit/s it never starts in about one seed of eight.
 func TestThePictureMostlyStartsForOneOfAGroupThatHasBarelyRoomForIt(t *testing.T) {
 	need.Time(t)
 	t.Parallel()

@@ -118,6 +118,9 @@ func TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds(t *testing.T) {
 		for _, d := range w.devices {
 			fewest = min(fewest, len(d.heard))
 		}
+		if seed <= 9 && fewest < 3 {
+			t.Errorf("a party has heard only %d others", fewest)
+		}
 		return rare.AtLeast("the fewest others that a party has heard", float64(fewest), 3)
 	})
 }

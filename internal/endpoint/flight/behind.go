@@ -19,11 +19,8 @@ func (l *Log) Expect(slot wire.Slot, m *body.Media) {
 		return
 	}
 	w.dueAt = unqueued + leg.Horizon
-	piece, err := body.ParsePiece(m.Data)
-	if err != nil {
-		return
-	}
-	if w.picture.take(w.heldAt, m, piece.Count); piece.Index < piece.Count-1 {
+	w.picture.take(w.heldAt, m)
+	if piece, err := body.ParsePiece(m.Data); err == nil && piece.Index < piece.Count-1 {
 		w.dueAt = unqueued
 	}
 }

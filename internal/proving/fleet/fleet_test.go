@@ -146,6 +146,14 @@ func TestASpoiledRelaysDelayIsNotTakenForAQueueOnTheWayToTheNext(t *testing.T) {
 	}
 }
 
+func TestTheCallsOfFourSpoiledRegionsHaveAboutOneBadSecond(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "T3s")
+	if r := oneBadSecond(t, 0, 4); r.Excess > 0 {
+		t.Error(r.Says)
+	}
+}
+
 func TestTheCallsOfOneSpoiledRegionHaveAboutOneBadSecond(t *testing.T) {
 	rare.Bug(t, "T3s", 16, func(t *testing.T, seed uint64) rare.Reading { return oneBadSecond(t, seed-1, 1) })
 }

@@ -152,7 +152,7 @@ func groupsLoseTheirRegion(t *testing.T, firstSeed, calls uint64) (meanMs, late 
 }
 
 func TestAGroupOutlivesItsRegionWithAThinUplinkOverTLS(t *testing.T) {
-	rare.Bug(t, "T3", 24, func(t *testing.T, seed uint64) rare.Reading {
+	rare.Bug(t, "", 24, func(t *testing.T, seed uint64) rare.Reading {
 		_, late := groupsLoseTheirRegion(t, seed, 1)
 		return rare.AtMost("the number of calls that resumed late", late, 0)
 	})

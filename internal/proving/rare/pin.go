@@ -81,7 +81,7 @@ func quantile(q float64, n, shown, of int) int {
 
 // after is the pin once the bug has been measured again. Its rate falls only by more than chance, or lucky counts would ratchet it down.
 func (p pin) after(now pin) pin {
-	if now.Shown < max(fewest, quantile(0.02, now.Of, p.Shown, p.Of)) {
+	if lower := now.Shown*p.Of <= p.Shown*now.Of; lower && now.Shown < max(fewest, quantile(0.02, now.Of, p.Shown, p.Of)) {
 		p.Shown, p.Of = now.Shown, now.Of
 	}
 	p.Seed = now.Seed
