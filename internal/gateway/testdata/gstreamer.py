@@ -2,7 +2,9 @@
 
     gstreamer.py http://127.0.0.1:7480/whip TOKEN    sends a test pattern as H.264, and a tone
     gstreamer.py http://127.0.0.1:7480/whep TOKEN    ends once it has decoded 60 pictures and 100 sounds
+    gstreamer.py http://127.0.0.1:7480/whep TOKEN VP8    only takes the frames out of their packets, in VP8 or H264, and prints the kind of each
 """
+import os
 import sys
 import time
 import urllib.request
@@ -14,7 +16,7 @@ from gi.repository import Gst, GstSdp, GstWebRTC
 
 VIDEO = "application/x-rtp,media=video,encoding-name=H264,clock-rate=90000,payload=102"
 AUDIO = "application/x-rtp,media=audio,encoding-name=OPUS,clock-rate=48000,payload=111,encoding-params=(string)2"
-url, token = sys.argv[1:]
+url, token, *counted = sys.argv[1:]
 Gst.init(None)
 wanted = {"video": 60, "audio": 100}
 
@@ -22,8 +24,10 @@ wanted = {"video": 60, "audio": 100}
 def decode(_, pad):
     kind = pad.get_current_caps().get_structure(0).get_string("media")
     decoder = {"video": "rtph264depay ! h264parse ! avdec_h264", "audio": "rtpopusdepay ! opusdec"}[kind]
+    if counted:
+        decoder = {"video": {"VP8": "rtpvp8depay", "H264": "rtph264depay ! video/x-h264,stream-format=byte-stream,alignment=au"}[counted[0]], "audio": "rtpopusdepay"}[kind]
     chain = Gst.parse_bin_from_description(decoder + " ! fakesink name=sink signal-handoffs=true async=false", True)
-    chain.get_by_name("sink").connect("handoff", lambda *_: wanted.update({kind: wanted[kind] - 1}))
+    chain.get_by_name("sink").connect("handoff", lambda *_: os.write(1, f"{kind}\n".encode()) if counted else wanted.update({kind: wanted[kind] - 1}))
     pipeline.add(chain)
     chain.sync_state_with_parent()
     pad.link(chain.get_static_pad("sink"))
@@ -37,6 +41,9 @@ def ask(signal, *args):
 
 
 description = "webrtcbin name=webrtc bundle-policy=max-bundle"
+if counted:
+    VIDEO = VIDEO.replace("H264", counted[0])
+    description += " latency=2000"  # so that it drops nothing on a busy machine
 if url.endswith("/whip"):
     description += f"""
         videotestsrc is-live=true pattern=ball ! video/x-raw,width=640,height=360,framerate=30/1,format=I420
@@ -68,5 +75,5 @@ while max(wanted.values()) > 0:
         if message.type == Gst.MessageType.ERROR:
             sys.exit(str(message.parse_error()))
         pipeline.recalculate_latency()  # as gst-launch does: without it the RTCP sender reports, which date the frames, are wrong
-    print(webrtc.props.connection_state.value_nick, "and wants", wanted, flush=True)
+    os.write(1, f"{webrtc.props.connection_state.value_nick} and wants {wanted}\n".encode())
 pipeline.set_state(Gst.State.NULL)
