@@ -9,8 +9,11 @@ NE3, BR16, ME5 and K47, found by independent tests of networks, the browser clie
 | ME5 | Unmuting stopped the others' Workers for seconds. | Each skipped frame was an event in JSON. | A run of them is one. |
 | K47 | A page that was short of CPU played no sound for 20 s. | 150 frames could wait in the decoder. | It gets no more while its queue is 200 ms old. |
 
+Under a cap of 100 with two dead relays, the kernel still counted 1.26 of it. Allowing only one redial at a time gave 1.13, and was dropped once the cause was found: a receiver's statistics leave out
+the checks of a connection that was never up. They are now read from the whole connection, and handshakes and echoes are charged too, which gives 0.93.
+
 Closing the decoder, for K47, was not chosen: a slow machine might never finish opening one.
 
 **Cost.** A page that is cut off dials each relay a second after each failure. A browser whose statistics lack `requestsSent` still charges nothing.
 
-**Tests.** `clients/web/test/worker.test.mjs`.
+**Tests.** `worker.test.mjs`, `features.test.mjs` and `limits.test.mjs`, in `clients/web/test`.

@@ -58,7 +58,7 @@ export class Connection {
 
   /** Resolves to how many ICE checks the browser has sent lately. */
   async newChecks() {
-    const stats = await this.#pc.getReceivers()[0].getStats().catch(() => new Map()), before = this.#checks;
+    const stats = await this.#pc.getStats().catch(() => new Map()), before = this.#checks;
     this.#checks = [...stats.values()].reduce((sum, {requestsSent = 0}) => sum + requestsSent, 0);
     return Math.min(Math.max(this.#checks - before, 0), MOST_CHECKS);
   }
