@@ -115,7 +115,15 @@ func TestARecordingStatesWhatItLacks(t *testing.T) {
 		play          func(r *room, ann *talker)
 		lost, omitted string
 	}{
-		"a mute":                   {play: func(r *room, ann *talker) { r.mute(ann, true); r.run(30); r.mute(ann, false); r.run(5) }},
+		"a mute": {play: func(r *room, ann *talker) { r.mute(ann, true); r.run(30); r.mute(ann, false); r.run(5) }},
+		"two mutes": {play: func(r *room, ann *talker) {
+			for range 2 {
+				r.mute(ann, true)
+				r.run(1.2)
+				r.mute(ann, false)
+				r.run(0.6)
+			}
+		}},
 		"a pause between words":    {play: func(r *room, ann *talker) { ann.skips = true; r.run(0.4); ann.skips = false; r.run(5) }},
 		"a hang-up and a return":   {play: func(r *room, _ *talker) { r.leave("ann"); r.run(30); r.join("ann"); r.run(5) }},
 		"a few frames":             {func(r *room, ann *talker) { cut(r, ann, 0.2); r.run(1) }, "ann's microphone lacks about 200ms in short gaps", ""},
@@ -319,6 +327,9 @@ func TestTokensSayWhereOneVisitEndsAndTheNextBegins(t *testing.T) {
 		"the nurse stays for the next doctor":   {"ann bob", "bob", "cat", 15 * time.Second, true},
 		"the same two begin another visit":      {"ann bob", "bob", "bob", 15 * time.Second, true},
 		"one who was alone begins another":      {"ann", "ann", "ann", 15 * time.Second, true},
+		"two stay for the next patient":         {"ann bob dan", "bob", "cat", 15 * time.Second, true},
+		"nobody came to the first":              {"", "", "cat", 20 * time.Second, true},
+		"the recorder was early":                {"", "", "cat", 5 * time.Second, false},
 		"a handover":                            {"ann bob", "bob", "cat", 0, false},
 		"a reload":                              {"ann", "ann", "ann", 0, false},
 		"a handover, with a time that is rough": {"ann bob", "bob", "cat", 5 * time.Second, false},
@@ -326,6 +337,7 @@ func TestTokensSayWhereOneVisitEndsAndTheNextBegins(t *testing.T) {
 		"a third is called in":                  {"ann bob", "", "cat", 20 * time.Second, false},
 	} {
 		r := &room{account: newAccount(began), now: began, stays: map[string]int{}, kept: map[string]int{}}
+		r.visit.since = began.Unix()
 		for party := range strings.FieldsSeq(c.parties) {
 			r.join(party).Visit = began.Unix()
 		}

@@ -123,9 +123,14 @@ func (l *losses) skip(stay int, number uint32) {
 
 // settle counts the short gaps that ended before a time.
 func (l *losses) settle(before time.Time) {
+	for i, gap := range l.gaps {
+		if paused := !l.off && l.changed.Sub(gap.at).Abs() < resumesWithin; paused {
+			l.gaps[i].lasted = 0
+		}
+	}
 	for ; len(l.gaps) > 0 && l.gaps[0].at.Before(before); l.gaps = l.gaps[1:] {
 		gap := l.gaps[0]
-		if paused := !l.off && l.changed.Sub(gap.at).Abs() < resumesWithin; gap.lasted >= longGap && !paused {
+		if gap.lasted >= longGap {
 			l.lack(span{gap.at.Add(-gap.lasted), gap.at})
 			continue
 		}

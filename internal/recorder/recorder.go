@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline"
+	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/driver"
 )
 
@@ -38,6 +39,7 @@ type Result struct {
 type Call struct {
 	*harborline.Call
 	*driver.Recorder
+	since int64 // its token's claim, or 0
 }
 
 // Join is [harborline.Join] for a recorder.
@@ -45,7 +47,8 @@ func Join(ctx context.Context, url, token string, o harborline.Options) (Call, e
 	o.ReceiveOnly = true
 	ctx, recorder := driver.WithRecorder(ctx)
 	call, err := harborline.Join(ctx, url, token, o)
-	return Call{call, recorder}, err
+	claims, _ := auth.Peek(token) // Join has checked it
+	return Call{call, recorder, max(claims.Since.Unix(), 0)}, err
 }
 
 // Record writes until ctx, the call or its visit ends, the disk fails, or nobody has been heard for idle. Say must not wait.
@@ -56,6 +59,7 @@ func Record(ctx context.Context, call Call, disk Disk, idle time.Duration, say f
 		return Result{}, err
 	}
 	line, books := timeline{askForKey: call.AskForTrackKey, say: say}, newAccount(time.Now())
+	books.visit.since = call.since
 	go listen(call, books, say)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

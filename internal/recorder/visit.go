@@ -31,6 +31,8 @@ type visit struct {
 	// began is when it met its first person, and expects says that somebody who would be of it has dialled, and is yet to be met.
 	began   time.Time
 	expects bool
+	// since is the recorder's own claim, or 0.
+	since int64
 	// next is the party that came with a token of a later visit, if one has.
 	next string
 }
@@ -139,19 +141,22 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 	return true
 }
 
-// precedes reports whether a stay's token is of a visit that began only after this one's people had parted, or its only one had gone.
+// precedes reports whether a stay's token is of a visit that began only after one of this one's people had gone, or well after the recorder began to wait for them.
 // A claim that merely differs proves nothing, since it may have been worked out afresh for each token.
 func (v *visit) precedes(a endpoint.Attendee, dialled time.Time) bool {
-	begins, stayed := dialled.Add(-max(a.Into, 0)), 0
+	begins, parted := dialled.Add(-max(a.Into, 0)), false
+	if len(v.people) == 0 {
+		return v.since != 0 && a.Visit > v.since && begins.Sub(v.heard) > reloadWithin
+	}
 	for party, p := range v.people {
 		if p.visit == 0 || p.visit >= a.Visit {
 			return false
 		}
-		if gone := party == a.Party || !p.listed || p.silent; !gone || !begins.After(p.heard) {
-			stayed++
+		if gone := party == a.Party || !p.listed || p.silent; gone && begins.After(p.heard) {
+			parted = true
 		}
 	}
-	return stayed < min(len(v.people), 2)
+	return parted
 }
 
 // awaits reports whether a person who dials again at some time goes on with the visit, though nobody else is there.

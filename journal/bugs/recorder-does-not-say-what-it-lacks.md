@@ -23,7 +23,7 @@ It also found a second stay unstated that fell within a cut (RE6), so the report
 | A screen of 2.9 s was not mentioned. | It was shown while the recorder was paused, and its party left before that was told of. | The times at which each party was not heard are stated, for "any other track". |
 | 19 s of a party that dialled during a cut | Until its clock is known, a stay seems to have dialled as it was met. | It counts as unmet until then. |
 | Up to 20 s of a screen that began during a cut | A track that has never been off is dated from its party's dial, which was before the cut. | Any that is first told of just after an outage is due from its start. |
-| 1.3 s of a screen, just before it closed | Any change in the next 2 s passed for a pause within the gap. | Only a pause that ended with the gap excuses it. |
+| 1.3 s of a screen, just before it closed | Any change in the next 2 s passed for a pause within the gap. | Only a pause that ended with the gap excuses it. That is noted at once, since a second mute would hide it (CM2, from a test of this fix). |
 | 1.04 s of speech had no place. | A gap needed 1.1 s. | It needs 1 s, as the manual says. |
 
 **Cost.** A stay that crashed before the recorder came, and is still listed, counts as missing. A party that is muted while it cannot be reached is stated too, as "up to". The coordinators do not name a party that is apart, so neither can the recorder.

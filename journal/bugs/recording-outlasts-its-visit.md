@@ -18,7 +18,7 @@ It took no account of a stay that was listed but unmet, and the SDK did not tell
 **Cost.** A recording no longer spans a break in which everybody hangs up. A next visit that begins with the same person within those times is taken for the same one, unless tokens say otherwise.
 
 **The rest: one party stays on, or soon dials again.** Who comes and goes is then just as in a handover or a reload, so no rule on that can be right for both. The backend already says when a visit began, in the claim `since`, which every badge carries.
-The recording now ends when a stay comes whose visit began after this one's people had parted. Ending on any later `since` was rejected: `token --since 10m` gives each token a slightly different one, and a recording that ends too soon cannot be made again.
+The recording now ends when a stay comes whose visit began after one of this one's people had gone. At first all but one had to have, and the recorder's own claim was not used; an independent test found both (CM1). Ending on any later `since` was rejected: `token --since 10m` gives each token a slightly different one, and a recording that ends too soon cannot be made again.
 A backend that puts the present time in every token's `since`, against the manual, ends a recording at a reload.
 
 **Tests.** `TestARecordingEndsWithItsVisit`, `TestTokensSayWhereOneVisitEndsAndTheNextBegins`.
