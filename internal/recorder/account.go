@@ -19,7 +19,9 @@ const startWithin = 2 * time.Second
 type account struct {
 	mu    sync.Mutex
 	began time.Time
-	visit visit
+	// looked is when it last did, and woke when it last did after being held up.
+	looked, woke time.Time
+	visit        visit
 	// tracks are those of the visit's people. absent has the others, for as long as they were known to be in the call.
 	tracks map[sourceID]*losses
 	absent map[string]span
@@ -36,6 +38,10 @@ func newAccount(now time.Time) *account {
 func (c *account) look(now time.Time, all []endpoint.Attendee) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if now.Sub(later(c.looked, c.began)) >= longGap {
+		c.woke = now
+	}
+	c.looked = now
 	in, out := c.visit.look(now, all)
 	for _, a := range out {
 		if a.Unmet && a.Stayed < meetWithin {
@@ -60,7 +66,7 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 				from := later(later(p.unseenSince(s.On, changed), c.began), l.covered)
 				l.since, l.covered, l.off = from, from, false
 			}
-			l.told(s.On, changed, p.heard)
+			l.told(s.On, changed, p.heard, c.woke)
 			l.listed = now
 		}
 	}

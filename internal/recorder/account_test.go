@@ -150,7 +150,12 @@ func TestARecordingStatesWhatItLacks(t *testing.T) {
 			r.mute(ann, true)
 			r.run(5)
 		}, "ann's microphone lacks up to 1.3s", ""},
-		"just over a second":     {func(r *room, ann *talker) { cut(r, ann, 1.04); r.run(1) }, "ann's microphone lacks up to 1.1s", ""},
+		"just over a second": {func(r *room, ann *talker) { cut(r, ann, 1.04); r.run(1) }, "ann's microphone lacks up to 1.1s", ""},
+		"a pause, and old word of a mute": {func(r *room, ann *talker) {
+			r.mute(ann, true)
+			r.now = r.now.Add(11800 * time.Millisecond)
+			r.run(1)
+		}, twelve, ""},
 		"a pause and a hang-up":  {func(r *room, _ *talker) { r.now = r.now.Add(11800 * time.Millisecond); r.leave("ann"); r.run(1) }, twelve, ""},
 		"a cut that ends":        {func(r *room, ann *talker) { cut(r, ann, 12); r.run(5) }, twelve, ""},
 		"a cut until the end":    {func(r *room, ann *talker) { cut(r, ann, 12) }, twelve, ""},

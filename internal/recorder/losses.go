@@ -78,7 +78,8 @@ func (l *losses) lack(s span) {
 }
 
 // told takes the word of a sender that was last heard at some time: the source has been on, or off, since it changed.
-func (l *losses) told(on bool, changed, heard time.Time) {
+// Word that waited while the recorder was held up says nothing of the time until it woke.
+func (l *losses) told(on bool, changed, heard, woke time.Time) {
 	switch {
 	case on && l.off && changed.Before(l.since):
 		l.since = later(changed, l.covered)
@@ -87,6 +88,8 @@ func (l *losses) told(on bool, changed, heard time.Time) {
 		l.pass(heard) // it may have been on while its sender was not heard
 	default:
 		l.pass(changed)
+		l.off = true
+		l.pass(woke)
 		l.since = later(l.since, heard)
 	}
 	l.off, l.changed = !on, changed

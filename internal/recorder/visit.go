@@ -144,7 +144,7 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 // precedes reports whether a stay's token is of a visit that began only after one of this one's people had gone, or well after the recorder began to wait for them.
 // A claim that merely differs proves nothing, since it may have been worked out afresh for each token.
 func (v *visit) precedes(a endpoint.Attendee, dialled time.Time) bool {
-	begins, parted := dialled.Add(-max(a.Into, 0)), false
+	begins, parted := dialled.Add(-max(a.Into-time.Second, 0)), false // the claim is in whole seconds
 	if len(v.people) == 0 {
 		return v.since != 0 && a.Visit > v.since && begins.Sub(v.heard) > reloadWithin
 	}

@@ -26,6 +26,11 @@ It also found a second stay unstated that fell within a cut (RE6), so the report
 | 1.3 s of a screen, just before it closed | Any change in the next 2 s passed for a pause within the gap. | Only a pause that ended with the gap excuses it. That is noted at once, since a second mute would hide it (CM2, from a test of this fix). |
 | 1.04 s of speech had no place. | A gap needed 1.1 s. | It needs 1 s, as the manual says. |
 
+Three calls of 21 minutes then left 9 of 19,865 seconds, all of one stay that fell within a pause of the recorder. Its predecessor's word of a mute had waited in the socket, and was taken to hold until it was read.
+That time is now stated too. No long run has followed that last fix.
+
+**Still open.** A track that has never been off does not say when it began. If word of it is late with no outage, its first second or two are not stated.
+
 **Cost.** A stay that crashed before the recorder came, and is still listed, counts as missing. A party that is muted while it cannot be reached is stated too, as "up to". The coordinators do not name a party that is apart, so neither can the recorder.
 
 **Tests.** `TestARecordingStatesWhatItLacks`, `TestARecordingStatesWhenItCannotKnowAPartysTracks`, `TestAPartyThatOnlyTheReportKnowsOfIsMissing`, `TestEachStayIsRecordedUnderItsOwnName`.

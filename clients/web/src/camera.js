@@ -90,8 +90,9 @@ function watchPixels(element) {
     const pen = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(width, height).getContext('2d', {willReadFrequently: true}));
     pen.drawImage(element, 0, 0);
     const pixels = new Uint32Array(pen.getImageData(0, 0, width, height).data.buffer);
+    const wasAlike = alike; // the picture that stays must be sent, since another may have been between the samples
     alike = pixels.every((pixel, i) => pixel == last[i]);
     [last, sampledAt] = [pixels, performance.now()];
-    return alike;
+    return alike && wasAlike;
   };
 }

@@ -120,6 +120,19 @@ test('only a camera\'s pictures may be sent as AV1, and not if they are said to 
   assert.deepEqual(await Promise.all(sources.map(drawn)), [false, true, true, true]);
 });
 
+test('from a hidden tab, the last picture that is sent is the one that stays', t => {
+  const pass = virtualTime(t);
+  let slide = 1, sent;
+  delete globalThis.MediaStreamTrackProcessor;
+  Object.assign(globalThis, {
+    MediaStream: class {}, HTMLVideoElement: class {}, VideoFrame: class { slide = slide; }, document: {createElement: () => ({videoWidth: 1})},
+    OffscreenCanvas: class { getContext = () => ({drawImage() {}, getImageData: () => ({data: Uint32Array.of(slide)})}); },
+  });
+  const {beat} = film({enabled: true, getSettings: () => ({})}, picture => sent = picture.slide);
+  for (const [shown, ms] of [[1, 100], [2, 200], [1, 1000]]) pass(ms, () => (slide = shown, beat()));
+  assert.equal(sent, 1);
+});
+
 test('a late picture of another size leaves the canvas as it was, and one that cannot be drawn leaves no still', async t => {
   const pass = virtualTime(t);
   let output, shows, width = 0;
