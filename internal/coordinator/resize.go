@@ -51,7 +51,7 @@ func (s *server) noteLastOut(ctx context.Context) {
 	var peers uint8
 	for more := true; more; more = wait.For(ctx, countEvery) {
 		were := peers
-		if peers = s.group.Answering(); peers&^were != 0 {
+		if peers = s.group.Answered(); peers&^were != 0 {
 			whole = 0
 		}
 		if whole == 0 && bits.OnesCount8(peers) == len(s.peers)/2 {

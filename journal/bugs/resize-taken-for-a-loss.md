@@ -14,4 +14,4 @@ The kept disk is the same in both cases, so only the operator can say. The same 
 
 **Test.** `TestAChangeOfSizeIsTakenForALossOnlyIfItMayBeOne` and `TestANoticeOfLossThatWasOwedOutlastsAChangeOfSize`.
 
-**Cost.** A new command. The old steps still work, and still tell of a gap. Each coordinator asks after its peers four more times a second.
+**Cost.** A new command. The old steps still work, and still tell of a gap.

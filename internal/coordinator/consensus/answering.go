@@ -1,8 +1,15 @@
 package consensus
 
 // Answering asks the peers, and returns a bit for each that answers.
-func (g *Group) Answering() (peers uint8) {
+func (g *Group) Answering() uint8 {
 	heard, _ := g.peers.askWithin(g.ctx, g.node.Load().Answer(), AskTimeout)
+	return g.bitsOf(heard)
+}
+
+// Answered is the same of the group's last review. It asks nobody.
+func (g *Group) Answered() uint8 { return uint8(g.answered.Load()) }
+
+func (g *Group) bitsOf(heard []Answer) (peers uint8) {
 	for _, a := range heard {
 		peers |= 1 << a.ID
 	}

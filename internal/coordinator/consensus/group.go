@@ -80,6 +80,7 @@ type Group struct {
 	// futile counts the promises made since there was last a leader.
 	futile    atomic.Int64
 	premature atomic.Bool
+	answered  atomic.Uint32
 	// joinFailure is why it last could not join a history, if it has had no leader since.
 	joinFailure atomic.Pointer[error]
 }

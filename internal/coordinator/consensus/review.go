@@ -15,6 +15,7 @@ func (g *Group) keepReviewing() {
 		n := g.node.Load()
 		answers, errs := g.peers.askWithin(g.ctx, n.Answer(), AskTimeout)
 		own, answered := n.Answer(), time.Now()
+		g.answered.Store(uint32(g.bitsOf(answers)))
 		g.premature.Store(len(slices.DeleteFunc(errs, func(err error) bool { return !lacksGroup(err) })) > own.Size/2)
 		if pause = reviewEvery; own.Hears {
 			pause = WatchEvery / 2
