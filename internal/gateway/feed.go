@@ -91,6 +91,7 @@ func (f *feed) watch(now time.Time, b *board) {
 	for kind, t := range f.tracks {
 		if f.from.pc.ConnectionState() == webrtc.PeerConnectionStateClosed {
 			t.explain(now, kind, "", b)
+			b.set(unfitOf, "")
 			continue
 		}
 		if now.Sub(t.came) > warnAfter {

@@ -44,7 +44,10 @@ func TestTheStatusSaysWhyEachTrackIsNotSentAndAHopelessSessionEnds(t *testing.T)
 		t.Error("its tool was not made to offer again")
 	}
 	f.begin(now, tool, b)
-	run(nil, "", "") // nothing is due from a session that has ended
+	f.advise(tool, oddSound, b)
+	if run(nil, "", ""); b.status.Unfit != "" {
+		t.Error("a session that has ended is still advised")
+	}
 }
 
 func TestAWatchersTimestampsFollowTheTimeOfCapture(t *testing.T) {

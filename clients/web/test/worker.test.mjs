@@ -91,17 +91,17 @@ test('Firefox opens few WebSockets to a relay that is away, and one as soon as i
 test('Firefox does without knocks that are blocked, as on a page with an embedder policy', async t => {
   const pass = virtualTime(t), sockets = [];
   Object.assign(globalThis, {fetch: () => Promise.reject(new Error('blocked')), WebSocket: class {
-    constructor() { setTimeout(() => (sockets.push(this), this.onopen()), 1); }
+    constructor() { setTimeout(() => sockets.push(this) == 1 && this.onopen(), 1); }
     send() {}
     close() {}
   }});
   const links = new Links({postMessage() {}});
   links.learn({index: 0, ip: '127.0.0.1', port: 1});
-  for (let i = 0; i < 100; i++, await new Promise(setImmediate)) {
+  for (let i = 0; i < 300; i++, await new Promise(setImmediate)) {
     pass(100, () => links.send(0, true, new Uint8Array(1)));
     sockets.at(-1)?.onclose();
   }
-  assert.ok(navigator.userAgent == 'Firefox' && sockets.length > 4, `it opened ${sockets.length}`);
+  assert.ok(navigator.userAgent == 'Firefox' && sockets.length > 10, `it opened ${sockets.length}`);
 });
 
 test('a picture that a page will not decode is a trouble', () => {
@@ -126,10 +126,13 @@ test('from a hidden tab, the last picture that is sent is the one that stays', t
   delete globalThis.MediaStreamTrackProcessor;
   Object.assign(globalThis, {
     MediaStream: class {}, HTMLVideoElement: class {}, VideoFrame: class { slide = slide; }, document: {createElement: () => ({videoWidth: 1})},
-    OffscreenCanvas: class { getContext = () => ({drawImage() {}, getImageData: () => ({data: Uint32Array.of(slide)})}); },
+    OffscreenCanvas: class { getContext = () => ({drawImage: () => slide = 1, getImageData: () => ({data: Uint32Array.of(slide)})}); },
   });
   const {beat} = film({enabled: true, getSettings: () => ({})}, picture => sent = picture.slide);
-  for (const [shown, ms] of [[1, 100], [2, 200], [1, 1000]]) pass(ms, () => (slide = shown, beat()));
+  pass(400, () => {});
+  pass(40, beat);
+  slide = 2; // until the next sample
+  pass(1000, beat);
   assert.equal(sent, 1);
 });
 
