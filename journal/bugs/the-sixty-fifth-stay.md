@@ -8,6 +8,7 @@ CR10. Found by an independent test of the coordinators' core.
 
 **The fix.** It tells apart 128. This changes `Apply`, in a way that copies were always allowed to differ: stays keep their numbers, and a coordinator of `d32179ec` only answers as it did.
 
-**What is left.** Past 128, such a call is still never reconciled.
+**What is left.** Past 128, such a call is still never reconciled, which `TestEveryStayClosesHoweverManyHaveWaited` shows. A count or a digest of the rest would not do, since a stay may be opened twice, and a report may come for one that never was.
+Only their ids can say that each has filed, and keeping all of those would let one token fill the disks.
 
 **Test.** `TestAllTheStaysThatATokenMayBeginAtOnceCanClose`.

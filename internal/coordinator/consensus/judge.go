@@ -45,6 +45,8 @@ type Answer struct {
 
 	// Load is whatever its machine last gave SetLoad.
 	Load int `json:"load,omitempty"`
+	// Sure is whatever it last gave SetSure.
+	Sure int64 `json:"sure,omitempty"`
 
 	Now       time.Time     `json:"now"`
 	Retention time.Duration `json:"retention"`

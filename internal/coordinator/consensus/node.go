@@ -146,8 +146,8 @@ type Node struct {
 	// aside is when the node last gave up leading, for a slow disk or a closed port.
 	aside atomic.Pointer[time.Time]
 	// unasked counts the surveys that a majority have answered since a peer last asked this node anything.
-	unasked atomic.Int64
-	load    atomic.Int64
+	unasked    atomic.Int64
+	load, sure atomic.Int64
 }
 
 // NewNode returns a node that answers its peers, even before its disk is open, and lasts until ctx ends.

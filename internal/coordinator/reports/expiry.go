@@ -38,10 +38,10 @@ func (s *Store) horizon() int64 {
 	return s.noLaterThanBucket(now) - (now - horizon)
 }
 
-// noLaterThanBucket bounds a date by the storage's clock, which is the only witness if most of the coordinators' are ahead.
+// noLaterThanBucket bounds a date by the storage's clock, in case most of the coordinators' are ahead. With no bucket, sure.go does.
 func (s *Store) noLaterThanBucket(date int64) int64 {
 	if s.config.Bucket == nil {
-		return date
+		return date - s.unsure()
 	}
 	return min(date, s.config.Bucket.Now())
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/harborline/harborline/internal/sys/durable"
 )
@@ -17,6 +18,10 @@ type memo struct {
 	mu sync.Mutex
 	// Current is when the node last ran, if it then knew of every report that was sealed.
 	Current int64 `json:"current,omitempty"`
+	// Sure is the last date that it is sure has come, as of sureAt. born is the latest that a report has shown since.
+	Sure   int64 `json:"sure,omitempty"`
+	sureAt time.Time
+	born   int64
 	// Beside are the clusters that it has seen at work in the bucket's folder, ahead of its own.
 	Beside []uint64 `json:"beside,omitempty"`
 }
@@ -25,6 +30,7 @@ type memo struct {
 func (m *memo) load(dir string) {
 	text, _ := os.ReadFile(filepath.Join(dir, memoFile))
 	json.Unmarshal(text, m)
+	m.sureAt = time.Now()
 }
 
 func (m *memo) with(use func()) {
@@ -34,11 +40,16 @@ func (m *memo) with(use func()) {
 }
 
 func (s *Store) keepMemo() {
-	for pause := watchEvery / 4; s.sleep(pause); {
-		if pause = watchEvery / 4; s.node.Unready() == nil {
-			s.saveMemo()
-			pause = s.surveyPause()
+	for pause, leapt := watchEvery/4, false; s.sleep(pause); {
+		if pause = watchEvery / 4; s.node.Unready() != nil {
+			continue
 		}
+		leap := time.Duration(s.unsure()) * time.Millisecond
+		if leap > 0 && !leapt && s.config.Bucket == nil {
+			s.config.Log.Warn("the date has leapt forward; that expires nothing until a new report bears it out", "by", leap.Round(time.Minute))
+		}
+		s.saveMemo()
+		pause, leapt = s.surveyPause(), leap > 0
 	}
 }
 

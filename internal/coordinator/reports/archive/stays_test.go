@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func openIn(t *testing.T, a *Archive, call string) []string {
@@ -134,5 +136,22 @@ func TestAllTheStaysThatATokenMayBeginAtOnceCanClose(t *testing.T) {
 	}
 	if open := openIn(t, a, "c"); len(open) > 0 {
 		t.Errorf("%q stay open", open)
+	}
+}
+
+func TestEveryStayClosesHoweverManyHaveWaited(t *testing.T) {
+	need.Fix(t, "CR10")
+	a := newArchive(t)
+	var opening, filing Command
+	for n := range mostOpen + 1 {
+		id := fmt.Sprint("c/x~1-", n)
+		opening.Reports, filing.Reports = append(opening.Reports, Stays([]byte(id+"\n"))), append(filing.Reports, Submission{ID: id, Body: []byte("1")})
+	}
+	for i, cmd := range []Command{opening, filing} {
+		_, err := a.Apply(uint64(i+1), cmd)
+		must(t, err)
+	}
+	if open := openIn(t, a, "c"); len(open) > 0 {
+		t.Errorf("%v stay open", open)
 	}
 }

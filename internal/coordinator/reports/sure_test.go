@@ -1,0 +1,38 @@
+package reports
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+)
+
+func TestWithNoBucketALeapOfTheClocksExpiresNothingUntilAReportBearsItOut(t *testing.T) {
+	const leap = 1000 * time.Hour
+	r, _ := unsealed(t)
+	r.submit(0, 3)
+	r.eventually(func(context.Context) error { _, err := os.Stat(r.configs[0].Dir + "/" + memoFile); return err })
+	for _, restart := range []bool{false, true} {
+		if restart {
+			r.stop(0)
+			r.start(0)
+		}
+		s := r.node(0)
+		for id := range 2 {
+			s.peers.Calendar.Hear(1+id, time.Now().Add(leap), time.Hour, 0)
+		}
+		r.eventually(func(context.Context) error { _, err := s.commit(archive.Command{Expire: true}, nil); return err })
+		r.reads(0, r.acked...)
+	}
+	late := submission("new/call")
+	late.Born += leap.Milliseconds()
+	r.eventually(func(ctx context.Context) error {
+		_, err := r.node(0).Submit(ctx, late)
+		if err == nil && r.node(0).disk.archive.State().Expired != 3 {
+			return archive.ErrIncomplete
+		}
+		return err
+	})
+}
