@@ -29,7 +29,7 @@ func (r *rig) reads(i int, ids ...string) {
 	for _, id := range ids {
 		r.eventually(func(ctx context.Context) error {
 			body, err := r.node(i).Get(ctx, id)
-			if err == nil && string(body) != id {
+			if err == nil && string(body) != r.bodyOf(id) {
 				r.t.Fatalf("node %d gives %q for %s", i, body, id)
 			}
 			return err
@@ -41,7 +41,7 @@ func (r *rig) reads(i int, ids ...string) {
 func (r *rig) doubts(i int, ids ...string) {
 	r.t.Helper()
 	for _, id := range ids {
-		if body, err := r.node(i).Get(r.t.Context(), id); err == nil && string(body) != id {
+		if body, err := r.node(i).Get(r.t.Context(), id); err == nil && string(body) != r.bodyOf(id) {
 			r.t.Fatalf("node %d gives %q for %s", i, body, id)
 		}
 	}

@@ -2,6 +2,7 @@ package reports
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -36,58 +39,77 @@ type operator struct {
 	// pasts are the backups and snapshots. Each takes the cluster back to itself.
 	pasts  []func()
 	backup []byte
+	// free is the room on each disk.
+	free [3]atomic.Uint64
+}
+
+var steps = map[string]func(*operator){
+	"back up": (*operator).takeBackup, "take snapshots": (*operator).takeSnapshots, "go back": (*operator).goBack, "go back again": (*operator).goBack,
+	"resize": (*operator).resize, "lose a disk": (*operator).loseDisk, "lose a file": (*operator).loseFile, "start a trial": (*operator).startTrial,
 }
 
 func TestNoSequenceOfProceduresAndFaultsLosesAReportThatHasASoundCopy(t *testing.T) {
+	eachOperator(t, *procedureSeeds, func(t *testing.T, o *operator) {
+		o.layOut(t)
+		o.start(o.all()...)
+		o.draw(steps)
+	})
+}
+
+func eachOperator(t *testing.T, seeds uint64, test func(*testing.T, *operator)) {
 	need.TimeOrCI(t)
 	t.Parallel()
-	steps := map[string]func(*operator){
-		"back up": (*operator).takeBackup, "take snapshots": (*operator).takeSnapshots, "go back": (*operator).goBack, "go back again": (*operator).goBack,
-		"resize": (*operator).resize, "lose a disk": (*operator).loseDisk, "lose a file": (*operator).loseFile, "start a trial": (*operator).startTrial,
-	}
-	for seed := range *procedureSeeds {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			o := &operator{random: rand.New(rand.NewPCG(seed, 46)), storage: s3test.Start(t, nil), held: map[string]bool{}, filed: map[string][]string{}, lost: map[string]func(){}}
-			o.layOut(t)
-			o.start(o.all()...)
-			o.takeBackup()
-			for range 7 {
-				o.store()
-				if o.random.IntN(3) > 0 {
-					o.sealsAll()
-				}
-				name := pick(o.random, slices.Sorted(maps.Keys(steps)))
-				t.Log(name)
-				steps[name](o)
-				o.check()
-			}
-			for _, putBack := range o.lost {
-				putBack()
-			}
-			o.settles()
-			o.acked = slices.Collect(maps.Keys(o.held))
-			o.reads(0, o.acked...)
-			o.haveAll(o.all()...)
+			test(t, &operator{random: rand.New(rand.NewPCG(seed, 46)), storage: s3test.Start(t, nil), held: map[string]bool{}, filed: map[string][]string{}, lost: map[string]func(){}})
 		})
 	}
+}
+
+func (o *operator) draw(steps map[string]func(*operator)) {
+	o.takeBackup()
+	for range 7 {
+		o.store(0)
+		if o.random.IntN(3) > 0 {
+			o.sealsAll()
+		}
+		name := pick(o.random, slices.Sorted(maps.Keys(steps)))
+		o.t.Log(name)
+		steps[name](o)
+		o.check()
+	}
+	for _, putBack := range o.lost {
+		putBack()
+	}
+	o.settles()
+	o.acked = slices.Collect(maps.Keys(o.held))
+	o.reads(0, o.acked...)
+	o.haveAll(o.all()...)
 }
 
 func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
 
 func (o *operator) all() []int { return []int{0, 1, 2}[:len(o.stores)] }
 
-func (o *operator) layOut(t *testing.T) {
-	o.rig = newRig(t, pick(o.random, []int{1, 3}))
-	o.useStorage(o.storage, time.Hour)
+func (o *operator) layOut(t *testing.T) { o.layOutOf(t, pick(o.random, []int{1, 3})) }
+
+func (o *operator) layOutOf(t *testing.T, size int) {
+	next := newRig(t, size)
+	o.rig, next.bodies = next, cmp.Or(o.rig, next).bodies
+	o.useStorage(o.storage, 100*365*24*time.Hour) // the releases' data must not expire
+	for i := range size {
+		o.free[i].Store(1 << 40)
+		o.configs[i].FS = gaugedFS{vfs.Default, &o.free[i]}
+	}
 }
 
-// store has new reports acknowledged, and one that a party may have filed before.
-func (o *operator) store() {
+// store has a node acknowledge new reports, and one that a party may have filed before.
+func (o *operator) store(i int) {
 	o.made += 2
 	for _, n := range []int{o.made - 2, o.made - 1, o.random.IntN(o.made)} {
 		if id := fmt.Sprintf("call%d/%d", n%3, n); !o.inLostFile(id) {
-			o.eventually(func(ctx context.Context) error { _, err := o.node(0).Submit(ctx, submission(id)); return err })
+			o.eventually(func(ctx context.Context) error { _, err := o.node(i).Submit(ctx, submission(id)); return err })
 			o.held[id] = true
 		}
 	}
@@ -121,7 +143,9 @@ func (o *operator) readFiles() {
 func (o *operator) check() {
 	for _, i := range o.all() {
 		for id := range o.held {
-			if o.doubts(i, id); !o.inLostFile(id) {
+			if o.inLostFile(id) {
+				o.doubts(i, id)
+			} else {
 				o.reads(i, id)
 			}
 		}
@@ -194,11 +218,31 @@ func (o *operator) resize() {
 
 func (o *operator) loseDisk() {
 	if i := pick(o.random, o.all()); len(o.stores) > 1 {
-		for _, other := range o.all() {
-			o.eventually(o.node(other).current)
-		}
+		o.areCurrent()
 		o.wipe(i)
 		o.start(i)
+	}
+}
+
+// fillDisk has the others go on meanwhile. The full one may be restarted before it gets room.
+func (o *operator) fillDisk() {
+	o.areCurrent()
+	i := pick(o.random, o.all())
+	defer o.free[i].Store(o.free[i].Swap(0))
+	if o.says(i, "no space left"); len(o.stores) > 1 {
+		o.store((i + 1) % len(o.stores))
+	}
+	if o.random.IntN(2) == 0 {
+		o.stop(i)
+		o.start(i)
+		o.says(i, "no space left")
+	}
+}
+
+// areCurrent waits until a bad disk would be the only one.
+func (o *operator) areCurrent() {
+	for _, i := range o.all() {
+		o.eventually(o.node(i).current)
 	}
 }
 
