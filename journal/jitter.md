@@ -49,6 +49,10 @@ Our own population lost 29 kbit/s, and `scripts/gate` allows 15. So its pin was 
 
 ## Late feedback, and the drain
 
+**Only the first change below was kept.** With it, 7 long stops of 120 became at most 4 in its test. The others gained much in the simulator, and were undone:
+with real processes and feedback already late, an independent test of the sender saw 7 calls of 8 stop for 3 to 5 s, against 0 of 5 before and 1 of 3 at their parent (SE2). Three simulated tests failed too.
+The likely cause is that a sender which keeps under the link builds no queue, so its news never shows the fall, and it goes back to the old rate. That must be mended first. The code is in `c3a31bb6`.
+
 Traces of the longest stops with late feedback had four causes. Jitter made a wide wired leg pass for a radio, whose falls are ignored. A peer that braked at once left no queue to show the fall.
 The sender assumed 30% loss for seconds, where there was 12. And afterwards its estimate of that 12 kept dipping under the 10 at which repair is sent ahead.
 
@@ -62,7 +66,7 @@ Each gain is from leaving that one change out of a build with all the candidates
 | Repair goes ahead from 6% loss | 110; 14 |
 | Fewer reports into a backlog | 67; 12. On a direct path with prompt feedback, 68 for 53, and 23 for 13 |
 
-As they landed, on seeds from 7450001 that nothing was tuned on, against `c28e5136`:
+All six together, on seeds from 7450001 that nothing was tuned on, against `c28e5136`:
 
 | With 2 ms of jitter | Broken of 200, before | After | Stops of 400, before | After |
 |---|--:|--:|--:|--:|
@@ -89,7 +93,7 @@ As they landed, on seeds from 7450001 that nothing was tuned on, against `c28e51
 ## What is left
 
 - **On a direct path, and when only the downlink falls,** most broken calls had over 35 kB in the link before any sign could be told from jitter. Only a smaller picture or more false alarms would lower that.
-- **With late feedback** a peer's quick brake still hides a fall, and nothing corrects a backlog that was guessed too short. So a few pictures stand for 2 to 6 s.
+- **With late feedback** a peer's quick brake still hides a fall, and nothing corrects a backlog that was guessed too short. So a few pictures stand for 2 to 6 s. Most are thin, since the sender assumes 30% loss where there is 12.
 - **At 15 ms** a link of 3,000 kbit/s carries about 300. The jitter is measured only from trains that look steady, and so reads 1 or 2 ms.
 - **Over TCP** nothing was gained at a cliff.
 - **Calls with 3 s of no picture** (K83). Of 42 in 1,000 over recorded links, 14 began while a TCP transfer shared the link. Nine of those were traced, and its queue stood at 0.2 to 0.9 s. Another 13 began in a call's first 5 s. Those and the rest are untraced.

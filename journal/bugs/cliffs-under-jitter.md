@@ -7,7 +7,7 @@ On a machine short of CPU, a sender could hold back its picture for seconds afte
 
 **Fix and cost.** [Cliffs, with the jitter of real processes](../jitter.md) has each change, its gain and its cost. Both bugs are much rarer, and neither is gone.
 
-**Tests.** `TestTheBriefsFallSeldomStopsAPictureWithJitterOrWithout` and `TestHeavyJitterStopsNoPictureOnALinkWithRoom` fail without the changes, as does `TestAFallThatMakesFeedbackLateLeavesAMovingPictureNearTheFloor` without those for late feedback. `TestTheFloorHoldsThroughTheBriefsFallWithJitter` shows what is left.
+**Tests.** `TestTheBriefsFallSeldomStopsAPictureWithJitterOrWithout` and `TestHeavyJitterStopsNoPictureOnALinkWithRoom` fail without the changes, as does `TestAFallThatMakesFeedbackLateSeldomStopsAPictureForLong`. `TestTheFloorHoldsThroughTheBriefsFallWithJitter` shows what is left.
 
 **Two older tests tipped,** as any change draws simulated calls anew. Each now judges more draws by the same limit, and its first few draws stay as a test that is expected to fail.
 
