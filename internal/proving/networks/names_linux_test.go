@@ -76,7 +76,9 @@ func TestANetworkThatIsRuledOutCarriesNothing(t *testing.T) {
 			t.Parallel()
 			ours := newHost(t, dns4)
 			n.plug(ours, "wwan0", ipv4)
-			n.plug(ours, "wlan0", ipv4)
+			wlan := n.plug(ours, "wlan0", ipv4).ip4
+			// Once the call's sockets are closed, the kernel answers late packets for them, and would do so by the default route.
+			ours.sh("ip rule add from %s table 9; ip route add default via %s table 9", wlan, netip.MustParseAddr(wlan).Prev())
 			theirs, _ := n.home(t, ipv4)
 			n.call(ours, only, theirs).hangUp()
 			ours.sh(`test -z "$(ip -4 neigh show dev wwan0)"`) // anything that left by it would have had to find its gateway
