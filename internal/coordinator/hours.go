@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"encoding/json"
+	"math/bits"
 	"net/http"
 	"os"
 	"slices"
@@ -14,16 +15,18 @@ import (
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
-// A relay cannot renew its identity while the coordinators are down. So for a renewal, only the hours in which they ran count towards its day.
+// A relay cannot renew its identity while the coordinators are down. So for a renewal, only the hours in which most of them ran count towards its day.
 
 const (
 	hoursFile = "hours.json"
 	hoursPath = "hours"
+	// hoursEvery is short, so that a cluster which ran only briefly has an hour to show.
+	hoursEvery = 2 * time.Second
 	// dayOfHours is fewer than are noted in a day of running, so that nothing is excused after one.
 	dayOfHours = int(auth.IdentityLife/time.Hour) - 2
 )
 
-// hours has a date from each of the last hours in which this coordinator ran. It is safe for concurrent use.
+// hours has a date from each of the last hours in which this coordinator ran among a majority. It is safe for concurrent use.
 type hours struct {
 	mu    sync.Mutex
 	dates []time.Time
@@ -49,7 +52,7 @@ func (h *hours) excuses(expiry time.Time) bool {
 	return slices.ContainsFunc(h.dates, expiry.After) && len(since) < dayOfHours
 }
 
-func (h *hours) keep(ctx context.Context, path string, date func() time.Time) {
+func (h *hours) keep(ctx context.Context, path string, date func() time.Time, counts func() bool) {
 	text, _ := os.ReadFile(path)
 	h.mu.Lock()
 	if json.Unmarshal(text, &h.dates) != nil {
@@ -57,8 +60,10 @@ func (h *hours) keep(ctx context.Context, path string, date func() time.Time) {
 	}
 	h.mu.Unlock()
 	var unsaved []byte
-	for due := true; due; due = wait.For(ctx, time.Minute) {
-		if text := h.note(date()); text != nil {
+	for due := true; due; due = wait.For(ctx, hoursEvery) {
+		if !counts() {
+			continue
+		} else if text := h.note(date()); text != nil {
 			unsaved = text
 		}
 		if unsaved != nil && durable.WriteFile(path, unsaved) == nil {
@@ -66,6 +71,8 @@ func (h *hours) keep(ctx context.Context, path string, date func() time.Time) {
 		}
 	}
 }
+
+func (s *server) amongMost() bool { return bits.OnesCount8(s.group.Answered()) >= len(s.peers)/2 }
 
 // plead renews an expired identity that most of the coordinators excuse. One alone may only have been away itself.
 func (s *server) plead(w http.ResponseWriter, r *http.Request) (any, *refusal) {

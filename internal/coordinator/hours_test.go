@@ -78,3 +78,19 @@ func TestARelayReturnsWithItsClusterAfterDays(t *testing.T) {
 		return status.Relays == 1
 	})
 }
+
+func TestAnHourInWhichMostCoordinatorsWereDownDoesNotCount(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	noted := func() bool {
+		_, err := os.Stat(filepath.Join(s.configs[0].Store.Dir, hoursFile))
+		return err == nil
+	}
+	s.start(0)
+	s.awaitAnswer(0)
+	if time.Sleep(hoursEvery + time.Second); noted() {
+		t.Error("one of three counts its hour")
+	}
+	s.start(1)
+	s.within(time.Minute, "two of three do not count theirs", noted)
+}

@@ -12,3 +12,19 @@
 
 **Cost.** If the wrong one of two clocks is ahead by more than a token has left, that token works nowhere until the third coordinator is back. Two clocks cannot show which is right.
 So `TestOneOfTwoClocksThatIsAheadLocksNobodyOut` now makes its `DELETE` with a token that is good by both clocks. What it requires afterwards is unchanged.
+
+## One of two clocks is ahead (CB5)
+
+**Found by** an independent test of the core. With one coordinator down and another restarted three hours ahead, every join and `DELETE` was refused: the cost above.
+
+**Cause.** The two forgot that they had agreed a moment before.
+
+**Fix.** Whenever most of the cluster's clocks agree, a node notes that date and carries it on by its monotonic clock. Peers pass it to each other, so it outlasts restarts in turn. Of two clocks that differ, the one within a minute of it counts.
+`TestTwoClocksThatDifferGoByTheOneThatHasKeptToTheirAgreedDate` fails without it, and the first script passes.
+
+**What stays, with a proof.** If all that are up have been down together since then, they have two clocks and their disks. One history: no time has passed, and the second clock is three hours ahead. Another: three hours have passed, and the first clock stood still.
+The readings are the same, and the same token is fresh in one and expired in the other. So it gets 503, and `/readyz` fails.
+
+**What we weighed.** A token's `iat` cannot choose, since an old token looks like a new one. A relay's clock could, but a relay may be stolen, or share the machine whose clock is wrong.
+
+**Cost.** A machine that is paused with both of its clocks, just while its only peer restarts, passes its old date on as agreed, until the third is back or the date is set.

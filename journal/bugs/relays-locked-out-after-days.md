@@ -13,4 +13,4 @@
 **Tests.** `TestARelayReturnsWithItsClusterAfterDays`, `TestOnlyTheHoursThatACoordinatorRanCountAgainstAnIdentity` and `TestAPleaNeedsTheOldKeyOfThisClustersUnrevokedRelay`.
 
 **Review (HE4, HE5).** An independent test found that an expired relay, which used to exit and be restarted, now stayed up and never read the identity from `keys relay`. It now looks in its folder before each try: `TestARelayWhoseIdentityHasExpiredTakesANewOneFromItsFolder`.
-It also found that a relay waits while one coordinator ran throughout, a second is back and the third is still down. That stays, since nobody can know that the third did not run too.
+It also found that a relay waits while one coordinator ran throughout, a second is back and the third is still down. We first left that, since nobody can know that the third did not run too. But the first knows: it now notes an hour only while most of the cluster answers it. `TestAnHourInWhichMostCoordinatorsWereDownDoesNotCount` fails without that.

@@ -11,6 +11,8 @@ import (
 type Calendar struct {
 	mu    sync.Mutex
 	heard map[int]reading
+	// agreed is the date as most of the cluster's clocks last had it. Nodes pass it on, so it lasts while any of them runs.
+	agreed reading
 }
 
 type reading struct {
@@ -19,6 +21,23 @@ type reading struct {
 	retention  time.Duration
 	// took is the round trip, and so the most that theirs was out of date.
 	took time.Duration
+}
+
+// least is what the clock reads by now, or zero for no reading.
+func (r reading) least() time.Time {
+	if r.theirs.IsZero() {
+		return time.Time{}
+	}
+	return r.theirs.Add(time.Since(r.at)).Round(0)
+}
+
+// recall notes a peer's agreed date. The later of two is the better, since it stands still while a machine is paused.
+func (c *Calendar) recall(agreed time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if agreed.After(c.agreed.least()) {
+		c.agreed = reading{at: time.Now(), theirs: agreed}
+	}
 }
 
 // Hear notes what a peer said, in an answer that took some time.
@@ -38,7 +57,7 @@ func (c *Calendar) Times(retention time.Duration) (now, horizon int64) {
 	defer c.mu.Unlock()
 	clocks, retentions := []int64{time.Now().UnixMilli()}, []time.Duration{retention}
 	for _, r := range c.heard {
-		clocks = append(clocks, r.theirs.Add(time.Since(r.at)).UnixMilli())
+		clocks = append(clocks, r.least().UnixMilli())
 		retentions = append(retentions, r.retention)
 	}
 	slices.Sort(clocks)
@@ -49,33 +68,36 @@ func (c *Calendar) Times(retention time.Duration) (now, horizon int64) {
 
 // Dates are what a node makes of its own clock and those that it has heard, so that one wrong clock counts for nothing.
 type Dates struct {
-	// Now is the node's own date, unless most of the clocks are on one side of it: then it is the middle one.
+	// Now is the node's own date, unless most of the clocks are on one side of it: then it is the middle one. The agreed date breaks a tie.
 	Now time.Time
 	// If one clock is wrong, the date is between Earliest and Latest. Earliest is the epoch until the node has caught up once.
 	Earliest, Latest time.Time
 	// Clocks is how many it has heard, its own among them, and Witnesses how many of those are within a minute of Now.
 	Clocks, Witnesses int
+	// agreed is zero until it knows of a time when most of the cluster's clocks were within a minute.
+	agreed time.Time
 }
 
 // Dates never blocks.
 func (n *Node) Dates() Dates {
-	d := n.peers.Calendar.dates(time.Now().Add(n.config.Skew).Round(0))
+	d := n.peers.Calendar.dates(time.Now().Add(n.config.Skew).Round(0), len(n.config.Peers))
 	if !n.CaughtUp() {
 		d.Earliest = time.Unix(0, 0)
 	}
 	return d
 }
 
-func (c *Calendar) dates(own time.Time) Dates {
+func (c *Calendar) dates(own time.Time, size int) Dates {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	clocks := []time.Time{own}
 	for _, r := range c.heard {
-		least := r.theirs.Add(time.Since(r.at)).Round(0)
+		least := r.least()
 		clocks = append(clocks, clamp(own, least, least.Add(r.took)))
 	}
 	slices.SortFunc(clocks, time.Time.Compare)
 	d := Dates{Earliest: clocks[(len(clocks)-1)/2], Latest: clocks[len(clocks)/2], Clocks: len(clocks)}
+	d.breakTie(c.agreed.least())
 	if d.Now = clamp(own, d.Earliest, d.Latest); d.Latest.Sub(own) > time.Second {
 		d.Latest = d.Latest.Add(time.Second) // it is the least that a reading allows
 	}
@@ -84,7 +106,22 @@ func (c *Calendar) dates(own time.Time) Dates {
 			d.Witnesses++
 		}
 	}
+	if d.Witnesses > size/2 {
+		c.agreed = reading{at: time.Now(), theirs: d.Now}
+	}
+	d.agreed = c.agreed.least()
 	return d
+}
+
+// breakTie chooses, of two middle clocks that differ, the one that has kept to the agreed date.
+func (d *Dates) breakTie(agreed time.Time) {
+	kept := d.Latest
+	if d.Earliest.Sub(agreed).Abs() < d.Latest.Sub(agreed).Abs() {
+		kept = d.Earliest
+	}
+	if d.Latest.Sub(d.Earliest) > time.Minute && kept.Sub(agreed).Abs() < time.Minute {
+		d.Earliest, d.Latest = kept, kept
+	}
 }
 
 func clamp(t, least, most time.Time) time.Time {

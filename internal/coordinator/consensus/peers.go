@@ -27,6 +27,12 @@ const (
 // ErrStranger refuses what comes from another history.
 var ErrStranger = errors.New("that coordinator is of another cluster")
 
+// A datedAnswer is an Answer as it crosses the network.
+type datedAnswer struct {
+	Answer
+	Agreed time.Time `json:"agreed,omitzero"`
+}
+
 // ServeHTTP answers the other coordinators. The caller has checked that it is one of them.
 func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n.unasked.Store(0)
@@ -40,7 +46,7 @@ func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case path == "standing":
 			n.noteStart(r.URL.RawQuery)
-			return json.Marshal(n.Answer())
+			return json.Marshal(datedAnswer{n.Answer(), n.Dates().agreed})
 		case n.ctx.Err() != nil:
 			return nil, context.Cause(n.ctx)
 		case n.raft.Load() == nil:
@@ -126,7 +132,8 @@ func rootCause(err error) error {
 	return err
 }
 
-func (p *Peers) ask(ctx context.Context, id int, starting bool) (a Answer, err error) {
+func (p *Peers) ask(ctx context.Context, id int, starting bool) (Answer, error) {
+	var a datedAnswer
 	asked, question := time.Now(), "standing"
 	if starting {
 		question += fmt.Sprint("?", p.config.ID)
@@ -136,12 +143,13 @@ func (p *Peers) ask(ctx context.Context, id int, starting bool) (a Answer, err e
 		err = json.Unmarshal(b, &a)
 	}
 	if err != nil {
-		return a, err
+		return a.Answer, err
 	} else if !bytes.Contains(b, []byte(`"led":`)) { // which is all that tells its answer from one of 833328a's
-		return a, errors.New("it runs release a965b38 or before: upgrade it")
+		return a.Answer, errors.New("it runs release a965b38 or before: upgrade it")
 	} else if a.ID != id || a.Size != len(p.config.Peers) {
-		return a, fmt.Errorf("it says that it is number %d of %d", a.ID, a.Size)
+		return a.Answer, fmt.Errorf("it says that it is number %d of %d", a.ID, a.Size)
 	}
+	p.Calendar.recall(a.Agreed)
 	p.Calendar.Hear(id, a.Now, a.Retention, time.Since(asked))
-	return a, nil
+	return a.Answer, nil
 }
