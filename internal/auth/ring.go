@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/harborline/harborline/internal/protocol/ticket"
 	"github.com/harborline/harborline/internal/sys/durable"
 )
 
@@ -51,6 +52,13 @@ func (r Ring) Generation(id uint8) (Generation, bool) {
 func (r Ring) Current() Generation {
 	g, _ := r.Generation(r.CurrentID)
 	return g
+}
+
+// FleetKey returns the key that issues tickets.
+func (r Ring) FleetKey() ticket.FleetKey {
+	key := ticket.NewFleetKey(r.Current().Fleet)
+	key.Rotations = r.CurrentID - 1
+	return key
 }
 
 // Digests has one for each secret, by its name. Two coordinators may hold different generations, but not different secrets of one name.

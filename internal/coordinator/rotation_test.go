@@ -47,6 +47,5 @@ func TestACallOutlastsThePromotionOfAFleetKey(t *testing.T) {
 
 func TestACallOutlastsTheRetirementOfItsFleetKey(t *testing.T) {
 	need.Time(t)
-	need.Fix(t, "K81")
 	outlastsRotation(t, auth.Stage, auth.Promote, auth.Retire)
 }

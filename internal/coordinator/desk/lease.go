@@ -37,13 +37,17 @@ func (d *Desk) currentUntil(who Caller, h meet.Hello) time.Duration {
 	return who.Expires
 }
 
+// renewalDue is always so once the fleet key has been rotated, since a Hello does not say which key made its ticket.
 func (d *Desk) renewalDue(now time.Duration, who Caller, h meet.Hello) bool {
-	return !h.Leaving && !h.Left && d.currentUntil(who, h) < now+renewWithin
+	if h.Leaving || h.Left {
+		return false
+	}
+	return d.config.Fleet.Rotations > 0 || d.currentUntil(who, h) < now+renewWithin
 }
 
 func (d *Desk) renew(now time.Duration, who Caller, h meet.Hello, p roster.Place) *meet.Renewal {
 	r := &meet.Renewal{Lease: leaseOf(d.config.Secret, who, h, now+leaseFor)}
-	r.Ticket, r.Secret = d.ticket(who, h, p, now+leaseFor)
+	r.Ticket, r.Secret = d.ticket(who, h, p, max(now+leaseFor, who.Expires))
 	return r
 }
 

@@ -8,7 +8,7 @@ import (
 
 // A new ticket has new keys, and a relay has one key for each party. So wherever the party is seated it goes on with the
 // ticket that it joined with, lest its media be dropped, and only shows the new one. Everywhere else it changes over,
-// and twice a day there too: a ticket that has expired gets no cookie for another lane.
+// and twice a day there too: a ticket that has expired gets no cookie for another lane. So it does when the fleet key has been rotated.
 
 // takeRenewal takes a later ticket.
 func (s *Seats) takeRenewal(r *meet.Renewal) {
@@ -25,7 +25,7 @@ func (s *Seats) showRenewal(y *Relay, probe bool, send func(wire.Datagram)) {
 	for k := range y.Links {
 		switch {
 		case k.bearer.Behind(s.papers) == 0:
-		case !y.seated() || k.bearer.Behind(s.papers) > ticket.Grace/2:
+		case !y.seated() || k.bearer.Behind(s.papers) > ticket.Grace/2 || k.bearer.Superseded(s.papers):
 			if k.bearer, k.listened = s.papers.Bearer(y.ID()), 0; k.State == Seated {
 				k.State, k.last = Joining, 0
 			}

@@ -32,6 +32,8 @@ const (
 type FleetKey struct {
 	id    uint8
 	parts *[allParts]wire.Key
+	// Rotations counts the keys before this one. Its tickets last as many seconds longer, so that a party takes one for a renewal of theirs.
+	Rotations uint8
 }
 
 // NewFleetKey derives the key, and its id, from a random secret of any length.
