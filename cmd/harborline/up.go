@@ -42,7 +42,9 @@ func init() {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(servePage(cmd.Context(), cluster, cmd.ErrOrStderr()), describeCluster(cmd.OutOrStdout(), cluster)); err != nil {
+		out := cli.NewLog(cmd.OutOrStdout())
+		defer out.Close()
+		if err := errors.Join(servePage(cmd.Context(), cluster, cmd.ErrOrStderr()), describeCluster(out, cluster)); err != nil {
 			return errors.Join(err, cluster.Stop())
 		}
 		for _, node := range cluster.Nodes() {
@@ -57,7 +59,7 @@ func init() {
 		if err := cluster.Stop(); err != nil {
 			return cli.Failure(err)
 		}
-		fmt.Fprintln(cmd.OutOrStdout(), "\nStopped.")
+		fmt.Fprintln(out, "\nStopped.")
 		return nil
 	}
 	root.AddCommand(cmd)

@@ -21,7 +21,6 @@ func TestAFullDoorTellsAPartyWhenToComeBackAndServesEveryoneElse(t *testing.T) {
 func TestAPorchFullOfSilentConnectionsKeepsNoOperatorWaiting(t *testing.T) {
 	need.Time(t)
 	need.That(t, runtime.GOOS == "linux", "many addresses on loopback")
-	need.Fix(t, "K41")
 	answersPastACrowd(t, porchPer+2, time.Second)
 }
 

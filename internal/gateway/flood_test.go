@@ -7,12 +7,9 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
-
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 func TestPagesOfManyOriginsKeepNoOtherPageOut(t *testing.T) {
-	need.Fix(t, "K69")
 	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -22,7 +19,7 @@ func TestPagesOfManyOriginsKeepNoOtherPageOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer g.Close()
-	g.strangers.Every = time.Hour // as if the flood went on
+	g.shares.strangers.Every = time.Hour // as if the flood went on
 	wait := func(origin string) time.Duration {
 		r := httptest.NewRequest(http.MethodPost, "/whip", nil)
 		r.Header.Set("Origin", origin)
@@ -30,6 +27,7 @@ func TestPagesOfManyOriginsKeepNoOtherPageOut(t *testing.T) {
 	}
 	for n := range 1000 {
 		wait(fmt.Sprintf("https://%d.flood.test", n))
+		wait(fmt.Sprintf("https://flood-%d.test:%d", n%50, n))
 	}
 	if wait("https://clinic.test") > 0 {
 		t.Error("an honest page's first offer is turned away")

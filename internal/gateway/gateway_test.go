@@ -149,7 +149,13 @@ func (u unanswered) Accepted(ctx context.Context) error {
 }
 
 // The tool's link is slow, and no coordinator answers the page's tokens.
-func TestAPageCannotTakeThePlaceOfAToolThatIsDialling(t *testing.T) {
+func TestAPageCannotTakeThePlaceOfAToolThatIsDialling(t *testing.T) { outlastsAFlood(t, "") }
+
+func TestAPageCannotTakeThePlaceOfAnotherSitesThatIsDialling(t *testing.T) {
+	outlastsAFlood(t, "https://clinic.example")
+}
+
+func outlastsAFlood(t *testing.T, origin string) {
 	need.TimeOrCI(t)
 	offer, open, dialled := publishersOffer(t), make(chan struct{}), make(chan struct{})
 	g := start(t, func(_ context.Context, token string) (gateway.Call, error) {
@@ -161,16 +167,20 @@ func TestAPageCannotTakeThePlaceOfAToolThatIsDialling(t *testing.T) {
 		return call, nil
 	})
 	answer := make(chan *httptest.ResponseRecorder, 1)
-	go func() { answer <- ask(g, "POST /whip", "good", offer) }()
+	post := func(token, origin string) *httptest.ResponseRecorder {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/whip", strings.NewReader(offer))
+		r.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/sdp"}, "Origin": {origin}}
+		g.ServeHTTP(w, r)
+		return w
+	}
+	go func() { answer <- post("good", origin) }()
 	<-dialled
 	for n := range 40 {
-		r := httptest.NewRequest(http.MethodPost, "/whip", strings.NewReader(offer))
-		r.Header = http.Header{"Authorization": {"Bearer " + strconv.Itoa(n)}, "Content-Type": {"application/sdp"}, "Origin": {"https://elsewhere.example"}}
-		go g.ServeHTTP(httptest.NewRecorder(), r)
+		go post(strconv.Itoa(n), "https://elsewhere.example")
 		<-dialled
 	}
 	close(open)
 	if w := <-answer; w.Code != http.StatusCreated {
-		t.Errorf("the tool got %d: %s", w.Code, w.Body)
+		t.Errorf("it got %d: %s", w.Code, w.Body)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"iter"
 	"net/http"
 	"net/http/httptest"
@@ -259,7 +260,7 @@ func TestWithNoWatcherNothingCountsAsPlayedAtEitherEnd(t *testing.T) {
 
 func TestAPageThatFloodsTheGatewayIsTurnedAwayAndKeepsNoToolOut(t *testing.T) {
 	g, _ := staged(t)
-	for name, origin := range map[string]func(int) string{"one origin": func(int) string { return "null" }, "many": func(n int) string { return strings.Repeat("a", n+1) }} {
+	for name, origin := range map[string]func(int) string{"one origin": func(int) string { return "null" }, "many": func(n int) string { return fmt.Sprintf("https://%d.test", n) }} {
 		code := 0
 		for n := 0; n < 10_000 && code != http.StatusTooManyRequests; n++ {
 			r, w := httptest.NewRequest(http.MethodPost, "/whip", nil), httptest.NewRecorder()

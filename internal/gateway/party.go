@@ -27,7 +27,7 @@ const (
 type party struct {
 	call    Call
 	dialled time.Time
-	page    bool   // a browser's page dialled
+	site    string // of the page that dialled, if one did
 	name    string // of its call and itself
 	device  string // if it is not the gateway's own
 	board   board

@@ -26,8 +26,15 @@ We had expected most from `TCP_DEFER_ACCEPT`, and it gave nothing. Unlike [an ea
 
 **Cost.** The median party got in 0.5 to 1.8 s later. A door of under 256 has no porch.
 
-## Still open
+## Connections that say nothing (K41)
 
-- K41: connections that say nothing can fill the porch too, and a page gets no hint. `TestAPorchFullOfSilentConnectionsKeepsNoOperatorWaiting` is expected to fail. The herd of 30,000 was not run again.
-- K69: pages of many origins keep another page from the gateway, which cannot check a token without dialling. `TestPagesOfManyOriginsKeepNoOtherPageOut` is expected to fail.
-- The gateway has no TLS. It listens on loopback unless it is told otherwise, which a container needs.
+They could fill the porch too, and then everyone waited in the kernel's queue for 5 s, untold. A full porch now closes the oldest that has for a second sent neither a ClientHello nor a request.
+`TestAPorchFullOfSilentConnectionsKeepsNoOperatorWaiting` has lost its mark. One that begins a handshake and stalls keeps its 5 s, since a slow client does just the same. The herd of 30,000 was not run again.
+
+## Pages of many origins (K69)
+
+The gateway cannot check a token without dialling, so it rationed pages by origin, and all of them together. Subdomains and ports cost nothing, so one site could use up the common share, and push an honest page's dial out.
+Pages are now rationed by registered domain, a site's first four offers draw on a share of their own, and the dial that is given up is of the site that has most. It now takes 2,400 domains, whose offers nothing but a dial could tell from an honest one.
+`TestPagesOfManyOriginsKeepNoOtherPageOut` has lost its mark, and `TestAPageCannotTakeThePlaceOfAnotherSitesThatIsDialling` is new. The list of public suffixes makes the program about 0.2 MB larger.
+
+The gateway has no TLS. It listens on loopback unless it is told otherwise, which a container needs.

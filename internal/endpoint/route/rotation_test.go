@@ -27,8 +27,8 @@ func TestACallKeepsItsRelaysThroughARotationOfTheFleetKey(t *testing.T) {
 		y.Rekey([]ticket.RelayKey{next.For(y.id)})
 	}
 	w.run(30 * time.Second)
-	if w.expectGaps(100 * ms); w.inUse() != home {
-		t.Fatal("the call has lost its relay")
+	if w.expectGaps(100 * ms); w.inUse() != home || home.Drops()["forged"] > 0 {
+		t.Fatalf("the call has left its relay, or still shows it the old ticket: %d packets were not taken", home.Drops()["forged"])
 	}
 	home.dead = true
 	w.run(3 * time.Second)
