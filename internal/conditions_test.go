@@ -12,7 +12,7 @@ import (
 )
 
 // longConditions is how many conditions of four or more terms each folder has, outside its tests. The numbers may only fall.
-var longConditions = map[string]int{".": 214, "internal/endpoint": 108}
+var longConditions = map[string]int{".": 213, "internal/endpoint": 108}
 
 // termsOf counts what && and || join, through parentheses and negations.
 func termsOf(e ast.Expr) int {
