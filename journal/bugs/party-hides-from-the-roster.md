@@ -4,9 +4,25 @@
 
 **How it showed.** A party blocked the coordinators, dialled again as the same device, and hung that up. The backend was told that both stays had left, and the first still heard the call.
 
-**Cause.** Peers were told only of the last holder of each slot, and never that a stay had been replaced for good.
+**Cause.** Nothing held the peers that a party talks to against the roster. They were told only of the last holder of each slot.
 
-**Fix.** They are also told of each earlier stay that is over for good, unless its device has a later one in the call. `TestPeersAreToldThatAStayIsOverThoughItsSuccessorCameAndWent` shows it. It needs no new SDK.
+**First fix.** Peers are also told of each of the call's last eight stays that is over for good. `TestPeersAreToldThatAStayIsOverThoughItsSuccessorCameAndWent` shows it.
+A party could still hide by redialling more often than that. Or it could fall silent, let *another* device take its name and leave, and then talk on, as an honest sleeper does that reaches no coordinator.
 
-**What is left** (`TestAPartyThatAPeerHearsIsListedOrPutOut`, marked). A party can still hide if it falls silent, lets *another* device take its name and leave, and then talks on. It looks like an honest sleeper that cannot reach a coordinator, which must be let talk.
-The roster could list it again on its peers' word, but then a peer could bring back one that had crashed. That was not built. A desk also remembers only a call's last eight stays. A `DELETE` by name stops a hidden party.
+**Fix.** Each Hello already said whom its party hears. The desk now compares that with the roster (`desk/hidden.go`).
+
+| The peer's device has no place, and | Then | Test |
+|---|---|---|
+| It may come back, and was heard in the last 4 s | The desk proposes the Join that it would have asked for. The backend gets `party.joined` with one more `returns`, and the talk goes on. | `TestAPartyThatLostItsNameAndKeepsFromTheDesksIsListedOnceItIsHeard` |
+| It is silent | It is sent no media until it is heard. Its peer then says Hello within 3 s. | The same |
+| The roster cannot bring it back | Its peer puts it out, if that is still so 10 s after it was heard. | `TestAPartyThatRedialsOftenAndKeepsFromTheDesksHearsNoMore` |
+
+Both fail without the fix. The Join is one that `d32179ec` applies alike. A peer with that release's SDK has only the first row, at its next check-in.
+
+**What we chose against.** To put out every peer that has no place is simpler, but would end the call of an honest sleeper that reaches no coordinator.
+The 10 s are for a sleeper that the roster has forgotten, as after a day: its peer's Hello may come before its own.
+
+**Cost.** A party that lies can have a crashed peer listed again, where before it could only keep one listed. The roster keeps about 100 bytes more of each stay that may come back.
+
+**What is left** (`TestAPeerIsToldThatAStayFromBeforeARestartHasNoPlace`, marked). The last row holds only for places that were granted since the roster was last founded, as it is when all coordinators restart.
+An earlier one that the roster lacks may be an honest party's, lost with the disks. So a party that was in its call through such a restart, and then redials over eight times before its peers ask, can still hide. A `DELETE` by name stops it.

@@ -120,6 +120,7 @@ func (d *Desk) propose(now time.Duration, a *asker) []roster.Entry {
 	if end, ended := d.roster.Ended(who.Call, a.stay); ended {
 		j.Returns = max(j.Returns, end.Returns+1)
 	}
+	j.Returns = d.roster.NextReturns(j)
 	if m := a.call.find(func(m *member) bool { return m.Version == j.Replaces }); j.Replaces != 0 {
 		j.Unclaimed = m == nil || !m.came
 	}

@@ -35,9 +35,10 @@ func keyOf(call string, stay Stay) uint64 {
 }
 
 // Ended returns how a stay last lost a place. It may have come back since, unless that is Final.
-func (s *State) Ended(call string, stay Stay) (End, bool) {
-	key := keyOf(call, stay)
-	for _, generation := range s.ended {
+func (s *State) Ended(call string, stay Stay) (End, bool) { return s.ended.find(keyOf(call, stay)) }
+
+func (e ended) find(key uint64) (End, bool) {
+	for _, generation := range e {
 		if packed, ok := generation[key]; ok {
 			return End{reasons[int(packed&15)%len(reasons)], packed&16 != 0, int(packed >> 5)}, true
 		}
@@ -45,15 +46,17 @@ func (s *State) Ended(call string, stay Stay) (End, bool) {
 	return End{}, false
 }
 
-func (e *ended) add(call string, stay Stay, end End) {
-	if len(*e) == 0 || len((*e)[0]) >= mostInGeneration {
+func (e *ended) add(call string, stay Stay, end End) { e.put(keyOf(call, stay), end, mostInGeneration) }
+
+func (e *ended) put(key uint64, end End, inGeneration int) {
+	if len(*e) == 0 || len((*e)[0]) >= inGeneration {
 		e.turn()
 	}
 	packed := uint32(end.Returns)<<5 | uint32(max(slices.Index(reasons, end.Why), 0))
 	if end.Final {
 		packed |= 16
 	}
-	(*e)[0][keyOf(call, stay)] = packed
+	(*e)[0][key] = packed
 }
 
 func (e *ended) age(sweeps uint64) {

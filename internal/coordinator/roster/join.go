@@ -116,8 +116,9 @@ func (s *State) seat(j *Join, c Call, p Place, resumed bool) {
 	m := &Member{Badge: j.Badge, Number: j.Number, Place: p, Joined: min(s.date, p.Version), History: s.Founded}
 	c.Slots[p.Slot], c.Heard[p.Slot], c.Offered[p.Slot] = m, uint32(s.Sweeps), j.Offer
 	s.put(j.Call, c)
+	s.noteNumber(j.Call, m)
 	s.noteLife(m.Expires - m.Issued)
-	s.sleepers.wake(j.Call, m.Stay())
+	s.sleepers.follow(j.Call, m.Stay())
 	s.changes = append(s.changes, Change{Call: j.Call, Joined: m.Stay()})
 	e := m.event(j.Call, m.Joined)
 	if !resumed {

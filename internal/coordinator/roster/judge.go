@@ -306,7 +306,9 @@ func (j *Judge) judge(now time.Duration, call string, a *asker) (verdict []Entry
 		}
 		return verdict
 	}
-	admit := Entry{Join: a.Join}
+	join := *a.Join
+	join.Returns = j.state.NextReturns(a.Join) // its number may have been used while it waited
+	admit := Entry{Join: &join}
 	if j.state.Doubts(call) {
 		if !j.counted(now, call, a) {
 			return nil

@@ -173,9 +173,10 @@ type State struct {
 	removals removals
 	keys     Keys
 	outbox   outbox
-	// lives and sleepers only bear on what is proposed, so a copy may lack them. oldest is the last Sweep's Release.
+	// lives, sleepers and numbers only bear on what is proposed, so a copy may lack them. oldest is the last Sweep's Release.
 	lives    tokenLives
 	sleepers sleepers
+	numbers  ended
 	oldest   int
 
 	// date, at and changes are those of the entry that is being applied.

@@ -193,7 +193,7 @@ func TestWhatTheFirstReleaseStoredStillOpens(t *testing.T) {
 			m.History = want.Founded
 		}
 	}
-	restored.sleepers = want.sleepers // nor these
+	restored.sleepers, restored.numbers = want.sleepers, want.numbers // nor these
 	lines, _ := os.ReadFile("testdata/format-1.log")
 	for line := range bytes.Lines(lines) {
 		e, err := Decode(line)

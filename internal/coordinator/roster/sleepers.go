@@ -4,14 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 )
 
 // A sleeper is a stay that lost its place, may come back, and has not been removed. That may be known for longer than removals are kept.
 type sleeper struct {
-	Stay   Stay
-	Party  string
-	Issued int64
+	Member
+	// Followed says that its device has had a later stay.
+	Followed bool
 	// Until is the last sweep that keeps it.
 	Until uint64
 }
@@ -24,14 +25,25 @@ type sleepers map[string][]sleeper
 
 // Sleeps reports whether a stay is one.
 func (s *State) Sleeps(call string, stay Stay) bool {
-	return !s.Unseeded && slices.ContainsFunc(s.sleepers[call], func(z sleeper) bool { return z.Stay == stay })
+	return !s.Unseeded && slices.ContainsFunc(s.sleepers[call], func(z sleeper) bool { return z.Stay() == stay })
+}
+
+// Sleeper returns the one that a party may mean by a peer, or nil. If it does not say which grant it met, that is the device's last stay.
+func (s *State) Sleeper(call string, peer meet.Silence) *Member {
+	for _, z := range s.sleepers[call] {
+		mayBe := peer.Granted != 0 || !z.Followed
+		if mayBe && z.Holder == peer.Holder && meet.Version(z.Version) >= peer.Granted {
+			return &z.Member
+		}
+	}
+	return nil
 }
 
 // Sleepers returns their numbers, in no order.
 func (s *State) Sleepers() (numbers []uint64) {
 	for _, some := range s.sleepers {
 		for _, z := range some {
-			numbers = append(numbers, z.Stay.Number)
+			numbers = append(numbers, z.Number)
 		}
 	}
 	return numbers
@@ -39,12 +51,21 @@ func (s *State) Sleepers() (numbers []uint64) {
 
 func (all sleepers) add(call string, m *Member, sweeps uint64) {
 	if some := all[call]; len(all) < MostCalls {
-		all[call] = append(slices.Clip(some[max(len(some)+1-mostAbsent, 0):]), sleeper{m.Stay(), m.Party, m.Issued, sweeps + sleeperSweeps})
+		all[call] = append(slices.Clip(some[max(len(some)+1-mostAbsent, 0):]), sleeper{Member: *m, Until: sweeps + sleeperSweeps})
 	}
 }
 
 func (all sleepers) wake(call string, stay Stay) {
-	all.drop(call, func(z sleeper) bool { return z.Stay == stay })
+	all.drop(call, func(z sleeper) bool { return z.Stay() == stay })
+}
+
+// follow takes a stay that has been given a place.
+func (all sleepers) follow(call string, stay Stay) {
+	all.wake(call, stay)
+	if i := slices.IndexFunc(all[call], func(z sleeper) bool { return z.Holder == stay.Holder && !z.Followed }); i >= 0 {
+		all[call] = slices.Clone(all[call])
+		all[call][i].Followed = true
+	}
 }
 
 func (all sleepers) age(sweeps uint64) {

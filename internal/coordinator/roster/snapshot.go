@@ -21,16 +21,17 @@ const snapshotFormat = "harborline roster 1\n"
 const chunkSize = 4096
 
 type head struct {
-	History      history
-	Date         time.Duration
-	At           Point
-	Keys         Keys
-	Cursors      cursors
-	LastRemoval  uint64
-	EndedLengths []int
-	Forgotten    int64
-	Lives        tokenLives
-	Release      int
+	History       history
+	Date          time.Duration
+	At            Point
+	Keys          Keys
+	Cursors       cursors
+	LastRemoval   uint64
+	EndedLengths  []int
+	Forgotten     int64
+	Lives         tokenLives
+	Release       int
+	NumberLengths []int
 }
 
 type chunk struct {
@@ -39,11 +40,11 @@ type chunk struct {
 	Sleepers sleepers
 	Removals []Removal
 	Events   []Event
-	// Ended has keys and values in turn, of the generation with that index.
-	Ended      []uint64
-	Generation int
-	Folded     folded
-	Last       bool
+	// Ended and Numbers have keys and values in turn, of the generation with that index.
+	Ended, Numbers []uint64
+	Generation     int
+	Folded         folded
+	Last           bool
 }
 
 // A storedCall has no nil among its members, which gob cannot write.
@@ -64,12 +65,9 @@ func (s *State) Snapshot() (write func(io.Writer) error) {
 	h.Cursors.Spilled = maps.Clone(h.Cursors.Spilled)
 	h.Lives, h.Release = maps.Clone(s.lives), s.oldest
 	absent, asleep, runs := maps.Clone(s.absent), maps.Clone(s.sleepers), s.removals.folded
-	calls, removals, events, ended := maps.Clone(s.calls), s.removals.all, s.outbox.events, slices.Clone(s.ended)
-	for i, generation := range ended {
-		if h.EndedLengths = append(h.EndedLengths, len(generation)); i == 0 {
-			ended[i] = maps.Clone(generation)
-		}
-	}
+	calls, removals, events := maps.Clone(s.calls), s.removals.all, s.outbox.events
+	ended, numbers := s.ended.frozen(), s.numbers.frozen()
+	h.EndedLengths, h.NumberLengths = ended.lengths(), numbers.lengths()
 	return func(w io.Writer) error {
 		_, err := io.WriteString(w, snapshotFormat)
 		out := gob.NewEncoder(w)
@@ -101,15 +99,11 @@ func (s *State) Snapshot() (write func(io.Writer) error) {
 		for some := range slices.Chunk(events, chunkSize) {
 			put(chunk{Events: some})
 		}
-		for i, generation := range ended {
-			c := chunk{Generation: i}
-			for key, packed := range generation {
-				if c.Ended = append(c.Ended, key, uint64(packed)); len(c.Ended) >= chunkSize {
-					put(c)
-					c.Ended = c.Ended[:0]
-				}
-			}
-			put(c)
+		for i, pairs := range ended.pairs {
+			put(chunk{Generation: i, Ended: pairs})
+		}
+		for i, pairs := range numbers.pairs {
+			put(chunk{Generation: i, Numbers: pairs})
 		}
 		put(chunk{Last: true})
 		return err
@@ -149,9 +143,7 @@ func Restore(r io.Reader) (*State, error) {
 	s.history, s.keys, s.outbox.cursors, s.removals.last = h.History, h.Keys, h.Cursors, h.LastRemoval
 	s.date, s.at, s.removals.forgotten, s.oldest = h.Date, h.At, h.Forgotten, h.Release
 	maps.Copy(s.lives, h.Lives)
-	for _, n := range h.EndedLengths {
-		s.ended = append(s.ended, make(map[uint64]uint32, min(n, mostInGeneration)))
-	}
+	s.ended, s.numbers = endedOf(h.EndedLengths), endedOf(h.NumberLengths)
 	for {
 		var c chunk
 		if err := in.Decode(&c); err != nil {
@@ -179,7 +171,52 @@ func (s *State) absorb(c chunk) {
 	}
 	s.removals.folded = append(s.removals.folded, c.Folded...)
 	s.outbox.events = append(s.outbox.events, c.Events...)
-	for i := 0; i+1 < len(c.Ended); i += 2 {
-		s.ended[c.Generation][c.Ended[i]] = uint32(c.Ended[i+1])
+	s.ended.absorb(c.Generation, c.Ended)
+	s.numbers.absorb(c.Generation, c.Numbers)
+}
+
+// frozen returns a copy that later entries do not change.
+func (e ended) frozen() ended {
+	if e = slices.Clone(e); len(e) > 0 {
+		e[0] = maps.Clone(e[0])
+	}
+	return e
+}
+
+func (e ended) lengths() (all []int) {
+	for _, generation := range e {
+		all = append(all, len(generation))
+	}
+	return all
+}
+
+// pairs yields each generation's index with some of its keys and values, which must not be kept.
+func (e ended) pairs(yield func(int, []uint64) bool) {
+	for i, generation := range e {
+		var some []uint64
+		for key, packed := range generation {
+			if some = append(some, key, uint64(packed)); len(some) < chunkSize {
+				continue
+			} else if !yield(i, some) {
+				return
+			}
+			some = some[:0]
+		}
+		if !yield(i, some) {
+			return
+		}
+	}
+}
+
+func endedOf(lengths []int) (e ended) {
+	for _, n := range lengths {
+		e = append(e, make(map[uint64]uint32, min(n, mostInGeneration)))
+	}
+	return e
+}
+
+func (e ended) absorb(generation int, pairs []uint64) {
+	for i := 0; i+1 < len(pairs); i += 2 {
+		e[generation][pairs[i]] = uint32(pairs[i+1])
 	}
 }

@@ -1,0 +1,57 @@
+package desk
+
+import (
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
+)
+
+// A stay that has lost its place can talk on to those that it met, and need never ask for another. So their Hellos are
+// held against the roster: whoever they hear is given a place again if it may have one, and otherwise they stop talking to it.
+
+// heardWithin is less than the silence for which a place is lost, so a peer that was heard so lately has been heard since.
+const heardWithin = meet.FreeAfter - roster.RollTime
+
+// hidden returns the peers of a Hello whose devices have no place.
+func (d *Desk) hidden(call string, h meet.Hello) (peers []meet.Silence) {
+	c := d.roster.Call(call)
+	for _, p := range h.Peers {
+		if p.Holder != 0 && c.Find(func(m *roster.Member) bool { return m.Holder == p.Holder }) == nil {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+// relist returns the Joins that a member's hidden peers would have asked for themselves, if it hears them. None takes a name from another device.
+func (d *Desk) relist(call string, by *member, h meet.Hello) (joins []roster.Entry) {
+	if by.left != 0 || h.Note.Version < by.said {
+		return nil
+	}
+	for _, p := range d.hidden(call, h) {
+		z := d.roster.Sleeper(call, p)
+		if heard := p.Ms < heardWithin.Milliseconds(); !heard || z == nil {
+			continue
+		} else if d.roster.Call(call).Named(z.Party) != nil || d.roster.Void(call, z.Badge) != "" {
+			continue
+		}
+		j := &roster.Join{Call: call, Badge: z.Badge, Number: z.Number, Shown: &z.Place, Returns: z.Returns + 1}
+		j.Returns = d.roster.NextReturns(j)
+		joins = append(joins, roster.Entry{Join: j})
+	}
+	return joins
+}
+
+// placeless returns the grants of the hidden peers that this roster has seen begin, and those of them that it cannot bring back.
+func (d *Desk) placeless(call string, h meet.Hello) (all, forgotten []meet.Version) {
+	for _, p := range d.hidden(call, h) {
+		if granted := time.Duration(p.Granted); granted <= d.roster.Founded || granted > d.roster.Call(call).Version {
+			continue
+		}
+		if all = append(all, p.Granted); d.roster.Sleeper(call, p) == nil {
+			forgotten = append(forgotten, p.Granted)
+		}
+	}
+	return all, forgotten
+}
