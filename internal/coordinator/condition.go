@@ -38,13 +38,13 @@ func (s *server) whyNoCalls() error {
 	return cmp.Or(s.unfit(), undated(s.group.Dates()), s.rosterUnready(), s.noSigner())
 }
 
-// shortToken is about the least that a backend's tokens last.
-const shortToken = 10 * time.Minute
+// harmlessGap is a little under the five minutes that a token may be early, and that a backend's own tokens last.
+const harmlessGap = 4 * time.Minute
 
-// undated fails when doubtExpiry may refuse even fresh tokens.
+// undated fails when a dispute may hold up even fresh tokens.
 func undated(d consensus.Dates) error {
-	if gap := d.Latest.Sub(d.Earliest); d.Earliest.Unix() > 0 && gap > shortToken {
-		return fmt.Errorf("the clocks of the coordinators that are up differ by %v, and none outvotes another: set the wrong one", gap.Round(time.Minute))
+	if earlier, later, _ := dispute(d); later.Sub(earlier) > harmlessGap {
+		return fmt.Errorf("the clocks of the coordinators that are up differ by %v, and none outvotes another: set the wrong one", later.Sub(earlier).Round(time.Minute))
 	}
 	return nil
 }

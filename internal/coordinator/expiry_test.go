@@ -61,3 +61,28 @@ func outvotesInTurn(t *testing.T, skew time.Duration) {
 		t.Errorf("an operator gets %d %s", status, body)
 	}
 }
+
+func TestTwoClocksThatDifferByMinutesRefuseNoFreshTokenForGood(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, 24*time.Hour)
+	s.startAll()
+	s.stopAll()
+	s.configs[0].Store.Skew = -7 * time.Minute
+	s.start(0)
+	s.start(1)
+	for _, addr := range s.addrs[:2] {
+		s.within(time.Minute, "/readyz does not tell of the clocks", func() bool {
+			status, _ := s.Status(t.Context(), addr)
+			return strings.Contains(status.Why, "none outvotes")
+		})
+	}
+	if _, err := s.Hello(t.Context(), s.addr, s.token("tech", 0), meet.Hello{}); client.Final(err) {
+		t.Errorf("one that is made by the later clock is told %v", err)
+	}
+	short, _ := s.keys.OperatorToken("test", time.Now().Add(-7*time.Minute), 5*time.Minute)
+	_, joining := s.Hello(t.Context(), s.addrs[1], s.token("tech", 62*time.Minute), meet.Hello{})
+	s.addr = s.addrs[1]
+	if status, body := s.ask("GET /v1/relays", short, ""); status != http.StatusServiceUnavailable || client.Final(joining) {
+		t.Errorf("those that are good by the earlier are told %d %s, and %v", status, body, joining)
+	}
+}

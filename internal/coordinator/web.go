@@ -66,7 +66,10 @@ func (s *server) checkToken(w http.ResponseWriter, r *http.Request) (any, *refus
 	if refused := s.otherTurns.pass(r.Context()); refused != nil {
 		return nil, refused
 	}
-	if claims, err := s.claims(r); err != nil {
+	claims, err := s.claims(r)
+	if refused := doubtExpiry(claims.Expires, s.group.Dates()); refused != nil {
+		return nil, refused
+	} else if err != nil {
 		return nil, refuseToken(err)
 	} else if claims.Scope != backend.Join {
 		return nil, refuse(http.StatusForbidden, "forbidden", "this needs a join token")

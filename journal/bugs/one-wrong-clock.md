@@ -25,6 +25,8 @@ So `TestOneOfTwoClocksThatIsAheadLocksNobodyOut` now makes its `DELETE` with a t
 **What stays, with a proof.** If all that are up have been down together since then, they have two clocks and their disks. One history: no time has passed, and the second clock is three hours ahead. Another: three hours have passed, and the first clock stood still.
 The readings are the same, and the same token is fresh in one and expired in the other. So it gets 503, and `/readyz` fails.
 
+An independent test (CX2) found that two such clocks 5 to 10 minutes apart were ready, while one gave the final 401 to fresh tokens. A token that is early or expired by only one of them now gets 503 from both, and `/readyz` fails from four minutes: `TestTwoClocksThatDifferByMinutesRefuseNoFreshTokenForGood`.
+
 **What we weighed.** A token's `iat` cannot choose, since an old token looks like a new one. A relay's clock could, but a relay may be stolen, or share the machine whose clock is wrong.
 
 **Cost.** A machine that is paused with both of its clocks, just while its only peer restarts, passes its old date on as agreed, until the third is back or the date is set.

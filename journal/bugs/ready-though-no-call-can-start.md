@@ -5,7 +5,7 @@
 | | How it showed, and why | Fix |
 |---|---|---|
 | EV3 | `/readyz` passed though no backend key could sign. That was only a trouble. | It is part of the condition. |
-| CB5 | Two coordinators whose clocks were hours apart refused every token, and were ready. Nothing had warned of the clock. | Clocks a minute apart are a trouble. Ten minutes, with nobody to outvote one, end readiness. At one minute, a balancer would drop nodes that still take most tokens. |
+| CB5 | Two coordinators whose clocks were hours apart refused every token, and were ready. Nothing had warned of the clock. | Clocks a minute apart are a trouble. Ten minutes, with nobody to outvote one, ended readiness, and [now four do](one-wrong-clock.md). At one minute, a balancer would drop nodes that still take most tokens. |
 | NE2 | `status` passed for a region that refused every browser. It counted only calls. | Such a region is a trouble, by the rule that the relay admits by. |
 | NE7 | Calls were offered a relay that answered no knock. Only the operator's list knew. | It is shunned in the table. It is not left out, since the fault may be a firewall in front of the coordinators. |
 | SS7 | A month-old token could add years of bad seconds. | A token adds at most 24 hours of streams at once. A longer report is scaled down. What a party says that it saw cannot be checked. |
