@@ -33,8 +33,12 @@ func (s *server) listKeys(filled time.Time) time.Time {
 
 // unlessRevoked is given this coordinator's verdict on a token, and overrules it if the others have taken its key out.
 func (s *server) unlessRevoked(c auth.Claims, err error) (auth.Claims, error) {
-	if c.Scope != backend.Operator && read(s.lobby, (*roster.State).Keys).Revoked[c.Signer] != 0 {
+	if c.Scope == backend.Operator || c.Signer == "" {
+		return c, err
+	} else if read(s.lobby, (*roster.State).Keys).Revoked[c.Signer] != 0 {
 		return auth.Claims{}, auth.ErrForged
+	} else if len(s.lobby.unrecorded([]string{c.Signer})) > 0 { // it is on its way in, or was taken out before a restore
+		return auth.Claims{}, unavailable(roster.ErrUntrusted)
 	}
 	return c, err
 }
@@ -43,8 +47,12 @@ func (s *server) unlessRevoked(c auth.Claims, err error) (auth.Claims, error) {
 func (s *server) stillTrusted(r *http.Request) *refusal {
 	if err := s.catchUp(r.Context()); err != nil {
 		return unavailable(err)
-	} else if _, err := s.unlessRevoked(requestOf(r).who, nil); err != nil {
+	}
+	who, err := s.unlessRevoked(requestOf(r).who, nil)
+	if err != nil {
 		return refuseToken(err)
+	} else if who.Scope != backend.Operator && !slices.Contains(read(s.lobby, (*roster.State).Keys).Trusted, who.Signer) { // a new roster has yet to hear
+		return unavailable(roster.ErrUntrusted)
 	}
 	return nil
 }

@@ -196,3 +196,25 @@ func TestARevokedKeyOpensNothingAtACoordinatorWhoseFileIsOld(t *testing.T) {
 		t.Error("its report is stored")
 	}
 }
+
+// A roster that was restored has no record of a revocation, and so is like one that never had the key.
+func TestAKeyThatOnlyOneCoordinatorHasOpensNothingThere(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	for id, file := range s.ownKeys() {
+		if id > 0 {
+			replaceKey(t, file)
+			var err error
+			s.configs[id].Keys, err = auth.Load(filepath.Dir(file), auth.Coordinator)
+			must(t, err)
+		}
+	}
+	s.startAll()
+	calls, err := s.keys.Sign(backend.Claims{Scope: backend.Calls}, "thief", time.Now(), time.Hour)
+	must(t, err)
+	for _, request := range []string{"GET /v1/live", deleting("c1", time.Now())} {
+		if status, _ := s.ask(request, calls, ""); status != http.StatusServiceUnavailable {
+			t.Errorf("%s gets %d", request, status)
+		}
+	}
+}

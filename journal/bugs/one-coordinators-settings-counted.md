@@ -1,4 +1,4 @@
-# One coordinator's old settings outweighed the majority's (CB1, CB2)
+# One coordinator's old settings outweighed the majority's (CB1, CB2, OX5)
 
 **Found by** an independent test of the core.
 
@@ -10,3 +10,9 @@
 **Test.** `TestAnOutvotedURLIsSentNothingThoughOneOfTheOthersIsLateToRestart` and `TestARevokedKeyOpensNothingAtACoordinatorWhoseFileIsOld`.
 
 **Cost.** A key that is put back counts only once a majority have it.
+
+## After a restore (OX5)
+
+An independent test of the operator's tools got CB2 back by restoring a backup. A new roster has no record of a revocation, and only that record was asked.
+Now a key that a majority lack gets 503 at every route, as it did for a join, since it may also be on its way in. `/v1/live` and `DELETE` also wait until a new roster has heard which keys the majority have.
+`TestAKeyThatOnlyOneCoordinatorHasOpensNothingThere` fails without that. Reports do not wait, so that they need no leader of the roster: one can still get in at that coordinator until a majority have been heard.

@@ -215,14 +215,16 @@ func (b *Book) Poll(now time.Duration) (playedOut bool, next time.Duration) {
 // Edition changes whenever our note should be written again. It is 0 until there is anything to write.
 func (b *Book) Edition() uint32 { return b.edition }
 
-// Note returns the goodbyes that are to go by way of the coordinators.
-func (b *Book) Note(now time.Duration) (all []body.Goodbye) {
+// Note returns the goodbyes that are to go by way of the coordinators, encoded.
+func (b *Book) Note(now time.Duration) []byte {
+	var all []body.Goodbye
+	var holders []uint64
 	for _, a := range slices.Backward(b.accounts) {
 		if a.noted.said && len(all) < mostNoted {
-			all = append(all, a.goodbye(now))
+			all, holders = append(all, a.goodbye(now)), append(holders, uint64(a.Holder))
 		}
 	}
-	return all
+	return body.AppendNote(nil, all, holders)
 }
 
 // Closed reports whether every account is.
