@@ -168,3 +168,14 @@ func TestAPartyIsListedAsUntoldUntilItSaysThatItKnowsOfARemoval(t *testing.T) {
 		h.Removals = []uint64{w.RemovalsSum}
 	}
 }
+
+func TestAPartyWithNoUDPMayWatchHoweverBusyItsCoordinatorIs(t *testing.T) {
+	need.Fix(t, "V1")
+	s := &server{door: newDoor(100), turns: newTurnstile(nil)}
+	for busy := range byte(60) {
+		s.door.occupy(&visit{from: netip.AddrFrom4([4]byte{192, 0, 2, busy})})
+	}
+	if s.complete(new(http.Request), s.offerWatch(meet.Welcome{NoUDP: true})).Watch == 0 {
+		t.Error("it can hear of a removal only from its relays")
+	}
+}

@@ -27,11 +27,14 @@ func (d *Driver) noticeUnwatched() {
 	}
 }
 
-func (d *Driver) watchAll() {
+// watched says whether a coordinator's watch by UDP can be relied on.
+func (d *Driver) watched(index int, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.greeter.WatchAll()
-	d.noticeUnwatched()
+	if d.greeter.WatchedByUDP(index, ok); !ok {
+		d.greeter.WatchAll()
+		d.noticeUnwatched()
+	}
 }
 
 // watchByUDP begins when the coordinator first has no room for this party, or fails it, and goes on for as long as the network does.
@@ -42,16 +45,16 @@ func (d *Driver) watchByUDP(ctx context.Context, on transport.Interface, index i
 	}
 	for try := 0; ctx.Err() == nil; try++ {
 		if conn, err := on.DialUDP(ctx, d.config.Coordinators[index], try); err == nil {
-			d.watchFrom(ctx, conn)
+			d.watchFrom(ctx, conn, index)
 		} else {
-			d.watchAll()
+			d.watched(index, false)
 			wait.For(ctx, meet.WatchEvery)
 		}
 	}
 }
 
 // watchFrom returns if the coordinator has long been silent, as its name may stand for another address by then.
-func (d *Driver) watchFrom(ctx context.Context, conn net.Conn) {
+func (d *Driver) watchFrom(ctx context.Context, conn net.Conn, index int) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	var watch signalling.Watch
@@ -65,7 +68,7 @@ func (d *Driver) watchFrom(ctx context.Context, conn net.Conn) {
 			key := d.meeting.watchKey
 			d.mu.Unlock()
 			if conn.Write(watch.Next(now, random, key)); watch.Silent() {
-				d.watchAll()
+				d.watched(index, false)
 			}
 		}
 		conn.SetReadDeadline(began.Add(watch.Due))
@@ -73,9 +76,13 @@ func (d *Driver) watchFrom(ctx context.Context, conn net.Conn) {
 		case errors.Is(err, os.ErrDeadlineExceeded):
 		case err != nil: // an ICMP error, which the socket reports once
 			wait.For(ctx, afterICMP)
-		case !watch.Receive(time.Since(began), random, b[:n]):
+		case watch.Receive(time.Since(began), random, b[:n]):
+			d.watched(index, !watch.Silent())
+		default:
 			if h, err := wire.ParseHeader(b[:n]); err == nil && h.Type == wire.TypeNotice {
 				d.fromSocket(wire.Datagram{Data: b[:n]})
+			} else if watch.Silent() {
+				d.watched(index, false)
 			}
 		}
 	}

@@ -18,11 +18,11 @@ func noNetworks() *transport.Access { return &transport.Access{Networks: new(tra
 // Whoever knows the socket's port can forge a coordinator's Notices.
 func TestForgedNoticesDoNotPutOffTheNextWatch(t *testing.T) {
 	t.Parallel()
-	d := Start(Config{Networks: noNetworks()})
+	d := Start(Config{Networks: noNetworks(), Coordinators: []string{"127.0.0.1:1"}})
 	defer d.Stop()
 	d.step(func(time.Duration) { d.meeting.watchKey = meet.Watch{Seat: 7}.Key(wire.Key{}) })
 	ours, theirs := net.Pipe()
-	go d.watchFrom(t.Context(), ours)
+	go d.watchFrom(t.Context(), ours, 0)
 	b := make([]byte, wire.MaxDatagram)
 	theirs.Read(b)
 	for n := range uint32(100) {
@@ -39,12 +39,12 @@ func TestForgedNoticesDoNotPutOffTheNextWatch(t *testing.T) {
 // An eavesdropper near the party knows each watch's header, and answers before the coordinator can.
 func TestForgedAnswersKeepNoWatchFromBeingTaken(t *testing.T) {
 	t.Parallel()
-	d := Start(Config{Networks: noNetworks()})
+	d := Start(Config{Networks: noNetworks(), Coordinators: []string{"127.0.0.1:1"}})
 	defer d.Stop()
 	secret := wire.Key{1, 2}
 	d.step(func(time.Duration) { d.meeting.watchKey = meet.Watch{Seat: 7}.Key(secret) })
 	ours, theirs := net.Pipe()
-	go d.watchFrom(t.Context(), ours)
+	go d.watchFrom(t.Context(), ours, 0)
 	all, b := mirror.NewWatches(secret), make([]byte, wire.MaxDatagram)
 	theirs.SetDeadline(time.Now().Add(5 * time.Second))
 	for {

@@ -20,7 +20,7 @@ func TestOneSilentCoordinatorHasAllOfThemWatched(t *testing.T) {
 	})
 	ours, theirs := net.Pipe()
 	go io.Copy(io.Discard, theirs)
-	go d.watchFrom(t.Context(), ours)
+	go d.watchFrom(t.Context(), ours, 0)
 	for i, begun := range d.meeting.unwatched {
 		select {
 		case <-begun:

@@ -55,3 +55,15 @@ Each would then need a connection at which to wait, as now, and within a second,
 A page, or a party with no UDP, can be reached only by a connection. If no coordinator has room for one, it depends on its relays, as before (V1): `TestARemovalThatTwoStolenRelaysWithholdTakesTwoSeconds` and `TestARemovalTakesTwoSecondsJustAfterTheLastHonestRelayIsLost` stay marked for that.
 Only a greater `max-connections` helps, at 100 kB for each watch. Any party depends on its relays for up to 4.5 s after every coordinator was out of reach, or 20 s if it watches by UDP and [all have lost their disks](restart-forgets-watches.md), and after its address has changed.
 One that watches by UDP hears of a revoked key from its relays, or when it next checks in: to tell all at once would swamp the coordinators.
+
+## A party with no UDP
+
+**Cause.** Between a quarter and half of a coordinator's connections were kept for pages, since they cannot watch by UDP. An application that could not either was offered none.
+
+**Fix.** Once its watches by UDP are silent at every coordinator, it says Hello again with `no_udp`, and is treated as a page is. `TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoUDPReachesACoordinator` has real processes, and fails without the fix.
+
+**Cost.** One more Hello from each such party, and also from any that watches by UDP through an outage of all the coordinators. It needs the new SDK.
+
+**What is left of V1** is a coordinator with half of its connections busy (`TestAPartyWithNoUDPMayWatchHoweverBusyItsCoordinatorIs`, marked). A party that only a connection can reach must either hold one or keep making them.
+With N such parties, room for C and H handshakes a second, some wait (N − C) / H seconds. For 600,000 pages and five coordinators as they are by default, that is 45 s at best, with nothing left for new calls. So no design keeps to 2 s without more coordinators or `max-connections`.
+A shorter wait than five minutes is possible for fewer parties, by asking more often. That was not built: each coordinator would have to set the pace of a herd that it cannot count.

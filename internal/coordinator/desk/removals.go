@@ -75,7 +75,7 @@ func (d *Desk) tellVoid(w *meet.Welcome, who Caller, h meet.Hello) {
 
 // Removals is for a caller whose token is no longer good. If it shows a place, it is told whom not to talk to, and nothing else.
 func (d *Desk) Removals(who Caller, h meet.Hello) (meet.Welcome, bool) {
-	w := meet.Welcome{Answers: h.Note.Version, InTouch: h.InTouch, Refused: d.putOut(who, h)}
+	w := meet.Welcome{Answers: h.Note.Version, InTouch: h.InTouch, NoUDP: h.NoUDP, Refused: d.putOut(who, h)}
 	if w.Bare = w.Refused == ""; w.Bare {
 		d.tellVoid(&w, who, h)
 	}

@@ -20,8 +20,11 @@ type Watch struct {
 	patience        time.Duration
 	refused         bool
 	unanswered      int
-	// sent is nil once it has been answered, so that nothing else that comes can put off the next.
-	key, sent []byte
+	key, sent       []byte
+	// Once sent has been answered, nothing else that comes can put off the next.
+	answered, taken bool
+	// copied says that a watch was both taken and refused, so an eavesdropper's copy may be the one that was taken.
+	copied bool
 }
 
 // Next returns the datagram to send now.
@@ -29,7 +32,7 @@ func (w *Watch) Next(now time.Duration, random *rand.Rand, key []byte) []byte {
 	if w.counter++; w.counter == 1 {
 		w.socket, w.patience = random.Uint32(), rewatchAfter
 	}
-	w.unanswered++
+	w.unanswered, w.answered, w.taken = w.unanswered+1, false, false
 	w.key, w.sent = key, meet.NewWatch(key, w.socket, w.counter, w.cookie)
 	w.Due = now + min(w.patience, meet.WatchEvery) - upTo(random, rewatchAfter/2)
 	if !w.Lost() {
@@ -38,8 +41,8 @@ func (w *Watch) Next(now time.Duration, random *rand.Rand, key []byte) []byte {
 	return w.sent
 }
 
-// Silent reports that two in a row have not been taken.
-func (w *Watch) Silent() bool { return w.unanswered > 2 }
+// Silent reports that no Notice can be expected: two in a row have not been taken, or they are being copied.
+func (w *Watch) Silent() bool { return w.unanswered > 2 || w.copied }
 
 // Lost reports that the coordinator has long been silent.
 func (w *Watch) Lost() bool { return w.patience >= 4*meet.WatchEvery }
@@ -47,10 +50,10 @@ func (w *Watch) Lost() bool { return w.patience >= 4*meet.WatchEvery }
 // Receive reports whether a datagram was the answer.
 func (w *Watch) Receive(now time.Duration, random *rand.Rand, packet []byte) bool {
 	cookie, taken, ok := meet.ReadWatchAnswer(w.key, w.sent, packet)
-	if !ok {
+	if w.copied = w.copied || ok && w.taken && !taken; !ok || w.answered {
 		return false
 	}
-	if w.cookie, w.sent = cookie, nil; taken {
+	if w.cookie, w.answered, w.taken = cookie, true, taken; taken {
 		w.Due = now + meet.WatchEvery - upTo(random, meet.WatchEvery/4)
 		w.patience, w.refused, w.unanswered = rewatchAfter, false, 0
 	} else if w.refused = !w.refused; w.refused {

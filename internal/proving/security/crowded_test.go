@@ -4,12 +4,16 @@ package security
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/driver"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
@@ -20,6 +24,42 @@ import (
 
 // Each coordinator has 128 connections. Parties that wait alone hold 40, so no watch gets one.
 func TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoCoordinatorHasRoom(t *testing.T) {
+	expectRemovalsWithNoRoom(t, func(c localtest.Cluster) string { return c.URL() })
+}
+
+func TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoUDPReachesACoordinator(t *testing.T) {
+	expectRemovalsWithNoRoom(t, func(c localtest.Cluster) string {
+		var addrs []string
+		for _, p := range c.Coordinators {
+			addrs = append(addrs, "https://"+tcpOnly(t, p.Addr))
+		}
+		return strings.Join(addrs, ",")
+	})
+}
+
+// tcpOnly returns an address that passes connections on to another, and no datagrams.
+func tcpOnly(t *testing.T, to string) string {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { l.Close() })
+	pass := func(to, from net.Conn) {
+		io.Copy(to, from)
+		to.Close()
+	}
+	go func() {
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			if far, err := net.Dial("tcp", to); err != nil {
+				near.Close()
+			} else {
+				go pass(far, near)
+				go pass(near, far)
+			}
+		}
+	}()
+	return l.Addr().String()
+}
+
+// expectRemovalsWithNoRoom has a quarter of every coordinator's connections busy. The speaker dials the address that it is given.
+func expectRemovalsWithNoRoom(t *testing.T, url func(localtest.Cluster) string) {
 	need.TimeOrCI(t)
 	t.Parallel()
 	program := filepath.Join(t.TempDir(), "node")
@@ -47,7 +87,9 @@ func TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoCoordinatorHasRoom(
 			pass(d)
 		}
 	}
-	speaker(t, c, c.Token("visit", "clinic"), "private", t.TempDir(), driver.Rig{Inbound: withhold})
+	call := must(harborline.Join(driver.WithRig(t.Context(), driver.Rig{Inbound: withhold}), url(c), c.Token("visit", "clinic"), harborline.Options{Outbox: t.TempDir()}))
+	t.Cleanup(call.Close)
+	go speak(call.WriteAudio, "private")
 	var shows atomic.Bool
 	shows.Store(true)
 	for _, name := range []string{"guest", "other-guest"} {
