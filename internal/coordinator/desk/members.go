@@ -134,17 +134,18 @@ func (c *call) putOut(m *member, at time.Duration) {
 	}
 	c.wake(m)
 	if m.out, m.left, m.note = true, cmp.Or(m.left, at), (meet.Note{}); m.came {
-		c.former = append(slices.Delete(c.former, 0, max(len(c.former)+1-mostFormer, 0)), former{m.Stay(), m.Joined, m.left, m.Version})
+		c.former = append(slices.Delete(c.former, 0, max(len(c.former)+1-mostFormer, 0)), former{m.Stay(), m.Joined, m.left, m.Version, m.sum})
 	}
 }
 
 // mostFormer are remembered of a call, at formerSize bytes each.
-const mostFormer, formerSize = 2 * wire.MaxParties, 40
+const mostFormer, formerSize = 2 * wire.MaxParties, 48
 
 // A former is a stay that took a place, and whose note is gone.
 type former struct {
 	stay                  roster.Stay
 	joined, left, version time.Duration
+	sum                   uint64
 }
 
 // unheard names those that were in the call with m, which may have been out of touch for all of that time.

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -33,13 +34,24 @@ func (d *Desk) lacking(call string, stay roster.Stay, sums []uint64) (lacks []ro
 	return lacks, sum
 }
 
-// Untold reports whether a member has yet to tell this desk that it knows of a removal.
-func (d *Desk) Untold(call string, stay roster.Stay) bool {
+// Untold reports whether a stay has yet to tell this desk that it knows of a removal.
+func (d *Desk) Untold(name string, stay roster.Stay) bool {
 	var sums []uint64
-	if c := d.board.get(call); c != nil && c.member(stay) != nil {
-		sums = []uint64{c.member(stay).sum}
+	c := cmp.Or(d.board.get(name), new(call))
+	if m := c.member(stay); m != nil {
+		sums = append(sums, m.sum)
 	}
-	lacks, _ := d.lacking(call, stay, sums)
+	for _, f := range c.former {
+		if f.stay == stay {
+			sums = append(sums, f.sum)
+		}
+	}
+	lacks, _ := d.lacking(name, stay, sums)
+	for _, z := range d.roster.Unplaced(name) {
+		if z.Stay() == stay {
+			return slices.ContainsFunc(lacks, func(r roster.Removal) bool { return r.MayFollow(z) })
+		}
+	}
 	return len(lacks) > 0
 }
 

@@ -60,6 +60,7 @@ func TestAStayOlderThanTheLifeOfTokensComesBackToItsPeer(t *testing.T) {
 func TestPartiesThatWereAllOutOfReachComeBackUnlessTheyWereRemoved(t *testing.T) {
 	c := newCluster(t, 0)
 	kept, removed := c.dial("a", "a's"), c.dial("b", "b's")
+	kept.Call = "c2" // or the removal would be kept for it
 	kept.enter()
 	removed.enter()
 	c.run(15 * time.Minute)

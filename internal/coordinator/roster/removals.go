@@ -16,6 +16,11 @@ type Removal struct {
 	meet.Removal
 }
 
+// MayFollow reports whether a removal may have come after a stay first had a place. Of one that has returned, only its token says when that was.
+func (r Removal) MayFollow(m *Member) bool {
+	return m.Version < r.Version || m.Returns > 0 && m.Issued <= seconds(r.Version)
+}
+
 // removals are never changed where they lie, so a snapshot or a Welcome may share them.
 type removals struct {
 	all    []Removal
@@ -48,7 +53,7 @@ func (s *State) remove(r meet.Removal) {
 	c, kept := s.calls[r.Call]
 	added := Removal{s.removals.last, c.next(s.date), r}
 	s.removals.add(added)
-	s.sleepers.drop(r.Call, func(z sleeper) bool { return r.Voids(z.Party, z.Issued) })
+	s.sleepers.void(r, s.Sweeps)
 	if kept {
 		s.put(r.Call, c)
 	}
@@ -82,7 +87,12 @@ func (s *State) expel(call string) (some bool) {
 // concerns reports whether a stay from before a removal may have yet to be told of it.
 func (s *State) concerns(r Removal) bool {
 	earlier := func(m *Member) bool { return m.Version < r.Version }
-	return s.calls[r.Call].Find(earlier) != nil || slices.ContainsFunc(s.absent[r.Call], func(a Absent) bool { return earlier(&a.Member) })
+	if s.calls[r.Call].Find(earlier) != nil || slices.ContainsFunc(s.absent[r.Call], func(a Absent) bool { return earlier(&a.Member) }) {
+		return true
+	} else if r.Party == "" { // every copy must drop an ending at once, since seats derive from it, and not all have the sleepers
+		return false
+	}
+	return s.calls[r.Call].Find(r.MayFollow) != nil || slices.ContainsFunc(s.sleepers[r.Call], func(z sleeper) bool { return r.MayFollow(&z.Member) })
 }
 
 // tidyRemovals drops those that have expired by a date or are from no later than forget, in seconds, and folds endings if there are many.

@@ -13,6 +13,8 @@ type sleeper struct {
 	Member
 	// Followed says that its device has had a later stay.
 	Followed bool
+	// Ended says that its call has been since. It is then kept only as one that may not know.
+	Ended bool
 	// Until is the last sweep that keeps it.
 	Until uint64
 }
@@ -25,18 +27,28 @@ type sleepers map[string][]sleeper
 
 // Sleeps reports whether a stay is one.
 func (s *State) Sleeps(call string, stay Stay) bool {
-	return !s.Unseeded && slices.ContainsFunc(s.sleepers[call], func(z sleeper) bool { return z.Stay() == stay })
+	return !s.Unseeded && slices.ContainsFunc(s.sleepers[call], func(z sleeper) bool { return z.Stay() == stay && !z.Ended })
 }
 
 // Sleeper returns the one that a party may mean by a peer, or nil. If it does not say which grant it met, that is the device's last stay.
 func (s *State) Sleeper(call string, peer meet.Silence) *Member {
 	for _, z := range s.sleepers[call] {
-		mayBe := peer.Granted != 0 || !z.Followed
+		mayBe := !z.Ended && (peer.Granted != 0 || !z.Followed)
 		if mayBe && z.Holder == peer.Holder && meet.Version(z.Version) >= peer.Granted {
 			return &z.Member
 		}
 	}
 	return nil
+}
+
+// Unplaced returns the stays that have lost their places and may be talking all the same, each device's last.
+func (s *State) Unplaced(call string) (all []*Member) {
+	for _, z := range s.sleepers[call] {
+		if !z.Followed {
+			all = append(all, &z.Member)
+		}
+	}
+	return all
 }
 
 // Sleepers returns their numbers, in no order.
@@ -65,6 +77,21 @@ func (all sleepers) follow(call string, stay Stay) {
 	if i := slices.IndexFunc(all[call], func(z sleeper) bool { return z.Holder == stay.Holder && !z.Followed }); i >= 0 {
 		all[call] = slices.Clone(all[call])
 		all[call][i].Followed = true
+	}
+}
+
+// void takes a removal. As with those that have places, a party that is put out need not be told, and one whose call has ended must.
+func (all sleepers) void(r meet.Removal, sweeps uint64) {
+	voids := func(z sleeper) bool { return r.Voids(z.Party, z.Issued) }
+	if r.Party != "" {
+		all.drop(r.Call, voids)
+	} else if slices.ContainsFunc(all[r.Call], voids) {
+		all[r.Call] = slices.Clone(all[r.Call])
+		for i, z := range all[r.Call] {
+			if voids(z) {
+				all[r.Call][i].Ended, all[r.Call][i].Until = true, min(z.Until, sweeps+untoldSweeps)
+			}
+		}
 	}
 }
 

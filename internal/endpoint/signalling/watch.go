@@ -50,7 +50,10 @@ func (w *Watch) Lost() bool { return w.patience >= 4*meet.WatchEvery }
 // Receive reports whether a datagram was the answer.
 func (w *Watch) Receive(now time.Duration, random *rand.Rand, packet []byte) bool {
 	cookie, taken, ok := meet.ReadWatchAnswer(w.key, w.sent, packet)
-	if w.copied = w.copied || ok && w.taken && !taken; !ok || w.answered {
+	if !ok {
+		return false
+	} else if w.answered {
+		w.copied = w.copied || w.taken && !taken
 		return false
 	}
 	if w.cookie, w.answered, w.taken = cookie, true, taken; taken {

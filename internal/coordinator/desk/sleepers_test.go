@@ -1,0 +1,72 @@
+package desk_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/roster"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+func TestARemovalIsKeptForAPartyThatLostItsPlaceBeforeItWasTold(t *testing.T) {
+	c := newCluster(t, 0)
+	sleeper := c.dial("a", "a's")
+	sleeper.enter()
+	c.dial("b", "b's").enter()
+	c.run(15 * time.Minute)
+	c.group.Remove(c.now(), meet.Removal{Call: "c1", Party: "b", At: 12 * 3600, Until: 13.5 * 3600})
+	c.run(2 * time.Hour)
+	d := newDesk(desk.Config{Roster: c.nodes[0].desk.Roster(), TokenLife: 61 * time.Minute}, c.now())
+	if w := d.Welcome(c.now(), sleeper.Caller, sleeper.Hello); len(w.Removals) != 1 {
+		t.Errorf("it is told of %d removals", len(w.Removals))
+	}
+}
+
+func TestAPartyThatHasLostItsPlaceIsUntoldOfWhatItMayHaveMissed(t *testing.T) {
+	c := newCluster(t, 0)
+	d := c.nodes[0].desk
+	wantUntold := func(want ...string) {
+		t.Helper()
+		var got []string
+		for _, z := range d.Roster().Unplaced("c1") {
+			if d.Untold("c1", z.Stay()) {
+				got = append(got, z.Party)
+			}
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("%q are untold, want %q", got, want)
+		}
+	}
+	told := c.dial("told", "its")
+	told.enter()
+	c.dial("deaf", "its").enter()
+	c.remove("gone", c.now())
+	c.run(time.Second)
+	_, w := told.say()
+	told.Removals = []uint64{w.RemovalsSum}
+	told.say()
+	c.dial("later", "its").enter()
+	c.run(15 * time.Minute)
+	wantUntold("deaf")
+	c.remove("", c.now())
+	c.run(time.Second)
+	wantUntold("deaf", "later", "told")
+	if d.Roster().Sleeps("c1", roster.Stay{Holder: told.holder(), Number: told.Stay}) {
+		t.Error("a party of a call that has ended may come back")
+	}
+}
+
+func TestAPeersFalseWordKeepsNoNewDeviceOfACrashedPartyOut(t *testing.T) {
+	need.Fix(t, "CX6")
+	c := newCluster(t, 0)
+	crashed, liar := c.dial("b", "phone"), c.dial("m", "m's")
+	slot := crashed.enter().Slot
+	liar.enter()
+	liar.Peers[slot] = meet.Silence{Holder: crashed.holder()}
+	if w := c.dial("b", "laptop").ask(liar); w.Place == nil {
+		t.Errorf("it is refused as %q", w.Refused)
+	}
+}
