@@ -55,7 +55,9 @@ func (s *State) Unplaced(call string) (all []*Member) {
 func (s *State) Sleepers() (numbers []uint64) {
 	for _, some := range s.sleepers {
 		for _, z := range some {
-			numbers = append(numbers, z.Number)
+			if !z.Ended {
+				numbers = append(numbers, z.Number)
+			}
 		}
 	}
 	return numbers
