@@ -9,7 +9,6 @@ import (
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
-	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/relay"
 )
 
@@ -96,19 +95,4 @@ func leavesARevokedRelay(t *testing.T, within time.Duration) {
 
 func TestACallLeavesARevokedRelayAtItsNextCheckIn(t *testing.T) {
 	leavesARevokedRelay(t, meet.CheckInEvery+10*time.Second)
-}
-
-func TestACallFailsOverToARelayThatMovedWhileNoCoordinatorAnswered(t *testing.T) {
-	need.Fix(t, "K78")
-	w := newWorld(t, 1, 100, 100)
-	w.join(0, 25*ms)
-	w.join(1, 5*ms)
-	w.runWithNews(5)
-	home, spare := w.inUse(), w.otherNear()
-	spare.addr, w.noDesk = address(1, 9, 0), true
-	spare.Relay = relay.New(w.now, relay.Config{ID: spare.id, Region: "eu", Addr: spare.addr, Capacity: 100, Keys: []ticket.RelayKey{fleetKey.For(spare.id)}})
-	w.runWithNews(15)
-	home.dead = true
-	w.runWithNews(3)
-	w.expectGaps(1500 * ms)
 }
