@@ -23,6 +23,8 @@ type gate struct {
 	floor atomic.Pointer[floor]
 	// refounds is set in a Group, where a peer with another history is one that has yet to join this one.
 	refounds bool
+	// missedTail is set once a peer has failed to give the end of its log.
+	missedTail bool
 }
 
 // allows reports whether the node may give or seek a vote in a term, for a candidate whose log ends at last.
@@ -91,12 +93,8 @@ func (n *Node) survey() ([]Answer, floor, error) {
 			known = append(known, Answer{ID: last.ID, Bucket: last.Bucket})
 		}
 	}
+	n.hear(own.Cluster, answers)
 	n.answers.Store(&known)
-	for _, a := range answers {
-		if a.Cluster == own.Cluster {
-			n.disk.Log.Hear(a.ID, a.Writes)
-		}
-	}
 	if n.gate.refounds {
 		answers = asSeenFrom(own.Cluster, answers)
 	}
@@ -107,6 +105,15 @@ func (n *Node) survey() ([]Answer, floor, error) {
 	}
 	f, err := judge(answers)
 	return answers, f, err
+}
+
+// hear notes how far the logs of one history have got. The next write saves that.
+func (n *Node) hear(cluster uint64, answers []Answer) {
+	for _, a := range answers {
+		if a.Cluster == cluster {
+			n.disk.Log.Hear(a.ID, a.Writes)
+		}
+	}
 }
 
 // passGate waits for the floor, and reports false if the node stops first.
@@ -156,13 +163,18 @@ func (n *Node) tryGate() error {
 		if err := n.dropFirstState(answers); err != nil {
 			return err
 		}
-		n.config.Log.Warn("this coordinator's disk is empty or old; it will copy what it lacks")
+		if !n.gate.missedTail {
+			n.config.Log.Warn("this coordinator's disk is empty or old; it will copy what it lacks")
+		}
 	}
-	if err = n.disk.Log.Join(f.cluster, f.term, mostWrites(answers, n.config.ID), mending); err == nil {
-		err = n.reachFloor(f, answers)
+	n.hear(f.cluster, answers)
+	if err := n.disk.Log.Join(f.cluster, f.term, mostWrites(answers, n.config.ID), mending); err != nil {
+		return err
+	} else if err := n.reachFloor(f, answers); err != nil {
+		return err
 	}
 	n.gate.floor.Store(&f)
-	return err
+	return nil
 }
 
 // dropFirstState is for a disk that has gone back to before its history's first election. A founder may rearrange its state until it
@@ -171,11 +183,30 @@ func (n *Node) dropFirstState(answers []Answer) error {
 	if own := n.Answer(); n.gate.refounds || !own.unproven() || own.Applied == 0 {
 		return nil
 	}
-	if !slices.ContainsFunc(answers, func(a Answer) bool { return a.Applied > 0 && !a.Failed && !a.unproven() }) {
-		return errors.New("this coordinator's disk has gone back, and no other has a whole copy yet; if that lasts, move the others' folders aside")
+	if err := lacksCopy(answers, n.config.ID); err != nil {
+		return err
 	}
 	return n.machine.Discard()
 }
+
+// lacksCopy says why a founder that has gone back must keep its state, if it must.
+// The others' folders can be spared only if every one of them has shown that it never held an entry.
+func lacksCopy(answers []Answer, founder int) error {
+	if slices.ContainsFunc(answers, func(a Answer) bool { return a.Applied > 0 && !a.Failed && !a.unproven() }) {
+		return nil
+	}
+	spare := idsOf(answers, func(a Answer) bool { return a.ID != founder && a.untouched() })
+	if len(spare) == answers[0].Size-1 {
+		return errors.New("this coordinator's disk has gone back, and the others have only parts of its first copy; move the others' folders aside")
+	}
+	return errors.New("this coordinator's disk has gone back, and the others may hold more: keep their folders, start any that is down, and make room on any that is full")
+}
+
+// untouched reports whether a node's disk is open, and shows that no leader has ever reached it.
+func (a Answer) untouched() bool { return !a.Failed && !a.Opening && a.Last.Empty() }
+
+// Unproven reports whether the node's state must not be copied yet.
+func (n *Node) Unproven() bool { return !n.mayCopy(n.Answer()) }
 
 // unproven reports whether a node's state may not be the one that its history began from.
 func (a Answer) unproven() bool { return a.Starting && a.Term == raftlog.FirstTerm && !a.Last.Empty() }

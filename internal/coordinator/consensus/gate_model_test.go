@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hashicorp/raft"
+
 	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -20,8 +22,8 @@ type gateModel struct {
 	// without names a safeguard to leave out.
 	without       string
 	lost, lowered bool
-	// tails is unset among nodes that cannot copy each other's. copied is set once a sick disk's has been.
-	tails, copied bool
+	// tails is unset among nodes that cannot copy each other's. copied is set once a sick disk's has been, and inPart once any has been cut short.
+	tails, copied, inPart bool
 }
 
 type modelDisk struct {
@@ -122,22 +124,32 @@ func (m *gateModel) survey(id int) {
 		n.term, n.Writes, n.Mending = f.term, max(n.Writes, mostWrites(answers, id)), slices.Contains(f.bad, id)
 		n.floor = &f
 		n.write()
-		m.reachFloor(n)
+		m.reachFloor(n, f.withinReach(answers), answers)
 	}
 }
 
-// reachFloor copies the longest log, unless that is out of reach.
-func (m *gateModel) reachFloor(n *modelNode) {
-	if !m.tails || m.IntN(4) == 0 {
+// reachFloor copies another's log as far as the goal. If the download fails, the node either goes on without or stays at its gate.
+func (m *gateModel) reachFloor(n *modelNode, goal raftlog.Point, answers []Answer) {
+	if !m.tails {
+		return
+	} else if m.IntN(4) == 0 {
+		if m.IntN(2) == 0 {
+			n.floor = nil
+		}
 		return
 	}
-	for _, o := range m.nodes {
-		if o.last() == n.floor.last && n.last().Before(o.last()) {
-			kept := 0
-			if m.without == "matching" {
-				kept = min(len(n.log), len(o.log)-1)
+	for _, id := range m.Perm(len(m.nodes)) {
+		if o := m.nodes[id]; n.last().Before(goal) && answers[id].givesTail(goal) {
+			var tail raftlog.Tail
+			for i, term := range o.log {
+				tail = append(tail, &raft.Log{Term: term, Index: uint64(i + 1)})
 			}
-			n.log, n.inherited, m.copied = slices.Concat(n.log[:kept], o.log[kept:]), o.last(), m.copied || o.sick
+			kept, end := 0, len(tail.Reaching(goal))
+			if m.without == "matching" {
+				kept = min(len(n.log), end-1)
+			}
+			n.log, m.copied, m.inPart = slices.Concat(n.log[:kept], o.log[kept:end]), m.copied || o.sick, m.inPart || end < len(o.log)
+			n.inherited = n.last()
 			n.write()
 		}
 	}
@@ -271,7 +283,7 @@ func TestLeavingASickDisksLogOutOfTheFloorLosesNothing(t *testing.T) {
 func TestCopyingTheLongestLogAtTheGateLosesNothing(t *testing.T) {
 	need.Time(t)
 	for _, size := range []int{3, 5} {
-		copied := 0
+		copied, inPart := 0, 0
 		for seed := range uint64(gateSeeds) {
 			m := playGate(seed, size, "", true)
 			if m.lost {
@@ -279,9 +291,12 @@ func TestCopyingTheLongestLogAtTheGateLosesNothing(t *testing.T) {
 			} else if m.copied {
 				copied++
 			}
+			if m.inPart {
+				inPart++
+			}
 		}
-		if copied < gateSeeds/10 {
-			t.Errorf("%d nodes: a sick disk's log was copied in only %d plays", size, copied)
+		if copied < gateSeeds/10 || inPart < gateSeeds/100 {
+			t.Errorf("%d nodes: a sick disk's log was copied in only %d plays, and part of a log in %d", size, copied, inPart)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (n *Node) refill(goal uint64) bool {
 	n.config.Log.Info("refilling the "+n.config.Name+" from the other coordinators", "applied", n.machine.Progress().Applied, "needed", goal)
 	for {
 		for _, from := range n.sources() {
-			if !n.Has(goal) {
+			if !n.Has(goal) && n.witnessFounder() == nil {
 				n.machine.Refill(from)
 			}
 		}
@@ -62,6 +62,15 @@ func (n *Node) refill(goal uint64) bool {
 	}
 	n.config.Log.Info("refilled", "applied", n.machine.Progress().Applied, "took", time.Since(began).Round(time.Millisecond))
 	return n.machine.Sync() == nil
+}
+
+// witnessFounder saves what a node with no log has heard, before it copies anything.
+// Nothing else would show that the founder had passed its gate, if that disk went back before the first election.
+func (n *Node) witnessFounder() error {
+	if n.gate.refounds || !n.disk.Log.Standing().Last.Empty() {
+		return nil
+	}
+	return n.disk.Log.SaveHeard()
 }
 
 // sources returns the peers that last answered. The leader goes last: it is

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -90,6 +91,21 @@ func TestTheFollowerThatCanWinStandsFirstAndNoTwoShareARank(t *testing.T) {
 	for want, id := range []int{2, 3, 1} {
 		if got := rankOf(answers[id], answers, 0); got != want {
 			t.Errorf("node %d has %d before it, and not %d", id, got, want)
+		}
+	}
+}
+
+func TestFoldersAreCalledSpareOnlyIfEachHasShownThatItNeverHeldAnEntry(t *testing.T) {
+	for name, spoil := range map[string]func([]Answer) []Answer{
+		"":                  func(a []Answer) []Answer { return a },
+		"one is silent":     func(a []Answer) []Answer { return a[:2] },
+		"one is full":       func(a []Answer) []Answer { a[2].Opening = true; return a },
+		"one has failed":    func(a []Answer) []Answer { a[2].Failed = true; return a },
+		"one has had a log": func(a []Answer) []Answer { a[2].Last = raftlog.Point{Term: 2, Index: 9}; return a },
+	} {
+		err := lacksCopy(spoil([]Answer{{ID: 0, Size: 3}, {ID: 1, Size: 3}, {ID: 2, Size: 3}}), 0)
+		if err == nil || strings.Contains(err.Error(), "aside") != (name == "") {
+			t.Errorf("%q: %v", name, err)
 		}
 	}
 }

@@ -15,29 +15,52 @@ import (
 
 const tailFormat = "cluster=%d&term=%d&index=%d"
 
-// reachFloor does what it can. It leaves a node that hears of a sound leader to be sent the log by that.
+// reachFloor copies only what may have been committed, since a later entry may take away a sound node's vote.
+// It leaves a node that hears of a sound leader to be sent the log by that.
+//
+// Nothing is copied once Raft runs. So a failure is an error the first time, and for as long as no election could be won without the copy.
 func (n *Node) reachFloor(f floor, answers []Answer) error {
 	if n.gate.refounds || slices.ContainsFunc(answers, func(a Answer) bool { return a.Leader && a.canWin() }) {
 		return nil
 	}
+	f.last = f.withinReach(answers)
+	var missed error
 	for _, a := range answers {
 		own := n.disk.Log.Standing().Last
-		if a.Failed || a.Last != f.last {
-			continue
-		} else if own.Empty() || own == f.last {
-			break
-		}
-		var tail raftlog.Tail
-		b, err := n.peers.Links[a.ID].Download(n.ctx, fmt.Sprintf("tail?"+tailFormat, f.cluster, own.Term, own.Index))
-		if err != nil || decode(b, &tail) != nil { // release d32179ec refuses the question
+		if own.Empty() || !own.Before(f.last) {
+			return nil
+		} else if !a.givesTail(f.last) {
 			continue
 		}
-		if err := n.disk.Log.Splice(tail.UpTo(f.last)); err != nil {
+		tail, err := n.askTail(a, own)
+		if err != nil {
+			missed = fmt.Errorf("waiting for the end of coordinator %d's log: %w", a.ID, rootCause(err))
+			continue
+		} else if err := n.disk.Log.Splice(tail.Reaching(f.last)); err != nil {
 			return err
 		}
 		n.inherit()
 	}
-	return nil
+	if missed == nil || !n.disk.Log.Standing().Last.Before(f.last) {
+		return nil
+	} else if !n.gate.missedTail {
+		n.gate.missedTail = true
+		return missed
+	}
+	return f.awaited(answers)
+}
+
+// givesTail reports whether a node can be asked for its log up to some entry. One of release d32179ec cannot.
+func (a Answer) givesTail(upTo raftlog.Point) bool {
+	return !a.Failed && a.Inherited != nil && !a.Last.Before(upTo)
+}
+
+func (n *Node) askTail(of Answer, from raftlog.Point) (tail raftlog.Tail, _ error) {
+	b, err := n.peers.Links[of.ID].Download(n.ctx, fmt.Sprintf("tail?"+tailFormat, of.Cluster, from.Term, from.Index))
+	if err == nil {
+		err = decode(b, &tail)
+	}
+	return tail, err
 }
 
 // inherit notes that the node cannot say who else has the entries that it starts with.

@@ -19,7 +19,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
-	"github.com/harborline/harborline/internal/proving/nodetest"
 	"github.com/harborline/harborline/internal/proving/s3test"
 )
 
@@ -288,27 +287,5 @@ func TestARestoreWaitsForRoomOnItsDisk(t *testing.T) {
 		t.Error("it did not wait")
 	}
 	r.start(0)
-	r.haveAll(0)
-}
-
-func TestAFounderThatIsPutBackToBeforeItsFirstStartNumbersReportsAsTheOthersDo(t *testing.T) {
-	old, storage, backup := threeFiles(t)
-	old.stop(0)
-	r := newRig(t, 3)
-	r.acked = old.acked
-	r.useStorage(storage, time.Hour)
-	_, err := Restore(r.configs[0].Dir, 3, bytes.NewReader(backup))
-	r.must(err)
-	putDiskBack, putFileBack := nodetest.Image(t, r.configs[0].Dir), lose(storage, storage.Files()[1])
-	r.must(AdoptFiles(t.Context(), r.configs[0]))
-	r.start(0, 1, 2)
-	putFileBack()
-	r.reads(0, r.acked...)
-	r.haveAll(0, 1, 2)
-	r.wipe(0)
-	putDiskBack()
-	r.must(AdoptFiles(t.Context(), r.configs[0]))
-	r.start(0)
-	r.reads(0, r.acked...)
 	r.haveAll(0)
 }

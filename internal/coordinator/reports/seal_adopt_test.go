@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -151,7 +152,32 @@ func TestAClusterThatIsPutBackFromSnapshotsRegainsEverySealedReport(t *testing.T
 	for i, c := range r.configs {
 		r.must(os.CopyFS(c.Dir, os.DirFS(fmt.Sprint(images, "/", i))))
 	}
+	saysPutBack := func() (node int) {
+		for node = range r.stores {
+			if s := r.node(node); s != nil && errors.Is(s.Status().Storage, errPutBack) {
+				return node
+			}
+		}
+		return consensus.Nobody
+	}
+	seen, goOn := context.WithCancel(t.Context())
+	storage.Harm(func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+		if saysPutBack() != consensus.Nobody { // nothing is regained until the test has seen that too
+			<-seen.Done()
+		}
+		next.ServeHTTP(w, req)
+	})
 	r.start(0, 1, 2)
+	r.eventually(func(ctx context.Context) error {
+		node := saysPutBack()
+		if node == consensus.Nobody {
+			return errors.New("no status says that the disks were put back")
+		} else if _, err := r.node(node).Get(ctx, r.acked[len(r.acked)-1]); !errors.Is(err, errPutBack) {
+			return fmt.Errorf("a read of a report that it lacks gives %v", err)
+		}
+		return nil
+	})
+	goOn()
 	r.reads(2, r.acked...)
 	r.submit(0, 20)
 	r.settles()

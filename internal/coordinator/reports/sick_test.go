@@ -13,7 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/hashicorp/raft"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -34,20 +36,32 @@ func fillable(t *testing.T) (*rig, *[3]atomic.Uint64) {
 	return r, free
 }
 
-func TestTwoSoundNodesElectALeaderThoughAFullOneHasALongerLog(t *testing.T) {
+// withAndWithoutTails plays a test as it is, and again with nodes that do not give the ends of their logs.
+func withAndWithoutTails(t *testing.T, play func(r *rig, free *[3]atomic.Uint64)) {
 	need.TimeOrCI(t)
-	r, free := fillable(t)
-	sick := r.leader()
-	a, b := (sick+1)%3, (sick+2)%3
-	r.stop(a, b)
-	r.node(sick).Submit(t.Context(), submission("never/committed"))
-	r.refused.Store("tail") // as if its reads hung too
-	free[sick].Store(0)
-	r.start(a, b)
-	r.submit(a, 5)
-	r.haveAll(a, b)
-	free[sick].Store(rosterRoom)
-	r.haveAll(sick)
+	t.Parallel()
+	for name, refused := range map[string]string{"with": "", "without": "tail"} {
+		t.Run(name, func(t *testing.T) {
+			r, free := fillable(t)
+			r.refused.Store(refused)
+			play(r, free)
+		})
+	}
+}
+
+func TestTwoSoundNodesElectALeaderThoughAFullOneHasALongerLog(t *testing.T) {
+	withAndWithoutTails(t, func(r *rig, free *[3]atomic.Uint64) {
+		sick := r.leader()
+		a, b := (sick+1)%3, (sick+2)%3
+		r.stop(a, b)
+		r.node(sick).Submit(t.Context(), submission("never/committed"))
+		free[sick].Store(0)
+		r.start(a, b)
+		r.submit(a, 5)
+		r.haveAll(a, b)
+		free[sick].Store(rosterRoom)
+		r.haveAll(sick)
+	})
 }
 
 // outrun stops both followers, and gives the leader an entry that they lack.
@@ -68,15 +82,35 @@ func (r *rig) outrun() (sick, a, b int) {
 }
 
 func TestTwoSoundNodesElectALeaderThoughThatOneHasRestartedToo(t *testing.T) {
+	withAndWithoutTails(t, func(r *rig, free *[3]atomic.Uint64) {
+		sick, a, b := r.outrun()
+		r.stop(sick)
+		free[sick].Store(0)
+		r.start(0, 1, 2)
+		r.submit(a, 5)
+		r.haveAll(a, b)
+	})
+}
+
+// The node that was to lose its vote is also behind the other, so it has something to copy.
+func TestNobodyCopiesFromAFullDiskAStepOutThatWasNeverCommitted(t *testing.T) {
 	need.TimeOrCI(t)
 	r, free := fillable(t)
-	sick, a, b := r.outrun()
-	r.stop(sick)
+	sick := r.leader()
+	sound, silent := (sick+1)%3, (sick+2)%3
+	r.stop(silent)
+	r.submit(sick, 5)
+	r.stop(sound, sick)
+	r.must(withDisk(t.Context(), r.configs[sick], func(d *disk) error {
+		members, was := consensus.AllOf(3), d.log.Standing()
+		members.Servers[silent].Suffrage = raft.Nonvoter
+		step := &raft.Log{Term: was.Last.Term, Index: was.Last.Index + 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(members)}
+		return errors.Join(d.log.StoreLog(step), d.log.Attest(raftlog.Witness{From: was.Unwitnessed(), Last: raftlog.Point{Term: step.Term, Index: step.Index}}))
+	}))
 	free[sick].Store(0)
-	r.refused.Store("tail")
 	r.start(0, 1, 2)
-	r.submit(a, 5)
-	r.haveAll(a, b)
+	r.submit(sound, 5)
+	r.haveAll(sound, silent)
 }
 
 // crashedOnAFullDisk returns three stopped nodes. The one with the longest log could not save what it had heard.
@@ -93,6 +127,18 @@ func TestTwoSoundNodesCopyTheLongestLogFromAFullDiskAfterACrash(t *testing.T) {
 	need.TimeOrCI(t)
 	r, a, b := crashedOnAFullDisk(t)
 	r.start(0, 1, 2)
+	r.submit(a, 5)
+	r.haveAll(a, b)
+}
+
+func TestACopyOfTheLongestLogIsTriedUntilItIsMade(t *testing.T) {
+	need.TimeOrCI(t)
+	r, a, b := crashedOnAFullDisk(t)
+	r.refused.Store("tail")
+	r.start(0, 1, 2)
+	r.says(a, "waiting for the disks")
+	r.says(b, "waiting for the disks")
+	r.refused.Store("")
 	r.submit(a, 5)
 	r.haveAll(a, b)
 }
@@ -174,7 +220,7 @@ func TestANodeThatRestartsOnAFullDiskStillShowsUpAnOldOne(t *testing.T) {
 		}
 		return nil
 	}))
-	r.refused.Store("tail")
+	r.hung.Store(true)
 	r.start(0, 1, 2)
 	r.says(1, "waiting for the disks of coordinators [0]")
 	free[0].Store(rosterRoom)

@@ -189,6 +189,14 @@ func (l *Log) Attest(w Witness) error {
 	return l.write(func(_ *pebble.Batch, s *summary) error { s.tally.Witness = w; return nil }, nil)
 }
 
+// SaveHeard writes only if the node has heard more since its last write.
+func (l *Log) SaveHeard() error {
+	if saved := l.summary.Load().tally; saved == l.withHeard(saved) {
+		return nil
+	}
+	return l.write(func(*pebble.Batch, *summary) error { return nil }, nil)
+}
+
 // Mended records that the node has caught up.
 func (l *Log) Mended() error {
 	return l.write(func(_ *pebble.Batch, s *summary) error { s.tally.Mending = false; return nil }, nil)

@@ -24,8 +24,10 @@ func (t Tail) find(p Point) int {
 // From leaves out what comes before an entry, if it has that.
 func (t Tail) From(p Point) Tail { return t[max(t.find(p), 0):] }
 
-// UpTo is empty unless it has that entry.
-func (t Tail) UpTo(p Point) Tail { return t[:t.find(p)+1] }
+// Reaching ends at the first entry that is as up to date as p, and is empty if there is none.
+func (t Tail) Reaching(p Point) Tail {
+	return t[:slices.IndexFunc(t, func(e *raft.Log) bool { return !pointOf(e).Before(p) })+1]
+}
 
 // Tail goes back to an entry, or as far as a Tail may.
 func (l *Log) Tail(from Point) (t Tail) {
