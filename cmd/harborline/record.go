@@ -76,31 +76,67 @@ func (r recording) run(ctx context.Context) error {
 		return err
 	}
 	r.say("Recording call %s to %s. Ctrl-C stops.", call.ID(), r.out)
-	result, err := recorder.Record(ctx, call, file, r.idle, r.say)
-	for _, lost := range result.Lost {
-		r.say("%s.", lost)
-	}
-	result.Complete(r.hangUp(call))
-	omitted := strings.Join(result.Omitted, ", ")
-	if result.Length == 0 {
-		if file.Discard(); err == nil && omitted != "" {
-			err = errors.New("nothing could be had of " + omitted)
+	parts := r.record(ctx, recorder.Begin(call, r.idle, r.say), file)
+	parts[len(parts)-1].Complete(r.hangUp(call))
+	var faults []error
+	for i, p := range parts {
+		if faults = append(faults, r.check(p)); i > 0 {
+			faults = append(faults, fmt.Errorf("the recording went on in %s, since somebody came who may be of the next visit: give a visit's tokens one \"since\"", p.file.Name()))
 		}
-		return cli.Failure(fmt.Errorf("there is no recording: %w", cmp.Or(err, errors.New("nobody sent anything that can be recorded"))))
+		p.file.Close()
 	}
-	where, astray := file.Find()
-	length := result.Length.Round(100 * time.Millisecond)
+	if err := errors.Join(faults...); err != nil {
+		return cli.Failure(err)
+	}
+	return nil
+}
+
+// A part is one file of a recording, and how it ended.
+type part struct {
+	recorder.Result
+	file recorder.File
+	err  error
+}
+
+// record fills a file, and another whenever the next visit may have begun.
+func (r recording) record(ctx context.Context, recording recorder.Recording, file recorder.File) (parts []part) {
+	for {
+		p := part{file: file}
+		if p.Result, p.err = recording.Record(ctx, file); p.err == nil && p.Continued {
+			file, p.err = recorder.CreateAfter(r.out)
+		}
+		for _, lost := range p.Lost {
+			r.say("%s.", lost)
+		}
+		if parts = append(parts, p); p.err != nil || !p.Continued {
+			return parts
+		}
+		r.say("%s is finished. Going on in %s.", p.file.Name(), file.Name())
+	}
+}
+
+// check says what is wrong with a finished file, if anything.
+func (r recording) check(p part) error {
+	omitted, name := strings.Join(p.Omitted, ", "), p.file.Name()
+	if p.Length == 0 {
+		if p.file.Discard(); p.err == nil && omitted != "" {
+			p.err = errors.New("nothing could be had of " + omitted)
+		}
+		return fmt.Errorf("there is no recording: %w (%s)", cmp.Or(p.err, errors.New("nobody sent anything that can be recorded")), name)
+	}
+	where, astray := p.file.Find()
+	length := p.Length.Round(100 * time.Millisecond)
 	switch {
 	case astray != nil:
-		return cli.Failure(astray)
-	case err != nil:
-		return cli.Failure(fmt.Errorf("the recording was cut short: %w. %s has its first %v, and can be played", err, where, length))
+		return astray
+	case p.err != nil:
+		return fmt.Errorf("the recording was cut short: %w. %s has its first %v, and can be played", p.err, where, length)
 	case omitted != "":
-		return cli.Failure(fmt.Errorf("%s has %v, but lacks some or all of %s", where, length, omitted))
-	case where != r.out:
-		return cli.Failure(fmt.Errorf("%s is no longer the recording: %s has its %v", r.out, where, length))
+		return fmt.Errorf("%s has %v, but lacks some or all of %s", where, length, omitted)
+	case where != name:
+		return fmt.Errorf("%s is no longer the recording: %s has its %v", name, where, length)
 	}
-	r.say("%s has %v. For one picture and one sound: harborline mix %[1]s FILM.mp4", r.out, length)
+	r.say("%s has %v. For one picture and one sound: harborline mix %[1]s FILM.mp4", name, length)
 	return nil
 }
 

@@ -65,6 +65,25 @@ func TestAttendanceSaysSinceWhenEachSourceHasBeenOnOrOff(t *testing.T) {
 	}
 }
 
+func TestAttendanceSaysWhenATrackBeganThoughThatIsHeardLate(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("a", "recorder")
+	in[1].off = true
+	screen, err := in[0].Publish(in[0].now(), event.Track{Name: "screen", Content: event.Detail}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	in[0].poll()
+	w.run(3 * time.Second)
+	screen.Close(in[0].now())
+	in[1].off = false
+	w.run(3 * time.Second)
+	a := in[1].Attendance(in[1].now())[0]
+	if s := a.Sources[len(a.Sources)-1]; s.Track != "screen" || s.On || (a.Stayed-s.OnAt).Round(time.Second) != 6*time.Second {
+		t.Errorf("got %+v", a)
+	}
+}
+
 func TestAttendanceSaysWhenAPartyHungUpThoughThatIsHeardLate(t *testing.T) {
 	w := newWorld(t, 1)
 	in := w.gather("a", "recorder")

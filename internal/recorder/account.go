@@ -28,10 +28,20 @@ type account struct {
 	// unheard has, by title, when each person was not. A track that was sent only then may never be told of.
 	unheard map[string]*losses
 	apart   bool
+	// known is as in a Result, for the files before this one.
+	known map[string]int
 }
 
 func newAccount(now time.Time) *account {
-	return &account{began: now, visit: visit{heard: now, people: map[string]*person{}}, tracks: map[sourceID]*losses{}, absent: map[string]span{}, unheard: map[string]*losses{}}
+	c := &account{known: map[string]int{}}
+	c.begin(now)
+	return c
+}
+
+// begin starts on a file.
+func (c *account) begin(now time.Time) {
+	c.began, c.visit = now, visit{heard: now, people: map[string]*person{}, earlier: c.visit.people}
+	c.tracks, c.absent, c.unheard = map[sourceID]*losses{}, map[string]span{}, map[string]*losses{}
 }
 
 // look takes the attendance, a few times a second.
@@ -63,9 +73,13 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 			changed := now.Add(-s.For)
 			l := c.track(p, s.Track, s.Kind)
 			if l.listed.IsZero() {
-				from := later(later(p.unseenSince(s.On, changed), c.began), l.covered)
-				l.since, l.covered, l.off = from, from, false
+				l.since, l.off = later(later(p.unseenSince(s.On, changed), c.began), l.covered), false
+				l.covered = later(l.covered, c.began)
 			}
+			if s.OnAt != 0 && s.OnAt != l.onAt {
+				l.wentOn(now.Add(s.OnAt - a.Stayed))
+			}
+			l.onAt = s.OnAt
 			l.told(s.On, changed, p.heard, c.woke)
 			l.listed = now
 		}
@@ -145,14 +159,22 @@ func (c *account) over(now time.Time, idle time.Duration) string {
 	return c.visit.over(now, idle)
 }
 
-// close states what a file lacks, up to the last look. The file begins at zero.
+// doubts reports whether somebody has come who must not be in this file, but may belong in the recording.
+func (c *account) doubts() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.visit.unsure != ""
+}
+
+// close states what a file lacks, up to the last look, and goes on to the next. The file begins at zero.
 func (c *account) close(zero time.Time) Result {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if zero.IsZero() {
 		zero = c.began
 	}
-	r := Result{known: map[string]int{}}
+	defer c.begin(c.looked)
+	r := Result{known: c.known}
 	for id, l := range c.tracks {
 		l.end(l.listed)
 		l.settle(l.last.at.Add(verdictWithin))
@@ -164,9 +186,13 @@ func (c *account) close(zero time.Time) Result {
 		}
 	}
 	for party, p := range c.visit.people {
-		r.known[party] = p.stays
+		r.known[party] += min(p.stays, math.MaxInt-r.known[party])
 	}
 	for party, s := range c.absent {
+		if party == c.visit.unsure {
+			r.Lost = append(r.Lost, fmt.Sprintf("%s may have come for the next visit, and so is not in this file (%s)", party, s.in(zero)))
+			continue
+		}
 		if party == c.visit.next {
 			r.Lost = append(r.Lost, party+" came for the next visit, and so was not recorded")
 		} else if c.visit.endedBefore(s.from) {

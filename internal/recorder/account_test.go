@@ -21,6 +21,8 @@ type room struct {
 	// kept counts frames by title, until the recording has ended for some reason.
 	kept  map[string]int
 	ended string
+	// files are those before this one.
+	files []Result
 }
 
 type talker struct {
@@ -31,6 +33,8 @@ type talker struct {
 	kind                         harborline.Kind
 	// closed is when it closed a screen, if it has told of one.
 	closed time.Time
+	// opened is when it opened that, if it has said.
+	opened time.Duration
 }
 
 func (r *room) join(party string) *talker {
@@ -62,7 +66,7 @@ func (r *room) attend() {
 	for _, t := range r.talkers {
 		t.Stayed, t.Silent, t.Sources = r.now.Sub(t.dialled), r.now.Sub(t.heard), []receive.Source{{Kind: t.kind, On: !t.toldMuted, For: r.now.Sub(t.toldChanged)}}
 		if !t.closed.IsZero() {
-			t.Sources = append(t.Sources, receive.Source{Kind: harborline.Video, Track: "screen", For: r.now.Sub(t.closed)})
+			t.Sources = append(t.Sources, receive.Source{Kind: harborline.Video, Track: "screen", For: r.now.Sub(t.closed), OnAt: t.opened})
 		}
 		all = append(all, t.Attendee)
 	}
@@ -80,7 +84,9 @@ func (r *room) run(seconds float64) {
 		}
 		if r.now.Sub(began)%(10*soundTick) == 0 {
 			r.attend()
-			r.ended = r.over(r.now, 10*time.Minute)
+			if r.ended = r.over(r.now, 10*time.Minute); r.ended == "" && r.doubts() {
+				r.files = append(r.files, r.close(began))
+			}
 		}
 	}
 }
@@ -142,6 +148,10 @@ func TestARecordingStatesWhatItLacks(t *testing.T) {
 			ann.closed = r.now.Add(-2 * time.Second)
 			r.run(1)
 		}, twelve, "ann: screen"},
+		"a screen that is told of late, with no outage": {func(r *room, ann *talker) {
+			ann.opened, ann.closed = 6*time.Second, r.now.Add(-time.Second)
+			r.run(1)
+		}, "ann's screen lacks up to 3.0s (0:00:06 to 0:00:09)", "ann: screen"},
 		"over a second, and then a mute": {func(r *room, ann *talker) {
 			ann.skips = true
 			r.run(1.3)
@@ -359,10 +369,60 @@ func TestTokensSayWhereOneVisitEndsAndTheNextBegins(t *testing.T) {
 	}
 }
 
+func TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile(t *testing.T) {
+	const none = time.Hour
+	for name, c := range map[string]struct {
+		leaves, comes string
+		// first is the claim "since" of ann and bob, and then that of who comes at 40 s. One may leave at 30 s.
+		first, then time.Duration
+		files       int
+	}{
+		"a newcomer after a leave":              {"bob", "cat", none, none, 2},
+		"a newcomer after a crash":              {"crash", "cat", none, none, 2},
+		"only the newcomer has no claim":        {"bob", "cat", 0, none, 2},
+		"the last visit ran over its time":      {"bob", "cat", 0, 20 * time.Second, 2},
+		"the next visit, though nobody left":    {"", "cat", 0, 35 * time.Second, 2},
+		"a handover within a visit":             {"bob", "cat", 0, 0, 1},
+		"a handover, with a time that is rough": {"bob", "cat", 0, 2 * time.Second, 1},
+		"a latecomer":                           {"", "cat", none, none, 1},
+		"a return":                              {"bob", "bob", none, none, 1},
+	} {
+		r := &room{account: newAccount(began), now: began, stays: map[string]int{}, kept: map[string]int{}}
+		join := func(party string, since time.Duration) *talker {
+			t := r.join(party)
+			if since != none {
+				t.Visit, t.Into = began.Add(since).Unix(), r.now.Sub(began)-since
+			}
+			return t
+		}
+		join("ann", c.first)
+		bob := join("bob", c.first)
+		r.run(30)
+		r.leave(c.leaves)
+		bob.cut = c.leaves == "crash"
+		r.run(10)
+		clear(r.kept)
+		join(c.comes, c.then)
+		if r.run(0.18); (r.kept[c.comes] == 0) != (c.files == 2) {
+			t.Errorf("%s: the first file has %v", name, r.kept)
+		}
+		if r.run(5); len(r.files)+1 != c.files || r.kept[c.comes] < 245 || r.kept["ann"] != 259 || r.ended != "" {
+			t.Errorf("%s: it recorded %v after %+v, and ended with %q", name, r.kept, r.files, r.ended)
+		}
+		last := r.close(began)
+		last.Complete(harborline.Report{Party: "r", Ledgers: []harborline.Ledger{{From: "ann", To: "r", Captured: 500, Played: 500}, {From: "ann", To: "r", Meeting: 1, Captured: 500}}})
+		if !slices.Contains(last.Omitted, "ann") {
+			t.Errorf("%s: a second stay of ann's, which only the report knows of, is not among %q", name, last.Omitted)
+		}
+	}
+}
+
 func TestEachStayIsRecordedUnderItsOwnName(t *testing.T) {
 	r, _ := newRoom("nurse")
+	r.visit.since = began.Unix()
 	for _, name := range []string{"Dr Bob", "Dr Carol"} {
-		r.join("doctor").Name = name
+		doctor := r.join("doctor")
+		doctor.Name, doctor.Visit = name, began.Unix()
 		if r.run(1); r.kept[name+" (doctor)"] != 50 {
 			t.Errorf("it has %v", r.kept)
 		}

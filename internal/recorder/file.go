@@ -29,6 +29,16 @@ func Create(name string) (File, error) {
 	return File{file}, err
 }
 
+// CreateAfter is Create for the next file of a recording. After c1.mkv come c1.2.mkv and c1.3.mkv, or the next names that are free.
+func CreateAfter(first string) (File, error) {
+	for n, ext := 2, filepath.Ext(first); ; n++ {
+		name := fmt.Sprintf("%s.%d%s", strings.TrimSuffix(first, ext), n, ext)
+		if _, err := os.Lstat(name); err != nil {
+			return Create(name)
+		}
+	}
+}
+
 // named reports whether its name still leads to it.
 func (f File) named() bool {
 	own, err := f.Stat()

@@ -40,6 +40,8 @@ type losses struct {
 	// changed is when it last went on or off.
 	changed time.Time
 	off     bool
+	// onAt is its source's, as last seen.
+	onAt time.Duration
 	spans   []span
 	// lacks is the spans' length, and wasOn the part of it that began while the source was on.
 	lacks, wasOn time.Duration
@@ -81,8 +83,8 @@ func (l *losses) lack(s span) {
 // Word that waited while the recorder was held up says nothing of the time until it woke.
 func (l *losses) told(on bool, changed, heard, woke time.Time) {
 	switch {
-	case on && l.off && changed.Before(l.since):
-		l.since = later(changed, l.covered)
+	case on && l.off:
+		l.wentOn(changed)
 	case on:
 	case l.off:
 		l.pass(heard) // it may have been on while its sender was not heard
@@ -93,6 +95,13 @@ func (l *losses) told(on bool, changed, heard, woke time.Time) {
 		l.since = later(l.since, heard)
 	}
 	l.off, l.changed = !on, changed
+}
+
+// wentOn takes word, which may have come late, that the source went on at some time. It may have gone off again since.
+func (l *losses) wentOn(at time.Time) {
+	if at.Before(l.since) {
+		l.since, l.off = later(at, l.covered), false
+	}
 }
 
 // end is for a source that has gone from the call, by some time.

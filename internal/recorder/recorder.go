@@ -31,6 +31,8 @@ type Result struct {
 	Omitted []string
 	// Lost says how much each picture and sound lacks, and where.
 	Lost []string
+	// Continued says that somebody has come who may be of the next visit. Record the rest in another file.
+	Continued bool
 
 	known map[string]int // how many stays of each party those account for
 }
@@ -51,16 +53,31 @@ func Join(ctx context.Context, url, token string, o harborline.Options) (Call, e
 	return Call{call, recorder, max(claims.Since.Unix(), 0)}, err
 }
 
-// Record writes until ctx, the call or its visit ends, the disk fails, or nobody has been heard for idle. Say must not wait.
-// After an error the file still plays, for the Result's Length. It leaves the call to its caller to hang up, and to Complete the Result.
-func Record(ctx context.Context, call Call, disk Disk, idle time.Duration, say func(format string, args ...any)) (Result, error) {
+// A Recording is of one call, in one file or more.
+type Recording struct {
+	call  Call
+	idle  time.Duration
+	say   func(format string, args ...any)
+	books *account
+}
+
+// Begin starts one that ends if nobody has been heard for idle. Say must not wait.
+func Begin(call Call, idle time.Duration, say func(format string, args ...any)) Recording {
+	books := newAccount(time.Now())
+	books.visit.since = call.since
+	go listen(call, books, say)
+	return Recording{call, idle, say, books}
+}
+
+// Record writes a file until ctx, the call or its visit ends, or the disk fails.
+// After an error the file still plays, for the Result's Length. It leaves the call to its caller to hang up, and to Complete the last Result.
+func (r Recording) Record(ctx context.Context, disk Disk) (Result, error) {
+	call, books, say := r.call, r.books, r.say
 	file, err := newMatroska(disk, call.ID())
 	if err != nil {
 		return Result{}, err
 	}
-	line, books := timeline{askForKey: call.AskForTrackKey, say: say}, newAccount(time.Now())
-	books.visit.since = call.since
-	go listen(call, books, say)
+	line := timeline{askForKey: call.AskForTrackKey, say: say}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	clusters, written := make(chan cluster, mostStall/flushEvery), make(chan error)
@@ -99,14 +116,15 @@ func Record(ctx context.Context, call Call, disk Disk, idle time.Duration, say f
 	}
 
 	var ended error
-	for ; ctx.Err() == nil && ended == nil; line.flush(time.Now(), write) {
+	for ; ctx.Err() == nil && ended == nil && !books.doubts(); line.flush(time.Now(), write) {
 		ended = readAwhile(ctx, call, take)
 		look()
-		if why := books.over(time.Now(), idle); why != "" && ended == nil {
+		if why := books.over(time.Now(), r.idle); why != "" && ended == nil {
 			say("Stopping: %s.", why)
 			stop()
 		}
 	}
+	continued := ctx.Err() == nil && ended == nil
 	line.finish(write)
 	close(clusters)
 	if errors.Is(ended, harborline.ErrCallEnded) || errors.Is(ended, harborline.ErrRemoved) { // which is how a backend stops a recorder
@@ -117,6 +135,7 @@ func Record(ctx context.Context, call Call, disk Disk, idle time.Duration, say f
 		err = file.finish()
 	}
 	result := books.close(line.zero)
+	result.Continued = continued
 	result.Length, result.Omitted = file.length, slices.Compact(slices.Sorted(slices.Values(append(result.Omitted, line.omitted...))))
 	return result, err
 }

@@ -60,7 +60,7 @@ func TestARecorderGoesOnWhileItsDiskStallsAndStopsOnceItIsAlone(t *testing.T) {
 		nurse.Hangup(ctx)
 		close(disk.released)
 	})
-	result, err := Record(ctx, recorder, disk, idle, func(string, ...any) {})
+	result, err := Begin(recorder, idle, func(string, ...any) {}).Record(ctx, disk)
 	if <-disk.released; err != nil || ctx.Err() != nil || result.Length < stall/2 {
 		t.Errorf("got %+v, %v, %v", result, err, ctx.Err())
 	}

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ const (
 	reloadWithin, returnWithin = 15 * time.Second, time.Minute
 	// meetWithin is how much later than a newcomer the others may be heard again, when the recorder was cut off from them all.
 	meetWithin = 5 * time.Second
+	// sameWithin is how many seconds apart two claims "since" may be that were worked out for one visit.
+	sameWithin = 5
 )
 
 // A visit says whom a recording is of, and when it is over. A call's name may be used again, and the next visit must not be recorded.
@@ -22,6 +25,7 @@ const (
 // It begins with the first party that is met, and takes in each stay that dialled while somebody of the visit was there. A party
 // whose connection broke may also dial again into an empty call, and so may one that has been alone from the start. Recorders count for nothing.
 // Who is there cannot tell those cases, or a handover, from the next visit. Tokens can, by their claim "since".
+// Where they do not, a new person may be of either visit, and is recorded in another file.
 type visit struct {
 	// heard is when any of its people last was, or when the recorder began.
 	heard  time.Time
@@ -35,12 +39,16 @@ type visit struct {
 	since int64
 	// next is the party that came with a token of a later visit, if one has.
 	next string
+	// unsure is the party that may be of a later visit, if one has come.
+	unsure string
+	// earlier are the people of the file before.
+	earlier map[string]*person
 }
 
 // A person is a party's latest stay in a visit.
 type person struct {
 	title string
-	// stays counts its party's in the visit, and stay names the latest.
+	// stays counts its party's that were first met in the visit, and stay names the latest.
 	stays, stay int
 	// visit is its token's.
 	visit int64
@@ -68,7 +76,7 @@ func (v *visit) look(now time.Time, all []endpoint.Attendee) (in, out []endpoint
 	listed, strangers := map[string]bool{}, false
 	for _, a := range all {
 		if p := v.of(a.Party, a.Stay); p != nil && !a.Unmet {
-			if a.HungUp {
+			if p.silent = a.Silent >= outOfReach; a.HungUp {
 				p.heard, p.listed, p.silent = now.Add(-a.Silent), false, false
 			}
 			v.heard = later(v.heard, now.Add(-a.Silent))
@@ -134,11 +142,36 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 	if len(v.people) > 0 && dialled.After(v.heard) && !returns {
 		return false
 	}
-	v.people[a.Party] = &person{title: title, stays: 1, stay: a.Stay, visit: a.Visit, heard: dialled}
-	if was != nil {
-		v.people[a.Party].stays += was.stays
+	if (was == nil || was.title != title) && v.mayPrecede(a, dialled) {
+		v.unsure = a.Party
+		return false
 	}
+	p := &person{title: title, stays: 1, stay: a.Stay, visit: a.Visit, heard: dialled}
+	if was != nil {
+		p.stays += was.stays
+	} else if before := v.earlier[a.Party]; before != nil && before.stay == a.Stay {
+		p.stays = 0
+	}
+	v.people[a.Party] = p
 	return true
+}
+
+// mayPrecede reports whether a new person may be of a later visit: its token does not name this one, and either names one that
+// began well into it, or came after one of its people had gone.
+func (v *visit) mayPrecede(a endpoint.Attendee, dialled time.Time) bool {
+	latest, parted := int64(0), false
+	for party, p := range v.people {
+		latest, parted = max(latest, p.visit), parted || p.goneBy(dialled, party == a.Party)
+	}
+	if v.began.IsZero() || a.Visit != 0 && a.Visit <= cmp.Or(latest, v.since)+sameWithin {
+		return false
+	}
+	return parted || a.Visit != 0 && dialled.Add(-a.Into).Sub(v.began) > reloadWithin
+}
+
+// goneBy reports whether it had left, or lost touch, by some time. If another has replaced it, it is no longer there.
+func (p *person) goneBy(t time.Time, replaced bool) bool {
+	return (replaced || !p.listed || p.silent) && t.After(p.heard)
 }
 
 // precedes reports whether a stay's token is of a visit that began only after one of this one's people had gone, or well after the recorder began to wait for them.
@@ -152,9 +185,7 @@ func (v *visit) precedes(a endpoint.Attendee, dialled time.Time) bool {
 		if p.visit == 0 || p.visit >= a.Visit {
 			return false
 		}
-		if gone := party == a.Party || !p.listed || p.silent; gone && begins.After(p.heard) {
-			parted = true
-		}
+		parted = parted || p.goneBy(begins, party == a.Party)
 	}
 	return parted
 }
@@ -188,6 +219,7 @@ func (v *visit) over(now time.Time, idle time.Duration) string {
 	switch {
 	case v.next != "":
 		return fmt.Sprintf("the token of %s says that the next visit has begun", v.next)
+	case v.unsure != "": // the next file will see
 	case empty && quiet > hold:
 		return "everybody has left"
 	case quiet > max(idle, outOfReach):

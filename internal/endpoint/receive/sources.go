@@ -3,6 +3,7 @@ package receive
 import (
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/event"
 )
 
@@ -14,6 +15,21 @@ type Source struct {
 	// On says that it gives frames, by its sender's last word. It has been on, or off, For so long.
 	On  bool
 	For time.Duration
+	// OnAt is how long after its sender dialled it last went on, or 0. Of several times that were told of together, it is the first.
+	OnAt time.Duration
+}
+
+// An onset is when a source went on, by its sender's clock, and when that was told.
+type onset struct{ at, toldAt time.Duration }
+
+// noteOnsets keeps what the next word would hide. Words that were held up come together, and nobody looks between them.
+func (r *Receiver) noteOnsets(now time.Duration, pauses body.Pauses) {
+	const together = time.Second
+	for id, p := range pauses {
+		if o := &r.onsets[id]; !p.On && p != r.sources.Pauses[id] && (o.at == 0 || now-o.toldAt > together) {
+			*o = onset{p.Since, now}
+		}
+	}
 }
 
 // Dated reports whether anything is known of the sender's clock.
@@ -30,7 +46,7 @@ func (r *Receiver) Sources(now time.Duration) (all []Source, stayed time.Duratio
 	}
 	for id := range event.Streams {
 		if t, pause := r.sources.Tracks[id], r.sources.Pauses[id]; id <= event.Camera || t.Name != "" {
-			all = append(all, Source{id.Kind(), t.Name, !pause.On && !t.Closed, max(stayed-pause.Since, 0)})
+			all = append(all, Source{id.Kind(), t.Name, !pause.On && !t.Closed, max(stayed-pause.Since, 0), r.onsets[id].at})
 		}
 	}
 	return all, stayed

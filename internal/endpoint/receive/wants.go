@@ -18,6 +18,7 @@ func (r *Receiver) Wants() body.Wants { return r.wants }
 
 // SetSources takes the sender's word on its tracks, and on which of them it has nothing to send in. Those seconds are not bad.
 func (r *Receiver) SetSources(now time.Duration, s body.Sources) {
+	r.noteOnsets(now, s.Pauses)
 	r.sources = s
 	for _, t := range r.tracks {
 		if t.seconds != nil {

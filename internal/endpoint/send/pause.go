@@ -59,6 +59,9 @@ func (c *sources) has(id event.Stream) bool { return id <= event.Camera || c.tra
 
 // declare takes the application's word on whether a source is off.
 func (c *sources) declare(now time.Duration, id event.Stream, off bool) {
+	if !c.has(id) {
+		c.pauses[id] = body.Pause{On: off, Since: now} // so that a recorder that is told late knows when it began
+	}
 	if off != c.off[id] || !c.has(id) {
 		c.off[id], c.gaveAt[id] = off, now
 		c.set(id, off, now)
