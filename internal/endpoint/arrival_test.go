@@ -248,6 +248,29 @@ func TestARecorderGetsNothingFromBeforeTheApplicationWasTold(t *testing.T) {
 	}
 }
 
+// An application that does not follow its events is not waited for.
+func TestARecorderGetsNothingFromBeforeItWasInTheRosterAndTheEvents(t *testing.T) {
+	w := newWorld(t, 1)
+	a := w.gather("a")[0]
+	a.slow = true
+	recorder, read := w.dial("recorder", "recorder's"), 0
+	recorder.who.Profile.Recorder = true
+	recorder.read = func(f frame.Played) {
+		if read++; string(f.Data) != "true" {
+			t.Fatalf("%v %d was recorded", f.Kind, f.Number)
+		}
+	}
+	for range 3 * time.Second / tick {
+		told := len(eventsOf[event.Peer](a)) == 1 && len(a.Roster()) == 1 && a.Roster()[0].Recorder
+		a.WriteAudio(w.now(), w.now(), fmt.Append(nil, told))
+		a.poll()
+		w.run(tick)
+	}
+	if read < 50 {
+		t.Errorf("it got %d frames", read)
+	}
+}
+
 func TestAStayThatCannotBeMetIsToldOfThoughItHasALeaversSlot(t *testing.T) {
 	w := newWorld(t, 1)
 	in := w.gather("a", "b", "c", "d")

@@ -339,6 +339,7 @@ func TestTokensSayWhereOneVisitEndsAndTheNextBegins(t *testing.T) {
 		since time.Duration
 		ends  bool
 	}{
+		"a token of the second of the leave":    {"ann bob", "bob", "cat", 9500 * time.Millisecond, true},
 		"the nurse stays for the next doctor":   {"ann bob", "bob", "cat", 15 * time.Second, true},
 		"the same two begin another visit":      {"ann bob", "bob", "bob", 15 * time.Second, true},
 		"one who was alone begins another":      {"ann", "ann", "ann", 15 * time.Second, true},

@@ -41,8 +41,8 @@ type losses struct {
 	changed time.Time
 	off     bool
 	// onAt is its source's, as last seen.
-	onAt time.Duration
-	spans   []span
+	onAt  time.Duration
+	spans []span
 	// lacks is the spans' length, and wasOn the part of it that began while the source was on.
 	lacks, wasOn time.Duration
 

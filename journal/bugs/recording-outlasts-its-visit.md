@@ -1,4 +1,4 @@
-# A recording took in the next visit, or never ended (PG1, ME12)
+# A recording took in the next visit, or never ended (PG1, ME12, CL2, CM1, CM3)
 
 **Found** by independent tests of the examples on screen, and of media.
 
@@ -21,4 +21,13 @@ It took no account of a stay that was listed but unmet, and the SDK did not tell
 The recording now ends when a stay comes whose visit began after one of this one's people had gone. At first all but one had to have, and the recorder's own claim was not used; an independent test found both (CM1). Ending on any later `since` was rejected: `token --since 10m` gives each token a slightly different one, and a recording that ends too soon cannot be made again.
 A backend that puts the present time in every token's `since`, against the manual, ends a recording at a reload.
 
-**Tests.** `TestARecordingEndsWithItsVisit`, `TestTokensSayWhereOneVisitEndsAndTheNextBegins`.
+`since` is in whole seconds, so a token that was made in the second of the hang-up passed for one of the same visit (CM3, from the same test). It is now taken to be up to a second later.
+
+**The default: no `since`.** A nurse stays, a patient leaves, and a new person comes. To record on mixes two patients, and to stop loses a doctor who has come for the first. Neither can be undone, but two files can be joined.
+So the recorder now goes on in another file, unless the newcomer's token names this visit. The same goes for a later `since` though nobody has left, and for a booked time that the last visit overran.
+The cost: a handover without `since` gives two files and exit 1, where `d32179ec` gave one. Pictures begin again with a key frame.
+
+**What cannot be known.** With no `since`, a party that comes back under the same name has the same claims whether it has reloaded or is the next patient. One that comes before anybody has left is as an interpreter would be.
+To begin a file at every arrival would split every recording.
+
+**Tests.** `TestARecordingEndsWithItsVisit`, `TestTokensSayWhereOneVisitEndsAndTheNextBegins`, `TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile`, `TestAHandoverThatNoTokenVouchesForIsInTwoFiles`.
