@@ -47,11 +47,26 @@ func TestAWatcherThatTakesNoFragmentsIsRefused(t *testing.T) {
 
 // By RFC 6184, that is mode 0. It must be refused, or else the answer must say what will be sent.
 func TestAWatcherThatNamesNoModeIsNotSentFragmentsUnawares(t *testing.T) {
-	need.Fix(t, "OU9")
 	g, _ := staged(t)
 	offer := strings.NewReplacer("sendonly", "recvonly", "VP8/", "H261/", "packetization-mode=1;", "", "packetization-mode=0;", "").Replace(publishersOffer(t))
 	if w := ask(g, "POST /whep", "token", offer); w.Code == http.StatusCreated && !strings.Contains(w.Body.String(), "packetization-mode=1") {
 		t.Error("it is answered in mode 0")
+	}
+}
+
+func TestAPictureThatIsStillBeingWrittenAtItsDeadlineIsNotPlayed(t *testing.T) {
+	g, call := staged(t)
+	tool(t, g, "POST /whep", func(pc *webrtc.PeerConnection) {
+		pc.AddTransceiverFromKind(webrtc.RTPCodecTypeVideo, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly})
+	})
+	played := func(age time.Duration, size int) bool {
+		data := append([]byte{showFrame, 0, 0, 0x9d, 0x01, 0x2a}, make([]byte, size)...)
+		call.frames <- harborline.Frame{From: "tech", Kind: harborline.Video, Age: age, Encoding: harborline.Encoding{Key: true, Data: data}}
+		return <-call.confirmed
+	}
+	repeat(t, "a picture", func() bool { return played(0, 1) })
+	if played(harborline.Deadline-2*time.Millisecond, 8<<20) {
+		t.Error("7,000 packets counted as written in 2 ms")
 	}
 }
 
@@ -105,5 +120,14 @@ func TestAGatewayRefusesFiles(t *testing.T) {
 	}
 	if !errors.Is(err, harborline.ErrFileRefused) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWatcherThatGivesH264NoSettingsIsToldOfFragments(t *testing.T) {
+	g, _ := staged(t)
+	offer := strings.NewReplacer("sendonly", "recvonly", "VP8/", "H261/", "a=fmtp:", "a=unknown:").Replace(publishersOffer(t))
+	w := ask(g, "POST /whep", "token", offer)
+	if answer := w.Body.String(); w.Code != http.StatusCreated || strings.Count(answer, "H264/") != strings.Count(answer, "packetization-mode=1") {
+		t.Errorf("got %d: %s", w.Code, answer)
 	}
 }

@@ -116,7 +116,7 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 	if f.From != s.from || s.pc.ConnectionState() != webrtc.PeerConnectionStateConnected {
 		return false, false
 	}
-	late := f.DecodeOnly || f.Age+time.Since(f.At) > harborline.Deadline
+	late := f.DecodeOnly || overdue(f)
 	captured := f.At.Sub(s.began) - f.Age
 	if f.Kind == harborline.Audio {
 		if late || !s.sound.bound.Load() {
@@ -124,7 +124,7 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 		}
 		// A gap in the sequence makes the browser conceal the loss.
 		s.audio.header.SequenceNumber += uint16(min(s.audio.advance(f, captured), longestGap))
-		return s.sound.WriteRTP(&rtp.Packet{Header: s.audio.header, Payload: f.Data}) == nil, false
+		return s.sound.WriteRTP(&rtp.Packet{Header: s.audio.header, Payload: f.Data}) == nil && !overdue(f), false
 	}
 	if f.Key {
 		s.learnCodec(codecOf(f.Data))
@@ -158,8 +158,11 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 		header.PayloadType, header.Marker = payloadType, i == len(pieces)-1
 		sent = track.write(*header, piece) == nil && sent
 	}
-	return sent, false
+	return sent && !overdue(f), false
 }
+
+// overdue is asked after a frame has been written as well as before, since the gateway may be held up between the two.
+func overdue(f harborline.Frame) bool { return f.Age+time.Since(f.At) > harborline.Deadline }
 
 func (s *screen) learnCodec(codec string) {
 	if codec == s.codec {

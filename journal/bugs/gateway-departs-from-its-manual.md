@@ -14,7 +14,7 @@
 **What failed (RE4, RE5).** At first every token was a device, and the gateway itself hung up a party whose tools had gone. An independent test found that an unchecked token could do that,
 and that the hang-up could hold the name for 14 s. `TestOnlyTheCoordinatorsGiveADesertedPartysNameAway` shows both.
 
-Another found that the feed went on blaming a tool that had ended its session (CL5). Nothing is due from a closed one.
+Another found that the feed went on blaming a tool that had ended its session (CL5). Nothing is due from a closed one. A third found the same of the field `unfit` (CM5), which is now cleared with the rest (`TestTheStatusWarnsOfAToolsPace`).
 
 **Cost.** A killed tool that starts again with a new token waits up to 7 s. A name in use takes 12 s to be refused.
 
