@@ -44,6 +44,16 @@ This time one call passed the cap, not two. With resends counted, that call uses
 ## Pages
 
 A page still saw no resends, and kept only 8% in hand. A sender that has never been told of a resend now keeps 22%. The worst of 40 calls from seed 20001 fell from 1.14 to 1.01, and a real page with 12% loss used 0.83 of its cap.
-That costs a capped page without UDP a seventh of its rate. Resends of over about a quarter would still pass the cap, and nothing in a page shows them.
+That costs a capped page without UDP a seventh of its rate.
+
+We then reasoned that resends of over a quarter would still pass the cap. Measured, the excess has a peak, since with more loss TCP carries less. The busiest 10 s as a share of the cap, at worst over seven caps from 130 to 600 and eight seeds:
+
+| Kept in hand | 30% loss | 35% | 40% | 45% | 50% | 55% |
+|---|---|---|---|---|---|---|
+| 22% | 0.92 | 0.97 | 1.06 | 1.01 | 1.00 | 1.02 |
+| **28%** | 0.82 | 0.87 | 0.92 | 0.92 | 0.94 | 0.92 |
+| 33% | 0.78 | 0.80 | 0.89 | 0.87 | 0.85 | 0.85 |
+
+It now keeps 28%, which costs such a page a further 8% of its rate. That is by the simulator's TCP. `TestALimitIsKeptThroughSevereLossThatAPageCannotSee` fails with 22%.
 
     HARBORLINE_LONG=1 go test ./internal/proving/promises -run AsInAPage -v -resends.calls 40

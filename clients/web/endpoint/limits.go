@@ -22,6 +22,13 @@ func countChecks(_ float64, checks uint32) {
 	party.CountTCP(usage.TCP{CheckBytes: size * int64(checks)})
 }
 
+// countIPv6 charges the longer headers of so many packets.
+//
+//go:wasmexport countIPv6
+func countIPv6(_ float64, sent, received uint32) {
+	party.CountTCP(usage.TCP{SentByIPv6: int64(sent), ReceivedByIPv6: int64(received)})
+}
+
 //go:wasmexport stats
 func stats() {
 	s := party.Stats()

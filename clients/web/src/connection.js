@@ -8,6 +8,8 @@ const CODEC = '0 PCMU/8000';
 
 // Any more than a second's worth are from before the connection was in trouble.
 const MOST_CHECKS = 20;
+// A browser may turn to a relay's other address at any time, and a cap on data must pay for IPv6's longer headers.
+const FAMILY_MS = 1000;
 
 // Chrome before 141 has only its own forerunner of the standard transform.
 const standard = () => !!self.RTCRtpScriptTransform;
@@ -26,6 +28,8 @@ export class Connection {
   #silence;
   #offered;
   #checks = 0;
+  #tellFamily;
+  #timer;
 
   constructor(worker, id, silence) {
     this.#silence = silence;
@@ -34,6 +38,7 @@ export class Connection {
       lend(worker, sender, {id, sends: true});
       if (i == 0) lend(worker, receiver, {id});
     }
+    this.#tellFamily = async () => worker.postMessage({do: 'family', id, ipv6: await this.#usesSecond()});
     this.#pc.oniceconnectionstatechange = () => this.#pc.iceConnectionState == 'connected' && worker.postMessage({do: 'reached', id});
     this.#offered = this.#pc.setLocalDescription();
   }
@@ -45,7 +50,9 @@ export class Connection {
       await this.#pc.setRemoteDescription({type: 'answer', sdp: answer(relay, this.#pc.getTransceivers().map(t => t.mid))});
       // A network with only IPv6 needs the relay's second address. Without one, its name leads through NAT64.
       const other = relay.ip6 || relay.host;
-      if (other) this.#pc.addIceCandidate({sdpMLineIndex: 0, candidate: candidate(other, relay.port, SECOND)}).catch(() => {});
+      if (!other) return;
+      this.#pc.addIceCandidate({sdpMLineIndex: 0, candidate: candidate(other, relay.port, SECOND)}).catch(() => {});
+      if (!relay.ip.includes(':') && this.#pc.signalingState != 'closed') this.#timer = setInterval(this.#tellFamily, FAMILY_MS);
     } catch (error) {
       if (this.#pc.signalingState != 'closed') console.warn('harborline: no RTP:', error);
     }
@@ -63,7 +70,15 @@ export class Connection {
     return Math.min(Math.max(this.#checks - before, 0), MOST_CHECKS);
   }
 
+  // Firefox marks the pair of addresses that is in use, and the standard has the transport name it.
+  async #usesSecond() {
+    const stats = await this.#pc.getReceivers()[0]?.getStats().catch(() => {}) ?? new Map(), all = [...stats.values()];
+    const pair = all.find(({selected}) => selected) ?? stats.get(all.find(({type}) => type == 'transport')?.selectedCandidatePairId);
+    return stats.get(pair?.remoteCandidateId)?.priority != FIRST;
+  }
+
   close() {
+    clearInterval(this.#timer);
     this.#pc.close();
   }
 }

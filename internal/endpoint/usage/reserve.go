@@ -16,7 +16,7 @@ const ( // from journal/limits.md
 	// unseen is the share of a limit that is kept for resends that cannot be counted: a receiver never sees the copy that was lost.
 	unseen = 0.08
 	// A sender that sees none of its resends, as in a page, keeps blind. See journal/bugs/limit-over-tcp.md.
-	blind = 0.22
+	blind = 0.28
 	// redialKbps is kept for the handshakes of a lane's connections, once in 10 s.
 	redialKbps = 12
 	// Acknowledgements are up to a tenth of what they answer, and more of the small packets in the first smallKbps.

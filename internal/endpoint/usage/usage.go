@@ -87,11 +87,12 @@ func (m *Meter) Estimated() bool { return m.tls != Bytes{} && m.estimates() }
 
 // TCP is what a system says that connections carried. One that cannot count all that was sent and received may give the ResentBytes instead.
 // A browser also sends CheckBytes of its own, beside a party's datagrams.
-type TCP struct{ SentBytes, ReceivedBytes, ResentBytes, CheckBytes int64 }
+// It chooses IPv6 for itself too: SentByIPv6 and ReceivedByIPv6 count the packets that went so, though their datagrams name IPv4.
+type TCP struct{ SentBytes, ReceivedBytes, ResentBytes, CheckBytes, SentByIPv6, ReceivedByIPv6 int64 }
 
 // CountTCP adds what the system says that the connections have carried since the last call.
 func (m *Meter) CountTCP(more TCP) {
-	m.tcp.SentBytes += more.ResentBytes + more.CheckBytes
+	m.tcp = m.tcp.plus(Bytes{more.ResentBytes + more.CheckBytes + ipv6*more.SentByIPv6, ipv6 * more.ReceivedByIPv6})
 	m.seesResends = m.seesResends || more.ResentBytes > 0
 	m.system = m.system.plus(Bytes{more.SentBytes, more.ReceivedBytes})
 	m.tcp = Bytes{max(m.tcp.SentBytes, m.system.SentBytes), max(m.tcp.ReceivedBytes, m.system.ReceivedBytes)}
