@@ -18,3 +18,4 @@
 A further review read the margin for drawing and found nothing. The watcher's test checks all that it did before its helper was taken out.
 
 **Still open.** A page cannot know whether its canvas is in view, nor a gateway what its watcher shows. The sound card's own latency is not in the deadline: counting it silenced a whole satellite call.
+Where the path and the card together take over 400 ms, sound is either late or never heard, and to count what was heard as lost would be as untrue. A canvas that is out of the document or in a hidden tab may be feeding a picture-in-picture window or a recording, with no sign to the code that draws on it.

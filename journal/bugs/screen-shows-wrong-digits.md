@@ -7,8 +7,12 @@ Chromium's real-time AV1 encoder skips a block in which one half darkens by as m
 A picture is no longer sent as AV1 if it is `detail`, a `screen`, or a capture of a display under any content. The independent test also found that `latencyMode: 'quality'` with `contentHint: 'text'` mends it; that was not taken, since that mode may hold frames back.
 
 A canvas that was sent as a camera still had the fault. In plain WebCodecs, 78 of 600 such pictures were wrong, 4 with `contentHint: 'detail'`, and none with noise of 2 or 6 in 255, as a sensor gives.
-So only a camera's own track is now sent as AV1, and not if its `contentHint` is `detail` or `text`. A capture card or a virtual camera has no noise, and looks like any camera.
+So only a camera's own track is now sent as AV1, and not if its `contentHint` is `detail` or `text`.
+
+A capture card or a virtual camera has no noise, and by its track looks like any camera. So each picture is now searched, before it goes to AV1, for what the encoder misses: a flat run of 8 pixels that darkens by just as much as another lightens.
+The first that has such a pair is skipped, and that source is sent in another codec from then on. To ask only whether a picture is free of noise was rejected, since a webcam that denoises would pass for drawn.
+The search does not see a shape that darkens in one picture and its twin in the next, if the first was skipped. No real webcam was tried, and one that is taken for drawn only loses AV1. A `contentHint` that is set after `setVideo` now counts too.
 
 **Cost.** Screens lose AV1's 1 to 4 dB, and so does a camera that an application passes through a canvas.
 
-**Test.** "a screen is never sent as AV1", in `av1.test.mjs`, and "only a camera's pictures may be sent as AV1", in `worker.test.mjs`.
+**Test.** "a screen is never sent as AV1", in `av1.test.mjs`, and "only a camera's pictures may be sent as AV1", in `worker.test.mjs`, and "a camera whose flat shapes flip", in `encode.test.mjs`.

@@ -9,6 +9,7 @@ const list = (/** @type {string[]} */ names) => new Intl.ListFormat('en').format
  */
 const ENDINGS = {
   left: ['You have left the call', 'You can close this page.', 'Join again'],
+  over: ['You have left the call', 'To join it again, open the link that you were sent.'],
   token_malformed: ['This link is not complete', `Part of it may have been cut off. Copy the whole link, and try again. Or: ${ASK}`],
   token_forged: ['This link does not work here', ASK],
   token_expired: ['This link has expired', ASK],

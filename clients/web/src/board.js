@@ -13,6 +13,12 @@ const CROSSING_MS = 1500;
 // Lines may still be on their way for so many of the last pictures.
 const MOST_PAST = 8;
 
+// One who draws on another's picture sends its first point twice. That does not show, and tells a latecomer who froze it.
+/** @type {(lines: Line[]) => Line[]} */
+const asGuest = ([first, ...rest]) => [[first[0], ...first], ...rest];
+/** @type {(lines: Line[]) => boolean} */
+const isGuests = ([first]) => first?.length > 1 && `${first[0]}` == `${first[1]}`;
+
 export class Board extends EventTarget {
   canvas = document.createElement('canvas');
   /** @type {Still | null} */
@@ -77,12 +83,15 @@ export class Board extends EventTarget {
     if (!still?.picture) {
       this.#theirs.delete(from);
       const [by, last] = [...this.#freezes].at(-1) ?? ['', null];
-      return from == this.by ? this.#show(last, by) : this.#draw();
+      const deserted = this.still && !this.by && !this.#theirs.size;
+      return from == this.by || deserted ? this.#show(last, by) : this.#draw();
     }
     this.#theirs.set(from, mark);
-    const onlyDraws = !moved || lines.length > 0 && this.#past.some(past => sameFrame(past, still));
+    const guest = isGuests(lines), awaited = !this.by && sameFrame(still, this.still);
+    const onlyDraws = guest || !awaited && (!moved || lines.length > 0 && this.#past.some(past => sameFrame(past, still)));
+    const [freezer] = [...this.#freezes].findLast(([, frozen]) => sameFrame(frozen, still)) ?? [guest ? '' : from];
     if (!onlyDraws) this.#follow(still, from);
-    else if (!this.still || moved && from == this.by) this.#show(still, from);
+    else if (!this.still || moved && from == this.by) this.#show(still, freezer);
     else this.#draw();
   }
 
@@ -140,8 +149,10 @@ export class Board extends EventTarget {
   }
 
   #share() {
-    if (this.#mine.flat().length > MOST_MARK_POINTS) this.#makeRoom();
-    this.#call.point(this.still, this.#mine);
+    if (this.#mine.flat().length >= MOST_MARK_POINTS) this.#makeRoom();
+    if (this.by == this.#call.party) this.#call.point(this.still, this.#mine);
+    else if (this.#mine.length) this.#call.point(this.still, asGuest(this.#mine));
+    else this.#call.point(null);
     this.#draw();
   }
 

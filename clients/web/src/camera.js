@@ -14,8 +14,8 @@ const STALLED_MS = 300;
  * @type {(track: MediaStreamTrack, take: (picture: VideoFrame, drawn: boolean) => void) => Film}
  */
 export function film(track, take) {
-  const {displaySurface, groupId} = track.getSettings(), drawn = !!displaySurface || !groupId || ['detail', 'text'].includes(track.contentHint);
-  return ('MediaStreamTrackProcessor' in self ? fromProcessor : fromElement)(track, picture => take(picture, drawn));
+  const {displaySurface, groupId} = track.getSettings(), drawn = () => !!displaySurface || !groupId || ['detail', 'text'].includes(track.contentHint);
+  return ('MediaStreamTrackProcessor' in self ? fromProcessor : fromElement)(track, picture => take(picture, drawn()));
 }
 
 /**

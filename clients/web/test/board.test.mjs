@@ -4,7 +4,7 @@ import {test} from 'node:test';
 import {Board} from '../src/board.js';
 import {Marks} from '../src/marks.js';
 
-globalThis.document = {createElement: () => ({style: {}, getContext() {}})};
+globalThis.document = {createElement: () => ({style: {}, getContext() {}, setPointerCapture() {}, getBoundingClientRect: () => ({x: 0, y: 0, width: 9, height: 9}), width: 9, height: 9})};
 
 const still = frame => ({party: 'a', track: 'camera', stay: 0, frame, picture: {}, exact: true});
 
@@ -45,6 +45,28 @@ test('all settle on one of two freezes that cross, and on the later of two that 
   shown(100);
   await freeze(1, 4);
   assert.equal(shown(), 'b4,b4,b4');
+});
+
+test('a latecomer learns who froze a picture, whichever mark comes first', async () => {
+  for (const order of ['ab', 'ba']) {
+    const marks = {}, [a, b, c] = [...'abc'].map(party => {
+      const call = Object.assign(new EventTarget(), {party, point: (still, lines = []) => marks[party] = {from: party, still, lines}});
+      return Object.assign(new Board(call), {hear: from => call.dispatchEvent(new CustomEvent('mark', {detail: marks[from]}))});
+    });
+    await a.freeze({freeze: () => still(1)});
+    b.hear('a');
+    for (const {canvas} of [a, b]) canvas.onpointerdown({isPrimary: true, clientX: 1, clientY: 1});
+    for (const from of order) {
+      c.hear(from);
+      assert.notEqual(c.by, 'b');
+    }
+    b.close();
+    c.hear('b');
+    assert.deepEqual([c.by, c.still?.frame], ['a', 1]);
+    a.close();
+    c.hear('a');
+    assert.equal(c.still, null);
+  }
 });
 
 test('a mark that came before any picture is given again with the first', async () => {

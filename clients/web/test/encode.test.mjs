@@ -91,3 +91,30 @@ test('an encoder that takes no new bitrate is told of a cliff at once, and has l
   assert.deepEqual(told, orders);
   assert.ok(nominal <= 150);
 });
+
+test('a camera whose flat shapes flip, as a capture card\'s digits do, is sent no more as AV1', async t => {
+  const codecs = [], [width, height] = [64, 32];
+  t.mock.timers.enable({apis: ['setTimeout']});
+  let awake = performance.now();
+  t.mock.method(performance, 'now', () => awake);
+  t.mock.method(Layer.prototype, 'encode', (_, __, ___, done) => (codecs.push(asked), done()));
+  t.mock.method(Layer.prototype, 'close', () => {});
+  globalThis.VideoEncoder = class {};
+  let asked;
+  const [av1, vp8] = [{codec: 'av1'}, {codec: 'vp8'}], agreement = {get encoder() { return asked = av1; }, get screenEncoder() { return asked = vp8; }};
+  const sent = async noise => {
+    const video = new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo() {}}, agreement);
+    video.blank();
+    for (const dark of [0, 0, 1, 1, 1]) {
+      const copyTo = pixels => pixels.forEach((_, i) => pixels[i] = ((i >> 4) % 2 == dark ? 16 : 235) + i % 2 * noise);
+      const picture = {visibleRect: {width, height}, allocationSize: () => width * height * 1.5, copyTo, clone: () => picture, close() {}};
+      awake += 33;
+      video.take(picture, now());
+      await new Promise(setImmediate);
+    }
+    video.stop();
+    return codecs.splice(0).map(({codec}) => codec).join(' ');
+  };
+  assert.equal(await sent(0), 'av1 av1 vp8 vp8');
+  assert.equal(await sent(1), 'av1 av1 av1 av1 av1');
+});

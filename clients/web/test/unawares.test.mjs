@@ -1,7 +1,9 @@
 // The call page sends nothing, and loses nothing, without saying so.
 import assert from 'node:assert/strict';
+import {readFileSync} from 'node:fs';
+import {join} from 'node:path';
 import {after, before, test} from 'node:test';
-import {enter, eventually, inWorker, joinPage, open, plays, pluggable, press, says, shoot, start} from './harness.mjs';
+import {enter, eventually, inWorker, joinPage, needsFix, open, plays, pluggable, press, says, shoot, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -82,7 +84,19 @@ for (const kind of ['device', 'forgetful']) test(`a tab keeps no token after the
   await press(page, 'Join again');
   await press(page, 'Join the call');
   await says(page, 'Nobody else');
+  await press(page, 'Leave');
+  await says(page, 'You can close this page');
+  await page.reload();
+  await says(page, 'open the link that you were sent');
 });
+
+test('the browser\'s history keeps no token', needsFix('K62', async t => {
+  const device = await cluster.withProfile(t), link = cluster.link('history', 'nurse'), page = await joinPage(device, link);
+  await press(page, 'Leave');
+  await says(page, 'You can close this page');
+  await device.close();
+  assert.ok(!readFileSync(join(device.profile, 'Default', 'History'), 'latin1').includes(link.split('.').at(-1)), 'the token is in it');
+}));
 
 test('somebody who may only be reloading is not at once said to have left', async t => {
   const [nurse, doctor] = await Promise.all(['nurse', 'doctor'].map(async party => joinPage(await cluster.device(t), cluster.link('reload', party))));

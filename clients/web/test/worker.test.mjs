@@ -118,6 +118,9 @@ test('only a camera\'s pictures may be sent as AV1, and not if they are said to 
   const drawn = ([settings, contentHint]) => new Promise(resolve => film({contentHint, getSettings: () => settings}, (_, drawn) => resolve(drawn)));
   const sources = [[{groupId: 'a'}], [{groupId: 'a'}, 'text'], [{deviceId: 'a canvas'}], [{displaySurface: 'window'}]];
   assert.deepEqual(await Promise.all(sources.map(drawn)), [false, true, true, true]);
+  const card = {getSettings: () => ({groupId: 'a'})}, later = new Promise(resolve => film(card, (_, drawn) => resolve(drawn)));
+  card.contentHint = 'text';
+  assert.ok(await later, 'a hint that is set afterwards is ignored');
 });
 
 test('from a hidden tab, the last picture that is sent is the one that stays', t => {

@@ -86,7 +86,7 @@ export class Video {
    * @type {(picture: VideoFrame, captured: number, drawn?: boolean) => void}
    */
   take(picture, captured, drawn = false) {
-    this.#drawn = drawn;
+    this.#drawn = drawn || this.#motion.drawn;
     picture = this.#upright(picture);
     this.#last?.close();
     this.#last = this.screen ? picture : null; // a camera has few to lend
@@ -98,6 +98,7 @@ export class Video {
   blank() {
     this.#last?.close();
     this.#last = null;
+    this.#motion.drawn = false;
     if (!this.#timer) this.#tick(null, now());
   }
 
@@ -140,6 +141,7 @@ export class Video {
   /** @type {(picture: VideoFrame, tick: Tick, orders: {layer: number, kbps: number, key: boolean}[], kind: Kind) => Promise<void>} */
   async #encode(picture, tick, orders, kind) {
     const motion = kind.codec == 'av1' ? await this.#motion.measure(picture) : undefined;
+    if (kind.codec == 'av1' && this.#motion.drawn && kind == this.#kind) this.#change(); // this picture is skipped
     const {screen} = this, mostSide = now() < (screen ? this.#easeScreenUntil : this.#easeUntil) ? EASED_SIDE : FULL_SIDE;
     const overtaken = tick.number < this.#encoded;
     this.#encoded = Math.max(this.#encoded, tick.number);
