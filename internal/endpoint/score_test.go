@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -66,6 +67,25 @@ func TestAnUnpluggedCameraDoesNotCountAgainstTheNetwork(t *testing.T) {
 		d.Hangup(w.now())
 	}
 	if s := w.filed(5*time.Second, in...)[0].Streams[0]; s.BadSeconds > 0 || s.CameraOffSeconds < 10 || s.CameraOffSeconds > 12 {
+		t.Errorf("%+v", s)
+	}
+}
+
+// The application says that its camera is on, and goes on asking how to encode its pictures.
+func TestAnEncoderThatGivesNothingIsNoCameraThatIsOff(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("a", "b")
+	in[1].SetState(w.now(), event.State{})
+	w.run(2 * time.Second)
+	in[1].size = func(frame.Order) int { return 0 }
+	w.run(10 * time.Second)
+	in[1].size = nil
+	w.run(5 * time.Second)
+	for _, d := range in {
+		d.Hangup(w.now())
+	}
+	s := report.Resolve(w.filed(5*time.Second, in...))[0].Streams[0]
+	if s.CameraOffSeconds > 0 || s.FrozenSeconds < 10 || s.FrozenSeconds > 12 || s.Spells[0].Cause != report.Processor {
 		t.Errorf("%+v", s)
 	}
 }

@@ -121,7 +121,7 @@ func (t *Track) WriteVideo(now, captured time.Duration, encodings []frame.Encodi
 			encodings[i].Ref += t.base
 		}
 	}
-	if t.ownCamera() && len(encodings) > 0 {
+	if t.ownCamera() && slices.ContainsFunc(encodings, func(e frame.Encoding) bool { return len(e.Data) > 0 }) {
 		t.e.blame.Encoded(now-t.e.dialled, at)
 	}
 	t.e.sender.WriteVideo(now-t.e.dialled, t.id.Track(), at, encodings)

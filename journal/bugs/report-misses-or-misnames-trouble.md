@@ -4,13 +4,19 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| Sound that a held-up sender never captured was not broken. | Gaps were counted by frame numbers, which such a sender does not skip. | They go by the times of capture, where those are 300 ms or more ahead of the numbers. |
+| Sound that a held-up sender never captured was not broken. | Gaps were counted by frame numbers, which such a sender does not skip. | They go by the times of capture, where those are 120 ms or more ahead of the numbers: no packet lasts so long, and less breaks no second. A gateway's must be 300 ms ahead, since it counts a silence late. |
 | `explain` said nothing of a dead camera. | A source that gives nothing is a pause, as that of a party with no camera must be. | It gives those seconds, and says that the camera may have failed. |
+| A dead encoder counted as a camera that was off. | The same. | An application that has said that its camera is on, and asks for orders, has a picture. Its seconds are then frozen, by the sender's processor. A page always says. |
 | A page that could not decode blamed its processor. | Every frame that was not played counted as dropped. | An undecodable one does not. |
 | `explain` stated causes, of which 7 in 100 are wrong. | [They are inferences](../causes.md). | It says "probably". |
 
-**Still open.** A hold-up of under 300 ms looks like a long packet, or a gateway's silence. A sender's downlink can still be taken for its uplink.
+**What cannot be known.** An application that never calls `SetState` turns its camera off by writing empty ticks, which is all that a dead one does (`TestAnUnpluggedCameraDoesNotCountAgainstTheNetwork`).
+Nor does a gateway know whether its tool was held up or silent for 200 ms.
 
-**Cost.** None known.
+**Still open (K29).** A sender's downlink can be taken for its uplink. We tried `084ab1fd` again, in which a sender blames its downlink when a probe leaves promptly and takes a second to return. It passes the test below, and agrees as often with the simulator's harm (96.2% of seconds in 60 calls).
+But in 300 calls from seed 2000 it changed the cause of 88 seconds. Played again with that sender's downlink clean, 26 of those were still bad, and with its uplink clean only 6. So it is more often wrong than what it replaces, and was not kept.
+In the other 56, to mend either link was enough, so no one cause is the true one.
 
-**Tests.** `TestSoundIsBrokenWhileItsSenderIsHeldUp`, `TestOnlyFramesThatWereLateAreBlamedOnTheReceiversProcessor`, `ExampleExplain`, and `TestASendersDownlinkIsNotTakenForItsUplink`, which is expected to fail.
+**Cost.** An application that declares its camera on, asks for orders and then writes nothing has frozen seconds that it did not have.
+
+**Tests.** `TestSoundIsBrokenWhileItsSenderIsHeldUp`, `TestAnEncoderThatGivesNothingIsNoCameraThatIsOff`, `TestOnlyFramesThatWereLateAreBlamedOnTheReceiversProcessor`, `ExampleExplain`, and `TestASendersDownlinkIsNotTakenForItsUplink`, which is expected to fail.

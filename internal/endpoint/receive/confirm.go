@@ -17,7 +17,7 @@ type handed struct {
 	bytes           int
 	at, captured    time.Duration
 	// assumed says that only a declaration shows it to be in time.
-	sated, assumed bool
+	sated, assumed, secondhand bool
 }
 
 // Confirm gives the verdict on a frame that was read, unless it has one: played if lost is empty.

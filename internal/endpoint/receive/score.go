@@ -16,6 +16,7 @@ func (r *Receiver) score(now time.Duration, h handed) {
 	if s := r.scoreOf(r.tracks[h.of]); h.of.Kind() == event.Video {
 		s.shown(now, h.bytes, h.sated)
 	} else {
+		s.secondhand = h.secondhand
 		s.heard(r.onGrid(now, h.captured), h.number, h.skipped)
 	}
 }

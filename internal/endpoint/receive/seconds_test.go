@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/protocol/report"
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // play scores a call of the given length, in which sound and a picture of so many bytes play whenever plays says.
@@ -103,11 +102,8 @@ func TestSoundLostInTheLastMillisecondOfASecondCountsInIt(t *testing.T) {
 
 // Its ticks are dropped, so the frames' numbers have no gap.
 func TestSoundIsBrokenWhileItsSenderIsHeldUp(t *testing.T) {
-	for _, held := range []time.Duration{600 * time.Millisecond, 200 * time.Millisecond} {
+	for _, held := range []time.Duration{600 * time.Millisecond, 200 * time.Millisecond, 120 * time.Millisecond} {
 		t.Run(held.String(), func(t *testing.T) {
-			if held < numbersLag {
-				need.Fix(t, "K26")
-			}
 			s, n := newSeconds(), uint32(0)
 			for now := time.Duration(0); now < 10*time.Second; now, n = now+audioTick, n+1 {
 				if now == 5*time.Second {
@@ -119,5 +115,18 @@ func TestSoundIsBrokenWhileItsSenderIsHeldUp(t *testing.T) {
 				t.Errorf("got %+v", got)
 			}
 		})
+	}
+}
+
+func TestLongPacketsAndAGatewaysSilencesAreNoHoldUp(t *testing.T) {
+	for secondhand, lasts := range map[bool]time.Duration{false: 120 * time.Millisecond, true: 220 * time.Millisecond} {
+		s := newSeconds()
+		s.secondhand = secondhand
+		for n := range uint32(100) {
+			s.heard(time.Duration(n)*lasts, n, 0)
+		}
+		if got := s.summary("", 9*time.Second); got.BrokenAudioSeconds != 0 {
+			t.Errorf("with a packet every %v, got %+v", lasts, got)
+		}
 	}
 }

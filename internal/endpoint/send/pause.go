@@ -25,6 +25,8 @@ type sources struct {
 	// declined says that the plan has ordered no picture for this tick, and askedAt is when it was last asked to.
 	askedAt  [event.Streams]time.Duration
 	declined [event.Streams]bool
+	// filming is as set, and filmed says that the camera has given a frame since.
+	filming, filmed bool
 }
 
 func (c *sources) set(id event.Stream, on bool, since time.Duration) {
@@ -38,7 +40,7 @@ func (c *sources) ask(now time.Duration, id event.Stream, declined bool) {
 	if declined && now-c.askedAt[id] > pausesAfter {
 		c.set(id, c.off[id], now)
 	}
-	if declined {
+	if encoderOwes := id == event.Camera && c.filmed; declined || encoderOwes { // a failed encoder is no pause
 		c.gaveAt[id] = now
 	}
 	c.askedAt[id], c.declined[id] = now, declined
@@ -48,6 +50,7 @@ func (c *sources) ask(now time.Duration, id event.Stream, declined bool) {
 func (c *sources) tick(now time.Duration, id event.Stream, gave bool) {
 	if gave {
 		c.set(id, c.off[id], now)
+		c.filmed = c.filmed || id == event.Camera && c.filming
 	}
 	if gave || c.declined[id] {
 		c.gaveAt[id] = now
@@ -72,6 +75,11 @@ func (c *sources) declare(now time.Duration, id event.Stream, off bool) {
 func (s *Sender) SetState(now time.Duration, state event.State) {
 	s.sources.declare(now, event.Microphone, state.Muted)
 	s.sources.declare(now, event.Camera, state.CameraOff)
+}
+
+// SetFilming takes the application's word that it has a moving picture. Without that word, it may turn its camera off by giving no frames.
+func (s *Sender) SetFilming(on bool) {
+	s.sources.filming, s.sources.filmed = on, on && s.sources.filmed
 }
 
 // Pauses says which sources are off, or have stopped giving frames. Ask at every poll.
