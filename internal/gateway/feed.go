@@ -100,6 +100,7 @@ func (f *feed) watch(now time.Time, b *board) {
 		if t.why == fellBehind && min(now.Sub(t.since), now.Sub(f.sent)) > giveUpAfter {
 			go f.from.close()
 			f.tracks = nil
+			return // with every reason standing
 		}
 	}
 }

@@ -171,7 +171,8 @@ func (v *visit) mayPrecede(a endpoint.Attendee, dialled time.Time) bool {
 
 // goneBy reports whether it had left, or lost touch, by some time. If another has replaced it, it is no longer there.
 func (p *person) goneBy(t time.Time, replaced bool) bool {
-	return (replaced || !p.listed || p.silent) && t.After(p.heard)
+	gone := replaced || !p.listed || p.silent
+	return gone && t.After(p.heard)
 }
 
 // precedes reports whether a stay's token is of a visit that began only after one of this one's people had gone, or well after the recorder began to wait for them.

@@ -26,7 +26,8 @@ type onset struct{ at, toldAt time.Duration }
 func (r *Receiver) noteOnsets(now time.Duration, pauses body.Pauses) {
 	const together = time.Second
 	for id, p := range pauses {
-		if o := &r.onsets[id]; !p.On && p != r.sources.Pauses[id] && (o.at == 0 || now-o.toldAt > together) {
+		wentOn := !p.On && p != r.sources.Pauses[id]
+		if o := &r.onsets[id]; wentOn && (o.at == 0 || now-o.toldAt > together) {
 			*o = onset{p.Since, now}
 		}
 	}
