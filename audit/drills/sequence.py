@@ -135,12 +135,15 @@ class Operator:
             n.stop()
         time.sleep(3)
         o.ready(order[few:])
+        time.sleep(5)
         for n in order[few:]:
             n.stop()
         kept = shutil.move(order[-1].data, o.c.dir + "/kept")
         founder = o.lay_out(8 - len(order))
         shutil.move(kept, founder.data)
-        o.found(founder, "accept-loss")
+        if cli("reports", "resize", "--data", founder.data, "--coordinators", len(o.c.nodes))[0]:
+            say("the folder is not known to be whole:", [n.p.args[0] == o.old for n in order])
+            o.found(founder, "accept-loss")
         o.start_all()
 
     def step_upgrade(o):
