@@ -16,13 +16,13 @@ import (
 )
 
 // A change of size keeps one disk, as the loss of most does. It takes two things to tell them apart. The coordinator notes how it stopped:
-// the others had become too few to commit without it, it had caught up, and it was the last to go. And the operator
-// says that the cluster has not run since, which no disk can show.
+// the others had become too few to commit without it, it had caught up, and they stopped before it did (farewell.go).
+// And the operator says that the cluster has not run since, which no disk can show.
 
 const (
 	// lastOutFile is copied to resizedFile on the operator's word.
 	lastOutFile, resizedFile = "last-out.json", "resized.json"
-	countEvery               = 250 * time.Millisecond
+	countEvery               = 500 * time.Millisecond
 )
 
 // A lastOut says that its disk had all of a History, of so many Coordinators.
@@ -47,18 +47,25 @@ func KeepWhole(dir string) error {
 
 // noteLastOut writes one as ctx ends, if that is true.
 func (s *server) noteLastOut(ctx context.Context) {
+	// It had all of the history whole at a time, when it and some peers were a bare majority.
 	var whole time.Duration
+	var at time.Time
 	var peers uint8
 	for more := true; more; more = wait.For(ctx, countEvery) {
-		were := peers
-		if peers = s.group.Answered(); peers&^were != 0 {
+		answered, now := s.group.Answered(), time.Now()
+		if answered&^peers != 0 {
 			whole = 0
 		}
-		if whole == 0 && bits.OnesCount8(peers) == len(s.peers)/2 {
-			whole = s.wholeHistory(ctx)
+		if bits.OnesCount8(answered) != len(s.peers)/2 {
+			continue
+		} else if history := s.wholeHistory(ctx); history != 0 {
+			whole, at, peers = history, now, answered
 		}
 	}
-	if sound := !s.group.Stopped() && s.store.IsOpen(); whole == 0 || !sound || s.group.Answering() != 0 {
+	defer s.sayFarewell()
+	if sound := !s.group.Stopped() && s.store.IsOpen(); whole == 0 || !sound {
+		return
+	} else if !s.machine.farewells.vouch(peers, s.id, at) || s.group.Answering() != 0 {
 		return
 	}
 	text, _ := json.Marshal(lastOut{whole, len(s.peers)})

@@ -10,12 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/spf13/cobra"
-
-	"github.com/harborline/harborline/cmd/internal/cli"
-	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
-	"github.com/harborline/harborline/internal/coordinator/upgrade"
 	"github.com/harborline/harborline/internal/sys/durable"
 )
 
@@ -61,55 +56,4 @@ func fileBehind(path string) (string, error) {
 		target = filepath.Join(dir, target)
 	}
 	return fileBehind(target)
-}
-
-func restoreCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:    "restore FILE",
-		Short:  "Make the first coordinator of a new cluster from a backup",
-		Args:   cobra.ExactArgs(1),
-		PreRun: cli.DieOnSignal,
-	}
-	dir := cmd.Flags().String("data", "", "that coordinator's empty data `folder` (required)")
-	size := cmd.Flags().Int("coordinators", 3, "how many the new cluster has")
-	cmd.MarkFlagRequired("data")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		f, err := os.Open(args[0])
-		if err != nil {
-			return err
-		}
-		defer f.Close()
-		n, err := reports.Restore(*dir, *size, f)
-		if err != nil {
-			return fmt.Errorf("restoring %s: %w", args[0], err)
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Restored %d reports, counting any that are sealed. Start this coordinator, and the others with empty folders.\n", n)
-		return nil
-	}
-	return cmd
-}
-
-func acceptLossCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "accept-loss",
-		Short: "Reopen a store that lost most of its disks, from the stopped coordinator that it names",
-		Args:  cobra.NoArgs,
-	}
-	dir := cmd.Flags().String("data", "", "that coordinator's data `folder` (required)")
-	size := cmd.Flags().Int("coordinators", 3, "how many the cluster has")
-	cmd.MarkFlagRequired("data")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := upgrade.Alone(cmd.Context(), *dir, *size); err != nil {
-			return err
-		}
-		kept, err := reports.AcceptLoss(*dir, *size)
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Kept %d reports, counting any that are sealed. Reports acknowledged %s may be gone. "+
-			"Move the other coordinators' folders aside, and start them all. Delete nothing until all are ready.\n",
-			kept.Reports, reports.After(kept.Until))
-		return nil
-	}
-	return cmd
 }

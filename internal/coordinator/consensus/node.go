@@ -153,7 +153,7 @@ type Node struct {
 // NewNode returns a node that answers its peers, even before its disk is open, and lasts until ctx ends.
 func NewNode(ctx context.Context, c Config, disk *Disk, peers *Peers, m Machine) *Node {
 	n := &Node{config: c, ctx: ctx, disk: disk, peers: peers, machine: m, refills: make(chan uint64, 1), awaited: map[uint64]chan struct{}{}}
-	n.transport = &transport{node: n, admitted: make(chan raft.RPC)}
+	n.transport = &transport{node: n, admitted: make(chan raft.RPC), began: time.Now()}
 	n.answers.Store(new([]Answer))
 	n.wait("starting")
 	return n

@@ -1,12 +1,14 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/go-msgpack/v2/codec"
@@ -34,6 +36,20 @@ type transport struct {
 	node      *Node
 	admitted  chan raft.RPC
 	pipelined bool
+	// spoke is when each peer's last message came, if one has since it began. None is taken once the node has left.
+	began time.Time
+	spoke [raftlog.MostNodes]atomic.Pointer[time.Time]
+	left  atomic.Bool
+}
+
+// Leave ends the node's part in Raft, and returns for how long each peer has surely had none with it.
+func (n *Node) Leave() (quiet []time.Duration) {
+	t := n.transport
+	t.left.Store(true)
+	for id := range n.config.Peers {
+		quiet = append(quiet, time.Since(*cmp.Or(t.spoke[id].Load(), &t.began)))
+	}
+	return quiet
 }
 
 // An envelope goes before each request and response.
@@ -72,6 +88,9 @@ func (t *transport) unwrap(b []byte, into ...any) (kind int, err error) {
 		return 0, ErrStranger
 	}
 	log.Hear(e.From, e.Writes)
+	if t.spoke[e.From].Store(new(time.Now())); t.left.Load() {
+		return 0, ErrClosed
+	}
 	return e.Kind, d.Decode(into[e.Kind])
 }
 
