@@ -56,8 +56,12 @@ func TestASleeperThatLostItsPlaceIsToldWithoutALeader(t *testing.T) {
 	rare.Bug(t, "Z8e", 20, func(t *testing.T, seed uint64) rare.Reading {
 		w := newWorld(t, seed)
 		sleepers := wakeLeaderless(w, 9*time.Second)
-		w.run(5 * time.Second)
-		told := slices.DeleteFunc(sleepers, func(d *device) bool { return d.Err() == nil })
-		return rare.AtLeast("of five that have been in the call for 5 s, the number told that it is full", float64(len(told)), 1)
+		woke := w.Now()
+		for !slices.ContainsFunc(sleepers, func(d *device) bool { return d.Err() != nil }) {
+			if w.run(tick); w.Now() > woke+15*time.Second {
+				t.Fatal("nobody has been told, 6 s after the coordinators came back")
+			}
+		}
+		return rare.AtMost("the wait until one of five is told that the call is full, in seconds,", (w.Now() - woke).Seconds(), 5)
 	})
 }

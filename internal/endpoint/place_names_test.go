@@ -103,7 +103,7 @@ func TestPairsThatBeganApartJoinUpByThemselves(t *testing.T) {
 
 // The desks have just restarted. Each party's pauses between tries bring it to one after about 2 s, and to the others 1.5 s later.
 func TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds(t *testing.T) {
-	rare.Bug(t, "Z8c", 600, func(t *testing.T, seed uint64) rare.Reading {
+	rare.Bug(t, "", 600, func(t *testing.T, seed uint64) rare.Reading {
 		w := newWorld(t, seed-1)
 		w.standby, w.loss = w.newRelay("b", spareAddr), 0.04
 		for i, name := range four {
@@ -117,9 +117,6 @@ func TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds(t *testing.T) {
 		fewest := 3
 		for _, d := range w.devices {
 			fewest = min(fewest, len(d.heard))
-		}
-		if seed <= 9 && fewest < 3 {
-			t.Errorf("a party has heard only %d others", fewest)
 		}
 		return rare.AtLeast("the fewest others that a party has heard", float64(fewest), 3)
 	})
