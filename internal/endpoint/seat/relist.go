@@ -2,8 +2,10 @@ package seat
 
 import (
 	"time"
+	"unique"
 
 	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/protocol/table"
 )
 
 // This file is how a party notices, before it needs them, that its relays have been moved or replaced.
@@ -24,6 +26,50 @@ type relist struct {
 	// standbyAt is when any relay but the home last answered a probe, and alone how many the home has answered since.
 	standbyAt    time.Duration
 	alone, asked uint8
+	rumour       rumour
+}
+
+// A rumour is another relay's word that a silent one has moved. It may be a lie, so it is tried only while no coordinator
+// answers, and in turn with the address that a coordinator gave.
+type rumour struct {
+	of           *Relay
+	given, heard unique.Handle[site]
+	// turned is when the relay was last put at either.
+	turned time.Duration
+}
+
+// hearOfMove takes such a word. One that has proved true is kept.
+func (s *Seats) hearOfMove(y *Relay, e table.Entry) {
+	y.Health = 0
+	s.askForList()
+	if m := &s.relist.rumour; m.of == nil || m.of != y && s.unheard(m.of) {
+		s.dropRumour()
+		e.Region = y.Region()
+		*m = rumour{of: y, given: y.site, heard: siteOf(e)}
+	}
+}
+
+func (s *Seats) tryRumour() {
+	r, m := &s.relist, &s.relist.rumour
+	if unanswered := r.urgentUntil != 0 && s.Now >= r.urgentUntil; m.of == nil || !unanswered {
+		return
+	}
+	asked := m.of.anyLink(func(k *Link) bool { return k.last > m.turned })
+	if !s.unheard(m.of) || m.turned != 0 && !(asked && s.Now > m.turned+unheardFor) {
+		return
+	}
+	if m.turned = s.Now; m.of.site == m.heard {
+		m.of.site = m.given
+	} else {
+		m.of.site, m.of.superseded = m.heard, false
+	}
+}
+
+// dropRumour puts its relay back.
+func (s *Seats) dropRumour() {
+	if m := s.relist.rumour; m.of != nil {
+		m.of.site, s.relist.rumour = m.given, rumour{}
+	}
 }
 
 func (s *Seats) unheard(y *Relay) bool {
