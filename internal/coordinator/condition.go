@@ -31,6 +31,9 @@ func (s *server) condition() condition {
 	if d := s.group.Dates(); d.Witnesses < d.Clocks {
 		troubles = append(troubles, fmt.Sprintf("the coordinators' clocks differ by over a minute: this one says %s", time.Now().UTC().Format(time.RFC3339)))
 	}
+	if s.door.bars() {
+		troubles = append(troubles, "it turns every party away, since its connections are all in use: raise --max-connections, or find who holds them")
+	}
 	return condition{calls: s.whyNoCalls(), reports: store.Err, storage: store.Storage, troubles: troubles, leader: store.Leader && !sick}
 }
 

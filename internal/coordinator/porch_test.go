@@ -5,6 +5,7 @@ import (
 	"net"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
@@ -50,4 +51,36 @@ func answersPastACrowd(t *testing.T, crowd int, patience time.Duration) {
 		return hint >= time.Second && err == nil
 	})
 	s.within(time.Minute, "it is not let in once the crowd has gone", func() bool { return hello(t.Context()) == nil })
+}
+
+func TestConnectionsThatKeepAskingKeepNoPartyOutForLongOrUnnoticed(t *testing.T) {
+	for _, ends := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDoor(porchPer)
+			var crowd []*visit
+			for host := range d.limit + 1 {
+				conn, _ := net.Pipe()
+				v := visitOf(d.enter(t.Context(), &connFrom{conn, byte(host)}))
+				d.occupy(v)
+				crowd = append(crowd, v)
+			}
+			admitted := false
+			for began := time.Now(); !admitted && time.Since(began) < tenure+3*time.Second; time.Sleep(time.Second) {
+				if !ends {
+					admitted = d.clearPorch()
+					continue
+				}
+				for _, v := range crowd {
+					d.vacate(v)
+				}
+				admitted = d.clearPorch()
+				for _, v := range crowd {
+					d.occupy(v)
+				}
+			}
+			if admitted != ends || d.bars() == ends {
+				t.Errorf("if their requests end is %v, a party is let in is %v, and that is a trouble is %v", ends, admitted, d.bars())
+			}
+		})
+	}
 }

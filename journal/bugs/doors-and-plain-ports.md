@@ -31,6 +31,12 @@ We had expected most from `TCP_DEFER_ACCEPT`, and it gave nothing. Unlike [an ea
 They could fill the porch too, and then everyone waited in the kernel's queue for 5 s, untold. A full porch now closes the oldest that has for a second sent neither a ClientHello nor a request.
 `TestAPorchFullOfSilentConnectionsKeepsNoOperatorWaiting` has lost its mark. One that begins a handshake and stalls keeps its 5 s, since a slow client does just the same. The herd of 30,000 was not run again.
 
+## Connections that keep asking (CX4)
+
+An independent test of the core filled every door, all but its porch, with connections that showed a token each second. None was ever idle for 5 s, and the porch turned away only parties. So no call started, ended calls went on, and `status` passed.
+Between its requests, a connection that has been open for 10 s now makes way for a party in the porch. Only a party does that, or the crowd would keep itself young. Ten seconds of turning every party away are a trouble.
+The test is `TestConnectionsThatKeepAskingKeepNoPartyOutForLongOrUnnoticed`.
+
 ## Pages of many origins (K69)
 
 The gateway cannot check a token without dialling, so it rationed pages by origin, and all of them together. Subdomains and ports cost nothing, so one site could use up the common share, and push an honest page's dial out.
