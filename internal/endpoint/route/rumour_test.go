@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/protocol/ticket"
+	"github.com/harborline/harborline/internal/relay"
 )
 
 func TestAFalseWordThatASilentRelayHasMovedDoesNotLoseIt(t *testing.T) {
@@ -23,5 +25,19 @@ func TestAFalseWordThatASilentRelayHasMovedDoesNotLoseIt(t *testing.T) {
 	}
 	liar.dead = true
 	w.run(3 * time.Second)
+	w.expectGaps(1500 * ms)
+}
+
+func TestACallFailsOverToARelayThatMovedWhileNoCoordinatorAnswered(t *testing.T) {
+	w := newWorld(t, 1, 100, 100)
+	w.join(0, 25*ms)
+	w.join(1, 5*ms)
+	w.runWithNews(5)
+	home, spare := w.inUse(), w.otherNear()
+	spare.addr, w.noDesk = address(1, 9, 0), true
+	spare.Relay = relay.New(w.now, relay.Config{ID: spare.id, Region: "eu", Addr: spare.addr, Capacity: 100, Keys: []ticket.RelayKey{fleetKey.For(spare.id)}})
+	w.runWithNews(15)
+	home.dead = true
+	w.runWithNews(3)
 	w.expectGaps(1500 * ms)
 }
