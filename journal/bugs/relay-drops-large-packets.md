@@ -62,4 +62,12 @@ A receiver counts the room that it leaves for pieces against its limit of memory
 **Review.** An independent review sent pages of up to 1.07 MB to three receivers, two of them behind holes of 300 to 900 bytes. All got the page and the pictures after it, and lost no sound.
 Pieces that each began a frame of 6,000 made a receiver hold 12 MB, from 4 with 1,000, and cost it about a third more time each.
 
-**Still open.** A hole under 300 bytes leaves only the flight, as before. Only Media is cut to fit.
+## The fourth fix: a relay that passes only beats
+
+**Cause.** At 100 bytes no Media, report or Presence passes, so the sender has no fates to sift. Each party lost the other three times a second, and an empty beat ended each alarm, so the call stayed for good.
+
+**Fix.** Three alarms in quick succession, with no Media between, count as a narrow home. The picture is back in 2.1 s at most, in 16 simulated cases. `TestThePictureDoesNotStayOnARelayThatPassesOnlyBeats` fails without it.
+
+**What failed.** We first took it for one long search, and had that flee, or sit at a standby too, after 0.5 or 4.5 s. Nothing changed, since no search lasted. Two alarms in place of three gave 1.7 s, which is still too slow and would flee more often for nothing.
+
+**Still open.** Three of the 16 take over 1.5 s, so `TestThePictureFailsOverFromARelayThatPassesOnlyTheSmallestPackets` keeps its mark. Only Media is cut to fit.
