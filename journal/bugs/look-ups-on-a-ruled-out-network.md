@@ -13,5 +13,5 @@ Two more were mended from reading, and have no test. A watch by UDP tried only i
 
 **Tests.** `TestANetworkThatIsRuledOutCarriesNothing` and `TestAQuickNameServerWithNoDNS64HidesNoPrefix`.
 
-**Review (HE1 to HE3).** An independent test with a real systemd-resolved broke the first fix three ways. Only three of its servers were asked. It asks each by that server's own network, whatever the routes say, so it is now passed by whenever a ruled-out network is up.
+**Review (HE1, HE2, HE3).** An independent test with a real systemd-resolved broke the first fix three ways. Only three of its servers were asked. It asks each by that server's own network, whatever the routes say, so it is now passed by whenever a ruled-out network is up.
 And a forwarder at another of the machine's addresses passed for one on a ruled-out network. `TestAPartyThatRulesOutANetworkPassesSystemdsStubByAndNoOtherForwarder` has all three.

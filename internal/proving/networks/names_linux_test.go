@@ -1,10 +1,14 @@
 package networks
 
 import (
+	"encoding/binary"
+	"net"
 	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/proving/lab/isp"
@@ -76,13 +80,44 @@ func TestANetworkThatIsRuledOutCarriesNothing(t *testing.T) {
 			t.Parallel()
 			ours := newHost(t, dns4)
 			n.plug(ours, "wwan0", ipv4)
-			wlan := n.plug(ours, "wlan0", ipv4).ip4
-			// Once the call's sockets are closed, the kernel answers late packets for them, and would do so by the default route.
-			ours.sh("ip rule add from %s table 9; ip route add default via %s table 9", wlan, netip.MustParseAddr(wlan).Prev())
+			n.plug(ours, "wlan0", ipv4)
 			theirs, _ := n.home(t, ipv4)
+			sent := ours.watch("wwan0")
 			n.call(ours, only, theirs).hangUp()
-			ours.sh(`test -z "$(ip -4 neigh show dev wwan0)"`) // anything that left by it would have had to find its gateway
+			for _, packet := range sent() {
+				// Once the call's sockets are closed, the kernel refuses late packets for them by the default route.
+				const protocolAt, tcpFlagsAt, reset = 9, 33, 4
+				if p := packet[protocolAt]; p != unix.IPPROTO_ICMP && (p != unix.IPPROTO_TCP || packet[tcpFlagsAt]&reset == 0) {
+					t.Fatalf("it carried %x", packet)
+				}
+			}
 		})
+	}
+}
+
+// watch returns a function that gives the IPv4 packets which have left by an interface.
+func (h *host) watch(name string) func() [][]byte {
+	var tap int
+	check(h.t, h.space.Do(func() error {
+		i, err := net.InterfaceByName(name)
+		if err != nil {
+			return err
+		} else if tap, err = unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
+			return err
+		}
+		return unix.Bind(tap, &unix.SockaddrLinklayer{Ifindex: i.Index, Protocol: binary.NativeEndian.Uint16([]byte{0, unix.ETH_P_ALL})})
+	}))
+	h.t.Cleanup(func() { unix.Close(tap) })
+	return func() (sent [][]byte) {
+		for {
+			packet := make([]byte, 64)
+			_, from, err := unix.Recvfrom(tap, packet, 0)
+			if err != nil {
+				return sent
+			} else if from.(*unix.SockaddrLinklayer).Pkttype == unix.PACKET_OUTGOING && packet[0]>>4 == 4 {
+				sent = append(sent, packet)
+			}
+		}
 	}
 }
 
