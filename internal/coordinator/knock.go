@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
@@ -15,10 +17,13 @@ import (
 )
 
 // That a relay is listed shows only that it can dial out. So while no call shows that parties reach it, each coordinator knocks as a party would.
+// Its calls may all come by one way, so the other ways are tried whatever it has.
 
 const (
 	// knockEvery is also how long a knock waits for its answer.
 	knockEvery = 2 * time.Second
+	// sideRest follows an answer by a way that few parties take.
+	sideRest = 30 * time.Second
 	// mostUnanswered knocks in a row are no chance loss.
 	mostUnanswered = 4
 	// knocksAtOnce bounds the sockets.
@@ -27,10 +32,13 @@ const (
 
 // knocks are safe for concurrent use.
 type knocks struct {
-	mu      sync.Mutex
-	open    int
-	byRelay map[string]knocked
+	mu   sync.Mutex
+	open int
+	last map[entrance]knocked
 }
+
+// An entrance is a relay's address for UDP, which has no way, or one of its others.
+type entrance struct{ relay, way string }
 
 type knocked struct {
 	at         time.Time
@@ -38,17 +46,21 @@ type knocked struct {
 }
 
 // note is given each word of a relay's. It calls knock in the background if that is due, and reports whether the relay is out of reach.
-func (k *knocks) note(relay string, wanted bool, knock func() (answered bool)) (unreached bool) {
+func (k *knocks) note(at entrance, wanted bool, knock func() (answered bool)) (unreached bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if !wanted {
-		delete(k.byRelay, relay)
+		delete(k.last, at)
 		return false
 	}
-	last := k.byRelay[relay]
-	if time.Since(last.at) > knockEvery && k.open < knocksAtOnce {
+	last := k.last[at]
+	rest := knockEvery
+	if at.way != "" && last.unanswered == 0 {
+		rest = sideRest
+	}
+	if time.Since(last.at) > rest && k.open < knocksAtOnce {
 		next := knocked{time.Now(), last.unanswered}
-		k.byRelay[relay] = next
+		k.last[at] = next
 		k.open++
 		go func() {
 			if next.unanswered++; knock() {
@@ -56,7 +68,7 @@ func (k *knocks) note(relay string, wanted bool, knock func() (answered bool)) (
 			}
 			k.mu.Lock()
 			defer k.mu.Unlock()
-			k.byRelay[relay] = next
+			k.last[at] = next
 			k.open--
 		}()
 	}
@@ -68,7 +80,7 @@ func (k *knocks) mark(relays []table.Entry) []table.Entry {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for i, e := range relays {
-		if k.byRelay[e.ID].unanswered >= mostUnanswered {
+		if k.last[entrance{relay: e.ID}].unanswered >= mostUnanswered {
 			relays[i].Health = 0
 		}
 	}
@@ -77,13 +89,41 @@ func (k *knocks) mark(relays []table.Entry) []table.Entry {
 
 func (s *server) checkReach(e table.Entry, asked bool) (unreached bool) {
 	wanted := asked && e.Calls == 0 && !e.Draining
-	unreached = s.troubles.knocks.note(e.ID, wanted, func() bool { return s.knock(e.ID, e.Addr) })
+	unreached = s.troubles.knocks.note(entrance{relay: e.ID}, wanted, func() bool { return s.knock(e.ID, e.Addr) })
 	if subject := "the address of " + e.ID; unreached {
 		s.troubles.note(subject, fmt.Sprintf("relay %q has no call, and does not answer by UDP at its --advertise address: check that, and the firewalls", e.ID))
 	} else {
 		s.troubles.mended(subject)
 	}
+	s.checkOtherWays(e, asked && !e.Draining)
 	return unreached
+}
+
+// checkOtherWays finds troubles that shun no relay, since most parties still reach it.
+func (s *server) checkOtherWays(e table.Entry, wanted bool) {
+	check := func(way string, addr netip.AddrPort, knock func(netip.AddrPort) bool) {
+		at, subject := entrance{e.ID, way}, e.ID+" by "+way
+		if s.troubles.knocks.note(at, wanted && addr.IsValid(), func() bool { return knock(addr) }) {
+			s.troubles.note(subject, fmt.Sprintf("relay %q does not answer by %s at %v, so parties that need that way cannot use it: check its address, and the firewalls", e.ID, way, addr))
+		} else {
+			s.troubles.mended(subject)
+		}
+	}
+	check("TCP", e.Addr, connects)
+	check("IPv6", netip.AddrPortFrom(e.Addr6, e.Addr.Port()), func(addr netip.AddrPort) bool { return s.knock(e.ID, addr) })
+	if e.Web != nil {
+		check("its port for browsers", netip.AddrPortFrom(e.Addr.Addr(), e.Web.Port), connects)
+	}
+}
+
+// connects reports false only if a connection was refused or ignored.
+func connects(addr netip.AddrPort) bool {
+	conn, err := net.DialTimeout("tcp", addr.String(), knockEvery)
+	if err == nil {
+		conn.Close()
+	}
+	timeout, _ := errors.AsType[net.Error](err)
+	return !errors.Is(err, syscall.ECONNREFUSED) && (timeout == nil || !timeout.Timeout())
 }
 
 // knock reports false only if it could send, and no answer came. A coordinator with no route to that address cannot tell.

@@ -31,7 +31,7 @@ type trouble struct {
 }
 
 func newTroubles(log *slog.Logger) *troubles {
-	return &troubles{log: log, knocks: knocks{byRelay: map[string]knocked{}}, current: map[string]trouble{}}
+	return &troubles{log: log, knocks: knocks{last: map[entrance]knocked{}}, current: map[string]trouble{}}
 }
 
 func (t *troubles) note(subject, text string) {

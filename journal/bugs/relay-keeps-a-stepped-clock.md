@@ -9,7 +9,8 @@
 **Fix.** When chronyd or ntpd vouches for a date that is over 10 ms off, and over its own stated error, the relay drains for up to 3 s and starts again within its process. A busy one first waits for up to two minutes, at random, so that a fleet does not drain together.
 Exiting would have ended a relay that has no service manager.
 
-**Not for `--clock-within`.** A step shows that word to be false either before or after, and nothing says which. To follow it could make frames play late.
+**Not for `--clock-within`.** A step shows that word to be false either before or after, and nothing says which. In one history the date was a second slow, and PTP has just set it. In another it was right, and a careless `date` has put it a second ahead.
+The relay reads the same in both. To vouch for the new date is right in the first, and makes frames play late in the second. So it vouches for neither until a restart gives the operator's word again, or the step is undone.
 
 **Cost.** A lone relay takes no new call for 3 s, and its calls see a restart.
 
