@@ -55,7 +55,8 @@ func (s *Seats) tryRumour() {
 		return
 	}
 	asked := m.of.anyLink(func(k *Link) bool { return k.last > m.turned })
-	if !s.unheard(m.of) || m.turned != 0 && !(asked && s.Now > m.turned+unheardFor) {
+	due := m.turned == 0 || asked && s.Now > m.turned+unheardFor
+	if !due || !s.unheard(m.of) {
 		return
 	}
 	if m.turned = s.Now; m.of.site == m.heard {
