@@ -33,6 +33,8 @@ Events are given up only by `giveUp`, which sends `events.lost` once that is com
 | `lapsed` | The party gets only removals until its next Hello. |
 | `ofFormerKeys` | It also needs a place that our secret did not make. |
 | A Welcome, a watch or a relay's page that lacks a removal | They are woken or summoned as it is applied. A Welcome says `partial` if no leader is heard. |
+| `relist` | A Join is proposed in vain, or is missed until the next Hello. |
+| `placeless` | It speaks only of grants that it has applied, and only while it hears a leader. A peer is put out after 10 s of that. |
 | `others` | It names nobody until it has the party's own join. |
 
 ## Windows that remain
@@ -40,7 +42,7 @@ Events are given up only by `giveUp`, which sends `events.lost` once that is com
 - A coordinator with an old `backends.pem` takes a revoked key's report until it applies the revocation, and its `DELETE` too if it still takes itself to be ready.
 - One that was cut off for longer than a removal is kept can propose the removed stay's return as it reconnects.
 - `checkRoom` answers 403, and not 503, if it cannot learn whether a stay past its token's 6.5 MB had a place.
-- `reusesStay` misses a reuse (CR3).
+- `NextReturns` misses a number that was used while its copy lagged (CR3).
 
 ## An upgrade
 

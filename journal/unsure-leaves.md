@@ -74,7 +74,7 @@ And `status` went on saying for 3 s that an upgraded relay was not used. That tr
 ## Z8d and Z8e stay open
 
 Both need a sleeper to be given a slot, or to be refused for good, with no leader. The two tests differ only in whether a third party hangs up meanwhile, which only the log can settle.
-A coordinator that decides that alone is [the old design](roster.md). Nothing was tried.
+A coordinator that decides that alone is [the old design](roster.md). [What was tried later](bugs/waits-with-no-leader.md) has a file of its own.
 
 ## Tests that failed on crowded cores
 

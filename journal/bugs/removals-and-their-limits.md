@@ -23,5 +23,6 @@
 For K22 the `DELETE` still gets 204, which means stored. An old party that reaches no node cannot be known of.
 
 **K53 is open** (`TestACallHasANewKeyOnceAThiefHasBeenPutOutOfIt`, marked). A thief keeps the key of each call name that it joined, until that call is ended. That key opens no media, but lets it spoil a handshake.
-Two fixes were judged by reading, and not built. A revocation could begin a new visit of every empty call, but a coordinator that went back to `d32179ec` would give other seats than the rest, and so would a roster that had lost the revocation. Calls would be split after any ordinary change of key.
+We built one fix: each Join carried the date of the last revocation, and an empty call began a new visit from it. The marked test passed. But a desk that applied the same Join without that field, as `d32179ec` does, gave the party another seat.
+So going back with one coordinator would split calls, for a month after any ordinary change of key. That is worse than the bug, and it was dropped.
 Or the thief's calls could be ended for it, but that voids honest tokens, and the roster has forgotten most of the names.

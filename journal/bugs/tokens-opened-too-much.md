@@ -16,4 +16,8 @@
 **Tests.** `tokens_test.go` in `internal/coordinator`, `TestFarDatesAnEmptyAudienceAndCriticalHeadersAreReadAsJWTSays` and `TestTheCommandsPrintNoControlsOfAPartysAndNoUselessToken`.
 
 **K56 is open** (`TestACopyOfATokenCannotSpoilACallWithAStayThatNeverHadAPlace`, marked). To refuse a report whose stay the cluster has no record of would lose honest ones: from a party that never got a place, from an older release, or after a loss of disks.
-And while the token is good, its copy can take a real place and lie all the same. Nothing was built.
+And while the token is good, its copy can take a real place and lie all the same.
+
+We then built the narrowest refusal: 403 for a report with ledgers, if its stay has no stub, the cluster surely has no record of it, and no gap is known. The marked test passed with that.
+It was not kept. The released API lets any join token file a report with no Hello, as our own benchmark does, so such programs would have all of their reports refused.
+To store them and leave them out of the reconciliation needs a mark in the store, which forgets whether a stay had a place once its report has come.

@@ -70,3 +70,18 @@ func TestAPeersFalseWordKeepsNoNewDeviceOfACrashedPartyOut(t *testing.T) {
 		t.Errorf("it is refused as %q", w.Refused)
 	}
 }
+
+func TestAFormerPartyCannotTestAGuessAtARemovedOnesName(t *testing.T) {
+	need.Fix(t, "K61")
+	c := newCluster(t, 0)
+	former := c.dial("a", "a's")
+	former.enter()
+	c.run(2 * time.Hour)
+	c.dial("smith", "its").enter()
+	c.remove("smith", c.now())
+	c.run(time.Second)
+	w, _ := c.nodes[0].desk.Removals(former.Caller, former.Hello)
+	if slices.ContainsFunc(w.Removals, func(r meet.Removal) bool { return r.Voids("smith", 0) && !r.Voids("jones", 0) }) {
+		t.Error("with an expired token, it can tell who came and was removed after it had gone")
+	}
+}
