@@ -19,7 +19,7 @@ func TestSoundIsSoonBackOverTLSWhenOutgoingUDPStops(t *testing.T) {
 		call.Run(6 * second)
 		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
 			gap := call.Heard(way[0], way[1]).Between(4*second, 11*second).LongestGap()
-			atMost(t, "the longest silence, in seconds,", gap.Seconds(), 2.2)
+			atMost(t, "the longest silence, in seconds,", gap.Seconds(), 1.5)
 		}
 	}
 }
