@@ -91,7 +91,7 @@ func (s *server) checkReach(e table.Entry, asked bool) (unreached bool) {
 	wanted := asked && e.Calls == 0 && !e.Draining
 	unreached = s.troubles.knocks.note(entrance{relay: e.ID}, wanted, func() bool { return s.knock(e.ID, e.Addr) })
 	if subject := "the address of " + e.ID; unreached {
-		s.troubles.note(subject, fmt.Sprintf("relay %q has no call, and does not answer by UDP at its --advertise address: check that, and the firewalls", e.ID))
+		s.troubles.note(subject, fmt.Sprintf("relay %q has no call, and does not answer by UDP at its --advertise address: check that, its date, and the firewalls", e.ID))
 	} else {
 		s.troubles.mended(subject)
 	}

@@ -15,3 +15,5 @@ Two more were mended from reading, and have no test. A watch by UDP tried only i
 
 **Review (HE1, HE2, HE3).** An independent test with a real systemd-resolved broke the first fix three ways. Only three of its servers were asked. It asks each by that server's own network, whatever the routes say, so it is now passed by whenever a ruled-out network is up.
 And a forwarder at another of the machine's addresses passed for one on a ruled-out network. `TestAPartyThatRulesOutANetworkPassesSystemdsStubByAndNoOtherForwarder` has all three.
+
+A later test (CX8) found that a ruled-out network with a name such as `br-lan` was passed over as virtual, and systemd asked by it. Every interface with an address now counts, so a machine with a container's bridge passes systemd by too.

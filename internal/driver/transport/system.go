@@ -35,7 +35,7 @@ func (a *Access) systemStrays() (allowed []Interface, _ bool) {
 	allowed, system := a.List(), systemServers()
 	switch {
 	case system.stub:
-		return allowed, slices.ContainsFunc(AnyOf{}.List(nil), func(up Interface) bool {
+		return allowed, slices.ContainsFunc(everyNetwork().List(nil), func(up Interface) bool {
 			return !slices.ContainsFunc(allowed, func(i Interface) bool { return i.Name == up.Name || i.Addr == up.Addr })
 		})
 	case len(system.far) > 0:
@@ -49,6 +49,15 @@ func (a *Access) systemStrays() (allowed []Interface, _ bool) {
 		from := sourceFor(to, nil)
 		return from.IsValid() && !slices.ContainsFunc(allowed, func(i Interface) bool { return sourceFor(to, i.bind) == from })
 	})
+}
+
+// everyNetwork has those too that a call would pass over as virtual, since any of them may have a name server.
+func everyNetwork() (names AnyOf) {
+	all, _ := net.Interfaces()
+	for _, i := range all {
+		names = append(names, i.Name)
+	}
+	return names
 }
 
 // mayKnowServers is for a system that has no file of them. On Windows, package net reads each adapter's.

@@ -142,13 +142,14 @@ func TestAQuickNameServerWithNoDNS64HidesNoPrefix(t *testing.T) {
 func TestAPartyThatRulesOutANetworkPassesSystemdsStubByAndNoOtherForwarder(t *testing.T) {
 	t.Parallel()
 	n := newInternet(t, ipv4)
-	for at, wanted := range map[string]bool{"127.0.0.53": false, "172.17.0.1": true} {
-		t.Run(at, func(t *testing.T) {
+	for _, c := range [][2]string{{"127.0.0.53", "wwan0"}, {"127.0.0.53", "br-lan"}, {"172.17.0.1", "wwan0"}} {
+		at, other, wanted := c[0], c[1], c[0] == "172.17.0.1"
+		t.Run(at+" beside "+other, func(t *testing.T) {
 			t.Parallel()
 			ours := newHost(t, at)
 			ours.behindStub = []string{deadDNS, deadDNS, deadDNS, dns4}
 			n.plug(ours, "wlan0", ipv4)
-			n.plug(ours, "wwan0", ipv4)
+			n.plug(ours, other, ipv4)
 			ours.sh("ip link add docker0 type bridge; ip addr add 172.17.0.1/16 dev docker0; ip link set docker0 up")
 			var asked atomic.Bool
 			n.keep(isp.NameServer{Find: func(string) (four, _ netip.Addr) {
