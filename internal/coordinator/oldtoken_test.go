@@ -19,6 +19,10 @@ func TestATokenThatIsOlderThanTheRetentionFilesForTheStayThatItHad(t *testing.T)
 	for range 2 {
 		must(t, s.Deliver(t.Context(), s.addrs, token, r))
 	}
+	s.stubFor(token, 9)
+	behind := r
+	behind.Stay, behind.Started = report.StayName(9), issued
+	must(t, s.Deliver(t.Context(), s.addrs, token, behind))
 	r.Stay = report.StayName(8)
 	if err := s.Deliver(t.Context(), s.addrs, token, r); !client.Final(err) {
 		t.Errorf("a stay that it never had gets %v", err)

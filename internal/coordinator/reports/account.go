@@ -23,6 +23,8 @@ type standing struct {
 	awaited string
 	// read is set if Latest is from the file itself.
 	read bool
+	// expired is set once its last report has.
+	expired bool
 	// spare is set if the store has all its reports in the same places.
 	spare bool
 	// settled is the keeper's count, when the file's index was compared with the store.
@@ -60,22 +62,21 @@ func (k *keeper) account() error {
 	k.mendIndex()
 	var found accounts
 	if len(manifests) > 0 {
-		found.add(doubt{why: k.wrongFolder(k.survey), until: k.began - k.config.SealAfter.Milliseconds()})
+		found.add(doubt{why: k.wrongFolder(k.survey), until: k.started() - k.config.SealAfter.Milliseconds()})
 	}
 	found.knowsFolder = found.trouble == nil
-	var strays []sealed.Entry
 	for _, s := range k.strays() {
-		found.add(doubt{s.why, s.only, min(s.Latest, k.began)})
-		strays = append(strays, s.Entry)
+		found.add(doubt{s.why, s.only, s.Latest})
 	}
+	var gaps []sealed.Hole
 	for _, f := range manifests {
-		if f.Name == archive.Missing && !cover(strays, f.First, f.Last) {
-			found.add(k.doubtOf(sealed.Hole{First: f.First, Last: f.Last, Newest: f.Newest}))
+		if f.Name == archive.Missing {
+			gaps = append(gaps, sealed.Hole{First: f.First, Last: f.Last, Newest: f.Newest})
 		} else if !f.IsGap() && f.Last <= sealedBefore && !latest.Entries[f.Name].Listed {
 			found.trouble = cmp.Or(found.trouble, fmt.Errorf("the sealed file %s is missing: put it back", f.Name))
 		}
 	}
-	for _, h := range k.findHoles(state) {
+	for _, h := range k.findHoles(state, gaps) {
 		found.add(k.doubtOf(h))
 	}
 	found.unindexedUntil = k.unindexedUntil()
@@ -98,19 +99,15 @@ func (k *keeper) placeFiles(state archive.State, manifests []archive.File) error
 	}
 	for _, e := range kinOf(k.survey, state.Cluster) {
 		s, seen := k.files[e.Path]
-		if !seen {
-			s = standing{Entry: e, doubt: doubt{why: errNotCompared}}
+		if files[e.Path].named {
+			continue
+		} else if !seen {
+			s = standing{Entry: e}
+		} else if s.Listed, s.Written = e.Listed, e.Written; s.named { // it has expired, even if it is dated ahead
+			s.Latest = min(s.Latest, k.disk.archive.State().Forgotten-1)
 		}
-		own := e.Cluster == state.Cluster && e.Last != 0
-		isNext := own && e.First == state.Sealed+1 && e.Last <= state.Last
-		switch {
-		case files[e.Path].named:
-			continue
-		case isNext && !seen && k.files != nil: // the leader is sealing it
-			continue
-		case own && e.Last <= state.Expired, s.Latest < k.keptFrom():
-			s = standing{Entry: s.Entry}
-		case s.why != nil:
+		// Only a date says that a file has expired, since a position means other reports once the disks have been put back.
+		if s.Latest >= k.keptFrom() && (!s.read || s.why != nil) {
 			if k.files == nil {
 				k.publishTrouble(errNotCompared)
 			}
@@ -118,9 +115,14 @@ func (k *keeper) placeFiles(state archive.State, manifests []archive.File) error
 				return err
 			}
 		}
-		if s.named { // it has expired, even if it is dated ahead
-			s.named, s.Latest = false, min(s.Latest, k.disk.archive.State().Forgotten)
+		own, appeared := e.Cluster == state.Cluster && e.Last != 0, !seen && k.files != nil
+		isNext := own && e.First == state.Sealed+1 && e.Last <= state.Last
+		if s.Latest < k.keptFrom() {
+			s = standing{Entry: s.Entry, expired: true}
+		} else if s.expired = false; isNext && appeared && !s.read { // the leader has yet to write it well
+			continue
 		}
+		s.named = false
 		if room -= len(s.only); room < 0 {
 			s.only = nil
 		}
@@ -172,24 +174,23 @@ func (k *keeper) examine(s *standing) error {
 
 // examineIndex is examine for a file that could not be read. It is tried again in each round, however it failed.
 func (k *keeper) examineIndex(s *standing, unread error) error {
-	s.awaited, s.why = "", k.unlessGivenUp(s.Path, fmt.Errorf("a sealed file cannot be read (%w)", unread))
+	s.read, s.awaited, s.why = false, "", k.unlessGivenUp(s.Path, fmt.Errorf("a sealed file cannot be read (%w)", unread))
 	if s.why == nil || s.Latest < forgottenBy(k.survey, s.Cluster) {
 		s.doubt = doubt{}
 		return nil
-	} else if s.only != nil && s.settled == k.settled {
-		return nil
+	} else if s.only == nil || s.settled != k.settled {
+		index, err := k.config.Bucket.InspectIndex(k.ctx, s.Name)
+		if err != nil {
+			return k.ctx.Err()
+		}
+		lacking, err := k.disk.archive.Lacking(index)
+		if k.disk.note(err) != nil {
+			return err
+		}
+		s.only, s.settled = append(archive.Hashes{}, lacking...), k.settled
 	}
-	index, err := k.config.Bucket.InspectIndex(k.ctx, s.Name)
-	if err != nil {
-		return k.ctx.Err()
-	}
-	if s.only, err = k.disk.archive.Lacking(index); k.disk.note(err) != nil {
-		return err
-	}
-	if s.settled = k.settled; len(s.only) == 0 && sealed.Lost(unread) {
-		s.doubt = doubt{}
-	} else if len(s.only) == 0 {
-		s.only = archive.Hashes{}
+	if len(s.only) == 0 && sealed.Lost(unread) {
+		s.why = nil
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
 )
 
@@ -55,20 +56,24 @@ func (k *keeper) isGone(cluster uint64) bool { return k.survey.GivenUp[goneName(
 
 func goneName(cluster uint64) string { return sealed.GivenUpName(sealed.ClaimName(cluster)) }
 
-// sawAtWork reports whether a cluster has surely run since this one began.
-func (k *keeper) sawAtWork(other uint64) (saw bool) {
-	saw = k.survey.Claims[other].Renewed > k.firstRead[other]
-	for _, s := range k.files {
-		saw = saw || s.Cluster == other && s.storedAfter(k.began)
+// A mark is how far a cluster has got in the folder. Unlike a date, it needs no clock, and a file that is put back does not move it.
+type mark struct {
+	// Renewed is its claim's, and First is where its last file begins.
+	Renewed int64            `json:"renewed,omitempty"`
+	First   archive.Position `json:"first,omitempty"`
+}
+
+func (k *keeper) marks() map[uint64]mark {
+	own, marks := k.disk.archive.State().Cluster, map[uint64]mark{}
+	for _, e := range kinOf(k.survey, own) {
+		marks[e.Cluster] = mark{First: e.First}
 	}
-	k.memo.with(func() {
-		if slices.Contains(k.memo.Beside, other) {
-			saw = true
-		} else if saw {
-			k.memo.Beside = append(k.memo.Beside, other)
+	for cluster, c := range k.survey.Claims {
+		if kin(cluster, own) {
+			marks[cluster] = mark{c.Renewed, marks[cluster].First}
 		}
-	})
-	return saw
+	}
+	return marks
 }
 
 // goesFirst reports whether another cluster's claim is ahead of this one's.
@@ -76,21 +81,32 @@ func (k *keeper) goesFirst(other uint64, c sealed.Claim) bool {
 	return k.claimed == 0 || cmp.Or(cmp.Compare(c.Since, k.claimed), cmp.Compare(other, k.disk.archive.State().Cluster)) < 0
 }
 
-// watchClaims follows each survey.
+// watchClaims follows each survey, on every node, since any may lead later.
 func (k *keeper) watchClaims() {
+	own, marks, others := k.disk.archive.State().Cluster, k.marks(), k.otherClaims()
 	k.watching = cmp.Or(k.watching, k.config.Bucket.Now())
-	for cluster, c := range k.survey.Claims {
-		k.firstRead[cluster] = cmp.Or(k.firstRead[cluster], c.Renewed)
-	}
-	k.claimed = cmp.Or(k.survey.Claims[k.disk.archive.State().Cluster].Since, k.claimed)
-	for other, c := range k.otherClaims() {
-		if _, seen := k.rivals[other]; seen {
-			if k.goesFirst(other, c) {
-				k.sawAtWork(other) // any node may lead later
-			}
-			continue
+	k.claimed = cmp.Or(k.survey.Claims[own].Since, k.claimed)
+	m, news := &k.memo, false
+	m.with(func() {
+		if m.Looker != own || len(m.Marks) == 0 {
+			m.Looker, m.Marks, news = own, marks, len(marks) > 0
 		}
-		if k.rivals[other] = c.Renewed; k.claimed == 0 {
+		for other, c := range others {
+			was, is := m.Marks[other], marks[other]
+			if was.Renewed == 0 && is.Renewed != 0 { // a claim may have been put back, and a live one is soon renewed
+				m.Marks[other], was, news = is, is, true
+			}
+			if moved := is.Renewed > was.Renewed || is.First > was.First && c.Since == 0; moved && k.goesFirst(other, c) {
+				news = m.noteBeside(other) || news
+			}
+		}
+	})
+	if !news {
+		return
+	}
+	k.saveMemo()
+	for _, c := range others {
+		if k.claimed == 0 {
 			k.config.Log.Info("sealing waits, in case a cluster that this one came from still runs", "for", time.Duration(c.Lease)*time.Millisecond)
 		}
 	}
@@ -98,24 +114,21 @@ func (k *keeper) watchClaims() {
 
 // folderIsFree reports whether this cluster may write there. It is an error only once another has been seen to do so.
 func (k *keeper) folderIsFree() (free bool, _ error) {
-	free = true
-	for other, c := range k.otherClaims() {
-		if !k.goesFirst(other, c) {
-			continue
-		} else if k.sawAtWork(other) && !k.isGone(other) {
+	beside := k.memo.beside()
+	for _, other := range beside {
+		if !k.isGone(other) {
 			return false, fmt.Errorf("%w. If that one is gone for good, put an empty object named %s there", k.onlyReads(other), goneName(other))
 		}
-		ranBeside, until := c.Renewed != k.rivals[other], c.Renewed+c.Lease
+	}
+	free = true
+	for other, c := range k.otherClaims() {
+		until := c.Renewed + c.Lease
 		if k.claimed == 0 { // nobody can renew a claim while the storage is away
 			until = max(until, k.watching+min(c.Lease, leastWatch.Milliseconds()))
 		}
-		if ranBeside { // so this is a trial, and lets that one's heir go first
-			until += c.Lease
-		}
-		if until < k.config.Bucket.Now() {
+		if !k.goesFirst(other, c) || until < k.config.Bucket.Now() {
 			continue
-		}
-		if free = false; ranBeside {
+		} else if free = false; slices.Contains(beside, other) {
 			return false, k.onlyReads(other)
 		}
 	}

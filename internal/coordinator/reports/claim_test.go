@@ -29,7 +29,7 @@ func TestAnOperatorCanGiveUpLostFilesAsTheStatusSays(t *testing.T) {
 	r.answersAsEver(0)
 }
 
-func TestAClaimRunsOutOnlyWhileItIsWatchedAndLastForATrial(t *testing.T) {
+func TestAClaimRunsOutOnlyWhileItIsWatchedAndNeverForATrial(t *testing.T) {
 	r, storage := unsealed(t)
 	r.stop(0)
 	r.useStorage(storage, time.Hour)
@@ -42,9 +42,12 @@ func TestAClaimRunsOutOnlyWhileItIsWatchedAndLastForATrial(t *testing.T) {
 		watchedFor, firstSeen int64
 		free                  bool
 	}{{3 * hour, 3 * hour, true}, {1000, 3 * hour, false}, {9 * hour, 9 * hour, false}} {
-		k := &keeper{Store: s, watching: now - c.watchedFor, rivals: map[uint64]int64{live: now - c.firstSeen}}
-		k.firstRead = map[uint64]int64{live: now - 3*hour} // so it was first seen by a file
-		k.survey.Claims = map[uint64]sealed.Claim{live: {Renewed: now - 3*hour, Lease: 2 * hour}}
+		k := &keeper{Store: s, watching: now - c.watchedFor}
+		k.memo.with(func() { k.memo.Marks = nil })
+		for _, age := range []int64{c.firstSeen, 3 * hour} {
+			k.survey.Claims = map[uint64]sealed.Claim{live: {Renewed: now - age, Lease: 2 * hour}}
+			k.watchClaims()
+		}
 		if free, _ := k.folderIsFree(); free != c.free {
 			t.Errorf("%+v: free is %v", c, free)
 		}

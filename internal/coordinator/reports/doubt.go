@@ -17,7 +17,7 @@ type doubt struct {
 	why error
 	// only are the reports that it is about, or nil if it may be about any.
 	only archive.Hashes
-	// until is the latest that one of them was stored, or 0 if the store cannot lack any.
+	// until is the latest that one of them was stored, as far as the bucket tells.
 	until int64
 }
 
@@ -35,39 +35,44 @@ type accounts struct {
 var errNotCompared = errors.New("this coordinator has yet to compare the bucket's files with its own")
 
 // unknown are the accounts of a node that has just started. It cannot tell that every disk was not put back.
+func (s *Store) unknown() *accounts { return &accounts{doubts: []doubt{{why: errNotCompared}}} }
+
+// started returns when this node did. It is reckoned back from the agreed date, since a clock is most often wrong at a start.
+func (s *Store) started() int64 {
+	now, _ := s.peers.Calendar.Times(s.config.Retention)
+	return now - time.Since(s.memo.loaded).Milliseconds()
+}
+
+// until returns the latest that a report in doubt was stored, or 0 if the store cannot lack any.
 //
-// But whatever the disks then lack was stored after the memo, and had to be SealAfter old to be sealed. So a short stop holds up no report.
-func (s *Store) unknown() *accounts {
-	d := doubt{why: errNotCompared}
-	if due := s.began - s.config.SealAfter.Milliseconds(); due+s.slack() >= s.memo.Current {
-		d.until = due
+// What the disks lack if they were put back was stored after the memo, and had to be SealAfter old to be sealed. So a short stop holds up no report.
+func (s *Store) until(d doubt) int64 {
+	if d.why != errNotCompared {
+		return min(d.until, s.started())
+	} else if due := s.started() - s.config.SealAfter.Milliseconds(); due+s.slack() >= s.memo.stopped {
+		return due
 	}
-	return &accounts{doubts: []doubt{d}}
+	return 0
 }
 
 // slack is for clocks that differ. By default it is more than a token may be dated ahead.
 func (s *Store) slack() int64 { return s.period().Milliseconds() / 10 }
 
-func (a *accounts) mayBePutBack() bool {
-	return len(a.doubts) > 0 && a.doubts[0].why == errNotCompared && a.doubts[0].until != 0
-}
-
-func (a *accounts) lackNothing() bool {
-	return a.unindexedUntil == 0 && !slices.ContainsFunc(a.doubts, func(d doubt) bool { return d.until != 0 })
+func (s *Store) lacksNothing() bool {
+	a := s.accounts.Load()
+	return a.unindexedUntil == 0 && !slices.ContainsFunc(a.doubts, func(d doubt) bool { return s.until(d) != 0 })
 }
 
 // mayBeSealed says why a report that the store cannot find must wait, if a file that it knows nothing of may have that id.
-// An id has its token's date in it, so the report that was sealed is no older than this one was born.
-func (s *Store) mayBeSealed(ctx context.Context, born int64) error {
-	born -= s.slack()
+func (s *Store) mayBeSealed(ctx context.Context, since int64) error {
+	born := max(since-s.slack(), 1)
+	covers := func(d doubt) bool { return d.only == nil && born <= s.until(d) }
 	a := s.accounts.Load()
-	if a.mayBePutBack() && born <= a.doubts[0].until {
+	if slices.ContainsFunc(a.doubts, covers) {
 		a = s.firstAccounts(ctx)
 	}
-	for _, d := range a.doubts {
-		if d.only == nil && d.until != 0 && born <= d.until {
-			return fmt.Errorf("this report may be sealed already: %w", d.why)
-		}
+	if i := slices.IndexFunc(a.doubts, covers); i >= 0 {
+		return fmt.Errorf("this report may be sealed already: %w", a.doubts[i].why)
 	}
 	if born <= a.unindexedUntil {
 		return s.unindexed()

@@ -1,6 +1,7 @@
 package reports
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,9 +11,10 @@ import (
 
 // A file that is lost with its index shows only as a hole before the next, or by its name in a claim. A cluster whose disks
 // were put back soon seals other files into those positions, and renews that claim. So it first lists the holes there.
+// A hole with no date says that the files of those positions have expired, so that they are not missed once they are deleted.
 
-// findHoles returns those that no file fills, and that have not expired.
-func (k *keeper) findHoles(state archive.State) []sealed.Hole {
+// findHoles returns those that no file fills, and that have not expired. It is given the manifests' own.
+func (k *keeper) findHoles(state archive.State, gaps []sealed.Hole) []sealed.Hole {
 	for cluster, c := range k.survey.Claims {
 		if kin(cluster, state.Cluster) {
 			k.noteHoles(c.Holes...)
@@ -20,23 +22,41 @@ func (k *keeper) findHoles(state archive.State) []sealed.Hole {
 	}
 	next := state.Sealed + 1
 	for _, s := range k.strays() {
-		if claim, made := k.survey.Claims[s.Cluster]; made {
-			expired := min(max(claim.Expired, next-1), s.First-1)
+		if _, made := k.survey.Claims[s.Cluster]; made {
+			expired := min(max(expiredIn(k.survey, s.Cluster), next-1), s.First-1)
 			k.noteHoles(sealed.Hole{First: next, Last: expired}, sealed.Hole{First: expired + 1, Last: s.First - 1, Newest: s.Latest})
 		}
-		if s.Cluster == state.Cluster && !s.Listed && s.why != nil {
+		if s.expired {
+			k.noteHoles(sealed.Hole{First: s.First, Last: s.Last})
+		} else if s.Cluster == state.Cluster && !s.Listed && s.why != nil {
 			k.noteHoles(sealed.Hole{First: s.First, Last: s.Last, Newest: s.Latest + 1})
 		}
 		next = max(next, s.Last+1)
 	}
-	expired := func(h sealed.Hole) bool { return h.Newest < k.keptFrom() }
-	k.holes = slices.DeleteFunc(k.holes, func(h sealed.Hole) bool { return expired(h) && h.Last <= state.Sealed })
-	return slices.DeleteFunc(slices.Clone(k.holes), func(h sealed.Hole) bool { return expired(h) || k.fills(h) })
+	from := k.keptFrom()
+	open := slices.DeleteFunc(slices.Concat(gaps, k.holes), func(h sealed.Hole) bool { return h.Newest < from })
+	k.holes = slices.DeleteFunc(k.holes, func(h sealed.Hole) bool {
+		overlaps := func(o sealed.Hole) bool { return o.First <= h.Last && h.First <= o.Last }
+		return h.Last <= state.Sealed && !slices.ContainsFunc(open, overlaps)
+	})
+	return slices.DeleteFunc(open, k.fills)
+}
+
+// expiredIn returns the position up to which a cluster, or one that had the folder after it, has let reports expire.
+func expiredIn(s sealed.Survey, cluster uint64) (last archive.Position) {
+	for other, c := range s.Claims {
+		if kin(other, cluster) && c.Renewed >= s.Claims[cluster].Renewed {
+			last = max(last, c.Expired)
+		}
+	}
+	return last
 }
 
 func (k *keeper) noteHoles(holes ...sealed.Hole) {
 	for _, h := range holes {
-		known := func(o sealed.Hole) bool { return o.First <= h.First && h.Last <= o.Last }
+		known := func(o sealed.Hole) bool {
+			return o.First <= h.First && h.Last <= o.Last && (o.Newest == 0) == (h.Newest == 0)
+		}
 		if h.First <= h.Last && !slices.ContainsFunc(k.holes, known) {
 			k.holes = append(k.holes, h)
 		}
@@ -45,15 +65,24 @@ func (k *keeper) noteHoles(holes ...sealed.Hole) {
 
 // fills leaves out the files that have since been sealed there from later reports.
 func (k *keeper) fills(h sealed.Hole) bool {
-	return cover(slices.DeleteFunc(k.survey.InOrder(), func(e sealed.Entry) bool {
-		s, ours := k.files[e.Path]
-		return !ours || s.named && s.Latest >= h.Newest
-	}), h.First, h.Last)
+	var files []sealed.Entry
+	for _, s := range k.files {
+		if !s.named && !s.spare || s.Latest < h.Newest {
+			files = append(files, s.Entry)
+		}
+	}
+	for _, gone := range k.holes {
+		if gone.Newest == 0 {
+			files = append(files, sealed.Entry{Name: sealed.Name{First: gone.First, Last: gone.Last}})
+		}
+	}
+	slices.SortFunc(files, func(a, b sealed.Entry) int { return cmp.Compare(a.First, b.First) })
+	return cover(files, h.First, h.Last)
 }
 
 func (k *keeper) doubtOf(h sealed.Hole) doubt {
 	what := fmt.Errorf("the sealed files of reports %d to %d are missing", h.First, h.Last)
-	return doubt{why: k.unlessGivenUp(fmt.Sprintf("%d-%d-%d", h.First, h.Last, h.Newest), what), until: min(h.Newest, k.began)}
+	return doubt{why: k.unlessGivenUp(fmt.Sprintf("%d-%d-%d", h.First, h.Last, h.Newest), what), until: h.Newest}
 }
 
 func (k *keeper) unindexedUntil() (date int64) {

@@ -35,20 +35,15 @@ type keeper struct {
 	holes []sealed.Hole
 	// settled counts the files whose reports have been regained.
 	settled int
-	// claimed is when this cluster first claimed the folder, and rivals is when each other one had last been there when it was first seen.
+	// claimed is when this cluster first claimed the folder.
 	claimed int64
-	rivals  map[uint64]int64
 	// watching is since when the storage has worked, as far as this node has seen.
 	watching int64
-	// firstRead is when each claim had been renewed when it was first read.
-	firstRead map[uint64]int64
 	// failures counts the rounds in a row that have failed.
 	failures int
 }
 
-func (s *Store) newKeeper() *keeper {
-	return &keeper{Store: s, rivals: map[uint64]int64{}, firstRead: map[uint64]int64{}}
-}
+func (s *Store) newKeeper() *keeper { return &keeper{Store: s} }
 
 func (s *Store) keepBucket() {
 	k := s.newKeeper()

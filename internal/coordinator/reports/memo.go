@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,10 @@ const memoFile = "memo.json"
 
 // A memo's dates are in Unix milliseconds.
 type memo struct {
-	mu sync.Mutex
+	mu, saving sync.Mutex
+	// stopped is what Current was when the memo was loaded.
+	stopped int64
+	loaded  time.Time
 	// Current is when the node last ran, if it then knew of every report that was sealed.
 	Current int64 `json:"current,omitempty"`
 	// Sure is the last date that it is sure has come, as of sureAt. born is the latest that a report has shown since.
@@ -24,19 +28,36 @@ type memo struct {
 	born   int64
 	// Beside are the clusters that it has seen at work in the bucket's folder, ahead of its own.
 	Beside []uint64 `json:"beside,omitempty"`
+	// Marks are how far each cluster had got there when this node first looked, as one of the cluster Looker.
+	Marks  map[uint64]mark `json:"marks,omitempty"`
+	Looker uint64          `json:"looker,omitempty"`
 }
 
 // load takes a file that is missing or damaged for an empty one.
 func (m *memo) load(dir string) {
 	text, _ := os.ReadFile(filepath.Join(dir, memoFile))
 	json.Unmarshal(text, m)
-	m.sureAt = time.Now()
+	m.sureAt, m.loaded, m.stopped = time.Now(), time.Now(), m.Current
 }
 
 func (m *memo) with(use func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	use()
+}
+
+// noteBeside needs the lock, and reports whether that is news.
+func (m *memo) noteBeside(cluster uint64) bool {
+	if slices.Contains(m.Beside, cluster) {
+		return false
+	}
+	m.Beside = append(m.Beside, cluster)
+	return true
+}
+
+func (m *memo) beside() (clusters []uint64) {
+	m.with(func() { clusters = slices.Clone(m.Beside) })
+	return clusters
 }
 
 func (s *Store) keepMemo() {
@@ -54,10 +75,12 @@ func (s *Store) keepMemo() {
 }
 
 func (s *Store) saveMemo() {
+	s.memo.saving.Lock()
+	defer s.memo.saving.Unlock()
 	var text []byte
 	now, _ := s.peers.Calendar.Times(s.config.Retention)
 	s.memo.with(func() {
-		if s.memo.Current = 0; s.config.Bucket != nil && s.accounts.Load().lackNothing() {
+		if s.memo.Current = 0; s.config.Bucket != nil && s.lacksNothing() {
 			s.memo.Current = now
 		}
 		text, _ = json.Marshal(&s.memo)

@@ -12,7 +12,12 @@ import (
 // Submit returns a verdict once the report is on the disks of a majority.
 // After an error, it may or may not have been stored.
 func (s *Store) Submit(ctx context.Context, offered archive.Submission) (archive.Verdict, error) {
-	verdict, err := s.submit(ctx, offered)
+	return s.SubmitSince(ctx, offered, offered.Born)
+}
+
+// SubmitSince is Submit, given the earliest that a report with that id can have been stored.
+func (s *Store) SubmitSince(ctx context.Context, offered archive.Submission, since int64) (archive.Verdict, error) {
+	verdict, err := s.submit(ctx, offered, since)
 	if verdict != archive.Conflict || strings.Contains(offered.ID, report.StayMark) {
 		return verdict, err
 	}

@@ -124,12 +124,7 @@ func (a *adoption) adopt(ctx context.Context, e sealed.Entry) error {
 
 // gapBefore names the gap before a file. If the archive agrees with that, it has all that came before it too.
 func (a *adoption) gapBefore(e sealed.Entry, agrees bool) string {
-	first := a.disk.archive.State().Sealed + 1
-	for other, c := range a.survey.Claims {
-		if kin(other, e.Cluster) {
-			first = max(first, c.Expired+1)
-		}
-	}
+	first := max(a.disk.archive.State().Sealed, expiredIn(a.survey, e.Cluster)) + 1
 	if agrees || cover(a.passed, first, e.First-1) {
 		return archive.Vacant
 	}

@@ -31,5 +31,9 @@ func (s *Store) unsure() (leap int64) {
 	return leap
 }
 
-// witness is given when a report was born.
-func (s *Store) witness(born int64) { s.memo.with(func() { s.memo.born = max(s.memo.born, born) }) }
+// Witness is given the dates of a report's token and call. A device that is behind its token gives that one's date, which shows nothing.
+func (s *Store) Witness(issued, started time.Time) {
+	if started.After(issued) {
+		s.memo.with(func() { s.memo.born = max(s.memo.born, issued.UnixMilli()) })
+	}
+}

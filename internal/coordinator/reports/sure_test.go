@@ -23,11 +23,15 @@ func TestWithNoBucketALeapOfTheClocksExpiresNothingUntilAReportBearsItOut(t *tes
 		for id := range 2 {
 			s.peers.Calendar.Hear(1+id, time.Now().Add(leap), time.Hour, 0)
 		}
+		now := time.Now()
+		s.Witness(now, now.Add(leap))           // only the device is as wrong
+		s.Witness(now.Add(leap), now.Add(leap)) // only the backend is
 		r.eventually(func(context.Context) error { _, err := s.commit(archive.Command{Expire: true}, nil); return err })
 		r.reads(0, r.acked...)
 	}
 	late := submission("new/call")
 	late.Born += leap.Milliseconds()
+	r.node(0).Witness(time.UnixMilli(late.Born), time.UnixMilli(late.Born+1))
 	r.eventually(func(ctx context.Context) error {
 		_, err := r.node(0).Submit(ctx, late)
 		if err == nil && r.node(0).disk.archive.State().Expired != 3 {

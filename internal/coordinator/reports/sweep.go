@@ -27,7 +27,8 @@ func (k *keeper) sweep() error {
 		if k.disk.note(err) != nil && err != archive.ErrIncomplete {
 			return err
 		}
-		if committed.Name != s.Path && (s.Latest < now-keep || k.superseded(s, committed)) {
+		due := s.expired && s.Latest < now-keep
+		if committed.Name != s.Path && (due || k.superseded(s, committed)) {
 			if err := bucket.Delete(k.ctx, s.Name); err != nil {
 				return err
 			}

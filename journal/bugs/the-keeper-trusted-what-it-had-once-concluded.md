@@ -1,0 +1,27 @@
+# The bucket's keeper trusted one clock, a position, and what it had once concluded
+
+OX1 to OX4, OX6, OX7, OX9, CX7, and the rest of BU4. Independent tests of the operator's procedures and of wrong dates found all but the last, on real processes. They came with [the new accounts](../every-file-is-accounted-for.md).
+
+## One clock was taken for a fact
+
+| Id | How it showed | The cause | The fix |
+|---|---|---|---|
+| OX1b | A coordinator that booted two days behind acknowledged other content for a report in a lost file. | Doubts ended at its start, by its own clock at that moment. | The start is reckoned back from the agreed date, each time that it is needed. |
+| OX1 | The same boot stopped sealing for good. | An earlier cluster's files seemed newer than that start. | Work is no longer told by dates. Each node saves how far every cluster had got when it first looked: its claim's renewal, and the position of its last file. A cluster is at work if either moves. |
+| OX6 | A trial saw a live `d32179ec` seal, took the folder in a quiet night, and deleted its files. | New files hold reports of a day ago, so they earned only a longer lease. | The same. The longer lease is gone. |
+| OX4 | With no bucket, one device bore out a leap of the coordinators' clocks, and everything expired. | The witness was the date that a report is stored under, which for an old token was the device's alone. | The witness is the token's date, and counts only if the device's is later. A device that is behind gives the token's own, so a backend alone bears out nothing either. |
+| CX7 | A device that was behind got 422 for a stay that it had, with a token older than the retention. | That same date. | Such a report is as old as its filing. |
+| BU4 | By reading: a new token could file a rival of a lost report of `a965b38`. | Its id holds no date, so the token's says nothing of it. | Such ids wait for every lost file. |
+
+## A conclusion was kept, or drawn from a position
+
+| Id | How it showed | The cause | The fix |
+|---|---|---|---|
+| OX9 | After two sets of snapshots, a sealed report was 404. | A file was taken for expired by its positions, which snapshots reuse. | That rule is gone. |
+| OX3 | A file that was given up and then found was never read. | Only files in doubt were tried again. | Every file is tried until it has been read. |
+| OX7 | A file that was put back was not read until the next seal. | It was taken for the one that the leader was sealing. | It is read like any other, and passed over only while it cannot be. |
+| OX2 | A file that had filled a hole expired, was deleted, and was called lost. | Only its presence covered the hole. | The claim lists its positions as expired before it is deleted. An heir's expiry counts too. |
+
+**The cost.** If the newest file of a `d32179ec` cluster is put back with its index in the two hours after a restore, it looks like a new one, and sealing waits for the object that `status` names. While a file is lost with its index, reports with no stay wait. A follower that lists the folder in the middle of a seal reads that file once.
+
+**Tests.** `strays_test.go`, `TestWithNoBucketALeapOfTheClocksExpiresNothingUntilAReportBearsItOut` and `TestATokenThatIsOlderThanTheRetentionFilesForTheStayThatItHad`.
