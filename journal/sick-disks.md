@@ -49,4 +49,6 @@ It then reaches the floor, which is not lowered, so this also works beside an ol
 It costs a request and a write at a start with no leader, and 2 s if that disk's reads hang.
 
 **The wait that is left cannot be removed.** It needs last entries that may have been committed, by the argument above, on a disk that will not give them: its reads hang, or it runs `d32179ec`. Going on would lose them.
-The one exception is a log that is more than that far ahead of both others, which takes a rolled-back disk as well.
+The one exception is a log that is more than that far ahead of both others, which takes a rolled-back disk as well (DI4, open). Then only one disk of three is sound.
+A longer tail would move that limit only as far as the 4,096 entries that a log keeps. Past those the others need the full disk's state, which cannot be served until it is open.
+`TestReportsThatOnlyAFullDiskHasAreCopiedHoweverFarBehindTheOthersAre` shows the wait.

@@ -1,4 +1,4 @@
-"""large [REMOVALS REPORTS]: upgrades a large store from the release $OLD, refills a disk, and restores the old release's backup."""
+"""large [REMOVALS REPORTS]: upgrades a large store from the release $OLD, refills a disk, restores the old release's backup, and goes back."""
 from concurrent.futures import ThreadPoolExecutor
 from faults import *
 
@@ -48,6 +48,10 @@ def drill():
     say("restored")
     start("restore", *c.nodes)
     start("restart after it", c.nodes[2])
+    check()
+    cluster.BIN = os.path.abspath(os.environ["OLD"])
+    for n in c.nodes:
+        start(f"going back on {n.id}", n)
     check()
     return wrong
 

@@ -46,7 +46,7 @@ type Disk struct {
 	peeked atomic.Pointer[raftlog.Standing]
 	// peekedTail is how it ended, until it is open.
 	peekedTail atomic.Pointer[raftlog.Tail]
-	// peekedState is how far the state had got, if the log could not say.
+	// peekedState is how far the state had got, if the log could not say or the disk was full.
 	peekedState atomic.Pointer[Progress]
 	// sleep reports false if a write should not wait for room.
 	sleep func(time.Duration) bool

@@ -51,7 +51,7 @@ func (n *Node) Answer() Answer {
 			a.Standing, a.Inherited, a.Failed = *peeked, new(peeked.Unwitnessed()), !a.Opening
 		}
 		if state := n.disk.peekedState.Load(); state != nil {
-			a.Cluster, a.Committed = state.Cluster, state.Applied
+			a.Cluster, a.Committed = cmp.Or(a.Cluster, state.Cluster), state.Applied
 		}
 		return a
 	}

@@ -104,10 +104,24 @@ func judge(answers []Answer) (f floor, err error) {
 	if opening := idsOf(answers, func(a Answer) bool { return a.Opening }); len(opening) > 0 {
 		return f, fmt.Errorf("waiting for coordinators %v to open their disks: make room on any that is full", opening)
 	}
-	if longest.Hollow || longest.Applied == 0 || longest.Last.Index < fullest.Applied {
-		longest = fullest
+	return f, Loss{Bad: f.bad, Failed: idsOf(answers, func(a Answer) bool { return a.Failed }), Best: best(answers, longest, fullest), Committed: f.committed}
+}
+
+// best returns the node that has the most. A log counts only where the state leads up to it, and a killed node's state lags its log.
+func best(answers []Answer, longest, fullest Answer) Answer {
+	follows := func(a Answer) bool { return !a.Hollow && a.Applied > 0 && a.Last.Index >= fullest.Applied }
+	if follows(longest) {
+		return longest
+	} else if fullest.Applied == 0 { // it is being refilled, and has got further than any whole state
+		return fullest
 	}
-	return f, Loss{Bad: f.bad, Failed: idsOf(answers, func(a Answer) bool { return a.Failed }), Best: longest, Committed: f.committed}
+	found := fullest
+	for _, a := range answers {
+		if !a.Failed && follows(a) && (!follows(found) || found.Last.Before(a.Last)) {
+			found = a
+		}
+	}
+	return found
 }
 
 func idsOf(answers []Answer, chosen func(Answer) bool) (ids []int) {

@@ -13,7 +13,7 @@ import (
 )
 
 // peek reads the log without writing, since opening it needs room. A full disk has lost nothing, and may be the only one to know that another is old.
-// If the log is damaged, the state still shows how much was committed.
+// If the log is damaged, or cut short on a disk that will not open yet, the state still shows how much was committed.
 func (d *Disk) peek(dir string) {
 	d.PeekDB(dir, LogFolder, func(db *pebble.DB) {
 		log, err := raftlog.Open(db, func(err error) error { return err })
@@ -22,7 +22,7 @@ func (d *Disk) peek(dir string) {
 			d.peekedTail.Store(new(log.Tail(raftlog.Point{})))
 		}
 	})
-	if d.peeked.Load() == nil && d.PeekState != nil {
+	if d.PeekState != nil && (d.peeked.Load() == nil || !d.writable()) {
 		d.peekedState.Store(new(d.PeekState()))
 	}
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -22,6 +23,9 @@ const (
 	// SnapshotEvery is how often Raft looks whether one is due. A restart replays the log since the last.
 	SnapshotEvery = 2 * time.Second
 )
+
+// ErrOtherSize stops a node whose disk is sound.
+var ErrOtherSize = errors.New("this coordinator has the wrong number of --peers for its folder")
 
 // Tuning suits Raft to a machine's entries.
 type Tuning struct {
@@ -54,7 +58,7 @@ func (n *Node) startRaft(t Tuning) (*raft.Raft, error) {
 	c.NoSnapshotRestoreOnStart, c.ShutdownOnRemove = true, false
 
 	if size := n.disk.Log.Standing().Members.Size(); size > 0 && size != len(n.config.Peers) {
-		return nil, fmt.Errorf("its data is of a cluster of %d; docs/coordinators.md says how to change the size", size)
+		return nil, fmt.Errorf("%w: its data is of a cluster of %d; docs/coordinators.md says how to change the size", ErrOtherSize, size)
 	}
 	n.transport.pipelined = t.Pipelined
 	r, err := raft.NewRaft(c, fsm{n}, n.disk.Log, n.disk.Log, n.disk.Log, n.transport)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -107,5 +108,17 @@ func TestFoldersAreCalledSpareOnlyIfEachHasShownThatItNeverHeldAnEntry(t *testin
 		if err == nil || strings.Contains(err.Error(), "aside") != (name == "") {
 			t.Errorf("%q: %v", name, err)
 		}
+	}
+}
+
+// Node 0's state is lost. Node 1 has gone back, and node 2 was killed, so its state is behind its log.
+func TestALossNamesTheLongestLogThatAStateLeadsUpTo(t *testing.T) {
+	node := func(id int, last, applied uint64) Answer {
+		s := raftlog.Standing{Cluster: 1, Last: raftlog.Point{Term: 2, Index: last}, Tally: raftlog.Tally{Mending: id == 1}}
+		return Answer{ID: id, Size: 3, Standing: s, Applied: applied, AppliedAt: time.Unix(int64(applied), 0), Hollow: applied == 0}
+	}
+	_, err := judge([]Answer{node(0, 100, 0), node(1, 90, 90), node(2, 99, 80)})
+	if lost, ok := errors.AsType[Loss](err); !ok || lost.Best.ID != 2 {
+		t.Errorf("%v: it names %d", err, lost.Best.ID)
 	}
 }

@@ -195,13 +195,16 @@ func TestRunningOutOfOpenFilesCostsOnlyTime(t *testing.T) {
 }
 
 // withAnOldDisk returns three stopped nodes. Only node 0 has the last reports, and knows that node 1 has gone back.
-func withAnOldDisk(t *testing.T) (*rig, *[3]atomic.Uint64) {
+func withAnOldDisk(t *testing.T, meanwhile ...func(*rig)) (*rig, *[3]atomic.Uint64) {
 	r, free := fillable(t)
 	r.stop(0, 1, 2)
 	putBack := nodetest.Image(t, r.configs[1].Dir)
 	free[2].Store(0) // so that it saves nothing of what follows
 	r.start(0, 1, 2)
 	r.submit(0, 5)
+	for _, more := range meanwhile {
+		more(r)
+	}
 	r.haveAll(0)
 	r.stop(0, 1, 2)
 	free[2].Store(rosterRoom)
@@ -225,6 +228,44 @@ func TestANodeThatRestartsOnAFullDiskStillShowsUpAnOldOne(t *testing.T) {
 	r.says(1, "waiting for the disks of coordinators [0]")
 	free[0].Store(rosterRoom)
 	r.haveAll(0, 1, 2)
+}
+
+// Only node 0's state shows that anything is missing.
+func TestAFullDiskWhoseLogIsCutShortStillShowsUpAnOldOne(t *testing.T) {
+	need.TimeOrCI(t)
+	r, free := fillable(t)
+	r.stop(0, 1, 2)
+	logDir := filepath.Join(r.configs[0].Dir, logFolder)
+	cutLog, putBack := nodetest.Image(t, logDir), nodetest.Image(t, r.configs[1].Dir)
+	free[2].Store(0)
+	r.start(0, 1, 2)
+	r.submit(0, 5)
+	r.haveAll(0)
+	r.must(r.node(0).disk.sync())
+	r.stop(0, 1, 2)
+	r.wipe(1)
+	r.must(os.RemoveAll(logDir))
+	cutLog()
+	putBack()
+	free[0].Store(0)
+	free[2].Store(rosterRoom)
+	r.start(0, 1, 2)
+	r.says(2, "to open their disks")
+}
+
+// Node 0 has the only copy of more entries than the end of a log that it can give while it is full.
+func TestReportsThatOnlyAFullDiskHasAreCopiedHoweverFarBehindTheOthersAre(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "DI4")
+	r, free := withAnOldDisk(t, func(r *rig) {
+		for range 1100 {
+			r.eventually(r.node(0).current)
+		}
+	})
+	free[0].Store(0)
+	r.start(0, 1, 2)
+	r.must(nodetest.Retry(t.Context(), 15*time.Second, r.node(2).current))
+	r.haveAll(2)
 }
 
 func TestATableThatIsSlowToSyncShutsNothing(t *testing.T) {
