@@ -14,7 +14,7 @@ the real rules over a model of Raft, with restarts, old disks, late answers, and
 | **With none of those** | No loss in 5,000 plays of three nodes, nor in as many of five. |
 
 So each node says where its log ended when it started. A node at its gate names itself when it asks, and its peers then drop the answers of its last process.
-The floor at the gate itself is as it was. It is lowered a second later, by the rule that already lowered it for a failed disk.
+The floor is lowered at the gate, and again at each survey.
 
 **The wait is kept** where the model shows a loss: when another disk is bad too, or the sick node crashed, or could not write, while it still led or followed, and fell sick before an election.
 It is also kept for a sick node of release `d32179ec`, which does not say. The status then names the disk that is waited for.
@@ -44,7 +44,7 @@ All of the above tries to prove that the sick disk's last entries were not commi
 | Pass the entries to a running Raft as if from a leader | It could undo a real leader's entries in a race. Not built. |
 | **Copy them at the gate, before Raft starts** | Chosen. No loss in 5,000 plays of three nodes, nor of five. |
 
-A full disk can be read, and the reading before a log is opened now keeps its last 1,024 entries, or 8 MB. A node at its gate that hears of no sound leader fetches them, and makes its log a copy in one write, up to the last entry that [may have been committed](bugs/copied-a-step-that-was-never-committed.md).
+A full disk can be read, and the reading before a log is opened now keeps its last 1,024 entries, or 8 MB. A node at its gate that hears of no sound leader fetches them, and makes its log a copy in one write, short of any [change of members that was never committed](bugs/copied-a-step-that-was-never-committed.md).
 It then reaches the floor, which is not lowered, so this also works beside an old disk. Keeping its own entries where they differ loses some in the model, at seed 11.
 It costs a request and a write at a start with no leader, and 2 s if that disk's reads hang.
 

@@ -6,8 +6,10 @@
 
 **The cause.** They copied all of its log, though it had shown that the last entry was never committed. That entry took away the vote of one of them.
 
-**The fix.** A node copies only as far as the last entry that may have been committed. Copying nothing where its own log is long enough would not do: the silent one is behind, and would still copy the step.
-The gate's model now cuts a copy short by the real rule, in about 250 of 5,000 plays of each size, and loses nothing.
+**The fix.** A copy stops short of a change of members that was surely not committed. Copying nothing where a node's own log is long enough would not do: the silent one is behind, and would still copy the step.
+The gate's model cuts copies short by the real rule, and loses nothing.
+
+**What failed.** We first copied nothing at all past the last entry that may have been committed. An independent test of that found [two new waits](floors-above-the-copy.md).
 
 **What it cost.** Nothing. If the leader crashes at that moment, the step may have been committed, and the others must wait as they do in U2.
 

@@ -173,6 +173,7 @@ func (n *Node) tryGate() error {
 	} else if err := n.reachFloor(f, answers); err != nil {
 		return err
 	}
+	f.last = f.withinReach(answers)
 	n.gate.floor.Store(&f)
 	return nil
 }

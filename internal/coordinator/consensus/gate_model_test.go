@@ -122,29 +122,31 @@ func (m *gateModel) survey(id int) {
 		}
 	case !n.sick:
 		n.term, n.Writes, n.Mending = f.term, max(n.Writes, mostWrites(answers, id)), slices.Contains(f.bad, id)
-		n.floor = &f
 		n.write()
-		m.reachFloor(n, f.withinReach(answers), answers)
+		if least := f.withinReach(answers); m.reachFloor(n, least, f.last, answers) {
+			f.last, m.lowered = least, m.lowered || least != f.last
+			n.floor = &f
+		}
 	}
 }
 
-// reachFloor copies another's log as far as the goal. If the download fails, the node either goes on without or stays at its gate.
-func (m *gateModel) reachFloor(n *modelNode, goal raftlog.Point, answers []Answer) {
+// reachFloor copies another's log, any entry of which may pass for a change of members. If the download fails, the node may stay at its gate.
+func (m *gateModel) reachFloor(n *modelNode, least, most raftlog.Point, answers []Answer) (passes bool) {
 	if !m.tails {
-		return
+		return true
 	} else if m.IntN(4) == 0 {
-		if m.IntN(2) == 0 {
-			n.floor = nil
-		}
-		return
+		return m.IntN(2) == 0
 	}
 	for _, id := range m.Perm(len(m.nodes)) {
-		if o := m.nodes[id]; n.last().Before(goal) && answers[id].givesTail(goal) {
+		if o := m.nodes[id]; answers[id].givesTail(least) {
 			var tail raftlog.Tail
 			for i, term := range o.log {
-				tail = append(tail, &raft.Log{Term: term, Index: uint64(i + 1)})
+				tail = append(tail, &raft.Log{Term: term, Index: uint64(i + 1), Type: raft.LogType(m.IntN(2)) * raft.LogConfiguration})
 			}
-			kept, end := 0, len(tail.Reaching(goal))
+			kept, end := 0, len(tail.Between(least, most))
+			if !n.last().Before(modelDisk{log: o.log[:end]}.last()) {
+				continue
+			}
 			if m.without == "matching" {
 				kept = min(len(n.log), end-1)
 			}
@@ -153,6 +155,7 @@ func (m *gateModel) reachFloor(n *modelNode, goal raftlog.Point, answers []Answe
 			n.write()
 		}
 	}
+	return true
 }
 
 func (m *gateModel) stand(id int) {

@@ -117,7 +117,9 @@ func best(answers []Answer, longest, fullest Answer) Answer {
 	}
 	found := fullest
 	for _, a := range answers {
-		if !a.Failed && follows(a) && (!follows(found) || found.Last.Before(a.Last)) {
+		if a.Failed || !follows(a) {
+			continue
+		} else if !follows(found) || found.Last.Before(a.Last) {
 			found = a
 		}
 	}

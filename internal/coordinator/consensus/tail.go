@@ -15,7 +15,8 @@ import (
 
 const tailFormat = "cluster=%d&term=%d&index=%d"
 
-// reachFloor copies only what may have been committed, since a later entry may take away a sound node's vote.
+// reachFloor copies all that it can, since a peer's floor may be the longest log. But it stops short of a change of members
+// that was surely not committed, which may take away a sound node's vote.
 // It leaves a node that hears of a sound leader to be sent the log by that.
 //
 // Nothing is copied once Raft runs. So a failure is an error the first time, and for as long as no election could be won without the copy.
@@ -23,23 +24,26 @@ func (n *Node) reachFloor(f floor, answers []Answer) error {
 	if n.gate.refounds || slices.ContainsFunc(answers, func(a Answer) bool { return a.Leader && a.canWin() }) {
 		return nil
 	}
-	f.last = f.withinReach(answers)
+	least := f.withinReach(answers)
 	var missed error
 	for _, a := range answers {
 		own := n.disk.Log.Standing().Last
 		if own.Empty() || !own.Before(f.last) {
 			return nil
-		} else if !a.givesTail(f.last) {
+		} else if !a.givesTail(least) || !own.Before(a.Last) {
 			continue
 		}
 		tail, err := n.askTail(a, own)
 		if err != nil {
 			missed = fmt.Errorf("waiting for the end of coordinator %d's log: %w", a.ID, rootCause(err))
 			continue
-		} else if err := n.disk.Log.Splice(tail.Reaching(f.last)); err != nil {
+		} else if err := n.disk.Log.Splice(tail.Between(least, f.last)); err != nil {
 			return err
 		}
 		n.inherit()
+	}
+	if !slices.ContainsFunc(answers, func(a Answer) bool { return a.Inherited == nil }) { // release d32179ec keeps the higher floor
+		f.last = least
 	}
 	if missed == nil || !n.disk.Log.Standing().Last.Before(f.last) {
 		return nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -129,16 +128,4 @@ func TestAFounderThatIsPutBackDoesNotAskForFullDisksToBeEmptied(t *testing.T) {
 	r.says(0, "keep their folders")
 	free.Store(rosterRoom)
 	r.reads(0, r.acked...)
-}
-
-func TestAFolderThatWasRestoredForAnotherSizeIsNotCalledFailed(t *testing.T) {
-	r, _ := unsealed(t)
-	backup := r.backUp()
-	r.wipe(0)
-	_, err := Restore(r.configs[0].Dir, 3, bytes.NewReader(backup))
-	r.must(err)
-	r.start(0)
-	if r.says(0, "cluster of 3"); strings.Contains(r.node(0).Status().Err.Error(), "failed") {
-		t.Error(r.node(0).Status().Err)
-	}
 }

@@ -92,6 +92,40 @@ func TestTwoSoundNodesElectALeaderThoughThatOneHasRestartedToo(t *testing.T) {
 	})
 }
 
+// A peer of release d32179ec votes only for a log as long as the full one's.
+func TestAFullDisksLogIsCopiedEvenWhereItWasNeverCommitted(t *testing.T) {
+	need.TimeOrCI(t)
+	r, free := fillable(t)
+	sick, a, _ := r.outrun()
+	r.stop(sick)
+	free[sick].Store(0)
+	r.refused.Store("raft")
+	r.start(0, 1, 2)
+	r.says(a, "catching up")
+	if own, longest := r.node(a).node.Answer().Last, r.node(sick).node.Answer().Last; own != longest {
+		t.Errorf("its log ends at %v, and the full one's at %v", own, longest)
+	}
+}
+
+func TestTwoSoundNodesElectALeaderThoughTheFullOneDiesOnceTheyHavePassedTheirGates(t *testing.T) {
+	need.TimeOrCI(t)
+	r, free := fillable(t)
+	sick, a, b := r.outrun()
+	r.stop(sick)
+	free[sick].Store(0)
+	r.hung.Store(true)
+	r.start(sick, a, b)
+	r.eventually(func(context.Context) error {
+		if r.node(a).node.Answer().Starting || r.node(b).node.Answer().Starting {
+			return errors.New("one is at its gate")
+		}
+		return nil
+	})
+	r.stop(sick)
+	r.submit(a, 5)
+	r.haveAll(a, b)
+}
+
 // The node that was to lose its vote is also behind the other, so it has something to copy.
 func TestNobodyCopiesFromAFullDiskAStepOutThatWasNeverCommitted(t *testing.T) {
 	need.TimeOrCI(t)

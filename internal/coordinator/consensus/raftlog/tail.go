@@ -24,9 +24,16 @@ func (t Tail) find(p Point) int {
 // From leaves out what comes before an entry, if it has that.
 func (t Tail) From(p Point) Tail { return t[max(t.find(p), 0):] }
 
-// Reaching ends at the first entry that is as up to date as p, and is empty if there is none.
-func (t Tail) Reaching(p Point) Tail {
-	return t[:slices.IndexFunc(t, func(e *raft.Log) bool { return !pointOf(e).Before(p) })+1]
+// Between is empty unless it reaches one entry. It then goes on towards another, but stops short of any change of members.
+func (t Tail) Between(least, most Point) Tail {
+	end := slices.IndexFunc(t, func(e *raft.Log) bool { return !pointOf(e).Before(least) }) + 1
+	for end > 0 && end < len(t) {
+		if t[end].Type == raft.LogConfiguration || most.Before(pointOf(t[end])) {
+			break
+		}
+		end++
+	}
+	return t[:end]
 }
 
 // Tail goes back to an entry, or as far as a Tail may.
