@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/receive"
+	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
 // An Attendee is a stay that is in the call, with all that it may be sending.
@@ -15,6 +16,8 @@ type Attendee struct {
 	Recorder    bool
 	// Unmet says that only the coordinators have told of it. Nothing is then known but its Party, and how long ago that was.
 	Unmet bool
+	// Of one that is Unmet, Heard says that some other party has heard it, and Unheard that all say that they have not.
+	Heard, Unheard bool
 	// Undated says that its clock is not known yet, so that Stayed is only since it was met. None of its frames can play.
 	Undated bool
 	// HungUp says that it has lately left, and has been Silent since. It has no Sources.
@@ -53,7 +56,8 @@ func (e *Endpoint) Attendance(now time.Duration) (all []Attendee) {
 	}
 	for slot, a := range e.notes.accounts {
 		if e.strange(a) && !e.notes.receiveOnly[slot] {
-			all = append(all, Attendee{Party: a.Party, Unmet: true, Stayed: now - e.notes.firstAt[slot]})
+			heard, unheard := e.hearsay(wire.Slot(slot))
+			all = append(all, Attendee{Party: a.Party, Unmet: true, Heard: heard, Unheard: unheard, Stayed: now - e.notes.firstAt[slot]})
 		}
 	}
 	return all

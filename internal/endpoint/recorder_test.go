@@ -113,3 +113,17 @@ func TestAttendanceMissesAnUnmetPartyOnlyIfThatMaySend(t *testing.T) {
 		}
 	}
 }
+
+func TestARecorderIsToldWhetherTheOthersHaveHeardAPartyThatItCannotMeet(t *testing.T) {
+	for silent, heard := range map[time.Duration]bool{0: true, 3 * time.Second: false} {
+		w := newWorld(t, 1)
+		w.gather("a", "crashed")[1].off = true
+		w.run(silent)
+		recorder := w.dial("recorder", "recorder's")
+		recorder.who.Profile.Recorder = true
+		w.run(8 * time.Second)
+		if all := recorder.Attendance(recorder.now()); len(all) != 2 || all[1].Heard != heard || all[1].Unheard == heard {
+			t.Errorf("after a silence of %v, it lists %+v", silent, all)
+		}
+	}
+}

@@ -24,12 +24,19 @@ type account struct {
 	visit        visit
 	// tracks are those of the visit's people. absent has the others, for as long as they were known to be in the call.
 	tracks map[sourceID]*losses
-	absent map[string]span
+	absent map[string]absence
 	// unheard has, by title, when each person was not. A track that was sent only then may never be told of.
 	unheard map[string]*losses
 	apart   bool
 	// known is as in a Result, for the files before this one.
 	known map[string]int
+}
+
+// An absence is the time for which a party was listed but not recorded.
+type absence struct {
+	span
+	// heard says that it has been met, here or by another party, and unheard that all the others have said that they have not.
+	heard, unheard bool
 }
 
 func newAccount(now time.Time) *account {
@@ -41,7 +48,7 @@ func newAccount(now time.Time) *account {
 // begin starts on a file.
 func (c *account) begin(now time.Time) {
 	c.began, c.visit = now, visit{heard: now, people: map[string]*person{}, earlier: c.visit.people}
-	c.tracks, c.absent, c.unheard = map[sourceID]*losses{}, map[string]span{}, map[string]*losses{}
+	c.tracks, c.absent, c.unheard = map[sourceID]*losses{}, map[string]absence{}, map[string]*losses{}
 }
 
 // look takes the attendance, a few times a second.
@@ -57,11 +64,12 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 		if a.Unmet && a.Stayed < meetWithin {
 			continue
 		}
-		from := later(now.Add(-a.Stayed), c.began)
-		if s, ok := c.absent[a.Party]; ok {
-			from = s.from
+		s, ok := c.absent[a.Party]
+		if !ok {
+			s.from = later(now.Add(-a.Stayed), c.began)
 		}
-		c.absent[a.Party] = span{from, now}
+		met := !a.Unmet || a.Undated
+		c.absent[a.Party] = absence{span{s.from, now}, s.heard || a.Heard || met, s.unheard || a.Unheard}
 	}
 	for _, a := range in {
 		if s, ok := c.absent[a.Party]; ok && now.Sub(s.from) < a.Stayed+longGap {
@@ -197,6 +205,8 @@ func (c *account) close(zero time.Time) Result {
 			r.Lost = append(r.Lost, party+" came for the next visit, and so was not recorded")
 		} else if c.visit.endedBefore(s.from) {
 			r.Lost = append(r.Lost, party+" came after everybody had left, and so was not recorded")
+		} else if fromStart := s.from.Before(c.visit.began.Add(longGap)); fromStart && s.unheard && !s.heard {
+			r.Lost = append(r.Lost, fmt.Sprintf("%s was listed, but nobody in the call heard it (%s), as when it has crashed", party, s.in(zero)))
 		} else if r.Lost = append(r.Lost, fmt.Sprintf("%s was in the call, but was not recorded (%s), unless it had crashed and was only still listed", party, s.in(zero))); r.known[party] == 0 {
 			r.Omitted = append(r.Omitted, party)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/receive"
-	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // A room is a call of microphones, as a recorder sees it, in virtual time.
@@ -244,13 +243,25 @@ func TestATrackThatIsToldOfLateIsDueFromWhenItMayHaveBegun(t *testing.T) {
 }
 
 func TestAPartyThatCrashedBeforeTheRecorderCameIsNotMissing(t *testing.T) {
-	need.Fix(t, "CO2")
-	r, _ := newRoom("ann")
-	cat := r.join("cat")
-	cat.Unmet, cat.dialled = true, began
-	r.run(9)
-	if omitted := r.close(began).Omitted; len(omitted) > 0 {
-		t.Errorf("it omits %q", omitted)
+	for name, c := range map[string]struct {
+		// What the others say of it, first and then
+		first, then endpoint.Attendee
+		missing     bool
+	}{
+		"nobody hears it":           {endpoint.Attendee{Unheard: true}, endpoint.Attendee{Unheard: true}, false},
+		"the others do not say":     {missing: true},
+		"somebody comes to hear it": {endpoint.Attendee{Unheard: true}, endpoint.Attendee{Heard: true}, true},
+		"its only hearer goes":      {endpoint.Attendee{Heard: true}, endpoint.Attendee{Unheard: true}, true},
+	} {
+		r, _ := newRoom("ann")
+		cat := r.join("cat")
+		for _, word := range []endpoint.Attendee{c.first, c.then} {
+			cat.Unmet, cat.dialled, cat.Heard, cat.Unheard = true, began, word.Heard, word.Unheard
+			r.run(9)
+		}
+		if got := r.close(began); (len(got.Omitted) > 0) != c.missing || len(got.Lost) != 1 {
+			t.Errorf("%s: it lacks %q, and omits %q", name, got.Lost, got.Omitted)
+		}
 	}
 }
 

@@ -27,10 +27,14 @@ It also found a second stay unstated that fell within a cut (RE6), so the report
 | 1.04 s of speech had no place. | A gap needed 1.1 s. | It needs 1 s, as the manual says. |
 
 Three calls of 21 minutes then left 9 of 19,865 seconds, all of one stay that fell within a pause of the recorder. Its predecessor's word of a mute had waited in the socket, and was taken to hold until it was read.
-That time is now stated too. No long run has followed that last fix.
+That time is now stated too.
 
-**Still open.** A track that has never been off does not say when it began. If word of it is late with no outage, its first second or two are not stated.
+**Word that is late with no outage.** A track that had never been off did not say when it began, so its first second or two were not stated. A sender now dates it. Words that were held up come together, and a look saw only the last, so the receiver also keeps when a source went on.
 
-**Cost.** A stay that crashed before the recorder came, and is still listed, counts as missing. A party that is muted while it cannot be reached is stated too, as "up to". The coordinators do not name a party that is apart, so neither can the recorder.
+**A party that had crashed.** It stays listed, and counted as missing, so a whole recording exited with 1. The coordinators cannot say, since a call needs none.
+Each party now tells a recorder in which slots it has heard anybody (record 9, which older releases ignore). One that was listed from the start, and that none has heard, is named but is not missing.
 
-**Tests.** `TestARecordingStatesWhatItLacks`, `TestARecordingStatesWhenItCannotKnowAPartysTracks`, `TestAPartyThatOnlyTheReportKnowsOfIsMissing`, `TestEachStayIsRecordedUnderItsOwnName`.
+**Cost.** A party that is muted while it cannot be reached is stated too, as "up to". The coordinators do not name a party that is apart, so neither can the recorder.
+
+**Tests.** `TestARecordingStatesWhatItLacks`, `TestARecordingStatesWhenItCannotKnowAPartysTracks`, `TestAPartyThatOnlyTheReportKnowsOfIsMissing`, `TestEachStayIsRecordedUnderItsOwnName`,
+`TestAttendanceSaysWhenATrackBeganThoughThatIsHeardLate`, `TestAPartyThatCrashedBeforeTheRecorderCameIsNotMissing`, `TestARecorderIsToldWhetherTheOthersHaveHeardAPartyThatItCannotMeet`.
