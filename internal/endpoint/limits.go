@@ -3,6 +3,7 @@ package endpoint
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
@@ -57,8 +58,16 @@ func (e *Endpoint) limitsLeft() usage.Limits { return e.sender.Usage().Leaves(us
 func (e *Endpoint) keepLimits(now time.Duration) {
 	if extra, due := e.sender.Usage().Step(now, usage.Limits(e.limits)); due {
 		e.SetLimits(e.limits)
-		e.sender.Limit().Spend(now.Seconds(), extra)
+		if !slices.ContainsFunc(e.peers[:], (*peer).uncurbed) {
+			e.sender.Limit().Spend(now.Seconds(), extra)
+		}
 	}
+}
+
+// uncurbed reports that the peer, which may be nil, has yet to hear that it must send us far less. To acknowledge what it sends
+// meanwhile may take more than all of our limit, and that must not keep us from telling it.
+func (p *peer) uncurbed() bool {
+	return p.inCall() && !p.lost && !p.run.channel.Delivered(p.run.curbed)
 }
 
 // limitFor returns the kbit/s that a peer may send us, or 0 for no limit. They get equal parts, but for those that only listen.

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -69,8 +70,11 @@ func (p *peer) restrict(now time.Duration, rights meet.Rights) {
 func (e *Endpoint) tellWants(p *peer) {
 	w := p.receiver.Wants()
 	if w.Limit = e.limitFor(p); w != p.run.asked {
-		p.run.asked = w
 		p.run.channel.Send(w.Append([]byte{recordWants}))
+		if w.Limit != 0 && w.Limit < cmp.Or(p.run.asked.Limit, body.MaxLimit)/2 {
+			p.run.curbed = p.run.channel.Mark()
+		}
+		p.run.asked = w
 	}
 }
 
