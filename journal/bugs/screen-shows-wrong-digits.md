@@ -10,7 +10,7 @@ A canvas that was sent as a camera still had the fault. In plain WebCodecs, 78 o
 So only a camera's own track is now sent as AV1, and not if its `contentHint` is `detail` or `text`.
 
 A capture card or a virtual camera has no noise, and by its track looks like any camera. So each picture is now searched, before it goes to AV1, for what the encoder misses: a flat run of 8 pixels that darkens by just as much as another lightens.
-The first that has such a pair is skipped, and that source is sent in another codec from then on. To ask only whether a picture is free of noise was rejected, since a webcam that denoises would pass for drawn.
+The first that has such a pair is skipped, and that source is sent in another codec from then on. Between two Chromiums, with the first test's digits passed off as a camera's, wrong pictures fell from 88 of 601 to none of 600. To ask only whether a picture is free of noise was rejected, since a webcam that denoises would pass for drawn.
 The search does not see a shape that darkens in one picture and its twin in the next, if the first was skipped. No real webcam was tried, and one that is taken for drawn only loses AV1. A `contentHint` that is set after `setVideo` now counts too.
 
 **Cost.** Screens lose AV1's 1 to 4 dB, and so does a camera that an application passes through a canvas.
