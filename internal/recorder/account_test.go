@@ -381,6 +381,16 @@ func TestTokensSayWhereOneVisitEndsAndTheNextBegins(t *testing.T) {
 	}
 }
 
+func TestARecorderThatIsStartedLateForAVisitLeavesTheNextAlone(t *testing.T) {
+	r := &room{account: newAccount(began), now: began, stays: map[string]int{}, kept: map[string]int{}}
+	r.visit.since = began.Add(-10 * time.Minute).Unix()
+	r.run(8)
+	r.join("cat").Visit = r.now.Unix()
+	if r.run(5); r.ended == "" || len(r.kept) > 0 {
+		t.Errorf("it recorded %v", r.kept)
+	}
+}
+
 func TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile(t *testing.T) {
 	const none = time.Hour
 	for name, c := range map[string]struct {
@@ -394,6 +404,7 @@ func TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile(t *testing.T) {
 		"only the newcomer has no claim":        {"bob", "cat", 0, none, 2},
 		"the last visit ran over its time":      {"bob", "cat", 0, 20 * time.Second, 2},
 		"the next visit, though nobody left":    {"", "cat", 0, 35 * time.Second, 2},
+		"the next visit, soon after this began": {"", "cat", 0, 8 * time.Second, 2},
 		"a handover within a visit":             {"bob", "cat", 0, 0, 1},
 		"a handover, with a time that is rough": {"bob", "cat", 0, 2 * time.Second, 1},
 		"a latecomer":                           {"", "cat", none, none, 1},

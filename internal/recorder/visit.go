@@ -157,7 +157,7 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 }
 
 // mayPrecede reports whether a new person may be of a later visit: its token does not name this one, and either names one that
-// began well into it, or came after one of its people had gone.
+// began during it, or came after one of its people had gone.
 func (v *visit) mayPrecede(a endpoint.Attendee, dialled time.Time) bool {
 	latest, parted := int64(0), false
 	for party, p := range v.people {
@@ -166,7 +166,7 @@ func (v *visit) mayPrecede(a endpoint.Attendee, dialled time.Time) bool {
 	if v.began.IsZero() || a.Visit != 0 && a.Visit <= cmp.Or(latest, v.since)+sameWithin {
 		return false
 	}
-	return parted || a.Visit != 0 && dialled.Add(-a.Into).Sub(v.began) > reloadWithin
+	return parted || a.Visit != 0 && dialled.Add(-a.Into).After(v.began)
 }
 
 // goneBy reports whether it had left, or lost touch, by some time. If another has replaced it, it is no longer there.
@@ -175,12 +175,12 @@ func (p *person) goneBy(t time.Time, replaced bool) bool {
 	return gone && t.After(p.heard)
 }
 
-// precedes reports whether a stay's token is of a visit that began only after one of this one's people had gone, or well after the recorder began to wait for them.
+// precedes reports whether a stay's token is of a visit that began only after one of this one's people had gone, or after the recorder began to wait for them and well after its own.
 // A claim that merely differs proves nothing, since it may have been worked out afresh for each token.
 func (v *visit) precedes(a endpoint.Attendee, dialled time.Time) bool {
 	begins, parted := dialled.Add(-max(a.Into-time.Second, 0)), false // the claim is in whole seconds
 	if len(v.people) == 0 {
-		return v.since != 0 && a.Visit > v.since && begins.Sub(v.heard) > reloadWithin
+		return v.since != 0 && a.Visit > v.since+int64(reloadWithin.Seconds()) && begins.After(v.heard)
 	}
 	for party, p := range v.people {
 		if p.visit == 0 || p.visit >= a.Visit {
