@@ -13,11 +13,14 @@ A party could still hide by redialling more often than that. Or it could fall si
 
 | The peer's device has no place, and | Then | Test |
 |---|---|---|
-| It may come back, and was heard in the last 4 s | The desk proposes the Join that it would have asked for. The backend gets `party.joined` with one more `returns`, and the talk goes on. | `TestAPartyThatLostItsNameAndKeepsFromTheDesksIsListedOnceItIsHeard` |
+| It may come back, and was heard in the last 4 s, and 2 s before that | The desk proposes the Join that it would have asked for. The backend gets `party.joined` with one more `returns`, and the talk goes on. | `TestAPartyThatLostItsNameAndKeepsFromTheDesksIsListedOnceItIsHeard` |
 | It is silent | It is sent no media until it is heard. Its peer then says Hello within 3 s. | The same |
 | The roster cannot bring it back | Its peer puts it out, if that is still so 10 s after it was heard. | `TestAPartyThatRedialsOftenAndKeepsFromTheDesksHearsNoMore` |
 
 Both fail without the fix. The Join is one that `d32179ec` applies alike. A peer with that release's SDK has only the first row, at its next check-in.
+
+**What failed (RX1).** At first one such word was enough. An independent test then suspended a party, which woke and read a dead peer's waiting packets as new, so the backend got a false join.
+The desk now summons the call, and wants a second word of a later packet. That needs no new SDK. `TestPacketsThatWaitedForASleeperBringBackNoPartyThatHasCrashed` fails without it.
 
 **What we chose against.** To put out every peer that has no place is simpler, but would end the call of an honest sleeper that reaches no coordinator.
 The 10 s are for a sleeper that the roster has forgotten, as after a day: its peer's Hello may come before its own.

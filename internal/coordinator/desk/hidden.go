@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/roster"
@@ -12,6 +13,24 @@ import (
 
 // heardWithin is less than the silence for which a place is lost, so a peer that was heard so lately has been heard since.
 const heardWithin = meet.FreeAfter - roster.RollTime
+
+// A party that wakes reads the packets that have waited for it as if they were new. So it must hear a peer twice, heardTwice apart.
+const heardTwice = 2 * time.Second
+
+// A rumour is when a member first said that it had heard a stay, since that lost a place.
+type rumour struct {
+	by        meet.Holder
+	place, at time.Duration
+}
+
+// confirms reports whether a rumour bears out an earlier one. It keeps one that is new.
+func (c *call) confirms(r rumour) bool {
+	if i := slices.IndexFunc(c.rumours, func(o rumour) bool { return o.by == r.by && o.place == r.place }); i >= 0 {
+		return r.at >= c.rumours[i].at+heardTwice
+	}
+	c.rumours = append(slices.Delete(c.rumours, 0, max(len(c.rumours)+1-mostFormer, 0)), r)
+	return false
+}
 
 // hidden returns the peers of a Hello whose devices have no place.
 func (d *Desk) hidden(call string, h meet.Hello) (peers []meet.Silence) {
@@ -25,7 +44,8 @@ func (d *Desk) hidden(call string, h meet.Hello) (peers []meet.Silence) {
 }
 
 // relist returns the Joins that a member's hidden peers would have asked for themselves, if it hears them. None takes a name from another device.
-func (d *Desk) relist(call string, by *member, h meet.Hello) (joins []roster.Entry) {
+func (d *Desk) relist(now time.Duration, c *call, by *member, h meet.Hello) (joins []roster.Entry) {
+	call := c.id
 	if by.left != 0 || h.Note.Version < by.said {
 		return nil
 	}
@@ -34,6 +54,9 @@ func (d *Desk) relist(call string, by *member, h meet.Hello) (joins []roster.Ent
 		if heard := p.Ms < heardWithin.Milliseconds(); !heard || z == nil {
 			continue
 		} else if d.roster.Call(call).Named(z.Party) != nil || d.roster.Void(call, z.Badge) != "" {
+			continue
+		} else if !c.confirms(rumour{by.Holder, z.Version, now - time.Duration(max(p.Ms, 0))*time.Millisecond}) {
+			d.summon(now, call, uint32(now/time.Second), notesFor)
 			continue
 		}
 		j := &roster.Join{Call: call, Badge: z.Badge, Number: z.Number, Shown: &z.Place, Returns: z.Returns + 1}

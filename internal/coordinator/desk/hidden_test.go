@@ -3,6 +3,7 @@ package desk_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -37,6 +38,17 @@ func TestAPartyThatAPeerHearsIsListedAgain(t *testing.T) {
 	c.wantTold("m", "joined 0", "replaced 0", "joined 0", "hung_up 0", "joined 1")
 }
 
+func TestPacketsThatWaitedForASleeperBringBackNoPartyThatHasCrashed(t *testing.T) {
+	c := newCluster(t, 0)
+	peer, next, hidden := hide(c)
+	next.hangUp()
+	for woke := c.now(); c.now() < woke+10*time.Second; c.run(500 * time.Millisecond) {
+		hidden.Ms = (c.now() - woke).Milliseconds()
+		peer.say()
+	}
+	c.wantTold("m", "joined 0", "replaced 0", "joined 0", "hung_up 0")
+}
+
 func TestTheLastWordsOfADevicesLaterStayBringBackNoEarlierOne(t *testing.T) {
 	c := newCluster(t, 0)
 	peer, next, hidden := hide(c)
@@ -44,9 +56,9 @@ func TestTheLastWordsOfADevicesLaterStayBringBackNoEarlierOne(t *testing.T) {
 	again := c.dial("m", "phone")
 	hidden.Granted = again.enter().Version
 	again.hangUp()
-	peer.say()
+	c.talk(2, peer)
 	hidden.Granted = 0
-	peer.say()
+	c.talk(2, peer)
 	c.wantTold("m", "joined 0", "replaced 0", "joined 0", "hung_up 0", "joined 0", "hung_up 0")
 }
 
