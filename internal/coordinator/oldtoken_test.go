@@ -28,3 +28,12 @@ func TestATokenThatIsOlderThanTheRetentionFilesForTheStayThatItHad(t *testing.T)
 		t.Errorf("a stay that it never had gets %v", err)
 	}
 }
+
+func TestACoordinatorWithAMistypedRetentionCallsNoReportTooOld(t *testing.T) {
+	s, issued := newSite(t, 3, time.Hour), time.Now().Add(-10*time.Minute)
+	s.configs[0].Store.Retention = time.Minute
+	s.startAll()
+	token, err := s.keys.JoinToken("c1", "tech", issued, 24*time.Hour)
+	must(t, err)
+	must(t, s.Deliver(t.Context(), s.addrs[:1], token, report.Report{Call: "c1", Party: "tech", Started: time.Now()}))
+}

@@ -22,6 +22,22 @@ OX1 to OX4, OX6, OX7, OX9, CX7, and the rest of BU4. Independent tests of the op
 | OX7 | A file that was put back was not read until the next seal. | It was taken for the one that the leader was sealing. | It is read like any other, and passed over only while it cannot be. |
 | OX2 | A file that had filled a hole expired, was deleted, and was called lost. | Only its presence covered the hole. | The claim lists its positions as expired before it is deleted. An heir's expiry counts too. |
 
+## The same mistakes elsewhere
+
+These are from reading, and from that test's leads.
+
+| What could happen | The fix | Test |
+|---|---|---|
+| A trial's node with a new disk had not seen the live cluster at work, and might lead. | Nodes tell each other whom they have seen. | `TestANewDiskOfATrialLearnsThatTheLiveClusterWasSeenAtWork` |
+| With no bucket, a restored folder trusted the clocks at its first start. | It is sure only of its log's date. So what has expired since the backup stays until a new call files a report. | `TestWithNoBucketARestoreUnderClocksThatAreFarAheadExpiresNothing` |
+| One coordinator's short `--retention` gave a final 422. | It goes by the agreed one. | `TestACoordinatorWithAMistypedRetentionCallsNoReportTooOld` |
+
+## What remains
+
+**OX2b.** A report that is regained late goes to the end of the listing, and reports expire in that order. So it stays until those before it have expired. Dropping it sooner would take an entry that `d32179ec` applies differently, and a rewritten file. `TestAReportThatIsRegainedLateExpiresByItsOwnDate` is expected to fail.
+
+**The rest of OT3 cannot be mended.** A restored or resized cluster with a shorter retention has the disks, settings and bucket of a trial whose live cluster is down, and that one's files have no other copy. So they stay until the operator says which it is.
+
 **The cost.** If the newest file of a `d32179ec` cluster is put back with its index in the two hours after a restore, it looks like a new one, and sealing waits for the object that `status` names. While a file is lost with its index, reports with no stay wait. A follower that lists the folder in the middle of a seal reads that file once.
 
 **Tests.** `strays_test.go`, `TestWithNoBucketALeapOfTheClocksExpiresNothingUntilAReportBearsItOut` and `TestATokenThatIsOlderThanTheRetentionFilesForTheStayThatItHad`.

@@ -45,6 +45,7 @@ const (
 func (n *Node) Answer() Answer {
 	c, f := n.config, n.gate.floor.Load()
 	a := Answer{ID: c.ID, Size: len(c.Peers), Bootstrap: c.Bootstrap, Starting: f == nil, Failed: true, Led: Nobody, Now: time.Now().Add(c.Skew), Retention: c.Retention, Bucket: c.Bucket}
+	a.Beside = *cmp.Or(n.beside.Load(), new([]uint64))
 	if a.Sure = n.sure.Load(); !n.disk.Opened() {
 		a.Opening = !n.disk.HasFailed()
 		if peeked := n.disk.peeked.Load(); peeked != nil {
@@ -79,6 +80,9 @@ func (n *Node) SetLoad(load int) { n.load.Store(int64(load)) }
 
 // SetSure sets a date for the peers to see.
 func (n *Node) SetSure(date int64) { n.sure.Store(date) }
+
+// SetBeside sets the ids of some other clusters for the peers to see.
+func (n *Node) SetBeside(clusters []uint64) { n.beside.Store(&clusters) }
 
 // Answers are the last that the peers gave, with the node's own. Of a peer that has since fallen silent, only the Bucket is left.
 func (n *Node) Answers() []Answer { return *n.answers.Load() }

@@ -47,6 +47,8 @@ type Answer struct {
 	Load int `json:"load,omitempty"`
 	// Sure is whatever it last gave SetSure.
 	Sure int64 `json:"sure,omitempty"`
+	// Beside is whatever it last gave SetBeside.
+	Beside []uint64 `json:"beside,omitempty"`
 
 	Now       time.Time     `json:"now"`
 	Retention time.Duration `json:"retention"`

@@ -148,6 +148,7 @@ type Node struct {
 	// unasked counts the surveys that a majority have answered since a peer last asked this node anything.
 	unasked    atomic.Int64
 	load, sure atomic.Int64
+	beside     atomic.Pointer[[]uint64]
 }
 
 // NewNode returns a node that answers its peers, even before its disk is open, and lasts until ctx ends.

@@ -91,6 +91,11 @@ func (k *keeper) watchClaims() {
 		if m.Looker != own || len(m.Marks) == 0 {
 			m.Looker, m.Marks, news = own, marks, len(marks) > 0
 		}
+		for _, a := range k.node.Answers() { // this node may have been down, or have a new disk
+			for _, other := range a.Beside {
+				news = a.Cluster == own && m.noteBeside(other) || news
+			}
+		}
 		for other, c := range others {
 			was, is := m.Marks[other], marks[other]
 			if was.Renewed == 0 && is.Renewed != 0 { // a claim may have been put back, and a live one is soon renewed
@@ -104,6 +109,7 @@ func (k *keeper) watchClaims() {
 	if !news {
 		return
 	}
+	k.node.SetBeside(m.beside())
 	k.saveMemo()
 	for _, c := range others {
 		if k.claimed == 0 {

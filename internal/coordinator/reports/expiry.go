@@ -32,6 +32,9 @@ func (s *Store) retention() int64 {
 	return now - horizon
 }
 
+// Retention is the one that the coordinators agree on.
+func (s *Store) Retention() time.Duration { return time.Duration(s.retention()) * time.Millisecond }
+
 // horizon returns the date before which reports expire.
 func (s *Store) horizon() int64 {
 	now, horizon := s.peers.Calendar.Times(s.config.Retention)

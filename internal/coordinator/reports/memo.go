@@ -40,6 +40,15 @@ func (m *memo) load(dir string) {
 	m.sureAt, m.loaded, m.stopped = time.Now(), time.Now(), m.Current
 }
 
+// startMemo is for a restored folder, which is sure of no date after its log's.
+func startMemo(dir string, sure int64) error {
+	if exists(dir, memoFile) {
+		return nil
+	}
+	text, _ := json.Marshal(&memo{Sure: sure})
+	return durable.WriteFile(filepath.Join(dir, memoFile), text)
+}
+
 func (m *memo) with(use func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

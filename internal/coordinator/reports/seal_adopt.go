@@ -40,7 +40,7 @@ func AdoptFiles(ctx context.Context, c Config) error {
 				return err
 			}
 		}
-		return errors.Join(d.archive.Unpark(), d.archive.Sync())
+		return errors.Join(d.archive.Unpark(), d.archive.Sync(), startMemo(c.Dir, d.archive.State().Now))
 	})
 	if err != nil {
 		return err

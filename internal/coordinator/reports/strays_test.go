@@ -3,11 +3,13 @@ package reports
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // plant writes a file of one report of some age, as a cluster that makes no claim would seal it.
@@ -172,4 +174,45 @@ func TestAFileThatFilledAHoleIsNotMissedOnceItHasExpired(t *testing.T) {
 			r.eventually(r.node(0).Incomplete)
 		})
 	}
+}
+
+func TestAReportThatIsRegainedLateExpiresByItsOwnDate(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "OX2b")
+	r, _ := unsealed(t)
+	r.submit(0, 1)
+	s, then := r.node(0), time.Now().Add(-50*time.Minute).UnixMilli()
+	r.must(s.regain(s.holdings(), []archive.Record{{Stored: then, ID: "old/a", Body: []byte("a")}}))
+	r.stop(0)
+	r.configs[0].Retention = 30 * time.Minute
+	r.start(0)
+	r.eventually(func(context.Context) error {
+		_, err := r.node(0).commit(archive.Command{Expire: true}, nil)
+		return err
+	})
+	if body, err := r.node(0).Get(t.Context(), "old/a"); body != nil || err != nil {
+		t.Errorf("it gives %q, %v", body, err)
+	}
+}
+
+func TestANewDiskOfATrialLearnsThatTheLiveClusterWasSeenAtWork(t *testing.T) {
+	need.TimeOrCI(t)
+	r, _ := sealing(t, time.Hour)
+	live := r.cluster() ^ 1
+	knows := func(i int) {
+		r.eventually(func(context.Context) error {
+			if beside := r.node(i).node.Answer().Beside; !slices.Contains(beside, live) {
+				return fmt.Errorf("node %d knows of %v", i, beside)
+			}
+			return nil
+		})
+	}
+	for _, renewed := range []int64{1, 2} {
+		r.must(r.configs[0].Bucket.Claim(t.Context(), live, sealed.Claim{Since: 1, Renewed: renewed}))
+		r.eventually(func(context.Context) error { return r.node(0).newKeeper().account() })
+	}
+	knows(0)
+	r.wipe(2)
+	r.start(2)
+	knows(2)
 }

@@ -1,7 +1,9 @@
 package reports
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -20,9 +22,7 @@ func TestWithNoBucketALeapOfTheClocksExpiresNothingUntilAReportBearsItOut(t *tes
 			r.start(0)
 		}
 		s := r.node(0)
-		for id := range 2 {
-			s.peers.Calendar.Hear(1+id, time.Now().Add(leap), time.Hour, 0)
-		}
+		r.outvote(leap)
 		now := time.Now()
 		s.Witness(now, now.Add(leap))           // only the device is as wrong
 		s.Witness(now.Add(leap), now.Add(leap)) // only the backend is
@@ -39,4 +39,20 @@ func TestWithNoBucketALeapOfTheClocksExpiresNothingUntilAReportBearsItOut(t *tes
 		}
 		return err
 	})
+}
+
+func TestWithNoBucketARestoreUnderClocksThatAreFarAheadExpiresNothing(t *testing.T) {
+	r, _ := unsealed(t)
+	r.submit(0, 3)
+	backup := r.backUp()
+	r.wipe(0)
+	_, err := Restore(r.configs[0].Dir, 1, bytes.NewReader(backup))
+	r.must(errors.Join(err, AdoptFiles(t.Context(), r.configs[0])))
+	r.start(0)
+	r.outvote(1000 * time.Hour)
+	r.eventually(func(context.Context) error {
+		_, err := r.node(0).commit(archive.Command{Expire: true}, nil)
+		return err
+	})
+	r.reads(0, r.acked...)
 }

@@ -73,7 +73,7 @@ func (k *keeper) overdue() error {
 		if k.claimed == 0 || !s.Listed || s.Latest >= horizon {
 			continue
 		} else if keep, whose := k.keptFor(s, now); s.Latest >= now-keep && whose != k.disk.archive.State().Cluster {
-			return fmt.Errorf("files that have expired are kept for the cluster %016x, which this one came from, and whose --retention was longer. "+
+			return fmt.Errorf("files that have expired are kept for the cluster %016x, which this one came from, and whose --retention may be longer. "+
 				"If that one is gone for good, put an empty object named %s in the bucket's folder", whose, goneName(whose))
 		}
 	}
