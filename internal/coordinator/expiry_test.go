@@ -46,7 +46,15 @@ func outvotesInTurn(t *testing.T, skew time.Duration) {
 	restart := func(id int) {
 		s.stop(id)
 		s.start(id)
-		s.admits(id, s.token("tech", -time.Minute))
+		if s.configs[id].Store.Skew <= 0 {
+			s.admits(id, s.token("tech", -time.Minute))
+			return
+		}
+		s.within(time.Minute, "one that is ahead is ready, or calls a fresh token expired", func() bool {
+			status, _ := s.Status(t.Context(), s.addrs[id])
+			_, err := s.Hello(t.Context(), s.addrs[id], s.token("clinic", 0), meet.Hello{})
+			return strings.Contains(status.Why, "none outvotes") && !client.Final(err)
+		})
 	}
 	restart(0)
 	s.configs[1].Store.Skew = skew

@@ -29,4 +29,8 @@ An independent test (CX2) found that two such clocks 5 to 10 minutes apart were 
 
 **What we weighed.** A token's `iat` cannot choose, since an old token looks like a new one. A relay's clock could, but a relay may be stolen, or share the machine whose clock is wrong.
 
-**Cost.** A machine that is paused with both of its clocks, just while its only peer restarts, passes its old date on as agreed, until the third is back or the date is set.
+**Review (GX3).** An independent test paused one machine with both of its clocks, and then restarted the right one, which took the stale date and let expired tokens in. A dead peer's old reading had stood still too, and made a majority with the paused clock.
+Only readings of the last 10 s now make the agreed date, an older one that is behind it is left out, and it never sets a node back from its own clock. So a paused machine is now put right by a peer that ran on, which no earlier release did.
+The tests are `TestAMachineThatWasPausedTakesTheDateOfAPeerThatRanOn` and `TestARestartedNodeIsNotSetBackByAPeerThatWasPaused`.
+
+**Cost.** The one whose clock is ahead stays in doubt, and is not ready, while the other serves. A paused machine whose only peer restarted meanwhile goes by its old date, as it always has: it cannot tell that from the peer's clock having leapt.

@@ -15,6 +15,9 @@ type Calendar struct {
 	agreed reading
 }
 
+// freshFor is several rounds of asking. An older reading is carried on by this machine's clock, and so is no witness of its own.
+const freshFor = 10 * time.Second
+
 type reading struct {
 	// at is by this node's monotonic clock, which setting the date does not move.
 	at, theirs time.Time
@@ -90,36 +93,49 @@ func (n *Node) Dates() Dates {
 func (c *Calendar) dates(own time.Time, size int) Dates {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	clocks := []time.Time{own}
+	clocks, fresh, agreed := []time.Time{own}, []time.Time{own}, c.agreed.least()
 	for _, r := range c.heard {
 		least := r.least()
-		clocks = append(clocks, clamp(own, least, least.Add(r.took)))
+		clock := clamp(own, least, least.Add(r.took))
+		if time.Since(r.at) < freshFor {
+			fresh = append(fresh, clock)
+		} else if agreed.Sub(clock) > time.Minute {
+			continue // it may have stood still with this machine
+		}
+		clocks = append(clocks, clock)
 	}
 	slices.SortFunc(clocks, time.Time.Compare)
 	d := Dates{Earliest: clocks[(len(clocks)-1)/2], Latest: clocks[len(clocks)/2], Clocks: len(clocks)}
-	d.breakTie(c.agreed.least())
+	d.breakTie(own, agreed)
 	if d.Now = clamp(own, d.Earliest, d.Latest); d.Latest.Sub(own) > time.Second {
 		d.Latest = d.Latest.Add(time.Second) // it is the least that a reading allows
 	}
-	for _, t := range clocks {
-		if t.Sub(d.Now).Abs() < time.Minute {
-			d.Witnesses++
-		}
-	}
-	if d.Witnesses > size/2 {
+	if d.Witnesses = d.near(clocks); d.near(fresh) > size/2 {
 		c.agreed = reading{at: time.Now(), theirs: d.Now}
 	}
 	d.agreed = c.agreed.least()
 	return d
 }
 
+// near counts the clocks that are within a minute of Now.
+func (d *Dates) near(clocks []time.Time) (n int) {
+	for _, t := range clocks {
+		if t.Sub(d.Now).Abs() < time.Minute {
+			n++
+		}
+	}
+	return n
+}
+
 // breakTie chooses, of two middle clocks that differ, the one that has kept to the agreed date.
-func (d *Dates) breakTie(agreed time.Time) {
+// That date may have stood still with a paused machine, so it never sets a node back from its own.
+func (d *Dates) breakTie(own, agreed time.Time) {
 	kept := d.Latest
 	if d.Earliest.Sub(agreed).Abs() < d.Latest.Sub(agreed).Abs() {
 		kept = d.Earliest
 	}
-	if d.Latest.Sub(d.Earliest) > time.Minute && kept.Sub(agreed).Abs() < time.Minute {
+	tied, setsBack := d.Latest.Sub(d.Earliest) > time.Minute, kept.Before(clamp(own, d.Earliest, d.Latest))
+	if tied && !setsBack && kept.Sub(agreed).Abs() < time.Minute {
 		d.Earliest, d.Latest = kept, kept
 	}
 }

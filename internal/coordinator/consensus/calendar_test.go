@@ -1,0 +1,34 @@
+package consensus
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// This machine's clocks have stood still for an hour. Of its peers, one is right and one is down.
+func TestAMachineThatWasPausedTakesTheDateOfAPeerThatRanOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c Calendar
+		c.Hear(1, time.Now(), 0, 0)
+		c.Hear(2, time.Now(), 0, 0)
+		c.dates(time.Now(), 3)
+		time.Sleep(freshFor)
+		right := time.Now().Add(time.Hour)
+		c.recall(right)
+		c.Hear(1, right, 0, 0)
+		if d := c.dates(time.Now(), 3); !d.Now.Equal(right) || !d.agreed.Equal(right) {
+			t.Errorf("it is out by %v, and passes on a date that is out by %v", right.Sub(d.Now), right.Sub(d.agreed))
+		}
+	})
+}
+
+func TestARestartedNodeIsNotSetBackByAPeerThatWasPaused(t *testing.T) {
+	var c Calendar
+	right := time.Now()
+	c.recall(right.Add(-time.Hour))
+	c.Hear(1, right.Add(-time.Hour), 0, 0)
+	if d := c.dates(right, 3); !d.Now.Equal(right) {
+		t.Errorf("it is out by %v", right.Sub(d.Now))
+	}
+}
