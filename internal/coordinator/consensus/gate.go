@@ -114,7 +114,8 @@ func (n *Node) survey() ([]Answer, floor, error) {
 // hear notes how far the logs of one history have got. The next write saves that.
 func (n *Node) hear(cluster uint64, answers []Answer) {
 	for _, a := range answers {
-		if a.Cluster == cluster {
+		// A store with no log yet has acknowledged nothing, so it may be emptied and not be called old.
+		if a.Cluster == cluster && (n.gate.refounds || !a.Last.Empty()) {
 			n.disk.Log.Hear(a.ID, a.Writes)
 		}
 	}
@@ -151,7 +152,9 @@ func (n *Node) tryGate() error {
 	if err != nil {
 		return err
 	}
-	if f.last.Empty() {
+	if err := n.awaitWitnesses(f, answers); err != nil {
+		return err
+	} else if f.last.Empty() {
 		if founder(answers) != n.config.ID || len(answers) < len(n.config.Peers) {
 			return errors.New("every coordinator is empty; one started with --bootstrap will form a new cluster")
 		}
@@ -162,17 +165,7 @@ func (n *Node) tryGate() error {
 		founded := n.disk.Log.Standing()
 		f = floor{cluster: founded.Cluster, term: founded.Term, last: founded.Last}
 	}
-	mending := slices.Contains(f.bad, n.config.ID)
-	if mending {
-		if err := n.dropFirstState(answers); err != nil {
-			return err
-		}
-		if !n.gate.missedTail {
-			n.config.Log.Warn("this coordinator's disk is empty or old; it will copy what it lacks")
-		}
-	}
-	n.hear(f.cluster, answers)
-	if err := n.disk.Log.Join(f.cluster, f.term, mostWrites(answers, n.config.ID), mending); err != nil {
+	if err := n.join(f, answers); err != nil {
 		return err
 	} else if err := n.reachFloor(f, answers); err != nil {
 		return err
@@ -182,39 +175,21 @@ func (n *Node) tryGate() error {
 	return nil
 }
 
-// dropFirstState is for a disk that has gone back to before its history's first election. A founder may rearrange its state until it
-// first passes the gate. It may now have done that again, and otherwise, so a refill cannot build on what it has.
-func (n *Node) dropFirstState(answers []Answer) error {
-	if own := n.Answer(); n.gate.refounds || !own.unproven() || own.Applied == 0 {
+// join saves the floor's term, and whether this disk is bad. It writes nothing new for a node that only waits for a copy, since
+// that node would look old to a peer which heard of the write from another.
+func (n *Node) join(f floor, answers []Answer) error {
+	own, mending := n.disk.Log.Standing(), slices.Contains(f.bad, n.config.ID)
+	if n.gate.missedTail && own.Term >= f.term && own.Mending == mending {
 		return nil
+	} else if mending {
+		if err := n.dropFirstState(answers); err != nil {
+			return err
+		}
+		n.config.Log.Warn("this coordinator's disk is empty or old; it will copy what it lacks")
 	}
-	if err := lacksCopy(answers, n.config.ID); err != nil {
-		return err
-	}
-	return n.machine.Discard()
+	n.hear(f.cluster, answers)
+	return n.disk.Log.Join(f.cluster, f.term, mostWrites(answers, n.config.ID), mending)
 }
-
-// lacksCopy says why a founder that has gone back must keep its state, if it must.
-// The others' folders can be spared only if every one of them has shown that it never held an entry.
-func lacksCopy(answers []Answer, founder int) error {
-	if slices.ContainsFunc(answers, func(a Answer) bool { return a.Applied > 0 && !a.Failed && !a.unproven() }) {
-		return nil
-	}
-	spare := idsOf(answers, func(a Answer) bool { return a.ID != founder && a.untouched() })
-	if len(spare) == answers[0].Size-1 {
-		return errors.New("this coordinator's disk has gone back, and the others have only parts of its first copy; move the others' folders aside")
-	}
-	return errors.New("this coordinator's disk has gone back, and the others may hold more: keep their folders, start any that is down, and make room on any that is full")
-}
-
-// untouched reports whether a node's disk is open, and shows that no leader has ever reached it.
-func (a Answer) untouched() bool { return !a.Failed && !a.Opening && a.Last.Empty() }
-
-// Unproven reports whether the node's state must not be copied yet.
-func (n *Node) Unproven() bool { return !n.mayCopy(n.Answer()) }
-
-// unproven reports whether a node's state may not be the one that its history began from.
-func (a Answer) unproven() bool { return a.Starting && a.Term == raftlog.FirstTerm && !a.Last.Empty() }
 
 // watchPeers keeps the peers' clocks fresh, reviews who is a member and who should lead, notices a loss, and lowers a floor that nobody can reach.
 //

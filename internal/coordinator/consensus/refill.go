@@ -64,15 +64,6 @@ func (n *Node) refill(goal uint64) bool {
 	return n.machine.Sync() == nil
 }
 
-// witnessFounder saves what a node with no log has heard, before it copies anything.
-// Nothing else would show that the founder had passed its gate, if that disk went back before the first election.
-func (n *Node) witnessFounder() error {
-	if n.gate.refounds || !n.disk.Log.Standing().Last.Empty() {
-		return nil
-	}
-	return n.disk.Log.SaveHeard()
-}
-
 // sources returns the peers that last answered. The leader goes last: it is
 // busiest, and if it dies, the follower whose copy was begun can still finish it.
 func (n *Node) sources() (ids []int) {
@@ -86,5 +77,3 @@ func (n *Node) sources() (ids []int) {
 	}
 	return append(ids, leaders...)
 }
-
-func (n *Node) mayCopy(a Answer) bool { return n.gate.refounds || !a.unproven() }

@@ -18,7 +18,7 @@ func Copy(ctx context.Context, c Config, peer int, founded uint64) error {
 	s := &Store{config: c}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	defer s.stop(nil)
-	s.peers = peers{Peers: consensus.NewPeers(s.ctx, c.node()), own: c.ID}
+	s.peers = peers{Peers: consensus.NewPeers(s.ctx, c.node()), own: c.ID, terms: forUpgrade}
 	first := unpack(s.peers.page(s.ctx, peer, archive.Want{}))
 	if first.err != nil || first.Applied < founded {
 		return cmp.Or(first.err, archive.ErrIncomplete)

@@ -4,7 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/nodetest"
@@ -128,4 +134,50 @@ func TestAFounderThatIsPutBackDoesNotAskForFullDisksToBeEmptied(t *testing.T) {
 	r.says(0, "keep their folders")
 	free.Store(rosterRoom)
 	r.reads(0, r.acked...)
+}
+
+func TestAFolderThatWasRestoredForAnotherSizeIsNotCalledFailed(t *testing.T) {
+	r, _ := unsealed(t)
+	backup := r.backUp()
+	r.wipe(0)
+	_, err := Restore(r.configs[0].Dir, 3, bytes.NewReader(backup))
+	r.must(err)
+	r.start(0)
+	if r.says(0, "cluster of 3"); strings.Contains(r.node(0).Status().Err.Error(), "failed") {
+		t.Error(r.node(0).Status().Err)
+	}
+}
+
+// Before the first election nothing has been acknowledged, however many of the others are emptied.
+func TestEmptyingTheOthersBeforeTheFirstElectionIsNoLoss(t *testing.T) {
+	need.TimeOrCI(t)
+	r, putFileBack, _ := restoredWithAFileAway(t)
+	putFileBack()
+	r.refused.Store("page")
+	r.start(0, 1, 2)
+	r.eventually(func(context.Context) error {
+		if answers := r.node(0).node.Answers(); slices.ContainsFunc(answers, func(a consensus.Answer) bool { return a.Starting }) || len(answers) < 3 {
+			return errors.New("the founder has not seen them pass")
+		}
+		return nil
+	})
+	r.wipe(1, 2)
+	r.refused.Store("")
+	r.start(1, 2)
+	r.reads(1, r.acked...)
+}
+
+func TestAFounderWaitsForPeersOfTheLastReleaseToBeUpgraded(t *testing.T) {
+	need.TimeOrCI(t)
+	r, _, _ := restoredWithAFileAway(t)
+	keys, err := auth.Load(filepath.Dir(r.configs[0].Dir), auth.Coordinator)
+	r.must(err)
+	r.configs[0].Peers = slices.Clone(r.configs[0].Peers)
+	for id := 1; id < 3; id++ {
+		r.configs[0].Peers[id] = nodetest.Serve(t, keys.ServerTLS(), func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"id":%d,"size":3,"starting":true,"led":-1,"fit":true,"blank":true}`, id)
+		})
+	}
+	r.start(0)
+	r.says(0, "[1 2] run release d32179ec")
 }
