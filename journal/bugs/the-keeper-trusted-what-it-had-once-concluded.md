@@ -29,6 +29,7 @@ These are from reading, and from that test's leads.
 | What could happen | The fix | Test |
 |---|---|---|
 | A trial's node with a new disk had not seen the live cluster at work, and might lead. | Nodes tell each other whom they have seen. | `TestANewDiskOfATrialLearnsThatTheLiveClusterWasSeenAtWork` |
+| The first version of that fix looked before it had read its own claim or the new files, so a restart could misjudge a file either way. | It looks after each. | `TestTheFoldersOwnerTellsAFileThatIsPutBackFromANewOneInItsFirstRound` |
 | With no bucket, a restored folder trusted the clocks at its first start. | It is sure only of its log's date. So what has expired since the backup stays until a new call files a report. | `TestWithNoBucketARestoreUnderClocksThatAreFarAheadExpiresNothing` |
 | One coordinator's short `--retention` gave a final 422. | It goes by the agreed one. | `TestACoordinatorWithAMistypedRetentionCallsNoReportTooOld` |
 

@@ -83,10 +83,10 @@ func (k *keeper) goesFirst(other uint64, c sealed.Claim) bool {
 
 // watchClaims follows each survey, on every node, since any may lead later.
 func (k *keeper) watchClaims() {
-	own, marks, others := k.disk.archive.State().Cluster, k.marks(), k.otherClaims()
+	own := k.disk.archive.State().Cluster
 	k.watching = cmp.Or(k.watching, k.config.Bucket.Now())
 	k.claimed = cmp.Or(k.survey.Claims[own].Since, k.claimed)
-	m, news := &k.memo, false
+	m, marks, others, news := &k.memo, k.marks(), k.otherClaims(), false
 	m.with(func() {
 		if m.Looker != own || len(m.Marks) == 0 {
 			m.Looker, m.Marks, news = own, marks, len(marks) > 0
@@ -120,6 +120,7 @@ func (k *keeper) watchClaims() {
 
 // folderIsFree reports whether this cluster may write there. It is an error only once another has been seen to do so.
 func (k *keeper) folderIsFree() (free bool, _ error) {
+	k.watchClaims() // again, now that the new files have been read
 	beside := k.memo.beside()
 	for _, other := range beside {
 		if !k.isGone(other) {

@@ -216,3 +216,16 @@ func TestANewDiskOfATrialLearnsThatTheLiveClusterWasSeenAtWork(t *testing.T) {
 	r.start(2)
 	knows(2)
 }
+
+func TestTheFoldersOwnerTellsAFileThatIsPutBackFromANewOneInItsFirstRound(t *testing.T) {
+	r, _, _ := threeFiles(t)
+	other := r.cluster() ^ 1
+	r.plant(other, 4, time.Minute)
+	if !r.findsFolderFree() {
+		t.Error("a file from before its claim stops sealing")
+	}
+	r.plant(other, 5, -time.Second)
+	if r.findsFolderFree(); len(r.node(0).memo.beside()) == 0 {
+		t.Error("a file from after its claim holds the folder only for a lease")
+	}
+}
