@@ -16,7 +16,7 @@ If a silent relay is said to be elsewhere, it counts as unhealthy, and the party
 **What failed.** The first form passed that test, and still failed with real processes. A standby that ignores only probes is never found down, so its news was not heeded. And a party that hears only one relay leaves its Hellos waiting at the coordinators, so the list did not come. `TestACallLearnsThatItsSilentStandbyHasMoved` is for the second of those.
 
 **While no coordinator answers (K78).** Only a coordinator could move a relay, so one that moved then was as good as dead. Once a party has asked for the list in vain for a second, it now tries the address that the news gave.
-That may be a lie, so while the relay stays silent the two addresses take turns of 5 s, and a coordinator's next answer ends the trial. A thief gains nothing that outlasts the party's being cut off.
+That may be a lie, so while the relay stays silent the two addresses take turns of 5 s, and a coordinator's next word of it ends the trial. At first any list did, even one that lacked the relay, and an independent test (RX2) saw a call sent back to the dead address. Such a relay now stays where it answers, trusted no more than one that is known only from news: `TestAListThatLacksARelayDoesNotUndoItsMove`.
 `TestACallFailsOverToARelayThatMovedWhileNoCoordinatorAnswered` has lost its mark, and `TestAFalseWordThatASilentRelayHasMovedDoesNotLoseIt` is new.
 
 **What remains.** A party takes about 10 s to learn of a move, so a relay that moved within that time counts as down. It was down, for its restart. If no relay hears a coordinator either, nobody can tell the party. A browser reaches only relays that a coordinator named.

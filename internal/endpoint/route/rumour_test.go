@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 	"github.com/harborline/harborline/internal/relay"
@@ -39,5 +40,23 @@ func TestACallFailsOverToARelayThatMovedWhileNoCoordinatorAnswered(t *testing.T)
 	w.runWithNews(15)
 	home.dead = true
 	w.runWithNews(3)
+	w.expectGaps(1500 * ms)
+}
+
+func TestAListThatLacksARelayDoesNotUndoItsMove(t *testing.T) {
+	w := newWorld(t, 1, 100, 100)
+	w.join(0, 25*ms)
+	w.join(1, 5*ms)
+	w.runWithNews(5)
+	home, spare := w.inUse(), w.otherNear()
+	spare.addr, w.noDesk = address(1, 9, 0), true
+	spare.Relay = relay.New(w.now, relay.Config{ID: spare.id, Region: "eu", Addr: spare.addr, Capacity: 100, Keys: []ticket.RelayKey{fleetKey.For(spare.id)}})
+	w.runWithNews(15)
+	home.dead = true
+	w.run(3 * time.Second)
+	for _, p := range w.parties {
+		p.Welcome(w.now, meet.Welcome{Relays: []table.Entry{home.Entry()}})
+	}
+	w.run(3 * time.Second)
 	w.expectGaps(1500 * ms)
 }

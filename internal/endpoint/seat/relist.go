@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"slices"
 	"time"
 	"unique"
 
@@ -63,6 +64,16 @@ func (s *Seats) tryRumour() {
 		m.of.site = m.given
 	} else {
 		m.of.site, m.of.superseded = m.heard, false
+	}
+}
+
+// settleRumour takes a coordinator's list. A relay that is not on it stays where it answers, like one that is known only from news.
+func (s *Seats) settleRumour(list []table.Entry) {
+	y := s.relist.rumour.of
+	if y == nil || s.unheard(y) || slices.ContainsFunc(list, func(e table.Entry) bool { return e.ID == y.ID() }) {
+		s.dropRumour()
+	} else {
+		y.vouched = false
 	}
 }
 
