@@ -20,6 +20,10 @@ An old release cannot run inside a test, so its later disks stand for what it wo
 |---|---|---|
 | MinIO | 1 to 4, 21, 22 | None |
 | SeaweedFS | 106, and 103 once the drill did as `status` says | 101 to 105 |
+| MinIO, after the mends of the gate | 31 to 38, 41 to 47 | None |
+| SeaweedFS, after them | 131 to 138 | None |
+
+The later runs resize with `reports resize`, which refused a folder only while `d32179ec` ran. Only seeds 38 and 138 had the last mends of sealing and of the founder.
 
 No acknowledged report got 404 or was listed twice, and no removed token joined. **This is a small sample:** a sequence took 3 to 12 minutes. Each failure was a 503, and involved `d32179ec`:
 
@@ -47,7 +51,7 @@ Its log grew by 2,000 entries meanwhile, so that was work and no hang. Every coo
 That may be what the earlier run saw. No limit is stated for it, and new tokens do not wait for it, so we changed nothing.
 
 **DR3.** By a slip, one run restored with `d32179ec`, which panicked ([ST1](bugs/seeding-a-new-roster.md)). Today's release then opened those disks.
-Going back again, minutes later, made `d32179ec` panic in the same place as it applied the log. We have no script for that.
+Going back again, minutes later, made `d32179ec` panic in the same place as it applied the log. The drill now ends by going back. With 230,000 removals it failed there before [the mend](bugs/old-release-panicked-on-the-seeding.md), and passes since.
 
 ## The lifecycle rule (OU6)
 
