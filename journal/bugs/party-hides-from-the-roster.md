@@ -17,10 +17,11 @@ A party could still hide by redialling more often than that. Or it could fall si
 | It is silent | It is sent no media until it is heard. Its peer then says Hello within 3 s. | The same |
 | The roster cannot bring it back | Its peer puts it out, if that is still so 10 s after it was heard. | `TestAPartyThatRedialsOftenAndKeepsFromTheDesksHearsNoMore` |
 
-Both fail without the fix. The Join is one that `d32179ec` applies alike. A peer with that release's SDK has only the first row, at its next check-in.
+Both fail without the fix. The Join is one that `d32179ec` applies alike. All three rows need the new SDK at the peer.
 
 **What failed (RX1).** At first one such word was enough. An independent test then suspended a party, which woke and read a dead peer's waiting packets as new, so the backend got a false join.
-The desk now summons the call, and wants a second word of a later packet. That needs no new SDK. `TestPacketsThatWaitedForASleeperBringBackNoPartyThatHasCrashed` fails without it.
+The desk now summons the call, and wants a second word of a later packet. `TestPacketsThatWaitedForASleeperBringBackNoPartyThatHasCrashed` fails without it.
+The same test then had TCP bring the second Hello 2 s late, which passed for a later packet (RX3). Only the party knows that it has just woken, so its Hello now says whether a packet was `live`, and no other counts (`TestLateHellosOfAPartyThatHasJustWokenBringNobodyBack`).
 
 **What we chose against.** To put out every peer that has no place is simpler, but would end the call of an honest sleeper that reaches no coordinator.
 The 10 s are for a sleeper that the roster has forgotten, as after a day: its peer's Hello may come before its own.

@@ -14,7 +14,7 @@ import (
 // heardWithin is less than the silence for which a place is lost, so a peer that was heard so lately has been heard since.
 const heardWithin = meet.FreeAfter - roster.RollTime
 
-// A party that wakes reads the packets that have waited for it as if they were new. So it must hear a peer twice, heardTwice apart.
+// Packets may also have waited on their way to a party that wakes. So it must hear a peer twice, heardTwice apart.
 const heardTwice = 2 * time.Second
 
 // A rumour is when a member first said that it had heard a stay, since that lost a place.
@@ -51,7 +51,7 @@ func (d *Desk) relist(now time.Duration, c *call, by *member, h meet.Hello) (joi
 	}
 	for _, p := range d.hidden(call, h) {
 		z := d.roster.Sleeper(call, p)
-		if heard := p.Ms < heardWithin.Milliseconds(); !heard || z == nil {
+		if heard := p.Live && p.Ms < heardWithin.Milliseconds(); !heard || z == nil {
 			continue
 		} else if d.roster.Call(call).Named(z.Party) != nil || d.roster.Void(call, z.Badge) != "" {
 			continue

@@ -14,9 +14,10 @@ import (
 func hide(c *cluster) (peer, next *guest, hidden *meet.Silence) {
 	peer, hider, next := c.dial("a", "a's"), c.dial("m", "phone"), c.dial("m", "laptop")
 	peer.enter()
-	hidden = &peer.Peers[hider.enter().Slot]
+	w := hider.enter()
+	hidden = &peer.Peers[w.Slot]
 	next.enter(peer)
-	*hidden = meet.Silence{Holder: hider.holder(), Ms: 20}
+	*hidden = meet.Silence{Holder: hider.holder(), Ms: 20, Granted: w.Version, Live: true}
 	return peer, next, hidden
 }
 
@@ -49,6 +50,15 @@ func TestPacketsThatWaitedForASleeperBringBackNoPartyThatHasCrashed(t *testing.T
 	c.wantTold("m", "joined 0", "replaced 0", "joined 0", "hung_up 0")
 }
 
+func TestLateHellosOfAPartyThatHasJustWokenBringNobodyBack(t *testing.T) {
+	c := newCluster(t, 0)
+	peer, next, hidden := hide(c)
+	next.hangUp()
+	hidden.Live = false
+	c.talk(2, peer)
+	c.wantTold("m", "joined 0", "replaced 0", "joined 0", "hung_up 0")
+}
+
 func TestTheLastWordsOfADevicesLaterStayBringBackNoEarlierOne(t *testing.T) {
 	c := newCluster(t, 0)
 	peer, next, hidden := hide(c)
@@ -56,8 +66,6 @@ func TestTheLastWordsOfADevicesLaterStayBringBackNoEarlierOne(t *testing.T) {
 	again := c.dial("m", "phone")
 	hidden.Granted = again.enter().Version
 	again.hangUp()
-	c.talk(2, peer)
-	hidden.Granted = 0
 	c.talk(2, peer)
 	c.wantTold("m", "joined 0", "replaced 0", "joined 0", "hung_up 0", "joined 0", "hung_up 0")
 }

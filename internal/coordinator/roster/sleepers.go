@@ -30,11 +30,10 @@ func (s *State) Sleeps(call string, stay Stay) bool {
 	return !s.Unseeded && slices.ContainsFunc(s.sleepers[call], func(z sleeper) bool { return z.Stay() == stay && !z.Ended })
 }
 
-// Sleeper returns the one that a party may mean by a peer, or nil. If it does not say which grant it met, that is the device's last stay.
+// Sleeper returns the one that a party may mean by a peer, or nil.
 func (s *State) Sleeper(call string, peer meet.Silence) *Member {
 	for _, z := range s.sleepers[call] {
-		mayBe := !z.Ended && (peer.Granted != 0 || !z.Followed)
-		if mayBe && z.Holder == peer.Holder && meet.Version(z.Version) >= peer.Granted {
+		if !z.Ended && z.Holder == peer.Holder && meet.Version(z.Version) >= peer.Granted {
 			return &z.Member
 		}
 	}
