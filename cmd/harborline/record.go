@@ -81,7 +81,7 @@ func (r recording) run(ctx context.Context) error {
 	var faults []error
 	for i, p := range parts {
 		if faults = append(faults, r.check(p)); i > 0 {
-			faults = append(faults, fmt.Errorf("the recording went on in %s, since somebody came who may be of the next visit: give a visit's tokens one \"since\"", p.file.Name()))
+			faults = append(faults, fmt.Errorf("the recording went on in %s, since the next visit may have begun: give a visit's tokens one \"since\"", p.file.Name()))
 		}
 		p.file.Close()
 	}
@@ -131,6 +131,8 @@ func (r recording) check(p part) error {
 		return astray
 	case p.err != nil:
 		return fmt.Errorf("the recording was cut short: %w. %s has its first %v, and can be played", p.err, where, length)
+	case p.Early:
+		return fmt.Errorf("%s has %v, but of a visit whose tokens have an earlier \"since\" than the recorder's", where, length)
 	case omitted != "":
 		return fmt.Errorf("%s has %v, but lacks some or all of %s", where, length, omitted)
 	case where != name:

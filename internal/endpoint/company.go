@@ -38,5 +38,8 @@ func (e *Endpoint) hearsay(slot wire.Slot) (heard, unheard bool) {
 	all := e.peersThat((*peer).inCall)
 	heard = slices.ContainsFunc(all, func(p *peer) bool { return p.run.company.theirs.heard>>slot&1 != 0 })
 	untold := slices.ContainsFunc(all, func(p *peer) bool { return !p.run.company.theirs.said })
+	for other, a := range e.notes.accounts {
+		untold = untold || other != int(slot) && e.strange(a) // those two may be talking
+	}
 	return heard, len(all) > 0 && !heard && !untold
 }

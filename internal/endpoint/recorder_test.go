@@ -127,3 +127,17 @@ func TestARecorderIsToldWhetherTheOthersHaveHeardAPartyThatItCannotMeet(t *testi
 		}
 	}
 }
+
+func TestTwoPartiesThatARecorderCannotMeetMayHearEachOther(t *testing.T) {
+	w := newWorld(t, 1)
+	for _, d := range w.gather("a", "b", "c")[1:] {
+		d.off = true
+	}
+	w.run(3 * time.Second)
+	recorder := w.dial("recorder", "recorder's")
+	recorder.who.Profile.Recorder = true
+	w.run(4 * time.Second)
+	if all := recorder.Attendance(recorder.now()); len(all) != 3 || all[1].Unheard || all[2].Unheard {
+		t.Errorf("it lists %+v", all)
+	}
+}

@@ -47,7 +47,11 @@ func newAccount(now time.Time) *account {
 
 // begin starts on a file.
 func (c *account) begin(now time.Time) {
-	c.began, c.visit = now, visit{heard: now, people: map[string]*person{}, earlier: c.visit.people}
+	next := visit{heard: now, people: map[string]*person{}, earlier: c.visit.people}
+	if c.visit.early() {
+		next.since = c.visit.since
+	}
+	c.began, c.visit = now, next
 	c.tracks, c.absent, c.unheard = map[sourceID]*losses{}, map[string]absence{}, map[string]*losses{}
 }
 
@@ -167,11 +171,11 @@ func (c *account) over(now time.Time, idle time.Duration) string {
 	return c.visit.over(now, idle)
 }
 
-// doubts reports whether somebody has come who must not be in this file, but may belong in the recording.
+// doubts reports whether what follows must not be in this file, but may belong in the recording.
 func (c *account) doubts() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.visit.unsure != ""
+	return c.visit.turns(c.looked)
 }
 
 // close states what a file lacks, up to the last look, and goes on to the next. The file begins at zero.
@@ -182,7 +186,7 @@ func (c *account) close(zero time.Time) Result {
 		zero = c.began
 	}
 	defer c.begin(c.looked)
-	r := Result{known: c.known}
+	r := Result{Early: c.visit.early(), known: c.known}
 	for id, l := range c.tracks {
 		l.end(l.listed)
 		l.settle(l.last.at.Add(verdictWithin))
@@ -207,6 +211,7 @@ func (c *account) close(zero time.Time) Result {
 			r.Lost = append(r.Lost, party+" came after everybody had left, and so was not recorded")
 		} else if fromStart := s.from.Before(c.visit.began.Add(longGap)); fromStart && s.unheard && !s.heard {
 			r.Lost = append(r.Lost, fmt.Sprintf("%s was listed, but nobody in the call heard it (%s), as when it has crashed", party, s.in(zero)))
+			continue // the report may know of a later stay
 		} else if r.Lost = append(r.Lost, fmt.Sprintf("%s was in the call, but was not recorded (%s), unless it had crashed and was only still listed", party, s.in(zero))); r.known[party] == 0 {
 			r.Omitted = append(r.Omitted, party)
 		}

@@ -391,6 +391,25 @@ func TestARecorderThatIsStartedLateForAVisitLeavesTheNextAlone(t *testing.T) {
 	}
 }
 
+func TestAVisitThatRunsOverIsKeptApartFromTheRecordersOwn(t *testing.T) {
+	for _, leave := range [][]string{{"ann", "bob"}, {"bob"}, nil} {
+		r := &room{account: newAccount(began), now: began, stays: map[string]int{}, kept: map[string]int{}}
+		r.visit.since = began.Unix()
+		for _, party := range []string{"ann", "bob"} {
+			r.join(party).Visit = began.Add(-30 * time.Minute).Unix()
+		}
+		r.run(8)
+		r.leave(leave...)
+		r.run(4)
+		cat := r.join("cat")
+		cat.Visit, cat.Into = began.Unix(), r.now.Sub(began)
+		r.run(5)
+		if len(r.files) != 1 || !r.files[0].Early || r.close(began).Early || r.kept["cat"] < 240 || r.ended != "" {
+			t.Errorf("after %v left, it recorded %v after %+v, and ended with %q", leave, r.kept, r.files, r.ended)
+		}
+	}
+}
+
 func TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile(t *testing.T) {
 	const none = time.Hour
 	for name, c := range map[string]struct {
@@ -405,6 +424,8 @@ func TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile(t *testing.T) {
 		"the last visit ran over its time":      {"bob", "cat", 0, 20 * time.Second, 2},
 		"the next visit, though nobody left":    {"", "cat", 0, 35 * time.Second, 2},
 		"the next visit, soon after this began": {"", "cat", 0, 8 * time.Second, 2},
+		"the next visit, under the same name":   {"bob", "bob", 0, 20 * time.Second, 2},
+		"a return within a visit":               {"bob", "bob", 0, 0, 1},
 		"a handover within a visit":             {"bob", "cat", 0, 0, 1},
 		"a handover, with a time that is rough": {"bob", "cat", 0, 2 * time.Second, 1},
 		"a latecomer":                           {"", "cat", none, none, 1},

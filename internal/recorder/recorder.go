@@ -31,8 +31,10 @@ type Result struct {
 	Omitted []string
 	// Lost says how much each picture and sound lacks, and where.
 	Lost []string
-	// Continued says that somebody has come who may be of the next visit. Record the rest in another file.
+	// Continued says that the next visit may have begun. Record the rest in another file.
 	Continued bool
+	// Early says that by their tokens all who are in it are of a visit before the recorder's.
+	Early bool
 
 	known map[string]int // how many stays of each party those account for
 }

@@ -50,8 +50,9 @@ type person struct {
 	title string
 	// stays counts its party's that were first met in the visit, and stay names the latest.
 	stays, stay int
-	// visit is its token's.
+	// visit is its token's. early says that it is before the recorder's, and that it had its place by then.
 	visit int64
+	early bool
 	// heard is when it last was, and heardBefore the same by the look before.
 	heard, heardBefore time.Time
 	listed, silent     bool
@@ -134,7 +135,12 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 	if a.Name != "" {
 		title = fmt.Sprintf("%s (%s)", a.Name, a.Party)
 	}
-	if v.precedes(a, dialled) {
+	own := v.since != 0 && max(a.Visit-v.since, v.since-a.Visit) <= sameWithin
+	if own && v.early() && !v.began.IsZero() {
+		v.unsure = a.Party
+		return false
+	}
+	if !own && v.precedes(a, dialled) {
 		v.next = a.Party
 		return false
 	}
@@ -142,11 +148,12 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 	if len(v.people) > 0 && dialled.After(v.heard) && !returns {
 		return false
 	}
-	if (was == nil || was.title != title) && v.mayPrecede(a, dialled) {
+	if known := was != nil && was.title == title; (!known || a.Visit != 0) && v.mayPrecede(a, dialled) {
 		v.unsure = a.Party
 		return false
 	}
 	p := &person{title: title, stays: 1, stay: a.Stay, visit: a.Visit, heard: dialled}
+	p.early = a.Visit != 0 && max(a.Visit+sameWithin, a.Visit+int64(a.Into.Seconds())) < v.since
 	if was != nil {
 		p.stays += was.stays
 	} else if before := v.earlier[a.Party]; before != nil && before.stay == a.Stay {
@@ -156,7 +163,29 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 	return true
 }
 
-// mayPrecede reports whether a new person may be of a later visit: its token does not name this one, and either names one that
+// early reports that all of its people seem to be of a visit before the recorder's, which has run over its time.
+func (v *visit) early() bool {
+	for _, p := range v.people {
+		if !p.early {
+			return false
+		}
+	}
+	return len(v.people) > 0
+}
+
+// turns reports whether what follows belongs in another file.
+func (v *visit) turns(now time.Time) bool { return v.unsure != "" || v.early() && v.deserted(now) }
+
+// deserted reports that everybody has left, and nobody is awaited.
+func (v *visit) deserted(now time.Time) bool {
+	empty := len(v.people) > 0 && !v.expects
+	for _, p := range v.people {
+		empty = empty && !p.listed && !v.awaits(p, now)
+	}
+	return empty && now.Sub(v.heard) > hold
+}
+
+// mayPrecede reports whether a new stay may be of a later visit: its token does not name this one, and either names one that
 // began during it, or came after one of its people had gone.
 func (v *visit) mayPrecede(a endpoint.Attendee, dialled time.Time) bool {
 	latest, parted := int64(0), false
@@ -213,15 +242,11 @@ func (v *visit) endedBefore(t time.Time) bool {
 
 // over says why the visit is, or nothing while it is not.
 func (v *visit) over(now time.Time, idle time.Duration) string {
-	quiet, empty := now.Sub(v.heard), len(v.people) > 0 && !v.expects
-	for _, p := range v.people {
-		empty = empty && !p.listed && !v.awaits(p, now)
-	}
-	switch {
+	switch quiet := now.Sub(v.heard); {
 	case v.next != "":
 		return fmt.Sprintf("the token of %s says that the next visit has begun", v.next)
-	case v.unsure != "": // the next file will see
-	case empty && quiet > hold:
+	case v.turns(now): // the next file will see
+	case v.deserted(now):
 		return "everybody has left"
 	case quiet > max(idle, outOfReach):
 		return fmt.Sprintf("nobody else has been in the call for %v", idle)

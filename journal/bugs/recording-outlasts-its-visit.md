@@ -1,4 +1,4 @@
-# A recording took in the next visit, or never ended (PG1, ME12, CL2, CM1, CM3)
+# A recording took in the next visit, or never ended (PG1, ME12, CL2, CM1, CM3, LX1, LX2)
 
 **Found** by independent tests of the examples on screen, and of media.
 
@@ -27,7 +27,10 @@ A backend that puts the present time in every token's `since`, against the manua
 So the recorder now goes on in another file, unless the newcomer's token names this visit. The same goes for a later `since` though nobody has left, and for a booked time that the last visit overran.
 The cost: a handover without `since` gives two files and exit 1, where `d32179ec` gave one. Pictures begin again with a key frame.
 
+**What failed (LX1, LX2).** An independent test of that fix found that a later `since` was ignored under a party's old name, and that a recorder which began while the last visit overran took that visit for its own. Both now give another file.
+The overrun is recorded rather than skipped, since a backend that works out `since` afresh for each token would otherwise get nothing. Such a backend now gets a new file at each redial.
+
 **What cannot be known.** With no `since`, a party that comes back under the same name has the same claims whether it has reloaded or is the next patient. One that comes before anybody has left is as an interpreter would be.
 To begin a file at every arrival would split every recording.
 
-**Tests.** `TestARecordingEndsWithItsVisit`, `TestTokensSayWhereOneVisitEndsAndTheNextBegins`, `TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile`, `TestAHandoverThatNoTokenVouchesForIsInTwoFiles`.
+**Tests.** `TestARecordingEndsWithItsVisit`, `TestTokensSayWhereOneVisitEndsAndTheNextBegins`, `TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile`, `TestAVisitThatRunsOverIsKeptApartFromTheRecordersOwn`, `TestAHandoverThatNoTokenVouchesForIsInTwoFiles`.
