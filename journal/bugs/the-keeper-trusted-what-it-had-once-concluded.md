@@ -33,7 +33,19 @@ These are from reading, and from that test's leads.
 | With no bucket, a restored folder trusted the clocks at its first start. | It is sure only of its log's date. So what has expired since the backup stays until a new call files a report. | `TestWithNoBucketARestoreUnderClocksThatAreFarAheadExpiresNothing` |
 | One coordinator's short `--retention` gave a final 422. | It goes by the agreed one. | `TestACoordinatorWithAMistypedRetentionCallsNoReportTooOld` |
 
+## What an independent test of these fixes found
+
+| Id | How it showed | The cause | The fix |
+|---|---|---|---|
+| SX1 | The object that freed an heir freed a trial too, which won the folder and deleted by its own retention. | It named only the cluster that was gone. | It names the one that it frees as well. |
+| SX3 | After snapshots and a restore, a lost file's reports were 404, and a rival was taken. | OX2's fix let expired positions fill any later hole there. | They have a date, and explain no hole that is newer. |
+| SX4 | The same, while the files of the history that was rolled back remained. | Those had the lost file's positions, so there was no hole. | The claim names each file that shares positions with another history's. |
+
+`TestTheObjectThatFreesOneClusterFreesNoOther` and `TestAnotherHistorysFilesDoNotStandInForALostOne` show them.
+
 ## What remains
+
+**SX2.** Files that are copied back before their claim look like a live `d32179ec`, so sealing waits for the object that `status` names. Taking that back when a claim appears would need a date that a node with a new disk lacks, and a mistake there deletes live files.
 
 **OX2b.** A report that is regained late goes to the end of the listing, and reports expire in that order. So it stays until those before it have expired. Dropping it sooner would take an entry that `d32179ec` applies differently, and a rewritten file. `TestAReportThatIsRegainedLateExpiresByItsOwnDate` is expected to fail.
 

@@ -51,10 +51,13 @@ func (s standing) storedAfter(date int64) bool {
 	return s.Hour.UnixMilli() > date || s.read && s.Latest > date
 }
 
-// isGone reports whether an operator has said that a cluster will not come back.
-func (k *keeper) isGone(cluster uint64) bool { return k.survey.GivenUp[goneName(cluster)] }
+// isGone reports whether an operator has told this cluster that another will not come back.
+func (k *keeper) isGone(cluster uint64) bool { return k.survey.GivenUp[k.goneName(cluster)] }
 
-func goneName(cluster uint64) string { return sealed.GivenUpName(sealed.ClaimName(cluster)) }
+// goneName names this cluster too, since what frees an heir must not free a trial.
+func (k *keeper) goneName(cluster uint64) string {
+	return sealed.GivenUpName(fmt.Sprintf("%016x-for-%016x", cluster, k.disk.archive.State().Cluster))
+}
 
 // A mark is how far a cluster has got in the folder. Unlike a date, it needs no clock, and a file that is put back does not move it.
 type mark struct {
@@ -91,9 +94,10 @@ func (k *keeper) watchClaims() {
 		if m.Looker != own || len(m.Marks) == 0 {
 			m.Looker, m.Marks, news = own, marks, len(marks) > 0
 		}
+		seen := slices.Clone(m.Beside)
 		for _, a := range k.node.Answers() { // this node may have been down, or have a new disk
-			for _, other := range a.Beside {
-				news = a.Cluster == own && m.noteBeside(other) || news
+			if a.Cluster == own {
+				seen = append(seen, a.Beside...)
 			}
 		}
 		for other, c := range others {
@@ -102,9 +106,12 @@ func (k *keeper) watchClaims() {
 				m.Marks[other], was, news = is, is, true
 			}
 			if moved := is.Renewed > was.Renewed || is.First > was.First && c.Since == 0; moved && k.goesFirst(other, c) {
-				news = m.noteBeside(other) || news
+				seen = append(seen, other)
 			}
 		}
+		slices.Sort(seen)
+		seen = slices.DeleteFunc(slices.Compact(seen), k.isGone)
+		m.Beside, news = seen, news || !slices.Equal(seen, m.Beside)
 	})
 	if !news {
 		return
@@ -121,11 +128,8 @@ func (k *keeper) watchClaims() {
 // folderIsFree reports whether this cluster may write there. It is an error only once another has been seen to do so.
 func (k *keeper) folderIsFree() (free bool, _ error) {
 	k.watchClaims() // again, now that the new files have been read
-	beside := k.memo.beside()
-	for _, other := range beside {
-		if !k.isGone(other) {
-			return false, fmt.Errorf("%w. If that one is gone for good, put an empty object named %s there", k.onlyReads(other), goneName(other))
-		}
+	if beside := k.memo.beside(); len(beside) > 0 {
+		return false, fmt.Errorf("%w. If that one is gone for good, put an empty object named %s there", k.onlyReads(beside[0]), k.goneName(beside[0]))
 	}
 	free = true
 	for other, c := range k.otherClaims() {
@@ -135,7 +139,7 @@ func (k *keeper) folderIsFree() (free bool, _ error) {
 		}
 		if !k.goesFirst(other, c) || until < k.config.Bucket.Now() {
 			continue
-		} else if free = false; slices.Contains(beside, other) {
+		} else if free = false; k.isGone(other) {
 			return false, k.onlyReads(other)
 		}
 	}
@@ -154,7 +158,7 @@ func (k *keeper) renewClaim() error {
 	}
 	claim := sealed.Claim{
 		Since: cmp.Or(k.claimed, now), Renewed: now, Lease: k.lease(), Retention: k.retention(),
-		File: last.Name, Newest: last.Newest, Expired: state.Expired, Forgotten: state.Forgotten, Holes: k.holes,
+		File: last.Name, Newest: last.Newest, Expired: state.Expired, Forgotten: state.Forgotten, Holes: k.holes, Others: k.hidden(state.Cluster),
 	}
 	if err = k.config.Bucket.Claim(k.ctx, state.Cluster, claim); err == nil {
 		k.claimed = claim.Since

@@ -55,15 +55,6 @@ func (m *memo) with(use func()) {
 	use()
 }
 
-// noteBeside needs the lock, and reports whether that is news.
-func (m *memo) noteBeside(cluster uint64) bool {
-	if slices.Contains(m.Beside, cluster) {
-		return false
-	}
-	m.Beside = append(m.Beside, cluster)
-	return true
-}
-
 func (m *memo) beside() (clusters []uint64) {
 	m.with(func() { clusters = slices.Clone(m.Beside) })
 	return clusters

@@ -229,3 +229,52 @@ func TestTheFoldersOwnerTellsAFileThatIsPutBackFromANewOneInItsFirstRound(t *tes
 		t.Error("a file from after its claim holds the folder only for a lease")
 	}
 }
+
+func TestTheObjectThatFreesOneClusterFreesNoOther(t *testing.T) {
+	r, storage, backup := threeFiles(t)
+	trial, heir := r.trialOf(storage, backup), r.trialOf(storage, backup)
+	trial.tellsOfStorage(0, "only reads")
+	heir.tellsOfStorage(0, "only reads")
+	r.stop(0)
+	heir.doAsStatusSays(storage)
+	heir.stop(0)
+	trial.endLeases()
+	if trial.findsFolderFree() {
+		t.Error("the trial would take the folder")
+	}
+}
+
+func TestAnotherHistorysFilesDoNotStandInForALostOne(t *testing.T) {
+	t.Parallel()
+	for _, expired := range []bool{false, true} {
+		t.Run(fmt.Sprint(expired), func(t *testing.T) {
+			r, storage := unsealed(t)
+			backup, own := r.backUp(), r.cluster()
+			r.submit(0, 1)
+			r.stop(0)
+			r.useStorage(storage, time.Hour)
+			if expired {
+				r.must(r.configs[0].Bucket.Claim(t.Context(), own, sealed.Claim{Since: 1, Renewed: 1, Expired: 9}))
+				r.plant(own, 10, 50*time.Minute)
+			} else {
+				r.start(0)
+				r.sealsAll()
+				r.stop(0)
+				r.plant(own, 1, 50*time.Minute)
+			}
+			r.start(0)
+			r.leader()
+			r.settles()
+			lost, err := r.node(0).disk.archive.FileAt(1)
+			r.must(err)
+			r.submit(0, 1)
+			r.sealsAll()
+			r.stop(0)
+			lose(storage, lost.Name, indexOf(lost.Name))
+			r.restoreAlone(backup)
+			r.reads(0, r.acked[1])
+			r.tellsOfStorage(0, "Put back")
+			r.doubts(0, r.acked[0])
+		})
+	}
+}

@@ -74,7 +74,7 @@ func (k *keeper) overdue() error {
 			continue
 		} else if keep, whose := k.keptFor(s, now); s.Latest >= now-keep && whose != k.disk.archive.State().Cluster {
 			return fmt.Errorf("files that have expired are kept for the cluster %016x, which this one came from, and whose --retention may be longer. "+
-				"If that one is gone for good, put an empty object named %s in the bucket's folder", whose, goneName(whose))
+				"If that one is gone for good, put an empty object named %s in the bucket's folder", whose, k.goneName(whose))
 		}
 	}
 	return nil

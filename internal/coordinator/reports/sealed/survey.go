@@ -41,6 +41,8 @@ type Claim struct {
 	Forgotten int64            `json:"forgotten"`
 	// Holes are where it has found files to be missing.
 	Holes []Hole `json:"holes,omitempty"`
+	// Others are the dates of more files, whose loss would leave no hole.
+	Others map[string]int64 `json:"others,omitempty"`
 }
 
 // A Hole is a run of positions that were sealed once. None was stored after Newest.
@@ -48,6 +50,8 @@ type Hole struct {
 	First  archive.Position `json:"first"`
 	Last   archive.Position `json:"last"`
 	Newest int64            `json:"newest"`
+	// With no Newest, its files have expired. That explains no hole that is newer than Before, since positions may be used again.
+	Before int64 `json:"before,omitempty"`
 }
 
 // ClaimName returns the name of a cluster's claim, within the folder.
@@ -123,6 +127,11 @@ func (b *Bucket) readClaims(ctx context.Context, s Survey) error {
 		json.Unmarshal(text, &c)
 		s.Claims[cluster] = c
 		s.note(c.File, Entry{Latest: c.Newest})
+		for path, newest := range c.Others {
+			if newest+c.Retention > b.Now() {
+				s.note(path, Entry{Latest: newest})
+			}
+		}
 	}
 	return nil
 }
