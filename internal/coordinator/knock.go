@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -116,14 +117,25 @@ func (s *server) checkOtherWays(e table.Entry, wanted bool) {
 	}
 }
 
-// connects reports false only if a connection was refused or ignored.
+// connects reports false only if it could try, and failed. To dial by UDP sends nothing, and shows whether there is a route.
 func connects(addr netip.AddrPort) bool {
+	routed, err := net.Dial("udp", addr.String())
+	if err != nil {
+		return true
+	}
+	routed.Close()
 	conn, err := net.DialTimeout("tcp", addr.String(), knockEvery)
 	if err == nil {
 		conn.Close()
 	}
-	timeout, _ := errors.AsType[net.Error](err)
-	return !errors.Is(err, syscall.ECONNREFUSED) && (timeout == nil || !timeout.Timeout())
+	return !shutOut(err)
+}
+
+// shutOut reports whether a dial failed other than by this machine's want of a socket or a port. A firewall's refusal has many forms.
+func shutOut(err error) bool {
+	call, _ := errors.AsType[*os.SyscallError](err)
+	local := call != nil && call.Syscall != "connect" || errors.Is(err, syscall.EADDRNOTAVAIL)
+	return err != nil && !local
 }
 
 // knock reports false only if it could send, and no answer came. A coordinator with no route to that address cannot tell.

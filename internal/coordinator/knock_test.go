@@ -3,7 +3,9 @@ package coordinator
 import (
 	"net"
 	"net/netip"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -47,5 +49,21 @@ func TestABusyRelayIsInTroubleUntilEachOfItsWaysAnswers(t *testing.T) {
 		must(t, err)
 		defer l.Close()
 		awaitTrouble(ways[i], false)
+	}
+}
+
+func TestEveryRefusalOfAFirewallCountsAndNoWantOfOurOwn(t *testing.T) {
+	for err, want := range map[error]bool{
+		os.ErrDeadlineExceeded:                               true,
+		os.NewSyscallError("connect", syscall.ECONNREFUSED):  true,
+		os.NewSyscallError("connect", syscall.EHOSTUNREACH):  true,
+		os.NewSyscallError("connect", syscall.ENETUNREACH):   true,
+		os.NewSyscallError("connect", syscall.EACCES):        true,
+		os.NewSyscallError("connect", syscall.EADDRNOTAVAIL): false,
+		os.NewSyscallError("socket", syscall.EMFILE):         false,
+	} {
+		if shutOut(&net.OpError{Op: "dial", Err: err}) != want {
+			t.Errorf("%v counts is %v", err, !want)
+		}
 	}
 }

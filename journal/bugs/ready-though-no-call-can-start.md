@@ -16,5 +16,6 @@
 
 **A relay's other ways.** Only its first address was tried, by UDP. So `status` passed while a firewall kept out every party with only TCP, only IPv6 or a browser. Each coordinator now tries those every 30 s, and four failures in a row are a trouble.
 That shuns no relay. A browsers' port is tried only by TCP, since by UDP it answers only a session. The test is `TestABusyRelayIsInTroubleUntilEachOfItsWaysAnswers`.
+An independent test (LX5) found that a firewall which refuses by ICMP, as firewalld does, went unnoticed: only resets and silence counted. Now every failure does but the coordinator's own: `TestEveryRefusalOfAFirewallCountsAndNoWantOfOurOwn`.
 
 **Still open (R4c).** With under four calls, a limit outside the machine looks like bad networks, or liars, who could then close any quiet relay. `TestARelayWithThreeCallsNoticesThatItsOutputIsPoliced` is expected to fail.
