@@ -35,7 +35,7 @@ type account struct {
 // An absence is the time for which a party was listed but not recorded.
 type absence struct {
 	span
-	// heard says that it has been met, here or by another party, and unheard that all the others have said that they have not.
+	// heard says that it has shown life, here or to another party, and unheard that all the others have said that they have not.
 	heard, unheard bool
 }
 
@@ -72,8 +72,9 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 		if !ok {
 			s.from = later(now.Add(-a.Stayed), c.began)
 		}
-		met := !a.Unmet || a.Undated
-		c.absent[a.Party] = absence{span{s.from, now}, s.heard || a.Heard || met, s.unheard || a.Unheard}
+		redialled := now.Add(-a.Stayed).Sub(s.from) > longGap
+		alive := !a.Unmet || a.Undated || redialled
+		c.absent[a.Party] = absence{span{s.from, now}, s.heard || a.Heard || alive, s.unheard || a.Unheard}
 	}
 	for _, a := range in {
 		if s, ok := c.absent[a.Party]; ok && now.Sub(s.from) < a.Stayed+longGap {

@@ -244,11 +244,12 @@ func TestATrackThatIsToldOfLateIsDueFromWhenItMayHaveBegun(t *testing.T) {
 
 func TestAPartyThatCrashedBeforeTheRecorderCameIsNotMissing(t *testing.T) {
 	for name, c := range map[string]struct {
-		// What the others say of it, first and then
+		// These have what the others say of it, and in Stayed when it dialled.
 		first, then endpoint.Attendee
 		missing     bool
 	}{
 		"nobody hears it":           {endpoint.Attendee{Unheard: true}, endpoint.Attendee{Unheard: true}, false},
+		"it dials again":            {endpoint.Attendee{Unheard: true}, endpoint.Attendee{Unheard: true, Stayed: 19 * time.Second}, true},
 		"the others do not say":     {missing: true},
 		"somebody comes to hear it": {endpoint.Attendee{Unheard: true}, endpoint.Attendee{Heard: true}, true},
 		"its only hearer goes":      {endpoint.Attendee{Heard: true}, endpoint.Attendee{Unheard: true}, true},
@@ -256,7 +257,7 @@ func TestAPartyThatCrashedBeforeTheRecorderCameIsNotMissing(t *testing.T) {
 		r, _ := newRoom("ann")
 		cat := r.join("cat")
 		for _, word := range []endpoint.Attendee{c.first, c.then} {
-			cat.Unmet, cat.dialled, cat.Heard, cat.Unheard = true, began, word.Heard, word.Unheard
+			cat.Unmet, cat.dialled, cat.Heard, cat.Unheard = true, began.Add(word.Stayed), word.Heard, word.Unheard
 			r.run(9)
 		}
 		if got := r.close(began); (len(got.Omitted) > 0) != c.missing || len(got.Lost) != 1 {

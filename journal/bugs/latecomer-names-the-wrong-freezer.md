@@ -1,4 +1,4 @@
-# A latecomer took somebody who drew for the one who froze (CL6)
+# A latecomer took somebody who drew for the one who froze (CL6, LX6)
 
 **Found** by an independent test of the clients.
 
@@ -8,6 +8,8 @@
 
 **Fix.** One who draws on another's picture sends its first point twice, and withdraws its mark when it has no lines. `by` is empty until the freezer's mark comes.
 A flag in the mark would have needed a new argument of `point` in every client. The doubled point does not show, so older pages draw the same.
+
+**What failed (LX6).** An independent test found that a board ignored an application's own freeze whose first line began with a doubled point. A picture that is new is now always shown.
 
 **Cost.** One of a mark's 500 points. An older page that draws can still be taken for the freezer.
 

@@ -1,4 +1,4 @@
-# The recorder exited with 0, and said little or nothing, with a party or 12 s of speech missing (CO2, CO4, CO11, US6, LX3)
+# The recorder exited with 0, and said little or nothing, with a party or 12 s of speech missing (CO2, CO4, CO11, US6, LX3, LX4)
 
 **Found** by independent tests of the connectors, and of ordinary surroundings.
 
@@ -34,6 +34,7 @@ That time is now stated too.
 **A party that had crashed.** It stays listed, and counted as missing, so a whole recording exited with 1. The coordinators cannot say, since a call needs none.
 Each party now tells a recorder in which slots it has heard anybody (record 9, which older releases ignore). One that was listed from the start, and that none has heard, is named but is not missing.
 An independent test found that this excused two who talked only to each other (LX3). So the recorder must have met everybody else (`TestTwoPartiesThatARecorderCannotMeetMayHearEachOther`).
+It also excused a crashed party that came back while the recorder had no media (LX4). A later stay now ends the excuse, whether the coordinators or the report tell of it.
 
 **The hour, repeated.** Three calls ran for an hour on a busy machine, each with three parties, an expired token, a latecomer, a mute, screen, crash or redial every 4 s, and cuts, pauses and kills of parties, the recorder, relays and coordinators.
 Every captured frame was stamped, and looked for in the file. Of 54,730 seconds of tracks, no run of over a second was both missing and unstated. The statements came to 24,131 seconds, rounded outwards and with what may have been muted.

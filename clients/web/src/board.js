@@ -83,15 +83,15 @@ export class Board extends EventTarget {
     if (!still?.picture) {
       this.#theirs.delete(from);
       const [by, last] = [...this.#freezes].at(-1) ?? ['', null];
-      const deserted = this.still && !this.by && !this.#theirs.size;
+      const deserted = this.still && !this.by && ![...this.#theirs.values()].some(theirs => sameFrame(theirs.still, this.still));
       return from == this.by || deserted ? this.#show(last, by) : this.#draw();
     }
     this.#theirs.set(from, mark);
     const guest = isGuests(lines), awaited = !this.by && sameFrame(still, this.still);
-    const onlyDraws = guest || !awaited && (!moved || lines.length > 0 && this.#past.some(past => sameFrame(past, still)));
+    const seen = this.#past.some(past => sameFrame(past, still)), onlyDraws = guest || !awaited && (!moved || lines.length > 0 && seen);
     const [freezer] = [...this.#freezes].findLast(([, frozen]) => sameFrame(frozen, still)) ?? [guest ? '' : from];
     if (!onlyDraws) this.#follow(still, from);
-    else if (!this.still || moved && from == this.by) this.#show(still, freezer);
+    else if (!this.still || moved && (from == this.by || !seen)) this.#show(still, freezer);
     else this.#draw();
   }
 

@@ -47,6 +47,17 @@ test('all settle on one of two freezes that cross, and on the later of two that 
   assert.equal(shown(), 'b4,b4,b4');
 });
 
+test('a new picture is shown, and withdrawn, though its first line looks like that of one who only draws', async t => {
+  const {calls, freeze, shown} = room(t);
+  await freeze(0, 1);
+  shown();
+  const point = (still, lines) => calls.forEach(call => call.dispatchEvent(new CustomEvent('mark', {detail: {from: 'd', still, lines}})));
+  point(still(2), [[[0, 0], [0, 0]]]);
+  assert.equal(shown(), '2,2,2');
+  point(null, []);
+  assert.equal(shown(), 'undefined,undefined,undefined');
+});
+
 test('a latecomer learns who froze a picture, whichever mark comes first', async () => {
   for (const order of ['ab', 'ba']) {
     const marks = {}, [a, b, c] = [...'abc'].map(party => {
