@@ -60,13 +60,17 @@ func TestAPictureThatIsStillBeingWrittenAtItsDeadlineIsNotPlayed(t *testing.T) {
 		pc.AddTransceiverFromKind(webrtc.RTPCodecTypeVideo, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly})
 	})
 	played := func(age time.Duration, size int) bool {
-		data := append([]byte{showFrame, 0, 0, 0x9d, 0x01, 0x2a}, make([]byte, size)...)
+		data := append([]byte{0, 0, 0, 1, 0x65}, bytes.Repeat([]byte{0xff}, size)...) // H.264, which cannot be sent unshown
 		call.frames <- harborline.Frame{From: "tech", Kind: harborline.Video, Age: age, Encoding: harborline.Encoding{Key: true, Data: data}}
 		return <-call.confirmed
 	}
-	repeat(t, "a picture", func() bool { return played(0, 1) })
+	repeat(t, "a picture", func() bool { return played(0, 9) })
+	asked := call.asked.Load()
 	if played(harborline.Deadline-2*time.Millisecond, 8<<20) {
 		t.Error("7,000 packets counted as written in 2 ms")
+	}
+	if call.asked.Load() == asked {
+		t.Error("it was finished all the same, since no key frame was asked for")
 	}
 }
 

@@ -156,6 +156,10 @@ func (s *screen) show(f harborline.Frame) (sent, needsKey bool) {
 	for i, piece := range pieces {
 		header.SequenceNumber++
 		header.PayloadType, header.Marker = payloadType, i == len(pieces)-1
+		if header.Marker && !late && overdue(f) { // without its last packet, it is not shown
+			s.chained = false
+			return false, true
+		}
 		sent = track.write(*header, piece) == nil && sent
 	}
 	return sent && !overdue(f), false

@@ -30,7 +30,7 @@ The cost: a handover without `since` gives two files and exit 1, where `d32179ec
 **What failed (LX1, LX2).** An independent test of that fix found that a later `since` was ignored under a party's old name, and that a recorder which began while the last visit overran took that visit for its own. Both now give another file.
 The overrun is recorded rather than skipped, since a backend that works out `since` afresh for each token would otherwise get nothing. Such a backend now gets a new file at each redial.
 
-**What cannot be known.** With no `since`, a party that comes back under the same name has the same claims whether it has reloaded or is the next patient. One that comes before anybody has left is as an interpreter would be.
-To begin a file at every arrival would split every recording.
+**What is left, by choice.** With no `since`, a party that comes back under the same name may have reloaded with a fresh token, or be the next patient. One that comes before anybody has left is as an interpreter would be.
+A new file for every new token, or at every arrival, would keep those apart, but would split most recordings.
 
 **Tests.** `TestARecordingEndsWithItsVisit`, `TestTokensSayWhereOneVisitEndsAndTheNextBegins`, `TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile`, `TestAVisitThatRunsOverIsKeptApartFromTheRecordersOwn`, `TestAHandoverThatNoTokenVouchesForIsInTwoFiles`.

@@ -4,13 +4,13 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| Sound that a held-up sender never captured was not broken. | Gaps were counted by frame numbers, which such a sender does not skip. | They go by the times of capture, where those are 120 ms or more ahead of the numbers: no packet lasts so long, and less breaks no second. A gateway's must be 300 ms ahead, since it counts a silence late. |
+| Sound that a held-up sender never captured was not broken. | Gaps were counted by frame numbers, which such a sender does not skip. | They go by the times of capture, where those are 120 ms or more ahead of the numbers: no packet lasts so long, and less breaks no second. A gateway's must be 300 ms ahead, since it counts a silence late. Frames that then come with one stamp are taken off again, which an independent reader found missing. |
 | `explain` said nothing of a dead camera. | A source that gives nothing is a pause, as that of a party with no camera must be. | It gives those seconds, and says that the camera may have failed. |
 | A dead encoder counted as a camera that was off. | The same. | An application that has said that its camera is on, and asks for orders, has a picture. Its seconds are then frozen, by the sender's processor. A page always says. |
 | A page that could not decode blamed its processor. | Every frame that was not played counted as dropped. | An undecodable one does not. |
 | `explain` stated causes, of which 7 in 100 are wrong. | [They are inferences](../causes.md). | It says "probably". |
 
-**What cannot be known.** An application that never calls `SetState` turns its camera off by writing empty ticks, which is all that a dead one does (`TestAnUnpluggedCameraDoesNotCountAgainstTheNetwork`).
+**What is left.** A page whose camera ends tells the others that it is off, and is scored so, by choice. An application that never calls `SetState` turns its camera off by writing empty ticks, which is all that a dead one does (`TestAnUnpluggedCameraDoesNotCountAgainstTheNetwork`).
 Nor does a gateway know whether its tool was held up or silent for 200 ms.
 
 **Still open (K29).** A sender's downlink can be taken for its uplink. We tried `084ab1fd` again, in which a sender blames its downlink when a probe leaves promptly and takes a second to return. It passes the test below, and agrees as often with the simulator's harm (96.2% of seconds in 60 calls).

@@ -130,3 +130,15 @@ func TestLongPacketsAndAGatewaysSilencesAreNoHoldUp(t *testing.T) {
 		}
 	}
 }
+
+func TestSoundThatIsStampedInBurstsIsNotBroken(t *testing.T) {
+	for _, burst := range []uint32{7, 10, 25} {
+		s := newSeconds()
+		for n := range uint32(600) {
+			s.heard(time.Duration(n/burst*burst)*audioTick+time.Duration(n%burst)*time.Microsecond, n, 0)
+		}
+		if got := s.summary("", 9*time.Second); got.BrokenAudioSeconds != 0 {
+			t.Errorf("in bursts of %d, got %+v", burst, got)
+		}
+	}
+}
