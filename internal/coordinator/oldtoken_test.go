@@ -1,6 +1,10 @@
 package coordinator
 
 import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -36,4 +40,26 @@ func TestACoordinatorWithAMistypedRetentionCallsNoReportTooOld(t *testing.T) {
 	token, err := s.keys.JoinToken("c1", "tech", issued, 24*time.Hour)
 	must(t, err)
 	must(t, s.Deliver(t.Context(), s.addrs[:1], token, report.Report{Call: "c1", Party: "tech", Started: time.Now()}))
+}
+
+func TestADeviceBearsOutALeapOfTheClocksOnlyAsFarAsItsToken(t *testing.T) {
+	s, now := newSite(t, 1, time.Hour), time.Now()
+	s.startAll()
+	s.stopAll()
+	memo := filepath.Join(s.configs[0].Store.Dir, "memo.json")
+	must(t, os.WriteFile(memo, fmt.Appendf(nil, `{"sure": %d}`, now.Add(-10*time.Hour).UnixMilli()), 0o600))
+	s.startAll()
+	issued := now.Add(-5 * time.Hour)
+	token, err := s.keys.JoinToken("c1", "tech", issued, 24*time.Hour)
+	must(t, err)
+	s.stubFor(token, 7)
+	must(t, s.Deliver(t.Context(), s.addrs, token, report.Report{Call: "c1", Party: "tech", Issued: issued.Unix(), Stay: report.StayName(7), Started: now}))
+	var saved struct{ Sure int64 }
+	s.within(time.Minute, "the report bears out nothing", func() bool {
+		text, _ := os.ReadFile(memo)
+		return json.Unmarshal(text, &saved) == nil && saved.Sure >= issued.Unix()*1000
+	})
+	if past := time.UnixMilli(saved.Sure).Sub(issued); past > time.Hour {
+		t.Errorf("it is sure of a date %v past the token's", past)
+	}
 }

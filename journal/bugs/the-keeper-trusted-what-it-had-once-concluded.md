@@ -49,8 +49,8 @@ These are from reading, and from that test's leads.
 
 **OX2b.** A report that is regained late goes to the end of the listing, and reports expire in that order. So it stays until those before it have expired. Dropping it sooner would take an entry that `d32179ec` applies differently, and a rewritten file. `TestAReportThatIsRegainedLateExpiresByItsOwnDate` is expected to fail.
 
-**The rest of OT3 cannot be mended.** A restored or resized cluster with a shorter retention has the disks, settings and bucket of a trial whose live cluster is down, and that one's files have no other copy. So they stay until the operator says which it is.
+**The rest of OT3 cannot be mended after a restore.** A restored cluster with a shorter retention has the disks, settings and bucket of a trial whose live cluster is down, and that one's files have no other copy. So they stay until the operator says which it is. `reports resize` could stand for that word, but it also works on a copy of a folder, and a mistake deletes files, so we chose to ask there too.
 
 **The cost.** If the newest file of a `d32179ec` cluster is put back with its index in the two hours after a restore, it looks like a new one, and sealing waits for the object that `status` names. While a file is lost with its index, reports with no stay wait. A follower that lists the folder in the middle of a seal reads that file once.
 
-**Tests.** `strays_test.go`, `TestWithNoBucketALeapOfTheClocksExpiresNothingUntilAReportBearsItOut` and `TestATokenThatIsOlderThanTheRetentionFilesForTheStayThatItHad`.
+**Tests.** `strays_test.go`, `TestADeviceBearsOutALeapOfTheClocksOnlyAsFarAsItsToken`, `TestWithNoBucketALeapOfTheClocksExpiresNothingUntilAReportBearsItOut` and `TestATokenThatIsOlderThanTheRetentionFilesForTheStayThatItHad`.
