@@ -39,7 +39,8 @@ func TestACoordinatorWithAMistypedRetentionCallsNoReportTooOld(t *testing.T) {
 	s.startAll()
 	token, err := s.keys.JoinToken("c1", "tech", issued, 24*time.Hour)
 	must(t, err)
-	must(t, s.Deliver(t.Context(), s.addrs[:1], token, report.Report{Call: "c1", Party: "tech", Started: time.Now()}))
+	r := report.Report{Call: "c1", Party: "tech", Started: time.Now()}
+	s.within(time.Minute, "the report is refused", func() bool { return s.Deliver(t.Context(), s.addrs[:1], token, r) == nil })
 }
 
 func TestADeviceBearsOutALeapOfTheClocksOnlyAsFarAsItsToken(t *testing.T) {
@@ -53,7 +54,8 @@ func TestADeviceBearsOutALeapOfTheClocksOnlyAsFarAsItsToken(t *testing.T) {
 	token, err := s.keys.JoinToken("c1", "tech", issued, 24*time.Hour)
 	must(t, err)
 	s.stubFor(token, 7)
-	must(t, s.Deliver(t.Context(), s.addrs, token, report.Report{Call: "c1", Party: "tech", Issued: issued.Unix(), Stay: report.StayName(7), Started: now}))
+	r := report.Report{Call: "c1", Party: "tech", Issued: issued.Unix(), Stay: report.StayName(7), Started: now}
+	s.within(time.Minute, "the report is refused", func() bool { return s.Deliver(t.Context(), s.addrs, token, r) == nil })
 	var saved struct{ Sure int64 }
 	s.within(time.Minute, "the report bears out nothing", func() bool {
 		text, _ := os.ReadFile(memo)

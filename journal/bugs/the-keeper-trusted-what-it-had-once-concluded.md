@@ -45,7 +45,7 @@ These are from reading, and from that test's leads.
 
 ## What remains
 
-**SX2.** Files that are copied back before their claim look like a live `d32179ec`, so sealing waits for the object that `status` names. Taking that back when a claim appears would need a date that a node with a new disk lacks, and a mistake there deletes live files.
+**SX2.** Files that are copied back before their claim look like a live `d32179ec`, so sealing waits for the object that `status` names. Taking that back when a claim appears would need a date that a node with a new disk lacks, and a mistake there deletes live files. `TestAFileThatIsCopiedBackBeforeItsClaimIsNoSignOfWorkOnceThatIsBack` is expected to fail.
 
 **OX2b.** A report that is regained late goes to the end of the listing, and reports expire in that order. So it stays until those before it have expired. Dropping it sooner would take an entry that `d32179ec` applies differently, and a rewritten file. `TestAReportThatIsRegainedLateExpiresByItsOwnDate` is expected to fail.
 

@@ -278,3 +278,22 @@ func TestAnotherHistorysFilesDoNotStandInForALostOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileThatIsCopiedBackBeforeItsClaimIsNoSignOfWorkOnceThatIsBack(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "SX2")
+	r, storage := unsealed(t)
+	earlier := r.cluster() ^ 1
+	r.stop(0)
+	r.useStorage(storage, time.Hour)
+	r.configs[0].SealAfter = time.Hour
+	r.plant(earlier, 1, 50*time.Minute)
+	r.start(0)
+	r.findsFolderFree()
+	_, last := r.plant(earlier, 2, 40*time.Minute)
+	r.findsFolderFree()
+	r.must(r.configs[0].Bucket.Claim(t.Context(), earlier, sealed.Claim{Since: 1, Renewed: 1, File: last}))
+	if !r.findsFolderFree() {
+		t.Error("sealing stops")
+	}
+}
