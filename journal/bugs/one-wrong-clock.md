@@ -22,8 +22,9 @@ So `TestOneOfTwoClocksThatIsAheadLocksNobodyOut` now makes its `DELETE` with a t
 **Fix.** Whenever most of the cluster's clocks agree, a node notes that date and carries it on by its monotonic clock. Peers pass it to each other, so it outlasts restarts in turn. Of two clocks that differ, the one within a minute of it counts.
 `TestTwoClocksThatDifferGoByTheOneThatHasKeptToTheirAgreedDate` fails without it, and the first script passes.
 
-**What stays, with a proof.** If all that are up have been down together since then, they have two clocks and their disks. One history: no time has passed, and the second clock is three hours ahead. Another: three hours have passed, and the first clock stood still.
+**What stays, by choice.** If all that are up have been down together since then, they go by two clocks alone. One history: no time has passed, and the second clock is three hours ahead. Another: three hours have passed, and the first clock stood still.
 The readings are the same, and the same token is fresh in one and expired in the other. So it gets 503, and `/readyz` fails.
+That is no proof. An independent review named third clocks that we do not ask: the time since boot, if a machine stayed up, the bucket's date, and chronyd's word.
 
 An independent test (CX2) found that two such clocks 5 to 10 minutes apart were ready, while one gave the final 401 to fresh tokens. A token that is early or expired by only one of them now gets 503 from both, and `/readyz` fails from four minutes: `TestTwoClocksThatDifferByMinutesRefuseNoFreshTokenForGood`.
 
@@ -33,4 +34,4 @@ An independent test (CX2) found that two such clocks 5 to 10 minutes apart were 
 Only readings of the last 10 s now make the agreed date, an older one that is behind it is left out, and it never sets a node back from its own clock. So a paused machine is now put right by a peer that ran on, which no earlier release did.
 The tests are `TestAMachineThatWasPausedTakesTheDateOfAPeerThatRanOn` and `TestARestartedNodeIsNotSetBackByAPeerThatWasPaused`.
 
-**Cost.** The one whose clock is ahead stays in doubt, and is not ready, while the other serves. A paused machine whose only peer restarted meanwhile goes by its old date, as it always has: it cannot tell that from the peer's clock having leapt.
+**Cost.** The one whose clock is ahead stays in doubt, and is not ready, while the other serves. A paused machine whose only peer restarted meanwhile goes by its old date, as it always has, and so lets in tokens that expired during the pause. Without a third clock, that looks like the peer's having leapt. `TestAMachineThatWasPausedWhileItsPeerRestartedDoubtsItsOwnDate` is expected to fail.

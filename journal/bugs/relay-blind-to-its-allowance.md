@@ -40,17 +40,18 @@ a metric, and not part of health. All were tested on made-up counters, and no su
 
 ## Can either limit be lifted? (R4c, K118)
 
-We tried both, and each broke the other side of a pair of histories that the relay cannot tell apart.
+We tried both, and each broke the other side of a pair of histories that the parties' packets do not tell apart.
 
 | Try | What it mended | What it broke |
 |---|---|---|
 | With two or three calls, go by the least loss of any party | Three calls behind a policer are slowed. | Three calls that feign loss crowd the relay, and so would four parties on bad networks. |
 | Ask for loss at nine parties in ten | Sixteen of twenty on bad networks never crowd it. | A limit that spares a fifth of its parties is never seen. |
 
-**K118.** Sixteen parties lose 30% on their own networks, or to a queue that spares the other four. Until the calls send less, the relay gets the same packets in both. To make them send less it must say that it is crowded.
-So one that never says so in the first history never cures the second. It now takes a second to find out.
+**K118.** Sixteen parties lose 30% on their own networks, or to a queue that spares the other four. Until the calls send less, the relay gets the same packets in both. Today its only way to make them send less is to say that it is crowded.
+So if it never says so in the first history, it never cures the second. It now takes a second to find out.
 
-**R4c.** No counter on the machine shows a limit outside it, and the parties' reports and counters are theirs to choose. Any number of calls can therefore act out a limit exactly, and the relay can only choose how many it takes to be believed.
+**R4c.** No counter on the machine shows a limit outside it, and the parties' reports and counters are theirs to choose. Any number of calls can therefore act out a limit exactly, and four is only our choice of how many it takes to be believed.
 With one, any holder of a token could close an idle relay, and every call on a bad network would move for nothing. Below four, `health` speaks only for the machine itself.
 
+Neither is a proof, as an independent review showed. A relay could count the loss of its own numbered probes to other nodes, which no token can forge. And it could slow its calls for a trial without publishing a lower health. Neither was built.
 `TestPartiesOnBadNetworksCrowdNoRelayWhileOthersLoseNothing` and `TestARelayWithThreeCallsNoticesThatItsOutputIsPoliced` keep their marks.

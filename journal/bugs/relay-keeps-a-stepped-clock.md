@@ -11,6 +11,7 @@ Exiting would have ended a relay that has no service manager.
 
 **Not for `--clock-within`.** A step shows that word to be false either before or after, and nothing says which. In one history the date was a second slow, and PTP has just set it. In another it was right, and a careless `date` has put it a second ahead.
 The relay reads the same in both. To vouch for the new date is right in the first, and makes frames play late in the second. So it vouches for neither until a restart gives the operator's word again, or the step is undone.
+That is a choice: a round trip to a node whose clock is vouched for would tell the two apart, and we did not build that.
 
 **Cost.** A lone relay takes no new call for 3 s, and its calls see a restart.
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/harborline/harborline/internal/proving/need"
 )
 
 // This machine's clocks have stood still for an hour. Of its peers, one is right and one is down.
@@ -31,4 +33,21 @@ func TestARestartedNodeIsNotSetBackByAPeerThatWasPaused(t *testing.T) {
 	if d := c.dates(right, 3); !d.Now.Equal(right) {
 		t.Errorf("it is out by %v", right.Sub(d.Now))
 	}
+}
+
+// Its peer has lost the agreed date, and has only its own clock to offer.
+func TestAMachineThatWasPausedWhileItsPeerRestartedDoubtsItsOwnDate(t *testing.T) {
+	need.Fix(t, "GX3")
+	synctest.Test(t, func(t *testing.T) {
+		var c Calendar
+		c.Hear(1, time.Now(), 0, 0)
+		c.Hear(2, time.Now(), 0, 0)
+		c.dates(time.Now(), 3)
+		time.Sleep(freshFor)
+		right := time.Now().Add(time.Hour)
+		c.Hear(1, right, 0, 0)
+		if d := c.dates(time.Now(), 3); d.Latest.Before(right) {
+			t.Errorf("it is sure of a date that is out by %v", right.Sub(d.Latest))
+		}
+	})
 }
