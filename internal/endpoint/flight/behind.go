@@ -12,13 +12,14 @@ import (
 func (l *Log) Expect(slot wire.Slot, m *body.Media) {
 	w := &l.peers[slot].wayBack
 	unqueued := w.heldAt - w.held
-	if m.Tail != body.Source {
+	if w.picture.since += float64(len(m.Data) + body.Overhead); m.Tail != body.Source {
 		if unqueued > w.dueAt { // that frame was skipped, or lost
 			w.dueAt = math.Inf(1)
 		}
 		return
 	}
 	w.dueAt = unqueued + leg.Horizon
+	w.picture.take(w.heldAt, m)
 	if piece, err := body.ParsePiece(m.Data); err == nil && piece.Index < piece.Count-1 {
 		w.dueAt = unqueued
 	}

@@ -199,7 +199,7 @@ func (p *peer) nothingSince(now Seconds, newest *Packet, at Seconds) {
 }
 
 // fatesIn returns what a report shows of how p, and those behind it, fared on the uplink. It is
-// asked only if the relay's own news has stopped, and shows nothing unless the downlink is clear.
+// asked only if the relay's own news has stopped or is late, and shows nothing unless the downlink is clear.
 func (l *Log) fatesIn(r *body.Report, news *body.Leg, p *Packet, noNews bool) func(behind uint32) leg.Fate {
 	const clearLoss = 0.02
 	isClear := news.Loss < clearLoss && news.Limit == 0 && news.Wait.Seconds() < overtakingElsewhere
@@ -228,7 +228,9 @@ func (l *Log) reported(now Seconds, p *Packet, r *body.Report, news *body.Leg) {
 	if path.up != nil {
 		// The relay's own news of this packet has not come if our downlink on that network is dark, or is held.
 		held := max(now-r.Now.Seconds(), 0)
-		l.crossed(now, held, path.up, p, news.Stamp, l.fatesIn(r, news, p, now-path.up.newsAt > lateReport))
+		// Late news rides on these same reports, and is read after them.
+		noNews := now-path.up.newsAt > lateReport || path.Late()
+		l.crossed(now, held, path.up, p, news.Stamp, l.fatesIn(r, news, p, noNews))
 		if e := path.up.end(p.Relay); e != nil { // if it has, it timed only a later packet
 			base, _ := e.Base()
 			p.Left = min(max(e.when(news.Stamp, now, held, p.Sent)-base, p.Sent), now)

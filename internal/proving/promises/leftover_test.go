@@ -3,6 +3,7 @@ package promises
 import (
 	"testing"
 
+	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/rare"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
@@ -24,11 +25,25 @@ func TestASmallBucketWithLateFeedbackLeavesTheFloor(t *testing.T) {
 }
 
 func TestALossyPolicerWithLateFeedbackLeavesTheFloor(t *testing.T) {
-	rare.Bug(t, "F2b", 40, func(t *testing.T, seed uint64) rare.Reading {
-		const policed = "{kbps: 20000, delay: 15ms, loss_pct: 12, policer: {kbps: 400, burst_bytes: 5000}}"
-		s := nearAndFar(t, "{name: lte, up: "+policed+", down: "+policed+"}", fibre)
-		return floorWithLateFeedback(t, s, sim.Options{Seed: seed})
-	})
+	rare.Bug(t, "F2b", 40, floorBehindALossyPolicer)
+}
+
+// Most calls miss the floor there, and some have no picture. So neither a count nor the worst can show that it has become worse.
+func TestALossyPolicerWithLateFeedbackLeavesMuchOfTheFloor(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	const calls = 40
+	short := 0.0
+	for seed := range uint64(calls) {
+		short += floorBehindALossyPolicer(t, seed+1).Excess / calls
+	}
+	atMost(t, "the mean kbit/s by which the worst 5 s miss the floor", short, 55) // it is about 34, with an error of 5
+}
+
+func floorBehindALossyPolicer(t *testing.T, seed uint64) rare.Reading {
+	const policed = "{kbps: 20000, delay: 15ms, loss_pct: 12, policer: {kbps: 400, burst_bytes: 5000}}"
+	s := nearAndFar(t, "{name: lte, up: "+policed+", down: "+policed+"}", fibre)
+	return floorWithLateFeedback(t, s, sim.Options{Seed: seed})
 }
 
 func floorWithLateFeedback(t *testing.T, s *scenario.Scenario, o sim.Options) rare.Reading {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/harborline/internal/proving/invent"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/rare"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
@@ -52,23 +53,23 @@ func TestARelayThatWakesDoesNotFloodTheCallsThatLeftIt(t *testing.T) {
 func TestAPictureThatHasResumedDoesNotFreezeAgain(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	expectAThirdAtMostToFreezeAgain(t, 30)
+	atMost(t, "the number of calls that broke a promise, of 120,", frozenAgain(t, 0, 30), 40)
 }
 
 // Over a quarter still do, so a few draws can have more than a third.
 func TestAPictureThatHasResumedDoesNotFreezeAgainInAFewDraws(t *testing.T) {
-	need.Time(t)
-	t.Parallel()
-	need.Fix(t, "T3")
-	expectAThirdAtMostToFreezeAgain(t, 3)
+	rare.Bug(t, "T3", 2, func(t *testing.T, seed uint64) rare.Reading {
+		return rare.AtMost("the number of calls that broke a promise, of 12,", frozenAgain(t, 3*(seed-1), 3), 4)
+	})
 }
 
-func expectAThirdAtMostToFreezeAgain(t *testing.T, draws uint64) {
+// frozenAgain plays four calls under so many placebos each, and counts those that break a promise.
+func frozenAgain(t *testing.T, first, draws uint64) float64 {
 	var late atomic.Int32
 	var calls sync.WaitGroup
 	for _, seed := range []uint64{569, 681, 1427, 2077} {
 		calls.Go(func() {
-			for placebo := range draws {
+			for placebo := first; placebo < first+draws; placebo++ {
 				t.Run(fmt.Sprint("seed ", seed, ", placebo ", placebo), func(t *testing.T) {
 					if simtest.StartWith(t, invent.Chaos(seed), sim.Options{Seed: seed, Placebo: placebo}).Verdict().Err() != nil {
 						late.Add(1)
@@ -78,7 +79,7 @@ func expectAThirdAtMostToFreezeAgain(t *testing.T, draws uint64) {
 		})
 	}
 	calls.Wait()
-	atMost(t, fmt.Sprint("the number of calls that broke a promise, of ", 4*draws, ","), float64(late.Load()), float64(4*draws/3))
+	return float64(late.Load())
 }
 
 // The clinic sends only sound across a failover, and its feedback is late. Its uplink was then taken

@@ -1,7 +1,9 @@
 package promises
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/scenario"
@@ -9,17 +11,25 @@ import (
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
+const unseenFallAt = 8 * second
+
+// unseenFall is the brief's fall, with feedback that is late from the given time.
+func unseenFall(t *testing.T, lateFrom time.Duration) *scenario.Scenario {
+	s := fallsBothWays(t, 60_000, scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}}, scenario.Row{At: unseenFallAt, Conditions: scenario.Conditions{Kbps: 400, LossPct: 12}})
+	s.FeedbackDelay = []scenario.FeedbackDelay{{During: scenario.Window{lateFrom, s.Duration}, Min: second, Max: 2 * second}}
+	return s
+}
+
 // Jitter makes the wide link at the far end seem to waver, as a radio does.
-func TestAFallThatMakesFeedbackLateSeldomStopsAPictureForLong(t *testing.T) {
+func TestAFallThatMakesFeedbackLateLeavesAMovingPictureNearTheFloor(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	const calls, fall = 60, 8 * second
-	long, kbps := 0.0, 0.0
+	const calls, fall = 60, unseenFallAt
+	var long, kbps float64
 	for seed := range uint64(calls) {
-		s := fallsBothWays(t, 60_000, scenario.Row{Conditions: scenario.Conditions{Kbps: 3000}}, scenario.Row{At: fall, Conditions: scenario.Conditions{Kbps: 400, LossPct: 12}})
+		s := unseenFall(t, fall)
 		far := &s.Parties[1].Networks[0]
 		far.Up.Kbps, far.Down.Kbps, far.Up.Delay, far.Down.Delay = 6000, 6000, 20*ms, 20*ms
-		s.FeedbackDelay = []scenario.FeedbackDelay{{During: scenario.Window{fall, s.Duration}, Min: second, Max: 2 * second}}
 		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1, Jitter: sim.UsualJitter})
 		call.Run(fall + 7*second)
 		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
@@ -31,8 +41,32 @@ func TestAFallThatMakesFeedbackLateSeldomStopsAPictureForLong(t *testing.T) {
 		}
 	}
 	atMost(t, "the number of pictures that stood for over 2 s, of 120,", long, 4)
-	t.Run("and leaves the floor", func(t *testing.T) {
-		need.Fix(t, "F5")
-		atLeast(t, "the mean kbit/s from 1 to 6 s after the fall", kbps, 145)
-	})
+	atLeast(t, "the mean kbit/s from 1 to 6 s after the fall", kbps, 145)
+}
+
+// The sender keeps under the fallen rate, and its small frames pass in the kernel's bucket. So by the time that its news comes, little in that shows a thin link.
+// The far party is beside the relay, so its reports know all that the relay's news does.
+func TestAFallIsNotForgottenWhenItsLateNewsComes(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	for _, noNews := range []bool{true, false} {
+		t.Run(fmt.Sprint("with only reports: ", noNews), func(t *testing.T) {
+			t.Parallel()
+			const calls, fall = 40, unseenFallAt
+			var stops, kbps float64
+			for seed := range uint64(calls) {
+				s := unseenFall(t, 3*second)
+				far := &s.Parties[1].Networks[0]
+				far.Up.Delay, far.Down.Delay = 0, 0
+				call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1, Jitter: ms / 2, BucketBytes: 1600, NoNews: noNews})
+				call.Run(fall + 8*second)
+				played := call.Played("tech", "clinic").Between(fall+2*second, fall+8*second)
+				if kbps += played.Kbps() / calls; played.LongestGap() > second {
+					stops++
+				}
+			}
+			atMost(t, "the number of pictures that stood for over a second, of 40,", stops, 3)
+			atLeast(t, "the mean kbit/s from 2 to 8 s after the fall", kbps, 155)
+		})
+	}
 }
