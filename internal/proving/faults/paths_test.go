@@ -245,3 +245,22 @@ func TestACappedCallLeavesAMeteredNetworkThatNoLongerHelps(t *testing.T) {
 		}
 	}
 }
+
+func TestSoundAloneKeepsOffAMeteredNetworkThoughTheFreeOneJitters(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := pathsScenario(t, 30*time.Second, lte+`, metered: true},
+      {name: wifi, up: {kbps: 20000, delay: 5ms}, down: {kbps: 20000, delay: 5ms}}`, relayed)
+		for i := range s.Parties {
+			s.Parties[i].Media.CameraOff = scenario.Windows{{0, s.Duration}}
+		}
+		c := simtest.StartWith(t, s, sim.Options{Seed: seed + 1, Jitter: 2 * time.Millisecond})
+		c.Run(s.Duration)
+		for _, way := range []string{"up", "down"} {
+			metered, free := c.Link("tech/lte/"+way, 10*time.Second, s.Duration).OfferedBytes, c.Link("tech/wifi/"+way, 10*time.Second, s.Duration).OfferedBytes
+			if metered > free/5 {
+				t.Errorf("seed %d, %s: %d bytes were metered, and %d free", seed+1, way, metered, free)
+			}
+		}
+	}
+}

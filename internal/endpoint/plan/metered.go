@@ -1,0 +1,34 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/harborline/harborline/internal/endpoint/leg"
+)
+
+const (
+	// A free path serves sound while it loses under soundLoss, and has under soundWait of queue.
+	soundLoss, soundWait = 0.05, 0.1
+	// idleToll outweighs any picture.
+	idleToll = 100
+)
+
+// ShunMetered is for a receiver that gets only sound, of so many bytes a second. Paths are chosen for the picture
+// that might start, and that is no reason to pay while a free one serves.
+func (r *Receiver) ShunMetered(sound leg.Rate) {
+	serves := func(f *leg.Forecast) bool {
+		if f == nil {
+			return true
+		}
+		return f.Loss < soundLoss && f.Futures[leg.Expected].Wait < soundWait && f.Level > sound
+	}
+	free := func(p Path) bool { return !p.Metered && p.Alive == 1 }
+	if !slices.ContainsFunc(r.Paths, func(p Path) bool { return free(p) && serves(p.Up) && serves(p.Down) }) {
+		return
+	}
+	for i := range r.Paths {
+		if r.Paths[i].Metered {
+			r.Paths[i].Toll += idleToll
+		}
+	}
+}
