@@ -49,9 +49,9 @@ Our own population lost 29 kbit/s, and `scripts/gate` allows 15. So its pin was 
 
 ## Late feedback, and the drain
 
-**Only the first change below was kept.** With it, 7 long stops of 120 became at most 4 in its test. The others gained much in the simulator, and were undone:
+**Only the first change below was kept at first.** [Two more came back](#the-second-attempt). With the first, 7 long stops of 120 became at most 4 in its test. The others gained much in the simulator, and were undone:
 with real processes and feedback already late, an independent test of the sender saw 7 calls of 8 stop for 3 to 5 s, against 0 of 5 before and 1 of 3 at their parent (SE2). Three simulated tests failed too.
-The likely cause is that a sender which keeps under the link builds no queue, so its news never shows the fall, and it goes back to the old rate. That must be mended first. The code is in `c3a31bb6`.
+A sender that keeps under the link builds no queue, so it [went back to the old rate](bugs/a-fall-was-forgotten.md). The code is in `c3a31bb6`.
 
 Traces of the longest stops with late feedback had four causes. Jitter made a wide wired leg pass for a radio, whose falls are ignored. A peer that braked at once left no queue to show the fall.
 The sender assumed 30% loss for seconds, where there was 12. And afterwards its estimate of that 12 kept dipping under the 10 at which repair is sent ahead.
@@ -90,10 +90,57 @@ All six together, on seeds from 7450001 that nothing was tuned on, against `c28e
 | Believe less of a rise; begin a new episode after a false alarm; keep the doubt until news passes the fall | Chance |
 | Over TCP, resend an overtaken packet at once; give it 330 kbit/s; lean longer on overdue frames | Every call still thin, at 97 to 110 kbit/s for 111, and the first two lost more sound |
 
+## The second attempt
+
+With [SE2 mended](bugs/a-fall-was-forgotten.md), the tally and repair from 6% loss came back. Each row below adds one change to that mend alone, on 100 calls with 1 ms of jitter and the lab's bucket and news. These are tuning seeds.
+
+| Added | Feedback always late: broken; streams that stop | Turns late at the fall | Kept |
+|---|---|---|---|
+| Nothing | 79; 4 | 75; 15 | |
+| The tally's loss | 43; 3 | 58; 15 | Yes |
+| The tally's rate | 75; 2 | 70; 6 | Yes |
+| Repair from 6% loss | 61; 5 | 54; 16 | Yes |
+| The fall is believed until news is 1 s past it, for 0.6 | 90; 6 | 90; 15 | Yes. Alone it prolongs a guess of 30% loss. With the rest, leaving it out gave 27 and 51 broken, for 25 and 40 |
+| A sign from the far end is 40 ms older | 74; 2 | 73; 9 | No. With the rest it lost more sound: 25 broken, for 15 |
+| Fewer reports into a backlog | 80; 5 | 75; 17 | No: see below |
+
+Those that were kept, on seeds from 9170001 that nothing was tuned on, with 2 ms of jitter:
+
+| | Broken of 200, before | After | Stops of 400, before | After |
+|---|--:|--:|--:|--:|
+| Feedback is always late | 180 | **46** | 23 | 2 |
+| That, with the lab's bucket and news | 181 | **58** | 28 | 4 |
+| Feedback turns late at the fall | 164 | **71** | 34 | 20 |
+
+**Real processes confirm the thicker picture, and not the fewer stops.** The changes were played together, on a busy machine, and not one by one. The first 14 new calls had earlier forms of the mend.
+
+| Relayed calls | With a stop or under 135 kbit/s, before | After | With a stop, before | After |
+|---|---|---|---|---|
+| Feedback is always late | 4 of 13 | 3 of 16 | 0 | 1 |
+| It turns late at the fall | 8 of 10 | 4 of 14 | 1 | 2 |
+
+A usual stream's worst 5 s rose from about 143 to 157 kbit/s. The three new stops lasted 3.6 to 5.9 s. In each the sender was at its old rate within a second of the fall, so none was SE2: it had not taken the fall for one.
+
+**The cost.** Bad seconds moved by −0.01 ± 0.08 points on 240 calls over recorded links (seed 518377), and from 19.7 to 20.8% on the few of them with late feedback. `scripts/gate` gave −0.07 ± 0.18 against its pin.
+
+### What failed this time
+
+The figures are of 100 calls on tuning seeds.
+
+| Idea | Result |
+|---|---|
+| Brake for overdue news on any leg that has no dips, whatever its spread | 16 broken for 37 when feedback turns late. But 2 real calls of 6 stopped, for none without it. A peer that brakes sooner likely hides more falls |
+| Fewer reports into a backlog | Direct: 32 broken for 37, and 11 stops for 16. Downlink only: 24 for 29, and 10 for 18. That is too little for a few real calls to show, so it was left out |
+| Expect no swing back toward the level after a fall both ways | Direct: no stop toward the wide end, for 3, and as many broken. Left out likewise |
+| Hold the rest of a sharp frame at the first sign | Nothing. A frame leaves at once, so there is no rest to hold |
+| On a thin direct path, take no gap within the jitter for a pause | Our own queue passes for other people's there: in one trace the transit crept from 0.11 to 0.24 s. This saved 2 frames of sound a stream, and no call |
+| Never try a relay beside a direct path | 28 broken for 33, and 22 with the last idea too. So the relay is a small part of the direct cliff |
+
 ## What is left
 
-- **On a direct path, and when only the downlink falls,** most broken calls had over 35 kB in the link before any sign could be told from jitter. Only a smaller picture or more false alarms would lower that.
-- **With late feedback** a peer's quick brake still hides a fall, and nothing corrects a backlog that was guessed too short. So a few pictures stand for 2 to 6 s. Most are thin, since the sender assumes 30% loss where there is 12.
+- **On a direct path, and when only the downlink falls,** most broken calls had over 35 kB in the link before any sign could be told from jitter. Only a smaller picture or more false alarms would lower that. The mean peak is 27 kB relayed, 31 direct, and 35 when only the downlink falls; 1 s of the fallen link is 50.
+- **With late feedback** a peer's quick brake still hides a fall, and nothing corrects a backlog that was guessed too short. So a few pictures stand for 2 to 6 s. So they do if a false alarm came within 15 s, since a second fall is taken for a radio's dip.
 - **At 15 ms** a link of 3,000 kbit/s carries about 300. The jitter is measured only from trains that look steady, and so reads 1 or 2 ms.
-- **Over TCP** nothing was gained at a cliff.
+- **Over TCP** nothing was gained at a cliff. In one trace, 6 to 9 s after it, the uplink was offered 357 of its 400 kbit/s for 137 of video: 20 went on acknowledgements, 70 on small packets, and 267 on those with video and their resends. So a higher rate cannot reach the floor. Fewer bytes beside the video might.
+- **Large key frames over TCP.** One real call stayed blurred for 11 s after a dip. The simulator did not show that. With the exception in `dropLate`, 5 of 48 streams were 10 to 25% thinner for 9 s, and none without it. It stays, since such a picture would otherwise never start (DE4).
 - **Calls with 3 s of no picture** (K83). Of 42 in 1,000 over recorded links, 14 began while a TCP transfer shared the link. Nine of those were traced, and its queue stood at 0.2 to 0.9 s. Another 13 began in a call's first 5 s. Those and the rest are untraced.
