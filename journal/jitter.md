@@ -138,8 +138,11 @@ The figures are of 100 calls on tuning seeds.
 
 ## What is left
 
+With prompt feedback, on seeds from 9170001, 7 relayed calls of 200 break, 69 direct ones, and 66 when only the downlink falls. Over TCP all of 60 do.
+
 - **On a direct path, and when only the downlink falls,** most broken calls had over 35 kB in the link before any sign could be told from jitter. Only a smaller picture or more false alarms would lower that. The mean peak is 27 kB relayed, 31 direct, and 35 when only the downlink falls; 1 s of the fallen link is 50.
 - **With late feedback** a peer's quick brake still hides a fall, and nothing corrects a backlog that was guessed too short. So a few pictures stand for 2 to 6 s. So they do if a false alarm came within 15 s, since a second fall is taken for a radio's dip.
+- **Later in such a call,** 2 pictures of 60 stopped for 1.4 and 3.1 s, 8 to 11 s after the fall. Both calls had moved between relays. They are untraced.
 - **At 15 ms** a link of 3,000 kbit/s carries about 300. The jitter is measured only from trains that look steady, and so reads 1 or 2 ms.
 - **Over TCP** nothing was gained at a cliff. In one trace, 6 to 9 s after it, the uplink was offered 357 of its 400 kbit/s for 137 of video: 20 went on acknowledgements, 70 on small packets, and 267 on those with video and their resends. So a higher rate cannot reach the floor. Fewer bytes beside the video might.
 - **Large key frames over TCP.** One real call stayed blurred for 11 s after a dip. The simulator did not show that. With the exception in `dropLate`, 5 of 48 streams were 10 to 25% thinner for 9 s, and none without it. It stays, since such a picture would otherwise never start (DE4).

@@ -9,6 +9,7 @@ That was 1 call in 3 at `32ac52a0`, and 7 in 8 once the sender [kept under the f
 Its small frames then pass in the kernel's bucket with no wait. In one real trace they took the uplink's estimate from 447 to 7,160 kbit/s.
 
 The simulator had hidden this. By default it leaves the relay's news on held reports, which the lab erases, and it has no bucket. With `NoNews` and a bucket of 1,600 bytes, 28 pictures of 100 stopped.
+That was with all five undone changes. Fewer reports into a backlog, which stays out, seems to be what made it common: without that, the fix takes broken calls only from 12 to 8 of 60, or from 27 to 14 with 2 ms of jitter.
 
 **Fix.** Every leg notes the fall, an uplink too. If its own news then shows a wait at a fallen rate, the fall ends as a proof of that rate (`endUnseen` in `leg/unseen.go`). The sender risks only a short queue beyond it, as on any thin leg.
 
@@ -24,4 +25,4 @@ With late news a report now gives their fates, as it does when there is no news.
 | Always lower it | What the way back delivers is net of loss. At 500 kbit/s with 30% loss, 50 streams of 160 stopped, for 24. It is now lowered only if it is 15% over what that loss allows: 28 |
 | Presume a small bucket too | Behind one of 32 kB, 14 calls of 150 stalled, for about none |
 
-**Test.** `TestAFallIsNotForgottenWhenItsLateNewsComes`. Real calls, and the cost, are with [the cliffs](../jitter.md#the-second-attempt).
+**Test.** `TestAFallThatTheLegBoreOutOutlastsItsNews` fails without the fix, and `TestAFallIsNotForgottenWhenItsLateNewsComes` without that of the second cause. Real calls, and the cost, are with [the cliffs](../jitter.md#the-second-attempt).

@@ -36,3 +36,20 @@ func TestALegFallsWithAWayBackThatWasSteadyAndNotWithOneThatKeepsDipping(t *test
 		}
 	}
 }
+
+// One packet of the fall is heard of, and then only small frames that the bucket has passed at once.
+func TestAFallThatTheLegBoreOutOutlastsItsNews(t *testing.T) {
+	for _, fell := range []bool{true, false} {
+		k := newLink(3000, 1600, late)
+		k.run(1000, 5)
+		k.Forecast(k.now, Doubt{Fall: 1, To: 400 * 125, At: k.now}, &k.forecast)
+		if fell {
+			k.rate = 400 * 125
+		}
+		k.send(4500)
+		k.run(200, late+fallenMeasured+0.3)
+		if thin := k.Rationed(); thin != fell {
+			t.Errorf("if the leg fell too is %v, it is given as %.0f kbit/s, with a proof of %.0f", fell, k.expectedKbps(), k.proof.rate/125)
+		}
+	}
+}

@@ -58,6 +58,9 @@ func TestAFallIsNotForgottenWhenItsLateNewsComes(t *testing.T) {
 				s := unseenFall(t, 3*second)
 				far := &s.Parties[1].Networks[0]
 				far.Up.Delay, far.Down.Delay = 0, 0
+				beside := s.Core[2]
+				beside.Between[1], beside.Link.Delay = "near", ms/2
+				s.Core = append(s.Core, beside)
 				call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1, Jitter: ms / 2, BucketBytes: 1600, NoNews: noNews})
 				call.Run(fall + 8*second)
 				played := call.Played("tech", "clinic").Between(fall+2*second, fall+8*second)
