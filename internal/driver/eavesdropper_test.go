@@ -2,6 +2,7 @@ package driver
 
 import (
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -25,4 +26,54 @@ func TestAWatchIsNotReliedOnIfAnEavesdroppersCopyAlwaysComesFirst(t *testing.T) 
 		}
 	}
 	t.Error("no watch of its own was taken, and it takes one to have been")
+}
+
+// A sayer is a network that takes Hellos, and tells of one that says NoUDP.
+type sayer chan struct{}
+
+func (s sayer) Conn(int) signalling.Conn { return s }
+func (s sayer) Dial()                    {}
+func (s sayer) Close()                   {}
+
+func (s sayer) Send(r *signalling.Request) {
+	if r.Hello.NoUDP && len(s) == 0 {
+		s <- struct{}{}
+	}
+}
+
+func TestAPartyWhoseWatchIsCopiedAsksForOneByHTTPS(t *testing.T) {
+	t.Parallel()
+	d := Start(Config{Networks: noNetworks(), Coordinators: []string{"127.0.0.1:1"}})
+	defer d.Stop()
+	secret := wire.Key{1, 2}
+	d.step(func(time.Duration) { d.meeting.watchKey = meet.Watch{Seat: 7}.Key(secret) })
+	theirs, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer theirs.Close()
+	ours, err := net.Dial("udp", theirs.LocalAddr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	go d.watchFrom(t.Context(), ours, 0)
+	go func() { // each watch comes first from the eavesdropper, and both answers reach the party
+		all, b := mirror.NewWatches(secret), make([]byte, wire.MaxDatagram)
+		for n, party, err := theirs.ReadFrom(b); err == nil; n, party, err = theirs.ReadFrom(b) {
+			for _, from := range []string{"192.0.2.2:1", "192.0.2.1:1"} {
+				all.Receive(0, netip.MustParseAddrPort(from), b[:n], func(_ netip.AddrPort, packet []byte) { theirs.WriteTo(packet, party) })
+			}
+		}
+	}()
+	said := make(sayer, 1)
+	for began := time.Now(); len(said) == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatal("it relies on the watch that the eavesdropper has")
+		}
+		d.step(func(now time.Duration) {
+			d.greeter.SetNetworks()
+			d.greeter.SetNetworks(said)
+			d.greeter.Poll(now, meet.Hello{Note: meet.Note{Version: 1}})
+		})
+	}
 }

@@ -17,10 +17,11 @@
 Its slot has gone to a newcomer, and a packet's header has room for one party in each slot. Only the log can give it another.
 We tried letting whoever is still heard keep the slot at its peers, against a later grant. The gap then showed in 23 of 80 draws where it had in 42, but the worst grew from 4.3 to 8.9 s, and by design the slot's true holder goes unheard meanwhile. It was dropped.
 
-## Z8e cannot be mended: a sleeper is told that the call is full only by a leader
+## Z8e stays open: a sleeper is told that the call is full only by a leader
 
 A refusal ends the stay. With two of three coordinators silent, the third hears the same whether they are down or only cut off from it. In the second case they may have removed a party, so that the call is not full.
 So it can refuse only at the risk of a wrong answer, and it waits.
+That proves no more than this: the party could be told at once that its place is in doubt, which needs no leader. That is a new event for applications, and was not built.
 
 Its counted test read 0 or 1 and was pinned at 40 of 40, so it could not fail. It now reads the wait, which is at most 10.8 s for an outage of 9. It fails if more draws wait longer than that, or any for 15 s.
 

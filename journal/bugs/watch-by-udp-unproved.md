@@ -27,7 +27,7 @@ The replaced test is as strict for every address that has not proved itself, but
 **Cause.** The party cannot tell which of two signed answers is for its own address, since behind a NAT it does not know that. So it showed the eavesdropper's cookie, and heard that the watch was taken.
 
 **Fix.** The eavesdropper cannot stop the true answer, so the party always learns of the race: one watch is both taken and refused. It then relies on that socket no more.
-If none is left, it asks for a watch by HTTPS, [as a party with no UDP does](removals-and-relays.md#a-party-with-no-udp). `TestAWatchIsNotReliedOnIfAnEavesdroppersCopyAlwaysComesFirst` fails without that.
-It replaces a marked test that required a watch by UDP to be taken. To try each cookie in turn would pass that one, but an eavesdropper with many addresses can offer any number.
+If none is left, it asks for a watch by HTTPS, [as a party with no UDP does](removals-and-relays.md#a-party-with-no-udp). `TestAWatchIsNotReliedOnIfAnEavesdroppersCopyAlwaysComesFirst` and `TestAPartyWhoseWatchIsCopiedAsksForOneByHTTPS` fail without that.
+The first replaces a marked test that required a watch by UDP to be taken. To try each cookie in turn would pass that one, but an eavesdropper with many addresses can offer any number.
 
 What remains is V1: coordinators with no room even for that.

@@ -24,11 +24,13 @@ import (
 
 // Each coordinator has 128 connections. Parties that wait alone hold 40, so no watch gets one.
 func TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoCoordinatorHasRoom(t *testing.T) {
-	expectRemovalsWithNoRoom(t, func(c localtest.Cluster) string { return c.URL() })
+	t.Parallel()
+	expectRemovalsWithNoRoom(t, 0, func(c localtest.Cluster) string { return c.URL() })
 }
 
 func TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoUDPReachesACoordinator(t *testing.T) {
-	expectRemovalsWithNoRoom(t, func(c localtest.Cluster) string {
+	const findsOut = 15 * time.Second // that no watch by UDP is answered, which takes 3 s. It runs alone, as its twin is heavy.
+	expectRemovalsWithNoRoom(t, findsOut, func(c localtest.Cluster) string {
 		var addrs []string
 		for _, p := range c.Coordinators {
 			addrs = append(addrs, "https://"+tcpOnly(t, p.Addr))
@@ -58,10 +60,9 @@ func tcpOnly(t *testing.T, to string) string {
 	return l.Addr().String()
 }
 
-// expectRemovalsWithNoRoom has a quarter of every coordinator's connections busy. The speaker dials the address that it is given.
-func expectRemovalsWithNoRoom(t *testing.T, url func(localtest.Cluster) string) {
+// expectRemovalsWithNoRoom has a quarter of every coordinator's connections busy. The speaker dials url, and settles before any guest comes.
+func expectRemovalsWithNoRoom(t *testing.T, settles time.Duration, url func(localtest.Cluster) string) {
 	need.TimeOrCI(t)
-	t.Parallel()
 	program := filepath.Join(t.TempDir(), "node")
 	script := fmt.Sprintf("#!/bin/sh\nHARBORLINE_MAX_CONNECTIONS=128 exec %q \"$@\"\n", localtest.Build(t, "harborlined", ""))
 	must(0, exec.Command("sh", "-c", `printf %s "$1" >"$0" && chmod +x "$0"`, program, script).Run()) // a file that we had open could not be run
@@ -90,6 +91,7 @@ func expectRemovalsWithNoRoom(t *testing.T, url func(localtest.Cluster) string) 
 	call := must(harborline.Join(driver.WithRig(t.Context(), driver.Rig{Inbound: withhold}), url(c), c.Token("visit", "clinic"), harborline.Options{Outbox: t.TempDir()}))
 	t.Cleanup(call.Close)
 	go speak(call.WriteAudio, "private")
+	time.Sleep(settles)
 	var shows atomic.Bool
 	shows.Store(true)
 	for _, name := range []string{"guest", "other-guest"} {
