@@ -142,7 +142,7 @@ class Operator:
         founder = o.lay_out(8 - len(order))
         shutil.move(kept, founder.data)
         if cli("reports", "resize", "--data", founder.data, "--coordinators", len(o.c.nodes))[0]:
-            say("the folder is not known to be whole:", [n.p.args[0] == o.old for n in order])
+            assert any(n.p.args[0] == o.old for n in order[few:]), "the last folder is not known to be whole"
             o.found(founder, "accept-loss")
         o.start_all()
 

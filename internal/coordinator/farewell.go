@@ -48,8 +48,8 @@ func (f farewell) workedOnlyWith(some uint8, since time.Time) bool {
 	return true
 }
 
-// sayFarewell is for a coordinator that is stopping.
-func (s *server) sayFarewell() {
+// sayFarewell is for a coordinator that is stopping. It also tells its last bare majority, since one of them may just have been slow to answer.
+func (s *server) sayFarewell(majority uint8) {
 	if bits.OnesCount8(s.group.Answered()) > len(s.peers)/2 {
 		return
 	}
@@ -61,7 +61,7 @@ func (s *server) sayFarewell() {
 	defer cancel()
 	var telling sync.WaitGroup
 	for id, addr := range s.peers {
-		if s.group.Answered()&(1<<id) != 0 {
+		if (majority|s.group.Answered())&(1<<id) != 0 {
 			telling.Go(func() { s.asker.AskPeer(ctx, addr, farewellPath, f, new(struct{})) }) // or that one will not pass for whole
 		}
 	}

@@ -22,6 +22,7 @@ import (
 const (
 	// lastOutFile is copied to resizedFile on the operator's word.
 	lastOutFile, resizedFile = "last-out.json", "resized.json"
+	hasEverything            = "this coordinator has everything, as one of a bare majority"
 	countEvery               = 500 * time.Millisecond
 )
 
@@ -60,9 +61,10 @@ func (s *server) noteLastOut(ctx context.Context) {
 			continue
 		} else if history := s.wholeHistory(ctx); history != 0 {
 			whole, at, peers = history, now, answered
+			s.log.Debug(hasEverything)
 		}
 	}
-	defer s.sayFarewell()
+	defer s.sayFarewell(peers)
 	if sound := !s.group.Stopped() && s.store.IsOpen(); whole == 0 || !sound {
 		return
 	} else if !s.machine.farewells.vouch(peers, s.id, at) || s.group.Answering() != 0 {
