@@ -48,3 +48,6 @@ Events are given up only by `giveUp`, which sends `events.lost` once that is com
 
 Three real coordinators of `d32179ec` were upgraded one at a time, and one was taken back and forward again, under 1,749 stays that hung up, filed, were removed or had their calls ended.
 After each step all three gave the same live calls, seats, sums of removals and refusals. Every join and leave came, with its true reason, and no `events.lost` did.
+
+After the later changes to the desk, clusters of three and of five were upgraded, taken back and upgraded again, one node at a time, under 1,166 and 1,575 such stays.
+Two real calls lasted throughout, one of them between an old and a new SDK, and both reconciled. Some parties were listed again on a peer's word. The copies agreed after every step. The relays stayed at `d32179ec`.
