@@ -35,3 +35,19 @@ Only readings of the last 10 s now make the agreed date, an older one that is be
 The tests are `TestAMachineThatWasPausedTakesTheDateOfAPeerThatRanOn` and `TestARestartedNodeIsNotSetBackByAPeerThatWasPaused`.
 
 **Cost.** The one whose clock is ahead stays in doubt, and is not ready, while the other serves. A paused machine whose only peer restarted meanwhile goes by its old date, as it always has, and so lets in tokens that expired during the pause. Without a third clock, that looks like the peer's having leapt. `TestAMachineThatWasPausedWhileItsPeerRestartedDoubtsItsOwnDate` is expected to fail.
+
+## One of two clocks dates reports ahead (YX3, open)
+
+**Found by** an independent test of the coordinators. `d32179ec` has it too.
+
+**How it showed.** One coordinator was down, and the other two had restarted since. The date of either then stepped 2 hours or 40 days ahead. A report filed meanwhile was `stored` that far ahead for good, so a search of its true time missed it. Reads by id worked, and nothing was lost. It should also outlive the retention by as much, which was not run.
+
+**Cause.** `Calendar.Times` dates a command by the later of two clocks, since that keeps reports longer. It does not consult the agreed date.
+
+**What failed.** With `breakTie` in `Times`, the test below passes. But a machine that was paused for an hour, and hears only one peer that is right, then dates reports an hour early, where today it is right. Such reports would expire early, which is worse, so the change was undone. It would also leave the bug where the leader's own clock is the one ahead, since `breakTie` never sets a node back.
+
+**Left to try.** A third clock, such as the bucket's. Or two dates for a report: the later for its expiry, and the agreed one for searches, which changes the store's format.
+
+**A lead, seen only in a unit test.** `Times` still counts a dead peer's old reading, which `dates` leaves out since GX3. On a machine that was paused with its clocks still, that reading makes a majority with its own, and `Times` is early by the length of the pause. If that machine leads, it may date reports early.
+
+**Test.** `TestOneOfTwoClocksThatLeapsAheadDatesNoReport` is expected to fail.

@@ -51,3 +51,16 @@ func TestAMachineThatWasPausedWhileItsPeerRestartedDoubtsItsOwnDate(t *testing.T
 		}
 	})
 }
+
+func TestOneOfTwoClocksThatLeapsAheadDatesNoReport(t *testing.T) {
+	need.Fix(t, "YX3")
+	synctest.Test(t, func(t *testing.T) {
+		var c Calendar
+		c.recall(time.Now()) // it has restarted, and the third is down
+		c.Hear(1, time.Now().Add(2*time.Hour), 0, 0)
+		now, _ := c.Times(0)
+		if ahead := time.Until(time.UnixMilli(now)); ahead.Abs() > time.Minute {
+			t.Errorf("a report is dated %v ahead", ahead)
+		}
+	})
+}
