@@ -135,6 +135,8 @@ func (r recording) check(p part) error {
 		return fmt.Errorf("%s has %v, but of a visit whose tokens have an earlier \"since\" than the recorder's", where, length)
 	case omitted != "":
 		return fmt.Errorf("%s has %v, but lacks some or all of %s", where, length, omitted)
+	case len(p.Overran) > 0:
+		return fmt.Errorf("%s has %v, but may have two visits: the \"since\" of %s is earlier than the recorder's", where, length, strings.Join(p.Overran, ", "))
 	case where != name:
 		return fmt.Errorf("%s is no longer the recording: %s has its %v", name, where, length)
 	}

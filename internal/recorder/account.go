@@ -49,7 +49,7 @@ func newAccount(now time.Time) *account {
 func (c *account) begin(now time.Time) {
 	next := visit{heard: now, people: map[string]*person{}, earlier: c.visit.people}
 	if c.visit.early() {
-		next.since = c.visit.since
+		next.since, next.overran = c.visit.since, c.visit.overran
 	}
 	c.began, c.visit = now, next
 	c.tracks, c.absent, c.unheard = map[sourceID]*losses{}, map[string]absence{}, map[string]*losses{}
@@ -200,7 +200,11 @@ func (c *account) close(zero time.Time) Result {
 	}
 	for party, p := range c.visit.people {
 		r.known[party] += min(p.stays, math.MaxInt-r.known[party])
+		if c.visit.isLast(p.visit) || c.visit.isLast(p.firstVisit) {
+			r.Overran = append(r.Overran, party)
+		}
 	}
+	slices.Sort(r.Overran)
 	for party, s := range c.absent {
 		if party == c.visit.unsure {
 			r.Lost = append(r.Lost, fmt.Sprintf("%s may have come for the next visit, and so is not in this file (%s)", party, s.in(zero)))

@@ -35,6 +35,8 @@ type Result struct {
 	Continued bool
 	// Early says that by their tokens all who are in it are of a visit before the recorder's.
 	Early bool
+	// Overran names those in it whose tokens are of such a visit, in order.
+	Overran []string
 
 	known map[string]int // how many stays of each party those account for
 }

@@ -37,6 +37,9 @@ type visit struct {
 	expects bool
 	// since is the recorder's own claim, or 0.
 	since int64
+	// overran is the latest claim that is known to be of a visit before the recorder's, or 0: somebody had a place by it before that was due.
+	// An earlier claim alone proves nothing, since it may have been worked out afresh for each token.
+	overran int64
 	// next is the party that came with a token of a later visit, if one has.
 	next string
 	// unsure is the party that may be of a later visit, if one has come.
@@ -50,9 +53,8 @@ type person struct {
 	title string
 	// stays counts its party's that were first met in the visit, and stay names the latest.
 	stays, stay int
-	// visit is its token's. early says that it is before the recorder's, and that it had its place by then.
-	visit int64
-	early bool
+	// visit is its token's, and firstVisit that of its first stay in the file.
+	visit, firstVisit int64
 	// heard is when it last was, and heardBefore the same by the look before.
 	heard, heardBefore time.Time
 	listed, silent     bool
@@ -152,10 +154,12 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 		v.unsure = a.Party
 		return false
 	}
-	p := &person{title: title, stays: 1, stay: a.Stay, visit: a.Visit, heard: dialled}
-	p.early = a.Visit != 0 && max(a.Visit+sameWithin, a.Visit+int64(a.Into.Seconds())) < v.since
+	p := &person{title: title, stays: 1, stay: a.Stay, visit: a.Visit, firstVisit: a.Visit, heard: dialled}
+	if a.Visit != 0 && a.Visit+max(sameWithin, int64(a.Into.Seconds())) < v.since {
+		v.overran = max(v.overran, a.Visit)
+	}
 	if was != nil {
-		p.stays += was.stays
+		p.stays, p.firstVisit = p.stays+was.stays, was.firstVisit
 	} else if before := v.earlier[a.Party]; before != nil && before.stay == a.Stay {
 		p.stays = 0
 	}
@@ -163,10 +167,15 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 	return true
 }
 
+// isLast reports whether a claim is of a visit before the recorder's, whenever its bearer dialled.
+func (v *visit) isLast(claim int64) bool {
+	return claim != 0 && claim <= v.overran+sameWithin && claim+sameWithin < v.since
+}
+
 // early reports that all of its people seem to be of a visit before the recorder's, which has run over its time.
 func (v *visit) early() bool {
 	for _, p := range v.people {
-		if !p.early {
+		if !v.isLast(p.visit) {
 			return false
 		}
 	}

@@ -1,4 +1,4 @@
-# A recording took in the next visit, or never ended (PG1, ME12, CL2, CM1, CM3, LX1, LX2)
+# A recording took in the next visit, or never ended (PG1, ME12, CL2, CM1, CM3, LX1, LX2, YX1, YX2)
 
 **Found** by independent tests of the examples on screen, and of media.
 
@@ -30,7 +30,14 @@ The cost: a handover without `since` gives two files and exit 1, where `d32179ec
 **What failed (LX1, LX2).** An independent test of that fix found that a later `since` was ignored under a party's old name, and that a recorder which began while the last visit overran took that visit for its own. Both now give another file.
 The overrun is recorded rather than skipped, since a backend that works out `since` afresh for each token would otherwise get nothing. Such a backend now gets a new file at each redial.
 
+**What failed (YX1, YX2).** Another independent test found that one reload or late dial made a visit that overran pass for the recorder's own, and that a recorder which began with both visits in the call put them in one file, with exit 0.
+Being of the last visit was judged for each stay, by when it dialled. It is now judged for the claim: one bearer that had its place before the recorder's `since` settles it for all. A file that has such a person names them, and the recorder exits with 1.
+The cost: a doctor who stays on with the last visit's token gives exit 1.
+
+Two parts stay open, each with a test that is expected to fail. If all of the last visit dialled after the next was due, before the recorder met any, it still passes for the recorder's own (YX1). And those who are in the call together still share a file (YX2).
+"Claims that differ never share a file" was weighed, and not built. It would leave out the doctor who stays on, and whoever got a token from `token --since 10m` a little before the recorder.
+
 **What is left, by choice.** With no `since`, a party that comes back under the same name may have reloaded with a fresh token, or be the next patient. One that comes before anybody has left is as an interpreter would be.
 A new file for every new token, or at every arrival, would keep those apart, but would split most recordings.
 
-**Tests.** `TestARecordingEndsWithItsVisit`, `TestTokensSayWhereOneVisitEndsAndTheNextBegins`, `TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile`, `TestAVisitThatRunsOverIsKeptApartFromTheRecordersOwn`, `TestAHandoverThatNoTokenVouchesForIsInTwoFiles`.
+**Tests.** `TestARecordingEndsWithItsVisit`, `TestTokensSayWhereOneVisitEndsAndTheNextBegins`, `TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile`, `TestAVisitThatRunsOverIsKeptApartFromTheRecordersOwn`, `TestAHandoverThatNoTokenVouchesForIsInTwoFiles`, and those in `internal/recorder/overrun_test.go`.
