@@ -9,6 +9,8 @@ import (
 const (
 	// A free path serves sound while it loses under soundLoss, and has under soundWait of queue.
 	soundLoss, soundWait = 0.05, 0.1
+	// It must also be shorter than soundTransit, or jitter and loss would find no time to spare.
+	soundTransit = Deadline / 2
 	// idleToll outweighs any picture.
 	idleToll = 100
 )
@@ -22,7 +24,7 @@ func (r *Receiver) ShunMetered(sound leg.Rate) {
 		}
 		return f.Loss < soundLoss && f.Futures[leg.Expected].Wait < soundWait && f.Level > sound
 	}
-	free := func(p Path) bool { return !p.Metered && p.Alive == 1 }
+	free := func(p Path) bool { return !p.Metered && p.Alive == 1 && p.Transit < soundTransit }
 	if !slices.ContainsFunc(r.Paths, func(p Path) bool { return free(p) && serves(p.Up) && serves(p.Down) }) {
 		return
 	}

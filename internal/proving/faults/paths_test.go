@@ -264,3 +264,21 @@ func TestSoundAloneKeepsOffAMeteredNetworkThoughTheFreeOneJitters(t *testing.T) 
 		}
 	}
 }
+
+func TestSoundAloneLeavesAFreeNetworkThatIsTooSlowForIt(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []string{"360ms", "500ms"} {
+		s := pathsScenario(t, 20*time.Second, lte+`, metered: true},
+      {name: wifi, up: {kbps: 20000, delay: `+delay+`}, down: {kbps: 20000, delay: `+delay+`}}`, relayed)
+		for i := range s.Parties {
+			s.Parties[i].Media.CameraOff = scenario.Windows{{0, s.Duration}}
+		}
+		c := simtest.StartWith(t, s, sim.Options{})
+		c.Run(s.Duration)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			if heard := len(c.Heard(way[0], way[1]).Between(9*time.Second, 19*time.Second).Frames); heard < 490 {
+				t.Errorf("at %s, %d of %s's 500 frames of sound played", delay, heard, way[0])
+			}
+		}
+	}
+}

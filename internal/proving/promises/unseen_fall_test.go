@@ -73,3 +73,20 @@ func TestAFallIsNotForgottenWhenItsLateNewsComes(t *testing.T) {
 		})
 	}
 }
+
+// The peer's picture overflows the way back, which says nothing of loss on the way out.
+func TestAFallOfTheWayBackWithLateFeedbackHardlyStopsOurPicture(t *testing.T) {
+	t.Parallel()
+	const calls, fall = 12, 10 * second
+	var stood float64
+	for seed := range uint64(calls) {
+		s := nearAndFar(t, "{name: lte, up: {kbps: 20000, delay: 20ms}, down: {delay: 20ms, queue_bytes: 6000}}", fibre)
+		s.Parties[0].Networks[0].Down.Trace = &scenario.Trace{Rows: []scenario.Row{
+			{Conditions: scenario.Conditions{Kbps: 20000}}, {At: fall, Conditions: scenario.Conditions{Kbps: 400}}, {At: time.Hour},
+		}}
+		call := simtest.StartWith(t, withLateFeedback(s), sim.Options{Seed: seed + 1, Jitter: ms / 2})
+		call.Run(fall + 7*second)
+		stood += call.Played("tech", "clinic").Between(fall, fall+6*second).LongestGap().Seconds() / calls
+	}
+	atMost(t, "the mean of the longest gaps, in seconds,", stood, 0.6)
+}
