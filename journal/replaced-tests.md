@@ -169,3 +169,14 @@ An independent review read every change to an existing test since ac4ebfca.
 | K122 | Kept. Each changes how a test reaches its case, and no assertion. `no_majority` is [the right answer in a stall](bugs/three-tests-failed-on-a-crowded-machine.md). |
 | K123 | A key frame has 5 s by the wall again. The rest change only how a test starts or keeps its seat, and are kept. |
 | K126 | B4 excuses a gap only near a loss in the audit's own record. A sender of files is held to the guard on wasted bytes. C17 from a majority's return is a decision. Still looser: a fleet's failover is timed to its first frame, and [three checks](successors.md#the-older-checker). |
+
+## Two that passed by luck
+
+One more field in a Hello drew every simulated call anew, and two tests with fixed seeds failed. Over many seeds, `69f72acb` fails them about as often, so each shows an open bug. They keep their calls and limits, and are now [counted](rare-bugs.md).
+
+| Test | At `69f72acb` | Now | Bug |
+|---|---|---|---|
+| `TestTheFloorHoldsAcrossAnOcean`: the worst 5 s are under 135 kbit/s | 2 of 200 | 3 of 200 | F5o. A stop or lost sound still fails it, now in 60 calls for 10. |
+| `TestASenderKeepsItsNetworkWhenTheQueueIsAReceivers`: calls with three moves or more | 33 of 90 | 32 of 90 | What is left of T3f |
+
+No fix was tried for either.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/rare"
 	"github.com/harborline/harborline/internal/proving/record"
 	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
@@ -45,22 +46,21 @@ func TestAGroupDrainsTheQueueThatItsSetUpBuilt(t *testing.T) {
 }
 
 func TestASenderKeepsItsNetworkWhenTheQueueIsAReceivers(t *testing.T) {
-	need.Time(t)
-	s := simtest.Load(t, withNurse(groupOf("{name: dsl, up: {kbps: 600, delay: 15ms}, down: {kbps: 1000, cross_kbps: 170, delay: 15ms, queue_bytes: 150000}}"),
-		"{name: lte, up: {kbps: 2700, delay: 40ms}, down: {delay: 40ms}}, {name: wifi, up: {kbps: 2500, delay: 15ms}, down: {delay: 15ms}}"))
-	moves := 0
-	for seed := range uint64(3) {
-		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1})
-		call.Finish()
-		for at, path := range record.All[record.Path](call.Records()["nurse"]) {
-			if t := sim.SinceStart(at); path.State == "active" && t > 2*time.Second && t < s.Duration {
-				moves++
+	rare.Bug(t, "T3f", 24, func(t *testing.T, draw uint64) rare.Reading {
+		s := simtest.Load(t, withNurse(groupOf("{name: dsl, up: {kbps: 600, delay: 15ms}, down: {kbps: 1000, cross_kbps: 170, delay: 15ms, queue_bytes: 150000}}"),
+			"{name: lte, up: {kbps: 2700, delay: 40ms}, down: {delay: 40ms}}, {name: wifi, up: {kbps: 2500, delay: 15ms}, down: {delay: 15ms}}"))
+		moves := 0.0
+		for i := range uint64(3) {
+			call := simtest.StartWith(t, s, sim.Options{Seed: 3*draw - i})
+			call.Finish()
+			for at, path := range record.All[record.Path](call.Records()["nurse"]) {
+				if t := sim.SinceStart(at); path.State == "active" && t > 2*time.Second && t < s.Duration {
+					moves++
+				}
 			}
 		}
-	}
-	if moves > 3 {
-		t.Errorf("in three calls, the nurse's media moved %d times", moves)
-	}
+		return rare.AtMost("the number of the nurse's moves in three calls", moves, 3)
+	})
 }
 
 func TestAGroupIsSharpSoonAfterADownlinkRecovers(t *testing.T) {
