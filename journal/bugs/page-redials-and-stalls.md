@@ -12,6 +12,9 @@ NE3, BR16, ME5 and K47, found by independent tests of networks, the browser clie
 Under a cap of 100 with two dead relays, the kernel still counted 1.26 of it. Allowing only one redial at a time gave 1.13, and was dropped once the cause was found: a receiver's statistics leave out
 the checks of a connection that was never up. They are now read from the whole connection, and handshakes and echoes are charged too, which gives 0.93.
 
+That test then failed once in CI, at 1.06, and 4 of 16 runs on a busy machine reached 1.04. For three seconds after the relays stopped, the kernel counted a third more than the page: checks were read only from a connection that we took to be in trouble,
+and at most 20 at a time. Every connection's are now read, twice a second, and all are charged. Then 16 runs of 16 gave at most 0.96. The CPU that those readings take was not measured.
+
 Closing the decoder, for K47, was not chosen: a slow machine might never finish opening one.
 
 **Cost.** A page that is cut off dials each relay a second after each failure. A browser whose statistics lack `requestsSent` still charges nothing.

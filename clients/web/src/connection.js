@@ -6,8 +6,6 @@ const SENDERS = 8;
 // G.711 costs least to encode. What it encodes is never sent.
 const CODEC = '0 PCMU/8000';
 
-// Any more than a second's worth are from before the connection was in trouble.
-const MOST_CHECKS = 20;
 // A browser may turn to a relay's other address at any time, and a cap on data must pay for IPv6's longer headers.
 const FAMILY_MS = 1000;
 
@@ -67,7 +65,7 @@ export class Connection {
   async newChecks() {
     const stats = await this.#pc.getStats().catch(() => new Map()), before = this.#checks;
     this.#checks = [...stats.values()].reduce((sum, {requestsSent = 0}) => sum + requestsSent, 0);
-    return Math.min(Math.max(this.#checks - before, 0), MOST_CHECKS);
+    return Math.max(this.#checks - before, 0);
   }
 
   // Firefox marks the pair of addresses that is in use, and the standard has the transport name it.

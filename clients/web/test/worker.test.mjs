@@ -176,3 +176,16 @@ test('sound must leave a slow card by its deadline', needsFix('W5', t => {
   new AudioPlayer('a', {speaker: {postMessage: sent => block = sent}}, () => 0).take({at: now(), age: 300, captured: now() - 300, data: Uint8Array.of(0xf8)});
   assert.ok(block.latest < block.given, 'it is played 500 ms after its capture');
 }));
+
+test('the checks of a connection are counted before it is known to be in trouble', async t => {
+  const pass = virtualTime(t), asked = [];
+  const links = new Links({postMessage: order => order.do == 'countChecks' && asked.push(order.id)});
+  links.learn({index: 0, ip: '127.0.0.1', port: 1});
+  links.send(0, false, new Uint8Array(1));
+  pass(600, () => {});
+  const [id] = asked.splice(0);
+  links.attach({options: {id, sends: true}, readable: ReadableStream.from([{}]), writable: new WritableStream()});
+  await new Promise(setImmediate);
+  pass(2000, () => {});
+  assert.ok(asked.length >= 3, `they were counted ${asked.length} times`);
+});
