@@ -179,4 +179,10 @@ One more field in a Hello drew every simulated call anew, and two tests with fix
 | `TestTheFloorHoldsAcrossAnOcean`: the worst 5 s are under 135 kbit/s | 2 of 200 | 3 of 200 | F5o. A stop or lost sound still fails it, now in 60 calls for 10. |
 | `TestASenderKeepsItsNetworkWhenTheQueueIsAReceivers`: calls with three moves or more | 33 of 90 | 32 of 90 | What is left of T3f |
 
-No fix was tried for either.
+No fix was tried for either. **An independent check found both looser than they were,** since a count allows 11 of 60 and 21 of 24. So each also has a test of its mean, and no call across the ocean may be under 120 kbit/s.
+
+That check also found:
+
+- `TestAPictureThatHasResumedDoesNotFreezeAgainInAFewDraws` could not fail with a count of two. It now has ten.
+- In `expiry_test.go`, the test of two clocks now asks for up to a minute for answers that were owed at once. Not mended.
+- The test of a resize waits for a line of the log, and no longer checks the manual's 5 s. Not mended.

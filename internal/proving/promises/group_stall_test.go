@@ -47,20 +47,33 @@ func TestAGroupDrainsTheQueueThatItsSetUpBuilt(t *testing.T) {
 
 func TestASenderKeepsItsNetworkWhenTheQueueIsAReceivers(t *testing.T) {
 	rare.Bug(t, "T3f", 24, func(t *testing.T, draw uint64) rare.Reading {
-		s := simtest.Load(t, withNurse(groupOf("{name: dsl, up: {kbps: 600, delay: 15ms}, down: {kbps: 1000, cross_kbps: 170, delay: 15ms, queue_bytes: 150000}}"),
-			"{name: lte, up: {kbps: 2700, delay: 40ms}, down: {delay: 40ms}}, {name: wifi, up: {kbps: 2500, delay: 15ms}, down: {delay: 15ms}}"))
-		moves := 0.0
-		for i := range uint64(3) {
-			call := simtest.StartWith(t, s, sim.Options{Seed: 3*draw - i})
+		return rare.AtMost("the number of moves in three calls", needlessMoves(t, 3*draw-2, 3), 3)
+	})
+}
+
+// So many draws miss that limit that their count could hardly show a rise.
+func TestASenderSeldomLeavesItsNetworkWhenTheQueueIsAReceivers(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	atMost(t, "the mean number of moves in a call", needlessMoves(t, 1, 48)/48, 2.5) // it is about 1.4, with an error of 0.35
+}
+
+// needlessMoves counts those of a nurse with two good networks, in so many calls.
+func needlessMoves(t *testing.T, seed, calls uint64) (moves float64) {
+	s := simtest.Load(t, withNurse(groupOf("{name: dsl, up: {kbps: 600, delay: 15ms}, down: {kbps: 1000, cross_kbps: 170, delay: 15ms, queue_bytes: 150000}}"),
+		"{name: lte, up: {kbps: 2700, delay: 40ms}, down: {delay: 40ms}}, {name: wifi, up: {kbps: 2500, delay: 15ms}, down: {delay: 15ms}}"))
+	for i := range calls {
+		t.Run("call", func(t *testing.T) { // which frees its records as it ends
+			call := simtest.StartWith(t, s, sim.Options{Seed: seed + i})
 			call.Finish()
 			for at, path := range record.All[record.Path](call.Records()["nurse"]) {
 				if t := sim.SinceStart(at); path.State == "active" && t > 2*time.Second && t < s.Duration {
 					moves++
 				}
 			}
-		}
-		return rare.AtMost("the number of the nurse's moves in three calls", moves, 3)
-	})
+		})
+	}
+	return moves
 }
 
 func TestAGroupIsSharpSoonAfterADownlinkRecovers(t *testing.T) {

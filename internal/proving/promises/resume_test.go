@@ -58,7 +58,7 @@ func TestAPictureThatHasResumedDoesNotFreezeAgain(t *testing.T) {
 
 // Over a quarter still do, so a few draws can have more than a third.
 func TestAPictureThatHasResumedDoesNotFreezeAgainInAFewDraws(t *testing.T) {
-	rare.Bug(t, "T3", 2, func(t *testing.T, seed uint64) rare.Reading {
+	rare.Bug(t, "T3", 10, func(t *testing.T, seed uint64) rare.Reading {
 		return rare.AtMost("the number of calls that broke a promise, of 12,", frozenAgain(t, 3*(seed-1), 3), 4)
 	})
 }
