@@ -136,7 +136,9 @@ func (r recording) check(p part) error {
 	case omitted != "":
 		return fmt.Errorf("%s has %v, but lacks some or all of %s", where, length, omitted)
 	case len(p.Overran) > 0:
-		return fmt.Errorf("%s has %v, but may have two visits: the \"since\" of %s is earlier than the recorder's", where, length, strings.Join(p.Overran, ", "))
+		return fmt.Errorf("%s has %v, but may have two visits: the \"since\" of %s is earlier than the recorder's or another party's", where, length, strings.Join(p.Overran, ", "))
+	case p.Late:
+		return fmt.Errorf("%s has %v, but of a visit whose tokens have a later \"since\" than the recorder's", where, length)
 	case where != name:
 		return fmt.Errorf("%s is no longer the recording: %s has its %v", name, where, length)
 	}

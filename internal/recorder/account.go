@@ -49,7 +49,7 @@ func newAccount(now time.Time) *account {
 func (c *account) begin(now time.Time) {
 	next := visit{heard: now, people: map[string]*person{}, earlier: c.visit.people}
 	if c.visit.early() {
-		next.since, next.overran = c.visit.since, c.visit.overran
+		next.since, next.overran, next.waits = c.visit.since, c.visit.overran, c.visit.deserted(now)
 	}
 	c.began, c.visit = now, next
 	c.tracks, c.absent, c.unheard = map[sourceID]*losses{}, map[string]absence{}, map[string]*losses{}
@@ -187,7 +187,9 @@ func (c *account) close(zero time.Time) Result {
 		zero = c.began
 	}
 	defer c.begin(c.looked)
-	r := Result{Early: c.visit.early(), known: c.known}
+	latest := c.visit.latest()
+	isLast := func(claim int64) bool { return c.visit.isLast(claim) || wellBefore(claim, latest) }
+	r := Result{Early: c.visit.early(), Late: wellBefore(c.visit.since, latest), known: c.known}
 	for id, l := range c.tracks {
 		l.end(l.listed)
 		l.settle(l.last.at.Add(verdictWithin))
@@ -200,7 +202,7 @@ func (c *account) close(zero time.Time) Result {
 	}
 	for party, p := range c.visit.people {
 		r.known[party] += min(p.stays, math.MaxInt-r.known[party])
-		if c.visit.isLast(p.visit) || c.visit.isLast(p.firstVisit) {
+		if isLast(p.visit) || isLast(p.firstVisit) {
 			r.Overran = append(r.Overran, party)
 		}
 	}

@@ -89,7 +89,6 @@ func TestNoFileHasThePatientsOfTwoVisitsThatOverlap(t *testing.T) {
 }
 
 func TestAVisitThatRunsOverIsKeptApartThoughAllOfItDialledLate(t *testing.T) {
-	need.Fix(t, "YX1")
 	r := overrunRoom()
 	r.claim("doc", lastVisit)
 	r.claim("ann", lastVisit)
@@ -98,6 +97,53 @@ func TestAVisitThatRunsOverIsKeptApartThoughAllOfItDialledLate(t *testing.T) {
 	r.run(4)
 	r.claim("bob", 0)
 	if r.run(5); r.kept["bob"] == 0 {
+		t.Errorf("it recorded %v, and ended with %q", r.kept, r.ended)
+	}
+}
+
+func TestTheNextVisitIsInAnotherFileThoughItWasDueBeforeTheRecorderBegan(t *testing.T) {
+	for name, claims := range map[string]bool{"the recorder has the first visit's claim": true, "it has none": false} {
+		r := overrunRoom()
+		if r.visit.since = 0; claims {
+			r.visit.since = began.Add(-lastVisit).Unix()
+		}
+		r.claim("doc", lastVisit)
+		r.claim("ann", lastVisit)
+		r.run(6)
+		r.claim("bob", lastVisit/2)
+		if r.run(0.18); r.kept["bob"] > 0 {
+			t.Errorf("%s: the first file has %v", name, r.kept)
+		}
+		r.run(4)
+		if last := r.close(began); len(r.files) != 1 || r.kept["bob"] < 195 || !slices.Equal(last.Overran, []string{"ann", "doc"}) {
+			t.Errorf("%s: it recorded %v in %+v and %+v", name, r.kept, r.files, last)
+		}
+	}
+}
+
+func TestAFileSaysThatItHasALaterVisitThanTheRecorders(t *testing.T) {
+	for after, want := range map[time.Duration]bool{lastVisit: true, time.Minute: false} {
+		r := overrunRoom()
+		r.visit.since = began.Add(-after).Unix()
+		r.claim("bob", 0)
+		r.run(5)
+		if got := r.close(began); got.Late != want || r.kept["bob"] < 245 {
+			t.Errorf("with a claim %v later, it recorded %v in %+v", after, r.kept, got)
+		}
+	}
+}
+
+// Each token says that its visit began half an hour before it was made.
+func TestARecorderThatWaitsForItsVisitDoesNotTakeALaterOne(t *testing.T) {
+	r := overrunRoom()
+	r.visit.since = began.Add(-lastVisit).Unix()
+	r.claim("doc", lastVisit+5*time.Minute)
+	r.claim("ann", lastVisit+5*time.Minute)
+	r.run(6)
+	r.leave("doc", "ann")
+	r.run(174)
+	r.claim("bob", lastVisit-3*time.Minute)
+	if r.run(5); r.kept["bob"] > 0 || r.ended == "" {
 		t.Errorf("it recorded %v, and ended with %q", r.kept, r.ended)
 	}
 }

@@ -35,7 +35,9 @@ type Result struct {
 	Continued bool
 	// Early says that by their tokens all who are in it are of a visit before the recorder's.
 	Early bool
-	// Overran names those in it whose tokens are of such a visit, in order.
+	// Late says that somebody in it is of a visit after the recorder's.
+	Late bool
+	// Overran names those in it whose tokens are of a visit before the recorder's, or before that of another in it, in order.
 	Overran []string
 
 	known map[string]int // how many stays of each party those account for

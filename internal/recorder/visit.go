@@ -18,6 +18,8 @@ const (
 	meetWithin = 5 * time.Second
 	// sameWithin is how many seconds apart two claims "since" may be that were worked out for one visit.
 	sameWithin = 5
+	// roughWithin is the same for claims that were guessed. Nearer ones are told apart by who came and went, and farther ones are of two visits.
+	roughWithin = 120
 )
 
 // A visit says whom a recording is of, and when it is over. A call's name may be used again, and the next visit must not be recorded.
@@ -38,8 +40,9 @@ type visit struct {
 	// since is the recorder's own claim, or 0.
 	since int64
 	// overran is the latest claim that is known to be of a visit before the recorder's, or 0: somebody had a place by it before that was due.
-	// An earlier claim alone proves nothing, since it may have been worked out afresh for each token.
 	overran int64
+	// waits says that a visit before the recorder's has ended.
+	waits bool
 	// next is the party that came with a token of a later visit, if one has.
 	next string
 	// unsure is the party that may be of a later visit, if one has come.
@@ -169,7 +172,19 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 
 // isLast reports whether a claim is of a visit before the recorder's, whenever its bearer dialled.
 func (v *visit) isLast(claim int64) bool {
-	return claim != 0 && claim <= v.overran+sameWithin && claim+sameWithin < v.since
+	shown := claim != 0 && claim <= v.overran+sameWithin && claim+sameWithin < v.since
+	return shown || wellBefore(claim, v.since)
+}
+
+// wellBefore reports whether two claims alone show that the first is of an earlier visit.
+func wellBefore(claim, other int64) bool { return claim != 0 && claim+roughWithin < other }
+
+// latest returns the latest claim of its people, or 0.
+func (v *visit) latest() (claim int64) {
+	for _, p := range v.people {
+		claim = max(claim, p.visit)
+	}
+	return claim
 }
 
 // early reports that all of its people seem to be of a visit before the recorder's, which has run over its time.
@@ -195,16 +210,17 @@ func (v *visit) deserted(now time.Time) bool {
 }
 
 // mayPrecede reports whether a new stay may be of a later visit: its token does not name this one, and either names one that
-// began during it, or came after one of its people had gone.
+// began well after it or while it was recorded, or came after one of its people had gone.
 func (v *visit) mayPrecede(a endpoint.Attendee, dialled time.Time) bool {
-	latest, parted := int64(0), false
+	latest, parted := cmp.Or(v.latest(), v.since), false
 	for party, p := range v.people {
-		latest, parted = max(latest, p.visit), parted || p.goneBy(dialled, party == a.Party)
+		parted = parted || p.goneBy(dialled, party == a.Party)
 	}
-	if v.began.IsZero() || a.Visit != 0 && a.Visit <= cmp.Or(latest, v.since)+sameWithin {
+	if v.began.IsZero() || a.Visit != 0 && a.Visit <= latest+sameWithin {
 		return false
 	}
-	return parted || a.Visit != 0 && dialled.Add(-a.Into).After(v.began)
+	within := a.Visit != 0 && dialled.Add(-a.Into).After(v.began)
+	return parted || within || wellBefore(latest, a.Visit)
 }
 
 // goneBy reports whether it had left, or lost touch, by some time. If another has replaced it, it is no longer there.
@@ -218,6 +234,9 @@ func (p *person) goneBy(t time.Time, replaced bool) bool {
 func (v *visit) precedes(a endpoint.Attendee, dialled time.Time) bool {
 	begins, parted := dialled.Add(-max(a.Into-time.Second, 0)), false // the claim is in whole seconds
 	if len(v.people) == 0 {
+		if v.waits && wellBefore(v.since, a.Visit) {
+			return true
+		}
 		return v.since != 0 && a.Visit > v.since+int64(reloadWithin.Seconds()) && begins.After(v.heard)
 	}
 	for party, p := range v.people {

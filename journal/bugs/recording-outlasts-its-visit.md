@@ -1,4 +1,4 @@
-# A recording took in the next visit, or never ended (PG1, ME12, CL2, CM1, CM3, LX1, LX2, YX1, YX2)
+# A recording took in the next visit, or never ended (PG1, ME12, CL2, CM1, CM3, LX1, LX2, YX1, YX2, KF1)
 
 **Found** by independent tests of the examples on screen, and of media.
 
@@ -34,8 +34,14 @@ The overrun is recorded rather than skipped, since a backend that works out `sin
 Being of the last visit was judged for each stay, by when it dialled. It is now judged for the claim: one bearer that had its place before the recorder's `since` settles it for all. A file that has such a person names them, and the recorder exits with 1.
 The cost: a doctor who stays on with the last visit's token gives exit 1.
 
-Two parts stay open, each with a test that is expected to fail. If all of the last visit dialled after the next was due, before the recorder met any, it still passes for the recorder's own (YX1). And those who are in the call together still share a file (YX2).
-"Claims that differ never share a file" was weighed, and not built. It would leave out the doctor who stays on, and whoever got a token from `token --since 10m` a little before the recorder.
+**The rest of YX1, and KF1.** If all of the last visit dialled after the next was due, it still passed for the recorder's own. And a third independent test had a clinic run late, so that the next patient was due before the recorder began: one file had both visits, with exit 0.
+The cause of both was that a claim counted only if somebody's coming or going bore it out. Claims that are over two minutes apart are now of two visits, whatever happened. Nearer ones are judged as before, since `token --since` takes a duration, which a person guesses.
+Nothing goes unrecorded by this: the recorder goes on in another file, names the people, and exits with 1. Only after an earlier visit has ended does a claim well after its own stop it, or it would wait in the room and take the next patient.
+The cost: a visit whose tokens disagree by over two minutes on when it began gives exit 1, and may give two files. If the recorder's is the later, it waits for `--idle` after they leave. Visits that are due under two minutes apart can still pass for one.
+
+**What the recorder cannot know (YX2).** A doctor and Ann have the last visit's claim, Bob has the recorder's, and all three are in the call. Either the doctor stays on for Bob while Ann lingers, or Ann is a nurse who stays on while the doctor lingers.
+The tokens differ only in names and roles, which are free text, and the packets can be the same. Any file that has Bob's visit whole in the one case has the last patient in the other. A file for each claim keeps Ann from Bob, but puts the doctor's half of Bob's visit in Ann's file.
+So it keeps them all, names those with the earlier claim, and exits with 1. Those people also hear each other, which only a call for each visit prevents. `TestNoFileHasThePatientsOfTwoVisitsThatOverlap` shows it, and is expected to fail.
 
 **What is left, by choice.** With no `since`, a party that comes back under the same name may have reloaded with a fresh token, or be the next patient. One that comes before anybody has left is as an interpreter would be.
 A new file for every new token, or at every arrival, would keep those apart, but would split most recordings.
