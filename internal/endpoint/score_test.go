@@ -71,22 +71,47 @@ func TestAnUnpluggedCameraDoesNotCountAgainstTheNetwork(t *testing.T) {
 	}
 }
 
-// The application says that its camera is on, and goes on asking how to encode its pictures.
+// The application goes on asking how to encode its pictures, and writes none for ten seconds.
 func TestAnEncoderThatGivesNothingIsNoCameraThatIsOff(t *testing.T) {
-	w := newWorld(t, 1)
-	in := w.gather("a", "b")
-	in[1].SetState(w.now(), event.State{})
-	w.run(2 * time.Second)
-	in[1].size = func(frame.Order) int { return 0 }
-	w.run(10 * time.Second)
-	in[1].size = nil
-	w.run(5 * time.Second)
-	for _, d := range in {
-		d.Hangup(w.now())
-	}
-	s := report.Resolve(w.filed(5*time.Second, in...))[0].Streams[0]
-	if s.CameraOffSeconds > 0 || s.FrozenSeconds < 10 || s.FrozenSeconds > 12 || s.Spells[0].Cause != report.Processor {
-		t.Errorf("%+v", s)
+	for name, c := range map[string]struct {
+		// It sets each of those states for a second, before the failure and after it.
+		before, after []event.State
+		// off is how many seconds the camera's being off may touch, with the time that it is given to start again.
+		off  int
+		open bool
+	}{
+		"in mid-call":               {before: []event.State{{}, {}}},
+		"and the camera is toggled": {before: []event.State{{}}, after: []event.State{{CameraOff: true}, {}}, off: 3},
+		"before it sets any state":  {after: []event.State{{}}},
+		"of a screen":               {before: []event.State{{Screen: true}}, open: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if c.open {
+				need.Fix(t, "K26")
+			}
+			w := newWorld(t, 1)
+			in := w.gather("a", "b")
+			set := func(states []event.State) {
+				for _, s := range states {
+					in[1].SetState(w.now(), s)
+					w.run(time.Second)
+				}
+			}
+			w.run(2 * time.Second)
+			set(c.before)
+			in[1].size = func(frame.Order) int { return 0 }
+			set(c.after)
+			w.run(10 * time.Second)
+			in[1].size = nil
+			w.run(5 * time.Second)
+			for _, d := range in {
+				d.Hangup(w.now())
+			}
+			s := report.Resolve(w.filed(5*time.Second, in...))[0].Streams[0]
+			if s.CameraOffSeconds > c.off || s.FrozenSeconds < 10 || s.FrozenSeconds > 12 || s.Spells[0].Cause != report.Processor {
+				t.Errorf("%+v", s)
+			}
+		})
 	}
 }
 

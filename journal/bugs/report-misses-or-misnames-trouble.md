@@ -1,4 +1,4 @@
-# A report missed broken sound, and gave its guesses as facts (K26, K29, DE10)
+# A report missed broken sound, and gave its guesses as facts (K26, K29, DE10, KF2)
 
 **Found** by our own comparison of reports with the simulator's truth, and by an independent test of devices.
 
@@ -6,7 +6,7 @@
 |---|---|---|
 | Sound that a held-up sender never captured was not broken. | Gaps were counted by frame numbers, which such a sender does not skip. | They go by the times of capture, where those are 120 ms or more ahead of the numbers: no packet lasts so long, and less breaks no second. A gateway's must be 300 ms ahead, since it counts a silence late. Frames that then come with one stamp are taken off again, which an independent reader found missing. |
 | `explain` said nothing of a dead camera. | A source that gives nothing is a pause, as that of a party with no camera must be. | It gives those seconds, and says that the camera may have failed. |
-| A dead encoder counted as a camera that was off. | The same. | An application that has said that its camera is on, and asks for orders, has a picture. Its seconds are then frozen, by the sender's processor. A page always says. |
+| A dead encoder counted as a camera that was off. | The same. | An application that has said that its camera is on, and asks for orders, has a picture. Its seconds are then frozen, by the sender's processor. A page always says. At first that held only once the camera had given a frame, so an encoder that failed from the start, or before the camera was turned off and on, was missed (KF2, from an independent test). |
 | A page that could not decode blamed its processor. | Every frame that was not played counted as dropped. | An undecodable one does not. |
 | `explain` stated causes, of which 7 in 100 are wrong. | [They are inferences](../causes.md). | It says "probably". |
 
