@@ -11,6 +11,9 @@ import (
 
 // watchCauses notes what may later explain a bad second, at the end of a poll.
 func (e *Endpoint) watchCauses(now, next time.Duration) {
+	if e.sender.CameraFailed() {
+		e.blame.CameraFailed(now)
+	}
 	e.blame.Ran(now, next, len(e.networks) > 0 || !e.Admitted())
 	for _, p := range e.peers {
 		if p.present() {

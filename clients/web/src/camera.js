@@ -18,6 +18,23 @@ export function film(track, take) {
   return ('MediaStreamTrackProcessor' in self ? fromProcessor : fromElement)(track, picture => take(picture, drawn()));
 }
 
+/** Says whether the last camera ended by itself while it was being sent. A track that its owner stops has no such event, and a screen ends when its user says so. */
+export class Failure {
+  happened = false;
+  /** @type {MediaStreamTrack | null | undefined} */
+  #track;
+  #ended = () => this.happened = !!this.#track?.enabled;
+
+  /** @type {(track: MediaStreamTrack | null | undefined, screen: boolean) => void} */
+  watch(track, screen) {
+    if (!track && this.#track?.readyState == 'ended') return; // its owner may have had the event first
+    this.#track?.removeEventListener('ended', this.#ended);
+    this.happened = false;
+    this.#track = screen || track?.getSettings().displaySurface ? null : track;
+    this.#track?.addEventListener('ended', this.#ended);
+  }
+}
+
 /**
  * A screen that is still gives a picture only to a new reader. So a track that has been disabled, however briefly, gets one.
  * @type {(track: MediaStreamTrack, take: Take) => Film}

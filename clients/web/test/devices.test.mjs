@@ -1,6 +1,7 @@
 // Cameras, microphones and codecs fail, and a call goes on.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
+import {setTimeout as sleep} from 'node:timers/promises';
 import {enter, eventually, inWorker, joinPage, open, plays, pluggable, press, says, start} from './harness.mjs';
 
 let cluster;
@@ -22,6 +23,24 @@ test('a device that gives nothing is off to the others, and so does not count ag
   }
   await tech.evaluate(() => ['audio', 'video'].forEach(self.unplug));
   await shownAs(clinic, {muted: true, cameraOff: true});
+});
+
+// The call page's camera is an Input, which gives the call null as soon as its device has gone.
+for (const [how, fails, act] of [
+  ['is unplugged', true, () => self.unplug('video')],
+  ['is unplugged, and then set aside', true, () => (self.opened[0].stop(), call.setVideo(null), self.opened[0].dispatchEvent(new Event('ended')))],
+  ['is stopped', false, () => self.opened[0].stop()],
+  ['is set aside, and then unplugged', false, () => (call.setVideo(null), self.unplug('video'))],
+  ['is disabled, and then unplugged', false, () => (self.opened[0].enabled = false, self.unplug('video'))],
+]) test(`a camera that ${how} counts as ${fails ? 'frozen, by its device' : 'off'}`, async t => {
+  const room = how.replace(/\W+/g, '-'), clinic = await enter(cluster, t, room, 'clinic'), tech = await enter(cluster, t, room, 'tech', {video: true, before: pluggable});
+  await plays(clinic, 'video');
+  await tech.evaluate(act);
+  await shownAs(clinic, {cameraOff: true});
+  await sleep(7000);
+  const [{streams: [seen]}, {troubles = []}] = await Promise.all([clinic, tech].map(page => page.evaluate(() => call.hangup())));
+  const off = seen.camera_off_seconds ?? 0, blamed = troubles.some(({cause}) => cause == 'device');
+  assert.ok(fails ? seen.frozen_seconds >= 4 && blamed : off >= 4, JSON.stringify({seen, troubles}));
 });
 
 test('a device that goes is replaced by another, and with none left it stays off', async t => {

@@ -20,6 +20,12 @@ func (p *Party) Asked(now time.Duration, ordered bool) {
 	}
 }
 
+// CameraFailed says that it can give no pictures. Say so at every poll.
+func (p *Party) CameraFailed(now time.Duration) {
+	const untilPolled = 250 * time.Millisecond
+	p.signs.add(cameraSlow, now, now+untilPolled, 1)
+}
+
 // Encoded says that one of the camera's pictures is ready to be sent.
 func (p *Party) Encoded(now, captured time.Duration) {
 	p.encoder.take(&p.signs, encoderBehind, now, now, 0, -1)

@@ -25,8 +25,8 @@ type sources struct {
 	// declined says that the plan has ordered no picture for this tick, and askedAt is when it was last asked to.
 	askedAt  [event.Streams]time.Duration
 	declined [event.Streams]bool
-	// filming is as set.
-	filming bool
+	// filming and cameraFailed are as set.
+	filming, cameraFailed bool
 }
 
 func (c *sources) set(id event.Stream, on bool, since time.Duration) {
@@ -74,15 +74,25 @@ func (c *sources) declare(now time.Duration, id event.Stream, off bool) {
 // SetState takes the application's word on whether its microphone and its camera are off.
 func (s *Sender) SetState(now time.Duration, state event.State) {
 	s.sources.declare(now, event.Microphone, state.Muted)
-	s.sources.declare(now, event.Camera, state.CameraOff)
+	s.sources.declare(now, event.Camera, state.CameraOff && !s.sources.cameraFailed)
 }
 
 // SetFilming takes the application's word that it has a moving picture. Without that word, it may turn its camera off by giving no frames.
 func (s *Sender) SetFilming(on bool) { s.sources.filming = on }
 
+// SetCameraFailed takes the application's word that its camera is off against its will, which is no pause. Call it before SetState.
+func (s *Sender) SetCameraFailed(failed bool) { s.sources.cameraFailed = failed }
+
+// CameraFailed is as set.
+func (s *Sender) CameraFailed() bool { return s.sources.cameraFailed }
+
 // Pauses says which sources are off, or have stopped giving frames. Ask at every poll.
 func (s *Sender) Pauses(now time.Duration) body.Pauses {
 	c := &s.sources
+	if c.cameraFailed {
+		c.gaveAt[event.Camera] = now
+		c.set(event.Camera, false, now)
+	}
 	for id := range event.Streams {
 		// Secondhand frames may be missing because of the network that they come by.
 		if now-c.lookedAt > asleepAfter && c.gaveAt[id] > 0 || s.Secondhand {
