@@ -63,13 +63,16 @@ func (e *Endpoint) strange(a *ledger.Account) bool {
 	if a == nil || slot < 0 || e.notes.runs[slot] == 0 {
 		return false
 	}
+	if a.Out || a.Parting() {
+		return false
+	}
 	if p := e.peers[slot]; p != nil && p.run != nil && !p.account.Parting() { // a leaver is in its slot until the next there is met
 		return false
 	}
 	if slices.ContainsFunc(e.former, func(was *peer) bool { return was.account == a }) {
 		return false
 	}
-	return !a.Parting() && a.Party != e.c.Party && !e.met(a.Party)
+	return a.Party != e.c.Party && !e.met(a.Party)
 }
 
 func (e *Endpoint) met(name string) bool {

@@ -4,11 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/endpoint"
+	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -166,4 +169,33 @@ func TestANewcomerDoesNotMeetAPartyThatWasRemovedBeforeItJoined(t *testing.T) {
 	w.run(10 * time.Second)
 	w.neverMet(gone, in...)
 	w.talk(w.Now()-8*time.Second, in...)
+}
+
+func TestAPartyThatWasPutOutIsNoStrangerThoughADeskThatLagsHasANewNoteOfIt(t *testing.T) {
+	for _, revoked := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.run(time.Second)
+		w.group.Propose(member{w, 0}, []roster.Entry{{Keys: &roster.Listed{Trusted: []string{"stolen", "safe"}, Signers: []string{"stolen", "safe"}}}})
+		in := []*device{w.dial("a", "a's"), w.dial("b", "b's")}
+		in[0].who.Signer, in[1].who.Signer = "stolen", "safe"
+		w.run(10 * time.Second)
+		stays, h := in[1], in[1].Hello()
+		clear(h.Seen[:])
+		late := w.desks[0].Welcome(w.now(), stays.who, h)
+		late.Notes[0].Version += 100
+		if in[0].off = true; revoked {
+			stays.Welcome(stays.now(), meet.Welcome{Bare: true, Revoked: []string{"stolen"}})
+		} else {
+			w.remove("a")
+		}
+		w.run(2 * time.Second)
+		if len(stays.Roster()) > 0 {
+			t.Fatal("it was not put out")
+		}
+		stays.Welcome(stays.now(), late)
+		w.run(10 * time.Second)
+		if r := stays.Draft(stays.now()); len(r.Streams) != 1 || slices.ContainsFunc(stays.reach, func(r event.Reach) bool { return r.Unmet }) {
+			t.Errorf("revoked is %v: it has %d streams, and was told %+v", revoked, len(r.Streams), stays.reach)
+		}
+	}
 }

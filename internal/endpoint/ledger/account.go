@@ -60,6 +60,8 @@ type Account struct {
 	// replaced says that a namesake has its place, since replacedAt.
 	replaced   bool
 	replacedAt body.Reading
+	// Out says that it was met, and has gone for good, whatever a coordinator that lags may say.
+	Out bool
 
 	exchange
 }
