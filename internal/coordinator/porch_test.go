@@ -84,3 +84,40 @@ func TestConnectionsThatKeepAskingKeepNoPartyOutForLongOrUnnoticed(t *testing.T)
 		})
 	}
 }
+
+func TestAPorchFullOfConnectionsThatKeepAskingLetsOthersInAndPartiesToo(t *testing.T) {
+	for _, asking := range []int{porchPer, porchPer / 8} { // the few may be relays, among a herd
+		synctest.Test(t, func(t *testing.T) {
+			d := newDoor(porchPer)
+			var crowd []*visit
+			enter := func() {
+				conn, _ := net.Pipe()
+				v := visitOf(d.enter(t.Context(), &connFrom{conn, byte(len(crowd))}))
+				d.stir(v)
+				crowd = append(crowd, v)
+			}
+			for range porchPer {
+				enter()
+			}
+			last, longest := time.Now().Add(tenure), time.Duration(0)
+			for step := range int(5 * tenure / lookAgain) {
+				if time.Sleep(lookAgain); step%100 == 0 {
+					for i, v := range crowd {
+						if d.stir(v); (asking == porchPer || i < asking) && d.occupy(v) {
+							d.vacate(v)
+						}
+					}
+				}
+				if longest = max(longest, time.Since(last)); d.makeRoom() || !d.jammed() {
+					enter()
+					last = time.Now()
+				}
+			}
+			if asking < porchPer && len(crowd) > porchPer {
+				t.Error("one of a few that keep asking was closed")
+			} else if asking == porchPer && (longest > time.Second || !d.clearPorch()) {
+				t.Errorf("it let nobody in for %v, and has room for a party is %v", longest, d.count() <= d.limit)
+			}
+		})
+	}
+}

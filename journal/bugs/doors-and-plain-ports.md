@@ -37,6 +37,15 @@ An independent test of the core filled every door, all but its porch, with conne
 Between its requests, a connection that has been open for 10 s now makes way for a party in the porch. Only a party does that, or the crowd would keep itself young. Ten seconds of turning every party away are a trouble.
 The test is `TestConnectionsThatKeepAskingKeepNoPartyOutForLongOrUnnoticed`.
 
+## A porch full of them (RF2)
+
+An independent test of the clients saw `status` call two working coordinators unreachable. With 275 such connections at doors of 256, it did so in 10 runs of 15.
+They filled the porch too, so nobody more was accepted, and no party got as far as displacing one.
+
+A full porch now closes one that is past its tenure every 20 s / `max-connections`. Any faster and the crowd would keep itself young. It does so only while they are over a quarter of the door, so that a herd of pages closes no relay's connection.
+`status` then passed 15 times of 15, in 0.2 s. `TestAPorchFullOfConnectionsThatKeepAskingLetsOthersInAndPartiesToo` fails without it.
+For the first 10 s of such a crowd, or if it is far larger than the door, newcomers still wait in the kernel's queue, and `status` rightly says that it could not get through.
+
 ## Pages of many origins (K69)
 
 The gateway cannot check a token without dialling, so it rationed pages by origin, and all of them together. Subdomains and ports cost nothing, so one site could use up the common share, and push an honest page's dial out.
