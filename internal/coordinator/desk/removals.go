@@ -55,6 +55,15 @@ func (d *Desk) Untold(name string, stay roster.Stay) bool {
 	return len(lacks) > 0
 }
 
+// farewell returns the entry by which every desk learns that a stay whose token is void has stopped, if it says so and that is news.
+func (d *Desk) farewell(who Caller, h meet.Hello) []roster.Entry {
+	stay := who.stay(h)
+	if h.Trial || !h.Left || !slices.ContainsFunc(d.roster.Unaware(who.Call), func(m *roster.Member) bool { return m.Stay() == stay }) {
+		return nil
+	}
+	return []roster.Entry{{Leave: &roster.Leave{Call: who.Call, Stay: stay, Why: roster.HungUp}}}
+}
+
 // veiled returns the removals that a party lacks, as it is told them, and the sum. It leaves out those that a later one covers.
 func (d *Desk) veiled(who Caller, h meet.Hello) (told []meet.Removal, sum uint64) {
 	lacks, sum := d.lacking(who.Call, who.stay(h), h.Removals)

@@ -85,3 +85,37 @@ func TestAFormerPartyCannotTestAGuessAtARemovedOnesName(t *testing.T) {
 		t.Error("with an expired token, it can tell who came and was removed after it had gone")
 	}
 }
+
+func TestAPartyOfAnEndedCallIsUntoldOnlyUntilItSaysThatItHasLeft(t *testing.T) {
+	c := newCluster(t, 0)
+	sleeper, told, deaf := c.dial("sleeper", "its"), c.dial("told", "its"), c.dial("deaf", "its")
+	for _, g := range []*guest{sleeper, told, deaf} {
+		g.enter()
+	}
+	c.talk(15, told, deaf)
+	c.remove("", c.now())
+	c.run(time.Second)
+	wantUntold := func(want ...string) {
+		t.Helper()
+		for i, n := range c.nodes {
+			var got []string
+			for _, m := range n.desk.Roster().Unaware("c1") {
+				got = append(got, m.Party)
+			}
+			if slices.Sort(got); !slices.Equal(got, want) {
+				t.Errorf("at desk %d, %q are untold, want %q", i, got, want)
+			}
+		}
+	}
+	told.say()
+	wantUntold("deaf", "sleeper", "told") // the answer may have been lost
+	for _, g := range []*guest{sleeper, told} {
+		g.Left = true
+		g.say()
+		if a, _ := g.say(); len(a.Propose) > 0 {
+			t.Errorf("%s can write to the log again", g.Party)
+		}
+	}
+	wantUntold("deaf")
+	c.wantTold("told", "joined 0", string(roster.CallEnded)+" 0")
+}

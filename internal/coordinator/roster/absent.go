@@ -14,6 +14,8 @@ type Absent struct {
 	Member
 	// Until is the last sweep that keeps it.
 	Until uint64
+	// Told says that it has since hung up. That bears only on who is listed as untold, so a copy may lack it.
+	Told bool
 }
 
 const (
@@ -26,8 +28,26 @@ const (
 // Absent returns a call's, which must not be changed.
 func (s *State) Absent(call string) []Absent { return s.absent[call] }
 
+// Unaware returns a call's stays that have no place, and have not said that they have stopped talking.
+func (s *State) Unaware(call string) []*Member {
+	all := s.Unplaced(call)
+	for _, a := range s.absent[call] {
+		if !a.Told {
+			all = append(all, &a.Member)
+		}
+	}
+	return all
+}
+
+func (s *State) markTold(call string, stay Stay) {
+	if i := slices.IndexFunc(s.absent[call], func(a Absent) bool { return !a.Present() && a.Stay() == stay }); i >= 0 {
+		s.absent[call] = slices.Clone(s.absent[call])
+		s.absent[call][i].Told = true
+	}
+}
+
 func (s *State) await(call string, m Member, sweeps uint64) {
-	all := append(slices.Clip(s.absent[call]), Absent{m, s.Sweeps + sweeps})
+	all := append(slices.Clip(s.absent[call]), Absent{Member: m, Until: s.Sweeps + sweeps})
 	if s.absent[call] = all; len(all) > mostAbsent || len(s.absent) > MostCalls {
 		s.release(call, Unknown, func(a Absent) bool { return a.is(all[0].Party, all[0].Number) })
 	}

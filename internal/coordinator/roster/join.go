@@ -151,6 +151,9 @@ func (s *State) vacate(call string, c *Call, m *Member, end End, claim Claim) {
 func (s *State) leave(l *Leave) {
 	c := s.calls[l.Call]
 	m, end := c.Member(l.Stay), End{Why: l.Why, Final: l.Version == 0}
+	if l.Why == HungUp {
+		s.markTold(l.Call, l.Stay)
+	}
 	switch was, ended := s.Ended(l.Call, l.Stay); {
 	case m == nil && end.Final && !was.Final: // it may have outrun its Join
 		s.ended.add(l.Call, l.Stay, end)
