@@ -16,6 +16,9 @@ The worst case is held in the same way, as a count of draws that are worse than 
 **What it catches.** With 15 breaches expected, a tripling fails over 85 times in 100. With five it takes a fourfold rise, and with one about tenfold. Where nearly every call shows a bug, only its worst case can fail. More draws would mend that, at 0.1 to 5 s of CPU each.
 All of these tests together take 14 minutes of CPU, which is under half a minute on 32 cores.
 
+**A count that cannot fail is refused.** One of two draws once passed whatever they showed. A count must now be able to fail for a graver bug, and for a commoner one unless nine draws in ten show it already.
+That refused two more: T3rs 6 draws are now 50, for two more minutes of CPU, and the lossy policers 40 are 80. No call there can be under 0 kbit/s, so its worst case could not fail either.
+
 ## The first pins
 
 Scenarios and limits are those of the marked tests. That of the lossy policer's floor is new, since the old ones hardly show F2b. Where a limit was on a mean or a median, a draw is a batch of the same size.

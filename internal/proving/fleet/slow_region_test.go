@@ -10,7 +10,7 @@ import (
 )
 
 func TestEveryCallOfABusyRegionThatTurnsSlowResumesInTime(t *testing.T) {
-	rare.Bug(t, "T3r", 6, func(t *testing.T, seed uint64) rare.Reading {
+	rare.Bug(t, "T3r", 50, func(t *testing.T, seed uint64) rare.Reading {
 		s := only(small(t), scenario.Event{At: second, Do: scenario.Degrade, Target: "region:boston", Delay: 600 * time.Millisecond}, 6*second)
 		s.Seed = seed
 		run, _, err := Run(t.Context(), s, Options{Scale: 1, NoStalls: true})

@@ -25,7 +25,7 @@ func TestASmallBucketWithLateFeedbackLeavesTheFloor(t *testing.T) {
 }
 
 func TestALossyPolicerWithLateFeedbackLeavesTheFloor(t *testing.T) {
-	rare.Bug(t, "F2b", 40, floorBehindALossyPolicer)
+	rare.Bug(t, "F2b", 80, floorBehindALossyPolicer)
 }
 
 // Most calls miss the floor there, and some have no picture. So neither a count nor the worst can show that it has become worse.

@@ -62,6 +62,20 @@ func (p pin) judge(all []Reading) (err error) {
 	return err
 }
 
+// leastCount is the fewest draws that judge can fail, both for a graver bug and for a commoner one.
+// A bug that shows in over nine draws of ten can hardly become commoner.
+func (p pin) leastCount() int {
+	shown := p.Shown
+	if 10*shown > 9*p.Of {
+		shown = 0
+	}
+	n := 1
+	for quantile(1-falseAlarm, n, shown, p.Of) == n {
+		n++
+	}
+	return n
+}
+
 // quantile is the count that n new draws stay within with chance q, given an earlier count.
 // The distribution is beta-binomial, since that count had its luck too.
 func quantile(q float64, n, shown, of int) int {

@@ -39,11 +39,15 @@ type Draw func(t *testing.T, seed uint64) Reading
 //
 // "shows" is marked with need.Fix. It searches from the pinned seed until a draw breaks the limit. It is skipped if the pin has too few breaches to give a rate.
 // "is no worse" plays the first count seeds. It fails if more of them break the limit, or the pinned worst, than chance explains.
+// A count is refused if chance would explain them all.
 //
 // Once the bug is mended, give "" for its id and delete the pin: no draw may then break the limit.
 func Bug(t *testing.T, id string, count int, draw Draw) {
 	need.Time(t)
 	t.Parallel()
+	if count < 1 {
+		t.Fatalf("a count of %d cannot fail", count)
+	}
 	if id == "" {
 		draw.expectNone(t, 1, count)
 		return
@@ -55,6 +59,9 @@ func Bug(t *testing.T, id string, count int, draw Draw) {
 	pinned, err := readPin(t.Name())
 	if err != nil {
 		t.Fatalf("%v: run scripts/repin %s", err, t.Name())
+	}
+	if least := pinned.leastCount(); count < least {
+		t.Fatalf("a count of %d cannot fail for a bug that showed in %d of %d draws: give at least %d", count, pinned.Shown, pinned.Of, least)
 	}
 	t.Run("shows", func(t *testing.T) {
 		t.Parallel()

@@ -2,6 +2,7 @@ package rare
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -62,6 +63,16 @@ func TestRepinningMovesTheSeedAndLowersTheRateOnlyByMoreThanChance(t *testing.T)
 		Draw(func(_ *testing.T, seed uint64) Reading { return AtLeast("the rest", float64(seed%step.every), 1) }).repin(t, 100)
 		if got, err := readPin(t.Name()); got != step.want {
 			t.Errorf("for one seed in %d the pin is %+v (%v), want %+v", step.every, got, err, step.want)
+		}
+	}
+}
+
+func TestTheLeastCountIsTheFirstThatCanFail(t *testing.T) {
+	// The last shows nearly always, so only a graver draw can fail it.
+	for p, excess := range map[pin]float64{{1, 0, 600, 0}: 1, {1, 2, 12, 2}: 1, {1, 8, 12, 2}: 1, {1, 65, 80, 2}: 1, {1, 47, 48, 2}: 3} {
+		all := slices.Repeat([]Reading{{Excess: excess}}, p.leastCount())
+		if p.judge(all) == nil || p.judge(all[1:]) != nil {
+			t.Errorf("%+v: %d is not the fewest bad draws that fail", p, len(all))
 		}
 	}
 }
