@@ -13,6 +13,9 @@ A capture card or a virtual camera has no noise, and by its track looks like any
 The first that has such a pair is skipped, and that source is sent in another codec from then on. Between two Chromiums, with the first test's digits passed off as a camera's, wrong pictures fell from 88 of 601 to none of 600. To ask only whether a picture is free of noise was rejected, since a webcam that denoises would pass for drawn.
 The search does not see a shape that darkens in one picture and its twin in the next, if the first was skipped. No real webcam was tried, and one that is taken for drawn only loses AV1. A `contentHint` that is set after `setVideo` now counts too.
 
-**Cost.** Screens lose AV1's 1 to 4 dB, and so does a camera that an application passes through a canvas.
+Another independent test gave the card a fixed dither, or a shaded background (KF3). No run was then flat, and 5 to 14 of 540 pictures were wrong. Where at least half of a picture is exactly as it was, which a sensor's noise does not allow, it is now enough that two runs change evenly, by opposite steps.
+A card with such a background, over half of whose picture changes whenever its digits do, is still missed. The hint covers that.
+
+**Cost.** A camera with a still, artificial background may lose AV1. Screens lose AV1's 1 to 4 dB, and so does a camera that an application passes through a canvas.
 
 **Test.** "a screen is never sent as AV1", in `av1.test.mjs`, and "only a camera's pictures may be sent as AV1", in `worker.test.mjs`, and "a camera whose flat shapes flip", in `encode.test.mjs`.

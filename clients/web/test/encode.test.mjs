@@ -102,11 +102,11 @@ test('a camera whose flat shapes flip, as a capture card\'s digits do, is sent n
   globalThis.VideoEncoder = class {};
   let asked;
   const [av1, vp8] = [{codec: 'av1'}, {codec: 'vp8'}], agreement = {get encoder() { return asked = av1; }, get screenEncoder() { return asked = vp8; }};
-  const sent = async noise => {
+  const sent = async texture => {
     const video = new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo() {}}, agreement);
     video.blank();
-    for (const dark of [0, 0, 1, 1, 1]) {
-      const copyTo = pixels => pixels.forEach((_, i) => pixels[i] = ((i >> 4) % 2 == dark ? 16 : 235) + i % 2 * noise);
+    for (const [n, dark] of [0, 0, 1, 1, 1].entries()) {
+      const copyTo = pixels => pixels.forEach((_, i) => pixels[i] = texture((i >> 4) % 2 == dark && i < width * 8 ? 16 : 235, i, n));
       const picture = {visibleRect: {width, height}, allocationSize: () => width * height * 1.5, copyTo, clone: () => picture, close() {}};
       awake += 33;
       video.take(picture, now());
@@ -115,6 +115,7 @@ test('a camera whose flat shapes flip, as a capture card\'s digits do, is sent n
     video.stop();
     return codecs.splice(0).map(({codec}) => codec).join(' ');
   };
-  assert.equal(await sent(0), 'av1 av1 vp8 vp8');
-  assert.equal(await sent(1), 'av1 av1 av1 av1 av1');
+  const dithered = (level, i) => level + i % 2, shaded = (level, i) => level > 99 ? level - Math.floor(i % width / 6) : level;
+  for (const texture of [level => level, dithered, shaded]) assert.equal(await sent(texture), 'av1 av1 vp8 vp8', texture.name);
+  assert.equal(await sent((level, i, n) => level + (i + n) % 2), 'av1 av1 av1 av1 av1', 'a sensor\'s noise is new in each picture');
 });

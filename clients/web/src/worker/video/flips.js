@@ -4,28 +4,37 @@
 const SIDE = 8;
 // A smaller step in brightness makes no legible shape.
 const LEAST_STEP = 24;
+// Over a shaded background, a shape's steps differ by this much.
+const SHADING = 2;
 
-/** Finds a flat shape that darkens by just as much as another lightens. A sensor's noise leaves nothing so flat. */
+/** @type {(pixels: Uint8Array, at: number) => boolean} */
+const flat = (pixels, at) => pixels.subarray(at, at + SIDE).every(level => level == pixels[at]);
+
+/** Finds a shape that darkens by just as much as another lightens, where there is no sensor's noise: both are flat, or most of the picture has not changed at all. */
 export class Flips {
-  /** For each run of pixels that is looked at, its brightness if it was flat, or else -1. */
-  #levels = new Int16Array();
+  /** The rows that were looked at in the last picture. */
+  #rows = new Uint8Array();
 
   /**
    * Says whether a picture has such a pair, against the last that it was given. Its pixels begin with the plane of brightness.
    * @type {(pixels: Uint8Array, width: number, height: number) => boolean}
    */
   found(pixels, width, height) {
-    const runs = Math.floor(width / SIDE) * Math.ceil(height / SIDE), steps = new Set();
-    if (this.#levels.length != runs) this.#levels = new Int16Array(runs).fill(-1);
-    for (let y = 0, i = 0; y < height; y += SIDE) {
-      for (let at = y * width; at + SIDE <= (y + 1) * width; at += SIDE, i++) {
-        let level = pixels[at];
-        for (let x = 1; x < SIDE && level >= 0; x++) if (pixels[at + x] != level) level = -1;
-        const was = this.#levels[i];
-        if (Math.min(level, was) >= 0 && Math.abs(level - was) >= LEAST_STEP) steps.add(level - was);
-        this.#levels[i] = level;
-      }
+    const last = this.#rows, across = width - width % SIDE, rows = this.#rows = new Uint8Array(across * Math.ceil(height / SIDE));
+    for (let y = 0; y < height; y += SIDE) rows.set(pixels.subarray(y * width, y * width + across), y / SIDE * across);
+    if (last.length != rows.length) return false;
+    const evenSteps = new Set(), flatSteps = new Set();
+    let unchanged = 0;
+    for (let at = 0; at < rows.length; at += SIDE) {
+      const step = rows[at] - last[at];
+      let spread = 0;
+      for (let i = at + 1; i < at + SIDE && spread <= SHADING; i++) spread = Math.max(spread, Math.abs(rows[i] - last[i] - step));
+      if (!step && !spread) unchanged += SIDE;
+      if (Math.abs(step) < LEAST_STEP || spread > SHADING) continue;
+      for (let off = -SHADING; off <= SHADING; off++) evenSteps.add(step + off);
+      if (!spread && flat(rows, at)) flatSteps.add(step);
     }
+    const steps = 2 * unchanged >= rows.length ? evenSteps : flatSteps;
     return [...steps].some(step => steps.has(-step));
   }
 }
