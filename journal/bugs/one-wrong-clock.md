@@ -48,6 +48,19 @@ The tests are `TestAMachineThatWasPausedTakesTheDateOfAPeerThatRanOn` and `TestA
 
 **Left to try.** A third clock, such as the bucket's. Or two dates for a report: the later for its expiry, and the agreed one for searches, which changes the store's format.
 
-**A lead, seen only in a unit test.** `Times` still counts a dead peer's old reading, which `dates` leaves out since GX3. On a machine that was paused with its clocks still, that reading makes a majority with its own, and `Times` is early by the length of the pause. If that machine leads, it may date reports early.
-
 **Test.** `TestOneOfTwoClocksThatLeapsAheadDatesNoReport` is expected to fail.
+
+## A leader that was paused dated reports early (YX4)
+
+**Found by** reading, while YX3 was tried, and then shown on real processes.
+
+**How it showed.** One coordinator was down. The store's leader was paused for 100 s with both of its clocks still, and led on. All 60 reports of the next 17 s were `stored` 100 s early, and a search from its waking found none. They would expire as much too soon.
+
+**Cause.** `Times` counted the dead peer's last reading, which is carried on by the paused machine's clock, and so made a majority with it. GX3's fix had left such readings out of `dates` alone.
+
+**Fix.** Both leave them out, by one function. The dead peer's retention still counts.
+That left 27 of 60 early if the peer had died a second before the pause, since its reading passed for fresh for 10 s. So a reading is now old as soon as a question goes unanswered. Then none of 60 was early, in five runs.
+
+**What is left, as part of GX3.** The leader knows nothing of its pause until it has asked its peers, which it does each second. No run had a report dated in that time, but nothing prevents it. And if its one peer restarted during the pause, it goes by its old date, for reports as for tokens.
+
+**Test.** `TestAMachineThatWasPausedDatesNoReportByADeadPeersReading`.

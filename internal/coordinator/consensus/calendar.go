@@ -24,7 +24,11 @@ type reading struct {
 	retention  time.Duration
 	// took is the round trip, and so the most that theirs was out of date.
 	took time.Duration
+	// missed is set once a later question has had no answer.
+	missed bool
 }
+
+func (r reading) fresh() bool { return !r.missed && time.Since(r.at) < freshFor }
 
 // least is what the clock reads by now, or zero for no reading.
 func (r reading) least() time.Time {
@@ -32,6 +36,11 @@ func (r reading) least() time.Time {
 		return time.Time{}
 	}
 	return r.theirs.Add(time.Since(r.at)).Round(0)
+}
+
+// stoodStill reports whether a reading is old, and behind the agreed date, as when this machine has been paused since.
+func (c *Calendar) stoodStill(r reading) bool {
+	return !r.fresh() && c.agreed.least().Sub(r.least().Add(r.took)) > time.Minute
 }
 
 // recall notes a peer's agreed date. The later of two is the better, since it stands still while a machine is paused.
@@ -50,7 +59,17 @@ func (c *Calendar) Hear(id int, theirs time.Time, retention, took time.Duration)
 	if c.heard == nil {
 		c.heard = map[int]reading{}
 	}
-	c.heard[id] = reading{time.Now(), theirs, retention, took}
+	c.heard[id] = reading{at: time.Now(), theirs: theirs, retention: retention, took: took}
+}
+
+// miss notes that a peer did not answer. Its last reading may be from before a pause, however recent it seems.
+func (c *Calendar) miss(id int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r, ok := c.heard[id]; ok {
+		r.missed = true
+		c.heard[id] = r
+	}
 }
 
 // Times returns the agreed time, and the time before which reports expire. Between two middle
@@ -60,13 +79,14 @@ func (c *Calendar) Times(retention time.Duration) (now, horizon int64) {
 	defer c.mu.Unlock()
 	clocks, retentions := []int64{time.Now().UnixMilli()}, []time.Duration{retention}
 	for _, r := range c.heard {
-		clocks = append(clocks, r.least().UnixMilli())
-		retentions = append(retentions, r.retention)
+		if retentions = append(retentions, r.retention); !c.stoodStill(r) {
+			clocks = append(clocks, r.least().UnixMilli())
+		}
 	}
 	slices.Sort(clocks)
 	slices.Sort(retentions)
 	n := len(clocks)
-	return clocks[n/2], clocks[(n-1)/2] - retentions[n/2].Milliseconds()
+	return clocks[n/2], clocks[(n-1)/2] - retentions[len(retentions)/2].Milliseconds()
 }
 
 // Dates are what a node makes of its own clock and those that it has heard, so that one wrong clock counts for nothing.
@@ -95,12 +115,13 @@ func (c *Calendar) dates(own time.Time, size int) Dates {
 	defer c.mu.Unlock()
 	clocks, fresh, agreed := []time.Time{own}, []time.Time{own}, c.agreed.least()
 	for _, r := range c.heard {
+		if c.stoodStill(r) {
+			continue
+		}
 		least := r.least()
 		clock := clamp(own, least, least.Add(r.took))
-		if time.Since(r.at) < freshFor {
+		if r.fresh() {
 			fresh = append(fresh, clock)
-		} else if agreed.Sub(clock) > time.Minute {
-			continue // it may have stood still with this machine
 		}
 		clocks = append(clocks, clock)
 	}

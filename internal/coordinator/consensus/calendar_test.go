@@ -25,6 +25,29 @@ func TestAMachineThatWasPausedTakesTheDateOfAPeerThatRanOn(t *testing.T) {
 	})
 }
 
+func TestAMachineThatWasPausedDatesNoReportByADeadPeersReading(t *testing.T) {
+	for died, after := range map[string]func(*Calendar){
+		"long before": func(*Calendar) { time.Sleep(freshFor) },
+		"just before": func(c *Calendar) { c.miss(2) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var c Calendar
+			c.Hear(1, time.Now(), time.Hour, 0)
+			c.Hear(2, time.Now(), time.Hour, 0)
+			c.dates(time.Now(), 3)
+			after(&c)
+			right := time.Now().Add(2 * time.Hour)
+			c.recall(right)
+			c.Hear(1, right, time.Minute, 0)
+			c.dates(time.Now(), 3)
+			now, horizon := c.Times(time.Hour)
+			if kept := right.Sub(time.UnixMilli(horizon)); now != right.UnixMilli() || kept < time.Hour {
+				t.Errorf("if it died %s, a report is dated %v early, and kept for %v", died, right.Sub(time.UnixMilli(now)), kept)
+			}
+		})
+	}
+}
+
 func TestARestartedNodeIsNotSetBackByAPeerThatWasPaused(t *testing.T) {
 	var c Calendar
 	right := time.Now()

@@ -143,6 +143,7 @@ func (p *Peers) ask(ctx context.Context, id int, starting bool) (Answer, error) 
 		err = json.Unmarshal(b, &a)
 	}
 	if err != nil {
+		p.Calendar.miss(id)
 		return a.Answer, err
 	} else if !bytes.Contains(b, []byte(`"led":`)) { // which is all that tells its answer from one of 833328a's
 		return a.Answer, errors.New("it runs release a965b38 or before: upgrade it")
