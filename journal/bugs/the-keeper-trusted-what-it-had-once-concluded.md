@@ -43,6 +43,24 @@ These are from reading, and from that test's leads.
 
 `TestTheObjectThatFreesOneClusterFreesNoOther` and `TestAnotherHistorysFilesDoNotStandInForALostOne` show them.
 
+## A trial raced an heir for the folder (SX5)
+
+**Found by** an independent test of the operator's procedures, as a lead.
+
+**How it showed.** A cluster was restored, and trials were begun while it waited for the earlier one's claim to run out. A trial then took the folder and its `status` passed, while the heir only read. The earlier cluster's files were still kept for its retention.
+
+**The cause.** An heir writes nothing while it waits, and every copy waited for the same moment: a lease after the last renewal. If that had passed, each waited only five minutes, though the manual says two hours.
+
+**The fix.** A cluster also waits a whole lease from its own first look at the folder, which each node saves. So one that began later sees the heir's claim first, and then sees it renewed.
+
+**Not chosen.** An heir could announce itself in the folder. But so would a trial, which must only read.
+
+**The cost.** After a long outage a restored cluster seals nothing for two hours, where it was five minutes. A leader with a new disk begins that wait again. The object that says that the earlier cluster is gone still ends it.
+
+**What is left** is the known limit: a trial wins if the live cluster writes nothing in the trial's first two hours. That includes a trial that began before the heir or within a minute of it, and an heir that is down, or has been up for under five minutes, as the trial's wait ends.
+
+**Test.** `TestATrialThatBeganInAnHeirsWaitDoesNotRaceItForTheFolder`.
+
 ## What remains
 
 **SX2.** Files that are copied back before their claim look like a live `d32179ec`, so sealing waits for the object that `status` names. Taking that back when a claim appears would need a date that a node with a new disk lacks, and a mistake there deletes live files. `TestAFileThatIsCopiedBackBeforeItsClaimIsNoSignOfWorkOnceThatIsBack` is expected to fail.

@@ -92,8 +92,9 @@ func (k *keeper) watchClaims() {
 	m, marks, others, news := &k.memo, k.marks(), k.otherClaims(), false
 	m.with(func() {
 		if m.Looker != own || len(m.Marks) == 0 {
-			m.Looker, m.Marks, news = own, marks, len(marks) > 0
+			m.Looker, m.Marks, m.Looked, news = own, marks, k.watching, len(marks) > 0
 		}
+		m.Looked = min(m.Looked, k.watching)
 		seen := slices.Clone(m.Beside)
 		for _, a := range k.node.Answers() { // this node may have been down, or have a new disk
 			if a.Cluster == own {
@@ -132,10 +133,14 @@ func (k *keeper) folderIsFree() (free bool, _ error) {
 		return false, fmt.Errorf("%w. If that one is gone for good, put an empty object named %s there", k.onlyReads(beside[0]), k.goneName(beside[0]))
 	}
 	free = true
+	looked := k.memo.looked()
 	for other, c := range k.otherClaims() {
 		until := c.Renewed + c.Lease
 		if k.claimed == 0 { // nobody can renew a claim while the storage is away
 			until = max(until, k.watching+min(c.Lease, leastWatch.Milliseconds()))
+		}
+		if k.claimed == 0 && !k.isGone(other) { // an heir that began before this one shows itself only as its own wait ends
+			until = max(until, looked+c.Lease)
 		}
 		if !k.goesFirst(other, c) || until < k.config.Bucket.Now() {
 			continue

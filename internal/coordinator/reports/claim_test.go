@@ -54,6 +54,34 @@ func TestAClaimRunsOutOnlyWhileItIsWatchedAndNeverForATrial(t *testing.T) {
 	}
 }
 
+// The claim of the cluster that both came from ran out a moment ago. The heir has waited since it was last renewed, and the trial for half as long.
+func TestATrialThatBeganInAnHeirsWaitDoesNotRaceItForTheFolder(t *testing.T) {
+	r, storage := unsealed(t)
+	r.stop(0)
+	r.useStorage(storage, time.Hour)
+	r.start(0)
+	s := r.node(r.leader())
+	r.eventually(s.Incomplete)
+	const hour = 3600_000
+	now, earlier := s.config.Bucket.Now(), s.disk.archive.State().Cluster^1
+	claims := map[uint64]sealed.Claim{earlier: {Renewed: now - 2*hour - 1, Lease: 2 * hour}}
+	for _, c := range []struct {
+		who        string
+		age        int64
+		told, free bool
+	}{{"the heir", 2*hour + 1, false, true}, {"the trial", hour, false, false}, {"one that is told that it may", hour, true, true}} {
+		alone := &Store{config: s.config, disk: s.disk, node: s.node, peers: s.peers} // with a memo that the running keeper does not share
+		alone.accounts.Store(s.unknown())
+		for _, watchedFor := range []int64{c.age, hour / 2} { // it is restarted
+			k := &keeper{Store: alone, watching: now - watchedFor}
+			k.survey = sealed.Survey{Claims: claims, GivenUp: map[string]bool{k.goneName(earlier): c.told}}
+			if free, err := k.folderIsFree(); free != c.free || err != nil {
+				t.Errorf("to %s, free is %v: %v", c.who, free, err)
+			}
+		}
+	}
+}
+
 func TestOnlyAClusterThatMayBeATrialKeepsAnEarlierReleasesFilesPastItsRetention(t *testing.T) {
 	t.Parallel()
 	for _, mark := range []uint64{restoredMark, 0} {

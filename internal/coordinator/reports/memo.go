@@ -28,9 +28,10 @@ type memo struct {
 	born   int64
 	// Beside are the clusters that it has seen at work in the bucket's folder, ahead of its own.
 	Beside []uint64 `json:"beside,omitempty"`
-	// Marks are how far each cluster had got there when this node first looked, as one of the cluster Looker.
+	// Marks are how far each cluster had got there when this node first Looked, by the storage's clock, as one of the cluster Looker.
 	Marks  map[uint64]mark `json:"marks,omitempty"`
 	Looker uint64          `json:"looker,omitempty"`
+	Looked int64           `json:"looked,omitempty"`
 }
 
 // load takes a file that is missing or damaged for an empty one.
@@ -58,6 +59,11 @@ func (m *memo) with(use func()) {
 func (m *memo) beside() (clusters []uint64) {
 	m.with(func() { clusters = slices.Clone(m.Beside) })
 	return clusters
+}
+
+func (m *memo) looked() (date int64) {
+	m.with(func() { date = m.Looked })
+	return date
 }
 
 func (s *Store) keepMemo() {
