@@ -141,8 +141,10 @@ class Operator:
         kept = shutil.move(order[-1].data, o.c.dir + "/kept")
         founder = o.lay_out(8 - len(order))
         shutil.move(kept, founder.data)
-        if cli("reports", "resize", "--data", founder.data, "--coordinators", len(o.c.nodes))[0]:
-            assert any(n.p.args[0] == o.old for n in order[few:]), "the last folder is not known to be whole"
+        refused, why = cli("reports", "resize", "--data", founder.data, "--coordinators", len(o.c.nodes))
+        old = any(n.p.args[0] == o.old for n in order[few:])  # it says no farewell, and notes no last stop
+        assert (refused and "not known to have everything" in why) if old else not refused, why
+        if refused:
             o.found(founder, "accept-loss")
         o.start_all()
 

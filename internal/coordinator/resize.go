@@ -22,7 +22,6 @@ import (
 const (
 	// lastOutFile is copied to resizedFile on the operator's word.
 	lastOutFile, resizedFile = "last-out.json", "resized.json"
-	hasEverything            = "this coordinator has everything, as one of a bare majority"
 	countEvery               = 500 * time.Millisecond
 )
 
@@ -38,7 +37,7 @@ func inRoster(dir, file string) string { return filepath.Join(dir, rosterFolder,
 func KeepWhole(dir string) error {
 	text, err := os.ReadFile(inRoster(dir, lastOutFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s is not known to have everything, as its coordinator was not the last of a bare majority to stop. "+
+		return fmt.Errorf("%s is not known to have everything, as its coordinator was not the last of a bare majority to stop, or had no room for the webhooks that wait. "+
 			"Start the cluster as it was and begin again, or run `harborline reports accept-loss`", dir)
 	} else if err != nil {
 		return err
@@ -61,13 +60,13 @@ func (s *server) noteLastOut(ctx context.Context) {
 			continue
 		} else if history := s.wholeHistory(ctx); history != 0 {
 			whole, at, peers = history, now, answered
-			s.log.Debug(hasEverything)
 		}
 	}
 	defer s.sayFarewell(peers)
 	if sound := !s.group.Stopped() && s.store.IsOpen(); whole == 0 || !sound {
 		return
 	} else if !s.machine.farewells.vouch(peers, s.id, at) || s.group.Answering() != 0 {
+		s.log.Info("this folder will not do for a change of size, since the others may have gone on without it")
 		return
 	}
 	text, _ := json.Marshal(lastOut{whole, len(s.peers)})
@@ -76,11 +75,11 @@ func (s *server) noteLastOut(ctx context.Context) {
 	}
 }
 
-// wholeHistory returns the roster's, if this coordinator has all of it and all of the store, or else 0.
+// wholeHistory returns the roster's, if this coordinator has all of it, all of the store and every webhook that waits, or else 0.
 func (s *server) wholeHistory(ctx context.Context) time.Duration {
 	if c, settled := s.progress(0); !settled || s.group.Err() != nil {
 		return 0
-	} else if s.catchUp(ctx) == nil && s.store.HasAll(ctx) {
+	} else if s.catchUp(ctx) == nil && s.store.HasAll(ctx) && s.hooks.HasAll(ctx) {
 		return c.roster
 	}
 	return 0

@@ -15,3 +15,15 @@ A folder passes only if each of them has said so, and none had worked with an ou
 **What it cost.** A resize is refused if one of step 3 is killed, or runs `d32179ec`. While a bare majority is up, each commits two empty entries a second more.
 
 **Tests.** `TestAResizeRefusesTheLastFolderIfTheOthersWentOnWithoutIt`, `TestFarewellsVouchOnlyIfEachOfTheMajorityWorkedWithNoOtherSince`.
+
+## It took a folder that lacked waiting webhooks (OF1)
+
+**Found by** an independent test of the operator's procedures.
+
+**How it showed.** The receiver was down, and events had moved to files. The kept disk had 16% free, so it was ready and had not copied them. After a resize by the manual, none of 10 came, nor did `events.lost`.
+
+**The cause.** To have everything meant the roster and the store, and not those files.
+
+**The fix.** The coordinator also asks a majority which files are owed, and must have each. A later file needs its disk, since the others are too few. The cost is that request, twice a second while a bare majority is up.
+
+**Test.** `TestACoordinatorWithNoRoomForTheFilesIsReadyButDoesNotHaveThemAll`.

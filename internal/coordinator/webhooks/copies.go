@@ -51,6 +51,11 @@ func (s *Sender) Unready() error {
 	return nil
 }
 
+// HasAll reports whether this coordinator's disk has every file that is owed. Each is on a majority, so it asks as many.
+func (s *Sender) HasAll(ctx context.Context) bool {
+	return s.atMost(ctx, func(id int) error { return s.askAfter(ctx, id) }) == nil && len(s.lacking()) == 0
+}
+
 // lacking lists the files that are owed, and are not on this coordinator's disk.
 func (s *Sender) lacking() []string {
 	owed, _ := s.fileNames()

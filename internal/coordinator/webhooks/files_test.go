@@ -150,6 +150,22 @@ func TestPositionsThatARestoreLeftUnusedAreNoLoss(t *testing.T) {
 	})
 }
 
+func TestACoordinatorWithNoRoomForTheFilesIsReadyButDoesNotHaveThemAll(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.refuse(refused, all)
+		stops := r.startThree(func(c *Config) { c.HasRoom = func() bool { return c.ID != 2 } })
+		r.flood(6)
+		time.Sleep(heardFor)
+		stops[0]()
+		if sound, full := r.nodes[1], r.nodes[2]; !sound.HasAll(r.Context()) || full.HasAll(r.Context()) || full.Unready() != nil {
+			r.Errorf("the one with room lacks %q, and the other %q", sound.lacking(), full.lacking())
+		}
+		if stops[2](); r.nodes[1].HasAll(r.Context()) {
+			r.Error("one that is alone is sure that it has all")
+		}
+	})
+}
+
 func TestAnEmptiedCoordinatorIsReadyOnlyOnceItHasEveryFile(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.refuse(refused, all)

@@ -1,6 +1,7 @@
 package reportlab
 
 import (
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -30,5 +31,9 @@ func TestAResizeRefusesTheLastFolderIfTheOthersWentOnWithoutIt(t *testing.T) {
 	out, err := exec.Command(o.binary, "reports", "resize", "--data", o.data(0), "--coordinators", "5").CombinedOutput()
 	if err == nil || !strings.Contains(string(out), "not known to have everything") {
 		t.Errorf("%v: %s", err, out)
+	}
+	// Only a coordinator that once had everything, and stopped soundly, gives this reason.
+	if log, err := os.ReadFile(o.LogPath(0)); !strings.Contains(string(log), "the others may have gone on without it") {
+		t.Errorf("it is refused for another reason (%v):\n%s", err, log)
 	}
 }
