@@ -61,18 +61,13 @@ func outvotesInTurn(t *testing.T, skew time.Duration) {
 	restart(1)
 	restart(0) // which learns the agreed date from the wrong one
 	for _, addr := range s.addrs[:2] {
-		s.within(time.Minute, "an expired token is not refused for good", func() bool {
-			w, err := s.Hello(t.Context(), addr, s.token("clinic", 2*time.Hour), meet.Hello{})
-			if err == nil {
-				t.Fatalf("an expired token gets %+v", w)
-			}
-			return client.Final(err)
-		})
+		if _, err := s.Hello(t.Context(), addr, s.token("clinic", 2*time.Hour), meet.Hello{}); !client.Final(err) {
+			t.Errorf("an expired token is told %v", err)
+		}
 	}
-	s.within(time.Minute, "an operator is refused", func() bool {
-		status, _ := s.ask("GET /v1/relays", s.operator, "")
-		return status == http.StatusOK
-	})
+	if status, body := s.ask("GET /v1/relays", s.operator, ""); status != http.StatusOK {
+		t.Errorf("an operator gets %d %s", status, body)
+	}
 }
 
 func TestTwoClocksThatDifferByMinutesRefuseNoFreshTokenForGood(t *testing.T) {
