@@ -60,6 +60,8 @@ func (n *Node) Answer() Answer {
 	dropped, state := n.disk.Log.Dropped(), n.machine.Progress()
 	a.Standing, a.Failed = n.disk.Log.Standing(), n.disk.HasFailed()
 	a.Blank, a.Hollow, a.Inherited = a.Cluster == 0, state.Applied < dropped, n.inherited.Load()
+	first, _ := n.disk.Log.FirstIndex() // which may be a mark's stand-in
+	a.Replayable = state.Cluster == a.Cluster && first != 0 && first <= state.Applied
 	a.Cluster = cmp.Or(a.Cluster, state.Cluster)
 	a.Leader, a.Fit, a.WriteTime = n.Leader() == c.ID, !a.Failed && !n.stalled(), n.disk.Log.WriteTime()
 	a.Hears, a.Copying, a.Load = n.Leader() != Nobody, state.Copying, int(n.load.Load())

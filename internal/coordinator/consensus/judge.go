@@ -34,6 +34,8 @@ type Answer struct {
 	// Blank is set if its log has never been part of the cluster, and Hollow if it lacks entries that its log has dropped.
 	Blank  bool `json:"blank"`
 	Hollow bool `json:"hollow"`
+	// Replayable is set if its log still has every entry after its state, as it may though it is Hollow.
+	Replayable bool `json:"replayable,omitempty"`
 	// Applied is the last entry in its state, or 0 during a refill. It has all that were proposed before AppliedAt.
 	Applied   uint64    `json:"applied"`
 	AppliedAt time.Time `json:"applied_at"`
@@ -109,9 +111,20 @@ func judge(answers []Answer) (f floor, err error) {
 	return f, Loss{Bad: f.bad, Failed: idsOf(answers, func(a Answer) bool { return a.Failed }), Best: best(answers, longest, fullest), Committed: f.committed}
 }
 
+// leadsToLog reports whether a node has a state, to which the rest of its log can be applied.
+func (a Answer) leadsToLog() bool { return a.Applied > 0 && (!a.Hollow || a.Replayable) }
+
+// Reach returns the last entry that a new history would keep, if it began from this node's disk.
+func (a Answer) Reach() uint64 {
+	if a.leadsToLog() {
+		return max(a.Applied, a.Last.Index)
+	}
+	return a.Applied
+}
+
 // best returns the node that has the most. A log counts only where the state leads up to it, and a killed node's state lags its log.
 func best(answers []Answer, longest, fullest Answer) Answer {
-	follows := func(a Answer) bool { return !a.Hollow && a.Applied > 0 && a.Last.Index >= fullest.Applied }
+	follows := func(a Answer) bool { return a.leadsToLog() && a.Last.Index >= fullest.Applied }
 	if follows(longest) {
 		return longest
 	} else if fullest.Applied == 0 { // it is being refilled, and has got further than any whole state

@@ -21,6 +21,7 @@ const fullerFile = "FULLER"
 func (s service) Explain(l consensus.Loss) error {
 	c, own := s.store.config, s.store.node.Answer()
 	behind := own.Last.Before(l.Best.Last) || own.Applied == 0 && own.AppliedAt.Before(l.Best.AppliedAt)
+	behind = behind || own.Reach() < l.Best.Reach() // the best may have lost its log, or this one its state
 	if path, best := filepath.Join(c.Dir, fullerFile), strconv.Itoa(l.Best.ID); l.Best.ID == c.ID || !behind {
 		os.Remove(path)
 	} else if named, _ := os.ReadFile(path); string(named) != best {

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/nodetest"
 )
 
 // elections is long enough for several.
@@ -56,6 +57,48 @@ func TestTwoWipedDisksKeepTheStoreShutUntilAnOperatorDecides(t *testing.T) {
 	r.acked = kept
 	r.submit(0, 30)
 	r.haveAll(0, 1, 2)
+}
+
+// Node 0 is empty and node 1 is old. Node 2 has every report, in its state or its log, and the other of those has gone back further than node 1.
+func TestALossNamesTheFolderThatKeepsTheMostAndRefusesTheRest(t *testing.T) {
+	need.TimeOrCI(t)
+	for _, part := range []string{archiveFolder, logFolder} {
+		t.Run(part, func(t *testing.T) {
+			r := running(t)
+			r.haveAll(2)
+			r.stop(2)
+			dir := filepath.Join(r.configs[2].Dir, part)
+			putPartBack := nodetest.Image(t, dir)
+			r.start(2)
+			r.submit(0, 10)
+			r.haveAll(1, 2)
+			rollBack := r.remember(1)
+			r.submit(0, 20)
+			r.haveAll(2)
+			s := r.node(2)
+			upTo := s.disk.archive.State().Applied
+			r.eventually(func(ctx context.Context) error {
+				if err := s.current(ctx); err != nil || s.disk.log.Dropped() < upTo {
+					return fmt.Errorf("its mark has not moved: %v", err)
+				}
+				return nil
+			})
+			r.stop(0, 1, 2)
+			r.wipe(0)
+			rollBack()
+			r.must(os.RemoveAll(dir))
+			putPartBack()
+			r.start(0, 1, 2)
+			r.says(1, "stop coordinator 2")
+			r.stop(0, 1, 2)
+			if _, err := AcceptLoss(r.configs[1].Dir, 3); !strings.Contains(fmt.Sprint(err), "coordinator 2 had more") {
+				t.Errorf("the old folder gives %v", err)
+			}
+			if kept, err := AcceptLoss(r.configs[2].Dir, 3); err != nil || kept.Reports != len(r.acked) {
+				t.Errorf("the named one keeps %d of %d: %v", kept.Reports, len(r.acked), err)
+			}
+		})
+	}
 }
 
 func TestTwoOldDisksKeepTheStoreShut(t *testing.T) {
