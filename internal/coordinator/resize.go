@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/consensus"
+	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/sys/durable"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
@@ -29,6 +31,9 @@ const (
 type lastOut struct {
 	History      time.Duration `json:"history"`
 	Coordinators int           `json:"coordinators"`
+	// Roster and Store are the last entries that it had. They show a disk that has since lost writes, and a bad copy.
+	Roster uint64 `json:"roster"`
+	Store  uint64 `json:"store"`
 }
 
 func inRoster(dir, file string) string { return filepath.Join(dir, rosterFolder, file) }
@@ -42,7 +47,22 @@ func KeepWhole(dir string) error {
 	} else if err != nil {
 		return err
 	}
+	if err := isAsItStopped(dir, text); err != nil {
+		return fmt.Errorf("%s is damaged: %w. Start the cluster as it was, which mends it from the others, and begin again", dir, err)
+	}
 	return durable.WriteFile(inRoster(dir, resizedFile), text)
+}
+
+func isAsItStopped(dir string, noted []byte) error {
+	var last lastOut
+	if err := json.Unmarshal(noted, &last); err != nil {
+		return err
+	}
+	store, err := reports.Reach(dir)
+	if err == nil && (store < last.Store || consensus.LogEnd(filepath.Join(dir, rosterFolder)) < last.Roster) {
+		return errors.New("it has less than when its coordinator stopped")
+	}
+	return err
 }
 
 // noteLastOut writes one as ctx ends, if that is true.
@@ -69,7 +89,7 @@ func (s *server) noteLastOut(ctx context.Context) {
 		s.log.Info("this folder will not do for a change of size, since the others may have gone on without it")
 		return
 	}
-	text, _ := json.Marshal(lastOut{whole, len(s.peers)})
+	text, _ := json.Marshal(lastOut{whole, len(s.peers), s.group.Reach(), s.store.Reach()})
 	if err := durable.WriteFile(inRoster(s.dir, lastOutFile), text); err != nil {
 		s.log.Warn("a change of size from this folder would be taken for a loss", "err", err)
 	}

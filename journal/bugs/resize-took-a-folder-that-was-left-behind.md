@@ -27,3 +27,19 @@ A folder passes only if each of them has said so, and none had worked with an ou
 **The fix.** The coordinator also asks a majority which files are owed, and must have each. A later file needs its disk, since the others are too few. The cost is that request, twice a second while a bare majority is up.
 
 **Test.** `TestACoordinatorWithNoRoomForTheFilesIsReadyButDoesNotHaveThemAll`.
+
+## It took a folder that had lost writes since its stop (OF6)
+
+**Found by** the same test, which cut a write-ahead file short, as a bad disk or copy would.
+
+**How it showed.** The command "kept all 7717" of 12,200 reports, and the rest were 404. With the roster's log cut, joins and leaves were lost with no `events.lost`.
+
+**The cause.** The coordinator's note said that it had everything, and not how much that was.
+
+**The fix.** It has the last entry of each group. The command refuses a folder that does not reach both, before it changes anything. Files of waiting webhooks that are lost after the stop are still not noticed.
+
+**Test.** `TestAResizeRefusesAFolderThatHasLostWritesSinceItsStop`.
+
+## The manual threw away what the new cluster had taken (OF5)
+
+That test also followed step 4, which said to go back to an old folder if the kept disk was lost before all were ready. But the store opens with a majority, so 30 acknowledged reports were lost. The step now says to start that coordinator empty, which kept them all, and to go back only if `reports status` then shows that the first copy is gone.

@@ -14,6 +14,9 @@ func (g *Group) Answered() uint8 { return uint8(g.answered.Load()) }
 // Leave is that of its Node. A founding may still follow, but that begins another history.
 func (g *Group) Leave() []time.Duration { return g.node.Load().Leave() }
 
+// Reach is that of its Node's Answer.
+func (g *Group) Reach() uint64 { return g.node.Load().Answer().Reach() }
+
 func (g *Group) bitsOf(heard []Answer) (peers uint8) {
 	for _, a := range heard {
 		peers |= 1 << a.ID

@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +27,13 @@ func (d *Disk) peek(dir string) {
 	if d.PeekState != nil && (d.peeked.Load() == nil || !d.writable()) {
 		d.peekedState.Store(new(d.PeekState()))
 	}
+}
+
+// LogEnd returns the last entry of a stopped node's log, or 0 if it cannot be read. It writes nothing.
+func LogEnd(dir string) uint64 {
+	d := NewDisk(nil, func(time.Duration) bool { return false }, func(error) {})
+	d.peek(dir)
+	return cmp.Or(d.peeked.Load(), new(raftlog.Standing)).Last.Index
 }
 
 // PeekDB reads a database if it can. Any error is left for the opening to meet.

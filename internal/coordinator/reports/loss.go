@@ -64,10 +64,9 @@ func AcceptLoss(dir string, size int) (Kept, error) {
 	until := d.archive.State().Until
 	err = d.Await(func() error {
 		// Entries that were never committed do no harm: their senders were told neither yes nor no.
-		m, entry := machine{disk: d}, raft.Log{}
-		for index := d.archive.State().Applied + 1; d.log.GetLog(index, &entry) == nil; index++ {
+		for entry := range d.unapplied {
 			if entry.Type == raft.LogCommand {
-				m.Apply(&entry)
+				machine{d}.Apply(entry)
 			}
 		}
 		if d.HasFailed() {
@@ -79,4 +78,31 @@ func AcceptLoss(dir string, size int) (Kept, error) {
 	})
 	state := d.archive.State()
 	return Kept{int(state.Last - state.Expired), time.UnixMilli(until)}, err
+}
+
+// unapplied yields the entries that follow the state, as far as the log has them all.
+func (d *disk) unapplied(yield func(*raft.Log) bool) {
+	var entry raft.Log
+	for index := d.archive.State().Applied + 1; d.log.GetLog(index, &entry) == nil && yield(&entry); {
+		index++
+	}
+}
+
+// Reach returns the last entry that AcceptLoss would keep, if the node stopped now.
+func (s *Store) Reach() uint64 { return s.node.Answer().Reach() }
+
+// Reach returns the last entry that AcceptLoss would keep of a stopped node's folder.
+func Reach(dir string) (last uint64, _ error) {
+	d, err := openOffline(dir)
+	if err != nil {
+		return 0, err
+	}
+	err = d.Await(func() error {
+		last = d.archive.State().Applied
+		for entry := range d.unapplied {
+			last = entry.Index
+		}
+		return d.CloseDBs()
+	})
+	return last, err
 }
