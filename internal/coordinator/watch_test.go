@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/netip"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -178,4 +180,42 @@ func TestAPartyWithNoUDPMayWatchHoweverBusyItsCoordinatorIs(t *testing.T) {
 	if s.complete(new(http.Request), s.offerWatch(meet.Welcome{NoUDP: true})).Watch == 0 {
 		t.Error("it can hear of a removal only from its relays")
 	}
+}
+
+func TestACoordinatorThatIsCutOffHoldsNoPartysOnlyWatch(t *testing.T) {
+	need.TimeOrCI(t)
+	need.That(t, runtime.GOOS == "linux", "many addresses on loopback")
+	s := newSite(t, 3, time.Hour)
+	s.configs[0].MaxConnections = 100
+	s.startAll()
+	token := s.token("clinic", 0)
+	placed, err := s.greet(t.Context(), s.addr, token, meet.Hello{})
+	must(t, err)
+	watch := func() error {
+		for host := range byte(55) { // over half of the door is taken, so a party may watch at only one
+			conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, 0, host)}}).Dial("tcp", s.addr)
+			must(t, err)
+			defer conn.Close()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for h := (meet.Hello{Place: placed.Place, NoUDP: true, Watch: 2}); ; time.Sleep(20 * time.Millisecond) {
+			w, err := s.Hello(ctx, s.addr, token, h)
+			if err != nil {
+				return err
+			} else if meet.WatchesAlone(w.Watch) {
+				h.Watch = w.Watch
+			}
+		}
+	}
+	held := func() bool { return errors.Is(watch(), context.DeadlineExceeded) }
+	s.within(time.Minute, "no watch is held", held)
+	s.stop(1)
+	s.stop(2)
+	s.within(time.Minute, "the party is not sent on", func() bool {
+		err := watch()
+		return !errors.Is(err, context.DeadlineExceeded) && client.Hint(err) == 0
+	})
+	s.startAll()
+	s.within(time.Minute, "no watch is held again", held)
 }

@@ -138,9 +138,12 @@ func (d *Desk) Hear(now time.Duration, t roster.Testimony) (roster.Receipt, bool
 	return d.judge.Hear(now, t), true
 }
 
+// Unled reports that no leader has lately answered this desk.
+func (d *Desk) Unled(now time.Duration) bool { return now-d.led > cutOffAfter }
+
 // Receive takes what the leader's Hear returned.
 func (d *Desk) Receive(now time.Duration, r roster.Receipt) {
-	if now-d.led > cutOffAfter { // what was proposed meanwhile is lost
+	if d.Unled(now) { // what was proposed meanwhile is lost
 		for _, a := range d.asking {
 			a.due = min(a.due, now)
 		}
