@@ -64,6 +64,16 @@ One that watches by UDP hears of a revoked key from its relays, or when it next 
 
 **Cost.** One more Hello from each such party, and also from any that watches by UDP through an outage of all the coordinators. It needs the new SDK.
 
+**Two ways to lose that one watch (CF2, CF3).** An independent test of the core found both, with over half of each door taken, and relays that heard nothing of the removal. The removed party then heard on for minutes.
+
+| Id | Cause | Fix | Test |
+|---|---|---|---|
+| CF2 | The coordinator that held the watch was cut off from the rest. | Once it has had no leader for a second, and most do not answer or 5 s have passed, it breaks off such watches. The party then takes its watch to the next, as it already did after a death. | `TestACoordinatorThatIsCutOffHoldsNoPartysOnlyWatch` |
+| CF3 | The answer to a Hello from before `no_udp` offered no watch, and so took away the one that a later Hello had won. If it came first, `no_udp` was never said. | Such an answer counts for neither. | `TestAnAnswerToAHelloFromBeforeUDPFailedCostsNoWatch` |
+
+Both fail without their fixes, and the tester's scripts pass. For about 2 s after the cut, such a party still depends on its relays.
+An election moves no watch, since each move costs a handshake. Nor does a cut-off coordinator keep its bulletins from the relays: with most coordinators down, that would send every party to the last one.
+
 **What is left of V1** is a coordinator with half of its connections busy (`TestAPartyWithNoUDPMayWatchHoweverBusyItsCoordinatorIs`, marked). A party that only a connection can reach must either hold one or keep making them.
 With N such parties, room for C and H handshakes a second, some wait (N − C) / H seconds. For 600,000 pages and five coordinators as they are by default, that is 45 s at best, with nothing left for new calls. So no design keeps to 2 s without more coordinators or `max-connections`.
 A shorter wait than five minutes is possible for fewer parties, by asking more often. That was not built: each coordinator would have to set the pace of a herd that it cannot count.

@@ -29,6 +29,8 @@ type node struct {
 	down, paused, swamped bool
 	hint                  time.Duration
 	welcome               meet.Welcome
+	// withNoUDP is the Watch for a Hello that says so.
+	withNoUDP uint32
 	// has is the newest version that it has answered.
 	has                  uint64
 	asks, waits, watches int
@@ -91,7 +93,11 @@ func (c *conn) Send(r *signalling.Request) {
 			c.Failed(c.Now(), r, time.Second)
 		} else if !n.paused {
 			n.has = max(n.has, r.Hello.Note.Version)
-			c.Answered(c.Now(), r, n.welcome)
+			w := n.welcome
+			if r.Hello.NoUDP {
+				w.Watch = max(w.Watch, n.withNoUDP)
+			}
+			c.Answered(c.Now(), r, w)
 		}
 	})
 }
@@ -286,6 +292,28 @@ func TestAnOfferForOneCoordinatorLeavesOneWatchWhichOutlivesIt(t *testing.T) {
 				t.Fatalf("after a first offer of %d, and %d losses, it watches at %d", first, lost, len(at))
 			}
 			at[0].down = true
+		}
+	}
+}
+
+func TestAnAnswerToAHelloFromBeforeUDPFailedCostsNoWatch(t *testing.T) {
+	for _, waits := range []bool{true, false} {
+		r := newRig(t, 1)
+		r.each(func(n *node) { n.withNoUDP = 2 })
+		r.hello.Wait = waits
+		if r.say(500 * ms); !waits {
+			r.say(ms)
+		}
+		for i := range r.nodes {
+			r.WatchedByUDP(i, false)
+		}
+		r.hello.Wait = false
+		r.poll()
+		for range 20 {
+			if r.Run(r.Now() + 400*ms); r.Unwatched(0) || r.nodes[0].asks > 3 {
+				t.Errorf("waits is %v: at %v it has no watch, or has asked %d times", waits, r.Now(), r.nodes[0].asks)
+				break
+			}
 		}
 	}
 }
