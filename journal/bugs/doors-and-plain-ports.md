@@ -31,6 +31,10 @@ We had expected most from `TCP_DEFER_ACCEPT`, and it gave nothing. Unlike [an ea
 They could fill the porch too, and then everyone waited in the kernel's queue for 5 s, untold. A full porch now closes the oldest that has for a second sent neither a ClientHello nor a request.
 `TestAPorchFullOfSilentConnectionsKeepsNoOperatorWaiting` has lost its mark. One that begins a handshake and stalls keeps its 5 s, since a slow client does just the same. The herd of 30,000 was not run again.
 
+**What that broke (CF4).** An independent test of the core had 300 silent connections come again as they were closed, at a door of 256. None then grew 5 s old, so no party could clear the porch, and all were turned away for as long as that lasted.
+While a full porch is closing silent ones, and they are over a quarter of the door, a party now displaces the oldest of them whatever their age. `TestSilentConnectionsThatComeAgainAsTheyAreClosedKeepNoPartyOut` fails without that.
+`TestAPorchFullOfSilentConnectionsKeepsNoOperatorWaiting` required that the party is told to come back, and now requires that it is let in, in the same time.
+
 ## Connections that keep asking (CX4)
 
 An independent test of the core filled every door, all but its porch, with connections that showed a token each second. None was ever idle for 5 s, and the porch turned away only parties. So no call started, ended calls went on, and `status` passed.
