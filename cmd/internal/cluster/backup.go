@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/sys/durable"
 )
@@ -19,6 +20,7 @@ func (r *reportReader) backup(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
+	r.addrs = newFirst(ctx, r.addrs, r.client.Status)
 	return r.ask(ctx, func(_ context.Context, addr string) error {
 		return saveBackup(path, func(to io.Writer) error {
 			ctx, cancel := r.progress.within(ctx, stalledAfter)
@@ -26,6 +28,21 @@ func (r *reportReader) backup(ctx context.Context, args []string) error {
 			return r.client.Backup(ctx, addr, r.token, to)
 		})
 	})
+}
+
+// newFirst puts first the coordinators that are known to be later than release d32179ec, whose backups lack the webhooks that wait on the others' disks.
+func newFirst(ctx context.Context, addrs []string, status func(context.Context, string) (client.Status, error)) []string {
+	var first, rest []string
+	for _, addr := range addrs {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		if s, _ := status(ctx, addr); s.Size != 0 { // that release does not say
+			first = append(first, addr)
+		} else {
+			rest = append(rest, addr)
+		}
+		cancel()
+	}
+	return append(first, rest...)
 }
 
 // saveBackup replaces a file only with a backup that it has read back whole.

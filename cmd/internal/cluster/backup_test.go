@@ -2,14 +2,17 @@ package cluster
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 )
 
@@ -54,6 +57,22 @@ func TestABackupGoesThroughALinkAndIntoNothingButAFile(t *testing.T) {
 			t.Errorf("%s leads to %q, %v", path, got, err)
 		}
 	}
+}
+
+func TestABackupIsAskedOfAnUpgradedCoordinatorFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		got := newFirst(t.Context(), []string{"old", "hung", "new"}, func(ctx context.Context, addr string) (s client.Status, _ error) {
+			if addr == "hung" {
+				<-ctx.Done()
+			} else if addr == "new" {
+				s.Size = 3
+			}
+			return s, ctx.Err()
+		})
+		if !slices.Equal(got, []string{"new", "old", "hung"}) {
+			t.Errorf("it asks %q", got)
+		}
+	})
 }
 
 func TestAnAnswerIsWaitedForOnlyWhileItComes(t *testing.T) {
