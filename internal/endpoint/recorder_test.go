@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -31,6 +32,39 @@ func TestEachPartyIsToldOfARecorderBeforeThatGetsAnyOfItsMedia(t *testing.T) {
 		parties["late"] = w.dial("late", "late's")
 		if w.run(10 * time.Second); len(recorded) != 2 {
 			t.Errorf("seed %d: recorded %v", seed, recorded)
+		}
+	}
+}
+
+// The handshake that proves a recorder's badge also makes the pair's key, so that one it has first. It must be of no use until the party is told.
+func TestNoMediaIsSealedForARecorderBeforeThePartyIsTold(t *testing.T) {
+	for _, others := range [][]string{{"a"}, {"a", "b"}, {"a", "b", "c"}} {
+		w := newWorld(t, 1)
+		in := w.gather(others...)
+		w.loss = 0.1
+		recorder := w.dial("recorder", "recorder's")
+		recorder.who.Profile.Recorder = true
+		told := func(d *device) bool {
+			return slices.Contains(eventsOf[event.Peer](d), event.Peer{Party: "recorder", Recorder: true})
+		}
+		sealed := map[*device]bool{}
+		w.tap = func(from *device, d wire.Datagram) {
+			if from == recorder {
+				return
+			}
+			if recorder.HasGroupKeysOf(from.who.Party) && !told(from) {
+				t.Fatalf("it has the keys of %s, which has not been told", from.who.Party)
+			}
+			h, err := wire.ParseHeader(d.Data)
+			if err != nil || h.Type != wire.Media || h.To&wire.Slot(len(in)).Lanes() == 0 {
+				return
+			}
+			if sealed[from] = true; !told(from) {
+				t.Fatalf("%s sealed media for it before it was told", from.who.Party)
+			}
+		}
+		if w.run(5 * time.Second); len(sealed) != len(in) || !recorder.HasGroupKeysOf("a") {
+			t.Errorf("%d of %v sealed media for it", len(sealed), others)
 		}
 	}
 }

@@ -14,7 +14,8 @@ The first that has such a pair is skipped, and that source is sent in another co
 The search does not see a shape that darkens in one picture and its twin in the next, if the first was skipped. No real webcam was tried, and one that is taken for drawn only loses AV1. A `contentHint` that is set after `setVideo` now counts too.
 
 Another independent test gave the card a fixed dither, or a shaded background (KF3). No run was then flat, and 5 to 14 of 540 pictures were wrong. Where at least half of a picture is exactly as it was, which a sensor's noise does not allow, it is now enough that two runs change evenly, by opposite steps.
-A card with such a background, over half of whose picture changes whenever its digits do, is still missed. The hint covers that.
+A card with such a background, over half of whose picture changes whenever its digits do, is still missed. So is one with a noise of one level that is new in each picture: 2 of about 540 pictures had a broken digit in one run, and none in another. A case in `encode.test.mjs` shows that, and is expected to fail.
+To take so little noise for none was not tried on real webcams, all of which it might take off AV1. The hint covers both.
 
 **Cost.** A camera with a still, artificial background may lose AV1. Screens lose AV1's 1 to 4 dB, and so does a camera that an application passes through a canvas.
 

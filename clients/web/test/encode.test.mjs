@@ -4,10 +4,11 @@ import {test} from 'node:test';
 import {Video} from '../src/worker/video/encode.js';
 import {now} from '../src/worker/endpoint.js';
 import {Layer} from '../src/worker/video/layer.js';
+import {needsFix} from './harness.mjs';
 
 // Shares a still screen for 30 s, through an encoder that takes cost(height) ms for each picture, one after another.
 // With lag, the screen moves, and its pictures are lag(ms) old as they come.
-function share(t, cost, lag) {
+function share(t, cost, lag, {screen = true} = {}) {
   t.mock.timers.enable({apis: ['setTimeout']});
   let awake = performance.now(), date = Date.now(), longestQueue = 0;
   t.mock.method(performance, 'now', () => awake);
@@ -32,7 +33,8 @@ function share(t, cost, lag) {
   }});
   const heights = []; // of the pictures that could still be shown, after the first 10 s
   const writeVideo = (captured, [made]) => made && now() - captured < 350 && heights.push(made.data.length);
-  const video = Object.assign(new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo}, {screenEncoder: {codec: 'vp8', obeys: true}, rest() {}}), {screen: true});
+  const encoder = {codec: 'vp8', obeys: true};
+  const video = Object.assign(new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo}, {encoder, screenEncoder: encoder, rest() {}}), {screen});
   video.blank();
   const picture = {displayWidth: 1280, displayHeight: 720, clone: () => picture, close() {}};
   video.take(picture, now());
@@ -66,6 +68,15 @@ test('a screen keeps its pixels though its encoder is slow for 1.6 s', t => {
   assert.deepEqual(new Set(share(t, () => ++pictures > 100 && pictures <= 108 ? 200 : 20).heights), new Set([720]));
 });
 
+test('a camera keeps its pixels while its encoder keeps up', t => {
+  assert.deepEqual(new Set(share(t, () => 20, () => 0, {screen: false}).heights), new Set([720]));
+});
+
+test('a camera has its pixels back 25 s after its encoder was slow for a second', needsFix('K84', t => {
+  let pictures = 0;
+  assert.equal(share(t, () => ++pictures > 100 && pictures <= 110 ? 100 : 20, () => 0, {screen: false}).heights.at(-1), 720);
+}));
+
 for (const held of [400, 4000]) {
   test(`a screen keeps its pixels though they reach the encoder late for ${held} ms`, t => {
     assert.deepEqual(new Set(share(t, () => 20, ms => ms > 5000 && ms < 5000 + held ? 400 : 0).heights), new Set([720]));
@@ -92,30 +103,36 @@ test('an encoder that takes no new bitrate is told of a cliff at once, and has l
   assert.ok(nominal <= 150);
 });
 
-test('a camera whose flat shapes flip, as a capture card\'s digits do, is sent no more as AV1', async t => {
+// The codecs in which five pictures are sent, whose shapes flip in the third. texture gives a pixel's brightness from its level, its place and its picture's number.
+async function flip(t, texture) {
   const codecs = [], [width, height] = [64, 32];
   t.mock.timers.enable({apis: ['setTimeout']});
-  let awake = performance.now();
+  let awake = performance.now(), asked;
   t.mock.method(performance, 'now', () => awake);
   t.mock.method(Layer.prototype, 'encode', (_, __, ___, done) => (codecs.push(asked), done()));
   t.mock.method(Layer.prototype, 'close', () => {});
   globalThis.VideoEncoder = class {};
-  let asked;
   const [av1, vp8] = [{codec: 'av1'}, {codec: 'vp8'}], agreement = {get encoder() { return asked = av1; }, get screenEncoder() { return asked = vp8; }};
-  const sent = async texture => {
-    const video = new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo() {}}, agreement);
-    video.blank();
-    for (const [n, dark] of [0, 0, 1, 1, 1].entries()) {
-      const copyTo = pixels => pixels.forEach((_, i) => pixels[i] = texture((i >> 4) % 2 == dark && i < width * 8 ? 16 : 235, i, n));
-      const picture = {visibleRect: {width, height}, allocationSize: () => width * height * 1.5, copyTo, clone: () => picture, close() {}};
-      awake += 33;
-      video.take(picture, now());
-      await new Promise(setImmediate);
-    }
-    video.stop();
-    return codecs.splice(0).map(({codec}) => codec).join(' ');
-  };
-  const dithered = (level, i) => level + i % 2, shaded = (level, i) => level > 99 ? level - Math.floor(i % width / 6) : level;
-  for (const texture of [level => level, dithered, shaded]) assert.equal(await sent(texture), 'av1 av1 vp8 vp8', texture.name);
-  assert.equal(await sent((level, i, n) => level + (i + n) % 2), 'av1 av1 av1 av1 av1', 'a sensor\'s noise is new in each picture');
+  const video = new Video({orders: () => [{layer: 0, kbps: 1500}], writeVideo() {}}, agreement);
+  video.blank();
+  for (const [n, dark] of [0, 0, 1, 1, 1].entries()) {
+    const copyTo = pixels => pixels.forEach((_, i) => pixels[i] = texture((i >> 4) % 2 == dark && i < width * 8 ? 16 : 235, i, n));
+    const picture = {visibleRect: {width, height}, allocationSize: () => width * height * 1.5, copyTo, clone: () => picture, close() {}};
+    awake += 33;
+    video.take(picture, now());
+    await new Promise(setImmediate);
+  }
+  video.stop();
+  return codecs.map(({codec}) => codec).join(' ');
+}
+
+const leavesAV1 = texture => async t => assert.equal(await flip(t, texture), 'av1 av1 vp8 vp8');
+
+test('a camera whose flat shapes flip, as a capture card\'s digits do, is sent no more as AV1', leavesAV1(level => level));
+test('nor is one whose flipping shapes are dithered', leavesAV1((level, i) => level + i % 2));
+test('nor is one whose shapes flip on a shaded background', leavesAV1((level, i) => level > 99 ? level - Math.floor(i % 64 / 6) : level));
+test('nor is one whose flipping shapes have a noise of one level', needsFix('KF3', leavesAV1((level, i, n) => level + (i + n) % 2)));
+
+test('a camera with a sensor\'s noise stays AV1 though its shapes flip', async t => {
+  assert.equal(await flip(t, (level, i, n) => level + (i + n) % 2 * 3), 'av1 av1 av1 av1 av1');
 });

@@ -1,7 +1,8 @@
 // The ways to the relays.
 import assert from 'node:assert/strict';
 import {after, before, test} from 'node:test';
-import {enter, eventually, inWorker, start} from './harness.mjs';
+import {setTimeout as sleep} from 'node:timers/promises';
+import {enter, eventually, inWorker, needsFix, plays, start} from './harness.mjs';
 
 let cluster;
 before(async () => cluster = await start());
@@ -25,3 +26,17 @@ test('a browser that drops only large envelopes turns to the WebSocket', async t
   const before = await pictures();
   await eventually('pictures', async () => await pictures() > before + 30);
 });
+
+test('two pages that can reach each other talk on with no relay', needsFix('K91', async t => {
+  const [clinic] = await Promise.all(['clinic', 'tech'].map(party => enter(cluster, t, 'direct', party, {audio: true})));
+  const played = () => clinic.evaluate(() => records.filter(({ev}) => ev == 'play').length);
+  await plays(clinic, 'audio', 100);
+  for (const pid of cluster.pids('relay')) {
+    process.kill(pid, 'SIGSTOP');
+    t.after(() => process.kill(pid, 'SIGCONT'));
+  }
+  await sleep(2000);
+  const before = await played();
+  await sleep(3000);
+  assert.ok(await played() > before + 75, 'the sound has stopped');
+}));
