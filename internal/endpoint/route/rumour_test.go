@@ -29,7 +29,8 @@ func TestAFalseWordThatASilentRelayHasMovedDoesNotLoseIt(t *testing.T) {
 	w.expectGaps(1500 * ms)
 }
 
-func TestACallFailsOverToARelayThatMovedWhileNoCoordinatorAnswered(t *testing.T) {
+// No coordinator answers meanwhile.
+func loseHomeAfterTheSpareMoved(t *testing.T) (*world, *testRelay) {
 	w := newWorld(t, 1, 100, 100)
 	w.join(0, 25*ms)
 	w.join(1, 5*ms)
@@ -39,20 +40,17 @@ func TestACallFailsOverToARelayThatMovedWhileNoCoordinatorAnswered(t *testing.T)
 	spare.Relay = relay.New(w.now, relay.Config{ID: spare.id, Region: "eu", Addr: spare.addr, Capacity: 100, Keys: []ticket.RelayKey{fleetKey.For(spare.id)}})
 	w.runWithNews(15)
 	home.dead = true
+	return w, home
+}
+
+func TestACallFailsOverToARelayThatMovedWhileNoCoordinatorAnswered(t *testing.T) {
+	w, _ := loseHomeAfterTheSpareMoved(t)
 	w.runWithNews(3)
 	w.expectGaps(1500 * ms)
 }
 
 func TestAListThatLacksARelayDoesNotUndoItsMove(t *testing.T) {
-	w := newWorld(t, 1, 100, 100)
-	w.join(0, 25*ms)
-	w.join(1, 5*ms)
-	w.runWithNews(5)
-	home, spare := w.inUse(), w.otherNear()
-	spare.addr, w.noDesk = address(1, 9, 0), true
-	spare.Relay = relay.New(w.now, relay.Config{ID: spare.id, Region: "eu", Addr: spare.addr, Capacity: 100, Keys: []ticket.RelayKey{fleetKey.For(spare.id)}})
-	w.runWithNews(15)
-	home.dead = true
+	w, home := loseHomeAfterTheSpareMoved(t)
 	w.run(3 * time.Second)
 	for _, p := range w.parties {
 		p.Welcome(w.now, meet.Welcome{Relays: []table.Entry{home.Entry()}})

@@ -33,8 +33,8 @@ func (r *rig) renewer(ahead time.Duration) (addr string) {
 	return s.Listener.Addr().String()
 }
 
-func TestOneCoordinatorWhoseDateIsBehindCostsNoRelayItsIdentity(t *testing.T) {
-	t.Parallel()
+// enrolled makes new keys, and the folder of one relay.
+func enrolled(t *testing.T) (*rig, auth.Grant, string) {
 	r := &rig{TB: t, keysDir: t.TempDir()}
 	r.must(auth.Generate(r.keysDir))
 	var err error
@@ -43,6 +43,12 @@ func TestOneCoordinatorWhoseDateIsBehindCostsNoRelayItsIdentity(t *testing.T) {
 	grant := auth.Grant{ID: "a", Addr: netip.MustParseAddrPort("127.0.0.1:9"), Capacity: 300}
 	folder, err := auth.EnrolIn(r.keysDir, grant)
 	r.must(err)
+	return r, grant, folder
+}
+
+func TestOneCoordinatorWhoseDateIsBehindCostsNoRelayItsIdentity(t *testing.T) {
+	t.Parallel()
+	r, grant, folder := enrolled(t)
 	boot := func() (*Server, error) {
 		keys, err := auth.Load(folder, auth.Relay)
 		r.must(err)
@@ -72,14 +78,7 @@ func TestOneCoordinatorWhoseDateIsBehindCostsNoRelayItsIdentity(t *testing.T) {
 
 func TestARelayWhoseIdentityHasExpiredTakesANewOneFromItsFolder(t *testing.T) {
 	t.Parallel()
-	r := &rig{TB: t, keysDir: t.TempDir()}
-	r.must(auth.Generate(r.keysDir))
-	var err error
-	r.keys, err = auth.Load(r.keysDir, auth.Coordinator)
-	r.must(err)
-	grant := auth.Grant{ID: "a", Addr: netip.MustParseAddrPort("127.0.0.1:9"), Capacity: 300}
-	folder, err := auth.EnrolIn(r.keysDir, grant)
-	r.must(err)
+	r, grant, folder := enrolled(t)
 	keys, err := auth.Load(folder, auth.Relay)
 	r.must(err)
 	keys, err = keys.Renew(func(key []byte) (auth.Credentials, error) {
