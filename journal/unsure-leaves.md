@@ -66,6 +66,9 @@ What is left is [the proven limit](roster-gap.md#what-cannot-be-known): tokens a
 The last check's 17 s was not seen again, and its records were gone. By reading, one late answer from a peer begins the wait anew, which cost up to 10 s and now costs up to 1.5.
 With most disks lost it is still 10 s, so a machine that is short of CPU can miss the 15.
 
+**K97.** A missed question now only interrupts that wait, but the time that it takes does not count. With two disks lost and the third coordinator dead, a place came after 11.2 s.
+It took 11.6 to 12.0 s with both stopped for half of the time, 250 ms at once, and 21 to 33 s with each stopped in turn for a second. `scripts/open-bugs K97` does the last. No fix was tried.
+
 ## Two finds of an upgrade under load
 
 `833328a` stores a withdrawal for each party that it turns away. The new roster took those for open stays, and told of a join by a removed token. It now skips them.
