@@ -79,6 +79,16 @@ func TestSecondsAfterASenderVanishedAreBadButUnsure(t *testing.T) {
 	}
 }
 
+func TestTheSecondInWhichASenderVanishedIsUnsure(t *testing.T) {
+	got := play(20*time.Second, 1000, false, func(s *seconds, now time.Duration) (bool, bool) {
+		s.sureUntil = 10300 * time.Millisecond
+		return now < s.sureUntil, now < s.sureUntil
+	})
+	if got.BadSeconds != 10 || got.UnsureSeconds != 10 {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestYearsOfNothingAreScoredAtOnce(t *testing.T) {
 	const years = 50 * 365 * 24 * 3600
 	if got := Unmet("tech", 0, (years+setUp)*time.Second); got.Seconds != years || got.FrozenSeconds != years || got.BrokenAudioSeconds != years {
