@@ -304,7 +304,7 @@ func (s *sweeper) sweep(cmd *cobra.Command, set callSet) (results sweep.Results,
 			if r.Err() != nil && !s.sham {
 				fmt.Fprintf(s.w, "BROKEN %s: %s\n", strings.Join(check.Names(r.Broken), " "), r.Scenario.Name)
 			}
-		} else if set.random != nil && r.Err() != nil {
+		} else if set.random != nil && (r.Err() != nil || len(r.Misreported) > 0) {
 			err = cmp.Or(err, s.expose(r))
 		} else if set.random == nil && len(results)%s.seeds == 0 {
 			s.row(results[len(results)-s.seeds:])
@@ -364,6 +364,7 @@ func (s *sweeper) expose(r sweep.Result) error {
 		r.PrintDetail(s.w)
 	} else {
 		check.PrintFindings(s.w, "    BROKEN", r.Broken)
+		check.PrintFindings(s.w, "    MISREPORTED", r.Misreported)
 	}
 	if r.Hopeless {
 		fmt.Fprintln(s.w, "    it also stalls there with no relay fault")
