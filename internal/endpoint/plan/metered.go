@@ -11,13 +11,21 @@ const (
 	soundLoss, soundWait = 0.05, 0.1
 	// It must also be shorter than soundTransit, or jitter and loss would find no time to spare.
 	soundTransit = Deadline / 2
+	// None is trusted for heldFor after one has shown a wait of heldWait. Its other paths may not know yet, and a longer delay is slow to be learnt.
+	heldWait, heldFor = 0.2, 10.0
 	// idleToll outweighs any picture.
 	idleToll = 100
 )
 
 // ShunMetered is for a receiver that gets only sound, of so many bytes a second. Paths are chosen for the picture
 // that might start, and that is no reason to pay while a free one serves.
-func (r *Receiver) ShunMetered(sound leg.Rate) {
+func (r *Receiver) ShunMetered(now leg.Seconds, sound leg.Rate) {
+	if slices.ContainsFunc(r.Paths, func(p Path) bool { return !p.Metered && p.Alive >= aliveDoubted && p.wait() > heldWait }) {
+		r.distrustsUntil = now + heldFor
+	}
+	if now < r.distrustsUntil {
+		return
+	}
 	serves := func(f *leg.Forecast) bool {
 		if f == nil {
 			return true
@@ -33,4 +41,9 @@ func (r *Receiver) ShunMetered(sound leg.Rate) {
 			r.Paths[i].Toll += idleToll
 		}
 	}
+}
+
+// wait is the longest that is expected on either leg.
+func (p *Path) wait() leg.Seconds {
+	return max(p.first().Futures[leg.Expected].Wait, p.Down.Futures[leg.Expected].Wait)
 }

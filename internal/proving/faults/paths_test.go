@@ -282,3 +282,29 @@ func TestSoundAloneLeavesAFreeNetworkThatIsTooSlowForIt(t *testing.T) {
 		}
 	}
 }
+
+// A free network has a direct path and a relayed one, and the one that is idle goes on looking well.
+func TestSoundAloneStaysOffAFreeNetworkThatHasTurnedSlow(t *testing.T) {
+	t.Parallel()
+	const calls, slows, ends = 16, 9 * time.Second, 16 * time.Second
+	quick := scenario.Conditions{Kbps: 20000}
+	slow := scenario.Conditions{Kbps: 20000, Delay: 440 * time.Millisecond}
+	wifi := &scenario.Trace{Rows: []scenario.Row{{Conditions: quick}, {At: slows, Conditions: slow}, {At: time.Hour}}}
+	s := pathsScenario(t, ends, `{name: lte, up: {delay: 40ms}, down: {delay: 40ms}, metered: true},
+      {name: wifi, up: {delay: 10ms}, down: {delay: 10ms}}`, "")
+	s.Parties[0].Networks[1].Up.Trace, s.Parties[0].Networks[1].Down.Trace = wifi, wifi
+	for i := range s.Parties {
+		s.Parties[i].Media.VoiceOnly = scenario.Windows{{0, ends}}
+	}
+	lost := 0.0
+	for seed := range uint64(calls) {
+		c := simtest.StartWith(t, s, sim.Options{Seed: seed + 1, Jitter: time.Millisecond})
+		c.Run(ends)
+		for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+			lost += (100 - 2*c.Heard(way[0], way[1]).Between(slows, ends).PerSecond()) / (2 * calls)
+		}
+	}
+	if lost > 16 { // it is about 9, and 25 if sound is sent back there
+		t.Errorf("%.1f%% of the sound was lost", lost)
+	}
+}
