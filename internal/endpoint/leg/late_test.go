@@ -53,3 +53,31 @@ func TestAFallThatTheLegBoreOutOutlastsItsNews(t *testing.T) {
 		}
 	}
 }
+
+// Both ways stop for a moment. The leg's news shows a wait, and then more than a fallen leg could have carried.
+func TestAHiccupLeavesNoProof(t *testing.T) {
+	k := newLink(3000, 0, late)
+	k.run(1000, 5)
+	k.Forecast(k.now, Doubt{Fall: 1, To: 400 * 125, At: k.now}, &k.forecast)
+	k.rate = 400 * 125
+	k.run(1000, Horizon)
+	k.rate = 3000 * 125
+	k.run(2000, 0.2)
+	if k.run(200, late+fallenMeasured+0.3); k.proof.rate > 0 {
+		t.Errorf("it has a proof of %.0f kbit/s", k.proof.rate/125)
+	}
+}
+
+// The queue is others' traffic, so the leg seems to have had time to spare.
+func TestAStandingQueueDoesNotMakeABucketSeemSmall(t *testing.T) {
+	const rate, wait = 400 * 125, 0.05
+	b := bucket{at: 10}
+	b.left(10, 0, 0, rate, rate)
+	for at := 10.1; at < 13; at += 0.1 {
+		b.enter(at, wait*rate, rate)
+		b.left(at+wait, wait, 0, rate, rate)
+	}
+	if b.size() < largestBucket {
+		t.Errorf("it is taken to hold %.0f bytes", b.size())
+	}
+}

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,4 +90,70 @@ func TestAFallOfTheWayBackWithLateFeedbackHardlyStopsOurPicture(t *testing.T) {
 		stood += call.Played("tech", "clinic").Between(fall, fall+6*second).LongestGap().Seconds() / calls
 	}
 	atMost(t, "the mean of the longest gaps, in seconds,", stood, 0.6)
+}
+
+// afterADip is the kbit/s that play each way from 10 s after a wide link has fallen to 400 kbit/s for a moment, with late feedback.
+func afterADip(t *testing.T, seed uint64, lasts time.Duration) (kbps []float64) {
+	wide := scenario.Conditions{Kbps: 3000}
+	s := withLateFeedback(fallsBothWays(t, 60_000, scenario.Row{Conditions: wide},
+		scenario.Row{At: unseenFallAt, Conditions: scenario.Conditions{Kbps: 400}}, scenario.Row{At: unseenFallAt + lasts, Conditions: wide}))
+	s.Duration = unseenFallAt + 12*second
+	call := simtest.StartWith(t, s, sim.Options{Seed: seed, Jitter: ms})
+	call.Run(s.Duration)
+	for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
+		kbps = append(kbps, call.Played(way[0], way[1]).Between(unseenFallAt+10*second, s.Duration).Kbps())
+	}
+	return kbps
+}
+
+func TestAPictureIsUsuallySharpSoonAfterADipWithLateFeedback(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	const calls = 16
+	mean := 0.0
+	for seed := range uint64(calls) {
+		kbps := afterADip(t, seed+1, 300*ms)
+		mean += (kbps[0] + kbps[1]) / (2 * calls)
+	}
+	atLeast(t, "the mean kbit/s", mean, 950) // it is about 1,280, and 610 with no trial
+}
+
+func TestAPictureIsAlwaysSharpSoonAfterADipWithLateFeedback(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "F2w")
+	for seed := uint64(1); seed <= 60 && !t.Failed(); seed++ {
+		atLeast(t, fmt.Sprint("seed ", seed, ": kbit/s"), slices.Min(afterADip(t, seed, 300*ms)), 700)
+	}
+}
+
+// If the peer's picture is small just as the link falls, no queue on the way back shows that.
+func TestAFallThatThePeersSmallPictureHidesStopsNoPictureForLong(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "F5h")
+	s := unseenFall(t, unseenFallAt)
+	s.Parties[0].Media.Still = scenario.Windows{{unseenFallAt - 100*ms, unseenFallAt + second}}
+	for seed := uint64(1); seed <= 20 && !t.Failed(); seed++ {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed, Jitter: sim.UsualJitter})
+		call.Run(unseenFallAt + 8*second)
+		atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), gapEitherWay(call, unseenFallAt, unseenFallAt+8*second).Seconds(), 2)
+	}
+}
+
+// A dip 4 s before makes the link pass for a radio, whose falls are taken to be brief.
+func TestAFallSoonAfterADipStopsNoPictureForLong(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "F5h")
+	const dips, falls = 6 * second, 10 * second
+	wide := scenario.Conditions{Kbps: 3000}
+	s := withLateFeedback(fallsBothWays(t, 60_000, scenario.Row{Conditions: wide},
+		scenario.Row{At: dips, Conditions: scenario.Conditions{Kbps: 1000}}, scenario.Row{At: dips + 400*ms, Conditions: wide},
+		scenario.Row{At: falls, Conditions: scenario.Conditions{Kbps: 400, LossPct: 12}}))
+	for seed := uint64(1); seed <= 200 && !t.Failed(); seed++ {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed, Jitter: sim.UsualJitter})
+		call.Run(falls + 8*second)
+		atMost(t, fmt.Sprint("seed ", seed, ": the longest gap in seconds"), gapEitherWay(call, falls, falls+8*second).Seconds(), 2)
+	}
 }
