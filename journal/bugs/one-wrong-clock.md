@@ -58,8 +58,10 @@ The tests are `TestAMachineThatWasPausedTakesTheDateOfAPeerThatRanOn` and `TestA
 
 **Cause.** `Times` counted the dead peer's last reading, which is carried on by the paused machine's clock, and so made a majority with it. GX3's fix had left such readings out of `dates` alone.
 
-**Fix.** Both leave them out, by one function. The dead peer's retention still counts.
+**Fix.** One function tells such a reading for both. In dating a report, the agreed date stands in for it. Expiry goes by the readings as they are, which keeps reports longer.
 That left 27 of 60 early if the peer had died a second before the pause, since its reading passed for fresh for 10 s. So a reading is now old as soon as a question goes unanswered. Then none of 60 was early, in five runs.
+
+**What failed (SF1).** At first the reading was only left out. An independent test then set the one peer's clock a day ahead, and reports were dated by the later of the two that were left, as in YX3. `TestOneClockThatIsAheadDatesNoReportThoughADeadPeersReadingIsBehind` shows that.
 
 **What is left, as part of GX3.** The leader knows nothing of its pause until it has asked its peers, which it does each second. No run had a report dated in that time, but nothing prevents it. And if its one peer restarted during the pause, it goes by its old date, for reports as for tokens.
 

@@ -73,20 +73,24 @@ func (c *Calendar) miss(id int) {
 }
 
 // Times returns the agreed time, and the time before which reports expire. Between two middle
-// values, it takes the one that keeps reports longer.
+// values, it takes the one that keeps reports longer. So the agreed date stands in for a reading that stood still only in the first.
 func (c *Calendar) Times(retention time.Duration) (now, horizon int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	clocks, retentions := []int64{time.Now().UnixMilli()}, []time.Duration{retention}
+	own := time.Now().UnixMilli()
+	clocks, mended, retentions := []int64{own}, []int64{own}, []time.Duration{retention}
 	for _, r := range c.heard {
-		if retentions = append(retentions, r.retention); !c.stoodStill(r) {
-			clocks = append(clocks, r.least().UnixMilli())
+		clocks, retentions = append(clocks, r.least().UnixMilli()), append(retentions, r.retention)
+		if c.stoodStill(r) {
+			r = c.agreed
 		}
+		mended = append(mended, r.least().UnixMilli())
 	}
 	slices.Sort(clocks)
+	slices.Sort(mended)
 	slices.Sort(retentions)
 	n := len(clocks)
-	return clocks[n/2], clocks[(n-1)/2] - retentions[len(retentions)/2].Milliseconds()
+	return mended[n/2], clocks[(n-1)/2] - retentions[n/2].Milliseconds()
 }
 
 // Dates are what a node makes of its own clock and those that it has heard, so that one wrong clock counts for nothing.

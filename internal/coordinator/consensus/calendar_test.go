@@ -48,6 +48,19 @@ func TestAMachineThatWasPausedDatesNoReportByADeadPeersReading(t *testing.T) {
 	}
 }
 
+func TestOneClockThatIsAheadDatesNoReportThoughADeadPeersReadingIsBehind(t *testing.T) {
+	var c Calendar
+	c.Hear(1, time.Now(), 0, 0)
+	c.Hear(2, time.Now().Add(-2*time.Minute), 0, 0)
+	c.dates(time.Now(), 3)
+	c.miss(2)
+	c.Hear(1, time.Now().Add(24*time.Hour), 0, 0)
+	now, _ := c.Times(0)
+	if ahead := time.Until(time.UnixMilli(now)); ahead.Abs() > time.Minute {
+		t.Errorf("a report is dated %v ahead", ahead)
+	}
+}
+
 func TestARestartedNodeIsNotSetBackByAPeerThatWasPaused(t *testing.T) {
 	var c Calendar
 	right := time.Now()
