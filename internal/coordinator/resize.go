@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports"
+	"github.com/harborline/harborline/internal/coordinator/webhooks"
 	"github.com/harborline/harborline/internal/sys/durable"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
@@ -34,6 +36,8 @@ type lastOut struct {
 	// Roster and Store are the last entries that it had. They show a disk that has since lost writes, and a bad copy.
 	Roster uint64 `json:"roster"`
 	Store  uint64 `json:"store"`
+	// Webhooks are the files of those that waited.
+	Webhooks []string `json:"webhooks,omitempty"`
 }
 
 func inRoster(dir, file string) string { return filepath.Join(dir, rosterFolder, file) }
@@ -62,7 +66,7 @@ func isAsItStopped(dir string, noted []byte) error {
 	if err == nil && (store < last.Store || consensus.LogEnd(filepath.Join(dir, rosterFolder)) < last.Roster) {
 		return errors.New("it has less than when its coordinator stopped")
 	}
-	return err
+	return cmp.Or(err, webhooks.CheckFiles(filepath.Join(dir, webhookFolder), last.Webhooks))
 }
 
 // noteLastOut writes one as ctx ends, if that is true.
@@ -89,7 +93,7 @@ func (s *server) noteLastOut(ctx context.Context) {
 		s.log.Info("this folder will not do for a change of size, since the others may have gone on without it")
 		return
 	}
-	text, _ := json.Marshal(lastOut{whole, len(s.peers), s.group.Reach(), s.store.Reach()})
+	text, _ := json.Marshal(lastOut{whole, len(s.peers), s.group.Reach(), s.store.Reach(), s.hooks.Held()})
 	if err := durable.WriteFile(inRoster(s.dir, lastOutFile), text); err != nil {
 		s.log.Warn("a change of size from this folder would be taken for a loss", "err", err)
 	}

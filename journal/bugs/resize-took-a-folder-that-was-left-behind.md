@@ -36,7 +36,7 @@ A folder passes only if each of them has said so, and none had worked with an ou
 
 **The cause.** The coordinator's note said that it had everything, and not how much that was.
 
-**The fix.** It has the last entry of each group. The command refuses a folder that does not reach both, before it changes anything. Files of waiting webhooks that are lost after the stop are still not noticed.
+**The fix.** It has the last entry of each group. The command refuses a folder that does not reach both, before it changes anything. A second test then removed a file of waiting webhooks (SF2), so the note lists those too, and the command reads each.
 
 **Test.** `TestAResizeRefusesAFolderThatHasLostWritesSinceItsStop`.
 

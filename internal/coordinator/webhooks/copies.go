@@ -56,6 +56,19 @@ func (s *Sender) HasAll(ctx context.Context) bool {
 	return s.atMost(ctx, func(id int) error { return s.askAfter(ctx, id) }) == nil && len(s.lacking()) == 0
 }
 
+// Held lists the files on this coordinator's disk.
+func (s *Sender) Held() []string { return s.spool.list() }
+
+// CheckFiles is an error unless a stopped coordinator's Dir has a sound copy of each.
+func CheckFiles(dir string, names []string) error {
+	for _, name := range names {
+		if _, err := (&spool{dir: dir}).read(name); err != nil {
+			return fmt.Errorf("the webhooks in %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
 // lacking lists the files that are owed, and are not on this coordinator's disk.
 func (s *Sender) lacking() []string {
 	owed, _ := s.fileNames()
