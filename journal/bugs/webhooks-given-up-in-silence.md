@@ -20,3 +20,11 @@ A file that was partly sent is sent whole by the next leader. If the whole clust
 A leader of `d32179ec` sends no other node's files, and forgets a notice that is still owed.
 
 Two tests changed with the behaviour. The one of seven days' refusals now has a receiver that takes `events.lost`, and requires it. The one of an earlier release's files now has a leader, and requires a notice for the damaged file.
+
+## Is the promise narrower than it was?
+
+"Told" had come to assume that the disks have room, which it did not at `d32179ec`. But that release kept less. It dropped joins and leaves past four million, and a report's event with the report, and told nobody.
+With no room for a file, events now stay in their logs for exactly as long (`TestDisksWithNoRoomLoseNothingThatTheLogCanHold`), and what is then lost is told of (`TestWhatTheDisksCannotHoldIsToldOfAndIsATrouble`).
+
+No design keeps every event. While the receiver is away each join adds one, which cannot be worked out from the others, and the disks are finite. Once they are full, an event must go or a join must be refused, and "Set-up" promises that calls start.
+So that is a proven limit, and not an assumption. Only the fifth of each disk that is kept for reports is a choice.
