@@ -170,6 +170,27 @@ An independent review read every change to an existing test since ac4ebfca.
 | K123 | A key frame has 5 s by the wall again. The rest change only how a test starts or keeps its seat, and are kept. |
 | K126 | B4 excuses a gap only near a loss in the audit's own record. A sender of files is held to the guard on wasted bytes. C17 from a majority's return is a decision. Still looser: a fleet's failover is timed to its first frame, and [three checks](successors.md#the-older-checker). |
 
+## Two pins, the means and the list of promises
+
+An independent check, at `035223d0`. For [the two below](#two-that-passed-by-luck) it played 90 fresh seeds there and at `d32179ec`, and drew each test's verdict 4,000 times from those calls, made worse by arithmetic.
+
+| How often it fails, of 100 | The original | Its successors |
+|---|--:|--:|
+| F5o as it is: a mean of 158 kbit/s at both commits | 20 | 0 |
+| 4 kbit/s thinner | 37 | 5 |
+| 8 thinner | 57 | 71 |
+| 12 thinner | 76 | 100 |
+| T3f as it is: 1.4 ± 0.25 moves in a call, and 1.0 ± 0.17 at `d32179ec` | 38 | 0 |
+| Twice as many | 72 | 69 |
+| Thrice | 90 | 100 |
+
+| What | Verdict |
+|---|---|
+| F5o and T3f | The same calls and limits. **As strict for a loss of 8 kbit/s or twice the moves, and looser below that,** where the originals also failed by chance. Neither bug is shown to be new. |
+| T3, in a few draws | Stricter than with two draws, but its count fails only if all ten do. The test of 120 calls beside it is what holds the rate. |
+| The gate's pin, replaced by hand again | **Looser than at `d32179ec`,** by 27.9 ± 2.0 kbit/s of 1,202, where the gate allows 15. That is [the cost of a fix](jitter.md#the-cost), so it was not put back. Bad seconds are 0.10 ± 0.11 points higher, which `--update` would also have refused. The calls, the limits and the counts of broken promises are the same. Its first 20 calls were played again at its commit, and agree. |
+| `audit/PROMISES.md`, against the list that was made at `d32179ec` | As strict. No row is gone, and none has another promise or another breach. N6 and C17 have narrower exceptions. |
+
 ## Two that passed by luck
 
 One more field in a Hello drew every simulated call anew, and two tests with fixed seeds failed. Over many seeds, `69f72acb` fails them about as often, so each shows an open bug. They keep their calls and limits, and are now [counted](rare-bugs.md).
