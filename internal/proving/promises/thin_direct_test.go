@@ -10,10 +10,8 @@ import (
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
-// Only the way between the two falls. Their own links and the relays stay wide, and feedback is prompt.
-func TestACallSoonLeavesADirectPathThatBecomesThin(t *testing.T) {
-	need.Time(t)
-	t.Parallel()
+// thinningDirectPath is a call in which only the way between the two falls. Their own links and the relays stay wide.
+func thinningDirectPath(t *testing.T) *scenario.Scenario {
 	const link, falls = "{kbps: 3000, delay: 25ms, queue_bytes: 60000}", 8550 * time.Millisecond
 	s := nearAndFar(t, "{name: lte, up: "+link+", down: "+link+"}", fibre)
 	s.Duration, s.Core[0].Blocked, s.Core[0].Link.QueueBytes = 16*second, false, 30_000
@@ -22,6 +20,13 @@ func TestACallSoonLeavesADirectPathThatBecomesThin(t *testing.T) {
 		{At: falls, Conditions: scenario.Conditions{Kbps: 100}},
 		{At: time.Hour},
 	}}
+	return s
+}
+
+func TestACallSoonLeavesADirectPathThatBecomesThin(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := thinningDirectPath(t)
 	call := simtest.StartWith(t, s, sim.Options{Seed: 12, BucketBytes: 1600})
 	call.Run(s.Duration)
 	for _, way := range [][2]string{{"tech", "clinic"}, {"clinic", "tech"}} {
