@@ -152,3 +152,22 @@ func TestSoundThatIsStampedInBurstsIsNotBroken(t *testing.T) {
 		}
 	}
 }
+
+// The camera comes on at 11.65 s. Its picture plays from 11.8 s, and stands from 12 to 12.7 s.
+func TestAFreezeCountsInTheSecondAfterACameraHasComeBack(t *testing.T) {
+	const ms, off, on = time.Millisecond, 5300 * time.Millisecond, 11650 * time.Millisecond
+	for _, told := range []time.Duration{11700 * ms, 13500 * ms} {
+		got := play(20*time.Second, 1000, false, func(s *seconds, now time.Duration) (bool, bool) {
+			switch now {
+			case off:
+				s.pause(event.Video, off, true)
+			case told:
+				s.pause(event.Video, on, false)
+			}
+			return now < off || now >= 11800*ms && now < 12000*ms || now >= 12700*ms, true
+		})
+		if got.FrozenSeconds != 1 || got.CameraOffSeconds != 7 {
+			t.Errorf("told at %v: %+v", told, got)
+		}
+	}
+}

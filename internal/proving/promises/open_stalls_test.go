@@ -52,7 +52,7 @@ func TestALinkThatFallsWhileItsFeedbackIsStoppedStopsNoPictureForLong(t *testing
 	})
 }
 
-// Each case plays calls until one misses its limit, which about one in five does, or more.
+// Each case plays calls until one misses its limit, which one in twenty does, or more.
 func TestTheStallsThatAreKnownAreGone(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
@@ -69,7 +69,7 @@ func TestTheStallsThatAreKnownAreGone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			need.Fix(t, c.bug)
-			for seed := uint64(1); seed <= 200 && !t.Failed(); seed++ {
+			for seed := uint64(1); seed <= 400 && !t.Failed(); seed++ {
 				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { // which frees its records as it ends
 					if r := c.draw(t, seed); r.Excess > 0 {
 						t.Error(r.Says)

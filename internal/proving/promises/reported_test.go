@@ -53,3 +53,18 @@ func TestReportsScoreThePopulationAsTheRecordsDo(t *testing.T) {
 		})
 	}
 }
+
+// Only the frame that follows a silence says how many were never sent, and a silence of under a second is no pause.
+func TestAShortSilenceIsNotReportedAsBrokenSoundWhenTheNextFrameIsLost(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	need.Fix(t, "VS3")
+	s := withLateFeedback(nearAndFar(t, "{name: lte, up: {kbps: 3000, delay: 25ms, loss_pct: 8, loss_burst: 4}, down: {delay: 25ms}}", fibre))
+	for at := 4400 * ms; at < s.Duration-2*second; at += 2 * second {
+		s.Parties[0].Media.Muted = append(s.Parties[0].Media.Muted, scenario.Window{at, at + 850*ms})
+	}
+	for seed := uint64(1); seed <= 200 && !t.Failed(); seed++ {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed})
+		scores(t, call, call.Verdict(), "clinic")
+	}
+}
