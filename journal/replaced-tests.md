@@ -205,5 +205,5 @@ No fix was tried for either. **An independent check found both looser than they 
 That check also found:
 
 - `TestAPictureThatHasResumedDoesNotFreezeAgainInAFewDraws` could not fail with a count of two. It now has ten.
-- In `expiry_test.go`, the test of two clocks now asks for up to a minute for answers that were owed at once. Not mended.
-- The test of a resize waits for a line of the log, and no longer checks the manual's 5 s. Not mended.
+- In `expiry_test.go`, the test of two clocks had come to ask for up to a minute for answers that were owed at once. **Restored.** It passed 24 runs, and 8 under the race detector.
+- The test of a resize waited for a line of the log, and no longer checked the manual's 5 s. **Restored:** it stops once, 5 s after the rest are ready. The test of OX8 now also requires the coordinator's reason, and the drill requires the refusal's text, and a refusal just when one runs `d32179ec`.

@@ -13,3 +13,4 @@ But with the first file away and 100,000 reports after it, the last could be rea
 That would fall on every such restore, and this bug only on those that then go back, so we kept the gap.
 
 **Test.** `audit/bugs/procedures/DR1-old-release-cannot-list-past-a-gap.py`. It passes with `--control`, which loses no file.
+CI has no binary of that release, so it runs `TestEveryManifestNamesAFileOnceALostOneIsPutBack`, which shows the cause and is expected to fail.

@@ -36,6 +36,9 @@ The tests are `TestAMachineThatWasPausedTakesTheDateOfAPeerThatRanOn` and `TestA
 
 **Cost.** The one whose clock is ahead stays in doubt, and is not ready, while the other serves. A paused machine whose only peer restarted meanwhile goes by its old date, as it always has, and so lets in tokens that expired during the pause. Without a third clock, that looks like the peer's having leapt. `TestAMachineThatWasPausedWhileItsPeerRestartedDoubtsItsOwnDate` is expected to fail.
 
+**What was tried for that.** While no majority of fresh clocks agree, `dates` can leave `Latest` at the latest of them. The marked test then passes, but CB5 is back: beside a peer that is three hours ahead, the right coordinator took no good token in 30 s.
+The two cannot both be met from what the nodes have. In each, one node has run throughout by its own clocks, and its peer returns with no memory and a later date. If the peer's machine has just booted, its uptime says nothing either. Only a clock outside the cluster would, and a cluster need have none.
+
 ## One of two clocks dates reports ahead (YX3, open)
 
 **Found by** an independent test of the coordinators. `d32179ec` has it too.
@@ -59,10 +62,12 @@ The tests are `TestAMachineThatWasPausedTakesTheDateOfAPeerThatRanOn` and `TestA
 **Cause.** `Times` counted the dead peer's last reading, which is carried on by the paused machine's clock, and so made a majority with it. GX3's fix had left such readings out of `dates` alone.
 
 **Fix.** One function tells such a reading for both. In dating a report, the agreed date stands in for it. Expiry goes by the readings as they are, which keeps reports longer.
-That left 27 of 60 early if the peer had died a second before the pause, since its reading passed for fresh for 10 s. So a reading is now old as soon as a question goes unanswered. Then none of 60 was early, in five runs.
+That left 27 of 60 early if the peer had died a second before the pause, since its reading passed for fresh for 10 s. So a reading is now old as soon as a question goes unanswered.
 
 **What failed (SF1).** At first the reading was only left out. An independent test then set the one peer's clock a day ahead, and reports were dated by the later of the two that were left, as in YX3. `TestOneClockThatIsAheadDatesNoReportThoughADeadPeersReadingIsBehind` shows that.
 
-**What is left, as part of GX3.** The leader knows nothing of its pause until it has asked its peers, which it does each second. No run had a report dated in that time, but nothing prevents it. And if its one peer restarted during the pause, it goes by its old date, for reports as for tokens.
+**What is left.** The leader knows nothing of its pause until it has asked its peers, which it does each second. Five runs had no report dated in that time, and two had 6 and 7 of 60, all within 0.4 s of its waking. `TestALeaderThatHasJustWokenDatesNoReportEarly` is expected to fail.
+An entry is dated before any peer sees it, so to close that a follower would have to refuse an entry for its date, and one wrong clock of two would then stop the store. That was not built.
+If its one peer restarted during the pause, it goes on by its old date, for reports as for tokens (GX3).
 
 **Test.** `TestAMachineThatWasPausedDatesNoReportByADeadPeersReading`.

@@ -47,7 +47,7 @@ These are from reading, and from that test's leads.
 
 **Found by** an independent test of the operator's procedures, as a lead.
 
-**How it showed.** A cluster was restored, and trials were begun while it waited for the earlier one's claim to run out. A trial then took the folder and its `status` passed, while the heir only read. The earlier cluster's files were still kept for its retention.
+**How it showed.** A cluster was restored, and trials were begun while it waited for the earlier one's claim to run out. A trial then took the folder and its `status` passed, while the heir only read: in one of two runs on real processes, with a lease of 405 s and no fault. The earlier cluster's files were still kept for its retention.
 
 **The cause.** An heir writes nothing while it waits, and every copy waited for the same moment: a lease after the last renewal. If that had passed, each waited only five minutes, though the manual says two hours.
 
@@ -57,15 +57,19 @@ These are from reading, and from that test's leads.
 
 **The cost.** After a long outage a restored cluster seals nothing for two hours, where it was five minutes. A leader with a new disk begins that wait again. The object that says that the earlier cluster is gone still ends it.
 
-**What is left** is the known limit: a trial wins if the live cluster writes nothing in the trial's first two hours. That includes a trial that began before the heir or within a minute of it, and an heir that is down, or has been up for under five minutes, as the trial's wait ends.
+**What is left** is the known limit: a trial wins if the live cluster writes nothing in the trial's first two hours. That includes a trial that began before the heir or within a minute of it, and an heir that is down, or has been up for under five minutes, as the trial's wait ends. With a lease of 35 s, one restart of the heir still lost it the folder.
 
 **Test.** `TestATrialThatBeganInAnHeirsWaitDoesNotRaceItForTheFolder`.
 
 ## What remains
 
-**SX2.** Files that are copied back before their claim look like a live `d32179ec`, so sealing waits for the object that `status` names. Taking that back when a claim appears would need a date that a node with a new disk lacks, and a mistake there deletes live files. `TestAFileThatIsCopiedBackBeforeItsClaimIsNoSignOfWorkOnceThatIsBack` is expected to fail.
+**SX2.** Files that are copied back before their claim look like a live `d32179ec`, so sealing waits for the object that `status` names. `TestAFileThatIsCopiedBackBeforeItsClaimIsNoSignOfWorkOnceThatIsBack` is expected to fail.
+We tried taking that back once a claim appears that names the last file and is older than the node's first look. That test then passes. But a trial's node with a new disk looks late, so it drops what its peers saw of a live cluster that has since stopped, and would take the folder: `TestANewDiskOfATrialKeepsWhatItWasToldThoughTheLiveClusterHasSinceStopped`. It was undone.
+Peers could pass on when and how they saw each cluster. That was not built, since a mistake deletes live files, and the wait loses nothing.
 
 **OX2b.** A report that is regained late goes to the end of the listing, and reports expire in that order. So it stays until those before it have expired. Dropping it sooner would take an entry that `d32179ec` applies differently, and a rewritten file. `TestAReportThatIsRegainedLateExpiresByItsOwnDate` is expected to fail.
+We tried having a read by id pass over a record that is older than the horizon. That test then passes, but the report is only hidden from one kind of read: the listing, the disks, the backups and the sealed file still have it. It was undone.
+While `d32179ec` must apply the same log, no entry can do more. It deletes only all up to a position, and adds only at the end, so the report can go only with newer ones. Reading it from its own file and never storing it again would avoid that, and is another design.
 
 **The rest of OT3 cannot be mended after a restore.** A restored cluster with a shorter retention has the disks, settings and bucket of a trial whose live cluster is down, and that one's files have no other copy. So they stay until the operator says which it is. `reports resize` could stand for that word, but it also works on a copy of a folder, and a mistake deletes files, so we chose to ask there too.
 

@@ -3,6 +3,8 @@ package reports
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -215,6 +217,39 @@ func TestANewDiskOfATrialLearnsThatTheLiveClusterWasSeenAtWork(t *testing.T) {
 	r.wipe(2)
 	r.start(2)
 	knows(2)
+}
+
+// The live cluster was seen at work by a peer, and went down before this node first looked.
+func TestANewDiskOfATrialKeepsWhatItWasToldThoughTheLiveClusterHasSinceStopped(t *testing.T) {
+	r, storage := unsealed(t)
+	live := r.cluster() ^ 1
+	r.stop(0)
+	r.useStorage(storage, time.Hour)
+	_, last := r.plant(live, 1, 50*time.Minute)
+	r.must(r.configs[0].Bucket.Claim(t.Context(), live, sealed.Claim{Since: 1, Renewed: time.Now().Add(-time.Minute).UnixMilli(), File: last}))
+	r.must(os.WriteFile(filepath.Join(r.configs[0].Dir, memoFile), fmt.Appendf(nil, `{"beside":[%d]}`, live), 0o600))
+	r.start(0)
+	if r.eventually(r.node(0).Incomplete); r.findsFolderFree() {
+		t.Error("it would take the folder")
+	}
+}
+
+// Release d32179ec reads an object for each manifest as it lists.
+func TestEveryManifestNamesAFileOnceALostOneIsPutBack(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "DR1")
+	r, storage, backup := threeFiles(t)
+	putBack := lose(storage, storage.Files()[1])
+	r.restoreAlone(backup)
+	putBack()
+	r.reads(0, r.acked...)
+	manifests, err := r.node(0).disk.archive.Manifests()
+	r.must(err)
+	for _, f := range manifests {
+		if storage.Read(f.Name) == nil {
+			t.Errorf("positions %d to %d are in %q", f.First, f.Last, f.Name)
+		}
+	}
 }
 
 func TestTheFoldersOwnerTellsAFileThatIsPutBackFromANewOneInItsFirstRound(t *testing.T) {
