@@ -33,3 +33,14 @@ func TestACallSoonLeavesADirectPathThatBecomesThin(t *testing.T) {
 		atMost(t, "the longest gap, in seconds", call.Played(way[0], way[1]).Between(7*second, 15*second).LongestGap().Seconds(), 1)
 	}
 }
+
+// The peer's media is jammed too, which is usually a reason to stay: the queue is then in an access link.
+func TestACallWithLateFeedbackLeavesADirectPathWhoseQueueTheRelayAvoids(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := withLateFeedback(thinningDirectPath(t))
+	gap := meanOver(t, s, sim.Options{BucketBytes: 1600}, 10, func(call *simtest.Call) float64 {
+		return gapEitherWay(call, 7*second, s.Duration).Seconds()
+	})
+	atMost(t, "the mean of the longest gaps, in seconds,", gap, 5.8)
+}
