@@ -187,9 +187,11 @@ func (c *account) close(zero time.Time) Result {
 		zero = c.began
 	}
 	defer c.begin(c.looked)
-	latest := c.visit.latest()
-	isLast := func(claim int64) bool { return c.visit.isLast(claim) || wellBefore(claim, latest) }
-	r := Result{Early: c.visit.early(), Late: wellBefore(c.visit.since, latest), known: c.known}
+	var newest int64
+	for _, p := range c.visit.people {
+		newest = max(newest, p.newest)
+	}
+	r := Result{Early: c.visit.early(), Late: wellBefore(c.visit.since, newest), known: c.known}
 	for id, l := range c.tracks {
 		l.end(l.listed)
 		l.settle(l.last.at.Add(verdictWithin))
@@ -202,7 +204,7 @@ func (c *account) close(zero time.Time) Result {
 	}
 	for party, p := range c.visit.people {
 		r.known[party] += min(p.stays, math.MaxInt-r.known[party])
-		if isLast(p.visit) || isLast(p.firstVisit) {
+		if c.visit.isLast(p.earliest) || wellBefore(p.earliest, newest) {
 			r.Overran = append(r.Overran, party)
 		}
 	}

@@ -147,3 +147,17 @@ func TestARecorderThatWaitsForItsVisitDoesNotTakeALaterOne(t *testing.T) {
 		t.Errorf("it recorded %v, and ended with %q", r.kept, r.ended)
 	}
 }
+
+func TestAFileSaysThatItHasTwoVisitsThoughTheirPatientsHaveOneName(t *testing.T) {
+	for name, claims := range map[string][]time.Duration{"the next comes first": {-lastVisit, 0}, "the last comes between": {0, lastVisit, 0}} {
+		r := overrunRoom()
+		r.claim("doc", 0)
+		for _, before := range claims {
+			r.claim("patient", before).Into = time.Hour
+			r.run(3)
+		}
+		if first := append(r.files, r.close(began))[0]; !slices.Contains(first.Overran, "patient") {
+			t.Errorf("%s: the file is %+v", name, first)
+		}
+	}
+}

@@ -56,8 +56,8 @@ type person struct {
 	title string
 	// stays counts its party's that were first met in the visit, and stay names the latest.
 	stays, stay int
-	// visit is its token's, and firstVisit that of its first stay in the file.
-	visit, firstVisit int64
+	// visit is its token's claim, or 0. Of the claims of all its stays in the file, earliest and newest are the two ends.
+	visit, earliest, newest int64
 	// heard is when it last was, and heardBefore the same by the look before.
 	heard, heardBefore time.Time
 	listed, silent     bool
@@ -157,12 +157,13 @@ func (v *visit) admit(now time.Time, a endpoint.Attendee) bool {
 		v.unsure = a.Party
 		return false
 	}
-	p := &person{title: title, stays: 1, stay: a.Stay, visit: a.Visit, firstVisit: a.Visit, heard: dialled}
+	p := &person{title: title, stays: 1, stay: a.Stay, visit: a.Visit, earliest: a.Visit, newest: a.Visit, heard: dialled}
 	if a.Visit != 0 && a.Visit+max(sameWithin, int64(a.Into.Seconds())) < v.since {
 		v.overran = max(v.overran, a.Visit)
 	}
 	if was != nil {
-		p.stays, p.firstVisit = p.stays+was.stays, was.firstVisit
+		p.stays, p.newest = p.stays+was.stays, max(p.newest, was.newest)
+		p.earliest = min(cmp.Or(p.earliest, was.earliest), cmp.Or(was.earliest, p.earliest))
 	} else if before := v.earlier[a.Party]; before != nil && before.stay == a.Stay {
 		p.stays = 0
 	}

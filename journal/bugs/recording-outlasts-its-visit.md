@@ -1,4 +1,4 @@
-# A recording took in the next visit, or never ended (PG1, ME12, CL2, CM1, CM3, LX1, LX2, YX1, YX2, KF1)
+# A recording took in the next visit, or never ended (PG1, ME12, CL2, CM1, CM3, LX1, LX2, YX1, YX2, KF1, PF3)
 
 **Found** by independent tests of the examples on screen, and of media.
 
@@ -38,6 +38,8 @@ The cost: a doctor who stays on with the last visit's token gives exit 1.
 The cause of both was that a claim counted only if somebody's coming or going bore it out. Claims that are over two minutes apart are now of two visits, whatever happened. Nearer ones are judged as before, since `token --since` takes a duration, which a person guesses.
 Nothing goes unrecorded by this: the recorder goes on in another file, names the people, and exits with 1. Only after an earlier visit has ended does a claim well after its own stop it, or it would wait in the room and take the next patient.
 The cost: a visit whose tokens disagree by over two minutes on when it began gives exit 1, and may give two files. If the recorder's is the later, it waits for `--idle` after they leave. Visits that are due under two minutes apart can still pass for one.
+
+A test of that fix gave two visits' patients one party name, and got exit 0 (PF3). Only a party's first and last claims were kept. Its earliest and newest now are.
 
 **What the recorder cannot know (YX2).** A doctor and Ann have the last visit's claim, Bob has the recorder's, and all three are in the call. Either the doctor stays on for Bob while Ann lingers, or Ann is a nurse who stays on while the doctor lingers.
 The tokens differ only in names and roles, which are free text, and the packets can be the same. Any file that has Bob's visit whole in the one case has the last patient in the other. A file for each claim keeps Ann from Bob, but puts the doctor's half of Bob's visit in Ann's file.
