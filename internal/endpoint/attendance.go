@@ -42,6 +42,9 @@ func (e *Endpoint) Attendance(now time.Duration) (all []Attendee) {
 			a.Visit, a.Into = p.Since, time.Duration(p.Granted)-time.Duration(p.Since)*time.Second
 		}
 		a.Sources, a.Stayed = p.receiver.Sources(now)
+		if p.state.CameraOff { // one that has failed declares no pause
+			a.Sources[event.Camera].On = false
+		}
 		a.Sources = slices.DeleteFunc(a.Sources, func(s receive.Source) bool {
 			usual := [...]string{event.Audio: event.MicrophoneName, event.Video: event.CameraName}
 			return p.receiveOnly || !p.Profile.Sends.Allow(cmp.Or(s.Track, usual[s.Kind]))

@@ -99,6 +99,19 @@ func TestAttendanceSaysSinceWhenEachSourceHasBeenOnOrOff(t *testing.T) {
 	}
 }
 
+func TestAttendanceHasAFailedCameraAsOffUntilItIsReplaced(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("a", "recorder")
+	for _, failed := range []bool{true, false} {
+		in[0].SetCameraFailed(in[0].now(), failed)
+		in[0].SetState(in[0].now(), event.State{CameraOff: failed})
+		w.run(3 * time.Second)
+		if camera := in[1].Attendance(in[1].now())[0].Sources[event.Camera]; camera.On == failed || camera.For.Round(time.Second) != 3*time.Second {
+			t.Errorf("failed: %v; it is %+v", failed, camera)
+		}
+	}
+}
+
 func TestAttendanceSaysWhenATrackBeganThoughThatIsHeardLate(t *testing.T) {
 	w := newWorld(t, 1)
 	in := w.gather("a", "recorder")

@@ -1,4 +1,4 @@
-# A report missed broken sound, and gave its guesses as facts (K26, K29, DE10, KF2)
+# A report missed broken sound, and gave its guesses as facts (K26, K29, DE10, KF2, PF1, PF2)
 
 **Found** by our own comparison of reports with the simulator's truth, and by an independent test of devices.
 
@@ -11,6 +11,8 @@
 | A page that could not decode blamed its processor. | Every frame that was not played counted as dropped. | An undecodable one does not. |
 | `explain` stated causes, of which 7 in 100 are wrong. | [They are inferences](../causes.md). | It says "probably". |
 
+An independent test of that found two faults. A recorder took the failed camera to be on, and exited with 1 for lacking it (PF1): the attendance now goes by the party's state too. And a clip that played to its end passed for a camera (PF2): only a track of a real device can now fail.
+
 **What is left.** A native screen's failed encoder counts as off, since a screen that is still may give nothing too (a case of `TestAnEncoderThatGivesNothingIsNoCameraThatIsOff` that is expected to fail). An application that never calls `SetState` turns its camera off by writing empty ticks, which is all that a dead one does (`TestAnUnpluggedCameraDoesNotCountAgainstTheNetwork`).
 Nor does a gateway know whether its tool was held up or silent for 200 ms.
 
@@ -18,6 +20,6 @@ Nor does a gateway know whether its tool was held up or silent for 200 ms.
 But in 300 calls from seed 2000 it changed the cause of 88 seconds. Played again with that sender's downlink clean, 26 of those were still bad, and with its uplink clean only 6. So it is more often wrong than what it replaces, and was not kept.
 In the other 56, to mend either link was enough, so no one cause is the true one.
 
-**Cost.** An application that declares its camera on, asks for orders and then writes nothing has frozen seconds that it did not have. So has somebody who pulls out a camera to turn it off, and a recorder says that it lacks that camera's pictures.
+**Cost.** An application that declares its camera on, asks for orders and then writes nothing has frozen seconds that it did not have. So has somebody who pulls out a camera to turn it off.
 
 **Tests.** `TestSoundIsBrokenWhileItsSenderIsHeldUp`, `TestAnEncoderThatGivesNothingIsNoCameraThatIsOff`, `TestOnlyFramesThatWereLateAreBlamedOnTheReceiversProcessor`, `ExampleExplain`, "a camera that is unplugged counts as frozen" and its kin in `devices.test.mjs`, and `TestASendersDownlinkIsNotTakenForItsUplink`, which is expected to fail.

@@ -81,7 +81,11 @@ func (s *Sender) SetState(now time.Duration, state event.State) {
 func (s *Sender) SetFilming(on bool) { s.sources.filming = on }
 
 // SetCameraFailed takes the application's word that its camera is off against its will, which is no pause. Call it before SetState.
-func (s *Sender) SetCameraFailed(failed bool) { s.sources.cameraFailed = failed }
+func (s *Sender) SetCameraFailed(now time.Duration, failed bool) {
+	if c := &s.sources; failed != c.cameraFailed {
+		c.cameraFailed, c.pauses[event.Camera] = failed, body.Pause{Since: now} // a recorder needs to know when
+	}
+}
 
 // CameraFailed is as set.
 func (s *Sender) CameraFailed() bool { return s.sources.cameraFailed }
@@ -91,7 +95,6 @@ func (s *Sender) Pauses(now time.Duration) body.Pauses {
 	c := &s.sources
 	if c.cameraFailed {
 		c.gaveAt[event.Camera] = now
-		c.set(event.Camera, false, now)
 	}
 	for id := range event.Streams {
 		// Secondhand frames may be missing because of the network that they come by.
