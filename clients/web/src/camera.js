@@ -8,17 +8,23 @@ const STALLED_MS = 300;
  * @typedef {{stop(): void, beat?(): void, poll?(): void}} Film
  */
 
+/** @param {MediaStreamTrack} track */
+function isCamera(track) {
+  const {displaySurface, groupId} = track.getSettings();
+  return !displaySurface && !!groupId;
+}
+
 /**
  * Gives each picture to take, which must close it, until it is stopped. If it has a beat, that must be called 30 times a second.
  * Its poll must be called now and then. Each picture comes with whether it was drawn, as on a display or a canvas, and not filmed.
  * @type {(track: MediaStreamTrack, take: (picture: VideoFrame, drawn: boolean) => void) => Film}
  */
 export function film(track, take) {
-  const {displaySurface, groupId} = track.getSettings(), drawn = () => !!displaySurface || !groupId || ['detail', 'text'].includes(track.contentHint);
+  const filmed = isCamera(track), drawn = () => !filmed || ['detail', 'text'].includes(track.contentHint);
   return ('MediaStreamTrackProcessor' in self ? fromProcessor : fromElement)(track, picture => take(picture, drawn()));
 }
 
-/** Says whether the last camera ended by itself while it was being sent. A track that its owner stops has no such event, and a screen ends when its user says so. */
+/** Says whether the last camera ended by itself while it was being sent. A track that its owner stops has no such event, and a screen or a clip is meant to end. */
 export class Failure {
   happened = false;
   /** @type {MediaStreamTrack | null | undefined} */
@@ -30,7 +36,7 @@ export class Failure {
     if (!track && this.#track?.readyState == 'ended') return; // its owner may have had the event first
     this.#track?.removeEventListener('ended', this.#ended);
     this.happened = false;
-    this.#track = screen || track?.getSettings().displaySurface ? null : track;
+    this.#track = track && !screen && isCamera(track) ? track : null;
     this.#track?.addEventListener('ended', this.#ended);
   }
 }

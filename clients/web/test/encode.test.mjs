@@ -1,6 +1,7 @@
 // What is sent from a machine that is short of CPU, in virtual time.
 import assert from 'node:assert/strict';
 import {test} from 'node:test';
+import {Failure} from '../src/camera.js';
 import {Video} from '../src/worker/video/encode.js';
 import {now} from '../src/worker/endpoint.js';
 import {Layer} from '../src/worker/video/layer.js';
@@ -135,4 +136,13 @@ test('nor is one whose flipping shapes have a noise of one level', needsFix('KF3
 
 test('a camera with a sensor\'s noise stays AV1 though its shapes flip', async t => {
   assert.equal(await flip(t, (level, i, n) => level + (i + n) % 2 * 3), 'av1 av1 av1 av1 av1');
+});
+
+test('of the tracks that end by themselves, only a camera\'s has failed', () => {
+  for (const [settings, screen, fails] of [[{groupId: 'a'}, false, true], [{groupId: 'a'}, true, false], [{displaySurface: 'monitor'}, false, false], [{}, false, false]]) {
+    const track = Object.assign(new EventTarget(), {enabled: true, getSettings: () => settings}), failure = new Failure();
+    failure.watch(track, screen);
+    track.dispatchEvent(new Event('ended'));
+    assert.equal(failure.happened, fails, JSON.stringify([settings, screen]));
+  }
 });
