@@ -25,3 +25,17 @@ Its estimate of the relay's path was then about 120 kbit/s with 28% loss or more
 
 **Mended later.** A relay is held open for as long as the direct path has no room for the floor, or its news is 0.3 s later than usual. That took the place of a longer try with late feedback.
 Of 600 streams on fresh seeds none stops for over 0.8 s, from 6 that stopped for up to 6.3 s. The test has lost its mark. It was not run with real processes.
+
+## With late feedback
+
+Found in development. At the same fall, every simulated call stopped for 7 to 10 s, where `d32179ec` stops for 6 or 7.
+
+**Cause.** A call [does not hop to a relay while the way back is jammed](../jitter.md#each-change), unless a probe has passed the queue. With late news the next probe has always left before that is known.
+
+**Fix.** It may also move once news shows over 1 s of queue on its path, and news as fresh shows none on the other. The mean longest gap went from at least 7.3 s to 3.9.
+
+**Cost.** None at the brief's fall on a direct path, where a bar of 0.5 s broke 39 calls of 80 for 36. Bad seconds moved by −0.06 ± 0.11 points on 70 direct calls over recorded links. It was not run with real processes.
+
+**Still open.** News takes 2 s, and then has to show the queue. A few calls still stop for over 6 s. With prompt feedback, 2 of 60 stopped for 2.2 s before this change.
+
+**Tests.** `TestACallWithLateFeedbackLeavesADirectPathWhoseQueueTheRelayAvoids` fails without the fix. A case of `TestTheStallsThatAreKnownAreGone` is marked.

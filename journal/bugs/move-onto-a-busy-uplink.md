@@ -13,3 +13,14 @@
 **Cost.** Only senders with two networks choose differently. The population is within its stored figures.
 
 **Review.** An independent review let the network in use fall to 120 kbit/s, or be policed to 150, beside a wide one, with prompt and with late feedback. All 16 calls ended at full rate.
+
+## What is left
+
+In 30 later calls, 9 had 45 moves. Six were traced, and the receiver's queue was not the cause. In four, the second network carried only the thinnest layer, whose small trains read 4,500 to 5,400 kbit/s for 2,700. The sharp picture moved there, measured it, and came back in 0.2 to 0.4 s.
+
+| Attempt | Moves in those 30 calls | On 120 calls with two networks over recorded links |
+|---|--:|---|
+| A move between a party's networks costs twice as much | 9 | +1.42 ± 0.48 points of bad seconds |
+| An uplink is expected to carry at most 1.1 times its usual rate | 12 | +0.44 ± 0.32 points, and 26 kbit/s less |
+
+Neither was kept. A needless move costs those calls about 0.5 points, and on real radios a quick one is worth more.

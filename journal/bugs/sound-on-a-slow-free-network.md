@@ -9,3 +9,16 @@ VX1, found by an independent test of [the fix that keeps sound off a metered net
 **Cost.** Sound on a jittery free path of over 200 ms may again go by the metered one.
 
 **Test.** `TestSoundAloneLeavesAFreeNetworkThatIsTooSlowForIt` fails without it.
+
+## When the delay jumps (CF1)
+
+Another independent test let a Wi-Fi's delay jump to 450 ms. Sound left it, went back, and stopped for up to 5.9 s.
+
+**Cause.** The Wi-Fi has a direct path and a relayed one. Whichever was idle went on looking well, and so put its toll on the metered network. A step in delay takes about 4 s to show as a path's length.
+
+**Fix.** For 10 s after any free path has shown a wait of 0.2 s, the planner weighs the networks as it does for a picture. With the test's own script, 0 of 24 real streams stopped for over 1.5 s, for 8, and the longest gap was 0.42 s.
+A toll on the free paths meanwhile gained little more: 15 frames lost for 19, from 65, with a wait of 5 s.
+
+**Cost.** After such a wait, sound may use the metered network for 10 s, and about 90 kB each way.
+
+**Test.** `TestSoundAloneStaysOffAFreeNetworkThatHasTurnedSlow` loses 9% of its sound, and 25% without the fix.

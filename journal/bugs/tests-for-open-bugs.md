@@ -31,3 +31,25 @@ To let that lapse with the thinness is one line. But the same bound holds the fl
 | A call dials into a region that was just lost | 9 fleets with 30 or 40 such calls. None took 2 s. We did not see to it that the leader was lost too. |
 | Nagle's algorithm in a proxy; BBR at a relay | The simulator has neither. Each has since got [a test in the lab](../nagle-and-bbr.md). |
 | 30,000 dial at once | Nothing: virtual time does not count CPU. |
+
+## A second search
+
+These are cases of `TestNoCallOfAFleetInTroubleWaitsLong` and `TestTheStallsThatAreKnownAreGone`. Each has the conditions and the symptom of a bug that was seen with real processes or long ago. That its cause is the same is not shown.
+
+| Id | The test's calls | What they showed |
+|---|---|---|
+| K71 | A region is lost beside one that is 600 ms slower | A failover of over 2 s in 2 fleets of 4. With 560 thin calls, 6 to 8 s in 5 of 5. |
+| K72, K77 | A region is lost, and the other relays are short of CPU | Failovers and gaps of 2 to 6.7 s. With CPU to spare, and links that had just stalled, none was late in 5 fleets. |
+| K94, K96 | Calls dial into a region that was lost with the leading coordinator | Set-up takes 2.2 to 3 s. A surge alone gave a p99 of about 1 s. So these are one bug, K94. |
+| K74 | Only TCP, with 15 ms of jitter | 8 failovers of 20 take over 1.5 s. With 2 ms and 1% loss, none of 40 took over 0.41 s. |
+| K88 | Twenty calls behind a queue of 20 ms | 39% bad seconds |
+| K89 | 800 kbit/s, with late feedback and 2 ms of jitter | 1 call of 20 offered the link 1,195 |
+| K92 | Two cameras | 1,374 kbit/s, for 1,660 |
+| J6 | A direct path turns thin, with late feedback | [Over 6 s](call-stays-on-a-thin-direct-path.md#with-late-feedback) |
+
+| Still without one | What was tried |
+|---|---|
+| K75 | In 4 of 5 nearly full fleets, groups took 2 to 2.7 s. The checker counted none as late, so no promise was broken. |
+| K76 | In 5 more fleets no failover took over 0.82 s. |
+| K86 | Nothing. It needs real browsers on recorded links, which we may not ship. |
+| K87 | It too needs those links. [The results](../../docs/results.md) have the worst 5% within their target. |
