@@ -53,6 +53,8 @@ These are from reading, and from that test's leads.
 
 **The fix.** A cluster also waits a whole lease from its own first look at the folder, which each node saves. So one that began later sees the heir's claim first, and then sees it renewed.
 
+At first every cluster with no claim waited so. An independent test (SF4) then upgraded one of `d32179ec` in place, and a trial that had begun a minute earlier took its folder. So only a cluster that this release has founded, and that has sealed nothing, waits the longer time.
+
 **Not chosen.** An heir could announce itself in the folder. But so would a trial, which must only read.
 
 **The cost.** After a long outage a restored cluster seals nothing for two hours, where it was five minutes. A leader with a new disk begins that wait again. The object that says that the earlier cluster is gone still ends it.

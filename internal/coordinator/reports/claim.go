@@ -133,13 +133,13 @@ func (k *keeper) folderIsFree() (free bool, _ error) {
 		return false, fmt.Errorf("%w. If that one is gone for good, put an empty object named %s there", k.onlyReads(beside[0]), k.goneName(beside[0]))
 	}
 	free = true
-	looked := k.memo.looked()
+	looked, newcomer := k.memo.looked(), k.isNewcomer()
 	for other, c := range k.otherClaims() {
 		until := c.Renewed + c.Lease
 		if k.claimed == 0 { // nobody can renew a claim while the storage is away
 			until = max(until, k.watching+min(c.Lease, leastWatch.Milliseconds()))
 		}
-		if k.claimed == 0 && !k.isGone(other) { // an heir that began before this one shows itself only as its own wait ends
+		if newcomer && !k.isGone(other) { // an heir that began before this one shows itself only as its own wait ends
 			until = max(until, looked+c.Lease)
 		}
 		if !k.goesFirst(other, c) || until < k.config.Bucket.Now() {
@@ -149,6 +149,12 @@ func (k *keeper) folderIsFree() (free bool, _ error) {
 		}
 	}
 	return free, nil
+}
+
+// isNewcomer is false for a cluster that was upgraded in place, which has no claim either.
+func (k *keeper) isNewcomer() bool {
+	own := k.disk.archive.State().Cluster
+	return k.claimed == 0 && mayBeTrial(own) && k.marks()[own].First == 0
 }
 
 func (k *keeper) onlyReads(other uint64) error {

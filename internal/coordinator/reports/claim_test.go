@@ -2,6 +2,7 @@ package reports
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"testing"
@@ -54,31 +55,46 @@ func TestAClaimRunsOutOnlyWhileItIsWatchedAndNeverForATrial(t *testing.T) {
 	}
 }
 
-// The claim of the cluster that both came from ran out a moment ago. The heir has waited since it was last renewed, and the trial for half as long.
+// The claim of the cluster that all came from ran out a moment ago. The heir has waited since it was last renewed, and the others for half as long.
 func TestATrialThatBeganInAnHeirsWaitDoesNotRaceItForTheFolder(t *testing.T) {
-	r, storage := unsealed(t)
-	r.stop(0)
-	r.useStorage(storage, time.Hour)
-	r.start(0)
-	s := r.node(r.leader())
-	r.eventually(s.Incomplete)
 	const hour = 3600_000
-	now, earlier := s.config.Bucket.Now(), s.disk.archive.State().Cluster^1
-	claims := map[uint64]sealed.Claim{earlier: {Renewed: now - 2*hour - 1, Lease: 2 * hour}}
-	for _, c := range []struct {
-		who        string
-		age        int64
-		told, free bool
-	}{{"the heir", 2*hour + 1, false, true}, {"the trial", hour, false, false}, {"one that is told that it may", hour, true, true}} {
-		alone := &Store{config: s.config, disk: s.disk, node: s.node, peers: s.peers} // with a memo that the running keeper does not share
-		alone.accounts.Store(s.unknown())
-		for _, watchedFor := range []int64{c.age, hour / 2} { // it is restarted
-			k := &keeper{Store: alone, watching: now - watchedFor}
-			k.survey = sealed.Survey{Claims: claims, GivenUp: map[string]bool{k.goneName(earlier): c.told}}
-			if free, err := k.folderIsFree(); free != c.free || err != nil {
-				t.Errorf("to %s, free is %v: %v", c.who, free, err)
+	for who, c := range map[string]struct {
+		mark               uint64
+		age                int64
+		told, sealed, free bool
+	}{
+		"the heir":                          {mark: restoredMark, age: 2*hour + 1, free: true},
+		"the trial":                         {mark: restoredMark, age: hour},
+		"one that is told that it may":      {mark: restoredMark, age: hour, told: true, free: true},
+		"one that was upgraded in place":    {age: hour, free: true},
+		"the same, with the mark by chance": {mark: restoredMark, age: hour, sealed: true, free: true},
+	} {
+		t.Run(who, func(t *testing.T) {
+			r, storage := unsealed(t)
+			own, earlier := 7<<lineageBits|c.mark, uint64(7<<lineageBits|1)
+			r.wipe(0)
+			d, err := openOffline(r.configs[0].Dir)
+			r.must(err)
+			r.must(errors.Join(d.foundAs(own, 1), d.CloseDBs()))
+			r.useStorage(storage, time.Hour)
+			r.start(0)
+			s := r.node(r.leader())
+			r.eventually(s.Incomplete)
+			alone := &Store{config: s.config, disk: s.disk, node: s.node, peers: s.peers} // with a memo that the running keeper does not share
+			alone.accounts.Store(s.unknown())
+			now, survey := s.config.Bucket.Now(), sealed.Merge()
+			survey.Claims[earlier] = sealed.Claim{Renewed: now - 2*hour - 1, Lease: 2 * hour}
+			if c.sealed {
+				survey.Entries["file"] = sealed.Entry{Name: sealed.Name{Cluster: own, First: 1}}
 			}
-		}
+			for _, watchedFor := range []int64{c.age, hour / 2} { // it is restarted
+				k := &keeper{Store: alone, watching: now - watchedFor, survey: survey}
+				survey.GivenUp[k.goneName(earlier)] = c.told
+				if free, err := k.folderIsFree(); free != c.free || err != nil {
+					t.Errorf("free is %v: %v", free, err)
+				}
+			}
+		})
 	}
 }
 
