@@ -42,4 +42,5 @@ A folder passes only if each of them has said so, and none had worked with an ou
 
 ## The manual threw away what the new cluster had taken (OF5)
 
-That test also followed step 4, which said to go back to an old folder if the kept disk was lost before all were ready. But the store opens with a majority, so 30 acknowledged reports were lost. The step now says to start that coordinator empty, which kept them all, and to go back only if `reports status` then shows that the first copy is gone.
+That test also followed step 4, which said to go back to an old folder if the kept disk was lost before all were ready. But the store opens with a majority, so 30 acknowledged reports were lost. The step now says to start that coordinator empty, which kept them all, and to go back only if the store stays shut.
+It first went by the time in `reports status`. After a kill that time lags what a folder has, and a second test lost 10 reports by it (SF3). So the operator now compares what `accept-loss` keeps of each.
