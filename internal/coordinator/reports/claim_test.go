@@ -57,13 +57,13 @@ func TestAClaimRunsOutOnlyWhileItIsWatchedAndNeverForATrial(t *testing.T) {
 
 // The claim of the cluster that all came from ran out a moment ago. The heir has waited since it was last renewed, and the others for half as long.
 func TestATrialThatBeganInAnHeirsWaitDoesNotRaceItForTheFolder(t *testing.T) {
-	const hour = 3600_000
+	const hour, moment = 3600_000, 60_000 // the storage tells its time only to a second
 	for who, c := range map[string]struct {
 		mark               uint64
 		age                int64
 		told, sealed, free bool
 	}{
-		"the heir":                          {mark: restoredMark, age: 2*hour + 1, free: true},
+		"the heir":                          {mark: restoredMark, age: 2*hour + moment, free: true},
 		"the trial":                         {mark: restoredMark, age: hour},
 		"one that is told that it may":      {mark: restoredMark, age: hour, told: true, free: true},
 		"one that was upgraded in place":    {age: hour, free: true},
@@ -83,7 +83,7 @@ func TestATrialThatBeganInAnHeirsWaitDoesNotRaceItForTheFolder(t *testing.T) {
 			alone := &Store{config: s.config, disk: s.disk, node: s.node, peers: s.peers} // with a memo that the running keeper does not share
 			alone.accounts.Store(s.unknown())
 			now, survey := s.config.Bucket.Now(), sealed.Merge()
-			survey.Claims[earlier] = sealed.Claim{Renewed: now - 2*hour - 1, Lease: 2 * hour}
+			survey.Claims[earlier] = sealed.Claim{Renewed: now - 2*hour - moment, Lease: 2 * hour}
 			if c.sealed {
 				survey.Entries["file"] = sealed.Entry{Name: sealed.Name{Cluster: own, First: 1}}
 			}
