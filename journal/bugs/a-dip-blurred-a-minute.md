@@ -33,6 +33,7 @@ Behind 32 kB, direct calls that break the floor rose from 8 to 24 of 120, nearly
 | Try any proof, with up to 53 kB | 12 and 17 calls of 30 broke behind buckets, for 0 and 3 |
 | Ask only the leg for its loss | At the brief's fall 25 calls of 100 broke, for 14: a clean leg's burst crossed the lossy one. With the path's loss it is 14. |
 | The trial with no other change | Behind 32 kB, 18 streams of 600 stopped for over 2 s, for 2. In the two that were traced, a bucket was measured as 6 or 10 kB under a standing queue, and the proof was then falsely refuted. Such a queue no longer measures one. |
+| The burst's own queue measures the rate | `TestALargeBucketWithLateFeedbackLeavesTheFloor` failed. What the bucket had passed raised a proof of 385 to 441 kbit/s, and that led to the same false refutation. It showed in none of 100 fresh calls. That queue now only lowers a proof. |
 
 **Still open (F2w).** About a quarter of streams stay blurred. They were not traced. A trial is withheld if the burst would be too large.
 
