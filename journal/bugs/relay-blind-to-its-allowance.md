@@ -53,5 +53,25 @@ So if it never says so in the first history, it never cures the second. It now t
 **R4c.** No counter on the machine shows a limit outside it, and the parties' reports and counters are theirs to choose. Any number of calls can therefore act out a limit exactly, and four is only our choice of how many it takes to be believed.
 With one, any holder of a token could close an idle relay, and every call on a bad network would move for nothing. Below four, `health` speaks only for the machine itself.
 
-Neither is a proof, as an independent review showed. A relay could count the loss of its own numbered probes to other nodes, which no token can forge. And it could slow its calls for a trial without publishing a lower health. Neither was built.
+Neither is a proof, as an independent review showed. A relay could count the loss of its own numbered probes to other nodes, which no token can forge. And it could slow its calls for a trial without publishing a lower health. Both were then built, and dropped.
+
+**A trial that publishes nothing (K118).** For three ticks only the seated parties were told to slow down, unless the loss was over a third or the limit was known.
+Sixteen of twenty on bad networks then never crowded the relay, and ten simulated calls behind allowances of 24 and 36 Mbit/s fared the same in all six runs.
+But a relay that truly dropped 15 to 30% said health 1 for 1.5 s longer, until tick 6 and not 3, and `TestARelayIsCrowdedOnlyByLossThatAllShare…` failed. Until the calls have slowed the two histories are the same, so one of them gets a wrong figure.
+A false alarm only sends new calls elsewhere for a second, while a late one sends them into the loss.
+
+**The relay's own probes (R4c).** It knocked at a coordinator's mirror 21 times a second, and believed even one call's reports while at least 2 of the last 40 were lost.
+Three calls ran as real processes, behind a policer at half of their 17 Mbit/s, for 30 s. Each row is one run.
+
+| Probes | Lost of those | Dropped, in each 5 s | Health |
+|---|---|---|---|
+| None | | 32, 34, 34, 35, 34, 35% | 1 |
+| As small as a Knock | 0 of 625 | 29, 29, 30, 30, 27, 28% | 1 |
+| 1,200 bytes, and the least loss of any party | not counted | 32, 29, 26, 30, 24, 18% | 1 |
+| 1,200 bytes, and the loss that two parties in three have | 33 of 405, while it dropped any | 30, 17, 15, 11, 0, 0% | 0.5, and 1 for 10 s of the loss |
+
+We had expected probes to be lost as often as media. A policer has room for small packets, and for most that come between frames.
+So the last row helps, but costs 200 kbit/s, needs UDP from relays to coordinators, and still says 1 for half of the loss. It sees nothing of a limit that spares the coordinators, as one on traffic to the internet does.
+Any loss on the way to a coordinator would also let one call close the relay.
+
 `TestPartiesOnBadNetworksCrowdNoRelayWhileOthersLoseNothing` and `TestARelayWithThreeCallsNoticesThatItsOutputIsPoliced` keep their marks.

@@ -10,3 +10,12 @@
 The SDK of `d32179ec` makes none, so its parties would have to be believed as now. That is a new message between parties, and was not built. Removing the liar ends it.
 
 **Test.** `TestAPeersFalseWordKeepsNoNewDeviceOfACrashedPartyOut`, marked.
+
+**What was tried.** Two rules in the judge were built. Each passes the marked test, and each fails `TestASecondDevicePutsOutNoPartyThatOnlyItsPeerHears`, which gives the desks the very same Hellos from an honest peer.
+
+| Rule | Why it was dropped |
+|---|---|
+| A peer's word keeps a slot from a fifth party, but no name from its namesake. | A second device, or whoever has a copy of the token, ends the talk of a party that reaches no server. That breaks "A place". |
+| The same, but only for a newer token. | A backend makes a new token for each page that is opened, so it is nearly the same. |
+
+No other test noticed either, which is why the honest one was added. So no change to the coordinators alone can mend this, and none at all can for a party of `d32179ec`.

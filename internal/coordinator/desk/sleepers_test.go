@@ -59,14 +59,26 @@ func TestAPartyThatHasLostItsPlaceIsUntoldOfWhatItMayHaveMissed(t *testing.T) {
 	}
 }
 
+// secondDevice is what one is told if only a peer speaks for the first. The desks cannot see whether that peer lies.
+func secondDevice(t *testing.T) meet.Welcome {
+	c := newCluster(t, 0)
+	first, peer := c.dial("b", "phone"), c.dial("m", "m's")
+	slot := first.enter().Slot
+	peer.enter()
+	peer.Peers[slot] = meet.Silence{Holder: first.holder()}
+	c.run(time.Second) // so that its token is newer
+	return c.dial("b", "laptop").ask(peer)
+}
+
+func TestASecondDevicePutsOutNoPartyThatOnlyItsPeerHears(t *testing.T) {
+	if w := secondDevice(t); w.Refused != meet.InUse {
+		t.Errorf("it is refused as %q", w.Refused)
+	}
+}
+
 func TestAPeersFalseWordKeepsNoNewDeviceOfACrashedPartyOut(t *testing.T) {
 	need.Fix(t, "CX6")
-	c := newCluster(t, 0)
-	crashed, liar := c.dial("b", "phone"), c.dial("m", "m's")
-	slot := crashed.enter().Slot
-	liar.enter()
-	liar.Peers[slot] = meet.Silence{Holder: crashed.holder()}
-	if w := c.dial("b", "laptop").ask(liar); w.Place == nil {
+	if w := secondDevice(t); w.Place == nil {
 		t.Errorf("it is refused as %q", w.Refused)
 	}
 }

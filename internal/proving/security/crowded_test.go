@@ -8,6 +8,7 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/sys/ports"
 )
 
 // Each coordinator has 128 connections. Parties that wait alone hold 40, so no watch gets one.
@@ -29,19 +31,66 @@ func TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoCoordinatorHasRoom(
 }
 
 func TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndNoUDPReachesACoordinator(t *testing.T) {
-	const findsOut = 15 * time.Second // that no watch by UDP is answered, which takes 3 s. It runs alone, as its twin is heavy.
+	expectRemovalsByHTTPS(t, func(string, string) {})
+}
+
+func TestARemovalTakesTwoSecondsThoughEveryRelayIsStolenAndEveryWatchIsCopied(t *testing.T) {
+	expectRemovalsByHTTPS(t, func(at, to string) { copyWatches(t, at, to) })
+}
+
+// expectRemovalsByHTTPS puts a proxy before each coordinator, whose datagrams are left to udp.
+func expectRemovalsByHTTPS(t *testing.T, udp func(at, to string)) {
+	const findsOut = 15 * time.Second // that no watch by UDP can be relied on, which takes 3 s. It runs alone, as its twin is heavy.
 	expectRemovalsWithNoRoom(t, findsOut, func(c localtest.Cluster) string {
-		var addrs []string
-		for _, p := range c.Coordinators {
-			addrs = append(addrs, "https://"+tcpOnly(t, p.Addr))
+		addrs := must(ports.Free(len(c.Coordinators)))
+		for i, p := range c.Coordinators {
+			passConnections(t, addrs[i], p.Addr)
+			udp(addrs[i], p.Addr)
 		}
 		return strings.Join(addrs, ",")
 	})
 }
 
-// tcpOnly returns an address that passes connections on to another, and no datagrams.
-func tcpOnly(t *testing.T, to string) string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+// copyWatches sends each watch from an eavesdropper's address, and once that has been answered from the party's own.
+// The party gets both answers, and only those Notices that come to its own.
+func copyWatches(t *testing.T, at, to string) {
+	near, theirs, own := must(net.ListenPacket("udp", at)), must(net.Dial("udp", to)), must(net.Dial("udp", to))
+	t.Cleanup(func() { near.Close(); theirs.Close(); own.Close() })
+	type watch struct {
+		packet []byte
+		from   net.Addr
+	}
+	var last atomic.Pointer[watch]
+	is := func(packet []byte, kind wire.Type) bool {
+		h, err := wire.ParseHeader(packet)
+		return err == nil && h.Type == kind
+	}
+	go func() {
+		b := make([]byte, wire.MaxDatagram)
+		for n, from, err := near.ReadFrom(b); err == nil; n, from, err = near.ReadFrom(b) {
+			if !is(b[:n], wire.TypeKnock) {
+				last.Store(&watch{slices.Clone(b[:n]), from})
+				theirs.Write(b[:n])
+			}
+		}
+	}()
+	for _, far := range []net.Conn{theirs, own} {
+		go func() {
+			b := make([]byte, wire.MaxDatagram)
+			for n, err := far.Read(b); err == nil; n, err = far.Read(b) {
+				if w := last.Load(); far == own {
+					near.WriteTo(b[:n], w.from)
+				} else if !is(b[:n], wire.TypeNotice) {
+					near.WriteTo(b[:n], w.from)
+					own.Write(w.packet)
+				}
+			}
+		}()
+	}
+}
+
+func passConnections(t *testing.T, at, to string) {
+	l := must(net.Listen("tcp", at))
 	t.Cleanup(func() { l.Close() })
 	pass := func(to, from net.Conn) {
 		io.Copy(to, from)
@@ -57,7 +106,6 @@ func tcpOnly(t *testing.T, to string) string {
 			}
 		}
 	}()
-	return l.Addr().String()
 }
 
 // expectRemovalsWithNoRoom has a quarter of every coordinator's connections busy. The speaker dials url, and settles before any guest comes.
