@@ -15,6 +15,13 @@ const (
 	lookForLeader   = 100 * time.Millisecond
 )
 
+func (s *server) onceCutOff() <-chan struct{} {
+	if closed := s.cutOff.Load(); closed != nil {
+		return *closed
+	}
+	return nil
+}
+
 // noticeCutOff keeps s.cutOff closed while the others may be committing removals that this coordinator does not hear of.
 func (s *server) noticeCutOff(ctx context.Context) {
 	for ledAt, was := time.Now(), false; wait.For(ctx, lookForLeader); {

@@ -219,3 +219,28 @@ func TestACoordinatorThatIsCutOffHoldsNoPartysOnlyWatch(t *testing.T) {
 	s.startAll()
 	s.within(time.Minute, "no watch is held again", held)
 }
+
+func TestACoordinatorThatIsCutOffOffersNoWatchToRelyOn(t *testing.T) {
+	need.TimeOrCI(t)
+	s := newSite(t, 3, time.Hour)
+	s.startAll()
+	token := s.token("clinic", 0)
+	placed, err := s.greet(t.Context(), s.addr, token, meet.Hello{})
+	must(t, err)
+	offered := func(h meet.Hello, want func(offer uint32) bool) func() bool {
+		return func() bool {
+			h.Place = placed.Place
+			w, err := s.Hello(t.Context(), s.addr, token, h)
+			placed.Watch = w.Watch
+			return err == nil && want(w.Watch)
+		}
+	}
+	forAll := offered(meet.Hello{}, func(offer uint32) bool { return offer != 0 && !meet.WatchesAlone(offer) })
+	s.within(time.Minute, "no watch is offered", forAll)
+	s.stop(1)
+	s.stop(2)
+	s.within(time.Minute, "it holds a watch still", offered(meet.Hello{Watch: placed.Watch}, func(offer uint32) bool { return offer == 0 }))
+	s.within(time.Minute, "a party with no UDP is not offered the watch that sends it on", offered(meet.Hello{NoUDP: true}, meet.WatchesAlone))
+	s.startAll()
+	s.within(time.Minute, "no watch is offered again", forAll)
+}

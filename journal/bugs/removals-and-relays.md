@@ -70,8 +70,9 @@ One that watches by UDP hears of a revoked key from its relays, or when it next 
 |---|---|---|---|
 | CF2 | The coordinator that held the watch was cut off from the rest. | Once it has had no leader for a second, and most do not answer or 5 s have passed, it breaks off such watches. The party then takes its watch to the next, as it already did after a death. | `TestACoordinatorThatIsCutOffHoldsNoPartysOnlyWatch` |
 | CF3 | The answer to a Hello from before `no_udp` offered no watch, and so took away the one that a later Hello had won. If it came first, `no_udp` was never said. | Such an answer counts for neither. | `TestAnAnswerToAHelloFromBeforeUDPFailedCostsNoWatch` |
+| NF1 | Found by a test of CF2's fix. If the cut-off coordinator alone had room, its watch was not one "for one alone", though the party had no other. | It answers every watch, and offers as if it had no room. A page is then sent on as in CF2, and an application first tries UDP, which takes 3 s. | `TestACoordinatorThatIsCutOffOffersNoWatchToRelyOn` |
 
-Both fail without their fixes, and the tester's scripts pass. For about 2 s after the cut, such a party still depends on its relays.
+All fail without their fixes, and the tester's scripts pass. For 2 to 5 s after the cut, such a party still depends on its relays.
 An election moves no watch, since each move costs a handshake. Nor does a cut-off coordinator keep its bulletins from the relays: with most coordinators down, that would send every party to the last one.
 
 **What is left of V1** is a coordinator with half of its connections busy (`TestAPartyWithNoUDPMayWatchHoweverBusyItsCoordinatorIs`, marked). A party that only a connection can reach must either hold one or keep making them.
