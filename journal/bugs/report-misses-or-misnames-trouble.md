@@ -1,10 +1,10 @@
-# A report missed broken sound, and gave its guesses as facts (K26, K29, DE10, KF2, PF1, PF2)
+# A report missed broken sound, and gave its guesses as facts (K26, K29, DE10, KF2, KF4, PF1, PF2)
 
 **Found** by our own comparison of reports with the simulator's truth, and by an independent test of devices.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| Sound that a held-up sender never captured was not broken. | Gaps were counted by frame numbers, which such a sender does not skip. | They go by the times of capture, where those are 120 ms or more ahead of the numbers: no packet lasts so long, and less breaks no second. A gateway's must be 300 ms ahead, since it counts a silence late. Frames that then come with one stamp are taken off again, which an independent reader found missing. |
+| Sound that a held-up sender never captured was not broken. | Gaps were counted by frame numbers, which such a sender does not skip. | They go by the times of capture, where those are 120 ms or more ahead of the numbers: no packet lasts so long, and less breaks no second. A gateway's must be 300 ms ahead, since it counts a silence late. Frames that then come with one stamp are taken off again, which an independent reader found missing. Only half a second of them is, or a backlog would hide a silence of 1.5 s (KF4, from an independent test). |
 | `explain` said nothing of a dead camera. | A source that gives nothing is a pause, as that of a party with no camera must be. | It gives those seconds, and says that the camera may have failed. |
 | A dead encoder counted as a camera that was off. | The same. | An application that has said that its camera is on, and asks for orders, has a picture. Its seconds are then frozen, by the sender's processor. A page always says. At first that held only once the camera had given a frame, so an encoder that failed from the start, or before the camera was turned off and on, was missed (KF2, from an independent test). |
 | A page whose camera ended counted it as off, with no bad second. | The others must be shown a camera that is off, and one word served for that and for the score. | The page also tells its endpoint that the camera has failed, if the track's `ended` came while it was being sent. That declares no pause, so the seconds are frozen, by its `device`, until it has another track. `setVideo(null)` does not end that, since `Input` gives null at once. |

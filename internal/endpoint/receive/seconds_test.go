@@ -171,3 +171,18 @@ func TestAFreezeCountsInTheSecondAfterACameraHasComeBack(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogThatIsStampedLateDoesNotMendALongHoldUp(t *testing.T) {
+	const from, until = 250, 325
+	s := newSeconds()
+	for n := range uint32(600) {
+		at := time.Duration(n) * audioTick
+		if from <= n && n < until {
+			at = until*audioTick - time.Duration(until-n)*time.Microsecond
+		}
+		s.heard(at, n, 0)
+	}
+	if got := s.summary("", 9*time.Second); got.BrokenAudioSeconds == 0 {
+		t.Errorf("after 1.5 s of silence, got %+v", got)
+	}
+}
