@@ -6,7 +6,7 @@
 |---|---|---|---|---|
 | Play `severe` over UDP, with real processes: spells that stop, of 48 | 5 to 14 | 0 in [one run of an earlier build](expected-breaches.md) on free cores, and 40 on busy ones. Not run since. | 0, three times | F5 |
 | The cliff with 2 ms of jitter, relayed: broken calls of 200 | 129 | 7, at `700c3a4f` | 2 | F5 |
-| The same, direct | 200 | 69 at `700c3a4f`; 36 of 80 at `035223d0`, and with the later changes | 2 | F5 |
+| The same, direct | 200 | 69 at `700c3a4f`; 36 of 80 at `035223d0`, and with the mend of J6 | 2 | F5 |
 | Feedback turns late at that fall: streams that stop, of 200 | 133 | 7, at `035223d0` | 2 | F5, F5h |
 | Late in `sweep --faults 10000 --seed 5410001` | 3, on other seeds | 6, at `035223d0` | 0 | T3 |
 | With `--jitter 2ms --seed 5310001` | Not run | 14, at `035223d0` and at `e0c9c433` | 0 | T3 |

@@ -15,8 +15,6 @@ const ( // searched
 	sizeWeight = 0.4
 	// After plainAfter in a row that show none, with no fast train between them, the leg has no bucket.
 	plainAfter = 20
-	// A queue that has stood for standingFor has left no time to spare, whatever was counted into it.
-	standingFor = 0.3
 )
 
 // A bucket is what is known of the token bucket that a thin leg may have. A large one saves up all idle time. So if a packet
@@ -32,8 +30,8 @@ type bucket struct {
 	plain int
 	// least is the shortest recent wait, as of leftAt. It is an error in the leg's length, as after a long queue.
 	least, leftAt Seconds
-	// emptyAt is when a packet last waited, and flowedAt when one last did not.
-	emptyAt, flowedAt Seconds
+	// emptyAt is when a packet last waited.
+	emptyAt Seconds
 }
 
 func (b *bucket) size() float64 { return max(largestBucket-b.smaller, smallestBucket) }
@@ -59,11 +57,6 @@ func (b *bucket) left(at, waited, jitter Seconds, last, rate Rate) {
 	empty := waited-b.least > leastWait+overdueGate*jitter
 	if empty {
 		b.emptyAt = at
-	} else {
-		b.flowedAt = at
-	}
-	if at-b.flowedAt > standingFor {
-		b.unspent, b.peak = 0, 0
 	}
 	if last > shapedGain*rate && !b.absent() {
 		b.plain = 0

@@ -67,17 +67,3 @@ func TestAHiccupLeavesNoProof(t *testing.T) {
 		t.Errorf("it has a proof of %.0f kbit/s", k.proof.rate/125)
 	}
 }
-
-// The queue is others' traffic, so the leg seems to have had time to spare.
-func TestAStandingQueueDoesNotMakeABucketSeemSmall(t *testing.T) {
-	const rate, wait = 400 * 125, 0.05
-	b := bucket{at: 10}
-	b.left(10, 0, 0, rate, rate)
-	for at := 10.1; at < 13; at += 0.1 {
-		b.enter(at, wait*rate, rate)
-		b.left(at+wait, wait, 0, rate, rate)
-	}
-	if b.size() < largestBucket {
-		t.Errorf("it is taken to hold %.0f bytes", b.size())
-	}
-}

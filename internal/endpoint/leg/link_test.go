@@ -50,7 +50,7 @@ func (k *link) hear() {
 func (k *link) run(kbps float64, lasts Seconds) {
 	for end := k.now + lasts; k.now < end; k.now += Horizon {
 		k.hear()
-		k.send(125*kbps*Horizon + k.Trial(k.now, k.Loss))
+		k.send(125*kbps*Horizon + k.Trial(k.now))
 	}
 }
 

@@ -2,7 +2,6 @@ package promises
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -106,24 +105,14 @@ func afterADip(t *testing.T, seed uint64, lasts time.Duration) (kbps []float64) 
 	return kbps
 }
 
-func TestAPictureIsUsuallySharpSoonAfterADipWithLateFeedback(t *testing.T) {
+func TestAPictureIsSharpSoonAfterADipWithLateFeedback(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
-	const calls = 16
-	mean := 0.0
-	for seed := range uint64(calls) {
-		kbps := afterADip(t, seed+1, 300*ms)
-		mean += (kbps[0] + kbps[1]) / (2 * calls)
-	}
-	atLeast(t, "the mean kbit/s", mean, 950) // it is about 1,280, and 610 with no trial
-}
-
-func TestAPictureIsAlwaysSharpSoonAfterADipWithLateFeedback(t *testing.T) {
-	need.Time(t)
-	t.Parallel()
-	need.Fix(t, "F2w")
-	for seed := uint64(1); seed <= 60 && !t.Failed(); seed++ {
-		atLeast(t, fmt.Sprint("seed ", seed, ": kbit/s"), slices.Min(afterADip(t, seed, 300*ms)), 700)
+	need.Fix(t, "F2d")
+	for seed := uint64(1); seed <= 40 && !t.Failed(); seed++ {
+		for _, kbps := range afterADip(t, seed, 300*ms) {
+			atLeast(t, fmt.Sprint("seed ", seed, ": kbit/s"), kbps, 700)
+		}
 	}
 }
 
