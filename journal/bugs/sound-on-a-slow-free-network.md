@@ -22,3 +22,6 @@ A toll on the free paths meanwhile gained little more: 15 frames lost for 19, fr
 **Cost.** After such a wait, sound may use the metered network for 10 s, and about 90 kB each way.
 
 **Test.** `TestSoundAloneStaysOffAFreeNetworkThatHasTurnedSlow` loses 9% of its sound, and 25% without the fix.
+
+**That fix caused NF3,** which another independent test found. A queue on the peer's downlink counted too, and half of the sound went by 4G beside a perfect Wi-Fi. A leg that a metered path also crosses is now left out.
+Real calls send 7 to 9 kbit/s by 4G, for 33 to 39. `TestSoundAloneKeepsOffAMeteredNetworkThoughThePeersDownlinkDips` fails without that. A direct path is one leg, so there the two queues still cannot be told apart.

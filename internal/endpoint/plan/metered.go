@@ -20,7 +20,7 @@ const (
 // ShunMetered is for a receiver that gets only sound, of so many bytes a second. Paths are chosen for the picture
 // that might start, and that is no reason to pay while a free one serves.
 func (r *Receiver) ShunMetered(now leg.Seconds, sound leg.Rate) {
-	if slices.ContainsFunc(r.Paths, func(p Path) bool { return !p.Metered && p.Alive >= aliveDoubted && p.wait() > heldWait }) {
+	if slices.ContainsFunc(r.Paths, r.heldUp) {
 		r.distrustsUntil = now + heldFor
 	}
 	if now < r.distrustsUntil {
@@ -43,7 +43,12 @@ func (r *Receiver) ShunMetered(now leg.Seconds, sound leg.Rate) {
 	}
 }
 
-// wait is the longest that is expected on either leg.
-func (p *Path) wait() leg.Seconds {
-	return max(p.first().Futures[leg.Expected].Wait, p.Down.Futures[leg.Expected].Wait)
+// heldUp reports a long wait on a leg of a free path. One that a metered path crosses too says nothing of either network.
+func (r *Receiver) heldUp(free Path) bool {
+	waits := func(f *leg.Forecast) bool {
+		shared := func(p Path) bool { return p.Metered && (p.Up == f || p.Down == f) }
+		return f != nil && f.Futures[leg.Expected].Wait > heldWait && !slices.ContainsFunc(r.Paths, shared)
+	}
+	mayServe := !free.Metered && free.Alive >= aliveDoubted
+	return mayServe && (waits(free.Up) || waits(free.Down))
 }

@@ -308,3 +308,29 @@ func TestSoundAloneStaysOffAFreeNetworkThatHasTurnedSlow(t *testing.T) {
 		t.Errorf("%.1f%% of the sound was lost", lost)
 	}
 }
+
+// No network of ours avoids that queue, and the metered one is the nearer.
+func TestSoundAloneKeepsOffAMeteredNetworkThoughThePeersDownlinkDips(t *testing.T) {
+	t.Parallel()
+	s := pathsScenario(t, 30*time.Second, `{name: lte, up: {delay: 15ms}, down: {delay: 15ms}, metered: true},
+      {name: wifi, up: {delay: 60ms}, down: {delay: 60ms}}`, relayed)
+	wide := scenario.Conditions{Kbps: 20000}
+	rows := []scenario.Row{{Conditions: wide}}
+	for at := 6 * time.Second; at < s.Duration; at += 6 * time.Second {
+		rows = append(rows, scenario.Row{At: at, Conditions: scenario.Conditions{Kbps: 40}}, scenario.Row{At: at + 900*time.Millisecond, Conditions: wide})
+	}
+	s.Parties[1].Networks[0].Down.Trace = &scenario.Trace{Rows: append(rows, scenario.Row{At: time.Hour})}
+	for i := range s.Parties {
+		s.Parties[i].Media.VoiceOnly = scenario.Windows{{0, s.Duration}}
+	}
+	metered, free := 0.0, 0.0
+	for seed := range uint64(6) {
+		c := simtest.StartWith(t, s, sim.Options{Seed: seed + 1, Jitter: 2 * time.Millisecond})
+		c.Run(s.Duration)
+		metered += float64(c.Link("tech/lte/up", 6*time.Second, s.Duration).OfferedBytes)
+		free += float64(c.Link("tech/wifi/up", 6*time.Second, s.Duration).OfferedBytes)
+	}
+	if share := metered / (metered + free); share > 0.12 { // it is about 0.07, and 0.18 if that queue counts against the free network
+		t.Errorf("%.0f%% of what was sent was metered", 100*share)
+	}
+}
