@@ -17,5 +17,15 @@
 **Review.** The first fix counted a frame as played and took it back later. An independent review found that this missed all that the worklet dropped and the whole gateway, could not take back a frame once the count was final, hid freezes from the bad seconds, and could record a reference after the picture that needed it. It was replaced. A second review found the changed `paint` record less strict than the old. Drawing takes 2 ms, and took up to 44 on a busy machine, and 1 picture of 727 was finished 400.5 ms after capture. Drawing now starts only with 5 ms in hand, and a picture that is finished late is lost ("drawing takes time, and a picture counts as played only if that ends by the deadline", which fails without that). What the 5 ms cost a satellite call was not measured.
 A further review read the margin for drawing and found nothing. The watcher's test checks all that it did before its helper was taken out.
 
-**Still open.** A page cannot know whether its canvas is in view, nor a gateway what its watcher shows. The sound card's own latency is not in the deadline: counting it silenced a whole satellite call.
-Where the path and the card together take over 400 ms, sound is either late or never heard, and to count what was heard as lost would be as untrue. A canvas that is out of the document or in a hidden tab may be feeding a picture-in-picture window or a recording, with no sign to the code that draws on it.
+**Still open.** The sound card's own latency is not in the deadline. Two fixes were built, each of one line in `audio/play.js`, and played once between two Chromiums on three busy cores. This is the share of each way's sound that counted as lost:
+
+| | `calm.yaml` | `geostationary.yaml` |
+|---|---|---|
+| As it is | 0%, 0% | 28%, 21% |
+| Take the card's latency off `latest` and off the longest delay, so that late sound is dropped | 0.2%, 1.2% | 85%, 51% |
+| Play it, but count it as late if `delay + late + outputLatency` is over 400 ms | 1.5%, 31% | 100%, 100% |
+
+The first leaves a satellite call with too little sound to talk. The second reports sound that was heard as wholly lost. Where the path and the card together take over 400 ms, sound is either late or never heard, so neither was kept.
+"sound must leave a slow card by its deadline", in `worker.test.mjs`, is expected to fail.
+
+Nor does a page know whether its canvas is seen, or a gateway what its watcher shows. A canvas that is out of the document or in a hidden tab may be feeding a picture-in-picture window or a recording, with no sign to the code that draws on it. To count its pictures as lost was not built.

@@ -41,9 +41,9 @@ The cost: a visit whose tokens disagree by over two minutes on when it began giv
 
 A test of that fix gave two visits' patients one party name, and got exit 0 (PF3). Only a party's first and last claims were kept. Its earliest and newest now are.
 
-**What the recorder cannot know (YX2).** A doctor and Ann have the last visit's claim, Bob has the recorder's, and all three are in the call. Either the doctor stays on for Bob while Ann lingers, or Ann is a nurse who stays on while the doctor lingers.
+**Still open (YX2).** Today's tokens do not show who belongs to both visits. A doctor and Ann have the last visit's claim, Bob has the recorder's, and all three are in the call. Either the doctor stays on for Bob while Ann lingers, or Ann is a nurse who stays on while the doctor lingers.
 The tokens differ only in names and roles, which are free text, and the packets can be the same. Any file that has Bob's visit whole in the one case has the last patient in the other. A file for each claim keeps Ann from Bob, but puts the doctor's half of Bob's visit in Ann's file.
-So it keeps them all, names those with the earlier claim, and exits with 1. Those people also hear each other, which only a call for each visit prevents. `TestNoFileHasThePatientsOfTwoVisitsThatOverlap` shows it, and is expected to fail.
+So it keeps them all, names those with the earlier claim, and exits with 1. A claim for one who stays on could tell them apart, or a call for each visit. `TestNoFileHasThePatientsOfTwoVisitsThatOverlap` shows it, and is expected to fail.
 
 **What is left, by choice.** With no `since`, a party that comes back under the same name may have reloaded with a fresh token, or be the next patient. One that comes before anybody has left is as an interpreter would be.
 A new file for every new token, or at every arrival, would keep those apart, but would split most recordings.

@@ -17,6 +17,6 @@ Another independent test gave the card a fixed dither, or a shaded background (K
 A card with such a background, over half of whose picture changes whenever its digits do, is still missed. So is one with a noise of one level that is new in each picture: 2 of about 540 pictures had a broken digit in one run, and none in another. A case in `encode.test.mjs` shows that, and is expected to fail.
 To take so little noise for none was not tried on real webcams, all of which it might take off AV1. The hint covers both.
 
-**Cost.** A camera with a still, artificial background may lose AV1. Screens lose AV1's 1 to 4 dB, and so does a camera that an application passes through a canvas.
+**Cost.** A camera with a still, artificial background loses AV1, as an independent test showed with a synthetic film (PF4). That was kept, since a wrong digit is worse. Screens lose AV1's 1 to 4 dB, and so does a camera that an application passes through a canvas.
 
 **Test.** "a screen is never sent as AV1", in `av1.test.mjs`, and "only a camera's pictures may be sent as AV1", in `worker.test.mjs`, and "a camera whose flat shapes flip", in `encode.test.mjs`.
