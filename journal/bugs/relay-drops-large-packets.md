@@ -71,3 +71,6 @@ Pieces that each began a frame of 6,000 made a receiver hold 12 MB, from 4 with 
 **What failed.** We first took it for one long search, and had that flee, or sit at a standby too, after 0.5 or 4.5 s. Nothing changed, since no search lasted. Two alarms in place of three gave 1.7 s, which is still too slow and would flee more often for nothing.
 
 **Still open.** Three of the 16 take over 1.5 s, so `TestThePictureFailsOverFromARelayThatPassesOnlyTheSmallestPackets` keeps its mark. Only Media is cut to fit.
+
+**That fix caused NF2,** which an independent test found. A listener never sends Media, so 40% loss on its own uplink moved the call every 15 s. Alarms now count only within 10 s of Media from a peer, so a relay that has such a hole from a call's start is not left for them.
+Five real calls made no move. `TestAListenersLossyUplinkMovesNoCall` has none in 12 calls, and 11 without the fix.

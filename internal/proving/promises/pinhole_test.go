@@ -2,10 +2,12 @@ package promises
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/proving/scenario"
 	"github.com/harborline/harborline/internal/proving/sim"
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
@@ -29,4 +31,21 @@ func leavesAPinhole(t *testing.T, seconds float64) {
 		call.Run(16 * second)
 		atMost(t, fmt.Sprint("seed ", seed+1, ": the longest gap, in seconds,"), call.Played("tech", "clinic").Between(4*second, 15*second).LongestGap().Seconds(), seconds)
 	}
+}
+
+// Its beats go missing again and again, and it never has media to send.
+func TestAListenersLossyUplinkMovesNoCall(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	s := nearAndFar(t, "{name: lte, up: {delay: 20ms, loss_pct: 40}, down: {delay: 20ms}}", fibre)
+	s.Duration, s.Parties[0].Send, s.Core = 40*second, false, s.Core[:1]
+	s.Parties[1].Media.VoiceOnly = scenario.Windows{{0, s.Duration}}
+	moved := 0.0
+	for seed := range uint64(12) {
+		heard := wholeCall(t, s, seed+1).Heard("clinic", "tech").Between(6*second, s.Duration).Frames
+		if slices.ContainsFunc(heard, func(f simtest.Frame) bool { return f.Path != heard[0].Path }) {
+			moved++
+		}
+	}
+	atMost(t, "the number of calls that changed relay, of 12,", moved, 3)
 }
