@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,7 +64,7 @@ func (s *Sender) Held() []string { return s.spool.list() }
 func CheckFiles(dir string, names []string) error {
 	for _, name := range names {
 		if _, err := (&spool{dir: dir}).read(name); err != nil {
-			return fmt.Errorf("the webhooks in %s: %w", name, err)
+			return fmt.Errorf("%s: %w (if it is there, first move it aside, or it is not copied again)", filepath.Join(dir, name), err)
 		}
 	}
 	return nil
