@@ -36,11 +36,12 @@ A folder passes only if each of them has said so, and none had worked with an ou
 
 **The cause.** The coordinator's note said that it had everything, and not how much that was.
 
-**The fix.** It has the last entry of each group. The command refuses a folder that does not reach both, before it changes anything. A second test then removed a file of waiting webhooks (SF2), so the note lists those too, and the command reads each.
+**The fix.** It has the last entry of each group. The command refuses a folder that does not reach both, before it changes anything. A second test then removed a file of waiting webhooks (SF2), so the note lists those too, and the command reads each. A running coordinator copies a file that is missing, but not one that is damaged (TF2), so the refusal says to move that aside.
 
 **Test.** `TestAResizeRefusesAFolderThatHasLostWritesSinceItsStop`.
 
 ## The manual threw away what the new cluster had taken (OF5)
 
 That test also followed step 4, which said to go back to an old folder if the kept disk was lost before all were ready. But the store opens with a majority, so 30 acknowledged reports were lost. The step now says to start that coordinator empty, which kept them all, and to go back only if the store stays shut.
-It first went by the time in `reports status`. After a kill that time lags what a folder has, and a second test lost 10 reports by it (SF3). So the operator now compares what `accept-loss` keeps of each.
+It first went by the time in `reports status`. After a kill that time lags what a folder has, and a second test lost 10 reports by it (SF3). Comparing the counts that `accept-loss` keeps lost 10 too, when more had expired than had come (TF1).
+So the operator compares the times that it prints for the two folders. A new folder that has finished its first copy has all that the old one has, and a time that is no earlier, however it lags.
