@@ -16,16 +16,16 @@ import (
 func TestAFullDoorTellsAPartyWhenToComeBackAndServesEveryoneElse(t *testing.T) {
 	need.TimeOrCI(t)
 	need.That(t, runtime.GOOS == "linux", "many addresses on loopback")
-	answersPastACrowd(t, porchPer-porchPlaces+2, time.Minute, func(err error) bool { return client.Hint(err) >= time.Second })
+	answersPastACrowd(t, porchPer-porchPlaces+2, time.Minute)
 }
 
 func TestAPorchFullOfSilentConnectionsKeepsNoOperatorWaiting(t *testing.T) {
 	need.Time(t)
 	need.That(t, runtime.GOOS == "linux", "many addresses on loopback")
-	answersPastACrowd(t, porchPer+2, time.Second, func(err error) bool { return err == nil })
+	answersPastACrowd(t, porchPer+2, time.Second)
 }
 
-func answersPastACrowd(t *testing.T, crowd int, patience time.Duration, served func(partys error) bool) {
+func answersPastACrowd(t *testing.T, crowd int, patience time.Duration) {
 	s := newSite(t, 1, time.Hour)
 	s.configs[0].MaxConnections = porchPer
 	s.startAll()
@@ -37,7 +37,7 @@ func answersPastACrowd(t *testing.T, crowd int, patience time.Duration, served f
 		return err
 	}
 	// The crowd may be closed after loiterAfter, so a slow machine needs another.
-	s.within(patience, "the party gets the wrong answer, or the operator none", func() bool {
+	s.within(patience, "the party gets no hint, or the operator no answer", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), loiterAfter/2)
 		defer cancel()
 		s.Client.Close()
@@ -46,9 +46,9 @@ func answersPastACrowd(t *testing.T, crowd int, patience time.Duration, served f
 			must(t, err)
 			defer conn.Close()
 		}
-		partys := hello(ctx)
+		hint := client.Hint(hello(ctx))
 		_, err := s.Status(ctx, s.addr)
-		return served(partys) && err == nil
+		return hint >= time.Second && err == nil
 	})
 	s.within(time.Minute, "it is not let in once the crowd has gone", func() bool { return hello(t.Context()) == nil })
 }
@@ -131,13 +131,13 @@ func TestSilentConnectionsThatComeAgainAsTheyAreClosedKeepNoPartyOut(t *testing.
 			hosts++
 			return visitOf(d.enter(t.Context(), &connFrom{conn, hosts}))
 		}
-		for second := range 20 {
+		for second := range 30 {
 			party := (*visit)(nil)
 			for d.makeRoom() || !d.jammed() {
 				party = enter()
 			}
 			d.stir(party)
-			if admitted := d.clearPorch(); admitted != (second > 0) { // at first they may all be a herd that is about to speak
+			if admitted := d.clearPorch(); admitted != (second%15 >= 5) { // until none has got in for 5 s, they may be a herd
 				t.Fatalf("after %d s, a party is let in is %v", second, admitted)
 			}
 			time.Sleep(muteAfter + lookAgain)

@@ -32,8 +32,11 @@ They could fill the porch too, and then everyone waited in the kernel's queue fo
 `TestAPorchFullOfSilentConnectionsKeepsNoOperatorWaiting` has lost its mark. One that begins a handshake and stalls keeps its 5 s, since a slow client does just the same. The herd of 30,000 was not run again.
 
 **What that broke (CF4).** An independent test of the core had 300 silent connections come again as they were closed, at a door of 256. None then grew 5 s old, so no party could clear the porch, and all were turned away for as long as that lasted.
-While a full porch is closing silent ones, and they are over a quarter of the door, a party now displaces the oldest of them whatever their age. `TestSilentConnectionsThatComeAgainAsTheyAreClosedKeepNoPartyOut` fails without that.
-`TestAPorchFullOfSilentConnectionsKeepsNoOperatorWaiting` required that the party is told to come back, and now requires that it is let in, in the same time.
+If a full porch is closing silent ones and has turned every party away for 5 s, then for 10 s a party displaces the oldest of them, while they are over a quarter of the door.
+`TestSilentConnectionsThatComeAgainAsTheyAreClosedKeepNoPartyOut` fails without that. In the tester's case six parties got in after 5 to 10 s.
+
+At first it did not wait for those 5 s, and all six got in at once. But a herd's connections are silent too. In two runs each of the herd above, on a busy machine, failed connections rose from 5,800 and 8,100 to 16,000 and 30,800,
+and the slowest report from 7.5 and 9.1 s to 11.0 and 14.2 s. The herd was not run with the wait.
 
 ## Connections that keep asking (CX4)
 
