@@ -25,3 +25,5 @@ A toll on the free paths meanwhile gained little more: 15 frames lost for 19, fr
 
 **That fix caused NF3,** which another independent test found. A queue on the peer's downlink counted too, and half of the sound went by 4G beside a perfect Wi-Fi. A leg that a metered path also crosses is now left out.
 Real calls send 7 to 9 kbit/s by 4G, for 33 to 39. `TestSoundAloneKeepsOffAMeteredNetworkThoughThePeersDownlinkDips` fails without that. A direct path is one leg, so there the two queues still cannot be told apart.
+
+**Still open (WF1).** An independent test showed that: with dips at the peer, 4 direct calls of 4 sent 47 to 66 kbit/s by 4G, for 10 to 16 before the fix for CF1. No mend was tried. `TestSoundAloneKeepsOffAMeteredNetworkThoughADirectPeersDownlinkDips` is marked.

@@ -312,8 +312,18 @@ func TestSoundAloneStaysOffAFreeNetworkThatHasTurnedSlow(t *testing.T) {
 // No network of ours avoids that queue, and the metered one is the nearer.
 func TestSoundAloneKeepsOffAMeteredNetworkThoughThePeersDownlinkDips(t *testing.T) {
 	t.Parallel()
+	keepsOffMeteredThroughThePeersDips(t, relayed, 0.12) // it is about 0.07, and 0.18 if that queue counts against the free network
+}
+
+func TestSoundAloneKeepsOffAMeteredNetworkThoughADirectPeersDownlinkDips(t *testing.T) {
+	t.Parallel()
+	need.Fix(t, "WF1")
+	keepsOffMeteredThroughThePeersDips(t, "", 0.15)
+}
+
+func keepsOffMeteredThroughThePeersDips(t *testing.T, core string, most float64) {
 	s := pathsScenario(t, 30*time.Second, `{name: lte, up: {delay: 15ms}, down: {delay: 15ms}, metered: true},
-      {name: wifi, up: {delay: 60ms}, down: {delay: 60ms}}`, relayed)
+      {name: wifi, up: {delay: 60ms}, down: {delay: 60ms}}`, core)
 	wide := scenario.Conditions{Kbps: 20000}
 	rows := []scenario.Row{{Conditions: wide}}
 	for at := 6 * time.Second; at < s.Duration; at += 6 * time.Second {
@@ -330,7 +340,7 @@ func TestSoundAloneKeepsOffAMeteredNetworkThoughThePeersDownlinkDips(t *testing.
 		metered += float64(c.Link("tech/lte/up", 6*time.Second, s.Duration).OfferedBytes)
 		free += float64(c.Link("tech/wifi/up", 6*time.Second, s.Duration).OfferedBytes)
 	}
-	if share := metered / (metered + free); share > 0.12 { // it is about 0.07, and 0.18 if that queue counts against the free network
+	if share := metered / (metered + free); share > most {
 		t.Errorf("%.0f%% of what was sent was metered", 100*share)
 	}
 }
