@@ -207,3 +207,27 @@ That check also found:
 - `TestAPictureThatHasResumedDoesNotFreezeAgainInAFewDraws` could not fail with a count of two. It now has ten.
 - In `expiry_test.go`, the test of two clocks had come to ask for up to a minute for answers that were owed at once. **Restored.** It passed 24 runs, and 8 under the race detector.
 - The test of a resize waited for a line of the log, and no longer checked the manual's 5 s. **Restored:** it stops once, 5 s after the rest are ready. The test of OX8 now also requires the coordinator's reason, and the drill requires the refusal's text, and a refusal just when one runs `d32179ec`.
+
+## Since `035223d0`
+
+An independent review read every test that lost or changed a line, up to `498f9a57`.
+
+| Test | Verdict |
+|---|---|
+| Two clocks; the stop before a resize; OX8; the drill of a resize | Stricter. The first two are as they were before they were loosened. |
+| A porch full of silent connections | Stricter for a while, and then put back as it was. CF4 has a new test, which lets a silent crowd keep parties out for 5 s of every 15. |
+| A full disk that is far ahead (DI4); a visit that runs over (YX1) | Stricter. Each old case passes with no mark, and DI4's mark has a harder one. |
+| An encoder that gives nothing; a thin direct path; removals by HTTPS; a screen's encoder | As strict, with more cases. |
+| A stay from before a restart (CB4) | **Its mark came off with an easier case.** The founding is now settled, and a second after the join. No test has the time before it is settled. The loss of disks keeps the mark. |
+| A camera that stays AV1 | **Looser, and rightly:** its picture was dithered, which is the bug KF3. It now has a noise of 3 levels for 1. The case that must leave AV1 is harder. |
+| A peer's false word (CX6) | As strict. Its new twin asks for the opposite answer to the same requests, so only a change of protocol can pass both. |
+
+It read the new real-time tests for races, and found none. On three cores, seven at once, these passed every run: the porch 30 in its stricter form, two clocks 20, and 5 each of a cut-off coordinator's two and a resize's lost writes.
+Alone, a refused call's report passed 5, and the store's tests of a loss and of a full disk 3. YX4 and DI4 showed 3 times in 3. None of these runs had the race detector.
+
+| Not run, or tight | Why it could fail on a busy machine |
+|---|---|
+| The porch | It has one try of 2.5 s, of which the door takes one second. |
+| The stop before a resize | It has the manual's 5 s, and one try. |
+| Five cameras in `devices.test.mjs`; not run | Each needs 4 of its 7 seconds to be scored. |
+| Every watch is copied; not run | It has the 2 s of its twins, with real processes. |
