@@ -36,7 +36,7 @@ If a full porch is closing silent ones and has turned every party away for 5 s, 
 `TestSilentConnectionsThatComeAgainAsTheyAreClosedKeepNoPartyOut` fails without that. In the tester's case six parties got in after 5 to 10 s.
 
 At first it did not wait for those 5 s, and all six got in at once. But a herd's connections are silent too. In two runs each of the herd above, on a busy machine, failed connections rose from 5,800 and 8,100 to 16,000 and 30,800,
-and the slowest report from 7.5 and 9.1 s to 11.0 and 14.2 s. The herd was not run with the wait.
+and the slowest report from 7.5 and 9.1 s to 11.0 and 14.2 s. With the wait, later, they were 3,400 and 10,200, and 6.4 and 8.1 s.
 
 ## Connections that keep asking (CX4)
 
