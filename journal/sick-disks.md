@@ -51,4 +51,5 @@ It costs a request and a write at a start with no leader, and 2 s if that disk's
 **The wait that is left cannot be removed.** It needs last entries that may have been committed, by the argument above, on a disk that will not give them: its reads hang, or it runs `d32179ec`. Going on would lose them.
 The one exception is a log that is more than that far ahead of both others, which takes a rolled-back disk as well (DI4, open). Then only one disk of three is sound.
 The tail was 1,024 entries, and now covers the 4,096 or more that a log keeps: `TestReportsThatOnlyAFullDiskHasAreCopiedFromAsFarBackAsItsLogGoes`. Past those the others need the full disk's state, which cannot be served until it is open.
+An independent test with real processes lost nothing, but got no service back by this with 1,100 to 5,000 reports: the third had probably been taken out by then, which is another case of DI4.
 To serve it read-only would be a second kind of refill, at the gate, and was not built. `TestReportsThatOnlyAFullDiskHasAreCopiedHoweverFarBehindTheOthersAre` shows the wait.

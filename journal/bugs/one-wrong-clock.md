@@ -43,7 +43,7 @@ The two cannot both be met from what the nodes have. In each, one node has run t
 
 **Found by** an independent test of the coordinators. `d32179ec` has it too.
 
-**How it showed.** One coordinator was down, and the other two had restarted since. The date of either then stepped 2 hours or 40 days ahead. A report filed meanwhile was `stored` that far ahead for good, so a search of its true time missed it. Reads by id worked, and nothing was lost. It should also outlive the retention by as much, which was not run.
+**How it showed.** One coordinator was down, and the other two had restarted since. The date of either then stepped 2 hours or 40 days ahead. A report filed meanwhile was `stored` that far ahead for good, so a search of its true time missed it. A later test (TF4) showed that only the leader need have restarted. Reads by id worked, and nothing was lost. It should also outlive the retention by as much, which was not run.
 
 **Cause.** `Calendar.Times` dates a command by the later of two clocks, since that keeps reports longer. It does not consult the agreed date.
 
@@ -71,3 +71,15 @@ An entry is dated before any peer sees it, so to close that a follower would hav
 If its one peer restarted during the pause, it goes on by its old date, for reports as for tokens (GX3).
 
 **Test.** `TestAMachineThatWasPausedDatesNoReportByADeadPeersReading`.
+
+## A date that two wrong clocks agreed on outlasts their mending (TF3, open)
+
+**Found by** an independent test of SF1's fix, which brought it.
+
+**How it showed.** One coordinator was down. The other two went a day ahead for 3 s, and one was put right. Later reports were dated a day ahead for good. Before that fix they were right. Nothing is lost, and nothing expires early.
+
+**Cause.** The agreed date stays ahead until two fresh clocks agree again. The dead peer's right reading is behind it, so it is taken to have stood still, and the agreed date stands in for it.
+
+**Why the fix stays.** To the node with the right clock, this is what a pause looks like: its own clock and the old reading are behind the peer's clock and the agreed date. YX4 needs no wrong clock but the paused one, and expires reports early, so it is the worse. No other fix was tried.
+
+**Test.** `TestADateThatTwoWrongClocksAgreedOnDatesNoReportOnceOneIsRight` is expected to fail.

@@ -65,6 +65,9 @@ At first every cluster with no claim waited so. An independent test (SF4) then u
 
 ## What remains
 
+**TF5.** An independent test of SX5's fix replaced an heir's disks during its wait. Each began the wait again, so a later trial with a key that could write took the folder, and the heir listed its reports. Before that fix they raced, with the same end.
+Peers could pass on the earliest first look, as they do whom they have seen. That has not been tried. `TestANewDiskOfAnHeirDoesNotBeginItsWaitAgain` is expected to fail.
+
 **SX2.** Files that are copied back before their claim look like a live `d32179ec`, so sealing waits for the object that `status` names. `TestAFileThatIsCopiedBackBeforeItsClaimIsNoSignOfWorkOnceThatIsBack` is expected to fail.
 We tried taking that back once a claim appears that names the last file and is older than the node's first look. That test then passes. But a trial's node with a new disk looks late, so it drops what its peers saw of a live cluster that has since stopped, and would take the folder: `TestANewDiskOfATrialKeepsWhatItWasToldThoughTheLiveClusterHasSinceStopped`. It was undone.
 Peers could pass on when and how they saw each cluster. That was not built, since a mistake deletes live files, and the wait loses nothing.

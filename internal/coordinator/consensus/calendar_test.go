@@ -100,3 +100,19 @@ func TestOneOfTwoClocksThatLeapsAheadDatesNoReport(t *testing.T) {
 		}
 	})
 }
+
+// The third is down. This clock and its peer's were a day ahead together, and this one has been put right.
+func TestADateThatTwoWrongClocksAgreedOnDatesNoReportOnceOneIsRight(t *testing.T) {
+	need.Fix(t, "TF3")
+	var c Calendar
+	ahead := time.Now().Add(24 * time.Hour).Round(0)
+	c.Hear(2, time.Now(), 0, 0)
+	c.miss(2)
+	c.Hear(1, ahead, 0, 0)
+	c.dates(ahead, 3)
+	c.dates(time.Now(), 3)
+	now, _ := c.Times(0)
+	if off := time.Until(time.UnixMilli(now)); off.Abs() > time.Minute {
+		t.Errorf("a report is dated %v ahead", off)
+	}
+}

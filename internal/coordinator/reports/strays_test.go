@@ -252,6 +252,25 @@ func TestEveryManifestNamesAFileOnceALostOneIsPutBack(t *testing.T) {
 	}
 }
 
+// If it waits longer than its cluster would, a trial that began later may take the folder.
+func TestANewDiskOfAnHeirDoesNotBeginItsWaitAgain(t *testing.T) {
+	need.TimeOrCI(t)
+	need.Fix(t, "TF5")
+	r, _ := sealing(t, time.Hour)
+	r.must(r.configs[0].Bucket.Claim(t.Context(), r.cluster()^1, sealed.Claim{Since: 1, Renewed: 1}))
+	looked := func(i int) int64 {
+		r.eventually(func(context.Context) error { return r.node(i).newKeeper().account() })
+		return r.node(i).memo.looked()
+	}
+	first := max(looked(0), looked(1), looked(2))
+	time.Sleep(3 * time.Second) // the storage tells its time only to a second
+	r.wipe(2)
+	r.start(2)
+	if late := looked(2) - first; late > 1000 {
+		t.Errorf("it waits %d ms longer than the others", late)
+	}
+}
+
 func TestTheFoldersOwnerTellsAFileThatIsPutBackFromANewOneInItsFirstRound(t *testing.T) {
 	r, _, _ := threeFiles(t)
 	other := r.cluster() ^ 1
