@@ -1,6 +1,6 @@
 # The targets for stalls, and what bounds each miss
 
-**No target is met.** Each figure is simulated, on seeds that nothing was tuned on, unless it says otherwise.
+**Only the last target is met.** Each figure is simulated, on seeds that nothing was tuned on, unless it says otherwise.
 
 | | `d32179ec` | Now | Target | Bug |
 |---|---|---|---|---|
@@ -11,7 +11,10 @@
 | Late in `sweep --faults 10000 --seed 5410001` | 3, on other seeds | 6, at `035223d0` | 0 | T3 |
 | With `--jitter 2ms --seed 5310001` | Not run | 14, at `035223d0` and at `e0c9c433` | 0 | T3 |
 | Broken in `sweep --chaos 1000 --seed 5210001` | 60 to 70 | 63, at `035223d0`. The checker puts 1 beyond any sender. | Only those | T3 |
-| `compare d32179ec`, on three seeds | | [Each change has its own price](jitter.md#the-cost). The three seeds were not run for this entry. | No rise | |
+| `compare d32179ec`, on three seeds: points of bad seconds | | +0.04, −0.16 and +0.03, each ± 0.12, at `4ac10067` | No rise: **met** | |
+
+The seeds of `compare` were 730911, 418265 and 956043. The picture is 9 to 11 kbit/s thinner. The worst 5% have 54.4 to 56.8% bad seconds, for 54.8 to 56.5, and 3.3 to 4.6% of calls are blank, for 3.8 to 4.6.
+The few calls with late feedback had 0.6 to 1.8 points more bad seconds on all three seeds. That was not traced.
 
 ## The cliffs
 

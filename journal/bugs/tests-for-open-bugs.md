@@ -52,4 +52,4 @@ These are cases of `TestNoCallOfAFleetInTroubleWaitsLong` and `TestTheStallsThat
 | K75 | In 4 of 5 nearly full fleets, groups took 2 to 2.7 s. The checker counted none as late, so no promise was broken. |
 | K76 | In 5 more fleets no failover took over 0.82 s. |
 | K86 | Nothing. It needs real browsers on recorded links, which we may not ship. |
-| K87 | It too needs those links. [The results](../../docs/results.md) have the worst 5% within their target. |
+| K87 | It too needs those links. [On three fresh seeds](../stall-targets.md) the worst 5% had 54.4 to 56.8% bad seconds, so the mean is within the target of 56. |
