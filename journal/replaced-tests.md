@@ -231,3 +231,5 @@ Alone, a refused call's report passed 5, and the store's tests of a loss and of 
 | The stop before a resize | It has the manual's 5 s, and one try. |
 | Five cameras in `devices.test.mjs`; not run | Each needs 4 of its 7 seconds to be scored. |
 | Every watch is copied; not run | It has the 2 s of its twins, with real processes. |
+
+The changes for DI4 and CB4 were then undone, so those tests are as at `035223d0` again.

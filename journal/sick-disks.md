@@ -44,12 +44,14 @@ All of the above tries to prove that the sick disk's last entries were not commi
 | Pass the entries to a running Raft as if from a leader | It could undo a real leader's entries in a race. Not built. |
 | **Copy them at the gate, before Raft starts** | Chosen. No loss in 5,000 plays of three nodes, nor of five. |
 
-A full disk can be read, and the reading before a log is opened now keeps its last 8,192 entries, or 8 MB. A node at its gate that hears of no sound leader fetches them, and makes its log a copy in one write, short of any [change of members that was never committed](bugs/copied-a-step-that-was-never-committed.md).
+A full disk can be read, and the reading before a log is opened now keeps its last 1,024 entries, or 8 MB. A node at its gate that hears of no sound leader fetches them, and makes its log a copy in one write, short of any [change of members that was never committed](bugs/copied-a-step-that-was-never-committed.md).
 It then reaches the floor, which is not lowered, so this also works beside an old disk. Keeping its own entries where they differ loses some in the model, at seed 11.
 It costs a request and a write at a start with no leader, and 2 s if that disk's reads hang.
 
 **The wait that is left cannot be removed.** It needs last entries that may have been committed, by the argument above, on a disk that will not give them: its reads hang, or it runs `d32179ec`. Going on would lose them.
 The one exception is a log that is more than that far ahead of both others, which takes a rolled-back disk as well (DI4, open). Then only one disk of three is sound.
-The tail was 1,024 entries, and now covers the 4,096 or more that a log keeps: `TestReportsThatOnlyAFullDiskHasAreCopiedFromAsFarBackAsItsLogGoes`. Past those the others need the full disk's state, which cannot be served until it is open.
-An independent test with real processes lost nothing, but got no service back by this with 1,100 to 5,000 reports: the third had probably been taken out by then, which is another case of DI4.
-To serve it read-only would be a second kind of refill, at the gate, and was not built. `TestReportsThatOnlyAFullDiskHasAreCopiedHoweverFarBehindTheOthersAre` shows the wait.
+A longer tail would move that limit only as far as the 4,096 entries that a log keeps. Past those the others need the full disk's state, which cannot be served until it is open.
+`TestReportsThatOnlyAFullDiskHasAreCopiedHoweverFarBehindTheOthersAre` shows the wait.
+
+A tail of 8,192 entries was tried (`89aae8f8`), and undone. It passed that test, though not under the race detector on a busy machine. In an independent test with real processes it brought no service back,
+with 1,100 to 5,000 reports on the full disk alone. Even 50 waited, after a pause of 20 s, with either tail: probably the third node had been taken out by then. Nothing was lost.

@@ -28,9 +28,9 @@ The 10 s are for a sleeper that the roster has forgotten, as after a day: its pe
 
 **Cost.** A party that lies can have a crashed peer listed again, where before it could only keep one listed. The roster keeps about 100 bytes more of each stay that may come back.
 
-**Across a restart.** The last row at first held only for places that were granted since the roster was last founded, as it is when all coordinators restart. It now goes by `CompleteSince`, so a founding that has been shown to have lost nothing does not count.
-`TestAPeerIsToldThatAStayFromBeforeARestartHasNoPlace` has lost its mark, and now settles the founding, as real coordinators do.
-One honest party pays for that: it has reached no coordinator since a cluster began anew with no disk and no backup, and that cluster has restarted since. Its peer puts it out after 10 s.
+**What is left** (`TestAPeerIsToldThatAStayFromBeforeARestartHasNoPlace`, marked). The last row holds only for places that were granted since the roster was last founded, as it is when all coordinators restart.
+An earlier one that the roster lacks may be an honest party's, lost with the disks. So a party that was in its call through such a restart, and then redials over eight times before its peers ask, can still hide. A `DELETE` by name stops it.
 
-**What is left** (`TestAPeerIsToldThatAStayFromBeforeALossOfDisksHasNoPlace`, marked). A place that the roster lacks, from before a loss of disks or a founding that is not settled yet, may be an honest party's.
-To put such parties out too passes that test, and fails `TestNoPeerIsToldToPutOutAStayWhosePlaceMayHaveGoneWithTheDisks`. So a party that was in its call through such a loss, and then redials over eight times before its peers ask, can still hide. A `DELETE` by name stops it.
+**Tried and undone** (`b720e1a2`). Going by `CompleteSince`, so that a founding that has lost nothing does not count, passed that test once its founding was settled.
+An independent test of that change then had an honest party put out (UF1), in 4 of 4 calls against 0 of 2 before. One coordinator was down as the call began, all crashed, another lost its disk, and the party reached none of them.
+The founding lacked its join, though the gap closed. Ending an honest call is worse than what the change cured.

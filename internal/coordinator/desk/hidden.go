@@ -66,10 +66,10 @@ func (d *Desk) relist(now time.Duration, c *call, by *member, h meet.Hello) (joi
 	return joins
 }
 
-// placeless returns the grants of the hidden peers that this roster cannot have lost, and those of them that it cannot bring back.
+// placeless returns the grants of the hidden peers that this roster has seen begin, and those of them that it cannot bring back.
 func (d *Desk) placeless(call string, h meet.Hello) (all, forgotten []meet.Version) {
 	for _, p := range d.hidden(call, h) {
-		if granted := time.Duration(p.Granted); granted <= d.roster.CompleteSince() || granted > d.roster.Call(call).Version {
+		if granted := time.Duration(p.Granted); granted <= d.roster.Founded || granted > d.roster.Call(call).Version {
 			continue
 		}
 		if all = append(all, p.Granted); d.roster.Sleeper(call, p) == nil {

@@ -75,37 +75,14 @@ func TestAPeerIsToldThatAStayHasNoPlaceHoweverOftenItsDeviceHasRedialled(t *test
 }
 
 func TestAPeerIsToldThatAStayFromBeforeARestartHasNoPlace(t *testing.T) {
-	expectToldAfterRedials(t, func(c *cluster) { c.refound(nil) })
-}
-
-func TestAPeerIsToldThatAStayFromBeforeALossOfDisksHasNoPlace(t *testing.T) {
 	need.Fix(t, "CB4")
-	expectToldAfterRedials(t, func(c *cluster) { c.refound(&roster.Gap{Until: c.now()}) })
-}
-
-func TestNoPeerIsToldToPutOutAStayWhosePlaceMayHaveGoneWithTheDisks(t *testing.T) {
-	c := newCluster(t, 0)
-	peer := c.dial("a", "a's")
-	peer.enter()
-	c.run(time.Second)
-	peer.Peers[1] = meet.Silence{Holder: c.dial("b", "b's").holder(), Ms: 20, Granted: meet.Version(c.now())}
-	c.run(time.Second)
-	c.refound(&roster.Gap{Until: c.now()})
-	c.dial("later", "its").enter(peer)
-	if _, w := peer.say(); len(w.Forgotten) > 0 {
-		t.Error("it is told to put out a party that may be honest")
-	}
-}
-
-// refound restarts every desk in a new history, which has lost a gap or nothing.
-func (c *cluster) refound(lost *roster.Gap) {
-	for _, n := range c.nodes {
-		n.desk.Roster().Found(c.now())
-		founded := n.desk.Roster().Founded
-		n.desk.Apply(c.now(), c.now(), roster.Entry{Seeded: founded})
-		n.desk.Apply(c.now(), c.now(), roster.Entry{Settled: &roster.Settled{History: founded, Lost: lost}})
-	}
-	c.restart()
+	expectToldAfterRedials(t, func(c *cluster) {
+		for _, n := range c.nodes {
+			n.desk.Roster().Found(c.now())
+			n.desk.Apply(c.now(), c.now(), roster.Entry{Seeded: c.now()})
+		}
+		c.restart()
+	})
 }
 
 func expectToldAfterRedials(t *testing.T, first func(*cluster)) {
@@ -113,7 +90,6 @@ func expectToldAfterRedials(t *testing.T, first func(*cluster)) {
 	peer, last := c.dial("a", "a's"), c.dial("m", "m's")
 	peer.enter()
 	hidden := last.enter()
-	c.run(time.Second)
 	first(c)
 	for range 20 {
 		last = c.dial("m", "m's")

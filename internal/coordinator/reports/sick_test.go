@@ -287,29 +287,15 @@ func TestAFullDiskWhoseLogIsCutShortStillShowsUpAnOldOne(t *testing.T) {
 	r.says(2, "to open their disks")
 }
 
-func TestReportsThatOnlyAFullDiskHasAreCopiedFromAsFarBackAsItsLogGoes(t *testing.T) {
+// Node 0 has the only copy of more entries than the end of a log that it can give while it is full.
+func TestReportsThatOnlyAFullDiskHasAreCopiedHoweverFarBehindTheOthersAre(t *testing.T) {
 	need.TimeOrCI(t)
-	copiesFromAFullDisk(t, func(r *rig) {
+	need.Fix(t, "DI4")
+	r, free := withAnOldDisk(t, func(r *rig) {
 		for range 1100 {
 			r.eventually(r.node(0).current)
 		}
 	})
-}
-
-// Node 0 has the only copy of entries that its log has dropped, and cannot give its state while it is full.
-func TestReportsThatOnlyAFullDiskHasAreCopiedHoweverFarBehindTheOthersAre(t *testing.T) {
-	need.TimeOrCI(t)
-	need.Fix(t, "DI4")
-	copiesFromAFullDisk(t, func(r *rig) {
-		log := r.node(0).disk.log
-		for first, last := uint64(0), log.Standing().Last.Index; first <= last; first, _ = log.FirstIndex() {
-			r.eventually(r.node(0).current)
-		}
-	})
-}
-
-func copiesFromAFullDisk(t *testing.T, meanwhile func(*rig)) {
-	r, free := withAnOldDisk(t, meanwhile)
 	free[0].Store(0)
 	r.start(0, 1, 2)
 	r.must(nodetest.Retry(t.Context(), 15*time.Second, r.node(2).current))

@@ -9,8 +9,8 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// A tail has all that five nodes can have on their way when a leader loses its followers, and twice the entries that a log keeps behind its mark.
-const tailEntries, tailBytes = 8192, 8 << 20
+// A tail has all that five nodes can have on their way when a leader loses its followers.
+const tailEntries, tailBytes = 1024, 8 << 20
 
 // A Tail is the last entries of a log, in order. The first only says what the rest follow, since it may be a mark's stand-in.
 type Tail []*raft.Log
