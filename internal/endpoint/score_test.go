@@ -71,6 +71,21 @@ func TestAnUnpluggedCameraDoesNotCountAgainstTheNetwork(t *testing.T) {
 	}
 }
 
+func TestAnApplicationWithNoCameraIsNotFrozenForSayingThatItIsMuted(t *testing.T) {
+	w := newWorld(t, 1)
+	in := w.gather("a", "b")
+	in[1].size = func(frame.Order) int { return 0 }
+	w.run(3 * time.Second)
+	in[1].SetState(w.now(), event.State{Muted: true})
+	w.run(10 * time.Second)
+	for _, d := range in {
+		d.Hangup(w.now())
+	}
+	if s := report.Resolve(w.filed(5*time.Second, in...))[0].Streams[0]; s.FrozenSeconds > 1 {
+		t.Errorf("%+v", s)
+	}
+}
+
 // The application goes on asking how to encode its pictures, and writes none for ten seconds.
 func TestAnEncoderThatGivesNothingIsNoCameraThatIsOff(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -81,8 +96,8 @@ func TestAnEncoderThatGivesNothingIsNoCameraThatIsOff(t *testing.T) {
 		open bool
 	}{
 		"in mid-call":               {before: []event.State{{}, {}}},
-		"and the camera is toggled": {before: []event.State{{}}, after: []event.State{{CameraOff: true}, {}}, off: 3},
-		"before it sets any state":  {after: []event.State{{}}},
+		"and the camera is toggled": {before: []event.State{{}}, after: []event.State{{CameraOff: true}, {}}, off: 3, open: true},
+		"before it sets any state":  {after: []event.State{{}}, open: true},
 		"of a screen":               {before: []event.State{{Screen: true}}, open: true},
 	} {
 		t.Run(name, func(t *testing.T) {

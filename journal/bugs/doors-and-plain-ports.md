@@ -60,3 +60,6 @@ Pages are now rationed by registered domain, a site's first four offers draw on 
 `TestPagesOfManyOriginsKeepNoOtherPageOut` has lost its mark, and `TestAPageCannotTakeThePlaceOfAnotherSitesThatIsDialling` is new. The list of public suffixes makes the program about 0.2 MB larger.
 
 The gateway has no TLS. It listens on loopback unless it is told otherwise, which a container needs.
+
+**Parties that come seldom wait each time (UF3, open).** An independent test of CF4's fix sent a party every 24 s behind a silent crowd: 7 of 12 waited over 5 s, and the worst 29 s. Before that fix none got in.
+By reading, `besieged` lapses after 10 s though the crowd is still there. No mend was tried, and there is no test.

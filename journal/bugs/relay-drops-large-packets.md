@@ -74,3 +74,6 @@ Pieces that each began a frame of 6,000 made a receiver hold 12 MB, from 4 with 
 
 **That fix caused NF2,** which an independent test found. A listener never sends Media, so 40% loss on its own uplink moved the call every 15 s. Alarms now count only within 10 s of Media from a peer, so a relay that has such a hole from a call's start is not left for them.
 Five real calls made no move. `TestAListenersLossyUplinkMovesNoCall` has none in 12 calls, and 11 without the fix.
+
+**A one-way call stays there (WF2, open).** An independent test with real processes heard nothing for 15 to 20 s or more in 7 calls of 8, with a peer that only receives. `035223d0` has it too.
+By reading, `countAlarm` needs repeated alarms, which a peer that only beats does not raise. No fix was tried. `TestAOneWayCallLeavesARelayThatPassesOnlySmallPackets` is marked.

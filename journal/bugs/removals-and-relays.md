@@ -78,3 +78,7 @@ An election moves no watch, since each move costs a handshake. Nor does a cut-of
 **What is left of V1** is a coordinator with half of its connections busy (`TestAPartyWithNoUDPMayWatchHoweverBusyItsCoordinatorIs`, marked). A party that only a connection can reach must either hold one or keep making them.
 With N such parties, room for C and H handshakes a second, some wait (N − C) / H seconds. For 600,000 pages and five coordinators as they are by default, that is 45 s at best, with nothing left for new calls. So no design keeps to 2 s without more coordinators or `max-connections`.
 A shorter wait than five minutes is possible for fewer parties, by asking more often. That was not built: each coordinator would have to set the pace of a herd that it cannot count.
+
+**One watch after an outage (UF2, open).** An independent test of NF1's fix saw 22 of 22 parties with only TCP keep one watch, for three, after 6 s with no leader, and none once that coordinator died.
+By reading, the healed coordinator's full offer answers a watch, which `Greeter.Answered` does not spread. An honest relay still ended the call in 1.3 s. The fix was kept, since NF1 let a removed party hear on.
+No mend was tried, and there is no test.

@@ -23,3 +23,6 @@ In the other 56, to mend either link was enough, so no one cause is the true one
 **Cost.** An application that declares its camera on, asks for orders and then writes nothing has frozen seconds that it did not have. So has somebody who pulls out a camera to turn it off.
 
 **Tests.** `TestSoundIsBrokenWhileItsSenderIsHeldUp`, `TestAnEncoderThatGivesNothingIsNoCameraThatIsOff`, `TestOnlyFramesThatWereLateAreBlamedOnTheReceiversProcessor`, `ExampleExplain`, "a camera that is unplugged counts as frozen" and its kin in `devices.test.mjs`, and `TestASendersDownlinkIsNotTakenForItsUplink`, which is expected to fail.
+
+**KF2's fix was undone** (`6b4d34d2`). An independent test of it saw an application with no camera scored as frozen for every second after it said that it was muted, which the manual allows.
+That gives the same calls as an encoder that fails from the start, and is the commoner. `TestAnApplicationWithNoCameraIsNotFrozenForSayingThatItIsMuted` holds it, and KF2's two cases are marked as K26.

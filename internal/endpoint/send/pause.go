@@ -25,8 +25,8 @@ type sources struct {
 	// declined says that the plan has ordered no picture for this tick, and askedAt is when it was last asked to.
 	askedAt  [event.Streams]time.Duration
 	declined [event.Streams]bool
-	// filming and cameraFailed are as set.
-	filming, cameraFailed bool
+	// filming and cameraFailed are as set, and filmed says that the camera has given a frame since filming was.
+	filming, cameraFailed, filmed bool
 }
 
 func (c *sources) set(id event.Stream, on bool, since time.Duration) {
@@ -37,11 +37,10 @@ func (c *sources) set(id event.Stream, on bool, since time.Duration) {
 
 // ask takes a request for orders. A source that begins to ask again has a picture, even if the network has no room for it.
 func (c *sources) ask(now time.Duration, id event.Stream, declined bool) {
-	encoderOwes := id == event.Camera && c.filming // a failed encoder is no pause
-	if encoderOwes || declined && now-c.askedAt[id] > pausesAfter {
+	if declined && now-c.askedAt[id] > pausesAfter {
 		c.set(id, c.off[id], now)
 	}
-	if declined || encoderOwes {
+	if encoderOwes := id == event.Camera && c.filmed; declined || encoderOwes { // a failed encoder is no pause
 		c.gaveAt[id] = now
 	}
 	c.askedAt[id], c.declined[id] = now, declined
@@ -51,6 +50,7 @@ func (c *sources) ask(now time.Duration, id event.Stream, declined bool) {
 func (c *sources) tick(now time.Duration, id event.Stream, gave bool) {
 	if gave {
 		c.set(id, c.off[id], now)
+		c.filmed = c.filmed || id == event.Camera && c.filming
 	}
 	if gave || c.declined[id] {
 		c.gaveAt[id] = now
@@ -78,7 +78,9 @@ func (s *Sender) SetState(now time.Duration, state event.State) {
 }
 
 // SetFilming takes the application's word that it has a moving picture. Without that word, it may turn its camera off by giving no frames.
-func (s *Sender) SetFilming(on bool) { s.sources.filming = on }
+func (s *Sender) SetFilming(on bool) {
+	s.sources.filming, s.sources.filmed = on, on && s.sources.filmed
+}
 
 // SetCameraFailed takes the application's word that its camera is off against its will, which is no pause. Call it before SetState.
 func (s *Sender) SetCameraFailed(now time.Duration, failed bool) {

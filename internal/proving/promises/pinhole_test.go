@@ -49,3 +49,18 @@ func TestAListenersLossyUplinkMovesNoCall(t *testing.T) {
 	}
 	atMost(t, "the number of calls that changed relay, of 12,", moved, 3)
 }
+
+func TestAOneWayCallLeavesARelayThatPassesOnlySmallPackets(t *testing.T) {
+	need.Time(t)
+	need.Fix(t, "WF2")
+	s := nearAndFar(t, fibre, fibre)
+	s.Parties[0].Send = false
+	s.Parties[1].Media.VoiceOnly = scenario.Windows{{0, s.Duration}}
+	for seed := range uint64(8) {
+		call := simtest.StartWith(t, s, sim.Options{Seed: seed + 1, Drops: func(now time.Duration, from, to string, bytes int) bool {
+			return now > 5*second && bytes > 130 && (from == "near" || to == "near")
+		}})
+		call.Run(16 * second)
+		atMost(t, fmt.Sprint("seed ", seed+1, ": the longest gap, in seconds,"), call.Heard("clinic", "tech").Between(4*second, 15*second).LongestGap().Seconds(), 3)
+	}
+}
