@@ -4,7 +4,7 @@
 
 | | `d32179ec` | Now | Target | Bug |
 |---|---|---|---|---|
-| Play `severe` over UDP, with real processes: spells that stop, of 48 | 5 to 14 | 0 and 2 at `bfbbd146` (seeds 81231 and 40517), on three cores each of a busy machine. [An earlier build](expected-breaches.md) had 0 on free cores, and 40 on swamped ones. | 0, three times | F5 |
+| Play `severe` over UDP, with real processes: spells that stop, of 48 | 5 to 14 | 0 and 2 at `bfbbd146`, and 7 at `dd201341` (seeds 81231, 40517 and 66091), on three cores each of a busy machine. The last is more than `audit/expected.txt` allows. [An earlier build](expected-breaches.md) had 0 on free cores, and 40 on swamped ones. | 0, three times | F5 |
 | The cliff with 2 ms of jitter, relayed: broken calls of 200 | 129 | 7, at `700c3a4f` | 2 | F5 |
 | The same, direct | 200 | 69 at `700c3a4f`; 36 of 80 at `035223d0`, and with the mend of J6 | 2 | F5 |
 | Feedback turns late at that fall: streams that stop, of 200 | 133 | 7, at `035223d0` | 2 | F5, F5h |

@@ -9,8 +9,10 @@
 1. [The mend of SE2](a-fall-was-forgotten.md) took a proof from any one long wait, as in a hiccup, however much passed just after it.
 2. A real dip proves the leg thin. All that passes quickly afterwards may have passed in a bucket of 48 kB, and with late news the sender gets ahead by only 0.7 kB a second. A bucket of unknown size is never tried.
 
-**The first is mended.** A fall that was borne out is dropped once more has passed than it allows. After 2 s short of CPU, 12 streams of 40 were still under 500 kbit/s 12 s later, for 23.
-Behind buckets of 8 and 32 kB no figure changed. Those runs allowed 30% over the fallen rate, and the code allows 15. It was not run alone with real processes.
+**A mend of the first was undone** (`11c89804`). It dropped a fall that was borne out once more had passed than it allows. After 2 s short of CPU, 12 streams of 40 were still under 500 kbit/s 12 s later, for 23.
+Behind buckets of 8 and 32 kB no figure changed. Those runs allowed 30% over the fallen rate, and the code allows 15. 
+Then an independent test with real processes played a lasting fall behind a bucket of 40 kB. Sound from that party stopped for over 1 s in about 10 calls of 20, against 1 of 13 before, and 3 of 11 with only this undone.
+One run was short of CPU, so the blame is not proved. But a bucket's burst is just what would refute a true fall. Sound towards that party stopped for 1.3 to 4.5 s in most calls of every build, for no known cause.
 
 ## A trial that worked, and was undone
 
@@ -35,4 +37,4 @@ Each burst costs about 9 frames of sound, and on a link that really has fallen i
 
 **The bound.** Until its bucket is empty, a thin link delivers as a wide one does. Only more bytes tell them apart, and a sender that is wrong about them keeps its queue until the news comes.
 
-**Tests.** `TestAHiccupLeavesNoProof` fails without the mend. `TestAPictureIsSharpSoonAfterADipWithLateFeedback` is marked.
+**Tests.** `TestAHiccupLeavesNoProof` and `TestAPictureIsSharpSoonAfterADipWithLateFeedback` are marked.

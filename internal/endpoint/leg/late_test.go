@@ -1,6 +1,10 @@
 package leg
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/harborline/harborline/internal/proving/need"
+)
 
 func TestAQueueOfOurOwnDoesNotMakeNewsLate(t *testing.T) {
 	k := newLink(400, 0, prompt)
@@ -56,6 +60,7 @@ func TestAFallThatTheLegBoreOutOutlastsItsNews(t *testing.T) {
 
 // Both ways stop for a moment. The leg's news shows a wait, and then more than a fallen leg could have carried.
 func TestAHiccupLeavesNoProof(t *testing.T) {
+	need.Fix(t, "F2d")
 	k := newLink(3000, 0, late)
 	k.run(1000, 5)
 	k.Forecast(k.now, Doubt{Fall: 1, To: 400 * 125, At: k.now}, &k.forecast)
