@@ -28,3 +28,15 @@ The sender was changed after these runs.
 
 `doors` and `severe` were first played beside simulations, and stalled 922 and 374 times. `severe` then had 40 stalled spells over UDP, against none on free cores. The sound runs had at most 8 stalls, of up to 173 ms.
 So a run is void for checks of time at over 50 stalls, or one of over 300 ms. That run of `doors` also broke B3, B4, C9, C10 and N1, as [crowded ones had before](last-check.md#plays-on-crowded-cores). Those were not traced, and no row excuses them.
+
+## On new seeds
+
+At `dd201341`, with seed 55217, on three cores each of a busy machine. The table was not widened for these.
+
+| Play | Verdict |
+|---|---|
+| `upgrade`, `resize` | As expected |
+| `chaos`, `relays` | Void for checks of time, after 123 and 884 stalls of the machine. Those broke 27 times, and no other did. |
+| `store` | **New:** five parties of two calls waited 7.7 s for a place, and one call was over by then. Both dialled as one disk was wiped beside a paused coordinator, which is a stated limit. |
+| `removals` | **New:** twice a removed party's peer confirmed a ledger that the removed one left unconfirmed. The counts were right, as the promise asks. One run at `035223d0` did not show it, and the cause was not traced. |
+| `severe`, with seed 66091 | **Worse:** over UDP 7 spells stalled and 10 were thin. [Two other runs](stall-targets.md) were as expected. |
