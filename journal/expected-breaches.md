@@ -37,6 +37,6 @@ At `dd201341`, with seed 55217, on three cores each of a busy machine. The table
 |---|---|
 | `upgrade`, `resize` | As expected |
 | `chaos`, `relays` | Void for checks of time, after 123 and 884 stalls of the machine. Those broke 27 times, and no other did. |
-| `store` | **New:** five parties of two calls waited 7.7 s for a place, and one call was over by then. Both dialled as one disk was wiped beside a paused coordinator, which is a stated limit. |
+| `store` | **New:** five parties of two calls waited 7.7 s for a place, and one call was over by then. Both dialled as one disk was wiped beside a paused coordinator, which is a stated limit. One run at `035223d0` did not show it. |
 | `removals` | **New:** twice a removed party's peer confirmed a ledger that the removed one left unconfirmed. The counts were right, as the promise asks. One run at `035223d0` did not show it, and the cause was not traced. |
 | `severe`, with seed 66091 | **Worse:** over UDP 7 spells stalled and 10 were thin. [Two other runs](stall-targets.md) were as expected. |
