@@ -12,6 +12,8 @@ import (
 	"github.com/harborline/harborline/internal/proving/view"
 )
 
+const jitterUsage = "the mean of a random delay for each packet on a party's own links; real processes have 1ms to 2ms"
+
 func init() {
 	var (
 		out     string
@@ -26,8 +28,8 @@ func init() {
 		Args:    cobra.ExactArgs(1),
 		PreRun:  cli.DieOnSignal,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if !(scale > 0) || options.BucketBytes < 0 {
-				return errors.New("--scale must be above 0, and --bucket-bytes not below")
+			if !(scale > 0) || options.BucketBytes < 0 || options.Jitter < 0 {
+				return errors.New("--scale must be above 0, and --bucket-bytes and --jitter not below")
 			}
 			s, err := scenario.Load(args[0])
 			if err != nil {
@@ -61,6 +63,7 @@ func init() {
 	flags.Float64Var(&scale, "scale", 1, "multiplies a fleet's calls, surges and capacities")
 	controllerFlag(flags, &options.Reactive)
 	flags.IntVar(&options.BucketBytes, "bucket-bytes", 0, "lets this much leave an idle link at once, as the lab's shaper does with 1500")
+	flags.DurationVar(&options.Jitter, "jitter", 0, jitterUsage)
 	fleets.add(flags)
 	cmd.MarkFlagRequired("out")
 	root.AddCommand(cmd)
