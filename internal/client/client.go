@@ -185,13 +185,13 @@ func checkProtocol(addr string, named int) error {
 
 // A Bulletin is what a coordinator tells each relay that reports to it.
 type Bulletin struct {
-	Protocol int            `json:"protocol"`
-	Relays   []table.Entry  `json:"relays"`
-	Summoned []meet.Summons `json:"summoned,omitempty"`
+	Protocol int                 `json:"protocol"`
+	Relays   []table.Entry       `json:"relays"`
+	Notified []meet.Notification `json:"summoned,omitempty"`
 	// Void has the tokens of the removals that the relay had not been told of, as far as Removals. More says that others follow.
-	Void     []meet.Summons `json:"void,omitempty"`
-	Removals meet.Cursor    `json:"removals"`
-	More     bool           `json:"more,omitempty"`
+	Void     []meet.Notification `json:"void,omitempty"`
+	Removals meet.Cursor         `json:"removals"`
+	More     bool                `json:"more,omitempty"`
 	// Census asks for the next Publication's Seats, at once.
 	Census bool `json:"census,omitempty"`
 }

@@ -43,7 +43,7 @@ func update(path string, content []byte) error {
 	return durable.WriteFile(path, content)
 }
 
-// Client returns a client for one cluster's letters. It trusts their pin, and any with which their coordinators have been dialled since.
+// Client returns a client for one cluster's pending reports. It trusts their pin, and any with which their coordinators have been dialled since.
 func (o Outbox) Client(pin auth.Pin, coordinators []string, dial Dialer) *Client {
 	config := pin.ClientTLS(auth.Coordinator)
 	config.NextProtos = []string{pin.Protocol()}
@@ -71,16 +71,16 @@ func coordinatorsIn(path string) []string {
 	return coordinators
 }
 
-// readdressed returns a letter's coordinators, and those that its cluster has had since.
-func (o Outbox) readdressed(l Letter, pin auth.Pin) []string {
+// readdressed returns a pending report's coordinators, and those that its cluster has had since.
+func (o Outbox) readdressed(l PendingReport, pin auth.Pin) []string {
 	all := slices.Concat(l.Coordinators, o.lastDialled(pin))
 	slices.Sort(all)
 	return slices.Compact(all)
 }
 
-// sendToHeir is for a cluster that has both moved and got new keys. Once a letter's own coordinators have had their turn, it is offered at
-// the other addresses that this device has dialled. They must show a certificate under the letter's pin, which only its cluster's heir has.
-func (o Outbox) sendToHeir(ctx context.Context, dial Dialer, l Letter, pin auth.Pin) (stored bool) {
+// sendToHeir is for a cluster that has both moved and got new keys. Once a pending report's own coordinators have had their turn, it is offered at
+// the other addresses that this device has dialled. They must show a certificate under the pending report's pin, which only its cluster's heir has.
+func (o Outbox) sendToHeir(ctx context.Context, dial Dialer, l PendingReport, pin auth.Pin) (stored bool) {
 	if wait.For(ctx, insistAfter); ctx.Err() != nil {
 		return false
 	}

@@ -31,7 +31,7 @@ func (s *server) condition() condition {
 	if d := s.group.Dates(); d.Witnesses < d.Clocks {
 		troubles = append(troubles, fmt.Sprintf("the coordinators' clocks differ by over a minute: this one says %s", time.Now().UTC().Format(time.RFC3339)))
 	}
-	if s.door.bars() {
+	if s.listener.bars() {
 		troubles = append(troubles, "it turns every party away, since its connections are all in use: raise --max-connections, or find who holds them")
 	}
 	return condition{calls: s.whyNoCalls(), reports: store.Err, storage: store.Storage, troubles: troubles, leader: store.Leader && !sick}
@@ -91,7 +91,7 @@ func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 	c := s.condition()
 	status := client.Status{
 		ID: s.id, Size: len(s.peers), Ready: c.unready() == nil, Leader: c.leader,
-		Relays: len(s.lobby.table()), Troubles: c.troubles, Trust: s.keys.TrustDigest(), Secrets: s.keys.Digests(),
+		Relays: len(s.cell.table()), Troubles: c.troubles, Trust: s.keys.TrustDigest(), Secrets: s.keys.Digests(),
 	}
 	if why := cmp.Or(c.unready(), c.storage); why != nil {
 		status.Why = why.Error()

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -26,7 +26,7 @@ func (s *server) onceCutOff() <-chan struct{} {
 func (s *server) noticeCutOff(ctx context.Context) {
 	for ledAt, was := time.Now(), false; wait.For(ctx, lookForLeader); {
 		var unled bool
-		if s.lobby.with(func(d *desk.Desk, now time.Duration) { unled = d.Unled(now) }); !unled {
+		if s.cell.with(func(d *registrar.Registrar, now time.Duration) { unled = d.Unled(now) }); !unled {
 			ledAt = time.Now()
 		}
 		is := unled && (time.Since(ledAt) > longestElection || bits.OnesCount8(s.group.Answering()) < len(s.peers)/2)

@@ -103,7 +103,7 @@ func (s *server) hadPlace(ctx context.Context, id string) (bool, error) {
 		return open, err
 	}
 	unsure := s.catchUp(ctx)
-	if read(s.lobby, func(all *roster.State) bool { return uncopied(all, id) }) {
+	if read(s.cell, func(all *roster.State) bool { return uncopied(all, id) }) {
 		return true, nil
 	}
 	known, err := s.store.KnowsStay(ctx, id) // last, since stays move from the roster to the store

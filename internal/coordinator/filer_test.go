@@ -44,7 +44,7 @@ func (s *site) stubFor(token string, stay uint64) string {
 }
 
 // write leaves a part of its report in the outbox, or with 0 the last.
-func (p signer) write(part int) client.Letter {
+func (p signer) write(part int) client.PendingReport {
 	r := stayOf(p.token, 1)
 	r.Stay, r.Format, r.Part = report.StayName(p.Key.Stay), report.Format, part
 	l, err := p.Put(p.site.addrs, p.stub, r)
@@ -58,11 +58,11 @@ func (s *site) flush(box client.Outbox, patience time.Duration) error {
 	return box.Flush(ctx, nil, nil)
 }
 
-func (s *site) holdsOnly(letters ...client.Letter) {
+func (s *site) holdsOnly(pendingReports ...client.PendingReport) {
 	s.t.Helper()
 	ids, err := s.List(s.t.Context(), s.addr, s.operator)
-	if must(s.t, err); len(ids) != len(letters) || slices.ContainsFunc(letters, func(l client.Letter) bool { return !slices.Contains(ids, l.Report.ID()) }) {
-		s.t.Errorf("want %d reports, and the store has %v", len(letters), ids)
+	if must(s.t, err); len(ids) != len(pendingReports) || slices.ContainsFunc(pendingReports, func(l client.PendingReport) bool { return !slices.Contains(ids, l.Report.ID()) }) {
+		s.t.Errorf("want %d reports, and the store has %v", len(pendingReports), ids)
 	}
 }
 
@@ -105,7 +105,7 @@ func TestKeysThatInheritNothingGetAReportOnceItsDeviceHasANewToken(t *testing.T)
 	s := newSite(t, 1, time.Hour)
 	s.startAll()
 	tech := s.joinSigning(s.token("tech", 0))
-	letter := tech.write(0)
+	pendingReport := tech.write(0)
 	s.replaceKeys("")
 
 	must(t, tech.Dialled(s.keys.Pin, []string{"elsewhere.invalid:7400"}))
@@ -114,17 +114,17 @@ func TestKeysThatInheritNothingGetAReportOnceItsDeviceHasANewToken(t *testing.T)
 	}
 	must(t, tech.Dialled(s.keys.Pin, s.addrs))
 	must(t, s.flush(tech.Outbox, time.Minute))
-	s.holdsOnly(letter)
+	s.holdsOnly(pendingReport)
 }
 
-// refusesAllBut offers all that could be made of a letter without its stay's key, under each of some tokens.
-func (s *site) refusesAllBut(l client.Letter, tokens ...string) {
+// refusesAllBut offers all that could be made of a pending report without its stay's key, under each of some tokens.
+func (s *site) refusesAllBut(l client.PendingReport, tokens ...string) {
 	s.t.Helper()
 	other, changed, part := report.NewKey(rand.Reader, l.Report.Call, l.Report.Party), l.Report, l.Report
 	changed.Seconds++
 	part.Part++
 	for _, token := range tokens {
-		for what, bad := range map[string]client.Letter{
+		for what, bad := range map[string]client.PendingReport{
 			"no signature":            {Report: changed},
 			"an unsigned part":        {Report: part},
 			"another key's signature": {Report: changed, Signature: other.Sign(changed)},
@@ -145,10 +145,10 @@ func TestTheOldKeysFileNothingOnceTheyAreReplaced(t *testing.T) {
 	s := newSite(t, 1, time.Hour)
 	s.startAll()
 	tech := s.joinSigning(s.token("tech", 0))
-	letter := tech.write(0)
+	pendingReport := tech.write(0)
 	s.replaceKeys(s.firstKeys())
 
-	s.refusesAllBut(letter, tech.token, tech.stub)
+	s.refusesAllBut(pendingReport, tech.token, tech.stub)
 	invented := tech
 	invented.Outbox = client.Outbox{Dir: t.TempDir(), Key: report.NewKey(rand.Reader, "c1", "tech")}
 	invented.write(0)
@@ -160,8 +160,8 @@ func TestTheOldKeysFileNothingOnceTheyAreReplaced(t *testing.T) {
 	}
 	s.holdsOnly()
 	must(t, s.flush(tech.Outbox, time.Minute))
-	s.refusesAllBut(letter, tech.token, tech.stub)
-	s.holdsOnly(letter)
+	s.refusesAllBut(pendingReport, tech.token, tech.stub)
+	s.holdsOnly(pendingReport)
 }
 
 // Whoever stole the old keys can make any old stub, so only the backend can vouch for an earlier release's report.
@@ -170,7 +170,7 @@ func TestAfterNewKeysAnUnsignedReportIsKeptAndOnlyANewTokenFilesIt(t *testing.T)
 	s, box := newSite(t, 1, time.Hour), client.Outbox{Dir: t.TempDir()}
 	s.startAll()
 	token := s.token("tech", time.Second)
-	letter, err := box.Put(s.addrs, s.stubFor(token, 1), stayOf(token, 1))
+	pendingReport, err := box.Put(s.addrs, s.stubFor(token, 1), stayOf(token, 1))
 	must(t, err)
 	s.replaceKeys(s.firstKeys())
 	refusal := s.flush(box, time.Minute)
@@ -182,7 +182,7 @@ func TestAfterNewKeysAnUnsignedReportIsKeptAndOnlyANewTokenFilesIt(t *testing.T)
 	waiting[0].Token, err = s.keys.JoinToken(old.Call, old.Party, old.Issued, time.Second)
 	must(t, err)
 	must(t, box.Send(t.Context(), s.Client, waiting[0]))
-	s.holdsOnly(letter)
+	s.holdsOnly(pendingReport)
 }
 
 func TestACopyOfATokenNeitherEndsAStayNorTakesItsReportsPlace(t *testing.T) {
@@ -190,16 +190,16 @@ func TestACopyOfATokenNeitherEndsAStayNorTakesItsReportsPlace(t *testing.T) {
 	s := newSite(t, 1, time.Hour)
 	s.startAll()
 	tech := s.joinSigning(s.token("tech", 0))
-	letter := tech.write(0)
-	s.refusesAllBut(letter, tech.token, tech.stub)
-	if _, live := s.ask("GET /v1/live/c1", s.operator, ""); !strings.Contains(live, letter.Report.Stay) {
+	pendingReport := tech.write(0)
+	s.refusesAllBut(pendingReport, tech.token, tech.stub)
+	if _, live := s.ask("GET /v1/live/c1", s.operator, ""); !strings.Contains(live, pendingReport.Report.Stay) {
 		t.Error("the stay has ended:", live)
 	}
 	s.wipeAll() // the rule rests on nothing that a disk holds
 	s.startAll()
-	s.refusesAllBut(letter, tech.token, tech.stub)
+	s.refusesAllBut(pendingReport, tech.token, tech.stub)
 	must(t, s.flush(tech.Outbox, time.Minute))
-	s.holdsOnly(letter)
+	s.holdsOnly(pendingReport)
 }
 
 // One in 4,096 of them has such an id.
@@ -213,9 +213,9 @@ func TestAnEarlierReleasesStayFilesOnceThoughItsIDSeemsToSign(t *testing.T) {
 	fmt.Fprintf(mac, "harborline stay\x00%x\x00%s", placed, token[:strings.LastIndexByte(token, '.')])
 	stub = stub[:len(stub)-12] + base64.RawURLEncoding.EncodeToString(mac.Sum(nil))[:12] // as 833328a made it
 	a, b := stayOf(token, placed), stayOf(token, unplaced)
-	for _, l := range []client.Letter{{Token: stub, Report: a}, {Token: token, Report: a}, {Token: token, Report: b}, {Token: token, Report: b}} {
+	for _, l := range []client.PendingReport{{Token: stub, Report: a}, {Token: token, Report: a}, {Token: token, Report: b}, {Token: token, Report: b}} {
 		l.Coordinators = s.addrs
 		must(t, box.Send(t.Context(), s.Client, l))
 	}
-	s.holdsOnly(client.Letter{Report: a}, client.Letter{Report: stayOf(token, unplaced+1)})
+	s.holdsOnly(client.PendingReport{Report: a}, client.PendingReport{Report: stayOf(token, unplaced+1)})
 }

@@ -16,31 +16,31 @@ import (
 
 // forgottenLine is for each checkpoint.
 func (s *server) forgottenLine() []byte {
-	if last := read(s.lobby, (*roster.State).Forgotten); last != 0 {
-		return reports.ForgottenLine(last, s.lobby.date().Unix())
+	if last := read(s.cell, (*roster.State).Forgotten); last != 0 {
+		return reports.ForgottenLine(last, s.cell.date().Unix())
 	}
 	return nil
 }
 
 // noteForgetting comes before the store is given a removal of some second. Its line says that those up to a second may be dropped at an age.
 func (s *server) noteForgetting(ctx context.Context, second int64) error {
-	life := s.lobby.tokenLife
-	if life == 0 || second <= s.lobby.forgetting.Load() {
+	life := s.cell.tokenLife
+	if life == 0 || second <= s.cell.forgetting.Load() {
 		return nil
 	}
 	upTo := second + seconds(checkpointEvery)
 	err := s.store.OpenStays(ctx, fmt.Appendf(nil, archive.ForgettingPrefix+"%d-%d-\n", upTo, seconds(life+roster.PastLife)))
 	if err == nil {
-		s.lobby.forgetting.Store(upTo)
+		s.cell.forgetting.Store(upTo)
 	}
 	return err
 }
 
 // recallForgotten tells a new roster which removals this coordinator's store may have dropped.
 func (s *server) recallForgotten(ctx context.Context) error {
-	now := s.lobby.date().Unix()
+	now := s.cell.date().Unix()
 	// The founder has the earlier removals, or knows that it dropped them.
-	lacksFrom := read(s.lobby, func(all *roster.State) time.Duration { return all.Missing.From })
+	lacksFrom := read(s.cell, func(all *roster.State) time.Duration { return all.Missing.From })
 	last, err := s.store.Forgotten(now)
 	err = errors.Join(err, s.store.EachPair(archive.ForgettingPrefix, func(upTo, age int64) {
 		if dropped := min(upTo, now-age); dropped > seconds(lacksFrom) {

@@ -28,7 +28,7 @@ func (s *server) openWebhooks(c Config) (err error) {
 	s.hooks, err = webhooks.Open(webhooks.Config{
 		URL: c.Webhook, Secret: backend.WebhookSecret(c.Keys.WebhookSecret), Dir: filepath.Join(c.Store.Dir, webhookFolder),
 		Outbox: s, Reports: s.store.Follow, NoteUntold: s.store.NoteUntold, Dates: s.group.Dates, Log: c.Log,
-		Findings:  func() roster.Findings { return read(s.lobby, (*roster.State).Findings) },
+		Findings:  func() roster.Findings { return read(s.cell, (*roster.State).Findings) },
 		Retention: s.retention, ID: s.id, Coordinators: len(s.peers),
 		Ask: func(ctx context.Context, id int, q webhooks.Question) (a webhooks.Answer, err error) {
 			err = s.asker.AskPeer(ctx, s.peers[id], webhookPath, q, &a)
@@ -69,13 +69,13 @@ func (s *server) serveWebhooks(w http.ResponseWriter, r *http.Request) (any, *re
 
 // Events is webhooks.Outbox's, as is Webhooks.
 func (s *server) Events(after uint64, most int) []roster.Event {
-	return read(s.lobby, func(all *roster.State) []roster.Event { return all.Events(after, most) })
+	return read(s.cell, func(all *roster.State) []roster.Event { return all.Events(after, most) })
 }
 
 func (s *server) Webhooks() (upTo uint64, progress []byte) {
-	s.lobby.mu.Lock()
-	defer s.lobby.mu.Unlock()
-	return s.lobby.desk.Roster().Webhooks()
+	s.cell.mu.Lock()
+	defer s.cell.mu.Unlock()
+	return s.cell.registrar.Roster().Webhooks()
 }
 
 // withPresentRoster is for a handler that reads the roster, and would take what a stale one lacks not to exist.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
@@ -140,8 +140,8 @@ func shutOut(err error) bool {
 
 // knock reports false only if it could send, and no answer came. A coordinator with no route to that address cannot tell.
 func (s *server) knock(relay string, addr netip.AddrPort) bool {
-	who := desk.Caller{Call: "knock", Expires: time.Duration(s.lobby.date().Add(time.Hour).UnixNano())}
-	w := s.lobby.welcome(who, meet.Hello{Trial: true})
+	who := registrar.Caller{Call: "knock", Expires: time.Duration(s.cell.date().Add(time.Hour).UnixNano())}
+	w := s.cell.welcome(who, meet.Hello{Trial: true})
 	bearer, err := ticket.NewBearer(w.Ticket, w.Secret, relay, 0)
 	if err != nil {
 		return true

@@ -27,7 +27,7 @@ func liveFilterOf(r *http.Request) (f liveFilter, err error) {
 }
 
 // page lists the calls that follow a name. It looks at livePage of them at a time, so that Hellos pass in between.
-func (f liveFilter) page(l *lobby, after string) backend.LivePage {
+func (f liveFilter) page(l *cell, after string) backend.LivePage {
 	var names []string
 	for more := true; more && len(names) < f.limit; {
 		names = append(names, read(l, func(all *roster.State) []string {

@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/consensus"
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 // Every disk is new, and a party's watch comes before the roster knows the keys. It may be talking to a thief.
 func TestAWatchIsAnsweredOnceANewRosterKnowsItsKeys(t *testing.T) {
-	l := newLobby(newSite(t, 1, time.Hour).configs[0])
+	l := newCell(newSite(t, 1, time.Hour).configs[0])
 	for _, want := range []bool{true, false} {
-		held, woken := l.hold(desk.Caller{Call: "c1"}), false
+		held, woken := l.hold(registrar.Caller{Call: "c1"}), false
 		l.Apply(consensus.Entry{Date: time.Now(), Data: roster.Encode(roster.Entry{Keys: &roster.Listed{Trusted: []string{"new"}}})})
 		select {
 		case <-held.woken:
@@ -29,14 +29,14 @@ func TestAWatchIsAnsweredOnceANewRosterKnowsItsKeys(t *testing.T) {
 }
 
 func TestOnlyAPartyOfThisClustersFormerKeysIsToldThatItIsOut(t *testing.T) {
-	s := &server{lobby: newLobby(newSite(t, 1, time.Hour).configs[0])}
+	s := &server{cell: newCell(newSite(t, 1, time.Hour).configs[0])}
 	for _, key := range []string{"old", "new"} {
-		s.lobby.Apply(consensus.Entry{Date: time.Now(), Data: roster.Encode(roster.Entry{Keys: &roster.Listed{Trusted: []string{key}}})})
+		s.cell.Apply(consensus.Entry{Date: time.Now(), Data: roster.Encode(roster.Entry{Keys: &roster.Listed{Trusted: []string{key}}})})
 	}
 	sdk, page := &http.Request{}, &http.Request{Header: http.Header{"Origin": {"https://app.example"}}}
 	for key, want := range map[string][2]bool{"old": {true, true}, "unheard of": {true, false}, "new": {}} {
 		h := meet.Hello{Place: []byte("of another secret"), Met: []string{key}}
-		if got := [2]bool{s.ofFormerKeys(sdk, desk.Caller{}, h), s.ofFormerKeys(page, desk.Caller{}, h)}; got != want {
+		if got := [2]bool{s.ofFormerKeys(sdk, registrar.Caller{}, h), s.ofFormerKeys(page, registrar.Caller{}, h)}; got != want {
 			t.Errorf("with the %s key, the SDK and a page are put out: %v", key, got)
 		}
 	}

@@ -14,7 +14,7 @@ func TestRefusedReportsHoldUpNoOthersWhileACoordinatorIsDown(t *testing.T) {
 	s, box := newSite(t, 1, time.Hour), client.Outbox{Dir: t.TempDir()}
 	s.startAll()
 	waiting := 10
-	for i := range 3 * waiting { // letters are read in no useful order
+	for i := range 3 * waiting { // pending reports are read in no useful order
 		token := s.token("tech", time.Duration(i%3)*2*time.Hour)
 		_, err := box.Put([]string{s.addr, "down.invalid:7400"}, token, stayOf(token, i+1))
 		must(t, err)

@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-func TestAFullDoorTellsAPartyWhenToComeBackAndServesEveryoneElse(t *testing.T) {
+func TestAFullListenerTellsAPartyWhenToComeBackAndServesEveryoneElse(t *testing.T) {
 	need.TimeOrCI(t)
 	need.That(t, runtime.GOOS == "linux", "many addresses on loopback")
 	answersPastACrowd(t, porchPer-porchPlaces+2, time.Minute)
@@ -56,7 +56,7 @@ func answersPastACrowd(t *testing.T, crowd int, patience time.Duration) {
 func TestConnectionsThatKeepAskingKeepNoPartyOutForLongOrUnnoticed(t *testing.T) {
 	for _, ends := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			d := newDoor(porchPer)
+			d := newListener(porchPer)
 			var crowd []*visit
 			for host := range d.limit + 1 {
 				conn, _ := net.Pipe()
@@ -88,7 +88,7 @@ func TestConnectionsThatKeepAskingKeepNoPartyOutForLongOrUnnoticed(t *testing.T)
 func TestAPorchFullOfConnectionsThatKeepAskingLetsOthersInAndPartiesToo(t *testing.T) {
 	for _, asking := range []int{porchPer, porchPer / 8} { // the few may be relays, among a herd
 		synctest.Test(t, func(t *testing.T) {
-			d := newDoor(porchPer)
+			d := newListener(porchPer)
 			var crowd []*visit
 			enter := func() {
 				conn, _ := net.Pipe()
@@ -124,7 +124,7 @@ func TestAPorchFullOfConnectionsThatKeepAskingLetsOthersInAndPartiesToo(t *testi
 
 func TestSilentConnectionsThatComeAgainAsTheyAreClosedKeepNoPartyOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := newDoor(porchPer)
+		d := newListener(porchPer)
 		var hosts byte
 		enter := func() *visit {
 			conn, _ := net.Pipe()

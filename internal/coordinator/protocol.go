@@ -44,6 +44,6 @@ func (s *server) misfitRelay(id string, protocol int) *refusal {
 	}
 	text := fmt.Sprintf("relay %q is not used: it speaks protocol %d, and this coordinator speaks %d", id, max(protocol, 1), meet.Protocol)
 	s.troubles.note(subject, text)
-	s.lobby.misfitAt.Store(int64(s.lobby.steady()))
+	s.cell.misfitAt.Store(int64(s.cell.steady()))
 	return refuse(http.StatusConflict, string(meet.TooOld), "%s", text)
 }

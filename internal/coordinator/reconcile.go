@@ -27,8 +27,8 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 		return nil, unavailable(err)
 	}
 	c := report.Reconcile(call, all)
-	for _, g := range read(s.lobby, (*roster.State).Gaps) {
-		if gap := (report.Gap{From: dateOf(g.From), Until: dateOf(g.Until), Message: report.MayBeLost}); s.lobby.date().Sub(gap.Until) < s.retention {
+	for _, g := range read(s.cell, (*roster.State).Gaps) {
+		if gap := (report.Gap{From: dateOf(g.From), Until: dateOf(g.Until), Message: report.MayBeLost}); s.cell.date().Sub(gap.Until) < s.retention {
 			c.Gaps, sure = append(c.Gaps, gap), sure && !during(gap, records, all)
 		}
 	}
@@ -80,7 +80,7 @@ func during(g report.Gap, records []archive.Record, reports []report.Report) boo
 // uncopiedStays returns the stays of a call that the store may not know to be open, and whether those are surely all.
 func (s *server) uncopiedStays(ctx context.Context, call string) (stays []string, sure bool) {
 	sure = s.catchUp(ctx) == nil
-	events := read(s.lobby, func(all *roster.State) []roster.Event {
+	events := read(s.cell, func(all *roster.State) []roster.Event {
 		for m := range all.Call(call).Members() {
 			stays = append(stays, m.ReportID(call)+archive.Shown)
 		}

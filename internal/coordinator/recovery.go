@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
@@ -90,7 +90,7 @@ func (s *server) recoverRoster(ctx context.Context) {
 		}
 		var unseeded, unsettled bool
 		var missing roster.Missing
-		s.lobby.with(func(d *desk.Desk, _ time.Duration) {
+		s.cell.with(func(d *registrar.Registrar, _ time.Duration) {
 			all := d.Roster()
 			unseeded, unsettled, missing = all.Unseeded, all.Unsettled(), all.Missing
 		})
@@ -122,7 +122,7 @@ func (s *server) handIn(ctx context.Context, found salvage) error {
 			return err
 		}
 		// The store has had those from before the gap, but the backend may not.
-		older := read(s.lobby, func(all *roster.State) []roster.Event {
+		older := read(s.cell, func(all *roster.State) []roster.Event {
 			return slices.DeleteFunc(slices.Clone(page), func(e roster.Event) bool { return all.InGap(e.At) })
 		})
 		if err := s.hooks.Keep(ctx, older); err != nil { // the gap's events.lost reaches back to them
@@ -135,7 +135,7 @@ func (s *server) handIn(ctx context.Context, found salvage) error {
 
 // recoverEvents gives the roster those of some events that it may have lost.
 func (s *server) recoverEvents(ctx context.Context, events []roster.Event) error {
-	events = read(s.lobby, func(all *roster.State) []roster.Event {
+	events = read(s.cell, func(all *roster.State) []roster.Event {
 		return slices.DeleteFunc(events, func(e roster.Event) bool { return !all.InGap(e.At) || e.Left == "" && all.Knows(e) })
 	})
 	if len(events) == 0 {
@@ -152,7 +152,7 @@ func (s *server) settle(ctx context.Context, heard bool) error {
 		return err
 	}
 	var as roster.Settled
-	missing := read(s.lobby, func(all *roster.State) roster.Missing { as.History = all.Founded; return all.Missing })
+	missing := read(s.cell, func(all *roster.State) roster.Missing { as.History = all.Founded; return all.Missing })
 	var last checkpoint
 	untold := false // a history since Earlier stored its gap, and may have ended before it told the backend
 	store, err := s.store.EachOpenStay(ctx, func(page []archive.Record) error {
@@ -211,7 +211,7 @@ var errRefounded = errors.New("the roster has been founded anew")
 
 // progress returns the roster's checkpoint, which holds only once its gap has been settled.
 func (s *server) progress(store uint64) (c checkpoint, settled bool) {
-	s.lobby.with(func(d *desk.Desk, _ time.Duration) {
+	s.cell.with(func(d *registrar.Registrar, _ time.Duration) {
 		c.roster, c.store, settled = d.Roster().Founded, store, d.Roster().Founded != 0 && !d.Roster().Unsettled()
 		c.From, c.unsent = d.Roster().OwedSince()
 	})
@@ -240,7 +240,7 @@ func dateOf(t time.Duration) time.Time { return time.Unix(0, int64(t)).UTC() }
 func (s *server) tellFiled(ctx context.Context, id string) {
 	e, ok := roster.JoinOf(id)
 	var early, older bool
-	known := read(s.lobby, func(all *roster.State) bool {
+	known := read(s.cell, func(all *roster.State) bool {
 		early, older = all.Founded == 0 || all.Unsettled(), e.Issued <= seconds(all.CompleteSince())
 		return all.Knows(e)
 	})
@@ -256,7 +256,7 @@ func (s *server) tellFiled(ctx context.Context, id string) {
 		return
 	}
 	// This copy may only have been behind.
-	if s.catchUp(ctx) != nil || read(s.lobby, func(all *roster.State) bool { return all.Knows(e) }) {
+	if s.catchUp(ctx) != nil || read(s.cell, func(all *roster.State) bool { return all.Knows(e) }) {
 		return
 	}
 	lost := &roster.Lost{Party: e.Party, Issued: e.Issued}

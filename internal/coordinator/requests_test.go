@@ -37,10 +37,10 @@ func TestAForgedTokenSpendsNothingOfThePartyThatItNames(t *testing.T) {
 	need.Time(t)
 	s := newSite(t, 1, time.Hour)
 	s.startAll()
-	letter := s.joinSigning(s.token("thief", 0)).write(0)
+	pendingReport := s.joinSigning(s.token("thief", 0)).write(0)
 	forged := layOut(t, 1, time.Hour).token("victim", 0)
 	for i := range 2 * newLimits().asking.Burst {
-		err := s.Submit(t.Context(), s.addr, forged+report.SignatureMark+letter.Signature, letter.Report)
+		err := s.Submit(t.Context(), s.addr, forged+report.SignatureMark+pendingReport.Signature, pendingReport.Report)
 		if refused, ok := errors.AsType[*refusal](err); !ok || refused.Status == http.StatusTooManyRequests {
 			t.Fatalf("request %d got %v", i, err)
 		}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
@@ -19,7 +19,7 @@ import (
 // emptyFor is how long a file with no key is taken to be one that is being written, as by a slow or failed copy.
 const emptyFor = 10 * time.Second
 
-// listKeys tells the desk what this coordinator's files say. It takes and returns when they last had any key.
+// listKeys tells the registrar what this coordinator's files say. It takes and returns when they last had any key.
 func (s *server) listKeys(filled time.Time) time.Time {
 	files := roster.Listed{Trusted: s.keys.Backends(), Signers: s.keys.Signers()}
 	if len(files.Trusted) > 0 {
@@ -27,7 +27,7 @@ func (s *server) listKeys(filled time.Time) time.Time {
 	} else if time.Since(filled) < emptyFor {
 		return filled
 	}
-	s.lobby.with(func(d *desk.Desk, _ time.Duration) { d.List(files) })
+	s.cell.with(func(d *registrar.Registrar, _ time.Duration) { d.List(files) })
 	return filled
 }
 
@@ -35,9 +35,9 @@ func (s *server) listKeys(filled time.Time) time.Time {
 func (s *server) unlessRevoked(c auth.Claims, err error) (auth.Claims, error) {
 	if c.Scope == backend.Operator || c.Signer == "" {
 		return c, err
-	} else if read(s.lobby, (*roster.State).Keys).Revoked[c.Signer] != 0 {
+	} else if read(s.cell, (*roster.State).Keys).Revoked[c.Signer] != 0 {
 		return auth.Claims{}, auth.ErrForged
-	} else if len(s.lobby.unrecorded([]string{c.Signer})) > 0 { // it is on its way in, or was taken out before a restore
+	} else if len(s.cell.unrecorded([]string{c.Signer})) > 0 { // it is on its way in, or was taken out before a restore
 		return auth.Claims{}, unavailable(roster.ErrUntrusted)
 	}
 	return c, err
@@ -51,14 +51,14 @@ func (s *server) stillTrusted(r *http.Request) *refusal {
 	who, err := s.unlessRevoked(requestOf(r).who, nil)
 	if err != nil {
 		return refuseToken(err)
-	} else if who.Scope != backend.Operator && !slices.Contains(read(s.lobby, (*roster.State).Keys).Trusted, who.Signer) { // a new roster has yet to hear
+	} else if who.Scope != backend.Operator && !slices.Contains(read(s.cell, (*roster.State).Keys).Trusted, who.Signer) { // a new roster has yet to hear
 		return unavailable(roster.ErrUntrusted)
 	}
 	return nil
 }
 
 // unrecorded returns those of a party's keys that this copy of the roster neither trusts nor lists as revoked.
-func (l *lobby) unrecorded(met []string) []string {
+func (l *cell) unrecorded(met []string) []string {
 	if len(met) == 0 {
 		return nil
 	}
@@ -68,16 +68,16 @@ func (l *lobby) unrecorded(met []string) []string {
 }
 
 // tellForgotten adds to a Welcome those of a party's keys that were revoked, though the roster has no record of it: its disks may all be new.
-// That party has met a badge with each, so it was trusted once. It may lie, so only it is told.
+// That party has met a certificate with each, so it was trusted once. It may lie, so only it is told.
 func (s *server) tellForgotten(ctx context.Context, w *meet.Welcome, met []string) *refusal {
-	if w.Refused != "" || len(s.lobby.unrecorded(met)) == 0 {
+	if w.Refused != "" || len(s.cell.unrecorded(met)) == 0 {
 		return nil
 	}
 	// The key may be a new one. A party that is refused asks again, where one that was told nothing might not for five minutes.
 	if err := s.catchUp(ctx); err != nil {
 		return unavailable(err)
 	}
-	w.Revoked = read(s.lobby, func(all *roster.State) []string {
+	w.Revoked = read(s.cell, func(all *roster.State) []string {
 		gone := slices.DeleteFunc(slices.Clone(met), func(key string) bool { return !all.Lacks(key) || slices.Contains(w.Revoked, key) })
 		return slices.Concat(w.Revoked, gone)
 	})
@@ -86,14 +86,14 @@ func (s *server) tellForgotten(ctx context.Context, w *meet.Welcome, met []strin
 
 // ofFormerKeys reports whether a party with an untrusted token joined before all the keys were replaced. Nothing is left to check its place with.
 // The SDK speaks only to its own cluster. A page may have been given another's address, so its keys must be known to have been ours.
-func (s *server) ofFormerKeys(r *http.Request, who desk.Caller, h meet.Hello) bool {
+func (s *server) ofFormerKeys(r *http.Request, who registrar.Caller, h meet.Hello) bool {
 	if h.Place == nil || len(h.Met) == 0 {
 		return false
-	} else if _, ours := s.lobby.removals(who, h); ours {
+	} else if _, ours := s.cell.removals(who, h); ours {
 		return false
 	}
 	page := r.Header.Get("Origin") != ""
-	return read(s.lobby, func(all *roster.State) bool {
+	return read(s.cell, func(all *roster.State) bool {
 		return !slices.ContainsFunc(h.Met, func(key string) bool { return !all.Lacks(key) || page && all.Keys().Revoked[key] == 0 })
 	})
 }

@@ -132,8 +132,8 @@ func TestAThiefsRemovalsDoNotCountOnceItsKeyIsRevoked(t *testing.T) {
 	need.TimeOrCI(t)
 	config := newSite(t, 1, time.Hour).configs[0]
 	for _, party := range []string{"", "eve"} {
-		s := &server{limits: newLimits(), lobby: newLobby(config)}
-		all, now := s.lobby.desk.Roster(), s.lobby.now()
+		s := &server{limits: newLimits(), cell: newCell(config)}
+		all, now := s.cell.registrar.Roster(), s.cell.now()
 		all.Apply(now, roster.Entry{Keys: &roster.Listed{Trusted: []string{"stolen"}}})
 		for i := range mostRemovals {
 			all.Apply(now, roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), Party: party, At: seconds(now)}}})
@@ -166,9 +166,9 @@ func TestACoordinatorThatCannotTellWhetherAKeyWasRevokedSaysSo(t *testing.T) {
 
 func TestNoNumberOfEndedCallsKeepsABackendFromRemovingAParty(t *testing.T) {
 	need.TimeOrCI(t)
-	s := &server{limits: newLimits(), lobby: newLobby(newSite(t, 1, time.Hour).configs[0])}
+	s := &server{limits: newLimits(), cell: newCell(newSite(t, 1, time.Hour).configs[0])}
 	for i := range mostRemovals {
-		s.lobby.desk.Roster().Apply(s.lobby.now(), roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), At: 1}}})
+		s.cell.registrar.Roster().Apply(s.cell.now(), roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), At: 1}}})
 	}
 	who := auth.Claims{Scope: backend.Calls}
 	if s.chargeRemoval(who, meet.Removal{}) == nil || s.chargeRemoval(who, meet.Removal{Party: "eve"}) != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 // The other relays then tell its calls, which would not ask a coordinator until their next check-in.
-func TestRevokingARelaySummonsItsCallsThroughTheOthers(t *testing.T) {
+func TestRevokingARelayNotificationItsCallsThroughTheOthers(t *testing.T) {
 	need.TimeOrCI(t)
 	f := start(t, 1)
 	publish := func(keys *auth.Keys, id string) client.Bulletin {
@@ -31,6 +31,6 @@ func TestRevokingARelaySummonsItsCallsThroughTheOthers(t *testing.T) {
 	must(t, auth.Revoke(f.keysDir, "a"))
 	(&site{fixture: f}).within(30*time.Second, "no call is summoned", func() bool {
 		time.Sleep(reloadEvery / 2)
-		return slices.ContainsFunc(publish(other, "b").Summoned, func(s meet.Summons) bool { return s.Revoked == "a" })
+		return slices.ContainsFunc(publish(other, "b").Notified, func(s meet.Notification) bool { return s.Revoked == "a" })
 	})
 }

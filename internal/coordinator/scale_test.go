@@ -24,13 +24,13 @@ func TestEveryCallIsListedAfterARestart(t *testing.T) {
 	const calls, atOnce = 40_000, 1000
 	s := newSite(t, 1, time.Hour)
 	c := s.configs[0]
-	filler := &server{peers: c.Store.Peers, lobby: newLobby(c)}
+	filler := &server{peers: c.Store.Peers, cell: newCell(c)}
 	must(t, filler.openGroup(c))
 	for page := range calls / atOnce {
 		var joins []roster.Entry
 		for i := range atOnce {
-			badge := meet.Badge{Party: "tech", Issued: time.Now().Add(time.Minute).Unix()}
-			joins = append(joins, roster.Entry{Join: &roster.Join{Call: fmt.Sprint(page, "-", i), Badge: badge, Idle: true}})
+			certificate := meet.Certificate{Party: "tech", Issued: time.Now().Add(time.Minute).Unix()}
+			joins = append(joins, roster.Entry{Join: &roster.Join{Call: fmt.Sprint(page, "-", i), Badge: certificate, Idle: true}})
 		}
 		s.within(time.Minute, "the joins are not committed", func() bool { return filler.commit(t.Context(), joins...) == nil })
 	}
@@ -50,8 +50,8 @@ func TestEveryCallIsListedAfterARestart(t *testing.T) {
 	}
 }
 
-// Four times as many dial at once as the door holds, and each leaves its connection open.
-func TestAHerdGetsThroughAFullDoor(t *testing.T) {
+// Four times as many dial at once as the listener holds, and each leaves its connection open.
+func TestAHerdGetsThroughAFullListener(t *testing.T) {
 	need.TimeOrCI(t)
 	s := newSite(t, 1, time.Hour)
 	s.configs[0].MaxConnections = 64
@@ -78,7 +78,7 @@ func TestAHerdGetsThroughAFullDoor(t *testing.T) {
 }
 
 func TestASecondOfAFleetsDeletesIsNotRationed(t *testing.T) {
-	s := &server{limits: newLimits(), lobby: newLobby(newSite(t, 1, time.Hour).configs[0])}
+	s := &server{limits: newLimits(), cell: newCell(newSite(t, 1, time.Hour).configs[0])}
 	for i := range 1000 {
 		if refused := s.chargeRemoval(auth.Claims{Scope: backend.Calls}, meet.Removal{Call: strconv.Itoa(i)}); refused != nil {
 			t.Fatalf("number %d gave %v", i, refused)
@@ -89,12 +89,12 @@ func TestASecondOfAFleetsDeletesIsNotRationed(t *testing.T) {
 // Its backend ends every call once the parties have left.
 func TestEndingsOfEmptyCallsLeaveRoomToPutSomebodyOut(t *testing.T) {
 	need.TimeOrCI(t)
-	s := &server{limits: newLimits(), lobby: newLobby(newSite(t, 1, time.Hour).configs[0])}
-	all, now := s.lobby.desk.Roster(), s.lobby.now()
+	s := &server{limits: newLimits(), cell: newCell(newSite(t, 1, time.Hour).configs[0])}
+	all, now := s.cell.registrar.Roster(), s.cell.now()
 	for i := range mostRemovals - reservedRemovals {
 		all.Apply(now, roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), At: seconds(now)}}})
 	}
-	all.Apply(now, roster.Entry{Join: &roster.Join{Call: "live", Badge: meet.Badge{Party: "tech"}}})
+	all.Apply(now, roster.Entry{Join: &roster.Join{Call: "live", Badge: meet.Certificate{Party: "tech"}}})
 	may := func(r meet.Removal) bool { return s.chargeRemoval(auth.Claims{Scope: backend.Calls}, r) == nil }
 	if empty, live, party := may(meet.Removal{Call: "empty"}), may(meet.Removal{Call: "live"}), may(meet.Removal{Call: "empty", Party: "eve"}); empty || !live || !party {
 		t.Errorf("it may end an empty call: %v, a live one: %v, and remove a party: %v", empty, live, party)

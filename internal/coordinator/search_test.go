@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -79,11 +79,11 @@ func TestReportsAreFoundByPartyAndDateAndExplainedBeforeAndAfterSealing(t *testi
 	}
 }
 
-// crowded returns a lobby in which call cN has the party pN, modulo 1,000.
-func crowded(calls int) *lobby {
-	l := &lobby{desk: desk.New(desk.Config{})}
+// crowded returns a cell in which call cN has the party pN, modulo 1,000.
+func crowded(calls int) *cell {
+	l := &cell{registrar: registrar.New(registrar.Config{})}
 	for n := range calls {
-		l.desk.Roster().Apply(time.Hour, roster.Entry{Join: &roster.Join{Call: fmt.Sprint("c", n), Badge: meet.Badge{Party: fmt.Sprint("p", n%1000)}}})
+		l.registrar.Roster().Apply(time.Hour, roster.Entry{Join: &roster.Join{Call: fmt.Sprint("c", n), Badge: meet.Certificate{Party: fmt.Sprint("p", n%1000)}}})
 	}
 	return l
 }

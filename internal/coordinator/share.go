@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -23,7 +23,7 @@ const (
 func (s *server) shareNotes(ctx context.Context) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
-	for to, queued := range s.lobby.queued {
+	for to, queued := range s.cell.queued {
 		var turn sync.Mutex
 		for range batchesAtOnce {
 			sending.Go(func() {
@@ -43,26 +43,26 @@ func (s *server) shareNotes(ctx context.Context) {
 }
 
 func (s *server) shareWith(ctx context.Context, to int) {
-	batch, ok := desk.Batch{}, false
-	if s.lobby.with(func(d *desk.Desk, now time.Duration) { batch, ok = d.Share(now, to) }); !ok {
+	batch, ok := registrar.Batch{}, false
+	if s.cell.with(func(d *registrar.Registrar, now time.Duration) { batch, ok = d.Share(now, to) }); !ok {
 		return
 	}
-	s.lobby.markQueued(to) // more may wait than one batch holds
+	s.cell.markQueued(to) // more may wait than one batch holds
 	if s.sendBatch(ctx, to, batch) != nil {
 		// An empty batch asks whether it is back, at no cost of encoding.
-		for wait.For(ctx, shareAgain) && s.sendBatch(ctx, to, desk.Batch{From: s.id}) != nil {
+		for wait.For(ctx, shareAgain) && s.sendBatch(ctx, to, registrar.Batch{From: s.id}) != nil {
 		}
-		s.lobby.with(func(d *desk.Desk, _ time.Duration) { d.ShareAgain(to, batch) })
+		s.cell.with(func(d *registrar.Registrar, _ time.Duration) { d.ShareAgain(to, batch) })
 	}
 }
 
-func (s *server) sendBatch(ctx context.Context, to int, batch desk.Batch) error {
+func (s *server) sendBatch(ctx context.Context, to int, batch registrar.Batch) error {
 	ctx, cancel := context.WithTimeout(ctx, sharePatience)
 	defer cancel()
 	return s.asker.TellPeer(ctx, s.peers[to], notesPath, batch.Encode())
 }
 
-func (l *lobby) markQueued(to int) {
+func (l *cell) markQueued(to int) {
 	select {
 	case l.queued[to] <- struct{}{}:
 	default:
@@ -74,13 +74,13 @@ func (s *server) serveNotes(w http.ResponseWriter, r *http.Request) (any, *refus
 	if refused != nil {
 		return nil, refused
 	}
-	batch, err := desk.ParseBatch(body)
+	batch, err := registrar.ParseBatch(body)
 	if err != nil {
 		return nil, malformed(err)
 	}
-	s.lobby.with(func(d *desk.Desk, now time.Duration) {
+	s.cell.with(func(d *registrar.Registrar, now time.Duration) {
 		for _, w := range d.Merge(now, batch).Wake {
-			s.lobby.wake(place{w.Call, w.Party})
+			s.cell.wake(place{w.Call, w.Party})
 		}
 	})
 	w.WriteHeader(http.StatusNoContent)

@@ -62,7 +62,7 @@ func (s *server) copyStays(ctx context.Context) {
 		if pause = copyEvery; !leads {
 			continue
 		}
-		was := read(s.lobby, (*roster.State).Copied)
+		was := read(s.cell, (*roster.State).Copied)
 		next, events := was, s.Events(was.UpTo, copyAtOnce)
 		if s.storeEvents(ctx, events, was.Spilled) != nil {
 			continue
@@ -132,7 +132,7 @@ func (s *server) followReports(ctx context.Context, cursor uint64) (next uint64,
 
 // endStays ends those of some stored reports that are not yet over.
 func (s *server) endStays(ctx context.Context, ids ...string) error {
-	entries := read(s.lobby, func(all *roster.State) (entries []roster.Entry) {
+	entries := read(s.cell, func(all *roster.State) (entries []roster.Entry) {
 		for _, id := range ids {
 			if all.Unfiled(id) != nil {
 				entries = append(entries, roster.Entry{Filed: id})

@@ -204,7 +204,7 @@ func TestOffersThatAreWithdrawnLeaveACallReconciled(t *testing.T) {
 		_, err := s.greet(t.Context(), s.addrs[1], token, meet.Hello{Stay: 1}.Withdrawing())
 		must(t, err)
 	}
-	// Nor can a place that no desk gave keep the call open.
+	// Nor can a place that no registrar gave keep the call open.
 	s.Hello(t.Context(), s.addrs[1], tokens[0], meet.Hello{Stay: 2, Place: make([]byte, 25), Left: true})
 	s.within(time.Minute, "the call does not reconcile", func() bool { return s.account(2).Reconciled })
 }

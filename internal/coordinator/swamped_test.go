@@ -15,16 +15,16 @@ import (
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
-func TestADoorThatWasLatelyFullAsksForNoHedgesAndOffersNoWatches(t *testing.T) {
+func TestAListenerThatWasLatelyFullAsksForNoHedgesAndOffersNoWatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &server{door: newDoor(64), turns: newTurnstile(nil)}
+		s := &server{listener: newListener(64), turns: newAdmissionQueue(nil)}
 		welcome := func() meet.Welcome { return s.complete(new(http.Request), s.offerWatch(meet.Welcome{})) }
 		for host := range byte(64) {
-			s.door.enter(t.Context(), &connFrom{host: host})
+			s.listener.enter(t.Context(), &connFrom{host: host})
 		}
-		s.door.makeRoom()
-		for conn := range s.door.inside {
-			s.door.track(conn, http.StateClosed)
+		s.listener.makeRoom()
+		for conn := range s.listener.inside {
+			s.listener.track(conn, http.StateClosed)
 		}
 		if w := welcome(); !w.Busy || w.Watch != 0 {
 			t.Errorf("just after it was full: %+v", w)
@@ -39,7 +39,7 @@ func TestADoorThatWasLatelyFullAsksForNoHedgesAndOffersNoWatches(t *testing.T) {
 func TestOnlyASwampedCoordinatorTurnsAwayAHandshakeAndOnlyAHedges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		requests := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "requests"}, []string{"route", "result"})
-		s := &server{door: newDoor(64), turns: newTurnstile(nil), metrics: &metrics{requests: requests}}
+		s := &server{listener: newListener(64), turns: newAdmissionQueue(nil), metrics: &metrics{requests: requests}}
 		turnedAway := func(protocols ...string) bool {
 			ours, theirs := net.Pipe()
 			defer ours.Close()
@@ -48,14 +48,14 @@ func TestOnlyASwampedCoordinatorTurnsAwayAHandshakeAndOnlyAHedges(t *testing.T) 
 				told <- tls.Client(theirs, &tls.Config{ServerName: "coordinator", NextProtos: protocols}).Handshake()
 			}()
 			// It goes no further than its turn, for want of a certificate.
-			err := tls.Server(ours, &tls.Config{GetConfigForClient: s.handshake}).HandshakeContext(s.door.enter(t.Context(), &connFrom{}))
+			err := tls.Server(ours, &tls.Config{GetConfigForClient: s.handshake}).HandshakeContext(s.listener.enter(t.Context(), &connFrom{}))
 			_, refused := errors.AsType[*refusal](err)
 			return client.Hint(<-told) >= time.Second && refused
 		}
 		if turnedAway(client.HelloProtocol, client.HedgeProtocol) {
 			t.Error("a calm one turned away a hedge")
 		}
-		s.door.full = time.Now()
+		s.listener.full = time.Now()
 		if first, hedge := turnedAway(client.HelloProtocol), turnedAway(client.HelloProtocol, client.HedgeProtocol); first || !hedge {
 			t.Errorf("a first try was turned away: %v, and a hedge: %v", first, hedge)
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAPartyWhoseKeyWasTakenOutIsUntoldUntilItFiles(t *testing.T) {
-	l := newLobby(newSite(t, 1, time.Hour).configs[0])
+	l := newCell(newSite(t, 1, time.Hour).configs[0])
 	untoldAfter := func(entries ...roster.Entry) int {
 		l.Apply(consensus.Entry{Date: time.Now(), Data: roster.Encode(entries...)})
 		return len(l.untold("c1").Parties)
@@ -20,7 +20,7 @@ func TestAPartyWhoseKeyWasTakenOutIsUntoldUntilItFiles(t *testing.T) {
 	out := untoldAfter(
 		roster.Entry{Sweep: &roster.Sweep{Release: roster.ThisRelease}},
 		roster.Entry{Keys: &roster.Listed{Trusted: []string{"old"}, Signers: []string{"old"}}},
-		roster.Entry{Join: &roster.Join{Call: "c1", Badge: meet.Badge{Party: "tech", Signer: "old"}}},
+		roster.Entry{Join: &roster.Join{Call: "c1", Badge: meet.Certificate{Party: "tech", Signer: "old"}}},
 		roster.Entry{Keys: &roster.Listed{}},
 	)
 	if filed := untoldAfter(roster.Entry{Filed: report.Prefix("c1", "tech", 0) + report.StayName(0)}); out != 1 || filed != 0 {

@@ -58,7 +58,7 @@ func TestWatchesNeedAPlaceAndLeaveRoomForOtherRequests(t *testing.T) {
 }
 
 func TestAPageMayWatchAtOneCoordinatorUntilHalfOfItsConnectionsAreBusy(t *testing.T) {
-	s := &server{door: newDoor(100), turns: newTurnstile(nil)}
+	s := &server{listener: newListener(100), turns: newAdmissionQueue(nil)}
 	offer := func(origin string) uint32 {
 		return s.complete(&http.Request{Header: http.Header{"Origin": {origin}}}, s.offerWatch(meet.Welcome{})).Watch
 	}
@@ -68,7 +68,7 @@ func TestAPageMayWatchAtOneCoordinatorUntilHalfOfItsConnectionsAreBusy(t *testin
 		if got != want {
 			t.Errorf("with %d busy, an application is offered %d and a page %d", busy, app, page)
 		}
-		s.door.occupy(&visit{from: netip.AddrFrom4([4]byte{192, 0, 2, busy})})
+		s.listener.occupy(&visit{from: netip.AddrFrom4([4]byte{192, 0, 2, busy})})
 	}
 }
 
@@ -173,9 +173,9 @@ func TestAPartyIsListedAsUntoldUntilItSaysThatItKnowsOfARemoval(t *testing.T) {
 
 func TestAPartyWithNoUDPMayWatchHoweverBusyItsCoordinatorIs(t *testing.T) {
 	need.Fix(t, "V1")
-	s := &server{door: newDoor(100), turns: newTurnstile(nil)}
+	s := &server{listener: newListener(100), turns: newAdmissionQueue(nil)}
 	for busy := range byte(60) {
-		s.door.occupy(&visit{from: netip.AddrFrom4([4]byte{192, 0, 2, busy})})
+		s.listener.occupy(&visit{from: netip.AddrFrom4([4]byte{192, 0, 2, busy})})
 	}
 	if s.complete(new(http.Request), s.offerWatch(meet.Welcome{NoUDP: true})).Watch == 0 {
 		t.Error("it can hear of a removal only from its relays")
@@ -192,7 +192,7 @@ func TestACoordinatorThatIsCutOffHoldsNoPartysOnlyWatch(t *testing.T) {
 	placed, err := s.greet(t.Context(), s.addr, token, meet.Hello{})
 	must(t, err)
 	watch := func() error {
-		for host := range byte(55) { // over half of the door is taken, so a party may watch at only one
+		for host := range byte(55) { // over half of the listener is taken, so a party may watch at only one
 			conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, 0, host)}}).Dial("tcp", s.addr)
 			must(t, err)
 			defer conn.Close()

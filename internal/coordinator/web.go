@@ -23,12 +23,12 @@ func (s *server) serveWeb(c Config, failed chan<- error) (*http.Server, error) {
 	if err != nil {
 		return nil, explainListen(err, "--web")
 	}
-	door, web := s.door.guard(tcp), s.newAPI(s.webRoutes(), secure)
+	listener, web := s.listener.guard(tcp), s.newAPI(s.webRoutes(), secure)
 	go func() {
 		if secure == nil {
-			failed <- web.Serve(door)
+			failed <- web.Serve(listener)
 		} else {
-			failed <- web.ServeTLS(door, "", "")
+			failed <- web.ServeTLS(listener, "", "")
 		}
 	}()
 	return web, nil
@@ -73,7 +73,7 @@ func (s *server) checkToken(w http.ResponseWriter, r *http.Request) (any, *refus
 		return nil, refuseToken(err)
 	} else if claims.Scope != backend.Join {
 		return nil, refuse(http.StatusForbidden, "forbidden", "this needs a join token")
-	} else if s.lobby.date().Sub(claims.Issued) >= cmp.Or(s.lobby.tokenLife, MaxTokenLife) {
+	} else if s.cell.date().Sub(claims.Issued) >= cmp.Or(s.cell.tokenLife, MaxTokenLife) {
 		return nil, refuseToken(auth.ErrExpired)
 	}
 	w.Header().Set("Cache-Control", "no-store")

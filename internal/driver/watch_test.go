@@ -27,7 +27,7 @@ func TestForgedNoticesDoNotPutOffTheNextWatch(t *testing.T) {
 	theirs.Read(b)
 	for n := range uint32(100) {
 		theirs.SetDeadline(time.Now().Add(100 * time.Millisecond))
-		theirs.Write(wire.AppendControl(nil, wire.Header{}, wire.Notice{Why: wire.Summoned, Cookie: wire.Cookie{Tag: n}}))
+		theirs.Write(wire.AppendControl(nil, wire.Header{}, wire.Notice{Why: wire.Notified, Cookie: wire.Cookie{Tag: n}}))
 		theirs.SetDeadline(time.Now().Add(50 * time.Millisecond))
 		if _, err := theirs.Read(b); err == nil {
 			return

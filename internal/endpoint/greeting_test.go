@@ -12,7 +12,7 @@ import (
 // The commit waits for an election here, as it would for an ocean.
 func TestAPartyAsksForASeatInTheInstantThatItHasItsPlace(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
-		for i := range w.desks {
+		for i := range w.registrars {
 			w.reboot(i)
 		}
 		var probed, joined time.Duration
@@ -36,7 +36,7 @@ func TestARemovalIsHeardOfThoughAPartysCoordinatorHasJustBeenCutOff(t *testing.T
 			w.standby = w.newRelay("b", spareAddr)
 			in := w.gather(three...)
 			w.run(5 * time.Second)
-			if w.desks[cut].isolated = true; !w.group.Serves(member{w, (cut + 1) % 3}) {
+			if w.registrars[cut].isolated = true; !w.group.Serves(member{w, (cut + 1) % 3}) {
 				w.run(recovers) // it led
 			}
 			removed := w.Now()
@@ -61,7 +61,7 @@ func TestASleeperIsToldOfItsSuccessorSoonAfterThereIsALeader(t *testing.T) {
 		w.run(7 * time.Second)
 		w.dial("a", "another")
 		w.run(20 * time.Second)
-		for i, n := range w.desks {
+		for i, n := range w.registrars {
 			n.down = true
 			w.After(time.Duration(w.rand.IntN(4000))*time.Millisecond, func() { w.reboot(i) })
 		}

@@ -18,7 +18,7 @@ func TestAHangUpDoesNotWaitForAPartyThatWithdrew(t *testing.T) {
 	ghost := w.dial("x", "x's")
 	ghost.off = true
 	for _, h := range []meet.Hello{ghost.Hello(), ghost.Hello().Withdrawing()} {
-		for _, n := range w.desks {
+		for _, n := range w.registrars {
 			a, _ := n.Hello(w.now(), ghost.who, h)
 			n.wake(a.Wake)
 		}
@@ -152,7 +152,7 @@ func TestPartiesThatHangUpAsTheyDialTogetherWriteEachLedgerOnce(t *testing.T) {
 
 func hangUpAsTheyDial(t *testing.T, seed uint64, parties ...string) {
 	w := newWorld(t, seed)
-	w.deskLag, w.loss = time.Duration(seed%4)*60*time.Millisecond, float64(seed/4%2)*0.05
+	w.registrarLag, w.loss = time.Duration(seed%4)*60*time.Millisecond, float64(seed/4%2)*0.05
 	var in []*device
 	for _, party := range parties {
 		in = append(in, w.dial(party, party+"'s"))

@@ -5,9 +5,11 @@ import (
 	"time"
 )
 
-func (w *world) lists(party string) bool { return w.desks[0].Roster().Call("c").Named(party) != nil }
+func (w *world) lists(party string) bool {
+	return w.registrars[0].Roster().Call("c").Named(party) != nil
+}
 
-func TestAPartyThatLostItsNameAndKeepsFromTheDesksIsListedOnceItIsHeard(t *testing.T) {
+func TestAPartyThatLostItsNameAndKeepsFromTheRegistrarsIsListedOnceItIsHeard(t *testing.T) {
 	w := newWorld(t, 1)
 	in := w.gather(two...)
 	in[1].off, in[1].cut = true, [3]bool{true, true, true}
@@ -29,7 +31,7 @@ func TestAPartyThatLostItsNameAndKeepsFromTheDesksIsListedOnceItIsHeard(t *testi
 	w.talk(since, in...)
 }
 
-func TestAPartyThatRedialsOftenAndKeepsFromTheDesksHearsNoMore(t *testing.T) {
+func TestAPartyThatRedialsOftenAndKeepsFromTheRegistrarsHearsNoMore(t *testing.T) {
 	w := newWorld(t, 1)
 	w.direct = true
 	in := w.gather(two...)

@@ -56,7 +56,7 @@ func TestAFormerPartysGreetingsDoNotHideThatARelayHasDied(t *testing.T) {
 	})
 }
 
-// The copy leaves a note in a free slot, at a desk that has lost its disk, while the owner's link is down for 2 s.
+// The copy leaves a note in a free slot, at a registrar that has lost its disk, while the owner's link is down for 2 s.
 func TestACopyOfATokenCannotSettleInItsOwnersPlace(t *testing.T) {
 	need.Time(t)
 	w := newWorld(t, 1)

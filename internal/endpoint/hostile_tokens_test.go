@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/ticket"
@@ -26,12 +26,12 @@ type intruder struct {
 func (i *intruder) holder() meet.Holder { return meet.HolderOf(i.who.Party, i.hello.Device) }
 
 // blindGrant is one that the roster gave before any of this world's, and has no record of: it has been lost since.
-func (w *world) blindGrant(who desk.Caller, h meet.Hello, slot wire.Slot) meet.Welcome {
+func (w *world) blindGrant(who registrar.Caller, h meet.Hello, slot wire.Slot) meet.Welcome {
 	h.Prefer = slot
 	return w.grantAt(w.now()-time.Hour, who, h)
 }
 
-func (w *world) intruder(who desk.Caller, slot wire.Slot) *intruder {
+func (w *world) intruder(who registrar.Caller, slot wire.Slot) *intruder {
 	h := meet.Hello{Device: fmt.Append(nil, w.rand.Uint64()), Key: make([]byte, 32), Stay: w.rand.Uint64(), InTouch: true}
 	grant := w.blindGrant(who, h, slot)
 	h.Place = grant.Place
@@ -105,7 +105,7 @@ func intrude(w *world, fault string, direct bool) {
 		case 0, 1:
 			w.restart(n)
 		case 2:
-			w.desks[n].down = !w.desks[n].down
+			w.registrars[n].down = !w.registrars[n].down
 		case 3:
 			d := w.dial([]string{"a", "e", "a"}[n], fmt.Sprint("another", step))
 			d.deaf = w.rand.IntN(2) == 0
@@ -179,7 +179,7 @@ func TestAPartyThatFellSilentDoesNotKeepItsSlotAtTheRelay(t *testing.T) {
 	in := w.gather(two...)
 	h := in[0].Hello()
 	h.Place = nil
-	former := &intruder{oldPlace: &oldPlace{in[0].who, h}, grant: w.desks[0].Welcome(w.now(), in[0].who, h)}
+	former := &intruder{oldPlace: &oldPlace{in[0].who, h}, grant: w.registrars[0].Welcome(w.now(), in[0].who, h)}
 	in[0].off = true
 	next := w.dial("c", "c's")
 	for range 24 {

@@ -22,7 +22,7 @@ func wakeLeaderless(w *world, lasting time.Duration) (sleepers []*device) {
 		d.off = false
 	}
 	for k := range 2 {
-		w.desks[k].down = true
+		w.registrars[k].down = true
 		w.After(lasting, func() { w.reboot(k) })
 	}
 	return sleepers

@@ -71,7 +71,7 @@ func TestAHangUpBetweenTwoStepsInTheDateIsOwedNothingFromAfterTheSecond(t *testi
 	step()
 	owed := len(b.captured)
 	b.off, w.loss = false, 1
-	w.desks[0].down, w.desks[1].down, w.desks[2].down = true, true, true
+	w.registrars[0].down, w.registrars[1].down, w.registrars[2].down = true, true, true
 	w.run(4 * time.Second)
 	w.loss = 0
 	w.run(3 * time.Second)

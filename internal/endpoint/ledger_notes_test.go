@@ -162,10 +162,10 @@ func TestPartiesThatNeverMeetConfirmOnlyTheTimeThatTheyShared(t *testing.T) {
 }
 
 // settleUnmet has parties that find no path dial together and hang up together. They may find one after that.
-func settleUnmet(t *testing.T, seed uint64, deskLag time.Duration, meetLate bool, parties ...string) {
+func settleUnmet(t *testing.T, seed uint64, registrarLag time.Duration, meetLate bool, parties ...string) {
 	t.Helper()
 	w := newWorld(t, seed)
-	w.unrelayed, w.deskLag, w.lag = true, deskLag, 300*time.Millisecond
+	w.unrelayed, w.registrarLag, w.lag = true, registrarLag, 300*time.Millisecond
 	in := w.gather(parties...)
 	until := w.Now()
 	for _, d := range in {
@@ -202,9 +202,9 @@ func TestPartiesThatNeverMeetSettleThoughTheirNotesAreSlow(t *testing.T) {
 // Each device is told true time, to within 20 ms, and is wrong by nearly that.
 func TestPartiesThatNeverMeetSettleByVouchedClocksThoughTheirNotesAreSlow(t *testing.T) {
 	need.Time(t)
-	for _, deskLag := range []time.Duration{400 * time.Millisecond, time.Second} {
+	for _, registrarLag := range []time.Duration{400 * time.Millisecond, time.Second} {
 		w := newWorld(t, 1)
-		w.unrelayed, w.deskLag, w.aged = true, deskLag, time.Minute
+		w.unrelayed, w.registrarLag, w.aged = true, registrarLag, time.Minute
 		a := w.gather("a")[0]
 		from, b := w.Now(), w.gather("b")[0]
 		a.Vouch(a.now(), 19*time.Millisecond, 20*time.Millisecond)
@@ -215,13 +215,13 @@ func TestPartiesThatNeverMeetSettleByVouchedClocksThoughTheirNotesAreSlow(t *tes
 		b.Hangup(b.now())
 		c := report.Reconcile("c", w.filed(25*time.Second, a, b))
 		if len(c.Accounts) != 4 {
-			t.Errorf("%v: the accounts are %+v", deskLag, c.Accounts)
+			t.Errorf("%v: the accounts are %+v", registrarLag, c.Accounts)
 		}
 		for _, l := range c.Accounts {
 			d := map[string]*device{"a": a, "b": b}[l.From]
 			start, end := d.ticksBy(from), d.ticksBy(until)
 			if l.State != report.Agreed || l.First > start+1 || l.First < start-10 || l.First+l.Lost < end || l.First+l.Lost > end+10 {
-				t.Errorf("%v: frames %d to %d were owed: %+v", deskLag, start, end, l)
+				t.Errorf("%v: frames %d to %d were owed: %+v", registrarLag, start, end, l)
 			}
 		}
 	}
@@ -232,7 +232,7 @@ func TestAFalseAgeTakesNoFrameOutOfALedgerThoughNotesAreSlow(t *testing.T) {
 	w := newWorld(t, 1)
 	in := w.gather(two...)
 	a, b := in[0], in[1]
-	w.loss, w.aged, w.deskLag, a.off = 1, time.Minute, 250*time.Millisecond, true
+	w.loss, w.aged, w.registrarLag, a.off = 1, time.Minute, 250*time.Millisecond, true
 	w.run(4 * time.Second)
 	a.off = false
 	a.Leap(a.now())

@@ -15,7 +15,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/simtest"
 )
 
-// Three lose their network, two others join, the desks restart, and the three come back. Some must then change slots.
+// Three lose their network, two others join, the registrars restart, and the three come back. Some must then change slots.
 func TestBothEndsNameAMeetingAlikeAfterAChangeOfSlots(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()
@@ -28,7 +28,7 @@ func TestBothEndsNameAMeetingAlikeAfterAChangeOfSlots(t *testing.T) {
 		w.run(7 * time.Second)
 		w.gather("a", "b")
 		w.run(9 * time.Second)
-		for i := range w.desks {
+		for i := range w.registrars {
 			w.restart(i)
 		}
 		w.run(2 * time.Second)
@@ -86,7 +86,7 @@ func TestAPartyThatComesBackAfterANamesakeLeavesNoLedgerWaiting(t *testing.T) {
 func TestAPartyMetAfterAHangUpIsOwedNothingMoreOfAKindThatNeverPlayed(t *testing.T) {
 	for gap := 120 * time.Millisecond; gap <= 400*time.Millisecond; gap += 40 * time.Millisecond {
 		w := newWorld(t, 1)
-		w.deskLag = 150 * time.Millisecond
+		w.registrarLag = 150 * time.Millisecond
 		in := w.gather(two...)
 		in[0].off = true
 		b, again := in[1], w.dial("a", "a's")
@@ -236,7 +236,7 @@ func TestARejoinWhoseQuestionIsNeverAnsweredIsNotSettledFromTheMeeting(t *testin
 				w.run(time.Millisecond)
 			}
 			w.run(lasts)
-			if w.loss, w.deskLag = 1, time.Second; !slowNotes {
+			if w.loss, w.registrarLag = 1, time.Second; !slowNotes {
 				w.isolate(a)
 			}
 			w.run(2 * time.Second)

@@ -15,7 +15,7 @@ import (
 // a has slept, so b must ask where its ledger starts. Their path lasts only until b has met a, and their notes may be too slow to say.
 func TestALedgerStartsWhereTheSecondDialledThoughTheirPathDidNotLast(t *testing.T) {
 	need.Time(t)
-	for _, deskLag := range []time.Duration{0, time.Second} {
+	for _, registrarLag := range []time.Duration{0, time.Second} {
 		w := newWorld(t, 1)
 		w.unrelayed = true
 		a := w.gather("a")[0]
@@ -27,13 +27,13 @@ func TestALedgerStartsWhereTheSecondDialledThoughTheirPathDidNotLast(t *testing.
 		for w.unrelayed = false; len(eventsOf[event.Peer](b)) == 0; {
 			w.run(time.Millisecond)
 		}
-		w.loss, w.deskLag = 1, deskLag
+		w.loss, w.registrarLag = 1, registrarLag
 		w.run(3 * time.Second)
 		a.Hangup(a.now())
 		b.Hangup(b.now())
 		for _, l := range report.Reconcile("c", w.filed(25*time.Second, a, b)).Accounts {
-			if l.From == "a" && l.Confirmed && (l.First > start+1 || l.First < start-80) || deskLag == 0 && l.State != report.Agreed {
-				t.Errorf("%v: frames from %d were owed to b: %+v", deskLag, start, l)
+			if l.From == "a" && l.Confirmed && (l.First > start+1 || l.First < start-80) || registrarLag == 0 && l.State != report.Agreed {
+				t.Errorf("%v: frames from %d were owed to b: %+v", registrarLag, start, l)
 			}
 		}
 	}

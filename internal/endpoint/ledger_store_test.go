@@ -23,20 +23,20 @@ func TestTwoDraftsDoNotReconcile(t *testing.T) {
 // reconcile does as the coordinators do: a call does not reconcile while the roster has given a place to a stay that has no report.
 func (w *world) reconcile(reports []report.Report) report.Call {
 	c := report.Reconcile("c", reports)
-	for _, e := range w.desks[2].Roster().Events(0, 1000) {
+	for _, e := range w.registrars[2].Roster().Events(0, 1000) {
 		c.Reconciled = c.Reconciled && slices.ContainsFunc(reports, func(r report.Report) bool { return r.Stay == report.StayName(e.Stay) })
 	}
 	return c
 }
 
 // crashAndRejoin has both come back on other devices, so only the coordinators can tell of the first half.
-func crashAndRejoin(t *testing.T, meanwhile func(w *world, desk int)) {
+func crashAndRejoin(t *testing.T, meanwhile func(w *world, registrar int)) {
 	t.Helper()
 	w := newWorld(t, 1)
 	for _, d := range w.gather("a", "b") {
 		d.off = true
 	}
-	for i := range w.desks {
+	for i := range w.registrars {
 		meanwhile(w, i)
 	}
 	a, b := w.dial("a", "a's other"), w.dial("b", "b's other")
@@ -89,7 +89,7 @@ func TestACallReconcilesWithoutAPartyThatWasOnlyOfferedAPlace(t *testing.T) {
 		w.run(time.Second)
 		ghost := w.dial("x", "x's")
 		ghost.off = true
-		for i, n := range w.desks {
+		for i, n := range w.registrars {
 			a, _ := n.Hello(w.now(), ghost.who, ghost.Hello())
 			n.wake(a.Wake)
 			meanwhile(w, i)
@@ -104,10 +104,10 @@ func TestACallReconcilesWithoutAPartyThatWasOnlyOfferedAPlace(t *testing.T) {
 	}
 }
 
-// This world has no store, and each desk in turn loses its disk.
+// This world has no store, and each registrar in turn loses its disk.
 func TestACallDoesNotReconcileThoughNoDiskHasBeenThereSinceTwoStaysCrashed(t *testing.T) {
-	crashAndRejoin(t, func(w *world, desk int) {
-		w.restart(desk)
+	crashAndRejoin(t, func(w *world, registrar int) {
+		w.restart(registrar)
 		w.run(recovers)
 	})
 }

@@ -24,7 +24,7 @@ func TestHonestComingsAndGoingsPutNobodyOutAndKeepNobodyOut(t *testing.T) {
 			w := newWorld(t, seed)
 			w.direct = seed%2 == 0
 			trouble := func() {
-				for _, n := range w.desks {
+				for _, n := range w.registrars {
 					n.down = false
 				}
 				troubles[slices.Sorted(maps.Keys(troubles))[w.rand.IntN(len(troubles))]](w)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -13,7 +13,7 @@ import (
 
 // An oldPlace is what a party of an earlier visit has kept.
 type oldPlace struct {
-	who   desk.Caller
+	who   registrar.Caller
 	hello meet.Hello
 }
 
@@ -23,7 +23,7 @@ func (w *world) keepPlace(name string, slot wire.Slot, life time.Duration) *oldP
 	return old
 }
 
-// insist shows the places to every desk for ten seconds. Each says that it hears all the others.
+// insist shows the places to every registrar for ten seconds. Each says that it hears all the others.
 func (w *world) insist(places ...*oldPlace) {
 	for range 100 {
 		for _, p := range places {
@@ -86,7 +86,7 @@ func TestOneOldPlacePutsNobodyOutWhicheverSlotsThePartiesDrew(t *testing.T) {
 				troubles[trouble](w)
 				for range 100 {
 					old.hello.Note.Version++
-					for _, n := range w.desks {
+					for _, n := range w.registrars {
 						answer, _ := n.Hello(w.now(), old.who, old.hello)
 						n.wake(answer.Wake)
 					}

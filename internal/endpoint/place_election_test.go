@@ -18,7 +18,7 @@ var upsets = map[string]struct {
 	setUp  time.Duration
 }{
 	"one lost":      {func(w *world) { w.restart(w.rand.IntN(3)) }, 5 * time.Second},
-	"one down":      {func(w *world) { w.desks[w.rand.IntN(3)].down = true }, 5 * time.Second},
+	"one down":      {func(w *world) { w.registrars[w.rand.IntN(3)].down = true }, 5 * time.Second},
 	"all restarted": {func(w *world) { w.reboot(0); w.reboot(1); w.reboot(2) }, 5 * time.Second},
 	"two lost":      {func(w *world) { w.restart(0); w.restart(1) }, 15 * time.Second},
 	"all lost":      {func(w *world) { w.restart(0); w.restart(1); w.restart(2) }, 15 * time.Second},
@@ -107,7 +107,7 @@ func TestWithNoMajorityNobodyGetsInAndACallFailsOverAndSettles(t *testing.T) {
 		w.standby, w.tokenLife = w.newRelay("b", spareAddr), 10*time.Second
 		w.run(time.Second)
 		in := w.gather(two...)
-		if w.desks[0].down, w.desks[1].down = true, true; w.rand.IntN(2) == 0 {
+		if w.registrars[0].down, w.registrars[1].down = true, true; w.rand.IntN(2) == 0 {
 			w.restart(2)
 		}
 		w.tokenLife = time.Hour
@@ -165,7 +165,7 @@ func TestASleeperDoesNotPutOutASuccessorThatHasItsPlace(t *testing.T) {
 }
 
 // The other two are a majority throughout.
-func TestASlotComesFreeThoughOneDeskNeverStaysUpForLong(t *testing.T) {
+func TestASlotComesFreeThoughOneRegistrarNeverStaysUpForLong(t *testing.T) {
 	need.Time(t)
 	for flapping := range 3 {
 		t.Run(fmt.Sprint(flapping), func(t *testing.T) {
@@ -176,7 +176,7 @@ func TestASlotComesFreeThoughOneDeskNeverStaysUpForLong(t *testing.T) {
 			since, next := w.Now(), w.dial("e", "e's")
 			for range 6 {
 				w.run(time.Second)
-				w.desks[flapping].down = true
+				w.registrars[flapping].down = true
 				w.run(time.Second)
 				w.reboot(flapping)
 			}
@@ -187,8 +187,8 @@ func TestASlotComesFreeThoughOneDeskNeverStaysUpForLong(t *testing.T) {
 	}
 }
 
-// Two talk and two more dial, with loss, while each desk may restart or lose its disk.
-func TestPartiesThatJoinAsDesksRestartLoseNoMessageOrVerdict(t *testing.T) {
+// Two talk and two more dial, with loss, while each registrar may restart or lose its disk.
+func TestPartiesThatJoinAsRegistrarsRestartLoseNoMessageOrVerdict(t *testing.T) {
 	need.Time(t)
 	eachSeed(t, 8, func(w *world) {
 		if w.rand.IntN(2) == 0 {
@@ -197,7 +197,7 @@ func TestPartiesThatJoinAsDesksRestartLoseNoMessageOrVerdict(t *testing.T) {
 		first := w.gather(two...)
 		w.loss = float64(w.rand.IntN(2)) / 50
 		in, since := append(slices.Clone(first), w.dial("c", "c's"), w.dial("d", "d's")), w.Now()
-		for k := range w.desks {
+		for k := range w.registrars {
 			w.After(time.Duration(w.rand.IntN(3000))*time.Millisecond>>w.rand.IntN(5), []func(){func() {}, func() { w.reboot(k) }, func() { w.restart(k) }}[w.rand.IntN(3)])
 		}
 		const last = 150

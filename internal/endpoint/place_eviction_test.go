@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// haunt is a party that reaches no desk, and has an earlier grant.
+// haunt is a party that reaches no registrar, and has an earlier grant.
 func (w *world) haunt(party string, life time.Duration, slot wire.Slot) (wake func() *device) {
 	d := w.dial(party, "a haunt")
 	d.who.Expires, d.cut = w.now()+life, [3]bool{true, true, true}
@@ -40,7 +40,7 @@ func TestAnExpiredTokenDoesNotPutOutAPartyThatWaits(t *testing.T) {
 	})
 }
 
-// A token for its name has a desk that has lost its disk. An accomplice calls on the party while that desk refuses it, and hangs up.
+// A token for its name has a registrar that has lost its disk. An accomplice calls on the party while that registrar refuses it, and hangs up.
 func TestAVisitorThatHangsUpDoesNotLeaveAPartyToBePutOut(t *testing.T) {
 	need.Time(t)
 	eachSeed(t, 4, func(w *world) {
@@ -65,8 +65,8 @@ func TestAVisitorThatHangsUpDoesNotLeaveAPartyToBePutOut(t *testing.T) {
 	})
 }
 
-// Three sleep, and one's slot is given away. They wake and hear each other while every desk is starting again.
-func TestASleeperWhoseSlotWasGivenAwayIsToldSoThoughTheDesksAreSlow(t *testing.T) {
+// Three sleep, and one's slot is given away. They wake and hear each other while every registrar is starting again.
+func TestASleeperWhoseSlotWasGivenAwayIsToldSoThoughTheRegistrarsAreSlow(t *testing.T) {
 	need.Time(t)
 	eachSeed(t, 8, func(w *world) {
 		w.standby = w.newRelay("b", spareAddr)
@@ -82,7 +82,7 @@ func TestASleeperWhoseSlotWasGivenAwayIsToldSoThoughTheDesksAreSlow(t *testing.T
 		w.run(8 * time.Second)
 		since := w.Now()
 		asleep(false)
-		for _, d := range sleepers { // one desk may get a word in first
+		for _, d := range sleepers { // one registrar may get a word in first
 			d.cut[0] = w.direct
 		}
 		w.run(100 * time.Millisecond)
@@ -117,22 +117,22 @@ func TestAFormerPartyDoesNotLearnTheAddressOfOneThatWaits(t *testing.T) {
 }
 
 // token is one that the backend makes now.
-func (w *world) token(party string, life time.Duration) desk.Caller {
-	return desk.Caller{Call: "c", Party: party, Issued: w.now(), Expires: w.now() + life}
+func (w *world) token(party string, life time.Duration) registrar.Caller {
+	return registrar.Caller{Call: "c", Party: party, Issued: w.now(), Expires: w.now() + life}
 }
 
 // hoard returns a grant that a party has kept.
-func (w *world) hoard(who desk.Caller, slot wire.Slot) (*oldPlace, meet.Welcome) {
+func (w *world) hoard(who registrar.Caller, slot wire.Slot) (*oldPlace, meet.Welcome) {
 	h := meet.Hello{Device: []byte{byte(slot)}, Key: make([]byte, 32), InTouch: true, Stay: uint64(slot) << 8}
 	granted := w.blindGrant(who, h, slot)
 	h.Place = granted.Place
 	return &oldPlace{who, h}, granted
 }
 
-// say shows a place to every desk that runs, once.
+// say shows a place to every registrar that runs, once.
 func (w *world) say(p *oldPlace) {
 	p.hello.Note.Version++
-	for i := range w.desks {
+	for i := range w.registrars {
 		w.hello(i, p.who, p.hello)
 	}
 }

@@ -30,7 +30,7 @@ func TestNothingThatIsSaidToACoordinatorDisturbsTwoWhoTalk(t *testing.T) {
 			token := w.token("a", time.Hour)
 			keep(w.hoard(token, 0))
 			keep(w.hoard(w.token("m", time.Hour), 2))
-			for i := range w.desks {
+			for i := range w.registrars {
 				w.restart(i)
 			}
 			a := w.dial("a", "a's")

@@ -76,8 +76,8 @@ func TestASleeperGivesAVerdictOnEachFrameOfANameThatRejoinedMeanwhile(t *testing
 	}
 }
 
-// Three reach only one desk, and two only another, of whom one has a name of the three.
-func TestGroupsThatDialAtDifferentDesksMakeOneCallWithNoNameTwice(t *testing.T) {
+// Three reach only one registrar, and two only another, of whom one has a name of the three.
+func TestGroupsThatDialAtDifferentRegistrarsMakeOneCallWithNoNameTwice(t *testing.T) {
 	need.Time(t)
 	w := newWorld(t, 1)
 	w.standby = w.newRelay("b", spareAddr)
@@ -101,8 +101,8 @@ func TestPairsThatBeganApartJoinUpByThemselves(t *testing.T) {
 	w.talk(w.Now()-time.Second, in...)
 }
 
-// The desks have just restarted. Each party's pauses between tries bring it to one after about 2 s, and to the others 1.5 s later.
-func TestFourWhoDialAsTheDesksRestartMeetWithinFiveSeconds(t *testing.T) {
+// The registrars have just restarted. Each party's pauses between tries bring it to one after about 2 s, and to the others 1.5 s later.
+func TestFourWhoDialAsTheRegistrarsRestartMeetWithinFiveSeconds(t *testing.T) {
 	rare.Bug(t, "", 600, func(t *testing.T, seed uint64) rare.Reading {
 		w := newWorld(t, seed-1)
 		w.standby, w.loss = w.newRelay("b", spareAddr), 0.04
@@ -171,9 +171,9 @@ func TestANameIsKeptForFiveSecondsThoughTheCoordinatorsRestartAsItsRelayDies(t *
 		holder := w.gather("a")[0]
 		w.run(time.Duration(10_000+w.rand.IntN(2000)) * time.Millisecond)
 		holder.off, w.dead, w.drops = true, relayAddr, nil
-		for k := range w.desks {
+		for k := range w.registrars {
 			w.reboot(k)
-			w.desks[k].Expect([]string{"a", "b"}, false)
+			w.registrars[k].Expect([]string{"a", "b"}, false)
 		}
 		died := w.Now()
 		for next := w.dial("a", "another"); !next.Admitted() && w.Now() < died+20*time.Second; {
@@ -212,12 +212,12 @@ func TestASleeperIsToldThatItLostItsNameSoonAfterThereIsALeader(t *testing.T) {
 		w.dial("a", "another")
 		w.gather("b")
 		w.run(2 * time.Second)
-		for _, n := range w.desks {
+		for _, n := range w.registrars {
 			n.down = true
 		}
 		sleeper.off = false
 		w.run(time.Duration(200+w.rand.IntN(8000)) * time.Millisecond)
-		for k := range w.desks {
+		for k := range w.registrars {
 			w.reboot(k)
 		}
 		for !w.group.Serves(member{w, 0}) {

@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// Older tokens, copies and newer ones, with a place in every slot, lie to desks that all lose their disks. It waits from the start, or its peer has crashed.
-func TestAPartyThatWaitsAloneIsNotPutOutThoughTheDesksLoseTheirDisks(t *testing.T) {
+// Older tokens, copies and newer ones, with a place in every slot, lie to registrars that all lose their disks. It waits from the start, or its peer has crashed.
+func TestAPartyThatWaitsAloneIsNotPutOutThoughTheRegistrarsLoseTheirDisks(t *testing.T) {
 	need.Time(t)
 	eachSeed(t, 30, func(w *world) {
 		var all []*intruder
@@ -67,8 +67,8 @@ func TestPairsThatBeganApartJoinUpWhenAnyOfThemDialsAgain(t *testing.T) {
 	})
 }
 
-// All the desks restart every 4.5 s, which is less than a roll takes.
-func TestASlotComesFreeThoughTheDesksKeepRestarting(t *testing.T) {
+// All the registrars restart every 4.5 s, which is less than a roll takes.
+func TestASlotComesFreeThoughTheRegistrarsKeepRestarting(t *testing.T) {
 	need.Time(t)
 	eachSeed(t, 8, func(w *world) {
 		in := w.gather(four...)
@@ -76,7 +76,7 @@ func TestASlotComesFreeThoughTheDesksKeepRestarting(t *testing.T) {
 		since, next := w.Now(), w.dial("e", "e's")
 		for range 3 {
 			w.run(4500 * time.Millisecond)
-			for i := range w.desks {
+			for i := range w.registrars {
 				w.reboot(i)
 			}
 		}
@@ -102,18 +102,18 @@ func TestAChangeOfSlotsIsNoLeaving(t *testing.T) {
 	})
 }
 
-func TestASlotComesFreeOnceTheDesksStayUp(t *testing.T) {
+func TestASlotComesFreeOnceTheRegistrarsStayUp(t *testing.T) {
 	need.Time(t)
 	expectASlotAfterRestarts(t, recovers+3*time.Second)
 }
 
-func TestASlotComesFreeThoughEveryDeskRestartsEachTwoSeconds(t *testing.T) {
+func TestASlotComesFreeThoughEveryRegistrarRestartsEachTwoSeconds(t *testing.T) {
 	need.Time(t)
 	need.Fix(t, "K120")
 	expectASlotAfterRestarts(t, 0)
 }
 
-// expectASlotAfterRestarts restarts each desk every 2 s, which is too often for a leader to call a roll.
+// expectASlotAfterRestarts restarts each registrar every 2 s, which is too often for a leader to call a roll.
 func expectASlotAfterRestarts(t *testing.T, within time.Duration) {
 	w := newWorld(t, 1)
 	in := w.gather(four...)
@@ -121,7 +121,7 @@ func expectASlotAfterRestarts(t *testing.T, within time.Duration) {
 	since, next := w.Now(), w.dial("e", "e's")
 	for range 6 {
 		w.run(2 * time.Second)
-		for i := range w.desks {
+		for i := range w.registrars {
 			w.reboot(i)
 		}
 	}

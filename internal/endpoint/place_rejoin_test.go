@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// The device's first stay had its place while the date was a minute ahead, and crashed. The desk that it asked is out of reach as it dials again.
+// The device's first stay had its place while the date was a minute ahead, and crashed. The registrar that it asked is out of reach as it dials again.
 func TestAStayThatCrashedDoesNotReplaceItsSuccessor(t *testing.T) {
 	need.Time(t)
 	w := newWorld(t, 1)
@@ -39,7 +39,7 @@ func TestAStayThatCrashedDoesNotReplaceASuccessorThatWaitsAlone(t *testing.T) {
 	w.talk(w.Now()-time.Second, a, b)
 }
 
-// The same, in the ways in which a desk cannot tell that the first has crashed.
+// The same, in the ways in which a registrar cannot tell that the first has crashed.
 func TestAStayThatCrashedReplacesNoSuccessorThatItsDeviceDialledLater(t *testing.T) {
 	need.Time(t)
 	succeedACrashedStay(t, 0)
@@ -104,7 +104,7 @@ func TestAStayIsReplacedByASuccessorWhoseClockWasSetBack(t *testing.T) {
 	w.talk(w.Now()-7*time.Second, a, in[1])
 }
 
-// Only its peer can speak for the later stay, which reaches no desk.
+// Only its peer can speak for the later stay, which reaches no registrar.
 func TestAStayThatComesBackIsReplacedByASuccessorThatAnswersNoRoll(t *testing.T) {
 	need.Time(t)
 	w := newWorld(t, 1)

@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// wakeAsFive has three sleep while two more join, at desks that lose their disks. They restart again as the three wake.
+// wakeAsFive has three sleep while two more join, at registrars that lose their disks. They restart again as the three wake.
 // Of those who stay, it returns the longest that two took to hear each other, and the longest gap after that.
 func wakeAsFive(w *world) (slowest, longest time.Duration) {
 	w.standby = w.newRelay("b", spareAddr)
@@ -21,7 +21,7 @@ func wakeAsFive(w *world) (slowest, longest time.Duration) {
 		d.off = true
 	}
 	w.run(7 * time.Second)
-	for k := range w.desks {
+	for k := range w.registrars {
 		if w.rand.IntN(3) > 0 {
 			w.restart(k)
 		}
@@ -32,7 +32,7 @@ func wakeAsFive(w *world) (slowest, longest time.Duration) {
 	for _, d := range sleepers {
 		d.off = false
 	}
-	for k := range w.desks {
+	for k := range w.registrars {
 		w.After(time.Duration(w.rand.IntN(600))*time.Millisecond, func() { w.reboot(k) })
 	}
 	w.run(9 * time.Second)
@@ -122,7 +122,7 @@ func TestARelayThatHasDiedOrStartedHoldsUpANameForOnlyFiveSeconds(t *testing.T) 
 	}
 }
 
-// A desk that knows nothing gives the sleeper's slot to another, who probes the relays from it until the other desks move it on.
+// A registrar that knows nothing gives the sleeper's slot to another, who probes the relays from it until the other registrars move it on.
 func TestOneWhoPassesThroughASleepersSlotDoesNotHideItsSilence(t *testing.T) {
 	need.Time(t)
 	w := newWorld(t, 1)
@@ -138,7 +138,7 @@ func TestOneWhoPassesThroughASleepersSlotDoesNotHideItsSilence(t *testing.T) {
 	}
 }
 
-// forget has others crash in a sleeper's slot until its peers have forgotten its keys. The desks forget those others, so it keeps its place and its run.
+// forget has others crash in a sleeper's slot until its peers have forgotten its keys. The registrars forget those others, so it keeps its place and its run.
 func (w *world) forget() {
 	for i := range 6 {
 		w.run(6 * time.Second)
@@ -146,7 +146,7 @@ func (w *world) forget() {
 		w.run(2 * time.Second)
 		guest.off = true
 	}
-	for k := range w.desks {
+	for k := range w.registrars {
 		w.restart(k)
 	}
 	w.run(6 * time.Second)

@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// Parties that dial together are often given one slot by two desks, and one of them then moves.
+// Parties that dial together are often given one slot by two registrars, and one of them then moves.
 func TestPartiesThatDialTogetherAnswerForEveryFrame(t *testing.T) {
 	need.TimeOrCI(t)
 	seeds := []uint64{0, 1, 28, 110} // in the last two, a pair forgets each other as both move

@@ -36,7 +36,7 @@ func TestEachPartyIsToldOfARecorderBeforeThatGetsAnyOfItsMedia(t *testing.T) {
 	}
 }
 
-// The handshake that proves a recorder's badge also makes the pair's key, so that one it has first. It must be of no use until the party is told.
+// The handshake that proves a recorder's certificate also makes the pair's key, so that one it has first. It must be of no use until the party is told.
 func TestNoMediaIsSealedForARecorderBeforeThePartyIsTold(t *testing.T) {
 	for _, others := range [][]string{{"a"}, {"a", "b"}, {"a", "b", "c"}} {
 		w := newWorld(t, 1)

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/secure"
@@ -29,17 +29,17 @@ func (w *world) shutOut(since time.Duration, gone *device, others ...*device) {
 	}
 }
 
-// A party answers each summons once, and a Notice has no MAC. So one that is forged ahead of time could hide the real one.
-func TestARemovalsSummonsCannotBeAnsweredInAdvance(t *testing.T) {
+// A party answers each notification once, and a Notice has no MAC. So one that is forged ahead of time could hide the real one.
+func TestARemovalsNotificationCannotBeAnsweredInAdvance(t *testing.T) {
 	w := newWorld(t, 1)
 	w.direct = true // or the relay would put it out
 	in := w.gather(two...)
 	in[0].deaf = true
-	own := desk.New(desk.Config{Secret: []byte("a guess"), Fleet: fleet})
+	own := registrar.New(registrar.Config{Secret: []byte("a guess"), Fleet: fleet})
 	own.Apply(w.now(), w.now(), roster.Entry{Join: &roster.Join{Call: "c"}})
 	own.Apply(w.now(), w.now(), roster.Entry{Remove: []meet.Removal{{Call: "c", Party: "a", At: int64(w.now()/time.Second) + 1}}})
-	notice := wire.Notice{Why: wire.Summoned, Cookie: wire.Cookie{Tag: own.Summoned(w.now())[0].ID}}
-	w.carry(relayAddr, in[1].addr, wire.AppendControl(nil, wire.Header{Seat: w.desks[0].Seat("c")}, notice))
+	notice := wire.Notice{Why: wire.Notified, Cookie: wire.Cookie{Tag: own.Notified(w.now())[0].ID}}
+	w.carry(relayAddr, in[1].addr, wire.AppendControl(nil, wire.Header{Seat: w.registrars[0].Seat("c")}, notice))
 	w.run(time.Second)
 
 	since := w.Now()
@@ -54,11 +54,11 @@ func (w *world) withFalseRelays(d *device) {
 	d.cut = [3]bool{true, true, true}
 	w.hello(0, d.who, h)
 	w.run(4 * hop)
-	welcome := w.desks[0].Welcome(w.now(), d.who, h)
+	welcome := w.registrars[0].Welcome(w.now(), d.who, h)
 	welcome.Relays = falseRelays(welcome.Relays[0])
 	d.deaf, d.cut = true, cut
 	d.Welcome(w.now(), welcome)
-	for i := range w.desks {
+	for i := range w.registrars {
 		w.hello(i, d.who, d.Hello())
 	}
 }
@@ -71,7 +71,7 @@ func falseRelays(like table.Entry) (all []table.Entry) {
 	return all
 }
 
-// The lowest slot names the call's region and lists its relays, and only a real relay passes a summons on.
+// The lowest slot names the call's region and lists its relays, and only a real relay passes a notification on.
 func TestAPartyThatListsFalseRelaysCanStillBeRemoved(t *testing.T) {
 	for seed := range uint64(4) {
 		w := newWorld(t, seed)
@@ -98,7 +98,7 @@ func TestARemovedPartyCannotLeadTheOthersAstray(t *testing.T) {
 	in := w.gather("b", "c", "d")
 	h := a.Hello()
 	h.Place = nil
-	kept := w.desks[0].Welcome(w.now(), a.who, h)
+	kept := w.registrars[0].Welcome(w.now(), a.who, h)
 	kept.Relays = falseRelays(kept.Relays[0])
 	a.off = true
 	w.remove("a")
@@ -186,8 +186,8 @@ func TestAskingAgainAfterTheRollDoesNotFreeATokenOrASlot(t *testing.T) {
 	for _, name := range []string{"a", "e"} {
 		for _, every := range []time.Duration{250 * time.Millisecond, 8 * time.Second} {
 			w := newWorld(t, 1)
-			in, n := w.gather(four...), w.desks[0]
-			since, who := w.Now(), desk.Caller{Call: "c", Party: name, Issued: w.now(), Expires: w.now() + time.Hour}
+			in, n := w.gather(four...), w.registrars[0]
+			since, who := w.Now(), registrar.Caller{Call: "c", Party: name, Issued: w.now(), Expires: w.now() + time.Hour}
 			thief := meet.Hello{Stay: 1, Device: []byte("the thief's"), Key: make([]byte, 32), InTouch: true}
 			for w.Now() < since+9*time.Second {
 				for range 2 {

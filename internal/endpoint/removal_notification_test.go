@@ -14,7 +14,7 @@ import (
 // The other party reaches a relay and every coordinator, which is all that the promise of 2 s asks.
 func TestARemovalThatNoRelayPassesOnTakesTwoSeconds(t *testing.T) {
 	w := newWorld(t, 1)
-	w.direct, w.unsummoned = true, true
+	w.direct, w.unnotified = true, true
 	in := w.gather(two...)
 	w.run(2 * meet.MaxWait) // until no Hello is being held
 	in[0].deaf = true
@@ -26,7 +26,7 @@ func TestARemovalThatNoRelayPassesOnTakesTwoSeconds(t *testing.T) {
 
 func TestARemovalThatAStolenRelayWithholdsTakesTwoSeconds(t *testing.T) {
 	w := newWorld(t, 1)
-	w.direct, w.unsummoned, w.lying = true, true, true
+	w.direct, w.unnotified, w.lying = true, true, true
 	in := w.gather(two...)
 	w.run(2 * meet.MaxWait)
 	in[0].deaf = true
@@ -65,7 +65,7 @@ func TestOnlyThePartiesOfARelayThatIsCutOffWaitAtTheCoordinators(t *testing.T) {
 // The second relay is lost, and all that the first has to say is that there is no news.
 func TestARemovalTakesTwoSecondsWhenOnlyAStolenRelayIsLeft(t *testing.T) {
 	w := newWorld(t, 1)
-	w.direct, w.unsummoned, w.lying, w.standby = false, true, true, w.newRelay("b", spareAddr)
+	w.direct, w.unnotified, w.lying, w.standby = false, true, true, w.newRelay("b", spareAddr)
 	w.run(time.Second)
 	in := w.gather(two...)
 	w.run(2 * meet.MaxWait)
@@ -81,7 +81,7 @@ func TestARemovalTakesTwoSecondsWhenOnlyAStolenRelayIsLeft(t *testing.T) {
 // Here and below, as in all this world, the coordinators have no room for a watch, and parties cannot watch by UDP, as pages cannot.
 func TestAPartyIsListedAsUntoldJustAfterTheLastHonestRelayIsLost(t *testing.T) {
 	w := newWorld(t, 1)
-	w.direct, w.unsummoned, w.lying, w.standby = true, true, true, w.newRelay("b", spareAddr)
+	w.direct, w.unnotified, w.lying, w.standby = true, true, true, w.newRelay("b", spareAddr)
 	w.run(time.Second)
 	in := w.gather(two...)
 	w.run(2 * meet.MaxWait)
@@ -94,7 +94,7 @@ func TestAPartyIsListedAsUntoldJustAfterTheLastHonestRelayIsLost(t *testing.T) {
 
 func TestAPartyIsListedAsUntoldWhileTwoStolenRelaysWithholdARemoval(t *testing.T) {
 	w := newWorld(t, 1)
-	w.direct, w.unsummoned, w.lying, w.standby = true, true, true, w.newRelay("b", spareAddr)
+	w.direct, w.unnotified, w.lying, w.standby = true, true, true, w.newRelay("b", spareAddr)
 	w.run(time.Second)
 	in := w.gather(two...)
 	w.run(2 * meet.MaxWait)
@@ -105,7 +105,7 @@ func TestAPartyIsListedAsUntoldWhileTwoStolenRelaysWithholdARemoval(t *testing.T
 	w.toldOrListed(since, in[0], in[1])
 }
 
-// toldOrListed checks that no desk passes a party off as told while it still talks to one that was removed, and that all do once it has checked in.
+// toldOrListed checks that no registrar passes a party off as told while it still talks to one that was removed, and that all do once it has checked in.
 func (w *world) toldOrListed(since time.Duration, gone, d *device) {
 	need.Time(w.t)
 	stay := roster.Stay{Holder: meet.HolderOf(d.who.Party, d.Hello().Device), Number: d.Hello().Stay}
@@ -113,11 +113,11 @@ func (w *world) toldOrListed(since time.Duration, gone, d *device) {
 	if gone.gap(d, since) > 2*time.Second {
 		w.t.Error("the test shows nothing")
 	}
-	for slices.ContainsFunc(w.desks[:], untold) {
+	for slices.ContainsFunc(w.registrars[:], untold) {
 		if w.Now() > since+meet.CheckInEvery+5*time.Second {
 			w.t.Fatal("it is never told")
 		}
-		if len(d.Roster()) > 0 && slices.ContainsFunc(w.desks[:], func(n *node) bool { return !untold(n) }) {
+		if len(d.Roster()) > 0 && slices.ContainsFunc(w.registrars[:], func(n *node) bool { return !untold(n) }) {
 			w.t.Fatal("a desk says that it has been told, and it still talks to the other")
 		}
 		w.run(tick)
@@ -133,7 +133,7 @@ func TestAPartyThatFilesItsReportAndTalksOnIsDropped(t *testing.T) {
 	eachSeed(t, 4, func(w *world) {
 		in := w.gather(three...)
 		in[0].deaf = true
-		id := w.desks[0].Roster().Call("c").Named("a").ReportID("c")
+		id := w.registrars[0].Roster().Call("c").Named("a").ReportID("c")
 		since := w.Now()
 		w.group.Propose(member{w, 0}, []roster.Entry{{Filed: id}})
 		w.run(8 * time.Second)
@@ -158,7 +158,7 @@ func TestACallLeavesARevokedRelayWithoutWaitingForACheckIn(t *testing.T) {
 	stolen := map[bool]*relay.Relay{true: w.relay, false: w.standby}[w.busiest(in[0])]
 	since := w.Now()
 	w.revoked = []string{stolen.Entry().ID}
-	for _, n := range w.desks {
+	for _, n := range w.registrars {
 		n.Revoke(w.now(), w.revoked[0])
 	}
 	w.run(20 * time.Second)

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/event"
@@ -44,12 +44,12 @@ func (w *world) sitAtRelay(g meet.Welcome) {
 	again()
 }
 
-// docs/backend.md says to end a call between visits. One party of the last visit asked each desk for another slot, and kept the tickets.
+// docs/backend.md says to end a call between visits. One party of the last visit asked each registrar for another slot, and kept the tickets.
 func TestTheTicketsOfAnEndedCallKeepNobodyFromTheRelays(t *testing.T) {
 	w := newWorld(t, 1)
 	token := w.token("x", time.Hour)
 	var kept []meet.Welcome
-	for slot := range wire.Slot(len(w.desks)) {
+	for slot := range wire.Slot(len(w.registrars)) {
 		_, granted := w.hoard(token, slot)
 		kept = append(kept, granted)
 	}
@@ -63,14 +63,14 @@ func TestTheTicketsOfAnEndedCallKeepNobodyFromTheRelays(t *testing.T) {
 	w.talk(w.Now()-time.Second, in...)
 }
 
-// Each call that a backend ends is summoned for a minute, if its parties do not answer.
+// Each call that a backend ends is notified for a minute, if its parties do not answer.
 func TestEndingOtherCallsDoesNotStopTheRoll(t *testing.T) {
 	for _, name := range []string{"a", "e"} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 1)
 			in := w.gather(four...)
 			for i := range 1100 {
-				other := desk.Caller{Call: fmt.Sprint("other", i), Party: "x", Issued: w.now(), Expires: w.now() + time.Hour}
+				other := registrar.Caller{Call: fmt.Sprint("other", i), Party: "x", Issued: w.now(), Expires: w.now() + time.Hour}
 				w.hello(0, other, meet.Hello{})
 				w.After(tick*3, func() { w.group.Remove(w.now(), meet.Removal{Call: other.Call, At: int64(w.now() / time.Second)}) })
 			}
@@ -117,7 +117,7 @@ func TestARemovalDoesNotWaitBehindARoomsEarlierOnes(t *testing.T) {
 	w.run(2 * time.Second)
 	told := func(want int) {
 		t.Helper()
-		for i, n := range w.desks {
+		for i, n := range w.registrars {
 			watched, _ := n.Removals(in[1].who, in[1].Hello().Watching(1))
 			if welcome := n.Welcome(w.now(), in[1].who, in[1].Hello()); len(welcome.Removals) != want || len(watched.Removals) != want {
 				t.Errorf("desk %d tells of %d removals, and a watch of %d, want %d", i, len(welcome.Removals), len(watched.Removals), want)
@@ -141,7 +141,7 @@ func firstWelcome(w *world) int {
 	a := w.dial("a", "a's")
 	h := a.Hello()
 	w.run(time.Second)
-	text, _ := json.Marshal(w.desks[0].Welcome(w.now(), a.who, h))
+	text, _ := json.Marshal(w.registrars[0].Welcome(w.now(), a.who, h))
 	return len(text)
 }
 
@@ -160,7 +160,7 @@ func TestACallStartsAsSoonInARoomWithManyRemovals(t *testing.T) {
 // It was removed before the newcomer joined, so the newcomer is not told of that. It heeds nobody, and no relay has been told.
 func TestANewcomerDoesNotMeetAPartyThatWasRemovedBeforeItJoined(t *testing.T) {
 	w := newWorld(t, 1)
-	w.unsummoned, w.lying = true, true
+	w.unnotified, w.lying = true, true
 	gone := w.gather("x")[0]
 	gone.deaf = true
 	w.remove("x")
@@ -171,7 +171,7 @@ func TestANewcomerDoesNotMeetAPartyThatWasRemovedBeforeItJoined(t *testing.T) {
 	w.talk(w.Now()-8*time.Second, in...)
 }
 
-func TestAPartyThatWasPutOutIsNoStrangerThoughADeskThatLagsHasANewNoteOfIt(t *testing.T) {
+func TestAPartyThatWasPutOutIsNoStrangerThoughARegistrarThatLagsHasANewNoteOfIt(t *testing.T) {
 	for _, revoked := range []bool{false, true} {
 		w := newWorld(t, 1)
 		w.run(time.Second)
@@ -181,7 +181,7 @@ func TestAPartyThatWasPutOutIsNoStrangerThoughADeskThatLagsHasANewNoteOfIt(t *te
 		w.run(10 * time.Second)
 		stays, h := in[1], in[1].Hello()
 		clear(h.Seen[:])
-		late := w.desks[0].Welcome(w.now(), stays.who, h)
+		late := w.registrars[0].Welcome(w.now(), stays.who, h)
 		late.Notes[0].Version += 100
 		if in[0].off = true; revoked {
 			stays.Welcome(stays.now(), meet.Welcome{Bare: true, Revoked: []string{"stolen"}})

@@ -66,7 +66,7 @@ func TestASeatedPartyChangesOverToATicketThatIsHoursNewer(t *testing.T) {
 	w := newWorld(t, 1)
 	in := w.gather(two...)
 	a, since := in[0], w.Now()
-	later := w.desks[0].Welcome(w.now()+14*time.Hour, a.who, a.Hello())
+	later := w.registrars[0].Welcome(w.now()+14*time.Hour, a.who, a.Hello())
 	joined := false
 	w.tap = func(_ *device, d wire.Datagram) {
 		if _, m, _ := wire.ParseControl(d.Data); m != nil && m.Type() == wire.TypeJoin && !m.(wire.Join).Listen {
@@ -89,8 +89,8 @@ func TestTicketsThatWereLatelyRenewedDoNotHoldAStandby(t *testing.T) {
 	var old []*intruder
 	for slot, name := range []string{"x", "y"} {
 		i := w.intruder(w.token(name, time.Second), wire.Slot(slot))
-		w.desks[0].Hello(w.now(), i.who, i.hello)
-		r := w.desks[0].Welcome(w.now(), i.who, i.hello).Renewal
+		w.registrars[0].Hello(w.now(), i.who, i.hello)
+		r := w.registrars[0].Welcome(w.now(), i.who, i.hello).Renewal
 		i.grant.Ticket, i.grant.Secret, old = r.Ticket, r.Secret, append(old, i)
 	}
 	w.restart(0)
@@ -108,16 +108,16 @@ func (w *world) endAt(at time.Duration) {
 	w.group.Remove(w.now(), meet.Removal{Call: "c", At: int64(at / time.Second)})
 }
 
-// One desk is cut off as the call is ended, and is the only one that the first party of the next visit can reach.
-func TestTheNextVisitMeetsThoughADeskMissedTheEnding(t *testing.T) {
+// One registrar is cut off as the call is ended, and is the only one that the first party of the next visit can reach.
+func TestTheNextVisitMeetsThoughARegistrarMissedTheEnding(t *testing.T) {
 	need.Time(t)
 	eachSeed(t, 20, func(w *world) {
-		w.desks[0].isolated = true
+		w.registrars[0].isolated = true
 		w.run(2 * time.Second)
 		w.endAt(w.now())
 		w.run(2 * time.Second)
 		in := append(w.apart(0, "a"), w.gather("b", "c")...)
-		w.desks[0].isolated = false
+		w.registrars[0].isolated = false
 		w.run(3 * time.Second)
 		w.talk(w.Now()-time.Second, in...)
 	})
@@ -142,7 +142,7 @@ func TestThoseWhoTalkInAVisitThatWasEndedStayAndStillHearOfRemovals(t *testing.T
 	})
 }
 
-// The desks remember nobody, and the call is ended twice in a row.
+// The registrars remember nobody, and the call is ended twice in a row.
 func TestEveryVisitHearsOfItsEnding(t *testing.T) {
 	need.Time(t)
 	w := newWorld(t, 1)
@@ -153,7 +153,7 @@ func TestEveryVisitHearsOfItsEnding(t *testing.T) {
 		in := w.gather(two...)
 		w.run(2 * meet.MaxWait)
 		endings = append(endings, w.now()-time.Second, w.now())
-		for i := range w.desks {
+		for i := range w.registrars {
 			w.restart(i)
 			for _, at := range endings {
 				w.endAt(at)

@@ -25,7 +25,7 @@ func TestACallLearnsThatItsSilentStandbyHasMoved(t *testing.T) {
 		}
 		since := w.Now()
 		w.dead = relayAddr
-		for _, n := range w.desks {
+		for _, n := range w.registrars {
 			n.down = true
 		}
 		w.run(4 * time.Second)

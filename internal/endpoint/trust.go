@@ -14,8 +14,8 @@ func (e *Endpoint) dropOver(now time.Duration, p *peer) {
 	}
 }
 
-// trusts reports whether a run may be met, as far as the keys and the removals behind our badges go.
-func (e *Endpoint) trusts(r *run, b meet.Badge) bool {
+// trusts reports whether a run may be met, as far as the keys and the removals behind our certificates go.
+func (e *Endpoint) trusts(r *run, b meet.Certificate) bool {
 	return e.trust.Allows(e.place.own, b) || e.hasMet(r, b)
 }
 
@@ -23,12 +23,12 @@ func (e *Endpoint) trusts(r *run, b meet.Badge) bool {
 func (e *Endpoint) takeRevoked(now time.Duration, keys []string) {
 	e.trust.Revoke(keys)
 	for _, was := range e.former {
-		if e.trust.Revokes(was.Badge) {
+		if e.trust.Revokes(was.Certificate) {
 			e.depart(now, was)
 		}
 	}
 	for _, p := range e.peers {
-		if p != nil && e.trust.Revokes(p.Badge) {
+		if p != nil && e.trust.Revokes(p.Certificate) {
 			e.notes.read[p.slot].Key = nil
 			e.close(now, p)
 			e.unseat(now, p, false)
@@ -39,7 +39,7 @@ func (e *Endpoint) takeRevoked(now time.Duration, keys []string) {
 	}
 }
 
-// Met returns the keys that this party's badge and its peers' name, for a Hello's Met.
+// Met returns the keys that this party's certificate and its peers' name, for a Hello's Met.
 func (e *Endpoint) Met() []string {
 	keys := []string{e.place.own.Signer}
 	for _, p := range e.peers {
@@ -51,7 +51,7 @@ func (e *Endpoint) Met() []string {
 	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return key == "" })
 }
 
-func (e *Endpoint) mistrust(now time.Duration, b meet.Badge) {
+func (e *Endpoint) mistrust(now time.Duration, b meet.Certificate) {
 	ask, tell := e.trust.Doubt(now, b)
 	if tell {
 		e.tellApart(now, meet.Outdated)

@@ -131,8 +131,8 @@ func TestAReportThatAHangUpLeftInTheOutboxIsSentLater(t *testing.T) {
 	}
 	call.Close()
 	repeat(t, "the outbox to empty", func() bool {
-		letters, err := client.Outbox{Dir: outbox}.Pending()
-		return err == nil && len(letters) == 0
+		pendingReports, err := client.Outbox{Dir: outbox}.Pending()
+		return err == nil && len(pendingReports) == 0
 	})
 }
 

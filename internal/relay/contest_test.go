@@ -24,7 +24,7 @@ func TestASeatIsCountedWhoeverContestsItsSlotsAtOnce(t *testing.T) {
 		c, draw := (&rig{addrs: uint32(n)}).granted(n+1, n+1, wire.Slot(n%4)), rand.New(rand.NewPCG(uint64(n), 1))
 		all.Go(func() {
 			for range 1000 {
-				m := wire.Join{Cookie: r.gate.Load().Cookie(now(), c.peer.Addr, false), Priority: wire.Failover}
+				m := wire.Join{Cookie: r.verifier.Load().Cookie(now(), c.peer.Addr, false), Priority: wire.Failover}
 				for _, packet := range [][]byte{c.request(m), c.request(wire.Ping{}), c.sealed(wire.Media, 100, 0xffff), c.request(wire.Leave{})}[:1+draw.IntN(4)] {
 					r.Receive(now(), c.peer, packet, func(Peer, []byte) {})
 				}
@@ -59,7 +59,7 @@ func TestNothingIsCarriedTwiceOrToOrFromOneThatWasRemoved(t *testing.T) {
 			all[draw.IntN(10)].join(wire.Failover)
 			if r.wait(100 * time.Millisecond); step > 30 && step%6 == 0 {
 				removed[n] = true
-				r.Void(r.now, []meet.Summons{{Seat: 1, Void: []ticket.Token{{Party: uint32(n + 1), Issued: 1}}}})
+				r.Void(r.now, []meet.Notification{{Seat: 1, Void: []ticket.Token{{Party: uint32(n + 1), Issued: 1}}}})
 			}
 			for n, a := range all {
 				for _, b := range all {

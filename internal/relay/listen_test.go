@@ -82,7 +82,7 @@ func TestAnotherDeviceCannotPassForARunByNamingIt(t *testing.T) {
 	rival.lane = wire.NewLane(0, 1)
 	rival.mustJoin()
 	peer = r.seated(1, 1)
-	if r.Summon(r.now, []meet.Summons{{Seat: 1, Void: []ticket.Token{other.Token}}}, r.send); rival.reaches(peer) {
+	if r.Notify(r.now, []meet.Notification{{Seat: 1, Void: []ticket.Token{other.Token}}}, r.send); rival.reaches(peer) {
 		t.Error("it hid from its removal under the token of the party before it")
 	}
 }
@@ -90,7 +90,7 @@ func TestAnotherDeviceCannotPassForARunByNamingIt(t *testing.T) {
 func TestARemovedPartyCannotRubOutItsSuccessorsAddress(t *testing.T) {
 	r, token := newRig(t, Config{Capacity: 1}), ticket.Token{Party: 7, Issued: 1}
 	removed := r.holder(ticket.Ticket{Call: "c1", Seat: 1, Holder: [8]byte{1}, Token: token, Expiry: epoch + time.Hour}, 2)
-	r.Summon(r.now, []meet.Summons{{Seat: 1, Void: []ticket.Token{token}}}, r.send)
+	r.Notify(r.now, []meet.Notification{{Seat: 1, Void: []ticket.Token{token}}}, r.send)
 	far := r.caller(1, 0)
 	far.listen()
 	if removed.listen(); !r.seated(1, 1).reaches(far) {

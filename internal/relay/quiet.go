@@ -65,8 +65,8 @@ func (p *probers) tick(now time.Duration) {
 	}
 }
 
-// Quiet answers the summonses that ask which of a call's slots have long been silent here.
-func (r *Relay) Quiet(now time.Duration, asked []meet.Summons) (all []meet.Quiet) {
+// Quiet answers the notifications that ask which of a call's slots have long been silent here.
+func (r *Relay) Quiet(now time.Duration, asked []meet.Notification) (all []meet.Quiet) {
 	p := &r.probers
 	for _, s := range asked {
 		if !s.Roll || len(all) == mostQuiet {

@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Without names a safeguard to leave out, "gate" or "fsync", to show that the
+// Without names a safeguard to leave out, "vote guard" or "fsync", to show that the
 // fault tests fail without it. Only the linker's -X flag can set it.
 var Without string
 

@@ -8,12 +8,12 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 )
 
-// A store's founder may rearrange its state until it first passes the gate. If its disk then goes back, it may do that again, and otherwise.
+// A store's founder may rearrange its state until it first passes the vote guard. If its disk then goes back, it may do that again, and otherwise.
 // So nobody copies it before then, and whoever copies it afterwards first saves the proof that it had passed.
 
 // dropFirstState is for a disk that has gone back to before its history's first election. A refill cannot build on what it has.
 func (n *Node) dropFirstState(answers []Answer) error {
-	if own := n.Answer(); n.gate.refounds || !own.unproven() || own.Applied == 0 {
+	if own := n.Answer(); n.voteGuard.refounds || !own.unproven() || own.Applied == 0 {
 		return nil
 	}
 	if err := lacksCopy(answers, n.config.ID); err != nil {
@@ -45,9 +45,9 @@ func (n *Node) Unproven() bool { return !n.mayCopy(n.Answer()) }
 func (a Answer) unproven() bool { return a.Starting && a.Term == raftlog.FirstTerm && !a.Last.Empty() }
 
 // witnessFounder saves what a node with no log has heard, before it copies anything.
-// Nothing else would show that the founder had passed its gate, if that disk went back before the first election.
+// Nothing else would show that the founder had passed its vote guard, if that disk went back before the first election.
 func (n *Node) witnessFounder() error {
-	if n.gate.refounds || !n.disk.Log.Standing().Last.Empty() {
+	if n.voteGuard.refounds || !n.disk.Log.Standing().Last.Empty() {
 		return nil
 	}
 	return n.disk.Log.SaveHeard()
@@ -55,7 +55,7 @@ func (n *Node) witnessFounder() error {
 
 // awaitWitnesses holds a founder back from peers of release d32179ec, which would save no proof.
 func (n *Node) awaitWitnesses(f floor, answers []Answer) error {
-	if n.gate.refounds || f.last.Term != raftlog.FirstTerm || !n.Answer().unproven() {
+	if n.voteGuard.refounds || f.last.Term != raftlog.FirstTerm || !n.Answer().unproven() {
 		return nil
 	}
 	if old := idsOf(answers, func(a Answer) bool { return a.untouched() && a.Inherited == nil }); len(old) > 0 {
@@ -64,4 +64,4 @@ func (n *Node) awaitWitnesses(f floor, answers []Answer) error {
 	return nil
 }
 
-func (n *Node) mayCopy(a Answer) bool { return n.gate.refounds || !a.unproven() }
+func (n *Node) mayCopy(a Answer) bool { return n.voteGuard.refounds || !a.unproven() }

@@ -126,12 +126,12 @@ func (g *Group) run() {
 	g.stopNode()
 }
 
-// startNode starts the node behind the gate, unless it is given its floor.
+// startNode starts the node behind the vote guard, unless it is given its floor.
 func (g *Group) startNode(f *floor) {
 	ctx, cancel := context.WithCancelCause(g.ctx)
 	n, ended := NewNode(ctx, g.config, g.disk, g.peers, g.replica), make(chan struct{})
-	n.gate.refounds = true
-	n.gate.floor.Store(f)
+	n.voteGuard.refounds = true
+	n.voteGuard.floor.Store(f)
 	g.node.Store(n)
 	g.stopNode = func() { cancel(errFounding); <-ended }
 	go func() {

@@ -15,7 +15,7 @@ type Answer struct {
 	ID        int  `json:"id"`
 	Size      int  `json:"size"`
 	Bootstrap bool `json:"bootstrap"`
-	// Starting is set at the gate, where a node writes nothing.
+	// Starting is set at the vote guard, where a node writes nothing.
 	Starting bool `json:"starting"`
 	Leader   bool `json:"leader"`
 	// Hears is set if it knows of a leader, and Copying as in its Progress.

@@ -23,7 +23,7 @@ const (
 	AsideFor = 5 * time.Second
 )
 
-// needed reports whether the gate must hear from a node, which it must unless the longest log that it has heard of has that node out.
+// needed reports whether the vote guard must hear from a node, which it must unless the longest log that it has heard of has that node out.
 //
 // A node goes out in two steps, and comes back in two: voter, non-voter, out, non-voter, voter. Raft begins no step until the
 // one before is committed, and with three nodes that takes both of the others. So if a log has a node out, it has no vote in any.
@@ -37,7 +37,7 @@ func needed(heard []Answer, id int) bool {
 	return longest.Last.Empty() || longest.Members.HasID(id)
 }
 
-// outnumbered reports whether one of five can pass the gate without a member that is silent, since the fifth is out.
+// outnumbered reports whether one of five can pass the vote guard without a member that is silent, since the fifth is out.
 //
 // Every quorum is then three of four, and so has one of the two others that answered. They hold all that was committed, and know
 // of every term that was won. Only its leader counts a term's acknowledgements, and the silent one must not be that:

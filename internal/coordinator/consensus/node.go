@@ -1,7 +1,7 @@
 // Package consensus replicates a state machine among the coordinators: Raft, behind
-// a gate that keeps a node with an old or empty disk from voting.
+// a vote guard that keeps a node with an old or empty disk from voting.
 //
-// A Node is one member of one history. It passes the gate (gate.go, judge.go, tail.go), fetches
+// A Node is one member of one history. It passes the vote guard (vote guard.go, judge.go, tail.go), fetches
 // what the log has dropped (refill.go), and then runs Raft (raft.go, transport.go) over a synced log (raftlog).
 // It takes silent peers out (members.go), shortens elections (election.go), and carries proposals to the leader (propose.go).
 package consensus
@@ -114,7 +114,7 @@ type Node struct {
 	peers     *Peers
 	gatherer  link.Gatherer
 	transport *transport
-	gate      gate
+	voteGuard voteGuard
 	refills   chan uint64
 	// turn is held to change the state. A refill keeps it until the state is whole again.
 	turn sync.Mutex
@@ -130,12 +130,12 @@ type Node struct {
 	answers atomic.Pointer[[]Answer]
 	// lettingBack is its own reign, if its last step in that was to let a peer back and not to take one out.
 	lettingBack atomic.Pointer[reign]
-	// raft is nil until the gate has its floor.
+	// raft is nil until the vote guard has its floor.
 	raft atomic.Pointer[raft.Raft]
 	// waiting says why the node has not caught up yet, and is nil once it has.
 	waiting atomic.Pointer[string]
 	probe   atomic.Pointer[probe]
-	// inherited is as in its Answer. starts counts each peer's questions from its gate.
+	// inherited is as in its Answer. starts counts each peer's questions from its vote guard.
 	inherited atomic.Pointer[raftlog.Point]
 	starts    [raftlog.MostNodes]atomic.Uint64
 	// loss is set while the peers' answers show that committed entries may be gone, or out of reach.
@@ -164,14 +164,14 @@ func NewNode(ctx context.Context, c Config, disk *Disk, peers *Peers, m Machine)
 func (n *Node) Run(t Tuning, fail func(error)) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	if n.inherit(); !n.passGate() {
+	if n.inherit(); !n.passVoteGuard() {
 		return
 	}
 	workers.Go(n.watchPeers)
 	// A node that is only behind will be sent the log, or be told to refill.
 	var goal uint64
 	if n.disk.Log.Standing().Mending {
-		goal = n.gate.floor.Load().committed
+		goal = n.voteGuard.floor.Load().committed
 	}
 	if n.wait("refilling from the other coordinators"); !n.refill(goal) {
 		return

@@ -83,7 +83,7 @@ func (n *Node) Leader() int {
 func (n *Node) Commit(entry []byte) (any, error) {
 	r := n.raft.Load()
 	if r == nil {
-		return nil, errGate
+		return nil, errVoteGuard
 	}
 	future := r.Apply(entry, Patience)
 	if err := n.settle(future); err != nil {
@@ -98,7 +98,7 @@ func (n *Node) Commit(entry []byte) (any, error) {
 func (n *Node) Snapshot() error {
 	r := n.raft.Load()
 	if r == nil {
-		return errGate
+		return errVoteGuard
 	}
 	return n.settle(r.Snapshot())
 }

@@ -56,7 +56,7 @@ func (n *Node) refill(goal uint64) bool {
 		}
 		if n.Has(least) {
 			break
-		} else if !n.sleep(gateRetry) {
+		} else if !n.sleep(voteGuardRetry) {
 			return false
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/coordinator/consensus/raftlog"
 )
 
-// Node 4 is out, node 3 is silent, and node 2 is at the gate.
+// Node 4 is out, node 3 is silent, and node 2 is at the vote guard.
 func TestASilentMemberIsWaitedForUnlessEveryQuorumHasAnswered(t *testing.T) {
 	for name, spoil := range map[string]func(a *Answer){
 		"":                           func(*Answer) {},
@@ -62,14 +62,14 @@ func TestOneWildClockOrFlagExpiresNothing(t *testing.T) {
 	}
 }
 
-func TestTheGateRefusesVotesThatMayHaveBeenGivenOrWouldLoseEntries(t *testing.T) {
+func TestTheVoteGuardRefusesVotesThatMayHaveBeenGivenOrWouldLoseEntries(t *testing.T) {
 	at := func(term, index uint64) raftlog.Point { return raftlog.Point{Term: term, Index: index} }
 	floor, _ := judge([]Answer{
 		{Standing: raftlog.Standing{Term: 7, Last: at(5, 90)}},
 		{Standing: raftlog.Standing{Term: 6, Last: at(6, 80)}},
 		{},
 	})
-	var g gate
+	var g voteGuard
 	g.floor.Store(&floor)
 	if g.allows(7, at(6, 80)) || g.allows(8, at(5, 90)) || g.allows(8, at(6, 79)) || !g.allows(8, at(6, 80)) {
 		t.Errorf("floor %+v", floor)
@@ -82,7 +82,7 @@ func TestAFailedDiskIsNeverCalledEmpty(t *testing.T) {
 	}
 }
 
-// Node 0 led, and node 4 has the longest log but is at the gate.
+// Node 0 led, and node 4 has the longest log but is at the vote guard.
 func TestTheFollowerThatCanWinStandsFirstAndNoTwoShareARank(t *testing.T) {
 	var answers []Answer
 	for id, last := range []uint64{99, 80, 90, 90, 95} {

@@ -63,7 +63,7 @@ func (r *replica) load() error {
 	}
 	r.saved = at
 	r.size.Store(int64(len(state)))
-	// A crash may have come between a new history's snapshot and its log. A log that is blank stays so, for the gate to see.
+	// A crash may have come between a new history's snapshot and its log. A log that is blank stays so, for the vote guard to see.
 	if logged := r.group.disk.Log.Standing().Cluster; logged != 0 && logged != at.Cluster {
 		return r.beginLog()
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // Only a log that reaches the floor can win an election, and the one that set it may be on a disk that is full or slow.
-// Such a disk can still be read. So a node at its gate copies the end of that log, and can then stand in its place.
+// Such a disk can still be read. So a node at its vote guard copies the end of that log, and can then stand in its place.
 //
 // That commits nothing. And a log only becomes more up to date, so it keeps whatever it had that is or will be committed.
 
@@ -21,7 +21,7 @@ const tailFormat = "cluster=%d&term=%d&index=%d"
 //
 // Nothing is copied once Raft runs. So a failure is an error the first time, and for as long as no election could be won without the copy.
 func (n *Node) reachFloor(f floor, answers []Answer) error {
-	if n.gate.refounds || slices.ContainsFunc(answers, func(a Answer) bool { return a.Leader && a.canWin() }) {
+	if n.voteGuard.refounds || slices.ContainsFunc(answers, func(a Answer) bool { return a.Leader && a.canWin() }) {
 		return nil
 	}
 	least := f.withinReach(answers)
@@ -47,8 +47,8 @@ func (n *Node) reachFloor(f floor, answers []Answer) error {
 	}
 	if missed == nil || !n.disk.Log.Standing().Last.Before(f.last) {
 		return nil
-	} else if !n.gate.missedTail {
-		n.gate.missedTail = true
+	} else if !n.voteGuard.missedTail {
+		n.voteGuard.missedTail = true
 		return missed
 	}
 	return f.awaited(answers)

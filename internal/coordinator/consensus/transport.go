@@ -22,14 +22,14 @@ import (
 const resendEvery = 50 * time.Millisecond
 
 var (
-	errGate      = errors.New("held back by the start-up gate")
+	errVoteGuard = errors.New("held back by the start-up gate")
 	errLed       = errors.New("a leader has been heard")
 	errRefilling = errors.New("still refilling")
 	// ErrUnfit is the answer of a node that cannot write.
 	ErrUnfit = errors.New("this node's disk has failed, hangs or is slow")
 )
 
-// A transport carries Raft's messages over the links. It enforces the gate, holds
+// A transport carries Raft's messages over the links. It enforces the vote guard, holds
 // snapshots back until the state has their entries, and steers around the
 // library's known faults. A peer's address is its number.
 type transport struct {
@@ -196,8 +196,8 @@ func (t *transport) vouch(command any) {
 func (t *transport) mayVote(term, lastTerm, lastIndex uint64) error {
 	if t.node.refilling.Load() {
 		return errRefilling
-	} else if !t.node.gate.allows(term, raftlog.Point{Term: lastTerm, Index: lastIndex}) {
-		return errGate
+	} else if !t.node.voteGuard.allows(term, raftlog.Point{Term: lastTerm, Index: lastIndex}) {
+		return errVoteGuard
 	}
 	return nil
 }
@@ -227,12 +227,12 @@ func (t *transport) call(to raft.ServerAddress, kind int, request, response any)
 		_, err = t.unwrap(b, response)
 	}
 	if err == nil && t.node.starts[id].Load() != starts {
-		return errGate
+		return errVoteGuard
 	}
 	return err
 }
 
-// noteStart is called before a peer at its gate is told how far its log had got. An answer of its last process
+// noteStart is called before a peer at its vote guard is told how far its log had got. An answer of its last process
 // that is still on its way no longer counts, since its disk may have gone back to just before that answer.
 func (n *Node) noteStart(peer string) {
 	if id, err := strconv.Atoi(peer); err == nil && uint(id) < raftlog.MostNodes {
@@ -240,7 +240,7 @@ func (n *Node) noteStart(peer string) {
 	}
 }
 
-// RequestVote implements raft.Transport. A candidate votes for itself, so the gate works both ways.
+// RequestVote implements raft.Transport. A candidate votes for itself, so the vote guard works both ways.
 func (t *transport) RequestVote(_ raft.ServerID, to raft.ServerAddress, req *raft.RequestVoteRequest, resp *raft.RequestVoteResponse) error {
 	if err := t.admit(req); err != nil {
 		return err

@@ -17,11 +17,11 @@ const (
 	watchLife = 3 * meet.WatchEvery
 	// mostWatches take about 300 MB, and are for 300,000 calls of four with two networks each. One token has at most mostSockets.
 	mostWatches, mostSockets = 2_400_000, 4
-	// A summons is sent repeats times, further apart than a party heeds them. It is kept for those that come later.
-	repeats, repeatEvery, summonsLife = 4, 260 * time.Millisecond, time.Minute
+	// A notification is sent repeats times, further apart than a party heeds them. It is kept for those that come later.
+	repeats, repeatEvery, notificationLife = 4, 260 * time.Millisecond, time.Minute
 )
 
-// Watches passes the summonses for removals to the parties that watch by UDP. It is not safe for concurrent use.
+// Watches passes the notifications for removals to the parties that watch by UDP. It is not safe for concurrent use.
 type Watches struct {
 	secret wire.Key
 	// own makes the cookies, so that no other coordinator's are good here.
@@ -29,7 +29,7 @@ type Watches struct {
 	bySeat   map[uint32][]watcher
 	count    int
 	swept    time.Duration
-	summoned map[uint32]*summons
+	notified map[uint32]*notification
 	unsaved  []byte
 }
 
@@ -39,7 +39,7 @@ type watcher struct {
 	heard time.Duration
 }
 
-type summons struct {
+type notification struct {
 	id   uint32
 	at   time.Duration
 	sent time.Duration
@@ -50,7 +50,7 @@ type Send func(to netip.AddrPort, packet []byte)
 
 // NewWatches takes the key that parties' WatchKeys derive from.
 func NewWatches(secret wire.Key) *Watches {
-	return &Watches{secret: secret, own: wire.Key{rand.Uint64(), rand.Uint64()}, bySeat: map[uint32][]watcher{}, summoned: map[uint32]*summons{}}
+	return &Watches{secret: secret, own: wire.Key{rand.Uint64(), rand.Uint64()}, bySeat: map[uint32][]watcher{}, notified: map[uint32]*notification{}}
 }
 
 // cookie changes every WatchEvery.
@@ -109,32 +109,32 @@ func (all *Watches) put(w watcher) bool {
 
 // catchUp tells a watcher of a removal that came before it.
 func (all *Watches) catchUp(w watcher, send Send) {
-	if s := all.summoned[w.Seat]; s != nil {
+	if s := all.notified[w.Seat]; s != nil {
 		w.tell(s.id, send)
 	}
 }
 
 func (w *watcher) tell(id uint32, send Send) {
-	send(w.addr, wire.AppendControl(nil, wire.Header{Seat: w.Seat}, wire.Notice{Why: wire.Summoned, Cookie: wire.Cookie{Tag: id}}))
+	send(w.addr, wire.AppendControl(nil, wire.Header{Seat: w.Seat}, wire.Notice{Why: wire.Notified, Cookie: wire.Cookie{Tag: id}}))
 }
 
-// Summon takes some for the next Tick to send.
-func (all *Watches) Summon(now time.Duration, some []meet.Summons) {
+// Notify takes some for the next Tick to send.
+func (all *Watches) Notify(now time.Duration, some []meet.Notification) {
 	for _, s := range some {
-		all.summoned[s.Seat] = &summons{id: s.ID, at: now}
+		all.notified[s.Seat] = &notification{id: s.ID, at: now}
 	}
 }
 
 // Tick sends what is due, and forgets what is old.
 func (all *Watches) Tick(now time.Duration, send Send) {
-	maps.DeleteFunc(all.summoned, func(seat uint32, s *summons) bool {
+	maps.DeleteFunc(all.notified, func(seat uint32, s *notification) bool {
 		if s.sent < repeats && now >= s.at+s.sent*repeatEvery {
 			s.sent++
 			for i := range all.bySeat[seat] {
 				all.bySeat[seat][i].tell(s.id, send)
 			}
 		}
-		return now > s.at+summonsLife
+		return now > s.at+notificationLife
 	})
 	if now < all.swept+watchLife {
 		return

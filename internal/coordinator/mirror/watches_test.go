@@ -37,7 +37,7 @@ func TestOnlyAWatchersOwnAddressIsToldOfItsCallsRemovals(t *testing.T) {
 	for n := range 100 {
 		now := time.Second + time.Duration(n)*100*time.Millisecond
 		if n%20 == 0 {
-			all.Summon(now, []meet.Summons{{Seat: 7, ID: uint32(n + 1)}})
+			all.Notify(now, []meet.Notification{{Seat: 7, ID: uint32(n + 1)}})
 		}
 		all.Tick(now, send)
 	}
@@ -48,7 +48,7 @@ func TestOnlyAWatchersOwnAddressIsToldOfItsCallsRemovals(t *testing.T) {
 	if all.Receive(11*time.Second, port(6), watch(all, 11*time.Second, port(6), 7, 3, 1), send); got[6] <= answer {
 		t.Error("one that comes after the removal is not told")
 	}
-	if all.Tick(time.Hour, send); all.count+len(all.bySeat)+len(all.summoned) > 0 {
+	if all.Tick(time.Hour, send); all.count+len(all.bySeat)+len(all.notified) > 0 {
 		t.Error("something is kept for good")
 	}
 }
@@ -66,7 +66,7 @@ func TestRecordedWatchesDrawOnlyAnAnswerAndBlindNobody(t *testing.T) {
 		all.Receive(now+1, port(10+n), watch(NewWatches(secret), now, port(10+n), 7, 1, uint32(10+n)), send)
 		all.Receive(now+1, port(20+n), watch(all, now-2*meet.WatchEvery, port(20+n), 7, 1, uint32(20+n)), send)
 	}
-	all.Summon(now, []meet.Summons{{Seat: 7, ID: 1}})
+	all.Notify(now, []meet.Notification{{Seat: 7, ID: 1}})
 	for range 20 {
 		now += 100 * time.Millisecond
 		all.Tick(now, send)

@@ -108,7 +108,7 @@ func (r *rig) cutOff(hold func(delay), silent ...int) (leader, old int, rollBack
 }
 
 // Nodes 3 and 4 have not heard that one of them is out, and the old disk has forgotten. So those three take themselves for a majority.
-func TestOneOfFiveThatPassedTheGateBesideTwoSilentDoesNotSideWithThem(t *testing.T) {
+func TestOneOfFiveThatPassedTheVoteGuardBesideTwoSilentDoesNotSideWithThem(t *testing.T) {
 	need.Time(t)
 	t.Parallel()
 	r := newRig(t, 5)

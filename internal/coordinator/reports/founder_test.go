@@ -86,13 +86,13 @@ func (r *rig) cutOnceRefilled(ids ...int) (cut func()) {
 	}
 }
 
-// One of the others passes its gate before the founder does, and all lose power once they have copied it.
+// One of the others passes its vote guard before the founder does, and all lose power once they have copied it.
 func TestAFounderThatIsPutBackBeforeTheFirstElectionNumbersReportsAsTheOthersDo(t *testing.T) {
 	need.TimeOrCI(t)
 	r, putFileBack, rollBack := restoredWithAFileAway(t)
 	cutPower := r.cutOnceRefilled(1, 2)
 	r.refused.Store("raft")
-	r.deaf.Store(1) // which holds the founder at its gate
+	r.deaf.Store(1) // which holds the founder at its vote guard
 	r.start(0, 1, 2)
 	r.eventually(func(context.Context) error {
 		if !r.node(1).node.Refilling() {

@@ -107,7 +107,7 @@ func TestAFullDisksLogIsCopiedEvenWhereItWasNeverCommitted(t *testing.T) {
 	}
 }
 
-func TestTwoSoundNodesElectALeaderThoughTheFullOneDiesOnceTheyHavePassedTheirGates(t *testing.T) {
+func TestTwoSoundNodesElectALeaderThoughTheFullOneDiesOnceTheyHavePassedTheirVoteGuards(t *testing.T) {
 	need.TimeOrCI(t)
 	r, free := fillable(t)
 	sick, a, b := r.outrun()

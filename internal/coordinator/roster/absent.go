@@ -97,7 +97,7 @@ func (s *State) recover(e Event) {
 	switch {
 	case e.Left == "" && !s.Knows(e):
 		s.tell(e)
-		s.await(e.Call, Member{Badge: meet.Badge{Party: e.Party, Issued: e.Issued}, Number: e.Stay, Place: Place{Returns: e.Returns}, Joined: e.At}, lostSweeps)
+		s.await(e.Call, Member{Badge: meet.Certificate{Party: e.Party, Issued: e.Issued}, Number: e.Stay, Place: Place{Returns: e.Returns}, Joined: e.At}, lostSweeps)
 	case e.Left != "" && m == nil:
 		s.tell(e)
 	case e.Left == HungUp || e.Left == Filed: // any other reason may never have been committed, and is found again if it holds

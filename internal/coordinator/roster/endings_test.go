@@ -43,7 +43,7 @@ func TestAThousandEndingsASecondNeverFillTheRoster(t *testing.T) {
 	now := epoch + minutes*time.Minute
 	for n := 0; n < rate*60*minutes; n += 97 {
 		call, at := strconv.Itoa(n), epoch+time.Duration(n/rate)*time.Second
-		void := s.Void(call, meet.Badge{Party: "a", Issued: seconds(at)}) == CallEnded
+		void := s.Void(call, meet.Certificate{Party: "a", Issued: seconds(at)}) == CallEnded
 		if at < now-kept {
 			if !void && !s.Forgets(now, at) {
 				t.Fatalf("call %d's token would be good again if tokens lived longer", n)
@@ -51,7 +51,7 @@ func TestAThousandEndingsASecondNeverFillTheRoster(t *testing.T) {
 			continue
 		}
 		remembered := void && s.LastEnding(call) == uint32(seconds(at)) && s.Covers(meet.Removal{Call: call, At: seconds(at)})
-		if !remembered || s.Forgets(now, at) || s.Void(call, meet.Badge{Party: "a", Issued: seconds(at) + 1}) != "" {
+		if !remembered || s.Forgets(now, at) || s.Void(call, meet.Certificate{Party: "a", Issued: seconds(at) + 1}) != "" {
 			t.Fatalf("call %d's ending is forgotten, or voids too much", n)
 		}
 	}

@@ -42,9 +42,9 @@ type Entry struct {
 
 // A Join asks for a place.
 type Join struct {
-	Call   string     `json:"call"`
-	Badge  meet.Badge `json:"badge"`
-	Number uint64     `json:"number"`
+	Call   string           `json:"call"`
+	Badge  meet.Certificate `json:"badge"` // snapshots store the name of this field
+	Number uint64           `json:"number"`
 	// Prefer is where the search for a slot begins.
 	Prefer wire.Slot `json:"prefer,omitempty"`
 	// Returns is what the place will have. A Join that comes late has too few, and so revives nobody.
@@ -55,7 +55,7 @@ type Join struct {
 	Offer bool `json:"offer,omitempty"`
 	// Replaces is the version of the place of an earlier stay on the same device. The party must have named it, which one that has crashed cannot do.
 	Replaces time.Duration `json:"replaces,omitempty"`
-	// Unclaimed says that that stay never showed its place to the desk that proposes this.
+	// Unclaimed says that that stay never showed its place to the registrar that proposes this.
 	Unclaimed bool `json:"unclaimed,omitempty"`
 	// Idle says that no relay heard the call as this history began.
 	Idle bool `json:"idle,omitempty"`

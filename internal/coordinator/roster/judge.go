@@ -11,12 +11,12 @@ import (
 )
 
 // A party in a call seldom speaks to the coordinators. So before one loses its place, the leader calls the roll: it has the
-// call summoned, and counts silence from then on. Another party's or a relay's word can keep a member in, and can never put one out.
+// call notified, and counts silence from then on. Another party's or a relay's word can keep a member in, and can never put one out.
 
 const (
 	// RollTime is how uncertain a peer's word is.
 	RollTime = time.Second
-	// AskFor is how long a Join that waits is judged for. Its desk proposes it again sooner, while the party asks.
+	// AskFor is how long a Join that waits is judged for. Its registrar proposes it again sooner, while the party asks.
 	AskFor = 2500 * time.Millisecond
 	// crashedAfter is two check-ins.
 	crashedAfter = 2 * meet.CheckInEvery
@@ -181,7 +181,7 @@ func (a *asker) issued() int64 {
 	return a.Badge.Issued
 }
 
-// Rolls lists the calls whose parties must be summoned.
+// Rolls lists the calls whose parties must be notified.
 func (j *Judge) Rolls() []string { return slices.Sorted(maps.Keys(j.rolls)) }
 
 // Uncalled says that one of those could not be. Nobody is silent who has not been asked, so its roll begins again.

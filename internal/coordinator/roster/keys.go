@@ -31,7 +31,7 @@ type Keys struct {
 func (s *State) Keys() Keys { return s.keys }
 
 // Lacks reports whether a majority is known to lack a key. Only a key that a majority had can have admitted anyone,
-// so if a party has met a badge with this one, it was taken out, though the roster may have lost that.
+// so if a party has met a certificate with this one, it was taken out, though the roster may have lost that.
 func (s *State) Lacks(key string) bool {
 	return s.keysKnown() && !slices.Contains(s.keys.Trusted, key) && !slices.Contains(s.keys.Undecided, key)
 }

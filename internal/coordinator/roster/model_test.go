@@ -29,7 +29,7 @@ const (
 )
 
 type party struct {
-	badge       meet.Badge
+	certificate meet.Certificate
 	number      uint64
 	place       *Place
 	returns     int
@@ -42,7 +42,7 @@ type party struct {
 	ended          bool
 }
 
-func (p *party) stay() Stay { return Stay{p.badge.Holder, p.number} }
+func (p *party) stay() Stay { return Stay{p.certificate.Holder, p.number} }
 
 type seating struct {
 	stay    uint64
@@ -133,7 +133,7 @@ func (w *model) joined(e Event) {
 	m := c.Member(p.stay())
 	for _, o := range w.parties { // one that the log never ended, and that was heard throughout, must not lose its slot or its name
 		talks := o != p && o.place != nil && !o.gone && !o.ended
-		if w.lost && talks && (o.place.Slot == m.Slot || o.badge.Party == m.Party) {
+		if w.lost && talks && (o.place.Slot == m.Slot || o.certificate.Party == m.Party) {
 			if o.ended = true; e.Claim == Unclaimed && w.now-o.gapAt > freeTicks+outTicks && !w.someoneOut() {
 				w.broke["evicted"] = true
 			}
@@ -147,9 +147,9 @@ func (w *model) joined(e Event) {
 	}
 }
 
-// hello does as a desk does, and its answer as a party does.
+// hello does as a registrar does, and its answer as a party does.
 func (w *model) hello(p *party) {
-	c, j := w.IntN(3), Join{Call: "c", Badge: p.badge, Number: p.number, Returns: p.returns, Shown: p.place, Replaces: p.replaces}
+	c, j := w.IntN(3), Join{Call: "c", Badge: p.certificate, Number: p.number, Returns: p.returns, Shown: p.place, Replaces: p.replaces}
 	if w.now < p.deafUntil {
 		c = p.only
 	}
@@ -159,9 +159,9 @@ func (w *model) hello(p *party) {
 		w.propose(c, Entry{Join: &j}, func() {
 			call := w.state.Call("c")
 			end, ended := w.state.Ended("c", p.stay())
-			void := w.state.Void("c", p.badge) != ""
+			void := w.state.Void("c", p.certificate) != ""
 			w.send(func() {
-				switch m, own := call.Member(p.stay()), call.Named(p.badge.Party); {
+				switch m, own := call.Member(p.stay()), call.Named(p.certificate.Party); {
 				case p.gone:
 				case m != nil && (p.place == nil || m.Version > p.place.Version):
 					p.place, p.returns = &m.Place, m.Returns
@@ -170,7 +170,7 @@ func (w *model) hello(p *party) {
 					w.hangUp(p)
 				case ended:
 					p.returns = max(p.returns, end.Returns+1)
-				case own != nil && own.Holder == p.badge.Holder && p.place == nil:
+				case own != nil && own.Holder == p.certificate.Holder && p.place == nil:
 					p.replaces = max(p.replaces, own.Version)
 				}
 			})
@@ -334,9 +334,9 @@ func (w *model) dial() {
 	name := fmt.Sprint(w.IntN(6))
 	issued := seconds(w.date()) - w.Int64N(60)
 	p := &party{number: uint64(len(w.parties)), heardAt: never, gapAt: w.now}
-	p.badge = meet.Badge{Party: name, Holder: meet.HolderOf(name, []byte{byte(w.IntN(2))}), Issued: issued, Expires: issued + 7200}
+	p.certificate = meet.Certificate{Party: name, Holder: meet.HolderOf(name, []byte{byte(w.IntN(2))}), Issued: issued, Expires: issued + 7200}
 	for _, o := range w.parties { // a device that dials again has lost its last stay
-		o.gone = o.gone || o.badge.Holder == p.badge.Holder
+		o.gone = o.gone || o.certificate.Holder == p.certificate.Holder
 	}
 	w.parties = append(w.parties, p)
 }

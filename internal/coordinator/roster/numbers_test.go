@@ -10,7 +10,7 @@ import (
 
 // expectNumberKept has so many other stays join after one, and then a snapshot read.
 func expectNumberKept(t *testing.T, others uint64) {
-	s, j := New(), &Join{Call: "c", Badge: meet.Badge{Party: "a"}, Number: 7}
+	s, j := New(), &Join{Call: "c", Badge: meet.Certificate{Party: "a"}, Number: 7}
 	s.Apply(epoch, Entry{Join: j})
 	for n := range others {
 		s.noteNumber("other", &Member{Number: n})

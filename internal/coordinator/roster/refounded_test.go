@@ -29,7 +29,7 @@ func TestAFoundingByAClockThatWasAheadKeepsNoNewTokenOutOfTheNext(t *testing.T) 
 	s := New()
 	s.Found(epoch + 3*time.Hour)
 	s.Found(epoch)
-	if old, fresh := (meet.Badge{Issued: seconds(epoch)}), (meet.Badge{Issued: seconds(epoch) + 1}); s.Defers(old, false) == nil || s.Defers(fresh, false) != nil {
+	if old, fresh := (meet.Certificate{Issued: seconds(epoch)}), (meet.Certificate{Issued: seconds(epoch) + 1}); s.Defers(old, false) == nil || s.Defers(fresh, false) != nil {
 		t.Errorf("tokens wait for the store up to %d s after the founding", s.DoubtsBefore()-seconds(epoch))
 	}
 }

@@ -157,7 +157,7 @@ func (s *State) Forgets(now, issued time.Duration) bool {
 }
 
 // Void returns why a token is, if it is: Removed, CallEnded or Revoked.
-func (s *State) Void(call string, b meet.Badge) (why Reason) {
+func (s *State) Void(call string, b meet.Certificate) (why Reason) {
 	if _, revoked := s.keys.Revoked[b.Signer]; revoked {
 		return Revoked
 	}
@@ -181,7 +181,7 @@ var (
 )
 
 // Defers returns why a token that is not void cannot be given a place yet, if it cannot. One that has had a place may have a retired key.
-func (s *State) Defers(b meet.Badge, hadPlace bool) error {
+func (s *State) Defers(b meet.Certificate, hadPlace bool) error {
 	if b.Issued < s.DoubtsBefore() {
 		return ErrUnseeded
 	}

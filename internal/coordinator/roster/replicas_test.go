@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// anyEntry need not be one that a desk would propose.
+// anyEntry need not be one that a registrar would propose.
 func anyEntry(r *rand.Rand, s *State) Entry {
 	one := func(of ...string) string { return of[r.IntN(len(of))] }
 	j := joinOf(one("c", "d", "e"), one("a", "b", "c", "d", "e"), one("phone", "laptop"), r.Uint64N(20))

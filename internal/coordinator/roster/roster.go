@@ -51,12 +51,12 @@ type Place struct {
 
 // A Member is a stay that has a slot, or was the last to have it. It is never changed.
 type Member struct {
-	meet.Badge
+	Badge
 	Number uint64
 	Place
 	// Joined is the date of the grant.
 	Joined time.Duration
-	// History names the one that gave it its place, or was shown that. Desks do not pass it on.
+	// History names the one that gave it its place, or was shown that. Registrars do not pass it on.
 	History time.Duration `json:"-"`
 	// Left says why it no longer has the slot, and LeftAt is the call's version then.
 	Left   Reason
@@ -194,7 +194,7 @@ func New() *State {
 	}
 }
 
-// A Change tells a desk which call to look at again.
+// A Change tells a registrar which call to look at again.
 type Change struct {
 	Call string
 	// Joined and Left name a stay that has.
@@ -352,3 +352,6 @@ func (s *State) sweep(sweep Sweep) {
 }
 
 func seconds(t time.Duration) int64 { return int64(t / time.Second) }
+
+// Badge is the name under which snapshots store a member's certificate, since gob goes by the names of fields.
+type Badge = meet.Certificate

@@ -14,8 +14,8 @@ import (
 )
 
 func joinOf(call, party, device string, number uint64) *Join {
-	badge := meet.Badge{Party: party, Holder: meet.HolderOf(party, []byte(device)), Issued: seconds(epoch), Expires: seconds(epoch + time.Hour)}
-	return &Join{Call: call, Badge: badge, Number: number}
+	certificate := meet.Certificate{Party: party, Holder: meet.HolderOf(party, []byte(device)), Issued: seconds(epoch), Expires: seconds(epoch + time.Hour)}
+	return &Join{Call: call, Badge: certificate, Number: number}
 }
 
 func (s *State) admit(j *Join) *Member {

@@ -33,7 +33,7 @@ func (b *busy) play(d time.Duration, every int) (most int) {
 	for end := b.now() + d; b.now() < end; b.second += every {
 		now, call := b.now(), strconv.Itoa(b.second)
 		if b.second%3600 == 0 {
-			b.Apply(now, Entry{Join: &Join{Call: call, Badge: meet.Badge{Party: "a", Issued: seconds(now), Expires: seconds(now + b.life)}}})
+			b.Apply(now, Entry{Join: &Join{Call: call, Badge: meet.Certificate{Party: "a", Issued: seconds(now), Expires: seconds(now + b.life)}}})
 		}
 		b.Apply(now, Entry{Remove: []meet.Removal{{Call: call, Party: b.party, At: seconds(now)}}})
 		b.judge.Hear(now, Testimony{From: 0, Release: ThisRelease})
@@ -50,7 +50,7 @@ func (b *busy) check(t *testing.T, every int) {
 	t.Helper()
 	for n := 0; n < b.second; n += every {
 		at := epoch + time.Duration(n)*time.Second
-		void, refused := b.Void(strconv.Itoa(n), meet.Badge{Party: "a", Issued: seconds(at)}) != "", b.Forgets(b.now(), at)
+		void, refused := b.Void(strconv.Itoa(n), meet.Certificate{Party: "a", Issued: seconds(at)}) != "", b.Forgets(b.now(), at)
 		if !void && !refused {
 			t.Fatalf("the token of second %d is good again", n)
 		} else if refused && b.now() < at+b.life+PastLife {

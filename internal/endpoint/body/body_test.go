@@ -23,7 +23,7 @@ func samplePresence() Presence {
 	return Presence{
 		Sent: time.Second, Echoes: []Echo{{Run: 9, Sent: 20 * time.Millisecond, Claim: clock.Claim{Lead: -time.Hour, Declared: time.Second}}},
 		Timed: true, Offset: clock.Offset{Least: 57 * 365 * 24 * time.Hour, Most: 57*365*24*time.Hour + 5*time.Millisecond}, Floor: 60 * time.Millisecond,
-		Introduction: &Introduction{Badge: []byte("tech"), Captured: Counts{50, 30}}, Route: []byte{1, 2},
+		Introduction: &Introduction{Certificate: []byte("tech"), Captured: Counts{50, 30}}, Route: []byte{1, 2},
 	}
 }
 

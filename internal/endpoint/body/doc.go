@@ -63,7 +63,7 @@
 // # Presence: runs and clocks
 //
 //	flags(1) sent  [run(4) sent lead declared(ms)]  [least width]  [floor(ms)]  [leapt(ms) leapt-by]  [ask]  [introduction]  router's part
-//	introduction = flags(1: receive-only, n-2) length badge too-old×n       for the first n streams
+//	introduction = flags(1: receive-only, n-2) length certificate too-old×n       for the first n streams
 //
 // In a call of three or four, "ask" is the kbit/s that the writer needs of the reader's downlink.
 //

@@ -43,8 +43,8 @@ type Echo struct {
 
 // An Introduction is what a party needs to know of another, once.
 type Introduction struct {
-	// Badge is a meet.Badge.
-	Badge       []byte
+	// Certificate is a meet.Certificate.
+	Certificate []byte
 	ReceiveOnly bool
 	// Captured counts the frames that are too old to play.
 	Captured Counts
@@ -53,12 +53,12 @@ type Introduction struct {
 // Append appends the introduction.
 func (i Introduction) Append(b []byte) []byte {
 	n := extent(i.Captured)
-	return appendCounts(appendBytes(append(b, flags(i.ReceiveOnly)|byte(n)<<1), i.Badge), n, i.Captured)
+	return appendCounts(appendBytes(append(b, flags(i.ReceiveOnly)|byte(n)<<1), i.Certificate), n, i.Captured)
 }
 
 func (r *reader) introduction() *Introduction {
 	is := r.byte()
-	i := &Introduction{ReceiveOnly: is&1 != 0, Badge: r.bytes(), Captured: r.counts(r.extent(is >> 1))}
+	i := &Introduction{ReceiveOnly: is&1 != 0, Certificate: r.bytes(), Captured: r.counts(r.extent(is >> 1))}
 	return i
 }
 

@@ -21,7 +21,7 @@ func TestAGroupThatFailedOverInTwoHalvesComesTogetherAgain(t *testing.T) {
 				w.join(slot, time.Duration(5+10*slot)*ms)
 			}
 			w.run(5 * time.Second)
-			w.noDesk = true
+			w.noRegistrar = true
 			reached := [...]*testRelay{w.relays[3+seed], w.relays[11-seed/2]}
 			w.loses = func(from *party, d wire.Datagram) bool { return d.Addr != reached[from.slot%2].addr }
 			w.run(10*time.Second + time.Duration(seed)*700*ms)

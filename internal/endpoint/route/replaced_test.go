@@ -31,7 +31,7 @@ func (w *world) runWithNews(seconds int) {
 // An operator replaces the only spare relay during a call, and then the one in use dies.
 func TestACallFailsOverToARelayThatWasReplacedMeanwhile(t *testing.T) {
 	for name, replace := range map[string]func(*world, *testRelay){
-		"a new id at the old address": func(w *world, y *testRelay) { y.id, w.noDesk = "new", true },
+		"a new id at the old address": func(w *world, y *testRelay) { y.id, w.noRegistrar = "new", true },
 		"the old id at a new address": func(_ *world, y *testRelay) { y.addr = address(1, 9, 0) },
 	} {
 		for seed := range uint64(4) {
@@ -44,7 +44,7 @@ func TestACallFailsOverToARelayThatWasReplacedMeanwhile(t *testing.T) {
 				replace(w, spare)
 				spare.Relay = relay.New(w.now, relay.Config{ID: spare.id, Region: "eu", Addr: spare.addr, Capacity: 100, Keys: []ticket.RelayKey{fleetKey.For(spare.id)}})
 				w.runWithNews(15)
-				home.dead, w.noDesk = true, true
+				home.dead, w.noRegistrar = true, true
 				w.runWithNews(3)
 				w.expectGaps(1500 * ms)
 			})
@@ -67,7 +67,7 @@ func TestACallFailsOverThoughAllItsOtherRelaysWereReplaced(t *testing.T) {
 				}
 			}
 			w.runWithNews(15)
-			home.dead, w.noDesk = true, true
+			home.dead, w.noRegistrar = true, true
 			w.runWithNews(3)
 			w.expectGaps(1500 * ms)
 		})
@@ -82,7 +82,7 @@ func leavesARevokedRelay(t *testing.T, within time.Duration) {
 	w.runWithNews(5)
 	stolen := w.inUse()
 	w.revoked = []string{stolen.id}
-	w.desk.Unlist(stolen.id)
+	w.registrar.Unlist(stolen.id)
 	w.run(within)
 	if w.expectGaps(1500 * ms); w.inUse() == stolen || stolen.Load().Calls > 0 {
 		t.Fatalf("the call is still at a relay that was revoked %v ago", within)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 )
@@ -21,7 +21,7 @@ func TestACallKeepsItsRelaysThroughARotationOfTheFleetKey(t *testing.T) {
 	for _, y := range w.relays {
 		y.Rekey([]ticket.RelayKey{fleetKey.For(y.id), next.For(y.id)})
 	}
-	w.desk = desk.New(desk.Config{Secret: fmt.Append(nil, 1), Fleet: next})
+	w.registrar = registrar.New(registrar.Config{Secret: fmt.Append(nil, 1), Fleet: next})
 	w.run(meet.CheckInEvery + 10*time.Second)
 	for _, y := range w.relays {
 		y.Rekey([]ticket.RelayKey{next.For(y.id)})

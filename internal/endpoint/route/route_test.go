@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -86,7 +86,7 @@ func TestMediaResumesWhenItsRelayFails(t *testing.T) {
 		for _, lateBy := range []time.Duration{0, 2 * time.Second} {
 			t.Run(fmt.Sprint(name, ", feedback ", lateBy), func(t *testing.T) {
 				settled(t, nil, func(w *world, phone, _ *party) {
-					w.noDesk, w.lateBy = true, lateBy
+					w.noRegistrar, w.lateBy = true, lateBy
 					w.run(3 * time.Second)
 					c.fault(w, phone)
 					w.run(8 * time.Second)
@@ -166,7 +166,7 @@ func TestAnOutageMovesNothingAndTheCallResumesByItself(t *testing.T) {
 			t.Run(fmt.Sprint(name, " ", outage), func(t *testing.T) {
 				settled(t, prepare, func(w *world, phone, clinic *party) {
 					used := phone.using[clinic.slot]
-					phone.networks[0].dead, w.noDesk = true, true
+					phone.networks[0].dead, w.noRegistrar = true, true
 					w.run(outage)
 					if c := phone.Candidates(clinic.slot); len(c) == 0 || c[0].Path != used || c[0].State != route.Doubted {
 						w.t.Errorf("in the outage, the paths are %+v", c)
@@ -322,7 +322,7 @@ func TestALateJoinerFindsTheCallThoughEveryNoteIsLost(t *testing.T) {
 		first.dead = true
 		w.run(6 * time.Second)
 		first.dead = false
-		w.desk = desk.New(desk.Config{Secret: fmt.Append(nil, seed), Fleet: fleetKey})
+		w.registrar = registrar.New(registrar.Config{Secret: fmt.Append(nil, seed), Fleet: fleetKey})
 		w.run(time.Second)
 		w.expectGaps(160 * ms)
 		w.join(wire.Slot(seed%2*3), 20*ms)

@@ -18,7 +18,7 @@ func TestAFalseWordThatASilentRelayHasMovedDoesNotLoseIt(t *testing.T) {
 	liar, spare := w.inUse(), w.otherNear()
 	lie := spare.Entry()
 	lie.Addr, lie.Seq = address(1, 9, 0), lie.Seq+1000
-	w.noDesk = true
+	w.noRegistrar = true
 	for second := range 40 {
 		spare.dead = second < 20
 		liar.Learn(w.now, []table.Entry{lie})
@@ -36,7 +36,7 @@ func loseHomeAfterTheSpareMoved(t *testing.T) (*world, *testRelay) {
 	w.join(1, 5*ms)
 	w.runWithNews(5)
 	home, spare := w.inUse(), w.otherNear()
-	spare.addr, w.noDesk = address(1, 9, 0), true
+	spare.addr, w.noRegistrar = address(1, 9, 0), true
 	spare.Relay = relay.New(w.now, relay.Config{ID: spare.id, Region: "eu", Addr: spare.addr, Capacity: 100, Keys: []ticket.RelayKey{fleetKey.For(spare.id)}})
 	w.runWithNews(15)
 	home.dead = true

@@ -20,7 +20,7 @@ func (p *party) candidate(to *party, test func(route.Candidate) bool) (route.Pat
 
 // loseWhereabouts drops the Presences of a party that are long enough to hold them.
 func (w *world) loseWhereabouts(of *party) {
-	w.noDesk, w.loses = true, func(from *party, d wire.Datagram) bool {
+	w.noRegistrar, w.loses = true, func(from *party, d wire.Datagram) bool {
 		return from == of && wire.Type(d.Data[0]) == wire.Presence && len(d.Data) > 70
 	}
 }
@@ -56,7 +56,7 @@ func TestALaneThatIsHeardIsOfferedThoughItsPartyLastSaidThatItWasDead(t *testing
 			w.t.Fatal("a dead lane is offered")
 		}
 		phone.networks[0].blockUDP = false
-		w.noDesk, w.loses = true, func(from *party, d wire.Datagram) bool { return from == phone && wire.Type(d.Data[0]) == wire.Presence }
+		w.noRegistrar, w.loses = true, func(from *party, d wire.Datagram) bool { return from == phone && wire.Type(d.Data[0]) == wire.Presence }
 		for range 500 {
 			if path, ok := phone.candidate(clinic, byUDP); ok {
 				phone.seal(wire.Media, path, nil)

@@ -19,7 +19,7 @@ import (
 )
 
 // The handshake is Noise_IXpsk0_25519_AESGCM_SHA256: one round trip, in which each side proves a key that the
-// other did not know before. A badge then says whose that key is.
+// other did not know before. A certificate then says whose that key is.
 var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
 
 // MessageSize is that of both messages: an ephemeral key, a sealed static one, and a tag.
@@ -49,7 +49,7 @@ func DeviceFor(source *rand.Rand, device []byte, call, party string) []byte {
 	return expand(must(hkdf.Extract(sha256.New, device, nil)), "device "+call+"/"+party, 16)
 }
 
-// Public is the key that a coordinator signs a badge for.
+// Public is the key that a coordinator signs a certificate for.
 func (id *Identity) Public() []byte { return id.static.Public }
 
 // Enter takes the call's key from a coordinator, and the application's own secret, if it has one.

@@ -41,11 +41,11 @@ func (t *Trust) Revoke(keys []string) {
 	}
 }
 
-// Revokes reports whether a badge's token was signed by one.
-func (t *Trust) Revokes(b meet.Badge) bool { return slices.Contains(t.revoked, b.Signer) }
+// Revokes reports whether a certificate's token was signed by one.
+func (t *Trust) Revokes(b meet.Certificate) bool { return slices.Contains(t.revoked, b.Signer) }
 
-// Bars reports whether a badge's wearer has been put out, in any way.
-func (t *Trust) Bars(b meet.Badge) bool {
+// Bars reports whether a certificate's wearer has been put out, in any way.
+func (t *Trust) Bars(b meet.Certificate) bool {
 	return t.Revokes(b) || t.over[b.Granted] == dropped || slices.ContainsFunc(t.removals, func(r meet.Removal) bool { return r.Bars(b) })
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 func TestARetiredKeysPartyMeetsOnlyNewcomersToItsOwnVisit(t *testing.T) {
-	old := meet.Badge{Signer: "retired", Granted: meet.Version(100 * time.Second)}
+	old := meet.Certificate{Signer: "retired", Granted: meet.Version(100 * time.Second)}
 	for name, c := range map[string]struct {
 		signer        string
 		since         int64
@@ -20,7 +20,7 @@ func TestARetiredKeysPartyMeetsOnlyNewcomersToItsOwnVisit(t *testing.T) {
 		"the same key":        {"retired", 90, true, false},
 		"an unlisted earlier": {"new", 90, false, false},
 	} {
-		next := meet.Badge{Signer: c.signer, Since: c.since, Granted: meet.Version(200 * time.Second)}
+		next := meet.Certificate{Signer: c.signer, Since: c.since, Granted: meet.Version(200 * time.Second)}
 		theirs, ours := Trust{signers: []string{"new"}, first: old.Granted}, Trust{signers: []string{"new"}, first: next.Granted}
 		if c.listed {
 			ours.earlier = []meet.Version{old.Granted}
@@ -32,9 +32,9 @@ func TestARetiredKeysPartyMeetsOnlyNewcomersToItsOwnVisit(t *testing.T) {
 }
 
 func TestARetiredKeysPartyThatComesBackMeetsThoseWhoJoinedItsVisitMeanwhile(t *testing.T) {
-	first, back := meet.Version(100*time.Second), meet.Badge{Signer: "retired", Granted: meet.Version(300 * time.Second)}
+	first, back := meet.Version(100*time.Second), meet.Certificate{Signer: "retired", Granted: meet.Version(300 * time.Second)}
 	for since, meets := range map[int64]bool{90: true, 150: false, 0: false} {
-		next := meet.Badge{Signer: "new", Since: since, Granted: meet.Version(200 * time.Second)}
+		next := meet.Certificate{Signer: "new", Since: since, Granted: meet.Version(200 * time.Second)}
 		theirs, ours := Trust{signers: []string{"new"}, first: first}, Trust{signers: []string{"new"}, first: next.Granted}
 		if meets {
 			ours.List(0, meet.Welcome{Returned: []meet.Version{back.Granted}})

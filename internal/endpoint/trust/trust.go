@@ -9,10 +9,10 @@ import (
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
-// mistrustEvery is how often a badge that we do not trust has the coordinators asked again. After mistrustFor, the application is told.
+// mistrustEvery is how often a certificate that we do not trust has the coordinators asked again. After mistrustFor, the application is told.
 const mistrustEvery, mistrustFor = 2 * time.Second, 5 * time.Second
 
-// A Trust is what the coordinators say of the badges that they have signed. A badge lasts as long as its token,
+// A Trust is what the coordinators say of the certificates that they have signed. A certificate lasts as long as its token,
 // but the key that signed the token may have been taken out since, or the party removed by a removal that they have lost.
 type Trust struct {
 	removals []meet.Removal
@@ -33,7 +33,7 @@ type Trust struct {
 	returned []meet.Version
 	// over has the places whose stays have ended, with when we were told.
 	over map[meet.Version]time.Duration
-	// since is when we began to be shown badges that we do not trust, and askAt is the soonest that we ask again.
+	// since is when we began to be shown certificates that we do not trust, and askAt is the soonest that we ask again.
 	since, askAt time.Duration
 }
 
@@ -78,27 +78,27 @@ func (t *Trust) List(now time.Duration, w meet.Welcome) {
 	}
 }
 
-// listed reports whether a badge is of a place that was in the call when we joined, or came later. We are told of no removal from before then.
-func (t *Trust) listed(b meet.Badge) bool {
+// listed reports whether a certificate is of a place that was in the call when we joined, or came later. We are told of no removal from before then.
+func (t *Trust) listed(b meet.Certificate) bool {
 	return b.Granted > t.first || slices.Contains(t.earlier, b.Granted)
 }
 
-func (t *Trust) signs(b meet.Badge) bool {
+func (t *Trust) signs(b meet.Certificate) bool {
 	return t.signers == nil || slices.Contains(t.signers, b.Signer)
 }
 
 // Placed takes the version of a grant.
 func (t *Trust) Placed(v meet.Version) { t.first = cmp.Or(t.first, v) }
 
-// Allows reports whether the wearers of two badges may meet for the first time. One is our own.
-func (t *Trust) Allows(own, b meet.Badge) bool {
+// Allows reports whether the wearers of two certificates may meet for the first time. One is our own.
+func (t *Trust) Allows(own, b meet.Certificate) bool {
 	undoubted := t.sure || min(own.Issued, b.Issued) >= t.doubts
 	return undoubted && t.listed(b) && t.keysAllow(own, b)
 }
 
 // keysAllow lets a newcomer whose key is good vouch for an earlier party of its visit, whose key has since been retired.
 // The roster lists nobody whose key was taken out.
-func (t *Trust) keysAllow(own, b meet.Badge) bool {
+func (t *Trust) keysAllow(own, b meet.Certificate) bool {
 	second := func(v meet.Version) int64 { return int64(time.Duration(v) / time.Second) }
 	switch {
 	case !t.signs(own):
@@ -109,9 +109,9 @@ func (t *Trust) keysAllow(own, b meet.Badge) bool {
 	return slices.Contains(t.earlier, b.Granted) && own.Continues(b, second(b.Granted))
 }
 
-// Doubt takes a badge that was not allowed. What we know may be out of date: the key may be a new one, or the place one that
+// Doubt takes a certificate that was not allowed. What we know may be out of date: the key may be a new one, or the place one that
 // a lost roster has just regained. So it reports whether to ask the coordinators, and whether it is time to tell the application.
-func (t *Trust) Doubt(now time.Duration, b meet.Badge) (ask, tell bool) {
+func (t *Trust) Doubt(now time.Duration, b meet.Certificate) (ask, tell bool) {
 	if now < t.askAt {
 		return false, false
 	}

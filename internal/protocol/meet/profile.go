@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/report"
 )
 
-// A Profile is what a party's token tells the others of it. Its limits, in bytes, leave a badge room in a handshake's packet.
+// A Profile is what a party's token tells the others of it. Its limits, in bytes, leave a certificate room in a handshake's packet.
 type Profile struct {
 	// Name is for showing to people, in any script.
 	Name, Role string
@@ -44,7 +44,7 @@ func NewProfile(name, role string, sends []string, recorder bool) (Profile, erro
 	return p, errors.Join(errs...)
 }
 
-// CheckParty checks the name that goes in a badge with the profile. Beyond report.MaxName, it takes room that the profile leaves.
+// CheckParty checks the name that goes in a certificate with the profile. Beyond report.MaxName, it takes room that the profile leaves.
 func (p Profile) CheckParty(party string) error {
 	const room = report.MaxName + maxDisplayName + maxRole + maxRights
 	if err := report.CheckParty("party", party); err != nil {

@@ -7,21 +7,21 @@ import (
 	"testing"
 )
 
-func TestABadgeVouchesForAProfileOnlyWithItsName(t *testing.T) {
+func TestACertificateVouchesForAProfileOnlyWithItsName(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	p, err := NewProfile("a/b 李", "nurse", nil, true)
 	if err != nil || p.Sends.Allow("camera") {
 		t.Fatalf("got %+v, %v", p, err)
 	}
-	badge := Badge{Party: "ann", Profile: p}
-	signed := badge.Sign(key, Wearer{})
-	if got, err := ReadBadge(signed, public, Wearer{}); got != badge {
+	certificate := Certificate{Party: "ann", Profile: p}
+	signed := certificate.Sign(key, Wearer{})
+	if got, err := ReadCertificate(signed, public, Wearer{}); got != certificate {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	if _, err := ReadBadge(signed[:badgeFields+ed25519.SignatureSize+len("ann")], public, Wearer{}); err == nil {
+	if _, err := ReadCertificate(signed[:certificateFields+ed25519.SignatureSize+len("ann")], public, Wearer{}); err == nil {
 		t.Error("took a badge whose rights were cut off")
 	}
-	if got, err := ReadBadge(badge.Nameless().Sign(key, Wearer{}), public, Wearer{}); err != nil || got != (Badge{}) {
+	if got, err := ReadCertificate(certificate.Nameless().Sign(key, Wearer{}), public, Wearer{}); err != nil || got != (Certificate{}) {
 		t.Errorf("a nameless badge says %+v, %v", got, err)
 	}
 }

@@ -25,7 +25,7 @@ func join(t testing.TB, by FleetKey, relay string, lane wire.Lane, edit func(tic
 	return b.Request(nil, wire.Header{From: lane}, wire.Join{})
 }
 
-func check(g *Gate, packet []byte) (Ticket, bool) {
+func check(g *Verifier, packet []byte) (Ticket, bool) {
 	h, m, _ := wire.ParseControl(packet)
 	j, ok := m.(wire.Join)
 	if !ok {
@@ -36,8 +36,8 @@ func check(g *Gate, packet []byte) (Ticket, bool) {
 }
 
 func TestATicketIsGoodOnlyAsIssued(t *testing.T) {
-	gate, asIs, own := NewGate(NewFleetKey([]byte("older")).For("a"), fleet.For("a")), func([]byte) {}, wire.NewLane(1, 0)
-	if got, ok := check(gate, join(t, fleet, "a", own, asIs)); !ok || got != issued {
+	verifier, asIs, own := NewVerifier(NewFleetKey([]byte("older")).For("a"), fleet.For("a")), func([]byte) {}, wire.NewLane(1, 0)
+	if got, ok := check(verifier, join(t, fleet, "a", own, asIs)); !ok || got != issued {
 		t.Fatalf("got %+v, %v", got, ok)
 	}
 	for name, packet := range map[string][]byte{
@@ -48,7 +48,7 @@ func TestATicketIsGoodOnlyAsIssued(t *testing.T) {
 		"renamed":                  join(t, fleet, "a", own, func(b []byte) { b[len(b)-1]++ }),
 		"handed on":                join(t, fleet, "a", own, func(b []byte) { b[fixedSize]++ }),
 	} {
-		if _, ok := check(gate, packet); ok {
+		if _, ok := check(verifier, packet); ok {
 			t.Errorf("accepted a ticket that was %s", name)
 		}
 	}
@@ -57,13 +57,13 @@ func TestATicketIsGoodOnlyAsIssued(t *testing.T) {
 func TestATicketIsUselessWithoutItsSecret(t *testing.T) {
 	ticket, _ := fleet.Issue(issued)
 	thief, _ := NewBearer(ticket, make([]byte, secretSize), "a", 5)
-	h, gate := wire.Header{From: wire.NewLane(1, 0)}, NewGate(fleet.For("a"))
-	if _, ok := check(gate, thief.Request(nil, h, wire.Join{})); ok {
+	h, verifier := wire.Header{From: wire.NewLane(1, 0)}, NewVerifier(fleet.For("a"))
+	if _, ok := check(verifier, thief.Request(nil, h, wire.Join{})); ok {
 		t.Error("joined")
 	}
 	ping := thief.Request(nil, h, wire.Ping{})
 	h, m, _ := wire.ParseControl(ping)
-	if _, ok := gate.Pass(ping, h, m.(wire.Ping).Pass); ok {
+	if _, ok := verifier.Pass(ping, h, m.(wire.Ping).Pass); ok {
 		t.Error("pinged")
 	}
 }
@@ -111,12 +111,12 @@ func stolen(relays ...string) FleetKey {
 
 func TestStolenRelaysMakeNoTicketForAnyOther(t *testing.T) {
 	thief, own, asIs := stolen("a", "b"), wire.NewLane(1, 0), func([]byte) {}
-	if _, ok := check(NewGate(fleet.For("a")), join(t, thief, "a", own, asIs)); !ok {
+	if _, ok := check(NewVerifier(fleet.For("a")), join(t, thief, "a", own, asIs)); !ok {
 		t.Fatal("the test shows nothing: the thief cannot even fool the relay that it stole")
 	}
 	for i := range 1000 {
 		other := fmt.Sprint("relay-", i)
-		if _, ok := check(NewGate(fleet.For(other)), join(t, thief, other, own, asIs)); ok {
+		if _, ok := check(NewVerifier(fleet.For(other)), join(t, thief, other, own, asIs)); ok {
 			t.Errorf("%s took a forged ticket", other)
 		}
 	}
@@ -129,29 +129,29 @@ func BenchmarkIssue(b *testing.B) {
 }
 
 func BenchmarkJoin(b *testing.B) {
-	gate, packet := NewGate(fleet.For("a")), join(b, fleet, "a", wire.NewLane(1, 0), func([]byte) {})
+	verifier, packet := NewVerifier(fleet.For("a")), join(b, fleet, "a", wire.NewLane(1, 0), func([]byte) {})
 	for b.Loop() {
-		check(gate, packet)
+		check(verifier, packet)
 	}
 }
 
 func TestACookieProvesOneAddressForAMinuteAcrossARestart(t *testing.T) {
 	here, there := netip.MustParseAddrPort("192.0.2.1:1"), netip.MustParseAddrPort("192.0.2.1:2")
-	c, g := NewGate(fleet.For("a")).Cookie(time.Hour, here, false), NewGate(fleet.For("a"))
+	c, g := NewVerifier(fleet.For("a")).Cookie(time.Hour, here, false), NewVerifier(fleet.For("a"))
 	if !g.Proves(time.Hour+wire.CookieLife, c, here, false) {
 		t.Error("a good cookie was refused")
 	}
 	if g.Proves(time.Hour, c, there, false) || g.Proves(time.Hour, c, here, true) ||
-		g.Proves(time.Hour+wire.CookieLife+1, c, here, false) || NewGate(fleet.For("b")).Proves(time.Hour, c, here, false) {
+		g.Proves(time.Hour+wire.CookieLife+1, c, here, false) || NewVerifier(fleet.For("b")).Proves(time.Hour, c, here, false) {
 		t.Error("a cookie was accepted for another address, transport, time or relay")
 	}
 }
 
 func FuzzJoin(f *testing.F) {
 	f.Add(join(f, fleet, "a", wire.NewLane(1, 0), func([]byte) {}))
-	gate := NewGate(fleet.For("a"))
+	verifier := NewVerifier(fleet.For("a"))
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		if got, ok := check(gate, packet); ok && got != issued {
+		if got, ok := check(verifier, packet); ok && got != issued {
 			t.Errorf("accepted %+v, which was never issued", got)
 		}
 	})

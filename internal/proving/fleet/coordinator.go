@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
@@ -34,16 +34,16 @@ const (
 
 var fleetKey = ticket.NewFleetKey([]byte("simulated fleet"))
 
-// A coordinatorNode is the product's desk on a modelled machine.
+// A coordinatorNode is the product's registrar on a modelled machine.
 type coordinatorNode struct {
 	*island
 	condition
-	world *world
-	index int
-	addr  netip.AddrPort
-	desk  *desk.Desk
-	free  time.Duration // when its queue empties
-	held  map[seatOf]*heldHello
+	world     *world
+	index     int
+	addr      netip.AddrPort
+	registrar *registrar.Registrar
+	free      time.Duration // when its queue empties
+	held      map[seatOf]*heldHello
 
 	entries []table.Entry
 	listed  time.Duration
@@ -54,45 +54,45 @@ type seatOf struct {
 }
 
 type heldHello struct {
-	who    desk.Caller
-	hello  meet.Hello
-	answer func(*meet.Welcome)
-	desk   *desk.Desk
+	who       registrar.Caller
+	hello     meet.Hello
+	answer    func(*meet.Welcome)
+	registrar *registrar.Registrar
 	// timer is stopped once the request is settled, or it would keep the request in memory.
 	timer timeline.Timer
 }
 
 func (c *coordinatorNode) start() {
 	c.condition = condition{mute: c.mute, deaf: c.deaf}
-	config := desk.Config{ID: c.index, Coordinators: c.world.scenario.Coordinators, Secret: []byte("simulated calls"), Fleet: fleetKey, Distances: c.world.distances}
-	if c.desk != nil {
-		config.Roster = c.desk.Roster()
+	config := registrar.Config{ID: c.index, Coordinators: c.world.scenario.Coordinators, Secret: []byte("simulated calls"), Fleet: fleetKey, Distances: c.world.distances}
+	if c.registrar != nil {
+		config.Roster = c.registrar.Roster()
 	} else {
 		c.After(roster.TellEvery, c.tick)
 	}
-	c.desk, c.entries = desk.New(config), nil
+	c.registrar, c.entries = registrar.New(config), nil
 }
 
-// tick proposes again what was lost. No party of a fleet asks for another's place, so no desk needs to lead.
+// tick proposes again what was lost. No party of a fleet asks for another's place, so no registrar needs to lead.
 func (c *coordinatorNode) tick() {
-	proposals, _ := c.desk.Tick(c.Now(), c.Now())
-	c.desk.Testify(c.Now())
+	proposals, _ := c.registrar.Tick(c.Now(), c.Now())
+	c.registrar.Testify(c.Now())
 	if c.hears() && c.speaks() {
-		c.desk.Receive(c.Now(), roster.Receipt{})
+		c.registrar.Receive(c.Now(), roster.Receipt{})
 	}
 	c.propose(proposals)
 	c.share()
 	c.After(roster.TellEvery, c.tick)
 }
 
-// share sends the desk's batches to the coordinators that it can reach.
+// share sends the registrar's batches to the coordinators that it can reach.
 func (c *coordinatorNode) share() {
 	for _, to := range c.world.coordinators {
 		if !c.speaks() || !to.hears() {
 			continue
 		}
-		if batch, ok := c.desk.Share(c.Now(), to.index); ok {
-			c.call(to.island, c.Now()+coreDelay, func() { to.wake(to.desk.Merge(to.Now(), batch)) })
+		if batch, ok := c.registrar.Share(c.Now(), to.index); ok {
+			c.call(to.island, c.Now()+coreDelay, func() { to.wake(to.registrar.Merge(to.Now(), batch)) })
 		}
 	}
 }
@@ -112,11 +112,11 @@ func (c *coordinatorNode) propose(entries []roster.Entry) {
 
 func (c *coordinatorNode) apply(date time.Duration, entries []roster.Entry) {
 	for _, e := range entries {
-		c.wake(c.desk.Apply(c.Now(), date, e))
+		c.wake(c.registrar.Apply(c.Now(), date, e))
 	}
 }
 
-func (c *coordinatorNode) wake(a desk.Applied) {
+func (c *coordinatorNode) wake(a registrar.Applied) {
 	for _, w := range a.Wake {
 		c.release(seatOf{w.Call, w.Party})
 	}
@@ -132,15 +132,15 @@ func (c *coordinatorNode) takeEntry(e table.Entry) (_ []table.Entry, answered bo
 		// The calls that are up at 0 s stand for ones that dialled into a fleet as busy as that.
 		e.Calls = max(e.Calls, c.world.usual[e.Region])
 	}
-	c.desk.Relay(now, e) // a simulated relay's entry is well formed
+	c.registrar.Relay(now, e) // a simulated relay's entry is well formed
 	if now-c.listed >= tableLife || c.entries == nil {
-		c.entries, c.listed = c.desk.Table(now), now
+		c.entries, c.listed = c.registrar.Table(now), now
 	}
 	return c.entries, c.speaks()
 }
 
 // hello calls answer once, on this island: with nil if the party will hear nothing.
-func (c *coordinatorNode) hello(who desk.Caller, h meet.Hello, work time.Duration, answer func(*meet.Welcome)) {
+func (c *coordinatorNode) hello(who registrar.Caller, h meet.Hello, work time.Duration, answer func(*meet.Welcome)) {
 	c.free = max(c.free, c.Now())
 	if c.Now() >= start {
 		c.free += time.Duration(float64(work) / max(c.world.Scale, leastMachine))
@@ -150,7 +150,7 @@ func (c *coordinatorNode) hello(who desk.Caller, h meet.Hello, work time.Duratio
 			answer(nil)
 			return
 		}
-		a, _ := c.desk.Hello(c.Now(), who, h) // as is a simulated party's Hello
+		a, _ := c.registrar.Hello(c.Now(), who, h) // as is a simulated party's Hello
 		for _, party := range a.Wake {
 			c.release(seatOf{who.Call, party})
 		}
@@ -159,7 +159,7 @@ func (c *coordinatorNode) hello(who desk.Caller, h meet.Hello, work time.Duratio
 			answer(c.welcome(who, h))
 			return
 		}
-		c.hold(&heldHello{who: who, hello: h, answer: answer, desk: c.desk}, a.Hold)
+		c.hold(&heldHello{who: who, hello: h, answer: answer, registrar: c.registrar}, a.Hold)
 	})
 }
 
@@ -183,18 +183,18 @@ func (c *coordinatorNode) take(key seatOf) *heldHello {
 func (c *coordinatorNode) release(key seatOf) {
 	switch h := c.take(key); {
 	case h == nil:
-	case h.desk != c.desk: // it was lost in a restart
+	case h.registrar != c.registrar: // it was lost in a restart
 		h.answer(nil)
 	default:
 		h.answer(c.welcome(h.who, h.hello))
 	}
 }
 
-func (c *coordinatorNode) welcome(who desk.Caller, h meet.Hello) *meet.Welcome {
+func (c *coordinatorNode) welcome(who registrar.Caller, h meet.Hello) *meet.Welcome {
 	if !c.speaks() {
 		return nil
 	}
-	w := c.desk.Welcome(c.Now(), who, h)
+	w := c.registrar.Welcome(c.Now(), who, h)
 	if c.world.LeastLoaded {
 		w.Relays = leastLoadedList(c.entries, w.Relays)
 	}

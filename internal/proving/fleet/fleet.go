@@ -1,4 +1,4 @@
-// Package fleet runs a fleet scenario in virtual time. Relays, desks, the table
+// Package fleet runs a fleet scenario in virtual time. Relays, registrars, the table
 // and every party's router are the product's own, and trade real signed packets.
 // Modelled are the network, the machines' queues, HTTPS and the report store.
 //

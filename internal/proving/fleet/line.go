@@ -76,7 +76,7 @@ func (c *conn) Close() {
 	}
 }
 
-// A stay says only what it takes to meet. It neither checks in nor answers a summons.
+// A stay says only what it takes to meet. It neither checks in nor answers a notification.
 type stay struct {
 	party *crowd.Party
 	id    uint64

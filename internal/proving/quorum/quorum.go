@@ -1,12 +1,12 @@
 // Package quorum stands for the roster's Raft group in virtual time. It models when an entry is committed, and
-// gives the log to the product's own desks. It is no proof of the real group, which has its own tests.
+// gives the log to the product's own registrars. It is no proof of the real group, which has its own tests.
 package quorum
 
 import (
 	"slices"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/desk"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
@@ -16,12 +16,12 @@ const Election = 1500 * time.Millisecond
 
 // A Member is one coordinator.
 type Member interface {
-	Desk() *desk.Desk
+	Registrar() *registrar.Registrar
 	Now() time.Duration
 	// Reachable reports whether it runs, and can talk to the others that do.
 	Reachable() bool
 	// Wake answers the Hellos that should be held no longer.
-	Wake(desk.Applied)
+	Wake(registrar.Applied)
 }
 
 // An entry with no step founds a history.
@@ -114,14 +114,14 @@ func (g *Group) share(from Member) {
 		if !from.Reachable() || !to.Reachable() {
 			continue
 		}
-		sender, receiver := from.Desk(), to.Desk()
+		sender, receiver := from.Registrar(), to.Registrar()
 		if batch, ok := sender.Share(from.Now(), i); ok {
 			g.after(g.delay, func() {
-				if !to.Reachable() || to.Desk() != receiver {
+				if !to.Reachable() || to.Registrar() != receiver {
 					sender.ShareAgain(i, batch)
 					return
 				}
-				to.Wake(to.Desk().Merge(to.Now(), batch))
+				to.Wake(to.Registrar().Merge(to.Now(), batch))
 				g.share(to)
 			})
 		}
@@ -155,13 +155,13 @@ func (g *Group) catchUp(i int) {
 	for g.applied[i] = max(g.applied[i], 0); g.applied[i] < len(g.log); {
 		e := g.log[g.applied[i]]
 		if g.applied[i]++; e.step != nil {
-			m.Wake(m.Desk().Apply(m.Now(), e.date, *e.step))
+			m.Wake(m.Registrar().Apply(m.Now(), e.date, *e.step))
 			continue
 		}
-		state := m.Desk().Roster()
+		state := m.Registrar().Roster()
 		state.Found(e.date)
-		m.Desk().Restore(m.Now(), state)
-		m.Wake(desk.Applied{Everyone: true})
+		m.Registrar().Restore(m.Now(), state)
+		m.Wake(registrar.Applied{Everyone: true})
 	}
 	g.share(m)
 }
@@ -195,7 +195,7 @@ func (g *Group) found(on int) {
 	for i, m := range g.members {
 		if g.applied[i] >= len(g.log) { // it was away, and has entries that this history lacks
 			g.applied[i] = 0
-			m.Desk().Restore(m.Now(), roster.New())
+			m.Registrar().Restore(m.Now(), roster.New())
 		}
 	}
 	g.commit(date, roster.Entry{Remove: slices.Clone(g.stored), Seeded: date})
@@ -209,13 +209,13 @@ func (g *Group) tick() {
 		if m == g.leader {
 			term = g.term
 		}
-		d, now := m.Desk(), m.Now()
+		d, now := m.Registrar(), m.Now()
 		d.Lead(now, term)
 		proposals, verdicts := d.Tick(now, now)
 		g.Propose(m, append(proposals, verdicts...))
 		if testimony, leader := d.Testify(now), g.leader; g.Serves(m) {
 			g.after(g.way(m), func() {
-				if receipt, ok := leader.Desk().Hear(leader.Now(), testimony); ok {
+				if receipt, ok := leader.Registrar().Hear(leader.Now(), testimony); ok {
 					g.after(g.way(m), func() { d.Receive(m.Now(), receipt) })
 				}
 			})

@@ -127,13 +127,13 @@ func (b *Bench) deliver(ctx context.Context, n int, stranger bool) {
 		c = b.cluster.client()
 		defer c.Close()
 	}
-	letter := client.Letter{Token: b.samples.token(r)}
+	pendingReport := client.PendingReport{Token: b.samples.token(r)}
 	if b.Strangers {
 		key := b.samples.sign(&r)
-		letter.Signature = key.Sign(r)
+		pendingReport.Signature = key.Sign(r)
 		b.signed.Store(n, r.Stay)
 	}
-	if err := c.Deliver(ctx, b.addrs, letter.Bearer(), r); err != nil {
+	if err := c.Deliver(ctx, b.addrs, pendingReport.Bearer(), r); err != nil {
 		b.failed.Store(new(fmt.Errorf("report %s: %w", r.ID(), err)))
 	}
 }

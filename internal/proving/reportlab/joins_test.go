@@ -151,7 +151,7 @@ func BenchmarkJoins(b *testing.B) {
 		joins.Go(func() {
 			call, party := archive.CallOf(made[n/2].ID), fmt.Sprintf("user-%06x", n)
 			join := &roster.Join{Call: call, Number: rand.Uint64(), Idle: true}
-			join.Badge = meet.Badge{Party: party, Holder: meet.HolderOf(party, nil), Issued: due.Unix(), Expires: due.Unix() + 3600}
+			join.Badge = meet.Certificate{Party: party, Holder: meet.HolderOf(party, nil), Issued: due.Unix(), Expires: due.Unix() + 3600}
 			commit(roster.Entry{Join: join})
 			took[n] = time.Since(due)
 			commit(roster.Entry{Leave: &roster.Leave{Call: call, Stay: join.Stay(), Why: "hung_up"}})

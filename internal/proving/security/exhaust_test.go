@@ -24,10 +24,10 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// places is the door's size in these tests.
+// places is the listener's size in these tests.
 const places = 400
 
-func smallDoor(t *testing.T) localtest.Cluster {
+func smallListener(t *testing.T) localtest.Cluster {
 	t.Setenv("HARBORLINE_MAX_CONNECTIONS", fmt.Sprint(places))
 	return localtest.Start(t)
 }
@@ -53,24 +53,24 @@ func sayHello(t *testing.T, c localtest.Cluster) {
 	}
 }
 
-func TestRequestsWithNoTokenCannotShutTheDoor(t *testing.T) {
+func TestRequestsWithNoTokenCannotShutTheListener(t *testing.T) {
 	need.TimeOrCI(t)
-	c := smallDoor(t)
+	c := smallListener(t)
 	hold(t, c, &net.Dialer{Timeout: 5 * time.Second}, func(int) string { return "GET /healthz HTTP/1.1" })
 	sayHello(t, c)
 }
 
-func TestOneTokenCannotShutTheDoor(t *testing.T) {
+func TestOneTokenCannotShutTheListener(t *testing.T) {
 	need.TimeOrCI(t)
-	c := smallDoor(t)
+	c := smallListener(t)
 	token := c.Token("mine", "p")
 	hold(t, c, &net.Dialer{Timeout: 5 * time.Second}, func(int) string { return "POST /v1/hello HTTP/1.1\r\nAuthorization: Bearer " + token })
 	sayHello(t, c)
 }
 
-func TestOneAddressWithManyTokensCannotShutTheDoor(t *testing.T) {
+func TestOneAddressWithManyTokensCannotShutTheListener(t *testing.T) {
 	need.TimeOrCI(t)
-	c := smallDoor(t)
+	c := smallListener(t)
 	hold(t, c, elsewhere(t), func(n int) string {
 		return "POST /v1/hello HTTP/1.1\r\nAuthorization: Bearer " + c.Token(fmt.Sprint("mine-", n), "p")
 	})

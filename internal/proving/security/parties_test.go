@@ -63,7 +63,7 @@ func TestParties(t *testing.T) {
 		"a party cannot take another's name":                namesAreProved,
 		"a second device and a fifth party are turned away": turnedAway,
 		"a redial keeps its name and its report":            redial,
-		"a refused report keeps no token":                   refusedLetter,
+		"a refused report keeps no token":                   refusedPendingReport,
 		"state and messages reach the others":               signals,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -193,10 +193,10 @@ func redial(t *testing.T, c localtest.Cluster) {
 	}
 }
 
-func refusedLetter(t *testing.T, c localtest.Cluster) {
+func refusedPendingReport(t *testing.T, c localtest.Cluster) {
 	box, token := client.Outbox{Dir: t.TempDir()}, c.Token("refused", "tech")
-	letter := must(box.Put(must(client.ParseURL(c.URL())), token, report.Report{Call: "refused", Party: "tech", Seconds: -1}))
-	if err := box.Send(within(t, patience), c.Client, letter); !client.Final(err) {
+	pendingReport := must(box.Put(must(client.ParseURL(c.URL())), token, report.Report{Call: "refused", Party: "tech", Seconds: -1}))
+	if err := box.Send(within(t, patience), c.Client, pendingReport); !client.Final(err) {
 		t.Fatalf("got %v, want a refusal", err)
 	}
 	files := must(filepath.Glob(box.Dir + "/*"))

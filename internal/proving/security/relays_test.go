@@ -47,7 +47,7 @@ func TestARelayThatRestartsLongAfterARemovalKeepsThatPartyOut(t *testing.T) {
 	}
 	guest, clinic := grant("guest"), grant("clinic")
 	putOut(t, c, "visit/guest")
-	time.Sleep(62 * time.Second) // until its summons is over
+	time.Sleep(62 * time.Second) // until its notification is over
 	c.Relay("r1").Kill()
 	os.Remove(filepath.Join(c.KeysDir(), "relays", "r1", "voided")) // as on a new machine
 	must(0, c.Restart(c.Relay("r1")))

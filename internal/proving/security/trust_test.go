@@ -22,15 +22,15 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// lurker gets its badge, and from then on hears no coordinator. Until shows is set, nothing reaches it or leaves it.
+// lurker gets its certificate, and from then on hears no coordinator. Until shows is set, nothing reaches it or leaves it.
 func lurker(t *testing.T, c localtest.Cluster, token string, shows *atomic.Bool) *harborline.Call {
 	var deaf atomic.Bool
-	gate := func(d wire.Datagram, pass func(wire.Datagram)) {
+	verifier := func(d wire.Datagram, pass func(wire.Datagram)) {
 		if shows.Load() {
 			pass(d)
 		}
 	}
-	ctx := driver.WithRig(t.Context(), driver.Rig{Inbound: gate, Outbound: gate})
+	ctx := driver.WithRig(t.Context(), driver.Rig{Inbound: verifier, Outbound: verifier})
 	call := must(harborline.Join(ctx, distant(t, c, 0, &deaf), token, harborline.Options{Outbox: t.TempDir()}))
 	t.Cleanup(call.Close)
 	must(0, call.Accepted(within(t, patience)))
@@ -117,7 +117,7 @@ func TestACallOutlastsTheRotationOfTheBackendsKey(t *testing.T) {
 	})
 }
 
-// The guest keeps its badge and ticket. The one coordinator that is left has lost its disk, and takes the clinic's new token.
+// The guest keeps its certificate and ticket. The one coordinator that is left has lost its disk, and takes the clinic's new token.
 func TestACoordinatorThatHasLostItsRemovalsBringsNoRemovedPartyTogetherWithANewOne(t *testing.T) {
 	need.TimeOrCI(t)
 	t.Parallel()

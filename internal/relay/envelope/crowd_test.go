@@ -20,7 +20,7 @@ import (
 
 // A world is one relay of one core, and browsers a satellite's hop away, in virtual time.
 type world struct {
-	*Desk
+	*Sessions
 	identity tls.Certificate
 	began    time.Time
 	browsers sync.Map // by address
@@ -34,7 +34,7 @@ func newWorld(t *testing.T) *world {
 		t.Fatal(err)
 	}
 	w := &world{identity: identity, began: time.Now()}
-	w.Desk = NewDesk(Config{Identity: identity, Write: func(to netip.AddrPort, datagram []byte) {
+	w.Sessions = NewSessions(Config{Identity: identity, Write: func(to netip.AddrPort, datagram []byte) {
 		if b, ok := w.browsers.Load(to); ok && !stun.IsMessage(datagram) {
 			datagram = slices.Clone(datagram)
 			time.AfterFunc(hop, func() { b.(*browser).Write(datagram, nil) })

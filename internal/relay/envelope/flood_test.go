@@ -15,7 +15,7 @@ func TestStrangersOpenSessionsOnlySoFast(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d := NewDesk(Config{Identity: identity, Write: func(netip.AddrPort, []byte) {}})
+	d := NewSessions(Config{Identity: identity, Write: func(netip.AddrPort, []byte) {}})
 	defer d.Close()
 	opens := func(now time.Duration, from netip.AddrPort) bool {
 		name := rand.Text()

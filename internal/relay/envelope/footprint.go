@@ -9,7 +9,7 @@ import (
 )
 
 // Footprint lists the memory that opening an address's envelopes touches, or else sealing them.
-func (d *Desk) Footprint(at netip.AddrPort, opening bool, list *prefetch.List) {
+func (d *Sessions) Footprint(at netip.AddrPort, opening bool, list *prefetch.List) {
 	link, e := d.byAddr.link(at)
 	if e == nil {
 		return

@@ -23,7 +23,7 @@ func FuzzStranger(f *testing.F) {
 	f.Fuzz(func(t *testing.T, second, third []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			var answered atomic.Int64
-			d := NewDesk(Config{Identity: identity, Write: func(_ netip.AddrPort, b []byte) { answered.Add(int64(len(b))) }})
+			d := NewSessions(Config{Identity: identity, Write: func(_ netip.AddrPort, b []byte) { answered.Add(int64(len(b))) }})
 			for _, datagram := range [][]byte{check, second, third} {
 				d.Open(time.Hour, address(1), slices.Clone(datagram), func(_ netip.AddrPort, packet []byte) bool {
 					t.Errorf("%x opened as %x", datagram, packet)

@@ -64,11 +64,11 @@ func (w *worker) trace(f *footprint, from relay.Peer) {
 	s := w.server
 	*f = footprint{expires: w.now + footprintLife}
 	if from.Browser {
-		s.web.desk.Footprint(from.Addr, true, &f.List)
+		s.web.sessions.Footprint(from.Addr, true, &f.List)
 	}
 	s.relay.Footprint(w.kept.Seat, w.kept.From, &f.List, func(to relay.Peer) {
 		if to.Browser {
-			s.web.desk.Footprint(to.Addr, false, &f.List)
+			s.web.sessions.Footprint(to.Addr, false, &f.List)
 		}
 		if h := w.hops.byPeer[w.hopKey(to)]; h != nil {
 			prefetch.Add(&f.List, h)

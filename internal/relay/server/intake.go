@@ -37,7 +37,7 @@ func (in *intake) take(from relay.Peer, datagram []byte) {
 		in.receive(from, datagram)
 		return
 	}
-	in.server.web.desk.Open(in.now, from.Addr, datagram, func(_ netip.AddrPort, packet []byte) bool { return in.receive(from, packet) })
+	in.server.web.sessions.Open(in.now, from.Addr, datagram, func(_ netip.AddrPort, packet []byte) bool { return in.receive(from, packet) })
 }
 
 func (in *intake) receive(from relay.Peer, packet []byte) (kept bool) {

@@ -61,7 +61,7 @@ func (s *Server) publish(ctx context.Context, addr string) {
 func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string, last *client.Bulletin, fits bool) error {
 	ctx, cancel := context.WithTimeout(ctx, publishPatience)
 	defer cancel()
-	said := client.Publication{Entry: s.entry(), Knock: true, Removals: last.Removals, Quiet: s.relay.Quiet(s.clock.now(), last.Summoned)}
+	said := client.Publication{Entry: s.entry(), Knock: true, Removals: last.Removals, Quiet: s.relay.Quiet(s.clock.now(), last.Notified)}
 	if last.Census {
 		said.Seats = new(append([]uint32{}, s.relay.HeardSeats()...))
 	}
@@ -75,8 +75,8 @@ func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string,
 	now := s.clock.now()
 	*last = bulletin
 	s.relay.Learn(now, bulletin.Relays)
-	s.relay.Summon(now, bulletin.Summoned, s.send)
-	s.relay.Void(now, bulletin.Void) // afterwards, so that a party is summoned before it is unseated
+	s.relay.Notify(now, bulletin.Notified, s.send)
+	s.relay.Void(now, bulletin.Void) // afterwards, so that a party is notified before it is unseated
 	s.listed.Store(int64(now))
 	return nil
 }

@@ -30,7 +30,7 @@ func (s *Server) recallVoided() {
 	for now := s.clock.now(); len(b) >= voidedSize; b = b[voidedSize:] {
 		t := ticket.Token{Party: binary.BigEndian.Uint32(b[4:]), Issued: binary.BigEndian.Uint32(b[8:])}
 		if now < time.Duration(t.Issued)*time.Second+meet.RemovalLife {
-			s.relay.Void(now, []meet.Summons{{Seat: binary.BigEndian.Uint32(b), Void: []ticket.Token{t}}})
+			s.relay.Void(now, []meet.Notification{{Seat: binary.BigEndian.Uint32(b), Void: []ticket.Token{t}}})
 		}
 	}
 }
