@@ -31,7 +31,7 @@ var layers = map[string]int{
 	"internal/endpoint": logic, "internal/relay": logic, "internal/coordinator/registrar": logic, "internal/coordinator/roster": logic, "internal/coordinator/mirror": logic,
 
 	"internal/driver": drivers, "internal/relay/server": drivers, "internal/relay/kernel": drivers, "internal/coordinator": drivers,
-	"backend": drivers, "internal/auth": drivers, "internal/client": drivers, "internal/relay/envelope": drivers, "internal/relay/ring": drivers,
+	"backend": drivers, "internal/auth": drivers, "internal/client": drivers, "internal/relay/envelope": drivers, "internal/relay/ring": drivers, "internal/relay/datapath": drivers,
 	"internal/ops": drivers, "internal/sys": drivers,
 
 	"internal/gateway": programs, "internal/recorder": programs, "internal/ops/local": programs, "clients": programs, "examples": programs, "audit": programs,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/relay/datapath"
 )
 
 // keepOneSendQueue leaves each of the relay's cards its three queues for receiving.
@@ -32,8 +33,8 @@ func TestEveryBrowserIsServedByACardWithFewQueuesForSending(t *testing.T) {
 	r := routedRig(t, Kernel)
 	r.keepOneSendQueue()
 	r.start()
-	if senders := r.server.web.rings.out; len(senders[0]) != 2 || len(senders[1]) != 0 {
-		t.Errorf("two workers have %d and %d senders", len(senders[0]), len(senders[1]))
+	if senders := r.server.plane.Senders(); senders[0] != 2 || senders[1] != 0 {
+		t.Errorf("two workers have %d and %d senders", senders[0], senders[1])
 	}
 	for seat := range uint32(6) { // enough for some to fall to the other workers
 		a, b := r.caller(seat+1, wire.NewLane(0, 0), 1).inBrowser(), r.caller(seat+1, wire.NewLane(1, 0), 1).inBrowser()
@@ -41,7 +42,7 @@ func TestEveryBrowserIsServedByACardWithFewQueuesForSending(t *testing.T) {
 		for range 10 {
 			a.reach(wire.Media, 100, b)
 			b.reach(wire.Media, 100, a)
-			time.Sleep(2 * hopRetry)
+			time.Sleep(2 * datapath.HopRetry)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/relay"
+	"github.com/harborline/harborline/internal/relay/datapath"
 	"github.com/harborline/harborline/internal/relay/kernel"
 )
 
@@ -121,18 +122,18 @@ func TestARelayThatIsStoppedAsItHandlesAPacketSendsNothingForIt(t *testing.T) {
 
 // A stoppingPort stands for a process that is stopped just as it is about to send a packet of some size.
 type stoppingPort struct {
-	plainPort
+	datapath.Port
 	size    int
 	stopped chan struct{}
 }
 
-func (p stoppingPort) send(to netip.AddrPort, packet []byte) error {
+func (p stoppingPort) Send(to netip.AddrPort, packet []byte) error {
 	if len(packet) == p.size {
 		p.stopped <- struct{}{}
 		<-p.stopped
 		time.Sleep(2 * staleAfter)
 	}
-	return p.plainPort.send(to, packet)
+	return p.Port.Send(to, packet)
 }
 
 // A stop can always follow the last look at the clock, so what is in hand then does go out.
@@ -147,8 +148,8 @@ func TestARelayThatIsStoppedAsItSendsSendsOnlyWhatItHadInHand(t *testing.T) {
 	r.must(err)
 	r.server, err = Listen(testConfig(r.keys, Plain, r.addr))
 	r.must(err)
-	port := stoppingPort{r.server.udp.(plainPort), marked, make(chan struct{})}
-	r.addr, r.server.udp = r.server.Addr(), port
+	port := stoppingPort{r.server.plane.Natives, marked, make(chan struct{})}
+	r.addr, r.server.plane.Natives = r.server.Addr(), port
 	done := make(chan struct{})
 	go func() { r.server.Run(t.Context()); close(done) }()
 	t.Cleanup(func() { <-done })

@@ -75,7 +75,7 @@ func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string,
 	now := s.clock.now()
 	*last = bulletin
 	s.relay.Learn(now, bulletin.Relays)
-	s.relay.Notify(now, bulletin.Notified, s.send)
+	s.relay.Notify(now, bulletin.Notified, s.plane.Send)
 	s.relay.Void(now, bulletin.Void) // afterwards, so that a party is notified before it is unseated
 	s.listed.Store(int64(now))
 	return nil

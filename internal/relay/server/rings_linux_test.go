@@ -13,6 +13,8 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/relay"
+	"github.com/harborline/harborline/internal/relay/datapath"
+	"github.com/harborline/harborline/internal/sys/prefetch"
 )
 
 // twoBrowsers shakes both hands first, as a seat would not outlast a slow handshake.
@@ -116,14 +118,25 @@ func TestTheRingsFollowAChangeOfNextHop(t *testing.T) {
 
 // A heap is a source with a full batch that has waited.
 type heap struct {
-	source
+	datapath.Source
 	from      relay.Peer
-	datagrams [batchSize][]byte
+	datagrams [datapath.BatchSize][]byte
 	waited    time.Duration
 }
 
 func (h *heap) Waited(time.Time) time.Duration      { return h.waited }
 func (h *heap) Datagram(i int) (relay.Peer, []byte) { return h.from, h.datagrams[i] }
+
+// A bin is a sink that counts packets by type, and sends none.
+type bin struct {
+	room [2048]byte
+	sent map[wire.Type]int
+}
+
+func (b *bin) Room(time.Duration, relay.Peer) ([]byte, bool) { return b.room[:0], true }
+func (b *bin) Add(_, packet []byte)                          { b.sent[wire.Type(packet[0])]++ }
+func (*bin) Flush() bool                                     { return false }
+func (*bin) Footprint(relay.Peer, *prefetch.List)            {}
 
 // heapOf has Feedback and Media in turn.
 func heapOf(a, b *caller, waited time.Duration) *heap {
@@ -138,15 +151,16 @@ func heapOf(a, b *caller, waited time.Duration) *heap {
 func TestAWorkerThatStaysBehindShedsMediaAndNothingElse(t *testing.T) {
 	r := loopbackRig(t)
 	a, b := r.twoBrowsers()
-	w, start, sent := newWorker(r.server, r.server.web.udp.(*batchedPort), 0), time.Now(), map[wire.Type]int{}
-	w.out = func(_ relay.Peer, packet []byte) { sent[wire.Type(packet[0])]++ }
-	const half = batchSize / 2
+	out := &bin{sent: map[wire.Type]int{}}
+	w, start, sent := datapath.NewWorker(&r.server.plane, out), time.Now(), out.sent
+	const late, overloadAfter = datapath.Late, datapath.OverloadAfter
+	const half = datapath.BatchSize / 2
 	for i, step := range []struct {
 		waited time.Duration
 		media  int
 	}{{2 * late, half}, {2 * late, half}, {2 * late, 0}, {0, half}, {0, half}, {2 * late, half}} {
 		clear(sent)
-		w.handle(heapOf(a, b, step.waited), batchSize, start.Add(time.Duration(i)*overloadAfter*2/3))
+		w.Handle(heapOf(a, b, step.waited), datapath.BatchSize, start.Add(time.Duration(i)*overloadAfter*2/3))
 		if sent[wire.Media] != step.media || sent[wire.Feedback] != half {
 			t.Errorf("batch %d: it sent %v, want %d of Media and all the Feedback", i, sent, step.media)
 		}
@@ -159,17 +173,17 @@ func TestAWorkerThatStaysBehindShedsMediaAndNothingElse(t *testing.T) {
 func TestForwardingEnvelopesAllocatesNothing(t *testing.T) {
 	r := loopbackRig(t)
 	a, b := r.twoBrowsers()
-	w := newWorker(r.server, r.server.web.udp.(*batchedPort), 0)
-	w.out = func(to relay.Peer, packet []byte) { w.add(to, packet); w.browsers.n = 0 } // unsent, since b would allocate
+	out := &bin{sent: map[wire.Type]int{}} // since b would allocate
+	w := datapath.NewWorker(&r.server.plane, out)
 	var heaps []*heap
 	for range 15 {
 		heaps = append(heaps, heapOf(a, b, 0))
 	}
-	least := float64(batchSize) // of several tries, as the relay's other goroutines count too
+	least := float64(datapath.BatchSize) // of several tries, as the relay's other goroutines count too
 	for range 5 {
-		least = min(least, testing.AllocsPerRun(2, func() { w.handle(heaps[0], batchSize, time.Now()); heaps = heaps[1:] }))
+		least = min(least, testing.AllocsPerRun(2, func() { w.Handle(heaps[0], datapath.BatchSize, time.Now()); heaps = heaps[1:] }))
 	}
-	if least > 0 || w.browsers.packets[0][0] == 0 {
+	if least > 0 || out.room[0] == 0 {
 		t.Errorf("a batch took %v allocations, or sealed nothing", least)
 	}
 }
@@ -185,7 +199,7 @@ func TestBrowsersPacketsObeyAnUplinkThatTheOperatorShapes(t *testing.T) {
 	before := r.datagrams()
 	for range packets {
 		a.reach(wire.Media, 100, b)
-		time.Sleep(2 * hopRetry)
+		time.Sleep(2 * datapath.HopRetry)
 	}
 	r.eventually("all to have left by a socket, and so by the shaper", func() bool { return r.datagrams() >= before+packets })
 }

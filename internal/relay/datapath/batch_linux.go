@@ -1,4 +1,4 @@
-package server
+package datapath
 
 import (
 	"errors"
@@ -19,6 +19,7 @@ import (
 // On the browsers' port each has just one, and the kernel keeps a browser to one of them.
 type batchedPort struct {
 	ipv6, browsers bool
+	number         uint16
 	sockets        []int // by worker, and then media before prompt
 	// closing is an eventfd that wakes the workers.
 	closing int
@@ -28,12 +29,13 @@ type batchedPort struct {
 	closed bool
 }
 
-func listenBatched(addr netip.AddrPort, workers int, browsers bool) (port, error) {
+// ListenBatched opens a port for several workers. addr names its number.
+func ListenBatched(addr netip.AddrPort, workers int, browsers bool) (Port, error) {
 	closing, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	p := &batchedPort{ipv6: addr.Addr().Is6(), browsers: browsers, closing: closing}
+	p := &batchedPort{ipv6: addr.Addr().Is6(), browsers: browsers, number: addr.Port(), closing: closing}
 	for i := 0; i < p.each()*workers && err == nil; i++ {
 		err = p.open(addr)
 	}
@@ -41,7 +43,7 @@ func listenBatched(addr netip.AddrPort, workers int, browsers bool) (port, error
 		err = steer(p.sockets[0], workers)
 	}
 	if err != nil {
-		p.release()
+		p.Release()
 		return nil, err
 	}
 	return p, nil
@@ -118,15 +120,15 @@ func steer(fd, workers int) error {
 		&unix.SockFprog{Len: uint16(len(program)), Filter: (*unix.SockFilter)(unsafe.Pointer(&program[0]))})
 }
 
-func (p *batchedPort) serve(s *Server) {
+func (p *batchedPort) Serve(plane *Plane) {
 	var wg sync.WaitGroup
 	for i := range len(p.sockets) / p.each() {
-		wg.Go(newWorker(s, p, i).run)
+		wg.Go(p.worker(plane, i).run)
 	}
 	wg.Wait()
 }
 
-func (p *batchedPort) send(to netip.AddrPort, packet []byte) error {
+func (p *batchedPort) Send(to netip.AddrPort, packet []byte) error {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	if p.closed {
@@ -135,7 +137,9 @@ func (p *batchedPort) send(to netip.AddrPort, packet []byte) error {
 	return unix.Sendto(p.sockets[p.each()-1], packet, 0, p.sockaddr(to))
 }
 
-func (p *batchedPort) overflows() (n uint64) {
+func (p *batchedPort) Number() uint16 { return p.number }
+
+func (p *batchedPort) Overflows() (n uint64) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	if p.closed {
@@ -147,18 +151,33 @@ func (p *batchedPort) overflows() (n uint64) {
 	return n
 }
 
-// Close ends serve.
+// Close ends Serve.
 func (p *batchedPort) Close() error {
 	p.stopped.Store(true)
 	_, err := unix.Write(p.closing, []byte{1, 0, 0, 0, 0, 0, 0, 1})
 	return err
 }
 
-func (p *batchedPort) release() {
+func (p *batchedPort) Release() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.closed = true
 	for _, fd := range append(p.sockets, p.closing) {
 		unix.Close(fd)
 	}
+}
+
+// enlargeBuffers asks for socketBuffer each way. With CAP_NET_ADMIN it gets that whatever the system's limit.
+func enlargeBuffers(fd uintptr) {
+	for _, name := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, name, socketBuffer)
+	}
+}
+
+// socketDrops counts the packets that a socket has had no room for.
+func socketDrops(fd uintptr) uint64 {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return uint64(info[unix.SK_MEMINFO_DROPS])
 }

@@ -1,4 +1,4 @@
-package server
+package datapath
 
 import (
 	"encoding/binary"
@@ -40,7 +40,7 @@ type arrival struct {
 }
 
 // takeAll handles each datagram while the memory for the next is on its way.
-func (w *worker) takeAll(in source, n int) {
+func (w *Worker) takeAll(in Source, n int) {
 	batch := w.arrivals[:n]
 	for i := range batch {
 		a := &batch[i]
@@ -60,18 +60,16 @@ func (w *worker) takeAll(in source, n int) {
 	}
 }
 
-func (w *worker) trace(f *footprint, from relay.Peer) {
-	s := w.server
+func (w *Worker) trace(f *footprint, from relay.Peer) {
+	p := w.Plane
 	*f = footprint{expires: w.now + footprintLife}
 	if from.Browser {
-		s.web.sessions.Footprint(from.Addr, true, &f.List)
+		p.Sessions.Footprint(from.Addr, true, &f.List)
 	}
-	s.relay.Footprint(w.kept.Seat, w.kept.From, &f.List, func(to relay.Peer) {
+	p.Relay.Footprint(w.kept.Seat, w.kept.From, &f.List, func(to relay.Peer) {
 		if to.Browser {
-			s.web.sessions.Footprint(to.Addr, false, &f.List)
+			p.Sessions.Footprint(to.Addr, false, &f.List)
 		}
-		if h := w.hops.byPeer[w.hopKey(to)]; h != nil {
-			prefetch.Add(&f.List, h)
-		}
+		w.sinks[0].Footprint(to, &f.List)
 	})
 }

@@ -1,12 +1,14 @@
-package server
+package datapath
 
 import (
 	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 
 	"github.com/harborline/harborline/internal/relay"
+	"github.com/harborline/harborline/internal/relay/kernel"
 	"github.com/harborline/harborline/internal/relay/ring"
 )
 
@@ -17,9 +19,9 @@ type rings struct {
 	routes *routes
 }
 
-// openRings needs the kernel's program. Its error says why some or all keep to the sockets.
-func (s *Server) openRings() error {
-	r, workers := &s.web.rings, s.config.webWorkers()
+// OpenRings gives each of the browsers' workers its own. Its error says why some or all keep to the sockets.
+func (p *Plane) OpenRings(program *kernel.Forwarder, workers int) error {
+	r := &p.rings
 	var err error
 	for len(r.in) < workers && err == nil {
 		var in *ring.Ring
@@ -28,10 +30,10 @@ func (s *Server) openRings() error {
 		}
 	}
 	if err == nil {
-		r.routes, err = watchRoutes(s.clock.now)
+		r.routes, err = watchRoutes(p.now)
 	}
 	if err == nil {
-		err = s.kernel.Divert(r.in)
+		err = program.Divert(r.in)
 	}
 	if err != nil {
 		r.release()
@@ -41,7 +43,7 @@ func (s *Server) openRings() error {
 	var failed error
 	for range workers {
 		senders := map[uint32]*ring.Sender{}
-		for _, device := range s.kernel.Interfaces() {
+		for _, device := range program.Interfaces() {
 			if out, err := ring.OpenSender(device); err == nil {
 				senders[uint32(device.Index)] = out
 			} else if errors.Is(err, os.ErrPermission) {
@@ -53,6 +55,14 @@ func (s *Server) openRings() error {
 		r.out = append(r.out, senders)
 	}
 	return failed
+}
+
+// Senders counts, for each of the browsers' workers, the interfaces that it was given a queue of.
+func (p *Plane) Senders() (counts []int) {
+	for _, senders := range p.rings.out {
+		counts = append(counts, len(senders))
+	}
+	return counts
 }
 
 func (r *rings) release() {
@@ -68,10 +78,10 @@ func (r *rings) release() {
 }
 
 // equip gives one of the browsers' workers its share, if there are any.
-func (r *rings) equip(w *worker) {
+func (r *rings) equip(w *Worker) {
 	if r.in != nil {
-		w.sources = append(w.sources, ringSource{r.in[w.index], w.server.web.port})
-		w.senders, w.hops = maps.Clone(r.out[w.index]), hops{byPeer: map[hopKey]*hop{}}
+		w.sources = append(w.sources, ringSource{r.in[w.index], w.Plane.Browsers.Number()})
+		w.sinks, w.ringed = slices.Insert(w.sinks, 0, Sink(newFrames(w.Plane, maps.Clone(r.out[w.index])))), true
 	}
 }
 

@@ -1,4 +1,4 @@
-package server
+package datapath
 
 import (
 	"sync/atomic"

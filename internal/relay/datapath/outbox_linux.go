@@ -1,29 +1,32 @@
-package server
+package datapath
 
 import (
 	"errors"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/envelope"
 	"github.com/harborline/harborline/internal/relay/ring"
 	"github.com/harborline/harborline/internal/sys/mmsg"
+	"github.com/harborline/harborline/internal/sys/prefetch"
 )
 
-// batchSize is the most packets that one system call moves.
-const batchSize = ring.MostInHand
+// BatchSize is the most packets that one system call moves.
+const BatchSize = ring.MostInHand
 
 // A batch is a socket, and room for packets on their way to or from it.
 type batch struct {
 	fd      int
 	n       int
-	headers [batchSize]mmsg.Header
-	vectors [batchSize]unix.Iovec
-	names   [batchSize]sockaddr
+	headers [BatchSize]mmsg.Header
+	vectors [BatchSize]unix.Iovec
+	names   [BatchSize]sockaddr
 	// A packet that is too long is cut to a length that is still too long.
-	packets [batchSize][envelope.MaxDatagram + 36]byte
+	packets [BatchSize][envelope.MaxDatagram + 36]byte
 }
 
 func (b *batch) init(fd int) {
@@ -36,34 +39,42 @@ func (b *batch) init(fd int) {
 	}
 }
 
-// An outbox gathers packets for one socket.
+// An outbox is a socket as a Sink. It takes all who come by its port.
 type outbox struct {
 	batch
-	hand      *hand
-	ifRefused [batchSize]loss
+	hand           *Hand
+	ipv6, browsers bool
+	ifRefused      [BatchSize]Loss
 }
 
-func newOutbox(fd int, h *hand) *outbox {
-	out := &outbox{hand: h}
-	out.init(fd)
+func newOutbox(port Port, worker int, h *Hand) *outbox {
+	p := port.(*batchedPort)
+	out := &outbox{hand: h, ipv6: p.ipv6, browsers: p.browsers}
+	out.init(p.socketsOf(worker)[0])
 	return out
 }
 
-// room returns the buffer to append the next packet to, and its address to fill in.
-func (out *outbox) room() ([]byte, *sockaddr) { return out.packets[out.n][:0], &out.names[out.n] }
+func (out *outbox) Room(_ time.Duration, to relay.Peer) (room []byte, takes bool) {
+	if to.Browser != out.browsers {
+		return nil, false
+	}
+	out.names[out.n].set(to.Addr, out.ipv6)
+	return out.packets[out.n][:0], true
+}
 
-// add takes what was appended to room.
-func (out *outbox) add(packet []byte, ifRefused loss) {
-	out.ifRefused[out.n] = ifRefused
-	out.vectors[out.n].SetLen(len(packet))
-	if out.n++; out.n == batchSize {
-		out.flush()
+func (out *outbox) Add(datagram, packet []byte) {
+	out.ifRefused[out.n] = ifRefused(packet)
+	out.vectors[out.n].SetLen(len(datagram))
+	if out.n++; out.n == BatchSize {
+		out.Flush()
 	}
 }
 
-func (out *outbox) flush() {
-	if out == nil || out.n == 0 {
-		return
+func (*outbox) Footprint(relay.Peer, *prefetch.List) {}
+
+func (out *outbox) Flush() (behind bool) {
+	if out.n == 0 {
+		return false
 	}
 	var packets, bytes int
 	for batch := out.headers[:out.n]; len(batch) > 0; {
@@ -83,14 +94,15 @@ func (out *outbox) flush() {
 		}
 		batch = batch[sent:]
 	}
-	out.hand.server.meter.sent(packets, bytes)
+	out.hand.Plane.Meter.Sent(packets, bytes)
 	out.n = 0
+	return false
 }
 
 // refuse counts some of its packets, which the kernel would not take.
 func (out *outbox) refuse(first, end int) {
 	for _, why := range out.ifRefused[first:end] {
-		out.hand.server.meter.drop(why, 1)
+		out.hand.Plane.Meter.Drop(why, 1)
 	}
 }
 

@@ -1,9 +1,10 @@
-package server
+package datapath
 
 import (
 	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -23,7 +24,8 @@ type plainPort struct {
 	browsers bool
 }
 
-func listenPlain(addr netip.AddrPort, browsers bool) (port, error) {
+// ListenPlain opens a port that moves one packet at a time, on one core.
+func ListenPlain(addr netip.AddrPort, browsers bool) (Port, error) {
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
 	if err != nil {
 		return nil, err
@@ -35,10 +37,10 @@ func listenPlain(addr netip.AddrPort, browsers bool) (port, error) {
 	return plainPort{conn, browsers}, nil
 }
 
-func (p plainPort) serve(s *Server) {
+func (p plainPort) Serve(plane *Plane) {
 	packet, control := make([]byte, envelope.MaxDatagram), make([]byte, stampSpace)
-	in := &intake{hand: hand{server: s}}
-	for in.out = in.send; ; {
+	in := &intake{Hand: Hand{Plane: plane}}
+	for in.out = in.Send; ; {
 		n, controlLen, _, from, err := p.ReadMsgUDPAddrPort(packet, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -51,14 +53,16 @@ func (p plainPort) serve(s *Server) {
 	}
 }
 
-func (p plainPort) send(to netip.AddrPort, packet []byte) error {
+func (p plainPort) Send(to netip.AddrPort, packet []byte) error {
 	_, err := p.WriteToUDPAddrPort(packet, to)
 	return err
 }
 
-func (p plainPort) release() { p.Close() }
+func (p plainPort) Release() { p.Close() }
 
-func (plainPort) overflows() uint64 { return 0 } // the system does not say
+func (p plainPort) Number() uint16 { return p.LocalAddr().(*net.UDPAddr).AddrPort().Port() }
+
+func (plainPort) Overflows() uint64 { return 0 } // the system does not say
 
 var stampSpace = unix.CmsgSpace(int(unsafe.Sizeof(unix.Timeval{})))
 
@@ -69,4 +73,14 @@ func waitedUntil(now time.Time, control []byte) time.Duration {
 	}
 	came := (*unix.Timeval)(unsafe.Pointer(&control[unix.CmsgLen(0)]))
 	return time.Duration(max(now.UnixNano()-came.Nano(), 0))
+}
+
+func setOption(conn syscall.Conn, level, name, value int) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var optionErr error
+	err = raw.Control(func(fd uintptr) { optionErr = unix.SetsockoptInt(int(fd), level, name, value) })
+	return errors.Join(err, optionErr)
 }
