@@ -62,6 +62,7 @@ func init() {
 	flags.Uint64Var(&options.Seed, "seed", 0, "replaces the scenario's seed")
 	flags.Float64Var(&scale, "scale", 1, "multiplies a fleet's calls, surges and capacities")
 	controllerFlag(flags, &options.Reactive)
+	featuresFlag(flags, &options.Features)
 	flags.IntVar(&options.BucketBytes, "bucket-bytes", 0, "lets this much leave an idle link at once, as the lab's shaper does with 1500")
 	flags.DurationVar(&options.Jitter, "jitter", 0, jitterUsage)
 	fleets.add(flags)

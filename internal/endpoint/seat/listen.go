@@ -27,7 +27,7 @@ func (s *Seats) listen(y *Relay, k *Link, probe, round bool, send func(wire.Data
 	homeUnheard := round && s.Now >= k.listened+listenDeaf && s.order[0].Unheard(s.Now)
 	due := s.relayed() && (routine || homeUnheard)
 	if due && k.canJoin(s.Now) && slices.Contains(s.Standbys(), y) {
-		s.request(y, k, wire.Join{Listen: true, Cookie: k.cookie}, send)
+		s.request(y, k, wire.Join{Listen: true, Cookie: k.cookie, Features: s.config.Features}, send)
 		k.listened = s.Now
 	}
 }

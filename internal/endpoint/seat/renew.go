@@ -38,7 +38,7 @@ func (s *Seats) showRenewal(y *Relay, probe bool, send func(wire.Datagram)) {
 			// It has no answer, so it is repeated. A Join that only leaves an address does not change a seated party's key.
 			seated := k.bearer
 			k.bearer = s.papers.Bearer(y.ID())
-			s.request(y, k, wire.Join{Listen: true, Cookie: k.cookie}, send)
+			s.request(y, k, wire.Join{Listen: true, Cookie: k.cookie, Features: s.config.Features}, send)
 			k.bearer, k.shown, k.listened = seated, s.papers, s.Now
 		}
 	}

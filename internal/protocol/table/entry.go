@@ -12,6 +12,8 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+
+	"github.com/harborline/harborline/internal/protocol/feature"
 )
 
 // An Entry is what one relay last said about itself.
@@ -26,6 +28,8 @@ type Entry struct {
 	Seq  uint32 `json:"seq,omitempty"`
 	Load
 	Advice
+	// Features are those that the relay offers. News by way of another relay, or of an older coordinator, lacks them.
+	Features feature.Set `json:"features,omitempty"`
 	// Untimed says that nothing vouches for the relay's clock, so that parties do not go by it.
 	Untimed bool `json:"untimed,omitempty"`
 	// Unreached is a coordinator's own finding that the relay does not answer at Addr.
@@ -75,6 +79,8 @@ func DefaultReserve(capacity int) int { return max(capacity/20, min(capacity/5, 
 type Load struct {
 	Capacity int `json:"capacity"` // in calls
 	Calls    int `json:"calls"`
+	// Squeezed is the most calls that the relay would hold by giving them ceilings, or 0 if it gives none. Capacity is those at full rate.
+	Squeezed int `json:"squeezed,omitempty"`
 	// Reserve is how many of the last seats only failover may take.
 	Reserve int `json:"reserve"`
 	// Health runs from 0, unusable, to 1, no drops and no delay.
@@ -152,7 +158,7 @@ func (l Load) Sane() Load {
 		math.IsNaN(l.Health) || l.Health < 0 || l.Health > 1 {
 		return Load{}
 	}
-	l.Reserve = min(l.Reserve, l.Capacity)
+	l.Reserve, l.Squeezed = min(l.Reserve, l.Capacity), min(max(l.Squeezed, 0), MaxCapacity)
 	return l
 }
 

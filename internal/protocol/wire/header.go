@@ -89,7 +89,16 @@ type Header struct {
 	// Counter rises by one with each sealed packet of a Type that a party sends,
 	// on whatever path. It is the nonce, the replay guard and what feedback names.
 	Counter uint32
+	// SoundAlone tells a relay that a Media packet holds nothing but sound. See MarkSound.
+	SoundAlone bool
 }
+
+// soundBit is in the byte that has the sender's lane.
+const soundBit = 0x40
+
+// MarkSound sets SoundAlone in a Media packet that is sealed, and that has yet to be signed for a relay which offers feature.SoundMark.
+// The relay's stamp clears it, so that the seal holds again for a receiver of any release.
+func MarkSound(packet []byte) { packet[1] |= soundBit }
 
 // macOffset is where the relay's MAC sits. It is zero on a direct path.
 const macOffset = 12
@@ -99,7 +108,7 @@ var ErrMalformed = errors.New("malformed packet")
 
 // Append appends the header, with an empty MAC.
 func (h Header) Append(b []byte) []byte {
-	b = append(b, byte(h.Type), byte(h.From))
+	b = append(b, byte(h.Type), byte(h.From)|bit(h.SoundAlone)*soundBit)
 	b = binary.BigEndian.AppendUint16(b, uint16(h.To))
 	b = binary.BigEndian.AppendUint32(b, h.Seat)
 	b = binary.BigEndian.AppendUint32(b, h.Counter)
@@ -111,15 +120,21 @@ func SetSeat(packet []byte, seat uint32) { binary.BigEndian.PutUint32(packet[4:]
 
 // ParseHeader reads the header of a packet. It checks no MAC.
 func ParseHeader(b []byte) (Header, error) {
-	if len(b) < HeaderSize || Type(b[0])&0xe0 != Version || b[1] >= MaxParties*LanesPerParty {
+	if len(b) < HeaderSize || Type(b[0])&0xe0 != Version {
+		return Header{}, ErrMalformed
+	}
+	from, soundAlone := b[1]&^soundBit, b[1]&soundBit != 0
+	if from >= MaxParties*LanesPerParty || soundAlone && Type(b[0]) != Media {
 		return Header{}, ErrMalformed
 	}
 	return Header{
 		Type:    Type(b[0]),
-		From:    Lane(b[1]),
+		From:    Lane(from),
 		To:      Mask(binary.BigEndian.Uint16(b[2:])),
 		Seat:    binary.BigEndian.Uint32(b[4:]),
 		Counter: binary.BigEndian.Uint32(b[8:]),
+
+		SoundAlone: soundAlone,
 	}, nil
 }
 

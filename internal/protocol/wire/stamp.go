@@ -45,6 +45,7 @@ func StampClock(now time.Duration) uint32 { return uint32(now / StampTick) }
 
 // Put writes the stamp over a packet's header.
 func (s Stamp) Put(packet []byte) {
+	packet[1] &^= soundBit
 	binary.BigEndian.PutUint16(packet[newsOffset:], s.News.Newest)
 	binary.BigEndian.PutUint16(packet[newsOffset+2:], s.News.At)
 	binary.BigEndian.PutUint16(packet[newsOffset+4:], s.News.Arrived)

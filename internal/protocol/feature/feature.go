@@ -1,0 +1,59 @@
+// Package feature names what has been added to the protocol since its number last rose.
+// Each node offers a Set, and uses with another only what both offer. With the empty Set it
+// sends what 2af154d0 sent, byte for byte. See journal/protocol-features.md.
+package feature
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A Set has a bit for each feature. A bit is never given another meaning, and one that is unknown is ignored.
+type Set uint16
+
+const (
+	// Ceilings lets a relay that is short of room limit what a party sends it.
+	Ceilings Set = 1 << iota
+	// SoundMark lets a party mark the packets that hold only sound, which a relay then drops last.
+	SoundMark
+	// Legs lets a party measure its leg to a relay at which it has no seat.
+	Legs
+)
+
+// Default is what a node offers unless it is told to offer more.
+//
+// Ceilings and SoundMark let a relay hold half as many calls again, and Legs lets a call leave a bad route. Each is off until both of its
+// ends are whole and measured: add it here then. Until then, --features turns it on for a trial. See journal/protocol-features.md.
+const Default Set = 0
+
+var names = []string{"ceilings", "sound-mark", "legs"}
+
+// Has reports whether s has all of f.
+func (s Set) Has(f Set) bool { return s&f == f }
+
+// String lists the features that this build knows, with commas between them.
+func (s Set) String() string {
+	var has []string
+	for i, name := range names {
+		if s.Has(1 << i) {
+			has = append(has, name)
+		}
+	}
+	return strings.Join(has, ",")
+}
+
+// Set adds the features of a list such as String gives, so that a *Set can be a flag.
+func (s *Set) Set(list string) error {
+	for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' || r == ' ' }) {
+		i := slices.Index(names, name)
+		if i < 0 {
+			return fmt.Errorf("no feature is called %q: there are %s", name, strings.Join(names, ", "))
+		}
+		*s |= 1 << i
+	}
+	return nil
+}
+
+// Type names the flag's value in its help.
+func (*Set) Type() string { return "names" }
