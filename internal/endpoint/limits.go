@@ -52,11 +52,22 @@ func (e *Endpoint) Stats() Stats {
 // CountTCP takes what the system says that the connections to relays have carried since the last call. Without it, that is estimated.
 func (e *Endpoint) CountTCP(more usage.TCP) { e.sender.Usage().CountTCP(more) }
 
-func (e *Endpoint) limitsLeft() usage.Limits { return e.sender.Usage().Leaves(usage.Limits(e.limits)) }
+func (e *Endpoint) limitsLeft() usage.Limits { return e.sender.Usage().Leaves(e.allLimits()) }
 
-// keepLimits charges TCP's acknowledgements and resends.
+// allLimits are the application's, and the relay's ceiling.
+func (e *Endpoint) allLimits() usage.Limits {
+	l := usage.Limits(e.limits)
+	l.SendKbps = min(cmp.Or(l.SendKbps, e.ceilingKbps), cmp.Or(e.ceilingKbps, l.SendKbps))
+	return l
+}
+
+// keepLimits follows the relay's ceiling, and charges TCP's acknowledgements and resends.
 func (e *Endpoint) keepLimits(now time.Duration) {
-	if extra, due := e.sender.Usage().Step(now, usage.Limits(e.limits)); due {
+	if kbps := e.router.CeilingKbps(); kbps != e.ceilingKbps {
+		e.ceilingKbps = kbps
+		e.SetLimits(e.limits)
+	}
+	if extra, due := e.sender.Usage().Step(now, e.allLimits()); due {
 		e.SetLimits(e.limits)
 		if !slices.ContainsFunc(e.peers[:], (*peer).uncurbed) {
 			e.sender.Limit().Spend(now.Seconds(), extra)
