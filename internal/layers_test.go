@@ -29,6 +29,7 @@ var layers = map[string]int{
 	"internal/protocol": terms, "internal/sys/ration": terms, "internal/sys/prefetch": terms,
 
 	"internal/endpoint": logic, "internal/relay": logic, "internal/coordinator/registrar": logic, "internal/coordinator/roster": logic, "internal/coordinator/mirror": logic,
+	"internal/coordinator/relays": logic,
 
 	"internal/driver": drivers, "internal/relay/server": drivers, "internal/relay/kernel": drivers, "internal/coordinator": drivers,
 	"backend": drivers, "internal/auth": drivers, "internal/client": drivers, "internal/relay/envelope": drivers, "internal/relay/ring": drivers, "internal/relay/datapath": drivers,

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/ops/overview"
 )
@@ -38,7 +39,7 @@ func (s *server) condition() condition {
 }
 
 func (s *server) whyNoCalls() error {
-	return cmp.Or(s.unfit(), undated(s.group.Dates()), s.rosterUnready(), s.noSigner())
+	return cmp.Or(s.cell.Unfit(), undated(s.group.Dates()), s.cell.Unready(), s.hooks.Unready(), s.noSigner())
 }
 
 // harmlessGap is a little under the five minutes that a token may be early, and that a backend's own tokens last.
@@ -46,7 +47,7 @@ const harmlessGap = 4 * time.Minute
 
 // undated fails when a dispute may hold up even fresh tokens.
 func undated(d consensus.Dates) error {
-	if earlier, later, _ := dispute(d); later.Sub(earlier) > harmlessGap {
+	if earlier, later, _ := cell.Dispute(d); later.Sub(earlier) > harmlessGap {
 		return fmt.Errorf("the clocks of the coordinators that are up differ by %v, and none outvotes another: set the wrong one", later.Sub(earlier).Round(time.Minute))
 	}
 	return nil
@@ -69,7 +70,7 @@ func (c condition) unready() error {
 
 // healthy says that this coordinator has joined the others since it started, and can give good tickets.
 func (s *server) healthy(http.ResponseWriter, *http.Request) (any, *refusal) {
-	if err := cmp.Or(s.unfit(), s.unvetted()); err != nil {
+	if err := cmp.Or(s.cell.Unfit(), s.cell.Unvetted()); err != nil {
 		return nil, unavailable(err)
 	}
 	return "ok", nil
@@ -79,7 +80,7 @@ func (s *server) healthy(http.ResponseWriter, *http.Request) (any, *refusal) {
 func (s *server) ready(http.ResponseWriter, *http.Request) (any, *refusal) {
 	c := s.condition()
 	if s.group.Premature() { // an operator who upgrades from 833328a must go on to the next one
-		c.calls = cmp.Or(s.unfit(), s.noSigner())
+		c.calls = cmp.Or(s.cell.Unfit(), s.noSigner())
 	}
 	if err := c.unready(); err != nil {
 		return nil, unavailable(err)
@@ -91,7 +92,7 @@ func (s *server) status(http.ResponseWriter, *http.Request) (any, *refusal) {
 	c := s.condition()
 	status := client.Status{
 		ID: s.id, Size: len(s.peers), Ready: c.unready() == nil, Leader: c.leader,
-		Relays: len(s.cell.table()), Troubles: c.troubles, Trust: s.keys.TrustDigest(), Secrets: s.keys.Digests(),
+		Relays: len(s.table()), Troubles: c.troubles, Trust: s.keys.TrustDigest(), Secrets: s.keys.Digests(),
 	}
 	if why := cmp.Or(c.unready(), c.storage); why != nil {
 		status.Why = why.Error()

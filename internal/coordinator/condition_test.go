@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/ops/overview"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
@@ -22,7 +23,7 @@ func TestACoordinatorWhoseRosterIsCorruptIsNeverReady(t *testing.T) {
 	s := newSite(t, 3, time.Hour)
 	s.startAll()
 	s.stop(0)
-	must(t, os.WriteFile(filepath.Join(s.configs[0].Store.Dir, rosterFolder, "snapshot"), []byte("rubbish"), 0o600))
+	must(t, os.WriteFile(filepath.Join(s.configs[0].Store.Dir, cell.Folder, "snapshot"), []byte("rubbish"), 0o600))
 	s.start(0)
 	s.within(time.Minute, "its disk has not failed", func() bool {
 		status, _ := s.Status(t.Context(), s.addr)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -28,7 +29,7 @@ func TestTwoStaysThatCrashedAreMissedOnceTheRosterHasForgottenThem(t *testing.T)
 	s.lacks(1, "with new disks")
 	s.stopAll()
 	for _, c := range s.configs {
-		must(t, os.RemoveAll(filepath.Join(c.Store.Dir, rosterFolder)))
+		must(t, os.RemoveAll(filepath.Join(c.Store.Dir, cell.Folder)))
 	}
 	s.startAll()
 	s.lacks(2, "with a new roster")

@@ -18,8 +18,8 @@ func TestATokenThatHasExpiredByOneOfTwoClocksReadsNothing(t *testing.T) {
 
 func TestACallIsPartialWhileARelayOfAnotherProtocolRuns(t *testing.T) {
 	s := &server{troubles: newTroubles(slog.New(slog.DiscardHandler)), cell: newCell(newSite(t, 1, time.Hour).configs[0])}
-	before := s.cell.untold("c1").Partial
-	if s.misfitRelay("old", 0); before || !s.cell.untold("c1").Partial {
+	before := s.cell.Untold("c1").Partial
+	if s.misfitRelay("old", 0); before || !s.cell.Untold("c1").Partial {
 		t.Error("it is partial without one, or not with it")
 	}
 }

@@ -76,6 +76,6 @@ func (s *server) serveFarewell(w http.ResponseWriter, r *http.Request) (any, *re
 		return nil, malformed(errors.New("that coordinator has other --peers"))
 	}
 	f.came = time.Now()
-	s.machine.farewells.from.Store(f.From, f)
+	s.farewells.from.Store(f.From, f)
 	return struct{}{}, nil
 }

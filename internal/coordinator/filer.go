@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/report"
 )
@@ -102,8 +103,8 @@ func (s *server) hadPlace(ctx context.Context, id string) (bool, error) {
 	if open, err := s.store.Expects(id); open || err != nil { // as nearly all are, and so a fleet's reports ask no other node
 		return open, err
 	}
-	unsure := s.catchUp(ctx)
-	if read(s.cell, func(all *roster.State) bool { return uncopied(all, id) }) {
+	unsure := s.cell.CatchUp(ctx)
+	if cell.Read(s.cell, func(all *roster.State) bool { return uncopied(all, id) }) {
 		return true, nil
 	}
 	known, err := s.store.KnowsStay(ctx, id) // last, since stays move from the roster to the store

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/coordinator/webhooks"
 	"github.com/harborline/harborline/internal/sys/wait"
@@ -27,8 +28,8 @@ const (
 func (s *server) openWebhooks(c Config) (err error) {
 	s.hooks, err = webhooks.Open(webhooks.Config{
 		URL: c.Webhook, Secret: backend.WebhookSecret(c.Keys.WebhookSecret), Dir: filepath.Join(c.Store.Dir, webhookFolder),
-		Outbox: s, Reports: s.store.Follow, NoteUntold: s.store.NoteUntold, Dates: s.group.Dates, Log: c.Log,
-		Findings:  func() roster.Findings { return read(s.cell, (*roster.State).Findings) },
+		Outbox: s.cell, Reports: s.store.Follow, NoteUntold: s.store.NoteUntold, Dates: s.group.Dates, Log: c.Log,
+		Findings:  func() roster.Findings { return cell.Read(s.cell, (*roster.State).Findings) },
 		Retention: s.retention, ID: s.id, Coordinators: len(s.peers),
 		Ask: func(ctx context.Context, id int, q webhooks.Question) (a webhooks.Answer, err error) {
 			err = s.asker.AskPeer(ctx, s.peers[id], webhookPath, q, &a)
@@ -67,21 +68,10 @@ func (s *server) serveWebhooks(w http.ResponseWriter, r *http.Request) (any, *re
 	return a, nil
 }
 
-// Events is webhooks.Outbox's, as is Webhooks.
-func (s *server) Events(after uint64, most int) []roster.Event {
-	return read(s.cell, func(all *roster.State) []roster.Event { return all.Events(after, most) })
-}
-
-func (s *server) Webhooks() (upTo uint64, progress []byte) {
-	s.cell.mu.Lock()
-	defer s.cell.mu.Unlock()
-	return s.cell.registrar.Roster().Webhooks()
-}
-
 // withPresentRoster is for a handler that reads the roster, and would take what a stale one lacks not to exist.
 func (s *server) withPresentRoster(h handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-		if err := s.catchUp(r.Context()); err != nil {
+		if err := s.cell.CatchUp(r.Context()); err != nil {
 			return nil, unavailable(err)
 		}
 		return h(w, r)

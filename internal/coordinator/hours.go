@@ -95,7 +95,7 @@ func (s *server) plead(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 }
 
 func (s *server) mostExcuse(ctx context.Context, expiry time.Time) bool {
-	ctx, cancel := context.WithTimeout(ctx, sharePatience)
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
 	votes := make(chan bool, len(s.peers))
 	for _, peer := range s.peers {

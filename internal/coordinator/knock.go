@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/harborline/harborline/internal/coordinator/registrar"
-	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/ticket"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -140,8 +138,7 @@ func shutOut(err error) bool {
 
 // knock reports false only if it could send, and no answer came. A coordinator with no route to that address cannot tell.
 func (s *server) knock(relay string, addr netip.AddrPort) bool {
-	who := registrar.Caller{Call: "knock", Expires: time.Duration(s.cell.date().Add(time.Hour).UnixNano())}
-	w := s.cell.welcome(who, meet.Hello{Trial: true})
+	w := s.cell.Trial("knock", time.Hour)
 	bearer, err := ticket.NewBearer(w.Ticket, w.Secret, relay, 0)
 	if err != nil {
 		return true

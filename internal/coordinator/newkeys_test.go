@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"net/http"
 	"testing"
 	"time"
 
@@ -15,10 +14,11 @@ import (
 func TestAWatchIsAnsweredOnceANewRosterKnowsItsKeys(t *testing.T) {
 	l := newCell(newSite(t, 1, time.Hour).configs[0])
 	for _, want := range []bool{true, false} {
-		held, woken := l.hold(registrar.Caller{Call: "c1"}), false
+		held, _ := l.Follow("c1")
+		woken := false
 		l.Apply(consensus.Entry{Date: time.Now(), Data: roster.Encode(roster.Entry{Keys: &roster.Listed{Trusted: []string{"new"}}})})
 		select {
-		case <-held.woken:
+		case <-held:
 			woken = true
 		default:
 		}
@@ -33,10 +33,9 @@ func TestOnlyAPartyOfThisClustersFormerKeysIsToldThatItIsOut(t *testing.T) {
 	for _, key := range []string{"old", "new"} {
 		s.cell.Apply(consensus.Entry{Date: time.Now(), Data: roster.Encode(roster.Entry{Keys: &roster.Listed{Trusted: []string{key}}})})
 	}
-	sdk, page := &http.Request{}, &http.Request{Header: http.Header{"Origin": {"https://app.example"}}}
 	for key, want := range map[string][2]bool{"old": {true, true}, "unheard of": {true, false}, "new": {}} {
 		h := meet.Hello{Place: []byte("of another secret"), Met: []string{key}}
-		if got := [2]bool{s.ofFormerKeys(sdk, registrar.Caller{}, h), s.ofFormerKeys(page, registrar.Caller{}, h)}; got != want {
+		if got := [2]bool{s.cell.OfFormerKeys(registrar.Caller{}, h, false), s.cell.OfFormerKeys(registrar.Caller{}, h, true)}; got != want {
 			t.Errorf("with the %s key, the SDK and a page are put out: %v", key, got)
 		}
 	}

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
-	"strings"
 
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
@@ -22,7 +22,7 @@ func (s *server) passesOn(r *http.Request) bool {
 
 // passOn tries one peer. If that fails, the party asks again.
 func (s *server) passOn(r *http.Request, h meet.Hello) (any, *refusal) {
-	patience := commitPatience
+	patience := cell.CommitPatience
 	if h.Wait {
 		patience += meet.MaxWait
 	}
@@ -35,7 +35,7 @@ func (s *server) passOn(r *http.Request, h meet.Hello) (any, *refusal) {
 		case <-ctx.Done():
 		}
 	}()
-	w, err := s.asker.Hello(ctx, s.anyPeer(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), h)
+	w, err := s.asker.Hello(ctx, s.anyPeer(), bearer(r), h)
 	if refused, ok := errors.AsType[*refusal](err); ok {
 		return nil, refused
 	} else if err != nil {

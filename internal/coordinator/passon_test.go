@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/harborline"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -21,7 +22,7 @@ func TestACoordinatorWhoseDiskHasFailedStillSetsUpCalls(t *testing.T) {
 	s := newSite(t, 3, time.Hour)
 	s.startAll()
 	s.stop(2)
-	must(t, os.WriteFile(filepath.Join(s.configs[2].Store.Dir, rosterFolder, "snapshot"), []byte("rubbish"), 0o600))
+	must(t, os.WriteFile(filepath.Join(s.configs[2].Store.Dir, cell.Folder, "snapshot"), []byte("rubbish"), 0o600))
 	s.start(2)
 	s.within(time.Minute, "its disk has not failed", func() bool {
 		status, _ := s.Status(t.Context(), s.addrs[2])
@@ -47,13 +48,13 @@ func TestACoordinatorWhoseDiskHangsStillSetsUpCalls(t *testing.T) {
 	s := newSite(t, 3, time.Hour)
 	s.startAll()
 	// A peer asks for the snapshot, and opening a pipe hangs until that has a writer.
-	snapshot := filepath.Join(s.configs[2].Store.Dir, rosterFolder, "snapshot")
+	snapshot := filepath.Join(s.configs[2].Store.Dir, cell.Folder, "snapshot")
 	must(t, errors.Join(os.Remove(snapshot), syscall.Mkfifo(snapshot, 0o600)))
 	defer func() {
 		pipe, err := os.OpenFile(snapshot, os.O_RDWR, 0)
 		must(t, errors.Join(err, os.Remove(snapshot), pipe.Close()))
 	}()
-	go client.ForNode(s.keys, nil).AskPeer(t.Context(), s.addrs[2], rosterPath+"snapshot?1", nil, nil)
+	go client.ForNode(s.keys, nil).AskPeer(t.Context(), s.addrs[2], cell.Path+"snapshot?1", nil, nil)
 	s.within(time.Minute, "its disk does not hang", func() bool {
 		status, _ := s.Status(t.Context(), s.addrs[2])
 		return strings.Contains(status.Why, "disk hangs")

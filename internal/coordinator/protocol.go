@@ -6,23 +6,10 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
-
-// hello is greet, with this coordinator's protocol named in every Welcome.
-func (s *server) hello(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	answer, refused := s.greet(w, r)
-	if welcome, ok := answer.(meet.Welcome); ok {
-		if welcome.Trial && !s.passesOn(r) {
-			if err := s.whyNoCalls(); err != nil {
-				welcome.NoPlace = err.Error()
-			}
-		}
-		answer = s.complete(r, welcome)
-	}
-	return answer, refused
-}
 
 // misfit answers a party of another protocol. A refusal is final, so one that is too new is asked to try again:
 // the next coordinator may have been upgraded.
@@ -31,7 +18,7 @@ func misfit(ctx context.Context, h meet.Hello, mismatch error) (any, *refusal) {
 		return nil, unavailable(fmt.Errorf("this coordinator speaks protocol %d, and needs an upgrade for a party of protocol %d", meet.Protocol, h.Protocol))
 	}
 	// A party that is talking would ask again at once. One that has just dialled may exit, before its waiting reports are filed.
-	wait.For(ctx, bareHold)
+	wait.For(ctx, cell.BareHold)
 	return meet.Welcome{Answers: h.Note.Version, InTouch: h.InTouch, Refused: meet.TooOld}, nil
 }
 
@@ -44,6 +31,6 @@ func (s *server) misfitRelay(id string, protocol int) *refusal {
 	}
 	text := fmt.Sprintf("relay %q is not used: it speaks protocol %d, and this coordinator speaks %d", id, max(protocol, 1), meet.Protocol)
 	s.troubles.note(subject, text)
-	s.cell.misfitAt.Store(int64(s.cell.steady()))
+	s.cell.NoteMisfitRelay()
 	return refuse(http.StatusConflict, string(meet.TooOld), "%s", text)
 }

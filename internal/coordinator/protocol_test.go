@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/ops/overview"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
@@ -39,7 +40,7 @@ func TestAnOlderPartyHasTimeToFileItsWaitingReportsBeforeItIsRefused(t *testing.
 	f := start(t, 1)
 	began := time.Now()
 	_, body := f.ask("POST /v1/hello", f.token("tech", 0), `{"stay":"7","device":"b2xk"}`)
-	if took := time.Since(began); took < bareHold || !strings.Contains(body, "outdated") {
+	if took := time.Since(began); took < cell.BareHold || !strings.Contains(body, "outdated") {
 		t.Errorf("after %v it got %s", took, body)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/sys/ration"
@@ -20,7 +21,7 @@ type quality struct {
 	seconds, bad *prometheus.CounterVec
 	relays       func() []table.Entry
 	// weights are what each token has added, in lots.
-	weights ration.Rate[holder]
+	weights ration.Rate[cell.Holder]
 
 	mu       sync.Mutex
 	regions  map[string]bool
@@ -30,7 +31,7 @@ type quality struct {
 func newQuality(add promauto.Factory, prefix string, relays func() []table.Entry) *quality {
 	q := &quality{
 		relays: relays, regions: map[string]bool{},
-		weights: ration.Rate[holder]{Every: lot / streamsAtOnce, Burst: int(heaviest / lot)},
+		weights: ration.Rate[cell.Holder]{Every: lot / streamsAtOnce, Burst: int(heaviest / lot)},
 		seconds: add.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "reported_seconds_total", Help: "Seconds of the streams in the reports that were stored here, by the receiver's region.",
 		}, []string{"region"}),
@@ -60,7 +61,7 @@ func plausible(r report.Report, tokenAge time.Duration) bool {
 	return claimed <= streamsAtOnce*(max(tokenAge, 0)+aheadBy).Seconds()
 }
 
-func (q *quality) count(now time.Duration, by holder, r report.Report) {
+func (q *quality) count(now time.Duration, by cell.Holder, r report.Report) {
 	seconds, bad := 0.0, map[report.Cause]float64{}
 	for _, s := range r.Streams {
 		if s.Seconds == 0 { // of an older release, which does not say of how many the bad ones were
@@ -80,7 +81,7 @@ func (q *quality) count(now time.Duration, by holder, r report.Report) {
 }
 
 // allow returns how many of a report's seconds count.
-func (q *quality) allow(now time.Duration, by holder, seconds float64) (allowed float64) {
+func (q *quality) allow(now time.Duration, by cell.Holder, seconds float64) (allowed float64) {
 	for ; allowed < seconds && q.weights.Wait(now, by) == 0; allowed += lot.Seconds() {
 		q.weights.Spend(now, by)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/report"
@@ -27,8 +28,8 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 		return nil, unavailable(err)
 	}
 	c := report.Reconcile(call, all)
-	for _, g := range read(s.cell, (*roster.State).Gaps) {
-		if gap := (report.Gap{From: dateOf(g.From), Until: dateOf(g.Until), Message: report.MayBeLost}); s.cell.date().Sub(gap.Until) < s.retention {
+	for _, g := range cell.Read(s.cell, (*roster.State).Gaps) {
+		if gap := (report.Gap{From: dateOf(g.From), Until: dateOf(g.Until), Message: report.MayBeLost}); s.cell.Date().Sub(gap.Until) < s.retention {
 			c.Gaps, sure = append(c.Gaps, gap), sure && !during(gap, records, all)
 		}
 	}
@@ -79,8 +80,8 @@ func during(g report.Gap, records []archive.Record, reports []report.Report) boo
 
 // uncopiedStays returns the stays of a call that the store may not know to be open, and whether those are surely all.
 func (s *server) uncopiedStays(ctx context.Context, call string) (stays []string, sure bool) {
-	sure = s.catchUp(ctx) == nil
-	events := read(s.cell, func(all *roster.State) []roster.Event {
+	sure = s.cell.CatchUp(ctx) == nil
+	events := cell.Read(s.cell, func(all *roster.State) []roster.Event {
 		for m := range all.Call(call).Members() {
 			stays = append(stays, m.ReportID(call)+archive.Shown)
 		}

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
@@ -24,8 +25,8 @@ import (
 // before it is in the store, as open stays under names that no call can have. So they are in every backup, and expire with the reports.
 
 const (
-	// checkpointFormat is a checkpoint's id, and filedPrefix comes before that of a report whose leave may be owed.
-	checkpointFormat, filedPrefix = "*roster/%d-%d-%d-%d-%d-", "*filed/"
+	// filedPrefix comes before the id of a report whose leave may be owed.
+	filedPrefix = "*filed/"
 	// checkpointEvery is the most that a gap is widened by, if no disk of the roster is left.
 	checkpointEvery = 10 * time.Minute
 	// handInWithin is how long after the store has opened a coordinator may take to hand in its disk's events.
@@ -35,33 +36,6 @@ const (
 	// recoverAtOnce events are about 150 kB.
 	recoverAtOnce = 1000
 )
-
-// A checkpoint says that a history of the roster owed a history of the store no event from before From, and the backend none from before unsent.
-// With an Until, it is of a gap that remained.
-type checkpoint struct {
-	roster time.Duration
-	store  uint64
-	roster.Gap
-	unsent time.Duration
-}
-
-func (c checkpoint) line() []byte {
-	return fmt.Appendf(nil, checkpointFormat+"\n", c.roster, c.store, c.From, c.Until, c.unsent)
-}
-
-// bearsOut reports whether the store's last checkpoint lets a gap close. A store that has opened by itself has found most of the disks sound.
-// A roster that began from nothing is known to have been the first only if it got as far as a checkpoint.
-func (c checkpoint) bearsOut(m roster.Missing, store uint64) bool {
-	if m.Whole != 0 && c.roster == m.Whole { // a change of size gives the store a new history too
-		return true
-	}
-	return c.store == store && (m.From != 0 || c.roster == m.Earlier)
-}
-
-func parseCheckpoint(id string) (c checkpoint, ok bool) {
-	_, err := fmt.Sscanf(id, checkpointFormat, &c.roster, &c.store, &c.From, &c.Until, &c.unsent)
-	return c, err == nil
-}
 
 // unknownHistory stands for any that the cluster had after a backup which has no checkpoint.
 const unknownHistory = 1
@@ -75,7 +49,7 @@ func restoredFrom(id string) (time.Duration, bool) {
 
 // recoverRoster runs on every coordinator, since the leader's store may be shut.
 func (s *server) recoverRoster(ctx context.Context) {
-	m, opened, checked := s.machine, time.Now(), time.Time{}
+	opened, checked := time.Now(), time.Time{}
 	var noting sync.WaitGroup
 	defer noting.Wait()
 	noting.Go(func() { s.noteLastOut(ctx) })
@@ -84,17 +58,17 @@ func (s *server) recoverRoster(ctx context.Context) {
 			opened = time.Now()
 			continue
 		}
-		if found := m.salvaged.pending(); found != nil && s.handIn(ctx, *found) == nil {
-			m.salvaged.handedIn(found)
+		if found := s.cell.Salvaged(); found != nil && s.handIn(ctx, *found) == nil {
+			s.cell.HandedIn(found)
 			os.Remove(inRoster(s.dir, resizedFile))
 		}
 		var unseeded, unsettled bool
 		var missing roster.Missing
-		s.cell.with(func(d *registrar.Registrar, _ time.Duration) {
+		s.cell.With(func(d *registrar.Registrar, _ time.Duration) {
 			all := d.Roster()
 			unseeded, unsettled, missing = all.Unseeded, all.Unsettled(), all.Missing
 		})
-		switch _, leads := s.Leading(); {
+		switch _, leads := s.cell.Leading(); {
 		case unseeded, unsettled && !s.storeAnswers(ctx):
 			opened = time.Now()
 		case unsettled:
@@ -115,59 +89,59 @@ func (s *server) storeAnswers(ctx context.Context) bool {
 	return err == nil
 }
 
-func (s *server) handIn(ctx context.Context, found salvage) error {
-	found = found.without(s.Events(0, math.MaxInt))
+func (s *server) handIn(ctx context.Context, found cell.Salvage) error {
+	found = found.Without(s.cell.Events(0, math.MaxInt))
 	for page := range slices.Chunk(found.Events, recoverAtOnce) {
 		if err := s.recoverEvents(ctx, slices.Clone(page)); err != nil {
 			return err
 		}
 		// The store has had those from before the gap, but the backend may not.
-		older := read(s.cell, func(all *roster.State) []roster.Event {
+		older := cell.Read(s.cell, func(all *roster.State) []roster.Event {
 			return slices.DeleteFunc(slices.Clone(page), func(e roster.Event) bool { return all.InGap(e.At) })
 		})
 		if err := s.hooks.Keep(ctx, older); err != nil { // the gap's events.lost reaches back to them
 			s.log.Warn("webhooks that waited on this disk cannot be given to the others", "err", err)
 		}
 	}
-	found.By, found.Of, found.Whole = s.id, len(s.peers), s.machine.whole
-	return s.commit(ctx, roster.Entry{Handed: &found.Handed})
+	found.By, found.Of, found.Whole = s.id, len(s.peers), s.whole
+	return s.cell.Commit(ctx, roster.Entry{Handed: &found.Handed})
 }
 
 // recoverEvents gives the roster those of some events that it may have lost.
 func (s *server) recoverEvents(ctx context.Context, events []roster.Event) error {
-	events = read(s.cell, func(all *roster.State) []roster.Event {
+	events = cell.Read(s.cell, func(all *roster.State) []roster.Event {
 		return slices.DeleteFunc(events, func(e roster.Event) bool { return !all.InGap(e.At) || e.Left == "" && all.Knows(e) })
 	})
 	if len(events) == 0 {
 		return nil
 	}
-	return s.commit(ctx, roster.Entry{Recovered: events})
+	return s.cell.Commit(ctx, roster.Entry{Recovered: events})
 }
 
 // settle gives the roster the store's open stays, and decides whether a gap remains. None does until all have been heard, or have had time to be.
 func (s *server) settle(ctx context.Context, heard bool) error {
-	if err := s.catchUp(ctx); err != nil { // or a coordinator that was paused would store a gap that has closed
+	if err := s.cell.CatchUp(ctx); err != nil { // or a coordinator that was paused would store a gap that has closed
 		return err
 	} else if err := s.recallForgotten(ctx); err != nil {
 		return err
 	}
 	var as roster.Settled
-	missing := read(s.cell, func(all *roster.State) roster.Missing { as.History = all.Founded; return all.Missing })
-	var last checkpoint
+	missing := cell.Read(s.cell, func(all *roster.State) roster.Missing { as.History = all.Founded; return all.Missing })
+	var last cell.Checkpoint
 	untold := false // a history since Earlier stored its gap, and may have ended before it told the backend
 	store, err := s.store.EachOpenStay(ctx, func(page []archive.Record) error {
 		var events []roster.Event
 		for _, open := range page {
 			if e, ok := eventOf(open); ok && e.At > as.History-oldestOwed {
 				events = append(events, e)
-			} else if at, ok := restoredFrom(open.ID); ok && last.roster == 0 {
-				last = checkpoint{roster: unknownHistory, Gap: roster.Gap{From: at}, unsent: at}
-			} else if c, ok := parseCheckpoint(open.ID); !ok || c.roster == as.History {
+			} else if at, ok := restoredFrom(open.ID); ok && last.Roster == 0 {
+				last = cell.Checkpoint{Roster: unknownHistory, Gap: roster.Gap{From: at}, Unsent: at}
+			} else if c, ok := cell.ParseCheckpoint(open.ID); !ok || c.Roster == as.History {
 				continue
 			} else if c.Until == 0 {
 				last = c
 			} else {
-				as.Gaps, untold = append(as.Gaps, c.Gap), untold || c.roster > missing.Earlier || missing.From == 0
+				as.Gaps, untold = append(as.Gaps, c.Gap), untold || c.Roster > missing.Earlier || missing.From == 0
 			}
 		}
 		return s.recoverEvents(ctx, events)
@@ -176,24 +150,24 @@ func (s *server) settle(ctx context.Context, heard bool) error {
 		return err
 	}
 	first, _ := s.progress(store)
-	lines := first.line()
-	as.First = last.roster == 0 && missing.From == 0
-	if closed := missing.Closed(len(s.peers)) && last.bearsOut(missing, store) && !untold; !closed && !as.First {
+	lines := first.Line()
+	as.First = last.Roster == 0 && missing.From == 0
+	if closed := missing.Closed(len(s.peers)) && last.BearsOut(missing, store) && !untold; !closed && !as.First {
 		if !heard {
 			return nil
 		}
 		until := min(missing.Until, time.Duration(s.store.Dates().Latest.UnixNano())) // more clocks may have been heard since
 		as.Lost = &roster.Gap{From: min(max(missing.From, last.From), until), Until: until}
-		as.Unsent = max(missing.From, last.unsent)
-		lines = append(checkpoint{as.History, store, *as.Lost, as.Unsent}.line(), lines...)
+		as.Unsent = max(missing.From, last.Unsent)
+		lines = append(cell.Checkpoint{Roster: as.History, Store: store, Gap: *as.Lost, Unsent: as.Unsent}.Line(), lines...)
 		s.log.Warn("joins and leaves may have been lost", "from", dateOf(as.Lost.From), "until", dateOf(as.Lost.Until))
 	}
-	if first.roster != as.History {
+	if first.Roster != as.History {
 		return errRefounded
 	} else if err := s.storeStays(ctx, lines); err != nil {
 		return err
 	}
-	return s.commit(ctx, roster.Entry{Settled: &as})
+	return s.cell.Commit(ctx, roster.Entry{Settled: &as})
 }
 
 // eventOf returns the join or the leave that one of the store's open stays stands for. A withdrawal is neither.
@@ -210,13 +184,13 @@ func eventOf(open archive.Record) (roster.Event, bool) {
 var errRefounded = errors.New("the roster has been founded anew")
 
 // progress returns the roster's checkpoint, which holds only once its gap has been settled.
-func (s *server) progress(store uint64) (c checkpoint, settled bool) {
-	s.cell.with(func(d *registrar.Registrar, _ time.Duration) {
-		c.roster, c.store, settled = d.Roster().Founded, store, d.Roster().Founded != 0 && !d.Roster().Unsettled()
-		c.From, c.unsent = d.Roster().OwedSince()
+func (s *server) progress(store uint64) (c cell.Checkpoint, settled bool) {
+	s.cell.With(func(d *registrar.Registrar, _ time.Duration) {
+		c.Roster, c.Store, settled = d.Roster().Founded, store, d.Roster().Founded != 0 && !d.Roster().Unsettled()
+		c.From, c.Unsent = d.Roster().OwedSince()
 	})
 	if oldest, ok := s.hooks.OldestFiled(); ok {
-		c.unsent = min(c.unsent, oldest)
+		c.Unsent = min(c.Unsent, oldest)
 	}
 	return c, settled
 }
@@ -230,7 +204,7 @@ func (s *server) checkpoint(ctx context.Context) error {
 	if !settled {
 		return errRefounded
 	}
-	return s.storeStays(ctx, append(c.line(), s.forgottenLine()...))
+	return s.storeStays(ctx, append(c.Line(), s.forgottenLine()...))
 }
 
 func dateOf(t time.Duration) time.Time { return time.Unix(0, int64(t)).UTC() }
@@ -240,7 +214,7 @@ func dateOf(t time.Duration) time.Time { return time.Unix(0, int64(t)).UTC() }
 func (s *server) tellFiled(ctx context.Context, id string) {
 	e, ok := roster.JoinOf(id)
 	var early, older bool
-	known := read(s.cell, func(all *roster.State) bool {
+	known := cell.Read(s.cell, func(all *roster.State) bool {
 		early, older = all.Founded == 0 || all.Unsettled(), e.Issued <= seconds(all.CompleteSince())
 		return all.Knows(e)
 	})
@@ -256,11 +230,11 @@ func (s *server) tellFiled(ctx context.Context, id string) {
 		return
 	}
 	// This copy may only have been behind.
-	if s.catchUp(ctx) != nil || read(s.cell, func(all *roster.State) bool { return all.Knows(e) }) {
+	if s.cell.CatchUp(ctx) != nil || cell.Read(s.cell, func(all *roster.State) bool { return all.Knows(e) }) {
 		return
 	}
 	lost := &roster.Lost{Party: e.Party, Issued: e.Issued}
-	s.commit(ctx, roster.Entry{Leave: &roster.Leave{Call: e.Call, Stay: roster.Stay{Number: e.Stay}, Why: roster.Filed, Lost: lost}})
+	s.cell.Commit(ctx, roster.Entry{Leave: &roster.Leave{Call: e.Call, Stay: roster.Stay{Number: e.Stay}, Why: roster.Filed, Lost: lost}})
 }
 
 // predatesRoster reports whether a stored report is of a release that had none. Its last coordinator gives places until it is upgraded.
@@ -269,3 +243,5 @@ func (s *server) predatesRoster(ctx context.Context, id string) bool {
 	body, _ := s.store.Get(ctx, id)
 	return json.Unmarshal(body, &r) == nil && r.Format == 0
 }
+
+func seconds(t time.Duration) int64 { return int64(t / time.Second) }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -31,7 +32,7 @@ func TestAStayThatFilesIsToldOfThoughTheRosterHasLostIt(t *testing.T) {
 	r.open.Store(true)
 	s.within(time.Minute, "its join has not come", func() bool { _, ok := r.has(backend.PartyJoined, "tech", 1); return ok })
 	s.stopAll()
-	must(t, os.RemoveAll(filepath.Join(s.configs[0].Store.Dir, rosterFolder)))
+	must(t, os.RemoveAll(filepath.Join(s.configs[0].Store.Dir, cell.Folder)))
 	s.startAll()
 	for _, stay := range []int{2, 1} {
 		must(t, s.Deliver(t.Context(), s.addrs, auth.Stub(token, w.Stub), stayOf(token, stay)))
@@ -54,7 +55,7 @@ func TestTwoStaysThatCrashedAreMissedThoughEveryCopyOfThemIsLost(t *testing.T) {
 	s.crash(0)
 	s.stopAll()
 	full.Store(false)
-	must(t, os.RemoveAll(filepath.Join(s.configs[0].Store.Dir, rosterFolder)))
+	must(t, os.RemoveAll(filepath.Join(s.configs[0].Store.Dir, cell.Folder)))
 	s.startAll()
 	s.doubts(0)
 	s.loseRoster()
@@ -76,7 +77,7 @@ func (s *site) doubts(id int) {
 func (s *site) loseRoster() {
 	s.stopAll()
 	for _, c := range s.configs {
-		must(s.t, os.RemoveAll(filepath.Join(c.Store.Dir, rosterFolder)))
+		must(s.t, os.RemoveAll(filepath.Join(c.Store.Dir, cell.Folder)))
 	}
 	s.startAll()
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
 )
@@ -27,11 +28,11 @@ func TestOneTokenJoinsOnlySoOftenWhicheverCoordinatorsItAsks(t *testing.T) {
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		if joins, last, h.Replaces = joins+1, w, w.Version; joins > joinsAtOnce+int(time.Since(began)/joinEvery)+len(s.addrs) {
+		if joins, last, h.Replaces = joins+1, w, w.Version; joins > cell.JoinsAtOnce+int(time.Since(began)/cell.JoinEvery)+len(s.addrs) {
 			t.Fatalf("it has joined %d times in %v", joins, time.Since(began))
 		}
 	}
-	if _, err := s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: uint64(joins), Place: last.Place}); err != nil || joins < joinsAtOnce {
+	if _, err := s.Hello(t.Context(), s.addr, token, meet.Hello{Stay: uint64(joins), Place: last.Place}); err != nil || joins < cell.JoinsAtOnce {
 		t.Errorf("after %d joins, the stay that has the place is told: %v", joins, err)
 	}
 	s.admits(0, s.token("clinic", 0))

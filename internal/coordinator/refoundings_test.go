@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
@@ -59,10 +60,10 @@ func TestAGapThatWasStoredButNeverToldOfIsToldOfByTheNextHistory(t *testing.T) {
 	s.visit()
 	s.awaitNoGap()
 	now := time.Duration(time.Now().UnixNano())
-	stored := checkpoint{roster: now + time.Second, Gap: roster.Gap{From: now - time.Minute, Until: now}}
+	stored := cell.Checkpoint{Roster: now + time.Second, Gap: roster.Gap{From: now - time.Minute, Until: now}}
 	peer := client.ForNode(s.keys, nil)
 	s.within(time.Minute, "the gap cannot be stored", func() bool {
-		return peer.AskPeer(t.Context(), s.addr, "open-stays", stored.line(), new(bool)) == nil
+		return peer.AskPeer(t.Context(), s.addr, "open-stays", stored.Line(), new(bool)) == nil
 	})
 	s.restartTwo("c2")
 	s.startAll()
@@ -94,12 +95,12 @@ func TestTheGapOfARosterThatBeganFromNothingClosesOnlyByItsOwnCheckpoint(t *test
 			s.Apply(s.Founded, roster.Entry{Handed: &roster.Handed{By: id, Of: 3, History: s.Founded, Held: held}})
 		}
 	}
-	for last, want := range map[checkpoint]bool{
-		{roster: first, store: store}:     true,
-		{roster: first, store: store + 1}: false, // a restore
-		{roster: first - 1, store: store}: false, // every disk of an earlier roster was lost
+	for last, want := range map[cell.Checkpoint]bool{
+		{Roster: first, Store: store}:     true,
+		{Roster: first, Store: store + 1}: false, // a restore
+		{Roster: first - 1, Store: store}: false, // every disk of an earlier roster was lost
 	} {
-		if closed := s.Missing.Closed(3) && last.bearsOut(s.Missing, store); closed != want {
+		if closed := s.Missing.Closed(3) && last.BearsOut(s.Missing, store); closed != want {
 			t.Errorf("after %+v, closed is %v", last, closed)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/webhooks"
@@ -40,7 +41,7 @@ type lastOut struct {
 	Webhooks []string `json:"webhooks,omitempty"`
 }
 
-func inRoster(dir, file string) string { return filepath.Join(dir, rosterFolder, file) }
+func inRoster(dir, file string) string { return filepath.Join(dir, cell.Folder, file) }
 
 // KeepWhole marks a stopped coordinator's folder as having all that its cluster ever had.
 func KeepWhole(dir string) error {
@@ -63,7 +64,7 @@ func isAsItStopped(dir string, noted []byte) error {
 		return err
 	}
 	store, err := reports.Reach(dir)
-	if err == nil && (store < last.Store || consensus.LogEnd(filepath.Join(dir, rosterFolder)) < last.Roster) {
+	if err == nil && (store < last.Store || consensus.LogEnd(filepath.Join(dir, cell.Folder)) < last.Roster) {
 		return errors.New("it has less than when its coordinator stopped")
 	}
 	return cmp.Or(err, webhooks.CheckFiles(filepath.Join(dir, webhookFolder), last.Webhooks))
@@ -89,7 +90,7 @@ func (s *server) noteLastOut(ctx context.Context) {
 	defer s.sayFarewell(peers)
 	if sound := !s.group.Stopped() && s.store.IsOpen(); whole == 0 || !sound {
 		return
-	} else if !s.machine.farewells.vouch(peers, s.id, at) || s.group.Answering() != 0 {
+	} else if !s.farewells.vouch(peers, s.id, at) || s.group.Answering() != 0 {
 		s.log.Info("this folder will not do for a change of size, since the others may have gone on without it")
 		return
 	}
@@ -103,8 +104,8 @@ func (s *server) noteLastOut(ctx context.Context) {
 func (s *server) wholeHistory(ctx context.Context) time.Duration {
 	if c, settled := s.progress(0); !settled || s.group.Err() != nil {
 		return 0
-	} else if s.catchUp(ctx) == nil && s.store.HasAll(ctx) && s.hooks.HasAll(ctx) {
-		return c.roster
+	} else if s.cell.CatchUp(ctx) == nil && s.store.HasAll(ctx) && s.hooks.HasAll(ctx) {
+		return c.Roster
 	}
 	return 0
 }

@@ -133,7 +133,7 @@ func TestAThiefsRemovalsDoNotCountOnceItsKeyIsRevoked(t *testing.T) {
 	config := newSite(t, 1, time.Hour).configs[0]
 	for _, party := range []string{"", "eve"} {
 		s := &server{limits: newLimits(), cell: newCell(config)}
-		all, now := s.cell.registrar.Roster(), s.cell.now()
+		all, now := rosterOf(s.cell), s.cell.Now()
 		all.Apply(now, roster.Entry{Keys: &roster.Listed{Trusted: []string{"stolen"}}})
 		for i := range mostRemovals {
 			all.Apply(now, roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), Party: party, At: seconds(now)}}})
@@ -168,7 +168,7 @@ func TestNoNumberOfEndedCallsKeepsABackendFromRemovingAParty(t *testing.T) {
 	need.TimeOrCI(t)
 	s := &server{limits: newLimits(), cell: newCell(newSite(t, 1, time.Hour).configs[0])}
 	for i := range mostRemovals {
-		s.cell.registrar.Roster().Apply(s.cell.now(), roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), At: 1}}})
+		rosterOf(s.cell).Apply(s.cell.Now(), roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), At: 1}}})
 	}
 	who := auth.Claims{Scope: backend.Calls}
 	if s.chargeRemoval(who, meet.Removal{}) == nil || s.chargeRemoval(who, meet.Removal{Party: "eve"}) != nil {

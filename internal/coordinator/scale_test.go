@@ -24,17 +24,17 @@ func TestEveryCallIsListedAfterARestart(t *testing.T) {
 	const calls, atOnce = 40_000, 1000
 	s := newSite(t, 1, time.Hour)
 	c := s.configs[0]
-	filler := &server{peers: c.Store.Peers, cell: newCell(c)}
-	must(t, filler.openGroup(c))
+	filler := newCell(c)
+	must(t, filler.Open())
 	for page := range calls / atOnce {
 		var joins []roster.Entry
 		for i := range atOnce {
 			certificate := meet.Certificate{Party: "tech", Issued: time.Now().Add(time.Minute).Unix()}
 			joins = append(joins, roster.Entry{Join: &roster.Join{Call: fmt.Sprint(page, "-", i), Badge: certificate, Idle: true}})
 		}
-		s.within(time.Minute, "the joins are not committed", func() bool { return filler.commit(t.Context(), joins...) == nil })
+		s.within(time.Minute, "the joins are not committed", func() bool { return filler.Commit(t.Context(), joins...) == nil })
 	}
-	must(t, filler.group.Close())
+	must(t, filler.Close())
 	s.startAll()
 	listed := 0
 	for after, more := "", true; more; {
@@ -90,7 +90,7 @@ func TestASecondOfAFleetsDeletesIsNotRationed(t *testing.T) {
 func TestEndingsOfEmptyCallsLeaveRoomToPutSomebodyOut(t *testing.T) {
 	need.TimeOrCI(t)
 	s := &server{limits: newLimits(), cell: newCell(newSite(t, 1, time.Hour).configs[0])}
-	all, now := s.cell.registrar.Roster(), s.cell.now()
+	all, now := rosterOf(s.cell), s.cell.Now()
 	for i := range mostRemovals - reservedRemovals {
 		all.Apply(now, roster.Entry{Remove: []meet.Removal{{Call: strconv.Itoa(i), At: seconds(now)}}})
 	}

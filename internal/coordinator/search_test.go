@@ -10,10 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
-	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
-	"github.com/harborline/harborline/internal/coordinator/roster"
-	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/proving/need"
 	"github.com/harborline/harborline/internal/proving/s3test"
@@ -76,47 +73,5 @@ func TestReportsAreFoundByPartyAndDateAndExplainedBeforeAndAfterSealing(t *testi
 		if !says("GET /v1/"+bad, "malformed") {
 			t.Errorf("%s was taken", bad)
 		}
-	}
-}
-
-// crowded returns a cell in which call cN has the party pN, modulo 1,000.
-func crowded(calls int) *cell {
-	l := &cell{registrar: registrar.New(registrar.Config{})}
-	for n := range calls {
-		l.registrar.Roster().Apply(time.Hour, roster.Entry{Join: &roster.Join{Call: fmt.Sprint("c", n), Badge: meet.Certificate{Party: fmt.Sprint("p", n%1000)}}})
-	}
-	return l
-}
-
-func TestLiveCallsAreFilteredAPageAtATime(t *testing.T) {
-	l := crowded(3000)
-	for filter, want := range map[liveFilter]string{
-		{"", "p7", 2}: "c1007 c2007 c7", {"c2", "p7", 1}: "c2007", {"d", "", 5}: "",
-		{"c299", "", 4}: "c299 c2990 c2991 c2992 c2993 c2994 c2995 c2996 c2997 c2998 c2999",
-	} {
-		var got []string
-		for after, more := "", true; more; more = after != "" {
-			page := filter.page(l, after)
-			for _, c := range page.Calls {
-				got = append(got, c.Call)
-			}
-			if after = page.Next; len(page.Calls) > filter.limit || page.Total != 3000 {
-				t.Errorf("%+v: %d calls of %d", filter, len(page.Calls), page.Total)
-			}
-		}
-		if strings.Join(got, " ") != want {
-			t.Errorf("%+v: got %v", filter, got)
-		}
-	}
-}
-
-func BenchmarkLiveCalls(b *testing.B) {
-	l := crowded(300_000)
-	for name, filter := range map[string]liveFilter{"page": {"c2", "", 24}, "party": {"", "nobody", 24}} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				filter.page(l, "")
-			}
-		})
 	}
 }

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/roster"
-	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/sys/durable"
 	"github.com/harborline/harborline/internal/sys/wait"
@@ -58,12 +58,12 @@ func spillLine(call string) string { return archive.Overflow(call) + "spilled" +
 func (s *server) copyStays(ctx context.Context) {
 	var followed time.Time
 	for pause := copyEvery; wait.For(ctx, pause); {
-		term, leads := s.Leading()
+		term, leads := s.cell.Leading()
 		if pause = copyEvery; !leads {
 			continue
 		}
-		was := read(s.cell, (*roster.State).Copied)
-		next, events := was, s.Events(was.UpTo, copyAtOnce)
+		was := cell.Read(s.cell, (*roster.State).Copied)
+		next, events := was, s.cell.Events(was.UpTo, copyAtOnce)
 		if s.storeEvents(ctx, events, was.Spilled) != nil {
 			continue
 		} else if len(events) > 0 {
@@ -78,7 +78,7 @@ func (s *server) copyStays(ctx context.Context) {
 			more = more || behind
 		}
 		changed := len(events)+len(was.Spilled) > 0 || next.Reports != was.Reports
-		if changed && s.ProposeInTerm(ctx, term, roster.Entry{Copied: &next}) == nil && more {
+		if changed && s.cell.ProposeInTerm(ctx, term, roster.Entry{Copied: &next}) == nil && more {
 			pause = 0
 		}
 	}
@@ -132,7 +132,7 @@ func (s *server) followReports(ctx context.Context, cursor uint64) (next uint64,
 
 // endStays ends those of some stored reports that are not yet over.
 func (s *server) endStays(ctx context.Context, ids ...string) error {
-	entries := read(s.cell, func(all *roster.State) (entries []roster.Entry) {
+	entries := cell.Read(s.cell, func(all *roster.State) (entries []roster.Entry) {
 		for _, id := range ids {
 			if all.Unfiled(id) != nil {
 				entries = append(entries, roster.Entry{Filed: id})
@@ -142,7 +142,7 @@ func (s *server) endStays(ctx context.Context, ids ...string) error {
 	})
 	ctx, cancel := context.WithTimeout(ctx, endPatience)
 	defer cancel()
-	return s.commit(ctx, entries...)
+	return s.cell.Commit(ctx, entries...)
 }
 
 // endLostStay tells of the leave of a stay that has filed, if the roster may never have had it: it began before an upgrade or a restore.
@@ -155,13 +155,10 @@ func (s *server) endLostStay(ctx context.Context, who filer, id string) {
 }
 
 // storeWithdrawal records a stay's word that its place never reached it. The roster has no event for that once the place has gone to another.
-func (s *server) storeWithdrawal(ctx context.Context, c auth.Claims, h meet.Hello) {
-	if !h.Left || h.Place != nil {
-		return
-	}
+func (s *server) storeWithdrawal(ctx context.Context, c auth.Claims, stay uint64) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOnPatience) // the party does not wait long
 	defer cancel()
-	id := report.Prefix(c.Call, c.Party, c.Issued.Unix()) + report.StayName(h.Stay)
+	id := report.Prefix(c.Call, c.Party, c.Issued.Unix()) + report.StayName(stay)
 	had, err := s.hadPlace(ctx, id) // any line in the store would pass for a place
 	if had {
 		err = s.storeStays(ctx, []byte(id+archive.Withdrawn+"\n"))

@@ -12,12 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 func TestAListenerThatWasLatelyFullAsksForNoHedgesAndOffersNoWatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &server{listener: newListener(64), turns: newAdmissionQueue(nil)}
+		s := &server{cell: new(cell.Cell), listener: newListener(64), turns: newAdmissionQueue(nil)}
 		welcome := func() meet.Welcome { return s.complete(new(http.Request), s.offerWatch(meet.Welcome{})) }
 		for host := range byte(64) {
 			s.listener.enter(t.Context(), &connFrom{host: host})
@@ -39,7 +40,7 @@ func TestAListenerThatWasLatelyFullAsksForNoHedgesAndOffersNoWatches(t *testing.
 func TestOnlyASwampedCoordinatorTurnsAwayAHandshakeAndOnlyAHedges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		requests := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "requests"}, []string{"route", "result"})
-		s := &server{listener: newListener(64), turns: newAdmissionQueue(nil), metrics: &metrics{requests: requests}}
+		s := &server{cell: new(cell.Cell), listener: newListener(64), turns: newAdmissionQueue(nil), metrics: &metrics{requests: requests}}
 		turnedAway := func(protocols ...string) bool {
 			ours, theirs := net.Pipe()
 			defer ours.Close()

@@ -15,7 +15,7 @@ func TestAPartyWhoseKeyWasTakenOutIsUntoldUntilItFiles(t *testing.T) {
 	l := newCell(newSite(t, 1, time.Hour).configs[0])
 	untoldAfter := func(entries ...roster.Entry) int {
 		l.Apply(consensus.Entry{Date: time.Now(), Data: roster.Encode(entries...)})
-		return len(l.untold("c1").Parties)
+		return len(l.Untold("c1").Parties)
 	}
 	out := untoldAfter(
 		roster.Entry{Sweep: &roster.Sweep{Release: roster.ThisRelease}},

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"net"
 	"net/http"
 	"slices"
@@ -67,13 +66,13 @@ func (s *server) checkToken(w http.ResponseWriter, r *http.Request) (any, *refus
 		return nil, refused
 	}
 	claims, err := s.claims(r)
-	if refused := doubtExpiry(claims.Expires, s.group.Dates()); refused != nil {
-		return nil, refused
+	if doubt := s.cell.DoubtExpiry(claims.Expires); doubt != nil {
+		return nil, unavailable(doubt)
 	} else if err != nil {
 		return nil, refuseToken(err)
 	} else if claims.Scope != backend.Join {
 		return nil, refuse(http.StatusForbidden, "forbidden", "this needs a join token")
-	} else if s.cell.date().Sub(claims.Issued) >= cmp.Or(s.cell.tokenLife, MaxTokenLife) {
+	} else if s.cell.Date().Sub(claims.Issued) >= s.cell.TokenLife() {
 		return nil, refuseToken(auth.ErrExpired)
 	}
 	w.Header().Set("Cache-Control", "no-store")
@@ -82,7 +81,7 @@ func (s *server) checkToken(w http.ResponseWriter, r *http.Request) (any, *refus
 
 // fitFor spares a party that is in no browser the relays' ports for them, which would lengthen its Welcome by a packet.
 func fitFor(r *http.Request, w meet.Welcome) meet.Welcome {
-	if r.Header.Get("Origin") == "" && !fromCoordinator(r) {
+	if !fromPage(r) && !fromCoordinator(r) {
 		w.Relays = slices.Clone(w.Relays)
 		for i := range w.Relays {
 			w.Relays[i].Web = nil

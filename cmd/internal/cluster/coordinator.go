@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/distances"
 	"github.com/harborline/harborline/internal/coordinator/reports"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
@@ -106,7 +107,7 @@ func (f *coordinatorFlags) complete() (err error) {
 	if f.MaxConnections < 1 {
 		return errors.New("--max-connections must be positive")
 	}
-	if f.TokenLife != 0 && (f.TokenLife < time.Minute || f.TokenLife > coordinator.MaxTokenLife) {
+	if f.TokenLife != 0 && (f.TokenLife < time.Minute || f.TokenLife > cell.MaxTokenLife) {
 		return errors.New("--token-life must be from 1m to 720h")
 	}
 	if u, err := url.Parse(f.Webhook); f.Webhook != "" && (err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http") {

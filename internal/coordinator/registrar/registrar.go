@@ -1,4 +1,4 @@
-// Package registrar is a coordinator's part in setting up a call, with no I/O: it keeps the relay table, gives certificates and
+// Package registrar is a coordinator's part in setting up a call, with no I/O: it gives certificates and
 // tickets for the places in its copy of the roster, and passes notes between a call's parties. It decides nothing about
 // who is in a call. It proposes entries for the roster's log, and answers once they have been applied.
 package registrar
@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/relays"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
@@ -22,12 +23,8 @@ import (
 )
 
 const (
-	// outlookLife is how long one sorting of the table serves a region's calls.
-	outlookLife = 100 * time.Millisecond
 	// cutOffAfter is two of the leader's answers, from across an ocean.
 	cutOffAfter = time.Second
-	// maxOutlooks bounds the cache, since parties name their own regions.
-	maxOutlooks = 256
 	// defaultNoteBytes holds about 650,000 calls under way. One whose notes have been dropped is notified when they are needed.
 	defaultNoteBytes = 1 << 30
 	// MaxNote bounds the bytes in one note.
@@ -57,8 +54,8 @@ type Config struct {
 	Secret []byte
 	// Fleet is the key that relays check tickets with.
 	Fleet ticket.FleetKey
-	// Distances may be empty: all other regions then count as equally near.
-	Distances table.Distances
+	// Relays may be shared with other registrars. If it is nil, this one has a table of its own.
+	Relays *relays.Table
 	// Started is when the coordinator did, since the Unix epoch.
 	Started time.Duration
 	// TokenLife, unless it is 0, is how long after it was made a token can join. Removals are then kept for little longer.
@@ -101,14 +98,8 @@ type Answer struct {
 
 // A Registrar is one coordinator's memory. It is not safe for concurrent use.
 type Registrar struct {
-	config   Config
-	table    table.Table
-	board    board
-	outlooks map[string]*table.Outlook
-	// stale is when the outlooks must be made anew.
-	stale time.Duration
-	// listed is the relays that the outlooks know of.
-	listed map[string]bool
+	config Config
+	board  board
 
 	signer        ed25519.PrivateKey
 	roster        *roster.State
@@ -126,14 +117,16 @@ type Registrar struct {
 	unshared [][]string
 }
 
-// New returns a Registrar that knows no relay and has no notes.
+// New returns a Registrar that has no notes.
 func New(c Config) *Registrar {
 	c.Coordinators = max(c.Coordinators, 1)
+	if c.Relays == nil {
+		c.Relays = relays.New(table.Distances{})
+	}
 	return &Registrar{
 		config:        c,
 		unshared:      make([][]string, c.Coordinators),
 		board:         board{byID: map[string]*list.Element{}, budget: cmp.Or(c.NoteBytes, defaultNoteBytes)},
-		outlooks:      map[string]*table.Outlook{},
 		signer:        ed25519.NewKeyFromSeed(derive(c.Secret, "badges", "")),
 		roster:        cmp.Or(c.Roster, roster.New()),
 		witness:       roster.Witness{ID: c.ID},
@@ -145,30 +138,26 @@ func New(c Config) *Registrar {
 // Restart forgets all but the roster.
 func (d *Registrar) Restart(now time.Duration) {
 	d.config.Started, d.config.Roster = now, d.roster
+	d.config.Relays.Clear()
 	*d = *New(d.config)
 }
 
 // Relay takes the state of a relay, which must have proved that it is e.ID.
-func (d *Registrar) Relay(now time.Duration, e table.Entry) error {
-	if !d.listed[e.ID] {
-		d.stale = now // a new relay is offered at once
-	}
-	return d.table.Put(now, e)
-}
+func (d *Registrar) Relay(now time.Duration, e table.Entry) error { return d.config.Relays.Put(now, e) }
 
 // Unlist stops offering a relay.
-func (d *Registrar) Unlist(id string) { d.table.Remove(id) }
+func (d *Registrar) Unlist(id string) { d.config.Relays.Remove(id) }
 
 // Revoke is Unlist for a relay that calls must also leave.
 func (d *Registrar) Revoke(now time.Duration, id string) {
-	if slices.ContainsFunc(d.table.Entries(now), func(e table.Entry) bool { return e.ID == id }) {
+	if slices.ContainsFunc(d.config.Relays.Entries(now), func(e table.Entry) bool { return e.ID == id }) {
 		d.notifications.revoked = append(d.notifications.revoked, revocation{id, now + removalNotificationFor})
 	}
 	d.Unlist(id)
 }
 
 // Table lists the relays by ID.
-func (d *Registrar) Table(now time.Duration) []table.Entry { return d.table.Entries(now) }
+func (d *Registrar) Table(now time.Duration) []table.Entry { return d.config.Relays.Entries(now) }
 
 // Calls is how many calls have notes here.
 func (d *Registrar) Calls() int { return len(d.board.byID) }
@@ -398,21 +387,7 @@ func Alias(secret []byte, call string) string {
 
 // Outlook returns the fleet as seen from a region.
 func (d *Registrar) Outlook(now time.Duration, region string) *table.Outlook {
-	if now >= d.stale || len(d.outlooks) >= maxOutlooks {
-		clear(d.outlooks)
-		d.stale = now + outlookLife
-	}
-	o := d.outlooks[region]
-	if o == nil {
-		entries := d.table.Entries(now)
-		d.listed = make(map[string]bool, len(entries))
-		for _, e := range entries {
-			d.listed[e.ID] = true
-		}
-		o = table.NewOutlook(entries, region, d.config.Distances)
-		d.outlooks[region] = o
-	}
-	return o
+	return d.config.Relays.Outlook(now, region)
 }
 
 func derive(secret []byte, purpose, call string) []byte {

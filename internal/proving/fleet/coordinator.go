@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/registrar"
+	"github.com/harborline/harborline/internal/coordinator/relays"
 	"github.com/harborline/harborline/internal/coordinator/roster"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
@@ -64,7 +65,7 @@ type heldHello struct {
 
 func (c *coordinatorNode) start() {
 	c.condition = condition{mute: c.mute, deaf: c.deaf}
-	config := registrar.Config{ID: c.index, Coordinators: c.world.scenario.Coordinators, Secret: []byte("simulated calls"), Fleet: fleetKey, Distances: c.world.distances}
+	config := registrar.Config{ID: c.index, Coordinators: c.world.scenario.Coordinators, Secret: []byte("simulated calls"), Fleet: fleetKey, Relays: relays.New(c.world.distances)}
 	if c.registrar != nil {
 		config.Roster = c.registrar.Roster()
 	} else {

@@ -1,4 +1,4 @@
-package coordinator
+package cell
 
 import (
 	"cmp"
@@ -20,8 +20,8 @@ import (
 // It saves those first, and keeps them until it has handed them in. If the file is lost, the gap remains, and is told of.
 const salvageFile = "salvage.json"
 
-// A salvage is what a coordinator's disk had when it went over.
-type salvage struct {
+// A Salvage is what a coordinator's disk had when it went over.
+type Salvage struct {
 	roster.Handed
 	Events []roster.Event `json:"events,omitempty"`
 }
@@ -31,14 +31,14 @@ const mostBefore = 256
 
 // before returns the histories that led to the one that the disk has, oldest first. A crash may have kept the disk from going over to the last.
 // There are none if it has one that was never noted here, since the events of some history may then not have been saved.
-func (s *salvage) before(history time.Duration) []time.Duration {
+func (s *Salvage) before(history time.Duration) []time.Duration {
 	all := slices.Concat(s.Before, []time.Duration{s.Held, s.History})
 	all = slices.DeleteFunc(all, func(h time.Duration) bool { return h == 0 })
 	return all[:max(slices.Index(all, history), 0)]
 }
 
-// without leaves out the leaves that are among some events too, for the same reason. Whichever was committed first, that reason is true.
-func (s salvage) without(told []roster.Event) salvage {
+// Without leaves out the leaves that are among some events too, for the same reason. Whichever was committed first, that reason is true.
+func (s Salvage) Without(told []roster.Event) Salvage {
 	if len(s.Left) == 0 {
 		return s
 	}
@@ -67,15 +67,15 @@ func (s salvage) without(told []roster.Event) salvage {
 }
 
 // Abandon is consensus.StateMachine's.
-func (m *machine) Abandon(unapplied []consensus.Entry) { m.unapplied = unapplied }
+func (c *Cell) Abandon(unapplied []consensus.Entry) { c.unapplied = unapplied }
 
 // keep takes the state that another history's has replaced.
-func (m *machine) keep(old, next *roster.State) {
-	found := salvage{Handed: roster.Handed{History: next.Founded, Held: old.Founded}}
+func (c *Cell) keep(old, next *roster.State) {
+	found := Salvage{Handed: roster.Handed{History: next.Founded, Held: old.Founded}}
 	committed := old.LastEvent()
 	lacks, exact := next.Succeeds(old)
 	var lacked []roster.Event
-	for _, record := range m.unapplied {
+	for _, record := range c.unapplied {
 		entries, _ := roster.Decode(record.Data)
 		for _, e := range entries {
 			last := old.LastEvent()
@@ -84,12 +84,12 @@ func (m *machine) keep(old, next *roster.State) {
 			}
 		}
 	}
-	m.unapplied = nil
+	c.unapplied = nil
 	if !exact {
 		// A roster that began from less than this disk has none of the events that were waiting here, however old.
 		unrelated := slices.ContainsFunc(next.Gaps(), func(g roster.Gap) bool { return g.Until > old.Founded && !slices.Contains(old.Gaps(), g) })
 		lacked = slices.DeleteFunc(slices.Clone(old.Events(0, math.MaxInt)), func(e roster.Event) bool { return !unrelated && !next.InGap(e.At) })
-		if found.More = next.MayLackEntriesOf(old); m.whole != 0 && old.Founded == m.whole {
+		if found.More = next.MayLackEntriesOf(old); c.whole != 0 && old.Founded == c.whole {
 			found.More, found.Left = old.Overflowed(), old.Sleepers() // only those could be given a second leave
 			committed = old.LastEvent()
 			_, progress := old.Webhooks()
@@ -103,13 +103,13 @@ func (m *machine) keep(old, next *roster.State) {
 			found.Left = append(found.Left, e.Stay)
 		}
 	}
-	m.salvaged.add(found)
+	c.salvaged.add(found)
 }
 
 // salvaged is what has yet to be handed in.
 type salvaged struct {
 	mu    sync.Mutex
-	found *salvage
+	found *Salvage
 	path  string
 	log   *slog.Logger
 }
@@ -121,7 +121,7 @@ func (s *salvaged) open(path string, log *slog.Logger) {
 	}
 }
 
-func (s *salvaged) add(found salvage) {
+func (s *salvaged) add(found Salvage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	overwrites := found.Held != 0 // and is not just reading its disk as it starts
@@ -143,14 +143,14 @@ func (s *salvaged) add(found salvage) {
 	}
 }
 
-func (s *salvaged) pending() *salvage {
+func (s *salvaged) pending() *Salvage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.found
 }
 
 // handedIn forgets what pending returned, unless more has been added since.
-func (s *salvaged) handedIn(found *salvage) {
+func (s *salvaged) handedIn(found *Salvage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.found == found {
@@ -158,3 +158,9 @@ func (s *salvaged) handedIn(found *salvage) {
 		os.Remove(s.path) // or it is only handed in again
 	}
 }
+
+// Salvaged returns what this disk has yet to hand in, or nil.
+func (c *Cell) Salvaged() *Salvage { return c.salvaged.pending() }
+
+// HandedIn forgets what Salvaged returned, unless more has been added since.
+func (c *Cell) HandedIn(found *Salvage) { c.salvaged.handedIn(found) }

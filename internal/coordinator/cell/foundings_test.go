@@ -1,4 +1,4 @@
-package coordinator
+package cell
 
 import (
 	"bytes"
@@ -36,7 +36,7 @@ type chainDisk struct {
 	*chainHistory
 	applied  int
 	promised time.Duration
-	found    *salvage
+	found    *Salvage
 	// writing is a history that it has founded, and whose snapshot waits for its disk. The others go on without it.
 	writing *chainHistory
 }
@@ -58,8 +58,8 @@ func (c *chain) state(d chainDisk) *roster.State {
 }
 
 // onMachine gives it no file that it could write. The disk's found stands for that.
-func (c *chain) onMachine(id int, do func(*machine)) {
-	m := &machine{salvaged: salvaged{found: c.disks[id].found, path: "\x00/" + salvageFile, log: slog.New(slog.DiscardHandler)}}
+func (c *chain) onMachine(id int, do func(*Cell)) {
+	m := &Cell{salvaged: salvaged{found: c.disks[id].found, path: "\x00/" + salvageFile, log: slog.New(slog.DiscardHandler)}}
 	do(m)
 	c.disks[id].found = m.salvaged.pending()
 }
@@ -67,7 +67,7 @@ func (c *chain) onMachine(id int, do func(*machine)) {
 func (c *chain) restart(id int) {
 	c.disks[id].writing = nil
 	if d := c.disks[id]; d.founded != 0 {
-		c.onMachine(id, func(m *machine) { m.keep(roster.New(), c.state(d)) })
+		c.onMachine(id, func(m *Cell) { m.keep(roster.New(), c.state(d)) })
 	}
 }
 
@@ -92,7 +92,7 @@ func (c *chain) found(crashes bool) int {
 	d := &c.disks[best]
 	s := c.state(*d)
 	s.Found(date)
-	c.onMachine(best, func(m *machine) { m.salvaged.add(salvage{Handed: roster.Handed{History: date, Held: d.founded}}) })
+	c.onMachine(best, func(m *Cell) { m.salvaged.add(Salvage{Handed: roster.Handed{History: date, Held: d.founded}}) })
 	var snapshot bytes.Buffer
 	if err := s.Snapshot()(&snapshot); err != nil {
 		c.t.Fatal(err)
@@ -128,7 +128,7 @@ func (c *chain) join(id, from int, crashes bool) {
 	} else if d.founded == 0 {
 		next.applied = len(next.entries) // an empty disk catches up
 	}
-	if c.onMachine(id, func(m *machine) { m.keep(c.state(*d), c.state(next)) }); crashes {
+	if c.onMachine(id, func(m *Cell) { m.keep(c.state(*d), c.state(next)) }); crashes {
 		c.restart(id)
 	} else {
 		d.chainHistory, d.applied = next.chainHistory, next.applied
@@ -191,8 +191,8 @@ func playChain(t *testing.T, seed uint64, harm chainFault) (closed, lost bool) {
 	for range 3 + seed%2*2 {
 		c.disks = append(c.disks, chainDisk{chainHistory: new(chainHistory)})
 	}
-	stored := checkpoint{roster: c.reunite().Founded}
-	c.commit(0, roster.Entry{Settled: &roster.Settled{History: stored.roster, First: true}})
+	stored := Checkpoint{Roster: c.reunite().Founded}
+	c.commit(0, roster.Entry{Settled: &roster.Settled{History: stored.Roster, First: true}})
 	var past [][]chainDisk
 	for range c.IntN(50) {
 		past = append(past, slices.Clone(c.disks))
@@ -221,7 +221,7 @@ func playChain(t *testing.T, seed uint64, harm chainFault) (closed, lost bool) {
 	for _, e := range s.Events(0, math.MaxInt) {
 		c.committed = slices.DeleteFunc(c.committed, func(stay uint64) bool { return stay == e.Stay })
 	}
-	return s.Missing.Closed(len(c.disks)) && stored.bearsOut(s.Missing, stored.store), len(c.committed) > 0
+	return s.Missing.Closed(len(c.disks)) && stored.BearsOut(s.Missing, stored.Store), len(c.committed) > 0
 }
 
 func playChains(t *testing.T, from, chains uint64) {
