@@ -95,7 +95,7 @@ func (d *Driver) announceNetworks(now time.Duration) {
 	var list []route.Network
 	var ways []signalling.Network
 	for _, n := range *d.sockets.Load() {
-		list = append(list, route.Network{Name: n.Name, Addr: n.Local(), Metered: d.metered[n.Name]})
+		list = append(list, route.Network{Name: n.Name, Addr: n.Local(), Metered: d.metered[n.Name], RelayedOnly: n.RelayedOnly})
 		ways = append(ways, n)
 	}
 	d.greeter.SetNetworks(ways...)

@@ -27,6 +27,7 @@ type Access struct {
 	Names        Names
 	Tried        Log
 	doubts       doubts
+	routes       routes
 	// farRelay is one that a socket on loopback was asked to reach. It shows that the cluster is not all on this machine.
 	farRelay atomic.Pointer[netip.Addr]
 }
@@ -40,15 +41,21 @@ func (a *Access) List() []Interface {
 }
 
 func (a *Access) list(cluster []netip.Addr, servers ...string) []Interface {
-	for _, server := range servers {
-		host, _ := split(server)
-		cluster = append(cluster, a.Names.known(host)...)
-	}
+	cluster = append(cluster, a.addressesOf(servers)...)
 	all := a.Networks.List(cluster)
 	for i := range all {
 		all[i].access = a
 	}
-	return all
+	a.routes.forget()
+	return a.routes.permitted(all, cluster)
+}
+
+func (a *Access) addressesOf(servers []string) (known []netip.Addr) {
+	for _, server := range servers {
+		host, _ := split(server)
+		known = append(known, a.Names.known(host)...)
+	}
+	return known
 }
 
 // Watch calls rescan at the start and whenever the List may have changed, until ctx ends.

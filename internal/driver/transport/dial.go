@@ -72,7 +72,11 @@ func (i Interface) DialUDP(ctx context.Context, addr string, try int) (net.Conn,
 		return nil, errNoWay
 	}
 	way := ways[try%len(ways)]
-	return i.dialer("udp", way, i.bind).DialContext(ctx, "udp", netip.AddrPortFrom(way, port).String())
+	made, err := i.dialer("udp", way, i.bind).DialContext(ctx, "udp", netip.AddrPortFrom(way, port).String())
+	if err != nil {
+		return nil, err
+	}
+	return routedConn{made, i, way}, nil
 }
 
 // connect goes by the proxy, if there is one, and also straight. A laptop's proxy is often on a network that it has left.
@@ -163,12 +167,13 @@ func (d *dialling) attempts(addrs []netip.Addr) (attempts []attempt) {
 			}
 			step := Step{How: TCP, To: netip.AddrPortFrom(a, d.port).String()}
 			ended := d.try(step)
+			d.seek(a)
 			made, err := d.dialer("tcp", a, d.control).DialContext(ctx, "tcp", step.To)
 			if err != nil {
 				return nil, ended(err)
 			}
 			ended(ErrUnanswered)
-			return d.made(ctx, (&conn{TCPConn: made.(*net.TCPConn), by: d.Interface}).leadsBy(step))
+			return d.made(ctx, (&conn{TCPConn: made.(*net.TCPConn), by: d.Interface, to: a}).leadsBy(step))
 		})
 	}
 	return attempts
@@ -178,6 +183,9 @@ func (d *dialling) attempts(addrs []netip.Addr) (attempts []attempt) {
 func (i Interface) dialer(network string, to netip.Addr, c control) *net.Dialer {
 	if to.IsLoopback() && !i.Addr.IsLoopback() {
 		return new(net.Dialer)
+	}
+	if !i.mayReach(to) {
+		c = func(string, string, syscall.RawConn) error { return ErrRuledOut }
 	}
 	d, from := &net.Dialer{Control: c}, netip.AddrPortFrom(i.Addr, 0)
 	switch {

@@ -36,6 +36,7 @@ var (
 type conn struct {
 	*net.TCPConn
 	by   Interface
+	to   netip.Addr
 	step Step
 	// host, if it was dialled by name, has these addresses.
 	host  string
@@ -57,8 +58,11 @@ func (c *conn) leadsBy(s Step) *conn {
 // Write takes its first call for the start of the TLS handshake.
 func (c *conn) Write(b []byte) (int, error) {
 	c.greeted.Do(func() { c.by.access.doubts.expect(c.step) })
-	return c.TCPConn.Write(b)
+	return c.guard(c.TCPConn).Write(b)
 }
+
+// guard returns what to write to in place of the connection, or of a wrapper of it.
+func (c *conn) guard(inner net.Conn) net.Conn { return routedConn{inner, c.by, c.to} }
 
 // Handshook takes the outcome of the TLS handshake.
 func (c *conn) Handshook(err error) {

@@ -24,6 +24,10 @@ type Interface struct {
 	Index int
 	// Addr is IPv4 if the network has any.
 	Addr netip.Addr
+	// RelayedOnly is set for a network beside a VPN, which the routes keep for some server. Other parties must not learn its addresses.
+	RelayedOnly bool
+	// routed is set for one that the application has not chosen, and so is used only as the system's routes allow.
+	routed bool
 	// supplied is set for one of a Supply.
 	supplied *supplied
 	access   *Access
@@ -41,7 +45,7 @@ func (i Interface) bind(network, _ string, c syscall.RawConn) error {
 	return c.Control(func(fd uintptr) { bindToDevice(fd, strings.HasSuffix(network, "6"), i) })
 }
 
-// AnyOf is a choice of the system's interfaces by name. Empty, it is all of them.
+// AnyOf is a choice of the system's interfaces by name. Empty, it is all of them, as far as the system's routes allow.
 type AnyOf []string
 
 // List implements Networks.
@@ -61,6 +65,7 @@ func (only AnyOf) List(cluster []netip.Addr) []Interface {
 			continue
 		}
 		i, addrs := Interface{Name: in.Name, Index: in.Index}, addresses(in)
+		i.routed = !named && in.Flags&net.FlagLoopback == 0
 		switch {
 		case slices.Contains(addrs, preferred):
 			i.Addr = i.pick(addrs, cluster, preferred)

@@ -84,7 +84,10 @@ func TestAPacketLeavesByItsOwnInterface(t *testing.T) {
 		p.must(p.space.Do(func() (err error) { s, err = Open(in, nil, func(wire.Datagram) {}); return err }))
 		defer s.Close()
 		p.eventually("a packet by "+in.Name, func() bool {
-			s.Send(wire.Datagram{Addr: faraway, Data: []byte(in.Name)})
+			p.space.Do(func() error { // where it asks for the routes
+				s.Send(wire.Datagram{Addr: faraway, Data: []byte(in.Name)})
+				return nil
+			})
 			return bytes.HasSuffix(p.routers[in.Name].Read(), []byte(in.Name))
 		})
 	}

@@ -184,7 +184,7 @@ func (s *Socket) connect(ctx context.Context, l *lane, unsent int) (*tls.Conn, e
 	shake := func(ctx context.Context, tcp *conn) error {
 		limited := &unqueued.Conn{TCPConn: tcp.TCPConn}
 		limited.Limit(unsent)
-		secured, began := tls.Client(limited, s.trust), time.Now()
+		secured, began := tls.Client(tcp.guard(limited), s.trust), time.Now()
 		err := secured.HandshakeContext(ctx)
 		if tcp.Handshook(err); err == nil {
 			tcp.secured = secured

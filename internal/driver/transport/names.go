@@ -213,7 +213,7 @@ func (i Interface) resolver(servers []netip.AddrPort, n int) *net.Resolver {
 		}
 		known := servers
 		mu.Unlock()
-		if n >= len(known) || ctx.Err() != nil {
+		if n >= len(known) || ctx.Err() != nil || i.RelayedOnly {
 			return nil, errNoWay
 		}
 		conn, err := i.dialer(network, known[n].Addr(), i.bind).DialContext(ctx, network, known[n].String())

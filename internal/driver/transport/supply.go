@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/blame"
 )
 
 // A Supply is the networks that an application says are up. Its zero value has none.
@@ -83,7 +85,20 @@ func (s *Supply) List(cluster []netip.Addr) (found []Interface) {
 			found = append(found, Interface{Name: n.name, Addr: addr, supplied: n})
 		}
 	}
-	return found
+	return withinVPN(found, cluster)
+}
+
+// withinVPN keeps only a network that is named as a VPN, while the system sends by it. Android lets some VPNs be bypassed.
+func withinVPN(found []Interface, cluster []netip.Addr) []Interface {
+	vpns := slices.DeleteFunc(slices.Clone(found), func(i Interface) bool { return blame.KindOf(i.Name) != "vpn" })
+	if len(vpns) == 0 || len(vpns) == len(found) {
+		return found
+	}
+	system := sourceFor(probes(cluster), nil)
+	if slices.ContainsFunc(found, func(i Interface) bool { return i.Addr == system && !slices.Contains(vpns, i) }) {
+		return found
+	}
+	return vpns
 }
 
 // addrOf holds no lock while the application's code runs, which may call Up or Down.

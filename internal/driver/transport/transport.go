@@ -111,6 +111,9 @@ func (s *Socket) Send(d wire.Datagram) {
 	if d.Addr = wire.Unmapped(d.Addr); s.Addr.IsLoopback() && isForFarServer(d) {
 		s.access.farRelay.CompareAndSwap(nil, new(d.Addr.Addr()))
 	}
+	if isForFarServer(d) {
+		s.seek(d.Addr.Addr())
+	}
 	switch {
 	case !d.Addr.IsValid():
 	case d.TLS:
@@ -138,7 +141,10 @@ func (s *Socket) sendTo(to netip.AddrPort, packet []byte) (left bool) {
 	if isControl(packet) && s.access.Tried.open() { // first, or this would write over a quick answer
 		ended = s.try(Step{How: UDP, To: to.String()})
 	}
-	err := p.sendWhole(to, packet)
+	err := ErrRuledOut
+	if s.mayReach(to.Addr()) {
+		err = p.sendWhole(to, packet)
+	}
 	if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ENOTCONN) {
 		s.broken.Store(true)
 	}

@@ -72,7 +72,7 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 		return by
 	}
 	far := p.where.lane(h.From)
-	if h.Type.Late() || y == nil && near.TLS || y != nil && y.Link(&near.Lane) == nil {
+	if h.Type.Late() || y == nil && !near.mayGoDirect() || y != nil && y.Link(&near.Lane) == nil {
 		return by
 	}
 	if y != nil && h.Type == wire.Media {

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -156,6 +157,9 @@ func (r *Router) draftLanes() (lanes [wire.LanesPerParty]farLane) {
 			rtt = was.rtt
 		}
 		lanes[l.index()] = farLane{exists: true, life: l.life, tls: l.TLS, metered: l.metered, rtt: rtt, dead: r.seats.Dead(&l.Lane), local: l.local, public: l.Public}
+		if l.relayedOnly {
+			lanes[l.index()].local, lanes[l.index()].public = netip.AddrPort{}, netip.AddrPort{}
+		}
 	}
 	return lanes
 }

@@ -95,7 +95,7 @@ func TestANetworkThatIsRuledOutCarriesNothing(t *testing.T) {
 	}
 }
 
-// watch returns a function that gives the IPv4 packets which have left by an interface.
+// watch returns a function that gives the IPv4 packets which have left by an interface, and those of IPv6 but for ICMP's.
 func (h *host) watch(name string) func() [][]byte {
 	var tap int
 	check(h.t, h.space.Do(func() error {
@@ -114,11 +114,16 @@ func (h *host) watch(name string) func() [][]byte {
 			_, from, err := unix.Recvfrom(tap, packet, 0)
 			if err != nil {
 				return sent
-			} else if from.(*unix.SockaddrLinklayer).Pkttype == unix.PACKET_OUTGOING && packet[0]>>4 == 4 {
+			} else if from.(*unix.SockaddrLinklayer).Pkttype == unix.PACKET_OUTGOING && (packet[0]>>4 == 4 || isTransport6(packet)) {
 				sent = append(sent, packet)
 			}
 		}
 	}
+}
+
+func isTransport6(packet []byte) bool {
+	const nextHeaderAt = 6
+	return packet[0]>>4 == 6 && (packet[nextHeaderAt] == unix.IPPROTO_UDP || packet[nextHeaderAt] == unix.IPPROTO_TCP)
 }
 
 func TestAQuickNameServerWithNoDNS64HidesNoPrefix(t *testing.T) {

@@ -1,0 +1,82 @@
+//go:build !android
+
+package transport
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/harborline/internal/endpoint/blame"
+)
+
+// widest is the longest prefix that is taken for a piece of a default route, such as OpenVPN's two halves, or 2000::/3.
+const widest = 8
+
+// systemRoute asks the kernel, which follows its policy rules too.
+func systemRoute(to netip.Addr) route {
+	taken, err := lookUpRoute(to, netlink.RouteGetOptions{})
+	switch {
+	case errors.Is(err, unix.ENETUNREACH):
+		return route{}
+	case errors.Is(err, unix.EHOSTUNREACH), errors.Is(err, unix.EINVAL), errors.Is(err, unix.EACCES): // unreachable, blackhole, prohibit
+		return route{barred: true}
+	case err != nil:
+		return routeBySource(to)
+	}
+	r := route{index: taken.LinkIndex, home: taken.Type == unix.RTN_LOCAL}
+	r.from, _ = netip.AddrFromSlice(taken.Src)
+	r.from = r.from.Unmap()
+	if entry, err := lookUpRoute(to, netlink.RouteGetOptions{FIBMatch: true}); err == nil {
+		r.bits = bitsOf(entry)
+	}
+	isHalf := r.bits > 0 && r.bits <= widest && !to.IsPrivate()
+	overrides := taken.Table != unix.RT_TABLE_MAIN || isHalf
+	r.tunnel = !r.home && (overrides || isTunnel(Interface{Index: r.index}))
+	return r
+}
+
+// standsIn reports whether the interface has a route to an address that is as specific as the system's.
+// With none, the kernel would still send a tied socket's packets, as if the address were next door.
+func (i Interface) standsIn(to netip.Addr, system route) bool {
+	has := func(from netip.Addr) bool {
+		own, err := lookUpRoute(to, netlink.RouteGetOptions{FIBMatch: true, OifIndex: i.Index, SrcAddr: from.AsSlice()})
+		isOwn := own.LinkIndex == i.Index || len(own.MultiPath) > 0
+		return err == nil && isOwn && bitsOf(own) >= system.bits
+	}
+	return has(netip.Addr{}) || to.Is4() == i.Addr.Is4() && has(i.Addr) // a second network's routes may be in a table for its address
+}
+
+func lookUpRoute(to netip.Addr, ask netlink.RouteGetOptions) (netlink.Route, error) {
+	found, err := netlink.RouteGetWithOptions(to.AsSlice(), &ask)
+	if len(found) == 0 {
+		return netlink.Route{}, errors.Join(err, errNoWay)
+	}
+	return found[0], nil
+}
+
+func bitsOf(r netlink.Route) (bits int) {
+	if r.Dst != nil {
+		bits, _ = r.Dst.Mask.Size()
+	}
+	return bits
+}
+
+// isTunnel goes by the device's kind, or else its name. A modem's link has no Ethernet header either, nor has 464XLAT's.
+func isTunnel(i Interface) bool {
+	link, err := netlink.LinkByIndex(i.Index)
+	if err != nil {
+		return namedAsTunnel(i.Name)
+	}
+	name := link.Attrs().Name
+	if kind := blame.KindOf(name); kind != "" && kind != "vpn" || strings.HasPrefix(name, "clat") {
+		return false
+	}
+	return namedAsTunnel(name) || slices.Contains(tunnelKinds, link.Type())
+}
+
+var tunnelKinds = []string{"tuntap", "tun", "wireguard", "amneziawg", "ovpn", "ovpn-dco", "xfrm", "vti", "vti6", "ppp", "gre", "ip6gre", "ipip", "ip6tnl", "sit"}
