@@ -56,7 +56,7 @@ func (b *Background) run(ctx context.Context, calls int) (Outcome, error) {
 	o, err := r.run(ctx, func(ctx context.Context) (Outcome, error) {
 		err, start := r.seat(ctx), wallClock()
 		if err == nil {
-			pinned(func() { r.generators[0].run(ctx, period{start, start, math.MaxInt64}) }, b.cores.generators...)()
+			pinned(func() { r.generators[0].run(ctx, period{start: start, counted: start, end: math.MaxInt64}) }, b.cores.generators...)()
 		}
 		r.counted = wallClock() - start
 		return Outcome{}, err
