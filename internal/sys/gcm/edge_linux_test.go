@@ -19,8 +19,9 @@ func TestAPacketMayLieAtEitherEdgeOfMemory(t *testing.T) {
 	if err := unix.Mprotect(page, unix.PROT_READ|unix.PROT_WRITE); err != nil {
 		t.Fatal(err)
 	}
-	key, _ := New([16]byte{1})
-	for n := range 200 {
+	keys := everyWidth([16]byte{1})
+	for i := range 400 * len(keys) {
+		key, n := &keys[i%len(keys)], i/len(keys)
 		first, last, nonce := page[:n+TagSize], page[size-n-TagSize:], &[12]byte{byte(n)}
 		for _, at := range [][2][]byte{{first, last[TagSize:]}, {last, first[:n]}} {
 			if sealed := key.Seal(at[0][:0], nonce, at[1], at[1]); key.Open(nonce, sealed, at[1]) == nil {

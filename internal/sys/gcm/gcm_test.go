@@ -9,10 +9,23 @@ import (
 	"testing"
 )
 
-// agree holds one packet against Go's cipher, and then spoils the given bit of it.
+// everyWidth returns a key for each of 512 bits, 256 and Go's cipher, or the next that this processor has.
+func everyWidth(key [16]byte) (all [3]Key) {
+	for i := range all {
+		all[i], _ = newKey(key, wide && i < 1, half && i < 2)
+	}
+	return all
+}
+
 func agree(t *testing.T, secret [28]byte, plain, extra []byte, bit uint) {
+	for _, ours := range everyWidth([16]byte(secret[:])) {
+		agreeBy(t, &ours, secret, plain, extra, bit)
+	}
+}
+
+// agreeBy holds one packet against Go's cipher, and then spoils the given bit of it.
+func agreeBy(t *testing.T, ours *Key, secret [28]byte, plain, extra []byte, bit uint) {
 	key, nonce := [16]byte(secret[:]), (*[12]byte)(secret[16:])
-	ours, _ := New(key)
 	c, _ := aes.NewCipher(key[:])
 	theirs, _ := cipher.NewGCM(c)
 	want := theirs.Seal(slices.Clone(extra), nonce[:], plain, extra)
@@ -38,7 +51,7 @@ func agree(t *testing.T, secret [28]byte, plain, extra []byte, bit uint) {
 func TestEveryLengthAgreesWithGo(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	for size := range 1600 {
-		for _, extra := range []int{0, 12, 16, 64, size % 150} {
+		for _, extra := range []int{0, 12, 16, 64, size % 150, 1600 - size} {
 			b := make([]byte, 28+size+extra)
 			random.Read(b)
 			agree(t, [28]byte(b), b[28:28+size], b[28+size:], uint(random.Uint64()))
@@ -53,4 +66,25 @@ func FuzzAgreesWithGo(f *testing.F) {
 		copy(secret[:], key)
 		agree(t, secret, plain, extra, bit)
 	})
+}
+
+// A browser chooses the length of an envelope's header.
+func TestALongHeaderAllocatesNothing(t *testing.T) {
+	room, nonce := make([]byte, 1600), new([12]byte)
+	for i, key := range everyWidth([16]byte{1}) {
+		if n := testing.AllocsPerRun(10, func() { key.Open(nonce, key.Seal(room[1000:1000], nonce, room[:500], room[:1000]), room[:1000]) }); n > 0 {
+			t.Errorf("key %d took %v allocations", i, n)
+		}
+	}
+}
+
+func BenchmarkSealAndOpen(b *testing.B) {
+	for i, key := range everyWidth([16]byte{1}) {
+		b.Run([]string{"512", "256", "go"}[i], func(b *testing.B) {
+			packet, header, room, nonce := make([]byte, 1082), make([]byte, 12), make([]byte, 0, 1200), new([12]byte)
+			for b.Loop() {
+				key.Open(nonce, key.Seal(room, nonce, packet, header), header)
+			}
+		})
+	}
 }
