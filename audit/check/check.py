@@ -877,8 +877,8 @@ for a, b in zip(acks, acks[1:]):  # 10 s is the audit's own limit, from the last
         down = {f[0] for f in hit if f[2] < y and f[4] > x}
         restarted = any(f[1] in ("kill", "wipe", "old", "term") and a < f[4] <= x for f in hit)  # it waits for all its peers
         sound = not down or 2 * len(down) < len(coordinators) and not restarted
-        wanted = y - x > 10 * S and any(x < int(f[3]) < y - 10 * S for f in clerk["put"])
-        hold("S5 a sound majority acknowledges", not (sound and wanted), f"nothing for {(y - x) / S:.1f} s from {at(x)}")
+        any_put = y - x > 10 * S and any(x < int(f[3]) < y - 10 * S for f in clerk["put"])
+        hold("S5 a sound majority acknowledges", not (sound and any_put), f"nothing for {(y - x) / S:.1f} s from {at(x)}")
 
 # The bucket.
 if clerk["bucket"]:
