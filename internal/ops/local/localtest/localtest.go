@@ -35,8 +35,12 @@ func Main(m *testing.M) {
 func Binary(t testing.TB) string { return Build(t, "harborline", "") }
 
 // Build returns a program of cmd/, linked with these flags, where any user can run it. It is built on first use.
+// CI builds the plain ones once for all packages, and names their folder in HARBORLINE_PROGRAMS.
 func Build(t testing.TB, name, ldflags string) string {
 	t.Helper()
+	if dir := os.Getenv("HARBORLINE_PROGRAMS"); dir != "" && ldflags == "" {
+		return filepath.Join(dir, name)
+	}
 	built.Lock()
 	defer built.Unlock()
 	if built.programs == nil {
@@ -82,7 +86,8 @@ func StartForBrowsers(t testing.TB, relays ...string) Cluster {
 }
 
 // starting has room for the clusters that may start at once. Thirty together starve each other's elections, and the calls beside them.
-var starting = make(chan struct{}, max(2, runtime.NumCPU()/4))
+// It follows GOMAXPROCS, as the number of tests at once does, and not the cores of CI's lane.
+var starting = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4))
 
 func start(t testing.TB, config local.Config, relays []string) Cluster {
 	t.Helper()

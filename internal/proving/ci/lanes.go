@@ -1,0 +1,99 @@
+//go:build linux
+
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// A lane is a queue of jobs, with cores that no other lane uses while it runs.
+type lane struct {
+	name string
+	// cores is how many it takes. On a smaller machine, and if it is zero, it takes all.
+	cores int
+	// atOnce is how many of its jobs run together, given its cores.
+	atOnce func(cores int) int
+	// virtual is for jobs that come out the same however slowly they run. The others are timed: they miss their limits for want of a core.
+	virtual bool
+}
+
+func one(int) int { return 1 }
+
+func eachCore(cores int) int { return cores }
+
+// The lanes start in this order, each as soon as its cores are free. journal/ci-lanes.md has the measurements behind their widths.
+var (
+	building    = &lane{name: "build", atOnce: func(cores int) int { return min(cores, 8) }, virtual: true}
+	simulations = &lane{name: "simulations", atOnce: eachCore, virtual: true}
+	// alone is for floods, whose force depends on the cores that they get, and for packages that nobody has timed yet.
+	alone = &lane{name: "alone", atOnce: one}
+	// shared leaves each package three cores, since many start clusters of their own.
+	shared   = &lane{name: "shared", atOnce: func(cores int) int { return cores/3 + 1 }}
+	page     = &lane{name: "page", cores: 8, atOnce: func(int) int { return 3 }} // as npm test does
+	store    = &lane{name: "store", cores: 12, atOnce: one}
+	labs     = &lane{name: "lab", cores: 4, atOnce: one}
+	reports  = &lane{name: "reportlab", cores: 8, atOnce: one}
+	security = &lane{name: "security", cores: 8, atOnce: one}
+	browsers = &lane{name: "browsers", cores: 12, atOnce: one}
+	newcomer = &lane{name: "newcomer", cores: 4, atOnce: one}
+
+	lanes = []*lane{building, simulations, alone, shared, page, store, labs, reports, browsers, security, newcomer}
+)
+
+// timeout is for each test program of the lane. It only ends a hang.
+func (l *lane) timeout() time.Duration {
+	if l.virtual {
+		return 70 * time.Minute
+	}
+	return 30 * time.Minute
+}
+
+// A rule sends packages to a lane, in one mode or in all.
+type rule struct {
+	lane     *lane
+	mode     string
+	packages patterns
+	// tests, if there are any, are all that it sends, each as a job of its own.
+	tests []string
+	// again runs them with their package too. It is for tests that call t.Parallel, since the others would have less load without them.
+	again bool
+}
+
+// For each test, the first rule that fits counts. A package that none fits is shared once it is in the file of times, and until then alone.
+var rules = []rule{
+	{lane: simulations, packages: patterns{
+		"internal/endpoint/...", "internal/proving/faults", "internal/proving/fleet", "internal/proving/promises", "internal/proving/sim", "internal/proving/sweep",
+	}},
+	{lane: alone, mode: "long", packages: patterns{"internal/proving/reportlab"}, tests: []string{"TestReportsAreStoredAndListedDuringAFloodOfHellos"}},
+	{lane: browsers, mode: "browsers", packages: patterns{"..."}},
+	// These hold a cluster in one process to limits, and a stall of one second costs it an election.
+	{lane: store, packages: patterns{"internal/coordinator", "internal/coordinator/consensus", "internal/coordinator/reports"}},
+	{lane: alone, packages: patterns{"internal/proving/security"}, tests: []string{"TestOneExpiredTokenCannotExhaustACoordinator"}},
+	{lane: alone, packages: patterns{"internal/proving/security"}, tests: []string{"TestAnswersThatAreNeverReadCannotExhaustACoordinator"}, again: true},
+	{lane: security, packages: patterns{"internal/proving/security"}},
+	{lane: reports, mode: "long", packages: patterns{"internal/proving/reportlab"}},
+	{lane: labs, mode: "long", packages: patterns{"internal/proving/lab"}},
+}
+
+// place returns the lane of a package, and the rules for those of its tests that have jobs of their own.
+func place(rules []rule, mode, dir string, timed bool) (rest *lane, apart map[string]rule) {
+	apart = map[string]rule{}
+	for _, r := range rules {
+		if !slices.Contains([]string{"", mode}, r.mode) || !r.packages.match(dir) {
+			continue
+		}
+		if len(r.tests) == 0 {
+			return r.lane, apart
+		}
+		for _, test := range r.tests {
+			if apart[test].lane == nil {
+				apart[test] = r
+			}
+		}
+	}
+	if timed {
+		return shared, apart
+	}
+	return alone, apart
+}
