@@ -35,7 +35,7 @@ var (
 )
 
 // FileInfo is a file's Name, its media Type, which may be empty, and its Size in bytes.
-// A Name has at most 254 bytes of UTF-8, and no slash of either kind.
+// Any Name will do. It is sent with _ for each slash of either kind, and shortened to 254 bytes of UTF-8, keeping its ending.
 type FileInfo = event.File
 
 // FileOffer says that a party would send a file. Give its ID to [Call.AcceptFile] or [Call.RefuseFile].

@@ -138,6 +138,6 @@ export const FILES = {
     file_cancelled: 'Cancelled.',
     file_left: 'Stopped, because one of you left the call.',
     file_corrupt: 'It was damaged on the way.',
-    bad_file: 'It could not be read, or its name cannot be used.',
+    bad_file: 'It could not be read.',
   },
 };

@@ -43,8 +43,11 @@ test('a file arrives whole, or both pages are told why not', async t => {
   await nurse.evaluate(() => self.file.cancel());
   assert.equal(await end(doctor), 'file_cancelled');
 
-  await send('../path', 1);
-  assert.equal(await end(nurse), 'bad_file');
+  for (const [name, fitted] of [['left\\arm/1', 'left_arm_1'], [`${'я'.repeat(130)}.jpg`, `${'я'.repeat(125)}.jpg`]]) {
+    await send(name, 1);
+    await offered(fitted);
+    await doctor.evaluate(() => self.file.cancel());
+  }
   await nurse.evaluate(() => void (self.file = call.sendFile(new Blob(Array(1025).fill(new Blob([new Uint8Array(1 << 20)]))), {to: 'doctor', name: 'disk'})));
   assert.equal(await end(nurse), 'file_too_large');
 

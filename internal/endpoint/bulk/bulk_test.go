@@ -108,8 +108,8 @@ func TestBadFilesAreRefusedAtBothEnds(t *testing.T) {
 		{Name: "x", Type: "a\r\nb"}, {Name: "x", Type: strings.Repeat("x", 101)},
 	} {
 		e := newEnd()
-		if _, err := e.Offer(0, f); err == nil {
-			t.Errorf("offered %+v", f)
+		if _, err := e.Offer(0, f); (err == nil) != (f.Name != "x") { // a sender's own name is made to fit
+			t.Errorf("offering %+v: %v", f, err)
 		}
 		if err := e.TakeOffer(0, body.FileOffer{Number: 1, File: f}.Append(nil)); err == nil || len(e.offers) > 0 {
 			t.Errorf("was offered %+v", f)
@@ -119,6 +119,19 @@ func TestBadFilesAreRefusedAtBothEnds(t *testing.T) {
 	for i := range MaxOpen + 1 {
 		if _, err := e.Offer(0, event.File{Name: "x"}); errors.Is(err, ErrTooMany) != (i == MaxOpen) {
 			t.Errorf("file %d: %v", i, err)
+		}
+	}
+}
+
+func TestALongOrOddNameIsMadeToFit(t *testing.T) {
+	for name, want := range map[string]string{
+		"рана 傷.jpg": "рана 傷.jpg", "": "file", `left\arm.png`: "left_arm.png", "../x": ".._x", "a\xffb": "a_b",
+		strings.Repeat("я", 130) + ".jpeg": strings.Repeat("я", 124) + ".jpeg",
+		strings.Repeat("傷", 100):           strings.Repeat("傷", 84),
+		"a." + strings.Repeat("x", 300):    "a." + strings.Repeat("x", 252),
+	} {
+		if out, err := newEnd().Offer(0, event.File{Name: name}); err != nil || out.Name != want {
+			t.Errorf("%q became %+v, want %q: %v", name, out, want, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,22 @@ import (
 
 // maxName leaves room for safeName's one more byte in what file systems take. maxType holds the longest of the usual media types.
 const maxName, maxType = 254, 100
+
+// maxEnding is the longest ending that a shortened name keeps, which is room for any that says what a file is.
+const maxEnding = 32
+
+// fitName makes any name one that check passes. A long one loses the end of its stem.
+func fitName(name string) string {
+	name = strings.NewReplacer("/", "_", `\`, "_").Replace(strings.ToValidUTF8(cmp.Or(name, "file"), "_"))
+	if len(name) <= maxName {
+		return name
+	}
+	ending := ""
+	if dot := strings.LastIndexByte(name, '.'); dot >= len(name)-maxEnding {
+		ending = name[dot:]
+	}
+	return strings.ToValidUTF8(name[:maxName-len(ending)], "") + ending
+}
 
 // check refuses a file that may not be offered.
 func check(f event.File) error {

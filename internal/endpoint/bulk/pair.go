@@ -78,6 +78,7 @@ func (p *Pair) newTransfer(now time.Duration, f event.File) transfer {
 
 // Offer begins to send a file.
 func (p *Pair) Offer(now time.Duration, f event.File) (*Outgoing, error) {
+	f.Name = fitName(f.Name)
 	if err := check(f); err != nil {
 		return nil, err
 	}
