@@ -83,10 +83,11 @@ func files(r *Rig) {
 	r.Start(4, 50)
 	r.Work(5)
 	var calls [][]*Party
+	began := time.Now() // which keeps a party that restarts in the same recording
 	for i, kinds := range [][]string{of("clean", "lossy"), of("lossy", "clean", "tcp"), of("clean", "lossy"), of("direct", "direct")} {
 		devices := r.devices(kinds...)
 		for _, d := range devices {
-			d.Files, d.Kbps = true, 250
+			d.Files, d.Kbps, d.Since = true, 250, began
 		}
 		calls = append(calls, dial(fmt.Sprint("call", i), devices))
 	}

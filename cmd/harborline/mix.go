@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +19,9 @@ func init() {
 		Example: "  harborline mix c1.mkv c1.mp4",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if slices.Contains(args, "-") {
+				return errors.New("name two files: mix uses neither standard input nor standard output")
+			}
 			if _, err := os.Lstat(args[1]); err == nil {
 				return fmt.Errorf("%s exists, and is not overwritten", args[1])
 			}

@@ -28,8 +28,9 @@ type recording struct {
 func init() {
 	cmd := &cobra.Command{
 		Use:   "record --out FILE.mkv [TOKEN]",
-		Short: "Join a call, and write every party's pictures and sounds to one file",
+		Short: "Join a call, and write every party's pictures and sounds to a file",
 		Long: "Record takes one of a call's four places, with a token that tells the others so. It stops when everybody has left, at Ctrl-C, and when its party is removed or the call is ended.\n" +
+			"Unless all their tokens have the same \"since\", it goes on in FILE.2.mkv and so on when people come or go, and in the end exits with 3.\n" +
 			"The token may be in HARBORLINE_TOKEN instead, and an end-to-end secret in HARBORLINE_SECRET.",
 		Example: "  harborline record --out c1.mkv $(harborline token --recorder c1 recorder)\n  harborline mix c1.mkv c1.mp4",
 		Args:    cobra.MaximumNArgs(1),
@@ -49,6 +50,9 @@ func init() {
 			return err
 		} else if !claims.Profile.Recorder {
 			return errors.New("the token must be a recorder's, so that the others are told; " + advice)
+		}
+		if r.out == "-" {
+			return errors.New("--out must name a file: a recording cannot go to standard output, since its start is rewritten as it grows")
 		}
 		if r.idle <= 0 {
 			return errors.New("--idle must be positive")
@@ -76,73 +80,95 @@ func (r recording) run(ctx context.Context) error {
 		return err
 	}
 	r.say("Recording call %s to %s. Ctrl-C stops.", call.ID(), r.out)
-	parts := r.record(ctx, recorder.Begin(call, r.idle, r.say), file)
-	parts[len(parts)-1].Complete(r.hangUp(call))
-	var faults []error
-	for i, p := range parts {
-		if faults = append(faults, r.check(p)); i > 0 {
-			faults = append(faults, fmt.Errorf("the recording went on in %s, since the next visit may have begun: give a visit's tokens one \"since\"", p.file.Name()))
+	unused := true
+	create := func() (recorder.Disk, error) {
+		if unused {
+			unused = false
+			return file, nil
 		}
-		p.file.Close()
+		next, err := recorder.CreateAfter(r.out)
+		if err == nil {
+			r.say("Somebody came or went, and no token says that it is the same visit. Going on in %s.", next.Name())
+		}
+		return next, err
 	}
-	if err := errors.Join(faults...); err != nil {
-		return cli.Failure(err)
+	parts := recorder.Record(ctx, call, r.idle, create, r.say)
+	parts[len(parts)-1].Complete(r.hangUp(call))
+	if unused {
+		file.Discard()
+	}
+	return r.conclude(parts)
+}
+
+// notOneVisit is the exit status when nothing is missing, but --out is not simply the visit that was to be recorded.
+const notOneVisit = 3
+
+// conclude says what the files lack, and closes them.
+func (r recording) conclude(parts []recorder.Result) error {
+	var faults, doubts []error
+	var names []string
+	for _, p := range parts {
+		file, made := p.Disk.(recorder.File)
+		for _, lost := range p.Lost {
+			if made && len(parts) > 1 {
+				lost = file.Name() + ": " + lost
+			}
+			r.say("%s.", lost)
+		}
+		if p.Length > 0 {
+			names, faults, doubts = append(names, file.Name()), append(faults, r.check(p, file)), append(doubts, doubt(p, file.Name()))
+			file.Close()
+			continue
+		}
+		if made {
+			file.Discard()
+		}
+		if faults = append(faults, p.Err); p.Err == nil && len(p.Omitted) > 0 {
+			faults = append(faults, errors.New("nothing could be had of "+strings.Join(p.Omitted, ", ")))
+		}
+	}
+	if len(names) > 1 {
+		doubts = append(doubts, fmt.Errorf("the recording went on in %s, since another visit may have begun: to keep a visit in one file, give all its tokens the same \"since\"", strings.Join(names[1:], ", ")))
+	}
+	switch fault, unsure := errors.Join(faults...), errors.Join(doubts...); {
+	case len(names) == 0:
+		return cli.Failure(fmt.Errorf("there is no recording: %w (%s)", cmp.Or(fault, errors.New("nobody sent anything that can be recorded")), r.out))
+	case fault != nil:
+		return cli.Failure(errors.Join(fault, unsure))
+	case unsure != nil:
+		return cli.Exit(notOneVisit, unsure)
 	}
 	return nil
 }
 
-// A part is one file of a recording, and how it ended.
-type part struct {
-	recorder.Result
-	file recorder.File
-	err  error
-}
-
-// record fills a file, and another whenever the next visit may have begun.
-func (r recording) record(ctx context.Context, recording recorder.Recording, file recorder.File) (parts []part) {
-	for {
-		p := part{file: file}
-		if p.Result, p.err = recording.Record(ctx, file); p.err == nil && p.Continued {
-			file, p.err = recorder.CreateAfter(r.out)
-		}
-		for _, lost := range p.Lost {
-			r.say("%s.", lost)
-		}
-		if parts = append(parts, p); p.err != nil || !p.Continued {
-			return parts
-		}
-		r.say("%s is finished. Going on in %s.", p.file.Name(), file.Name())
-	}
-}
-
-// check says what is wrong with a finished file, if anything.
-func (r recording) check(p part) error {
-	omitted, name := strings.Join(p.Omitted, ", "), p.file.Name()
-	if p.Length == 0 {
-		if p.file.Discard(); p.err == nil && omitted != "" {
-			p.err = errors.New("nothing could be had of " + omitted)
-		}
-		return fmt.Errorf("there is no recording: %w (%s)", cmp.Or(p.err, errors.New("nobody sent anything that can be recorded")), name)
-	}
-	where, astray := p.file.Find()
-	length := p.Length.Round(100 * time.Millisecond)
+// check says what a finished file lacks, or that it is not where it should be.
+func (r recording) check(p recorder.Result, file recorder.File) error {
+	where, astray := file.Find()
+	name, length := file.Name(), p.Length.Round(100*time.Millisecond)
 	switch {
 	case astray != nil:
 		return astray
-	case p.err != nil:
-		return fmt.Errorf("the recording was cut short: %w. %s has its first %v, and can be played", p.err, where, length)
-	case p.Early:
-		return fmt.Errorf("%s has %v, but of a visit whose tokens have an earlier \"since\" than the recorder's", where, length)
-	case omitted != "":
-		return fmt.Errorf("%s has %v, but lacks some or all of %s", where, length, omitted)
-	case len(p.Overran) > 0:
-		return fmt.Errorf("%s has %v, but may have two visits: the \"since\" of %s is earlier than the recorder's or another party's", where, length, strings.Join(p.Overran, ", "))
-	case p.Late:
-		return fmt.Errorf("%s has %v, but of a visit whose tokens have a later \"since\" than the recorder's", where, length)
+	case p.Err != nil:
+		return fmt.Errorf("the recording was cut short: %w. %s has its first %v, and can be played", p.Err, where, length)
+	case len(p.Omitted) > 0:
+		return fmt.Errorf("%s has %v, but lacks some or all of %s", where, length, strings.Join(p.Omitted, ", "))
 	case where != name:
 		return fmt.Errorf("%s is no longer the recording: %s has its %v", name, where, length)
 	}
 	r.say("%s has %v. For one picture and one sound: harborline mix %[1]s FILM.mp4", name, length)
+	return nil
+}
+
+// doubt says if a file has people whose tokens name another visit than the recorder's, or than each other's.
+func doubt(p recorder.Result, name string) error {
+	switch {
+	case p.Early:
+		return fmt.Errorf("%s is of a visit whose tokens have an earlier \"since\" than the recorder's", name)
+	case len(p.Overran) > 0:
+		return fmt.Errorf("%s may have two visits: the \"since\" of %s is earlier than the recorder's or another party's", name, strings.Join(p.Overran, ", "))
+	case p.Late:
+		return fmt.Errorf("%s is of a visit whose tokens have a later \"since\" than the recorder's", name)
+	}
 	return nil
 }
 

@@ -17,8 +17,9 @@ const startWithin = 2 * time.Second
 
 // An account works out what a file lacks, from who was in the call and what was kept. It does no I/O, and is safe for concurrent use.
 type account struct {
-	mu    sync.Mutex
-	began time.Time
+	mu sync.Mutex
+	// started is when the recording did, and began when this file did.
+	started, began time.Time
 	// looked is when it last did, and woke when it last did after being held up.
 	looked, woke time.Time
 	visit        visit
@@ -28,8 +29,14 @@ type account struct {
 	// unheard has, by title, when each person was not. A track that was sent only then may never be told of.
 	unheard map[string]*losses
 	apart   bool
-	// known is as in a Result, for the files before this one.
+	// known is as in a Result. met has each party's latest stay that is in any file, and when that file began.
 	known map[string]int
+	met   map[string]meeting
+}
+
+type meeting struct {
+	stay int
+	file time.Time
 }
 
 // An absence is the time for which a party was listed but not recorded.
@@ -40,18 +47,15 @@ type absence struct {
 }
 
 func newAccount(now time.Time) *account {
-	c := &account{known: map[string]int{}}
+	c := &account{started: now, known: map[string]int{}, met: map[string]meeting{}}
 	c.begin(now)
 	return c
 }
 
 // begin starts on a file.
 func (c *account) begin(now time.Time) {
-	next := visit{heard: now, people: map[string]*person{}, earlier: c.visit.people}
-	if c.visit.early() {
-		next.since, next.overran, next.waits = c.visit.since, c.visit.overran, c.visit.deserted(now)
-	}
-	c.began, c.visit = now, next
+	own := errand{since: c.visit.since, waits: c.visit.early() && c.visit.deserted(now)}
+	c.began, c.visit = now, visit{errand: own, heard: now, people: map[string]*person{}}
 	c.tracks, c.absent, c.unheard = map[sourceID]*losses{}, map[string]absence{}, map[string]*losses{}
 }
 
@@ -65,7 +69,7 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 	c.looked = now
 	in, out := c.visit.look(now, all)
 	for _, a := range out {
-		if a.Unmet && a.Stayed < meetWithin {
+		if (a.Unmet || a.Undated) && a.Stayed < meetWithin {
 			continue
 		}
 		s, ok := c.absent[a.Party]
@@ -73,21 +77,21 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 			s.from = later(now.Add(-a.Stayed), c.began)
 		}
 		redialled := now.Add(-a.Stayed).Sub(s.from) > longGap
-		alive := !a.Unmet || a.Undated || redialled
+		alive := !a.Unmet || redialled
 		c.absent[a.Party] = absence{span{s.from, now}, s.heard || a.Heard || alive, s.unheard || a.Unheard}
 	}
 	for _, a := range in {
 		if s, ok := c.absent[a.Party]; ok && now.Sub(s.from) < a.Stayed+longGap {
 			delete(c.absent, a.Party) // its tracks are due from when it dialled
 		}
-		p := c.visit.people[a.Party]
-		c.hear(now, p)
+		p, due := c.visit.people[a.Party], c.meet(a)
+		c.hear(now, p, due)
 		for _, s := range a.Sources {
 			changed := now.Add(-s.For)
 			l := c.track(p, s.Track, s.Kind)
 			if l.listed.IsZero() {
-				l.since, l.off = later(later(p.unseenSince(s.On, changed), c.began), l.covered), false
-				l.covered = later(l.covered, c.began)
+				l.since, l.off = later(later(p.unseenSince(s.On, changed), due), l.covered), false
+				l.covered = later(l.covered, due)
 			}
 			if s.OnAt != 0 && s.OnAt != l.onAt {
 				l.wentOn(now.Add(s.OnAt - a.Stayed))
@@ -104,14 +108,25 @@ func (c *account) look(now time.Time, all []endpoint.Attendee) {
 	}
 }
 
+// meet counts a stay once, and returns the earliest that this file answers for it. That is before the file began, if no other has it.
+func (c *account) meet(a endpoint.Attendee) (due time.Time) {
+	if m, ok := c.met[a.Party]; !ok || m.stay != a.Stay {
+		c.met[a.Party] = meeting{a.Stay, c.began}
+		c.known[a.Party] += min(1, math.MaxInt-c.known[a.Party])
+	} else if !m.file.Equal(c.began) {
+		return c.began
+	}
+	return c.started
+}
+
 // hear notes that a person is listed, and when it was last heard.
-func (c *account) hear(now time.Time, p *person) {
+func (c *account) hear(now time.Time, p *person, due time.Time) {
 	if c.unheard[p.title] == nil {
 		c.unheard[p.title] = new(losses)
 	}
 	l := c.unheard[p.title]
 	if l.listed.IsZero() {
-		l.since = later(later(p.heardBefore, c.began), l.covered)
+		l.since = later(later(p.heardBefore, due), l.covered)
 	}
 	l.pass(p.heard)
 	l.listed = now
@@ -126,22 +141,23 @@ func (c *account) track(p *person, name string, kind harborline.Kind) *losses {
 	return c.tracks[id]
 }
 
-// title returns what to call a frame's sender, or nothing if it is not of the visit.
+// title returns what to call a frame's sender, or nothing if it is not in this file.
 func (c *account) title(f harborline.Frame) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p := c.visit.of(f.From, f.Stay); p != nil {
+	if p := c.visit.of(f.From, f.Stay); p != nil && c.visit.next == "" {
 		return p.title
 	}
 	return ""
 }
 
-// expects reports whether a frame's track was in the last attendance. If not, take that again before the frame.
+// expects reports whether a frame's track was in the last attendance, and its sender has not been away since. If not, take that again before the frame.
 func (c *account) expects(f harborline.Frame) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := c.visit.of(f.From, f.Stay)
-	return p != nil && !c.track(p, f.Track, f.Kind).listed.IsZero()
+	there := p != nil && f.At.Sub(p.heard) < awayAfter
+	return there && !c.track(p, f.Track, f.Kind).listed.IsZero()
 }
 
 // keep notes a frame that is in the file.
@@ -172,8 +188,15 @@ func (c *account) over(now time.Time, idle time.Duration) string {
 	return c.visit.over(now, idle)
 }
 
-// doubts reports whether what follows must not be in this file, but may belong in the recording.
-func (c *account) doubts() bool {
+// people returns those of this file. They are not changed once it has been closed.
+func (c *account) people() map[string]*person {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.visit.people
+}
+
+// turns reports whether what follows must not be in this file, but belongs in the recording.
+func (c *account) turns() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.visit.turns(c.looked)
@@ -189,7 +212,7 @@ func (c *account) close(zero time.Time) Result {
 	defer c.begin(c.looked)
 	var newest int64
 	for _, p := range c.visit.people {
-		newest = max(newest, p.newest)
+		newest = max(newest, p.claim)
 	}
 	r := Result{Early: c.visit.early(), Late: wellBefore(c.visit.since, newest), known: c.known}
 	for id, l := range c.tracks {
@@ -203,22 +226,19 @@ func (c *account) close(zero time.Time) Result {
 		}
 	}
 	for party, p := range c.visit.people {
-		r.known[party] += min(p.stays, math.MaxInt-r.known[party])
-		if c.visit.isLast(p.earliest) || wellBefore(p.earliest, newest) {
+		if wellBefore(p.claim, max(c.visit.since, newest)) {
 			r.Overran = append(r.Overran, party)
 		}
 	}
 	slices.Sort(r.Overran)
+	if c.visit.next != "" {
+		r.Lost = append(r.Lost, c.visit.next+" came for the next visit, and so was not recorded")
+	}
 	for party, s := range c.absent {
-		if party == c.visit.unsure {
-			r.Lost = append(r.Lost, fmt.Sprintf("%s may have come for the next visit, and so is not in this file (%s)", party, s.in(zero)))
+		if slices.Contains(c.visit.newcomers, party) { // the next file answers for it, if there is one
 			continue
 		}
-		if party == c.visit.next {
-			r.Lost = append(r.Lost, party+" came for the next visit, and so was not recorded")
-		} else if c.visit.endedBefore(s.from) {
-			r.Lost = append(r.Lost, party+" came after everybody had left, and so was not recorded")
-		} else if fromStart := s.from.Before(c.visit.began.Add(longGap)); fromStart && s.unheard && !s.heard {
+		if fromStart := s.from.Before(c.visit.began.Add(longGap)); fromStart && s.unheard && !s.heard {
 			r.Lost = append(r.Lost, fmt.Sprintf("%s was listed, but nobody in the call heard it (%s), as when it has crashed", party, s.in(zero)))
 			continue // the report may know of a later stay
 		} else if r.Lost = append(r.Lost, fmt.Sprintf("%s was in the call, but was not recorded (%s), unless it had crashed and was only still listed", party, s.in(zero))); r.known[party] == 0 {

@@ -1,15 +1,14 @@
-// Package recorder writes all that a party receives to one Matroska file, as it was encoded.
+// Package recorder writes all that a party receives to Matroska files, as it was encoded.
 //
 // timeline.go puts the frames on one clock, codec.go reads what a player must be told of them, and matroska.go writes them.
-// visit.go says who is recorded and until when, and account.go and losses.go what the file lacks.
+// visit.go says who may share a file, errand.go which visit the recorder is for, and reel.go turns from one file to the next.
+// account.go and losses.go say what a file lacks.
 // mix.go has ffmpeg make an ordinary film of such a file.
 package recorder
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/harborline/harborline"
@@ -26,13 +25,14 @@ const (
 
 // A Result says what is in a file.
 type Result struct {
+	// Disk is nil if there was nothing to write. After an Err the file still plays, for its Length.
+	Disk   Disk
+	Err    error
 	Length time.Duration
 	// Omitted names the parties, pictures and sounds that are wholly missing, and those that came but could not all be recorded.
 	Omitted []string
 	// Lost says how much each picture and sound lacks, and where.
 	Lost []string
-	// Continued says that the next visit may have begun. Record the rest in another file.
-	Continued bool
 	// Early says that by their tokens all who are in it are of a visit before the recorder's.
 	Early bool
 	// Late says that somebody in it is of a visit after the recorder's.
@@ -59,91 +59,85 @@ func Join(ctx context.Context, url, token string, o harborline.Options) (Call, e
 	return Call{call, recorder, max(claims.Since.Unix(), 0)}, err
 }
 
-// A Recording is of one call, in one file or more.
-type Recording struct {
-	call  Call
-	idle  time.Duration
-	say   func(format string, args ...any)
-	books *account
-}
-
-// Begin starts one that ends if nobody has been heard for idle. Say must not wait.
-func Begin(call Call, idle time.Duration, say func(format string, args ...any)) Recording {
+// Record writes files, which create makes, until ctx or the call ends, everybody has left, nobody has been heard for idle, or the disk fails.
+// Say must not wait. It leaves the call to its caller to hang up, and to Complete the last Result.
+func Record(ctx context.Context, call Call, idle time.Duration, create func() (Disk, error), say func(format string, args ...any)) (results []Result) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	books := newAccount(time.Now())
 	books.visit.since = call.since
 	go listen(call, books, say)
-	return Recording{call, idle, say, books}
-}
 
-// Record writes a file until ctx, the call or its visit ends, or the disk fails.
-// After an error the file still plays, for the Result's Length. It leaves the call to its caller to hang up, and to Complete the last Result.
-func (r Recording) Record(ctx context.Context, disk Disk) (Result, error) {
-	call, books, say := r.call, r.books, r.say
-	file, err := newMatroska(disk, call.ID())
-	if err != nil {
-		return Result{}, err
-	}
-	line := timeline{askForKey: call.AskForTrackKey, say: say}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	clusters, written := make(chan cluster, mostStall/flushEvery), make(chan error)
+	jobs, written := make(chan job, mostStall/flushEvery), make(chan struct{})
 	go func() {
-		var err error
-		for c := range clusters {
-			if err == nil {
-				err = file.write(c)
-			}
-			if err == nil && len(clusters) == 0 {
-				err = disk.Sync()
-			}
-			if err != nil {
-				stop()
-			}
-		}
-		written <- err
+		defer close(written)
+		writeAll(jobs, call.ID(), create, stop)
 	}()
-	write := func(c cluster) {
+	var ended error
+	files := reels{books: books, blank: timeline{askForKey: call.AskForTrackKey, say: say}}
+	files.write = func(to *reel, c *cluster) {
+		if c == nil && ended != nil && to == files.last() {
+			return // its title goes on saying that it is unfinished
+		}
 		began := time.Now()
-		if clusters <- c; time.Since(began) > harborline.Deadline {
+		if jobs <- (job{to, c}); time.Since(began) > harborline.Deadline {
 			say("The disk is too slow, so %.1f s of the call are lost.", time.Since(began).Seconds())
-			line.omitted = append(line.omitted, "the call at "+began.Format(time.TimeOnly))
+			files.last().line.omitted = append(files.last().line.omitted, "the call at "+began.Format(time.TimeOnly))
 		}
 	}
+	files.add()
 
-	look := func() { books.look(time.Now(), call.Attendance()) }
+	look := func() { files.look(time.Now(), call.Attendance()) }
 	take := func(f harborline.Frame) {
-		line.catchUp(f.At, write)
 		if !books.expects(f) {
 			look()
 		}
-		if who := books.title(f); who != "" && line.add(who, f) {
-			books.keep(f)
-		}
+		files.take(f)
 	}
-
-	var ended error
-	for ; ctx.Err() == nil && ended == nil && !books.doubts(); line.flush(time.Now(), write) {
+	for ; ctx.Err() == nil && ended == nil; files.flush(time.Now()) {
 		ended = readAwhile(ctx, call, take)
 		look()
-		if why := books.over(time.Now(), r.idle); why != "" && ended == nil {
+		if why := books.over(time.Now(), idle); why != "" && ended == nil {
 			say("Stopping: %s.", why)
 			stop()
 		}
 	}
-	continued := ctx.Err() == nil && ended == nil
-	line.finish(write)
-	close(clusters)
 	if errors.Is(ended, harborline.ErrCallEnded) || errors.Is(ended, harborline.ErrRemoved) { // which is how a backend stops a recorder
 		say("Stopping: %v.", ended)
 		ended = nil
 	}
-	if err = cmp.Or(<-written, ended); err == nil {
-		err = file.finish()
+	files.finish(time.Now())
+	close(jobs)
+	<-written
+	for _, r := range files.all {
+		results = append(results, r.outcome())
 	}
-	result := books.close(line.zero)
-	result.Continued = continued
-	result.Length, result.Omitted = file.length, slices.Compact(slices.Sorted(slices.Values(append(result.Omitted, line.omitted...))))
-	return result, err
+	if last := &results[len(results)-1]; last.Err == nil {
+		last.Err = ended
+	}
+	return results
+}
+
+// A job is a reel's next cluster, or nil after its last.
+type job struct {
+	to *reel
+	c  *cluster
+}
+
+// writeAll does all of a recording's I/O, so that neither a slow disk nor the turn to a new file holds up the call.
+func writeAll(jobs <-chan job, call string, create func() (Disk, error), failed func()) {
+	for j := range jobs {
+		r := j.to
+		if r.err == nil {
+			r.err = r.store(j.c, call, create)
+		}
+		if wrote := r.err == nil && j.c != nil; wrote && len(jobs) == 0 {
+			r.err = r.disk.Sync()
+		}
+		if r.err != nil {
+			failed()
+		}
+	}
 }
 
 // readAwhile returns why the call has ended, if it has.

@@ -60,8 +60,8 @@ func TestARecorderGoesOnWhileItsDiskStallsAndStopsOnceItIsAlone(t *testing.T) {
 		nurse.Hangup(ctx)
 		close(disk.released)
 	})
-	result, err := Begin(recorder, idle, func(string, ...any) {}).Record(ctx, disk)
-	if <-disk.released; err != nil || ctx.Err() != nil || result.Length < stall/2 {
-		t.Errorf("got %+v, %v, %v", result, err, ctx.Err())
+	result := Record(ctx, recorder, idle, func() (Disk, error) { return disk, nil }, func(string, ...any) {})[0]
+	if <-disk.released; result.Err != nil || ctx.Err() != nil || result.Length < stall/2 {
+		t.Errorf("got %+v, %v", result, ctx.Err())
 	}
 }

@@ -128,6 +128,11 @@ func (l *timeline) add(who string, f harborline.Frame) (kept bool) {
 	return l.addPicture(l.sources[id], f, l.timeOf(f))
 }
 
+// awaitsKey reports that a frame which was just added is of a picture that has yet to begin here.
+func (l *timeline) awaitsKey(who string, f harborline.Frame) bool {
+	return f.Kind == harborline.Video && l.sources[sourceOf(who, f.Track, f.Kind)].keyAt.IsZero()
+}
+
 // timeOf goes by the sender's clock, which keeps its tracks in step whatever each met on its way.
 func (l *timeline) timeOf(f harborline.Frame) time.Duration {
 	offset, c := f.At.Sub(l.zero)-max(f.Age, 0)-f.Captured, l.clocks[f.From]

@@ -32,11 +32,17 @@ func stopSignals() []os.Signal {
 	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 }
 
-type failure struct{ error }
+type failure struct {
+	error
+	status int
+}
 
 // Failure marks an error in the run itself, such as a broken promise, which exits
 // with status 1. Any other error means unusable input, and exits with 2.
-func Failure(err error) error { return failure{err} }
+func Failure(err error) error { return failure{err, 1} }
+
+// Exit is Failure for an outcome that has a status of its own, from 3.
+func Exit(status int, err error) error { return failure{err, status} }
 
 // Main runs the command that the arguments name, and exits if it fails.
 func Main(root *cobra.Command, chapters ...Chapter) {
@@ -60,8 +66,8 @@ func Main(root *cobra.Command, chapters ...Chapter) {
 	err := root.ExecuteContext(ctx)
 	stop()
 	status := 0
-	if errors.As(err, new(failure)) {
-		status = 1
+	if failed := new(failure); errors.As(err, failed) {
+		status = failed.status
 	} else if err != nil {
 		status, err = 2, applied.Blame(err)
 	}
