@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/peers"
 )
 
 // A peer that sends no picture has no bitrate to choose, and needs prompt news only of a loss. See journal/voice-cost.md.
@@ -15,26 +16,26 @@ const (
 )
 
 // followCalm slows a peer's reports, and its signs of life, as far as what the two of us send allows.
-func (e *Endpoint) followCalm(now time.Duration, p *peer) {
-	r := &p.reports
-	if r.hole {
-		r.lossAt = now
+func (e *Endpoint) followCalm(now time.Duration, p *peers.Peer) {
+	r := &p.Reports
+	if r.Hole {
+		r.LossAt = now
 	}
 	switch {
-	case e.gets(p, event.Video), now < r.lossAt+lossLasts:
-		r.calm = 0
+	case e.gets(p, event.Video), now < r.LossAt+lossLasts:
+		r.Calm = 0
 	case e.gets(p, event.Audio):
-		r.calm = soundReports
+		r.Calm = soundReports
 	default:
-		r.calm = silentReports
+		r.Calm = silentReports
 	}
-	e.router.SetIdle(p.slot, r.calm == silentReports && !e.sender.Gives(p.slot, event.Audio) && !e.sender.Gives(p.slot, event.Video))
+	e.router.SetIdle(p.Slot, r.Calm == silentReports && !e.sender.Gives(p.Slot, event.Audio) && !e.sender.Gives(p.Slot, event.Video))
 }
 
 // gets reports whether a peer may be sending us anything of a kind. A file counts as video.
-func (e *Endpoint) gets(p *peer, kind event.Kind) bool {
-	if files := e.sender.Files[p.slot]; kind == event.Video && files != nil && files.Receiving() {
+func (e *Endpoint) gets(p *peers.Peer, kind event.Kind) bool {
+	if files := e.sender.Files[p.Slot]; kind == event.Video && files != nil && files.Receiving() {
 		return true
 	}
-	return p.run.sources == nil || p.run.sources.Give(kind, p.receiver.Wants())
+	return p.Run.Sources == nil || p.Run.Sources.Give(kind, p.Receiver.Wants())
 }

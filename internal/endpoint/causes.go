@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/blame"
+	"github.com/harborline/harborline/internal/endpoint/peers"
 	"github.com/harborline/harborline/internal/protocol/report"
 )
 
@@ -15,16 +16,16 @@ func (e *Endpoint) watchCauses(now, next time.Duration) {
 		e.blame.CameraFailed(now)
 	}
 	e.blame.Ran(now, next, len(e.networks) > 0 || !e.Admitted())
-	for _, p := range e.peers {
-		if p.present() {
-			p.receiver.Blame.WatchRelays(now, e.router)
+	for _, p := range e.members.Slots {
+		if p.Present() {
+			p.Receiver.Blame.WatchRelays(now, e.router)
 		}
 	}
 }
 
 // inGroup reports whether there is any peer but this one.
-func (e *Endpoint) inGroup(p *peer) bool {
-	return slices.ContainsFunc(e.peers[:], func(o *peer) bool { return o != p && o.inCall() })
+func (e *Endpoint) inGroup(p *peers.Peer) bool {
+	return slices.ContainsFunc(e.members.Slots[:], func(o *peers.Peer) bool { return o != p && o.InCall() })
 }
 
 // describe says in a report what wrote it, and by what kinds of network that sent.

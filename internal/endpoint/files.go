@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/bulk"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/ledger"
+	"github.com/harborline/harborline/internal/endpoint/peers"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
@@ -23,28 +24,28 @@ type filePair struct {
 	account *ledger.Account
 }
 
-func (e *Endpoint) filesOf(p *peer) *bulk.Pair {
-	i := slices.IndexFunc(e.files.pairs, func(f filePair) bool { return f.account == p.account })
+func (e *Endpoint) filesOf(p *peers.Peer) *bulk.Pair {
+	i := slices.IndexFunc(e.files.pairs, func(f filePair) bool { return f.account == p.Account })
 	if i < 0 {
 		i = len(e.files.pairs)
-		e.files.pairs = append(e.files.pairs, filePair{&bulk.Pair{Shared: &e.files.Shared, Party: p.Party, Events: e.events}, p.account})
+		e.files.pairs = append(e.files.pairs, filePair{&bulk.Pair{Shared: &e.files.Shared, Party: p.Party, Events: e.events}, p.Account})
 	}
-	if !p.listed() || e.ending.hungUp {
+	if !p.Listed() || e.ending.hungUp {
 		e.files.pairs[i].Close(e.port.now)
 	}
 	return e.files.pairs[i].Pair
 }
 
 // endFiles fails a peer's. If it comes back, it learns so by asking after them.
-func (e *Endpoint) endFiles(now time.Duration, p *peer) {
+func (e *Endpoint) endFiles(now time.Duration, p *peers.Peer) {
 	e.filesOf(p).Close(now)
-	e.files.pairs = slices.DeleteFunc(e.files.pairs, func(f filePair) bool { return f.account == p.account })
+	e.files.pairs = slices.DeleteFunc(e.files.pairs, func(f filePair) bool { return f.account == p.Account })
 }
 
 // OfferFile begins to send a file to a party. Poll after each call of the result's methods too.
 func (e *Endpoint) OfferFile(now time.Duration, to string, f event.File) (*bulk.Outgoing, error) {
-	for _, p := range slices.Concat(e.peers[:], e.former) {
-		if p.listed() && p.Party == to && !e.ending.hungUp {
+	for _, p := range slices.Concat(e.members.Slots[:], e.members.Former) {
+		if p.Listed() && p.Party == to && !e.ending.hungUp {
 			return e.filesOf(p).Offer(now-e.dialled, f)
 		}
 	}
@@ -72,15 +73,15 @@ func (e *Endpoint) tellFiles(now time.Duration) time.Duration {
 	next := never
 	e.sender.Files = [wire.MaxParties]*bulk.Pair{}
 	e.files.pairs = slices.DeleteFunc(e.files.pairs, func(f filePair) bool {
-		p := e.peerOf(f.account)
-		if p.listed() && !p.unseated {
-			e.sender.Files[p.slot] = f.Pair
+		p := e.members.PeerOf(f.account)
+		if p.Listed() && !p.Unseated {
+			e.sender.Files[p.Slot] = f.Pair
 			next = min(next, f.Poll(now, func(b []byte) {
-				e.feedback.ways = e.sender.WaysBack(p.slot, p.heardBy, e.feedback.ways[:0])
+				e.feedback.ways = e.sender.WaysBack(p.Slot, p.HeardBy, e.feedback.ways[:0])
 				e.port.feedback(now, e.feedback.ways, b)
 			}))
 		}
-		return !p.listed()
+		return !p.Listed()
 	})
 	return next
 }

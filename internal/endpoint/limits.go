@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/peers"
 	"github.com/harborline/harborline/internal/endpoint/usage"
 )
 
@@ -69,29 +70,23 @@ func (e *Endpoint) keepLimits(now time.Duration) {
 	}
 	if extra, due := e.sender.Usage().Step(now, e.allLimits()); due {
 		e.SetLimits(e.limits)
-		if !slices.ContainsFunc(e.peers[:], (*peer).uncurbed) {
+		if !slices.ContainsFunc(e.members.Slots[:], (*peers.Peer).Uncurbed) {
 			e.sender.Limit().Spend(now.Seconds(), extra)
 		}
 	}
 }
 
-// uncurbed reports that the peer, which may be nil, has yet to hear that it must send us far less. To acknowledge what it sends
-// meanwhile may take more than all of our limit, and that must not keep us from telling it.
-func (p *peer) uncurbed() bool {
-	return p.inCall() && !p.lost && !p.run.channel.Delivered(p.run.curbed)
-}
-
 // limitFor returns the kbit/s that a peer may send us, or 0 for no limit. They get equal parts, but for those that only listen.
-func (e *Endpoint) limitFor(p *peer) uint16 {
+func (e *Endpoint) limitFor(p *peers.Peer) uint16 {
 	const listenerKbps = 40 // for its reports, and its signs of life
 	kbps := e.limitsLeft().ReceiveKbps
 	if kbps == 0 {
 		return 0
 	}
-	listens := func(o *peer) bool { return o.receiveOnly && !e.filesOf(o).Receiving() }
+	listens := func(o *peers.Peer) bool { return o.ReceiveOnly && !e.filesOf(o).Receiving() }
 	peers, listeners := 0, 0
-	for _, o := range e.peers {
-		if o.inCall() {
+	for _, o := range e.members.Slots {
+		if o.InCall() {
 			peers, listeners = peers+1, listeners+int(bit(listens(o)))
 		}
 	}
@@ -104,16 +99,16 @@ func (e *Endpoint) limitFor(p *peer) uint16 {
 
 // channelRate is the bytes a second that messages and marks for a peer may take of our limit and its own, or 0 for any number.
 // They leave ahead of media, so the rest is all that sound and picture have.
-func (e *Endpoint) channelRate(p *peer) float64 {
+func (e *Endpoint) channelRate(p *peers.Peer) float64 {
 	const (
 		share = 0.1  // which leaves a picture of 135 kbit/s under a limit of 300
 		least = 1500 // a party that took much less would count as stuck: see package messages
 	)
 	peers := 0
-	for _, o := range e.peers {
-		peers += int(bit(o.present()))
+	for _, o := range e.members.Slots {
+		peers += int(bit(o.Present()))
 	}
-	ours, theirs := e.sender.Limit().Rate/float64(max(peers, 1)), 125*float64(p.run.wants.Limit)
+	ours, theirs := e.sender.Limit().Rate/float64(max(peers, 1)), 125*float64(p.Run.Wants.Limit)
 	limit := min(cmp.Or(ours, theirs), cmp.Or(theirs, ours))
 	if limit == 0 || e.ending.hungUp {
 		return 0

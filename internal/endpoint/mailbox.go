@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/ledger"
 	"github.com/harborline/harborline/internal/endpoint/messages"
+	"github.com/harborline/harborline/internal/endpoint/peers"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
@@ -19,9 +20,9 @@ const MaxMessage = messages.MaxSize
 var ErrBacklog = messages.ErrBacklog
 
 // mailboxes returns those of the peers that pass a test, in a slot or lately so.
-func (e *Endpoint) mailboxes(test func(*peer) bool) (all []*messages.Mailbox) {
-	for _, p := range e.peersThat(test) {
-		all = append(all, p.mail)
+func (e *Endpoint) mailboxes(test func(*peers.Peer) bool) (all []*messages.Mailbox) {
+	for _, p := range e.members.PeersThat(test) {
+		all = append(all, p.Mail)
 	}
 	return all
 }
@@ -40,35 +41,27 @@ func (e *Endpoint) withEarlyMail(all []*messages.Mailbox) []*messages.Mailbox {
 	return all
 }
 
-// expects reports whether an account, which may be nil, is of a stay that we are yet to meet.
-func (e *Endpoint) expects(a *ledger.Account) bool {
-	if a == nil || a.Party == e.c.Party {
-		return false
-	}
-	return e.noted(a) && !a.Answered() && !a.Closed()
-}
-
 func (e *Endpoint) earlyMailOf(a *ledger.Account) int {
 	return slices.IndexFunc(e.early, func(m earlyMail) bool { return m.account == a })
 }
 
 // mailboxOf is for a peer that has just proved itself. A recorder gets nothing that was written before then.
-func (e *Endpoint) mailboxOf(p *peer) *messages.Mailbox {
-	if i := e.earlyMailOf(p.account); i >= 0 && !p.Profile.Recorder {
-		e.early[i].Name(p.run.keys.Key)
+func (e *Endpoint) mailboxOf(p *peers.Peer) *messages.Mailbox {
+	if i := e.earlyMailOf(p.Account); i >= 0 && !p.Profile.Recorder {
+		e.early[i].Name(p.Run.Keys.Key)
 		e.early = slices.Delete(e.early, i, i+1)
 	}
-	return e.mailbox(p.run.keys.Key)
+	return e.mailbox(p.Run.Keys.Key)
 }
 
 func (e *Endpoint) mailbox(key []byte) *messages.Mailbox {
-	return e.mail.Of(key, e.withEarlyMail(e.mailboxes((*peer).present)))
+	return e.mail.Of(key, e.withEarlyMail(e.mailboxes((*peers.Peer).Present)))
 }
 
 // watchEarlyMail gives up on the stays that were never met.
 func (e *Endpoint) watchEarlyMail(now time.Duration) {
 	e.early = slices.DeleteFunc(e.early, func(m earlyMail) bool {
-		if e.expects(m.account) {
+		if e.members.Expects(m.account) {
 			return false
 		}
 		e.tellUndelivered(now, m.account.Party, m.Mailbox)
@@ -88,41 +81,41 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 		return fmt.Errorf("a message of %d bytes is over the limit of %d", len(data), MaxMessage)
 	}
 	now -= e.dialled
-	for _, m := range e.mailboxes((*peer).present) {
+	for _, m := range e.mailboxes((*peers.Peer).Present) {
 		m.Trim(now)
 	}
-	listed := func(p *peer) bool { return p.inCall() && (!p.unseated || now-p.heardAt < meet.FreeAfter) }
+	listed := func(p *peers.Peer) bool { return p.InCall() && (!p.Unseated || now-p.HeardAt < meet.FreeAfter) }
 	awaited := e.mailboxes(listed)
 	for _, m := range e.early {
-		if !slices.Contains(e.unreached, m.account.Party) {
+		if !e.members.Unreached(m.account.Party) {
 			awaited = append(awaited, m.Mailbox)
 		}
 	}
 	if err := messages.Room(awaited); err != nil {
 		return err
 	}
-	for _, a := range e.notes.accounts {
-		if e.expects(a) && e.earlyMailOf(a) < 0 {
+	for a := range e.members.Expected {
+		if e.earlyMailOf(a) < 0 {
 			e.early = append(e.early, earlyMail{e.mailbox(fmt.Append(nil, a.Who, now)), a})
 		}
 	}
-	addressed := func(p *peer) bool { return p.present() && !e.unawares(now, p) }
-	record := e.mail.Write(data, e.withEarlyMail(e.mailboxes(func(p *peer) bool { return addressed(p) || p.account.Parting() })))
+	addressed := func(p *peers.Peer) bool { return p.Present() && !e.unawares(now, p) }
+	record := e.mail.Write(data, e.withEarlyMail(e.mailboxes(func(p *peers.Peer) bool { return addressed(p) || p.Account.Parting() })))
 	for _, m := range e.early {
 		if !m.Post(record) {
 			e.events(now, event.Undelivered{To: m.account.Party, Messages: 1})
 		}
 	}
-	for _, p := range e.peersThat(addressed) {
-		if !p.unseated {
+	for _, p := range e.members.PeersThat(addressed) {
+		if !p.Unseated {
 			e.tellState(p)
 		}
-		if !p.mail.Post(record) && p.listed() {
+		if !p.Mail.Post(record) && p.Listed() {
 			e.events(now, event.Undelivered{To: p.Party, Messages: 1})
 		}
 	}
-	for _, p := range e.peers {
-		if p.listed() && !addressed(p) { // it is leaving or recording, which the application has yet to be told
+	for _, p := range e.members.Slots {
+		if p.Listed() && !addressed(p) { // it is leaving or recording, which the application has yet to be told
 			e.events(now, event.Undelivered{To: p.Party, Messages: 1})
 		}
 	}
@@ -130,7 +123,7 @@ func (e *Endpoint) Send(now time.Duration, data []byte) error {
 }
 
 // unheard is how much memory a party's messages take while they wait for the application.
-func (e *Endpoint) unheard(p *peer) int {
+func (e *Endpoint) unheard(p *peers.Peer) int {
 	if e.c.Unheard == nil {
 		return 0
 	}
@@ -139,10 +132,10 @@ func (e *Endpoint) unheard(p *peer) int {
 
 // delivering reports whether a party that has hung up should keep a peer's account open, for the sake of its last messages.
 // It does while they move, and leaves most of the time to settle by way of the coordinators if they do not.
-func (e *Endpoint) delivering(now time.Duration, p *peer) bool {
-	p.mail.Trim(now)
-	if !p.inCall() || p.account.Stopped() || e.book.Impatient() {
+func (e *Endpoint) delivering(now time.Duration, p *peers.Peer) bool {
+	p.Mail.Trim(now)
+	if !p.InCall() || p.Account.Stopped() || e.book.Impatient() {
 		return false
 	}
-	return p.mail.Moving(now, e.ending.at) && now < min(e.ending.at+ledger.SettleFor, cmp.Or(e.ending.deliverBy, never), p.heardAt+messages.StalledAfter)
+	return p.Mail.Moving(now, e.ending.at) && now < min(e.ending.at+ledger.SettleFor, cmp.Or(e.ending.deliverBy, never), p.HeardAt+messages.StalledAfter)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/peers"
 )
 
 // pointing is this party's one mark. It is state: a peer is told only the newest, once it has the last.
@@ -19,15 +20,6 @@ type pointing struct {
 	bases [event.Streams]uint32
 }
 
-// A toldMark is the version that was last put in a channel, and where it ends there.
-type toldMark struct{ version, end uint64 }
-
-// A peerMark is a peer's newest, as it came. It is shown only while we know of its picture.
-type peerMark struct {
-	body.Mark
-	shown bool
-}
-
 // Point replaces this party's mark. The zero Mark takes it away.
 func (e *Endpoint) Point(m event.Mark) error {
 	if err := event.CheckLines(m.Lines); err != nil {
@@ -38,8 +30,8 @@ func (e *Endpoint) Point(m event.Mark) error {
 		return fmt.Errorf("%w: picture %.40q of %.70q, in stay %d", ErrNoTrack, cmp.Or(m.Track, event.CameraName), m.Party, m.Stay)
 	}
 	m.Lines = nil
-	e.place.pointing.at, e.place.pointing.record = m, shared.Append([]byte{recordMark})
-	e.place.pointing.version++
+	e.pointing.at, e.pointing.record = m, shared.Append([]byte{recordMark})
+	e.pointing.version++
 	return nil
 }
 
@@ -53,10 +45,10 @@ func isPicture(all *body.Tracks, id event.Stream) bool {
 func (e *Endpoint) shareMark(m event.Mark) (_ body.Mark, found bool) {
 	name := cmp.Or(m.Track, event.CameraName)
 	if id, named := e.sender.Tracks().Find(name); m.Party == e.c.Party && named {
-		return body.Mark{Party: m.Party, Stay: stayOf(e.run), Stream: id, Frame: m.Frame + e.place.pointing.bases[id], Lines: m.Lines}, isPicture(e.sender.Tracks(), id)
+		return body.Mark{Party: m.Party, Stay: stayOf(e.members.RunID()), Stream: id, Frame: m.Frame + e.pointing.bases[id], Lines: m.Lines}, isPicture(e.sender.Tracks(), id)
 	}
-	if p, id, named := e.trackOf(m.Party, name); named && p.stay == m.Stay {
-		return body.Mark{Party: m.Party, Stay: stayOf(p.run.id), Stream: id, Frame: m.Frame, Lines: m.Lines}, isPicture(p.receiver.Tracks(), id)
+	if p, id, named := e.trackOf(m.Party, name); named && p.Stay == m.Stay {
+		return body.Mark{Party: m.Party, Stay: stayOf(p.Run.ID), Stream: id, Frame: m.Frame, Lines: m.Lines}, isPicture(p.Receiver.Tracks(), id)
 	}
 	return body.Mark{}, false
 }
@@ -65,9 +57,9 @@ func (e *Endpoint) shareMark(m event.Mark) (_ body.Mark, found bool) {
 func (e *Endpoint) ownMark(m body.Mark) event.Mark {
 	own := event.Mark{Party: m.Party, Frame: m.Frame, Lines: m.Lines}
 	var tracks *body.Tracks
-	if p, _, _ := e.trackOf(m.Party, event.CameraName); p != nil && m.Stay == stayOf(p.run.id) {
-		tracks, own.Stay = p.receiver.Tracks(), p.stay
-	} else if base := e.place.pointing.bases[m.Stream]; m.Party == e.c.Party && m.Stay == stayOf(e.run) && m.Frame >= base {
+	if p, _, _ := e.trackOf(m.Party, event.CameraName); p != nil && m.Stay == stayOf(p.Run.ID) {
+		tracks, own.Stay = p.Receiver.Tracks(), p.Stay
+	} else if base := e.pointing.bases[m.Stream]; m.Party == e.c.Party && m.Stay == stayOf(e.members.RunID()) && m.Frame >= base {
 		tracks, own.Frame = e.sender.Tracks(), m.Frame-base
 	}
 	if tracks == nil || !isPicture(tracks, m.Stream) {
@@ -77,38 +69,38 @@ func (e *Endpoint) ownMark(m body.Mark) event.Mark {
 	return own
 }
 
-func (e *Endpoint) tellMark(now time.Duration, p *peer) {
-	r := p.run
-	if at := e.place.pointing.at; at.Party != "" {
+func (e *Endpoint) tellMark(now time.Duration, p *peers.Peer) {
+	r := p.Run
+	if at := e.pointing.at; at.Party != "" {
 		if _, found := e.shareMark(at); !found {
 			e.Point(event.Mark{})
 		}
 	}
-	if r.toldMark.version != e.place.pointing.version && r.channel.Delivered(r.toldMark.end) && !e.unawares(now, p) {
-		r.channel.SendRationed(e.place.pointing.record)
-		r.toldMark = toldMark{e.place.pointing.version, r.channel.Mark()}
+	if r.ToldMark.Version != e.pointing.version && r.Channel.Delivered(r.ToldMark.End) && !e.unawares(now, p) {
+		r.Channel.SendRationed(e.pointing.record)
+		r.ToldMark = peers.ToldMark{Version: e.pointing.version, End: r.Channel.Mark()}
 	}
 }
 
-func (e *Endpoint) takeMark(now time.Duration, p *peer, b []byte) {
+func (e *Endpoint) takeMark(now time.Duration, p *peers.Peer, b []byte) {
 	if m, err := body.ParseMark(b); err != nil {
 		e.drops["bad mark"]++
 	} else {
-		p.mark.Mark = m
+		p.Mark.Mark = m
 		e.showMark(now, p)
 	}
 }
 
-func (e *Endpoint) showMark(now time.Duration, p *peer) {
-	own := e.ownMark(p.mark.Mark)
-	p.mark.shown = own.Party != ""
+func (e *Endpoint) showMark(now time.Duration, p *peers.Peer) {
+	own := e.ownMark(p.Mark.Mark)
+	p.Mark.Shown = own.Party != ""
 	e.events(now, event.MarkChange{From: p.Party, Mark: own})
 }
 
 // showMarks tells of those whose pictures have come or gone.
 func (e *Endpoint) showMarks(now time.Duration) {
-	for _, p := range e.peersThat((*peer).listed) {
-		if found := e.ownMark(p.mark.Mark).Party != ""; found != p.mark.shown {
+	for _, p := range e.members.PeersThat((*peers.Peer).Listed) {
+		if found := e.ownMark(p.Mark.Mark).Party != ""; found != p.Mark.Shown {
 			e.showMark(now, p)
 		}
 	}

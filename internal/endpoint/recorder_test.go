@@ -149,8 +149,9 @@ func TestAttendanceMissesAnUnmetPartyOnlyIfThatMaySend(t *testing.T) {
 	for _, receiveOnly := range []bool{false, true} {
 		w := newWorld(t, 1)
 		w.gather("a")
+		w.listening = receiveOnly
 		crashed := w.dial("crashed", "its own")
-		crashed.SetReceiveOnly(receiveOnly)
+		w.listening = false
 		w.run(3 * time.Second)
 		crashed.off = true
 		recorder := w.dial("recorder", "recorder's")

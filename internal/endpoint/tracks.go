@@ -43,8 +43,8 @@ func (e *Endpoint) Publish(now time.Duration, t event.Track, priority share.Prio
 	e.sender.Open(now-e.dialled, id, t, priority)
 	e.book.Publish(id, t.Name)
 	e.retellState()
-	e.place.pointing.bases[id] = e.sender.Captured()[id]
-	return &Track{e: e, id: id, base: e.place.pointing.bases[id]}, nil
+	e.pointing.bases[id] = e.sender.Captured()[id]
+	return &Track{e: e, id: id, base: e.pointing.bases[id]}, nil
 }
 
 func (e *Endpoint) streamFor(t event.Track) (event.Stream, error) {

@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
-	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/endpoint/peers"
 )
 
 // ErrNoTrack says that no party of a name is in the call, or that it has never published a track of that name.
@@ -31,7 +31,7 @@ func (e *Endpoint) Want(now time.Duration, party, track string, w Want) error {
 	case w.Kbps < 0:
 		return fmt.Errorf("a want of %d kbit/s: 0 is for no limit", w.Kbps)
 	}
-	p.receiver.Want(now-e.dialled, id, w.On, uint16(min(w.Kbps, frame.MaxKbps)))
+	p.Receiver.Want(now-e.dialled, id, w.On, uint16(min(w.Kbps, frame.MaxKbps)))
 	return nil
 }
 
@@ -41,82 +41,62 @@ func (e *Endpoint) AskForKey(from string) { e.AskForTrackKey(from, event.CameraN
 // AskForTrackKey asks a party for a key frame of any picture that we want.
 func (e *Endpoint) AskForTrackKey(from, track string) {
 	if p, id, found := e.trackOf(from, track); found {
-		p.receiver.AskForKey(id)
+		p.Receiver.AskForKey(id)
 	}
 }
 
-func (e *Endpoint) trackOf(party, track string) (_ *peer, _ event.Stream, found bool) {
-	for _, p := range slices.Concat(e.peers[:], e.former) {
-		if p.inCall() && p.Party == party {
-			id, found := p.receiver.Tracks().Find(track)
+func (e *Endpoint) trackOf(party, track string) (_ *peers.Peer, _ event.Stream, found bool) {
+	for _, p := range slices.Concat(e.members.Slots[:], e.members.Former) {
+		if p.InCall() && p.Party == party {
+			id, found := p.Receiver.Tracks().Find(track)
 			return p, id, found && p.Profile.Sends.Allow(track)
 		}
 	}
 	return nil, 0, false
 }
 
-// restrict stops wanting the tracks that a peer's token forbids. Nothing of them is then taken, whatever it sends.
-func (p *peer) restrict(now time.Duration, rights meet.Rights) {
-	names := p.receiver.Tracks().Names()
-	names[event.Microphone], names[event.Camera] = event.MicrophoneName, event.CameraName
-	for id, name := range names {
-		if !rights.Allow(name) {
-			p.receiver.Want(now, event.Stream(id), false, 0)
-		}
-	}
-}
-
 // tellWants keeps a peer up to date. Each channel begins with the zero Wants.
-func (e *Endpoint) tellWants(p *peer) {
-	w := p.receiver.Wants()
-	if w.Limit = e.limitFor(p); w != p.run.asked {
-		p.run.channel.Send(w.Append([]byte{recordWants}))
-		if w.Limit != 0 && w.Limit < cmp.Or(p.run.asked.Limit, body.MaxLimit)/2 {
-			p.run.curbed = p.run.channel.Mark()
+func (e *Endpoint) tellWants(p *peers.Peer) {
+	w := p.Receiver.Wants()
+	if w.Limit = e.limitFor(p); w != p.Run.Asked {
+		p.Run.Channel.Send(w.Append([]byte{recordWants}))
+		if w.Limit != 0 && w.Limit < cmp.Or(p.Run.Asked.Limit, body.MaxLimit)/2 {
+			p.Run.Curbed = p.Run.Channel.Mark()
 		}
-		p.run.asked = w
+		p.Run.Asked = w
 	}
 }
 
-func (e *Endpoint) takeWants(r *run, b []byte) {
+func (e *Endpoint) takeWants(r *peers.Run, b []byte) {
 	if w, err := body.ParseWants(b); err != nil {
 		e.drops["bad wants"]++
 	} else {
-		r.wants = w
+		r.Wants = w
 	}
 }
 
 // takeSources takes a peer's tracks and pauses. A list that no honest party could send changes nothing.
-func (e *Endpoint) takeSources(now time.Duration, p *peer, r *run, b []byte) {
+func (e *Endpoint) takeSources(now time.Duration, p *peers.Peer, r *peers.Run, b []byte) {
 	s, err := body.ParseSources(b)
-	was := *p.receiver.Tracks()
+	was := *p.Receiver.Tracks()
 	forbidden := func(t body.Track) bool { return t.Name != "" && !p.Profile.Sends.Allow(t.Name) }
 	if err != nil || !s.Tracks.Follows(&was) || slices.ContainsFunc(s.Tracks[:], forbidden) {
 		e.drops["bad tracks"]++
 		return
 	}
-	r.sources = &s
-	p.receiver.SetSources(now, s)
+	r.Sources = &s
+	p.Receiver.SetSources(now, s)
 	e.showTracks(now, p, was)
 }
 
 // showTracks tells the application how a peer's tracks differ from those that it knows.
-func (e *Endpoint) showTracks(now time.Duration, p *peer, shown body.Tracks) {
-	for id, t := range p.receiver.Tracks() {
+func (e *Endpoint) showTracks(now time.Duration, p *peers.Peer, shown body.Tracks) {
+	for id, t := range p.Receiver.Tracks() {
 		if t.Open() != shown[id].Open() {
 			e.events(now, event.TrackChange{Party: p.Party, Track: t.Track, Closed: t.Closed})
 		}
 	}
 	e.showMarks(now)
-}
-
-func (p *peer) openTracks() (open [event.Streams]event.Track) {
-	for id, t := range p.receiver.Tracks() {
-		if t.Open() {
-			open[id] = t.Track
-		}
-	}
-	return open
 }
 
 // Tracks lists those that the party has open, besides its camera and microphone.

@@ -1,4 +1,4 @@
-package endpoint
+package peers
 
 import (
 	"cmp"
@@ -15,25 +15,25 @@ import (
 const returnTakes = 2 * meet.FreeAfter
 
 // hearFrom takes a sign of life.
-func (e *Endpoint) hearFrom(now time.Duration, p *peer) {
+func (m *Members) hearFrom(now time.Duration, p *Peer) {
 	if p.placeless {
-		e.checkIns.AskSoon(now)
+		m.CheckIns.AskSoon(now)
 		p.returnsBy = cmp.Or(p.returnsBy, now+returnTakes)
 	}
-	p.heardAt, p.placeless = now, false
+	p.HeardAt, p.placeless = now, false
 }
 
 // takePlaceless is for the answer to a Hello that was made at some time.
-func (e *Endpoint) takePlaceless(now, asked time.Duration, w meet.Welcome) {
-	for _, p := range e.peers {
-		if !p.present() {
+func (m *Members) takePlaceless(now, asked time.Duration, w meet.Welcome) {
+	for _, p := range m.Slots {
+		if !p.Present() {
 			continue
 		}
 		p.placeless = p.placeless || slices.Contains(w.Placeless, p.Granted)
 		if !slices.Contains(w.Forgotten, p.Granted) {
 			p.returnsBy = 0
 		} else if p.returnsBy != 0 && asked >= p.returnsBy {
-			e.trust.List(now, meet.Welcome{Over: []meet.Version{p.Granted}})
+			m.trust.List(now, meet.Welcome{Over: []meet.Version{p.Granted}})
 		}
 	}
 }

@@ -1,8 +1,9 @@
-package endpoint
+package peers
 
 import (
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/ledger"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
@@ -29,25 +30,28 @@ func (t talk) talking(now time.Duration) bool {
 	return t.heard >= t.from+settleIn && now-t.heard < meet.FreeAfter
 }
 
-// keepPlace notes whom we hear, and asks whether our place is still ours after a break in which it may have gone to another.
-func (e *Endpoint) keepPlace(now time.Duration) {
-	t := &e.place.talk
+// KeepPlace notes whom we hear, and asks whether our place is still ours after a break in which it may have gone to another.
+func (m *Members) KeepPlace(now time.Duration) {
+	t := &m.place.talk
 	if now-t.polled >= meet.FreeAfter {
-		e.checkIns.Ask()
+		m.CheckIns.Ask()
 	}
 	t.polled = now
-	for _, p := range e.peers {
-		if p.present() {
-			e.dropOver(now, p)
+	for _, p := range m.Slots {
+		if p.Present() {
+			m.dropOver(now, p)
 		}
-		if !p.present() || !p.run.acquainted || p.heardAt <= t.heard {
+		if !p.Present() || !p.Run.Acquainted || p.HeardAt <= t.heard {
 			continue
 		}
-		if t.talking(p.heardAt) {
-			e.mail.Elapse(p.heardAt - t.heard)
+		if t.talking(p.HeardAt) {
+			m.owner.Talked(p.HeardAt - t.heard)
 		}
-		if t.hear(p.heardAt) {
-			e.checkIns.Ask()
+		if t.hear(p.HeardAt) {
+			m.CheckIns.Ask()
 		}
 	}
 }
+
+// A party that is settling runs at least as often as it repeats a goodbye, so one that has not for FrozenFor was asleep.
+const FrozenFor = 2 * ledger.RepeatAtLeast

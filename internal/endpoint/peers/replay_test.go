@@ -1,4 +1,4 @@
-package endpoint
+package peers
 
 import (
 	"math/rand/v2"

@@ -1,4 +1,4 @@
-package endpoint
+package peers
 
 import (
 	"encoding/binary"
@@ -24,36 +24,36 @@ const withProof, proofSize = 0x80, 8
 
 // A door is what a slot's greetings of one standing have done.
 type door struct {
-	// They have come with no long break from since to heardAt. shookAt is when a handshake message was last worked on.
+	// They have come with no long break from since to HeardAt. shookAt is when a handshake message was last worked on.
 	since, heardAt, shookAt time.Duration
 }
 
 // standingOf also returns the greeting without its proof.
-func (e *Endpoint) standingOf(d wire.Datagram, h wire.Header) (s standing, packet []byte) {
+func (m *Members) standingOf(d wire.Datagram, h wire.Header) (s standing, packet []byte) {
 	slot, packet := h.From.Slot(), d.Data
 	if n := len(packet) - proofSize; n > stepAt && packet[stepAt]&withProof != 0 {
 		packet = packet[:n]
-		if key := e.proofKey(slot); key != nil && proof(key, h, packet) == binary.BigEndian.Uint64(d.Data[n:]) {
+		if key := m.proofKey(slot); key != nil && proof(key, h, packet) == binary.BigEndian.Uint64(d.Data[n:]) {
 			return proved, packet
 		}
 	}
-	if binary.BigEndian.Uint64(packet[wire.HeaderSize:]) == e.notes.runs[slot] {
+	if binary.BigEndian.Uint64(packet[wire.HeaderSize:]) == m.notes.runs[slot] {
 		s++
 	}
-	if e.router.IsRelay(d.Addr) {
+	if m.router.IsRelay(d.Addr) {
 		s++
 	}
 	return s, packet
 }
 
 // proofKey returns nil until somebody has been put out, and for a slot with no note.
-func (e *Endpoint) proofKey(slot wire.Slot) *wire.Key {
-	n := &e.notes
-	if !e.trust.AnyPutOut() || n.read[slot].Key == nil {
+func (m *Members) proofKey(slot wire.Slot) *wire.Key {
+	n := &m.notes
+	if !m.trust.AnyPutOut() || n.read[slot].Key == nil {
 		return nil
 	}
 	if n.proofKeys[slot] == nil {
-		n.proofKeys[slot] = e.identity.With(n.read[slot].Key)
+		n.proofKeys[slot] = m.identity.With(n.read[slot].Key)
 	}
 	return n.proofKeys[slot]
 }
@@ -64,16 +64,16 @@ func proof(key *wire.Key, h wire.Header, packet []byte) uint64 {
 }
 
 func (d *door) hear(now time.Duration) {
-	if d.heardAt == 0 || now-d.heardAt > unreachable {
+	if d.heardAt == 0 || now-d.heardAt > Unreachable {
 		d.since = now
 	}
 	d.heardAt = now
 }
 
 // outranked reports that greetings of a higher standing have been coming for longer than a handshake takes.
-func (p *peer) outranked(now time.Duration, s standing) bool {
+func (p *Peer) outranked(now time.Duration, s standing) bool {
 	for _, d := range p.doors[s+1:] {
-		if d.heardAt-d.since >= answerFor && now-d.heardAt <= unreachable {
+		if d.heardAt-d.since >= answerFor && now-d.heardAt <= Unreachable {
 			return true
 		}
 	}

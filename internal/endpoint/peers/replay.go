@@ -1,4 +1,4 @@
-package endpoint
+package peers
 
 import (
 	"slices"
@@ -41,7 +41,7 @@ type laneWindows struct {
 
 // window returns the window for a packet. A relay may copy Media and Feedback to each of our lanes, and each copy
 // measures its own downlink, so they pass once by each. Nothing in them has an effect twice. A Presence passes only once.
-func (r *run) window(t wire.Type, d wire.Datagram) *replayWindow {
+func (r *Run) window(t wire.Type, d wire.Datagram) *replayWindow {
 	if t == wire.Presence {
 		d = wire.Datagram{}
 	}

@@ -1,4 +1,4 @@
-package endpoint
+package peers
 
 import (
 	"cmp"
@@ -33,34 +33,34 @@ type Attendee struct {
 }
 
 // Attendance is the Roster for a party that must account for all that it did not get.
-func (e *Endpoint) Attendance(now time.Duration) (all []Attendee) {
-	now -= e.dialled
-	for _, p := range e.peersThat((*peer).inCall) {
-		a := Attendee{Party: p.Party, Name: p.Profile.Name, Recorder: p.Profile.Recorder, Stay: p.stay, Silent: now - p.heardAt}
-		a.Undated = !p.receiver.Dated(now)
+func (m *Members) Attendance(now time.Duration) (all []Attendee) {
+	now -= m.dialled
+	for _, p := range m.PeersThat((*Peer).InCall) {
+		a := Attendee{Party: p.Party, Name: p.Profile.Name, Recorder: p.Profile.Recorder, Stay: p.Stay, Silent: now - p.HeardAt}
+		a.Undated = !p.Receiver.Dated(now)
 		if p.Since != 0 {
 			a.Visit, a.Into = p.Since, time.Duration(p.Granted)-time.Duration(p.Since)*time.Second
 		}
-		a.Sources, a.Stayed = p.receiver.Sources(now)
-		if p.state.CameraOff { // one that has failed declares no pause
+		a.Sources, a.Stayed = p.Receiver.Sources(now)
+		if p.State.CameraOff { // one that has failed declares no pause
 			a.Sources[event.Camera].On = false
 		}
 		a.Sources = slices.DeleteFunc(a.Sources, func(s receive.Source) bool {
 			usual := [...]string{event.Audio: event.MicrophoneName, event.Video: event.CameraName}
-			return p.receiveOnly || !p.Profile.Sends.Allow(cmp.Or(s.Track, usual[s.Kind]))
+			return p.ReceiveOnly || !p.Profile.Sends.Allow(cmp.Or(s.Track, usual[s.Kind]))
 		})
 		all = append(all, a)
 	}
-	for _, p := range e.peersThat((*peer).hasReceiver) {
-		if at, left := p.account.HungUpAt(); left {
-			_, stayed := p.receiver.Sources(now)
-			all = append(all, Attendee{Party: p.Party, Recorder: p.Profile.Recorder, HungUp: true, Stay: p.stay, Stayed: stayed, Silent: max(stayed-at, 0)})
+	for _, p := range m.PeersThat((*Peer).HasReceiver) {
+		if at, left := p.Account.HungUpAt(); left {
+			_, stayed := p.Receiver.Sources(now)
+			all = append(all, Attendee{Party: p.Party, Recorder: p.Profile.Recorder, HungUp: true, Stay: p.Stay, Stayed: stayed, Silent: max(stayed-at, 0)})
 		}
 	}
-	for slot, a := range e.notes.accounts {
-		if e.strange(a) && !e.notes.receiveOnly[slot] {
-			heard, unheard := e.hearsay(wire.Slot(slot))
-			all = append(all, Attendee{Party: a.Party, Unmet: true, Heard: heard, Unheard: unheard, Stayed: now - e.notes.firstAt[slot]})
+	for slot, a := range m.notes.accounts {
+		if m.strange(a) && !m.notes.receiveOnly[slot] {
+			heard, unheard := m.hearsay(wire.Slot(slot))
+			all = append(all, Attendee{Party: a.Party, Unmet: true, Heard: heard, Unheard: unheard, Stayed: now - m.notes.firstAt[slot]})
 		}
 	}
 	return all

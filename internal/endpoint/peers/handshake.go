@@ -1,4 +1,4 @@
-package endpoint
+package peers
 
 import (
 	"bytes"
@@ -30,83 +30,83 @@ const (
 	shakeEvery = 20 * time.Millisecond
 	// answerFor is longer than any round trip that a call can bear.
 	answerFor = time.Second
-	// aliveFor is how recently a party must have been heard for us to ignore others that claim its slot.
-	aliveFor = 300 * time.Millisecond
+	// AliveFor is how recently a party must have been heard for us to ignore others that claim its slot.
+	AliveFor = 300 * time.Millisecond
 )
 
 // prefix appends what goes before the body of a Presence to r, which is nil if nobody has been heard there, and returns its sealer.
-func (e *Endpoint) prefix(now time.Duration, b []byte, p *peer, r *run) ([]byte, *wire.Sealer) {
+func (m *Members) prefix(now time.Duration, b []byte, counter uint32, p *Peer, r *Run) ([]byte, *wire.Sealer) {
 	if r.keyed() && r.answer == nil {
-		return b, r.keys.Out
+		return b, r.Keys.Out
 	}
-	b = binary.BigEndian.AppendUint64(b, e.run)
+	b = binary.BigEndian.AppendUint64(b, m.run)
 	switch {
 	case r != nil && r.hailed:
 		r.hailed = false
-		return append(b, stepHail), e.place.greeting
+		return append(b, stepHail), m.place.greeting
 	// If our answer has had no effect for long, its offer may have gone to another run. A hail then draws a new one.
-	case r.keyed() && (now < r.answeredAt+answerFor || e.port.counters[wire.Presence-wire.Media]%3 != 0):
-		return append(append(b, stepAnswer), r.answer...), r.keys.Out
-	case p.slot > e.place.slot, r == nil && p.used, r.keyed():
-		return append(b, stepHail), e.place.greeting
+	case r.keyed() && (now < r.answeredAt+answerFor || counter%3 != 0):
+		return append(append(b, stepAnswer), r.answer...), r.Keys.Out
+	case p.Slot > m.place.slot, r == nil && p.used, r.keyed():
+		return append(b, stepHail), m.place.greeting
 	case p.offer == nil:
-		p.offer = e.identity.Offer(e.place.slot, p.slot)
+		p.offer = m.identity.Offer(m.place.slot, p.Slot)
 	}
 	var to uint32
 	if r != nil {
-		to = uint32(r.id)
+		to = uint32(r.ID)
 	}
-	return append(binary.BigEndian.AppendUint32(append(b, stepOffer), to), p.offer.Message...), e.place.greeting
+	return append(binary.BigEndian.AppendUint32(append(b, stepOffer), to), p.offer.Message...), m.place.greeting
 }
 
-// An opening is a packet that has been opened.
-type opening struct {
-	run  *run
-	body []byte
-	// paired says that only the run's own keys could have sealed it, and alone that it was for nobody else.
-	paired, alone bool
+// An Opening is a packet that has been opened.
+type Opening struct {
+	Run  *Run
+	Body []byte
+	// Paired says that only the run's own keys could have sealed it, and alone that it was for nobody else.
+	Paired, Alone bool
 }
 
 // open finds the key that a packet was sealed with, and takes the handshake a step on if the packet holds one.
-func (e *Endpoint) open(now time.Duration, p *peer, h wire.Header, d wire.Datagram) (_ opening, dropped string) {
+func (m *Members) open(now time.Duration, p *Peer, h wire.Header, d wire.Datagram) (_ Opening, dropped string) {
 	packet := d.Data
-	for r := range p.runs {
-		if r.keys == nil || h.Type != wire.Presence && !r.proven {
+	for r := range p.Runs {
+		if r.Keys == nil || h.Type != wire.Presence && !r.Proven {
 			continue
 		}
-		if b, alone, err := r.keys.Open(e.port.opened[:0], packet, wire.HeaderSize); err == nil {
-			if r.answer, r.hailed, r.heardAt = nil, false, now; !e.waking(now) {
+		if b, alone, err := r.Keys.Open(m.opened[:0], packet, wire.HeaderSize); err == nil {
+			if r.answer, r.hailed, r.HeardAt = nil, false, now; !m.waking(now) {
 				r.aliveAt = now
 			}
-			return opening{r, b, true, alone}, ""
+			return Opening{r, b, true, alone}, ""
 		}
 	}
 	switch {
 	case h.Type == wire.Presence && len(packet) > wire.HeaderSize+runSize:
-		s, packet := e.standingOf(d, h)
+		s, packet := m.standingOf(d, h)
 		if p.outranked(now, s) {
-			return opening{}, "slot in use"
+			return Opening{}, "slot in use"
 		}
-		o, dropped := e.shake(now, p, s, h.Counter, packet)
-		if dropped == "" && !o.run.proven && o.run.barredAt == 0 {
+		o, dropped := m.shake(now, p, s, h.Counter, packet)
+		if dropped == "" && !o.Run.Proven && o.Run.barredAt == 0 {
 			p.doors[s].hear(now)
 		}
 		return o, dropped
-	case p.run == nil || !p.run.proven:
-		return opening{}, "unknown sender"
+	case p.Run == nil || !p.Run.Proven:
+		return Opening{}, "unknown sender"
 	}
-	return opening{}, "forged"
+	return Opening{}, "forged"
 }
 
 // waking reports whether we may still be reading what came while we did not run.
-func (e *Endpoint) waking(now time.Duration) bool {
-	return now-e.port.now > frozenFor || e.timing.woke != 0 && now < e.timing.woke+aliveFor
+func (m *Members) waking(now time.Duration) bool {
+	return now-m.owner.Progress().Polled > FrozenFor || m.owner.Progress().Woke != 0 && now < m.owner.Progress().Woke+AliveFor
 }
 
 // keepsKeys reports that a new handshake of that standing may not yet replace the run's own.
-func (r *run) keepsKeys(now time.Duration, s standing, higher bool) bool {
+func (r *Run) keepsKeys(now time.Duration, s standing, higher bool) bool {
 	// It may be using keys that it has proved, however long its introduction takes.
-	betterProved, inUse := r.keyedBy == proved && s < proved, higher || now < r.heardAt+answerFor
+	betterProved, inUse := r.keyedBy == proved && s < proved, higher || now < r.HeardAt+answerFor
 	if betterProved && inUse {
 		return true
 	}
@@ -115,8 +115,8 @@ func (r *run) keepsKeys(now time.Duration, s standing, higher bool) bool {
 	return justAnswered && (s < notedAndRelayed || s <= r.keyedBy)
 }
 
-func (e *Endpoint) shake(now time.Duration, p *peer, s standing, counter uint32, packet []byte) (_ opening, dropped string) {
-	r, step, higher := p.greeter(now, binary.BigEndian.Uint64(packet[wire.HeaderSize:]), counter), packet[stepAt]&^withProof, p.slot > e.place.slot
+func (m *Members) shake(now time.Duration, p *Peer, s standing, counter uint32, packet []byte) (_ Opening, dropped string) {
+	r, step, higher := p.greeter(now, binary.BigEndian.Uint64(packet[wire.HeaderSize:]), counter), packet[stepAt]&^withProof, p.Slot > m.place.slot
 	offset := stepAt + 1
 	switch {
 	case step == stepOffer && higher:
@@ -124,68 +124,68 @@ func (e *Endpoint) shake(now time.Duration, p *peer, s standing, counter uint32,
 	case step == stepAnswer && !higher:
 		offset += secure.MessageSize
 	case step != stepHail:
-		return opening{}, "forged"
+		return Opening{}, "forged"
 	}
 	if offset+wire.TagSize > len(packet) {
-		return opening{}, "forged"
+		return Opening{}, "forged"
 	}
-	if to := binary.BigEndian.Uint32(packet[stepAt+1:]); step == stepOffer && to != 0 && to != uint32(e.run) {
+	if to := binary.BigEndian.Uint32(packet[stepAt+1:]); step == stepOffer && to != 0 && to != uint32(m.run) {
 		step = stepHail
 	}
 	message := packet[max(offset-secure.MessageSize, 0):offset] // unless it is a hail
 	fresh, door := step != stepHail && !bytes.Equal(message, r.theirs), &p.doors[s]
 	switch {
 	case r.met() && (fresh || step != stepAnswer):
-		return opening{}, "replayed"
+		return Opening{}, "replayed"
 	case fresh && door.shookAt != 0 && now < door.shookAt+shakeEvery, fresh && r.keepsKeys(now, s, higher):
-		return opening{}, "too many handshakes"
+		return Opening{}, "too many handshakes"
 	case step == stepAnswer:
-		return e.takeAnswer(now, p, r, door, message, fresh, packet, offset)
+		return m.takeAnswer(now, p, r, door, message, fresh, packet, offset)
 	}
-	b, err := e.identity.Greeting(p.slot, r.id).Open(e.port.opened[:0], packet, offset)
+	b, err := m.identity.Greeting(p.Slot, r.ID).Open(m.opened[:0], packet, offset)
 	switch {
 	case err != nil:
-		return opening{}, "forged"
+		return Opening{}, "forged"
 	case slices.Contains(r.greeted[s:], counter) || fresh && counter < slices.Max(r.greeted[s:]):
-		return opening{}, "replayed"
+		return Opening{}, "replayed"
 	}
 	r.hailed = step == stepHail && r.answer != nil
 	if r.greeted[s] = max(r.greeted[s], counter); fresh {
 		door.shookAt = now
-		keys, answer, err := e.identity.Answer(e.place.slot, p.slot, message)
+		keys, answer, err := m.identity.Answer(m.place.slot, p.Slot, message)
 		if err != nil {
-			return opening{}, "forged"
+			return Opening{}, "forged"
 		}
 		r.rekey(keys, message, answer)
-		r.answeredAt, r.heardAt, r.keyedBy = now, now, s
+		r.answeredAt, r.HeardAt, r.keyedBy = now, now, s
 	}
-	return opening{run: r, body: b}, ""
+	return Opening{Run: r, Body: b}, ""
 }
 
-func (e *Endpoint) takeAnswer(now time.Duration, p *peer, r *run, door *door, message []byte, fresh bool, packet []byte, offset int) (_ opening, dropped string) {
-	keys := r.keys
+func (m *Members) takeAnswer(now time.Duration, p *Peer, r *Run, door *door, message []byte, fresh bool, packet []byte, offset int) (_ Opening, dropped string) {
+	keys := r.Keys
 	if fresh {
 		if p.offer == nil {
-			return opening{}, "replayed"
+			return Opening{}, "replayed"
 		}
 		var err error
 		door.shookAt = now
 		if keys, err = p.offer.Finish(message); err != nil {
-			return opening{}, "forged"
+			return Opening{}, "forged"
 		}
 	}
-	b, alone, err := keys.Open(e.port.opened[:0], packet, offset)
+	b, alone, err := keys.Open(m.opened[:0], packet, offset)
 	if err != nil {
-		return opening{}, "forged"
+		return Opening{}, "forged"
 	}
 	if fresh {
 		r.rekey(keys, message, nil)
 	}
-	r.heardAt = now
-	return opening{r, b, true, alone}, ""
+	r.HeardAt = now
+	return Opening{r, b, true, alone}, ""
 }
 
 // rekey forgets all that was learnt under other keys, which may have been an impostor's.
-func (r *run) rekey(keys *secure.Pair, theirs, answer []byte) {
-	*r = run{id: r.id, greeted: r.greeted, lead: new(clock.Lead), keys: keys, theirs: slices.Clone(theirs), answer: answer}
+func (r *Run) rekey(keys *secure.Pair, theirs, answer []byte) {
+	*r = Run{ID: r.ID, greeted: r.greeted, Lead: new(clock.Lead), Keys: keys, theirs: slices.Clone(theirs), answer: answer}
 }
