@@ -172,7 +172,7 @@ func TestAnExpiredTicketGetsNoSeatButKeepsItsOwn(t *testing.T) {
 }
 
 func TestHeavyCallsFillARelayBeforeItsSeatsDo(t *testing.T) {
-	r := newRig(t, Config{Capacity: 10, Limit: Traffic{Packets: 10 * TypicalCall.Packets}})
+	r := newRig(t, Config{Capacity: 10, Budget: Cost{Traffic: Traffic{Packets: 10 * TypicalCall.Packets}}})
 	r.seated(1, 0)
 	r.Carry(Traffic{Packets: 8 * TypicalCall.Packets})
 	r.seated(2, 0)

@@ -8,20 +8,23 @@ import (
 	"github.com/harborline/harborline/internal/sys/ration"
 )
 
-// browsers counts the parties in them. A browser's packets cost the relay several times what the
-// kernel's path does, so each is counted under a limit of their own, besides the seat that its call holds.
+// browsers counts the parties in them. Each has a session, and the operator declares how many there may be.
 type browsers struct {
 	taken    int
 	bySource map[netip.Addr]int
 }
 
-// roomForBrowser keeps a reserve for failover, and one address to its share, as is done for calls.
-func (r *Relay) roomForBrowser(from Peer, p wire.Priority) bool {
-	limit, source := r.config.Web.Seats, ration.Source(from.Addr.Addr())
-	if share := r.config.AddressShare; share > 0 && !source.IsLoopback() && r.browsers.bySource[source] >= max(int(share*float64(limit)), fewSeats) {
-		return false
+// refusesBrowser says why a slot's lane cannot be at a peer, if that would be one more party in a browser.
+// It keeps a reserve for failover, and one address to its share, as is done for calls.
+func (r *Relay) refusesBrowser(s *seat, slot wire.Slot, at Peer, p wire.Priority) table.Cause {
+	if !at.Browser || s.browsers[slot].IsValid() {
+		return ""
 	}
-	return table.Web{Seats: limit, Taken: r.browsers.taken}.Admits(table.Purpose(p)) > 0
+	source := ration.Source(at.Addr.Addr())
+	if r.rations(source) && r.browsers.bySource[source] >= r.shareOf(r.config.Web.Seats) {
+		return table.OverShare
+	}
+	return r.standing.Load().refusesBrowser(p)
 }
 
 // countBrowser follows a change in a slot's lanes. The caller holds both locks.

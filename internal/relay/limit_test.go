@@ -37,7 +37,7 @@ func crowdedTicks(t *testing.T, yield bool, loss func(tick, party int, rate floa
 		} else if r.Load().Health < 1 {
 			crowded = append(crowded, tick)
 		}
-		if _, ok := r.room(wire.NewCall); !ok {
+		if r.standing.Load().lowest(Peer{}) != wire.NewCall {
 			t.Fatalf("it refuses calls at tick %d", tick)
 		}
 	}

@@ -21,40 +21,61 @@ type account struct {
 	listens bool
 }
 
-// charge counts a new seat against the address that opens it, unless that has had its share.
-// This machine's own programs are not rationed.
+// A holding is what an account has.
+type holding struct {
+	calls  int
+	booked Cost
+}
+
+// rations reports whether an address is held to a share. This machine's own programs are not.
+func (r *Relay) rations(source netip.Addr) bool {
+	return 0 < r.config.AddressShare && r.config.AddressShare < 1 && !source.IsLoopback()
+}
+
+// shareOf returns how many of some seats one address may have.
+func (r *Relay) shareOf(seats int) int {
+	return max(int(r.config.AddressShare*float64(seats)), fewSeats)
+}
+
+// charge counts a new seat against the address that opens it, unless that has had its share of the seats or of the budget.
 func (r *Relay) charge(s *seat, from Peer) bool {
-	share, source := r.config.AddressShare, ration.Source(from.Addr.Addr())
-	if share == 0 || share >= 1 || source.IsLoopback() {
+	source := ration.Source(from.Addr.Addr())
+	if !r.rations(source) {
 		return true
 	}
 	load := r.Load()
-	a, limit := account{source: source}, max(int(share*float64(load.Capacity)), fewSeats)
+	a, limit := account{source: source}, r.shareOf(load.Capacity)
 	if r.calls >= load.Capacity-load.Reserve {
-		a, limit = account{source: source, reserve: true}, max(int(share*float64(load.Reserve)), 1)
+		a, limit = account{source: source, reserve: true}, max(int(r.config.AddressShare*float64(load.Reserve)), 1)
 	}
-	if r.opened[a] >= limit {
+	held := r.opened[a]
+	if share, _ := r.budget.share(held.booked); held.calls >= limit || held.calls >= fewSeats && share >= r.config.AddressShare {
 		return false
 	}
-	r.opened[a]++
-	s.charged = a
+	r.opened[a], s.charged = holding{held.calls + 1, held.booked}, a
 	return true
+}
+
+// recharge follows a change in the cost of one of an account's seats.
+func (r *Relay) recharge(a account, change Cost) {
+	if held, ok := r.opened[a]; ok {
+		r.opened[a] = holding{held.calls, held.booked.plus(1, change)}
+	}
 }
 
 // chargeListener is charge for the first lane of a call to leave its address.
 func (r *Relay) chargeListener(seat uint32, from Peer) bool {
-	share, places, a := r.config.AddressShare, listenersPerSeat*r.config.Capacity, account{source: ration.Source(from.Addr.Addr()), listens: true}
+	places, a := listenersPerSeat*r.config.Capacity, account{source: ration.Source(from.Addr.Addr()), listens: true}
 	if len(r.listeners) >= places {
 		return false
 	}
-	if share == 0 || share >= 1 || a.source.IsLoopback() {
+	if !r.rations(a.source) {
 		return true
 	}
-	if r.opened[a] >= max(int(share*float64(places)), fewSeats) {
+	if r.opened[a].calls >= r.shareOf(places) {
 		return false
 	}
-	r.opened[a]++
-	r.listening[seat] = a
+	r.opened[a], r.listening[seat] = holding{calls: r.opened[a].calls + 1}, a
 	return true
 }
 
@@ -64,10 +85,9 @@ func (r *Relay) refundListener(seat uint32) {
 }
 
 func (r *Relay) refund(a account) {
-	if r.opened[a]--; r.opened[a] <= 0 {
+	if held := r.opened[a]; held.calls > 1 {
+		r.opened[a] = holding{held.calls - 1, held.booked}
+	} else {
 		delete(r.opened, a)
 	}
 }
-
-// OverShare counts the calls that were refused because their address had had its share.
-func (r *Relay) OverShare() uint64 { return r.overShare.Load() }

@@ -119,7 +119,7 @@ func (p *party) inward(lanes wire.Mask) (packets, loss float64, known bool) {
 	for m := lanes; m != 0; m &= m - 1 {
 		known = known || !p.lane(first(m)).peer.TLS
 	}
-	loss = 1 - share
+	loss, p.came = 1-share, float32(sent*share)
 	trying := p.sampled <= triedFor && loss > crowdedLoss && loss <= triedShare
 	return sent * share, loss, known && !trying
 }

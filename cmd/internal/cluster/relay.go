@@ -55,13 +55,13 @@ func relayCommand(adapt RelayHook) *cobra.Command {
 	flags.TextVar(&r.Addr6, "advertise6", netip.Addr{}, "an IPv6 `address` that parties may use too, at --advertise's port; needs --listen [::]:PORT")
 	flags.StringVar(&f.url, "url", "", "the coordinators' `URLs`, separated by commas")
 	cli.KeysFlag(flags, &f.keys)
-	flags.IntVar(&r.Capacity, "capacity", defaultCapacity, "the most `calls`; harborline bench relay measures what to declare")
+	flags.IntVar(&r.Capacity, "capacity", defaultCapacity, "the most `calls`, which harborline bench relay measures; unless it is given, fewer on a small machine")
 	flags.IntVar(&r.Reserve, "reserve", 0, "`seats` that only failover may take (default a twentieth, and one at least of five)")
 	flags.Float64Var(&r.AddressShare, "address-share", relay.DefaultAddressShare, "the `part` of the seats, and of the reserve, that one address may open; 1 for a load test")
-	// These two refuse calls before heavy ones fill the machine, which a count of calls cannot see. They are off because the limits are the
-	// machine's own: give them in production, as bench relay prints them. The gain was not measured. journal/relay-forwarding.md has what a relay
-	// holds.
-	flags.Float64Var(&r.Limit.Packets, "capacity-pps", 0, "admit no call past this many `packets` sent a second")
+	flags.Float64Var(&r.Budget.Cores, "capacity-cores", 0, "admit no call past this many `cores`' worth of work (default three quarters of the machine, or what --capacity takes)")
+	// These two refuse calls before they fill the network. They are off because a relay cannot measure what its card or its cloud allows: give
+	// them in production. See journal/admit-by-cost.md.
+	flags.Float64Var(&r.Budget.Packets, "capacity-pps", 0, "admit no call past this many `packets` sent a second")
 	flags.Float64Var(&f.mbps, "capacity-mbps", 0, "admit no call past this many `Mbit/s` sent")
 	// This lets pages use the relay. It is off because they need another port, and cost up to twice what native parties do
 	// (docs/results.md). Give it wherever people call from browsers. See journal/browser.md.
@@ -91,7 +91,7 @@ func (f *relayFlags) resolve(cmd *cobra.Command) (err error) {
 	if !cmd.Flags().Changed("reserve") {
 		r.Reserve = relay.DefaultReserve(r.Capacity)
 	}
-	r.Limit.Bits = f.mbps * 1e6
+	r.Budget.Bits, f.Undeclared = f.mbps*1e6, !cmd.Flags().Changed("capacity")
 	switch {
 	case r.ID == "" || len(r.ID) > wire.MaxName || len(r.Region) > wire.MaxName:
 		return fmt.Errorf("--id is required, and it and --region may have at most %d bytes", wire.MaxName)
@@ -107,8 +107,8 @@ func (f *relayFlags) resolve(cmd *cobra.Command) (err error) {
 		return errors.New("--web-host and --web-cert go together")
 	case !(0 < r.AddressShare && r.AddressShare <= 1):
 		return errors.New("--address-share must be above 0, and at most 1")
-	case r.Limit.Packets < 0 || r.Limit.Bits < 0:
-		return errors.New("--capacity-pps and --capacity-mbps cannot be negative")
+	case !(min(r.Budget.Cores, r.Budget.Packets, r.Budget.Bits) >= 0):
+		return errors.New("--capacity-cores, --capacity-pps and --capacity-mbps cannot be negative")
 	case f.Path != "" && f.Path != server.Kernel && f.Path != server.Portable && f.Path != server.Plain:
 		return errors.New("--path must be kernel, portable or plain")
 	case !f.Listen.IsValid():

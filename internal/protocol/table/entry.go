@@ -36,6 +36,8 @@ type Entry struct {
 	Unreached bool `json:"-"`
 	// Web is nil if the relay takes no browsers.
 	Web *Web `json:"web,omitempty"`
+	// Strain is nil for a relay of 2af154d0.
+	Strain *Strain `json:"strain,omitempty"`
 }
 
 // ClockAdvice says what to do about those of the relays that are Untimed, or nothing if none is.

@@ -68,7 +68,7 @@ func NewOutlook(entries []Entry, from string, d Distances) *Outlook {
 	o := &Outlook{offers: make([]offer, len(entries))}
 	for i := range entries {
 		e := &entries[i]
-		e.Boot, e.Seq, e.growth = 0, 0, 0 // of no use to a call
+		e.Boot, e.Seq, e.growth, e.Strain = 0, 0, 0, nil // of no use to a call
 		e.RTTMs = int(d.safely(from, e.Region).Milliseconds())
 		switch share := shares[e.Region]; {
 		case e.Region == from:

@@ -49,7 +49,7 @@ func (t *Table) Put(now time.Duration, e Entry) error {
 	if err := e.check(); err != nil {
 		return err
 	}
-	e.Load, e.Advice = e.Sane(), Advice{}
+	e.Load, e.Advice, e.Strain = e.Sane(), Advice{}, e.Strain.known()
 	i, found := slices.BinarySearchFunc(t.rows, e.ID, func(r row, id string) int { return cmp.Compare(r.ID, id) })
 	if found {
 		t.rows[i].update(now, e)

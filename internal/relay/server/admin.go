@@ -71,17 +71,18 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.CounterValue, value)
 	}
 	flag := map[bool]float64{true: 1}
-	load, t := s.relay.Offer(), s.totals()
+	load, t, refusals := s.relay.Offer(), s.totals(), s.relay.Refusals()
 	gauge("calls", "Calls that hold a seat.", float64(load.Calls))
 	gauge("capacity", "Seats, as told to the table.", float64(load.Capacity))
 	gauge("free_seats", "How many more new calls it would seat now.", float64(load.Admits(table.NewCall)))
+	gauge("budget_used", "The share of its cores, packets or bandwidth that the calls take, whichever is most.", s.relay.Strain().Used)
 	gauge("browsers", "Parties in browsers that are seated.", float64(s.relay.Browsers()))
 	gauge("browser_capacity", "The most that may be.", float64(s.config.Relay.Web.Seats))
 	gauge("health", "From 0, unusable, to 1, no drops and no delay.", load.Health)
 	gauge("identity_left_seconds", "Until the certificate expires, unless it is renewed.", time.Until(s.identity.Load().Expires()).Seconds())
 	gauge("draining", "1 while calls are asked to leave.", flag[load.Draining])
 	counter("received_packets_total", "Packets in.", float64(t.in))
-	counter("over_share_total", "Calls refused because their address had its share of the seats.", float64(s.relay.OverShare()))
+	counter("over_share_total", "Requests refused because their address had its share of the seats.", float64(refusals[table.OverShare]))
 	counter("over_allowance_packets_total", "Packets of the whole machine that its cloud queued or dropped, where the network card says so.", float64(t.overAllowance))
 	counter("kernel_packets_total", "Packets in that the kernel forwarded.", float64(t.inKernel))
 	counter("sent_packets_total", "Packets out.", float64(t.out))
@@ -91,6 +92,10 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	dropped := describe("dropped_packets_total", "Packets dropped, by reason.", "reason")
 	for reason, n := range s.drops() {
 		out <- prometheus.MustNewConstMetric(dropped, prometheus.CounterValue, float64(n), reason)
+	}
+	refused := describe("refused_total", "Requests for a seat, a lane or a connection that were turned away, by cause.", "cause")
+	for cause, n := range refusals {
+		out <- prometheus.MustNewConstMetric(refused, prometheus.CounterValue, float64(n), string(cause))
 	}
 	events := describe("seat_events_total", "Admissions, releases and refusals.", "event", "why")
 	for e, n := range s.events.snapshot() {

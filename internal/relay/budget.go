@@ -1,0 +1,93 @@
+package relay
+
+import (
+	"math"
+
+	"github.com/harborline/harborline/internal/protocol/table"
+)
+
+const (
+	// overdraft is how far past its budget a relay lets the calls that it holds grow, by another party or by a dearer way.
+	// A budget is three quarters of what the machine carries, and the rest is otherwise for bursts.
+	overdraft = 0.1
+	// excessFade a tick forgets heavy traffic in about half a minute. Calls that have slowed down soon speed up again.
+	excessFade = 1 - 1.0/60
+	// rounding keeps a sum's last digit from costing a seat.
+	rounding = 1e-6
+)
+
+// causes are for the parts of a Cost.
+var causes = [...]table.Cause{table.NoCores, table.NoPackets, table.NoBandwidth}
+
+// A budget holds what the calls cost against what the machine carries.
+type budget struct {
+	// limit has 0 for each part that has none.
+	limit Cost
+	// seat is a typical call here. It is the unit in which free room is published.
+	seat Cost
+	// booked is for the seats' parties at typical rates, and excess is what they have lately sent beyond that.
+	booked, excess Cost
+}
+
+// Seat returns what a typical call costs, if as many of the parties are in browsers as may be.
+func (c *Config) Seat() Cost {
+	browsers := min(float64(c.Web.Seats)/(typicalParties*float64(max(c.Capacity, 1))), 1)
+	return Cost{}.plus(1-browsers, c.Prices.Typical(ByKernel)).plus(browsers, c.Prices.Typical(ByEnvelope))
+}
+
+func (b *budget) used() Cost { return b.booked.plus(1, b.excess) }
+
+// free returns how many typical calls would fit beside a cost, which may be fewer than none, and what runs out first.
+func (b *budget) free(used Cost) (seats int, first table.Cause) {
+	least, limits, taken, each := float64(table.MaxCapacity), b.limit.parts(), used.parts(), b.seat.parts()
+	for i, limit := range limits {
+		if limit > 0 && limit-taken[i] < least*each[i] {
+			least, first = (limit-taken[i])/each[i], causes[i]
+		}
+	}
+	return int(math.Floor(least + rounding)), first
+}
+
+// share returns the most that a cost takes of any part of the budget, and which that is.
+func (b *budget) share(c Cost) (most float64, of table.Cause) {
+	taken := c.parts()
+	for i, limit := range b.limit.parts() {
+		if limit > 0 && taken[i]/limit > most {
+			most, of = taken[i]/limit, causes[i]
+		}
+	}
+	return most, of
+}
+
+// refusesGrowth says why the calls cannot cost so much more, if they cannot. They may have the limit and spare, which may be negative.
+func (b *budget) refusesGrowth(growth, spare Cost) table.Cause {
+	more, over := growth.parts(), b.used().plus(1, growth).above(b.limit.plus(1, spare)).parts()
+	for i, limit := range b.limit.parts() {
+		if limit > 0 && min(more[i], over[i]) > rounding*limit {
+			return causes[i]
+		}
+	}
+	return ""
+}
+
+// measure takes what the calls are found to cost. A part that is 0 was not measured.
+func (b *budget) measure(c Cost) { b.excess = b.excess.plus(1, c.above(b.used())) }
+
+// fade keeps a share of the excess.
+func (b *budget) fade(keep float64) { b.excess = Cost{}.plus(keep, b.excess) }
+
+// Carry takes the traffic that the driver is sending.
+func (r *Relay) Carry(t Traffic) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.budget.measure(Cost{Traffic: t})
+	r.publish()
+}
+
+// rebook follows a change in a seat's lanes. The caller holds both locks, and publishes.
+func (r *Relay) rebook(s *seat) {
+	cost := r.config.Prices.call(s.cast())
+	change := cost.plus(-1, s.booked)
+	r.budget.booked, s.booked = r.budget.booked.plus(1, change), cost
+	r.recharge(s.charged, change)
+}
