@@ -20,14 +20,14 @@ type process struct {
 	exited chan struct{}
 }
 
-func startProcess(space *plumb.Space, on []int, logPath, binary string, args ...string) (*process, error) {
+func startProcess(space *plumb.Space, on []int, logPath string, env []string, binary string, args ...string) (*process, error) {
 	p := &process{cmd: exec.Command(binary, args...), log: logPath, exited: make(chan struct{})}
 	log, err := os.Create(p.log)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
-	p.cmd.Stdout, p.cmd.Stderr = log, log
+	p.cmd.Stdout, p.cmd.Stderr, p.cmd.Env = log, log, env
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	started := make(chan error, 2)
 	go func() {

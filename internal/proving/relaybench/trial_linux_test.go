@@ -89,3 +89,16 @@ func TestPartiesOfEveryKindShareCallsAndNoPacketGoesAstray(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatKeepsItsBudgetTakesFewerCallsOfFourAndCarriesThose(t *testing.T) {
+	need.Root(t)
+	need.Time(t)
+	if runtime.NumCPU() < 2 {
+		t.Skip("the benchmark needs two cores")
+	}
+	relay := Subject{Name: "relay", Binary: localtest.Binary(t), Args: []string{"--capacity-pps", "20000"}}
+	o, err := Run(t.Context(), Trial{Subject: relay, Cores: 1, Calls: 19, Parties: 4, Fill: true, Duration: time.Second})
+	if err != nil || o.Wrong != 0 || o.OutPPS == 0 || o.Asked != 19 || o.Calls > 6 {
+		t.Errorf("%v (%v)", o, err)
+	}
+}
