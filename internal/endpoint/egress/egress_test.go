@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/flight"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/leg"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -13,18 +14,18 @@ import (
 
 type silence struct{}
 
-func (silence) Due(leg.Seconds) (flight.Set, leg.Seconds) { return 0, math.Inf(1) }
-func (silence) Largest() int                              { return 0 }
-func (silence) Board(_ leg.Seconds, b []byte, _ int, _ flight.Set, aboard []*flight.Cargo) ([]byte, []*flight.Cargo) {
+func (silence) Due(forecast.Seconds) (flight.Set, forecast.Seconds) { return 0, math.Inf(1) }
+func (silence) Largest() int                                        { return 0 }
+func (silence) Board(_ forecast.Seconds, b []byte, _ int, _ flight.Set, aboard []*flight.Cargo) ([]byte, []*flight.Cargo) {
 	return b, aboard
 }
 
 // A copy goes only when its original does, so MostRate bounds it without being charged for it.
 func TestACopyDoesNotHoldUpItsOriginal(t *testing.T) {
-	spent := func(relays ...string) leg.Seconds {
+	spent := func(relays ...string) forecast.Seconds {
 		const receiver = 1
 		s := Scheduler{
-			Log: new(flight.Log), Audio: silence{}, Start: func(b []byte) []byte { return b },
+			Log: &flight.Log{Maker: leg.Maker{}}, Audio: silence{}, Start: func(b []byte) []byte { return b },
 			Seal: func(route.Path, wire.Mask, []byte) (wire.Datagram, uint32, bool) { return wire.Datagram{}, 0, true },
 		}
 		var candidates []route.Candidate

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/harborline/harborline/internal/endpoint/flight"
-	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/usage"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -16,13 +16,13 @@ const limitSaved, VideoAhead, audioAhead, peersAhead = 0.05, 0.22, 0.33, 0.38
 
 // A Limit is the most that an application lets be sent. The zero value is none.
 type Limit struct {
-	Rate leg.Rate
+	Rate forecast.Rate
 	// spent is until when it is.
-	spent leg.Seconds
+	spent forecast.Seconds
 }
 
 // Ahead is for how long the limit would be spent, after so many more bytes.
-func (l *Limit) Ahead(now leg.Seconds, bytes float64) leg.Seconds {
+func (l *Limit) Ahead(now forecast.Seconds, bytes float64) forecast.Seconds {
 	if l.Rate == 0 {
 		return math.Inf(-1)
 	}
@@ -30,14 +30,14 @@ func (l *Limit) Ahead(now leg.Seconds, bytes float64) leg.Seconds {
 }
 
 // Spend counts bytes against it.
-func (l *Limit) Spend(now leg.Seconds, bytes int) {
+func (l *Limit) Spend(now forecast.Seconds, bytes int) {
 	if l.Rate > 0 {
 		l.spent = now + min(l.Ahead(now, float64(bytes)), 1)
 	}
 }
 
 // emit sends a datagram, and counts it against our limit and its receivers'.
-func (s *Scheduler) emit(now leg.Seconds, d wire.Datagram, to wire.Mask, send func(wire.Datagram)) {
+func (s *Scheduler) emit(now forecast.Seconds, d wire.Datagram, to wire.Mask, send func(wire.Datagram)) {
 	s.Usage.Sent(d)
 	s.Limit.Spend(now, usage.Size(d))
 	for slot := range wire.Slot(wire.MaxParties) {
@@ -48,17 +48,17 @@ func (s *Scheduler) emit(now leg.Seconds, d wire.Datagram, to wire.Mask, send fu
 }
 
 // ahead is for how long our limit or a receiver's is spent.
-func (s *Scheduler) ahead(now leg.Seconds, slot wire.Slot) leg.Seconds {
+func (s *Scheduler) ahead(now forecast.Seconds, slot wire.Slot) forecast.Seconds {
 	return max(s.Limit.Ahead(now, 0), s.Limits[slot].Ahead(now, 0))
 }
 
 // Spent reports that our limit or a receiver's has had more than video may take.
-func (s *Scheduler) Spent(now leg.Seconds, slot wire.Slot) bool {
+func (s *Scheduler) Spent(now forecast.Seconds, slot wire.Slot) bool {
 	return s.ahead(now, slot) > VideoAhead
 }
 
 // within returns the receivers for which no limit is spent further than so.
-func (s *Scheduler) within(now leg.Seconds, to flight.Set, most leg.Seconds) flight.Set {
+func (s *Scheduler) within(now forecast.Seconds, to flight.Set, most forecast.Seconds) flight.Set {
 	for slot := range to.All {
 		if s.ahead(now, slot) > most {
 			to &^= flight.Only(slot)
@@ -68,7 +68,7 @@ func (s *Scheduler) within(now leg.Seconds, to flight.Set, most leg.Seconds) fli
 }
 
 // mayProbe returns those of a probe's receivers whose limits have room for it. While a limit binds, the path in use need not be shown to be wider.
-func (s *Scheduler) mayProbe(now leg.Seconds, it *Item, to flight.Set) flight.Set {
+func (s *Scheduler) mayProbe(now forecast.Seconds, it *Item, to flight.Set) flight.Set {
 	switch routes := s.Routes[it.By.Far.Lane.Slot()]; {
 	case len(routes) == 0:
 	case routes[0] == it.By:
@@ -80,7 +80,7 @@ func (s *Scheduler) mayProbe(now leg.Seconds, it *Item, to flight.Set) flight.Se
 }
 
 // overLimit returns the receivers whose own limits have no room for video.
-func (s *Scheduler) overLimit(now leg.Seconds, to flight.Set) (over flight.Set) {
+func (s *Scheduler) overLimit(now forecast.Seconds, to flight.Set) (over flight.Set) {
 	for slot := range to.All {
 		if s.Limits[slot].Ahead(now, 0) > VideoAhead {
 			over |= flight.Only(slot)
@@ -90,7 +90,7 @@ func (s *Scheduler) overLimit(now leg.Seconds, to flight.Set) (over flight.Set) 
 }
 
 // exhausted reports that limits have no room for any packet to any of some lanes.
-func (s *Scheduler) exhausted(now leg.Seconds, to wire.Mask) bool {
+func (s *Scheduler) exhausted(now forecast.Seconds, to wire.Mask) bool {
 	for slot := range wire.Slot(wire.MaxParties) {
 		if to&slot.Lanes() != 0 && s.ahead(now, slot) <= peersAhead {
 			return false

@@ -3,7 +3,7 @@ package egress
 import (
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/flight"
-	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 )
 
 const ( // from journal/second-network.md
@@ -17,13 +17,13 @@ const ( // from journal/second-network.md
 type Spare struct {
 	Path, Beside *flight.Path
 	// spent is until when copies have taken its room.
-	spent leg.Seconds
+	spent forecast.Seconds
 }
 
 // take reports whether it has room for so many bytes, and if so takes that room.
-func (s *Spare) take(now leg.Seconds, bytes float64) bool {
-	clear := func(f *leg.Forecast) bool {
-		return f.Futures[leg.Expected].Wait <= spareWait && f.Futures[leg.Out].Weight <= 0.5
+func (s *Spare) take(now forecast.Seconds, bytes float64) bool {
+	clear := func(f *forecast.Forecast) bool {
+		return f.Futures[forecast.Expected].Wait <= spareWait && f.Futures[forecast.Out].Weight <= 0.5
 	}
 	up, down := s.Path.Legs()
 	if !clear(up) || !clear(down) || s.spent > now+spareBurst {
@@ -40,7 +40,7 @@ func (s *Spare) take(now leg.Seconds, bytes float64) bool {
 }
 
 // addSpares adds to the present paths those that have room for a copy of the present body. None is sent under a limit, where it would displace the picture.
-func (s *Scheduler) addSpares(now leg.Seconds, to flight.Set) {
+func (s *Scheduler) addSpares(now forecast.Seconds, to flight.Set) {
 	if s.Limit.Rate > 0 {
 		return
 	}

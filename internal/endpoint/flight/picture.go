@@ -2,7 +2,7 @@ package flight
 
 import (
 	"github.com/harborline/harborline/internal/endpoint/body"
-	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 )
 
 // More than mostMissed pieces in a row were most likely never sent to us.
@@ -10,7 +10,7 @@ const mostMissed = 6
 
 // A picture is what the pieces of a peer's video show of the way back.
 type picture struct {
-	leg.Tally
+	forecast.Tally
 	// The last piece had these numbers, and came at at. Since counts the bytes of media after it.
 	track, layer int
 	seq          uint32

@@ -2,6 +2,7 @@ package leg
 
 import (
 	"fmt"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"math"
 	"testing"
 )
@@ -25,9 +26,9 @@ func TestALegIsMeasuredWithoutBeingFilled(t *testing.T) {
 
 func TestTheFirstTrainSetsTheLevelWhateverTheFarClockReads(t *testing.T) {
 	for _, clock := range []Seconds{-5, 5} {
-		e := NewEstimator(Guess())
+		e := newEstimator(forecast.Guess())
 		for n := range 2 {
-			e.Observe(Sample{Arrived: clock + float64(n+1)*1200/625_000, Bytes: 1200})
+			e.Observe(forecast.Sample{Arrived: clock + float64(n+1)*1200/625_000, Bytes: 1200})
 		}
 		within(t, fmt.Sprint("the level in kbit/s, with a clock that reads ", clock), e.Model().Level/125, 2500, 5000)
 	}
@@ -38,7 +39,7 @@ func TestTheForecastKnowsOfAQueueBeforeItsNews(t *testing.T) {
 	k.run(500, 5)
 	k.run(2000, 0.5)
 	k.hear()
-	within(t, "the wait in seconds", k.forecast.Futures[Expected].Wait, 0.45, 0.6)
+	within(t, "the wait in seconds", k.forecast.Futures[forecast.Expected].Wait, 0.45, 0.6)
 }
 
 // provenThin is a link of 400 kbit/s that has been overfilled, has drained, and has since carried a little less than it can.
@@ -87,7 +88,7 @@ func TestALegYieldsToAQueueButNotToALongerRoute(t *testing.T) {
 		k.run(2000, 3)
 		for from := k.now; k.now < from+4; {
 			k.length = 0.025 + extra(k.now-from)
-			k.run(2000, Horizon/2)
+			k.run(2000, forecast.Horizon/2)
 		}
 		return k.Limit
 	}

@@ -1,6 +1,9 @@
 package leg
 
-import "math"
+import (
+	"github.com/harborline/harborline/internal/endpoint/forecast"
+	"math"
+)
 
 const ( // searched
 	// A leg was full if every packet of a deliveryWindow waited for fullWait. One that then delivered under thinDelivery counts as thin for thinLasts.
@@ -28,12 +31,12 @@ type delivery struct {
 	severe bool
 }
 
-func (d *delivery) add(s Sample) {
-	lost := s.Fate == Lost
+func (d *delivery) add(s forecast.Sample) {
+	lost := s.Fate == forecast.Lost
 	if !lost {
 		d.bytes += s.Bytes
 	}
-	if s.Fate == Unknown || d.full { // behind a queue, holes are of our own making
+	if s.Fate == forecast.Unknown || d.full { // behind a queue, holes are of our own making
 		return
 	}
 	if d.holes *= 1 - holeWeight; lost && !d.inHole {
@@ -69,16 +72,4 @@ func (d *delivery) bound(carried Rate, senders int) Rate {
 		most = d.rate
 	}
 	return max(most, floorRate*float64(max(senders, 1)))
-}
-
-// Within returns the model of a leg that carries no more than the given rate.
-func (m Model) Within(most Rate) Model {
-	m.Last, m.Rate, m.Level, m.Usual = min(m.Last, most), min(m.Rate, most), min(m.Level, most), min(m.Usual, most)
-	return m
-}
-
-// AtLeast returns the model of a leg that carries no less than the given rate.
-func (m Model) AtLeast(least Rate) Model {
-	m.Last, m.Rate, m.Level, m.Usual = max(m.Last, least), max(m.Rate, least), max(m.Level, least), max(m.Usual, least)
-	return m
 }

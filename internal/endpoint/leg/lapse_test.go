@@ -1,6 +1,9 @@
 package leg
 
-import "testing"
+import (
+	"github.com/harborline/harborline/internal/endpoint/forecast"
+	"testing"
+)
 
 func TestOneBriefQueueLeavesNoAllowanceButASecondDoes(t *testing.T) {
 	k := newLink(12000, 0, prompt)
@@ -9,10 +12,10 @@ func TestOneBriefQueueLeavesNoAllowanceButASecondDoes(t *testing.T) {
 		length := k.length
 		for !k.estimator.others.yielding {
 			k.length += 0.002
-			k.run(2000, Horizon/2)
+			k.run(2000, forecast.Horizon/2)
 		}
 		for ; k.length > length; k.length -= 0.004 {
-			k.run(2000, Horizon/2)
+			k.run(2000, forecast.Horizon/2)
 		}
 		if k.run(2000, 0.5); k.Limit > 0 != limited {
 			t.Errorf("the limit is %.0f kbit/s, and there should be one: %v", k.Limit/125, limited)
@@ -23,13 +26,13 @@ func TestOneBriefQueueLeavesNoAllowanceButASecondDoes(t *testing.T) {
 func TestNewsThatAQueueOnTheWayBackHoldsUpIsNotLate(t *testing.T) {
 	for _, lag := range []Seconds{0, 1.4} {
 		k := newLink(3000, 0, 1.5)
-		for end := k.now + 4; k.now < end; k.now += Horizon {
-			k.Forecast(k.now, Doubt{Lag: lag}, &k.forecast)
+		for end := k.now + 4; k.now < end; k.now += forecast.Horizon {
+			k.Forecast(k.now, forecast.Doubt{Lag: lag}, &k.forecast)
 			k.hear()
 			k.send(4000)
 		}
-		if k.Late() != (lag == 0) {
-			t.Errorf("with the way back %.1f s late, Late is %v", lag, k.Late())
+		if k.isLate() != (lag == 0) {
+			t.Errorf("with the way back %.1f s late, Late is %v", lag, k.isLate())
 		}
 	}
 }
@@ -38,14 +41,14 @@ func TestTheProofOfABriefDipLapsesAndThatOfALongQueueStands(t *testing.T) {
 	const rate = 50_000
 	for _, queued := range []Seconds{0.4, 2} {
 		var p proof
-		for at := 1.0; at < 12; at += Horizon {
+		for at := 1.0; at < 12; at += forecast.Horizon {
 			waited := 0.0
 			if at < 1+queued {
 				waited = 0.2
 			} else if at < 2 && p.rate == 0 {
 				t.Fatalf("a queue of %.1f s proved nothing", queued)
 			}
-			p.left(at, waited, rate*Horizon, rate, false)
+			p.left(at, waited, rate*forecast.Horizon, rate, false)
 		}
 		if stands := p.rate > 0; stands != (queued > 1) {
 			t.Errorf("after a queue of %.1f s, the proof stands: %v", queued, stands)

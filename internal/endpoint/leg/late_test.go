@@ -3,6 +3,7 @@ package leg
 import (
 	"testing"
 
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
@@ -11,7 +12,7 @@ func TestAQueueOfOurOwnDoesNotMakeNewsLate(t *testing.T) {
 	k.run(300, 3)
 	k.run(2500, 0.4)
 	for range 100 {
-		if k.run(60, Horizon); k.Late() {
+		if k.run(60, forecast.Horizon); k.isLate() {
 			t.Fatalf("news counts as late behind a queue of %.1f s", k.waited)
 		}
 	}
@@ -21,11 +22,11 @@ func TestNewsIsLateOnlyForAsLongAsItIsHeldBack(t *testing.T) {
 	k := newLink(3000, 0, prompt)
 	k.run(1000, 3)
 	k.round = late
-	if k.run(1000, late+0.5); !k.Late() {
+	if k.run(1000, late+0.5); !k.isLate() {
 		t.Error("news that is held back does not count as late")
 	}
 	k.round = prompt
-	if k.run(1000, 0.1); k.Late() {
+	if k.run(1000, 0.1); k.isLate() {
 		t.Error("prompt news still counts as late")
 	}
 }
@@ -34,7 +35,7 @@ func TestALegFallsWithAWayBackThatWasSteadyAndNotWithOneThatKeepsDipping(t *test
 	for _, again := range []bool{false, true} {
 		k := newLink(3000, 0, late)
 		k.run(1000, 5)
-		k.Forecast(k.now, Doubt{Fall: 1, To: 400 * 125, At: k.now, Again: again}, &k.forecast)
+		k.Forecast(k.now, forecast.Doubt{Fall: 1, To: 400 * 125, At: k.now, Again: again}, &k.forecast)
 		if fell := k.expectedKbps() < 1000; fell == again {
 			t.Errorf("with an earlier fall %v, the leg is given as %.0f kbit/s", again, k.expectedKbps())
 		}
@@ -46,13 +47,13 @@ func TestAFallThatTheLegBoreOutOutlastsItsNews(t *testing.T) {
 	for _, fell := range []bool{true, false} {
 		k := newLink(3000, 1600, late)
 		k.run(1000, 5)
-		k.Forecast(k.now, Doubt{Fall: 1, To: 400 * 125, At: k.now}, &k.forecast)
+		k.Forecast(k.now, forecast.Doubt{Fall: 1, To: 400 * 125, At: k.now}, &k.forecast)
 		if fell {
 			k.rate = 400 * 125
 		}
 		k.send(4500)
 		k.run(200, late+fallenMeasured+0.3)
-		if thin := k.Rationed(); thin != fell {
+		if thin := k.rationed(); thin != fell {
 			t.Errorf("if the leg fell too is %v, it is given as %.0f kbit/s, with a proof of %.0f", fell, k.expectedKbps(), k.proof.rate/125)
 		}
 	}
@@ -63,9 +64,9 @@ func TestAHiccupLeavesNoProof(t *testing.T) {
 	need.Fix(t, "F2d")
 	k := newLink(3000, 0, late)
 	k.run(1000, 5)
-	k.Forecast(k.now, Doubt{Fall: 1, To: 400 * 125, At: k.now}, &k.forecast)
+	k.Forecast(k.now, forecast.Doubt{Fall: 1, To: 400 * 125, At: k.now}, &k.forecast)
 	k.rate = 400 * 125
-	k.run(1000, Horizon)
+	k.run(1000, forecast.Horizon)
 	k.rate = 3000 * 125
 	k.run(2000, 0.2)
 	if k.run(200, late+fallenMeasured+0.3); k.proof.rate > 0 {

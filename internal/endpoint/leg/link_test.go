@@ -1,5 +1,9 @@
 package leg
 
+import (
+	"github.com/harborline/harborline/internal/endpoint/forecast"
+)
+
 // A link is a bottleneck behind a token bucket, whose news reaches its sender after a fixed time. It drives an Estimator and a Queue together.
 type link struct {
 	rate, bucket  float64
@@ -11,12 +15,12 @@ type link struct {
 	// virtual is when a link with no bucket would be empty. Arrivals are of the packets in flight.
 	virtual  Seconds
 	arrivals []Seconds
-	forecast Forecast
+	forecast forecast.Forecast
 }
 
 func newLink(kbps, bucketBytes float64, round Seconds) *link {
 	// It starts late, so that it is not a call's first leg.
-	return &link{rate: 125 * kbps, bucket: bucketBytes, length: 0.025, round: round, now: 10, Queue: NewQueue(Guess()), estimator: NewEstimator(Guess())}
+	return &link{rate: 125 * kbps, bucket: bucketBytes, length: 0.025, round: round, now: 10, Queue: newQueue(forecast.Guess()), estimator: newEstimator(forecast.Guess())}
 }
 
 // send puts bytes on the link at once, as a train of at least two packets.
@@ -26,7 +30,7 @@ func (k *link) send(bytes float64) {
 		size := bytes / float64(count)
 		k.virtual = max(k.virtual, k.now) + size/k.rate
 		k.arrivals = append(k.arrivals, max(k.virtual-k.bucket/k.rate, k.now)+k.length)
-		k.Charge(&Packet{Sent: k.now, Bytes: size})
+		k.Charge(&forecast.Packet{Sent: k.now, Bytes: size})
 	}
 }
 
@@ -34,8 +38,8 @@ func (k *link) send(bytes float64) {
 func (k *link) hear() {
 	n := 0
 	for ; n < len(k.arrivals) && k.arrivals[n]+k.round < k.now; n++ {
-		p := k.Flight()[n]
-		k.estimator.Observe(Sample{Entered: p.Sent, Arrived: k.arrivals[n], Bytes: p.Bytes})
+		p := k.Flight[n]
+		k.estimator.Observe(forecast.Sample{Entered: p.Sent, Arrived: k.arrivals[n], Bytes: p.Bytes})
 	}
 	if n > 0 {
 		base, _ := k.estimator.Base()
@@ -43,15 +47,15 @@ func (k *link) hear() {
 		k.Left(n, k.arrivals[n-1]-base)
 		k.arrivals = k.arrivals[n:]
 	}
-	k.Forecast(k.now, Doubt{}, &k.forecast)
+	k.Forecast(k.now, forecast.Doubt{}, &k.forecast)
 }
 
 // run sends frames at a steady bitrate for so long, and any trials that the leg asks for.
 func (k *link) run(kbps float64, lasts Seconds) {
-	for end := k.now + lasts; k.now < end; k.now += Horizon {
+	for end := k.now + lasts; k.now < end; k.now += forecast.Horizon {
 		k.hear()
-		k.send(125*kbps*Horizon + k.Trial(k.now))
+		k.send(125*kbps*forecast.Horizon + k.Trial(k.now))
 	}
 }
 
-func (k *link) expectedKbps() float64 { return k.forecast.Futures[Expected].Rate / 125 }
+func (k *link) expectedKbps() float64 { return k.forecast.Futures[forecast.Expected].Rate / 125 }

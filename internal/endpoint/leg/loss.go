@@ -1,5 +1,9 @@
 package leg
 
+import (
+	"github.com/harborline/harborline/internal/endpoint/forecast"
+)
+
 // lossLevels are the shares of random loss that are told apart, and levelPrior how common each is.
 var (
 	lossLevels = [...]float64{0.0002, 0.004, 0.015, 0.04, 0.08, 0.14, 0.22, 0.3, 0.4}
@@ -9,7 +13,7 @@ var (
 // A burst is kept between a train long enough to measure and the largest usual frame.
 const (
 	shallowest = 3500
-	deepest    = 30_000
+	deepest    = forecast.Deepest
 )
 
 const ( // searched
@@ -43,7 +47,7 @@ type loss struct {
 	holes, late float64
 }
 
-func newLoss(m Model) loss {
+func newLoss(m forecast.Model) loss {
 	l := loss{run: m.Run, depth: m.Depth}
 	nearest := 0
 	for i, level := range lossLevels {
@@ -56,9 +60,9 @@ func newLoss(m Model) loss {
 }
 
 // add takes a packet that met a queue of our own making, of the given wait and bytes.
-func (l *loss) add(s Sample, wait Seconds, queued float64) {
+func (l *loss) add(s forecast.Sample, wait Seconds, queued float64) {
 	const longestStep = 0.2
-	passed, lost := clamp(s.Entered-l.at, 0, longestStep), s.Fate == Lost
+	passed, lost := clamp(s.Entered-l.at, 0, longestStep), s.Fate == forecast.Lost
 	l.at = s.Entered
 	queued += s.Bytes
 	deep := wait > deepWait || queued > l.depth/depthCut

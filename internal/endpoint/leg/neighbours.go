@@ -2,6 +2,7 @@ package leg
 
 import (
 	"cmp"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"math"
 )
 
@@ -102,7 +103,7 @@ type neighbours struct {
 }
 
 // add takes a packet, and what is known of the leg.
-func (n *neighbours) add(s Sample, d *delay, r *rate) {
+func (n *neighbours) add(s forecast.Sample, d *delay, r *rate) {
 	if n.packets == 0 { // a new call may have joined a crowd
 		n.ended = s.Entered
 	}
@@ -134,9 +135,9 @@ func (n *neighbours) add(s Sample, d *delay, r *rate) {
 	}
 	n.bytes, n.packets = n.bytes+s.Bytes, n.packets+1
 	switch s.Fate {
-	case Lost:
+	case forecast.Lost:
 		n.lost++
-	case Timed:
+	case forecast.Timed:
 		n.shortest = clamp(s.Arrived-s.Entered-d.floor-s.Bytes/r.level, 0, n.shortest)
 	}
 }
@@ -146,7 +147,7 @@ func (n *neighbours) add(s Sample, d *delay, r *rate) {
 func (n *neighbours) bunched(bytes float64, apart, gap Seconds) {
 	const timeable = 400 // bytes
 	if n.widest > 0 && bytes > timeable && gap+tick < bytes/n.widest/3 {
-		n.swing = max(n.swing, min(apart-gap, Horizon))
+		n.swing = max(n.swing, min(apart-gap, forecast.Horizon))
 	}
 }
 

@@ -3,8 +3,8 @@ package plan
 import (
 	"math"
 
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/frame"
-	"github.com/harborline/harborline/internal/endpoint/leg"
 )
 
 // Ordered is what a layer's encoder has been told, in kbit/s. The zero value is for one that obeys at once.
@@ -78,9 +78,9 @@ func (s *Situation) draining(plan *Plan, layer int) bool {
 	for slot := range plan.Audience(layer, s.Audience).All {
 		r := &s.Receivers[slot]
 		path := &r.Paths[plan.To[slot].Path]
-		wait := path.Down.Futures[leg.Expected].Wait
+		wait := path.Down.Futures[forecast.Expected].Wait
 		if path.Up != nil {
-			wait = max(wait, path.Up.Futures[leg.Expected].Wait)
+			wait = max(wait, path.Up.Futures[forecast.Expected].Wait)
 		}
 		if wait <= keyWait || r.Skipped == 0 || float64(r.Skipped) > keyPatience {
 			return false
@@ -90,12 +90,12 @@ func (s *Situation) draining(plan *Plan, layer int) bool {
 }
 
 // thinnest is the least rate that is expected of any leg that a layer crosses.
-func (s *Situation) thinnest(plan *Plan, layer int) leg.Rate {
+func (s *Situation) thinnest(plan *Plan, layer int) forecast.Rate {
 	rate := math.Inf(1)
 	for slot := range plan.Audience(layer, s.Audience).All {
 		path := &s.Receivers[slot].Paths[plan.To[slot].Path]
-		if rate = min(rate, path.Down.Futures[leg.Expected].Rate); path.Up != nil {
-			rate = min(rate, path.Up.Futures[leg.Expected].Rate)
+		if rate = min(rate, path.Down.Futures[forecast.Expected].Rate); path.Up != nil {
+			rate = min(rate, path.Up.Futures[forecast.Expected].Rate)
 		}
 	}
 	return rate

@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 )
 
 const (
@@ -19,18 +19,18 @@ const (
 
 // ShunMetered is for a receiver that gets only sound, of so many bytes a second. Paths are chosen for the picture
 // that might start, and that is no reason to pay while a free one serves.
-func (r *Receiver) ShunMetered(now leg.Seconds, sound leg.Rate) {
+func (r *Receiver) ShunMetered(now forecast.Seconds, sound forecast.Rate) {
 	if slices.ContainsFunc(r.Paths, r.heldUp) {
 		r.distrustsUntil = now + heldFor
 	}
 	if now < r.distrustsUntil {
 		return
 	}
-	serves := func(f *leg.Forecast) bool {
+	serves := func(f *forecast.Forecast) bool {
 		if f == nil {
 			return true
 		}
-		return f.Loss < soundLoss && f.Futures[leg.Expected].Wait < soundWait && f.Level > sound
+		return f.Loss < soundLoss && f.Futures[forecast.Expected].Wait < soundWait && f.Level > sound
 	}
 	free := func(p Path) bool { return !p.Metered && p.Alive == 1 && p.Transit < soundTransit }
 	if !slices.ContainsFunc(r.Paths, func(p Path) bool { return free(p) && serves(p.Up) && serves(p.Down) }) {
@@ -45,9 +45,9 @@ func (r *Receiver) ShunMetered(now leg.Seconds, sound leg.Rate) {
 
 // heldUp reports a long wait on a leg of a free path. One that a metered path crosses too says nothing of either network.
 func (r *Receiver) heldUp(free Path) bool {
-	waits := func(f *leg.Forecast) bool {
+	waits := func(f *forecast.Forecast) bool {
 		shared := func(p Path) bool { return p.Metered && (p.Up == f || p.Down == f) }
-		return f != nil && f.Futures[leg.Expected].Wait > heldWait && !slices.ContainsFunc(r.Paths, shared)
+		return f != nil && f.Futures[forecast.Expected].Wait > heldWait && !slices.ContainsFunc(r.Paths, shared)
 	}
 	mayServe := !free.Metered && free.Alive >= aliveDoubted
 	return mayServe && (waits(free.Up) || waits(free.Down))

@@ -4,22 +4,25 @@ import (
 	"testing"
 
 	"github.com/harborline/harborline/internal/endpoint/flight"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/leg"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
 // steady is the forecast of a leg that never wavers, behind a queue of the given wait.
-func steady(kbps float64, wait leg.Seconds) *leg.Forecast {
-	q, f := leg.NewQueue(leg.Guess().Within(125*kbps).AtLeast(125*kbps)), new(leg.Forecast)
-	q.Spread = 0
-	q.Charge(&leg.Packet{Bytes: 125 * kbps * wait})
-	q.Forecast(0, leg.Doubt{}, f)
+func steady(kbps float64, wait forecast.Seconds) *forecast.Forecast {
+	q, f := leg.Maker{}.NewQueue(forecast.Direct), new(forecast.Forecast)
+	m := forecast.Guess().Within(125 * kbps).AtLeast(125 * kbps)
+	m.Spread = 0
+	q.Learn(m)
+	q.Charge(&forecast.Packet{Bytes: 125 * kbps * wait})
+	q.Forecast(0, forecast.Doubt{}, f)
 	f.Age, f.Promptest = 0.1, 0.1
 	return f
 }
 
-func direct(upload int, kbps float64, wait leg.Seconds) Path {
+func direct(upload int, kbps float64, wait forecast.Seconds) Path {
 	return Path{Down: steady(kbps, wait), Downlink: upload, Upload: upload, Transit: 0.05, Alive: 1}
 }
 
@@ -115,7 +118,7 @@ func TestDirectPathsThatAreAboutAsWideShareALayer(t *testing.T) {
 }
 
 func TestAByteIsDearerBehindAQueue(t *testing.T) {
-	price := func(wait leg.Seconds) float64 {
+	price := func(wait forecast.Seconds) float64 {
 		r := by(direct(0, 1000, wait))
 		r.prepare()
 		return r.Paths[0].Price(500, 0)

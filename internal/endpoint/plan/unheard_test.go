@@ -3,12 +3,12 @@ package plan
 import (
 	"testing"
 
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/frame"
-	"github.com/harborline/harborline/internal/endpoint/leg"
 )
 
 func TestOnlyFreshNewsOfADipKeepsAPictureStopped(t *testing.T) {
-	sent := func(age leg.Seconds) float64 {
+	sent := func(age forecast.Seconds) float64 {
 		r := by(direct(0, 70, 0))
 		r.Skipped, r.Paths[0].Down.Age = StoppedAfter, age
 		return planned(r).gets(0)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
-	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -34,8 +34,10 @@ const ( // searched
 )
 
 // Downlinks estimates a party's downlinks from the stamps on all that comes by them, whoever sent it,
-// and divides each among its senders. The zero value is ready. It is not safe for concurrent use.
+// and divides each among its senders. It is not safe for concurrent use.
 type Downlinks struct {
+	// Maker makes what estimates each.
+	Maker forecast.Maker
 	// Queued, if set, says how much longer than a probe a packet took from its relay.
 	Queued func(at time.Duration, by route.Path, stamp wire.Stamp) time.Duration
 	links  []*downlink
@@ -43,11 +45,11 @@ type Downlinks struct {
 
 // A downlink is the leg from one relay to one of our lanes, or one direct path.
 type downlink struct {
-	*leg.Estimator
+	forecast.Estimator
 	key route.Path // with no Far unless it is direct
 	// The last packet was the count-th, and had the given stamp and arrival.
 	count            uint16
-	entered, arrived leg.Seconds
+	entered, arrived forecast.Seconds
 	senders          [wire.MaxParties]sender
 	// size is that of a recent packet, and so the best guess at a lost one's.
 	size float64
@@ -59,19 +61,19 @@ type downlink struct {
 type sender struct {
 	counter       uint32
 	stamp         uint16
-	wait, arrived leg.Seconds
-	use           leg.Rate
+	wait, arrived forecast.Seconds
+	use           forecast.Rate
 	// claim is the largest part of the leg that it has lately used.
 	claim float64
 	// Until yieldsUntil it is sending a file that may have only what the others leave. That is no part of its use.
-	yieldsUntil leg.Seconds
+	yieldsUntil forecast.Seconds
 }
 
-func (s *sender) useAt(now leg.Seconds) leg.Rate {
+func (s *sender) useAt(now forecast.Seconds) forecast.Rate {
 	return s.use * math.Exp(-min(now-s.arrived, longestGap)/useMemory)
 }
 
-func (s *sender) active(now leg.Seconds) bool { return s.use != 0 && now-s.arrived < lingers }
+func (s *sender) active(now forecast.Seconds) bool { return s.use != 0 && now-s.arrived < lingers }
 
 func keyOf(by route.Path) route.Path {
 	if by.Relay != "" {
@@ -92,16 +94,16 @@ func (d *Downlinks) Control(at time.Duration, by route.Path, stamp wire.Stamp, b
 		k.control, k.controlAt = k.control*math.Exp(k.controlAt-now)+float64(bytes), now
 	}
 	if by.Relay == "" { // it has no stamp, so take it to have waited as long as the last packet
-		entered = k.entered + max(now-k.arrived-float64(bytes)/k.Model().Rate, 0)*max(1-k.senders[by.Far.Lane.Slot()].wait/leg.Horizon, 0)
+		entered = k.entered + max(now-k.arrived-float64(bytes)/k.Model().Rate, 0)*max(1-k.senders[by.Far.Lane.Slot()].wait/forecast.Horizon, 0)
 	}
 	if entered >= k.entered {
-		k.Observe(leg.Sample{Entered: entered, Bytes: float64(bytes), Fate: leg.Unknown})
+		k.Observe(forecast.Sample{Entered: entered, Bytes: float64(bytes), Fate: forecast.Unknown})
 	}
 }
 
 // clock unwraps the time in a stamp.
-func (k *downlink) clock(now leg.Seconds, stamp wire.Stamp) leg.Seconds {
-	const span = leg.Seconds(wire.StampTick<<wire.StampClockBits) / 1e9
+func (k *downlink) clock(now forecast.Seconds, stamp wire.Stamp) forecast.Seconds {
+	const span = forecast.Seconds(wire.StampTick<<wire.StampClockBits) / 1e9
 	t := float64(stamp.Clock) * wire.StampTick.Seconds()
 	return t + math.Round((k.entered+now-k.arrived-t)/span)*span
 }
@@ -111,7 +113,7 @@ func (d *Downlinks) Media(at time.Duration, by route.Path, counter uint32, stamp
 	const countSpan = 1 << wire.StampCountBits
 	now := at.Seconds()
 	k := d.link(now, keyOf(by), stamp)
-	k.Reliable = tls
+	k.Hints().Reliable = tls
 	entered := k.clock(now, stamp)
 	missing := int(stamp.Count-k.count-1) % countSpan
 	if missing > countSpan-64 {
@@ -120,9 +122,9 @@ func (d *Downlinks) Media(at time.Duration, by route.Path, counter uint32, stamp
 	}
 	const mostMissing = 40 // more is an outage, and they say no more
 	for i := range min(missing, mostMissing) {
-		k.Observe(leg.Sample{Entered: k.entered + (entered-k.entered)*float64(i+1)/float64(missing+1), Bytes: k.size, Unsure: max(body.MaxPiece-k.size, 0), Fate: leg.Lost})
+		k.Observe(forecast.Sample{Entered: k.entered + (entered-k.entered)*float64(i+1)/float64(missing+1), Bytes: k.size, Unsure: max(body.MaxPiece-k.size, 0), Fate: forecast.Lost})
 	}
-	sample := leg.Sample{Entered: entered, Arrived: now, Bytes: float64(bytes)}
+	sample := forecast.Sample{Entered: entered, Arrived: now, Bytes: float64(bytes)}
 	if _, known := k.Base(); !known && d.Queued != nil {
 		sample.Queued = d.Queued(at, by, stamp).Seconds()
 	}
@@ -150,7 +152,7 @@ func (d *Downlinks) Yield(by route.Path, bytes int) {
 }
 
 // link returns a downlink. A new one starts from what another relay has shown of the same network.
-func (d *Downlinks) link(now leg.Seconds, key route.Path, stamp wire.Stamp) *downlink {
+func (d *Downlinks) link(now forecast.Seconds, key route.Path, stamp wire.Stamp) *downlink {
 	var last *downlink
 	for _, k := range d.links {
 		if k.key == key && now-k.arrived < forgotten {
@@ -166,7 +168,7 @@ func (d *Downlinks) link(now leg.Seconds, key route.Path, stamp wire.Stamp) *dow
 	if len(d.links) == mostDownlinks {
 		d.links = d.links[1:]
 	}
-	k := &downlink{Estimator: leg.NewEstimator(leg.Guess()), key: key, count: stamp.Count - 1, arrived: now, size: body.MaxPiece / 2}
+	k := &downlink{Estimator: d.Maker.NewEstimator(forecast.Guess()), key: key, count: stamp.Count - 1, arrived: now, size: body.MaxPiece / 2}
 	if last != nil && last.key.Relay != "" && key.Relay != "" {
 		k.Estimator = last.Successor()
 		for slot, s := range last.senders { // the others are on their way too
@@ -175,7 +177,7 @@ func (d *Downlinks) link(now leg.Seconds, key route.Path, stamp wire.Stamp) *dow
 			}
 		}
 	} else if last != nil {
-		k.Estimator = leg.NewEstimator(last.Model())
+		k.Estimator = d.Maker.NewEstimator(last.Model())
 	}
 	d.links = append(d.links, k)
 	return k
@@ -198,10 +200,11 @@ func (d *Downlinks) Describe(at time.Duration, newest uint32, r *body.Report) {
 	var room [mostDownlinks]*downlink
 	for _, k := range d.lately(room[:0], r.For, newest) {
 		s := &k.senders[r.For]
-		k.Senders = 0
+		hints := k.Hints()
+		hints.Senders = 0
 		for i := range k.senders {
 			if k.senders[i].active(now) {
-				k.Senders++
+				hints.Senders++
 			}
 		}
 		m := k.Model()
@@ -211,12 +214,12 @@ func (d *Downlinks) Describe(at time.Duration, newest uint32, r *body.Report) {
 		}
 		share := k.share(now, r.For, whole) * max(1-k.control/whole, 0.5)
 		m.Last, m.Rate, m.Level, m.Usual, m.Limit = share*m.Last, share*m.Rate, share*m.Level, share*m.Usual, share*m.Limit
-		if m.Depth < leg.Guess().Depth { // it has overflowed, and the senders' frames may come all at once
+		if m.Depth < forecast.Deepest { // it has overflowed, and the senders' frames may come all at once
 			m.Depth *= share
 		}
 		r.Legs = append(r.Legs, body.Leg{
 			Lane: k.key.Near.Lane, Behind: uint16(newest - s.counter), Stamp: s.stamp,
-			Wait: time.Duration((s.wait + 0.0005) * 1e9), Since: time.Duration((now - s.arrived) * 1e9), Model: m,
+			Wait: time.Duration((s.wait + 0.0005) * 1e9), Since: time.Duration((now - s.arrived) * 1e9), Model: body.Model(m),
 		})
 	}
 }
@@ -235,7 +238,7 @@ func (d *Downlinks) lately(links []*downlink, from wire.Slot, newest uint32) []*
 }
 
 // share is the part of a rate that is one sender's: an equal part, and of what the others leave unused.
-func (k *downlink) share(now leg.Seconds, of wire.Slot, rate leg.Rate) float64 {
+func (k *downlink) share(now forecast.Seconds, of wire.Slot, rate forecast.Rate) float64 {
 	var room [wire.MaxParties]float64
 	claims, unused := room[:0], 1.0
 	for slot := range k.senders {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/leg"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -14,7 +15,7 @@ import (
 func TestTheDownlinkInUseIsReportedHoweverManyAreProbed(t *testing.T) {
 	other := route.Leg{Lane: 1}
 	inUse, probed := route.Path{}, []route.Path{{Near: other}, {Relay: "a"}, {Near: other, Relay: "a"}}
-	var d Downlinks
+	d := Downlinks{Maker: leg.Maker{}}
 	var counter uint32
 	for _, by := range slices.Concat([]route.Path{inUse}, probed, []route.Path{inUse}) {
 		counter++

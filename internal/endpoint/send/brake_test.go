@@ -3,7 +3,7 @@ package send
 import (
 	"testing"
 
-	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 )
 
 func TestAThinSpellDoesNotHideTheNextFall(t *testing.T) {
@@ -12,8 +12,8 @@ func TestAThinSpellDoesNotHideTheNextFall(t *testing.T) {
 	// Each news is 0.1 s old when it comes, and has grown to the given age before the next.
 	spell := func(seconds, age, kbps float64) (overdue bool) {
 		for end := now + seconds; now < end; now += 0.06 {
-			p.overdue(now, &leg.Forecast{Age: 0.1, Promptest: 0.1}, kbps)
-			overdue = p.overdue(now+0.03, &leg.Forecast{Age: age, Promptest: 0.1}, kbps)
+			p.overdue(now, &forecast.Forecast{Age: 0.1, Promptest: 0.1}, kbps)
+			overdue = p.overdue(now+0.03, &forecast.Forecast{Age: age, Promptest: 0.1}, kbps)
 		}
 		return overdue
 	}
@@ -27,9 +27,9 @@ func TestAThinSpellDoesNotHideTheNextFall(t *testing.T) {
 
 func TestOnlyALegThatWaversIsTrustedEverLessAsItsNewsAges(t *testing.T) {
 	for spread, want := range map[float64]float64{0: 1, 0.2: 0.5} {
-		m := leg.Guess()
+		m := forecast.Guess()
 		m.Spread = spread
-		if left := unheardRoom(&leg.Forecast{Model: m, Age: 8}) / unheardRoom(&leg.Forecast{Model: m, Age: 4}); left != want {
+		if left := unheardRoom(&forecast.Forecast{Model: m, Age: 8}) / unheardRoom(&forecast.Forecast{Model: m, Age: 4}); left != want {
 			t.Errorf("with a spread of %g, news twice as old leaves %g of the room, want %g", spread, left, want)
 		}
 	}

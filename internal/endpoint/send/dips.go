@@ -1,7 +1,7 @@
 package send
 
 import (
-	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/plan"
 )
 
@@ -18,12 +18,12 @@ const ( // searched
 // so on such a path bits beyond a sharp picture buy freezes.
 type dips struct {
 	// last is when the path last showed a queue, and count how many dips in a row that made.
-	last  leg.Seconds
+	last  forecast.Seconds
 	count int
 }
 
 // enough takes the queue that the last news showed, and returns the bitrate past which a picture is worth no more, or 0 on a calm path.
-func (d *dips) enough(now, queued, transit leg.Seconds, recentKbps float64) float64 {
+func (d *dips) enough(now, queued, transit forecast.Seconds, recentKbps float64) float64 {
 	if now-d.last > dipMemory {
 		d.count = 0
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/egress"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/flight"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/frame"
-	"github.com/harborline/harborline/internal/endpoint/leg"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
@@ -35,7 +35,7 @@ type files struct {
 	// to is who is being sent a file, hurried who in a hurry, and held whose picture makes way for that.
 	to, hurried, held flight.Set
 	// From spareAt a receiver's path has under its queue, and room for at most allowance bytes. At trickleAt it is due a chunk in any case.
-	spareAt, trickleAt, queue [wire.MaxParties]leg.Seconds
+	spareAt, trickleAt, queue [wire.MaxParties]forecast.Seconds
 	allowance                 [wire.MaxParties]float64
 	// well is whose path can bear a trickle, and last who had the last chunk.
 	well flight.Set
@@ -66,7 +66,7 @@ func (s *Sender) followFiles(now time.Duration) {
 }
 
 // width is the rate of a leg, or of its policer.
-func width(f *leg.Forecast) leg.Rate {
+func width(f *forecast.Forecast) forecast.Rate {
 	if f == nil {
 		return math.Inf(1)
 	}
@@ -74,7 +74,7 @@ func width(f *leg.Forecast) leg.Rate {
 }
 
 // widths are the most that can be sent to everyone together, and to a receiver, as far as its path shows.
-func (s *Sender) widths(slot wire.Slot) (all, own leg.Rate) {
+func (s *Sender) widths(slot wire.Slot) (all, own forecast.Rate) {
 	up, down := s.out.Routes[slot][0].Legs()
 	all = min(width(up), cmp.Or(s.out.Limit.Rate, math.Inf(1)))
 	return all, min(all, width(down), cmp.Or(s.out.Limits[slot].Rate, all), egress.MostRate)
@@ -108,17 +108,17 @@ func (s *Sender) makeWay() {
 }
 
 // findSpare takes a new forecast.
-func (s *Sender) findSpare(now leg.Seconds) {
+func (s *Sender) findSpare(now forecast.Seconds) {
 	f := &s.files
 	f.well = 0
 	for slot := range s.routed(f.to).All {
 		p, r := s.out.Routes[slot][0], &s.situation.Receivers[slot]
 		up, down := p.Legs()
 		out, allowance := 0.0, math.Inf(1)
-		for _, l := range [...]*leg.Forecast{cmp.Or(up, down), down} {
-			out, allowance = max(out, l.Futures[leg.Out].Weight), min(allowance, 4*(l.Allowance-l.Limit*leg.Horizon))
+		for _, l := range [...]*forecast.Forecast{cmp.Or(up, down), down} {
+			out, allowance = max(out, l.Futures[forecast.Out].Weight), min(allowance, 4*(l.Allowance-l.Limit*forecast.Horizon))
 		}
-		if out < 0.5 && !r.Resuming && p.Wait(leg.Expected) < trickleQueue {
+		if out < 0.5 && !r.Resuming && p.Wait(forecast.Expected) < trickleQueue {
 			f.well |= flight.Only(slot)
 		}
 		queue, troubled := aloneQueue, out > outOdds || r.Most > 0 || p.Swamped
@@ -129,20 +129,20 @@ func (s *Sender) findSpare(now leg.Seconds) {
 			}
 		}
 		f.queue[slot] = queue
-		if f.spareAt[slot], f.allowance[slot] = now+p.Wait(leg.Low)-queue, allowance; troubled {
+		if f.spareAt[slot], f.allowance[slot] = now+p.Wait(forecast.Low)-queue, allowance; troubled {
 			f.allowance[slot] = 0
 		}
 	}
 }
 
 // occupy notes that so many bytes have left for some lanes.
-func (s *Sender) occupy(now leg.Seconds, to wire.Mask, bytes float64) {
+func (s *Sender) occupy(now forecast.Seconds, to wire.Mask, bytes float64) {
 	f := &s.files
 	for slot := range s.routed(f.well).All {
 		up, down := s.out.Routes[slot][0].Legs()
-		rate := cmp.Or(up, down).Futures[leg.Low].Rate
+		rate := cmp.Or(up, down).Futures[forecast.Low].Rate
 		if to&slot.Lanes() != 0 {
-			rate = min(rate, down.Futures[leg.Low].Rate)
+			rate = min(rate, down.Futures[forecast.Low].Rate)
 		}
 		f.spareAt[slot] = max(f.spareAt[slot], now-f.queue[slot]) + bytes/rate
 		f.allowance[slot] -= bytes
@@ -150,7 +150,7 @@ func (s *Sender) occupy(now leg.Seconds, to wire.Mask, bytes float64) {
 }
 
 // chunkDue is when a receiver is to have its next chunk.
-func (s *Sender) chunkDue(now leg.Seconds, slot wire.Slot) leg.Seconds {
+func (s *Sender) chunkDue(now forecast.Seconds, slot wire.Slot) forecast.Seconds {
 	f, ahead := &s.files, 0.0
 	if s.out.Holds(slot) {
 		return math.Inf(1)
@@ -166,7 +166,7 @@ func (s *Sender) chunkDue(now leg.Seconds, slot wire.Slot) leg.Seconds {
 }
 
 // pollWithFiles is the scheduler's Poll, followed by the chunks that fit behind what that sent.
-func (s *Sender) pollWithFiles(now leg.Seconds, send func(wire.Datagram)) (next leg.Seconds) {
+func (s *Sender) pollWithFiles(now forecast.Seconds, send func(wire.Datagram)) (next forecast.Seconds) {
 	f := &s.files
 	if f.to == 0 {
 		return s.out.Poll(now, send)
@@ -191,7 +191,7 @@ func (s *Sender) pollWithFiles(now leg.Seconds, send func(wire.Datagram)) (next 
 }
 
 // sendChunk reports whether there was one.
-func (s *Sender) sendChunk(now leg.Seconds, slot wire.Slot, send func(wire.Datagram)) bool {
+func (s *Sender) sendChunk(now forecast.Seconds, slot wire.Slot, send func(wire.Datagram)) bool {
 	const statusLag = 0.5 // several of the receiver's, so that a few may be lost
 	p := s.out.Routes[slot][0]
 	_, rate := s.widths(slot)

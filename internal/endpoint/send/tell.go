@@ -6,8 +6,8 @@ import (
 
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/flight"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/frame"
-	"github.com/harborline/harborline/internal/endpoint/leg"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/report"
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -63,10 +63,10 @@ func (s *Sender) tellForecasts(now time.Duration, slot wire.Slot) {
 		}
 		kbps := func(future int) float64 { return min(up.Futures[future].Rate, down.Futures[future].Rate) / 125 }
 		// The low future stands for the worst quarter. The 5th percentile is as far below it again.
-		expected, low := kbps(leg.Expected), kbps(leg.Low)
+		expected, low := kbps(forecast.Expected), kbps(forecast.Low)
 		s.Events(now, event.Forecast{
 			To: p.name, Path: path.Name(), Network: path.Network, Horizon: frame.Deadline, Age: duration(down.Age),
-			Kbps: expected, KbpsP05: low * low / expected, LossPct: 100 * path.Loss(), Delay: duration(path.Transit + path.Wait(leg.Expected)),
+			Kbps: expected, KbpsP05: low * low / expected, LossPct: 100 * path.Loss(), Delay: duration(path.Transit + path.Wait(forecast.Expected)),
 		})
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/frame"
-	"github.com/harborline/harborline/internal/endpoint/leg"
 	"github.com/harborline/harborline/internal/endpoint/route"
 )
 
@@ -19,11 +19,11 @@ type yield struct {
 	// kbps is the most to send through the relay, or 0 for no limit, as it stood at the given time.
 	relay string
 	kbps  float64
-	at    leg.Seconds
+	at    forecast.Seconds
 }
 
 // follow returns the most that the next frame should be on a path, or 0 for no limit. Recent is the picture's bitrate.
-func (y *yield) follow(now leg.Seconds, path *route.Candidate, recent float64) float64 {
+func (y *yield) follow(now forecast.Seconds, path *route.Candidate, recent float64) float64 {
 	if path.Relay != y.relay {
 		y.relay, y.kbps = path.Relay, 0
 	}

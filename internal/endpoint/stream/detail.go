@@ -4,7 +4,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/body"
 	"github.com/harborline/harborline/internal/endpoint/egress"
 	"github.com/harborline/harborline/internal/endpoint/flight"
-	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 )
 
 // A Detail track's frame of over slideSize times its order is a slide. Queued whole, it would hold up the camera and the
@@ -18,7 +18,7 @@ func (v *Video) Backlog(layer int) bool {
 }
 
 // Feed sends the next packet of a layer's Backlog, and returns its size, or 0 if there is none.
-func (v *Video) Feed(now leg.Seconds, layer int) (bytes float64) {
+func (v *Video) Feed(now forecast.Seconds, layer int) (bytes float64) {
 	f, i, to := v.unsent(&v.layers[layer])
 	if f == nil {
 		return 0

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/harborline/harborline/internal/endpoint/leg"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/plan"
 )
 
@@ -65,7 +65,7 @@ func (g *lag) learn(ordered targets, tick uint32, kbps float64) {
 }
 
 // Lag is how long an order takes to have effect.
-func (v *Video) Lag() leg.Seconds { return float64(v.lag.frames) * plan.Interval }
+func (v *Video) Lag() forecast.Seconds { return float64(v.lag.frames) * plan.Interval }
 
 // Ordered says what a layer's encoder will make before a new order has effect.
 func (v *Video) Ordered(layer int) plan.Ordered {
