@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/harborline/cmd/internal/cli"
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/endpoint/send"
 	"github.com/harborline/harborline/internal/proving/crowd"
 	"github.com/harborline/harborline/internal/proving/fleet"
 	"github.com/harborline/harborline/internal/proving/load"
@@ -83,6 +84,7 @@ type loadFlags struct {
 	runFlags
 	url, keys, part string
 	conclude        bool
+	controller      send.Controller
 }
 
 func init() {
@@ -97,7 +99,10 @@ Apply the scenario's faults to the cluster yourself, on time. When all have fini
 run once more with --conclude, gather the folders and the relays' records into one,
 and run "harborline check" on it. scripts/fleet does all that, with the commands below.`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if f.Reactive, err = fleetIsReactive(f.controller); err != nil {
+				return err
+			}
 			if err := f.complete(cmd, args[0]); err != nil {
 				return err
 			}
@@ -128,7 +133,7 @@ and run "harborline check" on it. scripts/fleet does all that, with the commands
 	// journal/fleet-real.md does. The gain was not measured.
 	flags.BoolVar(&f.NoFinalReports, "no-final-reports", false, "submit no reports for the calls that are still up at the end")
 	flags.StringVar(&f.Prefix, "prefix", "", "start each call's name with this, to run again on the same cluster")
-	controllerFlag(flags, &f.Reactive)
+	controllerFlag(flags, &f.controller)
 	flags.BoolVar(&f.conclude, "conclude", false, "play nothing: write run.jsonl from the scenario, and store.jsonl from the coordinators")
 	cmd.MarkFlagRequired("url")
 	cmd.AddCommand(loadShimCommand(), loadCollectCommand(), loadJudgeCommand())

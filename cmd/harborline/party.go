@@ -67,7 +67,7 @@ func init() {
 	f.Float64Var(&s.Rig.Skew.DriftPPM, "clock-drift-ppm", 0, "how fast its clock drifts")
 	f.Int64Var(&s.startMicros, "start-us", 0, "when it dials, in microseconds since the Unix epoch")
 	f.DurationSliceVar(&s.withheld, "withhold-news", nil, "pairs of `times` after its start, between which feedback is held")
-	controllerFlag(f, &s.Rig.Reactive)
+	controllerFlag(f, &s.Rig.Controller)
 	featuresFlag(f, &s.Rig.Features)
 	f.StringVar(&s.record, "record", "", "the PARTY.jsonl `file` to append to")
 	f.StringVar(&s.shape, "shape", "", "a scenario `file` whose access link to model in this process, as the demo does")

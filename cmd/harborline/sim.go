@@ -41,7 +41,7 @@ func init() {
 			s = s.Scaled(scale)
 			var run record.Run
 			if s.Fleet != nil {
-				run, err = fleets.run(cmd, s, scale, options.Reactive)
+				run, err = fleets.run(cmd, s, scale, options.Controller)
 			} else {
 				run, err = sim.Run(s, options)
 			}
@@ -61,7 +61,7 @@ func init() {
 	flags.StringVar(&out, "out", "", "the `folder` for the records, in place of any earlier ones (required)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "replaces the scenario's seed")
 	flags.Float64Var(&scale, "scale", 1, "multiplies a fleet's calls, surges and capacities")
-	controllerFlag(flags, &options.Reactive)
+	controllerFlag(flags, &options.Controller)
 	featuresFlag(flags, &options.Features)
 	flags.IntVar(&options.BucketBytes, "bucket-bytes", 0, "lets this much leave an idle link at once, as the lab's shaper does with 1500")
 	flags.DurationVar(&options.Jitter, "jitter", 0, jitterUsage)

@@ -45,7 +45,7 @@ func (p *Planner) allowForLag(s *Situation, usual [frame.MaxLayers]float64) {
 		}
 		p.Kbps[layer] = 0
 		without := s.value(&p.Plan) + excessPrice*max(math.Log(o.Next/p.Orders[layer]), 0)
-		if p.Kbps[layer] = o.Next; s.value(&p.Plan) > without && p.getting(layer, s.Audience) != 0 {
+		if p.Kbps[layer] = o.Next; s.value(&p.Plan) > without && p.Getting(layer, s.Audience) != 0 {
 			continue
 		}
 		// An encoder hears orders only along with frames, so skipping them all would leave it at its last.
@@ -65,7 +65,7 @@ func (p *Planner) allowForLag(s *Situation, usual [frame.MaxLayers]float64) {
 	}
 	s.value(&p.Plan)
 	for layer, kbps := range p.Kbps {
-		if kbps > 0 && p.getting(layer, s.Audience) == 0 {
+		if kbps > 0 && p.Getting(layer, s.Audience) == 0 {
 			for slot := range p.Audience(layer, s.Audience).All {
 				p.To[slot].Gets = wanted.To[slot].Gets
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/route"
+	"github.com/harborline/harborline/internal/endpoint/send"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/proving/check"
 	"github.com/harborline/harborline/internal/proving/media"
@@ -38,7 +39,7 @@ func newWhole(now time.Duration, p *Party, networks []route.Network) *whole {
 	w.log.Write(now, record.Join{Call: c.Name(), Party: p.Name()})
 	w.Endpoint = endpoint.New(now, endpoint.Config{
 		Call: c.Name(), Party: p.Name(), Region: p.Region(), Mirrors: c.stage.Mirrors,
-		Stay: p.line.ID(), Reactive: c.stage.Reactive, Rand: p.random, Events: w.event,
+		Stay: p.line.ID(), Controller: send.Controller{Reactive: c.stage.Reactive}, Rand: p.random, Events: w.event,
 	})
 	w.SetNetworks(now, networks)
 	return w

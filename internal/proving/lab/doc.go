@@ -8,6 +8,7 @@ package lab
 
 import (
 	"errors"
+	"github.com/harborline/harborline/internal/endpoint/send"
 	"io"
 	"time"
 )
@@ -18,8 +19,8 @@ type Options struct {
 	Binary string
 	// Out is the folder for the records.
 	Out string
-	// Reactive runs the control for every claim about prediction.
-	Reactive bool
+	// Controller is the parties', by its name.
+	Controller send.Controller
 	// Peer, if set, is the browser that plays the call on its own WebRTC. Encoder is
 	// the browser whose codecs Harborline carries in place of synthetic media.
 	Peer, Encoder string

@@ -81,7 +81,7 @@ func (l *lab) buildCrowds() error {
 			return []string{"load", l.Path, "--url", l.url(), "--keys", l.keysDir(), "--out", l.Out,
 				"--region", c.region, fmt.Sprintf("--part=%d/%d", c.part, c.parts), flag("whole", wholeCalls),
 				flag("start-us", l.start.UnixMicro()), flag("ramp", ramp), "--full-pace",
-				flag("scale", l.Scale), flag("seed", l.scenario.Seed), flag("controller", l.controller())}
+				flag("scale", l.Scale), flag("seed", l.scenario.Seed), flag("controller", l.Controller)}
 		}
 	}
 	return nil

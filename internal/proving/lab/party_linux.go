@@ -32,7 +32,7 @@ func (l *lab) partyArgs(p scenario.Party, token, disk string) []string {
 	args := []string{"party", "--url", l.partyURL(), "--token", token, "--region", p.Region,
 		flag("start-us", l.start.Add(stay[0]).UnixMicro()), flag("duration", stay[1]-stay[0]),
 		flag("linger", l.scenario.Duration+linger-stay[1]), flag("seed", l.scenario.Seed),
-		flag("controller", l.controller()), "--record", l.recordPath(p.ID), "--state", disk}
+		flag("controller", l.Controller), "--record", l.recordPath(p.ID), "--state", disk}
 	if !p.Send {
 		args = append(args, "--receive-only")
 	}
@@ -65,13 +65,6 @@ func (l *lab) partyArgs(p scenario.Party, token, disk string) []string {
 }
 
 func flag(name string, value any) string { return fmt.Sprintf("--%s=%v", name, value) }
-
-func (l *lab) controller() string {
-	if l.Reactive {
-		return "reactive"
-	}
-	return "predictive"
-}
 
 // partySteps starts each party a little before it dials.
 func (l *lab) partySteps() (steps []step) {

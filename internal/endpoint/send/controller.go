@@ -1,0 +1,51 @@
+package send
+
+import (
+	"errors"
+
+	"github.com/harborline/harborline/internal/endpoint/forecast"
+	"github.com/harborline/harborline/internal/endpoint/hindsight"
+	"github.com/harborline/harborline/internal/endpoint/leg"
+)
+
+// A Controller is one design of the sender's estimates and decisions. The zero value is "predictive", which is what calls use.
+// A pointer to one is a flag's value.
+type Controller struct {
+	// Reactive replaces each forecast with the last measurement. It gains a call nothing, and is off because
+	// it had 17.5% bad seconds for 13.6%. Set it only to measure what the forecast buys. See journal/legs.md.
+	Reactive bool
+	// Net, if set, corrects each frame's bitrate. It is off while its gain is measured. See journal/learned-correction.md.
+	Net *hindsight.Net
+	// Watch, if set, is told of each of the Net's choices, for a teacher. It must not keep the Choice.
+	Watch func(from, to string, c *hindsight.Choice)
+}
+
+// Maker returns what estimates its legs.
+func (c Controller) Maker() forecast.Maker { return leg.Maker{Reactive: c.Reactive} }
+
+// String returns the name that Set takes.
+func (c Controller) String() string {
+	switch {
+	case c.Reactive:
+		return "reactive"
+	case c.Net != nil:
+		return "learned"
+	}
+	return "predictive"
+}
+
+// Set chooses a controller by name.
+func (c *Controller) Set(name string) error {
+	switch name {
+	case "predictive":
+		*c = Controller{}
+	case "reactive":
+		*c = Controller{Reactive: true}
+	default:
+		return errors.New("want predictive or reactive")
+	}
+	return nil
+}
+
+// Type is what a flag's help calls its value.
+func (Controller) Type() string { return "name" }
