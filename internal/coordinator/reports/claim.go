@@ -161,7 +161,11 @@ func (k *keeper) onlyReads(other uint64) error {
 	return fmt.Errorf("the cluster %016x, which this one is a copy of, still seals into %s, so this one only reads there", other, k.config.Bucket.Folder())
 }
 
-func (k *keeper) renewClaim() error {
+// renewalsPerLease is one in five minutes by default, as leastWatch needs. A bucket may keep each as a version, and some keep only 10,000.
+const renewalsPerLease = 25
+
+// renewClaim writes the claim if it has news, or is due. How far reports have expired is always news, and matters only before files are deleted.
+func (k *keeper) renewClaim(deleting bool) error {
 	state, now := k.disk.archive.State(), k.config.Bucket.Now()
 	last, err := k.disk.archive.FileAt(state.Sealed)
 	if k.disk.note(err) != nil {
@@ -171,8 +175,15 @@ func (k *keeper) renewClaim() error {
 		Since: cmp.Or(k.claimed, now), Renewed: now, Lease: k.lease(), Retention: k.retention(),
 		File: last.Name, Newest: last.Newest, Expired: state.Expired, Forgotten: state.Forgotten, Holes: k.holes, Others: k.hidden(state.Cluster),
 	}
+	same := claim
+	if same.Renewed = k.renewed.Renewed; !deleting {
+		same.Expired, same.Forgotten = k.renewed.Expired, k.renewed.Forgotten
+	}
+	if age := now - same.Renewed; age >= 0 && age < claim.Lease/renewalsPerLease && same.Equal(k.renewed) {
+		return nil
+	}
 	if err = k.config.Bucket.Claim(k.ctx, state.Cluster, claim); err == nil {
-		k.claimed = claim.Since
+		k.claimed, k.renewed = claim.Since, claim
 	} else {
 		k.watching = 0
 	}

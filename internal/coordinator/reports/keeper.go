@@ -13,7 +13,7 @@ import (
 // loss, or snapshots that were put back. So the manifests are never taken for the whole truth. Every node keeps comparing
 // them with the folder (account.go), and does not call a report absent while a file that may have it is unaccounted for
 // (doubt.go). The leader stores again what only such a file has (regain.go). If its cluster owns the folder
-// (claim.go), it also seals (seal.go), and deletes files by their dates (sweep.go).
+// (claim.go), it also seals (seal.go), and deletes files by their dates (sweep.go), with their old versions (versions.go).
 
 const (
 	// surveyEvery is how soon the status tells of the bucket. 30 days of files take from 2 to 20 requests.
@@ -37,6 +37,10 @@ type keeper struct {
 	settled int
 	// claimed is when this cluster first claimed the folder.
 	claimed int64
+	// renewed is the claim that the folder was last known to have.
+	renewed sealed.Claim
+	// purged is when old versions were last seen to, by the storage's clock.
+	purged int64
 	// watching is since when the storage has worked, as far as this node has seen.
 	watching int64
 	// failures counts the rounds in a row that have failed.
@@ -99,14 +103,16 @@ func (k *keeper) lead() (more bool, err error) {
 	}
 	// Of two clusters that claim the folder at once, one sees the other's claim when it next looks.
 	first := k.claimed == 0
-	if err = k.renewClaim(); first {
+	if err = k.renewClaim(false); first {
 		return err == nil, err
 	}
 	var sealedOne bool
 	if err == nil {
 		sealedOne, err = k.sealOne()
 	}
-	return more || sealedOne, errors.Join(err, k.sweep()) // a bucket that is full can still be swept
+	err = errors.Join(err, k.sweep()) // a bucket that is full can still be swept
+	k.purgeVersions()
+	return more || sealedOne, err
 }
 
 // look surveys the folder, and returns what it saw this time. At first it does so twice.
@@ -118,7 +124,7 @@ func (k *keeper) look() (latest sealed.Survey, err error) {
 		}
 		k.recent = append(k.recent[max(len(k.recent)+1-readTries, 0):], latest)
 	}
-	k.survey = sealed.Merge(k.recent...)
+	k.survey, k.renewed = sealed.Merge(k.recent...), latest.Claims[k.disk.archive.State().Cluster]
 	k.watchClaims()
 	return latest, nil
 }

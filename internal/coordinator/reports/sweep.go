@@ -2,6 +2,7 @@ package reports
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
 	"github.com/harborline/harborline/internal/coordinator/reports/sealed"
@@ -18,6 +19,11 @@ func (k *keeper) sweep() error {
 			spent[other] = true
 		}
 	}
+	tell := sync.OnceFunc(func() {
+		if k.claimed != 0 {
+			k.renewClaim(true) // or the hole would look like a loss. A bucket that is full must be swept all the same
+		}
+	})
 	for _, s := range k.files {
 		if s.Listed {
 			delete(spent, s.Cluster)
@@ -29,6 +35,7 @@ func (k *keeper) sweep() error {
 		}
 		due := s.expired && s.Latest < now-keep
 		if committed.Name != s.Path && (due || k.superseded(s, committed)) {
+			tell()
 			if err := bucket.Delete(k.ctx, s.Name); err != nil {
 				return err
 			}

@@ -101,7 +101,7 @@ func Start(t testing.TB, listener net.Listener) *Storage {
 	if address == "" {
 		memory := s3mem.New()
 		s.must(memory.CreateBucket("reports"))
-		address = serve(nil, gofakes3.New(memory).Server()) + "/reports"
+		address = serve(nil, withNoRules(gofakes3.New(memory).Server())) + "/reports"
 	}
 	target, err := url.Parse(address)
 	s.must(err)
@@ -118,6 +118,30 @@ func Start(t testing.TB, listener net.Listener) *Storage {
 		}
 	})) + "/" + s.bucket + "/" + s.folder
 	return s
+}
+
+// withNoRules answers for lifecycle rules, which gofakes3 would take for a listing.
+func withNoRules(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("lifecycle") {
+			Refuse(http.StatusNotFound, "NoSuchLifecycleConfiguration")(w, r, next)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// KeepVersions turns them on, for the whole bucket.
+func (s *Storage) KeepVersions() { s.must(s.direct.EnableVersioning(s.t.Context(), s.bucket)) }
+
+// Versions returns the name of each version that has bytes, current or not.
+func (s *Storage) Versions() (names []string) {
+	for object := range s.direct.ListObjectsIter(s.t.Context(), s.bucket, minio.ListObjectsOptions{Prefix: s.folder, Recursive: true, WithVersions: true}) {
+		if s.must(object.Err); !object.IsDeleteMarker {
+			names = append(names, strings.TrimPrefix(object.Key, s.folder))
+		}
+	}
+	return names
 }
 
 func (s *Storage) must(err error) {

@@ -74,6 +74,7 @@ func Open(address string) (*Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--bucket: %w", err)
 	}
+	client.SetS3EnableDualstack(strings.Contains(u.Hostname(), ".dualstack.")) // or it would put that into any host of Amazon's
 	name, prefix, _ := strings.Cut(strings.Trim(u.Path, "/")+"/", "/")
 	return &Bucket{*client, name, prefix, make(chan struct{}, mostReaders), checked}, nil
 }

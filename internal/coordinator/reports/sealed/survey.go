@@ -1,12 +1,14 @@
 package sealed
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"path"
 	"slices"
 	"strconv"
@@ -16,6 +18,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 // These start with an underscore, as indexFolder does.
@@ -45,6 +48,13 @@ type Claim struct {
 	Others map[string]int64 `json:"others,omitempty"`
 }
 
+// Equal reports whether two claims say the same.
+func (c Claim) Equal(other Claim) bool {
+	ours, _ := json.Marshal(c)
+	theirs, _ := json.Marshal(other)
+	return bytes.Equal(ours, theirs)
+}
+
 // A Hole is a run of positions that were sealed once. None was stored after Newest.
 type Hole struct {
 	First  archive.Position `json:"first"`
@@ -60,8 +70,15 @@ func ClaimName(cluster uint64) string { return fmt.Sprintf("%s%016x", claimFolde
 // Claim writes a cluster's.
 func (b *Bucket) Claim(ctx context.Context, cluster uint64, c Claim) error {
 	text, _ := json.Marshal(c)
-	return b.put(ctx, ClaimName(cluster), text)
+	err := b.put(ctx, ClaimName(cluster), text)
+	if refusal, _ := errors.AsType[minio.ErrorResponse](err); refusal.StatusCode == http.StatusTooManyRequests && wait.For(ctx, rewriteAfter) {
+		err = b.put(ctx, ClaimName(cluster), text)
+	}
+	return err
 }
+
+// rewriteAfter is for Cloudflare's R2, which takes one write a second to each name.
+const rewriteAfter = 1100 * time.Millisecond
 
 // An Entry is a file of which the folder shows some trace: itself, its index, or its name in a claim.
 type Entry struct {
@@ -186,7 +203,11 @@ func (b *Bucket) DeleteClaim(ctx context.Context, cluster uint64) error {
 }
 
 func (b *Bucket) remove(ctx context.Context, name string) error {
+	return b.removeVersion(ctx, name, "")
+}
+
+func (b *Bucket) removeVersion(ctx context.Context, name, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return explain("deleting", name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+	return explain("deleting", name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{VersionID: id}))
 }

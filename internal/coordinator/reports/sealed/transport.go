@@ -14,6 +14,8 @@ import (
 type transport struct {
 	http.RoundTripper
 	clock atomic.Pointer[reading]
+	// versioned is set once the storage has given an object a version.
+	versioned atomic.Bool
 }
 
 // A reading is the storage's date, and when that was heard.
@@ -32,9 +34,14 @@ func (t *transport) RoundTrip(req *http.Request) (*http.Response, error) {
 		date = time.Now()
 	}
 	t.clock.Store(&reading{date.Add(time.Second), time.Now()}) // it was rounded down
+	if id := answer.Header.Get("X-Amz-Version-Id"); id != "" && id != "null" {
+		t.versioned.Store(true)
+	}
 	element := "<Code>"
 	if answer.StatusCode == http.StatusOK && req.URL.Query().Has("list-type") {
 		element = "<ListBucket"
+	} else if answer.StatusCode == http.StatusOK && req.URL.Query().Has("versions") {
+		element = "Versions"
 	} else if answer.StatusCode != http.StatusNotFound {
 		return answer, nil
 	}
