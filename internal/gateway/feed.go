@@ -9,7 +9,7 @@ import (
 	"github.com/pion/webrtc/v4"
 )
 
-// giveUpAfter is far longer than a tool takes to work off a backlog.
+// giveUpAfter is how long a tool may be behind, and come no nearer.
 const giveUpAfter = 10 * time.Second
 
 const nothingComes = "No whole frame has come from the tool for some seconds. If it is sending, it must keep to one SSRC for each track, or else make a new offer, and keep its packets under 8,000 bytes and its pictures under 1 MB."
