@@ -53,7 +53,7 @@ func Apply(cmd *cobra.Command) (Applied, error) {
 		}
 	}
 	flags.VisitAll(func(f *pflag.Flag) {
-		if value := os.Getenv(EnvName(f.Name)); value != "" && settable(f.Name) {
+		if value := os.Getenv(EnvName(f.Name)); value != "" && settable(f.Name) && !isLink(EnvName(f.Name), value) {
 			found[f.Name] = setting{value, EnvName(f.Name)}
 		}
 	})

@@ -116,3 +116,14 @@ func TestANodeRefusesAMisspeltNameInItsEnvironment(t *testing.T) {
 		})
 	}
 }
+
+func TestAKubernetesServicesAddressIsNoSetting(t *testing.T) {
+	for value, want := range map[string]string{"tcp://10.96.0.7:443": "443", "8443": "8443"} {
+		t.Setenv("HARBORLINE_WEB_PORT", value)
+		_, relay := program()
+		relay.Flags().Uint16("web-port", 443, "")
+		if _, err := Apply(relay); err != nil || relay.Flag("web-port").Value.String() != want {
+			t.Errorf("%s gives the port %s, and %v", value, relay.Flag("web-port").Value, err)
+		}
+	}
+}

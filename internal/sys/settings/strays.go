@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,12 @@ const Strict = "strict-environment"
 
 // otherNames are no flags: a backend's secret, those that Kubernetes and Docker's links make for a service of our name, and those of the tests.
 var otherNames = regexp.MustCompile(`^HARBORLINE_(SECRET|(.+_)?(SERVICE_.+|ENV_.+|PORT(_\d.*)?)|TEST_.+|LONG|STRICT|SOAK|FLOOD|SEALED)$`)
+
+// isLink reports whether a variable is such a service's address. That of one named harborline-web has the name of a relay's --web-port.
+func isLink(name, value string) bool {
+	scheme, _, _ := strings.Cut(value, "://")
+	return strings.HasSuffix(name, "_PORT") && slices.Contains([]string{"tcp", "udp", "sctp"}, scheme) && scheme != value
+}
 
 // checkEnvironment refuses a name that stands for no flag of any command.
 func checkEnvironment(root *cobra.Command) error {
