@@ -45,6 +45,7 @@ type Client struct {
 	config    *tls.Config
 	dial      Dialer
 	opener    opener
+	detours   *detours
 }
 
 // New returns a client for a party or an operator, whose token has the pin.
@@ -81,7 +82,8 @@ func newClient(config *tls.Config, dial Dialer) *Client {
 	var dialer atomic.Pointer[Dialer]
 	dialer.Store(&dial)
 	forget := func() { dialer.Store(nil); end() }
-	return &Client{end: forget, config: config.Clone(), dial: dial, transport: &http.Transport{
+	around := &detours{to: map[string]string{}, shunned: map[string]time.Time{}}
+	return &Client{end: forget, detours: around, config: config.Clone(), dial: dial, transport: &http.Transport{
 		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			dial := dialer.Load()
 			if dial == nil {
@@ -90,7 +92,7 @@ func newClient(config *tls.Config, dial Dialer) *Client {
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 			defer cancel()
 			defer context.AfterFunc(life, cancel)()
-			conn, err := (*dial)(ctx, network, addr)
+			conn, err := around.dial(ctx, *dial, network, addr)
 			if err != nil {
 				return nil, err
 			}
@@ -169,7 +171,11 @@ func Final(err error) bool {
 // Hello says h to one coordinator, once.
 func (c *Client) Hello(ctx context.Context, addr, token string, h meet.Hello) (w meet.Welcome, err error) {
 	h.Protocol = cmp.Or(h.Protocol, meet.Protocol)
-	err = c.call(ctx, http.MethodPost, addr, "/v1/hello", token, h, &w)
+	var used net.Conn
+	err = c.call(noting(ctx, &used), http.MethodPost, addr, "/v1/hello", token, h, &w)
+	if w.Partial {
+		c.leave(ctx, addr, used) // for the next Hello
+	}
 	if err = cmp.Or(err, checkProtocol(addr, w.Protocol)); err != nil {
 		return meet.Welcome{}, err
 	}
@@ -304,6 +310,16 @@ func AsPage(ctx context.Context, origin string) context.Context {
 
 // open returns the body of a successful answer.
 func (c *Client) open(ctx context.Context, method, addr, path, token string, body []byte) (io.ReadCloser, error) {
+	for detour := 0; ; detour++ {
+		var used net.Conn
+		answer, err := c.openOnce(noting(ctx, &used), method, addr, path, token, body)
+		if !isUnavailable(err) || detour == mostDetours || !c.leave(ctx, addr, used) {
+			return answer, err
+		}
+	}
+}
+
+func (c *Client) openOnce(ctx context.Context, method, addr, path, token string, body []byte) (io.ReadCloser, error) {
 	req, err := http.NewRequestWithContext(passingVerdicts(ctx), method, "https://"+addr+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

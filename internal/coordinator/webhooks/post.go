@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/backend"
+	"github.com/harborline/harborline/internal/sys/redial"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -33,7 +34,7 @@ func newClient() *http.Client {
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 3*newAtOnce
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
 	return &http.Client{
-		Transport: transport, Timeout: answerPatience,
+		Transport: &redial.Transport{Model: transport}, Timeout: answerPatience,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
+	"github.com/harborline/harborline/internal/sys/redial"
 )
 
 func TestEventsComeThoughTheLeaderHasNoReceiverOrCannotReachIt(t *testing.T) {
@@ -137,7 +138,7 @@ func TestADeadHTTP2ConnectionIsReplaced(t *testing.T) {
 		go receiver.Serve(way)
 		defer receiver.Close()
 		s, _ := Open(r.config)
-		transport := s.client.Transport.(*http.Transport)
+		transport := s.client.Transport.(*redial.Transport).Model
 		transport.Protocols, transport.DialContext, transport.Proxy = &h2, way.dial, nil
 		post := func() bool { return s.post(r.Context(), loss{}.event()) }
 		if !post() {

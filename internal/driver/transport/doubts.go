@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -86,10 +87,41 @@ func (c *conn) Handshook(err error) {
 	}
 }
 
+// Shun is for a coordinator that cannot serve. It reports whether its name has another address in that family that is worth a try.
+func (c *conn) Shun() bool {
+	if c.step.How != TCP {
+		return false // the proxy chooses
+	}
+	doubts, port := &c.by.access.doubts, netip.MustParseAddrPort(c.step.To).Port()
+	hasOther := slices.ContainsFunc(c.addrs, func(a netip.Addr) bool {
+		other := Step{Network: c.step.Network, How: TCP, To: netip.AddrPortFrom(a, port).String()}
+		isOther := a != c.to && a.Is4() == c.to.Is4()
+		return isOther && doubts.since(other).IsZero() && doubts.mayTry(other)
+	})
+	if hasOther {
+		doubts.set(c.step, time.Now())
+	}
+	return hasOther
+}
+
 // doubts has when each step last failed to lead to the cluster, or will have if its handshake goes unanswered.
 type doubts struct {
 	mu     sync.Mutex
 	failed map[Step]time.Time
+	// left has when a coordinator was last left for the sake of each step.
+	left map[Step]time.Time
+}
+
+// mayTry says yes once in a grudge, so that a way that is dead is no reason to leave again and again.
+func (all *doubts) mayTry(s Step) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	maps.DeleteFunc(all.left, func(_ Step, at time.Time) bool { return time.Since(at) > grudge })
+	_, tried := all.left[s]
+	if !tried {
+		put(&all.left, s, time.Now())
+	}
+	return !tried
 }
 
 func (all *doubts) set(s Step, failed time.Time) {

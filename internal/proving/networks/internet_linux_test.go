@@ -64,6 +64,8 @@ type host struct {
 	nameServers []string
 	// behindStub are those that systemd would list.
 	behindStub []string
+	// hosts, if set, is the file that its programs have for /etc/hosts.
+	hosts string
 }
 
 func check(t *testing.T, err error) {
@@ -94,6 +96,9 @@ func (h *host) command(args ...string) *exec.Cmd {
 		const script = `mount -t tmpfs none /run; mkdir -p /run/systemd/resolve; printf 'nameserver %s\n' $0 >/run/systemd/resolve/resolv.conf; exec "$@"`
 		args = append([]string{"sh", "-ec", script, strings.Join(h.behindStub, " ")}, args...)
 	}
+	if h.hosts != "" {
+		args = append([]string{"sh", "-ec", `mount --bind "$0" /etc/hosts; exec "$@"`, h.hosts}, args...)
+	}
 	cmd := isp.Command(filepath.Join(h.t.TempDir(), "resolv.conf"), h.nameServers, args...)
 	cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
 	return cmd
@@ -110,8 +115,8 @@ func (h *host) start(cmd *exec.Cmd) (exited <-chan struct{}) {
 	return done
 }
 
-// newInternet starts three coordinators, and a relay in each of these sets of families.
-func newInternet(t *testing.T, relays ...family) *internet {
+// newBareInternet has keys, but no cluster yet.
+func newBareInternet(t *testing.T) *internet {
 	need.TimeOrCI(t)
 	need.Root(t)
 	need.Program(t, "ip")
@@ -130,19 +135,24 @@ func newInternet(t *testing.T, relays ...family) *internet {
 	var err error
 	n.keys, err = auth.Load(n.keysDir, auth.Coordinator)
 	check(t, err)
-	program := localtest.Binary(t)
+	return n
+}
+
+// newInternet starts three coordinators, and a relay in each of these sets of families.
+func newInternet(t *testing.T, relays ...family) *internet {
+	n, program := newBareInternet(t), localtest.Binary(t)
 	for i := range 3 {
 		n.servers.start(n.servers.command(program, "coordinator", "--id", fmt.Sprint(i), "--peers", byIPv4, "--listen", fmt.Sprint(":", 7400+i),
 			"--keys", filepath.Join(n.keysDir, "coordinator"), "--data", t.TempDir(), "--bootstrap", "--web", fmt.Sprint(":", 7410+i)))
 	}
 	for i, f := range relays {
-		n.startRelay(program, fmt.Sprint("r", i), 7500+2*i, f)
+		n.startRelay(program, fmt.Sprint("r", i), 7500+2*i, f, byIPv4)
 	}
 	n.awaitReady()
 	return n
 }
 
-func (n *internet) startRelay(program, id string, port int, f family) {
+func (n *internet) startRelay(program, id string, port int, f family, url string) {
 	at := func(ip string) string { return net.JoinHostPort(ip, fmt.Sprint(port)) }
 	listen, about := at("::"), []string{"--advertise", at(servers4), "--advertise6", servers6}
 	if f != both {
@@ -154,7 +164,7 @@ func (n *internet) startRelay(program, id string, port int, f family) {
 		n.router.t.Fatalf("%v: %s", err, out)
 	}
 	cert := untrustedCertificate(n.router.t)
-	relay := n.servers.command(append([]string{program, "relay", "--id", id, "--listen", listen, "--url", byIPv4, "--clock-within", "1ms",
+	relay := n.servers.command(append([]string{program, "relay", "--id", id, "--listen", listen, "--url", url, "--clock-within", "1ms",
 		"--web-cert", cert, "--web-key", cert, "--browsers", "4", "--web-port", fmt.Sprint(port + 1), "--keys", filepath.Join(n.keysDir, "relays", id)}, about...)...)
 	n.servers.start(relay)
 	n.relays = append(n.relays, relay)

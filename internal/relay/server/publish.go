@@ -3,12 +3,16 @@ package server
 import (
 	"context"
 	"errors"
+	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/sys/redial"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
@@ -19,11 +23,45 @@ const (
 	firstRetry = 50 * time.Millisecond
 	// morePause is between pages of removals, and keeps within what a coordinator lets one relay ask.
 	morePause = 50 * time.Millisecond
+	// mostPerName is above the size of any cluster.
+	mostPerName = 8
 )
 
-// publish keeps one coordinator told of the relay's state. Each has its own
+// publish follows a coordinator's name as it moves. One with several addresses may stand for as many coordinators, and each needs to be told.
+func (s *Server) publish(ctx context.Context, name string) {
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	tell := func(addrs ...string) context.CancelFunc {
+		ctx, stop := context.WithCancel(ctx)
+		for _, addr := range addrs {
+			telling.Go(func() { s.publishTo(ctx, addr) })
+		}
+		return stop
+	}
+	stop := tell(name)
+	var known []string
+	for pause := time.Duration(0); wait.For(ctx, pause); {
+		var found []string
+		for _, a := range redial.Addresses(ctx, net.DefaultResolver, name) {
+			found = append(found, a.String())
+		}
+		switch pause = redial.Every; {
+		case len(found) == 0 || slices.Equal(found, known):
+			continue
+		case len(found) > 1:
+			stop()
+			stop = tell(found[:min(len(found), mostPerName)]...)
+		case known != nil:
+			stop()
+			stop = tell(name)
+		}
+		known = found
+	}
+}
+
+// publishTo keeps one coordinator told of the relay's state. Each has its own
 // goroutine and connection, so one that hangs delays no other.
-func (s *Server) publish(ctx context.Context, addr string) {
+func (s *Server) publishTo(ctx context.Context, addr string) {
 	identity := s.identity.Load()
 	c := client.ForNode(identity, nil)
 	defer func() { c.End() }()

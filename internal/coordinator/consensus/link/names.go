@@ -27,11 +27,13 @@ type Dialer struct {
 	// saving is held to write the file, which may hang.
 	saving, mu sync.Mutex
 	reached    map[string]string
+	// open has the connections that were made by a name.
+	open map[destination]map[*namedConn]bool
 }
 
 // NewDialer takes a file that cannot be read for empty, since names can be looked up again.
 func NewDialer(path string) *Dialer {
-	d := &Dialer{Dialer: net.Dialer{Timeout: Timeout}, path: path}
+	d := &Dialer{Dialer: net.Dialer{Timeout: Timeout}, path: path, open: map[destination]map[*namedConn]bool{}}
 	if text, _ := os.ReadFile(path); json.Unmarshal(text, &d.reached) != nil || d.reached == nil {
 		d.reached = map[string]string{}
 	}
@@ -82,7 +84,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, addr string) (net.Con
 		select {
 		case r := <-results:
 			if r.conn != nil {
-				return r.conn, nil
+				return d.follow(addr, r.conn), nil
 			}
 			err = cmp.Or(err, r.err)
 		case <-ctx.Done():

@@ -19,6 +19,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/harborline/harborline/internal/sys/redial"
 )
 
 const (
@@ -64,7 +66,7 @@ func Open(address string) (*Bucket, error) {
 		return nil, err
 	}
 	plain.ResponseHeaderTimeout = requestTimeout
-	checked := &transport{RoundTripper: plain}
+	checked := &transport{RoundTripper: &redial.Transport{Model: plain}}
 	// The variable is often the machine's own region, and the client would change the host to match it.
 	region := cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"))
 	client, err := minio.NewCore(u.Host, &minio.Options{
