@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // A Pin is the public key of a cluster's CA. Since a party has the key itself
@@ -22,6 +23,15 @@ func (r Role) serverName() string { return string(r) + ".harborline" }
 
 // ErrForeign says that a node answered, but was not signed by the pinned CA.
 var ErrForeign = errors.New("belongs to another cluster")
+
+// An errNoNode is the ErrForeign of a certificate that no cluster has made.
+type errNoNode struct{ wanted Role }
+
+func (e errNoNode) Error() string {
+	return fmt.Sprintf("what answers has no %s's certificate: this may be the port for browsers, a proxy, or a Wi-Fi's sign-in page", e.wanted)
+}
+
+func (errNoNode) Unwrap() error { return ErrForeign }
 
 // ClientTLS trusts only the pinned cluster's nodes of one role, at any address.
 // It ignores dates, as a phone's clock may be wrong.
@@ -42,6 +52,9 @@ func (p Pin) verify(leaf *x509.Certificate, role Role) error {
 	}
 	ca := x509.Certificate{PublicKey: key}
 	if ca.CheckSignature(x509.ECDSAWithSHA256, leaf.RawTBSCertificate, leaf.Signature) != nil {
+		if !slices.ContainsFunc(leaf.DNSNames, func(name string) bool { return strings.HasSuffix(name, ".harborline") }) {
+			return errNoNode{role}
+		}
 		return fmt.Errorf("this %s %w", role, ErrForeign)
 	}
 	if !slices.Contains(leaf.DNSNames, role.serverName()) {
