@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/harborline/internal/relay"
@@ -33,8 +34,9 @@ type Plane struct {
 	Shapes func(device int) bool
 	Log    *slog.Logger
 
-	Meter Meter
-	rings rings
+	Meter        Meter
+	rings        rings
+	pressedUntil atomic.Int64
 }
 
 // A Port is a way to move UDP packets.

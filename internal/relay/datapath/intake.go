@@ -1,12 +1,12 @@
 package datapath
 
 import (
-	"cmp"
 	"net/netip"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/relay"
+	"github.com/harborline/harborline/internal/relay/envelope"
 )
 
 // An intake hands one goroutine's datagrams to the relay, out of their envelopes if they are a browser's.
@@ -14,8 +14,8 @@ type intake struct {
 	Hand
 	out relay.Send
 	now time.Duration
-	// shedding drops Media, to catch up.
-	shedding bool
+	// pressure says what to drop, to catch up.
+	pressure pressure
 	// kept is the header of the last packet that the relay kept.
 	kept wire.Header
 }
@@ -36,12 +36,16 @@ func (in *intake) take(from relay.Peer, datagram []byte) {
 		in.receive(from, datagram)
 		return
 	}
+	if in.pressure >= shedPictures && envelope.Holds(datagram) > relay.MostSmall {
+		in.Plane.Meter.Drop(Shed, 1) // unopened, or the more came the less would be carried
+		return
+	}
 	in.Plane.Sessions.Open(in.now, from.Addr, datagram, func(_ netip.AddrPort, packet []byte) bool { return in.receive(from, packet) })
 }
 
 func (in *intake) receive(from relay.Peer, packet []byte) (kept bool) {
 	h, _ := wire.ParseHeader(packet) // first, as the relay stamps over it
-	if in.shedding && h.Type == wire.Media {
+	if in.pressure >= standing && h.Type == wire.Media && in.sheds(from, h, packet) {
 		in.Plane.Meter.Drop(Shed, 1)
 		return false
 	}
@@ -51,21 +55,10 @@ func (in *intake) receive(from relay.Peer, packet []byte) (kept bool) {
 	return kept
 }
 
-// A queue is overloaded once its packets have been Late throughout OverloadAfter, which is longer than a hiccup, and until it has shed none for as long.
-const Late, OverloadAfter = 10 * time.Millisecond, 100 * time.Millisecond
-
-// An overload watches a queue in which feedback and signs of life wait behind Media, as they do in envelopes, which all look alike.
-type overload struct{ lateSince, until time.Duration }
-
-// sheds takes how long each batch has waited, and reports whether to drop its Media.
-func (o *overload) sheds(now, waited time.Duration) bool {
-	if waited <= Late {
-		o.lateSince = 0
-		return false
+// sheds is for Media in a queue that stands. What claims to be sound has been let past the pictures, so it is held to its share from the first.
+func (in *intake) sheds(from relay.Peer, h wire.Header, packet []byte) bool {
+	if !relay.ClaimsSound(h, len(packet)) {
+		return in.pressure >= shedPictures
 	}
-	if o.lateSince = cmp.Or(o.lateSince, now); now >= o.until && now-o.lateSince <= OverloadAfter {
-		return false
-	}
-	o.until = now + OverloadAfter
-	return true
+	return in.pressure >= shedSound || in.Plane.Relay.OverSoundShare(in.now, from, h, packet)
 }

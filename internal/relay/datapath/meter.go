@@ -15,7 +15,7 @@ const (
 	Stale       Loss = iota // waited too long to be read, or was held too long after that
 	Unsent                  // the kernel would not take it
 	TLSBacklog              // its receiver's connection was behind, or gone
-	Shed                    // Media, while the browsers' queue was overloaded
+	Shed                    // Media, while its worker was overloaded
 	Unforwarded             // unsent, and for a seated lane. A reply's address may be forged, so that is no fault of the relay's.
 	CardBehind              // a network card had no room for a frame
 	losses

@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -10,7 +11,7 @@ func TestMediaIsShedForAQueueThatStandsAndNotForHiccups(t *testing.T) {
 	shed := func(waited func(now time.Duration) time.Duration) (batches int) {
 		var o overload
 		for now := time.Second; now < 2*time.Second; now += ms {
-			if o.sheds(now, waited(now)) {
+			if o.judge(now, waited(now), true) >= standing {
 				batches++
 			}
 		}
@@ -21,5 +22,21 @@ func TestMediaIsShedForAQueueThatStandsAndNotForHiccups(t *testing.T) {
 	}
 	if n := shed(func(time.Duration) time.Duration { return 30 * ms }); n < 850 {
 		t.Errorf("%d batches of 1,000 were shed from a queue that never emptied", n)
+	}
+}
+
+func TestHandshakesGiveWayFirstThenPicturesAndThenSound(t *testing.T) {
+	var o overload
+	var order []pressure
+	for now := time.Second; now < 5*time.Second; now += time.Millisecond {
+		if p := o.judge(now, (now-time.Second)/20, true); !slices.Contains(order, p) { // 5% too much
+			order = append(order, p)
+		}
+	}
+	if !slices.Equal(order, []pressure{calm, pressed, standing, shedPictures, shedSound}) {
+		t.Errorf("it went through %v", order)
+	}
+	if p := o.judge(5*time.Second, time.Second, false); p != calm {
+		t.Errorf("with its queue empty, it is at %v", p)
 	}
 }

@@ -21,7 +21,7 @@ type Worker struct {
 	// sinks are offered each packet in order.
 	sinks      []Sink
 	browsers   bool
-	overload   overload
+	overloads  [2]overload // by source
 	arrivals   [BatchSize]arrival
 	footprints footprints
 
@@ -33,6 +33,9 @@ type Worker struct {
 	taken   int
 	napping bool
 }
+
+// ringAt is where a ring is among the sources of a worker that has one: after its socket.
+const ringAt = 1
 
 // A Source is a queue of datagrams.
 type Source interface {
@@ -98,7 +101,9 @@ func (w *Worker) run() {
 		}
 		took := time.Now()
 		for i, in := range slices.Backward(w.sources) {
-			w.Handle(in, filled[i], took)
+			if w.handle(in, &w.overloads[i], filled[i], took); w.ringed && i == ringAt {
+				w.Plane.Kernel.Behind(w.index, w.pressure >= standing)
+			}
 		}
 		behind := false
 		for _, out := range w.sinks {
@@ -135,16 +140,21 @@ func (w *Worker) rest(fds []unix.PollFd, behind bool) {
 }
 
 // Handle forwards the n datagrams that a source had in hand by the time took.
-func (w *Worker) Handle(in Source, n int, took time.Time) {
+func (w *Worker) Handle(in Source, n int, took time.Time) { w.handle(in, &w.overloads[0], n, took) }
+
+func (w *Worker) handle(in Source, queue *overload, n int, took time.Time) {
 	if n == 0 {
+		*queue, w.pressure = overload{}, calm
 		return
 	}
 	waited := in.Waited(took)
-	if !w.begin(took, n, waited) {
-		return
+	fresh := w.begin(took, n, waited)
+	if w.pressure = queue.judge(w.Plane.Clock(took), waited, n == BatchSize); w.pressure >= pressed {
+		w.Plane.pressedUntil.Store(int64(w.Plane.Clock(took) + pressedAfter))
 	}
-	w.shedding = w.browsers && w.overload.sheds(w.now, waited) && n == BatchSize
-	w.takeAll(in, n)
+	if fresh {
+		w.takeAll(in, n)
+	}
 }
 
 func (w *Worker) add(to relay.Peer, packet []byte) {

@@ -149,3 +149,14 @@ func TestBrowsersShakeHandsThroughAFloodOfForgedChecks(t *testing.T) {
 		}
 	})
 }
+
+func TestHandshakesSlowToATrickleWhileTheRelayIsPressed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.pacer.pressed = func() bool { return true }
+		times := w.crowd(40)
+		if took := times[len(times)-1] - times[0]; times[0] == 0 || took < 500*time.Millisecond {
+			t.Errorf("they had shaken hands at %v", times)
+		}
+	})
+}

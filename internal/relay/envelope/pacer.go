@@ -13,6 +13,8 @@ const (
 	answerCost   = 250 * time.Microsecond
 	// signingCost is charged once a browser has signed our ClientHello, which one that forged its address never saw.
 	signingCost = time.Millisecond
+	// trickle is how many times as much they are charged while the relay is pressed. They do not stop, as some are for calls under way.
+	trickle = 16
 	// mostCredit makes up for a sleep that overran.
 	mostCredit = 2 * time.Millisecond
 )
@@ -20,7 +22,8 @@ const (
 // A pacer spaces out the steps of handshakes, so that a crowd of them does not stall the calls.
 // Those that have been answered go before those that have yet to begin, so the work in hand stays small.
 type pacer struct {
-	cores int
+	cores   int
+	pressed func() bool // or nil
 
 	mu      sync.Mutex
 	answers queue
@@ -99,6 +102,9 @@ func (p *pacer) forget(s *session) {
 }
 
 func (p *pacer) charge(cost time.Duration) {
+	if p.pressed != nil && p.pressed() {
+		cost *= trickle
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if least := time.Now().Add(-mostCredit); p.due.Before(least) {

@@ -12,6 +12,9 @@ struct header {
 	__be32 seat, counter, mac;
 };
 
+// This bit of from marks Media that holds only sound.
+#define SOUND_ALONE 0x40
+
 #define UDP4 (sizeof(struct ethhdr) + sizeof(struct iphdr))
 #define UDP6 (sizeof(struct ethhdr) + sizeof(struct ipv6hdr))
 #define LONGEST_HEADERS (UDP6 + sizeof(struct udphdr) + sizeof(struct header))

@@ -20,32 +20,46 @@ func envelopeOf(n int) []byte {
 	return b[:16+n*37%1457]
 }
 
-func TestARingKeepsPacketsWholeAndInOrderThroughBothItsBuffersAndCountsWhatOverflows(t *testing.T) {
+// ringed returns a program that is not attached, with one worker's ring.
+func ringed(t *testing.T) (*Forwarder, *ring.Ring) {
 	need.Root(t)
-	var f Forwarder
+	f := &Forwarder{placeOf: map[uint32]uint32{}, lastPlace: map[uint32]uint32{}, lastID: map[uint32]uint32{}}
 	own := netip.MustParseAddr("198.18.0.1")
 	if err := f.load(Config{Listen: netip.AddrPortFrom(own, 7500), WebPort: 7501, Workers: 1, Now: monotonic}, []netip.Addr{own}); err != nil {
 		t.Fatal(err)
 	}
-	defer f.Close()
+	t.Cleanup(f.Close)
 	r, err := ring.Open()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer r.Close()
+	t.Cleanup(r.Close)
 	if err := f.Divert([]*ring.Ring{r}); err != nil {
 		t.Fatal(err)
 	}
 	f.Renew()
+	return f, r
+}
+
+// arrive runs the program on a datagram from 198.18.0.2:9 that came at a time by the wall clock, or with no stamp at 0.
+func (f *Forwarder) arrive(t *testing.T, port uint16, datagram []byte, came int64) {
+	frame := append([]byte{12: 8, 14: 0x45, 23: 17, 26: 198, 18, 0, 2, 198, 18, 0, 1, 0, 9, 41: 0}, datagram...)
+	binary.BigEndian.PutUint16(frame[16:], uint16(len(frame)-14))
+	binary.BigEndian.PutUint16(frame[36:], port)
+	binary.BigEndian.PutUint16(frame[38:], uint16(len(frame)-34))
+	const stampOffset = 152 // in struct __sk_buff
+	context := binary.NativeEndian.AppendUint64(make([]byte, stampOffset), uint64(came))
+	if _, err := f.objects.Forward.Run(&ebpf.RunOptions{Data: frame, Context: context}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARingKeepsPacketsWholeAndInOrderThroughBothItsBuffersAndCountsWhatOverflows(t *testing.T) {
+	f, r := ringed(t)
 	sent, taken := 0, 0
 	send := func(n int) {
 		for range n {
-			frame := append([]byte{12: 8, 14: 0x45, 23: 17, 26: 198, 18, 0, 2, 198, 18, 0, 1, 0, 9, 7501 >> 8, 7501 & 0xff, 41: 0}, envelopeOf(sent)...)
-			binary.BigEndian.PutUint16(frame[16:], uint16(len(frame)-14))
-			binary.BigEndian.PutUint16(frame[38:], uint16(len(frame)-34))
-			if _, err := f.objects.Forward.Run(&ebpf.RunOptions{Data: frame}); err != nil {
-				t.Fatal(err)
-			}
+			f.arrive(t, 7501, envelopeOf(sent), 0)
 			sent++
 		}
 	}

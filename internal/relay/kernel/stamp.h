@@ -44,6 +44,7 @@ static __always_inline struct header stamp(struct header h, struct tally *t, int
 {
 	__u32 count = media ? __sync_fetch_and_add(&t->copies, size << 32 | 1) + 1 : ONCE(t->copies);
 	__u64 news = ONCE(t->news);
+	h.from &= ~SOUND_ALONE;
 	h.to = bpf_htons(news >> 32);
 	h.seat = bpf_htonl(news);
 	h.mac = bpf_htonl(clock << STAMP_COUNT_BITS | count % (1 << STAMP_COUNT_BITS));

@@ -127,53 +127,71 @@ type heap struct {
 func (h *heap) Waited(time.Time) time.Duration      { return h.waited }
 func (h *heap) Datagram(i int) (relay.Peer, []byte) { return h.from, h.datagrams[i] }
 
-// A bin is a sink that counts packets by type, and sends none.
+// A bin is a sink that counts packets by size, and sends none.
 type bin struct {
 	room [2048]byte
-	sent map[wire.Type]int
+	sent map[int]int
 }
 
 func (b *bin) Room(time.Duration, relay.Peer) ([]byte, bool) { return b.room[:0], true }
-func (b *bin) Add(_, packet []byte)                          { b.sent[wire.Type(packet[0])]++ }
+func (b *bin) Add(_, packet []byte)                          { b.sent[len(packet)]++ }
 func (*bin) Flush() bool                                     { return false }
 func (*bin) Footprint(relay.Peer, *prefetch.List)            {}
 
-// heapOf has Feedback and Media in turn.
+// heapOf has in turn a picture, sound, and Feedback twice.
 func heapOf(a, b *caller, waited time.Duration) *heap {
 	page := a.conn.(*browser)
 	h := &heap{from: relay.Peer{Addr: page.socket.Load().LocalAddr().(*net.UDPAddr).AddrPort(), Browser: true}, waited: waited}
 	for i := range h.datagrams {
-		h.datagrams[i] = page.seal(a.packet(wire.Media+wire.Type(i%2), 100, b.lane.Mask()))
+		h.datagrams[i] = page.seal(a.packet(wire.Media+wire.Type(i%4/2), []int{pictureSize, soundSize, feedbackSize, feedbackSize}[i%4], b.lane.Mask()))
 	}
 	return h
 }
 
-func TestAWorkerThatStaysBehindShedsMediaAndNothingElse(t *testing.T) {
+const pictureSize, soundSize, feedbackSize = 1000, 120, 100
+
+func TestAWorkerThatStaysBehindShedsPicturesThenSoundAndNothingElse(t *testing.T) {
 	r := loopbackRig(t)
 	a, b := r.twoBrowsers()
-	out := &bin{sent: map[wire.Type]int{}}
+	out := &bin{sent: map[int]int{}}
 	w, start, sent := datapath.NewWorker(&r.server.plane, out), time.Now(), out.sent
-	const late, overloadAfter = datapath.Late, datapath.OverloadAfter
-	const half = datapath.BatchSize / 2
+	const late, all = 2 * datapath.Late, datapath.BatchSize / 4
 	for i, step := range []struct {
-		waited time.Duration
-		media  int
-	}{{2 * late, half}, {2 * late, half}, {2 * late, 0}, {0, half}, {0, half}, {2 * late, half}} {
+		waited          time.Duration
+		pictures, sound int
+	}{{late, all, all}, {late, all, all}, {late, 0, all}, {10 * late, 0, 0}, {0, all, all}, {0, all, all}, {late, all, all}} {
 		clear(sent)
-		w.Handle(heapOf(a, b, step.waited), datapath.BatchSize, start.Add(time.Duration(i)*overloadAfter*2/3))
-		if sent[wire.Media] != step.media || sent[wire.Feedback] != half {
-			t.Errorf("batch %d: it sent %v, want %d of Media and all the Feedback", i, sent, step.media)
+		w.Handle(heapOf(a, b, step.waited), datapath.BatchSize, start.Add(time.Duration(i)*datapath.OverloadAfter*2/3))
+		if sent[pictureSize] != step.pictures || sent[soundSize] != step.sound || sent[feedbackSize] != 2*all {
+			t.Errorf("batch %d: by size it sent %v, want %+v and all the Feedback", i, sent, step)
 		}
 	}
-	if lost := r.server.totals().lost; lost < half {
+	if lost := r.server.totals().lost; lost < 3*all {
 		t.Errorf("its health counts %d as lost", lost)
 	}
+}
+
+func TestTheMarkOfSoundIsClearedOnEveryPath(t *testing.T) {
+	onEveryPath(t, func(r *rig) {
+		r.start()
+		a, native, page := r.seated(1, 0).keepSeat(), r.seated(1, 1), r.caller(1, wire.NewLane(2, 0), 1).inBrowser().join()
+		for _, to := range []*caller{native, page} {
+			r.eventually("marked sound to arrive without its mark", func() bool {
+				packet, before := a.packet(wire.Media, 500, to.lane.Mask()), r.server.totals().inKernel
+				wire.MarkSound(packet)
+				a.bearer.Sign(packet)
+				a.send(packet)
+				byKernel := r.path == Kernel && to == native
+				return to.gets(packet) && (!byKernel || r.server.totals().inKernel > before)
+			})
+		}
+	})
 }
 
 func TestForwardingEnvelopesAllocatesNothing(t *testing.T) {
 	r := loopbackRig(t)
 	a, b := r.twoBrowsers()
-	out := &bin{sent: map[wire.Type]int{}} // since b would allocate
+	out := &bin{sent: map[int]int{}} // since b would allocate
 	w := datapath.NewWorker(&r.server.plane, out)
 	var heaps []*heap
 	for range 15 {
