@@ -1,7 +1,6 @@
 package datapath
 
 import (
-	"cmp"
 	"time"
 )
 
@@ -30,19 +29,31 @@ const (
 )
 
 // An overload watches one queue.
-type overload struct{ behindSince time.Duration }
+type overload struct {
+	// behindSince is when the worker last had caught up, or 0 if it has now.
+	behindSince time.Duration
+	// Until the queue stands, it is looked at each OverloadAfter. longest is the most that a batch has waited since the last look.
+	lookAt, longest time.Duration
+	stands          bool
+}
 
 // judge takes each batch, and how long it has waited.
 func (o *overload) judge(now, waited time.Duration, full bool) pressure {
 	if !full || waited <= prompt {
-		o.behindSince = 0
+		*o = overload{}
 		return calm
 	}
-	o.behindSince = cmp.Or(o.behindSince, now)
-	switch lasted := now - o.behindSince; {
-	case lasted <= pressedAfter:
+	if o.behindSince == 0 {
+		o.behindSince, o.lookAt = now, now+OverloadAfter
+	}
+	if o.longest = max(o.longest, waited); !o.stands && now > o.lookAt {
+		draining := waited < o.longest*3/4 // after a hiccup, and so will empty with nothing lost
+		o.stands, o.lookAt, o.longest = !draining, now+OverloadAfter, waited
+	}
+	switch {
+	case now-o.behindSince <= pressedAfter:
 		return calm
-	case lasted <= OverloadAfter:
+	case !o.stands:
 		return pressed
 	case waited <= Late:
 		return standing

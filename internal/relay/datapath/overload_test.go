@@ -20,6 +20,9 @@ func TestMediaIsShedForAQueueThatStandsAndNotForHiccups(t *testing.T) {
 	if n := shed(func(now time.Duration) time.Duration { return max(30*ms-now%(50*ms), 0) }); n > 0 {
 		t.Errorf("%d batches were shed from a queue that emptied every 50 ms", n)
 	}
+	if n := shed(func(now time.Duration) time.Duration { return max(60*ms-(now-time.Second)/4, 0) }); n > 0 {
+		t.Errorf("%d batches were shed from a queue that drained steadily for 240 ms", n)
+	}
 	if n := shed(func(time.Duration) time.Duration { return 30 * ms }); n < 850 {
 		t.Errorf("%d batches of 1,000 were shed from a queue that never emptied", n)
 	}

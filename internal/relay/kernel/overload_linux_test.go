@@ -82,7 +82,12 @@ func TestAnOverloadedCoreShedsPicturesAndWhatIsOverSoundsShare(t *testing.T) {
 	}
 	// Each has a few tries, as a busy machine may make a packet later than it is meant to be.
 	ever := func(h wire.Header, size int, waited time.Duration) bool {
-		return passes(h, size, waited) || passes(h, size, waited) || passes(h, size, waited)
+		for range 3 {
+			if passes(h, size, waited) {
+				return true
+			}
+		}
+		return false
 	}
 	if !ever(media, 120, late) || !ever(marked, 600, late) || !ever(feedback, 600, 20*late) {
 		t.Error("sound or feedback was shed")
