@@ -32,9 +32,11 @@ func (w workshop) buildJobs(jobs []*job) (builds []*job, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// Builds for one target take turns. Side by side, each would compile all that they have in common.
 	add := func(name string, env []string, args ...string) {
+		target := fmt.Sprint(env, slices.Contains(args, "-race"))
 		if name = "build " + name; !slices.ContainsFunc(builds, func(j *job) bool { return j.name == name }) {
-			builds = append(builds, &job{name: name, lane: building, env: env, args: args})
+			builds = append(builds, &job{name: name, lane: building, turns: target, env: env, args: args})
 		}
 	}
 	root, err := os.Getwd()
@@ -126,6 +128,6 @@ func (w workshop) equip(j *job) {
 	}
 	j.env = slices.Concat(m.env, m.goEnv())
 	if !j.lane.virtual {
-		j.env = append(j.env, "HARBORLINE_PROGRAMS="+w.programs(m.arch))
+		j.env = append(j.env, "CI_PROGRAMS="+w.programs(m.arch))
 	}
 }

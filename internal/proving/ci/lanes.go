@@ -24,7 +24,7 @@ func eachCore(cores int) int { return cores }
 
 // The lanes start in this order, each as soon as its cores are free. journal/ci-lanes.md has the measurements behind their widths.
 var (
-	building    = &lane{name: "build", atOnce: func(cores int) int { return min(cores, 8) }, virtual: true}
+	building    = &lane{name: "build", atOnce: eachCore, virtual: true}
 	simulations = &lane{name: "simulations", atOnce: eachCore, virtual: true}
 	// alone is for floods, whose force depends on the cores that they get, and for packages that nobody has timed yet.
 	alone = &lane{name: "alone", atOnce: one}
@@ -68,7 +68,7 @@ var rules = []rule{
 	{lane: alone, mode: "long", packages: patterns{"internal/proving/reportlab"}, tests: []string{"TestReportsAreStoredAndListedDuringAFloodOfHellos"}},
 	{lane: browsers, mode: "browsers", packages: patterns{"..."}},
 	// These hold a cluster in one process to limits, and a stall of one second costs it an election.
-	{lane: store, packages: patterns{"internal/coordinator", "internal/coordinator/consensus", "internal/coordinator/reports"}},
+	{lane: store, packages: patterns{"internal/coordinator", "internal/coordinator/cell", "internal/coordinator/consensus", "internal/coordinator/reports"}},
 	{lane: alone, packages: patterns{"internal/proving/security"}, tests: []string{"TestOneExpiredTokenCannotExhaustACoordinator"}},
 	{lane: alone, packages: patterns{"internal/proving/security"}, tests: []string{"TestAnswersThatAreNeverReadCannotExhaustACoordinator"}, again: true},
 	{lane: security, packages: patterns{"internal/proving/security"}},

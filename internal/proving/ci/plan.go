@@ -18,6 +18,8 @@ type job struct {
 	lane *lane
 	// expected is from the file of times, or zero.
 	expected time.Duration
+	// turns, if it is set, keeps it from running beside a job of its lane that has the same.
+	turns string
 
 	dir       string
 	args, env []string
@@ -75,7 +77,11 @@ func goJobs(packages []*pkg, rules []rule, past times) (jobs []*job) {
 }
 
 func (s *suite) job(l *lane, single string) *job {
-	return &job{name: strings.TrimSpace(s.String() + " " + single), lane: l, suite: s, single: single, dir: s.pkg.dir, framed: true}
+	j := &job{name: strings.TrimSpace(s.String() + " " + single), lane: l, suite: s, single: single, dir: s.pkg.dir, framed: true}
+	if !l.virtual {
+		j.turns = s.pkg.dir // go test never asks a package to run beside itself
+	}
+	return j
 }
 
 // deal gives each job its tests, once the suites are listed, and leaves out the jobs that have none.
@@ -126,7 +132,7 @@ func pageJobs(w workshop) (jobs []*job) {
 		jobs = append(jobs, &job{
 			name: "page " + strings.TrimSuffix(name, ".test.mjs"), lane: page, dir: "clients/web", framed: true,
 			args:   []string{"node", "--test", "--test-reporter=./test/reporter.mjs", "test/" + name},
-			env:    []string{"HARBORLINE_PROGRAMS=" + w.programs("page")},
+			env:    []string{"CI_PROGRAMS=" + w.programs("page")},
 			inputs: []string{"cmd/harborline", "clients/web/...", "examples/..."},
 		})
 	}

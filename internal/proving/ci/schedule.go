@@ -68,10 +68,4 @@ func drain(queue []*job, atOnce int, run func(*job)) {
 	}
 }
 
-// clashes keeps a timed package from running beside itself in another mode, which go test never asks of it.
-func (j *job) clashes(other *job) bool {
-	if j.lane.virtual || j.suite == nil || other.suite == nil {
-		return false
-	}
-	return j.suite.pkg == other.suite.pkg
-}
+func (j *job) clashes(other *job) bool { return j.turns != "" && j.turns == other.turns }

@@ -50,11 +50,12 @@ func TestTheLongestStartFirstButNoTimedPackageRunsBesideItself(t *testing.T) {
 		true:  {"long": "0s [0 1]", "race": "0s [0 1]", "other": "2s [0 1]", "end": "3s"},
 		false: {"long": "0s [0 1]", "race": "3s [0 1]", "other": "0s [0 1]", "end": "5s"},
 	} {
-		l, p := &lane{atOnce: eachCore, virtual: virtual}, &pkg{}
+		l, s := &lane{atOnce: eachCore, virtual: virtual}, &suite{mode: modes[0], pkg: &pkg{dir: "p"}}
+		turns := s.job(l, "").turns
 		jobs := []*job{
 			{name: "other", lane: l, expected: time.Second},
-			{name: "race", lane: l, expected: 2 * time.Second, suite: &suite{pkg: p}},
-			{name: "long", lane: l, expected: 3 * time.Second, suite: &suite{pkg: p}},
+			{name: "race", lane: l, expected: 2 * time.Second, turns: turns},
+			{name: "long", lane: l, expected: 3 * time.Second, turns: turns},
 		}
 		if got := rehearse(t, []*lane{l}, jobs, 0, 1); !maps.Equal(got, want) {
 			t.Errorf("virtual is %v: %v, want %v", virtual, got, want)

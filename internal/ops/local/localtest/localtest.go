@@ -35,10 +35,10 @@ func Main(m *testing.M) {
 func Binary(t testing.TB) string { return Build(t, "harborline", "") }
 
 // Build returns a program of cmd/, linked with these flags, where any user can run it. It is built on first use.
-// CI builds the plain ones once for all packages, and names their folder in HARBORLINE_PROGRAMS.
+// CI builds the plain ones once for all packages, and names their folder in CI_PROGRAMS.
 func Build(t testing.TB, name, ldflags string) string {
 	t.Helper()
-	if dir := os.Getenv("HARBORLINE_PROGRAMS"); dir != "" && ldflags == "" {
+	if dir := os.Getenv("CI_PROGRAMS"); dir != "" && ldflags == "" {
 		return filepath.Join(dir, name)
 	}
 	built.Lock()
