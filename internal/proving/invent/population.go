@@ -17,6 +17,8 @@ type Population struct {
 	PlainEncoder bool
 	// RelayFaults fails the first party's relay in every call.
 	RelayFaults bool
+	// BadRoutes spoils the routes between the first party and most relays.
+	BadRoutes bool
 }
 
 // A member is a call of the population that is being drawn. Its tags end up in its name, where sweep finds its class.
@@ -59,6 +61,9 @@ func (p Population) Call(seed uint64) *scenario.Scenario {
 	m.connect()
 	m.trouble(p.RelayFaults)
 	m.shape()
+	if p.BadRoutes {
+		m.spoilRoutes()
+	}
 	for i := 0; p.PlainEncoder && i < size; i++ {
 		m.Parties[i].Encoder = scenario.Encoder{Lag: 67 * ms, KeyFramesOnly: true}
 	}
@@ -107,7 +112,7 @@ func (m *member) connect() {
 	for i, a := range sites {
 		toBackbone = append(toBackbone, m.between(ms, 9*ms))
 		for j, b := range sites[:i] {
-			link := steady(100000, toBackbone[i]+toBackbone[j])
+			link := steady(coreKbps, toBackbone[i]+toBackbone[j])
 			if a.Region != b.Region {
 				link.Delay += ocean
 			}
