@@ -23,7 +23,7 @@ func (o *owner) Progress() peers.Progress {
 func (o *owner) NewRouter(now time.Duration, run uint64) *route.Router {
 	e, c, again := (*Endpoint)(o), o.c, o.router != nil
 	e.router = route.New(now, route.Config{
-		Call: c.Call, Region: c.Region, Run: run, Mirrors: c.Mirrors, Rand: c.Rand, Events: c.Events, Timed: e.timed, Features: c.Features,
+		Call: c.Call, Region: c.Region, Run: run, Mirrors: c.Mirrors, Rand: c.Rand, Events: c.Events, Timed: e.timed, Features: c.Features, Fare: e.fare,
 		Stranger: func(slot wire.Slot) bool {
 			p := e.members.Slots[slot]
 			return p == nil || p.Run == nil || !p.Run.Proven

@@ -156,7 +156,7 @@ func (r *Router) draftLanes() (lanes [wire.LanesPerParty]farLane) {
 		if was := r.told.lanes[l.index()]; was.rtt != 0 && was.life == l.life && rtt > was.rtt*3/4 {
 			rtt = was.rtt
 		}
-		lanes[l.index()] = farLane{exists: true, life: l.life, tls: l.TLS, metered: l.metered, rtt: rtt, dead: r.seats.Dead(&l.Lane), local: l.local, public: l.Public}
+		lanes[l.index()] = farLane{exists: true, life: l.life, tls: l.TLS, metered: l.metered, rtt: rtt, dead: r.seats.Dead(&l.Lane), bypasses: r.seats.Bypasses(), local: l.local, public: l.Public}
 		if l.relayedOnly {
 			lanes[l.index()].local, lanes[l.index()].public = netip.AddrPort{}, netip.AddrPort{}
 		}

@@ -14,6 +14,8 @@ const (
 	// rttStep and lossStep are the resolution of the measurements that are passed on.
 	rttStep  = 4 * time.Millisecond
 	lossStep = 0.01
+	// thinShift puts View.Thin in the bits of a relay's flags that 2af154d0 ignores.
+	thinShift = 5
 )
 
 // A where is one party's whereabouts: its lanes, and its relays in the order that it will try them.
@@ -38,7 +40,9 @@ func RunOf(whereabouts []byte) uint64 {
 // A farLane is a lane as other parties know it.
 type farLane struct {
 	exists, tls, metered, dead bool
-	life                       uint8
+	// bypasses says that the party finds its leg to the home better than the direct path.
+	bypasses bool
+	life     uint8
 	// rtt is to the nearest relay.
 	rtt           time.Duration
 	local, public netip.AddrPort
@@ -66,13 +70,13 @@ func (w *where) append(b []byte) []byte {
 	b = append(b, bits(w.lanes[0].exists, w.lanes[1].exists, w.lanes[2].exists, w.lanes[3].exists))
 	for _, l := range w.lanes {
 		if l.exists {
-			b = append(b, l.life, bits(l.tls, l.metered, l.dead), steps(l.rtt))
+			b = append(b, l.life, bits(l.tls, l.metered, l.dead, l.bypasses), steps(l.rtt))
 			b = appendAddr(appendAddr(b, l.local), l.public)
 		}
 	}
 	for _, s := range w.relays {
 		b = appendAddrs(append(append(b, byte(len(s.ID))), s.ID...), s.Addr, s.Addr6)
-		b = append(b, bits(s.Invites, s.Barred, s.Shunned, s.Measured, s.Narrow), byte(min(max(s.Longer/rttStep, -127), 127)), byte(s.Loss/lossStep+0.5))
+		b = append(b, bits(s.Invites, s.Barred, s.Shunned, s.Measured, s.Narrow)|s.Thin<<thinShift, byte(min(max(s.Longer/rttStep, -127), 127)), byte(s.Loss/lossStep+0.5))
 	}
 	return b
 }
@@ -84,7 +88,7 @@ func parseWhere(b []byte) (where, bool) {
 	for i := range w.lanes {
 		if exist>>i&1 != 0 {
 			life, f := in.u8(), in.u8()
-			w.lanes[i] = farLane{exists: true, life: life, tls: f&1 != 0, metered: f&2 != 0, dead: f&4 != 0,
+			w.lanes[i] = farLane{exists: true, life: life, tls: f&1 != 0, metered: f&2 != 0, dead: f&4 != 0, bypasses: f&8 != 0,
 				rtt: time.Duration(in.u8()) * rttStep, local: in.addr(), public: in.addr()}
 		}
 	}
@@ -94,7 +98,7 @@ func parseWhere(b []byte) (where, bool) {
 		addr, addr6 := in.addrs()
 		f := in.u8()
 		relays = append(relays, seat.View{ID: id, Addr: addr, Addr6: addr6,
-			Invites: f&1 != 0, Barred: f&2 != 0, Shunned: f&4 != 0, Measured: f&8 != 0, Narrow: f&16 != 0,
+			Invites: f&1 != 0, Barred: f&2 != 0, Shunned: f&4 != 0, Measured: f&8 != 0, Narrow: f&16 != 0, Thin: f >> thinShift,
 			Longer: time.Duration(max(int8(in.u8()), -127)) * rttStep, Loss: min(float64(in.u8())*lossStep, 1)})
 	}
 	w.relays = append(w.relays, relays...)

@@ -31,6 +31,8 @@ type View struct {
 	Longer   time.Duration
 	// Loss is how much more it loses than the best.
 	Loss float64
+	// Thin is one more than the thinSteps by which it is thinner than the best, or 0 from a party that does not offer feature.Legs.
+	Thin uint8
 }
 
 // Find returns the view of a relay, or nil.
@@ -89,7 +91,10 @@ func (s *Seats) Views(list, old []View) []View {
 		v.Narrow = y == s.probes.narrow && s.Now < s.probes.narrowUntil
 		seatLikely := y.seated() || s.search.refusals == 0
 		v.Invites = y.claim == invite && !v.Barred && seatLikely
-		if rank < watched && !v.Barred && s.call.Begun {
+		promising := false
+		if s.explorer != nil {
+			promising = s.measure(&v, y, old)
+		} else if rank < watched && !v.Barred && s.call.Begun {
 			v.Longer, v.Measured = s.longer(y)
 			v.Loss = s.lossier(y)
 			if was := Find(old, y.ID()); was != nil && was.Measured && old[0].ID == s.order[0].ID() && (!v.Measured ||
@@ -100,9 +105,24 @@ func (s *Seats) Views(list, old []View) []View {
 			}
 		}
 		notable := v.Invites || v.Shunned || s.Now < y.excluded
-		if rank < announced || len(list) < MaxViews && notable {
+		if room, worthTelling := len(list) < MaxViews, notable || promising; rank < announced || room && worthTelling {
 			list = append(list, v)
 		}
 	}
 	return list
+}
+
+// measure adds our findings to a view, and reports whether they favour the relay over the home.
+func (s *Seats) measure(v *View, y *Relay, old []View) (promising bool) {
+	home := s.order[0]
+	if s.explorer.describe(v, y, home); !v.Measured {
+		return false
+	}
+	if was := Find(old, v.ID); was != nil && was.Measured && old[0].ID == home.ID() {
+		sameDelay := (v.Longer - was.Longer).Abs() < margin/2+was.Longer.Abs()/8
+		if sameDelay && math.Abs(v.fault()-was.fault()) < urgentFrom/2 {
+			v.Longer, v.Loss, v.Thin = was.Longer, was.Loss, was.Thin
+		}
+	}
+	return y != home && s.bargain(y).gain > 0
 }

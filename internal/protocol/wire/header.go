@@ -47,7 +47,7 @@ const (
 
 // Late reports whether t tells a sender whether, when or how much of its
 // traffic arrived. These are the packets that a scenario's feedback_delay holds.
-func (t Type) Late() bool { return t == Feedback || t == TypeProbeReply }
+func (t Type) Late() bool { return t == Feedback || t == TypeProbeReply || t == TypeGaugeReply }
 
 // Sealed reports whether t travels from party to party.
 func (t Type) Sealed() bool { return t >= Media && t <= Presence }

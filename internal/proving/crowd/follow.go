@@ -24,7 +24,7 @@ var typeNames = map[wire.Type]string{
 	wire.Media: "Media", wire.Feedback: "Feedback", wire.Presence: "Presence",
 	wire.TypeKnock: "Knock", wire.TypeKnockReply: "KnockReply", wire.TypeProbe: "Probe", wire.TypeProbeReply: "ProbeReply",
 	wire.TypePing: "Ping", wire.TypePong: "Pong", wire.TypeJoin: "Join", wire.TypeAdmit: "Admit", wire.TypeRefuse: "Refuse",
-	wire.TypeLeave: "Leave", wire.TypeNotice: "Notice",
+	wire.TypeLeave: "Leave", wire.TypeNotice: "Notice", wire.TypeGauge: "Gauge", wire.TypeGaugeReply: "GaugeReply",
 }
 
 func (f *Follower) line(c *Call, format string, args ...any) {

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/harborline/harborline/internal/proving/check"
+	"github.com/harborline/harborline/internal/proving/invent"
 )
 
 // The name of a population's call is its number and its tags, joined by underscores.
@@ -32,6 +33,12 @@ var classes = []struct {
 	{"late feedback", func(n string) bool { return tagged(n, "stale") }},
 	{"UDP blocked", func(n string) bool { return tagged(n, "noudp") }},
 	{"geostationary", func(n string) bool { return tagged(n, "geo") }},
+	{"throttled routes", func(n string) bool { return tagged(n, invent.Throttled) }},
+	{"lossy routes", func(n string) bool { return tagged(n, invent.Lossy) }},
+	{"slow routes", func(n string) bool { return tagged(n, invent.Slow) }},
+	{"stepping routes", func(n string) bool { return tagged(n, invent.Stepping) }},
+	{"routes bad in turn", func(n string) bool { return tagged(n, invent.InTurn) }},
+	{"routes that heal", func(n string) bool { return tagged(n, invent.Healing) }},
 }
 
 // lateMs is the longest that a failover may take.

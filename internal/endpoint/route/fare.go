@@ -1,0 +1,32 @@
+package route
+
+import (
+	"github.com/harborline/harborline/internal/endpoint/seat"
+	"github.com/harborline/harborline/internal/endpoint/survey"
+)
+
+// Fare returns the lane of the path that our plan last wanted, or else of one that a peer uses, and how the media does on it.
+func (o *owner) Fare() (*seat.Lane, survey.Fare) {
+	r := (*Router)(o)
+	var in *path
+	for p := range r.eachPeer {
+		for _, w := range p.paths {
+			if w.busy(r.Now) && (in == nil || w.wanted > in.wanted) {
+				in = w
+			}
+		}
+	}
+	if in == nil {
+		return nil, survey.Fare{}
+	}
+	var fare survey.Fare
+	if r.config.Fare != nil {
+		fare = r.config.Fare(in.Path)
+	}
+	if fare.Metered = in.near.metered; in.relay != nil || r.inGroup(r.peer(in.Far.Lane.Slot())) {
+		fare.Trip = 0
+	} else if fare.Trip != 0 {
+		fare.Trip = max(fare.Trip-r.peer(in.Far.Lane.Slot()).where.nearest(), seat.CounterStep)
+	}
+	return &in.near.Lane, fare
+}

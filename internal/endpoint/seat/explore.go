@@ -1,0 +1,185 @@
+package seat
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/survey"
+	"github.com/harborline/harborline/internal/protocol/feature"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// This file measures our legs to the relays, for a party that offers feature.Legs. Routine probes are rounds of its survey too.
+
+const (
+	// fareEvery is how often a party asks how its media fares.
+	fareEvery = 100 * time.Millisecond
+	// No more rounds are sent behind mostAwaited that nobody has answered: the access link has stalled.
+	mostAwaited = 6
+	// A relay that is farther by evenDetour is surveyed half as often.
+	evenDetour = 25 * time.Millisecond
+)
+
+// An explorer is what a party has found of its legs, and when it will look again.
+type explorer struct {
+	survey.Survey
+	pace survey.Pace
+	fare survey.Fare
+	// lane is the one that is surveyed: that which the media uses.
+	lane  *Lane
+	found []finding
+	// bypass compares our leg to the home with the direct path, while the media is on that.
+	bypass bypass
+}
+
+// A finding compares our leg to a relay with that to the home.
+type finding struct {
+	relay *Relay
+	survey.Finding
+}
+
+func (x *explorer) about(y *Relay) survey.Finding {
+	for _, f := range x.found {
+		if f.relay == y {
+			return f.Finding
+		}
+	}
+	return survey.Finding{}
+}
+
+func (y *Relay) topic() wire.Topic { return y.site.Value().topic }
+
+// Came notes any packet that has come by a lane.
+func (s *Seats) Came(l *Lane) {
+	if s.explorer != nil && l == s.explorer.lane {
+		s.explorer.Came()
+	}
+}
+
+// weigh brings the findings up to date.
+func (s *Seats) weigh() {
+	x := s.explorer
+	if x.found, x.fare = x.found[:0], (survey.Fare{}); len(s.order) == 0 {
+		return
+	}
+	if x.lane, x.fare = s.config.Owner.Fare(); x.lane == nil {
+		return
+	}
+	if ceiling := 125 * float64(s.CeilingKbps()); ceiling > 0 {
+		x.fare.Allowed = min(cmp.Or(x.fare.Allowed, ceiling), ceiling)
+	}
+	home := s.order[0]
+	if k := home.Link(x.lane); k != nil {
+		rtt, loss := k.Measured()
+		x.fare.Longer = max(rtt-x.lane.Least-s.tabled(home, nil), 0)
+		if x.fare.Rate == 0 {
+			x.fare.Loss = loss / 2
+		}
+	}
+	if x.fare.Rate != 0 {
+		s.Reached(s.Now + fareEvery)
+	}
+	s.weighDirect()
+	x.pace.Follow(s.Now, x.fare)
+	for _, y := range s.order[1:] {
+		if y.Link(x.lane) == nil {
+			continue
+		}
+		f := x.Compare(s.Now, y.topic(), home.topic(), x.fare)
+		if f.Due != 0 {
+			s.Reached(f.Due)
+		}
+		if !y.gauges() || !home.gauges() {
+			f.Lacks = min(f.Lacks, survey.Probes)
+		}
+		x.found = append(x.found, finding{y, f})
+	}
+}
+
+func (y *Relay) gauges() bool { return y.features.Has(feature.Legs) }
+
+// tabled is by how much the table says that y is farther than another relay, or than none.
+func (s *Seats) tabled(y, than *Relay) time.Duration {
+	ms := y.RTTMs
+	if than != nil {
+		ms -= than.RTTMs
+	}
+	return time.Duration(ms) * time.Millisecond
+}
+
+// needs says what kind of round would tell whether the call should go to y.
+func (s *Seats) needs(y *Relay) survey.Need {
+	f := s.explorer.about(y)
+	if f.Hints != survey.Nothing {
+		return f.Hints
+	}
+	if b := s.bargain(y); b.gain <= 0 || b.urgent() && f.Known {
+		return survey.Nothing
+	} else if y.Link(s.explorer.lane) == nil {
+		return survey.Probes
+	}
+	return f.Lacks
+}
+
+// explore sends a round, if one is due, to the home and to the relays that might be better: first those that something hints at, and
+// then each in turn, the near ones oftener. One that is too far to be worth it, whatever its route, is left out.
+func (s *Seats) explore(send func(wire.Datagram)) {
+	x, home := s.explorer, s.order[0]
+	if ready := x.lane != nil && s.call.Begun && !s.searching(); !ready || x.Awaited() >= mostAwaited {
+		return
+	}
+	type prospect struct {
+		*Relay
+		need survey.Need
+		due  float64
+	}
+	var room [maxRelays]prospect
+	prospects, need := room[:0], x.bypass.hints
+	for _, y := range s.order[1:] {
+		detour := max(s.tabled(y, home), 0)
+		if !s.welcomes(y) || survey.DelayPrice*detour.Seconds() > max(x.fare.Regret(), urgentFrom) {
+			continue
+		}
+		if f := x.about(y); f.Known {
+			detour = min(max(f.Longer, 0), detour+8*evenDetour)
+		}
+		p := prospect{y, s.needs(y), float64(min(s.Now-y.surveyed, time.Minute)) / float64(evenDetour+detour)}
+		prospects, need = append(prospects, p), max(need, p.need)
+	}
+	at, size := x.pace.Next(x.fare, need)
+	if alone := len(prospects) == 0 && x.fare.Trip == 0; alone || !s.Reached(at) || !s.mayAsk() {
+		return
+	}
+	slices.SortStableFunc(prospects, func(a, b prospect) int { return cmp.Or(cmp.Compare(b.need, a.need), cmp.Compare(b.due, a.due)) })
+	round := append(make([]*Relay, 0, survey.Width+1), home)
+	for _, p := range prospects[:min(len(prospects), survey.Width)] {
+		round = append(round, p.Relay)
+	}
+	// A queue drops the last packet oftenest, and delays it most.
+	s.config.Rand.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
+	for _, y := range round {
+		s.survey(y, size, send)
+	}
+	x.pace.Spend(s.Now, x.fare, size)
+	at, _ = x.pace.Next(x.fare, need)
+	s.Reached(at)
+}
+
+// survey sends a relay its part of a round.
+func (s *Seats) survey(y *Relay, size int, send func(wire.Datagram)) {
+	x := s.explorer
+	k := s.openLink(y, int(x.lane.ID%wire.LanesPerParty))
+	if k == nil {
+		return
+	}
+	y.surveyed = s.Now
+	s.asking.Spend(s.Now, s.config.AskEvery)
+	s.sendProbe(y, k, wire.Probe{Cookie: k.cookie}, send)
+	if size == 0 || !y.gauges() || !k.hasCookie(s.Now) {
+		x.Sent(s.Now, y.topic(), k.counter, 0, x.fare)
+		return
+	}
+	x.Sent(s.Now, y.topic(), k.counter, size+wire.IPOverhead, x.fare)
+	s.request(y, k, wire.Gauge{Cookie: k.cookie, Size: size, Echo: x.fare.Rate < x.fare.Up}, send)
+}

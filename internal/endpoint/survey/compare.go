@@ -1,0 +1,249 @@
+package survey
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+const (
+	// heldBack is a round trip so long that the reply may have been delayed as feedback is. Only its way out then counts.
+	heldBack = 900 * time.Millisecond
+	// A reply is missed once it is overdue behind another's, beyond their difference in distance.
+	overdue = 120 * time.Millisecond
+	// A delay or a rate must show in so many rounds running, since a radio may stall between any two packets.
+	agreeing = 3
+	// Loss is believed at sureLoss standard deviations, which is seven misses to none, and is worth more rounds from hintedLoss.
+	sureLoss, hintedLoss = 2.5, 1.4
+	// settledRounds would have shown the loss of a spoiled route.
+	settledRounds = 10
+	// A stretch that differs by under leastStretch, or under leastWider of the other, may be jitter.
+	leastStretch = 3 * time.Millisecond
+	leastWider   = 0.6
+	// A route that is the bottleneck holds a frame for longer than leastQueue, much of the time.
+	leastQueue = 15 * time.Millisecond
+	// One round that shows a relay to be better by hint is worth another at once.
+	hint = 0.15
+)
+
+// A Need is what kind of round would tell more.
+type Need uint8
+
+// The needs. A round with Gauges has Probes too.
+const (
+	Nothing Need = iota
+	Probes
+	Gauges
+)
+
+// A Finding is how a party's leg to one relay compares with that to another. Less is better, and 0 is no difference that can be trusted.
+type Finding struct {
+	// Known says that there have been enough rounds to speak.
+	Known bool
+	// Longer is of the round trip, and Lossier is there and back. Thinner is a price.
+	Longer           time.Duration
+	Lossier, Thinner float64
+	// Hints is set while the newest rounds favour the relay more than the finding does. Lacks is set until it would have shown any fault.
+	Hints, Lacks Need
+	// Due, unless it is 0, is when a reply that is awaited will count as missed.
+	Due time.Duration
+}
+
+// A tally is the rounds that two relays shared, newest first.
+type tally struct {
+	// rounds were answered by either. In wins only the first answered, and in losses only the second. lastWon says which the newest was.
+	rounds, wins, losses int
+	lastWon              bool
+	// longer is by how much the first's round trip was, and seemed the same with no allowance for stalls, for the newest.
+	longer samples[time.Duration]
+	seemed time.Duration
+	// queued says that in the newest, which had no Gauges, the second's probe met a queue that the first's did not.
+	queued bool
+	// thinner is the price of the first's rate, less the second's, on the way out and on the way back.
+	thinner [2]samples[float64]
+}
+
+// samples keeps the first few that it is given.
+type samples[T any] struct {
+	of [agreeing + 2]T
+	n  int
+}
+
+func (s *samples[T]) add(v T) {
+	if s.n < len(s.of) {
+		s.of[s.n], s.n = v, s.n+1
+	}
+}
+
+// Compare finds how the leg to y differs from that to the home, for a party that fares so.
+func (s *Survey) Compare(now time.Duration, y, home wire.Topic, fare Fare) (f Finding) {
+	var t tally
+	nearest, homeNearest := s.least(y), s.least(home)
+	farther := nearest - homeNearest
+	var ours, theirs *trip
+	for i := len(s.trips) - 1; i >= 0 && s.trips[i].sent >= now-memory; i-- {
+		switch next := &s.trips[i]; next.relay {
+		case y:
+			ours = next
+		case home:
+			theirs = next
+		}
+		if ours == nil || theirs == nil || ours.sent != theirs.sent {
+			continue
+		}
+		switch {
+		case ours.answered() && theirs.answered():
+			t.rounds++
+			s.addDelay(&t, ours, theirs, nearest, farther)
+			t.addRates(ours, theirs, fare)
+		case ours.answered() && s.missed(now, ours, nearest, -farther, &f.Due):
+			t.lastWon = t.lastWon || t.rounds == 0
+			t.rounds, t.wins = t.rounds+1, t.wins+1
+		case theirs.answered() && s.missed(now, theirs, homeNearest, farther, &f.Due):
+			t.rounds, t.losses = t.rounds+1, t.losses+1
+		}
+		ours, theirs = nil, nil
+	}
+	t.findDelay(&f)
+	t.findLoss(&f)
+	t.findRate(&f, fare)
+	return f
+}
+
+// least is a relay's shortest round trip, or 0.
+func (s *Survey) least(relay wire.Topic) (least time.Duration) {
+	for i := range s.trips {
+		if t := &s.trips[i]; t.relay == relay && t.answered() {
+			least = min(cmp.Or(least, t.took()), t.took())
+		}
+	}
+	return least
+}
+
+// missed reports whether the partner of an answered trip, which has so much farther to go, should have been answered by now.
+// Replies that are held back keep their order, so only a later one shows it.
+func (s *Survey) missed(now time.Duration, answered *trip, least, farther time.Duration, due *time.Duration) bool {
+	wait := overdue + min(max(farther, 0), 2*overdue)
+	if answered.took() >= heldBack {
+		return s.reached > answered.sent+wait
+	}
+	at := answered.probe.back + wait + answered.took() - least // where there is a queue, it swings
+	if now < at && (*due == 0 || at < *due) {
+		*due = at
+	}
+	return now >= at
+}
+
+// addDelay takes a round that both relays answered. The access link may have stalled between the two replies, so the
+// second's counts as later only by their usual difference, or for as long as the first's other replies went on coming.
+func (s *Survey) addDelay(t *tally, ours, theirs *trip, least, farther time.Duration) {
+	if t.longer.n == agreeing {
+		return
+	}
+	longer, flowed := ours.probe.back-theirs.probe.back, ours.probe.back
+	for i := range s.trips {
+		if o := &s.trips[i]; o.relay == ours.relay && o.probe.back < theirs.probe.back {
+			flowed = max(flowed, o.probe.back)
+		}
+	}
+	credible, swing := min(farther, ours.probe.back-flowed)-quickGap, (ours.took()-least)/2
+	if min(ours.took(), theirs.took()) >= heldBack {
+		longer = 2 * (ours.probe.there - theirs.probe.there)
+		credible, swing = longer, 0
+	}
+	if t.longer.n == 0 {
+		t.seemed = longer + swing
+		t.queued = theirs.size == 0 && longer+swing < farther-leastQueue
+	}
+	t.longer.add(max(longer, credible))
+}
+
+// findDelay credits the relay with only what all the newest rounds agree on.
+func (t *tally) findDelay(f *Finding) {
+	if t.longer.n == 0 {
+		return
+	}
+	f.Longer, f.Known = slices.Max(t.longer.of[:t.longer.n]), t.longer.n == agreeing
+	if !f.Known {
+		f.Longer = max(f.Longer, 0)
+	}
+	if DelayPrice*(min(f.Longer, 0)-t.seemed).Seconds() > hint {
+		f.Hints = Probes
+	}
+}
+
+// findLoss is McNemar's test. Loss on the access link takes either relay's packet as often as the other's.
+func (t *tally) findLoss(f *Finding) {
+	lead := float64(t.wins - t.losses)
+	deviations := lead / math.Sqrt(max(float64(t.wins+t.losses), 1))
+	switch {
+	case deviations >= sureLoss:
+		f.Lossier, f.Known = -lead/float64(t.rounds), true
+	case deviations >= hintedLoss || t.lastWon && lead > 0:
+		f.Hints = Probes
+	case deviations <= -hintedLoss:
+		f.Lossier = -lead / float64(t.rounds)
+	}
+	if t.rounds < settledRounds {
+		f.Lacks = Probes
+	}
+}
+
+func (t *tally) addRates(ours, theirs *trip, fare Fare) {
+	for way, stretch := range [...]func(*trip) (time.Duration, bool){(*trip).out, (*trip).home} {
+		a, knownA := stretch(ours)
+		b, knownB := stretch(theirs)
+		if knownA && knownB {
+			t.thinner[way].add(fare.thinner(float64(ours.size), a, b))
+		}
+	}
+}
+
+// thinner is the price of a leg that stretches a Gauge by so much, less the home's. That is at least as wide as its media finds it.
+func (f Fare) thinner(size float64, stretch, home time.Duration) float64 {
+	quicker, slower := max(min(stretch, home), 0), max(stretch, home)
+	switch {
+	case slower-quicker < max(leastStretch, time.Duration(leastWider*float64(quicker))):
+		return 0
+	case stretch > home:
+		return thinness(f.rateOf(size, stretch), f.rateOf(size, home))
+	}
+	return -thinness(max(f.rateOf(size, home), f.Rate), f.rateOf(size, stretch))
+}
+
+// rateOf is that of a leg which stretches a Gauge by so much, as far as the party has a use for it.
+func (f Fare) rateOf(size float64, stretch time.Duration) float64 {
+	return min(size/max(stretch, wire.ClockStep).Seconds(), f.wanted())
+}
+
+func (t *tally) findRate(f *Finding, fare Fare) {
+	if fare.Rate == 0 {
+		return
+	}
+	if t.thinner[0].n < agreeing {
+		f.Lacks = Gauges
+	}
+	out, hintedOut := agreed(t.thinner[0])
+	back, hintedBack := agreed(t.thinner[1])
+	hinted := hintedOut || hintedBack
+	if f.Thinner = max(out, back, 0) + min(out, back, 0); f.Thinner != 0 {
+		return
+	}
+	if thin, _ := fare.regret(); thin > hint && (t.queued || hinted) {
+		f.Hints = Gauges
+	}
+}
+
+// agreed returns the price that three samples agree on, or all but one of more, and whether the newest is well under 0.
+func agreed(s samples[float64]) (price float64, hinted bool) {
+	prices, hinted := s.of[:s.n], s.n > 0 && s.of[0] < -hint
+	if s.n < agreeing {
+		return 0, hinted
+	}
+	slices.Sort(prices)
+	spare := (s.n - 1) / agreeing
+	return max(prices[spare], 0) + min(prices[s.n-1-spare], 0), hinted
+}
