@@ -24,7 +24,7 @@ These were reasoned, not built.
 
 **A surprise.** Linux sends a tied socket's packet even with no route by that interface, as if the address were next door. So an office's split tunnel was also being tried for every server.
 
-**Cost.** One lock and one map look-up for each packet, and a few netlink questions for each destination four times a second. Loopback pays nothing.
+**Cost.** One lock and one map look-up for each packet, and 0.2 ms of netlink for each destination four times a second (`BenchmarkAVerdict`, on a busy machine). Loopback pays nothing.
 A phone under a VPN has one network. So has a Linux host that steers all its traffic by policy rules, or whose first network is PPP.
 
 **Tests.** `internal/proving/networks/vpn_linux_test.go` watches the wire in 13 scenes that failed before, and one that must go on working. The tunnel there is a veth. Apple's systems, Android and Windows are only compiled.

@@ -48,6 +48,9 @@ type routes struct {
 	since    time.Time
 	to       map[netip.Addr]route
 	verdicts map[trip]bool
+	// bySource has the route of each of our addresses, for as long as the interfaces are as listed. Windows is slow to list them.
+	bySource map[netip.Addr]route
+	listed   []Interface
 	// sought are the latest servers that a network was asked to reach, and might not. One that is not in use may lead there.
 	sought []netip.Addr
 }
@@ -76,7 +79,7 @@ func (r *routes) lock() {
 func (r *routes) of(to netip.Addr) route {
 	found, known := r.to[to]
 	if !known {
-		found = systemRoute(to)
+		found = r.ask(to)
 		put(&r.to, to, found)
 	}
 	return found
@@ -147,6 +150,9 @@ func (i Interface) mayReach(to netip.Addr) bool {
 func (r *routes) permitted(all []Interface, cluster []netip.Addr) (kept []Interface) {
 	r.lock()
 	defer r.mu.Unlock()
+	if !slices.Equal(all, r.listed) {
+		r.bySource, r.listed = nil, all
+	}
 	for _, i := range all {
 		if !i.routed {
 			kept = append(kept, i)
@@ -172,19 +178,31 @@ func namedAsTunnel(name string) bool {
 	return blame.KindOf(name) == "vpn" || slices.ContainsFunc(tunnelNames, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
-// routeBySource finds the system's route where its table cannot be read: by the address that a socket is given.
-func routeBySource(to netip.Addr) route {
+// askBySource finds the system's route where its table cannot be read: by the address that a socket is given.
+func (r *routes) askBySource(to netip.Addr) route {
 	from := sourceFor([]netip.Addr{to}, nil)
 	if !from.IsValid() {
 		return route{}
 	}
+	found, known := r.bySource[from]
+	if !known {
+		if found = routeFrom(from); found.index != 0 {
+			put(&r.bySource, from, found)
+		}
+	}
+	found.home = from == to
+	return found
+}
+
+// routeFrom takes an address that no listed interface has for a hidden tunnel's, so that nothing goes around it.
+func routeFrom(from netip.Addr) route {
 	all, _ := net.Interfaces()
 	for _, in := range all {
 		if slices.Contains(addresses(in), from.WithZone("")) {
-			return route{index: in.Index, from: from, tunnel: isTunnel(Interface{Name: in.Name, Index: in.Index}), home: from == to}
+			return route{index: in.Index, from: from, tunnel: isTunnel(Interface{Name: in.Name, Index: in.Index})}
 		}
 	}
-	return route{}
+	return route{from: from, tunnel: true}
 }
 
 // A routedConn fails its writes once the routes rule it out.

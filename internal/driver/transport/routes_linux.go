@@ -17,8 +17,8 @@ import (
 // widest is the longest prefix that is taken for a piece of a default route, such as OpenVPN's two halves, or 2000::/3.
 const widest = 8
 
-// systemRoute asks the kernel, which follows its policy rules too.
-func systemRoute(to netip.Addr) route {
+// ask asks the kernel, which follows its policy rules too.
+func (r *routes) ask(to netip.Addr) route {
 	taken, err := lookUpRoute(to, netlink.RouteGetOptions{})
 	switch {
 	case errors.Is(err, unix.ENETUNREACH):
@@ -26,18 +26,18 @@ func systemRoute(to netip.Addr) route {
 	case errors.Is(err, unix.EHOSTUNREACH), errors.Is(err, unix.EINVAL), errors.Is(err, unix.EACCES): // unreachable, blackhole, prohibit
 		return route{barred: true}
 	case err != nil:
-		return routeBySource(to)
+		return r.askBySource(to)
 	}
-	r := route{index: taken.LinkIndex, home: taken.Type == unix.RTN_LOCAL}
-	r.from, _ = netip.AddrFromSlice(taken.Src)
-	r.from = r.from.Unmap()
+	found := route{index: taken.LinkIndex, home: taken.Type == unix.RTN_LOCAL}
+	found.from, _ = netip.AddrFromSlice(taken.Src)
+	found.from = found.from.Unmap()
 	if entry, err := lookUpRoute(to, netlink.RouteGetOptions{FIBMatch: true}); err == nil {
-		r.bits = bitsOf(entry)
+		found.bits = bitsOf(entry)
 	}
-	isHalf := r.bits > 0 && r.bits <= widest && !to.IsPrivate()
+	isHalf := found.bits > 0 && found.bits <= widest && !to.IsPrivate()
 	overrides := taken.Table != unix.RT_TABLE_MAIN || isHalf
-	r.tunnel = !r.home && (overrides || isTunnel(Interface{Index: r.index}))
-	return r
+	found.tunnel = !found.home && (overrides || isTunnel(Interface{Index: found.index}))
+	return found
 }
 
 // standsIn reports whether the interface has a route to an address that is as specific as the system's.

@@ -4,7 +4,7 @@ package transport
 
 import "net/netip"
 
-func systemRoute(to netip.Addr) route { return routeBySource(to) }
+func (r *routes) ask(to netip.Addr) route { return r.askBySource(to) }
 
 // standsIn leaves it to the system, which sends a tied socket's packets only by that interface's own routes.
 // A tunnel that the system has not chosen is for something else.

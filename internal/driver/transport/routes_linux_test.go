@@ -1,0 +1,58 @@
+//go:build !android
+
+package transport
+
+import (
+	"net/netip"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/harborline/harborline/internal/proving/lab/isp"
+	"github.com/harborline/harborline/internal/proving/need"
+)
+
+func (p phone) sh(script string) {
+	need.Program(p.t, "ip")
+	p.must(p.routers["lte"].Up())
+	p.must(p.routers["wifi"].Up())
+	p.finds("lte", "wifi")
+	p.must(isp.Shell(p.space, "%s", script))
+}
+
+// Its route is a default one like any other's. Nothing holds the device open, so it is not running itself.
+func TestATunnelIsKnownByItsKindWhateverItsName(t *testing.T) {
+	_, err := os.Stat("/dev/net/tun")
+	need.That(t, err == nil, "/dev/net/tun")
+	p := newPhone(t)
+	p.sh("ip tuntap add office mode tun; ip addr add 10.8.0.2/24 dev office; ip link set office up; ip route add default dev office metric 1")
+	p.space.Do(func() error {
+		if found := (&Access{Networks: AnyOf{}, Coordinators: []string{faraway.String()}}).List(); slices.ContainsFunc(found, func(i Interface) bool { return i.Name != "office" }) {
+			t.Errorf("it would use %v", found)
+		}
+		return nil
+	})
+}
+
+func TestWithNoTableToReadTheRouteIsFoundByItsSource(t *testing.T) {
+	p := newPhone(t)
+	p.sh("ip link add utun3 type veth peer name far; ip addr add 10.8.0.2/24 dev utun3; ip link set far up; ip link set utun3 up; ip route add 198.18.0.0/24 dev utun3")
+	p.space.Do(func() error {
+		var r routes
+		for _, to := range []netip.Addr{faraway.Addr(), anywhere[0], anywhere[1]} {
+			got, want := r.askBySource(to), r.ask(to)
+			if want.bits = 0; got != want || got.tunnel != (to == faraway.Addr()) {
+				t.Errorf("the route to %v is %+v, and the kernel's table says %+v", to, got, want)
+			}
+		}
+		return nil
+	})
+}
+
+// BenchmarkAVerdict is what each destination costs, four times a second.
+func BenchmarkAVerdict(b *testing.B) {
+	var r routes
+	for b.Loop() {
+		r.ask(anywhere[0])
+	}
+}
