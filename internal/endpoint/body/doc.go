@@ -86,7 +86,7 @@
 // Group keys, a party's state and its messages go by a reliable channel for each pair, in Presence packets:
 //
 //	255 have [from bytes]       bytes: records, each after its length
-//	record = 0 (slots(1) key(16))...  |  1 flags(1: muted, camera off, screen) paused(1: sound, picture) since(ms)×2 track...  |  2 message  |  3 count  |  4 missed  |  5 pause(1)  |  6 wants  |  7 decoders(1: H.264, VP8, AV1)  |  8 mark  |  9 heard(1: by slot, for a recorder)
+//	record = 0 (slots(1) key(16))...  |  1 flags(1: muted, camera off, screen) paused(1: sound, picture) since(ms)×2 track...  |  2 message  |  3 count  |  4 missed  |  5 pause(1)  |  6 wants  |  7 decoders(1: H.264, VP8, AV1)  |  8 mark  |  9 heard(1: by slot, for a recorder)  |  10 blurred(second)
 //	track  = flags(1: paused, closed, content×2, number×2) since(ms) length name
 //	mark   = length party stay(4) track frame (count (x(2) y(2))...)...
 //	wants  = changed(1) kbps×4 limit

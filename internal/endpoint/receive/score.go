@@ -72,6 +72,12 @@ func (r *Receiver) ourTime(now time.Duration, kind event.Kind, theirs time.Durat
 	return min(max(theirs-r.likelyLead(now), 0), now)
 }
 
+// Blurred takes the sender's word that its picture was under half of the room that it knew of, for the second from a time of its own.
+func (r *Receiver) Blurred(now, from time.Duration) {
+	const onTheWay = 100 * time.Millisecond
+	r.seconds.at(floor(min(r.ourTime(now, event.Video, from+time.Second/2)+onTheWay, now))).blurred = true
+}
+
 // ScoreFrom leaves out of the Summary all that is before a time, and the set-up after it.
 func (r *Receiver) ScoreFrom(at time.Duration) { r.seconds.begin = max(r.seconds.begin, at) }
 

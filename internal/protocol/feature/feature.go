@@ -19,6 +19,8 @@ const (
 	SoundMark
 	// Legs lets a party measure its leg to a relay at which it has no seat.
 	Legs
+	// Blur has a sender tell each receiver the seconds in which it blurred the picture. An older receiver ignores that.
+	Blur
 )
 
 // Default is what a node offers unless it is told to offer more.
@@ -27,7 +29,11 @@ const (
 // ends are whole and measured: add it here then. Until then, --features turns it on for a trial. See journal/protocol-features.md.
 const Default Set = 0
 
-var names = []string{"ceilings", "sound-mark", "legs"}
+// Live is what a party on a real network offers too. Blur lets reports find most blurred seconds. Its few bytes would redraw simulated
+// calls and move their pins, so it joins Default with the next change that does so anyway. See journal/blur.md.
+const Live = Blur
+
+var names = []string{"ceilings", "sound-mark", "legs", "blur"}
 
 // Has reports whether s has all of f.
 func (s Set) Has(f Set) bool { return s&f == f }
