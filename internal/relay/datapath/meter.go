@@ -33,14 +33,17 @@ func ifRefused(packet []byte) Loss {
 
 // A Meter counts what passes through the process. It is safe for concurrent use.
 type Meter struct {
-	in, out, bytes atomic.Uint64
-	waited         atomic.Int64
-	dropped        [losses]atomic.Uint64
+	in, out, bytes      atomic.Uint64
+	waited              atomic.Int64
+	socketIn, socketOut atomic.Uint64
+	dropped             [losses]atomic.Uint64
 }
 
 // Counts are a Meter's, since the start.
 type Counts struct {
 	In, Out, Bytes uint64
+	// SocketIn and SocketOut are those of the packets that went by a worker's UDP socket.
+	SocketIn, SocketOut uint64
 	// Waited is by all the packets in, together.
 	Waited time.Duration
 	// Lost counts the drops that are the relay's own fault.
@@ -60,12 +63,17 @@ func (m *Meter) Sent(packets, bytes int) {
 }
 
 // Drop counts packets that were lost.
-func (m *Meter) Drop(why Loss, packets int) { m.dropped[why].Add(uint64(packets)) }
+func (m *Meter) Drop(why Loss, packets int) {
+	if packets > 0 {
+		m.dropped[why].Add(uint64(packets))
+	}
+}
 
 // Counts reads the meter.
 func (m *Meter) Counts() Counts {
 	return Counts{
 		In: m.in.Load(), Out: m.out.Load(), Bytes: m.bytes.Load(), Waited: time.Duration(m.waited.Load()),
+		SocketIn: m.socketIn.Load(), SocketOut: m.socketOut.Load(),
 		Lost: m.dropped[Stale].Load() + m.dropped[Shed].Load() + m.dropped[CardBehind].Load() + m.dropped[Unforwarded].Load(),
 	}
 }

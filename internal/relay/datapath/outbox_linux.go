@@ -95,6 +95,7 @@ func (out *outbox) Flush() (behind bool) {
 		batch = batch[sent:]
 	}
 	out.hand.Plane.Meter.Sent(packets, bytes)
+	out.hand.Plane.Meter.socketOut.Add(uint64(packets))
 	out.n = 0
 	return false
 }

@@ -72,7 +72,7 @@ func (p *batchedPort) worker(plane *Plane, index int) *Worker {
 	w := NewWorker(plane)
 	w.port, w.index, w.browsers = p, index, p.browsers
 	for _, fd := range p.socketsOf(index) {
-		in := &inbox{browsers: p.browsers}
+		in := &inbox{browsers: p.browsers, meter: &plane.Meter}
 		in.init(fd)
 		in.headers[0].Control = &in.stamp[0]
 		w.sources = append(w.sources, in)
@@ -188,6 +188,7 @@ func (w *Worker) wrap(room []byte, to relay.Peer, packet []byte) []byte {
 // An inbox is a socket as a Source.
 type inbox struct {
 	batch
+	meter    *Meter
 	stamp    [32]byte
 	browsers bool
 }
@@ -196,7 +197,9 @@ func (in *inbox) FDs() []int { return []int{in.fd} }
 
 func (in *inbox) Fill(most int) int {
 	in.headers[0].SetControllen(len(in.stamp))
-	in.n, _ = mmsg.Receive(in.fd, in.headers[:most])
+	if in.n, _ = mmsg.Receive(in.fd, in.headers[:most]); in.n > 0 {
+		in.meter.socketIn.Add(uint64(in.n))
+	}
 	return in.n
 }
 

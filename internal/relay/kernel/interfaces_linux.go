@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -62,6 +61,33 @@ func (f *Forwarder) Follow() (added []string, _ error) {
 	return added, errors.Join(err, f.setAddresses(own))
 }
 
+// Overtake puts the program, on the way in or out, ahead of any others on its interfaces, and names those where it was not.
+// One that ends the chain, as Cilium's do, leaves it no packet. It passes on all that is not the relay's. It is called as Follow is.
+func (f *Forwarder) Overtake(in, out bool) (moved []string, failed error) {
+	if namespace() != f.namespace {
+		return nil, nil
+	}
+	for device, links := range f.links {
+		for i, h := range f.hooks() {
+			if wanted := [...]bool{out, in}[i]; !wanted || h.isFirst(device) {
+				continue
+			}
+			links[i].Close() // a program may be attached only once
+			ahead, err := h.attach(device, link.Head())
+			if err != nil {
+				failed = err
+				f.detach(device) // for Follow to try afresh
+				break
+			}
+			links[i] = ahead
+			if named, err := net.InterfaceByIndex(device); err == nil && !slices.Contains(moved, named.Name) {
+				moved = append(moved, named.Name)
+			}
+		}
+	}
+	return moved, failed
+}
+
 func namespace() string {
 	name, _ := os.Readlink("/proc/thread-self/ns/net")
 	return name
@@ -72,7 +98,7 @@ func (f *Forwarder) attach(devices []net.Interface) (added []string, failed erro
 		if f.links[device.Index] != nil {
 			continue
 		}
-		if err := cmp.Or(f.hook(device.Index, f.objects.Learn, ebpf.AttachTCXEgress), f.hook(device.Index, f.objects.Forward, ebpf.AttachTCXIngress)); err != nil {
+		if err := f.hook(device.Index); err != nil {
 			f.detach(device.Index)
 			failed = fmt.Errorf("attaching to %s, which needs Linux 6.6: %w", device.Name, err)
 		} else {
@@ -82,12 +108,42 @@ func (f *Forwarder) attach(devices []net.Interface) (added []string, failed erro
 	return added, failed
 }
 
-func (f *Forwarder) hook(device int, program *ebpf.Program, at ebpf.AttachType) error {
-	l, err := link.AttachTCX(link.TCXOptions{Interface: device, Program: program, Attach: at})
-	if err == nil {
+// A hook is a program, and where on an interface it runs.
+type hook struct {
+	program *ebpf.Program
+	at      ebpf.AttachType
+}
+
+// hooks are in the order of an interface's links: out, and then in.
+func (f *Forwarder) hooks() [2]hook {
+	return [2]hook{{f.objects.Learn, ebpf.AttachTCXEgress}, {f.objects.Forward, ebpf.AttachTCXIngress}}
+}
+
+// hook attaches behind the programs that are there, which may be the operator's filters.
+func (f *Forwarder) hook(device int) error {
+	for _, h := range f.hooks() {
+		l, err := h.attach(device, link.Tail())
+		if err != nil {
+			return err
+		}
 		f.links[device] = append(f.links[device], l)
 	}
-	return err
+	return nil
+}
+
+func (h hook) attach(device int, place link.Anchor) (link.Link, error) {
+	return link.AttachTCX(link.TCXOptions{Interface: device, Program: h.program, Attach: h.at, Anchor: place})
+}
+
+// isFirst is true if it cannot tell.
+func (h hook) isFirst(device int) bool {
+	all, err := link.QueryPrograms(link.QueryOptions{Target: device, Attach: h.at})
+	info, infoErr := h.program.Info()
+	if err != nil || infoErr != nil || len(all.Programs) == 0 {
+		return true
+	}
+	id, _ := info.ID()
+	return all.Programs[0].ID == id
 }
 
 func (f *Forwarder) detach(device int) {

@@ -37,6 +37,8 @@ type Config struct {
 // Counts is what the program has done since it was attached.
 type Counts struct {
 	Forwarded, Sent, SentBytes uint64
+	// SeenIn and SeenOut count the packets of the relay's ports that it was shown, on their way in and on their way out from a socket.
+	SeenIn, SeenOut uint64
 	// Waited is the time that Timed packets spent waiting for a core, together.
 	Timed  uint64
 	Waited time.Duration

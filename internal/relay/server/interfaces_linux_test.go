@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/link"
 	"github.com/safchain/ethtool"
 	"github.com/vishvananda/netlink"
 
@@ -58,4 +61,45 @@ func TestTheKernelPathComesBackToAnInterfaceThatIsMadeAnew(t *testing.T) {
 	a, b := r.seated(1, 0), r.seated(1, 1)
 	b.reachByRings(100, a)
 	a.reachByRings(100, b)
+}
+
+// endChain attaches a program that lets no later one see a packet, as Cilium's do.
+func (r *rig) endChain(at ebpf.AttachType) {
+	program := must(ebpf.NewProgram(&ebpf.ProgramSpec{Type: ebpf.SchedCLS, License: "MIT", Instructions: asm.Instructions{asm.Mov.Imm(asm.R0, 0), asm.Return()}}))
+	r.Cleanup(func() { program.Close() })
+	for _, name := range []string{"eth0", "eth1"} {
+		r.must(r.relay(func() error {
+			l, err := link.AttachTCX(link.TCXOptions{Interface: must(netlink.LinkByName(name)).Attrs().Index, Program: program, Attach: at, Anchor: link.Head()})
+			if err == nil {
+				r.Cleanup(func() { l.Close() })
+			}
+			return err
+		}))
+	}
+}
+
+func TestTheKernelPathOvertakesAProgramThatKeepsPacketsFromIt(t *testing.T) {
+	need.Root(t)
+	need.TimeOrCI(t)
+	t.Parallel()
+	for name, hooks := range map[string]struct{ before, after []ebpf.AttachType }{
+		"there first": {before: []ebpf.AttachType{ebpf.AttachTCXIngress, ebpf.AttachTCXEgress}},
+		"comes later": {after: []ebpf.AttachType{ebpf.AttachTCXIngress}},
+		"only out":    {before: []ebpf.AttachType{ebpf.AttachTCXEgress}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := routedRig(t, Kernel)
+			for _, at := range hooks.before {
+				r.endChain(at)
+			}
+			r.startProcess()
+			for _, at := range hooks.after {
+				r.endChain(at)
+			}
+			a, b := r.seated(1, 0), r.seated(1, 1)
+			a.reachByRings(100, b)
+			b.reachByRings(100, a)
+		})
+	}
 }

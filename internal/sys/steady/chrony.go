@@ -1,12 +1,15 @@
 package steady
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"sync/atomic"
 	"time"
@@ -36,11 +39,16 @@ type tracking struct {
 }
 
 // LocalChrony returns this machine's chronyd, or nil if it has run none since it booted.
-func LocalChrony() *Chrony {
-	if _, err := os.Stat(chronyFolder); err != nil {
+func LocalChrony() *Chrony { return findChrony(chronyFolder, netip.MustParseAddrPort(chronyAddr)) }
+
+// findChrony looks for its socket too, since a container on the host's network sees that and not its folder.
+func findChrony(folder string, at netip.AddrPort) *Chrony {
+	sockets, _ := os.ReadFile("/proc/net/udp") // only Linux has it
+	entry := fmt.Appendf(nil, ": %08X:%04X ", binary.NativeEndian.Uint32(at.Addr().AsSlice()), at.Port())
+	if _, err := os.Stat(folder); err != nil && !bytes.Contains(sockets, entry) {
 		return nil
 	}
-	return &Chrony{addr: chronyAddr}
+	return &Chrony{addr: at.String()}
 }
 
 // Within returns the most by which the wall clock is off, if chronyd was synchronised when it last answered.
