@@ -102,3 +102,14 @@ func TestARelayThatKeepsItsBudgetTakesFewerCallsOfFourAndCarriesThose(t *testing
 		t.Errorf("%v (%v)", o, err)
 	}
 }
+
+func TestOnACardOfMemoryNoPacketGoesAstray(t *testing.T) {
+	need.Time(t)
+	if runtime.NumCPU() < 3 {
+		t.Skip("a card of memory needs three cores")
+	}
+	o, err := Run(t.Context(), Trial{InMemory: true, Cores: min(runtime.NumCPU()/3, 2), Calls: 20, Browsers: 70, Flood: 2000, Duration: time.Second})
+	if err != nil || o.Wrong != 0 || o.OutPPS == 0 {
+		t.Errorf("%v (%v)", o, err)
+	}
+}

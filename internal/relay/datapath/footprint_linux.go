@@ -51,6 +51,7 @@ func (w *Worker) takeAll(in Source, n int) {
 	for i := range batch {
 		if i+1 < n {
 			batch[i+1].footprint.Fetch()
+			prefetch.Bytes(batch[i+1].datagram)
 		}
 		a := &batch[i]
 		w.kept = wire.Header{}

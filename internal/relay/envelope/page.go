@@ -3,6 +3,7 @@ package envelope
 import (
 	"errors"
 	"net/netip"
+	"time"
 
 	"github.com/pion/srtp/v3"
 )
@@ -21,3 +22,16 @@ func (p *Page) Seal(buf, packet []byte) []byte { return p.sealing.seal(buf, pack
 
 // Open returns the packet in an envelope, which it overwrites, or nil.
 func (p *Page) Open(datagram []byte) []byte { return p.opening.open(netip.AddrPort{}, datagram) }
+
+// AddPage opens the session of a Page with these keys, as if it had shaken hands.
+func (d *Sessions) AddPage(now time.Duration, from netip.AddrPort, keys srtp.SessionKeys) error {
+	s := newSession(now, from.String(), from, d.config.Write)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.byName[s.name], s.addrs = s, append(s.addrs, from)
+	d.byAddr.add(from, s)
+	return s.key(srtp.SessionKeys{
+		LocalMasterKey: keys.RemoteMasterKey, LocalMasterSalt: keys.RemoteMasterSalt,
+		RemoteMasterKey: keys.LocalMasterKey, RemoteMasterSalt: keys.LocalMasterSalt,
+	})
+}

@@ -32,3 +32,10 @@ func (l *List) Fetch() {
 
 // Value asks for one value that begins a cache line.
 func Value[T any](p *T) { lines(uintptr(unsafe.Pointer(p)), (unsafe.Sizeof(*p)+lineSize-1)/lineSize) }
+
+// Bytes asks for a slice.
+func Bytes(b []byte) {
+	if at := uintptr(unsafe.Pointer(unsafe.SliceData(b))); len(b) > 0 {
+		lines(at, (at%lineSize+uintptr(len(b))+lineSize-1)/lineSize)
+	}
+}
