@@ -27,6 +27,23 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has something to be mended, such as stuck webhooks or a bad trust file. `harborlined status` names it."}
+      - alert: CertificateRunningOut
+        expr: harborline_coordinator_certificate_left_seconds < 12 * 3600 or harborline_relay_certificate_left_seconds < 12 * 3600
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Browsers refuse the public certificate of {{ $labels.instance }}, or will within 12 hours. `harborlined status` says why."}
+      - alert: NoRelayListed
+        expr: harborline_coordinator_relays == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} hears no relay, and so can offer calls none. Look at the relays' --url and logs."}
+      - alert: CallersTurnedAway
+        expr: |
+          sum by (instance, result) (rate(harborline_coordinator_requests_total{result=~"busy|too_many|certificate_refused|too_old|too_large|malformed"}[5m])) > 0.05
+            > on (instance) group_left 0.05 * sum by (instance) (rate(harborline_coordinator_requests_total{route="handshake"}[5m]))
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} refuses one request for every twenty connections, as {{ $labels.result }} (docs/monitoring.md)."}
       - alert: ReportsNotStored
         expr: max(harborline_coordinator_store_ready) == 0
         for: 2m

@@ -45,6 +45,21 @@ tests:
       - {alertname: LeaderKeepsChanging, eval_time: 50m, exp_alerts: [exp_labels: {severity: ticket}]}
       - {alertname: TokensRefused, eval_time: 30m}
       - {alertname: TokensRefused, eval_time: 50m, exp_alerts: [exp_labels: {severity: ticket}]}
+  - name: nodes that are up, and turn callers away
+    interval: 1m
+    input_series:
+      - {series: 'harborline_coordinator_certificate_left_seconds{instance="c0"}', values: "45600-60x100"}
+      - {series: 'harborline_relay_certificate_left_seconds{instance="r"}', values: "90000x30 0x70"}
+      - {series: 'harborline_coordinator_relays{instance="c0"}', values: "2x30 0x70"}
+      - {series: 'harborline_coordinator_requests_total{instance="c0", route="handshake", result="ok"}', values: "0+600x100"}
+      - {series: 'harborline_coordinator_requests_total{instance="c0", route="POST /v1/hello", result="too_many"}', values: "0+10x30 400+100x70"}
+    alert_rule_test:
+      - {alertname: CertificateRunningOut, eval_time: 30m}
+      - {alertname: CertificateRunningOut, eval_time: 50m, exp_alerts: [exp_labels: {severity: page, instance: c0}, exp_labels: {severity: page, instance: r}]}
+      - {alertname: NoRelayListed, eval_time: 30m}
+      - {alertname: NoRelayListed, eval_time: 50m, exp_alerts: [exp_labels: {severity: ticket, instance: c0}]}
+      - {alertname: CallersTurnedAway, eval_time: 30m}
+      - {alertname: CallersTurnedAway, eval_time: 50m, exp_alerts: [exp_labels: {severity: ticket, instance: c0, result: too_many}]}
   - name: a relay in trouble
     interval: 1m
     input_series:

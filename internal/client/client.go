@@ -212,6 +212,8 @@ type Publication struct {
 	Knock bool `json:"knock,omitempty"`
 	// Seats, if they were asked for, are all that it has lately heard.
 	Seats *[]uint32 `json:"seats,omitempty"`
+	// Troubles are what an operator must mend there, though it carries on.
+	Troubles []string `json:"troubles,omitempty"`
 }
 
 // Publish gives one coordinator a relay's state. It needs ForNode.

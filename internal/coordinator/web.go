@@ -14,10 +14,7 @@ import (
 // serveWeb opens a second port, for browsers. It has a certificate that they trust,
 // and only the requests that a party makes.
 func (s *server) serveWeb(c Config, failed chan<- error) (*http.Server, error) {
-	secure, err := c.Public.TLS()
-	if err != nil {
-		return nil, err
-	}
+	secure := s.public.TLS()
 	tcp, err := net.Listen("tcp", c.Web)
 	if err != nil {
 		return nil, explainListen(err, "--web")

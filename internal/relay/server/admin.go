@@ -80,6 +80,7 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	gauge("browser_capacity", "The most that may be.", float64(s.config.Relay.Web.Seats))
 	gauge("health", "From 0, unusable, to 1, no drops and no delay.", load.Health)
 	gauge("identity_left_seconds", "Until the certificate expires, unless it is renewed.", time.Until(s.identity.Load().Expires()).Seconds())
+	gauge("certificate_left_seconds", "Until browsers refuse its public certificate.", s.troubles.public.SecondsLeft())
 	gauge("draining", "1 while calls are asked to leave.", flag[load.Draining])
 	counter("received_packets_total", "Packets in.", float64(t.in))
 	counter("over_share_total", "Requests refused because their address had its share of the seats.", float64(refusals[table.OverShare]))

@@ -99,7 +99,7 @@ func (s *Server) publishTo(ctx context.Context, addr string) {
 func (s *Server) publishOnce(ctx context.Context, c *client.Client, addr string, last *client.Bulletin, fits bool) error {
 	ctx, cancel := context.WithTimeout(ctx, publishPatience)
 	defer cancel()
-	said := client.Publication{Entry: s.entry(), Knock: true, Removals: last.Removals, Quiet: s.relay.Quiet(s.clock.now(), last.Notified)}
+	said := client.Publication{Entry: s.entry(), Knock: true, Troubles: s.troubles.list(), Removals: last.Removals, Quiet: s.relay.Quiet(s.clock.now(), last.Notified)}
 	if last.Census {
 		said.Seats = new(append([]uint32{}, s.relay.HeardSeats()...))
 	}

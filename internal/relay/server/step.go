@@ -30,7 +30,7 @@ func (s *Server) AwaitStep(ctx context.Context) bool {
 		if load := s.relay.Load(); !s.stepped.Load() || load.Draining {
 			sound = time.Now()
 		} else if lasted := time.Since(sound); lasted > stepGrace && (load.Calls == 0 || lasted > turn) {
-			if _, err := s.config.Public.TLS(); err != nil {
+			if _, err := s.config.Public.Open(); err != nil {
 				s.config.Log.Warn("the date has been stepped, but the relay could not start again", "err", err)
 				wait.For(ctx, time.Minute)
 				sound = time.Now()
