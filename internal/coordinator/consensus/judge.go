@@ -26,6 +26,8 @@ type Answer struct {
 	// Fit is set while its disk works, and WriteTime is how long that usually takes.
 	Fit       bool          `json:"fit"`
 	WriteTime time.Duration `json:"write_time"`
+	// Lately is the least that a write has taken over the last slowFor of writing, if it has written for so long.
+	Lately time.Duration `json:"lately,omitempty"`
 	// Failed is set once its disk is corrupt or cannot be read. While it is Opening, which waits for room, only its Standing is known, or else it is Failed too.
 	Failed  bool `json:"failed"`
 	Opening bool `json:"opening,omitempty"`

@@ -17,6 +17,8 @@ const (
 	// A leader steps aside if its writes take slowWrite, and a majority's are slowerBy times quicker.
 	slowWrite = 80 * time.Millisecond
 	slowerBy  = 4
+	// Writes that have all been slow for slowFor count, however few they are.
+	slowFor = 1500 * time.Millisecond
 	// It does so too if no peer has reached it while it has surveyed them mostUnasked times, since they cannot pass it their proposals.
 	mostUnasked = 3
 	// AsideFor is time for several elections. If none succeeds, a slow leader is better than none.
@@ -108,8 +110,11 @@ func (n *Node) reviewMembers(fit []time.Time, asked time.Time) {
 
 // outpaced reports whether a node's disk is slow, and a majority could do without it.
 func outpaced(own Answer, answers []Answer) bool {
-	return own.WriteTime >= slowWrite && replaceable(own, answers, func(a Answer) bool { return a.WriteTime*slowerBy < own.WriteTime })
+	return own.pace() >= slowWrite && replaceable(own, answers, func(a Answer) bool { return a.pace()*slowerBy < own.pace() })
 }
+
+// pace is how long a node's next write should take.
+func (a Answer) pace() time.Duration { return max(a.WriteTime, a.Lately) }
 
 // replaceable reports whether a majority are sound, and better than a node.
 func replaceable(own Answer, answers []Answer, better func(Answer) bool) bool {

@@ -64,6 +64,7 @@ func (n *Node) Answer() Answer {
 	a.Replayable = state.Cluster == a.Cluster && first != 0 && first <= state.Applied
 	a.Cluster = cmp.Or(a.Cluster, state.Cluster)
 	a.Leader, a.Fit, a.WriteTime = n.Leader() == c.ID, !a.Failed && !n.stalled(), n.disk.Log.WriteTime()
+	a.Lately = n.disk.Log.QuickestWithin(slowFor)
 	a.Hears, a.Copying, a.Load = n.Leader() != Nobody, state.Copying, int(n.load.Load())
 	if a.AppliedAt, a.Committed = state.Date, state.Applied; state.Whole {
 		a.Applied = state.Applied
@@ -210,7 +211,7 @@ func (n *Node) watchPeers() {
 			}
 		}
 		if own.Leader && n.mayLead() && outpaced(own, answers) {
-			n.config.Log.Warn("stepping aside, as this disk is slow", "write_time", own.WriteTime)
+			n.config.Log.Warn("stepping aside, as this disk is slow", "write_time", own.pace())
 			n.StepAside()
 		}
 		if replaceable(own, answers, func(a Answer) bool { return a.ID != own.ID }) && n.unasked.Add(1) > mostUnasked && own.Leader && n.mayLead() {

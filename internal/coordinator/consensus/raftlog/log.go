@@ -217,6 +217,23 @@ func (l *Log) WriteTime() time.Duration {
 	return took[len(took)/2]
 }
 
+// QuickestWithin returns the shortest of the last writes that together took some time, or 0 if they have not taken so long.
+// A disk that has just turned slow shows here within that time, where the median would wait for eight of its writes.
+func (l *Log) QuickestWithin(span time.Duration) time.Duration {
+	s, inHand := l.summary.Load(), l.Stalled()
+	if inHand >= span {
+		return inHand
+	}
+	quickest, n := time.Duration(math.MaxInt64), uint64(len(s.took))
+	for back := range n {
+		took := s.took[(s.tally.Writes+n-back)%n]
+		if quickest, inHand = min(quickest, took), inHand+took; inHand >= span {
+			return quickest
+		}
+	}
+	return 0
+}
+
 // FirstIndex implements raft.LogStore.
 func (l *Log) FirstIndex() (uint64, error) { return l.summary.Load().first, nil }
 
