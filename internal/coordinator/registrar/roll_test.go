@@ -261,3 +261,16 @@ func TestAPartyThatOnlyAnOldDiskKnowsIsNotListed(t *testing.T) {
 		}
 	}
 }
+
+// Newcomers have been asking since before it hung up, so its time to settle is short. Its peers hear it all the while.
+func TestAPartyThatIsSlowToSettleInABusyRoomLeavesByHangingUp(t *testing.T) {
+	c := newCluster(t, 0)
+	in, next := c.gather("slow", "b", "c", "d"), c.dial("e", "e")
+	in[0].Leaving = true
+	in[0].Note.Version++
+	in[0].say()
+	if w := next.ask(in...); w.Place == nil {
+		t.Fatalf("the newcomer got %+v", w)
+	}
+	c.wantTold("slow", "joined 0", "hung_up 0")
+}

@@ -352,8 +352,10 @@ func (j *Judge) counted(now time.Duration, call string, a *asker) bool {
 
 func (j *Judge) timeOut(call string, m *Member, why Reason) Entry {
 	l := &Leave{Call: call, Stay: m.Stay(), Why: why, Version: m.Version}
-	if !j.lifeOf(call, m.Stay()).shown {
+	if life := j.lifeOf(call, m.Stay()); !life.shown {
 		l.Claim = Unclaimed
+	} else if life.leaving && why == Timeout { // it need not have been silent, and has only been slow to settle
+		l.Why = HungUp
 	}
 	return Entry{Leave: l}
 }
