@@ -17,13 +17,13 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 	takeTime(w) // its reports may be in a thousand sealed files
 	call := r.PathValue("call")
 	uncopied, sure := s.uncopiedStays(r.Context(), call) // first, since stays move from there to the store
-	records, stays, err := s.store.Call(r.Context(), call)
+	records, stays, err := s.readCall(r.Context(), call)
 	if err != nil {
 		return nil, unavailable(err)
 	} else if len(records) == 0 {
 		return nil, refuse(http.StatusNotFound, "not_found", "no report of call %s", call)
 	}
-	all, omitted, err := s.decodeCall(r.Context(), records)
+	all, omitted, err := decodeCall(records)
 	if http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerTimeout)); err != nil {
 		return nil, unavailable(err)
 	}
@@ -44,18 +44,20 @@ func (s *server) getCall(w http.ResponseWriter, r *http.Request) (any, *refusal)
 // A call with over largeCall bytes of reports takes one of largeCallsAtOnce turns, since its answer takes several times their memory.
 const largeCall, largeCallsAtOnce = 1 << 20, 2
 
-// decodeCall returns the reports that an answer has room for, and counts the rest by party. Any turn is held until ctx ends.
-func (s *server) decodeCall(ctx context.Context, records []archive.Record) (all []report.Report, omitted map[string]int, _ error) {
-	size := 0
-	for _, r := range archive.Thin(records, archive.CallBytes) {
-		size += len(r.Body)
+// readCall reads no more than largeCall bytes until it has a turn, or all who wait for one would hold a copy. The turn is held until ctx ends.
+func (s *server) readCall(ctx context.Context, call string) (_ []archive.Record, stays []string, _ error) {
+	if records, stays, err := s.store.CallWithin(ctx, call, largeCall); err != archive.ErrLarge {
+		return records, stays, err
+	} else if err := s.limits.largeCalls.Acquire(ctx, 1); err != nil {
+		return nil, nil, err
 	}
-	if size > largeCall {
-		if err := s.limits.largeCalls.Acquire(ctx, 1); err != nil {
-			return nil, nil, err
-		}
-		context.AfterFunc(ctx, func() { s.limits.largeCalls.Release(1) })
-	}
+	context.AfterFunc(ctx, func() { s.limits.largeCalls.Release(1) })
+	records, stays, err := s.store.Call(ctx, call)
+	return archive.Thin(records, archive.CallBytes), stays, err
+}
+
+// decodeCall returns the reports that an answer has room for, and counts the rest by party.
+func decodeCall(records []archive.Record) (all []report.Report, omitted map[string]int, _ error) {
 	all, omitted = []report.Report{}, map[string]int{}
 	for _, r := range records {
 		var one report.Report

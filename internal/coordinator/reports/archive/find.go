@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/harborline/harborline/internal/sys/kv"
 )
 
@@ -48,13 +50,19 @@ func (a *Archive) Find(id string) (Found, error) {
 }
 
 // FindCall looks for a call's reports and open stays. A report may be both among the records and in a part.
-func (a *Archive) FindCall(call string) (Found, error) {
+func (a *Archive) FindCall(call string) (Found, error) { return a.FindCallWithin(call, math.MaxInt) }
+
+// ErrLarge is returned for a call that has more bytes of reports than were asked for.
+var ErrLarge = errors.New("the call has too many bytes of reports")
+
+// FindCallWithin is FindCall, but stops with ErrLarge once it has read more than so many bytes.
+func (a *Archive) FindCallWithin(call string, most int) (Found, error) {
 	stays, err := staysUnder(a.db, call+"/") // first, so that one which closes meanwhile is among the reports
 	others, failed := staysUnder(a.db, Overflow(call))
 	if err := errors.Join(err, failed); err != nil {
 		return Found{}, err
 	}
-	found, err := a.FindUnder(call + "/")
+	found, err := a.findUnder(call+"/", most)
 	found.Stays = append(stays, others...)
 	return found, err
 }
@@ -66,19 +74,25 @@ func (a *Archive) Expects(id string) (bool, error) {
 }
 
 // FindUnder looks for the reports whose ids begin with a prefix, which includes their call's name and slash.
-func (a *Archive) FindUnder(prefix string) (Found, error) {
+func (a *Archive) FindUnder(prefix string) (Found, error) { return a.findUnder(prefix, math.MaxInt) }
+
+func (a *Archive) findUnder(prefix string, most int) (Found, error) {
 	return view(a, func(r pebble.Reader, s State) (Found, error) {
 		found, err := findParts(r, s, CallOf(prefix))
 		if err != nil {
 			return found, err
 		}
+		size := 0
 		err = each(r, idKey(prefix), above(idKey(prefix)), func(key, _ []byte) (bool, error) {
 			rec, err := find(r, string(key[1:]))
 			if rec.Position > s.Expired {
-				found.Records = append(found.Records, rec)
+				found.Records, size = append(found.Records, rec), size+len(rec.Body)
 			}
-			return true, err
+			return size <= most, err
 		})
+		if err == nil && size > most {
+			err = ErrLarge
+		}
 		return found, err
 	})
 }

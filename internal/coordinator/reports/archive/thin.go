@@ -32,3 +32,11 @@ func Thin(records []Record, most int) []Record {
 	}
 	return records
 }
+
+// Size is the bytes in some records' bodies.
+func Size(records []Record) (size int) {
+	for _, r := range records {
+		size += len(r.Body)
+	}
+	return size
+}
