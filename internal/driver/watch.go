@@ -58,7 +58,7 @@ func (d *Driver) watchFrom(ctx context.Context, conn net.Conn, index int) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	var watch signalling.Watch
-	random, began, b := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), time.Now(), make([]byte, meet.WatchSize)
+	random, began, b := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), time.Now(), make([]byte, meet.WatchSize+meet.MaxProof)
 	for ctx.Err() == nil {
 		if now := time.Since(began); now >= watch.Due {
 			if watch.Lost() {

@@ -32,6 +32,7 @@ type notifications struct {
 
 type heardNotification struct {
 	id    uint32
+	proof []byte
 	until time.Duration
 }
 
@@ -41,7 +42,7 @@ func (r *Relay) Notify(now time.Duration, all []meet.Notification, send Send) {
 	for _, s := range all {
 		if seat := r.seats.find(s.Seat); seat != nil && s.Revoked == "" {
 			seat.mu.Lock()
-			seat.notify(seat.seated, s.ID, send)
+			seat.notifyWith(seat.seated, s.ID, s.Proof, send)
 			seat.mu.Unlock()
 		}
 		if len(s.Void) > 0 {
@@ -57,9 +58,9 @@ func (r *Relay) Notify(now time.Duration, all []meet.Notification, send Send) {
 	}
 	for _, s := range all {
 		if s.Revoked != "" {
-			k.revoked = withNotification(k.revoked, now, uint32(wire.TopicOf(s.Revoked)))
+			k.revoked = withNotification(k.revoked, now, uint32(wire.TopicOf(s.Revoked)), nil)
 		} else {
-			k.bySeat[s.Seat] = withNotification(k.bySeat[s.Seat], now, s.ID)
+			k.bySeat[s.Seat] = withNotification(k.bySeat[s.Seat], now, s.ID, s.Proof)
 		}
 	}
 	k.revoked = slices.DeleteFunc(k.revoked, func(s heardNotification) bool { return s.until < now })
@@ -67,9 +68,12 @@ func (r *Relay) Notify(now time.Duration, all []meet.Notification, send Send) {
 	k.any.Store(len(k.bySeat)+len(k.revoked) > 0)
 }
 
-func withNotification(heard []heardNotification, now time.Duration, id uint32) []heardNotification {
+func withNotification(heard []heardNotification, now time.Duration, id uint32, proof []byte) []heardNotification {
+	if i := slices.IndexFunc(heard, func(o heardNotification) bool { return o.id == id }); i >= 0 && proof == nil {
+		proof = heard[i].proof // a coordinator of an earlier release sends none
+	}
 	others := slices.DeleteFunc(heard, func(o heardNotification) bool { return o.id == id })
-	return append(others[max(len(others)+1-mostNotifications, 0):], heardNotification{id, now + notificationLife})
+	return append(others[max(len(others)+1-mostNotifications, 0):], heardNotification{id, proof, now + notificationLife})
 }
 
 // cutOff reports whether the coordinators have stopped answering. A relay that has never been given notifications expects none.
@@ -105,9 +109,11 @@ func (r *Relay) tellCutOff(now time.Duration, send Send) {
 }
 
 // notify needs the seat's lock.
-func (s *seat) notify(lanes wire.Mask, id uint32, send Send) {
+func (s *seat) notify(lanes wire.Mask, id uint32, send Send) { s.notifyWith(lanes, id, nil, send) }
+
+func (s *seat) notifyWith(lanes wire.Mask, id uint32, proof []byte, send Send) {
 	for m := s.seated & lanes; m != 0; m &= m - 1 {
-		send(s.lane(first(m)).peer, notificationFor(wire.Header{From: first(m), Seat: s.id}, id))
+		send(s.lane(first(m)).peer, meet.AppendNotice(nil, wire.Header{From: first(m), Seat: s.id}, id, proof))
 	}
 }
 
@@ -115,7 +121,7 @@ func (s *seat) notify(lanes wire.Mask, id uint32, send Send) {
 func (r *Relay) passOn(q request, proof wire.Cookie) {
 	k := &r.notifications
 	if k.cutOff(q.now) && r.proven(q, proof) {
-		q.send(q.from, notificationFor(wire.Header{From: q.header.From, Seat: q.header.Seat}, meet.CutOff))
+		q.send(q.from, meet.AppendNotice(nil, wire.Header{From: q.header.From, Seat: q.header.Seat}, meet.CutOff, nil))
 	}
 	if !k.any.Load() {
 		return
@@ -125,7 +131,7 @@ func (r *Relay) passOn(q request, proof wire.Cookie) {
 	k.mu.Unlock()
 	for _, s := range heard {
 		if s.until >= q.now && r.proven(q, proof) {
-			q.send(q.from, notificationFor(wire.Header{From: q.header.From, Seat: q.header.Seat}, s.id))
+			q.send(q.from, meet.AppendNotice(nil, wire.Header{From: q.header.From, Seat: q.header.Seat}, s.id, s.proof))
 		}
 	}
 	for _, s := range revoked {
@@ -134,10 +140,6 @@ func (r *Relay) passOn(q request, proof wire.Cookie) {
 			q.send(q.from, wire.AppendControl(nil, wire.Header{From: q.header.From, Seat: q.header.Seat}, notice))
 		}
 	}
-}
-
-func notificationFor(h wire.Header, id uint32) []byte {
-	return wire.AppendControl(nil, h, wire.Notice{Why: wire.Notified, Cookie: wire.Cookie{Tag: id}})
 }
 
 // voided remembers the parties that were removed: the newest mostVoided at least, in two generations.

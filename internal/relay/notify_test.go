@@ -18,7 +18,7 @@ func TestARelayThatStalledDoesNotSayThatItIsCutOff(t *testing.T) {
 		cookie := c.ask(wire.Ping{}).(wire.Pong).Cookie
 		told := func() bool {
 			c.deliver(c.peer, c.request(wire.Probe{Cookie: cookie}))
-			notice := notificationFor(wire.Header{From: c.lane, Seat: c.seat}, meet.CutOff)
+			notice := meet.AppendNotice(nil, wire.Header{From: c.lane, Seat: c.seat}, meet.CutOff, nil)
 			return slices.ContainsFunc(c.take(), func(p []byte) bool { return bytes.Equal(p, notice) })
 		}
 		r.Notify(r.now, nil, r.send)

@@ -40,9 +40,10 @@ type watcher struct {
 }
 
 type notification struct {
-	id   uint32
-	at   time.Duration
-	sent time.Duration
+	id    uint32
+	proof []byte
+	at    time.Duration
+	sent  time.Duration
 }
 
 // Send must not keep the packet.
@@ -110,18 +111,22 @@ func (all *Watches) put(w watcher) bool {
 // catchUp tells a watcher of a removal that came before it.
 func (all *Watches) catchUp(w watcher, send Send) {
 	if s := all.notified[w.Seat]; s != nil {
-		w.tell(s.id, send)
+		w.tell(s, send)
 	}
 }
 
-func (w *watcher) tell(id uint32, send Send) {
-	send(w.addr, wire.AppendControl(nil, wire.Header{Seat: w.Seat}, wire.Notice{Why: wire.Notified, Cookie: wire.Cookie{Tag: id}}))
+// tell sends a bare Notice too. A party of 2af154d0 reads into a buffer that a proof does not fit, and some systems then give it nothing.
+func (w *watcher) tell(s *notification, send Send) {
+	if s.proof != nil {
+		send(w.addr, meet.AppendNotice(nil, wire.Header{Seat: w.Seat}, s.id, s.proof))
+	}
+	send(w.addr, meet.AppendNotice(nil, wire.Header{Seat: w.Seat}, s.id, nil))
 }
 
 // Notify takes some for the next Tick to send.
 func (all *Watches) Notify(now time.Duration, some []meet.Notification) {
 	for _, s := range some {
-		all.notified[s.Seat] = &notification{id: s.ID, at: now}
+		all.notified[s.Seat] = &notification{id: s.ID, proof: s.Proof, at: now}
 	}
 }
 
@@ -131,7 +136,7 @@ func (all *Watches) Tick(now time.Duration, send Send) {
 		if s.sent < repeats && now >= s.at+s.sent*repeatEvery {
 			s.sent++
 			for i := range all.bySeat[seat] {
-				all.bySeat[seat][i].tell(s.id, send)
+				all.bySeat[seat][i].tell(s, send)
 			}
 		}
 		return now > s.at+notificationLife

@@ -52,6 +52,9 @@ type notified struct {
 	// For a removal, void are the tokens and awaited the stays that have yet to answer.
 	void    []ticket.Token
 	awaited []roster.Stay
+	// proved are the last few removals, which proof is of.
+	proved []meet.Proved
+	proof  []byte
 	// guess says that nobody is known to be in the call.
 	guess bool
 }
@@ -102,7 +105,7 @@ type revocation struct {
 
 func (s *notified) appendTo(all []meet.Notification) []meet.Notification {
 	for _, seat := range s.seats {
-		all = append(all, meet.Notification{Seat: seat, ID: s.id, Void: s.void})
+		all = append(all, meet.Notification{Seat: seat, ID: s.id, Void: s.void, Proof: s.proof})
 	}
 	return all
 }
@@ -202,6 +205,9 @@ func (d *Registrar) announceRemoval(now time.Duration, r roster.Removal) *notifi
 	s := d.notify(now, call, uint32(r.Version)+uint32(r.Seq), removalNotificationFor)
 	if r.Party != "" {
 		s.void = append(slices.Clip(s.void[max(len(s.void)+1-mostVoid, 0):]), d.token(call, r.Party, r.At))
+	}
+	if d.config.ProvesRemovals {
+		d.prove(s, r)
 	}
 	for _, m := range d.roster.Call(call).Slots {
 		// A party that is put out need not answer. One whose call has ended must, or it would talk on.

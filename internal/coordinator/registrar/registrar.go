@@ -62,6 +62,8 @@ type Config struct {
 	TokenLife time.Duration
 	// NoteBytes bounds the memory for notes, if it is not 0.
 	NoteBytes int
+	// ProvesRemovals has them reach the parties with no Hello. Every real coordinator sets it. Without it, not a byte differs from 2af154d0.
+	ProvesRemovals bool
 	// Queued, if set, is told that Share has something for a coordinator. It must not call back.
 	Queued func(to int)
 }
@@ -373,6 +375,9 @@ func (d *Registrar) grant(now time.Duration, who Caller, h meet.Hello, p roster.
 		certificate, wearer := who.certificate(h), meet.Wearer{CallKey: g.Key, Slot: p.Slot, Key: h.Key}
 		certificate.Alias, certificate.Granted, certificate.Profile = d.token(who.Call, who.Party, 0).Party, g.Version, who.Profile
 		g.Certificate, g.Nameless = certificate.Sign(d.signer, wearer), certificate.Nameless().Sign(d.signer, wearer)
+		if d.config.ProvesRemovals {
+			g.RemovalKey = d.removalKey(who.Call, who.stay(h))
+		}
 	}
 	return g
 }

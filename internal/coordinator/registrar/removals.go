@@ -144,3 +144,28 @@ func (d *Registrar) WatchKey(who Caller, seat uint32) []byte {
 	t := d.token(who.Call, who.Party, seconds(who.Issued))
 	return meet.Watch{Seat: seat, Token: uint64(t.Party)<<32 | uint64(t.Issued)}.Key(WatchSecret(d.config.Secret))
 }
+
+// removalKey is for one stay on one device, so that another with the same token cannot put it out.
+func (d *Registrar) removalKey(call string, stay roster.Stay) []byte {
+	own := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(stay.Holder)), stay.Number)
+	return derive(d.config.Secret, "removal key", string(own)+call)[:meet.RemovalKeySize]
+}
+
+// prove adds a removal to its notification's proof. That is for the last stay in each slot, which may be one that it has just put out.
+func (d *Registrar) prove(s *notified, r roster.Removal) {
+	proved := meet.Proved{At: uint32(r.At)}
+	if r.Party != "" {
+		if proved.Alias = d.token(r.Call, r.Party, r.At).Party; proved.Alias == 0 {
+			return // it would pass for an ending
+		}
+	}
+	var keys [][]byte
+	for _, m := range d.roster.Call(r.Call).Slots {
+		if m != nil && m.Left != roster.HungUp && m.Left != roster.Filed {
+			keys = append(keys, d.removalKey(r.Call, m.Stay()))
+		}
+	}
+	if s.proved = append(s.proved[max(len(s.proved)+1-meet.MostProved, 0):], proved); len(keys) > 0 {
+		s.proof = meet.Prove(s.proved, keys)
+	}
+}
