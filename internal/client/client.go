@@ -51,23 +51,6 @@ type Client struct {
 // New returns a client for a party or an operator, whose token has the pin.
 func New(pin auth.Pin, dial Dialer) *Client { return newClient(pin.ClientTLS(auth.Coordinator), dial) }
 
-// HelloProtocol is offered in a TLS handshake, and never chosen. It says that the connection may wait behind others.
-const HelloProtocol = "harborline-hello"
-
-// HedgeProtocol is offered beside it by a newcomer that waits for another coordinator too.
-const HedgeProtocol = "hedge"
-
-// ForHellos returns a client for a party's Hellos alone, which a busy coordinator can turn away before the handshake.
-func ForHellos(pin auth.Pin, dial Dialer) *Client {
-	return yielding(pin.ClientTLS(auth.Coordinator), dial)
-}
-
-func yielding(config *tls.Config, dial Dialer) *Client {
-	config = config.Clone()
-	config.NextProtos = append([]string{HelloProtocol}, config.NextProtos...)
-	return newClient(config, dial)
-}
-
 // ForNode returns a client that proves itself with a node's certificate.
 func ForNode(k *auth.Keys, dial Dialer) *Client {
 	return newClient(k.ClientTLS(auth.Coordinator), dial)
@@ -158,6 +141,8 @@ type Error struct {
 	Reason       string `json:"reason"`
 	Message      string `json:"message"`
 	RetryAfterMs int    `json:"retry_after_ms,omitempty"`
+	// ComeBackMs, from a coordinator that paces those whom it turns away, takes the place of RetryAfterMs and of any backoff.
+	ComeBackMs int `json:"come_back_ms,omitempty"`
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (%d %s)", e.Message, e.Status, e.Reason) }

@@ -35,7 +35,7 @@ func (c *Client) deliver(ctx context.Context, addrs []string, token string, r re
 	defer cancel()
 	var extra insistence
 	go extra.run(ctx, &c.opener, addrs, func(ctx context.Context, addr string) error {
-		fresh := yielding(c.config, c.dial)
+		fresh := newClient(Purpose{Hello: true}.offeredIn(c.config), c.dial)
 		defer fresh.End()
 		return fresh.Submit(ctx, addr, token, r)
 	}, cancel)
@@ -115,7 +115,7 @@ func backoff(failures int, err error) time.Duration {
 	if e, ok := errors.AsType[*Error](err); ok {
 		wait = max(wait, time.Duration(e.RetryAfterMs)*time.Millisecond)
 	}
-	return wait
+	return max(wait, ComeBack(err))
 }
 
 // jitter returns between half of d and all of it.

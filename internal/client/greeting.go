@@ -71,15 +71,12 @@ func discard(early *chan net.Conn) {
 	}
 }
 
-// Hello says h, whatever others are under way. If the first is a hedge, a swamped coordinator refuses the handshake.
+// Hello says h, whatever others are under way. The first gives the handshake its Purpose.
 func (g *Greeting) Hello(token string, h meet.Hello, hedge bool, done func(meet.Welcome, error)) {
 	if g.client == nil {
 		config := g.pin.ClientTLS(auth.Coordinator)
 		config.NextProtos = []string{g.pin.Protocol()} // or a cluster with new keys could not tell the party that it is out
-		if hedge {
-			config.NextProtos = append(config.NextProtos, HedgeProtocol)
-		}
-		g.client = yielding(config, g.open)
+		g.client = newClient(purposeFor(h, hedge).offeredIn(config), g.open)
 	}
 	before, this := g.last, make(chan struct{})
 	g.last = this

@@ -58,7 +58,7 @@ func (o Outbox) Client(pin auth.Pin, coordinators []string, dial Dialer) *Client
 		}
 		return nil
 	}
-	return newClient(config, dial)
+	return newClient(Purpose{Report: true}.offeredIn(config), dial)
 }
 
 func (o Outbox) lastDialled(pin auth.Pin) []string {

@@ -1,146 +1,125 @@
 package coordinator
 
 import (
-	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/netip"
 	"runtime"
-	"slices"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/admission"
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 const (
-	// turnsPerCore keeps the cores busy when there is nothing else to do, and
-	// puts about 2 ms of work ahead of anything else that becomes ready to run.
-	turnsPerCore = 4
-	// turnPatience is how long a request may queue. A surge of new calls should clear within it.
-	turnPatience = 2 * time.Second
-	// With longLine waiting for each turn, which is about 30 ms of work, a coordinator says for busyFor that it is busy.
-	longLine, busyFor = 32, 5 * time.Second
 	// After mayHaveGone in the queue, it is worth a system call to see whether the client is still there.
 	mayHaveGone = 20 * time.Millisecond
+	// jammedAfter is how long the cell's lock may keep a party waiting. refusingFor is how long a rank may be turned away before that is told of.
+	jammedAfter, refusingFor = admission.Patience, tenure
 )
 
-// An admission queue shares out the cores. Go runs goroutines in the order that they became ready, so
-// ten thousand handshakes would be seconds of work ahead of each heartbeat. Here they wait asleep,
-// and only a few from each address pass for each round of the scheduler's queue.
-type admissionQueue struct {
-	// all, unless it is nil, lets no more pass from all addresses together than from one.
-	all chan struct{}
-	// fresh lets only a few handshakes stand in that line. Otherwise a party would wait there again for each Hello, behind
-	// the rest of its herd, and meanwhile shake hands with every other coordinator.
-	fresh chan struct{}
-
-	mu    sync.Mutex
-	lines map[lineKey]*line
-	// waiting counts those in all the lines, and long is when they were last many.
-	waiting int
-	long    time.Time
+func (s *server) newQueue() *admission.Queue {
+	return admission.New(admission.Config{Turns: admission.TurnsPerCore * runtime.GOMAXPROCS(0), Coordinators: len(s.peers), Round: s.round})
 }
 
-type lineKey struct {
-	from  netip.Addr
-	fresh bool
-}
-
-type line struct {
-	turns   chan struct{}
-	waiting int
-}
-
-func newTurns() chan struct{} { return make(chan struct{}, turnsPerCore*runtime.GOMAXPROCS(0)) }
-
-func newAdmissionQueue(all chan struct{}) *admissionQueue {
-	return &admissionQueue{all: all, fresh: newTurns(), lines: map[lineKey]*line{}}
-}
-
-// pass returns when it is the turn of the connection in ctx, or refuses it.
-func (t *admissionQueue) pass(ctx context.Context) *refusal { return t.passAs(ctx, false) }
-
-func (t *admissionQueue) passAs(ctx context.Context, handshake bool) *refusal {
-	var fresh chan struct{}
-	if handshake && t.all != nil {
-		fresh = t.fresh
-	}
-	from := lineKey{visitOf(ctx).from, fresh != nil}
-	own := t.count(from, 1)
-	defer t.count(from, -1)
-	patience := time.NewTimer(turnPatience)
-	defer patience.Stop()
-	for _, turns := range [...]chan struct{}{own, fresh, t.all} {
-		if turns == nil {
-			continue
-		}
-		select {
-		case turns <- struct{}{}:
-			defer func() { <-turns }()
-		case <-patience.C:
-			return busy()
-		case <-ctx.Done():
-			return busy()
-		}
-	}
-	if t.all != nil && len(t.all) == cap(t.all) { // others wait, and would keep the cores from the network
-		laps().wait()
+// round holds a turn until the work that is ahead of it has moved on, in each place where work queues.
+func (s *server) round(rank admission.Rank, contended bool) {
+	if contended { // others wait, and would keep the cores from the network
+		admission.Lap()
 	} else {
 		runtime.Gosched()
 	}
+	if rank != admission.Urgent {
+		s.cell.Yield()
+	}
+}
+
+// awaitTurn returns when it is a request's turn, or refuses it.
+func (s *server) awaitTurn(r *http.Request, rank admission.Rank, waited time.Duration) *refusal {
+	err := s.queue.Pass(r.Context(), admission.Request{Rank: rank, From: visitOf(r.Context()).from, Waited: waited})
+	if err == nil {
+		return nil
+	}
+	refused := busy()
+	if turnedAway, ok := err.(admission.Refusal); ok {
+		refused.ComeBackMs = int(turnedAway.ComeBack.Milliseconds())
+	}
+	return refused
+}
+
+// rankOf takes a Hello's word for it. A newcomer whose handshake has had its turn as one does not wait again, or that work would be lost.
+func rankOf(v *visit, h meet.Hello) admission.Rank {
+	if placed := h.Place != nil || h.Left; placed || !h.Scout && v.letIn.Swap(false) {
+		return admission.UnderWay
+	}
+	return admission.Newcomer
+}
+
+// handshakeRank goes by what a client says that it wants. unmarked is for one that says nothing.
+func handshakeRank(p client.Purpose, unmarked admission.Rank) admission.Rank {
+	switch {
+	case p.Placed:
+		return admission.UnderWay
+	case p.Report:
+		return admission.Report
+	case p.Hello:
+		return admission.Newcomer
+	}
+	return unmarked
+}
+
+// handshakes returns a tls.Config's GetConfigForClient. It makes a connection wait its turn before any work is spent on its keys.
+func (s *server) handshakes(unmarked admission.Rank) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	return func(h *tls.ClientHelloInfo) (*tls.Config, error) {
+		purpose := client.PurposeOf(h.SupportedProtos)
+		switch err := s.handshake(h, purpose, handshakeRank(purpose, unmarked)).(type) {
+		case nil:
+			s.metrics.requests.WithLabelValues("handshake", "ok").Inc()
+			return nil, nil
+		case admission.Refusal:
+			s.metrics.requests.WithLabelValues("handshake", "busy").Inc()
+			if purpose.HearsComeBack() {
+				h.Conn.Write(client.ComeBackAlert(err.ComeBack)) // the first bytes of a connection never wait
+				h.Conn.Close()
+			}
+			return nil, err
+		default:
+			return nil, err
+		}
+	}
+}
+
+func (s *server) handshake(h *tls.ClientHelloInfo, purpose client.Purpose, rank admission.Rank) error {
+	v, began := visitOf(h.Context()), time.Now()
+	s.listener.stir(v)
+	if purpose.Hedge && s.swamped() { // each of a herd would take a place in every listener. It waits for another coordinator, so it is not booked.
+		return admission.Refusal{ComeBack: busyHint*time.Millisecond + rand.N(busyHint*time.Millisecond)}
+	} else if purpose.Hello && !s.listener.clearPorch() {
+		return s.queue.Refuse(rank)
+	} else if err := s.queue.Pass(h.Context(), admission.Request{Rank: rank, From: v.from, Waited: purpose.Waited}); err != nil {
+		return err
+	} else if time.Since(began) > mayHaveGone && hasGone(h.Conn) {
+		return net.ErrClosed
+	}
+	v.letIn.Store(rank == admission.Newcomer)
+	s.listener.stir(v)
 	return nil
 }
 
-func (t *admissionQueue) count(from lineKey, more int) chan struct{} {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	l := t.lines[from]
-	if l == nil {
-		l = &line{turns: newTurns()}
-		t.lines[from] = l
+// jam says why even the calls under way are not being served, if they are not. It takes no lock that a jam could hold.
+func (s *server) jam() error {
+	if waited := s.cell.Backlog().Oldest; waited > jammedAfter {
+		return fmt.Errorf("this coordinator is jammed: a party has waited %v for its roster", waited.Round(time.Second))
 	}
-	if t.waiting += more; t.waiting > longLine*cap(t.fresh) {
-		t.long = time.Now()
+	if max(s.queue.Status(admission.Urgent).Refusing, s.queue.Status(admission.UnderWay).Refusing) > refusingFor {
+		return errors.New("this coordinator is jammed: it has too much to do even for the calls under way")
 	}
-	if l.waiting += more; l.waiting == 0 {
-		delete(t.lines, from)
-	}
-	return l.turns
-}
-
-// queued reports whether the lines have lately been long.
-func (t *admissionQueue) queued() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return time.Since(t.long) < busyFor
-}
-
-// handshake is a tls.Config's GetConfigForClient. It makes a connection wait its turn before any work is spent on its keys.
-func (s *server) handshake(h *tls.ClientHelloInfo) (*tls.Config, error) {
-	turns := s.otherTurns
-	if slices.Contains(h.SupportedProtos, client.HelloProtocol) {
-		turns = s.turns
-	}
-	v, began := visitOf(h.Context()), time.Now()
-	s.listener.stir(v)
-	vainHedge := slices.Contains(h.SupportedProtos, client.HedgeProtocol) && s.swamped() // each of a herd would take a place in every listener
-	if vainHedge || turns == s.turns && !s.listener.clearPorch() {
-		s.metrics.requests.WithLabelValues("handshake", "busy").Inc()
-		return nil, busy()
-	}
-	if refused := turns.passAs(h.Context(), true); refused != nil {
-		s.metrics.requests.WithLabelValues("handshake", "busy").Inc()
-		return nil, refused
-	} else if time.Since(began) > mayHaveGone && hasGone(h.Conn) {
-		return nil, net.ErrClosed
-	}
-	s.metrics.requests.WithLabelValues("handshake", "ok").Inc()
-	s.listener.stir(v)
-	return nil, nil
+	return nil
 }
 
 // hasGone reports whether a client has closed its end, as one does that another coordinator has answered.

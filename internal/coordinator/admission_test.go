@@ -1,36 +1,23 @@
 package coordinator
 
 import (
-	"context"
 	"net"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
-)
 
-func TestAHelloDoesNotWaitBehindAHerdsHandshakes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		turns := newAdmissionQueue(newTurns())
-		for range cap(turns.fresh) {
-			turns.fresh <- struct{}{}
-		}
-		ctx := context.WithValue(t.Context(), visitKey{}, new(visit))
-		var herd sync.WaitGroup
-		for range 2 * cap(turns.all) {
-			herd.Go(func() {
-				if refused := turns.passAs(ctx, true); refused == nil || refused.RetryAfterMs == 0 {
-					t.Errorf("a handshake that had no turn got %v", refused)
-				}
-			})
-		}
-		synctest.Wait()
-		if began := time.Now(); turns.pass(ctx) != nil || time.Since(began) > 0 {
-			t.Error("the Hello waited")
-		}
-		herd.Wait()
-	})
-}
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/admission"
+	"github.com/harborline/harborline/internal/coordinator/registrar"
+	"github.com/harborline/harborline/internal/protocol/meet"
+	"github.com/harborline/harborline/internal/proving/need"
+)
 
 func TestAClientThatHasGoneIsToldFromOneThatWaits(t *testing.T) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -58,4 +45,99 @@ func TestAHerdIsOfferedNoWatches(t *testing.T) {
 	if d.roomy() {
 		t.Error("a door that is half full of newcomers has room for watches")
 	}
+}
+
+func idleQueue() *admission.Queue {
+	return admission.New(admission.Config{Turns: 1, Round: func(admission.Rank, bool) {}})
+}
+
+func TestAHelloDoesNotWaitBehindAHerdsHandshakes(t *testing.T) {
+	v := new(visit)
+	v.letIn.Store(true)
+	var got []admission.Rank
+	for _, h := range []meet.Hello{{Trial: true, Scout: true}, {}, {}, {Place: []byte("place")}, {Left: true}} {
+		got = append(got, rankOf(v, h))
+	}
+	// A connection that carries many newcomers has had the turn of only one.
+	if want := []admission.Rank{admission.Newcomer, admission.UnderWay, admission.Newcomer, admission.UnderWay, admission.UnderWay}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+// stalled serves Hellos behind a queue whose one turn lasts until the test ends.
+func stalled(t *testing.T) (*server, *site) {
+	site := newSite(t, 1, time.Hour)
+	c := site.configs[0]
+	s := &server{cell: newCell(c), keys: c.Keys, listener: newListener(1000), limits: newLimits(), log: c.Log}
+	s.queue = admission.New(admission.Config{Turns: 1, Round: func(rank admission.Rank, _ bool) {
+		if rank == admission.Listing {
+			<-t.Context().Done()
+		}
+	}})
+	s.metrics = &metrics{requests: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "requests"}, []string{"route", "result"})}
+	go s.queue.Pass(t.Context(), admission.Request{Rank: admission.Listing})
+	l, err := net.Listen("tcp", site.addr)
+	must(t, err)
+	api := s.newAPI(http.NotFoundHandler(), c.Keys.ServerTLS(), admission.Urgent)
+	t.Cleanup(func() { api.Close() })
+	go api.ServeTLS(s.listener.guard(l), "", "")
+	return s, site
+}
+
+func TestAPartyIsToldWhenToComeBackBeforeAnyHandshake(t *testing.T) {
+	need.TimeOrCI(t)
+	s, site := stalled(t)
+	for range 100 { // which books 10 s of newcomers' turns
+		s.queue.Refuse(admission.Newcomer)
+	}
+	say := func(h meet.Hello) <-chan error {
+		g, told := client.NewGreeting(t.Context(), new(sync.WaitGroup), site.keys.Pin, site.addr, new(net.Dialer).DialContext), make(chan error, 1)
+		t.Cleanup(g.Close)
+		g.Hello("", h, false, func(_ meet.Welcome, err error) { told <- err })
+		return told
+	}
+	newcomer, placed := say(meet.Hello{}), say(meet.Hello{Place: []byte("place")})
+	if _, err := site.Status(t.Context(), site.addr); !client.Final(err) {
+		t.Errorf("an operator got no handshake: %v", err)
+	}
+	_, earlier := client.ForHellos(site.keys.Pin, nil).Hello(t.Context(), site.addr, "", meet.Hello{})
+	if client.Hint(earlier) < time.Second || client.ComeBack(earlier) != 0 {
+		t.Errorf("a party of an earlier release got %v", earlier)
+	}
+	if first, second := client.ComeBack(<-placed), client.ComeBack(<-newcomer); first == 0 || first > time.Second || second < time.Second {
+		t.Errorf("a party with a place is to come back in %v, and a newcomer in %v", first, second)
+	}
+}
+
+func TestACoordinatorWhoseLockIsJammedIsNotReady(t *testing.T) {
+	need.TimeOrCI(t)
+	s := &server{cell: newCell(newSite(t, 1, time.Hour).configs[0]), queue: idleQueue()}
+	must(t, s.jam())
+	var party sync.WaitGroup
+	s.cell.With(func(*registrar.Registrar, time.Duration) {
+		party.Go(func() { s.cell.Trial("c1", time.Hour) })
+		for s.cell.Backlog().Oldest <= jammedAfter {
+			time.Sleep(jammedAfter / 10)
+		}
+		if err := s.whyNoCalls(); err == nil || !strings.Contains(err.Error(), "jammed") {
+			t.Errorf("it says %v", err)
+		}
+	})
+	party.Wait()
+	must(t, s.jam())
+}
+
+func TestTheKernelsQueueIsShortWhateverTheSystemAllows(t *testing.T) {
+	need.That(t, runtime.GOOS == "linux", "a full queue that drops SYNs")
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer newListener(leastBacklog).guard(l).Close()
+	for range leastBacklog + 10 {
+		conn, err := net.DialTimeout("tcp", l.Addr().String(), 500*time.Millisecond)
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+	}
+	t.Error("they all wait there")
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/admission"
 	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/consensus"
 	"github.com/harborline/harborline/internal/ops/overview"
@@ -35,10 +36,16 @@ func (s *server) condition() condition {
 	if s.listener.bars() {
 		troubles = append(troubles, "it turns every party away, since its connections are all in use: raise --max-connections, or find who holds them")
 	}
+	if s.queue.Status(admission.Newcomer).Refusing > refusingFor {
+		troubles = append(troubles, "it is making new calls wait, since it has too much to do: give the coordinators more cores")
+	}
 	return condition{calls: s.whyNoCalls(), reports: store.Err, storage: store.Storage, troubles: troubles, leader: store.Leader && !sick}
 }
 
 func (s *server) whyNoCalls() error {
+	if err := s.jam(); err != nil {
+		return err
+	}
 	return cmp.Or(s.cell.Unfit(), undated(s.group.Dates()), s.cell.Unready(), s.hooks.Unready(), s.noSigner())
 }
 

@@ -29,11 +29,15 @@ func (s *server) hello(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 
 // greet checks a Hello's token and body, and has the cell answer it.
 func (s *server) greet(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	if refused := s.turns.pass(r.Context()); refused != nil {
+	g := cell.Greeting{PassesOn: s.passesOn(r)}
+	unread := readJSON(w, r, maxHello, &g.Hello) // first, since it says how much it matters
+	if refused := s.awaitTurn(r, rankOf(visitOf(r.Context()), g.Hello), g.Hello.Waited()); refused != nil {
+		if fromPage(r) && refused.ComeBackMs > int(muteAfter.Milliseconds()) { // a page cannot close its own
+			w.Header().Set("Connection", "close")
+		}
 		return nil, refused
 	}
 	claims, err := s.claims(r)
-	g := cell.Greeting{PassesOn: s.passesOn(r)}
 	switch {
 	case errors.Is(err, auth.ErrForged): // perhaps only since its party joined
 		claims, _ = auth.Peek(bearer(r))
@@ -45,10 +49,10 @@ func (s *server) greet(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	case errors.Is(err, auth.ErrRetired):
 		g.Distrust = err
 	}
-	if refused := readJSON(w, r, maxHello, &g.Hello); refused != nil && g.Distrust != nil {
+	if unread != nil && g.Distrust != nil {
 		return nil, refuseToken(err)
-	} else if refused != nil {
-		return nil, refused
+	} else if unread != nil {
+		return nil, unread
 	}
 	g.Who = s.callerOf(claims)
 	h := g.Hello
@@ -109,7 +113,7 @@ func refuseHello(err error) *refusal {
 		return tooMany(e.Wait, e.Error())
 	}
 	switch err {
-	case registrar.ErrCrowded, cell.ErrCannotHold:
+	case registrar.ErrCrowded, cell.ErrBusy:
 		crowded := busy()
 		crowded.Message = err.Error()
 		return crowded

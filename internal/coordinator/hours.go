@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/admission"
 	"github.com/harborline/harborline/internal/sys/durable"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
@@ -79,7 +80,7 @@ func (s *server) plead(w http.ResponseWriter, r *http.Request) (any, *refusal) {
 	var plea auth.Plea
 	if refused := readJSON(w, r, maxEntry, &plea); refused != nil {
 		return nil, refused
-	} else if refused := s.otherTurns.pass(r.Context()); refused != nil {
+	} else if refused := s.awaitTurn(r, admission.Urgent, 0); refused != nil {
 		return nil, refused
 	}
 	grant, expiry, err := s.keys.CheckPlea(plea)

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/harborline/harborline/internal/coordinator/admission"
 	"github.com/harborline/harborline/internal/sys/ration"
 )
 
@@ -31,6 +32,8 @@ const (
 	lookAgain = 5 * time.Millisecond
 	// acceptsPerCore are let in for each lap, so that newcomers do not starve those who are inside.
 	acceptsPerCore = 8
+	// The kernel queues one connection for each backlogShare places, and at least leastBacklog.
+	backlogShare, leastBacklog = 8, 128
 	// When places are short, one address keeps one in addressShare of them.
 	addressShare = 16
 	// Of each porchPer places, porchPlaces are the porch.
@@ -70,6 +73,8 @@ type visit struct {
 	proven int
 	// peer is set for another coordinator's, which is neither idle nor rationed.
 	peer bool
+	// letIn says that its handshake has had a newcomer's turn, which its first Hello has yet to use.
+	letIn atomic.Bool
 }
 
 func newListener(limit int) *listener {
@@ -93,14 +98,21 @@ type doorway struct {
 	accepted int
 }
 
-func (d *listener) guard(l net.Listener) net.Listener { return &doorway{Listener: l, listener: d} }
+// guard also shortens the kernel's queue, which no rank reaches into. A coordinator behind seconds of parties there would
+// give up and dial again, for ever. One whose SYN is dropped only has to repeat it.
+func (d *listener) guard(l net.Listener) net.Listener {
+	if raw, err := l.(*net.TCPListener).SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { syscall.Listen(int(fd), max(d.size()/backlogShare, leastBacklog)) }) // or it stays as the system set it
+	}
+	return &doorway{Listener: l, listener: d}
+}
 
 func (w *doorway) Accept() (net.Conn, error) {
 	for !w.listener.makeRoom() && w.listener.jammed() && !w.closed.Load() {
 		time.Sleep(lookAgain)
 	}
 	if w.accepted++; w.accepted%(acceptsPerCore*runtime.GOMAXPROCS(0)) == 0 {
-		laps().wait()
+		admission.Lap()
 	}
 	return w.Listener.Accept()
 }
@@ -302,7 +314,7 @@ func (d *listener) count() int {
 func (d *listener) thronged() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return time.Since(d.full) < busyFor
+	return time.Since(d.full) < admission.BusyFor
 }
 
 // roomy reports that under a quarter of the places are busy, and under half taken. Only then may any party watch for removals, at

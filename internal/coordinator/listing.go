@@ -28,7 +28,15 @@ func (c cursor) String() string { return fmt.Sprintf(cursorFormat, c.position, c
 
 var errPutBack = errors.New("the store has been put back to before that page: begin the listing again")
 
-func (s *server) listReports(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
+// listReports gives searches a slot of their own, since one may read many files.
+func (s *server) listReports(w http.ResponseWriter, r *http.Request) (any, *refusal) {
+	if query, _ := queryOf(r); query != everything {
+		return s.inSlot(s.limits.searches, w, r, s.pageOfReports)
+	}
+	return s.inSlot(s.limits.listings, w, r, s.pageOfReports)
+}
+
+func (s *server) pageOfReports(_ http.ResponseWriter, r *http.Request) (any, *refusal) {
 	var after cursor
 	if text := r.FormValue("after"); text != "" && text != "0" {
 		if _, err := fmt.Sscanf(text, cursorFormat, &after.position, &after.sum); err != nil || after.String() != text {

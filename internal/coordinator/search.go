@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/harborline/harborline/internal/coordinator/reports/archive"
@@ -16,9 +15,6 @@ import (
 
 // everything is the query of a plain listing.
 var everything = archive.Query{Until: math.MaxInt64 / 2}
-
-// searching keeps the process to one search at a time.
-var searching sync.Mutex
 
 func queryOf(r *http.Request) (q archive.Query, err error) {
 	q = everything
@@ -40,8 +36,6 @@ func queryOf(r *http.Request) (q archive.Query, err error) {
 
 // search returns the next matches, and a cursor at the last report that it looked at.
 func (s *server) search(ctx context.Context, q archive.Query, after cursor) (_ []archive.Record, next cursor, more bool, _ error) {
-	searching.Lock()
-	defer searching.Unlock()
 	run, err := s.store.Search(ctx, q, after.position)
 	if err != nil || run.UpTo <= after.position {
 		return nil, after, false, err

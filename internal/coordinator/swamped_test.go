@@ -12,13 +12,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/coordinator/admission"
 	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 func TestAListenerThatWasLatelyFullAsksForNoHedgesAndOffersNoWatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &server{cell: new(cell.Cell), listener: newListener(64), turns: newAdmissionQueue(nil)}
+		s := &server{cell: new(cell.Cell), listener: newListener(64), queue: idleQueue()}
 		welcome := func() meet.Welcome { return s.complete(new(http.Request), s.offerWatch(meet.Welcome{})) }
 		for host := range byte(64) {
 			s.listener.enter(t.Context(), &connFrom{host: host})
@@ -30,7 +31,7 @@ func TestAListenerThatWasLatelyFullAsksForNoHedgesAndOffersNoWatches(t *testing.
 		if w := welcome(); !w.Busy || w.Watch != 0 {
 			t.Errorf("just after it was full: %+v", w)
 		}
-		time.Sleep(busyFor)
+		time.Sleep(admission.BusyFor)
 		if w := welcome(); w.Busy || w.Watch == 0 {
 			t.Errorf("later: %+v", w)
 		}
@@ -40,7 +41,7 @@ func TestAListenerThatWasLatelyFullAsksForNoHedgesAndOffersNoWatches(t *testing.
 func TestOnlyASwampedCoordinatorTurnsAwayAHandshakeAndOnlyAHedges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		requests := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "requests"}, []string{"route", "result"})
-		s := &server{cell: new(cell.Cell), listener: newListener(64), turns: newAdmissionQueue(nil), metrics: &metrics{requests: requests}}
+		s := &server{cell: new(cell.Cell), listener: newListener(64), queue: idleQueue(), metrics: &metrics{requests: requests}}
 		turnedAway := func(protocols ...string) bool {
 			ours, theirs := net.Pipe()
 			defer ours.Close()
@@ -49,8 +50,8 @@ func TestOnlyASwampedCoordinatorTurnsAwayAHandshakeAndOnlyAHedges(t *testing.T) 
 				told <- tls.Client(theirs, &tls.Config{ServerName: "coordinator", NextProtos: protocols}).Handshake()
 			}()
 			// It goes no further than its turn, for want of a certificate.
-			err := tls.Server(ours, &tls.Config{GetConfigForClient: s.handshake}).HandshakeContext(s.listener.enter(t.Context(), &connFrom{}))
-			_, refused := errors.AsType[*refusal](err)
+			err := tls.Server(ours, &tls.Config{GetConfigForClient: s.handshakes(admission.Urgent)}).HandshakeContext(s.listener.enter(t.Context(), &connFrom{}))
+			_, refused := errors.AsType[admission.Refusal](err)
 			return client.Hint(<-told) >= time.Second && refused
 		}
 		if turnedAway(client.HelloProtocol, client.HedgeProtocol) {

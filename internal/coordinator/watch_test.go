@@ -59,7 +59,7 @@ func TestWatchesNeedAPlaceAndLeaveRoomForOtherRequests(t *testing.T) {
 }
 
 func TestAPageMayWatchAtOneCoordinatorUntilHalfOfItsConnectionsAreBusy(t *testing.T) {
-	s := &server{cell: new(cell.Cell), listener: newListener(100), turns: newAdmissionQueue(nil)}
+	s := &server{cell: new(cell.Cell), listener: newListener(100), queue: idleQueue()}
 	offer := func(origin string) uint32 {
 		return s.complete(&http.Request{Header: http.Header{"Origin": {origin}}}, s.offerWatch(meet.Welcome{})).Watch
 	}
@@ -174,7 +174,7 @@ func TestAPartyIsListedAsUntoldUntilItSaysThatItKnowsOfARemoval(t *testing.T) {
 
 func TestAPartyWithNoUDPMayWatchHoweverBusyItsCoordinatorIs(t *testing.T) {
 	need.Fix(t, "V1")
-	s := &server{cell: new(cell.Cell), listener: newListener(100), turns: newAdmissionQueue(nil)}
+	s := &server{cell: new(cell.Cell), listener: newListener(100), queue: idleQueue()}
 	for busy := range byte(60) {
 		s.listener.occupy(&visit{from: netip.AddrFrom4([4]byte{192, 0, 2, busy})})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/harborline/backend"
 	"github.com/harborline/harborline/internal/auth"
+	"github.com/harborline/harborline/internal/coordinator/admission"
 	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
@@ -19,7 +20,7 @@ func (s *server) serveWeb(c Config, failed chan<- error) (*http.Server, error) {
 	if err != nil {
 		return nil, explainListen(err, "--web")
 	}
-	listener, web := s.listener.guard(tcp), s.newAPI(s.webRoutes(), secure)
+	listener, web := s.listener.guard(tcp), s.newAPI(s.webRoutes(), secure, admission.Unsorted)
 	go func() {
 		if secure == nil {
 			failed <- web.Serve(listener)
@@ -59,7 +60,7 @@ func (s *server) webRoutes() http.Handler {
 // checkToken says whether a token could join now, and changes nothing. A page asks while its person looks at the preview,
 // since its own clock may be wrong. It cannot ask for a former certificate, so the answer tells it which of its waiting reports are ours.
 func (s *server) checkToken(w http.ResponseWriter, r *http.Request) (any, *refusal) {
-	if refused := s.otherTurns.pass(r.Context()); refused != nil {
+	if refused := s.awaitTurn(r, admission.Newcomer, 0); refused != nil {
 		return nil, refused
 	}
 	claims, err := s.claims(r)

@@ -39,7 +39,7 @@ func (c *conn) Send(r *signalling.Request) {
 	c.Hello(d.config.Token, r.Hello, r.Hedge, func(w meet.Welcome, err error) {
 		c.step(func(now time.Duration) {
 			if err != nil {
-				d.greeter.Failed(now, r, client.Hint(err))
+				d.greeter.Refused(now, r, client.Hint(err), client.ComeBack(err))
 				d.troubled(c.index, err)
 			} else {
 				d.greeter.Answered(now, r, w)

@@ -61,7 +61,7 @@ func text(h meet.Hello) string {
 //
 //go:wasmexport greet
 func greet(_ float64, coordinators uint32) {
-	greeter = signalling.New(signalling.Config{Coordinators: int(coordinators), Rand: random, Met: party.Met})
+	greeter = signalling.New(signalling.Config{Coordinators: int(coordinators), Rand: random, Met: party.Met, Page: true})
 	greeter.Prefer(0)
 	greeter.SetNetworks(browser{})
 }
@@ -94,13 +94,13 @@ func welcome(now float64, id uint32) bool {
 	return true
 }
 
-// unanswered says that a request had no Welcome, and for how many milliseconds the coordinator asked to be left alone.
+// unanswered says that a request had no Welcome, and for how many milliseconds the coordinator asked to be left alone, at least or exactly.
 //
 //go:wasmexport unanswered
-func unanswered(now float64, id uint32, hint float64) {
+func unanswered(now float64, id uint32, hint, comeBack float64) {
 	if r, ok := requests[id]; ok {
 		delete(requests, id)
-		greeter.Failed(duration(now), r.Request, duration(hint))
+		greeter.Refused(duration(now), r.Request, duration(hint), duration(comeBack))
 	}
 }
 

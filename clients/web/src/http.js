@@ -10,7 +10,7 @@ export class CallError extends Error {
   }
 }
 
-/** Resolves to {text, stored, bare}, where bare is a 204 from the network, or to a refusal's {status, reason, message, final, hint}. With no answer, status is 0, and foreign says that some other server has that address. */
+/** Resolves to {text, stored, bare}, where bare is a 204 from the network, or to a refusal's {status, reason, message, final, hint, comeBack}. With no answer, status is 0, and foreign says that some other server has that address. */
 export async function request(method, url, token, body, how) {
   let foreign = false;
   try {
@@ -18,8 +18,8 @@ export async function request(method, url, token, body, how) {
     const {ok, status} = response, text = await response.text();
     foreign = ok ? response.headers.get('Content-Type')?.startsWith('text/html') : status == 404 || status == 405;
     if (ok && !foreign) return {text, stored: response.headers.get('Harborline-Stored'), bare: status == 204 && response.type == 'cors'};
-    const {reason, message, retry_after_ms: hint = 0} = JSON.parse(text); // or it is some proxy's, and no answer
-    return {status, reason, message, hint, final: !!reason && status < 500 && ![408, 429].includes(status)};
+    const {reason, message, retry_after_ms: hint = 0, come_back_ms: comeBack} = JSON.parse(text); // or it is some proxy's, and no answer
+    return {status, reason, message, hint, comeBack, final: !!reason && status < 500 && ![408, 429].includes(status)};
   } catch (error) {
     return {status: 0, foreign, message: foreign ? 'it is not a coordinator' : error.message, hint: 0};
   }

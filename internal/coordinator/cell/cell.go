@@ -64,8 +64,8 @@ type Cell struct {
 	date    func() time.Time
 	stepped atomic.Int64
 
-	// parties queue for this first, so that the log, the other registrars and the relays wait behind only one of them.
-	parties   sync.Mutex
+	// errands are the parties' way to mu, so that the log, the other registrars and the relays wait behind only one batch of them.
+	errands   errands
 	mu        sync.Mutex
 	registrar *registrar.Registrar
 	held      map[place]*hold
@@ -110,7 +110,7 @@ func New(config Config) *Cell {
 	}
 	c.registrar = registrar.New(registrar.Config{
 		ID: c.id, Coordinators: len(c.peers), Started: c.Now(), Queued: c.markQueued, TokenLife: c.tokenLife,
-		Secret: keys.Secret, Fleet: keys.FleetKey(), Relays: config.Relays,
+		Secret: keys.Secret, Fleet: keys.FleetKey(), Relays: config.Relays, ProvesRemovals: true,
 	})
 	for range c.peers {
 		c.queued = append(c.queued, make(chan struct{}, 1))
@@ -157,12 +157,6 @@ func (c *Cell) keepDate() {
 		c.registrar.Restart(c.Now())
 		c.wakeAll()
 	}
-}
-
-func (c *Cell) lockForParty() {
-	c.parties.Lock()
-	defer c.parties.Unlock()
-	c.mu.Lock()
 }
 
 // With runs a function on the registrar, at the registrar's time.

@@ -36,12 +36,8 @@ type Line interface {
 	OfferWatch(meet.Welcome) meet.Welcome
 }
 
-var (
-	// ErrPassOn is returned once a Greeting that PassesOn has been found fit for that.
-	ErrPassOn = errors.New("another coordinator must answer")
-	// ErrCannotHold is returned for a Hello that would have waited on a crowded Line. Its note has been taken all the same.
-	ErrCannotHold = errors.New("this coordinator has too much to do")
-)
+// ErrPassOn is returned once a Greeting that PassesOn has been found fit for that.
+var ErrPassOn = errors.New("another coordinator must answer")
 
 // A TokenError is for a token that is of no more use.
 type TokenError struct{ Why error }
@@ -56,12 +52,14 @@ func (TooOften) Error() string { return "this token has joined too often" }
 // Greet answers a Hello, which may mean holding it until there is news. Its errors are those above, the registrar's, or ones that may pass.
 func (c *Cell) Greet(ctx context.Context, g Greeting, line Line) (meet.Welcome, error) {
 	who, h := g.Who, g.Hello
-	if errors.Is(g.Distrust, auth.ErrForged) {
+	if c.Backlog().Waiting >= mostErrands {
+		return meet.Welcome{}, ErrBusy
+	} else if errors.Is(g.Distrust, auth.ErrForged) {
 		return c.removalsOr(ctx, g.Distrust, g, line)
 	} else if err := c.mayEnter(ctx, g, line); err != nil {
 		return meet.Welcome{}, err
 	}
-	held, answer, err := c.enter(who, h)
+	held, answer, err := c.enter(ctx, g)
 	if c.propose(answer.Propose); errors.Is(err, registrar.ErrExpired) {
 		if w := c.displaced(who, h); w.Refused != "" {
 			return w, nil
@@ -77,6 +75,9 @@ func (c *Cell) Greet(ctx context.Context, g Greeting, line Line) (meet.Welcome, 
 	}
 	if h.Left && h.Place == nil {
 		line.Withdraw()
+	}
+	if err := ctx.Err(); err != nil { // nobody is left to sign anything for
+		return meet.Welcome{}, err
 	}
 	w := c.welcome(who, h)
 	if g.newcomer() && w.Pending && w.Replaces == 0 {
@@ -134,7 +135,7 @@ func (c *Cell) stay(ctx context.Context, g Greeting, line Line, held *hold, most
 	if len(c.Unrecorded(g.Hello.Met)) > 0 {
 		return nil
 	} else if !g.newcomer() && line.Crowded() {
-		return ErrCannotHold
+		return ErrBusy // its note has been taken all the same
 	}
 	select {
 	case <-held.woken:
@@ -154,8 +155,8 @@ func (c *Cell) removalsOr(ctx context.Context, why error, g Greeting, line Line)
 	} else if err := line.Admit(); err != nil {
 		return meet.Welcome{}, err
 	} else if h.Left {
-		h.Wait = false
-		held, answer, _ := c.enter(who, h) // or it would stay listed
+		g.Hello.Wait = false
+		held, answer, _ := c.enter(ctx, g) // or it would stay listed
 		if c.propose(answer.Propose); held != nil {
 			c.leave(who, held)
 		}
@@ -201,56 +202,55 @@ func (c *Cell) whyNoPlace(who registrar.Caller, h meet.Hello) error {
 	return c.defers(who, h)
 }
 
-// enter takes a Hello. If its answer should wait, it returns a hold, which the caller must leave.
-func (c *Cell) enter(who registrar.Caller, h meet.Hello) (*hold, registrar.Answer, error) {
-	c.lockForParty()
-	defer c.mu.Unlock()
-	c.keepDate()
-	answer, err := c.registrar.Hello(c.Now(), who, h)
-	for _, party := range answer.Wake {
-		c.wake(place{who.Call, party})
-	}
-	if err != nil || answer.Hold == 0 {
-		return nil, answer, err
-	}
-	return c.await(place{who.Call, who.Party}), answer, nil
+// enter takes a Hello, unless it is a newcomer's whose client has gone. If its answer should wait, it returns a hold, which the caller must leave.
+func (c *Cell) enter(ctx context.Context, g Greeting) (held *hold, answer registrar.Answer, err error) {
+	c.forParty(func() {
+		if err = ctx.Err(); err != nil && g.newcomer() {
+			return
+		}
+		c.keepDate()
+		answer, err = c.registrar.Hello(c.Now(), g.Who, g.Hello)
+		for _, party := range answer.Wake {
+			c.wake(place{g.Who.Call, party})
+		}
+		if err == nil && answer.Hold != 0 {
+			held = c.await(place{g.Who.Call, g.Who.Party})
+		}
+	})
+	return held, answer, err
 }
 
-func (c *Cell) welcome(who registrar.Caller, h meet.Hello) meet.Welcome {
-	c.lockForParty()
-	defer c.mu.Unlock()
-	w := c.registrar.Welcome(c.Now(), who, h)
-	if w.Seat != 0 && !h.Trial {
-		w.WatchKey = c.registrar.WatchKey(who, w.Seat)
-	}
+func (c *Cell) welcome(who registrar.Caller, h meet.Hello) (w meet.Welcome) {
+	c.forParty(func() {
+		if w = c.registrar.Welcome(c.Now(), who, h); w.Seat != 0 && !h.Trial {
+			w.WatchKey = c.registrar.WatchKey(who, w.Seat)
+		}
+	})
 	return w
 }
 
-func (c *Cell) defers(who registrar.Caller, h meet.Hello) error {
-	c.lockForParty()
-	defer c.mu.Unlock()
-	return c.registrar.Defers(c.Now(), who, h)
+func (c *Cell) defers(who registrar.Caller, h meet.Hello) (err error) {
+	c.forParty(func() { err = c.registrar.Defers(c.Now(), who, h) })
+	return err
 }
 
-func (c *Cell) excludes(signer string) bool {
-	c.lockForParty()
-	defer c.mu.Unlock()
-	return c.registrar.Roster().Keys().Excludes(signer)
+func (c *Cell) excludes(signer string) (excluded bool) {
+	c.forParty(func() { excluded = c.registrar.Roster().Keys().Excludes(signer) })
+	return excluded
 }
 
 func (c *Cell) displaced(who registrar.Caller, h meet.Hello) meet.Welcome {
-	c.lockForParty()
-	defer c.mu.Unlock()
 	w := meet.Welcome{Answers: h.Note.Version, InTouch: h.InTouch}
-	if c.registrar.Removed(who) == "" {
-		w.Refused = c.registrar.Displaced(who, h)
-	}
+	c.forParty(func() {
+		if c.registrar.Removed(who) == "" {
+			w.Refused = c.registrar.Displaced(who, h)
+		}
+	})
 	return w
 }
 
 // Removals returns a Welcome with nothing but those of its call, if a Hello shows a place.
-func (c *Cell) Removals(who registrar.Caller, h meet.Hello) (meet.Welcome, bool) {
-	c.lockForParty()
-	defer c.mu.Unlock()
-	return c.registrar.Removals(who, h)
+func (c *Cell) Removals(who registrar.Caller, h meet.Hello) (w meet.Welcome, placed bool) {
+	c.forParty(func() { w, placed = c.registrar.Removals(who, h) })
+	return w, placed
 }

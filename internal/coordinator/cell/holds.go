@@ -35,23 +35,6 @@ func (c *Cell) wakeAll() {
 	}
 }
 
-func (c *Cell) leave(who registrar.Caller, h *hold) {
-	c.lockForParty()
-	defer c.mu.Unlock()
-	here := place{who.Call, who.Party}
-	if h.waiters--; h.waiters == 0 && c.held[here] == h {
-		delete(c.held, here)
-	}
-}
-
-// Follow returns a channel that is closed once a call has a new removal. The caller must leave.
-func (c *Cell) Follow(call string) (woken <-chan struct{}, leave func()) {
-	c.lockForParty()
-	defer c.mu.Unlock()
-	held := c.await(place{call: call})
-	return held.woken, func() { c.leave(registrar.Caller{Call: call}, held) }
-}
-
 // Waiting counts the parties whose Hello is being held, without those that only watch.
 func (c *Cell) Waiting() (n int) {
 	c.mu.Lock()
@@ -62,4 +45,20 @@ func (c *Cell) Waiting() (n int) {
 		}
 	}
 	return n
+}
+
+func (c *Cell) leave(who registrar.Caller, h *hold) {
+	c.forParty(func() {
+		here := place{who.Call, who.Party}
+		if h.waiters--; h.waiters == 0 && c.held[here] == h {
+			delete(c.held, here)
+		}
+	})
+}
+
+// Follow returns a channel that is closed once a call has a new removal. The caller must leave.
+func (c *Cell) Follow(call string) (woken <-chan struct{}, leave func()) {
+	var held *hold
+	c.forParty(func() { held = c.await(place{call: call}) })
+	return held.woken, func() { c.leave(registrar.Caller{Call: call}, held) }
 }

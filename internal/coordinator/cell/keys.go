@@ -29,13 +29,15 @@ func (c *Cell) listKeys(filled time.Time) time.Time {
 }
 
 // Unrecorded returns those of a party's keys that this copy of the roster neither trusts nor lists as revoked.
-func (c *Cell) Unrecorded(met []string) []string {
+func (c *Cell) Unrecorded(met []string) (keys []string) {
 	if len(met) == 0 {
 		return nil
 	}
-	return Read(c, func(all *roster.State) []string {
-		return slices.DeleteFunc(slices.Clone(met), func(key string) bool { return !all.Lacks(key) || all.Keys().Revoked[key] != 0 })
+	c.forParty(func() {
+		all := c.registrar.Roster()
+		keys = slices.DeleteFunc(slices.Clone(met), func(key string) bool { return !all.Lacks(key) || all.Keys().Revoked[key] != 0 })
 	})
+	return keys
 }
 
 // TellForgotten adds to a Welcome those of a party's keys that were revoked, though the roster has no record of it: its disks may all be new.

@@ -27,7 +27,7 @@ type rig struct {
 type node struct {
 	// One that is down refuses connections. One that is paused takes them, and says nothing. One that is swamped turns hedges away.
 	down, paused, swamped bool
-	hint                  time.Duration
+	hint, comeBack        time.Duration
 	welcome               meet.Welcome
 	// withNoUDP is the Watch for a Hello that says so.
 	withNoUDP uint32
@@ -35,6 +35,8 @@ type node struct {
 	has                  uint64
 	asks, waits, watches int
 	hedged               bool
+	// waited is what the last ask said of that.
+	waited time.Duration
 }
 
 type network struct {
@@ -84,10 +86,12 @@ func (c *conn) Send(r *signalling.Request) {
 	case r.Hello.Wait:
 		n.waits++
 	default:
-		n.asks, hold = n.asks+1, 0
+		n.asks, n.waited, hold = n.asks+1, r.Hello.Waited(), 0
 	}
 	c.after(c.trip()+hold, func() {
-		if n.down || n.hint > 0 {
+		if n.comeBack > 0 {
+			c.Refused(c.Now(), r, time.Second, n.comeBack)
+		} else if n.down || n.hint > 0 {
 			c.Failed(c.Now(), r, n.hint)
 		} else if n.swamped && c.hedged {
 			c.Failed(c.Now(), r, time.Second)
@@ -102,8 +106,10 @@ func (c *conn) Send(r *signalling.Request) {
 	})
 }
 
-func newRig(t *testing.T, seed uint64) *rig {
-	r := &rig{t: t, Greeter: signalling.New(signalling.Config{Coordinators: 5, Rand: rand.New(rand.NewPCG(seed, 0))})}
+func newRig(t *testing.T, seed uint64) *rig { return newRigFor(t, seed, false) }
+
+func newRigFor(t *testing.T, seed uint64, page bool) *rig {
+	r := &rig{t: t, Greeter: signalling.New(signalling.Config{Coordinators: 5, Rand: rand.New(rand.NewPCG(seed, 0)), Page: page})}
 	r.alarm.Fire, r.hello.Place = r.poll, []byte("place")
 	r.SetNetworks(&network{rig: r})
 	return r

@@ -1,4 +1,4 @@
-package coordinator
+package admission
 
 import (
 	"os"
@@ -24,6 +24,9 @@ var laps = sync.OnceValue(func() *lap {
 	l.out, l.in, _ = os.Pipe() // with no files to spare, run only yields
 	return l
 })
+
+// Lap returns once all that was ready to run, or to be read from the network, has had its turn.
+func Lap() { laps().wait() }
 
 // wait returns at the end of a lap, which it shares with whoever else waits.
 func (l *lap) wait() {
