@@ -15,7 +15,7 @@ test('the endpoint is given each answer, and each hint', async () => {
   globalThis.fetch = async url => url.startsWith('https://a') ? new Response('{}') : new Response('{"retry_after_ms":1500}', {status: 503});
   await Request({id: 1, coordinator: 0});
   await Request({id: 2, coordinator: 1});
-  assert.deepEqual(calls, [['welcome', '{}', 1], ['unanswered', null, 2, 1500]]);
+  assert.deepEqual(calls, [['welcome', '{}', 1], ['unanswered', null, 2, 1500, 0]]);
 });
 
 test('a request that the endpoint gives up is ended, and is no failure', async () => {

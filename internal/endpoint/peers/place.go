@@ -19,6 +19,8 @@ type place struct {
 	proof, callKey, certificate, nameless, signer []byte
 	granted                                       int64
 	grantedAt                                     time.Duration
+	// removalKey checks the proofs that follow Notices.
+	removalKey []byte
 	// lease is the latest that came with a new ticket.
 	lease []byte
 	// Version is the roster's, of the grant. replaces is that of an earlier stay of this device, which has our name.
@@ -164,6 +166,9 @@ func (m *Members) hold(now time.Duration, w meet.Welcome) {
 	p := &m.place
 	p.slot, p.version, p.replaces, p.proof, p.callKey = w.Slot, w.Version, 0, w.Place, w.Key
 	p.certificate, p.nameless, p.signer, p.granted, p.grantedAt = w.Certificate, w.Nameless, w.Signer, w.Time, now
+	if w.RemovalKey != nil { // a coordinator of an earlier release gives none
+		p.removalKey = w.RemovalKey
+	}
 	p.own, _ = meet.ReadCertificate(p.certificate, p.signer, meet.Wearer{CallKey: p.callKey, Slot: p.slot, Key: m.identity.Public()})
 	m.CheckIns.Placed(now)
 }

@@ -61,6 +61,29 @@ func (m *Members) mistrust(now time.Duration, b meet.Certificate) {
 	}
 }
 
+// TakeProof takes the removals that follow a Notice, as it would a Welcome's. The Hello that the Notice draws may wait for a long time.
+func (m *Members) TakeProof(now time.Duration, notice []byte) {
+	if m.owner.Progress().Left {
+		return
+	}
+	for _, r := range meet.ReadProof(m.place.removalKey, notice) {
+		if why := r.Refusal(m.place.own); why != "" {
+			m.refuse(now, why)
+			continue
+		}
+		var known []meet.Certificate
+		for _, p := range m.Slots {
+			if p != nil {
+				known = append(known, p.Certificate)
+			}
+		}
+		for _, was := range m.Former {
+			known = append(known, was.Certificate)
+		}
+		m.takeRemovals(now, []meet.Removal{r.Removal(known)})
+	}
+}
+
 func (m *Members) takeRemovals(now time.Duration, all []meet.Removal) {
 	for _, r := range all {
 		if m.trust.Remove(r) {

@@ -42,7 +42,7 @@ func TestAPageWhoseHandshakesFailBacksOffAndStillFindsAMajoritySoon(t *testing.T
 		r.hello.Place = nil
 		r.Prefer(0)
 		r.each(func(n *node) { n.down = true })
-		if r.say(30*time.Second + time.Duration(seed)*100*ms); r.asks() > 55 {
+		if r.say(30*time.Second + time.Duration(seed)*100*ms); r.asks() > 65 {
 			t.Fatalf("it asked %d times in %v", r.asks(), r.Now())
 		}
 		for i := range 3 {

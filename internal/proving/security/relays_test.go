@@ -67,7 +67,7 @@ func TestARemovalIsInTimeThoughTheRelayHearsNoCoordinator(t *testing.T) {
 	c := localtest.Start(t, "r1")
 	speaker(t, c, c.Token("visit", "clinic"), "private", t.TempDir(), driver.Rig{})
 	var deaf atomic.Bool
-	guest := must(harborline.Join(t.Context(), distant(t, c, 0, &deaf), c.Token("visit", "guest"), harborline.Options{Outbox: t.TempDir()}))
+	guest := must(harborline.Join(driver.WithRig(t.Context(), driver.Rig{Inbound: unheeding}), distant(t, c, 0, &deaf), c.Token("visit", "guest"), harborline.Options{Outbox: t.TempDir()}))
 	t.Cleanup(guest.Close)
 	listen(t, guest, "private", 50)
 	time.Sleep(meet.MaxWait + time.Second) // until no Hello is being held

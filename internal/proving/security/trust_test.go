@@ -22,12 +22,12 @@ import (
 	"github.com/harborline/harborline/internal/proving/need"
 )
 
-// lurker gets its certificate, and from then on hears no coordinator. Until shows is set, nothing reaches it or leaves it.
+// lurker gets its certificate, and from then on hears no coordinator, even through a relay. Until shows is set, nothing reaches it or leaves it.
 func lurker(t *testing.T, c localtest.Cluster, token string, shows *atomic.Bool) *harborline.Call {
 	var deaf atomic.Bool
 	verifier := func(d wire.Datagram, pass func(wire.Datagram)) {
 		if shows.Load() {
-			pass(d)
+			unheeding(d, pass)
 		}
 	}
 	ctx := driver.WithRig(t.Context(), driver.Rig{Inbound: verifier, Outbound: verifier})
@@ -37,6 +37,14 @@ func lurker(t *testing.T, c localtest.Cluster, token string, shows *atomic.Bool)
 	time.Sleep(time.Second)
 	deaf.Store(true)
 	return call
+}
+
+// unheeding takes the proof off each Notice, for a party that would go on listening though it knew that it was out.
+func unheeding(d wire.Datagram, pass func(wire.Datagram)) {
+	if h, m, err := wire.ParseControl(d.Data); err == nil && h.Type == wire.TypeNotice {
+		d.Data = d.Data[:len(wire.AppendControl(nil, h, m))]
+	}
+	pass(d)
 }
 
 // awaitTrust waits until every coordinator takes a token, or none does.
