@@ -35,6 +35,9 @@ type Config struct {
 	Keys *auth.Keys `json:"-"`
 	// Browsers is the share of parties that cannot watch by UDP.
 	Browsers float64
+	// Web, if set, has each coordinator's address for browsers, with TLS. Those parties then call there, and like pages
+	// can neither say what a handshake is for nor learn why one failed. Otherwise they pass for the SDK until they send a request.
+	Web []string
 }
 
 // A Site is safe for concurrent use.
