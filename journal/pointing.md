@@ -30,3 +30,9 @@ I had guessed half of that. So it is an option, `pointing`, which the call page 
 A third party would need such a decoder for every picture that it receives. It shows its newest picture instead, and says so.
 
 The test numbers each picture in stripes, and reads the number at both ends, near a key frame and 150 frames later.
+
+## One's own picture
+
+A receiver keeps only the picture that it shows, so freezing one's last picture would nearly always be inexact for the others. `call.freeze()` takes the *next* one that is to be encoded.
+Its mark then races that frame, which must still be encoded, decoded and held for its sound, and a receiver waits up to 400 ms for a frame that it has yet to show.
+If the mark loses, or the frame is lost, the receiver shows a later picture and says so. Keeping a receiver's last eight pictures would mend that, for 30 MB a tile and a copy of every frame, and was not built.

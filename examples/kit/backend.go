@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"github.com/harborline/harborline/backend"
 )
 
@@ -102,14 +104,16 @@ func (a App) routes(c *cluster, r *recorder, invited map[string]Person) http.Han
 		})
 	}
 	anyone, mayRecord := func(Person) bool { return true }, func(p Person) bool { return p.MayRecord }
+	var visits visits
 	route("POST /token", anyone, func(p Person) (any, error) {
 		claims := backend.Claims{Call: a.Call, PartyName: p.Name, PartyRole: p.Role, MaySend: p.MaySend}
-		claims.Subject = p.ID
+		claims.Subject, claims.Since = p.ID, jwt.NewNumericDate(visits.enter(p.ID, time.Now()))
 		token, err := c.sign(claims)
 		return map[string]any{"url": c.webURL, "token": token, "role": p.Role, "mayRecord": p.MayRecord}, err
 	})
 	route("PUT /recorder", mayRecord, func(Person) (any, error) { return nil, r.start() })
-	route("DELETE /recorder", mayRecord, func(Person) (any, error) { return r.stop() })
+	route("GET /recorder", mayRecord, func(Person) (any, error) { return r.outcomes(), nil })
+	route("DELETE /recorder", mayRecord, func(Person) (any, error) { r.stop(); return r.outcomes(), nil })
 	return mux
 }
 

@@ -15,8 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/golang-jwt/jwt/v5"
-
 	"github.com/harborline/harborline/backend"
 )
 
@@ -27,13 +25,12 @@ type cluster struct {
 	site        *url.URL
 	signer      *backend.Signer
 	client      *http.Client
-	began       time.Time
 	binary      string
 	process     *exec.Cmd
 }
 
 func startCluster(ctx context.Context, dir string) (*cluster, error) {
-	c := &cluster{binary: filepath.Join(dir, "harborline"), began: time.Now()}
+	c := &cluster{binary: filepath.Join(dir, "harborline")}
 	if said, err := exec.CommandContext(ctx, "go", "build", "-o", c.binary, "github.com/harborline/harborline/cmd/harborline").CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("run this in a clone of Harborline: %w\n%s", err, said)
 	}
@@ -63,9 +60,7 @@ func startCluster(ctx context.Context, dir string) (*cluster, error) {
 	return c, nil
 }
 
-// sign makes a join token that also meets those whose own have expired. A real backend knows when each visit began.
 func (c *cluster) sign(claims backend.Claims) (string, error) {
-	claims.Since = jwt.NewNumericDate(c.began)
 	return c.signer.Sign(claims, time.Now(), tokenLife)
 }
 

@@ -1,5 +1,6 @@
 // Photos and manuals. These people trust each other, so a file of a fair size is taken without asking.
 import {add, button, controls, note, stage} from './dom.js';
+import {keep, kept} from './kept.js';
 /** @import {Call, IncomingFile, OutgoingFile} from 'harborline' */
 
 const MOST_BYTES = 20e6, TOO_LARGE = `is over the limit of ${MOST_BYTES / 1e6} MB`;
@@ -46,16 +47,21 @@ function address(call, files) {
       if (!line.children.length) line.remove();
       for (const file of files) {
         // Someone is waiting to look at a photo, so it may take some of the live picture's sharpness.
-        follow(`for ${displayName}`, call.sendFile(file, {to: name, name: file.name.replaceAll('\\', '_'), hurry: file.type.startsWith('image/')}));
+        follow(`for ${displayName}`, call.sendFile(file, {to: name, hurry: file.type.startsWith('image/')}));
       }
     }, line);
   }
   line.scrollIntoView({block: 'end'});
 }
 
+const shrink = () => stage.querySelector('.large')?.remove();
+
 /** It covers the pictures, but no control. @type {(src: string, alt: string) => void} */
 function enlarge(src, alt) {
-  const photo = add(stage, 'img', {src, alt, className: 'large', onclick: () => photo.remove()});
+  shrink();
+  const large = add(stage, 'div', {className: 'large'});
+  add(large, 'img', {src, alt, onclick: shrink});
+  button('Close the photo', shrink, large).focus();
 }
 
 /** @param {Call} call */
@@ -83,5 +89,10 @@ export function passFiles(call) {
   });
   call.addEventListener('state', () => call.state == 'ended' && unsaved.size && note('First save the files that you were sent. They go when this page is closed.'));
   addEventListener('beforeunload', event => unsaved.size && event.preventDefault());
-  addEventListener('keydown', ({key}) => key == 'Escape' && stage.querySelectorAll('.large').forEach(photo => photo.remove()));
+  addEventListener('keydown', ({key}) => key == 'Escape' && shrink());
+  // A photo gives way to whatever somebody points at, or begins to show.
+  call.addEventListener('mark', ({detail}) => detail.still && shrink());
+  call.addEventListener('track', ({detail}) => detail.track.video && !detail.closed && shrink());
+  if (kept('unsaved')) note('The files that you had not saved went when this page was reloaded. Ask for them again.');
+  addEventListener('pagehide', () => keep('unsaved', unsaved.size));
 }

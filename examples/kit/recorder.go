@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,17 +25,36 @@ type recorder struct {
 	app            App
 	folder, outbox string
 
-	mu      sync.Mutex
-	started int
-	last    *recording // nil once it has been stopped
+	mu  sync.Mutex
+	all []*recording
 }
 
-// A recording has its err once it has ended.
+// A recording has its outcome once it has ended.
 type recording struct {
-	file, party string
-	process     *os.Process
-	ended       chan struct{}
-	err         error
+	party   string
+	process *os.Process
+	ended   chan struct{}
+	outcome outcome
+}
+
+// An outcome is what the page says of a recording. Its ID counts from 1.
+type outcome struct {
+	ID    int      `json:"id"`
+	Files []string `json:"files"`
+	Whole bool     `json:"whole"`
+}
+
+// severalVisits is the recorder's exit status when nothing is missing, but more than one visit may have been recorded.
+const severalVisits = 3
+
+// filesOf returns those that a recorder made: the first, and then first.2.mkv and so on.
+func filesOf(first string) (files []string) {
+	for name := first; ; name = fmt.Sprintf("%s.%d.mkv", strings.TrimSuffix(first, ".mkv"), len(files)+1) {
+		if file, err := os.Stat(name); err != nil || file.Size() == 0 {
+			return files
+		}
+		files = append(files, name)
+	}
 }
 
 // lasts waits for a while, and reports whether it is still going on.
@@ -50,12 +70,13 @@ func (r *recording) lasts(while time.Duration) bool {
 func (r *recorder) start() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.last != nil && r.last.lasts(time.Millisecond) {
+	if len(r.all) > 0 && r.all[len(r.all)-1].lasts(time.Millisecond) {
 		return nil
 	}
-	r.started++
+	id := len(r.all) + 1
+	// With no "since" of its own it goes on until it is stopped, in a new file for each visit.
 	claims := backend.Claims{Call: r.app.Call, PartyName: "Recorder", Recorder: true}
-	claims.Subject = fmt.Sprint("recorder", r.started) // so that removing one voids no token of the next
+	claims.Subject = fmt.Sprint("recorder", id) // so that removing one voids no token of the next
 	token, err := r.cluster.sign(claims)
 	if err = errors.Join(err, os.MkdirAll(r.folder, 0o700)); err != nil {
 		return err
@@ -67,15 +88,16 @@ func (r *recorder) start() error {
 		return err
 	}
 	fmt.Println("The recorder is process", cmd.Process.Pid)
-	made := &recording{file: file, party: claims.Subject, process: cmd.Process, ended: make(chan struct{})}
+	made := &recording{party: claims.Subject, process: cmd.Process, ended: make(chan struct{})}
 	go func() {
 		defer close(made.ended)
-		if made.err = cmd.Wait(); made.err != nil {
+		whole := cmd.Wait() == nil || cmd.ProcessState.ExitCode() == severalVisits
+		if made.outcome = (outcome{id, filesOf(file), whole}); !whole {
 			r.remove(made.party)
 		}
 	}()
 	go r.attend(made)
-	r.last = made
+	r.all = append(r.all, made)
 	return nil
 }
 
@@ -109,18 +131,27 @@ func (r *recorder) attend(made *recording) {
 	}
 }
 
-// stop returns the file's name.
-func (r *recorder) stop() (string, error) {
+func (r *recorder) stop() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	last := r.last
-	if last == nil {
-		return "", errors.New("nothing is being recorded")
+	if len(r.all) > 0 {
+		last := r.all[len(r.all)-1]
+		last.process.Signal(os.Interrupt)
+		<-last.ended
 	}
-	last.process.Signal(os.Interrupt)
-	<-last.ended
-	if r.last = nil; last.err != nil {
-		return "", fmt.Errorf("the recording is not whole, and the backend's terminal says why: %w", last.err)
+}
+
+// outcomes returns those of all that have ended, for whatever reason, in order.
+func (r *recorder) outcomes() []outcome {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ended := []outcome{}
+	for _, made := range r.all {
+		select {
+		case <-made.ended:
+			ended = append(ended, made.outcome)
+		default:
+		}
 	}
-	return last.file, nil
+	return ended
 }

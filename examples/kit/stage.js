@@ -12,7 +12,7 @@ function cover(party, source) {
 /** @type {(party: Party, source: Party | Track) => string} */
 function caption(party, source) {
   if (source != party) return `${party.displayName}: ${source.name}`;
-  const sounds = [...party.tracks.values()].filter(track => !track.video).map(track => `${track.name} on`);
+  const sounds = [...party.tracks.values()].filter(track => !track.video && !party.muted).map(track => `${track.name} on`);
   return [`${party.displayName} (${party.role})`, ...party.muted ? ['muted'] : [], ...party.reachable ? sounds : ['connection lost']].join(', ');
 }
 
@@ -20,7 +20,7 @@ function caption(party, source) {
 export function showPictures(call) {
   const board = new Board(call), live = add(stage, 'div', {id: 'live'}), frozen = add(stage, 'div', {id: 'frozen', hidden: true});
   frozen.append(board.canvas);
-  const hint = add(frozen, 'p');
+  const hint = add(frozen, 'p'), news = add(frozen, 'p', {className: 'news', role: 'status'});
   let lines = 0;
   /** @type {(now: number) => void} */
   const count = now => undo.disabled = !(lines = now);
@@ -39,6 +39,9 @@ export function showPictures(call) {
     live.hidden = !!board.still;
     frozen.hidden = !board.still;
     hint.textContent = board.still?.exact ? 'Frozen. Draw on it to point.' : 'Frozen a moment later, so marks may be out of place.';
+  });
+  board.addEventListener('covered', () => {
+    news.textContent = board.covered.map(({party, track}) => `${party.displayName} is now showing their ${track}. Go back to live to see it.`).join(' ');
   });
 
   /** @type {Map<Party | Track, {figure: HTMLElement, label: HTMLElement}>} */
@@ -70,8 +73,10 @@ export function showPictures(call) {
   });
 
   /** Returns a function that shows one of this party's own pictures, or with null hides it. */
-  return (/** @type {string} */ textContent) => {
+  return (/** @type {string} */ textContent, /** @type {string} */ name) => {
     const figure = add(live, 'figure', {className: 'own', hidden: true}), video = add(figure, 'video', {muted: true, autoplay: true, playsInline: true});
+    figure.dataset.cover = '';
+    button('Freeze', () => board.freeze({freeze: () => call.freeze(name)}), figure);
     add(figure, 'figcaption', {textContent});
     return (/** @type {MediaStreamTrack | null} */ track) => {
       figure.hidden = track?.kind != 'video';

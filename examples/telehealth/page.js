@@ -1,17 +1,12 @@
+import {plugged} from '../kit/devices.js';
 import {enter} from '../kit/room.js';
 
 const room = await enter(), {mediaDevices} = navigator;
 
-/**
- * The last of a kind, which is usually the one that was plugged in. With only one, it stands in for both.
- * @param {MediaDeviceKind} kind
- */
-const plugged = async kind => (await mediaDevices.enumerateDevices()).findLast(device => device.kind == kind)?.deviceId;
-
 // Each of these buttons is there only if the token allows its track.
-room.offer('Exam camera', {name: 'exam', priority: 'high'}, async () => mediaDevices.getUserMedia({video: {deviceId: {exact: await plugged('videoinput')}, height: 720}}));
+room.offer('Exam camera', {name: 'exam', priority: 'high'}, async () => mediaDevices.getUserMedia({video: {deviceId: await plugged('videoinput'), height: 720}}));
 room.offer('Stethoscope', {name: 'stethoscope', content: 'music'}, async () => mediaDevices.getUserMedia({
-  audio: {deviceId: {exact: await plugged('audioinput')}, echoCancellation: false, noiseSuppression: false, autoGainControl: false},
+  audio: {deviceId: await plugged('audioinput'), echoCancellation: false, noiseSuppression: false, autoGainControl: false},
 }));
 room.offer('Share screen', {name: 'screen', content: 'detail'}, () => mediaDevices.getDisplayMedia());
 

@@ -6,7 +6,7 @@ import {$, leaveFullScreen, setText} from './dom.js';
 function caption(call, {still, by}) {
   if (!still) return '';
   const nameOf = (/** @type {string} */ party) => call.parties.get(party)?.displayName ?? party;
-  const who = by == call.party ? 'You' : nameOf(by) || 'Somebody', whose = still.party == call.party ? 'your' : `${nameOf(still.party)}’s`;
+  const who = by == call.party ? 'You' : nameOf(by) || 'Somebody', whose = still.party == call.party ? 'your' : still.party == by ? 'their own' : `${nameOf(still.party)}’s`;
   return `${who} froze ${whose} picture. ${still.exact ? 'Draw on it to point.' : 'This one is from a moment later, so the marks may be out of place.'}`;
 }
 

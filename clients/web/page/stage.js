@@ -21,12 +21,12 @@ class Tile {
 
   /**
    * @param {HTMLElement} figure It has the picture.
-   * @param {() => void} [freeze]
+   * @param {() => void} freeze
    */
   constructor(figure, freeze) {
     this.figure = figure;
-    const point = freeze ? [element('button', {className: 'freeze', onclick: freeze}, 'Freeze')] : [];
-    figure.append(this.#cover, this.#caption, element('div', {className: 'tools'}, ...point, this.#full, this.#size));
+    const point = element('button', {className: 'freeze', onclick: freeze}, 'Freeze');
+    figure.append(this.#cover, this.#caption, element('div', {className: 'tools'}, point, this.#full, this.#size));
     figure.onfullscreenchange = () => this.label();
     this.label();
   }
@@ -54,7 +54,9 @@ class Tile {
   }
 }
 
-const self = new Tile($('self'));
+/** @type {(source: Source | string) => void} */
+let freeze = () => {};
+const self = new Tile($('self'), () => freeze('camera'));
 
 /**
  * A picture that has stopped is covered, so that nobody takes it for live.
@@ -87,7 +89,7 @@ export function preview(track) {
 
 /**
  * What there is to show, each under its own key.
- * @type {(parties: Party[], me: Shown, second: MediaStreamTrack | null) => Generator<[object, {shown: Shown, picture(): HTMLElement, source?: Source}]>}
+ * @type {(parties: Party[], me: Shown, second: MediaStreamTrack | null) => Generator<[object, {shown: Shown, picture(): HTMLElement, source: Source | string}]>}
  */
 function* pictures(parties, me, second) {
   for (const party of parties) {
@@ -100,7 +102,7 @@ function* pictures(parties, me, second) {
   }
   if (!second) return;
   const picture = () => element('video', {muted: true, autoplay: true, playsInline: true, srcObject: new MediaStream([second])});
-  yield [second, {shown: {...PLAIN, displayName: `${me.displayName}: second camera`}, picture}];
+  yield [second, {shown: {...PLAIN, displayName: `${me.displayName}: second camera`}, picture, source: 'second-camera'}];
 }
 
 /** @param {Shown & Partial<Pick<Party, 'tracks' | 'recorder'>>} party */
@@ -113,9 +115,10 @@ function rosterLine({displayName: name, muted, cameraOff, screen, reachable, tra
  * @param {Shown} me
  * @param {ReadonlyMap<string, Party>} parties
  * @param {MediaStreamTrack | null} second One's own second camera.
- * @param {(source: Source) => void} freeze
+ * @param {typeof freeze} onFreeze It is given another party's picture, or the name of one's own.
  */
-export function drawStage(me, parties, second, freeze) {
+export function drawStage(me, parties, second, onFreeze) {
+  freeze = onFreeze;
   self.draw(me);
   const wanted = new Map(pictures([...parties.values()], me, second));
   for (const [key, tile] of tiles) {
@@ -127,7 +130,7 @@ export function drawStage(me, parties, second, freeze) {
   for (const [key, {shown, picture, source}] of wanted) {
     if (!tiles.has(key)) {
       const labelled = Object.assign(picture(), {role: 'img', ariaLabel: `Video from ${shown.displayName}`});
-      tiles.set(key, new Tile($('others').appendChild(element('figure', {className: 'tile'}, labelled)), source && (() => freeze(source))));
+      tiles.set(key, new Tile($('others').appendChild(element('figure', {className: 'tile'}, labelled)), () => freeze(source)));
     }
     tiles.get(key)?.draw(shown);
   }

@@ -24,6 +24,8 @@ export class Board extends EventTarget {
   /** @type {Still | null} */
   still = null;
   by = '';
+  /** @type {{party: Party, track: string}[]} */
+  covered = [];
 
   #call;
   /** @type {Line[]} */
@@ -37,6 +39,8 @@ export class Board extends EventTarget {
   #frozeAt = -Infinity;
   /** The pointer that is drawing. @type {number | undefined} */
   #pointer;
+  /** The others' extra pictures that were there when the freeze began, for as long as they last. @type {Set<string>} */
+  #known = new Set();
 
   /** @param {Call} call */
   constructor(call) {
@@ -46,9 +50,10 @@ export class Board extends EventTarget {
     this.canvas.onpointerdown = event => this.#begin(event);
     this.canvas.onpointermove = event => this.#extend(event);
     this.canvas.onlostpointercapture = ({pointerId}) => pointerId == this.#pointer && (this.#pointer = undefined);
+    this.#noteCovered();
     call.addEventListener('mark', ({detail}) => this.#take(detail));
     call.addEventListener('state', () => this.close());
-    call.addEventListener('roster', () => this.#isGone() && this.close());
+    call.addEventListener('roster', () => this.#isGone() ? this.close() : this.#noteCovered());
   }
 
   /** @param {Pick<Party, 'freeze'>} source */
@@ -68,6 +73,21 @@ export class Board extends EventTarget {
 
   close() {
     if (this.still) this.#show(null, '');
+  }
+
+  /** Screens and other pictures beside the cameras, by "party track". */
+  #extras() {
+    return new Map([...this.#call.parties.values()].flatMap(party => {
+      const tracks = [...party.tracks.values()].filter(track => track.video).map(track => track.name);
+      return [...tracks, ...party.screen ? ['screen'] : []].map(track => [`${party.name} ${track}`, {party, track}]);
+    }));
+  }
+
+  #noteCovered() {
+    const extras = this.#extras(), before = this.covered.length;
+    this.#known = new Set([...extras.keys()].filter(name => !this.still || this.#known.has(name)));
+    this.covered = [...extras].filter(([name]) => !this.#known.has(name)).map(([, extra]) => extra);
+    if (this.covered.length != before) this.dispatchEvent(new Event('covered'));
   }
 
   #isGone() {
@@ -114,7 +134,9 @@ export class Board extends EventTarget {
       this.#pointer = undefined;
     }
     if (still) this.#past = [...this.#past, {...still, picture: null}].slice(-MOST_PAST);
+    if (still) this.#known.add(`${still.party} ${still.track}`);
     Object.assign(this, {still, by});
+    this.#noteCovered();
     this.#draw();
     this.dispatchEvent(new Event('change'));
   }

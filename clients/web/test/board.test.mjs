@@ -13,7 +13,7 @@ function room(t) {
   t.mock.timers.enable({apis: ['setTimeout']});
   let now = 0;
   t.mock.method(performance, 'now', () => now);
-  const sent = [], calls = [...'abc'].map(party => Object.assign(new EventTarget(), {party, point: (still, lines = []) => sent.push({from: party, still, lines})}));
+  const sent = [], calls = [...'abc'].map(party => Object.assign(new EventTarget(), {party, parties: new Map(), point: (still, lines = []) => sent.push({from: party, still, lines})}));
   const boards = calls.map(call => new Board(call));
   const deliver = () => {
     for (let detail; (detail = sent.shift());) for (const call of calls) if (call.party != detail.from) call.dispatchEvent(new CustomEvent('mark', {detail}));
@@ -61,7 +61,7 @@ test('a new picture is shown, and withdrawn, though its first line looks like th
 test('a latecomer learns who froze a picture, whichever mark comes first', async () => {
   for (const order of ['ab', 'ba']) {
     const marks = {}, [a, b, c] = [...'abc'].map(party => {
-      const call = Object.assign(new EventTarget(), {party, point: (still, lines = []) => marks[party] = {from: party, still, lines}});
+      const call = Object.assign(new EventTarget(), {party, parties: new Map(), point: (still, lines = []) => marks[party] = {from: party, still, lines}});
       return Object.assign(new Board(call), {hear: from => call.dispatchEvent(new CustomEvent('mark', {detail: marks[from]}))});
     });
     await a.freeze({freeze: () => still(1)});

@@ -6,7 +6,7 @@ import {mkdtempSync, readdirSync, readFileSync, rmSync} from 'node:fs';
 import {tmpdir} from 'node:os';
 import {join} from 'node:path';
 import {after, before, test} from 'node:test';
-import {eventually, launch, open, press, says, shoot, smallCameras} from './harness.mjs';
+import {eventually, launch, open, pluggable, press, says, shoot, smallCameras} from './harness.mjs';
 import {decodes, probe} from './recorded.mjs';
 
 const PHONE = {viewport: {width: 390, height: 760}, hasTouch: true, isMobile: true};
@@ -14,6 +14,21 @@ const PHONE = {viewport: {width: 390, height: 760}, hasTouch: true, isMobile: tr
 let browsers;
 before(async () => browsers = await launch());
 after(() => browsers.close());
+
+/** Gives a page so many cameras and microphones, which are all the browser's usual ones. */
+function equip(count) {
+  if (!navigator.mediaDevices) return; // a new tab's blank page
+  const {mediaDevices} = navigator, open = mediaDevices.getUserMedia.bind(mediaDevices);
+  const ids = ['room', 'plugged'].slice(0, count), listed = kind => deviceId => ({kind, deviceId, groupId: deviceId});
+  mediaDevices.enumerateDevices = async () => [...['default', ...ids].map(listed('audioinput')), ...ids.map(listed('videoinput'))];
+  mediaDevices.getUserMedia = async wish => {
+    const [[kind, {deviceId: {exact = 'room'} = {}, ...rest}]] = Object.entries(wish), stream = await open({[kind]: rest});
+    const [track] = stream.getTracks(), settings = track.getSettings.bind(track);
+    track.getSettings = () => ({...settings(), deviceId: exact, groupId: exact});
+    return stream;
+  };
+  mediaDevices.getDisplayMedia = () => open({video: {width: 320, height: 180}});
+}
 
 async function run(t, example) {
   const out = mkdtempSync(join(tmpdir(), 'harborline-recordings'));
@@ -28,15 +43,16 @@ async function run(t, example) {
   await Promise.race([closed, new Promise(ready => child.stdout.on('data', text => (said += text).includes('Ctrl-C') && ready()))]);
   const file = () => join(out, readdirSync(out)[0]);
   return {
-    async enter(role, options) {
+    files: () => readdirSync(out).map(name => join(out, name)).sort((a, b) => a.length - b.length),
+    async enter(role, options, devices = 2) {
       const device = await browsers.device(t, options);
-      await device.addInitScript(smallCameras);
+      await device.addInitScript({content: `(${smallCameras})(); (${equip})(${devices}); (${pluggable})();`});
       const page = await open(device, said.match(`${role}: +(\\S+)`)[1]);
       await press(page, 'Join');
       return page;
     },
     recorder: () => Number([...said.matchAll(/recorder is process (\d+)/g)].at(-1)[1]),
-    recorded: track => eventually(track, () => said.includes(`${track}, `)),
+    recorded: (track, times = 1) => eventually(track, () => said.split(`${track}, `).length > times),
     async finishRecording(page, tracks) {
       for (const track of tracks) await this.recorded(track);
       await press(page, 'Stop recording');
@@ -77,10 +93,13 @@ test('a telehealth visit', async t => {
   const nurse = await example.enter('nurse', PHONE);
   for (const text of ['This call is being recorded', 'Dr Núñez (doctor), muted', 'MB used']) await says(nurse, text);
   await turnOff(nurse, /^Camera/, '(nurse): camera');
-  await turnOff(nurse, 'Microphone', '(nurse): microphone');
   await press(nurse, 'Stethoscope');
   await says(doctor, 'stethoscope on');
-  await turnOff(nurse, 'Stethoscope', 'stethoscope');
+  await example.recorded('stethoscope');
+  await turnOff(nurse, 'Microphone', '(nurse): microphone');
+  await says(nurse, 'the stethoscope is not heard either');
+  assert.deepEqual(await nurse.evaluate(() => self.live('audio').map(track => track.enabled)), [false]);
+  await press(nurse, 'Stethoscope');
   await passFile(nurse, doctor, {name: 'wound.png', mimeType: 'image/png', buffer: await nurse.screenshot()});
 
   await press(nurse, 'Exam camera');
@@ -121,8 +140,10 @@ test('a file goes only to whom its sender chose, and a recording ends with its r
 
   await press(doctor, 'Record');
   await notice.waitFor();
+  await eventually('something to be written', () => probe(example.files()[0]).tracks.length);
   process.kill(example.recorder(), 'SIGKILL');
   await says(nurse, 'The recording has stopped');
+  await says(doctor, /A recording has ended. Saved as \S+\.mkv, but part of the call is missing/);
   await press(doctor, /^Record/);
   await says(doctor, 'Stop recording');
   await notice.waitFor();
@@ -136,6 +157,71 @@ test('a file goes only to whom its sender chose, and a recording ends with its r
   await nurse.reload();
   await press(nurse, 'Join');
   assert.ok(await used() >= 0.2);
+});
+
+const quiet = async page => {
+  for (const name of [/^Camera/, 'Microphone']) await page.getByRole('button', {name, pressed: true}).click();
+};
+
+test('the room is neither heard nor seen by way of a stethoscope, an exam camera or a reload', async t => {
+  const nurse = await (await run(t, 'telehealth')).enter('nurse', PHONE, 1), live = () => nurse.evaluate(() => self.live('audio').length + self.live('video').length);
+  await quiet(nurse);
+  for (const name of ['Stethoscope', 'Exam camera']) {
+    await press(nurse, name);
+    await says(nurse, `${name}: plug it in first`);
+  }
+  assert.equal(await live(), 0);
+  await shoot(nurse, 'telehealth-unplugged');
+  await nurse.reload();
+  await press(nurse, 'Join');
+  for (const text of ['Nobody else is here', 'Your microphone is off', 'Your camera is off']) await says(nurse, text);
+  assert.equal(await live(), 0);
+  await shoot(nurse, 'telehealth-reloaded');
+  await press(nurse, 'Microphone');
+  await nurse.reload();
+  await press(nurse, 'Join');
+  await eventually('the microphone alone', async () => await live() == 1);
+  assert.equal(await nurse.getByText('Your microphone is off').count(), 0);
+});
+
+test('the next patient has a file of her own, and a doctor who reloads is told how the recording ended', async t => {
+  const example = await run(t, 'telehealth'), doctor = await example.enter('doctor'), nurse = await example.enter('nurse', PHONE);
+  await quiet(doctor);
+  await nurse.getByRole('button', {name: /^Camera/, pressed: true}).click();
+  await press(doctor, 'Record');
+  await example.recorded('(nurse): microphone');
+  await press(nurse, 'Leave');
+  await says(nurse, 'You have left');
+  await nurse.reload();
+  await press(nurse, 'Join');
+  await example.recorded('(nurse): microphone', 2);
+  await doctor.reload();
+  await says(doctor, /A recording has ended. Saved as \S+\.mkv and \S+\.2\.mkv/);
+  await shoot(doctor, 'telehealth-ended');
+  assert.deepEqual(example.files().map(file => probe(file).tracks.includes('Олена (nurse): microphone')), [true, true]);
+});
+
+test('a photo gives way to a freeze, a screen is announced during one, and a party can freeze its own picture', async t => {
+  const example = await run(t, 'assist'), expert = await example.enter('expert'), technician = await example.enter('technician', PHONE);
+  await says(technician, 'Help desk');
+  await passFile(expert, technician, {name: `${'я'.repeat(100)}.png`, mimeType: 'image/png', buffer: await expert.screenshot()});
+  const enlarge = () => technician.locator('li img').click(), photo = technician.locator('.large');
+  await enlarge();
+  await shoot(technician, 'assist-photo');
+  await press(technician, 'Close the photo');
+  await photo.waitFor({state: 'detached'});
+  await enlarge();
+  await freezeAndDraw(expert, 'Pump house 4');
+  await photo.waitFor({state: 'detached'});
+  await press(expert, 'Share screen');
+  await says(technician, 'Help desk is now showing their screen');
+  await shoot(technician, 'assist-covered');
+  await press(technician, 'Back to live');
+  await expert.locator('#frozen').waitFor({state: 'hidden'});
+  await shoot(technician, 'assist-own');
+  await technician.locator('.own').getByRole('button', {name: 'Freeze'}).click();
+  for (const page of [technician, expert]) await says(page, 'Frozen');
+  assert.equal(await technician.getByText('is now showing').count(), 0);
 });
 
 test('remote assistance', async t => {

@@ -74,7 +74,7 @@ test('the page freezes a picture at both ends, and is drawn on by mouse and by t
   await eventually('an exact picture', async () => {
     await expert.keyboard.press('Escape');
     await board(tech).waitFor({state: 'hidden'});
-    await press(expert, 'Freeze');
+    await press(expert.locator('#others'), 'Freeze');
     await says(tech, '<b>Li froze your picture');
     return tech.getByText('Draw on it').isVisible();
   });
@@ -100,4 +100,33 @@ test('the page freezes a picture at both ends, and is drawn on by mouse and by t
   await eventually('one line to go', async () => !await inked(expert, 0.8, 0.8) && await inked(expert, 0.1, 0.5));
   await press(expert, 'Back to live');
   await board(tech).waitFor({state: 'hidden'});
+});
+
+test('a party freezes its own picture, and is told of a screen that the freeze hides', async t => {
+  const phone = await cluster.device(t, {viewport: {width: 390, height: 760}, hasTouch: true, isMobile: true}), desk = await cluster.device(t);
+  for (const device of [phone, desk]) await device.addInitScript(numbered);
+  const tech = await joinPage(phone, cluster.link('own', 'tech'), {video: true}), expert = await joinPage(desk, cluster.link('own', 'expert'));
+  const board = page => page.getByLabel('The frozen picture');
+  await sees(expert, 'tech');
+  await press(tech.locator('#self'), 'Enlarge');
+  await shoot(tech, 'own-enlarged');
+  let tries = 0;
+  await eventually('an exact picture', async () => {
+    tries++;
+    await tech.keyboard.press('Escape');
+    await board(expert).waitFor({state: 'hidden'});
+    await press(tech.locator('#self'), 'Freeze');
+    await says(expert, 'tech froze their own picture');
+    return expert.getByText('Draw on it').isVisible();
+  });
+  t.diagnostic(`it was exact at try ${tries}`);
+  await says(tech, 'You froze your picture. Draw on it');
+  assert.equal(...await Promise.all([tech, expert].map(page => board(page).evaluate(canvas => self.numberOf(canvas)))));
+
+  await expert.evaluate(() => navigator.mediaDevices.getDisplayMedia = () => navigator.mediaDevices.getUserMedia({video: true}));
+  await press(expert, 'Share screen');
+  await says(tech, 'expert is now showing their screen');
+  await shoot(tech, 'frozen-covered');
+  await press(tech, 'Back to live');
+  await tech.getByText('is now showing').waitFor({state: 'hidden'});
 });

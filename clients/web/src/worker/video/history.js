@@ -14,6 +14,8 @@ const KEPT = 4 * FPS;
 const MOST_BEHIND = 10 * KEPT;
 // For a slow device to decode all that is kept, and for a camera to give its next picture.
 const DECODE_MS = 10000, NEXT_MS = 1000;
+// Which next picture is waited for.
+const ANY = 0, TO_BE_SENT = 1;
 
 /** @type {(picture: VideoFrame, frame: number) => Promise<Found | undefined>} */
 const found = (picture, frame) => createImageBitmap(picture).then(picture => ({frame, stay: 0, picture}), () => undefined);
@@ -122,9 +124,15 @@ export class History {
     for (const {layer, key, data} of encodings) (this.#layers[layer] ??= new Trail()).add({number, key, data});
   }
 
-  /** @type {(picture: VideoFrame, number: number) => void} */
-  captured(picture, number) {
-    this.#next.offer(0, picture, number);
+  /** @type {(picture: VideoFrame, number: number, toBeSent: boolean) => void} */
+  captured(picture, number, toBeSent) {
+    this.#next.offer(ANY, picture, number);
+    if (toBeSent) this.#next.offer(TO_BE_SENT, picture, number);
+  }
+
+  /** The next picture that the others will get, so that word of it is there before they show it. With nobody to get one, any will do. */
+  async freeze() {
+    return await this.#next.wait(TO_BE_SENT, NEXT_MS) ?? this.#next.wait(ANY, NEXT_MS);
   }
 
   /**
@@ -133,7 +141,7 @@ export class History {
    */
   async find(number) {
     const trail = this.#layers.find(trail => trail?.frames.some(frame => frame.number == number));
-    return await trail?.find(number) ?? this.#next.wait(0, NEXT_MS);
+    return await trail?.find(number) ?? this.#next.wait(ANY, NEXT_MS);
   }
 
   close() {
@@ -165,9 +173,10 @@ export class Pictures {
     return this.#histories.set(track, new History(this.#keeping)).get(track);
   }
 
-  /** @param {{party: string, track: string, frame: number}} name */
+  /** @param {{party: string, track: string, frame?: number}} name Without a frame, it is the present one. */
   async find({party, track, frame}) {
-    if (party == this.#party) return this.#histories.get(track)?.find(frame);
-    return this.#players.get(track == 'camera' ? party : `${party} ${track}`)?.video.freeze();
+    const own = this.#histories.get(track);
+    if (party == this.#party) return frame === undefined ? own?.freeze() : own?.find(frame);
+    return this.#players.get(track == 'camera' ? party : `${party} ${track}`)?.video.freeze(frame);
   }
 }
