@@ -49,3 +49,5 @@ So it keeps them all, names those with the earlier claim, and exits with 1. A cl
 A new file for every new token, or at every arrival, would keep those apart, but would split most recordings.
 
 **Tests.** `TestARecordingEndsWithItsVisit`, `TestTokensSayWhereOneVisitEndsAndTheNextBegins`, `TestSomebodyWhoMayBeOfTheNextVisitIsRecordedInAnotherFile`, `TestAVisitThatRunsOverIsKeptApartFromTheRecordersOwn`, `TestAHandoverThatNoTokenVouchesForIsInTwoFiles`, and those in `internal/recorder/overrun_test.go`.
+
+**Since replaced.** These rules still mixed visits, and [are gone](../recording-visits.md), with most of their tests.
