@@ -129,6 +129,27 @@ func (c forgettable) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
+func TestABusyConnectionGivesWaySoThatTheReceiversNameIsLookedUpAgain(t *testing.T) {
+	simulate(t, func(r *rig) {
+		way := &pipes{accepted: make(chan net.Conn)}
+		receiver := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})}
+		go receiver.Serve(way)
+		defer receiver.Close()
+		s, _ := Open(r.config)
+		transport := s.client.Transport.(*redial.Transport).Model
+		transport.DialContext, transport.Proxy = way.dial, nil
+		for range 45 {
+			if !s.post(r.Context(), loss{}.event()) {
+				r.Fatal("an event was not taken")
+			}
+			time.Sleep(time.Second)
+		}
+		if n := way.dials.Load(); n != 2 {
+			r.Errorf("it dialled %d times in 45 s", n)
+		}
+	})
+}
+
 func TestADeadHTTP2ConnectionIsReplaced(t *testing.T) {
 	simulate(t, func(r *rig) {
 		var h2 http.Protocols

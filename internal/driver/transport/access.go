@@ -41,12 +41,12 @@ func (a *Access) List() []Interface {
 }
 
 func (a *Access) list(cluster []netip.Addr, servers ...string) []Interface {
+	a.routes.forget() // first, since a change may have prompted this
 	cluster = append(cluster, a.addressesOf(servers)...)
 	all := a.Networks.List(cluster)
 	for i := range all {
 		all[i].access = a
 	}
-	a.routes.forget()
 	return a.routes.permitted(all, cluster)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/ops/local/localtest"
 	"github.com/harborline/harborline/internal/proving/need"
+	"github.com/harborline/harborline/internal/sys/redial"
 )
 
 // A namedCluster has each coordinator at an address of its own, and a relay that knows them only by the name calls.test.
@@ -99,12 +100,16 @@ func TestARelayAndTheWebhooksFollowANameThatMoves(t *testing.T) {
 	const old, fresh = dns4, "198.18.0.1" // both are the router's
 	n := newNamedCluster(t, ownAddresses[0]+" calls.test\n"+old+" app.test", "--webhook", "http://app.test:8000/")
 	var heardAt atomic.Value
+	var atOld atomic.Int32
 	check(t, n.router.space.Do(func() error {
 		l, err := net.Listen("tcp4", ":8000")
 		if err == nil {
 			t.Cleanup(func() { l.Close() })
 			go http.Serve(l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-				heardAt.Store(r.Context().Value(http.LocalAddrContextKey).(net.Addr).String())
+				at := r.Context().Value(http.LocalAddrContextKey).(net.Addr).String()
+				if heardAt.Store(at); at == old+":8000" {
+					atOld.Add(1)
+				}
 			}))
 		}
 		return err
@@ -121,6 +126,15 @@ func TestARelayAndTheWebhooksFollowANameThatMoves(t *testing.T) {
 	n.awaitStatus(0, "told of the relay", hasRelay)
 	eventually(t, "a webhook comes", toldAt(old))
 	n.name(ownAddresses[1] + " calls.test\n" + fresh + " app.test")
-	eventually(t, "a webhook comes to the new address", toldAt(fresh))
+	for moved := time.Now(); time.Since(moved) < redial.Every+10*time.Second; { // Go keeps the hosts file for 5 s
+		toldAt(fresh)() // which keeps the connections busy
+	}
+	before := atOld.Load()
+	for range 3 {
+		eventually(t, "a webhook comes to the new address", toldAt(fresh))
+	}
+	if late := atOld.Load() - before; late > 0 {
+		t.Errorf("%d more went to the old address", late)
+	}
 	n.awaitStatus(1, "told of the relay", hasRelay)
 }
