@@ -104,20 +104,23 @@ func TestAStallBreedsNeitherPacketsNorSeatsNorHellos(t *testing.T) {
 	calm := pulseOf(t, s, o)
 	for _, length := range []time.Duration{second, 3 * second, 10 * second} {
 		for _, who := range []string{"every relay", "a third of the links"} {
-			s, o := *s, o
-			for _, r := range s.Fleet.Regions {
-				if all := scenario.Target("region:" + r.Name); who == "every relay" {
-					s.Events = append(s.Events, scenario.Event{At: StallAt, Do: scenario.Pause, Target: all}, scenario.Event{At: StallAt + length, Do: scenario.Resume, Target: all})
-				} else {
-					o.StallLinks = length
+			t.Run(fmt.Sprint(who, " for ", length), func(t *testing.T) {
+				t.Parallel()
+				s, o := *s, o
+				for _, r := range s.Fleet.Regions {
+					if all := scenario.Target("region:" + r.Name); who == "every relay" {
+						s.Events = append(s.Events, scenario.Event{At: StallAt, Do: scenario.Pause, Target: all}, scenario.Event{At: StallAt + length, Do: scenario.Resume, Target: all})
+					} else {
+						o.StallLinks = length
+					}
 				}
-			}
-			stalled := pulseOf(t, &s, o)
-			took, what := settles(stalled, calm, StallAt+length, s.Duration)
-			_, peak := stalled.Seats(0, s.Duration)
-			if t.Logf("%s for %v: calm after %v (%s), at most %.3f seats a call", who, length, took, what, peak); took > 5*second {
-				t.Errorf("after %s stalled for %v, %s took %v to calm down", who, length, what, took)
-			}
+				stalled := pulseOf(t, &s, o)
+				took, what := settles(stalled, calm, StallAt+length, s.Duration)
+				_, peak := stalled.Seats(0, s.Duration)
+				if t.Logf("%s for %v: calm after %v (%s), at most %.3f seats a call", who, length, took, what, peak); took > 5*second {
+					t.Errorf("after %s stalled for %v, %s took %v to calm down", who, length, what, took)
+				}
+			})
 		}
 	}
 }
