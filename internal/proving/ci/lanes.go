@@ -76,6 +76,9 @@ var rules = []rule{
 	{lane: labs, mode: "long", packages: patterns{"internal/proving/lab"}},
 }
 
+// inStep are the simulations whose workers meet every simulated 5 ms, so that all wait for one that has no core.
+var inStep = patterns{"internal/proving/fleet"}
+
 // place returns the lane of a package, and the rules for those of its tests that have jobs of their own.
 func place(rules []rule, mode, dir string, timed bool) (rest *lane, apart map[string]rule) {
 	apart = map[string]rule{}

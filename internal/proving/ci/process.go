@@ -19,12 +19,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// logs has a file for each job.
-	logs = "out/ci"
-	// urgent is the CPU time from which a simulation goes before the others. A large fleet's workers meet every simulated 5 ms, and all wait for one that has no core.
-	urgent = 2 * time.Minute
-)
+// logs has a file for each job.
+const logs = "out/ci"
 
 // An outcome is how a job went.
 type outcome struct {
@@ -43,6 +39,17 @@ func (j *job) log() string {
 	return filepath.Join(logs, strings.Trim(notInNames.ReplaceAllString(j.name, "-"), "-")+".log")
 }
 
+// niceness gives the cores first to the simulations that would otherwise end last.
+func (j *job) niceness() int {
+	switch {
+	case j.suite != nil && inStep.match(j.suite.pkg.dir):
+		return 0
+	case j.expected >= unknown:
+		return 9
+	}
+	return 18
+}
+
 // command confines a job to its lane's cores.
 func (j *job) command(ctx context.Context, cores []int) *exec.Cmd {
 	list := make([]string, len(cores))
@@ -50,8 +57,8 @@ func (j *job) command(ctx context.Context, cores []int) *exec.Cmd {
 		list[i] = strconv.Itoa(core)
 	}
 	args := []string{"-c", strings.Join(list, ",")}
-	if j.lane == simulations && j.expected != 0 && j.expected < urgent {
-		args = append(args, "nice")
+	if j.lane == simulations {
+		args = append(args, "nice", "-n", strconv.Itoa(j.niceness()))
 	}
 	cmd := exec.CommandContext(ctx, "taskset", append(args, j.args...)...)
 	cmd.Dir = j.dir
