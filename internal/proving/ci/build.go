@@ -127,7 +127,10 @@ func (w workshop) equip(j *job) {
 		fmt.Sprint("-test.timeout=", j.lane.timeout()), "-test.run=^(" + strings.Join(j.tests, "|") + ")$",
 	}
 	j.env = slices.Concat(m.env, m.goEnv())
-	if !j.lane.virtual {
+	switch {
+	case !j.lane.virtual:
 		j.env = append(j.env, "CI_PROGRAMS="+w.programs(m.arch))
+	case m.name == "long":
+		j.env = append(j.env, "GOGC=400") // a simulated call's heap is small and short-lived, and this saves a tenth of its CPU
 	}
 }

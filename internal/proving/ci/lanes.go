@@ -26,19 +26,19 @@ func eachCore(cores int) int { return cores }
 var (
 	building    = &lane{name: "build", atOnce: eachCore, virtual: true}
 	simulations = &lane{name: "simulations", atOnce: eachCore, virtual: true}
-	// alone is for floods, whose force depends on the cores that they get, and for packages that nobody has timed yet.
+	// alone is for tests that fill every core that they get: with fewer, they would fail or push less hard. It is also for packages that nobody has timed yet.
 	alone = &lane{name: "alone", atOnce: one}
 	// shared leaves each package three cores, since many start clusters of their own.
-	shared   = &lane{name: "shared", atOnce: func(cores int) int { return cores/3 + 1 }}
-	page     = &lane{name: "page", cores: 8, atOnce: func(int) int { return 3 }} // as npm test does
-	store    = &lane{name: "store", cores: 12, atOnce: one}
-	labs     = &lane{name: "lab", cores: 4, atOnce: one}
-	reports  = &lane{name: "reportlab", cores: 8, atOnce: one}
-	security = &lane{name: "security", cores: 8, atOnce: one}
+	shared = &lane{name: "shared", atOnce: func(cores int) int { return cores/3 + 1 }}
+
+	// The rest mostly wait, and run side by side.
+	page     = &lane{name: "page", cores: 12, atOnce: func(cores int) int { return max(1, cores/3) }}
+	store    = &lane{name: "store", cores: 8, atOnce: one}
 	browsers = &lane{name: "browsers", cores: 12, atOnce: one}
+	security = &lane{name: "security", cores: 8, atOnce: one}
 	newcomer = &lane{name: "newcomer", cores: 4, atOnce: one}
 
-	lanes = []*lane{building, simulations, alone, shared, page, store, labs, reports, browsers, security, newcomer}
+	lanes = []*lane{building, simulations, alone, shared, page, store, browsers, security, newcomer}
 )
 
 // timeout is for each test program of the lane. It only ends a hang.
@@ -64,16 +64,28 @@ type rule struct {
 var rules = []rule{
 	{lane: simulations, packages: patterns{
 		"internal/endpoint/...", "internal/proving/faults", "internal/proving/fleet", "internal/proving/promises", "internal/proving/sim", "internal/proving/sweep",
+		"internal/coordinator/registrar", "internal/coordinator/roster", "internal/coordinator/reports/archive",
 	}},
-	{lane: alone, mode: "long", packages: patterns{"internal/proving/reportlab"}, tests: []string{"TestReportsAreStoredAndListedDuringAFloodOfHellos"}},
 	{lane: browsers, mode: "browsers", packages: patterns{"..."}},
+
+	// These run one at a time and mostly wait. The package's other tests run a dozen clusters at once, under as much load as the cores can make.
+	{lane: shared, mode: "long", packages: patterns{"internal/proving/reportlab"}, tests: []string{
+		"TestReportsSurviveTheOldDiskTrap",
+		"TestAFullLinkBetweenFarCoordinatorsDoesNotStopTheStore",
+		"TestReportsSurviveEveryFaultAcrossAnOceanWhileTheyAreSealed",
+		"TestPastItsLimitTheStoreShedsAndGoesOnAcknowledging",
+		"TestNoCrashedStayIsForgottenThroughKillsCutsAndNewDisks",
+	}},
+	{lane: alone, mode: "long", packages: patterns{"internal/proving/reportlab"}},
+
 	// These hold a cluster in one process to limits, and a stall of one second costs it an election.
+	{lane: alone, mode: "race", packages: patterns{"internal/coordinator"}},
 	{lane: store, packages: patterns{"internal/coordinator", "internal/coordinator/cell", "internal/coordinator/consensus", "internal/coordinator/reports"}},
+
+	// A flood costs a coordinator more memory on more cores.
 	{lane: alone, packages: patterns{"internal/proving/security"}, tests: []string{"TestOneExpiredTokenCannotExhaustACoordinator"}},
 	{lane: alone, packages: patterns{"internal/proving/security"}, tests: []string{"TestAnswersThatAreNeverReadCannotExhaustACoordinator"}, again: true},
 	{lane: security, packages: patterns{"internal/proving/security"}},
-	{lane: reports, mode: "long", packages: patterns{"internal/proving/reportlab"}},
-	{lane: labs, mode: "long", packages: patterns{"internal/proving/lab"}},
 }
 
 // inStep are the simulations whose workers meet every simulated 5 ms, so that all wait for one that has no core.

@@ -25,7 +25,7 @@ func TestEachTestIsInOneJobOfTheRightLane(t *testing.T) {
 		{lane: simulations, packages: patterns{"sim/..."}},
 		{lane: alone, mode: "long", packages: patterns{"db"}, tests: []string{"TestB"}},
 		{lane: alone, packages: patterns{"db"}, tests: []string{"TestC"}, again: true},
-		{lane: labs, mode: "race", packages: patterns{"db"}},
+		{lane: security, mode: "race", packages: patterns{"db"}},
 		{lane: store, packages: patterns{"db"}},
 	}
 	past := times{"long sim/new TestB": time.Minute, "long sim/new TestGone": time.Minute, "long known": time.Second, "long known TestB": time.Minute}
@@ -47,6 +47,17 @@ func TestEachTestIsInOneJobOfTheRightLane(t *testing.T) {
 	}
 	if _, err := planned("db", rules, past, "TestA", "TestRenamed"); err == nil {
 		t.Error("a test that a rule names was renamed, and nothing was said")
+	}
+}
+
+func TestARuleMayNotTakeAParallelTestFromItsPeers(t *testing.T) {
+	for _, again := range []bool{false, true} {
+		jobs, _ := planned("db", []rule{{lane: alone, packages: patterns{"db"}, tests: []string{"TestB"}, again: again}}, nil, "TestA", "TestB")
+		said := newTranscript(io.Discard, nil)
+		fmt.Fprint(said, marker+"=== PAUSE TestB\n")
+		if err := jobs[1].leftItsPeers(said.parallel); (err == nil) != again {
+			t.Errorf("again is %v: %v", again, err)
+		}
 	}
 }
 

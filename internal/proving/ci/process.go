@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -96,12 +97,23 @@ func (j *job) run(ctx context.Context, cores []int, failed func(test, said strin
 	}
 	o.took, o.results = time.Since(o.began), said.results
 	if j.framed {
-		err = errors.Join(err, said.verdict(j.tests))
+		err = errors.Join(err, said.verdict(j.tests), j.leftItsPeers(said.parallel))
 	}
 	if err != nil {
 		o.err = fmt.Errorf("%w\n%s", errors.Join(err, context.Cause(ctx)), said.lastWords())
 	}
 	return o
+}
+
+// leftItsPeers complains of a timed test that go test would have run beside others, if a rule has taken it from them.
+func (j *job) leftItsPeers(parallel []string) error {
+	if j.lane.virtual || !slices.Contains(parallel, j.single) {
+		return nil
+	}
+	if !slices.Contains(j.suite.apart, j.single) {
+		return nil // it runs with them too
+	}
+	return errors.New("it calls t.Parallel, so by itself it has less load than it should: take it out of its rule in internal/proving/ci/lanes.go")
 }
 
 // ownCores are those that this process may run on.

@@ -37,10 +37,17 @@ func schedule(lanes []*lane, jobs []*job, cores []int, run func(j *job, cores []
 	}
 }
 
-// queueOf returns a lane's jobs, the longest first.
+// queueOf returns a lane's jobs, the longest first. Jobs that take turns count as one.
 func queueOf(l *lane, jobs []*job) []*job {
 	queue := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.lane != l })
-	slices.SortStableFunc(queue, func(a, b *job) int { return cmp.Compare(cmp.Or(b.expected, unknown), cmp.Or(a.expected, unknown)) })
+	own := func(j *job) time.Duration { return cmp.Or(j.expected, unknown) }
+	chains := map[string]time.Duration{}
+	for _, j := range queue {
+		chains[cmp.Or(j.turns, j.name)] += own(j)
+	}
+	slices.SortStableFunc(queue, func(a, b *job) int {
+		return cmp.Or(cmp.Compare(chains[cmp.Or(b.turns, b.name)], chains[cmp.Or(a.turns, a.name)]), cmp.Compare(own(b), own(a)))
+	})
 	return queue
 }
 

@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	turnLine   = regexp.MustCompile(`^=== (RUN|CONT|NAME) *(.*)$`)
+	turnLine   = regexp.MustCompile(`^=== (RUN|PAUSE|CONT|NAME) *(.*)$`)
 	resultLine = regexp.MustCompile(`^ *--- (PASS|FAIL|SKIP): (.*) \([\d.]+s\)$`)
 	crashLine  = regexp.MustCompile(`^(panic: |fatal error: |WARNING: DATA RACE|SIG[A-Z]+: )`)
 )
@@ -31,13 +31,13 @@ type transcript struct {
 	failed func(test, said string)
 
 	partial []byte
-	// speaker is the test whose lines are coming, and said has the last lines of each that has not ended.
-	speaker     string
-	said        map[string][]string
-	tail, crash []string
+	// speaker is the test whose lines are coming, and said has the lines of each that has not ended.
+	speaker    string
+	said       map[string][]string
+	all, crash []string
 
-	begun   []string
-	results map[string]string
+	begun, parallel []string
+	results         map[string]string
 }
 
 func newTranscript(log io.Writer, failed func(test, said string)) *transcript {
@@ -65,22 +65,29 @@ func (t *transcript) Write(data []byte) (int, error) {
 }
 
 func (t *transcript) hear(line string) {
-	t.tail, t.said[t.speaker] = appendLast(t.tail, line), appendLast(t.said[t.speaker], line)
+	t.all, t.said[t.speaker] = abridged(t.all, line), abridged(t.said[t.speaker], line)
 	crashed := len(t.crash) > 0 || crashLine.MatchString(line)
 	if crashed && len(t.crash) < excerpt {
 		t.crash = append(t.crash, line)
 	}
 }
 
-func appendLast(lines []string, line string) []string {
-	return append(lines[max(0, len(lines)+1-excerpt):], line)
+// abridged appends a line, and keeps only the first lines and the last.
+func abridged(lines []string, line string) []string {
+	if len(lines) == excerpt {
+		lines = slices.Replace(lines, excerpt/2, excerpt/2+2, "...")
+	}
+	return append(lines, line)
 }
 
 func (t *transcript) follow(frame string) {
 	if turn := turnLine.FindStringSubmatch(frame); turn != nil {
 		t.speaker = turn[2]
-		if turn[1] == "RUN" {
+		switch turn[1] {
+		case "RUN":
 			t.begun = append(t.begun, t.speaker)
+		case "PAUSE":
+			t.parallel = append(t.parallel, t.speaker)
 		}
 	} else if result := resultLine.FindStringSubmatch(frame); result != nil {
 		test := result[2]
@@ -134,5 +141,5 @@ func (t *transcript) lastWords() string {
 			return ""
 		}
 	}
-	return strings.Join(t.tail, "\n") + "\n" + string(t.partial)
+	return strings.Join(t.all, "\n") + "\n" + string(t.partial)
 }
