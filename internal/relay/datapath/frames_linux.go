@@ -1,11 +1,11 @@
 package datapath
 
 import (
-	"maps"
 	"time"
 
 	"github.com/harborline/harborline/internal/relay"
 	"github.com/harborline/harborline/internal/relay/ring"
+	"github.com/harborline/harborline/internal/sys/addrhash"
 	"github.com/harborline/harborline/internal/sys/prefetch"
 )
 
@@ -26,30 +26,24 @@ type frames struct {
 }
 
 func newFrames(p *Plane, senders map[uint32]*ring.Sender) *frames {
-	return &frames{plane: p, nativePort: p.Natives.Number(), webPort: p.Browsers.Number(), senders: senders, hops: hops{byPeer: map[hopKey]*hop{}}}
+	return &frames{plane: p, nativePort: p.Natives.Number(), webPort: p.Browsers.Number(), senders: senders, hops: hops{byPeer: map[relay.Peer]*hop{}, seed: addrhash.NewSeed()}}
 }
 
 // hops are one worker's.
 type hops struct {
-	byPeer map[hopKey]*hop
+	byPeer map[relay.Peer]*hop
 	swept  time.Duration
+	// recent is in front of the map, whose memory cannot be prefetched. Each place has the last that was used of the hops that hash to it.
+	recent [1 << 15]*hop
+	seed   addrhash.Seed
 }
 
-// A hopKey is a Peer as plain bytes, which hash faster.
-type hopKey struct {
-	addr       [16]byte
-	port, from uint16
-}
-
-func (f *frames) hopKey(to relay.Peer) hopKey {
-	key := hopKey{to.Addr.Addr().As16(), to.Addr.Port(), f.nativePort}
-	if to.Browser {
-		key.from = f.webPort
-	}
-	return key
+func (all *hops) place(to relay.Peer) **hop {
+	return &all.recent[all.seed.Hash(to.Addr)%uint64(len(all.recent))]
 }
 
 type hop struct {
+	to relay.Peer
 	ring.Headers
 	by                      *ring.Sender
 	learned, expires, retry time.Duration
@@ -60,18 +54,21 @@ func (f *frames) hopTo(to relay.Peer) *hop {
 	if len(f.senders) == 0 {
 		return nil
 	}
-	key := f.hopKey(to)
-	h := f.hops.find(f.now, key)
+	h := f.hops.find(f.now, to)
 	changed := f.plane.rings.routes.changedAt()
 	if h.by != nil && (h.learned < changed || h.by.Broken()) {
-		*h = hop{}
+		*h = hop{to: to}
 	}
 	if f.now >= h.retry {
 		h.retry = f.now + HopRetry
-		if seen, age, ok := f.plane.Kernel.Hop(key.from, to.Addr); ok && age < min(hopLife/2, f.now-changed) {
+		from := f.nativePort
+		if to.Browser {
+			from = f.webPort
+		}
+		if seen, age, ok := f.plane.Kernel.Hop(from, to.Addr); ok && age < min(hopLife/2, f.now-changed) {
 			h.learned = f.now - age
 			// Lives differ a little, or the hops of a crowd that came together would expire together.
-			h.expires = f.now + hopLife - age - time.Duration(key.port%512)*time.Millisecond
+			h.expires = f.now + hopLife - age - time.Duration(to.Addr.Port()%512)*time.Millisecond
 			h.Headers, h.by, h.retry = seen.Headers(), f.senders[seen.Device], h.expires+HopRetry
 			if f.plane.Shapes(int(seen.Device)) {
 				h.by = nil
@@ -84,18 +81,30 @@ func (f *frames) hopTo(to relay.Peer) *hop {
 	return h
 }
 
-func (all *hops) find(now time.Duration, key hopKey) *hop {
-	h := all.byPeer[key]
-	if h != nil {
+func (all *hops) find(now time.Duration, to relay.Peer) *hop {
+	place := all.place(to)
+	if h := *place; h != nil && h.to == to {
 		return h
 	}
-	if now > all.swept+hopLife {
-		all.swept = now
-		maps.DeleteFunc(all.byPeer, func(_ hopKey, h *hop) bool { return now > h.retry+hopLife })
+	if *place = all.byPeer[to]; *place != nil {
+		return *place
 	}
-	h = new(hop)
-	all.byPeer[key] = h
-	return h
+	if now > all.swept+hopLife {
+		all.sweep(now)
+	}
+	*place = &hop{to: to}
+	all.byPeer[to] = *place
+	return *place
+}
+
+func (all *hops) sweep(now time.Duration) {
+	all.swept = now
+	for to, h := range all.byPeer {
+		if now > h.retry+hopLife {
+			delete(all.byPeer, to)
+			*all.place(to) = nil
+		}
+	}
 }
 
 func (f *frames) Room(now time.Duration, to relay.Peer) (room []byte, takes bool) {
@@ -135,7 +144,8 @@ func (f *frames) Flush() (waiting bool) {
 }
 
 func (f *frames) Footprint(to relay.Peer, list *prefetch.List) {
-	if h := f.hops.byPeer[f.hopKey(to)]; h != nil {
+	if h := f.hops.byPeer[to]; h != nil {
+		prefetch.Add(list, f.hops.place(to))
 		prefetch.Add(list, h)
 	}
 }

@@ -1,16 +1,16 @@
 package envelope
 
 import (
-	"encoding/binary"
-	"hash/maphash"
 	"math/bits"
 	"net/netip"
 	"sync/atomic"
+
+	"github.com/harborline/harborline/internal/sys/addrhash"
 )
 
 // addresses is a hash table with one writer, and readers that take no lock. Unlike a sync.Map's, its memory can be prefetched.
 type addresses struct {
-	seed    maphash.Seed // strangers choose the keys
+	seed    addrhash.Seed
 	buckets []atomic.Pointer[entry]
 }
 
@@ -21,15 +21,12 @@ type entry struct {
 }
 
 func newAddresses(expected int) addresses {
-	return addresses{maphash.MakeSeed(), make([]atomic.Pointer[entry], 1<<bits.Len(uint(expected)))}
+	return addresses{addrhash.NewSeed(), make([]atomic.Pointer[entry], 1<<bits.Len(uint(expected)))}
 }
 
 // link returns an address's entry, or nil, and the pointer that leads to it.
 func (t addresses) link(at netip.AddrPort) (*atomic.Pointer[entry], *entry) {
-	var key [18]byte
-	*(*[16]byte)(key[:]) = at.Addr().As16()
-	binary.LittleEndian.PutUint16(key[16:], at.Port())
-	link := &t.buckets[maphash.Bytes(t.seed, key[:])&uint64(len(t.buckets)-1)]
+	link := &t.buckets[t.seed.Hash(at)&uint64(len(t.buckets)-1)]
 	for {
 		a := link.Load()
 		if a == nil || a.at == at {

@@ -43,3 +43,31 @@ last:
 	MOVQ          AX, ret+24(FP)
 	VZEROUPPER
 	RET
+
+// func sum256(b []byte) uint64
+TEXT ·sum256(SB), NOSPLIT, $0-32
+	MOVQ  b_base+0(FP), SI
+	MOVQ  b_len+8(FP), CX
+	VPXOR Y0, Y0, Y0
+	VPXOR Y1, Y1, Y1
+
+next:
+	VMOVDQU (SI), Y2
+	VPADDQ  Y2, Y0, Y0
+	VPSRLQ  $32, Y2, Y2
+	VPADDQ  Y2, Y1, Y1
+	ADDQ    $32, SI
+	SUBQ    $32, CX
+	JGT     next
+
+	VPSLLQ       $32, Y1, Y2
+	VPSUBQ       Y2, Y0, Y0
+	VPADDQ       Y1, Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VPADDQ       X1, X0, X0
+	VMOVQ        X0, AX
+	VPEXTRQ      $1, X0, BX
+	ADDQ         BX, AX
+	MOVQ         AX, ret+24(FP)
+	VZEROUPPER
+	RET
