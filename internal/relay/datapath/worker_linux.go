@@ -88,7 +88,6 @@ func (p *batchedPort) worker(plane *Plane, index int) *Worker {
 }
 
 func (w *Worker) run() {
-	w.settle()
 	filled := make([]int, len(w.sources))
 	fds := []unix.PollFd{{Fd: int32(w.port.closing), Events: unix.POLLIN}}
 	for _, in := range w.sources {
