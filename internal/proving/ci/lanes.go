@@ -35,10 +35,11 @@ var (
 	page     = &lane{name: "page", cores: 12, atOnce: func(cores int) int { return max(1, cores/3) }}
 	store    = &lane{name: "store", cores: 8, atOnce: one}
 	browsers = &lane{name: "browsers", cores: 12, atOnce: one}
-	security = &lane{name: "security", cores: 8, atOnce: one}
+	security = &lane{name: "security", cores: 6, atOnce: one}
+	pairs    = &lane{name: "pairs", cores: 6, atOnce: one}
 	newcomer = &lane{name: "newcomer", cores: 4, atOnce: one}
 
-	lanes = []*lane{building, simulations, alone, shared, page, store, browsers, security, newcomer}
+	lanes = []*lane{building, simulations, alone, shared, page, store, browsers, security, pairs, newcomer}
 )
 
 // timeout is for each test program of the lane. It only ends a hang.
@@ -66,6 +67,12 @@ var rules = []rule{
 		"internal/endpoint/...", "internal/proving/faults", "internal/proving/fleet", "internal/proving/promises", "internal/proving/sim", "internal/proving/sweep",
 		"internal/coordinator/registrar", "internal/coordinator/roster", "internal/coordinator/reports/archive",
 	}},
+
+	// A call between two browsers takes four cores, and one of four parties more than six.
+	{lane: pairs, mode: "browsers", packages: patterns{"internal/proving/lab"}, tests: []string{
+		"TestBrowsersCallThroughACliffAndAKilledRelay", "TestBrowsersResumeWhenTheirOnlyRelayRestarts", "TestBrowsersGoOnAtNewAddresses",
+	}},
+	{lane: pairs, mode: "browsers", packages: patterns{"internal/proving/networks"}},
 	{lane: browsers, mode: "browsers", packages: patterns{"..."}},
 
 	// These run one at a time and mostly wait. The package's other tests run a dozen clusters at once, under as much load as the cores can make.
@@ -79,7 +86,7 @@ var rules = []rule{
 	{lane: alone, mode: "long", packages: patterns{"internal/proving/reportlab"}},
 
 	// These hold a cluster in one process to limits, and a stall of one second costs it an election.
-	{lane: alone, mode: "race", packages: patterns{"internal/coordinator"}},
+	{lane: alone, mode: "race", packages: patterns{"internal/coordinator", "internal/coordinator/reports"}},
 	{lane: store, packages: patterns{"internal/coordinator", "internal/coordinator/cell", "internal/coordinator/consensus", "internal/coordinator/reports"}},
 
 	// A flood costs a coordinator more memory on more cores.
