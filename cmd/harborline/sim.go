@@ -38,7 +38,7 @@ func init() {
 			if cmd.Flags().Changed("seed") {
 				s.Seed = options.Seed
 			}
-			s = s.Scaled(scale)
+			s, fleets.Features = s.Scaled(scale), options.Features
 			var run record.Run
 			if s.Fleet != nil {
 				run, err = fleets.run(cmd, s, scale, options.Controller)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/harborline/harborline/internal/protocol/table"
@@ -24,28 +25,54 @@ type budget struct {
 	// limit has 0 for each part that has none.
 	limit Cost
 	// seat is a typical call here. It is the unit in which free room is published.
-	seat Cost
+	seat bill
 	// booked is for the seats' parties at typical rates, and excess is what they have lately sent beyond that.
-	booked, excess Cost
+	booked bill
+	excess Cost
+}
+
+// newBudget takes the capacity of a relay that may hold more calls than that for what its network carries, unless it has been told.
+func newBudget(c *Config) budget {
+	b := budget{limit: c.Budget, seat: c.seat()}
+	if c.most() > c.Capacity {
+		network := Cost{}.plus(float64(max(c.Capacity, 1)), b.seat.full)
+		b.limit.Traffic = Traffic{cmp.Or(b.limit.Packets, network.Packets), cmp.Or(b.limit.Bits, network.Bits)}
+	}
+	return b
 }
 
 // Seat returns what a typical call costs, if as many of the parties are in browsers as may be.
-func (c *Config) Seat() Cost {
-	browsers := min(float64(c.Web.Seats)/(typicalParties*float64(max(c.Capacity, 1))), 1)
-	return Cost{}.plus(1-browsers, c.Prices.Typical(ByKernel)).plus(browsers, c.Prices.Typical(ByEnvelope))
+func (c *Config) Seat() Cost { return c.seat().full }
+
+func (c *Config) seat() bill {
+	browsers := min(float64(c.Web.Seats)/(typicalParties*float64(max(c.most(), 1))), 1)
+	by := func(w Way) bill { return c.Prices.typical(member{way: w, obeys: c.squeezes()}) }
+	return bill{}.plus(1-browsers, by(ByKernel)).plus(browsers, by(ByEnvelope))
 }
 
-func (b *budget) used() Cost { return b.booked.plus(1, b.excess) }
+func (b *budget) used() bill { return b.booked.plus(1, bill{b.excess, b.excess}) }
 
-// free returns how many typical calls would fit beside a cost, which may be fewer than none, and what runs out first.
-func (b *budget) free(used Cost) (seats int, first table.Cause) {
-	least, limits, taken, each := float64(table.MaxCapacity), b.limit.parts(), used.parts(), b.seat.parts()
-	for i, limit := range limits {
+// free returns how many seats would fit beside a cost, which may be fewer than none, and what runs out first.
+func (b *budget) free(used, seat Cost) (seats int, first table.Cause) {
+	least, taken, each := float64(table.MaxCapacity), used.parts(), seat.parts()
+	for i, limit := range b.limit.parts() {
 		if limit > 0 && limit-taken[i] < least*each[i] {
 			least, first = (limit-taken[i])/each[i], causes[i]
 		}
 	}
 	return int(math.Floor(least + rounding)), first
+}
+
+// sharpness returns the most at which the calls fit, as bill.at takes it. It is 0 if they cannot.
+func (b *budget) sharpness() float64 {
+	used, most := b.used(), 1.0
+	full, least := used.full.parts(), used.least.parts()
+	for i, limit := range b.limit.parts() {
+		if limit > 0 && min(full[i]-limit, full[i]-least[i]) > rounding*limit {
+			most = min(most, (limit-least[i])/(full[i]-least[i]))
+		}
+	}
+	return max(most, 0)
 }
 
 // share returns the most that a cost takes of any part of the budget, and which that is.
@@ -59,9 +86,9 @@ func (b *budget) share(c Cost) (most float64, of table.Cause) {
 	return most, of
 }
 
-// refusesGrowth says why the calls cannot cost so much more, if they cannot. They may have the limit and spare, which may be negative.
+// refusesGrowth says why the calls cannot cost so much more under the lowest ceiling, if they cannot. They may have the limit and spare, which may be negative.
 func (b *budget) refusesGrowth(growth, spare Cost) table.Cause {
-	more, over := growth.parts(), b.used().plus(1, growth).above(b.limit.plus(1, spare)).parts()
+	more, over := growth.parts(), b.used().least.plus(1, growth).above(b.limit.plus(1, spare)).parts()
 	for i, limit := range b.limit.parts() {
 		if limit > 0 && min(more[i], over[i]) > rounding*limit {
 			return causes[i]
@@ -70,8 +97,10 @@ func (b *budget) refusesGrowth(growth, spare Cost) table.Cause {
 	return ""
 }
 
-// measure takes what the calls are found to cost. A part that is 0 was not measured.
-func (b *budget) measure(c Cost) { b.excess = b.excess.plus(1, c.above(b.used())) }
+// measure takes what the calls are found to cost at a sharpness. A part that is 0 was not measured.
+func (b *budget) measure(c Cost, sharpness float64) {
+	b.excess = b.excess.plus(1, c.above(b.used().at(sharpness)))
+}
 
 // fade keeps a share of the excess.
 func (b *budget) fade(keep float64) { b.excess = Cost{}.plus(keep, b.excess) }
@@ -80,7 +109,7 @@ func (b *budget) fade(keep float64) { b.excess = Cost{}.plus(keep, b.excess) }
 func (r *Relay) Carry(t Traffic) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.budget.measure(Cost{Traffic: t})
+	r.budget.measure(Cost{Traffic: t}, r.ceiling.sharpness())
 	r.publish()
 }
 
@@ -89,5 +118,5 @@ func (r *Relay) rebook(s *seat) {
 	cost := r.config.Prices.call(s.cast())
 	change := cost.plus(-1, s.booked)
 	r.budget.booked, s.booked = r.budget.booked.plus(1, change), cost
-	r.recharge(s.charged, change)
+	r.recharge(s.charged, change.full)
 }

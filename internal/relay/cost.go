@@ -84,19 +84,43 @@ var (
 	pictureFlow = flow{841 / typicalParties, Traffic{TypicalCall.Packets / typicalStreams, TypicalCall.Bits / typicalStreams}}
 	// soundFlow has feedback in it too.
 	soundFlow = flow{100, Traffic{100, 110e3}}
+	// floorFlow is under the lowest ceiling. Packets shrink more than they thin out: each frame takes one, and sound and feedback go on.
+	floorFlow = flow{130, Traffic{120, 1000 * leastKbps}}
 )
 
 // picturePlaces is how many of a call's slots may send a picture. Any others send only sound.
 const picturePlaces = 4
 
-// Typical returns the cost of a typical call whose parties all take one way.
-func (p *Prices) Typical(w Way) Cost {
-	return p.streams(w, pictureFlow, typicalParties, typicalStreams)
+// A bill is what some calls cost at full rate, and under the lowest ceiling. For parties that obey none, the two are the same.
+type bill struct{ full, least Cost }
+
+func (b bill) plus(times float64, o bill) bill {
+	return bill{b.full.plus(times, o.full), b.least.plus(times, o.least)}
 }
 
-// streams returns the cost of so many flows coming in by a way, and so many copies going out by it.
-func (p *Prices) streams(w Way, f flow, in, out float64) Cost {
-	return Cost{Cores: p.cores(w, in*f.in, out*f.out.Packets)}.plus(out, Cost{Traffic: f.out})
+// at returns the cost at a sharpness, which runs from 0 under the lowest ceiling to 1 at full rate.
+func (b bill) at(sharpness float64) Cost { return b.full.plus(sharpness-1, b.full.above(b.least)) }
+
+// streams returns the bill for so many of a sender's flows coming in by a way, and so many copies going out by it.
+func (p *Prices) streams(w Way, sender member, in, out float64) bill {
+	cost := func(f flow) Cost {
+		return Cost{Cores: p.cores(w, in*f.in, out*f.out.Packets)}.plus(out, Cost{Traffic: f.out})
+	}
+	switch {
+	case sender.soundOnly:
+		return bill{cost(soundFlow), cost(soundFlow)}
+	case sender.obeys:
+		return bill{cost(pictureFlow), cost(floorFlow)}
+	}
+	return bill{cost(pictureFlow), cost(pictureFlow)}
+}
+
+// Typical returns the cost of a typical call whose parties all take one way.
+func (p *Prices) Typical(w Way) Cost { return p.typical(member{way: w}).full }
+
+// typical returns the bill for a typical call whose parties are all like one.
+func (p *Prices) typical(m member) bill {
+	return p.streams(m.way, member{obeys: m.obeys}, typicalParties, typicalStreams)
 }
 
 // A cast has a call's parties, by slot.
@@ -106,18 +130,20 @@ type cast [wire.MaxParties]member
 type member struct {
 	present bool
 	way     Way
+	// obeys is set if it keeps under a ceiling, and soundOnly if its slot has no picture.
+	obeys, soundOnly bool
 }
 
 // cast returns those who are seated or listening. It needs the seat's lock.
 func (s *seat) cast() (c cast) {
 	for m := s.seated | s.listening; m != 0; m &= m - 1 {
-		c = c.with(first(m).Slot(), s.lane(first(m)).peer)
+		c = c.with(first(m).Slot(), s.lane(first(m)).peer, s.parties[first(m).Slot()].obeys)
 	}
 	return c
 }
 
-func (c cast) with(slot wire.Slot, at Peer) cast {
-	c[slot] = member{true, max(c[slot].way, at.way())}
+func (c cast) with(slot wire.Slot, at Peer, obeys bool) cast {
+	c[slot] = member{true, max(c[slot].way, at.way()), obeys, slot >= picturePlaces}
 	return c
 }
 
@@ -135,27 +161,22 @@ func (c *cast) size() (parties int, dearest Way) {
 func (m member) wayBeside(dearest Way) Way { return max(m.way, min(dearest, ByProcess)) }
 
 // call returns what a call is booked for. A party that is alone stands for a typical call of its kind, since the others are on their way.
-func (p *Prices) call(c cast) (cost Cost) {
+func (p *Prices) call(c cast) (b bill) {
 	parties, dearest := c.size()
-	if parties == 1 {
-		return p.Typical(dearest)
-	}
 	for from, sender := range c {
 		if !sender.present {
 			continue
+		} else if parties == 1 {
+			return p.typical(sender)
 		}
-		f := pictureFlow
-		if from >= picturePlaces {
-			f = soundFlow
-		}
-		cost = cost.plus(1, p.streams(sender.wayBeside(dearest), f, 1, 0))
+		b = b.plus(1, p.streams(sender.wayBeside(dearest), sender, 1, 0))
 		for to, receiver := range c {
 			if receiver.present && to != from {
-				cost = cost.plus(1, p.streams(receiver.wayBeside(dearest), f, 0, 1))
+				b = b.plus(1, p.streams(receiver.wayBeside(dearest), sender, 0, 1))
 			}
 		}
 	}
-	return cost
+	return b
 }
 
 // mediaShare is the part of a call's packets that are Media, which is all that tallies count.

@@ -84,9 +84,9 @@ func TestThePopulationsCallsCostWhatATypicalOneDoes(t *testing.T) {
 	for size, share := range map[wire.Slot]float64{2: 0.75, 3: 0.17, 4: 0.08} {
 		var c cast
 		for slot := range size {
-			c = c.with(slot, Peer{Browser: true})
+			c = c.with(slot, Peer{Browser: true}, false)
 		}
-		mean = mean.plus(share, prices.call(c))
+		mean = mean.plus(share, prices.call(c).full)
 	}
 	for i, want := range prices.Typical(ByEnvelope).parts() {
 		if got := mean.parts()[i]; math.Abs(got/want-1) > 1e-9 {

@@ -51,11 +51,13 @@ func (r *Relay) Learn(now time.Duration, entries []table.Entry) {
 		n.topics[topic] = len(n.entries)
 		n.entries, n.heard = append(n.entries, e), append(n.heard, heard)
 		n.drain = n.drain || e.Draining && e.Calls > 0
-		if e.Free(table.Failover) > 0 && e.Health > 0 {
+		if e.Room(table.Failover) > 0 && e.Health >= table.PoorHealth {
 			n.roomy = append(n.roomy, e)
 		}
 	}
-	slices.SortStableFunc(n.roomy, func(a, b table.Entry) int { return b.Free(table.Failover) - a.Free(table.Failover) })
+	slices.SortStableFunc(n.roomy, func(a, b table.Entry) int {
+		return cmp.Or(b.Free(table.Failover)-a.Free(table.Failover), b.Room(table.Failover)-a.Room(table.Failover))
+	})
 	n.roomy = n.roomy[:min(len(n.roomy), candidates)]
 	r.news.Store(n)
 }
@@ -83,6 +85,6 @@ func (n *news) better(now time.Duration, seat uint32, p wire.Priority) []table.E
 		return nil
 	}
 	purpose := table.Purpose(p)
-	ranked := slices.DeleteFunc(table.Rank(seat, slices.Clone(n.roomy), purpose), func(e table.Entry) bool { return e.Free(purpose) == 0 })
+	ranked := slices.DeleteFunc(table.Rank(seat, slices.Clone(n.roomy), purpose), func(e table.Entry) bool { return e.Room(purpose) == 0 })
 	return ranked[:min(len(ranked), suggestions)]
 }

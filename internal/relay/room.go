@@ -15,38 +15,47 @@ type standing struct {
 	load     table.Load
 	budget   budget
 	browsers int
+	// ceiling is the one that is told, but to newcomers.
+	ceiling, newcomers int
 }
 
 func (r *Relay) publish() {
-	s := &standing{config: &r.config, budget: r.budget, browsers: r.browsers.taken,
+	r.ceiling.fit(&r.budget)
+	s := &standing{config: &r.config, budget: r.budget, browsers: r.browsers.taken, ceiling: r.ceiling.told, newcomers: r.ceiling.forNewcomers(),
 		load: table.Load{Calls: r.calls, Reserve: r.config.Reserve, Health: r.gauge.rounded(), Draining: r.draining}}
-	s.load, _ = s.loadBeside(Cost{})
+	s.load, _ = s.loadBeside(bill{})
 	r.standing.Store(s)
 }
 
-// loadBeside returns the load as it would be if the calls cost so much more, and what bounds its capacity.
-// That is the declared one, or the calls that are here and as many typical ones as the budget has room for.
-func (s *standing) loadBeside(more Cost) (load table.Load, bound table.Cause) {
-	load = s.load
-	free, bound := s.budget.free(s.budget.used().plus(1, more))
-	if load.Capacity = load.Calls + max(free, 0); load.Capacity >= s.config.Capacity {
-		load.Capacity, bound = s.config.Capacity, table.NoSeats
+// loadBeside returns the load as it would be if the calls cost so much more, and what bounds it.
+// Each capacity is the declared one, or the calls that are here and as many typical ones as the budget has room for.
+func (s *standing) loadBeside(more bill) (load table.Load, bound table.Cause) {
+	load, used := s.load, s.budget.used().plus(1, more)
+	capacity := func(declared int, used, seat Cost) (int, table.Cause) {
+		if free, bound := s.budget.free(used, seat); load.Calls+max(free, 0) < declared {
+			return load.Calls + max(free, 0), bound
+		}
+		return declared, table.NoSeats
+	}
+	if load.Capacity, bound = capacity(s.config.Capacity, used.full, s.budget.seat.full); s.config.squeezes() {
+		load.Squeezed, bound = capacity(s.config.most(), used.least, s.budget.seat.least)
 	}
 	return load, bound
 }
 
 // fitReserve cuts a reserve in proportion, if the budget has fewer seats than were declared.
 func fitReserve(c *Config, b *budget) int {
-	seats, _ := b.free(Cost{})
+	seats, _ := b.free(Cost{}, b.seat.full)
 	if seats >= c.Capacity {
 		return c.Reserve
 	}
 	return max(c.Reserve*seats/c.Capacity, min(c.Reserve, table.DefaultReserve(seats)))
 }
 
-// refusesCall says why a call that comes by some way would get no seat, if it would not.
-func (s *standing) refusesCall(p wire.Priority, by Way) table.Cause {
-	load, bound := s.loadBeside(s.config.Prices.Typical(by).above(s.budget.seat))
+// refusesCall says why a call whose first party is like this would get no seat, if it would not.
+func (s *standing) refusesCall(p wire.Priority, first member) table.Cause {
+	call, seat := s.config.Prices.typical(first), s.budget.seat
+	load, bound := s.loadBeside(bill{call.full.above(seat.full), call.least.above(seat.least)})
 	switch {
 	case load.Admits(table.Purpose(p)) > 0:
 		return ""
@@ -68,9 +77,11 @@ func (s *standing) refusesBrowser(p wire.Priority) table.Cause {
 }
 
 // lowest returns the lowest priority at which a call would get a seat for a party that comes as this one does, or NoRoom.
+// A Ping does not say whether its party obeys a ceiling, so it is taken to.
 func (s *standing) lowest(from Peer) (p wire.Priority) {
+	asker := member{way: from.way(), obeys: s.config.squeezes()}
 	for ; p < wire.NoRoom; p++ {
-		if s.refusesCall(p, from.way()) == "" && (!from.Browser || s.refusesBrowser(p) == "") {
+		if s.refusesCall(p, asker) == "" && (!from.Browser || s.refusesBrowser(p) == "") {
 			break
 		}
 	}
@@ -83,14 +94,14 @@ func (r *Relay) TakesBrowsers() bool {
 }
 
 // refusesSeat says why a lane cannot open a seat, if it cannot.
-func (r *Relay) refusesSeat(now time.Duration, from Peer, p wire.Priority) table.Cause {
+func (r *Relay) refusesSeat(now time.Duration, first member, p wire.Priority) table.Cause {
 	// A Pong does not tell of what is held back, as its word that there is no room is believed for far longer.
-	return cmp.Or(r.standing.Load().refusesCall(p, from.way()), r.holdsBack(now, p))
+	return cmp.Or(r.standing.Load().refusesCall(p, first), r.holdsBack(now, p))
 }
 
 // refusesLane says why a seat that is open cannot have a slot's lane at a peer, if it cannot. Then all of the call moves.
 // Whoever joins a call that is under way may use the reserve and the overdraft. The caller holds both locks.
-func (r *Relay) refusesLane(s *seat, slot wire.Slot, at Peer, p wire.Priority) table.Cause {
+func (r *Relay) refusesLane(s *seat, slot wire.Slot, at Peer, obeys bool, p wire.Priority) table.Cause {
 	c := s.cast()
 	if parties, _ := c.size(); parties > 1 {
 		p = wire.Failover
@@ -101,9 +112,9 @@ func (r *Relay) refusesLane(s *seat, slot wire.Slot, at Peer, p wire.Priority) t
 	}
 	spare := Cost{}.plus(overdraft, r.budget.limit)
 	if p != wire.Failover {
-		spare = Cost{}.plus(-float64(r.config.Reserve), r.budget.seat)
+		spare = Cost{}.plus(-float64(r.config.Reserve), r.budget.seat.full)
 	}
-	return r.budget.refusesGrowth(r.config.Prices.call(c.with(slot, at)).above(s.booked), spare)
+	return r.budget.refusesGrowth(r.config.Prices.call(c.with(slot, at, obeys)).least.above(s.booked.least), spare)
 }
 
 // holdsBack says why a free seat is not for this call: the relay has just restarted, or has met a limit outside its machine.
@@ -134,8 +145,9 @@ func (r *Relay) Strain() table.Strain {
 
 func (r *Relay) strain() table.Strain {
 	s := r.standing.Load()
-	used, _ := s.budget.share(s.budget.used())
-	strain := table.Strain{Used: math.Round(used*100) / 100, Full: s.refusesCall(wire.NewCall, ByKernel), Refused: r.refusals.lately()}
+	used, _ := s.budget.share(s.budget.used().full)
+	strain := table.Strain{Used: math.Round(used*100) / 100, Full: s.refusesCall(wire.NewCall, member{obeys: r.config.squeezes()}), Refused: r.refusals.lately(),
+		CeilingKbps: int(onWire(s.ceiling))}
 	if strain.Full == "" && r.gauge.out.full(r.calls) {
 		strain.Full = table.HiddenLimit
 	} else if strain.Full == "" && r.config.Web.Seats > 0 {

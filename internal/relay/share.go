@@ -44,9 +44,9 @@ func (r *Relay) charge(s *seat, from Peer) bool {
 		return true
 	}
 	load := r.Load()
-	a, limit := account{source: source}, r.shareOf(load.Capacity)
-	if r.calls >= load.Capacity-load.Reserve {
-		a, limit = account{source: source, reserve: true}, max(int(r.config.AddressShare*float64(load.Reserve)), 1)
+	a, limit := account{source: source}, r.shareOf(load.Most())
+	if reserve := load.Reserved(); r.calls >= load.Most()-reserve {
+		a, limit = account{source: source, reserve: true}, max(int(r.config.AddressShare*float64(reserve)), 1)
 	}
 	held := r.opened[a]
 	if share, _ := r.budget.share(held.booked); held.calls >= limit || held.calls >= fewSeats && share >= r.config.AddressShare {
@@ -65,7 +65,7 @@ func (r *Relay) recharge(a account, change Cost) {
 
 // chargeListener is charge for the first lane of a call to leave its address.
 func (r *Relay) chargeListener(seat uint32, from Peer) bool {
-	places, a := listenersPerSeat*r.config.Capacity, account{source: ration.Source(from.Addr.Addr()), listens: true}
+	places, a := listenersPerSeat*r.config.most(), account{source: ration.Source(from.Addr.Addr()), listens: true}
 	if len(r.listeners) >= places {
 		return false
 	}

@@ -164,7 +164,7 @@ func (l Load) Sane() Load {
 	return l
 }
 
-// Free is how many seats a call with the given purpose could take.
+// Free is how many seats at full rate a call with the given purpose could take.
 func (l Load) Free(p Purpose) int {
 	l = l.Sane()
 	if l.Draining {
@@ -177,30 +177,55 @@ func (l Load) Free(p Purpose) int {
 	return max(free, 0)
 }
 
+// Room is Free, with the seats that the relay would make by giving its calls a ceiling.
+func (l Load) Room(p Purpose) int {
+	l = l.Sane()
+	if l.Draining {
+		return 0
+	}
+	room := l.Most() - l.Calls
+	if p != Failover {
+		room -= l.Reserved()
+	}
+	return max(room, 0)
+}
+
+// Most is the most calls that the relay would hold.
+func (l Load) Most() int { return max(l.Capacity, l.Squeezed) }
+
+// Reserved is how many of the last of those only failover may take: the Reserve, and half of what squeezing by half again adds.
+func (l Load) Reserved() int { return l.Reserve + min(l.Most()-l.Capacity, l.Squeezed/squeezedShare) }
+
 const (
+	// PoorHealth is where a relay loses about 2.5% of packets itself, or holds them 50 ms. Under that, it is a last resort.
+	PoorHealth = 0.5
 	// leastHealth is the health under which a relay admits only failover.
 	leastHealth = 0.25
 	// moveShare is the fraction of the reserve that is held back again, for moves against new calls.
 	moveShare = 5
+	// squeezedShare is the fraction of a relay's squeezed seats that are reserved.
+	squeezedShare = 6
 )
 
 // Admits is how many more calls with a purpose the relay itself would seat.
 func (l Load) Admits(p Purpose) int {
-	free := l.Capacity - l.Calls
+	free := l.Most() - l.Calls
 	switch {
 	case p == Failover:
 	case l.Draining || l.Health < leastHealth:
 		return 0
 	case p == Move:
-		free -= l.Reserve
+		free -= l.Reserved()
 	default:
-		free -= l.Reserve + l.Reserve/moveShare
+		free -= l.Reserved() + l.Reserve/moveShare
 	}
 	return max(free, 0)
 }
 
-// Keeping returns the load with a reserve that keeps so many seats from new calls, if its own does not.
+// Keeping returns the load with a reserve that keeps so many seats from new calls, if its own does not. It then offers none that are squeezed.
 func (l Load) Keeping(seats int) Load {
-	l.Reserve = max(l.Reserve, seats-seats/(moveShare+1))
+	if reserve := seats - seats/(moveShare+1); reserve > l.Reserve {
+		l.Reserve, l.Squeezed = reserve, 0
+	}
 	return l
 }

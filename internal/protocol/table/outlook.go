@@ -106,6 +106,9 @@ func survey(entries []Entry, from string, d Distances, limit int) (others []regi
 			i, others = len(others), append(others, region{name: e.Region, away: cmp.Or(d.Between(from, e.Region), time.Hour)})
 		}
 		free := float64(min(e.Free(Failover), limit)) * e.Health * (1 - e.Shun)
+		if e.Health < PoorHealth {
+			free = 0
+		}
 		others[i].free += free / (1 + deviations/math.Sqrt(free+1))
 	}
 	slices.SortStableFunc(others, func(a, b region) int { return cmp.Compare(a.away, b.away) })

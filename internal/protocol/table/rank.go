@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 )
 
 const (
@@ -14,10 +15,12 @@ const (
 	boast = 2
 	// classes is how many degrees of nearness there are.
 	classes = 100
+	// squeezedDistance is how much longer a round trip a new call takes for a seat at full rate.
+	squeezedDistance = 120 * time.Millisecond
 )
 
-// Rank sorts a call's relays in place and returns them: those with a seat before those
-// without, then by Ring, then by a rendezvous hash of the call's Seat, weighted by free seats.
+// Rank sorts a call's relays in place and returns them: those with a seat before those without, the healthy
+// before the others, then by Ring and by whether the seat is at full rate, then by a rendezvous hash of the call's Seat, weighted by free seats.
 //
 // Calls so spread in proportion to free seats however stale the table is, and
 // two parties whose tables differ by a few percent disagree about as rarely.
@@ -60,23 +63,36 @@ type offer struct {
 	weight float64
 }
 
+// failoverClass is for a call under way, by Ring and by whether the seat is squeezed. A seat nearby comes first, since distance makes frames late.
+var failoverClass = [Far + 1][2]int{Home: {0, 2}, Near: {1, 3}, Far: {4, 5}}
+
 func newOffer(e *Entry, p Purpose, limit int) offer {
-	o := offer{entry: e, name: hashName(e.ID), class: int(min(e.Ring, Far))}
-	health := e.Sane().Health
+	seats, squeezed := e.Free(p), 0
+	if seats == 0 && e.Room(p) > 0 {
+		seats, squeezed = e.Room(p), 1
+	}
+	ring, health := min(e.Ring, Far), e.Sane().Health
+	o := offer{entry: e, name: hashName(e.ID), class: failoverClass[ring][squeezed]}
 	// Health counts squared: a relay that loses a little should get much less.
-	o.weight = float64(min(e.Free(p), limit)) * health * health
+	o.weight = float64(min(seats, limit)) * health * health
 	if e.Shun > 0 {
 		o.weight *= 1 - min(e.Shun, maxShun)
 	}
-	if p == NewCall && e.Ring != Home {
+	if p == NewCall {
 		// New calls come a few at a time and can afford a refusal, so they fill the nearest region first.
-		o.class = min(o.class+max(e.RTTMs, 0)/int(sameDistance.Milliseconds()), classes-1)
+		away := squeezed * int(squeezedDistance.Milliseconds())
+		if ring != Home {
+			away += max(e.RTTMs, 0)
+		}
+		o.class = min(int(ring)+away/int(sameDistance.Milliseconds()), classes-1)
 	}
 	switch {
 	case health == 0 || e.Draining || e.Capacity == 0:
-		o.class, o.weight = o.class+2*classes, 1
+		o.class, o.weight = o.class+3*classes, 1
 	case o.weight == 0: // full, but a seat may have come free since
-		o.class, o.weight = o.class+classes, 1
+		o.class, o.weight = o.class+2*classes, 1
+	case health < PoorHealth: // its seats are free because calls have left it
+		o.class += classes
 	}
 	return o
 }

@@ -4,8 +4,10 @@ import "slices"
 
 // Strain is what a relay tells its operator of the parties that it turns away. No call is shown it.
 type Strain struct {
-	// Used is the share of its budget that its calls take.
+	// Used is the share of its budget that its calls take at full rate.
 	Used float64 `json:"used,omitempty"`
+	// CeilingKbps is the most that it lets a party send, or 0 while it gives no ceiling.
+	CeilingKbps int `json:"ceiling_kbps,omitempty"`
 	// Full is why it would refuse a new call now, if it would.
 	Full Cause `json:"full,omitempty"`
 	// Refused counts the requests that it has refused in about the last minute.
@@ -60,7 +62,7 @@ func (s *Strain) known() *Strain {
 	if s == nil {
 		return nil
 	}
-	known := Strain{Used: min(max(s.Used, 0), 100)}
+	known := Strain{Used: min(max(s.Used, 0), 100), CeilingKbps: s.CeilingKbps}
 	if slices.Contains(Causes[:], s.Full) {
 		known.Full = s.Full
 	}

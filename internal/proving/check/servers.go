@@ -17,7 +17,7 @@ type tenancy struct {
 
 // replay follows a relay's seats, and holds them to the lesser of its declared capacity and the scenario's.
 func (c *checker) replay(relay scenario.Relay) tenancy {
-	t := tenancy{capacity: relay.Capacity}
+	t := tenancy{capacity: relay.Most()}
 	seats := map[string]bool{}
 	for _, entry := range c.run[record.RelayFile(relay.ID)] {
 		at := c.since(entry.Micros)
@@ -27,7 +27,7 @@ func (c *checker) replay(relay scenario.Relay) tenancy {
 		switch line := entry.Line.(type) {
 		case record.Up:
 			clear(seats)
-			t.capacity = min(relay.Capacity, line.Capacity)
+			t.capacity = min(relay.Most(), line.Capacity)
 		case record.Release:
 			delete(seats, line.Call)
 		case record.Admit:

@@ -32,7 +32,7 @@ func (c *checker) vacancies() (all vacancies) {
 	}
 	capacity, seats := map[string]int{}, map[string]map[string]bool{}
 	for _, relay := range c.scenario.AllRelays() {
-		capacity[relay.ID], seats[relay.ID] = relay.Capacity, map[string]bool{}
+		capacity[relay.ID], seats[relay.ID] = relay.Most(), map[string]bool{}
 		for _, entry := range c.run[record.RelayFile(relay.ID)] {
 			changes = append(changes, change{c.since(entry.Micros), relay.ID, entry.Line})
 		}

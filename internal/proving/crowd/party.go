@@ -40,6 +40,7 @@ type terminal interface {
 	Hangup(now time.Duration)
 	Report() (report.Report, bool)
 	Done() bool
+	CeilingKbps() int
 }
 
 // A Party drives one terminal, as the SDK drives an endpoint.

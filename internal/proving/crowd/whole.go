@@ -39,7 +39,7 @@ func newWhole(now time.Duration, p *Party, networks []route.Network) *whole {
 	w.log.Write(now, record.Join{Call: c.Name(), Party: p.Name()})
 	w.Endpoint = endpoint.New(now, endpoint.Config{
 		Call: c.Name(), Party: p.Name(), Region: p.Region(), Mirrors: c.stage.Mirrors,
-		Stay: p.line.ID(), Controller: send.Controller{Reactive: c.stage.Reactive}, Rand: p.random, Events: w.event,
+		Stay: p.line.ID(), Controller: send.Controller{Reactive: c.stage.Reactive}, Rand: p.random, Events: w.event, Features: c.stage.Features,
 	})
 	w.SetNetworks(now, networks)
 	return w

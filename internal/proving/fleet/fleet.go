@@ -11,6 +11,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/proving/crowd"
 	"github.com/harborline/harborline/internal/proving/link"
@@ -64,6 +65,8 @@ type Options struct {
 	Unseen bool
 	// AllowanceKbps, if set, is what a cloud lets each relay send. It drops the rest, and does not say so.
 	AllowanceKbps float64
+	// Features are offered by every relay and party, as is feature.Ceilings if the scenario has relays that may be squeezed.
+	Features feature.Set
 	// Follow names the calls whose stories are written to Story.
 	Follow []string
 	Story  io.Writer
@@ -88,8 +91,9 @@ type Rates struct {
 	// Hellos are those of all calls, to all coordinators.
 	Hellos float64
 	// Storm is what a light call that was hit sent to relays, in each of the first seconds after.
-	Storm Storm
-	Pulse Pulse
+	Storm   Storm
+	Pulse   Pulse
+	Squeeze Squeeze
 }
 
 type accessSpec struct {
@@ -123,6 +127,9 @@ type world struct {
 	sharedAt time.Duration
 
 	pulse Pulse
+	// squeezes is set if any relay may be squeezed.
+	squeezes bool
+	squeeze  Squeeze
 
 	// By the call's index.
 	handsets [][]handset
@@ -200,6 +207,9 @@ func (w *world) survey() {
 	}
 	for _, r := range f.Regions {
 		w.usual[r.Name] = min(int(float64(f.Calls)*r.Share/shares)/max(r.Relays, 1), r.Capacity)
+		if r.Squeezed > r.Capacity {
+			w.squeezes, w.Features = true, w.Features|feature.Ceilings
+		}
 	}
 	for _, a := range f.Access {
 		w.access = append(w.access, accessSpec{link.SpecOf(a.Up), link.SpecOf(a.Down), a.Up.UDPBlocked() || a.Down.UDPBlocked()})
@@ -217,7 +227,7 @@ func (w *world) addShard() {
 	s := &shard{island: w.sea.add(), world: w, counts: traffic{from: start, to: start + w.scenario.Duration}}
 	s.stage = crowd.Stage{
 		Scenario: w.scenario, Start: start, World: s, Timeline: &s.Timeline,
-		Media: crowd.Fluid, Reactive: w.Reactive, NoStalls: w.NoStalls, LinksBegan: w.origin(),
+		Media: crowd.Fluid, Reactive: w.Reactive, NoStalls: w.NoStalls, LinksBegan: w.origin(), Features: w.Features,
 	}
 	if w.Thin {
 		s.stage.Media, s.stage.Slack = crowd.Thin, step
@@ -247,6 +257,7 @@ func (w *world) addRelay(spec scenario.Relay) {
 func (w *world) runTo(ctx context.Context, until time.Duration) {
 	for w.sea.now < until && ctx.Err() == nil {
 		w.sea.run(min(w.sea.now+glance, until))
+		w.weighMedia()
 		w.alertSwamped()
 		w.shareTable()
 		w.takePulse()
@@ -299,5 +310,5 @@ func (w *world) rates(bookings []crowd.Booking) Rates {
 		add(s.counts, all/max(whole, 1))
 		hellos += float64(s.hellos) / w.scenario.Duration.Seconds()
 	}
-	return Rates{Hellos: hellos, Table: total[tableMessages], Probes: total[probes], Pings: total[pings], Joins: total[joins], Storm: w.storm(), Pulse: w.pulse}
+	return Rates{Hellos: hellos, Table: total[tableMessages], Probes: total[probes], Pings: total[pings], Joins: total[joins], Storm: w.storm(), Pulse: w.pulse, Squeeze: w.squeeze}
 }

@@ -29,9 +29,11 @@ type CallLength struct {
 // A Region has Relays relays of Capacity calls each, and a Share of the calls.
 type Region struct {
 	Source   `yaml:"-"`
-	Name     string  `yaml:"name"`
-	Relays   int     `yaml:"relays"`
-	Capacity int     `yaml:"capacity"`
+	Name     string `yaml:"name"`
+	Relays   int    `yaml:"relays"`
+	Capacity int    `yaml:"capacity"`
+	// Squeezed, unless it is 0, is the most calls that each holds by giving them a ceiling.
+	Squeezed int     `yaml:"squeezed,omitempty"`
 	Share    float64 `yaml:"share"`
 }
 
@@ -49,7 +51,7 @@ func (a *Access) setDefaults() { a.Up, a.Down = Clean(), Clean() }
 func (f *Fleet) Relays() (relays []Relay) {
 	for _, r := range f.Regions {
 		for n := range r.Relays {
-			relays = append(relays, Relay{Source: r.Source, ID: fmt.Sprintf("%s-%d", r.Name, n), Region: r.Name, Capacity: r.Capacity})
+			relays = append(relays, Relay{Source: r.Source, ID: fmt.Sprintf("%s-%d", r.Name, n), Region: r.Name, Capacity: r.Capacity, Squeezed: r.Squeezed})
 		}
 	}
 	return relays
@@ -78,7 +80,7 @@ func (s *Scenario) Scaled(factor float64) *Scenario {
 	scaled.Fleet, scaled.Events, fleet.Regions = &fleet, slices.Clone(s.Events), slices.Clone(fleet.Regions)
 	fleet.Calls = scale(fleet.Calls)
 	for i, r := range fleet.Regions {
-		fleet.Regions[i].Capacity = scale(r.Capacity)
+		fleet.Regions[i].Capacity, fleet.Regions[i].Squeezed = scale(r.Capacity), scale(r.Squeezed)
 	}
 	for i, e := range scaled.Events {
 		scaled.Events[i].Calls = scale(e.Calls)

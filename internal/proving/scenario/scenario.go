@@ -39,7 +39,12 @@ type Relay struct {
 	Region   string `yaml:"region"`
 	Capacity int    `yaml:"capacity"`
 	Family   Family `yaml:"family,omitempty"` // Harborline's addition to the format
+	// Squeezed is its Region's, in a fleet.
+	Squeezed int `yaml:"-"`
 }
+
+// Most is the most calls that a relay may hold.
+func (r Relay) Most() int { return max(r.Capacity, r.Squeezed) }
 
 // A Party is one end of a call.
 type Party struct {

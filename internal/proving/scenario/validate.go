@@ -147,6 +147,7 @@ func (v *validator) fleet(f *Fleet) {
 	for _, r := range f.Regions {
 		v.name(r.Source, "name", r.Name, regions)
 		v.want(r.Source, r.Relays >= 0 && r.Capacity >= 0 && r.Share >= 0, "relays, capacity and share cannot be negative")
+		v.want(r.Source, r.Squeezed == 0 || r.Squeezed >= r.Capacity, "squeezed cannot be less than capacity")
 		v.want(r.Source, r.Relays <= maxRelays-relays, "a fleet has at most %d relays", maxRelays)
 		calls, relays = calls+r.Share, relays+r.Relays
 	}

@@ -1,0 +1,118 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/harborline/internal/protocol/feature"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// A relay whose calls would cost more than its budget gives their parties a ceiling, before it refuses any. One ceiling serves all.
+// It is the highest at which they would fit if every party sent that much. See journal/giving-way.md.
+
+const (
+	// leastKbps has room for sound and the floor, with their headers and some repair.
+	leastKbps = 300
+	// stepKbps is the unit of a ceiling, and how far it rises in a tick. It falls at once.
+	stepKbps = 50
+	// liftedKbps is where a rising ceiling ends: about five seconds over the highest that a budget calls for, so that it does not come and go with each call.
+	liftedKbps = 2400
+	// graceTicks is how long a lower ceiling may take to reach a party, which probes every 2 s and may lose an answer.
+	graceTicks = 10
+	// hearTicks is how long it takes most. A party that has been seated for less makes room for those that have yet to hear.
+	hearTicks = 5
+	// leeway is for a party whose reckoning of headers differs from ours.
+	leeway = 1.1
+)
+
+// fullKbps is what a party is booked for with no ceiling.
+var fullKbps = pictureFlow.out.Bits / 1000
+
+// A ceiling is in kbit/s, and is liftedKbps while there is none. The relay's lock guards it.
+type ceiling struct {
+	told int
+	// lately has the highest that was told in each of the last ticks, newest first.
+	lately [graceTicks]int
+}
+
+func noCeiling() ceiling {
+	c := ceiling{told: liftedKbps}
+	for i := range c.lately {
+		c.lately[i] = c.told
+	}
+	return c
+}
+
+// fit lowers the ceiling to what a budget allows.
+func (c *ceiling) fit(b *budget) {
+	if share := b.sharpness(); share < 1 {
+		c.told = min(c.told, int(leastKbps+share*(fullKbps-leastKbps))/stepKbps*stepKbps)
+	}
+}
+
+// tick raises it by a step, if the budget allows.
+func (c *ceiling) tick(b *budget) {
+	c.told = min(c.told+stepKbps, liftedKbps)
+	c.fit(b)
+	copy(c.lately[1:], c.lately[:])
+	c.lately[0] = c.told
+}
+
+// binding is the ceiling that every party has had time to hear of.
+func (c *ceiling) binding() int { return slices.Max(c.lately[:]) }
+
+// forNewcomers is lower than the ceiling while that has just fallen. A relay that is half as full again has two older calls for each that has come.
+func (c *ceiling) forNewcomers() int {
+	unheard := min(slices.Max(c.lately[:hearTicks]), int(fullKbps)) - c.told
+	return max(c.told-2*max(unheard, 0), leastKbps)
+}
+
+// sharpness is the inverse of fit, for the binding ceiling.
+func (c *ceiling) sharpness() float64 {
+	return min((float64(c.binding())-leastKbps)/(fullKbps-leastKbps), 1)
+}
+
+// onWire returns a ceiling as parties are told it.
+func onWire(kbps int) uint16 { return uint16(kbps % liftedKbps) }
+
+// squeezes reports whether the relay gives ceilings to the parties that offer to obey one.
+func (c *Config) squeezes() bool { return c.Squeezed > 0 && c.Features.Has(feature.Ceilings) }
+
+// most is the most calls that the relay ever holds.
+func (c *Config) most() int {
+	if c.squeezes() {
+		return max(c.Capacity, c.Squeezed)
+	}
+	return c.Capacity
+}
+
+func (c *Config) obeys(offered feature.Set) bool {
+	return c.squeezes() && offered.Has(feature.Ceilings)
+}
+
+// ceilingOf returns what a party is told.
+func (s *standing) ceilingOf(now time.Duration, p *party) uint16 {
+	if !p.obeys {
+		return 0
+	} else if now-p.since < hearTicks*tickEvery {
+		return onWire(s.newcomers)
+	}
+	return onWire(s.ceiling)
+}
+
+// underCeiling charges a packet to its party's ceiling, as afford does to its rate. Sound and feedback pass while pictures do not.
+func (p *party) underCeiling(now time.Duration, h wire.Header, size int, kbps uint32) bool {
+	if kbps == 0 || !p.obeys {
+		return true
+	}
+	burst := SignalBurst
+	if h.Type == wire.Media && !h.SoundAlone {
+		burst = MediaBurst
+	}
+	if p.ceilingDue-now > burst {
+		return false
+	}
+	p.ceilingDue = max(p.ceilingDue, now) + time.Duration(float64(8*(size+wire.IPOverhead))/(leeway*float64(kbps))*float64(time.Millisecond))
+	return true
+}
