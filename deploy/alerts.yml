@@ -110,15 +110,39 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} drops or delays packets itself. Drain it, and declare less capacity."}
       - alert: RegionNearlyFull
-        expr: sum by (region) (harborline_relay_calls) > 0.85 * sum by (region) (harborline_relay_capacity * (1 - harborline_relay_draining))
+        expr: |
+          sum by (region) (harborline_relay_calls) > 0.85 * sum by (region) (harborline_relay_capacity * (1 - harborline_relay_draining))
+            or sum by (region) (harborline_relay_budget_used) > 0.85 * sum by (region) (1 - harborline_relay_draining)
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "Over 85% of the seats in {{ $labels.region }} are in use. Add relays."}
+        annotations: {summary: "Over 85% of the seats in {{ $labels.region }} are in use, or of what its relays carry. Add relays."}
+      - alert: RegionNearlyFullOfBrowsers
+        expr: sum by (region) (harborline_relay_browsers) > 0.85 * sum by (region) (harborline_relay_browser_capacity * (1 - harborline_relay_draining))
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 85% of the seats for browsers in {{ $labels.region }} are in use. Add relays, or raise --browsers."}
       - alert: FleetFull
-        expr: sum(harborline_relay_calls) > 0.93 * sum(harborline_relay_capacity * (1 - harborline_relay_draining))
+        expr: |
+          sum(harborline_relay_calls) > 0.93 * sum(harborline_relay_capacity * (1 - harborline_relay_draining))
+            or sum(harborline_relay_budget_used) > 0.93 * sum(1 - harborline_relay_draining)
+            or sum(harborline_relay_browsers) > 0.93 * sum(harborline_relay_browser_capacity * (1 - harborline_relay_draining))
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "Little but the failover reserve is free, so new calls will be refused."}
+        annotations: {summary: "Little but the failover reserve is free, so new calls will be refused. `harborlined status` says what has run out."}
+      - alert: RegionCouldNotFailOver
+        expr: |
+          (sum by (region) (harborline_relay_calls + harborline_relay_spare_seats) > scalar(sum(harborline_relay_spare_seats))
+            or sum by (region) (harborline_relay_browsers + harborline_relay_spare_browsers) > scalar(sum(harborline_relay_spare_browsers)))
+            and on () count(count by (region) (up{job="harborline-relay"})) > 1
+            unless on () count(harborline_relay_spare_seats) < count(harborline_relay_calls)
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "If {{ $labels.region }} failed, the healthy relays elsewhere could not take all its calls. Add relays."}
+      - alert: RelayTurnsPartiesAway
+        expr: rate(harborline_relay_refused_total{cause=~"address|connections|expired|hidden_limit|listeners|protocol"}[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps refusing parties, though it may have seats: {{ $labels.cause }}. `harborlined status` says what to do."}
       - alert: RelayLeftDraining
         expr: harborline_relay_draining == 1
         for: 1h

@@ -80,6 +80,40 @@ tests:
       - {alertname: RelayLeftDraining, eval_time: 95m, exp_alerts: [exp_labels: {severity: ticket, instance: s, region: asia}]}
       - {alertname: RelayCannotRenew, eval_time: 30m}
       - {alertname: RelayCannotRenew, eval_time: 95m, exp_alerts: [exp_labels: {severity: page, instance: r, region: eu}]}
+  - name: relays with seats for calls, that have run out of something else
+    interval: 1m
+    input_series:
+      - {series: 'harborline_relay_calls{instance="r", region="eu"}', values: "200x100"}
+      - {series: 'harborline_relay_capacity{instance="r", region="eu"}', values: "500x100"}
+      - {series: 'harborline_relay_draining{instance="r", region="eu"}', values: "0x100"}
+      - {series: 'harborline_relay_browser_capacity{instance="r", region="eu"}', values: "400x100"}
+      - {series: 'harborline_relay_browsers{instance="r", region="eu"}', values: "300x30 380x29 300x40"}
+      - {series: 'harborline_relay_budget_used{instance="r", region="eu"}', values: "0.8x70 0.94x29"}
+      - {series: 'harborline_relay_refused_total{instance="r", region="eu", cause="address"}', values: "0x10 3x20 4+5x70"}
+      - {series: 'harborline_relay_refused_total{instance="r", region="eu", cause="seats"}', values: "0+5x100"}
+    alert_rule_test:
+      - {alertname: RegionNearlyFullOfBrowsers, eval_time: 30m}
+      - {alertname: RegionNearlyFullOfBrowsers, eval_time: 50m, exp_alerts: [exp_labels: {severity: ticket, region: eu}]}
+      - {alertname: FleetFull, eval_time: 50m, exp_alerts: [exp_labels: {severity: page}]}
+      - {alertname: FleetFull, eval_time: 70m}
+      - {alertname: FleetFull, eval_time: 95m, exp_alerts: [exp_labels: {severity: page}]}
+      - {alertname: RegionNearlyFull, eval_time: 70m}
+      - {alertname: RegionNearlyFull, eval_time: 95m, exp_alerts: [exp_labels: {severity: ticket, region: eu}]}
+      - {alertname: RelayTurnsPartiesAway, eval_time: 22m}
+      - {alertname: RelayTurnsPartiesAway, eval_time: 50m, exp_alerts: [exp_labels: {severity: ticket, instance: r, region: eu, cause: address}]}
+  - name: a relay falls ill, and the rest could not take the other region. Later, one region is left
+    interval: 1m
+    input_series:
+      - {series: 'up{job="harborline-relay", instance="r", region="eu"}', values: "1x100"}
+      - {series: 'up{job="harborline-relay", instance="s", region="us"}', values: "1x60"}
+      - {series: 'harborline_relay_calls{instance="r", region="eu"}', values: "60x100"}
+      - {series: 'harborline_relay_calls{instance="s", region="us"}', values: "30x60"}
+      - {series: 'harborline_relay_spare_seats{instance="r", region="eu"}', values: "40x100"}
+      - {series: 'harborline_relay_spare_seats{instance="s", region="us"}', values: "70x30 0x29"}
+    alert_rule_test:
+      - {alertname: RegionCouldNotFailOver, eval_time: 30m}
+      - {alertname: RegionCouldNotFailOver, eval_time: 50m, exp_alerts: [exp_labels: {severity: ticket, region: eu}]}
+      - {alertname: RegionCouldNotFailOver, eval_time: 95m}
   - name: bad calls, in a busy region and in one with a single call
     interval: 1m
     input_series:

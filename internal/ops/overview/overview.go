@@ -15,12 +15,8 @@ import (
 	"github.com/harborline/harborline/internal/protocol/table"
 )
 
-const (
-	// patience allows for a handshake and two requests across the world.
-	patience = 3 * time.Second
-	// poorHealth is where a relay loses about 2.5% of packets itself, or holds them 50 ms.
-	poorHealth = 0.5
-)
+// patience allows for a handshake and two requests across the world.
+const patience = 3 * time.Second
 
 // A Fleet is a cluster at one moment. Troubles is empty if all is well.
 type Fleet struct {
@@ -31,6 +27,8 @@ type Fleet struct {
 	Unknown string `json:"-"`
 	// Advice is for what makes calls worse, but stops none.
 	Advice string `json:"advice,omitempty"`
+	// Notes say why relays turn parties away, while others can take them.
+	Notes []string `json:"notes,omitempty"`
 }
 
 // A Coordinator is one coordinator's answer. Its State is "leader", "ready", "not ready" or "unreachable". Why explains the last two,
@@ -148,13 +146,7 @@ func combine(coordinators []Coordinator) Fleet {
 			trouble("relay %q is %s", e.ID, relay.State)
 		}
 	}
-	for _, r := range f.Regions {
-		if r.Free == 0 {
-			trouble("region %q has no seat for a new call", r.Name)
-		} else if r.shutToBrowsers() {
-			trouble("region %q has no seat for another browser: add a relay, or raise --browsers", r.Name)
-		}
-	}
+	f.Troubles, f.Notes = append(f.Troubles, shortages(f.Regions)...), notes(f.Regions)
 	if len(f.Regions) == 0 {
 		trouble("no relay is listed")
 	}
@@ -183,13 +175,6 @@ func (r *Region) add(relay Relay) {
 	}
 }
 
-// shutToBrowsers reports that some of its relays take browsers, and none would take one more.
-func (r Region) shutToBrowsers() bool {
-	takes := func(e Relay) bool { return e.Web != nil }
-	seats := func(e Relay) bool { return takes(e) && min(e.Web.Admits(table.NewCall), e.Admits(table.NewCall)) > 0 }
-	return slices.ContainsFunc(r.Relays, takes) && !slices.ContainsFunc(r.Relays, seats)
-}
-
 // newest returns each relay once, by region. A relay is silent only if no
 // coordinator hears it, since it may be a coordinator that is cut off.
 func newest(coordinators []Coordinator) []table.Entry {
@@ -214,7 +199,7 @@ func stateOf(l table.Load) string {
 		return "silent"
 	case l.Draining:
 		return "draining"
-	case l.Health < poorHealth:
+	case l.Health < table.PoorHealth:
 		return "unhealthy"
 	case l.Admits(table.NewCall) == 0:
 		return "full"

@@ -82,3 +82,43 @@ func TestARelayThatDrainedAndLeftIsNoTroubleButDifferentSecretsAre(t *testing.T)
 		}
 	}
 }
+
+func TestARegionThatTheHealthyRelaysCouldNotTakeOverIsATrouble(t *testing.T) {
+	in := func(region string, e table.Entry) table.Entry {
+		e.Region = region
+		return e
+	}
+	page := func(e table.Entry, taken int) table.Entry {
+		e.Web = &table.Web{Seats: 20, Taken: taken}
+		return e
+	}
+	a, b := entry("a", 1, 6, 1), entry("b", 1, 6, 1)
+	for want, relays := range map[string][]table.Entry{
+		"":                          {a, b, in("us", entry("c", 1, 4, 1)), in("asia", entry("d", 1, 4, 1))},
+		"only 11 of its 12 calls":   {a, b, in("us", entry("c", 1, 5, 1)), in("asia", entry("d", 1, 4, 1))},
+		"only 6 of its 12 calls":    {a, b, in("us", entry("c", 1, 0, 0.4)), in("asia", entry("d", 1, 4, 1))},
+		"only 0 of its 12 browsers": {page(a, 12), in("us", entry("c", 1, 0, 1))},
+	} {
+		troubles := strings.Join(combine([]Coordinator{{table: relays}}).Troubles, "; ")
+		if said := strings.Contains(troubles, `if region "eu" failed`); said != (want != "") || !strings.Contains(troubles, want) {
+			t.Errorf("troubles are %q, want %q", troubles, want)
+		}
+	}
+	if f := combine([]Coordinator{{table: []table.Entry{a, b}}}); len(f.Troubles) > 0 {
+		t.Errorf("a cluster of one region has the troubles %q", f.Troubles)
+	}
+}
+
+func TestStatusSaysWhyRelaysTurnPartiesAway(t *testing.T) {
+	shared, spent := entry("a", 1, 1, 1), entry("b", 1, 9, 1)
+	shared.Strain = &table.Strain{Refused: map[table.Cause]uint64{table.OverShare: 4}}
+	spent.Strain = &table.Strain{Used: 0.94, Full: table.NoCores}
+	f := combine([]Coordinator{{table: []table.Entry{shared, spent}}})
+	if len(f.Troubles) != 1 || !strings.Contains(f.Troubles[0], "--address-share") {
+		t.Errorf("troubles are %q", f.Troubles)
+	}
+	var out strings.Builder
+	if f.Print(&out); !strings.Contains(out.String(), "94%") || !strings.Contains(out.String(), table.NoCores.Advice()) {
+		t.Errorf("it prints:\n%s", &out)
+	}
+}

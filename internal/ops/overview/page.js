@@ -41,11 +41,11 @@ function regionCard(r) {
     sparkline(past.get(r.name)), ...r.relays.map(relayRow));
 }
 
-function draw({coordinators, regions, troubles, advice}) {
+function draw({coordinators, regions, troubles, notes, advice}) {
   const relays = regions.flatMap(r => r.relays), sum = key => count(regions.reduce((n, r) => n + r[key], 0));
   const some = (all, bad) => `${all.filter(x => !bad.includes(x.state)).length} of ${all.length}`;
   $("troubles").className = troubles.length ? "card bad" : "card ok";
-  $("troubles").replaceChildren(...(troubles.length ? troubles : ["all is well"]).concat(advice ?? []).map(t => el("div", "", t)));
+  $("troubles").replaceChildren(...(troubles.length ? troubles : ["all is well"]).concat(notes ?? [], advice ?? []).map(t => el("div", "", t)));
   $("totals").replaceChildren(...[
     [sum("seated"), sum("seated") === "1" ? "seat in use" : "seats in use"], [sum("free"), "free for new calls"],
     [some(relays, ["silent"]), "relays heard"], [some(coordinators, ["not ready", "unreachable"]), "coordinators ready"],

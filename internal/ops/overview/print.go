@@ -17,20 +17,37 @@ func (f Fleet) Print(w io.Writer) {
 		}
 		fmt.Fprintf(t, "%s\t%s\n", c.Addr, c.State)
 	}
-	fmt.Fprintln(t, "\nREGION\tRELAY\tADDRESS\tSEATS\tHEALTH\tSTATE")
+	fmt.Fprintln(t, "\nREGION\tRELAY\tADDRESS\tSEATS\tHEALTH\tSTATE\tBUDGET\tBROWSERS")
 	seated, free := 0, 0
 	for _, region := range f.Regions {
 		seated, free = seated+region.Seated, free+region.Free
 		for _, r := range region.Relays {
-			fmt.Fprintf(t, "%s\t%s\t%s\t%d/%d\t%.2f\t%s\n",
-				printable(region.Name), printable(r.ID), printable(r.Addr.String()), r.Calls, r.Capacity, r.Health, r.State)
+			fmt.Fprintf(t, "%s\t%s\t%s\t%d/%d\t%.2f\t%s\t%s\t%s\n",
+				printable(region.Name), printable(r.ID), printable(r.Addr.String()), r.Calls, r.Capacity, r.Health, r.State, r.budget(), r.browsers())
 		}
 	}
 	t.Flush()
 	fmt.Fprintf(w, "\nSeats in use: %d. Free for new calls: %d.\n", seated, free)
+	for _, note := range f.Notes {
+		fmt.Fprintf(w, "The %s.\n", note)
+	}
 	if f.Advice != "" {
 		fmt.Fprintln(w, f.Advice)
 	}
+}
+
+func (r Relay) budget() string {
+	if r.Strain == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.0f%%", 100*r.Strain.Used)
+}
+
+func (r Relay) browsers() string {
+	if r.Web == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%d/%d", r.Web.Taken, r.Web.Seats)
 }
 
 // printable keeps a relay's name from steering the terminal.

@@ -190,6 +190,22 @@ func (l Load) Room(p Purpose) int {
 	return max(room, 0)
 }
 
+// Spare is how many calls of a relay that failed this one could be counted on to take.
+func (l Load) Spare() int {
+	if l.Health < PoorHealth {
+		return 0
+	}
+	return l.Room(Failover)
+}
+
+// SpareBrowsers is Spare for parties in browsers.
+func (e Entry) SpareBrowsers() int {
+	if e.Web == nil || e.Spare() == 0 {
+		return 0
+	}
+	return e.Web.Admits(Failover)
+}
+
 // Most is the most calls that the relay would hold.
 func (l Load) Most() int { return max(l.Capacity, l.Squeezed) }
 

@@ -72,12 +72,15 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	}
 	flag := map[bool]float64{true: 1}
 	load, t, refusals := s.relay.Offer(), s.totals(), s.relay.Refusals()
+	web := table.Web{Seats: s.config.Relay.Web.Seats, Taken: s.relay.Browsers()}
 	gauge("calls", "Calls that hold a seat.", float64(load.Calls))
 	gauge("capacity", "Seats, as told to the table.", float64(load.Capacity))
 	gauge("free_seats", "How many more new calls it would seat now.", float64(load.Admits(table.NewCall)))
+	gauge("spare_seats", "How many calls it could take from a relay that failed: none while it is unhealthy or draining.", float64(load.Spare()))
 	gauge("budget_used", "The share of its cores, packets or bandwidth that the calls take, whichever is most.", s.relay.Strain().Used)
-	gauge("browsers", "Parties in browsers that are seated.", float64(s.relay.Browsers()))
-	gauge("browser_capacity", "The most that may be.", float64(s.config.Relay.Web.Seats))
+	gauge("browsers", "Parties in browsers that are seated.", float64(web.Taken))
+	gauge("browser_capacity", "The most that may be.", float64(web.Seats))
+	gauge("spare_browsers", "As spare_seats, of parties in browsers.", float64(table.Entry{Load: load, Web: &web}.SpareBrowsers()))
 	gauge("health", "From 0, unusable, to 1, no drops and no delay.", load.Health)
 	gauge("identity_left_seconds", "Until the certificate expires, unless it is renewed.", time.Until(s.identity.Load().Expires()).Seconds())
 	gauge("certificate_left_seconds", "Until browsers refuse its public certificate.", s.troubles.public.SecondsLeft())

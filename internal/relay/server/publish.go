@@ -64,7 +64,7 @@ func (s *Server) publish(ctx context.Context, name string) {
 func (s *Server) publishTo(ctx context.Context, addr string) {
 	identity := s.identity.Load()
 	c := client.ForNode(identity, nil)
-	defer func() { c.End() }()
+	defer func() { s.takeLeave(c, addr); c.End() }()
 	const complainAfter = 5
 	failures, told, fits := 0, new(client.Bulletin), true
 	for {

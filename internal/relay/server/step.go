@@ -51,7 +51,7 @@ func (s *Server) AwaitStep(ctx context.Context) bool {
 func (s *Server) entry() table.Entry {
 	e := s.relay.Entry()
 	if e.Draining && !s.drained.Load() {
-		e.Draining, e.Reserve = false, e.Capacity
+		e.Draining, e.Reserve, e.Squeezed = false, e.Capacity, 0
 	}
 	return e
 }
