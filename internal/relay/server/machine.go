@@ -16,15 +16,15 @@ var (
 		relay.ByKernel:    1900 * time.Nanosecond,
 		relay.ByProcess:   4200 * time.Nanosecond,
 		relay.ByEnvelope:  4500 * time.Nanosecond,
-		relay.ByTLS:       22 * time.Microsecond,
-		relay.ByWebSocket: 24 * time.Microsecond,
+		relay.ByTLS:       30 * time.Microsecond,
+		relay.ByWebSocket: 32 * time.Microsecond,
 	}
 	portablePrices = relay.Prices{
 		relay.ByKernel:    5000 * time.Nanosecond,
 		relay.ByProcess:   5000 * time.Nanosecond,
 		relay.ByEnvelope:  7000 * time.Nanosecond,
-		relay.ByTLS:       22 * time.Microsecond,
-		relay.ByWebSocket: 24 * time.Microsecond,
+		relay.ByTLS:       30 * time.Microsecond,
+		relay.ByWebSocket: 32 * time.Microsecond,
 	}
 )
 
