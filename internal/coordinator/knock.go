@@ -15,12 +15,12 @@ import (
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// That a relay is listed shows only that it can dial out. So while no call shows that parties reach it, each coordinator knocks as a party would.
+// That a relay is listed shows only that it can dial out. So each coordinator knocks as a party would. That times the relay, and while no call shows it, tells whether parties reach it.
 // Its calls may all come by one way, so the other ways are tried whatever it has.
 
 const (
 	// knockEvery is also how long a knock waits for its answer.
-	knockEvery = 2 * time.Second
+	knockEvery = table.TimeEvery
 	// sideRest follows an answer by a way that few parties take.
 	sideRest = 30 * time.Second
 	// mostUnanswered knocks in a row are no chance loss.
@@ -79,7 +79,7 @@ func (k *knocks) mark(relays []table.Entry) []table.Entry {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for i, e := range relays {
-		if k.last[entrance{relay: e.ID}].unanswered >= mostUnanswered {
+		if e.Calls == 0 && k.last[entrance{relay: e.ID}].unanswered >= mostUnanswered {
 			relays[i].Health = 0
 		}
 	}
@@ -87,8 +87,13 @@ func (k *knocks) mark(relays []table.Entry) []table.Entry {
 }
 
 func (s *server) checkReach(e table.Entry, asked bool) (unreached bool) {
-	wanted := asked && e.Calls == 0 && !e.Draining
-	unreached = s.troubles.knocks.note(entrance{relay: e.ID}, wanted, func() bool { return s.knock(e.ID, e.Addr) })
+	unreached = s.troubles.knocks.note(entrance{relay: e.ID}, asked && !e.Draining, func() bool {
+		trip, reached := s.knock(e.ID, e.Addr)
+		if trip != 0 {
+			s.relayTable.Timed(s.cell.Now(), e.ID, trip)
+		}
+		return reached || e.Calls > 0
+	}) && e.Calls == 0
 	if subject := "the address of " + e.ID; unreached {
 		s.troubles.note(subject, fmt.Sprintf("relay %q has no call, and does not answer by UDP at its --advertise address: check that, its date, and the firewalls", e.ID))
 	} else {
@@ -109,7 +114,10 @@ func (s *server) checkOtherWays(e table.Entry, wanted bool) {
 		}
 	}
 	check("TCP", e.Addr, connects)
-	check("IPv6", netip.AddrPortFrom(e.Addr6, e.Addr.Port()), func(addr netip.AddrPort) bool { return s.knock(e.ID, addr) })
+	check("IPv6", netip.AddrPortFrom(e.Addr6, e.Addr.Port()), func(addr netip.AddrPort) bool {
+		_, reached := s.knock(e.ID, addr)
+		return reached
+	})
 	if e.Web != nil {
 		check("its port for browsers", netip.AddrPortFrom(e.Addr.Addr(), e.Web.Port), connects)
 	}
@@ -136,24 +144,27 @@ func shutOut(err error) bool {
 	return err != nil && !local
 }
 
-// knock reports false only if it could send, and no answer came. A coordinator with no route to that address cannot tell.
-func (s *server) knock(relay string, addr netip.AddrPort) bool {
+// knock returns the round trip, or 0. It reports false only if it could send, and no answer came. A coordinator with no route to that address cannot tell.
+func (s *server) knock(relay string, addr netip.AddrPort) (trip time.Duration, reached bool) {
 	w := s.cell.Trial("knock", time.Hour)
 	bearer, err := ticket.NewBearer(w.Ticket, w.Secret, relay, 0)
 	if err != nil {
-		return true
+		return 0, true
 	}
 	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr))
 	if err != nil {
-		return true
+		return 0, true
 	}
 	defer conn.Close()
+	began := time.Now()
 	if _, err := conn.Write(bearer.Request(nil, wire.Header{}, wire.Knock{})); err != nil {
-		return true
+		return 0, true
 	}
 	conn.SetReadDeadline(time.Now().Add(knockEvery))
 	reply := make([]byte, wire.MaxDatagram)
 	n, _ := conn.Read(reply)
-	_, _, err = bearer.Reply(reply[:n])
-	return err == nil
+	if _, _, err = bearer.Reply(reply[:n]); err != nil {
+		return 0, false
+	}
+	return time.Since(began), true
 }

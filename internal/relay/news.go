@@ -35,6 +35,7 @@ func (r *Relay) Learn(now time.Duration, entries []table.Entry) {
 	n := &news{at: now, entries: make([]table.Entry, 0, len(entries)), heard: make([]time.Duration, 0, len(entries)), topics: make(map[wire.Topic]int, len(entries))}
 	for _, e := range entries {
 		if e.ID == r.config.ID {
+			r.hearLag(now, e.Lagging)
 			continue
 		}
 		topic := wire.TopicOf(e.ID)

@@ -43,6 +43,13 @@ func (t *Table) Put(now time.Duration, e table.Entry) error {
 	return t.table.Put(now, e)
 }
 
+// Timed takes the round trip of a knock that a relay has just answered.
+func (t *Table) Timed(now time.Duration, id string, trip time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.table.Timed(now, id, trip)
+}
+
 // Remove stops offering a relay.
 func (t *Table) Remove(id string) {
 	t.mu.Lock()

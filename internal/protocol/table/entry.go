@@ -34,6 +34,8 @@ type Entry struct {
 	Untimed bool `json:"untimed,omitempty"`
 	// Unreached is a coordinator's own finding that the relay does not answer at Addr.
 	Unreached bool `json:"-"`
+	// Lagging is its finding that the relay answers much later than others of its region.
+	Lagging bool `json:"lagging,omitempty"`
 	// Web is nil if the relay takes no browsers.
 	Web *Web `json:"web,omitempty"`
 	// Strain is nil for a relay of 2af154d0.

@@ -35,6 +35,7 @@ type row struct {
 	lapses          int
 	// lately is Calls, averaged over about trend.
 	lately float64
+	timing timing
 }
 
 // A Table keeps each relay's newest entry. Ages are measured from arrival, so
@@ -50,7 +51,7 @@ func (t *Table) Put(now time.Duration, e Entry) error {
 		return err
 	}
 	e.Load, e.Advice, e.Strain = e.Sane(), Advice{}, e.Strain.known()
-	i, found := slices.BinarySearchFunc(t.rows, e.ID, func(r row, id string) int { return cmp.Compare(r.ID, id) })
+	i, found := t.find(e.ID)
 	if found {
 		t.rows[i].update(now, e)
 		return nil
@@ -60,6 +61,10 @@ func (t *Table) Put(now time.Duration, e Entry) error {
 	}
 	t.rows = slices.Insert(t.rows, i, row{Entry: e, heard: now, lately: float64(e.Calls)})
 	return nil
+}
+
+func (t *Table) find(id string) (int, bool) {
+	return slices.BinarySearchFunc(t.rows, id, func(r row, id string) int { return cmp.Compare(r.ID, id) })
 }
 
 // Remove forgets a relay at once.
@@ -77,7 +82,7 @@ func (r *row) update(now time.Duration, e Entry) {
 		if now-r.returned > ForgetAfter {
 			r.lapses = 0
 		}
-		r.returned, r.lapses = now, min(r.lapses+1, maxLapses)
+		r.returned, r.lapses, r.timing = now, min(r.lapses+1, maxLapses), timing{}
 	}
 	r.lately += min(float64(now-r.heard)/float64(trend), 1) * (float64(e.Calls) - r.lately)
 	r.Entry, r.heard = e, now
@@ -101,5 +106,6 @@ func (t *Table) Entries(now time.Duration) []Entry {
 		r.growth = (float64(r.Calls) - r.lately) * float64(horizon/trend)
 		entries[i] = r.Entry
 	}
+	t.markLagging(now, entries)
 	return entries
 }

@@ -43,6 +43,7 @@ type coordinatorNode struct {
 	index     int
 	addr      netip.AddrPort
 	registrar *registrar.Registrar
+	relays    *relays.Table
 	free      time.Duration // when its queue empties
 	held      map[seatOf]*heldHello
 
@@ -65,7 +66,8 @@ type heldHello struct {
 
 func (c *coordinatorNode) start() {
 	c.condition = condition{mute: c.mute, deaf: c.deaf}
-	config := registrar.Config{ID: c.index, Coordinators: c.world.scenario.Coordinators, Secret: []byte("simulated calls"), Fleet: fleetKey, Relays: relays.New(c.world.distances)}
+	c.relays = relays.New(c.world.distances)
+	config := registrar.Config{ID: c.index, Coordinators: c.world.scenario.Coordinators, Secret: []byte("simulated calls"), Fleet: fleetKey, Relays: c.relays}
 	if c.registrar != nil {
 		config.Roster = c.registrar.Roster()
 	} else {

@@ -46,3 +46,18 @@ func TestEveryCallOutlivesTheLossOfHalfAFleetThatGivesWay(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowRelaysEmptySeatsDrawNoNewCall(t *testing.T) {
+	need.Time(t)
+	t.Parallel()
+	region := small(t).Fleet.Regions[0].Name
+	s := twoRegions(t, 0, scenario.Event{At: time.Second, Do: scenario.Degrade, Target: scenario.Target(region + "-0"), Delay: 500 * time.Millisecond}, 16*time.Second)
+	s.Fleet.Calls = 60
+	s.Events = append(s.Events, scenario.Event{At: 11 * time.Second, Do: scenario.Surge, Target: scenario.Target("region:" + region), Calls: 20, Within: time.Second})
+	run, _ := judged(t, s, Options{NoStalls: true})
+	for at, admit := range record.All[record.Admit](run[record.RelayFile(region+"-0")]) {
+		if since := time.Duration(at)*time.Microsecond - start; since > 11*time.Second {
+			t.Errorf("%s came to the slow relay at %v", admit.Call, since)
+		}
+	}
+}

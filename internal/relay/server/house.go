@@ -6,12 +6,15 @@ import (
 
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/protocol/table"
+	"github.com/harborline/harborline/internal/sys/cpu"
 	"github.com/harborline/harborline/internal/sys/wait"
 )
 
 const (
 	// warnEvery is how often the log repeats one cause of refusals.
 	warnEvery = time.Minute
+	// usualLateness is what a busy machine adds to a sleep. Any more is time that the relay has lost.
+	usualLateness = 10 * time.Millisecond
 	// leavePatience allows for a handshake across the world, and is all that a coordinator which hangs can delay an exit.
 	leavePatience = time.Second
 )
@@ -19,10 +22,13 @@ const (
 // keepHouse frees abandoned seats, and tells the relay how it is really doing.
 func (s *Server) keepHouse(ctx context.Context) {
 	last, warned := s.totals(), map[table.Cause]time.Duration{}
+	var theft cpu.Theft
 	for pause := pulseEvery; wait.For(ctx, pause); {
 		now, totals := s.clock.now(), s.totals()
 		loss, delay, traffic := totals.since(last)
+		stalled := time.Duration(s.stalled.Swap(0)).Seconds() / (totals.at - last.at).Seconds()
 		last = totals
+		s.relay.Lose(max(stalled, theft.Share()))
 		s.relay.Observe(now, loss, delay)
 		s.relay.Carry(traffic)
 		s.warnOfStrain(now, warned)
