@@ -26,7 +26,7 @@ coordinator:
 
 relay:
   keys: /var/lib/harborline # it renews its identity there
-  # capacity: 2000 # without it, what the machine is found to carry, up to 500: `harborline bench relay` prints what to put here
+  # capacity: 2000 # without it, what the machine is found to carry, up to 500: `harborline bench relay` prints what to put here and in `keys relay`
   capacity-mbps: 4000 # a cloud drops what is sent beyond its allowance, which for a small machine is 5,000
   browsers: 400 # for browsers: parties, of which a core takes about 270, or 200 on the portable path
   web-port: 443 # for browsers
