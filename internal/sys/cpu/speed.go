@@ -15,7 +15,7 @@ import (
 
 const (
 	// reference is what one packet of the test takes on a virtual machine with AMD Zen 3 cores and Linux 7.3.
-	reference = 2600 * time.Nanosecond
+	reference = 3100 * time.Nanosecond
 	// The best of many short rounds, on several cores, is one that nothing interrupted and that had its core to itself, however busy the machine.
 	testFor, packetsInRound, mostCores = 25 * time.Millisecond, 10, 8
 	// The test is only like a relay's work, so it is not believed far. To think a machine faster than it is costs the most.
