@@ -6,7 +6,7 @@ import (
 )
 
 // A relay cannot see a queue that lies before its machine, as in its host or its rack. So coordinators time each relay. They hold its wait beyond
-// its shortest trip against the least in its region, which cancels their own slowness and that of the way there. See journal/slow-relays.md.
+// its shortest trip against its neighbours' in the region, which cancels their own slowness and that of the way there. See journal/slow-relays.md.
 
 const (
 	// TimeEvery is how often a coordinator times a relay.
@@ -17,34 +17,31 @@ const (
 	timingLife = 5 * TimeEvery
 )
 
-// A timing has a relay's last two round trips, the newer of which ended at a time, and its shortest.
+// A timing has a relay's last two round trips and when they ended, the newer first, and its shortest.
 type timing struct {
-	trips     [2]time.Duration
-	least, at time.Duration
+	trips, at [2]time.Duration
+	least     time.Duration
 }
 
 // Timed takes the round trip of a knock that a relay has just answered.
 func (t *Table) Timed(now time.Duration, id string, trip time.Duration) {
 	if i, found := t.find(id); found {
 		was := t.rows[i].timing
-		t.rows[i].timing = timing{[2]time.Duration{trip, was.trips[0]}, min(cmp.Or(was.least, trip), trip), now}
+		t.rows[i].timing = timing{[2]time.Duration{trip, was.trips[0]}, [2]time.Duration{now, was.at[0]}, min(cmp.Or(was.least, trip), trip)}
 	}
 }
 
-// markLagging takes the table's entries, in its order.
-func (t *Table) markLagging(now time.Duration, entries []Entry) {
-	quickest := map[string]time.Duration{}
-	for _, r := range t.rows {
-		// By its worse trip, so that trouble which a whole region shares is not laid on whichever relay was timed first.
-		wait := max(r.timing.trips[0], r.timing.trips[1]) - r.timing.least
-		if least, known := quickest[r.Region]; r.timing.fresh(now) && (!known || wait < least) {
-			quickest[r.Region] = wait
+// lags reports whether a relay has twice been slow, and a neighbour has been prompt since the first time.
+func (t *Table) lags(now time.Duration, r *row) bool {
+	wait := min(r.timing.trips[0], r.timing.trips[1]) - r.timing.least
+	if wait <= lagging || now-r.timing.at[0] > timingLife {
+		return false
+	}
+	for i := range t.rows {
+		other := &t.rows[i].timing
+		if t.rows[i].Region == r.Region && other.at[0] > r.timing.at[1] && other.trips[0]-other.least < wait-lagging {
+			return true
 		}
 	}
-	for i, r := range t.rows {
-		wait := min(r.timing.trips[0], r.timing.trips[1]) - r.timing.least
-		entries[i].Lagging = r.timing.fresh(now) && wait > quickest[r.Region]+lagging
-	}
+	return false
 }
-
-func (t timing) fresh(now time.Duration) bool { return t.at != 0 && now-t.at <= timingLife }

@@ -104,8 +104,8 @@ func (t *Table) Entries(now time.Duration) []Entry {
 			r.Shun = maxShun
 		}
 		r.growth = (float64(r.Calls) - r.lately) * float64(horizon/trend)
+		r.Lagging = t.lags(now, &t.rows[i])
 		entries[i] = r.Entry
 	}
-	t.markLagging(now, entries)
 	return entries
 }

@@ -37,6 +37,7 @@ func shipped(t *testing.T, scale float64) (*scenario.Scenario, Options) {
 		t.Fatal(err)
 	}
 	var settings struct{ Relay struct{ Capacity int } }
+	settings.Relay.Capacity = 500 // what a large enough machine declares, unless the file says otherwise
 	text, err := os.ReadFile("../../../deploy/harborline.yaml")
 	if err != nil || yaml.Unmarshal(text, &settings) != nil {
 		t.Fatal("deploy/harborline.yaml cannot be read: ", err)

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/feature"
@@ -248,7 +249,7 @@ func (w *world) addRelay(spec scenario.Relay) {
 	n := &relayNode{
 		island: w.sea.add(), world: w, spec: spec, region: crowd.RegionIndex(w.scenario.Fleet, spec.Region),
 		addr: addrOf(relayNet, len(w.relays), basePort), log: w.records.Log(record.RelayFile(spec.ID)),
-		counts: traffic{from: start, to: start + w.scenario.Duration},
+		counts: traffic{from: start, to: start + w.scenario.Duration}, knocks: rand.New(rand.NewPCG(uint64(len(w.relays)), w.scenario.Seed)),
 	}
 	n.start()
 	w.relays = append(w.relays, n)
