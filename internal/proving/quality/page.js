@@ -1,9 +1,25 @@
 // One party of the benchmark. It shows the other's picture, and notes when each numbered frame left its own camera.
+import {connect} from './plain.js';
 
 const settings = Object.fromEntries(new URLSearchParams(location.search));
 let notes = '';
 /** @type {(what: string, value: unknown, at?: number) => void} */
 const note = (what, value, at = Date.now()) => notes += `${what} ${at} ${value}\n`;
+
+const me = settings.party, scored = me == 'field' || me == 'desk', partner = me == 'field' ? 'desk' : 'field';
+const others = ['field', 'desk', ...Array.from({length: Number(settings.extras)}, (_, i) => `extra${i}`)].filter(name => name != me);
+const [stage, aside] = document.querySelectorAll('main, aside');
+/**
+ * To leave the CPU to the field party, the others look at no picture but the one that is scored.
+ * @type {(watcher: string, sender: string) => boolean}
+ */
+const watches = (watcher, sender) => watcher == 'field' || watcher == 'desk' && sender == 'field';
+/** @type {(from: string, picture: Element) => void} */
+function show(from, picture) {
+  if (picture.isConnected || !watches(me, from)) return;
+  if (from == partner) stage.replaceChildren(picture);
+  else aside.append(picture);
+}
 
 /** @param {MediaStreamTrack} track */
 async function noteCaptures(track) {
@@ -18,14 +34,31 @@ async function noteCaptures(track) {
   }
 }
 
-/** @param {string} from */
-async function load(from) {
+/** @typedef {(camera: MediaStreamTrack, microphone: MediaStreamTrack) => Promise<unknown>} Start */
+
+/** @type {(from: string) => Promise<Start>} */
+async function loadHarborline(from) {
   /** @type {typeof import('../../../clients/web/index.js', {with: {'resolution-mode': 'import'}})} */
   const {Call} = await import(`${from}/src/index.js`);
-  const call = new Call({...settings, url: settings.url, token: location.hash.slice(1), records: !!settings.records});
+  const call = new Call({...settings, url: settings.url, token: location.hash.slice(1), records: true});
   await call.ready;
-  return call;
+  call.addEventListener('roster', () => call.parties.forEach(party => watches(me, party.name) ? show(party.name, party.video) : party.want('camera', false)));
+  call.addEventListener('records', ({detail}) => detail.trim().split('\n').forEach(line => note('record', line)));
+  return (camera, microphone) => {
+    call.setAudio(microphone);
+    call.setVideo(camera);
+    return call.join();
+  };
 }
+
+/** @type {Start} */
+const startPlain = (camera, microphone) => Promise.all(others.map(other => {
+  const media = new MediaStream(watches(other, me) ? [microphone, camera] : [microphone]);
+  return connect(me, other, media, {show: video => show(other, video), sharp: !!settings.sharp});
+}));
+
+/** @param {string} from */
+const load = from => settings.stack == 'plain' ? startPlain : loadHarborline(from);
 
 async function join() {
   if (settings.visit == '2' && !sessionStorage.visited) {
@@ -33,25 +66,25 @@ async function join() {
     sessionStorage.visited = true;
     return location.reload();
   }
+  const height = scored ? 720 : 360, latency = settings.latency ? {latency: Number(settings.latency)} : {};
   // Voice processing is off, so that the sound's score is the call's and not the filters'.
   const media = await navigator.mediaDevices.getUserMedia({
-    video: {width: 1280, height: 720, frameRate: 30},
-    audio: {echoCancellation: false, noiseSuppression: false, autoGainControl: false, channelCount: 1},
+    video: {width: height * 16 / 9, height, frameRate: 30},
+    audio: {echoCancellation: false, noiseSuppression: false, autoGainControl: false, channelCount: 1, ...latency},
   });
-  const [camera] = media.getVideoTracks(), [microphone] = media.getAudioTracks(), [stage] = document.getElementsByTagName('main');
-  noteCaptures(camera.clone());
+  const [camera] = media.getVideoTracks(), [microphone] = media.getAudioTracks();
+  if (scored) noteCaptures(camera.clone());
   const loaded = settings.visit == '0' ? await load('') : undefined;
   await fetch('/ready');
-  const call = loaded ?? await load('/far');
+  const start = loaded ?? await load('/far');
   note('loaded', '');
-  call.addEventListener('roster', () => call.parties.forEach(({video}) => video.isConnected || stage.replaceChildren(video)));
-  call.addEventListener('records', ({detail}) => detail.trim().split('\n').forEach(line => note('record', line)));
-  call.setAudio(microphone);
-  call.setVideo(camera);
-  await call.join();
+  await start(camera, microphone);
   note('joined', '');
-  setInterval(() => call.parties.forEach(({video}) => note('lines', video.height)), 250);
+  setInterval(() => stage.querySelectorAll('canvas, video').forEach(picture => note('lines', linesOf(picture))), 250);
 }
+
+/** @param {Element} picture */
+const linesOf = picture => picture instanceof HTMLVideoElement ? picture.videoHeight : /** @type {HTMLCanvasElement} */ (picture).height;
 
 setInterval(() => {
   fetch('/notes', {method: 'POST', body: notes});

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pesq import PesqError, pesq
 from scipy import signal
+from stages import STREAMS, av1_share, notes
 
 Array = NDArray[Any]
 Facts = dict[str, Any]
@@ -19,15 +20,9 @@ Scores = dict[str, float]
 WIDTH, HEIGHT, FRAMES, TICK_MS = 1280, 720, 300, 1000 / 30
 FREEZE_MS, HELD_MS = 200, 100
 RATE, STEP, LONGEST_LAG = 16000, 160, 400  # sound is compared in steps of 10 ms
-STREAMS = {"up": ("field", "desk"), "down": ("desk", "field")}
 # Each column's digits after the point.
-COLUMNS = {"psnr": 2, "live": 2, "lines": 0, "fps": 1, "frozen%": 2, "gap_ms": 0, "video_ms": 0, "first_s": 1,
+COLUMNS = {"psnr": 2, "live": 2, "lines": 0, "av1%": 0, "fps": 1, "frozen%": 2, "gap_ms": 0, "video_ms": 0, "first_s": 1,
            "pesq": 2, "lost%": 1, "sound_ms": 0, "sound_p95": 0, "kbps": 0, "cores": 2}
-
-
-def notes(path: Path, what: str) -> Array:
-    """The time and the value of each line of one kind."""
-    return np.array([line.split()[1:3] for line in path.read_text().splitlines() if line.startswith(what + " ")], float).reshape(-1, 2)
 
 
 def open_film(path: Path) -> Array:
@@ -77,7 +72,8 @@ def picture(run: Path, facts: Facts, sender: str, receiver: str) -> Scores:
         live.append(psnr(film[int(number + held / TICK_MS) % FRAMES], seen) if held > HELD_MS else own[-1])
     return {
         "psnr": float(np.mean(own)), "live": float(np.mean(live)), "lines": lines[lines[:, 0] >= start, 1].mean(),
-        "fps": len(scored) * 1000 / (end - start), "frozen%": 100 * gaps[gaps > FREEZE_MS].sum() / (end - start), "gap_ms": gaps.max(),
+        "av1%": 100 * av1_share(run, sender, start), "fps": len(scored) * 1000 / (end - start),
+        "frozen%": 100 * gaps[gaps > FREEZE_MS].sum() / (end - start), "gap_ms": gaps.max(),
         "video_ms": float(np.median([t - captured(t, number) for t, number in scored])), "first_s": (paints[0, 0] - facts["start"]) / 1000,
     }
 

@@ -15,6 +15,9 @@
  * @property {number} at
  * @property {number} age
  * @property {number} captured
+ * @property {number} waited How long the endpoint held it after it was whole.
+ * @property {number} [decoded] When it left the decoder.
+ * @property {number} [begun] When the worklet began to play it.
  * @property {boolean} [ruled]
  * @property {boolean} [played]
  *

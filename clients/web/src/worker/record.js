@@ -42,20 +42,22 @@ export class Record {
     if (this.#lines.length) this.#page.postMessage({do: 'records', text: this.#lines.splice(0).join('')});
   }
 
-  video({number: frame, captured, encodings}) {
+  video({number: frame, captured, encodings}, codec) {
     if (!encodings.length) this.write(captured, 'capture', {kind: 'video', frame, bytes: 0, sum: sum([])});
     for (const {layer, key, ref, data, kbps} of encodings) {
-      this.write(captured, 'capture', {kind: 'video', frame, layer, key, ref: key ? undefined : ref, bytes: data.length, sum: sum(data), ordered_kbps: Math.round(kbps)});
+      const made = {codec, ordered_kbps: Math.round(kbps), encoded_us: micros(now())};
+      this.write(captured, 'capture', {kind: 'video', frame, layer, key, ref: key ? undefined : ref, bytes: data.length, sum: sum(data), ...made});
     }
   }
 
   audio(frame, captured, data) {
-    this.write(captured, 'capture', {kind: 'audio', frame, bytes: data.length, sum: sum(data)});
+    this.write(captured, 'capture', {kind: 'audio', frame, bytes: data.length, sum: sum(data), encoded_us: micros(now())});
   }
 
   /** @param {import('./frame.js').Frame} frame */
-  played({from, kind, number: frame, layer, data, path, played, at}) {
-    this.write(at, played ? 'play' : 'decode', {from: from.replace(' ', '/'), kind, frame, layer, bytes: data.length, sum: sum(data), path});
+  played({from, kind, number: frame, layer, data, path, played, at, waited, decoded, begun}) {
+    const stages = played && {whole_us: micros(at - waited), decoded_us: micros(decoded), begun_us: begun && micros(begun)};
+    this.write(at, played ? 'play' : 'decode', {from: from.replace(' ', '/'), kind, frame, layer, bytes: data.length, sum: sum(data), path, ...stages});
   }
 
   /** A picture that was handed over has been decoded, lined up with its sound, and drawn. */
