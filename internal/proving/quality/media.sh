@@ -22,15 +22,16 @@ shift
 ffmpeg -v error -y "$@" -filter_complex "$scene,format=yuv420p,
   drawtext=font=monospace:text='PUMP 7 S/N 48213-B 230V 1.8A':fontsize=20:fontcolor=black:box=1:boxcolor=0xd8d8d0:boxborderw=8:x=80+20*sin(2*PI*t/5):y=600+10*cos(2*PI*t/10),
   noise=c0s=3:c0f=t" -frames:v 300 -f rawvideo - | python3 -c '
-import sys
+import random, sys
 out = sys.stdout.buffer
 out.write(b"YUV4MPEG2 W1280 H720 F30:1 Ip A1:1 C420jpeg\n")
+# The frame number has grain like the rest. A page takes flat shapes that flip for a drawn picture, and keeps AV1 from that.
+grain, levels = random.Random(1), [bytes(level + i % 5 - 2 for i in range(256)) for level in (50, 200)]
 for n in range(300):
     frame = bytearray(sys.stdin.buffer.read(1280 * 1080))
-    code = b"".join(bytes([200 if (n | 1024) >> i & 1 else 50]) * 32 for i in range(12))
     for y in range(32):
         for at in (y * 1280, (689 + y) * 1280 - 384):
-            frame[at:at + 384] = code
+            frame[at:at + 384] = b"".join(grain.randbytes(32).translate(levels[(n | 1024) >> i & 1]) for i in range(12))
     out.write(b"FRAME\n" + frame)' > "$out/film.y4m"
 inputs=$(for f in "$root"/usr/share/pocketsphinx/test/data/librivox/*.wav "$root"/usr/share/codec2/raw/speech_orig_16k.wav; do printf -- '-i %s ' "$f"; done)
 ffmpeg -v error -y $inputs -filter_complex 'concat=n=6:v=0:a=1,aloop=4:2000000,aresample=48000' -t 150 "$out/speech.wav"
