@@ -47,6 +47,7 @@ func TestOneRelaysKeysSpeakForNoOtherAndCanBeRevoked(t *testing.T) {
 		"that it is a new one":       func(e *table.Entry) { e.ID = "r3" },
 		"that it has moved":          func(e *table.Entry) { e.Addr = netip.MustParseAddrPort("127.0.0.1:9") },
 		"that it is elsewhere":       func(e *table.Entry) { e.Region = "other" },
+		"that it squeezes in many":   func(e *table.Entry) { e.Squeezed = 60_000 },
 		"that it is very large":      func(e *table.Entry) { e.Capacity = 60_000 },
 		"a long fingerprint":         func(e *table.Entry) { e.Web = &table.Web{Fingerprint: strings.Repeat("A", 3000), Port: 443, Seats: 10} },
 		"that it has another's name": func(e *table.Entry) { e.Web = &table.Web{Host: "victim.example.org", Port: 443, Seats: 10} },
