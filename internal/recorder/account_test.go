@@ -126,7 +126,7 @@ func emptyRoom() *room {
 // newRoom has had so many of one visit talk for ten seconds, and returns the first of them too.
 func newRoom(parties ...string) (*room, *talker) {
 	r := emptyRoom()
-	r.claim = began.Unix()
+	r.claim, r.visit.since = began.Unix(), began.Unix()
 	for _, party := range parties {
 		r.join(party)
 	}

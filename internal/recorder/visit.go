@@ -134,6 +134,10 @@ func (v *visit) takes(now time.Time, present []endpoint.Attendee) bool {
 	}
 	for _, a := range present {
 		claims[a.Visit] = true
+		// A token was signed before its device slept. It speaks for whoever wakes only to a recorder that was sent for one visit.
+		if p := v.of(a.Party, a.Stay); p != nil && p.left && v.since == 0 {
+			claims[0] = true
+		}
 	}
 	if vouched := len(claims) == 1 && !claims[0]; vouched || len(v.people) == 0 {
 		return true
@@ -146,11 +150,16 @@ func (v *visit) takes(now time.Time, present []endpoint.Attendee) bool {
 			return false
 		case v.broken: // the last of them may stay on alone
 			return p != nil && !p.left
-		case p == nil && !firstCompany && now.Add(-a.Stayed).After(v.began):
+		case p == nil && !firstCompany && !v.foundThere(now, a):
 			return false
 		}
 	}
 	return true
+}
+
+// foundThere reports whether a newcomer was in the call as the file began, and has only been slow to be met. One that is heard later was away.
+func (v *visit) foundThere(now time.Time, a endpoint.Attendee) bool {
+	return !now.Add(-a.Stayed).After(v.began) && now.Sub(v.began) < awayAfter
 }
 
 func (v *visit) admit(now time.Time, a endpoint.Attendee) {

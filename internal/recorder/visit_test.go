@@ -75,6 +75,8 @@ func TestPeopleShareAFileOnlyIfTheyTalkedTogetherOrTheBackendSaysSo(t *testing.T
 		"one who waits alone is replaced":      {"ann 5 -ann 5 ann", "ann | ann'"},
 		"one who waits alone crashes":          {"ann 5 ~ann 2 bob 5 doc", "ann | bob doc"},
 		"a device sleeps until the next":       {"doc ann 5 ~ann 75 ~ann", "ann doc | ann doc"},
+		"the last one wakes during the next":   {"doc ann 5 ~ann 20 bob 30 ~ann", "ann doc | bob doc | ann bob doc"},
+		"one wakes, unknown to the backend":    {"doc@0 ann@0 5 ~ann 75 ~ann", "ann doc | ann doc"},
 		"the next patient comes early":         {"doc ann 5 bob 5 -ann", "ann doc | ann bob doc | bob doc"},
 		"and the last one then crashes":        {"doc ann 5 bob 5 ~ann 15", "ann doc | ann bob doc | bob doc"},
 		"one visit, however they come and go":  {"=0 doc@0 ann@0 5 bob@0 5 -ann 75 ann@0 5 ~bob 60 ~bob", "ann ann' bob doc"},
@@ -141,6 +143,8 @@ func TestARecordingEndsWithItsVisit(t *testing.T) {
 		"all crash, and one dials again":         {"ann@0 bob@0 5 ~ann ~bob 120 ann@0", "ann ann' bob", ""},
 		"each dials again in turn, during a cut": {"ann@0 bob@0 5 ~ann ~bob 3 -ann 1 ?ann@0 2 -bob 5 !ann", "ann ann' bob", ""},
 		"each is relieved":                       {"ann 5 bob 1 -ann", "ann bob", ""},
+		"one is relieved during a cut":           {"ann 5 ~ann 1 ?bob 5 -ann 1 !bob", "ann | bob", ""},
+		"a latecomer is heard first after a cut": {"=0 ann@0 5 ~ann 120 bob@0 2 ~ann", "ann bob", ""},
 		"the nurse stays for the next visit":     {"=0 ann@0 bob@0 10 -bob 10 cat@15", "ann bob", "the"},
 		"a token of the second of the leave":     {"=0 ann@0 bob@0 10.5 -bob 10 cat@10", "ann bob", "the"},
 		"the same two begin another visit":       {"=0 ann@0 bob@0 10 -bob 10 bob@15", "ann bob", "the"},
@@ -179,6 +183,7 @@ func TestFilesThatWereTurnedStateWhatTheyLackAndNoMore(t *testing.T) {
 		"doc ann 5 bob 5 -ann 5 ann":  "",
 		"doc ann 5 ?bob 9 !bob":       "bob's microphone lacks up to 9.0s",
 		"doc ann 5 ~ann 12 ~ann":      "ann's microphone lacks up to 12.0s",
+		"ann 5 ~ann 2 -ann ?cat":      "cat was in the call, but was not recorded",
 		"doc ann 5 bob 5 -ann 5 ?cat": "cat was in the call, but was not recorded",
 	} {
 		var lost []string
