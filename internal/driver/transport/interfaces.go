@@ -128,6 +128,11 @@ func addresses(in net.Interface) (list []netip.Addr) {
 	return list
 }
 
+// has reports whether an address is the interface's own.
+func (i Interface) has(a netip.Addr) bool {
+	return a == i.Addr || slices.Contains(addresses(net.Interface{Index: i.Index, Name: i.Name}), a.WithZone(""))
+}
+
 // pick chooses one of the interface's addresses: IPv4 if there is one, and within a family the one that the system would
 // reach the cluster from. It is a routable one, or else the one that the default route is known to use.
 func (i Interface) pick(addrs, cluster []netip.Addr, inUse netip.Addr) netip.Addr {

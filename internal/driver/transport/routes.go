@@ -160,7 +160,12 @@ func (r *routes) permitted(all []Interface, cluster []netip.Addr) (kept []Interf
 		}
 		leads, underVPN := r.leads(cluster), r.underVPN(cluster)
 		carries := func(to netip.Addr) bool { return r.of(to).tunnel && r.of(to).index == i.Index }
-		useful := func(to netip.Addr) bool { return isFar(to) && !r.of(to).home && r.allow(i, to, cluster) }
+		useful := func(to netip.Addr) bool {
+			if isFar(to) && r.of(to).home { // a tied socket reaches no other interface's address
+				return i.has(to)
+			}
+			return isFar(to) && r.allow(i, to, cluster)
+		}
 		i.RelayedOnly = underVPN && !slices.ContainsFunc(leads, carries)
 		// A plain network that leads to no server may still lead to a party next door.
 		if !underVPN && !isTunnel(i) || slices.ContainsFunc(slices.Concat(leads, cluster, r.sought), useful) {

@@ -4,14 +4,13 @@ package transport
 
 import (
 	"errors"
+	"net"
 	"net/netip"
+	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-
-	"github.com/harborline/harborline/internal/endpoint/blame"
 )
 
 // widest is the longest prefix that is taken for a piece of a default route, such as OpenVPN's two halves, or 2000::/3.
@@ -29,6 +28,10 @@ func (r *routes) ask(to netip.Addr) route {
 		return r.askBySource(to)
 	}
 	found := route{index: taken.LinkIndex, home: taken.Type == unix.RTN_LOCAL}
+	link, _ := netlink.LinkByIndex(found.index)
+	if !found.home && leadsNowhere(link) {
+		return route{barred: true}
+	}
 	found.from, _ = netip.AddrFromSlice(taken.Src)
 	found.from = found.from.Unmap()
 	if entry, err := lookUpRoute(to, netlink.RouteGetOptions{FIBMatch: true}); err == nil {
@@ -36,7 +39,7 @@ func (r *routes) ask(to netip.Addr) route {
 	}
 	isHalf := found.bits > 0 && found.bits <= widest && !to.IsPrivate()
 	overrides := taken.Table != unix.RT_TABLE_MAIN || isHalf
-	found.tunnel = !found.home && (overrides || isTunnel(Interface{Index: found.index}))
+	found.tunnel = !found.home && (overrides || isTunnelLink(link))
 	return found
 }
 
@@ -66,17 +69,30 @@ func bitsOf(r netlink.Route) (bits int) {
 	return bits
 }
 
-// isTunnel goes by the device's kind, or else its name. A modem's link has no Ethernet header either, nor has 464XLAT's.
+// leadsNowhere is for a device that discards, where some VPNs' kill switches send the default route.
+func leadsNowhere(link netlink.Link) bool {
+	return link != nil && (link.Type() == "dummy" || link.Attrs().Flags&net.FlagLoopback != 0)
+}
+
 func isTunnel(i Interface) bool {
 	link, err := netlink.LinkByIndex(i.Index)
 	if err != nil {
 		return namedAsTunnel(i.Name)
 	}
-	name := link.Attrs().Name
-	if kind := blame.KindOf(name); kind != "" && kind != "vpn" || strings.HasPrefix(name, "clat") {
+	return isTunnelLink(link)
+}
+
+// isTunnelLink goes by the device's kind, or else its name.
+func isTunnelLink(link netlink.Link) bool {
+	if link == nil { // it has just gone
 		return false
 	}
-	return namedAsTunnel(name) || slices.Contains(tunnelKinds, link.Type())
+	name := link.Attrs().Name
+	return namedAsTunnel(name) || slices.Contains(tunnelKinds, link.Type()) && !plainName.MatchString(name)
 }
+
+// plainName is what systems call a container's network, a modem and 464XLAT, whose devices may be of a tunnel's kind.
+// The whole name must match, since users name their VPNs as they like.
+var plainName = regexp.MustCompile(`^((eth|wlan|wwan)\d+|clat\d*(-.*)?)$`)
 
 var tunnelKinds = []string{"tuntap", "tun", "wireguard", "amneziawg", "ovpn", "ovpn-dco", "xfrm", "vti", "vti6", "ppp", "gre", "ip6gre", "ipip", "ip6tnl", "sit"}

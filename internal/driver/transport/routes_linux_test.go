@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harborline/harborline/internal/proving/lab/isp"
@@ -20,18 +21,34 @@ func (p phone) sh(script string) {
 	p.must(isp.Shell(p.space, "%s", script))
 }
 
+// usesOnly fails if any other network would be used.
+func (p phone) usesOnly(name string) {
+	p.space.Do(func() error {
+		if found := (&Access{Networks: AnyOf{}, Coordinators: []string{faraway.String()}}).List(); slices.ContainsFunc(found, func(i Interface) bool { return i.Name != name }) {
+			p.t.Errorf("it would use %v", found)
+		}
+		return nil
+	})
+}
+
 // Its route is a default one like any other's. Nothing holds the device open, so it is not running itself.
 func TestATunnelIsKnownByItsKindWhateverItsName(t *testing.T) {
 	_, err := os.Stat("/dev/net/tun")
 	need.That(t, err == nil, "/dev/net/tun")
+	for _, name := range []string{"office", "ethz", "wlan-home", "cellar"} {
+		t.Run(name, func(t *testing.T) {
+			p := newPhone(t)
+			p.sh(strings.ReplaceAll("ip tuntap add DEV mode tun; ip addr add 10.8.0.2/24 dev DEV; ip link set DEV up; ip route add default dev DEV metric 1", "DEV", name))
+			p.usesOnly(name)
+		})
+	}
+}
+
+// A kill switch does that while its tunnel is down. A dummy device is more usual, but not every kernel has one.
+func TestARouteIntoADeviceThatLeadsNowhereBarsTheOtherNetworks(t *testing.T) {
 	p := newPhone(t)
-	p.sh("ip tuntap add office mode tun; ip addr add 10.8.0.2/24 dev office; ip link set office up; ip route add default dev office metric 1")
-	p.space.Do(func() error {
-		if found := (&Access{Networks: AnyOf{}, Coordinators: []string{faraway.String()}}).List(); slices.ContainsFunc(found, func(i Interface) bool { return i.Name != "office" }) {
-			t.Errorf("it would use %v", found)
-		}
-		return nil
-	})
+	p.sh("ip link set lo up; ip route add default dev lo metric 1")
+	p.usesOnly("lo")
 }
 
 func TestWithNoTableToReadTheRouteIsFoundByItsSource(t *testing.T) {

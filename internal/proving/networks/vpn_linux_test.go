@@ -118,6 +118,14 @@ func TestAServerOutsideTheVPNGivesAwayNoAddress(t *testing.T) {
 	}
 }
 
+func TestAPartyUnderAVPNReachesAClusterOnItsOwnMachine(t *testing.T) {
+	t.Parallel()
+	n := newInternet(t, ipv4)
+	ours := tunnelled{host: n.servers, tunnel: n.plug(n.servers, "tun0", ipv4)}
+	ours.reroute(fullTunnels["two halves"].script)
+	n.call(ours.host, plan{URL: byIPv4}, ours.host).hangUp()
+}
+
 func TestASplitTunnelCarriesWhatIsRoutedIntoItAndNothingElse(t *testing.T) {
 	t.Parallel()
 	n := newInternet(t, ipv4)
