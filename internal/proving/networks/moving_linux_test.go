@@ -95,6 +95,15 @@ func TestOneNameForAllCoordinatorsOutlastsTheFirst(t *testing.T) {
 	}
 }
 
+func TestARelayIsListedThoughOneFamilyOfItsNameIsDead(t *testing.T) {
+	t.Parallel()
+	addresses := append([]string{servers6, "2001:db8::1"}, ownAddresses...) // no coordinator listens on IPv6, which the system prefers
+	n := newNamedCluster(t, strings.Join(addresses, " calls.test\n")+" calls.test")
+	for i := range ownAddresses {
+		n.awaitStatus(i, "told of the relay", hasRelay)
+	}
+}
+
 func TestARelayAndTheWebhooksFollowANameThatMoves(t *testing.T) {
 	t.Parallel()
 	const old, fresh = dns4, "198.18.0.1" // both are the router's

@@ -42,7 +42,7 @@ func (s *Server) publish(ctx context.Context, name string) {
 	var known []string
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		var found []string
-		for _, a := range redial.Addresses(ctx, net.DefaultResolver, name) {
+		for _, a := range redial.Several(ctx, net.DefaultResolver, name, mostPerName) {
 			found = append(found, a.String())
 		}
 		switch pause = redial.Every; {
@@ -50,7 +50,7 @@ func (s *Server) publish(ctx context.Context, name string) {
 			continue
 		case len(found) > 1:
 			stop()
-			stop = tell(found[:min(len(found), mostPerName)]...)
+			stop = tell(found...)
 		case known != nil:
 			stop()
 			stop = tell(name)

@@ -20,6 +20,22 @@ func Addresses(ctx context.Context, resolver *net.Resolver, hostPort string) (al
 	return slices.Compact(all)
 }
 
+// Several returns up to most of a name's addresses in each family, in order, if either has more than one. The name may then stand
+// for several servers, and only a try tells which family leads to them. Otherwise it returns the one that the system prefers, if any.
+func Several(ctx context.Context, resolver *net.Resolver, hostPort string, most int) (all []netip.AddrPort) {
+	found := lookUp(ctx, resolver, hostPort)
+	inFamily := map[bool]int{}
+	for _, a := range slices.Compact(slices.SortedFunc(slices.Values(found), netip.AddrPort.Compare)) {
+		if inFamily[a.Addr().Is4()]++; inFamily[a.Addr().Is4()] <= most {
+			all = append(all, a)
+		}
+	}
+	if len(all) == len(inFamily) {
+		return found[:min(len(found), 1)]
+	}
+	return all
+}
+
 // Moved reports whether a name has addresses, and a connection's far end is none of them.
 func Moved(ctx context.Context, resolver *net.Resolver, hostPort, farEnd string) bool {
 	found := lookUp(ctx, resolver, hostPort)
