@@ -24,7 +24,7 @@ const (
 )
 
 func (s *server) newQueue() *admission.Queue {
-	return admission.New(admission.Config{Turns: admission.TurnsPerCore * runtime.GOMAXPROCS(0), Coordinators: len(s.peers), Round: s.round})
+	return admission.New(admission.Config{Turns: admission.TurnsPerCore * runtime.GOMAXPROCS(0), Round: s.round})
 }
 
 // round holds a turn until the work that is ahead of it has moved on, in each place where work queues.

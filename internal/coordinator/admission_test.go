@@ -87,7 +87,7 @@ func stalled(t *testing.T) (*server, *site) {
 func TestAPartyIsToldWhenToComeBackBeforeAnyHandshake(t *testing.T) {
 	need.TimeOrCI(t)
 	s, site := stalled(t)
-	for range 100 { // which books 10 s of newcomers' turns
+	for range 200 { // which books 10 s of newcomers' turns
 		s.queue.Refuse(admission.Newcomer)
 	}
 	say := func(h meet.Hello) <-chan error {

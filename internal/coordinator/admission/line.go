@@ -16,8 +16,9 @@ const (
 	standsAfter, keptFor = Patience / 2, Patience / 4
 	// rateOver is how far back a line's rate looks, and leastRate is what it is taken to be for each turn, a second.
 	rateOver, leastRate = time.Second, 5
-	// Those that are turned away come back spareTries times as fast as they can pass, so that no turn is wasted and there are some to choose from.
-	spareTries = 2
+	// Those that are turned away come back spareTries times as fast as they can pass, so that no turn is wasted
+	// and there are some to choose from. A newcomer is at first booked at every coordinator, and keeps only one of those times.
+	spareTries = 4
 	// The times after which a client may be told to come back. Only a newcomer has the longest, since the others' are work that was let in.
 	soonest, latest, latestNewcomer = 250 * time.Millisecond, 4 * time.Second, 20 * time.Second
 	// mostWaited bounds what a client may claim.
@@ -171,13 +172,13 @@ func (l *line) refuse(now time.Time, w *waiter) {
 }
 
 // book returns how long one that is turned away should stay away. So however many wait, they come back at the same pace:
-// seldom while the backlog is long, and soon as it ends. Each may be booked at every coordinator, and needs only one.
+// seldom while the backlog is long, and soon as it ends.
 func (l *line) book(now time.Time) time.Duration {
 	if l.refused++; now.Sub(l.lastRefusal) >= Patience {
 		l.firstRefusal = now
 	}
 	l.lastRefusal = now
-	gap := time.Duration(float64(time.Second) / (l.rate(now) * float64(spareTries*max(l.config.Coordinators, 1))))
+	gap := time.Duration(float64(time.Second) / (l.rate(now) * spareTries))
 	wait := max(l.booked.Sub(now)+gap, soonest)
 	if wait > l.latest {
 		return l.latest/4 + rand.N(l.latest*3/4)

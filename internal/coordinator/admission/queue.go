@@ -69,8 +69,6 @@ func (Refusal) Error() string { return "this coordinator has too much to do" }
 type Config struct {
 	// Turns is how many requests may pass in one round.
 	Turns int
-	// Coordinators is how many a client may be waiting for.
-	Coordinators int
 	// Round is called with a turn held, and returns once the work that was already let in has moved on. contended says that no turn is left.
 	Round func(rank Rank, contended bool)
 }

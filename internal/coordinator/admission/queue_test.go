@@ -31,7 +31,7 @@ type rig struct {
 func inRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{refused: map[string]time.Duration{}}
-		r.Queue = admission.New(admission.Config{Turns: 1, Coordinators: 1, Round: func(admission.Rank, bool) { time.Sleep(step) }})
+		r.Queue = admission.New(admission.Config{Turns: 1, Round: func(admission.Rank, bool) { time.Sleep(step) }})
 		defer r.asking.Wait()
 		test(r)
 	})
@@ -83,6 +83,9 @@ func TestThoseWhoHaveWaitedLongestGoFirstAndAreTurnedAwayLast(t *testing.T) {
 		for n := range 400 {
 			waited := time.Duration(1+n*7%400) * time.Second
 			r.ask(background, fmt.Sprintf("%03.0f", waited.Seconds()), admission.Request{Rank: admission.Newcomer, From: host(n), Waited: waited})
+			if n == 0 {
+				time.Sleep(step / 2) // so that no turn comes just as their patience ends
+			}
 		}
 		r.order()
 		passed := r.passed[1:] // the first found nobody there

@@ -1,6 +1,9 @@
 package signalling
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// longestComeBack is more than a coordinator asks for. Nothing proves that a refused handshake is a coordinator's word.
@@ -19,8 +22,24 @@ func (g *Greeter) Refused(now time.Duration, r *Request, hint, comeBack time.Dur
 	g.turnedAway, g.busy = true, true
 	retry := &r.line.retries[r.kind]
 	retry.at, r.line.parked = now+min(comeBack, longestComeBack), !r.conn.placed
+	if r.line.parked && r.kind == ask {
+		g.takeTurns(r.line, retry.at)
+	}
 	// Its handshakes would go on saying what was true when it was made.
 	r.conn.spoiled = r.conn.spoiled || r.conn.open == [kinds]bool{} || !r.conn.proven
+}
+
+// takeTurns has a newcomer come back to only one of the coordinators that have turned it away: the next after the last to do so.
+// Each refusal is work, and they are all about as busy. The rest are asked only if that one gives no answer.
+func (g *Greeter) takeTurns(last *line, at time.Duration) {
+	network, from := slices.Index(last.to.lines, last), g.rank(last.to.index)
+	for n, first := 1, true; n <= len(g.order); n++ {
+		if l := g.order[(from+n)%len(g.order)].lines[network]; l.parked && first {
+			l.retries[ask].at, first = at, false
+		} else if l.parked {
+			l.retries[ask].at = at + busyPatience
+		}
+	}
 }
 
 // unpark ends a wait that was set for a newcomer, once the party has a place. It then goes before them.

@@ -17,10 +17,14 @@ func TestANewcomerComesBackWhenItIsToldToAndSaysHowLongItHasWaited(t *testing.T)
 		t.Errorf("it holds %d connections meanwhile", r.open())
 	}
 	r.Run(25 * time.Second)
-	r.wantAsks(3, 3, 3, 3, 3)
-	if waited := r.nodes[0].waited; waited < 20*time.Second || waited > 21*time.Second {
+	r.wantAsks(2, 2, 1, 1, 1)
+	if waited := r.nodes[1].waited; waited < 20*time.Second || waited > 21*time.Second {
 		t.Errorf("it says that it has waited %v", waited)
 	}
+	r.each(func(n *node) { n.comeBack = 0 })
+	r.nodes[2].paused = true // whose turn it is
+	r.Run(35 * time.Second)
+	r.wantTold()
 }
 
 func TestAPartyThatHasGotAPlaceNoLongerWaitsWithTheNewcomers(t *testing.T) {
