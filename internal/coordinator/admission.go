@@ -41,11 +41,7 @@ func (s *server) round(rank admission.Rank, contended bool) {
 
 // awaitTurn returns when it is a request's turn, or refuses it.
 func (s *server) awaitTurn(r *http.Request, rank admission.Rank, waited time.Duration) *refusal {
-	v := visitOf(r.Context())
-	if rank != admission.Newcomer && time.Since(v.came) < 2*admission.Patience { // before any handshake of its rank, or its own would be for nothing
-		waited = admission.Patience
-	}
-	err := s.queue.Pass(r.Context(), admission.Request{Rank: rank, From: v.from, Waited: waited})
+	err := s.queue.Pass(r.Context(), admission.Request{Rank: rank, From: visitOf(r.Context()).from, Waited: waited})
 	if err == nil {
 		return nil
 	}

@@ -75,7 +75,7 @@ type line struct {
 	// began is when it was last empty, and passedOver counts the turns that others have had since its own last.
 	began      time.Time
 	passedOver int
-	// waited is what the last newcomer to pass said of that.
+	// waited is what the last to pass said of that.
 	waited time.Duration
 	// passes is how many it had let through within about rateOver of passedAt.
 	passes   float64
@@ -134,9 +134,7 @@ func (l *line) remove(w *waiter) {
 // pass gives the first a turn.
 func (l *line) pass(now time.Time, contended bool) {
 	w := l.byTurn[0]
-	if l.round, l.passedOver = w.round, 0; w.Rank == Newcomer {
-		l.waited = cmp.Or(w.Waited, l.waited)
-	}
+	l.round, l.passedOver, l.waited = w.round, 0, cmp.Or(w.Waited, l.waited)
 	l.passes, l.passedAt = l.recentPasses(now)+1, now
 	w.passed, w.contended = true, contended
 	l.remove(w)

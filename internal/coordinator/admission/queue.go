@@ -56,7 +56,7 @@ const (
 type Request struct {
 	Rank Rank
 	From netip.Addr
-	// Waited is how long its client has been trying. A newcomer that does not say is taken to have waited as long as the last to pass.
+	// Waited is how long its client has been trying. If it is 0, it is taken to be that of the last to pass.
 	Waited time.Duration
 }
 

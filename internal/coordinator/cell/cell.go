@@ -39,8 +39,6 @@ type Config struct {
 	TokenLife time.Duration
 	// Date, if set, is the coordinators' agreed one.
 	Date func() time.Time
-	// Busy is registrar.Config's.
-	Busy func() bool
 	// Whole is the history that this disk had all of, if it is the one that a change of size kept.
 	Whole time.Duration
 	// Skew is consensus.Config's.
@@ -112,7 +110,7 @@ func New(config Config) *Cell {
 	}
 	c.registrar = registrar.New(registrar.Config{
 		ID: c.id, Coordinators: len(c.peers), Started: c.Now(), Queued: c.markQueued, TokenLife: c.tokenLife,
-		Secret: keys.Secret, Fleet: keys.FleetKey(), Relays: config.Relays, ProvesRemovals: true, Busy: config.Busy,
+		Secret: keys.Secret, Fleet: keys.FleetKey(), Relays: config.Relays, ProvesRemovals: true,
 	})
 	for range c.peers {
 		c.queued = append(c.queued, make(chan struct{}, 1))

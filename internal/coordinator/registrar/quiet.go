@@ -127,8 +127,6 @@ const (
 	relayPatience = 10 * time.Second
 	// recallAtOnce of a relay's calls are notified together: 4,700 Hellos a second from 80 relays, which takes 150 s at 300,000 calls.
 	recallAtOnce = 64
-	// A coordinator that can tell when it is busy begins with leastRecalled, and doubles or halves that each time.
-	leastRecalled = 4
 )
 
 type census struct {
@@ -144,7 +142,6 @@ type census struct {
 // A recall is the seats that a relay heard and that have yet to be notified. The first few are, until a time.
 type recall struct {
 	seats []uint32
-	few   int
 	until time.Duration
 }
 
@@ -220,25 +217,17 @@ func (d *Registrar) Recall(now time.Duration, relay string) (all []meet.Notifica
 	if r == nil || !d.roster.MayLackParties() || d.roster.Unseeded {
 		return nil
 	}
+	if r.until != 0 && now >= r.until {
+		r.seats = r.seats[min(recallAtOnce, len(r.seats)):]
+	}
 	if now >= r.until {
-		r.seats = r.seats[min(r.few, len(r.seats)):]
-		r.few, r.until = d.nextRecalled(r.few), now+rollCallFor
+		r.until = now + rollCallFor
 	}
 	id := binary.BigEndian.Uint32(derive(d.config.Secret, "recall", d.roster.Founded.String()))
-	for _, seat := range r.seats[:min(r.few, len(r.seats))] {
+	for _, seat := range r.seats[:min(recallAtOnce, len(r.seats))] {
 		all = append(all, meet.Notification{Seat: seat, ID: id})
 	}
 	return all
-}
-
-// nextRecalled is how many calls follow so many. Their parties go before every newcomer, so too many would keep new calls out until all had come.
-func (d *Registrar) nextRecalled(last int) int {
-	if d.config.Busy == nil {
-		return recallAtOnce
-	} else if d.config.Busy() {
-		return max(last/2, leastRecalled)
-	}
-	return min(max(2*last, leastRecalled), recallAtOnce)
 }
 
 // MayLack reports whether a call may have parties that the roster does not list.

@@ -159,28 +159,3 @@ func TestJoinsThatAreReadAgainAfterARestartNotifyNobody(t *testing.T) {
 		}
 	}
 }
-
-func TestANewRosterRecallsCallsOnlyAsFastAsItsCoordinatorCanTakeThem(t *testing.T) {
-	busy, now, disk := false, noon, roster.New()
-	disk.Found(now - time.Hour)
-	disk.Found(now)
-	disk.Apply(now, roster.Entry{Seeded: now})
-	d := newRegistrar(registrar.Config{Roster: disk, Busy: func() bool { return busy }}, now)
-	var seats, recalled []uint32
-	for seat := range uint32(1000) {
-		seats = append(seats, seat)
-	}
-	d.Seats(now, "eu-0", seats)
-	var batches []int
-	for n := range 12 {
-		busy = n >= 6 && n < 11
-		some := d.Recall(now, "eu-0")
-		for _, s := range some {
-			recalled = append(recalled, s.Seat)
-		}
-		batches, now = append(batches, len(some)), now+3*time.Second
-	}
-	if want := []int{4, 8, 16, 32, 64, 64, 32, 16, 8, 4, 4, 8}; !slices.Equal(batches, want) || !slices.Equal(recalled, seats[:len(recalled)]) {
-		t.Errorf("it recalled %v at a time, want %v, and these in all: %v", batches, want, recalled)
-	}
-}

@@ -64,8 +64,6 @@ type Config struct {
 	NoteBytes int
 	// ProvesRemovals has them reach the parties with no Hello. Every real coordinator sets it. Without it, not a byte differs from 2af154d0.
 	ProvesRemovals bool
-	// Busy, if set, reports whether requests have lately had to queue. It must not call back.
-	Busy func() bool
 	// Queued, if set, is told that Share has something for a coordinator. It must not call back.
 	Queued func(to int)
 }
