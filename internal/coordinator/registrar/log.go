@@ -11,9 +11,6 @@ import (
 // oldNews is the age of an entry, read again after a restart, that no relay needs to hear of.
 const oldNews = 10 * time.Minute
 
-// oldJoin is the same for a join. Minutes of those would bring the parties of as many calls back at once, and one that has yet to meet the others has them notified itself.
-const oldJoin = 10 * time.Second
-
 // Roster returns this registrar's copy, to read.
 func (d *Registrar) Roster() *roster.State { return d.roster }
 
@@ -58,7 +55,7 @@ func (d *Registrar) Apply(now, date time.Duration, e roster.Entry) (a Applied) {
 			a.wake(c)
 			d.board.settle(now, c)
 		}
-		if stale := change.Joined != (roster.Stay{}) && now-date >= oldJoin; news && !stale {
+		if news {
 			d.announce(now, change)
 		}
 		if change.Removal != nil {

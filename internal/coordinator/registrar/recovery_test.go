@@ -146,16 +146,3 @@ func TestANamesakeDoesNotPutOutATalkerThroughARegistrarThatHearsNoRelay(t *testi
 		t.Errorf("the backend is told %q", c.told("a"))
 	}
 }
-
-func TestJoinsThatAreReadAgainAfterARestartNotifyNobody(t *testing.T) {
-	for age, want := range map[time.Duration]int{time.Second: 1, time.Minute: 0} {
-		d := newRegistrar(registrar.Config{}, noon+age)
-		for n, party := range []string{"first", "second"} {
-			joined := noon - time.Duration(1-n)*5*time.Second
-			d.Apply(noon+age, joined, roster.Entry{Join: &roster.Join{Call: "c1", Badge: meet.Certificate{Party: party, Holder: meet.Holder(n + 1), Issued: int64(noon / time.Second)}}})
-		}
-		if got := len(d.Notified(noon + age)); got != want {
-			t.Errorf("a join that is %v old draws %d notifications", age, got)
-		}
-	}
-}
