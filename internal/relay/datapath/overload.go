@@ -4,7 +4,7 @@ import (
 	"time"
 )
 
-// A pressure is how far behind a worker is. Each gives up what those before it do, and more.
+// A pressure is how far behind a worker is. Each gives up what those before it do, and more. See journal/relay-overload.md.
 type pressure int
 
 const (
