@@ -1,0 +1,88 @@
+# Overload costs only the newcomers
+
+**One queue with a bounded line for each rank decides what a coordinator does next, and tells those whom it turns away when to come back.** It is `coordinator/admission`, from `a9610a5a`.
+
+## The problem
+
+Load past the limit showed these at `2af154d0`.
+
+| | Seen | Cause | Mend |
+|---|---|---|---|
+| A jam | 251,000 goroutines waited for one lock, with Hellos a minute old, and `/readyz` passed | The queue let work in by how busy the cores were. Those who wait for a lock keep no core busy. | One goroutine runs the parties' work in batches. A turn lasts until that has caught up. `Greet` refuses past 4,096, and `/readyz` fails after 2 s. |
+| LS1 | 200 reads of one busy call took 4 GB | Each read the call, and then waited for a turn | The store stops at 1 MB, and the call is read again with a turn (`ecb348ce`). |
+| LS2 | A removed party heard on for 24 s | | [Proofs](removal-proofs.md) |
+| LS3 | A surge cost the majority, which stayed lost | Coordinators' new connections waited behind seconds of parties in the kernel's queue | That queue is an eighth of the places. Newcomers are refused at once, and so no longer fill the places. |
+| LS4 | Joins took 44 s after every coordinator restarted | The roster is founded anew, and recalls every call at a pace that takes no account of the load | **Open.** See below. |
+| LS5 | 250 listings held up joins for 22 s | A turn only said when one began | Slots, held while a page is made and encoded, and not while it is sent |
+| LS6 | A leader with syncs of 2.5 s led on for 20 s | Its pace was the median of 15 writes | Writes that have all been slow for 1.5 s count too (`9b6c56e7`). |
+| LS7 | A party that hung up in a busy room left by `timeout` | A stay that is leaving is waited for only 5 s from the roll, heard or not | The reason is then `hung_up` (`8719c9e8`). |
+
+## The design
+
+It replaces the two queues, the third line for fresh handshakes, and the lock in front of the cell's lock.
+
+- **Ranks are claimed, and never proved,** since proving is the work that is to be saved. So addresses take turns within a rank, and each line gets one turn in 16 whatever is above it.
+- **A line that has stood for a second keeps only half a second's work.** A burst still gets a long one. Those who have waited least are dropped first.
+- **A newcomer is refused before its handshake,** by a TLS alert whose number is the wait. One that has had its handshake does not queue again for its first Hello.
+- **Refusals are booked.** Each is told to come back one gap after the last, at four times the rate at which the line passes. A booking promises nothing, so it does no harm that a party at first has one at each coordinator.
+  An earlier trial of turns at a fixed rate probably failed for that reason. The party then comes back to one coordinator at a time.
+- **A page's handshake goes before newcomers,** since only after it can the page be ranked, or told anything. If even those are refused, it asks one coordinator at a time.
+- **`/readyz` passes while only newcomers wait.** All coordinators are overloaded together, so a balancer that heeded it would take them all out. `status` tells of it.
+
+| A herd of 3,000 at a line that passes 100 a second, in virtual time (`admission/queue_test.go`) | All are in, s | Tries |
+|---|---|---|
+| Back in 1 to 2 s | 30.2 | 31,947 |
+| Booked | under 37.5, which the test asks | under 12,000 |
+
+A page that five coordinators all fail asked 126 times in 30 s, and now asks about 55. It cannot back off further, since it must join within 5 s of their return, and cannot tell an outage from a refusal.
+
+## Figures
+
+Real processes, on four cores of a machine that others were using. Three coordinators shared one core, where they can place about 85 parties a second, and the herd's shared two.
+**Each is one run,** so none is a sound comparison by itself. "Earlier" figures are from the runs that found these faults, with the same scripts.
+The new ones had `91c62dec`, and not `5bbce50b`. The last three rows had those and `e61565b3`, and shared their cores with another run.
+
+| | `2af154d0` | Now | Wanted |
+|---|---|---|---|
+| Five times the rate for 20 s. Over 50 s from its start: parties placed, a second | 89 | 70 | |
+| Those that finished, with a report stored, a second | 28 | 60, which is 71% | 80% |
+| The slowest `DELETE`; and until its party knew, s | 7.3; 25 | 4.1; 3.7 | 2 |
+| At 2.4 times: removed parties that heard for over 2 s | Earlier: 16 of 24 direct, up to 24 s | 0 of 16, and none after the 204 | 0 |
+| A herd of 6,000, all in, s | Earlier: 36.5 and 40 | 25 | |
+| After every coordinator restarts under 4,000 calls, the last waiting party's place, s | Earlier: 42 and 44 | 28 | 5 |
+| 200 readers of one busy call, MB | Earlier: 4,000 in 5 to 9 s | 552 after 10 s | |
+| Set-up beside 250 listings: median; most, s | Earlier: 11.6; 22 | 0.6; 0.9 | |
+| The longest join while the leader's syncs take 2.5 s; 1.5 s | Earlier: 21; 13 | 4.6; 3.1 | |
+
+The old release's run at five times had other work on its cores from about its 37th second, and lost its majority at the 60th. In the 15 s before the 35th it was already finishing only 16 to 25 a second.
+The herd is `COORDINATORS=3 scripts/throng 0.1 --calls 20 --rate 1 --herd 6000 --herd-at 1s --duration 3s`. Its tenth of pages now use the port for browsers, which they did not before.
+
+**Fewer are placed, and twice as many finish.** The old release let parties in and then kept them from leaving.
+
+## What bounds it
+
+1. **Refusals.** With 8,000 waiting, 1,400 handshakes were refused each second, and 350 more connections failed. No wait is longer than 20 s, and each party came back to all three. `5bbce50b` should cut that to a third. It has been tested only in virtual time.
+2. **The herd fills the places.** All 3,276 were taken within 3 s, and 28,540 connections failed. A full listener refuses a party that has a place as it does a newcomer, and a join still cost 3.4 handshakes. Newcomers should be refused while some places are left.
+3. **`DELETE`s took up to 4 s,** though their median was 0.26. They have the first rank, so we suspect the kernel's queue, where a dropped SYN costs 1 s and then 3. That was not measured.
+
+## The restart
+
+We first blamed relays that say they are cut off, and then joins that are read again from the log (`91c62dec`, taken back in `abfb03cd`). The load's relays never say that, and with the second mended the herd was still there.
+
+A coordinator's counters showed that the roster had been founded anew, and it was ready after 9 s. About 200 handshakes a second then passed there, and the line of parties with places stayed full for as long as we watched.
+A new roster recalls 64 calls of each relay each 2.5 s, and their parties ask every coordinator. We infer that this is the herd. It is sized for five machines and 80 relays, and for each core this rig has several times as much.
+Those Hellos go before newcomers, so **the ranks may make this case harder:** 72 real parties that dialled later were still refused when the run ended.
+Until a call has been recalled `/v1/live` lacks it, as `complete_since` says, and the checker counted 32 such answers. We have no clean run of the old release to compare that with.
+
+The same counters showed waste: beside 6,230 handshakes, 6,899 Hellos were refused.
+
+`e61565b3` paces the recall by whether the queue is busy, and puts a fresh connection's request before other handshakes. Its one run found no majority for 60 s. But by our mistake other tests' clusters shared its core, and then a whole CI,
+and the old release also found none in 60 s beside a CI. So that run says nothing, and `61d2c779` takes it back until there is one that does. **Try it first.** Then ask whether three sound disks need found a new roster at all.
+
+## Not shown
+
+- **LS3's own run,** with the system's queue at 4,096, was not finished. The listener now shortens that queue to the 341 with which the majority held before, and a test shows that it is short.
+  Coordinators still have no port of their own, and the two void runs above suggest that a starved one can still lose its peers.
+- No run had nine pages in ten, though `--browsers 0.9` can now do that. None went on until its backlog had gone.
+- The batches for the lock were not measured by themselves here. An earlier trial of the same idea took a fill from 88,000 calls in 180 s to 143,000 in 115.
+- No run had parties of `2af154d0` in a surge. They cannot say that they have a place, so their handshakes wait with the newcomers'.
