@@ -9,7 +9,11 @@ import (
 func (o *owner) Fare() (*seat.Lane, survey.Fare) {
 	r := (*Router)(o)
 	var in *path
+	senders := 0
 	for p := range r.eachPeer {
+		if p.flowing {
+			senders++
+		}
 		for _, w := range p.paths {
 			if w.busy(r.Now) && (in == nil || w.wanted > in.wanted) {
 				in = w
@@ -23,7 +27,8 @@ func (o *owner) Fare() (*seat.Lane, survey.Fare) {
 	if r.config.Fare != nil {
 		fare = r.config.Fare(in.Path)
 	}
-	if fare.Metered = in.near.metered; in.relay != nil || r.inGroup(r.peer(in.Far.Lane.Slot())) {
+	fare.Senders = senders
+	if fare.Metered, fare.Reliable = in.near.metered, in.near.TLS; in.relay != nil || r.inGroup(r.peer(in.Far.Lane.Slot())) {
 		fare.Trip = 0
 	} else if fare.Trip != 0 {
 		fare.Trip = max(fare.Trip-r.peer(in.Far.Lane.Slot()).where.nearest(), seat.CounterStep)

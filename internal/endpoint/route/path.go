@@ -71,7 +71,7 @@ func (r *Router) Heard(now time.Duration, d wire.Datagram, h wire.Header) Path {
 	if near == nil || p == nil {
 		return by
 	}
-	r.seats.Came(&near.Lane)
+	r.seats.Came(r.Now, &near.Lane, len(d.Data))
 	far := p.where.lane(h.From)
 	if h.Type.Late() || y == nil && !near.mayGoDirect() || y != nil && y.Link(&near.Lane) == nil {
 		return by

@@ -176,7 +176,9 @@ func (s *Seats) cheaperFirst() {
 
 // welcomes reports that the call could move to y.
 func (s *Seats) welcomes(y *Relay) bool {
-	return s.usable(y) && !s.Shunned(y) && !s.full(y, wire.Move)
+	saidFull := y.Admits(table.Move) <= 0 && y.anyLink(func(k *Link) bool { return s.Now < k.Heard+fullFor })
+	room := !saidFull && !s.full(y, wire.Move) || y.Held()
+	return room && s.usable(y) && !s.Shunned(y)
 }
 
 // cheaperHome returns the relay with the best bargain, if that is worth a move, and says how soon.

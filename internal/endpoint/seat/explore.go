@@ -51,9 +51,9 @@ func (x *explorer) about(y *Relay) survey.Finding {
 func (y *Relay) topic() wire.Topic { return y.site.Value().topic }
 
 // Came notes any packet that has come by a lane.
-func (s *Seats) Came(l *Lane) {
+func (s *Seats) Came(now time.Duration, l *Lane, size int) {
 	if s.explorer != nil && l == s.explorer.lane {
-		s.explorer.Came()
+		s.explorer.Came(now, size)
 	}
 }
 
@@ -67,17 +67,19 @@ func (s *Seats) weigh() {
 		return
 	}
 	if ceiling := 125 * float64(s.CeilingKbps()); ceiling > 0 {
-		x.fare.Allowed = min(cmp.Or(x.fare.Allowed, ceiling), ceiling)
+		// The others have it too.
+		allowed := &x.fare.Allowed
+		allowed[survey.Up], allowed[survey.Down] = survey.Least(allowed[survey.Up], ceiling), survey.Least(allowed[survey.Down], ceiling*float64(x.fare.Senders))
 	}
 	home := s.order[0]
 	if k := home.Link(x.lane); k != nil {
 		rtt, loss := k.Measured()
 		x.fare.Longer = max(rtt-x.lane.Least-s.tabled(home, nil), 0)
-		if x.fare.Rate == 0 {
+		if !x.fare.Measured() {
 			x.fare.Loss = loss / 2
 		}
 	}
-	if x.fare.Rate != 0 {
+	if x.fare.Measured() {
 		s.Reached(s.Now + fareEvery)
 	}
 	s.weighDirect()
@@ -133,6 +135,7 @@ func (s *Seats) explore(send func(wire.Datagram)) {
 		*Relay
 		need survey.Need
 		due  float64
+		far  bool
 	}
 	var room [maxRelays]prospect
 	prospects, need := room[:0], x.bypass.hints
@@ -144,7 +147,7 @@ func (s *Seats) explore(send func(wire.Datagram)) {
 		if f := x.about(y); f.Known {
 			detour = min(max(f.Longer, 0), detour+8*evenDetour)
 		}
-		p := prospect{y, s.needs(y), float64(min(s.Now-y.surveyed, time.Minute)) / float64(evenDetour+detour)}
+		p := prospect{y, s.needs(y), float64(min(s.Now-y.surveyed, time.Minute)) / float64(evenDetour+detour), detour > 2*evenDetour}
 		prospects, need = append(prospects, p), max(need, p.need)
 	}
 	at, size := x.pace.Next(x.fare, need)
@@ -154,14 +157,15 @@ func (s *Seats) explore(send func(wire.Datagram)) {
 	slices.SortStableFunc(prospects, func(a, b prospect) int { return cmp.Or(cmp.Compare(b.need, a.need), cmp.Compare(b.due, a.due)) })
 	round := append(make([]*Relay, 0, survey.Width+1), home)
 	for _, p := range prospects[:min(len(prospects), survey.Width)] {
-		round = append(round, p.Relay)
+		if idle := p.far && p.need < need; !idle { // a near one may turn out to be better still
+			round = append(round, p.Relay)
+		}
 	}
-	// A queue drops the last packet oftenest, and delays it most.
-	s.config.Rand.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
+	// The first packet is the likeliest to find room in a queue, or tokens in a bucket. With the home first, that never moves a call.
 	for _, y := range round {
 		s.survey(y, size, send)
 	}
-	x.pace.Spend(s.Now, x.fare, size)
+	x.pace.Spend(s.Now, x.fare, len(round), size)
 	at, _ = x.pace.Next(x.fare, need)
 	s.Reached(at)
 }
@@ -181,5 +185,5 @@ func (s *Seats) survey(y *Relay, size int, send func(wire.Datagram)) {
 		return
 	}
 	x.Sent(s.Now, y.topic(), k.counter, size+wire.IPOverhead, x.fare)
-	s.request(y, k, wire.Gauge{Cookie: k.cookie, Size: size, Echo: x.fare.Rate < x.fare.Up}, send)
+	s.request(y, k, wire.Gauge{Cookie: k.cookie, Size: size, Echo: x.fare.WantsEcho()}, send)
 }

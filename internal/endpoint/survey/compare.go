@@ -14,15 +14,12 @@ const (
 	heldBack = 900 * time.Millisecond
 	// A reply is missed once it is overdue behind another's, beyond their difference in distance.
 	overdue = 120 * time.Millisecond
-	// A delay or a rate must show in so many rounds running, since a radio may stall between any two packets.
+	// A delay must show in so many rounds running, since a radio may stall between any two packets.
 	agreeing = 3
 	// Loss is believed at sureLoss standard deviations, which is seven misses to none, and is worth more rounds from hintedLoss.
 	sureLoss, hintedLoss = 2.5, 1.4
 	// settledRounds would have shown the loss of a spoiled route.
 	settledRounds = 10
-	// A stretch that differs by under leastStretch, or under leastWider of the other, may be jitter.
-	leastStretch = 3 * time.Millisecond
-	leastWider   = 0.6
 	// A route that is the bottleneck holds a frame for longer than leastQueue, much of the time.
 	leastQueue = 15 * time.Millisecond
 	// One round that shows a relay to be better by hint is worth another at once.
@@ -60,15 +57,16 @@ type tally struct {
 	// longer is by how much the first's round trip was, and seemed the same with no allowance for stalls, for the newest.
 	longer samples[time.Duration]
 	seemed time.Duration
-	// queued says that in the newest, which had no Gauges, the second's probe met a queue that the first's did not.
+	// queued says that in the newest, which had no Gauges, the second's probe met a queue that the first's did not. Only
+	// relays that are about as near can show that, since their replies meet the same queue on the way back.
 	queued bool
-	// thinner is the price of the first's rate, less the second's, on the way out and on the way back.
-	thinner [2]samples[float64]
+	// rates are on the way out and on the way back.
+	rates [2]stretches
 }
 
 // samples keeps the first few that it is given.
 type samples[T any] struct {
-	of [agreeing + 2]T
+	of [max(agreeing, gaugedRounds)]T
 	n  int
 }
 
@@ -97,8 +95,8 @@ func (s *Survey) Compare(now time.Duration, y, home wire.Topic, fare Fare) (f Fi
 		switch {
 		case ours.answered() && theirs.answered():
 			t.rounds++
-			s.addDelay(&t, ours, theirs, nearest, farther)
-			t.addRates(ours, theirs, fare)
+			t.addDelay(ours, theirs, nearest, farther)
+			t.addRates(ours, theirs)
 		case ours.answered() && s.missed(now, ours, nearest, -farther, &f.Due):
 			t.lastWon = t.lastWon || t.rounds == 0
 			t.rounds, t.wins = t.rounds+1, t.wins+1
@@ -106,6 +104,9 @@ func (s *Survey) Compare(now time.Duration, y, home wire.Topic, fare Fare) (f Fi
 			t.rounds, t.losses = t.rounds+1, t.losses+1
 		}
 		ours, theirs = nil, nil
+	}
+	if fare.Reliable { // a probe waits behind its own connection's media and resends, which is no fault of the relay's
+		return Finding{Known: nearest != 0 && homeNearest != 0, Longer: farther}
 	}
 	t.findDelay(&f)
 	t.findLoss(&f)
@@ -137,26 +138,21 @@ func (s *Survey) missed(now time.Duration, answered *trip, least, farther time.D
 	return now >= at
 }
 
-// addDelay takes a round that both relays answered. The access link may have stalled between the two replies, so the
-// second's counts as later only by their usual difference, or for as long as the first's other replies went on coming.
-func (s *Survey) addDelay(t *tally, ours, theirs *trip, least, farther time.Duration) {
-	if t.longer.n == agreeing {
+// addDelay takes a round that both relays answered. The access link may have stalled between the two replies, and that time is not the
+// route's. Where it has a queue, that swings, so it takes more to hint at anything.
+func (t *tally) addDelay(ours, theirs *trip, least, farther time.Duration) {
+	if t.longer.n >= agreeing {
 		return
 	}
-	longer, flowed := ours.probe.back-theirs.probe.back, ours.probe.back
-	for i := range s.trips {
-		if o := &s.trips[i]; o.relay == ours.relay && o.probe.back < theirs.probe.back {
-			flowed = max(flowed, o.probe.back)
-		}
-	}
-	credible, swing := min(farther, ours.probe.back-flowed)-quickGap, (ours.took()-least)/2
+	longer, swing := ours.probe.back-theirs.probe.back, (ours.took()-least)/2
+	credible := min(farther, longer+theirs.probe.stalled-ours.probe.stalled)
 	if min(ours.took(), theirs.took()) >= heldBack {
 		longer = 2 * (ours.probe.there - theirs.probe.there)
 		credible, swing = longer, 0
 	}
 	if t.longer.n == 0 {
 		t.seemed = longer + swing
-		t.queued = theirs.size == 0 && longer+swing < farther-leastQueue
+		t.queued = theirs.size == 0 && farther < 2*leastQueue && longer+swing < farther-leastQueue
 	}
 	t.longer.add(max(longer, credible))
 }
@@ -166,7 +162,7 @@ func (t *tally) findDelay(f *Finding) {
 	if t.longer.n == 0 {
 		return
 	}
-	f.Longer, f.Known = slices.Max(t.longer.of[:t.longer.n]), t.longer.n == agreeing
+	f.Longer, f.Known = slices.Max(t.longer.of[:min(t.longer.n, agreeing)]), t.longer.n >= agreeing
 	if !f.Known {
 		f.Longer = max(f.Longer, 0)
 	}
@@ -190,60 +186,4 @@ func (t *tally) findLoss(f *Finding) {
 	if t.rounds < settledRounds {
 		f.Lacks = Probes
 	}
-}
-
-func (t *tally) addRates(ours, theirs *trip, fare Fare) {
-	for way, stretch := range [...]func(*trip) (time.Duration, bool){(*trip).out, (*trip).home} {
-		a, knownA := stretch(ours)
-		b, knownB := stretch(theirs)
-		if knownA && knownB {
-			t.thinner[way].add(fare.thinner(float64(ours.size), a, b))
-		}
-	}
-}
-
-// thinner is the price of a leg that stretches a Gauge by so much, less the home's. That is at least as wide as its media finds it.
-func (f Fare) thinner(size float64, stretch, home time.Duration) float64 {
-	quicker, slower := max(min(stretch, home), 0), max(stretch, home)
-	switch {
-	case slower-quicker < max(leastStretch, time.Duration(leastWider*float64(quicker))):
-		return 0
-	case stretch > home:
-		return thinness(f.rateOf(size, stretch), f.rateOf(size, home))
-	}
-	return -thinness(max(f.rateOf(size, home), f.Rate), f.rateOf(size, stretch))
-}
-
-// rateOf is that of a leg which stretches a Gauge by so much, as far as the party has a use for it.
-func (f Fare) rateOf(size float64, stretch time.Duration) float64 {
-	return min(size/max(stretch, wire.ClockStep).Seconds(), f.wanted())
-}
-
-func (t *tally) findRate(f *Finding, fare Fare) {
-	if fare.Rate == 0 {
-		return
-	}
-	if t.thinner[0].n < agreeing {
-		f.Lacks = Gauges
-	}
-	out, hintedOut := agreed(t.thinner[0])
-	back, hintedBack := agreed(t.thinner[1])
-	hinted := hintedOut || hintedBack
-	if f.Thinner = max(out, back, 0) + min(out, back, 0); f.Thinner != 0 {
-		return
-	}
-	if thin, _ := fare.regret(); thin > hint && (t.queued || hinted) {
-		f.Hints = Gauges
-	}
-}
-
-// agreed returns the price that three samples agree on, or all but one of more, and whether the newest is well under 0.
-func agreed(s samples[float64]) (price float64, hinted bool) {
-	prices, hinted := s.of[:s.n], s.n > 0 && s.of[0] < -hint
-	if s.n < agreeing {
-		return 0, hinted
-	}
-	slices.Sort(prices)
-	spare := (s.n - 1) / agreeing
-	return max(prices[spare], 0) + min(prices[s.n-1-spare], 0), hinted
 }

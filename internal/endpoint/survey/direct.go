@@ -11,20 +11,27 @@ import (
 // That path crosses the peer's access link too, so the relay is the better way only if the peer finds the same of its own leg.
 func (s *Survey) Bypass(now time.Duration, home wire.Topic, fare Fare) (f Finding) {
 	var t tally
+	expected, variance := 0.0, 0.0 // of the probes lost, were they as lossy as the path
 	for i := len(s.trips) - 1; i >= 0 && s.trips[i].sent >= now-memory; i-- {
-		switch trip := &s.trips[i]; {
-		case trip.relay != home:
-		case trip.answered():
-			if t.rounds++; t.longer.n < agreeing && trip.took() < heldBack {
-				// Only a probe that was sent since the path turned late shows that the access link is not the cause.
-				t.longer.add(min(trip.took()-min(fare.Trip, trip.direct.trip), 0))
+		trip := &s.trips[i]
+		if trip.relay != home || !trip.answered() && trip.sent >= s.reached {
+			continue
+		}
+		// The path must have done badly both then and now, or the access link may have changed in between.
+		then := trip.direct
+		passes := 1 - min(fare.Loss, float64(then.loss))
+		lost := 1 - passes*passes
+		if t.rounds, expected, variance = t.rounds+1, expected+lost, variance+lost*(1-lost); !trip.answered() {
+			t.losses++
+			continue
+		}
+		if trip.took() < heldBack {
+			t.longer.add(min(trip.took()-min(fare.Trip, then.trip), 0))
+		}
+		for way, size := 0, float64(trip.size); way < len(t.rates); way++ {
+			if by, known := trip.ownStretch(way); known && fare.Rate[way] > 0 {
+				t.rates[way].add(stretch{size, by, time.Duration(size / max(fare.Rate[way], float64(then.rate[way])) * float64(time.Second))})
 			}
-			if stretch, known := trip.out(); known && fare.Up > 0 {
-				direct := max(fare.Up, trip.direct.rate)
-				t.thinner[0].add(-thinness(direct, fare.rateOf(float64(trip.size), stretch)/(1+leastWider/2)))
-			}
-		case trip.sent < s.reached:
-			t.rounds, t.losses = t.rounds+1, t.losses+1
 		}
 	}
 	if t.longer.n > 0 {
@@ -32,10 +39,8 @@ func (s *Survey) Bypass(now time.Duration, home wire.Topic, fare Fare) (f Findin
 	}
 	t.findDelay(&f)
 	t.findRate(&f, fare)
-	// A probe crosses the leg twice.
-	expected, rounds := 1-(1-fare.Loss)*(1-fare.Loss), float64(t.rounds)
-	switch spared := expected*rounds - float64(t.losses); {
-	case spared >= sureLoss*math.Sqrt(rounds*expected*(1-expected)) && t.rounds >= agreeing:
+	switch spared, rounds := expected-float64(t.losses), float64(t.rounds); {
+	case spared > sureLoss*math.Sqrt(variance):
 		f.Lossier = -spared / rounds
 	case LossPrice*spared/2 > 2*hint*rounds:
 		f.Hints = max(f.Hints, Probes)

@@ -13,16 +13,18 @@ const (
 	// probeBytes is a Probe on the wire, and about its reply.
 	probeBytes = 49 + wire.IPOverhead
 	// A Gauge takes gaugeLasts of the leg in use. That stands out from jitter, and delays no frame by much.
-	gaugeLasts = 0.010
+	gaugeLasts = 0.012
 	leastGauge = 250
-	// unknownRate is assumed of a leg that no media measures.
-	unknownRate = 500_000 / 8
+	// unknownRate is assumed of a leg that no media measures: the floor.
+	unknownRate = 150_000 / 8
 
 	// A party with a regret of 1 or more spends watchShare of its rate on each kind of round, and one with less spends less.
 	// Under leastRegret it spends nothing.
 	watchShare  = 0.0075
 	leastRegret = 0.1
 	watchGap    = 250 * time.Millisecond
+	// A route that is the bottleneck mostly shows by its queue, so Gauges that nothing hints at are gaugesRarer still.
+	gaugesRarer = 3
 	// While a round hints at something, the next follows after quickGap, and takes at most quickShare of the rate.
 	quickGap   = 50 * time.Millisecond
 	quickShare = 0.2
@@ -71,7 +73,7 @@ func (p *Pace) Follow(now time.Duration, f Fare) {
 func (p *Pace) Next(f Fare, need Need) (at time.Duration, size int) {
 	rate, rest := f.regret()
 	gauge := min(max(int(gaugeLasts*f.rate()), leastGauge), wire.BaseDatagram)
-	probes, gauges := p.probed+f.watchGap(0, rest), p.gauged+f.watchGap(gauge, rate)
+	probes, gauges := p.probed+f.watchGap(0, rate+rest), p.gauged+gaugesRarer*f.watchGap(gauge, rate)
 	if need == Gauges {
 		gauges = max(p.probed+quickGap, p.gauged+f.takes(gauge, quickShare))
 	}
@@ -84,9 +86,9 @@ func (p *Pace) Next(f Fare, need Need) (at time.Duration, size int) {
 	return max(probes, p.spent-saved), 0
 }
 
-// Spend notes a round with Gauges of the given size, or none.
-func (p *Pace) Spend(now time.Duration, f Fare, size int) {
-	p.spent = max(p.spent, now) + f.takes(size, goodShare+(poorShare-goodShare)*min(f.Regret(), 1))
+// Spend notes a round to so many relays, with Gauges of the given size or none.
+func (p *Pace) Spend(now time.Duration, f Fare, relays, size int) {
+	p.spent = max(p.spent, now) + f.takes(size, goodShare+(poorShare-goodShare)*min(f.Regret(), 1))*time.Duration(relays)/(Width+1)
 	if p.probed, p.owed = now, max(p.owed-1, 0); size > 0 {
 		p.gauged = now
 	}
@@ -95,13 +97,10 @@ func (p *Pace) Spend(now time.Duration, f Fare, size int) {
 // rate is what the shares are of.
 func (f Fare) rate() float64 {
 	const most = 2_500_000 / 8 // that a party sends
-	switch {
-	case f.Rate == 0:
+	if !f.Measured() {
 		return unknownRate
-	case f.Allowed > 0:
-		return min(f.Rate, f.Allowed, most)
 	}
-	return min(f.Rate, most)
+	return min(Least(Least(f.Rate[Up], f.Rate[Down]), Least(f.Allowed[Up], f.Allowed[Down])), most)
 }
 
 // takes is how long a round lasts at a share of the rate.
@@ -116,7 +115,7 @@ func (f Fare) takes(size int, share float64) time.Duration {
 // watchGap is the wait between rounds that nothing hints at.
 func (f Fare) watchGap(size int, regret float64) time.Duration {
 	if regret < leastRegret {
-		return math.MaxInt64 / 2
+		return time.Hour
 	}
 	share := watchShare * min(regret, 1)
 	if f.Metered {

@@ -22,13 +22,15 @@ const (
 	// memory holds four routine rounds, and mostTrips 40 quick ones.
 	memory    = 8 * time.Second
 	mostTrips = 120
+	// A peer that is heard at all leaves no longer gap than longestGap.
+	longestGap = 110 * time.Millisecond
 )
 
 // A timing is when a reply came, or 0, and when its request got to the relay, by the relay's clock.
-// It was the nth packet to come.
+// The lane had until then brought so many bytes, and been stalled for so long in all.
 type timing struct {
-	back, there time.Duration
-	nth         uint32
+	back, there, stalled time.Duration
+	bytes                uint32
 }
 
 // A trip is one relay's part of a round.
@@ -41,7 +43,8 @@ type trip struct {
 	probe, gauge, echo timing
 	// direct is how a direct path fared when it was sent.
 	direct struct {
-		rate float64
+		rate [2]float32
+		loss float32
 		trip time.Duration
 	}
 }
@@ -49,28 +52,23 @@ type trip struct {
 func (t *trip) answered() bool      { return t.probe.back != 0 }
 func (t *trip) took() time.Duration { return t.probe.back - t.sent }
 
-// out is how far the Gauge fell behind the Probe on the way out, where nothing can come between them.
-func (t *trip) out() (stretch time.Duration, known bool) {
-	return t.gauge.there - t.probe.there, t.answered() && t.gauge.back != 0
-}
-
-// home is the same for the two replies on the way back. A packet that came between them would count as the route's doing, so that spoils it.
-func (t *trip) home() (stretch time.Duration, known bool) {
-	adjacent := t.gauge.back != 0 && t.echo.nth == t.gauge.nth+1
-	return t.echo.back - t.gauge.back, adjacent && t.gauge.back-t.sent < heldBack
-}
-
 // A Survey is one party's recent rounds. Times must be over 0. The zero value is ready.
 type Survey struct {
 	trips []trip // oldest first
 	// reached is when the newest trip that has been answered was sent.
 	reached time.Duration
-	// came counts all the packets that have come.
-	came uint32
+	// came counts the bytes of all the packets that have come, the last at cameAt. stalled adds up the long gaps between them.
+	came            uint32
+	cameAt, stalled time.Duration
 }
 
 // Came notes any packet that has come by the lane. Call it before Probed or Gauged.
-func (s *Survey) Came() { s.came++ }
+func (s *Survey) Came(now time.Duration, size int) {
+	if gap := now - s.cameAt; gap > longestGap {
+		s.stalled += gap
+	}
+	s.came, s.cameAt = s.came+uint32(size+wire.IPOverhead), now
+}
 
 // Sent notes a Probe, and the size of the Gauge behind it, or 0. Those of one instant are a round, and must all be of one lane.
 func (s *Survey) Sent(now time.Duration, relay wire.Topic, counter uint32, size int, fare Fare) {
@@ -80,13 +78,13 @@ func (s *Survey) Sent(now time.Duration, relay wire.Topic, counter uint32, size 
 	}
 	s.trips = append(slices.Delete(s.trips, 0, old), trip{relay: relay, size: uint16(size), counter: counter, sent: now})
 	t := &s.trips[len(s.trips)-1]
-	t.direct.rate, t.direct.trip = fare.Up, fare.Trip
+	t.direct.rate, t.direct.loss, t.direct.trip = [2]float32{float32(fare.Rate[Up]), float32(fare.Rate[Down])}, float32(fare.Loss), fare.Trip
 }
 
 // Probed takes the reply to a Probe, with the relay's clock.
 func (s *Survey) Probed(now time.Duration, relay wire.Topic, counter uint32, clock time.Duration) {
 	if t := s.find(relay, counter); t != nil && !t.answered() {
-		t.probe, s.reached = timing{now, clock, s.came}, max(s.reached, t.sent)
+		t.probe, s.reached = timing{now, clock, s.stalled, s.came}, max(s.reached, t.sent)
 	}
 }
 
@@ -102,7 +100,7 @@ func (s *Survey) Gauged(now time.Duration, relay wire.Topic, counter uint32, clo
 	}
 	awaited := reply.back == 0
 	if awaited {
-		*reply = timing{now, clock, s.came}
+		*reply = timing{now, clock, s.stalled, s.came}
 	}
 	return awaited
 }
