@@ -1,6 +1,8 @@
 package route
 
 import (
+	"slices"
+
 	"github.com/harborline/harborline/internal/endpoint/seat"
 	"github.com/harborline/harborline/internal/endpoint/survey"
 )
@@ -34,4 +36,12 @@ func (o *owner) Fare() (*seat.Lane, survey.Fare) {
 		fare.Trip = max(fare.Trip-r.peer(in.Far.Lane.Slot()).where.nearest(), seat.CounterStep)
 	}
 	return &in.near.Lane, fare
+}
+
+// bypasses reports that a peer finds a relay better than the direct path: it says so, or its plan has already left that.
+func (p *peer) bypasses() bool {
+	uses := func(direct bool) bool {
+		return p.has(func(w *path) bool { return w.peerUses != 0 && w.relay == nil == direct })
+	}
+	return uses(false) && !uses(true) || slices.ContainsFunc(p.where.lanes[:], func(l farLane) bool { return l.bypasses })
 }

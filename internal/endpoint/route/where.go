@@ -24,6 +24,8 @@ const (
 //	run(8) version(varint) lanes(1)
 //	for each lane:  life(1) flags(1) rtt(1) local public
 //	for each relay: id address flags(1) longer(1) loss(1)
+//
+// A party that offers feature.Legs says more, in bits of the flags that others ignore.
 type where struct {
 	run     uint64
 	version uint32

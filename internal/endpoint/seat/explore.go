@@ -124,44 +124,67 @@ func (s *Seats) needs(y *Relay) survey.Need {
 	return f.Lacks
 }
 
-// explore sends a round, if one is due, to the home and to the relays that might be better: first those that something hints at, and
-// then each in turn, the near ones oftener. One that is too far to be worth it, whatever its route, is left out.
-func (s *Seats) explore(send func(wire.Datagram)) {
-	x, home := s.explorer, s.order[0]
-	if ready := x.lane != nil && s.call.Begun && !s.searching(); !ready || x.Awaited() >= mostAwaited {
-		return
-	}
-	type prospect struct {
-		*Relay
-		need survey.Need
-		due  float64
-		far  bool
-	}
-	var room [maxRelays]prospect
-	prospects, need := room[:0], x.bypass.hints
+// A prospect is a relay that might be better than the home.
+type prospect struct {
+	*Relay
+	need   survey.Need
+	detour time.Duration
+}
+
+// prospects appends them to list. One that is too far to be worth it, whatever its route, is left out.
+func (s *Seats) prospects(list []prospect) []prospect {
+	x := s.explorer
 	for _, y := range s.order[1:] {
-		detour := max(s.tabled(y, home), 0)
+		detour := max(s.tabled(y, s.order[0]), 0)
 		if !s.welcomes(y) || survey.DelayPrice*detour.Seconds() > max(x.fare.Regret(), urgentFrom) {
 			continue
 		}
-		if f := x.about(y); f.Known {
+		if f := x.about(y); f.Known { // however slow it was, it may have healed
 			detour = min(max(f.Longer, 0), detour+8*evenDetour)
 		}
-		p := prospect{y, s.needs(y), float64(min(s.Now-y.surveyed, time.Minute)) / float64(evenDetour+detour), detour > 2*evenDetour}
-		prospects, need = append(prospects, p), max(need, p.need)
+		list = append(list, prospect{y, s.needs(y), detour})
+	}
+	return list
+}
+
+// overdue is for how long a prospect has been left out of rounds of a kind. Time passes slower for a far one.
+func (p prospect) overdue(now time.Duration, gauges bool) float64 {
+	last := p.surveyed
+	if gauges {
+		last = p.gauged
+	}
+	return float64(min(now-last, time.Minute)) / float64(evenDetour+p.detour)
+}
+
+// explore sends a round, if one is due, to the home and the likeliest prospects: first those that something hints at, and then each in turn.
+func (s *Seats) explore(send func(wire.Datagram)) {
+	x := s.explorer
+	if ready := x.lane != nil && s.call.Begun && !s.searching(); !ready || x.Awaited() >= mostAwaited {
+		return
+	}
+	var room [maxRelays]prospect
+	prospects, hinted := s.prospects(room[:0]), survey.Nothing
+	for _, p := range prospects {
+		hinted = max(hinted, p.need)
+	}
+	need := max(hinted, x.bypass.hints)
+	if slices.ContainsFunc(x.found, func(f finding) bool { return f.Queued > x.pace.Gauged() }) {
+		need = survey.Gauges
 	}
 	at, size := x.pace.Next(x.fare, need)
 	if alone := len(prospects) == 0 && x.fare.Trip == 0; alone || !s.Reached(at) || !s.mayAsk() {
 		return
 	}
-	slices.SortStableFunc(prospects, func(a, b prospect) int { return cmp.Or(cmp.Compare(b.need, a.need), cmp.Compare(b.due, a.due)) })
-	round := append(make([]*Relay, 0, survey.Width+1), home)
+	slices.SortStableFunc(prospects, func(a, b prospect) int {
+		return cmp.Or(cmp.Compare(b.need, a.need), cmp.Compare(b.overdue(s.Now, size > 0), a.overdue(s.Now, size > 0)))
+	})
+	// The first packet is the likeliest to find room in a queue, or tokens in a bucket. With the home first, that never moves a call.
+	round := append(make([]*Relay, 0, survey.Width+1), s.order[0])
 	for _, p := range prospects[:min(len(prospects), survey.Width)] {
-		if idle := p.far && p.need < need; !idle { // a near one may turn out to be better still
+		if near := p.detour <= 2*evenDetour; near || p.need == hinted { // a near one may turn out to be better still
 			round = append(round, p.Relay)
 		}
 	}
-	// The first packet is the likeliest to find room in a queue, or tokens in a bucket. With the home first, that never moves a call.
 	for _, y := range round {
 		s.survey(y, size, send)
 	}
@@ -184,6 +207,7 @@ func (s *Seats) survey(y *Relay, size int, send func(wire.Datagram)) {
 		x.Sent(s.Now, y.topic(), k.counter, 0, x.fare)
 		return
 	}
+	y.gauged = s.Now
 	x.Sent(s.Now, y.topic(), k.counter, size+wire.IPOverhead, x.fare)
 	s.request(y, k, wire.Gauge{Cookie: k.cookie, Size: size, Echo: x.fare.WantsEcho()}, send)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/harborline/internal/endpoint/survey"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
@@ -118,11 +119,17 @@ func (s *Seats) measure(v *View, y *Relay, old []View) (promising bool) {
 	if s.explorer.describe(v, y, home); !v.Measured {
 		return false
 	}
+	// That a relay is nearer would draw the call, so it is not said until any fault of its route would have shown.
+	b, f := s.bargain(y), s.explorer.about(y)
+	if untried := f.Lacks != survey.Nothing && !b.urgent(); untried && f.Longer < -margin {
+		v.Measured, v.Longer, v.Loss, v.Thin = false, 0, 0, 0
+		return false
+	}
 	if was := Find(old, v.ID); was != nil && was.Measured && old[0].ID == home.ID() {
 		sameDelay := (v.Longer - was.Longer).Abs() < margin/2+was.Longer.Abs()/8
 		if sameDelay && math.Abs(v.fault()-was.fault()) < urgentFrom/2 {
 			v.Longer, v.Loss, v.Thin = was.Longer, was.Loss, was.Thin
 		}
 	}
-	return y != home && s.bargain(y).gain > 0
+	return y != home && b.gain > 0
 }

@@ -45,6 +45,8 @@ type Finding struct {
 	Lossier, Thinner float64
 	// Hints is set while the newest rounds favour the relay more than the finding does. Lacks is set until it would have shown any fault.
 	Hints, Lacks Need
+	// Queued, unless it is 0, is when the newest round was sent, in which the home's route had a queue of its own. That is a reason to gauge any relay.
+	Queued time.Duration
 	// Due, unless it is 0, is when a reply that is awaited will count as missed.
 	Due time.Duration
 }
@@ -57,9 +59,9 @@ type tally struct {
 	// longer is by how much the first's round trip was, and seemed the same with no allowance for stalls, for the newest.
 	longer samples[time.Duration]
 	seemed time.Duration
-	// queued says that in the newest, which had no Gauges, the second's probe met a queue that the first's did not. Only
+	// queued is when the newest was sent, if it had no Gauges and the second's probe met a queue that the first's did not. Only
 	// relays that are about as near can show that, since their replies meet the same queue on the way back.
-	queued bool
+	queued time.Duration
 	// rates are on the way out and on the way back.
 	rates [2]stretches
 }
@@ -152,7 +154,9 @@ func (t *tally) addDelay(ours, theirs *trip, least, farther time.Duration) {
 	}
 	if t.longer.n == 0 {
 		t.seemed = longer + swing
-		t.queued = theirs.size == 0 && farther < 2*leastQueue && longer+swing < farther-leastQueue
+		if theirs.size == 0 && farther < 2*leastQueue && t.seemed < farther-leastQueue {
+			t.queued = theirs.sent
+		}
 	}
 	t.longer.add(max(longer, credible))
 }

@@ -86,6 +86,9 @@ func (p *Pace) Next(f Fare, need Need) (at time.Duration, size int) {
 	return max(probes, p.spent-saved), 0
 }
 
+// Gauged is when the last round with Gauges went.
+func (p *Pace) Gauged() time.Duration { return p.gauged }
+
 // Spend notes a round to so many relays, with Gauges of the given size or none.
 func (p *Pace) Spend(now time.Duration, f Fare, relays, size int) {
 	p.spent = max(p.spent, now) + f.takes(size, goodShare+(poorShare-goodShare)*min(f.Regret(), 1))*time.Duration(relays)/(Width+1)

@@ -7,9 +7,9 @@ import (
 
 // Prices are the plan's: natural logs of one receiver's bitrate, for one frame.
 const (
-	// Each second of delay costs DelayPrice, and all packets being lost would cost LossPrice.
+	// Each second of delay costs DelayPrice, and all packets being lost would cost LossPrice: 3 for the frames, and 1.4 for the room that repair takes.
 	DelayPrice = 2.0
-	LossPrice  = 3.0
+	LossPrice  = 3 + 1.4
 	// Sharpness is what a sharp picture is worth besides its bitrate.
 	Sharpness = 1.1
 	// OverheadKbps is what audio and headers take of a link.

@@ -1,7 +1,7 @@
 package survey
 
 import (
-	"math"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/protocol/wire"
@@ -68,17 +68,18 @@ func (s stretch) thinner(way int, fare Fare) float64 {
 	}
 }
 
-// agreed returns as much of that as the newest n rounds all show, one way.
-func (t *tally) agreed(way, n int, fare Fare) float64 {
+// agreed returns as much of that as the newest rounds all show, one way. To count against a move, all but one are enough.
+func (t *tally) agreed(way int, fare Fare) float64 {
 	s := &t.rates[way]
-	if s.n < n {
+	if s.n < gaugedRounds {
 		return 0
 	}
-	least, most := math.Inf(1), math.Inf(-1)
-	for _, m := range s.of[:n] {
-		least, most = min(least, m.thinner(way, fare)), max(most, m.thinner(way, fare))
+	var prices [gaugedRounds]float64
+	for i, m := range s.of[:gaugedRounds] {
+		prices[i] = m.thinner(way, fare)
 	}
-	return max(least, 0) + min(most, 0)
+	slices.Sort(prices[:])
+	return max(prices[1], 0) + min(prices[gaugedRounds-1], 0)
 }
 
 // hints reports that the newest round shows the home to be thinner, or all those before it.
@@ -102,10 +103,15 @@ func (t *tally) findRate(f *Finding, fare Fare) {
 	if t.rates[Up].n < gaugedRounds {
 		f.Lacks = Gauges
 	}
-	up, down := t.agreed(Up, gaugedRounds, fare), t.agreed(Down, gaugedRounds, fare)
+	up, down := t.agreed(Up, fare), t.agreed(Down, fare)
 	f.Thinner = max(up, down, 0) + min(up, down, 0)
-	hinted := t.hints(Up, fare) || t.hints(Down, fare)
-	if thin, _ := fare.regret(); f.Thinner == 0 && (hinted || t.queued && thin > hint) {
+	if f.Thinner != 0 {
+		return
+	}
+	if t.hints(Up, fare) || t.hints(Down, fare) {
 		f.Hints = Gauges
+	}
+	if thin, _ := fare.regret(); thin > hint {
+		f.Queued = t.queued
 	}
 }
