@@ -56,7 +56,7 @@ func shaper(r *Rig) {
 		}
 		tbf, w := fmt.Sprintf("root tbf rate %dkbit burst %d limit %d", kbps, burst, limit), wide
 		run("sh", "-ec", fmt.Sprintf("tc qdisc replace dev near%d %s", p.link, tbf))
-		p.inside("tc qdisc replace dev wan%d %s", p.link, tbf)
+		p.inside("tc qdisc replace dev eth%d %s", p.link, tbf)
 		w.Loss = loss
 		p.Set(w, w)
 	}
@@ -185,19 +185,19 @@ func handover(r *Rig) {
 		sleep(7)
 		r.spell("handover", 5, hit, func(p *Party, on bool) {
 			h := links[p][round%2]
-			route := fmt.Sprintf("ip route replace default via %s dev wan%d metric %[2]d", h.gateway(), h.link)
+			route := fmt.Sprintf("ip route replace default via %s dev eth%d metric %[2]d", h.gateway(), h.link)
 			switch way := round / 2 % 3; {
 			case way == 0:
 				verb := []string{"delete", "add"}[bit(on)]
 				run("nft", fmt.Sprintf("%[1]s element ip outside mute { %[2]s }; %[1]s element ip outside deaf { %[2]s }", verb, h.Addr))
 			case way == 1 && on:
-				h.inside("ip link set wan%d down", h.link)
+				h.inside("ip link set eth%d down", h.link)
 			case way == 1:
-				h.inside("ip link set wan%d up; %s", h.link, route)
+				h.inside("ip link set eth%d up; %s", h.link, route)
 			case on:
-				h.inside("ip address flush dev wan%d", h.link)
+				h.inside("ip address flush dev eth%d", h.link)
 			default:
-				h.inside("ip address add %s/30 dev wan%d; %s", h.Addr, h.link, route)
+				h.inside("ip address add %s/30 dev eth%d; %s", h.Addr, h.link, route)
 			}
 		})
 	}

@@ -85,7 +85,7 @@ func newLink(pid string, net int, w *Weather, log record) *Host {
 	n := hosts.Add(1)
 	addr := func(i int64) string { return fmt.Sprintf("10.%d.%d.%d", net, n/64, n%64*4+i) }
 	h := &Host{Addr: addr(2), pid: pid, link: n, enter: []string{"nsenter", "--target", pid, "--net"}}
-	near, far := fmt.Sprint("near", n), fmt.Sprint("wan", n)
+	near, far := fmt.Sprint("near", n), fmt.Sprint("eth", n) // a TUN of any other name is taken for a VPN, which rules out a second network
 	if w == nil {
 		run("ip", "link", "add", near, "type", "veth", "peer", "name", far)
 	} else {
