@@ -93,7 +93,7 @@ func files(r *Rig) {
 	}
 	steady, group, restarting, sleeping := calls[0], calls[1], calls[2], calls[3]
 	sleep(5)
-	unlucky, spared := r.Record(steady[0].Call), r.Record(restarting[0].Call)
+	unlucky, spared := r.Record(steady[0].Call, began), r.Record(restarting[0].Call, began)
 	sleep(6)
 	r.harmRelays(1)
 	for i, seconds := range []float64{4, 22} {
@@ -108,7 +108,7 @@ func files(r *Rig) {
 		sleep(12)
 	}
 	r.Hit("kill", unlucky)
-	next := r.Record(steady[0].Call)
+	next := r.Record(steady[0].Call, began)
 	group[1].Hangup()
 	sleep(20)
 	r.Hit("term", next)

@@ -11,12 +11,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"github.com/harborline/harborline/backend"
 )
 
-// Record starts `harborline record` in a call, under a name of its own.
-func (r *Rig) Record(call string) *Node {
-	claims := backend.Claims{Call: call, Recorder: true}
+// Record starts `harborline record` for the visit that began at since, under a name of its own.
+func (r *Rig) Record(call string, since time.Time) *Node {
+	claims := backend.Claims{Call: call, Recorder: true, Since: jwt.NewNumericDate(since)}
 	claims.Subject = fmt.Sprint("recorder", r.runs.Add(1))
 	n := &Node{Host: r.device("clean").Host, Name: call + "." + claims.Subject, rig: r}
 	n.args = []string{r.Binary, "record", "--url", r.URL(), "--region", "east", "--outbox", filepath.Join(r.Dir, "outboxes", n.Addr),
