@@ -51,6 +51,28 @@ func TestARouteIntoADeviceThatLeadsNowhereBarsTheOtherNetworks(t *testing.T) {
 	p.usesOnly("lo")
 }
 
+func TestASecondNetworkIsKeptWhereNoVPNRulesItOut(t *testing.T) {
+	for name, script := range map[string]string{
+		"only the coordinators are in a tunnel": "ip link add tun0 type veth peer name far; ip addr add 10.8.0.2/24 dev tun0; ip link set far up; ip link set tun0 up; ip route add 198.18.0.0/24 dev tun0",
+		"only reserved addresses are discarded": "ip route add blackhole 192.0.2.0/24",
+	} {
+		t.Run(name, func(t *testing.T) {
+			need.Fix(t, "LC1")
+			p := newPhone(t)
+			p.sh(script)
+			p.space.Do(func() error {
+				found := (&Access{Networks: AnyOf{}, Coordinators: []string{faraway.String()}}).List()
+				for _, want := range []string{"lte", "wifi"} {
+					if !slices.ContainsFunc(found, func(i Interface) bool { return i.Name == want }) {
+						t.Errorf("%s may lead to a relay, and is not among %v", want, found)
+					}
+				}
+				return nil
+			})
+		})
+	}
+}
+
 func TestWithNoTableToReadTheRouteIsFoundByItsSource(t *testing.T) {
 	p := newPhone(t)
 	p.sh("ip link add utun3 type veth peer name far; ip addr add 10.8.0.2/24 dev utun3; ip link set far up; ip link set utun3 up; ip route add 198.18.0.0/24 dev utun3")
