@@ -50,6 +50,6 @@ And a reload that the backend vouched for hid the break from a later arrival tha
 - Tokens from separate runs of `token --since 10m` differ, and so split too.
 - Somebody who comes while all the others are out of reach is now recorded, in another file. Before, the recorder left them out.
 - Two tolerances remain, in `errand.go`. They compare a claim with the recorder's own, to decide when to stop and what to warn of, and put nobody in a file.
-- Nothing shows a new patient in front of a device that stays in the call, or a backend that gives two visits one time. With equal claims, as in the examples, a device that sleeps and wakes stays in the file too.
+- Nothing shows a new patient in front of a device that stays in the call, or a backend that gives two visits one time. With equal claims, a device that sleeps and wakes stays in the file too, if the recorder has a claim: see [the check](bugs/leaks-checked.md).
 - Somebody who waits alone shares a file with the first who joins them, unless their claims differ.
 - `mix` takes one file, and does not join the parts of a visit.
