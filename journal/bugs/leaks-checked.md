@@ -22,14 +22,14 @@ The examples could also have stopped vouching at all. Then an interpreter's arri
 ## What held
 
 - **Recordings,** with a new cluster and parties, and with those of `2af154d0`: a new stay under the same name and token, both crashing and dialling again, a recorder that is paused across the change,
-  one who waits alone and is replaced, and a vouched return. Sleeps of 14 s split with both releases, and of 75, 200 and 340 s with the new.
+  one who waits alone and is replaced, and a vouched return. Sleeps of 14 s split with both releases, and of 75, 200 and 340 s with the new. So did, with the new, a removal and a change of patients while the coordinator restarted.
 - **VPNs:** a name server on the bare network or in the tunnel, a server left outside, a tunnel for the servers alone, and `doctor`.
 - **The bucket,** on a real MinIO that `2af154d0` had filled. With versions and no rule, the expired files went for good. One that was deleted by mistake kept its version until it expired.
   Another folder's versions, and a stranger's object in ours, were left. With a rule of seven days, no version went. With versions suspended, the earlier ones went too.
 - **The first scripts** for the VPN, the certificate, webhooks, one name, the address's share, Kubernetes, the bucket's host, the claim and FFmpeg 9.0.2, whose picture was back 23 s after a hitch of 1.5 s.
   That of the restore has the old manual's commands built in, so `deploy/manual_linux_test.go` stood in for it.
 
-The pages and the muted nurse, files' names, blur in reports and chrony in a container were only read. So were removals, and restarts of coordinators, during a recording.
+The pages and the muted nurse, files' names, blur in reports and chrony in a container were only read.
 
 ## Still open
 
