@@ -98,9 +98,14 @@ func writeVideo(now, captured float64, id uint32) {
 	encodings = encodings[:0]
 }
 
+// writeAudio returns the most kbit/s that the track's next frame should have, or 0 for no limit.
+//
 //go:wasmexport writeAudio
-func writeAudio(now, captured float64, id uint32) {
-	writerOf(id).WriteAudio(duration(now), duration(captured), input)
+func writeAudio(now, captured float64, id uint32) (kbps float64) {
+	if writerOf(id).WriteAudio(duration(now), duration(captured), input); id != 0 {
+		return 0
+	}
+	return party.AudioOrder(duration(now)).Kbps
 }
 
 // want may find that the party has just left, which the page will hear.

@@ -55,8 +55,10 @@ type Peer struct {
 	Doubt            Doubt
 
 	State event.State
-	Mark  Mark
-	Mail  *messages.Mailbox
+	// PausedFrom is why it sends us no picture, and PausedTo why we send it none, as the application last heard.
+	PausedFrom, PausedTo event.Shortage
+	Mark                 Mark
+	Mail                 *messages.Mailbox
 	// AwaitsKeys says that the sender does not have this peer yet.
 	AwaitsKeys bool
 
@@ -102,6 +104,8 @@ type Run struct {
 	// Sources and Wants are the last that came by it, and Asked the wants that we last put in it.
 	Sources      *body.Sources
 	Wants, Asked body.Wants
+	// Paused is why it last said that it sends no picture, and ToldPaused why we last said so.
+	Paused, ToldPaused event.Shortage
 	// Curbed marks the last of those that lowered its limit by over half.
 	Curbed uint64
 	// Decoders are what it last said that it has, and ToldDecoders what we last said.

@@ -40,6 +40,8 @@ func (s *Sender) tellDecision(now time.Duration, slot wire.Slot) {
 	d.Path, d.RepairRatio, d.Why = path.Name(), s.planner.Repair(&s.situation, slot), s.planner.Why(&s.situation, slot)
 	if s.abandoned(slot) {
 		d.Why = "no path"
+	} else if p.shortage != "" {
+		d.Why = "paused"
 	} else if s.files.held.Has(slot) && d.VideoKbps > 0.8*s.situation.Receivers[slot].Enough {
 		d.Why = "file"
 	} else if s.allowed[slot] < min(1.1*max(d.VideoKbps, frame.MinKbps), frame.MaxKbps) {

@@ -254,6 +254,9 @@ func (s *Sender) enough(v *picture, to flight.Set) float64 {
 // bitrate is what to order for a layer of a picture, or 0 for no frame.
 func (s *Sender) bitrate(now time.Duration, v *picture, layer int) float64 {
 	p := &v.parts[layer]
+	if now < s.short.thinnedUntil { // not even a frame in vain
+		return 0
+	}
 	if p.Kbps == 0 || v.Paused(now.Seconds(), layer, p.to) || v.Backlog(layer) {
 		return 0
 	}

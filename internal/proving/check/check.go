@@ -157,7 +157,7 @@ func (c *checker) call() {
 			streams = append(streams, s)
 			c.orderAndDeadline(s)
 			c.real(s)
-			c.captures(s)
+			c.captures(s, p.video)
 			c.keptSilent(s)
 			c.ledgers(s)
 			c.paths(s)

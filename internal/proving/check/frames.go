@@ -68,7 +68,12 @@ func (c *checker) real(s *stream) {
 }
 
 // captures holds the sender to the media model, so that it chooses neither when frames are made nor how big.
-func (c *checker) captures(s *stream) {
+// Sound may be thinner only in a half second in which the camera made nothing.
+func (c *checker) captures(s, camera *stream) {
+	pictured := map[int]bool{}
+	for _, from := range camera.captures {
+		pictured[int(2*from.t)] = pictured[int(2*from.t)] || from.Bytes > 0
+	}
 	slack := 0.02 + float64(len(s.unwritten()))/s.rate // a window need not last whole ticks
 	still := felt(s.sender.Media.Still)
 	for _, from := range s.captures {
@@ -79,7 +84,8 @@ func (c *checker) captures(s *stream) {
 		if math.Abs(s.filmed(from.t)-n/s.rate) > slack+0.0005*n/s.rate { // the most that a clock drifts
 			c.breaks("accounted", "%v: frame %d was not captured at its tick", s, from.Frame)
 		}
-		possible := from.Bytes == media.AudioBytes
+		thinned := from.Bytes >= media.ThinnestAudio && from.Bytes < media.AudioBytes
+		possible := from.Bytes == media.AudioBytes || thinned && !pictured[int(2*from.t)]
 		if s.kind == video {
 			size := float64(from.Bytes) / from.cost()
 			possible = size <= largestFrame && (size >= smallestFrame || size >= smallestStill && still.touch(span{from.t, from.t + tick}))

@@ -26,7 +26,7 @@ func (s Script) capture(ctx context.Context, call *harborline.Call, source *medi
 		late := time.Since(captured) > missedAfter
 		// Writing fails only if the call has, and Hangup will say why.
 		if tick == media.AudioTick(audio) {
-			call.WriteAudio(captured, s.hear(source, audio, late, recorded))
+			call.WriteAudio(captured, s.hear(source, audio, call.AudioOrder(), late, recorded))
 			audio++
 		} else {
 			s.see(call, source, video, late, recorded)
@@ -35,12 +35,12 @@ func (s Script) capture(ctx context.Context, call *harborline.Call, source *medi
 	}
 }
 
-func (s Script) hear(source *media.Source, n uint32, late bool, recorded ticks) (data []byte) {
+func (s Script) hear(source *media.Source, n uint32, order harborline.AudioOrder, late bool, recorded ticks) (data []byte) {
 	if n < recorded[harborline.Audio.String()] {
 		return nil
 	}
 	if !late {
-		data = source.Audio(n)
+		data = media.Thinned(source.Audio(n), order)
 	}
 	s.Log.Audio(record.TrueTime(s.Start)+media.AudioTick(n), n, data)
 	return data

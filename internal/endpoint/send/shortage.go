@@ -1,0 +1,135 @@
+package send
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/harborline/harborline/internal/endpoint/body"
+	"github.com/harborline/harborline/internal/endpoint/event"
+	"github.com/harborline/harborline/internal/endpoint/flight"
+	"github.com/harborline/harborline/internal/endpoint/forecast"
+	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/endpoint/plan"
+	"github.com/harborline/harborline/internal/protocol/wire"
+)
+
+// This file is how the picture gives way to sound, whatever has run short. See journal/sound-first.md.
+
+// soundApart keeps thin sound away from any picture. Sound is the first to have its room back, which also tries the link.
+const soundApart = 520 * time.Millisecond
+
+// A queue of hurtingQueue is in the sound's way. A jam on the way back holds up news that is heldNews later than usual.
+// A trial that meets strainingLoss is taken to have met a policer.
+const hurtingQueue, heldNews, strainingLoss = 0.1, 0.2, 0.15
+
+// shortages are what keeps pictures from any receiver, and what that has meant for the sound.
+type shortages struct {
+	// held is as Hold was last told.
+	held event.Shortage
+	// sound is for all whose path is thin, since one upload may serve them. It is zero if there are none.
+	sound plan.Sound
+	// No picture is made until thinnedUntil, and no sound thinned until picturedUntil.
+	thinnedUntil, picturedUntil time.Duration
+}
+
+// Hold pauses every picture for a reason of the caller's, until it is called with none.
+func (s *Sender) Hold(why event.Shortage) { s.short.held = why }
+
+// Shortage says why a receiver is sent no picture, or is zero. It is not known of one that there is no path to.
+func (s *Sender) Shortage(slot wire.Slot) (_ event.Shortage, known bool) {
+	return s.peers[slot].shortage, s.situation.Audience.Has(slot)
+}
+
+// followShortages takes new forecasts.
+func (s *Sender) followShortages(now time.Duration) {
+	s.situation.Paused, s.short.sound = 0, plan.Sound{}
+	for slot := range s.situation.Audience.All {
+		p, why := &s.peers[slot], s.short.held
+		s.followThinness(now.Seconds(), slot)
+		if p.thin.tooThin() {
+			why = cmp.Or(why, event.ThinLink)
+		}
+		if p.thin.paused() {
+			sound := plan.SoundFor(p.thin.room)
+			s.short.sound = plan.Sound{Kbps: min(cmp.Or(s.short.sound.Kbps, sound.Kbps), sound.Kbps), Frames: max(s.short.sound.Frames, sound.Frames)}
+		}
+		if why != "" || p.thin.paused() || now < s.short.thinnedUntil {
+			s.situation.Paused |= flight.Only(slot)
+		}
+		p.shortage = why
+	}
+}
+
+func (s *Sender) followThinness(now forecast.Seconds, slot wire.Slot) {
+	p, path := &s.peers[slot], s.peers[slot].usable[s.planner.To[slot].Path]
+	if p.thin.began == 0 {
+		if p.thin.began = now; s.opening.doubts(path, p.trip) {
+			p.thin.doubt(now, guessedFor+4*max(path.Length, path.Delay.Seconds()))
+		}
+	}
+	r := s.read(now, slot, path)
+	p.thin.follow(now, r)
+	s.opening.over = s.opening.over || r.heard > p.thin.began && !p.thin.paused()
+}
+
+func (s *Sender) read(now forecast.Seconds, slot wire.Slot, p *flight.Path) reading {
+	up, down := p.Legs()
+	up = cmp.Or(up, down)
+	r := reading{level: min(width(up), width(down)), usual: min(up.Usual, down.Usual), heard: p.HeardOf()}
+	if r.jammed = s.log.Jammed(now, slot) && down.Age > down.Promptest+heldNews; r.jammed {
+		back := s.log.Back(now, slot)
+		r.thinBack = back.Fall == 1 && back.To < pauseUnder
+	}
+	policed := max(up.Policer, down.Policer) > 0 && r.level < pauseUnder
+	r.hurts = p.Queued() > hurtingQueue || policed || r.jammed
+	r.strains = p.Queued() > hurtingQueue/2 || p.Loss() > strainingLoss
+	return r
+}
+
+// bundle is how many ticks of sound share a packet to a receiver. On a long path there is time for fewer.
+func (s *Sender) bundle(slot wire.Slot, by *flight.Path) int {
+	if !s.peers[slot].thin.paused() {
+		return 1
+	}
+	return min(s.short.sound.Frames, 1+int((plan.Deadline-by.Transit)/2/plan.AudioInterval))
+}
+
+// AudioOrder says how to encode the microphone's next frame. There is one encoding for everybody, so it is thinned only if nobody has room for more.
+func (s *Sender) AudioOrder(now time.Duration) frame.AudioOrder {
+	if now < s.short.picturedUntil {
+		return frame.AudioOrder{}
+	}
+	for slot := range s.situation.Audience.All {
+		if !s.peers[slot].thin.paused() {
+			return frame.AudioOrder{}
+		}
+	}
+	if kbps := s.short.sound.Kbps; kbps > 0 && kbps < plan.FullSoundKbps {
+		s.short.thinnedUntil = now + soundApart
+	}
+	return frame.AudioOrder{Kbps: s.short.sound.Kbps}
+}
+
+// A thin path gets a train of thinTrain bytes, which take at most thinProbeShare of it. As it widens they come oftener.
+const thinTrain, thinProbeShare = 360, 0.08
+
+// probeThin looks for a thin path's return.
+func (s *Sender) probeThin(at forecast.Seconds, slot wire.Slot, p *flight.Path) {
+	const onTheWire = thinTrain + 3*body.Overhead
+	switch to := &s.peers[slot]; to.thin.stage {
+	case doubted:
+		if p.TrainAt < to.thin.began {
+			s.train(at, slot, p, probeBytes)
+		}
+	case thin:
+		hoped := min(max(p.Level(), p.Rate()), resumeFrom)
+		if resting := at < to.thin.since+to.thin.wait; !resting && p.Clear(hurtingQueue/2) && at-p.TrainAt >= onTheWire/(thinProbeShare*hoped) {
+			s.train(at, slot, p, thinTrain)
+		}
+	case tried:
+		if spare := to.thin.trial(at) - s.short.sound.Rate() - plan.ControlRate; spare > 0 && at >= to.paddedUntil {
+			to.paddedUntil = max(to.paddedUntil, at-plan.Interval) + onTheWire/spare
+			s.pad(at, slot, p, onTheWire-body.Overhead)
+		}
+	}
+}

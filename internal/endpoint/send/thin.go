@@ -1,0 +1,170 @@
+package send
+
+import (
+	"math"
+
+	"github.com/harborline/harborline/internal/endpoint/forecast"
+)
+
+const ( // see journal/sound-first.md
+	// Under pauseUnder, the few frames that fit take the sound's place. The picture comes back from resumeFrom, where most of the floor fits.
+	pauseUnder, resumeFrom = 158_000 / 8, 200_000 / 8
+	// A path is paused once it has been thin for thinFor, which outlasts most of a radio's fades. For one that was never wider, knownThinFor is enough.
+	thinFor, knownThinFor = 2.0, 0.2
+	// It must also have hurt the sound within hurtMemory. Jitter alone can make a path read thin.
+	hurtMemory = 1.0
+	// A leg's queue shows in the packets that are sent lateBy after its fall.
+	lateBy = 0.2
+	// A picture has come back for good once it has stood for stands.
+	stands = 5.0
+	// A trial's rate grows by trialGrowth natural logs a second. One that fails is followed by firstRest, and by twice as long each time, up to longestRest.
+	trialGrowth, firstRest, longestRest = 0.3, 4.0, 16.0
+	// A wide path's first news comes within firstNewsIn.
+	firstNewsIn = 0.45
+	// Sound has unknownRoom on a thin path that is yet to be measured, and leastRoom while a queue holds up the news of that.
+	// While it is not hurt, its room grows by soundGrowth natural logs a second.
+	unknownRoom, leastRoom, soundGrowth = 75_000 / 8, 35_000 / 8, 0.2
+)
+
+// A reading is what the news says of a path.
+type reading struct {
+	// level and usual are the rates of its thinner leg, lately and over several seconds.
+	level, usual forecast.Rate
+	// heard is when the newest packet was sent that there is news of.
+	heard forecast.Seconds
+	// hurts says that a queue or a policer is in the sound's way, and strains that a trial is about to make it so.
+	hurts, strains bool
+	// jammed says that the way back holds up the news, and thinBack that it is too thin for a picture. Such a link is often thin both ways.
+	jammed, thinBack bool
+}
+
+func (r reading) thin() bool { return r.level < pauseUnder || r.thinBack }
+
+// rate errs high, since a leg reads low while it drains.
+func (r reading) rate() forecast.Rate { return min(max(r.level, r.usual), 1.5*r.level) }
+
+// A stage is how far a path is from carrying a picture.
+type stage uint8
+
+const (
+	// roomy paths carry one.
+	roomy stage = iota
+	// doubted paths are new, and are measured first: see opening.
+	doubted
+	// thin paths carry only sound, and short trains that would show their return.
+	thin
+	// tried paths are padded up to the picture's rate, slowly enough to stop before the sound suffers. A shaper's bucket passes trains, but not that.
+	tried
+)
+
+// A thinness follows whether a receiver's path has room for a picture beside the sound.
+type thinness struct {
+	// The stage began at since. A doubt lasts for wait at most, and thinness for that long at least.
+	stage       stage
+	since, wait forecast.Seconds
+	// It was first followed at began, and last at at.
+	began, at forecast.Seconds
+	// The path has read thin since thinSince, or does not if that is 0. It last hurt the sound at hurtAt.
+	thinSince, hurtAt forecast.Seconds
+	// proven says that it has carried a picture for good, and shaped that it may be behind a bucket.
+	proven, shaped bool
+	// room is the rate that sound can count on during a pause.
+	room forecast.Rate
+}
+
+// paused reports that the path carries no picture, and tooThin that this is more than a doubt.
+func (t *thinness) paused() bool  { return t.stage != roomy }
+func (t *thinness) tooThin() bool { return t.stage >= thin }
+
+func (t *thinness) hurt(now forecast.Seconds) bool { return t.hurtAt > 0 && now-t.hurtAt < hurtMemory }
+
+// trial is the rate to pad a tried path up to.
+func (t *thinness) trial(now forecast.Seconds) forecast.Rate {
+	return min(t.room*math.Exp(trialGrowth*(now-t.since)), resumeFrom)
+}
+
+// doubt holds the picture back until the path is measured, or for as long as its news should take.
+func (t *thinness) doubt(now, patience forecast.Seconds) {
+	t.stage, t.since, t.wait, t.room = doubted, now, patience, unknownRoom
+}
+
+func (t *thinness) follow(now forecast.Seconds, r reading) {
+	if r.hurts {
+		t.hurtAt = now
+	}
+	// However late news is, it can show that only the way back is thin.
+	if cleared := r.heard > t.thinSince+lateBy && !r.strains; r.level >= pauseUnder && (cleared || !r.jammed) {
+		t.thinSince = 0
+	}
+	if r.thin() && t.thinSince == 0 {
+		t.thinSince = now
+	}
+	switch t.stage {
+	case roomy:
+		t.followRoomy(now, r)
+	case doubted:
+		t.followDoubted(now, r)
+	case thin:
+		t.followThin(now, r)
+	case tried:
+		t.followTried(now, r)
+	}
+	t.at = now
+}
+
+func (t *thinness) followRoomy(now forecast.Seconds, r reading) {
+	stood := r.heard > max(t.since, t.began)+stands
+	if stood && t.thinSince == 0 {
+		t.proven, t.shaped, t.wait = true, false, 0
+	}
+	patience := thinFor
+	if r.usual < pauseUnder || r.heard <= t.began || t.since > 0 && !stood {
+		patience = knownThinFor
+	}
+	if t.thinSince > 0 && now-t.thinSince > patience && t.hurt(now) {
+		t.shaped = t.shaped || t.proven && !stood
+		t.pause(now, r)
+	}
+}
+
+func (t *thinness) followDoubted(now forecast.Seconds, r reading) {
+	switch {
+	case r.thin():
+		t.pause(now, r)
+	case r.heard > t.began, now > t.since+t.wait && !r.jammed:
+		*t = thinness{began: t.began}
+	case r.jammed, now > t.since+firstNewsIn:
+		t.room = leastRoom
+	}
+}
+
+func (t *thinness) pause(now forecast.Seconds, r reading) {
+	if t.stage, t.since, t.wait, t.room = thin, now, 0, r.level; r.level >= pauseUnder {
+		t.room = leastRoom
+	}
+}
+
+func (t *thinness) followThin(now forecast.Seconds, r reading) {
+	wide := r.level >= resumeFrom && r.heard > t.since+t.wait
+	switch {
+	case r.hurts:
+		t.room, t.shaped = min(t.room, r.rate()), t.shaped || !t.proven && r.level < pauseUnder
+	case wide && t.shaped:
+		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)
+	case wide:
+		t.stage, t.since = roomy, now
+	case !t.shaped || r.level < resumeFrom:
+		t.room = max(t.room, min(t.room*math.Exp(soundGrowth*(now-t.at)), r.rate(), pauseUnder))
+	}
+}
+
+func (t *thinness) followTried(now forecast.Seconds, r reading) {
+	switch {
+	case r.hurts || r.strains:
+		const overshoot = 1.5 // by the time that its news has come
+		t.stage, t.room = thin, t.trial(now)/overshoot
+		t.since, t.wait = now, min(max(2*t.wait, firstRest), longestRest)
+	case t.trial(r.heard) == resumeFrom:
+		t.stage, t.since = roomy, now
+	}
+}
