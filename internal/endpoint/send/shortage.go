@@ -50,7 +50,7 @@ func (s *Sender) followShortages(now time.Duration) {
 			why = cmp.Or(why, event.ThinLink)
 		}
 		if p.thin.paused() {
-			sound := plan.SoundFor(p.thin.room)
+			sound := p.thin.sound(now.Seconds())
 			s.short.sound = plan.Sound{Kbps: min(cmp.Or(s.short.sound.Kbps, sound.Kbps), sound.Kbps), Frames: max(s.short.sound.Frames, sound.Frames)}
 		}
 		if why != "" || p.thin.paused() || now < s.short.thinnedUntil {
@@ -62,10 +62,8 @@ func (s *Sender) followShortages(now time.Duration) {
 
 func (s *Sender) followThinness(now forecast.Seconds, slot wire.Slot) {
 	p, path := &s.peers[slot], s.peers[slot].usable[s.planner.To[slot].Path]
-	if p.thin.began == 0 {
-		if p.thin.began = now; s.opening.doubts(path, p.trip) {
-			p.thin.doubt(now, guessedFor+4*max(path.Length, path.Delay.Seconds()))
-		}
+	if p.thin.began = cmp.Or(p.thin.began, now); p.thin.untouched(now) && s.opening.doubts(path, p.trip) {
+		p.thin.doubt(now, guessedFor+4*max(path.Length, path.Delay.Seconds()))
 	}
 	r := s.read(now, slot, path)
 	p.thin.follow(now, r)
@@ -75,13 +73,14 @@ func (s *Sender) followThinness(now forecast.Seconds, slot wire.Slot) {
 func (s *Sender) read(now forecast.Seconds, slot wire.Slot, p *flight.Path) reading {
 	up, down := p.Legs()
 	up = cmp.Or(up, down)
-	r := reading{level: min(width(up), width(down)), usual: min(up.Usual, down.Usual), heard: p.HeardOf()}
+	r := reading{last: min(up.Last, down.Last), level: min(width(up), width(down)), usual: min(up.Usual, down.Usual), heard: p.HeardOf()}
 	if r.jammed = s.log.Jammed(now, slot) && down.Age > down.Promptest+heldNews; r.jammed {
 		back := s.log.Back(now, slot)
 		r.thinBack = back.Fall == 1 && back.To < pauseUnder
 	}
 	policed := max(up.Policer, down.Policer) > 0 && r.level < pauseUnder
 	r.hurts = p.Queued() > hurtingQueue || policed || r.jammed
+	r.backlog = p.Queued() > plan.Deadline-p.Transit
 	r.strains = p.Queued() > hurtingQueue/2 || p.Loss() > strainingLoss
 	return r
 }
@@ -122,8 +121,8 @@ func (s *Sender) probeThin(at forecast.Seconds, slot wire.Slot, p *flight.Path) 
 			s.train(at, slot, p, probeBytes)
 		}
 	case thin:
-		hoped := min(max(p.Level(), p.Rate()), resumeFrom)
-		if resting := at < to.thin.since+to.thin.wait; !resting && p.Clear(hurtingQueue/2) && at-p.TrainAt >= onTheWire/(thinProbeShare*hoped) {
+		hoped, clear := min(max(p.Level(), p.Rate()), resumeFrom), p.Queued() < hurtingQueue/2 && at-to.thin.hurtAt > hurtingQueue
+		if resting := at < to.thin.since+to.thin.wait; !resting && clear && at-p.TrainAt >= onTheWire/(thinProbeShare*hoped) {
 			s.train(at, slot, p, thinTrain)
 		}
 	case tried:

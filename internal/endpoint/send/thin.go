@@ -4,36 +4,40 @@ import (
 	"math"
 
 	"github.com/harborline/harborline/internal/endpoint/forecast"
+	"github.com/harborline/harborline/internal/endpoint/plan"
 )
 
 const ( // see journal/sound-first.md
 	// Under pauseUnder, the few frames that fit take the sound's place. The picture comes back from resumeFrom, where most of the floor fits.
 	pauseUnder, resumeFrom = 158_000 / 8, 200_000 / 8
-	// A path is paused once it has been thin for thinFor, which outlasts most of a radio's fades. For one that was never wider, knownThinFor is enough.
-	thinFor, knownThinFor = 2.0, 0.2
+	// A path is paused once it has been thin for thinFor. That outlasts a radio's fades, in which the plan does better frame by frame.
+	// For one that has never carried a picture, or that has just been given it back, knownThinFor is enough.
+	thinFor, knownThinFor = 5.0, 0.3
 	// It must also have hurt the sound within hurtMemory. Jitter alone can make a path read thin.
 	hurtMemory = 1.0
 	// A leg's queue shows in the packets that are sent lateBy after its fall.
 	lateBy = 0.2
-	// A picture has come back for good once it has stood for stands.
-	stands = 5.0
+	// A path has carried a picture once that has stood for stands. One that was sooner thin again, at its last rate to within sameRate, is behind a bucket.
+	stands, sameRate = 1.5, 1.4
 	// A trial's rate grows by trialGrowth natural logs a second. One that fails is followed by firstRest, and by twice as long each time, up to longestRest.
 	trialGrowth, firstRest, longestRest = 0.3, 4.0, 16.0
 	// A wide path's first news comes within firstNewsIn.
 	firstNewsIn = 0.45
 	// Sound has unknownRoom on a thin path that is yet to be measured, and leastRoom while a queue holds up the news of that.
-	// While it is not hurt, its room grows by soundGrowth natural logs a second.
+	// While it is not hurt, its room grows by soundGrowth natural logs a second, and otherwise falls as fast.
 	unknownRoom, leastRoom, soundGrowth = 75_000 / 8, 35_000 / 8, 0.2
 )
 
 // A reading is what the news says of a path.
 type reading struct {
-	// level and usual are the rates of its thinner leg, lately and over several seconds.
-	level, usual forecast.Rate
+	// last, level and usual are the rates of its thinner leg: by the last news, lately, and over several seconds.
+	last, level, usual forecast.Rate
 	// heard is when the newest packet was sent that there is news of.
 	heard forecast.Seconds
 	// hurts says that a queue or a policer is in the sound's way, and strains that a trial is about to make it so.
 	hurts, strains bool
+	// backlog says that the queue is so long that no sound is in time.
+	backlog bool
 	// jammed says that the way back holds up the news, and thinBack that it is too thin for a picture. Such a link is often thin both ways.
 	jammed, thinBack bool
 }
@@ -66,10 +70,14 @@ type thinness struct {
 	began, at forecast.Seconds
 	// The path has read thin since thinSince, or does not if that is 0. It last hurt the sound at hurtAt.
 	thinSince, hurtAt forecast.Seconds
-	// proven says that it has carried a picture for good, and shaped that it may be behind a bucket.
-	proven, shaped bool
+	// proven says that it has ever carried a picture, standing that it does now, and shaped that it seems to be behind a bucket.
+	proven, standing, shaped bool
+	// shown is the rate at which it last drained a queue during a pause.
+	shown forecast.Rate
 	// room is the rate that sound can count on during a pause.
 	room forecast.Rate
+	// It has leastRoom until drainsUntil, so that a backlog drains.
+	drainsUntil forecast.Seconds
 }
 
 // paused reports that the path carries no picture, and tooThin that this is more than a doubt.
@@ -78,10 +86,20 @@ func (t *thinness) tooThin() bool { return t.stage >= thin }
 
 func (t *thinness) hurt(now forecast.Seconds) bool { return t.hurtAt > 0 && now-t.hurtAt < hurtMemory }
 
+func (t *thinness) sound(now forecast.Seconds) plan.Sound {
+	if now < t.drainsUntil {
+		return plan.SoundFor(leastRoom)
+	}
+	return plan.SoundFor(t.room)
+}
+
 // trial is the rate to pad a tried path up to.
 func (t *thinness) trial(now forecast.Seconds) forecast.Rate {
 	return min(t.room*math.Exp(trialGrowth*(now-t.since)), resumeFrom)
 }
+
+// untouched reports that the path is so new that a doubt would still save its link from the picture.
+func (t *thinness) untouched(now forecast.Seconds) bool { return t.since == 0 && now < t.began+lateBy }
 
 // doubt holds the picture back until the path is measured, or for as long as its news should take.
 func (t *thinness) doubt(now, patience forecast.Seconds) {
@@ -91,6 +109,9 @@ func (t *thinness) doubt(now, patience forecast.Seconds) {
 func (t *thinness) follow(now forecast.Seconds, r reading) {
 	if r.hurts {
 		t.hurtAt = now
+	}
+	if r.backlog && r.level < pauseUnder {
+		t.drainsUntil = now + lateBy
 	}
 	// However late news is, it can show that only the way back is thin.
 	if cleared := r.heard > t.thinSince+lateBy && !r.strains; r.level >= pauseUnder && (cleared || !r.jammed) {
@@ -112,17 +133,28 @@ func (t *thinness) follow(now forecast.Seconds, r reading) {
 	t.at = now
 }
 
+// asBefore reports that the path carries just what it did when it last drained a queue.
+func (t *thinness) asBefore(r reading) bool {
+	return r.last < sameRate*t.shown && t.shown < sameRate*r.last
+}
+
+// probation reports that the picture has come back to a thin path that never had one, and may have been fooled by a bucket.
+func (t *thinness) probation() bool { return t.stage == roomy && t.shown > 0 && !t.proven }
+
 func (t *thinness) followRoomy(now forecast.Seconds, r reading) {
-	stood := r.heard > max(t.since, t.began)+stands
-	if stood && t.thinSince == 0 {
-		t.proven, t.shaped, t.wait = true, false, 0
+	if r.heard > max(t.since, t.began)+stands && t.thinSince == 0 && !r.hurts {
+		t.proven, t.standing, t.shaped = true, true, false
+	}
+	if t.asBefore(r) && r.hurts && !t.standing {
+		t.pause(now, r)
+		t.shaped, t.room = true, t.shown
+		return
 	}
 	patience := thinFor
-	if r.usual < pauseUnder || r.heard <= t.began || t.since > 0 && !stood {
+	if !t.standing {
 		patience = knownThinFor
 	}
 	if t.thinSince > 0 && now-t.thinSince > patience && t.hurt(now) {
-		t.shaped = t.shaped || t.proven && !stood
 		t.pause(now, r)
 	}
 }
@@ -132,14 +164,20 @@ func (t *thinness) followDoubted(now forecast.Seconds, r reading) {
 	case r.thin():
 		t.pause(now, r)
 	case r.heard > t.began, now > t.since+t.wait && !r.jammed:
-		*t = thinness{began: t.began}
+		t.stage, t.since, t.wait = roomy, now, 0
 	case r.jammed, now > t.since+firstNewsIn:
 		t.room = leastRoom
 	}
 }
 
 func (t *thinness) pause(now forecast.Seconds, r reading) {
-	if t.stage, t.since, t.wait, t.room = thin, now, 0, r.level; r.level >= pauseUnder {
+	t.stage, t.since, t.wait, t.standing = thin, now, 0, false
+	switch {
+	case r.level < pauseUnder:
+		t.room = r.level
+	case t.proven:
+		t.room = unknownRoom
+	default:
 		t.room = leastRoom
 	}
 }
@@ -147,20 +185,23 @@ func (t *thinness) pause(now forecast.Seconds, r reading) {
 func (t *thinness) followThin(now forecast.Seconds, r reading) {
 	wide := r.level >= resumeFrom && r.heard > t.since+t.wait
 	switch {
+	case r.hurts && min(r.last, r.level) >= resumeFrom && !r.jammed: // a bucket would be down to its rate
+		t.shaped, t.wait = false, 0
+	case r.hurts && r.level < pauseUnder:
+		t.room, t.shown = max(min(t.room*math.Exp(-soundGrowth*(now-t.at)), r.rate()), leastRoom), r.rate()
 	case r.hurts:
-		t.room, t.shaped = min(t.room, r.rate()), t.shaped || !t.proven && r.level < pauseUnder
 	case wide && t.shaped:
 		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)
 	case wide:
 		t.stage, t.since = roomy, now
 	case !t.shaped || r.level < resumeFrom:
-		t.room = max(t.room, min(t.room*math.Exp(soundGrowth*(now-t.at)), r.rate(), pauseUnder))
+		t.room = max(t.room, min(t.room*math.Exp(soundGrowth*(now-t.at)), r.level, r.usual, pauseUnder))
 	}
 }
 
 func (t *thinness) followTried(now forecast.Seconds, r reading) {
 	switch {
-	case r.hurts || r.strains:
+	case r.strains && r.last < pauseUnder, r.jammed && r.thinBack:
 		const overshoot = 1.5 // by the time that its news has come
 		t.stage, t.room = thin, t.trial(now)/overshoot
 		t.since, t.wait = now, min(max(2*t.wait, firstRest), longestRest)
