@@ -81,8 +81,8 @@ func (p *Picture) encodings() []harborline.Encoding {
 	return p.layers
 }
 
-// AudioKbps is the most that the microphone's next frame should have, or 0 for no limit. Ask once for each tick, or never.
-func (c *Call) AudioKbps() float64 { return c.call.AudioOrder().Kbps }
+// AudioOrder returns the most kbit/s that the microphone's next frame should have, or 0 for no limit. Ask once for each tick, or never.
+func (c *Call) AudioOrder() float64 { return c.call.AudioOrder().Kbps }
 
 // WriteAudio is WriteVideo for the microphone, 50 times a second.
 func (c *Call) WriteAudio(captured int64, data []byte) error {

@@ -35,12 +35,12 @@ func hl_orders(h C.hl_call, out *C.hl_order, count *C.size_t) C.hl_code {
 	}, unsafe.Pointer(out), unsafe.Pointer(count))
 }
 
-//export hl_audio_kbps
-func hl_audio_kbps(h C.hl_call, kbps *C.double) C.hl_code {
+//export hl_audio_order
+func hl_audio_order(h C.hl_call, kbps *C.double) C.hl_code {
 	if kbps != nil {
 		*kbps = 0
 	}
-	return do(h, func(c *phone.Call) { *kbps = C.double(c.AudioKbps()) }, unsafe.Pointer(kbps))
+	return do(h, func(c *phone.Call) { *kbps = C.double(c.AudioOrder()) }, unsafe.Pointer(kbps))
 }
 
 //export hl_write_video

@@ -30,7 +30,7 @@ static void misuse_handle(uint64_t h)
 	size_t count;
 	WRONG(hl_accepted(h, 0)), WRONG(hl_id(h, &text)), WRONG(hl_party(h, &text)), WRONG(hl_hangup(h, 0, &text)), WRONG(hl_close(h));
 	WRONG(hl_orders(h, orders, &count)), WRONG(hl_write_video(h, 0, NULL, 0)), WRONG(hl_write_audio(h, 0, NULL, 0));
-	WRONG(hl_audio_kbps(h, &(double){0}));
+	WRONG(hl_audio_order(h, &(double){0}));
 	WRONG(hl_read(h, 0, &frame)), WRONG(hl_ask_for_key(h, "x")), WRONG(hl_next_event(h, 0, &text)), WRONG(hl_roster(h, &text));
 	WRONG(hl_set_state(h, 0, 0, 0)), WRONG(hl_send(h, NULL, 0)), WRONG(hl_set_metered(h, "x", 0)), WRONG(hl_vouch(h, 0, 0)), WRONG(hl_drops(h, &text));
 	hl_track track;
@@ -153,7 +153,7 @@ static void talk(atomic_int *said)
 	static uint8_t data[HL_MAX_VIDEO_BYTES];
 	memset(data, 't', sizeof(data));
 	double most = -1;
-	MUST(hl_audio_kbps(call, &most));
+	MUST(hl_audio_order(call, &most));
 	assert(most >= 0 && most <= 32);
 	int sounds = played[0] + 100, pictures = played[1] + 60, beats = played[2] + 100;
 	for (int64_t start = hl_now(), heard = 0, seen = 0; played[0] < sounds || played[1] < pictures || played[2] < beats || !*said; usleep(2000)) {

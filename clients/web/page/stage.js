@@ -3,9 +3,9 @@ import {$, element, setText} from './dom.js';
 
 /** @typedef {import('../src/index.js').Party} Party */
 /** @typedef {Pick<Party, 'freeze'>} Source */
-/** @typedef {Pick<Party, 'displayName' | 'muted' | 'cameraOff' | 'screen' | 'reachable' | 'frozen' | 'speaking'>} Shown */
+/** @typedef {Pick<Party, 'displayName' | 'muted' | 'cameraOff' | 'screen' | 'reachable' | 'frozen' | 'paused' | 'speaking'>} Shown */
 
-const PLAIN = {muted: false, cameraOff: false, screen: false, reachable: true, frozen: false, speaking: false};
+const PLAIN = {muted: false, cameraOff: false, screen: false, reachable: true, frozen: false, paused: /** @type {const} */ (''), speaking: false};
 
 /** @type {Map<object, Tile>} */
 const tiles = new Map();
@@ -62,9 +62,10 @@ const self = new Tile($('self'), () => freeze('camera'));
  * A picture that has stopped is covered, so that nobody takes it for live.
  * @param {Shown} party
  */
-function coverOf({reachable, cameraOff, frozen}) {
+function coverOf({reachable, cameraOff, frozen, paused}) {
   if (!reachable) return 'Connection lost';
   if (cameraOff) return 'Camera is off';
+  if (paused) return paused == 'link' ? 'Sound only: the connection is too slow for a picture' : 'Sound only, for now';
   return frozen ? 'Waiting for the picture…' : '';
 }
 

@@ -1,113 +1,78 @@
 package send
 
 import (
-	"math"
-	"slices"
+	"cmp"
 	"time"
 
-	"github.com/harborline/harborline/internal/endpoint/flight"
 	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/route"
 	"github.com/harborline/harborline/internal/protocol/wire"
 )
 
-// Joining takes a few kB, which queue on a thin link. So a network is in doubt if the first firstTrips round trips to its nearest
-// relay differ by unevenTrips, and one was slowTrip longer than the network's quickest. Only firstServers are followed.
-const (
-	firstTrips, firstServers = 4, 8
-	unevenTrips, slowTrip    = 20 * time.Millisecond, 70 * time.Millisecond
+// This file is what setting a call up shows of its links. A picture that starts on a guess fills a thin link for seconds before
+// any news comes. So a path is measured first if either party's link has been slow with the few kB that setting up takes.
+// All this needs Controller.WaryStart.
+
+const ( // see journal/sound-first.md
+	// Joining takes joinTrips round trips, and slowJoin more at 150 kbit/s. More than stalledJoin is no thin link, but an outage.
+	joinTrips             = 3
+	slowJoin, stalledJoin = 150 * time.Millisecond, 2500 * time.Millisecond
+	// At that rate, a greeting takes slowGreeting longer to come back than probes do, which are far smaller.
+	slowGreeting = 70 * time.Millisecond
 )
 
-// The other party's is in doubt if our greeting took slowGreeting longer to come back than probes, which are far smaller, would have.
-const slowGreeting = 70 * time.Millisecond
-
-// An opening is what joining has shown of our networks. A picture that starts on a guess would fill a thin link for seconds before any news came.
+// An opening is how our own joining went.
 type opening struct {
-	ways  []trips
-	pairs [wire.LanesPerParty]pairs
-	// over says that some path has since been measured.
-	over bool
+	// first is the first round trip by the slowest network, which began with the join. A relay is first asked once that has ended.
+	first route.RoundTrip
+	// slow says that it took long, until some path has been measured. Over says that it has ended.
+	slow, over bool
+	// nearest and farthest bound the first round trips to relays.
+	nearest, farthest time.Duration
 	// greeted is until when the budget for greeting each party is spent.
 	greeted [wire.MaxParties]forecast.Seconds
 }
 
-// trips are the first by one network to one relay, or to the mirrors.
-type trips struct {
-	network, relay string
-	count          int
-	least, most    time.Duration
-}
-
-// Timed takes a round trip to a relay, or to a mirror.
+// Timed takes a round trip to a relay, or to a coordinator's mirror.
 func (s *Sender) Timed(t route.RoundTrip) {
-	o, took := &s.opening, t.Returned-t.Sent
-	if o.over {
+	o := &s.opening
+	if !s.Controller.WaryStart {
 		return
 	}
-	i := slices.IndexFunc(o.ways, func(w trips) bool { return w.network == t.Network && w.relay == t.Relay })
-	if i < 0 && len(o.ways) < firstServers {
-		o.ways = append(o.ways, trips{t.Network, t.Relay, 1, took, took})
-	} else if i >= 0 && o.ways[i].count < firstTrips {
-		w := &o.ways[i]
-		w.count, w.least, w.most = w.count+1, min(w.least, took), max(w.most, took)
+	if took := t.Returned - t.Sent; t.Relay != "" && t.Sent < o.first.Sent+stalledJoin {
+		o.nearest, o.farthest = min(cmp.Or(o.nearest, took), took), max(o.farthest, took)
 	}
-}
-
-// pairs follows how far apart a relay's first packets arrive by one lane. Greetings often come two at once.
-type pairs struct {
-	relay string
-	// The last one had clock in its stamp, and arrived at at.
-	clock uint32
-	at    time.Duration
-	// stretched says that two have come at a thin link's rate, and quick that two have come much faster.
-	stretched, quick bool
-}
-
-// Arrived takes any authentic packet from a party, of so many bytes on the wire.
-func (s *Sender) Arrived(now time.Duration, by route.Path, stamp wire.Stamp, bytes int) {
-	const leastBytes, stretch = 150, 3 // a smaller one takes too little time to tell from jitter
-	if s.opening.over || by.Relay == "" {
-		return
+	slower := t.Network != o.first.Network && t.Returned-t.Sent > o.first.Returned-o.first.Sent
+	switch {
+	case o.over:
+	case t.Relay == "" && (o.first.Returned == 0 || slower):
+		o.first = t
+	case t.Relay != "":
+		excess := t.Sent - o.first.Sent - joinTrips*(o.first.Returned-o.first.Sent)
+		o.over, o.slow = true, o.first.Returned != 0 && excess > slowJoin && excess < stalledJoin
 	}
-	p := &s.opening.pairs[by.Near.Lane%wire.LanesPerParty]
-	if gap := now - p.at; p.at != 0 && bytes >= leastBytes {
-		together := by.Relay == p.relay && stretch*time.Duration(stamp.Clock-p.clock)*wire.StampTick < gap
-		p.stretched = p.stretched || together && float64(bytes) < pauseUnder*gap.Seconds()
-		p.quick = p.quick || float64(bytes) > 2*pauseUnder*gap.Seconds()
-	}
-	p.relay, p.clock, p.at = by.Relay, stamp.Clock, now
 }
 
 // SetTrip takes the least time that a greeting has taken to come back from a party.
 func (s *Sender) SetTrip(slot wire.Slot, trip time.Duration) { s.peers[slot].trip = trip }
 
-// doubts reports whether a new receiver's path should be measured before it carries a picture.
-func (o *opening) doubts(p *flight.Path, greeting time.Duration) bool {
-	slow := p.Delay > 0 && greeting > 2*p.Delay+slowGreeting
-	own := &o.pairs[p.Near.Lane%wire.LanesPerParty]
-	return slow || !o.over && !own.quick && (own.stretched || o.uneven(p.Network))
-}
-
-func (o *opening) uneven(network string) bool {
-	var nearest trips
-	quickest := time.Duration(math.MaxInt64)
-	for _, w := range o.ways {
-		if w.network != network {
-			continue
-		}
-		if quickest = min(quickest, w.least); w.relay != "" && (nearest.count == 0 || w.least < nearest.least) {
-			nearest = w
+// doubts reports whether a new receiver should be measured before it is sent a picture. Its greeting may have taken any of its paths, or a relay that has none yet.
+func (o *opening) doubts(p *peer) bool {
+	var longest time.Duration
+	for _, path := range p.all {
+		if longest = max(longest, path.Delay); path.TLS { // a new connection takes round trips of its own
+			return o.slow
 		}
 	}
-	return !o.over && nearest.most-nearest.least >= unevenTrips && nearest.most-quickest >= slowTrip
+	return o.slow || longest > 0 && p.trip > 2*longest+o.farthest-o.nearest+slowGreeting
 }
 
 // Greetings are repeated far oftener than a round trip, at about 60 kbit/s. Where the link may be thin, they keep to greetingRate beyond greetingBurst.
 const greetingRate, greetingBurst = 10_000 / 8, 600.0
 
-// MayGreet reports whether a packet of the handshake with a party may go by a network, and if so counts it. One that may not is repeated in any case.
-func (s *Sender) MayGreet(now time.Duration, slot wire.Slot, network string, bytes int) bool {
-	if !s.peers[slot].thin.paused() && !s.opening.uneven(network) {
+// MayGreet reports whether a packet of the handshake with a party may go, and if so counts it. One that may not is repeated in any case.
+func (s *Sender) MayGreet(now time.Duration, slot wire.Slot, bytes int) bool {
+	if doubted := s.peers[slot].thin.paused() || s.opening.slow; !doubted || !s.Controller.WaryStart {
 		return true
 	}
 	spent := &s.opening.greeted[slot]

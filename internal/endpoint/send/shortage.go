@@ -2,6 +2,7 @@ package send
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/body"
@@ -19,8 +20,7 @@ import (
 const soundApart = 520 * time.Millisecond
 
 // A queue of hurtingQueue is in the sound's way. A jam on the way back holds up news that is heldNews later than usual.
-// A trial that meets strainingLoss is taken to have met a policer.
-const hurtingQueue, heldNews, strainingLoss = 0.1, 0.2, 0.15
+const hurtingQueue, heldNews = 0.1, 0.2
 
 // shortages are what keeps pictures from any receiver, and what that has meant for the sound.
 type shortages struct {
@@ -62,12 +62,17 @@ func (s *Sender) followShortages(now time.Duration) {
 
 func (s *Sender) followThinness(now forecast.Seconds, slot wire.Slot) {
 	p, path := &s.peers[slot], s.peers[slot].usable[s.planner.To[slot].Path]
-	if p.thin.began = cmp.Or(p.thin.began, now); p.thin.untouched(now) && s.opening.doubts(path, p.trip) {
-		p.thin.doubt(now, guessedFor+4*max(path.Length, path.Delay.Seconds()))
+	if p.thin.began == 0 {
+		if p.thin.began = now; s.Controller.WaryStart && s.opening.doubts(p) {
+			p.thin.doubt(now, guessedFor+4*max(path.Length, path.Delay.Seconds()))
+		}
 	}
-	r := s.read(now, slot, path)
-	p.thin.follow(now, r)
-	s.opening.over = s.opening.over || r.heard > p.thin.began && !p.thin.paused()
+	// A slide, or a huge key frame, is meant to take its time. A pause would throw away all that has crossed of it.
+	if p.thin.thinSince > 0 && slices.ContainsFunc(s.videos, func(v *picture) bool { return v.Bulky(slot) }) {
+		p.thin.thinSince = now
+	}
+	p.thin.follow(now, s.read(now, slot, path))
+	s.opening.slow = s.opening.slow && !p.thin.proven
 }
 
 func (s *Sender) read(now forecast.Seconds, slot wire.Slot, p *flight.Path) reading {
@@ -81,7 +86,7 @@ func (s *Sender) read(now forecast.Seconds, slot wire.Slot, p *flight.Path) read
 	policed := max(up.Policer, down.Policer) > 0 && r.level < pauseUnder
 	r.hurts = p.Queued() > hurtingQueue || policed || r.jammed
 	r.backlog = p.Queued() > plan.Deadline-p.Transit
-	r.strains = p.Queued() > hurtingQueue/2 || p.Loss() > strainingLoss
+	r.queued = p.Queued() > hurtingQueue/2
 	return r
 }
 
@@ -110,7 +115,8 @@ func (s *Sender) AudioOrder(now time.Duration) frame.AudioOrder {
 }
 
 // A thin path gets a train of thinTrain bytes, which take at most thinProbeShare of it. As it widens they come oftener.
-const thinTrain, thinProbeShare = 360, 0.08
+// One in doubt gets a single firstTrain, which is more than a small bucket holds.
+const thinTrain, thinProbeShare, firstTrain = 360, 0.08, 2000
 
 // probeThin looks for a thin path's return.
 func (s *Sender) probeThin(at forecast.Seconds, slot wire.Slot, p *flight.Path) {
@@ -118,7 +124,7 @@ func (s *Sender) probeThin(at forecast.Seconds, slot wire.Slot, p *flight.Path) 
 	switch to := &s.peers[slot]; to.thin.stage {
 	case doubted:
 		if p.TrainAt < to.thin.began {
-			s.train(at, slot, p, probeBytes)
+			s.train(at, slot, p, firstTrain)
 		}
 	case thin:
 		hoped, clear := min(max(p.Level(), p.Rate()), resumeFrom), p.Queued() < hurtingQueue/2 && at-to.thin.hurtAt > hurtingQueue

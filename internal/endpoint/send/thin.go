@@ -1,9 +1,11 @@
 package send
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/harborline/harborline/internal/endpoint/forecast"
+	"github.com/harborline/harborline/internal/endpoint/frame"
 	"github.com/harborline/harborline/internal/endpoint/plan"
 )
 
@@ -11,16 +13,19 @@ const ( // see journal/sound-first.md
 	// Under pauseUnder, the few frames that fit take the sound's place. The picture comes back from resumeFrom, where most of the floor fits.
 	pauseUnder, resumeFrom = 158_000 / 8, 200_000 / 8
 	// A path is paused once it has been thin for thinFor. That outlasts a radio's fades, in which the plan does better frame by frame.
-	// For one that has never carried a picture, or that has just been given it back, knownThinFor is enough.
-	thinFor, knownThinFor = 5.0, 0.3
+	// For one that has never carried a picture newThinFor is enough, and doubtedThinFor where joining has given cause for doubt.
+	thinFor, newThinFor, doubtedThinFor = 10.0, 5.0, 0.3
 	// It must also have hurt the sound within hurtMemory. Jitter alone can make a path read thin.
 	hurtMemory = 1.0
 	// A leg's queue shows in the packets that are sent lateBy after its fall.
 	lateBy = 0.2
 	// A path has carried a picture once that has stood for stands. One that was sooner thin again, at its last rate to within sameRate, is behind a bucket.
 	stands, sameRate = 1.5, 1.4
-	// A trial's rate grows by trialGrowth natural logs a second. One that fails is followed by firstRest, and by twice as long each time, up to longestRest.
+	// A trial's rate grows by trialGrowth natural logs a second, and the first twice as fast, since a radio's will pass.
+	// One that fails is followed by firstRest, and by twice as long each time, up to longestRest.
 	trialGrowth, firstRest, longestRest = 0.3, 4.0, 16.0
+	// After one that passes, the picture starts at the floor, and may double in each doubling.
+	doubling = 0.7
 	// A wide path's first news comes within firstNewsIn.
 	firstNewsIn = 0.45
 	// Sound has unknownRoom on a thin path that is yet to be measured, and leastRoom while a queue holds up the news of that.
@@ -34,8 +39,8 @@ type reading struct {
 	last, level, usual forecast.Rate
 	// heard is when the newest packet was sent that there is news of.
 	heard forecast.Seconds
-	// hurts says that a queue or a policer is in the sound's way, and strains that a trial is about to make it so.
-	hurts, strains bool
+	// hurts says that a queue or a policer is in the sound's way, and queued that there is a shorter queue at least.
+	hurts, queued bool
 	// backlog says that the queue is so long that no sound is in time.
 	backlog bool
 	// jammed says that the way back holds up the news, and thinBack that it is too thin for a picture. Such a link is often thin both ways.
@@ -66,11 +71,11 @@ type thinness struct {
 	// The stage began at since. A doubt lasts for wait at most, and thinness for that long at least.
 	stage       stage
 	since, wait forecast.Seconds
-	// It was first followed at began, and last at at.
-	began, at forecast.Seconds
-	// The path has read thin since thinSince, or does not if that is 0. It last hurt the sound at hurtAt.
-	thinSince, hurtAt forecast.Seconds
-	// proven says that it has ever carried a picture, standing that it does now, and shaped that it seems to be behind a bucket.
+	// It was first followed at began, and last at at. It last passed a trial at triedAt.
+	began, at, triedAt forecast.Seconds
+	// The path has read thin since thinSince, or does not if that is 0. It last did at thinAt, and last hurt the sound at hurtAt.
+	thinSince, thinAt, hurtAt forecast.Seconds
+	// proven says that it has ever carried a picture, standing that it does now, and shaped that it may be behind a bucket.
 	proven, standing, shaped bool
 	// shown is the rate at which it last drained a queue during a pause.
 	shown forecast.Rate
@@ -95,18 +100,28 @@ func (t *thinness) sound(now forecast.Seconds) plan.Sound {
 
 // trial is the rate to pad a tried path up to.
 func (t *thinness) trial(now forecast.Seconds) forecast.Rate {
-	return min(t.room*math.Exp(trialGrowth*(now-t.since)), resumeFrom)
+	growth := trialGrowth
+	if t.wait == 0 {
+		growth *= 2
+	}
+	return min(t.room*math.Exp(growth*(now-t.since)), resumeFrom)
 }
 
-// untouched reports that the path is so new that a doubt would still save its link from the picture.
-func (t *thinness) untouched(now forecast.Seconds) bool { return t.since == 0 && now < t.began+lateBy }
+// most is the bitrate that a picture is held to after a trial, or 0. The trains of the pause have made the path seem as wide as its bucket.
+func (t *thinness) most(now forecast.Seconds) float64 {
+	if kbps := frame.MinKbps * math.Exp2((now-t.triedAt)/doubling); t.triedAt > 0 && kbps < frame.MaxKbps {
+		return kbps
+	}
+	return 0
+}
 
 // doubt holds the picture back until the path is measured, or for as long as its news should take.
 func (t *thinness) doubt(now, patience forecast.Seconds) {
-	t.stage, t.since, t.wait, t.room = doubted, now, patience, unknownRoom
+	t.stage, t.since, t.wait, t.room, t.shaped = doubted, now, patience, unknownRoom, true
 }
 
 func (t *thinness) follow(now forecast.Seconds, r reading) {
+	r.thinBack = r.thinBack && !t.proven // a guess, which must not cost a picture that is known to fit
 	if r.hurts {
 		t.hurtAt = now
 	}
@@ -114,11 +129,11 @@ func (t *thinness) follow(now forecast.Seconds, r reading) {
 		t.drainsUntil = now + lateBy
 	}
 	// However late news is, it can show that only the way back is thin.
-	if cleared := r.heard > t.thinSince+lateBy && !r.strains; r.level >= pauseUnder && (cleared || !r.jammed) {
+	if cleared := r.heard > t.thinSince+lateBy && !r.queued; r.level >= pauseUnder && (cleared || !r.jammed) {
 		t.thinSince = 0
 	}
-	if r.thin() && t.thinSince == 0 {
-		t.thinSince = now
+	if r.thin() {
+		t.thinSince, t.thinAt = cmp.Or(t.thinSince, now), now
 	}
 	switch t.stage {
 	case roomy:
@@ -138,11 +153,8 @@ func (t *thinness) asBefore(r reading) bool {
 	return r.last < sameRate*t.shown && t.shown < sameRate*r.last
 }
 
-// probation reports that the picture has come back to a thin path that never had one, and may have been fooled by a bucket.
-func (t *thinness) probation() bool { return t.stage == roomy && t.shown > 0 && !t.proven }
-
 func (t *thinness) followRoomy(now forecast.Seconds, r reading) {
-	if r.heard > max(t.since, t.began)+stands && t.thinSince == 0 && !r.hurts {
+	if r.heard > max(t.since, t.began, t.thinAt)+stands {
 		t.proven, t.standing, t.shaped = true, true, false
 	}
 	if t.asBefore(r) && r.hurts && !t.standing {
@@ -151,8 +163,10 @@ func (t *thinness) followRoomy(now forecast.Seconds, r reading) {
 		return
 	}
 	patience := thinFor
-	if !t.standing {
-		patience = knownThinFor
+	if t.shaped {
+		patience = doubtedThinFor
+	} else if !t.proven {
+		patience = newThinFor
 	}
 	if t.thinSince > 0 && now-t.thinSince > patience && t.hurt(now) {
 		t.pause(now, r)
@@ -161,7 +175,7 @@ func (t *thinness) followRoomy(now forecast.Seconds, r reading) {
 
 func (t *thinness) followDoubted(now forecast.Seconds, r reading) {
 	switch {
-	case r.thin():
+	case r.thin(), r.queued && r.last < resumeFrom:
 		t.pause(now, r)
 	case r.heard > t.began, now > t.since+t.wait && !r.jammed:
 		t.stage, t.since, t.wait = roomy, now, 0
@@ -171,11 +185,11 @@ func (t *thinness) followDoubted(now forecast.Seconds, r reading) {
 }
 
 func (t *thinness) pause(now forecast.Seconds, r reading) {
-	t.stage, t.since, t.wait, t.standing = thin, now, 0, false
+	t.stage, t.since, t.wait, t.standing, t.shaped = thin, now, 0, false, t.shaped || !t.proven
 	switch {
 	case r.level < pauseUnder:
 		t.room = r.level
-	case t.proven:
+	case t.proven: // thinner sound would put off the picture's return
 		t.room = unknownRoom
 	default:
 		t.room = leastRoom
@@ -186,9 +200,9 @@ func (t *thinness) followThin(now forecast.Seconds, r reading) {
 	wide := r.level >= resumeFrom && r.heard > t.since+t.wait
 	switch {
 	case r.hurts && min(r.last, r.level) >= resumeFrom && !r.jammed: // a bucket would be down to its rate
-		t.shaped, t.wait = false, 0
+		t.wait = 0
 	case r.hurts && r.level < pauseUnder:
-		t.room, t.shown = max(min(t.room*math.Exp(-soundGrowth*(now-t.at)), r.rate()), leastRoom), r.rate()
+		t.room, t.shown = max(min(t.room*math.Exp(-soundGrowth*(now-t.at)), r.rate()), leastRoom), r.level
 	case r.hurts:
 	case wide && t.shaped:
 		t.stage, t.since, t.room = tried, now, max(t.room, unknownRoom)
@@ -201,11 +215,11 @@ func (t *thinness) followThin(now forecast.Seconds, r reading) {
 
 func (t *thinness) followTried(now forecast.Seconds, r reading) {
 	switch {
-	case r.strains && r.last < pauseUnder, r.jammed && r.thinBack:
+	case r.queued && r.last < pauseUnder, r.jammed && r.thinBack:
 		const overshoot = 1.5 // by the time that its news has come
-		t.stage, t.room = thin, t.trial(now)/overshoot
-		t.since, t.wait = now, min(max(2*t.wait, firstRest), longestRest)
-	case t.trial(r.heard) == resumeFrom:
-		t.stage, t.since = roomy, now
+		t.room = min(t.trial(now)/overshoot, max(r.last, t.shown))
+		t.stage, t.since, t.wait = thin, now, min(max(2*t.wait, firstRest), longestRest)
+	case t.trial(r.heard) == resumeFrom && !r.queued:
+		t.stage, t.since, t.triedAt = roomy, now, now
 	}
 }

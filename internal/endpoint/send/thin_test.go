@@ -3,7 +3,6 @@ package send
 import (
 	"testing"
 
-	"github.com/harborline/harborline/internal/endpoint/forecast"
 	"github.com/harborline/harborline/internal/endpoint/plan"
 )
 
@@ -16,19 +15,20 @@ type spell struct {
 
 func TestAPictureIsPausedOnlyForAThinPathThatHurtsAndComesBackOnlyOnNews(t *testing.T) {
 	var (
-		queued = reading{hurts: true, strains: true}
+		queued = reading{hurts: true, queued: true}
 		jammed = reading{hurts: true, jammed: true}
 		wide   = spell{10, 2000, reading{}, roomy}
 	)
 	for name, spells := range map[string][]spell{
-		"a fade":                          {wide, {1.5, 100, queued, roomy}, wide},
-		"a fall":                          {wide, {2.5, 100, queued, thin}, {5, 180, reading{}, thin}, {0.2, 300, reading{}, roomy}},
+		"a fade":                          {wide, {9, 100, queued, roomy}, wide},
+		"a fall":                          {wide, {10.5, 100, queued, thin}, {5, 180, reading{}, thin}, {0.2, 300, reading{}, roomy}},
 		"a path that only reads thin":     {wide, {20, 100, reading{}, roomy}},
 		"a queue on a wide path":          {wide, {20, 400, queued, roomy}},
 		"a wide way back that is jammed":  {wide, {20, 2000, jammed, roomy}},
-		"a thin way back, and no news":    {wide, {0.1, 2000, reading{hurts: true, jammed: true, thinBack: true}, roomy}, {2.5, 2000, jammed, thin}, {0.2, 2000, reading{}, roomy}},
-		"a return that a bucket feigned":  {wide, {3, 100, queued, thin}, {0.5, 900, reading{}, roomy}, {0.5, 100, queued, thin}, {1, 900, reading{}, tried}, {3, 900, reading{}, roomy}},
-		"a trial that fails rests longer": {{1, 100, queued, thin}, {1, 900, reading{}, tried}, {0.1, 900, reading{strains: true}, thin}, {3.5, 900, reading{}, thin}, {1, 900, reading{}, tried}, {0.1, 900, queued, thin}, {7, 900, reading{}, thin}, {1.5, 900, reading{}, tried}},
+		"a thin way back, and no news":    {{0.1, 2000, reading{hurts: true, jammed: true, thinBack: true}, roomy}, {5.5, 2000, jammed, thin}, {3, 2000, reading{}, roomy}},
+		"the same after a picture":        {wide, {20, 2000, reading{hurts: true, jammed: true, thinBack: true}, roomy}},
+		"a return that a bucket feigned":  {wide, {11, 100, queued, thin}, {0.5, 900, reading{}, roomy}, {0.5, 100, queued, thin}, {0.7, 900, reading{}, tried}, {3, 900, reading{}, roomy}},
+		"a trial that fails rests longer": {{6, 100, queued, thin}, {0.7, 900, reading{}, tried}, {0.1, 100, reading{queued: true}, thin}, {3.5, 900, reading{}, thin}, {0.7, 900, reading{}, tried}, {0.1, 100, queued, thin}, {7, 900, reading{}, thin}, {1.5, 900, reading{}, tried}},
 	} {
 		var p thinness
 		now, heard, usual := 1.0, 0.0, 125*spells[0].kbps
@@ -38,7 +38,7 @@ func TestAPictureIsPausedOnlyForAThinPathThatHurtsAndComesBackOnlyOnNews(t *test
 				if !r.jammed {
 					heard = now - 0.1
 				}
-				r.level, r.usual, r.heard = forecast.Rate(125*s.kbps), usual, heard
+				r.last, r.level, r.usual, r.heard = 125*s.kbps, 125*s.kbps, usual, heard
 				p.follow(now, r)
 			}
 			if p.stage != s.want {

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/harborline/internal/endpoint"
 	"github.com/harborline/harborline/internal/endpoint/event"
 	"github.com/harborline/harborline/internal/endpoint/frame"
+	"github.com/harborline/harborline/internal/endpoint/send"
 	"github.com/harborline/harborline/internal/proving/check"
 	"github.com/harborline/harborline/internal/proving/media"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -104,18 +105,17 @@ func (c *watched) told(from, to string, want ...event.Paused) {
 }
 
 // What is lost is nearly all in the first seconds, while joining fills the link. With the picture on it was a third at 100 kbit/s, and nearly all at 64.
-func TestSoundGoesOnWhereNoPictureFits(t *testing.T) {
+func TestAWaryStartSavesTheSoundOfTheFirstSeconds(t *testing.T) {
 	const seeds = 6
 	for link, most := range map[string]struct{ mean, worst float64 }{
 		"kbps: 100": {2, 7},
 		"kbps: 64":  {10, 14},
-		"kbps: 100, bucket_bytes: 3000, queue_bytes: 6750": {5, 12},
 	} {
 		t.Run(link, func(t *testing.T) {
 			t.Parallel()
 			var mean, worst float64
 			for seed := range uint64(seeds) {
-				lost := watch(t, thin(t, link), Options{Seed: 100 + seed}).finish()
+				lost := watch(t, thin(t, link), Options{Seed: 100 + seed, Controller: send.Controller{WaryStart: true}}).finish()
 				mean, worst = mean+lost/seeds, max(worst, lost)
 			}
 			if t.Logf("%.1f%% of the sound was lost, and at worst %.1f%%", mean, worst); mean > most.mean || worst > most.worst {
@@ -125,11 +125,25 @@ func TestSoundGoesOnWhereNoPictureFits(t *testing.T) {
 	}
 }
 
+// The bucket passes every train at once, so that the link reads as wide as soon as the picture has stopped.
+func TestAShapersBucketDoesNotBringThePictureBack(t *testing.T) {
+	c := watch(t, thin(t, "kbps: 100, bucket_bytes: 3000, queue_bytes: 6750"), Options{Seed: 1})
+	c.finish()
+	c.told("clinic", "doctor", event.Paused{Why: event.ThinLink})
+	c.told("doctor", "clinic", event.Paused{Why: event.ThinLink})
+	if heard, _ := c.count("doctor", "clinic", event.Audio, 10, 30); heard < 970 {
+		t.Errorf("%d sounds of 1000 played", heard)
+	}
+}
+
+// Without a wary start, the first picture fills these links for their first 10 to 25 s.
 func TestSoundIsThinnedOnlyAsFarAsTheLinkNeeds(t *testing.T) {
 	for kbps, want := range map[int][2]int{120: {media.AudioBytes, media.AudioBytes}, 56: {30, 60}} {
-		c := watch(t, thin(t, fmt.Sprint("kbps: ", kbps)), Options{Seed: 1})
+		s := thin(t, fmt.Sprint("kbps: ", kbps))
+		s.Duration = time.Minute
+		c := watch(t, s, Options{Seed: 1})
 		c.finish()
-		frames, bytes := c.count("clinic", "doctor", event.Audio, 20, 30)
+		frames, bytes := c.count("clinic", "doctor", event.Audio, 50, 60)
 		if frames < 490 || bytes < want[0]*frames || bytes > want[1]*frames {
 			t.Errorf("at %d kbit/s, %d frames of 500 played with %d bytes in all, want %d to %d each", kbps, frames, bytes, want[0], want[1])
 		}
@@ -137,9 +151,11 @@ func TestSoundIsThinnedOnlyAsFarAsTheLinkNeeds(t *testing.T) {
 }
 
 func TestAnApplicationThatIgnoresTheOrderForSoundIsStillHeard(t *testing.T) {
-	c := watch(t, thin(t, "kbps: 72"), Options{Seed: 1, FullSound: true})
+	s := thin(t, "kbps: 72")
+	s.Duration = time.Minute
+	c := watch(t, s, Options{Seed: 1, FullSound: true})
 	c.finish()
-	if frames, bytes := c.count("clinic", "doctor", event.Audio, 10, 30); frames < 970 || bytes != frames*media.AudioBytes {
+	if frames, bytes := c.count("clinic", "doctor", event.Audio, 40, 60); frames < 970 || bytes != frames*media.AudioBytes {
 		t.Errorf("%d frames of 1000 played, with %d bytes", frames, bytes)
 	}
 }
@@ -152,14 +168,14 @@ func TestAPausedPictureComesBackAndBothEndsAreTold(t *testing.T) {
 			wide, narrow := scenario.Conditions{Kbps: 1000}, scenario.Conditions{Kbps: 70}
 			s.Parties[0].Encoder = encoder
 			s.Parties[0].Networks[0].Up.Trace = &scenario.Trace{Rows: []scenario.Row{
-				{Conditions: wide}, {At: 8 * time.Second, Conditions: narrow}, {At: 20 * time.Second, Conditions: wide}, {At: time.Hour, Conditions: wide},
+				{Conditions: wide}, {At: 4 * time.Second, Conditions: narrow}, {At: 20 * time.Second, Conditions: wide}, {At: time.Hour, Conditions: wide},
 			}}
 			c := watch(t, s, Options{Seed: 1})
 			c.finish()
 			c.told("clinic", "doctor", event.Paused{Why: event.ThinLink}, event.Paused{Why: event.ThinLink, Over: true})
 			c.told("doctor", "clinic")
-			if heard, _ := c.count("clinic", "doctor", event.Audio, 13, 20); heard < 340 {
-				t.Errorf("%d sounds of 350 played while the link was thin", heard)
+			if heard, _ := c.count("clinic", "doctor", event.Audio, 16, 20); heard < 192 {
+				t.Errorf("%d sounds of 200 played while the link was thin", heard)
 			}
 			if seen, _ := c.count("clinic", "doctor", event.Video, 23, 30); seen < 190 {
 				t.Errorf("%d pictures of 210 played from 3 s after the link had widened", seen)
