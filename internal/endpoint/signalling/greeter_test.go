@@ -28,7 +28,9 @@ type node struct {
 	// One that is down refuses connections. One that is paused takes them, and says nothing. One that is swamped turns hedges away.
 	down, paused, swamped bool
 	hint, comeBack        time.Duration
-	welcome               meet.Welcome
+	// holds keeps the waits that it has for as long as a test lasts.
+	holds   bool
+	welcome meet.Welcome
 	// withNoUDP is the Watch for a Hello that says so.
 	withNoUDP uint32
 	// has is the newest version that it has answered.
@@ -84,7 +86,9 @@ func (c *conn) Send(r *signalling.Request) {
 	case r.Hello.Watch != 0:
 		n.watches++
 	case r.Hello.Wait:
-		n.waits++
+		if n.waits++; n.holds {
+			return
+		}
 	default:
 		n.asks, n.waited, hold = n.asks+1, r.Hello.Waited(), 0
 	}

@@ -20,13 +20,15 @@ func (g *Greeter) Refused(now time.Duration, r *Request, hint, comeBack time.Dur
 	}
 	g.Failed(now, r, busyHint)
 	g.turnedAway, g.busy = true, true
+	// Its handshakes would go on saying what was true when it was made.
+	r.conn.spoiled = r.conn.spoiled || r.conn.open == [kinds]bool{} || !r.conn.proven
+	// On a connection that is still open it was the Hello that was refused, and that says for itself whether it has a place.
+	asNewcomer := r.Hello.Place == nil || !r.conn.placed && r.conn.spoiled
 	retry := &r.line.retries[r.kind]
-	retry.at, r.line.parked = now+min(comeBack, longestComeBack), !r.conn.placed
+	retry.at, r.line.parked = now+min(comeBack, longestComeBack), asNewcomer
 	if r.line.parked && r.kind == ask {
 		g.takeTurns(r.line, retry.at)
 	}
-	// Its handshakes would go on saying what was true when it was made.
-	r.conn.spoiled = r.conn.spoiled || r.conn.open == [kinds]bool{} || !r.conn.proven
 }
 
 // takeTurns has a newcomer come back to only one of the coordinators that have turned it away: the next after the last to do so.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/harborline/internal/endpoint/signalling"
+	"github.com/harborline/harborline/internal/protocol/meet"
 )
 
 func TestANewcomerComesBackWhenItIsToldToAndSaysHowLongItHasWaited(t *testing.T) {
@@ -37,6 +38,31 @@ func TestAPartyThatHasGotAPlaceNoLongerWaitsWithTheNewcomers(t *testing.T) {
 	r.each(func(n *node) { n.comeBack = 0 })
 	r.nodes[4].down, r.hello.Place = true, []byte("place")
 	r.say(time.Second)
+	r.wantTold()
+}
+
+// Its connection is the one that it made as a newcomer, which a held wait keeps open.
+func TestAPartyThatHasJustGotItsPlaceComesBackOnlyWhenItIsToldTo(t *testing.T) {
+	r := newRig(t, 1)
+	r.hello.Place, r.nodes[0].holds = nil, true
+	r.say(time.Second)
+	r.hello.Place, r.hello.Wait = []byte("place"), true
+	r.say(500 * ms)
+	r.each(func(n *node) { n.comeBack, n.asks = 4*time.Second, 0 })
+	r.say(3 * time.Second)
+	r.wantAsks(1, 1, 1, 1, 1)
+}
+
+func TestANewcomerThatHasBeenLetInIsNotHeldBackByAnothersRefusal(t *testing.T) {
+	r := newRig(t, 1)
+	r.hello.Place = nil
+	r.each(func(n *node) { n.comeBack = time.Second })
+	r.say(time.Second)
+	r.each(func(n *node) { n.comeBack = 20 * time.Second })
+	r.nodes[0] = node{welcome: meet.Welcome{Pending: true}} // as while a roll is called
+	r.Run(6 * time.Second)
+	r.nodes[0].welcome.Pending = false
+	r.Run(7 * time.Second)
 	r.wantTold()
 }
 
