@@ -52,6 +52,28 @@ func TestAPartyLearnsThatItIsOutWithNoHello(t *testing.T) {
 	}
 }
 
+// It shows itself only once it has been removed, through a relay that carries it all the same. The others have the proof from their watches.
+func TestARemovalNeedsNoHelloToBarAPartyThatNobodyHasMet(t *testing.T) {
+	w, in := unanswered(t, false, "a", "b")
+	w.unnotified, w.lying = true, true
+	x := w.dial("x", "x's")
+	x.mute = true
+	w.run(3 * time.Second)
+	x.deaf = true
+	w.remove("x")
+	w.run(time.Second)
+	told := w.registrars[0].NotifiedByRemoval("c")[0]
+	for _, d := range in {
+		w.carry(relayAddr, d.addr, meet.AppendNotice(nil, wire.Header{Seat: told.Seat}, told.ID, told.Proof))
+	}
+	w.run(time.Second)
+	x.mute = false
+	w.run(5 * time.Second)
+	if w.neverMet(x, in...); in[0].Drops()["bad badge"]+in[1].Drops()["bad badge"] == 0 {
+		t.Error("nobody turned its certificate away")
+	}
+}
+
 // The relay has a real proof to work from, and all that the party which that put out knew.
 func TestAStolenRelayCannotTurnOneRemovalIntoAnother(t *testing.T) {
 	w, in := unanswered(t, true, "a", "b", "c")

@@ -41,7 +41,7 @@ func TestAProvedRemovalVoidsWhatAWelcomesWould(t *testing.T) {
 	if got, want := removal.Removal([]Certificate{bob, eve}), (Removal{Party: "eve", At: 10, Alias: 1}).Veiled(); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
-	if r := removal.Removal([]Certificate{bob}); !r.Bars(eve.Nameless()) || r.Bars(bob.Nameless()) || r.Bars(bob) {
+	if r := removal.Removal([]Certificate{bob}); !r.Bars(eve.Nameless()) || !r.Bars(eve) || r.Bars(later) || r.Bars(bob.Nameless()) || r.Bars(bob) {
 		t.Errorf("for one that it has yet to meet, it is %+v", r)
 	}
 }
