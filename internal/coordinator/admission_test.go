@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"crypto/tls"
 	"net"
 	"net/http"
 	"runtime"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/harborline/harborline/internal/client"
 	"github.com/harborline/harborline/internal/coordinator/admission"
+	"github.com/harborline/harborline/internal/coordinator/cell"
 	"github.com/harborline/harborline/internal/coordinator/registrar"
 	"github.com/harborline/harborline/internal/protocol/meet"
 	"github.com/harborline/harborline/internal/proving/need"
@@ -52,8 +54,14 @@ func idleQueue() *admission.Queue {
 }
 
 func TestAHelloDoesNotWaitBehindAHerdsHandshakes(t *testing.T) {
-	v := new(visit)
-	v.letIn.Store(true)
+	requests := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "requests"}, []string{"route", "result"})
+	s := &server{cell: new(cell.Cell), listener: newListener(64), queue: idleQueue(), metrics: &metrics{requests: requests}}
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	go tls.Client(theirs, &tls.Config{ServerName: "coordinator", NextProtos: []string{client.HelloProtocol}}).Handshake()
+	ctx := s.listener.enter(t.Context(), &connFrom{})
+	tls.Server(ours, &tls.Config{GetConfigForClient: s.handshakes(admission.Urgent)}).HandshakeContext(ctx) // it has its turn, and then no certificate
+	v := visitOf(ctx)
 	var got []admission.Rank
 	for _, h := range []meet.Hello{{Trial: true, Scout: true}, {}, {}, {Place: []byte("place")}, {Left: true}} {
 		got = append(got, rankOf(v, h))
