@@ -28,7 +28,7 @@ A light call is weighed by the ceiling that its sender has heard, and not by the
 | | Late | Refused, % | Failover: p99; last, s | Moves at p99 | Never seated | Bad seconds, % |
 |---|--:|--:|--:|--:|--:|--:|
 | `no-slack`, `2af154d0` | 213 of 1,768 | 14 | 34.9; 55.9 | 322 | 292 | 7.5 |
-| Now | **3** of 1,779 | 0 | **0.89**; 10.1 | 2 | 0 | 1.0 |
+| Now | **2** of 1,779 | 0 | **0.89**; 8.7 | 2 | 0 | 1.0 |
 | Now, with another seed | 2 of 1,796 | 0.1 | 0.86; 7.7 | 2 | 0 | 0.9 |
 | `two-regions`, `2af154d0` | Excused, for want of seats | 47 | 30.0; 30.0 | 2 | 294 | 13.1 |
 | Now | **3** of 2,289 | 1.5 | **1.21**; 24.2 | 3 | 0 | 1.6 |

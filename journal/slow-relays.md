@@ -28,7 +28,7 @@ Their free seats were the most in the fleet, so they were everybody's first choi
 | `2af154d0` | 213 | 34.9 | 322 | 292 | 25.3 |
 | This alone | 214 | 34.9 | 150 | 315 | 32.1 |
 | [Giving way](giving-way.md) alone, with the first point | 160 | 23.4 | 202 | 99 | 8.1 |
-| **Both** | **3** | **0.89** | **2** | **0** | **1.0** |
+| **Both** | **2** | **0.89** | **2** | **0** | **1.1** |
 
 **Neither is worth much without the other.** Without more seats, the slow ones are all that is left. Without the timing, calls go there though healthy relays have room.
 The second point has no part in those figures, as the simulator puts the delay before the machine. A real idle relay that was stopped for 210 ms in each 300 kept a health of 1 at `2af154d0`.
@@ -38,6 +38,6 @@ It now has 0.5 after 4 s and 0.42 after 6, and is back at 0.6 after 10 s of calm
 
 - We first held a relay against any neighbour's last two trips. When a whole region turns slow and lossy, one whose knocks were lost still looks prompt. Now the neighbour must have been timed since.
 - The simulated knocks first drew their losses from the packets' source of chance, which redrew every run with a lossy relay.
-- It takes 5 to 8 s to find a relay that lags. Two of the three late calls were on a slow relay when it turned slow. The third kept one as its first standby, though its Probes had long said 0.3. Both are the party's to mend.
+- It takes 5 to 8 s to find a relay that lags. An earlier run had three late calls. Two were on a slow relay when it turned slow. The third kept one as its first standby, though its Probes had long said 0.3. Both are the party's to mend.
 - A relay that is alone in its region, or has been slow since it started, is never found to lag. Nor is any while a coordinator of `2af154d0` answers.
 - Steal was not tried on a real host, and its thresholds are guesses from one run, whose median machine lost a thirteenth and whose worst lost over half. A machine that loses a third should probably shrink its budget too.
