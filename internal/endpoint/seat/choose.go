@@ -15,8 +15,10 @@ import (
 const (
 	// A gain of urgentFrom is about that of 10% less loss, or of a fifth more rate. It is taken at once, on one party's word.
 	urgentFrom = 0.3
-	// A relay that only passes small packets costs narrowPrice, and one that says that it is half as healthy as another, sickPrice.
-	narrowPrice, sickPrice = 2.0, 0.25
+	// A relay that only passes small packets costs narrowPrice.
+	narrowPrice = 2.0
+	// One that says that it ails needs its calls gone, so any detour on which they can play gains ailingGain. That is in no hurry.
+	ailingGain = 0.2
 	// Each second that a move adds costs detourPrice more than the plan's price, since the way back counts in the bound on a frame's age too.
 	detourPrice = 4.0
 	// To go back to a relay costs returnToll, and twice that for each further time that the call has left it, until it has stayed away for forgiven.
@@ -111,7 +113,7 @@ func (s *Seats) bargain(y *Relay) (b bargain) {
 	if !measured {
 		return bargain{}
 	}
-	longer := (ours.longer + theirs.longer) / 2
+	longer, faults := (ours.longer+theirs.longer)/2, b.cure
 	if x.lane != nil {
 		way := (x.lane.Least + ours.excess + s.call.Trip + theirs.excess) / 2
 		b.cure += survey.Lateness(way) - survey.Lateness(way+longer)
@@ -124,11 +126,14 @@ func (s *Seats) bargain(y *Relay) (b bargain) {
 		longer += min(max((weakest-longer)/2, -margin), margin)
 	}
 	b.gain = b.cure - survey.DelayPrice*(longer+s.threshold(y, home)).Seconds() - detourPrice*max(longer-margin, 0).Seconds() - s.toll(y)
-	if home.Health < y.Health/2 {
-		b.gain += sickPrice
+	if s.ails(y) && faults > -urgentFrom && !s.tooFar(y, home) {
+		b.gain = max(b.gain, ailingGain-s.toll(y))
 	}
 	return b
 }
+
+// ails reports that the home says that it is less than half as healthy as y.
+func (s *Seats) ails(y *Relay) bool { return s.order[0].Health < y.Health/2 }
 
 func (s *Seats) spoils(y *Relay, d detour) bool {
 	return d.known && survey.DelayPrice*(d.longer-s.tabled(y, s.order[0])).Seconds()-d.cure >= spoiledFrom
@@ -178,7 +183,8 @@ func (s *Seats) cheaperFirst() {
 func (s *Seats) welcomes(y *Relay) bool {
 	saidFull := y.Admits(table.Move) <= 0 && y.anyLink(func(k *Link) bool { return s.Now < k.Heard+fullFor })
 	room := !saidFull && !s.full(y, wire.Move) || y.Held()
-	return room && s.usable(y) && !s.Shunned(y)
+	sound := y.Health >= s.order[0].Health/2 && !s.Shunned(y)
+	return room && sound && s.usable(y)
 }
 
 // cheaperHome returns the relay with the best bargain, if that is worth a move, and says how soon.
@@ -190,7 +196,8 @@ func (s *Seats) cheaperHome() (to *Relay, why cause) {
 			y.spoiled = s.Now + spoiledFor
 		}
 		room := !b.homeward || y.Free(table.NewCall) > 0
-		sure := b.known && room && s.explorer.about(y).Lacks == survey.Nothing
+		tried := s.explorer.about(y).Lacks == survey.Nothing || s.ails(y)
+		sure := b.known && room && tried
 		if ripe := b.urgent() || sure; ripe && b.gain > best.gain && s.welcomes(y) {
 			to, best = y, b
 		}

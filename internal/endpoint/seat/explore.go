@@ -136,7 +136,7 @@ func (s *Seats) prospects(list []prospect) []prospect {
 	x := s.explorer
 	for _, y := range s.order[1:] {
 		detour := max(s.tabled(y, s.order[0]), 0)
-		if !s.welcomes(y) || survey.DelayPrice*detour.Seconds() > max(x.fare.Regret(), urgentFrom) {
+		if tooFar := survey.DelayPrice*detour.Seconds() > max(x.fare.Regret(), urgentFrom); !s.welcomes(y) || tooFar && !s.ails(y) {
 			continue
 		}
 		if f := x.about(y); f.Known { // however slow it was, it may have healed
