@@ -1,0 +1,32 @@
+# A slow relay draws nobody
+
+**Problem.** In the simulated fleet `no-slack`, six relays answer 500 ms late and then a region dies. The only free seats are the slow relays'. One call in a hundred that was hit moved over 300 times, and one 33,010 times.
+
+**How it came about.** A relay counted as alive however late it answered, since the time allowed for an answer follows its own least round trip. So the search took a seat there, lost the peer again, and took one at the next.
+With two such paths open, the sender left whichever had last been late. And a call that held such a seat asked for the next only as a move, which may not use a reserve.
+
+**The choice,** under the feature `legs`, which is off. It is part of [the search by price](best-path.md).
+
+- **A relay that answers a whole deadline later than another does is dead** (`seat/slow.go`): at once if it was never quick, and otherwise after 700 ms of that. The party bars it in its views, so all avoid it.
+  One answer in time clears it, and it is not barred while it is the only relay alive.
+- **In a search that is over 3 s old, full and dead relays take turns,** one round in four. One that a refusal says has room is asked in the next.
+- **A last packet from a relay that has died no longer shows that our own link works.** It could keep a party asking only its three dead relays, for 24 s in one call of `two-regions`. That call was not run again.
+
+| `no-slack`, `--scale 0.02 --whole 0`, with no squeezing; one run each | Moves at p99 | Bad seconds of those hit | Failover at p99 | Late | Never seated |
+|---|---|---|---|---|---|
+| `2af154d0`'s search and table | 322 | 9.0% | 35 s | 213 | 292 |
+| `eaccb3e0`, where coordinators time the relays | 200 | 6.7% | 35 s | 211 | 322 |
+| The same with `--features legs` | **2** | 4.3% | 20 s | 211 | 340 |
+
+Late calls stay, as there are no seats for them: that takes squeezing. A call that used to sit uselessly at a slow relay now has no seat.
+
+Each change by itself, at `--scale 0.005`: the search by price without the first rule made it worse, 953 moves for 306, with four times the probes. We had expected its toll on going back to be enough, but the
+moves were the search's and the sender's, and the order had no part in them. With the first rule it was 3. Taking turns brings a stranded party among twelve relays from 16 requests a second to under 10.
+
+## Still open
+
+- **Taking turns finds a seat that comes free later:** in up to 4 s for 1.5, when no refusal names it. `TestAStrandedCallFindsTheSeatThatComesFree` fails with the feature on. Asking at once on a refusal's word mended
+  only a third of its cases, even once the test's relay was given a later boot, so that the others believe it. The bound must be kept, perhaps by turns only where media is thin or requests are being lost.
+- Calls that were hit still send about 23 packets a second besides their beats, 8 s later, for 27 before. A third of that is Presence.
+- Seats taken in a calm minute were not measured. On bad links a call takes about five, with or without the feature, and we think that those are the hunches at false alarms.
+- `herd`, `surge`, `two-regions` and the full scale were not run with the feature. `region-loss` at `--scale 0.005` broke no promise: 2 moves at p99 for 3, and the slowest failover 1,381 ms for 1,254. Calls that were hit sent up to 10 probes a second, for 4.
