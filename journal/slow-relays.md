@@ -6,7 +6,7 @@ Their free seats were the most in the fleet, so they were everybody's first choi
 ## Decision
 
 1. **Under a health of 0.5 a relay is a last resort,** after every healthy seat and before only those that are full. It adds nothing to a ring's room, and no refusal names it.
-2. **A relay counts the time that it loses,** by how late its 50 ms pulse comes and by what its host steals. That needs no packets, and is remembered for half a minute.
+2. **A relay counts the time that it loses,** by its stalls of over 100 ms and by what its host steals. That needs no packets, and is remembered for half a minute.
    It takes health no lower than 0.3, where the relay still refuses nobody: a whole fleet can share one bad host, and a slow seat is better than none.
 3. **Coordinators time every relay,** by the knock that they already sent to empty ones. One lags if it has twice waited 150 ms longer than a neighbour in its region, each beyond its own shortest trip.
    The relay reads that in its own entry, and believes it if no coordinator has said otherwise for a second. It then shows in the relay's own health, so parties of any release hear of it in their next Probe.
@@ -32,10 +32,11 @@ Their free seats were the most in the fleet, so they were everybody's first choi
 
 **Neither is worth much without the other.** Without more seats, the slow ones are all that is left. Without the timing, calls go there though healthy relays have room.
 The second point has no part in those figures, as the simulator puts the delay before the machine. A real idle relay that was stopped for 210 ms in each 300 kept a health of 1 at `2af154d0`.
-It now has 0.5 after 4 s and 0.42 after 6, and is back at 0.6 after 10 s of calm and at 1 after 40.
+It now has 0.46 after 4 s and 0.3 after 6, and is back at 0.57 after 10 s of calm and at 1 after 40.
 
 ## What went wrong, and what is left
 
+- We first counted every sleep that overran by 10 ms, in any process. Relays that shared one with their tests, on a saturated machine, then fell to a health of 0.63. Now only long stalls count, and only in a process that the relay has to itself.
 - We first held a relay against any neighbour's last two trips. When a whole region turns slow and lossy, one whose knocks were lost still looks prompt. Now the neighbour must have been timed since.
 - The simulated knocks first drew their losses from the packets' source of chance, which redrew every run with a lossy relay.
 - It takes 5 to 8 s to find a relay that lags. An earlier run had three late calls. Two were on a slow relay when it turned slow. The third kept one as its first standby, though its Probes had long said 0.3. Both are the party's to mend.

@@ -140,6 +140,7 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 	// Each core may have a worker for either port, and a busy one keeps its place in Go's scheduler. The third is for handshakes and TLS lanes.
 	f.Cores = runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(3 * f.Cores)
+	f.OwnsProcess = true
 	s, err := server.Listen(f.Config)
 	if err != nil {
 		return err

@@ -13,8 +13,8 @@ import (
 const (
 	// warnEvery is how often the log repeats one cause of refusals.
 	warnEvery = time.Minute
-	// usualLateness is what a busy machine adds to a sleep. Any more is time that the relay has lost.
-	usualLateness = 10 * time.Millisecond
+	// leastStall is a quarter of a frame's deadline. A busy machine adds less than that to a sleep, and the packets' own wait shows it.
+	leastStall = 100 * time.Millisecond
 	// leavePatience allows for a handshake across the world, and is all that a coordinator which hangs can delay an exit.
 	leavePatience = time.Second
 )
@@ -28,7 +28,9 @@ func (s *Server) keepHouse(ctx context.Context) {
 		loss, delay, traffic := totals.since(last)
 		stalled := time.Duration(s.stalled.Swap(0)).Seconds() / (totals.at - last.at).Seconds()
 		last = totals
-		s.relay.Lose(max(stalled, theft.Share()))
+		if s.config.OwnsProcess {
+			s.relay.Lose(max(stalled, theft.Share()))
+		}
 		s.relay.Observe(now, loss, delay)
 		s.relay.Carry(traffic)
 		s.warnOfStrain(now, warned)
