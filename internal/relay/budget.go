@@ -29,6 +29,8 @@ type budget struct {
 	// booked is for the seats' parties at typical rates, and excess is what they have lately sent beyond that.
 	booked bill
 	excess Cost
+	// fullest is the most that the calls cost as any party left, since their traffic was last measured.
+	fullest Cost
 }
 
 // newBudget takes the capacity of a relay that may hold more calls than that for what its network carries, unless it has been told.
@@ -105,11 +107,19 @@ func (b *budget) measure(c Cost, sharpness float64) {
 // fade keeps a share of the excess.
 func (b *budget) fade(keep float64) { b.excess = Cost{}.plus(keep, b.excess) }
 
-// Carry takes the traffic that the driver is sending.
+// beforeLeave notes what the calls cost while a party is still among them.
+func (b *budget) beforeLeave(sharpness float64) {
+	b.fullest = b.fullest.plus(1, b.used().at(sharpness).above(b.fullest))
+}
+
+// Carry takes the traffic that the driver has sent since it last called. The part of those who have left is no excess of those who stay.
 func (r *Relay) Carry(t Traffic) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.budget.measure(Cost{Traffic: t}, r.ceiling.sharpness())
+	b, sharpness := &r.budget, r.ceiling.sharpness()
+	left := b.fullest.above(b.used().at(sharpness))
+	b.measure(Cost{Traffic: t}.above(left), sharpness)
+	b.fullest = Cost{}
 	r.publish()
 }
 
