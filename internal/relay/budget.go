@@ -29,6 +29,8 @@ type budget struct {
 	// booked is for the seats' parties at typical rates, and excess is what they have lately sent beyond that.
 	booked bill
 	excess Cost
+	// The bursts are what only the last measurement found besides. Were they remembered, one would shut out failovers long after it had passed.
+	coresBurst, trafficBurst Cost
 	// fullest is the most that the calls cost as any party left, since their traffic was last measured.
 	fullest Cost
 }
@@ -52,7 +54,10 @@ func (c *Config) seat() bill {
 	return bill{}.plus(1-browsers, by(ByKernel)).plus(browsers, by(ByEnvelope))
 }
 
-func (b *budget) used() bill { return b.booked.plus(1, bill{b.excess, b.excess}) }
+func (b *budget) used() bill {
+	beyond := b.excess.plus(1, b.coresBurst).plus(1, b.trafficBurst)
+	return b.booked.plus(1, bill{beyond, beyond})
+}
 
 // free returns how many seats would fit beside a cost, which may be fewer than none, and what runs out first.
 func (b *budget) free(used, seat Cost) (seats int, first table.Cause) {
@@ -99,13 +104,21 @@ func (b *budget) refusesGrowth(growth, spare Cost) table.Cause {
 	return ""
 }
 
-// measure takes what the calls are found to cost at a sharpness. A part that is 0 was not measured.
-func (b *budget) measure(c Cost, sharpness float64) {
-	b.excess = b.excess.plus(1, c.above(b.used().at(sharpness)))
+// measure takes what the calls are found to cost at a sharpness, in the parts that one of its bursts is for. What is found twice running is excess.
+func (b *budget) measure(burst *Cost, c Cost, sharpness float64) {
+	last := *burst
+	*burst = Cost{}
+	over := c.above(b.used().at(sharpness))
+	*burst = over.above(last)
+	b.excess = b.excess.plus(1, over.above(*burst))
 }
 
-// fade keeps a share of the excess.
-func (b *budget) fade(keep float64) { b.excess = Cost{}.plus(keep, b.excess) }
+// fade keeps a share of the excess and the bursts.
+func (b *budget) fade(keep float64) {
+	for _, c := range [...]*Cost{&b.excess, &b.coresBurst, &b.trafficBurst} {
+		*c = Cost{}.plus(keep, *c)
+	}
+}
 
 // beforeLeave notes what the calls cost while a party is still among them.
 func (b *budget) beforeLeave(sharpness float64) {
@@ -118,7 +131,7 @@ func (r *Relay) Carry(t Traffic) {
 	defer r.mu.Unlock()
 	b, sharpness := &r.budget, r.ceiling.sharpness()
 	left := b.fullest.above(b.used().at(sharpness))
-	b.measure(Cost{Traffic: t}.above(left), sharpness)
+	b.measure(&b.trafficBurst, Cost{Traffic: t}.above(left), sharpness)
 	b.fullest = Cost{}
 	r.publish()
 }

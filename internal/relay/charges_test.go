@@ -65,3 +65,20 @@ func TestChargesFollowThePartiesHoweverTheyComeAndGo(t *testing.T) {
 		t.Errorf("it held at most %d calls, and is left with %d, the accounts %v and %+v", most, r.calls, r.opened, r.Strain())
 	}
 }
+
+func TestOneBurstDoesNotShutOutFailoversForLongerThanItLasts(t *testing.T) {
+	r := newRig(t, Config{Capacity: 100, Budget: Cost{Traffic: Traffic{Bits: 100 * TypicalCall.Bits}}})
+	for seat := range uint32(80) {
+		r.seated(seat, 0)
+	}
+	for i, step := range []struct {
+		sent        float64
+		least, most int
+	}{{112, 80, 80}, {80, 100, 100}, {112, 80, 80}, {90, 89, 90}, {80, 89, 90}} { // what lasts is remembered
+		r.Carry(Traffic{Bits: step.sent * TypicalCall.Bits})
+		r.Tick(r.now, r.send)
+		if load := r.Load(); load.Capacity < step.least || load.Capacity > step.most {
+			t.Errorf("step %d: it has %+v, want a capacity of %d to %d", i, load, step.least, step.most)
+		}
+	}
+}
