@@ -149,6 +149,8 @@ func run(ctx context.Context, o options, r *report) error {
 	}
 	if o.keepTimes {
 		jobs = oneByOne(jobs)
+	} else {
+		jobs = inParts(jobs)
 	}
 	for _, j := range jobs {
 		j.expected = past[j.name]

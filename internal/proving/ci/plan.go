@@ -29,6 +29,8 @@ type job struct {
 	tests []string
 	// single is the one test that it is for. Without one, it is for all that no other job of the suite takes.
 	single string
+	// partOf names the job that it was split from.
+	partOf string
 	// framed is for a job whose output is that of go test -v=test2json.
 	framed bool
 	// inputs are the packages and folders whose changes can affect it. With none, any change can.
@@ -106,6 +108,29 @@ func deal(jobs []*job) (dealt []*job, err error) {
 		dealt = append(dealt, j)
 	}
 	return dealt, nil
+}
+
+// mostInAPart keeps a part short. Many cheap tests do not call t.Parallel, and the endpoint's took ten minutes in a row under the race detector.
+const mostInAPart = 16
+
+// inParts splits each simulated job of many tests. Neighbours often cost alike, so it deals them out in turn.
+func inParts(jobs []*job) (split []*job) {
+	for _, j := range jobs {
+		count := (len(j.tests) + mostInAPart - 1) / mostInAPart
+		if count < 2 || !j.lane.virtual {
+			split = append(split, j)
+			continue
+		}
+		for n := range count {
+			part := j.suite.job(j.lane, "")
+			part.name, part.partOf = fmt.Sprintf("%s, part %d of %d", j.name, n+1, count), j.name
+			for i := n; i < len(j.tests); i += count {
+				part.tests = append(part.tests, j.tests[i])
+			}
+			split = append(split, part)
+		}
+	}
+	return split
 }
 
 // oneByOne gives every simulated test a job of its own, to learn what each costs.

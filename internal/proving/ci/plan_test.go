@@ -50,6 +50,24 @@ func TestEachTestIsInOneJobOfTheRightLane(t *testing.T) {
 	}
 }
 
+func TestOnlySimulatedPackagesAreSplitAndNoTestIsLost(t *testing.T) {
+	var tests []string
+	for n := range 2*mostInAPart + 1 {
+		tests = append(tests, fmt.Sprintf("Test%02d", n))
+	}
+	for l, want := range map[*lane]int{simulations: 3, store: 1} {
+		jobs, _ := planned("p", []rule{{lane: l, packages: patterns{"p"}}}, nil, tests...)
+		parts, logs := inParts(jobs), map[string]bool{}
+		var dealt []string
+		for _, j := range parts {
+			dealt, logs[j.log()] = append(dealt, j.tests...), true
+		}
+		if slices.Sort(dealt); len(logs) != want || !slices.Equal(dealt, tests) {
+			t.Errorf("%s: %d logs, want %d, and these tests: %v", l.name, len(logs), want, dealt)
+		}
+	}
+}
+
 func TestARuleMayNotTakeAParallelTestFromItsPeers(t *testing.T) {
 	for _, again := range []bool{false, true} {
 		jobs, _ := planned("db", []rule{{lane: alone, packages: patterns{"db"}, tests: []string{"TestB"}, again: again}}, nil, "TestA", "TestB")

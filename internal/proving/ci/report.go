@@ -46,7 +46,7 @@ func (r *report) fail(what, detail string) {
 func (r *report) add(o outcome) {
 	if o.err != nil {
 		r.fail(fmt.Sprintf("%s, after %s", o.name, clock(o.took)),
-			fmt.Sprintf("%s\nlog: %s\nagain: .ci/run --job '^%s$'", strings.TrimSpace(o.err.Error()), o.log(), regexp.QuoteMeta(o.name)))
+			fmt.Sprintf("%s\nlog: %s\nagain: .ci/run --job '^%s$'", strings.TrimSpace(o.err.Error()), o.log(), regexp.QuoteMeta(cmp.Or(o.partOf, o.name))))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
