@@ -89,6 +89,9 @@ var rules = []rule{
 	{lane: alone, mode: "race", packages: patterns{"internal/coordinator", "internal/coordinator/reports"}},
 	{lane: store, packages: patterns{"internal/coordinator", "internal/coordinator/cell", "internal/coordinator/consensus", "internal/coordinator/reports"}},
 
+	// A relay counts the time that it waits for a core against its health, which these hold to a limit.
+	{lane: alone, packages: patterns{"internal/relay/server"}},
+
 	// A flood costs a coordinator more memory on more cores.
 	{lane: alone, packages: patterns{"internal/proving/security"}, tests: []string{"TestOneExpiredTokenCannotExhaustACoordinator"}},
 	{lane: alone, packages: patterns{"internal/proving/security"}, tests: []string{"TestAnswersThatAreNeverReadCannotExhaustACoordinator"}, again: true},
