@@ -37,20 +37,22 @@ So the aims, 3% at 100 and 5% at 64, depend on the start and not on the pause.
 
 It also mends half of T3s. On an uplink of 130 kbit/s, sound now leaves a dead relay within 0.37 s in every draw, where it did in none of 12.
 
+`compare`, on 150 calls after it had landed, gave +0.19 ± 0.19 points of bad seconds, with 7 blank calls for 5. With `--plain-encoder` it gave +0.05 ± 0.05.
+
 ## What was tried
 
 The calls are over the recordings. The draws differ from row to row, so compare each only with today's sender, which is what the changes are against.
 
 | Design | Commit | Calls touched | Bad seconds | Blank calls |
 |---|---|---|---|---|
-| Pause after 2 s. Doubt a network whose first round trips differ by 20 ms. End a trial at any queue. | | 55% of 400 | +2.06 ± 0.41 | 19 to 51 |
+| Pause after 2 s. Doubt a network whose first round trips differ by 20 ms. End a trial at any queue. | `3e353388` | 55% of 400 | +2.06 ± 0.41 | 19 to 51 |
 | Pause after 5 s. Doubt by the time that joining took. End a trial only if the rate has fallen too. | | 17% of 269 | +0.51 ± 0.23 | 9 to 18 |
 | The same after 10 s, with a first trial twice as fast. This is `wary-start`. | | 14% of 500 | +0.19, on calls that it was tuned on | 4 more |
 
 - **On a radio the plan does better frame by frame.** It is back within a round trip of a fade's end. A pause takes a train or two, half a second of full sound, a key frame, and perhaps a trial.
 - **A paused picture takes away what measured the link.** Every rule that asked for proof before resuming kept some wide path paused for 20 s and more.
 - **Any bucket passes trains,** and the lab's shaper has one. Resuming on trains alone lost 13 to 18% of the sound on such a link, where never pausing lost 2 to 8%. Hence the trial, which rises slowly enough to be stopped.
-- **Pairs of greetings** show a plain link's rate within 50 ms, but pass in the lab's bucket. **Uneven round trips** show the simulator's thin link, but not the lab's, where the TLS handshake has ended by then.
+- **Pairs of greetings** (`b2b40e14`) show a plain link's rate within 50 ms, but pass in the lab's bucket. **Uneven round trips** show the simulator's thin link, but not the lab's, where the TLS handshake has ended by then.
   Only the time that joining took shows both.
 - **The peer's jammed media** says that a link may be thin both ways. Believed of a path that had carried a picture, it stopped that for 7 s, in `TestADeepQueueOnTheWayBackStallsNoPicture`.
 - **A frame far over its order keeps a link busy on purpose,** and a busy link reads a fifth thinner. So no pause begins while one is on its way, or a key frame of 1 MB never crossed 160 kbit/s.

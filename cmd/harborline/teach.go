@@ -46,8 +46,9 @@ func init() {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&out, "out", filepath.Join("out", "taught.net"), "the `FILE` to write")
-	flags.IntVar(&course.Rounds, "rounds", 12, "how many times to play calls and learn from them")
-	flags.IntVar(&course.Calls, "calls", 400, "how many calls a round has")
+	flags.BoolVar(&course.PlainEncoder, "plain-encoder", false, "give the calls an encoder like a browser's")
+	flags.IntVar(&course.Rounds, "rounds", 8, "how many times to play calls and learn from them")
+	flags.IntVar(&course.Calls, "calls", 300, "how many calls a round has")
 	flags.Uint64Var(&course.Seed, "seed", 1_000_000, "the first call's, which is far from those that are judged on")
 	flags.IntVar(&course.Workers, "jobs", runtime.GOMAXPROCS(0), "how many calls to simulate at once")
 	root.AddCommand(cmd)

@@ -18,7 +18,8 @@ type Controller struct {
 	// 100 kbit/s from 27% to under 1%, where the hints work. It is off because jitter and a busy machine pass for a thin link, and then
 	// hold the picture back for seconds. Turn it on once a doubt survives those. See journal/sound-first.md.
 	WaryStart bool
-	// Net, if set, corrects each frame's bitrate. It is off while its gain is measured. See journal/learned-correction.md.
+	// Net, if set, corrects each frame's bitrate. It is off because the built-in net gains 1.4 points of bad seconds on generated links, and
+	// nothing on recordings. Turn it on once it gains on links unlike those that taught it. See journal/learned-correction.md.
 	Net *hindsight.Net
 	// Watch, if set, is told of each of the Net's choices, for a teacher. It must not keep the Choice.
 	Watch func(from, to string, c *hindsight.Choice)
@@ -49,8 +50,10 @@ func (c *Controller) Set(name string) error {
 		*c = Controller{Reactive: true}
 	case "wary-start":
 		*c = Controller{WaryStart: true}
+	case "learned":
+		*c = Controller{Net: hindsight.Taught()}
 	default:
-		return errors.New("want predictive or reactive, or else wary-start")
+		return errors.New("want predictive or reactive, or else learned or wary-start")
 	}
 	return nil
 }

@@ -24,6 +24,8 @@ import (
 type Course struct {
 	Rounds, Calls, Workers int
 	Seed                   uint64
+	// PlainEncoder is as in the population.
+	PlainEncoder bool
 	// Recordings, if there are any, take the place of the generated traces.
 	Recordings []*scenario.Trace
 	// Progress, if set, is told how each round's calls fared, and how many lessons they gave.
@@ -38,7 +40,7 @@ func (c Course) Teach(ctx context.Context) (*hindsight.Net, error) {
 	if min(c.Rounds, c.Calls, c.Workers) < 1 {
 		return nil, errors.New("a course needs at least one round, one call and one worker")
 	}
-	n, mean, dice := new(hindsight.Net), new(hindsight.Net), rand.New(rand.NewPCG(c.Seed, 0))
+	n, mean, dice := &hindsight.Net{Plain: c.PlainEncoder}, &hindsight.Net{Plain: c.PlainEncoder}, rand.New(rand.NewPCG(c.Seed, 0))
 	for round := range c.Rounds {
 		lessons, badPct, err := c.play(ctx, n, round)
 		if err != nil {
@@ -46,7 +48,7 @@ func (c Course) Teach(ctx context.Context) (*hindsight.Net, error) {
 		}
 		if round == 0 {
 			n = newNet(lessons, dice)
-			mean.Mean, mean.Scale = n.Mean, n.Scale
+			n.Plain, mean.Mean, mean.Scale = c.PlainEncoder, n.Mean, n.Scale
 		}
 		if fit(n, lessons, dice); round >= c.Rounds-averaged {
 			add(mean, n, 1/float32(min(averaged, c.Rounds)))
@@ -87,16 +89,13 @@ func (c Course) play(ctx context.Context, n *hindsight.Net, round int) (_ []less
 
 // call draws the nth call. It is one of the population, though less often a group, which takes three times as long and teaches no more.
 func (c Course) call(n int) *scenario.Scenario {
-	encoders := [...]scenario.Encoder{{}, {Lag: 67 * time.Millisecond, KeyFramesOnly: true}, {}, {Lag: 67 * time.Millisecond, KeyFramesOnly: true}, {KeyFramesOnly: true}}
 	seed := c.Seed + 2*uint64(n)
-	s, dice := invent.Population{}.Call(seed), rand.New(rand.NewPCG(seed, 0))
+	s, dice := invent.Population{PlainEncoder: c.PlainEncoder}.Call(seed), rand.New(rand.NewPCG(seed, 0))
 	if len(s.Parties) > 2 && dice.IntN(4) > 0 {
-		s = invent.Population{}.Call(seed + 1)
+		s = invent.Population{PlainEncoder: c.PlainEncoder}.Call(seed + 1)
 	}
-	encoder := encoders[dice.IntN(len(encoders))]
 	for i := range s.Parties {
 		p := &s.Parties[i]
-		p.Encoder = encoder
 		for j := range p.Networks {
 			c.record(&p.Networks[j], s.Duration, dice)
 		}
