@@ -46,14 +46,17 @@ func (s *Sender) followShortages(now time.Duration) {
 	for slot := range s.situation.Audience.All {
 		p, why := &s.peers[slot], s.short.held
 		s.followThinness(now.Seconds(), slot)
-		if p.thin.tooThin() {
-			why = cmp.Or(why, event.ThinLink)
-		}
-		if p.thin.paused() {
+		paused := p.thin.paused()
+		if paused {
 			sound := p.thin.sound(now.Seconds())
 			s.short.sound = plan.Sound{Kbps: min(cmp.Or(s.short.sound.Kbps, sound.Kbps), sound.Kbps), Frames: max(s.short.sound.Frames, sound.Frames)}
+			// Slides have no floor. Unless a picture moves beside them, they go on in the room that sound leaves.
+			paused = !p.thin.carriesSlides(now.Seconds()) || !s.seenBy(slot).Detail
 		}
-		if why != "" || p.thin.paused() || now < s.short.thinnedUntil {
+		if paused && p.thin.tooThin() {
+			why = cmp.Or(why, event.ThinLink)
+		}
+		if why != "" || paused || now < s.short.thinnedUntil {
 			s.situation.Paused |= flight.Only(slot)
 		}
 		p.shortage = why

@@ -12,6 +12,8 @@ import (
 const ( // see journal/sound-first.md
 	// Under pauseUnder, the few frames that fit take the sound's place. The picture comes back from resumeFrom, where most of the floor fits.
 	pauseUnder, resumeFrom = 158_000 / 8, 200_000 / 8
+	// Slides need only slidesFrom. They make a path read thinner, so it has room for them until it has not shown that for thinFor.
+	slidesFrom = 100_000 / 8
 	// A path is paused once it has been thin for thinFor. That outlasts a radio's fades, in which the plan does better frame by frame.
 	// For one that has never carried a picture newThinFor is enough, and doubtedThinFor where joining has given cause for doubt.
 	thinFor, newThinFor, doubtedThinFor = 10.0, 5.0, 0.3
@@ -83,11 +85,17 @@ type thinness struct {
 	room forecast.Rate
 	// It has leastRoom until drainsUntil, so that a backlog drains.
 	drainsUntil forecast.Seconds
+	// It has room for slides until slidesUntil.
+	slidesUntil forecast.Seconds
 }
 
 // paused reports that the path carries no picture, and tooThin that this is more than a doubt.
 func (t *thinness) paused() bool  { return t.stage != roomy }
 func (t *thinness) tooThin() bool { return t.stage >= thin }
+
+func (t *thinness) carriesSlides(now forecast.Seconds) bool {
+	return t.tooThin() && now < t.slidesUntil
+}
 
 func (t *thinness) hurt(now forecast.Seconds) bool { return t.hurtAt > 0 && now-t.hurtAt < hurtMemory }
 
@@ -144,6 +152,9 @@ func (t *thinness) follow(now forecast.Seconds, r reading) {
 		t.followThin(now, r)
 	case tried:
 		t.followTried(now, r)
+	}
+	if t.tooThin() && t.room >= slidesFrom {
+		t.slidesUntil = now + thinFor
 	}
 	t.at = now
 }

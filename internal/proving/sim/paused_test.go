@@ -218,3 +218,38 @@ func TestAPictureThatIsHeldForAnotherShortageLeavesTheSoundWhole(t *testing.T) {
 		t.Errorf("%d pictures played while they were held and %d of 90 after, with %d sounds of 200 in %d bytes", held, after, heard, bytes)
 	}
 }
+
+// The camera is paused first. Slides need no floor, and 2af154d0 showed them on such a link.
+func TestSlidesCrossALinkThatIsTooThinForACamera(t *testing.T) {
+	const call = `name: slides
+duration: 40s
+relays: [{id: a, region: eu, capacity: 100}]
+parties:
+  - id: clinic
+    region: eu
+    media: {camera_off: [[15s, 40s]]}
+    tracks: [{name: screen, content: detail, during: [[15s, 40s]], slides: {bytes: 30000, every: 10s}}]
+    networks: [{name: cell, up: {kbps: %d, queue_bytes: 10000, delay: 50ms}, down: {delay: 50ms}}]
+  - {id: doctor, region: eu, wants: [{from: clinic, track: screen}], networks: [{name: wire, up: {delay: 10ms}, down: {delay: 10ms}}]}
+core: [{between: [clinic, doctor], blocked: true}]
+`
+	for kbps, fits := range map[int]bool{130: true, 64: false} {
+		s, err := scenario.Parse("inline.yaml", fmt.Appendf(nil, call, kbps))
+		if err != nil {
+			t.Fatal(err)
+		}
+		c := watch(t, s, Options{Seed: 1})
+		c.Run(39 * time.Second)
+		want := []event.Paused{{Why: event.ThinLink}}
+		if fits {
+			want = append(want, event.Paused{Why: event.ThinLink, Over: true})
+		}
+		c.told("clinic", "doctor", want...)
+		c.finish()
+		_, bytes := c.count("clinic", "doctor", event.Video, 15, 40)
+		heard, _ := c.count("clinic", "doctor", event.Audio, 20, 40)
+		if fits != (bytes >= 60_000) || heard < 970 {
+			t.Errorf("at %d kbit/s, %d bytes of three slides of 30000 played, and %d sounds of 1000", kbps, bytes, heard)
+		}
+	}
+}
