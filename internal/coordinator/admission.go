@@ -116,7 +116,7 @@ func (s *server) jam() error {
 	if waited := s.cell.Backlog().Oldest; waited > jammedAfter {
 		return fmt.Errorf("this coordinator is jammed: a party has waited %v for its roster", waited.Round(time.Second))
 	}
-	if max(s.queue.Status(admission.Urgent).Refusing, s.queue.Status(admission.UnderWay).Refusing) > refusingFor {
+	if max(s.queue.Status(admission.Urgent).Overrun, s.queue.Status(admission.UnderWay).Overrun) > refusingFor {
 		return errors.New("this coordinator is jammed: it has too much to do even for the calls under way")
 	}
 	return nil

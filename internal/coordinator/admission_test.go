@@ -4,11 +4,13 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -133,6 +135,28 @@ func TestACoordinatorWhoseLockIsJammedIsNotReady(t *testing.T) {
 	})
 	party.Wait()
 	must(t, s.jam())
+}
+
+// Neither rank needs a token to be claimed.
+func TestOneAddressCannotMakeACoordinatorUnreadyThoughManyCan(t *testing.T) {
+	for _, rank := range []admission.Rank{admission.Urgent, admission.UnderWay} {
+		for addresses, jammed := range map[int]bool{1: false, 200: true} {
+			synctest.Test(t, func(t *testing.T) {
+				const round = 10 * time.Millisecond
+				s := &server{cell: new(cell.Cell), queue: admission.New(admission.Config{Turns: 1, Round: func(admission.Rank, bool) { time.Sleep(round) }})}
+				var flood sync.WaitGroup
+				defer flood.Wait()
+				for n, began := 0, time.Now(); time.Since(began) < 2*refusingFor; n++ {
+					from := netip.AddrFrom4([4]byte{192, 0, 2, byte(n % addresses)})
+					flood.Go(func() { s.queue.Pass(t.Context(), admission.Request{Rank: rank, From: from}) })
+					time.Sleep(round / 5)
+				}
+				if err := s.jam(); (err != nil) != jammed {
+					t.Errorf("with a flood of the rank %v from %d addresses, it says %v", rank, addresses, err)
+				}
+			})
+		}
+	}
 }
 
 func TestTheKernelsQueueIsShortWhateverTheSystemAllows(t *testing.T) {

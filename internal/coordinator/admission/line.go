@@ -83,8 +83,27 @@ type line struct {
 	// booked is the latest time at which anyone has been told to come back.
 	booked time.Time
 
-	refused                   uint64
-	firstRefusal, lastRefusal time.Time
+	refused uint64
+	// refusing is of all its refusals, and overrun leaves out those of an address's surplus.
+	refusing, overrun spell
+}
+
+// A spell is a run of refusals with no pause.
+type spell struct{ first, last time.Time }
+
+func (s *spell) note(now time.Time) {
+	if now.Sub(s.last) >= Patience {
+		s.first = now
+	}
+	s.last = now
+}
+
+// length is 0 once it is over.
+func (s spell) length() time.Duration {
+	if time.Since(s.last) >= Patience {
+		return 0
+	}
+	return s.last.Sub(s.first)
 }
 
 func newLine(rank Rank, c Config) line {
@@ -167,17 +186,17 @@ func (l *line) trim(now time.Time) (any bool) {
 }
 
 func (l *line) refuse(now time.Time, w *waiter) {
-	w.comeBack = l.book(now)
+	w.comeBack = l.book(now, w.surplus)
 	l.remove(w)
 }
 
 // book returns how long one that is turned away should stay away. So however many wait, they come back at the same pace:
 // seldom while the backlog is long, and soon as it ends.
-func (l *line) book(now time.Time) time.Duration {
-	if l.refused++; now.Sub(l.lastRefusal) >= Patience {
-		l.firstRefusal = now
+func (l *line) book(now time.Time, surplus bool) time.Duration {
+	l.refused++
+	if l.refusing.note(now); !surplus {
+		l.overrun.note(now)
 	}
-	l.lastRefusal = now
 	gap := time.Duration(float64(time.Second) / (l.rate(now) * spareTries))
 	wait := max(l.booked.Sub(now)+gap, soonest)
 	if wait > l.latest {

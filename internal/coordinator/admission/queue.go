@@ -192,7 +192,7 @@ func (q *Queue) next() (chosen *line) {
 func (q *Queue) Refuse(rank Rank) Refusal {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return Refusal{q.lines[rank].book(time.Now())}
+	return Refusal{q.lines[rank].book(time.Now(), false)}
 }
 
 // Busy reports whether the lines have lately been long.
@@ -208,6 +208,8 @@ type Status struct {
 	// Refused counts all that it has turned away, and Refusing is for how long it has now done so with no pause.
 	Refused  uint64
 	Refusing time.Duration
+	// Overrun is Refusing without those whose address had its share of the line, so that no one address can cause it.
+	Overrun time.Duration
 }
 
 // Status returns that of a rank.
@@ -215,9 +217,5 @@ func (q *Queue) Status(rank Rank) Status {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := &q.lines[rank]
-	s := Status{Waiting: len(l.byTurn), Refused: l.refused}
-	if time.Since(l.lastRefusal) < Patience {
-		s.Refusing = l.lastRefusal.Sub(l.firstRefusal)
-	}
-	return s
+	return Status{Waiting: len(l.byTurn), Refused: l.refused, Refusing: l.refusing.length(), Overrun: l.overrun.length()}
 }
