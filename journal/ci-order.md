@@ -1,5 +1,7 @@
 # Why CI runs in this order
 
+**Since replaced by [jobs in lanes](ci-lanes.md),** which keep virtual time before real time.
+
 **The problem.** CI must take under 45 minutes on 32 cores, and never fail by chance. Tests in virtual time fill every core, and come out the same however slowly they run.
 Tests in real time mostly wait, and miss their limits when they cannot get a core or a sync.
 
