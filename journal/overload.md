@@ -86,3 +86,39 @@ and the old release also found none in 60 s beside a CI. So that run says nothin
 - No run had nine pages in ten, though `--browsers 0.9` can now do that. None went on until its backlog had gone.
 - The batches for the lock were not measured by themselves here. An earlier trial of the same idea took a fill from 88,000 calls in 180 s to 143,000 in 115.
 - No run had parties of `2af154d0` in a surge. They cannot say that they have a place, so their handshakes wait with the newcomers'.
+
+## A second look
+
+**Four faults were found in the admission queue and [the proofs of removals](removal-proofs.md), and mended.** Each has a test that failed first, in virtual time.
+
+| What did not hold | Cause | Mend |
+|---|---|---|
+| A removed party that nobody had met yet joined the others through a stolen relay, though they had the proof. It was the unchanged SDK. | A proof has only the alias, which barred only the nameless certificate. The party then showed its named one. | The alias bars both. |
+| One address with no token made `/readyz` fail. | Any refusal in the first two ranks counted towards a jam, and anyone can claim them. | An address's surplus does not count. So behind one proxy, only the lock shows a jam. |
+| A party that had just got its place asked 151 times in 3 s, when told to wait 4. | Its first connection still counted as a newcomer's, so each wait was thrown away. | A refusal on an open connection goes by the Hello. |
+| A newcomer that one coordinator had let in waited for up to 23 s more. | Another's refusal still set its time there. | A line is parked only until it is used again. |
+
+Our first two tests of the removal passed, since the party never reached the others: an honest relay turned it away, and then its certificate was on no list. The test now asks that its certificate be refused.
+
+### An upgrade from `2af154d0`
+
+It held, in one run of real processes: three coordinators, the leader first, and then two relays, under calls of both SDKs. None of 602 stays and 7,031 reports broke a promise, and the longest join took 0.43 s.
+After each step a party was removed from a direct and a relayed call of each pair of SDKs. None of those 40 heard or was heard 0.1 s after its 204. They were honest, and the coordinators calm.
+
+### Tests that had been changed
+
+- `TestAHelloDoesNotWaitBehindAHerdsHandshakes` set the flag that a handshake should set. It now makes the handshake, and fails without that line.
+- `TestThoseWhoHaveWaitedLongestGoFirstAndAreTurnedAwayLast` failed 163 times in 300 before `5bbce50b`, and now none. A turn came at the very instant that all the waits ended, so the fault was the test's.
+- The bound on a page's tries went from 55 to 65 in `7eddccb5`, with no reason given. That test was new, and the release asked 126 times.
+- The security tests' guests ignore proofs wherever the others must shut them out. The audit's do not, so it no longer shows that. The tests that moved to `cell` all kept their names.
+
+### Only read
+
+- **Forgery.** A proof's key derives from the party's name, its device's secret, its stay and the call, so no relay or other party can get it. A replay says the same again, and a later token is spared by its date. `as_of` fits 32 bits.
+- **Hiding.** A proof takes nothing from the Notice, which draws its Hello as before. That Hello is still needed for all but the last four removals, for a stay that the roster has lost,
+  and before the others stop taking a removed party's greetings and its word on relays, since `AnyPutOut` and `Heeds` go by Welcomes.
+- **The queue.** Every wait ends within 2 s, a turn is given back on every way out, and no errand waits for another. We found no deadlock.
+  If the cell's lock hangs with every turn taken, the urgent line stops after 15 passes, and with it other coordinators' new handshakes.
+- **Addresses take turns only within a rank.** One that claims the first can take 15 turns in 16 from the rest, where it could take about half.
+- **Listings** hold their slot while they wait for a bucket or a leader. A few on a dead bucket can keep out those that need none.
+- A Hello's body, of up to 16 kB, is now read before its token is checked.
