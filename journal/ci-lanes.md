@@ -60,7 +60,7 @@ Want of CPU explains all three, but none was traced, and a quiet machine might h
 
 | Job | What happened |
 |---|---|
-| `relay/server`, under the detector | Three tests found a relay unhealthy, two with no load. Probably that is the time that it waited for a core, which counts against its health since `52a07dc6`. It was not traced. The package now runs alone, which is no mend. |
+| `relay/server`, under the detector | Three tests found a relay unhealthy, two with no load. Probably that is the time that it waited for a core, which counts against its health since `52a07dc6`. Since `7e09759e` only stalls of over 100 ms count, and only in a relay's own process. The package now runs alone too. |
 | Plain `go test ./...` | The admission queue's test of who goes first. It passed in the other modes. |
 
 An earlier trial had found a bad checksum counted as an overflow, which `a2b96a51` mends.
