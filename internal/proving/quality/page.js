@@ -34,12 +34,14 @@ async function noteCaptures(track) {
   }
 }
 
+/** @type {(from: string) => Promise<typeof import('../../../clients/web/index.js', {with: {'resolution-mode': 'import'}})>} */
+const client = from => import(`${from}/src/index.js`);
+
 /** @typedef {(camera: MediaStreamTrack, microphone: MediaStreamTrack) => Promise<unknown>} Start */
 
 /** @type {(from: string) => Promise<Start>} */
 async function loadHarborline(from) {
-  /** @type {typeof import('../../../clients/web/index.js', {with: {'resolution-mode': 'import'}})} */
-  const {Call} = await import(`${from}/src/index.js`);
+  const {Call} = await client(from);
   const call = new Call({...settings, url: settings.url, token: location.hash.slice(1), records: true});
   await call.ready;
   call.addEventListener('roster', () => call.parties.forEach(party => watches(me, party.name) ? show(party.name, party.video) : party.want('camera', false)));
@@ -62,7 +64,7 @@ const load = from => settings.stack == 'plain' ? startPlain : loadHarborline(fro
 
 async function join() {
   if (settings.visit == '2' && !sessionStorage.visited) {
-    await load('/far');
+    await (await client('/far')).prefetch();
     sessionStorage.visited = true;
     return location.reload();
   }
