@@ -1,4 +1,4 @@
-// Which size of picture H.264 and VP8 are given, for a run of orders.
+// Which size and bitrate H.264 is given, for a run of orders.
 import assert from 'node:assert/strict';
 import {test} from 'node:test';
 import {BitrateControl} from '../src/worker/video/bitrate.js';
@@ -8,7 +8,7 @@ const times = (count, kbps) => Array(count).fill(kbps);
 
 // The size at each of some orders, which follow five seconds of a good link. The order at keyAt is for a key frame.
 function sides(orders, keyAt) {
-  const control = new BitrateControl(), before = times(150, 2500);
+  const control = new BitrateControl(true), before = times(150, 2500);
   return [...before, ...orders].map((kbps, i) => control.side(kbps, i - before.length === keyAt, i * TICK_MS)).slice(before.length);
 }
 
@@ -23,4 +23,15 @@ test('a link that has fallen shrinks the picture within a quarter of a second', 
 
 test('a key frame with a low order is made small at once', () => {
   assert.deepEqual(sides([2500, 250], 1), [720, 360]);
+});
+
+test('at 720 lines the encoder hears neither of one low order nor of its own small frames', () => {
+  const control = new BitrateControl(true);
+  const told = [...times(150, 2500), 100, ...times(10, 2500)].map((kbps, i) => {
+    control.side(kbps, false, i * TICK_MS);
+    const plan = control.plan(kbps, false);
+    control.made(plan, i < 150 ? plan.kbps : 500, false);
+    return plan.kbps;
+  }).slice(150);
+  assert.ok(told.every(kbps => kbps > 1500 && kbps <= 2500), `it was told ${told}`);
 });

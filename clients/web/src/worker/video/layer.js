@@ -81,7 +81,7 @@ export class Layer {
    */
   constructor(kind, failed) {
     this.kind = kind;
-    this.#control = kind.codec == 'av1' ? new QuantizerControl() : new BitrateControl();
+    this.#control = kind.codec == 'av1' ? new QuantizerControl() : new BitrateControl(kind.codec == 'h264' && !!kind.obeys);
     this.#failed = failed;
   }
 
