@@ -72,7 +72,7 @@ We first blamed relays that say they are cut off, and then joins that are read a
 A coordinator's counters showed that the roster had been founded anew, and it was ready after 9 s. About 200 handshakes a second then passed there, and the line of parties with places stayed full for as long as we watched.
 A new roster recalls 64 calls of each relay each 2.5 s, and their parties ask every coordinator. We infer that this is the herd. It is sized for five machines and 80 relays, and for each core this rig has several times as much.
 Those Hellos go before newcomers, so **the ranks may make this case harder:** 72 real parties that dialled later were still refused when the run ended.
-Until a call has been recalled `/v1/live` lacks it, as `complete_since` says, and the checker counted 32 such answers. We have no clean run of the old release to compare that with.
+Until a call has been recalled `/v1/live` lacks it, as `complete_since` says, and the checker counted 32 such answers. [A run of the old release](#the-restart-on-the-release) had none.
 
 The same counters showed waste: beside 6,230 handshakes, 6,899 Hellos were refused.
 
@@ -104,6 +104,11 @@ Our first two tests of the removal passed, since the party never reached the oth
 
 It held, in one run of real processes: three coordinators, the leader first, and then two relays, under calls of both SDKs. None of 602 stays and 7,031 reports broke a promise, and the longest join took 0.43 s.
 After each step a party was removed from a direct and a relayed call of each pair of SDKs. None of those 40 heard or was heard 0.1 s after its 204. They were honest, and the coordinators calm.
+
+### The restart, on the release
+
+In one run of `2af154d0` under 4,000 calls, the last party that had waited got its place after 17 s. Every later one got in, within 1 s from the 15th second on, and `/v1/live` lacked no talker.
+So the run above, in which 72 never got in, **may show a regression.** Repeat both builds in turn on a quiet machine before anything else, and note each time whether the roster was founded anew.
 
 ### Tests that had been changed
 
