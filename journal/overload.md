@@ -127,3 +127,6 @@ So the run above, in which 72 never got in, **may show a regression.** Repeat bo
 - **Addresses take turns only within a rank.** One that claims the first can take 15 turns in 16 from the rest, where it could take about half.
 - **Listings** hold their slot while they wait for a bucket or a leader. A few on a dead bucket can keep out those that need none.
 - A Hello's body, of up to 16 kB, is now read before its token is checked.
+
+With the mends above, in the same script and on the same busy machine, once: the last waiting party had its place after **41 s, against the release's 17**. The median report took 8.9 s against 0.2, and 33,023 handshakes were refused against 6,062.
+Everybody got in, and `/v1/live` lacked no talker. Other single runs gave 44 s for the release and 28 s for this code, so the size of the loss is not known. The likely cause is that returning calls outrank newcomers. It was not traced, and comes first.

@@ -76,3 +76,8 @@ It needs no hint, so it also serves pages, direct paths and links of 130 to 150 
 - **A fall from 2 Mbit/s to 100 kbit/s both ways** fills the queues at once, and 15 s of it lose as much sound as before.
 - **At 32 kbit/s,** setting up takes 5 s, and presence, probes and reports need 12 of the 32 whenever the router is worried.
 - A relay's ceiling is never under 300 kbit/s, and an application's limit still gives up single frames, so neither pauses yet. Reports blame a pause on whatever they would have blamed the freeze on.
+
+## Against the release
+
+With the pause and its mend for slides, on 1,000 new calls over recorded links with 2 ms of jitter (seed 895798): 13.2% bad seconds against 13.1% at `2af154d0`, or +0.07 ± 0.04 points.
+The worst 5% had 58.9 against 58.5, blank calls were 4.1% against 4.0, and the bitrate was the same.
