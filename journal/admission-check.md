@@ -21,6 +21,7 @@ These are by design, but are narrower than `2af154d0` was. The first three were 
 - Of a budget for 500 typical calls, one address gets 36 calls on TLS at most ([below](#an-address-on-tcp)), where it got 125. `status` then fails.
 - With 30 of those 500 seats free, four calls on TLS can fail over. `status` counts 30.
 - Past 110% a call cannot fall back to TCP, and with one relay has nowhere to go. A party bars the relay even if only its spare lane was refused.
+- A relay's shortest trip is never forgotten, so a route that grows 150 ms longer from every coordinator leaves it unhealthy until it restarts.
 
 ## An address on TCP
 
@@ -43,19 +44,6 @@ The price is that three addresses on TCP can fill a relay, where it took four. T
 | The same rule for UDP | There the limit on seats binds at about the same point, and `TestOneAddressTakesItsShareOfTheBudget` holds it to a quarter. |
 
 Only read, and as before: the share is checked as a seat opens. One address can open cheap seats, and then add parties to them or move them to TCP, until the budget is spent.
-
-## A longer route
-
-The check found that a relay's shortest trip was never forgotten, so a route that grew 150 ms longer from every coordinator left it unhealthy until it restarted.
-A queue varies, or is full and drops packets, and a route does neither. So a coordinator takes a lagging relay's trip for its shortest once it has kept within 30 ms for five minutes, with no knock lost, if it is no more than 400 ms.
-In virtual time, a step from 20 to 200 ms lagged for all of an hour, and now for about five minutes. A trip of 500 ms, one that swings by 60 ms, and one that loses each twentieth knock still lag for the hour.
-
-| On paper | Why not |
-|---|---|
-| Keep the shortest of the last few minutes, or let it creep up | Any relay that stays slow would draw calls again. |
-| Accept every steady trip, lagging or not | If a region's route grows, the first relay to be accepted makes its neighbours lag. |
-
-A steady delay with no loss just before the machine looks the same as a route, and is accepted too. Loss of a few percent at random leaves five clean minutes in the end. The thresholds are guesses, and no real route was tried.
 
 ## The mends, read by another
 

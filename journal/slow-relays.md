@@ -10,7 +10,6 @@ Their free seats were the most in the fleet, so they were everybody's first choi
    It takes health no lower than 0.3, where the relay still refuses nobody: a whole fleet can share one bad host, and a slow seat is better than none.
 3. **Coordinators time every relay,** by the knock that they already sent to empty ones. One lags if it has twice waited 150 ms longer than a neighbour in its region, each beyond its own shortest trip.
    The relay reads that in its own entry, and believes it if no coordinator has said otherwise for a second. It then shows in the relay's own health, so parties of any release hear of it in their next Probe.
-4. **A steady, longer route is accepted after five minutes.** [The check](admission-check.md#a-longer-route) has the rule and its reasons.
 
 | On paper | Why not |
 |---|---|

@@ -2,7 +2,6 @@ package table
 
 import (
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 )
@@ -33,49 +32,6 @@ func TestARelayLagsOnlyIfItHasLongBeenSlowerThanItsRegion(t *testing.T) {
 		}
 		if table.Entries(5*TimeEvery + timingLife)[0].Lagging {
 			t.Errorf("%s: old timings still count", name)
-		}
-	}
-}
-
-func TestALongerRouteIsAcceptedInTimeButASlowRelayNever(t *testing.T) {
-	const ms, lost, gap = time.Millisecond, 0, TimeEvery + ReportEvery
-	// Each has the trips that repeat after a first of 20 ms.
-	for name, c := range map[string]struct {
-		a, b []time.Duration
-		// a lags for at least the first of these, and no longer than the second.
-		least, most time.Duration
-	}{
-		"a longer route":                {[]time.Duration{200 * ms, 210 * ms, 195 * ms}, []time.Duration{20 * ms}, 4 * time.Minute, 6 * time.Minute},
-		"a queue that comes and goes":   {[]time.Duration{200 * ms, 260 * ms}, []time.Duration{20 * ms}, 59 * time.Minute, time.Hour},
-		"a full queue":                  {append(slices.Repeat([]time.Duration{200 * ms}, 19), lost), []time.Duration{20 * ms}, 59 * time.Minute, time.Hour},
-		"longer than a call could bear": {[]time.Duration{500 * ms}, []time.Duration{20 * ms}, 59 * time.Minute, time.Hour},
-		// Were b's accepted, a would lag beside it.
-		"a longer route to the region": {[]time.Duration{200 * ms, 200 * ms, lost}, []time.Duration{200 * ms}, 0, 2 * TimeEvery},
-	} {
-		var table Table
-		var now, lagged time.Duration
-		knock := func(id string, trip time.Duration) {
-			now += gap / 2
-			if table.Put(now, Entry{ID: id, Addr: netip.MustParseAddrPort("192.0.2.1:1")}); trip != lost {
-				table.Timed(now, id, trip)
-			}
-		}
-		round := func(a, b time.Duration) (lags bool) {
-			knock("a", a)
-			knock("b", b)
-			return table.Entries(now)[0].Lagging
-		}
-		round(20*ms, 20*ms)
-		for n := 0; now < time.Hour; n++ {
-			if round(c.a[n%len(c.a)], c.b[n%len(c.b)]) {
-				lagged += gap
-			}
-		}
-		if lagged < c.least || lagged > c.most {
-			t.Errorf("%s: it lagged for %v of an hour, want %v to %v", name, lagged, c.least, c.most)
-		}
-		if round(800*ms, 20*ms); !round(800*ms, 20*ms) {
-			t.Errorf("%s: it then turns slow, and does not lag", name)
 		}
 	}
 }
