@@ -5,9 +5,11 @@ The aim was 25 minutes, and if possible 18, with no test dropped or lightened, a
 
 **The choice.** `internal/proving/ci` builds each test program once, and runs the simulations longest first. The timed tests that fill the machine still get all of it. Only those that mostly wait run side by side, on cores of their own.
 
-**The result misses the aim.** The last whole trial, at `9aef7266` with an empty build cache, took **32:14**, of which 0:18 came before the first job. Debian's packages were already installed.
-It used 392 core-minutes, so **the limit is 12:15** on 32 cores. The longest job took 11:50, and is now split. The longest that is left is `lab`, at 4:15.
-Two changes came after it, and have had no whole trial: the split should save about 5:45, and running `relay/server` alone costs 1:45. So we expect **about 28 minutes**, and installing.
+**The result misses the aim.** On a clean checkout of `37d9849a` and a nearly quiet machine, all 570 jobs passed in **27:53**. Debian's packages were installed, and the build cache had the libraries.
+It used 450 core-minutes, so **the limit is 14:04** on 32 cores. The builds and simulations ended at 8:45, the jobs that run alone at 16:50, the shared lane at 21:24, and the rest at 27:44.
+Nine tenths of the shared lane were done by 19:10, and it then waited for `lab`.
+
+This table is of the trial before, at `9aef7266`, with an empty cache and a busy machine. It took 32:14. Its longest job is now split, which saved about five minutes.
 
 | Lane | Jobs | Began | Half done | 90% done | Ended | Core-minutes | Longest job |
 |---|---|---|---|---|---|---|---|
