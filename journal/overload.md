@@ -129,4 +129,25 @@ So the run above, in which 72 never got in, **may show a regression.** Repeat bo
 - A Hello's body, of up to 16 kB, is now read before its token is checked.
 
 With the mends above, in the same script and on the same busy machine, once: the last waiting party had its place after **41 s, against the release's 17**. The median report took 8.9 s against 0.2, and 33,023 handshakes were refused against 6,062.
-Everybody got in, and `/v1/live` lacked no talker. Other single runs gave 44 s for the release and 28 s for this code, so the size of the loss is not known. The likely cause is that returning calls outrank newcomers. It was not traced, and comes first.
+Everybody got in, and `/v1/live` lacked no talker. Other single runs gave 44 s for the release and 28 s for this code, so the size of the loss is not known. [One cause](#the-restart-traced) has since been found.
+
+### The restart, traced
+
+**A herd's handshakes push out each other's requests.** A handshake and the Hello or report that follows it wait in one line, which drops the newest. The party then closes its connection, and shakes hands again.
+The release let only a few handshakes stand before a request, and `a9610a5a` lost that. In the two runs above, 22,727 requests were refused after their handshake, against the release's 60. Until that line empties, reports and newcomers have one turn in 16 each.
+
+We tried two more ranks: the handshake of a party with a place just below its Hello, and a report's just below the report. In virtual time, 300 parties that each need one request then took 300 handshakes, and not 554 to 644.
+Putting requests first within one line did less well: 527 handshakes for 500 parties, against about 1,000.
+
+| One run each, under 4,000 calls | Founded anew | Last waiting party's place, s | Median report, s | Requests refused as busy | The load's worst lateness, s |
+|---|---|---|---|---|---|
+| Side by side on three cores each: `2af154d0` | No | 24 | 12.9 | 469 | 4.6 |
+| This code | No | Did not finish | 11.9 | 7,973 | 9.6 |
+| With the two ranks | No | 28 | 13.9 | 4,944 | 6.1 |
+| With those, and a larger share for the ranks below | Yes | Did not finish | 12.4 | 4,139 | 8.1 |
+| On six cores: with the two ranks | No | 29 | 6.6 | 1,128 | 0.07 |
+
+**The two ranks stop most of the waste, but showed no clear gain in time, so they are not in the code.** The machine was busy, and the first four loads lacked CPU, so their times say little.
+This code's run beside the last founded a new roster, and is no comparison. The coordinator's long tests did not finish with the change.
+
+A restart founded a new roster in 3 of 11 runs, apparently by chance. That adds the recall of every call to the herd, so compare only runs that agree in it. Try the two ranks again on a quiet machine. They alone will not reach 5 s.
