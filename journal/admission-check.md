@@ -18,10 +18,39 @@ What is found twice running is still remembered. The price is that traffic which
 These are by design, but are narrower than `2af154d0` was. The first three were run on the same rig, with the tests' prices, and the others only read.
 
 - `--capacity-mbps 100` takes 23 calls of two, however little they send.
-- Of a budget for 500 typical calls, one address gets 20 calls on TLS, where it got 125. `status` then fails.
+- Of a budget for 500 typical calls, one address gets 36 calls on TLS at most ([below](#an-address-on-tcp)), where it got 125. `status` then fails.
 - With 30 of those 500 seats free, four calls on TLS can fail over. `status` counts 30.
 - Past 110% a call cannot fall back to TCP, and with one relay has nowhere to go. A party bars the relay even if only its spare lane was refused.
 - A relay's shortest trip is never forgotten, so a route that grows 150 ms longer from every coordinator leaves it unhealthy until it restarts.
+
+## An address on TCP
+
+The check found it refused after 20 calls, by a relay that was three quarters empty. It may now have up to twice its share of the budget, while it leaves as much free for new calls as it holds.
+These are calls of two on TLS, in virtual time. The budget is 500 typical calls with a reserve of 30, and each of these costs 6.6, by the tests' prices.
+
+| Others' typical calls | Before | Now | Left for others' new calls, over |
+|--:|--:|--:|--:|
+| 0 | 20 | 36 | 220 |
+| 150 | 20 | 25 | 140 |
+| 300 | 20 | 20 | 30 |
+
+The price is that three addresses on TCP can fill a relay, where it took four. The limit on an address's number of seats, and its part of the reserve, are as they were.
+
+| On paper | Why not |
+|---|---|
+| Count only calls, as `2af154d0` did | 125 of these are over one and a half budgets, so one address would keep all others out. |
+| No share until half the relay is used, as for a coordinator's places | It gains nothing once others use a quarter. |
+| No share until only a quarter is free | Two addresses would fill the relay. |
+| The same rule for UDP | There the limit on seats binds at about the same point, and `TestOneAddressTakesItsShareOfTheBudget` holds it to a quarter. |
+
+Only read, and as before: the share is checked as a seat opens. One address can open cheap seats, and then add parties to them or move them to TCP, until the budget is spent.
+
+## The mends, read by another
+
+- `394982c9` and `c4d12fe4` hold. A party that leaves is credited for the whole half second, so a relay with much coming and going measures a little low.
+- `de74c2e7` and `946a017a`, which mend removals and a newcomer's retries, hold by reading.
+- `e682eaeb` stops a steady flood from one address from failing `/readyz`, but not every flood. An address's first quarter of a fresh line is no surplus, and is refused when the line's room shrinks.
+  In virtual time, with one turn, an address that flooded for 1.2 s, hung up and began again made a coordinator unready if a turn took 50 ms, and not if it took 20 ms or less. That is open. A refusal in the porch also counts, whoever's it is.
 
 ## What held
 

@@ -49,11 +49,22 @@ func (r *Relay) charge(s *seat, from Peer) bool {
 		a, limit = account{source: source, reserve: true}, max(int(r.config.AddressShare*float64(reserve)), 1)
 	}
 	held := r.opened[a]
-	if share, _ := r.budget.share(held.booked); held.calls >= limit || held.calls >= fewSeats && share >= r.config.AddressShare {
+	if share, _ := r.budget.share(held.booked); held.calls >= limit || held.calls >= fewSeats && share >= r.budgetShare(from) {
 		return false
 	}
 	r.opened[a], s.charged = holding{held.calls + 1, held.booked}, a
 	return true
+}
+
+// budgetShare returns the part of the budget past which a peer's address opens no more seats. A firewall that allows only TCP makes
+// every call many times dearer. So such a peer may have up to twice the share, while it leaves as much for others' new calls as it holds.
+func (r *Relay) budgetShare(from Peer) float64 {
+	share := r.config.AddressShare
+	if !from.TLS {
+		return share
+	}
+	taken, _ := r.budget.share(r.budget.used().full.plus(float64(r.config.Reserve), r.budget.seat.full))
+	return min(max(share, 1-taken), 2*share)
 }
 
 // recharge follows a change in the cost of one of an account's seats.
