@@ -17,6 +17,35 @@ A party on a thin uplink has its camera paused, turns it off, and shares slides 
 Slides now go on if no picture moves beside them, and the path has shown 100 kbit/s within 10 s. At 90 they are tried in vain, for 10 s in every 15.
 The first try let them go whenever sound had its full bitrate. Slides make a path read thinner, so at 64 to 90 kbit/s the pause came and went every second or two, and up to 6 points more sound were lost.
 
+## Tried, and not yet in: mends for a muted party and a deep bucket
+
+These are the first two rows of [what did not hold](#what-did-not). The figures are of 60 s calls with 2 ms of jitter, seeds 1 to 3, and 10 kB of queue on the uplink. No real process or page was run.
+
+**Neither mend is committed:** "now" and "mended" below describe the trial. With both, the gate passed (+0.06 ± 0.05 points against its pin), and so did 296 of the 297 tests of `send`, `sim` and `promises`, long ones included.
+`TestAPictureThatHasResumedDoesNotFreezeAgain` was stopped for lack of time, with no result.
+
+**The rates that pause a picture assumed sound beside it.** A party with no sound for 3 s now needs 95 kbit/s to keep its picture, and 120 to get it back, for 158 and 200.
+Its path still counts as thin meanwhile, so the picture stops as soon as it speaks. In a group this holds only where the thin leg is its own uplink, since a receiver's link carries the others' sound.
+
+| Muted, kbit/s | Picture, kbit/s: `2af154d0`; before; mended | Time frozen: before; mended |
+|---|---|---|
+| 130 | 55; 3 to 5; 51 to 53 | 90 to 93%; 0 to 1% |
+| 150 | 74; 5; 71 to 74 | 92%; 0% |
+
+In eleven calls of one seed that unmuted at 100 to 130 kbit/s, some with 75 kB of queue both ways, no more sound was lost than before. Somebody who is muted for 8 s in every 10 has a picture for 2 to 5 s of each, and `Paused` is told each time.
+
+**A trial proves nothing unless it empties the bucket.** At 200 kbit/s on a link of 140, that takes 2.7 s for 20 kB, and the trial ended as soon as it reached 200.
+Now a picture that does not stand after a trial makes later trials stay at their top rate: for 4 s, then 8 and 16. A picture that stands clears that.
+
+| Behind a bucket of 20 kB | Before | Mended |
+|---|---|---|
+| 140 kbit/s: the picture's false returns | One every 8 s | One in all |
+| 140 kbit/s: sound lost | 2.5 to 3.2% | 0 to 0.6% |
+| From 100 or 140 kbit/s to 1,000: the picture is back after | 1.5 to 7 s | 2.3 to 13 s |
+
+The last row is the cost: trials now fail on such a link, so it may widen during a rest. A bucket of 40 kB misled two trials.
+**At 140 kbit/s the picture now stays paused,** as it does with no bucket. `2af154d0` showed 44 kbit/s of it and lost no sound, in one call with no jitter. So 158 kbit/s may be too high a bar where the queue is short, which was not tried.
+
 ## What held
 
 - **It comes back.** From 90 kbit/s to 300 or 1,000, the pause ended in 2 to 4 s: direct and relayed, up and down, muted, capped, in a group, over TCP, with 25% loss, with reordering, and with an encoder like a browser's.
