@@ -70,3 +70,7 @@ Each ran once, after the mends, and all at the same time on four cores. No relay
 | `up --relays 1` on one core, with a call of four old parties and three busy loops there | Health 1, and `status` passed. It declared 99 calls for 100, and advised `--path portable`, which `up` does not take. |
 
 Not run: real browsers, overload, a CPU quota, a host that steals time, lag, and several regions. The cipher's assembly was not read.
+
+## A route that grows longer
+
+`f02a5d27` forgets a relay's shortest trip after five steady minutes with no loss, up to 400 ms. It was taken back only because the simulated fleets had not been run with it.

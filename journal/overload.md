@@ -147,7 +147,7 @@ Putting requests first within one line did less well: 527 handshakes for 500 par
 | With those, and a larger share for the ranks below | Yes | Did not finish | 12.4 | 4,139 | 8.1 |
 | On six cores: with the two ranks | No | 29 | 6.6 | 1,128 | 0.07 |
 
-**The two ranks stop most of the waste, but showed no clear gain in time, so they are not in the code.** The machine was busy, and the first four loads lacked CPU, so their times say little.
+**The two ranks stop most of the waste, but showed no clear gain in time, so they were taken back (`f108750a`).** The machine was busy, and the first four loads lacked CPU, so their times say little.
 This code's run beside the last founded a new roster, and is no comparison. The coordinator's long tests did not finish with the change.
 
 A restart founded a new roster in 3 of 11 runs, apparently by chance. That adds the recall of every call to the herd, so compare only runs that agree in it. Try the two ranks again on a quiet machine. They alone will not reach 5 s.

@@ -19,6 +19,9 @@ import (
 // soundApart keeps thin sound away from any picture. Sound is the first to have its room back, which also tries the link.
 const soundApart = 520 * time.Millisecond
 
+// A party counts as muted once it has had no sound for mutedAfter, so that a cough brings no picture back.
+const mutedAfter = 3 * time.Second
+
 // A queue of hurtingQueue is in the sound's way. A jam on the way back holds up news that is heldNews later than usual.
 const hurtingQueue, heldNews = 0.1, 0.2
 
@@ -30,6 +33,8 @@ type shortages struct {
 	sound plan.Sound
 	// No picture is made until thinnedUntil, and no sound thinned until picturedUntil.
 	thinnedUntil, picturedUntil time.Duration
+	// The party counts as muted from mutedAt.
+	mutedAt time.Duration
 }
 
 // Hold pauses every picture for a reason of the caller's, until it is called with none.
@@ -80,12 +85,15 @@ func (s *Sender) followThinness(now forecast.Seconds, slot wire.Slot) {
 
 func (s *Sender) read(now forecast.Seconds, slot wire.Slot, p *flight.Path) reading {
 	up, down := p.Legs()
+	// In a group, a receiver's own link carries the others' sound too.
+	onlyOurs := s.party.Len() == 1 || up != nil && width(down) >= resumeFrom
 	up = cmp.Or(up, down)
 	r := reading{last: min(up.Last, down.Last), level: min(width(up), width(down)), usual: min(up.Usual, down.Usual), heard: p.HeardOf()}
 	if r.jammed = s.log.Jammed(now, slot) && down.Age > down.Promptest+heldNews; r.jammed {
 		back := s.log.Back(now, slot)
 		r.thinBack = back.Fall == 1 && back.To < pauseUnder
 	}
+	r.muted = onlyOurs && now >= s.short.mutedAt.Seconds()
 	policed := max(up.Policer, down.Policer) > 0 && r.level < pauseUnder
 	r.hurts = p.Queued() > hurtingQueue || policed || r.jammed
 	r.backlog = p.Queued() > plan.Deadline-p.Transit
@@ -135,7 +143,11 @@ func (s *Sender) probeThin(at forecast.Seconds, slot wire.Slot, p *flight.Path) 
 			s.train(at, slot, p, thinTrain)
 		}
 	case tried:
-		if spare := to.thin.trial(at) - s.short.sound.Rate() - plan.ControlRate; spare > 0 && at >= to.paddedUntil {
+		spare := to.thin.trial(at) - plan.ControlRate
+		if at < s.short.mutedAt.Seconds() {
+			spare -= s.short.sound.Rate()
+		}
+		if spare > 0 && at >= to.paddedUntil {
 			to.paddedUntil = max(to.paddedUntil, at-plan.Interval) + onTheWire/spare
 			s.pad(at, slot, p, onTheWire-body.Overhead)
 		}

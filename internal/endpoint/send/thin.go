@@ -12,6 +12,8 @@ import (
 const ( // see journal/sound-first.md
 	// Under pauseUnder, the few frames that fit take the sound's place. The picture comes back from resumeFrom, where most of the floor fits.
 	pauseUnder, resumeFrom = 158_000 / 8, 200_000 / 8
+	// With no sound to make room for, a picture needs less.
+	mutedUnder, mutedFrom = 95_000 / 8, 120_000 / 8
 	// Slides need only slidesFrom. They make a path read thinner, so it has room for them until it has not shown that for thinFor.
 	slidesFrom = 100_000 / 8
 	// A path is paused once it has been thin for thinFor. That outlasts a radio's fades, in which the plan does better frame by frame.
@@ -25,8 +27,9 @@ const ( // see journal/sound-first.md
 	stands, sameRate = 1.5, 1.4
 	// A trial's rate grows by trialGrowth natural logs a second, and the first twice as fast, since a radio's will pass.
 	// One that fails is followed by firstRest, and by twice as long each time, up to longestRest.
+	// One that passes, for a picture that then does not stand, has not emptied the bucket. Later ones stay at their top rate, for times that grow likewise.
 	trialGrowth, firstRest, longestRest = 0.3, 4.0, 16.0
-	// After one that passes, the picture starts at the floor, and may double in each doubling.
+	// After a trial, the picture starts at the floor, and may double in each doubling.
 	doubling = 0.7
 	// A wide path's first news comes within firstNewsIn.
 	firstNewsIn = 0.45
@@ -47,6 +50,16 @@ type reading struct {
 	backlog bool
 	// jammed says that the way back holds up the news, and thinBack that it is too thin for a picture. Such a link is often thin both ways.
 	jammed, thinBack bool
+	// muted says that the thinner leg has no sound to carry.
+	muted bool
+}
+
+// needs returns the rate under which a picture is paused, and that from which it comes back.
+func (r reading) needs() (under, from forecast.Rate) {
+	if r.muted {
+		return mutedUnder, mutedFrom
+	}
+	return pauseUnder, resumeFrom
 }
 
 func (r reading) thin() bool { return r.level < pauseUnder || r.thinBack }
@@ -77,6 +90,11 @@ type thinness struct {
 	began, at, triedAt forecast.Seconds
 	// The path has read thin since thinSince, or does not if that is 0. It last did at thinAt, and last hurt the sound at hurtAt.
 	thinSince, thinAt, hurtAt forecast.Seconds
+	// It last had room for a picture with no sound at fitAt.
+	fitAt forecast.Seconds
+	// A trial rises to top, and stays there for hold. The last to pass rose to passed.
+	top, passed forecast.Rate
+	hold        forecast.Seconds
 	// proven says that it has ever carried a picture, standing that it does now, and shaped that it may be behind a bucket.
 	proven, standing, shaped bool
 	// shown is the rate at which it last drained a queue during a pause.
@@ -112,7 +130,7 @@ func (t *thinness) trial(now forecast.Seconds) forecast.Rate {
 	if t.wait == 0 {
 		growth *= 2
 	}
-	return min(t.room*math.Exp(growth*(now-t.since)), resumeFrom)
+	return min(t.room*math.Exp(growth*(now-t.since)), t.top)
 }
 
 // most is the bitrate that a picture is held to after a trial, or 0. The trains of the pause have made the path seem as wide as its bucket.
@@ -143,6 +161,10 @@ func (t *thinness) follow(now forecast.Seconds, r reading) {
 	if r.thin() {
 		t.thinSince, t.thinAt = cmp.Or(t.thinSince, now), now
 	}
+	if r.level >= mutedUnder && !r.thinBack {
+		t.fitAt = now
+	}
+	_, t.top = r.needs()
 	switch t.stage {
 	case roomy:
 		t.followRoomy(now, r)
@@ -166,7 +188,11 @@ func (t *thinness) asBefore(r reading) bool {
 
 func (t *thinness) followRoomy(now forecast.Seconds, r reading) {
 	if r.heard > max(t.since, t.began, t.thinAt)+stands {
-		t.proven, t.standing, t.shaped = true, true, false
+		t.proven, t.standing, t.shaped, t.hold = true, true, false, 0
+	}
+	// A muted party's path still counts as thin, so that the picture gives way as soon as there is sound again.
+	if r.muted && now-t.fitAt < newThinFor {
+		return
 	}
 	if t.asBefore(r) && r.hurts && !t.standing {
 		t.pause(now, r)
@@ -195,7 +221,13 @@ func (t *thinness) followDoubted(now forecast.Seconds, r reading) {
 	}
 }
 
+// longer returns the wait that follows one that was too short.
+func longer(rest forecast.Seconds) forecast.Seconds { return min(max(2*rest, firstRest), longestRest) }
+
 func (t *thinness) pause(now forecast.Seconds, r reading) {
+	if misled := t.triedAt == t.since && t.passed >= t.top && !t.standing; misled {
+		t.hold = longer(t.hold)
+	}
 	t.stage, t.since, t.wait, t.standing, t.shaped = thin, now, 0, false, t.shaped || !t.proven
 	switch {
 	case r.level < pauseUnder:
@@ -208,7 +240,7 @@ func (t *thinness) pause(now forecast.Seconds, r reading) {
 }
 
 func (t *thinness) followThin(now forecast.Seconds, r reading) {
-	wide := r.level >= resumeFrom && r.heard > t.since+t.wait
+	wide := r.level >= t.top && r.heard > t.since+t.wait
 	switch {
 	case r.hurts && min(r.last, r.level) >= resumeFrom && !r.jammed: // a bucket would be down to its rate
 		t.wait = 0
@@ -225,12 +257,12 @@ func (t *thinness) followThin(now forecast.Seconds, r reading) {
 }
 
 func (t *thinness) followTried(now forecast.Seconds, r reading) {
-	switch {
-	case r.queued && r.last < pauseUnder, r.jammed && r.thinBack:
+	switch under, _ := r.needs(); {
+	case r.queued && r.last < under, r.jammed && r.thinBack:
 		const overshoot = 1.5 // by the time that its news has come
 		t.room = min(t.trial(now)/overshoot, max(r.last, t.shown))
-		t.stage, t.since, t.wait = thin, now, min(max(2*t.wait, firstRest), longestRest)
-	case t.trial(r.heard) == resumeFrom && !r.queued:
-		t.stage, t.since, t.triedAt = roomy, now, now
+		t.stage, t.since, t.wait = thin, now, longer(t.wait)
+	case r.heard > t.since+t.hold && t.trial(r.heard-t.hold) == t.top && !r.queued:
+		t.stage, t.since, t.triedAt, t.passed = roomy, now, now, t.top
 	}
 }
