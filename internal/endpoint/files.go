@@ -71,7 +71,7 @@ func (e *Endpoint) FilesMoved() (moved bool) {
 // tellFiles sends the offers and statuses that are due, gives the sender its files, and returns when to do so again.
 func (e *Endpoint) tellFiles(now time.Duration) time.Duration {
 	next := never
-	e.sender.Files = [wire.MaxParties]*bulk.Pair{}
+	e.sender.Files = [wire.Places]*bulk.Pair{}
 	e.files.pairs = slices.DeleteFunc(e.files.pairs, func(f filePair) bool {
 		p := e.members.PeerOf(f.account)
 		if p.Listed() && !p.Unseated {

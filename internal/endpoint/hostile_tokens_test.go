@@ -79,7 +79,7 @@ func TestNothingThatOtherTokensDoDisturbsTwoWhoTalk(t *testing.T) {
 func intrude(w *world, fault string, direct bool) {
 	w.direct, w.standby = direct, w.newRelay("b", spareAddr)
 	var all []*intruder
-	slot := func() wire.Slot { return wire.Slot(w.rand.IntN(wire.MaxParties)) }
+	slot := func() wire.Slot { return wire.Slot(w.rand.IntN(wire.MainPlaces)) }
 	for _, name := range []string{"a", "b", "x", "y"} {
 		all = append(all, w.intruder(w.token(name, []time.Duration{time.Second, time.Hour}[w.rand.IntN(2)]), slot()))
 	}
@@ -258,7 +258,7 @@ func TestARefusalForACopyOfATokenIsNotPassedToItsOwner(t *testing.T) {
 
 // squatters have good tokens, and any two slots. Until told to stop, they ask for those at every relay.
 func (w *world) squatters() (stop func()) {
-	slots := w.rand.Perm(wire.MaxParties)
+	slots := w.rand.Perm(wire.MainPlaces)
 	x, y := w.intruder(w.token("x", time.Hour), wire.Slot(slots[0])), w.intruder(w.token("y", time.Hour), wire.Slot(slots[1]))
 	stopped := false
 	var again func()

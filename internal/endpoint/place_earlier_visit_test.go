@@ -52,7 +52,7 @@ func TestTheLastVisitsPlacesPutNobodyOut(t *testing.T) {
 				attack := func(w *world, trouble func()) {
 					var places []*oldPlace
 					for i, name := range c.old {
-						places = append(places, w.keepPlace(name, wire.Slot(3*i%wire.MaxParties), life))
+						places = append(places, w.keepPlace(name, wire.Slot(3*i%wire.MainPlaces), life))
 					}
 					w.run(15 * time.Second)
 					in := w.gather(c.live...)

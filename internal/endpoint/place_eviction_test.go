@@ -96,7 +96,7 @@ func TestASleeperWhoseSlotWasGivenAwayIsToldSoThoughTheRegistrarsAreSlow(t *test
 				in = append(in, d)
 			}
 		}
-		if len(in) != wire.MaxParties {
+		if len(in) != wire.MainPlaces {
 			w.t.Fatalf("%d parties are in the call", len(in))
 		}
 		w.talk(w.Now()-time.Second, in...)

@@ -221,7 +221,7 @@ func TestARemovedPartyCannotKeepTwoOthersFromMeeting(t *testing.T) {
 		}
 		keys := secure.NewIdentity(rand.New(rand.NewPCG(n, 1)))
 		keys.Enter(former.grant.Key, nil)
-		for slot := a.slot() + 1; slot < wire.MaxParties; slot++ {
+		for slot := a.slot() + 1; slot < wire.MainPlaces; slot++ {
 			const offer = 1
 			h := wire.Header{Type: wire.Presence, From: wire.NewLane(slot, 0), To: a.slot().Lanes(), Counter: 1}
 			prefix := append(binary.BigEndian.AppendUint64(h.Append(nil), 7+n), offer, 0, 0, 0, 0)

@@ -124,7 +124,7 @@ func (p *Prices) typical(m member) bill {
 }
 
 // A cast has a call's parties, by slot.
-type cast [wire.MaxParties]member
+type cast [wire.Places]member
 
 // A member may use any of its lanes, so it counts by the dearest.
 type member struct {

@@ -19,7 +19,7 @@ const mostQuiet = 64
 // probers has when each slot of a call last sent a Knock, a Probe or a Ping.
 type probers struct {
 	mu     sync.Mutex
-	bySeat map[uint32][wire.MaxParties]spell
+	bySeat map[uint32][wire.Places]spell
 	// since is from when nothing has been missed, ticked when the relay last ran, and swept when old ones were last dropped.
 	since, ticked, swept time.Duration
 }
@@ -59,7 +59,7 @@ func (p *probers) tick(now time.Duration) {
 	defer p.mu.Unlock()
 	if p.awake(now); (now - p.swept).Abs() >= meet.QuietAfter {
 		p.swept = now
-		maps.DeleteFunc(p.bySeat, func(_ uint32, s [wire.MaxParties]spell) bool {
+		maps.DeleteFunc(p.bySeat, func(_ uint32, s [wire.Places]spell) bool {
 			return now-max(s[0].heard, s[1].heard, s[2].heard, s[3].heard) >= meet.QuietAfter
 		})
 	}

@@ -90,7 +90,7 @@ func (d *Registrar) believe(now time.Duration, c *call, r roster.Member) *member
 }
 
 // notifyMisled is for those whom this registrar, when it was behind, told that they had their places. They have no reason to ask again.
-func (d *Registrar) notifyMisled(now time.Duration, call string, were [wire.MaxParties]*member) {
+func (d *Registrar) notifyMisled(now time.Duration, call string, were [wire.Places]*member) {
 	for _, m := range were {
 		if m != nil && m.out && m.believed {
 			m.believed = false
@@ -139,7 +139,7 @@ func (c *call) putOut(m *member, at time.Duration) {
 }
 
 // mostFormer are remembered of a call, at formerSize bytes each.
-const mostFormer, formerSize = 2 * wire.MaxParties, 48
+const mostFormer, formerSize = 2 * wire.Places, 48
 
 // A former is a stay that took a place, and whose note is gone.
 type former struct {

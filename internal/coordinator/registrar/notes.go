@@ -26,13 +26,13 @@ type call struct {
 	id    string
 	heard time.Duration
 	bytes int
-	slots [wire.MaxParties]*member
+	slots [wire.Places]*member
 	// askers wait for the log.
 	askers  []*asker
 	former  []former
 	rumours []rumour
 	// versions are those of each slot's newest note, whoever left it.
-	versions [wire.MaxParties]uint64
+	versions [wire.Places]uint64
 	// queued has a bit for each registrar that the call waits to be sent to.
 	queued uint64
 	// finished says that it was over when it last changed, and listed how often it is among the board's finished.
@@ -102,7 +102,7 @@ func (c *call) apart(now time.Duration, m *member) meet.Apart {
 }
 
 // hasNews reports whether another party's note is newer than the one seen.
-func (c *call) hasNews(m *member, seen [wire.MaxParties]uint64) bool {
+func (c *call) hasNews(m *member, seen [wire.Places]uint64) bool {
 	return c.find(func(o *member) bool { return m.reads(o) && o.note.Version > seen[o.Slot] }) != nil
 }
 

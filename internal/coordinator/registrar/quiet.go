@@ -77,7 +77,7 @@ func (d *Registrar) Quiet(now time.Duration, relay string, all []meet.Quiet) {
 		if len(q.Heard) > 0 {
 			c := d.board.touch(now, h.call)
 			d.follow(now, c)
-			d.vouch(now, c, 0, q.Heard[:min(len(q.Heard), wire.MaxParties)])
+			d.vouch(now, c, 0, q.Heard[:min(len(q.Heard), wire.Places)])
 			d.board.settle(now, c)
 		}
 		if h.byRelay[relay] = (quiet{q.Lanes, now}); judges && q.Seat == d.Seat(h.call) {

@@ -222,7 +222,7 @@ func (d *Registrar) Hello(now time.Duration, who Caller, h meet.Hello) (a Answer
 
 func wellFormed(who Caller, h meet.Hello) bool {
 	sized := len(h.Region) <= maxRegion && max(len(h.Device), len(h.Key)) <= maxKey && len(h.Note.Where)+len(h.Note.Sealed) <= MaxNote
-	return sized && who.Call != "" && h.Prefer < wire.MaxParties
+	return sized && who.Call != "" && h.Prefer < wire.Places
 }
 
 // reusesStay reports whether a newcomer has the number of its name's last stay.

@@ -151,7 +151,7 @@ func (d *Registrar) merge(now time.Duration, c *call, s sharedMember) {
 		return now - *age
 	}
 	// A place that was shown there is as good as one shown here. But a registrar that was cut off also remembers stays whose ends have been forgotten.
-	if shown := s.Came && now-at(s.Heard) < leaveFor; shown && s.Member.Slot < wire.MaxParties && d.roster.Void(c.id, s.Member.Badge) == "" {
+	if shown := s.Came && now-at(s.Heard) < leaveFor; shown && s.Member.Slot < wire.Places && d.roster.Void(c.id, s.Member.Badge) == "" {
 		d.believe(now, c, s.Member)
 	}
 	m := c.find(s.is)

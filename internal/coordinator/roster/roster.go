@@ -97,16 +97,16 @@ const (
 
 // A Call is one call's roster. Its zero value is that of a call which nobody has joined.
 type Call struct {
-	Slots   [wire.MaxParties]*Member
+	Slots   [wire.Places]*Member
 	Version time.Duration
 	Visit   uint32
 	// Counted is the history in which it is known to lack nobody: see Doubts.
 	Counted time.Duration
 	// Changed is the number of sweeps at its last change, and Heard at the last sign of life from each slot.
 	Changed uint64
-	Heard   [wire.MaxParties]uint32
+	Heard   [wire.Places]uint32
 	// Offered is set for a slot until its member has shown a place. The grant may never have reached it.
-	Offered [wire.MaxParties]bool
+	Offered [wire.Places]bool
 }
 
 // Members yields those that are present.

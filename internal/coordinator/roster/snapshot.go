@@ -55,8 +55,8 @@ type storedCall struct {
 	Visit   uint32
 	Counted time.Duration
 	Changed uint64
-	Heard   [wire.MaxParties]uint32
-	Offered [wire.MaxParties]bool
+	Heard   [wire.Places]uint32
+	Offered [wire.Places]bool
 }
 
 // Snapshot returns a function that writes the state as it is now. That may run while later entries are applied.

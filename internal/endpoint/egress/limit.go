@@ -40,7 +40,7 @@ func (l *Limit) Spend(now forecast.Seconds, bytes int) {
 func (s *Scheduler) emit(now forecast.Seconds, d wire.Datagram, to wire.Mask, send func(wire.Datagram)) {
 	s.Usage.Sent(d)
 	s.Limit.Spend(now, usage.Size(d))
-	for slot := range wire.Slot(wire.MaxParties) {
+	for slot := range wire.Slot(wire.Places) {
 		s.Limits[slot].Spend(now, usage.PlainSize(d)*bits.OnesCount(uint(to&slot.Lanes())))
 	}
 	d.Thrifty = s.Usage.Thrifty
@@ -91,7 +91,7 @@ func (s *Scheduler) overLimit(now forecast.Seconds, to flight.Set) (over flight.
 
 // exhausted reports that limits have no room for any packet to any of some lanes.
 func (s *Scheduler) exhausted(now forecast.Seconds, to wire.Mask) bool {
-	for slot := range wire.Slot(wire.MaxParties) {
+	for slot := range wire.Slot(wire.Places) {
 		if to&slot.Lanes() != 0 && s.ahead(now, slot) <= peersAhead {
 			return false
 		}

@@ -129,7 +129,7 @@ func (m *Members) unseat(now time.Duration, p *Peer, moving bool) {
 	if was.ListedUntil = now + meet.FreeAfter; !moving {
 		m.owner.Depart(now, &was)
 	}
-	if m.Former = append(m.Former, &was); len(m.Former) > wire.MaxParties {
+	if m.Former = append(m.Former, &was); len(m.Former) > wire.Places {
 		m.replace(now, m.Former[0])
 		m.Former = m.Former[1:]
 	}

@@ -44,7 +44,7 @@ func (j *Jam) Echoed(now time.Duration, r *Run, in body.Presence, echo body.Echo
 
 // Unjammed leaves out the lanes that have had their trickle.
 func (m *Members) Unjammed(now time.Duration, t wire.Type, to wire.Mask) wire.Mask {
-	for lane := range wire.Lane(wire.MaxParties * wire.LanesPerParty) {
+	for lane := range wire.Lane(wire.Places * wire.LanesPerParty) {
 		if p := m.Slots[lane.Slot()]; to.Has(lane) && p.Accepted() && now < p.Run.Jam.Until {
 			if passed := &p.Run.Jam.passedAt[t-wire.Media][lane%wire.LanesPerParty]; now < *passed+p.Run.Jam.Every {
 				to &^= lane.Mask()

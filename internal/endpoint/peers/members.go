@@ -89,7 +89,7 @@ type Members struct {
 	book    *ledger.Book
 
 	// Slots has a peer for each that anything has been heard from. Those that are former have been unseated, and are perhaps only changing slots.
-	Slots  [wire.MaxParties]*Peer
+	Slots  [wire.Places]*Peer
 	Former []*Peer
 	// Keys are nil until the party has a place.
 	Keys     *secure.Keys

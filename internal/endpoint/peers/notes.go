@@ -23,22 +23,22 @@ const noteType = 0
 type notes struct {
 	// routed is the version of the router's note that our Hello covers.
 	routed uint64
-	seen   [wire.MaxParties]uint64
+	seen   [wire.Places]uint64
 	// read is each slot's last note that was news, and taken counts those.
-	read  [wire.MaxParties]meet.Note
+	read  [wire.Places]meet.Note
 	taken uint64
 	// runs are those that their whereabouts name.
-	runs [wire.MaxParties]uint64
+	runs [wire.Places]uint64
 	// ReceiveOnly says which of them send nothing.
-	receiveOnly [wire.MaxParties]bool
+	receiveOnly [wire.Places]bool
 	// proofKeys are those that we share with their writers, once they have been needed.
-	proofKeys [wire.MaxParties]*wire.Key
+	proofKeys [wire.Places]*wire.Key
 	// firstAt is when the first note of each one's stay came.
-	firstAt [wire.MaxParties]time.Duration
+	firstAt [wire.Places]time.Duration
 	// accounts are those of the stays that the notes name.
-	accounts [wire.MaxParties]*ledger.Account
+	accounts [wire.Places]*ledger.Account
 	// left says which of them have lost their places.
-	left [wire.MaxParties]bool
+	left [wire.Places]bool
 	// sealed has our goodbyes, as of that edition of the book.
 	sealed  []byte
 	edition uint32
@@ -102,7 +102,7 @@ func (m *Members) mayBe(p *Peer, stay string) bool {
 func (m *Members) takeNotes(now time.Duration, all []meet.Note) (fresh []meet.Note) {
 	n := &m.notes
 	for _, note := range all {
-		if note.Slot >= wire.MaxParties {
+		if note.Slot >= wire.Places {
 			continue
 		}
 		n.seen[note.Slot] = max(n.seen[note.Slot], note.Version)

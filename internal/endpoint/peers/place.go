@@ -140,7 +140,7 @@ func (m *Members) Welcome(now time.Duration, w meet.Welcome) {
 
 // take moves into a slot. If the party had another, it starts again as a new run, and meets everyone afresh.
 func (m *Members) take(now time.Duration, w meet.Welcome) {
-	if w.Slot >= wire.MaxParties || len(w.Key) == 0 {
+	if w.Slot >= wire.Places || len(w.Key) == 0 {
 		return
 	}
 	if m.Admitted() {
@@ -150,7 +150,7 @@ func (m *Members) take(now time.Duration, w meet.Welcome) {
 				m.unseat(now, p, true)
 			}
 		}
-		m.Slots, m.notes = [wire.MaxParties]*Peer{}, notes{listedAt: m.notes.listedAt}
+		m.Slots, m.notes = [wire.Places]*Peer{}, notes{listedAt: m.notes.listedAt}
 		m.begin(now + m.dialled)
 	}
 	p := &m.place

@@ -50,7 +50,7 @@ type downlink struct {
 	// The last packet was the count-th, and had the given stamp and arrival.
 	count            uint16
 	entered, arrived forecast.Seconds
-	senders          [wire.MaxParties]sender
+	senders          [wire.Places]sender
 	// size is that of a recent packet, and so the best guess at a lost one's.
 	size float64
 	// control is the bytes of all but media in about the second before controlAt. No sender allows for those.
@@ -239,7 +239,7 @@ func (d *Downlinks) lately(links []*downlink, from wire.Slot, newest uint32) []*
 
 // share is the part of a rate that is one sender's: an equal part, and of what the others leave unused.
 func (k *downlink) share(now forecast.Seconds, of wire.Slot, rate forecast.Rate) float64 {
-	var room [wire.MaxParties]float64
+	var room [wire.Places]float64
 	claims, unused := room[:0], 1.0
 	for slot := range k.senders {
 		if s := &k.senders[slot]; wire.Slot(slot) != of && s.active(now) {

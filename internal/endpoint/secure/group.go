@@ -17,7 +17,7 @@ type Audience uint8
 
 // AudienceOf returns the slots that own any of the lanes.
 func AudienceOf(lanes wire.Mask) (a Audience) {
-	for slot := range wire.Slot(wire.MaxParties) {
+	for slot := range wire.Slot(wire.Places) {
 		if lanes&slot.Lanes() != 0 {
 			a |= 1 << slot
 		}
@@ -35,8 +35,8 @@ func (a Audience) Size() int { return bits.OnesCount8(uint8(a)) }
 type Keys struct {
 	rand   *rand.Rand
 	own    wire.Slot
-	pairs  [wire.MaxParties]*Pair
-	groups [1 << wire.MaxParties]group
+	pairs  [wire.Places]*Pair
+	groups [1 << wire.Places]group
 }
 
 type group struct {
@@ -47,7 +47,7 @@ type group struct {
 // NewKeys draws the keys of the party in a slot.
 func NewKeys(source *rand.Rand, own wire.Slot) *Keys {
 	k := &Keys{rand: source, own: own}
-	k.renew(1<<wire.MaxParties - 1)
+	k.renew(1<<wire.Places - 1)
 	return k
 }
 
@@ -123,7 +123,7 @@ type opener struct {
 
 // Learn takes what the peer's For returned. Of the keys that these replace, it keeps one round, for packets on their way.
 func (p *Pair) Learn(own wire.Slot, b []byte) error {
-	const each, most = 1 + wire.KeySize, wire.MaxParties - 1
+	const each, most = 1 + wire.KeySize, wire.Places - 1
 	if len(b)%each != 0 || len(b) > most*each {
 		return wire.ErrMalformed
 	}

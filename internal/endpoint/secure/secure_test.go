@@ -26,13 +26,13 @@ func shake(a, b *Identity, slotA, slotB wire.Slot) (*Pair, *Pair) {
 type room struct {
 	keys    *Keys
 	sender  *Identity
-	held    [wire.MaxParties]*Pair
+	held    [wire.MainPlaces]*Pair
 	counter uint32
 }
 
 func newRoom() *room {
 	r := &room{sender: party(0, ""), keys: NewKeys(rand.New(rand.NewPCG(9, 9)), 0)}
-	for slot := wire.Slot(1); slot < wire.MaxParties; slot++ {
+	for slot := wire.Slot(1); slot < wire.MainPlaces; slot++ {
 		r.join(slot, uint64(slot))
 	}
 	return r
@@ -65,7 +65,7 @@ func TestOnlyThoseAddressedCanOpenAPacketAndTagsCostLittle(t *testing.T) {
 	r := newRoom()
 	for _, to := range [][]wire.Slot{{1}, {3}, {1, 2}, {1, 3}, {2, 3}, {1, 2, 3}} {
 		packet := r.seal(r.keys, to...)
-		for slot := wire.Slot(1); slot < wire.MaxParties; slot++ {
+		for slot := wire.Slot(1); slot < wire.MainPlaces; slot++ {
 			if opens(r.held[slot], packet) != slices.Contains(to, slot) {
 				t.Errorf("a packet for %v, at slot %d", to, slot)
 			}
@@ -79,7 +79,7 @@ func TestOnlyThoseAddressedCanOpenAPacketAndTagsCostLittle(t *testing.T) {
 func TestOneReceiverCannotPoseAsTheSenderToAnother(t *testing.T) {
 	r := newRoom()
 	// Slot 1 has the group's key, and the keys of its own tag.
-	forger := &Keys{groups: r.keys.groups, pairs: [wire.MaxParties]*Pair{1: r.keys.pairs[1], 2: r.keys.pairs[1], 3: r.keys.pairs[1]}}
+	forger := &Keys{groups: r.keys.groups, pairs: [wire.Places]*Pair{1: r.keys.pairs[1], 2: r.keys.pairs[1], 3: r.keys.pairs[1]}}
 	for _, to := range [][]wire.Slot{{2}, {1, 2}, {1, 2, 3}} {
 		if opens(r.held[2], r.seal(forger, to...)) {
 			t.Errorf("a forged packet for %v was opened", to)

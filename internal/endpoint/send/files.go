@@ -35,8 +35,8 @@ type files struct {
 	// to is who is being sent a file, hurried who in a hurry, and held whose picture makes way for that.
 	to, hurried, held flight.Set
 	// From spareAt a receiver's path has under its queue, and room for at most allowance bytes. At trickleAt it is due a chunk in any case.
-	spareAt, trickleAt, queue [wire.MaxParties]forecast.Seconds
-	allowance                 [wire.MaxParties]float64
+	spareAt, trickleAt, queue [wire.Places]forecast.Seconds
+	allowance                 [wire.Places]float64
 	// well is whose path can bear a trickle, and last who had the last chunk.
 	well flight.Set
 	last wire.Slot
@@ -178,7 +178,7 @@ func (s *Sender) pollWithFiles(now forecast.Seconds, send func(wire.Datagram)) (
 	}
 	next = s.out.Poll(now, count)
 	for left, slot := s.routed(f.to&f.well), f.last; left != 0; {
-		if slot = (slot + 1) % wire.MaxParties; !left.Has(slot) {
+		if slot = (slot + 1) % wire.Places; !left.Has(slot) {
 			continue
 		}
 		if due := s.chunkDue(now, slot); due > now {

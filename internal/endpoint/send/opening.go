@@ -30,7 +30,7 @@ type opening struct {
 	// nearest and farthest bound the first round trips to relays.
 	nearest, farthest time.Duration
 	// greeted is until when the budget for greeting each party is spent.
-	greeted [wire.MaxParties]forecast.Seconds
+	greeted [wire.Places]forecast.Seconds
 }
 
 // Timed takes a round trip to a relay, or to a coordinator's mirror.

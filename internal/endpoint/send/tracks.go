@@ -40,7 +40,7 @@ type picture struct {
 	// activeUntil is 0 for one that is closed.
 	activeUntil time.Duration
 	// crowdedOut is who has no room for it, and roomUntil until when each counts as having lately had.
-	roomUntil  [wire.MaxParties]time.Duration
+	roomUntil  [wire.Places]time.Duration
 	crowdedOut flight.Set
 	parts      [frame.MaxLayers]part
 }

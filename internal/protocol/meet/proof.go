@@ -55,7 +55,7 @@ func AppendNotice(b []byte, h wire.Header, id uint32, proof []byte) []byte {
 var noticeSize = len(AppendNotice(nil, wire.Header{}, 0, nil))
 
 // MaxProof bounds the bytes of one, with room for twice the parties that a call has.
-const MaxProof = 1 + MostProved*provedSize + 2*wire.MaxParties*proofMACSize
+const MaxProof = 1 + MostProved*provedSize + 2*wire.Places*proofMACSize
 
 // ReadProof returns the removals that a Notice's packet proves to the stay with a key, if any.
 func ReadProof(key, packet []byte) (removals []Proved) {

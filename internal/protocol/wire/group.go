@@ -16,7 +16,7 @@ const (
 	// groupTagSize makes two tags no longer than one TagSize. A forgery is one chance in 2^48, and can be tried only on the wire.
 	groupTagSize = 6
 	// MostTags is the most that any packet's tags take.
-	MostTags = (MaxParties - 1) * groupTagSize
+	MostTags = (MainPlaces - 1) * groupTagSize
 )
 
 type groupCipher struct {

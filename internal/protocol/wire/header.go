@@ -23,9 +23,12 @@ const (
 	IPOverhead = 28 + envelopeSize
 )
 
-// Limits of a call, which the 16 bits of a Mask set.
+// Limits of a call.
 const (
-	MaxParties    = 4
+	// Places is how many slots there are. Size by it whatever is kept for each sender or receiver.
+	Places = MainPlaces
+	// MainPlaces are the first slots, whose parties may send pictures. Benches and simulations fill only these.
+	MainPlaces    = 4
 	LanesPerParty = 4
 )
 
@@ -124,7 +127,7 @@ func ParseHeader(b []byte) (Header, error) {
 		return Header{}, ErrMalformed
 	}
 	from, soundAlone := b[1]&^soundBit, b[1]&soundBit != 0
-	if from >= MaxParties*LanesPerParty || soundAlone && Type(b[0]) != Media {
+	if from >= Places*LanesPerParty || soundAlone && Type(b[0]) != Media {
 		return Header{}, ErrMalformed
 	}
 	return Header{

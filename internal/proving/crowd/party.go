@@ -89,7 +89,7 @@ func (p *Party) Name() string { return PartyName(int(p.Slot)) }
 func (p *Party) Caller() Caller { return p.Call.Callers[p.Slot] }
 
 // Number is unique among the scenario's parties.
-func (p *Party) Number() int { return p.Call.Index*wire.MaxParties + int(p.Slot) }
+func (p *Party) Number() int { return p.Call.Index*wire.MainPlaces + int(p.Slot) }
 
 // Region names where the party sits.
 func (p *Party) Region() string { return p.Call.stage.Scenario.Fleet.Regions[p.Caller().Region].Name }
@@ -162,5 +162,5 @@ func slotOf(party string) wire.Slot {
 	if party == "" {
 		return 0
 	}
-	return wire.Slot(party[0]-'a') % wire.MaxParties
+	return wire.Slot(party[0]-'a') % wire.MainPlaces
 }

@@ -81,7 +81,7 @@ type stay struct {
 	party *crowd.Party
 	id    uint64
 	place []byte
-	seen  [wire.MaxParties]uint64
+	seen  [wire.Places]uint64
 }
 
 func (s *stay) Hello(_ time.Duration, where []byte, version uint64, wait bool) meet.Hello {
@@ -93,7 +93,7 @@ func (s *stay) Hello(_ time.Duration, where []byte, version uint64, wait bool) m
 
 func (s *stay) Welcome(_ time.Duration, w meet.Welcome) {
 	for _, n := range w.Notes {
-		seen := &s.seen[n.Slot%wire.MaxParties]
+		seen := &s.seen[n.Slot%wire.Places]
 		*seen = max(*seen, n.Version)
 	}
 	if s.place == nil {

@@ -78,7 +78,7 @@ func (l *lab) webArgs(n *node) []string {
 	case slices.Contains(l.coordinators, n):
 		return []string{"--web", n.webAddr()}
 	}
-	return []string{flag("web-port", webPort), flag("browsers", 100+wire.MaxParties*max(l.RelayLoad, 0))}
+	return []string{flag("web-port", webPort), flag("browsers", 100+wire.MainPlaces*max(l.RelayLoad, 0))}
 }
 
 // browserArgs are what a party adds to its command line.

@@ -126,7 +126,7 @@ func (r *run) play(ctx context.Context, log *record.Log) (err error) {
 			return err
 		}
 		go r.bundles.Run(ctx, func(from *bundle.Peer, p bundle.Packet) {
-			if w := byCall[int(p.Party/wire.MaxParties)]; w != nil {
+			if w := byCall[int(p.Party/wire.MainPlaces)]; w != nil {
 				w.post(from.Addr().Addr(), p)
 			}
 		})

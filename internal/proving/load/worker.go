@@ -25,7 +25,7 @@ type worker struct {
 	*run
 	ctx      context.Context
 	timeline timeline.Timeline
-	sockets  [wire.MaxParties]*socket
+	sockets  [wire.MainPlaces]*socket
 	// inbox is how other goroutines get something done on the worker's.
 	inbox chan func()
 	// aside is done in order by another goroutine. A Line's lock may be held by one that is waiting for a core, and packets cannot wait for that.

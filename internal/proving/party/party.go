@@ -96,7 +96,7 @@ func Perform(ctx context.Context, call *harborline.Call, s Script) (harborline.R
 		defer ended()
 		s.watch(call)
 	})
-	offers := make(chan harborline.FileOffer, wire.MaxParties*harborline.MaxOpenFiles)
+	offers := make(chan harborline.FileOffer, wire.Places*harborline.MaxOpenFiles)
 	beside.Go(func() { s.listen(call, offers) })
 	if s.Extras != nil {
 		call.SetLimits(harborline.Limits(s.Extras.Limits)) // the scenario was validated

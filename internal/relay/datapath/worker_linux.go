@@ -63,7 +63,7 @@ type Sink interface {
 
 // NewWorker returns one for envelopes, whose caller hands it each batch.
 func NewWorker(p *Plane, sinks ...Sink) *Worker {
-	w := &Worker{sinks: sinks, browsers: true, footprints: newFootprints(wire.MaxParties * p.Capacity)}
+	w := &Worker{sinks: sinks, browsers: true, footprints: newFootprints(wire.MainPlaces * p.Capacity)}
 	w.Plane, w.out = p, w.add
 	return w
 }

@@ -101,7 +101,7 @@ func (s *Shim) Run(ctx context.Context) {
 			s.homes[p.Party].Store(home)
 		}
 		if shared := s.byPort[p.Port]; shared != nil {
-			shared[int(p.Party/wire.MaxParties)%len(shared)].arrivals.Put(p)
+			shared[int(p.Party/wire.MainPlaces)%len(shared)].arrivals.Put(p)
 		}
 	})
 }
