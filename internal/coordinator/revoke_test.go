@@ -218,3 +218,40 @@ func TestAKeyThatOnlyOneCoordinatorHasOpensNothingThere(t *testing.T) {
 		}
 	}
 }
+
+// One of three has the key, one lacks it and one is down, so the roster can neither trust it nor say that a majority lack it.
+func TestAKeyThatNoMajorityHasRemovesNobody(t *testing.T) {
+	need.TimeOrCI(t)
+	t.Parallel()
+	s := layOut(t, 3, time.Hour)
+	files := s.ownKeys()
+	original, err := os.ReadFile(files[0])
+	must(t, err)
+	for id, file := range files {
+		replaceKey(t, file)
+		s.configs[id].Keys, err = auth.Load(filepath.Dir(file), auth.Coordinator)
+		must(t, err)
+	}
+	s.startAll()
+	s.stop(2)
+	s.awaitReady(s.addrs[:2])
+	calls, err := s.keys.Sign(backend.Claims{Scope: backend.Calls}, "thief", time.Now(), time.Hour)
+	must(t, err)
+	removes := func() bool {
+		status, _ := s.ask(deleting("c1", time.Now()), calls, "")
+		return status == http.StatusNoContent
+	}
+	addKey := func(file string) {
+		has, err := os.ReadFile(file)
+		must(t, errors.Join(err, os.WriteFile(file, append(has, original...), 0o600)))
+	}
+	addKey(files[0])
+	s.within(time.Minute, "the first coordinator has not read its file", func() bool { return len(s.configs[0].Keys.Backends()) == 2 })
+	for began := time.Now(); time.Since(began) < 13*time.Second; time.Sleep(100 * time.Millisecond) { // the third one's word counts for 10 s
+		if removes() {
+			t.Fatal("one coordinator's key ends a call")
+		}
+	}
+	addKey(files[1])
+	s.within(time.Minute, "a majority have the key, and it ends no call", removes)
+}
