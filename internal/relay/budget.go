@@ -38,7 +38,7 @@ type budget struct {
 // newBudget takes the capacity of a relay that may hold more calls than that for what its network carries, unless it has been told.
 func newBudget(c *Config) budget {
 	b := budget{limit: c.Budget, seat: c.seat()}
-	if c.most() > c.Capacity {
+	if c.Most() > c.Capacity {
 		network := Cost{}.plus(float64(max(c.Capacity, 1)), b.seat.full)
 		b.limit.Traffic = Traffic{cmp.Or(b.limit.Packets, network.Packets), cmp.Or(b.limit.Bits, network.Bits)}
 	}
@@ -49,7 +49,7 @@ func newBudget(c *Config) budget {
 func (c *Config) Seat() Cost { return c.seat().full }
 
 func (c *Config) seat() bill {
-	browsers := min(float64(c.Web.Seats)/(typicalParties*float64(max(c.most(), 1))), 1)
+	browsers := min(float64(c.Web.Seats)/(typicalParties*float64(max(c.Most(), 1))), 1)
 	by := func(w Way) bill { return c.Prices.typical(member{way: w, obeys: c.squeezes()}) }
 	return bill{}.plus(1-browsers, by(ByKernel)).plus(browsers, by(ByEnvelope))
 }

@@ -79,8 +79,8 @@ func onWire(kbps int) uint16 { return uint16(kbps % liftedKbps) }
 // squeezes reports whether the relay gives ceilings to the parties that offer to obey one.
 func (c *Config) squeezes() bool { return c.Squeezed > 0 && c.Features.Has(feature.Ceilings) }
 
-// most is the most calls that the relay ever holds.
-func (c *Config) most() int {
+// Most is the most calls that the relay ever holds.
+func (c *Config) Most() int {
 	if c.squeezes() {
 		return max(c.Capacity, c.Squeezed)
 	}
@@ -101,18 +101,36 @@ func (s *standing) ceilingOf(now time.Duration, p *party) uint16 {
 	return onWire(s.ceiling)
 }
 
+// enforce holds parties to the binding ceiling, on every path.
+func (r *Relay) enforce() {
+	var byteCost time.Duration
+	if kbps := onWire(r.ceiling.binding()); kbps != 0 {
+		byteCost = time.Duration(8 * float64(time.Millisecond) / (leeway * float64(kbps)))
+	}
+	if r.binding.Swap(int64(byteCost)) != int64(byteCost) && r.config.Offload != nil {
+		r.config.Offload.Enforce(byteCost)
+	}
+}
+
 // underCeiling charges a packet to its party's ceiling, as afford does to its rate. Sound and feedback pass while pictures do not.
-func (p *party) underCeiling(now time.Duration, h wire.Header, size int, kbps uint32) bool {
-	if kbps == 0 || !p.obeys {
+// kernel/forward.c does the same.
+func (p *party) underCeiling(now time.Duration, h wire.Header, size int, byteCost time.Duration) bool {
+	if byteCost == 0 || !p.obeys {
 		return true
 	}
 	burst := SignalBurst
 	if h.Type == wire.Media && !h.SoundAlone {
 		burst = MediaBurst
 	}
+	if p.shared != nil {
+		p.ceilingDue = max(p.ceilingDue, time.Duration(p.shared.Ceiling.Load()))
+	}
 	if p.ceilingDue-now > burst {
 		return false
 	}
-	p.ceilingDue = max(p.ceilingDue, now) + time.Duration(float64(8*(size+wire.IPOverhead))/(leeway*float64(kbps))*float64(time.Millisecond))
+	p.ceilingDue = max(p.ceilingDue, now) + time.Duration(size+wire.IPOverhead)*byteCost
+	if p.shared != nil {
+		p.shared.Ceiling.Store(int64(p.ceilingDue))
+	}
 	return true
 }

@@ -27,8 +27,8 @@ func (r *Relay) Footprint(call uint32, from wire.Lane, list *prefetch.List, rece
 			continue
 		}
 		prefetch.Add(list, &l.tally().spent[0])
-		if due := s.parties[slot].sharedDue; due != nil {
-			prefetch.Add(list, due)
+		if dues := s.parties[slot].shared; dues != nil {
+			prefetch.Add(list, dues)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (s *standing) loadBeside(more bill) (load table.Load, bound table.Cause) {
 		return declared, table.NoSeats
 	}
 	if load.Capacity, bound = capacity(s.config.Capacity, used.full, s.budget.seat.full); s.config.squeezes() {
-		load.Squeezed, bound = capacity(s.config.most(), used.least, s.budget.seat.least)
+		load.Squeezed, bound = capacity(s.config.Most(), used.least, s.budget.seat.least)
 	}
 	return load, bound
 }

@@ -76,7 +76,7 @@ func (r *Relay) recharge(a account, change Cost) {
 
 // chargeListener is charge for the first lane of a call to leave its address.
 func (r *Relay) chargeListener(seat uint32, from Peer) bool {
-	places, a := listenersPerSeat*r.config.most(), account{source: ration.Source(from.Addr.Addr()), listens: true}
+	places, a := listenersPerSeat*r.config.Most(), account{source: ration.Source(from.Addr.Addr()), listens: true}
 	if len(r.listeners) >= places {
 		return false
 	}

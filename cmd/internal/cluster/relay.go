@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/harborline/cmd/internal/cli"
 	"github.com/harborline/harborline/internal/auth"
 	"github.com/harborline/harborline/internal/client"
+	"github.com/harborline/harborline/internal/protocol/feature"
 	"github.com/harborline/harborline/internal/protocol/table"
 	"github.com/harborline/harborline/internal/protocol/wire"
 	"github.com/harborline/harborline/internal/relay"
@@ -56,6 +57,9 @@ func relayCommand(adapt RelayHook) *cobra.Command {
 	flags.StringVar(&f.url, "url", "", "the coordinators' `URLs`, separated by commas")
 	cli.KeysFlag(flags, &f.keys)
 	flags.IntVar(&r.Capacity, "capacity", defaultCapacity, "the most `calls`, which harborline bench relay measures; unless it is given, fewer on a small machine")
+	// This kept a seat for every call of a simulated fleet that lost two regions. It is off until a real fleet of full size has run with it, and
+	// since an identity must allow for it. Then make it 1.5 times a --capacity that is not given. See journal/giving-way.md.
+	flags.IntVar(&r.Squeezed, "squeezed", 0, "past --capacity, hold up to this many `calls` with less sharp pictures; 1.5 times as many cost little")
 	flags.IntVar(&r.Reserve, "reserve", 0, "`seats` that only failover may take (default a twentieth, and one at least of five)")
 	flags.Float64Var(&r.AddressShare, "address-share", relay.DefaultAddressShare, "the `part` of the seats, and of the reserve, that one address may open; 1 for a load test")
 	flags.Float64Var(&r.Budget.Cores, "capacity-cores", 0, "admit no call past this many `cores`' worth of work (default three quarters of the machine, or what --capacity takes)")
@@ -91,12 +95,19 @@ func (f *relayFlags) resolve(cmd *cobra.Command) (err error) {
 	if !cmd.Flags().Changed("reserve") {
 		r.Reserve = relay.DefaultReserve(r.Capacity)
 	}
+	if r.Squeezed != 0 {
+		r.Features |= feature.Ceilings | feature.SoundMark
+	}
 	r.Budget.Bits, f.Undeclared = f.mbps*1e6, !cmd.Flags().Changed("capacity")
 	switch {
 	case r.ID == "" || len(r.ID) > wire.MaxName || len(r.Region) > wire.MaxName:
 		return fmt.Errorf("--id is required, and it and --region may have at most %d bytes", wire.MaxName)
 	case r.Capacity < 0 || r.Capacity > wire.MaxCapacity:
 		return fmt.Errorf("--capacity must be from 0 to %d", wire.MaxCapacity)
+	case r.Squeezed != 0 && f.Undeclared:
+		return errors.New("--squeezed needs --capacity")
+	case r.Squeezed != 0 && (r.Squeezed < r.Capacity || r.Squeezed > wire.MaxCapacity):
+		return fmt.Errorf("--squeezed must be from --capacity to %d", wire.MaxCapacity)
 	case r.Reserve < 0 || r.Reserve > r.Capacity:
 		return errors.New("--reserve must be from 0 to --capacity")
 	case f.ClockWithin < 0:

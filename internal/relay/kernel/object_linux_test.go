@@ -44,7 +44,7 @@ func TestTheProcessAndTheProgramAgreeOnTheirMemory(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, ours := range []reflect.Type{reflect.TypeFor[route](), reflect.TypeFor[history](), reflect.TypeFor[party](),
-		reflect.TypeFor[hop](), reflect.TypeFor[flow](), reflect.TypeFor[seat](), reflect.TypeFor[truce](), reflect.TypeFor[core](), reflect.TypeFor[relay.Tally]()} {
+		reflect.TypeFor[hop](), reflect.TypeFor[flow](), reflect.TypeFor[seat](), reflect.TypeFor[truce](), reflect.TypeFor[core](), reflect.TypeFor[relay.Tally](), reflect.TypeFor[relay.Dues]()} {
 		var theirs *btf.Struct
 		if err := spec.Types.TypeByName(strings.ToLower(ours.Name()), &theirs); err != nil || uintptr(theirs.Size) != ours.Size() {
 			t.Fatalf("%s has %d bytes here, and is %v there (%v)", ours.Name(), ours.Size(), theirs, err)

@@ -75,6 +75,8 @@ func (s *Server) collect(out chan<- prometheus.Metric) {
 	web := table.Web{Seats: s.config.Relay.Web.Seats, Taken: s.relay.Browsers()}
 	gauge("calls", "Calls that hold a seat.", float64(load.Calls))
 	gauge("capacity", "Seats, as told to the table.", float64(load.Capacity))
+	gauge("squeezed_capacity", "The most calls that it would hold, under a ceiling.", float64(max(load.Capacity, load.Squeezed)))
+	gauge("ceiling_kbps", "The most that each party is told to send it, or 0 while there is room for more.", float64(s.relay.Strain().CeilingKbps))
 	gauge("free_seats", "How many more new calls it would seat now.", float64(load.Admits(table.NewCall)))
 	gauge("spare_seats", "How many calls it could take from a relay that failed: none while it is unhealthy or draining.", float64(load.Spare()))
 	gauge("budget_used", "The share of its cores, packets or bandwidth that the calls take, whichever is most.", s.relay.Strain().Used)

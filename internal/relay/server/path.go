@@ -16,7 +16,7 @@ func (s *Server) choosePath() (err error) {
 		c.Log.Info("forwarding in the process", "why", "--path "+c.Path)
 		return nil
 	}
-	program := kernel.Config{Listen: c.Listen, Capacity: c.Relay.Capacity, Workers: c.workers(), Now: s.clock.now}
+	program := kernel.Config{Listen: c.Listen, Capacity: c.Relay.Most(), Workers: c.workers(), Now: s.clock.now}
 	if s.web != nil {
 		program.WebPort = s.plane.Browsers.Number()
 	}
