@@ -24,7 +24,7 @@ func TestAPacketMayLieAtEitherEdgeOfMemory(t *testing.T) {
 		key, n := &keys[i%len(keys)], i/len(keys)
 		first, last, nonce := page[:n+TagSize], page[size-n-TagSize:], &[12]byte{byte(n)}
 		for _, at := range [][2][]byte{{first, last[TagSize:]}, {last, first[:n]}} {
-			if sealed := key.Seal(at[0][:0], nonce, at[1], at[1]); key.Open(nonce, sealed, at[1]) == nil {
+			if sealed := key.Seal(at[0][:0], nonce, at[1], at[1]); openInPlace(key, nonce, sealed, at[1]) == nil {
 				t.Fatalf("%d bytes did not open", n)
 			}
 		}

@@ -17,6 +17,10 @@ func everyWidth(key [16]byte) (all [3]Key) {
 	return all
 }
 
+func openInPlace(k *Key, nonce *[12]byte, sealed, extra []byte) []byte {
+	return k.Open(sealed, nonce, sealed, extra)
+}
+
 func agree(t *testing.T, secret [28]byte, plain, extra []byte, bit uint) {
 	for _, ours := range everyWidth([16]byte(secret[:])) {
 		agreeBy(t, &ours, secret, plain, extra, bit)
@@ -36,14 +40,21 @@ func agreeBy(t *testing.T, ours *Key, secret [28]byte, plain, extra []byte, bit 
 	if !bytes.Equal(got, want) {
 		t.Fatalf("%d and %d bytes were sealed as %x, want %x", len(extra), len(plain), got, want)
 	}
-	if opened := ours.Open(nonce, got[len(extra):], extra); opened == nil || !bytes.Equal(opened, plain) {
+	apart := slices.Concat(make([]byte, len(plain)+TagSize), fence)
+	if opened := ours.Open(apart, nonce, got[len(extra):], extra); !bytes.Equal(opened, plain) || !bytes.Equal(got, want) || !bytes.HasSuffix(apart, fence) {
+		t.Fatalf("%x opened elsewhere as %x", plain, apart)
+	}
+	if again := ours.Seal(apart[:0], nonce, apart[:len(plain)], extra); !bytes.Equal(again, want[len(extra):]) {
+		t.Fatalf("%x was sealed in place as %x", plain, again)
+	}
+	if opened := openInPlace(ours, nonce, got[len(extra):], extra); opened == nil || !bytes.Equal(opened, plain) {
 		t.Fatalf("%x opened as %x", plain, opened)
 	}
 	if !bytes.HasPrefix(room, extra) || !bytes.HasSuffix(room, fence) {
 		t.Fatalf("with %d and %d bytes, it wrote outside the packet", len(extra), len(plain))
 	}
 	want[bit/8%uint(len(want))] ^= 1 << (bit % 8)
-	if ours.Open(nonce, want[len(extra):], want[:len(extra)]) != nil || ours.Open(nonce, slices.Clone(plain), extra) != nil {
+	if openInPlace(ours, nonce, want[len(extra):], want[:len(extra)]) != nil || openInPlace(ours, nonce, slices.Clone(plain), extra) != nil {
 		t.Fatalf("with %d and %d bytes, a forgery opened", len(extra), len(plain))
 	}
 }
@@ -72,7 +83,9 @@ func FuzzAgreesWithGo(f *testing.F) {
 func TestALongHeaderAllocatesNothing(t *testing.T) {
 	room, nonce := make([]byte, 1600), new([12]byte)
 	for i, key := range everyWidth([16]byte{1}) {
-		if n := testing.AllocsPerRun(10, func() { key.Open(nonce, key.Seal(room[1000:1000], nonce, room[:500], room[:1000]), room[:1000]) }); n > 0 {
+		if n := testing.AllocsPerRun(10, func() {
+			openInPlace(&key, nonce, key.Seal(room[1000:1000], nonce, room[:500], room[:1000]), room[:1000])
+		}); n > 0 {
 			t.Errorf("key %d took %v allocations", i, n)
 		}
 	}
@@ -83,7 +96,7 @@ func BenchmarkSealAndOpen(b *testing.B) {
 		b.Run([]string{"512", "256", "go"}[i], func(b *testing.B) {
 			packet, header, room, nonce := make([]byte, 1082), make([]byte, 12), make([]byte, 0, 1200), new([12]byte)
 			for b.Loop() {
-				key.Open(nonce, key.Seal(room, nonce, packet, header), header)
+				openInPlace(&key, nonce, key.Seal(room, nonce, packet, header), header)
 			}
 		})
 	}
